@@ -1,0 +1,31 @@
+# shellcube_library(NAME DEPENDENCY...) builds this folder's sources, apart from main.cc, as
+# sc_NAME, and tests/unit/NAME/*.cc as the program NAME_test.
+function(shellcube_library name)
+  file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cc)
+  list(FILTER sources EXCLUDE REGEX "/main\\.cc$")
+  if(sources)
+    add_library(sc_${name} STATIC ${sources})
+    target_link_libraries(sc_${name} PUBLIC ${ARGN})
+  else()
+    add_library(sc_${name} INTERFACE)
+    target_link_libraries(sc_${name} INTERFACE ${ARGN})
+  endif()
+
+  file(GLOB tests CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/tests/unit/${name}/*.cc)
+  if(tests)
+    add_executable(${name}_test ${tests})
+    target_include_directories(${name}_test PRIVATE ${PROJECT_SOURCE_DIR}/tests/unit)
+    target_link_libraries(${name}_test sc_${name} GTest::gmock_main ${RAPIDCHECK})
+    set_target_properties(${name}_test PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/tests)
+    add_test(NAME ${name} COMMAND ${name}_test)
+  endif()
+endfunction()
+
+# shellcube_program(PROGRAM LIBRARY) links this folder's main.cc.
+function(shellcube_program program library)
+  file(GLOB main CONFIGURE_DEPENDS main.cc)
+  if(main)
+    add_executable(${program} ${main})
+    target_link_libraries(${program} mimalloc ${library})
+  endif()
+endfunction()

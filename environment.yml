@@ -1,0 +1,47 @@
+name: shellcube
+channels:
+  - conda-forge
+  - nodefaults
+dependencies:
+  # Building
+  - gxx_linux-64=14.4
+  - cmake=4.4
+  - ninja=1.13
+  - mold=2.40
+  - ccache=4.14
+  - pkg-config=0.29
+  # Libraries
+  - asio=1.36
+  - cli11=2.7
+  - indicators=2.3
+  - libabseil=20260526
+  - libarrow=25.0
+  - libarrow-compute=25.0
+  - libcurl=8.23
+  - libhwy=1.4
+  - libparquet=25.0
+  - libprotobuf=7.35
+  - mimalloc=3.2
+  - nlohmann_json=3.12
+  - openssl=3.6
+  - prometheus-cpp=1.3
+  - spdlog=1.17
+  - tomlplusplus=3.3
+  - xxhash=0.8
+  - zstd=1.5
+  # Programs that a cluster runs
+  - etcd=3.4
+  - postgresql=18.6
+  # Tests, linters and benchmarks
+  - clang-tools=22.1
+  - gtest=1.17
+  - hypothesis=6.170
+  - mypy=2.3
+  - psycopg=3.3
+  - pyarrow=25.0
+  - pytest=9.1
+  - pytest-xdist=3.8
+  - python=3.11
+  - python-duckdb=1.5
+  - rapidcheck=2023.4
+  - ruff=0.16

@@ -1,0 +1,1 @@
+shellcube_library(base sc_proto Threads::Threads PkgConfig::xxhash spdlog::spdlog absl::flat_hash_map absl::flat_hash_set absl::strings)

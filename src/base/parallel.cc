@@ -1,0 +1,45 @@
+#include "base/parallel.h"
+
+#include <sched.h>
+
+#include <algorithm>
+#include <atomic>
+#include <mutex>
+#include <thread>
+#include <vector>
+
+namespace shellcube {
+
+std::size_t CoreCount() {
+  cpu_set_t allowed;
+  SC_CHECK(sched_getaffinity(0, sizeof allowed, &allowed) == 0);
+  return CPU_COUNT(&allowed);
+}
+
+Status ParallelFor(std::size_t count, std::size_t threads,
+                   const std::function<Status(std::size_t)>& work) {
+  std::atomic<std::size_t> next = 0;
+  std::mutex mutex;
+  std::size_t failed_at = count;
+  Status outcome;
+  const auto drain = [&] {
+    for (std::size_t index = next++; index < count; index = next++) {
+      Status status = work(index);
+      if (status) continue;
+      next = count;
+      const std::scoped_lock lock(mutex);
+      if (index < failed_at) {
+        failed_at = index;
+        outcome = std::move(status);
+      }
+    }
+  };
+  {
+    std::vector<std::jthread> helpers;
+    for (std::size_t i = 1; i < std::min(threads, count); ++i) helpers.emplace_back(drain);
+    drain();
+  }
+  return outcome;
+}
+
+}  // namespace shellcube

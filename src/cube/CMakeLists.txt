@@ -1,0 +1,1 @@
+shellcube_library(cube sc_query)

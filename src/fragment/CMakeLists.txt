@@ -1,0 +1,1 @@
+shellcube_library(fragment sc_schema hwy::hwy)

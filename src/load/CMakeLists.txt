@@ -1,0 +1,1 @@
+shellcube_library(load sc_cluster Arrow::arrow_shared ArrowCompute::arrow_compute_shared Parquet::parquet_shared)

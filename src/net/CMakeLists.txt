@@ -1,0 +1,1 @@
+shellcube_library(net sc_base OpenSSL::SSL)

@@ -1,0 +1,8 @@
+file(GLOB definitions CONFIGURE_DEPENDS *.proto)
+set(generated ${CMAKE_BINARY_DIR}/generated)
+file(MAKE_DIRECTORY ${generated})
+add_library(sc_proto STATIC ${definitions})
+protobuf_generate(TARGET sc_proto IMPORT_DIRS ${PROJECT_SOURCE_DIR}/src PROTOC_OUT_DIR ${generated})
+target_include_directories(sc_proto PUBLIC ${PROJECT_SOURCE_DIR}/src)
+target_include_directories(sc_proto SYSTEM PUBLIC ${generated})
+target_link_libraries(sc_proto PUBLIC protobuf::libprotobuf)

@@ -1,0 +1,1 @@
+shellcube_library(query sc_fragment)

@@ -1,0 +1,47 @@
+// Assembles a cuboid from the facts of slices.
+#pragma once
+
+#include <atomic>
+#include <cstdint>
+#include <memory>
+
+#include "base/error.h"
+#include "proto/cuboid.pb.h"
+#include "query/partial.h"
+#include "query/slice.h"
+
+namespace shellcube::query {
+
+struct ScanStats {
+  std::uint64_t fragments_read = 0;
+  std::uint64_t fragments_skipped = 0;
+  std::uint64_t rows_scanned = 0;
+  std::uint64_t rows_selected = 0;
+  std::uint64_t bytes_read = 0;
+};
+
+// A lowered cuboid, validated and prepared once for all the threads that scan for it.
+class ScanPlan;
+Result<std::shared_ptr<const ScanPlan>> PlanScan(const pb::Cuboid& cuboid);
+
+// Accumulates any number of slices. Thread-safety: one thread at a time, though not always the
+// same one.
+class Scanner {
+ public:
+  // Scanning fails with code::kOutOfMemory once the groups need more than `memory_limit_bytes`.
+  Scanner(std::shared_ptr<const ScanPlan> plan, std::size_t memory_limit_bytes);
+  ~Scanner();
+
+  // Looks at `cancelled` every few thousand rows. After an error the scanner holds part of a
+  // slice, so it must be dropped with everything in it.
+  Result<ScanStats> Scan(const Slice& slice, const std::atomic<bool>& cancelled);
+
+  [[nodiscard]] std::size_t memory_bytes() const;
+  Partial Finish() &&;
+
+ private:
+  class Impl;
+  std::unique_ptr<Impl> impl_;
+};
+
+}  // namespace shellcube::query

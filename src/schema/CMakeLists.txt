@@ -1,0 +1,1 @@
+shellcube_library(schema sc_base tomlplusplus::tomlplusplus)

@@ -1,0 +1,1 @@
+shellcube_library(store sc_cube)
