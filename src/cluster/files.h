@@ -1,0 +1,53 @@
+// Writes and reads the files that nodes store.
+#pragma once
+
+#include <chrono>
+#include <cstdint>
+#include <map>
+#include <memory>
+#include <span>
+#include <vector>
+
+#include "base/bytes.h"
+#include "base/error.h"
+#include "base/ids.h"
+#include "net/rpc.h"
+#include "proto/node.pb.h"
+
+namespace shellcube::cluster {
+
+inline constexpr int kCopies = 3;
+
+using Nodes = google::protobuf::RepeatedPtrField<pb::Node>;
+
+// Every call blocks, so none may be made on a network thread. A node that is dead, paused or cut
+// off costs one call a few seconds, and later calls try it last. Thread-safety: any thread.
+class Files {
+ public:
+  Files(net::Network& network, const Nodes& nodes);
+  ~Files();
+
+  // Syncs the bytes on three distinct nodes, which become the result's holders: the shard's homes
+  // and, for each that fails or that the shard lacks, a substitute. Uses the shard's key and homes.
+  // code::kUnavailable or code::kDiskFull if fewer than three nodes can take it.
+  Result<pb::File> Put(std::uint64_t change, const pb::Shard& shard, const Bytes& bytes,
+                       std::uint64_t rows = 0);
+
+  // The verified bytes, from any holder. code::kUnavailable if none can give them.
+  Result<Bytes> Get(const pb::File& file);
+
+  // Has `to` fetch the file from its holders and sync it, tagged with `change`.
+  Status Copy(std::uint64_t change, const pb::ShardKey& shard, const pb::File& file, NodeId to);
+
+  // The last step before a commit. Asks the holders of the shards' files whether they still have
+  // them, replaces those that don't or are silent, and updates `holders`. Returns the incarnation
+  // in which each holder had them. Give it only the files that the change wrote.
+  Result<std::map<NodeId, std::uint64_t>> Confirm(std::uint64_t change,
+                                                  std::span<pb::Shard> shards);
+
+ private:
+  class Impl;
+  std::unique_ptr<Impl> impl_;
+};
+
+}  // namespace shellcube::cluster

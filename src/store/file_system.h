@@ -1,0 +1,66 @@
+// All that the store asks of the operating system, so that tests can replace it.
+#pragma once
+
+#include <atomic>
+#include <cstdint>
+#include <filesystem>
+#include <memory>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/bytes.h"
+#include "base/error.h"
+
+namespace shellcube::store {
+
+// A file's bytes in memory.
+class Mapping {
+ public:
+  virtual ~Mapping() = default;
+
+  [[nodiscard]] std::string_view view() const { return view_; }
+
+  // False, for good, after a read error or once another program opens the file for writing.
+  [[nodiscard]] bool intact() const {
+    std::atomic_thread_fence(std::memory_order_acquire);  // The reads it vouches for come first.
+    return intact_.load();
+  }
+
+ protected:
+  std::string_view view_;
+  std::atomic<bool> intact_ = true;
+};
+
+// Failures are code::kDiskFull, code::kNotFound or code::kIo. Thread-safety: any thread.
+class FileSystem {
+ public:
+  using Path = std::filesystem::path;
+  struct Entry {
+    std::string name;
+    std::uint64_t bytes = 0;
+  };
+
+  virtual ~FileSystem() = default;
+
+  // Creates the folder and its parents, durably, unless they exist.
+  virtual Status MakeFolder(const Path& folder) = 0;
+  virtual Result<std::vector<Entry>> List(const Path& folder) = 0;
+  virtual Result<std::uint64_t> FreeBytes(const Path& folder) = 0;
+
+  // Creates a file and syncs its bytes. Like Rename and Remove, it survives a power loss only
+  // after SyncFolder.
+  virtual Status Write(const Path& file, std::string_view bytes) = 0;
+  virtual Status Rename(const Path& from, const Path& to) = 0;
+  virtual Status Remove(const Path& file) = 0;
+  virtual Status SyncFolder(const Path& folder) = 0;
+
+  virtual Result<std::shared_ptr<const Mapping>> Map(const Path& file) = 0;
+
+  // Moves the bytes to a file with no name, which vanishes with its last user.
+  virtual Result<Bytes> Spill(const Path& folder, std::string_view bytes) = 0;
+};
+
+FileSystem& LocalFileSystem();
+
+}  // namespace shellcube::store

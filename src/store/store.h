@@ -1,0 +1,81 @@
+// A node's disks, and the immutable files on them. docs/storage.md describes the folders.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <filesystem>
+#include <functional>
+#include <memory>
+#include <vector>
+
+#include "base/bytes.h"
+#include "base/error.h"
+#include "proto/node.pb.h"
+#include "store/file_system.h"
+
+namespace shellcube::store {
+
+struct OpenFile {
+  std::shared_ptr<const Mapping> mapping;
+  std::size_t disk = 0;
+
+  // Page aligned. They stay readable while they are held, even if the file is deleted.
+  [[nodiscard]] Bytes bytes() const { return {.view = mapping->view(), .owner = mapping}; }
+
+  // Ask after reading and before using the result: it costs one atomic load. Once it is false, a
+  // read may have seen wrong bytes, so drop whatever came from the file and call ReportCorrupt.
+  [[nodiscard]] bool intact() const { return mapping->intact(); }
+};
+
+// Thread-safety: all methods, from any thread. Those that touch a disk say so.
+class Store {
+ public:
+  // Creates missing folders. A disk that can't be used is reported by Describe, and is no error.
+  explicit Store(const std::vector<std::filesystem::path>& disks,
+                 FileSystem& file_system = LocalFileSystem());
+  ~Store();
+
+  // Maps a file, without verifying it. code::kNotFound if it isn't here. Touches the disk.
+  Result<OpenFile> Open(const Digest& digest);
+
+  // Open, and verify every byte. A damaged file is set aside, and is code::kCorrupt.
+  Result<Bytes> Read(const Digest& digest);
+
+  // Verifies the file and, if it is damaged, sets it aside and changes the incarnation, which
+  // makes the controller repair it. Reads the whole file.
+  void ReportCorrupt(const Digest& digest);
+
+  // `listener` is called, with no lock held, after a file is deleted or set aside. Its space is
+  // freed only once nothing holds its mapping. Requires: no other thread uses the store yet.
+  void OnDrop(std::function<void(const Digest&)> listener);
+
+  // Adds to the counters in Describe.
+  void CountScan(std::size_t disk, std::uint64_t bytes, std::uint64_t rows);
+
+  // Returns once the file is synced, with a tag of at least `change`. It goes to the disk that
+  // has the shard's other files, unless that one is full or dead.
+  // Requires: `digest` is that of `bytes`.
+  Status Put(std::uint64_t change, const pb::ShardKey& shard, const Digest& digest,
+             std::string_view bytes);
+
+  // As Put, for a file that is already here and is verified to be intact. Otherwise it fails.
+  Status Retag(std::uint64_t change, const Digest& digest);
+
+  [[nodiscard]] pb::Inventory List(const pb::InventoryRequest& request = {}) const;
+  pb::CleanResponse Clean(const pb::CleanRequest& request);
+
+  // The incarnation, the disks and the store's counters.
+  [[nodiscard]] pb::NodeStatus Describe() const;
+
+  // Notices files that vanished, and disks that died, came back or were replaced.
+  void CheckDisks();
+
+  // Room for data that need not outlive the process, on the healthy disk with the most space.
+  Result<Bytes> Spill(std::string_view bytes);
+
+ private:
+  class Impl;
+  std::unique_ptr<Impl> impl_;
+};
+
+}  // namespace shellcube::store
