@@ -1,0 +1,20 @@
+// Answers a query from one mini-cube's aggregates.
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <span>
+
+#include "base/error.h"
+#include "cube/file.h"
+#include "proto/cuboid.pb.h"
+#include "query/partial.h"
+
+namespace shellcube::cube {
+
+// Gives what scanning every slice and merging would, ready for query::Finish. It validates the
+// cuboid. Requires: `files` are all the files of the fragment, and Route chose `group`.
+Result<query::Partial> Answer(std::span<const std::shared_ptr<const CubeFile>> files,
+                              std::uint32_t group, const pb::Cuboid& cuboid);
+
+}  // namespace shellcube::cube

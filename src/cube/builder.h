@@ -1,0 +1,40 @@
+// Aggregates facts into the files of cube fragments.
+//
+// A load calls BuildPieces on each run's facts, and merges each fragment's pieces, in any order and
+// through any tree, into one delta. Compaction merges deltas. Minima and maxima can't be taken
+// back, so after rows are removed the fragments are built again from all the remaining facts.
+// Every function here works on one thread, and any number may run at once.
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "base/bytes.h"
+#include "base/error.h"
+#include "fragment/facts.h"
+#include "proto/layout.pb.h"
+
+namespace shellcube::cube {
+
+struct Piece {
+  std::string bytes;        // A cube file.
+  std::uint64_t cells = 0;  // For pb::File.rows.
+};
+
+// One piece for each of layout.cube_fragments(), in the order of their ids.
+// Requires: `facts` came from fragment::Concatenate with the table's schema, and has at most
+// fragment::kMaxRunRows rows.
+std::vector<Piece> BuildPieces(const pb::Layout& layout, const fragment::Facts& facts);
+
+enum class Form : std::uint8_t {
+  kPiece,  // Only each group's finest cuboid: for what will be merged again before it is stored.
+  kDelta,  // With the coarser cuboids, which make queries fast: for what is committed.
+};
+
+// The result doesn't depend on how the inputs were divided. Damaged input is code::kCorrupt.
+// Requires: at least one file, all of the same fragment of the same layout, in either form.
+Result<Piece> Merge(std::span<const Bytes> files, Form form);
+
+}  // namespace shellcube::cube

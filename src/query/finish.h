@@ -1,0 +1,21 @@
+// Turns the merged aggregates of a lowered cuboid into the answer to the request.
+#pragma once
+
+#include <cstddef>
+
+#include "base/error.h"
+#include "query/answer.h"
+#include "query/lower.h"
+#include "query/partial.h"
+
+namespace shellcube::query {
+
+// In all the tables of an answer, after `having` and `top`.
+inline constexpr std::size_t kMaxAnswerRows = 10'000'000;
+
+// Fails with code::kLimit past kMaxAnswerRows, and with code::kOverflow if finite doubles add up to
+// more than a double holds. Requires: `partial` answers `lowered.cuboid` for the whole table. Merge
+// of no parts does so for an empty one.
+Result<Answer> Finish(const Lowered& lowered, Partial partial);
+
+}  // namespace shellcube::query

@@ -1,0 +1,41 @@
+// Rewrites a request in terms of the aggregates that merge across slices.
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "base/error.h"
+#include "proto/cuboid.pb.h"
+
+namespace shellcube::query {
+
+// Where Finish finds the inputs of one of the request's aggregates in one of its sets.
+struct Recipe {
+  std::uint32_t table = 0;  // Into the lowered cuboid's sets.
+  // Positions among that table's aggregates. A COMOMENT has four: n, sum(xy), sum(x) and sum(y).
+  // The functions that need every value have one, which counts the rows with that value.
+  std::vector<std::uint32_t> states;
+  std::uint32_t value_key = 0;  // For those functions, the position of the key with the values.
+};
+
+struct SetRecipe {
+  std::uint32_t table = 0;         // One whose groups, rolled up, are the set's.
+  std::vector<Recipe> aggregates;  // In the order of GroupingSet.aggregates.
+};
+
+struct Lowered {
+  // What nodes are asked. It has only COUNT, COUNT_ENTITIES, SUM, MIN, MAX and SUM_OF_PRODUCTS,
+  // each once, and no `top` or `having`. Its sets need not be the request's. Entity aggregates and
+  // row_limit are unchanged.
+  pb::Cuboid cuboid;
+
+  // The rest is for Finish.
+  pb::Cuboid request;                 // Without its filter, keys and entity aggregates.
+  std::vector<std::uint32_t> key_of;  // For each of the request's keys, the lowered one.
+  std::vector<SetRecipe> sets;        // For each of the request's sets.
+};
+
+// Refuses a request that fails Validate.
+Result<Lowered> Lower(pb::Cuboid request);
+
+}  // namespace shellcube::query
