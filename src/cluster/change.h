@@ -1,0 +1,77 @@
+// The one way to alter a cluster: write files inside a change, then commit a state that names them.
+#pragma once
+
+#include <chrono>
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "base/error.h"
+#include "base/ids.h"
+#include "cluster/cluster.h"
+
+namespace shellcube::cluster {
+
+struct ChangeOptions {
+  std::string purpose;  // For `status`, such as "load of batch 2027-01-04".
+  TableId table{};
+  pb::TableLock lock = pb::TABLE_LOCK_NONE;  // Granted in order of arrival.
+  // How long the change outlives the last process that holds it.
+  std::chrono::seconds lifetime{10};
+  // How long Begin waits for the lock, and each step for the catalog and the witnesses.
+  std::chrono::milliseconds lock_patience = std::chrono::hours(24);
+  std::chrono::milliseconds patience = std::chrono::minutes(10);
+  std::function<void(const std::string& reason)> on_wait;  // Told when a wait starts.
+  std::optional<Transaction::Guard> fence;                 // A further condition of each commit.
+};
+
+enum class Effect : std::uint8_t {
+  kNone,       // Nothing to commit. Commit publishes the latest version and returns it.
+  kNewLayout,  // The same facts.
+  kNewEpoch,
+  kErasure,  // A new epoch without some facts, whose purge from the disks is then tracked.
+};
+
+// Edits a copy of the latest state, in which `version` and `epoch` are still the parent's. It runs
+// again whenever another commit gets in first. Compaction and repair may have altered files and
+// holders since the change began, so edit what is there, and never put back an earlier copy.
+using Mutation = std::function<Result<Effect>(pb::State&)>;
+
+// Files tagged with id() are safe from clean-up while the change lasts. It ends when this object
+// is destroyed, or `lifetime` after its process dies or pauses, and then it can never commit.
+// Thread-safety: one thread at a time, never a network thread.
+class Change {
+ public:
+  // code::kConflict if the lock isn't free within `lock_patience`.
+  static Result<std::unique_ptr<Change>> Begin(Cluster& cluster, ChangeOptions options);
+
+  // Holds a change that another process began, to add files to it or to commit it. It starts out
+  // shared. Uses only the options' patience and on_wait. code::kConflict if the change has ended.
+  static Result<std::unique_ptr<Change>> Join(Cluster& cluster, std::uint64_t id,
+                                              ChangeOptions options = {});
+  ~Change();
+
+  [[nodiscard]] std::uint64_t id() const;
+  [[nodiscard]] LeaseId lease() const;  // Catalog keys put with it go when the change ends.
+  [[nodiscard]] const SnapshotPtr& base() const;  // The latest version once the lock was held.
+
+  // A shared change outlives this object, by `lifetime` unless another process holds it.
+  void SetShared(bool shared);
+
+  // Checks that each file that `mutation` adds is still on three nodes, and mends any that isn't.
+  // Then stores the state, commits it, and publishes it. Success is the acknowledgement.
+  // code::kConflict if the change has ended; code::kUnavailable leaves the outcome unknown.
+  Result<SnapshotPtr> Commit(const Mutation& mutation);
+
+ private:
+  class Impl;
+  explicit Change(std::unique_ptr<Impl> impl);
+  std::unique_ptr<Impl> impl_;
+};
+
+// A whole change that writes no file of its own.
+Result<SnapshotPtr> CommitChange(Cluster& cluster, ChangeOptions options, const Mutation& mutation);
+
+}  // namespace shellcube::cluster

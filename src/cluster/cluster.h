@@ -1,0 +1,59 @@
+// A process's handle on its cluster. docs/epochs.md explains the protocol.
+#pragma once
+
+#include <chrono>
+#include <functional>
+#include <memory>
+
+#include "base/error.h"
+#include "cluster/catalog.h"
+#include "cluster/config.h"
+#include "cluster/snapshot.h"
+#include "net/rpc.h"
+#include "proto/control.pb.h"
+
+namespace shellcube::cluster {
+
+// Thread-safety: any thread, but only Published may be called on a network thread.
+class Cluster {
+ public:
+  // Contacts nobody. Requires: `network` outlives the handle, and the handle outlives its changes.
+  Cluster(const Config& config, net::Network& network);
+  ~Cluster();
+
+  // Commits and publishes the first version, with the configuration's nodes and no table, unless
+  // there is one. Needs the catalog and three nodes, and waits up to `patience` for them.
+  Status Bootstrap(std::chrono::milliseconds patience = std::chrono::minutes(1));
+
+  // The version that a statement starting now must read: no older than any acknowledged commit,
+  // or than any version that an earlier call gave in any process. One round trip to the witnesses
+  // serves all the calls waiting, and the catalog is never waited for. The same version gives a
+  // pointer to the same Snapshot. `done` is called once, on another thread, and must not block.
+  // code::kUnavailable after some seconds without a majority of witnesses, or without the state.
+  void Published(std::function<void(Result<SnapshotPtr>)> done);
+  Result<SnapshotPtr> Published();
+
+  // The last version committed, from the catalog. It may not be published yet.
+  Result<SnapshotPtr> Latest();
+
+  // The version that `root` names, if its state is still stored.
+  Result<SnapshotPtr> Open(const pb::Root& root);
+
+  // Returns once a majority of witnesses have `root` or a later one. Change::Commit does this. A
+  // command that finds its work already committed must do so too, before it reports success.
+  // Requires: `root` is committed.
+  Status Publish(const pb::Root& root);
+
+  // From the elected controller or, without one, from any. It works while the catalog is down.
+  // `fresh` has it ask every node first, which takes up to two seconds if one is silent.
+  Result<pb::Health> Health(bool fresh = false);
+
+  Catalog& catalog();
+  net::Network& network();
+
+ private:
+  class Impl;
+  std::unique_ptr<Impl> impl_;
+};
+
+}  // namespace shellcube::cluster

@@ -1,0 +1,37 @@
+// Where shards belong: on three neighbours in a ring of nodes (chained declustering). Every third
+// node therefore covers a table, and a lost node's work can be passed along the ring.
+// These functions do no I/O, and give the same result for the same state.
+#pragma once
+
+#include <cstdint>
+#include <span>
+
+#include "proto/state.pb.h"
+
+namespace shellcube::cluster {
+
+// Adds a table with a new id, its empty slices, and its empty dictionary and withdrawn shards (both
+// with id 0), all with homes. Requires: no table has that name.
+pb::Table& AddTable(pb::State& state, const pb::TableSchema& schema);
+
+// Gives `table` an empty cube shard, with homes, for each fragment of its layout that has none, and
+// removes those that the layout doesn't name. `table` may be a copy of one in `state`.
+void PlaceCubeFragments(const pb::State& state, pb::Table& table);
+
+// Appends each of `additions`' files to the shard with its key. A shard that the table lacks is
+// added as it is.
+void AppendFiles(pb::Table& table, std::span<const pb::Shard> additions);
+
+// How many slices a table should have: a power of two, about eight a node, and enough for every
+// disk and core.
+std::uint32_t WantedSlices(const pb::State& state);
+
+// Makes the ring hold exactly `members`, moving few, so that three neighbours share no machine or
+// rack wherever the labels allow it.
+void ArrangeRing(pb::State& state, std::span<const std::uint32_t> members);
+
+// Gives each shard three neighbours as homes, evenly, and so that few files must move. Returns
+// whether any changed.
+bool AssignHomes(pb::State& state);
+
+}  // namespace shellcube::cluster

@@ -1,0 +1,33 @@
+// One committed version of the cluster.
+#pragma once
+
+#include <memory>
+#include <string>
+#include <string_view>
+
+#include "base/ids.h"
+#include "proto/state.pb.h"
+
+namespace shellcube::cluster {
+
+struct Snapshot {
+  pb::Root root;
+  pb::State state;
+};
+
+// A pin: clean-up keeps the version's files while any copy of the pointer lives. That rests on a
+// lease in the catalog, so a process that was paused or cut off may find files gone, never wrong.
+// An old pin delays the purge of withdrawn facts, so don't keep one that isn't in use.
+using SnapshotPtr = std::shared_ptr<const Snapshot>;
+
+// Each gives null if there is none.
+const pb::Node* FindNode(const pb::State& state, NodeId id);
+const pb::Table* FindTable(const pb::State& state, std::string_view name);
+pb::Table* FindTable(pb::State& state, TableId id);
+const pb::Shard* FindShard(const pb::Table& table, pb::ShardKind kind, std::uint32_t id);
+pb::Shard* FindShard(pb::State& state, const pb::ShardKey& key);
+
+// For messages, such as "slice 37 of table visits".
+std::string Describe(const pb::State& state, const pb::ShardKey& key);
+
+}  // namespace shellcube::cluster
