@@ -19,6 +19,7 @@
 
 namespace shellcube::schema {
 
+inline constexpr std::uint32_t kMaxColumnId = 65535;
 inline constexpr std::size_t kMaxLabelBytes = 4096;
 inline constexpr std::size_t kMaxLevelValues = 1 << 24;
 inline constexpr std::size_t kMaxDictionaryBytes = std::size_t{1} << 30;  // Of all labels together.
@@ -27,7 +28,8 @@ inline constexpr std::size_t kMaxDictionaryBytes = std::size_t{1} << 30;  // Of 
 std::string EncodeDelta(const pb::DictionaryDelta& delta);
 Result<pb::DictionaryDelta> DecodeDelta(std::string_view file);
 
-// One delta file that stands for several. Requires: they are consecutive, oldest first.
+// One delta that stands for several, and its file. They must be consecutive, oldest first.
+Result<pb::DictionaryDelta> JoinDeltas(std::span<const Bytes> files);
 Result<std::string> MergeDeltas(std::span<const Bytes> files);
 
 // The image of all of a table's delta files, oldest first, or of none. It is meant for mmap on the

@@ -30,6 +30,9 @@ std::string PrintSchema(const pb::TableSchema& schema);
 
 Status Validate(const pb::TableSchema& schema);
 
+// Gives each column its id in `earlier`, or else a fresh one.
+void AssignIds(pb::TableSchema& schema, const pb::TableSchema& earlier = {});
+
 // `wanted`, with the ids of `current` for the columns that both have and fresh ids for the rest.
 // Fails unless `wanted` only adds dimensions, levels and measures, or changes the overrides.
 Result<pb::TableSchema> Extend(const pb::TableSchema& current, pb::TableSchema wanted);
@@ -62,5 +65,9 @@ std::string SqlTypeName(const pb::ColumnSchema& column);
 // The candidate that `name` most likely misspells, if any is close.
 std::optional<std::string> NearestName(std::string_view name,
                                        std::span<const std::string> candidates);
+
+// A remedy that offers the nearest name, or `otherwise` if none is close.
+std::string Suggest(std::string_view name, std::span<const std::string> candidates,
+                    std::string_view otherwise = {});
 
 }  // namespace shellcube::schema

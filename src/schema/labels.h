@@ -1,0 +1,35 @@
+// Lists of labels inside messages and files.
+#pragma once
+
+#include <cstdint>
+#include <numeric>
+#include <string_view>
+#include <vector>
+
+#include "proto/dictionary.pb.h"
+
+namespace shellcube::schema {
+
+inline void AddLabel(pb::Labels& labels, std::string_view label) {
+  labels.mutable_text()->append(label);
+  labels.add_lengths(static_cast<std::uint32_t>(label.size()));
+}
+
+inline bool IsWellFormed(const pb::Labels& labels) {
+  return std::accumulate(labels.lengths().begin(), labels.lengths().end(), std::uint64_t{0}) ==
+         labels.text().size();
+}
+
+// Views into `labels`. Requires: IsWellFormed(labels).
+inline std::vector<std::string_view> SplitLabels(const pb::Labels& labels) {
+  std::vector<std::string_view> views;
+  views.reserve(labels.lengths_size());
+  const char* next = labels.text().data();
+  for (const std::uint32_t length : labels.lengths()) {
+    views.emplace_back(next, length);
+    next += length;
+  }
+  return views;
+}
+
+}  // namespace shellcube::schema

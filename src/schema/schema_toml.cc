@@ -1,0 +1,191 @@
+#include <absl/strings/ascii.h>
+#include <absl/strings/str_join.h>
+#include <toml++/toml.h>
+
+#include <algorithm>
+#include <format>
+#include <map>
+#include <regex>
+#include <sstream>
+
+#include "schema/schema.h"
+
+namespace shellcube::schema {
+namespace {
+
+const std::map<std::string, pb::Type, std::less<>>& TypesByName() {
+  static const std::map<std::string, pb::Type, std::less<>> kTypes = {
+      {"text", pb::TYPE_TEXT},       {"varchar", pb::TYPE_TEXT},
+      {"integer", pb::TYPE_INTEGER}, {"int", pb::TYPE_INTEGER},
+      {"int4", pb::TYPE_INTEGER},    {"bigint", pb::TYPE_BIGINT},
+      {"int8", pb::TYPE_BIGINT},     {"date", pb::TYPE_DATE},
+      {"boolean", pb::TYPE_BOOLEAN}, {"bool", pb::TYPE_BOOLEAN},
+      {"float8", pb::TYPE_DOUBLE},   {"double precision", pb::TYPE_DOUBLE},
+  };
+  return kTypes;
+}
+
+std::unexpected<Error> FailAt(const toml::node& node, std::string_view cause, std::string remedy) {
+  return Fail(code::kInvalid, std::format("line {}: {}", node.source().begin.line, cause),
+              std::move(remedy));
+}
+
+Result<std::string> ReadName(const toml::node& node) {
+  const std::optional<std::string> text = node.value_exact<std::string>();
+  if (!text) return FailAt(node, "expected a string", "Put it in double quotes.");
+  std::string name = absl::AsciiStrToLower(*text);
+  absl::StripAsciiWhitespace(&name);
+  return name;
+}
+
+template <class Message>
+Status ReadList(const toml::node& node, Result<Message> (*read)(const toml::node&),
+                google::protobuf::RepeatedPtrField<Message>& list) {
+  if (!node.is_array()) return FailAt(node, "expected a list", "Put it in square brackets.");
+  for (const toml::node& item : *node.as_array()) *list.Add() = SC_TRY(read(item));
+  return {};
+}
+
+// "name type". The type is found from the end, since a name may have spaces.
+Result<pb::ColumnSchema> ReadColumn(const toml::node& node) {
+  static const std::regex kNumeric(
+      R"((.*\S)\s+(?:numeric|decimal)\s*\(\s*(\d{1,4})\s*(?:,\s*(\d{1,4})\s*)?\))");
+  static const std::regex kOther(R"((.*?\S)\s+(double\s+precision|\S+))");
+  const std::string text = SC_TRY(ReadName(node));
+  // std::regex recurses on each character.
+  if (text.size() > 4 * kMaxNameBytes) {
+    return FailAt(node, "the column's name is too long",
+                  std::format("Use at most {} bytes.", kMaxNameBytes));
+  }
+  pb::ColumnSchema column;
+  std::smatch match;
+  if (std::regex_match(text, match, kNumeric)) {
+    column.set_type(pb::TYPE_NUMERIC);
+    column.set_precision(std::stoul(match[2]));
+    column.set_scale(match[3].matched ? std::stoul(match[3]) : 0);
+  } else if (std::regex_match(text, match, kOther)) {
+    std::string type = match[2];
+    absl::RemoveExtraAsciiWhitespace(&type);
+    const auto known = TypesByName().find(type);
+    if (known == TypesByName().end()) {
+      return FailAt(node, std::format("column '{}' has the unknown type '{}'", match.str(1), type),
+                    "Use text, integer, bigint, date, boolean, numeric(p,s) or double precision.");
+    }
+    column.set_type(known->second);
+  } else {
+    return FailAt(node, std::format("column '{}' has no type", text),
+                  "Write a name and a type, such as \"region text\".");
+  }
+  column.set_name(match.str(1));
+  return column;
+}
+
+Result<pb::TableSchema::Group> ReadGroup(const toml::node& node) {
+  pb::TableSchema::Group group;
+  SC_TRY(ReadList(node, ReadName, *group.mutable_dimensions()));
+  return group;
+}
+
+Status ReadDimensions(const toml::node& node, pb::TableSchema& schema) {
+  if (!node.is_table()) {
+    return FailAt(node, "dimensions must be a table", "List them under a [dimensions] heading.");
+  }
+  // toml++ sorts keys, and columns keep the file's order.
+  std::map<toml::source_position, pb::DimensionSchema> in_order;
+  for (const auto& [name, levels] : *node.as_table()) {
+    pb::DimensionSchema& dimension = in_order[levels.source().begin];
+    dimension.set_name(absl::AsciiStrToLower(name.str()));
+    if (name == "measures" || name == "entity" || name == "fragment_by") {
+      return FailAt(levels, std::format("'{}' is under [dimensions]", name.str()),
+                    "Move it above that heading.");
+    }
+    SC_TRY(ReadList(levels, ReadColumn, *dimension.mutable_levels()));
+  }
+  for (auto& [position, dimension] : in_order) *schema.add_dimensions() = std::move(dimension);
+  return {};
+}
+
+Status ReadKey(std::string_view key, const toml::node& node, pb::TableSchema& schema) {
+  if (key == "measures") return ReadList(node, ReadColumn, *schema.mutable_measures());
+  if (key == "dimensions") return ReadDimensions(node, schema);
+  if (key == "fragment_by") return ReadList(node, ReadName, *schema.mutable_fragment_by());
+  if (key == "groups") return ReadList(node, ReadGroup, *schema.mutable_groups());
+  if (key == "table") {
+    schema.set_name(SC_TRY(ReadName(node)));
+  } else if (key == "entity") {
+    *schema.mutable_entity() = SC_TRY(ReadColumn(node));
+  } else {
+    const std::vector<std::string> keys = {"table",      "entity",      "measures",
+                                           "dimensions", "fragment_by", "groups"};
+    return FailAt(node, std::format("unknown key '{}'", key),
+                  Suggest(key, keys, std::format("The keys are {}.", absl::StrJoin(keys, ", "))));
+  }
+  return {};
+}
+
+Result<pb::TableSchema> ReadSchema(std::string_view text) {
+  toml::table root;
+  try {
+    root = toml::parse(text);
+  } catch (const toml::parse_error& error) {
+    return Fail(code::kInvalid,
+                std::format("line {}: {}", error.source().begin.line, error.description()));
+  }
+  pb::TableSchema schema;
+  for (const auto& [key, node] : root) SC_TRY(ReadKey(key.str(), node, schema));
+  if (!root.contains("table")) {
+    return Fail(code::kInvalid, "the table has no name",
+                "Begin the file with a line such as: table = \"visits\"");
+  }
+  SC_TRY(Validate(schema));
+  AssignIds(schema);
+  return schema;
+}
+
+std::string Quote(const std::string& text) {
+  std::ostringstream quoted;
+  quoted << toml::toml_formatter(toml::value(text), toml::format_flags::allow_unicode_strings);
+  return quoted.str();
+}
+
+std::string QuoteColumn(const pb::ColumnSchema& column) {
+  return Quote(column.name() + " " + SqlTypeName(column));
+}
+
+std::string List(const auto& items, const auto& print) {
+  const auto append = [&](std::string* out, const auto& item) { out->append(print(item)); };
+  return "[" + absl::StrJoin(items, ", ", append) + "]";
+}
+
+}  // namespace
+
+Result<pb::TableSchema> ParseSchema(std::string_view toml, std::string_view source) {
+  return ReadSchema(toml).transform_error([&](Error error) {
+    error.cause = std::format("{}: {}", source, error.cause);
+    return error;
+  });
+}
+
+std::string PrintSchema(const pb::TableSchema& schema) {
+  std::string text = std::format("table = {}\n", Quote(schema.name()));
+  if (schema.has_entity()) text += std::format("entity = {}\n", QuoteColumn(schema.entity()));
+  text += std::format("measures = {}\n", List(schema.measures(), QuoteColumn));
+  if (!schema.fragment_by().empty()) {
+    text += std::format("fragment_by = {}\n", List(schema.fragment_by(), Quote));
+  }
+  if (!schema.groups().empty()) {
+    const auto print = [](const auto& group) { return List(group.dimensions(), Quote); };
+    text += std::format("groups = {}\n", List(schema.groups(), print));
+  }
+  text += "\n[dimensions]\n";
+  for (const pb::DimensionSchema& dimension : schema.dimensions()) {
+    const std::string& name = dimension.name();
+    const bool is_bare =
+        std::ranges::all_of(name, [](char c) { return absl::ascii_isalnum(c) || c == '_'; });
+    text += std::format("{} = {}\n", is_bare ? name : Quote(name),
+                        List(dimension.levels(), QuoteColumn));
+  }
+  return text;
+}
+
+}  // namespace shellcube::schema
