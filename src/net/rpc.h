@@ -1,5 +1,7 @@
 // Requests and replies between members, over mutual TLS. A request's protobuf type is its method.
 // Bulk data travels beside the message as an attachment, so protobuf never copies it.
+//
+// Requests are not ordered: small ones overtake large ones, even to the same peer.
 #pragma once
 
 #include <google/protobuf/message.h>
@@ -8,8 +10,11 @@
 #include <chrono>
 #include <filesystem>
 #include <functional>
+#include <future>
 #include <memory>
+#include <mutex>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "base/bytes.h"
@@ -17,57 +22,148 @@
 
 namespace shellcube::net {
 
+// A larger request or reply fails with code::kLimit.
+inline constexpr std::size_t kMaxMessageBytes = std::size_t{256} << 20;
+inline constexpr std::size_t kMaxAttachmentBytes = std::size_t{1} << 30;
+
 // Named in a certificate's organizational unit: admin, node, gateway, controller or catalog.
 enum class Role : std::uint8_t { kAdmin, kNode, kGateway, kController, kCatalog };
 
+// The files are read again when they change. Open connections are not disturbed.
 struct Credentials {
   std::filesystem::path authority;
   std::filesystem::path certificate;
   std::filesystem::path key;
 };
 
+// Nothing is sent to a server unless its certificate has the role. An address alone means a node.
+struct Peer {
+  // NOLINTNEXTLINE(google-explicit-constructor)
+  Peer(std::string host_and_port, Role expected = Role::kNode)
+      : address(std::move(host_and_port)), role(expected) {}
+
+  std::string address;
+  Role role;
+};
+
+// A received attachment is 8-byte aligned.
 template <class Message>
 struct Reply {
   Message message;
   Bytes attachment;
 };
 
-// A request being served. Answer it once, from any thread. Dropping it unanswered is a failure.
+class Connection;
+
+// A request being served. Answer it once, from any thread. Dropping it unanswered fails it with
+// code::kUnavailable. It may outlive its Network.
 class Call {
  public:
-  [[nodiscard]] const Bytes& attachment() const;
+  Call(std::shared_ptr<Connection> connection, std::uint64_t id, Bytes attachment);
+  Call(const Call&) = delete;
+  Call& operator=(const Call&) = delete;
+  ~Call();
+
+  [[nodiscard]] const Bytes& attachment() const { return attachment_; }
   // Set when the caller cancels, times out or disconnects.
-  [[nodiscard]] const std::atomic<bool>& cancelled() const;
+  [[nodiscard]] const std::atomic<bool>& cancelled() const { return cancelled_; }
+  // Runs `task` when that happens, or now if it has, unless the call is answered first.
+  void OnCancel(std::function<void()> task);
+
   void Respond(const google::protobuf::Message& message, Bytes attachment = {});
   void Fail(const Error& error);
+
+ private:
+  friend class Connection;
+  void Cancel();
+  void Finish(bool failed, std::string message, Bytes attachment);
+
+  const std::shared_ptr<Connection> connection_;
+  const std::uint64_t id_;
+  const Bytes attachment_;
+  std::atomic<bool> cancelled_ = false;
+  std::atomic<bool> answered_ = false;
+  std::mutex mutex_;
+  std::function<void()> on_cancel_;
 };
+
+using RawHandler = std::function<void(std::string_view message, std::shared_ptr<Call>)>;
+using RawCallback = std::function<void(Result<Reply<std::string_view>>)>;
 
 // A process's sockets, and the threads that serve them. Handlers and callbacks run on those
 // threads, so they must not block. Thread-safety: all methods, from any thread.
 class Network {
  public:
   static Result<std::unique_ptr<Network>> Create(const Credentials& credentials, int threads);
+  ~Network();
+
+  // Closes every socket, fails every open request, drops the timers and joins the threads. Call it
+  // before destroying what handlers use. Later requests fail at once, on the caller's thread.
+  // Requires: not on a network thread.
+  void Stop();
 
   // Requires: Listen has not been called yet.
   template <class Request>
   void Handle(std::vector<Role> allowed,
-              std::function<void(Request, std::shared_ptr<Call>)> handler);
+              std::function<void(Request, std::shared_ptr<Call>)> handler) {
+    HandleRaw(Request::descriptor()->name(), std::move(allowed),
+              [handler = std::move(handler)](std::string_view bytes, std::shared_ptr<Call> call) {
+                Request request;
+                if (!request.ParseFromString(bytes)) return call->Fail(Malformed(request));
+                handler(std::move(request), std::move(call));
+              });
+  }
+  // `address` is host:port. Port 0 takes a free one.
   Status Listen(const std::string& address);
+  [[nodiscard]] std::uint16_t port() const;
 
   // Calls `done` exactly once. An unreachable peer or a timeout is code::kUnavailable. The
-  // returned function cancels the request, at the peer too.
+  // returned function cancels the request, at the peer too, and `done` then gets code::kCancelled.
   template <class Response>
-  std::function<void()> Send(const std::string& address, const google::protobuf::Message& request,
+  std::function<void()> Send(const Peer& peer, const google::protobuf::Message& request,
                              Bytes attachment, std::chrono::milliseconds timeout,
-                             std::function<void(Result<Reply<Response>>)> done);
+                             std::function<void(Result<Reply<Response>>)> done) {
+    return SendRaw(peer, request, std::move(attachment), timeout,
+                   [done = std::move(done)](Result<Reply<std::string_view>> raw) {
+                     done(Parse<Response>(std::move(raw)));
+                   });
+  }
 
   // Send, and wait. Requires: not on a network thread.
   template <class Response>
-  Result<Reply<Response>> Ask(const std::string& address, const google::protobuf::Message& request,
-                              Bytes attachment, std::chrono::milliseconds timeout);
+  Result<Reply<Response>> Ask(const Peer& peer, const google::protobuf::Message& request,
+                              Bytes attachment, std::chrono::milliseconds timeout) {
+    auto promise = std::make_shared<std::promise<Result<Reply<Response>>>>();
+    auto future = promise->get_future();
+    Send<Response>(peer, request, std::move(attachment), timeout,
+                   [promise](Result<Reply<Response>> got) { promise->set_value(std::move(got)); });
+    return future.get();
+  }
 
   // Runs `task` on a network thread after `delay`, unless the returned function is called first.
   std::function<void()> After(std::chrono::microseconds delay, std::function<void()> task);
+
+ private:
+  struct Impl;
+  explicit Network(std::unique_ptr<Impl> impl);
+
+  static Error Malformed(const google::protobuf::Message& message);
+  template <class Response>
+  static Result<Reply<Response>> Parse(Result<Reply<std::string_view>> raw) {
+    if (!raw) return std::unexpected(std::move(raw).error());
+    Reply<Response> reply{.attachment = std::move(raw->attachment)};
+    if (!reply.message.ParseFromString(raw->message)) {
+      return std::unexpected(Malformed(reply.message));
+    }
+    return reply;
+  }
+
+  void HandleRaw(std::string_view method, std::vector<Role> allowed, RawHandler handler);
+  std::function<void()> SendRaw(const Peer& peer, const google::protobuf::Message& request,
+                                Bytes attachment, std::chrono::milliseconds timeout,
+                                RawCallback done);
+
+  std::unique_ptr<Impl> impl_;
 };
 
 }  // namespace shellcube::net
