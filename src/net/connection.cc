@@ -1,0 +1,264 @@
+#include "net/connection.h"
+
+#include <netinet/tcp.h>
+
+#include <algorithm>
+#include <asio/connect.hpp>
+#include <asio/write.hpp>
+#include <format>
+
+#include "proto/net.pb.h"
+
+namespace shellcube::net {
+namespace {
+
+using asio::ip::tcp;
+using namespace std::chrono_literals;
+
+constexpr auto kHandshakeTimeout = 10s;
+constexpr auto kIdleTimeout = 60s;
+constexpr int kSilentPeerSeconds = 20;
+
+// What a short message may find ahead of it, here and again in the kernel.
+constexpr std::size_t kBatchBytes = 128 << 10;
+constexpr std::size_t kFirstReadBytes = 4 << 10;
+
+void Tune(tcp::socket& socket) {
+  const auto set = [&](int level, int option, int value) {
+    setsockopt(socket.native_handle(), level, option, &value, sizeof value);
+  };
+  set(IPPROTO_TCP, TCP_NODELAY, 1);
+  set(IPPROTO_TCP, TCP_NOTSENT_LOWAT, kBatchBytes);
+  set(IPPROTO_TCP, TCP_USER_TIMEOUT, kSilentPeerSeconds * 1000);
+  set(SOL_SOCKET, SO_KEEPALIVE, 1);
+  set(IPPROTO_TCP, TCP_KEEPIDLE, kSilentPeerSeconds);
+  set(IPPROTO_TCP, TCP_KEEPINTVL, kSilentPeerSeconds / 4);
+}
+
+}  // namespace
+
+std::pair<std::string, std::string> SplitAddress(const std::string& address) {
+  const std::size_t colon = address.rfind(':');
+  if (colon == std::string::npos) return {address, ""};
+  const std::size_t bracket = address.starts_with('[') ? 1 : 0;
+  return {address.substr(bracket, colon - (2 * bracket)), address.substr(colon + 1)};
+}
+
+Connection::Connection(std::shared_ptr<Loop> loop, tcp::socket socket, SSL_CTX& context,
+                       std::optional<Peer> server)
+    : loop_(std::move(loop)),
+      socket_(std::move(socket)),
+      timer_(loop_->io),
+      tls_(context, !server),
+      received_(kFirstReadBytes, '\0'),
+      server_(std::move(server)) {}
+
+void Connection::Serve(const Methods& methods) {
+  methods_ = &methods;
+  loop_->connections.insert(shared_from_this());
+  WakeBy(created_ + kHandshakeTimeout);
+  Begin();
+}
+
+void Connection::Connect() {
+  loop_->connections.insert(shared_from_this());
+  WakeBy(created_ + kHandshakeTimeout);
+  const auto connect = [this, self = shared_from_this()](const auto& endpoints) {
+    asio::async_connect(socket_, endpoints, [this, self](std::error_code error, const auto&) {
+      if (error) return Close(Unreachable(error.message()));
+      if (!closed_) Begin();
+    });
+  };
+  const auto [host, port] = SplitAddress(server_->address);
+  auto resolver = std::make_shared<tcp::resolver>(loop_->io);
+  // A numeric address is resolved here, so that it never waits behind a slow name.
+  std::error_code not_numeric;
+  const auto numeric = resolver->resolve(host, port, tcp::resolver::numeric_host, not_numeric);
+  if (!not_numeric) return connect(numeric);
+  resolver->async_resolve(host, port, tcp::resolver::numeric_service,
+                          [this, resolver, connect](std::error_code error, const auto& endpoints) {
+                            if (error) return Close(Unreachable(error.message()));
+                            if (!closed_) connect(endpoints);
+                          });
+}
+
+void Connection::Begin() {
+  Tune(socket_);
+  if (const Status started = Receive({}); !started) return Close(started.error());
+  Read();
+}
+
+void Connection::Read() {
+  socket_.async_read_some(asio::buffer(received_), [this, self = shared_from_this()](
+                                                       std::error_code error, std::size_t bytes) {
+    if (closed_) return;
+    if (error) return Close(Unreachable(error.message()));
+    if (const Status taken = Receive({received_.data(), bytes}); !taken) {
+      return Close(taken.error());
+    }
+    if (bytes == received_.size() && bytes < kBatchBytes) received_.resize(2 * bytes);
+    Read();
+  });
+}
+
+Status Connection::Receive(std::string_view ciphertext) {
+  const bool shaking_hands = !tls_.peer_role();
+  const Status received = tls_.Receive(ciphertext, [this](std::string_view plaintext) {
+    return inbox_.Feed(plaintext, [this](Incoming message) {
+      server_ ? OnReply(std::move(message)) : OnRequest(std::move(message));
+    });
+  });
+  if (!received) {
+    // The alert tells the peer why.
+    std::string alert;
+    tls_.TakeCiphertext(alert);
+    send(socket_.native_handle(), alert.data(), alert.size(), MSG_DONTWAIT | MSG_NOSIGNAL);
+    return std::unexpected(Unreachable(received.error().cause, received.error().remedy));
+  }
+  if (!shaking_hands) return {};
+  if (const auto role = tls_.peer_role(); server_ && role && role != server_->role) {
+    return std::unexpected(Unreachable(std::format("its certificate has the role {}, not {}",
+                                                   RoleName(*role), RoleName(server_->role))));
+  }
+  if (!flushing_) Flush();
+  return {};
+}
+
+void Connection::OnRequest(Incoming request) {
+  if (request.kind == Kind::kCancel) {
+    const auto entry = calls_.extract(request.id);
+    if (const auto call = entry ? entry.mapped().lock() : nullptr) call->Cancel();
+    return;
+  }
+  const auto body = request.attachment.owner;
+  auto call = std::make_shared<Call>(shared_from_this(), request.id, std::move(request.attachment));
+  calls_[request.id] = call;
+  const auto method = methods_->find(request.method);
+  if (method == methods_->end()) {
+    return call->Fail(Fail(code::kUnsupported, std::format("unknown request {}", request.method),
+                           "Run the same release on every member.")
+                          .error());
+  }
+  const Role role = tls_.peer_role().value_or(Role{});
+  if (!std::ranges::contains(method->second.allowed, role)) {
+    return call->Fail(Fail(code::kDenied, std::format("the role {} may not send {}", RoleName(role),
+                                                      request.method))
+                          .error());
+  }
+  method->second.handler(request.message, std::move(call));
+}
+
+void Connection::Answer(Outgoing reply) {
+  if (calls_.erase(reply.id) != 0) Enqueue(std::move(reply));
+}
+
+void Connection::Request(Outgoing request, Clock::time_point deadline, RawCallback done) {
+  pending_.emplace(request.id, Pending{deadline, std::move(done)});
+  last_request_ = Clock::now();
+  WakeBy(deadline);
+  Enqueue(std::move(request));
+}
+
+void Connection::OnReply(Incoming reply) {
+  const auto entry = pending_.extract(reply.id);
+  if (!entry) return;
+  const RawCallback& done = entry.mapped().done;
+  if (reply.kind == Kind::kReply) {
+    const auto body = reply.attachment.owner;
+    return done(Reply<std::string_view>{reply.message, std::move(reply.attachment)});
+  }
+  pb::Failure failure;
+  if (!failure.ParseFromString(reply.message)) {
+    return done(Fail(code::kProtocol, "the peer sent a malformed failure"));
+  }
+  done(Fail(failure.sqlstate(), failure.cause(), failure.remedy()));
+}
+
+void Connection::Abandon(std::uint64_t id, const Error& why) {
+  const auto entry = pending_.extract(id);
+  if (!entry) return;
+  if (!outbox_.Drop(id)) Enqueue({.kind = Kind::kCancel, .id = id});
+  entry.mapped().done(std::unexpected(why));
+}
+
+// The flush is posted, so that it takes everything that this turn of the loop adds.
+void Connection::Enqueue(Outgoing message) {
+  outbox_.Push(std::move(message));
+  if (flushing_ || !tls_.peer_role()) return;
+  flushing_ = true;
+  asio::post(loop_->io, [self = shared_from_this()] { self->Flush(); });
+}
+
+void Connection::Flush() {
+  if (closed_) return;
+  if (tls_.peer_role() && !outbox_.empty()) {
+    loop_->plaintext.clear();
+    outbox_.Drain(loop_->plaintext, kBatchBytes);
+    tls_.Encrypt(loop_->plaintext);
+  }
+  tls_.TakeCiphertext(sending_);
+  flushing_ = !sending_.empty();
+  if (!flushing_) return;
+  asio::async_write(
+      socket_, asio::buffer(sending_),
+      [](std::error_code error, std::size_t) { return error ? 0 : 2 * kBatchBytes; },
+      [this, self = shared_from_this()](std::error_code error, std::size_t) {
+        error ? Close(Unreachable(error.message())) : Flush();
+      });
+}
+
+// One timer serves all the deadlines, so most requests cost it nothing.
+void Connection::WakeBy(Clock::time_point time) {
+  if (time >= wake_at_) return;
+  wake_at_ = time;
+  timer_.expires_at(time);
+  timer_.async_wait([self = shared_from_this()](std::error_code error) {
+    if (!error && !self->closed_) self->OnTimer();
+  });
+}
+
+void Connection::OnTimer() {
+  const auto now = Clock::now();
+  wake_at_ = Clock::time_point::max();
+  auto next = now + kIdleTimeout;
+  if (!tls_.peer_role()) {
+    next = created_ + kHandshakeTimeout;
+    if (now >= next) return Close(Unreachable("the connection timed out"));
+  }
+  if (server_ && pending_.empty() && now >= last_request_ + kIdleTimeout) {
+    return Close(Unreachable("idle"));
+  }
+  std::vector<std::uint64_t> late;
+  for (const auto& [id, request] : pending_) {
+    if (request.deadline <= now) {
+      late.push_back(id);
+    } else {
+      next = std::min(next, request.deadline);
+    }
+  }
+  for (const std::uint64_t id : late) Abandon(id, Unreachable("no reply in time"));
+  if (server_ || !tls_.peer_role()) WakeBy(next);
+}
+
+void Connection::Close(const Error& why) {
+  if (std::exchange(closed_, true)) return;
+  const auto self = shared_from_this();
+  std::error_code ignored;
+  std::ignore = socket_.close(ignored);
+  timer_.cancel();
+  outbox_ = {};
+  loop_->connections.erase(self);
+  if (server_) loop_->clients.erase({server_->address, server_->role});
+  for (const auto& [id, request] : std::exchange(pending_, {})) request.done(std::unexpected(why));
+  for (const auto& [id, weak] : std::exchange(calls_, {})) {
+    if (const auto call = weak.lock()) call->Cancel();
+  }
+}
+
+Error Connection::Unreachable(std::string_view why, std::string remedy) const {
+  return {std::string(code::kUnavailable),
+          std::format("can't reach {}: {}", server_ ? server_->address : "a client", why),
+          std::move(remedy)};
+}
+
+}  // namespace shellcube::net

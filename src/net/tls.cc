@@ -1,0 +1,114 @@
+#include "net/tls.h"
+
+#include <openssl/err.h>
+#include <openssl/ssl.h>
+#include <openssl/x509.h>
+
+#include <algorithm>
+#include <format>
+
+namespace shellcube::net {
+namespace {
+
+constexpr std::array<std::string_view, 5> kRoleNames = {"admin", "node", "gateway", "controller",
+                                                        "catalog"};
+
+std::string TakeOpenSslError() {
+  const char* reason = ERR_reason_error_string(ERR_peek_last_error());
+  ERR_clear_error();
+  return reason != nullptr ? reason : "closed";
+}
+
+Result<std::shared_ptr<SSL_CTX>> Load(const Credentials& files) {
+  const std::shared_ptr<SSL_CTX> context(SSL_CTX_new(TLS_method()), SSL_CTX_free);
+  SSL_CTX* raw = context.get();
+  SSL_CTX_set_min_proto_version(raw, TLS1_3_VERSION);
+  SSL_CTX_set_ciphersuites(raw, "TLS_AES_128_GCM_SHA256:TLS_AES_256_GCM_SHA384");
+  SSL_CTX_set_verify(raw, SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, nullptr);
+  SSL_CTX_set_num_tickets(raw, 0);
+  SSL_CTX_set_mode(raw, SSL_MODE_RELEASE_BUFFERS);
+  if (SSL_CTX_load_verify_file(raw, files.authority.c_str()) != 1 ||
+      SSL_CTX_use_certificate_chain_file(raw, files.certificate.c_str()) != 1 ||
+      SSL_CTX_use_PrivateKey_file(raw, files.key.c_str(), SSL_FILETYPE_PEM) != 1 ||
+      SSL_CTX_check_private_key(raw) != 1) {
+    return Fail(code::kDenied,
+                std::format("can't use {} with {} and {}: {}", files.certificate.string(),
+                            files.key.string(), files.authority.string(), TakeOpenSslError()),
+                "Check that this user can read the cluster's credentials.");
+  }
+  return context;
+}
+
+Result<Role> RoleOf(const X509& certificate) {
+  std::array<char, 32> unit{};
+  X509_NAME_get_text_by_NID(X509_get_subject_name(&certificate), NID_organizationalUnitName,
+                            unit.data(), unit.size());
+  const auto* found = std::ranges::find(kRoleNames, std::string_view(unit.data()));
+  if (found == kRoleNames.end()) return Fail(code::kDenied, "its certificate names no role");
+  return static_cast<Role>(found - kRoleNames.begin());
+}
+
+}  // namespace
+
+std::string_view RoleName(Role role) { return kRoleNames.at(std::to_underlying(role)); }
+
+Result<std::shared_ptr<SSL_CTX>> TlsContext::Current() {
+  std::error_code ignored;  // Load reports it.
+  const std::array written = {last_write_time(credentials_.authority, ignored),
+                              last_write_time(credentials_.certificate, ignored),
+                              last_write_time(credentials_.key, ignored)};
+  const std::scoped_lock lock(mutex_);
+  if (context_ && written == written_) return context_;
+  auto loaded = Load(credentials_);
+  if (!loaded) return context_ ? context_ : loaded;
+  written_ = written;
+  return context_ = *loaded;
+}
+
+TlsSession::TlsSession(SSL_CTX& context, bool is_server) : ssl_(SSL_new(&context), SSL_free) {
+  SSL_set_bio(ssl_.get(), BIO_new(BIO_s_mem()), BIO_new(BIO_s_mem()));
+  (is_server ? SSL_set_accept_state : SSL_set_connect_state)(ssl_.get());
+}
+
+Status TlsSession::Receive(std::string_view ciphertext,
+                           absl::FunctionRef<Status(std::string_view)> deliver) {
+  BIO* input = SSL_get_rbio(ssl_.get());
+  BIO_write(input, ciphertext.data(), static_cast<int>(ciphertext.size()));
+  if (!peer_role_) {
+    ERR_clear_error();
+    if (const int done = SSL_do_handshake(ssl_.get()); done != 1) return Check(done);
+    peer_role_ = SC_TRY(RoleOf(*SSL_get0_peer_certificate(ssl_.get())));
+  }
+  std::array<char, SSL3_RT_MAX_PLAIN_LENGTH> record;  // NOLINT(*-member-init)
+  while (BIO_ctrl_pending(input) != 0) {
+    const int bytes = SSL_read(ssl_.get(), record.data(), record.size());
+    if (bytes <= 0) return Check(bytes);
+    SC_TRY(deliver({record.data(), static_cast<std::size_t>(bytes)}));
+  }
+  return {};
+}
+
+void TlsSession::Encrypt(std::string_view plaintext) {
+  const int bytes = static_cast<int>(plaintext.size());
+  SC_CHECK(SSL_write(ssl_.get(), plaintext.data(), bytes) == bytes);
+}
+
+void TlsSession::TakeCiphertext(std::string& out) {
+  BIO* output = SSL_get_wbio(ssl_.get());
+  const std::size_t bytes = BIO_ctrl_pending(output);
+  out.resize_and_overwrite(bytes, [&](char* data, std::size_t) {
+    BIO_read(output, data, static_cast<int>(bytes));
+    return bytes;
+  });
+}
+
+Status TlsSession::Check(int returned) const {
+  if (SSL_want_read(ssl_.get()) && returned < 0) return {};
+  const auto verdict = SSL_get_verify_result(ssl_.get());
+  const std::string reason = TakeOpenSslError();
+  return Fail(code::kUnavailable,
+              "TLS: " + (verdict == X509_V_OK ? reason : X509_verify_cert_error_string(verdict)),
+              "Check that both members' certificates are current and from this cluster.");
+}
+
+}  // namespace shellcube::net

@@ -1,0 +1,141 @@
+#include "net/rpc.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <future>
+#include <latch>
+
+#include "net/test_authority.h"
+#include "proto/state.pb.h"
+
+namespace shellcube::net {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::HasSubstr;
+
+// pb::Node is echoed, pb::File is held, and pb::Shard is dropped.
+class RpcTest : public testing::Test {
+ protected:
+  RpcTest() {
+    server_->Handle<pb::Node>({Role::kGateway}, [](const pb::Node& node, const auto& call) {
+      if (node.draining()) return call->Fail({"22000", "the cause", "The remedy."});
+      call->Respond(node, call->attachment());
+    });
+    server_->Handle<pb::File>({Role::kGateway}, [this](const pb::File&, const auto& call) {
+      call->OnCancel([this, call] { cancelled_.count_down(); });
+      held_.count_down();
+    });
+    server_->Handle<pb::Shard>({Role::kGateway}, [](const pb::Shard&, const auto&) {});
+    address_ = ListenOnLoopback(*server_);
+  }
+
+  Error ErrorOf(Network& client, const google::protobuf::Message& request) {
+    return client.Ask<pb::Node>(address_, request, {}, 30s).error_or(Error{});
+  }
+
+  std::function<void()> Hold(std::chrono::milliseconds timeout) {
+    auto cancel = client_->Send<pb::Node>(address_, pb::File(), {}, timeout, [this](auto reply) {
+      outcome_.set_value(reply.error_or(Error{}));
+    });
+    held_.wait();
+    return cancel;
+  }
+
+  std::latch held_{1};
+  std::latch cancelled_{1};
+  std::promise<Error> outcome_;
+  TestAuthority authority_;
+  std::unique_ptr<Network> server_ = authority_.Join("node");
+  std::unique_ptr<Network> client_ = authority_.Join("gateway");
+  std::string address_;
+};
+
+TEST_F(RpcTest, ConcurrentRequestsOfEverySizeGetTheirOwnReplies) {
+  constexpr std::uint32_t kRequests = 200;
+  std::latch done(kRequests);
+  for (std::uint32_t i = 0; i < kRequests; ++i) {
+    pb::Node request;
+    request.set_id(i);
+    const Bytes sent = Bytes::Own(std::string(std::size_t{i} * i * 13, static_cast<char>(i)));
+    client_->Send<pb::Node>(address_, request, sent, 60s, [&done, i, sent](auto reply) {
+      EXPECT_TRUE(reply && reply->message.id() == i && reply->attachment.view == sent.view);
+      done.count_down();
+    });
+  }
+  done.wait();
+}
+
+TEST_F(RpcTest, HostNamesAreResolved) {
+  const std::string address = std::format("localhost:{}", server_->port());
+  EXPECT_TRUE(client_->Ask<pb::Node>(address, pb::Node(), {}, 30s));
+}
+
+TEST_F(RpcTest, FailuresArriveWhole) {
+  pb::Node request;
+  request.set_draining(true);
+  EXPECT_EQ(ErrorOf(*client_, request).Text(), "the cause. The remedy.");
+  EXPECT_TRUE(ErrorOf(*client_, pb::Shard()).Is(code::kUnavailable));
+  EXPECT_TRUE(ErrorOf(*client_, pb::State()).Is(code::kUnsupported));
+}
+
+TEST_F(RpcTest, CancellingReachesTheServer) {
+  Hold(60s)();
+  cancelled_.wait();
+  EXPECT_TRUE(outcome_.get_future().get().Is(code::kCancelled));
+}
+
+TEST_F(RpcTest, TimingOutReachesTheServer) {
+  ASSERT_EQ(ErrorOf(*client_, pb::Node()).cause, "");
+  Hold(500ms);
+  cancelled_.wait();
+  EXPECT_TRUE(outcome_.get_future().get().Is(code::kUnavailable));
+}
+
+TEST_F(RpcTest, AStoppedServerFailsOpenAndLaterRequests) {
+  Hold(60s);
+  server_->Stop();
+  EXPECT_TRUE(outcome_.get_future().get().Is(code::kUnavailable));
+  EXPECT_THAT(ErrorOf(*client_, pb::Node()).cause, HasSubstr(address_));
+  client_->Stop();
+  EXPECT_THAT(ErrorOf(*client_, pb::Node()).cause, HasSubstr("stopping"));
+}
+
+TEST_F(RpcTest, BothSidesCheckRoles) {
+  EXPECT_TRUE(ErrorOf(*authority_.Join("admin"), pb::Node()).Is(code::kDenied));
+  EXPECT_TRUE(ErrorOf(*authority_.Join("guest"), pb::Node()).Is(code::kUnavailable));
+  const auto reply = client_->Ask<pb::Node>({address_, Role::kController}, pb::Node(), {}, 30s);
+  EXPECT_THAT(reply.error_or(Error{}).cause, HasSubstr("role node, not controller"));
+}
+
+TEST_F(RpcTest, BothSidesRefuseAnotherClustersCertificate) {
+  const TestAuthority other;
+  EXPECT_THAT(ErrorOf(*other.Join("gateway"), pb::Node()).cause, HasSubstr("TLS"));
+  Credentials trusting = other.Issue("gateway", "gateway");
+  trusting.authority = authority_.Issue("unused", "node").authority;
+  EXPECT_TRUE(ErrorOf(*Network::Create(trusting, 1).value(), pb::Node()).Is(code::kUnavailable));
+}
+
+TEST_F(RpcTest, ANewCertificateServesNewConnectionsOnly) {
+  ASSERT_EQ(ErrorOf(*client_, pb::Node()).cause, "");
+  std::ignore = authority_.Issue("node", "controller");
+  EXPECT_TRUE(client_->Ask<pb::Node>({address_, Role::kController}, pb::Node(), {}, 30s));
+  EXPECT_EQ(ErrorOf(*client_, pb::Node()).cause, "");
+}
+
+TEST_F(RpcTest, AnOversizedRequestIsRefusedUnread) {
+  const Bytes huge{.view = {address_.data(), kMaxAttachmentBytes + 1}};
+  const auto reply = client_->Ask<pb::Node>(address_, pb::Node(), huge, 30s);
+  EXPECT_TRUE(reply.error_or(Error{}).Is(code::kLimit));
+}
+
+TEST_F(RpcTest, TimersRunUnlessCancelled) {
+  client_->After(1h, [] { ADD_FAILURE(); });
+  client_->After(200ms, [] { ADD_FAILURE(); })();
+  client_->After(250ms, [this] { held_.count_down(); });
+  held_.wait();
+}
+
+}  // namespace
+}  // namespace shellcube::net
