@@ -1,2 +1,3 @@
-shellcube_library(cli sc_load CLI11::CLI11 indicators::indicators)
-shellcube_program(shellcube sc_cli)
+shellcube_library(cli sc_load CLI11::CLI11 indicators::indicators PkgConfig::libpq)
+# Commands register themselves, so nothing refers to their files.
+shellcube_program(shellcube "$<LINK_LIBRARY:WHOLE_ARCHIVE,sc_cli>")

@@ -1,1 +1,5 @@
-shellcube_library(cluster sc_net sc_cube CURL::libcurl nlohmann_json::nlohmann_json)
+shellcube_library(cluster sc_net sc_cube CURL::libcurl nlohmann_json::nlohmann_json prometheus-cpp::core CLI11::CLI11)
+cmake_path(GET OPENSSL_INCLUDE_DIR PARENT_PATH environment)
+set_source_files_properties(process.cc PROPERTIES
+                            COMPILE_DEFINITIONS SHELLCUBE_BUILD_ENVIRONMENT="${environment}")
+target_compile_definitions(sc_cluster PUBLIC SHELLCUBE_VERSION="${PROJECT_VERSION}")

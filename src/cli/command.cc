@@ -1,0 +1,100 @@
+#include "cli/command.h"
+
+#include <spdlog/sinks/stdout_sinks.h>
+#include <spdlog/spdlog.h>
+
+#include <cstdio>
+#include <cstdlib>
+#include <map>
+#include <memory>
+#include <print>
+
+#include "cluster/process.h"
+
+namespace shellcube::cli {
+namespace {
+
+std::map<std::string, const Command*>& Commands() {
+  static std::map<std::string, const Command*> commands;
+  return commands;
+}
+
+// The parent of the command called `name`: the program, or a group such as "node".
+CLI::App& ParentOf(CLI::App& program, const std::string& name) {
+  const std::size_t space = name.find(' ');
+  if (space == std::string::npos) return program;
+  const std::string word = name.substr(0, space);
+  CLI::App* group = program.get_subcommand_no_throw(word);
+  if (group == nullptr) group = program.add_subcommand(word)->require_subcommand(1);
+  const std::string& listed = group->get_description();
+  group->description((listed.empty() ? "" : listed + ", ") + name.substr(space + 1));
+  return *group;
+}
+
+// Standard output is for results, so the libraries' warnings go to standard error.
+void LogPlainly() {
+  const char* level = std::getenv("SHELLCUBE_LOG_LEVEL");
+  spdlog::set_default_logger(spdlog::stderr_logger_mt("shellcube"));
+  spdlog::set_pattern("%l: %v");
+  spdlog::set_level(spdlog::level::from_str(level != nullptr ? level : "warning"));
+}
+
+Status Perform(const Action& action) {
+  try {
+    return action();
+  } catch (const std::filesystem::filesystem_error& error) {
+    return Fail(code::kIo, error.what());
+  }
+}
+
+}  // namespace
+
+Command::Command(std::string name, std::string summary, std::function<Action(CLI::App&)> declare)
+    : name_(std::move(name)), summary_(std::move(summary)), declare_(std::move(declare)) {
+  SC_CHECK(Commands().emplace(name_, this).second);
+}
+
+Command::Command(std::string name, std::string summary,
+                 std::function<ClusterAction(CLI::App&)> declare)
+    : Command(std::move(name), std::move(summary),
+              [declare = std::move(declare)](CLI::App& app) -> Action {
+                auto folder = std::make_shared<std::filesystem::path>();
+                AddClusterOption(app, *folder);
+                return [folder, action = declare(app)] {
+                  return cluster::Config::Load(*folder).and_then(action);
+                };
+              }) {}
+
+int Command::Main(int argc, char** argv) {
+  CLI::App program("Shellcube: exact OLAP over hierarchical facts, on one machine or a thousand.",
+                   "shellcube");
+  program.set_version_flag("--version", SHELLCUBE_VERSION);
+  program.require_subcommand(0, 1);
+  std::map<const CLI::App*, Action> actions;
+  for (const auto& [name, command] : Commands()) {
+    CLI::App* app =
+        ParentOf(program, name).add_subcommand(name.substr(name.find(' ') + 1), command->summary_);
+    actions[app] = command->declare_(*app);
+  }
+  CLI11_PARSE(program, argc, argv);
+
+  LogPlainly();
+  cluster::PrepareProcess();
+  for (const auto& [app, action] : actions) {
+    if (!app->parsed()) continue;
+    const Status outcome = Perform(action);
+    if (!outcome) std::println(stderr, "error: {}", outcome.error().Text());
+    return outcome ? 0 : 1;
+  }
+  std::print(stderr, "{}", program.help());
+  return 2;
+}
+
+void AddClusterOption(CLI::App& app, std::filesystem::path& folder) {
+  app.add_option("--cluster", folder, "The folder with the cluster's addresses and credentials")
+      ->envname("SHELLCUBE_CLUSTER")
+      ->type_name("DIR")
+      ->required();
+}
+
+}  // namespace shellcube::cli

@@ -1,0 +1,37 @@
+// A cluster's certificate authority, and the certificates that it issues to each role.
+#pragma once
+
+#include <chrono>
+#include <cstddef>
+#include <filesystem>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/error.h"
+#include "net/rpc.h"
+
+namespace shellcube::net {
+
+// etcd admits only clients whose certificate carries this name.
+inline constexpr std::string_view kCatalogClientName = "catalog-client.shellcube.invalid";
+
+// The subject of PostgreSQL's server certificate. It is no member's role, and opens no door.
+inline constexpr std::string_view kSqlSubject = "sql";
+
+// Where the files of `subject` lie in `folder`. A subject is a role's name, or kSqlSubject.
+Credentials CredentialsIn(const std::filesystem::path& folder, std::string_view subject);
+
+// Gives every subject a certificate, valid for two years, for `hosts` and the loopback addresses.
+// The authority and any keys that `folder` already has are kept, so calling it again renews the
+// certificates under running members.
+Status IssueCertificates(const std::filesystem::path& folder,
+                         const std::vector<std::string>& hosts = {});
+
+// Negative once the certificate has expired.
+Result<std::chrono::days> DaysLeft(const std::filesystem::path& certificate);
+
+// Twice `bytes` hexadecimal digits, fit for a secret.
+std::string RandomHex(std::size_t bytes);
+
+}  // namespace shellcube::net
