@@ -32,7 +32,8 @@ class Mapping {
   std::atomic<bool> intact_ = true;
 };
 
-// Failures are code::kDiskFull, code::kNotFound or code::kIo. Thread-safety: any thread.
+// Failures are code::kDiskFull, code::kNotFound, code::kIo or, when the process is out of
+// descriptors or memory, code::kOverloaded. Thread-safety: any thread.
 class FileSystem {
  public:
   using Path = std::filesystem::path;

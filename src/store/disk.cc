@@ -1,0 +1,236 @@
+#include "store/disk.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <format>
+#include <ranges>
+
+namespace shellcube::store {
+namespace {
+
+constexpr std::string_view kFolder = "files-v1";
+constexpr std::string_view kTemporary = ".partial";
+
+std::unexpected<Error> NotHere(const Digest& digest) {
+  return Fail(code::kNotFound, std::format("file {} is not on this node", digest.Hex()));
+}
+
+}  // namespace
+
+Disk::Disk(std::filesystem::path root, FileSystem& file_system, Listener listener)
+    : root_(std::move(root)),
+      folder_(root_ / kFolder),
+      file_system_(file_system),
+      listener_(std::move(listener)) {}
+
+Status Disk::Exclusively(const std::function<Status()>& work) {
+  std::unique_lock lock(names_mutex_);
+  Status status = work();
+  const auto dropped = std::exchange(dropped_, {});
+  lock.unlock();
+  for (const auto& [digest, drop] : dropped) listener_(digest, drop);
+  return status;
+}
+
+// Takes the disk out of use if `status` is its fault.
+Status Disk::Observe(Status status) {
+  if (status || status.error().Is(code::kOverloaded)) return status;
+  if (status.error().Is(code::kDiskFull)) {
+    free_bytes_ = 0;
+    return status;
+  }
+  return Exclusively([&] {
+    if (healthy()) spdlog::error("disk {} is out of use: {}", root_.string(), status.error().cause);
+    for (const FileName& name : Files()) Forget(name.digest, Drop::kLost);
+    const std::scoped_lock lock(mutex_);
+    failure_ = status.error().cause;
+    return status;
+  });
+}
+
+void Disk::Check() {
+  (void)Observe(Exclusively([&]() -> Status {
+    if (!healthy()) SC_TRY(Revive());
+    SC_TRY(Reconcile());
+    free_bytes_ = SC_TRY(file_system_.FreeBytes(folder_));
+    const std::scoped_lock lock(mutex_);
+    failure_.clear();
+    return {};
+  }));
+}
+
+Status Disk::Revive() {
+  SC_TRY(file_system_.MakeFolder(folder_));
+  const auto probe = folder_ / std::format("probe{}", kTemporary);
+  // A full disk can still be read.
+  if (Status wrote = file_system_.Write(probe, "probe");
+      !wrote && !wrote.error().Is(code::kDiskFull)) {
+    return wrote;
+  }
+  for (const auto& entry : SC_TRY(file_system_.List(folder_))) {
+    if (entry.name.ends_with(kTemporary)) SC_TRY(file_system_.Remove(folder_ / entry.name));
+  }
+  // A process that crashed may have left names that aren't durable yet.
+  return file_system_.SyncFolder(folder_);
+}
+
+Status Disk::Reconcile() {
+  absl::flat_hash_map<Digest, FileName> found;
+  for (const auto& entry : SC_TRY(file_system_.List(folder_))) {
+    const auto name = FileName::Parse(entry.name);
+    if (!name || name->damaged) continue;
+    if (name->bytes != entry.bytes) {
+      SC_TRY(Quarantine(*name));
+    } else if (FileName& best = found.try_emplace(name->digest, *name).first->second;
+               name->change > best.change) {
+      best = *name;
+    }
+  }
+  for (const FileName& name : Files()) {
+    if (!found.contains(name.digest)) Forget(name.digest, Drop::kLost);
+  }
+  const std::scoped_lock lock(mutex_);
+  files_ = std::move(found);
+  return {};
+}
+
+Status Disk::Write(const FileName& name, std::string_view bytes) {
+  const auto temporary = folder_ / std::format("{}{}", ++temporaries_, kTemporary);
+  Status status = file_system_.Write(temporary, bytes);
+  if (status) status = Exclusively([&] { return Install(temporary, name); });
+  if (status) status = file_system_.SyncFolder(folder_);
+  if (!status) (void)file_system_.Remove(temporary);
+  return Observe(std::move(status));
+}
+
+Status Disk::Install(const std::filesystem::path& temporary, const FileName& name) {
+  if (const auto present = Find(name.digest)) {
+    SC_TRY(file_system_.Rename(temporary, PathOf(*present)));
+    return RaiseTag(*present, name.change);
+  }
+  SC_TRY(file_system_.Rename(temporary, PathOf(name)));
+  Remember(name);
+  return {};
+}
+
+Status Disk::RaiseTag(FileName name, std::uint64_t change) {
+  if (name.change >= change) return {};
+  const auto from = PathOf(name);
+  name.change = change;
+  SC_TRY(file_system_.Rename(from, PathOf(name)));
+  Remember(name);
+  return {};
+}
+
+Status Disk::Retag(const Digest& digest, std::uint64_t change) {
+  SC_TRY(Exclusively([&]() -> Status {
+    const auto name = Find(digest);
+    if (!name) return NotHere(digest);
+    return RaiseTag(*name, change);
+  }));
+  // Even with the tag unchanged, whoever set it may not have synced yet.
+  return Observe(file_system_.SyncFolder(folder_));
+}
+
+Result<std::shared_ptr<const Mapping>> Disk::Map(const Digest& digest) {
+  std::shared_ptr<const Mapping> mapping;
+  SC_TRY(Exclusively([&]() -> Status {
+    const auto name = Find(digest);
+    if (!name) return NotHere(digest);
+    auto mapped = file_system_.Map(PathOf(*name));
+    if (!mapped && !mapped.error().Is(code::kOverloaded)) Forget(digest, Drop::kLost);
+    mapping = SC_TRY(std::move(mapped));
+    return {};
+  }));
+  return mapping;
+}
+
+void Disk::SetAside(const Digest& digest) {
+  (void)Observe(Exclusively([&] {
+    const auto name = Find(digest);
+    return name ? Quarantine(*name) : Status();
+  }));
+}
+
+Status Disk::Quarantine(FileName name) {
+  const auto from = PathOf(name);
+  spdlog::error("{} is damaged, and is set aside", from.string());
+  Forget(name.digest, Drop::kDamaged);
+  name.damaged = true;
+  return file_system_.Rename(from, PathOf(name));
+}
+
+Result<Bytes> Disk::Spill(std::string_view bytes) { return file_system_.Spill(folder_, bytes); }
+
+Result<std::vector<FileName>> Disk::ListFolder() {
+  std::vector<FileName> names;
+  for (const auto& entry : SC_TRY(file_system_.List(folder_))) {
+    if (const auto name = FileName::Parse(entry.name)) names.push_back(*name);
+  }
+  return names;
+}
+
+void Disk::Clean(const absl::flat_hash_set<Digest>& keep, std::uint64_t horizon,
+                 pb::CleanResponse& response) {
+  const auto clean = [&]() -> Status {
+    bool removed = false;
+    for (const FileName& name : SC_TRY(ListFolder())) {
+      // A damaged copy stays until a good one is here, in case it is the last that anyone has.
+      const bool replaced = name.damaged && Find(name.digest);
+      if (!replaced && (keep.contains(name.digest) || name.change >= horizon)) continue;
+      SC_TRY(Exclusively([&]() -> Status {
+        // Retagging renames a file, so this name can't be that of one retagged since the listing.
+        SC_TRY(file_system_.Remove(PathOf(name)));
+        if (Find(name.digest) == name) Forget(name.digest, Drop::kDeleted);
+        return {};
+      }));
+      removed = true;
+      response.set_files(response.files() + 1);
+      response.set_bytes(response.bytes() + name.bytes);
+    }
+    return removed ? file_system_.SyncFolder(folder_) : Status();
+  };
+  if (!healthy() || !Observe(clean())) response.set_complete(false);
+}
+
+void Disk::Remember(const FileName& name) {
+  const std::scoped_lock lock(mutex_);
+  files_[name.digest] = name;
+}
+
+void Disk::Forget(const Digest& digest, Drop drop) {
+  dropped_.emplace_back(digest, drop);
+  const std::scoped_lock lock(mutex_);
+  files_.erase(digest);
+}
+
+std::optional<FileName> Disk::Find(const Digest& digest) const {
+  const std::scoped_lock lock(mutex_);
+  const auto found = files_.find(digest);
+  return found == files_.end() ? std::nullopt : std::optional(found->second);
+}
+
+std::vector<FileName> Disk::Files() const {
+  const std::scoped_lock lock(mutex_);
+  return files_ | std::views::values | std::ranges::to<std::vector>();
+}
+
+bool Disk::healthy() const {
+  const std::scoped_lock lock(mutex_);
+  return failure_.empty();
+}
+
+pb::DiskStatus Disk::Describe() const {
+  pb::DiskStatus status;
+  status.set_path(root_.string());
+  status.set_bytes_read(bytes_read_);
+  status.set_free_bytes(free_bytes_);
+  const std::scoped_lock lock(mutex_);
+  for (const auto& [digest, name] : files_) status.set_bytes(status.bytes() + name.bytes);
+  status.set_files(files_.size());
+  status.set_failure(failure_);
+  return status;
+}
+
+}  // namespace shellcube::store

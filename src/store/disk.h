@@ -1,0 +1,83 @@
+// One disk's folder of files.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
+
+#include <atomic>
+#include <functional>
+#include <mutex>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "proto/node.pb.h"
+#include "store/file_name.h"
+#include "store/file_system.h"
+
+namespace shellcube::store {
+
+// An I/O error takes the disk out of use, with all its files, until Check finds it working.
+// Thread-safety: any thread. The const methods never wait for the disk.
+class Disk {
+ public:
+  enum class Drop : std::uint8_t { kDeleted, kLost, kDamaged };
+  // Called with no lock held.
+  using Listener = std::function<void(const Digest&, Drop)>;
+
+  Disk(std::filesystem::path root, FileSystem& file_system, Listener listener);
+
+  // Makes the list of files agree with the folder.
+  void Check();
+
+  Status Write(const FileName& name, std::string_view bytes);
+  Status Retag(const Digest& digest, std::uint64_t change);
+  Result<std::shared_ptr<const Mapping>> Map(const Digest& digest);
+  void SetAside(const Digest& digest);
+  Result<Bytes> Spill(std::string_view bytes);
+
+  // Adds what it deletes to `response`.
+  void Clean(const absl::flat_hash_set<Digest>& keep, std::uint64_t horizon,
+             pb::CleanResponse& response);
+
+  void CountRead(std::uint64_t bytes) { bytes_read_.fetch_add(bytes, std::memory_order_relaxed); }
+
+  [[nodiscard]] std::optional<FileName> Find(const Digest& digest) const;
+  [[nodiscard]] std::vector<FileName> Files() const;
+  [[nodiscard]] bool healthy() const;
+  [[nodiscard]] std::uint64_t free_bytes() const { return free_bytes_; }
+  [[nodiscard]] pb::DiskStatus Describe() const;
+
+ private:
+  // Runs `work` with the folder's names to itself, and then tells the listener what it dropped.
+  Status Exclusively(const std::function<Status()>& work);
+  Status Observe(Status status);
+  Status Revive();
+  Status Reconcile();
+  Status Install(const std::filesystem::path& temporary, const FileName& name);
+  Status RaiseTag(FileName name, std::uint64_t change);
+  Status Quarantine(FileName name);
+  Result<std::vector<FileName>> ListFolder();
+  void Remember(const FileName& name);
+  void Forget(const Digest& digest, Drop drop);
+  [[nodiscard]] std::filesystem::path PathOf(const FileName& name) const {
+    return folder_ / name.Text();
+  }
+
+  const std::filesystem::path root_;
+  const std::filesystem::path folder_;
+  FileSystem& file_system_;
+  const Listener listener_;
+  std::atomic<std::uint64_t> bytes_read_ = 0;
+  std::atomic<std::uint64_t> free_bytes_ = 0;
+  std::atomic<std::uint64_t> temporaries_ = 0;
+
+  std::mutex names_mutex_;  // Held while names in the folder change or are read. Taken first.
+  std::vector<std::pair<Digest, Drop>> dropped_;
+
+  mutable std::mutex mutex_;  // Never held across I/O.
+  absl::flat_hash_map<Digest, FileName> files_;
+  std::string failure_ = "not checked yet";
+};
+
+}  // namespace shellcube::store

@@ -1,0 +1,132 @@
+#include "store/file_system.h"
+
+#include <absl/cleanup/cleanup.h>
+#include <fcntl.h>
+#include <unistd.h>
+
+#include <cerrno>
+#include <format>
+#include <system_error>
+
+#include "store/guarded_mapping.h"
+
+namespace shellcube::store {
+namespace {
+
+namespace fs = std::filesystem;
+
+std::unexpected<Error> Failure(std::string_view verb, const fs::path& path, int number = errno) {
+  std::string cause =
+      std::format("can't {} {}: {}", verb, path.string(), std::generic_category().message(number));
+  switch (number) {
+    case ENOSPC:
+    case EDQUOT:
+    case EFBIG:
+      return Fail(code::kDiskFull, std::move(cause), "Free some space, or add nodes.");
+    case ENOENT:
+      return Fail(code::kNotFound, std::move(cause));
+    case EMFILE:
+    case ENFILE:
+    case ENOMEM:
+      return Fail(code::kOverloaded, std::move(cause), "Raise the process's limits.");
+    default:
+      return Fail(code::kIo, std::move(cause), "Check the disk.");
+  }
+}
+
+Status WriteAll(int descriptor, const fs::path& path, std::string_view bytes) {
+  while (!bytes.empty()) {
+    const ssize_t written = write(descriptor, bytes.data(), bytes.size());
+    if (written < 0 && errno != EINTR) return Failure("write", path);
+    if (written > 0) bytes.remove_prefix(written);
+  }
+  return {};
+}
+
+class PosixFileSystem final : public FileSystem {
+ public:
+  Status MakeFolder(const Path& folder) override {
+    std::error_code error;
+    const Path path = fs::absolute(folder, error);
+    if (fs::is_directory(path, error)) return {};
+    SC_TRY(MakeFolder(path.parent_path()));
+    fs::create_directory(path, error);
+    if (error) return Failure("create", path, error.value());
+    return SyncFolder(path.parent_path());
+  }
+
+  Result<std::vector<Entry>> List(const Path& folder) override {
+    std::vector<Entry> entries;
+    std::error_code error;
+    for (fs::directory_iterator entry(folder, error); !error && entry != fs::directory_iterator();
+         entry.increment(error)) {
+      std::error_code vanished;
+      const std::uint64_t bytes = entry->file_size(vanished);
+      if (!vanished) entries.push_back({.name = entry->path().filename(), .bytes = bytes});
+    }
+    if (error) return Failure("list", folder, error.value());
+    return entries;
+  }
+
+  Result<std::uint64_t> FreeBytes(const Path& folder) override {
+    std::error_code error;
+    const fs::space_info space = fs::space(folder, error);
+    if (error) return Failure("measure", folder, error.value());
+    return space.available;
+  }
+
+  Status Write(const Path& file, std::string_view bytes) override {
+    const int descriptor = open(file.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0600);
+    if (descriptor < 0) return Failure("create", file);
+    const absl::Cleanup closer = [descriptor] { close(descriptor); };
+    SC_TRY(WriteAll(descriptor, file, bytes));
+    if (fsync(descriptor) != 0) return Failure("sync", file);
+    return {};
+  }
+
+  Status Rename(const Path& from, const Path& to) override {
+    if (rename(from.c_str(), to.c_str()) != 0) return Failure("rename", from);
+    return {};
+  }
+
+  Status Remove(const Path& file) override {
+    if (unlink(file.c_str()) != 0 && errno != ENOENT) return Failure("remove", file);
+    return {};
+  }
+
+  Status SyncFolder(const Path& folder) override {
+    const int descriptor = open(folder.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC);
+    if (descriptor < 0) return Failure("open", folder);
+    const absl::Cleanup closer = [descriptor] { close(descriptor); };
+    if (fsync(descriptor) != 0) return Failure("sync", folder);
+    return {};
+  }
+
+  Result<std::shared_ptr<const Mapping>> Map(const Path& file) override {
+    const int descriptor = open(file.c_str(), O_RDONLY | O_CLOEXEC);
+    if (descriptor < 0) return Failure("open", file);
+    auto mapping = MapGuarded(descriptor, /*lease=*/true);
+    if (!mapping) return Failure("map", file);
+    return mapping;
+  }
+
+  Result<Bytes> Spill(const Path& folder, std::string_view bytes) override {
+    const int descriptor = open(folder.c_str(), O_RDWR | O_TMPFILE | O_CLOEXEC, 0600);
+    if (descriptor < 0) return Failure("create a file in", folder);
+    absl::Cleanup closer = [descriptor] { close(descriptor); };
+    SC_TRY(WriteAll(descriptor, folder, bytes));
+    std::move(closer).Cancel();
+    auto mapping = MapGuarded(descriptor, /*lease=*/false);
+    if (!mapping) return Failure("map a file in", folder);
+    return Bytes{.view = mapping->view(), .owner = mapping};
+  }
+};
+
+}  // namespace
+
+FileSystem& LocalFileSystem() {
+  static PosixFileSystem local;
+  return local;
+}
+
+}  // namespace shellcube::store

@@ -1,0 +1,125 @@
+#include "store/guarded_mapping.h"
+
+#include <fcntl.h>
+#include <sys/mman.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <array>
+#include <cerrno>
+#include <csignal>
+#include <mutex>
+#include <thread>
+
+namespace shellcube::store {
+namespace {
+
+class GuardedMapping;
+
+// Signal handlers can take no lock, so they find mappings here, by descriptor.
+constexpr int kMaxDescriptors = 1 << 16;
+constinit std::array<std::atomic<GuardedMapping*>, kMaxDescriptors> mappings{};
+constinit std::atomic<int> running_handlers = 0;
+constinit std::size_t page_bytes = 0;
+
+class GuardedMapping final : public Mapping {
+ public:
+  GuardedMapping(int descriptor, std::string_view view) : descriptor_(descriptor) {
+    view_ = view;
+    mappings[descriptor_] = this;
+  }
+  GuardedMapping(const GuardedMapping&) = delete;
+  GuardedMapping& operator=(const GuardedMapping&) = delete;
+
+  ~GuardedMapping() override {
+    mappings[descriptor_] = nullptr;
+    while (running_handlers > 0) std::this_thread::yield();
+    if (!view_.empty()) munmap(const_cast<char*>(view_.data()), view_.size());
+    close(descriptor_);
+  }
+
+  void Spoil() { intact_ = false; }
+
+ private:
+  int descriptor_;
+};
+
+bool ReplaceFaultedPage(const char* address) {
+  for (const auto& slot : mappings) {
+    GuardedMapping* mapping = slot;
+    if (mapping == nullptr) continue;
+    const std::string_view view = mapping->view();
+    if (address < view.data() || address >= view.data() + view.size()) continue;
+    mapping->Spoil();
+    const std::size_t start = (address - view.data()) / page_bytes * page_bytes;
+    // The rest goes too: on a dying disk each further page could take seconds to fail.
+    return mmap(const_cast<char*>(view.data()) + start, view.size() - start, PROT_READ,
+                MAP_PRIVATE | MAP_ANONYMOUS | MAP_FIXED, -1, 0) != MAP_FAILED;
+  }
+  return false;
+}
+
+void OnBusError(int number, siginfo_t* info, void* /*context*/) {
+  const int saved = errno;
+  ++running_handlers;
+  if (!ReplaceFaultedPage(static_cast<const char*>(info->si_addr))) {
+    (void)std::signal(number, SIG_DFL);
+    (void)std::raise(number);
+  }
+  --running_handlers;
+  errno = saved;
+}
+
+void OnLeaseBreak(int /*number*/, siginfo_t* info, void* /*context*/) {
+  if (info->si_fd < 0 || info->si_fd >= kMaxDescriptors) return;
+  const int saved = errno;
+  ++running_handlers;
+  if (GuardedMapping* mapping = mappings[info->si_fd]) {
+    mapping->Spoil();
+    fcntl(info->si_fd, F_SETLEASE, F_UNLCK);
+  }
+  --running_handlers;
+  errno = saved;
+}
+
+void InstallHandlers() {
+  page_bytes = sysconf(_SC_PAGESIZE);
+  struct sigaction action = {};
+  action.sa_flags = SA_SIGINFO | SA_RESTART;
+  action.sa_sigaction = OnBusError;
+  sigaction(SIGBUS, &action, nullptr);
+  action.sa_sigaction = OnLeaseBreak;
+  sigaction(SIGRTMIN, &action, nullptr);
+}
+
+std::nullptr_t CloseAfter(int descriptor, int reason) {
+  close(descriptor);
+  errno = reason;
+  return nullptr;
+}
+
+}  // namespace
+
+std::shared_ptr<const Mapping> MapGuarded(int descriptor, bool lease) {
+  static std::once_flag installed;
+  std::call_once(installed, InstallHandlers);
+
+  if (descriptor >= kMaxDescriptors) return CloseAfter(descriptor, EMFILE);
+  struct stat status = {};
+  if (fstat(descriptor, &status) != 0) return CloseAfter(descriptor, errno);
+  std::string_view view;
+  if (status.st_size > 0) {
+    void* address = mmap(nullptr, status.st_size, PROT_READ, MAP_SHARED, descriptor, 0);
+    if (address == MAP_FAILED) return CloseAfter(descriptor, errno);
+    view = {static_cast<const char*>(address), static_cast<std::size_t>(status.st_size)};
+  }
+  auto mapping = std::make_shared<GuardedMapping>(descriptor, view);
+  if (lease) {
+    fcntl(descriptor, F_SETSIG, SIGRTMIN);
+    // EAGAIN means that a writer has the file open. Any other failure means no leases here.
+    if (fcntl(descriptor, F_SETLEASE, F_RDLCK) != 0 && errno == EAGAIN) mapping->Spoil();
+  }
+  return mapping;
+}
+
+}  // namespace shellcube::store

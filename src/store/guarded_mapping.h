@@ -1,0 +1,19 @@
+// A mapped file that notices when its bytes may have changed under a reader.
+//
+// A failed read of a mapped page raises SIGBUS, and another program's write shows through at once,
+// after checksums were verified. The first is caught and the page replaced with zeros. The second
+// is seen coming: a read lease holds the writer up until this process has been told. Either way
+// Mapping::intact turns false before a wrong byte can be read.
+#pragma once
+
+#include <memory>
+
+#include "store/file_system.h"
+
+namespace shellcube::store {
+
+// Takes over `descriptor`, which is closed with the mapping. On failure, returns null and leaves
+// the reason in errno. A lease needs a descriptor opened for reading only.
+std::shared_ptr<const Mapping> MapGuarded(int descriptor, bool lease);
+
+}  // namespace shellcube::store

@@ -1,0 +1,207 @@
+#include "store/store.h"
+
+#include <absl/cleanup/cleanup.h>
+
+#include <algorithm>
+#include <format>
+#include <list>
+#include <set>
+#include <tuple>
+
+#include "base/file_digest.h"
+#include "base/random_id.h"
+#include "store/disk.h"
+
+namespace shellcube::store {
+namespace {
+
+std::unexpected<Error> NoDisk() {
+  return Fail(code::kIo, "the node has no working disk", "See `shellcube status`.");
+}
+
+}  // namespace
+
+class Store::Impl {
+ public:
+  Impl(const std::vector<std::filesystem::path>& roots, FileSystem& file_system) {
+    for (const auto& root : roots) {
+      disks.push_back(
+          std::make_unique<Disk>(root, file_system, std::bind_front(&Impl::Dropped, this)));
+    }
+  }
+
+  void Dropped(const Digest& digest, Disk::Drop drop) {
+    if (drop != Disk::Drop::kDeleted) incarnation = RandomId();
+    if (drop == Disk::Drop::kDamaged) ++damaged_files;
+    Notify(digest);
+  }
+
+  void Notify(const Digest& digest) const {
+    for (const auto& listener : listeners) listener(digest);
+  }
+
+  Result<OpenFile> Open(const Digest& digest) const {
+    for (std::size_t disk = 0; disk < disks.size(); ++disk) {
+      if (disks[disk]->Find(digest)) {
+        return OpenFile{.mapping = SC_TRY(disks[disk]->Map(digest)), .disk = disk};
+      }
+    }
+    return Fail(code::kNotFound, std::format("file {} is not on this node", digest.Hex()));
+  }
+
+  Result<OpenFile> OpenVerified(const Digest& digest) const {
+    OpenFile file = SC_TRY(Open(digest));
+    if (DigestOf(file.mapping->view()) == digest) return file;
+    disks[file.disk]->SetAside(digest);
+    return Fail(code::kCorrupt,
+                std::format("this node's copy of file {} is damaged", digest.Hex()));
+  }
+
+  Status Write(const FileName& name, std::string_view bytes) {
+    std::unique_lock lock(mutex);
+    const std::vector<Disk*> candidates = Rank(name.shard);
+    if (candidates.empty()) return NoDisk();
+    const auto reservation = writing.emplace(writing.end(), candidates.front(), name.shard);
+    lock.unlock();
+    const absl::Cleanup release = [&] {
+      const std::scoped_lock relock(mutex);
+      writing.erase(reservation);
+    };
+
+    Status status;
+    for (Disk* disk : candidates) {
+      status = disk->Write(name, bytes);
+      if (status) break;
+    }
+    return status;
+  }
+
+  std::vector<std::unique_ptr<Disk>> disks;
+  std::vector<std::function<void(const Digest&)>> listeners;
+  std::atomic<std::uint64_t> incarnation = RandomId();
+  std::atomic<std::uint64_t> damaged_files = 0;
+  std::atomic<std::uint64_t> rows_scanned = 0;
+
+ private:
+  // The shard's own disk, then those with the fewest shards of its table and kind. Those are about
+  // equal in size, and a query reads all of them, so counting them evens out both space and reads.
+  [[nodiscard]] std::vector<Disk*> Rank(const ShardName& shard) const {
+    std::vector<std::tuple<bool, std::ptrdiff_t, std::size_t, std::size_t>> ranks;
+    for (std::size_t index = 0; index < disks.size(); ++index) {
+      if (!disks[index]->healthy()) continue;
+      std::set<ShardName> shards;
+      for (const FileName& name : disks[index]->Files()) shards.insert(name.shard);
+      for (const auto& [disk, other] : writing) {
+        if (disk == disks[index].get()) shards.insert(other);
+      }
+      const auto alike = std::ranges::count_if(shards, [&](const ShardName& other) {
+        return other.table == shard.table && other.kind == shard.kind;
+      });
+      ranks.emplace_back(!shards.contains(shard), alike, shards.size(), index);
+    }
+    std::ranges::sort(ranks);
+    std::vector<Disk*> ranked;
+    ranked.reserve(ranks.size());
+    for (const auto& rank : ranks) ranked.push_back(disks[std::get<3>(rank)].get());
+    return ranked;
+  }
+
+  std::mutex mutex;
+  std::list<std::pair<Disk*, ShardName>> writing;
+};
+
+Store::Store(const std::vector<std::filesystem::path>& disks, FileSystem& file_system)
+    : impl_(std::make_unique<Impl>(disks, file_system)) {
+  CheckDisks();
+}
+
+Store::~Store() = default;
+
+Result<OpenFile> Store::Open(const Digest& digest) { return impl_->Open(digest); }
+
+Result<Bytes> Store::Read(const Digest& digest) {
+  return SC_TRY(impl_->OpenVerified(digest)).bytes();
+}
+
+void Store::ReportCorrupt(const Digest& digest) {
+  // The file may be sound and only the reporter's mapping spoilt, so it must be opened afresh.
+  if (impl_->OpenVerified(digest)) impl_->Notify(digest);
+}
+
+void Store::OnDrop(std::function<void(const Digest&)> listener) {
+  impl_->listeners.push_back(std::move(listener));
+}
+
+void Store::CountScan(std::size_t disk, std::uint64_t bytes, std::uint64_t rows) {
+  impl_->disks[disk]->CountRead(bytes);
+  impl_->rows_scanned.fetch_add(rows, std::memory_order_relaxed);
+}
+
+Status Store::Put(std::uint64_t change, const pb::ShardKey& shard, const Digest& digest,
+                  std::string_view bytes) {
+  if (Retag(change, digest)) return {};
+  return impl_->Write(
+      {.shard = ShardName::Of(shard), .digest = digest, .bytes = bytes.size(), .change = change},
+      bytes);
+}
+
+Status Store::Retag(std::uint64_t change, const Digest& digest) {
+  return impl_->disks[SC_TRY(impl_->OpenVerified(digest)).disk]->Retag(digest, change);
+}
+
+pb::Inventory Store::List(const pb::InventoryRequest& request) const {
+  pb::Inventory inventory;
+  // Read first, so that a file lost during the listing also makes this incarnation an old one.
+  inventory.set_incarnation(impl_->incarnation);
+  const auto add = [&](const FileName& name) {
+    pb::StoredFile& stored = *inventory.add_files();
+    *stored.mutable_shard() = name.shard.Key();
+    *stored.mutable_file() = FileNamed(name.digest, name.bytes);
+    stored.set_change(name.change);
+  };
+  for (const auto& disk : impl_->disks) {
+    if (request.files().empty()) std::ranges::for_each(disk->Files(), add);
+    for (const pb::File& file : request.files()) {
+      if (const auto name = disk->Find(DigestOf(file))) add(*name);
+    }
+  }
+  return inventory;
+}
+
+pb::CleanResponse Store::Clean(const pb::CleanRequest& request) {
+  absl::flat_hash_set<Digest> keep;
+  for (const pb::File& file : request.keep()) keep.insert(DigestOf(file));
+  pb::CleanResponse response;
+  response.set_complete(true);
+  for (const auto& disk : impl_->disks) disk->Clean(keep, request.horizon(), response);
+  return response;
+}
+
+pb::NodeStatus Store::Describe() const {
+  pb::NodeStatus status;
+  status.set_incarnation(impl_->incarnation);
+  status.set_rows_scanned(impl_->rows_scanned);
+  status.set_damaged_files(impl_->damaged_files);
+  for (const auto& disk : impl_->disks) *status.add_disks() = disk->Describe();
+  return status;
+}
+
+void Store::CheckDisks() {
+  for (const auto& disk : impl_->disks) disk->Check();
+}
+
+Result<Bytes> Store::Spill(std::string_view bytes) {
+  std::vector<std::pair<std::uint64_t, Disk*>> by_space;
+  for (const auto& disk : impl_->disks) {
+    if (disk->healthy()) by_space.emplace_back(disk->free_bytes(), disk.get());
+  }
+  std::ranges::sort(by_space, std::greater());
+  Result<Bytes> spilled = NoDisk();
+  for (const auto& [space, disk] : by_space) {
+    spilled = disk->Spill(bytes);
+    if (spilled) break;
+  }
+  return spilled;
+}
+
+}  // namespace shellcube::store
