@@ -13,9 +13,10 @@ namespace shellcube::query {
 struct Recipe {
   std::uint32_t table = 0;  // Into the lowered cuboid's sets.
   // Positions among that table's aggregates. A COMOMENT has four: n, sum(xy), sum(x) and sum(y).
-  // The functions that need every value have one, which counts the rows with that value.
+  // A function that needs every value has one that counts each value's rows, or none if it is
+  // enough that the value occurs.
   std::vector<std::uint32_t> states;
-  std::uint32_t value_key = 0;  // For those functions, the position of the key with the values.
+  std::uint32_t value_key = 0;  // For such a function, the lowered key that has the values.
 };
 
 struct SetRecipe {
@@ -25,8 +26,8 @@ struct SetRecipe {
 
 struct Lowered {
   // What nodes are asked. It has only COUNT, COUNT_ENTITIES, SUM, MIN, MAX and SUM_OF_PRODUCTS,
-  // each once, and no `top` or `having`. Its sets need not be the request's. Entity aggregates and
-  // row_limit are unchanged.
+  // each once, and no `top` or `having`. Its sets need not be the request's, and have their keys in
+  // ascending order. Entity aggregates and row_limit are unchanged.
   pb::Cuboid cuboid;
 
   // The rest is for Finish.
@@ -35,7 +36,7 @@ struct Lowered {
   std::vector<SetRecipe> sets;        // For each of the request's sets.
 };
 
-// Refuses a request that fails Validate.
+// Refuses a request that fails Validate, or that has expressions over 80 deep.
 Result<Lowered> Lower(pb::Cuboid request);
 
 }  // namespace shellcube::query

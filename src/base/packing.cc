@@ -1,0 +1,203 @@
+#include "base/packing.h"
+
+#include <algorithm>
+#include <array>
+#include <bit>
+#include <cstring>
+
+namespace shellcube {
+namespace {
+
+static_assert(std::endian::native == std::endian::little);
+
+constexpr std::size_t kBlock = 128;
+// Up to this width, one unaligned word holds an integer wherever in a byte it starts.
+constexpr unsigned kMaxNarrowWidth = 56;
+using BlockBuffer = std::array<char, (kBlock + 1) * sizeof(std::uint64_t)>;
+
+std::size_t BytesFor(std::size_t bits) { return (bits + 7) / 8; }
+
+}  // namespace
+
+void Packer::Number(std::uint64_t number) {
+  for (; number >= 0x80; number >>= 7) bytes_.push_back(static_cast<char>(number | 0x80));
+  bytes_.push_back(static_cast<char>(number));
+}
+
+void Packer::Signed(std::int64_t number) {
+  Number(static_cast<std::uint64_t>((number << 1) ^ (number >> 63)));
+}
+
+void Packer::Text(std::string_view text) {
+  Number(text.size());
+  bytes_.append(text);
+}
+
+void Packer::Block(std::span<const std::int64_t> values) {
+  std::int64_t low = values[0];
+  std::int64_t high = values[0];
+  for (const std::int64_t value : values) {
+    low = std::min(low, value);
+    high = std::max(high, value);
+  }
+  const auto base = static_cast<std::uint64_t>(low);
+  auto width = static_cast<unsigned>(std::bit_width(static_cast<std::uint64_t>(high) - base));
+  if (width > kMaxNarrowWidth) width = 64;
+  Signed(low);
+  Number(width);
+  if (width == 0) return;
+
+  BlockBuffer buffer;
+  char* out = buffer.data();
+  std::uint64_t word = 0;
+  unsigned filled = 0;
+  for (const std::int64_t value : values) {
+    word |= (static_cast<std::uint64_t>(value) - base) << filled;
+    std::memcpy(out, &word, sizeof word);
+    filled += width;
+    out += filled / 8;
+    word = width == 64 ? 0 : word >> (filled & ~7U);
+    filled &= 7;
+  }
+  bytes_.append(buffer.data(), BytesFor(values.size() * width));
+}
+
+void Packer::Ints(std::span<const std::int64_t> values) {
+  for (std::size_t start = 0; start < values.size(); start += kBlock) {
+    Block(values.subspan(start, std::min(kBlock, values.size() - start)));
+  }
+}
+
+void Packer::WideInts(std::span<const Int128> values) {
+  std::vector<std::int64_t> half(values.size());
+  bool is_wide = false;
+  for (std::size_t i = 0; i < values.size(); ++i) {
+    half[i] = static_cast<std::int64_t>(values[i]);
+    is_wide |= half[i] != values[i];
+  }
+  Ints(half);
+  Number(is_wide ? 1 : 0);
+  if (!is_wide) return;
+  for (std::size_t i = 0; i < values.size(); ++i) {
+    half[i] = static_cast<std::int64_t>(values[i] >> 64);
+  }
+  Ints(half);
+}
+
+void Packer::Flags(std::span<const std::uint8_t> flags) {
+  const bool any = !flags.empty() && std::memchr(flags.data(), 1, flags.size()) != nullptr;
+  Number(any ? 1 : 0);
+  if (!any) return;
+  for (std::size_t start = 0; start < flags.size(); start += 8) {
+    unsigned byte = 0;
+    for (std::size_t i = start; i < std::min(start + 8, flags.size()); ++i) {
+      byte |= unsigned{flags[i]} << (i - start);
+    }
+    bytes_.push_back(static_cast<char>(byte));
+  }
+}
+
+void Packer::Values(const Column& column) {
+  Ints(column.values);
+  Flags(column.nulls);
+}
+
+bool Unpacker::Require(bool condition) {
+  if (!condition) {
+    ok_ = false;
+    rest_ = {};
+  }
+  return ok_;
+}
+
+std::string_view Unpacker::Take(std::size_t bytes) {
+  if (!Require(bytes <= rest_.size())) return {};
+  const std::string_view taken = rest_.substr(0, bytes);
+  rest_.remove_prefix(bytes);
+  return taken;
+}
+
+std::uint64_t Unpacker::Number() {
+  std::uint64_t number = 0;
+  for (unsigned shift = 0; Require(shift < 64 && !rest_.empty()); shift += 7) {
+    const auto byte = static_cast<std::uint8_t>(rest_.front());
+    rest_.remove_prefix(1);
+    number |= std::uint64_t{byte & 0x7fU} << shift;
+    if (byte < 0x80) return number;
+  }
+  return 0;
+}
+
+std::int64_t Unpacker::Signed() {
+  const std::uint64_t number = Number();
+  return static_cast<std::int64_t>((number >> 1) ^ -(number & 1));
+}
+
+std::string_view Unpacker::Text() { return Take(Number()); }
+
+void Unpacker::Block(std::span<std::int64_t> values) {
+  const auto base = static_cast<std::uint64_t>(Signed());
+  const std::uint64_t width = Number();
+  if (!Require(width <= kMaxNarrowWidth || width == 64)) return;
+  const std::string_view packed = Take(BytesFor(values.size() * width));
+  if (!ok_) return;
+
+  // Words are read past the end of the block, which is safe only if the input goes on.
+  BlockBuffer padded;
+  const char* in = packed.data();
+  if (rest_.size() < sizeof(std::uint64_t)) {
+    std::fill_n(std::ranges::copy(packed, padded.begin()).out, sizeof(std::uint64_t), 0);
+    in = padded.data();
+  }
+  const std::uint64_t mask = width == 64 ? ~std::uint64_t{0} : (std::uint64_t{1} << width) - 1;
+  std::size_t bit = 0;
+  for (std::int64_t& value : values) {
+    std::uint64_t word = 0;
+    std::memcpy(&word, in + (bit / 8), sizeof word);
+    value = static_cast<std::int64_t>(base + ((word >> (bit % 8)) & mask));
+    bit += width;
+  }
+}
+
+std::vector<std::int64_t> Unpacker::Ints(std::size_t count) {
+  if (!Require(count <= max_count_)) return {};
+  std::vector<std::int64_t> values(count);
+  for (std::size_t start = 0; start < count; start += kBlock) {
+    Block(std::span(values).subspan(start, std::min(kBlock, count - start)));
+    if (!ok_) return {};
+  }
+  return values;
+}
+
+std::vector<Int128> Unpacker::WideInts(std::size_t count) {
+  const std::vector<std::int64_t> low = Ints(count);
+  std::vector<Int128> values(low.begin(), low.end());
+  if (Number() != 0) {
+    const std::vector<std::int64_t> high = Ints(count);
+    for (std::size_t i = 0; i < high.size(); ++i) {
+      values[i] = (Int128{high[i]} << 64) | static_cast<std::uint64_t>(low[i]);
+    }
+  }
+  if (!ok_) return {};
+  return values;
+}
+
+std::vector<std::uint8_t> Unpacker::Flags(std::size_t count) {
+  const bool any = Number() != 0;
+  const std::string_view bits = Take(any ? BytesFor(count) : 0);
+  if (!Require(count <= max_count_)) return {};
+  std::vector<std::uint8_t> flags(count);
+  if (!any) return flags;
+  for (std::size_t i = 0; i < count; ++i) {
+    flags[i] = (static_cast<std::uint8_t>(bits[i / 8]) >> (i % 8)) & 1U;
+  }
+  return flags;
+}
+
+Column Unpacker::Values(std::size_t count) {
+  Column column{.values = Ints(count), .nulls = Flags(count)};
+  if (!ok_) return {};
+  return column;
+}
+
+}  // namespace shellcube

@@ -1,0 +1,175 @@
+#include "query/expression.h"
+
+#include <algorithm>
+#include <cstring>
+#include <vector>
+
+#include "query/operators.h"
+
+namespace shellcube::query {
+namespace {
+
+using pb::Expr;
+using Flags = std::vector<std::uint8_t>;
+
+bool Any(ActiveRows rows) {
+  return !rows.empty() && std::memchr(rows.data(), 1, rows.size()) != nullptr;
+}
+
+Column Filled(std::size_t rows, Value value) {
+  return {.values = std::vector<std::int64_t>(rows, value.value_or(0)),
+          .nulls = Flags(rows, value ? 0 : 1)};
+}
+
+// Takes the rows whose condition is `wanted` out of `rows`, and returns them.
+Flags TakeRows(const Column& condition, bool wanted, Flags& rows) {
+  Flags taken(rows.size());
+  const std::int64_t* values = condition.values.data();
+  std::uint8_t* left = rows.data();
+  std::uint8_t* out = taken.data();
+  const std::size_t count = rows.size();
+  for (std::size_t row = 0; row < count; ++row) {
+    out[row] = left[row] & static_cast<std::uint8_t>((values[row] != 0) == wanted);
+    left[row] ^= out[row];
+  }
+  return taken;
+}
+
+// Requires: `into` is NULL in those rows.
+void CopyRows(const Column& from, ActiveRows rows, Column& into) {
+  const std::int64_t* values = from.values.data();
+  std::int64_t* out = into.values.data();
+  for (std::size_t row = 0; row < rows.size(); ++row) {
+    out[row] |= values[row] & -std::int64_t{rows[row]};
+  }
+  const std::uint8_t* nulls = from.nulls.data();
+  std::uint8_t* out_nulls = into.nulls.data();
+  for (std::size_t row = 0; row < rows.size(); ++row) {
+    out_nulls[row] &= static_cast<std::uint8_t>(nulls[row] | (rows[row] ^ 1U));
+  }
+}
+
+// A column that was computed, or that the reader owns.
+class Operand {
+ public:
+  explicit Operand(const Column* borrowed) : borrowed_(borrowed) {}
+  explicit Operand(Column owned) : owned_(std::move(owned)) {}
+
+  const Column& operator*() const { return borrowed_ != nullptr ? *borrowed_ : owned_; }
+  Column Release() && {
+    if (borrowed_ != nullptr) return *borrowed_;
+    return std::move(owned_);
+  }
+
+ private:
+  const Column* borrowed_ = nullptr;
+  Column owned_;
+};
+
+class Evaluator {
+ public:
+  explicit Evaluator(const LeafReader& read) : read_(&read) {}
+
+  [[nodiscard]] Result<Operand> Run(const Expr& expr, ActiveRows active) const {
+    switch (expr.op()) {
+      case Expr::COLUMN:
+      case Expr::ENTITY_AGGREGATE:
+        return Operand(&(*read_)(expr));
+      case Expr::CONSTANT:
+        return Operand(Filled(active.size(), expr.value()));
+      case Expr::NULL_VALUE:
+        return Operand(Filled(active.size(), std::nullopt));
+      case Expr::CASE:
+        return Operand(SC_TRY(Case(expr, active)));
+      case Expr::AND:
+      case Expr::OR:
+        return Operand(SC_TRY(Junction(expr, active)));
+      default:
+        break;
+    }
+    const Operand left = SC_TRY(Run(expr.args(0), active));
+    if (expr.args_size() == 1) return Operand(SC_TRY(ApplyUnary(expr, *left, active)));
+    const Operand right = SC_TRY(Run(expr.args(1), active));
+    return Operand(SC_TRY(ApplyBinary(expr, *left, *right, active)));
+  }
+
+  // Requires: `into` is NULL in those rows.
+  Status RunInto(const Expr& expr, ActiveRows rows, Column& into) const {
+    if (expr.op() != Expr::NULL_VALUE && Any(rows)) CopyRows(*SC_TRY(Run(expr, rows)), rows, into);
+    return {};
+  }
+
+ private:
+  [[nodiscard]] Result<Column> Case(const Expr& expr, ActiveRows active) const {
+    Column result = Filled(active.size(), std::nullopt);
+    Flags undecided(active.begin(), active.end());
+    const int last = expr.args_size() - 1;
+    for (int i = 0; i < last && Any(undecided); i += 2) {
+      const Operand condition = SC_TRY(Run(expr.args(i), undecided));
+      SC_TRY(RunInto(expr.args(i + 1), TakeRows(*condition, true, undecided), result));
+    }
+    SC_TRY(RunInto(expr.args(last), undecided, result));
+    return result;
+  }
+
+  [[nodiscard]] Result<Column> Junction(const Expr& expr, ActiveRows active) const {
+    const bool settles = expr.op() == Expr::OR;
+    Flags undecided(active.begin(), active.end());
+    for (const Expr& arg : expr.args()) {
+      if (!Any(undecided)) break;
+      TakeRows(*SC_TRY(Run(arg, undecided)), settles, undecided);
+    }
+    Column result = Filled(active.size(), 0);
+    for (std::size_t row = 0; row < active.size(); ++row) {
+      result.values[row] = undecided[row] ^ static_cast<std::uint8_t>(settles);
+    }
+    return result;
+  }
+
+  const LeafReader* read_;
+};
+
+bool SameMap(const pb::ValueMap& a, const pb::ValueMap& b) {
+  return a.has_null_to() == b.has_null_to() && a.null_to() == b.null_to() &&
+         std::ranges::equal(a.to(), b.to()) && std::ranges::equal(a.from(), b.from()) &&
+         std::ranges::equal(a.null_at(), b.null_at());
+}
+
+}  // namespace
+
+Result<Column> Evaluate(const Expr& expr, std::size_t rows, const LeafReader& read) {
+  return SC_TRY(Evaluator(read).Run(expr, Flags(rows, 1))).Release();
+}
+
+Result<Column> EvaluateWhere(const Expr& expr, const Column& condition, const LeafReader& read) {
+  Flags all(condition.size(), 1);
+  Column result = Filled(condition.size(), std::nullopt);
+  SC_TRY(Evaluator(read).RunInto(expr, TakeRows(condition, true, all), result));
+  return result;
+}
+
+bool CanFail(const Expr& expr) {
+  switch (expr.op()) {
+    case Expr::ADD:
+    case Expr::SUBTRACT:
+    case Expr::MULTIPLY:
+    case Expr::DIVIDE:
+    case Expr::MODULO:
+    case Expr::FLOOR_DIVIDE:
+    case Expr::ABS:
+    case Expr::CHECK_RANGE:
+    case Expr::TO_INTEGER:
+      return true;
+    default:
+      return std::ranges::any_of(expr.args(), CanFail);
+  }
+}
+
+bool SameExpr(const Expr& a, const Expr& b) {
+  return a.op() == b.op() && a.value() == b.value() && a.is_double() == b.is_double() &&
+         a.set().has_null() == b.set().has_null() &&
+         std::ranges::equal(a.set().bounds(), b.set().bounds()) && SameMap(a.map(), b.map()) &&
+         std::ranges::equal(a.args(), b.args(), SameExpr);
+}
+
+}  // namespace shellcube::query

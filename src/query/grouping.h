@@ -1,0 +1,41 @@
+// Numbers the distinct rows of some key columns.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <span>
+#include <vector>
+
+#include "base/column.h"
+
+namespace shellcube::query {
+
+// Groups are numbered from 0 in the order of their first rows.
+struct Grouping {
+  std::vector<std::uint32_t> ids;     // Each row's group.
+  std::vector<std::uint32_t> firsts;  // Each group's first row.
+
+  [[nodiscard]] std::size_t groups() const { return firsts.size(); }
+};
+
+// NULLs are equal to one another. Requires: every key has `rows` rows, fewer than 2^32.
+Grouping GroupRows(std::span<const Column* const> keys, std::size_t rows);
+
+// The same for one number a row. Requires: none is above `max_code`.
+Grouping GroupCodes(std::span<const std::uint64_t> codes, std::uint64_t max_code);
+
+template <class T>
+std::vector<T> Gather(const std::vector<T>& values, std::span<const std::uint32_t> rows) {
+  std::vector<T> gathered(rows.size());
+  for (std::size_t i = 0; i < rows.size(); ++i) gathered[i] = values[rows[i]];
+  return gathered;
+}
+
+inline Column Gather(const Column& column, std::span<const std::uint32_t> rows) {
+  return {.values = Gather(column.values, rows), .nulls = Gather(column.nulls, rows)};
+}
+
+// Adds the rows of `from` to the end of `to`.
+void Append(Column& to, const Column& from);
+
+}  // namespace shellcube::query
