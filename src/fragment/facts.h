@@ -55,6 +55,9 @@ bool SliceHolds(SliceId slice, std::int64_t entity);
 std::string Encode(const Facts& facts);
 // Encode(Take(facts, rows)), without the copy.
 std::string Encode(const Facts& facts, std::span<const std::uint32_t> rows);
+// The same for several lists of rows. It reads `facts` from memory only once.
+std::vector<std::string> EncodeEach(const Facts& facts,
+                                    std::span<const std::vector<std::uint32_t>> row_lists);
 Result<Facts> DecodeFacts(std::string_view bytes);
 
 }  // namespace shellcube::fragment

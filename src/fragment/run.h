@@ -1,23 +1,121 @@
 // Reads a run file.
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
+#include <atomic>
+#include <bit>
 #include <memory>
+#include <mutex>
+#include <optional>
+#include <span>
+#include <vector>
 
 #include "base/bytes.h"
 #include "base/error.h"
 #include "fragment/facts.h"
+#include "fragment/packed.h"
+#include "fragment/planes.h"
+#include "proto/run.pb.h"
 
 namespace shellcube::fragment {
 
+// A bitmap that can say how many bits are set before any point.
+struct RankedBits {
+  static constexpr std::size_t kStepWords = 4;
+
+  const Word* words = nullptr;
+  const std::uint32_t* ranks = nullptr;  // Before every kStepWords-th word, and one past the end.
+
+  [[nodiscard]] std::size_t BeforeWord(std::size_t word) const {
+    std::size_t rank = ranks[word / kStepWords];
+    for (std::size_t w = word / kStepWords * kStepWords; w < word; ++w) {
+      rank += std::popcount(words[w]);
+    }
+    return rank;
+  }
+  // The number of the last set bit at or before `bit`.
+  [[nodiscard]] std::size_t OwnerOf(std::size_t bit) const {
+    return BeforeWord(bit / 64) + std::popcount(words[bit / 64] << (63 - bit % 64)) - 1;
+  }
+};
+
+// One level of a dimension. All of its codes are prefixes of `planes.bits` bits.
+struct LevelView {
+  pb::RunDimension::Storage storage{};
+  RankedBits stored;  // The rows that have a code in the planes, unless every row does.
+  Planes planes;
+  std::uint32_t common_code = 0;
+  RankedBits starts;  // The codes at which members begin.
+  PackedInts labels;  // Of those members.
+  PackedInts zones;
+  std::uint32_t zone_shift = 0;
+
+  [[nodiscard]] Value LabelOf(std::uint32_t code) const {
+    return labels.Nullable(starts.OwnerOf(code));
+  }
+  // Bounds the codes of one fragment.
+  [[nodiscard]] CodeRange ZoneOf(std::size_t fragment) const {
+    return {.low = static_cast<std::uint32_t>(zones[2 * fragment]) >> zone_shift,
+            .high = static_cast<std::uint32_t>(zones[2 * fragment + 1]) >> zone_shift};
+  }
+};
+
+struct MeasureView {
+  RankedBits present;  // Has no words if no row is NULL.
+  PackedInts values;   // Of the rows that aren't NULL.
+  double divisor = 0;  // If not 0, a value is a double's multiple of this rather than its encoding.
+};
+
+// A segment is the rows of one entity in one fragment.
+struct SegmentsView {
+  RankedBits starts;
+  PackedInts entities;  // Of each segment, as a position in `ids`.
+  PackedInts ids;       // Ascending.
+};
+
 // Opening checks only the directory. Each section's checksum is verified on its first use, and a
-// mismatch is a code::kCorrupt error. Thread-safety: any number of threads may use one at once.
+// mismatch is a code::kCorrupt error. Views live as long as the run.
+// Thread-safety: any number of threads may use one at once.
 class Run {
  public:
   // Requires: `file` is 8-byte aligned.
   static Result<std::shared_ptr<const Run>> Open(Bytes file);
 
-  [[nodiscard]] std::size_t rows() const;
+  [[nodiscard]] std::size_t rows() const { return fragment_ends().back(); }
+  [[nodiscard]] std::span<const std::uint32_t> fragment_ends() const {
+    return directory_.fragment_ends();
+  }
+
+  // Each gives nothing if the run has no such column.
+  [[nodiscard]] Result<std::optional<LevelView>> Level(ColumnId column) const;
+  [[nodiscard]] Result<std::optional<MeasureView>> Measure(ColumnId column) const;
+  [[nodiscard]] Result<std::optional<SegmentsView>> Segments() const;
+
   [[nodiscard]] Result<Facts> Decode() const;
+
+ private:
+  struct SectionState {
+    std::atomic<bool> verified = false;
+    std::once_flag ranked;
+    std::unique_ptr<std::vector<std::uint32_t>> ranks;
+  };
+  struct LevelPlace {
+    int dimension;
+    int level;
+  };
+
+  Run() = default;
+  Status ReadDirectory();
+  Result<const char*> Section(std::uint32_t section, std::size_t bytes) const;
+  Result<PackedInts> Packed(const pb::PackedSection& packed) const;
+  Result<RankedBits> Ranked(std::uint32_t section, std::size_t bits, std::size_t set) const;
+  Result<LevelView> LevelAt(LevelPlace place) const;
+
+  Bytes file_;
+  pb::RunDirectory directory_;
+  absl::flat_hash_map<ColumnId, LevelPlace> levels_;
+  mutable std::vector<SectionState> sections_;
 };
 
 }  // namespace shellcube::fragment

@@ -1,0 +1,183 @@
+#include "fragment/bits.h"
+
+#include <array>
+#include <bit>
+
+#undef HWY_TARGET_INCLUDE
+#define HWY_TARGET_INCLUDE "fragment/bits.cc"
+#include <hwy/foreach_target.h>
+// foreach_target.h must come first.
+#include <hwy/highway.h>
+
+#include "fragment/mask-inl.h"
+
+HWY_BEFORE_NAMESPACE();
+namespace shellcube::fragment::HWY_NAMESPACE {
+
+#if HWY_ARCH_X86_64 && HWY_TARGET <= HWY_AVX2
+HWY_INLINE Word ExtractWord(Word bits, Word where) { return _pext_u64(bits, where); }
+HWY_INLINE Word DepositWord(Word bits, Word where) { return _pdep_u64(bits, where); }
+#else
+HWY_INLINE Word ExtractWord(Word bits, Word where) {
+  Word out = 0;
+  for (Word to = 1; where != 0; where &= where - 1, to <<= 1) {
+    out |= (bits & where & -where) != 0 ? to : 0;
+  }
+  return out;
+}
+HWY_INLINE Word DepositWord(Word bits, Word where) {
+  Word out = 0;
+  for (; where != 0; where &= where - 1, bits >>= 1) out |= where & -where & -(bits & 1);
+  return out;
+}
+#endif
+
+// The 64 bits from bit `at` on.
+HWY_INLINE Word BitsFrom(const Word* bits, std::size_t at) {
+  return (bits[at / 64] >> (at % 64)) | (bits[at / 64 + 1] << 1 << (63 - at % 64));
+}
+
+std::size_t CountBits(const Word* bits, std::size_t words) {
+  std::size_t count = 0;
+  for (std::size_t w = 0; w < words; ++w) count += hwy::PopCount(bits[w]);
+  return count;
+}
+
+std::size_t Extract(const Word* bits, const Word* where, std::size_t words, std::size_t skip,
+                    Word* HWY_RESTRICT out) {
+  std::size_t at = skip;
+  Word pending = 0;
+  for (std::size_t w = 0; w < words; ++w) {
+    const Word taken = ExtractWord(bits[w], where[w]);
+    const std::size_t next = at + hwy::PopCount(where[w]);
+    pending |= taken << (at % 64);
+    out[at / 64] = pending;
+    const Word overflow = taken >> 1 >> (63 - at % 64);
+    const Word stays = ((next ^ at) >> 6 & 1) - 1;  // All ones while the word isn't full.
+    pending = (pending & stays) | overflow;
+    at = next;
+  }
+  out[at / 64] = pending;
+  return at;
+}
+
+void Deposit(const Word* packed, std::size_t skip, const Word* where, std::size_t words,
+             Word* out) {
+  for (std::size_t w = 0; w < words; ++w) {
+    const Word places = where[w];
+    out[w] = DepositWord(BitsFrom(packed, skip), places);
+    skip += hwy::PopCount(places);
+  }
+}
+
+void Spread(const Word* packed, std::size_t skip, bool before, const Word* starts,
+            std::size_t words, Word* HWY_RESTRICT out) {
+  Word carry = before ? 1 : 0;
+  for (std::size_t w = 0; w < words; ++w) {
+    const Word heads = DepositWord(BitsFrom(packed, skip), starts[w]);
+    skip += hwy::PopCount(starts[w]);
+    // Adding one at the start of a gap carries through all of it.
+    const Word gaps = ~starts[w];
+    out[w] = heads | (~(gaps + (heads << 1 | carry)) & gaps);
+    carry = out[w] >> 63;
+  }
+}
+
+std::size_t Positions(const Word* bits, std::size_t words, std::uint16_t* HWY_RESTRICT out) {
+  const Lanes<std::uint16_t> d;
+  const std::size_t lanes = hn::Lanes(d);
+  const auto step = hn::Set(d, lanes);
+  auto positions = hn::Iota(d, 0);
+  std::size_t n = 0;
+  for (std::size_t w = 0; w < words; ++w) {
+    for (std::size_t lane = 0; lane < 64; lane += lanes) {
+      const auto chosen = MaskFromWord(d, bits[w] >> lane);
+      hn::StoreU(hn::Compress(positions, chosen), d, out + n);
+      n += hwy::PopCount(bits[w] >> lane << (64 - lanes));
+      positions = hn::Add(positions, step);
+    }
+  }
+  return n;
+}
+
+std::size_t Keep(const std::uint32_t* values, std::size_t n, const Word* bits, bool invert,
+                 std::uint32_t* out) {
+  const Lanes<std::uint32_t> d;
+  const std::size_t lanes = hn::Lanes(d);
+  std::size_t kept = 0;
+  for (std::size_t first = 0; first < n; first += 64) {
+    Word word = invert ? ~bits[first / 64] : bits[first / 64];
+    if (n - first < 64) word &= (Word{1} << (n - first)) - 1;
+    for (std::size_t lane = 0; lane < 64; lane += lanes) {
+      const auto some = hn::LoadU(d, values + first + lane);
+      hn::StoreU(hn::Compress(some, MaskFromWord(d, word >> lane)), d, out + kept);
+      kept += hwy::PopCount(word >> lane << (64 - lanes));
+    }
+  }
+  return kept;
+}
+
+void Ranks(const Word* bits, std::size_t words, const std::uint16_t* positions, std::size_t n,
+           std::uint16_t first, std::uint16_t* HWY_RESTRICT out) {
+  std::array<std::uint16_t, 1024> before;  // NOLINT(*-member-init)
+  for (std::size_t w = 0; w < words; ++w) {
+    before[w] = first;
+    first += hwy::PopCount(bits[w]);
+  }
+#pragma GCC unroll 4
+  for (std::size_t i = 0; i < n; ++i) {
+    const std::size_t at = positions[i];
+    out[i] = before[at / 64] + hwy::PopCount(bits[at / 64] << (~at % 64));
+  }
+}
+
+}  // namespace shellcube::fragment::HWY_NAMESPACE
+HWY_AFTER_NAMESPACE();
+
+#if HWY_ONCE
+namespace shellcube::fragment {
+namespace {
+HWY_EXPORT(CountBits);
+HWY_EXPORT(Extract);
+HWY_EXPORT(Deposit);
+HWY_EXPORT(Spread);
+HWY_EXPORT(Positions);
+HWY_EXPORT(Keep);
+HWY_EXPORT(Ranks);
+}  // namespace
+
+std::size_t CountBits(const Word* bits, std::size_t words) {
+  return HWY_DYNAMIC_DISPATCH(CountBits)(bits, words);
+}
+
+std::size_t Extract(const Word* bits, const Word* where, std::size_t words, std::size_t skip,
+                    Word* out) {
+  return HWY_DYNAMIC_DISPATCH(Extract)(bits, where, words, skip, out);
+}
+
+void Deposit(const Word* packed, std::size_t skip, const Word* where, std::size_t words,
+             Word* out) {
+  HWY_DYNAMIC_DISPATCH(Deposit)(packed, skip, where, words, out);
+}
+
+void Spread(const Word* packed, std::size_t skip, bool before, const Word* starts,
+            std::size_t words, Word* out) {
+  HWY_DYNAMIC_DISPATCH(Spread)(packed, skip, before, starts, words, out);
+}
+
+std::size_t Positions(const Word* bits, std::size_t words, std::uint16_t* out) {
+  return HWY_DYNAMIC_DISPATCH(Positions)(bits, words, out);
+}
+
+std::size_t Keep(const std::uint32_t* values, std::size_t n, const Word* bits, bool invert,
+                 std::uint32_t* out) {
+  return HWY_DYNAMIC_DISPATCH(Keep)(values, n, bits, invert, out);
+}
+
+void Ranks(const Word* bits, std::size_t words, const std::uint16_t* positions, std::size_t n,
+           std::uint16_t first, std::uint16_t* out) {
+  HWY_DYNAMIC_DISPATCH(Ranks)(bits, words, positions, n, first, out);
+}
+
+}  // namespace shellcube::fragment
+#endif

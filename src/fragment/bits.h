@@ -1,0 +1,45 @@
+// Kernels on bitmaps. Bit i is bit i % 64 of word i / 64. Each may write a few words, or up to
+// kWriteAhead values, past its result.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+
+namespace shellcube::fragment {
+
+using Word = std::uint64_t;
+
+inline constexpr std::size_t kWriteAhead = 64;
+
+constexpr std::size_t WordsFor(std::size_t bits) { return (bits + 63) / 64; }
+constexpr bool TestBit(const Word* bits, std::size_t at) {
+  return ((bits[at / 64] >> (at % 64)) & 1) != 0;
+}
+constexpr void SetBit(Word* bits, std::size_t at) { bits[at / 64] |= Word{1} << (at % 64); }
+
+std::size_t CountBits(const Word* bits, std::size_t words);
+
+// Packs together the bits of `bits` where `where` is set, after `skip` zeros (fewer than 64).
+// Returns the length of the result, whose last word ends in zeros.
+std::size_t Extract(const Word* bits, const Word* where, std::size_t words, std::size_t skip,
+                    Word* out);
+
+// The inverse: puts `packed`, from its bit `skip` on, where `where` is set, and zeros elsewhere.
+void Deposit(const Word* packed, std::size_t skip, const Word* where, std::size_t words, Word* out);
+
+// Like Deposit, but each bit also fills the gap after it. `before` fills the first gap.
+void Spread(const Word* packed, std::size_t skip, bool before, const Word* starts,
+            std::size_t words, Word* out);
+
+// Lists the set bits, and returns how many. Requires: at most 1,024 words.
+std::size_t Positions(const Word* bits, std::size_t words, std::uint16_t* out);
+
+// Keeps values[i] where bit i is set, or clear if `invert`, and returns how many.
+std::size_t Keep(const std::uint32_t* values, std::size_t n, const Word* bits, bool invert,
+                 std::uint32_t* out);
+
+// For each position, `first` plus the number of set bits up to it, itself included.
+void Ranks(const Word* bits, std::size_t words, const std::uint16_t* positions, std::size_t n,
+           std::uint16_t first, std::uint16_t* out);
+
+}  // namespace shellcube::fragment

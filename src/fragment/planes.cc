@@ -1,0 +1,279 @@
+#include "fragment/planes.h"
+
+#include <algorithm>
+#include <array>
+
+#undef HWY_TARGET_INCLUDE
+#define HWY_TARGET_INCLUDE "fragment/planes.cc"
+#include <hwy/foreach_target.h>
+// foreach_target.h must come first.
+#include <hwy/highway.h>
+
+#include "fragment/mask-inl.h"
+
+HWY_BEFORE_NAMESPACE();
+namespace shellcube::fragment::HWY_NAMESPACE {
+
+void Transpose(const std::uint32_t* codes, std::size_t n, std::uint32_t bits, std::size_t stride,
+               Word* HWY_RESTRICT out) {
+  const Lanes<std::uint8_t> d;
+  for (std::size_t w = 0; w < WordsFor(n); ++w) {
+    std::array<std::uint32_t, 64> last;  // NOLINT(*-member-init)
+    const std::uint32_t* some = codes + 64 * w;
+    if (n - 64 * w < 64) {
+      last.fill(0);
+      std::copy(some, codes + n, last.begin());
+      some = last.data();
+    }
+    for (std::uint32_t low = 0; low < bits; low += 8) {
+      std::array<std::uint8_t, 64> bytes;  // NOLINT(*-member-init)
+      for (std::size_t i = 0; i < 64; ++i) bytes[i] = some[i] >> low;
+      for (std::uint32_t bit = low; bit < std::min(bits, low + 8); ++bit) {
+        Word word = 0;
+        for (std::size_t lane = 0; lane < 64; lane += hn::Lanes(d)) {
+          const auto set = hn::TestBit(hn::LoadU(d, &bytes[lane]), hn::Set(d, 1U << (bit - low)));
+          word |= WordFromMask(d, set) << lane;
+        }
+        out[(bits - 1 - bit) * stride + w] = word;
+      }
+    }
+  }
+}
+
+// Decodes four vectors of codes, from row `row` on, and passes each to `use` with its first row.
+template <class D, class Use>
+HWY_INLINE void DecodeFour(D d, Planes planes, std::size_t row, Use use) {
+  const std::size_t lanes = hn::Lanes(d);
+  const auto one = hn::Set(d, 1);
+  const auto* at = reinterpret_cast<const std::uint8_t*>(planes.first) + row / 8;
+  const auto append = [&](hn::Vec<D> codes, std::size_t first) HWY_ATTR {
+    const auto set = lanes < 8 ? MaskFromWord(d, at[first / 8] >> (first % 8))
+                               : hn::LoadMaskBits(d, at + first / 8);
+    const auto doubled = hn::Add(codes, codes);
+    return hn::MaskedAddOr(doubled, set, doubled, one);
+  };
+  auto a = hn::Zero(d);
+  auto b = a;
+  auto c = a;
+  auto e = a;
+  for (std::uint32_t plane = 0; plane < planes.bits; ++plane, at += 8 * planes.stride) {
+    a = append(a, 0);
+    b = append(b, lanes);
+    c = append(c, 2 * lanes);
+    e = append(e, 3 * lanes);
+  }
+  use(a, row);
+  use(b, row + lanes);
+  use(c, row + 2 * lanes);
+  use(e, row + 3 * lanes);
+}
+
+template <class T>
+HWY_INLINE void Decode(Planes planes, std::size_t words, T* HWY_RESTRICT out) {
+  const Lanes<T> d;
+  for (std::size_t row = 0; row < 64 * words; row += 4 * hn::Lanes(d)) {
+    DecodeFour(d, planes, row, [&](auto codes, std::size_t first) HWY_ATTR {
+      if (first < 64 * words) hn::StoreU(codes, d, out + first);
+    });
+  }
+}
+
+void Decode8(Planes planes, std::size_t words, std::uint8_t* out) { Decode(planes, words, out); }
+void Decode16(Planes planes, std::size_t words, std::uint16_t* out) { Decode(planes, words, out); }
+void Decode32(Planes planes, std::size_t words, std::uint32_t* out) { Decode(planes, words, out); }
+
+void PickCodes(Planes planes, const std::uint16_t* positions, std::size_t n,
+               std::uint32_t* HWY_RESTRICT out) {
+  std::fill_n(out, n, 0);
+  for (std::uint32_t plane = 0; plane < planes.bits; ++plane) {
+    const Word* bits = planes.first + plane * planes.stride;
+    for (std::size_t i = 0; i < n; ++i) out[i] = 2 * out[i] + (TestBit(bits, positions[i]) ? 1 : 0);
+  }
+}
+
+// Four vectors of a bitmap, so that independent work hides each step's latency.
+using WordLanes = Lanes<Word>;
+struct Four {
+  hn::Vec<WordLanes> a, b, c, e;
+};
+
+template <class Op>
+HWY_INLINE Four Each(const Four& x, const Four& y, Op op) {
+  return {.a = op(x.a, y.a), .b = op(x.b, y.b), .c = op(x.c, y.c), .e = op(x.e, y.e)};
+}
+
+HWY_INLINE Four LoadFour(const Word* at) {
+  const WordLanes d;
+  const std::size_t lanes = hn::Lanes(d);
+  return {.a = hn::LoadU(d, at),
+          .b = hn::LoadU(d, at + lanes),
+          .c = hn::LoadU(d, at + 2 * lanes),
+          .e = hn::LoadU(d, at + 3 * lanes)};
+}
+
+HWY_INLINE Four AndFour(const Four& x, const Four& y) {
+  return Each(x, y, [](auto p, auto q) HWY_ATTR { return hn::And(p, q); });
+}
+
+// Those of `live` whose codes are in the range.
+HWY_INLINE Four InRange(Planes planes, CodeRange range, const Four& live) {
+  const WordLanes d;
+  const auto bit_of = [&](std::uint32_t code, std::uint32_t bit)
+                          HWY_ATTR { return hn::Set(d, -Word{(code >> bit) & 1}); };
+  const auto plane_of = [&](std::uint32_t bit) HWY_ATTR {
+    return LoadFour(planes.first + (planes.bits - 1 - bit) * planes.stride);
+  };
+  // Above the highest bit where the bounds differ, a code must equal them both.
+  const std::uint32_t differing = std::bit_width(range.low ^ range.high);
+  Four result = live;
+  for (std::uint32_t bit = planes.bits; bit-- > differing;) {
+    const auto wanted = bit_of(range.low, bit);
+    result = Each(result, plane_of(bit), [&](auto so_far, auto plane) HWY_ATTR {
+      return hn::AndNot(hn::Xor(plane, wanted), so_far);
+    });
+  }
+  // Trailing zeros of the low bound and ones of the high bound rule nothing out.
+  Four above = live;
+  Four below = live;
+  for (auto bit = static_cast<std::uint32_t>(std::countr_zero(range.low | ~range.high));
+       bit < differing; ++bit) {
+    const Four plane = plane_of(bit);
+    const auto low = bit_of(range.low, bit);
+    const auto high = bit_of(range.high, bit);
+    above = Each(above, plane, [&](auto so_far, auto x) HWY_ATTR {
+      return hn::BitwiseIfThenElse(hn::Xor(x, low), x, so_far);
+    });
+    below = Each(below, plane, [&](auto so_far, auto x) HWY_ATTR {
+      return hn::BitwiseIfThenElse(hn::Xor(x, high), high, so_far);
+    });
+  }
+  return AndFour(result, AndFour(above, below));
+}
+
+void MatchRanges(Planes planes, std::size_t words, const CodeRange* ranges, std::size_t n,
+                 Word* mask) {
+  const WordLanes d;
+  const std::size_t lanes = hn::Lanes(d);
+  for (std::size_t w = 0; w < words; w += 4 * lanes) {
+    const Four live = LoadFour(mask + w);
+    if (hn::AllBits0(d, hn::Or(hn::Or3(live.a, live.b, live.c), live.e))) continue;
+    Four any{.a = hn::Zero(d), .b = hn::Zero(d), .c = hn::Zero(d), .e = hn::Zero(d)};
+    for (std::size_t range = 0; range < n; ++range) {
+      any = Each(any, InRange(planes.From(w), ranges[range], live),
+                 [](auto p, auto q) HWY_ATTR { return hn::Or(p, q); });
+    }
+    hn::StoreU(any.a, d, mask + w);
+    hn::StoreU(any.b, d, mask + w + lanes);
+    hn::StoreU(any.c, d, mask + w + 2 * lanes);
+    hn::StoreU(any.e, d, mask + w + 3 * lanes);
+  }
+}
+
+// The whole set fits two shuffles.
+HWY_INLINE void MatchSmallSet(Planes planes, std::size_t words, const Word* wanted, Word* mask) {
+  const Lanes<std::uint8_t> d;
+  const auto* bytes = reinterpret_cast<const std::uint8_t*>(wanted);
+  const auto low = hn::LoadDup128(d, bytes);
+  const auto high = hn::LoadDup128(d, bytes + 16);
+  const auto powers =
+      hn::Dup128VecFromValues(d, 1, 2, 4, 8, 16, 32, 64, 128, 0, 0, 0, 0, 0, 0, 0, 0);
+  for (std::size_t row = 0; row < 64 * words; row += 4 * hn::Lanes(d)) {
+    DecodeFour(d, planes, row, [&](auto codes, std::size_t first) HWY_ATTR {
+      const auto index = hn::And(hn::ShiftRight<3>(codes), hn::Set(d, 15));
+      const auto byte =
+          hn::IfThenElse(hn::TestBit(codes, hn::Set(d, 128)), hn::TableLookupBytes(high, index),
+                         hn::TableLookupBytes(low, index));
+      const auto power = hn::TableLookupBytes(powers, hn::And(codes, hn::Set(d, 7)));
+      mask[first / 64] &= ~(WordFromMask(d, hn::Not(hn::TestBit(byte, power))) << (first % 64));
+    });
+  }
+}
+
+template <class T>
+HWY_INLINE void MatchLargeSet(Planes planes, std::size_t words, const Word* wanted, Word* mask) {
+  const Lanes<std::int32_t> d;
+  const hn::Rebind<T, decltype(d)> narrow;
+  const auto* table = reinterpret_cast<const std::int32_t*>(wanted);
+  constexpr std::size_t kStep = 8;
+  std::array<T, 64 * kStep> codes;  // NOLINT(*-member-init)
+  for (std::size_t first = 0; first < words; first += kStep) {
+    if (std::all_of(mask + first, mask + first + kStep, [](Word w) { return w == 0; })) continue;
+    const std::size_t some = std::min(kStep, words - first);
+    Decode(planes.From(first), some, codes.data());
+    for (std::size_t w = 0; w < some; ++w) {
+      Word hits = 0;
+      for (std::size_t lane = 0; lane < 64; lane += hn::Lanes(d)) {
+        const auto loaded = hn::LoadU(narrow, &codes[64 * w + lane]);
+        hn::Vec<decltype(d)> code;
+        if constexpr (sizeof(T) == 4) {
+          code = hn::BitCast(d, loaded);
+        } else {
+          code = hn::PromoteTo(d, loaded);
+        }
+        const auto found = hn::GatherIndex(d, table, hn::ShiftRight<5>(code));
+        const auto bit = hn::Shl(hn::Set(d, 1), hn::And(code, hn::Set(d, 31)));
+        hits |= WordFromMask(d, hn::TestBit(found, bit)) << lane;
+      }
+      mask[first + w] &= hits;
+    }
+  }
+}
+
+void MatchSet(Planes planes, std::size_t words, const Word* wanted, Word* mask) {
+  if (planes.bits <= 8) {
+    MatchSmallSet(planes, words, wanted, mask);
+  } else if (planes.bits <= 16) {
+    MatchLargeSet<std::uint16_t>(planes, words, wanted, mask);
+  } else {
+    MatchLargeSet<std::uint32_t>(planes, words, wanted, mask);
+  }
+}
+
+}  // namespace shellcube::fragment::HWY_NAMESPACE
+HWY_AFTER_NAMESPACE();
+
+#if HWY_ONCE
+namespace shellcube::fragment {
+namespace {
+HWY_EXPORT(Transpose);
+HWY_EXPORT(Decode8);
+HWY_EXPORT(Decode16);
+HWY_EXPORT(Decode32);
+HWY_EXPORT(PickCodes);
+HWY_EXPORT(MatchRanges);
+HWY_EXPORT(MatchSet);
+}  // namespace
+
+std::vector<Word> ToPlanes(std::span<const std::uint32_t> codes, std::uint32_t bits) {
+  const std::size_t stride = PlaneStride(codes.size());
+  std::vector<Word> planes(stride * bits);
+  HWY_DYNAMIC_DISPATCH(Transpose)(codes.data(), codes.size(), bits, stride, planes.data());
+  return planes;
+}
+
+void DecodePlanes(Planes planes, std::size_t words, std::uint8_t* out) {
+  HWY_DYNAMIC_DISPATCH(Decode8)(planes, words, out);
+}
+
+void DecodePlanes(Planes planes, std::size_t words, std::uint16_t* out) {
+  HWY_DYNAMIC_DISPATCH(Decode16)(planes, words, out);
+}
+
+void DecodePlanes(Planes planes, std::size_t words, std::uint32_t* out) {
+  HWY_DYNAMIC_DISPATCH(Decode32)(planes, words, out);
+}
+
+void PickCodes(Planes planes, std::span<const std::uint16_t> positions, std::uint32_t* out) {
+  HWY_DYNAMIC_DISPATCH(PickCodes)(planes, positions.data(), positions.size(), out);
+}
+
+void MatchRanges(Planes planes, std::size_t words, std::span<const CodeRange> ranges, Word* mask) {
+  HWY_DYNAMIC_DISPATCH(MatchRanges)(planes, words, ranges.data(), ranges.size(), mask);
+}
+
+void MatchSet(Planes planes, std::size_t words, const Word* wanted, Word* mask) {
+  HWY_DYNAMIC_DISPATCH(MatchSet)(planes, words, wanted, mask);
+}
+
+}  // namespace shellcube::fragment
+#endif

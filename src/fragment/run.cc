@@ -1,0 +1,189 @@
+#include "fragment/run.h"
+
+#include <algorithm>
+#include <cstring>
+#include <format>
+#include <functional>
+
+#include "fragment/hierarchy_codes.h"
+#include "fragment/run_builder.h"
+#include "fragment/run_format.h"
+#include "fragment/simd.h"
+
+namespace shellcube::fragment {
+namespace {
+
+std::unexpected<Error> Damaged(std::string_view what) {
+  return Fail(code::kCorrupt, std::format("a run file is damaged: {}", what),
+              "Another copy will replace it.");
+}
+
+}  // namespace
+
+Result<std::shared_ptr<const Run>> Run::Open(Bytes file) {
+  ChooseSimd();
+  std::shared_ptr<Run> run(new Run);
+  run->file_ = std::move(file);
+  SC_TRY(run->ReadDirectory());
+  return run;
+}
+
+Status Run::ReadDirectory() {
+  const std::string_view file = file_.view;
+  constexpr std::size_t kFraming = kRunMagic.size() + kReadAheadBytes + sizeof(RunTrailer);
+  if (file.size() < kFraming || !file.starts_with(kRunMagic)) {
+    return Damaged("it doesn't begin as a run of this version does");
+  }
+  RunTrailer trailer;
+  std::memcpy(&trailer, file.data() + file.size() - sizeof trailer, sizeof trailer);
+  if (trailer.directory_bytes > file.size() - kFraming) return Damaged("its trailer is wrong");
+  const std::size_t offset = file.size() - sizeof trailer - trailer.directory_bytes;
+  const std::string_view directory = file.substr(offset, trailer.directory_bytes);
+  if (Checksum(directory) != trailer.directory_checksum || !directory_.ParseFromString(directory)) {
+    return Damaged(std::format("its directory at byte {} fails its checksum", offset));
+  }
+
+  const int sections = directory_.section_offsets_size();
+  const auto ends = fragment_ends();
+  if (directory_.section_bytes_size() != sections ||
+      directory_.section_checksums_size() != sections || ends.empty() || ends[0] == 0 ||
+      ends.back() > kMaxRunRows ||
+      std::ranges::adjacent_find(ends, std::greater_equal()) != ends.end()) {
+    return Damaged("its directory contradicts itself");
+  }
+  const std::size_t body = offset - kReadAheadBytes;
+  for (int section = 0; section < sections; ++section) {
+    if (directory_.section_offsets(section) > body ||
+        directory_.section_bytes(section) > body - directory_.section_offsets(section)) {
+      return Damaged(std::format("section {} is out of bounds", section));
+    }
+  }
+  sections_ = std::vector<SectionState>(sections);
+  for (int dimension = 0; dimension < directory_.dimensions_size(); ++dimension) {
+    const auto& levels = directory_.dimensions(dimension).levels();
+    if (levels.empty()) return Damaged("a dimension has no level");
+    for (int level = 0; level < levels.size(); ++level) {
+      levels_[ColumnId{levels[level].column()}] = {.dimension = dimension, .level = level};
+    }
+  }
+  return {};
+}
+
+Result<const char*> Run::Section(std::uint32_t section, std::size_t bytes) const {
+  const auto index = static_cast<int>(section);
+  if (section >= sections_.size() || directory_.section_bytes(index) != bytes) {
+    return Damaged(std::format("section {} has the wrong size", section));
+  }
+  const std::size_t offset = directory_.section_offsets(index);
+  if (!sections_[section].verified.load(std::memory_order_relaxed)) {
+    if (Checksum(file_.view.substr(offset, bytes)) != directory_.section_checksums(index)) {
+      return Damaged(std::format("the section at byte {} fails its checksum", offset));
+    }
+    sections_[section].verified.store(true, std::memory_order_relaxed);
+  }
+  return file_.view.data() + offset;
+}
+
+Result<PackedInts> Run::Packed(const pb::PackedSection& packed) const {
+  Packing packing{.base = packed.base(), .width = packed.width()};
+  if (packed.has_null_value()) packing.null_value = packed.null_value();
+  if (!packing.IsValid() || packed.count() > 2 * kMaxRunRows) return Damaged("a width is wrong");
+  return PackedInts{.data = SC_TRY(Section(packed.section(), packing.BytesFor(packed.count()))),
+                    .count = packed.count(),
+                    .packing = packing};
+}
+
+Result<RankedBits> Run::Ranked(std::uint32_t section, std::size_t bits, std::size_t set) const {
+  const std::size_t count = WordsFor(bits);
+  const auto* words = reinterpret_cast<const Word*>(SC_TRY(Section(section, 8 * count)));
+  SectionState& state = sections_[section];
+  std::call_once(state.ranked, [&] {
+    state.ranks = std::make_unique<std::vector<std::uint32_t>>(1);
+    for (std::size_t w = 0; w < count; w += RankedBits::kStepWords) {
+      state.ranks->push_back(state.ranks->back() +
+                             CountBits(words + w, std::min(RankedBits::kStepWords, count - w)));
+    }
+  });
+  if (state.ranks->back() != set) return Damaged("a bitmap has the wrong number of bits set");
+  return RankedBits{.words = words, .ranks = state.ranks->data()};
+}
+
+Result<std::optional<LevelView>> Run::Level(ColumnId column) const {
+  const auto found = levels_.find(column);
+  if (found == levels_.end()) return std::nullopt;
+  return LevelAt(found->second);
+}
+
+Result<LevelView> Run::LevelAt(LevelPlace place) const {
+  const pb::RunDimension& dimension = directory_.dimensions(place.dimension);
+  const pb::RunLevel& level = dimension.levels(place.level);
+  const std::uint32_t code_bits = dimension.levels().rbegin()->bits();
+  if (code_bits > kMaxCodeBits || level.bits() > code_bits ||
+      dimension.common_code() >> code_bits != 0) {
+    return Damaged("a code is too long");
+  }
+  LevelView view{.storage = dimension.storage(),
+                 .planes = {.stride = PlaneStride(dimension.stored())},
+                 .common_code = dimension.common_code() >> (code_bits - level.bits()),
+                 .labels = SC_TRY(Packed(level.labels())),
+                 .zones = SC_TRY(Packed(dimension.zones())),
+                 .zone_shift = code_bits - level.bits()};
+  view.starts = SC_TRY(Ranked(level.starts(), std::size_t{1} << level.bits(), view.labels.count));
+  if (!TestBit(view.starts.words, 0) || view.zones.count != 2 * fragment_ends().size()) {
+    return Damaged("a level is incomplete");
+  }
+
+  for (int above = 0; above <= place.level; ++above) {
+    const pb::RunLevel& part = dimension.levels(above);
+    const auto* planes = reinterpret_cast<const Word*>(
+        SC_TRY(Section(part.planes(), 8 * view.planes.stride * (part.bits() - view.planes.bits))));
+    if (above == 0) view.planes.first = planes;
+    if (planes != view.planes.first + view.planes.stride * view.planes.bits) {
+      return Damaged("a dimension's planes are apart");
+    }
+    view.planes.bits = part.bits();
+  }
+
+  if (view.storage == pb::RunDimension::UNCOMMON_ROWS) {
+    view.stored = SC_TRY(Ranked(dimension.uncommon(), rows(), dimension.stored()));
+  } else if (view.storage == pb::RunDimension::EVERY_SEGMENT && directory_.has_entities()) {
+    view.stored = SC_TRY(Ranked(directory_.segment_starts(), rows(), dimension.stored()));
+    if (!TestBit(view.stored.words, 0)) return Damaged("a row is in no segment");
+  } else if (view.storage != pb::RunDimension::EVERY_ROW || dimension.stored() != rows()) {
+    return Damaged("a dimension has the wrong number of rows");
+  }
+  return view;
+}
+
+Result<std::optional<MeasureView>> Run::Measure(ColumnId column) const {
+  const auto found =
+      std::ranges::find(directory_.measures(), std::to_underlying(column), &pb::RunMeasure::column);
+  if (found == directory_.measures().end()) return std::nullopt;
+  MeasureView view{.values = SC_TRY(Packed(found->values()))};
+  if (found->has_present()) {
+    view.present = SC_TRY(Ranked(found->present(), rows(), view.values.count));
+  } else if (view.values.count != rows()) {
+    return Damaged("a measure has the wrong number of rows");
+  }
+  if (found->has_decimals()) {
+    if (found->decimals() >= kPowersOfTen.size()) return Damaged("a measure's scale is wrong");
+    view.divisor = kPowersOfTen[found->decimals()];
+  }
+  return view;
+}
+
+Result<std::optional<SegmentsView>> Run::Segments() const {
+  if (!directory_.has_entities()) return std::nullopt;
+  SegmentsView view{.entities = SC_TRY(Packed(directory_.segment_entities())),
+                    .ids = SC_TRY(Packed(directory_.entities()))};
+  view.starts = SC_TRY(Ranked(directory_.segment_starts(), rows(), view.entities.count));
+  if (!TestBit(view.starts.words, 0)) return Damaged("a row is in no segment");
+  for (std::size_t segment = 0; segment < view.entities.count; ++segment) {
+    if (static_cast<std::size_t>(view.entities[segment]) >= view.ids.count) {
+      return Damaged("a segment has no entity");
+    }
+  }
+  return view;
+}
+
+}  // namespace shellcube::fragment

@@ -1,0 +1,110 @@
+#include "fragment/run.h"
+
+#include <gtest/gtest.h>
+
+#include <numeric>
+
+#include "fragment/every_target.h"
+#include "fragment/hierarchy_codes.h"
+#include "fragment/random_facts.h"
+#include "fragment/run_builder.h"
+
+namespace shellcube::fragment {
+namespace {
+
+using testing::RandomTable;
+using testing::RowsOf;
+
+std::vector<testing::Row> SortedRows(const Facts& facts) {
+  auto rows = RowsOf(facts);
+  std::ranges::sort(rows);
+  return rows;
+}
+
+Facts MakeJoined(RandomTable& table, std::size_t rows, std::size_t entities) {
+  const Facts facts = table.Make(rows, entities);
+  return Concatenate(table.schema, {&facts, 1});
+}
+
+Result<Facts> ReadBack(std::string file) {
+  return SC_TRY(Run::Open(Bytes::Own(std::move(file))))->Decode();
+}
+
+using RunTest = testing::EveryTarget;
+SC_RUN_ON_EVERY_TARGET(RunTest);
+
+TEST_P(RunTest, DecodesToTheFactsItWasBuiltFrom) {
+  for (std::uint64_t seed = 0; seed < 24; ++seed) {
+    RandomTable table(seed + GetParam());
+    const Facts facts = MakeJoined(table, 1 + table.Below(seed % 4 == 0 ? 25000 : 300),
+                                   1 + table.Below(std::size_t{1} << table.Below(12)));
+    const auto decoded = ReadBack(BuildRun(table.schema, table.layout, facts));
+    ASSERT_TRUE(decoded) << decoded.error().Text();
+    ASSERT_TRUE(SortedRows(*decoded) == SortedRows(facts)) << "seed " << seed;
+  }
+}
+
+TEST(RunFile, AFlippedBitIsNoticedOrHarmless) {
+  RandomTable table(1);
+  const Facts facts = MakeJoined(table, 60, 7);
+  const std::string file = BuildRun(table.schema, table.layout, facts);
+  std::size_t noticed = 0;
+  for (std::size_t at = 0; at < file.size(); ++at) {
+    std::string damaged = file;
+    damaged[at] = static_cast<char>(damaged[at] ^ (1 << (at % 8)));
+    const auto decoded = ReadBack(damaged);
+    noticed += decoded ? 0 : 1;
+    ASSERT_TRUE(decoded ? SortedRows(*decoded) == SortedRows(facts)
+                        : decoded.error().Is(code::kCorrupt))
+        << "byte " << at;
+  }
+  EXPECT_GT(noticed, file.size() / 2);
+}
+
+TEST(HierarchyCodes, AMillionUnevenLeavesWasteAtMostTwoBits) {
+  std::vector<Column> paths(3);
+  for (std::int64_t leaf = 0; leaf < 1000000; ++leaf) {
+    paths[0].push_back(std::bit_width(static_cast<std::uint64_t>(leaf)));
+    paths[1].push_back(static_cast<std::int64_t>(std::sqrt(leaf)));
+    paths[2].push_back(leaf);
+  }
+  const HierarchyCodes codes = AssignCodes(paths);
+  EXPECT_LE(codes.bits(), 22U);
+  EXPECT_LE(codes.levels[0].bits, 7U);
+  EXPECT_EQ(std::ranges::adjacent_find(codes.codes, std::greater_equal()), codes.codes.end());
+}
+
+TEST(Facts, SlicesPartitionTheRowsAndSurviveEncoding) {
+  const std::vector slices = {SliceId{2}, SliceId{6}, SliceId{14}, SliceId{15}};
+  for (std::uint64_t seed = 0; seed < 20; ++seed) {
+    RandomTable table(seed);
+    const Facts facts = MakeJoined(table, 1 + table.Below(2000), 300);
+    const auto lists = RowsBySlice(facts, slices, seed);
+    std::vector<Facts> parts;
+    for (const std::string& encoded : EncodeEach(facts, lists)) {
+      const std::size_t slice = parts.size();
+      parts.push_back(DecodeFacts(encoded).value());
+      ASSERT_EQ(RowsOf(parts.back()), RowsOf(Take(facts, lists[slice])));
+      for (const std::int64_t id : parts.back().entities)
+        ASSERT_TRUE(SliceHolds(slices[slice], id));
+      ASSERT_FALSE(DecodeFacts(encoded.substr(0, encoded.size() - 1)));
+    }
+    ASSERT_TRUE(SortedRows(Concatenate(table.schema, parts)) == SortedRows(facts));
+  }
+}
+
+TEST(Facts, ColumnsAddedLaterAreNullInEarlierRows) {
+  RandomTable table(3);
+  const Facts facts = MakeJoined(table, 50, 5);
+  auto expected = RowsOf(facts);
+  table.schema.mutable_dimensions(0)->add_levels()->set_id(100);
+  table.schema.add_dimensions()->add_levels()->set_id(101);
+  table.schema.add_measures()->set_id(102);
+  for (auto& row : expected) {
+    for (const std::uint32_t id : {100, 101, 102}) row[ColumnId{id}] = Value();
+  }
+  EXPECT_EQ(RowsOf(Concatenate(table.schema, {&facts, 1})), expected);
+}
+
+}  // namespace
+}  // namespace shellcube::fragment
