@@ -1,1 +1,3 @@
 add_subdirectory(generate)
+add_subdirectory(workload)
+add_subdirectory(drive)

@@ -1,0 +1,2 @@
+shellcube_library(workload sc_generate nlohmann_json::nlohmann_json)
+shellcube_program(shellcube-workload sc_workload)

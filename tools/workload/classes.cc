@@ -1,0 +1,81 @@
+#include "workload/classes.h"
+
+#include <algorithm>
+#include <array>
+#include <numeric>
+
+namespace shellcube::workload {
+namespace {
+
+constexpr std::uint64_t kSampleRows = 20'000;
+constexpr double kSessionSkew = 0.6;
+
+struct QueryClass {
+  std::string_view name;
+  Statements (*make)(Analyst&);
+  double mixed_share = 0;  // Of the mixed workload's statements.
+};
+
+constexpr std::array kClasses = {
+    QueryClass{"drill_down", DrillDown, 0.35},
+    QueryClass{"dashboard", Dashboard, 0.35},
+    QueryClass{"cohort", Cohort, 0.2},
+    QueryClass{"ad_hoc", AdHoc, 0.1},
+    QueryClass{"mini_cube", MiniCube},
+    QueryClass{"across_visits", AcrossVisits},
+    QueryClass{"per_participant", PerParticipant},
+    QueryClass{"level_expr", LevelExpression},
+    QueryClass{"measure_expr", MeasureExpression},
+    QueryClass{"statistics", Statistics},
+    QueryClass{"window", Window},
+    QueryClass{"own_table", OwnTable},
+    QueryClass{"top_n", TopN},
+    QueryClass{"drill_through", DrillThrough},
+};
+
+void AddClass(const QueryClass& query_class, Analyst& analyst, std::size_t statements,
+              Workload& workload) {
+  std::vector<Session> sessions;
+  const std::size_t end = workload.statements.size() + statements;
+  while (workload.statements.size() < end) {
+    analyst.ChooseVisit();
+    Session& session = sessions.emplace_back(std::string(query_class.name));
+    for (Statement& statement : query_class.make(analyst)) {
+      session.statements.push_back(workload.statements.size());
+      workload.statements.push_back(std::move(statement));
+    }
+  }
+  const std::vector<double> weights = generate::ZipfWeights(sessions.size(), kSessionSkew);
+  double total = 0;
+  for (std::size_t rank = 0; rank < sessions.size(); ++rank) {
+    total += weights[rank] * static_cast<double>(sessions[rank].statements.size());
+  }
+  const double share = query_class.mixed_share > 0 ? query_class.mixed_share : 0.1;
+  for (std::size_t rank = 0; rank < sessions.size(); ++rank) {
+    sessions[rank].weight = weights[rank] * share / total;
+    workload.sessions.push_back(std::move(sessions[rank]));
+  }
+}
+
+}  // namespace
+
+Workload MakeWorkload(const generate::Batch& history, std::size_t mixed_statements) {
+  std::vector<std::uint64_t> row_numbers(std::min(kSampleRows, history.history_rows));
+  std::ranges::iota(row_numbers, 0);
+  const generate::Rows sample = MakeRows(generate::Biobank(), history, row_numbers);
+
+  Workload workload;
+  for (const QueryClass& query_class : kClasses) {
+    Analyst analyst(sample, generate::Draw(generate::StreamNamed(query_class.name), history.seed));
+    const double share = query_class.mixed_share > 0 ? query_class.mixed_share : 0.02;
+    AddClass(query_class, analyst,
+             1 + static_cast<std::size_t>(share * static_cast<double>(mixed_statements)), workload);
+    if (query_class.mixed_share > 0) workload.mixed.emplace_back(query_class.name);
+    if (query_class.make == OwnTable) {
+      workload.setup[std::string(query_class.name)] = OwnTableSetup(analyst);
+    }
+  }
+  return workload;
+}
+
+}  // namespace shellcube::workload

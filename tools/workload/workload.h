@@ -1,0 +1,43 @@
+// Analysts' sessions as SQL text, and the JSON file that carries them to a driver.
+#pragma once
+
+#include <cstddef>
+#include <map>
+#include <nlohmann/json.hpp>
+#include <string>
+#include <vector>
+
+namespace shellcube::workload {
+
+inline constexpr int kFormat = 1;
+
+struct Statement {
+  std::string sql;         // For PostgreSQL and DuckDB.
+  bool ordered = false;    // Its ORDER BY leaves no ties, so the order of its rows can be checked.
+  std::string clickhouse;  // The same question for ClickHouse, where the text differs.
+  // If not empty: `partial` runs on each part of a table that is cut by participant, and `merge`
+  // makes the answer from the table `partials` of their rows.
+  std::string partial;
+  std::string merge;
+};
+
+// A client picks a session in proportion to its weight, and runs its statements in order.
+struct Session {
+  std::string query_class;
+  double weight = 0;
+  std::vector<std::size_t> statements;
+};
+
+struct Workload {
+  int format = kFormat;
+  std::vector<std::string> mixed;  // The classes of the mixed workload.
+  std::vector<Statement> statements;
+  std::vector<Session> sessions;
+  std::map<std::string, std::vector<Statement>> setup;  // By class; run once on each connection.
+};
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Statement, sql, ordered, clickhouse, partial, merge)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Session, query_class, weight, statements)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Workload, format, mixed, statements, sessions, setup)
+
+}  // namespace shellcube::workload
