@@ -74,10 +74,15 @@ Statements PerParticipant(Analyst& analyst) {
        {"SELECT times, count(*) FROM (SELECT participant_id, count(*) AS times FROM visits "
         "WHERE $weak AND $also GROUP BY participant_id) AS people GROUP BY 1"},
        {"SELECT count(*) FROM (SELECT participant_id FROM visits WHERE $weak GROUP BY "
-        "participant_id HAVING bool_or($a) AND count(*) FILTER (WHERE $b) = 0) AS people"},
+        "participant_id HAVING bool_or($a) AND count(*) FILTER (WHERE $b) = 0) AS people",
+        "SELECT count(*) FROM (SELECT participant_id FROM visits WHERE $weak GROUP BY "
+        "participant_id HAVING max($a) AND countIf($b) = 0) AS people"},
        {"SELECT count(*) FROM (SELECT participant_id, min(visit_date) FILTER (WHERE $a) AS "
         "first_a, "
         "min(visit_date) FILTER (WHERE $b) AS first_b FROM visits GROUP BY participant_id) "
+        "AS people WHERE first_a < first_b",
+        "SELECT count(*) FROM (SELECT participant_id, minOrNullIf(visit_date, $a) AS first_a, "
+        "minOrNullIf(visit_date, $b) AS first_b FROM visits GROUP BY participant_id) "
         "AS people WHERE first_a < first_b"},
        {"SELECT $key, count(DISTINCT participant_id), avg($x) FROM visits WHERE $weak AND "
         "participant_id IN (SELECT participant_id FROM visits WHERE $a GROUP BY participant_id "
@@ -131,7 +136,9 @@ Statements Statistics(Analyst& analyst) {
        {"SELECT $series, corr(weight_kg, systolic_bp), count(*) FROM visits WHERE $weak GROUP BY 1 "
         "HAVING count(*) >= 50"},
        {"SELECT $key, bool_or(is_fasting), bool_and($x > $n), count(*) FROM visits WHERE $weak "
-        "GROUP BY 1"}});
+        "GROUP BY 1",
+        "SELECT $key, max(is_fasting), min($x > $n), count(*) FROM visits WHERE $weak GROUP BY "
+        "1"}});
 }
 
 Statements Window(Analyst& analyst) {

@@ -1,0 +1,1 @@
+"""Benchmarks of Shellcube beside DuckDB and ClickHouse. See docs/benchmarks.md."""

@@ -1,0 +1,114 @@
+"""Closed-loop clients in front of a peer, which is let run only a few statements at once."""
+
+import math
+import random
+import threading
+import time
+from collections import defaultdict, deque
+from collections.abc import Iterator, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from itertools import accumulate
+from typing import Any
+
+from bench.peers import Peer
+
+Figures = dict[
+    str, dict[str, float]
+]  # By class and "all", as in shellcube-drive's summary.
+
+
+def _client(sessions: list[dict[str, Any]], seed: int) -> Iterator[tuple[str, int]]:
+    chooser = random.Random(seed)
+    weights = list(accumulate(session["weight"] for session in sessions))
+    while True:
+        (session,) = chooser.choices(sessions, cum_weights=weights)
+        for statement in session["statements"]:
+            yield session["query_class"], statement
+
+
+def _describe(
+    latencies_s: list[float], answered: float, duration_s: float
+) -> dict[str, float]:
+    latencies_s.sort()
+    figures = {
+        "count": len(latencies_s),
+        "failed": 0,
+        "per_second": answered / duration_s,
+    }
+    for name, quantile in (
+        ("p50_ms", 0.5),
+        ("p99_ms", 0.99),
+        ("p999_ms", 0.999),
+        ("max_ms", 1),
+    ):
+        if latencies_s:
+            figures[name] = (
+                1000 * latencies_s[math.ceil(quantile * len(latencies_s)) - 1]
+            )
+    return figures
+
+
+def run(
+    peer: Peer,
+    workload: dict[str, Any],
+    classes: Sequence[str],
+    clients: int,
+    warm_up_s: float,
+    duration_s: float,
+) -> Figures:
+    """Latency includes the wait in the queue, for statements that end after the warm-up.
+
+    A statement that runs across either end of the period counts in proportion, so that short
+    periods give a fair throughput. Those still queued at the end are dropped, in the peer's favour.
+    """
+    sessions = [
+        session for session in workload["sessions"] if session["query_class"] in classes
+    ]
+    setup = [step for name in classes for step in workload["setup"].get(name, [])]
+    concurrency = min(clients, peer.concurrency)
+    waiting: deque[tuple[Iterator[tuple[str, int]], float]] = deque()
+    finished: list[tuple[str, float, float, float]] = []
+    period: list[float] = []
+
+    def begin() -> None:
+        now = time.monotonic()
+        period.extend([now + warm_up_s, now + warm_up_s + duration_s])
+        for number in range(clients):
+            client = _client(sessions, number)
+            for _ in range(
+                number % 7
+            ):  # Clients start at different points of their sessions.
+                next(client)
+            waiting.append((client, now))
+
+    ready = threading.Barrier(concurrency, action=begin, timeout=120)
+
+    def serve() -> None:
+        with peer.connect(concurrency) as execute:
+            for step in setup:
+                execute(step)
+            ready.wait()
+            while (started := time.monotonic()) < period[1]:
+                client, due = waiting.popleft()
+                name, statement = next(client)
+                execute(workload["statements"][statement])
+                done = time.monotonic()
+                finished.append((name, due, started, done))
+                waiting.append((client, done))
+
+    with ThreadPoolExecutor(concurrency) as pool:
+        for worker in [pool.submit(serve) for _ in range(concurrency)]:
+            worker.result()
+
+    latencies: dict[str, list[float]] = defaultdict(list)
+    answered: dict[str, float] = defaultdict(float)
+    for name, due, started, done in finished:
+        if done > period[0]:
+            for key in "all", name:
+                latencies[key].append(done - due)
+                answered[key] += (min(done, period[1]) - max(started, period[0])) / (
+                    done - started
+                )
+    return {
+        key: _describe(latencies[key], answered[key], duration_s) for key in latencies
+    }

@@ -1,0 +1,221 @@
+"""DuckDB and ClickHouse, each set up as well as we could find: see journal/peers.md."""
+
+import ctypes
+import os
+import subprocess
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import AbstractContextManager, contextmanager
+from pathlib import Path
+from typing import Any, Protocol
+
+import duckdb
+
+from bench.dataset import declared_columns
+
+CORES = len(os.sched_getaffinity(0))
+CHDB_PACKAGE = "chdb@3.4.0"
+SORT_ORDER = "region, visit_year, drug_class, compound"
+
+Execute = Callable[[dict[str, Any]], object]
+
+
+class Peer(Protocol):
+    name: str
+    concurrency: int  # How many statements the queue lets in at once.
+
+    def version(self) -> str: ...
+
+    def load(self, schema: Path, files: Sequence[Path]) -> None: ...
+
+    def settle(self) -> None:
+        """Untimed work that makes queries faster."""
+
+    def stored_bytes(self) -> int: ...
+
+    def connect(self, concurrency: int) -> AbstractContextManager[Execute]: ...
+
+    def close(self) -> None: ...
+
+
+def sql_list(files: Sequence[Path]) -> str:
+    return (
+        "["
+        + ", ".join("'" + str(file).replace("'", "''") + "'" for file in files)
+        + "]"
+    )
+
+
+def open_duckdb(path: Path | str = ":memory:") -> duckdb.DuckDBPyConnection:
+    """A database that reads SQL as PostgreSQL does, where a setting or macro can make it."""
+    database = duckdb.connect(path)
+    database.execute("SET GLOBAL default_null_order = 'postgres'")
+    database.execute("SET GLOBAL integer_division = true")
+    database.execute("SET enable_progress_bar = false")
+    database.execute(
+        "CREATE OR REPLACE MACRO width_bucket(x, low, high, bins) AS "
+        "CASE WHEN x < low THEN 0 WHEN x >= high THEN bins + 1 "
+        "ELSE floor(bins * ((x::double - low) / (high - low)))::integer + 1 END"
+    )
+    return database
+
+
+class DuckDb:
+    name = "duckdb"
+    concurrency = max(2, CORES // 4)
+
+    def __init__(self, folder: Path) -> None:
+        self.path = folder / "visits.duckdb"
+        self.database = open_duckdb(self.path)
+
+    def version(self) -> str:
+        return str(duckdb.__version__)
+
+    def load(self, schema: Path, files: Sequence[Path]) -> None:
+        self.database.execute(
+            f"CREATE OR REPLACE TABLE visits AS FROM read_parquet({sql_list(files)}) "
+            f"ORDER BY {SORT_ORDER}; CHECKPOINT"
+        )
+
+    def settle(self) -> None:
+        pass
+
+    def stored_bytes(self) -> int:
+        return self.path.stat().st_size
+
+    @contextmanager
+    def connect(self, concurrency: int) -> Iterator[Execute]:
+        with self.database.cursor() as cursor:
+            yield lambda statement: cursor.execute(statement["sql"]).to_arrow_table()
+
+    def close(self) -> None:
+        self.database.close()
+
+
+def _load_chdb(packages: Path) -> ctypes.CDLL:
+    """The ClickHouse engine that its makers ship inside their npm package."""
+    pattern = "node_modules/@chdb/*/libchdb.so"
+    if not any(packages.glob(pattern)):
+        install = [
+            "npm",
+            "install",
+            "--ignore-scripts",
+            "--no-package-lock",
+            "--silent",
+        ]
+        subprocess.run([*install, "--prefix", packages, CHDB_PACKAGE], check=True)
+    library = ctypes.CDLL(str(next(packages.glob(pattern))))
+    pointer, text, size = ctypes.c_void_p, ctypes.c_char_p, ctypes.c_size_t
+    signatures: list[tuple[str, Any, list[Any]]] = [
+        ("chdb_connect", ctypes.POINTER(pointer), [ctypes.c_int, ctypes.POINTER(text)]),
+        ("chdb_close_conn", None, [pointer]),
+        ("chdb_query", pointer, [pointer, text, text]),
+        ("chdb_result_error", text, [pointer]),
+        ("chdb_result_buffer", pointer, [pointer]),
+        ("chdb_result_length", size, [pointer]),
+        ("chdb_destroy_query_result", None, [pointer]),
+    ]
+    for name, result, arguments in signatures:
+        function = getattr(library, name)
+        function.restype, function.argtypes = result, arguments
+    library.chdb_set_signal_handlers_enabled(0)
+    return library
+
+
+class ClickHouse:
+    name = "clickhouse"
+    concurrency = CORES
+
+    def __init__(self, folder: Path, packages: Path) -> None:
+        self.library = _load_chdb(packages)
+        self.path = folder / "clickhouse"
+        self.connection = self._open()
+
+    def _open(self) -> Any:
+        arguments = (ctypes.c_char_p * 2)(b"clickhouse", f"--path={self.path}".encode())
+        connection = self.library.chdb_connect(len(arguments), arguments)
+        if not connection:
+            raise RuntimeError(f"ClickHouse cannot open {self.path}")
+        return connection
+
+    def query(self, sql: str, connection: Any = None, output: str = "TSV") -> bytes:
+        result = self.library.chdb_query(
+            (connection or self.connection).contents, sql.encode(), output.encode()
+        )
+        try:
+            if error := self.library.chdb_result_error(result):
+                raise RuntimeError(
+                    f"ClickHouse failed on {sql[:300]}: {error.decode()}"
+                )
+            length = self.library.chdb_result_length(result)
+            return ctypes.string_at(self.library.chdb_result_buffer(result), length)
+        finally:
+            self.library.chdb_destroy_query_result(result)
+
+    def version(self) -> str:
+        return self.query("SELECT version()").decode().strip()
+
+    def load(self, schema: Path, files: Sequence[Path]) -> None:
+        columns = ", ".join(_clickhouse_columns(schema, files))
+        self.query("DROP TABLE IF EXISTS visits SYNC")
+        self.query(
+            f"CREATE TABLE visits ({columns}) ENGINE = MergeTree ORDER BY ({SORT_ORDER}) "
+            "SETTINGS allow_nullable_key = 1, min_bytes_for_wide_part = 0, old_parts_lifetime = 0"
+        )
+        self.query("SYSTEM STOP MERGES visits")
+        names = ",".join(file.name for file in files)
+        self.query(
+            f"INSERT INTO visits SELECT * FROM file('{files[0].parent}/{{{names}}}', Parquet, "
+            f"'{columns}') SETTINGS max_insert_threads = {CORES}"
+        )
+
+    def settle(self) -> None:
+        self.query("SYSTEM START MERGES visits")
+        self.query("OPTIMIZE TABLE visits FINAL")
+
+    def stored_bytes(self) -> int:
+        return int(
+            self.query("SELECT sum(bytes_on_disk) FROM system.parts WHERE active")
+        )
+
+    @contextmanager
+    def connect(self, concurrency: int) -> Iterator[Execute]:
+        connection = self._open()
+        try:
+            self.query(
+                f"SET max_threads = {self.threads(concurrency)}, group_by_use_nulls = 1, "
+                "cast_keep_nullable = 1",
+                connection,
+            )
+            yield lambda statement: self.query(
+                statement["clickhouse"] or statement["sql"], connection, "RowBinary"
+            )
+        finally:
+            self.library.chdb_close_conn(connection)
+
+    def threads(self, concurrency: int) -> int:
+        return max(1, CORES // concurrency)
+
+    def close(self) -> None:
+        self.library.chdb_close_conn(self.connection)
+
+
+def _clickhouse_columns(schema: Path, files: Sequence[Path]) -> Iterator[str]:
+    """Nullable only where the files hold a NULL, since it costs ClickHouse time."""
+    names = {
+        "text": "String",
+        "integer": "Int32",
+        "bigint": "Int64",
+        "date": "Date",
+        "boolean": "Bool",
+        "double precision": "Float64",
+        "numeric(12,2)": "Decimal(12, 2)",
+    }
+    nulls = f"SELECT path_in_schema FROM parquet_metadata({sql_list(files)}) WHERE stats_null_count > 0"
+    nullable = {column for (column,) in duckdb.execute(nulls).fetchall()}
+    for column, sql_type in declared_columns(schema).items():
+        kind = f"Nullable({names[sql_type]})" if column in nullable else names[sql_type]
+        yield (
+            f"{column} LowCardinality({kind})"
+            if sql_type == "text"
+            else f"{column} {kind}"
+        )
