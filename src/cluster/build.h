@@ -5,7 +5,7 @@
 // each slice's rows on its builders. Those make the runs, and stage their pieces of each cube
 // fragment on that fragment's builders, so no process sees every row or every cell.
 //
-// Every call blocks. After code::kUnavailable, make a new plan in a new change and start again.
+// Every call blocks. After code::kUnavailable, make a new plan and feed again.
 #pragma once
 
 #include <cstdint>
@@ -23,9 +23,13 @@ namespace shellcube::cluster {
 
 // Chooses builders among the nodes that answer. With more than one part, everything is staged
 // twice, so that losing a node doesn't make every machine feed again.
-// Requires: `table` has its layout, and a shard with homes for each slice and each cube fragment.
+// Requires: `table` has a shard with homes for each slice and each cube fragment.
 Result<pb::BuildPlan> PlanBuild(net::Network& network, std::uint64_t change, const Nodes& nodes,
                                 const pb::Table& table, std::size_t parts = 1);
+
+// Gives the plan `table`'s layout and cube fragments. Feeders need neither, so a table's first
+// load may choose them while it feeds.
+void SetLayout(pb::BuildPlan& plan, const pb::Table& table);
 
 // Sends facts to their slices' builders, in bounded memory. To feed a part again, use a new
 // Feeder: only feeds whose receipts are given to Build count.

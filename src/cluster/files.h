@@ -3,6 +3,7 @@
 
 #include <chrono>
 #include <cstdint>
+#include <functional>
 #include <map>
 #include <memory>
 #include <span>
@@ -11,6 +12,7 @@
 #include "base/bytes.h"
 #include "base/error.h"
 #include "base/ids.h"
+#include "cluster/peers.h"
 #include "net/rpc.h"
 #include "proto/node.pb.h"
 
@@ -18,14 +20,11 @@ namespace shellcube::cluster {
 
 inline constexpr int kCopies = 3;
 
-using Nodes = google::protobuf::RepeatedPtrField<pb::Node>;
-
 // Every call blocks, so none may be made on a network thread. A node that is dead, paused or cut
 // off costs one call a few seconds, and later calls try it last. Thread-safety: any thread.
 class Files {
  public:
-  Files(net::Network& network, const Nodes& nodes);
-  ~Files();
+  Files(net::Network& network, const Nodes& nodes) : peers_(network, nodes) {}
 
   // Syncs the bytes on three distinct nodes, which become the result's holders: the shard's homes
   // and, for each that fails or that the shard lacks, a substitute. Uses the shard's key and homes.
@@ -45,9 +44,15 @@ class Files {
   Result<std::map<NodeId, std::uint64_t>> Confirm(std::uint64_t change,
                                                   std::span<pb::Shard> shards);
 
+  Peers& peers() { return peers_; }
+
  private:
-  class Impl;
-  std::unique_ptr<Impl> impl_;
+  using Sender = std::function<void(Replies<pb::Done>&, std::uint32_t node)>;
+  Status Spread(const pb::Shard& shard, pb::File& file, const Sender& send);
+  [[nodiscard]] pb::CopyFileRequest CopyRequest(std::uint64_t change, const pb::ShardKey& shard,
+                                                const pb::File& file) const;
+
+  Peers peers_;
 };
 
 }  // namespace shellcube::cluster

@@ -146,6 +146,15 @@ Result<std::shared_ptr<const Mapping>> Disk::Map(const Digest& digest) {
   return mapping;
 }
 
+std::uint64_t Disk::Scrub(const Digest& digest) {
+  const auto name = Find(digest);
+  if (!name) return 0;
+  // A file that isn't found was retagged or deleted just now, or else Check will miss it too.
+  const auto found = file_system_.DigestOnDisk(PathOf(*name));
+  if (found ? *found != digest : found.error().Is(code::kIo)) SetAside(digest);
+  return name->bytes;
+}
+
 void Disk::SetAside(const Digest& digest) {
   (void)Observe(Exclusively([&] {
     const auto name = Find(digest);

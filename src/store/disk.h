@@ -33,6 +33,8 @@ class Disk {
   Status Write(const FileName& name, std::string_view bytes);
   Status Retag(const Digest& digest, std::uint64_t change);
   Result<std::shared_ptr<const Mapping>> Map(const Digest& digest);
+  // Returns the bytes read.
+  std::uint64_t Scrub(const Digest& digest);
   void SetAside(const Digest& digest);
   Result<Bytes> Spill(std::string_view bytes);
 

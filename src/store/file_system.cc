@@ -3,7 +3,9 @@
 #include <absl/cleanup/cleanup.h>
 #include <fcntl.h>
 #include <unistd.h>
+#include <xxhash.h>
 
+#include <array>
 #include <cerrno>
 #include <format>
 #include <system_error>
@@ -108,6 +110,27 @@ class PosixFileSystem final : public FileSystem {
     auto mapping = MapGuarded(descriptor, /*lease=*/true);
     if (!mapping) return Failure("map", file);
     return mapping;
+  }
+
+  Result<Digest> DigestOnDisk(const Path& file) override {
+    const int descriptor = open(file.c_str(), O_RDONLY | O_CLOEXEC);
+    if (descriptor < 0) return Failure("open", file);
+    const absl::Cleanup closer = [descriptor] { close(descriptor); };
+    fcntl(descriptor, F_SETFL, O_DIRECT);  // Where that is refused, the cache is all there is.
+    struct alignas(4096) Block {
+      std::array<char, 1 << 20> bytes;
+    };
+    const auto block = std::make_unique_for_overwrite<Block>();
+    const std::unique_ptr<XXH3_state_t, decltype(&XXH3_freeState)> state(XXH3_createState(),
+                                                                         XXH3_freeState);
+    XXH3_128bits_reset(state.get());
+    for (ssize_t got = sizeof(Block); got == sizeof(Block);) {
+      got = read(descriptor, block->bytes.data(), sizeof(Block));
+      if (got < 0) return Failure("read", file);
+      XXH3_128bits_update(state.get(), block->bytes.data(), got);
+    }
+    const XXH128_hash_t hash = XXH3_128bits_digest(state.get());
+    return Digest{.high = hash.high64, .low = hash.low64};
   }
 
   Result<Bytes> Spill(const Path& folder, std::string_view bytes) override {

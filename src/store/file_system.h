@@ -58,6 +58,9 @@ class FileSystem {
 
   virtual Result<std::shared_ptr<const Mapping>> Map(const Path& file) = 0;
 
+  // Of what is on the disk. It neither uses nor disturbs the page cache.
+  virtual Result<Digest> DigestOnDisk(const Path& file) = 0;
+
   // Moves the bytes to a file with no name, which vanishes with its last user.
   virtual Result<Bytes> Spill(const Path& folder, std::string_view bytes) = 0;
 };

@@ -80,6 +80,7 @@ class Store::Impl {
   std::vector<std::function<void(const Digest&)>> listeners;
   std::atomic<std::uint64_t> incarnation = RandomId();
   std::atomic<std::uint64_t> damaged_files = 0;
+  std::atomic<std::uint64_t> scrubbed_bytes = 0;
   std::atomic<std::uint64_t> rows_scanned = 0;
 
  private:
@@ -126,6 +127,13 @@ Result<Bytes> Store::Read(const Digest& digest) {
 void Store::ReportCorrupt(const Digest& digest) {
   // The file may be sound and only the reporter's mapping spoilt, so it must be opened afresh.
   if (impl_->OpenVerified(digest)) impl_->Notify(digest);
+}
+
+std::uint64_t Store::Scrub(const Digest& digest) {
+  std::uint64_t bytes = 0;
+  for (const auto& disk : impl_->disks) bytes += disk->Scrub(digest);
+  impl_->scrubbed_bytes += bytes;
+  return bytes;
 }
 
 void Store::OnDrop(std::function<void(const Digest&)> listener) {
@@ -181,6 +189,7 @@ pb::NodeStatus Store::Describe() const {
   pb::NodeStatus status;
   status.set_incarnation(impl_->incarnation);
   status.set_rows_scanned(impl_->rows_scanned);
+  status.set_scrubbed_bytes(impl_->scrubbed_bytes);
   status.set_damaged_files(impl_->damaged_files);
   for (const auto& disk : impl_->disks) *status.add_disks() = disk->Describe();
   return status;

@@ -45,6 +45,9 @@ class Store {
   // makes the controller repair it. Reads the whole file.
   void ReportCorrupt(const Digest& digest);
 
+  // As ReportCorrupt, but it reads the disk itself, past the page cache. Returns the bytes read.
+  std::uint64_t Scrub(const Digest& digest);
+
   // `listener` is called, with no lock held, after a file is deleted or set aside. Its space is
   // freed only once nothing holds its mapping. Requires: no other thread uses the store yet.
   void OnDrop(std::function<void(const Digest&)> listener);

@@ -1,0 +1,101 @@
+#include <algorithm>
+#include <format>
+
+#include "base/random_id.h"
+#include "cluster/build.h"
+#include "cluster/stager.h"
+#include "fragment/run_builder.h"
+
+namespace shellcube::cluster {
+namespace {
+
+// A chunk lists the members that it uses, which outweigh its rows when those are few. So facts are
+// gathered until each slice gets this many, as far as memory allows.
+constexpr std::size_t kWantedChunkRows = 128;
+constexpr std::size_t kMaxGatheredRows = 1 << 18;
+constexpr std::size_t kMaxChunkRows = fragment::kMaxRunRows / 8;
+
+}  // namespace
+
+class Feeder::Impl {
+ public:
+  Impl(net::Network& network, pb::BuildPlan plan)
+      : plan_(std::move(plan)),
+        peers_(network, plan_.nodes()),
+        stager_(peers_, plan_.change(), plan_.slices()),
+        wanted_rows_(std::min(kMaxGatheredRows, kWantedChunkRows * plan_.slices_size())) {
+    for (const pb::BuildTarget& slice : plan_.slices())
+      slices_.push_back(SliceId{slice.key().id()});
+  }
+
+  Status Add(fragment::Facts facts) {
+    if (facts.rows == 0) return {};
+    if (facts.rows >= wanted_rows_) return Send(facts);
+    std::unique_lock lock(mutex_);
+    gathered_rows_ += facts.rows;
+    gathered_.push_back(std::move(facts));
+    return gathered_rows_ >= wanted_rows_ ? SendGathered(std::move(lock)) : Status();
+  }
+
+  Result<pb::FeedReceipt> Finish() {
+    SC_TRY(SendGathered(std::unique_lock(mutex_)));
+    return stager_.Finish();
+  }
+
+ private:
+  Status SendGathered(std::unique_lock<std::mutex> lock) {
+    auto parts = std::exchange(gathered_, {});
+    gathered_rows_ = 0;
+    lock.unlock();
+    if (parts.empty()) return {};
+    const fragment::Facts facts = fragment::Concatenate(plan_.schema(), parts);
+    parts.clear();
+    return Send(facts);
+  }
+
+  Status Send(const fragment::Facts& facts) {
+    std::vector<std::vector<std::uint32_t>> chunks;
+    std::vector<std::size_t> targets;
+    for (std::size_t slice = 0; auto& rows : fragment::RowsBySlice(facts, slices_, RandomId())) {
+      while (rows.size() > kMaxChunkRows) {
+        chunks.emplace_back(rows.end() - kMaxChunkRows, rows.end());
+        rows.resize(rows.size() - kMaxChunkRows);
+      }
+      if (!rows.empty()) chunks.push_back(std::move(rows));
+      targets.resize(chunks.size(), slice++);
+    }
+    std::vector<std::string> encoded = fragment::EncodeEach(facts, chunks);
+    std::size_t sent = 0;
+    // Each caller starts at another slice, so that all the nodes are kept busy.
+    const std::size_t first = RandomId() >> 1;
+    for (std::size_t turn = 0; turn < chunks.size(); ++turn) {
+      const std::size_t chunk = (first + turn) % chunks.size();
+      SC_TRY(stager_.Add(targets[chunk], chunks[chunk].size(), std::exchange(encoded[chunk], {})));
+      sent += chunks[chunk].size();
+    }
+    if (sent == facts.rows) return {};
+    return Fail(code::kCorrupt,
+                std::format("the table's slices take {} of {} rows", sent, facts.rows));
+  }
+
+  const pb::BuildPlan plan_;
+  Peers peers_;
+  Stager stager_;
+  const std::size_t wanted_rows_;
+  std::vector<SliceId> slices_;
+
+  std::mutex mutex_;
+  std::vector<fragment::Facts> gathered_;
+  std::size_t gathered_rows_ = 0;
+};
+
+Feeder::Feeder(net::Network& network, pb::BuildPlan plan)
+    : impl_(std::make_unique<Impl>(network, std::move(plan))) {}
+
+Feeder::~Feeder() = default;
+
+Status Feeder::Add(fragment::Facts facts) { return impl_->Add(std::move(facts)); }
+
+Result<pb::FeedReceipt> Feeder::Finish() { return impl_->Finish(); }
+
+}  // namespace shellcube::cluster

@@ -1,0 +1,230 @@
+#include "cluster/files.h"
+
+#include <absl/container/flat_hash_set.h>
+
+#include <algorithm>
+#include <format>
+#include <random>
+#include <ranges>
+#include <set>
+#include <tuple>
+
+#include "base/file_digest.h"
+#include "base/parallel.h"
+#include "base/random_id.h"
+
+namespace shellcube::cluster {
+namespace {
+
+using namespace std::chrono_literals;
+
+// With this many failures it is the writer that is cut off, and more tries only take time.
+constexpr std::size_t kMaxFailures = 12;
+constexpr int kConfirmRounds = 4;
+constexpr std::size_t kMendThreads = 16;
+constexpr auto kListTimeout = 60s;
+
+// For a node that answers probes but has a very slow disk or link.
+std::chrono::milliseconds TimeoutFor(const pb::File& file) {
+  return 60s + 1s * (file.bytes() >> 20);
+}
+
+// How long a holder has before the next is asked as well.
+std::chrono::milliseconds HedgeFor(const pb::File& file) {
+  return 100ms + 100ms * (file.bytes() >> 20);
+}
+
+bool Share(const std::string& a, const std::string& b) { return !a.empty() && a == b; }
+
+// The best node that isn't in `tried`, to hold a file beside `others`. A shard always prefers the
+// same substitutes, so that its files stay together.
+const pb::Node* NextHolder(const Peers& peers, const pb::Shard& shard,
+                           std::span<const std::uint32_t> others,
+                           const absl::flat_hash_set<std::uint32_t>& tried) {
+  const std::uint64_t salt =
+      Mix(Mix(Mix(shard.key().table()) + shard.key().kind()) + shard.key().id());
+  const auto rank = [&](const pb::Node& node) {
+    bool machine = false;
+    bool rack = false;
+    for (const std::uint32_t id : others) {
+      const pb::Node* other = peers.Find(id);
+      machine |= other != nullptr && Share(other->machine(), node.machine());
+      rack |= other != nullptr && Share(other->rack(), node.rack());
+    }
+    return std::tuple(peers.Suspect(node.id()), !std::ranges::contains(shard.homes(), node.id()),
+                      node.draining(), machine, rack, Mix(salt + node.id()));
+  };
+  auto untried = peers.nodes() | std::views::filter([&](const pb::Node& node) {
+                   return !tried.contains(node.id());
+                 });
+  const auto best = std::ranges::min_element(untried, {}, rank);
+  return best == untried.end() ? nullptr : &*best;
+}
+
+struct Holdings {
+  std::map<NodeId, std::uint64_t> incarnations;
+  absl::flat_hash_set<std::pair<std::uint32_t, Digest>> files;
+};
+
+Holdings AskHolders(Peers& peers, std::span<const pb::Shard> shards) {
+  std::map<std::uint32_t, pb::InventoryRequest> requests;
+  for (const pb::Shard& shard : shards) {
+    for (const pb::File& file : shard.files()) {
+      for (const std::uint32_t node : file.holders()) {
+        *requests[node].add_files() = FileNamed(DigestOf(file), 0);
+      }
+    }
+  }
+  Replies<pb::Inventory> replies(peers);
+  for (const auto& [node, request] : requests) replies.Send(node, request, {}, kListTimeout);
+  Holdings holdings;
+  while (const auto arrival = replies.Next()) {
+    if (!arrival->reply) continue;
+    const pb::Inventory& inventory = arrival->reply->message;
+    holdings.incarnations[NodeId{arrival->node}] = inventory.incarnation();
+    for (const pb::StoredFile& stored : inventory.files()) {
+      holdings.files.emplace(arrival->node, DigestOf(stored.file()));
+    }
+  }
+  return holdings;
+}
+
+}  // namespace
+
+// Adds holders until `file` has three.
+Status Files::Spread(const pb::Shard& shard, pb::File& file, const Sender& send) {
+  std::vector<std::uint32_t> chosen(file.holders().begin(), file.holders().end());
+  absl::flat_hash_set<std::uint32_t> tried(chosen.begin(), chosen.end());
+  Replies<pb::Done> replies(peers_);
+  Error last = Fail(code::kUnavailable, "too few nodes are up").error();
+  while (file.holders_size() < kCopies) {
+    while (chosen.size() < kCopies) {
+      const pb::Node* node = NextHolder(peers_, shard, chosen, tried);
+      if (node == nullptr || tried.size() >= chosen.size() + kMaxFailures) {
+        return Fail(last.Is(code::kDiskFull) ? code::kDiskFull : code::kUnavailable,
+                    std::format("can't store a file on three nodes ({})", last.cause),
+                    last.remedy.empty() ? "See 'shellcube status'." : last.remedy);
+      }
+      chosen.push_back(node->id());
+      tried.insert(node->id());
+      send(replies, node->id());
+    }
+    const auto arrival = replies.Next();
+    SC_CHECK(arrival.has_value());
+    if (arrival->reply) {
+      file.add_holders(arrival->node);
+    } else {
+      std::erase(chosen, arrival->node);
+      if (!last.Is(code::kDiskFull)) last = arrival->reply.error();
+    }
+  }
+  std::ranges::sort(*file.mutable_holders());
+  return {};
+}
+
+Result<pb::File> Files::Put(std::uint64_t change, const pb::Shard& shard, const Bytes& bytes,
+                            std::uint64_t rows) {
+  if (bytes.view.size() > net::kMaxAttachmentBytes) {
+    return Fail(code::kLimit, std::format("a file of {} bytes is over the limit of {}",
+                                          bytes.view.size(), net::kMaxAttachmentBytes));
+  }
+  pb::File file = FileNamed(DigestOf(bytes.view), bytes.view.size());
+  file.set_rows(rows);
+  pb::PutFileRequest request;
+  request.set_change(change);
+  *request.mutable_shard() = shard.key();
+  *request.mutable_file() = file;
+  // A request that is given up may still be on its way out when this returns.
+  const Bytes owned = bytes.owner ? bytes : Bytes::Own(std::string(bytes.view));
+  SC_TRY(Spread(shard, file, [&](Replies<pb::Done>& replies, std::uint32_t node) {
+    replies.Send(node, request, owned, TimeoutFor(file));
+  }));
+  return file;
+}
+
+Result<Bytes> Files::Get(const pb::File& file) {
+  std::vector<std::uint32_t> holders(file.holders().begin(), file.holders().end());
+  std::ranges::shuffle(holders, std::minstd_rand(RandomId()));
+  std::ranges::stable_partition(holders, [&](std::uint32_t node) { return peers_.Suspect(node); });
+  pb::GetFileRequest request;
+  *request.mutable_file() = file;
+  Replies<pb::Done> replies(peers_);
+  std::string why = "it has no holder";
+  while (!holders.empty() || replies.open() > 0) {
+    if (!holders.empty()) {
+      replies.Send(holders.back(), request, {}, TimeoutFor(file));
+      holders.pop_back();
+    }
+    const auto arrival = replies.Next(HedgeFor(file));
+    if (!arrival) continue;
+    if (arrival->reply && DigestOf(arrival->reply->attachment.view) == DigestOf(file)) {
+      return arrival->reply->attachment;
+    }
+    why = arrival->reply ? "a copy arrived damaged" : arrival->reply.error().cause;
+  }
+  return Fail(code::kUnavailable, std::format("can't read file {} ({})", DigestOf(file).Hex(), why),
+              "See 'shellcube status'.");
+}
+
+pb::CopyFileRequest Files::CopyRequest(std::uint64_t change, const pb::ShardKey& shard,
+                                       const pb::File& file) const {
+  pb::CopyFileRequest request;
+  request.set_change(change);
+  *request.mutable_shard() = shard;
+  *request.mutable_file() = file;
+  for (const std::uint32_t holder : file.holders()) {
+    if (const pb::Node* node = peers_.Find(holder)) *request.add_sources() = *node;
+  }
+  return request;
+}
+
+Status Files::Copy(std::uint64_t change, const pb::ShardKey& shard, const pb::File& file,
+                   NodeId to) {
+  Replies<pb::Done> replies(peers_);
+  replies.Send(std::to_underlying(to), CopyRequest(change, shard, file), {}, 2 * TimeoutFor(file));
+  const auto arrival = replies.Next();
+  SC_CHECK(arrival.has_value());
+  SC_TRY(arrival->reply);
+  return {};
+}
+
+Result<std::map<NodeId, std::uint64_t>> Files::Confirm(std::uint64_t change,
+                                                       std::span<pb::Shard> shards) {
+  for (int round = 0; round < kConfirmRounds; ++round) {
+    Holdings holdings = AskHolders(peers_, shards);
+    struct Short {
+      const pb::Shard* shard;
+      pb::File* file;
+      pb::CopyFileRequest request;
+    };
+    std::vector<Short> short_files;
+    for (pb::Shard& shard : shards) {
+      for (pb::File& file : *shard.mutable_files()) {
+        std::set<std::uint32_t> confirmed;
+        for (const std::uint32_t node : file.holders()) {
+          if (holdings.files.contains({node, DigestOf(file)})) confirmed.insert(node);
+        }
+        if (confirmed.size() < kCopies) {
+          short_files.push_back({&shard, &file, CopyRequest(change, shard.key(), file)});
+        }
+        // With none confirmed they may only be silent, and a later call must still know of them.
+        if (confirmed.empty()) {
+          return Fail(code::kUnavailable,
+                      std::format("no node has the new file {}", DigestOf(file).Hex()),
+                      "See 'shellcube status', and run the command again.");
+        }
+        file.mutable_holders()->Assign(confirmed.begin(), confirmed.end());
+      }
+    }
+    if (short_files.empty()) return std::move(holdings.incarnations);
+    SC_TRY(ParallelFor(short_files.size(), kMendThreads, [&](std::size_t index) {
+      const Short& mend = short_files[index];
+      return Spread(*mend.shard, *mend.file, [&](Replies<pb::Done>& replies, std::uint32_t node) {
+        replies.Send(node, mend.request, {}, 2 * TimeoutFor(*mend.file));
+      });
+    }));
+  }
+  return Fail(code::kUnavailable, "nodes keep losing the new files", "See 'shellcube status'.");
+}
+
+}  // namespace shellcube::cluster

@@ -1,0 +1,134 @@
+// Requests to nodes that may rightly take minutes, and yet must fail in seconds if a node stops.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <chrono>
+#include <condition_variable>
+#include <cstdint>
+#include <deque>
+#include <functional>
+#include <memory>
+#include <mutex>
+#include <optional>
+#include <vector>
+
+#include "base/error.h"
+#include "net/rpc.h"
+#include "proto/state.pb.h"
+
+namespace shellcube::cluster {
+
+using Nodes = google::protobuf::RepeatedPtrField<pb::Node>;
+
+// While a request is open its node is probed, and a silent node fails all its requests with
+// code::kUnavailable. Errors name the node. Thread-safety: any thread.
+class Peers {
+ public:
+  Peers(net::Network& network, Nodes nodes);
+  Peers(const Peers&) = delete;
+  Peers& operator=(const Peers&) = delete;
+  ~Peers();
+
+  // As Network::Send.
+  template <class Response>
+  std::function<void()> Send(std::uint32_t node, const google::protobuf::Message& request,
+                             Bytes attachment, std::chrono::milliseconds timeout,
+                             std::function<void(Result<net::Reply<Response>>)> done) {
+    const auto watch = WatchOf(node);
+    if (!watch) {
+      done(std::unexpected(Unknown(node)));
+      return [] {};
+    }
+    const std::uint64_t ticket = Open(watch);
+    auto cancel = network_.Send<Response>(
+        Find(node)->address(), request, std::move(attachment), timeout,
+        [watch, ticket, done = std::move(done)](Result<net::Reply<Response>> reply) {
+          Close(*watch, ticket, reply ? nullptr : &reply.error());
+          done(std::move(reply));
+        });
+    Attach(*watch, ticket, cancel);
+    return cancel;
+  }
+
+  // The nodes that answer a probe now and have a working disk.
+  Nodes Answering();
+
+  // Whether its last request failed for want of an answer.
+  [[nodiscard]] bool Suspect(std::uint32_t node) const;
+
+  [[nodiscard]] const pb::Node* Find(std::uint32_t node) const;
+  [[nodiscard]] const Nodes& nodes() const { return nodes_; }
+
+ private:
+  struct Watch;
+  std::shared_ptr<Watch> WatchOf(std::uint32_t node);
+  static Error Unknown(std::uint32_t node);
+  static std::uint64_t Open(const std::shared_ptr<Watch>& watch);
+  static void Attach(Watch& watch, std::uint64_t ticket, std::function<void()> cancel);
+  static void Close(Watch& watch, std::uint64_t ticket, Error* error);
+
+  net::Network& network_;
+  const Nodes nodes_;
+  const std::chrono::milliseconds silence_;
+  absl::flat_hash_map<std::uint32_t, const pb::Node*> by_id_;
+  mutable std::mutex mutex_;
+  absl::flat_hash_map<std::uint32_t, std::shared_ptr<Watch>> watches_;
+};
+
+// Requests whose replies one thread takes as they come. Those still open at the end are cancelled.
+template <class Response>
+class Replies {
+ public:
+  struct Arrival {
+    std::uint32_t node = 0;
+    std::size_t index = 0;  // Counts the calls of Send, from 0.
+    Result<net::Reply<Response>> reply;
+  };
+
+  explicit Replies(Peers& peers) : peers_(peers) {}
+  Replies(const Replies&) = delete;
+  Replies& operator=(const Replies&) = delete;
+  ~Replies() {
+    for (const auto& [index, cancel] : open_) cancel();
+  }
+
+  void Send(std::uint32_t node, const google::protobuf::Message& request, Bytes attachment,
+            std::chrono::milliseconds timeout) {
+    const std::size_t index = sent_++;
+    open_[index] =
+        peers_.Send<Response>(node, request, std::move(attachment), timeout,
+                              [inbox = inbox_, node, index](Result<net::Reply<Response>> reply) {
+                                const std::scoped_lock lock(inbox->mutex);
+                                inbox->arrivals.push_back({node, index, std::move(reply)});
+                                inbox->arrived.notify_one();
+                              });
+  }
+
+  [[nodiscard]] std::size_t open() const { return open_.size(); }
+
+  // Nothing, if no request is open or no reply comes within `patience`.
+  std::optional<Arrival> Next(std::chrono::milliseconds patience = std::chrono::days(365)) {
+    std::unique_lock lock(inbox_->mutex);
+    const auto any = [this] { return !inbox_->arrivals.empty(); };
+    if (open_.empty() || !inbox_->arrived.wait_for(lock, patience, any)) return std::nullopt;
+    Arrival arrival = std::move(inbox_->arrivals.front());
+    inbox_->arrivals.pop_front();
+    open_.erase(arrival.index);
+    return arrival;
+  }
+
+ private:
+  struct Inbox {
+    std::mutex mutex;
+    std::condition_variable arrived;
+    std::deque<Arrival> arrivals;
+  };
+
+  Peers& peers_;
+  std::shared_ptr<Inbox> inbox_ = std::make_shared<Inbox>();
+  absl::flat_hash_map<std::size_t, std::function<void()>> open_;
+  std::size_t sent_ = 0;
+};
+
+}  // namespace shellcube::cluster

@@ -1,0 +1,196 @@
+// Makes runs from staged chunks or from other runs: loading, compaction, splitting and erasure.
+#include <algorithm>
+#include <format>
+#include <optional>
+
+#include "base/parallel.h"
+#include "fragment/run.h"
+#include "fragment/run_builder.h"
+#include "node/build_job.h"
+#include "node/cube_feed.h"
+
+namespace shellcube::node {
+namespace {
+
+using fragment::Facts;
+
+// Inputs that are decoded together, and give at most one run for each of their task's targets.
+struct Unit {
+  int task = 0;
+  std::vector<Chunk> chunks;
+  std::vector<const pb::File*> files;
+  std::uint64_t rows = 0;
+
+  std::vector<std::pair<int, pb::File>> outputs;  // With their targets.
+  std::uint64_t dropped_rows = 0;
+};
+
+// Facts exist twice while they are concatenated, and building takes less than that again.
+std::uint64_t PeakBytesPerRow(const pb::TableSchema& schema) {
+  return 2 * ((sizeof(std::uint32_t) * schema.dimensions_size()) +
+              ((sizeof(std::int64_t) + 1) * (schema.measures_size() + 2)));
+}
+
+Status Validate(const pb::BuildPlan& plan) {
+  absl::flat_hash_set<std::uint32_t> fragments;
+  for (const pb::BuildTarget& cube : plan.cubes()) {
+    if (cube.key().id() < plan.layout().cube_fragments()) fragments.insert(cube.key().id());
+  }
+  if (plan.cubes().empty() || (std::cmp_equal(fragments.size(), plan.cubes_size()) &&
+                               fragments.size() == plan.layout().cube_fragments())) {
+    return {};
+  }
+  return Fail(code::kInvalid, "a build's cube fragments are not those of its layout");
+}
+
+class SliceBuilder {
+ public:
+  explicit SliceBuilder(BuildJob& job)
+      : job_(job),
+        request_(job.request()),
+        schema_(request_.plan().schema()),
+        entities_(request_.drop().entities().begin(), request_.drop().entities().end()),
+        batches_(request_.drop().batches().begin(), request_.drop().batches().end()) {
+    if (!request_.plan().cubes().empty()) cubes_.emplace(job);
+  }
+
+  Result<pb::BuildResponse> Run() {
+    for (int task = 0; task < request_.tasks_size(); ++task) SC_TRY(Divide(task));
+    SC_TRY(ParallelFor(units_.size(), job_.threads(),
+                       [this](std::size_t index) { return Build(units_[index]); }));
+    pb::BuildResponse response;
+    if (cubes_) *response.mutable_cube_feed() = SC_TRY(cubes_->Finish());
+
+    std::vector<int> first_shard;
+    for (const pb::BuildTask& task : request_.tasks()) {
+      first_shard.push_back(response.shards_size());
+      for (const auto& target : task.targets()) *response.add_shards() = cluster::ShardFor(target);
+    }
+    for (const Unit& unit : units_) {
+      response.set_dropped_rows(response.dropped_rows() + unit.dropped_rows);
+      for (const auto& [target, file] : unit.outputs) {
+        *response.mutable_shards(first_shard[unit.task] + target)->add_files() = file;
+      }
+    }
+    return response;
+  }
+
+ private:
+  Status Divide(int index) {
+    const pb::BuildTask& task = request_.tasks(index);
+    const auto unit_for = [&](std::uint64_t rows) -> Result<Unit*> {
+      if (rows > fragment::kMaxRunRows) return Fail(code::kLimit, "an input has too many rows");
+      if (units_.empty() || units_.back().task != index || request_.keep_unchanged() ||
+          units_.back().rows + rows > fragment::kMaxRunRows) {
+        units_.push_back({.task = index});
+      }
+      units_.back().rows += rows;
+      return &units_.back();
+    };
+    for (const pb::File& file : task.inputs())
+      SC_TRY(unit_for(file.rows()))->files.push_back(&file);
+    for (const Chunk& chunk : SC_TRY(job_.Staged(task))) {
+      SC_TRY(unit_for(chunk.rows))->chunks.push_back(chunk);
+    }
+    return {};
+  }
+
+  Status Build(Unit& unit) {
+    const auto room = job_.memory().Enter(unit.rows * PeakBytesPerRow(schema_));
+    SC_TRY(job_.Continue());
+    Facts facts = SC_TRY(Read(unit));
+    DropRows(facts);
+    unit.dropped_rows = unit.rows - facts.rows;
+    if (facts.rows == 0) return {};
+    if (cubes_) SC_TRY(cubes_->Add(facts));
+
+    const pb::BuildTask& task = request_.tasks(unit.task);
+    if (task.targets_size() > 1) return Split(unit, facts);
+    if (request_.keep_unchanged() && unit.dropped_rows == 0 && !unit.files.empty()) {
+      unit.outputs.emplace_back(0, *unit.files.front());
+      return {};
+    }
+    return Write(unit, 0, std::move(facts));
+  }
+
+  Result<Facts> Read(Unit& unit) {
+    std::vector<Facts> parts;
+    for (const pb::File* file : unit.files) {
+      const auto run = SC_TRY(fragment::Run::Open(SC_TRY(job_.Fetch(*file))));
+      parts.push_back(SC_TRY(run->Decode()));
+    }
+    for (const Chunk& chunk : std::exchange(unit.chunks, {})) {
+      parts.push_back(SC_TRY(fragment::DecodeFacts(chunk.bytes.view)));
+    }
+    std::uint64_t rows = 0;
+    for (const Facts& part : parts) {
+      if (part.entities.size() != (schema_.has_entity() ? part.rows : 0)) {
+        return Fail(code::kProtocol, "a build's facts don't fit its table");
+      }
+      rows += part.rows;
+    }
+    if (rows != unit.rows) {
+      return Fail(code::kCorrupt, std::format("inputs have {} rows, not {}", rows, unit.rows));
+    }
+    return fragment::Concatenate(schema_, parts);
+  }
+
+  void DropRows(Facts& facts) const {
+    if (entities_.empty() && batches_.empty()) return;
+    const Column& batch = facts.measures.back().column;
+    std::vector<std::uint32_t> kept;
+    for (std::uint32_t row = 0; row < facts.rows; ++row) {
+      const bool withdrawn = !facts.entities.empty() && entities_.contains(facts.entities[row]);
+      if (!withdrawn && !batches_.contains(batch.values[row])) kept.push_back(row);
+    }
+    if (kept.size() < facts.rows) facts = fragment::Take(facts, kept);
+  }
+
+  Status Split(Unit& unit, const Facts& facts) {
+    std::vector<SliceId> slices;
+    for (const pb::BuildTarget& target : request_.tasks(unit.task).targets()) {
+      slices.push_back(SliceId{target.key().id()});
+    }
+    std::vector<std::vector<std::uint32_t>> by_slice(slices.size());
+    if (schema_.has_entity()) {
+      by_slice = fragment::RowsBySlice(facts, slices, 0);
+    } else {
+      for (std::uint32_t row = 0; row < facts.rows; ++row) {
+        by_slice[row % slices.size()].push_back(row);
+      }
+    }
+    std::size_t placed = 0;
+    for (int target = 0; const auto& rows : by_slice) {
+      if (!rows.empty()) SC_TRY(Write(unit, target, fragment::Take(facts, rows)));
+      placed += rows.size();
+      ++target;
+    }
+    if (placed == facts.rows) return {};
+    return Fail(code::kInvalid, std::format("a split takes {} of {} rows", placed, facts.rows));
+  }
+
+  Status Write(Unit& unit, int target, Facts facts) {
+    std::string run = fragment::BuildRun(schema_, request_.plan().layout(), facts);
+    const std::size_t rows = std::exchange(facts, {}).rows;
+    const pb::BuildTarget& where = request_.tasks(unit.task).targets(target);
+    unit.outputs.emplace_back(target, SC_TRY(job_.Store(where, std::move(run), rows)));
+    return {};
+  }
+
+  BuildJob& job_;
+  const pb::BuildRequest& request_;
+  const pb::TableSchema& schema_;
+  const absl::flat_hash_set<std::int64_t> entities_;
+  const absl::flat_hash_set<std::int64_t> batches_;
+  std::optional<CubeFeed> cubes_;
+  std::vector<Unit> units_;
+};
+
+}  // namespace
+
+Result<pb::BuildResponse> BuildSlices(BuildJob& job) {
+  SC_TRY(Validate(job.request().plan()));
+  return SliceBuilder(job).Run();
+}
+
+}  // namespace shellcube::node

@@ -1,0 +1,76 @@
+// Chunks that feeders have sent, waiting to be built into files.
+#pragma once
+
+#include <absl/container/flat_hash_set.h>
+
+#include <atomic>
+#include <cstdint>
+#include <map>
+#include <memory>
+#include <mutex>
+#include <vector>
+
+#include "base/bytes.h"
+#include "base/error.h"
+#include "proto/build.pb.h"
+#include "store/file_name.h"
+#include "store/store.h"
+
+namespace shellcube::node {
+
+struct Chunk {
+  Bytes bytes;  // 8-byte aligned.
+  std::uint64_t rows = 0;
+};
+
+// Nothing here is durable: a build that finds a chunk missing fails. What exceeds `memory_bytes`
+// moves to disk. Thread-safety: any thread.
+class Staging {
+ public:
+  Staging(store::Store& store, std::uint64_t memory_bytes)
+      : store_(store), memory_bytes_(memory_bytes) {}
+
+  // May write to disk. A repeat of a feed's sequence number is ignored.
+  Status Add(const pb::StageRequest& request, const Bytes& attachment);
+
+  // The shard's chunks from `feeds`. code::kUnavailable unless they have exactly `rows` rows.
+  [[nodiscard]] Result<std::vector<Chunk>> Get(std::uint64_t change, const pb::ShardKey& shard,
+                                               const absl::flat_hash_set<std::uint64_t>& feeds,
+                                               std::uint64_t rows) const;
+
+  // Forgets the changes from `first` up to, but not including, `end`.
+  void Drop(std::uint64_t first, std::uint64_t end);
+
+  [[nodiscard]] std::uint64_t bytes() const;
+
+ private:
+  struct Message {
+    Bytes bytes;
+    bool in_memory = true;
+  };
+  struct Piece {
+    std::shared_ptr<Message> message;
+    std::uint64_t feed = 0;
+    std::uint64_t offset = 0;
+    std::uint64_t bytes = 0;
+    std::uint64_t rows = 0;
+  };
+  struct Staged {
+    std::map<std::pair<std::uint64_t, std::uint64_t>, std::shared_ptr<Message>> messages;
+    std::map<store::ShardName, std::vector<Piece>> shards;
+    std::uint64_t bytes = 0;
+  };
+
+  Status MakeRoom();
+
+  store::Store& store_;
+  const std::uint64_t memory_bytes_;
+
+  std::mutex spill_mutex_;  // Taken first.
+  mutable std::mutex mutex_;
+  std::map<std::uint64_t, Staged> changes_;
+  std::vector<std::shared_ptr<Message>> in_memory_;
+  std::uint64_t bytes_in_memory_ = 0;
+};
+
+}  // namespace shellcube::node

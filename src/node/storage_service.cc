@@ -1,0 +1,117 @@
+#include "node/storage_service.h"
+
+#include <algorithm>
+
+#include "base/file_digest.h"
+#include "base/parallel.h"
+#include "cluster/files.h"
+
+namespace shellcube::node {
+namespace {
+
+using net::Role;
+
+constexpr std::size_t kReadThreads = 8;
+constexpr std::size_t kWriteThreads = 24;  // They mostly wait for fsync.
+constexpr std::size_t kCopyThreads = 4;
+constexpr std::size_t kBuildsAtOnce = 4;
+
+// A build thread waits while its file is synced, and another can then have the core.
+constexpr std::size_t kBuildThreadsPerCore = 2;
+
+std::vector<Role> Writers() { return {Role::kAdmin, Role::kController, Role::kNode}; }
+std::vector<Role> Readers() {
+  return {Role::kAdmin, Role::kController, Role::kNode, Role::kGateway};
+}
+std::vector<Role> Directors() { return {Role::kAdmin, Role::kController}; }
+
+}  // namespace
+
+StorageService::StorageService(net::Network& network, store::Store& store, StorageOptions options)
+    : network_(network),
+      store_(store),
+      options_(std::move(options)),
+      staging_(store, options_.memory_bytes / 4),
+      memory_(options_.memory_bytes / 2),
+      resources_{.network = network,
+                 .store = store,
+                 .staging = staging_,
+                 .memory = memory_,
+                 .threads = kBuildThreadsPerCore * options_.threads},
+      reads_("read", kReadThreads, Priority::kNormal),
+      writes_("write", kWriteThreads, Priority::kBackground),
+      copies_("copy", kCopyThreads, Priority::kBackground),
+      builds_("build", kBuildsAtOnce, Priority::kBackground) {
+  network_.Handle<pb::NodeStatusRequest>(
+      Readers(), [this](const auto& /*request*/, const auto& call) { call->Respond(Describe()); });
+  ServeFiles();
+  ServeBuilds();
+}
+
+pb::NodeStatus StorageService::Describe() const {
+  pb::NodeStatus status = store_.Describe();
+  status.set_name(options_.name);
+  status.set_state(options_.caught_up() ? pb::NodeStatus::UP : pb::NodeStatus::CATCHING_UP);
+  status.set_staged_bytes(staging_.bytes());
+  status.set_cores(CoreCount());
+  return status;
+}
+
+void StorageService::ServeFiles() {
+  reads_.Serve<pb::GetFileRequest>(network_, Readers(), [this](const auto& request, auto&) {
+    return store_.Read(DigestOf(request.file()));
+  });
+  reads_.Serve<pb::InventoryRequest>(network_, Writers(), [this](const auto& request, auto&) {
+    return Result<pb::Inventory>(store_.List(request));
+  });
+  writes_.Serve<pb::PutFileRequest>(network_, Writers(), [this](const auto& request, auto& call) {
+    return Put(request, call.attachment());
+  });
+  writes_.Serve<pb::CleanRequest>(network_, Directors(), [this](const auto& request, auto&) {
+    staging_.Drop(0, request.horizon());
+    return Result<pb::CleanResponse>(store_.Clean(request));
+  });
+  copies_.Serve<pb::CopyFileRequest>(network_, Directors(),
+                                     [this](const auto& request, auto&) { return Copy(request); });
+}
+
+void StorageService::ServeBuilds() {
+  writes_.Serve<pb::StageRequest>(network_, Writers(), [this](const auto& request, auto& call) {
+    return staging_.Add(request, call.attachment());
+  });
+  writes_.Serve<pb::UnstageRequest>(network_, Directors(), [this](const auto& request, auto&) {
+    staging_.Drop(request.change(), request.change() + 1);
+    return Status();
+  });
+  builds_.Serve<pb::BuildRequest>(network_, Directors(), [this](const auto& request, auto& call) {
+    return Build(request, call);
+  });
+}
+
+Status StorageService::Put(const pb::PutFileRequest& request, const Bytes& bytes) {
+  const Digest digest = DigestOf(request.file());
+  if (DigestOf(bytes.view) != digest) return Fail(code::kCorrupt, "a file arrived damaged");
+  return store_.Put(request.change(), request.shard(), digest, bytes.view);
+}
+
+Status StorageService::Copy(const pb::CopyFileRequest& request) {
+  const Digest digest = DigestOf(request.file());
+  if (store_.Retag(request.change(), digest)) return {};
+  const Bytes bytes = SC_TRY(cluster::Files(network_, request.sources()).Get(request.file()));
+  return store_.Put(request.change(), request.shard(), digest, bytes.view);
+}
+
+Result<pb::BuildResponse> StorageService::Build(const pb::BuildRequest& request,
+                                                const net::Call& call) {
+  const auto all_of_kind = [&](pb::ShardKind kind) {
+    return std::ranges::all_of(request.tasks(), [&](const pb::BuildTask& task) {
+      return !task.targets().empty() && task.targets(0).key().kind() == kind;
+    });
+  };
+  BuildJob job(resources_, request, call.cancelled());
+  if (all_of_kind(pb::SHARD_KIND_SLICE)) return BuildSlices(job);
+  if (all_of_kind(pb::SHARD_KIND_CUBE)) return BuildCubeFragments(job);
+  return Fail(code::kInvalid, "one build must be of slices only, or of cube fragments only");
+}
+
+}  // namespace shellcube::node

@@ -1,0 +1,77 @@
+// Threads for work that may block. They exist only while there is some, so an idle node is small.
+#pragma once
+
+#include <condition_variable>
+#include <cstdint>
+#include <deque>
+#include <functional>
+#include <memory>
+#include <mutex>
+#include <string>
+
+#include "net/rpc.h"
+#include "proto/node.pb.h"
+
+namespace shellcube::node {
+
+enum class Priority : std::uint8_t {
+  kNormal,
+  // About a tenth of a query thread's share of a busy core, and all of an idle one. Threads that
+  // such a thread starts inherit it.
+  kBackground,
+};
+
+// Lowers the calling thread to Priority::kBackground, for good.
+void YieldToQueries();
+
+// Thread-safety: any thread.
+class Workers {
+ public:
+  Workers(std::string name, std::size_t max_threads, Priority priority);
+  Workers(const Workers&) = delete;
+  Workers& operator=(const Workers&) = delete;
+  // Drops the tasks that haven't started, and waits for the rest.
+  ~Workers();
+
+  void Post(std::move_only_function<void()> task);
+
+  // Answers each `Request` on one of these threads, with what `work` returns: a Result of a
+  // message, a Result<Bytes> for an attachment, or a Status.
+  template <class Request, class Work>
+  void Serve(net::Network& network, std::vector<net::Role> allowed, Work work) {
+    network.Handle<Request>(std::move(allowed),
+                            [this, work](Request request, std::shared_ptr<net::Call> call) {
+                              Post([work, request = std::move(request), call = std::move(call)] {
+                                if (call->cancelled()) return;
+                                auto outcome = work(request, *call);
+                                using Value = decltype(outcome)::value_type;
+                                if (!outcome) {
+                                  call->Fail(outcome.error());
+                                } else if constexpr (std::is_void_v<Value>) {
+                                  call->Respond(pb::Done());
+                                } else if constexpr (std::is_same_v<Value, Bytes>) {
+                                  call->Respond(pb::Done(), *std::move(outcome));
+                                } else {
+                                  call->Respond(*outcome);
+                                }
+                              });
+                            });
+  }
+
+ private:
+  void Work();
+
+  const std::string name_;
+  const std::size_t max_threads_;
+  const Priority priority_;
+
+  std::mutex mutex_;
+  std::condition_variable posted_;
+  std::condition_variable ended_;
+  std::deque<std::move_only_function<void()>> tasks_;
+  std::size_t threads_ = 0;
+  std::size_t idle_ = 0;
+  bool stopping_ = false;
+};
+
+}  // namespace shellcube::node

@@ -1,0 +1,64 @@
+#include "store/file_system.h"
+
+#include <fcntl.h>
+#include <gtest/gtest.h>
+#include <unistd.h>
+
+#include <cstdlib>
+#include <fstream>
+
+#include "store/guarded_mapping.h"
+
+namespace shellcube::store {
+namespace {
+
+class LocalFiles : public testing::Test {
+ protected:
+  LocalFiles() {
+    std::string pattern = std::filesystem::temp_directory_path() / "shellcube-store-XXXXXX";
+    folder_ = mkdtemp(pattern.data());
+    path_ = folder_ / "file";
+    LocalFileSystem().Write(path_, text_).value();
+  }
+  ~LocalFiles() override { std::filesystem::remove_all(folder_); }
+
+  const std::string text_ = std::string((2 << 20) + 123, 'x');
+  std::filesystem::path folder_;
+  std::filesystem::path path_;
+};
+
+TEST_F(LocalFiles, ReadersAndDeletionLeaveAMappingIntact) {
+  const auto mapping = LocalFileSystem().Map(path_).value();
+  EXPECT_EQ(LocalFileSystem().DigestOnDisk(path_).value(), DigestOf(text_));
+  LocalFileSystem().Rename(path_, folder_ / "other").value();
+  LocalFileSystem().Remove(folder_ / "other").value();
+  EXPECT_EQ(mapping->view(), text_);
+  EXPECT_TRUE(mapping->intact());
+}
+
+TEST_F(LocalFiles, AWriterSpoilsAMappingBeforeItWrites) {
+  const auto mapping = LocalFileSystem().Map(path_).value();
+  std::fstream writer(path_, std::ios::in | std::ios::out);
+  EXPECT_FALSE(mapping->intact());
+  EXPECT_FALSE(LocalFileSystem().Map(path_).value()->intact());
+  writer.close();
+  EXPECT_TRUE(LocalFileSystem().Map(path_).value()->intact());
+}
+
+// Reading past a truncated file's end faults just as reading a bad sector does.
+TEST_F(LocalFiles, AFailedReadSpoilsAMappingAndNotTheProcess) {
+  const auto mapping = MapGuarded(open(path_.c_str(), O_RDONLY), /*lease=*/false);
+  std::filesystem::resize_file(path_, 4096);
+  EXPECT_TRUE(mapping->intact());
+  EXPECT_NE(DigestOf(mapping->view()), DigestOf(text_));
+  EXPECT_FALSE(mapping->intact());
+}
+
+TEST_F(LocalFiles, ASpillHasNoName) {
+  const Bytes spilled = LocalFileSystem().Spill(folder_, text_).value();
+  EXPECT_EQ(spilled.view, text_);
+  EXPECT_EQ(LocalFileSystem().List(folder_).value().size(), 1);
+}
+
+}  // namespace
+}  // namespace shellcube::store

@@ -1,0 +1,208 @@
+#include "store/store.h"
+
+#include <gtest/gtest.h>
+#include <spdlog/spdlog.h>
+
+#include <format>
+#include <thread>
+
+#include "base/file_digest.h"
+#include "store/file_name.h"
+#include "store/forgetful_file_system.h"
+
+namespace shellcube::store {
+namespace {
+
+pb::ShardKey Slice(std::uint32_t id) { return ShardName{1, pb::SHARD_KIND_SLICE, id}.Key(); }
+
+pb::CleanRequest Keeping(const std::vector<std::string>& texts, std::uint64_t horizon) {
+  pb::CleanRequest request;
+  for (const auto& text : texts) *request.add_keep() = FileNamed(DigestOf(text), 0);
+  request.set_horizon(horizon);
+  return request;
+}
+
+class StoreTest : public testing::Test {
+ protected:
+  StoreTest() {
+    spdlog::set_level(spdlog::level::off);
+    Restart();
+  }
+
+  void Restart() { store_ = std::make_unique<Store>(disks_, *file_system_); }
+  Status Put(const std::string& text, std::uint32_t slice = 1, std::uint64_t change = 1) {
+    return store_->Put(change, Slice(slice), DigestOf(text), text);
+  }
+  bool Has(const std::string& text) {
+    const auto bytes = store_->Read(DigestOf(text));
+    return bytes && bytes->view == text;
+  }
+  std::size_t DiskOf(const std::string& text) { return store_->Open(DigestOf(text)).value().disk; }
+  std::optional<std::uint64_t> TagOf(const std::string& text) {
+    pb::InventoryRequest request;
+    *request.add_files() = FileNamed(DigestOf(text), 0);
+    const pb::Inventory inventory = store_->List(request);
+    if (inventory.files().empty()) return std::nullopt;
+    return std::ranges::max(inventory.files(), {}, &pb::StoredFile::change).change();
+  }
+  std::uint64_t Incarnation() { return store_->Describe().incarnation(); }
+
+  std::vector<std::filesystem::path> disks_ = {"a", "b", "c"};
+  std::unique_ptr<ForgetfulFileSystem> file_system_ = std::make_unique<ForgetfulFileSystem>();
+  std::unique_ptr<Store> store_;
+};
+
+TEST_F(StoreTest, ShardsStayOnOneDiskAndSpreadEvenly) {
+  {
+    std::vector<std::jthread> writers;
+    for (std::uint32_t slice = 0; slice < 12; ++slice) {
+      writers.emplace_back(
+          [this, slice] { ASSERT_TRUE(Put(std::format("old {}", slice), slice)); });
+    }
+  }
+  Restart();
+  for (std::uint32_t slice = 0; slice < 12; ++slice) {
+    ASSERT_TRUE(Put(std::format("new {}", slice), slice));
+    EXPECT_EQ(DiskOf(std::format("new {}", slice)), DiskOf(std::format("old {}", slice)));
+  }
+  const pb::NodeStatus status = store_->Describe();
+  for (const pb::DiskStatus& disk : status.disks()) EXPECT_EQ(disk.files(), 8);
+}
+
+TEST_F(StoreTest, CleanSparesKeptFilesAndThoseOfLiveChanges) {
+  for (const char* text : {"kept", "abandoned", "written again"}) ASSERT_TRUE(Put(text, 1, 5));
+  ASSERT_TRUE(Put("live", 1, 7));
+  ASSERT_TRUE(Put("written again", 1, 8));
+  ASSERT_TRUE(Put("written again", 1, 6));
+  const std::uint64_t incarnation = Incarnation();
+
+  const pb::CleanResponse response = store_->Clean(Keeping({"kept"}, 7));
+  EXPECT_EQ(response.files(), 1);
+  EXPECT_TRUE(response.complete());
+  EXPECT_TRUE(Has("kept") && Has("live") && Has("written again"));
+  EXPECT_FALSE(Has("abandoned"));
+  EXPECT_EQ(Incarnation(), incarnation);
+}
+
+TEST_F(StoreTest, WhatWasAcknowledgedSurvivesAPowerLossAtAnyStep) {
+  for (std::uint64_t seed = 0; seed < 400; ++seed) {
+    SCOPED_TRACE(seed);
+    file_system_ = std::make_unique<ForgetfulFileSystem>();
+    std::mt19937_64 random(seed);
+    std::map<std::string, std::uint64_t> tags;  // Of the files that must be there.
+    std::set<std::string> deleted;
+    std::set<std::string> doubtful;
+    for (int life = 0; life < 3; ++life) {
+      Restart();
+      file_system_->FreezeAfter(static_cast<int>(random() % 80));
+      for (int step = 0; step < 20; ++step) {
+        const std::string text = std::format("file {}", random() % 8);
+        const std::uint64_t change = random() % 20;
+        if (random() % 5 != 0) {
+          deleted.erase(text);
+          if (Put(text, random() % 4, change)) {
+            tags[text] = std::max(tags[text], change);
+          } else {
+            doubtful.insert(text);
+          }
+          continue;
+        }
+        std::erase_if(tags, [&](const auto& entry) { return entry.second < change; });
+        if (!store_->Clean(Keeping({}, change)).complete()) continue;
+        if (TagOf(text) == std::nullopt && !doubtful.contains(text)) deleted.insert(text);
+      }
+      file_system_->LosePower(random());
+      Restart();
+      for (const auto& [text, tag] : tags) {
+        ASSERT_TRUE(Has(text)) << text;
+        ASSERT_GE(TagOf(text), tag) << text;
+      }
+      for (const std::string& text : deleted) ASSERT_FALSE(Has(text)) << text;
+    }
+  }
+}
+
+TEST_F(StoreTest, ADamagedFileIsSetAsideUntilItIsReplaced) {
+  std::vector<Digest> dropped;
+  store_->OnDrop([&](const Digest& digest) { dropped.push_back(digest); });
+  ASSERT_TRUE(Put("facts"));
+  const std::uint64_t incarnation = Incarnation();
+  store_->Scrub(DigestOf("facts"));
+  EXPECT_EQ(Incarnation(), incarnation);
+
+  file_system_->FlipFirstByte(DigestOf("facts"));
+  store_->Scrub(DigestOf("facts"));
+  EXPECT_NE(Incarnation(), incarnation);
+  EXPECT_EQ(dropped, std::vector{DigestOf("facts")});
+  EXPECT_EQ(store_->List().files_size(), 0);
+  store_->Clean(Keeping({"facts"}, 9));
+  EXPECT_EQ(file_system_->FileCount(), 1);
+
+  ASSERT_TRUE(Put("facts"));
+  store_->Clean(Keeping({"facts"}, 9));
+  EXPECT_TRUE(Has("facts"));
+  EXPECT_EQ(file_system_->FileCount(), 1);
+}
+
+TEST_F(StoreTest, WritingOverADamagedCopyMendsIt) {
+  ASSERT_TRUE(Put("facts"));
+  file_system_->FlipFirstByte(DigestOf("facts"));
+  ASSERT_TRUE(Put("facts"));
+  EXPECT_TRUE(Has("facts"));
+}
+
+TEST_F(StoreTest, AFalseAlarmKeepsTheFile) {
+  ASSERT_TRUE(Put("facts"));
+  const std::uint64_t incarnation = Incarnation();
+  store_->ReportCorrupt(DigestOf("facts"));
+  EXPECT_TRUE(Has("facts"));
+  EXPECT_EQ(Incarnation(), incarnation);
+}
+
+TEST_F(StoreTest, ADeadDiskCostsOnlyItsOwnFilesAndMayComeBack) {
+  ASSERT_TRUE(Put("one", 1) && Put("two", 2));
+  const std::size_t dead = DiskOf("one");
+  const std::uint64_t incarnation = Incarnation();
+  file_system_->Break(disks_[dead], code::kIo);
+
+  ASSERT_TRUE(Put("more", 1));
+  EXPECT_TRUE(Has("two") && Has("more"));
+  EXPECT_FALSE(Has("one"));
+  EXPECT_NE(Incarnation(), incarnation);
+  EXPECT_NE(store_->Describe().disks(static_cast<int>(dead)).failure(), "");
+  EXPECT_FALSE(store_->Clean(Keeping({}, 0)).complete());
+
+  file_system_->Break(disks_[dead], "");
+  store_->CheckDisks();
+  EXPECT_TRUE(Has("one"));
+}
+
+TEST_F(StoreTest, AFullDiskIsStillRead) {
+  ASSERT_TRUE(Put("one"));
+  file_system_->Break(disks_[DiskOf("one")], code::kDiskFull);
+  ASSERT_TRUE(Put("two"));
+  for (const auto& disk : disks_) file_system_->Break(disk, code::kDiskFull);
+  EXPECT_TRUE(Put("three").error().Is(code::kDiskFull));
+  Restart();
+  EXPECT_TRUE(Has("one") && Has("two"));
+}
+
+TEST_F(StoreTest, AWipedDiskChangesTheIncarnation) {
+  ASSERT_TRUE(Put("one"));
+  const std::uint64_t incarnation = Incarnation();
+  file_system_->Wipe(disks_[DiskOf("one")]);
+  store_->CheckDisks();
+  EXPECT_NE(Incarnation(), incarnation);
+  EXPECT_EQ(store_->List().files_size(), 0);
+}
+
+TEST(FileName, OnlyOurOwnNamesAreTaken) {
+  const FileName name{.shard = {3, 1, 77}, .digest = {1, ~0ULL}, .bytes = 12, .change = 99};
+  EXPECT_EQ(FileName::Parse(name.Text()), name);
+  for (const std::string& other : {name.Text() + "~", "0" + name.Text(), std::string("notes")}) {
+    EXPECT_EQ(FileName::Parse(other), std::nullopt) << other;
+  }
+}
+
+}  // namespace
+}  // namespace shellcube::store
