@@ -9,6 +9,10 @@ set(CMAKE_POSITION_INDEPENDENT_CODE ON)
 set(CMAKE_CXX_VISIBILITY_PRESET hidden)
 set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/bin)
 add_compile_options(-Wall -Wextra -Wno-missing-field-initializers -g1)
+# GCC reports a value moved out of std::expected as maybe uninitialized.
+add_compile_options(-Wno-maybe-uninitialized)
+# A node loads only the libraries that it uses, which keeps an idle one small.
+add_link_options(LINKER:--as-needed)
 
 include(cmake/dependencies.cmake)
 include(cmake/targets.cmake)

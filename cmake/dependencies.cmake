@@ -5,7 +5,7 @@ find_package(PkgConfig REQUIRED)
 find_package(CURL REQUIRED)
 foreach(package absl protobuf hwy spdlog tomlplusplus CLI11 nlohmann_json indicators mimalloc
                 prometheus-cpp Arrow ArrowCompute Parquet GTest)
-  find_package(${package} CONFIG REQUIRED)
+  find_package(${package} CONFIG REQUIRED QUIET)
 endforeach()
 pkg_check_modules(xxhash REQUIRED IMPORTED_TARGET libxxhash)
 pkg_check_modules(zstd_c REQUIRED IMPORTED_TARGET libzstd)

@@ -1,12 +1,12 @@
 #include "cluster/health_endpoint.h"
 
-#include <curl/curl.h>
 #include <unistd.h>
 
 #include <asio.hpp>
 #include <format>
 #include <memory>
 
+#include "cluster/http.h"
 #include "cluster/metrics.h"
 
 namespace shellcube::cluster {
@@ -56,11 +56,6 @@ asio::awaitable<void> Accept(tcp::acceptor acceptor, const std::function<Status(
   }
 }
 
-std::size_t Append(char* data, std::size_t size, std::size_t count, void* text) {
-  static_cast<std::string*>(text)->append(data, size * count);
-  return size * count;
-}
-
 }  // namespace
 
 Status ServeHealth(const std::string& host, std::uint16_t port,
@@ -82,21 +77,10 @@ Status ServeHealth(const std::string& host, std::uint16_t port,
 }
 
 Status CheckHealth(const Member& member, std::chrono::milliseconds timeout) {
-  const std::unique_ptr<CURL, decltype(&curl_easy_cleanup)> curl(curl_easy_init(),
-                                                                 curl_easy_cleanup);
-  const std::string url = std::format("http://{}/health", member.At(member.metrics_port));
-  std::string body;
-  curl_easy_setopt(curl.get(), CURLOPT_URL, url.c_str());
-  curl_easy_setopt(curl.get(), CURLOPT_PROXY, "");
-  curl_easy_setopt(curl.get(), CURLOPT_NOSIGNAL, 1L);
-  curl_easy_setopt(curl.get(), CURLOPT_TIMEOUT_MS, timeout.count());
-  curl_easy_setopt(curl.get(), CURLOPT_WRITEFUNCTION, Append);
-  curl_easy_setopt(curl.get(), CURLOPT_WRITEDATA, &body);
-  if (curl_easy_perform(curl.get()) != CURLE_OK)
-    return Fail(code::kUnavailable, "it does not answer");
-  std::int64_t status = 0;
-  curl_easy_getinfo(curl.get(), CURLINFO_RESPONSE_CODE, &status);
-  if (status != 200) return Fail(code::kOverloaded, body);
+  const auto response = Fetch(
+      {.url = std::format("http://{}/health", member.At(member.metrics_port)), .timeout = timeout});
+  if (!response) return Fail(code::kUnavailable, "it does not answer");
+  if (!response->ok) return Fail(code::kOverloaded, response->body);
   return {};
 }
 

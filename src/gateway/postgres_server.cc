@@ -1,0 +1,164 @@
+#include "gateway/postgres_server.h"
+
+#include <spdlog/spdlog.h>
+
+#include <condition_variable>
+#include <mutex>
+#include <optional>
+
+#include "cluster/users.h"
+#include "gateway/postgres_mirror.h"
+#include "gateway/postgres_process.h"
+#include "proto/node.pb.h"
+
+namespace shellcube::gateway {
+namespace {
+
+using Calls = std::vector<std::shared_ptr<net::Call>>;
+using Clock = std::chrono::steady_clock;
+using std::chrono::milliseconds;
+
+constexpr milliseconds kStartingPause{50};
+constexpr milliseconds kPause{1000};
+
+std::string SchemasOf(const pb::State& state) {
+  std::string text = "tables";
+  for (const pb::Table& table : state.tables()) {
+    text += std::to_string(table.id()) + table.schema().SerializeAsString();
+  }
+  return text;
+}
+
+// One PostgreSQL, and how far it is in step.
+class Supervisor {
+ public:
+  Supervisor(const cluster::Daemon& daemon, cluster::Cluster& cluster, PostgresAccount account)
+      : daemon_(daemon), cluster_(cluster), process_(daemon.config(), daemon.self(), account) {}
+
+  Status Refresh() {
+    SC_TRY(Connect());
+    const cluster::SnapshotPtr snapshot = SC_TRY(cluster_.Published());
+    const Status tables = RefreshTables(snapshot->state);
+    // With the catalog down, the users that PostgreSQL already knows can still query.
+    const Status users = RefreshUsers(snapshot->state);
+    SC_TRY(process_.Configure(true));
+    open_ = true;
+    return tables ? users : tables;
+  }
+
+  [[nodiscard]] bool open() const { return open_; }
+
+ private:
+  Status Connect() {
+    if (!process_.Running()) {
+      open_ = false;
+      session_.reset();
+      std::this_thread::sleep_until(next_start_);
+      next_start_ = Clock::now() + kPause;
+      SC_TRY(process_.Start());
+    }
+    if (session_ && !session_->broken()) return {};
+    session_.reset();
+    tables_.clear();
+    users_.clear();
+    const std::string password = SC_TRY(daemon_.config().AdministratorPassword());
+    session_ = SC_TRY(OpenDatabase(daemon_.self().sql_port, password));
+    return {};
+  }
+
+  Status RefreshTables(const pb::State& state) {
+    std::string wanted = SchemasOf(state);
+    if (wanted == tables_) return {};
+    SC_TRY(MirrorTables(*session_, state));
+    tables_ = std::move(wanted);
+    return {};
+  }
+
+  Status RefreshUsers(const pb::State& state) {
+    const std::vector<pb::User> users = SC_TRY(cluster::ListUsers(cluster_.catalog()));
+    std::string wanted = tables_ + "users";
+    for (const pb::User& user : users) wanted += user.SerializeAsString();
+    if (wanted == users_) return {};
+    SC_TRY(MirrorUsers(*session_, users, state));
+    users_ = std::move(wanted);
+    return {};
+  }
+
+  const cluster::Daemon& daemon_;
+  cluster::Cluster& cluster_;
+  PostgresProcess process_;
+  std::optional<PostgresSession> session_;
+  Clock::time_point next_start_;
+  bool open_ = false;
+  std::string tables_;  // What was last mirrored.
+  std::string users_;
+};
+
+}  // namespace
+
+// What the supervising thread shares with the others.
+class Postgres::Mailbox {
+ public:
+  void Post(std::shared_ptr<net::Call> call) {
+    const std::scoped_lock lock(mutex_);
+    calls_.push_back(std::move(call));
+    posted_.notify_one();
+  }
+
+  Status health() {
+    const std::scoped_lock lock(mutex_);
+    return health_;
+  }
+
+  void Supervise(const std::stop_token& stop, Supervisor& supervisor) {
+    std::string last_problem;
+    Calls calls;
+    while (!stop.stop_requested()) {
+      const Status outcome = supervisor.Refresh();
+      for (const auto& call : calls)
+        outcome ? call->Respond(pb::Done()) : call->Fail(outcome.error());
+      const std::string problem = outcome ? "" : outcome.error().Text();
+      if (!outcome && problem != last_problem) {
+        spdlog::log(supervisor.open() ? spdlog::level::warn : spdlog::level::info,
+                    "PostgreSQL is not in step: {}", problem);
+      }
+      last_problem = problem;
+
+      std::unique_lock lock(mutex_);
+      health_ = supervisor.open() ? Status() : outcome;
+      posted_.wait_for(lock, stop, supervisor.open() ? kPause : kStartingPause,
+                       [this] { return !calls_.empty(); });
+      calls = std::exchange(calls_, {});
+    }
+  }
+
+ private:
+  std::mutex mutex_;
+  std::condition_variable_any posted_;
+  Calls calls_;
+  Status health_ = Fail(code::kUnavailable, "PostgreSQL is starting");
+};
+
+Result<std::unique_ptr<Postgres>> Postgres::Start(const cluster::Daemon& daemon,
+                                                  cluster::Cluster& cluster) {
+  const PostgresAccount account =
+      SC_TRY(PostgresProcess::PrepareFolders(daemon.config(), daemon.self()));
+  auto postgres = std::make_unique<Postgres>();
+  const auto mailbox = postgres->mailbox_ = std::make_shared<Mailbox>();
+  cluster.network().Handle<pb::RefreshGatewayRequest>(
+      {net::Role::kAdmin},
+      [mailbox](const pb::RefreshGatewayRequest& /*request*/, std::shared_ptr<net::Call> call) {
+        mailbox->Post(std::move(call));
+      });
+  SC_TRY(cluster.network().Listen(daemon.self().ListenAddress()));
+  postgres->supervisor_ =
+      std::jthread([&daemon, &cluster, account, mailbox](const std::stop_token& stop) {
+        Supervisor supervisor(daemon, cluster, account);
+        mailbox->Supervise(stop, supervisor);
+      });
+  return postgres;
+}
+
+Status Postgres::Health() const { return mailbox_->health(); }
+
+}  // namespace shellcube::gateway

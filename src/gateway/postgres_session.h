@@ -1,0 +1,42 @@
+// The gateway's own connection to its PostgreSQL, as the superuser.
+#pragma once
+
+#include <libpq-fe.h>
+
+#include <cstdint>
+#include <memory>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/error.h"
+
+namespace shellcube::gateway {
+
+// Thread-safety: one thread at a time.
+class PostgresSession {
+ public:
+  using Rows = std::vector<std::vector<std::string>>;
+
+  // Requires: the working directory is the gateway's folder.
+  static Result<PostgresSession> Connect(std::uint16_t port, std::string_view database);
+
+  // Several statements run as one transaction, and the last one's rows are returned.
+  Result<Rows> Run(const std::string& sql);
+
+  [[nodiscard]] bool broken() const { return PQstatus(connection_.get()) != CONNECTION_OK; }
+
+  // Quoted for SQL.
+  [[nodiscard]] std::string Name(std::string_view name) const;
+  [[nodiscard]] std::string Literal(std::string_view text) const;
+
+  // What PostgreSQL stores in place of the password.
+  [[nodiscard]] std::string Verifier(const std::string& password) const;
+
+ private:
+  explicit PostgresSession(PGconn* connection) : connection_(connection, PQfinish) {}
+
+  std::unique_ptr<PGconn, decltype(&PQfinish)> connection_;
+};
+
+}  // namespace shellcube::gateway
