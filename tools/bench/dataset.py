@@ -1,7 +1,10 @@
 """Generated files and their workload."""
 
+import hashlib
 import json
+import random
 import subprocess
+import tempfile
 import tomllib
 from dataclasses import dataclass
 from functools import cached_property
@@ -12,7 +15,7 @@ from typing import Any
 @dataclass(frozen=True)
 class Dataset:
     programs: Path
-    folder: Path
+    root: Path  # Files made here are kept for later runs.
     rows: int
     seed: int
 
@@ -26,6 +29,21 @@ class Dataset:
             *arguments,
         ]
         return subprocess.check_output([str(word) for word in command], text=True)
+
+    @cached_property
+    def folder(self) -> Path:
+        """Named after a sample of the rows, so that a changed generator never meets old files."""
+        with tempfile.TemporaryDirectory() as scratch:
+            part = f"1/{self.rows // 500 + 1}"
+            sample = self._run(
+                "shellcube-generate", "--out", scratch, "--format=csv", "--part", part
+            )
+            fingerprint = hashlib.sha256(Path(sample.strip()).read_bytes()).hexdigest()[
+                :8
+            ]
+        folder = self.root.resolve() / f"{self.rows}-{self.seed}-{fingerprint}"
+        folder.mkdir(parents=True, exist_ok=True)
+        return folder
 
     def _generate(self, name: str, *arguments: object) -> list[Path]:
         listing = self.folder / f"{name}.txt"
@@ -64,6 +82,26 @@ class Dataset:
                 session["query_class"] for session in self.workload["sessions"]
             )
         )
+
+    def sample(self, size: int) -> dict[str, Any]:
+        """The workload with only `size` statements of each class, each a session of its own."""
+        sessions = []
+        for name in self.classes:
+            own = [
+                session
+                for session in self.workload["sessions"]
+                if session["query_class"] == name
+            ]
+            statements = [
+                statement for session in own for statement in session["statements"]
+            ]
+            for statement in random.Random(self.seed).sample(
+                statements, min(size, len(statements))
+            ):
+                sessions.append(
+                    {"query_class": name, "weight": 1, "statements": [statement]}
+                )
+        return self.workload | {"sessions": sessions}
 
 
 def declared_columns(schema: Path) -> dict[str, str]:

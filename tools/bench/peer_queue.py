@@ -112,3 +112,21 @@ def run(
     return {
         key: _describe(latencies[key], answered[key], duration_s) for key in latencies
     }
+
+
+def run_once(peer: Peer, workload: dict[str, Any]) -> Figures:
+    """One client runs each statement once, with every core to itself."""
+    latencies: dict[str, list[float]] = defaultdict(list)
+    with peer.connect(1) as execute:
+        for steps in workload["setup"].values():
+            for step in steps:
+                execute(step)
+        for session in workload["sessions"]:
+            for statement in session["statements"]:
+                started = time.monotonic()
+                execute(workload["statements"][statement])
+                latencies[session["query_class"]].append(time.monotonic() - started)
+    return {
+        name: _describe(times, len(times), sum(times))
+        for name, times in latencies.items()
+    }

@@ -1,0 +1,89 @@
+"""Checks every answer that Shellcube gave against DuckDB's."""
+
+import hashlib
+import pickle
+import sys
+from collections.abc import Sequence
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from typing import Any
+
+import duckdb
+
+from bench.answers import Row, difference
+from bench.peers import DuckDb, open_duckdb, sql_list
+from bench.system import Observed
+
+SHOWN_FAULTS = 5
+
+
+def _ask(
+    database: duckdb.DuckDBPyConnection, workload: dict[str, Any], questions: list[str]
+) -> dict[str, list[Row]]:
+    def ask_share(first: int) -> dict[str, list[Row]]:
+        with database.cursor() as cursor:
+            for steps in workload["setup"].values():
+                for step in steps:
+                    cursor.execute(step["sql"])
+            share = questions[first :: DuckDb.concurrency]
+            return {sql: list(cursor.execute(sql).fetchall()) for sql in share}
+
+    with ThreadPoolExecutor(DuckDb.concurrency) as pool:
+        shares = pool.map(ask_share, range(DuckDb.concurrency))
+        return {sql: rows for share in shares for sql, rows in share.items()}
+
+
+def _expected(
+    workload: dict[str, Any],
+    files: Sequence[Path],
+    questions: set[str],
+    loaded: DuckDb | None,
+) -> dict[str, list[Row]]:
+    """DuckDB's answers, which are kept beside the files for later runs."""
+    inputs = repr((files, workload["setup"])).encode()
+    kept = files[0].parent / f"answers-{hashlib.sha256(inputs).hexdigest()[:12]}.pickle"
+    answers: dict[str, list[Row]] = (
+        pickle.loads(kept.read_bytes()) if kept.exists() else {}
+    )
+    if missing := sorted(questions - answers.keys()):
+        print(f"asking DuckDB {len(missing)} questions", file=sys.stderr)
+        database = loaded.database if loaded else open_duckdb()
+        if not loaded:
+            database.execute(
+                f"CREATE TABLE visits AS FROM read_parquet({sql_list(files)})"
+            )
+        answers |= _ask(database, workload, missing)
+        kept.write_bytes(pickle.dumps(answers))
+    return answers
+
+
+def check(
+    observed: Observed,
+    workload: dict[str, Any],
+    files: Sequence[Path],
+    loaded: DuckDb | None = None,
+) -> dict[str, int]:
+    """Counts right, wrong and failed executions, and prints a few of the bad ones.
+
+    `loaded`, if given, already holds the rows of `files`.
+    """
+    statements = workload["statements"]
+    questions = {statements[number]["sql"] for number, _ in observed.answers}
+    expected = _expected(workload, files, questions, loaded)
+    wrong = {}
+    for (number, digest), rows in observed.answers.items():
+        statement = statements[number]
+        if fault := difference(rows, expected[statement["sql"]], statement["ordered"]):
+            wrong[number, digest] = fault
+    faults = [(number, fault) for (number, _), fault in wrong.items()][:SHOWN_FAULTS]
+    for number, fault in faults + list(observed.errors)[:SHOWN_FAULTS]:
+        print(
+            f"statement {number}: {statements[number]['sql']:.600}\n  {fault:.600}",
+            file=sys.stderr,
+        )
+    return {
+        "checked": observed.times.total(),
+        "different": len(questions),
+        "wrong": sum(observed.times[key] for key in wrong),
+        "failed": observed.errors.total(),
+    }

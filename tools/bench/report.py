@@ -1,0 +1,120 @@
+"""Results as text."""
+
+from collections.abc import Iterator
+from typing import Any
+
+PEERS = ("duckdb", "clickhouse")
+TITLES = {
+    "mixed": "Mixed workload",
+    "alone": "Each class alone",
+    "one_client": "One client",
+}
+
+Results = dict[str, Any]
+
+
+def _figure(results: Results, engine: str, *path: str) -> float | None:
+    found = results["engines"].get(engine)
+    for key in path:
+        found = found and found.get(key)
+    return found or None
+
+
+def _number(value: float | None) -> str:
+    return "-" if value is None else f"{value:.0f}" if value >= 100 else f"{value:.3g}"
+
+
+def gain(results: Results, *path: str) -> float | None:
+    """How many times better Shellcube is than the peer that is better at this figure."""
+    ours = _figure(results, "shellcube", *path)
+    theirs = [figure for peer in PEERS if (figure := _figure(results, peer, *path))]
+    if not ours or not theirs:
+        return None
+    return ours / max(theirs) if path[-1] == "per_second" else min(theirs) / ours
+
+
+def _times(ratio: float | None) -> str:
+    return "-" if ratio is None else f"{_number(ratio)}x"
+
+
+def _classes(results: Results, section: str) -> list[str]:
+    found = {
+        name
+        for engine in results["engines"].values()
+        for name in engine.get(section, {})
+    }
+    return [name for name in ("all", *results["classes"]) if name in found]
+
+
+def tables(results: Results) -> Iterator[str]:
+    engines = list(results["engines"])
+    figures = ("per_second", "p50_ms", "p99_ms")
+    for section, title in TITLES.items():
+        if not (names := _classes(results, section)):
+            continue
+        yield f"{title:<18}" + "".join(f"{engine:>24}" for engine in (*engines, "gain"))
+        yield " " * 18 + f"{'a sec.':>8}{'p50 ms':>8}{'p99 ms':>8}" * (len(engines) + 1)
+        for name in names:
+            cells = [
+                _number(_figure(results, engine, section, name, figure))
+                for engine in engines
+                for figure in figures
+            ]
+            cells += [
+                _times(gain(results, section, name, figure)) for figure in figures
+            ]
+            yield f"{name:<18}" + "".join(f"{cell:>8}" for cell in cells)
+        yield ""
+
+
+def _line(results: Results, label: str, scale: float, bar: str, *path: str) -> str:
+    values = [_figure(results, engine, *path) for engine in results["engines"]]
+    cells = "".join(f"{_number(value and value * scale):>11}" for value in values)
+    return f"{label:<13}{cells}{_times(gain(results, *path)):>7} (aim {bar})"
+
+
+def _speed(figures: dict[str, float]) -> str:
+    return (
+        f"{_number(figures['per_second'])}/s, p99 {_number(figures.get('p99_ms'))} ms"
+    )
+
+
+def _answers(counts: dict[str, int]) -> str:
+    return (
+        f"{counts['checked']} answers to {counts['different']} statements checked against DuckDB: "
+        f"{counts['wrong']} wrong; {counts['failed']} more failed"
+    )
+
+
+def summary(results: Results) -> Iterator[str]:
+    """Under 1,800 characters with every section."""
+    yield "{rows:,} rows, seed {seed}, {clients} clients, {cores} cores".format(
+        **results
+    )
+    yield (
+        " " * 13 + "".join(f"{engine:>11}" for engine in results["engines"]) + "   gain"
+    )
+    yield _line(results, "mixed/s", 1, "20x", "mixed", "all", "per_second")
+    yield _line(results, "mixed p99 ms", 1, "10x", "mixed", "all", "p99_ms")
+    yield _line(results, "load s", 1, "2x", "load_s")
+    yield _line(results, "one copy MB", 1e-6, "1x", "bytes")
+    if "shellcube" not in results["engines"]:
+        return
+    ours = results["engines"]["shellcube"]
+    if "alone" in ours or "one_client" in ours:
+        yield "class: alone/s, gain (aim 5x); one client ms, gain (aim 2x)"
+        for name in results["classes"]:
+            line = f"{name:<15}"
+            for path in ("alone", name, "per_second"), ("one_client", name, "p50_ms"):
+                line += f"{_number(_figure(results, 'shellcube', *path)):>7}{_times(gain(results, *path)):>7}"
+            yield line
+    for section in "cache", "avx2":
+        if section in ours:
+            yield f"{section}: {_speed(ours[section]['all'])}"
+    yield _answers(results["answers"])
+    if nightly := results.get("nightly"):
+        yield f"100 nights: {_speed(nightly['nightly']['all'])}; at once: {_speed(nightly['at_once']['all'])}"
+        yield "a night loads in {first_loads_s:.2f} s at first, {last_loads_s:.2f} s at last".format(
+            **nightly
+        )
+        yield _answers(nightly["answers"])

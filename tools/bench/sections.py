@@ -1,0 +1,173 @@
+"""The measurements. Each engine has the machine to itself while it is measured."""
+
+import statistics
+import sys
+import time
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+
+from bench import peer_queue
+from bench.dataset import Dataset
+from bench.peer_queue import Figures
+from bench.peers import Peer
+from bench.reference import check
+from bench.system import Observed, Shellcube, fresh_cluster
+
+ONE_CLIENT_STATEMENTS = 25
+NIGHTS = 100
+SWEEP_SHARES = (0.1, 0.3, 0.5, 0.7, 0.8, 0.9, 0.95)
+
+Results = dict[str, Any]
+
+
+@dataclass(frozen=True)
+class Settings:
+    data: Dataset
+    sections: list[str]
+    classes: list[str]
+    clients: int
+    duration_s: float
+
+
+def _announce(engine: str, step: str) -> None:
+    print(f"{time.strftime('%T')} {engine}: {step}", file=sys.stderr, flush=True)
+
+
+def _drive(
+    cluster: Shellcube, settings: Settings, share: float, *arguments: object
+) -> Figures:
+    duration_s = settings.duration_s * share
+    timing = ["--warm-up", duration_s / 5, "--duration", duration_s]
+    return cluster.drive(
+        settings.data.workload, "--clients", settings.clients, *timing, *arguments
+    )
+
+
+def _one_client_workload(settings: Settings) -> dict[str, Any]:
+    workload = settings.data.sample(ONE_CLIENT_STATEMENTS)
+    chosen = [
+        session
+        for session in workload["sessions"]
+        if session["query_class"] in settings.classes
+    ]
+    return workload | {"sessions": chosen}
+
+
+def measure_shellcube(settings: Settings, observed: Observed) -> Results:
+    data = settings.data
+    files = data.history()
+    with fresh_cluster(data.programs, data.schema, observed) as cluster:
+        _announce("shellcube", "load")
+        results: Results = {"load_s": cluster.load("history", files)}
+
+        def mixed(*arguments: object) -> Figures:
+            return _drive(cluster, settings, 1, *arguments)
+
+        def alone() -> Figures:
+            return {
+                name: _drive(cluster, settings, 0.15, "--class", name)["all"]
+                for name in settings.classes
+            }
+
+        def one_client() -> Figures:
+            classes = ",".join(settings.classes)
+            return cluster.drive(
+                _one_client_workload(settings),
+                "--once",
+                "--clients=1",
+                "--class",
+                classes,
+            )
+
+        def sweep() -> list[dict[str, float]]:
+            peak = (results.get("mixed") or mixed())["all"]["per_second"]
+            return [
+                _drive(cluster, settings, 0.5, "--rate", peak * share)["all"]
+                for share in SWEEP_SHARES
+            ]
+
+        def avx2() -> Figures:
+            cluster.command("down")
+            cluster.up(SHELLCUBE_SIMD="avx2")
+            return mixed()
+
+        steps = {
+            "mixed": mixed,
+            "alone": alone,
+            "one_client": one_client,
+            "sweep": sweep,
+            "cache": lambda: mixed("--cache"),
+            "avx2": avx2,
+        }
+        for section, measure in steps.items():
+            if section in settings.sections:
+                _announce("shellcube", section)
+                results[section] = measure()
+        results["bytes"] = cluster.stored_bytes()
+    return results
+
+
+def measure_nightly(settings: Settings) -> Results:
+    """A tenth more rows in small batches, against the same rows loaded at once."""
+    data = settings.data
+    nights = [
+        data.night(night + 1, data.rows // 10 // NIGHTS + 1) for night in range(NIGHTS)
+    ]
+    files: list[Path] = data.history() + [file for night in nights for file in night]
+    observed = Observed()
+    _announce("shellcube", f"{NIGHTS} nightly batches")
+    with fresh_cluster(data.programs, data.schema, observed) as cluster:
+        cluster.load("history", data.history())
+        loads_s = [
+            cluster.load(f"night-{number}", night)
+            for number, night in enumerate(nights, 1)
+        ]
+        nightly = _drive(cluster, settings, 1)
+    _announce("shellcube", "the same rows at once")
+    with fresh_cluster(data.programs, data.schema, observed) as cluster:
+        cluster.load("everything", files)
+        at_once = _drive(cluster, settings, 1)
+    return {
+        "loads_s": loads_s,
+        "first_loads_s": statistics.median(loads_s[:10]),
+        "last_loads_s": statistics.median(loads_s[-10:]),
+        "nightly": nightly,
+        "at_once": at_once,
+        "answers": check(observed, data.workload, files),
+    }
+
+
+def measure_peer(settings: Settings, peer: Peer) -> Results:
+    data = settings.data
+    files = data.history()
+    _announce(peer.name, "load")
+    started = time.monotonic()
+    peer.load(data.schema, files)
+    results: Results = {"load_s": time.monotonic() - started, "version": peer.version()}
+    peer.settle()
+    results["bytes"] = peer.stored_bytes()
+
+    # A peer answers fewer statements a second, so it gets longer for the same precision.
+    def run(
+        classes: list[str], share: float, clients: int = settings.clients
+    ) -> Figures:
+        duration_s = settings.duration_s * share
+        return peer_queue.run(
+            peer, data.workload, classes, clients, duration_s / 3, duration_s
+        )
+
+    mixed = data.workload["mixed"]
+    steps = {
+        "mixed": lambda: run(mixed, 2),
+        "alone": lambda: {name: run([name], 0.25)["all"] for name in settings.classes},
+        "one_client": lambda: peer_queue.run_once(peer, _one_client_workload(settings)),
+        "sweep": lambda: [
+            run(mixed, 0.5, clients)["all"] for clients in (1, 4, 16, 64)
+        ],
+    }
+    for section, measure in steps.items():
+        if section in settings.sections:
+            _announce(peer.name, section)
+            results[section] = measure()
+    return results

@@ -1,0 +1,111 @@
+"""A local Shellcube cluster, run through the commands that its users have."""
+
+import csv
+import json
+import os
+import subprocess
+import time
+from collections import Counter
+from collections.abc import Iterator, Sequence
+from contextlib import contextmanager
+from dataclasses import dataclass, field
+from pathlib import Path
+from tempfile import TemporaryDirectory
+from typing import Any
+
+from bench.answers import Row, from_text
+from bench.peer_queue import Figures
+
+NODES = 5
+REPLICAS = 3
+
+
+@dataclass
+class Observed:
+    """Each different answer that a statement gave, by statement and digest, and how often."""
+
+    answers: dict[tuple[int, str], list[Row]] = field(default_factory=dict)
+    times: Counter[tuple[int, str]] = field(default_factory=Counter)
+    errors: Counter[tuple[int, str]] = field(default_factory=Counter)
+
+    def add(self, folder: Path) -> None:
+        """Takes in a folder that shellcube-drive wrote."""
+        with (folder / "answers.jsonl").open() as lines:
+            for answer in map(json.loads, lines):
+                key = answer["statement"], answer["digest"]
+                if key not in self.answers:
+                    self.answers[key] = from_text(answer["types"], answer["rows"])
+        with (folder / "log.csv").open(newline="") as lines:
+            for run in csv.DictReader(lines):
+                tally = self.errors if run["error"] else self.times
+                tally[int(run["statement"]), run["error"] or run["digest"]] += 1
+
+
+class Shellcube:
+    def __init__(self, programs: Path, folder: Path, observed: Observed) -> None:
+        self.programs = programs
+        self.folder = folder
+        self.observed = observed
+
+    def command(self, name: str, *arguments: object, **environment: str) -> str:
+        words = [
+            self.programs / "shellcube",
+            name,
+            "--cluster",
+            self.folder,
+            *arguments,
+        ]
+        return subprocess.check_output(
+            [str(word) for word in words], text=True, env=os.environ | environment
+        )
+
+    def up(self, **environment: str) -> None:
+        self.command("up", "--nodes", NODES, **environment)
+
+    def status(self) -> dict[str, Any]:
+        return dict(json.loads(self.command("status", "--json")))
+
+    def load(self, batch: str, files: Sequence[Path]) -> float:
+        """Gives the seconds until the batch was acknowledged."""
+        started = time.monotonic()
+        self.command("load", "--table", "visits", "--batch", batch, *files)
+        return time.monotonic() - started
+
+    def stored_bytes(self) -> int:
+        disks = [disk for node in self.status()["nodes"] for disk in node["disks"]]
+        return int(sum(disk["bytes"] for disk in disks) // REPLICAS)
+
+    def drive(self, workload: dict[str, Any], *arguments: object) -> Figures:
+        urls = " ".join(gateway["url"] for gateway in self.status()["gateways"])
+        with TemporaryDirectory() as scratch:
+            out = Path(scratch)
+            (out / "workload.json").write_text(json.dumps(workload))
+            words = [
+                self.programs / "shellcube-drive",
+                "--workload",
+                out / "workload.json",
+            ]
+            subprocess.run(
+                [str(word) for word in (*words, "--out", out, *arguments)],
+                check=True,
+                stdout=subprocess.DEVNULL,
+                env=os.environ | {"SHELLCUBE_URLS": urls},
+            )
+            self.observed.add(out)
+            return dict(json.loads((out / "summary.json").read_text())["classes"])
+
+
+@contextmanager
+def fresh_cluster(
+    programs: Path, schema: Path, observed: Observed
+) -> Iterator[Shellcube]:
+    """An empty table on a new cluster beside the schema file, so on the same disk as the peers."""
+    with TemporaryDirectory(dir=schema.parent) as scratch:
+        Path(scratch).chmod(0o755)  # PostgreSQL may run as another user.
+        cluster = Shellcube(programs, Path(scratch) / "cluster", observed)
+        try:
+            cluster.up()
+            cluster.command("create", schema)
+            yield cluster
+        finally:
+            cluster.command("down")
