@@ -8,20 +8,15 @@
 
 #include <cstdint>
 #include <span>
-#include <string>
 #include <vector>
 
 #include "base/bytes.h"
 #include "base/error.h"
+#include "cube/file.h"
 #include "fragment/facts.h"
 #include "proto/layout.pb.h"
 
 namespace shellcube::cube {
-
-struct Piece {
-  std::string bytes;        // A cube file.
-  std::uint64_t cells = 0;  // For pb::File.rows.
-};
 
 // One piece for each of layout.cube_fragments(), in the order of their ids.
 // Requires: `facts` came from fragment::Concatenate with the table's schema, and has at most
@@ -33,7 +28,7 @@ enum class Form : std::uint8_t {
   kDelta,  // With the coarser cuboids, which make queries fast: for what is committed.
 };
 
-// The result doesn't depend on how the inputs were divided. Damaged input is code::kCorrupt.
+// Answers don't depend on how the inputs were divided. Damaged input is code::kCorrupt.
 // Requires: at least one file, all of the same fragment of the same layout, in either form.
 Result<Piece> Merge(std::span<const Bytes> files, Form form);
 

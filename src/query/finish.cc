@@ -132,10 +132,7 @@ class SetFinisher {
       std::ranges::iota(ids_[first], 0U);
       return answer;
     }
-    std::vector<const Column*> columns;
-    for (const Column& key : answer.keys) columns.push_back(&key);
-    const Grouping grouping = GroupRows(columns, rows);
-    for (Column& key : answer.keys) key = Gather(key, grouping.firsts);
+    const Grouping grouping = KeepDistinctRows(answer.keys, rows);
     answer.rows = groups_ = keys_.empty() ? 1 : grouping.groups();
     auto next = grouping.ids.begin();
     for (auto& [table, ids] : ids_) {

@@ -86,72 +86,63 @@ Grouping GroupByHash(std::span<const std::uint64_t> codes) {
   return grouping;
 }
 
-// Joins keys into one number a row, as the digits of a mixed radix. Whenever they would overflow,
-// the digits so far give way to the numbers of their groups.
-class RowCodes {
- public:
-  explicit RowCodes(std::size_t rows) : codes_(rows) {}
-
-  void Add(const Column& key) {
-    std::int64_t low = key.values[0];
-    std::int64_t high = low;
-    std::uint8_t has_null = 0;
-    for (std::size_t row = 0; row < codes_.size(); ++row) {
-      low = std::min(low, key.values[row]);
-      high = std::max(high, key.values[row]);
-      has_null |= key.nulls[row];
-    }
-    const auto excess = [&](std::size_t row) {
-      return static_cast<std::uint64_t>(key.values[row]) - static_cast<std::uint64_t>(low);
-    };
-    const std::uint64_t spread = static_cast<std::uint64_t>(high) - static_cast<std::uint64_t>(low);
-    if (spread < kMaxDigit) {
-      AddDigit(spread + has_null,
-               [&](std::size_t row) { return key.nulls[row] != 0 ? spread + 1 : excess(row); });
-      return;
-    }
-    std::vector<std::uint64_t> wide(codes_.size());
-    for (std::size_t row = 0; row < wide.size(); ++row) wide[row] = excess(row);
-    const Grouping values = GroupByHash(wide);
-    AddDigit(values.groups(), [&](std::size_t row) {
-      return key.nulls[row] != 0 ? values.groups() : values.ids[row];
-    });
+void AddKey(const Column& key, RowCodes& codes) {
+  const std::int64_t* values = key.values.data();
+  const std::uint8_t* nulls = key.nulls.data();
+  std::int64_t low = values[0];
+  std::int64_t high = low;
+  std::uint8_t has_null = 0;
+  for (std::size_t row = 0; row < key.size(); ++row) {
+    low = std::min(low, values[row]);
+    high = std::max(high, values[row]);
+    has_null |= nulls[row];
   }
-
-  [[nodiscard]] Grouping Group() const { return GroupCodes(codes_, max_code_); }
-
- private:
-  template <class Digit>
-  void AddDigit(std::uint64_t max_digit, Digit digit) {
-    const std::uint64_t radix = max_digit + 1;
-    if (max_code_ > (kMaxCode - max_digit) / radix) {
-      const Grouping so_far = Group();
-      std::ranges::copy(so_far.ids, codes_.begin());
-      max_code_ = so_far.groups() - 1;
-    }
-    for (std::size_t row = 0; row < codes_.size(); ++row) {
-      codes_[row] = (codes_[row] * radix) + digit(row);
-    }
-    max_code_ = (max_code_ * radix) + max_digit;
+  const auto excess = [values, base = static_cast<std::uint64_t>(low)](std::size_t row) {
+    return static_cast<std::uint64_t>(values[row]) - base;
+  };
+  const std::uint64_t spread = static_cast<std::uint64_t>(high) - static_cast<std::uint64_t>(low);
+  if (spread < kMaxDigit) {
+    codes.AddDigit(spread + has_null,
+                   [=](std::size_t row) { return nulls[row] != 0 ? spread + 1 : excess(row); });
+    return;
   }
-
-  std::vector<std::uint64_t> codes_;
-  std::uint64_t max_code_ = 0;
-};
+  std::vector<std::uint64_t> wide(key.size());
+  for (std::size_t row = 0; row < wide.size(); ++row) wide[row] = excess(row);
+  const Grouping distinct = GroupByHash(wide);
+  codes.AddDigit(distinct.groups(), [&](std::size_t row) {
+    return nulls[row] != 0 ? distinct.groups() : distinct.ids[row];
+  });
+}
 
 }  // namespace
 
-Grouping GroupCodes(std::span<const std::uint64_t> codes, std::uint64_t max_code) {
-  return max_code < (8 * codes.size()) + 256 ? GroupDensely(codes, max_code + 1)
-                                             : GroupByHash(codes);
+void RowCodes::MakeRoom(std::uint64_t max_digit) {
+  if (max_code_ <= (kMaxCode - max_digit) / (max_digit + 1)) return;
+  const Grouping so_far = Group();
+  std::ranges::copy(so_far.ids, codes_.begin());
+  max_code_ = so_far.groups();
+}
+
+Grouping RowCodes::Group() const {
+  return max_code_ < (8 * codes_.size()) + 256 ? GroupDensely(codes_, max_code_ + 1)
+                                               : GroupByHash(codes_);
 }
 
 Grouping GroupRows(std::span<const Column* const> keys, std::size_t rows) {
   if (rows == 0) return {};
   if (keys.empty()) return {.ids = std::vector<std::uint32_t>(rows), .firsts = {0}};
   RowCodes codes(rows);
-  for (const Column* key : keys) codes.Add(*key);
+  for (const Column* key : keys) AddKey(*key, codes);
   return codes.Group();
+}
+
+Grouping KeepDistinctRows(std::span<Column> keys, std::size_t rows) {
+  std::vector<const Column*> columns;
+  for (const Column& key : keys) columns.push_back(&key);
+  Grouping grouping = GroupRows(columns, rows);
+  if (grouping.groups() == rows) return grouping;
+  for (Column& key : keys) key = Gather(key, grouping.firsts);
+  return grouping;
 }
 
 void Append(Column& to, const Column& from) {

@@ -21,8 +21,34 @@ struct Grouping {
 // NULLs are equal to one another. Requires: every key has `rows` rows, fewer than 2^32.
 Grouping GroupRows(std::span<const Column* const> keys, std::size_t rows);
 
-// The same for one number a row. Requires: none is above `max_code`.
-Grouping GroupCodes(std::span<const std::uint64_t> codes, std::uint64_t max_code);
+// The same, and leaves only each group's first row in `keys`.
+Grouping KeepDistinctRows(std::span<Column> keys, std::size_t rows);
+
+// The same for keys that are small numbers, which it joins as the digits of one code a row.
+class RowCodes {
+ public:
+  explicit RowCodes(std::size_t rows) : codes_(rows) {}
+
+  // Requires: digit(row) <= max_digit < 2^32.
+  template <class Digit>
+  void AddDigit(std::uint64_t max_digit, Digit digit) {
+    MakeRoom(max_digit);
+    const std::span<std::uint64_t> codes = codes_;
+    for (std::size_t row = 0; row < codes.size(); ++row) {
+      codes[row] = (codes[row] * (max_digit + 1)) + digit(row);
+    }
+    max_code_ = (max_code_ * (max_digit + 1)) + max_digit;
+  }
+
+  [[nodiscard]] Grouping Group() const;
+
+ private:
+  // If another digit would overflow, the codes give way to the numbers of their groups.
+  void MakeRoom(std::uint64_t max_digit);
+
+  std::vector<std::uint64_t> codes_;
+  std::uint64_t max_code_ = 0;
+};
 
 template <class T>
 std::vector<T> Gather(const std::vector<T>& values, std::span<const std::uint32_t> rows) {

@@ -137,17 +137,14 @@ GroupTable MergeTables(std::size_t keys, std::span<const StateKind> kinds,
   for (const GroupTable& table : tables) rows += table.rows;
 
   GroupTable merged{.keys = std::vector<Column>(keys)};
-  std::vector<const Column*> columns;
   for (std::size_t key = 0; key < keys; ++key) {
     Column& column = merged.keys[key];
     column.values.reserve(rows);
     column.nulls.reserve(rows);
     for (GroupTable& table : tables) Append(column, std::exchange(table.keys[key], {}));
-    columns.push_back(&column);
   }
-  const Grouping grouping = GroupRows(columns, rows);
+  const Grouping grouping = KeepDistinctRows(merged.keys, rows);
   merged.rows = grouping.groups();
-  for (Column& column : merged.keys) column = Gather(column, grouping.firsts);
 
   merged.aggregates.reserve(kinds.size());
   for (std::size_t i = 0; i < kinds.size(); ++i) {

@@ -1,0 +1,188 @@
+#include "cube/file.h"
+
+#include <absl/strings/str_cat.h>
+
+#include <algorithm>
+#include <cstring>
+
+#include "base/packing.h"
+
+namespace shellcube::cube {
+namespace {
+
+// The last byte is the format's version.
+constexpr std::string_view kMagic = "SC-CUBE1";
+
+struct Footer {
+  std::uint64_t directory_bytes = 0;
+  std::uint64_t checksum = 0;
+};
+
+std::unexpected<Error> Damaged(std::string_view what) {
+  return Fail(code::kCorrupt, absl::StrCat("a cube file is damaged: ", what),
+              "Check the node's disks. Another replica can answer meanwhile.");
+}
+
+bool IsSound(const pb::CubeDirectory& directory, std::uint64_t body_end) {
+  const auto fits = [&](const pb::StoredCuboid& cuboid) {
+    return cuboid.offset() <= body_end && cuboid.bytes() <= body_end - cuboid.offset() &&
+           cuboid.cells() <= cuboid.bytes() * 64;
+  };
+  return std::ranges::all_of(directory.states(),
+                             [](const pb::CubeState& state) {
+                               return state.kind() <= std::to_underlying(query::StateKind::kExact);
+                             }) &&
+         std::ranges::all_of(directory.groups(), [&](const pb::StoredGroup& group) {
+           return !group.cuboids().empty() && std::ranges::all_of(group.cuboids(), fits);
+         });
+}
+
+}  // namespace
+
+Result<Column> CuboidReader::Key(std::uint32_t column) const {
+  const auto position = std::ranges::find(stored_->keys(), column);
+  SC_CHECK(position != stored_->keys().end());
+  Unpacker in(columns_[static_cast<std::size_t>(position - stored_->keys().begin())]);
+  Column values = in.Values(cells());
+  if (!in.finished()) return Damaged(absl::StrCat("column ", column, " is malformed"));
+  return values;
+}
+
+Result<query::States> CuboidReader::State(StateId id) const {
+  const auto position = std::ranges::find(states_, id);
+  if (position == states_.end()) return query::EmptyStates(id.kind, cells());
+  Unpacker in(
+      columns_[static_cast<std::size_t>(stored_->keys_size() + (position - states_.begin()))]);
+  query::States states = query::UnpackStates(id.kind, cells(), in);
+  if (!in.finished()) return Damaged(absl::StrCat("column ", id.column, " is malformed"));
+  return states;
+}
+
+Result<std::shared_ptr<const CubeFile>> CubeFile::Open(Bytes file) {
+  std::string_view bytes = file.view;
+  Footer footer;
+  if (bytes.size() < kMagic.size() + sizeof footer || !bytes.starts_with(kMagic)) {
+    return Damaged("it doesn't start as this version's do");
+  }
+  std::memcpy(&footer, &bytes[bytes.size() - sizeof footer], sizeof footer);
+  bytes.remove_suffix(sizeof footer);
+  if (footer.directory_bytes > bytes.size()) return Damaged("it is cut short");
+  const std::size_t body_end = bytes.size() - footer.directory_bytes;
+  const std::string_view directory = bytes.substr(body_end);
+
+  auto opened = std::make_shared<CubeFile>();
+  if (Checksum(directory) != footer.checksum || !opened->directory_.ParseFromString(directory) ||
+      !IsSound(opened->directory_, body_end)) {
+    return Damaged(absl::StrCat("its directory, at byte ", body_end, ", fails its checks"));
+  }
+  for (const pb::CubeState& state : opened->directory_.states()) {
+    opened->states_.push_back({state.column(), static_cast<query::StateKind>(state.kind())});
+  }
+  for (const pb::StoredGroup& group : opened->directory_.groups()) {
+    opened->verified_.emplace_back(group.cuboids().size());
+  }
+  opened->file_ = std::move(file);
+  return opened;
+}
+
+Result<const pb::StoredGroup*> CubeFile::Group(std::uint32_t group) const {
+  const auto position = std::ranges::find(directory_.groups(), group, &pb::StoredGroup::group);
+  if (position == directory_.groups().end()) {
+    return Fail(code::kProtocol, absl::StrCat("a cube file doesn't hold group ", group));
+  }
+  return &*position;
+}
+
+Result<CuboidReader> CubeFile::Read(std::uint32_t group,
+                                    std::span<const std::uint32_t> keys) const {
+  const pb::StoredGroup& stored = *SC_TRY(Group(group));
+  const std::optional<int> cuboid = SmallestCovering(stored, keys);
+  if (!cuboid) {
+    return Fail(code::kProtocol, absl::StrCat("cube group ", group, " lacks a needed column"));
+  }
+  CuboidReader reader;
+  reader.stored_ = &stored.cuboids(*cuboid);
+  reader.states_ = states_;
+  const std::string_view bytes =
+      file_.view.substr(reader.stored_->offset(), reader.stored_->bytes());
+
+  const auto position = std::ranges::find(directory_.groups(), group, &pb::StoredGroup::group) -
+                        directory_.groups().begin();
+  std::atomic<bool>& verified =
+      verified_[static_cast<std::size_t>(position)][static_cast<std::size_t>(*cuboid)];
+  if (!verified) {
+    if (Checksum(bytes) != reader.stored_->checksum()) {
+      return Damaged(absl::StrCat("the checksum fails at byte ", reader.stored_->offset()));
+    }
+    verified = true;
+  }
+  Unpacker in(bytes);
+  reader.columns_.resize(reader.stored_->keys().size() + states_.size());
+  for (std::string_view& column : reader.columns_) column = in.Text();
+  if (!in.finished()) return Damaged("a cuboid's columns are malformed");
+  return reader;
+}
+
+std::optional<int> SmallestCovering(const pb::StoredGroup& group,
+                                    std::span<const std::uint32_t> keys) {
+  std::optional<int> best;
+  for (int i = 0; i < group.cuboids_size(); ++i) {
+    const pb::StoredCuboid& cuboid = group.cuboids(i);
+    if ((!best || cuboid.cells() < group.cuboids(*best).cells()) &&
+        std::ranges::all_of(
+            keys, [&](std::uint32_t key) { return std::ranges::contains(cuboid.keys(), key); })) {
+      best = i;
+    }
+  }
+  return best;
+}
+
+CubeWriter::CubeWriter(std::span<const StateId> states) : piece_{.bytes = std::string(kMagic)} {
+  for (const StateId id : states) {
+    pb::CubeState& state = *directory_.add_states();
+    state.set_column(id.column);
+    state.set_kind(std::to_underlying(id.kind));
+  }
+}
+
+const pb::StoredGroup& CubeWriter::StartGroup(std::uint32_t group,
+                                              std::span<const pb::CubeAxis> axes) {
+  pb::StoredGroup& stored = *directory_.add_groups();
+  stored.set_group(group);
+  for (const pb::CubeAxis& axis : axes) *stored.add_axes()->mutable_columns() = axis.columns();
+  return stored;
+}
+
+void CubeWriter::AddCuboid(std::span<const std::uint32_t> keys, const query::GroupTable& table) {
+  Packer out;
+  for (const Column& key : table.keys) {
+    Packer column;
+    column.Values(key);
+    out.Text(std::move(column).Finish());
+  }
+  for (const query::States& states : table.aggregates) {
+    Packer column;
+    query::Pack(states, column);
+    out.Text(std::move(column).Finish());
+  }
+  const std::string bytes = std::move(out).Finish();
+
+  pb::StoredCuboid& cuboid = *directory_.mutable_groups()->rbegin()->add_cuboids();
+  cuboid.mutable_keys()->Add(keys.begin(), keys.end());
+  cuboid.set_cells(table.rows);
+  cuboid.set_offset(piece_.bytes.size());
+  cuboid.set_bytes(bytes.size());
+  cuboid.set_checksum(Checksum(bytes));
+  piece_.bytes += bytes;
+  piece_.cells += table.rows;
+}
+
+Piece CubeWriter::Finish() && {
+  const std::string directory = directory_.SerializeAsString();
+  const Footer footer{.directory_bytes = directory.size(), .checksum = Checksum(directory)};
+  piece_.bytes += directory;
+  piece_.bytes.append(std::bit_cast<std::array<char, sizeof footer>>(footer).data(), sizeof footer);
+  return std::move(piece_);
+}
+
+}  // namespace shellcube::cube

@@ -1,0 +1,126 @@
+#include "cube/sample.h"
+
+#include <algorithm>
+#include <bit>
+#include <cmath>
+
+#include "base/bytes.h"
+
+namespace shellcube::cube {
+namespace {
+
+constexpr std::size_t kPairs = 1 << 14;
+
+struct MeasureShape {
+  double presence = 0;
+  double value_bytes = 0;
+};
+
+MeasureShape ShapeOf(const Column& column) {
+  const auto [low, high] = std::ranges::minmax(column.values);
+  const int bits =
+      std::bit_width(static_cast<std::uint64_t>(high) - static_cast<std::uint64_t>(low));
+  return {.presence = static_cast<double>(std::ranges::count(column.nulls, 0)) /
+                      static_cast<double>(column.size()),
+          .value_bytes = bits / 8.0};
+}
+
+}  // namespace
+
+Sample::Sample(const fragment::Facts& facts, std::uint64_t table_rows)
+    : facts_(&facts), table_rows_(static_cast<double>(std::max(table_rows, facts.rows))) {
+  for (const fragment::DimensionFacts& dimension : facts.dimensions) {
+    profiles_.push_back(Study(dimension));
+  }
+}
+
+Sample::Profile Sample::Study(const fragment::DimensionFacts& dimension) const {
+  Profile profile;
+  std::vector<std::uint32_t> columns;
+  for (const ColumnId level : dimension.levels) {
+    columns.push_back(std::to_underlying(level));
+    const AxisFacts* axis = &profile.axes.emplace_back(FindAxis(*facts_, columns));
+    profile.members.push_back(Extrapolate({&axis, 1}));
+  }
+  const auto is_present = [&](std::uint32_t member) {
+    return dimension.paths[0].nulls[member] == 0;
+  };
+  profile.presence = static_cast<double>(std::ranges::count_if(dimension.members, is_present)) /
+                     static_cast<double>(facts_->rows);
+
+  const AxisFacts& top = profile.axes[0];
+  profile.agreements.resize(kPairs / 64);
+  for (std::size_t pair = 0; pair < kPairs; ++pair) {
+    const std::uint64_t draw = Mix(pair + 1);
+    const auto row = [&](std::uint64_t bits) { return ((bits & 0xffffffff) * facts_->rows) >> 32; };
+    const std::uint64_t agree =
+        top.PositionOf(row(draw)) == top.PositionOf(row(draw >> 32)) ? 1 : 0;
+    profile.agreements[pair / 64] |= agree << (pair % 64);
+    profile.agreeing += agree;
+  }
+  return profile;
+}
+
+// The share of cells that were seen once says how fast new ones still appear (Good and Turing).
+// This takes them to go on appearing as that power of the rows, where really they slow down.
+double Sample::Extrapolate(std::span<const AxisFacts* const> axes) const {
+  const query::Grouping cells = FindCells(axes, facts_->rows);
+  std::vector<std::uint32_t> counts(cells.groups());
+  for (const std::uint32_t cell : cells.ids) ++counts[cell];
+  const auto seen = static_cast<double>(cells.groups());
+  const auto once = static_cast<double>(std::ranges::count(counts, 1));
+  return seen * std::pow(table_rows_ / static_cast<double>(facts_->rows), once / seen);
+}
+
+double Sample::Cells(std::span<const Prefix> prefixes) const {
+  std::vector<const AxisFacts*> axes;
+  double product = 1;
+  for (const Prefix prefix : prefixes) {
+    axes.push_back(&profiles_[prefix.dimension].axes[prefix.depth - 1]);
+    product *= Members(prefix);
+  }
+  return axes.size() <= 1 ? product : std::min(product, Extrapolate(axes));
+}
+
+double Sample::Collisions(std::size_t dimension) const {
+  return static_cast<double>(profiles_[dimension].agreeing) / kPairs;
+}
+
+double Sample::Correlation(std::size_t a, std::size_t b) const {
+  std::size_t both = 0;
+  for (std::size_t word = 0; word < kPairs / 64; ++word) {
+    both += static_cast<std::size_t>(
+        std::popcount(profiles_[a].agreements[word] & profiles_[b].agreements[word]));
+  }
+  const double p = Collisions(a);
+  const double q = Collisions(b);
+  const double spread = std::sqrt(p * (1 - p) * q * (1 - q));
+  return spread == 0 ? 0 : ((static_cast<double>(both) / kPairs) - (p * q)) / spread;
+}
+
+double Sample::BytesPerFact() const {
+  // Dimensions that never change for an entity, and skewed ones, take less than their codes' width.
+  constexpr double kCodeShare = 0.6;
+  double bytes = 0;
+  for (const Profile& profile : profiles_) {
+    bytes += kCodeShare * profile.presence * std::log2(profile.members.back()) / 8;
+  }
+  for (const fragment::MeasureFacts& measure : facts_->measures) {
+    const MeasureShape shape = ShapeOf(measure.column);
+    bytes += shape.presence * shape.value_bytes;
+  }
+  return bytes;
+}
+
+double Sample::BytesPerCell() const {
+  constexpr double kKeyBytes = 8;
+  constexpr double kCountBytes = 3;  // And the growth of a sum beyond its values.
+  double bytes = kKeyBytes;
+  for (const fragment::MeasureFacts& measure : facts_->measures) {
+    if (measure.id != kBatchColumn)
+      bytes += kCountBytes + (3 * ShapeOf(measure.column).value_bytes);
+  }
+  return bytes;
+}
+
+}  // namespace shellcube::cube
