@@ -1,0 +1,219 @@
+#include "cli/catalog_member.h"
+
+#include <absl/strings/str_join.h>
+#include <fcntl.h>
+#include <spdlog/spdlog.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <format>
+#include <nlohmann/json.hpp>
+#include <optional>
+#include <thread>
+
+#include "base/file.h"
+#include "cluster/http.h"
+#include "cluster/process.h"
+#include "net/certificates.h"
+
+namespace shellcube::cli {
+namespace {
+
+namespace fs = std::filesystem;
+using namespace std::chrono_literals;
+using cluster::Config;
+using cluster::Member;
+using nlohmann::json;
+
+Result<json> Call(const Config& config, const Member& member, std::string_view path,
+                  const json& request = json::object()) {
+  const auto response =
+      SC_TRY(cluster::Fetch({.url = std::format("https://{}/v3/{}", member.Address(), path),
+                             .body = request.dump(),
+                             .credentials = config.CredentialsFor(net::Role::kCatalog)}));
+  json reply = json::parse(response.body, nullptr, false);
+  if (response.ok && reply.is_object()) return reply;
+  return Fail(code::kConflict, std::format("{} says: {}", member.name, response.body));
+}
+
+std::string PeerUrl(const Member& member) { return "https://" + member.At(member.peer_port); }
+fs::path DataOf(const Member& member) { return member.folder / "etcd"; }
+
+// Kept apart from the member's disk. It says that an empty disk is a loss, not a first start.
+fs::path StartedMarkOf(const Config& config, const Member& member) {
+  return config.LockOf(member).replace_extension("started");
+}
+
+struct Seat {
+  std::string id;
+  std::string peer_url;
+  bool learner = false;
+};
+
+std::vector<Seat> SeatsIn(const json& reply) {
+  std::vector<Seat> seats;
+  for (const json& member : reply.value("members", json::array())) {
+    seats.push_back({.id = member.value("ID", ""),
+                     .peer_url = member.value("/peerURLs/0"_json_pointer, ""),
+                     .learner = member.value("isLearner", false)});
+  }
+  return seats;
+}
+
+// The leader among the others, if they have one. Its list of members is the current one.
+std::optional<Member> FindLeader(const Config& config, const Member& self) {
+  for (const Member& other : config.WithRole(net::Role::kCatalog)) {
+    if (other.name == self.name) continue;
+    const auto status = Call(config, other, "maintenance/status");
+    if (status &&
+        status->value("leader", "none") == status->value("/header/member_id"_json_pointer, "")) {
+      return other;
+    }
+  }
+  return std::nullopt;
+}
+
+// Gives up the member's seat and data, and takes a learner's seat. Returns all the seats.
+Result<std::vector<Seat>> Rejoin(const Config& config, const Member& self, const Member& leader) {
+  const std::vector<Seat> seats = SeatsIn(SC_TRY(Call(config, leader, "cluster/member/list")));
+  const auto own = std::ranges::find(seats, PeerUrl(self), &Seat::peer_url);
+  if (own != seats.end()) {
+    // With two seats empty, two machines would be a quorum, and losing both would lose commits.
+    const auto voters = std::ranges::count(seats, false, &Seat::learner);
+    if (!own->learner && voters < std::ssize(config.WithRole(net::Role::kCatalog))) {
+      return Fail(code::kConflict, "another member is joining");
+    }
+    SC_TRY(Call(config, leader, "cluster/member/remove", {{"ID", own->id}}));
+  }
+  fs::remove_all(DataOf(self));
+  return SeatsIn(SC_TRY(Call(config, leader, "cluster/member/add",
+                             {{"peerURLs", {PeerUrl(self)}}, {"isLearner", true}})));
+}
+
+// Held by the one member that may give up its seat. It ends with its lease.
+Result<std::string> TakeTurn(const Config& config, const Member& leader) {
+  constexpr std::string_view kKey = "am9pbmluZw==";  // "joining", in base 64.
+  const std::string lease =
+      SC_TRY(Call(config, leader, "lease/grant", {{"TTL", 10}})).value("ID", "");
+  const json take = {{"compare", {{{"key", kKey}, {"target", "CREATE"}, {"create_revision", 0}}}},
+                     {"success", {{{"request_put", {{"key", kKey}, {"lease", lease}}}}}}};
+  if (SC_TRY(Call(config, leader, "kv/txn", take)).value("succeeded", false)) return lease;
+  return Fail(code::kConflict, "another member is joining");
+}
+
+struct Entrance {
+  bool first = false;
+  std::vector<std::string> peers;  // NAME=URL
+};
+
+Result<Entrance> Enter(const Config& config, const Member& self) {
+  const std::vector<Member> all = config.WithRole(net::Role::kCatalog);
+  Entrance entrance;
+  if (const std::optional<Member> leader = FindLeader(config, self)) {
+    const std::string lease = SC_TRY(TakeTurn(config, *leader));
+    const auto seats = Rejoin(config, self, *leader);
+    std::ignore = Call(config, *leader, "lease/revoke", {{"ID", lease}});
+    for (const Seat& seat : SC_TRY(seats)) {
+      const auto member = std::ranges::find(all, seat.peer_url, PeerUrl);
+      entrance.peers.push_back((member != all.end() ? member->name : seat.id) + "=" +
+                               seat.peer_url);
+    }
+    return entrance;
+  }
+  entrance.first = !fs::exists(StartedMarkOf(config, self));
+  if (!entrance.first && !fs::exists(DataOf(self) / "member" / "wal")) {
+    return Fail(code::kUnavailable, "its data is gone, and the other members have no quorum",
+                "Start them. If most have lost their data, see docs/operations.md.");
+  }
+  for (const Member& member : all) entrance.peers.push_back(member.name + "=" + PeerUrl(member));
+  return entrance;
+}
+
+// Promotes the member once it has caught up, for as long as its process lives.
+void Promote(const Config& config, const Member& self, pid_t etcd) {
+  while (cluster::PidOf(config, self) == etcd) {
+    std::this_thread::sleep_for(50ms);
+    const auto status = Call(config, self, "maintenance/status");
+    if (!status) continue;
+    std::ignore = ReplaceFile(StartedMarkOf(config, self), "");
+    if (!status->value("isLearner", false)) return;
+    if (const std::optional<Member> leader = FindLeader(config, self)) {
+      const std::string id = status->value("/header/member_id"_json_pointer, "");
+      std::ignore = Call(config, *leader, "cluster/member/promote", {{"ID", id}});
+    }
+  }
+}
+
+// In a grandchild, since etcd would never reap a child.
+void PromoteInBackground(const Config& config, const Member& self) {
+  const pid_t etcd = getpid();
+  const pid_t child = fork();
+  if (child == 0) {
+    if (fork() == 0) Promote(config, self, etcd);
+    _exit(0);
+  }
+  waitpid(child, nullptr, 0);
+}
+
+std::vector<std::string> EtcdArguments(const Config& config, const Member& self,
+                                       const Entrance& entrance) {
+  const net::Credentials files = config.CredentialsFor(net::Role::kCatalog);
+  std::vector<std::string> arguments = {
+      cluster::RuntimeFile("bin/etcd"), "--name=" + self.name,
+      "--data-dir=" + DataOf(self).string(), "--listen-client-urls=https://" + self.ListenAddress(),
+      "--advertise-client-urls=https://" + self.Address(),
+      "--listen-peer-urls=https://" + self.ListenAt(self.peer_port),
+      "--initial-advertise-peer-urls=" + PeerUrl(self),
+      "--listen-metrics-urls=http://" + self.ListenAt(self.metrics_port),
+      "--initial-cluster=" + absl::StrJoin(entrance.peers, ","),
+      std::format("--initial-cluster-state={}", entrance.first ? "new" : "existing"),
+      "--initial-cluster-token=" + config.id,
+      std::format("--client-cert-allowed-hostname={}", net::kCatalogClientName),
+      "--peer-cert-allowed-cn=catalog",
+      // A peer is known by its role, whichever address it calls from.
+      "--experimental-peer-skip-client-san-verification",
+      // It would refuse a learner while any member is down. Rejoin guards the quorum instead.
+      "--strict-reconfig-check=false", "--pre-vote", "--auto-compaction-retention=10m",
+      "--snapshot-count=10000", "--logger=zap", "--log-level=warn"};
+  for (const std::string_view side : {"--", "--peer-"}) {
+    arguments.push_back(std::format("{}client-cert-auth", side));
+    arguments.push_back(std::format("{}trusted-ca-file={}", side, files.authority.string()));
+    arguments.push_back(std::format("{}cert-file={}", side, files.certificate.string()));
+    arguments.push_back(std::format("{}key-file={}", side, files.key.string()));
+  }
+  return arguments;
+}
+
+// etcd would take settings and a proxy for its peers from these.
+void ClearEnvironment() {
+  clearenv();
+  setenv("GOMAXPROCS", "4", 1);
+}
+
+}  // namespace
+
+Status RunCatalogMember(const Config& config, const Member& self) {
+  const Descriptor lock = SC_TRY(cluster::LockMember(config, self));
+  fcntl(lock.get(), F_SETFD, 0);
+  SC_TRY(MakeFolder(self.folder));
+  std::string last_problem;
+  Result<Entrance> entrance;
+  while (!(entrance = Enter(config, self))) {
+    const std::string problem = entrance.error().Text();
+    if (problem != std::exchange(last_problem, problem)) spdlog::warn("waiting: {}", problem);
+    std::this_thread::sleep_for(200ms);
+  }
+  PromoteInBackground(config, self);
+  ClearEnvironment();
+  return cluster::Execute(EtcdArguments(config, self, *entrance));
+}
+
+Status CheckCatalogMember(const Config& config, const Member& member) {
+  const auto status = Call(config, member, "maintenance/status");
+  if (!status) return Fail(status.error().sqlstate, "it does not answer");
+  if (!status->contains("leader")) return Fail(code::kConflict, "it has no leader");
+  if (status->value("isLearner", false)) return Fail(code::kConflict, "it is catching up");
+  return {};
+}
+
+}  // namespace shellcube::cli

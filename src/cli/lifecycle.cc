@@ -1,0 +1,199 @@
+// The commands that make, start and stop a cluster: up, down, init, start, restart, run and wait.
+#include <fcntl.h>
+#include <spdlog/spdlog.h>
+#include <sys/file.h>
+#include <unistd.h>
+
+#include <format>
+#include <print>
+
+#include "base/file.h"
+#include "cli/command.h"
+#include "cli/members.h"
+#include "cli/new_cluster.h"
+#include "cli/shape_options.h"
+#include "cluster/process.h"
+
+namespace shellcube::cli {
+namespace {
+
+namespace fs = std::filesystem;
+using cluster::Config;
+using cluster::Member;
+
+Result<Members> Named(const Config& config, const std::vector<std::string>& names) {
+  Members members;
+  for (const std::string& name : names) members.push_back(SC_TRY(config.Find(name)));
+  return members;
+}
+
+Result<Config> LoadOrMake(const fs::path& folder, const ClusterShape& shape) {
+  SC_TRY(MakeFolder(folder, 0755));
+  const Descriptor turn = SC_TRY(Descriptor::Open(folder, O_RDONLY | O_DIRECTORY));
+  flock(turn.get(), LOCK_EX);
+  if (!fs::exists(folder / "cluster.toml")) {
+    SC_TRY(PlanLocalCluster(folder, shape).and_then(WriteClusterFolder));
+  }
+  return Config::Load(folder);
+}
+
+Status Up(const fs::path& folder, const ClusterShape& shape, bool nodes_given) {
+  const Config config = SC_TRY(LoadOrMake(folder, shape));
+  if (!IsLocal(config)) {
+    return Fail(code::kInvalid, "this cluster's members are on several machines",
+                "Run 'shellcube start' on each.");
+  }
+  const auto nodes = std::ssize(config.WithRole(net::Role::kNode));
+  if (nodes_given && nodes != shape.nodes) {
+    spdlog::warn("the cluster already has {} nodes; 'shellcube node' changes that", nodes);
+  }
+  SC_TRY(StartMembers(config, config.members));
+  std::println("The cluster is up, with {} nodes. Connect with: shellcube sql --cluster {}", nodes,
+               folder.string());
+  return {};
+}
+
+const Command kUp("up", "Starts a cluster on this machine, making it if need be",
+                  [](CLI::App& app) -> Action {
+                    auto folder = std::make_shared<fs::path>();
+                    auto shape = std::make_shared<ClusterShape>();
+                    AddClusterOption(app, *folder);
+                    const CLI::Option* nodes =
+                        app.add_option("--nodes", shape->nodes, "Nodes in a new cluster")
+                            ->check(CLI::Range(kMinNodes, kMaxNodes))
+                            ->capture_default_str();
+                    app.add_option("--gateways", shape->gateways, "Gateways in a new cluster")
+                        ->check(CLI::Range(1, 64))
+                        ->capture_default_str();
+                    AddNodeOptions(app, *shape);
+                    return [=] { return Up(*folder, *shape, nodes->count() > 0); };
+                  });
+
+const Command kDown("down", "Stops the members on this machine, and keeps their data",
+                    [](CLI::App& app) -> ClusterAction {
+                      auto names = std::make_shared<std::vector<std::string>>();
+                      app.add_option("--name", *names, "Only these members");
+                      return [names](const Config& config) -> Status {
+                        return StopMembers(config, names->empty() ? config.members
+                                                                  : SC_TRY(Named(config, *names)));
+                      };
+                    });
+
+Status Init(const fs::path& folder, const fs::path& hosts, const ClusterShape& shape) {
+  const Config config = SC_TRY(PlanCluster(folder, SC_TRY(ReadFile(hosts)), shape));
+  SC_TRY(WriteClusterFolder(config));
+  std::println("Wrote {}, with {} nodes. Copy it to each host, and run 'shellcube start' there.",
+               folder.string(), config.WithRole(net::Role::kNode).size());
+  return {};
+}
+
+const Command kInit(
+    "init", "Writes a cluster folder for a list of hosts", [](CLI::App& app) -> Action {
+      auto folder = std::make_shared<fs::path>();
+      auto hosts = std::make_shared<fs::path>();
+      auto shape = std::make_shared<ClusterShape>();
+      AddClusterOption(app, *folder);
+      app.add_option("hosts", *hosts,
+                     "A file with a line for each host: ADDRESS [ROLE...] [KEY=VALUE...]")
+          ->required();
+      AddNodeOptions(app, *shape);
+      AddPortOption(app, *shape);
+      app.add_option("--sql-port", shape->sql_port, "The gateways' port for SQL clients")
+          ->check(CLI::Range(1, 65535))
+          ->capture_default_str();
+      app.add_option("--etcd", shape->external_catalog,
+                     "The URL of each member of a site's own etcd")
+          ->allow_extra_args(false);
+      return [=] { return Init(*folder, *hosts, *shape); };
+    });
+
+struct StartOptions {
+  std::string host;
+  std::vector<std::string> names;
+  fs::path data;
+  fs::path logs;
+  std::int64_t wait_s = kStartPatience.count();
+};
+
+// Makes the cluster folder's `name` a link to `place`, so that every later command finds it.
+Status Redirect(const Config& config, std::string_view name, const fs::path& place) {
+  if (place.empty()) return {};
+  const fs::path link = config.folder / name;
+  SC_TRY(MakeFolder(place, 0755));
+  if (!fs::exists(fs::symlink_status(link)))
+    fs::create_directory_symlink(fs::absolute(place), link);
+  if (fs::exists(link) && fs::equivalent(link, place)) return {};
+  return Fail(
+      code::kInvalid,
+      std::format("this machine's {} folder is {}", name, fs::weakly_canonical(link).string()),
+      std::format("Stop the members, move it, and remove {}.", link.string()));
+}
+
+Status Start(const Config& config, const StartOptions& options) {
+  const Members members = SC_TRY(options.names.empty() ? MembersOnHost(config, options.host)
+                                                       : Named(config, options.names));
+  SC_TRY(Redirect(config, "data", options.data));
+  SC_TRY(Redirect(config, "logs", options.logs));
+  return StartMembers(config, members, std::chrono::seconds(options.wait_s));
+}
+
+const Command kStart(
+    "start", "Starts this host's members of a cluster", [](CLI::App& app) -> ClusterAction {
+      auto options = std::make_shared<StartOptions>();
+      CLI::Option* host = app.add_option("--host", options->host,
+                                         "This host as it was listed; by default its own name");
+      app.add_option("--name", options->names, "Only these members")->excludes(host);
+      app.add_option("--data", options->data, "Where this host keeps its data")->type_name("DIR");
+      app.add_option("--logs", options->logs, "Where this host keeps its logs")->type_name("DIR");
+      app.add_option("--wait", options->wait_s, "Seconds to wait for them to serve; 0 for no wait")
+          ->check(CLI::Range(0, 86400))
+          ->capture_default_str();
+      return [options](const Config& config) { return Start(config, *options); };
+    });
+
+Status Restart(const Config& config, const std::vector<std::string>& names) {
+  Members members = names.empty() ? config.members : SC_TRY(Named(config, names));
+  std::erase_if(members, [&](const Member& member) { return !cluster::PidOf(config, member); });
+  if (members.empty()) {
+    return Fail(code::kNotFound, "no such member is running on this machine",
+                "Use 'shellcube up' or 'shellcube start'.");
+  }
+  for (const Member& member : members) {
+    SC_TRY(StopMembers(config, {member}));
+    SC_TRY(StartMembers(config, {member}));
+    std::println("Restarted {}.", member.name);
+  }
+  return {};
+}
+
+const Command kRestart("restart", "Restarts the members on this machine, one at a time",
+                       [](CLI::App& app) -> ClusterAction {
+                         auto names = std::make_shared<std::vector<std::string>>();
+                         app.add_option("--name", *names, "Only these members");
+                         return [names](const Config& config) { return Restart(config, *names); };
+                       });
+
+const Command kRun("run", "Runs one member in the foreground, as under systemd",
+                   [](CLI::App& app) -> ClusterAction {
+                     auto name = std::make_shared<std::string>();
+                     app.add_option("--name", *name, "The member to run")->required();
+                     return [name](const Config& config) -> Status {
+                       return RunMember(config, SC_TRY(config.Find(*name)));
+                     };
+                   });
+
+const Command kWait("wait", "Waits until members serve", [](CLI::App& app) -> ClusterAction {
+  auto names = std::make_shared<std::vector<std::string>>();
+  auto wait_s = std::make_shared<std::int64_t>(kStartPatience.count());
+  app.add_option("--name", *names, "Only these members");
+  app.add_option("--wait", *wait_s, "Seconds before giving up")
+      ->check(CLI::Range(1, 86400))
+      ->capture_default_str();
+  return [=](const Config& config) -> Status {
+    return AwaitMembers(config, names->empty() ? config.members : SC_TRY(Named(config, *names)),
+                        std::chrono::seconds(*wait_s));
+  };
+});
+
+}  // namespace
+}  // namespace shellcube::cli

@@ -1,0 +1,281 @@
+#include "cli/new_cluster.h"
+
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
+#include <absl/strings/strip.h>
+#include <netinet/in.h>
+#include <sys/socket.h>
+
+#include <algorithm>
+#include <format>
+#include <map>
+#include <random>
+#include <set>
+
+#include "base/file.h"
+#include "net/certificates.h"
+
+namespace shellcube::cli {
+namespace {
+
+namespace fs = std::filesystem;
+using cluster::Config;
+using cluster::Member;
+using net::Role;
+
+constexpr int kCatalogMembers = 5;
+constexpr int kControllers = 3;
+constexpr std::string_view kHostCharacters =
+    "abcdefghijklmnopqrstuvwxyzABCDEFGHIJKLMNOPQRSTUVWXYZ0123456789-_.:";
+
+// One line of a list of hosts.
+struct Host {
+  std::vector<Role> roles;
+  Member settings;
+};
+
+Status ParseSetting(std::string_view key, std::string_view value, Member& settings) {
+  std::uint32_t number = 0;
+  const bool numeric = absl::SimpleAtoi(value, &number) && std::in_range<int>(number);
+  if (key == "disks") {
+    for (const fs::path disk : absl::StrSplit(value, ',')) {
+      if (!disk.is_absolute()) return Fail(code::kInvalid, "a disk needs an absolute path");
+      settings.disks.push_back(disk);
+    }
+  } else if (key == "listen") {
+    settings.listen_host = value;
+  } else if (key == "machine") {
+    settings.machine = value;
+  } else if (key == "rack") {
+    settings.rack = value;
+  } else if (key == "threads" && numeric) {
+    settings.threads = static_cast<int>(number);
+  } else if (key == "memory_mib" && numeric) {
+    settings.memory_bytes = std::uint64_t{number} << 20;
+  } else {
+    return Fail(code::kInvalid, std::format("'{}={}' is not a setting", key, value),
+                "Use disks=PATH,PATH, listen=ADDRESS, machine=NAME, rack=NAME, threads=N or "
+                "memory_mib=N.");
+  }
+  return {};
+}
+
+Result<Host> ParseHost(const std::vector<std::string_view>& words) {
+  Host host;
+  host.settings.host = host.settings.machine = words[0];
+  const auto colons = std::ranges::count(words[0], ':');
+  if (colons == 1 || words[0].find_first_not_of(kHostCharacters) != std::string_view::npos) {
+    return Fail(code::kInvalid, std::format("'{}' is not a host's name or address", words[0]),
+                "Give it without a port.");
+  }
+  host.settings.listen_host = colons > 0 ? "::" : "0.0.0.0";
+  for (const std::string_view word : std::span(words).subspan(1)) {
+    if (const std::size_t equals = word.find('='); equals != std::string_view::npos) {
+      SC_TRY(ParseSetting(word.substr(0, equals), word.substr(equals + 1), host.settings));
+      continue;
+    }
+    for (const std::string_view role : absl::StrSplit(word, ',', absl::SkipEmpty())) {
+      host.roles.push_back(SC_TRY(cluster::RoleNamed(role)));
+    }
+  }
+  if (host.roles.empty()) host.roles = {Role::kNode};
+  if (!host.settings.disks.empty() && std::ranges::count(host.roles, Role::kNode) != 1) {
+    return Fail(code::kInvalid, "disks belong to exactly one node", "Give each node its own line.");
+  }
+  return host;
+}
+
+Result<std::vector<Host>> ParseHosts(std::string_view text) {
+  std::vector<Host> hosts;
+  int number = 0;
+  for (const std::string_view line :
+       absl::StrSplit(absl::StripPrefix(text, "\xEF\xBB\xBF"), '\n')) {
+    ++number;
+    const std::vector<std::string_view> words =
+        absl::StrSplit(line.substr(0, line.find('#')), absl::ByAnyChar(" \t\r"), absl::SkipEmpty());
+    if (words.empty()) continue;
+    auto host = ParseHost(words);
+    if (!host)
+      host.error().cause = std::format("line {} of the hosts: {}", number, host.error().cause);
+    hosts.push_back(SC_TRY(std::move(host)));
+  }
+  if (hosts.empty()) return Fail(code::kInvalid, "the list of hosts is empty", "Give one a line.");
+  return hosts;
+}
+
+void AddIfUnnamed(std::vector<Host>& hosts, Role role, int count) {
+  const auto has_role = [&](const Host& host) { return std::ranges::contains(host.roles, role); };
+  if (std::ranges::any_of(hosts, has_role)) return;
+  for (int index = 0; index < count; ++index) hosts[index % hosts.size()].roles.push_back(role);
+}
+
+// The new members have no ports yet.
+void AddMembers(Config& config, const std::vector<Host>& hosts, const ClusterShape& shape) {
+  for (const auto& [roles, settings] : hosts) {
+    for (const Role role : roles) {
+      const bool node = role == Role::kNode;
+      const auto id =
+          node ? config.next_node_id++ : static_cast<std::uint32_t>(config.WithRole(role).size());
+      Member member = cluster::NewMember(config.folder, role, id, node ? shape.disks : 0);
+      member.host = settings.host;
+      member.listen_host = settings.listen_host;
+      if (node) {
+        if (!settings.disks.empty()) member.disks = settings.disks;
+        member.machine = settings.machine;
+        member.rack = settings.rack;
+        member.threads = settings.threads > 0 ? settings.threads : shape.threads;
+        member.memory_bytes =
+            settings.memory_bytes > 0 ? settings.memory_bytes : shape.memory_mib << 20;
+      }
+      config.members.push_back(std::move(member));
+    }
+  }
+}
+
+std::vector<std::uint16_t*> PortsOf(Member& member) {
+  std::vector<std::uint16_t*> ports = {&member.port, &member.metrics_port};
+  if (member.role == Role::kCatalog) ports.push_back(&member.peer_port);
+  if (member.role == Role::kGateway) ports.push_back(&member.sql_port);
+  return ports;
+}
+
+// Gives each member that lacks ports the first ones that no member of its host has.
+Status AssignPorts(Config& config, int first_port, int first_sql_port) {
+  std::map<std::string, std::set<int>> taken;
+  for (Member& member : config.members) {
+    for (const std::uint16_t* port : PortsOf(member)) taken[member.host].insert(*port);
+  }
+  for (Member& member : config.members) {
+    std::set<int>& on_host = taken[member.host];
+    for (std::uint16_t* port : PortsOf(member)) {
+      if (*port != 0) continue;
+      int next = port == &member.sql_port ? first_sql_port : first_port;
+      while (!on_host.insert(next).second) ++next;
+      if (!std::in_range<std::uint16_t>(next)) {
+        return Fail(code::kLimit, "the ports run past 65535", "Start from a lower one.");
+      }
+      *port = static_cast<std::uint16_t>(next);
+    }
+  }
+  return {};
+}
+
+bool IsFree(const std::uint16_t* port) {
+  const Descriptor probe(socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0));
+  const sockaddr_in address{
+      .sin_family = AF_INET, .sin_port = htons(*port), .sin_addr = {htonl(INADDR_LOOPBACK)}};
+  return bind(probe.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address) == 0;
+}
+
+// The ports are one run, which other clusters are unlikely to hit while this one is stopped, and
+// lie below those that the kernel gives to outgoing connections.
+Result<std::vector<Member>> AddLocalMembers(Config& config, std::vector<Role> roles,
+                                            const ClusterShape& shape) {
+  constexpr int kLowest = 10000;
+  constexpr int kHighest = 32767;
+  const std::size_t before = config.members.size();
+  const int room = 4 * static_cast<int>(before + roles.size());
+  AddMembers(config, {{std::move(roles), {.host = "127.0.0.1", .listen_host = "127.0.0.1"}}},
+             shape);
+  std::random_device random;
+  for (int attempt = 0; attempt < 100; ++attempt) {
+    Config trial = config;
+    const int first = std::uniform_int_distribution(kLowest, kHighest - room)(random);
+    SC_TRY(AssignPorts(trial, first, first));
+    const std::span added = std::span(trial.members).subspan(before);
+    if (std::ranges::all_of(
+            added, [](Member& one) { return std::ranges::all_of(PortsOf(one), IsFree); })) {
+      config = trial;
+      return std::vector(added.begin(), added.end());
+    }
+  }
+  return Fail(code::kUnavailable, "this machine has no run of free ports", "Stop another cluster.");
+}
+
+Config EmptyCluster(const fs::path& folder, const ClusterShape& shape) {
+  return {.folder = fs::weakly_canonical(fs::absolute(folder)),
+          .id = net::RandomHex(8),
+          .external_catalog = shape.external_catalog};
+}
+
+Status CheckCounts(const Config& config) {
+  const auto nodes = std::ssize(config.WithRole(Role::kNode));
+  if (nodes < kMinNodes || nodes > kMaxNodes) {
+    return Fail(
+        code::kLimit, std::format("the cluster would have {} nodes", nodes),
+        std::format("It needs {}, one for each copy, and can have {}.", kMinNodes, kMaxNodes));
+  }
+  const auto catalog = std::ssize(config.WithRole(Role::kCatalog));
+  if (config.external_catalog.empty() ? catalog < kCatalogMembers : catalog > 0) {
+    return Fail(code::kInvalid, std::format("the hosts name {} catalog members", catalog),
+                "Name five, so that any two can be lost, or none with a site's own etcd.");
+  }
+  return {};
+}
+
+}  // namespace
+
+Result<Config> PlanLocalCluster(const fs::path& folder, const ClusterShape& shape) {
+  Config config = EmptyCluster(folder, shape);
+  std::vector<Role> roles(kCatalogMembers, Role::kCatalog);
+  roles.insert(roles.end(), kControllers, Role::kController);
+  roles.insert(roles.end(), shape.nodes, Role::kNode);
+  roles.insert(roles.end(), shape.gateways, Role::kGateway);
+  SC_TRY(AddLocalMembers(config, std::move(roles), shape));
+  SC_TRY(CheckCounts(config));
+  return config;
+}
+
+Result<Config> PlanCluster(const fs::path& folder, std::string_view hosts,
+                           const ClusterShape& shape) {
+  Config config = EmptyCluster(folder, shape);
+  std::vector<Host> parsed = SC_TRY(ParseHosts(hosts));
+  if (shape.external_catalog.empty()) AddIfUnnamed(parsed, Role::kCatalog, kCatalogMembers);
+  AddIfUnnamed(parsed, Role::kController, kControllers);
+  AddIfUnnamed(parsed, Role::kGateway, shape.gateways);
+  AddMembers(config, parsed, shape);
+  SC_TRY(CheckCounts(config));
+  SC_TRY(AssignPorts(config, shape.first_port, shape.sql_port));
+  return config;
+}
+
+Result<std::vector<Member>> PlanLocalNodes(Config& config, const ClusterShape& shape) {
+  auto added = SC_TRY(AddLocalMembers(config, std::vector(shape.nodes, Role::kNode), shape));
+  SC_TRY(CheckCounts(config));
+  return added;
+}
+
+Result<std::vector<Member>> PlanNodes(Config& config, std::string_view hosts,
+                                      const ClusterShape& shape) {
+  const auto before = std::ssize(config.members);
+  AddMembers(config, SC_TRY(ParseHosts(hosts)), shape);
+  SC_TRY(CheckCounts(config));
+  SC_TRY(AssignPorts(config, shape.first_port, shape.sql_port));
+  std::vector<Member> added(config.members.begin() + before, config.members.end());
+  if (std::ranges::count(added, Role::kNode, &Member::role) != std::ssize(added)) {
+    return Fail(code::kInvalid, "the hosts name a role other than node", "List only new nodes.");
+  }
+  return added;
+}
+
+Status WriteClusterFolder(const Config& config) {
+  if (fs::exists(config.folder / "cluster.toml") || fs::exists(config.folder / "data")) {
+    return Fail(code::kDuplicate, config.folder.string() + " already holds a cluster or other data",
+                "Name a new folder.");
+  }
+  SC_TRY(MakeFolder(config.folder, 0755));
+  SC_TRY(RenewCertificates(config));
+  SC_TRY(ReplaceFile(config.credentials_folder() / "password", net::RandomHex(16)));
+  return config.Save();
+}
+
+Status RenewCertificates(const Config& config) {
+  std::vector<std::string> hosts;
+  for (const Member& member : config.members) {
+    if (member.role == Role::kCatalog || member.role == Role::kGateway)
+      hosts.push_back(member.host);
+  }
+  return net::IssueCertificates(config.credentials_folder(), hosts);
+}
+
+}  // namespace shellcube::cli

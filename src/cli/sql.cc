@@ -1,0 +1,73 @@
+// The command that opens psql on a gateway.
+#include <algorithm>
+#include <cstdlib>
+#include <format>
+
+#include "cli/command.h"
+#include "cli/members.h"
+#include "cluster/process.h"
+
+namespace shellcube::cli {
+namespace {
+
+using cluster::Config;
+using cluster::Member;
+
+struct SqlOptions {
+  std::string gateway;
+  std::string user{cluster::kAdministrator};
+  std::vector<std::string> commands;
+};
+
+Result<Member> ChooseGateway(const Config& config, const std::string& name) {
+  for (const Member& gateway : config.WithRole(net::Role::kGateway)) {
+    if (name.empty() ? CheckMember(config, gateway).has_value() : gateway.name == name)
+      return gateway;
+  }
+  return Fail(
+      code::kUnavailable,
+      name.empty() ? "no gateway is serving" : std::format("there is no gateway '{}'", name),
+      "'shellcube status' lists them, and says what is wrong.");
+}
+
+Status OpenPsql(const Config& config, const SqlOptions& options,
+                const std::vector<std::string>& rest) {
+  const Member gateway = SC_TRY(ChooseGateway(config, options.gateway));
+  // The password goes through the environment, since anyone can read a process's arguments.
+  if (const auto password = config.AdministratorPassword();
+      password && options.user == cluster::kAdministrator) {
+    setenv("PGPASSWORD", password->c_str(), 1);
+  }
+  setenv("PGSSLMODE", "require", 0);
+  setenv("PGGSSENCMODE", "disable", 0);
+  setenv("TERMINFO_DIRS", "/etc/terminfo:/lib/terminfo:/usr/share/terminfo", 0);
+  std::vector<std::string> arguments = {cluster::RuntimeFile("bin/psql"), "--host=" + gateway.host,
+                                        std::format("--port={}", gateway.sql_port),
+                                        "--username=" + options.user,
+                                        std::format("--dbname={}", cluster::kDatabase)};
+  // Without this, psql's exit status would tell only of a script's last statement, or of none.
+  if (!options.commands.empty() || !rest.empty() || isatty(STDIN_FILENO) == 0) {
+    arguments.emplace_back("--set=ON_ERROR_STOP=1");
+  }
+  for (const std::string& command : options.commands) arguments.push_back("--command=" + command);
+  std::ranges::copy_if(rest, std::back_inserter(arguments),
+                       [](const std::string& word) { return word != "--"; });
+  return cluster::Execute(arguments);
+}
+
+const Command kSql(
+    "sql", "Opens psql on a gateway; other options, such as --csv, go to psql",
+    [](CLI::App& app) -> ClusterAction {
+      auto options = std::make_shared<SqlOptions>();
+      app.add_option("-c,--command", options->commands, "Runs this SQL, and exits")
+          ->allow_extra_args(false);
+      app.add_option("-U,--user", options->user, "The SQL user")->capture_default_str();
+      app.add_option("--gateway", options->gateway, "Which one; by default the first that serves");
+      app.allow_extras();
+      return [options, &app](const Config& config) {
+        return OpenPsql(config, *options, app.remaining());
+      };
+    });
+
+}  // namespace
+}  // namespace shellcube::cli
