@@ -1,0 +1,206 @@
+#include "cluster/build.h"
+
+#include <gtest/gtest.h>
+
+#include "base/file_digest.h"
+#include "base/parallel.h"
+#include "cube/builder.h"
+#include "cube/layout.h"
+#include "fragment/random_facts.h"
+#include "fragment/run.h"
+#include "node/storage_nodes.h"
+
+namespace shellcube::node {
+namespace {
+
+using fragment::Facts;
+using testing::Row;
+
+constexpr std::uint64_t kChange = 7;
+
+std::vector<Row> Sorted(std::vector<Row> rows) {
+  std::ranges::sort(rows);
+  return rows;
+}
+
+// The parameter seeds the table. Memory is so short that staging spills and merges take steps.
+class BuildTest : public ::testing::TestWithParam<int> {
+ protected:
+  BuildTest() {
+    table_.set_id(1);
+    *table_.mutable_schema() = random_.schema;
+    *table_.mutable_layout() = cube::ChooseLayout(random_.schema, NewBatch(0), 100'000'000);
+    for (const std::uint32_t id : {2, 6, 14, 15}) {
+      *table_.add_shards() = cluster_.NewShard(pb::SHARD_KIND_SLICE, id);
+    }
+    for (std::uint32_t id = 0; id < table_.layout().cube_fragments(); ++id) {
+      *table_.add_shards() = cluster_.NewShard(pb::SHARD_KIND_CUBE, id);
+    }
+  }
+
+  Facts NewBatch(std::int64_t number) {
+    Facts facts = random_.Make(1500, 100);
+    Column& batch = facts.measures.emplace_back(kBatchColumn, false).column;
+    while (batch.size() < facts.rows) batch.push_back(number);
+    return fragment::Concatenate(random_.schema, {&facts, 1});
+  }
+
+  pb::BuildPlan Plan(std::size_t parts = 1) {
+    return cluster::PlanBuild(*cluster_.admin, kChange, cluster_.nodes, table_, parts).value();
+  }
+
+  // In small lots, from several threads.
+  Result<pb::FeedReceipt> Feed(const pb::BuildPlan& plan, const Facts& facts) {
+    cluster::Feeder feeder(*cluster_.admin, plan);
+    SC_TRY(ParallelFor(7, 3, [&](std::size_t lot) {
+      std::vector<std::uint32_t> rows;
+      for (std::size_t row = lot; row < facts.rows; row += 7) rows.push_back(row);
+      return feeder.Add(fragment::Take(facts, rows));
+    }));
+    return feeder.Finish();
+  }
+
+  pb::FeedReceipt FeedNewBatch(const pb::BuildPlan& plan) {
+    expected_.push_back(NewBatch(std::ssize(expected_) + 1));
+    return Feed(plan, expected_.back()).value();
+  }
+
+  Status Build(const pb::BuildPlan& plan, const std::vector<pb::FeedReceipt>& receipts) {
+    for (const pb::Shard& added : SC_TRY(cluster::Build(*cluster_.admin, plan, receipts))) {
+      ShardLike(added).mutable_files()->MergeFrom(added.files());
+    }
+    return {};
+  }
+
+  void Load() {
+    const pb::BuildPlan plan = Plan();
+    Build(plan, {FeedNewBatch(plan)}).value();
+  }
+
+  pb::Shard& ShardLike(const pb::Shard& other) {
+    return *std::ranges::find(*table_.mutable_shards(), store::ShardName::Of(other.key()),
+                              [](const pb::Shard& own) { return store::ShardName::Of(own.key()); });
+  }
+
+  void ExpectTableHoldsExpectedFacts() {
+    const Facts all = fragment::Concatenate(random_.schema, expected_);
+    const std::vector<cube::Piece> pieces = cube::BuildPieces(table_.layout(), all);
+    cluster::Files files(*cluster_.admin, cluster_.nodes);
+    std::vector<Facts> runs;
+    for (const pb::Shard& shard : table_.shards()) {
+      std::vector<Bytes> contents;
+      for (const pb::File& file : shard.files()) {
+        EXPECT_EQ(std::set(file.holders().begin(), file.holders().end()).size(), 3);
+        contents.push_back(files.Get(file).value());
+      }
+      if (shard.key().kind() == pb::SHARD_KIND_CUBE) {
+        const std::vector whole = {Bytes::Own(pieces[shard.key().id()].bytes)};
+        EXPECT_TRUE(cube::Merge(contents, cube::Form::kDelta).value().bytes ==
+                    cube::Merge(whole, cube::Form::kDelta).value().bytes);
+        continue;
+      }
+      for (const Bytes& bytes : contents) {
+        runs.push_back(fragment::Run::Open(bytes).value()->Decode().value());
+        EXPECT_TRUE(std::ranges::all_of(runs.back().entities, [&](std::int64_t entity) {
+          return fragment::SliceHolds(SliceId{shard.key().id()}, entity);
+        }));
+      }
+    }
+    EXPECT_TRUE(Sorted(testing::RowsOf(fragment::Concatenate(random_.schema, runs))) ==
+                Sorted(testing::RowsOf(all)));
+  }
+
+  testing::RandomTable random_{static_cast<std::uint64_t>(GetParam())};
+  StorageNodes cluster_{5, 20'000};
+  pb::Table table_;
+  std::vector<Facts> expected_;
+};
+
+TEST_P(BuildTest, OnlyFeedsWithReceiptsCount) {
+  ASSERT_GT(table_.layout().cube_fragments(), 0);
+  const pb::BuildPlan plan = Plan(2);
+  const pb::FeedReceipt first = FeedNewBatch(plan);
+  Feed(plan, expected_.back()).value();
+  const pb::FeedReceipt second = FeedNewBatch(plan);
+  EXPECT_TRUE(Build(plan, {first, first}).error().Is(code::kInvalid));
+  Build(plan, {first, second}).value();
+  ExpectTableHoldsExpectedFacts();
+  EXPECT_GT(cluster_[plan.slices(0).builders(0)].disks.spilled_bytes, 0);
+}
+
+TEST_P(BuildTest, ABuilderThatLostItsChunksFailsTheBuild) {
+  const pb::BuildPlan plan = Plan();
+  const pb::FeedReceipt first = FeedNewBatch(plan);
+  StorageNode& builder = cluster_[plan.slices(0).builders(0)];
+  builder.Kill();
+  builder.Start();
+  EXPECT_TRUE(Build(plan, {first, FeedNewBatch(plan)}).error().Is(code::kUnavailable));
+}
+
+TEST_P(BuildTest, AReserveTakesOverFromADeadBuilder) {
+  const pb::BuildPlan plan = Plan(2);
+  const pb::FeedReceipt first = FeedNewBatch(plan);
+  cluster_[plan.slices(0).builders(0)].Kill();
+  Build(plan, {first, FeedNewBatch(plan)}).value();
+  ExpectTableHoldsExpectedFacts();
+}
+
+TEST_P(BuildTest, LoadsGoOnWithTwoNodesDownButNotThree) {
+  cluster_[1].Kill();
+  cluster_[2].Kill();
+  Load();
+  ExpectTableHoldsExpectedFacts();
+  cluster_[3].Kill();
+  EXPECT_TRUE(cluster::PlanBuild(*cluster_.admin, kChange, cluster_.nodes, table_)
+                  .error()
+                  .Is(code::kUnavailable));
+}
+
+TEST_P(BuildTest, CompactionAndSplitsKeepEveryFact) {
+  for (int batch = 0; batch < 3; ++batch) Load();
+  for (int node = 0; node < 2; ++node) {
+    cluster_[table_.shards(0).homes(node)].disks.FlipFirstByte(DigestOf(table_.shards(0).files(0)));
+  }
+  pb::Table merged = table_;
+  merged.clear_shards();
+  for (const pb::Shard& shard : table_.shards()) {
+    cluster::Merge merge{.input = shard};
+    if (&shard == &table_.shards(0)) {
+      for (const int id : {4, 5})
+        merge.outputs.push_back(cluster_.NewShard(shard.key().kind(), id));
+    }
+    const auto outputs =
+        cluster::MergeFiles(*cluster_.admin, kChange, cluster_.nodes, table_, {&merge, 1}).value();
+    for (const pb::Shard& output : outputs) EXPECT_EQ(output.files_size(), 1);
+    merged.mutable_shards()->Add(outputs.begin(), outputs.end());
+  }
+  table_ = merged;
+  ExpectTableHoldsExpectedFacts();
+}
+
+TEST_P(BuildTest, DroppedRowsLeaveRunsAndCubes) {
+  for (int batch = 0; batch < 3; ++batch) Load();
+  pb::RowDrop drop;
+  drop.add_batches(2);
+  expected_.erase(expected_.begin() + 1);
+  if (random_.schema.has_entity()) drop.add_entities(expected_[0].entities[0]);
+  std::uint64_t left = 0;
+  for (Facts& facts : expected_) {
+    std::vector<std::uint32_t> kept;
+    for (std::uint32_t row = 0; row < facts.rows; ++row) {
+      if (facts.entities.empty() || facts.entities[row] != drop.entities(0)) kept.push_back(row);
+    }
+    facts = fragment::Take(facts, kept);
+    left += kept.size();
+  }
+  const cluster::Rebuilt rebuilt =
+      cluster::Rebuild(*cluster_.admin, kChange, cluster_.nodes, table_, drop).value();
+  EXPECT_EQ(rebuilt.dropped_rows, (3 * 1500) - left);
+  table_.mutable_shards()->Assign(rebuilt.shards.begin(), rebuilt.shards.end());
+  ExpectTableHoldsExpectedFacts();
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, BuildTest, ::testing::Range(0, 6));
+
+}  // namespace
+}  // namespace shellcube::node

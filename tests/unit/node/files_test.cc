@@ -1,0 +1,91 @@
+#include "cluster/files.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "base/file_digest.h"
+#include "node/storage_nodes.h"
+
+namespace shellcube::node {
+namespace {
+
+using ::testing::ElementsAre;
+using ::testing::HasSubstr;
+
+class FilesTest : public ::testing::Test {
+ protected:
+  Result<pb::File> Put() { return files_.Put(1, shard_, bytes_); }
+
+  StorageNodes cluster_;
+  cluster::Files files_{*cluster_.admin, cluster_.nodes};
+  pb::Shard shard_ = cluster_.NewShard(pb::SHARD_KIND_SLICE, 0);
+  Bytes bytes_ = Bytes::Own(std::string(300'000, 'x'));
+};
+
+TEST_F(FilesTest, AFileSurvivesPowerLossEverywhereAndThenTwoNodes) {
+  const pb::File file = Put().value();
+  EXPECT_THAT(file.holders(), ElementsAre(0, 1, 2));
+  for (int node = 0; node < 3; ++node) cluster_[node].Kill();
+  EXPECT_TRUE(files_.Get(file).error().Is(code::kUnavailable));
+  cluster_[1].Start();
+  EXPECT_EQ(files_.Get(file).value().view, bytes_.view);
+}
+
+TEST_F(FilesTest, SubstitutesStandInForADeadAndAPausedHome) {
+  cluster_[0].Kill();
+  cluster_[2].Pause();
+  EXPECT_THAT(Put().value().holders(), ElementsAre(1, 3, 4));
+  cluster_[4].Kill();
+  EXPECT_TRUE(Put().error().Is(code::kUnavailable));
+}
+
+TEST_F(FilesTest, FullDisksAreNamed) {
+  for (int node = 0; node < 3; ++node) {
+    for (const char* disk : {"a", "b"}) cluster_[node].disks.Break(disk, code::kDiskFull);
+  }
+  const Error error = Put().error();
+  EXPECT_TRUE(error.Is(code::kDiskFull));
+  EXPECT_THAT(error.cause, HasSubstr("node-"));
+}
+
+TEST_F(FilesTest, DamagedCopiesAreNeverGivenOrCopied) {
+  const pb::File file = Put().value();
+  cluster_[0].disks.FlipFirstByte(DigestOf(file));
+  cluster_[1].disks.FlipFirstByte(DigestOf(file));
+  EXPECT_EQ(files_.Get(file).value().view, bytes_.view);
+  for (const std::uint32_t node : {0, 4}) {
+    files_.Copy(2, shard_.key(), file, NodeId{node}).value();
+    EXPECT_EQ(cluster_[node].store().Read(DigestOf(file)).value().view, bytes_.view);
+  }
+}
+
+TEST_F(FilesTest, ConfirmReplacesHoldersThatLostTheFile) {
+  *shard_.add_files() = Put().value();
+  cluster_[0].Kill();
+  cluster_[1].Kill();
+  for (const char* disk : {"a", "b"}) cluster_[1].disks.Wipe(disk);
+  cluster_[1].Start();
+
+  const auto incarnations = files_.Confirm(1, {&shard_, 1}).value();
+  ASSERT_EQ(shard_.files(0).holders_size(), 3);
+  for (const std::uint32_t node : shard_.files(0).holders()) {
+    ASSERT_NE(node, 0);
+    EXPECT_TRUE(cluster_[node].store().Read(DigestOf(shard_.files(0))));
+    EXPECT_EQ(incarnations.at(NodeId{node}), cluster_[node].status().incarnation());
+  }
+}
+
+TEST_F(FilesTest, AGatewayMayReadButNotWrite) {
+  const auto gateway = cluster_.authority.Join("gateway");
+  cluster::Files as_gateway(*gateway, cluster_.nodes);
+  EXPECT_TRUE(as_gateway.Get(Put().value()));
+  EXPECT_THAT(as_gateway.Put(1, shard_, bytes_).error().cause, HasSubstr("may not send"));
+  EXPECT_TRUE(gateway
+                  ->Ask<pb::CleanResponse>(cluster_[0].address, pb::CleanRequest(), {},
+                                           std::chrono::minutes(1))
+                  .error()
+                  .Is(code::kDenied));
+}
+
+}  // namespace
+}  // namespace shellcube::node

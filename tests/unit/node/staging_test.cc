@@ -1,0 +1,55 @@
+#include "node/staging.h"
+
+#include <gtest/gtest.h>
+
+#include "store/forgetful_file_system.h"
+
+namespace shellcube::node {
+namespace {
+
+class StagingTest : public ::testing::Test {
+ protected:
+  Status Add(std::uint64_t change, std::uint64_t sequence, std::string text,
+             std::uint64_t claimed_bytes = 8) {
+    pb::StageRequest request;
+    request.set_change(change);
+    request.set_feed(1);
+    request.set_sequence(sequence);
+    request.add_chunks()->set_rows(10);
+    request.mutable_chunks(0)->set_bytes(claimed_bytes);
+    return staging_.Add(request, Bytes::Own(std::move(text)));
+  }
+
+  store::ForgetfulFileSystem disks_;
+  store::Store store_{{"a"}, disks_};
+  Staging staging_{store_, 10};
+};
+
+TEST_F(StagingTest, RepeatsCountOnceAndSpilledChunksComeBack) {
+  for (const int sequence : {1, 2, 1, 3, 2})
+    Add(5, sequence, std::string(8, 'a' + sequence)).value();
+  std::string joined;
+  const std::vector<Chunk> chunks = staging_.Get(5, {}, {1}, 30).value();
+  for (const Chunk& chunk : chunks) joined += chunk.bytes.view;
+  EXPECT_EQ(joined, "bbbbbbbbccccccccdddddddd");
+  EXPECT_EQ(disks_.spilled_bytes, 16);
+  EXPECT_TRUE(staging_.Get(5, {}, {1}, 40).error().Is(code::kUnavailable));
+}
+
+TEST_F(StagingTest, DropSparesLaterChanges) {
+  Add(5, 1, "12345678").value();
+  Add(6, 1, "12345678").value();
+  staging_.Drop(0, 6);
+  EXPECT_FALSE(staging_.Get(5, {}, {1}, 10));
+  EXPECT_TRUE(staging_.Get(6, {}, {1}, 10));
+  EXPECT_EQ(staging_.bytes(), 8);
+}
+
+TEST_F(StagingTest, SizesMustMatchTheAttachment) {
+  for (const std::uint64_t claimed : {0ULL, 9ULL, ~0ULL}) {
+    EXPECT_TRUE(Add(5, 1, "12345678", claimed).error().Is(code::kProtocol));
+  }
+}
+
+}  // namespace
+}  // namespace shellcube::node
