@@ -176,6 +176,8 @@ Status Network::Listen(const std::string& address) {
 
 std::uint16_t Network::port() const { return impl_->port; }
 
+const Credentials& Network::credentials() const { return impl_->tls.credentials(); }
+
 std::function<void()> Network::SendRaw(const Peer& peer, const google::protobuf::Message& request,
                                        Bytes attachment, std::chrono::milliseconds timeout,
                                        RawCallback done) {

@@ -116,6 +116,7 @@ class Network {
   // `address` is host:port. Port 0 takes a free one.
   Status Listen(const std::string& address);
   [[nodiscard]] std::uint16_t port() const;
+  [[nodiscard]] const Credentials& credentials() const;
 
   // Calls `done` exactly once. An unreachable peer or a timeout is code::kUnavailable. The
   // returned function cancels the request, at the peer too, and `done` then gets code::kCancelled.

@@ -27,6 +27,7 @@ class TlsContext {
   // Reads the files if they changed. While they don't fit together, as in the middle of a
   // renewal, the last good ones stay in use.
   Result<std::shared_ptr<SSL_CTX>> Current();
+  [[nodiscard]] const Credentials& credentials() const { return credentials_; }
 
  private:
   const Credentials credentials_;

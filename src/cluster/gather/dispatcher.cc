@@ -1,0 +1,277 @@
+#include "cluster/gather/dispatcher.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <format>
+#include <random>
+
+#include "proto/node.pb.h"
+
+namespace shellcube::cluster {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr auto kTick = 5ms;
+constexpr auto kProbeTimeout = 5s;
+constexpr auto kScanTimeout = 24h;  // Probes find dead nodes, and users limit their own queries.
+
+// The decoded partials, the merged one, and what is made from it.
+constexpr std::uint64_t kCopiesWhileMerging = 3;
+
+Time Now() { return std::chrono::steady_clock::now(); }
+
+// Whether the cause lies with the node rather than the query.
+bool AnotherNodeMayDoBetter(const Error& error) {
+  return std::ranges::contains(
+      std::array{code::kUnavailable, code::kNotFound, code::kCorrupt, code::kIo, code::kOverloaded},
+      error.sqlstate);
+}
+
+}  // namespace
+
+Result<query::Partial> Gathered::Merge(const pb::Cuboid& cuboid) const {
+  std::vector<query::Partial> parts;
+  parts.reserve(partials.size());
+  for (const Bytes& bytes : partials) {
+    parts.push_back(SC_TRY(query::DecodePartial(cuboid, bytes.view)));
+  }
+  return query::Merge(cuboid, std::move(parts));
+}
+
+void AddWork(pb::WorkStats& total, const pb::WorkStats& part) {
+  total.set_fragments_read(total.fragments_read() + part.fragments_read());
+  total.set_fragments_skipped(total.fragments_skipped() + part.fragments_skipped());
+  total.set_rows_scanned(total.rows_scanned() + part.rows_scanned());
+  total.set_rows_selected(total.rows_selected() + part.rows_selected());
+  total.set_bytes_read(total.bytes_read() + part.bytes_read());
+  total.set_scan_us(total.scan_us() + part.scan_us());
+  total.set_queue_us(std::max(total.queue_us(), part.queue_us()));
+  total.set_nodes_asked(total.nodes_asked() + part.nodes_asked());
+  total.set_hedges(total.hedges() + part.hedges());
+  total.set_retries(total.retries() + part.retries());
+}
+
+Bytes EncodeForReply(const query::Partial& partial, pb::ScanReply& reply) {
+  constexpr std::size_t kValueBytes = sizeof(std::int64_t) + 1;
+  std::uint64_t rows = 0;
+  std::uint64_t bytes = 0;
+  for (const query::GroupTable& table : partial.tables) {
+    rows += table.rows;
+    bytes += table.rows * kValueBytes * (table.keys.size() + table.aggregates.size());
+    for (const query::States& states : table.aggregates) {
+      bytes += (states.sums.size() * sizeof(Int128)) + (states.exact.size() * sizeof(ExactSum));
+    }
+  }
+  reply.set_rows(rows);
+  reply.set_decoded_bytes(bytes);
+  return Bytes::Own(query::Encode(partial));
+}
+
+// `errand` is constant. The dispatcher's mutex guards the rest.
+struct Dispatcher::Run {
+  Run(Errand asked, NodeTracker& tracker, std::uint64_t seed)
+      : errand(std::move(asked)),
+        gather(errand.routes->holders, tracker,
+               {.spread = errand.request.spread(), .patience = errand.patience, .seed = seed}) {}
+
+  [[nodiscard]] std::optional<Result<Gathered>> TakeOutcome();
+
+  const Errand errand;
+  const Time started = Now();
+  Gather gather;
+  std::function<void(Result<Gathered>)> done;  // Empty once called.
+  Gathered gathered;
+  std::uint64_t rows = 0;
+  std::optional<Error> error;
+  std::string last_failure = "no holder answers";
+
+  struct Request {
+    std::function<void()> cancel;  // Empty until it has been sent.
+    bool cancelled = false;
+  };
+  std::vector<Request> requests;
+};
+
+std::optional<Result<Gathered>> Dispatcher::Run::TakeOutcome() {
+  if (error) return std::unexpected(*error);
+  if (gather.complete() || (errand.enough_rows && rows >= *errand.enough_rows)) {
+    pb::WorkStats own;
+    own.set_nodes_asked(requests.size());
+    own.set_hedges(gather.hedges());
+    own.set_retries(gather.retries());
+    AddWork(gathered.work, own);
+    return std::move(gathered);
+  }
+  const auto part = gather.stuck();
+  if (!part) return std::nullopt;
+  return Fail(code::kUnavailable,
+              std::format("{} is unreachable: {}",
+                          errand.describe ? errand.describe(*part) : "a part", last_failure),
+              "Run 'shellcube status' to see which nodes are down, and start them.");
+}
+
+Dispatcher::Dispatcher(net::Network& network, std::uint64_t memory_budget_bytes)
+    : network_(network), memory_budget_bytes_(memory_budget_bytes), seed_(std::random_device()()) {}
+
+std::function<void()> Dispatcher::Start(Errand errand, std::function<void(Result<Gathered>)> done) {
+  Lock lock(mutex_);
+  HearRumours(*errand.routes, errand.request.silent_nodes());
+  errand.request.clear_silent_nodes();
+  const auto run = std::make_shared<Run>(std::move(errand), tracker_, Mix(++seed_));
+  run->done = std::move(done);
+  runs_.insert(run);
+  if (!std::exchange(ticking_, true)) network_.After(kTick, [this] { Tick(); });
+  Advance(run, std::move(lock));
+  return [this, weak = std::weak_ptr(run)] {
+    const RunPtr cancelled = weak.lock();
+    if (!cancelled) return;
+    Lock held(mutex_);
+    cancelled->error = Fail(code::kCancelled, "the query was cancelled").error();
+    Advance(cancelled, std::move(held));
+  };
+}
+
+// Decides under the lock, and acts outside it.
+void Dispatcher::Advance(const RunPtr& run, Lock lock) {
+  if (!run->done) return;
+  std::optional<Result<Gathered>> outcome = run->TakeOutcome();
+  std::function<void(Result<Gathered>)> done;
+  if (outcome) {
+    run->gather.Stop();
+    run->gathered = {};
+    done.swap(run->done);
+    runs_.erase(run);
+  }
+  const Time now = Now();
+  const Gather::Actions actions = run->gather.Advance(now);
+  run->requests.resize(run->requests.size() + actions.sends.size());
+  std::vector<std::function<void()>> cancels;
+  for (const std::uint32_t attempt : actions.cancels) {
+    run->requests[attempt].cancelled = true;
+    if (run->requests[attempt].cancel) cancels.push_back(std::move(run->requests[attempt].cancel));
+  }
+  for (const Gather::Send& send : actions.sends) {
+    const auto address = run->errand.routes->addresses.find(send.node);
+    if (address != run->errand.routes->addresses.end()) addresses_[send.node] = address->second;
+  }
+  const std::vector<NodeId> silent = actions.sends.empty() ? std::vector<NodeId>() : silent_;
+  lock.unlock();
+
+  for (const Gather::Send& send : actions.sends) {
+    pb::ScanRequest request = run->errand.request;
+    request.set_age_us(request.age_us() + ((now - run->started) / 1us));
+    for (const std::uint32_t part : send.parts) {
+      request.MergeFrom(run->errand.routes->requests[part]);
+    }
+    if (request.has_branch()) {
+      for (const NodeId node : silent) request.add_silent_nodes(std::to_underlying(node));
+    }
+    Send(run, send, request);
+  }
+  for (const auto& cancel : cancels) cancel();
+  if (outcome) done(*std::move(outcome));
+}
+
+void Dispatcher::Send(const RunPtr& run, const Gather::Send& send, const pb::ScanRequest& request) {
+  const auto& addresses = run->errand.routes->addresses;
+  const auto address = addresses.find(send.node);
+  auto cancel = network_.Send<pb::ScanReply>(
+      address == addresses.end() ? "" : address->second, request, run->errand.cuboid, kScanTimeout,
+      [this, run, attempt = send.attempt, node = send.node](auto reply) {
+        OnReply(run, attempt, node, std::move(reply));
+      });
+  Lock lock(mutex_);
+  Run::Request& sent = run->requests[send.attempt];
+  if (!sent.cancelled) return sent.cancel.swap(cancel);
+  lock.unlock();
+  cancel();
+}
+
+void Dispatcher::OnReply(const RunPtr& run, std::uint32_t attempt, NodeId node,
+                         Result<net::Reply<pb::ScanReply>> reply) {
+  if (reply && run->errand.on_unprepared) {
+    if (reply->message.outcome() == pb::ScanReply::UNPREPARED) run->errand.on_unprepared(node);
+    for (const auto id : reply->message.unprepared_nodes()) run->errand.on_unprepared(NodeId{id});
+  }
+  Lock lock(mutex_);
+  if (run->requests[attempt].cancelled) return;
+  const Time now = Now();
+  if (reply) HearRumours(*run->errand.routes, reply->message.silent_nodes());
+  if (!reply && !AnotherNodeMayDoBetter(reply.error())) {
+    run->error = reply.error();
+  } else if (!reply) {
+    run->last_failure = reply.error().cause;
+    run->gather.OnFailure(attempt, reply.error().Is(code::kUnavailable), now);
+  } else if (reply->message.outcome() == pb::ScanReply::STUCK) {
+    run->error = Fail(code::kUnavailable, "a branch of the merge tree is stuck").error();
+  } else if (reply->message.outcome() != pb::ScanReply::ANSWERED) {
+    run->gather.OnFailure(attempt, false, now);
+  } else if (run->gather.OnAnswer(attempt, reply->message.backlog(), now)) {
+    Accept(*run, *std::move(reply));
+  }
+  Advance(run, std::move(lock));
+}
+
+void Dispatcher::Accept(Run& run, net::Reply<pb::ScanReply> reply) {
+  const std::uint64_t bytes = kCopiesWhileMerging * reply.message.decoded_bytes();
+  run.gathered.memory.emplace_back(nullptr, [this, bytes](const void*) { memory_bytes_ -= bytes; });
+  if ((memory_bytes_ += bytes) > memory_budget_bytes_) {
+    run.error = Fail(code::kOutOfMemory,
+                     std::format("the groups being merged need more than the {} MiB allowed",
+                                 memory_budget_bytes_ >> 20),
+                     "Ask for fewer groups, or try again when fewer large queries are running.")
+                    .error();
+  }
+  run.rows += reply.message.rows();
+  AddWork(run.gathered.work, reply.message.work());
+  run.gathered.partials.push_back(std::move(reply.attachment));
+}
+
+void Dispatcher::HearRumours(const Routes& routes,
+                             const google::protobuf::RepeatedField<std::uint32_t>& ids) {
+  for (const std::uint32_t id : ids) {
+    const auto address = routes.addresses.find(NodeId{id});
+    if (address == routes.addresses.end()) continue;
+    addresses_[address->first] = address->second;
+    tracker_.OnRumour(address->first, Now());
+  }
+}
+
+void Dispatcher::Tick() {
+  Lock lock(mutex_);
+  std::vector<std::pair<NodeId, std::string>> probes;
+  for (const NodeId node : tracker_.Tick(Now())) probes.emplace_back(node, addresses_[node]);
+  std::vector<NodeId> silent = tracker_.SilentNodes();
+  for (const NodeId node : silent) {
+    if (std::ranges::contains(silent_, node)) continue;
+    spdlog::info("the node at {} is silent, so queries avoid it", addresses_[node]);
+  }
+  silent_ = std::move(silent);
+  const std::vector<RunPtr> runs(runs_.begin(), runs_.end());
+  ticking_ = !runs.empty();
+  if (ticking_) network_.After(kTick, [this] { Tick(); });
+  lock.unlock();
+
+  for (const auto& [node, address] : probes) {
+    network_.Send<pb::Done>(address, pb::ProbeRequest(), {}, kProbeTimeout,
+                            [this, node](const auto& reply) {
+                              const std::scoped_lock held(mutex_);
+                              tracker_.OnProbe(node, reply.has_value(), Now());
+                            });
+  }
+  for (const RunPtr& run : runs) Advance(run, Lock(mutex_));
+}
+
+std::vector<NodeId> Dispatcher::SilentNodes() const {
+  const std::scoped_lock lock(mutex_);
+  return tracker_.SilentNodes();
+}
+
+std::size_t Dispatcher::ParcelsInFlight(NodeId node) const {
+  const std::scoped_lock lock(mutex_);
+  return tracker_.ParcelsInFlight(node);
+}
+
+}  // namespace shellcube::cluster

@@ -1,0 +1,84 @@
+// Gathers partial answers from nodes: it carries out what Gather and NodeTracker decide.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
+
+#include <atomic>
+#include <functional>
+#include <memory>
+#include <mutex>
+#include <optional>
+#include <vector>
+
+#include "cluster/gather/routes.h"
+#include "net/rpc.h"
+#include "query/partial.h"
+
+namespace shellcube::cluster {
+
+struct Errand {
+  std::shared_ptr<const Routes> routes;
+  pb::ScanRequest request;  // What all the requests have in common.
+  Bytes cuboid;
+  Duration patience{};
+  std::optional<std::uint64_t> enough_rows;  // Ends the errand early, for ungrouped rows.
+  std::function<std::string(std::uint32_t part)> describe;  // For the error when it is stuck.
+  std::function<void(NodeId)> on_unprepared;                // Must not block.
+};
+
+// Covers each part exactly once, unless it has enough rows.
+struct Gathered {
+  std::vector<Bytes> partials;
+  pb::WorkStats work;
+  std::vector<std::shared_ptr<const void>> memory;  // Its share of the budget, while it lives.
+
+  [[nodiscard]] Result<query::Partial> Merge(const pb::Cuboid& cuboid) const;
+};
+
+void AddWork(pb::WorkStats& total, const pb::WorkStats& part);
+
+// The attachment of a reply with that partial, whose sizes it puts in `reply`.
+Bytes EncodeForReply(const query::Partial& partial, pb::ScanReply& reply);
+
+// Thread-safety: all methods, from any thread.
+class Dispatcher {
+ public:
+  // Errands fail with code::kOutOfMemory when what they would merge needs more than the budget,
+  // all together. Requires: `network` stops before this goes.
+  Dispatcher(net::Network& network, std::uint64_t memory_budget_bytes);
+
+  // Calls `done` once, on any thread, and it must not block. code::kUnavailable means that a part
+  // was unreachable for longer than the patience. The returned function cancels.
+  std::function<void()> Start(Errand errand, std::function<void(Result<Gathered>)> done);
+
+  [[nodiscard]] std::vector<NodeId> SilentNodes() const;
+  [[nodiscard]] std::size_t ParcelsInFlight(NodeId node) const;
+
+ private:
+  struct Run;
+  using RunPtr = std::shared_ptr<Run>;
+  using Lock = std::unique_lock<std::mutex>;
+
+  void Advance(const RunPtr& run, Lock lock);
+  void Send(const RunPtr& run, const Gather::Send& send, const pb::ScanRequest& request);
+  void OnReply(const RunPtr& run, std::uint32_t attempt, NodeId node,
+               Result<net::Reply<pb::ScanReply>> reply);
+  void Accept(Run& run, net::Reply<pb::ScanReply> reply);
+  void HearRumours(const Routes& routes, const google::protobuf::RepeatedField<std::uint32_t>& ids);
+  void Tick();
+
+  net::Network& network_;
+  const std::uint64_t memory_budget_bytes_;
+  std::atomic<std::uint64_t> memory_bytes_ = 0;
+
+  mutable std::mutex mutex_;
+  NodeTracker tracker_;
+  std::vector<NodeId> silent_;  // As of the last tick.
+  absl::flat_hash_map<NodeId, std::string> addresses_;
+  absl::flat_hash_set<RunPtr> runs_;
+  std::uint64_t seed_;
+  bool ticking_ = false;
+};
+
+}  // namespace shellcube::cluster

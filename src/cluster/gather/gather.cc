@@ -1,0 +1,187 @@
+#include "cluster/gather/gather.h"
+
+#include <absl/container/flat_hash_map.h>
+
+#include <algorithm>
+
+#include "base/bytes.h"
+
+namespace shellcube::cluster {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kSoonestHedge = 20ms;
+constexpr Duration kSoonestBlindHedge = 2s;
+constexpr Duration kFirstPause = 2ms;
+constexpr int kMostDoublings = 8;
+
+// In a short ring, where the list is cut decides which nodes can take three parts.
+constexpr std::size_t kShortRing = 12;
+
+}  // namespace
+
+Gather::Gather(std::span<const Holders> parts, NodeTracker& tracker, const Options& options)
+    : holders_(parts),
+      tracker_(tracker),
+      options_(options),
+      parts_(parts.size()),
+      missing_(parts.size()) {}
+
+Gather::Actions Gather::Advance(Time now) {
+  if (!stopped_ && !complete()) {
+    ReplaceLost(now);
+    HedgeLate(now);
+  }
+  return std::exchange(actions_, {});
+}
+
+bool Gather::OnAnswer(std::uint32_t attempt, std::size_t backlog, Time now) {
+  const Attempt& winner = attempts_.at(attempt);
+  if (!winner.open) return false;
+  Close(attempt);
+  tracker_.OnAnswer(winner.node, backlog, now - winner.sent, now);
+  slowest_answer_ = std::max(slowest_answer_.value_or(Duration()), now - winner.sent);
+  // No open attempt ever has a part that is done, which is what keeps the replies disjoint.
+  for (const std::uint32_t index : winner.parts) {
+    Part& part = parts_[index];
+    part.done = true;
+    --missing_;
+    while (!part.attempts.empty()) {
+      const std::uint32_t loser = part.attempts.back();
+      if (loser < attempt) tracker_.Penalize(attempts_[loser].node, now);
+      Cancel(loser);
+    }
+  }
+  return true;
+}
+
+void Gather::OnFailure(std::uint32_t attempt, bool unreachable, Time now) {
+  const Attempt& failed = attempts_.at(attempt);
+  if (!failed.open) return;
+  Close(attempt);
+  ++retries_;
+  unreachable ? tracker_.OnUnreachable(failed.node, now) : tracker_.Penalize(failed.node, now);
+  for (const std::uint32_t part : failed.parts) parts_[part].failed.push_back(failed.node);
+}
+
+void Gather::Stop() {
+  stopped_ = true;
+  for (std::uint32_t attempt = 0; attempt < attempts_.size(); ++attempt) {
+    if (attempts_[attempt].open) Cancel(attempt);
+  }
+}
+
+void Gather::Close(std::uint32_t attempt) {
+  Attempt& closed = attempts_[attempt];
+  closed.open = false;
+  tracker_.OnEnded(closed.node, closed.parts.size());
+  for (const std::uint32_t part : closed.parts) {
+    auto& open = parts_[part].attempts;
+    open.erase(std::ranges::find(open, attempt));
+  }
+}
+
+void Gather::Cancel(std::uint32_t attempt) {
+  Close(attempt);
+  actions_.cancels.push_back(attempt);
+}
+
+// Asks for each part that no responsive node is working on. This needs no budget, since a silent
+// node does no work that the new request would repeat.
+void Gather::ReplaceLost(Time now) {
+  std::vector<std::uint32_t> lost;
+  bool hedging = false;
+  for (std::uint32_t index = 0; index < parts_.size(); ++index) {
+    Part& part = parts_[index];
+    if (part.done || !std::ranges::all_of(part.attempts, [this](std::uint32_t attempt) {
+          return tracker_.IsSilent(attempts_[attempt].node);
+        })) {
+      continue;
+    }
+    if (now < part.next_round) continue;
+    if (OffersFor(index, now).empty()) {
+      Wait(index, now);
+    } else {
+      lost.push_back(index);
+      hedging |= !part.attempts.empty();
+    }
+  }
+  hedges_ += hedging ? 1 : 0;
+  if (!lost.empty()) Ask(std::move(lost), now);
+}
+
+void Gather::Wait(std::uint32_t index, Time now) {
+  Part& part = parts_[index];
+  if (!part.stranded_since) part.stranded_since = now;
+  if (now - *part.stranded_since >= options_.patience) stuck_ = index;
+  if (part.failed.empty()) return;
+  part.failed.clear();
+  part.next_round = now + kFirstPause * (1 << std::min(part.rounds++, kMostDoublings));
+}
+
+void Gather::HedgeLate(Time now) {
+  const Duration late = LateAfter();
+  for (std::size_t i = 0, count = attempts_.size(); i < count; ++i) {
+    Attempt& attempt = attempts_[i];
+    if (!attempt.open || attempt.hedged || now - attempt.sent < late) continue;
+    // A hedge can win only if others take every part.
+    const bool replaceable = std::ranges::none_of(
+        attempt.parts, [&](std::uint32_t part) { return OffersFor(part, now).empty(); });
+    if (!replaceable || tracker_.IsSilent(attempt.node) || !tracker_.TryHedge(now)) continue;
+    attempt.hedged = true;
+    ++hedges_;
+    Ask({attempt.parts.begin(), attempt.parts.end()}, now);
+  }
+}
+
+// Parts are fair samples of the facts, so the other replies say how long this query should take.
+// Until one has come, a slow request is more likely a heavy query than a slow node.
+Duration Gather::LateAfter() const {
+  const Duration late = std::max(
+      {kSoonestHedge, 3 * tracker_.typical_latency(), 3 * slowest_answer_.value_or(Duration())});
+  return slowest_answer_ || parts_.size() == 1 ? late : std::max(kSoonestBlindHedge, 10 * late);
+}
+
+Offers Gather::OffersFor(std::uint32_t index, Time now) const {
+  const Part& part = parts_[index];
+  Offers offers;
+  for (const NodeId node : holders_[index]) {
+    const bool asked = std::ranges::any_of(
+        part.attempts, [&](std::uint32_t attempt) { return attempts_[attempt].node == node; });
+    if (asked || tracker_.IsSilent(node) || std::ranges::contains(part.failed, node)) continue;
+    // Noise of up to a tenth keeps processes that know the same from all choosing the same.
+    const auto noise = static_cast<double>(Mix(options_.seed + std::to_underlying(node)) % 1024);
+    offers.push_back({node, tracker_.Price(node, now) * (1 + (noise / 10240))});
+  }
+  return offers;
+}
+
+void Gather::Ask(std::vector<std::uint32_t> parts, Time now) {
+  if (parts.size() == parts_.size() && parts.size() <= kShortRing) {
+    std::ranges::rotate(parts,
+                        parts.begin() + static_cast<int>(Mix(~options_.seed) % parts.size()));
+  }
+  std::vector<Offers> offers;
+  offers.reserve(parts.size());
+  for (const std::uint32_t part : parts) offers.push_back(OffersFor(part, now));
+  const auto chosen = options_.spread ? ChooseManyNodes(offers) : ChooseFewNodes(offers);
+
+  const auto first = static_cast<std::uint32_t>(attempts_.size());
+  absl::flat_hash_map<NodeId, std::uint32_t> shared;
+  for (std::size_t i = 0; i < parts.size(); ++i) {
+    Part& part = parts_[parts[i]];
+    auto attempt = static_cast<std::uint32_t>(attempts_.size());
+    // A part that every holder has failed goes alone, since another part may have been the cause.
+    if (part.rounds == 0) attempt = shared.try_emplace(chosen[i], attempt).first->second;
+    if (attempt == attempts_.size()) attempts_.push_back({.node = chosen[i], .sent = now});
+    attempts_[attempt].parts.push_back(parts[i]);
+    part.attempts.push_back(attempt);
+  }
+  for (std::uint32_t i = first; i < attempts_.size(); ++i) {
+    tracker_.OnSent(attempts_[i].node, attempts_[i].parts.size(), now);
+    actions_.sends.push_back({i, attempts_[i].node, attempts_[i].parts});
+  }
+}
+
+}  // namespace shellcube::cluster

@@ -1,0 +1,99 @@
+// Decides whom to ask for the parts of one answer, when to ask again, and which replies count.
+// It uses no clock or socket. Thread-safety: one owner at a time, who also owns the tracker.
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include <cstdint>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "cluster/gather/node_tracker.h"
+#include "cluster/gather/replica_choice.h"
+
+namespace shellcube::cluster {
+
+// The nodes that can answer for one part: a parcel, or a branch of the merge tree.
+using Holders = absl::InlinedVector<NodeId, 3>;
+using Parts = absl::InlinedVector<std::uint32_t, 4>;
+
+// The replies that it accepts cover disjoint sets of parts, whatever is lost, repeated or late.
+class Gather {
+ public:
+  struct Options {
+    bool spread = false;
+    Duration patience{};  // How long a part may be without any holder that answers.
+    std::uint64_t seed = 0;
+  };
+  struct Send {
+    std::uint32_t attempt = 0;
+    NodeId node{};
+    Parts parts;
+  };
+  // What the owner must do. Attempts are numbered from 0, in the order sent.
+  struct Actions {
+    std::vector<Send> sends;
+    std::vector<std::uint32_t> cancels;
+  };
+
+  // Requires: `parts` and `tracker` outlive it, and neighbouring parts tend to share holders.
+  Gather(std::span<const Holders> parts, NodeTracker& tracker, const Options& options);
+
+  // Call it first, after any other event, and every few milliseconds.
+  Actions Advance(Time now);
+
+  // Whether the reply counts. If it doesn't, it must be dropped.
+  [[nodiscard]] bool OnAnswer(std::uint32_t attempt, std::size_t backlog, Time now);
+  // A failure that another holder, or the same one later, may not have.
+  void OnFailure(std::uint32_t attempt, bool unreachable, Time now);
+  // Gives up. The next Advance cancels whatever is open.
+  void Stop();
+
+  [[nodiscard]] bool complete() const { return missing_ == 0; }
+  // A part that has outlasted the patience.
+  [[nodiscard]] std::optional<std::uint32_t> stuck() const { return stuck_; }
+  [[nodiscard]] std::uint32_t hedges() const { return hedges_; }
+  [[nodiscard]] std::uint32_t retries() const { return retries_; }
+
+ private:
+  struct Attempt {
+    NodeId node{};
+    Parts parts;
+    Time sent;
+    bool open = true;
+    bool hedged = false;
+  };
+  struct Part {
+    bool done = false;
+    absl::InlinedVector<std::uint32_t, 2> attempts;  // The open ones.
+    Holders failed;                                  // In this round.
+    int rounds = 0;
+    Time next_round;
+    std::optional<Time> stranded_since;
+  };
+
+  void Close(std::uint32_t attempt);
+  void Cancel(std::uint32_t attempt);
+  void ReplaceLost(Time now);
+  void HedgeLate(Time now);
+  void Wait(std::uint32_t part, Time now);
+  void Ask(std::vector<std::uint32_t> parts, Time now);
+  [[nodiscard]] Offers OffersFor(std::uint32_t part, Time now) const;
+  [[nodiscard]] Duration LateAfter() const;
+
+  std::span<const Holders> holders_;
+  NodeTracker& tracker_;
+  Options options_;
+  std::vector<Part> parts_;
+  std::vector<Attempt> attempts_;
+  Actions actions_;
+  std::size_t missing_;
+  std::optional<Duration> slowest_answer_;
+  std::optional<std::uint32_t> stuck_;
+  bool stopped_ = false;
+  std::uint32_t hedges_ = 0;
+  std::uint32_t retries_ = 0;
+};
+
+}  // namespace shellcube::cluster

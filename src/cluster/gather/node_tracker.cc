@@ -1,0 +1,154 @@
+#include "cluster/gather/node_tracker.h"
+
+#include <algorithm>
+#include <cmath>
+
+namespace shellcube::cluster {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kLeastQuiet = 10ms;
+constexpr Duration kMostQuiet = 300ms;
+constexpr double kLeastProbePatienceSeconds = 0.025;
+constexpr double kMostProbePatienceSeconds = 1;
+constexpr Duration kProbeAgainAfter = 100ms;
+constexpr Duration kFirstHandFor = 1s;
+
+constexpr double kBacklogMemorySeconds = 0.5;
+constexpr double kPenaltyMemorySeconds = 2;
+constexpr double kMostPenalty = 30;
+constexpr double kIdlePrice = 3;
+
+double Seconds(Duration duration) { return std::chrono::duration<double>(duration).count(); }
+
+double Fade(Duration age, double memory_seconds) {
+  return std::exp(-std::max(Seconds(age), 0.0) / memory_seconds);
+}
+
+void Blend(double& average, double sample, double weight) {
+  average += (sample - average) * weight;
+}
+
+}  // namespace
+
+void NodeTracker::OnSent(NodeId node, std::size_t parcels, Time now) {
+  Node& known = nodes_[node];
+  known.in_flight += parcels;
+  if (!known.unanswered_since) known.unanswered_since = now;
+  hedges_ = std::min(kHedgeBurst, hedges_ + kHedgeShare);
+}
+
+void NodeTracker::OnEnded(NodeId node, std::size_t parcels) { nodes_[node].in_flight -= parcels; }
+
+void NodeTracker::OnAnswer(NodeId node, std::size_t backlog, Duration latency, Time now) {
+  Node& known = nodes_[node];
+  Hear(known, now);
+  known.others = static_cast<double>(backlog - std::min(backlog, known.in_flight));
+  known.reported = now;
+  Blend(others_, known.others, 1.0 / 32);
+  Blend(latency_s_, Seconds(latency), 1.0 / 64);
+}
+
+void NodeTracker::Penalize(NodeId node, Time now) {
+  Node& known = nodes_[node];
+  const double earlier = known.penalty * Fade(now - known.penalized, kPenaltyMemorySeconds);
+  known.penalty = std::min(kMostPenalty, (1.25 * earlier) + 0.25);
+  known.penalized = now;
+}
+
+void NodeTracker::OnUnreachable(NodeId node, Time now) {
+  Node& known = nodes_[node];
+  if (!std::exchange(known.silent, true)) known.next_probe = now;
+}
+
+void NodeTracker::OnRumour(NodeId node, Time now) {
+  const std::optional<Time> heard = nodes_[node].heard;
+  if (!heard || now - *heard > kFirstHandFor) OnUnreachable(node, now);
+}
+
+std::vector<NodeId> NodeTracker::Tick(Time now) {
+  const Duration quiet = std::clamp(2 * typical_latency(), kLeastQuiet, kMostQuiet);
+  std::vector<NodeId> probes;
+  for (auto& [id, node] : nodes_) {
+    if (node.probed) {
+      const Time since = std::max(*node.probed, node.heard.value_or(*node.probed));
+      node.silent |= Seconds(now - since) > ProbePatienceSeconds();
+    } else if (node.silent ? now >= node.next_probe
+                           : node.unanswered_since && now - *node.unanswered_since > quiet) {
+      node.probed = now;
+      probes.push_back(id);
+    }
+  }
+  std::ranges::sort(probes);  // The map's order differs between runs.
+  return probes;
+}
+
+void NodeTracker::OnProbe(NodeId node, bool answered, Time now) {
+  Node& known = nodes_[node];
+  const Duration took = now - std::exchange(known.probed, std::nullopt).value_or(now);
+  known.next_probe = now + kProbeAgainAfter;
+  if (!answered) {
+    known.silent = true;
+    return;
+  }
+  Hear(known, now);
+  // The answer of a node that was paused for long says little about the next one.
+  const double sample = std::min(Seconds(took), 2 * ProbePatienceSeconds());
+  Blend(probe_deviation_s_, std::abs(sample - probe_s_), 1.0 / 8);
+  Blend(probe_s_, sample, 1.0 / 16);
+}
+
+bool NodeTracker::IsSilent(NodeId node) const {
+  const auto known = nodes_.find(node);
+  return known != nodes_.end() && known->second.silent;
+}
+
+std::vector<NodeId> NodeTracker::SilentNodes() const {
+  std::vector<NodeId> silent;
+  for (const auto& [id, node] : nodes_) {
+    if (node.silent) silent.push_back(id);
+  }
+  return silent;
+}
+
+std::size_t NodeTracker::ParcelsInFlight(NodeId node) const {
+  const auto known = nodes_.find(node);
+  return known == nodes_.end() ? 0 : known->second.in_flight;
+}
+
+double NodeTracker::Price(NodeId node, Time now) const {
+  const auto found = nodes_.find(node);
+  if (found == nodes_.end()) return kIdlePrice + others_;
+  const Node& known = found->second;
+  // As a report ages, the node is more and more likely to be like the others.
+  const double others =
+      std::lerp(others_, known.others, Fade(now - known.reported, kBacklogMemorySeconds));
+  const double penalty = known.penalty * Fade(now - known.penalized, kPenaltyMemorySeconds);
+  return (kIdlePrice + static_cast<double>(known.in_flight) + others) * (1 + penalty);
+}
+
+Duration NodeTracker::typical_latency() const {
+  return std::chrono::duration_cast<Duration>(std::chrono::duration<double>(latency_s_));
+}
+
+bool NodeTracker::TryHedge(Time now) {
+  const double earned = kHedgesPerSecond * Seconds(now - std::exchange(hedges_counted_, now));
+  hedges_ = std::min(kHedgeBurst, hedges_ + earned);
+  if (hedges_ < 1) return false;
+  hedges_ -= 1;
+  return true;
+}
+
+void NodeTracker::Hear(Node& node, Time now) {
+  node.silent = false;
+  node.heard = now;
+  node.unanswered_since = node.in_flight > 0 ? std::optional(now) : std::nullopt;
+}
+
+double NodeTracker::ProbePatienceSeconds() const {
+  return std::clamp(probe_s_ + (6 * probe_deviation_s_), kLeastProbePatienceSeconds,
+                    kMostProbePatienceSeconds);
+}
+
+}  // namespace shellcube::cluster

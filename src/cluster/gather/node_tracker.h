@@ -1,0 +1,81 @@
+// What one process believes about the nodes that it asks: how loaded each is, and which have
+// fallen silent. It uses no clock or socket. Thread-safety: one owner at a time.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <chrono>
+#include <cstddef>
+#include <optional>
+#include <vector>
+
+#include "base/ids.h"
+
+namespace shellcube::cluster {
+
+using Duration = std::chrono::steady_clock::duration;
+using Time = std::chrono::steady_clock::time_point;
+
+// A busy node answers a probe at once, since probes skip its queue. A paused, dead or cut-off one
+// doesn't, and is silent until it is next heard from.
+class NodeTracker {
+ public:
+  // Hedges of slow requests are at most this share of all requests, plus a few each second.
+  static constexpr double kHedgeShare = 0.05;
+  static constexpr double kHedgesPerSecond = 10;
+  static constexpr double kHedgeBurst = 20;
+
+  void OnSent(NodeId node, std::size_t parcels, Time now);
+  // Once for each OnSent, however the request ended.
+  void OnEnded(NodeId node, std::size_t parcels);
+  // After OnEnded. `backlog` counts the parcels that the node has yet to scan.
+  void OnAnswer(NodeId node, std::size_t backlog, Duration latency, Time now);
+  // The node refused a request, or lost to a hedge.
+  void Penalize(NodeId node, Time now);
+  void OnUnreachable(NodeId node, Time now);
+  // Another process finds it silent.
+  void OnRumour(NodeId node, Time now);
+
+  // Call it every few milliseconds while requests are open. Returns the nodes to probe, each of
+  // which needs one OnProbe.
+  std::vector<NodeId> Tick(Time now);
+  void OnProbe(NodeId node, bool answered, Time now);
+
+  [[nodiscard]] bool IsSilent(NodeId node) const;
+  [[nodiscard]] std::vector<NodeId> SilentNodes() const;
+  [[nodiscard]] std::size_t ParcelsInFlight(NodeId node) const;
+  // Proportional to how long a further parcel would take there.
+  [[nodiscard]] double Price(NodeId node, Time now) const;
+  [[nodiscard]] Duration typical_latency() const;
+
+  // Spends from the budget, if it can.
+  bool TryHedge(Time now);
+
+ private:
+  struct Node {
+    std::size_t in_flight = 0;
+    double others = 0;  // The part of its backlog that isn't ours, when last reported.
+    Time reported;
+    double penalty = 0;
+    Time penalized;
+
+    bool silent = false;
+    std::optional<Time> heard;
+    std::optional<Time> unanswered_since;
+    std::optional<Time> probed;  // While a probe is open.
+    Time next_probe;
+  };
+
+  static void Hear(Node& node, Time now);
+  [[nodiscard]] double ProbePatienceSeconds() const;
+
+  absl::flat_hash_map<NodeId, Node> nodes_;
+  double latency_s_ = 0.005;
+  double others_ = 0;
+  double probe_s_ = 0.005;
+  double probe_deviation_s_ = 0.01;
+  double hedges_ = kHedgeBurst;
+  Time hedges_counted_;
+};
+
+}  // namespace shellcube::cluster

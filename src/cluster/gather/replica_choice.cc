@@ -1,0 +1,59 @@
+#include "cluster/gather/replica_choice.h"
+
+#include <absl/container/flat_hash_map.h>
+
+#include <algorithm>
+
+namespace shellcube::cluster {
+namespace {
+
+constexpr double kRequestInParcels = 0.7;
+
+const Offer& Cheapest(const Offers& offers) {
+  return *std::ranges::min_element(offers, {}, &Offer::price);
+}
+
+// Of the best plan that goes on to `node`, where `totals` are those of the parcel before.
+Offer BestBefore(const Offers& totals, const Offer& cheapest, NodeId node, double request_price) {
+  const auto* same = std::ranges::find(totals, node, &Offer::node);
+  if (same != totals.end() && same->price <= cheapest.price + request_price) return *same;
+  return {cheapest.node, cheapest.price + request_price};
+}
+
+}  // namespace
+
+// A shortest path through the parcels, in which a change of node has a price.
+std::vector<NodeId> ChooseFewNodes(std::span<const Offers> parcels) {
+  if (parcels.empty()) return {};
+  double request_price = 0;
+  for (const Offers& offers : parcels) request_price += Cheapest(offers).price;
+  request_price *= kRequestInParcels / static_cast<double>(parcels.size());
+
+  std::vector<Offers> totals(parcels.begin(), parcels.end());
+  for (std::size_t i = 1; i < totals.size(); ++i) {
+    const Offer& cheapest = Cheapest(totals[i - 1]);
+    for (Offer& total : totals[i]) {
+      total.price += BestBefore(totals[i - 1], cheapest, total.node, request_price).price;
+    }
+  }
+  std::vector<NodeId> chosen(parcels.size(), Cheapest(totals.back()).node);
+  for (std::size_t i = totals.size() - 1; i > 0; --i) {
+    chosen[i - 1] =
+        BestBefore(totals[i - 1], Cheapest(totals[i - 1]), chosen[i], request_price).node;
+  }
+  return chosen;
+}
+
+std::vector<NodeId> ChooseManyNodes(std::span<const Offers> parcels) {
+  absl::flat_hash_map<NodeId, int> taken;
+  std::vector<NodeId> chosen;
+  for (Offers offers : parcels) {
+    // First holders all differ, so leaning to them leaves no node with two parcels.
+    double lean = 0.75;
+    for (Offer& offer : offers) offer.price *= std::exchange(lean, 1) * (1 + taken[offer.node]);
+    ++taken[chosen.emplace_back(Cheapest(offers).node)];
+  }
+  return chosen;
+}
+
+}  // namespace shellcube::cluster

@@ -1,0 +1,138 @@
+#include "cluster/gather/routes.h"
+
+#include <algorithm>
+#include <cmath>
+#include <map>
+#include <set>
+
+#include "cluster/files.h"
+
+namespace shellcube::cluster {
+namespace {
+
+using Positions = absl::flat_hash_map<std::uint32_t, std::size_t>;
+
+// Homes come first, in their order.
+Holders HoldersOf(const pb::Shard& shard) {
+  std::vector<std::uint32_t> nodes(shard.files(0).holders().begin(),
+                                   shard.files(0).holders().end());
+  std::erase_if(nodes, [&](std::uint32_t node) {
+    return !std::ranges::all_of(shard.files(), [&](const pb::File& file) {
+      return std::ranges::contains(file.holders(), node);
+    });
+  });
+  std::ranges::sort(nodes, {}, [&](std::uint32_t node) {
+    return std::pair(std::ranges::find(shard.homes(), node) - shard.homes().begin(), node);
+  });
+  Holders holders;
+  for (const std::uint32_t node : nodes) holders.push_back(NodeId{node});
+  return holders;
+}
+
+void AddShard(const pb::Shard& shard, PlacedParcel& placed) {
+  pb::Shard& added = *placed.parcel.add_shards();
+  *added.mutable_key() = shard.key();
+  for (const pb::File& file : shard.files()) {
+    pb::File& named = *added.add_files();
+    named = file;
+    named.clear_holders();
+    placed.rows += file.rows();
+  }
+}
+
+void AddPart(Routes& routes, Holders holders, const Digest& digest) {
+  routes.holders.push_back(std::move(holders));
+  pb::ScanRequest& request = routes.requests.emplace_back();
+  request.add_parcels(digest.high);
+  request.add_parcels(digest.low);
+}
+
+Routes WithAddresses(const Nodes& nodes) {
+  Routes routes;
+  for (const pb::Node& node : nodes) routes.addresses.emplace(NodeId{node.id()}, node.address());
+  return routes;
+}
+
+void AddBranch(Routes& routes, std::span<const PlacedParcel> parcels) {
+  pb::Branch& branch = *routes.requests.emplace_back().mutable_branch();
+  Holders& mergers = routes.holders.emplace_back();
+  std::set<NodeId> nodes;
+  for (const PlacedParcel& parcel : parcels) {
+    pb::Branch::Leaf& leaf = *branch.add_leaves();
+    leaf.set_digest_high(parcel.digest.high);
+    leaf.set_digest_low(parcel.digest.low);
+    for (const NodeId node : parcel.holders) leaf.add_holders(std::to_underlying(node));
+    nodes.insert(parcel.holders.begin(), parcel.holders.end());
+    if (!parcel.holders.empty() && !std::ranges::contains(mergers, parcel.holders.front())) {
+      mergers.push_back(parcel.holders.front());
+    }
+  }
+  for (const NodeId id : nodes) {
+    pb::Node& node = *branch.add_nodes();
+    node.set_id(std::to_underlying(id));
+    node.set_address(routes.addresses[id]);
+  }
+}
+
+}  // namespace
+
+Digest DigestOf(const pb::Parcel& parcel) {
+  std::vector<std::uint64_t> words;
+  for (const pb::Shard& shard : parcel.shards()) {
+    const pb::ShardKey& key = shard.key();
+    words.insert(words.end(), {key.table(), static_cast<std::uint64_t>(key.kind()), key.id(),
+                               static_cast<std::uint64_t>(shard.files_size())});
+    for (const pb::File& file : shard.files()) {
+      words.insert(words.end(), {file.hash_high(), file.hash_low()});
+    }
+  }
+  return shellcube::DigestOf({reinterpret_cast<const char*>(words.data()), words.size() * 8});
+}
+
+std::vector<PlacedParcel> MakeParcels(const pb::State& state,
+                                      std::span<const pb::Shard* const> shards) {
+  Positions positions;
+  for (const std::uint32_t node : state.ring()) positions.emplace(node, positions.size());
+  std::map<std::pair<std::size_t, Holders>, PlacedParcel> by_place;
+  for (const pb::Shard* shard : shards) {
+    if (shard->files().empty()) continue;
+    const std::size_t position = shard->homes().empty() ? 0 : positions[shard->homes(0)];
+    AddShard(*shard, by_place[{position, HoldersOf(*shard)}]);
+  }
+  std::vector<PlacedParcel> parcels;
+  for (auto& [place, placed] : by_place) {
+    placed.holders = place.second;
+    placed.digest = DigestOf(placed.parcel);
+    parcels.push_back(std::move(placed));
+  }
+  return parcels;
+}
+
+Routes FlatRoutes(const pb::State& state, std::span<const PlacedParcel> parcels) {
+  Routes routes = WithAddresses(state.nodes());
+  for (const PlacedParcel& parcel : parcels) AddPart(routes, parcel.holders, parcel.digest);
+  return routes;
+}
+
+Routes TreeRoutes(const pb::State& state, std::span<const PlacedParcel> parcels) {
+  Routes routes = WithAddresses(state.nodes());
+  const auto branches =
+      static_cast<std::size_t>(std::ceil(std::sqrt(static_cast<double>(parcels.size()) / kCopies)));
+  for (std::size_t i = 0; i < branches; ++i) {
+    const std::size_t begin = parcels.size() * i / branches;
+    AddBranch(routes, parcels.subspan(begin, (parcels.size() * (i + 1) / branches) - begin));
+  }
+  return routes;
+}
+
+Routes BranchRoutes(const pb::Branch& branch) {
+  Routes routes = WithAddresses(branch.nodes());
+  for (const pb::Branch::Leaf& leaf : branch.leaves()) {
+    Holders holders;
+    for (const std::uint32_t node : leaf.holders()) holders.push_back(NodeId{node});
+    AddPart(routes, std::move(holders), {.high = leaf.digest_high(), .low = leaf.digest_low()});
+  }
+  return routes;
+}
+
+}  // namespace shellcube::cluster

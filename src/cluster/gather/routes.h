@@ -1,0 +1,46 @@
+// Where the parts of an answer can be had. A part is a parcel, or a branch of the merge tree.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <span>
+#include <string>
+#include <vector>
+
+#include "base/bytes.h"
+#include "cluster/gather/gather.h"
+#include "proto/query.pb.h"
+
+namespace shellcube::cluster {
+
+// Of the shards' keys and files, and not of where they are.
+Digest DigestOf(const pb::Parcel& parcel);
+
+struct PlacedParcel {
+  pb::Parcel parcel;
+  Digest digest;
+  std::uint64_t rows = 0;
+  Holders holders;  // Those with every file, which may be none.
+};
+
+// The shards that have files, with one parcel for each set of holders, in ring order.
+std::vector<PlacedParcel> MakeParcels(const pb::State& state,
+                                      std::span<const pb::Shard* const> shards);
+
+// A request for several parts is the merge of their `requests`.
+struct Routes {
+  std::vector<Holders> holders;
+  std::vector<pb::ScanRequest> requests;
+  absl::flat_hash_map<NodeId, std::string> addresses;
+};
+
+Routes FlatRoutes(const pb::State& state, std::span<const PlacedParcel> parcels);
+
+// Two levels of about equal fan-out. A branch is a stretch of the ring, merged by one of its own
+// nodes, so each node only ever connects to its neighbours.
+Routes TreeRoutes(const pb::State& state, std::span<const PlacedParcel> parcels);
+
+// What the node that merges a branch asks for.
+Routes BranchRoutes(const pb::Branch& branch);
+
+}  // namespace shellcube::cluster

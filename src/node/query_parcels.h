@@ -1,0 +1,87 @@
+// The parcels that coordinators have named to this node, with their shards kept open.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <chrono>
+#include <memory>
+#include <mutex>
+#include <tuple>
+#include <vector>
+
+#include "cube/file.h"
+#include "proto/query.pb.h"
+#include "query/slice.h"
+#include "store/store.h"
+
+namespace shellcube::node {
+
+struct OpenShard {
+  std::vector<store::OpenFile> files;
+  std::shared_ptr<const query::Slice> slice;                 // Of a slice.
+  std::vector<std::shared_ptr<const cube::CubeFile>> cubes;  // Of a cube fragment.
+};
+
+// One exact list of files, opened on first use. Thread-safety: any thread.
+class CachedShard {
+ public:
+  CachedShard(store::Store& store, const pb::Shard& shard);
+
+  // Fails unless every file is here. Touches the disk.
+  Result<std::shared_ptr<const OpenShard>> Open();
+
+  // Passes on the outcome of reading `open`, unless the bytes may have been wrong. Then the store
+  // is told, and the outcome is code::kCorrupt.
+  Status Vouch(const OpenShard& open, Status outcome);
+
+  void Close();
+  [[nodiscard]] const std::vector<Digest>& files() const { return files_; }
+
+ private:
+  Status Read(OpenShard& open) const;
+
+  store::Store& store_;
+  const bool is_cube_;
+  std::vector<Digest> files_;
+  std::mutex mutex_;
+  std::shared_ptr<const OpenShard> open_;
+  std::atomic<bool> verifying_ = false;
+};
+
+using CachedShards = std::vector<std::shared_ptr<CachedShard>>;
+
+// Thread-safety: any thread. Only OnDrop may wait for the disk.
+class ParcelCache {
+ public:
+  explicit ParcelCache(store::Store& store) : store_(store) {}
+
+  void Prepare(const pb::PrepareRequest& request);
+
+  // Appends the parcel's shards. False if it is unknown.
+  [[nodiscard]] bool Find(const Digest& parcel, CachedShards& shards);
+
+  // Lets go of a file that the store no longer has.
+  void OnDrop(const Digest& file);
+
+  // Forgets the parcels that later versions replaced, once no query has used them for a while.
+  void Sweep();
+
+ private:
+  using Clock = std::chrono::steady_clock;
+  using Key = std::tuple<std::uint32_t, int, std::uint32_t>;
+
+  struct Entry {
+    CachedShards shards;
+    std::vector<Key> keys;
+    std::uint64_t version = 0;
+    Clock::time_point used;
+  };
+
+  store::Store& store_;
+  std::mutex mutex_;
+  absl::flat_hash_map<Digest, Entry> parcels_;
+  absl::flat_hash_map<std::vector<Digest>, std::weak_ptr<CachedShard>> shards_;  // By their files.
+  absl::flat_hash_map<Key, std::uint64_t> newest_versions_;
+};
+
+}  // namespace shellcube::node

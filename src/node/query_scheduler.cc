@@ -1,0 +1,129 @@
+#include "node/query_scheduler.h"
+
+#include <pthread.h>
+#include <sched.h>
+
+#include <algorithm>
+#include <utility>
+
+namespace shellcube::node {
+namespace {
+
+using namespace std::chrono_literals;
+
+// A further lane costs a scanner and a merge, so it must have this much to do.
+constexpr auto kLeastShareWhenBusy = 10ms;
+constexpr auto kLeastShareWhenIdle = 300us;
+
+}  // namespace
+
+QueryScheduler::Clock::duration QueryScheduler::Entry::StepCost() const {
+  return spent / std::max<std::int64_t>(static_cast<std::int64_t>(steps_timed), 1);
+}
+
+bool QueryScheduler::Entry::WantsThread(Clock::duration least_share) const {
+  if (next_step >= ticket.steps) return false;
+  if (running == 0 || ticket.spread || !resting_lanes.empty()) return true;
+  const auto left = static_cast<std::int64_t>(ticket.steps - next_step);
+  return StepCost() * left > least_share * static_cast<std::int64_t>(running);
+}
+
+QueryScheduler::QueryScheduler(const Options& options) : options_(options) {
+  for (std::size_t i = 0; i < options.threads; ++i) threads_.emplace_back([this] { Work(); });
+}
+
+QueryScheduler::~QueryScheduler() {
+  const std::scoped_lock lock(mutex_);
+  stopping_ = true;
+  wake_.notify_all();
+}
+
+bool QueryScheduler::Submit(std::shared_ptr<QueryJob> job, const Ticket& ticket) {
+  Lock lock(mutex_);
+  if (entries_.size() >= options_.max_jobs) return false;
+  entries_.push_back({.job = std::move(job), .ticket = ticket});
+  backlog_ += ticket.parcels;
+  lock.unlock();
+  ticket.spread&& ticket.steps > 1 ? wake_.notify_all() : wake_.notify_one();
+  return true;
+}
+
+void QueryScheduler::Work() {
+  pthread_setname_np(pthread_self(), "query");
+  // Waking this thread must not push aside the network thread that has more requests to read.
+  const sched_param parameters{};
+  sched_setscheduler(0, SCHED_BATCH, &parameters);
+
+  Lock lock(mutex_);
+  while (!stopping_) {
+    if (const auto entry = Pick(); entry != entries_.end()) {
+      RunStep(entry, lock);
+    } else {
+      ++idle_threads_;
+      wake_.wait(lock);
+      --idle_threads_;
+    }
+  }
+}
+
+QueryScheduler::Entries::iterator QueryScheduler::Pick() {
+  const auto end = entries_.end();
+  if (memory_bytes_ > options_.memory_bytes) {
+    const auto largest = std::ranges::max_element(entries_, {}, &Entry::memory_bytes);
+    const bool has_lane = largest->running == 0 || !largest->resting_lanes.empty();
+    return has_lane && largest->next_step < largest->ticket.steps ? largest : end;
+  }
+  auto best = end;
+  std::pair<bool, Clock::time_point> best_rank;
+  for (auto entry = entries_.begin(); entry != end; ++entry) {
+    if (!entry->WantsThread(kLeastShareWhenIdle)) continue;
+    if (entry->job->cancelled()) return entry;
+    const auto cost = entry->StepCost() * static_cast<std::int64_t>(entry->ticket.steps);
+    const std::pair rank(!entry->WantsThread(kLeastShareWhenBusy),
+                         entry->ticket.arrival + (options_.yield_factor * cost));
+    if (best == end || rank < best_rank) {
+      best = entry;
+      best_rank = rank;
+    }
+  }
+  return best;
+}
+
+void QueryScheduler::RunStep(Entries::iterator entry, Lock& lock) {
+  const std::size_t step = entry->next_step++;
+  ++entry->running;
+  if (entry->resting_lanes.empty()) entry->resting_lanes.push_back(entry->lanes++);
+  const std::size_t lane = entry->resting_lanes.back();
+  entry->resting_lanes.pop_back();
+  if (idle_threads_ > 0 && Pick() != entries_.end()) wake_.notify_one();
+  lock.unlock();
+
+  const auto started = Clock::now();
+  const QueryJob::Progress progress = entry->job->Step(step, lane);
+  const auto took = Clock::now() - started;
+
+  lock.lock();
+  entry->spent += took;
+  ++entry->steps_timed;
+  memory_bytes_ +=
+      progress.memory_bytes - std::exchange(entry->memory_bytes, progress.memory_bytes);
+  if (!progress.go_on) entry->next_step = entry->ticket.steps;
+  if (entry->next_step < entry->ticket.steps) {
+    entry->resting_lanes.push_back(lane);
+  } else if (entry->running > 1) {
+    lock.unlock();
+    entry->job->CloseLane(lane);
+    lock.lock();
+  }
+  if (--entry->running > 0 || entry->next_step < entry->ticket.steps) return;
+
+  backlog_ -= entry->ticket.parcels;
+  lock.unlock();
+  entry->job->Finish();
+  entry->job.reset();
+  lock.lock();
+  memory_bytes_ -= entry->memory_bytes;
+  entries_.erase(entry);
+}
+
+}  // namespace shellcube::node

@@ -1,0 +1,136 @@
+#include "node/query_service.h"
+
+#include "cluster/metrics.h"
+#include "node/query_jobs.h"
+#include "proto/node.pb.h"
+
+namespace shellcube::node {
+namespace {
+
+using namespace std::chrono_literals;
+using net::Role;
+using Clock = QueryScheduler::Clock;
+
+// Longer waits are the coordinator's, which can say what is missing.
+constexpr auto kBranchPatience = 300ms;
+
+Clock::time_point ArrivalOf(const pb::ScanRequest& request) {
+  return Clock::now() - std::chrono::microseconds(std::min<std::uint64_t>(request.age_us(), 1e9));
+}
+
+// The nodes under a branch that didn't know their parcels.
+struct Unprepared {
+  std::mutex mutex;
+  pb::ScanReply reply;
+};
+
+}  // namespace
+
+QueryService::QueryService(net::Network& network, store::Store& store, int threads,
+                           std::uint64_t memory_bytes)
+    : network_(network),
+      store_(store),
+      threads_(threads),
+      query_memory_bytes_(memory_bytes / 4),
+      parcels_(std::make_shared<ParcelCache>(store)),
+      dispatcher_(network, memory_bytes / 4),
+      scheduler_({.threads = threads_, .memory_bytes = memory_bytes / 8}) {
+  store.OnDrop([parcels = parcels_](const Digest& file) { parcels->OnDrop(file); });
+  network.Handle<pb::ProbeRequest>(
+      {Role::kGateway, Role::kNode},
+      [](const auto&, const auto& call) { call->Respond(pb::Done()); });
+  network.Handle<pb::PrepareRequest>({Role::kGateway},
+                                     [this](const auto& request, const auto& call) {
+                                       parcels_->Prepare(request);
+                                       call->Respond(pb::Done());
+                                     });
+  network.Handle<pb::ScanRequest>(
+      {Role::kGateway, Role::kNode}, [this](pb::ScanRequest request, const auto& call) {
+        request.has_branch() ? GatherBranch(std::move(request), call) : Scan(request, call);
+      });
+  metrics::BeforeScrape([this] {
+    metrics::Gauge("node_query_queue_parcels", "Parcels queued or being scanned")
+        .Set(static_cast<double>(scheduler_.backlog()));
+    metrics::Gauge("node_query_memory_bytes", "Memory held by the groups of running scans")
+        .Set(static_cast<double>(scheduler_.memory_bytes()));
+  });
+  Housekeep();
+}
+
+void QueryService::Scan(const pb::ScanRequest& request, const std::shared_ptr<net::Call>& call) {
+  CachedShards shards;
+  for (int i = 0; i + 1 < request.parcels_size(); i += 2) {
+    if (parcels_->Find({.high = request.parcels(i), .low = request.parcels(i + 1)}, shards)) {
+      continue;
+    }
+    pb::ScanReply reply;
+    reply.set_outcome(pb::ScanReply::UNPREPARED);
+    return call->Respond(reply);
+  }
+  if (shards.empty() || (request.has_cube_group() && shards.size() > 1)) {
+    return call->Fail(Fail(code::kProtocol, "a scan names the wrong number of shards").error());
+  }
+  const QueryCall query{.call = call, .scheduler = scheduler_};
+  if (request.has_cube_group()) {
+    // It costs less than the step that it may have to wait for, so it goes first.
+    return Submit(MakeCubeJob(query, shards.front(), request.cube_group()),
+                  {.arrival = ArrivalOf(request) - 1s}, *call);
+  }
+  const QueryScheduler::Ticket ticket{
+      .steps = shards.size(),
+      .parcels = static_cast<std::size_t>(request.parcels_size() / 2),
+      .arrival = ArrivalOf(request),
+      .spread = request.spread()};
+  Submit(MakeScanJob(query, store_, std::move(shards),
+                     {.lanes = threads_, .memory_bytes = query_memory_bytes_}),
+         ticket, *call);
+}
+
+void QueryService::GatherBranch(pb::ScanRequest request, const std::shared_ptr<net::Call>& call) {
+  const auto routes = std::make_shared<cluster::Routes>(cluster::BranchRoutes(request.branch()));
+  request.clear_branch();
+  const auto arrival = ArrivalOf(request);
+  const auto unprepared = std::make_shared<Unprepared>();
+  cluster::Errand errand{.routes = routes,
+                         .request = std::move(request),
+                         .cuboid = call->attachment(),
+                         .patience = kBranchPatience,
+                         .on_unprepared = [unprepared](NodeId node) {
+                           const std::scoped_lock lock(unprepared->mutex);
+                           unprepared->reply.add_unprepared_nodes(std::to_underlying(node));
+                         }};
+  auto done = [this, call, routes, arrival, unprepared](Result<cluster::Gathered> gathered) {
+    if (!gathered && !gathered.error().Is(code::kUnavailable)) return call->Fail(gathered.error());
+    std::unique_lock lock(unprepared->mutex);
+    pb::ScanReply reply = unprepared->reply;
+    lock.unlock();
+    for (const NodeId node : dispatcher_.SilentNodes()) {
+      if (routes->addresses.contains(node)) reply.add_silent_nodes(std::to_underlying(node));
+    }
+    if (!gathered) {
+      reply.set_outcome(pb::ScanReply::STUCK);
+      return call->Respond(reply);
+    }
+    // The query has already queued once, for its scans.
+    Submit(MakeMergeJob({.call = call, .scheduler = scheduler_}, *std::move(gathered), reply),
+           {.arrival = arrival - 1s}, *call);
+  };
+  call->OnCancel(dispatcher_.Start(std::move(errand), std::move(done)));
+}
+
+void QueryService::Submit(std::shared_ptr<QueryJob> job, const QueryScheduler::Ticket& ticket,
+                          net::Call& call) {
+  static auto& requests = metrics::Counter("node_query_requests_total", "Query requests queued");
+  static auto& refusals =
+      metrics::Counter("node_query_refusals_total", "Query requests that found the queue full");
+  if (scheduler_.Submit(std::move(job), ticket)) return requests.Increment();
+  refusals.Increment();
+  call.Fail(Fail(code::kOverloaded, "a node's query queue is full", "Try again later.").error());
+}
+
+void QueryService::Housekeep() {
+  parcels_->Sweep();
+  network_.After(2s, [this] { Housekeep(); });
+}
+
+}  // namespace shellcube::node

@@ -1,0 +1,37 @@
+// A node's side of queries: it scans slices, answers from cube fragments, and merges a branch of
+// the merge tree. docs/queries.md describes the whole path.
+#pragma once
+
+#include <cstdint>
+#include <memory>
+
+#include "cluster/gather/dispatcher.h"
+#include "net/rpc.h"
+#include "node/query_parcels.h"
+#include "node/query_scheduler.h"
+#include "store/store.h"
+
+namespace shellcube::node {
+
+class QueryService {
+ public:
+  // Registers its handlers, and a listener with the store. Queries take at most about half of
+  // `memory_bytes`. Requires: `network` isn't listening yet, and stops before this goes.
+  QueryService(net::Network& network, store::Store& store, int threads, std::uint64_t memory_bytes);
+
+ private:
+  void Scan(const pb::ScanRequest& request, const std::shared_ptr<net::Call>& call);
+  void GatherBranch(pb::ScanRequest request, const std::shared_ptr<net::Call>& call);
+  void Submit(std::shared_ptr<QueryJob> job, const QueryScheduler::Ticket& ticket, net::Call& call);
+  void Housekeep();
+
+  net::Network& network_;
+  store::Store& store_;
+  const std::size_t threads_;
+  const std::uint64_t query_memory_bytes_;
+  const std::shared_ptr<ParcelCache> parcels_;
+  cluster::Dispatcher dispatcher_;
+  QueryScheduler scheduler_;
+};
+
+}  // namespace shellcube::node
