@@ -24,3 +24,12 @@ foreach(folder proto base schema fragment query cube store net cluster load
   add_subdirectory(src/${folder})
 endforeach()
 add_subdirectory(tools)
+
+# Everything but the unit tests.
+add_custom_target(programs)
+foreach(program shellcube shellcube-node shellcube-controller shellcube-gateway shellcube_extension
+                shellcube-generate shellcube-workload shellcube-drive)
+  if(TARGET ${program})
+    add_dependencies(programs ${program})
+  endif()
+endforeach()

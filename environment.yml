@@ -10,6 +10,7 @@ dependencies:
   - mold=2.40
   - ccache=4.14
   - pkg-config=0.29
+  - patchelf=0.19
   # Libraries
   - asio=1.36
   - cli11=2.7
@@ -37,6 +38,7 @@ dependencies:
   - gtest=1.17
   - hypothesis=6.170
   - mypy=2.3
+  - nodejs=26.10
   - psycopg=3.3
   - pyarrow=25.0
   - pytest=9.1

@@ -1,0 +1,53 @@
+# Needs only make and one of micromamba, mamba or conda. Each target sets up what it needs.
+
+PREFIX ?= $(HOME)/.local
+BUILD ?= build
+SANITIZER ?= address,undefined
+
+export ENVIRONMENT := $(CURDIR)/.env
+export PATH := $(ENVIRONMENT)/bin:$(PATH)
+export PYTHONNOUSERSITE := 1
+export SHELLCUBE_BIN := $(abspath $(BUILD))/bin
+
+.PHONY: help environment build build-all demo test lint format sanitize install dist bench clean
+.NOTPARALLEL:
+
+help: ## Lists the targets
+	@sed -n 's/^\([a-z-]*\):.*## \(.*\)/make \1\t\2/p' Makefile | expand -t 18
+
+environment: ## Makes .env, which holds the compiler and every library
+	@scripts/environment.sh
+
+build: environment ## Builds the programs into build/bin
+	@scripts/build.sh "$(BUILD)" programs
+
+build-all: environment
+	@scripts/build.sh "$(BUILD)" all
+
+demo: build ## Starts a local cluster, loads sample facts and answers a few queries
+	@scripts/demo.sh "$(BUILD)/bin" demo
+
+test: build-all ## Runs the tests; ARGS go to pytest
+	@env ctest --test-dir "$(BUILD)" --output-on-failure --parallel $$(nproc) --timeout 900
+	@env pytest --numprocesses auto $(ARGS)
+
+lint: build ## Runs the formatters' checks and the linters
+	@scripts/lint.sh "$(BUILD)"
+
+format: environment ## Formats the source
+	@scripts/lint.sh --fix
+
+sanitize: environment ## Runs tests under SANITIZER: address,undefined or thread
+	@scripts/sanitize.sh "$(SANITIZER)" $(ARGS)
+
+install: build ## Installs into PREFIX, by default ~/.local
+	@env python packaging/bundle.py install "$(BUILD)" "$(DESTDIR)$(PREFIX)"
+
+dist: build ## Makes a bundle in dist/ that runs wherever it is unpacked
+	@env python packaging/bundle.py dist "$(BUILD)" dist
+
+bench: build ## Runs the benchmark beside DuckDB and ClickHouse; ARGS=--help lists its options
+	@PYTHONPATH=tools python -m bench --bin "$(BUILD)/bin" $(ARGS)
+
+clean: ## Removes what was built, but not .env or the demo's cluster
+	rm -rf build build-* dist

@@ -1,0 +1,28 @@
+#!/usr/bin/env bash
+# Usage: lint.sh BUILD_FOLDER, or lint.sh --fix. Every check runs even if an earlier one fails.
+set -uo pipefail
+
+mapfile -t sources < <(find src tools tests -name '*.cc' -o -name '*.h')
+if [ "$1" = --fix ]; then
+  clang-format -i "${sources[@]}" && ruff check --fix-only . && ruff format .
+  exit
+fi
+
+failed=()
+check() {
+  echo "== $1"
+  "${@:2}" || failed+=("$1")
+}
+tidy() {
+  find src tools -name '*.cc' -printf '%s %p\n' | sort -rn | cut -d ' ' -f 2 |
+    xargs -P "$(nproc)" -n 1 clang-tidy -p "$1" --quiet 2> >(grep -v ' generated\.$' >&2)
+}
+check clang-format clang-format --dry-run --Werror "${sources[@]}"
+check ruff-format ruff format --check --quiet .
+check ruff ruff check --quiet .
+check mypy mypy
+check clang-tidy tidy "$1"
+if [ ${#failed[@]} -gt 0 ]; then
+  echo "Failed: ${failed[*]}" >&2
+  exit 1
+fi

@@ -1,0 +1,168 @@
+"""A real local cluster, driven through the `shellcube` program as a user drives it."""
+
+import json
+import os
+import shutil
+import signal
+import subprocess
+import time
+from pathlib import Path
+
+import psycopg
+
+ROOT = Path(__file__).resolve().parent.parent
+BIN = Path(os.environ.get("SHELLCUBE_BIN", ROOT / "build" / "bin"))
+ROLES = ("nodes", "gateways", "catalog", "controllers")
+
+
+def wait_until(condition, timeout=60, what=None):
+    """Returns the first true value of condition(), or fails the test."""
+    deadline = time.monotonic() + timeout
+    while not (value := condition()):
+        assert time.monotonic() < deadline, f"waited {timeout} s for {what or condition}"
+        time.sleep(0.1)
+    return value
+
+
+def generate(folder, rows, *options):
+    """Writes folder/schema.toml and full-width facts for `visits`, and returns the facts' files."""
+    command = [BIN / "shellcube-generate", "--out", folder, "--rows", rows, *options]
+    printed = subprocess.run(list(map(str, command)), check=True, capture_output=True, text=True)
+    return [Path(line) for line in printed.stdout.splitlines() if not line.endswith(".toml")]
+
+
+def has_ended(pid):
+    try:
+        threads = [task / "stat" for task in Path(f"/proc/{pid}/task").iterdir()]
+        return all(stat.read_text().rpartition(") ")[2][0] in "ZX" for stat in threads)
+    except (FileNotFoundError, ProcessLookupError):
+        return not Path(f"/proc/{pid}").exists()
+
+
+class Cluster:
+    """Members are named node-0, gateway-0, catalog-0, controller-0 and so on."""
+
+    def __init__(self, folder, program=BIN / "shellcube"):
+        self.folder = Path(folder)
+        self.program = program
+        self._members = {}
+
+    def command(self, name, *arguments):
+        """The command line of, say, ("node drain", "node-3")."""
+        words = [self.program, *name.split(), "--cluster", self.folder, *arguments]
+        return list(map(str, words))
+
+    def run(self, name, *arguments, check=True, timeout=300, **options):
+        """Runs a command to its end, and returns the CompletedProcess with its output as text."""
+        done = subprocess.run(
+            self.command(name, *arguments),
+            capture_output=True,
+            text=True,
+            timeout=timeout,
+            **options,
+        )
+        assert not check or done.returncode == 0, f"{done.args}:\n{done.stdout}{done.stderr}"
+        return done
+
+    def refusal(self, name, *arguments, **options):
+        """Runs a command that must fail, and returns its message."""
+        done = self.run(name, *arguments, check=False, **options)
+        assert done.returncode > 0, f"{done.args} gave {done.returncode}:\n{done.stdout}"
+        return done.stderr
+
+    def spawn(self, name, *arguments):
+        """Starts a command in the background, and returns its Popen."""
+        command = self.command(name, *arguments)
+        return subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True)
+
+    def up(self, *options):
+        """Starts whichever members are not running."""
+        self.run("up", *options)
+        self.status()
+
+    def down(self):
+        self.run("down")
+
+    def start(self, *names):
+        """Starts only these members, and waits for them to serve."""
+        self.run("start", "--name", *names)
+        self.status()
+
+    def status(self):
+        report = json.loads(self.run("status", "--json").stdout)
+        self._members = {member["name"]: member for role in ROLES for member in report[role]}
+        return report
+
+    def wait_until_healthy(self, timeout=120):
+        """Waits until every member is up and everything has three copies."""
+        try:
+            wait_until(lambda: self.status()["healthy"], timeout)
+        except AssertionError:
+            raise AssertionError(f"not healthy: {self.status()['problems']}") from None
+
+    def create(self, schema):
+        """Declares a table from a file's Path, or from TOML text."""
+        if isinstance(schema, str):
+            path = self.folder / "schema.toml"
+            path.write_text(schema)
+            schema = path
+        self.run("create", schema)
+
+    def load(self, table, batch, *files):
+        """Loads a batch, and returns its epoch."""
+        printed = self.run("load", "--table", table, "--batch", batch, *files).stdout
+        return int(printed.lower().partition("epoch")[2].split()[0].strip(".,:"))
+
+    def url(self, gateway=0):
+        return self._members[f"gateway-{gateway}"]["url"]
+
+    def connect(self, gateway=0, **options):
+        """A psycopg connection as the administrator, in autocommit mode unless told otherwise."""
+        return psycopg.connect(self.url(gateway), **{"autocommit": True, **options})
+
+    def query(self, sql, parameters=None, gateway=0):
+        """All the rows of one statement, on a new connection."""
+        with self.connect(gateway) as connection:
+            return connection.execute(sql, parameters).fetchall()
+
+    def member(self, name):
+        """Its entry in the last status."""
+        return self._members[name]
+
+    def pid(self, name):
+        pid = self.member(name)["pid"]
+        assert pid, f"{name} is not running"
+        return pid
+
+    def kill(self, *names):
+        """Kills them at once, as in a crash, and waits until they are gone."""
+        pids = [self.pid(name) for name in names]
+        for name, pid in zip(names, pids, strict=True):
+            os.kill(pid, signal.SIGKILL)
+            self.member(name)["pid"] = None
+        wait_until(lambda: all(map(has_ended, pids)))
+
+    def pause(self, *names):
+        for name in names:
+            os.kill(self.pid(name), signal.SIGSTOP)
+
+    def resume(self, *names):
+        for name in names:
+            os.kill(self.pid(name), signal.SIGCONT)
+
+    def restart(self, *names):
+        self.kill(*names)
+        self.start(*names)
+
+    def paths(self, name):
+        """A node's disks, or another member's folder."""
+        member = self.member(name)
+        return [Path(place["path"]) for place in member.get("disks", [member])]
+
+    def wipe(self, *names):
+        for name in names:
+            for path in self.paths(name):
+                shutil.rmtree(path)
+
+    def log(self, name):
+        return (self.folder / "logs" / f"{name}.log").read_text(errors="replace")
