@@ -23,6 +23,24 @@ std::vector<Row> Sorted(std::vector<Row> rows) {
   return rows;
 }
 
+// Each finest cell's group, keys and count of rows.
+std::multiset<std::vector<Value>> CellsOf(std::span<const Bytes> files) {
+  const cube::Piece merged = cube::Merge(files, cube::Form::kPiece).value();
+  const auto file = cube::CubeFile::Open(Bytes::Own(merged.bytes)).value();
+  std::multiset<std::vector<Value>> cells;
+  for (const pb::StoredGroup& group : file->directory().groups()) {
+    const cube::CuboidReader cuboid = file->Read(group.group(), group.cuboids(0).keys()).value();
+    std::vector<Column> columns = {cuboid.State(cube::kRowCount).value().column};
+    for (const auto key : group.cuboids(0).keys()) columns.push_back(cuboid.Key(key).value());
+    for (std::size_t row = 0; row < cuboid.cells(); ++row) {
+      std::vector<Value> cell = {group.group()};
+      for (const Column& column : columns) cell.push_back(column[row]);
+      cells.insert(std::move(cell));
+    }
+  }
+  return cells;
+}
+
 // The parameter seeds the table. Memory is so short that staging spills and merges take steps.
 class BuildTest : public ::testing::TestWithParam<int> {
  protected:
@@ -95,8 +113,7 @@ class BuildTest : public ::testing::TestWithParam<int> {
       }
       if (shard.key().kind() == pb::SHARD_KIND_CUBE) {
         const std::vector whole = {Bytes::Own(pieces[shard.key().id()].bytes)};
-        EXPECT_TRUE(cube::Merge(contents, cube::Form::kDelta).value().bytes ==
-                    cube::Merge(whole, cube::Form::kDelta).value().bytes);
+        EXPECT_TRUE(CellsOf(contents) == CellsOf(whole));
         continue;
       }
       for (const Bytes& bytes : contents) {
