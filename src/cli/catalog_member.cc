@@ -158,6 +158,8 @@ void PromoteInBackground(const Config& config, const Member& self) {
 std::vector<std::string> EtcdArguments(const Config& config, const Member& self,
                                        const Entrance& entrance) {
   const net::Credentials files = config.CredentialsFor(net::Role::kCatalog);
+  const std::string trusted =
+      net::CredentialsIn(config.credentials_folder(), net::kControlAuthority).certificate;
   std::vector<std::string> arguments = {
       cluster::RuntimeFile("bin/etcd"), "--name=" + self.name,
       "--data-dir=" + DataOf(self).string(), "--listen-client-urls=https://" + self.ListenAddress(),
@@ -168,7 +170,7 @@ std::vector<std::string> EtcdArguments(const Config& config, const Member& self,
       "--initial-cluster=" + absl::StrJoin(entrance.peers, ","),
       std::format("--initial-cluster-state={}", entrance.first ? "new" : "existing"),
       "--initial-cluster-token=" + config.id,
-      std::format("--client-cert-allowed-hostname={}", net::kCatalogClientName),
+
       "--peer-cert-allowed-cn=catalog",
       // A peer is known by its role, whichever address it calls from.
       "--experimental-peer-skip-client-san-verification",
@@ -177,7 +179,7 @@ std::vector<std::string> EtcdArguments(const Config& config, const Member& self,
       "--snapshot-count=10000", "--logger=zap", "--log-level=warn"};
   for (const std::string_view side : {"--", "--peer-"}) {
     arguments.push_back(std::format("{}client-cert-auth", side));
-    arguments.push_back(std::format("{}trusted-ca-file={}", side, files.authority.string()));
+    arguments.push_back(std::format("{}trusted-ca-file={}", side, trusted));
     arguments.push_back(std::format("{}cert-file={}", side, files.certificate.string()));
     arguments.push_back(std::format("{}key-file={}", side, files.key.string()));
   }

@@ -8,6 +8,7 @@
 #include <openssl/x509v3.h>
 
 #include <format>
+#include <map>
 #include <memory>
 #include <set>
 
@@ -110,8 +111,8 @@ Result<Certificate> Sign(const std::string& subject, const Key& key, int days,
   return made;
 }
 
-Result<Identity> ReadOrMakeAuthority(const fs::path& folder) {
-  const Credentials files = CredentialsIn(folder, "authority");
+Result<Identity> ReadOrMakeAuthority(const fs::path& folder, std::string_view name) {
+  const Credentials files = CredentialsIn(folder, name);
   if (fs::exists(files.certificate)) {
     auto key = ReadPem<Key>(files.key, PEM_read_bio_PrivateKey);
     if (!key) key.error().remedy = "Run this where the cluster folder has the authority's key.";
@@ -119,7 +120,7 @@ Result<Identity> ReadOrMakeAuthority(const fs::path& folder) {
     return Identity{.certificate = std::move(certificate), .key = SC_TRY(std::move(key))};
   }
   Key key = SC_TRY(ReadOrMakeKey(files.key));
-  Certificate certificate = SC_TRY(Sign("authority", key, kAuthorityDays,
+  Certificate certificate = SC_TRY(Sign(std::string(name), key, kAuthorityDays,
                                         {{NID_basic_constraints, "critical,CA:TRUE,pathlen:0"},
                                          {NID_key_usage, "critical,keyCertSign,cRLSign"},
                                          {NID_subject_key_identifier, "hash"}},
@@ -144,7 +145,7 @@ Status Issue(const fs::path& folder, const std::string& subject,
   // Members tell each other by role. Only etcd's and PostgreSQL's clients check a host's name.
   std::set<std::string> names;
   if (subject == "catalog" || subject == kSqlSubject) names.insert(hosts.begin(), hosts.end());
-  if (subject != "node" && subject != kSqlSubject) names.emplace(kCatalogClientName);
+
   const Credentials files = CredentialsIn(folder, subject);
   const Key key = SC_TRY(ReadOrMakeKey(files.key));
   const std::vector<Extension> extensions = {
@@ -167,11 +168,17 @@ Credentials CredentialsIn(const fs::path& folder, std::string_view subject) {
 
 Status IssueCertificates(const fs::path& folder, const std::vector<std::string>& hosts) {
   SC_TRY(MakeFolder(folder));
-  const Identity authority = SC_TRY(ReadOrMakeAuthority(folder));
-  for (const char* subject : {"admin", "node", "gateway", "controller", "catalog", "sql"}) {
-    SC_TRY(Issue(folder, subject, hosts, authority));
+  const std::map<std::string_view, std::vector<std::string>> subjects = {
+      {kControlAuthority, {"admin", "gateway", "controller", "catalog"}},
+      {"data-authority", {"node", std::string(kSqlSubject)}}};
+  std::string trusted;
+  for (const auto& [name, signed_by_it] : subjects) {
+    const Identity authority = SC_TRY(ReadOrMakeAuthority(folder, name));
+    for (const std::string& subject : signed_by_it)
+      SC_TRY(Issue(folder, subject, hosts, authority));
+    trusted += SC_TRY(ReadFile(CredentialsIn(folder, name).certificate));
   }
-  return {};
+  return ReplaceFile(CredentialsIn(folder, {}).authority, trusted, 0644);
 }
 
 Result<std::chrono::days> DaysLeft(const fs::path& certificate) {

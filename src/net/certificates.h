@@ -1,4 +1,4 @@
-// A cluster's certificate authority, and the certificates that it issues to each role.
+// A cluster's certificate authorities, and the certificates that they issue to each role.
 #pragma once
 
 #include <chrono>
@@ -13,8 +13,9 @@
 
 namespace shellcube::net {
 
-// etcd admits only clients whose certificate carries this name.
-inline constexpr std::string_view kCatalogClientName = "catalog-client.shellcube.invalid";
+// etcd can't tell roles apart, so there are two authorities. It trusts only this one, which signs
+// for the roles that use the catalog. Everything else trusts authority.crt, which lists both.
+inline constexpr std::string_view kControlAuthority = "control-authority";
 
 // The subject of PostgreSQL's server certificate. It is no member's role, and opens no door.
 inline constexpr std::string_view kSqlSubject = "sql";
@@ -23,7 +24,7 @@ inline constexpr std::string_view kSqlSubject = "sql";
 Credentials CredentialsIn(const std::filesystem::path& folder, std::string_view subject);
 
 // Gives every subject a certificate, valid for two years, for `hosts` and the loopback addresses.
-// The authority and any keys that `folder` already has are kept, so calling it again renews the
+// The authorities and any keys that `folder` already has are kept, so calling it again renews the
 // certificates under running members.
 Status IssueCertificates(const std::filesystem::path& folder,
                          const std::vector<std::string>& hosts = {});
