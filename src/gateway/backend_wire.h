@@ -30,7 +30,7 @@ struct FrameHeader {
 inline std::string EncodeFrame(const google::protobuf::MessageLite& message,
                                std::size_t attachment_bytes = 0) {
   std::string frame(sizeof(FrameHeader), '\0');
-  message.AppendToString(&frame);
+  SC_CHECK(message.AppendToString(&frame));
   const FrameHeader header{
       .message_bytes = static_cast<std::uint32_t>(frame.size() - sizeof(FrameHeader)),
       .attachment_bytes = attachment_bytes};

@@ -1,0 +1,127 @@
+#include "gateway/backend_session.h"
+
+#include <poll.h>
+#include <spdlog/spdlog.h>
+#include <sys/eventfd.h>
+#include <sys/socket.h>
+
+#include <algorithm>
+#include <array>
+#include <cerrno>
+
+namespace shellcube::gateway {
+
+BackendSession::BackendSession(Coordinator& coordinator, int socket)
+    : coordinator_(coordinator),
+      socket_(socket),
+      alarm_(std::make_shared<Descriptor>(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK))),
+      closed_(alarm_->get() < 0) {}
+
+void BackendSession::Serve() {
+  while (!closed_) {
+    if (requests_.empty()) {
+      Receive();
+      continue;
+    }
+    pb::BackendRequest request = std::move(requests_.front());
+    requests_.pop_front();
+    Handle(request);
+  }
+}
+
+std::function<void()> BackendSession::Waker() const {
+  return [alarm = alarm_] { eventfd_write(alarm->get(), 1); };
+}
+
+Status BackendSession::Wait(Clock::time_point deadline) {
+  if (closed_ || std::ranges::any_of(requests_, &pb::BackendRequest::has_cancel)) {
+    return Fail(code::kCancelled, "the query was cancelled");
+  }
+  const auto left = std::chrono::ceil<std::chrono::milliseconds>(deadline - Clock::now());
+  const auto timeout_ms = static_cast<int>(std::clamp<std::int64_t>(left.count(), 0, 1'000'000));
+  std::array<pollfd, 2> watched = {{{socket_, POLLIN, 0}, {alarm_->get(), POLLIN, 0}}};
+  poll(watched.data(), watched.size(), deadline == Clock::time_point::max() ? -1 : timeout_ms);
+  if (watched[0].revents != 0) Receive();
+  if (eventfd_t count = 0; watched[1].revents != 0) eventfd_read(alarm_->get(), &count);
+  return {};
+}
+
+void BackendSession::Receive() {
+  const std::span<char> space = reader_.Space();
+  const ssize_t bytes = recv(socket_, space.data(), space.size(), 0);
+  if (bytes <= 0) {
+    closed_ = bytes == 0 || errno != EINTR;
+    return;
+  }
+  reader_.Filled(bytes);
+  while (true) {
+    const auto frame = reader_.Next();
+    if (frame && !*frame) return;
+    if (frame && requests_.emplace_back().ParseFromString((*frame)->message)) continue;
+    spdlog::error("dropping a backend: {}", frame ? "malformed request" : frame.error().Text());
+    closed_ = true;
+    return;
+  }
+}
+
+void BackendSession::Handle(pb::BackendRequest& request) {
+  if (request.has_cancel()) return;
+  if (request.has_release()) {
+    const auto pin = pins_.find(request.release().version());
+    if (pin != pins_.end() && --pin->second.count == 0) pins_.erase(pin);
+    return;
+  }
+  pb::BackendReply reply;
+  const Result<Bytes> attachment = Answer(request, reply);
+  if (attachment) return Send(reply, attachment->view);
+  pb::Failure& failure = *reply.mutable_failure();
+  failure.set_sqlstate(attachment.error().sqlstate);
+  failure.set_cause(attachment.error().cause);
+  failure.set_remedy(attachment.error().remedy);
+  Send(reply, {});
+}
+
+Result<Bytes> BackendSession::Answer(pb::BackendRequest& request, pb::BackendReply& reply) {
+  switch (request.kind_case()) {
+    case pb::BackendRequest::kPin: {
+      const ViewPtr view = SC_TRY(coordinator_.Pin(*this));
+      const std::uint64_t version = view->state().version();
+      Pin& pin = pins_[version];
+      pin = {.view = view, .count = pin.count + 1};
+      *reply.mutable_pin() = view->Describe(version != request.pin().known_version());
+      return Bytes();
+    }
+    case pb::BackendRequest::kRun: {
+      const auto pin = pins_.find(request.run().version());
+      if (pin == pins_.end()) return Fail(code::kProtocol, "the query's version is not pinned");
+      return coordinator_.Run(pin->second.view, std::move(*request.mutable_run()), *this,
+                              *reply.mutable_run());
+    }
+    case pb::BackendRequest::kDescribe:
+      *reply.mutable_describe() =
+          SC_TRY(coordinator_.Describe(request.describe().subject(), *this));
+      return Bytes();
+    default:
+      return Fail(code::kProtocol, "the coordinator doesn't know the request");
+  }
+}
+
+void BackendSession::Send(const pb::BackendReply& reply, std::string_view attachment) {
+  const std::string head = EncodeFrame(reply, attachment.size());
+  std::array<std::string_view, 2> left = {head, attachment};
+  while (!closed_ && !(left[0].empty() && left[1].empty())) {
+    std::array<iovec, 2> pieces{};
+    std::ranges::transform(left, pieces.begin(), [](std::string_view piece) {
+      return iovec{const_cast<char*>(piece.data()), piece.size()};  // NOLINT(*-const-cast)
+    });
+    const msghdr message{.msg_iov = pieces.data(), .msg_iovlen = pieces.size()};
+    const ssize_t result = sendmsg(socket_, &message, MSG_NOSIGNAL);
+    closed_ = result < 0 && errno != EINTR;
+    const std::size_t sent = std::max<ssize_t>(result, 0);
+    const std::size_t of_head = std::min(sent, left[0].size());
+    left[0].remove_prefix(of_head);
+    left[1].remove_prefix(sent - of_head);
+  }
+}
+
+}  // namespace shellcube::gateway

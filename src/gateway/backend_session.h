@@ -1,0 +1,46 @@
+// One PostgreSQL backend's conversation with the coordinator (proto/gateway.proto).
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <deque>
+
+#include "base/file.h"
+#include "gateway/backend_wire.h"
+#include "gateway/coordinator.h"
+
+namespace shellcube::gateway {
+
+// Thread-safety: one thread.
+class BackendSession final : public Waiter {
+ public:
+  // Requires: `socket` blocks, and outlives the session.
+  BackendSession(Coordinator& coordinator, int socket);
+
+  // Returns when the socket closes.
+  void Serve();
+
+  [[nodiscard]] std::function<void()> Waker() const override;
+  Status Wait(Clock::time_point deadline) override;
+
+ private:
+  struct Pin {
+    ViewPtr view;
+    int count = 0;
+  };
+
+  void Receive();
+  void Handle(pb::BackendRequest& request);
+  Result<Bytes> Answer(pb::BackendRequest& request, pb::BackendReply& reply);
+  void Send(const pb::BackendReply& reply, std::string_view attachment);
+
+  Coordinator& coordinator_;
+  const int socket_;
+  const std::shared_ptr<const Descriptor> alarm_;
+  FrameReader reader_;
+  std::deque<pb::BackendRequest> requests_;
+  absl::flat_hash_map<std::uint64_t, Pin> pins_;
+  bool closed_ = false;
+};
+
+}  // namespace shellcube::gateway

@@ -1,0 +1,240 @@
+#include "gateway/coordinator.h"
+
+#include <algorithm>
+#include <format>
+
+#include "cluster/metrics.h"
+#include "cube/route.h"
+#include "query/finish.h"
+#include "query/lower.h"
+
+namespace shellcube::gateway {
+namespace {
+
+using namespace std::chrono_literals;
+
+// How long a query waits for data that no node can give.
+constexpr auto kPatience = 10s;
+constexpr auto kFirstPatience = 1s;  // Before it looks for the same facts elsewhere.
+constexpr auto kCubePatience = 50ms;
+
+constexpr std::size_t kMaxRunningScans = 256;
+constexpr auto kAdmissionPatience = 60s;
+
+// With no more scans than this, cores are idle, so latency matters more than CPU.
+constexpr std::size_t kFewScans = 2;
+
+constexpr std::uint64_t kMaxCacheBytes = std::uint64_t{1} << 30;
+
+bool IsUnavailable(const Result<cluster::Gathered>& gathered) {
+  return !gathered && gathered.error().Is(code::kUnavailable);
+}
+
+std::string DescribeParcel(const pb::State& state, const pb::Parcel& parcel) {
+  const std::string first = cluster::Describe(state, parcel.shards(0).key());
+  if (parcel.shards_size() == 1) return first;
+  return std::format("{} (with {} more on the same nodes)", first, parcel.shards_size() - 1);
+}
+
+void DescribeBatches(const pb::State& state, pb::DescribeReply& reply) {
+  for (const pb::Table& table : state.tables()) {
+    for (const pb::Batch& batch : table.batch_log()) {
+      pb::DescribeReply::Batch& row = *reply.add_batches();
+      row.set_table(table.schema().name());
+      row.set_name(batch.name());
+      row.set_epoch(batch.epoch());
+      row.set_rows(batch.rows());
+      row.set_committed_unix_ms(batch.committed_unix_s() * 1000);
+      row.set_retracted(batch.retracted_epoch() != 0);
+    }
+  }
+}
+
+}  // namespace
+
+struct Coordinator::Query {
+  ViewPtr view;
+  const TableView* table;
+  Waiter& waiter;
+  pb::RunReply& reply;
+  QueryLog::Entry& entry;
+};
+
+Coordinator::Coordinator(cluster::Cluster& cluster, const Options& options)
+    : views_(cluster, options.dictionary_folder, options.tree_from_nodes, kPatience),
+      dispatcher_(cluster.network(), options.memory_bytes / 4 * 3),
+      admission_(kMaxRunningScans, kAdmissionPatience),
+      cache_(std::min(kMaxCacheBytes, options.memory_bytes / 8)) {
+  metrics::BeforeScrape([this] {
+    const auto set = [](const char* name, const char* help, std::size_t value) {
+      metrics::Gauge(name, help).Set(static_cast<double>(value));
+    };
+    set("queries_scanning", "Queries admitted to the nodes", admission_.running());
+    set("queries_waiting", "Queries waiting to be admitted", admission_.waiting());
+    set("result_cache_bytes", "Memory held by the result cache", cache_.bytes());
+    set("silent_nodes", "Nodes that queries are avoiding", dispatcher_.SilentNodes().size());
+  });
+}
+
+Result<ViewPtr> Coordinator::Pin(Waiter& waiter) {
+  const auto slot = std::make_shared<Waiter::Slot<ViewPtr>>(waiter);
+  views_.Acquire([slot](Result<ViewPtr> view) { slot->Fill(std::move(view)); });
+  return waiter.Take(*slot);
+}
+
+Result<Bytes> Coordinator::Run(const ViewPtr& view, pb::RunRequest request, Waiter& waiter,
+                               pb::RunReply& reply) {
+  const std::uint64_t epoch = view->state().epoch();
+  const TableView* table = view->FindTable(request.table());
+  if (table == nullptr) {
+    return Fail(code::kNotFound, std::format("the table does not exist at epoch {}", epoch));
+  }
+  QueryLog::Entry entry(log_, request.backend_pid(), table->table->schema().name(), epoch);
+  Query query{.view = view, .table = table, .waiter = waiter, .reply = reply, .entry = entry};
+  if (request.plan_only()) return Compute(query, request);
+
+  Result<Bytes> answer;
+  if (request.use_result_cache()) {
+    // Every layout of an epoch gives the same answer.
+    request.clear_version();
+    request.clear_backend_pid();
+    reply.set_path(pb::QUERY_PATH_RESULT_CACHE);
+    answer = cache_.Get(epoch, request.SerializeAsString(), waiter,
+                        [&] { return Compute(query, request); });
+  } else {
+    answer = Compute(query, request);
+  }
+  entry.Record(reply, answer.transform([](const Bytes&) {}));
+  return answer;
+}
+
+Result<Bytes> Coordinator::Compute(Query& query, pb::RunRequest& request) {
+  pb::RunReply& reply = query.reply;
+  const query::Lowered lowered = SC_TRY(query::Lower(std::move(*request.mutable_cuboid())));
+  const auto route =
+      request.avoid_cubes() ? std::nullopt : cube::Route(*query.table->table, lowered.cuboid);
+  reply.set_path(route ? pb::QUERY_PATH_CUBE : pb::QUERY_PATH_ASSEMBLY);
+  reply.set_shards(route ? 1 : query.table->slices.shards);
+  if (request.plan_only()) return Bytes();
+
+  cluster::Errand errand{.cuboid = Bytes::Own(lowered.cuboid.SerializeAsString())};
+  if (lowered.cuboid.has_row_limit()) errand.enough_rows = lowered.cuboid.row_limit();
+  reply.set_plan_us(query.entry.Enter("gathering"));
+  Result<cluster::Gathered> gathered;
+  if (route) {
+    const Source& fragment = query.table->cubes.at(route->fragment);
+    cluster::Errand from_cube = errand;
+    from_cube.routes = fragment.flat;
+    from_cube.patience = kCubePatience;
+    from_cube.request.set_cube_group(route->group);
+    gathered = Gather(query, fragment, std::move(from_cube));
+  }
+  if (!route || IsUnavailable(gathered)) gathered = Assemble(query, std::move(errand));
+  reply.set_gather_us(query.entry.Enter("merging"));
+  if (!gathered) return std::unexpected(gathered.error());
+
+  *reply.mutable_work() = gathered->work;
+  query::Partial merged = SC_TRY(gathered->Merge(lowered.cuboid));
+  Bytes answer = Bytes::Own(query::Encode(SC_TRY(query::Finish(lowered, std::move(merged)))));
+  reply.set_finish_us(query.entry.Enter("replying"));
+  return answer;
+}
+
+Result<cluster::Gathered> Coordinator::Assemble(Query& query, cluster::Errand errand) {
+  query.reply.set_path(pb::QUERY_PATH_ASSEMBLY);
+  query.reply.set_shards(query.table->slices.shards);
+  query.entry.Enter("waiting for admission");
+  const Admission::Place place = SC_TRY(admission_.Enter(query.waiter));
+  query.reply.set_admission_us(query.entry.Enter("gathering"));
+  errand.request.set_spread(admission_.running() <= kFewScans);
+  errand.patience = kFirstPatience;
+
+  if (query.table->slices.tree) {
+    errand.routes = query.table->slices.tree;
+    auto gathered = Gather(query, query.table->slices, errand);
+    if (!IsUnavailable(gathered)) return gathered;
+  }
+  // Only a flat gather knows which slices are missing.
+  while (true) {
+    errand.routes = query.table->slices.flat;
+    auto gathered = Gather(query, query.table->slices, errand);
+    if (!IsUnavailable(gathered)) return gathered;
+    if (!MoveToNewerLayout(query) && errand.patience != kFirstPatience) return gathered;
+    errand.patience = kPatience - kFirstPatience;
+    query.entry.Enter("waiting for a replica");
+  }
+}
+
+Result<cluster::Gathered> Coordinator::Gather(Query& query, const Source& source,
+                                              cluster::Errand errand) {
+  // The errand may be remembered by the network for longer than its version should stay pinned.
+  errand.on_unprepared = [weak = std::weak_ptr(query.view)](NodeId node) {
+    if (const ViewPtr view = weak.lock()) view->Remind(node);
+  };
+  if (errand.routes == source.flat) {
+    errand.describe = [weak = std::weak_ptr(query.view), &source](std::uint32_t part) {
+      const ViewPtr view = weak.lock();
+      return view ? DescribeParcel(view->state(), source.parcels[part].parcel) : "";
+    };
+  }
+  const auto slot = std::make_shared<Waiter::Slot<cluster::Gathered>>(query.waiter);
+  const auto cancel = dispatcher_.Start(std::move(errand),
+                                        [slot](auto gathered) { slot->Fill(std::move(gathered)); });
+  auto gathered = query.waiter.Take(*slot);
+  if (!gathered) cancel();
+  return gathered;
+}
+
+// Repair or a move may have put the epoch's facts on other nodes since it was pinned.
+bool Coordinator::MoveToNewerLayout(Query& query) {
+  ViewPtr newest = views_.Current();
+  const TableView* table = newest->FindTable(query.table->table->id());
+  if (table == nullptr || newest == query.view ||
+      newest->state().epoch() != query.view->state().epoch()) {
+    return false;
+  }
+  query.view = std::move(newest);
+  query.table = table;
+  return true;
+}
+
+Result<pb::DescribeReply> Coordinator::Describe(pb::DescribeRequest::Subject subject,
+                                                Waiter& waiter) {
+  pb::DescribeReply reply;
+  if (subject == pb::DescribeRequest::QUERIES) {
+    log_.Describe(reply);
+    return reply;
+  }
+  const ViewPtr view = SC_TRY(Pin(waiter));
+  if (subject == pb::DescribeRequest::NODES) DescribeNodes(view->state(), reply);
+  if (subject == pb::DescribeRequest::BATCHES) DescribeBatches(view->state(), reply);
+  return reply;
+}
+
+void Coordinator::DescribeNodes(const pb::State& state, pb::DescribeReply& reply) const {
+  absl::flat_hash_map<std::uint32_t, pb::DescribeReply::Node> totals;
+  for (const pb::Table& table : state.tables()) {
+    for (const pb::Shard& shard : table.shards()) {
+      for (const std::uint32_t home : shard.homes()) {
+        totals[home].set_shards(totals[home].shards() + 1);
+      }
+      for (const pb::File& file : shard.files()) {
+        for (const auto id : file.holders())
+          totals[id].set_bytes(totals[id].bytes() + file.bytes());
+      }
+    }
+  }
+  const std::vector<NodeId> silent = dispatcher_.SilentNodes();
+  for (const pb::Node& node : state.nodes()) {
+    const NodeId id{node.id()};
+    pb::DescribeReply::Node& row = *reply.add_nodes() = totals[node.id()];
+    row.set_name(node.name());
+    row.set_address(node.address());
+    row.set_state(std::ranges::contains(state.ring(), node.id()) ? "up" : "down");
+    if (node.draining()) row.set_state("draining");
+    if (std::ranges::contains(silent, id)) row.set_state("down");
+    row.set_requests_in_flight(dispatcher_.ParcelsInFlight(id));
+  }
+}
+
+}  // namespace shellcube::gateway

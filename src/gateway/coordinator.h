@@ -1,0 +1,54 @@
+// Answers a backend's requests: see docs/queries.md.
+#pragma once
+
+#include <chrono>
+#include <filesystem>
+
+#include "cluster/cluster.h"
+#include "cluster/gather/dispatcher.h"
+#include "gateway/admission.h"
+#include "gateway/query_log.h"
+#include "gateway/result_cache.h"
+#include "gateway/view_keeper.h"
+#include "proto/gateway.pb.h"
+
+namespace shellcube::gateway {
+
+// Methods block the calling thread, which also does the query's merging. Thread-safety: any thread
+// but a network thread.
+class Coordinator {
+ public:
+  struct Options {
+    std::filesystem::path dictionary_folder;
+    std::uint64_t memory_bytes = 0;
+    std::size_t tree_from_nodes = 48;
+  };
+
+  // Requires: the cluster's network stops before this goes.
+  Coordinator(cluster::Cluster& cluster, const Options& options);
+
+  Result<ViewPtr> Pin(Waiter& waiter);
+
+  // Gives the encoded answer, and describes in `reply` how it was found.
+  Result<Bytes> Run(const ViewPtr& view, pb::RunRequest request, Waiter& waiter,
+                    pb::RunReply& reply);
+
+  Result<pb::DescribeReply> Describe(pb::DescribeRequest::Subject subject, Waiter& waiter);
+
+ private:
+  struct Query;
+
+  Result<Bytes> Compute(Query& query, pb::RunRequest& request);
+  Result<cluster::Gathered> Assemble(Query& query, cluster::Errand errand);
+  Result<cluster::Gathered> Gather(Query& query, const Source& source, cluster::Errand errand);
+  bool MoveToNewerLayout(Query& query);
+  void DescribeNodes(const pb::State& state, pb::DescribeReply& reply) const;
+
+  ViewKeeper views_;
+  cluster::Dispatcher dispatcher_;
+  Admission admission_;
+  ResultCache cache_;
+  QueryLog log_;
+};
+
+}  // namespace shellcube::gateway

@@ -1,0 +1,78 @@
+#include "gateway/dictionary_images.h"
+
+#include <algorithm>
+#include <format>
+#include <fstream>
+
+#include "base/file.h"
+#include "base/file_digest.h"
+#include "base/parallel.h"
+#include "base/random_id.h"
+#include "cluster/files.h"
+#include "cluster/snapshot.h"
+#include "schema/dictionary.h"
+
+namespace shellcube::gateway {
+namespace {
+
+constexpr std::size_t kFetchThreads = 8;
+
+// Not synced, since no image outlives the process. PostgreSQL may run as another user.
+Status WriteReadable(const std::filesystem::path& path, std::string_view bytes) {
+  using std::filesystem::perms;
+  std::ofstream file(path, std::ios::binary);
+  file << bytes;
+  file.close();
+  if (!file) return FailFromErrno("write", path);
+  std::error_code ignored;  // The backend's error would name the file.
+  permissions(path, perms::owner_read | perms::group_read | perms::others_read, ignored);
+  return {};
+}
+
+}  // namespace
+
+DictionaryImage::~DictionaryImage() {
+  std::error_code ignored;
+  remove(path, ignored);
+}
+
+DictionaryImages::DictionaryImages(net::Network& network, const std::filesystem::path& folder)
+    : network_(network), folder_(absolute(folder)) {
+  std::error_code ignored;
+  remove_all(folder_, ignored);
+}
+
+Result<DictionaryImagePtr> DictionaryImages::Make(const pb::State& state, const pb::Table& table,
+                                                  const DictionaryImagePtr& earlier) {
+  const pb::Shard* found = cluster::FindShard(table, pb::SHARD_KIND_DICTIONARY, 0);
+  const pb::Shard& shard = found != nullptr ? *found : pb::Shard::default_instance();
+  auto image = std::make_shared<DictionaryImage>();
+  for (const pb::File& file : shard.files()) image->sources.push_back(DigestOf(file));
+  if (earlier && earlier->sources == image->sources) return earlier;
+
+  absl::flat_hash_map<Digest, Bytes> held;
+  for (std::size_t i = 0; earlier && i < earlier->sources.size(); ++i) {
+    held.emplace(earlier->sources[i], earlier->deltas[i]);
+  }
+  cluster::Files files(network_, state.nodes());
+  image->deltas.resize(image->sources.size());
+  SC_TRY(ParallelFor(image->sources.size(), kFetchThreads, [&](std::size_t i) -> Status {
+    const auto same = held.find(image->sources[i]);
+    auto delta = same != held.end() ? same->second : files.Get(shard.files(static_cast<int>(i)));
+    if (!delta) {
+      return Fail(code::kUnavailable,
+                  std::format("{} is unreachable: {}", cluster::Describe(state, shard.key()),
+                              delta.error().cause),
+                  "Run 'shellcube status' to see which nodes are down, and start them.");
+    }
+    image->deltas[i] = *std::move(delta);
+    return {};
+  }));
+
+  SC_TRY(MakeFolder(folder_, 0755));
+  image->path = folder_ / std::format("table-{}-{:016x}", table.id(), RandomId());
+  SC_TRY(WriteReadable(image->path, SC_TRY(schema::BuildImage(image->deltas))));
+  return image;
+}
+
+}  // namespace shellcube::gateway

@@ -1,0 +1,45 @@
+// shellcube-gateway: the coordinator, and the PostgreSQL server that it runs beside itself.
+#include <absl/cleanup/cleanup.h>
+#include <absl/strings/numbers.h>
+
+#include <algorithm>
+#include <cstdlib>
+
+#include "cluster/daemon.h"
+#include "gateway/backend_server.h"
+#include "gateway/coordinator.h"
+#include "gateway/postgres_server.h"
+
+namespace shellcube::gateway {
+namespace {
+
+Result<Coordinator::Options> OptionsFor(const cluster::Daemon& daemon) {
+  Coordinator::Options options{.dictionary_folder = "dictionaries",
+                               .memory_bytes = daemon.memory_bytes()};
+  const char* nodes = std::getenv("SHELLCUBE_TREE_FROM_NODES");  // NOLINT(concurrency-mt-unsafe)
+  if (nodes != nullptr && !absl::SimpleAtoi(nodes, &options.tree_from_nodes)) {
+    return Fail(code::kInvalid, "SHELLCUBE_TREE_FROM_NODES is not a number");
+  }
+  return options;
+}
+
+Status Serve(cluster::Daemon& daemon) {
+  const Coordinator::Options options = SC_TRY(OptionsFor(daemon));
+  const auto network =
+      SC_TRY(net::Network::Create(daemon.credentials(), std::clamp(daemon.threads() / 2, 1, 4)));
+  cluster::Cluster cluster(daemon.config(), *network);
+  Coordinator coordinator(cluster, options);
+  const absl::Cleanup stop_network = [&] { network->Stop(); };
+  const auto backends =
+      SC_TRY(BackendServer::Start(coordinator, std::string(cluster::kCoordinatorSocket)));
+  const auto postgres = SC_TRY(Postgres::Start(daemon, cluster));
+  return daemon.WaitForStop([&] { return postgres->Health(); });
+}
+
+}  // namespace
+}  // namespace shellcube::gateway
+
+int main(int argc, char** argv) {
+  return shellcube::cluster::RunDaemon(argc, argv, shellcube::net::Role::kGateway,
+                                       shellcube::gateway::Serve);
+}

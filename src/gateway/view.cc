@@ -1,0 +1,123 @@
+#include "gateway/view.h"
+
+#include <absl/container/flat_hash_set.h>
+
+#include <algorithm>
+
+#include "proto/node.pb.h"
+
+namespace shellcube::gateway {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr auto kPrepareTimeout = 10s;
+constexpr auto kBetweenReminders = 100ms;
+
+Source MakeSource(const pb::State& state, std::span<const pb::Shard* const> shards) {
+  Source source{.parcels = cluster::MakeParcels(state, shards)};
+  for (const auto& placed : source.parcels) source.shards += placed.parcel.shards_size();
+  source.flat = std::make_shared<cluster::Routes>(cluster::FlatRoutes(state, source.parcels));
+  return source;
+}
+
+TableView MakeTableView(const pb::State& state, const pb::Table& table,
+                        std::size_t tree_from_nodes) {
+  TableView view{.table = &table};
+  std::vector<const pb::Shard*> slices;
+  for (const pb::Shard& shard : table.shards()) {
+    if (shard.key().kind() == pb::SHARD_KIND_SLICE) slices.push_back(&shard);
+    if (shard.key().kind() == pb::SHARD_KIND_CUBE) {
+      view.cubes.emplace(shard.key().id(), MakeSource(state, std::array{&shard}));
+    }
+  }
+  view.slices = MakeSource(state, slices);
+  if (std::min(view.slices.parcels.size(), view.slices.flat->addresses.size()) >= tree_from_nodes) {
+    view.slices.tree =
+        std::make_shared<cluster::Routes>(cluster::TreeRoutes(state, view.slices.parcels));
+  }
+  return view;
+}
+
+}  // namespace
+
+Result<ViewPtr> View::Make(cluster::SnapshotPtr snapshot, const View* earlier,
+                           net::Network& network, DictionaryImages& images,
+                           std::size_t tree_from_nodes) {
+  const auto view = std::make_shared<View>(std::move(snapshot), network);
+  for (const pb::Table& table : view->state().tables()) {
+    view->tables_.emplace(table.id(), MakeTableView(view->state(), table, tree_from_nodes));
+  }
+  const auto index = [&](const Source& source) {
+    for (const cluster::PlacedParcel& parcel : source.parcels) {
+      for (const NodeId node : parcel.holders) view->held_[node].push_back(&parcel);
+    }
+  };
+  for (auto& [id, table] : view->tables_) {
+    index(table.slices);
+    for (const auto& [fragment, cube] : table.cubes) index(cube);
+    const TableView* before = earlier != nullptr ? earlier->FindTable(id) : nullptr;
+    table.dictionary = SC_TRY(
+        images.Make(view->state(), *table.table, before != nullptr ? before->dictionary : nullptr));
+  }
+  view->Announce(earlier);
+  return view;
+}
+
+const TableView* View::FindTable(std::uint32_t id) const {
+  const auto found = tables_.find(id);
+  return found == tables_.end() ? nullptr : &found->second;
+}
+
+pb::PinReply View::Describe(bool with_tables) const {
+  pb::PinReply reply;
+  reply.set_version(state().version());
+  reply.set_epoch(state().epoch());
+  if (!with_tables) return reply;
+  for (const pb::Table& table : state().tables()) {
+    const TableView& view = tables_.at(table.id());
+    pb::PinnedTable& pinned = *reply.add_tables();
+    pinned.set_id(table.id());
+    *pinned.mutable_schema() = table.schema();
+    *pinned.mutable_layout() = table.layout();
+    pinned.set_dictionary_path(view.dictionary->path.string());
+    for (const auto& parcel : view.slices.parcels) pinned.set_rows(pinned.rows() + parcel.rows);
+  }
+  return reply;
+}
+
+void View::Announce(const View* earlier) const {
+  for (const auto& [node, parcels] : held_) {
+    absl::flat_hash_set<Digest> known;
+    if (earlier != nullptr && earlier->held_.contains(node)) {
+      for (const auto* parcel : earlier->held_.at(node)) known.insert(parcel->digest);
+    }
+    Parcels news = parcels;
+    std::erase_if(news, [&](const auto* parcel) { return known.contains(parcel->digest); });
+    if (!news.empty()) Prepare(node, news);
+  }
+}
+
+void View::Remind(NodeId node) const {
+  const auto parcels = held_.find(node);
+  if (parcels == held_.end()) return;
+  {
+    const std::scoped_lock lock(mutex_);
+    const auto now = std::chrono::steady_clock::now();
+    if (now < next_reminder_[node]) return;
+    next_reminder_[node] = now + kBetweenReminders;
+  }
+  Prepare(node, parcels->second);
+}
+
+// Nobody waits for it: a node that misses it says so when it is asked.
+void View::Prepare(NodeId node, const Parcels& parcels) const {
+  const pb::Node* holder = cluster::FindNode(state(), node);
+  if (holder == nullptr) return;
+  pb::PrepareRequest request;
+  request.set_version(state().version());
+  for (const auto* placed : parcels) *request.add_parcels() = placed->parcel;
+  network_.Send<pb::Done>(holder->address(), request, {}, kPrepareTimeout, [](const auto&) {});
+}
+
+}  // namespace shellcube::gateway

@@ -1,0 +1,70 @@
+// One version of the cluster, with everything that its queries share worked out once.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <chrono>
+#include <memory>
+#include <mutex>
+#include <vector>
+
+#include "cluster/gather/routes.h"
+#include "cluster/snapshot.h"
+#include "gateway/dictionary_images.h"
+#include "proto/gateway.pb.h"
+
+namespace shellcube::gateway {
+
+// Some shards of a table, and the ways to ask for all of them.
+struct Source {
+  std::vector<cluster::PlacedParcel> parcels;
+  std::uint32_t shards = 0;
+  std::shared_ptr<const cluster::Routes> flat;  // A part for each parcel.
+  std::shared_ptr<const cluster::Routes> tree;  // Null while few nodes would be asked.
+};
+
+struct TableView {
+  const pb::Table* table = nullptr;
+  DictionaryImagePtr dictionary;
+  Source slices;
+  absl::flat_hash_map<std::uint32_t, Source> cubes;  // By fragment.
+};
+
+// It pins its version. Thread-safety: any thread.
+class View {
+ public:
+  // Blocks while it fetches dictionaries. A table gets a merge tree once it is spread over
+  // `tree_from_nodes`. The nodes are sent the parcels that they didn't have in `earlier`, if any.
+  static Result<std::shared_ptr<const View>> Make(cluster::SnapshotPtr snapshot,
+                                                  const View* earlier, net::Network& network,
+                                                  DictionaryImages& images,
+                                                  std::size_t tree_from_nodes);
+
+  View(cluster::SnapshotPtr snapshot, net::Network& network)
+      : snapshot_(std::move(snapshot)), network_(network) {}
+
+  [[nodiscard]] const pb::State& state() const { return snapshot_->state; }
+  [[nodiscard]] const TableView* FindTable(std::uint32_t id) const;
+  [[nodiscard]] pb::PinReply Describe(bool with_tables) const;
+
+  // Sends all its parcels to a node that has forgotten some, unless that was just done.
+  void Remind(NodeId node) const;
+
+ private:
+  using Parcels = std::vector<const cluster::PlacedParcel*>;
+
+  void Announce(const View* earlier) const;
+  void Prepare(NodeId node, const Parcels& parcels) const;
+
+  const cluster::SnapshotPtr snapshot_;
+  net::Network& network_;
+  absl::flat_hash_map<std::uint32_t, TableView> tables_;
+  absl::flat_hash_map<NodeId, Parcels> held_;
+
+  mutable std::mutex mutex_;
+  mutable absl::flat_hash_map<NodeId, std::chrono::steady_clock::time_point> next_reminder_;
+};
+
+using ViewPtr = std::shared_ptr<const View>;
+
+}  // namespace shellcube::gateway

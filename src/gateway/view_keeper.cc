@@ -1,0 +1,88 @@
+#include "gateway/view_keeper.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+namespace shellcube::gateway {
+namespace {
+
+constexpr std::chrono::milliseconds kLookEvery{250};
+
+}  // namespace
+
+ViewKeeper::ViewKeeper(cluster::Cluster& cluster, const std::filesystem::path& dictionary_folder,
+                       std::size_t tree_from_nodes, std::chrono::milliseconds patience)
+    : cluster_(cluster),
+      images_(cluster.network(), dictionary_folder),
+      tree_from_nodes_(tree_from_nodes) {
+  shared_->patience = patience;
+  thread_ = std::jthread([this](const std::stop_token& stop) { Keep(stop); });
+}
+
+void ViewKeeper::Acquire(Callback done) {
+  cluster_.Published([shared = shared_, done = std::move(done)](auto snapshot) mutable {
+    shared->OnPublished(std::move(snapshot), std::move(done));
+  });
+}
+
+// A later version than the one asked for will do, since it too came from Published.
+void ViewKeeper::Shared::OnPublished(Result<cluster::SnapshotPtr> snapshot, Callback done) {
+  if (!snapshot) return done(std::unexpected(snapshot.error()));
+  const std::uint64_t version = (*snapshot)->state.version();
+  std::unique_lock lock(mutex);
+  if (const ViewPtr view = current; view && view->state().version() >= version) {
+    lock.unlock();
+    return done(view);
+  }
+  if (!wanted || wanted->state.version() < version) wanted = *snapshot;
+  waiting.push_back({version, std::chrono::steady_clock::now() + patience, std::move(done)});
+  changed.notify_one();
+}
+
+ViewPtr ViewKeeper::Current() const {
+  const std::scoped_lock lock(shared_->mutex);
+  return shared_->current;
+}
+
+void ViewKeeper::Keep(const std::stop_token& stop) {
+  std::uint64_t failed_version = 0;
+  while (!stop.stop_requested()) {
+    Acquire([](const auto&) {});
+    std::unique_lock lock(shared_->mutex);
+    shared_->changed.wait_for(lock, stop, kLookEvery, [&] {
+      return shared_->wanted && shared_->wanted->state.version() != failed_version;
+    });
+    const cluster::SnapshotPtr wanted = shared_->wanted;
+    const ViewPtr earlier = shared_->current;
+    lock.unlock();
+    if (!wanted || stop.stop_requested()) continue;
+
+    const auto made =
+        View::Make(wanted, earlier.get(), cluster_.network(), images_, tree_from_nodes_);
+    const std::uint64_t version = wanted->state.version();
+    if (!made && std::exchange(failed_version, version) != version) {
+      spdlog::warn("can't serve version {} yet: {}", version, made.error().Text());
+    }
+    Settle(made);
+  }
+}
+
+void ViewKeeper::Settle(const Result<ViewPtr>& made) {
+  const auto now = std::chrono::steady_clock::now();
+  std::vector<Waiting> settled;
+  {
+    const std::scoped_lock lock(shared_->mutex);
+    const std::uint64_t version = made ? (*made)->state().version() : 0;
+    if (made) shared_->current = *made;
+    if (shared_->wanted->state.version() == version) shared_->wanted = nullptr;
+    const auto ready = std::ranges::partition(shared_->waiting, [&](const Waiting& waiting) {
+      return made ? waiting.version > version : waiting.deadline > now;
+    });
+    std::ranges::move(ready, std::back_inserter(settled));
+    shared_->waiting.erase(ready.begin(), ready.end());
+  }
+  for (const Waiting& waiting : settled) waiting.done(made);
+}
+
+}  // namespace shellcube::gateway
