@@ -6,6 +6,7 @@
 #include <functional>
 #include <memory>
 #include <optional>
+#include <stop_token>
 #include <string>
 
 #include "base/error.h"
@@ -25,6 +26,10 @@ struct ChangeOptions {
   std::chrono::milliseconds patience = std::chrono::minutes(10);
   std::function<void(const std::string& reason)> on_wait;  // Told when a wait starts.
   std::optional<Transaction::Guard> fence;                 // A further condition of each commit.
+  std::stop_token stop;                                    // Ends the wait for the lock.
+  bool moves_files = false;  // Otherwise, files that the parent has keep their holders.
+  // Commits without the present witnesses. Safe only if a majority of them will never run again.
+  bool witnesses_are_lost = false;
 };
 
 enum class Effect : std::uint8_t {
@@ -62,7 +67,8 @@ class Change {
 
   // Checks that each file that `mutation` adds is still on three nodes, and mends any that isn't.
   // Then stores the state, commits it, and publishes it. Success is the acknowledgement.
-  // code::kConflict if the change has ended; code::kUnavailable leaves the outcome unknown.
+  // code::kConflict if the change has ended. After a failure it may or may not have committed, and
+  // Commit must not be called again.
   Result<SnapshotPtr> Commit(const Mutation& mutation);
 
  private:
@@ -73,5 +79,12 @@ class Change {
 
 // A whole change that writes no file of its own.
 Result<SnapshotPtr> CommitChange(Cluster& cluster, ChangeOptions options, const Mutation& mutation);
+
+struct StoredRoot;
+
+// Publishes the catalog's root, and says whether it is the witnesses' latest. If they have a later
+// one that the catalog has lost, it is put back there.
+Result<bool> Reconcile(Cluster& cluster, const StoredRoot& stored,
+                       std::chrono::milliseconds patience);
 
 }  // namespace shellcube::cluster

@@ -14,6 +14,9 @@
 
 namespace shellcube::cluster {
 
+class Snapshots;
+class WitnessClient;
+
 // Thread-safety: any thread, but only Published may be called on a network thread.
 class Cluster {
  public:
@@ -50,6 +53,10 @@ class Cluster {
 
   Catalog& catalog();
   net::Network& network();
+
+  // For changes.
+  Snapshots& snapshots();
+  WitnessClient& witnesses();
 
  private:
   class Impl;

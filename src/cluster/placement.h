@@ -5,6 +5,7 @@
 
 #include <cstdint>
 #include <span>
+#include <vector>
 
 #include "proto/state.pb.h"
 
@@ -33,5 +34,9 @@ void ArrangeRing(pb::State& state, std::span<const std::uint32_t> members);
 // Gives each shard three neighbours as homes, evenly, and so that few files must move. Returns
 // whether any changed.
 bool AssignHomes(pb::State& state);
+
+// Five witnesses, or three if fewer than five nodes are in service. Those that are still in the
+// ring stay, and the rest are taken from it, as far apart as can be.
+std::vector<std::uint32_t> ChooseWitnesses(const pb::State& state);
 
 }  // namespace shellcube::cluster

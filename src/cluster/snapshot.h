@@ -1,9 +1,14 @@
 // One committed version of the cluster.
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
+#include <cstdint>
 #include <memory>
+#include <ranges>
 #include <string>
 #include <string_view>
+#include <tuple>
 
 #include "base/ids.h"
 #include "proto/state.pb.h"
@@ -26,6 +31,28 @@ const pb::Table* FindTable(const pb::State& state, std::string_view name);
 pb::Table* FindTable(pb::State& state, TableId id);
 const pb::Shard* FindShard(const pb::Table& table, pb::ShardKind kind, std::uint32_t id);
 pb::Shard* FindShard(pb::State& state, const pb::ShardKey& key);
+
+using ShardId = std::tuple<std::uint32_t, int, std::uint32_t>;
+inline ShardId IdOf(const pb::ShardKey& key) { return {key.table(), key.kind(), key.id()}; }
+
+// For many look-ups. Valid until a shard is removed.
+template <class Shard>
+using ShardIndex = absl::flat_hash_map<ShardId, Shard*>;
+ShardIndex<const pb::Shard> IndexShards(const pb::State& state);
+ShardIndex<pb::Shard> IndexMutableShards(pb::State& state);
+
+// Every shard of every table.
+inline auto ShardsOf(const pb::State& state) {
+  return state.tables() | std::views::transform([](const pb::Table& table) -> const auto& {
+           return table.shards();
+         }) |
+         std::views::join;
+}
+inline auto MutableShardsOf(pb::State& state) {
+  return *state.mutable_tables() |
+         std::views::transform([](pb::Table& table) -> auto& { return *table.mutable_shards(); }) |
+         std::views::join;
+}
 
 // For messages, such as "slice 37 of table visits".
 std::string Describe(const pb::State& state, const pb::ShardKey& key);

@@ -1,0 +1,289 @@
+#include "cluster/change.h"
+
+#include <algorithm>
+#include <format>
+#include <map>
+#include <thread>
+#include <tuple>
+#include <utility>
+#include <vector>
+
+#include "base/parallel.h"
+#include "cluster/ask_all.h"
+#include "cluster/commit_rules.h"
+#include "cluster/files.h"
+#include "cluster/lease.h"
+#include "cluster/records.h"
+#include "cluster/snapshots.h"
+#include "cluster/waiting.h"
+#include "cluster/witness_client.h"
+
+namespace shellcube::cluster {
+namespace {
+
+using namespace std::chrono_literals;
+using Clock = std::chrono::steady_clock;
+
+constexpr auto kWitnessPatience = 5s;
+constexpr auto kProbeTimeout = 1s;
+constexpr std::size_t kCopyThreads = 64;
+constexpr auto kLockPollInterval = 100ms;
+// Losing a race to commit needn't mean asking every holder again, unless it took long.
+constexpr auto kConfirmationLife = 3s;
+
+std::unexpected<Error> Ended() {
+  return Fail(code::kConflict,
+              "the change has expired, since this process was paused or cut off from the catalog",
+              "Run the same command again.");
+}
+
+}  // namespace
+
+class Change::Impl {
+ public:
+  Impl(Cluster& cluster, ChangeOptions options) : cluster_(cluster), options_(std::move(options)) {}
+
+  Status Begin() {
+    change_.record.set_purpose(options_.purpose);
+    change_.record.set_table(std::to_underlying(options_.table));
+    change_.record.set_lock(options_.lock);
+    change_.record.set_lifetime_s(static_cast<std::uint32_t>(options_.lifetime.count()));
+    SC_TRY(Patiently([&] { return Stage(); }));
+    SC_TRY(AwaitLock());
+    return ReadBase();
+  }
+
+  Status Join(std::uint64_t id) {
+    const auto changes = SC_TRY(Patiently([&] { return ReadChanges(); }));
+    SC_TRY(ReadBase());
+    const auto found = std::ranges::find(changes, id - id_base_, &OpenChange::revision);
+    if (found == changes.end()) return Ended();
+    change_ = *found;
+    Hold(change_.lease);
+    lease_->SetShared(true);
+    return {};
+  }
+
+  Result<SnapshotPtr> Commit(const Mutation& mutation) {
+    SnapshotPtr committed;
+    while (!committed) committed = SC_TRY(Patiently([&] { return TryCommit(mutation); }));
+    SC_TRY(Patiently([&] { return cluster_.Publish(committed->root); }));
+    return committed;
+  }
+
+  [[nodiscard]] std::uint64_t id() const { return id_base_ + change_.revision; }
+  [[nodiscard]] const SnapshotPtr& base() const { return base_; }
+  Lease& lease() { return *lease_; }
+
+ private:
+  struct Proposal {
+    Snapshot snapshot;
+    Transaction transaction;
+  };
+
+  template <class Attempt>
+  std::invoke_result_t<Attempt> Patiently(const Attempt& attempt) {
+    return Persist(options_.patience, attempt, options_.on_wait);
+  }
+
+  void Hold(LeaseId id) {
+    change_.lease = id;
+    lease_ = std::make_unique<Lease>(cluster_.catalog(), id,
+                                     std::chrono::seconds(change_.record.lifetime_s()));
+  }
+
+  Status Stage() {
+    if (!lease_) Hold(SC_TRY(cluster_.catalog().Grant(options_.lifetime)));
+    const std::string key = KeyUnder(kChangesPrefix, change_.lease);
+    const auto staged = cluster_.catalog().Apply(
+        {.guards = {{key, Transaction::Guard::kCreated, 0}},
+         .puts = {{key, change_.record.SerializeAsString(), change_.lease}}});
+    if (staged) return {};
+    if (!staged.error().Is(code::kNotFound)) return std::unexpected(staged.error());
+    lease_.reset();
+    return Fail(code::kUnavailable, "the catalog is too slow to keep a lease");
+  }
+
+  Result<std::vector<OpenChange>> ReadChanges() {
+    return ChangesIn(SC_TRY(cluster_.catalog().List(kChangesPrefix)));
+  }
+
+  Result<OpenChange> FindOwn(std::span<const OpenChange> changes) const {
+    const auto found = std::ranges::find(changes, change_.lease, &OpenChange::lease);
+    if (found == changes.end()) return Ended();
+    return *found;
+  }
+
+  Status AwaitLock() {
+    const auto deadline = Clock::now() + options_.lock_patience;
+    for (std::uint64_t announced = 0;; std::this_thread::sleep_for(kLockPollInterval)) {
+      const auto changes = SC_TRY(Patiently([&] { return ReadChanges(); }));
+      change_ = SC_TRY(FindOwn(changes));
+      const OpenChange* blocker = Blocker(changes, change_);
+      if (blocker == nullptr) return {};
+      const std::string reason =
+          std::format("the table is busy with the {}", blocker->record.purpose());
+      if (Clock::now() >= deadline || options_.stop.stop_requested())
+        return Fail(code::kConflict, reason, "Try again later.");
+      if (std::exchange(announced, blocker->revision) != blocker->revision && options_.on_wait) {
+        options_.on_wait(reason);
+      }
+    }
+  }
+
+  Status ReadBase() {
+    base_ = SC_TRY(Patiently([&] { return cluster_.Latest(); }));
+    id_base_ = SC_TRY(Patiently([&] { return ReadRoot(cluster_.catalog()); })).root.id_base();
+    return {};
+  }
+
+  // Null means that another commit got in first.
+  Result<SnapshotPtr> TryCommit(const Mutation& mutation) {
+    if (!proposal_) {
+      const std::optional<StoredRoot> stored = SC_TRY(ReadPublishedRoot());
+      if (!stored) return nullptr;
+      const SnapshotPtr parent = SC_TRY(cluster_.Open(stored->root));
+      pb::State state = parent->state;
+      const Effect effect = SC_TRY(mutation(state));
+      if (effect == Effect::kNone) return parent;
+      Advance(state, effect);
+      if (!options_.moves_files) KeepHolders(parent->state, state);
+      SC_TRY(Propose(parent->state, std::move(state), stored->revision));
+    }
+    return Settle();
+  }
+
+  // The catalog's root, once it is published: no version commits before its parent is, so a change
+  // of witnesses always reaches the old ones. Nothing, if the witnesses have a later version.
+  Result<std::optional<StoredRoot>> ReadPublishedRoot() {
+    Transaction read{.read_prefixes = {kRootKey, kChangesPrefix}};
+    if (options_.fence) read.guards.push_back(*options_.fence);
+    const Outcome outcome = SC_TRY(cluster_.catalog().Apply(read));
+    if (!outcome.applied) return Ended();
+    SC_TRY(FindOwn(SC_TRY(ChangesIn(outcome.reads[1]))));
+    StoredRoot stored = SC_TRY(RootIn(outcome.reads[0]));
+    if (stored.root.id_base() != id_base_) return Ended();
+    if (options_.witnesses_are_lost) return stored;
+    if (!SC_TRY(Reconcile(cluster_, stored, kWitnessPatience))) return std::nullopt;
+    return stored;
+  }
+
+  Status Propose(const pb::State& parent, pb::State state, std::uint64_t parent_revision) {
+    Files files(cluster_.network(), state.nodes());
+    std::vector<pb::Shard> added = NewFiles(parent, state);
+    if (!added.empty() &&
+        (Clock::now() > confirmed_until_ || !ApplyHolders(confirmed_, added, state))) {
+      SC_TRY(files.Confirm(id(), added));
+      Unstrand(files, state, added);
+      confirmed_ = added;
+      confirmed_until_ = Clock::now() + kConfirmationLife;
+      if (!ApplyHolders(confirmed_, added, state)) {
+        return Fail(code::kConflict, "a node that held the change's files has left the cluster",
+                    "Run the same command again.");
+      }
+    }
+    pb::Root root = SC_TRY(StoreState(files, id(), state, cluster_.witnesses().Responsive()));
+    root.set_id_base(id_base_);
+    Transaction commit = CommitOf(root, parent_revision, change_);
+    if (options_.fence) commit.guards.push_back(*options_.fence);
+    proposal_ = {{std::move(root), std::move(state)}, std::move(commit)};
+    return {};
+  }
+
+  // Copies new files to the nodes that have the rest of their shards. If that fails, repair does
+  // it.
+  void Unstrand(Files& files, const pb::State& state, std::vector<pb::Shard>& added) {
+    const ShardIndex<const pb::Shard> shards = IndexShards(state);
+    std::map<std::uint32_t, std::vector<pb::Shard*>> wants;
+    for (pb::Shard& shard : added) {
+      for (const std::uint32_t node : Stranded(*shards.at(IdOf(shard.key())), shard)) {
+        wants[node].push_back(&shard);
+      }
+    }
+    std::vector<pb::Node> nodes;
+    std::ranges::copy_if(state.nodes(), std::back_inserter(nodes),
+                         [&](const pb::Node& node) { return wants.contains(node.id()); });
+    const auto statuses = Probe(cluster_.network(), nodes, kProbeTimeout);
+    std::vector<std::vector<pb::File*>> copied(nodes.size());
+    std::ignore = ParallelFor(nodes.size(), kCopyThreads, [&](std::size_t i) -> Status {
+      if (!statuses[i]) return {};
+      for (pb::Shard* shard : wants.at(nodes[i].id())) {
+        for (pb::File& file : *shard->mutable_files()) {
+          if (std::ranges::contains(file.holders(), nodes[i].id())) continue;
+          if (!files.Copy(id(), shard->key(), file, NodeId{nodes[i].id()})) return {};
+          copied[i].push_back(&file);
+        }
+      }
+      return {};
+    });
+    for (std::size_t i = 0; i < nodes.size(); ++i) {
+      for (pb::File* file : copied[i]) file->add_holders(nodes[i].id());
+    }
+  }
+
+  // A proposal is kept until its outcome is known. Once its guards have failed they fail for good,
+  // so no copy of it that is still on its way can commit later.
+  Result<SnapshotPtr> Settle() {
+    bool committed = SC_TRY(cluster_.catalog().Apply(proposal_->transaction)).applied;
+    if (!committed) {
+      const Result<OpenChange> own = FindOwn(SC_TRY(ReadChanges()));
+      if (!own) {
+        proposal_.reset();
+        return Ended();
+      }
+      committed = own->record.committed_version() == proposal_->snapshot.root.version();
+    }
+    Snapshot snapshot = std::exchange(proposal_, std::nullopt)->snapshot;
+    return committed ? cluster_.snapshots().Adopt(std::move(snapshot)) : nullptr;
+  }
+
+  Cluster& cluster_;
+  const ChangeOptions options_;
+  OpenChange change_;
+  std::uint64_t id_base_ = 0;
+  std::unique_ptr<Lease> lease_;
+  SnapshotPtr base_;
+
+  std::optional<Proposal> proposal_;
+  std::vector<pb::Shard> confirmed_;
+  Clock::time_point confirmed_until_;
+};
+
+Change::Change(std::unique_ptr<Impl> impl) : impl_(std::move(impl)) {}
+Change::~Change() = default;
+
+Result<std::unique_ptr<Change>> Change::Begin(Cluster& cluster, ChangeOptions options) {
+  auto impl = std::make_unique<Impl>(cluster, std::move(options));
+  SC_TRY(impl->Begin());
+  return std::unique_ptr<Change>(new Change(std::move(impl)));
+}
+
+Result<std::unique_ptr<Change>> Change::Join(Cluster& cluster, std::uint64_t id,
+                                             ChangeOptions options) {
+  auto impl = std::make_unique<Impl>(cluster, std::move(options));
+  SC_TRY(impl->Join(id));
+  return std::unique_ptr<Change>(new Change(std::move(impl)));
+}
+
+std::uint64_t Change::id() const { return impl_->id(); }
+LeaseId Change::lease() const { return impl_->lease().id(); }
+const SnapshotPtr& Change::base() const { return impl_->base(); }
+void Change::SetShared(bool shared) { impl_->lease().SetShared(shared); }
+Result<SnapshotPtr> Change::Commit(const Mutation& mutation) { return impl_->Commit(mutation); }
+
+Result<SnapshotPtr> CommitChange(Cluster& cluster, ChangeOptions options,
+                                 const Mutation& mutation) {
+  return SC_TRY(Change::Begin(cluster, std::move(options)))->Commit(mutation);
+}
+
+Result<bool> Reconcile(Cluster& cluster, const StoredRoot& stored,
+                       std::chrono::milliseconds patience) {
+  cluster.witnesses().Learn(stored.root);
+  const RootPtr published = SC_TRY(cluster.witnesses().Run(Inquiry::Kind::kRead, patience));
+  if (published->version() == stored.root.version()) return true;
+  // Nearly always there has just been another commit, and this write's guard fails.
+  SC_TRY(cluster.catalog().Apply(RestoreRoot(*published, stored.revision)));
+  return false;
+}
+
+}  // namespace shellcube::cluster

@@ -1,0 +1,141 @@
+#include "cluster/commit_rules.h"
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "base/file_digest.h"
+
+namespace shellcube::cluster {
+namespace {
+
+// Two shards may each have a file with the same bytes, on different nodes.
+using FileInShard = std::pair<ShardId, Digest>;
+
+FileInShard Identify(const pb::Shard& shard, const pb::File& file) {
+  return {IdOf(shard.key()), DigestOf(file)};
+}
+
+using FileIndex = absl::flat_hash_map<FileInShard, const pb::File*>;
+
+void CopyHolders(const FileIndex& from, pb::State& state) {
+  for (pb::Shard& shard : MutableShardsOf(state)) {
+    for (pb::File& file : *shard.mutable_files()) {
+      const auto found = from.find(Identify(shard, file));
+      if (found != from.end()) *file.mutable_holders() = found->second->holders();
+    }
+  }
+}
+
+bool Excludes(const pb::StagingRecord& a, const pb::StagingRecord& b) {
+  if (a.table() != b.table() || a.lock() == pb::TABLE_LOCK_NONE ||
+      b.lock() == pb::TABLE_LOCK_NONE) {
+    return false;
+  }
+  return a.lock() == b.lock() || a.lock() == pb::TABLE_LOCK_REWRITE ||
+         b.lock() == pb::TABLE_LOCK_REWRITE;
+}
+
+}  // namespace
+
+const OpenChange* Blocker(std::span<const OpenChange> changes, const OpenChange& mine) {
+  const auto found = std::ranges::find_if(changes, [&](const OpenChange& other) {
+    return other.revision < mine.revision && Excludes(other.record, mine.record);
+  });
+  return found == changes.end() ? nullptr : &*found;
+}
+
+void Advance(pb::State& state, Effect effect) {
+  state.set_version(state.version() + 1);
+  if (effect == Effect::kNewEpoch || effect == Effect::kErasure) state.set_epoch(state.epoch() + 1);
+  if (effect == Effect::kErasure) state.set_erasure_version(state.version());
+}
+
+std::vector<pb::Shard> NewFiles(const pb::State& parent, const pb::State& state) {
+  absl::flat_hash_set<FileInShard> old_files;
+  for (const pb::Shard& shard : ShardsOf(parent)) {
+    for (const pb::File& file : shard.files()) old_files.insert(Identify(shard, file));
+  }
+  std::vector<pb::Shard> added;
+  const auto is_old = [&](const pb::Shard& shard) {
+    return [&](const pb::File& file) { return old_files.contains(Identify(shard, file)); };
+  };
+  for (const pb::Shard& shard : ShardsOf(state)) {
+    if (std::ranges::all_of(shard.files(), is_old(shard))) continue;
+    auto& files = *added.emplace_back(shard).mutable_files();
+    files.erase(std::remove_if(files.begin(), files.end(), is_old(shard)), files.end());
+  }
+  return added;
+}
+
+void KeepHolders(const pb::State& parent, pb::State& state) {
+  FileIndex old_files;
+  for (const pb::Shard& shard : ShardsOf(parent)) {
+    for (const pb::File& file : shard.files()) old_files[Identify(shard, file)] = &file;
+  }
+  CopyHolders(old_files, state);
+}
+
+std::vector<std::uint32_t> CompleteHolders(const pb::Shard& shard) {
+  if (shard.files().empty()) return {};
+  std::vector<std::uint32_t> nodes(shard.files(0).holders().begin(),
+                                   shard.files(0).holders().end());
+  for (const pb::File& file : shard.files()) {
+    std::erase_if(nodes,
+                  [&](std::uint32_t node) { return !std::ranges::contains(file.holders(), node); });
+  }
+  return nodes;
+}
+
+std::vector<std::uint32_t> Stranded(const pb::Shard& whole, const pb::Shard& added) {
+  if (CompleteHolders(whole).size() >= kCopies) return {};
+  pb::Shard old = whole;
+  auto& files = *old.mutable_files();
+  files.erase(std::remove_if(files.begin(), files.end(),
+                             [&](const pb::File& file) {
+                               return std::ranges::contains(
+                                   added.files(), DigestOf(file),
+                                   [](const pb::File& one) { return DigestOf(one); });
+                             }),
+              files.end());
+  std::vector<std::uint32_t> nodes = CompleteHolders(old);
+  const std::vector<std::uint32_t> served = CompleteHolders(added);
+  std::erase_if(nodes, [&](std::uint32_t node) { return std::ranges::contains(served, node); });
+  return nodes;
+}
+
+bool ApplyHolders(std::span<const pb::Shard> confirmed, std::span<const pb::Shard> added,
+                  pb::State& state) {
+  absl::flat_hash_set<std::uint32_t> members;
+  for (const pb::Node& node : state.nodes()) members.insert(node.id());
+  const auto is_member = [&](std::uint32_t node) { return members.contains(node); };
+
+  FileIndex sound;
+  for (const pb::Shard& shard : confirmed) {
+    for (const pb::File& file : shard.files()) {
+      if (std::ranges::all_of(file.holders(), is_member)) sound[Identify(shard, file)] = &file;
+    }
+  }
+  for (const pb::Shard& shard : added) {
+    for (const pb::File& file : shard.files()) {
+      if (!sound.contains(Identify(shard, file))) return false;
+    }
+  }
+  CopyHolders(sound, state);
+  return true;
+}
+
+Transaction CommitOf(const pb::Root& root, std::uint64_t parent_revision,
+                     const OpenChange& change) {
+  const std::string key = KeyUnder(kChangesPrefix, change.lease);
+  pb::StagingRecord record = change.record;
+  record.set_committed_version(root.version());
+  Transaction commit = ReplaceRoot(root, parent_revision);
+  commit.guards.push_back({key, Transaction::Guard::kCreated, change.revision});
+  commit.puts.push_back({key, record.SerializeAsString(), change.lease});
+  return commit;
+}
+
+}  // namespace shellcube::cluster

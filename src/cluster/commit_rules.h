@@ -1,0 +1,43 @@
+// What a change may do, and when. No I/O.
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <vector>
+
+#include "cluster/change.h"
+#include "cluster/records.h"
+
+namespace shellcube::cluster {
+
+// The earliest change that `mine` must wait for, or null. Only later ones can appear, so a change
+// that has its lock keeps it for as long as its staging record lasts.
+const OpenChange* Blocker(std::span<const OpenChange> changes, const OpenChange& mine);
+
+// Gives an edited copy of the parent's state its own version and epoch.
+void Advance(pb::State& state, Effect effect);
+
+// The shards of `state` with only the files that `parent` lacks.
+std::vector<pb::Shard> NewFiles(const pb::State& parent, const pb::State& state);
+
+// Gives the files that `parent` has too the holders that they have there. An earlier version's
+// holders may have been told to delete them.
+void KeepHolders(const pb::State& parent, pb::State& state);
+
+// The nodes that hold every file of a shard that has any.
+std::vector<std::uint32_t> CompleteHolders(const pb::Shard& shard);
+
+// The nodes that could answer for a shard until it gained `added`, unless three still can. That
+// happens when a shard moves during a load, which then has written to the wrong nodes.
+std::vector<std::uint32_t> Stranded(const pb::Shard& whole, const pb::Shard& added);
+
+// Gives each file in `state` the holders that it has in `confirmed`. Returns false if one of
+// `added` isn't there, or is held by a node that has left.
+bool ApplyHolders(std::span<const pb::Shard> confirmed, std::span<const pb::Shard> added,
+                  pb::State& state);
+
+// Commits `root` if its parent, written at `parent_revision`, is the latest and the change lasts.
+// The staging record notes the version, which settles the outcome if the answer is lost.
+Transaction CommitOf(const pb::Root& root, std::uint64_t parent_revision, const OpenChange& change);
+
+}  // namespace shellcube::cluster

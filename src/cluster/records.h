@@ -1,0 +1,66 @@
+// The cluster's keys in the catalog, and the stored forms of roots and states.
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/error.h"
+#include "cluster/catalog.h"
+#include "cluster/files.h"
+#include "cluster/snapshot.h"
+#include "proto/control.pb.h"
+
+namespace shellcube::cluster {
+
+inline constexpr const char* kRootKey = "cluster/root";
+inline constexpr const char* kLeaderKey = "cluster/leader";
+inline constexpr const char* kPurgedKey = "cluster/purged";
+// Each is followed by the id of the key's lease.
+inline constexpr const char* kChangesPrefix = "cluster/changes/";
+inline constexpr const char* kPinsPrefix = "cluster/pins/";
+
+std::string KeyUnder(std::string_view prefix, LeaseId lease);
+
+std::string EncodeRoot(const pb::Root& root);
+Result<pb::Root> DecodeRoot(std::string_view bytes);
+std::string EncodeState(const pb::State& state);
+Result<pb::State> DecodeState(std::string_view bytes);
+
+// The root of `state`, once that is stored as `file`.
+pb::Root RootOf(const pb::State& state, const pb::File& file);
+
+// Syncs `state` on three nodes, the first of `preferred` that suit, and returns its root.
+Result<pb::Root> StoreState(Files& files, std::uint64_t change, const pb::State& state,
+                            std::span<const std::uint32_t> preferred);
+
+Result<pb::State> ReadState(net::Network& network, const pb::Root& root);
+
+struct StoredRoot {
+  pb::Root root;               // Of version 0 in a new cluster.
+  std::uint64_t revision = 0;  // At which it was written.
+};
+
+// From the entries under kRootKey.
+Result<StoredRoot> RootIn(std::span<const Entry> entries);
+Result<StoredRoot> ReadRoot(Catalog& catalog);
+
+// Writes `root` unless the catalog's root has changed since `revision`.
+Transaction ReplaceRoot(const pb::Root& root, std::uint64_t revision);
+
+// The same, for a root that the catalog has lost. Its revisions have gone back too, so changes get
+// a new base that keeps their ids above every tag on the nodes.
+Transaction RestoreRoot(pb::Root root, std::uint64_t revision);
+
+struct OpenChange {
+  std::uint64_t revision = 0;  // At which it began.
+  LeaseId lease = LeaseId::kNone;
+  pb::StagingRecord record;
+};
+
+// From the entries under kChangesPrefix. The oldest comes first.
+Result<std::vector<OpenChange>> ChangesIn(std::span<const Entry> entries);
+
+}  // namespace shellcube::cluster

@@ -1,0 +1,67 @@
+#include "cluster/snapshots.h"
+
+#include <utility>
+
+#include "cluster/records.h"
+
+namespace shellcube::cluster {
+namespace {
+
+constexpr std::chrono::seconds kPinLifetime{20};
+
+}  // namespace
+
+SnapshotPtr Snapshots::Pin(Held& held) {
+  SnapshotPtr pin = held.pin.lock();
+  if (!pin) held.pin = pin = SnapshotPtr(held.snapshot.get(), [keep = held.snapshot](auto) {});
+  return pin;
+}
+
+SnapshotPtr Snapshots::Find(std::uint64_t version) {
+  const std::lock_guard lock(mutex_);
+  const auto found = held_.find(version);
+  return found == held_.end() ? nullptr : Pin(found->second);
+}
+
+Result<SnapshotPtr> Snapshots::Open(const pb::Root& root) {
+  if (SnapshotPtr found = Find(root.version())) return found;
+  return Adopt({.root = root, .state = SC_TRY(ReadState(network_, root))});
+}
+
+SnapshotPtr Snapshots::Adopt(Snapshot snapshot) {
+  const std::lock_guard lock(mutex_);
+  Held& held = held_[snapshot.root.version()];
+  if (!held.snapshot) held.snapshot = std::make_shared<const Snapshot>(std::move(snapshot));
+  SnapshotPtr pin = Pin(held);
+  const std::uint64_t newest = held_.rbegin()->first;
+  std::erase_if(
+      held_, [&](const auto& one) { return one.first + 1 < newest && one.second.pin.expired(); });
+  return pin;
+}
+
+std::string Snapshots::PinRecord() {
+  pb::PinRecord record;
+  const std::lock_guard lock(mutex_);
+  for (const auto& [version, held] : held_) {
+    if (!held.pin.expired()) *record.add_roots() = held.snapshot->root;
+  }
+  return record.SerializeAsString();
+}
+
+Status Snapshots::RecordPins() {
+  if (lease_ && lease_->ended()) {
+    lease_.reset();
+    recorded_.clear();
+  }
+  std::string record = PinRecord();
+  if (record == recorded_) return {};
+  if (!lease_) {
+    lease_ = std::make_unique<Lease>(catalog_, SC_TRY(catalog_.Grant(kPinLifetime)), kPinLifetime);
+  }
+  recorded_ = "unknown";
+  SC_TRY(catalog_.Put(KeyUnder(kPinsPrefix, lease_->id()), record, lease_->id()));
+  recorded_ = std::move(record);
+  return {};
+}
+
+}  // namespace shellcube::cluster

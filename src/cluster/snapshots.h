@@ -1,0 +1,50 @@
+// Reads versions' states, and pins those that are in use.
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <memory>
+#include <mutex>
+#include <string>
+
+#include "base/error.h"
+#include "cluster/catalog.h"
+#include "cluster/lease.h"
+#include "cluster/snapshot.h"
+#include "net/rpc.h"
+
+namespace shellcube::cluster {
+
+// Thread-safety: any thread. Only Find doesn't block.
+class Snapshots {
+ public:
+  Snapshots(Catalog& catalog, net::Network& network) : catalog_(catalog), network_(network) {}
+
+  SnapshotPtr Find(std::uint64_t version);  // Null unless it is in memory.
+  Result<SnapshotPtr> Open(const pb::Root& root);
+  SnapshotPtr Adopt(Snapshot snapshot);  // Requires: it is committed.
+
+  // Tells the catalog which versions are in use, if that has changed. Clean-up leaves some seconds
+  // for this. Thread-safety: one thread at a time.
+  Status RecordPins();
+
+ private:
+  struct Held {
+    std::shared_ptr<const Snapshot> snapshot;
+    std::weak_ptr<const Snapshot> pin;  // Counted apart, so that holding it here pins nothing.
+  };
+
+  static SnapshotPtr Pin(Held& held);
+  std::string PinRecord();
+
+  Catalog& catalog_;
+  net::Network& network_;
+
+  std::mutex mutex_;
+  std::map<std::uint64_t, Held> held_;  // The two newest, and any that is pinned.
+
+  std::unique_ptr<Lease> lease_;
+  std::string recorded_;
+};
+
+}  // namespace shellcube::cluster

@@ -1,0 +1,174 @@
+#include "cluster/witness.h"
+
+#include <absl/random/random.h>
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <condition_variable>
+#include <mutex>
+#include <thread>
+#include <utility>
+
+#include "base/file.h"
+#include "cluster/quorum.h"
+#include "cluster/records.h"
+#include "cluster/waiting.h"
+#include "cluster/witness_client.h"
+
+namespace shellcube::cluster {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr std::string_view kFileName = "witness";
+constexpr auto kControllerTimeout = 2s;
+constexpr auto kPeerPatience = 500ms;
+
+pb::Root ReadHighest(const std::vector<std::filesystem::path>& disks) {
+  pb::Root highest;
+  for (const auto& disk : disks) {
+    const auto root = ReadFile(disk / kFileName).and_then(DecodeRoot);
+    if (root && root->version() > highest.version()) highest = *root;
+  }
+  return highest;
+}
+
+}  // namespace
+
+class Witness::Impl {
+ public:
+  Impl(const Config& config, net::Network& network, std::string name,
+       std::vector<std::filesystem::path> disks)
+      : network_(network),
+        controllers_(config.WithRole(net::Role::kController)),
+        name_(std::move(name)),
+        disks_(std::move(disks)),
+        peers_(std::make_shared<WitnessClient>(config, network)),
+        memory_(ReadHighest(disks_), boot_) {
+    network.Handle<pb::WitnessRequest>(
+        {net::Role::kAdmin, net::Role::kNode, net::Role::kGateway, net::Role::kController},
+        [this](pb::WitnessRequest request, std::shared_ptr<net::Call> call) {
+          Serve(std::move(request), std::move(call));
+        });
+  }
+
+  bool caught_up() {
+    const std::lock_guard lock(mutex_);
+    return memory_.caught_up();
+  }
+
+ private:
+  struct Waiting {
+    pb::WitnessRequest request;
+    std::shared_ptr<net::Call> call;
+  };
+
+  void Serve(pb::WitnessRequest request, std::shared_ptr<net::Call> call) {
+    std::unique_lock lock(mutex_);
+    if (memory_.IsNews(request.root())) {
+      std::erase_if(waiting_, [](const Waiting& old) { return old.call->cancelled().load(); });
+      waiting_.push_back({std::move(request), std::move(call)});
+      news_.notify_one();
+      return;
+    }
+    const pb::WitnessReply reply = memory_.Answer(request);
+    lock.unlock();
+    call->Respond(reply);
+  }
+
+  void SyncNews(const std::stop_token& stop) {
+    std::unique_lock lock(mutex_);
+    while (news_.wait(lock, stop, [&] { return !waiting_.empty(); })) {
+      const std::vector<Waiting> batch = std::exchange(waiting_, {});
+      lock.unlock();
+      const auto newest = std::ranges::max_element(
+          batch, {}, [](const Waiting& one) { return one.request.root().version(); });
+      // If this fails, the answers show the old version, and so acknowledge nothing.
+      Sync(newest->request.root());
+      for (const Waiting& one : batch) {
+        lock.lock();
+        const pb::WitnessReply reply = memory_.Answer(one.request);
+        lock.unlock();
+        one.call->Respond(reply);
+      }
+      lock.lock();
+    }
+  }
+
+  bool Sync(const pb::Root& root) {
+    const std::lock_guard writing(disk_mutex_);
+    if (root.version() <= Remembered().version()) return true;
+    const std::string bytes = EncodeRoot(root);
+    if (std::ranges::none_of(disks_, [&](const auto& disk) {
+          return ReplaceFile(disk / kFileName, bytes).has_value();
+        })) {
+      spdlog::warn("no disk can keep the witness's record of version {}", root.version());
+      return false;
+    }
+    const std::lock_guard lock(mutex_);
+    memory_.OnSynced(root);
+    return true;
+  }
+
+  pb::Root Remembered() {
+    const std::lock_guard lock(mutex_);
+    return memory_.root();
+  }
+
+  void CatchUp(const std::stop_token& stop) {
+    for (std::size_t attempt = 0; !stop.stop_requested(); ++attempt) {
+      auto root = FromCatalog(boot_ + attempt);
+      if (!root) root = FromPeers();
+      if (root && Sync(*root)) {
+        spdlog::info("the witness has caught up, at version {}", root->version());
+        const std::lock_guard lock(mutex_);
+        return memory_.OnCaughtUp();
+      }
+      Sleep(stop, 100ms);
+    }
+  }
+
+  Result<pb::Root> FromCatalog(std::size_t turn) {
+    if (controllers_.empty()) return Fail(code::kUnavailable, "there is no controller");
+    const net::Peer controller(controllers_[turn % controllers_.size()].Address(),
+                               net::Role::kController);
+    const std::uint64_t version_before = Remembered().version();
+    auto reply =
+        SC_TRY(network_.Ask<pb::Root>(controller, pb::LatestRootRequest(), {}, kControllerTimeout));
+    if (reply.message.version() < version_before) {
+      return Fail(code::kUnavailable, "the catalog has lost commits");
+    }
+    return std::move(reply.message);
+  }
+
+  Result<pb::Root> FromPeers() {
+    peers_->Learn(Remembered());
+    return *SC_TRY(peers_->Recover(name_, boot_, kPeerPatience));
+  }
+
+  net::Network& network_;
+  const std::vector<Member> controllers_;
+  const std::string name_;
+  const std::vector<std::filesystem::path> disks_;
+  const std::uint64_t boot_ = absl::Uniform<std::uint64_t>(absl::BitGen());
+  const std::shared_ptr<WitnessClient> peers_;
+
+  std::mutex disk_mutex_;  // Taken before mutex_.
+  std::mutex mutex_;
+  std::condition_variable_any news_;
+  WitnessMemory memory_;
+  std::vector<Waiting> waiting_;
+
+  std::jthread syncer_{[this](const std::stop_token& stop) { SyncNews(stop); }};
+  std::jthread catcher_{[this](const std::stop_token& stop) { CatchUp(stop); }};
+};
+
+Witness::Witness(const Config& config, net::Network& network, std::string name,
+                 std::vector<std::filesystem::path> disks)
+    : impl_(std::make_unique<Impl>(config, network, std::move(name), std::move(disks))) {}
+
+Witness::~Witness() = default;
+
+bool Witness::caught_up() const { return impl_->caught_up(); }
+
+}  // namespace shellcube::cluster

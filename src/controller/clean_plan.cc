@@ -1,0 +1,27 @@
+#include "controller/clean_plan.h"
+
+#include <algorithm>
+#include <vector>
+
+#include "base/file_digest.h"
+
+namespace shellcube::controller {
+
+std::uint64_t Horizon(const pb::Root& root, std::span<const cluster::OpenChange> changes,
+                      std::uint64_t revision) {
+  return root.id_base() + (changes.empty() ? revision + 1 : changes.front().revision);
+}
+
+pb::CleanRequest CleanOrder(const Holdings& kept, std::uint32_t node, std::uint64_t horizon) {
+  std::vector<Digest> files;
+  if (const auto found = kept.find(node); found != kept.end()) {
+    for (const auto& [file, bytes] : found->second) files.push_back(file);
+  }
+  std::ranges::sort(files);
+  pb::CleanRequest order;
+  order.set_horizon(horizon);
+  for (const Digest& file : files) *order.add_keep() = FileNamed(file, 0);
+  return order;
+}
+
+}  // namespace shellcube::controller

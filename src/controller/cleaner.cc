@@ -1,0 +1,146 @@
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <map>
+#include <string>
+#include <vector>
+
+#include "cluster/ask_all.h"
+#include "cluster/waiting.h"
+#include "controller/clean_plan.h"
+#include "controller/duty.h"
+
+namespace shellcube::controller {
+namespace {
+
+using namespace std::chrono_literals;
+using Clock = std::chrono::steady_clock;
+
+// For a reader that has just been given an older version to record its pin.
+constexpr auto kPinGrace = 4s;
+constexpr auto kWitnessPatience = 2s;
+constexpr auto kCleanTimeout = 15s;
+// A write of an abandoned change may arrive after the order that would have deleted it.
+constexpr auto kRepeatInterval = 10min;
+
+class Cleaning {
+ public:
+  Cleaning(cluster::Cluster& cluster, Survey& survey) : cluster_(cluster), survey_(survey) {}
+
+  Result<bool> operator()(const View& view, const std::stop_token& stop) {
+    const cluster::Outcome read = SC_TRY(
+        cluster_.catalog().Apply({.read_prefixes = {cluster::kRootKey, cluster::kChangesPrefix}}));
+    const cluster::StoredRoot stored = SC_TRY(cluster::RootIn(read.reads[0]));
+    if (stored.root.version() == 0) return false;
+    const std::uint64_t horizon =
+        Horizon(stored.root, SC_TRY(cluster::ChangesIn(read.reads[1])), read.revision);
+    // Until it is published, new statements still read its parent.
+    if (!SC_TRY(cluster::Reconcile(cluster_, stored, kWitnessPatience))) return true;
+    const cluster::SnapshotPtr latest = SC_TRY(cluster_.Open(stored.root));
+    if (!cluster::Sleep(stop, kPinGrace)) return false;
+
+    const Liveness liveness = survey_.liveness();
+    Holdings kept;
+    AddHoldings(latest->root, latest->state, kept);
+    const std::uint64_t oldest = SC_TRY(AddPinned(stored.root.version(), liveness, kept));
+    const bool complete = Clean(latest->state, kept, horizon, liveness);
+
+    const std::uint64_t erasure = latest->state.erasure_version();
+    if (erasure != erasure_) {
+      erasure_ = erasure;
+      erasure_horizon_ = stored.root.id_base() + stored.revision;
+    }
+    if (erasure > view.purged_version && complete && oldest >= erasure &&
+        horizon > erasure_horizon_) {
+      SC_TRY(cluster_.catalog().Put(cluster::kPurgedKey, std::to_string(erasure)));
+      spdlog::info("the facts that version {} removed are purged", erasure);
+    }
+    return true;
+  }
+
+ private:
+  struct Obeyed {
+    Digest order;
+    std::uint64_t incarnation = 0;
+    Clock::time_point repeat_at;
+  };
+
+  // Returns the oldest version kept. A later version's files are the latest's, or above the
+  // horizon.
+  Result<std::uint64_t> AddPinned(std::uint64_t latest, const Liveness& liveness, Holdings& kept) {
+    std::map<std::uint64_t, pb::Root> pinned;
+    for (const cluster::Entry& entry : SC_TRY(cluster_.catalog().List(cluster::kPinsPrefix))) {
+      pb::PinRecord record;
+      if (!record.ParseFromString(entry.value)) return Fail(code::kCorrupt, "a pin is damaged");
+      for (const pb::Root& root : record.roots()) {
+        if (root.version() < latest) pinned[root.version()] = root;
+      }
+    }
+    std::erase_if(pinned_, [&](const auto& entry) { return !pinned.contains(entry.first); });
+    for (const auto& [version, root] : pinned) {
+      if (pinned_.contains(version)) continue;
+      // Read apart from Cluster::Open, which would pin it in turn.
+      const auto state = cluster::ReadState(cluster_.network(), root);
+      if (state) {
+        AddHoldings(root, *state, pinned_[version]);
+      } else if (std::ranges::none_of(root.state().holders(), [&](std::uint32_t node) {
+                   return liveness[node].alive || liveness[node].IsLost();
+                 })) {
+        return std::unexpected(state.error());
+      }  // Otherwise the pin came too late, and the version is gone.
+    }
+    for (const auto& [version, holdings] : pinned_) {
+      for (const auto& [node, files] : holdings) kept[node].insert(files.begin(), files.end());
+    }
+    return pinned_.empty() ? latest : pinned_.begin()->first;
+  }
+
+  // Returns whether every node has now obeyed in full.
+  bool Clean(const pb::State& state, const Holdings& kept, std::uint64_t horizon,
+             const Liveness& liveness) {
+    bool complete = true;
+    std::vector<pb::Node> nodes;
+    std::vector<Obeyed> receipts;
+    for (const pb::Node& node : state.nodes()) {
+      const Obeyed receipt{DigestOf(CleanOrder(kept, node.id(), horizon).SerializeAsString()),
+                           liveness[node.id()].status.incarnation(),
+                           Clock::now() + kRepeatInterval};
+      const Obeyed& last = obeyed_[node.id()];
+      if (last.order == receipt.order && last.incarnation == receipt.incarnation &&
+          Clock::now() < last.repeat_at) {
+        continue;
+      }
+      if (liveness[node.id()].alive) {
+        nodes.push_back(node);
+        receipts.push_back(receipt);
+      } else {
+        complete = false;
+      }
+    }
+    const auto replies = cluster::AskAll<pb::CleanResponse>(
+        cluster_.network(), nodes, kCleanTimeout,
+        [&](const pb::Node& node) { return CleanOrder(kept, node.id(), horizon); });
+    for (std::size_t i = 0; i < nodes.size(); ++i) {
+      if (replies[i] && replies[i]->complete()) {
+        obeyed_[nodes[i].id()] = receipts[i];
+      } else {
+        complete = false;
+      }
+    }
+    return complete;
+  }
+
+  cluster::Cluster& cluster_;
+  Survey& survey_;
+  std::map<std::uint64_t, Holdings> pinned_;
+  std::map<std::uint32_t, Obeyed> obeyed_;
+  std::uint64_t erasure_ = 0;
+  std::uint64_t erasure_horizon_ =
+      0;  // Every change that could have read the erased facts is below it.
+};
+
+}  // namespace
+
+Duty Cleaner(cluster::Cluster& cluster, Survey& survey) { return Cleaning(cluster, survey); }
+
+}  // namespace shellcube::controller

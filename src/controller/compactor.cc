@@ -1,0 +1,129 @@
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <vector>
+
+#include "cluster/build.h"
+#include "cluster/waiting.h"
+#include "controller/duty.h"
+#include "controller/merge_plan.h"
+#include "schema/dictionary.h"
+
+namespace shellcube::controller {
+namespace {
+
+using namespace std::chrono_literals;
+using Clock = std::chrono::steady_clock;
+using cluster::Merge;
+
+// A split waits its turn behind loads, or a steady stream of them would put it off for good.
+constexpr auto kSplitPatience = 1min;
+constexpr Millis kLongestRest = 10s;
+
+Result<pb::Shard> MergeDictionary(net::Network& network, const cluster::Change& change,
+                                  const pb::Shard& input) {
+  cluster::Files files(network, change.base()->state.nodes());
+  std::vector<Bytes> deltas;
+  for (const pb::File& file : input.files()) deltas.push_back(SC_TRY(files.Get(file)));
+  const Bytes merged = Bytes::Own(SC_TRY(schema::MergeDeltas(deltas)));
+  pb::File file = SC_TRY(files.Put(change.id(), input, merged));
+  pb::Shard output = input;
+  output.clear_files();
+  *output.add_files() = std::move(file);
+  return output;
+}
+
+// Requires: the merges are all of one kind of shard.
+Result<std::vector<pb::Shard>> RunMerges(net::Network& network, const cluster::Change& change,
+                                         const pb::Table& table, std::span<const Merge> merges) {
+  if (merges.front().input.key().kind() == pb::SHARD_KIND_DICTIONARY) {
+    return std::vector{SC_TRY(MergeDictionary(network, change, merges.front().input))};
+  }
+  return cluster::MergeFiles(network, change.id(), change.base()->state.nodes(), table, merges);
+}
+
+bool HoldsLock(const View& view, const pb::Table& table, pb::TableLock lock) {
+  return std::ranges::any_of(view.changes, [&](const cluster::OpenChange& change) {
+    return change.record.table() == table.id() && change.record.lock() == lock;
+  });
+}
+
+class TableRound {
+ public:
+  TableRound(cluster::Cluster& cluster, Office& office, const View& view, const Liveness& liveness,
+             const std::stop_token& stop)
+      : cluster_(cluster), office_(office), view_(view), liveness_(liveness), stop_(stop) {}
+
+  Result<bool> Run(const pb::Table& seen) {
+    if (HoldsLock(view_, seen, pb::TABLE_LOCK_REWRITE)) return false;
+    const bool split = !PlanSplits(view_.snapshot->state, seen, liveness_).empty();
+    const bool loading = HoldsLock(view_, seen, pb::TABLE_LOCK_APPEND);
+    if (!split && PlanCompaction(seen, liveness_, loading).empty()) return false;
+
+    cluster::ChangeOptions options = Office::OptionsFor(
+        view_, (split ? "split of the slices of " : "compaction of ") + seen.schema().name());
+    options.table = TableId{seen.id()};
+    options.lock = split ? pb::TABLE_LOCK_REWRITE : pb::TABLE_LOCK_COMPACT;
+    options.lock_patience = split ? kSplitPatience : Millis();
+    options.stop = stop_;
+    const auto change = SC_TRY(cluster::Change::Begin(cluster_, options));
+
+    const pb::State& base = change->base()->state;
+    const auto table = std::ranges::find(base.tables(), seen.id(), &pb::Table::id);
+    if (table == base.tables().end()) return false;
+    return MergeAndCommit(
+        *change, *table,
+        split ? PlanSplits(base, *table, liveness_) : PlanCompaction(*table, liveness_, loading));
+  }
+
+ private:
+  Result<bool> MergeAndCommit(cluster::Change& change, const pb::Table& table,
+                              std::vector<Merge> merges) {
+    const auto kind = [](const Merge& merge) { return merge.input.key().kind(); };
+    std::ranges::stable_sort(merges, {}, kind);
+    std::vector<pb::Shard> outputs;
+    for (const auto alike :
+         merges | std::views::chunk_by([&](auto& a, auto& b) { return kind(a) == kind(b); })) {
+      std::ranges::move(SC_TRY(RunMerges(cluster_.network(), change, table, alike)),
+                        std::back_inserter(outputs));
+    }
+    const cluster::SnapshotPtr done = SC_TRY(change.Commit([&](pb::State& state) {
+      pb::Table* latest = cluster::FindTable(state, TableId{table.id()});
+      return latest != nullptr && RecordMerges(*latest, merges, outputs)
+                 ? cluster::Effect::kNewLayout
+                 : cluster::Effect::kNone;
+    }));
+    spdlog::info("merged {} shards of {}, as of version {}", merges.size(), table.schema().name(),
+                 done->root.version());
+    office_.Observe(done);
+    return !merges.empty();
+  }
+
+  cluster::Cluster& cluster_;
+  Office& office_;
+  const View& view_;
+  const Liveness& liveness_;
+  const std::stop_token& stop_;
+};
+
+}  // namespace
+
+Duty Compactor(cluster::Cluster& cluster, Office& office, Survey& survey) {
+  return [&](const View& view, const std::stop_token& stop) -> Result<bool> {
+    const auto began = Clock::now();
+    const Liveness liveness = survey.liveness();
+    bool worked = false;
+    for (const pb::Table& table : view.snapshot->state.tables()) {
+      const Result<bool> round = TableRound(cluster, office, view, liveness, stop).Run(table);
+      if (!round)
+        spdlog::warn("merging in {} failed: {}", table.schema().name(), round.error().cause);
+      worked |= round.value_or(false);
+    }
+    // It works at most half the time, and leaves the rest to queries.
+    cluster::Sleep(
+        stop, std::min(std::chrono::duration_cast<Millis>(Clock::now() - began), kLongestRest));
+    return worked;
+  };
+}
+
+}  // namespace shellcube::controller

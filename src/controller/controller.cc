@@ -1,0 +1,181 @@
+#include "controller/controller.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <condition_variable>
+#include <mutex>
+#include <thread>
+#include <utility>
+#include <vector>
+
+#include "cluster/metrics.h"
+#include "cluster/waiting.h"
+#include "controller/duty.h"
+#include "controller/health.h"
+
+namespace shellcube::controller {
+namespace {
+
+using namespace std::chrono_literals;
+using Clock = std::chrono::steady_clock;
+using net::Role;
+
+constexpr Millis kHeartbeatInterval = 1s;
+constexpr Millis kRestInterval = 500ms;
+
+// Answers all the calls that are waiting with one piece of blocking work, begun after they came.
+template <class Response>
+class SharedAnswer {
+ public:
+  explicit SharedAnswer(std::function<Result<Response>()> work) : work_(std::move(work)) {}
+
+  void Add(std::shared_ptr<net::Call> call) {
+    const std::lock_guard lock(mutex_);
+    calls_.push_back(std::move(call));
+    arrived_.notify_one();
+  }
+
+ private:
+  void Serve(const std::stop_token& stop) {
+    std::unique_lock lock(mutex_);
+    while (arrived_.wait(lock, stop, [&] { return !calls_.empty(); })) {
+      const auto calls = std::exchange(calls_, {});
+      lock.unlock();
+      const Result<Response> answer = work_();
+      for (const auto& call : calls) answer ? call->Respond(*answer) : call->Fail(answer.error());
+      lock.lock();
+    }
+  }
+
+  const std::function<Result<Response>()> work_;
+  std::mutex mutex_;
+  std::condition_variable_any arrived_;
+  std::vector<std::shared_ptr<net::Call>> calls_;
+  std::jthread server_{[this](const std::stop_token& stop) { Serve(stop); }};
+};
+
+void Gauge(const std::string& name, const std::string& help, auto value,
+           const prometheus::Labels& labels = {}) {
+  metrics::Gauge(name, help, labels).Set(static_cast<double>(value));
+}
+
+void ExportMetrics(const pb::Health& health, const pb::State& state) {
+  Gauge("controller_leads", "1 if this controller is the elected one", health.leader());
+  Gauge("catalog_up", "1 if the catalog answers", health.catalog_up());
+  Gauge("epoch", "The latest epoch", health.epoch());
+  Gauge("under_replicated", "Shards with a file that has under three live copies",
+        health.under_replicated());
+  Gauge("misplaced_bytes", "Bytes still to be copied to their homes", health.misplaced_bytes());
+  Gauge("witnesses_down", "Witnesses that are down or catching up",
+        health.witnesses() - health.witnesses_up());
+  Gauge("nodes_down", "Nodes that don't answer",
+        std::ranges::count(health.nodes(), pb::NodeHealth::DOWN, &pb::NodeHealth::state));
+  Gauge("purge_pending", "1 while a disk may hold withdrawn facts", !health.purged());
+  for (const pb::Table& table : state.tables()) {
+    if (table.batch_log().empty()) continue;
+    Gauge("last_batch_timestamp_seconds", "When the table's last batch committed",
+          table.batch_log().rbegin()->committed_unix_s(), {{"table", table.schema().name()}});
+  }
+}
+
+}  // namespace
+
+class Controller::Impl {
+ public:
+  Impl(const cluster::Config& config, net::Network& network, std::string name)
+      : name_(std::move(name)),
+        cluster_(config, network),
+        office_(cluster_, config, name_),
+        survey_(network) {
+    network.Handle<pb::LatestRootRequest>(
+        {Role::kNode},
+        [this](const auto&, std::shared_ptr<net::Call> call) { root_.Add(std::move(call)); });
+    network.Handle<pb::HealthRequest>(
+        {Role::kAdmin, Role::kGateway},
+        [this](const pb::HealthRequest& request, std::shared_ptr<net::Call> call) {
+          (request.fresh() ? fresh_health_ : health_).Add(std::move(call));
+        });
+    Repeat("attending the catalog",
+           [this](const auto&) { return office_.Attend().transform([] { return false; }); });
+    threads_.emplace_back([this](const std::stop_token& stop) { SendHeartbeats(stop); });
+    Lead("keeping the layout", Steward(cluster_, office_, survey_));
+    Lead("moving files", Mover(cluster_, office_, survey_));
+    Lead("compaction", Compactor(cluster_, office_, survey_));
+    Lead("clean-up", Cleaner(cluster_, survey_));
+  }
+
+  ~Impl() {
+    for (std::jthread& thread : threads_) thread.request_stop();
+    cluster_.network().Stop();
+  }
+
+ private:
+  void Repeat(std::string what, std::function<Result<bool>(const std::stop_token&)> round) {
+    threads_.emplace_back(
+        [what = std::move(what), round = std::move(round)](const std::stop_token& stop) {
+          for (bool failing = false; !stop.stop_requested();) {
+            const Result<bool> more = round(stop);
+            if (!more && !failing) spdlog::warn("{} must wait: {}", what, more.error().cause);
+            failing = !more;
+            if (!more.value_or(false)) cluster::Sleep(stop, kRestInterval);
+          }
+        });
+  }
+
+  void Lead(std::string what, Duty duty) {
+    Repeat(std::move(what), [this, duty = std::move(duty)](const std::stop_token& stop) {
+      const View view = office_.view();
+      return view.term ? duty(view, stop) : false;
+    });
+  }
+
+  void SendHeartbeats(const std::stop_token& stop) {
+    for (auto last = Clock::now(); !stop.stop_requested();
+         cluster::Sleep(stop, kHeartbeatInterval)) {
+      const cluster::SnapshotPtr snapshot = office_.view().snapshot;
+      survey_.Refresh(*snapshot);
+      const auto before = std::exchange(last, Clock::now());
+      if (snapshot->root.version() > 0) {
+        survey_.OnTime(snapshot->state, std::chrono::duration_cast<Millis>(last - before));
+      }
+      ExportMetrics(Report(), snapshot->state);
+    }
+  }
+
+  pb::Health Report() {
+    const View view = office_.view();
+    pb::Health health = HealthOf(*view.snapshot, survey_.liveness());
+    health.set_controller(name_);
+    health.set_leader(view.term.has_value());
+    health.set_catalog_up(view.catalog_up);
+    health.set_purged(view.purged_version >= view.snapshot->state.erasure_version());
+    for (const cluster::OpenChange& change : view.changes)
+      health.add_changes(change.record.purpose());
+    return health;
+  }
+
+  pb::Health FreshReport() {
+    office_.AskWitnesses();
+    survey_.Refresh(*office_.view().snapshot);
+    return Report();
+  }
+
+  const std::string name_;
+  cluster::Cluster cluster_;
+  Office office_;
+  Survey survey_;
+  SharedAnswer<pb::Root> root_{[this] {
+    return cluster::ReadRoot(cluster_.catalog()).transform([](auto stored) { return stored.root; });
+  }};
+  SharedAnswer<pb::Health> health_{[this] { return Report(); }};
+  SharedAnswer<pb::Health> fresh_health_{[this] { return FreshReport(); }};
+  std::vector<std::jthread> threads_;
+};
+
+Controller::Controller(const cluster::Config& config, net::Network& network, std::string name)
+    : impl_(std::make_unique<Impl>(config, network, std::move(name))) {}
+
+Controller::~Controller() = default;
+
+}  // namespace shellcube::controller

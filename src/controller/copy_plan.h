@@ -1,0 +1,37 @@
+// Decides which files to copy where, for repair and for moves alike. No I/O.
+//
+// A copy only ever adds a holder. Holders are dropped in a later version, once three nodes are seen
+// to have every file of the shard, so a move can be cut short anywhere and loses nothing.
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <vector>
+
+#include "controller/liveness.h"
+#include "proto/state.pb.h"
+
+namespace shellcube::controller {
+
+struct Copy {
+  pb::ShardKey shard;
+  pb::File file;  // With only the holders that can supply it.
+  std::uint32_t to = 0;
+  bool is_repair = false;  // The file has fewer than three live copies.
+};
+
+// The most urgent first: shards that no live node can answer for, then those with fewest that can.
+// A node is given files until it has `bytes_per_node`.
+std::vector<Copy> PlanCopies(const pb::State& state, const Liveness& liveness,
+                             std::uint64_t bytes_per_node);
+
+// Each returns whether `state` changed.
+bool RecordCopies(pb::State& state, std::span<const Copy> copied);
+bool DropSpareHolders(pb::State& state, const Liveness& liveness);
+
+int LiveCopies(const pb::File& file, const Liveness& liveness);
+
+// Whether each file is on the shard's homes and nowhere else.
+bool IsHome(const pb::Shard& shard);
+
+}  // namespace shellcube::controller

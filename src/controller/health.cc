@@ -1,0 +1,80 @@
+#include "controller/health.h"
+
+#include <algorithm>
+#include <ranges>
+
+#include "base/file_digest.h"
+#include "cluster/placement.h"
+#include "controller/copy_plan.h"
+#include "controller/merge_plan.h"
+
+namespace shellcube::controller {
+namespace {
+
+constexpr int kMostListed = 100;
+
+void ReportNodes(const cluster::Snapshot& snapshot, const Liveness& liveness, pb::Health& health) {
+  Holdings holdings;
+  AddHoldings(snapshot.root, snapshot.state, holdings);
+  for (const pb::Node& node : snapshot.state.nodes()) {
+    const Sighting& seen = liveness[node.id()];
+    pb::NodeHealth& report = *health.add_nodes();
+    *report.mutable_node() = node;
+    *report.mutable_status() = seen.status;
+    report.set_silent_ms(seen.silent.count());
+    report.set_witness(std::ranges::contains(snapshot.state.witnesses(), node.id()));
+    report.set_in_ring(std::ranges::contains(snapshot.state.ring(), node.id()));
+    for (const auto& [file, bytes] : holdings[node.id()]) {
+      report.set_files(report.files() + 1);
+      report.set_bytes(report.bytes() + bytes);
+      report.set_missing_files(report.missing_files() + seen.missing.count(file));
+    }
+    const bool knows_epoch = seen.alive && seen.status.state() == pb::NodeStatus::UP;
+    // A node that returns after being given up has yet to get its shards back.
+    const bool settled = report.missing_files() == 0 && (report.in_ring() || node.draining());
+    report.set_state(!seen.alive              ? pb::NodeHealth::DOWN
+                     : knows_epoch && settled ? pb::NodeHealth::UP
+                                              : pb::NodeHealth::CATCHING_UP);
+    if (report.witness() && knows_epoch) health.set_witnesses_up(health.witnesses_up() + 1);
+  }
+}
+
+void ReportCopies(const pb::ShardKey& key, int fewest, pb::Health& health) {
+  if (fewest < cluster::kCopies) health.set_under_replicated(health.under_replicated() + 1);
+  if (fewest == 0 && health.unavailable_size() < kMostListed) *health.add_unavailable() = key;
+}
+
+void ReportShard(const pb::Shard& shard, const Liveness& liveness, pb::Health& health) {
+  int fewest = cluster::kCopies;
+  for (const pb::File& file : shard.files()) {
+    fewest = std::min(fewest, LiveCopies(file, liveness));
+    for (const std::uint32_t home : shard.homes()) {
+      if (!std::ranges::contains(file.holders(), home)) {
+        health.set_misplaced_bytes(health.misplaced_bytes() + file.bytes());
+      }
+    }
+  }
+  ReportCopies(shard.key(), fewest, health);
+  if (!IsHome(shard)) health.set_misplaced_shards(health.misplaced_shards() + 1);
+  if (!FilesToMerge(shard).empty()) health.set_shards_to_compact(health.shards_to_compact() + 1);
+}
+
+}  // namespace
+
+pb::Health HealthOf(const cluster::Snapshot& snapshot, const Liveness& liveness) {
+  pb::Health health;
+  health.set_version(snapshot.root.version());
+  health.set_epoch(snapshot.root.epoch());
+  health.set_witnesses(snapshot.state.witnesses_size());
+  ReportNodes(snapshot, liveness, health);
+  if (snapshot.root.has_state())
+    ReportCopies({}, LiveCopies(snapshot.root.state(), liveness), health);
+  const std::uint32_t wanted_slices = cluster::WantedSlices(snapshot.state);
+  for (const pb::Shard& shard : cluster::ShardsOf(snapshot.state)) {
+    ReportShard(shard, liveness, health);
+    if (NeedsSplit(shard, wanted_slices)) health.set_slices_to_split(health.slices_to_split() + 1);
+  }
+  return health;
+}
+
+}  // namespace shellcube::controller

@@ -1,0 +1,102 @@
+#include "controller/liveness.h"
+
+#include <algorithm>
+
+#include "base/file_digest.h"
+#include "cluster/snapshot.h"
+
+namespace shellcube::controller {
+namespace {
+
+using namespace std::chrono_literals;
+
+// A longer gap between rounds is this process's own pause, and no fault of the nodes.
+constexpr Millis kLongestStep = 3s;
+constexpr Millis kRefusalTime = 30s;
+
+void Reincarnate(Sighting& sighting, std::uint64_t incarnation) {
+  if (sighting.status.incarnation() != incarnation) sighting.present.clear();
+  sighting.status.set_incarnation(incarnation);
+}
+
+}  // namespace
+
+bool Sighting::HasDisk() const {
+  return std::ranges::any_of(status.disks(),
+                             [](const pb::DiskStatus& disk) { return disk.failure().empty(); });
+}
+
+void AddHoldings(const pb::Root& root, const pb::State& state, Holdings& holdings) {
+  const auto add = [&](const pb::File& file) {
+    for (const std::uint32_t node : file.holders()) holdings[node][DigestOf(file)] = file.bytes();
+  };
+  add(root.state());
+  for (const pb::Shard& shard : cluster::ShardsOf(state)) std::ranges::for_each(shard.files(), add);
+}
+
+const Sighting& Liveness::operator[](std::uint32_t node) const {
+  static const Sighting kUnseen;
+  const auto found = nodes_.find(node);
+  return found == nodes_.end() ? kUnseen : found->second;
+}
+
+void Liveness::OnHeartbeat(std::uint32_t node, const std::optional<pb::NodeStatus>& status) {
+  Sighting& sighting = nodes_[node];
+  sighting.alive = status.has_value();
+  if (!status) return;
+  Reincarnate(sighting, status->incarnation());
+  sighting.status = *status;
+  sighting.silent = {};
+  if (sighting.HasDisk()) sighting.spent_grace = {};
+}
+
+void Liveness::OnRefusal(std::uint32_t node) { nodes_[node].refusing = kRefusalTime; }
+
+void Liveness::OnTime(const pb::State& state, Millis elapsed) {
+  elapsed = std::min(elapsed, kLongestStep);
+  const auto silent =
+      std::ranges::count_if(state.ring(), [&](std::uint32_t node) { return !nodes_[node].alive; });
+  // Slowing the count, where pausing it would do too, still repairs a loss that lasts. And the last
+  // nodes to return from a mass restart still have most of their grace.
+  const Millis charge =
+      silent > std::max(2, state.ring_size() / 10) ? elapsed / (kMassGrace / kGrace) : elapsed;
+
+  absl::flat_hash_set<std::uint32_t> members;
+  for (const pb::Node& node : state.nodes()) {
+    members.insert(node.id());
+    Sighting& sighting = nodes_[node.id()];
+    sighting.refusing = std::max(sighting.refusing - elapsed, Millis());
+    if (!sighting.alive) sighting.silent += elapsed;
+    if (!sighting.alive || !sighting.HasDisk()) sighting.spent_grace += charge;
+  }
+  absl::erase_if(nodes_, [&](const auto& entry) { return !members.contains(entry.first); });
+}
+
+std::vector<Digest> Liveness::Unverified(
+    std::uint32_t node, const absl::flat_hash_map<Digest, std::uint64_t>& expected) {
+  Sighting& sighting = nodes_[node];
+  const auto unexpected = [&](const Digest& file) { return !expected.contains(file); };
+  absl::erase_if(sighting.present, unexpected);
+  absl::erase_if(sighting.missing, unexpected);
+  std::vector<Digest> files;
+  for (const auto& [file, bytes] : expected) {
+    if (!sighting.present.contains(file)) files.push_back(file);
+  }
+  return files;
+}
+
+void Liveness::OnInventory(std::uint32_t node, std::span<const Digest> asked,
+                           const pb::Inventory& reply) {
+  Sighting& sighting = nodes_[node];
+  Reincarnate(sighting, reply.incarnation());
+  for (const Digest& file : asked) {
+    sighting.present.erase(file);
+    sighting.missing.insert(file);
+  }
+  for (const pb::StoredFile& stored : reply.files()) {
+    sighting.present.insert(DigestOf(stored.file()));
+    sighting.missing.erase(DigestOf(stored.file()));
+  }
+}
+
+}  // namespace shellcube::controller

@@ -1,0 +1,67 @@
+// What the controller knows of each node: whether it answers, and which files it has. No I/O.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
+
+#include <chrono>
+#include <cstdint>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "base/bytes.h"
+#include "proto/node.pb.h"
+
+namespace shellcube::controller {
+
+using Millis = std::chrono::milliseconds;
+
+// How long a node may be silent before its shards get other homes.
+inline constexpr Millis kGrace = std::chrono::seconds(15);
+// The same, while many are silent. That is a restart or a cut cable, which copying won't mend.
+inline constexpr Millis kMassGrace = std::chrono::minutes(10);
+
+struct Sighting {
+  bool alive = false;  // It answered its last heartbeat.
+  pb::NodeStatus status;
+  Millis silent{};
+  Millis spent_grace{};
+  Millis refusing{};  // For how much longer it is taken to be too full for more files.
+
+  // Of the files that it should hold. One that is in neither set hasn't been asked about.
+  absl::flat_hash_set<Digest> present;
+  absl::flat_hash_set<Digest> missing;
+
+  [[nodiscard]] bool HasDisk() const;
+  [[nodiscard]] bool IsLost() const { return spent_grace >= kGrace; }
+  [[nodiscard]] bool CanStore() const { return alive && HasDisk() && refusing <= Millis(); }
+  // False only if it is known not to.
+  [[nodiscard]] bool MayServe(const Digest& file) const { return alive && !missing.contains(file); }
+};
+
+// The files, each once, that a state says each node holds.
+using Holdings = absl::flat_hash_map<std::uint32_t, absl::flat_hash_map<Digest, std::uint64_t>>;
+void AddHoldings(const pb::Root& root, const pb::State& state, Holdings& holdings);
+
+// Thread-safety: one owner at a time.
+class Liveness {
+ public:
+  // A node that has never been asked is silent, and not lost.
+  const Sighting& operator[](std::uint32_t node) const;
+
+  void OnHeartbeat(std::uint32_t node, const std::optional<pb::NodeStatus>& status);
+  void OnRefusal(std::uint32_t node);
+  // Counts `elapsed` against the silent nodes, and forgets those that have left.
+  void OnTime(const pb::State& state, Millis elapsed);
+
+  // Those of `expected` that must be asked about. It forgets the node's other files.
+  std::vector<Digest> Unverified(std::uint32_t node,
+                                 const absl::flat_hash_map<Digest, std::uint64_t>& expected);
+  void OnInventory(std::uint32_t node, std::span<const Digest> asked, const pb::Inventory& reply);
+
+ private:
+  absl::flat_hash_map<std::uint32_t, Sighting> nodes_;
+};
+
+}  // namespace shellcube::controller

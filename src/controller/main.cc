@@ -1,0 +1,22 @@
+#include "cluster/daemon.h"
+#include "controller/controller.h"
+
+namespace shellcube {
+namespace {
+
+constexpr int kNetworkThreads = 2;
+
+Status Serve(cluster::Daemon& daemon) {
+  const auto network = SC_TRY(net::Network::Create(daemon.credentials(), kNetworkThreads));
+  const controller::Controller controller(daemon.config(), *network, daemon.self().name);
+  SC_TRY(network->Listen(daemon.self().ListenAddress()));
+  return daemon.WaitForStop();
+}
+
+}  // namespace
+}  // namespace shellcube
+
+int main(int argc, char** argv) {
+  return shellcube::cluster::RunDaemon(argc, argv, shellcube::net::Role::kController,
+                                       shellcube::Serve);
+}

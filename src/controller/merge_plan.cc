@@ -1,0 +1,170 @@
+#include "controller/merge_plan.h"
+
+#include <algorithm>
+#include <bit>
+#include <functional>
+#include <optional>
+
+#include "base/file_digest.h"
+#include "cluster/placement.h"
+#include "cluster/snapshot.h"
+#include "controller/copy_plan.h"
+#include "fragment/run_builder.h"
+
+namespace shellcube::controller {
+namespace {
+
+using FileList = google::protobuf::RepeatedPtrField<pb::File>;
+
+constexpr std::uint64_t kTierRatio = 4;
+// Below these sizes, what a file costs a query hardly depends on its size.
+constexpr std::uint64_t kLeastRows = 4096;
+constexpr std::uint64_t kLeastBytes = 64 << 10;
+constexpr int kManyFiles = 8;
+constexpr int kMergesPerNode = 4;
+
+std::uint64_t Weight(const pb::Shard& shard, const pb::File& file) {
+  return shard.key().kind() == pb::SHARD_KIND_SLICE ? std::max(file.rows(), kLeastRows)
+                                                    : std::max(file.bytes(), kLeastBytes);
+}
+
+// The files that may be merged, in the order in which they join in.
+std::vector<pb::File> Candidates(const pb::Shard& shard) {
+  std::vector<pb::File> files(shard.files().rbegin(), shard.files().rend());
+  switch (shard.key().kind()) {
+    case pb::SHARD_KIND_DICTIONARY:  // Only neighbours merge, and many deltas cost a query nothing.
+      return files.size() > kManyFiles ? files : std::vector<pb::File>();
+    case pb::SHARD_KIND_SLICE:
+      std::erase_if(files,
+                    [](const pb::File& run) { return 2 * run.rows() >= fragment::kMaxRunRows; });
+      [[fallthrough]];
+    case pb::SHARD_KIND_CUBE:
+      std::ranges::stable_sort(files, {},
+                               [&](const pb::File& file) { return Weight(shard, file); });
+      return files;
+    default:
+      return {};
+  }
+}
+
+bool IsSettled(const pb::Shard& shard, const Liveness& liveness) {
+  return IsHome(shard) && std::ranges::all_of(shard.files(), [&](const pb::File& file) {
+           return LiveCopies(file, liveness) >= cluster::kCopies;
+         });
+}
+
+cluster::Merge MergeOf(const pb::Shard& shard, std::span<const pb::File> files) {
+  cluster::Merge merge{.input = shard};
+  merge.input.mutable_files()->Assign(files.begin(), files.end());
+  return merge;
+}
+
+// Keeps each node's first few merges.
+std::vector<cluster::Merge> Ration(std::vector<cluster::Merge> merges) {
+  absl::flat_hash_map<std::pair<std::uint32_t, int>, int> counts;
+  std::vector<cluster::Merge> kept;
+  for (cluster::Merge& merge : merges) {
+    if (merge.input.files().empty() ||
+        ++counts[{merge.input.homes(0), merge.input.key().kind()}] <= kMergesPerNode) {
+      kept.push_back(std::move(merge));
+    }
+  }
+  return kept;
+}
+
+// `files` with `outputs` where the first of `inputs` was, or nothing if an input isn't there. Equal
+// batches give equal cube deltas, so a file may be listed twice, and then counts twice.
+std::optional<FileList> Replace(const FileList& files, const FileList& inputs,
+                                const FileList& outputs) {
+  absl::flat_hash_map<Digest, int> unfound;
+  for (const pb::File& input : inputs) ++unfound[DigestOf(input)];
+  FileList result;
+  int found = 0;
+  for (const pb::File& file : files) {
+    if (unfound[DigestOf(file)]-- <= 0) {
+      *result.Add() = file;
+    } else if (found++ == 0) {
+      result.MergeFrom(outputs);
+    }
+  }
+  return found == inputs.size() ? std::optional(std::move(result)) : std::nullopt;
+}
+
+}  // namespace
+
+std::vector<pb::File> FilesToMerge(const pb::Shard& shard) {
+  std::vector<pb::File> files = Candidates(shard);
+  std::size_t count = 0;
+  std::uint64_t smaller = 0;
+  for (std::size_t i = 0; i < files.size(); ++i) {
+    const std::uint64_t weight = Weight(shard, files[i]);
+    if (weight <= kTierRatio * smaller) count = i + 1;
+    smaller += weight;
+  }
+  files.resize(count);
+  std::ranges::reverse(files);
+  return files;
+}
+
+std::vector<cluster::Merge> PlanCompaction(const pb::Table& table, const Liveness& liveness,
+                                           bool loading) {
+  std::vector<cluster::Merge> merges;
+  for (const pb::Shard& shard : table.shards()) {
+    const std::vector<pb::File> files = FilesToMerge(shard);
+    if (std::ssize(files) > (loading ? kManyFiles : 0) && IsSettled(shard, liveness)) {
+      merges.push_back(MergeOf(shard, files));
+    }
+  }
+  std::ranges::stable_sort(merges, std::greater(),
+                           [](const cluster::Merge& merge) { return merge.input.files_size(); });
+  return Ration(std::move(merges));
+}
+
+bool NeedsSplit(const pb::Shard& shard, std::uint32_t wanted_slices) {
+  return shard.key().kind() == pb::SHARD_KIND_SLICE && shard.key().id() < wanted_slices;
+}
+
+std::vector<cluster::Merge> PlanSplits(const pb::State& state, const pb::Table& table,
+                                       const Liveness& liveness) {
+  const std::uint32_t wanted = cluster::WantedSlices(state);
+  std::vector<cluster::Merge> merges;
+  for (const pb::Shard& shard : table.shards()) {
+    if (!NeedsSplit(shard, wanted) || !IsSettled(shard, liveness)) continue;
+    cluster::Merge& merge = merges.emplace_back(shard);
+    const std::uint32_t parts = wanted / std::bit_floor(shard.key().id());
+    for (std::uint32_t part = 0; part < parts; ++part) {
+      pb::Shard& output = merge.outputs.emplace_back(shard);
+      output.clear_files();
+      output.mutable_key()->set_id(shard.key().id() * parts + part);
+    }
+  }
+  return Ration(std::move(merges));
+}
+
+bool RecordMerges(pb::Table& table, std::span<const cluster::Merge> merges,
+                  std::span<const pb::Shard> outputs) {
+  auto& shards = *table.mutable_shards();
+  cluster::ShardIndex<pb::Shard> index;
+  for (pb::Shard& shard : shards) index[cluster::IdOf(shard.key())] = &shard;
+
+  bool changed = false;
+  for (const cluster::Merge& merge : merges) {
+    const auto made = outputs.first(std::max<std::size_t>(merge.outputs.size(), 1));
+    outputs = outputs.subspan(made.size());
+    pb::Shard* shard = index[cluster::IdOf(merge.input.key())];
+    const bool is_split = !merge.outputs.empty();
+    if (shard == nullptr || (is_split && shard->files_size() != merge.input.files_size())) continue;
+    auto files = Replace(shard->files(), merge.input.files(), made.front().files());
+    if (!files) continue;
+    changed = true;
+    *shard->mutable_files() = *std::move(files);
+    for (std::size_t i = 0; i < merge.outputs.size(); ++i) {
+      pb::Shard& part = i == 0 ? *shard : *shards.Add();
+      part = merge.outputs[i];
+      *part.mutable_files() = made[i].files();
+    }
+  }
+  return changed;
+}
+
+}  // namespace shellcube::controller

@@ -1,0 +1,98 @@
+#include <spdlog/spdlog.h>
+
+#include <map>
+#include <ranges>
+#include <tuple>
+#include <vector>
+
+#include "base/parallel.h"
+#include "cluster/files.h"
+#include "cluster/metrics.h"
+#include "cluster/waiting.h"
+#include "controller/copy_plan.h"
+#include "controller/duty.h"
+
+namespace shellcube::controller {
+namespace {
+
+using namespace std::chrono_literals;
+using Clock = std::chrono::steady_clock;
+
+// A node takes one file at a time, at no more than these rates, so that queries keep its disks.
+constexpr std::uint64_t kRepairBytesPerMs = 200'000;
+constexpr std::uint64_t kMoveBytesPerMs = 50'000;
+constexpr auto kRoundTime = 4s;  // No copy starts later, so a slow node doesn't hold back the rest.
+constexpr std::uint64_t kRoundBytesPerNode = kRepairBytesPerMs * Millis(kRoundTime).count();
+constexpr std::size_t kNodesAtOnce = 128;
+
+// Makes one node's copies, and leaves in `copies` those that succeeded.
+void CopyToNode(cluster::Files& files, std::uint64_t change, Survey& survey,
+                std::vector<Copy>& copies, Clock::time_point deadline,
+                const std::stop_token& stop) {
+  static auto& copied_bytes =
+      metrics::Counter("copied_bytes_total", "Bytes copied for repair and rebalancing");
+  std::vector<Copy> done;
+  for (Copy& copy : copies) {
+    const auto began = Clock::now();
+    if (began > deadline || stop.stop_requested()) break;
+    const Status copied = files.Copy(change, copy.shard, copy.file, NodeId{copy.to});
+    if (!copied) {
+      spdlog::warn("a copy to node {} failed: {}", copy.to, copied.error().cause);
+      if (!copied.error().Is(code::kDiskFull) && !copied.error().Is(code::kIo)) continue;
+      survey.OnRefusal(copy.to);
+      break;
+    }
+    copied_bytes.Increment(static_cast<double>(copy.file.bytes()));
+    const Millis due(copy.file.bytes() / (copy.is_repair ? kRepairBytesPerMs : kMoveBytesPerMs));
+    cluster::Sleep(stop, due - std::chrono::duration_cast<Millis>(Clock::now() - began));
+    done.push_back(std::move(copy));
+  }
+  copies = std::move(done);
+}
+
+std::vector<Copy> MakeCopies(net::Network& network, const cluster::Change& change, Survey& survey,
+                             const std::stop_token& stop) {
+  std::map<std::uint32_t, std::size_t> places;
+  std::vector<std::vector<Copy>> by_node;  // The most urgent first.
+  for (Copy& copy : PlanCopies(change.base()->state, survey.liveness(), kRoundBytesPerNode)) {
+    const auto [place, is_new] = places.try_emplace(copy.to, by_node.size());
+    if (is_new) by_node.emplace_back();
+    by_node[place->second].push_back(std::move(copy));
+  }
+  cluster::Files files(network, change.base()->state.nodes());
+  const auto deadline = Clock::now() + kRoundTime;
+  std::ignore = ParallelFor(by_node.size(), kNodesAtOnce, [&](std::size_t i) -> Status {
+    CopyToNode(files, change.id(), survey, by_node[i], deadline, stop);
+    return {};
+  });
+  return by_node | std::views::join | std::ranges::to<std::vector>();
+}
+
+bool HasWork(pb::State state, const Liveness& liveness) {
+  return !PlanCopies(state, liveness, 1).empty() || DropSpareHolders(state, liveness);
+}
+
+}  // namespace
+
+Duty Mover(cluster::Cluster& cluster, Office& office, Survey& survey) {
+  return [&](const View& view, const std::stop_token& stop) -> Result<bool> {
+    if (!HasWork(view.snapshot->state, survey.liveness())) return false;
+    cluster::ChangeOptions options = Office::OptionsFor(view, "repair or move of files");
+    options.moves_files = true;
+    const auto change = SC_TRY(cluster::Change::Begin(cluster, std::move(options)));
+    const std::vector<Copy> copied = MakeCopies(cluster.network(), *change, survey, stop);
+
+    const Liveness liveness = survey.liveness();
+    const cluster::SnapshotPtr done = SC_TRY(change->Commit([&](pb::State& state) {
+      const bool dropped = DropSpareHolders(state, liveness);
+      return RecordCopies(state, copied) || dropped ? cluster::Effect::kNewLayout
+                                                    : cluster::Effect::kNone;
+    }));
+    spdlog::info("copied {} files, as of version {}", copied.size(), done->root.version());
+    office.Observe(done);
+    survey.Audit(*done);
+    return !copied.empty();
+  };
+}
+
+}  // namespace shellcube::controller

@@ -1,0 +1,102 @@
+#include "controller/office.h"
+
+#include <absl/strings/numbers.h>
+#include <spdlog/spdlog.h>
+
+#include <utility>
+
+#include "cluster/bootstrap.h"
+#include "cluster/witness_client.h"
+
+namespace shellcube::controller {
+namespace {
+
+using namespace std::chrono_literals;
+using cluster::Transaction;
+
+constexpr auto kTermLifetime = 5s;
+constexpr auto kWitnessPatience = 500ms;
+constexpr auto kChangePatience = 3s;
+
+}  // namespace
+
+Office::Office(cluster::Cluster& cluster, const cluster::Config& config, std::string name)
+    : cluster_(cluster), name_(std::move(name)) {
+  cluster::Snapshot unknown;
+  for (const cluster::Member& node : config.WithRole(net::Role::kNode)) {
+    *unknown.state.add_nodes() = cluster::NodeOf(node);
+  }
+  view_.snapshot = std::make_shared<cluster::Snapshot>(std::move(unknown));
+}
+
+Status Office::Attend() {
+  if (Status read = ReadCatalog(); !read) {
+    AskWitnesses();
+    return read;
+  }
+  return {};
+}
+
+Status Office::ReadCatalog() {
+  const auto outcome =
+      cluster_.catalog().Apply({.read_prefixes = {cluster::kRootKey, cluster::kChangesPrefix,
+                                                  cluster::kLeaderKey, cluster::kPurgedKey}});
+  std::unique_lock lock(mutex_);
+  view_.catalog_up = outcome.has_value();
+  const bool led = std::exchange(view_.term, std::nullopt).has_value();
+  if (!outcome) return std::unexpected(outcome.error());
+
+  const auto& leader = outcome->reads[2];
+  const auto& purged = outcome->reads[3];
+  view_.changes = SC_TRY(cluster::ChangesIn(outcome->reads[1]));
+  if (purged.empty() || !absl::SimpleAtoi(purged.front().value, &view_.purged_version)) {
+    view_.purged_version = 0;
+  }
+  if (!leader.empty() && lease_ && leader.front().lease == lease_->id()) {
+    view_.term = {cluster::kLeaderKey, Transaction::Guard::kCreated, leader.front().created};
+    if (!led) spdlog::info("{} leads", name_);
+  }
+  lock.unlock();
+
+  if (leader.empty()) SC_TRY(Bid());
+  const pb::Root root = SC_TRY(cluster::RootIn(outcome->reads[0])).root;
+  cluster_.witnesses().Learn(root);
+  if (root.version() > 0) Observe(SC_TRY(cluster_.Open(root)));
+  return {};
+}
+
+Status Office::Bid() {
+  cluster::Catalog& catalog = cluster_.catalog();
+  lease_ = std::make_unique<cluster::Lease>(catalog, SC_TRY(catalog.Grant(kTermLifetime)),
+                                            kTermLifetime);
+  SC_TRY(catalog.Apply({.guards = {{cluster::kLeaderKey, Transaction::Guard::kCreated, 0}},
+                        .puts = {{cluster::kLeaderKey, name_, lease_->id()}}}));
+  return {};
+}
+
+void Office::AskWitnesses() {
+  const auto snapshot =
+      cluster_.witnesses()
+          .Run(cluster::Inquiry::Kind::kRead, kWitnessPatience)
+          .and_then([&](const cluster::RootPtr& root) { return cluster_.Open(*root); });
+  if (snapshot) Observe(*snapshot);
+}
+
+void Office::Observe(const cluster::SnapshotPtr& snapshot) {
+  const std::lock_guard lock(mutex_);
+  if (snapshot->root.version() > view_.snapshot->root.version()) view_.snapshot = snapshot;
+}
+
+View Office::view() {
+  const std::lock_guard lock(mutex_);
+  return view_;
+}
+
+cluster::ChangeOptions Office::OptionsFor(const View& view, std::string purpose) {
+  return {.purpose = std::move(purpose),
+          .lock_patience = {},
+          .patience = kChangePatience,
+          .fence = view.term};
+}
+
+}  // namespace shellcube::controller

@@ -1,0 +1,56 @@
+// A controller's view of the catalog, and its bid to lead.
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <mutex>
+#include <optional>
+#include <stop_token>
+#include <string>
+#include <vector>
+
+#include "cluster/change.h"
+#include "cluster/lease.h"
+#include "cluster/records.h"
+
+namespace shellcube::controller {
+
+struct View {
+  // The latest that could be read. Until one can, it has the configuration's nodes and version 0.
+  cluster::SnapshotPtr snapshot;
+  bool catalog_up = false;
+  std::vector<cluster::OpenChange> changes;
+  std::uint64_t purged_version = 0;
+  std::optional<cluster::Transaction::Guard> term;  // Holds for as long as this controller leads.
+};
+
+// Leading only saves work: two controllers that both think they lead do no harm, since every act is
+// a change. Thread-safety: any thread, but one at a time for Attend.
+class Office {
+ public:
+  Office(cluster::Cluster& cluster, const cluster::Config& config, std::string name);
+
+  // Reads the catalog, and takes the lead if nobody has it.
+  Status Attend();
+  // Catches up with the witnesses, which needs no catalog.
+  void AskWitnesses();
+  void Observe(const cluster::SnapshotPtr& snapshot);
+
+  [[nodiscard]] View view();
+
+  // For a change that only this term of office may commit, and that waits for nothing.
+  static cluster::ChangeOptions OptionsFor(const View& view, std::string purpose);
+
+ private:
+  Status ReadCatalog();
+  Status Bid();
+
+  cluster::Cluster& cluster_;
+  const std::string name_;
+  std::unique_ptr<cluster::Lease> lease_;
+
+  std::mutex mutex_;
+  View view_;
+};
+
+}  // namespace shellcube::controller

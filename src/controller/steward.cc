@@ -1,0 +1,57 @@
+#include <absl/strings/str_join.h>
+#include <spdlog/spdlog.h>
+
+#include "cluster/quorum.h"
+#include "controller/duty.h"
+#include "controller/reshape.h"
+
+namespace shellcube::controller {
+namespace {
+
+using namespace std::chrono_literals;
+using cluster::Effect;
+
+constexpr auto kWitnessPatience = 2s;
+
+// A gateway that starts while the catalog is down asks any node who the witnesses are.
+void Announce(net::Network& network, const cluster::Snapshot& snapshot) {
+  pb::WitnessRequest request;
+  *request.mutable_root() = snapshot.root;
+  request.set_known_version(snapshot.root.version());
+  for (const pb::Node& node : snapshot.state.nodes()) {
+    network.Send<pb::WitnessReply>(node.address(), request, {}, 10s, [](const auto&) {});
+  }
+}
+
+}  // namespace
+
+Duty Steward(cluster::Cluster& cluster, Office& office, Survey& survey) {
+  return [&, announced = pb::Root()](const View& view,
+                                     const std::stop_token&) mutable -> Result<bool> {
+    const cluster::StoredRoot stored = SC_TRY(cluster::ReadRoot(cluster.catalog()));
+    if (stored.root.version() == 0) return cluster.Bootstrap({}).transform([] { return true; });
+    if (!SC_TRY(cluster::Reconcile(cluster, stored, kWitnessPatience))) return true;
+
+    const cluster::SnapshotPtr latest = SC_TRY(cluster.Open(stored.root));
+    if (!cluster::SameWitnesses(announced, latest->root)) {
+      Announce(cluster.network(), *latest);
+      announced = latest->root;
+    }
+    const Liveness liveness = survey.liveness();
+    const bool must_store = StateNeedsStoring(latest->root, latest->state, liveness);
+    const auto reshape = [&](pb::State& state) {
+      const bool store = must_store && state.version() == latest->root.version();
+      return Reshape(state, liveness) || store ? Effect::kNewLayout : Effect::kNone;
+    };
+    if (pb::State trial = latest->state; reshape(trial) == Effect::kNone) return false;
+
+    const cluster::SnapshotPtr done = SC_TRY(
+        cluster::CommitChange(cluster, Office::OptionsFor(view, "change of layout"), reshape));
+    spdlog::info("version {} has {} nodes in its ring, and the witnesses {}", done->root.version(),
+                 done->state.ring_size(), absl::StrJoin(cluster::WitnessesOf(done->root), ", "));
+    office.Observe(done);
+    return !done->state.outgoing_witnesses().empty();
+  };
+}
+
+}  // namespace shellcube::controller

@@ -1,0 +1,76 @@
+#include "controller/survey.h"
+
+#include <spdlog/spdlog.h>
+
+#include <vector>
+
+#include "base/file_digest.h"
+#include "cluster/ask_all.h"
+
+namespace shellcube::controller {
+namespace {
+
+constexpr Millis kHeartbeatTimeout = std::chrono::seconds(2);
+
+}  // namespace
+
+void Survey::Refresh(const cluster::Snapshot& snapshot) {
+  // Each answer counts as it comes, so a silent node doesn't make the others' news stale.
+  cluster::AskEach<pb::NodeStatus>(
+      network_, snapshot.state.nodes(), kHeartbeatTimeout,
+      [](const pb::Node&) { return pb::NodeStatusRequest(); },
+      [&](std::size_t i, Result<pb::NodeStatus> status) {
+        const pb::Node& node = snapshot.state.nodes(static_cast<int>(i));
+        const bool answered = status && status->name() == node.name();
+        const std::lock_guard lock(mutex_);
+        if (!status && liveness_[node.id()].alive) {
+          spdlog::warn("{} is silent: {}", node.name(), status.error().cause);
+        }
+        liveness_.OnHeartbeat(node.id(),
+                              answered ? std::optional(*std::move(status)) : std::nullopt);
+      });
+  Audit(snapshot);
+}
+
+void Survey::Audit(const cluster::Snapshot& snapshot) {
+  Holdings holdings;
+  AddHoldings(snapshot.root, snapshot.state, holdings);
+  const std::lock_guard auditing(audit_mutex_);
+  std::vector<pb::Node> nodes;
+  absl::flat_hash_map<std::uint32_t, std::vector<Digest>> asked;
+  for (const pb::Node& node : snapshot.state.nodes()) {
+    const std::lock_guard lock(mutex_);
+    std::vector<Digest> files = liveness_.Unverified(node.id(), holdings[node.id()]);
+    if (files.empty() || !liveness_[node.id()].alive) continue;
+    nodes.push_back(node);
+    asked[node.id()] = std::move(files);
+  }
+  const auto replies =
+      cluster::AskAll<pb::Inventory>(network_, nodes, kHeartbeatTimeout, [&](const pb::Node& node) {
+        pb::InventoryRequest request;
+        for (const Digest& file : asked[node.id()])
+          *request.add_files() = FileNamed(file, holdings[node.id()][file]);
+        return request;
+      });
+  for (std::size_t i = 0; i < nodes.size(); ++i) {
+    const std::lock_guard lock(mutex_);
+    if (replies[i]) liveness_.OnInventory(nodes[i].id(), asked[nodes[i].id()], *replies[i]);
+  }
+}
+
+void Survey::OnTime(const pb::State& state, Millis elapsed) {
+  const std::lock_guard lock(mutex_);
+  liveness_.OnTime(state, elapsed);
+}
+
+void Survey::OnRefusal(std::uint32_t node) {
+  const std::lock_guard lock(mutex_);
+  liveness_.OnRefusal(node);
+}
+
+Liveness Survey::liveness() {
+  const std::lock_guard lock(mutex_);
+  return liveness_;
+}
+
+}  // namespace shellcube::controller
