@@ -14,6 +14,9 @@ from bench.dataset import declared_columns
 
 CORES = len(os.sched_getaffinity(0))
 CHDB_PACKAGE = "chdb@3.4.0"
+WIDE_WRITERS = (
+    10  # Each holds about 1,500 descriptors, of the 20,000 that a process may have.
+)
 SORT_ORDER = "region, visit_year, drug_class, compound"
 
 Execute = Callable[[dict[str, Any]], object]
@@ -159,18 +162,18 @@ class ClickHouse:
         self.query("DROP TABLE IF EXISTS visits SYNC")
         self.query(
             f"CREATE TABLE visits ({columns}) ENGINE = MergeTree ORDER BY ({SORT_ORDER}) "
-            "SETTINGS allow_nullable_key = 1, min_bytes_for_wide_part = 0, old_parts_lifetime = 0"
+            "SETTINGS allow_nullable_key = 1, min_bytes_for_wide_part = 0"
         )
         self.query("SYSTEM STOP MERGES visits")
         names = ",".join(file.name for file in files)
         self.query(
             f"INSERT INTO visits SELECT * FROM file('{files[0].parent}/{{{names}}}', Parquet, "
-            f"'{columns}') SETTINGS max_insert_threads = {CORES}"
+            f"'{columns}') SETTINGS max_insert_threads = {min(CORES, WIDE_WRITERS)}, "
+            "min_insert_block_size_rows = 1000000, min_insert_block_size_bytes = 0"
         )
 
     def settle(self) -> None:
-        self.query("SYSTEM START MERGES visits")
-        self.query("OPTIMIZE TABLE visits FINAL")
+        pass
 
     def stored_bytes(self) -> int:
         return int(

@@ -1,0 +1,1 @@
+"""Random queries, and the engines that judge their answers."""

@@ -1,0 +1,150 @@
+"""Asks the same query of Shellcube and of an engine that is known to be right."""
+
+import tempfile
+from contextlib import contextmanager
+from dataclasses import dataclass
+from decimal import Decimal
+from pathlib import Path
+
+import psycopg
+import pytest
+
+from bench.answers import difference
+from bench.dataset import declared_columns
+from bench.peers import open_duckdb, sql_list
+
+
+@dataclass
+class Answer:
+    rows: list
+    types: list | None = None
+    error: str | None = None  # An SQLSTATE and message.
+
+
+class DuckDbJudge:
+    """Holds the rows of the raw files."""
+
+    def __init__(self, table, schema):
+        self.table = table
+        self.columns = declared_columns(schema)
+        self.database = open_duckdb()
+        self.database.execute("SET threads = 2")
+        self.database.execute(f"CREATE TABLE {table} ({declaration(self.columns)})")
+
+    def add(self, files):
+        self.database.execute(
+            f"INSERT INTO {self.table} BY NAME FROM read_parquet({sql_list(files)})"
+        )
+
+    def ask(self, query):
+        with self.database.cursor() as cursor:
+            for step in query.setup:
+                cursor.execute(step)
+            return Answer(cursor.execute(_prepare(cursor, query)).fetchall())
+
+
+def declaration(columns):
+    return ", ".join(f"{name} {sql_type}" for name, sql_type in columns.items())
+
+
+def _prepare(connection, query):
+    if not query.arguments:
+        return query.sql
+    connection.execute(f"PREPARE question AS {query.sql}")
+    return f"EXECUTE question({query.arguments})"
+
+
+class Session:
+    """A connection to a gateway, with the result cache off."""
+
+    def __init__(self, url):
+        self.connection = psycopg.connect(url, autocommit=True, prepare_threshold=None)
+        self.connection.execute("SET shellcube.result_cache = off")
+        self.connection.execute("SET plan_cache_mode = force_generic_plan")
+        self.connection.execute("SET statement_timeout = '60s'")
+
+    def close(self):
+        self.connection.close()
+
+    def shadow(self, judge):
+        """Hides the fact table, from this session, behind an ordinary table of the judge's rows."""
+        self.connection.execute(
+            f"CREATE TEMPORARY TABLE {judge.table} ({declaration(judge.columns)})"
+        )
+        with tempfile.TemporaryDirectory() as scratch:
+            rows = Path(scratch) / "rows.csv"
+            judge.database.execute(f"COPY {judge.table} TO '{rows}' (HEADER false)")
+            with self.connection.cursor().copy(
+                f"COPY {judge.table} FROM STDIN (FORMAT csv)"
+            ) as copy:
+                copy.write(rows.read_bytes())
+        self.connection.execute(f"ANALYZE {judge.table}")
+        return self
+
+    @contextmanager
+    def _statement(self, query, settings):
+        try:
+            with self.connection.transaction(force_rollback=True):
+                for step in (*settings, *query.setup):
+                    self.connection.execute(step)
+                yield _prepare(self.connection, query)
+        finally:
+            if query.arguments:
+                self.connection.execute("DEALLOCATE ALL")
+
+    def ask(self, query, *settings):
+        try:
+            with self._statement(query, settings) as sql:
+                cursor = self.connection.execute(sql)
+                types = [column.type_display for column in cursor.description]
+                return Answer(cursor.fetchall(), types)
+        except psycopg.Error as error:
+            if self.connection.broken:
+                pytest.fail(f"the connection broke on {query}: {error}")
+            return Answer([], error=f"{error.sqlstate} {error}")
+
+    def paths(self, query, *settings):
+        """What EXPLAIN says of each scan of the fact table."""
+        with self._statement(query, settings) as sql:
+            lines = [
+                line.strip() for (line,) in self.connection.execute(f"EXPLAIN {sql}")
+            ]
+        return [
+            line.removeprefix("Path: ") for line in lines if line.startswith("Path: ")
+        ]
+
+
+def spelled(rows):
+    """Makes the digits of a numeric count, as in 1.50 against 1.5, and NaN equal to itself."""
+    return [
+        tuple(str(cell) if isinstance(cell, Decimal) else cell for cell in row)
+        for row in rows
+    ]
+
+
+def disagreement(query, found, expected):
+    if found.error or expected.error:
+        same = (
+            (found.error or "")[:2] == (expected.error or "")[:2] == "22"
+        )  # Bad data, in both.
+        return None if same else f"error {found.error}, expected {expected.error}"
+    if expected.types is None:
+        return difference(found.rows, expected.rows, query.ordered)
+    if found.types != expected.types:
+        return f"types {found.types}, expected {expected.types}"
+    return difference(spelled(found.rows), spelled(expected.rows), query.ordered)
+
+
+def fail_on_any(queries, fault_of):
+    """Fails with the shortest queries for which `fault_of` gives a description."""
+    faults = [(query, fault) for query in queries if (fault := fault_of(query))]
+    faults.sort(key=lambda pair: len(pair[0].sql))
+    report = [f"{len(faults)} of {len(queries)} queries failed. The shortest:"]
+    for query, fault in faults[:3]:
+        steps = [f"{step:.300}" for step in query.setup]
+        report += [
+            "; ".join([*steps, query.sql]) + f" -- {query.arguments}",
+            f"    {fault:.600}",
+        ]
+    if faults:
+        pytest.fail("\n".join(report), pytrace=False)
