@@ -1,0 +1,25 @@
+// What the commands that change tables share.
+#pragma once
+
+#include <CLI/CLI.hpp>
+#include <functional>
+#include <string>
+
+#include "cli/command.h"
+#include "load/session.h"
+#include "load/source.h"
+
+namespace shellcube::cli {
+
+// Adds --timeout, and returns an action that connects to the cluster and calls `work`.
+ClusterAction WithSession(CLI::App& app, std::function<Status(const load::Session&)> work);
+
+void AddTableOption(CLI::App& app, std::string& table);
+
+// --delimiter, --decimal, --date-order and --null.
+void AddReadOptions(CLI::App& app, load::ReadOptions& options);
+
+// Such as "1 row" or "12,345 rows".
+std::string Counted(std::uint64_t count, std::string_view noun);
+
+}  // namespace shellcube::cli

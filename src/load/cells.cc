@@ -1,0 +1,150 @@
+#include "load/cells.h"
+
+#include <absl/strings/escaping.h>
+#include <absl/strings/str_replace.h>
+#include <arrow/util/decimal.h>
+#include <arrow/util/float16.h>
+#include <arrow/util/utf8.h>
+
+#include <chrono>
+#include <cmath>
+#include <cstring>
+#include <format>
+
+#include "schema/dictionary.h"
+
+namespace shellcube::load {
+namespace {
+
+template <class T>
+T Load(std::string_view cell) {
+  T value;
+  std::memcpy(&value, cell.data(), sizeof value);
+  return value;
+}
+
+Int128 IntegerOf(std::string_view cell, CellType::Kind kind) {
+  if (kind == CellType::kBigEndianDecimal) {
+    unsigned __int128 bits = !cell.empty() && cell.front() & 0x80 ? -1 : 0;
+    for (const unsigned char byte : cell) bits = (bits << 8) | byte;
+    return static_cast<Int128>(bits);
+  }
+  if (kind == CellType::kUnsigned) {
+    return cell.size() == 4 ? Load<std::uint32_t>(cell) : Load<std::uint64_t>(cell);
+  }
+  return cell.size() == 4 ? Load<std::int32_t>(cell) : Load<std::int64_t>(cell);
+}
+
+double DoubleOf(std::string_view cell) {
+  if (cell.size() == 2) return arrow::util::Float16::FromBits(Load<std::uint16_t>(cell)).ToDouble();
+  return cell.size() == 4 ? Load<float>(cell) : Load<double>(cell);
+}
+
+std::string RenderFloat(std::string_view cell) {
+  const double value = DoubleOf(cell);
+  if (value == std::trunc(value) && std::abs(value) < 0x1p53) return std::format("{:.0f}", value);
+  // Past 2^53 the exponent shows that digits may be lost, and integer columns refuse it.
+  if (value == std::trunc(value)) return std::format("{:.16e}", value);
+  return cell.size() == 8 ? std::format("{}", value) : std::format("{}", static_cast<float>(value));
+}
+
+std::string RenderDay(std::int64_t day) {
+  constexpr std::int64_t kPastAnyYear = 10'000'000;
+  if (std::abs(day) > kPastAnyYear) return std::format("day {}", day);
+  return std::format("{}", std::chrono::sys_days(std::chrono::days(day)));
+}
+
+std::string RenderTimestamp(std::string_view cell, int scale) {
+  constexpr std::int64_t kJulianDayOf1970 = 2'440'588;
+  const auto per_second = static_cast<std::int64_t>(std::pow(10, scale));
+  const std::int64_t per_day = 86'400 * per_second;
+  const auto ticks = Load<std::int64_t>(cell);
+  const std::int64_t in_day = ((ticks % per_day) + per_day) % per_day;
+  std::int64_t day = (ticks / per_day) - (ticks % per_day < 0 ? 1 : 0);
+  if (cell.size() == 12) day += Load<std::int32_t>(cell.substr(8)) - kJulianDayOf1970;
+  if (in_day == 0) return RenderDay(day);
+  std::string text =
+      std::format("{} {:%T}", RenderDay(day), std::chrono::seconds(in_day / per_second));
+  if (in_day % per_second != 0) text += std::format(".{:0{}}", in_day % per_second, scale);
+  return text;
+}
+
+bool IsUtf8(std::string_view text) {
+  static const bool kReady = (arrow::util::InitializeUTF8(), true);
+  return kReady && arrow::util::ValidateUTF8(text);
+}
+
+}  // namespace
+
+std::string Render(std::string_view cell, const CellType& type) {
+  switch (type.kind) {
+    case CellType::kBoolean:
+      return cell.front() != 0 ? "true" : "false";
+    case CellType::kSigned:
+    case CellType::kUnsigned:
+    case CellType::kBigEndianDecimal: {
+      const Int128 value = IntegerOf(cell, type.kind);
+      return arrow::Decimal128(static_cast<std::int64_t>(value >> 64),
+                               static_cast<std::uint64_t>(value))
+          .ToString(type.scale);
+    }
+    case CellType::kFloat:
+      return RenderFloat(cell);
+    case CellType::kDate:
+      return RenderDay(Load<std::int32_t>(cell));
+    case CellType::kTimestamp:
+      return RenderTimestamp(cell, type.scale);
+    default:
+      return std::string(cell);
+  }
+}
+
+Parsed<Value> Convert(std::string_view cell, const CellType& type, const pb::ColumnSchema& column) {
+  switch (type.kind) {
+    case CellType::kText:
+      return ParseValue(cell, column, type.spelling);
+    case CellType::kSigned:
+    case CellType::kUnsigned:
+    case CellType::kBigEndianDecimal:
+      if (std::cmp_equal(type.scale, column.scale()) &&
+          (column.type() == pb::TYPE_INTEGER || column.type() == pb::TYPE_BIGINT ||
+           column.type() == pb::TYPE_NUMERIC)) {
+        return CheckRange(IntegerOf(cell, type.kind), column);
+      }
+      break;
+    case CellType::kFloat:
+      if (column.type() == pb::TYPE_DOUBLE) return EncodeDouble(DoubleOf(cell));
+      break;
+    case CellType::kDate:
+      if (column.type() == pb::TYPE_DATE) return CheckRange(Load<std::int32_t>(cell), column);
+      break;
+    default:
+      break;
+  }
+  return ParseValue(Render(cell, type), column, {.decimal_mark = DecimalMark::kPoint});
+}
+
+Parsed<void> CheckLabel(std::string_view label) {
+  static_assert(schema::kMaxLabelBytes == 4096);
+  if (label.size() > schema::kMaxLabelBytes) {
+    return std::unexpected(Problem{.what = "is longer than the limit of 4096 bytes"});
+  }
+  if (label.contains('\0')) return std::unexpected(Problem{.what = "has a NUL character"});
+  if (!IsUtf8(label)) {
+    return std::unexpected(Problem{.what = "is not UTF-8", .remedy = "Save the file as UTF-8."});
+  }
+  return {};
+}
+
+std::string Excerpt(std::string_view text) {
+  constexpr std::size_t kMostBytes = 60;
+  std::size_t end = std::min(text.size(), kMostBytes);
+  while (end < text.size() && end < kMostBytes + 3 && (text[end] & 0xc0) == 0x80) ++end;
+  const std::string_view shown = text.substr(0, end);
+  const std::string escaped =
+      IsUtf8(shown) ? absl::Utf8SafeCHexEscape(shown) : absl::CHexEscape(shown);
+  return std::format("'{}{}'", absl::StrReplaceAll(escaped, {{"\\'", "'"}, {"\\\"", "\""}}),
+                     end < text.size() ? "..." : "");
+}
+
+}  // namespace shellcube::load

@@ -1,0 +1,53 @@
+// A file's values as the file gives them, and their conversion to a column's type.
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "load/spelling.h"
+
+namespace shellcube::load {
+
+// What a cell's bytes mean. Numbers are little-endian, and as wide as the cell.
+struct CellType {
+  enum Kind : std::uint8_t {
+    kText,
+    kBoolean,
+    kSigned,  // Divided by 10^scale.
+    kUnsigned,
+    kBigEndianDecimal,  // Divided by 10^scale.
+    kFloat,
+    kDate,
+    kTimestamp,  // In units of 10^-scale seconds since 1970, or Parquet's 96-bit form.
+    kOther,      // Such as a time of day. Only its NULLs can be loaded.
+  };
+  Kind kind = kText;
+  int scale = 0;
+  Spelling spelling = {.decimal_mark = DecimalMark::kLikelyPoint};
+};
+
+// One column of some rows, dictionary-coded, so that each distinct value is converted once.
+struct Cells {
+  static constexpr std::uint32_t kNull = 0;
+
+  std::vector<std::uint32_t> codes;              // Into `entries`, for each row.
+  std::vector<std::string_view> entries = {{}};  // They may be unused or repeated.
+  std::shared_ptr<const void> owner;             // Of the entries' bytes.
+};
+
+// The cell as a CSV file would have it.
+std::string Render(std::string_view cell, const CellType& type);
+
+// Requires: the column isn't text.
+Parsed<Value> Convert(std::string_view cell, const CellType& type, const pb::ColumnSchema& column);
+
+// Refuses what PostgreSQL's text can't hold, and labels past the limit.
+Parsed<void> CheckLabel(std::string_view label);
+
+// For messages: quoted, shortened, and with any unprintable byte escaped.
+std::string Excerpt(std::string_view text);
+
+}  // namespace shellcube::load

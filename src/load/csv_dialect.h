@@ -1,0 +1,35 @@
+// Finds how a CSV file is written, from its first bytes.
+#pragma once
+
+#include <arrow/csv/options.h>
+
+#include <string_view>
+#include <vector>
+
+#include "load/source.h"
+
+namespace shellcube::load {
+
+inline constexpr std::string_view kByteOrderMark = "\xef\xbb\xbf";
+
+struct CsvDialect {
+  char delimiter = ',';
+  std::size_t body_offset = 0;  // Past any byte-order mark, titles and the header.
+  bool is_padded = false;       // A space follows each delimiter.
+  std::vector<SourceColumn> columns;
+
+  [[nodiscard]] arrow::csv::ParseOptions ParseOptions() const;
+};
+
+// The arguments are as in OpenSources. Errors don't name the file.
+// Requires: `head` ends with a line break.
+Result<CsvDialect> FindDialect(std::string_view head, const ReadOptions& options,
+                               const pb::TableSchema* schema);
+
+// Without the spaces around it, or the quotes inside those.
+std::string_view Unpadded(std::string_view field);
+
+// A line break is LF, CRLF or CR.
+std::size_t CountLines(std::string_view text);
+
+}  // namespace shellcube::load

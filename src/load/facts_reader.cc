@@ -1,0 +1,60 @@
+#include "load/facts_reader.h"
+
+#include <algorithm>
+
+#include "base/parallel.h"
+#include "load/piece_converter.h"
+#include "load/piece_pool.h"
+
+namespace shellcube::load {
+namespace {
+
+Result<std::vector<ColumnPositions>> MatchAll(const pb::TableSchema& schema,
+                                              const Sources& sources) {
+  std::vector<ColumnPositions> positions;
+  for (const auto& source : sources) positions.push_back(SC_TRY(MatchColumns(schema, *source)));
+  return positions;
+}
+
+}  // namespace
+
+Status CheckColumns(const pb::TableSchema& schema, const Sources& sources) {
+  SC_TRY(MatchAll(schema, sources));
+  return {};
+}
+
+Status ReadFacts(const pb::TableSchema& schema, const Sources& sources, const ReadRules& rules,
+                 LabelBook& labels, ReadProgress& progress,
+                 const std::function<Status(fragment::Facts)>& sink) {
+  const std::vector<ColumnPositions> positions = SC_TRY(MatchAll(schema, sources));
+  return ForEachPiece(sources, [&](std::size_t file, std::unique_ptr<Piece> piece) -> Status {
+    Converted converted =
+        SC_TRY(ConvertPiece(schema, *sources[file], positions[file], *piece, rules, labels));
+    const std::uint64_t bytes = piece->bytes();
+    const std::size_t rows = converted.facts.rows;
+    piece.reset();
+    if (rows > 0) SC_TRY(sink(std::move(converted.facts)));
+    progress.bytes += bytes;
+    progress.rows += rows;
+    progress.skipped_rows += converted.skipped_rows;
+    return {};
+  });
+}
+
+Result<fragment::Facts> SampleFacts(const pb::TableSchema& schema, const Sources& sources,
+                                    std::size_t rows) {
+  const std::vector<ColumnPositions> positions = SC_TRY(MatchAll(schema, sources));
+  const std::vector<FilePiece> pieces = SC_TRY(SamplePieces(sources, rows));
+  LabelBook labels(schema, {});
+  std::vector<fragment::Facts> parts(pieces.size());
+  SC_TRY(ParallelFor(pieces.size(), CoreCount(), [&](std::size_t i) -> Status {
+    const auto& [file, piece] = pieces[i];
+    parts[i] =
+        SC_TRY(ConvertPiece(schema, *sources[file], positions[file], *piece, {}, labels)).facts;
+    return {};
+  }));
+  std::erase_if(parts, [](const fragment::Facts& part) { return part.rows == 0; });
+  return fragment::Concatenate(schema, parts);
+}
+
+}  // namespace shellcube::load

@@ -1,0 +1,48 @@
+// Knows a batch by the bytes of its files, whatever their names and order.
+#pragma once
+
+#include <filesystem>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "base/bytes.h"
+#include "base/error.h"
+
+namespace shellcube::load {
+
+// Files as they were when hashed.
+class HashedFiles {
+ public:
+  static Result<HashedFiles> Hash(std::vector<std::filesystem::path> paths);
+
+  // The sum of the files' digests, so that the parts of a batch add up to the whole.
+  [[nodiscard]] Digest digest() const { return digest_; }
+  [[nodiscard]] std::uint64_t bytes() const;
+  [[nodiscard]] const std::vector<std::filesystem::path>& paths() const { return paths_; }
+
+  // Fails if a file has been written to since.
+  [[nodiscard]] Status CheckUnchanged() const;
+
+ private:
+  struct Stamp {
+    std::uint64_t bytes = 0;
+    std::filesystem::file_time_type modified;
+    bool operator==(const Stamp&) const = default;
+  };
+  static Result<Stamp> StampOf(const std::filesystem::path& path);
+
+  std::vector<std::filesystem::path> paths_;
+  std::vector<Stamp> stamps_;
+  Digest digest_;
+};
+
+// A pb::Batch's fingerprint: the 16-byte sum of the parts' digests and, if there are several
+// parts, 4 bytes of each, by which a part that is run again alone is recognised.
+std::string Fingerprint(std::span<const Digest> parts);
+
+// `part` counts from 1.
+bool FingerprintHas(std::string_view fingerprint, std::size_t part, std::size_t parts,
+                    Digest digest);
+
+}  // namespace shellcube::load

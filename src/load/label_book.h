@@ -1,0 +1,58 @@
+// The dictionary while a load is adding to it.
+#pragma once
+
+#include <atomic>
+#include <cstdint>
+#include <functional>
+#include <map>
+#include <memory>
+#include <span>
+#include <string_view>
+#include <vector>
+
+#include "base/error.h"
+#include "proto/dictionary.pb.h"
+#include "proto/table.pb.h"
+
+namespace shellcube::load {
+
+// Thread-safety: any number of threads. Each call takes one lock, so give it many labels.
+class LabelBook {
+ public:
+  using Numbers = std::vector<std::int64_t>;
+  using Assigner =
+      std::function<Result<Numbers>(std::uint32_t column, std::span<const std::string_view>)>;
+
+  static constexpr std::int64_t kUnknown = -1;
+
+  // `stored` is the committed dictionary. Only the table's one writer may number new labels. Any
+  // other process gives an `assigner` that asks the writer, and then `stored` is just a cache.
+  LabelBook(const pb::TableSchema& schema, pb::DictionaryDelta stored, Assigner assigner = {});
+  ~LabelBook();
+
+  // Each label's number, or kUnknown. Here and below, requires: Has(column).
+  Numbers Find(std::uint32_t column, std::span<const std::string_view> labels);
+
+  // Each label's number. Those that are new get the next numbers, in bytewise order.
+  Result<Numbers> Add(std::uint32_t column, std::span<const std::string_view> labels);
+
+  // Records values of a level that isn't text.
+  Status Note(std::uint32_t column, std::span<const std::int64_t> values);
+
+  // Whether it is a level or the entity.
+  [[nodiscard]] bool Has(std::uint32_t column) const { return pages_.contains(column); }
+
+  // What `stored` lacks. With an assigner, only the values.
+  [[nodiscard]] pb::DictionaryDelta Additions() const;
+
+ private:
+  struct Page;
+  Page& PageOf(std::uint32_t column);
+  Result<Numbers> Assign(Page& page, std::span<const std::string_view> labels);
+
+  Assigner assigner_;
+  std::map<std::uint32_t, std::unique_ptr<Page>> pages_;
+  std::atomic<std::size_t> label_bytes_ = 0;
+};
+
+}  // namespace shellcube::load

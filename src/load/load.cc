@@ -1,0 +1,68 @@
+#include "load/load.h"
+
+#include <algorithm>
+#include <format>
+
+#include "load/follower.h"
+#include "load/part.h"
+#include "load/stored.h"
+#include "load/writer.h"
+
+namespace shellcube::load {
+namespace {
+
+Status CheckBatchName(std::string_view name) {
+  if (!name.empty() && name.size() <= kMaxBatchNameBytes && CheckLabel(name) &&
+      std::ranges::none_of(name, [](unsigned char c) { return c < ' '; })) {
+    return {};
+  }
+  return Fail(code::kInvalid, std::format("{} can't be a batch's name", Excerpt(name)),
+              std::format("Use 1 to {} bytes of printable UTF-8.", kMaxBatchNameBytes));
+}
+
+// Calls `work` unless the batch is already in the table.
+Result<Loaded> UnlessRepeat(const Session& session, const LoadRequest& request,
+                            LoadProgress& progress,
+                            const std::function<Result<pb::Batch>(Part&, const pb::Table&)>& work) {
+  SC_TRY(CheckBatchName(request.batch));
+  std::vector<std::filesystem::path> files = SC_TRY(ListFiles(request.paths));
+  const pb::Table table = SC_TRY(session.FindTable(request.table));
+  Part part(session, request, progress, TableId{table.id()},
+            SC_TRY(HashedFiles::Hash(std::move(files))));
+  if (FindBatch(table, request.batch) != nullptr) {
+    const auto batch =
+        SC_TRY(session.Persist<std::optional<pb::Batch>>([&] { return part.FindCommitted(); }));
+    if (batch) return Loaded{.batch = *batch, .is_repeat = true};
+  }
+  SC_TRY(part.Open(table.schema()));
+  return Loaded{.batch = SC_TRY(work(part, table))};
+}
+
+Result<pb::Batch> Rehearse(Part& part) {
+  const cluster::SnapshotPtr latest = SC_TRY(part.session.cluster.Latest());
+  const pb::Table& table = *SC_TRY(TableIn(latest->state, part.table));
+  cluster::Files files(part.session.cluster.network(), latest->state.nodes());
+  const pb::Assignment assignment = AssignmentFor(table);
+  LabelBook labels(table.schema(), SC_TRY(FetchDeltas(files, assignment.dictionary())));
+  SC_TRY(part.Read(assignment, files, labels, [](const fragment::Facts&) { return Status(); }));
+  pb::Batch batch;
+  batch.set_name(part.request.batch);
+  batch.set_rows(part.progress.rows);
+  return batch;
+}
+
+}  // namespace
+
+Result<Loaded> Load(const Session& session, const LoadRequest& request, LoadProgress& progress) {
+  return UnlessRepeat(session, request, progress, [](Part& part, const pb::Table& table) {
+    return part.request.part == 1 ? WriteBatch(part, table) : FollowWriter(part);
+  });
+}
+
+Result<Loaded> DryRun(const Session& session, const LoadRequest& request, LoadProgress& progress) {
+  return UnlessRepeat(session, request, progress, [](Part& part, const pb::Table&) {
+    return part.session.Persist<pb::Batch>([&] { return Rehearse(part); });
+  });
+}
+
+}  // namespace shellcube::load

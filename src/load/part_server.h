@@ -1,0 +1,75 @@
+// The writer's side of a batch with several parts: it numbers their labels and collects their
+// reports. It never sees their rows.
+#pragma once
+
+#include <condition_variable>
+#include <map>
+#include <memory>
+#include <mutex>
+#include <string>
+#include <vector>
+
+#include "load/load.h"
+#include "proto/load.pb.h"
+
+namespace shellcube::load {
+
+// The longest that an AwaitBatchRequest is held.
+inline constexpr std::chrono::seconds kAwaitInterval{10};
+
+// Serves one change at a time. Thread-safety: one thread, beside its own.
+class PartServer {
+ public:
+  static Result<std::unique_ptr<PartServer>> Start(const Session& session,
+                                                   const LoadRequest& request);
+  ~PartServer();
+
+  [[nodiscard]] const std::string& address() const { return address_; }
+
+  void Open(pb::Assignment assignment, std::shared_ptr<LabelBook> labels);
+
+  // The reports of parts 2 to N, in order, whose values are then in the label book. Fails if a part
+  // asks for a new plan, if none reports for the session's timeout, or if `check`, which is called
+  // now and then, does.
+  Result<std::vector<pb::PartReport>> AwaitReports(const std::function<Status()>& check);
+
+  // Tells the parts that `batch` is acknowledged or, if it is null, that the change is given up.
+  void Close(const pb::Batch* batch);
+
+ private:
+  using Call = std::shared_ptr<net::Call>;
+
+  struct Round {
+    pb::Assignment assignment;
+    std::shared_ptr<LabelBook> labels;
+    std::map<std::uint32_t, pb::PartReport> reports;
+    std::optional<Error> trouble;
+    bool is_complete = false;  // The reports can no longer change.
+    pb::BatchStatus status;
+  };
+
+  PartServer(const Session& session, std::uint32_t parts) : session_(session), parts_(parts) {}
+
+  Status Listen(const std::string& wanted);
+  template <class Request, class Response>
+  void Serve(Result<Response> (PartServer::*handler)(Round&, Request));
+  Result<std::shared_ptr<Round>> RoundOf(std::uint64_t change);
+
+  Result<pb::Assignment> Join(Round& round, pb::JoinBatchRequest request);
+  Result<pb::LabelNumbers> NumberLabels(Round& round, pb::NumberLabelsRequest request);
+  Result<pb::BatchStatus> Report(Round& round, pb::PartReport report);
+  void Await(const pb::AwaitBatchRequest& request, Call call);
+  void AnswerWaiting();
+
+  const Session& session_;
+  const std::uint32_t parts_;
+  std::string address_;
+  std::unique_ptr<net::Network> network_;
+
+  std::mutex mutex_;  // Guards these, and all of a Round but its assignment and labels.
+  std::condition_variable reported_;
+  std::shared_ptr<Round> round_;
+  std::vector<Call> waiting_;
+};
+
+}  // namespace shellcube::load

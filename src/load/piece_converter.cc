@@ -1,0 +1,277 @@
+#include "load/piece_converter.h"
+
+#include <absl/container/flat_hash_map.h>
+
+#include <algorithm>
+#include <format>
+#include <ranges>
+
+#include "load/members.h"
+#include "schema/schema.h"
+
+namespace shellcube::load {
+namespace {
+
+// Spreadsheets and data frames add these of their own accord.
+bool IsArtefact(std::string_view name) { return name.empty() || name == "__index_level_0__"; }
+
+template <std::ranges::sized_range Positions>
+Column Gather(const Column& from, Positions&& positions) {
+  Column column;
+  column.resize(std::ranges::size(positions));
+  std::int64_t* values = column.values.data();
+  std::uint8_t* nulls = column.nulls.data();
+  for (const std::uint32_t position : positions) {
+    *values++ = from.values[position];
+    *nulls++ = from.nulls[position];
+  }
+  return column;
+}
+
+class PieceConverter {
+ public:
+  PieceConverter(const pb::TableSchema& schema, const Source& source,
+                 const ColumnPositions& positions, Piece& piece, LabelBook& labels)
+      : schema_(schema), source_(source), positions_(positions), piece_(piece), labels_(labels) {}
+
+  Result<Converted> Run(const ReadRules& rules) {
+    facts_.rows = SC_TRY(piece_.Open());
+    if (facts_.rows == 0) return Converted();
+    SC_TRY(CheckUnnamedColumns());
+    for (const pb::DimensionSchema& dimension : schema_.dimensions()) {
+      facts_.dimensions.push_back(SC_TRY(ReadDimension(dimension)));
+    }
+    for (const pb::ColumnSchema& measure : schema_.measures()) {
+      const Cells cells = SC_TRY(Read(measure, false));
+      facts_.measures.push_back({.id = ColumnId{measure.id()},
+                                 .is_double = measure.type() == pb::TYPE_DOUBLE,
+                                 .column = SC_TRY(ValuesByRow(measure, cells))});
+    }
+    const std::size_t skipped = schema_.has_entity() ? SC_TRY(ReadEntities(rules)) : 0;
+    facts_.measures.push_back(
+        {.id = kBatchColumn,
+         .column = {.values = std::vector<std::int64_t>(facts_.rows, rules.batch),
+                    .nulls = std::vector<std::uint8_t>(facts_.rows)}});
+    return Converted{.facts = std::move(facts_), .skipped_rows = skipped};
+  }
+
+ private:
+  Result<Cells> Read(const pb::ColumnSchema& column, bool repeats) {
+    return piece_.Read(positions_[column.id()], repeats);
+  }
+
+  [[nodiscard]] const CellType& TypeOf(const pb::ColumnSchema& column) const {
+    return source_.columns[positions_[column.id()]].type;
+  }
+
+  std::unexpected<Error> Refuse(const pb::ColumnSchema& column, const Cells& cells,
+                                std::uint32_t code, Problem problem) {
+    const std::size_t row = std::ranges::find(cells.codes, code) - cells.codes.begin();
+    const std::string value =
+        code == Cells::kNull ? "NULL" : Excerpt(Render(cells.entries[code], TypeOf(column)));
+    return Fail(code::kBadData,
+                std::format("{}, column {} ({}): {} {}", piece_.Locate(row), column.name(),
+                            schema::SqlTypeName(column), value, problem.what),
+                std::string(problem.remedy));
+  }
+
+  Status CheckUnnamedColumns() {
+    for (std::size_t i = 0; i < source_.columns.size(); ++i) {
+      if (!source_.columns[i].name.empty()) continue;
+      const Cells cells = SC_TRY(piece_.Read(i, false));
+      const auto filled = std::ranges::find_if(cells.codes, std::identity());
+      if (filled == cells.codes.end()) continue;
+      return Fail(code::kBadData,
+                  std::format("{}, column {}: the column has a value but no name",
+                              piece_.Locate(filled - cells.codes.begin()), i + 1),
+                  "Remove the column. If it holds row numbers, export without them.");
+    }
+    return {};
+  }
+
+  // The value of each entry that `codes` uses. The other entries aren't even checked.
+  Result<Column> ValuesByCode(const pb::ColumnSchema& column, const Cells& cells,
+                              std::ranges::range auto&& codes) {
+    Column values{.values = std::vector<std::int64_t>(cells.entries.size()),
+                  .nulls = std::vector<std::uint8_t>(cells.entries.size(), 1)};
+    for (const std::uint32_t code : codes) values.nulls[code] = 0;
+    values.nulls[Cells::kNull] = 1;
+    std::vector<std::uint32_t> used;
+    for (std::uint32_t code = 0; code < values.size(); ++code) {
+      if (values.nulls[code] == 0) used.push_back(code);
+    }
+    if (!used.empty() && TypeOf(column).kind == CellType::kOther) {
+      return Refuse(column, cells, used.front(),
+                    {.what = "has a Parquet type that can't be loaded",
+                     .remedy = "Export it as text, a number or a date."});
+    }
+    SC_TRY(column.type() == pb::TYPE_TEXT ? NumberLabels(column, cells, used, values)
+                                          : ConvertEntries(column, cells, used, values));
+    return values;
+  }
+
+  Result<Column> ValuesByRow(const pb::ColumnSchema& column, const Cells& cells) {
+    return Gather(SC_TRY(ValuesByCode(column, cells, cells.codes)), cells.codes);
+  }
+
+  Status ConvertEntries(const pb::ColumnSchema& column, const Cells& cells,
+                        std::span<const std::uint32_t> used, Column& values) {
+    const CellType& type = TypeOf(column);
+    const bool is_level = labels_.Has(column.id()) && ColumnId{column.id()} != kEntityColumn;
+    std::vector<std::int64_t> distinct;
+    for (const std::uint32_t code : used) {
+      const Parsed<Value> value = Convert(cells.entries[code], type, column);
+      if (!value) return Refuse(column, cells, code, value.error());
+      values.values[code] = value->value_or(0);
+      values.nulls[code] = value->has_value() ? 0 : 1;
+      if (is_level && value->has_value()) distinct.push_back(values.values[code]);
+    }
+    return is_level ? labels_.Note(column.id(), distinct) : Status();
+  }
+
+  Status NumberLabels(const pb::ColumnSchema& column, const Cells& cells,
+                      std::span<const std::uint32_t> used, Column& values) {
+    const CellType& type = TypeOf(column);
+    const bool is_text = type.kind == CellType::kText;
+    std::vector<std::string> rendered(is_text ? 0 : used.size());
+    std::vector<std::string_view> labels(used.size());
+    for (std::size_t i = 0; i < used.size(); ++i) {
+      labels[i] = cells.entries[used[i]];
+      if (!is_text) labels[i] = rendered[i] = Render(labels[i], type);
+    }
+
+    const LabelBook::Numbers known = labels_.Find(column.id(), labels);
+    std::vector<std::uint32_t> new_codes;
+    std::vector<std::string_view> new_labels;
+    for (std::size_t i = 0; i < used.size(); ++i) {
+      values.values[used[i]] = known[i];
+      if (known[i] != LabelBook::kUnknown) continue;
+      if (const auto checked = CheckLabel(labels[i]); !checked) {
+        return Refuse(column, cells, used[i], checked.error());
+      }
+      new_codes.push_back(used[i]);
+      new_labels.push_back(labels[i]);
+    }
+    if (new_labels.empty()) return {};
+    const LabelBook::Numbers added = SC_TRY(labels_.Add(column.id(), new_labels));
+    for (std::size_t i = 0; i < added.size(); ++i) values.values[new_codes[i]] = added[i];
+    return {};
+  }
+
+  Result<fragment::DimensionFacts> ReadDimension(const pb::DimensionSchema& dimension) {
+    fragment::DimensionFacts facts{.members = std::vector<std::uint32_t>(facts_.rows)};
+    std::size_t parents = 1;
+    for (const pb::ColumnSchema& level : dimension.levels()) {
+      const Cells cells = SC_TRY(Read(level, true));
+      const std::vector<Member> members =
+          Descend(facts.members, parents, cells.codes, cells.entries.size());
+      const auto codes = members | std::views::transform(&Member::code);
+      for (Column& above : facts.paths) {
+        above = Gather(above, members | std::views::transform(&Member::parent));
+      }
+      facts.paths.push_back(Gather(SC_TRY(ValuesByCode(level, cells, codes)), codes));
+      facts.levels.push_back(ColumnId{level.id()});
+      parents = members.size();
+    }
+    return facts;
+  }
+
+  [[nodiscard]] bool IsBlank(std::size_t row) const {
+    const auto is_null = [&](const fragment::DimensionFacts& dimension) {
+      return std::ranges::none_of(dimension.paths, [&](const Column& path) {
+        return path[dimension.members[row]].has_value();
+      });
+    };
+    return source_.is_csv && std::ranges::all_of(facts_.dimensions, is_null) &&
+           std::ranges::none_of(facts_.measures, [&](const auto& measure) {
+             return measure.column[row].has_value();
+           });
+  }
+
+  // Drops blank rows and, if allowed, withdrawn ones. Returns how many of those there were.
+  Result<std::size_t> ReadEntities(const ReadRules& rules) {
+    const pb::ColumnSchema& entity = schema_.entity();
+    Cells cells = SC_TRY(Read(entity, entity.type() == pb::TYPE_TEXT));
+    const Column entities = SC_TRY(ValuesByRow(entity, cells));
+    std::vector<std::uint32_t> kept;
+    kept.reserve(facts_.rows);
+    std::size_t skipped = 0;
+    for (std::uint32_t row = 0; row < facts_.rows; ++row) {
+      if (entities.nulls[row] != 0) {
+        if (IsBlank(row)) continue;
+        return Fail(
+            code::kBadData,
+            std::format("{}, column {}: the entity is NULL", piece_.Locate(row), entity.name()),
+            "Fill it in, or remove the row.");
+      }
+      if (!rules.withdrawn.contains(entities.values[row])) {
+        kept.push_back(row);
+      } else if (rules.skip_withdrawn) {
+        ++skipped;
+      } else {
+        return Refuse(entity, cells, cells.codes[row],
+                      {.what = "has been withdrawn",
+                       .remedy = "Remove their rows, or pass --skip-withdrawn to leave them out."});
+      }
+    }
+    facts_.entities = entities.values;
+    if (kept.size() < facts_.rows) facts_ = fragment::Take(facts_, kept);
+    return skipped;
+  }
+
+  const pb::TableSchema& schema_;
+  const Source& source_;
+  const ColumnPositions& positions_;
+  Piece& piece_;
+  LabelBook& labels_;
+  fragment::Facts facts_;
+};
+
+}  // namespace
+
+Result<ColumnPositions> MatchColumns(const pb::TableSchema& schema, const Source& source) {
+  const std::string file = source.path.string();
+  absl::flat_hash_map<std::string_view, std::size_t> unmatched;
+  for (std::size_t i = 0; i < source.columns.size(); ++i) {
+    const std::string& name = source.columns[i].name;
+    if (!unmatched.emplace(name, i).second && !IsArtefact(name)) {
+      return Fail(code::kBadData, std::format("{} has two columns named {}", file, Excerpt(name)),
+                  "Remove or rename one.");
+    }
+  }
+  ColumnPositions positions;
+  std::vector<std::string> missing;
+  for (const schema::ColumnRef& ref : schema::Columns(schema)) {
+    positions.resize(std::max<std::size_t>(positions.size(), ref.column->id() + 1));
+    if (auto match = unmatched.extract(ref.name())) {
+      positions[ref.column->id()] = match.mapped();
+    } else {
+      missing.push_back(ref.name());
+    }
+  }
+  const std::string lack =
+      missing.empty()
+          ? ""
+          : std::format("lacks column '{}'{}", missing.front(),
+                        missing.size() == 1 ? "" : std::format(" and {} more", missing.size() - 1));
+  for (const SourceColumn& column : source.columns) {
+    if (!unmatched.contains(column.name) || IsArtefact(column.name)) continue;
+    return Fail(
+        code::kBadData,
+        std::format("{} has column {}, which table {} doesn't{}{}", file, Excerpt(column.name),
+                    schema.name(), lack.empty() ? "" : ", and ", lack),
+        schema::Suggest(column.name, missing,
+                        "Remove it, or add it to the table with `shellcube alter`."));
+  }
+  if (missing.empty()) return positions;
+  return Fail(code::kBadData, std::format("{} {}", file, lack),
+              "Give every column of the table, even one that is empty.");
+}
+
+Result<Converted> ConvertPiece(const pb::TableSchema& schema, const Source& source,
+                               const ColumnPositions& positions, Piece& piece,
+                               const ReadRules& rules, LabelBook& labels) {
+  return PieceConverter(schema, source, positions, piece, labels).Run(rules);
+}
+
+}  // namespace shellcube::load

@@ -1,0 +1,121 @@
+#include "load/piece_pool.h"
+
+#include <unistd.h>
+
+#include <algorithm>
+#include <atomic>
+#include <map>
+#include <mutex>
+#include <thread>
+
+#include "base/parallel.h"
+
+namespace shellcube::load {
+namespace {
+
+constexpr int kNiceness = 10;
+
+// Cutting a file is serial, and slow if it is compressed. A thread that finds one file being cut
+// goes on to the next, so that a folder of gzip files uses every core.
+class PiecePool {
+ public:
+  using Work = std::function<Status(std::size_t, std::unique_ptr<Piece>)>;
+
+  explicit PiecePool(const Sources& sources) : sources_(sources), files_(sources.size()) {}
+
+  void Drain(const Work& work) {
+    while (true) {
+      auto [file, lock] = Claim();
+      if (!lock) return;
+      const Place place(file, files_[file].pieces++);
+      Result<std::unique_ptr<Piece>> piece = sources_[file]->Next();
+      if (!piece || !*piece) files_[file].has_ended = true;
+      lock.unlock();
+      if (!piece) {
+        Report(place, piece.error());
+      } else if (*piece) {
+        if (const Status status = work(file, std::move(*piece)); !status) {
+          Report(place, status.error());
+        }
+      }
+    }
+  }
+
+  Status Outcome() {
+    if (errors_.empty()) return {};
+    return std::unexpected(errors_.begin()->second);
+  }
+
+ private:
+  using Place = std::pair<std::size_t, std::size_t>;
+
+  struct File {
+    std::mutex cutting;
+    std::atomic<bool> has_ended = false;
+    std::size_t pieces = 0;
+  };
+
+  // A file that may have more pieces, locked. With no lock, the work is over.
+  std::pair<std::size_t, std::unique_lock<std::mutex>> Claim() {
+    while (!has_failed_) {
+      std::size_t first = first_open_;
+      while (first < files_.size() && files_[first].has_ended) ++first;
+      if (first == files_.size()) break;
+      first_open_ = first;
+      for (std::size_t file = first; file < files_.size(); ++file) {
+        std::unique_lock lock(files_[file].cutting, std::try_to_lock);
+        if (lock && !files_[file].has_ended) return {file, std::move(lock)};
+      }
+      std::unique_lock lock(files_[first].cutting);
+      if (!files_[first].has_ended) return {first, std::move(lock)};
+    }
+    return {};
+  }
+
+  void Report(Place place, const Error& error) {
+    has_failed_ = true;
+    const std::scoped_lock lock(errors_mutex_);
+    errors_.emplace(place, error);
+  }
+
+  const Sources& sources_;
+  std::vector<File> files_;
+  std::atomic<std::size_t> first_open_ = 0;
+  std::atomic<bool> has_failed_ = false;
+  std::mutex errors_mutex_;
+  std::map<Place, Error> errors_;
+};
+
+}  // namespace
+
+Status ForEachPiece(const Sources& sources,
+                    const std::function<Status(std::size_t, std::unique_ptr<Piece>)>& work) {
+  PiecePool pool(sources);
+  {
+    // Linux gives each thread its own priority. The caller keeps its own, for leases and replies.
+    std::vector<std::jthread> threads(CoreCount());
+    for (std::jthread& thread : threads) {
+      thread = std::jthread([&] {
+        std::ignore = nice(kNiceness);
+        pool.Drain(work);
+      });
+    }
+  }
+  return pool.Outcome();
+}
+
+Result<std::vector<FilePiece>> SamplePieces(const Sources& sources, std::size_t rows) {
+  constexpr std::size_t kPieces = 8;
+  const std::size_t files = std::min(kPieces, sources.size());
+  std::vector<FilePiece> pieces;
+  for (std::size_t i = 0; i < files; ++i) {
+    const std::size_t file = i * sources.size() / files;
+    const std::size_t count = kPieces / files;
+    for (auto& piece : SC_TRY(sources[file]->Sample(count, rows / files / count))) {
+      pieces.push_back({.file = file, .piece = std::move(piece)});
+    }
+  }
+  return pieces;
+}
+
+}  // namespace shellcube::load

@@ -1,0 +1,76 @@
+#include "load/session.h"
+
+#include <algorithm>
+#include <format>
+
+#include "load/source.h"
+#include "schema/schema.h"
+
+namespace shellcube::load {
+namespace {
+
+constexpr std::chrono::seconds kFirstContact{20};
+constexpr std::chrono::milliseconds kLongestPause{3000};
+
+template <class Tables>
+auto FindById(Tables& tables, TableId id) -> Result<decltype(&*tables.begin())> {
+  const auto table = std::ranges::find(tables, std::to_underlying(id), &pb::Table::id);
+  if (table == tables.end()) return Fail(code::kNotFound, "the table has been dropped meanwhile");
+  return &*table;
+}
+
+}  // namespace
+
+Result<cluster::SnapshotPtr> Session::Reach() const {
+  Session brief = *this;
+  brief.timeout = std::min(timeout, kFirstContact);
+  return brief.Persist<cluster::SnapshotPtr>([&] { return cluster.Latest(); });
+}
+
+Result<pb::Table> Session::FindTable(std::string_view name) const {
+  const cluster::SnapshotPtr latest = SC_TRY(Reach());
+  const std::string folded = FoldName(name);
+  if (const pb::Table* table = cluster::FindTable(latest->state, folded)) return *table;
+  std::vector<std::string> names;
+  for (const pb::Table& table : latest->state.tables()) names.push_back(table.schema().name());
+  return Fail(code::kNotFound, std::format("there is no table {}", Excerpt(name)),
+              schema::Suggest(folded, names, "Declare it with `shellcube create`."));
+}
+
+cluster::ChangeOptions Session::Options(std::string purpose, TableId table,
+                                        pb::TableLock lock) const {
+  return {.purpose = std::move(purpose),
+          .table = table,
+          .lock = lock,
+          .lock_patience = timeout,
+          .patience = timeout,
+          .on_wait = tell};
+}
+
+bool Session::Patience::Outwait(const Error& error) {
+  if (!first_failure_) first_failure_ = Clock::now();
+  if (!IsPassing(error) || Clock::now() - *first_failure_ >= session_.timeout) return false;
+  session_.tell(std::format("trying again, since {}", error.cause));
+  std::this_thread::sleep_for(pause_);
+  pause_ = std::min(2 * pause_, kLongestPause);
+  return true;
+}
+
+bool IsPassing(const Error& error) {
+  return error.Is(code::kUnavailable) || error.Is(code::kConflict) || error.Is(code::kOverloaded);
+}
+
+Result<const pb::Table*> TableIn(const pb::State& state, TableId id) {
+  return FindById(state.tables(), id);
+}
+
+Result<pb::Table*> TableIn(pb::State& state, TableId id) {
+  return FindById(*state.mutable_tables(), id);
+}
+
+const pb::Batch* FindBatch(const pb::Table& table, std::string_view name) {
+  const auto batch = std::ranges::find(table.batch_log(), name, &pb::Batch::name);
+  return batch == table.batch_log().end() ? nullptr : &*batch;
+}
+
+}  // namespace shellcube::load

@@ -1,0 +1,83 @@
+// An input file, cut into pieces that threads can read side by side.
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <memory>
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "base/error.h"
+#include "load/cells.h"
+#include "proto/table.pb.h"
+
+namespace shellcube::load {
+
+// What the user has said about the files. Whatever is unset is found from each file.
+struct ReadOptions {
+  std::optional<char> delimiter;
+  Spelling spelling;
+  std::vector<std::string> nulls;  // CSV fields that mean NULL, as an empty one does.
+  std::size_t piece_rows = 1 << 17;
+};
+
+// Some consecutive rows. Thread-safety: one thread at a time. It must not outlive its Source.
+class Piece {
+ public:
+  virtual ~Piece() = default;
+
+  // Does the work that all columns share, and returns the number of rows. Call it first.
+  virtual Result<std::size_t> Open() = 0;
+
+  // With `repeats`, equal values will mostly share a code, which may cost a hash for each row.
+  virtual Result<Cells> Read(std::size_t column, bool repeats) = 0;
+
+  // Such as "visits.csv, row 17 (line 19)". May wait for the file's earlier pieces to be opened.
+  virtual std::string Locate(std::size_t row) = 0;
+
+  // How much of the file's size this piece stands for.
+  [[nodiscard]] virtual std::uint64_t bytes() const = 0;
+};
+
+struct SourceColumn {
+  std::string name;  // Trimmed, in lower case. Spreadsheets write empty columns with no name.
+  CellType type;
+  int precision = 0;  // Of a decimal, or the bits of an integer.
+};
+
+// An open Source holds no descriptor until its pieces are asked for.
+class Source {
+ public:
+  virtual ~Source() = default;
+
+  // The next piece, which must be opened, or null at the end. Not thread-safe.
+  virtual Result<std::unique_ptr<Piece>> Next() = 0;
+
+  // Up to `count` pieces of about `rows` rows each, as far apart as is cheap.
+  virtual Result<std::vector<std::unique_ptr<Piece>>> Sample(std::size_t count,
+                                                             std::size_t rows) = 0;
+
+  std::filesystem::path path;
+  std::vector<SourceColumn> columns;
+  std::uint64_t bytes = 0;
+  std::uint64_t estimated_rows = 0;
+  bool is_csv = false;
+};
+
+using Sources = std::vector<std::unique_ptr<Source>>;
+
+// Replaces each folder by the files anywhere under it, in order of name. Those whose names begin
+// with '.' or '_' are passed over, as are schemas (*.toml) and notes (*.md, README*).
+Result<std::vector<std::filesystem::path>> ListFiles(std::span<const std::filesystem::path> paths);
+
+// Tells each file's format from its first bytes. A `schema` helps to find a CSV file's header and
+// spellings. It must outlive the sources.
+Result<Sources> OpenSources(std::span<const std::filesystem::path> files,
+                            const ReadOptions& options, const pb::TableSchema* schema);
+
+// A header's cell as a SourceColumn's name.
+std::string FoldName(std::string_view name);
+
+}  // namespace shellcube::load

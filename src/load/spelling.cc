@@ -1,0 +1,293 @@
+#include "load/spelling.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/match.h>
+#include <absl/strings/str_replace.h>
+#include <absl/strings/str_split.h>
+
+#include <algorithm>
+#include <array>
+#include <charconv>
+#include <chrono>
+#include <limits>
+#include <optional>
+#include <vector>
+
+namespace shellcube::load {
+namespace {
+
+constexpr std::string_view kWiden = "Correct the file, or use a table with a wider type.";
+constexpr Problem kNotNumber{.what = "is not a number",
+                             .remedy = "Correct the file or, if it means NULL, pass it to --null."};
+constexpr Problem kNotDate{.what = "is not a date", .remedy = "Write dates as 2026-01-31."};
+constexpr Problem kOutOfRange{.what = "is out of range", .remedy = kWiden};
+constexpr std::string_view kDigits = "0123456789";
+constexpr auto kNone = std::string_view::npos;
+
+template <class Number>
+std::optional<Number> WholeText(std::string_view text) {
+  Number number{};
+  const auto [end, error] = std::from_chars(text.begin(), text.end(), number);
+  return error == std::errc() && end == text.end() ? std::optional(number) : std::nullopt;
+}
+
+std::string_view Unsigned(std::string_view text) {
+  return text.substr(text.starts_with('-') || text.starts_with('+') ? 1 : 0);
+}
+
+// Such as 1,234,567, where the separator is a comma.
+bool IsGrouped(std::string_view digits, char separator) {
+  const std::size_t first = digits.find(separator);
+  if (first == 0 || first > 3 || digits[0] == '0' || (digits.size() - first) % 4 != 0) return false;
+  for (std::size_t i = 0; i < digits.size(); ++i) {
+    const bool separates = i >= first && (i - first) % 4 == 0;
+    if (separates ? digits[i] != separator : !absl::ascii_isdigit(digits[i])) return false;
+  }
+  return true;
+}
+
+// The value times 10^scale. Requires: `plain` came from PlainNumber.
+Parsed<Int128> Scaled(std::string_view plain, int scale) {
+  constexpr Int128 kPastAnyValue = Int128{1} << 64;
+  std::string_view digits = Unsigned(plain);
+  int shift = scale;
+  if (const std::size_t e = digits.find_first_of("eE"); e != kNone) {
+    const auto exponent =
+        WholeText<std::int16_t>(digits.substr(e + (digits.substr(e + 1).starts_with('+') ? 2 : 1)));
+    if (!exponent) return std::unexpected(kNotNumber);
+    shift += *exponent;
+    digits = digits.substr(0, e);
+  }
+  const std::size_t point = std::min(digits.find('.'), digits.size());
+  if (digits.find_first_of(kDigits) == kNone) return std::unexpected(kNotNumber);
+
+  std::int64_t wanted = static_cast<std::int64_t>(point) + shift;  // Digits still to be taken.
+  Int128 value = 0;
+  bool is_exact = true;
+  for (std::size_t i = 0; i < digits.size(); ++i) {
+    if (i == point) continue;
+    if (!absl::ascii_isdigit(digits[i])) return std::unexpected(kNotNumber);
+    if (wanted-- > 0) {
+      value = std::min((value * 10) + (digits[i] - '0'), kPastAnyValue);
+    } else if (digits[i] != '0') {
+      is_exact = false;
+    }
+  }
+  for (; wanted > 0 && value != 0 && value < kPastAnyValue; --wanted) value *= 10;
+  if (!is_exact) {
+    return std::unexpected(Problem{.what = "has too many decimal places", .remedy = kWiden});
+  }
+  return plain.starts_with('-') ? -value : value;
+}
+
+Parsed<Value> ParseNumber(std::string_view text, const pb::ColumnSchema& column, DecimalMark mark) {
+  const Parsed<std::string> plain = PlainNumber(text, mark);
+  if (!plain) return std::unexpected(plain.error());
+  if (column.type() == pb::TYPE_DOUBLE) {
+    const std::optional<double> number = WholeText<double>(*plain);
+    if (!number) return std::unexpected(kNotNumber);
+    return EncodeDouble(*number);
+  }
+  const Parsed<Int128> scaled = Scaled(*plain, static_cast<int>(column.scale()));
+  if (!scaled) return std::unexpected(scaled.error());
+  if (column.type() != pb::TYPE_NUMERIC && plain->contains('.') &&
+      plain->find_first_of("eE") != kNone) {
+    return std::unexpected(Problem{.what = "may have been rounded by a spreadsheet",
+                                   .remedy = "Export the column with all its digits."});
+  }
+  return CheckRange(*scaled, column);
+}
+
+Parsed<Value> ParseBoolean(std::string_view text) {
+  constexpr std::array<std::string_view, 12> kWords = {"false", "true", "f", "t", "no",  "yes",
+                                                       "n",     "y",    "0", "1", "off", "on"};
+  const auto* word = std::ranges::find(kWords, absl::AsciiStrToLower(text));
+  if (word == kWords.end()) {
+    return std::unexpected(Problem{.what = "is not a boolean", .remedy = "Write true or false."});
+  }
+  return (word - kWords.begin()) % 2;
+}
+
+struct DateText {
+  std::vector<std::string_view> fields;
+  std::string_view time;
+};
+
+DateText SplitDate(std::string_view text) {
+  DateText date;
+  if (const std::size_t colon = text.find(':'); colon != kNone) {
+    const std::size_t start = text.find_last_of("T ", colon);
+    if (start == kNone) return date;
+    date.time = text.substr(start + 1);
+    text = text.substr(0, start);
+  }
+  if (text.size() == 8 && text.find_first_not_of(kDigits) == kNone) {
+    date.fields = {text.substr(0, 4), text.substr(4, 2), text.substr(6)};
+  } else {
+    date.fields = absl::StrSplit(text, absl::ByAnyChar("-/., "), absl::SkipEmpty());
+  }
+  return date;
+}
+
+bool IsMidnight(std::string_view time) {
+  if (time.starts_with("12:") && absl::EndsWithIgnoreCase(time, "AM")) {
+    time = time.substr(2, time.size() - 4);
+  }
+  return time.find_first_not_of("0:.+Z ") == kNone;
+}
+
+std::optional<unsigned> MonthNamed(std::string_view name) {
+  constexpr std::array<std::string_view, 12> kMonths = {
+      "january", "february", "march",     "april",   "may",      "june",
+      "july",    "august",   "september", "october", "november", "december"};
+  for (unsigned month = 0; month < kMonths.size() && name.size() >= 3; ++month) {
+    if (absl::StartsWithIgnoreCase(kMonths[month], name)) return month + 1;
+  }
+  return std::nullopt;
+}
+
+DateOrder OrderOf(std::string_view first_field, std::string_view second_field) {
+  const auto first = WholeText<unsigned>(first_field);
+  const auto second = WholeText<unsigned>(second_field);
+  if (!first || !second || (*first > 12) == (*second > 12)) return DateOrder::kUnknown;
+  return *first > 12 ? DateOrder::kDayFirst : DateOrder::kMonthFirst;
+}
+
+// The fields as year, month and day.
+Parsed<std::array<std::string_view, 3>> ArrangeDate(const std::vector<std::string_view>& fields,
+                                                    DateOrder order) {
+  if (fields.size() != 3) return std::unexpected(kNotDate);
+  if (fields[0].size() == 4 && !MonthNamed(fields[0])) {
+    return std::array{fields[0], fields[1], fields[2]};
+  }
+  if (fields[2].size() == 2 && WholeText<unsigned>(fields[2])) {
+    return std::unexpected(
+        Problem{.what = "doesn't say its century", .remedy = "Write years with four digits."});
+  }
+  if (fields[2].size() != 4) return std::unexpected(kNotDate);
+  if (MonthNamed(fields[0])) return std::array{fields[2], fields[0], fields[1]};
+  if (MonthNamed(fields[1])) return std::array{fields[2], fields[1], fields[0]};
+
+  if (order == DateOrder::kUnknown) order = OrderOf(fields[0], fields[1]);
+  if (order == DateOrder::kUnknown &&
+      WholeText<unsigned>(fields[0]) != WholeText<unsigned>(fields[1])) {
+    return std::unexpected(Problem{.what = "could have the day or the month first",
+                                   .remedy = "Pass --date-order dmy or --date-order mdy."});
+  }
+  if (const DateOrder own = OrderOf(fields[0], fields[1]);
+      own != DateOrder::kUnknown && own != order) {
+    return std::unexpected(Problem{.what = "has day and month in the other order than expected",
+                                   .remedy = "Correct the file, or check --date-order."});
+  }
+  return order == DateOrder::kMonthFirst ? std::array{fields[2], fields[0], fields[1]}
+                                         : std::array{fields[2], fields[1], fields[0]};
+}
+
+Parsed<Value> ParseDate(std::string_view text, const pb::ColumnSchema& column, DateOrder order) {
+  const DateText parts = SplitDate(text);
+  const auto fields = ArrangeDate(parts.fields, order);
+  if (!fields) return std::unexpected(fields.error());
+  const auto year = WholeText<std::int16_t>((*fields)[0]);
+  const auto month =
+      MonthNamed((*fields)[1]).value_or(WholeText<std::uint8_t>((*fields)[1]).value_or(0));
+  const auto day = WholeText<std::uint8_t>((*fields)[2]).value_or(0);
+  const auto date =
+      std::chrono::year(year.value_or(0)) / std::chrono::month(month) / std::chrono::day(day);
+  if (!year || !date.ok()) return std::unexpected(kNotDate);
+  if (!IsMidnight(parts.time)) {
+    return std::unexpected(Problem{.what = "has a time of day", .remedy = "Export only the date."});
+  }
+  return CheckRange(std::chrono::sys_days(date).time_since_epoch().count(), column);
+}
+
+}  // namespace
+
+Parsed<Value> ParseValue(std::string_view text, const pb::ColumnSchema& column, Spelling spelling) {
+  text = absl::StripAsciiWhitespace(text);
+  if (text.empty()) return Value();
+  if (column.type() == pb::TYPE_BOOLEAN) return ParseBoolean(text);
+  if (column.type() == pb::TYPE_DATE) return ParseDate(text, column, spelling.date_order);
+  if (column.type() == pb::TYPE_INTEGER || column.type() == pb::TYPE_BIGINT) {
+    if (const auto integer = WholeText<std::int64_t>(text)) return CheckRange(*integer, column);
+  }
+  return ParseNumber(text, column, spelling.decimal_mark);
+}
+
+Parsed<Value> CheckRange(Int128 value, const pb::ColumnSchema& column) {
+  static constexpr auto kPowersOfTen = [] {
+    std::array<Int128, 20> powers{1};
+    for (std::size_t i = 1; i < powers.size(); ++i) powers[i] = powers[i - 1] * 10;
+    return powers;
+  }();
+  constexpr int kFirstDay = -719162;  // 0001-01-01
+  constexpr int kLastDay = 2932896;   // 9999-12-31
+
+  const auto narrow = static_cast<std::int64_t>(value);
+  bool fits = narrow == value;
+  if (column.type() == pb::TYPE_INTEGER) fits &= std::in_range<std::int32_t>(narrow);
+  if (column.type() == pb::TYPE_DATE) fits &= narrow >= kFirstDay && narrow <= kLastDay;
+  if (column.type() == pb::TYPE_NUMERIC) {
+    const Int128 limit = kPowersOfTen[std::min(column.precision(), 19U)];
+    if (!fits && column.precision() >= 19) {
+      return std::unexpected(Problem{.what = "has more than the 18 digits that a numeric can store",
+                                     .remedy = "Use a smaller scale, or double precision."});
+    }
+    fits &= -limit < value && value < limit;
+  }
+  if (!fits) return std::unexpected(kOutOfRange);
+  return narrow;
+}
+
+DecimalMark DecimalMarkOf(std::string_view text) {
+  text = Unsigned(absl::StripAsciiWhitespace(text));
+  const std::size_t last = text.find_last_of(".,");
+  if (last == kNone) return DecimalMark::kUnknown;
+  const bool is_repeated = text.find(text[last]) != last;
+  if (!is_repeated && IsGrouped(text, text[last])) return DecimalMark::kUnknown;
+  return (text[last] == '.') != is_repeated ? DecimalMark::kPoint : DecimalMark::kComma;
+}
+
+DateOrder DateOrderOf(std::string_view text) {
+  const std::vector<std::string_view> fields = SplitDate(text).fields;
+  if (fields.size() != 3 || fields[2].size() != 4) return DateOrder::kUnknown;
+  return OrderOf(fields[0], fields[1]);
+}
+
+Parsed<std::string> PlainNumber(std::string_view text, DecimalMark mark) {
+  std::string plain(text.starts_with('-') ? "-" : "");
+  const std::string_view digits = Unsigned(text);
+  if (Unsigned(digits) != digits) return std::unexpected(kNotNumber);
+  const bool trusts_point = mark == DecimalMark::kPoint || mark == DecimalMark::kLikelyPoint;
+  if (trusts_point && std::ranges::count(digits, '.') <= 1 &&
+      std::ranges::all_of(digits, [](char c) { return c >= '-' && c <= '9'; })) {
+    return plain.append(digits);
+  }
+
+  if (mark == DecimalMark::kUnknown || mark == DecimalMark::kLikelyPoint) {
+    mark = DecimalMarkOf(digits);
+    if (mark == DecimalMark::kUnknown && digits.find_first_of(".,") != kNone) {
+      return std::unexpected(Problem{.what = "could have a decimal mark or a thousands separator",
+                                     .remedy = "Pass --decimal point or --decimal comma."});
+    }
+  }
+  // Groups of three digits may be set apart by the other mark, an apostrophe or any space.
+  const std::string text_with_spaces =
+      absl::StrReplaceAll(digits, {{"\u00a0", " "}, {"\u202f", " "}, {"\u2019", " "}, {"'", " "}});
+  const std::string_view number = text_with_spaces;
+  const std::size_t point = number.find(mark == DecimalMark::kComma ? ',' : '.');
+  const std::string_view whole = number.substr(0, point);
+  const std::size_t separator = whole.find_first_of("., ");
+  if (separator != kNone && !IsGrouped(whole, whole[separator])) {
+    if (whole[separator] == ' ' || whole.find_first_not_of("0123456789.,") != kNone) {
+      return std::unexpected(kNotNumber);
+    }
+    return std::unexpected(Problem{.what = "has another decimal mark than expected",
+                                   .remedy = "Correct the file, or check --decimal."});
+  }
+  std::ranges::copy_if(whole, std::back_inserter(plain),
+                       [&](char c) { return separator == kNone || c != whole[separator]; });
+  if (point != kNone) plain.append(".").append(number.substr(point + 1));
+  return plain;
+}
+
+}  // namespace shellcube::load

@@ -1,0 +1,50 @@
+// Reads numbers, dates and booleans as people and spreadsheets write them, and never guesses.
+#pragma once
+
+#include <cstdint>
+#include <expected>
+#include <string>
+#include <string_view>
+
+#include "base/column.h"
+#include "proto/table.pb.h"
+
+namespace shellcube::load {
+
+enum class DateOrder : std::uint8_t { kUnknown, kDayFirst, kMonthFirst };
+
+enum class DecimalMark : std::uint8_t {
+  kUnknown,      // Both 1.234 and 1,234 are ambiguous.
+  kLikelyPoint,  // Only 1,234 is.
+  kPoint,
+  kComma,
+};
+
+struct Spelling {
+  DecimalMark decimal_mark = DecimalMark::kUnknown;
+  DateOrder date_order = DateOrder::kUnknown;
+};
+
+// Why a value was refused. `what` follows the value in a sentence.
+struct Problem {
+  std::string_view what;
+  std::string_view remedy = "Correct the file.";
+};
+
+template <class T>
+using Parsed = std::expected<T, Problem>;
+
+// The engine's value for a column that isn't text. Blank text is NULL.
+Parsed<Value> ParseValue(std::string_view text, const pb::ColumnSchema& column, Spelling spelling);
+
+// `value` if the column's type can hold it. A numeric is already scaled.
+Parsed<Value> CheckRange(Int128 value, const pb::ColumnSchema& column);
+
+// What one value proves about its writer's habits, which may be nothing.
+DecimalMark DecimalMarkOf(std::string_view text);
+DateOrder DateOrderOf(std::string_view text);
+
+// The number with no grouping, no plus sign, and a point for its decimal mark.
+Parsed<std::string> PlainNumber(std::string_view text, DecimalMark mark);
+
+}  // namespace shellcube::load

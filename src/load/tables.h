@@ -1,0 +1,17 @@
+// Declares, extends and drops tables. Each call may be repeated after a failure.
+#pragma once
+
+#include "load/session.h"
+
+namespace shellcube::load {
+
+// False if the table was already there with the same schema.
+Result<bool> CreateTable(const Session& session, const pb::TableSchema& schema);
+
+// Makes `wanted` its table's schema, as schema::Extend allows. Earlier facts are NULL in the new
+// columns, and no file is rewritten unless the overrides differ. Returns the new columns' names.
+Result<std::vector<std::string>> AlterTable(const Session& session, const pb::TableSchema& wanted);
+
+Result<Epoch> DropTable(const Session& session, std::string_view name);
+
+}  // namespace shellcube::load
