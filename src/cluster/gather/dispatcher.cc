@@ -29,6 +29,16 @@ bool AnotherNodeMayDoBetter(const Error& error) {
       error.sqlstate);
 }
 
+Gather::Report ReportOf(const pb::ScanReply& reply) {
+  constexpr std::uint64_t kLeastTellingUs = 200;
+  const pb::WorkStats& work = reply.work();
+  Gather::Report report{.backlog = reply.backlog()};
+  if (work.scan_us() >= kLeastTellingUs && work.rows_scanned() > 0) {
+    report.pace = static_cast<double>(work.scan_us()) / static_cast<double>(work.rows_scanned());
+  }
+  return report;
+}
+
 }  // namespace
 
 Result<query::Partial> Gathered::Merge(const pb::Cuboid& cuboid) const {
@@ -208,7 +218,7 @@ void Dispatcher::OnReply(const RunPtr& run, std::uint32_t attempt, NodeId node,
     run->error = Fail(code::kUnavailable, "a branch of the merge tree is stuck").error();
   } else if (reply->message.outcome() != pb::ScanReply::ANSWERED) {
     run->gather.OnFailure(attempt, false, now);
-  } else if (run->gather.OnAnswer(attempt, reply->message.backlog(), now)) {
+  } else if (run->gather.OnAnswer(attempt, ReportOf(reply->message), now)) {
     Accept(*run, *std::move(reply));
   }
   Advance(run, std::move(lock));

@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <algorithm>
+#include <cmath>
 
 #include "base/bytes.h"
 
@@ -36,11 +37,12 @@ Gather::Actions Gather::Advance(Time now) {
   return std::exchange(actions_, {});
 }
 
-bool Gather::OnAnswer(std::uint32_t attempt, std::size_t backlog, Time now) {
-  const Attempt& winner = attempts_.at(attempt);
+bool Gather::OnAnswer(std::uint32_t attempt, const Report& report, Time now) {
+  Attempt& winner = attempts_.at(attempt);
   if (!winner.open) return false;
   Close(attempt);
-  tracker_.OnAnswer(winner.node, backlog, now - winner.sent, now);
+  winner.pace = report.pace;
+  tracker_.OnAnswer(winner.node, report.backlog, now - winner.sent, now);
   slowest_answer_ = std::max(slowest_answer_.value_or(Duration()), now - winner.sent);
   // No open attempt ever has a part that is done, which is what keeps the replies disjoint.
   for (const std::uint32_t index : winner.parts) {
@@ -53,7 +55,25 @@ bool Gather::OnAnswer(std::uint32_t attempt, std::size_t backlog, Time now) {
       Cancel(loser);
     }
   }
+  if (complete()) ComparePaces(now);
   return true;
+}
+
+// Queries differ a thousandfold in cost, so only replies to the same one can be compared.
+void Gather::ComparePaces(Time now) {
+  double log_sum = 0;
+  int count = 0;
+  for (const Attempt& attempt : attempts_) {
+    if (attempt.pace <= 0) continue;
+    log_sum += std::log(attempt.pace);
+    ++count;
+  }
+  if (count < 2) return;
+  for (const Attempt& attempt : attempts_) {
+    if (attempt.pace <= 0) continue;
+    const double others = std::exp((log_sum - std::log(attempt.pace)) / (count - 1));
+    tracker_.OnPace(attempt.node, attempt.pace / others, now);
+  }
 }
 
 void Gather::OnFailure(std::uint32_t attempt, bool unreachable, Time now) {

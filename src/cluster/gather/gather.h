@@ -31,6 +31,10 @@ class Gather {
     NodeId node{};
     Parts parts;
   };
+  struct Report {
+    std::size_t backlog = 0;
+    double pace = 0;  // Time spent on each row, in any unit, or 0 if too little to tell.
+  };
   // What the owner must do. Attempts are numbered from 0, in the order sent.
   struct Actions {
     std::vector<Send> sends;
@@ -44,7 +48,7 @@ class Gather {
   Actions Advance(Time now);
 
   // Whether the reply counts. If it doesn't, it must be dropped.
-  [[nodiscard]] bool OnAnswer(std::uint32_t attempt, std::size_t backlog, Time now);
+  [[nodiscard]] bool OnAnswer(std::uint32_t attempt, const Report& report, Time now);
   // A failure that another holder, or the same one later, may not have.
   void OnFailure(std::uint32_t attempt, bool unreachable, Time now);
   // Gives up. The next Advance cancels whatever is open.
@@ -63,6 +67,7 @@ class Gather {
     Time sent;
     bool open = true;
     bool hedged = false;
+    double pace = 0;
   };
   struct Part {
     bool done = false;
@@ -75,6 +80,7 @@ class Gather {
 
   void Close(std::uint32_t attempt);
   void Cancel(std::uint32_t attempt);
+  void ComparePaces(Time now);
   void ReplaceLost(Time now);
   void HedgeLate(Time now);
   void Wait(std::uint32_t part, Time now);

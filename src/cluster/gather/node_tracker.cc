@@ -17,6 +17,8 @@ constexpr Duration kFirstHandFor = 1s;
 
 constexpr double kBacklogMemorySeconds = 0.5;
 constexpr double kPenaltyMemorySeconds = 2;
+constexpr double kPaceMemorySeconds = 10;
+constexpr double kPaceNoise = 1.5;
 constexpr double kMostPenalty = 30;
 constexpr double kIdlePrice = 3;
 
@@ -48,6 +50,12 @@ void NodeTracker::OnAnswer(NodeId node, std::size_t backlog, Duration latency, T
   known.reported = now;
   Blend(others_, known.others, 1.0 / 32);
   Blend(latency_s_, Seconds(latency), 1.0 / 64);
+}
+
+void NodeTracker::OnPace(NodeId node, double ratio, Time now) {
+  Node& known = nodes_[node];
+  known.log_pace *= Fade(now - std::exchange(known.paced, now), kPaceMemorySeconds);
+  Blend(known.log_pace, std::log(ratio), 1.0 / 4);
 }
 
 void NodeTracker::Penalize(NodeId node, Time now) {
@@ -125,7 +133,9 @@ double NodeTracker::Price(NodeId node, Time now) const {
   const double others =
       std::lerp(others_, known.others, Fade(now - known.reported, kBacklogMemorySeconds));
   const double penalty = known.penalty * Fade(now - known.penalized, kPenaltyMemorySeconds);
-  return (kIdlePrice + static_cast<double>(known.in_flight) + others) * (1 + penalty);
+  const double pace = std::exp(known.log_pace * Fade(now - known.paced, kPaceMemorySeconds));
+  return (kIdlePrice + static_cast<double>(known.in_flight) + others) * (1 + penalty) *
+         std::max(1.0, pace / kPaceNoise);
 }
 
 Duration NodeTracker::typical_latency() const {

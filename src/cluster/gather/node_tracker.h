@@ -30,6 +30,8 @@ class NodeTracker {
   void OnEnded(NodeId node, std::size_t parcels);
   // After OnEnded. `backlog` counts the parcels that the node has yet to scan.
   void OnAnswer(NodeId node, std::size_t backlog, Duration latency, Time now);
+  // It took `ratio` times as long for each row as the other nodes did in the same query.
+  void OnPace(NodeId node, double ratio, Time now);
   // The node refused a request, or lost to a hedge.
   void Penalize(NodeId node, Time now);
   void OnUnreachable(NodeId node, Time now);
@@ -58,6 +60,8 @@ class NodeTracker {
     Time reported;
     double penalty = 0;
     Time penalized;
+    double log_pace = 0;
+    Time paced;
 
     bool silent = false;
     std::optional<Time> heard;

@@ -1,0 +1,168 @@
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <cmath>
+
+#include "cluster/gather_simulation.h"
+
+namespace shellcube::cluster {
+namespace {
+
+using Simulation = GatherSimulation;
+
+void InjectFault(Simulation& simulation) {
+  Simulation::Node& node = simulation.nodes[simulation.random() % simulation.nodes.size()];
+  switch (simulation.random() % 4) {
+    case 0:
+      node.paused = !node.paused;
+      break;
+    case 1:
+      node.dead = !node.dead;
+      break;
+    case 2:
+      node.refusal_chance = 0.7;
+      break;
+    default:
+      node.slowdown = 30;
+  }
+}
+
+void RunWithFaults(std::size_t nodes, std::uint64_t seed) {
+  SCOPED_TRACE(testing::Message() << nodes << " nodes, seed " << seed);
+  Simulation simulation(nodes, seed);
+  simulation.patience = 1h;
+  simulation.drop_chance = 0.02 * static_cast<double>(seed % 4);
+  simulation.repeat_chance = 0.1;
+  simulation.jitter = 30ms;
+  for (int round = 0; round < 8; ++round) {
+    for (std::size_t i = 0; i <= nodes / 20; ++i) InjectFault(simulation);
+    simulation.StartQuery(1ms, simulation.Chance(0.3));
+    simulation.RunFor(std::chrono::milliseconds(simulation.random() % 80));
+  }
+  simulation.drop_chance = 0;
+  for (Simulation::Node& node : simulation.nodes) {
+    node.paused = node.dead = false;
+    node.refusal_chance = 0;
+  }
+  simulation.RunFor(4s);
+
+  for (const Simulation::Query& query : simulation.queries) {
+    ASSERT_TRUE(query.gather->complete());
+    ASSERT_THAT(query.counted, testing::Each(1));
+  }
+  for (std::size_t node = 0; node < nodes; ++node) {
+    ASSERT_EQ(simulation.tracker.ParcelsInFlight(static_cast<NodeId>(node)), 0);
+    ASSERT_FALSE(simulation.tracker.IsSilent(static_cast<NodeId>(node)));
+  }
+}
+
+TEST(GatherSimulation, EveryPartCountsOnceAndEveryQueryEndsWhenFaultsStop) {
+  for (std::uint64_t seed = 0; seed < 3000 && !HasFailure(); ++seed) {
+    RunWithFaults(3 + (seed % 14), seed);
+  }
+}
+
+TEST(GatherSimulation, TheSameWithAThousandNodes) {
+  for (std::uint64_t seed = 0; seed < 12 && !HasFailure(); ++seed) RunWithFaults(1000, seed);
+}
+
+TEST(GatherSimulation, APartWithNoHolderWaitsAndIsThenNamed) {
+  Simulation simulation(10, 1);
+  simulation.nodes[4].dead = simulation.nodes[5].paused = true;
+  simulation.nodes[6].refusal_chance = 1;
+  simulation.StartQuery(1ms);
+  simulation.RunFor(simulation.patience - 1s);
+  EXPECT_FALSE(simulation.queries[0].ended);
+  simulation.StartQuery(1ms);
+  simulation.RunFor(2s);
+  EXPECT_EQ(simulation.queries[0].gather->stuck(), 4);
+  simulation.nodes[4].dead = false;
+  simulation.RunFor(1s);
+  EXPECT_THAT(simulation.queries[1].counted, testing::Each(1));
+}
+
+TEST(GatherSimulation, ABusyClusterIsAskedThinlyAndAnIdleOneWidely) {
+  for (const auto& [nodes, few] : {std::pair(5, 2), {16, 6}, {400, 134}}) {
+    Simulation simulation(nodes, 1);
+    simulation.StartQuery(1ms, true);
+    simulation.RunFor(1s);
+    simulation.StartQuery(1ms, false);
+    EXPECT_EQ(simulation.queries[0].requests, nodes);
+    EXPECT_THAT(simulation.queries[1].requests,
+                testing::AllOf(testing::Ge(few), testing::Le(few * 1.05 + 1)));
+  }
+}
+
+struct Window {
+  double queries_per_second = 0;
+  double p99_ms = 0;
+  double hedges_per_request = 0;
+};
+
+Window Measure(Simulation& simulation) {
+  const std::size_t first = simulation.queries.size();
+  const Time start = simulation.now;
+  simulation.RunFor(10s);
+  std::vector<double> latencies;
+  double hedges = 0;
+  double requests = 0;
+  for (const Simulation::Query& query : simulation.queries) {
+    if (query.ended && *query.ended < start) continue;
+    latencies.push_back((query.ended.value_or(simulation.now) - query.started) / 1.0ms);
+    hedges += query.gather->hedges();
+    requests += static_cast<double>(query.requests);
+  }
+  std::ranges::sort(latencies);
+  return {.queries_per_second = static_cast<double>(simulation.queries.size() - first) / 10,
+          .p99_ms = latencies[latencies.size() * 99 / 100],
+          .hedges_per_request = hedges / requests};
+}
+
+// Times here are simulated, so these limits hold on any machine.
+void CheckFaultAtPeakLoad(const std::function<void(Simulation::Node&)>& fault) {
+  Simulation simulation(12, 5);
+  simulation.on_query_end = [&] {
+    const double cost_ms = std::lognormal_distribution(0.0, 1.0)(simulation.random);
+    simulation.StartQuery(std::chrono::duration_cast<Duration>(cost_ms * 0.3ms));
+  };
+  for (int client = 0; client < 250; ++client) simulation.on_query_end();
+  simulation.RunFor(2s);
+  const Window healthy = Measure(simulation);
+  const auto [least, most] =
+      std::ranges::minmax(simulation.nodes, {}, &Simulation::Node::parts_scanned);
+  EXPECT_LT(most.parts_scanned, 1.1 * static_cast<double>(least.parts_scanned));
+
+  fault(simulation.nodes[3]);
+  const Window faulty = Measure(simulation);
+  std::printf("healthy %.0f/s, p99 %.0f ms; faulty %.0f/s, p99 %.0f ms\n",
+              healthy.queries_per_second, healthy.p99_ms, faulty.queries_per_second, faulty.p99_ms);
+  EXPECT_LT(faulty.p99_ms, 1.5 * healthy.p99_ms);
+  EXPECT_GT(faulty.queries_per_second, 0.85 * healthy.queries_per_second);
+  EXPECT_LT(faulty.hedges_per_request, NodeTracker::kHedgeShare);
+}
+
+TEST(GatherSimulation, APausedNodeCostsLittle) {
+  CheckFaultAtPeakLoad([](Simulation::Node& node) { node.paused = true; });
+}
+
+TEST(GatherSimulation, ADeadNodeCostsLittle) {
+  CheckFaultAtPeakLoad([](Simulation::Node& node) { node.dead = true; });
+}
+
+TEST(GatherSimulation, ASlowNodeCostsLittle) {
+  CheckFaultAtPeakLoad([](Simulation::Node& node) { node.slowdown = 10; });
+}
+
+TEST(NodeTracker, HedgesAreAShareOfRequests) {
+  NodeTracker tracker;
+  const Time now = Time() + 1h;
+  int hedges = 0;
+  for (int request = 0; request < 10'000; ++request) {
+    tracker.OnSent(NodeId{0}, 1, now);
+    hedges += tracker.TryHedge(now) ? 1 : 0;
+  }
+  EXPECT_NEAR(hedges, (10'000 * NodeTracker::kHedgeShare) + NodeTracker::kHedgeBurst, 2);
+}
+
+}  // namespace
+}  // namespace shellcube::cluster
