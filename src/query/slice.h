@@ -1,9 +1,11 @@
 // The runs of one slice, ready to be scanned together.
 #pragma once
 
+#include <cstdint>
 #include <memory>
 #include <vector>
 
+#include "base/column.h"
 #include "base/error.h"
 #include "fragment/run.h"
 
@@ -13,10 +15,24 @@ namespace shellcube::query {
 // Thread-safety: any number of threads may scan one at once.
 class Slice {
  public:
+  struct Part {
+    std::shared_ptr<const fragment::Run> run;
+    fragment::RankedBits segment_starts;  // Has no words in a table with no entity.
+    std::vector<std::uint32_t> segment_entities;
+  };
+
   static Result<std::shared_ptr<const Slice>> Open(
       std::vector<std::shared_ptr<const fragment::Run>> runs);
 
-  [[nodiscard]] std::size_t rows() const;
+  [[nodiscard]] std::size_t rows() const { return rows_; }
+  [[nodiscard]] const std::vector<Part>& parts() const { return parts_; }
+  // The id of each entity, by its number.
+  [[nodiscard]] const Column& entities() const { return entities_; }
+
+ private:
+  std::size_t rows_ = 0;
+  std::vector<Part> parts_;
+  Column entities_;
 };
 
 }  // namespace shellcube::query

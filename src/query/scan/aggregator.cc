@@ -1,0 +1,249 @@
+#include "query/scan/aggregator.h"
+
+#include <algorithm>
+#include <limits>
+#include <ranges>
+
+#include "query/expression.h"
+#include "query/scan/values.h"
+
+namespace shellcube::query::scan {
+namespace {
+
+using pb::Aggregate;
+
+bool SameOrBothNull(const pb::Expr* a, const pb::Expr* b) {
+  return a == nullptr || b == nullptr ? a == b : SameExpr(*a, *b);
+}
+
+template <class T, class Matches, class Make>
+std::size_t FindOrAdd(std::vector<T>& items, Matches matches, Make make) {
+  const std::size_t index = std::ranges::find_if(items, matches) - items.begin();
+  if (index == items.size()) items.push_back(make());
+  return index;
+}
+
+template <class Better>
+void KeepBest(const Groups& groups, std::span<const std::int64_t> values, std::int64_t worst,
+              std::vector<std::int64_t>& best, Better better) {
+  if (best.size() < groups.count) best.resize(groups.count, worst);
+  std::int64_t* cells = best.data();
+  if (groups.ids == nullptr) {
+    const Bounds bounds = BoundsOf(values.data(), values.size());
+    cells[0] = std::min({cells[0], bounds.low, bounds.high}, better);
+    return;
+  }
+  const std::uint32_t* ids = groups.ids;
+#pragma GCC unroll 4
+  for (std::size_t row = 0, rows = groups.rows; row < rows; ++row) {
+    if (better(values[row], cells[ids[row]])) [[unlikely]] {
+      cells[ids[row]] = values[row];
+    }
+  }
+}
+
+// The arguments of the rows that have them all.
+Result<std::array<Values, 2>> ReadArguments(const AggregatePlan::Input& input,
+                                            Selection& selection) {
+  if (input.args.size() == 1) {
+    const Values values = SC_TRY(ReadValues(*input.args[0], selection, input.needs_values));
+    return std::array{values, values};
+  }
+  std::array<Column, 2> columns;
+  columns[0] = SC_TRY(EvaluateRows(*input.args[0], selection));
+  columns[1] = SC_TRY(EvaluateRows(*input.args[1], selection));
+  return std::array{WithoutNulls(columns, 0), WithoutNulls(columns, 1)};
+}
+
+}  // namespace
+
+AggregatePlan::AggregatePlan(const pb::Cuboid& cuboid) : sets(cuboid.sets_size()) {
+  for (std::size_t set = 0; set < sets.size(); ++set) {
+    for (const std::uint32_t index : cuboid.sets(static_cast<int>(set)).aggregates()) {
+      const Aggregate& aggregate = cuboid.aggregates(static_cast<int>(index));
+      const pb::Expr* filter = aggregate.has_filter() ? &aggregate.filter() : nullptr;
+      std::vector<const pb::Expr*> args;
+      for (const pb::Expr& arg : aggregate.args()) args.push_back(&arg);
+      // A square is read as one argument.
+      if (args.size() == 2 && SameExpr(*args[0], *args[1])) args.pop_back();
+
+      Place& place = sets[set].emplace_back(&aggregate);
+      place.subset = FindOrAdd(
+          subsets, [&](const Subset& subset) { return SameOrBothNull(subset.filter.expr, filter); },
+          [&] {
+            Input rows;
+            for (std::size_t each = 0; each < sets.size(); ++each) rows.uses.push_back({each});
+            return Subset{.filter = Condition(filter), .inputs = {rows}};
+          });
+      std::vector<Input>& inputs = subsets[place.subset].inputs;
+      place.input = FindOrAdd(
+          inputs,
+          [&](const Input& input) { return std::ranges::equal(input.args, args, SameOrBothNull); },
+          [&] { return Input{.args = args}; });
+      Input& input = inputs[place.input];
+      place.use = FindOrAdd(
+          input.uses, [&](const Wanted& use) { return use.set == set; },
+          [&] { return Wanted{.set = set}; });
+      input.uses[place.use].functions |= 1U << aggregate.function();
+      input.needs_values = input.needs_values || aggregate.function() != Aggregate::COUNT;
+      // Rows with a value are counted as all the rows less those without.
+      if (!args.empty()) inputs[0].uses[set].functions |= 1U << Aggregate::COUNT;
+    }
+  }
+}
+
+Aggregator::Aggregator(const AggregatePlan& plan) : plan_(plan) {
+  for (const AggregatePlan::Subset& subset : plan.subsets) {
+    SubsetCells& cells = cells_.emplace_back();
+    for (const AggregatePlan::Input& input : subset.inputs) cells.emplace_back(input.uses.size());
+  }
+}
+
+void Aggregator::Bind(Source& source) {
+  filters_.clear();
+  for (const auto& subset : plan_.subsets) filters_.emplace_back(subset.filter, source);
+}
+
+Status Aggregator::Add(Selection& selection, std::span<const Groups> sets) {
+  const Block& block = selection.block();
+  for (std::size_t index = 0; index < plan_.subsets.size(); ++index) {
+    const AggregatePlan::Subset& subset = plan_.subsets[index];
+    if (subset.filter.expr == nullptr) {
+      SC_TRY(AddSubset(subset, selection, sets, cells_[index]));
+      continue;
+    }
+    const ScratchFrame frame;
+    Word* mask = Take<Word>(block.words);
+    std::copy_n(selection.mask(), block.words, mask);
+    SC_TRY(filters_[index].Apply(block, mask));
+    Selection narrowed(block, mask);
+    if (narrowed.size() == 0) continue;
+    const Word* kept = selection.Among(mask);
+    std::vector<Groups> narrowed_sets;
+    for (const Groups& groups : sets) narrowed_sets.push_back(groups.Where(kept, narrowed.size()));
+    SC_TRY(AddSubset(subset, narrowed, narrowed_sets, cells_[index]));
+  }
+  return {};
+}
+
+Status Aggregator::AddSubset(const AggregatePlan::Subset& subset, Selection& selection,
+                             std::span<const Groups> sets, SubsetCells& cells) {
+  std::uint32_t* entities = nullptr;
+  for (const AggregatePlan::Wanted& use : subset.inputs[0].uses) {
+    if (use.Has(Aggregate::COUNT)) cells[0][use.set].rows.AddOnes(sets[use.set]);
+    if (!use.Has(Aggregate::COUNT_ENTITIES)) continue;
+    if (entities == nullptr) {
+      entities = Take<std::uint32_t>(selection.size());
+      selection.ReadEntities(entities);
+    }
+    cells[0][use.set].distinct.Add(sets[use.set], entities);
+  }
+  for (std::size_t input = 1; input < subset.inputs.size(); ++input) {
+    SC_TRY(AddInput(subset.inputs[input], selection, sets, cells[input]));
+  }
+  return {};
+}
+
+Status Aggregator::AddInput(const AggregatePlan::Input& input, Selection& selection,
+                            std::span<const Groups> sets, InputCells& cells) {
+  const auto [first, second] = SC_TRY(ReadArguments(input, selection));
+  const std::span<const std::int64_t> values = first.values;
+  const std::size_t nulls = selection.size() - values.size();
+  const bool is_double = input.args[0]->is_double();
+  for (std::size_t index = 0; index < input.uses.size(); ++index) {
+    const ScratchFrame frame;
+    const AggregatePlan::Wanted& use = input.uses[index];
+    Cells& cell = cells[index];
+    const Groups groups = sets[use.set].Where(first.present, values.size());
+    if (!cell.counts_nulls) cell.counts_nulls = nulls < values.size();
+    cell.rows.AddOnes(*cell.counts_nulls ? sets[use.set].Where(first.present, nulls, true)
+                                         : groups);
+    if (values.empty()) continue;
+
+    if (use.Has(Aggregate::SUM) && is_double) cell.doubles.AddEncoded(groups, values.data());
+    if (use.Has(Aggregate::SUM) && !is_double) cell.integers.Add(groups, values.data());
+    if (use.Has(Aggregate::SUM_OF_PRODUCTS)) {
+      cell.products.AddProducts(groups, values.data(), second.values.data(), is_double);
+    }
+    using Limits = std::numeric_limits<std::int64_t>;
+    if (use.Has(Aggregate::MIN)) KeepBest(groups, values, Limits::max(), cell.lows, std::less());
+    if (use.Has(Aggregate::MAX))
+      KeepBest(groups, values, Limits::min(), cell.highs, std::greater());
+    if (use.Has(Aggregate::COUNT_DISTINCT)) {
+      auto* items = Take<std::uint32_t>(values.size());
+      for (std::size_t row = 0; row < values.size(); ++row) {
+        const bool is_minus_zero = is_double && values[row] == EncodeDouble(-0.0);
+        items[row] = cell.distinct_values.Number(is_minus_zero ? 0 : values[row]);
+      }
+      cell.distinct.Add(groups, items);
+    }
+  }
+  return {};
+}
+
+void Aggregator::EndSlice(std::size_t entities) {
+  for (SubsetCells& subset : cells_) {
+    for (std::size_t input = 0; input < subset.size(); ++input) {
+      for (Cells& cell : subset[input]) {
+        cell.distinct.EndSlice(input == 0 ? entities : cell.distinct_values.values().size());
+      }
+    }
+  }
+}
+
+States Aggregator::StatesOf(const AggregatePlan::Place& place, std::size_t set,
+                            std::size_t groups) const {
+  const Cells& cell = cells_[place.subset][place.input][place.use];
+  const IntegerSums& all_rows = cells_[place.subset][0][set].rows;
+  const auto count_of = [&](std::size_t group) {
+    return static_cast<std::int64_t>(cell.counts_nulls.value_or(false)
+                                         ? all_rows.Of(group) - cell.rows.Of(group)
+                                         : cell.rows.Of(group));
+  };
+  States states;
+  states.column.resize(groups);
+  const auto for_each = [&](auto fill) {
+    for (std::size_t group = 0; group < groups; ++group) fill(group, states.column.values[group]);
+  };
+  const auto for_each_with_input = [&](auto fill) {
+    for_each([&](std::size_t group, std::int64_t& value) {
+      states.column.nulls[group] = count_of(group) == 0 ? 1 : 0;
+      if (states.column.nulls[group] == 0) fill(group, value);
+    });
+  };
+  const Aggregate::Function function = place.aggregate->function();
+  if (function == Aggregate::COUNT) {
+    for_each([&](auto group, auto& value) { value = count_of(group); });
+  } else if (function == Aggregate::COUNT_ENTITIES || function == Aggregate::COUNT_DISTINCT) {
+    for_each([&](auto group, auto& value) { value = cell.distinct.Of(group); });
+  } else if (function == Aggregate::MIN || function == Aggregate::MAX) {
+    const auto& best = function == Aggregate::MIN ? cell.lows : cell.highs;
+    for_each_with_input([&](auto group, auto& value) { value = best[group]; });
+  } else if (function == Aggregate::SUM && !place.aggregate->args(0).is_double()) {
+    states.sums.resize(groups);
+    for_each_with_input([&](auto group, auto&) { states.sums[group] = cell.integers.Of(group); });
+  } else {
+    const DoubleSums& sums = function == Aggregate::SUM ? cell.doubles : cell.products;
+    states.exact.resize(groups);
+    for_each_with_input([&](auto group, auto&) { states.exact[group] = sums.Of(group); });
+  }
+  return states;
+}
+
+std::vector<States> Aggregator::Finish(std::size_t set, std::size_t groups) const {
+  std::vector<States> states;
+  for (const auto& place : plan_.sets[set]) states.push_back(StatesOf(place, set, groups));
+  return states;
+}
+
+std::size_t Aggregator::memory_bytes() const {
+  std::size_t bytes = 0;
+  for (const Cells& cell : cells_ | std::views::join | std::views::join) {
+    bytes += cell.rows.memory_bytes() + cell.integers.memory_bytes() + cell.doubles.memory_bytes() +
+             cell.products.memory_bytes() + 8 * (cell.lows.size() + cell.highs.size()) +
+             cell.distinct.memory_bytes() + cell.distinct_values.memory_bytes();
+  }
+  return bytes;
+}
+
+}  // namespace shellcube::query::scan

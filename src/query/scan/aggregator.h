@@ -1,0 +1,92 @@
+// Computes a cuboid's aggregates over rows whose groups are known.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "proto/cuboid.pb.h"
+#include "query/partial.h"
+#include "query/scan/condition.h"
+#include "query/scan/distinct.h"
+#include "query/scan/grouper.h"
+#include "query/scan/sums.h"
+
+namespace shellcube::query::scan {
+
+// Arranges aggregates so that each FILTER is applied once, and each argument is read once under
+// it, however many aggregates and sets use them. Immutable, and shared by all threads.
+struct AggregatePlan {
+  struct Wanted {
+    std::size_t set = 0;
+    std::uint32_t functions = 0;  // A bit for each pb::Aggregate::Function.
+
+    [[nodiscard]] bool Has(pb::Aggregate::Function function) const {
+      return ((functions >> function) & 1) != 0;
+    }
+  };
+  struct Input {
+    std::vector<const pb::Expr*> args;
+    std::vector<Wanted> uses;
+    bool needs_values = false;
+  };
+  struct Subset {
+    Condition filter;
+    std::vector<Input> inputs;  // The first has no arguments, and a use for every set.
+  };
+  struct Place {
+    const pb::Aggregate* aggregate;
+    std::size_t subset;
+    std::size_t input;
+    std::size_t use;
+  };
+
+  // `cuboid` must outlive this.
+  explicit AggregatePlan(const pb::Cuboid& cuboid);
+
+  std::vector<Subset> subsets;
+  std::vector<std::vector<Place>> sets;  // Where each set's aggregates are.
+};
+
+class Aggregator {
+ public:
+  explicit Aggregator(const AggregatePlan& plan);
+
+  void Bind(Source& source);
+  Status Add(Selection& selection, std::span<const Groups> sets);
+  void EndSlice(std::size_t entities);
+
+  [[nodiscard]] std::vector<States> Finish(std::size_t set, std::size_t groups) const;
+  [[nodiscard]] std::size_t memory_bytes() const;
+
+ private:
+  // For one input and one set.
+  struct Cells {
+    // Whichever there were fewer of at first: the rows with a value, or those without.
+    IntegerSums rows;
+    std::optional<bool> counts_nulls;
+    IntegerSums integers;
+    DoubleSums doubles;
+    DoubleSums products;
+    std::vector<std::int64_t> lows;
+    std::vector<std::int64_t> highs;
+    DistinctCounts distinct;
+    ValueNumbering distinct_values;
+  };
+  using InputCells = std::vector<Cells>;
+  using SubsetCells = std::vector<InputCells>;
+
+  static Status AddSubset(const AggregatePlan::Subset& subset, Selection& selection,
+                          std::span<const Groups> sets, SubsetCells& cells);
+  static Status AddInput(const AggregatePlan::Input& input, Selection& selection,
+                         std::span<const Groups> sets, InputCells& cells);
+  [[nodiscard]] States StatesOf(const AggregatePlan::Place& place, std::size_t set,
+                                std::size_t groups) const;
+
+  const AggregatePlan& plan_;
+  std::vector<SubsetCells> cells_;
+  std::vector<Filter> filters_;
+};
+
+}  // namespace shellcube::query::scan

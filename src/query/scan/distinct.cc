@@ -1,0 +1,61 @@
+#include "query/scan/distinct.h"
+
+#include <algorithm>
+#include <numeric>
+#include <span>
+
+namespace shellcube::query::scan {
+
+void DistinctCounts::Add(const Groups& groups, const std::uint32_t* items) {
+  if (counts_.size() < groups.count) counts_.resize(groups.count);
+  if (size_ + groups.rows > capacity_) {
+    capacity_ = 2 * (size_ + groups.rows);
+    auto larger = std::make_unique_for_overwrite<Pair[]>(capacity_);  // NOLINT(*-c-arrays)
+    std::copy_n(pairs_.get(), size_, larger.get());
+    pairs_ = std::move(larger);
+  }
+  Pair* out = pairs_.get() + size_;
+  const std::uint32_t* ids = groups.ids;
+  for (std::size_t row = 0; row < groups.rows; ++row) {
+    out[row] = {.group = ids == nullptr ? 0 : ids[row], .item = items[row]};
+  }
+  size_ += groups.rows;
+}
+
+void DistinctCounts::EndSlice(std::size_t items) {
+  if (size_ == 0) return;
+  const std::size_t words = counts_.size() * fragment::WordsFor(items);
+  if (words <= 4 * (size_ + items)) {
+    CountWithBits(items);
+  } else {
+    CountBySorting(items);
+  }
+  size_ = 0;
+}
+
+void DistinctCounts::CountWithBits(std::size_t items) {
+  const std::size_t words = fragment::WordsFor(items);
+  std::vector<Word> seen(counts_.size() * words);
+  Word* bits = seen.data();
+  for (const Pair pair : std::span(pairs_.get(), size_)) {
+    fragment::SetBit(bits + pair.group * words, pair.item);
+  }
+  for (std::size_t group = 0; group < counts_.size(); ++group) {
+    counts_[group] += static_cast<std::int64_t>(fragment::CountBits(bits + group * words, words));
+  }
+}
+
+void DistinctCounts::CountBySorting(std::size_t items) {
+  const std::span pairs(pairs_.get(), size_);
+  std::vector<std::uint32_t> next(items + 1);
+  for (const Pair pair : pairs) ++next[pair.item + 1];
+  std::partial_sum(next.begin(), next.end(), next.begin());
+  const auto sorted = std::make_unique_for_overwrite<Pair[]>(size_);  // NOLINT(*-c-arrays)
+  for (const Pair pair : pairs) sorted[next[pair.item]++] = pair;
+  std::vector<std::uint32_t> last_item(counts_.size(), kUnnumbered);
+  for (const Pair pair : std::span(sorted.get(), size_)) {
+    counts_[pair.group] += std::exchange(last_item[pair.group], pair.item) != pair.item ? 1 : 0;
+  }
+}
+
+}  // namespace shellcube::query::scan

@@ -1,0 +1,148 @@
+#include "query/scan/grouper.h"
+
+#include <algorithm>
+#include <map>
+#include <numeric>
+
+#include "fragment/members.h"
+#include "query/expression.h"
+#include "query/scan/values.h"
+
+namespace shellcube::query::scan {
+
+Groups Groups::Where(const Word* bits, std::size_t kept, bool invert) const {
+  if (bits == nullptr || ids == nullptr || kept == rows || kept == 0) {
+    return {.ids = ids, .rows = kept, .count = count};
+  }
+  auto* out = Take<std::uint32_t>(kept);
+  return {.ids = out, .rows = fragment::Keep(ids, rows, bits, invert, out), .count = count};
+}
+
+KeyReader::KeyReader(const pb::Expr& expr) : expr_(expr), is_of_entity_(IsOfEntity(expr)) {
+  while (leaf_->op() == pb::Expr::LOOKUP) leaf_ = &leaf_->args(0);
+}
+
+void KeyReader::Bind(Source& source) {
+  if (is_of_entity_) {
+    entity_values_ = EvaluateEntities(expr_, source.entities);
+    known_.assign(entity_values_.size(), kUnnumbered);
+    return;
+  }
+  const RunColumn* column = source.Find(*leaf_);
+  level_ = column != nullptr && column->level ? &*column->level : nullptr;
+  if (level_ != nullptr) known_.assign(std::size_t{1} << level_->planes.bits, kUnnumbered);
+}
+
+std::uint32_t KeyReader::Learn(std::uint32_t index) {
+  if (is_of_entity_) return known_[index] = numbering_.Number(entity_values_[index]);
+  const Value label = level_->LabelOf(index);
+  if (leaf_ == &expr_) return known_[index] = numbering_.Number(label);
+  const std::uint32_t label_number = labels_.Number(label);
+  if (label_number == of_label_.size()) {
+    Column one;
+    one.push_back(label);
+    const auto mapped = Evaluate(expr_, 1, [&](const pb::Expr&) -> const Column& { return one; });
+    of_label_.push_back(numbering_.Number(mapped.value()[0]));
+  }
+  return known_[index] = of_label_[label_number];
+}
+
+Result<const std::uint32_t*> KeyReader::Read(Selection& selection) {
+  auto* numbers = Take<std::uint32_t>(selection.size());
+  const auto number = [this, known = known_.data()](std::uint32_t index) {
+    const std::uint32_t found = known[index];
+    if (found == kUnnumbered) [[unlikely]] {
+      return Learn(index);
+    }
+    return found;
+  };
+  if (level_ != nullptr) {
+    selection.MapCodes(*level_, numbers, number);
+  } else if (is_of_entity_) {
+    selection.ReadEntities(numbers);
+    std::transform(numbers, numbers + selection.size(), numbers, number);
+  } else {
+    numbering_.NumberAll(SC_TRY(EvaluateRows(expr_, selection)), numbers);
+  }
+  return numbers;
+}
+
+Grouper::Grouper(const pb::Cuboid& cuboid) : groups_(cuboid.sets_size()) {
+  std::map<std::uint32_t, std::size_t> readers;
+  std::map<std::pair<std::size_t, std::size_t>, std::size_t> known;
+  for (const pb::GroupingSet& set : cuboid.sets()) {
+    std::size_t prefix = kNoPrefix;
+    for (const std::uint32_t key : set.keys()) {
+      const auto [reader, is_new_key] = readers.try_emplace(key, keys_.size());
+      if (is_new_key) keys_.emplace_back(cuboid.keys(static_cast<int>(key)));
+      const auto [found, is_new] = known.try_emplace({prefix, reader->second}, prefixes_.size());
+      if (is_new) prefixes_.push_back({.shorter = prefix, .key = reader->second});
+      prefix = found->second;
+    }
+    sets_.push_back(prefix);
+  }
+  key_numbers_.resize(keys_.size());
+}
+
+void Grouper::Bind(Source& source) {
+  for (KeyReader& key : keys_) key.Bind(source);
+}
+
+Result<std::span<const Groups>> Grouper::Read(Selection& selection) {
+  for (std::size_t key = 0; key < keys_.size(); ++key) {
+    key_numbers_[key] = SC_TRY(keys_[key].Read(selection));
+  }
+  for (Prefix& prefix : prefixes_) {
+    prefix.ids = key_numbers_[prefix.key];
+    if (prefix.shorter == kNoPrefix) continue;
+    const Prefix& shorter = prefixes_[prefix.shorter];
+    auto* ids = Take<std::uint32_t>(selection.size());
+    prefix.pairs.NumberAll(
+        {.numbers = shorter.ids, .distinct = CountOf(shorter)},
+        {.numbers = prefix.ids, .distinct = keys_[prefix.key].numbering().values().size()},
+        selection.size(), ids);
+    prefix.ids = ids;
+  }
+  for (std::size_t set = 0; set < sets_.size(); ++set) {
+    const std::size_t count = GroupCount(set);
+    groups_[set] = {.ids = count == 1 ? nullptr : prefixes_[sets_[set]].ids,
+                    .rows = selection.size(),
+                    .count = count};
+  }
+  return groups_;
+}
+
+std::size_t Grouper::CountOf(const Prefix& prefix) const {
+  return prefix.shorter == kNoPrefix ? keys_[prefix.key].numbering().values().size()
+                                     : prefix.pairs.size();
+}
+
+std::size_t Grouper::GroupCount(std::size_t set) const {
+  return sets_[set] == kNoPrefix ? 1 : CountOf(prefixes_[sets_[set]]);
+}
+
+std::vector<Column> Grouper::Keys(std::size_t set) const {
+  std::vector<Column> keys;
+  std::vector<std::uint32_t> ids(GroupCount(set));
+  std::ranges::iota(ids, 0U);
+  for (std::size_t at = sets_[set]; at != kNoPrefix; at = prefixes_[at].shorter) {
+    const Prefix& prefix = prefixes_[at];
+    std::vector<std::uint32_t> numbers = ids;
+    if (prefix.shorter != kNoPrefix) {
+      for (std::uint32_t& number : numbers) number = prefix.pairs.rights()[number];
+      for (std::uint32_t& id : ids) id = prefix.pairs.lefts()[id];
+    }
+    fragment::TakeRows(keys_[prefix.key].numbering().values(), numbers, keys.emplace_back());
+  }
+  std::ranges::reverse(keys);
+  return keys;
+}
+
+std::size_t Grouper::memory_bytes() const {
+  std::size_t bytes = 0;
+  for (const KeyReader& key : keys_) bytes += key.numbering().memory_bytes();
+  for (const Prefix& prefix : prefixes_) bytes += prefix.pairs.memory_bytes();
+  return bytes;
+}
+
+}  // namespace shellcube::query::scan

@@ -1,0 +1,84 @@
+// Finds the group of each chosen row, in every grouping set at once.
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <vector>
+
+#include "base/error.h"
+#include "proto/cuboid.pb.h"
+#include "query/scan/numbering.h"
+#include "query/scan/selection.h"
+
+namespace shellcube::query::scan {
+
+struct Groups {
+  const std::uint32_t* ids = nullptr;  // One for each row. Null means that all are in group 0.
+  std::size_t rows = 0;
+  std::size_t count = 0;  // More than any id.
+
+  // The rows whose bit is set, or clear if `invert`. Null bits are all set.
+  [[nodiscard]] Groups Where(const Word* bits, std::size_t kept, bool invert = false) const;
+};
+
+// Numbers the values of one expression.
+class KeyReader {
+ public:
+  explicit KeyReader(const pb::Expr& expr);
+
+  void Bind(Source& source);
+  Result<const std::uint32_t*> Read(Selection& selection);
+
+  [[nodiscard]] const ValueNumbering& numbering() const { return numbering_; }
+
+ private:
+  // A key of one level or of the entity is worked out once for each code or entity that occurs.
+  [[gnu::noinline]] std::uint32_t Learn(std::uint32_t index);
+
+  const pb::Expr& expr_;
+  const pb::Expr* leaf_ = &expr_;  // What is left under any look-ups.
+  bool is_of_entity_;
+  ValueNumbering numbering_;
+  const fragment::LevelView* level_ = nullptr;
+  Column entity_values_;
+  std::vector<std::uint32_t> known_;
+  // A label is looked up once, however many runs have it.
+  ValueNumbering labels_;
+  std::vector<std::uint32_t> of_label_;
+};
+
+class Grouper {
+ public:
+  // `cuboid` must outlive this.
+  explicit Grouper(const pb::Cuboid& cuboid);
+
+  void Bind(Source& source);
+
+  // One for each set. They live in the current scratch frame.
+  Result<std::span<const Groups>> Read(Selection& selection);
+
+  [[nodiscard]] std::size_t GroupCount(std::size_t set) const;
+  [[nodiscard]] std::vector<Column> Keys(std::size_t set) const;
+  [[nodiscard]] std::size_t memory_bytes() const;
+
+ private:
+  static constexpr std::size_t kNoPrefix = ~std::size_t{0};
+
+  // Some set's first few keys. Sets that begin alike, as a ROLLUP's do, share the work.
+  struct Prefix {
+    std::size_t shorter = kNoPrefix;
+    std::size_t key = 0;
+    PairNumbering pairs;  // Unused for a single key.
+    const std::uint32_t* ids = nullptr;
+  };
+
+  [[nodiscard]] std::size_t CountOf(const Prefix& prefix) const;
+
+  std::vector<KeyReader> keys_;
+  std::vector<Prefix> prefixes_;  // Each comes after its shorter one.
+  std::vector<std::size_t> sets_;
+  std::vector<const std::uint32_t*> key_numbers_;
+  std::vector<Groups> groups_;
+};
+
+}  // namespace shellcube::query::scan

@@ -1,0 +1,44 @@
+// Vector kernels on the values of one block. Their arrays need the room that scan::Take leaves.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+
+#include "fragment/bits.h"
+
+namespace shellcube::query::scan {
+
+using fragment::Word;
+
+struct Bounds {
+  std::int64_t low = 0;
+  std::int64_t high = 0;
+};
+
+// Sets bit i where values[i] is within the bounds. Bits past `n` are arbitrary.
+void MarkWithin(const std::int64_t* values, std::size_t n, Bounds bounds, Word* bits);
+
+// Bit i becomes whether flags[i] isn't 0. Bits past `n` are arbitrary.
+void FlagsToBits(const std::uint8_t* flags, std::size_t n, Word* bits);
+
+// Requires: n > 0.
+Bounds BoundsOf(const std::int64_t* values, std::size_t n);
+
+// Wraps around.
+std::int64_t SumOf(const std::int64_t* values, std::size_t n);
+
+// Each becomes EncodeDouble(value / divisor).
+void DivideToDoubles(std::int64_t* values, std::size_t n, double divisor);
+
+// Decodes doubles, and returns the greatest magnitude, which is NaN if any is.
+double DecodeDoubles(const std::int64_t* values, std::size_t n, double* out);
+
+// Moves the whole multiples of 2^exponent out of `rest` into `limbs`, exactly, and returns
+// whether anything is left. Requires: the multiples are below 2^53.
+bool TakeLimbs(double* rest, std::size_t n, int exponent, std::int64_t* limbs);
+
+// Replaces a and b with the rounded product and what rounding lost. Returns false, having ruined
+// them, unless every product is far enough from underflow and overflow for that to be exact.
+bool SplitProducts(double* a, double* b, std::size_t n);
+
+}  // namespace shellcube::query::scan

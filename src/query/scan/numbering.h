@@ -1,0 +1,66 @@
+// Numbers things from 0 in the order that they are first seen. Groups are numbered this way, so
+// their states stay dense however sparse their keys are.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <cstdint>
+#include <span>
+#include <vector>
+
+#include "base/column.h"
+
+namespace shellcube::query::scan {
+
+inline constexpr std::uint32_t kUnnumbered = ~0U;
+
+class ValueNumbering {
+ public:
+  std::uint32_t Number(Value value);
+  void NumberAll(const Column& values, std::uint32_t* out);
+
+  [[nodiscard]] const Column& values() const { return values_; }
+  [[nodiscard]] std::size_t memory_bytes() const { return 32 * values_.size(); }
+
+ private:
+  static constexpr std::size_t kWindowValues = 1 << 16;
+
+  std::uint32_t& SlotOf(std::int64_t value);
+
+  Column values_;
+  std::uint32_t null_ = kUnnumbered;
+  // Small values that aren't negative, as labels and dates are, need no hashing.
+  std::vector<std::uint32_t> small_;
+  absl::flat_hash_map<std::int64_t, std::uint32_t> others_;
+};
+
+// Uses a table with a cell for every possible pair while that is small, and then hashes.
+class PairNumbering {
+ public:
+  struct Side {
+    const std::uint32_t* numbers;
+    std::size_t distinct;  // More than any of them, and no less than last time.
+  };
+
+  void NumberAll(Side left, Side right, std::size_t n, std::uint32_t* out);
+
+  [[nodiscard]] std::size_t size() const { return lefts_.size(); }
+  [[nodiscard]] std::span<const std::uint32_t> lefts() const { return lefts_; }
+  [[nodiscard]] std::span<const std::uint32_t> rights() const { return rights_; }
+  [[nodiscard]] std::size_t memory_bytes() const {
+    return 4 * cells_.size() + 8 * size() + 17 * hashed_.capacity();
+  }
+
+ private:
+  void Fit(std::size_t lefts, std::size_t rights);
+  std::uint32_t Add(std::uint32_t left, std::uint32_t right);
+
+  std::vector<std::uint32_t> lefts_;
+  std::vector<std::uint32_t> rights_;
+  std::size_t stride_ = 0;
+  std::vector<std::uint32_t> cells_;
+  bool hashes_ = false;
+  absl::flat_hash_map<std::uint64_t, std::uint32_t> hashed_;
+};
+
+}  // namespace shellcube::query::scan

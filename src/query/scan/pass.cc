@@ -1,0 +1,120 @@
+#include "query/scan/pass.h"
+
+#include <algorithm>
+
+namespace shellcube::query::scan {
+namespace {
+
+constexpr std::size_t kLineRows = 512;  // A cache line of a plane.
+
+void FindColumns(const pb::Expr& expr, std::vector<ColumnId>& columns) {
+  const auto id = static_cast<ColumnId>(expr.value());
+  if (expr.op() == pb::Expr::COLUMN && id != kEntityColumn && !std::ranges::contains(columns, id)) {
+    columns.push_back(id);
+  }
+  for (const pb::Expr& arg : expr.args()) FindColumns(arg, columns);
+}
+
+// The block's bits from row `begin` to row `end`.
+Word* MaskOf(const Block& block, std::size_t begin, std::size_t end) {
+  Word* mask = Take<Word>(block.words);
+  const std::size_t first = begin / 64 - block.first_word;
+  std::fill_n(mask, first, 0);
+  std::fill(mask + first, mask + block.words, ~Word{0});
+  mask[first] <<= begin % 64;
+  mask[block.words - 1] &= ~Word{0} >> (-end % 64);
+  return mask;
+}
+
+class SourceScan {
+ public:
+  SourceScan(const PassPlan& plan, Source& source, const std::atomic<bool>& cancelled,
+             const Consumer& consumer)
+      : source_(source), filter_(plan.filter, source), cancelled_(cancelled), consumer_(consumer) {}
+
+  // Returns whether the consumer wants more.
+  Result<bool> Scan(std::span<const std::uint32_t> ends) {
+    for (std::size_t first = 0; first < ends.size();) {
+      std::size_t end = first;
+      while (end < ends.size() && filter_.On(end) != Verdict::kNone) ++end;
+      source_.stats.fragments_read += end - first;
+      source_.stats.fragments_skipped += end < ends.size() ? 1 : 0;
+      if (end > first && !SC_TRY(ScanFragments(ends.first(end), first))) return false;
+      first = end + 1;
+    }
+    return true;
+  }
+
+ private:
+  Result<bool> ScanFragments(std::span<const std::uint32_t> ends, std::size_t fragment) {
+    for (std::size_t begin = fragment == 0 ? 0 : ends[fragment - 1]; begin < ends.back();) {
+      if (cancelled_.load(std::memory_order_relaxed)) {
+        return Fail(code::kCancelled, "the query was cancelled");
+      }
+      const std::size_t first_row = begin / kLineRows * kLineRows;
+      const std::size_t end = std::min<std::size_t>(first_row + kBlockRows, ends.back());
+      while (ends[fragment] <= begin) ++fragment;
+      Block block{.source = source_,
+                  .first_word = first_row / 64,
+                  .words = fragment::WordsFor(end - first_row),
+                  .first_fragment = fragment,
+                  .end_fragment = fragment + 1};
+      while (ends[block.end_fragment - 1] < end) ++block.end_fragment;
+      if (!SC_TRY(ScanBlock(block, begin, end))) return false;
+      begin = end;
+    }
+    return true;
+  }
+
+  Result<bool> ScanBlock(const Block& block, std::size_t begin, std::size_t end) {
+    const ScratchFrame frame;
+    Word* mask = MaskOf(block, begin, end);
+    SC_TRY(filter_.Apply(block, mask));
+    Selection selection(block, mask);
+    source_.stats.rows_scanned += end - begin;
+    source_.stats.rows_selected += selection.size();
+    if (selection.size() == 0) return true;
+    if (!std::exchange(is_bound_, true)) consumer_.bind(source_);
+    return consumer_.take(selection);
+  }
+
+  Source& source_;
+  Filter filter_;
+  const std::atomic<bool>& cancelled_;
+  const Consumer& consumer_;
+  bool is_bound_ = false;
+};
+
+}  // namespace
+
+PassPlan::PassPlan(pb::Cuboid request)
+    : cuboid(std::move(request)),
+      filter(cuboid.has_filter() ? &cuboid.filter() : nullptr),
+      aggregates(cuboid) {
+  FindColumns(cuboid.filter(), columns);
+  for (const pb::Expr& key : cuboid.keys()) FindColumns(key, columns);
+  for (const pb::Aggregate& aggregate : cuboid.aggregates()) {
+    FindColumns(aggregate.filter(), columns);
+    for (const pb::Expr& arg : aggregate.args()) FindColumns(arg, columns);
+  }
+}
+
+Status RunPass(const PassPlan& plan, const Entities& entities, const std::atomic<bool>& cancelled,
+               const Consumer& consumer, ScanStats& stats) {
+  if (plan.cuboid.grain() == pb::Cuboid::ENTITIES) {
+    ScanStats of_entities;
+    Source source{.entities = entities, .stats = of_entities};
+    const auto end = static_cast<std::uint32_t>(entities.size());
+    SC_TRY(SourceScan(plan, source, cancelled, consumer).Scan({&end, 1}));
+    return {};
+  }
+  for (const Slice::Part& part : entities.slice.parts()) {
+    Source source{.entities = entities, .stats = stats, .part = &part};
+    SC_TRY(source.Open(plan.columns));
+    if (!SC_TRY(SourceScan(plan, source, cancelled, consumer).Scan(part.run->fragment_ends())))
+      break;
+  }
+  return {};
+}
+
+}  // namespace shellcube::query::scan

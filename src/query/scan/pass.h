@@ -1,0 +1,38 @@
+// One pass over a slice: prunes fragments, filters the rest a block at a time, and hands on the
+// rows that remain.
+#pragma once
+
+#include <atomic>
+#include <functional>
+#include <vector>
+
+#include "proto/cuboid.pb.h"
+#include "query/scan/aggregator.h"
+#include "query/scan/condition.h"
+#include "query/scan/selection.h"
+
+namespace shellcube::query::scan {
+
+// Immutable, and shared by all threads. It points into its own cuboid, so it can't move.
+struct PassPlan {
+  explicit PassPlan(pb::Cuboid request);
+  PassPlan(const PassPlan&) = delete;
+  PassPlan& operator=(const PassPlan&) = delete;
+
+  pb::Cuboid cuboid;
+  std::vector<ColumnId> columns;  // The levels and measures that it reads.
+  Condition filter;
+  AggregatePlan aggregates;
+};
+
+struct Consumer {
+  // Called before a source's first rows, and not at all if it has none.
+  std::function<void(Source&)> bind;
+  // Returns whether it wants more. Requires: the selection isn't empty.
+  std::function<Result<bool>(Selection&)> take;
+};
+
+Status RunPass(const PassPlan& plan, const Entities& entities, const std::atomic<bool>& cancelled,
+               const Consumer& consumer, ScanStats& stats);
+
+}  // namespace shellcube::query::scan

@@ -1,0 +1,29 @@
+#include "query/scan/source.h"
+
+namespace shellcube::query::scan {
+
+Status Source::Open(std::span<const ColumnId> ids) {
+  for (const ColumnId id : ids) {
+    RunColumn& column = columns[id];
+    column.level = SC_TRY(part->run->Level(id));
+    if (!column.level) column.measure = SC_TRY(part->run->Measure(id));
+  }
+  return {};
+}
+
+RunColumn* Source::Find(const pb::Expr& expr) {
+  if (expr.op() != pb::Expr::COLUMN) return nullptr;
+  const auto found = columns.find(static_cast<ColumnId>(expr.value()));
+  return found == columns.end() ? nullptr : &found->second;
+}
+
+Window Window::Of(const fragment::RankedBits& bits, const Block& block) {
+  const std::size_t begin = bits.BeforeWord(block.first_word);
+  const std::size_t end = bits.BeforeWord(block.first_word + block.words);
+  const std::size_t first_word = begin == 0 ? 0 : (begin - 1) / 64;
+  return {.first_word = first_word,
+          .skip = begin - 64 * first_word,
+          .words = fragment::WordsFor(end) - first_word};
+}
+
+}  // namespace shellcube::query::scan

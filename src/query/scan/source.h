@@ -1,0 +1,80 @@
+// What a scan reads: the rows of one run, or the entities of a slice, a block at a time.
+#pragma once
+
+#include <absl/container/node_hash_map.h>
+
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "fragment/run.h"
+#include "proto/cuboid.pb.h"
+#include "query/scanner.h"
+#include "query/slice.h"
+
+namespace shellcube::query::scan {
+
+// Positions in a block fit 16 bits, and its working arrays fit the second-level cache.
+inline constexpr std::size_t kBlockRows = 16384;
+
+// What one scan of a slice knows of each entity.
+struct Entities {
+  const Slice& slice;
+  std::vector<Column> aggregates;  // Those computed so far.
+
+  [[nodiscard]] std::size_t size() const { return slice.entities().size(); }
+  // Requires: `leaf` is the entity's column or an entity aggregate.
+  [[nodiscard]] const Column& Of(const pb::Expr& leaf) const {
+    return leaf.op() == pb::Expr::COLUMN ? slice.entities() : aggregates[leaf.value()];
+  }
+};
+
+// With neither a level nor a measure, the run is older than the column, which reads as NULL.
+struct RunColumn {
+  std::optional<fragment::LevelView> level;
+  std::optional<fragment::MeasureView> measure;
+  Column labels_by_code;  // Filled on first use.
+};
+
+struct Source {
+  const Entities& entities;
+  ScanStats& stats;
+  const Slice::Part* part = nullptr;  // Null when the rows are the entities.
+  absl::node_hash_map<ColumnId, RunColumn> columns;
+
+  // Verifies the sections of the given columns, so that reading them can't fail.
+  Status Open(std::span<const ColumnId> ids);
+
+  // Null unless `expr` is a level or a measure.
+  RunColumn* Find(const pb::Expr& expr);
+};
+
+// Some whole words of a source's rows.
+struct Block {
+  Source& source;
+  std::size_t first_word = 0;
+  std::size_t words = 0;
+  // The fragments that the rows to be read are in.
+  std::size_t first_fragment = 0;
+  std::size_t end_fragment = 0;
+};
+
+// The part of a shorter array that a block's rows refer to, where a bitmap says which rows have
+// an element. It begins on a whole word.
+struct Window {
+  std::size_t first_word = 0;
+  std::size_t skip = 0;  // Elements before the one of the block's first set bit.
+  std::size_t words = 0;
+
+  // It includes the element before, to which a block's first rows may belong.
+  static Window Of(const fragment::RankedBits& bits, const Block& block);
+};
+
+// Gives each row the bit of its segment, from one bit for each segment in the window.
+inline void SpreadSegments(const fragment::Word* segments, const Window& window,
+                           const fragment::Word* starts, std::size_t words, fragment::Word* out) {
+  const bool before = window.skip > 0 && fragment::TestBit(segments, window.skip - 1);
+  fragment::Spread(segments, window.skip, before, starts, words, out);
+}
+
+}  // namespace shellcube::query::scan

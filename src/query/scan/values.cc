@@ -1,0 +1,136 @@
+#include "query/scan/values.h"
+
+#include <algorithm>
+#include <map>
+
+#include "fragment/members.h"
+#include "query/expression.h"
+
+namespace shellcube::query::scan {
+namespace {
+
+bool IsEntityLeaf(const pb::Expr& expr) {
+  return expr.op() == pb::Expr::ENTITY_AGGREGATE ||
+         (expr.op() == pb::Expr::COLUMN && expr.value() == std::to_underlying(kEntityColumn));
+}
+
+bool ReadsFacts(const pb::Expr& expr) {
+  return (expr.op() == pb::Expr::COLUMN && !IsEntityLeaf(expr)) ||
+         std::ranges::any_of(expr.args(), ReadsFacts);
+}
+
+Column ReadLevel(RunColumn& column, const fragment::LevelView& level, Selection& selection) {
+  auto* codes = Take<std::uint32_t>(selection.size());
+  selection.MapCodes(level, codes, std::identity());
+  const std::size_t possible = std::size_t{1} << level.planes.bits;
+  // The table pays only once it serves more rows than it has entries.
+  if (column.labels_by_code.size() == 0 && possible <= 4 * selection.size()) {
+    for (std::uint32_t code = 0; code < possible; ++code) {
+      column.labels_by_code.push_back(level.LabelOf(code));
+    }
+  }
+  Column labels;
+  if (column.labels_by_code.size() != 0) {
+    fragment::TakeRows(column.labels_by_code, {codes, selection.size()}, labels);
+  } else {
+    for (std::size_t i = 0; i < selection.size(); ++i) labels.push_back(level.LabelOf(codes[i]));
+  }
+  return labels;
+}
+
+Column ReadMeasure(const fragment::MeasureView& measure, Selection& selection) {
+  const Values read = selection.ReadMeasure(measure, true);
+  Column column;
+  if (read.present == nullptr) {
+    column.values.assign(read.values.begin(), read.values.end());
+    column.nulls.resize(selection.size());
+    return column;
+  }
+  column.values.resize(selection.size());
+  column.nulls.assign(selection.size(), 1);
+  const PositionList rows = ListBits(read.present, selection.size());
+  std::int64_t* values = column.values.data();
+  std::uint8_t* nulls = column.nulls.data();
+  for (std::size_t i = 0; i < rows.size(); ++i) {
+    values[rows[i]] = read.values[i];
+    nulls[rows[i]] = 0;
+  }
+  return column;
+}
+
+Column ReadLeaf(const pb::Expr& leaf, Selection& selection) {
+  Source& source = selection.block().source;
+  Column values;
+  if (IsEntityLeaf(leaf)) {
+    auto* entities = Take<std::uint32_t>(selection.size());
+    selection.ReadEntities(entities);
+    fragment::TakeRows(source.entities.Of(leaf), {entities, selection.size()}, values);
+    return values;
+  }
+  RunColumn& column = *source.Find(leaf);
+  if (column.level) return ReadLevel(column, *column.level, selection);
+  if (column.measure) return ReadMeasure(*column.measure, selection);
+  values.values.resize(selection.size());
+  values.nulls.assign(selection.size(), 1);
+  return values;
+}
+
+}  // namespace
+
+Result<Column> EvaluateRows(const pb::Expr& expr, Selection& selection) {
+  if (expr.op() == pb::Expr::COLUMN) return ReadLeaf(expr, selection);
+  std::map<std::pair<int, std::int64_t>, Column> leaves;
+  return Evaluate(expr, selection.size(), [&](const pb::Expr& leaf) -> const Column& {
+    const auto [found, is_new] = leaves.try_emplace({leaf.op(), leaf.value()});
+    if (is_new) found->second = ReadLeaf(leaf, selection);
+    return found->second;
+  });
+}
+
+Values WithoutNulls(std::span<const Column> columns, std::size_t which) {
+  const std::size_t rows = columns[which].size();
+  auto* flags = Take<std::uint8_t>(rows);
+  std::fill_n(flags, rows, 1);
+  std::fill_n(flags + rows, 64, 0);
+  for (const Column& column : columns) {
+    const std::uint8_t* nulls = column.nulls.data();
+    for (std::size_t row = 0; row < rows; ++row) flags[row] &= nulls[row] ^ 1;
+  }
+  Word* present = Take<Word>(fragment::WordsFor(rows));
+  FlagsToBits(flags, rows, present);
+  const std::size_t count = fragment::CountBits(present, fragment::WordsFor(rows));
+  auto* values = Take<std::int64_t>(count);
+  const std::int64_t* all = columns[which].values.data();
+  if (count == rows) {
+    std::copy_n(all, rows, values);
+    return {.values = {values, count}};
+  }
+  const PositionList kept = ListBits(present, rows);
+  for (std::size_t i = 0; i < count; ++i) values[i] = all[kept[i]];
+  return {.values = {values, count}, .present = present};
+}
+
+Result<Values> ReadValues(const pb::Expr& expr, Selection& selection, bool with_values) {
+  const RunColumn* column = selection.block().source.Find(expr);
+  if (column != nullptr && column->measure) {
+    return selection.ReadMeasure(*column->measure, with_values);
+  }
+  const Column values = SC_TRY(EvaluateRows(expr, selection));
+  return WithoutNulls({&values, 1}, 0);
+}
+
+bool IsOfEntity(const pb::Expr& expr) {
+  const auto reads_entity = [](this const auto& self, const pb::Expr& part) -> bool {
+    return IsEntityLeaf(part) || std::ranges::any_of(part.args(), self);
+  };
+  return reads_entity(expr) && !ReadsFacts(expr) && !CanFail(expr);
+}
+
+Column EvaluateEntities(const pb::Expr& expr, const Entities& entities) {
+  auto values = Evaluate(expr, entities.size(),
+                         [&](const pb::Expr& leaf) -> const Column& { return entities.Of(leaf); });
+  SC_CHECK(values);
+  return *std::move(values);
+}
+
+}  // namespace shellcube::query::scan

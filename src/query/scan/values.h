@@ -1,0 +1,27 @@
+// Evaluates expressions over the chosen rows of a block.
+#pragma once
+
+#include <span>
+
+#include "base/column.h"
+#include "base/error.h"
+#include "proto/cuboid.pb.h"
+#include "query/scan/selection.h"
+
+namespace shellcube::query::scan {
+
+Result<Column> EvaluateRows(const pb::Expr& expr, Selection& selection);
+
+// Drops the rows where any of `columns` is NULL, and gives the values of column `which`.
+Values WithoutNulls(std::span<const Column> columns, std::size_t which);
+
+// A measure is read with no copy, and only for its NULLs unless `with_values`.
+Result<Values> ReadValues(const pb::Expr& expr, Selection& selection, bool with_values);
+
+// Whether `expr` has one value for all of an entity's rows, and can't fail.
+bool IsOfEntity(const pb::Expr& expr);
+
+// Its value for each entity. Requires: IsOfEntity(expr).
+Column EvaluateEntities(const pb::Expr& expr, const Entities& entities);
+
+}  // namespace shellcube::query::scan

@@ -1,0 +1,208 @@
+#include "query/scanner.h"
+
+#include <algorithm>
+#include <deque>
+#include <format>
+#include <limits>
+
+#include "query/expression.h"
+#include "query/scan/aggregator.h"
+#include "query/scan/grouper.h"
+#include "query/scan/pass.h"
+#include "query/scan/values.h"
+
+namespace shellcube::query {
+namespace {
+
+using scan::Selection;
+
+// The aggregate's own filter becomes the pass's, so that it prunes fragments.
+pb::Cuboid PassFor(const pb::Aggregate& entity_aggregate) {
+  pb::Cuboid pass;
+  pb::Aggregate& aggregate = *pass.add_aggregates() = entity_aggregate;
+  if (aggregate.has_filter()) pass.set_allocated_filter(aggregate.release_filter());
+  pass.add_sets()->add_aggregates(0);
+  return pass;
+}
+
+bool NeedsEntity(const pb::Expr& expr) {
+  return (expr.op() == pb::Expr::COLUMN && expr.value() == std::to_underlying(kEntityColumn)) ||
+         std::ranges::any_of(expr.args(), NeedsEntity);
+}
+
+bool NeedsEntity(const pb::Cuboid& cuboid) {
+  const auto in_expr = [](const pb::Expr& expr) { return NeedsEntity(expr); };
+  const auto in_aggregate = [&](const pb::Aggregate& aggregate) {
+    return aggregate.function() == pb::Aggregate::COUNT_ENTITIES || in_expr(aggregate.filter()) ||
+           std::ranges::any_of(aggregate.args(), in_expr);
+  };
+  return !cuboid.entity_aggregates().empty() || in_expr(cuboid.filter()) ||
+         std::ranges::any_of(cuboid.keys(), in_expr) ||
+         std::ranges::any_of(cuboid.aggregates(), in_aggregate);
+}
+
+Result<Column> ToValues(States states) {
+  for (std::size_t entity = 0; entity < states.sums.size(); ++entity) {
+    states.column.values[entity] = static_cast<std::int64_t>(states.sums[entity]);
+    if (states.column.values[entity] != states.sums[entity]) {
+      return Fail(code::kOverflow, "one participant's sum is too large for 64 bits");
+    }
+  }
+  for (std::size_t entity = 0; entity < states.exact.size(); ++entity) {
+    states.column.values[entity] = EncodeDouble(states.exact[entity].Round());
+  }
+  return std::move(states.column);
+}
+
+Result<Column> AggregateEntities(const scan::PassPlan& plan, const scan::Entities& entities,
+                                 const std::atomic<bool>& cancelled, ScanStats& stats) {
+  scan::Aggregator aggregator(plan.aggregates);
+  const auto take = [&](Selection& selection) -> Result<bool> {
+    auto* owners = scan::Take<std::uint32_t>(selection.size());
+    selection.ReadEntities(owners);
+    const scan::Groups groups{.ids = owners, .rows = selection.size(), .count = entities.size()};
+    SC_TRY(aggregator.Add(selection, {&groups, 1}));
+    return true;
+  };
+  SC_TRY(RunPass(plan, entities, cancelled,
+                 {.bind = [&](scan::Source& source) { aggregator.Bind(source); }, .take = take},
+                 stats));
+  aggregator.EndSlice(entities.size());
+  return ToValues(std::move(aggregator.Finish(0, entities.size())[0]));
+}
+
+}  // namespace
+
+class ScanPlan {
+ public:
+  explicit ScanPlan(const pb::Cuboid& cuboid) : main(cuboid), needs_entity(NeedsEntity(cuboid)) {
+    for (const pb::Aggregate& aggregate : cuboid.entity_aggregates()) {
+      entity_passes.emplace_back(PassFor(aggregate));
+    }
+  }
+
+  scan::PassPlan main;
+  std::deque<scan::PassPlan> entity_passes;
+  bool needs_entity;
+};
+
+Result<std::shared_ptr<const ScanPlan>> PlanScan(const pb::Cuboid& cuboid) {
+  SC_TRY(Validate(cuboid));
+  for (const pb::Aggregate& aggregate : cuboid.aggregates()) {
+    if (aggregate.function() > pb::Aggregate::SUM_OF_PRODUCTS) {
+      return Fail(code::kProtocol, "a node was sent a cuboid that wasn't lowered");
+    }
+  }
+  return std::make_shared<const ScanPlan>(cuboid);
+}
+
+class Scanner::Impl {
+ public:
+  Impl(std::shared_ptr<const ScanPlan> plan, std::size_t memory_limit_bytes)
+      : plan_(std::move(plan)),
+        cuboid_(plan_->main.cuboid),
+        memory_limit_bytes_(memory_limit_bytes),
+        grouper_(cuboid_),
+        aggregator_(plan_->main.aggregates) {
+    if (cuboid_.has_row_limit()) listed_.keys.resize(cuboid_.keys_size());
+  }
+
+  Result<ScanStats> Scan(const Slice& slice, const std::atomic<bool>& cancelled) {
+    ScanStats stats;
+    if (slice.rows() == 0 || (cuboid_.has_row_limit() && listed_.rows >= cuboid_.row_limit())) {
+      return stats;
+    }
+    const auto has_no_entity = [](const Slice::Part& part) {
+      return part.segment_entities.empty();
+    };
+    if (plan_->needs_entity && std::ranges::any_of(slice.parts(), has_no_entity)) {
+      return Fail(code::kProtocol, "a cuboid asks for the entity of a table that has none");
+    }
+    scan::Entities entities{.slice = slice};
+    for (const scan::PassPlan& pass : plan_->entity_passes) {
+      entities.aggregates.push_back(SC_TRY(AggregateEntities(pass, entities, cancelled, stats)));
+    }
+    const auto bind = [this](scan::Source& source) {
+      grouper_.Bind(source);
+      aggregator_.Bind(source);
+    };
+    const auto take = [this](Selection& selection) -> Result<bool> {
+      SC_TRY(cuboid_.has_row_limit() ? List(selection) : Group(selection));
+      if (memory_bytes() > memory_limit_bytes_) {
+        return Fail(code::kOutOfMemory,
+                    std::format("the query needs more than its {} MiB of memory on a node",
+                                memory_limit_bytes_ >> 20),
+                    "Filter more, or group by fewer or coarser levels.");
+      }
+      return !cuboid_.has_row_limit() || listed_.rows < cuboid_.row_limit();
+    };
+    SC_TRY(RunPass(plan_->main, entities, cancelled, {.bind = bind, .take = take}, stats));
+    aggregator_.EndSlice(entities.size());
+    return stats;
+  }
+
+  [[nodiscard]] std::size_t memory_bytes() const {
+    return grouper_.memory_bytes() + aggregator_.memory_bytes() +
+           9 * listed_.rows * listed_.keys.size();
+  }
+
+  Partial Finish() {
+    Partial partial;
+    if (cuboid_.has_row_limit()) {
+      partial.tables.push_back(std::move(listed_));
+      return partial;
+    }
+    for (std::size_t set = 0; std::cmp_less(set, cuboid_.sets_size()); ++set) {
+      const std::size_t groups = grouper_.GroupCount(set);
+      partial.tables.push_back({.rows = groups,
+                                .keys = grouper_.Keys(set),
+                                .aggregates = aggregator_.Finish(set, groups)});
+    }
+    return partial;
+  }
+
+ private:
+  Status Group(Selection& selection) {
+    return aggregator_.Add(selection, SC_TRY(grouper_.Read(selection)));
+  }
+
+  Status List(Selection& selection) {
+    // Rows past the limit are never evaluated, so they can't fail.
+    const std::size_t words = selection.block().words;
+    const std::size_t wanted = std::min(selection.size(), cuboid_.row_limit() - listed_.rows);
+    scan::Word* first = scan::Take<scan::Word>(words);
+    std::fill_n(first, words + 2, 0);
+    for (std::size_t row = 0; row < wanted; ++row) fragment::SetBit(first, selection.rows()[row]);
+    Selection listed(selection.block(), first);
+    for (int key = 0; key < cuboid_.keys_size(); ++key) {
+      const Column more = SC_TRY(scan::EvaluateRows(cuboid_.keys(key), listed));
+      Column& all = listed_.keys[key];
+      all.values.insert(all.values.end(), more.values.begin(), more.values.end());
+      all.nulls.insert(all.nulls.end(), more.nulls.begin(), more.nulls.end());
+    }
+    listed_.rows += wanted;
+    return {};
+  }
+
+  std::shared_ptr<const ScanPlan> plan_;
+  const pb::Cuboid& cuboid_;
+  std::size_t memory_limit_bytes_;
+  scan::Grouper grouper_;
+  scan::Aggregator aggregator_;
+  GroupTable listed_;
+};
+
+Scanner::Scanner(std::shared_ptr<const ScanPlan> plan, std::size_t memory_limit_bytes)
+    : impl_(std::make_unique<Impl>(std::move(plan), memory_limit_bytes)) {}
+
+Scanner::~Scanner() = default;
+
+Result<ScanStats> Scanner::Scan(const Slice& slice, const std::atomic<bool>& cancelled) {
+  return impl_->Scan(slice, cancelled);
+}
+
+std::size_t Scanner::memory_bytes() const { return impl_->memory_bytes(); }
+
+Partial Scanner::Finish() && { return impl_->Finish(); }
+
+}  // namespace shellcube::query
