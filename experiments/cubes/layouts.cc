@@ -1,0 +1,161 @@
+// Builds the cubes of generated facts under a layout, and prints what they cost and answer.
+// Usage: layouts ROWS SLICES
+#include <absl/strings/str_split.h>
+
+#include <chrono>
+#include <ctime>
+#include <map>
+#include <print>
+#include <set>
+
+#include "base/parallel.h"
+#include "cube/builder.h"
+#include "cube/cells.h"
+#include "cube/layout.h"
+#include "fragment/run_builder.h"
+#include "generated.h"
+#include "workload/classes.h"
+
+namespace shellcube {
+using experiment::Schema;
+
+constexpr std::size_t kThreads = 4;
+constexpr std::size_t kNodes = 5;
+
+double Cpu() {
+  timespec now{};
+  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &now);
+  return now.tv_sec + now.tv_nsec * 1e-9;
+}
+
+// What a statement needs, read from its text.
+struct Need {
+  std::string query_class;
+  double weight = 0;
+  std::set<std::uint32_t> levels;
+  bool counts_people = false;
+  bool filters_measure = false;
+};
+
+std::vector<Need> Needs(const generate::Batch& batch) {
+  std::map<std::string, schema::ColumnRef, std::less<>> columns;
+  for (const auto& column : schema::Columns(Schema())) columns[column.name()] = column;
+  const workload::Workload workload = workload::MakeWorkload(batch, 20000);
+  std::vector<Need> needs;
+  for (const auto& session : workload.sessions) {
+    if (!std::ranges::contains(workload.mixed, session.query_class) &&
+        session.query_class != "mini_cube") {
+      continue;
+    }
+    for (const std::size_t index : session.statements) {
+      Need& need = needs.emplace_back(session.query_class, session.weight);
+      const std::vector<std::string> words = absl::StrSplit(
+          workload.statements[index].sql, absl::ByAnyChar(" ,()"), absl::SkipEmpty());
+      for (std::size_t i = 0; i < words.size(); ++i) {
+        const auto found = columns.find(words[i]);
+        if (found == columns.end()) continue;
+        if (found->second.role == schema::Role::kEntity) need.counts_people = true;
+        if (found->second.role == schema::Role::kMeasure && words[i + 1] == ">=") {
+          need.filters_measure = true;
+        }
+        if (found->second.role == schema::Role::kLevel)
+          need.levels.insert(found->second.column->id());
+      }
+    }
+  }
+  return needs;
+}
+
+void PrintShares(const pb::Layout& layout, const std::vector<Need>& needs) {
+  std::vector<std::set<std::uint32_t>> groups;
+  for (const auto& group : layout.groups()) {
+    const auto columns = cube::ColumnsOf(cube::AxesOf(group));
+    groups.emplace_back(columns.begin(), columns.end());
+  }
+  std::map<std::string, std::array<double, 3>> shares;
+  for (const Need& need : needs) {
+    const bool covered = !need.filters_measure && std::ranges::any_of(groups, [&](const auto& g) {
+      return std::ranges::includes(g, need.levels);
+    });
+    for (const std::string& name : {need.query_class, std::string("MIXED")}) {
+      if (name == "MIXED" && need.query_class == "mini_cube") continue;
+      shares[name][0] += need.weight;
+      if (covered) shares[name][need.counts_people ? 2 : 1] += need.weight;
+    }
+  }
+  for (const auto& [name, s] : shares) {
+    std::print("{} {:.1f}% (+{:.1f}% count people)  ", name, 100 * s[1] / s[0], 100 * s[2] / s[0]);
+  }
+  std::println("");
+}
+
+void PrintCosts(const pb::Layout& layout, const std::vector<fragment::Facts>& slices, double rows) {
+  std::vector<std::vector<cube::Piece>> pieces(slices.size());
+  std::atomic<double> build = 0, merge = 0, built_bytes = 0, sent_bytes = 0, bytes = 0, cells = 0;
+  (void)ParallelFor(slices.size(), kThreads, [&](std::size_t i) -> Status {
+    const double start = Cpu();
+    pieces[i] = cube::BuildPieces(layout, slices[i]);
+    build += Cpu() - start;
+    return {};
+  });
+  (void)ParallelFor(layout.cube_fragments(), kThreads, [&](std::size_t fragment) -> Status {
+    const double start = Cpu();
+    std::vector<std::vector<Bytes>> by_node(kNodes);
+    for (std::size_t i = 0; i < slices.size(); ++i) {
+      built_bytes += pieces[i][fragment].bytes.size();
+      by_node[i % kNodes].push_back(Bytes::Own(std::move(pieces[i][fragment].bytes)));
+    }
+    std::vector<Bytes> sent;
+    for (const auto& own : by_node) {
+      sent.push_back(Bytes::Own(cube::Merge(own, cube::Form::kPiece).value().bytes));
+      sent_bytes += sent.back().view.size();
+    }
+    const cube::Piece delta = cube::Merge(sent, cube::Form::kDelta).value();
+    merge += Cpu() - start;
+    bytes += delta.bytes.size();
+    cells += delta.cells;
+    return {};
+  });
+  double planned = 0;
+  for (const auto& group : layout.groups()) planned += group.cells();
+  std::println(
+      "{} groups, {:.0f} cells planned, {:.0f} stored; a row: {:.2f} us to build, {:.2f} us to "
+      "merge, {:.1f} B built, {:.1f} B sent, {:.2f} B stored",
+      layout.groups_size(), planned, cells.load(), build / rows * 1e6, merge / rows * 1e6,
+      built_bytes / rows, sent_bytes / rows, bytes / rows);
+}
+
+void Run(char** argv) {
+  const generate::Batch batch{.seed = 1, .history_rows = std::stoull(argv[1])};
+  const auto rows = static_cast<double>(batch.history_rows);
+  const auto numbers = experiment::Slices(batch, batch.history_rows, std::stoul(argv[2]));
+  std::vector<fragment::Facts> slices(numbers.size());
+  (void)ParallelFor(slices.size(), kThreads, [&](std::size_t i) -> Status {
+    slices[i] = experiment::MakeFacts(batch, numbers[i]);
+    return {};
+  });
+  const fragment::Facts sample =
+      experiment::MakeFacts(batch, experiment::Slices(batch, cube::kLayoutSampleRows, 1)[0]);
+
+  double start = Cpu();
+  const pb::Layout layout = cube::ChooseLayout(Schema(), sample, batch.history_rows);
+  std::println("chosen in {:.0f} ms", (Cpu() - start) * 1e3);
+  if (getenv("SHOW")) {
+    for (const auto& name : layout.fragment_by()) std::println("fragment by {}", name);
+    for (const auto& g : layout.groups()) {
+      for (int i = 0; i < g.axes_size(); ++i)
+        std::print("{}:{} ", g.dimensions(i), g.axes(i).columns_size());
+      std::print("/{} {}; ", g.split_columns_size(), g.cells());
+    }
+  }
+  start = Cpu();
+  const std::size_t run_bytes = fragment::BuildRun(Schema(), layout, slices[0]).size();
+  std::println("\nfacts: {:.1f} B and {:.2f} us a row", double(run_bytes) / slices[0].rows,
+               (Cpu() - start) * 1e6 / slices[0].rows);
+  PrintShares(layout, Needs(batch));
+  PrintCosts(layout, slices, rows);
+}
+
+}  // namespace shellcube
+
+int main(int, char** argv) { shellcube::Run(argv); }
