@@ -1,0 +1,124 @@
+#include "node/query_scheduler.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <functional>
+#include <latch>
+#include <random>
+
+namespace shellcube::node {
+namespace {
+
+using namespace std::chrono_literals;
+using Clock = QueryScheduler::Clock;
+using Progress = QueryJob::Progress;
+
+class FakeJob final : public QueryJob {
+ public:
+  FakeJob(std::function<Progress(std::size_t, std::size_t)> step, std::function<void()> finish)
+      : step_(std::move(step)), finish_(std::move(finish)) {}
+
+  [[nodiscard]] bool cancelled() const override { return false; }
+  Progress Step(std::size_t step, std::size_t lane) override { return step_(step, lane); }
+  void Finish() override { finish_(); }
+
+ private:
+  std::function<Progress(std::size_t, std::size_t)> step_;
+  std::function<void()> finish_;
+};
+
+TEST(QueryScheduler, EveryStepRunsOnceAndNoLaneIsShared) {
+  constexpr std::size_t kJobs = 500;
+  constexpr std::size_t kThreads = 4;
+  struct Record {
+    std::array<std::atomic<int>, 20> runs{};
+    std::array<std::atomic<bool>, kThreads> busy{};
+  };
+  std::latch finished(kJobs);
+  QueryScheduler scheduler({.threads = kThreads, .memory_bytes = 1000});
+  std::mt19937 random(3);
+  for (std::size_t i = 0; i < kJobs; ++i) {
+    const auto record = std::make_shared<Record>();
+    const std::size_t steps = 1 + (random() % record->runs.size());
+    const auto step = [record, bytes = random() % 100](std::size_t index, std::size_t lane) {
+      EXPECT_FALSE(record->busy.at(lane).exchange(true));
+      ++record->runs.at(index);
+      std::this_thread::yield();
+      record->busy.at(lane) = false;
+      return Progress{.memory_bytes = bytes * index};
+    };
+    const auto finish = [record, steps, &finished] {
+      for (std::size_t at = 0; at < record->runs.size(); ++at) {
+        EXPECT_EQ(record->runs.at(at), at < steps ? 1 : 0);
+      }
+      finished.count_down();
+    };
+    ASSERT_TRUE(scheduler.Submit(std::make_shared<FakeJob>(step, finish),
+                                 {.steps = steps, .parcels = 3, .spread = i % 2 == 0}));
+  }
+  finished.wait();
+  EXPECT_EQ(scheduler.backlog(), 0);
+}
+
+TEST(QueryScheduler, ASpreadJobHasEveryThreadAtOnce) {
+  std::latch together(3);
+  std::latch finished(1);
+  QueryScheduler scheduler({.threads = 3});
+  const auto step = [&](std::size_t, std::size_t) {
+    together.arrive_and_wait();
+    return Progress();
+  };
+  ASSERT_TRUE(scheduler.Submit(std::make_shared<FakeJob>(step, [&] { finished.count_down(); }),
+                               {.steps = 3, .spread = true}));
+  finished.wait();
+}
+
+// The order of steps on one thread, when job S arrives `later` than the slow job L.
+std::string OrderOfSteps(QueryScheduler::Options options, Clock::duration later,
+                         Progress slow_progress = {}) {
+  std::string order;
+  std::latch submitted(1);
+  std::latch finished(2);
+  QueryScheduler scheduler(options);
+  const auto finish = [&] { finished.count_down(); };
+  const auto slow = [&](std::size_t, std::size_t) {
+    submitted.wait();
+    std::this_thread::sleep_for(2ms);
+    order += 'L';
+    return slow_progress;
+  };
+  const auto quick = [&](std::size_t, std::size_t) {
+    order += 'S';
+    return Progress();
+  };
+  EXPECT_TRUE(scheduler.Submit(std::make_shared<FakeJob>(slow, finish), {.steps = 3}));
+  EXPECT_TRUE(scheduler.Submit(std::make_shared<FakeJob>(quick, finish),
+                               {.arrival = Clock::time_point() + later}));
+  submitted.count_down();
+  finished.wait();
+  return order;
+}
+
+TEST(QueryScheduler, AShortJobOvertakesOnlyByABoundedTime) {
+  EXPECT_EQ(OrderOfSteps({}, 1ms), "LSLL");
+  EXPECT_EQ(OrderOfSteps({}, 1h), "LLLS");
+  EXPECT_EQ(OrderOfSteps({.yield_factor = 0}, 1ms), "LLLS");
+}
+
+TEST(QueryScheduler, WithoutMemoryOnlyTheLargestJobAdvances) {
+  EXPECT_EQ(OrderOfSteps({.memory_bytes = 10}, 1ms, {.memory_bytes = 11}), "LLLS");
+}
+
+TEST(QueryScheduler, AFailedJobSkipsItsOtherSteps) {
+  EXPECT_EQ(OrderOfSteps({}, 1ms, {.go_on = false}), "LS");
+}
+
+TEST(QueryScheduler, AFullQueueRefuses) {
+  QueryScheduler scheduler({.threads = 0, .max_jobs = 1});
+  EXPECT_TRUE(scheduler.Submit(std::make_shared<FakeJob>(nullptr, nullptr), {}));
+  EXPECT_FALSE(scheduler.Submit(std::make_shared<FakeJob>(nullptr, nullptr), {}));
+}
+
+}  // namespace
+}  // namespace shellcube::node
