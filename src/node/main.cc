@@ -1,0 +1,53 @@
+// shellcube-node: stores files, builds them, answers queries from them, and acts as a witness.
+#include <absl/cleanup/cleanup.h>
+
+#include <algorithm>
+
+#include "cluster/daemon.h"
+#include "cluster/metrics.h"
+#include "cluster/witness.h"
+#include "node/disk_watch.h"
+#include "node/query_service.h"
+#include "node/storage_metrics.h"
+#include "node/storage_service.h"
+
+namespace shellcube::node {
+namespace {
+
+constexpr int kCoresPerNetworkThread = 4;
+constexpr int kMaxNetworkThreads = 8;
+
+Status Health(const pb::NodeStatus& status) {
+  const auto works = [](const pb::DiskStatus& disk) { return disk.failure().empty(); };
+  if (std::ranges::any_of(status.disks(), works)) return {};
+  return Fail(code::kIo, "the node has no working disk", "See its log for each disk's failure.");
+}
+
+Status Serve(cluster::Daemon& daemon) {
+  const cluster::Member& self = daemon.self();
+  const int threads = daemon.threads();
+  const auto network = SC_TRY(net::Network::Create(
+      daemon.credentials(), std::clamp(threads / kCoresPerNetworkThread, 1, kMaxNetworkThreads)));
+  store::Store store(self.disks);
+  cluster::Witness witness(daemon.config(), *network, self.name, self.disks);
+  QueryService queries(*network, store, threads, daemon.memory_bytes());
+  StorageService storage(*network, store,
+                         {.name = self.name,
+                          .threads = static_cast<std::size_t>(threads),
+                          .memory_bytes = daemon.memory_bytes() / 2,
+                          .caught_up = [&witness] { return witness.caught_up(); }});
+  const std::jthread disk_watch = WatchDisks(store);
+  const absl::Cleanup stop = [&network] { network->Stop(); };
+
+  metrics::BeforeScrape([&storage] { SetStorageMetrics(storage.Describe()); });
+  SC_TRY(network->Listen(self.ListenAddress()));
+  return daemon.WaitForStop([&storage] { return Health(storage.Describe()); });
+}
+
+}  // namespace
+}  // namespace shellcube::node
+
+int main(int argc, char** argv) {
+  return shellcube::cluster::RunDaemon(argc, argv, shellcube::net::Role::kNode,
+                                       shellcube::node::Serve);
+}
