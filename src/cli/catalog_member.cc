@@ -12,6 +12,7 @@
 #include <thread>
 
 #include "base/file.h"
+#include "base/parallel.h"
 #include "cluster/http.h"
 #include "cluster/process.h"
 #include "net/certificates.h"
@@ -25,12 +26,16 @@ using cluster::Config;
 using cluster::Member;
 using nlohmann::json;
 
+constexpr std::chrono::milliseconds kPatience = 2s;
+
 Result<json> Call(const Config& config, const Member& member, std::string_view path,
-                  const json& request = json::object()) {
+                  const json& request = json::object(),
+                  std::chrono::milliseconds patience = kPatience) {
   const auto response =
       SC_TRY(cluster::Fetch({.url = std::format("https://{}/v3/{}", member.Address(), path),
                              .body = request.dump(),
-                             .credentials = config.CredentialsFor(net::Role::kCatalog)}));
+                             .credentials = config.CredentialsFor(net::Role::kCatalog),
+                             .timeout = patience}));
   json reply = json::parse(response.body, nullptr, false);
   if (response.ok && reply.is_object()) return reply;
   return Fail(code::kConflict, std::format("{} says: {}", member.name, response.body));
@@ -61,16 +66,21 @@ std::vector<Seat> SeatsIn(const json& reply) {
 }
 
 // The leader among the others, if they have one. Its list of members is the current one.
-std::optional<Member> FindLeader(const Config& config, const Member& self) {
-  for (const Member& other : config.WithRole(net::Role::kCatalog)) {
-    if (other.name == self.name) continue;
-    const auto status = Call(config, other, "maintenance/status");
-    if (status &&
-        status->value("leader", "none") == status->value("/header/member_id"_json_pointer, "")) {
-      return other;
-    }
-  }
-  return std::nullopt;
+std::optional<Member> FindLeader(const Config& config, const Member& self,
+                                 std::chrono::milliseconds patience = kPatience) {
+  const std::vector<Member> all = config.WithRole(net::Role::kCatalog);
+  std::vector<json> statuses(all.size(), json::object());
+  std::ignore = ParallelFor(all.size(), all.size(), [&](std::size_t index) -> Status {
+    if (all[index].name == self.name) return {};
+    statuses[index] = Call(config, all[index], "maintenance/status", json::object(), patience)
+                          .value_or(json::object());
+    return {};
+  });
+  const auto leads = std::ranges::find_if(statuses, [](const json& status) {
+    return status.value("leader", "none") == status.value("/header/member_id"_json_pointer, "");
+  });
+  if (leads == statuses.end()) return std::nullopt;
+  return all[leads - statuses.begin()];
 }
 
 // Gives up the member's seat and data, and takes a learner's seat. Returns all the seats.
@@ -109,7 +119,11 @@ struct Entrance {
 Result<Entrance> Enter(const Config& config, const Member& self) {
   const std::vector<Member> all = config.WithRole(net::Role::kCatalog);
   Entrance entrance;
-  if (const std::optional<Member> leader = FindLeader(config, self)) {
+  const bool never_started = !fs::exists(StartedMarkOf(config, self));
+  // Members without a quorum listen but don't answer. A first start needn't wait long for them,
+  // since etcd itself refuses to found a cluster that its peers have founded.
+  if (const std::optional<Member> leader =
+          FindLeader(config, self, never_started ? kPatience / 4 : kPatience)) {
     const std::string lease = SC_TRY(TakeTurn(config, *leader));
     const auto seats = Rejoin(config, self, *leader);
     std::ignore = Call(config, *leader, "lease/revoke", {{"ID", lease}});
@@ -120,7 +134,7 @@ Result<Entrance> Enter(const Config& config, const Member& self) {
     }
     return entrance;
   }
-  entrance.first = !fs::exists(StartedMarkOf(config, self));
+  entrance.first = never_started;
   if (!entrance.first && !fs::exists(DataOf(self) / "member" / "wal")) {
     return Fail(code::kUnavailable, "its data is gone, and the other members have no quorum",
                 "Start them. If most have lost their data, see docs/operations.md.");

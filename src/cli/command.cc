@@ -9,6 +9,7 @@
 #include <memory>
 #include <print>
 
+#include "cli/audit.h"
 #include "cluster/process.h"
 
 namespace shellcube::cli {
@@ -17,6 +18,11 @@ namespace {
 std::map<std::string, const Command*>& Commands() {
   static std::map<std::string, const Command*> commands;
   return commands;
+}
+
+std::vector<std::string>& Arguments() {
+  static std::vector<std::string> arguments;
+  return arguments;
 }
 
 // The parent of the command called `name`: the program, or a group such as "node".
@@ -55,13 +61,15 @@ Command::Command(std::string name, std::string summary, std::function<Action(CLI
 }
 
 Command::Command(std::string name, std::string summary,
-                 std::function<ClusterAction(CLI::App&)> declare)
+                 std::function<ClusterAction(CLI::App&)> declare, Audit audit)
     : Command(std::move(name), std::move(summary),
-              [declare = std::move(declare)](CLI::App& app) -> Action {
+              [declare = std::move(declare), audit](CLI::App& app) -> Action {
                 auto folder = std::make_shared<std::filesystem::path>();
                 AddClusterOption(app, *folder);
-                return [folder, action = declare(app)] {
-                  return cluster::Config::Load(*folder).and_then(action);
+                return [folder, audit, action = declare(app)]() -> Status {
+                  const cluster::Config config = SC_TRY(cluster::Config::Load(*folder));
+                  if (audit == Audit::kNo) return action(config);
+                  return RunAudited(config, Arguments(), [&] { return action(config); });
                 };
               }) {}
 
@@ -78,6 +86,7 @@ int Command::Main(int argc, char** argv) {
   }
   CLI11_PARSE(program, argc, argv);
 
+  Arguments().assign(argv + 1, argv + argc);
   LogPlainly();
   cluster::PrepareProcess();
   for (const auto& [app, action] : actions) {

@@ -26,12 +26,16 @@ using Action = std::function<Status()>;
 // For one that does: it gets the option --cluster, and the folder's configuration.
 using ClusterAction = std::function<Status(const cluster::Config&)>;
 
+// Whether a command's runs are recorded as changes: see cli/audit.h.
+enum class Audit : std::uint8_t { kYes, kNo };
+
 class Command {
  public:
   // `name` is one word, or a group's and a member's, such as "node add". `declare` adds the
   // options, and returns what to do once they are parsed.
   Command(std::string name, std::string summary, std::function<Action(CLI::App&)> declare);
-  Command(std::string name, std::string summary, std::function<ClusterAction(CLI::App&)> declare);
+  Command(std::string name, std::string summary, std::function<ClusterAction(CLI::App&)> declare,
+          Audit audit = Audit::kYes);
 
   // Parses the arguments and runs the command that they name. Returns the exit status.
   static int Main(int argc, char** argv);

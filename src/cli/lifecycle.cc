@@ -1,4 +1,4 @@
-// The commands that make, start and stop a cluster: up, down, init, start, restart, run and wait.
+// The commands that make, start and stop a cluster, and renew its certificates.
 #include <fcntl.h>
 #include <spdlog/spdlog.h>
 #include <sys/file.h>
@@ -69,15 +69,16 @@ const Command kUp("up", "Starts a cluster on this machine, making it if need be"
                     return [=] { return Up(*folder, *shape, nodes->count() > 0); };
                   });
 
-const Command kDown("down", "Stops the members on this machine, and keeps their data",
-                    [](CLI::App& app) -> ClusterAction {
-                      auto names = std::make_shared<std::vector<std::string>>();
-                      app.add_option("--name", *names, "Only these members");
-                      return [names](const Config& config) -> Status {
-                        return StopMembers(config, names->empty() ? config.members
-                                                                  : SC_TRY(Named(config, *names)));
-                      };
-                    });
+const Command kDown(
+    "down", "Stops the members on this machine, and keeps their data",
+    [](CLI::App& app) -> ClusterAction {
+      auto names = std::make_shared<std::vector<std::string>>();
+      app.add_option("--name", *names, "Only these members");
+      return [names](const Config& config) -> Status {
+        return StopMembers(config, names->empty() ? config.members : SC_TRY(Named(config, *names)));
+      };
+    },
+    Audit::kNo);
 
 Status Init(const fs::path& folder, const fs::path& hosts, const ClusterShape& shape) {
   const Config config = SC_TRY(PlanCluster(folder, SC_TRY(ReadFile(hosts)), shape));
@@ -138,7 +139,8 @@ Status Start(const Config& config, const StartOptions& options) {
 }
 
 const Command kStart(
-    "start", "Starts this host's members of a cluster", [](CLI::App& app) -> ClusterAction {
+    "start", "Starts this host's members of a cluster",
+    [](CLI::App& app) -> ClusterAction {
       auto options = std::make_shared<StartOptions>();
       CLI::Option* host = app.add_option("--host", options->host,
                                          "This host as it was listed; by default its own name");
@@ -149,7 +151,8 @@ const Command kStart(
           ->check(CLI::Range(0, 86400))
           ->capture_default_str();
       return [options](const Config& config) { return Start(config, *options); };
-    });
+    },
+    Audit::kNo);
 
 Status Restart(const Config& config, const std::vector<std::string>& names) {
   Members members = names.empty() ? config.members : SC_TRY(Named(config, names));
@@ -166,34 +169,51 @@ Status Restart(const Config& config, const std::vector<std::string>& names) {
   return {};
 }
 
-const Command kRestart("restart", "Restarts the members on this machine, one at a time",
-                       [](CLI::App& app) -> ClusterAction {
-                         auto names = std::make_shared<std::vector<std::string>>();
-                         app.add_option("--name", *names, "Only these members");
-                         return [names](const Config& config) { return Restart(config, *names); };
-                       });
+const Command kRestart(
+    "restart", "Restarts the members on this machine, one at a time",
+    [](CLI::App& app) -> ClusterAction {
+      auto names = std::make_shared<std::vector<std::string>>();
+      app.add_option("--name", *names, "Only these members");
+      return [names](const Config& config) { return Restart(config, *names); };
+    },
+    Audit::kNo);
 
-const Command kRun("run", "Runs one member in the foreground, as under systemd",
-                   [](CLI::App& app) -> ClusterAction {
-                     auto name = std::make_shared<std::string>();
-                     app.add_option("--name", *name, "The member to run")->required();
-                     return [name](const Config& config) -> Status {
-                       return RunMember(config, SC_TRY(config.Find(*name)));
-                     };
-                   });
+const Command kRun(
+    "run", "Runs one member in the foreground, as under systemd",
+    [](CLI::App& app) -> ClusterAction {
+      auto name = std::make_shared<std::string>();
+      app.add_option("--name", *name, "The member to run")->required();
+      return [name](const Config& config) -> Status {
+        return RunMember(config, SC_TRY(config.Find(*name)));
+      };
+    },
+    Audit::kNo);
 
-const Command kWait("wait", "Waits until members serve", [](CLI::App& app) -> ClusterAction {
-  auto names = std::make_shared<std::vector<std::string>>();
-  auto wait_s = std::make_shared<std::int64_t>(kStartPatience.count());
-  app.add_option("--name", *names, "Only these members");
-  app.add_option("--wait", *wait_s, "Seconds before giving up")
-      ->check(CLI::Range(1, 86400))
-      ->capture_default_str();
-  return [=](const Config& config) -> Status {
-    return AwaitMembers(config, names->empty() ? config.members : SC_TRY(Named(config, *names)),
-                        std::chrono::seconds(*wait_s));
-  };
-});
+Status Renew(const Config& config) {
+  SC_TRY(RenewCertificates(config));
+  std::println("Renewed the certificates for two years.{}",
+               IsLocal(config) ? "" : " Copy credentials/*.crt to each host.");
+  return {};
+}
+
+const Command kRenew("renew", "Renews the certificates, which running members then take up",
+                     [](CLI::App& /*app*/) -> ClusterAction { return Renew; });
+
+const Command kWait(
+    "wait", "Waits until members serve",
+    [](CLI::App& app) -> ClusterAction {
+      auto names = std::make_shared<std::vector<std::string>>();
+      auto wait_s = std::make_shared<std::int64_t>(kStartPatience.count());
+      app.add_option("--name", *names, "Only these members");
+      app.add_option("--wait", *wait_s, "Seconds before giving up")
+          ->check(CLI::Range(1, 86400))
+          ->capture_default_str();
+      return [=](const Config& config) -> Status {
+        return AwaitMembers(config, names->empty() ? config.members : SC_TRY(Named(config, *names)),
+                            std::chrono::seconds(*wait_s));
+      };
+    },
+    Audit::kNo);
 
 }  // namespace
 }  // namespace shellcube::cli

@@ -67,7 +67,8 @@ const Command kSql(
       return [options, &app](const Config& config) {
         return OpenPsql(config, *options, app.remaining());
       };
-    });
+    },
+    Audit::kNo);
 
 }  // namespace
 }  // namespace shellcube::cli

@@ -7,6 +7,7 @@
 
 #include "base/parallel.h"
 #include "cli/command.h"
+#include "cli/connection.h"
 #include "cli/members.h"
 #include "cli/status_report.h"
 #include "cluster/cluster.h"
@@ -33,10 +34,11 @@ Result<pb::Health> AskController(const Config& config) {
     return Fail(code::kDenied, "the epoch and the copies are unknown without the credentials",
                 "Run this as a user who can read " + credentials.key.string() + ".");
   }
-  const auto network = SC_TRY(net::Network::Create(credentials, 1));
-  cluster::Cluster cluster(config, *network);
-  auto health = cluster.Health(true);
-  network->Stop();
+  pb::Health health;
+  SC_TRY(WithCluster(config, [&](cluster::Cluster& cluster) -> Status {
+    health = SC_TRY(cluster.Health(true));
+    return {};
+  }));
   return health;
 }
 
@@ -83,17 +85,16 @@ Status PrintStatus(const Config& config, const StatusOptions& options) {
   return {};
 }
 
-const Command kStatus("status", "Says what is wrong, then the epoch and the balance",
-                      [](CLI::App& app) -> ClusterAction {
-                        auto options = std::make_shared<StatusOptions>();
-                        app.add_flag("--json", options->json, "For programs");
-                        app.add_flag("--nodes", options->nodes, "Lists every node, however many");
-                        app.add_flag("--check", options->check,
-                                     "Fails unless the cluster is healthy");
-                        return [options](const Config& config) {
-                          return PrintStatus(config, *options);
-                        };
-                      });
+const Command kStatus(
+    "status", "Says what is wrong, then the epoch and the balance",
+    [](CLI::App& app) -> ClusterAction {
+      auto options = std::make_shared<StatusOptions>();
+      app.add_flag("--json", options->json, "For programs");
+      app.add_flag("--nodes", options->nodes, "Lists every node, however many");
+      app.add_flag("--check", options->check, "Fails unless the cluster is healthy");
+      return [options](const Config& config) { return PrintStatus(config, *options); };
+    },
+    Audit::kNo);
 
 }  // namespace
 }  // namespace shellcube::cli

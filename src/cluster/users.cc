@@ -1,5 +1,9 @@
 #include "cluster/users.h"
 
+#include <algorithm>
+
+#include "schema/schema.h"
+
 namespace shellcube::cluster {
 namespace {
 
@@ -17,6 +21,14 @@ Result<std::vector<pb::User>> ListUsers(Catalog& catalog) {
   std::vector<pb::User> users;
   for (const Entry& entry : SC_TRY(catalog.List(kPrefix))) users.push_back(SC_TRY(Parse(entry)));
   return users;
+}
+
+std::vector<std::string> GrantedColumns(const pb::Grant& grant, const pb::TableSchema& table) {
+  std::vector<std::string> names;
+  for (const schema::ColumnRef& column : schema::Columns(table)) {
+    if (std::ranges::contains(grant.columns(), column.column->id())) names.push_back(column.name());
+  }
+  return names;
 }
 
 Status EditUser(Catalog& catalog, const std::string& name,

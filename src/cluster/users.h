@@ -9,11 +9,15 @@
 #include "base/error.h"
 #include "cluster/catalog.h"
 #include "proto/access.pb.h"
+#include "proto/table.pb.h"
 
 namespace shellcube::cluster {
 
 // In order of name.
 Result<std::vector<pb::User>> ListUsers(Catalog& catalog);
+
+// The names of the columns that the grant lists.
+std::vector<std::string> GrantedColumns(const pb::Grant& grant, const pb::TableSchema& table);
 
 // Atomically adds, alters or removes one user. `edit` gets no value if there is no such user, and
 // runs again if another edit gets in first.

@@ -8,6 +8,7 @@
 #include <set>
 
 #include "cluster/config.h"
+#include "cluster/users.h"
 #include "schema/schema.h"
 
 namespace shellcube::gateway {
@@ -84,12 +85,8 @@ Status RemoveUser(PostgresSession& session, const std::string& user) {
 
 std::string GrantStatement(const PostgresSession& session, const pb::Table& table,
                            const pb::Grant& grant, const std::string& grantee) {
-  std::vector<std::string> columns;
-  for (const schema::ColumnRef& column : schema::Columns(table.schema())) {
-    if (std::ranges::contains(grant.columns(), column.column->id())) {
-      columns.push_back(session.Name(column.name()));
-    }
-  }
+  std::vector<std::string> columns = cluster::GrantedColumns(grant, table.schema());
+  for (std::string& column : columns) column = session.Name(column);
   if (!grant.all_columns() && columns.empty()) return {};
   return std::format("GRANT SELECT {} ON {} TO {};",
                      grant.all_columns() ? "" : "(" + absl::StrJoin(columns, ", ") + ")",

@@ -1,0 +1,15 @@
+#pragma once
+
+#include <functional>
+
+#include "base/error.h"
+#include "cluster/cluster.h"
+#include "cluster/config.h"
+
+namespace shellcube::cli {
+
+// Calls `work` with a handle on the cluster, as its administrator.
+Status WithCluster(const cluster::Config& config,
+                   const std::function<Status(cluster::Cluster&)>& work);
+
+}  // namespace shellcube::cli
