@@ -48,8 +48,7 @@ class ScanJob final : public QueryJob {
     std::call_once(planned_, [this] { plan_ = Plan(); });
     lane.outcome = Scan(*slices_[step], lane);
     lane.spent += Clock::now() - started;
-    const bool enough = cuboid_.has_row_limit() && rows_selected_ >= cuboid_.row_limit();
-    return {.go_on = lane.outcome && !enough, .memory_bytes = memory_bytes_};
+    return {.go_on = lane.outcome.has_value(), .memory_bytes = memory_bytes_};
   }
 
   void CloseLane(std::size_t lane_index) override {
@@ -110,7 +109,6 @@ class ScanJob final : public QueryJob {
     if (!open.files.empty()) {
       store_.CountScan(open.files.front().disk, stats.bytes_read, stats.rows_scanned);
     }
-    rows_selected_ += stats.rows_selected;
     pb::WorkStats work;
     work.set_fragments_read(stats.fragments_read);
     work.set_fragments_skipped(stats.fragments_skipped);
@@ -129,7 +127,6 @@ class ScanJob final : public QueryJob {
   Result<std::shared_ptr<const query::ScanPlan>> plan_;
   std::vector<Lane> lanes_;
   std::atomic<std::size_t> memory_bytes_ = 0;
-  std::atomic<std::uint64_t> rows_selected_ = 0;
 };
 
 class OneStepJob final : public QueryJob {
