@@ -116,10 +116,7 @@ def write(folder, table, entity_type, extreme):
     for batch, rows in enumerate((900, 300)):
         columns = {
             name: pa.array(
-                [
-                    chooser.choice(values) if chooser.random() > 0.2 else None
-                    for _ in range(rows)
-                ],
+                [chooser.choice(values) if chooser.random() > 0.2 else None for _ in range(rows)],
                 ARROW_TYPES.get(name),
             )
             for name, values in _column_choices(extreme, batch).items()

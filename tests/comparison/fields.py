@@ -24,8 +24,7 @@ class Profile:
         self.entity = declared["entity"].split()[0] if "entity" in declared else None
         self.measures = [text.split()[0] for text in declared["measures"]]
         self.dimensions = [
-            [text.split()[0] for text in levels]
-            for levels in declared["dimensions"].values()
+            [text.split()[0] for text in levels] for levels in declared["dimensions"].values()
         ]
         self.levels = [level for levels in self.dimensions for level in levels]
         columns = ", ".join(self.types)
@@ -70,12 +69,8 @@ class Fields(dict):
 
     def _pick(self, columns, *types):
         """Favours early columns. Gives each only once, while others are left."""
-        fitting = [
-            c for c in columns if not types or self.profile.types[c].startswith(types)
-        ]
-        fitting = [
-            column for column in fitting if self.profile.values[column]
-        ] or fitting
+        fitting = [c for c in columns if not types or self.profile.types[c].startswith(types)]
+        fitting = [column for column in fitting if self.profile.values[column]] or fitting
         if not fitting:
             raise UnsuitableError
         fresh = [column for column in fitting if column not in self.used] or fitting
@@ -165,7 +160,8 @@ class Fields(dict):
             f"%{text[cut : cut + 2]}%",
             "_" + text[1:],
         ]
-        return f"{column} {self.maybe_not()}LIKE {literal(self.random.choice(shapes).replace(chr(92), '_'))}"
+        pattern = self.random.choice(shapes).replace("\\", "_")  # Only PostgreSQL escapes with it.
+        return f"{column} {self.maybe_not()}LIKE {literal(pattern)}"
 
     def _list(self, column):
         size = self.random.choice([1, 2, 3, 5, 8, 60])
@@ -178,9 +174,7 @@ class Fields(dict):
         if self.profile.types[column] == "text" and self.random.random() < 0.2:
             values.append("no such label")
         negation = "NOT " if self.random.random() < 0.25 else ""
-        return (
-            f"{column} {negation}IN ({', '.join(map(literal, dict.fromkeys(values)))})"
-        )
+        return f"{column} {negation}IN ({', '.join(map(literal, dict.fromkeys(values)))})"
 
     def _test(self, column):
         kind, sql_type = self.random.random(), self.profile.types[column]
@@ -188,23 +182,15 @@ class Fields(dict):
         if kind < 0.12 or value is None:
             return f"{column} IS {self.maybe_not()}NULL"
         if sql_type == "boolean" and kind < 0.6:
-            return self.random.choice(
-                [column, f"NOT {column}", f"{column} IS NOT TRUE"]
-            )
+            return self.random.choice([column, f"NOT {column}", f"{column} IS NOT TRUE"])
         if kind < 0.3:
             return self._list(column)
         if kind < 0.42 and sql_type == "text":
             return self._like(column)
         if kind < 0.52:
             low, high = sorted([value, self._value(column, 0)])
-            return (
-                f"{column} {self.maybe_not()}BETWEEN {literal(low)} AND {literal(high)}"
-            )
-        if (
-            sql_type.startswith(NUMBERS[:3])
-            and abs(value) < 10**9
-            and self.random.random() < 0.2
-        ):
+            return f"{column} {self.maybe_not()}BETWEEN {literal(low)} AND {literal(high)}"
+        if sql_type.startswith(NUMBERS[:3]) and abs(value) < 10**9 and self.random.random() < 0.2:
             value += Decimal("0.005")  # Between the values that the column can hold.
         operators = ["=", "=", "<>", "<", "<=", ">", ">=", "IS DISTINCT FROM"]
         return f"{column} {self.random.choice(operators)} {literal(value)}"
@@ -242,24 +228,15 @@ class Fields(dict):
             call = f"{self.random.choice(['min', 'max'])}({column})"
         else:
             call = f"{self.random.choice(['sum', 'sum', 'avg', 'min', 'max'])}({self.measure()})"
-        return (
-            f"{call} FILTER (WHERE {self.filter(1)})"
-            if self.random.random() < 0.2
-            else call
-        )
+        return f"{call} FILTER (WHERE {self.filter(1)})" if self.random.random() < 0.2 else call
 
     def aggregates(self):
         return ", ".join(self.aggregate() for _ in range(self.random.randint(1, 4)))
 
     def additive(self):
         """Aggregates that a mini-cube's cells hold."""
-        calls = [
-            f"{name}({self.measure()})"
-            for name in ("count", "sum", "avg", "min", "max")
-        ]
-        return ", ".join(
-            self.random.sample(["count(*)", *calls], self.random.randint(1, 4))
-        )
+        calls = [f"{name}({self.measure()})" for name in ("count", "sum", "avg", "min", "max")]
+        return ", ".join(self.random.sample(["count(*)", *calls], self.random.randint(1, 4)))
 
     def _own_levels(self):
         if "levels" not in self:
@@ -274,15 +251,14 @@ class Fields(dict):
         return self._test(self.own_key())
 
     def people(self):
-        return f"SELECT {self.entity()} FROM {self.profile.name} WHERE {self.filter(1)} AND {self.condition()}"
+        where = f"{self.filter(1)} AND {self.condition()}"
+        return f"SELECT {self.entity()} FROM {self.profile.name} WHERE {where}"
 
     def _listed(self, column, count):
         """Values for a temporary table, with a repeat and sometimes a NULL."""
         values = [self._value(column, 0) for _ in range(count)]
         values += [values[0], *([None] if self.random.random() < 0.15 else [])]
-        return ", ".join(
-            f"({literal(value)}, {self.random.randint(1, 3)})" for value in values
-        )
+        return ", ".join(f"({literal(value)}, {self.random.randint(1, 3)})" for value in values)
 
     def code_rows(self):
         return self._listed(self["text"], self.random.choice([2, 10, 100]))

@@ -9,9 +9,7 @@ from comparison.fields import Fields, UnsuitableError
 @dataclass(frozen=True)
 class Query:
     sql: str
-    setup: tuple[
-        str, ...
-    ] = ()  # Makes temporary objects, in a transaction that is rolled back.
+    setup: tuple[str, ...] = ()  # Makes temporary objects, in a transaction that is rolled back.
     ordered: bool = False  # Its ORDER BY leaves no ties.
     postgres_only: bool = False  # DuckDB lacks it, or means something else by it.
     streams: bool = False  # It asks for raw rows.
@@ -37,17 +35,11 @@ def _with_people(sql):
 
 
 def _by_key(*aggregates):
-    return [
-        f"SELECT {{coarse}}, {call} FROM {{table}} {{where}} GROUP BY 1"
-        for call in aggregates
-    ]
+    return [f"SELECT {{coarse}}, {call} FROM {{table}} {{where}} GROUP BY 1" for call in aggregates]
 
 
 def _keyed_by(*keys):
-    return [
-        f"SELECT {key}, {{aggregates}} FROM {{table}} {{where}} GROUP BY 1"
-        for key in keys
-    ]
+    return [f"SELECT {key}, {{aggregates}} FROM {{table}} {{where}} GROUP BY 1" for key in keys]
 
 
 def _filtered_by(*conditions):
@@ -79,7 +71,8 @@ PLAIN = {
         "SELECT {own_key}, {additive} FROM {table} GROUP BY 1",
         "SELECT {own_key}, {additive} FROM {table} WHERE {own_condition} GROUP BY 1",
         "SELECT {additive} FROM {table} WHERE {own_condition} OR NOT ({own_condition2})",
-        "SELECT {own_key}, {additive} FROM {table} WHERE {own_condition} GROUP BY ROLLUP ({own_key})",
+        "SELECT {own_key}, {additive} FROM {table} WHERE {own_condition} "
+        "GROUP BY ROLLUP ({own_key})",
         "SELECT {own_key}, count(DISTINCT {entity}), count(*) FROM {table} GROUP BY 1",
         "SELECT {coarse}, {own_key}, {additive} FROM {table} WHERE {own_condition} GROUP BY 1, 2",
     ],
@@ -132,16 +125,15 @@ WIDER = {
     "cohort_nested": [
         *_filtered_by("{entity} IN ({people} AND {entity} {maybe_not}IN ({people2}))"),
         "WITH cases AS ({people}), spared AS (SELECT {entity} FROM cases EXCEPT {people2}) "
-        "SELECT {coarse}, {aggregates} FROM {table} WHERE {entity} IN (SELECT {entity} FROM spared) "
+        "SELECT {coarse}, {aggregates} FROM {table} WHERE {entity} IN (SELECT {entity} "
+        "FROM spared) "
         "GROUP BY 1",
         "WITH cases AS ({people}) SELECT "
         "(SELECT count(*) FROM {table} WHERE {entity} IN (SELECT {entity} FROM cases)), "
         "(SELECT count(*) FROM {table} WHERE {entity} NOT IN (SELECT {entity} FROM cases))",
     ],
     "participant_having": [
-        *_people_having(
-            "count(*) >= {n}", "sum({exact}) > {n}00", "count(DISTINCT {key}) >= 2"
-        ),
+        *_people_having("count(*) >= {n}", "sum({exact}) > {n}00", "count(DISTINCT {key}) >= 2"),
         *_filtered_by(
             "{entity} IN (SELECT {entity} FROM {table} {where} GROUP BY 1 HAVING count(*) >= {n})"
         ),
@@ -163,7 +155,8 @@ WIDER = {
             "min({date}) FILTER (WHERE {condition}) < min({date}) FILTER (WHERE {condition2})"
         ),
         "SELECT count(*) FROM (SELECT min(CASE WHEN {condition} THEN {date} END) AS a, "
-        "min(CASE WHEN {condition2} THEN {date} END) AS b FROM {table} GROUP BY {entity}) AS firsts "
+        "min(CASE WHEN {condition2} THEN {date} END) AS b FROM {table} "
+        "GROUP BY {entity}) AS firsts "
         "WHERE a < b",
     ],
     "level_keys": [
@@ -180,9 +173,7 @@ WIDER = {
         ),
         *map(
             _postgres,
-            _keyed_by(
-                "lower({text})", "date_trunc('{unit}', {date})", "to_char({date}, 'Dy')"
-            ),
+            _keyed_by("lower({text})", "date_trunc('{unit}', {date})", "to_char({date}, 'Dy')"),
         ),
     ],
     "level_filters": [
@@ -237,7 +228,8 @@ WIDER = {
         *map(
             _postgres,
             _by_key(
-                "percentile_cont({share}) WITHIN GROUP (ORDER BY {exact} DESC) FILTER (WHERE {condition})",
+                "percentile_cont({share}) WITHIN GROUP (ORDER BY {exact} DESC) "
+                "FILTER (WHERE {condition})",
                 "percentile_disc(ARRAY[0.25, 0.5, 0.75]) WITHIN GROUP (ORDER BY {exact})::text",
                 "percentile_disc({share}) WITHIN GROUP (ORDER BY {date})",
             ),
@@ -265,7 +257,8 @@ WIDER = {
         "bool_and({flag}), bool_or({flag})", "bool_and({condition}), bool_or({filter})"
     ),
     "windows": [
-        "SELECT {key}, count(*), sum(count(*)) OVER (ORDER BY {key}) FROM {table} {where} GROUP BY 1",
+        "SELECT {key}, count(*), sum(count(*)) OVER (ORDER BY {key}) "
+        "FROM {table} {where} GROUP BY 1",
         "SELECT {coarse}, {coarse2}, rank() OVER (PARTITION BY {coarse} ORDER BY sum({exact})), "
         "{aggregates} FROM {table} {where} GROUP BY 1, 2",
     ],
@@ -278,7 +271,8 @@ WIDER = {
         "{where2}) AS b GROUP BY 1",
         "SELECT a, max(n), sum(n) FROM (SELECT {coarse} AS a, {key} AS b, count(*) AS n "
         "FROM {table} {where} GROUP BY 1, 2) AS cells GROUP BY 1",
-        "SELECT count(*) FROM {table} WHERE {exact} >= (SELECT max({exact}) / 2 FROM {table} {where})",
+        "SELECT count(*) FROM {table} WHERE {exact} >= (SELECT max({exact}) / 2 "
+        "FROM {table} {where})",
     ],
     "prepared": [
         Query(
@@ -297,17 +291,14 @@ WIDER = {
     "own_table_in": [
         *map(
             _with_codes,
-            _filtered_by(
-                "{text} {maybe_not}IN (SELECT code FROM codes) AND {condition}"
-            ),
+            _filtered_by("{text} {maybe_not}IN (SELECT code FROM codes) AND {condition}"),
         ),
-        *map(
-            _with_people, _filtered_by("{entity} {maybe_not}IN (SELECT id FROM people)")
-        ),
+        *map(_with_people, _filtered_by("{entity} {maybe_not}IN (SELECT id FROM people)")),
     ],
     "own_table_join": [
         _with_codes(
-            "SELECT category, {aggregates} FROM {table} JOIN codes ON {text} = code {where} GROUP BY 1"
+            "SELECT category, {aggregates} "
+            "FROM {table} JOIN codes ON {text} = code {where} GROUP BY 1"
         ),
         _with_codes(
             "SELECT {coarse}, {aggregates} FROM codes JOIN {table} ON {text} = code GROUP BY 1"
@@ -329,7 +320,8 @@ WIDER = {
     ],
     "drill_through": [
         Query(
-            "SELECT {key}, {key2}, {measure} FROM {table} WHERE {text} = {text_value} AND {condition}",
+            "SELECT {key}, {key2}, {measure} FROM {table} WHERE {text} = {text_value} "
+            "AND {condition}",
             streams=True,
         ),
         Query(

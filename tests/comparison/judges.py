@@ -1,6 +1,8 @@
 """Asks the same query of Shellcube and of an engine that is known to be right."""
 
+import re
 import tempfile
+from collections import Counter
 from contextlib import contextmanager
 from dataclasses import dataclass
 from decimal import Decimal
@@ -28,12 +30,14 @@ class DuckDbJudge:
         self.table = table
         self.columns = declared_columns(schema)
         self.database = open_duckdb()
-        self.database.execute("SET threads = 2")
-        self.database.execute(f"CREATE TABLE {table} ({declaration(self.columns)})")
+        self.database.execute("SET threads = 4")
+        self.database.execute(f"CREATE TABLE {table} ({declaration(self.columns)}, batch text)")
 
-    def add(self, files):
+    def add(self, batch, files):
         self.database.execute(
-            f"INSERT INTO {self.table} BY NAME FROM read_parquet({sql_list(files)})"
+            f"INSERT INTO {self.table} BY NAME "
+            f"SELECT *, ? AS batch FROM read_parquet({sql_list(files)})",
+            [batch],
         )
 
     def ask(self, query):
@@ -73,12 +77,15 @@ class Session:
         )
         with tempfile.TemporaryDirectory() as scratch:
             rows = Path(scratch) / "rows.csv"
-            judge.database.execute(f"COPY {judge.table} TO '{rows}' (HEADER false)")
+            judge.database.execute(
+                f"COPY (SELECT * EXCLUDE batch FROM {judge.table}) TO '{rows}' (HEADER false)"
+            )
             with self.connection.cursor().copy(
                 f"COPY {judge.table} FROM STDIN (FORMAT csv)"
             ) as copy:
                 copy.write(rows.read_bytes())
         self.connection.execute(f"ANALYZE {judge.table}")
+        self.connection.execute("SET enable_nestloop = off")  # Quadratic on a poor estimate.
         return self
 
     @contextmanager
@@ -103,36 +110,50 @@ class Session:
                 pytest.fail(f"the connection broke on {query}: {error}")
             return Answer([], error=f"{error.sqlstate} {error}")
 
-    def paths(self, query, *settings):
-        """What EXPLAIN says of each scan of the fact table."""
+    def plan(self, query, *settings):
         with self._statement(query, settings) as sql:
-            lines = [
-                line.strip() for (line,) in self.connection.execute(f"EXPLAIN {sql}")
-            ]
-        return [
-            line.removeprefix("Path: ") for line in lines if line.startswith("Path: ")
-        ]
+            lines = self.connection.execute(f"EXPLAIN (COSTS off) {sql}")
+            return "\n".join(line for (line,) in lines)
+
+
+def paths(plan):
+    """The path that each scan of the fact table takes."""
+    return re.findall(r"^ *Path: (.*)$", plan, re.MULTILINE)
 
 
 def spelled(rows):
-    """Makes the digits of a numeric count, as in 1.50 against 1.5, and NaN equal to itself."""
-    return [
-        tuple(str(cell) if isinstance(cell, Decimal) else cell for cell in row)
-        for row in rows
-    ]
+    """Makes the digits of a numeric count, as in 1.50 against 1.5."""
+    return [tuple(str(cell) if isinstance(cell, Decimal) else cell for cell in row) for row in rows]
 
 
 def disagreement(query, found, expected):
     if found.error or expected.error:
-        same = (
-            (found.error or "")[:2] == (expected.error or "")[:2] == "22"
-        )  # Bad data, in both.
+        same = (found.error or "")[:2] == (expected.error or "")[:2] == "22"  # Bad data, in both.
         return None if same else f"error {found.error}, expected {expected.error}"
     if expected.types is None:
         return difference(found.rows, expected.rows, query.ordered)
     if found.types != expected.types:
         return f"types {found.types}, expected {expected.types}"
     return difference(spelled(found.rows), spelled(expected.rows), query.ordered)
+
+
+def fault_in(query, session, judge):
+    """Why the query's answer is wrong or wasn't worked out on the nodes, if either is so."""
+    found = session.ask(query)
+    if fault := disagreement(query, found, judge.ask(query)):
+        return fault
+    if found.error:
+        return None
+    plan = session.plan(query)
+    # PostgreSQL drops a scan whose filter it can prove false.
+    scanned = paths(plan) or "One-Time Filter: false" in plan
+    if not scanned or (not query.streams and any("rows" in path for path in paths(plan))):
+        return f"not pushed down: {plan}"
+    if "cube" in paths(plan):
+        assembled = session.ask(query, "SET LOCAL shellcube.use_cubes = off")
+        if Counter(map(repr, assembled.rows)) != Counter(map(repr, found.rows)):
+            return f"the cube and assembly paths differ: {found} against {assembled}"
+    return None
 
 
 def fail_on_any(queries, fault_of):

@@ -30,9 +30,7 @@ def _some_of(choices: Sequence[str]) -> Callable[[str], list[str]]:
     def parse(text: str) -> list[str]:
         chosen = list(choices) if text == "all" else text.split(",")
         if not set(chosen) <= set(choices):
-            raise argparse.ArgumentTypeError(
-                f"give 'all' or some of {','.join(choices)}"
-            )
+            raise argparse.ArgumentTypeError(f"give 'all' or some of {','.join(choices)}")
         return chosen
 
     return parse
@@ -45,9 +43,7 @@ def _parser() -> argparse.ArgumentParser:
         formatter_class=argparse.ArgumentDefaultsHelpFormatter,
     )
     add = parser.add_argument
-    add(
-        "--bin", type=Path, default=Path("build/bin"), help="the folder of the programs"
-    )
+    add("--bin", type=Path, default=Path("build/bin"), help="the folder of the programs")
     add(
         "--work",
         type=Path,
@@ -110,13 +106,9 @@ def main() -> int:
         classes = _some_of(data.classes)(options.classes)
     except argparse.ArgumentTypeError as error:
         parser.error(f"argument --classes: {error}")
-    settings = Settings(
-        data, options.sections, classes, options.clients, options.duration
-    )
+    settings = Settings(data, options.sections, classes, options.clients, options.duration)
     results: Results = {"format": 1, "cores": CORES, "classes": classes}
-    results |= {
-        key: getattr(options, key) for key in ("rows", "seed", "clients", "duration")
-    }
+    results |= {key: getattr(options, key) for key in ("rows", "seed", "clients", "duration")}
     results |= _measure(settings, options.engines)
 
     out = options.out or options.work

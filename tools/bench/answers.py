@@ -30,8 +30,7 @@ def from_text(types: Sequence[int], rows: Sequence[Row]) -> list[Row]:
     parsers = [_PARSERS.get(oid, str) for oid in types]
     return [
         tuple(
-            None if cell is None else parse(cell)
-            for parse, cell in zip(parsers, row, strict=True)
+            None if cell is None else parse(cell) for parse, cell in zip(parsers, row, strict=True)
         )
         for row in rows
     ]
@@ -42,18 +41,14 @@ def _same(found: Any, expected: Any) -> bool:
         return bool(found == expected)
     if math.isnan(expected):
         return math.isnan(found)
-    return math.isclose(
-        found, expected, rel_tol=RELATIVE_TOLERANCE, abs_tol=ABSOLUTE_TOLERANCE
-    )
+    return math.isclose(found, expected, rel_tol=RELATIVE_TOLERANCE, abs_tol=ABSOLUTE_TOLERANCE)
 
 
 def _same_row(found: Row, expected: Row) -> bool:
     return len(found) == len(expected) and all(map(_same, found, expected))
 
 
-def difference(
-    found: Sequence[Row], expected: Sequence[Row], ordered: bool = False
-) -> str | None:
+def difference(found: Sequence[Row], expected: Sequence[Row], ordered: bool = False) -> str | None:
     """Describes the first difference, if any. Only the expected floats are matched loosely."""
     if len(found) != len(expected):
         return f"{len(found)} rows, expected {len(expected)}"
@@ -63,12 +58,7 @@ def difference(
                 return f"row {number} is {row}, expected {wanted}"
         return None
 
-    loose = {
-        place
-        for row in expected
-        for place, cell in enumerate(row)
-        if type(cell) is float
-    }
+    loose = {place for row in expected for place, cell in enumerate(row) if type(cell) is float}
 
     def exact_part(row: Row) -> Row:
         return tuple(cell for place, cell in enumerate(row) if place not in loose)
@@ -78,15 +68,9 @@ def difference(
         unmatched[exact_part(row)].append(row)
     for row in found:
         candidates = unmatched[exact_part(row)]
-        match = next(
-            (at for at, other in enumerate(candidates) if _same_row(row, other)), None
-        )
+        match = next((at for at, other in enumerate(candidates) if _same_row(row, other)), None)
         if match is None:
-            alike = (
-                candidates
-                or [other for other in expected if other[0] == row[0]]
-                or expected
-            )
+            alike = candidates or [other for other in expected if other[0] == row[0]] or expected
             return f"unexpected row {row}; expected rows such as {list(alike[:3])}"
         candidates.pop(match)
     return None

@@ -38,9 +38,7 @@ class Dataset:
             sample = self._run(
                 "shellcube-generate", "--out", scratch, "--format=csv", "--part", part
             )
-            fingerprint = hashlib.sha256(Path(sample.strip()).read_bytes()).hexdigest()[
-                :8
-            ]
+            fingerprint = hashlib.sha256(Path(sample.strip()).read_bytes()).hexdigest()[:8]
         folder = self.root.resolve() / f"{self.rows}-{self.seed}-{fingerprint}"
         folder.mkdir(parents=True, exist_ok=True)
         return folder
@@ -48,18 +46,14 @@ class Dataset:
     def _generate(self, name: str, *arguments: object) -> list[Path]:
         listing = self.folder / f"{name}.txt"
         if not listing.exists():
-            listing.write_text(
-                self._run("shellcube-generate", "--out", self.folder, *arguments)
-            )
+            listing.write_text(self._run("shellcube-generate", "--out", self.folder, *arguments))
         return sorted(Path(line) for line in listing.read_text().splitlines())
 
     def history(self) -> list[Path]:
         return self._generate("history")
 
     def night(self, number: int, rows: int) -> list[Path]:
-        return self._generate(
-            f"night-{number}-{rows}", "--night", number, "--night-rows", rows
-        )
+        return self._generate(f"night-{number}-{rows}", "--night", number, "--night-rows", rows)
 
     @property
     def schema(self) -> Path:
@@ -77,30 +71,20 @@ class Dataset:
 
     @property
     def classes(self) -> list[str]:
-        return list(
-            dict.fromkeys(
-                session["query_class"] for session in self.workload["sessions"]
-            )
-        )
+        return list(dict.fromkeys(session["query_class"] for session in self.workload["sessions"]))
 
     def sample(self, size: int) -> dict[str, Any]:
         """The workload with only `size` statements of each class, each a session of its own."""
         sessions = []
         for name in self.classes:
             own = [
-                session
-                for session in self.workload["sessions"]
-                if session["query_class"] == name
+                session for session in self.workload["sessions"] if session["query_class"] == name
             ]
-            statements = [
-                statement for session in own for statement in session["statements"]
-            ]
+            statements = [statement for session in own for statement in session["statements"]]
             for statement in random.Random(self.seed).sample(
                 statements, min(size, len(statements))
             ):
-                sessions.append(
-                    {"query_class": name, "weight": 1, "statements": [statement]}
-                )
+                sessions.append({"query_class": name, "weight": 1, "statements": [statement]})
         return self.workload | {"sessions": sessions}
 
 
@@ -110,7 +94,4 @@ def declared_columns(schema: Path) -> dict[str, str]:
     declared = [table["entity"]] if "entity" in table else []
     declared += [level for levels in table["dimensions"].values() for level in levels]
     declared += table["measures"]
-    return {
-        name: sql_type
-        for name, _, sql_type in (text.partition(" ") for text in declared)
-    }
+    return {name: sql_type for name, _, sql_type in (text.partition(" ") for text in declared)}

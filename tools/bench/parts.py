@@ -20,9 +20,7 @@ from bench.system import Observed
 
 def script(workload: dict[str, Any], size: int) -> str:
     """Asks `size` statements of the mixed workload, popular ones more likely."""
-    sessions = [
-        one for one in workload["sessions"] if one["query_class"] in workload["mixed"]
-    ]
+    sessions = [one for one in workload["sessions"] if one["query_class"] in workload["mixed"]]
     chooser = random.Random(0)
     ranked = sorted(
         (chooser.expovariate(session["weight"]), number)
@@ -54,9 +52,7 @@ def check(
             faults.append(f"statement {number} has {len(files)} partials, not {parts}")
             continue
         statement = workload["statements"][number]
-        database.execute(
-            f"CREATE OR REPLACE VIEW partials AS FROM read_parquet({sql_list(files)})"
-        )
+        database.execute(f"CREATE OR REPLACE VIEW partials AS FROM read_parquet({sql_list(files)})")
         expected = database.execute(statement["merge"]).fetchall()
         checked += observed.times[number, digest]
         if fault := difference(rows, expected, statement["ordered"]):
@@ -70,13 +66,9 @@ def main() -> int:
     commands = parser.add_subparsers(dest="command", required=True)
     commands.add_parser("script").add_argument("--sample", type=int, default=100)
     checking = commands.add_parser("check")
-    checking.add_argument(
-        "--partials", type=Path, required=True, help="a folder for each part"
-    )
+    checking.add_argument("--partials", type=Path, required=True, help="a folder for each part")
     checking.add_argument("--parts", type=int, required=True)
-    checking.add_argument(
-        "runs", type=Path, nargs="+", help="shellcube-drive's --out folders"
-    )
+    checking.add_argument("runs", type=Path, nargs="+", help="shellcube-drive's --out folders")
     options = parser.parse_args()
 
     workload = json.loads(options.workload.read_text())

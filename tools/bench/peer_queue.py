@@ -12,9 +12,7 @@ from typing import Any
 
 from bench.peers import Peer
 
-Figures = dict[
-    str, dict[str, float]
-]  # By class and "all", as in shellcube-drive's summary.
+Figures = dict[str, dict[str, float]]  # By class and "all", as in shellcube-drive's summary.
 
 
 def _client(sessions: list[dict[str, Any]], seed: int) -> Iterator[tuple[str, int]]:
@@ -26,9 +24,7 @@ def _client(sessions: list[dict[str, Any]], seed: int) -> Iterator[tuple[str, in
             yield session["query_class"], statement
 
 
-def _describe(
-    latencies_s: list[float], answered: float, duration_s: float
-) -> dict[str, float]:
+def _describe(latencies_s: list[float], answered: float, duration_s: float) -> dict[str, float]:
     latencies_s.sort()
     figures = {
         "count": len(latencies_s),
@@ -42,9 +38,7 @@ def _describe(
         ("max_ms", 1),
     ):
         if latencies_s:
-            figures[name] = (
-                1000 * latencies_s[math.ceil(quantile * len(latencies_s)) - 1]
-            )
+            figures[name] = 1000 * latencies_s[math.ceil(quantile * len(latencies_s)) - 1]
     return figures
 
 
@@ -61,9 +55,7 @@ def run(
     A statement that runs across either end of the period counts in proportion, so that short
     periods give a fair throughput. Those still queued at the end are dropped, in the peer's favour.
     """
-    sessions = [
-        session for session in workload["sessions"] if session["query_class"] in classes
-    ]
+    sessions = [session for session in workload["sessions"] if session["query_class"] in classes]
     setup = [step for name in classes for step in workload["setup"].get(name, [])]
     concurrency = min(clients, peer.concurrency)
     waiting: deque[tuple[Iterator[tuple[str, int]], float]] = deque()
@@ -75,9 +67,7 @@ def run(
         period.extend([now + warm_up_s, now + warm_up_s + duration_s])
         for number in range(clients):
             client = _client(sessions, number)
-            for _ in range(
-                number % 7
-            ):  # Clients start at different points of their sessions.
+            for _ in range(number % 7):  # Clients start at different points of their sessions.
                 next(client)
             waiting.append((client, now))
 
@@ -106,12 +96,8 @@ def run(
         if done > period[0]:
             for key in "all", name:
                 latencies[key].append(done - due)
-                answered[key] += (min(done, period[1]) - max(started, period[0])) / (
-                    done - started
-                )
-    return {
-        key: _describe(latencies[key], answered[key], duration_s) for key in latencies
-    }
+                answered[key] += (min(done, period[1]) - max(started, period[0])) / (done - started)
+    return {key: _describe(latencies[key], answered[key], duration_s) for key in latencies}
 
 
 def run_once(peer: Peer, workload: dict[str, Any]) -> Figures:
@@ -126,7 +112,4 @@ def run_once(peer: Peer, workload: dict[str, Any]) -> Figures:
                 started = time.monotonic()
                 execute(workload["statements"][statement])
                 latencies[session["query_class"]].append(time.monotonic() - started)
-    return {
-        name: _describe(times, len(times), sum(times))
-        for name, times in latencies.items()
-    }
+    return {name: _describe(times, len(times), sum(times)) for name, times in latencies.items()}

@@ -14,9 +14,7 @@ from bench.dataset import declared_columns
 
 CORES = len(os.sched_getaffinity(0))
 CHDB_PACKAGE = "chdb@3.4.0"
-WIDE_WRITERS = (
-    10  # Each holds about 1,500 descriptors, of the 20,000 that a process may have.
-)
+WIDE_WRITERS = 10  # Each holds about 1,500 descriptors, of the 20,000 that a process may have.
 SORT_ORDER = "region, visit_year, drug_class, compound"
 
 Execute = Callable[[dict[str, Any]], object]
@@ -41,11 +39,7 @@ class Peer(Protocol):
 
 
 def sql_list(files: Sequence[Path]) -> str:
-    return (
-        "["
-        + ", ".join("'" + str(file).replace("'", "''") + "'" for file in files)
-        + "]"
-    )
+    return "[" + ", ".join("'" + str(file).replace("'", "''") + "'" for file in files) + "]"
 
 
 def open_duckdb(path: Path | str = ":memory:") -> duckdb.DuckDBPyConnection:
@@ -146,9 +140,7 @@ class ClickHouse:
         )
         try:
             if error := self.library.chdb_result_error(result):
-                raise RuntimeError(
-                    f"ClickHouse failed on {sql[:300]}: {error.decode()}"
-                )
+                raise RuntimeError(f"ClickHouse failed on {sql[:300]}: {error.decode()}")
             length = self.library.chdb_result_length(result)
             return ctypes.string_at(self.library.chdb_result_buffer(result), length)
         finally:
@@ -176,9 +168,7 @@ class ClickHouse:
         pass
 
     def stored_bytes(self) -> int:
-        return int(
-            self.query("SELECT sum(bytes_on_disk) FROM system.parts WHERE active")
-        )
+        return int(self.query("SELECT sum(bytes_on_disk) FROM system.parts WHERE active"))
 
     @contextmanager
     def connect(self, concurrency: int) -> Iterator[Execute]:
@@ -213,12 +203,10 @@ def _clickhouse_columns(schema: Path, files: Sequence[Path]) -> Iterator[str]:
         "double precision": "Float64",
         "numeric(12,2)": "Decimal(12, 2)",
     }
-    nulls = f"SELECT path_in_schema FROM parquet_metadata({sql_list(files)}) WHERE stats_null_count > 0"
+    nulls = (
+        f"SELECT path_in_schema FROM parquet_metadata({sql_list(files)}) WHERE stats_null_count > 0"
+    )
     nullable = {column for (column,) in duckdb.execute(nulls).fetchall()}
     for column, sql_type in declared_columns(schema).items():
         kind = f"Nullable({names[sql_type]})" if column in nullable else names[sql_type]
-        yield (
-            f"{column} LowCardinality({kind})"
-            if sql_type == "text"
-            else f"{column} {kind}"
-        )
+        yield (f"{column} LowCardinality({kind})" if sql_type == "text" else f"{column} {kind}")

@@ -19,12 +19,8 @@ class _Axis:
         return round(self.start + share * (self.end - self.start))
 
 
-def _text(
-    x: int, y: int, words: str, anchor: str = "middle", colour: str = "#333"
-) -> str:
-    return (
-        f'<text x="{x}" y="{y}" text-anchor="{anchor}" fill="{colour}">{words}</text>'
-    )
+def _text(x: int, y: int, words: str, anchor: str = "middle", colour: str = "#333") -> str:
+    return f'<text x="{x}" y="{y}" text-anchor="{anchor}" fill="{colour}">{words}</text>'
 
 
 def latency_against_load(sweeps: dict[str, list[dict[str, float]]]) -> str:
@@ -52,9 +48,7 @@ def latency_against_load(sweeps: dict[str, list[dict[str, float]]]) -> str:
         colour = COLOURS[engine]
         parts.append(_text(x.end - 90 * place, MARGIN - 20, engine, "end", colour))
         for key, dashes in ("p99_ms", "none"), ("p50_ms", "5 4"):
-            line = " ".join(
-                f"{x(point['per_second'])},{y(point[key])}" for point in sweep
-            )
+            line = " ".join(f"{x(point['per_second'])},{y(point[key])}" for point in sweep)
             parts.append(
                 f'<polyline points="{line}" fill="none" stroke="{colour}" stroke-width="2" '
                 f'stroke-dasharray="{dashes}"/>'

@@ -42,16 +42,12 @@ def _expected(
     """DuckDB's answers, which are kept beside the files for later runs."""
     inputs = repr((files, workload["setup"])).encode()
     kept = files[0].parent / f"answers-{hashlib.sha256(inputs).hexdigest()[:12]}.pickle"
-    answers: dict[str, list[Row]] = (
-        pickle.loads(kept.read_bytes()) if kept.exists() else {}
-    )
+    answers: dict[str, list[Row]] = pickle.loads(kept.read_bytes()) if kept.exists() else {}
     if missing := sorted(questions - answers.keys()):
         print(f"asking DuckDB {len(missing)} questions", file=sys.stderr)
         database = loaded.database if loaded else open_duckdb()
         if not loaded:
-            database.execute(
-                f"CREATE TABLE visits AS FROM read_parquet({sql_list(files)})"
-            )
+            database.execute(f"CREATE TABLE visits AS FROM read_parquet({sql_list(files)})")
         answers |= _ask(database, workload, missing)
         kept.write_bytes(pickle.dumps(answers))
     return answers

@@ -38,11 +38,7 @@ def _times(ratio: float | None) -> str:
 
 
 def _classes(results: Results, section: str) -> list[str]:
-    found = {
-        name
-        for engine in results["engines"].values()
-        for name in engine.get(section, {})
-    }
+    found = {name for engine in results["engines"].values() for name in engine.get(section, {})}
     return [name for name in ("all", *results["classes"]) if name in found]
 
 
@@ -60,9 +56,7 @@ def tables(results: Results) -> Iterator[str]:
                 for engine in engines
                 for figure in figures
             ]
-            cells += [
-                _times(gain(results, section, name, figure)) for figure in figures
-            ]
+            cells += [_times(gain(results, section, name, figure)) for figure in figures]
             yield f"{name:<18}" + "".join(f"{cell:>8}" for cell in cells)
         yield ""
 
@@ -74,9 +68,7 @@ def _line(results: Results, label: str, scale: float, bar: str, *path: str) -> s
 
 
 def _speed(figures: dict[str, float]) -> str:
-    return (
-        f"{_number(figures['per_second'])}/s, p99 {_number(figures.get('p99_ms'))} ms"
-    )
+    return f"{_number(figures['per_second'])}/s, p99 {_number(figures.get('p99_ms'))} ms"
 
 
 def _answers(counts: dict[str, int]) -> str:
@@ -88,12 +80,8 @@ def _answers(counts: dict[str, int]) -> str:
 
 def summary(results: Results) -> Iterator[str]:
     """Under 1,800 characters with every section."""
-    yield "{rows:,} rows, seed {seed}, {clients} clients, {cores} cores".format(
-        **results
-    )
-    yield (
-        " " * 13 + "".join(f"{engine:>11}" for engine in results["engines"]) + "   gain"
-    )
+    yield "{rows:,} rows, seed {seed}, {clients} clients, {cores} cores".format(**results)
+    yield (" " * 13 + "".join(f"{engine:>11}" for engine in results["engines"]) + "   gain")
     yield _line(results, "mixed/s", 1, "20x", "mixed", "all", "per_second")
     yield _line(results, "mixed p99 ms", 1, "10x", "mixed", "all", "p99_ms")
     yield _line(results, "load s", 1, "2x", "load_s")
@@ -106,15 +94,16 @@ def summary(results: Results) -> Iterator[str]:
         for name in results["classes"]:
             line = f"{name:<15}"
             for path in ("alone", name, "per_second"), ("one_client", name, "p50_ms"):
-                line += f"{_number(_figure(results, 'shellcube', *path)):>7}{_times(gain(results, *path)):>7}"
+                figure = _figure(results, "shellcube", *path)
+                line += f"{_number(figure):>7}{_times(gain(results, *path)):>7}"
             yield line
     for section in "cache", "avx2":
         if section in ours:
             yield f"{section}: {_speed(ours[section]['all'])}"
     yield _answers(results["answers"])
     if nightly := results.get("nightly"):
-        yield f"100 nights: {_speed(nightly['nightly']['all'])}; at once: {_speed(nightly['at_once']['all'])}"
-        yield "a night loads in {first_loads_s:.2f} s at first, {last_loads_s:.2f} s at last".format(
-            **nightly
-        )
+        yield f"after 100 nights: {_speed(nightly['nightly']['all'])}"
+        yield f"the same at once: {_speed(nightly['at_once']['all'])}"
+        first_s, last_s = nightly["first_loads_s"], nightly["last_loads_s"]
+        yield f"a night loads in {first_s:.2f} s at first, {last_s:.2f} s at last"
         yield _answers(nightly["answers"])

@@ -3,6 +3,7 @@
 import statistics
 import sys
 import time
+from collections.abc import Callable
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
@@ -34,22 +35,16 @@ def _announce(engine: str, step: str) -> None:
     print(f"{time.strftime('%T')} {engine}: {step}", file=sys.stderr, flush=True)
 
 
-def _drive(
-    cluster: Shellcube, settings: Settings, share: float, *arguments: object
-) -> Figures:
+def _drive(cluster: Shellcube, settings: Settings, share: float, *arguments: object) -> Figures:
     duration_s = settings.duration_s * share
     timing = ["--warm-up", duration_s / 5, "--duration", duration_s]
-    return cluster.drive(
-        settings.data.workload, "--clients", settings.clients, *timing, *arguments
-    )
+    return cluster.drive(settings.data.workload, "--clients", settings.clients, *timing, *arguments)
 
 
 def _one_client_workload(settings: Settings) -> dict[str, Any]:
     workload = settings.data.sample(ONE_CLIENT_STATEMENTS)
     chosen = [
-        session
-        for session in workload["sessions"]
-        if session["query_class"] in settings.classes
+        session for session in workload["sessions"] if session["query_class"] in settings.classes
     ]
     return workload | {"sessions": chosen}
 
@@ -92,7 +87,7 @@ def measure_shellcube(settings: Settings, observed: Observed) -> Results:
             cluster.up(SHELLCUBE_SIMD="avx2")
             return mixed()
 
-        steps = {
+        steps: dict[str, Callable[[], object]] = {
             "mixed": mixed,
             "alone": alone,
             "one_client": one_client,
@@ -111,18 +106,13 @@ def measure_shellcube(settings: Settings, observed: Observed) -> Results:
 def measure_nightly(settings: Settings) -> Results:
     """A tenth more rows in small batches, against the same rows loaded at once."""
     data = settings.data
-    nights = [
-        data.night(night + 1, data.rows // 10 // NIGHTS + 1) for night in range(NIGHTS)
-    ]
+    nights = [data.night(night + 1, data.rows // 10 // NIGHTS + 1) for night in range(NIGHTS)]
     files: list[Path] = data.history() + [file for night in nights for file in night]
     observed = Observed()
     _announce("shellcube", f"{NIGHTS} nightly batches")
     with fresh_cluster(data.programs, data.schema, observed) as cluster:
         cluster.load("history", data.history())
-        loads_s = [
-            cluster.load(f"night-{number}", night)
-            for number, night in enumerate(nights, 1)
-        ]
+        loads_s = [cluster.load(f"night-{number}", night) for number, night in enumerate(nights, 1)]
         nightly = _drive(cluster, settings, 1)
     _announce("shellcube", "the same rows at once")
     with fresh_cluster(data.programs, data.schema, observed) as cluster:
@@ -149,22 +139,16 @@ def measure_peer(settings: Settings, peer: Peer) -> Results:
     results["bytes"] = peer.stored_bytes()
 
     # A peer answers fewer statements a second, so it gets longer for the same precision.
-    def run(
-        classes: list[str], share: float, clients: int = settings.clients
-    ) -> Figures:
+    def run(classes: list[str], share: float, clients: int = settings.clients) -> Figures:
         duration_s = settings.duration_s * share
-        return peer_queue.run(
-            peer, data.workload, classes, clients, duration_s / 3, duration_s
-        )
+        return peer_queue.run(peer, data.workload, classes, clients, duration_s / 3, duration_s)
 
     mixed = data.workload["mixed"]
-    steps = {
+    steps: dict[str, Callable[[], object]] = {
         "mixed": lambda: run(mixed, 2),
         "alone": lambda: {name: run([name], 0.25)["all"] for name in settings.classes},
         "one_client": lambda: peer_queue.run_once(peer, _one_client_workload(settings)),
-        "sweep": lambda: [
-            run(mixed, 0.5, clients)["all"] for clients in (1, 4, 16, 64)
-        ],
+        "sweep": lambda: [run(mixed, 0.5, clients)["all"] for clients in (1, 4, 16, 64)],
     }
     for section, measure in steps.items():
         if section in settings.sections:

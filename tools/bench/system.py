@@ -96,9 +96,7 @@ class Shellcube:
 
 
 @contextmanager
-def fresh_cluster(
-    programs: Path, schema: Path, observed: Observed
-) -> Iterator[Shellcube]:
+def fresh_cluster(programs: Path, schema: Path, observed: Observed) -> Iterator[Shellcube]:
     """An empty table on a new cluster beside the schema file, so on the same disk as the peers."""
     with TemporaryDirectory(dir=schema.parent) as scratch:
         Path(scratch).chmod(0o755)  # PostgreSQL may run as another user.

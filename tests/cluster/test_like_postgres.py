@@ -1,0 +1,49 @@
+"""Random queries give the values, types and errors that an ordinary PostgreSQL table gives."""
+
+import os
+
+import pytest
+
+from comparison import awkward
+from comparison.fields import Profile
+from comparison.forms import FORMS, make_queries
+from comparison.judges import DuckDbJudge, Session, fail_on_any, fault_in
+from harness import generate
+
+SEED = os.environ.get("SHELLCUBE_QUERY_SEED", "1")
+SCALE = int(os.environ.get("SHELLCUBE_QUERY_SCALE", "1"))
+
+# The entity's type, and whether values reach the ends of their types.
+AWKWARD_TABLES = {
+    "text_entity": ("text", False),
+    "no_entity": (None, False),
+    "extremes": ("bigint", True),
+}
+
+
+@pytest.fixture(scope="module", params=["visits", *AWKWARD_TABLES])
+def table(shared_cluster, tmp_path_factory, request):
+    """Its profile, a session on it, and a session on an ordinary table of the same rows."""
+    name, folder = request.param, tmp_path_factory.mktemp("facts")
+    if name == "visits":
+        schema, files = folder / "schema.toml", generate(folder, 4000, "--file-rows", 3000)
+    else:
+        schema, files = awkward.write(folder, name, *AWKWARD_TABLES[name])
+    shared_cluster.create(schema)
+    rows = DuckDbJudge(name, schema)
+    for file in sorted(files):
+        shared_cluster.load(name, file.stem, file)
+        rows.add(file.stem, [file])
+    ours, ordinary = Session(shared_cluster.url()), Session(shared_cluster.url()).shadow(rows)
+    yield Profile(schema, rows.database), ours, ordinary
+    ours.close()
+    ordinary.close()
+
+
+@pytest.mark.parametrize("form", FORMS)
+def test_answers_equal_an_ordinary_tables(table, form):
+    profile, ours, ordinary = table
+    count = (12 if profile.name == "visits" else 24) * SCALE
+    queries = make_queries(profile, form, count, f"{SEED} {profile.name}", for_duckdb=False)
+    assert queries or not profile.entity
+    fail_on_any(queries, lambda query: fault_in(query, ours, ordinary))

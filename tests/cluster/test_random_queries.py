@@ -1,0 +1,94 @@
+"""Random queries of every form on the full-width table give DuckDB's answers as its facts change.
+
+SHELLCUBE_QUERY_SEED and SHELLCUBE_QUERY_SCALE give other and more queries.
+"""
+
+import os
+
+import pytest
+
+from bench.peers import CORES
+from comparison.fields import Profile
+from comparison.forms import FORMS, make_queries
+from comparison.judges import DuckDbJudge, Session, fail_on_any, fault_in, paths
+from harness import generate
+
+ROWS = 400_000 if CORES >= 8 else 150_000  # Enough for several fragments in a slice.
+SEED = os.environ.get("SHELLCUBE_QUERY_SEED", "1")
+SCALE = int(os.environ.get("SHELLCUBE_QUERY_SCALE", "1"))
+QUERIES_PER_FORM = {"history": 30, "nights": 24, "withdrawal": 9, "retraction": 9}
+
+
+class Biobank:
+    """Makes each change to the cluster and to DuckDB alike."""
+
+    def __init__(self, cluster, folder):
+        self.cluster, self.folder = cluster, folder
+        self.history_files = generate(folder, ROWS)
+        self.judge = DuckDbJudge("visits", folder / "schema.toml")
+        cluster.create(folder / "schema.toml")
+        self.session = Session(cluster.url())
+        self.stages = iter(QUERIES_PER_FORM)
+        self.stage = None
+
+    def advance_to(self, stage):
+        while self.stage != stage:
+            self.stage = next(self.stages)
+            getattr(self, self.stage)()
+            self.profile = Profile(self.folder / "schema.toml", self.judge.database)
+
+    def _load(self, batch, files):
+        self.cluster.load("visits", batch, *files)
+        self.judge.add(batch, files)
+
+    def history(self):
+        self._load("history", self.history_files)
+
+    def nights(self):
+        for night, rows in (1, ROWS // 10), (2, 500), (3, 7000):
+            files = generate(self.folder, ROWS, "--night", night, "--night-rows", rows)
+            self._load(f"night-{night}", files)
+
+    def withdrawal(self):
+        listing = self.folder / "withdrawn.txt"
+        chosen = "participant_id % 7 = 0"
+        self.judge.database.execute(
+            f"COPY (SELECT DISTINCT participant_id FROM visits WHERE {chosen}) TO '{listing}' "
+            f"(FORMAT csv, HEADER false); DELETE FROM visits WHERE {chosen}"
+        )
+        self.cluster.run("withdraw", "--table", "visits", listing)
+
+    def retraction(self):
+        self.cluster.run("retract", "--table", "visits", "--batch", "night-3")
+        self.judge.database.execute("DELETE FROM visits WHERE batch = 'night-3'")
+
+
+@pytest.fixture(scope="module")
+def changing(shared_cluster, tmp_path_factory):
+    biobank = Biobank(shared_cluster, tmp_path_factory.mktemp("facts"))
+    yield biobank
+    biobank.session.close()
+
+
+@pytest.fixture(scope="module", params=QUERIES_PER_FORM)
+def biobank(changing, request):
+    changing.advance_to(request.param)
+    return changing
+
+
+@pytest.mark.parametrize("form", [form for form in FORMS if form != "mode"])
+def test_answers_equal_duckdbs(biobank, form):
+    count = QUERIES_PER_FORM[biobank.stage] * SCALE
+    queries = make_queries(biobank.profile, form, count, f"{SEED} {biobank.stage}")
+    assert len(queries) == count
+    fail_on_any(queries, lambda query: fault_in(query, biobank.session, biobank.judge))
+
+
+def test_cube_path_equals_assembly_path(biobank):
+    queries = make_queries(biobank.profile, "one_dimension", 90 * SCALE, f"{SEED} cubes")
+    cubed = [query for query in queries if paths(biobank.session.plan(query)) == ["cube"]]
+    assert len(cubed) >= len(queries) / 5
+    assert paths(biobank.session.plan(cubed[0], "SET LOCAL shellcube.use_cubes = off")) == [
+        "assembly"
+    ]
+    fail_on_any(cubed, lambda query: fault_in(query, biobank.session, biobank.judge))
