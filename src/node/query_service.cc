@@ -87,6 +87,9 @@ void QueryService::Scan(const pb::ScanRequest& request, const std::shared_ptr<ne
 }
 
 void QueryService::GatherBranch(pb::ScanRequest request, const std::shared_ptr<net::Call>& call) {
+  static auto& branches =
+      metrics::Counter("node_query_branches_total", "Branches of merge trees gathered here");
+  branches.Increment();
   const auto routes = std::make_shared<cluster::Routes>(cluster::BranchRoutes(request.branch()));
   request.clear_branch();
   const auto arrival = ArrivalOf(request);

@@ -1,0 +1,187 @@
+"""The path from a gateway's coordinator to the nodes: retries, hedges, the tree and the cache."""
+
+import random
+import re
+import threading
+import time
+import urllib.request
+from collections import Counter, defaultdict
+
+import psycopg
+import pytest
+
+from harness import wait_until
+
+SCHEMA = """
+table = "facts"
+entity = "person bigint"
+measures = ["cost bigint"]
+[dimensions]
+place = ["region text", "site text"]
+time = ["year integer"]
+"""
+BY_REGION = "SELECT region, count(DISTINCT person), sum(cost) FROM facts GROUP BY 1 ORDER BY 1"
+
+
+class Facts:
+    """A table, and the answers that it should give."""
+
+    def __init__(self, cluster):
+        self.cluster = cluster
+        self.rows = []
+        cluster.create(SCHEMA)
+
+    def load(self, batch, count):
+        draw = random.Random(batch).randrange
+        rows = [
+            (draw(count // 3), draw(10**9), f"r{site % 5}", f"s{site}", 2020 + draw(4))
+            for site in (draw(40) for _ in range(count))
+        ]
+        path = self.cluster.folder.parent / f"{batch}.csv"
+        lines = [",".join(map(str, row)) for row in rows]
+        path.write_text("\n".join(["person,cost,region,site,year", *lines]))
+        self.cluster.load("facts", batch, path)
+        self.rows += rows
+
+    def by_region(self):
+        people, costs = defaultdict(set), Counter()
+        for person, cost, region, *_ in self.rows:
+            people[region].add(person)
+            costs[region] += cost
+        return [(region, len(people[region]), costs[region]) for region in sorted(people)]
+
+    def connect(self):
+        connection = self.cluster.connect()
+        connection.execute("SET shellcube.result_cache = off")
+        return connection
+
+
+def loaded(cluster, count=20_000):
+    facts = Facts(cluster)
+    facts.load("first", count)
+    return facts
+
+
+def metric(cluster, member, name):
+    """The sum over the series that start with `name`."""
+    with urllib.request.urlopen(cluster.member(member)["metrics_url"]) as page:
+        lines = page.read().decode().splitlines()
+    return sum(float(line.split()[-1]) for line in lines if line.startswith(f"shellcube_{name}"))
+
+
+def check_under_faults(facts, faults):
+    """Every answer must be right, and eight clients must each get more after every fault."""
+    expected = facts.by_region()
+    answers = [0] * 8
+    failures = []
+    stop = threading.Event()
+
+    def client(index):
+        try:
+            with facts.connect() as connection:
+                while not stop.is_set():
+                    assert connection.execute(BY_REGION).fetchall() == expected
+                    answers[index] += 1
+                    time.sleep(0.002)
+        except (AssertionError, psycopg.Error) as failure:
+            failures.append(failure)
+
+    def await_answers():
+        wanted = max(answers) + 10
+        wait_until(lambda: failures or min(answers) >= wanted)
+        assert not failures
+
+    clients = [threading.Thread(target=client, args=[i], daemon=True) for i in range(len(answers))]
+    for thread in clients:
+        thread.start()
+    try:
+        await_answers()
+        for fault in faults:
+            fault()
+            await_answers()
+    finally:
+        stop.set()
+    for thread in clients:
+        thread.join()
+    assert not failures
+
+
+def pause_each(cluster, names):
+    for name in names:
+        yield lambda name=name: cluster.pause(name)
+        yield lambda name=name: cluster.resume(name)
+
+
+@pytest.fixture(scope="module")
+def facts(shared_cluster):
+    return loaded(shared_cluster)
+
+
+def test_paused_and_restarted_nodes_fail_no_query(facts):
+    cluster = facts.cluster
+    names = [f"node-{i}" for i in range(5)]
+    restarts = [lambda name=name: cluster.restart(name) for name in names]
+    check_under_faults(facts, [*pause_each(cluster, names), *restarts])
+    assert metric(cluster, "gateway-0", "query_hedges_total") > 0
+    assert metric(cluster, "gateway-0", "query_retries_total") > 0
+
+
+def test_the_result_cache_serves_one_epoch(facts):
+    def hits():
+        return metric(facts.cluster, "gateway-0", 'query_seconds_count{path="result_cache"}')
+
+    for batch in ("second", "third"):
+        facts.load(batch, 300)
+        before = hits()
+        assert facts.cluster.query(BY_REGION) == facts.by_region()
+        assert hits() == before
+        assert facts.cluster.query(BY_REGION) == facts.by_region()
+        assert hits() == before + 1
+        with facts.connect() as uncached:
+            assert uncached.execute(BY_REGION).fetchall() == facts.by_region()
+        assert hits() == before + 1
+
+
+def test_an_unreachable_slice_is_waited_for_and_then_named(facts):
+    cluster = facts.cluster
+    names = [f"node-{i}" for i in range(3)]
+    with facts.connect() as connection:
+        # The transaction has its epoch, so it doesn't need the witnesses among these nodes.
+        connection.execute("BEGIN ISOLATION LEVEL REPEATABLE READ")
+        connection.execute("SELECT shellcube.epoch()")
+        connection.execute("SAVEPOINT pinned")
+        cluster.kill(*names, "node-3")
+        with pytest.raises(
+            psycopg.OperationalError, match=r"slice \d+ of table facts.*unreachable"
+        ):
+            connection.execute(BY_REGION)
+        assert re.search("slow query.*sqlstate=08006", cluster.log("gateway-0"))
+
+        connection.execute("ROLLBACK TO pinned")
+        starter = threading.Timer(1, cluster.up)
+        starter.start()
+        assert connection.execute(BY_REGION).fetchall() == facts.by_region()
+        starter.join()
+
+
+def test_a_merge_tree_survives_faults_at_every_node(make_cluster, monkeypatch):
+    monkeypatch.setenv("SHELLCUBE_TREE_FROM_NODES", "2")
+    cluster = make_cluster(nodes=8, disks=1)
+    facts = loaded(cluster)
+    names = [f"node-{i}" for i in range(8)]
+    faults = [
+        *pause_each(cluster, names),
+        lambda: cluster.restart("node-1"),
+        lambda: cluster.kill("node-2", "node-3"),
+    ]
+    check_under_faults(facts, faults)
+    assert metric(cluster, "node-0", "node_query_branches_total") > 0
+
+
+def test_too_many_groups_get_an_error_and_the_nodes_carry_on(make_cluster):
+    cluster = make_cluster(nodes=3, options=["--memory-mib", 16])
+    facts = loaded(cluster, 400_000)
+    wide = "SELECT cost, person, site, sum(cost), min(year), max(year) FROM facts GROUP BY 1, 2, 3"
+    with pytest.raises(psycopg.errors.OutOfMemory, match="MiB"):
+        cluster.query(wide)
+    assert cluster.query(BY_REGION) == facts.by_region()
