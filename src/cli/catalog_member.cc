@@ -135,9 +135,10 @@ Result<Entrance> Enter(const Config& config, const Member& self) {
     return entrance;
   }
   entrance.first = never_started;
-  if (!entrance.first && !fs::exists(DataOf(self) / "member" / "wal")) {
+  if (HasLostCatalogData(config, self)) {
     return Fail(code::kUnavailable, "its data is gone, and the other members have no quorum",
-                "Start them. If most have lost their data, see docs/operations.md.");
+                "Start them. If most have lost their data, run 'shellcube reset-catalog' on each "
+                "one's host.");
   }
   for (const Member& member : all) entrance.peers.push_back(member.name + "=" + PeerUrl(member));
   return entrance;
@@ -222,6 +223,16 @@ Status RunCatalogMember(const Config& config, const Member& self) {
   PromoteInBackground(config, self);
   ClearEnvironment();
   return cluster::Execute(EtcdArguments(config, self, *entrance));
+}
+
+bool HasLostCatalogData(const Config& config, const Member& member) {
+  return fs::exists(StartedMarkOf(config, member)) &&
+         !fs::exists(DataOf(member) / "member" / "wal");
+}
+
+void ForgetCatalogData(const Config& config, const Member& member) {
+  fs::remove_all(DataOf(member));
+  fs::remove(StartedMarkOf(config, member));
 }
 
 Status CheckCatalogMember(const Config& config, const Member& member) {

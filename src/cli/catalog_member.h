@@ -14,6 +14,11 @@ namespace shellcube::cli {
 // Requires: no thread has been started.
 Status RunCatalogMember(const cluster::Config& config, const cluster::Member& self);
 
+// These look at this machine only.
+bool HasLostCatalogData(const cluster::Config& config, const cluster::Member& member);
+// The member's next start is then like its first. Requires: it is not running.
+void ForgetCatalogData(const cluster::Config& config, const cluster::Member& member);
+
 // Succeeds if the member votes and follows a leader. No answer is code::kUnavailable.
 Status CheckCatalogMember(const cluster::Config& config, const cluster::Member& member);
 

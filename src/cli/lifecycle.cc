@@ -1,13 +1,12 @@
 // The commands that make, start and stop a cluster, and renew its certificates.
-#include <fcntl.h>
+
 #include <spdlog/spdlog.h>
-#include <sys/file.h>
-#include <unistd.h>
 
 #include <format>
 #include <print>
 
 #include "base/file.h"
+#include "cli/catalog_member.h"
 #include "cli/command.h"
 #include "cli/members.h"
 #include "cli/new_cluster.h"
@@ -21,20 +20,44 @@ namespace fs = std::filesystem;
 using cluster::Config;
 using cluster::Member;
 
-Result<Members> Named(const Config& config, const std::vector<std::string>& names) {
-  Members members;
-  for (const std::string& name : names) members.push_back(SC_TRY(config.Find(name)));
-  return members;
-}
-
 Result<Config> LoadOrMake(const fs::path& folder, const ClusterShape& shape) {
   SC_TRY(MakeFolder(folder, 0755));
-  const Descriptor turn = SC_TRY(Descriptor::Open(folder, O_RDONLY | O_DIRECTORY));
-  flock(turn.get(), LOCK_EX);
+  const Descriptor turn = SC_TRY(LockFolder(folder));
   if (!fs::exists(folder / "cluster.toml")) {
     SC_TRY(PlanLocalCluster(folder, shape).and_then(WriteClusterFolder));
   }
   return Config::Load(folder);
+}
+
+Status ResetCatalog(const Config& config) {
+  const Members members = config.WithRole(net::Role::kCatalog);
+  for (const Member& member : members) {
+    if (!CheckMember(config, member)) continue;
+    return Fail(code::kConflict, "the catalog has a quorum, so it needs no reset",
+                "Start the other members, which then catch up.");
+  }
+  SC_TRY(StopMembers(config, members));
+  for (const Member& member : members) ForgetCatalogData(config, member);
+  return {};
+}
+
+// Waiting can't bring back a quorum whose data is gone.
+Status CheckCatalogData(const Config& config) {
+  const Members members = config.WithRole(net::Role::kCatalog);
+  const auto lost = std::ranges::count_if(members, [&](const Member& member) {
+    return HasLostCatalogData(config, member) && !cluster::PidOf(config, member);
+  });
+  if (2 * lost <= std::ssize(members)) return {};
+  if (lost < std::ssize(members)) {
+    return Fail(
+        code::kUnavailable,
+        std::format("{} of the catalog's {} members have lost their data", lost, members.size()),
+        "Put their folders back. Or run 'shellcube reset-catalog', which keeps every table "
+        "but forgets users and grants, and then this command again.");
+  }
+  spdlog::warn(
+      "the catalog's data is gone; tables come back from the nodes, users and grants don't");
+  return ResetCatalog(config);
 }
 
 Status Up(const fs::path& folder, const ClusterShape& shape, bool nodes_given) {
@@ -47,6 +70,7 @@ Status Up(const fs::path& folder, const ClusterShape& shape, bool nodes_given) {
   if (nodes_given && nodes != shape.nodes) {
     spdlog::warn("the cluster already has {} nodes; 'shellcube node' changes that", nodes);
   }
+  SC_TRY(CheckCatalogData(config));
   SC_TRY(StartMembers(config, config.members));
   std::println("The cluster is up, with {} nodes. Connect with: shellcube sql --cluster {}", nodes,
                folder.string());
@@ -198,6 +222,10 @@ Status Renew(const Config& config) {
 
 const Command kRenew("renew", "Renews the certificates, which running members then take up",
                      [](CLI::App& /*app*/) -> ClusterAction { return Renew; });
+
+const Command kResetCatalog(
+    "reset-catalog", "Empties this machine's catalog members, after most have lost their data",
+    [](CLI::App& /*app*/) -> ClusterAction { return ResetCatalog; });
 
 const Command kWait(
     "wait", "Waits until members serve",

@@ -186,6 +186,12 @@ Status CheckMember(const Config& config, const Member& member) {
   return cluster::CheckHealth(member, 2s);
 }
 
+Result<Members> Named(const Config& config, const std::vector<std::string>& names) {
+  Members members;
+  for (const std::string& name : names) members.push_back(SC_TRY(config.Find(name)));
+  return members;
+}
+
 Result<Members> MembersOnHost(const Config& config, std::string host) {
   if (host.empty() && IsLocal(config)) return config.members;
   if (host.empty()) {

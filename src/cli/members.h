@@ -32,6 +32,8 @@ Status StopMembers(const cluster::Config& config, const Members& members);
 // Why the member doesn't serve, if it doesn't. No answer is code::kUnavailable.
 Status CheckMember(const cluster::Config& config, const cluster::Member& member);
 
+Result<Members> Named(const cluster::Config& config, const std::vector<std::string>& names);
+
 // Those of `host`, or else of this machine's own name.
 Result<Members> MembersOnHost(const cluster::Config& config, std::string host);
 

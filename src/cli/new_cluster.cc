@@ -3,7 +3,9 @@
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
 #include <absl/strings/strip.h>
+#include <fcntl.h>
 #include <netinet/in.h>
+#include <sys/file.h>
 #include <sys/socket.h>
 
 #include <algorithm>
@@ -266,6 +268,19 @@ Status WriteClusterFolder(const Config& config) {
   SC_TRY(MakeFolder(config.folder, 0755));
   SC_TRY(RenewCertificates(config));
   SC_TRY(ReplaceFile(config.credentials_folder() / "password", net::RandomHex(16)));
+  return config.Save();
+}
+
+Result<Descriptor> LockFolder(const fs::path& folder) {
+  Descriptor lock = SC_TRY(Descriptor::Open(folder, O_RDONLY | O_DIRECTORY));
+  if (flock(lock.get(), LOCK_EX) != 0) return FailFromErrno("lock", folder);
+  return lock;
+}
+
+Status EditConfig(Config& config, const std::function<Status(Config&)>& edit) {
+  const Descriptor lock = SC_TRY(LockFolder(config.folder));
+  config = SC_TRY(Config::Load(config.folder));
+  SC_TRY(edit(config));
   return config.Save();
 }
 

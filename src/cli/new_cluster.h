@@ -3,10 +3,12 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <functional>
 #include <string_view>
 #include <vector>
 
 #include "base/error.h"
+#include "base/file.h"
 #include "cluster/config.h"
 
 namespace shellcube::cli {
@@ -43,6 +45,12 @@ Result<std::vector<cluster::Member>> PlanNodes(cluster::Config& config, std::str
 
 // Writes the credentials and then the configuration, so an interrupted call can be repeated.
 Status WriteClusterFolder(const cluster::Config& config);
+
+// Keeps other commands from writing cluster.toml until the descriptor is closed.
+Result<Descriptor> LockFolder(const std::filesystem::path& folder);
+
+// Reads cluster.toml again into `config`, edits it and saves it, with the folder locked.
+Status EditConfig(cluster::Config& config, const std::function<Status(cluster::Config&)>& edit);
 
 // Issues every certificate anew, for the hosts that the configuration now has.
 Status RenewCertificates(const cluster::Config& config);

@@ -212,6 +212,7 @@ Json NodeJson(const NodeView& node) {
   Json json = MemberJson(node.name, node.pid, node.state, node.address);
   json.update({{"rows_scanned", node.health.status().rows_scanned()},
                {"witness", node.health.witness()},
+               {"in_ring", node.health.in_ring()},
                {"draining", node.health.node().draining()},
                {"files", node.health.files()},
                {"missing_files", node.health.missing_files()},
@@ -235,7 +236,7 @@ Json HealthJson(const Result<pb::Health>& account) {
       {"version", health.version()},
       {"under_replicated", health.under_replicated()},
       {"unavailable", health.unavailable_size()},
-      {"misplaced", health.misplaced_shards()},
+      {"misplaced_shards", health.misplaced_shards()},
       {"slices_to_split", health.slices_to_split()},
       {"shards_to_compact", health.shards_to_compact()},
       {"purged", health.purged()},
@@ -255,7 +256,14 @@ std::vector<Error> Problems(const Findings& findings) {
   }
   std::vector<Error> problems;
   ReportOutages(findings, problems);
-  ReportNodes(Nodes(findings), problems);
+  const std::vector<NodeView> nodes = Nodes(findings);
+  ReportNodes(nodes, problems);
+  std::vector<std::string> strangers;
+  for (const NodeView& node : nodes) {
+    if (findings.health && !node.health.has_node()) strangers.push_back(node.name);
+  }
+  Report(problems, strangers, "node", "in cluster.toml but not in the cluster",
+         "Finish with 'shellcube node add --name' or 'shellcube node remove'.");
   for (const auto& [role, noun] : {std::pair{Role::kGateway, "gateway"},
                                    {Role::kCatalog, "catalog member"},
                                    {Role::kController, "controller"}}) {

@@ -15,10 +15,13 @@ std::size_t Append(char* data, std::size_t size, std::size_t count, void* text) 
 
 }  // namespace
 
-Result<HttpResponse> Fetch(const HttpRequest& request) {
-  const std::unique_ptr<CURL, decltype(&curl_easy_cleanup)> owner(curl_easy_init(),
-                                                                  curl_easy_cleanup);
-  CURL* curl = owner.get();
+HttpSession::HttpSession() : curl_(curl_easy_init(), curl_easy_cleanup) {
+  SC_CHECK(curl_ != nullptr);
+}
+
+Result<HttpResponse> HttpSession::Fetch(const HttpRequest& request) {
+  CURL* curl = curl_.get();
+  curl_easy_reset(curl);
   HttpResponse response;
   curl_easy_setopt(curl, CURLOPT_URL, request.url.c_str());
   curl_easy_setopt(curl, CURLOPT_PROXY, "");

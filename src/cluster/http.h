@@ -1,7 +1,8 @@
-// One blocking HTTP request, never through a proxy.
+// Blocking HTTP requests, never through a proxy.
 #pragma once
 
 #include <chrono>
+#include <memory>
 #include <optional>
 #include <string>
 
@@ -22,7 +23,20 @@ struct HttpResponse {
   std::string body;
 };
 
-// No response is code::kUnavailable. Thread-safety: any thread.
-Result<HttpResponse> Fetch(const HttpRequest& request);
+// Keeps its connections open between requests. Thread-safety: one thread at a time.
+class HttpSession {
+ public:
+  HttpSession();
+
+  // No response is code::kUnavailable.
+  Result<HttpResponse> Fetch(const HttpRequest& request);
+
+ private:
+  std::unique_ptr<void, void (*)(void*)> curl_;
+};
+
+inline Result<HttpResponse> Fetch(const HttpRequest& request) {
+  return HttpSession().Fetch(request);
+}
 
 }  // namespace shellcube::cluster
