@@ -12,9 +12,6 @@
 namespace shellcube::load {
 namespace {
 
-// Spreadsheets and data frames add these of their own accord.
-bool IsArtefact(std::string_view name) { return name.empty() || name == "__index_level_0__"; }
-
 template <std::ranges::sized_range Positions>
 Column Gather(const Column& from, Positions&& positions) {
   Column column;

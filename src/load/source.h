@@ -80,4 +80,9 @@ Result<Sources> OpenSources(std::span<const std::filesystem::path> files,
 // A header's cell as a SourceColumn's name.
 std::string FoldName(std::string_view name);
 
+// Whether spreadsheets or data frames add a column of this name of their own accord.
+inline bool IsArtefact(std::string_view name) {
+  return name.empty() || name == "__index_level_0__";
+}
+
 }  // namespace shellcube::load

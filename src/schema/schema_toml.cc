@@ -95,7 +95,7 @@ Status ReadDimensions(const toml::node& node, pb::TableSchema& schema) {
   for (const auto& [name, levels] : *node.as_table()) {
     pb::DimensionSchema& dimension = in_order[levels.source().begin];
     dimension.set_name(absl::AsciiStrToLower(name.str()));
-    if (name == "measures" || name == "entity" || name == "fragment_by") {
+    if (name == "measures" || name == "fragment_by") {
       return FailAt(levels, std::format("'{}' is under [dimensions]", name.str()),
                     "Move it above that heading.");
     }
