@@ -144,6 +144,20 @@ Result<Entrance> Enter(const Config& config, const Member& self) {
   return entrance;
 }
 
+// A founding member opens its peer port, and asks each peer a question before it answers any. Those
+// that start together therefore wait a second for each other, so they start in turn.
+void AwaitPredecessor(const Config& config, const Member& self) {
+  const std::vector<Member> all = config.WithRole(net::Role::kCatalog);
+  const auto own = std::ranges::find(all, self);
+  if (own == all.begin()) return;
+  const cluster::HttpRequest request{.url = PeerUrl(*std::prev(own)) + "/version",
+                                     .credentials = config.CredentialsFor(self.role)};
+  const auto deadline = std::chrono::steady_clock::now() + kPatience;
+  while (!cluster::Fetch(request) && std::chrono::steady_clock::now() < deadline) {
+    std::this_thread::sleep_for(10ms);
+  }
+}
+
 // Promotes the member once it has caught up, for as long as its process lives.
 void Promote(const Config& config, const Member& self, pid_t etcd) {
   while (cluster::PidOf(config, self) == etcd) {
@@ -191,7 +205,9 @@ std::vector<std::string> EtcdArguments(const Config& config, const Member& self,
       "--experimental-peer-skip-client-san-verification",
       // It would refuse a learner while any member is down. Rejoin guards the quorum instead.
       "--strict-reconfig-check=false", "--pre-vote", "--auto-compaction-retention=10m",
-      "--snapshot-count=10000", "--logger=zap", "--log-level=warn"};
+      "--snapshot-count=10000", "--logger=zap",
+      // Its warnings include one for every request that comes as JSON.
+      "--log-level=error"};
   for (const std::string_view side : {"--", "--peer-"}) {
     arguments.push_back(std::format("{}client-cert-auth", side));
     arguments.push_back(std::format("{}trusted-ca-file={}", side, trusted));
@@ -220,6 +236,7 @@ Status RunCatalogMember(const Config& config, const Member& self) {
     if (problem != std::exchange(last_problem, problem)) spdlog::warn("waiting: {}", problem);
     std::this_thread::sleep_for(200ms);
   }
+  if (entrance->first) AwaitPredecessor(config, self);
   PromoteInBackground(config, self);
   ClearEnvironment();
   return cluster::Execute(EtcdArguments(config, self, *entrance));
