@@ -1,0 +1,101 @@
+// The command that copies one epoch to a folder.
+#include <atomic>
+#include <format>
+#include <limits>
+#include <map>
+#include <print>
+#include <ranges>
+
+#include "base/file_digest.h"
+#include "base/parallel.h"
+#include "cli/backup_folder.h"
+#include "cli/command.h"
+#include "cluster/cluster.h"
+#include "cluster/files.h"
+#include "cluster/users.h"
+
+namespace shellcube::cli {
+namespace {
+
+constexpr std::size_t kFilesAtOnce = 8;
+constexpr int kNetworkThreads = 4;
+
+struct BackupOptions {
+  std::filesystem::path folder;
+  std::size_t keep = std::numeric_limits<std::size_t>::max();
+};
+
+// Epochs of two clusters would overwrite each other.
+Status CheckOwner(const BackupFolder& folder, const cluster::Config& config) {
+  const std::vector<std::uint64_t> epochs = SC_TRY(folder.Epochs());
+  for (const std::uint64_t epoch : epochs) {
+    const auto backup = folder.ReadManifest(epoch);
+    if (!backup) continue;
+    if (backup->cluster() == config.id) break;
+    return Fail(code::kInvalid, "the folder holds another cluster's backups", "Use a new folder.");
+  }
+  return {};
+}
+
+// Takes the files' holders out of `backup`, and returns each distinct file with them.
+std::vector<pb::File> DetachFiles(pb::Backup& backup) {
+  std::map<Digest, pb::File> files;
+  for (pb::Table& table : *backup.mutable_tables()) {
+    for (pb::Shard& shard : *table.mutable_shards()) {
+      shard.clear_homes();
+      for (pb::File& file : *shard.mutable_files()) {
+        files.emplace(DigestOf(file), file);
+        file.clear_holders();
+      }
+    }
+  }
+  return files | std::views::values | std::ranges::to<std::vector>();
+}
+
+Status Backup(const cluster::Config& config, const BackupOptions& options) {
+  const auto folder = SC_TRY(BackupFolder::Open(options.folder, BackupFolder::Access::kWrite));
+  SC_TRY(CheckOwner(folder, config));
+  const auto network =
+      SC_TRY(net::Network::Create(config.CredentialsFor(net::Role::kAdmin), kNetworkThreads));
+  cluster::Cluster cluster(config, *network);
+  const cluster::SnapshotPtr pinned = SC_TRY(cluster.Published());
+
+  pb::Backup backup;
+  backup.set_cluster(config.id);
+  backup.set_epoch(pinned->state.epoch());
+  *backup.mutable_tables() = pinned->state.tables();
+  for (pb::User& user : SC_TRY(cluster::ListUsers(cluster.catalog()))) {
+    *backup.add_users() = std::move(user);
+  }
+  const std::vector<pb::File> wanted = DetachFiles(backup);
+  cluster::Files files(*network, pinned->state.nodes());
+  std::atomic<std::uint64_t> copied_files = 0;
+  std::atomic<std::uint64_t> copied_bytes = 0;
+  SC_TRY(ParallelFor(wanted.size(), kFilesAtOnce, [&](std::size_t index) -> Status {
+    const pb::File& file = wanted[index];
+    if (folder.Read(file)) return {};
+    ++copied_files;
+    copied_bytes += file.bytes();
+    return folder.Write(file, SC_TRY(files.Get(file)).view);
+  }));
+  SC_TRY(folder.WriteManifest(backup));
+  std::println("backed up epoch {}: copied {} of {} files, {} bytes", backup.epoch(),
+               copied_files.load(), wanted.size(), copied_bytes.load());
+  return folder.Prune(options.keep);
+}
+
+const Command kBackup("backup",
+                      "Copies the current epoch to a folder, apart from files already there",
+                      [](CLI::App& app) -> ClusterAction {
+                        auto options = std::make_shared<BackupOptions>();
+                        app.add_option("--to", options->folder, "The backup folder")->required();
+                        app.add_option("--keep", options->keep,
+                                       "Then deletes all but this many latest epochs")
+                            ->check(CLI::PositiveNumber);
+                        return [options](const cluster::Config& config) {
+                          return Backup(config, *options);
+                        };
+                      });
+
+}  // namespace
+}  // namespace shellcube::cli
