@@ -1,6 +1,5 @@
 #include "fragment/bits.h"
 
-#include <array>
 #include <bit>
 
 #undef HWY_TARGET_INCLUDE
@@ -91,9 +90,7 @@ std::size_t Positions(const Word* bits, std::size_t words, std::uint16_t* HWY_RE
   std::size_t n = 0;
   for (std::size_t w = 0; w < words; ++w) {
     for (std::size_t lane = 0; lane < 64; lane += lanes) {
-      const auto chosen = MaskFromWord(d, bits[w] >> lane);
-      hn::StoreU(hn::Compress(positions, chosen), d, out + n);
-      n += hwy::PopCount(bits[w] >> lane << (64 - lanes));
+      n += StoreChosen(d, positions, bits[w] >> lane, out + n);
       positions = hn::Add(positions, step);
     }
   }
@@ -109,25 +106,52 @@ std::size_t Keep(const std::uint32_t* values, std::size_t n, const Word* bits, b
     Word word = invert ? ~bits[first / 64] : bits[first / 64];
     if (n - first < 64) word &= (Word{1} << (n - first)) - 1;
     for (std::size_t lane = 0; lane < 64; lane += lanes) {
-      const auto some = hn::LoadU(d, values + first + lane);
-      hn::StoreU(hn::Compress(some, MaskFromWord(d, word >> lane)), d, out + kept);
-      kept += hwy::PopCount(word >> lane << (64 - lanes));
+      kept += StoreChosen(d, hn::LoadU(d, values + first + lane), word >> lane, out + kept);
     }
   }
   return kept;
 }
 
-void Ranks(const Word* bits, std::size_t words, const std::uint16_t* positions, std::size_t n,
-           std::uint16_t first, std::uint16_t* HWY_RESTRICT out) {
-  std::array<std::uint16_t, 1024> before;  // NOLINT(*-member-init)
-  for (std::size_t w = 0; w < words; ++w) {
-    before[w] = first;
-    first += hwy::PopCount(bits[w]);
+void Expand(const std::uint32_t* values, const Word* bits, std::size_t n,
+            std::optional<std::uint32_t> gap, std::uint32_t* HWY_RESTRICT out) {
+  const Lanes<std::uint32_t> d;
+  const std::size_t lanes = hn::Lanes(d);
+  const auto each_vector = [&](auto expand) HWY_ATTR {
+    for (std::size_t first = 0; first < n; first += 64) {
+      const Word word = bits[first / 64];
+      for (std::size_t lane = 0; lane < 64; lane += lanes) {
+        hn::StoreU(expand(word >> lane), d, out + first + lane);
+        values += CountChosen(d, word >> lane);
+      }
+    }
+  };
+  if (gap) {
+    const auto filler = hn::Set(d, *gap);
+    each_vector([&](Word word) HWY_ATTR {
+      const auto set = MaskFromWord(d, word);
+      return hn::IfThenElse(set, hn::Expand(hn::LoadU(d, values), set), filler);
+    });
+    return;
   }
-#pragma GCC unroll 4
-  for (std::size_t i = 0; i < n; ++i) {
-    const std::size_t at = positions[i];
-    out[i] = before[at / 64] + hwy::PopCount(bits[at / 64] << (~at % 64));
+  // A lane takes the first lane's value, moved on once for each bit set since.
+  const auto since_first = hn::Sub(hn::Shl(hn::Set(d, 2), hn::Iota(d, 0)), hn::Set(d, 2));
+  each_vector([&](Word word) HWY_ATTR {
+    const auto moves = hn::PopulationCount(hn::And(hn::Set(d, word), since_first));
+    return hn::TableLookupLanes(hn::LoadU(d, values + (word & 1) - 1),
+                                hn::IndicesFromVec(d, moves));
+  });
+}
+
+void FirstChosen(const Word* chosen, const Word* starts, std::size_t words,
+                 Word* HWY_RESTRICT out) {
+  // One is added at each stretch's start. It carries through unchosen bits, but not past the end.
+  Word carry = ~starts[0] & 1;
+  for (std::size_t w = 0; w < words; ++w) {
+    const Word ends = starts[w] >> 1 | (w + 1 < words ? starts[w + 1] : 1) << 63;
+    const Word passed = ~(chosen[w] | ends);
+    Word sum = 0;
+    carry = __builtin_add_overflow(passed, starts[w] | carry, &sum) ? 1 : 0;
+    out[w] = sum & ~passed;
   }
 }
 
@@ -143,7 +167,8 @@ HWY_EXPORT(Deposit);
 HWY_EXPORT(Spread);
 HWY_EXPORT(Positions);
 HWY_EXPORT(Keep);
-HWY_EXPORT(Ranks);
+HWY_EXPORT(Expand);
+HWY_EXPORT(FirstChosen);
 }  // namespace
 
 std::size_t CountBits(const Word* bits, std::size_t words) {
@@ -174,9 +199,13 @@ std::size_t Keep(const std::uint32_t* values, std::size_t n, const Word* bits, b
   return HWY_DYNAMIC_DISPATCH(Keep)(values, n, bits, invert, out);
 }
 
-void Ranks(const Word* bits, std::size_t words, const std::uint16_t* positions, std::size_t n,
-           std::uint16_t first, std::uint16_t* out) {
-  HWY_DYNAMIC_DISPATCH(Ranks)(bits, words, positions, n, first, out);
+void Expand(const std::uint32_t* values, const Word* bits, std::size_t n,
+            std::optional<std::uint32_t> gap, std::uint32_t* out) {
+  HWY_DYNAMIC_DISPATCH(Expand)(values, bits, n, gap, out);
+}
+
+void FirstChosen(const Word* chosen, const Word* starts, std::size_t words, Word* out) {
+  HWY_DYNAMIC_DISPATCH(FirstChosen)(chosen, starts, words, out);
 }
 
 }  // namespace shellcube::fragment

@@ -4,6 +4,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <optional>
 
 namespace shellcube::fragment {
 
@@ -38,8 +39,13 @@ std::size_t Positions(const Word* bits, std::size_t words, std::uint16_t* out);
 std::size_t Keep(const std::uint32_t* values, std::size_t n, const Word* bits, bool invert,
                  std::uint32_t* out);
 
-// For each position, `first` plus the number of set bits up to it, itself included.
-void Ranks(const Word* bits, std::size_t words, const std::uint16_t* positions, std::size_t n,
-           std::uint16_t first, std::uint16_t* out);
+// The inverse: writes n values, taking the next of `values` at each set bit. At a clear bit it
+// writes `gap`, or without one repeats the last, in which case bit 0 must be set.
+void Expand(const std::uint32_t* values, const Word* bits, std::size_t n,
+            std::optional<std::uint32_t> gap, std::uint32_t* out);
+
+// `starts` cuts the bits into stretches, of which the first may have begun earlier. Sets one bit
+// in each stretch: its first chosen one, or its last if none is chosen.
+void FirstChosen(const Word* chosen, const Word* starts, std::size_t words, Word* out);
 
 }  // namespace shellcube::fragment

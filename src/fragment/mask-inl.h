@@ -24,6 +24,19 @@ HWY_INLINE hn::Mask<D> MaskFromWord(D d, std::uint64_t word) {
   return hn::LoadMaskBits(d, reinterpret_cast<const std::uint8_t*>(&word));
 }
 
+// How many of the low bits of `word` that a vector uses are set.
+template <class D>
+HWY_INLINE std::size_t CountChosen(D d, std::uint64_t word) {
+  return hwy::PopCount(word << (64 - hn::Lanes(d)));
+}
+
+// Stores the chosen lanes side by side, and then anything up to a whole vector. Returns how many.
+template <class D>
+HWY_INLINE std::size_t StoreChosen(D d, hn::Vec<D> lanes, std::uint64_t word, hn::TFromD<D>* out) {
+  hn::StoreU(hn::Compress(lanes, MaskFromWord(d, word)), d, out);
+  return CountChosen(d, word);
+}
+
 template <class D>
 HWY_INLINE std::uint64_t WordFromMask(D d, hn::Mask<D> mask) {
   std::uint64_t word = 0;

@@ -1,6 +1,7 @@
 #include "fragment/packed.h"
 
 #include <algorithm>
+#include <array>
 #include <bit>
 #include <limits>
 #include <vector>
@@ -11,9 +12,10 @@
 // foreach_target.h must come first.
 #include <hwy/highway.h>
 
+#include "fragment/mask-inl.h"
+
 HWY_BEFORE_NAMESPACE();
 namespace shellcube::fragment::HWY_NAMESPACE {
-namespace hn = hwy::HWY_NAMESPACE;
 
 template <class Index>
 HWY_INLINE void Read(const PackedInts& ints, std::size_t first, std::size_t n, Index index,
@@ -29,8 +31,92 @@ HWY_INLINE void Read(const PackedInts& ints, std::size_t first, std::size_t n, I
   }
 }
 
+// Reads values of at most 32 bits a vector at a time. Eight of them are a whole number of bytes,
+// so every vector's values lie at the same bits of the words loaded for it.
+class VectorReader {
+ public:
+  using D = Lanes<std::uint32_t>;
+  static constexpr bool kIsUsable = hn::MaxLanes(D()) % 8 == 0;
+
+  explicit VectorReader(const PackedInts& ints)
+      : data_(ints.data),
+        width_(ints.packing.width),
+        mask_(hn::Set(D(), ints.packing.Mask())),
+        base_(hn::Set(Lanes<std::uint64_t>(), ints.packing.base)) {
+    const auto bits = hn::Mul(hn::Iota(D(), 0), hn::Set(D(), width_));
+    words_ = hn::IndicesFromVec(D(), hn::ShiftRight<5>(bits));
+    down_ = hn::And(bits, hn::Set(D(), 31));
+    up_ = hn::Sub(hn::Set(D(), 31), down_);
+  }
+
+  // Requires: `first` is a multiple of 8.
+  [[nodiscard]] HWY_INLINE hn::Vec<D> Distances(std::size_t first) const {
+    const auto* at = reinterpret_cast<const std::uint8_t*>(data_) + first / 8 * width_;
+    const auto words = [&](std::size_t offset) HWY_ATTR {
+      const auto loaded = hn::LoadU(Lanes<std::uint8_t>(), at + offset);
+      return hn::TableLookupLanes(hn::BitCast(D(), loaded), words_);
+    };
+    const auto next = words(4);
+    return hn::And(hn::Or(hn::Shr(words(0), down_), hn::Shl(hn::Add(next, next), up_)), mask_);
+  }
+
+  HWY_INLINE void StoreValues(hn::Vec<D> distances, std::int64_t* out) const {
+    const Lanes<std::uint64_t> wide;
+    auto* to = reinterpret_cast<std::uint64_t*>(out);
+    hn::StoreU(hn::Add(hn::PromoteLowerTo(wide, distances), base_), wide, to);
+    hn::StoreU(hn::Add(hn::PromoteUpperTo(wide, distances), base_), wide, to + hn::Lanes(wide));
+  }
+
+ private:
+  const char* data_;
+  std::uint32_t width_;
+  hn::Vec<D> mask_;
+  hn::Vec<Lanes<std::uint64_t>> base_;
+  decltype(hn::IndicesFromVec(D(), hn::Zero(D()))) words_;
+  hn::Vec<D> down_;
+  hn::Vec<D> up_;
+};
+
 void Unpack(const PackedInts& ints, std::size_t first, std::size_t n, std::int64_t* out) {
-  Read(ints, first, n, [](std::size_t i) { return i; }, out);
+  std::size_t done = 0;
+  // Vectors stop well short of the end, so that they need no padding after it.
+  if (VectorReader::kIsUsable && ints.packing.width - 1 < 32 && first % 8 == 0) {
+    const VectorReader reader(ints);
+    const std::size_t lanes = hn::Lanes(VectorReader::D());
+    const std::size_t reach = (68 * 8) / ints.packing.width + 1;
+    for (; done + lanes <= n && first + done + reach <= ints.count; done += lanes) {
+      reader.StoreValues(reader.Distances(first + done), out + done);
+    }
+  }
+  Read(ints, first + done, n - done, std::identity(), out + done);
+}
+
+void Select(const PackedInts& ints, std::size_t first, const std::uint64_t* chosen,
+            std::size_t words, std::int64_t* out) {
+  if (!VectorReader::kIsUsable) {
+    for (std::size_t w = 0; w < words; ++w) {
+      for (std::uint64_t left = chosen[w]; left != 0; left &= left - 1) {
+        *out++ = ints[first + 64 * w + std::countr_zero(left)];
+      }
+    }
+    return;
+  }
+  const VectorReader reader(ints);
+  const VectorReader::D d;
+  const std::size_t lanes = hn::Lanes(d);
+  constexpr std::size_t kStep = 16;
+  HWY_ALIGN std::array<std::uint32_t, 64 * (kStep + 1)> kept;  // NOLINT(*-member-init)
+  for (std::size_t begin = 0; begin < words; begin += kStep) {
+    std::size_t n = 0;
+    for (std::size_t w = begin; w < std::min(words, begin + kStep); ++w) {
+      const std::uint64_t word = chosen[w];
+      for (std::size_t lane = 0; lane < 64; lane += lanes) {
+        n += StoreChosen(d, reader.Distances(first + 64 * w + lane), word >> lane, &kept[n]);
+      }
+    }
+    for (std::size_t i = 0; i < n; i += lanes) reader.StoreValues(hn::Load(d, &kept[i]), out + i);
+    out += n;
+  }
 }
 
 void Gather(const PackedInts& ints, std::size_t first, const std::uint16_t* positions,
@@ -93,6 +179,7 @@ namespace {
 
 HWY_EXPORT(Unpack);
 HWY_EXPORT(Gather);
+HWY_EXPORT(Select);
 HWY_EXPORT(Pack64);
 HWY_EXPORT(Pack32);
 
@@ -120,11 +207,15 @@ void PackedInts::Gather(std::size_t first, std::span<const std::uint16_t> positi
   HWY_DYNAMIC_DISPATCH(Gather)(*this, first, positions.data(), positions.size(), out);
 }
 
+void PackedInts::Select(std::size_t first, const std::uint64_t* chosen, std::size_t words,
+                        std::int64_t* out) const {
+  HWY_DYNAMIC_DISPATCH(Select)(*this, first, chosen, words, out);
+}
+
 Column PackedInts::ToColumn() const {
   Column column;
-  column.values.resize(count + 16);
-  Unpack(0, count, column.values.data());
   column.resize(count);
+  Unpack(0, count, column.values.data());
   if (!packing.null_value) return column;
   const std::int64_t null_value = *packing.null_value;
   for (std::size_t row = 0; row < count; ++row) {

@@ -45,10 +45,15 @@ struct PackedInts {
     return value == packing.null_value ? Value() : Value(value);
   }
 
-  // out[i] = (*this)[first + i]. These two may write 16 values too many.
+  // out[i] = (*this)[first + i].
   void Unpack(std::size_t first, std::size_t n, std::int64_t* out) const;
   // out[i] = (*this)[first + positions[i]].
   void Gather(std::size_t first, std::span<const std::uint16_t> positions, std::int64_t* out) const;
+
+  // The same for the bits set in `chosen`, at a cost that follows `words` rather than the bits.
+  // It may write 64 values too many. Requires: width <= 32, and `first` is a multiple of 64.
+  void Select(std::size_t first, const std::uint64_t* chosen, std::size_t words,
+              std::int64_t* out) const;
 
   [[nodiscard]] Column ToColumn() const;
 };

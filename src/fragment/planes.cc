@@ -40,6 +40,17 @@ void Transpose(const std::uint32_t* codes, std::size_t n, std::uint32_t bits, st
   }
 }
 
+template <class T>
+HWY_INLINE hn::Vec<Lanes<std::uint32_t>> LoadWidened(const T* codes) {
+  const Lanes<std::uint32_t> d;
+  const auto loaded = hn::LoadU(hn::Rebind<T, decltype(d)>(), codes);
+  if constexpr (sizeof(T) == 4) {
+    return loaded;
+  } else {
+    return hn::PromoteTo(d, loaded);
+  }
+}
+
 // Decodes four vectors of codes, from row `row` on, and passes each to `use` with its first row.
 template <class D, class Use>
 HWY_INLINE void DecodeFour(D d, Planes planes, std::size_t row, Use use) {
@@ -78,9 +89,42 @@ HWY_INLINE void Decode(Planes planes, std::size_t words, T* HWY_RESTRICT out) {
   }
 }
 
-void Decode8(Planes planes, std::size_t words, std::uint8_t* out) { Decode(planes, words, out); }
-void Decode16(Planes planes, std::size_t words, std::uint16_t* out) { Decode(planes, words, out); }
-void Decode32(Planes planes, std::size_t words, std::uint32_t* out) { Decode(planes, words, out); }
+void DecodePlanes(Planes planes, std::size_t words, std::uint32_t* out) {
+  Decode(planes, words, out);
+}
+
+// Narrow codes take fewer vectors, so they are widened only once the unchosen ones are gone.
+template <class T>
+HWY_INLINE void Select(Planes planes, const Word* chosen, std::size_t words, std::uint32_t* out) {
+  const Lanes<T> d;
+  constexpr std::size_t kStep = 32;
+  HWY_ALIGN std::array<T, 64 * (kStep + 1)> kept;  // NOLINT(*-member-init)
+  for (std::size_t begin = 0; begin < words; begin += kStep) {
+    const std::size_t end = 64 * std::min(words, begin + kStep);
+    std::size_t n = 0;
+    for (std::size_t row = 64 * begin; row < end; row += 4 * hn::Lanes(d)) {
+      DecodeFour(d, planes, row, [&](auto codes, std::size_t first) HWY_ATTR {
+        if (first < end) n += StoreChosen(d, codes, chosen[first / 64] >> (first % 64), &kept[n]);
+      });
+    }
+    const Lanes<std::uint32_t> wide;
+    for (std::size_t i = 0; i < n; i += hn::Lanes(wide)) {
+      hn::StoreU(LoadWidened(&kept[i]), wide, out + i);
+    }
+    out += n;
+  }
+}
+
+void SelectCodes(Planes planes, const Word* chosen, std::size_t words, std::uint32_t* out) {
+  // Only AVX-512 with VBMI2 compresses bytes quickly.
+  if (planes.bits <= 8 && HWY_TARGET <= HWY_AVX3_DL) {
+    Select<std::uint8_t>(planes, chosen, words, out);
+  } else if (planes.bits <= 16) {
+    Select<std::uint16_t>(planes, chosen, words, out);
+  } else {
+    Select<std::uint32_t>(planes, chosen, words, out);
+  }
+}
 
 void PickCodes(Planes planes, const std::uint16_t* positions, std::size_t n,
                std::uint32_t* HWY_RESTRICT out) {
@@ -192,7 +236,6 @@ HWY_INLINE void MatchSmallSet(Planes planes, std::size_t words, const Word* want
 template <class T>
 HWY_INLINE void MatchLargeSet(Planes planes, std::size_t words, const Word* wanted, Word* mask) {
   const Lanes<std::int32_t> d;
-  const hn::Rebind<T, decltype(d)> narrow;
   const auto* table = reinterpret_cast<const std::int32_t*>(wanted);
   constexpr std::size_t kStep = 8;
   std::array<T, 64 * kStep> codes;  // NOLINT(*-member-init)
@@ -203,13 +246,7 @@ HWY_INLINE void MatchLargeSet(Planes planes, std::size_t words, const Word* want
     for (std::size_t w = 0; w < some; ++w) {
       Word hits = 0;
       for (std::size_t lane = 0; lane < 64; lane += hn::Lanes(d)) {
-        const auto loaded = hn::LoadU(narrow, &codes[64 * w + lane]);
-        hn::Vec<decltype(d)> code;
-        if constexpr (sizeof(T) == 4) {
-          code = hn::BitCast(d, loaded);
-        } else {
-          code = hn::PromoteTo(d, loaded);
-        }
+        const auto code = hn::BitCast(d, LoadWidened(&codes[64 * w + lane]));
         const auto found = hn::GatherIndex(d, table, hn::ShiftRight<5>(code));
         const auto bit = hn::Shl(hn::Set(d, 1), hn::And(code, hn::Set(d, 31)));
         hits |= WordFromMask(d, hn::TestBit(found, bit)) << lane;
@@ -236,9 +273,8 @@ HWY_AFTER_NAMESPACE();
 namespace shellcube::fragment {
 namespace {
 HWY_EXPORT(Transpose);
-HWY_EXPORT(Decode8);
-HWY_EXPORT(Decode16);
-HWY_EXPORT(Decode32);
+HWY_EXPORT(DecodePlanes);
+HWY_EXPORT(SelectCodes);
 HWY_EXPORT(PickCodes);
 HWY_EXPORT(MatchRanges);
 HWY_EXPORT(MatchSet);
@@ -251,16 +287,12 @@ std::vector<Word> ToPlanes(std::span<const std::uint32_t> codes, std::uint32_t b
   return planes;
 }
 
-void DecodePlanes(Planes planes, std::size_t words, std::uint8_t* out) {
-  HWY_DYNAMIC_DISPATCH(Decode8)(planes, words, out);
-}
-
-void DecodePlanes(Planes planes, std::size_t words, std::uint16_t* out) {
-  HWY_DYNAMIC_DISPATCH(Decode16)(planes, words, out);
-}
-
 void DecodePlanes(Planes planes, std::size_t words, std::uint32_t* out) {
-  HWY_DYNAMIC_DISPATCH(Decode32)(planes, words, out);
+  HWY_DYNAMIC_DISPATCH(DecodePlanes)(planes, words, out);
+}
+
+void SelectCodes(Planes planes, const Word* chosen, std::size_t words, std::uint32_t* out) {
+  HWY_DYNAMIC_DISPATCH(SelectCodes)(planes, chosen, words, out);
 }
 
 void PickCodes(Planes planes, std::span<const std::uint16_t> positions, std::uint32_t* out) {

@@ -34,10 +34,11 @@ constexpr std::size_t PlaneStride(std::size_t codes) {
 // Returns `bits` planes of PlaneStride(codes.size()) words.
 std::vector<Word> ToPlanes(std::span<const std::uint32_t> codes, std::uint32_t bits);
 
-// Writes 64 codes for each word. Requires: they fit the type.
-void DecodePlanes(Planes planes, std::size_t words, std::uint8_t* out);
-void DecodePlanes(Planes planes, std::size_t words, std::uint16_t* out);
+// Writes 64 codes for each word.
 void DecodePlanes(Planes planes, std::size_t words, std::uint32_t* out);
+
+// Writes the codes where `chosen` is set, and up to kWriteAhead more.
+void SelectCodes(Planes planes, const Word* chosen, std::size_t words, std::uint32_t* out);
 
 // Writes the codes at a few positions.
 void PickCodes(Planes planes, std::span<const std::uint16_t> positions, std::uint32_t* out);

@@ -60,7 +60,8 @@ Result<Column> AggregateEntities(const scan::PassPlan& plan, const scan::Entitie
   const auto take = [&](Selection& selection) -> Result<bool> {
     auto* owners = scan::Take<std::uint32_t>(selection.size());
     selection.ReadEntities(owners);
-    const scan::Groups groups{.ids = owners, .rows = selection.size(), .count = entities.size()};
+    const scan::Groups groups{
+        .ids = owners, .rows = selection.size(), .count = entities.size(), .follow_segments = true};
     SC_TRY(aggregator.Add(selection, {&groups, 1}));
     return true;
   };
@@ -171,8 +172,9 @@ class Scanner::Impl {
     const std::size_t words = selection.block().words;
     const std::size_t wanted = std::min(selection.size(), cuboid_.row_limit() - listed_.rows);
     scan::Word* first = scan::Take<scan::Word>(words);
-    std::fill_n(first, words + 2, 0);
-    for (std::size_t row = 0; row < wanted; ++row) fragment::SetBit(first, selection.rows()[row]);
+    std::fill_n(first, words, 0);
+    for (const std::size_t row : scan::ListBits(selection.mask(), 64 * words).first(wanted))
+      fragment::SetBit(first, row);
     Selection listed(selection.block(), first);
     for (int key = 0; key < cuboid_.keys_size(); ++key) {
       const Column more = SC_TRY(scan::EvaluateRows(cuboid_.keys(key), listed));

@@ -21,7 +21,7 @@ Result<std::shared_ptr<const Slice>> Slice::Open(
     part.segment_starts = segments->starts;
     constexpr std::uint32_t kUnknown = ~0U;
     std::vector<std::uint32_t> known(segments->ids.count, kUnknown);
-    part.segment_entities.resize(segments->entities.count);
+    part.segment_entities.resize(64 * fragment::WordsFor(segments->entities.count));
     for (std::size_t segment = 0; segment < segments->entities.count; ++segment) {
       const auto position = static_cast<std::size_t>(segments->entities[segment]);
       if (known[position] == kUnknown) {

@@ -17,8 +17,8 @@ class Slice {
  public:
   struct Part {
     std::shared_ptr<const fragment::Run> run;
-    fragment::RankedBits segment_starts;  // Has no words in a table with no entity.
-    std::vector<std::uint32_t> segment_entities;
+    fragment::RankedBits segment_starts;          // Has no words in a table with no entity.
+    std::vector<std::uint32_t> segment_entities;  // Padded to a multiple of 64.
   };
 
   static Result<std::shared_ptr<const Slice>> Open(

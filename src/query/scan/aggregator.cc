@@ -42,6 +42,19 @@ void KeepBest(const Groups& groups, std::span<const std::int64_t> values, std::i
   }
 }
 
+void AddEntities(Selection& selection, const Groups& groups, DistinctCounts& distinct) {
+  const Selection::Segments& segments = selection.segments();
+  const std::size_t entities = selection.block().source.entities.size();
+  const ScratchFrame frame;
+  if (groups.follow_segments) {
+    distinct.Add(groups.Where(segments.heads, segments.count), segments.entities, entities);
+    return;
+  }
+  auto* owners = Take<std::uint32_t>(selection.size());
+  selection.ReadEntities(owners);
+  distinct.Add(groups, owners, entities);
+}
+
 // The arguments of the rows that have them all.
 Result<std::array<Values, 2>> ReadArguments(const AggregatePlan::Input& input,
                                             Selection& selection) {
@@ -128,15 +141,10 @@ Status Aggregator::Add(Selection& selection, std::span<const Groups> sets) {
 
 Status Aggregator::AddSubset(const AggregatePlan::Subset& subset, Selection& selection,
                              std::span<const Groups> sets, SubsetCells& cells) {
-  std::uint32_t* entities = nullptr;
   for (const AggregatePlan::Wanted& use : subset.inputs[0].uses) {
-    if (use.Has(Aggregate::COUNT)) cells[0][use.set].rows.AddOnes(sets[use.set]);
-    if (!use.Has(Aggregate::COUNT_ENTITIES)) continue;
-    if (entities == nullptr) {
-      entities = Take<std::uint32_t>(selection.size());
-      selection.ReadEntities(entities);
-    }
-    cells[0][use.set].distinct.Add(sets[use.set], entities);
+    Cells& cell = cells[0][use.set];
+    if (use.Has(Aggregate::COUNT)) cell.rows.AddOnes(sets[use.set]);
+    if (use.Has(Aggregate::COUNT_ENTITIES)) AddEntities(selection, sets[use.set], cell.distinct);
   }
   for (std::size_t input = 1; input < subset.inputs.size(); ++input) {
     SC_TRY(AddInput(subset.inputs[input], selection, sets, cells[input]));
@@ -161,7 +169,9 @@ Status Aggregator::AddInput(const AggregatePlan::Input& input, Selection& select
     if (values.empty()) continue;
 
     if (use.Has(Aggregate::SUM) && is_double) cell.doubles.AddEncoded(groups, values.data());
-    if (use.Has(Aggregate::SUM) && !is_double) cell.integers.Add(groups, values.data());
+    if (use.Has(Aggregate::SUM) && !is_double) {
+      cell.integers.Add(groups, values.data(), first.bounds);
+    }
     if (use.Has(Aggregate::SUM_OF_PRODUCTS)) {
       cell.products.AddProducts(groups, values.data(), second.values.data(), is_double);
     }
@@ -175,7 +185,7 @@ Status Aggregator::AddInput(const AggregatePlan::Input& input, Selection& select
         const bool is_minus_zero = is_double && values[row] == EncodeDouble(-0.0);
         items[row] = cell.distinct_values.Number(is_minus_zero ? 0 : values[row]);
       }
-      cell.distinct.Add(groups, items);
+      cell.distinct.Add(groups, items, std::nullopt);
     }
   }
   return {};

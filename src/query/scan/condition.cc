@@ -188,9 +188,9 @@ void Filter::ApplyEntities(const Block& block, Word* mask) const {
   if (const Slice::Part* part = block.source.part) {
     const Window window = Window::Of(part->segment_starts, block);
     if (64 * window.words < 2 * selection.size()) {
-      const auto owners = std::span(part->segment_entities).subspan(64 * window.first_word);
-      const Word* segments = BitsWhere(std::min(64 * window.words, owners.size()),
-                                       [=](std::size_t i) { return passes[owners[i]]; });
+      const std::uint32_t* owners = part->segment_entities.data() + 64 * window.first_word;
+      const Word* segments =
+          BitsWhere(64 * window.words, [=](std::size_t i) { return passes[owners[i]]; });
       Word* rows = Take<Word>(block.words);
       SpreadSegments(segments, window, part->segment_starts.words + block.first_word, block.words,
                      rows);

@@ -11,11 +11,14 @@
 namespace shellcube::query::scan {
 
 Groups Groups::Where(const Word* bits, std::size_t kept, bool invert) const {
-  if (bits == nullptr || ids == nullptr || kept == rows || kept == 0) {
-    return {.ids = ids, .rows = kept, .count = count};
+  Groups some = *this;
+  some.rows = kept;
+  if (bits != nullptr && ids != nullptr && kept != rows && kept != 0) {
+    auto* out = Take<std::uint32_t>(kept);
+    fragment::Keep(ids, rows, bits, invert, out);
+    some.ids = out;
   }
-  auto* out = Take<std::uint32_t>(kept);
-  return {.ids = out, .rows = fragment::Keep(ids, rows, bits, invert, out), .count = count};
+  return some;
 }
 
 KeyReader::KeyReader(const pb::Expr& expr) : expr_(expr), is_of_entity_(IsOfEntity(expr)) {
@@ -34,9 +37,9 @@ void KeyReader::Bind(Source& source) {
 }
 
 std::uint32_t KeyReader::Learn(std::uint32_t index) {
-  if (is_of_entity_) return known_[index] = numbering_.Number(entity_values_[index]);
+  if (is_of_entity_) return numbering_.Number(entity_values_[index]);
   const Value label = level_->LabelOf(index);
-  if (leaf_ == &expr_) return known_[index] = numbering_.Number(label);
+  if (leaf_ == &expr_) return numbering_.Number(label);
   const std::uint32_t label_number = labels_.Number(label);
   if (label_number == of_label_.size()) {
     Column one;
@@ -44,23 +47,18 @@ std::uint32_t KeyReader::Learn(std::uint32_t index) {
     const auto mapped = Evaluate(expr_, 1, [&](const pb::Expr&) -> const Column& { return one; });
     of_label_.push_back(numbering_.Number(mapped.value()[0]));
   }
-  return known_[index] = of_label_[label_number];
+  return of_label_[label_number];
 }
 
 Result<const std::uint32_t*> KeyReader::Read(Selection& selection) {
   auto* numbers = Take<std::uint32_t>(selection.size());
-  const auto number = [this, known = known_.data()](std::uint32_t index) {
-    const std::uint32_t found = known[index];
-    if (found == kUnnumbered) [[unlikely]] {
-      return Learn(index);
-    }
-    return found;
+  const auto translate = [this](std::span<std::uint32_t> indexes) {
+    Translate(known_, indexes, [this](std::uint32_t index) { return Learn(index); });
   };
   if (level_ != nullptr) {
-    selection.MapCodes(*level_, numbers, number);
+    selection.ReadCodes(*level_, numbers, translate);
   } else if (is_of_entity_) {
-    selection.ReadEntities(numbers);
-    std::transform(numbers, numbers + selection.size(), numbers, number);
+    selection.ReadEntities(numbers, translate);
   } else {
     numbering_.NumberAll(SC_TRY(EvaluateRows(expr_, selection)), numbers);
   }
@@ -94,8 +92,10 @@ Result<std::span<const Groups>> Grouper::Read(Selection& selection) {
   }
   for (Prefix& prefix : prefixes_) {
     prefix.ids = key_numbers_[prefix.key];
+    prefix.follows_segments = keys_[prefix.key].follows_segments();
     if (prefix.shorter == kNoPrefix) continue;
     const Prefix& shorter = prefixes_[prefix.shorter];
+    prefix.follows_segments = prefix.follows_segments && shorter.follows_segments;
     auto* ids = Take<std::uint32_t>(selection.size());
     prefix.pairs.NumberAll(
         {.numbers = shorter.ids, .distinct = CountOf(shorter)},
@@ -107,7 +107,8 @@ Result<std::span<const Groups>> Grouper::Read(Selection& selection) {
     const std::size_t count = GroupCount(set);
     groups_[set] = {.ids = count == 1 ? nullptr : prefixes_[sets_[set]].ids,
                     .rows = selection.size(),
-                    .count = count};
+                    .count = count,
+                    .follow_segments = count == 1 || prefixes_[sets_[set]].follows_segments};
   }
   return groups_;
 }

@@ -15,7 +15,8 @@ namespace shellcube::query::scan {
 struct Groups {
   const std::uint32_t* ids = nullptr;  // One for each row. Null means that all are in group 0.
   std::size_t rows = 0;
-  std::size_t count = 0;  // More than any id.
+  std::size_t count = 0;         // More than any id.
+  bool follow_segments = false;  // Whether all the rows of a segment are surely in one group.
 
   // The rows whose bit is set, or clear if `invert`. Null bits are all set.
   [[nodiscard]] Groups Where(const Word* bits, std::size_t kept, bool invert = false) const;
@@ -29,6 +30,10 @@ class KeyReader {
   void Bind(Source& source);
   Result<const std::uint32_t*> Read(Selection& selection);
 
+  [[nodiscard]] bool follows_segments() const {
+    return is_of_entity_ ||
+           (level_ != nullptr && level_->storage == pb::RunDimension::EVERY_SEGMENT);
+  }
   [[nodiscard]] const ValueNumbering& numbering() const { return numbering_; }
 
  private:
@@ -70,6 +75,7 @@ class Grouper {
     std::size_t key = 0;
     PairNumbering pairs;  // Unused for a single key.
     const std::uint32_t* ids = nullptr;
+    bool follows_segments = false;
   };
 
   [[nodiscard]] std::size_t CountOf(const Prefix& prefix) const;

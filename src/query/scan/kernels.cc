@@ -1,6 +1,7 @@
 #include "query/scan/kernels.h"
 
 #include <algorithm>
+#include <array>
 #include <cmath>
 #include <limits>
 
@@ -50,6 +51,64 @@ void FlagsToBits(const std::uint8_t* flags, std::size_t n, Word* bits) {
       word |= WordFromMask(d, hn::Ne(hn::LoadU(d, flags + first + lane), hn::Zero(d))) << lane;
     }
     bits[first / 64] = word;
+  }
+}
+
+std::size_t TakeFlags(std::uint8_t* flags, std::size_t n) {
+  const Lanes<std::uint8_t> d;
+  std::size_t count = 0;
+  for (std::size_t i = 0; i < n; i += hn::Lanes(d)) {
+    count += hn::CountTrue(d, hn::Ne(hn::LoadU(d, flags + i), hn::Zero(d)));
+    hn::StoreU(hn::Zero(d), d, flags + i);
+  }
+  return count;
+}
+
+template <std::size_t kPairs>
+HWY_INLINE std::size_t LookUpPairs(std::span<const std::uint32_t> table, std::uint32_t* indexes,
+                                   std::size_t n) {
+  constexpr Lanes<std::uint32_t> d;
+  constexpr std::size_t kLanes = hn::MaxLanes(d);
+  std::array<hn::Vec<Lanes<std::uint32_t>>, 2 * kPairs> parts;  // NOLINT(*-member-init)
+  for (std::size_t part = 0; part < parts.size(); ++part) {
+    const std::size_t first = std::min(part * kLanes, table.size());
+    parts[part] = hn::LoadN(d, table.data() + first, table.size() - first);
+  }
+  std::size_t done = 0;
+  for (; done + kLanes <= n; done += kLanes) {
+    const auto index = hn::LoadU(d, indexes + done);
+    const auto within = hn::IndicesFromVec(d, hn::And(index, hn::Set(d, 2 * kLanes - 1)));
+    auto found = hn::TwoTablesLookupLanes(d, parts[0], parts[1], within);
+    for (std::size_t pair = 1; pair < kPairs; ++pair) {
+      found =
+          hn::IfThenElse(hn::Lt(index, hn::Set(d, 2 * kLanes * pair)), found,
+                         hn::TwoTablesLookupLanes(d, parts[2 * pair], parts[2 * pair + 1], within));
+    }
+    if (!hn::AllFalse(d, hn::Eq(found, hn::Set(d, kUnnumbered)))) break;
+    hn::StoreU(found, d, indexes + done);
+  }
+  return done;
+}
+
+std::optional<std::size_t> LookUpInRegisters(std::span<const std::uint32_t> table,
+                                             std::uint32_t* indexes, std::size_t n) {
+  constexpr std::size_t kLanes = hn::MaxLanes(Lanes<std::uint32_t>());
+  const std::size_t pairs = (table.size() + 2 * kLanes - 1) / (2 * kLanes);
+  if (pairs <= 1) return LookUpPairs<1>(table, indexes, n);
+  if (pairs <= 2) return LookUpPairs<2>(table, indexes, n);
+  if (kLanes < 16) return {};
+  if (pairs <= 4) return LookUpPairs<4>(table, indexes, n);
+  if (pairs <= 8) return LookUpPairs<8>(table, indexes, n);
+  return {};
+}
+
+void JoinIndexes(const std::uint32_t* high, std::uint32_t stride, const std::uint32_t* low,
+                 std::size_t n, std::uint32_t* out) {
+  const Lanes<std::uint32_t> d;
+  const auto by = hn::Set(d, stride);
+  for (std::size_t i = 0; i < n; i += hn::Lanes(d)) {
+    const auto above = high == nullptr ? hn::Zero(d) : hn::LoadU(d, high + i);
+    hn::StoreU(hn::MulAdd(above, by, hn::LoadU(d, low + i)), d, out + i);
   }
 }
 
@@ -137,6 +196,9 @@ namespace shellcube::query::scan {
 namespace {
 HWY_EXPORT(MarkWithin);
 HWY_EXPORT(FlagsToBits);
+HWY_EXPORT(LookUpInRegisters);
+HWY_EXPORT(JoinIndexes);
+HWY_EXPORT(TakeFlags);
 HWY_EXPORT(BoundsOf);
 HWY_EXPORT(SumOf);
 HWY_EXPORT(DivideToDoubles);
@@ -151,6 +213,20 @@ void MarkWithin(const std::int64_t* values, std::size_t n, Bounds bounds, Word* 
 
 void FlagsToBits(const std::uint8_t* flags, std::size_t n, Word* bits) {
   HWY_DYNAMIC_DISPATCH(FlagsToBits)(flags, n, bits);
+}
+
+std::optional<std::size_t> LookUpInRegisters(std::span<const std::uint32_t> table,
+                                             std::uint32_t* indexes, std::size_t n) {
+  return HWY_DYNAMIC_DISPATCH(LookUpInRegisters)(table, indexes, n);
+}
+
+std::size_t TakeFlags(std::uint8_t* flags, std::size_t n) {
+  return HWY_DYNAMIC_DISPATCH(TakeFlags)(flags, n);
+}
+
+void JoinIndexes(const std::uint32_t* high, std::uint32_t stride, const std::uint32_t* low,
+                 std::size_t n, std::uint32_t* out) {
+  HWY_DYNAMIC_DISPATCH(JoinIndexes)(high, stride, low, n, out);
 }
 
 Bounds BoundsOf(const std::int64_t* values, std::size_t n) {

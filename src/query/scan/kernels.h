@@ -3,6 +3,8 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <optional>
+#include <span>
 
 #include "fragment/bits.h"
 
@@ -20,6 +22,20 @@ void MarkWithin(const std::int64_t* values, std::size_t n, Bounds bounds, Word* 
 
 // Bit i becomes whether flags[i] isn't 0. Bits past `n` are arbitrary.
 void FlagsToBits(const std::uint8_t* flags, std::size_t n, Word* bits);
+
+// Counts the flags that aren't 0, and clears them. Requires: n is a multiple of 64.
+std::size_t TakeFlags(std::uint8_t* flags, std::size_t n);
+
+inline constexpr std::uint32_t kUnnumbered = ~0U;
+
+// Replaces indexes with their entries in a table that fits a few registers, and stops near the
+// first entry that is kUnnumbered. Returns how many it replaced, or nothing for a larger table.
+std::optional<std::size_t> LookUpInRegisters(std::span<const std::uint32_t> table,
+                                             std::uint32_t* indexes, std::size_t n);
+
+// out[i] = high[i] * stride + low[i]. A null `high` is zeros.
+void JoinIndexes(const std::uint32_t* high, std::uint32_t stride, const std::uint32_t* low,
+                 std::size_t n, std::uint32_t* out);
 
 // Requires: n > 0.
 Bounds BoundsOf(const std::int64_t* values, std::size_t n);

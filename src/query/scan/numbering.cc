@@ -40,7 +40,7 @@ void ValueNumbering::NumberAll(const Column& values, std::uint32_t* out) {
 
 void PairNumbering::Fit(std::size_t lefts, std::size_t rights) {
   if (hashes_) return;
-  const std::size_t stride = rights <= stride_ ? stride_ : rights + rights / 4;
+  const std::size_t stride = rights <= stride_ ? stride_ : rights + rights / 16;
   if (lefts * stride > kMostCells) {
     hashes_ = true;
     cells_ = {};
@@ -76,16 +76,9 @@ void PairNumbering::NumberAll(Side left, Side right, std::size_t n, std::uint32_
     }
     return;
   }
-  std::uint32_t* cells = cells_.data();
-  const auto stride = static_cast<std::uint32_t>(stride_);
-#pragma GCC unroll 4
-  for (std::size_t i = 0; i < n; ++i) {
-    std::uint32_t& cell = cells[left.numbers[i] * stride + right.numbers[i]];
-    if (cell == kUnnumbered) [[unlikely]] {
-      cell = Add(left.numbers[i], right.numbers[i]);
-    }
-    out[i] = cell;
-  }
+  JoinIndexes(left.numbers, stride_, right.numbers, n, out);
+  Translate(cells_, {out, n},
+            [this](std::uint32_t cell) { return Add(cell / stride_, cell % stride_); });
 }
 
 }  // namespace shellcube::query::scan

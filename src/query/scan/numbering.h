@@ -4,15 +4,36 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <algorithm>
 #include <cstdint>
 #include <span>
 #include <vector>
 
 #include "base/column.h"
+#include "query/scan/kernels.h"
 
 namespace shellcube::query::scan {
 
-inline constexpr std::uint32_t kUnnumbered = ~0U;
+// Replaces each index with its entry in `known`, having `learn` give the entries that are missing.
+template <class Learn>
+void Translate(std::span<std::uint32_t> known, std::span<std::uint32_t> indexes, Learn learn) {
+  std::uint32_t* table = known.data();
+  std::uint32_t* at = indexes.data();
+  const std::size_t n = indexes.size();
+  for (std::size_t done = 0; done < n;) {
+    const auto quickly = LookUpInRegisters(known, at + done, n - done);
+    done += quickly.value_or(0);
+    const std::size_t end = quickly ? std::min(n, done + 64) : n;
+#pragma GCC unroll 4
+    for (; done < end; ++done) {
+      std::uint32_t& entry = table[at[done]];
+      if (entry == kUnnumbered) [[unlikely]] {
+        entry = learn(at[done]);
+      }
+      at[done] = entry;
+    }
+  }
+}
 
 class ValueNumbering {
  public:

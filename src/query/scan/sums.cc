@@ -17,8 +17,7 @@ std::uint64_t Magnitude(std::int64_t value) {
   return value < 0 ? -static_cast<std::uint64_t>(value) : value;
 }
 
-std::uint64_t GreatestMagnitude(const std::int64_t* values, std::size_t n) {
-  const Bounds bounds = BoundsOf(values, n);
+std::uint64_t GreatestMagnitude(Bounds bounds) {
   return std::max(Magnitude(bounds.low), Magnitude(bounds.high));
 }
 
@@ -68,8 +67,10 @@ void IntegerSums::Scatter(const Groups& groups, ValueAt value_at) {
   for (; row < rows; ++row) cells[kLanes * ids[row]] += value_at(row);
 }
 
-void IntegerSums::Add(const Groups& groups, const std::int64_t* values, std::uint64_t bound) {
+void IntegerSums::Add(const Groups& groups, const std::int64_t* values,
+                      std::optional<Bounds> bounds) {
   if (groups.rows == 0) return;
+  const std::uint64_t bound = GreatestMagnitude(bounds ? *bounds : BoundsOf(values, groups.rows));
   if (Int128{bound} * kBlockRows > kNarrowReach / 8) {
     Grow(wide_, groups.count);
     for (std::size_t row = 0; row < groups.rows; ++row) wide_[GroupOf(groups, row)] += values[row];
@@ -82,10 +83,6 @@ void IntegerSums::Add(const Groups& groups, const std::int64_t* values, std::uin
     Grow(narrow_, 1);
     narrow_[0] += SumOf(values, groups.rows);
   }
-}
-
-void IntegerSums::Add(const Groups& groups, const std::int64_t* values) {
-  if (groups.rows != 0) Add(groups, values, GreatestMagnitude(values, groups.rows));
 }
 
 void IntegerSums::AddOnes(const Groups& groups) {
@@ -124,7 +121,8 @@ void DoubleSums::Add(const Groups& groups, double* values, double greatest_magni
   int exponent = kBelowAll + (std::ilogb(greatest_magnitude) - kBelowAll) / kLimbBits * kLimbBits;
   for (bool is_left = true; is_left; exponent -= kLimbBits) {
     is_left = TakeLimbs(values, groups.rows, exponent, limbs);
-    limbs_[exponent].Add(groups, limbs, std::uint64_t{1} << kLimbBits);
+    limbs_[exponent].Add(groups, limbs,
+                         Bounds{.low = -(1LL << kLimbBits), .high = 1LL << kLimbBits});
   }
 }
 
@@ -140,13 +138,13 @@ void DoubleSums::AddProducts(const Groups& groups, const std::int64_t* a, const 
   if (rows == 0) return;
   const ScratchFrame frame;
   if (!are_doubles) {
-    if (GreatestMagnitude(a, rows) >> 31 != 0 || GreatestMagnitude(b, rows) >> 31 != 0) {
+    if ((GreatestMagnitude(BoundsOf(a, rows)) | GreatestMagnitude(BoundsOf(b, rows))) >> 31 != 0) {
       ForEachRow(groups, [&](ExactSum& sum, std::size_t row) { sum.AddProduct(a[row], b[row]); });
       return;
     }
     auto* products = Take<std::int64_t>(rows);
     for (std::size_t row = 0; row < rows; ++row) products[row] = a[row] * b[row];
-    limbs_[0].Add(groups, products);
+    limbs_[0].Add(groups, products, std::nullopt);
     return;
   }
   auto* rounded = Take<double>(rows);

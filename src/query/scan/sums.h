@@ -14,9 +14,8 @@ namespace shellcube::query::scan {
 // Adds in 64 bits while a bound shows that nothing can overflow, then carries into 128.
 class IntegerSums {
  public:
-  // Requires: no value's magnitude is above `bound`.
-  void Add(const Groups& groups, const std::int64_t* values, std::uint64_t bound);
-  void Add(const Groups& groups, const std::int64_t* values);
+  // Bounds that are known save a pass over the values.
+  void Add(const Groups& groups, const std::int64_t* values, std::optional<Bounds> bounds);
   void AddOnes(const Groups& groups);
 
   [[nodiscard]] Int128 Of(std::size_t group) const;

@@ -21,7 +21,7 @@ bool ReadsFacts(const pb::Expr& expr) {
 
 Column ReadLevel(RunColumn& column, const fragment::LevelView& level, Selection& selection) {
   auto* codes = Take<std::uint32_t>(selection.size());
-  selection.MapCodes(level, codes, std::identity());
+  selection.ReadCodes(level, codes);
   const std::size_t possible = std::size_t{1} << level.planes.bits;
   // The table pays only once it serves more rows than it has entries.
   if (column.labels_by_code.size() == 0 && possible <= 4 * selection.size()) {
@@ -48,7 +48,7 @@ Column ReadMeasure(const fragment::MeasureView& measure, Selection& selection) {
   }
   column.values.resize(selection.size());
   column.nulls.assign(selection.size(), 1);
-  const PositionList rows = ListBits(read.present, selection.size());
+  const auto rows = ListBits(read.present, selection.size());
   std::int64_t* values = column.values.data();
   std::uint8_t* nulls = column.nulls.data();
   for (std::size_t i = 0; i < rows.size(); ++i) {
@@ -105,7 +105,7 @@ Values WithoutNulls(std::span<const Column> columns, std::size_t which) {
     std::copy_n(all, rows, values);
     return {.values = {values, count}};
   }
-  const PositionList kept = ListBits(present, rows);
+  const auto kept = ListBits(present, rows);
   for (std::size_t i = 0; i < count; ++i) values[i] = all[kept[i]];
   return {.values = {values, count}, .present = present};
 }
