@@ -14,12 +14,19 @@ add_compile_options(-Wno-maybe-uninitialized)
 # A node loads only the libraries that it uses, which keeps an idle one small.
 add_link_options(LINKER:--as-needed)
 
+set(SHELLCUBE_SANITIZER "" CACHE STRING "address,undefined or thread")
+if(SHELLCUBE_SANITIZER)
+  add_compile_options(-fsanitize=${SHELLCUBE_SANITIZER} -fno-sanitize-recover=undefined
+                      -fno-omit-frame-pointer)
+  add_link_options(-fsanitize=${SHELLCUBE_SANITIZER})
+endif()
+
 include(cmake/dependencies.cmake)
 include(cmake/targets.cmake)
 enable_testing()
 
 # Each folder may use only those before it.
-foreach(folder proto base schema fragment query cube store net cluster load
+foreach(folder allocator proto base schema fragment query cube store net cluster load
                node controller gateway postgres cli)
   add_subdirectory(src/${folder})
 endforeach()

@@ -37,7 +37,7 @@ lint: build ## Runs the formatters' checks and the linters
 format: environment ## Formats the source
 	@scripts/lint.sh --fix
 
-sanitize: environment ## Runs tests under SANITIZER: address,undefined or thread
+sanitize: build ## Runs tests under SANITIZER: address,undefined or thread
 	@scripts/sanitize.sh "$(SANITIZER)" $(ARGS)
 
 install: build ## Installs into PREFIX, by default ~/.local

@@ -242,7 +242,8 @@ Json HealthJson(const Result<pb::Health>& account) {
       {"purged", health.purged()},
       {"leader", health.leader() ? Json(health.controller()) : Json()},
       {"changes", std::vector<std::string>(health.changes().begin(), health.changes().end())}};
-  if (!account) std::ranges::fill(json, nullptr);
+  if (account) return json;
+  for (Json& figure : json) figure = nullptr;
   return json;
 }
 
@@ -325,12 +326,18 @@ std::string StatusJson(const Findings& findings) {
       const MemberFinding& found = findings.members.at(member.name);
       Json entry = MemberJson(member.name, found.pid, StateOf(found.health), member.Address());
       entry["path"] = member.folder;
+      entry["metrics"] = member.At(member.metrics_port);
       if (role == Role::kGateway) entry["url"] = Url(findings, member, true);
       json[key].push_back(std::move(entry));
     }
   }
   json["nodes"] = Json::array();
-  for (const NodeView& node : Nodes(findings)) json["nodes"].push_back(NodeJson(node));
+  for (const NodeView& node : Nodes(findings)) {
+    Json entry = NodeJson(node);
+    const auto member = findings.config.Find(node.name);
+    entry["metrics"] = member ? Json(member->At(member->metrics_port)) : Json();
+    json["nodes"].push_back(std::move(entry));
+  }
   return json.dump(2, ' ', false, Json::error_handler_t::replace) + "\n";
 }
 

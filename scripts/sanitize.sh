@@ -1,0 +1,34 @@
+#!/bin/sh
+# Usage: sanitize.sh SANITIZER [PYTEST_ARGUMENT...]
+# Runs the unit tests, and by default the cluster's life cycle, in a build of their own.
+set -eu
+
+sanitizer=$1
+shift
+[ $# -gt 0 ] || set -- tests/cluster/test_lifecycle.py
+folder="build-${sanitizer%%,*}"
+scripts/build.sh "$folder" all -DSHELLCUBE_SANITIZER="$sanitizer" -DCMAKE_CXX_FLAGS_RELEASE=-O1
+
+# PostgreSQL can't load an instrumented extension, so it gets the ordinary one.
+ordinary=$(dirname "$SHELLCUBE_BIN")
+ln -sfn "$ordinary/lib" "$folder/lib"
+ln -sfn "$ordinary/share" "$folder/share"
+
+# A member's report would be lost in its log, so all of them go to one place.
+reports="$PWD/$folder/reports"
+rm -rf "$reports"
+mkdir "$reports"
+export ASAN_OPTIONS="log_path='$reports/address'"
+export UBSAN_OPTIONS="log_path='$reports/undefined':print_stacktrace=1"
+export TSAN_OPTIONS="log_path='$reports/thread':suppressions='$PWD/tests/thread-sanitizer.supp'"
+export SHELLCUBE_BIN="$PWD/$folder/bin"
+
+status=0
+ctest --test-dir "$folder" --output-on-failure --parallel "$(nproc)" --timeout 900 || status=1
+pytest --numprocesses auto "$@" || status=1
+for report in "$reports"/*; do
+  [ -f "$report" ] || continue
+  head -n 100 "$report"
+  status=1
+done
+exit $status
