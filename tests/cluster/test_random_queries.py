@@ -56,7 +56,7 @@ class Biobank:
             f"COPY (SELECT DISTINCT participant_id FROM visits WHERE {chosen}) TO '{listing}' "
             f"(FORMAT csv, HEADER false); DELETE FROM visits WHERE {chosen}"
         )
-        self.cluster.run("withdraw", "--table", "visits", listing)
+        self.cluster.run("withdraw", "--table", "visits", "--file", listing)
 
     def retraction(self):
         self.cluster.run("retract", "--table", "visits", "--batch", "night-3")

@@ -12,18 +12,12 @@ from bench import plot, report
 from bench.dataset import Dataset
 from bench.peers import CORES, ClickHouse, DuckDb
 from bench.reference import check
-from bench.sections import (
-    Results,
-    Settings,
-    measure_nightly,
-    measure_peer,
-    measure_shellcube,
-)
+from bench.sections import Results, Settings, measure_nightly, measure_peer, measure_shellcube
 from bench.system import Observed
 
 ENGINES = ["shellcube", "duckdb", "clickhouse"]
 USUAL_SECTIONS = ["mixed", "alone", "one_client"]
-SECTIONS = [*USUAL_SECTIONS, "sweep", "cache", "avx2", "nightly"]
+SECTIONS = [*USUAL_SECTIONS, "sweep", "cache", "cold", "avx2", "nightly"]
 
 
 def _some_of(choices: Sequence[str]) -> Callable[[str], list[str]]:
@@ -38,35 +32,18 @@ def _some_of(choices: Sequence[str]) -> Callable[[str], list[str]]:
 
 def _parser() -> argparse.ArgumentParser:
     parser = argparse.ArgumentParser(
-        prog="bench",
-        description=__doc__,
-        formatter_class=argparse.ArgumentDefaultsHelpFormatter,
+        prog="bench", description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter
     )
     add = parser.add_argument
     add("--bin", type=Path, default=Path("build/bin"), help="the folder of the programs")
-    add(
-        "--work",
-        type=Path,
-        default=Path("build/bench"),
-        help="for data, kept for later runs",
-    )
+    add("--work", type=Path, default=Path("build/bench"), help="for data, kept for later runs")
     add("--out", type=Path, help="for results.json and latency.svg, if not --work")
     add("--rows", type=int, default=10_000_000, help="rows in the table")
     add("--seed", type=int, default=1, help="for the rows and the workload")
     add("--clients", type=int, default=250, help="concurrent clients")
-    add(
-        "--duration",
-        type=float,
-        default=10,
-        help="seconds of mixed workload; the rest scale",
-    )
+    add("--duration", type=float, default=10, help="seconds of mixed workload; the rest scale")
     add("--engines", type=_some_of(ENGINES), default=ENGINES, help="parted by commas")
-    add(
-        "--sections",
-        type=_some_of(SECTIONS),
-        default=USUAL_SECTIONS,
-        help=",".join(SECTIONS),
-    )
+    add("--sections", type=_some_of(SECTIONS), default=USUAL_SECTIONS, help=",".join(SECTIONS))
     add("--classes", default="all", help="the classes to run alone and with one client")
     return parser
 
@@ -81,10 +58,7 @@ def _measure(settings: Settings, engines: list[str]) -> Results:
         if "nightly" in settings.sections:
             results["nightly"] = measure_nightly(settings)
     if "duckdb" in engines:
-        with (
-            TemporaryDirectory(dir=data.folder) as scratch,
-            closing(DuckDb(Path(scratch))) as duck,
-        ):
+        with TemporaryDirectory(dir=data.folder) as scratch, closing(DuckDb(Path(scratch))) as duck:
             measured["duckdb"] = measure_peer(settings, duck)
             results["answers"] = check(observed, data.workload, data.history(), duck)
     else:

@@ -2,6 +2,7 @@
 
 import hashlib
 import json
+import os
 import random
 import subprocess
 import tempfile
@@ -20,14 +21,7 @@ class Dataset:
     seed: int
 
     def _run(self, program: str, *arguments: object) -> str:
-        command = [
-            self.programs / program,
-            "--rows",
-            self.rows,
-            "--seed",
-            self.seed,
-            *arguments,
-        ]
+        command = [self.programs / program, "--rows", self.rows, "--seed", self.seed, *arguments]
         return subprocess.check_output([str(word) for word in command], text=True)
 
     @cached_property
@@ -86,6 +80,14 @@ class Dataset:
             ):
                 sessions.append({"query_class": name, "weight": 1, "statements": [statement]})
         return self.workload | {"sessions": sessions}
+
+
+def evict(folder: Path) -> None:
+    """Drops the folder's files from the page cache. No process may have them mapped."""
+    for path in filter(Path.is_file, folder.rglob("*")):
+        with path.open("rb") as file:
+            os.fdatasync(file)
+            os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
 
 
 def declared_columns(schema: Path) -> dict[str, str]:

@@ -26,17 +26,8 @@ def _client(sessions: list[dict[str, Any]], seed: int) -> Iterator[tuple[str, in
 
 def _describe(latencies_s: list[float], answered: float, duration_s: float) -> dict[str, float]:
     latencies_s.sort()
-    figures = {
-        "count": len(latencies_s),
-        "failed": 0,
-        "per_second": answered / duration_s,
-    }
-    for name, quantile in (
-        ("p50_ms", 0.5),
-        ("p99_ms", 0.99),
-        ("p999_ms", 0.999),
-        ("max_ms", 1),
-    ):
+    figures = {"count": len(latencies_s), "failed": 0, "per_second": answered / duration_s}
+    for name, quantile in (("p50_ms", 0.5), ("p99_ms", 0.99), ("p999_ms", 0.999), ("max_ms", 1)):
         if latencies_s:
             figures[name] = 1000 * latencies_s[math.ceil(quantile * len(latencies_s)) - 1]
     return figures

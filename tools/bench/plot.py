@@ -27,9 +27,7 @@ def latency_against_load(sweeps: dict[str, list[dict[str, float]]]) -> str:
     points = [point for sweep in sweeps.values() for point in sweep]
     x = _Axis((point["per_second"] for point in points), MARGIN, WIDTH - MARGIN)
     y = _Axis(
-        (point[key] for point in points for key in ("p50_ms", "p99_ms")),
-        HEIGHT - MARGIN,
-        MARGIN,
+        (point[key] for point in points for key in ("p50_ms", "p99_ms")), HEIGHT - MARGIN, MARGIN
     )
     parts = [
         f'<svg xmlns="http://www.w3.org/2000/svg" viewBox="0 0 {WIDTH} {HEIGHT}" '

@@ -34,10 +34,7 @@ def _ask(
 
 
 def _expected(
-    workload: dict[str, Any],
-    files: Sequence[Path],
-    questions: set[str],
-    loaded: DuckDb | None,
+    workload: dict[str, Any], files: Sequence[Path], questions: set[str], loaded: DuckDb | None
 ) -> dict[str, list[Row]]:
     """DuckDB's answers, which are kept beside the files for later runs."""
     inputs = repr((files, workload["setup"])).encode()
@@ -74,8 +71,7 @@ def check(
     faults = [(number, fault) for (number, _), fault in wrong.items()][:SHOWN_FAULTS]
     for number, fault in faults + list(observed.errors)[:SHOWN_FAULTS]:
         print(
-            f"statement {number}: {statements[number]['sql']:.600}\n  {fault:.600}",
-            file=sys.stderr,
+            f"statement {number}: {statements[number]['sql']:.600}\n  {fault:.600}", file=sys.stderr
         )
     return {
         "checked": observed.times.total(),

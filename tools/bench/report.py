@@ -4,11 +4,7 @@ from collections.abc import Iterator
 from typing import Any
 
 PEERS = ("duckdb", "clickhouse")
-TITLES = {
-    "mixed": "Mixed workload",
-    "alone": "Each class alone",
-    "one_client": "One client",
-}
+TITLES = {"mixed": "Mixed workload", "alone": "Each class alone", "one_client": "One client"}
 
 Results = dict[str, Any]
 
@@ -86,6 +82,8 @@ def summary(results: Results) -> Iterator[str]:
     yield _line(results, "mixed p99 ms", 1, "10x", "mixed", "all", "p99_ms")
     yield _line(results, "load s", 1, "2x", "load_s")
     yield _line(results, "one copy MB", 1e-6, "1x", "bytes")
+    if any("cold" in engine for engine in results["engines"].values()):
+        yield _line(results, "cold start/s", 1, "1x", "cold", "all", "per_second")
     if "shellcube" not in results["engines"]:
         return
     ours = results["engines"]["shellcube"]

@@ -1,5 +1,6 @@
 """The measurements. Each engine has the machine to itself while it is measured."""
 
+import os
 import statistics
 import sys
 import time
@@ -9,7 +10,7 @@ from pathlib import Path
 from typing import Any
 
 from bench import peer_queue
-from bench.dataset import Dataset
+from bench.dataset import Dataset, evict
 from bench.peer_queue import Figures
 from bench.peers import Peer
 from bench.reference import check
@@ -52,6 +53,7 @@ def _one_client_workload(settings: Settings) -> dict[str, Any]:
 def measure_shellcube(settings: Settings, observed: Observed) -> Results:
     data = settings.data
     files = data.history()
+    os.sync()  # Otherwise the load's own syncs would wait for the generated files.
     with fresh_cluster(data.programs, data.schema, observed) as cluster:
         _announce("shellcube", "load")
         results: Results = {"load_s": cluster.load("history", files)}
@@ -68,11 +70,7 @@ def measure_shellcube(settings: Settings, observed: Observed) -> Results:
         def one_client() -> Figures:
             classes = ",".join(settings.classes)
             return cluster.drive(
-                _one_client_workload(settings),
-                "--once",
-                "--clients=1",
-                "--class",
-                classes,
+                _one_client_workload(settings), "--once", "--clients=1", "--class", classes
             )
 
         def sweep() -> list[dict[str, float]]:
@@ -81,6 +79,13 @@ def measure_shellcube(settings: Settings, observed: Observed) -> Results:
                 _drive(cluster, settings, 0.5, "--rate", peak * share)["all"]
                 for share in SWEEP_SHARES
             ]
+
+        def cold() -> Figures:
+            cluster.command("down")
+            evict(cluster.folder)
+            cluster.up()
+            timing = ["--warm-up=0", "--duration", settings.duration_s]
+            return cluster.drive(data.workload, "--clients", settings.clients, *timing)
 
         def avx2() -> Figures:
             cluster.command("down")
@@ -93,6 +98,7 @@ def measure_shellcube(settings: Settings, observed: Observed) -> Results:
             "one_client": one_client,
             "sweep": sweep,
             "cache": lambda: mixed("--cache"),
+            "cold": cold,
             "avx2": avx2,
         }
         for section, measure in steps.items():
@@ -132,16 +138,18 @@ def measure_peer(settings: Settings, peer: Peer) -> Results:
     data = settings.data
     files = data.history()
     _announce(peer.name, "load")
-    started = time.monotonic()
-    peer.load(data.schema, files)
-    results: Results = {"load_s": time.monotonic() - started, "version": peer.version()}
-    peer.settle()
-    results["bytes"] = peer.stored_bytes()
+    load_s, stored_bytes = peer.load(data.schema, files)
+    os.sync()  # Writing its files out would slow its queries.
+    results: Results = {"load_s": load_s, "bytes": stored_bytes, "version": peer.version()}
 
     # A peer answers fewer statements a second, so it gets longer for the same precision.
     def run(classes: list[str], share: float, clients: int = settings.clients) -> Figures:
         duration_s = settings.duration_s * share
         return peer_queue.run(peer, data.workload, classes, clients, duration_s / 3, duration_s)
+
+    def cold() -> Figures:
+        peer.restart_cold()
+        return peer_queue.run(peer, data.workload, mixed, settings.clients, 0, settings.duration_s)
 
     mixed = data.workload["mixed"]
     steps: dict[str, Callable[[], object]] = {
@@ -149,6 +157,7 @@ def measure_peer(settings: Settings, peer: Peer) -> Results:
         "alone": lambda: {name: run([name], 0.25)["all"] for name in settings.classes},
         "one_client": lambda: peer_queue.run_once(peer, _one_client_workload(settings)),
         "sweep": lambda: [run(mixed, 0.5, clients)["all"] for clients in (1, 4, 16, 64)],
+        "cold": cold,
     }
     for section, measure in steps.items():
         if section in settings.sections:

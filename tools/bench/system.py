@@ -48,13 +48,7 @@ class Shellcube:
         self.observed = observed
 
     def command(self, name: str, *arguments: object, **environment: str) -> str:
-        words = [
-            self.programs / "shellcube",
-            name,
-            "--cluster",
-            self.folder,
-            *arguments,
-        ]
+        words = [self.programs / "shellcube", name, "--cluster", self.folder, *arguments]
         return subprocess.check_output(
             [str(word) for word in words], text=True, env=os.environ | environment
         )
@@ -80,11 +74,7 @@ class Shellcube:
         with TemporaryDirectory() as scratch:
             out = Path(scratch)
             (out / "workload.json").write_text(json.dumps(workload))
-            words = [
-                self.programs / "shellcube-drive",
-                "--workload",
-                out / "workload.json",
-            ]
+            words = [self.programs / "shellcube-drive", "--workload", out / "workload.json"]
             subprocess.run(
                 [str(word) for word in (*words, "--out", out, *arguments)],
                 check=True,
