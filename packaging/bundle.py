@@ -16,6 +16,8 @@ ROOT = Path(__file__).resolve().parent.parent
 ENVIRONMENT = Path(sys.prefix).resolve()
 MANIFEST = "share/shellcube/manifest.json"
 
+C_LIBRARY = re.compile(r"lib(c|m|mvec|dl|rt|pthread|resolv|util)\.so|.*ld-linux")
+
 # PostgreSQL finds its other files from its own path, but has this one compiled in. It always runs
 # in its data folder, and the gateway puts a link to the bundle's time zones beside that.
 BUILT_TIME_ZONES = os.fsencode(ENVIRONMENT / "share/zoneinfo") + b"\0"
@@ -57,14 +59,18 @@ def libraries(programs: Iterable[Path]) -> Files:
     """What they load from the environment. Only the C library comes from the machine."""
     listing = output_of("ldd", *programs)
     found = {name: Path(path).resolve() for name, path in re.findall(r"(\S+) => (/.*) \(", listing)}
-    return {f"lib/{name}": path for name, path in found.items() if path.is_relative_to(ENVIRONMENT)}
+    wanted = {name: path for name, path in found.items() if not C_LIBRARY.match(name)}
+    if strays := [str(path) for path in wanted.values() if not path.is_relative_to(ENVIRONMENT)]:
+        sys.exit(f"error: {', '.join(strays)} came from outside .env. Unset LD_LIBRARY_PATH.")
+    return {f"lib/{name}": path for name, path in wanted.items()}
 
 
 def contents(build: Path) -> Files:
     files = postgres_files()
     files |= {f"bin/{path.name}": path for path in build.glob("bin/shellcube*")}
-    files |= {"bin/etcd": ENVIRONMENT / "bin/etcd", "lib/shellcube.so": build / "lib/shellcube.so"}
+    files["lib/shellcube.so"] = build / "lib/shellcube.so"
     files |= libraries(path for path in files.values() if is_program(path))
+    files["bin/etcd"] = ENVIRONMENT / "bin/etcd"  # Statically linked.
     files |= tree(build / "share/extension", "share/extension")
     files |= tree(ROOT / "docs", "share/shellcube/docs")
     for folder in ("systemd", "prometheus"):
