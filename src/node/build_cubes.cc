@@ -35,11 +35,12 @@ Result<pb::Shard> BuildFragment(BuildJob& job, const pb::BuildTask& task) {
   }
   for (const pb::File& file : task.inputs()) bytes += file.bytes();
 
-  const std::uint64_t step_bytes = job.memory().budget_bytes() / kMergeGrowth;
-  const auto room = job.memory().Enter(std::min(bytes, step_bytes) * kMergeGrowth);
+  const std::uint64_t step_bytes = job.gate().budget_bytes() / kMergeGrowth;
+  BuildGate::Pass pass = job.gate().Enter(std::min(bytes, step_bytes) * kMergeGrowth);
   for (const pb::File& file : task.inputs()) pieces.push_back(SC_TRY(job.Fetch(file)));
   if (pieces.empty()) return shard;
   cube::Piece delta = SC_TRY(MergeAll(job, std::move(pieces), step_bytes));
+  pass.reset();
   *shard.add_files() = SC_TRY(job.Store(task.targets(0), std::move(delta.bytes), delta.cells));
   return shard;
 }

@@ -9,7 +9,7 @@
 #include <vector>
 
 #include "cluster/files.h"
-#include "node/memory_gate.h"
+#include "node/build_gate.h"
 #include "node/staging.h"
 #include "proto/build.pb.h"
 #include "store/store.h"
@@ -20,7 +20,7 @@ struct BuildResources {
   net::Network& network;
   store::Store& store;
   Staging& staging;
-  MemoryGate& memory;
+  BuildGate& gate;
   std::size_t threads = 1;
 };
 
@@ -32,7 +32,7 @@ class BuildJob {
            const std::atomic<bool>& cancelled);
 
   [[nodiscard]] const pb::BuildRequest& request() const { return request_; }
-  [[nodiscard]] MemoryGate& memory() const { return resources_.memory; }
+  [[nodiscard]] BuildGate& gate() const { return resources_.gate; }
   [[nodiscard]] std::size_t threads() const { return resources_.threads; }
   cluster::Peers& peers() { return files_.peers(); }
 

@@ -25,6 +25,12 @@ struct Unit {
   std::uint64_t dropped_rows = 0;
 };
 
+struct NewRun {
+  int target = 0;
+  std::string bytes;
+  std::uint64_t rows = 0;
+};
+
 // Facts exist twice while they are concatenated, and building takes less than that again.
 std::uint64_t PeakBytesPerRow(const pb::TableSchema& schema) {
   return 2 * ((sizeof(std::uint32_t) * schema.dimensions_size()) +
@@ -96,7 +102,18 @@ class SliceBuilder {
   }
 
   Status Build(Unit& unit) {
-    const auto room = job_.memory().Enter(unit.rows * PeakBytesPerRow(schema_));
+    BuildGate::Pass pass = job_.gate().Enter(unit.rows * PeakBytesPerRow(schema_));
+    std::vector<NewRun> runs = SC_TRY(MakeRuns(unit));
+    pass.reset();
+    for (NewRun& run : runs) {
+      const pb::BuildTarget& target = request_.tasks(unit.task).targets(run.target);
+      unit.outputs.emplace_back(run.target,
+                                SC_TRY(job_.Store(target, std::move(run.bytes), run.rows)));
+    }
+    return {};
+  }
+
+  Result<std::vector<NewRun>> MakeRuns(Unit& unit) {
     SC_TRY(job_.Continue());
     Facts facts = SC_TRY(Read(unit));
     DropRows(facts);
@@ -110,7 +127,9 @@ class SliceBuilder {
       unit.outputs.emplace_back(0, *unit.files.front());
       return {};
     }
-    return Write(unit, 0, std::move(facts));
+    std::vector<NewRun> runs;
+    runs.push_back(MakeRun(0, facts));
+    return runs;
   }
 
   Result<Facts> Read(Unit& unit) {
@@ -146,7 +165,7 @@ class SliceBuilder {
     if (kept.size() < facts.rows) facts = fragment::Take(facts, kept);
   }
 
-  Status Split(Unit& unit, const Facts& facts) {
+  [[nodiscard]] Result<std::vector<NewRun>> Split(const Unit& unit, const Facts& facts) const {
     std::vector<SliceId> slices;
     for (const pb::BuildTarget& target : request_.tasks(unit.task).targets()) {
       slices.push_back(SliceId{target.key().id()});
@@ -159,22 +178,19 @@ class SliceBuilder {
         by_slice[row % slices.size()].push_back(row);
       }
     }
+    std::vector<NewRun> runs;
     std::size_t placed = 0;
     for (int target = 0; const auto& rows : by_slice) {
-      if (!rows.empty()) SC_TRY(Write(unit, target, fragment::Take(facts, rows)));
+      if (!rows.empty()) runs.push_back(MakeRun(target, fragment::Take(facts, rows)));
       placed += rows.size();
       ++target;
     }
-    if (placed == facts.rows) return {};
+    if (placed == facts.rows) return runs;
     return Fail(code::kInvalid, std::format("a split takes {} of {} rows", placed, facts.rows));
   }
 
-  Status Write(Unit& unit, int target, Facts facts) {
-    std::string run = fragment::BuildRun(schema_, request_.plan().layout(), facts);
-    const std::size_t rows = std::exchange(facts, {}).rows;
-    const pb::BuildTarget& where = request_.tasks(unit.task).targets(target);
-    unit.outputs.emplace_back(target, SC_TRY(job_.Store(where, std::move(run), rows)));
-    return {};
+  [[nodiscard]] NewRun MakeRun(int target, const Facts& facts) const {
+    return {target, fragment::BuildRun(schema_, request_.plan().layout(), facts), facts.rows};
   }
 
   BuildJob& job_;

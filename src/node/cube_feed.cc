@@ -20,7 +20,7 @@ CubeFeed::CubeFeed(BuildJob& job)
 
 Status CubeFeed::Add(const fragment::Facts& facts) {
   std::vector<cube::Piece> pieces = cube::BuildPieces(plan_.layout(), facts);
-  const std::uint64_t limit = job_.memory().budget_bytes() / kHeldShare / held_.size();
+  const std::uint64_t limit = job_.gate().budget_bytes() / kHeldShare / held_.size();
   for (std::size_t target = 0; target < held_.size(); ++target) {
     cube::Piece& piece = pieces[plan_.cubes(static_cast<int>(target)).key().id()];
     std::unique_lock lock(mutex_);

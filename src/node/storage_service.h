@@ -6,8 +6,8 @@
 #include <string>
 
 #include "net/rpc.h"
+#include "node/build_gate.h"
 #include "node/build_job.h"
-#include "node/memory_gate.h"
 #include "node/staging.h"
 #include "node/workers.h"
 #include "store/store.h"
@@ -40,7 +40,7 @@ class StorageService {
   store::Store& store_;
   const StorageOptions options_;
   Staging staging_;
-  MemoryGate memory_;
+  BuildGate gate_;
   const BuildResources resources_;
 
   // Work on one pool may wait for a pool above it, here or on another node, but never for its own.

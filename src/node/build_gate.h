@@ -1,0 +1,55 @@
+// Keeps all a node's builds within its cores and one budget of memory.
+#pragma once
+
+#include <condition_variable>
+#include <cstdint>
+#include <memory>
+#include <mutex>
+
+namespace shellcube::node {
+
+// Admits work in order of arrival. Work larger than the budget runs alone. More work at once than
+// cores would finish no sooner, and every fresh page that it touches costs a fault.
+// Thread-safety: any thread, but none may hold two passes.
+class BuildGate {
+ public:
+  // Gives its room back when it is reset or destroyed.
+  using Pass = std::shared_ptr<void>;
+
+  BuildGate(std::size_t cores, std::uint64_t budget_bytes) : cores_(cores), budget_(budget_bytes) {}
+
+  [[nodiscard]] std::uint64_t budget_bytes() const { return budget_; }
+
+  [[nodiscard]] Pass Enter(std::uint64_t bytes) {
+    std::unique_lock lock(mutex_);
+    const std::uint64_t ticket = tickets_++;
+    changed_.wait(lock, [&] {
+      return ticket == admitted_ &&
+             (inside_ == 0 || (inside_ < cores_ && used_ + bytes <= budget_));
+    });
+    ++admitted_;
+    ++inside_;
+    used_ += bytes;
+    changed_.notify_all();
+    return {this, [bytes](BuildGate* gate) { gate->Leave(bytes); }};
+  }
+
+ private:
+  void Leave(std::uint64_t bytes) {
+    const std::scoped_lock lock(mutex_);
+    --inside_;
+    used_ -= bytes;
+    changed_.notify_all();
+  }
+
+  const std::size_t cores_;
+  const std::uint64_t budget_;
+  std::mutex mutex_;
+  std::condition_variable changed_;
+  std::size_t inside_ = 0;
+  std::uint64_t used_ = 0;
+  std::uint64_t tickets_ = 0;
+  std::uint64_t admitted_ = 0;
+};
+
+}  // namespace shellcube::node
