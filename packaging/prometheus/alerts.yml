@@ -1,0 +1,59 @@
+# Example alerts. Scrape each member's metrics address, from `shellcube status --json`, in a job
+# named shellcube.
+groups:
+  - name: shellcube
+    rules:
+      - alert: ShellcubeMemberDown
+        expr: up{job="shellcube"} == 0
+        for: 2m
+        annotations:
+          summary: "{{ $labels.instance }} does not answer. Start it, and read its log."
+      - alert: ShellcubeCatalogDown
+        expr: max(shellcube_catalog_up) == 0
+        for: 1m
+        annotations:
+          summary: Loads and repairs wait for the catalog. Start its members.
+      - alert: ShellcubeMissingReplicas
+        expr: max(shellcube_under_replicated) > 0
+        for: 15m
+        annotations:
+          summary: Some data has under three copies. See `shellcube status`.
+      - alert: ShellcubeSlowQueries
+        expr: >
+          histogram_quantile(0.99, sum by (le, path) (rate(shellcube_query_seconds_bucket[5m]))) > 3
+        for: 10m
+        annotations:
+          summary: "p99 is over 3 s on the {{ $labels.path }} path. See the slow-query log."
+      - alert: ShellcubeManyHedges
+        expr: >
+          sum(rate(shellcube_query_hedges_total[5m]))
+            > 0.2 * sum(rate(shellcube_query_seconds_count[5m]))
+        for: 15m
+        annotations:
+          summary: Many queries need a second replica. Look for a slow node or disk.
+      - alert: ShellcubeLongQueue
+        expr: min_over_time(shellcube_node_query_queue_parcels[10m]) > 500
+        annotations:
+          summary: "{{ $labels.instance }} never clears its queue. Add nodes."
+      - alert: ShellcubeDiskFailed
+        expr: shellcube_disk_up == 0
+        annotations:
+          summary: "{{ $labels.disk }} on {{ $labels.instance }} is out of use. Replace it."
+      - alert: ShellcubeDiskFilling
+        expr: shellcube_disk_bytes / (shellcube_disk_bytes + shellcube_disk_free_bytes) > 0.8
+        for: 30m
+        annotations:
+          summary: "{{ $labels.disk }} on {{ $labels.instance }} is over 80% full. Add nodes."
+      - alert: ShellcubeDamagedFiles
+        expr: increase(shellcube_damaged_files_total[1h]) > 0
+        annotations:
+          summary: "{{ $labels.instance }} found damaged files. They are repaired; check its disks."
+      - alert: ShellcubeLateBatch
+        expr: time() - max by (table) (shellcube_last_batch_timestamp_seconds) > 30 * 3600
+        annotations:
+          summary: "{{ $labels.table }} has had no batch for 30 hours."
+      - alert: ShellcubeSlowPurge
+        expr: max(shellcube_purge_pending) == 1
+        for: 6h
+        annotations:
+          summary: Withdrawn facts are still on a disk. Look for a dead node or an old transaction.

@@ -1,0 +1,29 @@
+"""Runs docs/tutorial.md in one shell. A text block is the output of the commands before it."""
+
+import os
+import re
+import subprocess
+
+from harness import BIN, ROOT
+
+BLOCKS = re.compile(r"```sh\n(.*?)```(?:\n\n```text\n(.*?)```)?", re.DOTALL)
+DIVIDER = "=== next block ==="
+
+
+def lines(text):
+    return [line.rstrip() for line in text.splitlines() if line.strip()]
+
+
+def test_the_tutorial_gives_the_output_that_it_shows(make_cluster):
+    blocks = BLOCKS.findall((ROOT / "docs/tutorial.md").read_text())
+    assert sum(bool(shown) for _, shown in blocks) >= 5
+    done = subprocess.run(
+        ["sh", "-ec", f"echo '{DIVIDER}'\n".join(commands for commands, _ in blocks)],
+        cwd=make_cluster(start=False).folder.parent,
+        env=os.environ | {"PATH": f"{BIN}:{os.environ['PATH']}", "PSQLRC": os.devnull},
+        capture_output=True,
+        text=True,
+    )
+    assert done.returncode == 0, done.stderr
+    for (commands, shown), printed in zip(blocks, done.stdout.split(DIVIDER), strict=True):
+        assert not shown or lines(printed) == lines(shown), commands
