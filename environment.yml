@@ -34,6 +34,7 @@ dependencies:
   - etcd=3.4
   - postgresql=18.6
   # Tests, linters and benchmarks
+  - clang-22=22.1  # For the headers that clang-tidy needs.
   - clang-tools=22.1
   - gtest=1.17
   - hypothesis=6.170
