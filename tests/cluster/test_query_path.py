@@ -4,6 +4,7 @@ import random
 import re
 import threading
 import time
+import tomllib
 import urllib.request
 from collections import Counter, defaultdict
 
@@ -64,7 +65,10 @@ def loaded(cluster, count=20_000):
 
 def metric(cluster, member, name):
     """The sum over the series that start with `name`."""
-    with urllib.request.urlopen(cluster.member(member)["metrics_url"]) as page:
+    role, _, number = member.partition("-")
+    members = tomllib.loads((cluster.folder / "cluster.toml").read_text())["member"]
+    [port] = [m["metrics_port"] for m in members if (m["role"], m["id"]) == (role, int(number))]
+    with urllib.request.urlopen(f"http://127.0.0.1:{port}/metrics") as page:
         lines = page.read().decode().splitlines()
     return sum(float(line.split()[-1]) for line in lines if line.startswith(f"shellcube_{name}"))
 
