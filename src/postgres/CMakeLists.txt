@@ -1,0 +1,20 @@
+add_subdirectory(pure)
+
+find_program(PG_CONFIG pg_config REQUIRED)
+execute_process(COMMAND ${PG_CONFIG} --includedir-server OUTPUT_VARIABLE server_headers
+                OUTPUT_STRIP_TRAILING_WHITESPACE COMMAND_ERROR_IS_FATAL ANY)
+# conda-forge's pg_config.h asks for <xlocale.h>, which glibc no longer has.
+file(CONFIGURE OUTPUT shim/xlocale.h CONTENT "#include <locale.h>\n")
+
+file(GLOB sources CONFIGURE_DEPENDS *.cc plan/*.cc compile/*.cc execute/*.cc session/*.cc)
+add_library(shellcube_extension MODULE ${sources})
+target_include_directories(shellcube_extension SYSTEM PRIVATE ${server_headers}
+                                                              ${CMAKE_CURRENT_BINARY_DIR}/shim)
+target_compile_options(shellcube_extension PRIVATE -fno-strict-aliasing -fwrapv)
+target_link_libraries(shellcube_extension PRIVATE sc_postgres sc_query sc_schema)
+set_target_properties(shellcube_extension PROPERTIES PREFIX "" OUTPUT_NAME shellcube
+                      LIBRARY_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/lib)
+
+foreach(file shellcube.control shellcube--1.sql)
+  configure_file(${file} ${CMAKE_BINARY_DIR}/share/extension/${file} COPYONLY)
+endforeach()

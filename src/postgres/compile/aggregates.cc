@@ -1,0 +1,149 @@
+// Counts, and the aggregates that pick a value.
+#include "postgres/compile/aggregates.h"
+
+namespace shellcube::postgres {
+
+using enum Statistic;
+
+int Aggregates::Add(pb::Aggregate::Function function, std::initializer_list<Term> arguments,
+                    Term filter) {
+  cuboid_.mutable_aggregates()->UnsafeArenaAddAllocated(
+      NewAggregate(cuboid_.GetArena(), function, arguments, filter));
+  return cuboid_.aggregates_size() - 1;
+}
+
+Output Aggregates::Compile(const Aggref& call) {
+  const Term filter =
+      call.aggfilter != nullptr ? compiler_.Condition(AsNode(call.aggfilter)) : terms_.Truth(true);
+  return compiler_.Assuming(filter, [&] {
+    return Compile({.node = call,
+                    .statistic = StatisticOf(call).value_or(kCount),
+                    .argument = call.aggstar ? nullptr : ArgumentOf(call),
+                    .filter = filter});
+  });
+}
+
+Output Aggregates::Compile(const Call& call) {
+  if (call.statistic >= kCorrelation) return Regression(call);
+  if (const std::optional<Filtered> parts = AsFiltered(call.argument)) {
+    if (parts->zero == nullptr) {
+      const Term when = compiler_.Condition(parts->condition);
+      return compiler_.Assuming(when, [&] {
+        return Compile({call.node, call.statistic, parts->value, terms_.Both(call.filter, when)});
+      });
+    }
+    if (call.statistic == kSum && !call.distinct()) return SumWithZeros(call, *parts);
+  }
+  switch (call.statistic) {
+    case kCount:
+      return Count(call);
+    case kMin:
+      return Pick(pb::Aggregate::MIN, compiler_.ValueOf(call.argument), call.filter);
+    case kMax:
+      return Pick(pb::Aggregate::MAX, compiler_.ValueOf(call.argument), call.filter);
+    case kBoolAnd:
+    case kBoolOr:
+      return Logic(call);
+    case kSum:
+      return Sum(call);
+    case kAverage:
+      return Average(call);
+    case kPercentileCont:
+    case kPercentileDisc:
+    case kMode:
+      return Percentile(call);
+    default:
+      return Spread(call);
+  }
+}
+
+int Aggregates::AddCount(Term argument, Term filter, bool distinct) {
+  if (distinct) return Add(pb::Aggregate::COUNT_DISTINCT, {argument}, filter);
+  if (argument != nullptr && (compiler_.weight() != nullptr || !argument->args().empty() ||
+                              argument->op() == pb::Expr::CONSTANT)) {
+    return AddCount(nullptr, terms_.Both(filter, terms_.IsNotNull(argument)), false);
+  }
+  if (compiler_.weight() != nullptr) return Add(pb::Aggregate::SUM, {compiler_.weight()}, filter);
+  return Add(pb::Aggregate::COUNT, {argument}, filter);
+}
+
+Output Aggregates::Count(const Call& call) {
+  const Term argument = call.argument != nullptr ? compiler_.ValueOf(call.argument).term : nullptr;
+  const int count = AddCount(argument, call.filter, call.distinct());
+  const Reader* reader = NewReader([count](const Row& row) {
+    return Int64GetDatum(static_cast<std::int64_t>(row.IntegerAt(count)));
+  });
+  if (compiler_.weight() != nullptr) return {.reader = reader};  // A sum gives NULL for 0.
+  return {.reader = reader, .aggregate = count, .operand = {.type = INT8OID}};
+}
+
+Output Aggregates::Logic(const Call& call) {
+  const auto count = [&](bool value) {
+    return AddCount(nullptr, terms_.Both(call.filter, compiler_.Condition(call.argument, value)),
+                    false);
+  };
+  const bool decisive = call.statistic == kBoolOr;
+  return {.reader = NewReader([decisive, settled = count(decisive),
+                               other = count(!decisive)](const Row& row) -> SqlValue {
+            if (row.IntegerAt(settled) > 0) return BoolGetDatum(decisive);
+            return row.IntegerAt(other) > 0 ? BoolGetDatum(!decisive) : SqlValue();
+          })};
+}
+
+Output Aggregates::Pick(pb::Aggregate::Function function, const Operand& operand, Term filter) {
+  const Operand ordered = Packed(terms_, Ordered(terms_, operand));
+  const int position = Add(function, {ordered.term}, filter);
+  Output output{.operand = ordered};
+  output.reader = NewReader([position, ordered](const Row& row) {
+    return row.ValueAt(position).transform(
+        [&](std::int64_t value) { return Decode(ordered, value); });
+  });
+  if (ordered.form != Form::kPackedNumeric) output.aggregate = position;
+  return output;
+}
+
+Output Aggregates::Percentile(const Call& call) {
+  Operand operand = compiler_.ValueOf(call.argument);
+  const auto pick = [&](pb::Aggregate::Function function, double fraction) {
+    const Output output = Pick(function, operand, call.filter);
+    pb::Aggregate& added = *cuboid_.mutable_aggregates(cuboid_.aggregates_size() - 1);
+    added.set_fraction(fraction);
+    added.set_descending(Nth<SortGroupClause>(call.node.aggorder, 0)->reverse_sort);
+    return output;
+  };
+  if (call.statistic == kMode) {
+    operand.shown_scale = nullptr;  // 1.0 and 1.00 must be counted together.
+    return pick(pb::Aggregate::MODE, 0);
+  }
+  const auto at = [&](SqlValue given) -> Output {
+    if (!given) return {.reader = NewReader([](const Row&) { return SqlValue(); })};
+    const double fraction = DatumGetFloat8(*given);
+    if (!(fraction >= 0 && fraction <= 1)) {
+      Raise(ERRCODE_NUMERIC_VALUE_OUT_OF_RANGE,
+            psprintf("percentile value %g is not between 0 and 1", fraction));
+    }
+    return pick(call.statistic == kPercentileCont ? pb::Aggregate::PERCENTILE_CONT
+                                                  : pb::Aggregate::PERCENTILE_DISC,
+                fraction);
+  };
+  Node* direct = Nth(call.node.aggdirectargs, 0);
+  const SqlValue given = ConstantValue(direct);
+  if (!given || exprType(direct) == FLOAT8OID) return at(given);
+
+  Vector<const Reader*> elements;
+  for (const SqlValue& fraction : ElementsOf(*given)) elements.push_back(at(fraction).reader);
+  const int count = AddCount(operand.term, call.filter, false);
+  return {.reader = NewReader([elements, count, shape = DatumGetArrayTypeP(*given),
+                               type = exprType(call.argument)](const Row& row) -> SqlValue {
+            if (row.IntegerAt(count) == 0) return std::nullopt;
+            ArrayBuildState* array = initArrayResult(type, CurrentMemoryContext, false);
+            for (const Reader* element : elements) {
+              const SqlValue value = element->Read(row);
+              accumArrayResult(array, value.value_or(0), !value, type, CurrentMemoryContext);
+            }
+            return makeMdArrayResult(array, ARR_NDIM(shape), ARR_DIMS(shape), ARR_LBOUND(shape),
+                                     CurrentMemoryContext, false);
+          })};
+}
+
+}  // namespace shellcube::postgres

@@ -1,0 +1,57 @@
+// Turns SQL's aggregates into the engine's, and their results into PostgreSQL's.
+#pragma once
+
+#include "postgres/compile/compiler.h"
+#include "postgres/compile/reader.h"
+#include "postgres/statistic.h"
+
+namespace shellcube::postgres {
+
+class Aggregates {
+ public:
+  Aggregates(Compiler& compiler, pb::Cuboid& cuboid)
+      : compiler_(compiler), terms_(compiler.terms()), cuboid_(cuboid) {}
+
+  Output Compile(const Aggref& call);
+  // Returns its position in the cuboid.
+  int Add(pb::Aggregate::Function function, std::initializer_list<Term> arguments, Term filter);
+
+ private:
+  // The rows that one aggregate takes.
+  struct Call {
+    const Aggref& node;
+    Statistic statistic;
+    Node* argument;
+    Term filter;
+    [[nodiscard]] bool distinct() const { return node.aggdistinct != NIL; }
+  };
+
+  // aggregates.cc
+  Output Compile(const Call& call);
+  int AddCount(Term argument, Term filter, bool distinct);
+  Output Count(const Call& call);
+  Output Logic(const Call& call);
+  Output Pick(pb::Aggregate::Function function, const Operand& operand, Term filter);
+  Output Percentile(const Call& call);
+
+  // sums.cc
+  Output Sum(const Call& call);
+  Output SumWithZeros(const Call& call, const Filtered& parts);
+  Output Total(const Operand& operand, Term filter, bool distinct, Oid type);
+  Output ListedTotal(const Tabulation& table, Term filter);
+  Output Average(const Call& call);
+  // Null if every row of a numeric shows the same decimals. Otherwise it reads the most, as an
+  // int4.
+  const Reader* MostDecimals(const Operand& operand, Term filter);
+
+  // moments.cc
+  Output Spread(const Call& call);
+  const Reader* ExactComoment(const Operand& operand, Term filter, int count);
+  Output Regression(const Call& call);
+
+  Compiler& compiler_;
+  Terms& terms_;
+  pb::Cuboid& cuboid_;
+};
+
+}  // namespace shellcube::postgres

@@ -1,0 +1,73 @@
+#include "postgres/compile/compiler.h"
+
+#include "postgres/session/coordinator.h"
+
+namespace shellcube::postgres {
+
+Compiler::Compiler(const Snapshot& snapshot, const Request& request, CompileOptions options)
+    : snapshot_(snapshot),
+      table_(snapshot.Table(request.table)),
+      relation_(request.table),
+      arena_(NewArena()),
+      terms_(arena_),
+      options_(options),
+      per_entity_(request.per_entity) {
+  if (request.entity != InvalidAttrNumber && table_.description().schema().entity().name() !=
+                                                 get_attname(relation_, request.entity, false)) {
+    Raise(ERRCODE_T_R_SERIALIZATION_FAILURE,
+          psprintf("table \"%s\" has been replaced by one with another entity",
+                   table_.name().c_str()),
+          "Connect again.");
+  }
+}
+
+pb::Cuboid& Compiler::NewCuboid() {
+  auto& cuboid = NewMessage<pb::Cuboid>(arena_);
+  cuboid.set_grain(per_entity_ ? pb::Cuboid::ENTITIES : pb::Cuboid::FACTS);
+  const Term filter = terms_.All(guards_);
+  if (!IsTrue(filter)) cuboid.unsafe_arena_set_allocated_filter(Shared(filter));
+  return cuboid;
+}
+
+Outcome Compiler::Send(pb::Cuboid& cuboid, bool plan_only) {
+  for (pb::Aggregate* aggregate : entity_aggregates_) {
+    cuboid.mutable_entity_aggregates()->UnsafeArenaAddAllocated(aggregate);
+  }
+  const Outcome outcome = snapshot_.Run(table_, cuboid, plan_only);
+  if (outcome.reply->has_run()) reports_.push_back(&outcome.reply->run());
+  return outcome;
+}
+
+const query::AnswerTable& Compiler::Probe(std::span<const Term> keys, const pb::TopN* top) {
+  pb::Cuboid& cuboid = NewCuboid();
+  pb::GroupingSet& set = *cuboid.add_sets();
+  for (const Term key : keys) {
+    set.add_keys(cuboid.keys_size());
+    cuboid.mutable_keys()->UnsafeArenaAddAllocated(Shared(key));
+  }
+  cuboid.add_aggregates()->set_function(pb::Aggregate::COUNT);
+  set.add_aggregates(0);
+  if (top != nullptr) *cuboid.mutable_top() = *top;
+  const Outcome outcome = Send(cuboid);
+  RaiseAnyFailure(*outcome.reply);
+  return outcome.answer->tables.front();
+}
+
+void Compiler::RaiseUnsupported(Node* expression, const char* reason) const {
+  Raise(ERRCODE_FEATURE_NOT_SUPPORTED,
+        psprintf("cannot compute %s: %s", Describe(relation_, expression), reason),
+        "Round the argument to a fixed scale, or cast it to double precision.");
+}
+
+pb::Aggregate* NewAggregate(google::protobuf::Arena* arena, pb::Aggregate::Function function,
+                            std::initializer_list<Term> arguments, Term filter) {
+  auto& aggregate = NewMessage<pb::Aggregate>(arena);
+  aggregate.set_function(function);
+  for (const Term argument : arguments) {
+    if (argument != nullptr) aggregate.mutable_args()->UnsafeArenaAddAllocated(Shared(argument));
+  }
+  if (!IsTrue(filter)) aggregate.unsafe_arena_set_allocated_filter(Shared(filter));
+  return &aggregate;
+}
+
+}  // namespace shellcube::postgres

@@ -1,0 +1,169 @@
+// Turns a request's expressions into the engine's, for one snapshot and one set of arguments.
+//
+// It can translate anything. Comparisons and arithmetic have operators of their own. PostgreSQL
+// evaluates the rest, and the engine looks the results up. An expression over one level is
+// evaluated for each member in the dictionary. For any other, or if some member raises an error, a
+// probe first asks the cluster which values can reach the expression.
+#pragma once
+
+#include "postgres/compile/evaluate.h"
+#include "postgres/compile/operand.h"
+#include "postgres/request.h"
+#include "postgres/session/snapshot.h"
+
+namespace shellcube::postgres {
+
+// The most values, or combinations of values, that a probe may find.
+inline constexpr std::size_t kMaxProbedRows = 2'000'000;
+
+enum class Comparison : std::uint8_t {
+  kLess,
+  kLessOrEqual,
+  kEqual,
+  kGreaterOrEqual,
+  kGreater,
+  kUnequal
+};
+enum class Rounding : std::uint8_t { kDown, kUp, kTowardsZero, kNearest };
+
+struct CompileOptions {
+  // Without it, as in EXPLAIN, a needed probe only sets blocked().
+  bool may_probe = true;
+  // Leaves all arithmetic to PostgreSQL, whose numerics don't end at 64 bits.
+  bool cautious = false;
+};
+
+// The rows of a joined table that one request covers. Each has its own value of `index`.
+struct JoinPass {
+  Term index = nullptr;
+  Vector<Value> codes;
+  Vector<Input> fields;
+  Term weight = nullptr;  // How many rows each stands for, unless that is always one.
+};
+
+class Compiler {
+ public:
+  Compiler(const Snapshot& snapshot, const Request& request, CompileOptions options);
+
+  // Whether the condition is `wanted`, as opposed to the opposite or NULL.
+  Term Condition(Node* node, bool wanted = true);
+  Operand ValueOf(Node* node);
+  // The set of values that make `operand OP constant` true, if `test` has that form.
+  std::optional<pb::ValueSet> Satisfying(const OpExpr& test, const Operand& operand);
+
+  // Only the rows that pass `guard` matter to what `body` compiles.
+  template <class Body>
+  auto Assuming(Term guard, Body body) {
+    guards_.push_back(guard);
+    auto result = body();
+    guards_.pop_back();
+    return result;
+  }
+
+  // A cuboid over the rows that are assumed.
+  pb::Cuboid& NewCuboid();
+  // Adds the entity aggregates, and runs it. Only a failure is left to the caller.
+  Outcome Send(pb::Cuboid& cuboid, bool plan_only = false);
+  // Counts the assumed rows by `keys`. With `top`, it keeps only the first groups.
+  const query::AnswerTable& Probe(std::span<const Term> keys, const pb::TopN* top = nullptr);
+  [[nodiscard]] std::span<const pb::RunReply* const> reports() const { return reports_; }
+
+  void SetPass(const JoinPass* pass) { pass_ = pass; }
+  [[nodiscard]] Term weight() const { return pass_ != nullptr ? pass_->weight : nullptr; }
+  [[nodiscard]] bool may_probe() const { return options_.may_probe; }
+  [[nodiscard]] bool blocked() const { return blocked_; }
+  Terms& terms() { return terms_; }
+  [[noreturn]] void RaiseUnsupported(Node* expression, const char* reason) const;
+
+ private:
+  struct Fraction {
+    Term numerator;
+    Term denominator;
+  };
+  struct KnownAggregate {
+    const Aggref* call;
+    Operand operand;
+  };
+
+  // conditions.cc. Those that return a Term give null for what they can't translate.
+  Term Junction(const BoolExpr& junction, bool wanted);
+  Term TruthTest(const BooleanTest& test);
+  Term OperatorTest(const OpExpr& test, bool wanted);
+  Term Compare(Comparison comparison, Node* left, Node* right, Oid collation);
+  Term CompareWithConstant(Comparison comparison, Node* subject, Node* constant);
+  Term CompareOperands(Comparison comparison, Operand left, Operand right, Oid collation);
+  Term DistinctTest(const OpExpr& test, bool wanted);
+  Term ListTest(const ScalarArrayOpExpr& test, bool wanted);
+  Term PatternTest(const OpExpr& test, bool wanted);
+
+  // values.cc
+  [[nodiscard]] const schema::ColumnRef& ColumnOf(const Var& var) const;
+  Operand ColumnValue(const Var& var);
+  Operand Constant(Node* node);
+  std::optional<Operand> Direct(Node* node);
+  std::optional<Operand> Choose(const List* conditions, const List* results, Node* whole);
+  std::optional<Operand> Coalesce(const CoalesceExpr& coalesce);
+  std::optional<Operand> Extreme(const MinMaxExpr& extreme);
+  Operand Merge(std::span<const Term> conditions, std::span<const Operand> results);
+
+  // entity_aggregates.cc
+  Operand EntityValue(const Aggref& call);
+  Operand NewEntityValue(const Aggref& call, Term filter);
+  Term EntityAggregate(pb::Aggregate::Function function, Term argument, Term filter);
+  Term EntityHas(Term filter);
+  Operand EntityExtreme(pb::Aggregate::Function function, const Operand& argument, Term filter);
+
+  // arithmetic.cc
+  std::optional<Operand> Arithmetic(Node* node);
+  std::optional<Operand> Operation(std::string_view name, const List* args, Oid type);
+  std::optional<Operand> NumericOperation(std::string_view name, const List* args);
+  std::optional<Operand> Cast(const FuncExpr& call);
+  std::optional<Operand> Function(const FuncExpr& call);
+  std::optional<Operand> Bucket(const List* args);
+  std::optional<Operand> Round(Node* numeric, Rounding rounding, int scale);
+  std::optional<Fraction> FractionOf(Node* numeric, int scale);
+  Operand Integer(Term term, Oid type);
+
+  // tabulate.cc
+  // The level, if it is all that the expression reads of the facts.
+  Var* OnlyLevel(Node* node) const;
+  Operand Tabulate(Node* node);
+  const Tabulation* OverMembers(Node* node, Var& level);
+  const Tabulation& OverProbedRows(Node* node);
+  void CollectInputs(Node* node, bool is_lazy, List*& inputs, Vector<Operand>& operands);
+
+  // Nothing if `body` would have needed a probe.
+  template <class Body>
+  auto WithoutProbes(Body body) -> std::optional<decltype(body())> {
+    const bool may_probe = std::exchange(options_.may_probe, false);
+    const bool was_blocked = std::exchange(blocked_, false);
+    const std::size_t aggregates = entity_aggregates_.size();
+    const std::size_t known = known_aggregates_.size();
+    auto result = body();
+    options_.may_probe = may_probe;
+    if (!std::exchange(blocked_, was_blocked)) return result;
+    entity_aggregates_.resize(aggregates);
+    known_aggregates_.resize(known);
+    return std::nullopt;
+  }
+
+  const Snapshot& snapshot_;
+  const FactTable& table_;
+  Oid relation_;
+  google::protobuf::Arena* arena_;
+  Terms terms_;
+  CompileOptions options_;
+  bool per_entity_;
+  bool blocked_ = false;
+  const JoinPass* pass_ = nullptr;
+  Vector<Term> guards_;
+  Vector<pb::Aggregate*> entity_aggregates_;
+  Vector<KnownAggregate> known_aggregates_;
+  Vector<const pb::RunReply*> reports_;
+};
+
+// A message in the arena of its terms. `arguments` may hold nulls, which are skipped.
+pb::Aggregate* NewAggregate(google::protobuf::Arena* arena, pb::Aggregate::Function function,
+                            std::initializer_list<Term> arguments, Term filter);
+
+}  // namespace shellcube::postgres

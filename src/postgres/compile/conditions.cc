@@ -1,0 +1,276 @@
+// Conditions. The engine has no third truth value, so each is asked for one of the other two.
+#include "postgres/compile/compiler.h"
+#include "postgres/numerics.h"
+
+namespace shellcube::postgres {
+namespace {
+
+using enum Comparison;
+
+constexpr int kMaxQuotientScale = 6;
+
+// In the order of Comparison.
+constexpr auto kNames = std::to_array<std::string_view>({"<", "<=", "=", ">=", ">", "<>"});
+constexpr std::array kOpposites{kGreaterOrEqual, kGreater, kUnequal, kLess, kLessOrEqual, kEqual};
+constexpr std::array kMirrors{kGreater, kGreaterOrEqual, kEqual, kLessOrEqual, kLess, kUnequal};
+
+// The comparison that is true when the operator gives `wanted`.
+std::optional<Comparison> ComparisonOf(Oid op, bool wanted) {
+  const auto position = std::ranges::find(kNames, BuiltinOperatorName(op)) - kNames.begin();
+  if (position == std::ssize(kNames)) return std::nullopt;
+  return wanted ? static_cast<Comparison>(position) : kOpposites[position];
+}
+
+bool AreComparable(Oid left, Oid right, Oid collation) {
+  const Oid family = ComparisonFamily(left);
+  return OidIsValid(family) && family == ComparisonFamily(right) &&
+         (family != TEXTOID || SortsBytewise(collation));
+}
+
+bool IsSearchable(const Operand& operand) {
+  return operand.form != Form::kListed || operand.type == NUMERICOID ||
+         SortsBytewise(operand.collation);
+}
+
+pb::ValueSet LabelsRanked(const schema::ColumnDictionary& labels, Int128 first, Int128 end) {
+  const std::span<const std::uint32_t> order = labels.order();
+  const auto clamp = [&](Int128 rank) {
+    return order.begin() + static_cast<std::ptrdiff_t>(std::clamp<Int128>(rank, 0, order.size()));
+  };
+  Vector<std::int64_t> numbers(clamp(first), clamp(end));
+  return SetOf(numbers);
+}
+
+pb::ValueSet AllBut(const pb::ValueSet& set) { return Complement(Union(set, NullSet())); }
+
+pb::ValueSet Matching(const Operand& operand, Comparison comparison, Datum constant, Oid type) {
+  if (operand.form == Form::kLabel && (comparison == kEqual || comparison == kUnequal)) {
+    const Value label = Find(operand, constant, type);
+    const pb::ValueSet equal = label ? RangeSet(*label, *label) : pb::ValueSet();
+    return comparison == kEqual ? equal : AllBut(equal);
+  }
+  const auto [first, end] = Locate(operand, constant, type);
+  if (comparison == kUnequal) return AllBut(RangeSet(first, end - 1));
+  const Int128 from = comparison < kEqual ? kLowest : (comparison == kGreater ? end : first);
+  const Int128 to =
+      comparison > kEqual ? Int128{kHighest} + 1 : (comparison == kLess ? first : end);
+  if (operand.form == Form::kLabel) return LabelsRanked(*operand.labels, from, to);
+  return RangeSet(from, to - 1);
+}
+
+// A date as the timestamp of its midnight.
+Operand AsTimestamp(Terms& terms, const Operand& operand) {
+  if (operand.form != Form::kDate) return operand;
+  const Term days =
+      terms.Apply(pb::Expr::SUBTRACT, {operand.term, terms.Constant(kDaysBefore2000)});
+  return {.term = terms.Times(days, USECS_PER_DAY), .type = TIMESTAMPOID};
+}
+
+// What a LIKE pattern requires at the start, if it allows anything after that.
+std::optional<std::string_view> PrefixOf(std::string_view pattern) {
+  const std::size_t wildcard = pattern.find_first_of("%_\\");
+  if (wildcard == std::string_view::npos ||
+      pattern.find_first_not_of('%', wildcard) != std::string_view::npos) {
+    return std::nullopt;
+  }
+  return pattern.substr(0, wildcard);
+}
+
+}  // namespace
+
+Term Compiler::Condition(Node* node, bool wanted) {
+  check_stack_depth();
+  if (!DependsOnFacts(node)) {
+    const SqlValue value = ConstantValue(node);
+    return terms_.Truth(value && DatumGetBool(*value) == wanted);
+  }
+  if (const auto* junction = As<BoolExpr>(node)) {
+    if (junction->boolop == NOT_EXPR) return Condition(Nth(junction->args, 0), !wanted);
+    return Junction(*junction, wanted);
+  }
+  if (const auto* test = As<BooleanTest>(node)) {
+    return wanted ? TruthTest(*test) : terms_.Not(TruthTest(*test));
+  }
+  if (const auto* test = As<NullTest>(node); test != nullptr && !test->argisrow) {
+    const Term is_null = terms_.IsNull(ValueOf(AsNode(test->arg)).term);
+    return (test->nulltesttype == IS_NULL) == wanted ? is_null : terms_.Not(is_null);
+  }
+  Term term = nullptr;
+  if (const OpExpr* test = BinaryOperation(node)) term = OperatorTest(*test, wanted);
+  if (const auto* test = As<ScalarArrayOpExpr>(node)) term = ListTest(*test, wanted);
+  if (IsA(node, DistinctExpr)) term = DistinctTest(*castNode(DistinctExpr, node), wanted);
+  if (term != nullptr) return term;
+  const std::optional<Operand> direct = Direct(node);
+  return terms_.InSet((direct ? *direct : Tabulate(node)).term, RangeSet(int{wanted}, int{wanted}));
+}
+
+// Parts that need a probe go last, so that the others narrow it.
+Term Compiler::Junction(const BoolExpr& junction, bool wanted) {
+  const bool is_all = (junction.boolop == AND_EXPR) == wanted;
+  Vector<Term> parts;
+  Vector<Node*> deferred;
+  for (Node* arg : Each(junction.args)) {
+    if (const std::optional<Term> part = WithoutProbes([&] { return Condition(arg, wanted); })) {
+      parts.push_back(*part);
+    } else {
+      deferred.push_back(arg);
+    }
+  }
+  blocked_ = blocked_ || (!deferred.empty() && !may_probe());
+  for (Node* arg : may_probe() ? deferred : Vector<Node*>()) {
+    const Term undecided = is_all ? terms_.All(parts) : terms_.Not(terms_.Any(parts));
+    parts.push_back(Assuming(undecided, [&] { return Condition(arg, wanted); }));
+  }
+  return is_all ? terms_.All(parts) : terms_.Any(parts);
+}
+
+Term Compiler::TruthTest(const BooleanTest& test) {
+  Node* arg = AsNode(test.arg);
+  switch (test.booltesttype) {
+    case IS_TRUE:
+    case IS_FALSE:
+      return Condition(arg, test.booltesttype == IS_TRUE);
+    case IS_NOT_TRUE:
+    case IS_NOT_FALSE:
+      return terms_.Not(Condition(arg, test.booltesttype == IS_NOT_TRUE));
+    default: {
+      const Term known = terms_.Either(Condition(arg, true), Condition(arg, false));
+      return test.booltesttype == IS_UNKNOWN ? terms_.Not(known) : known;
+    }
+  }
+}
+
+Term Compiler::OperatorTest(const OpExpr& test, bool wanted) {
+  const std::optional<Comparison> comparison = ComparisonOf(test.opno, wanted);
+  if (!comparison) return PatternTest(test, wanted);
+  return Compare(*comparison, Nth(test.args, 0), Nth(test.args, 1), test.inputcollid);
+}
+
+Term Compiler::Compare(Comparison comparison, Node* left, Node* right, Oid collation) {
+  if (!DependsOnFacts(left)) {
+    return Compare(kMirrors[std::to_underlying(comparison)], right, left, collation);
+  }
+  const bool comparable = AreComparable(exprType(left), exprType(right), collation);
+  if (!DependsOnFacts(right))
+    return comparable ? CompareWithConstant(comparison, left, right) : nullptr;
+  if (OnlyLevel(AsNode(ListOf(left, right))) != nullptr) return nullptr;
+  if (comparable) return CompareOperands(comparison, ValueOf(left), ValueOf(right), collation);
+  const auto is_time = [](Node* side) {
+    return exprType(side) == DATEOID || exprType(side) == TIMESTAMPOID;
+  };
+  if (!is_time(left) || !is_time(right) || options_.cautious) return nullptr;
+  return CompareOperands(comparison, AsTimestamp(terms_, ValueOf(left)),
+                         AsTimestamp(terms_, ValueOf(right)), collation);
+}
+
+Term Compiler::CompareWithConstant(Comparison comparison, Node* subject, Node* constant) {
+  const SqlValue value = ConstantValue(constant);
+  if (!value) return terms_.Truth(false);
+  std::optional<Operand> operand;
+  // A quotient is below a constant exactly when it is so after rounding down to the same scale.
+  const OpExpr* division = BinaryOperation(subject);
+  if (division != nullptr && division->opfuncid == F_NUMERIC_DIV && OnlyLevel(subject) == nullptr &&
+      comparison != kEqual && comparison != kUnequal && IsFinite(*value) &&
+      ScaleOf(*value) <= kMaxQuotientScale) {
+    const bool down = comparison == kLess || comparison == kGreaterOrEqual;
+    operand = Round(subject, down ? Rounding::kDown : Rounding::kUp, ScaleOf(*value));
+  }
+  if (!operand) operand = ValueOf(subject);
+  if (!IsSearchable(*operand)) return nullptr;
+  return terms_.InSet(operand->term, Matching(*operand, comparison, *value, exprType(constant)));
+}
+
+std::optional<pb::ValueSet> Compiler::Satisfying(const OpExpr& test, const Operand& operand) {
+  const std::optional<Comparison> comparison = ComparisonOf(test.opno, true);
+  const auto* constant = As<Const>(Nth(test.args, 1));
+  if (!comparison || constant == nullptr || constant->constisnull || !IsSearchable(operand) ||
+      operand.form == Form::kPackedNumeric ||
+      !AreComparable(operand.type, constant->consttype, test.inputcollid)) {
+    return std::nullopt;
+  }
+  return Matching(operand, *comparison, constant->constvalue, constant->consttype);
+}
+
+Term Compiler::CompareOperands(Comparison comparison, Operand left, Operand right, Oid collation) {
+  std::array sides{left, right};
+  if ((options_.cautious && left.scale != right.scale) || !Unify(terms_, sides, collation))
+    return nullptr;
+  const Term a = GroupingTerm(terms_, sides[0]);
+  const Term b = GroupingTerm(terms_, sides[1]);
+  switch (comparison) {
+    case kLess:
+      return terms_.Apply(pb::Expr::LESS, {a, b});
+    case kLessOrEqual:
+      return terms_.Apply(pb::Expr::LESS_OR_EQUAL, {a, b});
+    case kEqual:
+      return terms_.Apply(pb::Expr::EQUAL, {a, b});
+    case kGreaterOrEqual:
+      return terms_.Apply(pb::Expr::LESS_OR_EQUAL, {b, a});
+    case kGreater:
+      return terms_.Apply(pb::Expr::LESS, {b, a});
+    case kUnequal:
+      break;
+  }
+  return terms_.Either(terms_.Apply(pb::Expr::LESS, {a, b}), terms_.Apply(pb::Expr::LESS, {b, a}));
+}
+
+Term Compiler::DistinctTest(const OpExpr& test, bool wanted) {
+  const Term equal = OperatorTest(test, true);
+  if (equal == nullptr) return nullptr;
+  const auto is_null = [&](int side) { return terms_.IsNull(ValueOf(Nth(test.args, side)).term); };
+  const Term same = terms_.Either(equal, terms_.Both(is_null(0), is_null(1)));
+  return wanted ? terms_.Not(same) : same;
+}
+
+Term Compiler::ListTest(const ScalarArrayOpExpr& test, bool wanted) {
+  Node* subject = Nth(test.args, 0);
+  Node* list = Nth(test.args, 1);
+  const Oid type = get_element_type(exprType(list));
+  if (ComparisonOf(test.opno, test.useOr) != kEqual || DependsOnFacts(list) ||
+      !AreComparable(exprType(subject), type, test.inputcollid)) {
+    return nullptr;
+  }
+  const SqlValue array = ConstantValue(list);
+  if (!array) return terms_.Truth(false);
+  const Operand operand = ValueOf(subject);
+  if (!IsSearchable(operand)) return nullptr;
+  const Vector<SqlValue> elements = ElementsOf(*array);
+  const bool wants_members = test.useOr == wanted;
+  if (!wants_members && elements.empty()) return terms_.Truth(true);
+  if (!wants_members && std::ranges::contains(elements, SqlValue())) return terms_.Truth(false);
+
+  Vector<std::int64_t> members;
+  members.reserve(elements.size());
+  for (const SqlValue& element : elements) {
+    const Value member = element ? Find(operand, *element, type) : Value();
+    if (!member) continue;
+    members.push_back(*member);
+    if (operand.form == Form::kDouble && *member == EncodeDouble(-0.0))
+      members.push_back(EncodeDouble(0));
+  }
+  return terms_.InSet(operand.term, wants_members ? SetOf(members) : AllBut(SetOf(members)));
+}
+
+Term Compiler::PatternTest(const OpExpr& test, bool wanted) {
+  const auto* column = As<Var>(Nth(test.args, 0));
+  const auto* pattern = As<Const>(Nth(test.args, 1));
+  const Oid function = test.opfuncid;
+  if ((function != F_TEXTLIKE && function != F_TEXTNLIKE && function != F_STARTS_WITH) ||
+      column == nullptr || column->varno != kFactsVarno || pattern == nullptr ||
+      pattern->constisnull || !SortsBytewise(test.inputcollid)) {
+    return nullptr;
+  }
+  const std::string_view text = TextOf(pattern->constvalue);
+  const std::optional<std::string_view> prefix = function == F_STARTS_WITH ? text : PrefixOf(text);
+  if (!prefix) return nullptr;
+  const Operand operand = ColumnValue(*column);
+  const schema::ColumnDictionary& labels = *operand.labels;
+  const std::span<const std::uint32_t> rest = labels.order().subspan(labels.LowerBound(*prefix));
+  const auto end = std::ranges::partition_point(
+      rest, [&](std::uint32_t label) { return labels.Label(label).starts_with(*prefix); });
+  Vector<std::int64_t> members(rest.begin(), end);
+  const bool wants_members = (function != F_TEXTNLIKE) == wanted;
+  return terms_.InSet(operand.term, wants_members ? SetOf(members) : AllBut(SetOf(members)));
+}
+
+}  // namespace shellcube::postgres

@@ -1,0 +1,107 @@
+#include "postgres/compile/evaluate.h"
+
+namespace shellcube::postgres {
+namespace {
+
+Node* OverSlot(Node* node, std::span<const Input> inputs) {
+  for (const auto& [position, input] : std::views::enumerate(inputs)) {
+    if (!equal(node, input.expression)) continue;
+    return AsNode(makeVar(1, static_cast<AttrNumber>(position + 1), exprType(node),
+                          exprTypmod(node), exprCollation(node), 0));
+  }
+  return MapChildren(node, [&](Node* child) { return OverSlot(child, inputs); });
+}
+
+TupleTableSlot* SlotFor(std::span<const Input> inputs) {
+  TupleDesc columns = CreateTemplateTupleDesc(static_cast<int>(inputs.size()));
+  for (const auto& [position, input] : std::views::enumerate(inputs)) {
+    TupleDescInitEntry(columns, static_cast<AttrNumber>(position + 1), nullptr,
+                       exprType(input.expression), exprTypmod(input.expression), 0);
+  }
+  return ExecStoreAllNullTuple(MakeSingleTupleTableSlot(columns, &TTSOpsVirtual));
+}
+
+}  // namespace
+
+Node* Folded(Node* expression, ParamListInfo arguments) {
+  // At execution the planner's estimate, which also evaluates stable functions, is exact.
+  PlannerGlobal statement{.type = T_PlannerGlobal, .boundParams = arguments};
+  PlannerInfo root{.type = T_PlannerInfo, .glob = &statement};
+  return estimate_expression_value(&root, expression);
+}
+
+SqlValue ConstantValue(Node* expression) {
+  const auto* constant = As<Const>(expression);
+  if (constant == nullptr) return EvaluateRows(expression, {}, 1).front();
+  return constant->constisnull ? SqlValue() : constant->constvalue;
+}
+
+Vector<SqlValue> EvaluateRows(Node* expression, std::span<const Input> inputs, std::size_t rows) {
+  Node* prepared = OverSlot(expression, inputs);
+  fix_opfuncids(prepared);
+  convert_saop_to_hashed_saop(prepared);
+  ExprState* state = ExecInitExpr(AsExpr(prepared), nullptr);
+  ExprContext* context = CreateStandaloneExprContext();
+  TupleTableSlot* slot = context->ecxt_scantuple = SlotFor(inputs);
+  std::int16_t length = 0;
+  bool by_value = false;
+  get_typlenbyval(exprType(expression), &length, &by_value);
+
+  Vector<SqlValue> results(rows);
+  for (std::size_t row = 0; row < rows; ++row) {
+    CHECK_FOR_INTERRUPTS();
+    for (const auto& [position, input] : std::views::enumerate(inputs)) {
+      slot->tts_values[position] = input.values[row].value_or(0);
+      slot->tts_isnull[position] = !input.values[row];
+    }
+    bool is_null = false;
+    const Datum value = ExecEvalExprSwitchContext(state, context, &is_null);
+    if (!is_null) results[row] = datumCopy(value, by_value, length);
+    ResetExprContext(context);
+  }
+  FreeExprContext(context, true);
+  return results;
+}
+
+Vector<SqlValue>* TryEvaluateRows(Node* expression, std::span<const Input> inputs,
+                                  std::size_t rows) {
+  MemoryContext context = CurrentMemoryContext;
+  ResourceOwner owner = CurrentResourceOwner;
+  Vector<SqlValue>* volatile results = nullptr;
+  ErrorData* volatile error = nullptr;
+  BeginInternalSubTransaction(nullptr);
+  MemoryContextSwitchTo(context);
+  PG_TRY();
+  {
+    results =
+        Entered([&] { return New<Vector<SqlValue>>(EvaluateRows(expression, inputs, rows)); });
+    ReleaseCurrentSubTransaction();
+  }
+  PG_CATCH();
+  {
+    MemoryContextSwitchTo(context);
+    error = CopyErrorData();
+    FlushErrorState();
+    RollbackAndReleaseCurrentSubTransaction();
+  }
+  PG_END_TRY();
+  MemoryContextSwitchTo(context);
+  CurrentResourceOwner = owner;
+  if (error != nullptr && ERRCODE_TO_CATEGORY(error->sqlerrcode) == ERRCODE_OPERATOR_INTERVENTION) {
+    ReThrowError(error);
+  }
+  return results;
+}
+
+Vector<SqlValue> ElementsOf(Datum array) {
+  ArrayIterator iterator = array_create_iterator(DatumGetArrayTypeP(array), 0, nullptr);
+  Vector<SqlValue> elements;
+  Datum element = 0;
+  bool is_null = false;
+  while (array_iterate(iterator, &element, &is_null)) {
+    elements.push_back(is_null ? SqlValue() : element);
+  }
+  return elements;
+}
+
+}  // namespace shellcube::postgres

@@ -1,0 +1,27 @@
+// Has PostgreSQL evaluate a request's expressions.
+#pragma once
+
+#include "postgres/nodes.h"
+
+namespace shellcube::postgres {
+
+// A part of an expression, and its value in each row.
+struct Input {
+  Node* expression;
+  Vector<SqlValue> values;
+};
+
+// Puts the arguments in place of Params, and evaluates all that doesn't depend on the facts.
+Node* Folded(Node* expression, ParamListInfo arguments);
+// Requires: it doesn't depend on the facts.
+SqlValue ConstantValue(Node* expression);
+
+// Requires: every Var and Aggref of `expression` is within one of the inputs.
+Vector<SqlValue> EvaluateRows(Node* expression, std::span<const Input> inputs, std::size_t rows);
+// Gives null, and undoes the error, if a row raises one.
+Vector<SqlValue>* TryEvaluateRows(Node* expression, std::span<const Input> inputs,
+                                  std::size_t rows);
+
+Vector<SqlValue> ElementsOf(Datum array);
+
+}  // namespace shellcube::postgres

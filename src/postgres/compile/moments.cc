@@ -1,0 +1,118 @@
+// Variances and regressions. They come from comoments, n * sum(x * y) - sum(x) * sum(y), which the
+// engine computes exactly, so nothing is lost to cancellation.
+#include "postgres/compile/aggregates.h"
+#include "postgres/numerics.h"
+
+namespace shellcube::postgres {
+namespace {
+
+using enum Statistic;
+
+// PostgreSQL's deviation has the scale of its variance. The extra digits rule out double rounding.
+Datum RootAtSameScale(Datum variance) {
+  const int scale = ScaleOf(variance);
+  return Rounded(DirectFunctionCall1(numeric_sqrt, Rounded(variance, (2 * scale) + 40)), scale);
+}
+
+struct Pairs {
+  double n;
+  double xx;
+  double yy;
+  double xy;
+  double x;
+  double y;
+};
+
+std::optional<double> Regress(Statistic statistic, const Pairs& pairs) {
+  const auto [n, xx, yy, xy, x, y] = pairs;
+  if (n < (statistic == kCovariance ? 2 : 1)) return std::nullopt;
+  if (statistic == kCovariance) return xy / (n * (n - 1));
+  if (statistic == kPopulationCovariance) return xy / (n * n);
+  if (xx == 0) return std::nullopt;
+  if (statistic == kSlope) return xy / xx;
+  if (statistic == kIntercept) return (y - (x * xy / xx)) / n;
+  if (yy == 0) return statistic == kRSquared ? std::optional(1.0) : std::nullopt;
+  const double product = xx * yy;
+  const double root = std::isnormal(product) ? std::sqrt(product) : std::sqrt(xx) * std::sqrt(yy);
+  const double correlation = std::clamp(xy / root, -1.0, 1.0);
+  return statistic == kRSquared ? correlation * correlation : correlation;
+}
+
+}  // namespace
+
+const Reader* Aggregates::ExactComoment(const Operand& operand, Term filter, int count) {
+  if (operand.form == Form::kListed) {
+    Tabulation& squares = *Shallow(&TabulationOf(operand));
+    for (SqlValue& value : squares.values) {
+      if (value) value = Product(*value, *value);
+    }
+    return NewReader([count, sums = ListedTotal(TabulationOf(operand), filter).reader,
+                      square_sums = ListedTotal(squares, filter).reader](const Row& row) {
+      const Datum sum = sums->Read(row).value_or(0);
+      return Minus(Product(NumericOf(row.IntegerAt(count)), square_sums->Read(row).value_or(0)),
+                   Product(sum, sum));
+    });
+  }
+  const int comoment = Add(pb::Aggregate::COMOMENT, {operand.term, operand.term}, filter);
+  return NewReader([comoment, scale = operand.scale,
+                    decimals = MostDecimals(operand, filter)](const Row& row) {
+    const Datum value =
+        Shifted(ParseNumeric(row.aggregate(comoment).decimals[row.index].c_str()), -2 * scale);
+    return decimals == nullptr ? value
+                               : Rounded(value, 2 * DatumGetInt32(decimals->Read(row).value_or(0)));
+  });
+}
+
+Output Aggregates::Spread(const Call& call) {
+  const Operand operand = compiler_.ValueOf(call.argument);
+  const int count = AddCount(operand.term, call.filter, false);
+  const int lost = call.statistic == kVariance || call.statistic == kDeviation ? 1 : 0;
+  const bool root = call.statistic == kDeviation || call.statistic == kPopulationDeviation;
+  if (operand.form == Form::kDouble) {
+    const int comoment = Add(pb::Aggregate::COMOMENT, {operand.term, operand.term}, call.filter);
+    return {.reader = NewReader([=](const Row& row) -> SqlValue {
+              const auto n = static_cast<double>(row.IntegerAt(count));
+              if (n <= lost) return std::nullopt;
+              const double variance = row.DoubleAt(comoment) / (n * (n - lost));
+              return Float8GetDatum(root ? std::sqrt(variance) : variance);
+            })};
+  }
+  return {.reader = NewReader([=, comoments = ExactComoment(operand, call.filter, count)](
+                                  const Row& row) -> SqlValue {
+            const Int128 n = row.IntegerAt(count);
+            if (n <= lost) return std::nullopt;
+            const Datum comoment = comoments->Read(row).value_or(0);
+            if (!IsFinite(comoment)) return ParseNumeric("NaN");
+            if (Compare(comoment, NumericOf(0)) <= 0) return NumericOf(0);
+            const Datum variance = Quotient(comoment, NumericOf(n * (n - lost)));
+            return root ? RootAtSameScale(variance) : variance;
+          })};
+}
+
+Output Aggregates::Regression(const Call& call) {
+  const Term y = compiler_.ValueOf(ArgumentOf(call.node, 0)).term;
+  const Term x = compiler_.ValueOf(ArgumentOf(call.node, 1)).term;
+  const Term both = terms_.All({{call.filter, terms_.IsNotNull(x), terms_.IsNotNull(y)}});
+  const Statistic statistic = call.statistic;
+  if (statistic == kPairCount) return Count({call.node, kCount, nullptr, both});
+  const auto comoment = [&](Term a, Term b) { return Add(pb::Aggregate::COMOMENT, {a, b}, both); };
+  const int n = AddCount(nullptr, both, false);
+  const int xy = comoment(x, y);
+  // Those that the statistic doesn't need are read from `xy`.
+  const bool is_covariance = statistic == kCovariance || statistic == kPopulationCovariance;
+  const int xx = is_covariance ? xy : comoment(x, x);
+  const int yy = statistic == kCorrelation || statistic == kRSquared ? comoment(y, y) : xy;
+  const int sum_x = statistic == kIntercept ? Add(pb::Aggregate::SUM, {x}, both) : xy;
+  const int sum_y = statistic == kIntercept ? Add(pb::Aggregate::SUM, {y}, both) : xy;
+  return {.reader = NewReader([=](const Row& row) {
+            return Regress(statistic, {.n = static_cast<double>(row.IntegerAt(n)),
+                                       .xx = row.DoubleAt(xx),
+                                       .yy = row.DoubleAt(yy),
+                                       .xy = row.DoubleAt(xy),
+                                       .x = row.DoubleAt(sum_x),
+                                       .y = row.DoubleAt(sum_y)})
+                .transform(Float8GetDatum);
+          })};
+}
+
+}  // namespace shellcube::postgres

@@ -1,0 +1,304 @@
+#include "postgres/compile/operand.h"
+
+#include "postgres/numerics.h"
+
+namespace shellcube::postgres {
+namespace {
+
+constexpr Int128 kBeyond = Int128{1} << 64;
+
+std::optional<Form> FixedForm(Oid type) {
+  switch (ComparisonFamily(type)) {
+    case INT8OID:
+    case BOOLOID:
+    case TIMESTAMPOID:
+    case TIMESTAMPTZOID:
+      return Form::kInteger;
+    case DATEOID:
+      return Form::kDate;
+    case FLOAT8OID:
+      return Form::kDouble;
+    default:
+      return std::nullopt;
+  }
+}
+
+// Requires: the type has a FixedForm.
+std::int64_t EncodeFixed(Datum value, Oid type) {
+  switch (type) {
+    case BOOLOID:
+      return DatumGetBool(value) ? 1 : 0;
+    case INT2OID:
+      return DatumGetInt16(value);
+    case INT4OID:
+      return DatumGetInt32(value);
+    case DATEOID:
+      return std::int64_t{DatumGetDateADT(value)} + kDaysBefore2000;
+    case FLOAT8OID:
+      return EncodeDouble(DatumGetFloat8(value));
+    default:
+      return DatumGetInt64(value);
+  }
+}
+
+// The one scale of all the values, if they have one and fit 64 bits with it.
+std::optional<int> EncodeNumerics(std::span<const SqlValue> values, Vector<Value>& codes) {
+  std::optional<int> scale;
+  for (const auto& [value, code] : std::views::zip(values, codes)) {
+    if (!value) continue;
+    if (!IsFinite(*value) || scale.value_or(ScaleOf(*value)) != ScaleOf(*value))
+      return std::nullopt;
+    scale = ScaleOf(*value);
+    code = ScaledInteger(*value, *scale);
+    if (!code || *scale > kMaxArithmeticScale) return std::nullopt;
+  }
+  return scale.value_or(0);
+}
+
+// Null if the type has no order.
+SortSupport OrderOf(Oid type, Oid collation) {
+  const Oid less = lookup_type_cache(type, TYPECACHE_LT_OPR)->lt_opr;
+  if (!OidIsValid(less)) return nullptr;
+  auto* order = New<SortSupportData>(
+      SortSupportData{.ssup_cxt = CurrentMemoryContext, .ssup_collation = collation});
+  PrepareSortSupportFromOrderingOp(less, order);
+  return order;
+}
+
+Term LookupCodes(Terms& terms, const Tabulation& table, std::span<const Value> codes,
+                 bool is_double) {
+  Vector<Entry> entries;
+  entries.reserve(codes.size());
+  for (const auto& [from, to] : std::views::zip(table.from, codes)) entries.emplace_back(from, to);
+  return terms.Lookup(table.index, entries, is_double);
+}
+
+Place LocateNumeric(Datum constant, int scale) {
+  const Datum scaled = Shifted(constant, scale);
+  const Value nearest = ScaledInteger(scaled, 0);
+  if (!nearest) {
+    const Int128 side = Compare(constant, NumericOf(0)) > 0 ? kBeyond : -kBeyond;
+    return {.first = side, .end = side};
+  }
+  const int order = Compare(NumericOf(*nearest), scaled);
+  return {.first = Int128{*nearest} + (order < 0 ? 1 : 0),
+          .end = Int128{*nearest} + (order <= 0 ? 1 : 0)};
+}
+
+bool UnifyListed(Terms& terms, std::span<Operand> operands, Oid collation) {
+  Vector<const Tabulation*> tables;
+  Vector<SqlValue> values;
+  for (const Operand& operand : operands) {
+    tables.push_back(&TabulationOf(operand));
+    values.insert(values.end(), tables.back()->values.begin(), tables.back()->values.end());
+  }
+  Vector<Value> codes;
+  const Operand shared = EncodeListed(operands.front().type, collation, values, codes);
+  std::span<const Value> rest = codes;
+  for (const auto& [operand, table] : std::views::zip(operands, tables)) {
+    const std::span<const Value> own = rest.first(table->from.size());
+    rest = rest.subspan(own.size());
+    operand = shared;
+    operand.term = LookupCodes(terms, *table, own, false);
+  }
+  return true;
+}
+
+bool UnifyNumerics(Terms& terms, std::span<Operand> operands) {
+  const int scale = std::ranges::max(operands, {}, &Operand::scale).scale;
+  for (Operand& operand : operands) {
+    if (operand.form != Form::kNumeric || scale > kMaxArithmeticScale) return false;
+    if (operand.scale == scale) continue;
+    if (operand.term->op() != pb::Expr::NULL_VALUE)
+      operand.shown_scale = ShownScale(terms, operand);
+    operand.term = terms.Times(operand.term, PowerOfTen(scale - operand.scale));
+    operand.scale = scale;
+  }
+  return true;
+}
+
+}  // namespace
+
+Oid ComparisonFamily(Oid type) {
+  switch (type) {
+    case INT2OID:
+    case INT4OID:
+    case INT8OID:
+      return INT8OID;
+    case VARCHAROID:
+    case TEXTOID:
+      return TEXTOID;
+    case BOOLOID:
+    case DATEOID:
+    case FLOAT8OID:
+    case NUMERICOID:
+    case TIMESTAMPOID:
+    case TIMESTAMPTZOID:
+      return type;
+    default:
+      return InvalidOid;
+  }
+}
+
+Datum Decode(const Operand& operand, std::int64_t value) {
+  switch (operand.form) {
+    case Form::kInteger:
+      return Int64GetDatum(value);
+    case Form::kDate:
+      return DateADTGetDatum(static_cast<DateADT>(value - kDaysBefore2000));
+    case Form::kDouble:
+      return Float8GetDatum(DecodeDouble(value));
+    case Form::kNumeric:
+      return NumericOf(value, operand.scale);
+    case Form::kPackedNumeric: {
+      const auto shown = static_cast<int>(value & (kScaleRoom - 1));
+      return NumericOf((value - shown) / kScaleRoom / PowerOfTen(operand.scale - shown), shown);
+    }
+    case Form::kLabel:
+    case Form::kRank:
+    case Form::kListed:
+      break;
+  }
+  const auto position = static_cast<std::size_t>(value);
+  const bool is_listed = operand.form == Form::kListed;
+  if (position >= (is_listed ? operand.listed.size() : operand.labels->size())) {
+    Raise(ERRCODE_DATA_CORRUPTED, "the answer names a member that the dictionary lacks");
+  }
+  if (is_listed) return operand.listed[position];
+  return TextDatum(operand.labels->Label(
+      operand.form == Form::kRank ? operand.labels->order()[position] : value));
+}
+
+Operand EncodeListed(Oid type, Oid collation, std::span<const SqlValue> values,
+                     Vector<Value>& codes) {
+  codes.assign(values.size(), std::nullopt);
+  // Most expressions give few values for many members, so equal bytes are merged before sorting.
+  std::int16_t length = 0;
+  bool by_value = false;
+  get_typlenbyval(type, &length, &by_value);
+  auto& seen = *Own<absl::flat_hash_map<std::string_view, std::int64_t>>();
+  Vector<std::pair<Datum, std::size_t>> distinct;
+  for (const auto& [value, code] : std::views::zip(values, codes)) {
+    if (!value) continue;
+    const std::string_view bytes =
+        by_value ? std::string_view(reinterpret_cast<const char*>(&*value), sizeof(Datum))
+                 : std::string_view(DatumGetPointer(*value), datumGetSize(*value, false, length));
+    code = seen.try_emplace(bytes, std::ssize(distinct)).first->second;
+    if (code == std::ssize(distinct)) distinct.emplace_back(*value, distinct.size());
+  }
+  SortSupport order = OrderOf(type, collation);
+  const auto less = [&](const auto& a, const auto& b) {
+    return order->comparator(a.first, b.first, order) < 0;
+  };
+  if (order != nullptr) std::ranges::sort(distinct, less);
+  auto& listed = *New<Vector<Datum>>();
+  Vector<std::int64_t> ranks(distinct.size());
+  for (std::size_t i = 0; i < distinct.size(); ++i) {
+    if (i == 0 || order == nullptr || less(distinct[i - 1], distinct[i])) {
+      listed.push_back(distinct[i].first);
+    }
+    ranks[distinct[i].second] = std::ssize(listed) - 1;
+  }
+  for (Value& code : codes) {
+    if (code) code = ranks[static_cast<std::size_t>(*code)];
+  }
+  return {.type = type, .form = Form::kListed, .listed = listed, .collation = collation};
+}
+
+Operand Encode(Oid type, Oid collation, std::span<const SqlValue> values, Vector<Value>& codes) {
+  codes.assign(values.size(), std::nullopt);
+  if (const std::optional<Form> form = FixedForm(type)) {
+    for (const auto& [value, code] : std::views::zip(values, codes)) {
+      if (value) code = EncodeFixed(*value, type);
+    }
+    return {.type = type, .form = *form};
+  }
+  if (const std::optional<int> scale =
+          type == NUMERICOID ? EncodeNumerics(values, codes) : std::nullopt) {
+    return {.type = type, .form = Form::kNumeric, .scale = *scale};
+  }
+  return EncodeListed(type, collation, values, codes);
+}
+
+Operand EncodeTabulation(Terms& terms, Oid type, Oid collation, const Tabulation& table) {
+  Vector<Value> codes;
+  Operand operand = Encode(type, collation, table.values, codes);
+  operand.term = LookupCodes(terms, table, codes, operand.form == Form::kDouble);
+  operand.source = operand.form == Form::kListed ? &table : nullptr;
+  return operand;
+}
+
+const Tabulation& TabulationOf(const Operand& operand) {
+  if (operand.source != nullptr) return *operand.source;
+  auto& table = *New<Tabulation>(operand.term);
+  const std::size_t size =
+      operand.labels != nullptr ? operand.labels->size() : operand.listed.size();
+  for (std::int64_t value = 0; std::cmp_less(value, size); ++value) {
+    table.from.emplace_back(value);
+    table.values.emplace_back(Decode(operand, value));
+  }
+  return table;
+}
+
+Place Locate(const Operand& operand, Datum constant, Oid type) {
+  if (operand.form == Form::kNumeric) return LocateNumeric(constant, operand.scale);
+  if (operand.labels != nullptr) {
+    const Int128 first = operand.labels->LowerBound(TextOf(constant));
+    return {.first = first, .end = first + (operand.labels->Find(TextOf(constant)) ? 1 : 0)};
+  }
+  if (operand.form == Form::kListed) {
+    SortSupport order = OrderOf(operand.type, operand.collation);
+    const auto equal = std::ranges::equal_range(operand.listed, constant, [&](Datum a, Datum b) {
+      return order->comparator(a, b, order) < 0;
+    });
+    return {.first = equal.begin() - operand.listed.begin(),
+            .end = equal.end() - operand.listed.begin()};
+  }
+  if (operand.form == Form::kDouble && DatumGetFloat8(constant) == 0) {
+    return {.first = EncodeDouble(-0.0), .end = EncodeDouble(0.0) + 1};
+  }
+  const Int128 value = EncodeFixed(constant, type);
+  return {.first = value, .end = value + 1};
+}
+
+Value Find(const Operand& operand, Datum constant, Oid type) {
+  if (operand.form == Form::kLabel) return operand.labels->Find(TextOf(constant));
+  const Place place = Locate(operand, constant, type);
+  return place.first < place.end ? Value(static_cast<std::int64_t>(place.first)) : Value();
+}
+
+bool Unify(Terms& terms, std::span<Operand> operands, Oid collation) {
+  if (operands.front().type == NUMERICOID) return UnifyNumerics(terms, operands);
+  return FixedForm(operands.front().type) || UnifyListed(terms, operands, collation);
+}
+
+Operand Ordered(Terms& terms, Operand operand) {
+  if (operand.form != Form::kLabel) return operand;
+  Vector<Entry> entries;
+  entries.reserve(operand.labels->size());
+  for (const std::uint32_t rank : operand.labels->ranks()) {
+    entries.emplace_back(std::ssize(entries), rank);
+  }
+  operand.term = terms.Lookup(operand.term, entries);
+  operand.form = Form::kRank;
+  return operand;
+}
+
+Operand Packed(Terms& terms, Operand operand) {
+  if (operand.shown_scale == nullptr) return operand;
+  operand.term = terms.Apply(pb::Expr::ADD, {terms.Times(operand.term, kScaleRoom),
+                                             std::exchange(operand.shown_scale, nullptr)});
+  operand.form = Form::kPackedNumeric;
+  return operand;
+}
+
+Term GroupingTerm(Terms& terms, const Operand& operand) {
+  if (operand.form != Form::kDouble) return operand.term;
+  return terms.Apply(pb::Expr::ADD, {operand.term, terms.Double(0)});  // -0 + 0 is +0.
+}
+
+Term ShownScale(Terms& terms, const Operand& numeric) {
+  return numeric.shown_scale != nullptr ? numeric.shown_scale : terms.Constant(numeric.scale);
+}
+
+}  // namespace shellcube::postgres

@@ -1,0 +1,90 @@
+// An SQL expression as the engine computes it: a term, and what its 64-bit values stand for.
+#pragma once
+
+#include "postgres/nodes.h"
+
+namespace shellcube::postgres {
+
+// The engine counts days from 1970, and PostgreSQL from 2000.
+inline constexpr int kDaysBefore2000 = POSTGRES_EPOCH_JDATE - UNIX_EPOCH_JDATE;
+// A packed numeric is its scaled value times this, plus the decimals that it shows.
+inline constexpr std::int64_t kScaleRoom = 32;
+
+// Every form but kLabel sorts as its SQL values do.
+enum class Form : std::uint8_t {
+  kInteger,  // Also booleans and timestamps.
+  kDate,
+  kDouble,
+  kNumeric,
+  kPackedNumeric,
+  kLabel,   // A number in `labels`.
+  kRank,    // A place in the order of `labels`.
+  kListed,  // A position in `listed`.
+};
+
+// A function that PostgreSQL has evaluated for each value that `index` can take.
+struct Tabulation {
+  Term index;
+  Vector<Value> from;
+  Vector<SqlValue> values;
+};
+
+struct Operand {
+  Term term = nullptr;
+  Oid type = InvalidOid;
+  Form form = Form::kInteger;
+  int scale = 0;
+  Term shown_scale = nullptr;  // The decimals that a numeric shows, if rows differ in that.
+  const schema::ColumnDictionary* labels = nullptr;
+  std::span<const Datum> listed;       // Distinct and ascending, if the type has an order.
+  Oid collation = InvalidOid;          // Of that order.
+  const Tabulation* source = nullptr;  // Unlike `listed`, it keeps 1.0 apart from 1.00.
+};
+
+// Types compare directly if they have the same family. InvalidOid for one that the engine lacks.
+Oid ComparisonFamily(Oid type);
+
+Datum Decode(const Operand& operand, std::int64_t value);
+
+// Gives the values one form, and fills `codes` with them. The caller supplies the term.
+Operand Encode(Oid type, Oid collation, std::span<const SqlValue> values, Vector<Value>& codes);
+// The same, always as kListed, so that equal values have equal codes.
+Operand EncodeListed(Oid type, Oid collation, std::span<const SqlValue> values,
+                     Vector<Value>& codes);
+Operand EncodeTabulation(Terms& terms, Oid type, Oid collation, const Tabulation& table);
+// Requires: the form is kLabel, kRank or kListed.
+const Tabulation& TabulationOf(const Operand& operand);
+
+// `convert` gives the engine's value for each of the table's that isn't NULL.
+template <class Convert>
+Term LookupIn(Terms& terms, const Tabulation& table, bool is_double, Convert convert) {
+  Vector<Entry> entries;
+  entries.reserve(table.from.size());
+  for (const auto& [from, value] : std::views::zip(table.from, table.values)) {
+    entries.push_back({.from = from, .to = value ? Value(convert(*value)) : Value()});
+  }
+  return terms.Lookup(table.index, entries, is_double);
+}
+
+// The values from `first` up to but not including `end` equal a constant. Those before are less.
+struct Place {
+  Int128 first;
+  Int128 end;
+};
+// Requires: `constant` has a type of the operand's family, and text is compared bytewise.
+// For kLabel the place is among ranks.
+Place Locate(const Operand& operand, Datum constant, Oid type);
+// The operand's value that equals `constant`, if any. The first, of two zeros. Requires: as Locate.
+Value Find(const Operand& operand, Datum constant, Oid type);
+
+// Brings operands of one family to one form. Fails for numerics that can't share a scale.
+bool Unify(Terms& terms, std::span<Operand> operands, Oid collation);
+// The same values in a form that sorts.
+Operand Ordered(Terms& terms, Operand operand);
+// The same values in a form that one term fully describes.
+Operand Packed(Terms& terms, Operand operand);
+// A term that is equal where the SQL values are.
+Term GroupingTerm(Terms& terms, const Operand& operand);
+Term ShownScale(Terms& terms, const Operand& numeric);
+
+}  // namespace shellcube::postgres

@@ -1,0 +1,60 @@
+// Makes SQL values from the rows of an answer.
+#pragma once
+
+#include "postgres/compile/operand.h"
+
+namespace shellcube::postgres {
+
+struct Row {
+  const query::AnswerTable* table = nullptr;
+  std::span<const int> key_columns;  // For each key, its column in `table`, or -1 if rolled up.
+  std::size_t index = 0;
+
+  [[nodiscard]] const query::AnswerColumn& aggregate(int position) const {
+    return table->aggregates[static_cast<std::size_t>(position)];
+  }
+  [[nodiscard]] Value ValueAt(int position) const { return aggregate(position).column[index]; }
+  [[nodiscard]] bool IsNull(int position) const {
+    return aggregate(position).column.nulls[index] != 0;
+  }
+  // A count or a sum of integers, with 0 for NULL.
+  [[nodiscard]] Int128 IntegerAt(int position) const {
+    const query::AnswerColumn& column = aggregate(position);
+    return column.wide.empty() ? column.column.values[index] : column.wide[index];
+  }
+  [[nodiscard]] double DoubleAt(int position) const {
+    return DecodeDouble(aggregate(position).column.values[index]);
+  }
+};
+
+// Lives in a memory context, and is never destroyed.
+class Reader {
+ public:
+  // Allocates in the current memory context.
+  [[nodiscard]] virtual SqlValue Read(const Row& row) const = 0;
+
+ protected:
+  Reader() = default;
+  ~Reader() = default;
+};
+
+template <class Function>
+const Reader* NewReader(Function function) {
+  struct Closure final : Reader {
+    explicit Closure(Function captured) : read(std::move(captured)) {}
+    [[nodiscard]] SqlValue Read(const Row& row) const override { return read(row); }
+    Function read;
+  };
+  return New<Closure>(std::move(function));
+}
+
+// One column of a scan.
+struct Output {
+  const Reader* reader = nullptr;
+  // Set if one of the cuboid's aggregates sorts as the column does, once divided by any divisor.
+  std::optional<int> aggregate;
+  std::optional<int> divisor;
+  Operand operand;  // What that aggregate's values stand for.
+};
+
+}  // namespace shellcube::postgres

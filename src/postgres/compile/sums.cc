@@ -1,0 +1,161 @@
+// Sums and averages. A numeric sum shows as many decimals as the longest of its inputs.
+#include "postgres/compile/aggregates.h"
+#include "postgres/numerics.h"
+
+namespace shellcube::postgres {
+namespace {
+
+Datum Bigint(Int128 value) {
+  if (value < kLowest || value > kHighest)
+    Raise(ERRCODE_NUMERIC_VALUE_OUT_OF_RANGE, "bigint out of range");
+  return Int64GetDatum(static_cast<std::int64_t>(value));
+}
+
+// The digits of a whole number in base 10^kMaxArithmeticScale, lowest first, each with its sign.
+Vector<std::int64_t> LimbsOf(Datum whole) {
+  Vector<std::int64_t> limbs;
+  const Datum base = NumericOf(PowerOfTen(kMaxArithmeticScale));
+  for (; Compare(whole, NumericOf(0)) != 0;
+       whole = DirectFunctionCall2(numeric_div_trunc, whole, base)) {
+    limbs.push_back(ScaledInteger(DirectFunctionCall2(numeric_mod, whole, base), 0).value_or(0));
+  }
+  return limbs;
+}
+
+}  // namespace
+
+const Reader* Aggregates::MostDecimals(const Operand& operand, Term filter) {
+  if (operand.shown_scale == nullptr) return nullptr;
+  return Pick(pb::Aggregate::MAX, {.term = operand.shown_scale, .type = INT4OID},
+              terms_.Both(filter, terms_.IsNotNull(operand.term)))
+      .reader;
+}
+
+Output Aggregates::Sum(const Call& call) {
+  const Operand operand = compiler_.ValueOf(call.argument);
+  if (operand.form == Form::kListed && call.distinct()) {
+    compiler_.RaiseUnsupported(AsNode(Shallow(&call.node)),
+                               "DISTINCT needs numerics of one scale, within 64 bits");
+  }
+  return Total(operand, call.filter, call.distinct(), call.node.aggtype);
+}
+
+Output Aggregates::Total(const Operand& operand, Term filter, bool distinct, Oid type) {
+  if (operand.form == Form::kListed) return ListedTotal(TabulationOf(operand), filter);
+  const Term weight = distinct ? nullptr : compiler_.weight();
+  const auto function = distinct ? pb::Aggregate::SUM_DISTINCT : pb::Aggregate::SUM;
+  if (operand.form == Form::kDouble) {
+    const int sum = weight == nullptr ? Add(function, {operand.term}, filter)
+                                      : Add(pb::Aggregate::SUM_OF_PRODUCTS,
+                                            {operand.term, terms_.ToDouble(weight, 0)}, filter);
+    return {.reader = NewReader([sum](const Row& row) {
+              return row.IsNull(sum) ? SqlValue() : Float8GetDatum(row.DoubleAt(sum));
+            }),
+            .aggregate = weight == nullptr ? std::optional(sum) : std::nullopt,
+            .operand = operand};
+  }
+  const Term term =
+      weight == nullptr ? operand.term : terms_.Apply(pb::Expr::MULTIPLY, {operand.term, weight});
+  const int sum = Add(function, {term}, filter);
+  const Reader* reader =
+      NewReader([sum, type, scale = operand.scale,
+                 decimals = MostDecimals(operand, filter)](const Row& row) -> SqlValue {
+        if (row.IsNull(sum)) return std::nullopt;
+        if (type == INT8OID) return Bigint(row.IntegerAt(sum));
+        const Datum total = NumericOf(row.IntegerAt(sum), scale);
+        return decimals == nullptr ? total
+                                   : Rounded(total, DatumGetInt32(decimals->Read(row).value_or(0)));
+      });
+  return {.reader = reader,
+          .aggregate = sum,
+          .operand = {.type = type,
+                      .form = type == INT8OID ? Form::kInteger : Form::kNumeric,
+                      .scale = operand.scale}};
+}
+
+// For numerics of any length and scale, such as quotients. Each limb is summed on its own.
+Output Aggregates::ListedTotal(const Tabulation& table, Term filter) {
+  int scale = 0;
+  for (const SqlValue& value : table.values) {
+    if (value && IsFinite(*value)) scale = std::max(scale, ScaleOf(*value));
+  }
+  Vector<Vector<Entry>> limbs;
+  for (const auto& [from, value] : std::views::zip(table.from, table.values)) {
+    if (!value || !IsFinite(*value)) continue;
+    const Vector<std::int64_t> digits = LimbsOf(Shifted(*value, scale));
+    if (digits.size() > limbs.size()) limbs.resize(digits.size());
+    for (const auto& [limb, digit] : std::views::zip(limbs, digits)) limb.emplace_back(from, digit);
+  }
+  Vector<const Reader*> sums;
+  for (Vector<Entry>& limb : limbs | std::views::reverse) {
+    sums.push_back(
+        Total({.term = terms_.Lookup(table.index, limb)}, filter, false, NUMERICOID).reader);
+  }
+  const Term shown = LookupIn(terms_, table, false,
+                              [](Datum value) { return IsFinite(value) ? ScaleOf(value) : 0; });
+  const Term special = LookupIn(terms_, table, true, [](Datum value) {
+    return IsFinite(value)
+               ? Value()
+               : EncodeDouble(DatumGetFloat8(DirectFunctionCall1(numeric_float8, value)));
+  });
+  return {.reader = NewReader([sums, scale, decimals = Add(pb::Aggregate::MAX, {shown}, filter),
+                               specials = Add(pb::Aggregate::SUM, {special}, filter)](
+                                  const Row& row) -> SqlValue {
+            if (row.IsNull(decimals)) return std::nullopt;
+            if (!row.IsNull(specials))
+              return DirectFunctionCall1(float8_numeric, Float8GetDatum(row.DoubleAt(specials)));
+            Datum total = NumericOf(0);
+            for (const Reader* sum : sums) {
+              total =
+                  Plus(Shifted(total, kMaxArithmeticScale), sum->Read(row).value_or(NumericOf(0)));
+            }
+            return Rounded(Shifted(total, -scale), static_cast<int>(row.IntegerAt(decimals)));
+          })};
+}
+
+// The zeros only decide whether an empty sum is 0 or NULL, so they are counted and not added.
+Output Aggregates::SumWithZeros(const Call& call, const Filtered& parts) {
+  const Term when = compiler_.Condition(parts.condition);
+  const Term filter = terms_.Both(call.filter, when);
+  const Operand operand = compiler_.Assuming(when, [&] { return compiler_.ValueOf(parts.value); });
+  const Oid type = call.node.aggtype;
+  if (type == INT8OID && operand.term->op() == pb::Expr::CONSTANT) {
+    return {.reader = NewReader([each = operand.term->value(),
+                                 chosen = AddCount(nullptr, filter, false),
+                                 all = AddCount(nullptr, call.filter, false)](const Row& row) {
+              return row.IntegerAt(all) == 0 ? SqlValue() : Bigint(row.IntegerAt(chosen) * each);
+            })};
+  }
+  const int zeros = AddCount(nullptr, terms_.Both(call.filter, terms_.Not(when)), false);
+  return {.reader = NewReader(
+              [zeros, type, zero = parts.zero->constvalue,
+               sum = Total(operand, filter, false, type).reader](const Row& row) -> SqlValue {
+                const SqlValue total = sum->Read(row);
+                if (row.IntegerAt(zeros) == 0) return total;
+                if (type == FLOAT8OID)
+                  return Float8GetDatum(DatumGetFloat8(total.value_or(zero)) + 0.0);
+                return total.value_or(type == NUMERICOID ? NumericOf(0) : zero);
+              })};
+}
+
+Output Aggregates::Average(const Call& call) {
+  const Operand operand = compiler_.ValueOf(call.argument);
+  Output output = operand.form == Form::kListed
+                      ? Sum(call)
+                      : Total(operand, call.filter, call.distinct(), call.node.aggtype);
+  const int count = AddCount(operand.term, call.filter, call.distinct());
+  output.divisor = count;
+  output.reader = NewReader(
+      [count, sum = output.reader, is_double = operand.form == Form::kDouble](const Row& row) {
+        return sum->Read(row).transform([&](Datum total) {
+          if (is_double)
+            return Float8GetDatum((DatumGetFloat8(total) + 0.0) /
+                                  static_cast<double>(row.IntegerAt(count)));
+          return Quotient(total, NumericOf(row.IntegerAt(count)));
+        });
+      });
+  if (compiler_.weight() != nullptr) output.aggregate.reset();
+  return output;
+}
+
+}  // namespace shellcube::postgres

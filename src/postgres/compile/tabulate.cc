@@ -1,0 +1,131 @@
+// Expressions that PostgreSQL evaluates ahead, for the engine to look up.
+#include "postgres/compile/compiler.h"
+
+namespace shellcube::postgres {
+namespace {
+
+// Whether the node may skip some of its operands, so that they mustn't be computed ahead of it.
+bool IsLazy(Node* node) {
+  return !IsA(node, FuncExpr) && !IsA(node, OpExpr) && !IsA(node, RelabelType) &&
+         !IsA(node, CoerceViaIO) && !IsA(node, ScalarArrayOpExpr) && !IsA(node, List);
+}
+
+// Whether equal values are alike in every way.
+bool IsFaithful(const Operand& operand) {
+  return operand.form != Form::kListed ||
+         (operand.type == TEXTOID && SortsBytewise(operand.collation));
+}
+
+struct ProbeContext {
+  Oid relation;
+  Node* expression;
+};
+
+void NameProbe(void* context) {
+  const auto& probe = *static_cast<ProbeContext*>(context);
+  errcontext("finding the values that reach %s", Describe(probe.relation, probe.expression));
+}
+
+}  // namespace
+
+Var* Compiler::OnlyLevel(Node* node) const {
+  Var* only = nullptr;
+  const auto reads_other = [&](this auto self, Node* part) -> bool {
+    auto* var = As<Var>(part);
+    if (var == nullptr) return IsA(part, Aggref) || AnyChild(part, self);
+    if (only == nullptr) only = var;
+    return var->varno != kFactsVarno || var->varattno != only->varattno;
+  };
+  if (reads_other(node) || only == nullptr) return nullptr;
+  return ColumnOf(*only).role == schema::Role::kLevel ? only : nullptr;
+}
+
+Operand Compiler::Tabulate(Node* node) {
+  const Tabulation* table = nullptr;
+  if (IsJoinedOnly(node)) {
+    table = New<Tabulation>(pass_->index, pass_->codes,
+                            EvaluateRows(node, pass_->fields, pass_->codes.size()));
+  } else if (Var* level = OnlyLevel(node)) {
+    table = OverMembers(node, *level);
+  }
+  if (table == nullptr && !may_probe()) {
+    blocked_ = true;
+    table = New<Tabulation>(terms_.Constant(0));
+  }
+  return EncodeTabulation(terms_, exprType(node), exprCollation(node),
+                          table != nullptr ? *table : OverProbedRows(node));
+}
+
+const Tabulation* Compiler::OverMembers(Node* node, Var& level) {
+  const Operand column = ColumnValue(level);
+  const schema::ColumnDictionary& members = table_.Members(ColumnOf(level));
+  auto& table = *New<Tabulation>(column.term);
+  Input input{.expression = AsNode(&level)};
+  table.from.reserve(members.size() + 1);
+  input.values.reserve(members.size() + 1);
+  table.from.emplace_back();
+  input.values.emplace_back();
+  for (std::size_t i = 0; i < members.size(); ++i) {
+    const auto member =
+        column.form == Form::kLabel ? static_cast<std::int64_t>(i) : members.values()[i];
+    table.from.emplace_back(member);
+    input.values.emplace_back(Decode(column, member));
+  }
+  Vector<SqlValue>* values = TryEvaluateRows(node, {&input, 1}, table.from.size());
+  if (values == nullptr) return nullptr;
+  table.values = std::move(*values);
+  return &table;
+}
+
+// The largest parts that the engine can compute have the fewest combinations.
+void Compiler::CollectInputs(Node* node, bool is_lazy, List*& inputs, Vector<Operand>& operands) {
+  ForEachChild(node, [&](Node* child) {
+    if (!DependsOnFacts(child) || list_member(inputs, child)) return;
+    std::optional<Operand> operand;
+    if (IsA(child, Var) || IsA(child, Aggref)) {
+      operand = ValueOf(child);
+    } else if (!is_lazy && !IsLazy(node) && !IsA(child, List)) {
+      operand = WithoutProbes([&] { return ValueOf(child); });
+      if (operand && !IsFaithful(*operand)) operand.reset();
+    }
+    if (!operand) return CollectInputs(child, is_lazy || IsLazy(node), inputs, operands);
+    inputs = lappend(inputs, child);
+    operands.push_back(Packed(terms_, *operand));
+  });
+}
+
+const Tabulation& Compiler::OverProbedRows(Node* node) {
+  List* expressions = NIL;
+  Vector<Operand> operands;
+  CollectInputs(node, false, expressions, operands);
+  Vector<Term> keys;
+  for (const Operand& operand : operands) keys.push_back(operand.term);
+
+  ProbeContext probe{.relation = relation_, .expression = node};
+  ErrorContextCallback naming{
+      .previous = error_context_stack, .callback = NameProbe, .arg = &probe};
+  error_context_stack = &naming;
+  const query::AnswerTable& found = Probe(keys);
+  error_context_stack = naming.previous;
+  if (found.rows > kMaxProbedRows) {
+    Raise(ERRCODE_PROGRAM_LIMIT_EXCEEDED,
+          psprintf("%s would have to be evaluated for %zu different inputs, and the limit is %zu",
+                   Describe(relation_, node), found.rows, kMaxProbedRows),
+          "Narrow the filter, or round the inputs.");
+  }
+
+  Vector<Input> inputs;
+  for (const auto& [expression, operand, column] :
+       std::views::zip(Each(expressions), operands, found.keys)) {
+    Input& input = inputs.emplace_back(expression, Vector<SqlValue>(found.rows));
+    for (std::size_t row = 0; row < found.rows; ++row) {
+      if (const Value value = column[row]) input.values[row] = Decode(operand, *value);
+    }
+  }
+  auto& table =
+      *New<Tabulation>(nullptr, Vector<Value>(found.rows), EvaluateRows(node, inputs, found.rows));
+  table.index = terms_.Combination(keys, found.keys, table.from);
+  return table;
+}
+
+}  // namespace shellcube::postgres

@@ -1,0 +1,169 @@
+// Values: columns, constants and choices.
+#include "postgres/compile/compiler.h"
+
+namespace shellcube::postgres {
+namespace {
+
+Operand OperandFor(const pb::ColumnSchema& column) {
+  switch (column.type()) {
+    case pb::TYPE_TEXT:
+      return {.type = TEXTOID, .form = Form::kLabel};
+    case pb::TYPE_INTEGER:
+      return {.type = INT4OID};
+    case pb::TYPE_DATE:
+      return {.type = DATEOID, .form = Form::kDate};
+    case pb::TYPE_BOOLEAN:
+      return {.type = BOOLOID};
+    case pb::TYPE_NUMERIC:
+      return {
+          .type = NUMERICOID, .form = Form::kNumeric, .scale = static_cast<int>(column.scale())};
+    case pb::TYPE_DOUBLE:
+      return {.type = FLOAT8OID, .form = Form::kDouble};
+    default:
+      return {.type = INT8OID};
+  }
+}
+
+bool IsCondition(Node* node) {
+  return exprType(node) == BOOLOID &&
+         (IsA(node, BoolExpr) || IsA(node, BooleanTest) || IsA(node, NullTest) ||
+          IsA(node, OpExpr) || IsA(node, ScalarArrayOpExpr) || IsA(node, DistinctExpr));
+}
+
+}  // namespace
+
+const schema::ColumnRef& Compiler::ColumnOf(const Var& var) const {
+  const char* name = get_attname(relation_, var.varattno, false);
+  const schema::ColumnRef* column = table_.Find(name);
+  if (column == nullptr || OperandFor(*column->column).type != var.vartype) {
+    Raise(ERRCODE_UNDEFINED_COLUMN,
+          psprintf("table \"%s\" has no column \"%s\" of type %s at epoch " UINT64_FORMAT,
+                   table_.name().c_str(), name, format_type_be(var.vartype), snapshot_.epoch()),
+          "The table has changed. Run the statement again, in a new transaction.");
+  }
+  return *column;
+}
+
+Operand Compiler::ColumnValue(const Var& var) {
+  const schema::ColumnRef& column = ColumnOf(var);
+  Operand operand = OperandFor(*column.column);
+  operand.term = terms_.Leaf(pb::Expr::COLUMN, column.column->id(), operand.form == Form::kDouble);
+  if (operand.form == Form::kLabel) operand.labels = &table_.Members(column);
+  return operand;
+}
+
+Operand Compiler::Constant(Node* node) {
+  Vector<Value> codes;
+  Operand operand = Encode(exprType(node), exprCollation(node), {{ConstantValue(node)}}, codes);
+  operand.term = terms_.Constant(codes.front(), operand.form == Form::kDouble);
+  return operand;
+}
+
+Operand Compiler::ValueOf(Node* node) {
+  check_stack_depth();
+  if (!DependsOnFacts(node)) return Constant(node);
+  if (IsCondition(node) && OnlyLevel(node) == nullptr) {
+    return {.term = terms_.Boolean(Condition(node, true), Condition(node, false)), .type = BOOLOID};
+  }
+  const std::optional<Operand> direct = Direct(node);
+  return direct ? *direct : Tabulate(node);
+}
+
+std::optional<Operand> Compiler::Direct(Node* node) {
+  if (IsJoinedOnly(node)) return std::nullopt;
+  if (const auto* var = As<Var>(node)) return ColumnValue(*var);
+  if (const auto* call = As<Aggref>(node)) return EntityValue(*call);
+  if (const auto* relabel = As<RelabelType>(node)) {
+    Node* arg = AsNode(relabel->arg);
+    const bool is_idle = ComparisonFamily(exprType(arg)) == TEXTOID &&
+                         ComparisonFamily(exprType(node)) == TEXTOID &&
+                         SortsBytewise(exprCollation(arg)) && SortsBytewise(exprCollation(node));
+    return is_idle ? std::optional(ValueOf(arg)) : std::nullopt;
+  }
+  if (const auto* call = As<FuncExpr>(node)) {
+    if (const std::optional<Operand> same = Cast(*call)) return same;
+  }
+  // One look-up is the engine's fastest form.
+  if (OnlyLevel(node) != nullptr) return std::nullopt;
+  if (const auto* choice = As<CaseExpr>(node); choice != nullptr && choice->arg == nullptr) {
+    List* conditions = NIL;
+    List* results = NIL;
+    for (const auto* branch : Each<CaseWhen>(choice->args)) {
+      conditions = lappend(conditions, branch->expr);
+      results = lappend(results, branch->result);
+    }
+    return Choose(conditions, lappend(results, choice->defresult), node);
+  }
+  if (IsA(node, NullIfExpr)) {
+    OpExpr* equal = Shallow(castNode(NullIfExpr, node));
+    equal->xpr.type = T_OpExpr;
+    equal->opresulttype = BOOLOID;
+    equal->opcollid = InvalidOid;
+    return Choose(ListOf(equal), ListOf(NullLike(node), Nth(equal->args, 0)), node);
+  }
+  if (const auto* coalesce = As<CoalesceExpr>(node)) return Coalesce(*coalesce);
+  if (const auto* extreme = As<MinMaxExpr>(node)) return Extreme(*extreme);
+  return options_.cautious ? std::nullopt : Arithmetic(node);
+}
+
+// The last result is for when no condition holds.
+std::optional<Operand> Compiler::Choose(const List* conditions, const List* results, Node* whole) {
+  if (options_.cautious && exprType(whole) == NUMERICOID) return std::nullopt;
+  Vector<Term> whens;
+  Vector<Operand> thens;
+  Term reached = terms_.Truth(true);
+  for (const auto& [condition, result] : std::views::zip(Each(conditions), Each(results))) {
+    const Term when = whens.emplace_back(Assuming(reached, [&] { return Condition(condition); }));
+    thens.push_back(Assuming(terms_.Both(reached, when), [&] { return ValueOf(result); }));
+    reached = terms_.Both(reached, terms_.Not(when));
+  }
+  thens.push_back(Assuming(reached, [&] { return ValueOf(AsNode(llast(results))); }));
+  if (!Unify(terms_, thens, exprCollation(whole))) return std::nullopt;
+  return Merge(whens, thens);
+}
+
+// Requires: the results are unified, and one more than the conditions.
+Operand Compiler::Merge(std::span<const Term> conditions, std::span<const Operand> results) {
+  const auto choose = [&](auto part) {
+    Vector<Branch> branches;
+    for (const auto& [when, result] : std::views::zip(conditions, results)) {
+      branches.push_back({.when = when, .then = part(result)});
+    }
+    return terms_.Case(branches, part(results.back()));
+  };
+  Operand merged = results.back();
+  merged.term = choose([](const Operand& result) { return result.term; });
+  if (std::ranges::any_of(results,
+                          [](const Operand& result) { return result.shown_scale != nullptr; })) {
+    merged.shown_scale = choose([&](const Operand& result) { return ShownScale(terms_, result); });
+  }
+  return merged;
+}
+
+std::optional<Operand> Compiler::Coalesce(const CoalesceExpr& coalesce) {
+  List* conditions = NIL;
+  for (Node* arg : Each(list_copy_head(coalesce.args, list_length(coalesce.args) - 1))) {
+    conditions = lappend(conditions, IsNotNullTest(arg));
+  }
+  return Choose(conditions, coalesce.args, AsNode(Shallow(&coalesce)));
+}
+
+// GREATEST and LEAST skip NULLs, and keep the first of equal values.
+std::optional<Operand> Compiler::Extreme(const MinMaxExpr& extreme) {
+  constexpr int kMaxArguments = 4;  // Each one triples the size of the term.
+  if (list_length(extreme.args) > kMaxArguments || options_.cautious) return std::nullopt;
+  Vector<Operand> args;
+  for (Node* arg : Each(extreme.args)) args.push_back(ValueOf(arg));
+  if (!Unify(terms_, args, extreme.inputcollid)) return std::nullopt;
+  Operand best = args.front();
+  for (const Operand& next : std::span(args).subspan(1)) {
+    const Term a = GroupingTerm(terms_, extreme.op == IS_GREATEST ? best : next);
+    const Term b = GroupingTerm(terms_, extreme.op == IS_GREATEST ? next : best);
+    const Term better =
+        terms_.Either(terms_.IsNull(best.term), terms_.Apply(pb::Expr::LESS, {a, b}));
+    best = Merge({{better}}, {{next, best}});
+  }
+  return best;
+}
+
+}  // namespace shellcube::postgres

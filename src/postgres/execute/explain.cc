@@ -1,0 +1,134 @@
+// What EXPLAIN says of a scan. It shows only the query's own expressions, and counts.
+#include "postgres/execute/scan.h"
+#include "postgres/session/statement.h"
+
+namespace shellcube::postgres {
+namespace {
+
+const char* NameOf(pb::QueryPath path) {
+  switch (path) {
+    case pb::QUERY_PATH_CUBE:
+      return "cube";
+    case pb::QUERY_PATH_RESULT_CACHE:
+      return "result cache";
+    default:
+      return "assembly";
+  }
+}
+
+List* Described(Oid table, const List* expressions) {
+  List* texts = NIL;
+  for (Node* expression : Each(expressions))
+    texts = lappend(texts, pstrdup(Describe(table, expression)));
+  return texts;
+}
+
+void ShowList(ExplainState& state, const char* label, List* texts) {
+  if (texts != NIL) ExplainPropertyList(label, texts, &state);
+}
+
+List* DescribedSets(const Request& request) {
+  List* texts = NIL;
+  for (const List* set : Each<List>(list_length(request.sets) > 1 ? request.sets : NIL)) {
+    StringInfo text = makeStringInfo();
+    for (const int key : EachInt(set)) {
+      appendStringInfo(text, "%s%s", text->len > 0 ? ", " : "",
+                       Describe(request.table, Nth(request.keys, key)));
+    }
+    texts = lappend(texts, psprintf("(%s)", text->data));
+  }
+  return texts;
+}
+
+void ShowRequest(ExplainState& state, const Request& request) {
+  const auto show = [&](const char* label, List* expressions) {
+    ShowList(state, label, Described(request.table, expressions));
+  };
+  const auto that_are_read = [](List* columns) {
+    List* read = NIL;
+    for (Node* column : Each(columns)) read = IsA(column, Const) ? read : lappend(read, column);
+    return read;
+  };
+  ExplainPropertyText("Table", get_rel_name(request.table), &state);
+  if (request.per_entity) ExplainPropertyText("Pushed Input", "one for each entity", &state);
+  show("Pushed Join", request.join_conditions);
+  if (request.filter != NIL) show("Pushed Filter", ListOf(Conjunction(request.filter)));
+  if (request.sets != NIL) {
+    show("Pushed Keys", request.keys);
+  } else if (state.verbose) {
+    show("Columns", that_are_read(request.keys));
+  }
+  ShowList(state, "Pushed Sets", DescribedSets(request));
+  show("Pushed Aggregates", that_are_read(request.outputs));
+  if (request.limit != NIL && (request.order != NIL || request.sets == NIL)) {
+    show("Offered Limit", AsList(eval_const_expressions(nullptr, AsNode(request.limit))));
+  }
+  if (request.obstacle != nullptr) ExplainPropertyText("Not Pushed", request.obstacle, &state);
+}
+
+void ShowWork(ExplainState& state, const pb::RunReply& sum) {
+  const pb::WorkStats& work = sum.work();
+  const auto count = [&](const char* label, std::uint64_t value) {
+    ExplainPropertyUInteger(label, nullptr, value, &state);
+  };
+  count("Nodes Asked", work.nodes_asked());
+  count("Fragments Read", work.fragments_read());
+  count("Fragments Skipped", work.fragments_skipped());
+  count("Facts Scanned", work.rows_scanned());
+  count("Facts Selected", work.rows_selected());
+  count("Bytes Read", work.bytes_read());
+  count("Hedges", work.hedges());
+  count("Retries", work.retries());
+}
+
+void ShowTimes(ExplainState& state, const pb::RunReply& sum, std::chrono::nanoseconds elapsed) {
+  const auto time = [&](const char* label, std::uint64_t microseconds) {
+    ExplainPropertyFloat(label, "ms", static_cast<double>(microseconds) / 1000, 3, &state);
+  };
+  const std::uint64_t total_us = std::chrono::floor<std::chrono::microseconds>(elapsed).count();
+  const std::uint64_t remote_us =
+      sum.admission_us() + sum.plan_us() + sum.gather_us() + sum.finish_us();
+  time("Backend Time", total_us - std::min(total_us, remote_us));
+  time("Admission Time", sum.admission_us());
+  time("Routing Time", sum.plan_us());
+  time("Gather Time", sum.gather_us());
+  time("Node Queue Time", sum.work().queue_us());
+  time("Node Scan Time", sum.work().scan_us());
+  time("Finish Time", sum.finish_us());
+}
+
+}  // namespace
+
+const char* Scan::PredictedPath() const {
+  const pb::RunReply* report = nullptr;
+  if (std::ranges::all_of(Each(arguments_), [](Node* argument) { return IsA(argument, Const); })) {
+    report = Predict(StatementSnapshot(), request_, EvaluateArguments());
+  }
+  return report != nullptr ? NameOf(report->path()) : "chosen at execution";
+}
+
+void Scan::Explain(ExplainState& state, List* ancestors, bool shows_arguments) const {
+  ShowRequest(state, request_);
+  if (arguments_ != NIL && shows_arguments) {
+    List* context = set_deparse_context_plan(state.deparse_cxt, node_.ps.plan, ancestors);
+    List* texts = NIL;
+    for (Node* argument : Each(arguments_)) {
+      texts = lappend(texts, psprintf("$%d = %s", list_length(texts) + 1,
+                                      deparse_expression(argument, context, true, false)));
+    }
+    ShowList(state, "Arguments", texts);
+  }
+  const bool has_run = totals_ != nullptr && totals_->requests > 0;
+  if (request_.sets == NIL) {
+    ExplainPropertyText("Path", "streamed rows", &state);
+  } else {
+    ExplainPropertyText("Path", has_run ? NameOf(totals_->sum.path()) : PredictedPath(), &state);
+  }
+  if (!has_run) return;
+  ExplainPropertyUInteger("Epoch", nullptr, totals_->epoch, &state);
+  ExplainPropertyInteger("Requests", nullptr, totals_->requests, &state);
+  ShowWork(state, totals_->sum);
+  if (state.timing) ShowTimes(state, totals_->sum, totals_->elapsed);
+}
+
+}  // namespace shellcube::postgres

@@ -1,0 +1,71 @@
+#include "postgres/execute/plan_nodes.h"
+
+#include "postgres/execute/scan.h"
+
+namespace shellcube::postgres {
+namespace {
+
+struct CustomState {
+  CustomScanState node;
+  Scan* scan;
+};
+
+Scan& ScanOf(CustomScanState* node) { return *reinterpret_cast<CustomState*>(node)->scan; }
+Scan& ScanOf(ForeignScanState* node) { return *static_cast<Scan*>(node->fdw_state); }
+
+template <class State>
+TupleTableSlot* Next(State* node) {
+  return Entered([&] { return ScanOf(node).Next(); });
+}
+
+void BeginCustom(CustomScanState* node, EState* /*state*/, int flags) {
+  const auto* plan = castNode(CustomScan, node->ss.ps.plan);
+  reinterpret_cast<CustomState*>(node)->scan =
+      New<Scan>(node->ss, plan->custom_private, plan->custom_exprs, /*by_attribute=*/false, flags);
+}
+
+TupleTableSlot* ExecuteCustom(CustomScanState* node) {
+  return ExecScan(
+      &node->ss, [](ScanState* state) { return Next(castNode(CustomScanState, state)); },
+      [](ScanState*, TupleTableSlot*) { return true; });
+}
+
+constexpr CustomExecMethods kCustomMethods{
+    .CustomName = "Shellcube",
+    .BeginCustomScan = BeginCustom,
+    .ExecCustomScan = ExecuteCustom,
+    .EndCustomScan = [](CustomScanState*) {},
+    .ReScanCustomScan = [](CustomScanState* node) { ScanOf(node).Rewind(); },
+    .ExplainCustomScan =
+        [](CustomScanState* node, List* ancestors, ExplainState* state) {
+          Entered([&] { ScanOf(node).Explain(*state, ancestors, /*shows_arguments=*/true); });
+        },
+};
+
+Node* NewCustomState(CustomScan* /*plan*/) {
+  auto* state = reinterpret_cast<CustomState*>(newNode(sizeof(CustomState), T_CustomScanState));
+  state->node.methods = &kCustomMethods;
+  return AsNode(state);
+}
+
+}  // namespace
+
+const CustomScanMethods kCustomScanMethods{.CustomName = "Shellcube",
+                                           .CreateCustomScanState = NewCustomState};
+
+void AddForeignScanMethods(FdwRoutine& routine) {
+  routine.BeginForeignScan = [](ForeignScanState* node, int flags) {
+    const auto* plan = castNode(ForeignScan, node->ss.ps.plan);
+    node->fdw_state =
+        New<Scan>(node->ss, plan->fdw_private, plan->fdw_exprs, /*by_attribute=*/true, flags);
+  };
+  routine.IterateForeignScan = Next<ForeignScanState>;
+  routine.ReScanForeignScan = [](ForeignScanState* node) { ScanOf(node).Rewind(); };
+  routine.EndForeignScan = [](ForeignScanState*) {};
+  routine.ExplainForeignScan = [](ForeignScanState* node, ExplainState* state) {
+    // It isn't told the plans above it, and arguments may come from them.
+    Entered([&] { ScanOf(node).Explain(*state, NIL, /*shows_arguments=*/false); });
+  };
+}
+
+}  // namespace shellcube::postgres

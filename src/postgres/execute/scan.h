@@ -1,0 +1,48 @@
+// Runs a request and gives its rows. Both kinds of plan node wrap it.
+#pragma once
+
+#include "postgres/compile/cuboids.h"
+
+namespace shellcube::postgres {
+
+// Lives in the executor's memory.
+class Scan {
+ public:
+  // With `by_attribute`, each key goes to its Var's place in the slot, and the rest are NULL.
+  Scan(ScanState& node, const List* packed, List* arguments, bool by_attribute, int flags);
+
+  // The request is sent for the first row, when InitPlans can run. An empty slot is the end.
+  TupleTableSlot* Next();
+  void Rewind();
+  void Explain(ExplainState& state, List* ancestors, bool shows_arguments) const;
+
+ private:
+  void Fetch();
+  [[nodiscard]] ParamListInfo EvaluateArguments() const;
+  bool NextTable();
+  [[nodiscard]] const char* PredictedPath() const;
+
+  ScanState& node_;
+  Request request_;
+  List* arguments_;
+  List* argument_states_;
+  Vector<int> slot_positions_;
+  MemoryContext answer_memory_;
+
+  const Answers* answers_ = nullptr;
+  std::size_t batch_ = 0;
+  std::size_t next_table_ = 0;
+  Vector<int> key_columns_;
+  Row row_;
+
+  // For EXPLAIN ANALYZE, over every loop. Null otherwise.
+  struct Totals {
+    pb::RunReply sum;
+    std::int64_t requests = 0;
+    std::uint64_t epoch = 0;
+    std::chrono::steady_clock::duration elapsed{};
+  };
+  Totals* totals_ = nullptr;
+};
+
+}  // namespace shellcube::postgres

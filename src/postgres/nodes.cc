@@ -1,0 +1,104 @@
+#include "postgres/nodes.h"
+
+namespace shellcube::postgres {
+
+List* Conjuncts(void* condition) {
+  if (condition == nullptr) return NIL;
+  if (!is_andclause(condition)) return ListOf(condition);
+  List* conjuncts = NIL;
+  for (Node* arg : Each(As<BoolExpr>(condition)->args)) {
+    conjuncts = list_concat(conjuncts, Conjuncts(arg));
+  }
+  return conjuncts;
+}
+
+Node* Conjunction(List* conditions) { return AsNode(make_ands_explicit(conditions)); }
+
+Node* IsTrueTest(Node* condition) {
+  BooleanTest* test = makeNode(BooleanTest);
+  test->arg = AsExpr(condition);
+  test->booltesttype = IS_TRUE;
+  test->location = -1;
+  return AsNode(test);
+}
+
+Node* IsNotNullTest(Node* value) {
+  NullTest* test = makeNode(NullTest);
+  test->arg = AsExpr(value);
+  test->nulltesttype = IS_NOT_NULL;
+  test->location = -1;
+  return AsNode(test);
+}
+
+Node* Choice(Node* when, Node* then, Node* otherwise) {
+  CaseWhen* branch = makeNode(CaseWhen);
+  branch->expr = AsExpr(when);
+  branch->result = AsExpr(then);
+  branch->location = -1;
+  CaseExpr* choice = makeNode(CaseExpr);
+  choice->casetype = exprType(then);
+  choice->casecollid = exprCollation(then);
+  choice->args = ListOf(branch);
+  choice->defresult = AsExpr(otherwise);
+  choice->location = -1;
+  return AsNode(choice);
+}
+
+Node* NullLike(Node* expression) {
+  return AsNode(
+      makeNullConst(exprType(expression), exprTypmod(expression), exprCollation(expression)));
+}
+
+Node* BigintConstant(std::int64_t value) {
+  return AsNode(
+      makeConst(INT8OID, -1, InvalidOid, sizeof value, Int64GetDatum(value), false, true));
+}
+
+Node* Operator(const char* name, Node* left, Node* right) {
+  const Oid op =
+      OpernameGetOprid(ListOf(makeString(pstrdup("pg_catalog")), makeString(pstrdup(name))),
+                       exprType(left), exprType(right));
+  auto* call = As<OpExpr>(make_opclause(op, get_op_rettype(op), false, AsExpr(left), AsExpr(right),
+                                        InvalidOid, exprCollation(left)));
+  set_opfuncid(call);
+  return AsNode(call);
+}
+
+Node* CastTo(Oid type, Node* expression) {
+  return coerce_to_target_type(nullptr, expression, exprType(expression), type, -1,
+                               COERCION_EXPLICIT, COERCE_EXPLICIT_CAST, -1);
+}
+
+Node* ArraySubquery(Query* query) {
+  SubLink* array = makeNode(SubLink);
+  array->subLinkType = ARRAY_SUBLINK;
+  array->subselect = AsNode(query);
+  array->location = -1;
+  return AsNode(array);
+}
+
+const OpExpr* BinaryOperation(Node* node) {
+  const auto* operation = As<OpExpr>(node);
+  return operation != nullptr && list_length(operation->args) == 2 ? operation : nullptr;
+}
+
+bool HasVarno(Node* expression, int varno) {
+  if (const auto* var = As<Var>(expression)) return var->varno == varno;
+  return AnyChild(expression, [&](Node* child) { return HasVarno(child, varno); });
+}
+
+Oid BuiltinFunction(const char* name, Oid type) {
+  return GetSysCacheOid3(PROCNAMEARGSNSP, Anum_pg_proc_oid, CStringGetDatum(name),
+                         PointerGetDatum(buildoidvector(&type, 1)),
+                         ObjectIdGetDatum(PG_CATALOG_NAMESPACE));
+}
+
+std::string_view BuiltinOperatorName(Oid op) {
+  return op < FirstGenbkiObjectId ? get_opname(op) : "";
+}
+
+bool SortsBytewise(Oid collation) {
+  return OidIsValid(collation) && pg_newlocale_from_collation(collation)->collate_is_c;
+}
+
+}  // namespace shellcube::postgres

@@ -1,0 +1,107 @@
+#include "postgres/plan/foreign_paths.h"
+
+#include "postgres/execute/plan_nodes.h"
+#include "postgres/plan/tables.h"
+#include "postgres/request.h"
+
+namespace shellcube::postgres {
+namespace {
+
+constexpr double kGuessedFacts = 1e6;
+
+// Only a named tuplestore uses this field, and it survives the planner's copying of the entry.
+char*& ObstacleOf(RangeTblEntry& entry) { return entry.enrname; }
+
+void EstimateSize(PlannerInfo* root, RelOptInfo* relation, Oid /*table*/) {
+  relation->tuples = kGuessedFacts;
+  relation->rows =
+      clamp_row_est(kGuessedFacts * clauselist_selectivity(root, relation->baserestrictinfo, 0,
+                                                           JOIN_INNER, nullptr));
+}
+
+void AddPath(PlannerInfo* root, RelOptInfo* relation, Oid /*table*/) {
+  add_path(relation, &create_foreignscan_path(root, relation, nullptr, relation->rows, 0,
+                                              kRequestCost, kRequestCost + relation->rows, NIL,
+                                              relation->lateral_relids, nullptr, NIL, NIL)
+                          ->path);
+}
+
+bool IsPushable(Node* condition, Index relation) {
+  const auto is_local = [&](this auto self, Node* node) -> bool {
+    const auto* var = As<Var>(node);
+    return IsA(node, PlaceHolderVar) || IsA(node, SubPlan) || IsA(node, AlternativeSubPlan) ||
+           (var != nullptr && (var->varattno <= 0 || std::cmp_not_equal(var->varno, relation))) ||
+           AnyChild(node, self);
+  };
+  return !is_local(condition) && !contain_volatile_functions(condition);
+}
+
+Node* ForRequest(Node* node, List*& arguments) {
+  if (const auto* var = As<Var>(node)) {
+    return AsNode(
+        makeVar(kFactsVarno, var->varattno, var->vartype, var->vartypmod, var->varcollid, 0));
+  }
+  if (IsA(node, Param)) return ArgumentFor(node, arguments);
+  return MapChildren(node, [&](Node* child) { return ForRequest(child, arguments); });
+}
+
+List* ColumnsRead(Oid table, Index index, List* expressions) {
+  Bitmapset* read = nullptr;
+  pull_varattnos(AsNode(expressions), index, &read);
+  const auto is_read = [&](int attribute) {
+    return bms_is_member(attribute - FirstLowInvalidHeapAttributeNumber, read);
+  };
+  Relation relation = table_open(table, NoLock);
+  List* columns = NIL;
+  for (int i = 0; i < RelationGetNumberOfAttributes(relation); ++i) {
+    const FormData_pg_attribute& column = *TupleDescAttr(RelationGetDescr(relation), i);
+    if (column.attisdropped || !(is_read(column.attnum) || is_read(InvalidAttrNumber))) continue;
+    columns = lappend(columns, makeVar(kFactsVarno, column.attnum, column.atttypid,
+                                       column.atttypmod, column.attcollation, 0));
+  }
+  table_close(relation, NoLock);
+  return columns;
+}
+
+ForeignScan* MakePlan(PlannerInfo* root, RelOptInfo* relation, Oid table, ForeignPath* /*path*/,
+                      List* targets, List* clauses, Plan* outer) {
+  Request request{.table = table, .obstacle = ObstacleOf(*planner_rt_fetch(relation->relid, root))};
+  List* local = NIL;
+  List* arguments = NIL;
+  for (const auto* clause : Each<RestrictInfo>(clauses)) {
+    if (clause->pseudoconstant) continue;
+    Node* condition = AsNode(clause->clause);
+    if (clause->security_level <= relation->baserestrict_min_security &&
+        IsPushable(condition, relation->relid)) {
+      request.filter = lappend(request.filter, ForRequest(condition, arguments));
+    } else {
+      local = lappend(local, condition);
+    }
+  }
+  // `targets` may be every column of the table, whatever is read.
+  request.keys = ColumnsRead(table, relation->relid, ListOf(relation->reltarget->exprs, local));
+  return make_foreignscan(targets, local, relation->relid, arguments, Pack(request), NIL, NIL,
+                          outer);
+}
+
+}  // namespace
+
+FdwRoutine* NewWrapper() {
+  FdwRoutine* routine = makeNode(FdwRoutine);
+  routine->GetForeignRelSize = EstimateSize;
+  routine->GetForeignPaths = AddPath;
+  routine->GetForeignPlan = MakePlan;
+  AddForeignScanMethods(*routine);
+  return routine;
+}
+
+bool IsOurWrapper(const FdwRoutine& routine) { return routine.GetForeignPlan == MakePlan; }
+
+void BlameScans(const Query& query, const char* obstacle) {
+  for (auto* entry : Each<RangeTblEntry>(query.rtable)) {
+    if (entry->rtekind == RTE_SUBQUERY) BlameScans(*entry->subquery, obstacle);
+    if (IsFactTable(*entry)) ObstacleOf(*entry) = pstrdup(obstacle);
+  }
+}
+
+}  // namespace shellcube::postgres

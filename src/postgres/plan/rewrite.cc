@@ -1,0 +1,242 @@
+#include "postgres/plan/rewrite.h"
+
+#include "postgres/plan/flattener.h"
+#include "postgres/plan/joined_table.h"
+#include "postgres/plan/scan_entry.h"
+#include "postgres/statistic.h"
+
+namespace shellcube::postgres {
+namespace {
+
+constexpr int kMaxGroupingSets = 4096;  // PostgreSQL's own limit.
+
+// A copy in which `replace` has seen each Var, Aggref and GroupingFunc that belongs to the query
+// `depth` levels up. It returns null to keep the node and visit its parts.
+template <class Replace>
+Node* ReplaceOwn(Node* node, Index depth, const Replace& replace) {
+  if (node == nullptr) return nullptr;
+  if ((IsA(node, Var) && As<Var>(node)->varlevelsup == depth) ||
+      (IsA(node, Aggref) && As<Aggref>(node)->agglevelsup == depth) ||
+      (IsA(node, GroupingFunc) && As<GroupingFunc>(node)->agglevelsup == depth)) {
+    if (Node* replacement = replace(node, depth)) return replacement;
+  }
+  const Index inner = IsA(node, Query) ? depth + 1 : depth;
+  return MapChildren(node, [&](Node* child) { return ReplaceOwn(child, inner, replace); });
+}
+
+// Lets the cluster drop rows that LIMIT would. `targets` are in terms of the scan.
+void OfferLimit(const Query& query, List* targets, Flattener& flattener, Request& request) {
+  List* limit = ListOf(query.limitCount);
+  if (query.limitOffset != nullptr) limit = lappend(limit, query.limitOffset);
+  if (query.limitCount == nullptr || query.hasWindowFuncs || query.hasTargetSRFs ||
+      checkExprHasSubLink(AsNode(limit))) {
+    return;
+  }
+  for (auto* clause : Each<SortGroupClause>(query.sortClause)) {
+    const auto* column = As<Var>(get_sortgroupclause_expr(clause, targets));
+    if (column == nullptr || column->varlevelsup != 0 ||
+        !IsDefaultOrder(*clause, column->vartype)) {
+      break;
+    }
+    SortGroupClause* order = Shallow(clause);
+    order->tleSortGroupRef = column->varattno - 1;
+    request.order = lappend(request.order, order);
+  }
+  if (query.sortClause == NIL || request.order != NIL) {
+    request.limit = AsList(flattener.TryTranslate(AsNode(limit)));
+  }
+}
+
+class Grouping {
+ public:
+  explicit Grouping(Query& query) : query_(query), flattener_(&query) {}
+
+  const char* Push() {
+    const Rows rows = flattener_.From(/*may_join=*/true);
+    if (flattener_.failed()) return flattener_.obstacle();
+    AddKeys();
+    List* targets = Targets();
+    Node* having = AboveScan(query_.havingQual);
+    if (flattener_.failed()) return flattener_.obstacle();
+
+    Request request = flattener_.RequestFor(rows);
+    request.keys = keys_;
+    request.sets = Sets();
+    request.outputs = outputs_;
+    request.having = Conjuncts(having);
+    if (flattener_.joined() != 0) AddJoinedTable(query_, flattener_, request);
+    if (flattener_.failed()) return flattener_.obstacle();
+    if (!is_grouped_ || query_.distinctClause == NIL) {
+      OfferLimit(query_, targets, flattener_, request);
+    }
+    // What the cluster can't test is kept as a NULL, since it still comes before the LIMIT.
+    for (ListCell& cell : Cells(request.having)) {
+      Node* test = IsSelfContained(AsNode(cell.ptr_value)) ? AsNode(cell.ptr_value) : nullptr;
+      cell.ptr_value = Copy(test);
+    }
+
+    ScanInstead(query_, request, flattener_.arguments(), having, nullptr);
+    query_.targetList = targets;
+    if (!is_grouped_) query_.distinctClause = NIL;
+    query_.hasAggs = query_.groupDistinct = false;
+    query_.groupClause = query_.groupingSets = NIL;
+    query_.havingQual = nullptr;
+    return nullptr;
+  }
+
+ private:
+  static bool IsSelfContained(Node* test) {
+    const auto is_foreign = [](this auto self, Node* node) -> bool {
+      const auto* var = As<Var>(node);
+      return IsA(node, Param) || IsA(node, SubLink) || IsA(node, Aggref) ||
+             (var != nullptr && var->varlevelsup != 0) || AnyChild(node, self);
+    };
+    return !is_foreign(test) && !contain_volatile_functions(test);
+  }
+
+  void AddKeys() {
+    for (auto* clause :
+         Each<SortGroupClause>(is_grouped_ ? query_.groupClause : query_.distinctClause)) {
+      Node* key = Flattener::Unify(
+          flattener_.Translate(get_sortgroupclause_expr(clause, query_.targetList)));
+      if (!IsDefaultOrder(*clause, exprType(key))) {
+        flattener_.Refuse("grouping by a type or an operator that has no default order");
+      }
+      references_.push_back(clause->tleSortGroupRef);
+      keys_ = lappend(keys_, key);
+    }
+    if (query_.groupingSets == NIL || !query_.hasGroupRTE) return;
+    const List* grouped = Nth<RangeTblEntry>(query_.rtable, GroupIndex() - 1)->groupexprs;
+    if (list_length(list_union(NIL, grouped)) != list_length(grouped)) {
+      flattener_.Refuse("one expression listed as two keys of grouping sets");
+    }
+  }
+
+  [[nodiscard]] int GroupIndex() const {
+    int index = list_length(query_.rtable);
+    while (rt_fetch(index, query_.rtable)->rtekind != RTE_GROUP) --index;
+    return index;
+  }
+
+  [[nodiscard]] int KeyPosition(Index reference) const {
+    return static_cast<int>(std::ranges::find(references_, reference) - references_.begin());
+  }
+
+  [[nodiscard]] List* Sets() const {
+    List* sets = NIL;
+    if (query_.groupingSets == NIL) {
+      for (int key = 0; key < list_length(keys_); ++key) sets = lappend_int(sets, key);
+      return ListOf(sets);
+    }
+    for (const List* references : Each<List>(
+             expand_grouping_sets(query_.groupingSets, query_.groupDistinct, kMaxGroupingSets))) {
+      List* set = NIL;
+      for (const int reference : EachInt(references)) {
+        set = list_append_unique_int(set, KeyPosition(reference));
+      }
+      sets = lappend(sets, set);
+    }
+    return sets;
+  }
+
+  List* Targets() {
+    if (is_grouped_) return AsList(AboveScan(AsNode(query_.targetList)));
+    List* targets = NIL;
+    for (const auto* target : Each<TargetEntry>(query_.targetList)) {
+      TargetEntry* key = Shallow(target);
+      key->expr = AsExpr(ScanColumn(KeyPosition(target->ressortgroupref), AsNode(target->expr), 0));
+      targets = lappend(targets, key);
+    }
+    return targets;
+  }
+
+  Node* AboveScan(Node* expression) {
+    return ReplaceOwn(expression, 0, [&](Node* node, Index depth) {
+      if (const auto* var = As<Var>(node)) {
+        if (rt_fetch(var->varno, query_.rtable)->rtekind == RTE_GROUP) {
+          return ScanColumn(var->varattno - 1, node, depth);
+        }
+        return flattener_.Refuse("a column that is not a key", node);
+      }
+      if (depth != 0) return flattener_.Refuse("an aggregate inside a subquery", node);
+      const int output = Intern(outputs_, Flattener::Unify(Output(node)));
+      return ScanColumn(list_length(keys_) + output, node, 0);
+    });
+  }
+
+  Node* Output(Node* node) {
+    if (const auto* call = As<Aggref>(node)) return AsNode(flattener_.TranslateAggregate(*call));
+    GroupingFunc* grouping = makeNode(GroupingFunc);
+    for (const int reference : EachInt(As<GroupingFunc>(node)->refs)) {
+      grouping->refs = lappend_int(grouping->refs, KeyPosition(reference));
+      grouping->args = lappend(grouping->args, Nth(keys_, KeyPosition(reference)));
+    }
+    return AsNode(grouping);
+  }
+
+  Query& query_;
+  Flattener flattener_;
+  bool is_grouped_ = IsGrouped(query_);  // Otherwise it is DISTINCT.
+  Vector<Index> references_;             // The sortgroupref of each key.
+  List* keys_ = NIL;
+  List* outputs_ = NIL;
+};
+
+}  // namespace
+
+const char* PushGrouping(Query& query) {
+  if (!IsGrouped(query) && query.hasDistinctOn) return "DISTINCT ON";
+  if (!IsGrouped(query) && query.hasWindowFuncs) return "a window over facts";
+  return Grouping(query).Push();
+}
+
+bool PushSelection(Query& query, const char* obstacle) {
+  Query* unfiltered = Shallow(&query);
+  unfiltered->jointree = makeFromExpr(query.jointree->fromlist, nullptr);
+  Flattener flattener(unfiltered);
+  Rows rows = flattener.From(/*may_join=*/false);
+  if (flattener.failed()) return false;
+  List* local = NIL;
+  for (Node* condition : Each(Conjuncts(query.jointree->quals))) {
+    Node* translated = flattener.TryTranslate(condition);
+    List*& list = translated != nullptr ? rows.filter : local;
+    list = lappend(list, translated != nullptr ? translated : condition);
+  }
+  const bool can_stop = query.limitCount != nullptr && local == NIL && !IsGrouped(query) &&
+                        query.distinctClause == NIL;
+  if (!can_stop && !flattener.used_subqueries()) return false;
+
+  List* keys = NIL;
+  RangeTblEntry* group = nullptr;
+  const auto above_scan = [&](Node* node, Index depth) -> Node* {
+    if (!IsA(node, Var)) return nullptr;
+    Var* var = Shallow(As<Var>(node));
+    if (rt_fetch(var->varno, query.rtable)->rtekind == RTE_GROUP) {
+      var->varno = static_cast<int>(var->varnosyn = kScanIndex + 1);
+      return AsNode(var);
+    }
+    var->varlevelsup = 0;
+    return ScanColumn(Intern(keys, Flattener::Unify(flattener.Translate(AsNode(var)))), node,
+                      depth);
+  };
+  for (const auto* entry : Each<RangeTblEntry>(query.rtable)) {
+    if (entry->rtekind != RTE_GROUP) continue;
+    group = Shallow(entry);
+    group->groupexprs = AsList(ReplaceOwn(AsNode(entry->groupexprs), 0, above_scan));
+  }
+  List* targets = AsList(ReplaceOwn(AsNode(query.targetList), 0, above_scan));
+  Node* having = ReplaceOwn(query.havingQual, 0, above_scan);
+  Node* condition = local == NIL ? nullptr : ReplaceOwn(Conjunction(local), 0, above_scan);
+  if (flattener.failed()) return false;
+
+  Request request = flattener.RequestFor(rows);
+  request.keys = keys;
+  request.obstacle = obstacle;
+  if (can_stop) OfferLimit(query, targets, flattener, request);
+  ScanInstead(query, request, flattener.arguments(), condition, group);
+  query.targetList = targets;
+  query.havingQual = having;
+  return true;
+}
+
+}  // namespace shellcube::postgres

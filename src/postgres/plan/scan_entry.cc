@@ -1,0 +1,170 @@
+#include "postgres/plan/scan_entry.h"
+
+#include "postgres/execute/plan_nodes.h"
+
+namespace shellcube::postgres {
+namespace {
+
+constexpr double kGuessedGroups = 1000;
+constexpr double kGuessedFacts = 100'000;
+
+set_rel_pathlist_hook_type next_pathlist = nullptr;
+
+// SQL can't call it, since it has no way to write an argument of type internal.
+Oid ScanFunction() {
+  const Oid argument = INTERNALOID;
+  return GetSysCacheOid3(PROCNAMEARGSNSP, Anum_pg_proc_oid, CStringGetDatum("scan"),
+                         PointerGetDatum(buildoidvector(&argument, 1)),
+                         ObjectIdGetDatum(get_namespace_oid("shellcube", false)));
+}
+
+char* ColumnName(Oid table, Node* expression) {
+  if (const auto* call = As<Aggref>(expression)) return get_func_name(call->aggfnoid);
+  const auto* var = As<Var>(expression);
+  if (var != nullptr && var->varno == kFactsVarno) return get_attname(table, var->varattno, false);
+  return pstrdup(IsA(expression, GroupingFunc) ? "grouping" : "key");
+}
+
+RangeTblEntry* ScanEntry(const Request& request, List* arguments) {
+  Const* carrier = makeConst(INTERNALOID, -1, InvalidOid, sizeof(Datum),
+                             PointerGetDatum(Shallow(&request)), false, true);
+  FuncExpr* call = makeFuncExpr(ScanFunction(), RECORDOID, lcons(carrier, arguments), InvalidOid,
+                                InvalidOid, COERCE_EXPLICIT_CALL);
+  call->funcretset = true;
+  RangeTblFunction* function = makeNode(RangeTblFunction);
+  function->funcexpr = AsNode(call);
+  for (Node* column : Each(list_concat_copy(request.keys, request.outputs))) {
+    ++function->funccolcount;
+    function->funccolnames =
+        lappend(function->funccolnames, makeString(ColumnName(request.table, column)));
+    function->funccoltypes = lappend_oid(function->funccoltypes, exprType(column));
+    function->funccoltypmods = lappend_int(function->funccoltypmods, exprTypmod(column));
+    function->funccolcollations = lappend_oid(function->funccolcollations, exprCollation(column));
+  }
+  RangeTblEntry* entry = makeNode(RangeTblEntry);
+  entry->rtekind = RTE_FUNCTION;
+  entry->functions = ListOf(function);
+  entry->eref = makeAlias("facts", function->funccolnames);
+  entry->inFromCl = true;
+  return entry;
+}
+
+// The executor checks every entry that names a relation, whether or not the plan reads it.
+void CollectRelations(Node* node, List*& entries, List*& permissions) {
+  if (const auto* query = As<Query>(node)) {
+    for (auto* entry : Each<RangeTblEntry>(query->rtable)) {
+      if (entry->perminfoindex == 0) continue;
+      permissions = lappend(permissions, Copy(getRTEPermissionInfo(query->rteperminfos, entry)));
+      RangeTblEntry* check = makeNode(RangeTblEntry);
+      check->rtekind = RTE_RELATION;
+      check->relid = entry->relid;
+      check->relkind = entry->relkind;
+      check->rellockmode = entry->rellockmode;
+      check->eref = makeAlias(entry->eref->aliasname, NIL);
+      check->perminfoindex = list_length(permissions);
+      entries = lappend(entries, check);
+    }
+  }
+  ForEachChild(
+      node, [&](Node* child) { CollectRelations(child, entries, permissions); },
+      QTW_IGNORE_JOINALIASES);
+}
+
+// The arguments of the call that ScanEntry made, if the entry is one of those.
+List* CarriedArguments(const RangeTblEntry& entry) {
+  if (entry.rtekind != RTE_FUNCTION) return NIL;
+  const auto* call = As<FuncExpr>(Nth<RangeTblFunction>(entry.functions, 0)->funcexpr);
+  const auto* carrier =
+      call != nullptr && call->args != NIL ? As<Const>(Nth(call->args, 0)) : nullptr;
+  const bool is_ours = carrier != nullptr && carrier->consttype == INTERNALOID &&
+                       !carrier->constisnull && call->funcid == ScanFunction();
+  return is_ours ? call->args : NIL;
+}
+
+const Request& CarriedRequest(const List* arguments) {
+  return *reinterpret_cast<const Request*>(DatumGetPointer(Nth<Const>(arguments, 0)->constvalue));
+}
+
+Plan* PlanScan(PlannerInfo* root, RelOptInfo* relation, CustomPath* /*path*/, List* targets,
+               List* clauses, List* /*children*/) {
+  List* arguments = CarriedArguments(*planner_rt_fetch(relation->relid, root));
+  Request request = CarriedRequest(arguments);
+  CustomScan* scan = makeNode(CustomScan);
+  scan->methods = &kCustomScanMethods;
+  scan->flags = CUSTOMPATH_SUPPORT_PROJECTION;
+  scan->scan.plan.targetlist = targets;
+  scan->scan.plan.qual = extract_actual_clauses(clauses, false);
+  scan->custom_exprs = list_copy_tail(arguments, 1);
+
+  Bitmapset* used = nullptr;
+  pull_varattnos(AsNode(ListOf(relation->reltarget->exprs, scan->scan.plan.qual)), relation->relid,
+                 &used);
+  int position = 0;
+  for (List** part : {&request.keys, &request.outputs}) {
+    *part = list_copy(*part);
+    for (ListCell& cell : Cells(*part)) {
+      auto* column = As<Var>(ScanColumn(position++, AsNode(cell.ptr_value), 0));
+      column->varno = static_cast<int>(column->varnosyn = relation->relid);
+      scan->custom_scan_tlist =
+          lappend(scan->custom_scan_tlist,
+                  makeTargetEntry(AsExpr(column), column->varattno, nullptr, false));
+      // A view or a subquery may offer more than is read. Keys still make the groups.
+      const bool groups = part == &request.keys && request.sets != NIL;
+      if (!groups && request.having == NIL && request.order == NIL &&
+          !bms_is_member(position - FirstLowInvalidHeapAttributeNumber, used)) {
+        cell.ptr_value = NullLike(AsNode(cell.ptr_value));
+      }
+    }
+  }
+  scan->custom_private = Pack(request);
+  return &scan->scan.plan;
+}
+
+constexpr CustomPathMethods kPathMethods{.CustomName = "Shellcube", .PlanCustomPath = PlanScan};
+
+void ReplacePaths(PlannerInfo* root, RelOptInfo* relation, Index index, RangeTblEntry* entry) {
+  if (next_pathlist != nullptr) next_pathlist(root, relation, index, entry);
+  const List* arguments = CarriedArguments(*entry);
+  if (arguments == NIL || IS_DUMMY_REL(relation)) return;
+  const Request& request = CarriedRequest(arguments);
+  const double groups = request.keys == NIL ? 1 : kGuessedGroups;
+  relation->rows = relation->tuples = request.sets == NIL ? kGuessedFacts : groups;
+  CustomPath* scan = makeNode(CustomPath);
+  scan->methods = &kPathMethods;
+  scan->flags = CUSTOMPATH_SUPPORT_PROJECTION;
+  scan->path.pathtype = T_CustomScan;
+  scan->path.parent = relation;
+  scan->path.pathtarget = relation->reltarget;
+  scan->path.param_info = get_baserel_parampathinfo(root, relation, relation->lateral_relids);
+  scan->path.rows = relation->rows;
+  scan->path.startup_cost = kRequestCost;
+  scan->path.total_cost = kRequestCost + (relation->rows * cpu_tuple_cost);
+  relation->pathlist = ListOf(scan);
+  relation->partial_pathlist = NIL;
+}
+
+}  // namespace
+
+void InstallScanPaths() { next_pathlist = std::exchange(set_rel_pathlist_hook, ReplacePaths); }
+
+Node* ScanColumn(int position, Node* expression, Index levels_up) {
+  return AsNode(makeVar(kScanIndex, static_cast<AttrNumber>(position + 1), exprType(expression),
+                        exprTypmod(expression), exprCollation(expression), levels_up));
+}
+
+void ScanInstead(Query& query, const Request& request, List* arguments, Node* condition,
+                 RangeTblEntry* group) {
+  List* entries = ListOf(ScanEntry(request, arguments));
+  if (group != nullptr) entries = lappend(entries, group);
+  List* permissions = NIL;
+  CollectRelations(AsNode(&query), entries, permissions);
+  RangeTblRef* reference = makeNode(RangeTblRef);
+  reference->rtindex = kScanIndex;
+  query.rtable = entries;
+  query.rteperminfos = permissions;
+  query.jointree = makeFromExpr(ListOf(reference), condition);
+  query.hasGroupRTE = group != nullptr;
+  query.hasSubLinks = query.hasSubLinks || checkExprHasSubLink(AsNode(arguments));
+}
+
+}  // namespace shellcube::postgres

@@ -1,0 +1,36 @@
+#include "postgres/plan/tables.h"
+
+#include "postgres/plan/foreign_paths.h"
+#include "postgres/session/snapshot.h"
+
+namespace shellcube::postgres {
+
+bool IsFactTable(const RangeTblEntry& entry) {
+  if (entry.rtekind != RTE_RELATION || entry.relkind != RELKIND_FOREIGN_TABLE) return false;
+  Relation relation = table_open(entry.relid, NoLock);
+  const bool is_ours = IsOurWrapper(*GetFdwRoutineForRelation(relation, false));
+  table_close(relation, NoLock);
+  return is_ours;
+}
+
+bool ReadsFacts(Node* node) {
+  if (const auto* entry = As<RangeTblEntry>(node)) return IsFactTable(*entry);
+  return AnyChild(node, ReadsFacts, QTW_EXAMINE_RTES_BEFORE | QTW_IGNORE_JOINALIASES);
+}
+
+AttrNumber EntityColumn(Oid table) {
+  static absl::flat_hash_map<Oid, AttrNumber> entities;
+  if (const auto found = entities.find(table); found != entities.end()) return found->second;
+  // Not the statement's snapshot: planning mustn't start a transaction's epoch.
+  MemoryContext scratch =
+      AllocSetContextCreate(CurrentMemoryContext, "shellcube entity", ALLOCSET_SMALL_SIZES);
+  const AttrNumber entity = InContext(scratch, [&] {
+    auto* snapshot = Own<Snapshot>();
+    snapshot->Pin();
+    return get_attnum(table, snapshot->Table(table).description().schema().entity().name().c_str());
+  });
+  MemoryContextDelete(scratch);
+  return entities[table] = entity;
+}
+
+}  // namespace shellcube::postgres

@@ -1,0 +1,14 @@
+// What the planner knows about fact tables.
+#pragma once
+
+#include "postgres/nodes.h"
+
+namespace shellcube::postgres {
+
+bool IsFactTable(const RangeTblEntry& entry);
+// Whether a query or expression mentions a fact table, at any depth.
+bool ReadsFacts(Node* node);
+// InvalidAttrNumber if the table has no entity. The first call for a table asks the coordinator.
+AttrNumber EntityColumn(Oid table);
+
+}  // namespace shellcube::postgres

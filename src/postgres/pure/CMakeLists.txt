@@ -1,0 +1,1 @@
+shellcube_library(postgres sc_base)

@@ -1,0 +1,241 @@
+#include "postgres/pure/terms.h"
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/inlined_vector.h>
+
+#include <algorithm>
+#include <vector>
+
+#include "postgres/pure/value_set.h"
+
+namespace shellcube::postgres {
+namespace {
+
+using TermList = absl::InlinedVector<Term, 16>;
+
+// Testing a CASE branch by branch takes space that grows with the square of its branches.
+constexpr int kMaxUnfoldedCaseArguments = 9;
+
+bool IsConstant(const pb::Expr& term) {
+  return term.op() == pb::Expr::CONSTANT || term.op() == pb::Expr::NULL_VALUE;
+}
+
+Value ValueOf(const pb::Expr& constant) {
+  return constant.op() == pb::Expr::CONSTANT ? Value(constant.value()) : Value();
+}
+
+bool TestsLeaf(Term term) {
+  return term->op() == pb::Expr::IN_SET && (term->args(0).op() == pb::Expr::COLUMN ||
+                                            term->args(0).op() == pb::Expr::ENTITY_AGGREGATE);
+}
+
+bool TestSameLeaf(Term a, Term b) {
+  return a->args(0).op() == b->args(0).op() && a->args(0).value() == b->args(0).value();
+}
+
+bool GivesDouble(pb::Expr::Op op, Term first) {
+  return first->is_double() && op != pb::Expr::EQUAL && op != pb::Expr::LESS &&
+         op != pb::Expr::LESS_OR_EQUAL && op != pb::Expr::TO_INTEGER;
+}
+
+}  // namespace
+
+bool IsTrue(Term condition) {
+  return condition->op() == pb::Expr::AND && condition->args().empty();
+}
+
+bool IsFalse(Term condition) {
+  return condition->op() == pb::Expr::OR && condition->args().empty();
+}
+
+pb::Expr* Terms::Make(pb::Expr::Op op, std::span<const Term> args, bool is_double) {
+  auto* term = google::protobuf::Arena::Create<pb::Expr>(arena_);
+  term->set_op(op);
+  term->set_is_double(is_double);
+  for (const Term arg : args) term->mutable_args()->UnsafeArenaAddAllocated(Shared(arg));
+  return term;
+}
+
+Term Terms::Leaf(pb::Expr::Op op, std::int64_t value, bool is_double) {
+  pb::Expr* term = Make(op, {}, is_double);
+  term->set_value(value);
+  return term;
+}
+
+Term Terms::Constant(Value value, bool is_double) {
+  return Leaf(value ? pb::Expr::CONSTANT : pb::Expr::NULL_VALUE, value.value_or(0), is_double);
+}
+
+Term Terms::Apply(pb::Expr::Op op, std::initializer_list<Term> args) {
+  return Make(op, args, GivesDouble(op, *args.begin()));
+}
+
+Term Terms::Times(Term integer, std::int64_t factor) {
+  if (factor == 1 || integer->op() == pb::Expr::NULL_VALUE) return integer;
+  std::int64_t product = 0;
+  if (IsConstant(*integer) && !__builtin_mul_overflow(integer->value(), factor, &product)) {
+    return Constant(product);
+  }
+  return Apply(pb::Expr::MULTIPLY, {integer, Constant(factor)});
+}
+
+Term Terms::ToDouble(Term integer, int scale) {
+  pb::Expr* term = Make(pb::Expr::TO_DOUBLE, {{integer}}, true);
+  term->set_value(scale);
+  return term;
+}
+
+Term Terms::CheckRange(Term arg, std::int64_t low, std::int64_t high) {
+  pb::Expr* term = Make(pb::Expr::CHECK_RANGE, {{arg}}, arg->is_double());
+  *term->mutable_set() = RangeSet(low, high);
+  term->mutable_set()->set_has_null(true);
+  return term;
+}
+
+Term Terms::Case(std::span<const Branch> branches, Term otherwise) {
+  TermList args;
+  for (const auto& [when, then] : branches) {
+    if (IsTrue(when)) {
+      otherwise = then;
+      break;
+    }
+    if (!IsFalse(when)) args.insert(args.end(), {when, then});
+  }
+  if (args.empty()) return otherwise;
+  args.push_back(otherwise);
+  return Make(pb::Expr::CASE, args, otherwise->is_double());
+}
+
+Term Terms::If(Term when, Term then, Term otherwise) { return Case({{{when, then}}}, otherwise); }
+
+Term Terms::Lookup(Term arg, std::span<Entry> entries, bool is_double) {
+  if (!std::ranges::is_sorted(entries, {}, &Entry::from)) {
+    std::ranges::sort(entries, {}, &Entry::from);
+  }
+  pb::Expr* term = Make(pb::Expr::LOOKUP, {{arg}}, is_double);
+  pb::ValueMap& map = *term->mutable_map();
+  if (!entries.empty() && !entries.front().from) {
+    if (const Value to = entries.front().to) map.set_null_to(*to);
+    entries = entries.subspan(1);
+  }
+  const bool is_dense = entries.empty() || (entries.front().from == 0 &&
+                                            entries.back().from == std::ssize(entries) - 1);
+  map.mutable_to()->Reserve(static_cast<int>(entries.size()));
+  for (const auto& [from, to] : entries) {
+    if (!to && !is_dense) continue;
+    if (!to) map.add_null_at(map.to_size());
+    if (!is_dense) map.add_from(from.value_or(0));
+    map.add_to(to.value_or(0));
+  }
+  return term;
+}
+
+Term Terms::Densify(Term arg, std::span<Value> values) {
+  absl::flat_hash_map<Value, std::int64_t> numbers;
+  std::vector<Entry> entries;
+  for (Value& value : values) {
+    const auto [found, is_new] = numbers.try_emplace(value, std::ssize(entries));
+    if (is_new) entries.push_back({.from = value, .to = found->second});
+    value = found->second;
+  }
+  return Lookup(arg, entries);
+}
+
+Term Terms::Combination(std::span<const Term> args, std::span<const Column> columns,
+                        std::span<Value> codes) {
+  std::ranges::fill(codes, 0);
+  if (args.empty()) return Constant(0);
+  for (std::size_t row = 0; row < codes.size(); ++row) codes[row] = columns[0][row];
+  Term combined = args[0];
+  std::vector<Value> next(codes.size());
+  for (std::size_t i = 1; i < args.size(); ++i) {
+    for (std::size_t row = 0; row < codes.size(); ++row) next[row] = columns[i][row];
+    const Term high = Densify(combined, codes);
+    const Term low = Densify(args[i], next);
+    const std::int64_t base = next.empty() ? 1 : std::ranges::max(next).value_or(0) + 1;
+    for (std::size_t row = 0; row < codes.size(); ++row) {
+      codes[row] = (codes[row].value_or(0) * base) + next[row].value_or(0);
+    }
+    combined = Apply(pb::Expr::ADD, {Times(high, base), low});
+  }
+  return combined;
+}
+
+Term Terms::Truth(bool value) { return Make(value ? pb::Expr::AND : pb::Expr::OR, {}, false); }
+
+Term Terms::Boolean(Term is_true, Term is_false) {
+  return Case({{{is_true, Constant(1)}, {is_false, Constant(0)}}}, Constant(std::nullopt));
+}
+
+Term Terms::InSet(Term arg, const pb::ValueSet& set) {
+  if (IsEmpty(set) || IsEverything(set)) return Truth(set.has_null());
+  if (IsConstant(*arg)) return Truth(Contains(set, ValueOf(*arg)));
+  if (arg->op() == pb::Expr::LOOKUP) return InSet(&arg->args(0), Preimage(arg->map(), set));
+  if (arg->op() == pb::Expr::CASE && arg->args_size() <= kMaxUnfoldedCaseArguments) {
+    return CaseInSet(*arg, set);
+  }
+  pb::Expr* term = Make(pb::Expr::IN_SET, {{arg}}, false);
+  *term->mutable_set() = set;
+  return term;
+}
+
+Term Terms::CaseInSet(const pb::Expr& choice, const pb::ValueSet& set) {
+  TermList ways;
+  Term reached = Truth(true);
+  int i = 0;
+  for (; i + 1 < choice.args_size(); i += 2) {
+    ways.push_back(All({{reached, &choice.args(i), InSet(&choice.args(i + 1), set)}}));
+    reached = Both(reached, Not(&choice.args(i)));
+  }
+  ways.push_back(Both(reached, InSet(&choice.args(i), set)));
+  return Any(ways);
+}
+
+Term Terms::IsNull(Term arg) { return InSet(arg, NullSet()); }
+
+Term Terms::Not(Term condition) {
+  switch (condition->op()) {
+    case pb::Expr::NOT:
+      return &condition->args(0);
+    case pb::Expr::IN_SET:
+      return InSet(&condition->args(0), Complement(condition->set()));
+    case pb::Expr::AND:
+    case pb::Expr::OR: {
+      TermList negated;
+      for (const pb::Expr& arg : condition->args()) negated.push_back(Not(&arg));
+      return condition->op() == pb::Expr::AND ? Any(negated) : All(negated);
+    }
+    default:
+      return Make(pb::Expr::NOT, {{condition}}, false);
+  }
+}
+
+Term Terms::Junction(pb::Expr::Op op, std::span<const Term> conditions) {
+  const bool is_and = op == pb::Expr::AND;
+  TermList tests;
+  TermList others;
+  const auto add = [&](Term term) {
+    if (!TestsLeaf(term)) return others.push_back(term);
+    auto* same = std::ranges::find_if(tests, [&](Term test) { return TestSameLeaf(test, term); });
+    if (same == tests.end()) return tests.push_back(term);
+    const Term merged =
+        InSet(&term->args(0), (is_and ? Intersection : Union)((*same)->set(), term->set()));
+    if (TestsLeaf(merged)) {
+      *same = merged;
+    } else {
+      others.push_back(merged);
+    }
+  };
+  for (const Term condition : conditions) {
+    if (condition->op() != op) {
+      add(condition);
+    } else {
+      for (const pb::Expr& arg : condition->args()) add(&arg);
+    }
+  }
+  if (std::ranges::any_of(others, is_and ? IsFalse : IsTrue)) return Truth(!is_and);
+  tests.insert(tests.end(), others.begin(), others.end());
+  return tests.size() == 1 ? tests.front() : Make(op, tests, false);
+}
+
+}  // namespace shellcube::postgres

@@ -1,0 +1,32 @@
+// Sets of engine values, NULL included. Every result is in normal form: no ranges touch.
+#pragma once
+
+#include <cstdint>
+#include <limits>
+#include <span>
+
+#include "base/column.h"
+#include "proto/cuboid.pb.h"
+
+namespace shellcube::postgres {
+
+inline constexpr std::int64_t kLowest = std::numeric_limits<std::int64_t>::min();
+inline constexpr std::int64_t kHighest = std::numeric_limits<std::int64_t>::max();
+
+// The part of [low, high] that lies within 64 bits, which may be empty.
+pb::ValueSet RangeSet(Int128 low, Int128 high);
+pb::ValueSet NullSet();
+// Sorts `values`, which may repeat.
+pb::ValueSet SetOf(std::span<std::int64_t> values);
+
+pb::ValueSet Complement(const pb::ValueSet& set);
+pb::ValueSet Intersection(const pb::ValueSet& a, const pb::ValueSet& b);
+pb::ValueSet Union(const pb::ValueSet& a, const pb::ValueSet& b);
+// The values that `map` sends into `set`.
+pb::ValueSet Preimage(const pb::ValueMap& map, const pb::ValueSet& set);
+
+bool Contains(const pb::ValueSet& set, Value value);
+bool IsEmpty(const pb::ValueSet& set);
+bool IsEverything(const pb::ValueSet& set);
+
+}  // namespace shellcube::postgres

@@ -1,0 +1,115 @@
+#include "postgres/session/snapshot.h"
+
+#include <fcntl.h>
+#include <sys/mman.h>
+#include <sys/stat.h>
+
+#include "postgres/session/coordinator.h"
+#include "postgres/settings.h"
+
+namespace shellcube::postgres {
+namespace {
+
+// The coordinator describes each version to a connection only once.
+struct Known {
+  std::uint64_t connection = 0;
+  std::uint64_t version = 0;
+  std::shared_ptr<const FactTables> tables;
+};
+Known known;
+
+Result<schema::Dictionary> MapDictionary(const std::string& path) {
+  const Descriptor file = SC_TRY(Descriptor::Open(path, O_RDONLY));
+  struct stat status{};
+  if (fstat(file.get(), &status) != 0) return FailFromErrno("read", path);
+  const auto size = static_cast<std::size_t>(status.st_size);
+  void* image = mmap(nullptr, size, PROT_READ, MAP_SHARED, file.get(), 0);
+  if (image == MAP_FAILED) return FailFromErrno("map", path);
+  return schema::Dictionary::Open(
+      {.view = {static_cast<const char*>(image), size},
+       .owner = std::shared_ptr<void>(image, [size](void* start) { munmap(start, size); })});
+}
+
+std::shared_ptr<const FactTables> TablesOf(const pb::PinReply& reply) {
+  auto tables = std::make_shared<FactTables>();
+  for (const pb::PinnedTable& table : reply.tables()) {
+    tables->push_back(std::make_unique<FactTable>(table));
+  }
+  return tables;
+}
+
+}  // namespace
+
+FactTable::FactTable(pb::PinnedTable table) : table_(std::move(table)) {
+  for (const schema::ColumnRef& column : schema::Columns(table_.schema())) {
+    columns_.emplace(column.name(), column);
+  }
+}
+
+const schema::ColumnRef* FactTable::Find(std::string_view column) const {
+  const auto found = columns_.find(column);
+  return found == columns_.end() ? nullptr : &found->second;
+}
+
+const schema::ColumnDictionary& FactTable::Members(const schema::ColumnRef& column) const {
+  if (!dictionary_) {
+    dictionary_ = std::move(OwnOrRaise([&] { return MapDictionary(table_.dictionary_path()); }));
+  }
+  return dictionary_->column(column.id());
+}
+
+Snapshot::~Snapshot() {
+  if (tables_) Release(connection_, version_);
+}
+
+void Snapshot::Pin() {
+  if (tables_) return;
+  auto& request = NewMessage<pb::BackendRequest>(NewArena());
+  std::optional<Reply> reply;
+  // An idle connection may date from before the coordinator last started.
+  for (int attempt = 0; attempt < 2 && !reply; ++attempt) {
+    connection_ = Connect();
+    if (known.connection != connection_) known = {.connection = connection_};
+    request.mutable_pin()->set_known_version(known.version);
+    reply = TryCall(request);
+  }
+  if (!reply) RaiseConnectionLost();
+  RaiseAnyFailure(*reply->message);
+  const pb::PinReply& pin = reply->message->pin();
+  if (!known.tables || known.version != pin.version()) {
+    known.tables = TablesOf(pin);
+    known.version = pin.version();
+  }
+  version_ = pin.version();
+  epoch_ = pin.epoch();
+  tables_ = known.tables;
+}
+
+const FactTable& Snapshot::Table(Oid relation) const {
+  const char* name = get_rel_name(relation);
+  for (const auto& table : *tables_) {
+    if (table->name() == name) return *table;
+  }
+  Raise(ERRCODE_UNDEFINED_TABLE,
+        psprintf("the cluster has no table \"%s\" at epoch " UINT64_FORMAT, name, epoch_),
+        "It has been dropped, or was created after this transaction began.");
+}
+
+Outcome Snapshot::Run(const FactTable& table, pb::Cuboid& cuboid, bool plan_only) const {
+  if (!IsCurrentConnection(connection_)) RaiseConnectionLost();
+  auto& request = NewMessage<pb::BackendRequest>(cuboid.GetArena());
+  pb::RunRequest& run = *request.mutable_run();
+  run.set_version(version_);
+  run.set_table(table.description().id());
+  run.unsafe_arena_set_allocated_cuboid(&cuboid);
+  run.set_use_result_cache(CurrentSettings().result_cache);
+  run.set_avoid_cubes(!CurrentSettings().use_cubes);
+  run.set_plan_only(plan_only);
+  run.set_backend_pid(static_cast<std::uint32_t>(MyProcPid));
+  const Reply reply = Call(request);
+  if (plan_only || reply.message->has_failure()) return {.reply = reply.message};
+  return {.reply = reply.message,
+          .answer = &OwnOrRaise([&] { return query::DecodeAnswer(reply.attachment); })};
+}
+
+}  // namespace shellcube::postgres

@@ -1,0 +1,58 @@
+// One pinned version of the cluster: its tables, their dictionaries, and requests against them.
+#pragma once
+
+#include "postgres/server.h"
+
+namespace shellcube::postgres {
+
+class FactTable {
+ public:
+  explicit FactTable(pb::PinnedTable table);
+  FactTable(const FactTable&) = delete;
+  FactTable& operator=(const FactTable&) = delete;
+
+  [[nodiscard]] const pb::PinnedTable& description() const { return table_; }
+  [[nodiscard]] const std::string& name() const { return table_.schema().name(); }
+  [[nodiscard]] const schema::ColumnRef* Find(std::string_view column) const;
+  // Maps the dictionary on first use. Requires: a version that has this table is pinned.
+  [[nodiscard]] const schema::ColumnDictionary& Members(const schema::ColumnRef& column) const;
+
+ private:
+  pb::PinnedTable table_;
+  absl::flat_hash_map<std::string_view, schema::ColumnRef> columns_;
+  mutable std::optional<schema::Dictionary> dictionary_;
+};
+
+using FactTables = std::vector<std::unique_ptr<FactTable>>;
+
+struct Outcome {
+  const pb::BackendReply* reply;
+  const query::Answer* answer;  // In the current memory context. Null if failed or only planned.
+};
+
+// Empty until first used. From then on it holds one version for as long as it lives.
+class Snapshot {
+ public:
+  Snapshot() = default;
+  Snapshot(const Snapshot&) = delete;
+  Snapshot& operator=(const Snapshot&) = delete;
+  ~Snapshot();
+
+  // Takes the newest version, unless it has one. The rest require it.
+  void Pin();
+
+  [[nodiscard]] std::uint64_t epoch() const { return epoch_; }
+  [[nodiscard]] const FactTables& tables() const { return *tables_; }
+  // The table behind a foreign table.
+  [[nodiscard]] const FactTable& Table(Oid relation) const;
+  // Requires: `cuboid` is in an arena.
+  [[nodiscard]] Outcome Run(const FactTable& table, pb::Cuboid& cuboid, bool plan_only) const;
+
+ private:
+  std::uint64_t connection_ = 0;
+  std::uint64_t version_ = 0;
+  std::uint64_t epoch_ = 0;
+  std::shared_ptr<const FactTables> tables_;
+};
+
+}  // namespace shellcube::postgres

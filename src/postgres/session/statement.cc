@@ -1,0 +1,115 @@
+#include "postgres/session/statement.h"
+
+#include "postgres/session/audit.h"
+
+namespace shellcube::postgres {
+namespace {
+
+struct Statement;
+Statement* running = nullptr;
+std::vector<Statement*> statements;  // Started and not yet freed.
+std::shared_ptr<Snapshot> transaction_snapshot;
+bool pin_when_started = false;
+
+std::shared_ptr<Snapshot> SnapshotForNewStatement();
+
+// Lives in its executor's memory, which is freed even when an error skips ExecutorEnd.
+struct Statement {
+  explicit Statement(const QueryDesc* description)
+      : query(description), snapshot(SnapshotForNewStatement()), is_nested(running != nullptr) {
+    statements.push_back(this);
+  }
+  Statement(const Statement&) = delete;
+  Statement& operator=(const Statement&) = delete;
+  ~Statement() { std::erase(statements, this); }
+
+  const QueryDesc* query;  // Null for an expression evaluated outside any executor.
+  std::shared_ptr<Snapshot> snapshot;
+  bool is_nested;
+  bool audited = false;
+};
+
+std::shared_ptr<Snapshot> SnapshotForNewStatement() {
+  if (running != nullptr) return running->snapshot;
+  if (!IsolationUsesXactSnapshot()) return std::make_shared<Snapshot>();
+  if (!transaction_snapshot) transaction_snapshot = std::make_shared<Snapshot>();
+  return transaction_snapshot;
+}
+
+const Snapshot& Read(Statement& statement) {
+  statement.snapshot->Pin();
+  if (!statement.audited) AuditQuery(statement.query, statement.snapshot->epoch());
+  statement.audited = true;
+  return *statement.snapshot;
+}
+
+Statement* Find(const QueryDesc* query) {
+  const auto found = std::ranges::find(statements, query, &Statement::query);
+  return found == statements.end() ? nullptr : *found;
+}
+
+template <class Body>
+void RunAs(const QueryDesc* query, Body body) {
+  Statement* const outer = running;
+  running = Find(query);
+  PG_TRY();
+  {
+    body();
+  }
+  PG_FINALLY();
+  {
+    running = outer;
+  }
+  PG_END_TRY();
+}
+
+ExecutorStart_hook_type next_start = nullptr;
+ExecutorRun_hook_type next_run = nullptr;
+ExecutorFinish_hook_type next_finish = nullptr;
+
+void Start(QueryDesc* query, int flags) {
+  pin_when_started = false;
+  next_start(query, flags);
+  Entered([&] {
+    return InContext(query->estate->es_query_cxt, [&] {
+      auto* statement = Own<Statement>(query);
+      if (std::exchange(pin_when_started, false)) Read(*statement);
+      return statement;
+    });
+  });
+}
+
+void Run(QueryDesc* query, ScanDirection direction, uint64 count) {
+  RunAs(query, [&] { next_run(query, direction, count); });
+}
+
+void Finish(QueryDesc* query) {
+  RunAs(query, [&] { next_finish(query); });
+  const Statement* statement = Find(query);
+  if (statement != nullptr && !statement->audited && !statement->is_nested) {
+    AuditQuery(query, std::nullopt);
+  }
+}
+
+void EndTransaction(XactEvent event, void* /*argument*/) {
+  if (event == XACT_EVENT_COMMIT || event == XACT_EVENT_ABORT || event == XACT_EVENT_PREPARE) {
+    transaction_snapshot.reset();
+  }
+}
+
+}  // namespace
+
+void InstallStatementHooks() {
+  next_start = ReplaceHook(ExecutorStart_hook, Start, standard_ExecutorStart);
+  next_run = ReplaceHook(ExecutorRun_hook, Run, standard_ExecutorRun);
+  next_finish = ReplaceHook(ExecutorFinish_hook, Finish, standard_ExecutorFinish);
+  RegisterXactCallback(EndTransaction, nullptr);
+}
+
+const Snapshot& StatementSnapshot() {
+  return Read(running != nullptr ? *running : *Own<Statement>(nullptr));
+}
+
+void PinWhenStarted() { pin_when_started = true; }
+
+}  // namespace shellcube::postgres

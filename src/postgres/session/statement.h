@@ -1,0 +1,17 @@
+// Gives each statement one snapshot. Statements that it runs in turn, such as a function's, share
+// it, and so do all those of a REPEATABLE READ or SERIALIZABLE transaction.
+#pragma once
+
+#include "postgres/session/snapshot.h"
+
+namespace shellcube::postgres {
+
+void InstallStatementHooks();
+
+// Pins it on first use, and records the statement in the audit log before it reads anything.
+const Snapshot& StatementSnapshot();
+
+// For a scan that is starting: a cursor reads the epoch of its DECLARE, not of its first FETCH.
+void PinWhenStarted();
+
+}  // namespace shellcube::postgres

@@ -1,0 +1,133 @@
+#include "postgres/session/views.h"
+
+#include "postgres/session/coordinator.h"
+#include "postgres/session/statement.h"
+
+namespace shellcube::postgres {
+namespace {
+
+Oid RelationOf(const std::string& table) {
+  return get_relname_relid(table.c_str(), PG_PUBLIC_NAMESPACE);
+}
+
+bool MayReadAll(Oid relation) {
+  return pg_class_aclcheck(relation, GetUserId(), ACL_SELECT) == ACLCHECK_OK;
+}
+
+bool MaySee(const std::string& table) {
+  const Oid relation = RelationOf(table);
+  return OidIsValid(relation) &&
+         (MayReadAll(relation) ||
+          pg_attribute_aclcheck_all(relation, GetUserId(), ACL_SELECT, ACLMASK_ANY) == ACLCHECK_OK);
+}
+
+bool MayRead(Oid relation, const std::string& column) {
+  const AttrNumber attribute = get_attnum(relation, column.c_str());
+  return attribute != InvalidAttrNumber &&
+         (MayReadAll(relation) ||
+          pg_attribute_aclcheck(relation, attribute, GetUserId(), ACL_SELECT) == ACLCHECK_OK);
+}
+
+Vector<const FactTable*> VisibleTables() {
+  Vector<const FactTable*> visible;
+  for (const auto& table : StatementSnapshot().tables()) {
+    if (MaySee(table->name())) visible.push_back(table.get());
+  }
+  return visible;
+}
+
+const pb::DescribeReply& Describe(pb::DescribeRequest::Subject subject) {
+  StatementSnapshot();  // It makes sure of the connection.
+  auto& request = NewMessage<pb::BackendRequest>(NewArena());
+  request.mutable_describe()->set_subject(subject);
+  const pb::BackendReply& reply = *Call(request).message;
+  RaiseAnyFailure(reply);
+  return reply.describe();
+}
+
+}  // namespace
+
+Listing::Listing(FunctionCallInfo call) : result_(castNode(ReturnSetInfo, call->resultinfo)) {
+  InitMaterializedSRF(call, 0);
+}
+
+void Listing::Add(std::initializer_list<SqlValue> row) const {
+  constexpr std::size_t kMaxColumns = 8;
+  std::array<Datum, kMaxColumns> values{};
+  std::array<bool, kMaxColumns> nulls{};
+  for (const auto& [value, datum, is_null] : std::views::zip(row, values, nulls)) {
+    datum = value.value_or(0);
+    is_null = !value;
+  }
+  tuplestore_putvalues(result_->setResult, result_->setDesc, values.data(), nulls.data());
+}
+
+void ListTables(const Listing& listing) {
+  for (const FactTable* table : VisibleTables()) {
+    listing.Add({TextDatum(table->name()), UInt64GetDatum(table->description().rows())});
+  }
+}
+
+void ListColumns(const Listing& listing) {
+  constexpr std::array kRoles{"entity", "level", "measure"};
+  for (const FactTable* table : VisibleTables()) {
+    const pb::TableSchema& schema = table->description().schema();
+    const auto& fragment_by = table->description().layout().fragment_by();
+    const Oid relation = RelationOf(table->name());
+    for (const schema::ColumnRef& column :
+         *Own<std::vector<schema::ColumnRef>>(schema::Columns(schema))) {
+      if (!MayRead(relation, column.name())) continue;
+      const bool is_level = column.role == schema::Role::kLevel;
+      const std::string_view dimension =
+          is_level ? std::string_view(schema.dimensions(column.dimension).name()) : "";
+      const auto of_level = [&](Datum value) { return is_level ? value : SqlValue(); };
+      listing.Add({TextDatum(table->name()), TextDatum(column.name()),
+                   TextDatum(*Own<std::string>(schema::SqlTypeName(*column.column))),
+                   TextDatum(kRoles[std::to_underlying(column.role)]),
+                   of_level(TextDatum(dimension)), of_level(Int32GetDatum(column.position + 1)),
+                   of_level(BoolGetDatum(std::ranges::contains(fragment_by, dimension)))});
+    }
+  }
+}
+
+void ListGroups(const Listing& listing) {
+  for (const FactTable* table : VisibleTables()) {
+    for (int number = 1; const pb::CubeGroup& group : table->description().layout().groups()) {
+      for (const std::string& dimension : group.dimensions()) {
+        listing.Add({TextDatum(table->name()), Int32GetDatum(number), TextDatum(dimension)});
+      }
+      ++number;
+    }
+  }
+}
+
+void ListBatches(const Listing& listing) {
+  constexpr std::int64_t kUnixMsAt2000 =
+      std::int64_t{POSTGRES_EPOCH_JDATE - UNIX_EPOCH_JDATE} * SECS_PER_DAY * 1000;
+  for (const auto& batch : Describe(pb::DescribeRequest::BATCHES).batches()) {
+    if (!MaySee(batch.table())) continue;
+    listing.Add({TextDatum(batch.table()), TextDatum(batch.name()), UInt64GetDatum(batch.epoch()),
+                 UInt64GetDatum(batch.rows()),
+                 TimestampTzGetDatum((batch.committed_unix_ms() - kUnixMsAt2000) * 1000),
+                 BoolGetDatum(batch.retracted())});
+  }
+}
+
+void ListNodes(const Listing& listing) {
+  for (const auto& node : Describe(pb::DescribeRequest::NODES).nodes()) {
+    listing.Add({TextDatum(node.name()), TextDatum(node.address()), TextDatum(node.state()),
+                 UInt32GetDatum(node.shards()), UInt64GetDatum(node.bytes()),
+                 UInt32GetDatum(node.requests_in_flight())});
+  }
+}
+
+void ListQueries(const Listing& listing) {
+  for (const auto& query : Describe(pb::DescribeRequest::QUERIES).queries()) {
+    if (!MaySee(query.table())) continue;
+    listing.Add({UInt32GetDatum(query.backend_pid()), TextDatum(query.table()),
+                 UInt64GetDatum(query.epoch()), TextDatum(query.stage()),
+                 Float8GetDatum(static_cast<double>(query.elapsed_us()) / 1000)});
+  }
+}
+
+}  // namespace shellcube::postgres

@@ -1,0 +1,26 @@
+// The rows behind the views in the `shellcube` schema: see shellcube--1.sql for their columns. Each
+// lists only the tables and columns that the current user may read.
+#pragma once
+
+#include "postgres/server.h"
+
+namespace shellcube::postgres {
+
+// The result of a set-returning function.
+class Listing {
+ public:
+  explicit Listing(FunctionCallInfo call);
+  void Add(std::initializer_list<SqlValue> row) const;
+
+ private:
+  ReturnSetInfo* result_;
+};
+
+void ListTables(const Listing& listing);
+void ListColumns(const Listing& listing);
+void ListGroups(const Listing& listing);
+void ListBatches(const Listing& listing);
+void ListNodes(const Listing& listing);
+void ListQueries(const Listing& listing);
+
+}  // namespace shellcube::postgres

@@ -1,0 +1,94 @@
+#include "postgres/statistic.h"
+
+#include "postgres/numerics.h"
+
+namespace shellcube::postgres {
+namespace {
+
+using enum Statistic;
+
+constexpr auto kByName = std::to_array<std::pair<std::string_view, Statistic>>({
+    {"count", kCount},
+    {"sum", kSum},
+    {"avg", kAverage},
+    {"min", kMin},
+    {"max", kMax},
+    {"bool_and", kBoolAnd},
+    {"every", kBoolAnd},
+    {"bool_or", kBoolOr},
+    {"variance", kVariance},
+    {"var_samp", kVariance},
+    {"var_pop", kPopulationVariance},
+    {"stddev", kDeviation},
+    {"stddev_samp", kDeviation},
+    {"stddev_pop", kPopulationDeviation},
+    {"percentile_cont", kPercentileCont},
+    {"percentile_disc", kPercentileDisc},
+    {"mode", kMode},
+    {"corr", kCorrelation},
+    {"covar_samp", kCovariance},
+    {"covar_pop", kPopulationCovariance},
+    {"regr_slope", kSlope},
+    {"regr_intercept", kIntercept},
+    {"regr_r2", kRSquared},
+    {"regr_count", kPairCount},
+});
+
+bool SuitsArguments(Statistic statistic, const Aggref& call) {
+  if (statistic <= kBoolOr || statistic >= kCorrelation) return true;
+  const Oid type = exprType(ArgumentOf(call));
+  if (call.aggkind == AGGKIND_ORDERED_SET) {
+    return IsDefaultOrder(*Nth<SortGroupClause>(call.aggorder, 0), type) &&
+           (statistic != kPercentileCont || type == FLOAT8OID);
+  }
+  return type == INT2OID || type == INT4OID || type == INT8OID || type == NUMERICOID ||
+         type == FLOAT8OID;
+}
+
+bool IsZero(const Const& constant) {
+  if (constant.consttype == NUMERICOID) {
+    return IsFinite(constant.constvalue) && ScaleOf(constant.constvalue) == 0 &&
+           Compare(constant.constvalue, NumericOf(0)) == 0;
+  }
+  return constant.constbyval && constant.constvalue == 0;
+}
+
+}  // namespace
+
+std::optional<Statistic> StatisticOf(const Aggref& call) {
+  if (call.aggfnoid == F_COUNT_ || call.aggfnoid == F_COUNT_ANY) return kCount;
+  if (call.aggfnoid >= FirstGenbkiObjectId) return std::nullopt;
+  const std::string_view name = get_func_name(call.aggfnoid);
+  for (const auto& [known, statistic] : kByName) {
+    if (known == name && (call.aggdistinct == NIL || statistic <= kAverage) &&
+        SuitsArguments(statistic, call)) {
+      return statistic;
+    }
+  }
+  return std::nullopt;
+}
+
+std::optional<Filtered> AsFiltered(Node* argument) {
+  Filtered filtered{};
+  const auto* choice = As<CaseExpr>(argument);
+  const auto* coalesce = As<CoalesceExpr>(argument);
+  if (choice != nullptr && choice->arg == nullptr && list_length(choice->args) == 1) {
+    const auto* branch = Nth<CaseWhen>(choice->args, 0);
+    filtered = {AsNode(branch->expr), AsNode(branch->result), As<Const>(choice->defresult)};
+  } else if (coalesce != nullptr && list_length(coalesce->args) == 2) {
+    Node* value = Nth(coalesce->args, 0);
+    filtered = {IsNotNullTest(value), value, As<Const>(Nth(coalesce->args, 1))};
+  }
+  if (filtered.zero == nullptr) return std::nullopt;
+  if (filtered.zero->constisnull) filtered.zero = nullptr;
+  return filtered.zero == nullptr || IsZero(*filtered.zero) ? std::optional(filtered)
+                                                            : std::nullopt;
+}
+
+bool IsDefaultOrder(const SortGroupClause& clause, Oid type) {
+  const TypeCacheEntry* entry = lookup_type_cache(type, TYPECACHE_LT_OPR | TYPECACHE_GT_OPR);
+  return OidIsValid(clause.sortop) &&
+         clause.sortop == (clause.reverse_sort ? entry->gt_opr : entry->lt_opr);
+}
+
+}  // namespace shellcube::postgres

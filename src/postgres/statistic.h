@@ -1,0 +1,53 @@
+// The aggregate functions that the cluster can compute.
+#pragma once
+
+#include "postgres/nodes.h"
+
+namespace shellcube::postgres {
+
+enum class Statistic : std::uint8_t {
+  kCount,
+  kMin,
+  kMax,
+  kBoolAnd,
+  kBoolOr,
+  kSum,
+  kAverage,
+  // The rest don't take DISTINCT.
+  kVariance,
+  kPopulationVariance,
+  kDeviation,
+  kPopulationDeviation,
+  kPercentileCont,
+  kPercentileDisc,
+  kMode,
+  // The rest are of two doubles.
+  kCorrelation,
+  kCovariance,
+  kPopulationCovariance,
+  kSlope,
+  kIntercept,
+  kRSquared,
+  kPairCount,
+};
+
+// Nothing if the cluster can't compute this call.
+std::optional<Statistic> StatisticOf(const Aggref& call);
+
+inline Node* ArgumentOf(const Aggref& call, int index = 0) {
+  return AsNode(Nth<TargetEntry>(call.args, index)->expr);
+}
+
+// An argument that is `value` where `condition` holds, and elsewhere NULL or else `zero`.
+struct Filtered {
+  Node* condition;
+  Node* value;
+  Const* zero;
+};
+// Recognises CASE with one WHEN, and coalesce(x, 0).
+std::optional<Filtered> AsFiltered(Node* argument);
+
+// Whether the clause sorts by the default order of `type`, or its reverse.
+bool IsDefaultOrder(const SortGroupClause& clause, Oid type);
+
+}  // namespace shellcube::postgres
