@@ -1,18 +1,18 @@
 // Builds the cubes of generated facts under a layout, and prints what they cost and answer.
-// Usage: layouts ROWS SLICES
+// Usage: layouts ROWS SLICES [NAME...]. It builds only the named layouts.
 #include <absl/strings/str_split.h>
+#include <mimalloc-new-delete.h>
 
-#include <chrono>
 #include <ctime>
 #include <map>
 #include <print>
 #include <set>
 
+#include "alternatives.h"
 #include "base/parallel.h"
 #include "cube/builder.h"
 #include "cube/cells.h"
 #include "cube/layout.h"
-#include "fragment/run_builder.h"
 #include "generated.h"
 #include "workload/classes.h"
 
@@ -33,6 +33,7 @@ struct Need {
   std::string query_class;
   double weight = 0;
   std::set<std::uint32_t> levels;
+  experiment::Depths depths;
   bool counts_people = false;
   bool filters_measure = false;
 };
@@ -58,8 +59,10 @@ std::vector<Need> Needs(const generate::Batch& batch) {
         if (found->second.role == schema::Role::kMeasure && words[i + 1] == ">=") {
           need.filters_measure = true;
         }
-        if (found->second.role == schema::Role::kLevel)
-          need.levels.insert(found->second.column->id());
+        if (found->second.role != schema::Role::kLevel) continue;
+        need.levels.insert(found->second.column->id());
+        std::size_t& depth = need.depths[found->second.dimension];
+        depth = std::max<std::size_t>(depth, found->second.position + 1);
       }
     }
   }
@@ -83,10 +86,16 @@ void PrintShares(const pb::Layout& layout, const std::vector<Need>& needs) {
       if (covered) shares[name][need.counts_people ? 2 : 1] += need.weight;
     }
   }
-  for (const auto& [name, s] : shares) {
-    std::print("{} {:.1f}% (+{:.1f}% count people)  ", name, 100 * s[1] / s[0], 100 * s[2] / s[0]);
-  }
-  std::println("");
+  double cells = 0;
+  for (const auto& group : layout.groups()) cells += group.cells();
+  const auto share = [&](const char* name, int kind) {
+    return 100 * shares[name][kind] / shares[name][0];
+  };
+  std::println(
+      "{:3} groups {:9.0f} cells: mixed {:.1f}% (+{:.1f}% that count people), dashboards {:.1f}%, "
+      "drill-downs {:.1f}%, one dimension {:.1f}%",
+      layout.groups_size(), cells, share("MIXED", 1), share("MIXED", 2), share("dashboard", 1),
+      share("drill_down", 1), share("mini_cube", 1));
 }
 
 void PrintCosts(const pb::Layout& layout, const std::vector<fragment::Facts>& slices, double rows) {
@@ -125,37 +134,62 @@ void PrintCosts(const pb::Layout& layout, const std::vector<fragment::Facts>& sl
       built_bytes / rows, sent_bytes / rows, bytes / rows);
 }
 
-void Run(char** argv) {
-  const generate::Batch batch{.seed = 1, .history_rows = std::stoull(argv[1])};
-  const auto rows = static_cast<double>(batch.history_rows);
-  const auto numbers = experiment::Slices(batch, batch.history_rows, std::stoul(argv[2]));
-  std::vector<fragment::Facts> slices(numbers.size());
+std::vector<std::pair<std::string, pb::Layout>> Layouts(const generate::Batch& batch) {
+  const fragment::Facts facts =
+      experiment::MakeFacts(batch, experiment::Slices(batch, cube::kLayoutSampleRows, 1)[0]);
+  const double start = Cpu();
+  std::vector<std::pair<std::string, pb::Layout>> layouts = {
+      {"chosen", cube::ChooseLayout(Schema(), facts, batch.history_rows)}};
+  std::println("chosen in {:.0f} ms", (Cpu() - start) * 1e3);
+  for (const auto& group : layouts[0].second.groups()) {
+    for (int i = 0; i < group.axes_size(); ++i) {
+      std::print("{}:{} ", group.dimensions(i), group.axes(i).columns_size());
+    }
+    std::print("/{} {}; ", group.split_columns_size(), group.cells());
+  }
+  std::println("");
+
+  const cube::Sample sample(facts, batch.history_rows);
+  const std::map<std::string, experiment::Axes> splits = {
+      {"none", {}}, {"year", {{2, 1}}}, {"month", {{2, 2}}}, {"year+region", {{2, 1}, {0, 1}}}};
+  for (std::size_t size = 1; size <= 4; ++size) {
+    for (const auto& [name, split] : splits) {
+      layouts.emplace_back(
+          std::format("size{}/{}", size, name),
+          experiment::LayoutOf(sample, experiment::Disjoint(sample, size, split, 10'000)));
+    }
+  }
+  // The log is of other sessions than those that are then counted.
+  std::map<experiment::Depths, double> log;
+  for (const Need& need : Needs({.seed = 2, .history_rows = batch.history_rows})) {
+    if (!need.counts_people && !need.filters_measure) log[need.depths] += 1;
+  }
+  for (const double budget : {250e3, 500e3, 1e6, 2e6}) {
+    layouts.emplace_back(
+        std::format("log/{:.0f}k", budget / 1e3),
+        experiment::LayoutOf(sample, experiment::FromLog(sample, log, budget, 2000)));
+  }
+  return layouts;
+}
+
+void Run(std::vector<std::string> args) {
+  const generate::Batch batch{.seed = 1, .history_rows = std::stoull(args[1])};
+  const auto numbers = experiment::Slices(batch, batch.history_rows, std::stoul(args[2]));
+  std::vector<fragment::Facts> slices(args.size() > 3 ? numbers.size() : 0);
   (void)ParallelFor(slices.size(), kThreads, [&](std::size_t i) -> Status {
     slices[i] = experiment::MakeFacts(batch, numbers[i]);
     return {};
   });
-  const fragment::Facts sample =
-      experiment::MakeFacts(batch, experiment::Slices(batch, cube::kLayoutSampleRows, 1)[0]);
-
-  double start = Cpu();
-  const pb::Layout layout = cube::ChooseLayout(Schema(), sample, batch.history_rows);
-  std::println("chosen in {:.0f} ms", (Cpu() - start) * 1e3);
-  if (getenv("SHOW")) {
-    for (const auto& name : layout.fragment_by()) std::println("fragment by {}", name);
-    for (const auto& g : layout.groups()) {
-      for (int i = 0; i < g.axes_size(); ++i)
-        std::print("{}:{} ", g.dimensions(i), g.axes(i).columns_size());
-      std::print("/{} {}; ", g.split_columns_size(), g.cells());
-    }
+  const std::vector<Need> needs = Needs(batch);
+  for (const auto& [name, layout] : Layouts(batch)) {
+    const bool builds = std::ranges::contains(args, name);
+    if (!builds && !slices.empty()) continue;
+    std::print("{:18}", name);
+    PrintShares(layout, needs);
+    if (builds) PrintCosts(layout, slices, static_cast<double>(batch.history_rows));
   }
-  start = Cpu();
-  const std::size_t run_bytes = fragment::BuildRun(Schema(), layout, slices[0]).size();
-  std::println("\nfacts: {:.1f} B and {:.2f} us a row", double(run_bytes) / slices[0].rows,
-               (Cpu() - start) * 1e6 / slices[0].rows);
-  PrintShares(layout, Needs(batch));
-  PrintCosts(layout, slices, rows);
 }
 
 }  // namespace shellcube
 
-int main(int, char** argv) { shellcube::Run(argv); }
+int main(int argc, char** argv) { shellcube::Run({argv, argv + argc}); }

@@ -1,50 +1,67 @@
 #include "cube/builder.h"
 
 #include "cube/cells.h"
-#include "cube/measure.h"
+#include "cube/measures.h"
 
 namespace shellcube::cube {
 namespace {
 
-query::GroupTable FinestCuboid(std::span<const pb::CubeAxis> axes, const fragment::Facts& facts,
-                               std::span<const PreparedMeasure> measures) {
-  std::vector<AxisFacts> found;
-  std::vector<const AxisFacts*> pointers;
-  found.reserve(axes.size());
-  for (const pb::CubeAxis& axis : axes) {
-    pointers.push_back(&found.emplace_back(FindAxis(facts, axis.columns())));
-  }
-  const query::Grouping cells = FindCells(pointers, facts.rows);
+// Groups share a pass over the measures. Each holds its cells, and every row's cell, meanwhile.
+constexpr std::size_t kMaxPassGroups = 32;
+constexpr std::size_t kMaxPassBytes = 8 << 20;
 
-  query::GroupTable table{.rows = cells.groups()};
-  for (const AxisFacts& axis : found) {
-    std::vector<std::uint32_t> members(cells.groups());
+// Finds each row's cell, and appends the cells' keys to `keys`.
+query::Grouping FindCellsAndKeys(const pb::CubeGroup& group, const fragment::Facts& facts,
+                                 std::vector<Column>& keys) {
+  std::vector<AxisFacts> axes;
+  for (const pb::CubeAxis& axis : AxesOf(group)) axes.push_back(FindAxis(facts, axis.columns()));
+  std::vector<const AxisFacts*> pointers;
+  for (const AxisFacts& axis : axes) pointers.push_back(&axis);
+  query::Grouping cells = FindCells(pointers, facts.rows);
+
+  std::vector<std::uint32_t> members(cells.groups());
+  for (const AxisFacts& axis : axes) {
     for (std::size_t i = 0; i < members.size(); ++i) members[i] = axis.members[cells.firsts[i]];
-    for (const Column* path : axis.paths) table.keys.push_back(query::Gather(*path, members));
+    for (const Column* path : axis.paths) keys.push_back(query::Gather(*path, members));
   }
-  query::States counts = query::EmptyStates(kRowCount.kind, cells.groups());
-  for (const std::uint32_t cell : cells.ids) ++counts.column.values[cell];
-  table.aggregates.push_back(std::move(counts));
-  for (const PreparedMeasure& measure : measures) measure.Aggregate(cells, table.aggregates);
-  return table;
+  return cells;
+}
+
+// Writes the groups from `first` on that fit in one pass, and returns the next one.
+int BuildPass(const pb::Layout& layout, int first, const fragment::Facts& facts, Measures& measures,
+              std::span<CubeWriter> writers) {
+  std::vector<query::Grouping> cells;
+  std::vector<query::GroupTable> tables;
+  std::size_t bytes = 0;
+  for (int index = first;
+       index < layout.groups_size() && cells.size() < kMaxPassGroups && bytes < kMaxPassBytes;
+       ++index) {
+    query::GroupTable& table = tables.emplace_back();
+    table.rows =
+        cells.emplace_back(FindCellsAndKeys(layout.groups(index), facts, table.keys)).groups();
+    bytes += table.rows * measures.bytes_per_cell();
+  }
+  std::vector<std::vector<query::States>> states = measures.Aggregate(cells);
+
+  int index = first;
+  for (std::size_t i = 0; i < tables.size(); ++i, ++index) {
+    const pb::CubeGroup& group = layout.groups(index);
+    const std::vector<pb::CubeAxis> axes = AxesOf(group);
+    tables[i].aggregates = std::move(states[i]);
+    SC_CHECK(group.fragment() < writers.size());
+    writers[group.fragment()].StartGroup(static_cast<std::uint32_t>(index), axes);
+    writers[group.fragment()].AddCuboid(ColumnsOf(axes), tables[i]);
+  }
+  return index;
 }
 
 }  // namespace
 
 std::vector<Piece> BuildPieces(const pb::Layout& layout, const fragment::Facts& facts) {
-  std::vector<PreparedMeasure> measures;
-  std::vector<StateId> states = {kRowCount};
-  for (const fragment::MeasureFacts& measure : facts.measures) {
-    if (measure.id == kBatchColumn) continue;
-    for (const StateId id : measures.emplace_back(measure).states()) states.push_back(id);
-  }
-
-  std::vector<CubeWriter> writers(layout.cube_fragments(), CubeWriter(states));
-  for (int index = 0; index < layout.groups_size(); ++index) {
-    const std::vector<pb::CubeAxis> axes = AxesOf(layout.groups(index));
-    CubeWriter& writer = writers.at(layout.groups(index).fragment());
-    writer.StartGroup(static_cast<std::uint32_t>(index), axes);
-    writer.AddCuboid(ColumnsOf(axes), FinestCuboid(axes, facts, measures));
+  Measures measures(facts);
+  std::vector<CubeWriter> writers(layout.cube_fragments(), CubeWriter(measures.states()));
+  for (int group = 0; group < layout.groups_size();) {
+    group = BuildPass(layout, group, facts, measures, writers);
   }
   std::vector<Piece> pieces;
   pieces.reserve(writers.size());

@@ -2,19 +2,25 @@
 
 #include <algorithm>
 #include <cmath>
+#include <optional>
 
 namespace shellcube::cube {
 namespace {
 
 constexpr std::size_t kFragmentationDimensions = 3;
-constexpr double kCalendarBonus = 4;
 
-bool IsCalendar(const pb::DimensionSchema& dimension) {
-  return std::ranges::any_of(dimension.levels(), [](const pb::ColumnSchema& level) {
-    return level.type() == pb::TYPE_DATE ||
-           (level.type() == pb::TYPE_INTEGER && level.name().contains("year") &&
-            !level.name().contains("years"));
-  });
+// The first dimension with a date or a year among its levels, preferring a date.
+std::optional<std::size_t> FindCalendar(const pb::TableSchema& schema) {
+  const auto find = [&](auto is_time) -> std::optional<std::size_t> {
+    for (int i = 0; i < schema.dimensions_size(); ++i) {
+      if (std::ranges::any_of(schema.dimensions(i).levels(), is_time)) return i;
+    }
+    return std::nullopt;
+  };
+  return find([](const pb::ColumnSchema& level) { return level.type() == pb::TYPE_DATE; })
+      .or_else([&] {
+        return find([](const pb::ColumnSchema& level) { return level.name().ends_with("year"); });
+      });
 }
 
 // From 0 to 1. A first level cuts best into about a dozen even parts: fewer prune little, and
@@ -29,35 +35,25 @@ double Usefulness(const Sample& sample, std::size_t dimension) {
 
 }  // namespace
 
-std::vector<std::size_t> PositionsOf(const pb::TableSchema& schema,
-                                     const google::protobuf::RepeatedPtrField<std::string>& names) {
-  std::vector<std::size_t> positions;
-  for (const std::string& name : names) {
-    const auto found = std::ranges::find(schema.dimensions(), name, &pb::DimensionSchema::name);
-    if (found == schema.dimensions().end()) continue;
-    positions.push_back(static_cast<std::size_t>(found - schema.dimensions().begin()));
-  }
-  return positions;
-}
-
-double Interest(const Sample& sample, std::size_t dimension) {
+std::vector<double> Interest(const pb::TableSchema& schema, const Sample& sample) {
   constexpr double kWhenEmpty = 0.1;
-  return (kWhenEmpty + sample.Presence(dimension)) / std::sqrt(static_cast<double>(dimension + 1));
+  constexpr double kCalendarBonus = 5;
+  const std::optional<std::size_t> calendar = FindCalendar(schema);
+  std::vector<double> interest;
+  for (std::size_t i = 0; i < sample.dimensions(); ++i) {
+    const double place = i == calendar ? kCalendarBonus : 1 / std::sqrt(static_cast<double>(i + 1));
+    interest.push_back((kWhenEmpty + sample.Presence(i)) * place);
+  }
+  return interest;
 }
 
 std::vector<std::size_t> ChooseFragmentation(const pb::TableSchema& schema, const Sample& sample) {
-  if (!schema.fragment_by().empty()) return PositionsOf(schema, schema.fragment_by());
-  std::vector<double> scores;
-  std::optional<std::size_t> calendar;
-  for (std::size_t i = 0; i < sample.dimensions(); ++i) {
-    scores.push_back(Interest(sample, i) * Usefulness(sample, i));
-    if (IsCalendar(schema.dimensions(static_cast<int>(i))) &&
-        (!calendar || Interest(sample, i) > Interest(sample, *calendar))) {
-      calendar = i;
-    }
+  const std::optional<std::size_t> calendar = FindCalendar(schema);
+  std::vector<double> scores = Interest(schema, sample);
+  for (std::size_t i = 0; i < scores.size(); ++i) {
+    // The first batch may be all of one year, so the calendar isn't judged by how it cuts.
+    if (i != calendar) scores[i] *= Usefulness(sample, i);
   }
-  // The first batch may be all of one year, so the calendar isn't judged by how it cuts.
-  if (calendar) scores[*calendar] = kCalendarBonus * Interest(sample, *calendar);
 
   std::vector<std::size_t> chosen;
   while (chosen.size() < std::min(kFragmentationDimensions, scores.size())) {
@@ -65,7 +61,7 @@ std::vector<std::size_t> ChooseFragmentation(const pb::TableSchema& schema, cons
     if (scores[best] <= 0) break;
     chosen.push_back(best);
     for (std::size_t i = 0; i < scores.size(); ++i) {
-      scores[i] *= 1 - std::clamp(sample.Correlation(best, i), 0.0, 1.0);
+      scores[i] *= 1 - sample.Correlation(best, i);
     }
     scores[best] = 0;
   }

@@ -3,10 +3,9 @@
 #include <algorithm>
 #include <cmath>
 #include <functional>
-#include <numeric>
-#include <optional>
 
 #include "cube/fragmentation.h"
+#include "cube/groups.h"
 #include "cube/sample.h"
 
 namespace shellcube::cube {
@@ -19,161 +18,41 @@ using Dimensions = std::vector<std::size_t>;
 constexpr double kFinestShare = 0.15;
 // Even the smallest table gets a few mini-cubes.
 constexpr double kMinCells = 512;
-constexpr double kMinGroupCells = 64;
 // Every builder sends each cell that its rows touch, so more would slow loads at any size.
-constexpr double kMaxCells = 1'500'000;
-// For the fragmentation dimensions together, which most dashboards ask about.
-constexpr double kCoreShare = 0.1;
-constexpr std::size_t kGroupDimensions = 3;
-constexpr double kMinCorrelation = 0.05;
-constexpr double kCellsPerFragment = 25'000;
+constexpr double kMaxCells = 1'000'000;
+constexpr double kCellsPerFragment = 20'000;
 
-struct Group {
-  std::vector<Prefix> axes;
-  std::vector<Prefix> split;
-  double cells = 0;
-};
-
-class Planner {
- public:
-  Planner(const Sample& sample, Dimensions fragment_by, double budget_cells)
-      : sample_(&sample),
-        fragment_by_(std::move(fragment_by)),
-        cells_left_(budget_cells),
-        is_placed_(sample.dimensions()) {
-    for (std::size_t i = 0; i < sample.dimensions(); ++i) interest_left_ += Interest(sample, i);
+Dimensions PositionsOf(const pb::TableSchema& schema,
+                       const google::protobuf::RepeatedPtrField<std::string>& names) {
+  Dimensions positions;
+  for (const std::string& name : names) {
+    const auto found = std::ranges::find(schema.dimensions(), name, &pb::DimensionSchema::name);
+    SC_CHECK(found != schema.dimensions().end());
+    positions.push_back(static_cast<std::size_t>(found - schema.dimensions().begin()));
   }
-
-  void AddCore() {
-    if (fragment_by_.size() > 1) {
-      Add(FitByCutting(fragment_by_, std::max(kMinGroupCells, kCoreShare * cells_left_)));
-    }
-  }
-
-  // The user's group is always made, if need be with only its first levels.
-  void AddChosen(const Dimensions& dimensions) {
-    Add(FitByCutting(dimensions, Allowance(dimensions)));
-    Place(dimensions);
-  }
-
-  // Groups each remaining dimension with those that it is most correlated with.
-  void AddTheRest() {
-    for (const std::size_t dimension : Unplaced([&](auto i) { return Interest(*sample_, i); })) {
-      if (is_placed_[dimension]) continue;
-      if (cells_left_ < 1) return;
-      Dimensions members = {dimension};
-      Group group = FitByCutting(members, Allowance(members));
-      Grow(members, group);
-      if (group.cells <= Allowance(members)) Add(std::move(group));
-      Place(members);
-    }
-  }
-
-  std::vector<Group> Finish() && { return std::move(groups_); }
-
- private:
-  template <class Score>
-  [[nodiscard]] Dimensions Unplaced(Score score) const {
-    std::vector<std::pair<double, std::size_t>> scored;
-    for (std::size_t i = 0; i < is_placed_.size(); ++i) {
-      if (!is_placed_[i]) scored.emplace_back(-score(i), i);
-    }
-    std::ranges::sort(scored);
-    Dimensions sorted;
-    for (const auto& [unused, dimension] : scored) sorted.push_back(dimension);
-    return sorted;
-  }
-
-  [[nodiscard]] double Allowance(const Dimensions& dimensions) const {
-    double interest = 0;
-    for (const std::size_t dimension : dimensions) interest += Interest(*sample_, dimension);
-    return std::max(kMinGroupCells, cells_left_ * interest / std::max(interest, interest_left_));
-  }
-
-  void Place(const Dimensions& dimensions) {
-    for (const std::size_t dimension : dimensions) {
-      if (!is_placed_[dimension]) interest_left_ -= Interest(*sample_, dimension);
-      is_placed_[dimension] = true;
-    }
-  }
-
-  void Add(Group group) {
-    cells_left_ -= group.cells;
-    groups_.push_back(std::move(group));
-  }
-
-  [[nodiscard]] std::vector<Prefix> Whole(const Dimensions& dimensions) const {
-    std::vector<Prefix> axes;
-    for (const std::size_t i : dimensions) axes.push_back({i, sample_->levels(i)});
-    return axes;
-  }
-
-  // Adds as much of the split as fits.
-  [[nodiscard]] Group Split(std::vector<Prefix> axes, double allowance) const {
-    Group group{.axes = axes, .cells = sample_->Cells(axes)};
-    for (const std::size_t dimension : fragment_by_) {
-      if (group.cells > allowance) break;
-      if (std::ranges::contains(group.axes, dimension, &Prefix::dimension)) continue;
-      axes.push_back({.dimension = dimension, .depth = 1});
-      const double cells = sample_->Cells(axes);
-      if (cells > allowance) break;
-      group.split.push_back(axes.back());
-      group.cells = cells;
-    }
-    return group;
-  }
-
-  // Drops the levels with the most members until the group fits, or has only first levels.
-  [[nodiscard]] Group FitByCutting(const Dimensions& dimensions, double allowance) const {
-    std::vector<Prefix> axes = Whole(dimensions);
-    while (true) {
-      Group group = Split(axes, allowance);
-      Prefix& finest = *std::ranges::max_element(
-          axes, {}, [&](Prefix axis) { return axis.depth > 1 ? sample_->Members(axis) : 0; });
-      if (group.cells <= allowance || finest.depth == 1) return group;
-      --finest.depth;
-    }
-  }
-
-  // A dimension joins if the group then fits with all its levels and still has a split.
-  void Grow(Dimensions& members, Group& group) const {
-    constexpr std::size_t kTries = 4;
-    const std::size_t first = members[0];
-    if (group.axes[0].depth < sample_->levels(first) || group.split.empty()) return;
-    std::size_t tries = 0;
-    for (const std::size_t other :
-         Unplaced([&](auto i) { return sample_->Correlation(first, i); })) {
-      if (other == first) continue;
-      if (members.size() == kGroupDimensions || tries++ == kTries ||
-          sample_->Correlation(first, other) < kMinCorrelation) {
-        return;
-      }
-      members.push_back(other);
-      Group grown = Split(Whole(members), Allowance(members));
-      if (grown.split.empty()) {
-        members.pop_back();
-      } else {
-        group = std::move(grown);
-      }
-    }
-  }
-
-  const Sample* sample_;
-  Dimensions fragment_by_;
-  double cells_left_;
-  double interest_left_ = 0;
-  std::vector<bool> is_placed_;
-  std::vector<Group> groups_;
-};
+  return positions;
+}
 
 std::uint32_t Count(double estimate) {
   return static_cast<std::uint32_t>(std::min(std::ceil(estimate), 4e9));
 }
 
-pb::CubeGroup Describe(const pb::TableSchema& schema, const Sample& sample, const Group& group) {
+// The first levels of fragmentation dimensions make the split, unless the group has nothing else.
+pb::CubeGroup Describe(const pb::TableSchema& schema, const Sample& sample,
+                       const Dimensions& fragment_by, const Combination& group) {
+  const auto splits = [&](Prefix prefix) {
+    return prefix.depth == 1 && std::ranges::contains(fragment_by, prefix.dimension);
+  };
+  const bool has_split = !std::ranges::all_of(group, splits);
   pb::CubeGroup out;
-  for (const Prefix prefix : group.axes) {
+  Combination split;
+  for (const Prefix prefix : group) {
     const pb::DimensionSchema& dimension = schema.dimensions(static_cast<int>(prefix.dimension));
+    if (has_split && splits(prefix)) {
+      out.add_split_columns(dimension.levels(0).id());
+      split.push_back(prefix);
+      continue;
+    }
     out.add_dimensions(dimension.name());
     pb::CubeAxis& axis = *out.add_axes();
     for (std::size_t depth = 1; depth <= prefix.depth; ++depth) {
@@ -181,11 +60,8 @@ pb::CubeGroup Describe(const pb::TableSchema& schema, const Sample& sample, cons
       axis.add_members(Count(sample.Members({.dimension = prefix.dimension, .depth = depth})));
     }
   }
-  for (const Prefix prefix : group.split) {
-    out.add_split_columns(schema.dimensions(static_cast<int>(prefix.dimension)).levels(0).id());
-  }
-  out.set_split_members(Count(sample.Cells(group.split)));
-  out.set_cells(Count(group.cells));
+  out.set_split_members(Count(sample.MaxCells(split)));
+  out.set_cells(Count(sample.MaxCells(group)));
   return out;
 }
 
@@ -227,22 +103,22 @@ pb::Layout ChooseLayout(const pb::TableSchema& schema, const fragment::Facts& sa
   layout.set_planned_rows(std::max<std::uint64_t>(expected_rows, sample.rows));
   const fragment::Facts facts = Thinned(sample);
   const Sample seen(facts, layout.planned_rows());
-  const Dimensions fragment_by = ChooseFragmentation(schema, seen);
-  for (const std::size_t dimension : fragment_by) {
-    layout.add_fragment_by(schema.dimensions(static_cast<int>(dimension)).name());
-  }
-
   const double bytes =
       kFinestShare * seen.BytesPerFact() * static_cast<double>(layout.planned_rows());
-  Planner planner(seen, fragment_by, std::clamp(bytes / seen.BytesPerCell(), kMinCells, kMaxCells));
+  GroupRequest request{
+      .interest = Interest(schema, seen),
+      .fragment_by = schema.fragment_by().empty() ? ChooseFragmentation(schema, seen)
+                                                  : PositionsOf(schema, schema.fragment_by()),
+      .budget_cells = std::clamp(bytes / seen.BytesPerCell(), kMinCells, kMaxCells)};
   for (const pb::TableSchema::Group& group : schema.groups()) {
-    const Dimensions dimensions = PositionsOf(schema, group.dimensions());
-    if (!dimensions.empty()) planner.AddChosen(dimensions);
+    request.required.push_back(PositionsOf(schema, group.dimensions()));
   }
-  planner.AddCore();
-  planner.AddTheRest();
-  for (const Group& group : std::move(planner).Finish()) {
-    *layout.add_groups() = Describe(schema, seen, group);
+
+  for (const std::size_t dimension : request.fragment_by) {
+    layout.add_fragment_by(schema.dimensions(static_cast<int>(dimension)).name());
+  }
+  for (const Combination& group : ChooseGroups(seen, request)) {
+    *layout.add_groups() = Describe(schema, seen, request.fragment_by, group);
   }
   AssignFragments(layout);
   return layout;

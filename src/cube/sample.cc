@@ -5,11 +5,13 @@
 #include <cmath>
 
 #include "base/bytes.h"
+#include "base/parallel.h"
 
 namespace shellcube::cube {
 namespace {
 
-constexpr std::size_t kPairs = 1 << 14;
+constexpr std::size_t kPairs = 1 << 12;
+constexpr double kSkewAllowance = 4;
 
 struct MeasureShape {
   double presence = 0;
@@ -29,9 +31,11 @@ MeasureShape ShapeOf(const Column& column) {
 
 Sample::Sample(const fragment::Facts& facts, std::uint64_t table_rows)
     : facts_(&facts), table_rows_(static_cast<double>(std::max(table_rows, facts.rows))) {
-  for (const fragment::DimensionFacts& dimension : facts.dimensions) {
-    profiles_.push_back(Study(dimension));
-  }
+  profiles_.resize(facts.dimensions.size());
+  SC_CHECK(ParallelFor(profiles_.size(), CoreCount(), [&](std::size_t i) {
+             profiles_[i] = Study(facts.dimensions[i]);
+             return Status();
+           }).has_value());
 }
 
 Sample::Profile Sample::Study(const fragment::DimensionFacts& dimension) const {
@@ -62,24 +66,31 @@ Sample::Profile Sample::Study(const fragment::DimensionFacts& dimension) const {
 }
 
 // The share of cells that were seen once says how fast new ones still appear (Good and Turing).
-// This takes them to go on appearing as that power of the rows, where really they slow down.
+// They are taken to go on appearing as that power of the rows, up to a few times Chao's lower bound
+// on the unseen ones, which is exact only when all are equally likely.
 double Sample::Extrapolate(std::span<const AxisFacts* const> axes) const {
   const query::Grouping cells = FindCells(axes, facts_->rows);
   std::vector<std::uint32_t> counts(cells.groups());
   for (const std::uint32_t cell : cells.ids) ++counts[cell];
   const auto seen = static_cast<double>(cells.groups());
   const auto once = static_cast<double>(std::ranges::count(counts, 1));
-  return seen * std::pow(table_rows_ / static_cast<double>(facts_->rows), once / seen);
+  const auto twice = static_cast<double>(std::ranges::count(counts, 2));
+  return std::min(seen * std::pow(table_rows_ / static_cast<double>(facts_->rows), once / seen),
+                  seen + (kSkewAllowance * once * once / (2 * (twice + 1))));
+}
+
+double Sample::MaxCells(std::span<const Prefix> prefixes) const {
+  double product = 1;
+  for (const Prefix prefix : prefixes) product *= Members(prefix);
+  return product;
 }
 
 double Sample::Cells(std::span<const Prefix> prefixes) const {
   std::vector<const AxisFacts*> axes;
-  double product = 1;
   for (const Prefix prefix : prefixes) {
     axes.push_back(&profiles_[prefix.dimension].axes[prefix.depth - 1]);
-    product *= Members(prefix);
   }
-  return axes.size() <= 1 ? product : std::min(product, Extrapolate(axes));
+  return std::min(MaxCells(prefixes), Extrapolate(axes));
 }
 
 double Sample::Collisions(std::size_t dimension) const {
@@ -95,7 +106,8 @@ double Sample::Correlation(std::size_t a, std::size_t b) const {
   const double p = Collisions(a);
   const double q = Collisions(b);
   const double spread = std::sqrt(p * (1 - p) * q * (1 - q));
-  return spread == 0 ? 0 : ((static_cast<double>(both) / kPairs) - (p * q)) / spread;
+  if (spread == 0) return 0;
+  return std::clamp(((static_cast<double>(both) / kPairs) - (p * q)) / spread, 0.0, 1.0);
 }
 
 double Sample::BytesPerFact() const {

@@ -34,6 +34,8 @@ class Sample {
   }
   // How many combinations of members the whole table has. It errs on the high side.
   [[nodiscard]] double Cells(std::span<const Prefix> prefixes) const;
+  // The same if every combination occurs, which takes no time to work out.
+  [[nodiscard]] double MaxCells(std::span<const Prefix> prefixes) const;
 
   // The share of rows whose first level isn't NULL.
   [[nodiscard]] double Presence(std::size_t dimension) const {
@@ -41,7 +43,7 @@ class Sample {
   }
   // The chance that two rows have the same member at the first level.
   [[nodiscard]] double Collisions(std::size_t dimension) const;
-  // About 0 if the first levels are independent, and 1 if each settles the other.
+  // From 0 if the first levels are independent to 1 if each settles the other.
   [[nodiscard]] double Correlation(std::size_t a, std::size_t b) const;
 
   // Stored sizes, roughly.

@@ -5,8 +5,10 @@
 #include "cube/cells.h"
 #include "cube/layout.h"
 #include "cube/route.h"
+#include "fragment/every_target.h"
 #include "query/finish.h"
 #include "query/random_cuboid.h"
+#include "query/scanned.h"
 
 namespace shellcube::cube {
 namespace {
@@ -32,6 +34,7 @@ class CubedTable {
     std::vector<std::vector<Bytes>> built(deltas.size());
     for (std::size_t i = 0; i < pieces; ++i) {
       const fragment::Facts facts = Make(rows_each);
+      slices.push_back(testing::SliceOf(source, facts));
       std::ranges::copy(testing::RowsOf(facts), std::back_inserter(rows));
       for (std::size_t id = 0; Piece& piece : BuildPieces(table.layout(), facts)) {
         built[id].push_back(Bytes::Own(std::move(piece.bytes)));
@@ -78,6 +81,7 @@ class CubedTable {
   testing::RandomTable source;
   pb::Table table;
   std::vector<testing::Row> rows;
+  std::vector<std::shared_ptr<const query::Slice>> slices;
   std::vector<std::vector<Bytes>> deltas;  // By fragment.
 
  private:
@@ -96,10 +100,13 @@ pb::Cuboid Totals(Aggregate::Function function, std::uint32_t column) {
   return request;
 }
 
-TEST(Cube, AnswersAsTheFactsDo) {
+class CubeKernels : public testing::EveryTarget {};
+SC_RUN_ON_EVERY_TARGET(CubeKernels);
+
+TEST_P(CubeKernels, AnswerAsTheFactsAndAScanDo) {
   std::size_t answered = 0;
-  for (std::uint64_t seed = 0; seed < 24; ++seed) {
-    CubedTable cubed(seed, std::uint64_t{1000} << seed);
+  for (std::uint64_t seed = 0; seed < 12; ++seed) {
+    CubedTable cubed(seed, std::uint64_t{1000} << (2 * seed));
     for (std::size_t batch = 0; batch <= seed % 3; ++batch) cubed.Load(1 + (seed % 4), 400);
     if (seed % 2 == 0) cubed.Compact();
     ASSERT_FALSE(cubed.table.layout().groups().empty());
@@ -122,10 +129,11 @@ TEST(Cube, AnswersAsTheFactsDo) {
       ASSERT_EQ(actual.has_value(), expected.has_value()) << seed << request.DebugString();
       if (!expected) continue;
       ASSERT_TRUE(*actual == *expected) << seed << request.DebugString();
+      ASSERT_TRUE(testing::ScanAnswer(request, cubed.slices) == *actual) << seed;
       ++answered;
     }
   }
-  EXPECT_GT(answered, 700);
+  EXPECT_GT(answered, 350);
 }
 
 TEST(Cube, ReadsAMeasureAsNullInFilesOlderThanIt) {

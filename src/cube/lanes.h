@@ -1,0 +1,32 @@
+// The builder's inner loop: it folds rows into cells, all measures at once, one lane for each.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <span>
+
+namespace shellcube::cube {
+
+// A row or a cell is a record: some lines of lanes that add up, then some that keep their minimum.
+struct alignas(64) Line {
+  static constexpr std::size_t kLanes = 8;
+  std::int64_t lanes[kLanes];
+};
+
+struct RecordShape {
+  std::size_t sum_lines = 0;
+  std::size_t min_lines = 0;
+
+  [[nodiscard]] std::size_t lines() const { return sum_lines + min_lines; }
+};
+
+struct FoldTarget {
+  const std::uint32_t* cell_of_row = nullptr;
+  Line* cells = nullptr;
+};
+
+// Folds `records`, which are the rows from `first_row` on, into their cells in every target.
+void FoldRecords(RecordShape shape, std::span<const Line> records, std::size_t first_row,
+                 std::span<const FoldTarget> targets);
+
+}  // namespace shellcube::cube

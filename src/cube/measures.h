@@ -1,0 +1,57 @@
+// Aggregates the measures of some facts by cell, for many groups.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <span>
+#include <vector>
+
+#include "cube/file.h"
+#include "cube/lanes.h"
+#include "fragment/facts.h"
+#include "query/grouping.h"
+#include "query/partial.h"
+
+namespace shellcube::cube {
+
+class Measures {
+ public:
+  // Requires: `facts` has at most fragment::kMaxRunRows rows, and outlives this.
+  explicit Measures(const fragment::Facts& facts);
+
+  // The count of rows, then each measure's count, sum, minimum and maximum.
+  [[nodiscard]] const std::vector<StateId>& states() const { return states_; }
+  [[nodiscard]] std::size_t bytes_per_cell() const { return shape_.lines() * sizeof(Line); }
+
+  // For each grouping of the rows, those states of its cells. It reads the rows once.
+  [[nodiscard]] std::vector<std::vector<query::States>> Aggregate(
+      std::span<const query::Grouping> groupings);
+
+ private:
+  struct Measure {
+    const fragment::MeasureFacts* facts = nullptr;
+    // Unless the values are small enough to be summed as they are, each is held here as
+    // (high * 2^kLimbBits + low) * 2^exponent, and takes two lanes.
+    std::vector<std::int64_t> low;
+    std::vector<std::int64_t> high;
+    int exponent = 0;
+    std::vector<std::uint32_t> outliers;  // Rows with doubles that the limbs can't hold.
+    std::size_t sum_lane = 0;
+  };
+
+  static void SplitIntegers(Measure& measure);
+  static void SplitDoubles(Measure& measure);
+  void Transpose(std::size_t first_row, std::span<Line> records) const;
+  void AppendStates(std::size_t index, std::span<const Line> cells, const query::Grouping& grouping,
+                    std::vector<query::States>& out) const;
+
+  std::size_t rows_;
+  std::vector<Measure> measures_;
+  std::vector<StateId> states_ = {kRowCount};
+  // For each of the first lanes, the rows' values. A lane holds several counts.
+  std::vector<std::vector<std::int64_t>> counts_;
+  RecordShape shape_;
+  std::vector<Line> cells_;  // Kept between calls only to keep its memory.
+};
+
+}  // namespace shellcube::cube

@@ -1,0 +1,36 @@
+// Facts in slices, which answer a request by the steps that a cluster takes.
+#pragma once
+
+#include <vector>
+
+#include "fragment/run_builder.h"
+#include "query/finish.h"
+#include "query/naive.h"
+#include "query/scanner.h"
+
+namespace shellcube::testing {
+
+// Requires: no entity is in two of the slices.
+inline Result<Canonical> ScanAnswer(
+    const pb::Cuboid& request, const std::vector<std::shared_ptr<const query::Slice>>& slices) {
+  const query::Lowered lowered = SC_TRY(query::Lower(request));
+  const auto plan = SC_TRY(query::PlanScan(lowered.cuboid));
+  std::vector<query::Partial> parts;
+  for (const auto& slice : slices) {
+    query::Scanner scanner(plan, std::size_t{1} << 30);
+    SC_TRY(scanner.Scan(*slice, std::atomic(false)));
+    parts.push_back(
+        SC_TRY(query::DecodePartial(lowered.cuboid, Encode(std::move(scanner).Finish()))));
+  }
+  const query::Answer answer = SC_TRY(Finish(lowered, Merge(lowered.cuboid, std::move(parts))));
+  return CanonicalOf(SC_TRY(query::DecodeAnswer(Encode(answer))));
+}
+
+inline std::shared_ptr<const query::Slice> SliceOf(const RandomTable& table,
+                                                   const fragment::Facts& facts) {
+  const std::string run = fragment::BuildRun(table.schema, table.layout,
+                                             fragment::Concatenate(table.schema, {&facts, 1}));
+  return query::Slice::Open({fragment::Run::Open(Bytes::Own(run)).value()}).value();
+}
+
+}  // namespace shellcube::testing
