@@ -30,7 +30,11 @@ class Feeder::Impl {
 
   Status Add(fragment::Facts facts) {
     if (facts.rows == 0) return {};
-    if (facts.rows >= wanted_rows_) return Send(facts);
+    if (facts.entities.size() != (plan_.schema().has_entity() ? facts.rows : 0)) {
+      return Fail(code::kInvalid, "the facts' entities don't fit the table");
+    }
+    if (facts.rows >= wanted_rows_ && fragment::FollowsSchema(plan_.schema(), facts))
+      return Send(facts);
     std::unique_lock lock(mutex_);
     gathered_rows_ += facts.rows;
     gathered_.push_back(std::move(facts));

@@ -7,6 +7,7 @@
 
 #include "base/bytes.h"
 #include "fragment/members.h"
+#include "fragment/numbers.h"
 
 namespace shellcube::fragment {
 namespace {
@@ -35,12 +36,14 @@ LevelIndex IndexLevels(const Facts& part) {
 DimensionFacts JoinDimension(const pb::DimensionSchema& schema, std::span<const Facts> parts,
                              std::span<const LevelIndex> indexes, std::size_t rows) {
   DimensionFacts joined;
-  for (const pb::ColumnSchema& level : schema.levels())
+  for (const pb::ColumnSchema& level : schema.levels()) {
     joined.levels.push_back(ColumnId{level.id()});
-  joined.members.reserve(rows);
+  }
+  joined.members.resize(rows);
+  std::uint32_t* out = joined.members.data();
   PathSet paths(joined.levels.size());
   std::vector<const Column*> columns(joined.levels.size());
-  for (std::size_t part = 0; part < parts.size(); ++part) {
+  for (std::size_t part = 0; part < parts.size(); out += parts[part++].rows) {
     if (parts[part].rows == 0) continue;
     const DimensionFacts* source = nullptr;
     for (std::size_t level = 0; level < columns.size(); ++level) {
@@ -49,12 +52,13 @@ DimensionFacts JoinDimension(const pb::DimensionSchema& schema, std::span<const 
       if (columns[level] != nullptr) source = found->second.first;
     }
     if (source != nullptr) {
-      paths.Add(*source, columns, joined.members);
+      LookUp(paths.Add(columns, source->paths[0].size()).data(), source->members, out);
     } else {
-      joined.members.insert(joined.members.end(), parts[part].rows, paths.AddAllNull());
+      std::fill_n(out, parts[part].rows, paths.Add(columns, 1)[0]);
     }
   }
-  joined.paths = std::move(paths).Finish();
+  joined.paths = paths.Paths();
+  DropUnusedMembers(joined);
   return joined;
 }
 
@@ -112,6 +116,22 @@ Facts Concatenate(const pb::TableSchema& schema, std::span<const Facts> parts) {
   }
   joined.measures.push_back(JoinMeasure(kBatchColumn, false, parts, joined.rows));
   return joined;
+}
+
+bool FollowsSchema(const pb::TableSchema& schema, const Facts& facts) {
+  const auto id_of = [](const pb::ColumnSchema& column) { return ColumnId{column.id()}; };
+  const auto same_dimension = [&](const pb::DimensionSchema& wanted, const DimensionFacts& found) {
+    return std::ranges::equal(wanted.levels(), found.levels, {}, id_of);
+  };
+  const auto same_measure = [&](const pb::ColumnSchema& wanted, const MeasureFacts& found) {
+    return id_of(wanted) == found.id && (wanted.type() == pb::TYPE_DOUBLE) == found.is_double;
+  };
+  return facts.entities.size() == (schema.has_entity() ? facts.rows : 0) &&
+         std::ranges::equal(schema.dimensions(), facts.dimensions, same_dimension) &&
+         !facts.measures.empty() && facts.measures.back().id == kBatchColumn &&
+         std::ranges::equal(schema.measures(),
+                            std::span(facts.measures).first(facts.measures.size() - 1),
+                            same_measure);
 }
 
 std::vector<std::vector<std::uint32_t>> RowsBySlice(const Facts& facts,

@@ -42,6 +42,9 @@ Facts Take(const Facts& facts, std::span<const std::uint32_t> rows);
 // order, then kBatchColumn. A column that a part lacks is NULL in its rows.
 Facts Concatenate(const pb::TableSchema& schema, std::span<const Facts> parts);
 
+// Whether the facts have just the columns that Concatenate gives, in its order.
+bool FollowsSchema(const pb::TableSchema& schema, const Facts& facts);
+
 // For each of `slices`, its rows. Rows that belong to none of them are left out. Where there is
 // no entity, rows are spread by their position and `salt`.
 // Requires: no slice contains another.
@@ -59,5 +62,9 @@ std::string Encode(const Facts& facts, std::span<const std::uint32_t> rows);
 std::vector<std::string> EncodeEach(const Facts& facts,
                                     std::span<const std::vector<std::uint32_t>> row_lists);
 Result<Facts> DecodeFacts(std::string_view bytes);
+// The rows of several, with each member once, and without decoding each by itself first. They must
+// all have the same columns in the same order. If they follow a schema, the result is as good as
+// Concatenate's.
+Result<Facts> DecodeFacts(std::span<const std::string_view> parts);
 
 }  // namespace shellcube::fragment

@@ -1,13 +1,14 @@
 #include "fragment/members.h"
 
-#include "base/bytes.h"
+#include <algorithm>
+#include <bit>
+#include <numeric>
+
+#include "base/error.h"
+#include "fragment/numbers.h"
 
 namespace shellcube::fragment {
 namespace {
-
-Value LabelOf(const Column* level, std::size_t member) {
-  return level == nullptr ? Value() : (*level)[member];
-}
 
 std::size_t MemberCount(const DimensionFacts& dimension) {
   return dimension.paths.empty() ? 0 : dimension.paths[0].size();
@@ -28,80 +29,132 @@ void TakeRows(const Column& column, std::span<const std::uint32_t> rows, Column&
 }
 
 MemberTaker::MemberTaker(const DimensionFacts& source)
-    : source_(source), number_after_(MemberCount(source)), used_(MemberCount(source) + 1) {}
+    : source_(source),
+      seen_(64 * WordsFor(MemberCount(source))),
+      used_(MemberCount(source)),
+      numbers_(MemberCount(source)) {}
 
+// No step depends on the one before, so a member that most rows have costs no more than another.
 void MemberTaker::Take(std::span<const std::uint32_t> rows, DimensionFacts& out) {
   out.levels = source_.levels;
   out.members.resize(rows.size());
-  // In a long tail, whether a member is new can't be predicted, so there is no branch on it.
-  std::uint32_t count = 0;
-  for (std::size_t i = 0; i < rows.size(); ++i) {
-    const std::uint32_t member = source_.members[rows[i]];
-    const std::uint32_t known = number_after_[member];
-    const auto is_new = static_cast<std::uint32_t>(known == 0);
-    used_[count] = member;
-    count += is_new;
-    const std::uint32_t number_after = known | (count & -is_new);
-    number_after_[member] = number_after;
-    out.members[i] = number_after - 1;
+  const std::uint32_t* members = source_.members.data();
+  std::uint8_t* seen = seen_.data();
+  std::uint32_t* taken = out.members.data();
+#pragma GCC unroll 8
+  for (const std::uint32_t row : rows) {
+    const std::uint32_t member = members[row];
+    *taken++ = member;
+    seen[member] = 1;
   }
-  const std::span used(used_.data(), count);
-  for (const std::uint32_t member : used) number_after_[member] = 0;
+  const std::span used(used_.data(), TakeFlags(seen_, used_.data()));
+  if (!used.empty() && used.back() >= used.size()) {
+    for (std::uint32_t number = 0; number < used.size(); ++number) numbers_[used[number]] = number;
+    LookUp(numbers_.data(), out.members, out.members.data());
+  }
   out.paths.resize(source_.paths.size());
   for (std::size_t level = 0; level < out.paths.size(); ++level) {
     TakeRows(source_.paths[level], used, out.paths[level]);
   }
 }
 
-void PathSet::Add(const DimensionFacts& source, std::span<const Column* const> levels,
-                  std::vector<std::uint32_t>& members) {
-  std::vector<std::uint32_t> numbers(MemberCount(source));
-  for (const std::uint32_t member : source.members) numbers[member] = 1;
-  for (std::size_t member = 0; member < numbers.size(); ++member) {
-    if (numbers[member] != 0) numbers[member] = Find(levels, member);
+void DropUnusedMembers(DimensionFacts& dimension) {
+  std::vector<std::uint8_t> seen(MemberCount(dimension));
+  for (std::uint8_t* flags = seen.data(); const std::uint32_t member : dimension.members) {
+    flags[member] = 1;
   }
-  const std::size_t first = members.size();
-  members.resize(first + source.members.size());
-  for (std::size_t row = 0; row < source.members.size(); ++row) {
-    members[first + row] = numbers[source.members[row]];
-  }
+  if (!std::ranges::contains(seen, 0)) return;
+  std::vector<std::uint32_t> rows(dimension.members.size());
+  std::ranges::iota(rows, 0U);
+  const DimensionFacts source = std::exchange(dimension, {});
+  MemberTaker(source).Take(rows, dimension);
 }
 
-std::uint32_t PathSet::AddAllNull() { return Find(std::vector<const Column*>(paths_.size()), 0); }
+PathSet::PathSet(std::size_t levels) : width_(levels + 1) { SC_CHECK(levels <= kMaxLevels); }
 
-std::uint32_t PathSet::Find(std::span<const Column* const> levels, std::size_t member) {
-  std::uint64_t hash = 0;
-  for (const Column* level : levels) {
-    hash = (hash + LabelOf(level, member).value_or(-1)) * 0x9e3779b97f4a7c15;
-  }
-  hash = Mix(hash);
-  const auto same = [&](std::uint32_t number) {
-    if (hashes_[number] != hash) return false;
-    for (std::size_t level = 0; level < levels.size(); ++level) {
-      if (paths_[level][number] != LabelOf(levels[level], member)) return false;
-    }
-    return true;
-  };
-  std::size_t slot = hash & (slots_.size() - 1);
-  for (; slots_[slot] != 0; slot = (slot + 1) & (slots_.size() - 1)) {
-    if (same(slots_[slot] - 1)) return slots_[slot] - 1;
-  }
+std::span<const std::uint32_t> PathSet::Add(std::span<const Column* const> levels,
+                                            std::size_t count) {
+  new_keys_.assign(count * width_, 0);
   for (std::size_t level = 0; level < levels.size(); ++level) {
-    paths_[level].push_back(LabelOf(levels[level], member));
+    std::uint64_t* key = new_keys_.data();
+    const std::size_t width = width_;
+    const Column* column = levels[level];
+    for (std::size_t path = 0; path < count; ++path, key += width) {
+      const std::uint64_t is_null = column == nullptr ? 1 : column->nulls[path];
+      key[0] |= is_null << level;
+      if (column != nullptr) key[level + 1] = column->values[path] & (is_null - 1);
+    }
   }
-  hashes_.push_back(hash);
-  slots_[slot] = hashes_.size();
-  if (hashes_.size() * 4 > slots_.size()) Grow();
-  return hashes_.size() - 1;
+  Reserve(size_ + count);
+  numbers_.resize(count);
+  switch (width_) {
+    case 2:
+      NumberAll<2>();
+      break;
+    case 3:
+      NumberAll<3>();
+      break;
+    case 4:
+      NumberAll<4>();
+      break;
+    default:
+      NumberAll<0>();
+  }
+  return numbers_;
 }
 
-void PathSet::Grow() {
-  slots_.assign(slots_.size() * 4, 0);
-  for (std::size_t number = 0; number < hashes_.size(); ++number) {
-    std::size_t slot = hashes_[number] & (slots_.size() - 1);
-    while (slots_[slot] != 0) slot = (slot + 1) & (slots_.size() - 1);
-    slots_[slot] = number + 1;
+// A width of 0 stands for any.
+template <std::size_t kWidth>
+void PathSet::NumberAll() {
+  const std::size_t width = kWidth == 0 ? width_ : kWidth;
+  const std::uint64_t* key = new_keys_.data();
+  for (std::uint32_t& number : numbers_) {
+    std::uint32_t& slot = slots_[SlotOf(key, width)];
+    if (slot == 0) {
+      keys_.insert(keys_.end(), key, key + width);
+      slot = ++size_;
+    }
+    number = slot - 1;
+    key += width;
   }
+}
+
+// The key's slot, or the empty one where it belongs.
+[[gnu::always_inline]] inline std::size_t PathSet::SlotOf(const std::uint64_t* key,
+                                                          std::size_t width) const {
+  std::uint64_t hash = 0;
+  for (std::size_t i = 0; i < width; ++i)
+    hash = (std::rotl(hash, 29) ^ key[i]) * 0x9e3779b97f4a7c15;
+  std::size_t slot = hash >> shift_;
+  for (; slots_[slot] != 0; slot = (slot + 1) & (slots_.size() - 1)) {
+    const std::uint64_t* known = &keys_[(slots_[slot] - 1) * width];
+    std::uint64_t difference = 0;
+    for (std::size_t i = 0; i < width; ++i) difference |= known[i] ^ key[i];
+    if (difference == 0) break;
+  }
+  return slot;
+}
+
+// A sparse table keeps second probes, and so mispredicted branches, rare.
+void PathSet::Reserve(std::size_t paths) {
+  if (slots_.size() > 4 * paths) return;
+  slots_.assign(std::bit_ceil((8 * paths) + 8), 0);
+  shift_ = 64 - std::countr_zero(slots_.size());
+  for (std::uint32_t number = 0; number < size_; ++number) {
+    slots_[SlotOf(&keys_[number * width_], width_)] = number + 1;
+  }
+}
+
+std::vector<Column> PathSet::Paths() const {
+  std::vector<Column> paths(width_ - 1);
+  for (std::size_t level = 0; level < paths.size(); ++level) {
+    paths[level].resize(size_);
+    for (std::size_t number = 0; number < size_; ++number) {
+      paths[level].values[number] = static_cast<std::int64_t>(keys_[(number * width_) + level + 1]);
+      paths[level].nulls[number] = (keys_[number * width_] >> level) & 1;
+    }
+  }
+  return paths;
 }
 
 }  // namespace shellcube::fragment

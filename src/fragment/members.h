@@ -23,30 +23,42 @@ class MemberTaker {
 
  private:
   const DimensionFacts& source_;
-  std::vector<std::uint32_t> number_after_;  // One more than a member's new number, or 0.
+  std::vector<std::uint8_t> seen_;  // All 0 between calls.
   std::vector<std::uint32_t> used_;
+  std::vector<std::uint32_t> numbers_;
 };
+
+// Renumbers the members, if any is unused.
+void DropUnusedMembers(DimensionFacts& dimension);
 
 // Gives equal paths one number.
 class PathSet {
  public:
-  explicit PathSet(std::size_t levels) : paths_(levels) {}
+  static constexpr std::size_t kMaxLevels = 63;
 
-  // Appends the numbers of `source`'s rows to `members`. `levels[l]` is the source's column for
-  // level l, or null if it has none.
-  void Add(const DimensionFacts& source, std::span<const Column* const> levels,
-           std::vector<std::uint32_t>& members);
-  std::uint32_t AddAllNull();
+  explicit PathSet(std::size_t levels);
 
-  std::vector<Column> Finish() && { return std::move(paths_); }
+  // The number of each of `count` paths, valid until the next call. `levels[l]` has their labels at
+  // level l, or is null if those are all NULL.
+  std::span<const std::uint32_t> Add(std::span<const Column* const> levels, std::size_t count);
+
+  [[nodiscard]] std::vector<Column> Paths() const;
 
  private:
-  std::uint32_t Find(std::span<const Column* const> levels, std::size_t member);
-  void Grow();
+  template <std::size_t kWidth>
+  void NumberAll();
+  [[nodiscard]] std::size_t SlotOf(const std::uint64_t* key, std::size_t width) const;
+  void Reserve(std::size_t paths);
 
-  std::vector<Column> paths_;
-  std::vector<std::uint64_t> hashes_;
-  std::vector<std::uint32_t> slots_ = std::vector<std::uint32_t>(64);  // Number plus one, or 0.
+  // A key is a word with a bit for each NULL level, and then the labels.
+  const std::size_t width_;
+  std::vector<std::uint64_t> keys_;
+  std::size_t size_ = 0;
+  std::vector<std::uint32_t> slots_;  // Number plus one, or 0.
+  int shift_ = 0;
+
+  std::vector<std::uint64_t> new_keys_;
+  std::vector<std::uint32_t> numbers_;
 };
 
 }  // namespace shellcube::fragment

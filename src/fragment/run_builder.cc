@@ -9,6 +9,7 @@
 
 #include "base/bytes.h"
 #include "fragment/hierarchy_codes.h"
+#include "fragment/numbers.h"
 #include "fragment/packed.h"
 #include "fragment/planes.h"
 #include "fragment/run_format.h"
@@ -109,10 +110,11 @@ class RunWriter {
 
   void AddDimension(const DimensionFacts& dimension, const HierarchyCodes& hierarchy) {
     pb::RunDimension& out = *directory_.add_dimensions();
+    // Reading the members in their own order first brings them from memory at full speed.
+    spare_.resize(order_.size() + kWriteAhead);
+    LookUp(hierarchy.codes.data(), dimension.members, spare_.data());
     codes_.resize(order_.size());
-    for (std::size_t row = 0; row < order_.size(); ++row) {
-      codes_[row] = hierarchy.codes[dimension.members[order_[row]]];
-    }
+    LookUp(spare_.data(), order_, codes_.data());
     AddZones(*out.mutable_zones());
     DropRepeats(hierarchy.bits(), out);
     out.set_stored(codes_.size());
@@ -194,25 +196,20 @@ class RunWriter {
     std::vector<std::uint32_t> zones;
     std::uint32_t row = 0;
     for (const std::uint32_t end : ends_) {
-      std::uint32_t low = codes_[row];
-      std::uint32_t high = low;
-      for (; row < end; ++row) {
-        low = std::min(low, codes_[row]);
-        high = std::max(high, codes_[row]);
-      }
+      const auto [low, high] = LowestAndHighest(std::span(codes_).subspan(row, end - row));
+      row = end;
       zones.insert(zones.end(), {low, high});
     }
     AddPacked(zones, out);
   }
 
   [[nodiscard]] bool IsConstantInSegments() const {
-    for (std::size_t row = 1; row < codes_.size(); ++row) {
-      const bool changes = codes_[row] != codes_[row - 1];
-      // One branch that is never taken, rather than two that can't be predicted.
-      if ((static_cast<int>(changes) & ~static_cast<int>(TestBit(segment_starts_.data(), row))) !=
-          0) {
-        return false;
-      }
+    // Bit i says that row i + 1 differs from row i.
+    std::vector<Word> changes(WordsFor(codes_.size()));
+    MarkDifferent(std::span(codes_).subspan(1), codes_.data(), changes.data());
+    for (std::size_t word = 0; word < changes.size(); ++word) {
+      const Word carried = word == 0 ? 0 : changes[word - 1] >> 63;
+      if (((changes[word] << 1 | carried) & ~segment_starts_[word]) != 0) return false;
     }
     return true;
   }
@@ -222,7 +219,9 @@ class RunWriter {
   void DropRepeats(std::uint32_t bits, pb::RunDimension& out) {
     const std::size_t rows = codes_.size();
     const std::uint32_t common = CommonCode(codes_);
-    const std::size_t uncommon = rows - std::ranges::count(codes_, common);
+    std::vector<Word> stored(WordsFor(rows));
+    MarkDifferent(codes_, common, stored.data());
+    const std::size_t uncommon = CountBits(stored.data(), stored.size());
     const std::size_t worthwhile = rows * bits * 2 / 3;
     const std::size_t sparse_bits = rows + uncommon * bits;
     if (!segment_rows_.empty() && segment_rows_.size() * bits < std::min(worthwhile, sparse_bits) &&
@@ -233,13 +232,10 @@ class RunWriter {
     } else if (sparse_bits < worthwhile) {
       out.set_storage(pb::RunDimension::UNCOMMON_ROWS);
       out.set_common_code(common);
-      std::vector<std::uint32_t> differs(rows + kWriteAhead);
-      for (std::size_t row = 0; row < rows; ++row) differs[row] = codes_[row] != common ? 1 : 0;
-      const std::vector<Word> stored = ToPlanes(std::span(differs).first(rows), 1);
-      out.set_uncommon(AddWords(std::span(stored).first(WordsFor(rows))));
+      out.set_uncommon(AddWords(stored));
       codes_.resize(rows + kWriteAhead);
-      codes_.resize(Keep(codes_.data(), rows, stored.data(), false, differs.data()));
-      std::copy_n(differs.begin(), codes_.size(), codes_.begin());
+      codes_.resize(Keep(codes_.data(), rows, stored.data(), false, spare_.data()));
+      std::copy_n(spare_.begin(), codes_.size(), codes_.begin());
     }
   }
 
@@ -277,6 +273,7 @@ class RunWriter {
   std::vector<std::uint32_t> segment_rows_;
   std::vector<Word> segment_starts_;
   std::vector<std::uint32_t> codes_;  // Of the dimension being written.
+  std::vector<std::uint32_t> spare_;
 };
 
 }  // namespace

@@ -31,10 +31,12 @@ struct NewRun {
   std::uint64_t rows = 0;
 };
 
-// Facts exist twice while they are concatenated, and building takes less than that again.
-std::uint64_t PeakBytesPerRow(const pb::TableSchema& schema) {
-  return 2 * ((sizeof(std::uint32_t) * schema.dimensions_size()) +
-              ((sizeof(std::int64_t) + 1) * (schema.measures_size() + 2)));
+// Runs are decoded and then concatenated, so their facts exist twice. Building takes about half as
+// much again as the facts.
+std::uint64_t PeakBytes(const pb::TableSchema& schema, const Unit& unit) {
+  return unit.rows * (unit.files.empty() ? 3 : 5) / 2 *
+         ((sizeof(std::uint32_t) * schema.dimensions_size()) +
+          ((sizeof(std::int64_t) + 1) * (schema.measures_size() + 2)));
 }
 
 Status Validate(const pb::BuildPlan& plan) {
@@ -102,7 +104,7 @@ class SliceBuilder {
   }
 
   Status Build(Unit& unit) {
-    BuildGate::Pass pass = job_.gate().Enter(unit.rows * PeakBytesPerRow(schema_));
+    BuildGate::Pass pass = job_.gate().Enter(PeakBytes(schema_, unit));
     std::vector<NewRun> runs = SC_TRY(MakeRuns(unit));
     pass.reset();
     for (NewRun& run : runs) {
@@ -138,20 +140,16 @@ class SliceBuilder {
       const auto run = SC_TRY(fragment::Run::Open(SC_TRY(job_.Fetch(*file))));
       parts.push_back(SC_TRY(run->Decode()));
     }
-    for (const Chunk& chunk : std::exchange(unit.chunks, {})) {
-      parts.push_back(SC_TRY(fragment::DecodeFacts(chunk.bytes.view)));
+    if (const std::vector<Chunk> chunks = std::exchange(unit.chunks, {}); !chunks.empty()) {
+      std::vector<std::string_view> encoded;
+      for (const Chunk& chunk : chunks) encoded.push_back(chunk.bytes.view);
+      parts.push_back(SC_TRY(fragment::DecodeFacts(encoded)));
     }
-    std::uint64_t rows = 0;
-    for (const Facts& part : parts) {
-      if (part.entities.size() != (schema_.has_entity() ? part.rows : 0)) {
-        return Fail(code::kProtocol, "a build's facts don't fit its table");
-      }
-      rows += part.rows;
+    Facts facts = unit.files.empty() ? std::move(parts[0]) : fragment::Concatenate(schema_, parts);
+    if (facts.rows != unit.rows || !fragment::FollowsSchema(schema_, facts)) {
+      return Fail(code::kCorrupt, "a build's inputs don't have the rows and columns expected");
     }
-    if (rows != unit.rows) {
-      return Fail(code::kCorrupt, std::format("inputs have {} rows, not {}", rows, unit.rows));
-    }
-    return fragment::Concatenate(schema_, parts);
+    return facts;
   }
 
   void DropRows(Facts& facts) const {

@@ -1,0 +1,100 @@
+#include "fragment/numbers.h"
+
+#include <algorithm>
+#include <array>
+#include <bit>
+
+#undef HWY_TARGET_INCLUDE
+#define HWY_TARGET_INCLUDE "fragment/numbers.cc"
+#include <hwy/foreach_target.h>
+// foreach_target.h must come first.
+#include <hwy/highway.h>
+
+#include "fragment/mask-inl.h"
+
+HWY_BEFORE_NAMESPACE();
+namespace shellcube::fragment::HWY_NAMESPACE {
+
+void Bounds(const std::uint32_t* numbers, std::size_t n, std::uint32_t* bounds) {
+  const Lanes<std::uint32_t> d;
+  const auto first = hn::Set(d, numbers[0]);
+  auto low = first;
+  auto high = first;
+  const auto note = [&](hn::Vec<decltype(d)> some) HWY_ATTR {
+    low = hn::Min(low, some);
+    high = hn::Max(high, some);
+  };
+  std::size_t at = 0;
+  for (; at + hn::Lanes(d) <= n; at += hn::Lanes(d)) note(hn::LoadU(d, numbers + at));
+  note(hn::LoadNOr(first, d, numbers + at, n - at));
+  bounds[0] = hn::ReduceMin(d, low);
+  bounds[1] = hn::ReduceMax(d, high);
+}
+
+// Compares with `b` or, if that is null, with `value`.
+void Compare(const std::uint32_t* a, std::size_t n, const std::uint32_t* b, std::uint32_t value,
+             Word* out) {
+  const Lanes<std::uint32_t> d;
+  std::size_t at = 0;
+  for (; at + 64 <= n; at += 64) {
+    Word word = 0;
+    for (std::size_t lane = 0; lane < 64; lane += hn::Lanes(d)) {
+      const auto other = b == nullptr ? hn::Set(d, value) : hn::LoadU(d, b + at + lane);
+      word |= WordFromMask(d, hn::Ne(hn::LoadU(d, a + at + lane), other)) << lane;
+    }
+    out[at / 64] = word;
+  }
+  if (at < n) out[at / 64] = 0;
+  for (; at < n; ++at) {
+    if (a[at] != (b == nullptr ? value : b[at])) SetBit(out, at);
+  }
+}
+
+std::size_t ListFlags(std::uint8_t* flags, std::size_t n, std::uint32_t* out) {
+  const Lanes<std::uint8_t> d;
+  std::size_t count = 0;
+  for (std::size_t at = 0; at < n; at += hn::Lanes(d)) {
+    Word word = WordFromMask(d, hn::Ne(hn::LoadU(d, flags + at), hn::Zero(d)));
+    if (word != 0) hn::StoreU(hn::Zero(d), d, flags + at);
+    for (; word != 0; word &= word - 1) out[count++] = at + std::countr_zero(word);
+  }
+  return count;
+}
+
+}  // namespace shellcube::fragment::HWY_NAMESPACE
+HWY_AFTER_NAMESPACE();
+
+#if HWY_ONCE
+namespace shellcube::fragment {
+namespace {
+HWY_EXPORT(Bounds);
+HWY_EXPORT(Compare);
+HWY_EXPORT(ListFlags);
+}  // namespace
+
+void LookUp(const std::uint32_t* table, std::span<const std::uint32_t> indexes,
+            std::uint32_t* out) {
+#pragma GCC unroll 8
+  for (const std::uint32_t index : indexes) *out++ = table[index];
+}
+
+std::pair<std::uint32_t, std::uint32_t> LowestAndHighest(std::span<const std::uint32_t> numbers) {
+  std::array<std::uint32_t, 2> bounds{};
+  HWY_DYNAMIC_DISPATCH(Bounds)(numbers.data(), numbers.size(), bounds.data());
+  return {bounds[0], bounds[1]};
+}
+
+void MarkDifferent(std::span<const std::uint32_t> a, std::uint32_t value, Word* out) {
+  HWY_DYNAMIC_DISPATCH(Compare)(a.data(), a.size(), nullptr, value, out);
+}
+
+void MarkDifferent(std::span<const std::uint32_t> a, const std::uint32_t* b, Word* out) {
+  HWY_DYNAMIC_DISPATCH(Compare)(a.data(), a.size(), b, 0, out);
+}
+
+std::size_t TakeFlags(std::span<std::uint8_t> flags, std::uint32_t* out) {
+  return HWY_DYNAMIC_DISPATCH(ListFlags)(flags.data(), flags.size(), out);
+}
+
+}  // namespace shellcube::fragment
+#endif

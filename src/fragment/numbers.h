@@ -1,0 +1,27 @@
+// Kernels on arrays of 32-bit numbers, for building runs.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <span>
+#include <utility>
+
+#include "fragment/bits.h"
+
+namespace shellcube::fragment {
+
+// out[i] = table[indexes[i]]. `out` may be `indexes`.
+void LookUp(const std::uint32_t* table, std::span<const std::uint32_t> indexes, std::uint32_t* out);
+
+// Requires: `numbers` isn't empty.
+std::pair<std::uint32_t, std::uint32_t> LowestAndHighest(std::span<const std::uint32_t> numbers);
+
+// Sets bit i where a[i] differs from `value`, or from b[i], and clears the rest of the last word.
+void MarkDifferent(std::span<const std::uint32_t> a, std::uint32_t value, Word* out);
+void MarkDifferent(std::span<const std::uint32_t> a, const std::uint32_t* b, Word* out);
+
+// Lists the flags that aren't 0, clears them, and returns how many.
+// Requires: a multiple of 64 flags.
+std::size_t TakeFlags(std::span<std::uint8_t> flags, std::uint32_t* out);
+
+}  // namespace shellcube::fragment
