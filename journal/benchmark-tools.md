@@ -47,3 +47,4 @@ PostgreSQL's order of NULLs, a macro for `width_bucket`, and anchored regular ex
 the two may rightly differ, such as ties in `mode`, are judged by PostgreSQL alone. ClickHouse's
 versions of the workload were compared with DuckDB's once too. That caught `min(...) FILTER`, which
 gives it 1970 where SQL gives NULL, so those statements have their own text.
+Its `quantileExact` still picks the neighbouring rank now and then, for the same work.

@@ -4,6 +4,7 @@ SHELLCUBE_QUERY_SEED and SHELLCUBE_QUERY_SCALE give other and more queries.
 """
 
 import os
+from contextlib import closing
 
 import pytest
 
@@ -27,7 +28,6 @@ class Biobank:
         self.history_files = generate(folder, ROWS)
         self.judge = DuckDbJudge("visits", folder / "schema.toml")
         cluster.create(folder / "schema.toml")
-        self.session = Session(cluster.url())
         self.stages = iter(QUERIES_PER_FORM)
         self.stage = None
 
@@ -65,9 +65,13 @@ class Biobank:
 
 @pytest.fixture(scope="module")
 def changing(shared_cluster, tmp_path_factory):
-    biobank = Biobank(shared_cluster, tmp_path_factory.mktemp("facts"))
-    yield biobank
-    biobank.session.close()
+    return Biobank(shared_cluster, tmp_path_factory.mktemp("facts"))
+
+
+@pytest.fixture
+def session(shared_cluster):
+    with closing(Session(shared_cluster.url())) as session:
+        yield session
 
 
 @pytest.fixture(scope="module", params=QUERIES_PER_FORM)
@@ -77,18 +81,16 @@ def biobank(changing, request):
 
 
 @pytest.mark.parametrize("form", [form for form in FORMS if form != "mode"])
-def test_answers_equal_duckdbs(biobank, form):
+def test_answers_equal_duckdbs(biobank, session, form):
     count = QUERIES_PER_FORM[biobank.stage] * SCALE
     queries = make_queries(biobank.profile, form, count, f"{SEED} {biobank.stage}")
     assert len(queries) == count
-    fail_on_any(queries, lambda query: fault_in(query, biobank.session, biobank.judge))
+    fail_on_any(queries, lambda query: fault_in(query, session, biobank.judge))
 
 
-def test_cube_path_equals_assembly_path(biobank):
+def test_cube_path_equals_assembly_path(biobank, session):
     queries = make_queries(biobank.profile, "one_dimension", 90 * SCALE, f"{SEED} cubes")
-    cubed = [query for query in queries if paths(biobank.session.plan(query)) == ["cube"]]
+    cubed = [query for query in queries if paths(session.plan(query)) == ["cube"]]
     assert len(cubed) >= len(queries) / 5
-    assert paths(biobank.session.plan(cubed[0], "SET LOCAL shellcube.use_cubes = off")) == [
-        "assembly"
-    ]
-    fail_on_any(cubed, lambda query: fault_in(query, biobank.session, biobank.judge))
+    assert paths(session.plan(cubed[0], "SET LOCAL shellcube.use_cubes = off")) == ["assembly"]
+    fail_on_any(cubed, lambda query: fault_in(query, session, biobank.judge))
