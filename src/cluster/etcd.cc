@@ -3,11 +3,9 @@
 #include <absl/random/random.h>
 #include <absl/strings/escaping.h>
 #include <absl/strings/numbers.h>
-#include <curl/curl.h>
 
 #include <format>
 #include <nlohmann/json.hpp>
-#include <thread>
 #include <utility>
 
 namespace shellcube::cluster {
@@ -105,11 +103,6 @@ std::unexpected<Error> Refusal(const json& reply) {
   }
 }
 
-std::size_t Collect(char* bytes, std::size_t /*one*/, std::size_t count, void* text) {
-  static_cast<std::string*>(text)->append(bytes, count);
-  return count;
-}
-
 }  // namespace
 
 Etcd::Etcd(std::vector<std::string> urls, net::Credentials credentials, std::string key_prefix)
@@ -118,44 +111,24 @@ Etcd::Etcd(std::vector<std::string> urls, net::Credentials credentials, std::str
       key_prefix_(std::move(key_prefix)),
       preferred_(absl::Uniform<std::uint32_t>(absl::BitGen())) {}
 
-Etcd::Handle Etcd::TakeHandle() {
+std::unique_ptr<HttpSession> Etcd::TakeSession() {
   const std::lock_guard lock(mutex_);
-  if (!idle_.empty()) {
-    Handle handle = std::move(idle_.back());
-    idle_.pop_back();
-    return handle;
-  }
-  Handle handle(curl_easy_init(), curl_easy_cleanup);
-  CURL* curl = handle.get();
-  SC_CHECK(curl != nullptr);
-  curl_easy_setopt(curl, CURLOPT_CAINFO, credentials_.authority.c_str());
-  curl_easy_setopt(curl, CURLOPT_CAPATH, nullptr);
-  curl_easy_setopt(curl, CURLOPT_SSLCERT, credentials_.certificate.c_str());
-  curl_easy_setopt(curl, CURLOPT_SSLKEY, credentials_.key.c_str());
-  curl_easy_setopt(curl, CURLOPT_HTTP_VERSION, static_cast<long>(CURL_HTTP_VERSION_1_1));
-  curl_easy_setopt(curl, CURLOPT_PROXY, "");
-  curl_easy_setopt(curl, CURLOPT_NOSIGNAL, 1L);
-  curl_easy_setopt(curl, CURLOPT_WRITEFUNCTION, Collect);
-  return handle;
+  if (idle_.empty()) return std::make_unique<HttpSession>();
+  auto session = std::move(idle_.back());
+  idle_.pop_back();
+  return session;
 }
 
 Result<json> Etcd::Post(const std::string& url, const std::string& body,
                         std::chrono::milliseconds timeout) {
-  Handle handle = TakeHandle();
-  CURL* curl = handle.get();
-  std::string text;
-  curl_easy_setopt(curl, CURLOPT_URL, url.c_str());
-  curl_easy_setopt(curl, CURLOPT_POSTFIELDS, body.c_str());
-  curl_easy_setopt(curl, CURLOPT_TIMEOUT_MS, static_cast<long>(timeout.count()));
-  curl_easy_setopt(curl, CURLOPT_WRITEDATA, &text);
-  const CURLcode outcome = curl_easy_perform(curl);
+  auto session = TakeSession();
+  auto response =
+      session->Fetch({.url = url, .body = body, .credentials = credentials_, .timeout = timeout});
   {
     const std::lock_guard lock(mutex_);
-    idle_.push_back(std::move(handle));
+    idle_.push_back(std::move(session));
   }
-  if (outcome != CURLE_OK) {
-    return Fail(code::kUnavailable, std::format("{}: {}", url, curl_easy_strerror(outcome)));
-  }
+  const std::string text = SC_TRY(std::move(response)).body;
   json reply = json::parse(text, nullptr, /*allow_exceptions=*/false);
   if (reply.contains("header")) return reply;
   if (reply.contains("result")) return std::move(reply["result"]);
@@ -220,34 +193,6 @@ Status Etcd::Revoke(LeaseId lease) {
   auto reply = Call("lease/revoke", {{"ID", Spell(lease)}});
   if (reply || reply.error().Is(code::kNotFound)) return {};
   return std::unexpected(std::move(reply).error());
-}
-
-Result<std::vector<EtcdMember>> Etcd::Members() {
-  const json reply = SC_TRY(Call("cluster/member/list", json::object()));
-  std::vector<EtcdMember> members;
-  for (const json& member : Field(reply, "members")) {
-    const json& urls = Field(member, "peerURLs");
-    members.push_back({.id = Number(member, "ID"),
-                       .name = Text(member, "name"),
-                       .peer_url = urls.empty() ? "" : urls.front().get<std::string>(),
-                       .learner = Field(member, "isLearner") == true});
-  }
-  return members;
-}
-
-Status Etcd::AddLearner(const std::string& peer_url) {
-  SC_TRY(Call("cluster/member/add", {{"peerURLs", json::array({peer_url})}, {"isLearner", true}}));
-  return {};
-}
-
-Status Etcd::Promote(std::uint64_t member) {
-  SC_TRY(Call("cluster/member/promote", {{"ID", std::to_string(member)}}));
-  return {};
-}
-
-Status Etcd::Remove(std::uint64_t member) {
-  SC_TRY(Call("cluster/member/remove", {{"ID", std::to_string(member)}}));
-  return {};
 }
 
 }  // namespace shellcube::cluster

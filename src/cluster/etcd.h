@@ -11,16 +11,10 @@
 #include <vector>
 
 #include "cluster/catalog.h"
+#include "cluster/http.h"
 #include "net/rpc.h"
 
 namespace shellcube::cluster {
-
-struct EtcdMember {
-  std::uint64_t id = 0;
-  std::string name;  // Empty until it has started.
-  std::string peer_url;
-  bool learner = false;
-};
 
 class Etcd final : public Catalog {
  public:
@@ -32,18 +26,11 @@ class Etcd final : public Catalog {
   Result<bool> Renew(LeaseId lease) override;
   Status Revoke(LeaseId lease) override;
 
-  Result<std::vector<EtcdMember>> Members();
-  Status AddLearner(const std::string& peer_url);
-  Status Promote(std::uint64_t member);
-  Status Remove(std::uint64_t member);
-
  private:
-  using Handle = std::unique_ptr<void, void (*)(void*)>;
-
   Result<nlohmann::json> Call(std::string_view path, const nlohmann::json& request);
   Result<nlohmann::json> Post(const std::string& url, const std::string& body,
                               std::chrono::milliseconds timeout);
-  Handle TakeHandle();
+  std::unique_ptr<HttpSession> TakeSession();
 
   const std::vector<std::string> urls_;
   const net::Credentials credentials_;
@@ -51,7 +38,7 @@ class Etcd final : public Catalog {
   std::atomic<std::size_t> preferred_;
 
   std::mutex mutex_;
-  std::vector<Handle> idle_;  // Each keeps its connections open.
+  std::vector<std::unique_ptr<HttpSession>> idle_;  // Each keeps its connections open.
 };
 
 }  // namespace shellcube::cluster

@@ -4,7 +4,9 @@
 #include <vector>
 
 #include "cluster/build.h"
+#include "cluster/relayout.h"
 #include "cluster/waiting.h"
+#include "controller/copy_plan.h"
 #include "controller/duty.h"
 #include "controller/merge_plan.h"
 #include "schema/dictionary.h"
@@ -16,8 +18,8 @@ using namespace std::chrono_literals;
 using Clock = std::chrono::steady_clock;
 using cluster::Merge;
 
-// A split waits its turn behind loads, or a steady stream of them would put it off for good.
-constexpr auto kSplitPatience = 1min;
+// A rewrite waits its turn behind loads, or a steady stream of them would put it off for good.
+constexpr auto kRewritePatience = 1min;
 constexpr Millis kLongestRest = 10s;
 
 Result<pb::Shard> MergeDictionary(net::Network& network, const cluster::Change& change,
@@ -36,7 +38,8 @@ Result<pb::Shard> MergeDictionary(net::Network& network, const cluster::Change& 
 // Requires: the merges are all of one kind of shard.
 Result<std::vector<pb::Shard>> RunMerges(net::Network& network, const cluster::Change& change,
                                          const pb::Table& table, std::span<const Merge> merges) {
-  if (merges.front().input.key().kind() == pb::SHARD_KIND_DICTIONARY) {
+  if (const pb::ShardKind kind = merges.front().input.key().kind();
+      kind == pb::SHARD_KIND_DICTIONARY || kind == pb::SHARD_KIND_WITHDRAWN) {
     return std::vector{SC_TRY(MergeDictionary(network, change, merges.front().input))};
   }
   return cluster::MergeFiles(network, change.id(), change.base()->state.nodes(), table, merges);
@@ -58,15 +61,12 @@ class TableRound {
     if (HoldsLock(view_, seen, pb::TABLE_LOCK_REWRITE)) return false;
     const bool split = !PlanSplits(view_.snapshot->state, seen, liveness_).empty();
     const bool loading = HoldsLock(view_, seen, pb::TABLE_LOCK_APPEND);
-    if (!split && PlanCompaction(seen, liveness_, loading).empty()) return false;
+    if (!split && PlanCompaction(seen, liveness_, loading).empty())
+      return loading ? false : Replan(seen);
 
-    cluster::ChangeOptions options = Office::OptionsFor(
-        view_, (split ? "split of the slices of " : "compaction of ") + seen.schema().name());
-    options.table = TableId{seen.id()};
-    options.lock = split ? pb::TABLE_LOCK_REWRITE : pb::TABLE_LOCK_COMPACT;
-    options.lock_patience = split ? kSplitPatience : Millis();
-    options.stop = stop_;
-    const auto change = SC_TRY(cluster::Change::Begin(cluster_, options));
+    const auto change = SC_TRY(cluster::Change::Begin(
+        cluster_, split ? OptionsFor("split of the slices", seen, pb::TABLE_LOCK_REWRITE)
+                        : OptionsFor("compaction", seen, pb::TABLE_LOCK_COMPACT)));
 
     const pb::State& base = change->base()->state;
     const auto table = std::ranges::find(base.tables(), seen.id(), &pb::Table::id);
@@ -77,6 +77,28 @@ class TableRound {
   }
 
  private:
+  [[nodiscard]] cluster::ChangeOptions OptionsFor(const std::string& work, const pb::Table& table,
+                                                  pb::TableLock lock) const {
+    cluster::ChangeOptions options =
+        Office::OptionsFor(view_, work + " of " + table.schema().name());
+    options.table = TableId{table.id()};
+    options.lock = lock;
+    options.lock_patience = lock == pb::TABLE_LOCK_REWRITE ? kRewritePatience : Millis();
+    options.stop = stop_;
+    return options;
+  }
+
+  Result<bool> Replan(const pb::Table& table) {
+    if (!cluster::Outgrows(table, cluster::RowsOf(table)) ||
+        !std::ranges::all_of(table.shards(),
+                             [&](const pb::Shard& shard) { return IsSettled(shard, liveness_); })) {
+      return false;
+    }
+    SC_TRY(cluster::Relayout(cluster_, OptionsFor("new layout", table, pb::TABLE_LOCK_REWRITE)));
+    office_.Observe(SC_TRY(cluster_.Latest()));
+    return true;
+  }
+
   Result<bool> MergeAndCommit(cluster::Change& change, const pb::Table& table,
                               std::vector<Merge> merges) {
     const auto kind = [](const Merge& merge) { return merge.input.key().kind(); };

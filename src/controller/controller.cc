@@ -101,6 +101,11 @@ class Controller::Impl {
     threads_.emplace_back([this](const std::stop_token& stop) { SendHeartbeats(stop); });
     Lead("keeping the layout", Steward(cluster_, office_, survey_));
     Lead("moving files", Mover(cluster_, office_, survey_));
+    Repeat("refilling nodes",
+           [this, refill = Refiller(cluster_, survey_)](const std::stop_token& stop) {
+             const View view = office_.view();
+             return view.catalog_up ? false : refill(view, stop);
+           });
     Lead("compaction", Compactor(cluster_, office_, survey_));
     Lead("clean-up", Cleaner(cluster_, survey_));
   }

@@ -64,6 +64,7 @@ std::vector<Copy> CopiesFor(const pb::State& state, const pb::Shard& shard,
     for (const pb::File& file : shard.files()) {
       if (Serves(target, file, liveness)) continue;
       Copy copy{.shard = shard.key(), .file = file, .to = target};
+      copy.is_refill = std::ranges::contains(file.holders(), target);
       copy.file.clear_holders();
       for (const std::uint32_t node : file.holders()) {
         if (Serves(node, file, liveness)) copy.file.add_holders(node);
@@ -86,6 +87,12 @@ bool IsHome(const pb::Shard& shard) {
   return std::ranges::all_of(shard.files(), [&](const pb::File& file) {
     return std::ranges::is_permutation(file.holders(), shard.homes());
   });
+}
+
+bool IsSettled(const pb::Shard& shard, const Liveness& liveness) {
+  return IsHome(shard) && std::ranges::all_of(shard.files(), [&](const pb::File& file) {
+           return LiveCopies(file, liveness) >= cluster::kCopies;
+         });
 }
 
 std::vector<Copy> PlanCopies(const pb::State& state, const Liveness& liveness,

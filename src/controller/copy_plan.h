@@ -18,6 +18,7 @@ struct Copy {
   pb::File file;  // With only the holders that can supply it.
   std::uint32_t to = 0;
   bool is_repair = false;  // The file has fewer than three live copies.
+  bool is_refill = false;  // The state already says that `to` holds it.
 };
 
 // The most urgent first: shards that no live node can answer for, then those with fewest that can.
@@ -33,5 +34,7 @@ int LiveCopies(const pb::File& file, const Liveness& liveness);
 
 // Whether each file is on the shard's homes and nowhere else.
 bool IsHome(const pb::Shard& shard);
+// The same, and every copy is live.
+bool IsSettled(const pb::Shard& shard, const Liveness& liveness);
 
 }  // namespace shellcube::controller

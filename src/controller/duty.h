@@ -11,7 +11,7 @@
 
 namespace shellcube::controller {
 
-// One round of work, on a view in which this controller leads. True means that there may be more to
+// One round of work. True means that there may be more to
 // do at once. After a failure the next round starts afresh.
 using Duty = std::function<Result<bool>(const View&, const std::stop_token&)>;
 
@@ -19,7 +19,10 @@ using Duty = std::function<Result<bool>(const View&, const std::stop_token&)>;
 Duty Steward(cluster::Cluster& cluster, Office& office, Survey& survey);
 // Copies files to their homes, and then drops the spare copies.
 Duty Mover(cluster::Cluster& cluster, Office& office, Survey& survey);
-// Compacts shards and splits slices.
+// The one duty of a controller that can't reach the catalog: gives nodes back the files that they
+// have lost. That needs no commit.
+Duty Refiller(cluster::Cluster& cluster, Survey& survey);
+// Splits slices, compacts shards, and lays out anew a table that has outgrown its layout.
 Duty Compactor(cluster::Cluster& cluster, Office& office, Survey& survey);
 // Deletes the files that no version in use names, and records when an erasure has been purged.
 Duty Cleaner(cluster::Cluster& cluster, Survey& survey);

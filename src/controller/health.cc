@@ -4,7 +4,6 @@
 #include <ranges>
 
 #include "base/file_digest.h"
-#include "cluster/placement.h"
 #include "controller/copy_plan.h"
 #include "controller/merge_plan.h"
 
@@ -69,10 +68,13 @@ pb::Health HealthOf(const cluster::Snapshot& snapshot, const Liveness& liveness)
   ReportNodes(snapshot, liveness, health);
   if (snapshot.root.has_state())
     ReportCopies({}, LiveCopies(snapshot.root.state(), liveness), health);
-  const std::uint32_t wanted_slices = cluster::WantedSlices(snapshot.state);
-  for (const pb::Shard& shard : cluster::ShardsOf(snapshot.state)) {
-    ReportShard(shard, liveness, health);
-    if (NeedsSplit(shard, wanted_slices)) health.set_slices_to_split(health.slices_to_split() + 1);
+  for (const pb::Table& table : snapshot.state.tables()) {
+    const std::uint32_t wanted_slices = WantedSlices(snapshot.state, table);
+    for (const pb::Shard& shard : table.shards()) {
+      ReportShard(shard, liveness, health);
+      if (NeedsSplit(shard, wanted_slices))
+        health.set_slices_to_split(health.slices_to_split() + 1);
+    }
   }
   return health;
 }

@@ -32,6 +32,7 @@ std::uint64_t Weight(const pb::Shard& shard, const pb::File& file) {
 std::vector<pb::File> Candidates(const pb::Shard& shard) {
   std::vector<pb::File> files(shard.files().rbegin(), shard.files().rend());
   switch (shard.key().kind()) {
+    case pb::SHARD_KIND_WITHDRAWN:
     case pb::SHARD_KIND_DICTIONARY:  // Only neighbours merge, and many deltas cost a query nothing.
       return files.size() > kManyFiles ? files : std::vector<pb::File>();
     case pb::SHARD_KIND_SLICE:
@@ -45,12 +46,6 @@ std::vector<pb::File> Candidates(const pb::Shard& shard) {
     default:
       return {};
   }
-}
-
-bool IsSettled(const pb::Shard& shard, const Liveness& liveness) {
-  return IsHome(shard) && std::ranges::all_of(shard.files(), [&](const pb::File& file) {
-           return LiveCopies(file, liveness) >= cluster::kCopies;
-         });
 }
 
 cluster::Merge MergeOf(const pb::Shard& shard, std::span<const pb::File> files) {
@@ -120,13 +115,22 @@ std::vector<cluster::Merge> PlanCompaction(const pb::Table& table, const Livenes
   return Ration(std::move(merges));
 }
 
+std::uint32_t WantedSlices(const pb::State& state, const pb::Table& table) {
+  std::uint32_t wanted = cluster::WantedSlices(state);
+  for (const pb::Shard& shard : table.shards()) {
+    if (shard.key().kind() == pb::SHARD_KIND_SLICE)
+      wanted = std::max(wanted, std::bit_floor(shard.key().id()));
+  }
+  return wanted;
+}
+
 bool NeedsSplit(const pb::Shard& shard, std::uint32_t wanted_slices) {
   return shard.key().kind() == pb::SHARD_KIND_SLICE && shard.key().id() < wanted_slices;
 }
 
 std::vector<cluster::Merge> PlanSplits(const pb::State& state, const pb::Table& table,
                                        const Liveness& liveness) {
-  const std::uint32_t wanted = cluster::WantedSlices(state);
+  const std::uint32_t wanted = WantedSlices(state, table);
   std::vector<cluster::Merge> merges;
   for (const pb::Shard& shard : table.shards()) {
     if (!NeedsSplit(shard, wanted) || !IsSettled(shard, liveness)) continue;
@@ -160,7 +164,8 @@ bool RecordMerges(pb::Table& table, std::span<const cluster::Merge> merges,
     *shard->mutable_files() = *std::move(files);
     for (std::size_t i = 0; i < merge.outputs.size(); ++i) {
       pb::Shard& part = i == 0 ? *shard : *shards.Add();
-      part = merge.outputs[i];
+      *part.mutable_key() = merge.outputs[i].key();
+      *part.mutable_homes() = shard->homes();
       *part.mutable_files() = made[i].files();
     }
   }

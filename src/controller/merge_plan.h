@@ -22,7 +22,8 @@ std::vector<cluster::Merge> PlanCompaction(const pb::Table& table, const Livenes
 std::vector<cluster::Merge> PlanSplits(const pb::State& state, const pb::Table& table,
                                        const Liveness& liveness);
 
-// Requires: `wanted_slices` is a power of two.
+// What the cluster wants, or more if a split has begun: one that has begun is always finished.
+std::uint32_t WantedSlices(const pb::State& state, const pb::Table& table);
 bool NeedsSplit(const pb::Shard& shard, std::uint32_t wanted_slices);
 
 // Puts `outputs`, as MergeFiles gave them, in the place of the merges' inputs. A merge is left out

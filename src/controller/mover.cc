@@ -1,5 +1,6 @@
 #include <spdlog/spdlog.h>
 
+#include <limits>
 #include <map>
 #include <ranges>
 #include <tuple>
@@ -50,19 +51,19 @@ void CopyToNode(cluster::Files& files, std::uint64_t change, Survey& survey,
   copies = std::move(done);
 }
 
-std::vector<Copy> MakeCopies(net::Network& network, const cluster::Change& change, Survey& survey,
-                             const std::stop_token& stop) {
+std::vector<Copy> MakeCopies(net::Network& network, std::uint64_t change, const pb::State& state,
+                             std::vector<Copy> plan, Survey& survey, const std::stop_token& stop) {
   std::map<std::uint32_t, std::size_t> places;
   std::vector<std::vector<Copy>> by_node;  // The most urgent first.
-  for (Copy& copy : PlanCopies(change.base()->state, survey.liveness(), kRoundBytesPerNode)) {
+  for (Copy& copy : plan) {
     const auto [place, is_new] = places.try_emplace(copy.to, by_node.size());
     if (is_new) by_node.emplace_back();
     by_node[place->second].push_back(std::move(copy));
   }
-  cluster::Files files(network, change.base()->state.nodes());
+  cluster::Files files(network, state.nodes());
   const auto deadline = Clock::now() + kRoundTime;
   std::ignore = ParallelFor(by_node.size(), kNodesAtOnce, [&](std::size_t i) -> Status {
-    CopyToNode(files, change.id(), survey, by_node[i], deadline, stop);
+    CopyToNode(files, change, survey, by_node[i], deadline, stop);
     return {};
   });
   return by_node | std::views::join | std::ranges::to<std::vector>();
@@ -80,7 +81,10 @@ Duty Mover(cluster::Cluster& cluster, Office& office, Survey& survey) {
     cluster::ChangeOptions options = Office::OptionsFor(view, "repair or move of files");
     options.moves_files = true;
     const auto change = SC_TRY(cluster::Change::Begin(cluster, std::move(options)));
-    const std::vector<Copy> copied = MakeCopies(cluster.network(), *change, survey, stop);
+    const pb::State& base = change->base()->state;
+    const std::vector<Copy> copied =
+        MakeCopies(cluster.network(), change->id(), base,
+                   PlanCopies(base, survey.liveness(), kRoundBytesPerNode), survey, stop);
 
     const Liveness liveness = survey.liveness();
     const cluster::SnapshotPtr done = SC_TRY(change->Commit([&](pb::State& state) {
@@ -92,6 +96,20 @@ Duty Mover(cluster::Cluster& cluster, Office& office, Survey& survey) {
     office.Observe(done);
     survey.Audit(*done);
     return !copied.empty();
+  };
+}
+
+Duty Refiller(cluster::Cluster& cluster, Survey& survey) {
+  return [&](const View& view, const std::stop_token& stop) -> Result<bool> {
+    constexpr std::uint64_t kNoChange = 0;  // The versions that name a file keep it from clean-up.
+    const pb::State& state = view.snapshot->state;
+    std::vector<Copy> plan =
+        PlanCopies(state, survey.liveness(), std::numeric_limits<std::uint64_t>::max());
+    std::erase_if(plan, [](const Copy& copy) { return !copy.is_refill; });
+    if (MakeCopies(cluster.network(), kNoChange, state, std::move(plan), survey, stop).empty())
+      return false;
+    survey.Audit(*view.snapshot);
+    return true;
   };
 }
 

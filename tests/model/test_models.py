@@ -1,0 +1,58 @@
+"""Spin checks every interleaving of each model, and must find a bug once any one guard is gone."""
+
+import shutil
+import subprocess
+from pathlib import Path
+
+import pytest
+
+HERE = Path(__file__).parent
+pytestmark = pytest.mark.skipif(not shutil.which("spin"), reason="needs Debian's spin package")
+
+
+def check(folder, model, *macros):
+    """Returns the verifier's report."""
+    defines = [f"-D{macro}" for macro in macros]
+    for command in (
+        ["spin", *defines, "-a", HERE / f"{model}.pml"],
+        ["gcc", "-O2", "-w", "-DSAFETY", "-o", "pan", "pan.c"],
+        ["./pan", "-E", "-m1000000"],
+    ):
+        done = subprocess.run(command, cwd=folder, capture_output=True, text=True)
+        assert done.returncode == 0, done.stdout + done.stderr
+    return done.stdout
+
+
+@pytest.mark.parametrize(
+    "setup", ["witnesses OLD_DISK", "witnesses MASS_RESTART", "witnesses REPLACE", "clean_up"]
+)
+def test_the_protocol_keeps_its_promises(tmp_path, setup):
+    report = check(tmp_path, *setup.split())
+    assert "errors: 0" in report, report
+    assert "too small" not in report
+    assert "Search not completed" not in report
+
+
+@pytest.mark.parametrize(
+    "setup",
+    [
+        "witnesses WITHOUT_PUBLISH_BEFORE_ACKNOWLEDGING",
+        "witnesses WITHOUT_WRITE_BACK",
+        "witnesses OLD_DISK WITHOUT_CATCH_UP",
+        "witnesses OLD_DISK WITHOUT_STAMPS",
+        "witnesses MASS_RESTART WITHOUT_ALL_AFTER_MASS_RESTART",
+        "witnesses REPLACE WITHOUT_JOINT_QUORUM",
+        "witnesses REPLACE WITHOUT_PUBLISHED_PARENT",
+        "clean_up WITHOUT_STAGING_CHECK",
+        "clean_up WITHOUT_PARENT_CHECK",
+        "clean_up WITHOUT_BATCH_NAME_CHECK",
+        "clean_up WITHOUT_HORIZON",
+        "clean_up WITHOUT_RETAGGING",
+        "clean_up WITHOUT_PUBLISH_BEFORE_CLEANING",
+        "clean_up WITHOUT_PINS",
+    ],
+)
+def test_each_guard_is_needed(tmp_path, setup):
+    report = check(tmp_path, *setup.split())
+    assert "pan:1: assertion violated" in report, report
+    assert "invalid array index" not in report

@@ -1,0 +1,199 @@
+/* Commit, publication, reads, witnesses that restart, and their replacement (docs/epochs.md).
+ *
+ * It checks that a read never gives a version older than one that was acknowledged, or read, before
+ * it began. A visit to a witness stands for a request and its reply. Visits come in any order and
+ * any may never come, which covers delay, loss and the death of whoever makes them.
+ *
+ * -DWITHOUT_X removes guard X. With -DREPLACE, version 2 begins to replace node 0 by node 3, and
+ * version 3 completes that. With -DOLD_DISK, a witness restarts with an old disk. With
+ * -DMASS_RESTART, the others restart with it.
+ */
+#define OLD 7  /* Sets of nodes, as bits. */
+#define NEW 14
+#define WRITER 0
+#define READER 1
+
+#ifdef REPLACE
+#define LAST_VERSION 3
+#ifdef WITHOUT_JOINT_QUORUM
+#define incoming(v) (v >= 2 -> NEW : OLD)
+#define outgoing(v) incoming(v)
+#else
+#define incoming(v) (v >= 2 -> NEW : OLD)
+#define outgoing(v) (v >= 3 -> NEW : OLD)
+#endif
+#else
+#define LAST_VERSION 2
+#define incoming(v) OLD
+#define outgoing(v) OLD
+#endif
+
+#define members(v) (incoming(v) | outgoing(v))
+#define same_witnesses(a, b) (incoming(a) == incoming(b) && outgoing(a) == outgoing(b))
+#define bit(n) (1 << n)
+#define has(set, n) ((set) & bit(n))
+#define majority(set) (((set) & ((set) - 1)) != 0) /* Two of three. */
+#define quorum(set, v) (majority(set & incoming(v)) && majority(set & outgoing(v)))
+#define larger(a, b) (a > b -> a : b)
+
+byte catalog = 1;
+byte disk[4] = 1;
+byte caught_up = 15;
+byte disturbed[2] = 15; /* The witnesses whose stamps have changed during each client's round. */
+bool recovering;     /* They recover one at a time, to keep the search small. */
+byte seen = 1;      /* The highest version that anyone has been given. */
+
+inline pick(n, set) {
+  if
+  :: has(set, 0) -> n = 0
+  :: has(set, 1) -> n = 1
+  :: has(set, 2) -> n = 2
+  :: has(set, 3) -> n = 3
+  fi
+}
+
+inline disturb(n) {
+  disturbed[WRITER] = disturbed[WRITER] | bit(n);
+  disturbed[READER] = disturbed[READER] | bit(n)
+}
+
+/* Starts again with the new witnesses, on hearing of them. */
+inline hear(n) {
+  known = larger(known, disk[n]);
+  if
+  :: !same_witnesses(known, root) -> root = known; counted = 0
+  :: else
+  fi
+}
+
+inline read() {
+  atomic { root = known; counted = 0 }
+  do
+  :: atomic { quorum(counted, root) -> root = 0; counted = 0; break }
+  :: atomic {
+#ifdef WITHOUT_CATCH_UP
+       pick(n, members(root) & ~counted);
+#else
+       pick(n, members(root) & ~counted & caught_up);
+#endif
+       counted = counted | bit(n);
+       hear(n);
+       n = 0
+     }
+  od
+}
+
+inline publish(client) {
+  atomic { root = known; counted = 0; disturbed[client] = 0 }
+  do
+  :: atomic { quorum(counted, root) -> root = 0; counted = 0; disturbed[client] = 15; break }
+  :: atomic {
+       pick(n, members(root) & ~counted);
+       disk[n] = larger(disk[n], root);
+#ifndef WITHOUT_STAMPS
+       if
+       :: has(disturbed[client], n) -> counted = 0; disturbed[client] = 0
+       :: else -> counted = counted | bit(n)
+       fi;
+#else
+       counted = counted | bit(n);
+#endif
+       n = 0
+     }
+  od
+}
+
+/* Stands for each writer in turn. One may die after its commit, and then publishes nothing. */
+active proctype Writer() {
+  byte known = 1, root, counted, n;
+  do
+  :: known < LAST_VERSION ->
+#ifndef WITHOUT_PUBLISHED_PARENT
+     publish(WRITER);
+#endif
+     atomic { catalog++; known = catalog }
+     if
+     :: skip
+     ::
+#ifndef WITHOUT_PUBLISH_BEFORE_ACKNOWLEDGING
+        publish(WRITER);
+#endif
+        seen = larger(seen, known)
+     fi
+  od
+}
+
+/* Stands for every gateway: each read may start from any root that was ever committed. */
+active proctype Reader() {
+  byte known, root, counted, n, floor;
+  do
+  :: atomic { floor = seen; select(known : 1 .. catalog) }
+     read();
+#ifndef WITHOUT_WRITE_BACK
+     publish(READER);
+#endif
+     atomic {
+       assert(known >= floor);
+       seen = larger(seen, known);
+       known = 0; floor = 0
+     }
+  od
+}
+
+#define self (_pid - 2)
+active [4] proctype Recover() {
+  byte known, root, counted, answered, n;
+again:
+  if
+  :: atomic { !has(caught_up, self) && !recovering -> recovering = true; known = catalog }
+  :: atomic { !has(caught_up, self) && !recovering -> recovering = true; known = larger(disk[self], 1); root = known }
+     do
+     :: quorum(counted, root) -> break
+#ifdef WITHOUT_ALL_AFTER_MASS_RESTART
+     :: quorum(answered, root) -> break
+#else
+     :: (answered & members(root)) == members(root) -> break
+#endif
+     :: atomic {
+          pick(n, members(root) & ~counted & (caught_up | ~answered));
+          if
+          :: !has(answered, n) -> disturb(n)
+          :: else
+          fi;
+          answered = answered | bit(n);
+          counted = counted | (bit(n) & caught_up);
+          known = larger(known, disk[n]);
+          if
+          :: !same_witnesses(known, root) -> root = known; counted = 0; answered = 0
+          :: else
+          fi;
+          n = 0
+        }
+     od
+  fi;
+  atomic {
+    disk[self] = larger(disk[self], known);
+    caught_up = caught_up | bit(self);
+    known = 0; root = 0; counted = 0; answered = 0;
+    recovering = false;
+    goto again
+  }
+}
+
+/* One witness of three comes back with the oldest disk. */
+#if defined(OLD_DISK) || defined(MASS_RESTART)
+active proctype Faults() {
+  byte n;
+  atomic {
+    disk[n] = 1;
+#ifdef MASS_RESTART
+    caught_up = 8;
+    disturb(1);
+    disturb(2);
+#endif
+    caught_up = caught_up & ~bit(n);
+    disturb(n);
+    n = 0
+  }
+}
+#endif

@@ -1,0 +1,94 @@
+#include "cluster/placement.h"
+
+#include <gmock/gmock.h>
+
+#include <algorithm>
+#include <map>
+#include <numeric>
+#include <set>
+
+#include "cluster/bootstrap.h"
+#include "cluster/snapshot.h"
+
+namespace shellcube::cluster {
+namespace {
+
+// Nodes are listed rack by rack, as an operator would list them.
+pb::State ClusterOf(std::uint32_t count, std::uint32_t racks = 0) {
+  std::vector<pb::Node> nodes(count);
+  for (std::uint32_t id = 0; id < count; ++id) {
+    nodes[id].set_id(id);
+    if (racks > 0) nodes[id].set_rack("rack " + std::to_string(id * racks / count));
+  }
+  pb::State state = FirstState(nodes);
+  AddTable(state, {});
+  return state;
+}
+
+std::set<std::pair<std::uint32_t, std::uint32_t>> Replicas(const pb::State& state) {
+  std::set<std::pair<std::uint32_t, std::uint32_t>> replicas;
+  for (const pb::Shard& shard : ShardsOf(state)) {
+    if (shard.key().kind() != pb::SHARD_KIND_SLICE) continue;
+    for (const std::uint32_t node : shard.homes()) replicas.emplace(node, shard.key().id());
+  }
+  return replicas;
+}
+
+void ExpectEven(pb::State& state) {
+  std::map<std::uint32_t, double> counts;
+  for (const auto& [node, slice] : Replicas(state)) ++counts[node];
+  ASSERT_EQ(counts.size(), state.ring_size());
+  const double mean = static_cast<double>(Replicas(state).size()) / state.ring_size();
+  EXPECT_LT(std::ranges::max(counts | std::views::values), 1.2 * mean);
+  EXPECT_FALSE(AssignHomes(state)) << "homes must stay put";
+}
+
+class Placement : public testing::TestWithParam<std::uint32_t> {};
+INSTANTIATE_TEST_SUITE_P(Nodes, Placement, testing::Values(3, 4, 5, 6, 11, 16, 64, 400, 1000));
+
+TEST_P(Placement, SlicesAreEvenAndEveryThirdNodeCoversThem) {
+  pb::State state = ClusterOf(GetParam());
+  ExpectEven(state);
+  EXPECT_EQ(Replicas(state).size(), 3 * WantedSlices(state));
+  std::set<std::uint32_t> covered;
+  for (const auto& [node, slice] : Replicas(state)) {
+    if (node % 3 == 0) covered.insert(slice);
+  }
+  EXPECT_EQ(covered.size(), WantedSlices(state));
+}
+
+TEST_P(Placement, ANewNodeMovesLittleMoreThanItsShare) {
+  pb::State state = ClusterOf(GetParam());
+  const auto before = Replicas(state);
+  state.add_nodes()->set_id(GetParam());
+  std::vector<std::uint32_t> members(GetParam() + 1);
+  std::iota(members.begin(), members.end(), 0);
+  ArrangeRing(state, members);
+  EXPECT_TRUE(AssignHomes(state));
+  ExpectEven(state);
+  const auto moved = std::ranges::count_if(Replicas(state),
+                                           [&](auto replica) { return !before.contains(replica); });
+  EXPECT_LE(moved, 2 * before.size() / members.size());
+}
+
+TEST_P(Placement, WitnessesAreDistinctAndStay) {
+  const pb::State state = ClusterOf(GetParam());
+  const std::set witnesses(state.witnesses().begin(), state.witnesses().end());
+  EXPECT_EQ(witnesses.size(), GetParam() < 5 ? 3 : 5);
+  EXPECT_THAT(ChooseWitnesses(state), testing::ElementsAreArray(witnesses));
+}
+
+TEST(Racks, NoShardHasTwoHomesInOneRack) {
+  for (const auto& [nodes, racks] : {std::pair{6U, 3U}, {12, 3}, {16, 4}, {17, 5}, {400, 10}}) {
+    const pb::State state = ClusterOf(nodes, racks);
+    for (const pb::Shard& shard : ShardsOf(state)) {
+      std::set<std::string> used;
+      for (const std::uint32_t node : shard.homes())
+        used.insert(FindNode(state, NodeId{node})->rack());
+      ASSERT_EQ(used.size(), 3) << nodes << " nodes in " << racks << " racks";
+    }
+  }
+}
+
+}  // namespace
+}  // namespace shellcube::cluster

@@ -1,0 +1,217 @@
+// Drives the real witnesses and inquiries through lost, repeated and reordered messages, crashes,
+// old disks, catalog outages and replacements. No read may go back in time.
+#include <algorithm>
+#include <array>
+#include <optional>
+#include <vector>
+
+#include "cluster/quorum.h"
+#include "cluster/simulation.h"
+
+namespace shellcube::cluster {
+namespace {
+
+using namespace std::chrono_literals;
+using simulation::Actor;
+using simulation::Millis;
+using std::ranges::elements_of;
+
+constexpr std::uint32_t kNodes = 7;
+
+class WitnessWorld : public simulation::World {
+ public:
+  explicit WitnessWorld(std::uint64_t seed) : World(seed) {
+    catalog_.set_version(1);
+    for (std::uint32_t node = 0; node < witness_count_; ++node) catalog_.add_witnesses(node);
+    for (std::uint32_t node = 0; node < kNodes; ++node) {
+      nodes_[node].disks = {pb::Root(), catalog_};
+      Start(node);
+    }
+    Spawn(Write());
+    for (int gateway = 0; gateway < 3; ++gateway) Spawn(Read());
+    Spawn(Disturb());
+  }
+
+  void Run() {
+    RunFor(3s);
+    calm_ = true;
+    RunFor(1s);
+    const auto before = std::pair(reads_, seen_);
+    RunFor(500ms);
+    EXPECT_GT(reads_, before.first) << "reads are stuck";
+    EXPECT_GT(seen_, before.second) << "commits are stuck";
+  }
+
+ private:
+  struct Node {
+    std::optional<WitnessMemory> memory;  // Empty while it is down.
+    std::uint64_t boot = 0;
+    std::vector<pb::Root> disks;  // All that its disk has ever held.
+    bool behind = false;          // Its disk went back, and it hasn't caught up since.
+    Millis slow_until{};
+  };
+
+  struct Errand {
+    std::shared_ptr<Hearsay> hearsay;
+    Inquiry inquiry;
+    bool done = false;
+  };
+
+  void Transmit(std::uint32_t node, const std::function<void()>& arrive) {
+    for (int copies = calm_ ? 1 : OneIn(8) ? 0 : OneIn(8) ? 2 : 1; copies > 0; --copies) {
+      const bool slow = !calm_ && (now() < nodes_[node].slow_until || OneIn(10));
+      After(UpTo(slow ? 200ms : 3ms), arrive);
+    }
+  }
+
+  void Sync(std::uint32_t node, const pb::Root& root) {
+    if (nodes_[node].memory->IsNews(root)) nodes_[node].disks.push_back(root);
+    nodes_[node].memory->OnSynced(root);
+  }
+
+  void Ask(const std::shared_ptr<Errand>& errand, std::uint32_t node) {
+    const int round = errand->inquiry.round();
+    const auto answer = [=, this](const pb::WitnessRequest& request) {
+      Sync(node, request.root());
+      Transmit(node, [=, this, reply = nodes_[node].memory->Answer(request)] {
+        if (!errand->done) Follow(errand, errand->inquiry.OnReply(round, node, reply));
+      });
+    };
+    Transmit(node, [=, this, request = errand->inquiry.request()] {
+      if (!nodes_[node].memory) return;
+      if (!nodes_[node].memory->IsNews(request.root())) return answer(request);
+      After(UpTo(5ms), [=, this, boot = nodes_[node].boot] {
+        if (nodes_[node].boot == boot) answer(request);  // A crash loses what isn't synced yet.
+      });
+    });
+  }
+
+  void Follow(const std::shared_ptr<Errand>& errand, Inquiry::Step step, bool resend = false) {
+    errand->done = step == Inquiry::Step::kDone;
+    if (errand->done || (step == Inquiry::Step::kWait && !resend)) return;
+    for (const std::uint32_t node : errand->inquiry.Unanswered()) Ask(errand, node);
+  }
+
+  Actor Inquire(std::shared_ptr<Hearsay> hearsay, Inquiry::Kind kind, bool& done,
+                std::string name = {}, std::uint64_t boot = 0) {
+    const auto errand = std::make_shared<Errand>(hearsay, Inquiry(*hearsay, kind, name, boot));
+    for (int tick = 0; tick < 60 && !errand->done; ++tick) {
+      if (tick % 6 == 0) Follow(errand, errand->inquiry.Decide(), /*resend=*/true);
+      if (tick % 12 == 11) Ask(errand, Below(kNodes));
+      co_yield 4ms;
+    }
+    done = std::exchange(errand->done, true);
+  }
+
+  void Start(std::uint32_t node) {
+    nodes_[node].boot = Random();
+    nodes_[node].memory.emplace(nodes_[node].disks.back(), nodes_[node].boot);
+    Spawn(CatchUp(node, nodes_[node].boot));
+  }
+
+  Actor CatchUp(std::uint32_t node, std::uint64_t boot) {
+    const auto hearsay = std::make_shared<Hearsay>();
+    for (bool done = false; !done;) {
+      hearsay->Learn(nodes_[node].memory->root());
+      if ((calm_ || catalog_up_) && OneIn(3)) {
+        hearsay->Learn(catalog_);
+        done = true;
+      } else {
+        co_yield elements_of(
+            Inquire(hearsay, Inquiry::Kind::kRecover, done, std::to_string(node), boot));
+      }
+      co_yield UpTo(5ms);
+      if (nodes_[node].boot != boot) co_return;
+    }
+    Sync(node, *hearsay->highest);
+    nodes_[node].memory->OnCaughtUp();
+    nodes_[node].behind = false;
+  }
+
+  void Commit() {
+    catalog_.set_version(catalog_.version() + 1);
+    if (!catalog_.outgoing_witnesses().empty()) {
+      if (OneIn(2)) catalog_.clear_outgoing_witnesses();
+    } else if (OneIn(5)) {
+      catalog_.mutable_outgoing_witnesses()->Swap(catalog_.mutable_witnesses());
+      const std::uint32_t first = Below(kNodes);
+      for (std::uint32_t i = 0; i < witness_count_; ++i)
+        catalog_.add_witnesses((first + i) % kNodes);
+    }
+  }
+
+  Actor Write() {
+    while (true) {
+      co_yield UpTo(20ms);
+      if (!catalog_up_ && !calm_) continue;
+      const auto hearsay = std::make_shared<Hearsay>();
+      hearsay->Learn(catalog_);
+      bool done = false;
+      co_yield elements_of(Inquire(hearsay, Inquiry::Kind::kRead, done));
+      if (!done) continue;
+      Commit();
+      if (OneIn(4)) continue;  // The writer dies.
+      hearsay->Learn(catalog_);
+      co_yield elements_of(Inquire(hearsay, Inquiry::Kind::kPublish, done));
+      if (done) seen_ = std::max(seen_, catalog_.version());
+    }
+  }
+
+  Actor Read() {
+    for (auto hearsay = std::make_shared<Hearsay>();;) {
+      co_yield UpTo(40ms);
+      if (OneIn(3)) {  // The gateway restarts, and first hears of some old root.
+        hearsay = std::make_shared<Hearsay>();
+        const std::vector<pb::Root>& old = nodes_[Below(kNodes)].disks;
+        hearsay->Learn(old[Below(old.size())]);
+      }
+      const std::uint64_t floor = seen_;
+      bool done = false;
+      co_yield elements_of(Inquire(hearsay, Inquiry::Kind::kRead, done));
+      if (!done) continue;
+      EXPECT_GE(hearsay->published->version(), floor) << "a read went back, at " << now();
+      seen_ = std::max(seen_, hearsay->published->version());
+      ++reads_;
+    }
+  }
+
+  void Crash(std::uint32_t id, bool loses_disk) {
+    Node& node = nodes_[id];
+    if (!node.memory) return;
+    node.memory.reset();
+    node.boot = 0;
+    if (loses_disk && std::ranges::count(nodes_, true, &Node::behind) < witness_count_ / 2) {
+      node.disks.resize(1 + Below(node.disks.size()));
+      node.behind = true;
+    }
+    After(UpTo(OneIn(4) ? 200ms : 5ms), [this, id] { Start(id); });
+  }
+
+  Actor Disturb() {
+    while (!calm_) {
+      if (OneIn(6)) catalog_up_ = !catalog_up_;
+      if (OneIn(2)) nodes_[Below(kNodes)].slow_until = now() + UpTo(300ms);
+      if (OneIn(40)) {
+        for (std::uint32_t node = 0; node < kNodes; ++node) Crash(node, OneIn(2));
+      } else {
+        Crash(Below(kNodes), !OneIn(4));
+      }
+      co_yield UpTo(50ms);
+    }
+  }
+
+  const std::uint32_t witness_count_ = OneIn(2) ? 3 : 5;
+  std::array<Node, kNodes> nodes_;
+  pb::Root catalog_;
+  bool catalog_up_ = true;
+  bool calm_ = false;
+  std::uint64_t seen_ = 1;
+  std::uint64_t reads_ = 0;
+};
+
+TEST(WitnessSimulation, NoReadGoesBackAndAllResumesAfterFaults) {
+  simulation::ForEachSeed(2000, [](std::uint64_t seed) { WitnessWorld(seed).Run(); });
+}
+
+}  // namespace
+}  // namespace shellcube::cluster
