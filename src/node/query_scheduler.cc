@@ -15,6 +15,9 @@ using namespace std::chrono_literals;
 constexpr auto kLeastShareWhenBusy = 10ms;
 constexpr auto kLeastShareWhenIdle = 300us;
 
+// A thread stays with a job for this long before it looks at the others.
+constexpr auto kQuantum = 500us;
+
 }  // namespace
 
 QueryScheduler::Clock::duration QueryScheduler::Entry::StepCost() const {
@@ -28,10 +31,6 @@ bool QueryScheduler::Entry::WantsThread(Clock::duration least_share) const {
   return StepCost() * left > least_share * static_cast<std::int64_t>(running);
 }
 
-QueryScheduler::QueryScheduler(const Options& options) : options_(options) {
-  for (std::size_t i = 0; i < options.threads; ++i) threads_.emplace_back([this] { Work(); });
-}
-
 QueryScheduler::~QueryScheduler() {
   const std::scoped_lock lock(mutex_);
   stopping_ = true;
@@ -43,6 +42,7 @@ bool QueryScheduler::Submit(std::shared_ptr<QueryJob> job, const Ticket& ticket)
   if (entries_.size() >= options_.max_jobs) return false;
   entries_.push_back({.job = std::move(job), .ticket = ticket});
   backlog_ += ticket.parcels;
+  while (threads_.size() < options_.threads) threads_.emplace_back([this] { Work(); });
   lock.unlock();
   ticket.spread&& ticket.steps > 1 ? wake_.notify_all() : wake_.notify_one();
   return true;
@@ -57,7 +57,8 @@ void QueryScheduler::Work() {
   Lock lock(mutex_);
   while (!stopping_) {
     if (const auto entry = Pick(); entry != entries_.end()) {
-      RunStep(entry, lock);
+      const auto until = Clock::now() + kQuantum;
+      while (RunStep(entry, lock) && Clock::now() < until) continue;
     } else {
       ++idle_threads_;
       wake_.wait(lock);
@@ -89,7 +90,8 @@ QueryScheduler::Entries::iterator QueryScheduler::Pick() {
   return best;
 }
 
-void QueryScheduler::RunStep(Entries::iterator entry, Lock& lock) {
+// Returns whether the job has steps that haven't begun.
+bool QueryScheduler::RunStep(Entries::iterator entry, Lock& lock) {
   const std::size_t step = entry->next_step++;
   ++entry->running;
   if (entry->resting_lanes.empty()) entry->resting_lanes.push_back(entry->lanes++);
@@ -115,7 +117,8 @@ void QueryScheduler::RunStep(Entries::iterator entry, Lock& lock) {
     entry->job->CloseLane(lane);
     lock.lock();
   }
-  if (--entry->running > 0 || entry->next_step < entry->ticket.steps) return;
+  const bool has_more = entry->next_step < entry->ticket.steps;
+  if (--entry->running > 0 || has_more) return has_more;
 
   backlog_ -= entry->ticket.parcels;
   lock.unlock();
@@ -124,6 +127,7 @@ void QueryScheduler::RunStep(Entries::iterator entry, Lock& lock) {
   lock.lock();
   memory_bytes_ -= entry->memory_bytes;
   entries_.erase(entry);
+  return false;
 }
 
 }  // namespace shellcube::node

@@ -53,7 +53,8 @@ class QueryScheduler {
     bool spread = false;  // Use every idle thread from the start.
   };
 
-  explicit QueryScheduler(const Options& options);
+  // Its threads start with the first job.
+  explicit QueryScheduler(const Options& options) : options_(options) {}
   ~QueryScheduler();
 
   // False if the queue is full. A job has at most as many lanes as there are threads.
@@ -82,7 +83,7 @@ class QueryScheduler {
 
   void Work();
   Entries::iterator Pick();
-  void RunStep(Entries::iterator entry, Lock& lock);
+  bool RunStep(Entries::iterator entry, Lock& lock);
 
   const Options options_;
   std::mutex mutex_;

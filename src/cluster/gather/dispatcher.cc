@@ -131,7 +131,6 @@ std::function<void()> Dispatcher::Start(Errand errand, std::function<void(Result
   errand.request.clear_silent_nodes();
   const auto run = std::make_shared<Run>(std::move(errand), tracker_, Mix(++seed_));
   run->done = std::move(done);
-  runs_.insert(run);
   if (!std::exchange(ticking_, true)) network_.After(kTick, [this] { Tick(); });
   Advance(run, std::move(lock));
   return [this, weak = std::weak_ptr(run)] {
@@ -156,6 +155,7 @@ void Dispatcher::Advance(const RunPtr& run, Lock lock) {
   }
   const Time now = Now();
   const Gather::Actions actions = run->gather.Advance(now);
+  if (!outcome) runs_[run] = run->gather.due();
   run->requests.resize(run->requests.size() + actions.sends.size());
   std::vector<std::function<void()>> cancels;
   for (const std::uint32_t attempt : actions.cancels) {
@@ -252,15 +252,15 @@ void Dispatcher::HearRumours(const Routes& routes,
 void Dispatcher::Tick() {
   Lock lock(mutex_);
   std::vector<std::pair<NodeId, std::string>> probes;
-  for (const NodeId node : tracker_.Tick(Now())) probes.emplace_back(node, addresses_[node]);
-  std::vector<NodeId> silent = tracker_.SilentNodes();
-  for (const NodeId node : silent) {
-    if (std::ranges::contains(silent_, node)) continue;
-    spdlog::info("the node at {} is silent, so queries avoid it", addresses_[node]);
+  const Time now = Now();
+  for (const NodeId node : tracker_.Tick(now)) probes.emplace_back(node, addresses_[node]);
+  const bool changed = std::exchange(changes_seen_, tracker_.changes()) != tracker_.changes();
+  if (changed) NoteSilentNodes();
+  std::vector<RunPtr> runs;
+  for (const auto& [run, due] : runs_) {
+    if (changed || due <= now) runs.push_back(run);
   }
-  silent_ = std::move(silent);
-  const std::vector<RunPtr> runs(runs_.begin(), runs_.end());
-  ticking_ = !runs.empty();
+  ticking_ = !runs_.empty();
   if (ticking_) network_.After(kTick, [this] { Tick(); });
   lock.unlock();
 
@@ -272,6 +272,14 @@ void Dispatcher::Tick() {
                             });
   }
   for (const RunPtr& run : runs) Advance(run, Lock(mutex_));
+}
+
+void Dispatcher::NoteSilentNodes() {
+  const std::vector<NodeId> before = std::exchange(silent_, tracker_.SilentNodes());
+  for (const NodeId node : silent_) {
+    if (std::ranges::contains(before, node)) continue;
+    spdlog::info("the node at {} is silent, so queries avoid it", addresses_[node]);
+  }
 }
 
 std::vector<NodeId> Dispatcher::SilentNodes() const {

@@ -2,7 +2,6 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
-#include <absl/container/flat_hash_set.h>
 
 #include <atomic>
 #include <functional>
@@ -67,6 +66,7 @@ class Dispatcher {
   void Accept(Run& run, net::Reply<pb::ScanReply> reply);
   void HearRumours(const Routes& routes, const google::protobuf::RepeatedField<std::uint32_t>& ids);
   void Tick();
+  void NoteSilentNodes();
 
   net::Network& network_;
   const std::uint64_t memory_budget_bytes_;
@@ -76,7 +76,8 @@ class Dispatcher {
   NodeTracker tracker_;
   std::vector<NodeId> silent_;  // As of the last tick.
   absl::flat_hash_map<NodeId, std::string> addresses_;
-  absl::flat_hash_set<RunPtr> runs_;
+  std::uint64_t changes_seen_ = 0;
+  absl::flat_hash_map<RunPtr, Time> runs_;  // With when each is due.
   std::uint64_t seed_;
   bool ticking_ = false;
 };

@@ -30,6 +30,7 @@ Gather::Gather(std::span<const Holders> parts, NodeTracker& tracker, const Optio
       missing_(parts.size()) {}
 
 Gather::Actions Gather::Advance(Time now) {
+  due_ = Time::max();
   if (!stopped_ && !complete()) {
     ReplaceLost(now);
     HedgeLate(now);
@@ -119,8 +120,10 @@ void Gather::ReplaceLost(Time now) {
         })) {
       continue;
     }
-    if (now < part.next_round) continue;
-    if (OffersFor(index, now).empty()) {
+    if (now < part.next_round) {
+      due_ = now;
+    } else if (OffersFor(index, now).empty()) {
+      due_ = now;
       Wait(index, now);
     } else {
       lost.push_back(index);
@@ -144,7 +147,9 @@ void Gather::HedgeLate(Time now) {
   const Duration late = LateAfter();
   for (std::size_t i = 0, count = attempts_.size(); i < count; ++i) {
     Attempt& attempt = attempts_[i];
-    if (!attempt.open || attempt.hedged || now - attempt.sent < late) continue;
+    if (!attempt.open || attempt.hedged) continue;
+    due_ = std::min(due_, attempt.sent + late);
+    if (now - attempt.sent < late) continue;
     // A hedge can win only if others take every part.
     const bool replaceable = std::ranges::none_of(
         attempt.parts, [&](std::uint32_t part) { return OffersFor(part, now).empty(); });

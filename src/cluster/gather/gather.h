@@ -44,8 +44,10 @@ class Gather {
   // Requires: `parts` and `tracker` outlive it, and neighbouring parts tend to share holders.
   Gather(std::span<const Holders> parts, NodeTracker& tracker, const Options& options);
 
-  // Call it first, after any other event, and every few milliseconds.
+  // Call it first, after any other event, whenever a node falls silent or is heard again, and
+  // soon after due().
   Actions Advance(Time now);
+  [[nodiscard]] Time due() const { return due_; }
 
   // Whether the reply counts. If it doesn't, it must be dropped.
   [[nodiscard]] bool OnAnswer(std::uint32_t attempt, const Report& report, Time now);
@@ -95,6 +97,7 @@ class Gather {
   std::vector<Attempt> attempts_;
   Actions actions_;
   std::size_t missing_;
+  Time due_;
   std::optional<Duration> slowest_answer_;
   std::optional<std::uint32_t> stuck_;
   bool stopped_ = false;

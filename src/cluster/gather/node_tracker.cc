@@ -67,7 +67,8 @@ void NodeTracker::Penalize(NodeId node, Time now) {
 
 void NodeTracker::OnUnreachable(NodeId node, Time now) {
   Node& known = nodes_[node];
-  if (!std::exchange(known.silent, true)) known.next_probe = now;
+  if (!known.silent) known.next_probe = now;
+  SetSilent(known, true);
 }
 
 void NodeTracker::OnRumour(NodeId node, Time now) {
@@ -81,7 +82,7 @@ std::vector<NodeId> NodeTracker::Tick(Time now) {
   for (auto& [id, node] : nodes_) {
     if (node.probed) {
       const Time since = std::max(*node.probed, node.heard.value_or(*node.probed));
-      node.silent |= Seconds(now - since) > ProbePatienceSeconds();
+      if (Seconds(now - since) > ProbePatienceSeconds()) SetSilent(node, true);
     } else if (node.silent ? now >= node.next_probe
                            : node.unanswered_since && now - *node.unanswered_since > quiet) {
       node.probed = now;
@@ -96,10 +97,7 @@ void NodeTracker::OnProbe(NodeId node, bool answered, Time now) {
   Node& known = nodes_[node];
   const Duration took = now - std::exchange(known.probed, std::nullopt).value_or(now);
   known.next_probe = now + kProbeAgainAfter;
-  if (!answered) {
-    known.silent = true;
-    return;
-  }
+  if (!answered) return SetSilent(known, true);
   Hear(known, now);
   // The answer of a node that was paused for long says little about the next one.
   const double sample = std::min(Seconds(took), 2 * ProbePatienceSeconds());
@@ -151,9 +149,13 @@ bool NodeTracker::TryHedge(Time now) {
 }
 
 void NodeTracker::Hear(Node& node, Time now) {
-  node.silent = false;
+  SetSilent(node, false);
   node.heard = now;
   node.unanswered_since = node.in_flight > 0 ? std::optional(now) : std::nullopt;
+}
+
+void NodeTracker::SetSilent(Node& node, bool silent) {
+  if (std::exchange(node.silent, silent) != silent) ++changes_;
 }
 
 double NodeTracker::ProbePatienceSeconds() const {

@@ -43,6 +43,8 @@ class NodeTracker {
   std::vector<NodeId> Tick(Time now);
   void OnProbe(NodeId node, bool answered, Time now);
 
+  // Grows whenever a node falls silent or is heard again.
+  [[nodiscard]] std::uint64_t changes() const { return changes_; }
   [[nodiscard]] bool IsSilent(NodeId node) const;
   [[nodiscard]] std::vector<NodeId> SilentNodes() const;
   [[nodiscard]] std::size_t ParcelsInFlight(NodeId node) const;
@@ -70,10 +72,12 @@ class NodeTracker {
     Time next_probe;
   };
 
-  static void Hear(Node& node, Time now);
+  void Hear(Node& node, Time now);
+  void SetSilent(Node& node, bool silent);
   [[nodiscard]] double ProbePatienceSeconds() const;
 
   absl::flat_hash_map<NodeId, Node> nodes_;
+  std::uint64_t changes_ = 0;
   double latency_s_ = 0.005;
   double others_ = 0;
   double probe_s_ = 0.005;

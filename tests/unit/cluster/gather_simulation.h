@@ -181,13 +181,17 @@ class GatherSimulation {
   void Tick() {
     for (const NodeId node : tracker.Tick(now)) Probe(node);
     for (Node& node : nodes) Work(node);
-    for (const std::size_t query : std::set(open_)) Advance(query);
+    const bool changed = std::exchange(changes_seen_, tracker.changes()) != tracker.changes();
+    for (const std::size_t query : std::set(open_)) {
+      if (changed || queries[query].gather->due() <= now) Advance(query);
+    }
     At(5ms, [this] { Tick(); });
   }
 
   std::vector<Holders> holders_;
   std::multimap<Time, std::function<void()>> events_;
   std::set<std::size_t> open_;
+  std::uint64_t changes_seen_ = 0;
   std::map<std::pair<std::size_t, std::uint32_t>, NodeId> sent_to_;
 };
 
