@@ -141,8 +141,7 @@ std::string Excerpt(std::string_view text) {
   std::size_t end = std::min(text.size(), kMostBytes);
   while (end < text.size() && end < kMostBytes + 3 && (text[end] & 0xc0) == 0x80) ++end;
   const std::string_view shown = text.substr(0, end);
-  const std::string escaped =
-      IsUtf8(shown) ? absl::Utf8SafeCHexEscape(shown) : absl::CHexEscape(shown);
+  const std::string escaped = IsUtf8(shown) ? absl::Utf8SafeCEscape(shown) : absl::CEscape(shown);
   return std::format("'{}{}'", absl::StrReplaceAll(escaped, {{"\\'", "'"}, {"\\\"", "\""}}),
                      end < text.size() ? "..." : "");
 }

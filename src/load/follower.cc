@@ -27,7 +27,7 @@ class Follower {
     if (reported_change_ != writer_.change()) SC_TRY(FeedAndReport());
     pb::AwaitBatchRequest request;
     while (true) {
-      const auto status = SC_TRY(Ask<pb::BatchStatus>(request, 2 * kAwaitInterval));
+      const auto status = SC_TRY(Ask<pb::BatchStatus>(request, 4 * kAwaitInterval));
       if (status.has_batch()) return part_.Recognise(status.batch());
       if (!status.waiting().empty()) session_.tell("waiting for " + status.waiting());
     }

@@ -16,7 +16,8 @@ struct Member {
 
 // Moves each row from its member of the level above, one of `parent_count`, to its member of the
 // level whose codes are given, and returns that level's members. Above the first level is one
-// member, 0. Requires: each code is below `code_count`.
+// member, 0. Code 0 is NULL, whose member may be listed though no row has it. Requires: each code
+// is below `code_count`.
 std::vector<Member> Descend(std::span<std::uint32_t> row_members, std::size_t parent_count,
                             std::span<const std::uint32_t> codes, std::size_t code_count);
 

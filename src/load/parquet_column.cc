@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_map.h>
 #include <parquet/column_page.h>
+#include <parquet/encoding.h>
 #include <parquet/exception.h>
 
 #include <algorithm>
@@ -9,76 +10,76 @@
 #include <cstring>
 #include <memory_resource>
 
+#include "load/null_bitmap.h"
+
 namespace shellcube::load {
 namespace {
 
-// Small enough that a batch's buffers stay in the first-level cache.
-constexpr std::size_t kBatchRows = 2048;
+void Require(bool condition, const char* damage) {
+  if (!condition) throw parquet::ParquetException(damage);
+}
 
-// A writer may give up on its dictionary in mid-chunk, and a ColumnReader doesn't say when.
-class WatchedPages : public parquet::PageReader {
- public:
-  // Whole pages before `first_row` are passed over without being decompressed.
-  WatchedPages(std::unique_ptr<parquet::PageReader> pages, std::int64_t first_row)
-      : pages_(std::move(pages)), rows_to_skip_(first_row) {
-    if (first_row == 0) return;
-    pages_->set_data_page_filter([this](const parquet::DataPageStats& page) {
-      has_started_ |= page.num_values > rows_to_skip_;
-      if (!has_started_) rows_to_skip_ -= page.num_values;
-      return !has_started_;
-    });
-  }
+std::string_view BytesOf(const parquet::Page& page) {
+  return {reinterpret_cast<const char*>(page.data()), static_cast<std::size_t>(page.size())};
+}
 
-  std::shared_ptr<parquet::Page> NextPage() override {
-    std::shared_ptr<parquet::Page> page = pages_->NextPage();
-    if (page && (page->type() == parquet::PageType::DATA_PAGE ||
-                 page->type() == parquet::PageType::DATA_PAGE_V2)) {
-      const auto encoding = static_cast<const parquet::DataPage&>(*page).encoding();
-      is_coded_ = encoding == parquet::Encoding::RLE_DICTIONARY ||
-                  encoding == parquet::Encoding::PLAIN_DICTIONARY;
-    }
-    return page;
-  }
-  void set_max_page_header_size(std::uint32_t size) override {
-    pages_->set_max_page_header_size(size);
-  }
+std::string_view Take(std::string_view& bytes, std::int64_t count) {
+  Require(count >= 0 && count <= std::ssize(bytes), "a page is cut short");
+  return std::exchange(bytes, bytes.substr(count)).substr(0, count);
+}
 
-  [[nodiscard]] bool is_coded() const { return is_coded_; }
-  [[nodiscard]] std::int64_t rows_to_skip() const { return rows_to_skip_; }
-
- private:
-  std::unique_ptr<parquet::PageReader> pages_;
-  std::int64_t rows_to_skip_;
-  bool has_started_ = false;
-  bool is_coded_ = false;
+struct PageBody {
+  std::string_view levels;
+  std::string_view values;
 };
 
-struct Storage {
-  std::shared_ptr<parquet::ColumnReader> reader;  // Owns the dictionary.
-  std::pmr::monotonic_buffer_resource plain_values;
-};
+PageBody Split(const parquet::DataPage& page, bool is_nullable) {
+  PageBody body{.values = BytesOf(page)};
+  if (page.type() == parquet::PageType::DATA_PAGE_V2) {
+    const auto& header = static_cast<const parquet::DataPageV2&>(page);
+    Take(body.values, header.repetition_levels_byte_length());
+    body.levels = Take(body.values, header.definition_levels_byte_length());
+  } else if (is_nullable) {
+    const auto encoding = static_cast<const parquet::DataPageV1&>(page).definition_level_encoding();
+    Require(encoding == parquet::Encoding::RLE, "its NULLs are in a deprecated encoding");
+    std::int32_t length = 0;
+    std::memcpy(&length, Take(body.values, sizeof length).data(), sizeof length);
+    body.levels = Take(body.values, length);
+  }
+  return body;
+}
 
 template <class Physical>
 class ColumnDecoder {
  public:
-  ColumnDecoder(const parquet::ColumnDescriptor& column, std::unique_ptr<WatchedPages> pages,
-                bool repeats)
-      : column_(column), pages_(*pages), repeats_(repeats) {
-    storage_->reader = parquet::ColumnReader::Make(&column, std::move(pages));
-    reader_ = static_cast<parquet::TypedColumnReader<Physical>*>(storage_->reader.get());
-    cells_.owner = storage_;
+  ColumnDecoder(const parquet::ColumnDescriptor& column, bool repeats)
+      : column_(column), repeats_(repeats) {
+    cells_.owner = bytes_;
   }
 
-  Cells Read(std::size_t rows) {
-    if (reader_->HasNext()) reader_->Skip(pages_.rows_to_skip());
+  Cells Read(parquet::PageReader& pages, std::int64_t first_row, std::size_t rows) {
+    // Whole pages before the first row are passed over without being decompressed.
+    std::int64_t skip = first_row;
+    if (skip > 0) {
+      pages.set_data_page_filter([&](const parquet::DataPageStats& page) {
+        const bool is_before = page.num_values >= 0 && page.num_values <= skip;
+        if (is_before) skip -= page.num_values;
+        return is_before;
+      });
+    }
     cells_.codes.resize(rows);
-    for (std::size_t row = 0; row < rows;) {
-      if (!reader_->HasNext()) throw parquet::ParquetException("a column ends early");
-      const auto wanted = static_cast<std::int64_t>(std::min(kBatchRows, rows - row));
-      const Batch batch = pages_.is_coded() ? ReadCoded(wanted) : ReadPlain(wanted);
-      if (batch.rows == 0) throw parquet::ParquetException("a page is empty");
-      Spread(batch, &cells_.codes[row]);
-      row += batch.rows;
+    for (std::span<std::uint32_t> unread = cells_.codes; !unread.empty();) {
+      const std::shared_ptr<parquet::Page> page = pages.NextPage();
+      Require(page != nullptr, "a column ends early");
+      if (page->type() == parquet::PageType::DICTIONARY_PAGE) {
+        ReadDictionary(static_cast<const parquet::DictionaryPage&>(*page));
+        continue;
+      }
+      const auto& data = static_cast<const parquet::DataPage&>(*page);
+      Require(data.num_values() >= skip, "a page's row count is wrong");
+      const std::size_t count = std::min<std::size_t>(data.num_values() - skip, unread.size());
+      ReadPage(data, std::exchange(skip, 0), unread.first(count));
+      unread = unread.subspan(count);
     }
     return std::move(cells_);
   }
@@ -86,14 +87,7 @@ class ColumnDecoder {
  private:
   using T = typename Physical::c_type;
 
-  // Its values' codes are `base` plus indices_[0] to indices_[values - 1].
-  struct Batch {
-    std::int64_t rows = 0;
-    std::int64_t values = 0;
-    std::uint32_t base = 0;
-  };
-
-  std::string_view BytesOf(const T& value) const {
+  [[nodiscard]] std::string_view CellOf(const T& value) const {
     if constexpr (std::is_same_v<T, parquet::ByteArray>) {
       return {reinterpret_cast<const char*>(value.ptr), value.len};
     } else if constexpr (std::is_same_v<T, parquet::FixedLenByteArray>) {
@@ -104,75 +98,99 @@ class ColumnDecoder {
     }
   }
 
-  Batch ReadCoded(std::int64_t wanted) {
-    Batch batch;
-    const T* dictionary = nullptr;
-    std::int32_t size = 0;
-    batch.rows = reader_->ReadBatchWithDictionary(wanted, defined_.data(), nullptr, indices_.data(),
-                                                  &batch.values, &dictionary, &size);
-    if (dictionary_base_ == 0) {
-      dictionary_base_ = cells_.entries.size();
-      cells_.entries.reserve(dictionary_base_ + size);
-      for (const T& value : std::span(dictionary, size)) cells_.entries.push_back(BytesOf(value));
-    }
-    std::uint32_t highest = 0;
-    for (std::int64_t i = 0; i < batch.values; ++i) {
-      highest = std::max(highest, static_cast<std::uint32_t>(indices_[i]));
-    }
-    if (batch.values > 0 && std::cmp_greater_equal(highest, size)) {
-      throw parquet::ParquetException("a page points past its dictionary");
-    }
-    batch.base = dictionary_base_;
-    return batch;
+  static void Feed(parquet::Decoder& decoder, int count, std::string_view bytes) {
+    decoder.SetData(count, reinterpret_cast<const std::uint8_t*>(bytes.data()),
+                    static_cast<int>(bytes.size()));
   }
 
-  Batch ReadPlain(std::int64_t wanted) {
-    Batch batch;
-    batch.rows =
-        reader_->ReadBatch(wanted, defined_.data(), nullptr, values_.data(), &batch.values);
-    for (std::int64_t i = 0; i < batch.values; ++i) indices_[i] = CodeOf(BytesOf(values_[i]));
-    return batch;
+  // Calls `use` with the position and the cell of each of the first `count` values.
+  void ForEachValue(parquet::Encoding::type encoding, int most, std::string_view bytes,
+                    std::size_t count, const auto& use) const {
+    const auto decoder = parquet::MakeTypedDecoder<Physical>(encoding, &column_);
+    Feed(*decoder, most, bytes);
+    std::array<T, 512> batch;
+    for (std::size_t done = 0; done < count;) {
+      const int wanted = static_cast<int>(std::min(batch.size(), count - done));
+      Require(decoder->Decode(batch.data(), wanted) == wanted, "a page has too few values");
+      for (const T& value : std::span(batch).first(wanted)) use(done++, CellOf(value));
+    }
   }
 
-  std::int32_t CodeOf(std::string_view value) {
-    if (repeats_) {
-      if (const auto known = plain_codes_.find(value); known != plain_codes_.end()) {
-        return known->second;
-      }
+  // The page's own memory will be reused.
+  std::uint32_t AddEntry(std::string_view cell) {
+    auto* copy = static_cast<char*>(bytes_->allocate(cell.size() + 1, 1));
+    std::ranges::copy(cell, copy);
+    cells_.entries.emplace_back(copy, cell.size());
+    return cells_.entries.size() - 1;
+  }
+
+  void ReadDictionary(const parquet::DictionaryPage& page) {
+    Require(cells_.entries.size() == 1 && page.num_values() >= 0, "a dictionary is out of place");
+    dictionary_size_ = page.num_values();
+    cells_.entries.reserve(std::min(page.num_values(), page.size()) + 1);
+    ForEachValue(parquet::Encoding::PLAIN, page.num_values(), BytesOf(page), dictionary_size_,
+                 [&](std::size_t, std::string_view cell) { AddEntry(cell); });
+  }
+
+  // Fills values_ from `first` to `count`, and returns what to add to each to get its code.
+  std::uint32_t ReadValues(const parquet::DataPage& page, std::string_view bytes, std::size_t first,
+                           std::size_t count) {
+    if (values_.size() < count + kSpreadSlack) values_.resize(count + kSpreadSlack);
+    if (count == first) return 0;
+    if (page.encoding() == parquet::Encoding::RLE_DICTIONARY ||
+        page.encoding() == parquet::Encoding::PLAIN_DICTIONARY) {
+      if (!indices_) indices_ = parquet::MakeDictDecoder<parquet::Int32Type>();
+      Feed(*indices_, page.num_values(), bytes);
+      const int wanted = static_cast<int>(count);
+      Require(indices_->DecodeIndices(wanted, reinterpret_cast<std::int32_t*>(values_.data())) ==
+                  wanted,
+              "a page has too few values");
+      Require(Highest(std::span(values_).first(count)) < dictionary_size_,
+              "a page points past its dictionary");
+      return 1;
     }
-    auto* copy = static_cast<char*>(storage_->plain_values.allocate(value.size() + 1, 1));
-    std::ranges::copy(value, copy);
-    const auto code = static_cast<std::int32_t>(cells_.entries.size());
-    cells_.entries.emplace_back(copy, value.size());
-    if (repeats_) plain_codes_.emplace(cells_.entries.back(), code);
+    ForEachValue(page.encoding(), page.num_values(), bytes, count,
+                 [&](std::size_t i, std::string_view cell) {
+                   if (i >= first) values_[i] = repeats_ ? Intern(cell) : AddEntry(cell);
+                 });
+    return 0;
+  }
+
+  std::uint32_t Intern(std::string_view cell) {
+    if (const auto known = interned_.find(cell); known != interned_.end()) return known->second;
+    const std::uint32_t code = AddEntry(cell);
+    interned_.emplace(cells_.entries[code], code);
     return code;
   }
 
-  // Puts the batch's NULLs between its values, with no branch that the data decides.
-  void Spread(const Batch& batch, std::uint32_t* codes) const {
-    if (batch.values == batch.rows) {
-      for (std::int64_t row = 0; row < batch.rows; ++row) codes[row] = indices_[row] + batch.base;
-      return;
-    }
-    std::size_t next = 0;
-    for (std::int64_t row = 0; row < batch.rows; ++row) {
-      const std::uint32_t is_defined = defined_[row] & 1;
-      codes[row] = (indices_[next] + batch.base) & -is_defined;
-      next += is_defined;
-    }
+  void ReadPage(const parquet::DataPage& page, std::size_t skip, std::span<std::uint32_t> codes) {
+    const bool is_nullable = column_.max_definition_level() > 0;
+    const PageBody body = Split(page, is_nullable);
+    const std::size_t end = skip + codes.size();
+    const std::optional<std::vector<std::uint64_t>> defined =
+        is_nullable ? DecodeDefined(body.levels, end)
+                    : std::vector((end / 64) + 1, ~std::uint64_t{0});
+    if (!defined) throw parquet::ParquetException("a page's NULLs are damaged");
+    std::size_t next = CountDefined(*defined, skip);
+    const std::uint32_t base = ReadValues(page, body.values, next, CountDefined(*defined, end));
+
+    // SpreadValues starts at a whole word of the bitmap.
+    const std::size_t odd = std::min(-skip % 64, codes.size());
+    const std::uint64_t odd_bits = (*defined)[skip / 64] >> (skip % 64);
+    SpreadValues(&odd_bits, &values_[next], base, codes.first(odd));
+    next = CountDefined(*defined, skip + odd);
+    SpreadValues(&(*defined)[(skip + odd) / 64], &values_[next], base, codes.subspan(odd));
   }
 
   const parquet::ColumnDescriptor& column_;
-  const WatchedPages& pages_;
   const bool repeats_;
-  std::shared_ptr<Storage> storage_ = std::make_shared<Storage>();
-  parquet::TypedColumnReader<Physical>* reader_ = nullptr;
   Cells cells_;
-  std::uint32_t dictionary_base_ = 0;
-  absl::flat_hash_map<std::string_view, std::int32_t> plain_codes_;
-  std::array<std::int16_t, kBatchRows> defined_{};
-  std::array<std::int32_t, kBatchRows> indices_{};
-  std::array<T, kBatchRows> values_{};
+  std::shared_ptr<std::pmr::monotonic_buffer_resource> bytes_ =
+      std::make_shared<std::pmr::monotonic_buffer_resource>();
+  std::size_t dictionary_size_ = 0;  // Its entries come first, after NULL.
+  absl::flat_hash_map<std::string_view, std::uint32_t> interned_;
+  std::unique_ptr<parquet::DictDecoder<parquet::Int32Type>> indices_;  // Alike for every type.
+  std::vector<std::uint32_t> values_;
 };
 
 }  // namespace
@@ -181,8 +199,7 @@ Cells ReadParquetColumn(const parquet::ColumnDescriptor& column,
                         std::unique_ptr<parquet::PageReader> pages, std::int64_t first_row,
                         std::size_t rows, bool repeats) {
   const auto read = [&]<class Physical> {
-    auto watched = std::make_unique<WatchedPages>(std::move(pages), first_row);
-    return ColumnDecoder<Physical>(column, std::move(watched), repeats).Read(rows);
+    return ColumnDecoder<Physical>(column, repeats).Read(*pages, first_row, rows);
   };
   switch (column.physical_type()) {
     case parquet::Type::BOOLEAN:

@@ -15,7 +15,7 @@
 namespace shellcube::load {
 
 // The longest that an AwaitBatchRequest is held.
-inline constexpr std::chrono::seconds kAwaitInterval{10};
+inline constexpr std::chrono::seconds kAwaitInterval{3};
 
 // Serves one change at a time. Thread-safety: one thread, beside its own.
 class PartServer {

@@ -52,10 +52,9 @@ Parsed<Int128> Scaled(std::string_view plain, int scale) {
   std::string_view digits = Unsigned(plain);
   int shift = scale;
   if (const std::size_t e = digits.find_first_of("eE"); e != kNone) {
-    const auto exponent =
-        WholeText<std::int16_t>(digits.substr(e + (digits.substr(e + 1).starts_with('+') ? 2 : 1)));
+    const auto exponent = WholeText<std::uint16_t>(Unsigned(digits.substr(e + 1)));
     if (!exponent) return std::unexpected(kNotNumber);
-    shift += *exponent;
+    shift += digits[e + 1] == '-' ? -*exponent : *exponent;
     digits = digits.substr(0, e);
   }
   const std::size_t point = std::min(digits.find('.'), digits.size());

@@ -1,0 +1,124 @@
+"""withdraw, retract, drop and alter."""
+
+from collections import Counter
+
+import pytest
+
+from typed_table import COLUMNS, TypedTable, make_rows, write_csv, write_parquet
+
+FIRST = make_rows(6000, seed=1)
+SECOND = make_rows(2000, seed=2)
+
+
+@pytest.fixture
+def table(shared_cluster, tmp_path):
+    table = TypedTable(shared_cluster)
+    table.load("first", write_parquet(tmp_path / "first", FIRST))
+    table.load("second", write_parquet(tmp_path / "second", SECOND))
+    return table
+
+
+def epoch_of(table):
+    return table.query("SELECT shellcube.epoch()")[0][0]
+
+
+def without(rows, people):
+    return [row for row in rows if row[0] not in people]
+
+
+def test_withdrawal_is_one_epoch(table, tmp_path):
+    before = epoch_of(table)
+    (tmp_path / "plain").write_text("\ufeff14\r\n\r\n21\r\n")
+    (tmp_path / "table").write_text("reason;Person\nasked;28\n")
+    arguments = [7, "--file", tmp_path / "plain", "--file", tmp_path / "table"]
+    kept = without(FIRST + SECOND, {7, 14, 21, 28})
+    assert f"4 ids, removing {8000 - len(kept)} rows" in table.run("withdraw", *arguments)
+    table.assert_holds(kept)
+    assert "already withdrawn" in table.run("withdraw", *arguments)
+    assert "'x35' is not a value" in table.refusal("withdraw", 42, "x35")
+    assert epoch_of(table) == before + 1
+
+
+@pytest.mark.parametrize(("entity", "spell"), [("bigint", int), ("text", "P-{}".format)])
+def test_the_withdrawn_cannot_return_unnoticed(shared_cluster, tmp_path, entity, spell):
+    table = TypedTable(shared_cluster, entity)
+    rows = [(spell(row[0]), *row[1:]) for row in SECOND]
+    first, later = rows[0][0], rows[5][0]
+    table.run("withdraw", later)
+    path = write_csv(tmp_path / "a.csv", rows)
+    message = table.refusal("load", "--batch", "a", path)
+    assert "a.csv, row 6 (" in message
+    assert f"'{later}' has been withdrawn" in message
+
+    table.load("a", "--skip-withdrawn", path)
+    table.run("withdraw", first)
+    table.assert_holds(without(rows, {first, later}))
+
+
+def test_retraction_removes_one_batch(table, tmp_path):
+    before = epoch_of(table)
+    assert "removing 6,000 rows" in table.run("retract", "--batch", "first")
+    table.assert_holds(SECOND)
+    assert "already retracted" in table.run("retract", "--batch", "first")
+    assert "no batch 'third'" in table.refusal("retract", "--batch", "third")
+    assert "was retracted" in table.refusal("load", "--batch", "first", tmp_path / "first")
+    assert epoch_of(table) == before + 1
+
+    table.run("retract", "--batch", "second")
+    table.assert_holds([])
+    table.load("first again", tmp_path / "first")
+    table.assert_holds(FIRST)
+
+
+def test_a_dropped_table_starts_afresh(table, tmp_path):
+    table.run("drop")
+    assert table.query("SELECT to_regclass('{}')") == [(None,)]
+    assert "no table" in table.refusal("load", "--batch", "first", tmp_path / "second")
+    table.cluster.create(table.schema)
+    table.load("first", tmp_path / "second")
+    table.assert_holds(SECOND)
+
+
+def alter(table, tmp_path, schema, command="alter"):
+    (tmp_path / "new.toml").write_text(schema)
+    return table.cluster.run(command, tmp_path / "new.toml", check=False)
+
+
+def test_new_columns_are_null_in_earlier_rows(table, tmp_path):
+    wider = (
+        table.run("schema")
+        .replace('"clinic text"', '"district text", "clinic text", "room integer"')
+        .replace("measures = [", 'measures = ["weight double precision", ')
+    ) + 'diet = ["diet text"]\n'
+    assert "shellcube alter" in alter(table, tmp_path, wider, "create").stderr
+    assert "removes it" in alter(table, tmp_path, wider.replace('"year integer", ', "")).stderr
+    assert "gained district, room, diet, weight" in alter(table, tmp_path, wider).stdout
+    assert table.run("schema") == wider
+    assert "lacks column 'district'" in table.refusal("load", "--batch", "x", tmp_path / "first")
+
+    added = ["district", "room", "diet", "weight"]
+    third = [(*row, f"d{i % 3}", i % 5, "vegan", 0.5) for i, row in enumerate(make_rows(900, 3))]
+    table.load("third", write_csv(tmp_path / "third", third, COLUMNS + added))
+    rows = [(*row, None, None, None, None) for row in FIRST + SECOND] + third
+
+    def check(rows):
+        assert Counter(table.query(f"SELECT {', '.join(COLUMNS + added)} FROM {{}}")) == Counter(
+            rows
+        )
+        for at, column in enumerate(added[:3], len(COLUMNS)):
+            counts = table.query(f"SELECT {column}, count(*) FROM {{}} GROUP BY 1")
+            assert dict(counts) == Counter(row[at] for row in rows)
+        weights = table.query("SELECT region, count(weight) FROM {} GROUP BY 1")
+        assert Counter(dict(weights)) == Counter(row[1] for row in rows if row[-1])
+
+    check(rows)
+    table.run("withdraw", 7, 70)
+    check(without(rows, {7, 70}))
+
+
+def test_new_overrides_change_no_answer(table, tmp_path):
+    before = epoch_of(table)
+    overrides = 'fragment_by = ["fasting"]\ngroups = [["place", "fasting"]]\n'
+    assert alter(table, tmp_path, overrides + table.schema).returncode == 0
+    table.assert_holds(FIRST + SECOND)
+    assert epoch_of(table) == before

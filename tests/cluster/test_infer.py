@@ -1,0 +1,56 @@
+import random
+import subprocess
+import tomllib
+
+import pyarrow.parquet as pq
+import pytest
+
+from harness import BIN, generate
+from typed_table import make_rows, write_csv
+
+
+def infer(*arguments):
+    command = [BIN / "shellcube", "infer", *arguments]
+    return subprocess.run(command, check=True, capture_output=True, text=True).stdout
+
+
+def chains(schema):
+    return {tuple(levels) for levels in schema["dimensions"].values()}
+
+
+@pytest.fixture(scope="module")
+def generated(tmp_path_factory):
+    folder = tmp_path_factory.mktemp("visits")
+    (file,) = generate(folder, 60_000)
+    return file, tomllib.loads((folder / "schema.toml").read_text())
+
+
+def test_it_finds_the_generated_schema(generated):
+    file, truth = generated
+    found = tomllib.loads(infer(file.parent, "--table", "visits"))
+    assert {**found, "dimensions": chains(found)} == {**truth, "dimensions": chains(truth)}
+
+
+def test_strict_hierarchies_are_found_in_any_column_order(generated, tmp_path):
+    facts = pq.read_table(generated[0])
+    names = random.Random(1).sample(facts.column_names, facts.num_columns)
+    pq.write_table(facts.select(names), tmp_path / "shuffled.parquet")
+    assert chains(tomllib.loads(infer(tmp_path))) >= {
+        ("region text", "clinic text", "site text"),
+        ("visit_year integer", "visit_month text", "visit_date date"),
+        ("home_province text", "home_district text", "home_postcode text"),
+    }
+
+
+def test_types_hold_every_csv_value(tmp_path):
+    rows = [(*row, "007", "01/02/2024") for row in make_rows(500)]
+    header = ["Person", "region", "clinic", "year", "day", "fasting", "cost", "minutes", "score"]
+    header += ["badge", "born"]
+    path = write_csv(tmp_path / "Trial-2026.csv", rows, header, "Trial export\n", delimiter=";")
+    printed = infer(path)
+    found = tomllib.loads(printed)
+    assert (found["table"], found["entity"]) == ("trial", "person bigint")
+    assert found["measures"] == ["cost numeric(18,2)", "minutes integer", "score numeric(18,4)"]
+    levels = {level for chain in chains(found) for level in chain}
+    assert levels >= {"fasting boolean", "badge text", "born date", "day date", "year integer"}
+    assert "--date-order" in printed

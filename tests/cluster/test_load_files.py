@@ -1,0 +1,204 @@
+"""Files as tools really write them give the same facts, or a refusal that names the cause."""
+
+import csv
+import datetime
+import os
+import pty
+import subprocess
+from decimal import Decimal
+
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+
+from typed_table import COLUMNS, TypedTable, as_arrow, make_rows, write_csv, write_parquet
+
+ROWS = make_rows(400)
+HEADER = ",".join(COLUMNS)
+GOOD = "7,Nord,a,2024,2024-01-31,true,1.50,3,0.5"
+
+
+@pytest.fixture
+def table(shared_cluster):
+    return TypedTable(shared_cluster)
+
+
+@pytest.fixture(scope="module")
+def untouched(shared_cluster):
+    """A table that every load refuses."""
+    table = TypedTable(shared_cluster)
+    yield table
+    assert table.query("SELECT count(*) FROM {}") == [(0,)]
+
+
+def respelled(kind, spell):
+    return [[spell(v) if isinstance(v, kind) else v for v in row] for row in ROWS]
+
+
+def dated(pattern):
+    return respelled(datetime.date, lambda day: day.strftime(pattern))
+
+
+def german(number):
+    return f"{number:,}".translate(str.maketrans(",.", ".,"))
+
+
+def compressed(path, codec):
+    text = write_csv(path, ROWS).read_bytes()
+    with pa.CompressedOutputStream(str(path), codec) as stream:
+        stream.write(text)
+
+
+def recast(path, write_options=None, **types):
+    facts = as_arrow(ROWS)
+    for name, kind in types.items():
+        column = facts[name].cast(pa.string()) if name == "cost" else facts[name]
+        facts = facts.set_column(COLUMNS.index(name), name, column.cast(kind))
+    pq.write_table(facts, path, **(write_options or {}))
+
+
+SPELLINGS = {
+    "parquet": lambda p: write_parquet(p, ROWS),
+    "plain pages": lambda p: write_parquet(p, ROWS, use_dictionary=False, data_page_version="2.0"),
+    "abandoned dictionary": lambda p: write_parquet(
+        p, ROWS, dictionary_pagesize_limit=100, write_batch_size=20, row_group_size=150
+    ),
+    "integer decimals": lambda p: write_parquet(p, ROWS, store_decimal_as_integer=True),
+    "narrow": lambda p: recast(
+        p, person=pa.uint16(), year=pa.int16(), minutes=pa.int8(), score=pa.float32()
+    ),
+    "data frame": lambda p: recast(
+        p,
+        region=pa.dictionary(pa.int8(), pa.string()),
+        year=pa.float64(),
+        day=pa.timestamp("ns"),
+        cost=pa.float64(),
+    ),
+    "int96": lambda p: recast(p, {"use_deprecated_int96_timestamps": True}, day=pa.timestamp("s")),
+    "other scale": lambda p: recast(p, cost=pa.decimal128(30, 6), person=pa.decimal128(38, 0)),
+    "all text": lambda p: recast(p, **dict.fromkeys(COLUMNS, pa.large_string())),
+    "csv": lambda p: write_csv(p, ROWS),
+    "other order and case": lambda p: write_csv(
+        p, [row[::-1] for row in ROWS], [name.upper() for name in COLUMNS[::-1]]
+    ),
+    "tabs": lambda p: write_csv(p, ROWS, delimiter="\t", quoting=csv.QUOTE_ALL),
+    "windows": lambda p: write_csv(p, ROWS, encoding="utf-8-sig", lineterminator="\r\n"),
+    "title and blank rows": lambda p: write_csv(
+        p, [[], *ROWS[:9], [""] * 9, [" "], *ROWS[9:], []], above="Visits, by region\n,,,,,,,,\n\n"
+    ),
+    "trailing delimiter": lambda p: write_csv(p, [(*row, "") for row in ROWS], [*COLUMNS, ""]),
+    "decimal commas": lambda p: write_csv(p, respelled((Decimal, float), german), delimiter=";"),
+    "day first": lambda p: write_csv(p, dated("%d.%m.%Y")),
+    "month first": lambda p: write_csv(p, dated("%m/%d/%Y 00:00")),
+    "month names": lambda p: write_csv(p, dated("%d %b %Y")),
+    **{c: lambda p, c=c: compressed(p, c) for c in ("gzip", "zstd", "bz2", "lz4")},
+}
+
+
+def test_every_spelling_gives_the_same_facts(table, tmp_path):
+    for count, (name, write) in enumerate(SPELLINGS.items(), 1):
+        write(tmp_path / name)
+        table.load(name, tmp_path / name)
+        assert table.rows() == dict.fromkeys(ROWS, count), name
+
+
+def test_big_files_are_cut_into_pieces(table, tmp_path):
+    rows = make_rows(5000) * 60
+    table.load("parquet", write_parquet(tmp_path / "one group", rows, max_rows_per_page=17_000))
+    table.load("csv", write_csv(tmp_path / "a.csv", rows, lineterminator="\r\n"))
+    columns = ", ".join(COLUMNS)
+    counted = table.query(f"SELECT {columns}, count(*) FROM {{}} GROUP BY {columns}")
+    assert {row[:-1]: row[-1] for row in counted} == dict.fromkeys(rows, 120)
+
+    rows[-2] = (None, *rows[-2][1:])
+    lines = 1 + sum(2 if row[1] == "two\nlines" else 1 for row in rows[:-2]) + 1
+    message = table.refusal("load", "--batch", "bad", write_csv(tmp_path / "a.csv", rows))
+    assert f"a.csv, row 299999 (line {lines}), column person" in message
+    message = table.refusal("load", "--batch", "bad", write_parquet(tmp_path / "a.parquet", rows))
+    assert "a.parquet, row 299999, column person" in message
+
+
+@pytest.mark.parametrize(
+    ("row", "expected"),
+    [
+        (GOOD.replace("7,", ",", 1), "column person: the entity is NULL"),
+        (GOOD.replace(",3,", ",NA,"), "column minutes (integer): 'NA' is not a number"),
+        (GOOD.replace(",3,", ",3000000000,"), "column minutes (integer): '3000000000' is out of"),
+        (GOOD.replace("1.50", "1.505"), "column cost (numeric(12,2)): '1.505' has too many"),
+        (GOOD.replace("2024-01-31", "01/02/2024"), "--date-order"),
+        (GOOD.replace("Nord", "S\xfcd"), r"column region (text): 'S\374d' is not UTF-8"),
+        (GOOD.replace("Nord", "a\0b"), "has a NUL character"),
+        (GOOD.replace("Nord", "x" * 5000), "longer than the limit"),
+        (GOOD + ",1", "has 10 fields, but the header has 9"),
+        (GOOD.replace("0.5", '"0.5'), "none closes it"),
+    ],
+    ids=range(10),
+)
+def test_a_bad_row_refuses_the_whole_batch(untouched, tmp_path, row, expected):
+    (tmp_path / "bad.csv").write_bytes(f"{HEADER}\n{GOOD}\n\n{row}\n{GOOD}\n".encode("latin-1"))
+    write_parquet(tmp_path / "a.parquet", ROWS)
+    message = untouched.refusal("load", "--batch", "b", tmp_path)
+    assert "bad.csv, row 2 (line 4)" in message
+    assert expected in message
+
+
+def test_a_bad_file_refuses_the_whole_batch(untouched, tmp_path):
+    def refusal(contents):
+        (tmp_path / "bad").write_bytes(contents)
+        message = untouched.refusal("load", "--batch", "b", tmp_path / "bad")
+        assert str(tmp_path / "bad") in message
+        return message
+
+    assert "Did you mean 'region'?" in refusal(HEADER.replace("region", "regoin").encode())
+    assert "lacks column 'score'" in refusal(HEADER.removesuffix(",score").encode())
+    assert "two columns named 'cost'" in refusal(f"{HEADER},Cost".encode())
+    assert "looks like data" in refusal(f"{GOOD}\n{HEADER}\n{GOOD}".encode())
+    assert "no header" in refusal(b"")
+    assert "UTF-16" in refusal(HEADER.encode("utf-16"))
+    assert "cannot read" in refusal(write_parquet(tmp_path / "p", ROWS).read_bytes()[:-9])
+    compressed(tmp_path / "z", "gzip")
+    assert "cannot read" in refusal((tmp_path / "z").read_bytes()[:-99])
+    assert "No such file" in untouched.refusal("load", "--batch", "b", tmp_path / "absent")
+    assert "named twice" in untouched.refusal("load", "--batch", "b", *[tmp_path / "p"] * 2)
+
+
+def test_options_settle_what_is_ambiguous(table, tmp_path):
+    path = tmp_path / "a.csv"
+    path.write_text(HEADER.replace(",", ";") + "\n7;NA;a;2024;01/02/2024;t;1.234;NA;1\n")
+    options = ["--date-order", "dmy", "--null", "NA"]
+    assert "--decimal" in table.refusal("load", "--batch", "a", *options, path)
+    table.load("a", *options, "--decimal", "comma", path)
+    table.assert_holds([(7, None, "a", 2024, datetime.date(2024, 2, 1), True, 1234, None, 1)])
+
+
+def test_a_batch_is_known_by_its_bytes(table, tmp_path):
+    first = write_csv(tmp_path / "a.csv", ROWS[:100])
+    second = write_parquet(tmp_path / "b.parquet", ROWS[100:])
+    (tmp_path / "_SUCCESS").touch()
+    assert "would load 400 rows" in table.run("load", "--batch", "night", "--dry-run", tmp_path)
+    table.assert_holds([])
+
+    epoch = table.load("night", tmp_path)
+    assert table.load("empty", write_csv(tmp_path / "empty.csv", [])) == epoch + 1
+    assert table.load("night", second, first.rename(tmp_path / "renamed.csv")) == epoch
+    assert "other files" in table.refusal("load", "--batch", "night", second)
+    assert table.query("SELECT shellcube.epoch()") == [(epoch + 1,)]
+    table.assert_holds(ROWS)
+
+
+def test_a_table_outgrows_its_first_batch(table, tmp_path):
+    rows = []
+    for seed, count in enumerate([0, 3, 10_000]):
+        table.load(seed, write_parquet(tmp_path / "a", batch := make_rows(count, seed)))
+        table.assert_holds(rows := rows + batch)
+
+
+def test_a_terminal_gets_a_progress_bar(table, tmp_path):
+    path = write_csv(tmp_path / "a.csv", ROWS)
+    screen, terminal = pty.openpty()
+    command = table.cluster.command("load", "--table", table.name, "--batch", "a", path)
+    done = subprocess.run(command, stdout=subprocess.PIPE, stderr=terminal, check=True)
+    assert b"rows, " in os.read(screen, 4096)
+    assert done.stdout.startswith(b"epoch ")
+    for descriptor in (screen, terminal):
+        os.close(descriptor)
