@@ -6,10 +6,10 @@
 #include "cluster/daemon.h"
 #include "cluster/metrics.h"
 #include "cluster/witness.h"
-#include "node/disk_watch.h"
 #include "node/query_service.h"
 #include "node/storage_metrics.h"
 #include "node/storage_service.h"
+#include "node/upkeep.h"
 
 namespace shellcube::node {
 namespace {
@@ -36,7 +36,7 @@ Status Serve(cluster::Daemon& daemon) {
                           .threads = static_cast<std::size_t>(threads),
                           .memory_bytes = daemon.memory_bytes() / 2,
                           .caught_up = [&witness] { return witness.caught_up(); }});
-  const std::jthread disk_watch = WatchDisks(store);
+  const std::jthread upkeep = StartUpkeep(store);
   const absl::Cleanup stop = [&network] { network->Stop(); };
 
   metrics::BeforeScrape([&storage] { SetStorageMetrics(storage.Describe()); });

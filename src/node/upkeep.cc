@@ -1,4 +1,4 @@
-#include "node/disk_watch.h"
+#include "node/upkeep.h"
 
 #include <pthread.h>
 
@@ -7,6 +7,7 @@
 
 #include "base/file_digest.h"
 #include "base/random_id.h"
+#include "node/idle_memory.h"
 #include "node/workers.h"
 
 namespace shellcube::node {
@@ -50,17 +51,19 @@ class Scrubber {
 
 }  // namespace
 
-std::jthread WatchDisks(store::Store& store) {
+std::jthread StartUpkeep(store::Store& store) {
   return std::jthread([&store](const std::stop_token& stop) {
-    pthread_setname_np(pthread_self(), "disk-watch");
+    pthread_setname_np(pthread_self(), "upkeep");
     YieldToQueries();
     Scrubber scrubber(store);
+    IdleMemory memory;
     std::mutex mutex;
     std::condition_variable_any never;
     std::unique_lock lock(mutex);
     while (!never.wait_for(lock, stop, kTick, [&] { return stop.stop_requested(); })) {
       store.CheckDisks();
       scrubber.Tick();
+      memory.Return();
     }
   });
 }
