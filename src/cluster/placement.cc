@@ -36,7 +36,9 @@ class Dealer {
     for (int least = kExactMatch; least > 0; --least) {
       std::erase_if(waiting_, [&](pb::Shard* shard) { return KeepNear(*shard, least); });
     }
-    int window = 0;
+    int window = waiting_.empty()
+                     ? 0
+                     : waiting_.front()->key().kind() * ring_.size() / pb::ShardKind_ARRAYSIZE;
     for (pb::Shard* shard : waiting_) {
       window = Emptiest(window + static_cast<int>(shard->key().table()));
       Give(*shard, window);

@@ -80,6 +80,15 @@ Result<pb::Root> StoreState(Files& files, std::uint64_t change, const pb::State&
     return std::ranges::find(preferred, node) - preferred.begin();
   });
   SC_CHECK(homes.size() >= kCopies);
+  // The state must outlast the loss of most witnesses, so one home is the next node that isn't one.
+  const auto& ring = state.ring();
+  const auto start = std::ranges::find(ring, homes.front()) - ring.begin();
+  for (int step = 0; step < ring.size(); ++step) {
+    const std::uint32_t node = ring[static_cast<int>((start + step) % ring.size())];
+    if (std::ranges::contains(homes, node)) continue;
+    homes[kCopies - 1] = node;
+    break;
+  }
   pb::Shard shard;
   shard.mutable_key()->set_kind(pb::SHARD_KIND_STATE);
   shard.mutable_homes()->Assign(homes.begin(), homes.begin() + kCopies);

@@ -32,7 +32,8 @@ Result<pb::State> DecodeState(std::string_view bytes);
 // The root of `state`, once that is stored as `file`.
 pb::Root RootOf(const pb::State& state, const pb::File& file);
 
-// Syncs `state` on three nodes, the first of `preferred` that suit, and returns its root.
+// Syncs `state` on three nodes, with witnesses that come early in `preferred`, and returns its
+// root.
 Result<pb::Root> StoreState(Files& files, std::uint64_t change, const pb::State& state,
                             std::span<const std::uint32_t> preferred);
 

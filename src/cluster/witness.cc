@@ -1,7 +1,9 @@
 #include "cluster/witness.h"
 
 #include <absl/random/random.h>
+#include <fcntl.h>
 #include <spdlog/spdlog.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <condition_variable>
@@ -31,6 +33,16 @@ pb::Root ReadHighest(const std::vector<std::filesystem::path>& disks) {
     if (root && root->version() > highest.version()) highest = *root;
   }
   return highest;
+}
+
+// A full disk has no room for a second file, and clean-up can't make any until a version is
+// published. So the old file is then overwritten. If that tears, it reads as an empty disk.
+bool Keep(const std::filesystem::path& path, std::string_view bytes) {
+  const Status replaced = ReplaceFile(path, bytes);
+  if (replaced || !replaced.error().Is(code::kDiskFull)) return replaced.has_value();
+  const auto file = Descriptor::Open(path, O_WRONLY);
+  return file && write(file->get(), bytes.data(), bytes.size()) == std::ssize(bytes) &&
+         ftruncate(file->get(), std::ssize(bytes)) == 0 && fsync(file->get()) == 0;
 }
 
 }  // namespace
@@ -99,9 +111,8 @@ class Witness::Impl {
     const std::lock_guard writing(disk_mutex_);
     if (root.version() <= Remembered().version()) return true;
     const std::string bytes = EncodeRoot(root);
-    if (std::ranges::none_of(disks_, [&](const auto& disk) {
-          return ReplaceFile(disk / kFileName, bytes).has_value();
-        })) {
+    if (std::ranges::none_of(disks_,
+                             [&](const auto& disk) { return Keep(disk / kFileName, bytes); })) {
       spdlog::warn("no disk can keep the witness's record of version {}", root.version());
       return false;
     }

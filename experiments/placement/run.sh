@@ -1,0 +1,12 @@
+#!/bin/bash
+# Builds compare.cc against the libraries in build/, and runs it. Run it from the checkout.
+set -euo pipefail
+program=$(mktemp)
+trap 'rm "$program"' EXIT
+export PKG_CONFIG_PATH=.env/lib/pkgconfig
+read -ra libraries <<<"$(.env/bin/pkg-config --libs protobuf libxxhash libcurl openssl spdlog libzstd libhwy)"
+.env/bin/x86_64-conda-linux-gnu-g++ -std=c++23 -O2 -Isrc -Ibuild/generated -I.env/include \
+  experiments/placement/compare.cc -o "$program" -Wl,-rpath,"$PWD/.env/lib" \
+  -Wl,--start-group build/src/{controller,cluster,net,cube,query,fragment,schema,base,proto}/*.a \
+  -Wl,--end-group "${libraries[@]}"
+"$program"
