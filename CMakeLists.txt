@@ -18,6 +18,9 @@ set(SHELLCUBE_SANITIZER "" CACHE STRING "address,undefined or thread")
 if(SHELLCUBE_SANITIZER)
   add_compile_options(-fsanitize=${SHELLCUBE_SANITIZER} -fno-sanitize-recover=undefined
                       -fno-omit-frame-pointer)
+  # Abseil doesn't compile with these three, and must keep the layout that its packaged half has.
+  add_compile_options(-fno-sanitize=null,nonnull-attribute,returns-nonnull-attribute)
+  add_compile_definitions(NDEBUG_SANITIZER)
   add_link_options(-fsanitize=${SHELLCUBE_SANITIZER})
 endif()
 

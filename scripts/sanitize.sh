@@ -7,7 +7,8 @@ sanitizer=$1
 shift
 [ $# -gt 0 ] || set -- tests/cluster/test_lifecycle.py
 folder="build-${sanitizer%%,*}"
-scripts/build.sh "$folder" all -DSHELLCUBE_SANITIZER="$sanitizer" -DCMAKE_CXX_FLAGS_RELEASE=-O1
+scripts/build.sh "$folder" all -DSHELLCUBE_SANITIZER="$sanitizer" \
+  -DCMAKE_CXX_FLAGS_RELEASE='-O1 -DNDEBUG'
 
 # PostgreSQL can't load an instrumented extension, so it gets the ordinary one.
 ordinary=$(dirname "$SHELLCUBE_BIN")
@@ -18,7 +19,8 @@ ln -sfn "$ordinary/share" "$folder/share"
 reports="$PWD/$folder/reports"
 rm -rf "$reports"
 mkdir "$reports"
-export ASAN_OPTIONS="log_path='$reports/address'"
+# Protobuf's packaged half doesn't mark how far its containers are filled.
+export ASAN_OPTIONS="log_path='$reports/address':detect_container_overflow=0"
 export UBSAN_OPTIONS="log_path='$reports/undefined':print_stacktrace=1"
 export TSAN_OPTIONS="log_path='$reports/thread':suppressions='$PWD/tests/thread-sanitizer.supp'"
 export SHELLCUBE_BIN="$PWD/$folder/bin"
