@@ -7,6 +7,7 @@
 #include <unistd.h>
 
 #include <format>
+#include <mutex>
 #include <nlohmann/json.hpp>
 #include <optional>
 #include <thread>
@@ -41,6 +42,7 @@ Result<json> Call(const Config& config, const Member& member, std::string_view p
   return Fail(code::kConflict, std::format("{} says: {}", member.name, response.body));
 }
 
+std::string IdIn(const json& status) { return status.value("/header/member_id"_json_pointer, ""); }
 std::string PeerUrl(const Member& member) { return "https://" + member.At(member.peer_port); }
 fs::path DataOf(const Member& member) { return member.folder / "etcd"; }
 
@@ -65,22 +67,27 @@ std::vector<Seat> SeatsIn(const json& reply) {
   return seats;
 }
 
-// The leader among the others, if they have one. Its list of members is the current one.
-std::optional<Member> FindLeader(const Config& config, const Member& self,
-                                 std::chrono::milliseconds patience = kPatience) {
+struct Others {
+  std::optional<Member> leader;  // Its list of seats is the current one.
+  bool majority = false;         // Enough voters answer to elect one.
+};
+
+Others AskOthers(const Config& config, const Member& self,
+                 std::chrono::milliseconds patience = kPatience) {
   const std::vector<Member> all = config.WithRole(net::Role::kCatalog);
-  std::vector<json> statuses(all.size(), json::object());
+  std::mutex mutex;
+  Others others;
+  std::size_t voters = 0;
   std::ignore = ParallelFor(all.size(), all.size(), [&](std::size_t index) -> Status {
-    if (all[index].name == self.name) return {};
-    statuses[index] = Call(config, all[index], "maintenance/status", json::object(), patience)
-                          .value_or(json::object());
+    if (all[index] == self) return {};
+    const auto status = Call(config, all[index], "maintenance/status", json::object(), patience);
+    if (!status || status->value("isLearner", false)) return {};
+    const std::scoped_lock lock(mutex);
+    others.majority = 2 * ++voters > all.size();
+    if (status->value("leader", "none") == IdIn(*status)) others.leader = all[index];
     return {};
   });
-  const auto leads = std::ranges::find_if(statuses, [](const json& status) {
-    return status.value("leader", "none") == status.value("/header/member_id"_json_pointer, "");
-  });
-  if (leads == statuses.end()) return std::nullopt;
-  return all[leads - statuses.begin()];
+  return others;
 }
 
 // Gives up the member's seat and data, and takes a learner's seat. Returns all the seats.
@@ -116,14 +123,17 @@ struct Entrance {
   std::vector<std::string> peers;  // NAME=URL
 };
 
-Result<Entrance> Enter(const Config& config, const Member& self) {
+Result<Entrance> Enter(const Config& config, const Member& self, bool await_election) {
   const std::vector<Member> all = config.WithRole(net::Role::kCatalog);
   Entrance entrance;
   const bool never_started = !fs::exists(StartedMarkOf(config, self));
   // Members without a quorum listen but don't answer. A first start needn't wait long for them,
   // since etcd itself refuses to found a cluster that its peers have founded.
-  if (const std::optional<Member> leader =
-          FindLeader(config, self, never_started ? kPatience / 4 : kPatience)) {
+  const auto [leader, majority] =
+      AskOthers(config, self, never_started ? kPatience / 4 : kPatience);
+  if (!leader && majority && await_election)
+    return Fail(code::kConflict, "the others are electing a leader");
+  if (leader) {
     const std::string lease = SC_TRY(TakeTurn(config, *leader));
     const auto seats = Rejoin(config, self, *leader);
     std::ignore = Call(config, *leader, "lease/revoke", {{"ID", lease}});
@@ -166,9 +176,8 @@ void Promote(const Config& config, const Member& self, pid_t etcd) {
     if (!status) continue;
     std::ignore = ReplaceFile(StartedMarkOf(config, self), "");
     if (!status->value("isLearner", false)) return;
-    if (const std::optional<Member> leader = FindLeader(config, self)) {
-      const std::string id = status->value("/header/member_id"_json_pointer, "");
-      std::ignore = Call(config, *leader, "cluster/member/promote", {{"ID", id}});
+    if (const std::optional<Member> leader = AskOthers(config, self).leader) {
+      std::ignore = Call(config, *leader, "cluster/member/promote", {{"ID", IdIn(*status)}});
     }
   }
 }
@@ -231,7 +240,8 @@ Status RunCatalogMember(const Config& config, const Member& self) {
   SC_TRY(MakeFolder(self.folder));
   std::string last_problem;
   Result<Entrance> entrance;
-  while (!(entrance = Enter(config, self))) {
+  const auto election_deadline = std::chrono::steady_clock::now() + 10s;
+  while (!(entrance = Enter(config, self, std::chrono::steady_clock::now() < election_deadline))) {
     const std::string problem = entrance.error().Text();
     if (problem != std::exchange(last_problem, problem)) spdlog::warn("waiting: {}", problem);
     std::this_thread::sleep_for(200ms);

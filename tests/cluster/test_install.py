@@ -48,7 +48,7 @@ def test_it_needs_nothing_from_the_checkout(prefix, make_cluster):
         mapped = set().union(*map(files_mapped_by, pids))
     outside = (str(ROOT), str(BIN.parent), str(Path(sys.prefix).resolve()))
     assert [path for path in mapped if path.startswith(outside)] == []
-    zones = os.fsencode(Path(sys.prefix).resolve() / "share/zoneinfo")
+    zones = os.fsencode(Path(sys.prefix).resolve() / "share/zoneinfo") + b"\0"
     assert zones not in (prefix / "lib/shellcube/bin/postgres").read_bytes()
 
 
