@@ -89,8 +89,8 @@ def test_answers_equal_duckdbs(biobank, session, form):
 
 
 def test_cube_path_equals_assembly_path(biobank, session):
-    queries = make_queries(biobank.profile, "one_dimension", 90 * SCALE, f"{SEED} cubes")
+    queries = make_queries(biobank.profile, "one_dimension", 240 * SCALE, f"{SEED} cubes")
     cubed = [query for query in queries if paths(session.plan(query)) == ["cube"]]
-    assert len(cubed) >= len(queries) / 5
+    assert len(cubed) >= 18 * SCALE  # At this size, few cubes fit their budget.
     assert paths(session.plan(cubed[0], "SET LOCAL shellcube.use_cubes = off")) == ["assembly"]
     fail_on_any(cubed, lambda query: fault_in(query, session, biobank.judge))

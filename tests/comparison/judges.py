@@ -13,7 +13,7 @@ import pytest
 
 from bench.answers import difference
 from bench.dataset import declared_columns
-from bench.peers import open_duckdb, sql_list
+from bench.peers import CORES, open_duckdb, sql_list
 
 
 @dataclass
@@ -30,7 +30,7 @@ class DuckDbJudge:
         self.table = table
         self.columns = declared_columns(schema)
         self.database = open_duckdb()
-        self.database.execute("SET threads = 4")
+        self.database.execute(f"SET threads = {min(8, CORES)}")
         self.database.execute(f"CREATE TABLE {table} ({declaration(self.columns)}, batch text)")
 
     def add(self, batch, files):

@@ -5,6 +5,7 @@ from typing import Any
 
 PEERS = ("duckdb", "clickhouse")
 TITLES = {"mixed": "Mixed workload", "alone": "Each class alone", "one_client": "One client"}
+HEADINGS = {"per_second": "a sec.", "p50_ms": "p50 ms", "p99_ms": "p99 ms"}
 
 Results = dict[str, Any]
 
@@ -40,12 +41,13 @@ def _classes(results: Results, section: str) -> list[str]:
 
 def tables(results: Results) -> Iterator[str]:
     engines = list(results["engines"])
-    figures = ("per_second", "p50_ms", "p99_ms")
     for section, title in TITLES.items():
         if not (names := _classes(results, section)):
             continue
-        yield f"{title:<18}" + "".join(f"{engine:>24}" for engine in (*engines, "gain"))
-        yield " " * 18 + f"{'a sec.':>8}{'p50 ms':>8}{'p99 ms':>8}" * (len(engines) + 1)
+        figures = list(HEADINGS)[section == "one_client" :]
+        headings = "".join(f"{HEADINGS[figure]:>8}" for figure in figures)
+        yield f"{title:<18}" + "".join(name.rjust(len(headings)) for name in (*engines, "gain"))
+        yield " " * 18 + headings * (len(engines) + 1)
         for name in names:
             cells = [
                 _number(_figure(results, engine, section, name, figure))

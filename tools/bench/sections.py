@@ -5,6 +5,7 @@ import statistics
 import sys
 import time
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
@@ -12,7 +13,7 @@ from typing import Any
 from bench import peer_queue
 from bench.dataset import Dataset, evict
 from bench.peer_queue import Figures
-from bench.peers import Peer
+from bench.peers import CORES, Peer
 from bench.reference import check
 from bench.system import Observed, Shellcube, fresh_cluster
 
@@ -112,7 +113,9 @@ def measure_shellcube(settings: Settings, observed: Observed) -> Results:
 def measure_nightly(settings: Settings) -> Results:
     """A tenth more rows in small batches, against the same rows loaded at once."""
     data = settings.data
-    nights = [data.night(night + 1, data.rows // 10 // NIGHTS + 1) for night in range(NIGHTS)]
+    rows = data.rows // 10 // NIGHTS + 1
+    with ThreadPoolExecutor(CORES) as pool:
+        nights = list(pool.map(lambda night: data.night(night + 1, rows), range(NIGHTS)))
     files: list[Path] = data.history() + [file for night in nights for file in night]
     observed = Observed()
     _announce("shellcube", f"{NIGHTS} nightly batches")

@@ -82,7 +82,11 @@ class Shellcube:
                 env=os.environ | {"SHELLCUBE_URLS": urls},
             )
             self.observed.add(out)
-            return dict(json.loads((out / "summary.json").read_text())["classes"])
+            summary = json.loads((out / "summary.json").read_text())
+        # A period only a few statements long is measured from the first send to the last answer.
+        period_ms = (summary["end_us"] - summary["start_us"]) / 1000
+        brief = summary["whole_run"]["all"]["p50_ms"] > period_ms / 5
+        return dict(summary["whole_run" if brief else "classes"])
 
 
 @contextmanager

@@ -53,6 +53,12 @@ Status Run(const Options& options) {
       {"start_us", outcome.start_us},
       {"end_us", outcome.end_us},
       {"classes", Summarise(workload, outcome.executions, outcome.start_us, outcome.end_us)}};
+  if (!outcome.executions.empty()) {
+    const std::int64_t last_us =
+        std::ranges::max(outcome.executions, {}, &Execution::done_us).done_us;
+    summary["whole_run"] =
+        Summarise(workload, outcome.executions, outcome.executions[0].due_us, last_us + 1);
+  }
   PrintTable("class", summary["classes"]);
   for (const auto& [from_s, to_s] : options.windows) {
     const std::string name = std::format("{}-{} s", from_s, to_s);
