@@ -37,6 +37,11 @@ Status RunLoad(const load::Session& session, const Options& options) {
     std::println(stderr, "left out {} of withdrawn entities",
                  Counted(progress.skipped_rows, "row"));
   }
+  if (progress.has_padded_labels) {
+    std::println(
+        stderr,
+        "warning: some text begins or ends with a space, which is kept; --trim drops such spaces");
+  }
   const std::string rows = Counted(batch.rows(), "row");
   if (is_repeat) {
     std::println("epoch {}: batch {} was already loaded, with {}", batch.epoch(), batch.name(),

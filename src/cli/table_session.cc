@@ -73,6 +73,7 @@ void AddReadOptions(CLI::App& app, load::ReadOptions& options) {
   AddChoice(app, "--date-order", options.spelling.date_order,
             {{"dmy", load::DateOrder::kDayFirst}, {"mdy", load::DateOrder::kMonthFirst}},
             "Whether day or month comes first, where a file doesn't show it");
+  app.add_flag("--trim", options.trim, "Drop the spaces around CSV text, which are otherwise kept");
   app.add_option("--null", options.nulls, "A CSV field that means NULL, such as NA; repeatable")
       ->allow_extra_args(false);
 }

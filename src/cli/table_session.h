@@ -16,7 +16,7 @@ ClusterAction WithSession(CLI::App& app, std::function<Status(const load::Sessio
 
 void AddTableOption(CLI::App& app, std::string& table);
 
-// --delimiter, --decimal, --date-order and --null.
+// --delimiter, --decimal, --date-order, --trim and --null.
 void AddReadOptions(CLI::App& app, load::ReadOptions& options);
 
 // Such as "1 row" or "12,345 rows".

@@ -1,10 +1,7 @@
 #include "load/csv_source.h"
 
-#include <absl/container/flat_hash_map.h>
-#include <absl/strings/ascii.h>
 #include <arrow/buffer.h>
 #include <arrow/csv/chunker.h>
-#include <arrow/csv/parser.h>
 #include <arrow/io/compressed.h>
 #include <arrow/io/file.h>
 #include <arrow/util/compression.h>
@@ -12,10 +9,10 @@
 #include <algorithm>
 #include <format>
 #include <future>
-#include <limits>
 
 #include "load/arrow_result.h"
-#include "load/csv_dialect.h"
+#include "load/csv_cut.h"
+#include "load/csv_piece.h"
 
 namespace shellcube::load {
 namespace {
@@ -23,8 +20,6 @@ namespace {
 constexpr std::size_t kHeadBytes = 2 << 20;        // What the dialect is found from.
 constexpr std::size_t kLeastPieceBytes = 1 << 20;  // Also the limit on one row.
 constexpr std::size_t kMostPieceBytes = 32 << 20;
-
-using Text = std::shared_ptr<arrow::Buffer>;
 
 // A file's bytes, decompressed, with a line break after the last line.
 class TextStream {
@@ -65,122 +60,6 @@ class TextStream {
   std::unique_ptr<arrow::util::Codec> codec_;
   std::shared_ptr<arrow::io::InputStream> text_;
   bool has_ended_ = false;
-};
-
-// Only parsing tells how many rows a piece has, so a later piece learns its place by waiting.
-struct Extent {
-  std::uint64_t rows = 0;
-  std::uint64_t lines = 0;
-};
-using Extents = std::vector<std::shared_future<Extent>>;
-
-class CsvPiece : public Piece {
- public:
-  CsvPiece(const Source& source, const CsvDialect& dialect, const ReadOptions& options, Text text,
-           std::uint64_t file_bytes, Extents earlier)
-      : source_(source),
-        dialect_(dialect),
-        options_(options),
-        text_(std::move(text)),
-        file_bytes_(file_bytes),
-        earlier_(std::move(earlier)) {}
-
-  std::shared_future<Extent> extent() { return extent_.get_future(); }
-
-  Result<std::size_t> Open() override {
-    const std::string_view text(*text_);
-    std::optional<arrow::csv::InvalidRow> ragged;
-    arrow::csv::ParseOptions parse = dialect_.ParseOptions();
-    parse.invalid_row_handler = [&](const arrow::csv::InvalidRow& row) {
-      if (IsBlank(row.text)) return arrow::csv::InvalidRowResult::Skip;
-      ragged.emplace(row);
-      return arrow::csv::InvalidRowResult::Error;
-    };
-    parser_.emplace(parse, width(), -1, std::numeric_limits<std::int32_t>::max());
-    std::uint32_t used = 0;
-    const arrow::Status status = parser_->Parse(text, &used);
-    const std::size_t rows = parser_->num_rows();
-    extent_.set_value({.rows = rows, .lines = CountLines(text)});
-
-    if (ragged) {
-      return Fail(code::kBadData,
-                  std::format("{}: the row has {} fields, but the header has {}",
-                              Place(rows, ragged->text.data() - text.data()),
-                              ragged->actual_columns, width()),
-                  "Put double quotes around any value that has the delimiter in it.");
-    }
-    SC_TRY(FromArrow(status, source_.path));
-    if (!IsBlank(text.substr(used))) {
-      return Fail(code::kBadData,
-                  std::format("{}: a double quote opens a value, and none closes it within 1 MiB",
-                              Place(rows, text.find_first_not_of("\r\n", used))),
-                  "Write a quote that is part of a value twice, inside quotes.");
-    }
-    return rows;
-  }
-
-  Result<Cells> Read(std::size_t column, bool repeats) override {
-    Cells cells;
-    cells.codes.reserve(parser_->num_rows());
-    absl::flat_hash_map<std::string_view, std::uint32_t> known;
-    const auto code_of = [&](std::string_view field) -> std::uint32_t {
-      if (field.empty() || std::ranges::contains(options_.nulls, field)) return Cells::kNull;
-      if (repeats) {
-        const auto [entry, is_new] = known.try_emplace(field, cells.entries.size());
-        if (!is_new) return entry->second;
-      }
-      cells.entries.push_back(field);
-      return cells.entries.size() - 1;
-    };
-    const auto visit = [&](const std::uint8_t* data, std::uint32_t size, bool quoted) {
-      const std::string_view field(reinterpret_cast<const char*>(data), size);
-      cells.codes.push_back(code_of(dialect_.is_padded && !quoted ? Unpadded(field) : field));
-      return arrow::Status::OK();
-    };
-    SC_TRY(FromArrow(parser_->VisitColumn(static_cast<int>(column), visit), source_.path));
-    return cells;
-  }
-
-  std::string Locate(std::size_t row) override {
-    const std::string_view text(*text_);
-    arrow::csv::ParseOptions parse = dialect_.ParseOptions();
-    parse.invalid_row_handler = [](const auto&) { return arrow::csv::InvalidRowResult::Skip; };
-    std::uint32_t offset = 0;
-    if (row > 0) {
-      std::ignore = arrow::csv::BlockParser(parse, width(), -1, static_cast<std::int32_t>(row))
-                        .Parse(text, &offset);
-    }
-    return Place(row, text.find_first_not_of("\r\n", offset));
-  }
-
-  [[nodiscard]] std::uint64_t bytes() const override { return file_bytes_; }
-
- private:
-  [[nodiscard]] int width() const { return static_cast<int>(dialect_.columns.size()); }
-
-  [[nodiscard]] bool IsBlank(std::string_view text) const {
-    return std::ranges::all_of(
-        text, [&](char c) { return c == dialect_.delimiter || absl::ascii_isspace(c); });
-  }
-
-  [[nodiscard]] std::string Place(std::size_t row, std::size_t offset) const {
-    Extent before{.rows = row, .lines = CountLines(std::string_view(*text_).substr(0, offset))};
-    for (const auto& extent : earlier_) {
-      before.rows += extent.get().rows;
-      before.lines += extent.get().lines;
-    }
-    return std::format("{}, row {} (line {})", source_.path.string(), before.rows + 1,
-                       before.lines + 1);
-  }
-
-  const Source& source_;
-  const CsvDialect& dialect_;
-  const ReadOptions& options_;
-  Text text_;
-  std::uint64_t file_bytes_;
-  Extents earlier_;
-  std::promise<Extent> extent_;
-  std::optional<arrow::csv::BlockParser> parser_;
 };
 
 class CsvSource : public Source {
@@ -241,19 +120,21 @@ class CsvSource : public Source {
     return cursor;
   }
 
+  Result<std::int64_t> EndOfRows(const Text& text) {
+    if (const auto end = EndOfWholeRows(std::string_view(*text), dialect_.delimiter)) return *end;
+    Text whole;
+    Text rest;
+    SC_TRY(FromArrow(arrow::csv::MakeChunker(dialect_.ParseOptions())->Process(text, &whole, &rest),
+                     path));
+    return whole->size();
+  }
+
   Result<std::unique_ptr<Piece>> Cut(Cursor& cursor, std::size_t rows) {
     const std::size_t wanted = std::clamp(rows * row_bytes_, kLeastPieceBytes, kMostPieceBytes);
     Text text = SC_TRY(cursor.stream->Read(cursor.unfinished_row, wanted));
     if (!cursor.stream->has_ended()) {
-      arrow::csv::ParseOptions parse = dialect_.ParseOptions();
-      // With no quote, the last line break ends a row, and the text needn't be lexed to find it.
-      parse.newlines_in_values = std::string_view(*text).contains('"');
       // A CR at the very end may be half of a CRLF.
-      const Text sure = arrow::SliceBuffer(text, 0, text->size() - 1);
-      Text whole;
-      Text rest;
-      SC_TRY(FromArrow(arrow::csv::MakeChunker(parse)->Process(sure, &whole, &rest), path));
-      std::int64_t end = whole->size();
+      std::int64_t end = SC_TRY(EndOfRows(arrow::SliceBuffer(text, 0, text->size() - 1)));
       if (end > 0 && (*text)[end - 1] == '\r' && (*text)[end] == '\n') ++end;
       // A row that won't end stays in this piece, which reports it.
       if (std::cmp_greater(text->size() - end, kLeastPieceBytes)) end = text->size();
@@ -261,10 +142,8 @@ class CsvSource : public Source {
       text = arrow::SliceBuffer(text, 0, end);
     }
     const std::uint64_t start = std::exchange(cursor.file_position, cursor.stream->file_position());
-    auto piece = std::make_unique<CsvPiece>(*this, dialect_, options_, std::move(text),
-                                            cursor.file_position - start, cursor.extents);
-    cursor.extents.push_back(piece->extent());
-    return piece;
+    return MakeCsvPiece(*this, dialect_, options_, std::move(text), cursor.file_position - start,
+                        cursor.extents);
   }
 
   arrow::Compression::type compression_;

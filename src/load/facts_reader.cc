@@ -37,6 +37,7 @@ Status ReadFacts(const pb::TableSchema& schema, const Sources& sources, const Re
     progress.bytes += bytes;
     progress.rows += rows;
     progress.skipped_rows += converted.skipped_rows;
+    if (converted.has_padded_labels) progress.has_padded_labels = true;
     return {};
   });
 }

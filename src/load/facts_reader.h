@@ -24,6 +24,7 @@ struct ReadProgress {
   std::atomic<std::uint64_t> bytes = 0;
   std::atomic<std::uint64_t> rows = 0;
   std::atomic<std::uint64_t> skipped_rows = 0;
+  std::atomic<bool> has_padded_labels = false;  // New ones, in CSV, with a space at an end.
 };
 
 // Refuses a file that lacks one of the table's columns, or has another.

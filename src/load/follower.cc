@@ -97,8 +97,10 @@ class Follower {
     std::uint64_t stored_bytes = 0;
     for (const pb::File& file : assignment.dictionary().files()) stored_bytes += file.bytes();
     pb::DictionaryDelta stored;
-    if (stored_bytes <= kMostFetchedBytes)
-      stored = SC_TRY(FetchDeltas(files, assignment.dictionary()));
+    // It only saves asking the writer, so a part can do without it.
+    if (stored_bytes <= kMostFetchedBytes) {
+      stored = FetchDeltas(files, assignment.dictionary()).value_or(stored);
+    }
     LabelBook labels(assignment.plan().schema(), std::move(stored),
                      std::bind_front(&Follower::NumberLabels, this));
     pb::PartReport report = SC_TRY(part_.Feed(assignment, files, labels));

@@ -49,7 +49,9 @@ class PieceConverter {
         {.id = kBatchColumn,
          .column = {.values = std::vector<std::int64_t>(facts_.rows, rules.batch),
                     .nulls = std::vector<std::uint8_t>(facts_.rows)}});
-    return Converted{.facts = std::move(facts_), .skipped_rows = skipped};
+    return Converted{.facts = std::move(facts_),
+                     .skipped_rows = skipped,
+                     .has_padded_labels = has_padded_labels_};
   }
 
  private:
@@ -146,6 +148,8 @@ class PieceConverter {
       if (const auto checked = CheckLabel(labels[i]); !checked) {
         return Refuse(column, cells, used[i], checked.error());
       }
+      has_padded_labels_ |=
+          source_.is_csv && (labels[i].starts_with(' ') || labels[i].ends_with(' '));
       new_codes.push_back(used[i]);
       new_labels.push_back(labels[i]);
     }
@@ -222,6 +226,7 @@ class PieceConverter {
   Piece& piece_;
   LabelBook& labels_;
   fragment::Facts facts_;
+  bool has_padded_labels_ = false;
 };
 
 }  // namespace

@@ -16,6 +16,7 @@ Result<ColumnPositions> MatchColumns(const pb::TableSchema& schema, const Source
 struct Converted {
   fragment::Facts facts;
   std::size_t skipped_rows = 0;  // Of withdrawn entities.
+  bool has_padded_labels = false;
 };
 
 // Opens the piece. Work for each row is done on codes; text is touched once for each distinct

@@ -20,6 +20,7 @@ struct ReadOptions {
   std::optional<char> delimiter;
   Spelling spelling;
   std::vector<std::string> nulls;  // CSV fields that mean NULL, as an empty one does.
+  bool trim = false;               // Whether spaces around CSV text are dropped.
   std::size_t piece_rows = 1 << 17;
 };
 

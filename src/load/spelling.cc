@@ -253,6 +253,9 @@ DateOrder DateOrderOf(std::string_view text) {
 }
 
 Parsed<std::string> PlainNumber(std::string_view text, DecimalMark mark) {
+  if (constexpr std::string_view kMinusSign = "\u2212"; text.starts_with(kMinusSign)) {
+    return PlainNumber("-" + std::string(text.substr(kMinusSign.size())), mark);
+  }
   std::string plain(text.starts_with('-') ? "-" : "");
   const std::string_view digits = Unsigned(text);
   if (Unsigned(digits) != digits) return std::unexpected(kNotNumber);

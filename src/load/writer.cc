@@ -159,9 +159,11 @@ class Attempt {
 
 Result<pb::Batch> TryBatch(Part& part, PartServer* server) {
   const Session& session = part.session;
-  const auto change = SC_TRY(cluster::Change::Begin(
-      session.cluster, session.Options(std::format("load of batch {}", part.request.batch),
-                                       part.table, pb::TABLE_LOCK_APPEND)));
+  cluster::ChangeOptions options = session.Options(
+      std::format("load of batch {}", part.request.batch), part.table, pb::TABLE_LOCK_APPEND);
+  // More parts keep the writer busier, and make the loss of its change dearer.
+  options.lifetime += std::chrono::seconds(std::min(part.request.parts / 20, 50U));
+  const auto change = SC_TRY(cluster::Change::Begin(session.cluster, std::move(options)));
   const pb::Table& table = *SC_TRY(TableIn(change->base()->state, part.table));
   if (const pb::Batch* committed = FindBatch(table, part.request.batch)) {
     SC_TRY(session.cluster.Publish(change->base()->root));

@@ -171,6 +171,14 @@ def test_options_settle_what_is_ambiguous(table, tmp_path):
     table.assert_holds([(7, None, "a", 2024, datetime.date(2024, 2, 1), True, 1234, None, 1)])
 
 
+def test_spaces_are_part_of_text_unless_trimmed(table, tmp_path):
+    path = tmp_path / "a.csv"
+    path.write_text(f"{HEADER}\n{GOOD.replace(',', ' , ')}\n")
+    assert "--trim" in table.cluster.run("load", "--table", table.name, "--batch", "a", path).stderr
+    table.load("b", "--trim", path)
+    assert table.query("SELECT region FROM {} ORDER BY 1") == [(" Nord ",), ("Nord",)]
+
+
 def test_a_batch_is_known_by_its_bytes(table, tmp_path):
     first = write_csv(tmp_path / "a.csv", ROWS[:100])
     second = write_parquet(tmp_path / "b.parquet", ROWS[100:])
