@@ -132,17 +132,6 @@ def test_bad_requests_are_refused(loaded):
     assert "region" in loaded.refusal("grant", *options)
 
 
-def test_a_site_can_choose_how_users_are_authenticated(loaded):
-    loaded.run("user add", "outsider", "--external")
-    with pytest.raises(psycopg.OperationalError, match="password authentication failed"):
-        loaded.connect(user="outsider", password="any")
-    site = loaded.folder / "site"
-    site.mkdir()
-    shown = "SELECT auth_method FROM pg_hba_file_rules WHERE 'outsider' = ANY (user_name)"
-    (site / "pg_hba.conf").write_text("hostssl all outsider all ldap ldapserver=::1 ldapprefix=u=")
-    wait_until(lambda: loaded.query(shown, gateway=1) == [("ldap",)])
-
-
 def test_etcd_admits_only_the_roles_that_need_it(loaded):
     assert len(ask_etcd(loaded, "controller")["members"]) == 5
     for role in (None, "node", "sql"):

@@ -1,0 +1,77 @@
+"""Clusters and backups that earlier releases wrote must still open, and take new batches."""
+
+import socket
+import tarfile
+import tomllib
+
+import duckdb
+import psycopg
+import pytest
+
+from harness import ROOT, wait_until
+
+ARCHIVES = sorted((ROOT / "tests/stored").glob("*.tar.xz"))
+QUERIES = [
+    "SELECT * FROM visits",
+    "SELECT region, count(*), sum(cost), min(minutes), sum(lab) FROM visits GROUP BY 1",
+    "SELECT sex, count(DISTINCT participant_id) FROM visits WHERE smoker GROUP BY 1",
+    "SELECT visit_year, clinic, max(visit_date) FROM visits WHERE site < 5 GROUP BY CUBE (1, 2)",
+]
+
+
+def check_answers(cluster, folder, batches):
+    files = [str(folder / f"{batch}.csv") for batch in batches]
+    oracle = duckdb.connect()
+    oracle.execute(
+        "CREATE TABLE visits AS FROM read_csv(?, types = {'cost': 'decimal(12,2)'})"
+        " WHERE participant_id <> 1000003",
+        [files],
+    )
+    for sql in QUERIES:
+        assert sorted(cluster.query(sql), key=repr) == sorted(oracle.sql(sql).fetchall(), key=repr)
+
+
+@pytest.fixture
+def sole_use():
+    """A stored cluster's ports are fixed, so test runs on one machine take turns."""
+    with socket.socket(socket.AF_UNIX) as token:
+
+        def take():
+            try:
+                token.bind("\0shellcube-stored-cluster")
+            except OSError:
+                return False
+            return True
+
+        wait_until(take, timeout=600)
+        yield
+
+
+@pytest.mark.parametrize("archive", ARCHIVES, ids=lambda path: path.name)
+def test_a_stored_cluster_opens(archive, sole_use, make_cluster):
+    cluster = make_cluster(start=False)
+    top = cluster.folder.parent
+    with tarfile.open(archive) as files:
+        files.extractall(top, filter="data")
+    cluster.run("renew")
+    (cluster.folder / "credentials/password").write_text("new")
+    members = tomllib.loads((cluster.folder / "cluster.toml").read_text())["member"]
+    cluster.run("start", "--host", members[0]["host"])
+    cluster.wait_until_healthy()
+    assert cluster.status()["epoch"] == 5
+    check_answers(cluster, top, ["history", "night"])
+
+    with cluster.connect(user="analyst", password="stored") as analyst:
+        assert analyst.execute("SELECT count(DISTINCT sex) FROM visits").fetchone() == (2,)
+        with pytest.raises(psycopg.errors.InsufficientPrivilege):
+            analyst.execute("SELECT sum(cost) FROM visits")
+
+    assert cluster.load("visits", "night", top / "night.csv") == 3
+    again = ["--table", "visits", "--batch", "again", top / "history.csv"]
+    assert "withdrawn" in cluster.refusal("load", *again)
+    cluster.run("load", *again, "--skip-withdrawn")
+    check_answers(cluster, top, ["history", "night", "history"])
+
+    restored = make_cluster(nodes=4)
+    restored.run("restore", "--from", top / "backup")
+    check_answers(restored, top, ["history", "night"])

@@ -1,0 +1,91 @@
+"""Adds VERSION.tar.xz: a stopped cluster, its backup and its input, which later versions must open.
+
+Run it once for each release: PYTHONPATH=tests python tests/stored/write.py
+"""
+
+import csv
+import random
+import subprocess
+import tarfile
+import tempfile
+from datetime import date, timedelta
+from pathlib import Path
+
+from harness import BIN, Cluster, wait_until
+
+# A cluster's addresses are part of its data, so it has a loopback address to itself.
+HOST = "127.83.1.1"
+
+SCHEMA = """
+table = "visits"
+entity = "participant_id bigint"
+measures = ["cost numeric(12,2)", "minutes integer", "lab double precision"]
+
+[dimensions]
+geography = ["region text", "clinic text", "site integer"]
+time = ["visit_year integer", "visit_date date"]
+sex = ["sex text"]
+smoker = ["smoker boolean"]
+"""
+
+
+def fact(rng):
+    person, site = rng.randrange(900), int(rng.paretovariate(0.7)) % 40
+    day = date(2024, 1, 1) + timedelta(rng.randrange(60) * 17)
+    return {
+        "participant_id": person * 1_000_003,
+        "region": ["Nörth", "South", ""][site % 3],
+        "clinic": f"clinic {site % 7}",
+        "site": site,
+        "visit_year": day.year,
+        "visit_date": day,
+        "sex": "FM"[person % 2],
+        "smoker": rng.choice(["true", "false", "", "", ""]),
+        "cost": f"{rng.randrange(-500, 90000) / 100:.2f}",
+        "minutes": rng.choice([rng.randrange(240), ""]),
+        "lab": rng.randrange(4000) / 8,
+    }
+
+
+def fill(cluster, top):
+    cluster.create(SCHEMA)
+    rng = random.Random(1)
+    for batch, rows in (("history", 12000), ("bad", 200), ("night", 800)):
+        facts = [fact(rng) for _ in range(rows)]
+        with (top / f"{batch}.csv").open("w", encoding="utf-8") as file:
+            writer = csv.DictWriter(file, facts[0])
+            writer.writeheader()
+            writer.writerows(facts)
+        cluster.load("visits", batch, top / f"{batch}.csv")
+    cluster.run("retract", "--table", "visits", "--batch", "bad")
+    cluster.run("withdraw", "--table", "visits", 1_000_003)
+    cluster.run("user add", "analyst", "--password-stdin", input="stored")
+    cluster.run("grant", "--user", "analyst", "--table", "visits", "--columns", "sex")
+    wait_until(lambda: cluster.status()["purged"], timeout=300)
+    cluster.run("backup", "--to", top / "backup")
+
+
+def without_keys(entry):
+    entry.uid, entry.gid, entry.uname, entry.gname = 0, 0, "", ""
+    parts = set(Path(entry.name).parts)
+    return None if parts & {"credentials", "logs", "gateway-0", "0.tmp", "1.tmp"} else entry
+
+
+def main():
+    version = subprocess.check_output([BIN / "shellcube", "--version"], text=True).strip()
+    with tempfile.TemporaryDirectory() as folder:
+        top = Path(folder)
+        cluster = Cluster(top / "cluster")
+        (top / "hosts").write_text(f"{HOST} node node node listen={HOST}")
+        cluster.run("init", top / "hosts", "--first-port", 7800, "--sql-port", 7799)
+        try:
+            cluster.run("start", "--host", HOST)
+            fill(cluster, top)
+        finally:
+            cluster.down()
+        with tarfile.open(Path(__file__).with_name(f"{version}.tar.xz"), "x:xz") as archive:
+            archive.add(top, ".", filter=without_keys)
+
+
+if __name__ == "__main__":
+    main()
