@@ -6,6 +6,7 @@
 #include <random>
 
 #include "base/file_digest.h"
+#include "base/paging.h"
 #include "base/random_id.h"
 #include "node/idle_memory.h"
 #include "node/workers.h"
@@ -61,6 +62,7 @@ std::jthread StartUpkeep(store::Store& store) {
     std::condition_variable_any never;
     std::unique_lock lock(mutex);
     while (!never.wait_for(lock, stop, kTick, [&] { return stop.stop_requested(); })) {
+      ReviewPaging();
       store.CheckDisks();
       scrubber.Tick();
       memory.Return();

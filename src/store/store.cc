@@ -9,11 +9,14 @@
 #include <tuple>
 
 #include "base/file_digest.h"
+#include "base/paging.h"
 #include "base/random_id.h"
 #include "store/disk.h"
 
 namespace shellcube::store {
 namespace {
+
+constexpr std::size_t kDirectoryBytes = 64 << 10;
 
 std::unexpected<Error> NoDisk() {
   return Fail(code::kIo, "the node has no working disk", "See `shellcube status`.");
@@ -118,7 +121,14 @@ Store::Store(const std::vector<std::filesystem::path>& disks, FileSystem& file_s
 
 Store::~Store() = default;
 
-Result<OpenFile> Store::Open(const Digest& digest) { return impl_->Open(digest); }
+Result<OpenFile> Store::Open(const Digest& digest) {
+  OpenFile file = SC_TRY(impl_->Open(digest));
+  // Every format begins with its version and ends with its directory.
+  const std::string_view bytes = file.mapping->view();
+  WillRead(bytes.substr(0, 1));
+  WillRead(bytes.substr(bytes.size() - std::min(bytes.size(), kDirectoryBytes)));
+  return file;
+}
 
 Result<Bytes> Store::Read(const Digest& digest) {
   return SC_TRY(impl_->OpenVerified(digest)).bytes();
