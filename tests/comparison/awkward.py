@@ -1,6 +1,7 @@
 """Small tables full of the values that engines get wrong."""
 
 import datetime
+import math
 import random
 from decimal import Decimal
 
@@ -38,7 +39,7 @@ SCHEMA = """
 table = "{table}"
 {entity}
 measures = ["price numeric(18,4)", "amount integer", "reading double precision", "total bigint",
-            "blank integer"]
+            "wild double precision", "blank integer"]
 [dimensions]
 place = ["country text", "town text", "street text"]
 product = ["kind text", "size text"]
@@ -90,6 +91,7 @@ def _column_choices(extreme, batch):
             *(number * 1.37 for number in range(1, 99)),
         ],
         "total": [*INTEGERS, 10**9, 10**6],
+        "wild": [0.5, 2.0, -7.25, 1000.125] * 20,
         "blank": [None],
     }
     if extreme:
@@ -103,6 +105,7 @@ def _column_choices(extreme, batch):
         choices["amount"] += [2**31 - 1, -(2**31)]
         choices["total"] += [2**63 - 1, 2**63 - 1, -(2**63)]
         choices["reading"] += [1e100, 3e-100, 2.0**53 + 2]
+        choices["wild"] += [math.nan, math.inf, -math.inf]
     return choices
 
 
