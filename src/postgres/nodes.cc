@@ -69,12 +69,13 @@ Node* CastTo(Oid type, Node* expression) {
                                COERCION_EXPLICIT, COERCE_EXPLICIT_CAST, -1);
 }
 
-Node* ArraySubquery(Query* query) {
-  SubLink* array = makeNode(SubLink);
-  array->subLinkType = ARRAY_SUBLINK;
-  array->subselect = AsNode(query);
-  array->location = -1;
-  return AsNode(array);
+Node* WithoutRelabel(Node* node) {
+  const auto* relabel = As<RelabelType>(node);
+  return relabel != nullptr ? WithoutRelabel(AsNode(relabel->arg)) : node;
+}
+
+Var* WithVarno(const Var& var, int varno) {
+  return makeVar(varno, var.varattno, var.vartype, var.vartypmod, var.varcollid, 0);
 }
 
 const OpExpr* BinaryOperation(Node* node) {
@@ -85,6 +86,16 @@ const OpExpr* BinaryOperation(Node* node) {
 bool HasVarno(Node* expression, int varno) {
   if (const auto* var = As<Var>(expression)) return var->varno == varno;
   return AnyChild(expression, [&](Node* child) { return HasVarno(child, varno); });
+}
+
+bool IsSelfContained(Node* test) {
+  const auto is_foreign = [](this auto self, Node* node) -> bool {
+    const auto* var = As<Var>(node);
+    return IsA(node, Param) || IsA(node, SubLink) || IsA(node, SubPlan) ||
+           IsA(node, AlternativeSubPlan) || IsA(node, PlaceHolderVar) || IsA(node, Aggref) ||
+           (var != nullptr && var->varlevelsup != 0) || AnyChild(node, self);
+  };
+  return !is_foreign(test) && !contain_volatile_functions(test);
 }
 
 Oid BuiltinFunction(const char* name, Oid type) {

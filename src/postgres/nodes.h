@@ -137,11 +137,14 @@ Node* BigintConstant(std::int64_t value);
 // Requires: pg_catalog has the operator for exactly these types.
 Node* Operator(const char* name, Node* left, Node* right);
 Node* CastTo(Oid type, Node* expression);
-// ARRAY(SELECT ...).
-Node* ArraySubquery(Query* query);
+Node* WithoutRelabel(Node* node);
+// The same column of another entry in the current query.
+Var* WithVarno(const Var& var, int varno);
 
 // The node, if it applies an operator to two operands.
 const OpExpr* BinaryOperation(Node* node);
+// Whether its value follows from the columns of the current query alone.
+bool IsSelfContained(Node* test);
 bool HasVarno(Node* expression, int varno);
 // InvalidOid if pg_catalog has no such function of exactly that one type.
 Oid BuiltinFunction(const char* name, Oid type);

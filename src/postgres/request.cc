@@ -3,17 +3,15 @@
 namespace shellcube::postgres {
 namespace {
 
-// Joined Vars aren't in the table, so they are shown as calls.
+// Joined Vars aren't in the table, so they are shown as literals.
 Node* Printable(Node* node) {
   auto* var = As<Var>(node);
   if (var == nullptr) return MapChildren(node, Printable);
-  if (var->varno != kJoinedVarno) {
-    return AsNode(
-        makeVar(kFactsVarno, var->varattno, var->vartype, var->vartypmod, var->varcollid, 0));
-  }
+  if (!IsJoined(var->varno)) return AsNode(WithVarno(*var, kFactsVarno));
   return AsNode(makeConst(UNKNOWNOID, -1, InvalidOid, -2,
-                          CStringGetDatum(psprintf("joined column %d", var->varattno)), false,
-                          false));
+                          CStringGetDatum(psprintf("column %d of joined table %d", var->varattno,
+                                                   var->varno - kFirstJoinedVarno + 1)),
+                          false, false));
 }
 
 }  // namespace
@@ -26,8 +24,7 @@ List* Pack(const Request& request) {
   }
   String* obstacle = request.obstacle != nullptr ? makeString(pstrdup(request.obstacle)) : nullptr;
   return ListOf(numbers, request.filter, request.keys, request.sets, request.outputs,
-                request.having, request.order, request.limit, request.joined_rows,
-                request.join_conditions, obstacle);
+                request.having, request.order, request.limit, request.joins, obstacle);
 }
 
 Request Unpack(const List* packed) {
@@ -44,8 +41,7 @@ Request Unpack(const List* packed) {
                   .having = AsList(next()),
                   .order = AsList(next()),
                   .limit = AsList(next()),
-                  .joined_rows = AsNode(next()),
-                  .join_conditions = AsList(next())};
+                  .joins = AsList(next())};
   if (void* obstacle = next()) request.obstacle = strVal(obstacle);
   return request;
 }
@@ -61,13 +57,47 @@ Node* ArgumentFor(Node* argument, List*& arguments) {
   return AsNode(parameter);
 }
 
-bool IsJoinedOnly(Node* expression) {
-  const auto reads_facts = [](this auto self, Node* node) -> bool {
+List* Pack(const JoinedTable& table) {
+  return ListOf(BigintConstant(table.varno), makeBoolConst(table.is_outer, false),
+                makeBoolConst(table.must_be_unique, false), table.rows, table.equalities,
+                table.conditions);
+}
+
+JoinedTable UnpackJoin(const List* packed) {
+  return {.varno = DatumGetInt32(Nth<Const>(packed, 0)->constvalue),
+          .is_outer = DatumGetBool(Nth<Const>(packed, 1)->constvalue),
+          .must_be_unique = DatumGetBool(Nth<Const>(packed, 2)->constvalue),
+          .rows = Nth(packed, 3),
+          .equalities = Nth<List>(packed, 4),
+          .conditions = Nth<List>(packed, 5)};
+}
+
+bool ReadsJoinedTable(Node* expression) {
+  const auto* var = As<Var>(expression);
+  return var != nullptr ? IsJoined(var->varno) : AnyChild(expression, ReadsJoinedTable);
+}
+
+int OnlyJoinedTable(Node* expression) {
+  int only = 0;
+  const auto reads_other = [&](this auto self, Node* node) -> bool {
     const auto* var = As<Var>(node);
-    return IsA(node, Aggref) || (var != nullptr && var->varno != kJoinedVarno) ||
-           AnyChild(node, self);
+    if (var == nullptr) return IsA(node, Aggref) || AnyChild(node, self);
+    if (only == 0) only = var->varno;
+    return !IsJoined(var->varno) || var->varno != only;
   };
-  return HasVarno(expression, kJoinedVarno) && !reads_facts(expression);
+  return reads_other(expression) ? 0 : only;
+}
+
+List* JoinedVars(const Request& request, const JoinedTable& table) {
+  List* vars = NIL;
+  const auto collect = [&](this auto self, Node* node) -> void {
+    const auto* var = As<Var>(node);
+    if (var != nullptr && var->varno == table.varno) Intern(vars, node);
+    ForEachChild(node, self);
+  };
+  collect(AsNode(
+      ListOf(request.filter, request.keys, request.outputs, table.equalities, table.conditions)));
+  return vars;
 }
 
 bool DependsOnFacts(Node* expression) {

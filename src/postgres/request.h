@@ -5,9 +5,24 @@
 
 namespace shellcube::postgres {
 
-// Every Var in a request is a column of its table, but for those of a joined table.
+// Every Var in a request is a column of its table, or of one that is joined to it.
 inline constexpr int kFactsVarno = 1;
-inline constexpr int kJoinedVarno = 2;
+inline constexpr int kFirstJoinedVarno = 2;
+inline constexpr int kMaxJoinedTables = 4;
+
+constexpr bool IsJoined(int varno) {
+  return varno >= kFirstJoinedVarno && varno < kFirstJoinedVarno + kMaxJoinedTables;
+}
+
+// Rows that PostgreSQL supplies: see compile/join.h.
+struct JoinedTable {
+  int varno = 0;
+  bool is_outer = false;        // Of a LEFT JOIN.
+  bool must_be_unique = false;  // The request is exact only if no fact matches two rows.
+  Node* rows = nullptr;         // An array of records, whose fields are the table's columns.
+  List* equalities = NIL;       // Each of an expression over the facts and one over this table.
+  List* conditions = NIL;       // The rest of a LEFT JOIN's ON, over this table alone.
+};
 
 // Its expressions have no subqueries and no volatile functions. Param n is the scan's nth argument.
 // An Aggref anywhere but at the top of an output is taken over the facts of one entity.
@@ -27,9 +42,7 @@ struct Request {
   List* order = NIL;   // SortGroupClauses whose refs are positions in the scan's row.
   List* limit = NIL;   // The count, and any offset.
 
-  // An inner join to rows that PostgreSQL supplies: see compile/join.h.
-  Node* joined_rows = nullptr;  // An array of records, whose fields are the joined Vars.
-  List* join_conditions = NIL;  // Equalities of an expression over the facts and a joined one.
+  List* joins = NIL;  // Packed JoinedTables.
 
   const char* obstacle = nullptr;  // What keeps the work above the scan from being pushed down.
 };
@@ -37,11 +50,17 @@ struct Request {
 // A form that copyObject can copy.
 List* Pack(const Request& request);
 Request Unpack(const List* packed);
+// This one is also an expression, so that Params in it can be replaced.
+List* Pack(const JoinedTable& table);
+JoinedTable UnpackJoin(const List* packed);
 
 // The Param that stands for `argument`, which is added to `arguments` if it is new.
 Node* ArgumentFor(Node* argument, List*& arguments);
-// Whether it reads the joined table and not the facts.
-bool IsJoinedOnly(Node* expression);
+bool ReadsJoinedTable(Node* expression);
+// The varno of the joined table, if the expression reads one and nothing else. Otherwise 0.
+int OnlyJoinedTable(Node* expression);
+// The table's columns that the request reads.
+List* JoinedVars(const Request& request, const JoinedTable& table);
 // Whether a request's expression varies from row to row.
 bool DependsOnFacts(Node* expression);
 // The expression as SQL.

@@ -31,6 +31,7 @@
 #include "postgres/pure/value_set.h"
 #include "proto/gateway.pb.h"
 #include "query/answer.h"
+#include "query/expression.h"
 #include "schema/dictionary.h"
 #include "schema/schema.h"
 
@@ -93,10 +94,12 @@ extern "C" {
 #include <utils/memutils.h>
 #include <utils/numeric.h>
 #include <utils/pg_locale.h>
+#include <utils/plancache.h>
 #include <utils/rel.h>
 #include <utils/relcache.h>
 #include <utils/resowner.h>
 #include <utils/ruleutils.h>
+#include <utils/snapmgr.h>
 #include <utils/sortsupport.h>
 #include <utils/syscache.h>
 #include <utils/timestamp.h>
@@ -120,6 +123,7 @@ struct ContextAllocator {
   explicit ContextAllocator(const ContextAllocator<U>& /*other*/) {}
 
   T* allocate(std::size_t count) {
+    static_assert(alignof(T) <= MAXIMUM_ALIGNOF);
     return static_cast<T*>(palloc_extended(count * sizeof(T), MCXT_ALLOC_HUGE));
   }
   void deallocate(T* /*memory*/, std::size_t /*count*/) {}

@@ -1,6 +1,8 @@
 // Counts, and the aggregates that pick a value.
 #include "postgres/compile/aggregates.h"
 
+#include "postgres/compile/batch.h"
+
 namespace shellcube::postgres {
 
 using enum Statistic;
@@ -116,7 +118,7 @@ Output Aggregates::Percentile(const Call& call) {
     return pick(pb::Aggregate::MODE, 0);
   }
   const auto at = [&](SqlValue given) -> Output {
-    if (!given) return {.reader = NewReader([](const Row&) { return SqlValue(); })};
+    if (!given) return {.reader = ConstantReader(std::nullopt)};
     const double fraction = DatumGetFloat8(*given);
     if (!(fraction >= 0 && fraction <= 1)) {
       Raise(ERRCODE_NUMERIC_VALUE_OUT_OF_RANGE,

@@ -13,8 +13,8 @@ class Aggregates {
       : compiler_(compiler), terms_(compiler.terms()), cuboid_(cuboid) {}
 
   Output Compile(const Aggref& call);
-  // Returns its position in the cuboid.
-  int Add(pb::Aggregate::Function function, std::initializer_list<Term> arguments, Term filter);
+  // For the functions that choose one of their inputs.
+  Output Pick(pb::Aggregate::Function function, const Operand& operand, Term filter);
 
  private:
   // The rows that one aggregate takes.
@@ -28,10 +28,12 @@ class Aggregates {
 
   // aggregates.cc
   Output Compile(const Call& call);
+  // Returns its position in the cuboid.
+  int Add(pb::Aggregate::Function function, std::initializer_list<Term> arguments, Term filter);
   int AddCount(Term argument, Term filter, bool distinct);
   Output Count(const Call& call);
   Output Logic(const Call& call);
-  Output Pick(pb::Aggregate::Function function, const Operand& operand, Term filter);
+
   Output Percentile(const Call& call);
 
   // sums.cc

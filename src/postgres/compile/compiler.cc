@@ -21,6 +21,16 @@ Compiler::Compiler(const Snapshot& snapshot, const Request& request, CompileOpti
   }
 }
 
+void Compiler::SetPasses(std::span<const JoinPass* const> passes) {
+  passes_ = passes;
+  weight_ = nullptr;
+  for (const JoinPass* pass : passes) {
+    if (pass->weight == nullptr) continue;
+    weight_ = weight_ == nullptr ? pass->weight
+                                 : terms_.Apply(pb::Expr::MULTIPLY, {weight_, pass->weight});
+  }
+}
+
 pb::Cuboid& Compiler::NewCuboid() {
   auto& cuboid = NewMessage<pb::Cuboid>(arena_);
   cuboid.set_grain(per_entity_ ? pb::Cuboid::ENTITIES : pb::Cuboid::FACTS);
@@ -30,10 +40,11 @@ pb::Cuboid& Compiler::NewCuboid() {
 }
 
 Outcome Compiler::Send(pb::Cuboid& cuboid, bool plan_only) {
-  for (pb::Aggregate* aggregate : entity_aggregates_) {
-    cuboid.mutable_entity_aggregates()->UnsafeArenaAddAllocated(aggregate);
-  }
+  AddEntityAggregates(cuboid);
   const Outcome outcome = snapshot_.Run(table_, cuboid, plan_only);
+  for (const auto& [number, entry] : std::views::enumerate(entity_aggregates_)) {
+    Shared(entry.leaf)->set_value(number);
+  }
   if (outcome.reply->has_run()) reports_.push_back(&outcome.reply->run());
   return outcome;
 }

@@ -10,6 +10,7 @@
 #include "postgres/compile/operand.h"
 #include "postgres/request.h"
 #include "postgres/session/snapshot.h"
+#include "postgres/statistic.h"
 
 namespace shellcube::postgres {
 
@@ -48,8 +49,6 @@ class Compiler {
   // Whether the condition is `wanted`, as opposed to the opposite or NULL.
   Term Condition(Node* node, bool wanted = true);
   Operand ValueOf(Node* node);
-  // The set of values that make `operand OP constant` true, if `test` has that form.
-  std::optional<pb::ValueSet> Satisfying(const OpExpr& test, const Operand& operand);
 
   // Only the rows that pass `guard` matter to what `body` compiles.
   template <class Body>
@@ -68,8 +67,9 @@ class Compiler {
   const query::AnswerTable& Probe(std::span<const Term> keys, const pb::TopN* top = nullptr);
   [[nodiscard]] std::span<const pb::RunReply* const> reports() const { return reports_; }
 
-  void SetPass(const JoinPass* pass) { pass_ = pass; }
-  [[nodiscard]] Term weight() const { return pass_ != nullptr ? pass_->weight : nullptr; }
+  // One for each joined table.
+  void SetPasses(std::span<const JoinPass* const> passes);
+  [[nodiscard]] Term weight() const { return weight_; }
   [[nodiscard]] bool may_probe() const { return options_.may_probe; }
   [[nodiscard]] bool blocked() const { return blocked_; }
   Terms& terms() { return terms_; }
@@ -79,6 +79,10 @@ class Compiler {
   struct Fraction {
     Term numerator;
     Term denominator;
+  };
+  struct EntityLeaf {
+    pb::Aggregate* aggregate;
+    Term leaf;
   };
   struct KnownAggregate {
     const Aggref* call;
@@ -111,6 +115,9 @@ class Compiler {
   Operand NewEntityValue(const Aggref& call, Term filter);
   Term EntityAggregate(pb::Aggregate::Function function, Term argument, Term filter);
   Term EntityHas(Term filter);
+  std::optional<Operand> EntityFlag(Statistic statistic, const Filtered& parts, Term filter);
+  // Adds those that the cuboid uses, and numbers their leaves to match.
+  void AddEntityAggregates(pb::Cuboid& cuboid);
   Operand EntityExtreme(pb::Aggregate::Function function, const Operand& argument, Term filter);
 
   // arithmetic.cc
@@ -155,12 +162,16 @@ class Compiler {
   CompileOptions options_;
   bool per_entity_;
   bool blocked_ = false;
-  const JoinPass* pass_ = nullptr;
+  std::span<const JoinPass* const> passes_;
+  Term weight_ = nullptr;
   Vector<Term> guards_;
-  Vector<pb::Aggregate*> entity_aggregates_;
+  Vector<EntityLeaf> entity_aggregates_;
   Vector<KnownAggregate> known_aggregates_;
   Vector<const pb::RunReply*> reports_;
 };
+
+// The operand's values that pass `test`, if that compares it with a constant.
+std::optional<pb::ValueSet> Satisfying(const OpExpr& test, const Operand& operand);
 
 // A message in the arena of its terms. `arguments` may hold nulls, which are skipped.
 pb::Aggregate* NewAggregate(google::protobuf::Arena* arena, pb::Aggregate::Function function,

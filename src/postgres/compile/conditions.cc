@@ -180,7 +180,7 @@ Term Compiler::CompareWithConstant(Comparison comparison, Node* subject, Node* c
   return terms_.InSet(operand->term, Matching(*operand, comparison, *value, exprType(constant)));
 }
 
-std::optional<pb::ValueSet> Compiler::Satisfying(const OpExpr& test, const Operand& operand) {
+std::optional<pb::ValueSet> Satisfying(const OpExpr& test, const Operand& operand) {
   const std::optional<Comparison> comparison = ComparisonOf(test.opno, true);
   const auto* constant = As<Const>(Nth(test.args, 1));
   if (!comparison || constant == nullptr || constant->constisnull || !IsSearchable(operand) ||

@@ -33,7 +33,11 @@ Operand Compiler::NewEntityValue(const Aggref& call, Term filter) {
                               Branch{other, terms_.Constant(int{!decisive})}};
     return {.term = terms_.Case(branches, terms_.Constant(std::nullopt))};
   }
-  if (const std::optional<Filtered> filtered = AsFiltered(argument); filtered && !filtered->zero) {
+  const std::optional<Filtered> filtered = AsFiltered(argument);
+  if (filtered && filtered->zero != nullptr && statistic != Statistic::kCount) {
+    if (const std::optional<Operand> flag = EntityFlag(statistic, *filtered, filter)) return *flag;
+  }
+  if (filtered && filtered->zero == nullptr) {
     Aggref* narrowed = Shallow(&call);
     narrowed->args = ListOf(makeTargetEntry(AsExpr(filtered->value), 1, nullptr, false));
     const Term when = Condition(filtered->condition);
@@ -64,16 +68,70 @@ Operand Compiler::NewEntityValue(const Aggref& call, Term filter) {
   return operand;
 }
 
+// A positive constant where a condition holds, and 0 elsewhere, needs only counts.
+std::optional<Operand> Compiler::EntityFlag(Statistic statistic, const Filtered& parts,
+                                            Term filter) {
+  if (ComparisonFamily(exprType(parts.value)) != INT8OID || !IsA(parts.value, Const))
+    return std::nullopt;
+  const Term flag = ValueOf(parts.value).term;
+  if (flag->value() <= 0) return std::nullopt;
+  const Term when = Condition(parts.condition);
+  const Term zero = terms_.Constant(0);
+  Term term = nullptr;
+  if (statistic == Statistic::kSum) {
+    term = terms_.Times(EntityAggregate(pb::Aggregate::COUNT, nullptr, terms_.Both(filter, when)),
+                        flag->value());
+  } else if (statistic == Statistic::kMax) {
+    term = terms_.If(EntityHas(terms_.Both(filter, when)), flag, zero);
+  } else {
+    term = terms_.If(EntityHas(terms_.Both(filter, terms_.Not(when))), zero, flag);
+  }
+  return Operand{.term = terms_.If(EntityHas(filter), term, terms_.Constant(std::nullopt))};
+}
+
 Term Compiler::EntityAggregate(pb::Aggregate::Function function, Term argument, Term filter) {
-  entity_aggregates_.push_back(NewAggregate(arena_, function, {argument}, filter));
+  pb::Aggregate* aggregate = NewAggregate(arena_, function, {argument}, filter);
+  for (const auto& [known, leaf] : entity_aggregates_) {
+    if (known->function() == function && query::SameExpr(known->filter(), aggregate->filter()) &&
+        std::ranges::equal(known->args(), aggregate->args(), query::SameExpr)) {
+      return leaf;
+    }
+  }
   const bool counts = function == pb::Aggregate::COUNT || function == pb::Aggregate::COUNT_DISTINCT;
-  return terms_.Leaf(pb::Expr::ENTITY_AGGREGATE, std::ssize(entity_aggregates_) - 1,
-                     !counts && argument->is_double());
+  const Term leaf = terms_.Leaf(pb::Expr::ENTITY_AGGREGATE, std::ssize(entity_aggregates_),
+                                !counts && argument->is_double());
+  entity_aggregates_.push_back({.aggregate = aggregate, .leaf = leaf});
+  return leaf;
 }
 
 Term Compiler::EntityHas(Term filter) {
+  if (IsTrue(filter) || IsFalse(filter)) return filter;  // Every entity has a fact.
   return terms_.InSet(EntityAggregate(pb::Aggregate::COUNT, nullptr, filter),
                       RangeSet(1, kHighest));
+}
+
+void Compiler::AddEntityAggregates(pb::Cuboid& cuboid) {
+  if (entity_aggregates_.empty()) return;
+  Vector<std::uint8_t> used(entity_aggregates_.size());
+  const auto mark = [&](this auto self, const pb::Expr& term) -> void {
+    if (term.op() == pb::Expr::ENTITY_AGGREGATE) used[static_cast<std::size_t>(term.value())] = 1;
+    std::ranges::for_each(term.args(), self);
+  };
+  const auto mark_inputs = [&](const pb::Aggregate& aggregate) {
+    mark(aggregate.filter());
+    std::ranges::for_each(aggregate.args(), mark);
+  };
+  mark(cuboid.filter());
+  std::ranges::for_each(cuboid.keys(), mark);
+  std::ranges::for_each(cuboid.aggregates(), mark_inputs);
+  for (std::size_t i = used.size(); i-- > 0;) {
+    if (used[i] != 0) mark_inputs(*entity_aggregates_[i].aggregate);
+  }
+  for (const auto& [is_used, entry] : std::views::zip(used, entity_aggregates_)) {
+    if (is_used == 0) continue;
+    Shared(entry.leaf)->set_value(cuboid.entity_aggregates_size());
+    cuboid.mutable_entity_aggregates()->UnsafeArenaAddAllocated(entry.aggregate);
+  }
 }
 
 Operand Compiler::EntityExtreme(pb::Aggregate::Function function, const Operand& argument,

@@ -21,19 +21,10 @@ struct JoinedRows {
   }
 };
 
-void CollectVars(Node* node, List*& vars) {
-  const auto* var = As<Var>(node);
-  if (var != nullptr && var->varno == kJoinedVarno) Intern(vars, node);
-  ForEachChild(node, [&](Node* child) { CollectVars(child, vars); });
-}
-
-JoinedRows ReadRows(const Request& request) {
-  List* vars = NIL;
-  CollectVars(
-      AsNode(ListOf(request.filter, request.keys, request.outputs, request.join_conditions)), vars);
-  const Vector<SqlValue> records = ElementsOf(ConstantValue(request.joined_rows).value_or(0));
+JoinedRows ReadRows(const Request& request, const JoinedTable& table) {
+  const Vector<SqlValue> records = ElementsOf(ConstantValue(table.rows).value_or(0));
   JoinedRows rows{.count = records.size()};
-  for (auto* var : Each<Var>(vars)) {
+  for (auto* var : Each<Var>(JoinedVars(request, table))) {
     Input& field = rows.fields.emplace_back(AsNode(var));
     for (const SqlValue& record : records) {
       bool is_null = false;
@@ -45,19 +36,34 @@ JoinedRows ReadRows(const Request& request) {
   return rows;
 }
 
-JoinedRows Filtered(const JoinedRows& rows, List* conditions) {
+// Drops the rows that fail, and their codes if they have any yet.
+void Filter(JoinedRows& rows, Vector<Value>& codes, List* conditions) {
+  if (conditions == NIL) return;
   Vector<std::size_t> passing;
-  for (const auto& [row, passes] : std::views::enumerate(rows.Evaluate(Conjunction(conditions)))) {
-    if (passes && DatumGetBool(*passes)) passing.push_back(static_cast<std::size_t>(row));
+  const Vector<Value> all = std::exchange(codes, {});
+  const Vector<SqlValue> results = rows.Evaluate(Conjunction(conditions));
+  for (std::size_t row = 0; row < rows.count; ++row) {
+    if (!DatumGetBool(results[row].value_or(0))) continue;
+    passing.push_back(row);
+    if (!all.empty()) codes.push_back(all[row]);
   }
-  return rows.Only(passing);
+  rows = rows.Only(passing);
+}
+
+// Adds the row of NULLs that a LEFT JOIN gives to the facts that match nothing. Its code is NULL.
+Term AddNullRow(Terms& terms, Term index, JoinedRows& rows, Vector<Value>& codes) {
+  const Term matches = IsAmong(terms, index, codes);
+  ++rows.count;
+  for (Input& field : rows.fields) field.values.emplace_back();
+  codes.emplace_back();
+  return terms.If(matches, index, terms.Constant(std::nullopt));
 }
 
 // Finds the engine's values for each row's join keys, and drops the rows that can match no fact.
-Term Match(Compiler& compiler, const Request& request, JoinedRows& rows, Vector<Value>& codes) {
+Term Match(Compiler& compiler, const JoinedTable& table, JoinedRows& rows, Vector<Value>& codes) {
   Vector<Term> keys;
   Vector<Vector<Value>> found;
-  for (const auto* test : Each<OpExpr>(request.join_conditions)) {
+  for (const auto* test : Each<OpExpr>(table.equalities)) {
     const Operand operand = compiler.ValueOf(Nth(test->args, 0));
     Node* joined = Nth(test->args, 1);
     keys.push_back(operand.term);
@@ -80,11 +86,11 @@ Term Match(Compiler& compiler, const Request& request, JoinedRows& rows, Vector<
 }
 
 // Rows have the same group if they give the same keys.
-Vector<Value> GroupsOf(Terms& terms, const Request& request, const JoinedRows& rows) {
+Vector<Value> GroupsOf(Terms& terms, const Request& request, int varno, const JoinedRows& rows) {
   auto& columns = *Own<std::vector<Column>>();
   Vector<Value> codes;
   for (Node* key : Each(request.keys)) {
-    if (!IsJoinedOnly(key)) continue;
+    if (OnlyJoinedTable(key) != varno) continue;
     EncodeListed(exprType(key), exprCollation(key), rows.Evaluate(key), codes);
     Column& column = columns.emplace_back();
     for (const Value code : codes) column.push_back(code);
@@ -96,17 +102,21 @@ Vector<Value> GroupsOf(Terms& terms, const Request& request, const JoinedRows& r
 
 }  // namespace
 
-Vector<JoinPass> PlanJoin(Compiler& compiler, Request& request) {
-  JoinedRows rows = ReadRows(request);
-  List* local = NIL;
+Vector<JoinPass> PlanJoin(Compiler& compiler, const JoinedTable& table, Request& request) {
+  JoinedRows rows = ReadRows(request, table);
+  List* own = NIL;
   for (Node* condition : Each(std::exchange(request.filter, NIL))) {
-    List*& list = IsJoinedOnly(condition) ? local : request.filter;
+    List*& list = OnlyJoinedTable(condition) == table.varno ? own : request.filter;
     list = lappend(list, condition);
   }
-  rows = Filtered(rows, local);
   Vector<Value> codes;
-  const Term index = Match(compiler, request, rows, codes);
-  const Vector<Value> groups = GroupsOf(compiler.terms(), request, rows);
+  Filter(rows, codes, table.is_outer ? table.conditions : own);
+  Term index = Match(compiler, table, rows, codes);
+  if (table.is_outer) {
+    index = AddNullRow(compiler.terms(), index, rows, codes);
+    Filter(rows, codes, own);
+  }
+  const Vector<Value> groups = GroupsOf(compiler.terms(), request, table.varno, rows);
 
   Vector<JoinPass> passes;
   for (const Pass& pass : *Own<std::vector<Pass>>(SplitIntoPasses(codes, groups))) {
@@ -119,6 +129,12 @@ Vector<JoinPass> PlanJoin(Compiler& compiler, Request& request) {
     if (std::ranges::any_of(pass.weights, [](std::int64_t weight) { return weight > 1; })) {
       planned.weight = compiler.terms().Lookup(index, weights);
     }
+  }
+  if (table.must_be_unique && (passes.size() > 1 || passes.front().weight != nullptr)) {
+    ResetPlanCache();
+    Raise(ERRCODE_T_R_SERIALIZATION_FAILURE,
+          "a joined table has gained repeated keys since the query was planned",
+          "Run the statement again.");
   }
   return passes;
 }

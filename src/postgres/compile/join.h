@@ -10,6 +10,6 @@
 namespace shellcube::postgres {
 
 // At least one. Takes the conditions on the joined table alone out of `request.filter`.
-Vector<JoinPass> PlanJoin(Compiler& compiler, Request& request);
+Vector<JoinPass> PlanJoin(Compiler& compiler, const JoinedTable& table, Request& request);
 
 }  // namespace shellcube::postgres

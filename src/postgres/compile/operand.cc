@@ -73,6 +73,26 @@ Term LookupCodes(Terms& terms, const Tabulation& table, std::span<const Value> c
   return terms.Lookup(table.index, entries, is_double);
 }
 
+// For short numerics that differ in scale, such as 1.5 and 2.
+std::optional<Operand> EncodeMixedScales(Terms& terms, const Tabulation& table) {
+  constexpr int kMaxScale = 6;
+  constexpr std::int64_t kMaxScaled = std::int64_t{1} << 50;  // Leaves room to pack it.
+  int scale = 0;
+  for (const SqlValue& value : table.values) {
+    if (!value) continue;
+    const Value scaled = ScaledInteger(*value, kMaxScale);
+    if (!scaled || *scaled > kMaxScaled || *scaled < -kMaxScaled || ScaleOf(*value) > kMaxScale)
+      return std::nullopt;
+    scale = std::max(scale, ScaleOf(*value));
+  }
+  return Operand{.term = LookupIn(terms, table, false,
+                                  [&](Datum value) { return ScaledInteger(value, scale); }),
+                 .type = NUMERICOID,
+                 .form = Form::kNumeric,
+                 .scale = scale,
+                 .shown_scale = LookupIn(terms, table, false, ScaleOf)};
+}
+
 Place LocateNumeric(Datum constant, int scale) {
   const Datum scaled = Shifted(constant, scale);
   const Value nearest = ScaledInteger(scaled, 0);
@@ -223,6 +243,9 @@ Operand Encode(Oid type, Oid collation, std::span<const SqlValue> values, Vector
 Operand EncodeTabulation(Terms& terms, Oid type, Oid collation, const Tabulation& table) {
   Vector<Value> codes;
   Operand operand = Encode(type, collation, table.values, codes);
+  if (operand.form == Form::kListed && type == NUMERICOID) {
+    if (const std::optional<Operand> mixed = EncodeMixedScales(terms, table)) return *mixed;
+  }
   operand.term = LookupCodes(terms, table, codes, operand.form == Form::kDouble);
   operand.source = operand.form == Form::kListed ? &table : nullptr;
   return operand;
@@ -295,6 +318,15 @@ Operand Packed(Terms& terms, Operand operand) {
 Term GroupingTerm(Terms& terms, const Operand& operand) {
   if (operand.form != Form::kDouble) return operand.term;
   return terms.Apply(pb::Expr::ADD, {operand.term, terms.Double(0)});  // -0 + 0 is +0.
+}
+
+Term IsAmong(Terms& terms, Term term, std::span<const Value> values) {
+  Vector<std::int64_t> present;
+  for (const Value value : values) {
+    if (value) present.push_back(*value);
+  }
+  return terms.InSet(
+      term, present.size() < values.size() ? Union(SetOf(present), NullSet()) : SetOf(present));
 }
 
 Term ShownScale(Terms& terms, const Operand& numeric) {

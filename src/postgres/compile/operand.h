@@ -85,6 +85,7 @@ Operand Ordered(Terms& terms, Operand operand);
 Operand Packed(Terms& terms, Operand operand);
 // A term that is equal where the SQL values are.
 Term GroupingTerm(Terms& terms, const Operand& operand);
+Term IsAmong(Terms& terms, Term term, std::span<const Value> values);
 Term ShownScale(Terms& terms, const Operand& numeric);
 
 }  // namespace shellcube::postgres

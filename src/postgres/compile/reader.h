@@ -10,6 +10,9 @@ struct Row {
   std::span<const int> key_columns;  // For each key, its column in `table`, or -1 if rolled up.
   std::size_t index = 0;
 
+  [[nodiscard]] bool HasKey(int key) const {
+    return key_columns[static_cast<std::size_t>(key)] >= 0;
+  }
   [[nodiscard]] const query::AnswerColumn& aggregate(int position) const {
     return table->aggregates[static_cast<std::size_t>(position)];
   }

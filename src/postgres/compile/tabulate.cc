@@ -16,6 +16,18 @@ bool IsFaithful(const Operand& operand) {
          (operand.type == TEXTOID && SortsBytewise(operand.collation));
 }
 
+// Lists each row of the operand's table apart, so that 1.0 and 1.00 stay as they are.
+Operand Unmerged(Terms& terms, Operand operand) {
+  if (IsFaithful(operand) || operand.source == nullptr) return operand;
+  auto& listed = *New<Vector<Datum>>();
+  operand.term = LookupIn(terms, *operand.source, false, [&](Datum value) {
+    listed.push_back(value);
+    return std::ssize(listed) - 1;
+  });
+  operand.listed = listed;
+  return operand;
+}
+
 struct ProbeContext {
   Oid relation;
   Node* expression;
@@ -42,9 +54,10 @@ Var* Compiler::OnlyLevel(Node* node) const {
 
 Operand Compiler::Tabulate(Node* node) {
   const Tabulation* table = nullptr;
-  if (IsJoinedOnly(node)) {
-    table = New<Tabulation>(pass_->index, pass_->codes,
-                            EvaluateRows(node, pass_->fields, pass_->codes.size()));
+  if (const int varno = OnlyJoinedTable(node)) {
+    const JoinPass& pass = *passes_[static_cast<std::size_t>(varno - kFirstJoinedVarno)];
+    table =
+        New<Tabulation>(pass.index, pass.codes, EvaluateRows(node, pass.fields, pass.codes.size()));
   } else if (Var* level = OnlyLevel(node)) {
     table = OverMembers(node, *level);
   }
@@ -83,7 +96,7 @@ void Compiler::CollectInputs(Node* node, bool is_lazy, List*& inputs, Vector<Ope
     if (!DependsOnFacts(child) || list_member(inputs, child)) return;
     std::optional<Operand> operand;
     if (IsA(child, Var) || IsA(child, Aggref)) {
-      operand = ValueOf(child);
+      operand = Unmerged(terms_, ValueOf(child));
     } else if (!is_lazy && !IsLazy(node) && !IsA(child, List)) {
       operand = WithoutProbes([&] { return ValueOf(child); });
       if (operand && !IsFaithful(*operand)) operand.reset();

@@ -70,7 +70,7 @@ Operand Compiler::ValueOf(Node* node) {
 }
 
 std::optional<Operand> Compiler::Direct(Node* node) {
-  if (IsJoinedOnly(node)) return std::nullopt;
+  if (OnlyJoinedTable(node) != 0) return std::nullopt;
   if (const auto* var = As<Var>(node)) return ColumnValue(*var);
   if (const auto* call = As<Aggref>(node)) return EntityValue(*call);
   if (const auto* relabel = As<RelabelType>(node)) {

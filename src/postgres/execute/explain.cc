@@ -51,7 +51,10 @@ void ShowRequest(ExplainState& state, const Request& request) {
   };
   ExplainPropertyText("Table", get_rel_name(request.table), &state);
   if (request.per_entity) ExplainPropertyText("Pushed Input", "one for each entity", &state);
-  show("Pushed Join", request.join_conditions);
+  List* equalities = NIL;
+  for (const List* join : Each<List>(request.joins))
+    equalities = list_concat(equalities, UnpackJoin(join).equalities);
+  show("Pushed Join", equalities);
   if (request.filter != NIL) show("Pushed Filter", ListOf(Conjunction(request.filter)));
   if (request.sets != NIL) {
     show("Pushed Keys", request.keys);

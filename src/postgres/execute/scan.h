@@ -1,7 +1,7 @@
 // Runs a request and gives its rows. Both kinds of plan node wrap it.
 #pragma once
 
-#include "postgres/compile/cuboids.h"
+#include "postgres/compile/answers.h"
 
 namespace shellcube::postgres {
 

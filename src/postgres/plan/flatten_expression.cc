@@ -85,8 +85,7 @@ Node* Flattener::Column(const Var& var, Scope& scope) {
   const Binding& binding = owner->bindings[var.varno];
   Node* value = binding.entity;
   if (binding.varno != 0) {
-    value =
-        AsNode(makeVar(binding.varno, var.varattno, var.vartype, var.vartypmod, var.varcollid, 0));
+    value = AsNode(WithVarno(var, binding.varno));
   } else if (binding.inner != nullptr) {
     const TargetEntry* target = get_tle_by_resno(binding.inner->query->targetList, var.varattno);
     value = Translate(AsNode(target->expr), *binding.inner);
@@ -138,7 +137,7 @@ Node* Flattener::EntityAggregate(Aggref* call, const Rows& rows) {
 
 bool Flattener::IsEntity(Node* translated) {
   const auto* var = As<Var>(translated);
-  if (var == nullptr || var->varno == kJoinedVarno) return false;
+  if (var == nullptr || IsJoined(var->varno)) return false;
   if (entity_ == InvalidAttrNumber) entity_ = EntityColumn(table_);
   return var->varattno == entity_;
 }
@@ -171,10 +170,9 @@ bool Flattener::ReadsOtherFacts(Node* translated, int varno) {
 }
 
 Node* Flattener::Unify(Node* expression) {
-  auto* var = As<Var>(expression);
-  if (var != nullptr && var->varno != kJoinedVarno) var->varno = kFactsVarno;
-  ForEachChild(expression, Unify);
-  return expression;
+  const auto* var = As<Var>(expression);
+  if (var == nullptr) return MapChildren(expression, Unify);
+  return IsJoined(var->varno) ? expression : AsNode(WithVarno(*var, kFactsVarno));
 }
 
 }  // namespace shellcube::postgres

@@ -11,17 +11,6 @@ Node* FirstColumn(const Query& query) {
 
 }  // namespace
 
-bool IsPlainSelect(const Query& query) {
-  return query.commandType == CMD_SELECT && !query.hasWindowFuncs && !query.hasTargetSRFs &&
-         !query.hasDistinctOn && query.groupingSets == NIL && query.limitCount == nullptr &&
-         query.limitOffset == nullptr && query.cteList == NIL && query.rowMarks == NIL;
-}
-
-bool IsGrouped(const Query& query) {
-  return query.hasAggs || query.groupClause != NIL || query.groupingSets != NIL ||
-         query.havingQual != nullptr;
-}
-
 Scope* Flattener::NewScope(Query* query, Scope* outer) {
   const auto entries = static_cast<std::size_t>(list_length(query->rtable));
   return New<Scope>(
@@ -58,7 +47,7 @@ void Flattener::AddFromItem(Node* item, Scope& scope, Vector<Rows>& parts, List*
   } else {
     AddLeftJoin(*join, scope, parts, conditions);
   }
-  if (!failed() && !parts.empty()) {
+  if (!failed()) {
     conditions = list_concat(conditions, TranslateConjuncts(condition, scope));
   }
 }
@@ -72,8 +61,13 @@ void Flattener::AddLeftJoin(JoinExpr& join, Scope& scope, Vector<Rows>& parts, L
   }
   AddFromItem(join.larg, scope, parts, conditions);
   const std::optional<Rows> optional = Entry(right->rtindex, scope);
-  if (!optional || !optional->per_entity) Refuse(kObstacle);
+  if (optional && !optional->per_entity) Refuse(kObstacle);
   if (failed()) return;
+  if (!optional) {
+    List* on = TranslateConjuncts(join.quals, scope);
+    joined_.back() = {.index = right->rtindex, .is_outer = true, .conditions = on};
+    return;
+  }
   const List* rest =
       WithoutTies(TranslateConjuncts(join.quals, scope), optional->first_varno, kObstacle);
   scope.bindings[right->rtindex].present = Conjunction(list_concat_copy(optional->filter, rest));
@@ -101,9 +95,9 @@ std::optional<Rows> Flattener::Entry(int index, Scope& scope) {
   });
   if (rows) {
     rows->first_varno = first_varno;
-  } else if (&scope == root_ && may_join_ && joined_ == 0 && !entry.lateral) {
-    binding = {.varno = kJoinedVarno};
-    joined_ = index;
+  } else if (&scope == root_ && may_join_ && joined_.size() < kMaxJoinedTables && !entry.lateral) {
+    binding = {.varno = kFirstJoinedVarno + static_cast<int>(joined_.size())};
+    joined_.push_back({.index = index});
   } else {
     Refuse(last_refusal_);
   }
@@ -182,6 +176,20 @@ Rows Flattener::GroupByEntity(Scope& scope, const Rows& rows) {
   return {.per_entity = true,
           .filter = lcons(Membership(rows), TranslateConjuncts(query.havingQual, scope)),
           .varno = rows.varno};
+}
+
+Node* Flattener::TryEntityHaving(const Rows& rows) {
+  const Query& query = *root_->query;
+  if (query.havingQual == nullptr || list_length(query.groupClause) != 1 ||
+      query.groupingSets != NIL || !joined_.empty()) {
+    return nullptr;
+  }
+  const std::optional<Node*> test = Try([&] {
+    const Rows entities = GroupByEntity(*root_, rows);
+    return failed() ? nullptr : Checked(Conjunction(list_delete_first(entities.filter)));
+  });
+  root_->aggregated.reset();
+  return test.value_or(nullptr);
 }
 
 Rows Flattener::SetOperation(Node* operation, Scope& scope, bool as_set) {

@@ -8,19 +8,8 @@ namespace {
 
 constexpr const char* kCorrelated = "a subquery that is correlated by more than the entity";
 
-// Whether it mentions a column or a WITH query from outside. `depth` counts the Queries entered.
-bool ReachesOut(Node* node, Index depth) {
-  if (const auto* var = As<Var>(node)) return var->varlevelsup >= depth;
-  if (const auto* entry = As<RangeTblEntry>(node)) {
-    return entry->rtekind == RTE_CTE && entry->ctelevelsup >= depth;
-  }
-  const Index inner = IsA(node, Query) ? depth + 1 : depth;
-  return AnyChild(
-      node, [&](Node* child) { return ReachesOut(child, inner); }, QTW_EXAMINE_RTES_BEFORE);
-}
-
 bool IsLiftable(Node* subquery, const Scope& scope) {
-  if (scope.outer != nullptr) return !ReachesOut(subquery, 0);
+  if (scope.outer != nullptr) return !ReachesOut(subquery);
   return !contain_vars_of_level(subquery, 1);
 }
 
@@ -37,41 +26,6 @@ Aggref* AggregateCall(Oid function, Node* argument) {
     call->aggcollid = call->inputcollid = exprCollation(argument);
   }
   return call;
-}
-
-// A list needs each value once, and DISTINCT keeps the facts behind it on the nodes.
-void MakeDistinct(Query& query) {
-  if (!IsPlainSelect(query) || IsGrouped(query) || query.setOperations != nullptr ||
-      query.distinctClause != NIL || query.sortClause != NIL) {
-    return;
-  }
-  auto* target = Nth<TargetEntry>(query.targetList, 0);
-  SortGroupClause* clause = makeNode(SortGroupClause);
-  get_sort_group_operators(exprType(AsNode(target->expr)), false, false, false, &clause->sortop,
-                           &clause->eqop, nullptr, &clause->hashable);
-  if (!OidIsValid(clause->sortop)) return;
-  clause->tleSortGroupRef = target->ressortgroupref = 1;
-  query.distinctClause = ListOf(clause);
-}
-
-// Null if the first column's type has no array.
-Node* ListFrom(Query* query, Oid element_type) {
-  const Oid type = exprType(AsNode(Nth<TargetEntry>(query->targetList, 0)->expr));
-  if (!OidIsValid(get_array_type(type)) || !OidIsValid(get_array_type(element_type)))
-    return nullptr;
-  if (ReadsFacts(AsNode(query))) MakeDistinct(*query);
-  return CastTo(get_array_type(element_type), ArraySubquery(query));
-}
-
-Node* ArrayTest(Oid op, Oid collation, bool any, Node* subject, Node* array) {
-  ScalarArrayOpExpr* test = makeNode(ScalarArrayOpExpr);
-  test->opno = op;
-  test->opfuncid = get_opcode(op);
-  test->useOr = any;
-  test->inputcollid = collation;
-  test->args = ListOf(subject, array);
-  test->location = -1;
-  return AsNode(test);
 }
 
 // EXISTS ignores any positive constant LIMIT.
@@ -115,7 +69,7 @@ Node* Flattener::Membership(const Rows& rows) {
 Node* Flattener::Cohort(SubLink& link, Scope& scope) {
   auto* query = As<Query>(link.subselect);
   if (link.subLinkType == EXISTS_SUBLINK || link.subLinkType == EXPR_SUBLINK) {
-    if (!ReachesOut(AsNode(query), 0)) return Refuse(kCorrelated);
+    if (!ReachesOut(AsNode(query))) return Refuse(kCorrelated);
     if (link.subLinkType == EXISTS_SUBLINK) query = WithoutIdleLimit(query);
     return CorrelatedCohort(link.subLinkType, *NewScope(query, &scope));
   }

@@ -5,6 +5,7 @@
 // obstacle and carries on with placeholders, so callers check failed() once, at the end.
 #pragma once
 
+#include "postgres/plan/subqueries.h"
 #include "postgres/request.h"
 
 namespace shellcube::postgres {
@@ -27,6 +28,13 @@ struct Rows {
   int first_varno = 0;  // The first of the scans that went into them.
 };
 
+// An entry of the root query that PostgreSQL must read. The first has kFirstJoinedVarno.
+struct JoinedEntry {
+  int index = 0;
+  bool is_outer = false;
+  List* conditions = NIL;  // Of a LEFT JOIN.
+};
+
 struct Scope {
   Query* query = nullptr;
   Scope* outer = nullptr;          // Null for the query that is being rewritten.
@@ -38,16 +46,18 @@ class Flattener {
  public:
   explicit Flattener(Query* root) : root_(NewScope(root, nullptr)) {}
 
-  // With `may_join`, one table that PostgreSQL must read may be joined to the facts.
+  // With `may_join`, tables that PostgreSQL must read may be joined to the facts.
   Rows From(bool may_join);
   // An expression of the root query, which has no aggregate of that query's in it.
   Node* Translate(Node* expression) { return Checked(Translate(expression, *root_)); }
   Aggref* TranslateAggregate(const Aggref& call);
+  // For a query grouped by the entity alone: its HAVING as a test of each entity. Otherwise null.
+  Node* TryEntityHaving(const Rows& rows);
   // Null if it can't be translated. That is no obstacle.
   Node* TryTranslate(Node* expression);
   // A request for `rows`, to which the caller adds the rest. Call it after translating.
   Request RequestFor(const Rows& rows);
-  // Gives all scans of the fact table one varno, in place. Requests need it.
+  // A copy in which all scans of the fact table have kFactsVarno, as requests need.
   static Node* Unify(Node* expression);
 
   // Returns a placeholder for `expression`, or else for a condition.
@@ -59,8 +69,7 @@ class Flattener {
   Node* Lift(Node* argument) { return ArgumentFor(argument, arguments_); }
   // Whether it has done anything that the planner can't do with a plain scan.
   [[nodiscard]] bool used_subqueries() const { return used_subqueries_; }
-  // The root's range-table index of the joined table, or 0. Its Vars have kJoinedVarno.
-  [[nodiscard]] int joined() const { return joined_; }
+  [[nodiscard]] std::span<const JoinedEntry> joined() const { return joined_; }
 
  private:
   // flatten_from.cc
@@ -119,17 +128,13 @@ class Flattener {
   Scope* root_;
   Oid table_ = InvalidOid;
   AttrNumber entity_ = InvalidAttrNumber;  // Looked up only when needed.
-  int next_varno_ = kJoinedVarno + 1;
-  int joined_ = 0;
+  int next_varno_ = kFirstJoinedVarno + kMaxJoinedTables;
+  Vector<JoinedEntry> joined_;
   bool may_join_ = false;
   bool used_subqueries_ = false;
   List* arguments_ = NIL;
   const char* obstacle_ = nullptr;
   const char* last_refusal_ = nullptr;  // Why the last Try failed.
 };
-
-// Whether the query uses no feature beyond FROM, WHERE, grouping, DISTINCT and ORDER BY.
-bool IsPlainSelect(const Query& query);
-bool IsGrouped(const Query& query);
 
 }  // namespace shellcube::postgres

@@ -37,10 +37,7 @@ bool IsPushable(Node* condition, Index relation) {
 }
 
 Node* ForRequest(Node* node, List*& arguments) {
-  if (const auto* var = As<Var>(node)) {
-    return AsNode(
-        makeVar(kFactsVarno, var->varattno, var->vartype, var->vartypmod, var->varcollid, 0));
-  }
+  if (const auto* var = As<Var>(node)) return AsNode(WithVarno(*var, kFactsVarno));
   if (IsA(node, Param)) return ArgumentFor(node, arguments);
   return MapChildren(node, [&](Node* child) { return ForRequest(child, arguments); });
 }

@@ -1,22 +1,25 @@
 #include "postgres/plan/joined_table.h"
 
 #include "postgres/compile/operand.h"
+#include "postgres/plan/subqueries.h"
 #include "postgres/plan/tables.h"
 #include "postgres/statistic.h"
 
 namespace shellcube::postgres {
 namespace {
 
+bool relies_on_data = false;
+
 // The condition with its joined side second, if the join can be made by looking values up.
-Node* AsJoinCondition(Node* condition) {
+Node* AsEquality(Node* condition, int varno) {
   const OpExpr* test = BinaryOperation(condition);
   if (test == nullptr || BuiltinOperatorName(test->opno) != "=") return nullptr;
   Node* facts = Nth(test->args, 0);
   Node* joined = Nth(test->args, 1);
-  if (IsJoinedOnly(facts)) std::swap(facts, joined);
+  if (OnlyJoinedTable(facts) == varno) std::swap(facts, joined);
   const Oid family = ComparisonFamily(exprType(facts));
-  if (!IsJoinedOnly(joined) || HasVarno(facts, kJoinedVarno) || !OidIsValid(family) ||
-      family == FLOAT8OID || family != ComparisonFamily(exprType(joined)) ||
+  if (OnlyJoinedTable(joined) != varno || ReadsJoinedTable(facts) || !DependsOnFacts(facts) ||
+      !OidIsValid(family) || family == FLOAT8OID || family != ComparisonFamily(exprType(joined)) ||
       (family == TEXTOID && !SortsBytewise(test->inputcollid))) {
     return nullptr;
   }
@@ -27,23 +30,28 @@ Node* AsJoinCondition(Node* condition) {
   return AsNode(ordered);
 }
 
-// Whether a fact can match at most one row.
-bool IsUnique(const RangeTblEntry& entry, const List* conditions) {
+// The columns that are themselves one side of an equality, as Vars of a query of their table alone.
+List* KeyColumns(const JoinedTable& table, List*& operators) {
   List* columns = NIL;
-  List* operators = NIL;
-  Bitmapset* attributes = nullptr;
-  for (const auto* test : Each<OpExpr>(conditions)) {
-    const auto* column = As<Var>(Nth(test->args, 1));
+  for (const auto* test : Each<OpExpr>(table.equalities)) {
+    const auto* column = As<Var>(WithoutRelabel(Nth(test->args, 1)));
     if (column == nullptr) continue;
-    columns = lappend_int(columns, column->varattno);
+    columns = lappend(columns, WithVarno(*column, 1));
     operators = lappend_oid(operators, test->opno);
+  }
+  return columns;
+}
+
+bool IsProvablyUnique(const RangeTblEntry& entry, const JoinedTable& table) {
+  List* operators = NIL;
+  List* numbers = NIL;
+  Bitmapset* attributes = nullptr;
+  for (const auto* column : Each<Var>(KeyColumns(table, operators))) {
+    numbers = lappend_int(numbers, column->varattno);
     attributes = bms_add_member(attributes, column->varattno - FirstLowInvalidHeapAttributeNumber);
   }
-  if (entry.rtekind == RTE_SUBQUERY) {
-    const Query& query = *entry.subquery;
-    const bool is_one_row = query.rtable == NIL && !query.hasTargetSRFs && !IsGrouped(query);
-    return is_one_row || query_is_distinct_for(entry.subquery, columns, operators);
-  }
+  if (entry.rtekind == RTE_SUBQUERY)
+    return query_is_distinct_for(entry.subquery, numbers, operators);
   if (entry.rtekind != RTE_RELATION) return false;
   Relation relation = table_open(entry.relid, NoLock);
   const Bitmapset* key = RelationGetIndexAttrBitmap(relation, INDEX_ATTR_BITMAP_PRIMARY_KEY);
@@ -53,90 +61,152 @@ bool IsUnique(const RangeTblEntry& entry, const List* conditions) {
   return is_keyed && bms_is_subset(key, attributes);
 }
 
-// Whether a fact that matches several rows can be counted by passes and weights.
-bool ToleratesRepeats(const Request& request) {
-  const auto is_mixed = [](Node* node) {
-    return HasVarno(node, kJoinedVarno) && !IsJoinedOnly(node);
+// Analysts seldom declare keys, so this looks at the rows. The executor checks them again.
+bool IsUniqueNow(const Query& query, RangeTblEntry* entry, const JoinedTable& table) {
+  List* operators = NIL;
+  List* columns = KeyColumns(table, operators);
+  Query* keys = SelectFrom(query, entry, RowOf(columns));
+  if (!CanRunAlone(*keys) || ReadsFacts(AsNode(keys))) return false;
+  List* complete = NIL;
+  for (Node* column : Each(columns)) complete = lappend(complete, IsNotNullTest(column));
+  keys->jointree->quals = Conjunction(complete);
+  Query* distinct = Copy(keys);
+  MakeDistinct(*distinct);
+  relies_on_data = true;
+  return CountRows(keys) == CountRows(distinct);
+}
+
+// Whether a fact that matches several of the table's rows can be counted by passes and weights.
+bool ToleratesRepeats(const Request& request, int varno) {
+  const auto is_mixed = [&](Node* node) {
+    return HasVarno(node, varno) && OnlyJoinedTable(node) != varno;
   };
   if (std::ranges::any_of(Each(request.filter), is_mixed)) return false;
   for (int position = 0; position < list_length(request.keys); ++position) {
     Node* key = Nth(request.keys, position);
     const auto has_key = [&](const List* set) { return list_member_int(set, position); };
     if (is_mixed(key) ||
-        (IsJoinedOnly(key) && !std::ranges::all_of(Each<List>(request.sets), has_key))) {
+        (HasVarno(key, varno) && !std::ranges::all_of(Each<List>(request.sets), has_key))) {
       return false;
     }
   }
-  return std::ranges::all_of(Each(request.outputs), [](Node* output) {
+  return std::ranges::all_of(Each(request.outputs), [&](Node* output) {
     const auto* call = As<Aggref>(output);
     return call == nullptr ||
-           (!HasVarno(output, kJoinedVarno) && StatisticOf(*call) <= Statistic::kAverage);
+           (!HasVarno(output, varno) && StatisticOf(*call) <= Statistic::kAverage);
   });
 }
 
-// The joined Vars by attribute number, with NULLs for those that aren't read.
-void CollectFields(Node* node, List*& fields) {
-  const auto* var = As<Var>(node);
-  if (var == nullptr || var->varno != kJoinedVarno) {
-    return ForEachChild(node, [&](Node* child) { CollectFields(child, fields); });
+// The table's columns by attribute number, with NULLs for those that aren't read.
+List* FieldsRead(const Request& request, const JoinedTable& table) {
+  List* fields = NIL;
+  for (const auto* var : Each<Var>(JoinedVars(request, table))) {
+    while (list_length(fields) < var->varattno)
+      fields = lappend(fields, makeBoolConst(false, true));
+    list_nth_cell(fields, var->varattno - 1)->ptr_value = WithVarno(*var, 1);
   }
-  while (list_length(fields) < var->varattno) fields = lappend(fields, makeBoolConst(false, true));
-  list_nth_cell(fields, var->varattno - 1)->ptr_value =
-      makeVar(1, var->varattno, var->vartype, var->vartypmod, var->varcollid, 0);
+  return fields;
 }
 
-// ARRAY(SELECT ROW(fields) FROM entry).
-Node* AllRows(const Query& outer, RangeTblEntry* entry, List* fields) {
-  Query* query = makeNode(Query);
-  query->commandType = CMD_SELECT;
-  query->canSetTag = true;
-  query->hasSubLinks = outer.hasSubLinks;
-  query->rtable = ListOf(Copy(entry));
-  IncrementVarSublevelsUp_rtable(query->rtable, 1, 0);
-  if (entry->perminfoindex != 0) {
-    query->rteperminfos = ListOf(Copy(getRTEPermissionInfo(outer.rteperminfos, entry)));
-    Nth<RangeTblEntry>(query->rtable, 0)->perminfoindex = 1;
+// Whether PostgreSQL can gather its rows without fetching raw facts.
+bool IsGatherable(const RangeTblEntry& entry) {
+  if (entry.rtekind == RTE_SUBQUERY && ReadsFacts(AsNode(entry.subquery))) {
+    const Query& query = *entry.subquery;
+    return IsGrouped(query) || query.distinctClause != NIL || query.limitCount != nullptr;
   }
-  RangeTblRef* reference = makeNode(RangeTblRef);
-  reference->rtindex = 1;
-  query->jointree = makeFromExpr(ListOf(reference), nullptr);
-  RowExpr* row = makeNode(RowExpr);
-  row->args = fields;
-  row->row_typeid = RECORDOID;
-  row->row_format = COERCE_EXPLICIT_CALL;
-  for (int i = 1; i <= list_length(fields); ++i) {
-    row->colnames = lappend(row->colnames, makeString(psprintf("f%d", i)));
+  return !IsFactTable(entry) && entry.securityQuals == NIL && !entry.self_reference &&
+         !entry.lateral;
+}
+
+// Moves the equalities out of `conditions`.
+List* TakeEqualities(List*& conditions, int varno) {
+  List* equalities = NIL;
+  for (Node* condition : Each(std::exchange(conditions, NIL))) {
+    Node* equality = AsEquality(condition, varno);
+    List*& list = equality != nullptr ? equalities : conditions;
+    list = lappend(list, equality != nullptr ? equality : condition);
   }
-  query->targetList = ListOf(makeTargetEntry(AsExpr(row), 1, pstrdup("row"), false));
-  return ArraySubquery(query);
+  return equalities;
+}
+
+// x = other.y implies x = ANY (ARRAY(SELECT y FROM other)). Null if that is no use, or not safe.
+Node* ImpliedList(const Query& query, Node* condition) {
+  const OpExpr* test = BinaryOperation(condition);
+  if (test == nullptr || BuiltinOperatorName(test->opno) != "=") return nullptr;
+  for (const int side : {0, 1}) {
+    const auto* facts = As<Var>(Nth(test->args, side));
+    Node* element = Nth(test->args, 1 - side);
+    const auto* other = As<Var>(WithoutRelabel(element));
+    if (facts == nullptr || other == nullptr || facts->varlevelsup != 0 || other->varlevelsup != 0)
+      continue;
+    RangeTblEntry* entry = rt_fetch(other->varno, query.rtable);
+    RangeTblEntry* source = rt_fetch(facts->varno, query.rtable);
+    const bool is_of_facts =
+        source->rtekind != RTE_CTE && !IsGatherable(*source) && ReadsFacts(AsNode(ListOf(source)));
+    if (!is_of_facts || entry->rtekind != RTE_RELATION || entry->tablesample != nullptr ||
+        !IsGatherable(*entry))
+      continue;
+    Node* array =
+        ListFrom(SelectFrom(query, entry, AsNode(WithVarno(*other, 1))), exprType(element));
+    if (array == nullptr) continue;
+    return ArrayTest(side == 0 ? test->opno : get_commutator(test->opno), test->inputcollid, true,
+                     Copy(Nth(test->args, side)), array);
+  }
+  return nullptr;
+}
+
+void Narrow(Query& query, Node* item) {
+  Node** condition = nullptr;
+  if (auto* list = As<FromExpr>(item)) {
+    for (Node* member : Each(list->fromlist)) Narrow(query, member);
+    condition = &list->quals;
+  } else if (auto* join = As<JoinExpr>(item)) {
+    Narrow(query, join->larg);
+    Narrow(query, join->rarg);
+    if (join->jointype != JOIN_FULL) condition = &join->quals;
+  }
+  for (Node* conjunct : Each(condition != nullptr ? Conjuncts(*condition) : NIL)) {
+    Node* implied = ImpliedList(query, conjunct);
+    if (implied == nullptr) continue;
+    *condition = make_and_qual(*condition, implied);
+    query.hasSubLinks = true;
+  }
 }
 
 }  // namespace
 
-void AddJoinedTable(const Query& query, Flattener& flattener, Request& request) {
-  RangeTblEntry* entry = rt_fetch(flattener.joined(), query.rtable);
-  for (Node* condition : Each(std::exchange(request.filter, NIL))) {
-    Node* join = AsJoinCondition(condition);
-    List*& list = join != nullptr ? request.join_conditions : request.filter;
-    list = lappend(list, join != nullptr ? join : condition);
+void AddJoinedTables(const Query& query, Flattener& flattener, Request& request) {
+  Vector<JoinedTable> tables;
+  for (const JoinedEntry& joined : flattener.joined()) {
+    JoinedTable& table =
+        tables.emplace_back(kFirstJoinedVarno + static_cast<int>(tables.size()), joined.is_outer);
+    table.conditions = AsList(Flattener::Unify(AsNode(joined.conditions)));
+    table.equalities =
+        TakeEqualities(table.is_outer ? table.conditions : request.filter, table.varno);
   }
-  const bool is_of_facts = entry->rtekind == RTE_SUBQUERY && !IsGrouped(*entry->subquery) &&
-                           entry->subquery->distinctClause == NIL &&
-                           entry->subquery->limitCount == nullptr &&
-                           ReadsFacts(AsNode(entry->subquery));
-  const char* name = quote_identifier(entry->eref->aliasname);
-  if (IsFactTable(*entry) || is_of_facts || entry->securityQuals != NIL || entry->self_reference) {
-    flattener.Refuse(psprintf("the join with %s", name));
-  } else if (!IsUnique(*entry, request.join_conditions) && !ToleratesRepeats(request)) {
-    flattener.Refuse(
-        psprintf("the join with %s, which has no primary key on the joined columns", name));
-  } else {
-    List* fields = ListOf(makeBoolConst(false, true));
-    CollectFields(
-        AsNode(ListOf(request.filter, request.keys, request.outputs, request.join_conditions)),
-        fields);
-    request.joined_rows = flattener.Lift(AllRows(query, entry, fields));
+  for (const auto& [joined, table] : std::views::zip(flattener.joined(), tables)) {
+    RangeTblEntry* entry = rt_fetch(joined.index, query.rtable);
+    const char* name = quote_identifier(entry->eref->aliasname);
+    const auto is_own = [&](Node* condition) { return OnlyJoinedTable(condition) == table.varno; };
+    if (!IsGatherable(*entry) || !std::ranges::all_of(Each(table.conditions), is_own) ||
+        contain_volatile_functions(AsNode(joined.conditions))) {
+      flattener.Refuse(psprintf("the join with %s", name));
+      return;
+    }
+    table.must_be_unique = !ToleratesRepeats(request, table.varno);
+    if (table.must_be_unique && !IsProvablyUnique(*entry, table) &&
+        !IsUniqueNow(query, entry, table)) {
+      flattener.Refuse(psprintf("this use of %s, where a fact may match several rows", name));
+      return;
+    }
+    table.rows =
+        flattener.Lift(ArraySubquery(SelectFrom(query, entry, RowOf(FieldsRead(request, table)))));
+    request.joins = lappend(request.joins, Pack(table));
   }
 }
+
+bool TakeRelianceOnData() { return std::exchange(relies_on_data, false); }
+
+void NarrowJoinedFacts(Query& query) { Narrow(query, AsNode(query.jointree)); }
 
 }  // namespace shellcube::postgres

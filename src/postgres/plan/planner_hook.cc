@@ -1,7 +1,8 @@
 #include "postgres/plan/planner_hook.h"
 
-#include "postgres/plan/flattener.h"
+#include "postgres/plan/entity_counts.h"
 #include "postgres/plan/foreign_paths.h"
+#include "postgres/plan/joined_table.h"
 #include "postgres/plan/rewrite.h"
 #include "postgres/plan/tables.h"
 #include "postgres/plan/with_queries.h"
@@ -49,10 +50,13 @@ void Push(Query& query) {
   }
   const char* obstacle = nullptr;
   if (IsGrouped(query) || query.distinctClause != NIL || query.hasWindowFuncs) {
+    CountEntitiesInstead(query);
     obstacle = PushGrouping(query);
     if (obstacle == nullptr) return;
   }
-  if (!PushSelection(query, obstacle) && obstacle != nullptr) BlameScans(query, obstacle);
+  if (PushSelection(query, obstacle)) return;
+  if (obstacle != nullptr) BlameScans(query, obstacle);
+  NarrowJoinedFacts(query);
 }
 
 void PushEverywhere(Node* node) {
@@ -67,7 +71,10 @@ PlannedStmt* PlanQuery(Query* query, const char* source, int options, ParamListI
     PushEverywhere(AsNode(query));
     options &= ~CURSOR_OPT_PARALLEL_OK;  // A worker would read an epoch of its own.
   });
-  return next_planner(query, source, options, parameters);
+  const bool is_transient = TakeRelianceOnData();
+  PlannedStmt* plan = next_planner(query, source, options, parameters);
+  plan->transientPlan = plan->transientPlan || is_transient;
+  return plan;
 }
 
 }  // namespace

@@ -52,19 +52,22 @@ class Grouping {
   explicit Grouping(Query& query) : query_(query), flattener_(&query) {}
 
   const char* Push() {
-    const Rows rows = flattener_.From(/*may_join=*/true);
+    Rows rows = flattener_.From(/*may_join=*/true);
     if (flattener_.failed()) return flattener_.obstacle();
     AddKeys();
     List* targets = Targets();
     Node* having = AboveScan(query_.havingQual);
     if (flattener_.failed()) return flattener_.obstacle();
 
+    // Then the nodes send only the entities that pass.
+    if (Node* test = flattener_.TryEntityHaving(rows))
+      rows.filter = lappend(list_copy(rows.filter), test);
     Request request = flattener_.RequestFor(rows);
     request.keys = keys_;
     request.sets = Sets();
     request.outputs = outputs_;
     request.having = Conjuncts(having);
-    if (flattener_.joined() != 0) AddJoinedTable(query_, flattener_, request);
+    AddJoinedTables(query_, flattener_, request);
     if (flattener_.failed()) return flattener_.obstacle();
     if (!is_grouped_ || query_.distinctClause == NIL) {
       OfferLimit(query_, targets, flattener_, request);
@@ -85,15 +88,6 @@ class Grouping {
   }
 
  private:
-  static bool IsSelfContained(Node* test) {
-    const auto is_foreign = [](this auto self, Node* node) -> bool {
-      const auto* var = As<Var>(node);
-      return IsA(node, Param) || IsA(node, SubLink) || IsA(node, Aggref) ||
-             (var != nullptr && var->varlevelsup != 0) || AnyChild(node, self);
-    };
-    return !is_foreign(test) && !contain_volatile_functions(test);
-  }
-
   void AddKeys() {
     for (auto* clause :
          Each<SortGroupClause>(is_grouped_ ? query_.groupClause : query_.distinctClause)) {

@@ -85,6 +85,26 @@ const Request& CarriedRequest(const List* arguments) {
   return *reinterpret_cast<const Request*>(DatumGetPointer(Nth<Const>(arguments, 0)->constvalue));
 }
 
+// A condition on the keys of a grouped view also holds for the facts behind them.
+void FilterByKeys(Request& request, const List* conditions, Index relation) {
+  const auto is_in_every_set = [&](int key) {
+    return std::ranges::all_of(Each<List>(request.sets),
+                               [&](const List* set) { return list_member_int(set, key); });
+  };
+  for (Node* condition : Each(request.sets != NIL && request.joins == NIL ? conditions : NIL)) {
+    bool is_over_keys = IsSelfContained(condition) && contain_var_clause(condition);
+    const auto over_facts = [&](this auto self, Node* node) -> Node* {
+      const auto* var = As<Var>(node);
+      if (var == nullptr) return MapChildren(node, self);
+      is_over_keys = is_over_keys && std::cmp_equal(var->varno, relation) &&
+                     is_in_every_set(var->varattno - 1);
+      return is_over_keys ? Nth(request.keys, var->varattno - 1) : node;
+    };
+    Node* filter = is_over_keys ? over_facts(condition) : nullptr;
+    if (is_over_keys) request.filter = lappend(list_copy(request.filter), filter);
+  }
+}
+
 Plan* PlanScan(PlannerInfo* root, RelOptInfo* relation, CustomPath* /*path*/, List* targets,
                List* clauses, List* /*children*/) {
   List* arguments = CarriedArguments(*planner_rt_fetch(relation->relid, root));
@@ -95,6 +115,8 @@ Plan* PlanScan(PlannerInfo* root, RelOptInfo* relation, CustomPath* /*path*/, Li
   scan->scan.plan.targetlist = targets;
   scan->scan.plan.qual = extract_actual_clauses(clauses, false);
   scan->custom_exprs = list_copy_tail(arguments, 1);
+
+  FilterByKeys(request, scan->scan.plan.qual, relation->relid);
 
   Bitmapset* used = nullptr;
   pull_varattnos(AsNode(ListOf(relation->reltarget->exprs, scan->scan.plan.qual)), relation->relid,

@@ -1,20 +1,9 @@
 // Compiles a whole request and gets its answer.
 #pragma once
 
-#include "postgres/compile/compiler.h"
-#include "postgres/compile/reader.h"
+#include "postgres/compile/batch.h"
 
 namespace shellcube::postgres {
-
-// A scan of ungrouped rows brings at most this many values, as well as shellcube.max_streamed_rows.
-inline constexpr std::int64_t kMaxStreamedValues = 50'000'000;
-
-// The answer to one cuboid, and how to read the scan's columns from it.
-struct Batch {
-  pb::Cuboid* cuboid = nullptr;
-  Vector<const Reader*> readers;
-  Outcome outcome{};
-};
 
 struct Answers {
   Vector<Batch> batches;
@@ -24,7 +13,7 @@ struct Answers {
 // All that it returns is in the current memory context.
 Answers Answer(const Snapshot& snapshot, const Request& request, ParamListInfo arguments);
 
-// How the cluster would answer, or null if that can't be known without running something.
+// How the cluster would answer a grouped request, or null if that can't be known without running something.
 const pb::RunReply* Predict(const Snapshot& snapshot, const Request& request,
                             ParamListInfo arguments);
 

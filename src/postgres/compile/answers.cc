@@ -1,0 +1,106 @@
+#include "postgres/compile/answers.h"
+
+#include "postgres/compile/join.h"
+#include "postgres/session/coordinator.h"
+
+namespace shellcube::postgres {
+namespace {
+
+Request Bound(Request request, ParamListInfo arguments) {
+  for (List** list : {&request.filter, &request.keys, &request.outputs, &request.having,
+                      &request.limit, &request.joins}) {
+    *list = AsList(Folded(AsNode(*list), arguments));
+  }
+
+  return request;
+}
+
+// With only one joined row, its fields are constants.
+Request WithJoinedRow(Request request, const JoinPass& pass) {
+  const auto substitute = [&](this auto self, Node* node) -> Node* {
+    for (const auto& [var, values] : pass.fields) {
+      if (!equal(node, var)) continue;
+      auto* constant = As<Const>(NullLike(var));
+      constant->constisnull = !values.front();
+      constant->constvalue = values.front().value_or(0);
+      return AsNode(constant);
+    }
+    return MapChildren(node, self);
+  };
+  for (List** list : {&request.filter, &request.keys, &request.outputs}) {
+    *list = AsList(Folded(substitute(AsNode(*list)), nullptr));
+  }
+  return request;
+}
+
+Batch Compile(Compiler& compiler, Request request, std::span<const JoinPass* const> passes) {
+  Terms& terms = compiler.terms();
+  Term joins = terms.Truth(true);
+  for (const JoinPass* pass : passes) {
+    joins = terms.Both(joins, IsAmong(terms, pass->index, pass->codes));
+    if (pass->codes.size() == 1) request = WithJoinedRow(request, *pass);
+  }
+  compiler.SetPasses(passes);
+  return compiler.Assuming(joins, [&] {
+    return compiler.Assuming(compiler.Condition(Conjunction(request.filter)), [&] {
+      return request.sets != NIL ? CompileGroups(compiler, request)
+                                 : CompileRows(compiler, request);
+    });
+  });
+}
+
+// Calls `use` with the cuboid of each combination of passes, until it returns false.
+template <class Use>
+void ForEachBatch(Compiler& compiler, Request request, Use use) {
+  Vector<Vector<JoinPass>> tables;
+  for (const List* join : Each<List>(request.joins))
+    tables.push_back(PlanJoin(compiler, UnpackJoin(join), request));
+  Vector<const JoinPass*> chosen;
+  const auto choose = [&](this auto self) -> bool {
+    if (chosen.size() == tables.size()) return use(Compile(compiler, request, chosen));
+    for (const JoinPass& pass : tables[chosen.size()]) {
+      chosen.push_back(&pass);
+      if (!self()) return false;
+      chosen.pop_back();
+    }
+    return true;
+  };
+  choose();
+}
+
+}  // namespace
+
+Answers Answer(const Snapshot& snapshot, const Request& request, ParamListInfo arguments) {
+  const Request bound = Bound(request, arguments);
+  for (bool cautious = false;; cautious = true) {
+    Compiler compiler(snapshot, bound, {.cautious = cautious});
+    Answers answers;
+    bool overflowed = false;
+    ForEachBatch(compiler, bound, [&](Batch batch) {
+      batch.outcome = compiler.Send(*batch.cuboid);
+      overflowed = !cautious && batch.outcome.reply->failure().sqlstate() == code::kOverflow;
+      if (!overflowed) RaiseAnyFailure(*batch.outcome.reply);
+      answers.batches.push_back(std::move(batch));
+      return !overflowed;
+    });
+    answers.reports.assign(compiler.reports().begin(), compiler.reports().end());
+    if (!overflowed) return answers;
+  }
+}
+
+const pb::RunReply* Predict(const Snapshot& snapshot, const Request& request,
+                            ParamListInfo arguments) {
+  const Request bound = Bound(request, arguments);
+  Compiler compiler(snapshot, bound, {.may_probe = false});
+  const pb::RunReply* report = nullptr;
+  ForEachBatch(compiler, bound, [&](const Batch& batch) {
+    if (compiler.blocked()) return false;
+    const Outcome outcome = compiler.Send(*batch.cuboid, /*plan_only=*/true);
+    RaiseAnyFailure(*outcome.reply);
+    report = &outcome.reply->run();
+    return false;
+  });
+  return report;
+}
+
+}  // namespace shellcube::postgres

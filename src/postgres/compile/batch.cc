@@ -1,0 +1,37 @@
+#include "postgres/compile/batch.h"
+
+namespace shellcube::postgres {
+
+std::optional<std::int64_t> RowsWanted(const Request& request) {
+  Int128 wanted = 0;
+  for (Node* part : Each(request.limit)) {
+    const SqlValue value = ConstantValue(part);
+    if (!value || DatumGetInt64(*value) < 0) return std::nullopt;
+    wanted += DatumGetInt64(*value);
+  }
+  if (wanted == 0 || wanted > kHighest) return std::nullopt;
+  return static_cast<std::int64_t>(wanted);
+}
+
+pb::TopN::Order& AddOrder(pb::TopN& top, std::int64_t limit, const SortGroupClause& clause) {
+  top.set_limit(static_cast<std::uint64_t>(limit));
+  pb::TopN::Order& order = *top.add_order();
+  order.set_descending(clause.reverse_sort);
+  order.set_nulls_first(clause.nulls_first);
+  return order;
+}
+
+const Reader* KeyReader(int key, const Operand& operand) {
+  return NewReader([key, operand](const Row& row) -> SqlValue {
+    const int column = row.key_columns[static_cast<std::size_t>(key)];
+    const Value value =
+        column < 0 ? Value() : row.table->keys[static_cast<std::size_t>(column)][row.index];
+    return value ? Decode(operand, *value) : SqlValue();
+  });
+}
+
+const Reader* ConstantReader(SqlValue value) {
+  return NewReader([value](const Row&) { return value; });
+}
+
+}  // namespace shellcube::postgres

@@ -1,0 +1,29 @@
+// Builds the cuboid for the rows that a compiler assumes.
+#pragma once
+
+#include "postgres/compile/compiler.h"
+#include "postgres/compile/reader.h"
+
+namespace shellcube::postgres {
+
+// A scan of ungrouped rows brings at most this many values, as well as shellcube.max_streamed_rows.
+inline constexpr std::int64_t kMaxStreamedValues = 50'000'000;
+
+// One cuboid, how to read the scan's columns from its answer, and in time that answer.
+struct Batch {
+  pb::Cuboid* cuboid = nullptr;
+  Vector<const Reader*> readers;
+  Outcome outcome{};
+};
+
+Batch CompileGroups(Compiler& compiler, const Request& request);
+// Raises if there are more rows than the limits allow.
+Batch CompileRows(Compiler& compiler, const Request& request);
+
+// How many rows the plan above can use. An invalid LIMIT is left for that plan to report.
+std::optional<std::int64_t> RowsWanted(const Request& request);
+pb::TopN::Order& AddOrder(pb::TopN& top, std::int64_t limit, const SortGroupClause& clause);
+const Reader* KeyReader(int key, const Operand& operand);
+const Reader* ConstantReader(SqlValue value);
+
+}  // namespace shellcube::postgres

@@ -1,0 +1,124 @@
+// Grouped requests: keys, grouping sets, HAVING and top-N.
+#include "postgres/compile/aggregates.h"
+#include "postgres/compile/batch.h"
+
+namespace shellcube::postgres {
+namespace {
+
+const Reader* GroupingReader(const GroupingFunc& grouping) {
+  return NewReader([keys = grouping.refs](const Row& row) {
+    int mask = 0;
+    for (const int key : EachInt(keys)) mask = (mask * 2) + (row.HasKey(key) ? 0 : 1);
+    return Int32GetDatum(mask);
+  });
+}
+
+// The cluster tests a sum beyond 64 bits as the nearest value within them.
+bool IsAlikeBeyondEnds(const pb::ValueSet& set) {
+  return !IsEmpty(set) && Contains(set, kLowest) == Contains(set, kLowest + 1) &&
+         Contains(set, kHighest) == Contains(set, kHighest - 1) &&
+         !IsEverything(Union(set, NullSet()));
+}
+
+class Groups {
+ public:
+  Groups(Compiler& compiler, const Request& request)
+      : compiler_(compiler),
+        request_(request),
+        cuboid_(compiler.NewCuboid()),
+        aggregates_(compiler, cuboid_) {}
+
+  Batch Compile() {
+    for (Node* key : Each(request_.keys)) outputs_.push_back(AddKey(compiler_.ValueOf(key)));
+    for (Node* output : Each(request_.outputs)) outputs_.push_back(AddOutput(output));
+    for (const List* keys : Each<List>(request_.sets)) {
+      pb::GroupingSet& set = *cuboid_.add_sets();
+      for (const int key : EachInt(keys)) set.add_keys(key);
+      for (int i = 0; i < cuboid_.aggregates_size(); ++i) set.add_aggregates(i);
+    }
+    bool has_all_having = true;
+    for (Node* condition : Each(request_.having))
+      has_all_having = AddHaving(condition) && has_all_having;
+    if (const std::optional<std::int64_t> wanted = RowsWanted(request_); wanted && has_all_having)
+      AddTop(*wanted);
+    Batch batch{.cuboid = &cuboid_};
+    for (const Output& output : outputs_) batch.readers.push_back(output.reader);
+    return batch;
+  }
+
+ private:
+  Output AddKey(Operand operand) {
+    Terms& terms = compiler_.terms();
+    const int key = cuboid_.keys_size();
+    if (DeservesRanks(key)) operand = Ordered(terms, operand);
+    cuboid_.mutable_keys()->UnsafeArenaAddAllocated(Shared(GroupingTerm(terms, operand)));
+    if (operand.form != Form::kDouble && operand.shown_scale == nullptr) {
+      return {.reader = KeyReader(key, operand), .operand = operand};
+    }
+    // Where equal values can look different, as 0 and -0 do, the key shows one from its own group.
+    const Reader* shown = aggregates_.Pick(pb::Aggregate::MAX, operand, terms.Truth(true)).reader;
+    return {.reader = NewReader([key, shown](const Row& row) {
+              return row.HasKey(key) ? shown->Read(row) : SqlValue();
+            }),
+            .operand = operand};
+  }
+
+  // Ranks let the cluster cut an answer that is ordered by a label. They cost a pass over its
+  // dictionary, which is as much as the whole answer if it is the only key.
+  [[nodiscard]] bool DeservesRanks(int key) const {
+    return request_.limit != NIL && request_.order != NIL && list_length(request_.keys) > 1 &&
+           std::cmp_equal(Nth<SortGroupClause>(request_.order, 0)->tleSortGroupRef, key);
+  }
+
+  Output AddOutput(Node* output) {
+    if (const auto* call = As<Aggref>(output)) return aggregates_.Compile(*call);
+    const auto* grouping = As<GroupingFunc>(output);
+    return {.reader =
+                grouping != nullptr ? GroupingReader(*grouping) : ConstantReader(std::nullopt)};
+  }
+
+  bool AddHaving(Node* condition) {
+    const OpExpr* test = BinaryOperation(condition);
+    const auto* column = test != nullptr ? As<Var>(Nth(test->args, 0)) : nullptr;
+    if (column == nullptr) return false;
+    const Output& output = outputs_[static_cast<std::size_t>(column->varattno - 1)];
+    if (!output.aggregate || output.divisor) return false;
+    const std::optional<pb::ValueSet> set = Satisfying(*test, output.operand);
+    if (!set || !IsAlikeBeyondEnds(*set)) return false;
+    pb::Having& having = *cuboid_.add_having();
+    having.set_aggregate(static_cast<std::uint32_t>(*output.aggregate));
+    *having.mutable_set() = *set;
+    return true;
+  }
+
+  // The cluster keeps ties, so it may be given any prefix of the order.
+  void AddTop(std::int64_t wanted) {
+    for (const auto* clause : Each<SortGroupClause>(request_.order)) {
+      const Index column = clause->tleSortGroupRef;
+      const Output& output = outputs_[column];
+      const bool is_key = std::cmp_less(column, list_length(request_.keys));
+      const bool sorts =
+          is_key ? output.operand.form != Form::kLabel && list_length(request_.sets) == 1
+                 : output.aggregate.has_value();
+      if (!sorts) return;
+      pb::TopN::Order& order = AddOrder(*cuboid_.mutable_top(), wanted, *clause);
+      order.set_is_aggregate(!is_key);
+      order.set_index(is_key ? column : static_cast<std::uint32_t>(output.aggregate.value_or(0)));
+      if (output.divisor) order.set_divisor(static_cast<std::uint32_t>(*output.divisor));
+    }
+  }
+
+  Compiler& compiler_;
+  const Request& request_;
+  pb::Cuboid& cuboid_;
+  Aggregates aggregates_;
+  Vector<Output> outputs_;
+};
+
+}  // namespace
+
+Batch CompileGroups(Compiler& compiler, const Request& request) {
+  return Groups(compiler, request).Compile();
+}
+
+}  // namespace shellcube::postgres

@@ -1,0 +1,87 @@
+// Ungrouped requests, which bring raw rows to PostgreSQL.
+#include "postgres/compile/batch.h"
+#include "postgres/settings.h"
+
+namespace shellcube::postgres {
+namespace {
+
+// The first rows have one of the first values of the first sort key.
+Term LeadingRows(Compiler& compiler, const Request& request, std::int64_t wanted) {
+  Terms& terms = compiler.terms();
+  const auto& clause = *Nth<SortGroupClause>(request.order, 0);
+  const Operand operand =
+      compiler.ValueOf(Nth(request.keys, static_cast<int>(clause.tleSortGroupRef)));
+  const Term key = GroupingTerm(terms, Ordered(terms, operand));
+  auto& top = *Own<pb::TopN>();
+  AddOrder(top, wanted, clause);
+  const query::AnswerTable& first = compiler.Probe({{key}}, &top);
+
+  // Fewer values may already have enough rows.
+  Vector<std::pair<Value, std::int64_t>> counts;
+  for (std::size_t row = 0; row < first.rows; ++row) {
+    counts.emplace_back(first.keys.front()[row], first.aggregates.front().column.values[row]);
+  }
+  std::ranges::sort(counts, [&](const auto& a, const auto& b) {
+    if (!a.first || !b.first) return a.first != b.first && !a.first == clause.nulls_first;
+    return clause.reverse_sort ? a.first > b.first : a.first < b.first;
+  });
+  Vector<Value> values;
+  for (std::int64_t rows = 0; const auto& [value, count] : counts) {
+    values.push_back(value);
+    rows += count;
+    if (rows >= wanted) break;
+  }
+  return IsAmong(terms, key, values);
+}
+
+// Counting is quick, and fetching rows only to refuse them is not.
+void RefuseBeyond(Compiler& compiler, const Request& request, std::int64_t limit) {
+  const std::int64_t rows = compiler.Probe({}).aggregates.front().column.values.front();
+  if (rows <= limit) return;
+  const char* cause = psprintf("the query needs " INT64_FORMAT
+                               " rows brought to the gateway, and the limit is " INT64_FORMAT,
+                               rows, limit);
+  if (request.obstacle == nullptr) {
+    Raise(ERRCODE_PROGRAM_LIMIT_EXCEEDED, cause,
+          "Aggregate them, narrow the filter, select fewer columns or add a LIMIT.");
+  }
+  Raise(ERRCODE_PROGRAM_LIMIT_EXCEEDED,
+        psprintf("the nodes cannot compute %s, so %s", request.obstacle, cause),
+        "Narrow the filter, or aggregate in a subquery first.");
+}
+
+Batch Columns(Compiler& compiler, const Request& request, std::int64_t rows) {
+  pb::Cuboid& cuboid = compiler.NewCuboid();
+  cuboid.set_row_limit(static_cast<std::uint64_t>(rows));
+  Batch batch{.cuboid = &cuboid};
+  for (Node* key : Each(request.keys)) {
+    if (IsA(key, Const)) {
+      batch.readers.push_back(ConstantReader(ConstantValue(key)));
+      continue;
+    }
+    const Operand operand = Packed(compiler.terms(), compiler.ValueOf(key));
+    batch.readers.push_back(KeyReader(cuboid.keys_size(), operand));
+    cuboid.mutable_keys()->UnsafeArenaAddAllocated(Shared(operand.term));
+  }
+  if (cuboid.keys().empty()) cuboid.add_keys()->set_op(pb::Expr::CONSTANT);
+  return batch;
+}
+
+}  // namespace
+
+Batch CompileRows(Compiler& compiler, const Request& request) {
+  const auto columns = std::ranges::count_if(Each(request.keys), DependsOnFacts);
+  const std::int64_t limit = std::min<std::int64_t>(
+      CurrentSettings().max_streamed_rows, kMaxStreamedValues / std::max<std::int64_t>(columns, 1));
+  const std::optional<std::int64_t> wanted = RowsWanted(request);
+  if (wanted && request.order == NIL && *wanted <= limit)
+    return Columns(compiler, request, *wanted);
+  const Term leading = wanted && request.order != NIL ? LeadingRows(compiler, request, *wanted)
+                                                      : compiler.terms().Truth(true);
+  return compiler.Assuming(leading, [&] {
+    RefuseBeyond(compiler, request, limit);
+    return Columns(compiler, request, limit + 1);
+  });
+}
+
+}  // namespace shellcube::postgres

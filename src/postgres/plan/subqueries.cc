@@ -1,0 +1,131 @@
+#include "postgres/plan/subqueries.h"
+
+#include "postgres/plan/tables.h"
+
+namespace shellcube::postgres {
+namespace {
+
+// `depth` counts the Queries entered.
+bool ReachesOut(Node* node, Index depth) {
+  if (const auto* var = As<Var>(node)) return var->varlevelsup >= depth;
+  if (const auto* entry = As<RangeTblEntry>(node)) {
+    return entry->rtekind == RTE_CTE && entry->ctelevelsup >= depth;
+  }
+  const Index inner = IsA(node, Query) ? depth + 1 : depth;
+  return AnyChild(
+      node, [&](Node* child) { return ReachesOut(child, inner); }, QTW_EXAMINE_RTES_BEFORE);
+}
+
+bool HasParameters(Node* node) {
+  const auto* parameter = As<Param>(node);
+  return (parameter != nullptr && parameter->paramkind == PARAM_EXTERN) ||
+         AnyChild(node, HasParameters);
+}
+
+}  // namespace
+
+bool IsPlainSelect(const Query& query) {
+  return query.commandType == CMD_SELECT && !query.hasWindowFuncs && !query.hasTargetSRFs &&
+         !query.hasDistinctOn && query.groupingSets == NIL && query.limitCount == nullptr &&
+         query.limitOffset == nullptr && query.cteList == NIL && query.rowMarks == NIL;
+}
+
+bool IsGrouped(const Query& query) {
+  return query.hasAggs || query.groupClause != NIL || query.groupingSets != NIL ||
+         query.havingQual != nullptr;
+}
+
+bool ReachesOut(Node* subquery) { return ReachesOut(subquery, 0); }
+
+Query* SelectFrom(const Query& outer, RangeTblEntry* entry, Node* target) {
+  Query* query = makeNode(Query);
+  query->commandType = CMD_SELECT;
+  query->canSetTag = true;
+  query->hasSubLinks = outer.hasSubLinks;
+  query->rtable = ListOf(Copy(entry));
+  IncrementVarSublevelsUp_rtable(query->rtable, 1, 0);
+  if (entry->perminfoindex != 0) {
+    query->rteperminfos = ListOf(Copy(getRTEPermissionInfo(outer.rteperminfos, entry)));
+    Nth<RangeTblEntry>(query->rtable, 0)->perminfoindex = 1;
+  }
+  RangeTblRef* reference = makeNode(RangeTblRef);
+  reference->rtindex = 1;
+  query->jointree = makeFromExpr(ListOf(reference), nullptr);
+  query->targetList = ListOf(makeTargetEntry(AsExpr(target), 1, pstrdup("element"), false));
+  return query;
+}
+
+Node* RowOf(List* fields) {
+  RowExpr* row = makeNode(RowExpr);
+  row->args = fields;
+  row->row_typeid = RECORDOID;
+  row->row_format = COERCE_EXPLICIT_CALL;
+  for (int i = 1; i <= list_length(fields); ++i) {
+    row->colnames = lappend(row->colnames, makeString(psprintf("f%d", i)));
+  }
+  return AsNode(row);
+}
+
+Node* ArraySubquery(Query* query) {
+  SubLink* array = makeNode(SubLink);
+  array->subLinkType = ARRAY_SUBLINK;
+  array->subselect = AsNode(query);
+  array->location = -1;
+  return AsNode(array);
+}
+
+void MakeDistinct(Query& query) {
+  if (!IsPlainSelect(query) || IsGrouped(query) || query.setOperations != nullptr ||
+      query.distinctClause != NIL || query.sortClause != NIL) {
+    return;
+  }
+  auto* target = Nth<TargetEntry>(query.targetList, 0);
+  SortGroupClause* clause = makeNode(SortGroupClause);
+  get_sort_group_operators(exprType(AsNode(target->expr)), false, false, false, &clause->sortop,
+                           &clause->eqop, nullptr, &clause->hashable);
+  if (!OidIsValid(clause->sortop)) return;
+  clause->tleSortGroupRef = target->ressortgroupref = 1;
+  query.distinctClause = ListOf(clause);
+}
+
+Node* ListFrom(Query* query, Oid element_type) {
+  const Oid type = exprType(AsNode(Nth<TargetEntry>(query->targetList, 0)->expr));
+  if (!OidIsValid(get_array_type(type)) || !OidIsValid(get_array_type(element_type)))
+    return nullptr;
+  if (ReadsFacts(AsNode(query))) MakeDistinct(*query);
+  return CastTo(get_array_type(element_type), ArraySubquery(query));
+}
+
+Node* ArrayTest(Oid op, Oid collation, bool any, Node* subject, Node* array) {
+  ScalarArrayOpExpr* test = makeNode(ScalarArrayOpExpr);
+  test->opno = op;
+  test->opfuncid = get_opcode(op);
+  test->useOr = any;
+  test->inputcollid = collation;
+  test->args = ListOf(subject, array);
+  test->location = -1;
+  return AsNode(test);
+}
+
+bool CanRunAlone(Query& query) {
+  Node* node = AsNode(&query);
+  return ActiveSnapshotSet() && !ReachesOut(node) && !HasParameters(node) &&
+         !contain_volatile_functions(node) &&
+         Nth<RangeTblEntry>(query.rtable, 0)->rtekind != RTE_NAMEDTUPLESTORE;
+}
+
+std::uint64_t CountRows(Query* query) {
+  constexpr const char* kSource = "/* checks a joined table for repeated keys */";
+  QueryDesc* run =
+      CreateQueryDesc(standard_planner(query, kSource, 0, nullptr), kSource, GetActiveSnapshot(),
+                      InvalidSnapshot, None_Receiver, nullptr, nullptr, 0);
+  standard_ExecutorStart(run, 0);
+  standard_ExecutorRun(run, ForwardScanDirection, 0);
+  const std::uint64_t rows = run->estate->es_processed;
+  standard_ExecutorFinish(run);
+  standard_ExecutorEnd(run);
+  FreeQueryDesc(run);
+  return rows;
+}
+
+}  // namespace shellcube::postgres

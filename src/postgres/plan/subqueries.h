@@ -1,0 +1,31 @@
+// Makes the small subqueries that bring an analyst's own tables to a scan.
+#pragma once
+
+#include "postgres/nodes.h"
+
+namespace shellcube::postgres {
+
+// Whether the query uses no feature beyond FROM, WHERE, grouping, DISTINCT and ORDER BY.
+bool IsPlainSelect(const Query& query);
+bool IsGrouped(const Query& query);
+// Whether a subquery mentions a column or a WITH query from outside it.
+bool ReachesOut(Node* subquery);
+
+// SELECT `target` FROM `entry`, as a subquery of `outer`. The target's Vars have varno 1.
+Query* SelectFrom(const Query& outer, RangeTblEntry* entry, Node* target);
+Node* RowOf(List* fields);
+// Does nothing unless the query has one plain column, with an order.
+void MakeDistinct(Query& query);
+// ARRAY(query).
+Node* ArraySubquery(Query* query);
+// The same, without repeats if it reads facts. Null if there is no such array type.
+Node* ListFrom(Query* query, Oid element_type);
+// `subject` `op` ANY or ALL (`array`).
+Node* ArrayTest(Oid op, Oid collation, bool any, Node* subject, Node* array);
+
+// Whether running it while planning is possible, and has no effects.
+bool CanRunAlone(Query& query);
+// Runs it, with the user's permissions.
+std::uint64_t CountRows(Query* query);
+
+}  // namespace shellcube::postgres

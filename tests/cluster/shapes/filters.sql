@@ -1,0 +1,37 @@
+SELECT count(*) FROM visits;
+SELECT count(*), sum(cost), min(region) FROM visits WHERE false;
+SELECT count(*) FROM visits WHERE region = 'north' AND sex = 'F' AND year = 2024;
+SELECT count(*) FROM visits WHERE region = 'nowhere';
+SELECT count(*) FROM visits WHERE region <> 'nowhere';
+SELECT count(*) FROM visits WHERE region = NULL;
+SELECT count(*) FROM visits WHERE region > 'North' AND region <= 'south';
+SELECT count(*) FROM visits WHERE 'o' < region OR clinic BETWEEN 'c10' AND 'c3';
+SELECT count(*) FROM visits WHERE region COLLATE "und-x-icu" < 'v';
+SELECT count(*) FROM visits WHERE dx IN ('A1', 'B2', 'Z9', NULL);
+SELECT count(*) FROM visits WHERE dx NOT IN ('A1', 'B2', 'Z9');
+SELECT count(*) FROM visits WHERE dx NOT IN ('A1', NULL);
+SELECT count(*) FROM visits WHERE dx <> ALL ('{}') AND NOT dx = ANY ('{}');
+SELECT count(*) FROM visits WHERE (dx = ANY (NULL::text[])) IS UNKNOWN;
+SELECT count(*) FROM visits WHERE age > ANY ('{30, 60}') AND dx LIKE ANY ('{A%,%3}');
+SELECT count(*) FROM visits WHERE dx LIKE 'A%' OR region LIKE 'Ü%' OR region LIKE 'e\%%';
+SELECT count(*) FROM visits WHERE dx NOT LIKE 'A%' AND starts_with(clinic, 'c1');
+SELECT count(*) FROM visits WHERE region LIKE '%' AND dx LIKE '_3' AND region ILIKE 'n%';
+SELECT count(*) FROM visits WHERE NOT (region = 'north' OR age > 40 AND NOT smoker);
+SELECT count(*) FROM visits WHERE (age > 40 OR smoker) IS NOT TRUE;
+SELECT count(*) FROM visits WHERE (age > 40 AND smoker) IS UNKNOWN OR smoker IS FALSE;
+SELECT count(*) FROM visits WHERE region IS NULL OR cost IS NOT NULL AND lab IS NULL;
+SELECT count(*) FROM visits WHERE region IS DISTINCT FROM 'north' AND minutes IS DISTINCT FROM age;
+SELECT count(*) FROM visits WHERE cost > 100.005 AND cost <= 700.999 AND cost <> 300.001;
+SELECT count(*) FROM visits WHERE cost < 1e30 AND cost > '-Infinity' AND cost < 'NaN';
+SELECT count(*) FROM visits WHERE minutes IN (1, 2.5, 3) OR minutes >= 99.5 OR age < 3000000000;
+SELECT count(*) FROM visits WHERE big > 0 AND big <= 9223372036854775807;
+SELECT count(*) FROM visits WHERE cost > 100::float8 AND lab BETWEEN 1.5 AND 100;
+SELECT count(*) FILTER (WHERE odd = 0), count(*) FILTER (WHERE odd < 0),
+  count(*) FILTER (WHERE odd > 'Infinity'), count(*) FILTER (WHERE odd IN ('-0', 'NaN')),
+  count(*) FILTER (WHERE odd >= lab * 0) FROM visits;
+SELECT count(*) FROM visits WHERE pid BETWEEN 0 AND 500 AND pid NOT IN (1, 8);
+SELECT count(*) FROM visits WHERE day >= '2024-02-29' AND day < timestamp '2025-01-01 12:00';
+SELECT count(*) FROM visits WHERE day < 'infinity' AND day > current_date - interval '90 years';
+SELECT count(*) FROM visits WHERE (year, age) > (2024, 40);
+SELECT count(*) FROM visits WHERE region < clinic OR dx = dose;
+SELECT count(*) FROM visits WHERE minutes > age AND cost <> minutes AND lab < cost;

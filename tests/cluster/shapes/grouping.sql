@@ -1,0 +1,41 @@
+SELECT region, clinic, year, day, smoker, count(*) FROM visits GROUP BY 1, 2, 3, 4, 5;
+SELECT cost, lab, big, count(*) FROM visits GROUP BY 1, 2, 3;
+SELECT odd + 0, count(*) FROM visits GROUP BY odd;
+SELECT odd, count(*) FROM visits WHERE odd::text <> '0' GROUP BY odd;
+SELECT region FROM visits WHERE age = 1 GROUP BY 1;
+SELECT 1 FROM visits GROUP BY ();
+SELECT 1 FROM visits HAVING true;
+SELECT DISTINCT region, smoker, 'x' FROM visits;
+SELECT DISTINCT count(*) / 10 FROM visits GROUP BY dx;
+SELECT region, sex, GROUPING(sex, region), count(DISTINCT pid) FROM visits GROUP BY CUBE (1, 2);
+SELECT region, count(*) FROM visits WHERE age = 1 GROUP BY ROLLUP (region);
+SELECT region, sex, count(*) FROM visits GROUP BY GROUPING SETS ((region), (region), (sex, sex), ());
+SELECT region, sex, count(*) FROM visits GROUP BY DISTINCT ROLLUP (region, sex), ROLLUP (region);
+SELECT 'all', floor(lab / 50), count(*) FROM visits GROUP BY ROLLUP (1, 2);
+SELECT upper(region), count(*) FROM visits GROUP BY ROLLUP (region) HAVING region IS NULL;
+SELECT sex, count(region), count(cost), count(1), count(NULL), count(DISTINCT dx),
+  count(DISTINCT odd), count(DISTINCT cost), count(DISTINCT (dx, age)) FROM visits GROUP BY 1;
+SELECT dx, sum(cost), sum(minutes), sum(big), sum(lab), sum(age), sum(pid) FROM visits GROUP BY 1;
+SELECT dx, avg(cost), avg(minutes), avg(big), avg(lab), avg(age) FROM visits GROUP BY 1;
+SELECT odd::text, sum(odd), avg(odd), min(odd), max(odd) FROM visits GROUP BY 1;
+SELECT sum(odd), avg(odd), min(odd), max(odd) FROM visits;
+SELECT sex, sum(DISTINCT cost), avg(DISTINCT age), sum(DISTINCT lab) FROM visits GROUP BY 1;
+SELECT dx, min(region), max(clinic), min(day), max(cost), min(big), max(lab),
+  max(region COLLATE "und-x-icu") FROM visits GROUP BY 1;
+SELECT dx, count(*) FILTER (WHERE smoker), sum(cost) FILTER (WHERE age = 5 AND year = 2025),
+  count(DISTINCT pid) FILTER (WHERE lab > 100) FROM visits GROUP BY 1;
+SELECT dx FROM visits GROUP BY 1 HAVING count(*) > 90 AND sum(cost) < 40000.005 AND min(clinic) = 'c0';
+SELECT dx FROM visits GROUP BY 1 HAVING sum(big) > 9223372036854775807 OR avg(cost) > 450;
+SELECT dx FROM visits GROUP BY 1 HAVING sum(big) > 20000000000000000000;
+SELECT dx, count(*) FROM visits GROUP BY 1 HAVING count(*) > (SELECT count(*) / 32 FROM visits);
+SELECT dx, (SELECT count(*) FROM codes WHERE code = dx), count(*) FROM visits GROUP BY 1;
+SELECT pid, count(*) FROM visits GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT 7 OFFSET 2;
+SELECT pid, avg(cost) FROM visits GROUP BY 1 ORDER BY 2 DESC NULLS LAST, 1 LIMIT 5;
+SELECT pid, sum(lab) FROM visits GROUP BY 1 HAVING count(*) % 2 = 0 ORDER BY 2, 1 LIMIT 5;
+SELECT pid, count(*) FROM visits GROUP BY 1 HAVING count(*) < 9 ORDER BY 2 DESC, 1 LIMIT 5;
+SELECT dx, day, count(*) FROM visits GROUP BY 1, 2 ORDER BY 1 DESC, 2 LIMIT 9;
+SELECT age, sex, count(*) FROM visits GROUP BY ROLLUP (1, 2) ORDER BY 1 DESC, 2, 3 LIMIT 9;
+SELECT count(*) n FROM visits GROUP BY day ORDER BY n DESC FETCH FIRST 4 ROWS WITH TIES;
+SELECT dx FROM visits GROUP BY 1 ORDER BY count(*) LIMIT 0;
+SELECT dx, rank() OVER (ORDER BY count(*)) FROM visits GROUP BY 1 ORDER BY count(*) DESC, 1 LIMIT 3;
+SELECT region, sum(cost) / sum(sum(cost)) OVER () FROM visits GROUP BY 1;

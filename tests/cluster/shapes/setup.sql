@@ -1,0 +1,13 @@
+CREATE TEMPORARY TABLE codes (code text, category text, weight numeric);
+INSERT INTO codes VALUES ('A1', 'heart', 1.5), ('A2', 'heart', 2), ('A2', 'heart', 2),
+  ('A1', 'lung', 3), ('B3', 'lung', 1), ('B4', NULL, 1), ('Z9', 'none', 1), (NULL, 'none', 1);
+CREATE TEMPORARY TABLE keyed (code varchar(9) PRIMARY KEY, category text, weight numeric);
+INSERT INTO keyed VALUES ('A1', 'heart', 1.5), ('A2', 'heart', 2.0), ('B3', 'lung', 0.5);
+CREATE TEMPORARY TABLE people AS SELECT i * 7 - 20 AS id, i % 3 AS arm FROM generate_series(0, 90) i;
+CREATE TEMPORARY VIEW women AS SELECT *, cost * 2 AS doubled FROM visits WHERE sex = 'F';
+CREATE TEMPORARY VIEW guarded WITH (security_barrier) AS SELECT * FROM visits WHERE sex = 'F';
+CREATE TEMPORARY VIEW cells AS SELECT region, sex, count(*) n, sum(cost) total FROM visits GROUP BY 1, 2;
+CREATE FUNCTION pg_temp.band(integer) RETURNS text IMMUTABLE LANGUAGE plpgsql
+  AS $$ BEGIN RETURN 'band ' || $1 / 20; END $$;
+PREPARE filtered (text[], date, numeric, int) AS SELECT sex, count(*) FROM visits
+  WHERE dx = ANY ($1) AND day >= $2 AND cost > $3 GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT $4;

@@ -1,0 +1,18 @@
+SELECT dx, percentile_cont(0.5) WITHIN GROUP (ORDER BY cost), percentile_cont(0.1) WITHIN GROUP (ORDER BY lab DESC),
+  percentile_disc(0.9) WITHIN GROUP (ORDER BY minutes), percentile_disc(0.5) WITHIN GROUP (ORDER BY region),
+  percentile_disc(0.3) WITHIN GROUP (ORDER BY day DESC) FILTER (WHERE smoker) FROM visits GROUP BY 1;
+SELECT age, percentile_cont(ARRAY[0.25, NULL, 1]) WITHIN GROUP (ORDER BY age),
+  percentile_disc(ARRAY[[0, 0.5], [0.75, 1]]) WITHIN GROUP (ORDER BY dx),
+  percentile_disc('{}'::float8[]) WITHIN GROUP (ORDER BY cost),
+  percentile_cont(NULL::float8) WITHIN GROUP (ORDER BY lab) FROM visits GROUP BY ROLLUP (1);
+SELECT percentile_cont(1.5) WITHIN GROUP (ORDER BY lab) FROM visits;
+SELECT dx, mode() WITHIN GROUP (ORDER BY region), mode() WITHIN GROUP (ORDER BY age DESC),
+  mode() WITHIN GROUP (ORDER BY cost) FROM visits GROUP BY 1;
+SELECT day, stddev(cost), variance(minutes), stddev_pop(age), var_pop(cost), stddev(big), variance(big),
+  stddev(lab), var_pop(lab), stddev(year) FROM visits GROUP BY 1;
+SELECT sex, stddev(odd), var_pop(odd) FROM visits GROUP BY 1;
+SELECT dx, corr(cost, lab), covar_samp(cost, minutes), covar_pop(lab, age), regr_slope(cost, age),
+  regr_intercept(cost, age), regr_r2(cost, age), regr_count(cost, age) FROM visits GROUP BY 1;
+SELECT year, corr(cost, year) FROM visits GROUP BY 1;
+SELECT day, bool_and(smoker), bool_or(smoker), every(cost > 100), bool_or(age > 80 OR lab > 200)
+  FROM visits GROUP BY 1;

@@ -1,0 +1,72 @@
+"""Each statement in shapes/ gives the text, types and errors that an ordinary table gives."""
+
+import math
+import re
+from pathlib import Path
+
+import psycopg
+import pytest
+
+import sql_table
+
+SHAPES = Path(__file__).parent / "shapes"
+FLOAT8 = 701
+
+
+def statements(path):
+    return [" ".join(text.split()) for text in path.read_text().split(";\n") if text.strip()]
+
+
+CASES = [
+    pytest.param(path.stem, sql, id=f"{path.stem}-{number}")
+    for path in sorted(SHAPES.glob("*.sql"))
+    if path.stem != "setup"
+    for number, sql in enumerate(statements(path), 1)
+]
+
+
+@pytest.fixture(scope="module")
+def sessions(make_module_cluster):
+    cluster = sql_table.fill(make_module_cluster(nodes=3, disks=1))
+    with cluster.connect() as ours, cluster.connect() as ordinary:
+        ours.execute("SET shellcube.result_cache = off; SET plan_cache_mode = force_generic_plan")
+        ordinary.execute("SET search_path = plain")
+        for session in ours, ordinary:
+            session.execute((SHAPES / "setup.sql").read_text())
+        yield ours, ordinary
+
+
+def outcome(session, sql):
+    """The types and the rows as PostgreSQL prints them, or else the SQLSTATE."""
+    try:
+        result = session.execute(sql, prepare=False).pgresult
+    except psycopg.DataError as error:
+        return error.sqlstate
+    columns = range(result.nfields)
+    rows = [[result.get_value(row, i) for i in columns] for row in range(result.ntuples)]
+    if not re.search(r"ORDER BY [^()]*$", sql):
+        rows.sort(key=repr)
+    return [(result.fname(i), result.ftype(i), result.fmod(i)) for i in columns], rows
+
+
+def is_close(ours, theirs):
+    """PostgreSQL rounds a float sum or moment at every row, and we do so once."""
+    return (
+        None not in (ours, theirs) and float(ours) != 0 and math.isclose(float(ours), float(theirs))
+    )
+
+
+@pytest.mark.parametrize(("kind", "sql"), CASES)
+def test_matches_an_ordinary_table(sessions, kind, sql):
+    ours, expected = (outcome(session, sql) for session in sessions)
+    if isinstance(expected, str) or isinstance(ours, str):
+        assert ours == expected, sql
+        return
+    (columns, rows), (expected_columns, expected_rows) = ours, expected
+    assert (columns, len(rows)) == (expected_columns, len(expected_rows)), sql
+    for row, expected_row in zip(rows, expected_rows, strict=True):
+        for (name, oid, _), value, wanted in zip(columns, row, expected_row, strict=True):
+            assert value == wanted or (oid == FLOAT8 and is_close(value, wanted)), (name, sql)
+
+    plan = "\n".join(line for (line,) in sessions[0].execute(f"EXPLAIN VERBOSE {sql}"))
+    assert ("Path: streamed rows" in plan) == (kind == "streamed"), plan
