@@ -6,7 +6,7 @@ import pytest
 
 from comparison import awkward
 from comparison.fields import Profile
-from comparison.forms import FORMS, make_queries
+from comparison.forms import FORMS, Query, make_queries
 from comparison.judges import DuckDbJudge, Session, fail_on_any, fault_in
 from harness import generate
 
@@ -47,3 +47,11 @@ def test_answers_equal_an_ordinary_tables(table, form):
     queries = make_queries(profile, form, count, f"{SEED} {profile.name}", for_duckdb=False)
     assert queries or not profile.entity
     fail_on_any(queries, lambda query: fault_in(query, ours, ordinary))
+
+
+def test_the_comparison_notices_streaming_and_wrong_answers(table):
+    profile, ours, ordinary = table
+    streamed = Query(f"SELECT count(*) FROM {profile.name} WHERE random() < 2")
+    assert fault_in(streamed, ours, ordinary).startswith("not pushed down")
+    differs = Query(f"SELECT count(*), pg_backend_pid() FROM {profile.name}")
+    assert fault_in(differs, ours, ordinary).startswith("unexpected row")

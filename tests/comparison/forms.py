@@ -14,6 +14,8 @@ class Query:
     postgres_only: bool = False  # DuckDB lacks it, or means something else by it.
     streams: bool = False  # It asks for raw rows.
     arguments: str = ""  # If given, it is prepared, then executed with these.
+    in_plan: str = ""
+    not_in_plan: str = ""
 
 
 def _ordered(sql):
@@ -339,12 +341,19 @@ WIDER = {
 
 FORMS = PLAIN | WIDER
 
+# These are worked out inside each slice: no participant's id or own totals reach the gateway.
+WITHIN_SLICES = ("cohort_", "participant_", "ever_and_never", "first_before")
+
 
 def make_queries(profile, form, count, seed, for_duckdb=True):
     """Up to `count` queries, going round the patterns of the form that suit the table."""
     patterns = [Query(text) if isinstance(text, str) else text for text in FORMS[form]]
     if for_duckdb:
         patterns = [pattern for pattern in patterns if not pattern.postgres_only]
+    if form.startswith(WITHIN_SLICES):
+        patterns = [replace(one, not_in_plan=f"Pushed Keys: {profile.entity}") for one in patterns]
+    if form == "top_n":
+        patterns = [replace(one, in_plan="Offered Limit") for one in patterns]
     chooser = random.Random(f"{form} {seed}")
     queries = []
     for number in range(count if patterns else 0):

@@ -149,6 +149,10 @@ def fault_in(query, session, judge):
     scanned = paths(plan) or "One-Time Filter: false" in plan
     if not scanned or (not query.streams and any("rows" in path for path in paths(plan))):
         return f"not pushed down: {plan}"
+    if paths(plan) and (
+        query.in_plan not in plan or (query.not_in_plan and query.not_in_plan in plan)
+    ):
+        return f"only partly pushed down: {plan}"
     if "cube" in paths(plan):
         assembled = session.ask(query, "SET LOCAL shellcube.use_cubes = off")
         if Counter(map(repr, assembled.rows)) != Counter(map(repr, found.rows)):
