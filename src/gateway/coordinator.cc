@@ -61,7 +61,8 @@ struct Coordinator::Query {
 };
 
 Coordinator::Coordinator(cluster::Cluster& cluster, const Options& options)
-    : views_(cluster, options.dictionary_folder, options.tree_from_nodes, kPatience),
+    : threads_(options.threads),
+      views_(cluster, options.dictionary_folder, options.tree_from_nodes, kPatience),
       dispatcher_(cluster.network(), options.memory_bytes / 4 * 3),
       admission_(kMaxRunningScans, kAdmissionPatience),
       cache_(std::min(kMaxCacheBytes, options.memory_bytes / 8)) {
@@ -134,7 +135,7 @@ Result<Bytes> Coordinator::Compute(Query& query, pb::RunRequest& request) {
   if (!gathered) return std::unexpected(gathered.error());
 
   *reply.mutable_work() = gathered->work;
-  query::Partial merged = SC_TRY(gathered->Merge(lowered.cuboid));
+  query::Partial merged = SC_TRY(Merge(lowered.cuboid, *gathered));
   Bytes answer = Bytes::Own(query::Encode(SC_TRY(query::Finish(lowered, std::move(merged)))));
   reply.set_finish_us(query.entry.Enter("replying"));
   return answer;
@@ -183,6 +184,15 @@ Result<cluster::Gathered> Coordinator::Gather(Query& query, const Source& source
   auto gathered = query.waiter.Take(*slot);
   if (!gathered) cancel();
   return gathered;
+}
+
+// The cores are shared among the queries that are running.
+Result<query::Partial> Coordinator::Merge(const pb::Cuboid& cuboid,
+                                          const cluster::Gathered& gathered) {
+  const std::size_t sharers = ++merging_ + admission_.running();
+  auto merged = gathered.Merge(cuboid, std::max<std::size_t>(threads_ / sharers, 1));
+  --merging_;
+  return merged;
 }
 
 // Repair or a move may have put the epoch's facts on other nodes since it was pinned.

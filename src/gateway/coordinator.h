@@ -20,6 +20,7 @@ class Coordinator {
  public:
   struct Options {
     std::filesystem::path dictionary_folder;
+    std::size_t threads = 1;
     std::uint64_t memory_bytes = 0;
     std::size_t tree_from_nodes = 48;
   };
@@ -41,9 +42,12 @@ class Coordinator {
   Result<Bytes> Compute(Query& query, pb::RunRequest& request);
   Result<cluster::Gathered> Assemble(Query& query, cluster::Errand errand);
   Result<cluster::Gathered> Gather(Query& query, const Source& source, cluster::Errand errand);
+  Result<query::Partial> Merge(const pb::Cuboid& cuboid, const cluster::Gathered& gathered);
   bool MoveToNewerLayout(Query& query);
   void DescribeNodes(const pb::State& state, pb::DescribeReply& reply) const;
 
+  const std::size_t threads_;
+  std::atomic<std::size_t> merging_ = 0;
   ViewKeeper views_;
   cluster::Dispatcher dispatcher_;
   Admission admission_;

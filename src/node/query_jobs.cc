@@ -182,7 +182,7 @@ std::shared_ptr<QueryJob> MakeMergeJob(QueryCall call, cluster::Gathered gathere
   return std::make_shared<OneStepJob>(
       std::move(call), std::move(reply),
       [gathered = std::move(gathered)](const pb::Cuboid& cuboid) {
-        return query::Validate(cuboid).and_then([&] { return gathered.Merge(cuboid); });
+        return query::Validate(cuboid).and_then([&] { return gathered.Merge(cuboid, 1); });
       });
 }
 

@@ -79,15 +79,19 @@ QueryScheduler::Entries::iterator QueryScheduler::Pick() {
   for (auto entry = entries_.begin(); entry != end; ++entry) {
     if (!entry->WantsThread(kLeastShareWhenIdle)) continue;
     if (entry->job->cancelled()) return entry;
-    const auto cost = entry->StepCost() * static_cast<std::int64_t>(entry->ticket.steps);
-    const std::pair rank(!entry->WantsThread(kLeastShareWhenBusy),
-                         entry->ticket.arrival + (options_.yield_factor * cost));
+    const std::pair rank(!entry->WantsThread(kLeastShareWhenBusy), TurnOf(*entry));
     if (best == end || rank < best_rank) {
       best = entry;
       best_rank = rank;
     }
   }
   return best;
+}
+
+QueryScheduler::Clock::time_point QueryScheduler::TurnOf(const Entry& entry) const {
+  const auto excess = std::max(entry.spent - options_.allowance, Clock::duration());
+  return entry.ticket.arrival +
+         (options_.yield_factor * excess / static_cast<std::int64_t>(options_.threads));
 }
 
 // Returns whether the job has steps that haven't begun.

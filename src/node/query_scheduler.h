@@ -33,8 +33,9 @@ class QueryJob {
   virtual void Finish() = 0;
 };
 
-// A job's turn is its arrival plus a multiple of its cost, which its first step reveals. So short
-// jobs overtake long ones, but only by a bounded time. Thread-safety: all methods, from any thread.
+// First come, first served, until a job has used its allowance. From then on its turn recedes as it
+// runs, so that others overtake it, and it keeps 1/yield_factor of a busy node.
+// Thread-safety: all methods, from any thread.
 class QueryScheduler {
  public:
   using Clock = std::chrono::steady_clock;
@@ -44,7 +45,8 @@ class QueryScheduler {
     std::size_t max_jobs = 4096;
     // Above this, only the job with the most memory advances, until it ends and frees it.
     std::size_t memory_bytes = SIZE_MAX;
-    int yield_factor = 4;  // 0 is first come, first served.
+    Clock::duration allowance = std::chrono::milliseconds(50);  // Summed over threads.
+    int yield_factor = 8;
   };
   struct Ticket {
     std::size_t steps = 1;
@@ -83,6 +85,7 @@ class QueryScheduler {
 
   void Work();
   Entries::iterator Pick();
+  [[nodiscard]] Clock::time_point TurnOf(const Entry& entry) const;
   bool RunStep(Entries::iterator entry, Lock& lock);
 
   const Options options_;

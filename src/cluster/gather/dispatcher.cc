@@ -6,7 +6,9 @@
 #include <format>
 #include <random>
 
+#include "base/parallel.h"
 #include "proto/node.pb.h"
+#include "query/partitioned_merge.h"
 
 namespace shellcube::cluster {
 namespace {
@@ -19,6 +21,8 @@ constexpr auto kScanTimeout = 24h;  // Probes find dead nodes, and users limit t
 
 // The decoded partials, the merged one, and what is made from it.
 constexpr std::uint64_t kCopiesWhileMerging = 3;
+
+constexpr std::size_t kBytesWorthAThread = 256 << 10;
 
 Time Now() { return std::chrono::steady_clock::now(); }
 
@@ -41,13 +45,16 @@ Gather::Report ReportOf(const pb::ScanReply& reply) {
 
 }  // namespace
 
-Result<query::Partial> Gathered::Merge(const pb::Cuboid& cuboid) const {
-  std::vector<query::Partial> parts;
-  parts.reserve(partials.size());
-  for (const Bytes& bytes : partials) {
-    parts.push_back(SC_TRY(query::DecodePartial(cuboid, bytes.view)));
-  }
-  return query::Merge(cuboid, std::move(parts));
+Result<query::Partial> Gathered::Merge(const pb::Cuboid& cuboid, std::size_t threads) const {
+  std::size_t bytes = 0;
+  for (const Bytes& partial : partials) bytes += partial.view.size();
+  std::vector<query::Partial> parts(partials.size());
+  const auto decode = [&](std::size_t i) -> Status {
+    parts[i] = SC_TRY(query::DecodePartial(cuboid, partials[i].view));
+    return {};
+  };
+  SC_TRY(ParallelFor(parts.size(), std::min(threads, 1 + (bytes / kBytesWorthAThread)), decode));
+  return query::MergeInPartitions(cuboid, std::move(parts), threads);
 }
 
 void AddWork(pb::WorkStats& total, const pb::WorkStats& part) {

@@ -32,7 +32,7 @@ struct Gathered {
   pb::WorkStats work;
   std::vector<std::shared_ptr<const void>> memory;  // Its share of the budget, while it lives.
 
-  [[nodiscard]] Result<query::Partial> Merge(const pb::Cuboid& cuboid) const;
+  [[nodiscard]] Result<query::Partial> Merge(const pb::Cuboid& cuboid, std::size_t threads) const;
 };
 
 void AddWork(pb::WorkStats& total, const pb::WorkStats& part);

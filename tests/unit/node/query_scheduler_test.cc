@@ -100,14 +100,15 @@ std::string OrderOfSteps(QueryScheduler::Options options, Clock::duration later,
   return order;
 }
 
-TEST(QueryScheduler, AShortJobOvertakesOnlyByABoundedTime) {
-  EXPECT_EQ(OrderOfSteps({}, 1ms), "LSLL");
-  EXPECT_EQ(OrderOfSteps({}, 1h), "LLLS");
-  EXPECT_EQ(OrderOfSteps({.yield_factor = 0}, 1ms), "LLLS");
+TEST(QueryScheduler, AJobIsOvertakenOnlyPastItsAllowanceAndByABoundedTime) {
+  EXPECT_EQ(OrderOfSteps({.allowance = 1h}, 1ms), "LLLS");
+  EXPECT_EQ(OrderOfSteps({.allowance = 1ms}, 1ms), "LSLL");
+  EXPECT_EQ(OrderOfSteps({.allowance = 1ms}, 1h), "LLLS");
 }
 
 TEST(QueryScheduler, WithoutMemoryOnlyTheLargestJobAdvances) {
-  EXPECT_EQ(OrderOfSteps({.memory_bytes = 10}, 1ms, {.memory_bytes = 11}), "LLLS");
+  EXPECT_EQ(OrderOfSteps({.memory_bytes = 10, .allowance = 1ms}, 1ms, {.memory_bytes = 11}),
+            "LLLS");
 }
 
 TEST(QueryScheduler, AFailedJobSkipsItsOtherSteps) {
