@@ -115,6 +115,7 @@ class Compiler {
   Operand NewEntityValue(const Aggref& call, Term filter);
   Term EntityAggregate(pb::Aggregate::Function function, Term argument, Term filter);
   Term EntityHas(Term filter);
+  Operand WideEntitySum(const Aggref& call, const Operand& argument, Term filter);
   std::optional<Operand> EntityFlag(Statistic statistic, const Filtered& parts, Term filter);
   // Adds those that the cuboid uses, and numbers their leaves to match.
   void AddEntityAggregates(pb::Cuboid& cuboid);
@@ -137,6 +138,7 @@ class Compiler {
   Operand Tabulate(Node* node);
   const Tabulation* OverMembers(Node* node, Var& level);
   const Tabulation& OverProbedRows(Node* node);
+  const query::AnswerTable& ProbeInputs(Node* node, std::span<const Term> keys);
   void CollectInputs(Node* node, bool is_lazy, List*& inputs, Vector<Operand>& operands);
 
   // Nothing if `body` would have needed a probe.

@@ -1,6 +1,6 @@
 // Aggregates over the facts of one entity, which cohorts are made of.
 #include "postgres/compile/compiler.h"
-#include "postgres/statistic.h"
+#include "postgres/numerics.h"
 
 namespace shellcube::postgres {
 
@@ -63,9 +63,35 @@ Operand Compiler::NewEntityValue(const Aggref& call, Term filter) {
     operand.shown_scale = EntityAggregate(pb::Aggregate::MAX, operand.shown_scale,
                                           terms_.Both(filter, terms_.IsNotNull(operand.term)));
   }
+  if (options_.cautious && call.aggtype == NUMERICOID) return WideEntitySum(call, operand, filter);
   operand.term = EntityAggregate(pb::Aggregate::SUM, operand.term, filter);
   if (call.aggtype == NUMERICOID) operand.form = Form::kNumeric;
   return operand;
+}
+
+// An entity's sum has only 64 bits, so this takes one of each half of the values.
+Operand Compiler::WideEntitySum(const Aggref& call, const Operand& argument, Term filter) {
+  constexpr std::int64_t kHalf = std::int64_t{1} << 32;
+  const auto sum = [&](pb::Expr::Op op) {
+    return EntityAggregate(pb::Aggregate::SUM,
+                           terms_.Apply(op, {argument.term, terms_.Constant(kHalf)}), filter);
+  };
+  const std::array keys{sum(pb::Expr::DIVIDE), sum(pb::Expr::MODULO), ShownScale(terms_, argument)};
+  Vector<Term> guards = std::exchange(guards_, {});
+  per_entity_ = true;
+  const query::AnswerTable& found = ProbeInputs(AsNode(Shallow(&call)), keys);
+  per_entity_ = false;
+  guards_ = std::move(guards);
+
+  auto& table = *New<Tabulation>(nullptr, Vector<Value>(found.rows), Vector<SqlValue>(found.rows));
+  table.index = terms_.Combination(keys, found.keys, table.from);
+  for (std::size_t row = 0; row < found.rows; ++row) {
+    const auto part = [&](std::size_t key) { return found.keys[key].values[row]; };
+    if (!found.keys[0][row]) continue;
+    table.values[row] = Rounded(NumericOf((Int128{part(0)} * kHalf) + part(1), argument.scale),
+                                static_cast<int>(part(2)));
+  }
+  return EncodeTabulation(terms_, NUMERICOID, InvalidOid, table);
 }
 
 // A positive constant where a condition holds, and 0 elsewhere, needs only counts.

@@ -56,8 +56,7 @@ const Reader* Aggregates::ExactComoment(const Operand& operand, Term filter, int
   const int comoment = Add(pb::Aggregate::COMOMENT, {operand.term, operand.term}, filter);
   return NewReader([comoment, scale = operand.scale,
                     decimals = MostDecimals(operand, filter)](const Row& row) {
-    const Datum value =
-        Shifted(ParseNumeric(row.aggregate(comoment).decimals[row.index].c_str()), -2 * scale);
+    const Datum value = row.NumericAt(comoment, 2 * scale);
     return decimals == nullptr ? value
                                : Rounded(value, 2 * DatumGetInt32(decimals->Read(row).value_or(0)));
   });

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "postgres/compile/operand.h"
+#include "postgres/numerics.h"
 
 namespace shellcube::postgres {
 
@@ -24,6 +25,12 @@ struct Row {
   [[nodiscard]] Int128 IntegerAt(int position) const {
     const query::AnswerColumn& column = aggregate(position);
     return column.wide.empty() ? column.column.values[index] : column.wide[index];
+  }
+  // A sum of integers of any length, divided by 10^scale.
+  [[nodiscard]] Datum NumericAt(int position, int scale) const {
+    const query::AnswerColumn& column = aggregate(position);
+    if (column.decimals.empty()) return NumericOf(IntegerAt(position), scale);
+    return Shifted(ParseNumeric(column.decimals[index].c_str()), -scale);
   }
   [[nodiscard]] double DoubleAt(int position) const {
     return DecodeDouble(aggregate(position).column.values[index]);

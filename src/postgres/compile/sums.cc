@@ -54,18 +54,22 @@ Output Aggregates::Total(const Operand& operand, Term filter, bool distinct, Oid
             .aggregate = weight == nullptr ? std::optional(sum) : std::nullopt,
             .operand = operand};
   }
-  const Term term =
-      weight == nullptr ? operand.term : terms_.Apply(pb::Expr::MULTIPLY, {operand.term, weight});
-  const int sum = Add(function, {term}, filter);
+  const int sum = weight == nullptr
+                      ? Add(function, {operand.term}, filter)
+                      : Add(pb::Aggregate::SUM_OF_PRODUCTS, {operand.term, weight}, filter);
   const Reader* reader =
       NewReader([sum, type, scale = operand.scale,
                  decimals = MostDecimals(operand, filter)](const Row& row) -> SqlValue {
         if (row.IsNull(sum)) return std::nullopt;
-        if (type == INT8OID) return Bigint(row.IntegerAt(sum));
-        const Datum total = NumericOf(row.IntegerAt(sum), scale);
+        const bool is_long = row.aggregate(sum).kind == query::AnswerColumn::Kind::kDecimal;
+        if (type == INT8OID)
+          return is_long ? DirectFunctionCall1(numeric_int8, row.NumericAt(sum, 0))
+                         : Bigint(row.IntegerAt(sum));
+        const Datum total = row.NumericAt(sum, scale);
         return decimals == nullptr ? total
                                    : Rounded(total, DatumGetInt32(decimals->Read(row).value_or(0)));
       });
+  if (weight != nullptr) return {.reader = reader};
   return {.reader = reader,
           .aggregate = sum,
           .operand = {.type = type,
@@ -154,7 +158,7 @@ Output Aggregates::Average(const Call& call) {
           return Quotient(total, NumericOf(row.IntegerAt(count)));
         });
       });
-  if (compiler_.weight() != nullptr) output.aggregate.reset();
+
   return output;
 }
 

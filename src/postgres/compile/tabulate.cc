@@ -107,13 +107,7 @@ void Compiler::CollectInputs(Node* node, bool is_lazy, List*& inputs, Vector<Ope
   });
 }
 
-const Tabulation& Compiler::OverProbedRows(Node* node) {
-  List* expressions = NIL;
-  Vector<Operand> operands;
-  CollectInputs(node, false, expressions, operands);
-  Vector<Term> keys;
-  for (const Operand& operand : operands) keys.push_back(operand.term);
-
+const query::AnswerTable& Compiler::ProbeInputs(Node* node, std::span<const Term> keys) {
   ProbeContext probe{.relation = relation_, .expression = node};
   ErrorContextCallback naming{
       .previous = error_context_stack, .callback = NameProbe, .arg = &probe};
@@ -126,7 +120,17 @@ const Tabulation& Compiler::OverProbedRows(Node* node) {
                    Describe(relation_, node), found.rows, kMaxProbedRows),
           "Narrow the filter, or round the inputs.");
   }
+  return found;
+}
 
+const Tabulation& Compiler::OverProbedRows(Node* node) {
+  List* expressions = NIL;
+  Vector<Operand> operands;
+  CollectInputs(node, false, expressions, operands);
+  Vector<Term> keys;
+  for (const Operand& operand : operands) keys.push_back(operand.term);
+
+  const query::AnswerTable& found = ProbeInputs(node, keys);
   Vector<Input> inputs;
   for (const auto& [expression, operand, column] :
        std::views::zip(Each(expressions), operands, found.keys)) {

@@ -31,7 +31,7 @@ SELECT count(*) FROM (SELECT pid FROM visits GROUP BY pid
 SELECT ever, never, count(*) FROM (SELECT max(CASE WHEN dx = 'A1' THEN 1 ELSE 0 END) ever,
   bool_and(dx <> 'B1') never FROM visits GROUP BY pid) p GROUP BY 1, 2;
 SELECT count(*) FROM (SELECT pid FROM visits GROUP BY pid HAVING sum(CASE WHEN smoker THEN 1 ELSE 0 END) > 2
-  AND min(CASE WHEN dx LIKE 'A%' THEN 1 ELSE 0 END) = 0 AND max(sex) = 'F' AND sum(age) > 0) p;
+  AND min(CASE WHEN dx LIKE 'A%' THEN 1 ELSE 0 END) = 0 AND max(sex) = 'F' AND sum(big) > 0) p;
 SELECT count(*) FROM (SELECT pid FROM visits GROUP BY pid
   HAVING min(day) FILTER (WHERE dx LIKE 'A%') < min(CASE WHEN dx LIKE 'B%' THEN day END)) p;
 SELECT date_trunc('quarter', first), count(*), sum(cost) FROM visits v
