@@ -63,7 +63,7 @@ Status Run::ReadDirectory() {
     const auto& levels = directory_.dimensions(dimension).levels();
     if (levels.empty()) return Damaged("a dimension has no level");
     for (int level = 0; level < levels.size(); ++level) {
-      levels_[ColumnId{levels[level].column()}] = {.dimension = dimension, .level = level};
+      levels_[ColumnId{levels[level].column()}].place = {.dimension = dimension, .level = level};
     }
   }
   return {};
@@ -111,7 +111,14 @@ Result<RankedBits> Run::Ranked(std::uint32_t section, std::size_t bits, std::siz
 Result<std::optional<LevelView>> Run::Level(ColumnId column) const {
   const auto found = levels_.find(column);
   if (found == levels_.end()) return std::nullopt;
-  return LevelAt(found->second);
+  KnownLevel& known = found->second;
+  if (const LevelView* view = known.view.load(std::memory_order_acquire)) return *view;
+  const LevelView view = SC_TRY(LevelAt(known.place));
+  auto kept = std::make_unique<LevelView>(view);
+  if (const LevelView* none = nullptr; known.view.compare_exchange_strong(none, kept.get())) {
+    std::ignore = kept.release();
+  }
+  return view;
 }
 
 Result<LevelView> Run::LevelAt(LevelPlace place) const {

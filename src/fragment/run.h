@@ -22,7 +22,7 @@ namespace shellcube::fragment {
 
 // A bitmap that can say how many bits are set before any point.
 struct RankedBits {
-  static constexpr std::size_t kStepWords = 4;
+  static constexpr std::size_t kStepWords = 8;
 
   const Word* words = nullptr;
   const std::uint32_t* ranks = nullptr;  // Before every kStepWords-th word, and one past the end.
@@ -101,8 +101,18 @@ class Run {
     std::unique_ptr<std::vector<std::uint32_t>> ranks;
   };
   struct LevelPlace {
-    int dimension;
-    int level;
+    int dimension = 0;
+    int level = 0;
+  };
+  // Working a view out from the directory misses the cache a dozen times, so it is kept.
+  struct KnownLevel {
+    LevelPlace place;
+    std::atomic<const LevelView*> view = nullptr;
+
+    KnownLevel() = default;
+    KnownLevel(KnownLevel&& other) noexcept : place(other.place), view(other.view.exchange({})) {}
+    KnownLevel& operator=(KnownLevel&&) = delete;
+    ~KnownLevel() { delete view.load(); }
   };
 
   Run() = default;
@@ -114,7 +124,7 @@ class Run {
 
   Bytes file_;
   pb::RunDirectory directory_;
-  absl::flat_hash_map<ColumnId, LevelPlace> levels_;
+  mutable absl::flat_hash_map<ColumnId, KnownLevel> levels_;
   mutable std::vector<SectionState> sections_;
 };
 

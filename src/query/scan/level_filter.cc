@@ -3,7 +3,8 @@
 #include <algorithm>
 #include <bit>
 
-#include "query/scan/selection.h"
+#include "query/scan/read_ahead.h"
+#include "query/scan/scratch.h"
 
 namespace shellcube::query::scan {
 
@@ -89,6 +90,7 @@ void LevelFilter::Apply(const Block& block, Word* mask) const {
     std::fill_n(mask, block.words, 0);
     return;
   }
+  ReadAhead(block, level_);
   if (level_.storage == pb::RunDimension::EVERY_ROW) {
     Match(block, block.first_word, block.words, mask);
     return;

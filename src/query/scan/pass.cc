@@ -34,36 +34,56 @@ class SourceScan {
 
   // Returns whether the consumer wants more.
   Result<bool> Scan(std::span<const std::uint32_t> ends) {
-    for (std::size_t first = 0; first < ends.size();) {
-      std::size_t end = first;
-      while (end < ends.size() && filter_.On(end) != Verdict::kNone) ++end;
-      source_.stats.fragments_read += end - first;
-      source_.stats.fragments_skipped += end < ends.size() ? 1 : 0;
-      if (end > first && !SC_TRY(ScanFragments(ends.first(end), first))) return false;
-      first = end + 1;
+    const std::vector<Piece> pieces = CutSurvivors(ends);
+    for (std::size_t i = 0; i < pieces.size(); ++i) {
+      if (cancelled_.load(std::memory_order_relaxed)) {
+        return Fail(code::kCancelled, "the query was cancelled");
+      }
+      const Piece& piece = pieces[i];
+      const Piece next = i + 1 < pieces.size() ? pieces[i + 1] : Piece();
+      const Block block{.source = source_,
+                        .first_word = FirstRow(piece.begin) / 64,
+                        .words = fragment::WordsFor(piece.end - FirstRow(piece.begin)),
+                        .first_fragment = piece.first_fragment,
+                        .end_fragment = piece.end_fragment,
+                        .is_first = i == 0,
+                        .next_begin = next.begin,
+                        .next_end = next.end};
+      if (!SC_TRY(ScanBlock(block, piece.begin, piece.end))) return false;
     }
     return true;
   }
 
  private:
-  Result<bool> ScanFragments(std::span<const std::uint32_t> ends, std::size_t fragment) {
-    for (std::size_t begin = fragment == 0 ? 0 : ends[fragment - 1]; begin < ends.back();) {
-      if (cancelled_.load(std::memory_order_relaxed)) {
-        return Fail(code::kCancelled, "the query was cancelled");
+  // Neighbouring rows that fit one block.
+  struct Piece {
+    std::size_t begin = 0;
+    std::size_t end = 0;
+    std::size_t first_fragment = 0;
+    std::size_t end_fragment = 0;
+  };
+
+  static std::size_t FirstRow(std::size_t begin) { return begin / kLineRows * kLineRows; }
+
+  std::vector<Piece> CutSurvivors(std::span<const std::uint32_t> ends) {
+    std::vector<Piece> pieces;
+    for (std::size_t fragment = 0; fragment < ends.size(); ++fragment) {
+      if (filter_.On(fragment) == Verdict::kNone) {
+        ++source_.stats.fragments_skipped;
+        continue;
       }
-      const std::size_t first_row = begin / kLineRows * kLineRows;
-      const std::size_t end = std::min<std::size_t>(first_row + kBlockRows, ends.back());
-      while (ends[fragment] <= begin) ++fragment;
-      Block block{.source = source_,
-                  .first_word = first_row / 64,
-                  .words = fragment::WordsFor(end - first_row),
-                  .first_fragment = fragment,
-                  .end_fragment = fragment + 1};
-      while (ends[block.end_fragment - 1] < end) ++block.end_fragment;
-      if (!SC_TRY(ScanBlock(block, begin, end))) return false;
-      begin = end;
+      ++source_.stats.fragments_read;
+      for (std::size_t row = fragment == 0 ? 0 : ends[fragment - 1]; row < ends[fragment];) {
+        if (pieces.empty() || pieces.back().end != row ||
+            row == FirstRow(pieces.back().begin) + kBlockRows) {
+          pieces.push_back({.begin = row, .first_fragment = fragment});
+        }
+        Piece& piece = pieces.back();
+        row = piece.end = std::min<std::size_t>(FirstRow(piece.begin) + kBlockRows, ends[fragment]);
+        piece.end_fragment = fragment + 1;
+      }
     }
-    return true;
+    return pieces;
   }
 
   Result<bool> ScanBlock(const Block& block, std::size_t begin, std::size_t end) {

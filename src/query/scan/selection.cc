@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "query/scan/read_ahead.h"
+
 namespace shellcube::query::scan {
 namespace {
 
@@ -60,6 +62,7 @@ const Selection::Segments& Selection::segments() {
     found.entities = entities;
     return found;
   }
+  ReadSegmentsAhead(block_);
   Word* firsts = Take<Word>(block_.words);
   fragment::FirstChosen(mask(), part->segment_starts.words + block_.first_word, block_.words,
                         firsts);
@@ -84,6 +87,7 @@ void Selection::Decode(fragment::Planes planes, const Choice& choice, std::uint3
 
 void Selection::ReadCodes(const fragment::LevelView& level, std::uint32_t* out,
                           Translator translate) {
+  if (size() >= block_.words / 8) ReadAhead(block_, level);
   if (level.storage == pb::RunDimension::EVERY_ROW) {
     Decode(level.planes, rows_, out);
     translate({out, size()});
@@ -115,6 +119,7 @@ void Selection::ReadEntities(std::uint32_t* out, Translator translate) {
 }
 
 Values Selection::ReadMeasure(const fragment::MeasureView& measure, bool with_values) const {
+  ReadAhead(block_, measure, with_values && size() >= block_.words);
   Values read;
   Choice choice = rows_;
   if (measure.present.words != nullptr) {

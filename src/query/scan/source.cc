@@ -1,12 +1,18 @@
 #include "query/scan/source.h"
 
+#include "query/scan/read_ahead.h"
+
 namespace shellcube::query::scan {
 
 Status Source::Open(std::span<const ColumnId> ids) {
   for (const ColumnId id : ids) {
     RunColumn& column = columns[id];
     column.level = SC_TRY(part->run->Level(id));
-    if (!column.level) column.measure = SC_TRY(part->run->Measure(id));
+    if (column.level) {
+      ReadTablesAhead(*column.level, part->run->rows());
+    } else {
+      column.measure = SC_TRY(part->run->Measure(id));
+    }
   }
   return {};
 }

@@ -57,6 +57,10 @@ struct Block {
   // The fragments that the rows to be read are in.
   std::size_t first_fragment = 0;
   std::size_t end_fragment = 0;
+  // For reading ahead: whether no block came before, and the rows of the next.
+  bool is_first = false;
+  std::size_t next_begin = 0;
+  std::size_t next_end = 0;
 };
 
 // The part of a shorter array that a block's rows refer to, where a bitmap says which rows have

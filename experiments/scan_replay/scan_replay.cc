@@ -1,0 +1,181 @@
+// Replays recorded cuboids against run files, with no SQL, network or cubes, to compare layouts
+// and kernels. README.md says how to record them.
+#include <absl/strings/str_split.h>
+#include <google/protobuf/io/zero_copy_stream_impl_lite.h>
+#include <google/protobuf/util/delimited_message_util.h>
+
+#include <sys/mman.h>
+
+#include <CLI/CLI.hpp>
+#include <algorithm>
+#include <chrono>
+#include <ctime>
+#include <mutex>
+#include <numeric>
+#include <print>
+
+#include "base/file.h"
+#include "base/parallel.h"
+#include "fragment/run_builder.h"
+#include "query/scanner.h"
+#include "schema/schema.h"
+
+namespace shellcube {
+namespace {
+
+struct Options {
+  std::string schema;
+  std::string cuboids;
+  std::vector<std::string> runs;  // One for each slice.
+  std::vector<std::string> fragment_by;
+  std::size_t threads = CoreCount();
+  std::size_t queries = 2000;
+  std::size_t slices_per_scanner = 8;
+  std::size_t together = 1;
+  int repeats = 2;
+  bool huge_pages = false;
+  bool itemise = false;
+};
+
+using Slices = std::vector<std::shared_ptr<const query::Slice>>;
+
+Bytes InMemory(const std::string& file, bool huge_pages) {
+  constexpr std::size_t kHugePage = 2 << 20;
+  const std::size_t size = (file.size() / kHugePage + 1) * kHugePage;
+  std::shared_ptr<char> copy(static_cast<char*>(std::aligned_alloc(kHugePage, size)), free);
+  if (huge_pages) madvise(copy.get(), size, MADV_HUGEPAGE);
+  std::ranges::copy(file, copy.get());
+  return {.view = {copy.get(), file.size()}, .owner = copy};
+}
+
+Result<Slices> Rebuild(const Options& options) {
+  const auto schema = SC_TRY(schema::ParseSchema(SC_TRY(ReadFile(options.schema)), options.schema));
+  pb::Layout layout;
+  layout.mutable_fragment_by()->Add(options.fragment_by.begin(), options.fragment_by.end());
+  Slices slices(options.runs.size());
+  std::atomic<std::size_t> bytes = 0;
+  std::atomic<std::size_t> rows = 0;
+  SC_TRY(ParallelFor(slices.size(), CoreCount(), [&](std::size_t slice) -> Status {
+    const auto stored = SC_TRY(fragment::Run::Open(Bytes::Own(SC_TRY(ReadFile(options.runs[slice])))));
+    const fragment::Facts facts = SC_TRY(stored->Decode());
+    const std::string file = BuildRun(schema, layout, fragment::Concatenate(schema, {&facts, 1}));
+    bytes += file.size();
+    rows += facts.rows;
+    slices[slice] = SC_TRY(query::Slice::Open({SC_TRY(fragment::Run::Open(InMemory(file, options.huge_pages)))}));
+    return {};
+  }));
+  std::println("{} rows, {:.1f} bytes a row", rows.load(), 1.0 * bytes / rows);
+  return slices;
+}
+
+Result<std::vector<pb::Cuboid>> ReadCuboids(const Options& options) {
+  const std::string recorded = SC_TRY(ReadFile(options.cuboids));
+  google::protobuf::io::ArrayInputStream stream(recorded.data(), recorded.size());
+  std::vector<pb::Cuboid> cuboids;
+  for (pb::Cuboid cuboid;
+       cuboids.size() < options.queries &&
+       google::protobuf::util::ParseDelimitedFromZeroCopyStream(&cuboid, &stream, nullptr);
+       cuboid.Clear()) {
+    cuboids.push_back(cuboid);
+  }
+  return cuboids;
+}
+
+// Each task is a few queries on a few slices. With --together, they take turns on each slice.
+Status Replay(const Options& options, const Slices& slices, const std::vector<pb::Cuboid>& cuboids) {
+  const std::size_t shares = (slices.size() - 1) / options.slices_per_scanner + 1;
+  const std::size_t batches = cuboids.size() / options.together;
+  std::mutex mutex;
+  query::ScanStats total;
+  std::size_t groups = 0;
+  const std::atomic<bool> cancelled = false;
+  const std::clock_t start = std::clock();
+  SC_TRY(ParallelFor(batches * shares, options.threads, [&](std::size_t task) -> Status {
+    std::vector<std::unique_ptr<query::Scanner>> scanners;
+    for (std::size_t i = 0; i < options.together; ++i) {
+      const pb::Cuboid& cuboid = cuboids[task / shares * options.together + i];
+      scanners.push_back(std::make_unique<query::Scanner>(SC_TRY(query::PlanScan(cuboid)), 1 << 30));
+    }
+    for (std::size_t slice = task % shares; slice < slices.size(); slice += shares) {
+      for (auto& scanner : scanners) {
+        const query::ScanStats stats = SC_TRY(scanner->Scan(*slices[slice], cancelled));
+        const std::scoped_lock lock(mutex);
+        total.rows_scanned += stats.rows_scanned;
+        total.rows_selected += stats.rows_selected;
+        total.bytes_read += stats.bytes_read;
+      }
+    }
+    for (auto& scanner : scanners) {
+      const query::Partial partial = std::move(*scanner).Finish();
+      const std::scoped_lock lock(mutex);
+      groups += partial.tables[0].rows;
+    }
+    return {};
+  }));
+  const double count = batches * options.together;
+  std::println("{:.2f} core-ms a query; {:.2f}M rows scanned, {:.2f}M chosen, {:.1f} MB, {:.0f} groups",
+               1e3 * (std::clock() - start) / CLOCKS_PER_SEC / count, total.rows_scanned / count / 1e6,
+               total.rows_selected / count / 1e6, total.bytes_read / count / 1e6,
+               groups / count / shares);
+  return {};
+}
+
+int Leaves(const pb::Expr& expr) {
+  int leaves = expr.op() == pb::Expr::IN_SET ? 1 : 0;
+  for (const pb::Expr& arg : expr.args()) leaves += Leaves(arg);
+  return leaves;
+}
+
+// One line for each query, to see which kinds take the time.
+Status Itemise(const Slices& slices, const std::vector<pb::Cuboid>& cuboids) {
+  const std::atomic<bool> cancelled = false;
+  std::println("ms,scanned,chosen,conditions,keys,sets,groups,aggregates,distinct");
+  for (const pb::Cuboid& cuboid : cuboids) {
+    const std::clock_t start = std::clock();
+    query::Scanner scanner(SC_TRY(query::PlanScan(cuboid)), 1 << 30);
+    query::ScanStats total;
+    for (const auto& slice : slices) {
+      const query::ScanStats stats = SC_TRY(scanner.Scan(*slice, cancelled));
+      total.rows_scanned += stats.rows_scanned;
+      total.rows_selected += stats.rows_selected;
+    }
+    const std::size_t groups = std::move(scanner).Finish().tables[0].rows;
+    std::println("{},{},{},{},{},{},{},{},{:d}", 1e3 * (std::clock() - start) / CLOCKS_PER_SEC,
+                 total.rows_scanned, total.rows_selected, Leaves(cuboid.filter()), cuboid.keys_size(),
+                 cuboid.sets_size(), groups, cuboid.aggregates_size(),
+                 std::ranges::contains(cuboid.aggregates(), pb::Aggregate::COUNT_ENTITIES,
+                                       &pb::Aggregate::function));
+  }
+  return {};
+}
+
+Status Run(const Options& options) {
+  const Slices slices = SC_TRY(Rebuild(options));
+  const auto cuboids = SC_TRY(ReadCuboids(options));
+  if (options.itemise) return Itemise(slices, cuboids);
+  for (int i = 0; i < options.repeats; ++i) SC_TRY(Replay(options, slices, cuboids));
+  return {};
+}
+
+}  // namespace
+}  // namespace shellcube
+
+int main(int argc, char** argv) {
+  shellcube::Options options;
+  CLI::App app("Replays cuboids against run files");
+  app.add_option("--schema", options.schema)->required();
+  app.add_option("--cuboids", options.cuboids)->required();
+  app.add_option("--fragment-by", options.fragment_by)->delimiter(',')->allow_extra_args(false);
+  app.add_option("--threads", options.threads);
+  app.add_option("--queries", options.queries);
+  app.add_option("--slices-per-scanner", options.slices_per_scanner);
+  app.add_option("--together", options.together);
+  app.add_option("--repeats", options.repeats);
+  app.add_flag("--huge-pages", options.huge_pages);
+  app.add_flag("--itemise", options.itemise);
+  app.add_option("runs", options.runs)->required();
+  CLI11_PARSE(app, argc, argv);
+  const shellcube::Status status = shellcube::Run(options);
+  if (!status) std::println(stderr, "{}", status.error().Text());
+  return status ? 0 : 1;
+}

@@ -1,0 +1,20 @@
+// Fetches what the next block will need while this one is worked on.
+//
+// A scan reads a few kilobytes from each of dozens of places, which is too little for the
+// processor to see coming, and in a virtual machine each first touch takes half a microsecond.
+// Callers ask for a column as they read it, so a column that isn't needed isn't fetched.
+#pragma once
+
+#include "fragment/run.h"
+#include "query/scan/source.h"
+
+namespace shellcube::query::scan {
+
+void ReadAhead(const Block& block, const fragment::LevelView& level);
+void ReadAhead(const Block& block, const fragment::MeasureView& measure, bool with_values);
+void ReadSegmentsAhead(const Block& block);
+
+// The small tables that are consulted before a level's first block.
+void ReadTablesAhead(const fragment::LevelView& level, std::size_t rows);
+
+}  // namespace shellcube::query::scan
