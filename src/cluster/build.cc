@@ -88,6 +88,7 @@ struct Outcome {
   std::vector<pb::Shard> shards;  // One for each target of each task, in order.
   std::vector<pb::FeedReceipt> cube_feeds;
   std::uint64_t dropped_rows = 0;
+  fragment::UsedValues used;
 };
 
 // Gives each task to its first target's builders in turn, until one succeeds.
@@ -143,6 +144,12 @@ class Dispatcher {
         outcome_.shards[first_shard_[task] + target] = std::move(*response.mutable_shards(next++));
       }
     }
+    // A value missing here would lose its label.
+    if (DropsRows(common_) && !response.has_used()) {
+      return Fail(code::kProtocol, "a build's reply doesn't list the values in use",
+                  "Run the same release on every member.");
+    }
+    outcome_.used.Add(response.used());
     outcome_.dropped_rows += response.dropped_rows();
     if (response.has_cube_feed()) outcome_.cube_feeds.push_back(response.cube_feed());
     return {};
@@ -281,7 +288,9 @@ Result<Rebuilt> Rebuild(net::Network& network, std::uint64_t change, const Nodes
         std::ranges::find(built, cube.key().id(), [](const pb::Shard& s) { return s.key().id(); });
     outcome.shards.push_back(found == built.end() ? ShardFor(cube) : *found);
   }
-  return Rebuilt{.shards = std::move(outcome.shards), .dropped_rows = outcome.dropped_rows};
+  return Rebuilt{.shards = std::move(outcome.shards),
+                 .dropped_rows = outcome.dropped_rows,
+                 .used = std::move(outcome.used)};
 }
 
 }  // namespace shellcube::cluster

@@ -16,6 +16,7 @@
 #include "base/error.h"
 #include "cluster/files.h"
 #include "fragment/facts.h"
+#include "fragment/used_values.h"
 #include "net/rpc.h"
 #include "proto/build.pb.h"
 
@@ -75,6 +76,7 @@ Result<std::vector<pb::Shard>> MergeFiles(net::Network& network, std::uint64_t c
 struct Rebuilt {
   std::vector<pb::Shard> shards;  // Every slice and cube fragment, with its whole list of files.
   std::uint64_t dropped_rows = 0;
+  fragment::UsedValues used;  // Of the facts that remain. Empty if the drop was.
 };
 
 // Drops rows from every slice, and builds every cube fragment anew for the table's layout. Runs

@@ -22,6 +22,10 @@ inline pb::Shard ShardFor(const pb::BuildTarget& target) {
   return shard;
 }
 
+inline bool DropsRows(const pb::BuildRequest& request) {
+  return !request.drop().entities().empty() || !request.drop().batches().empty();
+}
+
 // The room that a chunk takes in a request's attachment.
 constexpr std::uint64_t PaddedSize(std::uint64_t bytes) { return (bytes + 7) / 8 * 8; }
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 #include <bit>
+#include <tuple>
 
 #undef HWY_TARGET_INCLUDE
 #define HWY_TARGET_INCLUDE "fragment/numbers.cc"
@@ -10,25 +11,14 @@
 // foreach_target.h must come first.
 #include <hwy/highway.h>
 
+#include "fragment/bounds-inl.h"
 #include "fragment/mask-inl.h"
 
 HWY_BEFORE_NAMESPACE();
 namespace shellcube::fragment::HWY_NAMESPACE {
 
 void Bounds(const std::uint32_t* numbers, std::size_t n, std::uint32_t* bounds) {
-  const Lanes<std::uint32_t> d;
-  const auto first = hn::Set(d, numbers[0]);
-  auto low = first;
-  auto high = first;
-  const auto note = [&](hn::Vec<decltype(d)> some) HWY_ATTR {
-    low = hn::Min(low, some);
-    high = hn::Max(high, some);
-  };
-  std::size_t at = 0;
-  for (; at + hn::Lanes(d) <= n; at += hn::Lanes(d)) note(hn::LoadU(d, numbers + at));
-  note(hn::LoadNOr(first, d, numbers + at, n - at));
-  bounds[0] = hn::ReduceMin(d, low);
-  bounds[1] = hn::ReduceMax(d, high);
+  std::tie(bounds[0], bounds[1]) = BoundsOf(numbers, n);
 }
 
 // Compares with `b` or, if that is null, with `value`.

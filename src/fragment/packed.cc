@@ -12,6 +12,7 @@
 // foreach_target.h must come first.
 #include <hwy/highway.h>
 
+#include "fragment/bounds-inl.h"
 #include "fragment/mask-inl.h"
 
 HWY_BEFORE_NAMESPACE();
@@ -124,15 +125,33 @@ void Gather(const PackedInts& ints, std::size_t first, const std::uint16_t* posi
   Read(ints, first, n, [positions](std::size_t i) { return positions[i]; }, out);
 }
 
+// Each write waits for the one before, so kGroup values share it. Requires: they fit in 56 bits.
+template <std::size_t kGroup, class T>
+HWY_INLINE void PackGroups(const T* values, std::size_t n, std::uint64_t base, std::uint32_t width,
+                           char* HWY_RESTRICT at) {
+  std::uint64_t pending = 0;
+  std::uint32_t filled = 0;
+  const auto append = [&](const T* some, std::size_t count) HWY_ATTR {
+    std::uint64_t group = 0;
+    for (std::size_t i = count; i-- > 0;) {
+      group = (group << width) | (static_cast<std::uint64_t>(some[i]) - base);
+    }
+    pending |= group << filled;
+    filled += count * width;
+    std::memcpy(at, &pending, 8);
+    at += filled / 8;
+    pending >>= filled & ~7U;
+    filled %= 8;
+  };
+  std::size_t done = 0;
+  for (; done + kGroup <= n; done += kGroup) append(values + done, kGroup);
+  append(values + done, n - done);
+}
+
 template <class T>
 HWY_INLINE Packing PackAny(const T* values, std::size_t n, std::string& out) {
   if (n == 0) return {};
-  T low = values[0];
-  T high = values[0];
-  for (std::size_t i = 0; i < n; ++i) {
-    low = std::min(low, values[i]);
-    high = std::max(high, values[i]);
-  }
+  const auto [low, high] = BoundsOf(values, n);
   const auto base = static_cast<std::uint64_t>(low);
   const std::uint32_t needed = std::bit_width(static_cast<std::uint64_t>(high) - base);
   const Packing packing{.base = low, .width = needed > 56 ? 64 : needed};
@@ -147,16 +166,12 @@ HWY_INLINE Packing PackAny(const T* values, std::size_t n, std::string& out) {
       }
       return start + 8 * n;
     }
-    char* at = text + start;
-    std::uint64_t pending = 0;
-    std::uint32_t filled = 0;
-    for (std::size_t i = 0; i < n; ++i) {
-      pending |= (static_cast<std::uint64_t>(values[i]) - base) << filled;
-      filled += needed;
-      std::memcpy(at, &pending, 8);
-      at += filled / 8;
-      pending >>= filled & ~7U;
-      filled %= 8;
+    if (needed <= 7) {
+      PackGroups<8>(values, n, base, needed, text + start);
+    } else if (needed <= 14) {
+      PackGroups<4>(values, n, base, needed, text + start);
+    } else {
+      PackGroups<1>(values, n, base, needed, text + start);
     }
     return start + packing.BytesFor(n);
   });
@@ -187,7 +202,8 @@ HWY_EXPORT(Pack32);
 std::int64_t UnusedValue(const Column& column) {
   std::int64_t high = std::numeric_limits<std::int64_t>::min();
   for (std::size_t row = 0; row < column.size(); ++row) {
-    high = column.nulls[row] != 0 ? high : std::max(high, column.values[row]);
+    // A NULL row holds 0, so this makes it the lowest value, with no branch.
+    high = std::max(high, column.values[row] | (std::int64_t{column.nulls[row]} << 63));
   }
   if (high < std::numeric_limits<std::int64_t>::max()) return high + 1;
   std::vector<std::int64_t> sorted = column.values;
@@ -235,11 +251,14 @@ Packing Pack(std::span<const std::uint32_t> values, std::string& out) {
 }
 
 Packing Pack(const Column& column, std::string& out) {
-  if (!std::ranges::contains(column.nulls, 1)) return Pack(column.values, out);
+  if (column.size() == 0 || std::memchr(column.nulls.data(), 1, column.size()) == nullptr)
+    return Pack(column.values, out);
   const std::int64_t null_value = UnusedValue(column);
-  std::vector<std::int64_t> values(column.size());
-  for (std::size_t row = 0; row < values.size(); ++row) {
-    values[row] = column.nulls[row] != 0 ? null_value : column.values[row];
+  thread_local std::vector<std::int64_t> values;
+  values.resize(column.size());
+  for (std::size_t row = 0; row < column.size(); ++row) {
+    const std::int64_t if_null = -std::int64_t{column.nulls[row]};
+    values[row] = (null_value & if_null) | (column.values[row] & ~if_null);
   }
   Packing packing = Pack(values, out);
   packing.null_value = null_value;

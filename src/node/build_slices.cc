@@ -6,6 +6,7 @@
 #include "base/parallel.h"
 #include "fragment/run.h"
 #include "fragment/run_builder.h"
+#include "fragment/used_values.h"
 #include "node/build_job.h"
 #include "node/cube_feed.h"
 
@@ -67,6 +68,7 @@ class SliceBuilder {
     SC_TRY(ParallelFor(units_.size(), job_.threads(),
                        [this](std::size_t index) { return Build(units_[index]); }));
     pb::BuildResponse response;
+    if (cluster::DropsRows(request_)) *response.mutable_used() = used_.ToMessage();
     if (cubes_) *response.mutable_cube_feed() = SC_TRY(cubes_->Finish());
 
     std::vector<int> first_shard;
@@ -122,6 +124,10 @@ class SliceBuilder {
     unit.dropped_rows = unit.rows - facts.rows;
     if (facts.rows == 0) return {};
     if (cubes_) SC_TRY(cubes_->Add(facts));
+    if (cluster::DropsRows(request_)) {
+      const std::scoped_lock lock(used_mutex_);
+      used_.Add(schema_, facts);
+    }
 
     const pb::BuildTask& task = request_.tasks(unit.task);
     if (task.targets_size() > 1) return Split(unit, facts);
@@ -153,7 +159,7 @@ class SliceBuilder {
   }
 
   void DropRows(Facts& facts) const {
-    if (entities_.empty() && batches_.empty()) return;
+    if (!cluster::DropsRows(request_)) return;
     const Column& batch = facts.measures.back().column;
     std::vector<std::uint32_t> kept;
     for (std::uint32_t row = 0; row < facts.rows; ++row) {
@@ -198,6 +204,8 @@ class SliceBuilder {
   const absl::flat_hash_set<std::int64_t> batches_;
   std::optional<CubeFeed> cubes_;
   std::vector<Unit> units_;
+  std::mutex used_mutex_;
+  fragment::UsedValues used_;
 };
 
 }  // namespace

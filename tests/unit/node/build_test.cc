@@ -213,6 +213,17 @@ TEST_P(BuildTest, DroppedRowsLeaveRunsAndCubes) {
   const cluster::Rebuilt rebuilt =
       cluster::Rebuild(*cluster_.admin, kChange, cluster_.nodes, table_, drop).value();
   EXPECT_EQ(rebuilt.dropped_rows, (3 * 1500) - left);
+  fragment::UsedValues used;
+  for (const Facts& facts : expected_) used.Add(random_.schema, facts);
+  const auto listed = [](const fragment::UsedValues& values) {
+    const pb::DictionaryDelta message = values.ToMessage();
+    std::multiset<std::pair<std::uint32_t, std::int64_t>> all;
+    for (const pb::ColumnDelta& column : message.columns()) {
+      for (const std::int64_t value : column.values()) all.emplace(column.id(), value);
+    }
+    return all;
+  };
+  EXPECT_TRUE(listed(rebuilt.used) == listed(used));
   table_.mutable_shards()->Assign(rebuilt.shards.begin(), rebuilt.shards.end());
   ExpectTableHoldsExpectedFacts();
 }
