@@ -145,7 +145,7 @@ HWY_INLINE void PackGroups(const T* values, std::size_t n, std::uint64_t base, s
   };
   std::size_t done = 0;
   for (; done + kGroup <= n; done += kGroup) append(values + done, kGroup);
-  append(values + done, n - done);
+  append(values + done, n % kGroup);
 }
 
 template <class T>
