@@ -13,6 +13,9 @@ using namespace std::chrono_literals;
 // A longer gap between rounds is this process's own pause, and no fault of the nodes.
 constexpr Millis kLongestStep = 3s;
 constexpr Millis kRefusalTime = 30s;
+// A lost file can come back with an old tag, be seen, and then fall to a late order to clean, all
+// in one incarnation. So what has been seen is asked about again.
+constexpr Millis kAuditInterval = 1min;
 
 void Reincarnate(Sighting& sighting, std::uint64_t incarnation) {
   if (sighting.status.incarnation() != incarnation) sighting.present.clear();
@@ -66,6 +69,11 @@ void Liveness::OnTime(const pb::State& state, Millis elapsed) {
     members.insert(node.id());
     Sighting& sighting = nodes_[node.id()];
     sighting.refusing = std::max(sighting.refusing - elapsed, Millis());
+    sighting.until_audit -= elapsed;
+    if (sighting.until_audit <= Millis()) {
+      sighting.present.clear();
+      sighting.until_audit = kAuditInterval;
+    }
     if (!sighting.alive) sighting.silent += elapsed;
     if (!sighting.alive || !sighting.HasDisk()) sighting.spent_grace += charge;
   }

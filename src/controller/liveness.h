@@ -29,6 +29,8 @@ struct Sighting {
   Millis spent_grace{};
   Millis refusing{};  // For how much longer it is taken to be too full for more files.
 
+  Millis until_audit{};
+
   // Of the files that it should hold. One that is in neither set hasn't been asked about.
   absl::flat_hash_set<Digest> present;
   absl::flat_hash_set<Digest> missing;

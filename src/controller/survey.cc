@@ -19,15 +19,14 @@ void Survey::Refresh(const cluster::Snapshot& snapshot) {
   cluster::AskEach<pb::NodeStatus>(
       network_, snapshot.state.nodes(), kHeartbeatTimeout,
       [](const pb::Node&) { return pb::NodeStatusRequest(); },
-      [&](std::size_t i, Result<pb::NodeStatus> status) {
+      [&](std::size_t i, const Result<pb::NodeStatus>& status) {
         const pb::Node& node = snapshot.state.nodes(static_cast<int>(i));
         const bool answered = status && status->name() == node.name();
         const std::lock_guard lock(mutex_);
         if (!status && liveness_[node.id()].alive) {
           spdlog::warn("{} is silent: {}", node.name(), status.error().cause);
         }
-        liveness_.OnHeartbeat(node.id(),
-                              answered ? std::optional(*std::move(status)) : std::nullopt);
+        liveness_.OnHeartbeat(node.id(), answered ? std::optional(*status) : std::nullopt);
       });
   Audit(snapshot);
 }

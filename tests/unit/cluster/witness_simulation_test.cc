@@ -2,6 +2,7 @@
 // old disks, catalog outages and replacements. No read may go back in time.
 #include <algorithm>
 #include <array>
+#include <map>
 #include <optional>
 #include <vector>
 
@@ -49,6 +50,7 @@ class WitnessWorld : public simulation::World {
     std::vector<pb::Root> disks;  // All that its disk has ever held.
     bool behind = false;          // Its disk went back, and it hasn't caught up since.
     Millis slow_until{};
+    Millis deaf_until{};  // Cut off from writers, though not from the other nodes.
   };
 
   struct Errand {
@@ -59,7 +61,7 @@ class WitnessWorld : public simulation::World {
 
   void Transmit(std::uint32_t node, const std::function<void()>& arrive) {
     for (int copies = calm_ ? 1 : OneIn(8) ? 0 : OneIn(8) ? 2 : 1; copies > 0; --copies) {
-      const bool slow = !calm_ && (now() < nodes_[node].slow_until || OneIn(10));
+      const bool slow = !calm_ && (OneIn(10) || now() < nodes_[node].slow_until);
       After(UpTo(slow ? 200ms : 3ms), arrive);
     }
   }
@@ -79,6 +81,7 @@ class WitnessWorld : public simulation::World {
     };
     Transmit(node, [=, this, request = errand->inquiry.request()] {
       if (!nodes_[node].memory) return;
+      if (request.has_root() && !calm_ && now() < nodes_[node].deaf_until) return;
       if (!nodes_[node].memory->IsNews(request.root())) return answer(request);
       After(UpTo(5ms), [=, this, boot = nodes_[node].boot] {
         if (nodes_[node].boot == boot) answer(request);  // A crash loses what isn't synced yet.
@@ -126,6 +129,27 @@ class WitnessWorld : public simulation::World {
     Sync(node, *hearsay->highest);
     nodes_[node].memory->OnCaughtUp();
     nodes_[node].behind = false;
+    CheckMajorities();
+  }
+
+  void See(const pb::Root& root) {
+    seen_ = std::max(seen_, root.version());
+    for (const auto* nodes : {&root.witnesses(), &root.outgoing_witnesses()}) {
+      std::uint64_t& told = told_[{nodes->begin(), nodes->end()}];
+      told = std::max(told, root.version());
+    }
+    CheckMajorities();
+  }
+
+  // Stricter than watching reads: no read could go back, whichever majority it happened to ask.
+  void CheckMajorities() {
+    for (const auto& [witnesses, version] : told_) {
+      const auto stale = std::ranges::count_if(witnesses, [&](std::uint32_t node) {
+        const auto& memory = nodes_[node].memory;
+        return memory && memory->caught_up() && memory->root().version() < version;
+      });
+      EXPECT_LE(2 * stale, std::ssize(witnesses)) << "a majority lacks version " << version;
+    }
   }
 
   void Commit() {
@@ -153,7 +177,7 @@ class WitnessWorld : public simulation::World {
       if (OneIn(4)) continue;  // The writer dies.
       hearsay->Learn(catalog_);
       co_yield elements_of(Inquire(hearsay, Inquiry::Kind::kPublish, done));
-      if (done) seen_ = std::max(seen_, catalog_.version());
+      if (done) See(catalog_);
     }
   }
 
@@ -170,7 +194,7 @@ class WitnessWorld : public simulation::World {
       co_yield elements_of(Inquire(hearsay, Inquiry::Kind::kRead, done));
       if (!done) continue;
       EXPECT_GE(hearsay->published->version(), floor) << "a read went back, at " << now();
-      seen_ = std::max(seen_, hearsay->published->version());
+      See(*hearsay->published);
       ++reads_;
     }
   }
@@ -189,9 +213,10 @@ class WitnessWorld : public simulation::World {
 
   Actor Disturb() {
     while (!calm_) {
-      if (OneIn(6)) catalog_up_ = !catalog_up_;
+      if (OneIn(4)) catalog_up_ = !catalog_up_;
       if (OneIn(2)) nodes_[Below(kNodes)].slow_until = now() + UpTo(300ms);
-      if (OneIn(40)) {
+      if (OneIn(2)) nodes_[Below(kNodes)].deaf_until = now() + UpTo(300ms);
+      if (OneIn(20)) {
         for (std::uint32_t node = 0; node < kNodes; ++node) Crash(node, OneIn(2));
       } else {
         Crash(Below(kNodes), !OneIn(4));
@@ -206,6 +231,8 @@ class WitnessWorld : public simulation::World {
   bool catalog_up_ = true;
   bool calm_ = false;
   std::uint64_t seen_ = 1;
+  std::map<std::vector<std::uint32_t>, std::uint64_t>
+      told_;  // The last version seen under each set.
   std::uint64_t reads_ = 0;
 };
 

@@ -116,7 +116,10 @@ Actor LayoutWorld::Store(const Session& session, std::vector<Write> writes,
         Node& node = nodes_[id];  // A crash loses what isn't synced yet.
         if (node.incarnation != incarnation || now() < node.full_until) return;
         node.tags[file] = std::max(node.tags[file], change);
-        node.destroyed.erase(file);
+        // A late write of a change that has ended brings a lost file back, but doesn't protect it.
+        if (node.destroyed.contains(file) &&
+            std::ranges::contains(Changes(), change, &cluster::OpenChange::revision))
+          node.destroyed.erase(file);
         if (calm_ || !OneIn(50)) replies->emplace(id, file);
       });
     });

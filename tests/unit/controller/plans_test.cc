@@ -65,6 +65,18 @@ TEST(Repair, AControllersOwnPauseLosesNoNode) {
   EXPECT_FALSE(Reshape(cluster.state, cluster.liveness));
 }
 
+TEST(Repair, FilesThatWereSeenAreAskedAboutAgain) {
+  Watched cluster(5);
+  cluster.Pass(1s, 0);
+  const Digest file{.low = 7};
+  pb::Inventory inventory;
+  *inventory.add_files()->mutable_file() = FileNamed(file, 1);
+  cluster.liveness.OnInventory(0, {&file, 1}, inventory);
+  EXPECT_THAT(cluster.liveness.Unverified(0, {{file, 1}}), testing::IsEmpty());
+  cluster.Pass(60s, 0);
+  EXPECT_THAT(cluster.liveness.Unverified(0, {{file, 1}}), testing::ElementsAre(file));
+}
+
 TEST(Repair, ShardsWithFewestCopiesGoFirst) {
   Watched cluster(16);
   ASSERT_TRUE(cluster.Pass(20s, 2));

@@ -1,0 +1,52 @@
+# The controller
+
+## Moves only add holders
+
+**Problem.** A node answers for a shard only with all its files, and holders are listed per file. Moving
+file by file can leave a shard with three copies of everything and no node that can answer. So can a
+load that planned its homes before a move and commits after it.
+
+Switching a whole shard in one commit avoids the first, but must be given up whenever a load has added a
+file meanwhile, so steady loads would starve it. Instead a copy adds a holder, and a later version drops
+the spares once three nodes are *seen* to have everything. Repair, draining, going home from a substitute
+and rebalancing became one planner with no stored progress. The load's side is handled in its commit,
+which copies its new file to the shard's complete replicas.
+
+## Heartbeats are pulled, by all three controllers
+
+Pushing would need every node to track the leader, and there is none while the catalog is down, which is
+when `status` matters. Pulling costs a node three small requests a second, and a new leader already knows
+who is silent. Silence is added up in steps of at most 3 s, so a paused controller gives up nobody.
+
+For a mass restart, the first idea was to hold repair while many nodes are silent. The last two to return
+would then be past their grace the moment the hold ended. Counting silence 40 times slower has no such
+edge, and still gives up a dead rack. With all of 100 local nodes killed for 25 s, no version was committed.
+
+## Cost at 1,000 nodes
+
+CPU time on a busy machine, best of five, for 8,192 slices of three runs. The state is 1.08 MB, the root
+307 bytes, and a health report about 50 kB before the nodes' disks are listed.
+
+| Step | ms |
+|---|---|
+| Encode, decode, copy the state | 2.7, 8.6, 5.7 |
+| Check a commit's files | 2.6 |
+| Check the ring and homes | 1.0 |
+| Plan copies; plan compaction and splits | 1.8; 1.9 |
+| List and audit every node's files | 5.2 |
+| Health report | 8.9 |
+
+That is small enough to plan from scratch twice a second, so nothing is incremental and no state is a delta.
+
+## What the checks found
+
+- **A split undid a change of homes** (simulation, seed 5). It gave the new slices the homes from its plan.
+  The ring had shrunk, so no more splits were wanted, and homes aren't reassigned while slices are of two
+  sizes: a drained node kept its files for good. Splits now take the current homes, and always finish.
+- **A copy could vanish unnoticed** (seed 362). A wipe lost a file, a late write from an ended change
+  brought it back with an old tag, and a late order to clean deleted it. A controller that looked in between
+  would count it for as long as the node ran. Every file is now asked about again each minute.
+- **Repair needed the catalog** (cluster test). Two nodes with old disks lacked files that the state said they
+  held, and no node was complete. Giving them back needs no commit, so any controller now does it.
+- **The state lived on three witnesses** (by reading). The command for three lost witnesses would have had
+  nothing to read one time in ten. One copy is now on another node.

@@ -1,0 +1,56 @@
+# Witnesses that restart
+
+**Problem.** A read takes the highest root from three of five witnesses. That is right only if a
+witness never forgets, and the promises allow a node to return with an old disk, which looks exactly
+like a current one. The design said "a restarted witness catches up before it answers", but also that
+queries go on while the catalog is down, so the catalog can't be the only source.
+
+## Options
+
+| Option | Why not |
+|---|---|
+| Trust the disk | Two old disks and one witness that missed a write are a majority for the older epoch. Spin finds it (`WITHOUT_CATCH_UP`) |
+| Memory only, catch up from the catalog | With the catalog down, a rolling restart ends all queries |
+| Readers accept a caught-up majority, or all five disks | Safe and simplest. But with the catalog down, two restarts and then one death stop queries, though four witnesses are well |
+| Catch up from a majority of the others | Looked obviously right, and isn't: see below |
+| The same, after waiting out any write in flight | Needs a clock, and a paused machine breaks it |
+| The same, with stamps | Chosen |
+
+**The hole.** A acknowledges version 2, loses its disk, and catches up from B, D and E, none of which
+has it yet. Then B and C acknowledge. The writer has three acknowledgements, two copies exist, and a
+read of A, D and E goes back. The usual cure is a vector of incarnation numbers in every message, but
+a wiped witness doesn't know its own number. All the writer needs to know is whether anyone recovered
+*during its round*, and any recovery must have asked one of the other acknowledgers. So each witness
+has one stamp that changes when it first hears from a given boot of another. The first idea was to
+change it on every recovery request; a witness that polls would then starve writers. Readers keep
+stamps between rounds, so a steady read is still one round trip.
+
+**All restarted, catalog down.** Four of five looks enough, if one down and one old are the two
+allowed faults. But a third fault must cost time and never an answer, so all five must be heard.
+
+**Nodes don't talk to etcd.** They ask a controller, which reads the catalog once for all who are
+waiting. A node's certificate then can't write the root, and 1,000 nodes starting are a few reads.
+
+## Commit
+
+Batch names were to be catalog keys. They went into the state instead. The root is then the only truth,
+so a catalog that has lost everything is restored from the witnesses without risking a doubled batch,
+and gateways list batches without it. The cost is that each commit rewrites them.
+
+The design checked the holders' incarnations in the commit. That takes a catalog write at each node's
+start, and misses one lost disk of twelve. The writer now asks the holders just before it commits.
+
+"No version commits before its parent is published" was added for witness replacement, and also gave
+the check for a rolled-back catalog at no further cost.
+
+## What the checks taught
+
+- The first model had any three restarts, one with any older disk. It passed 8 million states without
+  finishing. It is now three searches: an old disk (0.29 million states), a mass restart (3.7 million)
+  and a replacement (24,000). An old disk *during* a replacement passed 42 million unfinished, so only
+  the simulation covers that.
+- The first simulation passed 2,000 seeds, and also passed with the stamps, the all-five rule or the
+  joint quorum taken out of the real code. Writes reached all five too often, and a bad state counted
+  only if a reader happened to pick the bad majority. It now cuts witnesses off from writers and checks
+  every majority after every step that matters. The three removals fail at seeds 323, 751 and 103, and
+  the real code passes 15,000.
