@@ -5,6 +5,7 @@
 #include <spdlog/spdlog.h>
 #include <sys/resource.h>
 #include <sys/signalfd.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <CLI/CLI.hpp>
@@ -73,9 +74,12 @@ Status Run(const std::string& folder, const std::string& name, net::Role role,
     return Fail(code::kInvalid, std::format("{} is not a {}", name, NameOfRole(role)),
                 "Use 'shellcube run', which picks the program.");
   }
+  umask(022);
   const Descriptor lock = SC_TRY(LockMember(config, self));
   SC_TRY(MakeFolder(self.folder));
   if (chdir(self.folder.c_str()) != 0) return FailFromErrno("enter", self.folder);
+  // A gateway shares files with PostgreSQL's account, and guards its folder instead.
+  if (role != net::Role::kGateway) umask(077);
   Daemon daemon(config, self);
   spdlog::info("starting version {} as process {}", SHELLCUBE_VERSION, getpid());
   return serve(daemon);

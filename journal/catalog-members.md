@@ -1,0 +1,52 @@
+# Starting etcd's members
+
+## The problem
+
+`shellcube up` must bring back a catalog member whose disk is empty or is an old copy. Raft assumes that
+a voter remembers its votes and its log. etcd doesn't mend either case by itself.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Rejoin only if the data folder is empty | Misses the old copy, which looks like any other disk |
+| Keep a start counter both on the disk and outside it | A copy taken since the last start has the same counter |
+| Start on the data, and rejoin if etcd panics | It panics only if the leader remembers a longer log for it. After a change of leader it would vote unnoticed |
+| Always rejoin when the others have a quorum | Chosen |
+
+Only the last was built; the others fall to the arguments above. It needs no detection, so there is one
+path, and every restart tests it. It is affordable because the catalog is tiny: two members, one of them
+wiped, were voting again 0.53 s after the command began. A restart of all five, each on its own data,
+took 0.50 s.
+
+While a seat is empty there are four voters and a quorum is still three. With two seats empty a quorum
+would be two, and two lost machines could lose a commit. So members take turns under a lease, and one
+gives up its seat only if all five vote. etcd's own `--strict-reconfig-check` is off, since it would
+refuse a learner while any other member is down.
+
+A first start and a wiped disk look alike, so a mark in `run/`, off the member's disk, tells them apart.
+
+## What went wrong
+
+**Founding took 4.3 s.** I first blamed my own probes for a leader, and ran them in parallel, which
+changed nothing. The logs then showed all five members silent for four seconds. That fits etcd opening
+its peer port and asking each peer whether the cluster exists before it answers anyone, with a second's
+timeout each. With the members starting in turn, a whole `up`, PostgreSQL included, took 2.2 s, and 3.0 s
+with 300 nodes, on a busy 32-core machine.
+
+**Roles by host name.** To keep nodes' certificates out of etcd, I gave the other roles a made-up name and
+set `--client-cert-allowed-hostname`. Every JSON request then failed with "client certificate
+authentication failed", raised on the connection that etcd's JSON gateway makes to etcd itself. Two
+authorities do the job instead: etcd trusts one, and everything else trusts both.
+
+**Logs.** At the level `warn`, etcd 3.4 logs a line for JSON requests that come with a client
+certificate, several a second when idle. It runs at `error`.
+
+**A restart straight after killing the leader** found no leader, and so fell back to its own data, the one
+thing to avoid. I found this by reading, not by a failure. A member now waits out an election if a
+majority of voters answer.
+
+## Left open
+
+If the whole catalog stops, and three members that all lack the last commits start without the other two,
+they form a quorum. No local rule can tell. The witnesses still hold the latest root.

@@ -1,0 +1,51 @@
+# Running PostgreSQL from anywhere, as anyone
+
+## A moved PostgreSQL
+
+A conda environment that is moved breaks PostgreSQL, so the plan was to create one at the install prefix,
+or to use `conda-pack`. The first needs a registry, and the second a step after unpacking. The whole
+environment is 2.6 GB.
+
+PostgreSQL finds its libraries and its `share` folder from its own path. The exception is the time zone
+folder, which conda-forge compiles in. The bundle overwrites that one string with `../zoneinfo`.
+PostgreSQL always runs in its data folder, and the gateway puts a link beside that. With only the
+libraries that `ldd` lists, the bundle is 198 MB and runs from any path. Assembling it took 2.5 s, and a
+repeat 1.1 s. ICU's data is 32 MB of it, etcd 30 MB and Arrow 25 MB.
+
+## Root
+
+PostgreSQL refuses to run as root, but containers and test machines are root, with folders such as
+`/root` that nobody else can enter.
+
+| Option | Verdict |
+|---|---|
+| Open the folders above to everyone | Alters what isn't ours |
+| Fake the user id, by a preloaded library or a user namespace | PostgreSQL would really own root's files |
+| Bind mounts in a mount namespace | The tightest, but containers lack `CAP_SYS_ADMIN` |
+| Copy PostgreSQL and its data to `/tmp` | The audit log would be outside the cluster folder, and a crash would leave the copy behind |
+| Run as `nobody`, and keep one capability only when a needed folder is closed | Chosen |
+
+Only the last was built. The capability is `CAP_DAC_READ_SEARCH`, or `CAP_DAC_OVERRIDE` where that is all
+there is. `access(2)` ignores the capabilities of a user who isn't root unless `SECBIT_NO_SETUID_FIXUP` is
+set, and PostgreSQL checks its own program that way. Production should use an ordinary user, which needs
+none of this.
+
+## Socket paths
+
+A Unix socket's path has 107 bytes, and a temporary folder can use them all. Abstract sockets have no
+permissions, and a link from `/tmp` needs cleaning. Relative paths need neither: the coordinator runs in
+the gateway's folder and PostgreSQL in one below. libpq wants an absolute path, and gets
+`/proc/self/cwd/postgres`.
+
+## Keeping gateways in step
+
+A log of DDL statements would have to be kept for ever and replayed. Instead each gateway compares
+PostgreSQL's catalogs with the cluster's state, once a second and when a command asks, so a new gateway
+and an old one take the same path. Comments on tables and roles say which table or user they stand for, so
+a namesake inherits nothing. `create` of 380 columns took 0.14 s, the gateway included.
+
+I meant to skip `initdb`'s sync and rebuild after a power loss. It was 0.64 s with the sync and 0.45 s
+without, so the sync stays.
+
+PostgreSQL admits no client until its first comparison is done. Otherwise a user who was removed while
+the gateway was down could connect for a moment.
