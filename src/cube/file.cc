@@ -6,6 +6,7 @@
 #include <cstring>
 
 #include "base/packing.h"
+#include "base/paging.h"
 
 namespace shellcube::cube {
 namespace {
@@ -110,6 +111,7 @@ Result<CuboidReader> CubeFile::Read(std::uint32_t group,
                         directory_.groups().begin();
   std::atomic<bool>& verified =
       verified_[static_cast<std::size_t>(position)][static_cast<std::size_t>(*cuboid)];
+  WillRead(bytes);
   if (!verified) {
     if (Checksum(bytes) != reader.stored_->checksum()) {
       return Damaged(absl::StrCat("the checksum fails at byte ", reader.stored_->offset()));

@@ -83,6 +83,22 @@ void AssignFragments(pb::Layout& layout) {
   layout.set_cube_fragments(static_cast<std::uint32_t>(cells.size()));
 }
 
+void NoteValues(const fragment::Facts& facts, const Sample& sample, pb::Layout& layout) {
+  const auto note = [&](ColumnId column, double values) {
+    const auto id = static_cast<int>(column);
+    while (layout.values_size() <= id) layout.add_values(0);
+    layout.set_values(id, Count(values));
+  };
+  for (std::size_t i = 0; i < facts.dimensions.size(); ++i) {
+    for (std::size_t depth = 0; const ColumnId level : facts.dimensions[i].levels) {
+      note(level, sample.Members({.dimension = i, .depth = ++depth}));
+    }
+  }
+  for (std::size_t i = 0; i < facts.measures.size(); ++i) {
+    note(facts.measures[i].id, sample.Values(i));
+  }
+}
+
 fragment::Facts Thinned(const fragment::Facts& facts) {
   std::vector<std::uint32_t> rows(std::min(facts.rows, kLayoutSampleRows));
   for (std::size_t i = 0; i < rows.size(); ++i) {
@@ -121,6 +137,7 @@ pb::Layout ChooseLayout(const pb::TableSchema& schema, const fragment::Facts& sa
     *layout.add_groups() = Describe(schema, seen, request.fragment_by, group);
   }
   AssignFragments(layout);
+  NoteValues(facts, seen, layout);
   return layout;
 }
 

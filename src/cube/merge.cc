@@ -15,6 +15,8 @@ using Keys = std::vector<std::uint32_t>;
 // large to be read in a few microseconds. Otherwise queries derive it from that parent.
 constexpr std::size_t kMinShrink = 4;
 constexpr std::size_t kFewCells = 512;
+// All of a group's coarser cuboids together have at most this share of the cells of its finest.
+constexpr double kCoarserShare = 0.6;
 
 // Unpacks one column of one file at a time, since there may be hundreds of files.
 Result<GroupTable> MergeFinest(const Files& files, std::uint32_t group, const Keys& keys,
@@ -61,7 +63,8 @@ std::vector<Keys> Lattice(std::span<const pb::CubeAxis> axes) {
 
 // Gives nothing if the cuboid isn't worth storing.
 std::optional<GroupTable> RollUp(const pb::StoredCuboid& stored, const GroupTable& parent,
-                                 const Keys& keys, std::span<const StateId> states) {
+                                 const Keys& keys, std::span<const StateId> states,
+                                 std::size_t max_cells) {
   if (parent.rows <= kFewCells) return std::nullopt;
   GroupTable table;
   for (const std::uint32_t key : keys) {
@@ -70,7 +73,7 @@ std::optional<GroupTable> RollUp(const pb::StoredCuboid& stored, const GroupTabl
   }
   const query::Grouping cells = query::KeepDistinctRows(table.keys, parent.rows);
   table.rows = cells.groups();
-  if (table.rows * kMinShrink > parent.rows) return std::nullopt;
+  if (table.rows > std::min(max_cells, parent.rows / kMinShrink)) return std::nullopt;
   for (std::size_t i = 0; i < states.size(); ++i) {
     query::Fold(states[i].kind, parent.aggregates[i], cells.ids,
                 table.aggregates.emplace_back(query::EmptyStates(states[i].kind, table.rows)));
@@ -89,11 +92,14 @@ Status MergeGroup(const Files& files, const pb::StoredGroup& group, std::span<co
   if (form == Form::kPiece || tables[0].rows <= kFewCells) return {};
 
   const std::vector<Keys> lattice = Lattice(axes);
+  auto spare_cells = static_cast<std::size_t>(kCoarserShare * static_cast<double>(tables[0].rows));
   for (const Keys& keys : std::span(lattice).subspan(1)) {
     const int parent = SmallestCovering(written, keys).value_or(0);
     std::optional<GroupTable> table =
-        RollUp(written.cuboids(parent), tables[static_cast<std::size_t>(parent)], keys, states);
+        RollUp(written.cuboids(parent), tables[static_cast<std::size_t>(parent)], keys, states,
+               spare_cells / 2);
     if (!table) continue;
+    spare_cells -= table->rows;
     writer.AddCuboid(keys, *table);
     tables.push_back(*std::move(table));
   }

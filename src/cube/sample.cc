@@ -44,7 +44,7 @@ Sample::Profile Sample::Study(const fragment::DimensionFacts& dimension) const {
   for (const ColumnId level : dimension.levels) {
     columns.push_back(std::to_underlying(level));
     const AxisFacts* axis = &profile.axes.emplace_back(FindAxis(*facts_, columns));
-    profile.members.push_back(Extrapolate({&axis, 1}));
+    profile.members.push_back(Extrapolate(FindCells({&axis, 1}, facts_->rows)));
   }
   const auto is_present = [&](std::uint32_t member) {
     return dimension.paths[0].nulls[member] == 0;
@@ -68,8 +68,7 @@ Sample::Profile Sample::Study(const fragment::DimensionFacts& dimension) const {
 // The share of cells that were seen once says how fast new ones still appear (Good and Turing).
 // They are taken to go on appearing as that power of the rows, up to a few times Chao's lower bound
 // on the unseen ones, which is exact only when all are equally likely.
-double Sample::Extrapolate(std::span<const AxisFacts* const> axes) const {
-  const query::Grouping cells = FindCells(axes, facts_->rows);
+double Sample::Extrapolate(const query::Grouping& cells) const {
   std::vector<std::uint32_t> counts(cells.groups());
   for (const std::uint32_t cell : cells.ids) ++counts[cell];
   const auto seen = static_cast<double>(cells.groups());
@@ -90,7 +89,11 @@ double Sample::Cells(std::span<const Prefix> prefixes) const {
   for (const Prefix prefix : prefixes) {
     axes.push_back(&profiles_[prefix.dimension].axes[prefix.depth - 1]);
   }
-  return std::min(MaxCells(prefixes), Extrapolate(axes));
+  return std::min(MaxCells(prefixes), Extrapolate(FindCells(axes, facts_->rows)));
+}
+
+double Sample::Values(std::size_t measure) const {
+  return Extrapolate(query::GroupRows(std::array{&facts_->measures[measure].column}, facts_->rows));
 }
 
 double Sample::Collisions(std::size_t dimension) const {

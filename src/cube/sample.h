@@ -37,6 +37,9 @@ class Sample {
   // The same if every combination occurs, which takes no time to work out.
   [[nodiscard]] double MaxCells(std::span<const Prefix> prefixes) const;
 
+  // How many values the whole table has in a measure, given by its position in the facts.
+  [[nodiscard]] double Values(std::size_t measure) const;
+
   // The share of rows whose first level isn't NULL.
   [[nodiscard]] double Presence(std::size_t dimension) const {
     return profiles_[dimension].presence;
@@ -61,7 +64,7 @@ class Sample {
   };
 
   [[nodiscard]] Profile Study(const fragment::DimensionFacts& dimension) const;
-  [[nodiscard]] double Extrapolate(std::span<const AxisFacts* const> axes) const;
+  [[nodiscard]] double Extrapolate(const query::Grouping& cells) const;
 
   const fragment::Facts* facts_;
   double table_rows_;

@@ -1,6 +1,7 @@
 #include "query/expression.h"
 
 #include <algorithm>
+#include <bit>
 #include <cstring>
 #include <vector>
 
@@ -24,29 +25,8 @@ Column Filled(std::size_t rows, Value value) {
 // Takes the rows whose condition is `wanted` out of `rows`, and returns them.
 Flags TakeRows(const Column& condition, bool wanted, Flags& rows) {
   Flags taken(rows.size());
-  const std::int64_t* values = condition.values.data();
-  std::uint8_t* left = rows.data();
-  std::uint8_t* out = taken.data();
-  const std::size_t count = rows.size();
-  for (std::size_t row = 0; row < count; ++row) {
-    out[row] = left[row] & static_cast<std::uint8_t>((values[row] != 0) == wanted);
-    left[row] ^= out[row];
-  }
+  TakeRowsWhere(condition, wanted, rows, taken);
   return taken;
-}
-
-// Requires: `into` is NULL in those rows.
-void CopyRows(const Column& from, ActiveRows rows, Column& into) {
-  const std::int64_t* values = from.values.data();
-  std::int64_t* out = into.values.data();
-  for (std::size_t row = 0; row < rows.size(); ++row) {
-    out[row] |= values[row] & -std::int64_t{rows[row]};
-  }
-  const std::uint8_t* nulls = from.nulls.data();
-  std::uint8_t* out_nulls = into.nulls.data();
-  for (std::size_t row = 0; row < rows.size(); ++row) {
-    out_nulls[row] &= static_cast<std::uint8_t>(nulls[row] | (rows[row] ^ 1U));
-  }
 }
 
 // A column that was computed, or that the reader owns.
@@ -84,6 +64,8 @@ class Evaluator {
       case Expr::AND:
       case Expr::OR:
         return Operand(SC_TRY(Junction(expr, active)));
+      case Expr::BUCKET:
+        return Operand(SC_TRY(Bucket(expr, active)));
       default:
         break;
     }
@@ -126,6 +108,16 @@ class Evaluator {
     return result;
   }
 
+  [[nodiscard]] Result<Column> Bucket(const Expr& expr, ActiveRows active) const {
+    Column result = Filled(active.size(), 0);
+    const int bits = std::countr_zero(static_cast<std::uint64_t>(expr.value()));
+    for (int i = 0; i < expr.args_size(); ++i) {
+      MixInto(*SC_TRY(Run(expr.args(i), active)), i + 1 < expr.args_size() ? 64 : bits,
+              result.values);
+    }
+    return result;
+  }
+
   const LeafReader* read_;
 };
 
@@ -159,6 +151,12 @@ bool CanFail(const Expr& expr) {
     case Expr::ABS:
     case Expr::CHECK_RANGE:
     case Expr::TO_INTEGER:
+    case Expr::LN:
+    case Expr::LOG10:
+    case Expr::SQRT:
+    case Expr::EXP:
+    case Expr::POWER:
+    case Expr::QUOTIENT:
       return true;
     default:
       return std::ranges::any_of(expr.args(), CanFail);

@@ -6,7 +6,7 @@
 #include <limits>
 #include <optional>
 
-#include "base/ids.h"
+#include "query/building.h"
 #include "query/expression.h"
 #include "query/value_aggregates.h"
 
@@ -19,24 +19,11 @@ using Keys = std::vector<std::uint32_t>;  // Into the lowered keys: ascending, w
 
 constexpr int kMaxRequestDepth = 80;
 
-Expr Node(Expr::Op op, bool is_double, std::initializer_list<const Expr*> args = {}) {
-  Expr expr;
-  expr.set_op(op);
-  expr.set_is_double(is_double);
-  for (const Expr* arg : args) *expr.add_args() = *arg;
-  return expr;
-}
-
 Expr IsNotNull(const Expr& arg) {
   Expr test = Node(Expr::IN_SET, false, {&arg});
   test.mutable_set()->add_bounds(std::numeric_limits<std::int64_t>::min());
   test.mutable_set()->add_bounds(std::numeric_limits<std::int64_t>::max());
   return test;
-}
-
-void AddFilter(Aggregate& aggregate, Expr condition) {
-  if (aggregate.has_filter()) condition = Node(Expr::AND, false, {&aggregate.filter(), &condition});
-  *aggregate.mutable_filter() = std::move(condition);
 }
 
 Aggregate Call(Aggregate::Function function, std::initializer_list<const Expr*> args,
@@ -65,8 +52,7 @@ void Simplify(Aggregate& aggregate, pb::Cuboid::Grain grain) {
     chosen.set_is_double(arg.is_double());
     arg = std::move(chosen);
   }
-  const bool of_entity = aggregate.args_size() == 1 && aggregate.args(0).op() == Expr::COLUMN &&
-                         aggregate.args(0).value() == std::to_underlying(kEntityColumn);
+  const bool of_entity = aggregate.args_size() == 1 && IsEntity(aggregate.args(0));
   if (aggregate.function() == Aggregate::COUNT_DISTINCT && of_entity) {
     aggregate.set_function(Aggregate::COUNT_ENTITIES);
     aggregate.clear_args();
@@ -224,6 +210,33 @@ void LowerSets(Lowered& lowered) {
   }
 }
 
+// Groups that are keyed by the entity are complete within a slice, so nodes can drop most of them.
+void PassOnTop(Lowered& lowered) {
+  const pb::Cuboid& request = lowered.request;
+  pb::Cuboid& out = lowered.cuboid;
+  if (request.sets_size() != 1 || out.sets_size() != 1 ||
+      std::ranges::any_of(request.aggregates(), NeedsValues) ||
+      std::ranges::none_of(out.sets(0).keys(), [&](auto key) { return IsEntity(out.keys(key)); })) {
+    return;
+  }
+  const auto lowered_index = [&](std::uint32_t index) {
+    const auto& listed = request.sets(0).aggregates();
+    const Recipe& recipe =
+        lowered.sets[0].aggregates[std::ranges::find(listed, index) - listed.begin()];
+    return out.sets(0).aggregates(static_cast<int>(recipe.states[0]));
+  };
+  *out.mutable_having() = request.having();
+  for (pb::Having& having : *out.mutable_having())
+    having.set_aggregate(lowered_index(having.aggregate()));
+  if (!request.has_top()) return;
+  *out.mutable_top() = request.top();
+  for (pb::TopN::Order& order : *out.mutable_top()->mutable_order()) {
+    order.set_index(order.is_aggregate() ? lowered_index(order.index())
+                                         : lowered.key_of[order.index()]);
+    if (order.has_divisor()) order.set_divisor(lowered_index(order.divisor()));
+  }
+}
+
 }  // namespace
 
 Result<Lowered> Lower(pb::Cuboid request) {
@@ -241,6 +254,7 @@ Result<Lowered> Lower(pb::Cuboid request) {
   }
   lowered.request = std::move(request);
   LowerSets(lowered);
+  PassOnTop(lowered);
   return lowered;
 }
 

@@ -26,8 +26,8 @@ struct SetRecipe {
 
 struct Lowered {
   // What nodes are asked. It has only COUNT, COUNT_ENTITIES, SUM, MIN, MAX and SUM_OF_PRODUCTS,
-  // each once, and no `top` or `having`. Its sets need not be the request's, and have their keys in
-  // ascending order. Entity aggregates and row_limit are unchanged.
+  // each once. Its sets need not be the request's, and have their keys in ascending order. It has
+  // `top` or `having` only if no group spans slices. Entity aggregates and row_limit are unchanged.
   pb::Cuboid cuboid;
 
   // The rest is for Finish.

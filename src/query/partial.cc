@@ -5,6 +5,7 @@
 #include "base/packing.h"
 #include "query/grouping.h"
 #include "query/states.h"
+#include "query/top.h"
 
 namespace shellcube::query {
 namespace {
@@ -29,6 +30,7 @@ GroupTable MergeSet(const pb::Cuboid& cuboid, int set, std::vector<Partial>& par
   tables.reserve(parts.size());
   for (Partial& part : parts) {
     GroupTable& table = part.tables[static_cast<std::size_t>(set)];
+    if (table.rows > 0 && DropsGroups(cuboid)) KeepLocalTop(cuboid, table);
     if (table.rows > 0) tables.push_back(std::move(table));
   }
   if (tables.size() == 1) return std::move(tables[0]);
@@ -49,6 +51,10 @@ GroupTable UnpackTable(std::size_t keys, std::span<const StateKind> kinds, Unpac
 }
 
 }  // namespace
+
+bool DropsGroups(const pb::Cuboid& cuboid) {
+  return cuboid.sets_size() == 1 && (cuboid.has_top() || !cuboid.having().empty());
+}
 
 Partial Merge(const pb::Cuboid& cuboid, std::vector<Partial> parts) {
   Partial merged;

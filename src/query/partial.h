@@ -31,6 +31,10 @@ struct Partial {
   std::vector<GroupTable> tables;
 };
 
+// Whether Merge drops the groups of each part that can't be in the answer. Then it pays to scan
+// each slice into a part of its own.
+bool DropsGroups(const pb::Cuboid& cuboid);
+
 // Requires: the parts answer `cuboid` for disjoint sets of slices.
 Partial Merge(const pb::Cuboid& cuboid, std::vector<Partial> parts);
 

@@ -6,6 +6,8 @@
 #include <span>
 
 #include "query/expression.h"
+#include "query/grouping.h"
+#include "query/states.h"
 
 namespace shellcube::query {
 namespace {
@@ -17,45 +19,15 @@ constexpr Int128 kNullRank = Int128{1} << 126;
 // In units of the last place: far more than the rounding here or in PostgreSQL's avg.
 constexpr Int128 kQuotientTolerance = 1 << 12;
 
-// An aggregate's or key's final values, as integers that sort as SQL does.
-class Ordered {
- public:
-  explicit Ordered(const Column& key) : column_(&key) {}
+bool IsCompared(const pb::Cuboid& cuboid, std::uint32_t aggregate) {
+  return std::ranges::contains(cuboid.having(), aggregate, &pb::Having::aggregate) ||
+         std::ranges::any_of(cuboid.top().order(), [&](const pb::TopN::Order& order) {
+           return (order.is_aggregate() && order.index() == aggregate) ||
+                  (order.has_divisor() && order.divisor() == aggregate);
+         });
+}
 
-  Ordered(const pb::Cuboid& request, const pb::GroupingSet& set, const AnswerTable& table,
-          std::uint32_t index) {
-    const AnswerColumn& values = table.aggregates[static_cast<std::size_t>(
-        std::ranges::find(set.aggregates(), index) - set.aggregates().begin())];
-    const pb::Aggregate& aggregate = request.aggregates(static_cast<int>(index));
-    column_ = &values.column;
-    wide_ = values.wide;
-    is_double_ = !aggregate.args().empty() && aggregate.args(0).is_double() &&
-                 aggregate.function() != pb::Aggregate::COUNT &&
-                 aggregate.function() != pb::Aggregate::COUNT_DISTINCT;
-  }
-
-  [[nodiscard]] bool IsNull(std::uint32_t row) const { return column_->nulls[row] != 0; }
-
-  [[nodiscard]] Int128 At(std::uint32_t row) const {
-    if (!wide_.empty()) return wide_[row];
-    const std::int64_t value = column_->values[row];
-    return is_double_ && value == EncodeDouble(-0.0) ? 0 : value;
-  }
-
-  [[nodiscard]] double AsDouble(std::uint32_t row) const {
-    if (is_double_) return DecodeDouble(column_->values[row]);
-    const Int128 value = At(row);
-    const auto narrow = static_cast<std::int64_t>(value);
-    return narrow == value ? static_cast<double>(narrow) : static_cast<double>(value);
-  }
-
- private:
-  const Column* column_;
-  std::span<const Int128> wide_;
-  bool is_double_ = false;
-};
-
-void KeepHaving(const Ordered& values, const pb::ValueSet& set, Rows& rows) {
+void KeepHaving(const FinalValues& values, const pb::ValueSet& set, Rows& rows) {
   std::erase_if(rows, [&](std::uint32_t row) {
     const Int128 value =
         std::clamp<Int128>(values.At(row), std::numeric_limits<std::int64_t>::min(),
@@ -65,8 +37,8 @@ void KeepHaving(const Ordered& values, const pb::ValueSet& set, Rows& rows) {
 }
 
 // Lower ranks come first.
-std::vector<Int128> Ranks(const pb::TopN::Order& order, const Ordered& values,
-                          const std::optional<Ordered>& divisors, const Rows& rows) {
+std::vector<Int128> Ranks(const pb::TopN::Order& order, const FinalValues& values,
+                          const std::optional<FinalValues>& divisors, const Rows& rows) {
   const Int128 null_rank = order.nulls_first() ? -kNullRank : kNullRank;
   const Int128 flip = order.descending() ? -1 : 0;
   std::vector<Int128> ranks(rows.size());
@@ -112,11 +84,11 @@ Rows KeepTop(const pb::Cuboid& request, const pb::GroupingSet& set, const Answer
     if (kept.size() + tied.size() <= limit) break;
     const auto key = std::ranges::find(set.keys(), order.index());
     if (!order.is_aggregate() && key == set.keys().end()) continue;
-    const Ordered values =
+    const FinalValues values =
         order.is_aggregate()
-            ? Ordered(request, set, table, order.index())
-            : Ordered(table.keys[static_cast<std::size_t>(key - set.keys().begin())]);
-    std::optional<Ordered> divisors;
+            ? FinalValues(request, set, table, order.index())
+            : FinalValues(table.keys[static_cast<std::size_t>(key - set.keys().begin())]);
+    std::optional<FinalValues> divisors;
     if (order.has_divisor()) divisors.emplace(request, set, table, order.divisor());
 
     const std::vector<Int128> ranks = Ranks(order, values, divisors, tied);
@@ -135,11 +107,60 @@ Rows KeepTop(const pb::Cuboid& request, const pb::GroupingSet& set, const Answer
 
 }  // namespace
 
+FinalValues::FinalValues(const pb::Cuboid& request, const pb::GroupingSet& set,
+                         const AnswerTable& table, std::uint32_t index) {
+  const AnswerColumn& values = table.aggregates[static_cast<std::size_t>(
+      std::ranges::find(set.aggregates(), index) - set.aggregates().begin())];
+  const pb::Aggregate& aggregate = request.aggregates(static_cast<int>(index));
+  column_ = &values.column;
+  wide_ = values.wide;
+  is_double_ = !aggregate.args().empty() && aggregate.args(0).is_double() &&
+               aggregate.function() != pb::Aggregate::COUNT &&
+               aggregate.function() != pb::Aggregate::COUNT_DISTINCT;
+}
+
+Int128 FinalValues::At(std::uint32_t row) const {
+  if (!wide_.empty()) return wide_[row];
+  const std::int64_t value = column_->values[row];
+  return is_double_ && value == EncodeDouble(-0.0) ? 0 : value;
+}
+
+double FinalValues::AsDouble(std::uint32_t row) const {
+  if (is_double_) return DecodeDouble(column_->values[row]);
+  const Int128 value = At(row);
+  const auto narrow = static_cast<std::int64_t>(value);
+  return narrow == value ? static_cast<double>(narrow) : static_cast<double>(value);
+}
+
+void KeepLocalTop(const pb::Cuboid& cuboid, GroupTable& table) {
+  const pb::GroupingSet& set = cuboid.sets(0);
+  AnswerTable view{.rows = table.rows, .keys = std::move(table.keys)};
+  for (std::size_t i = 0; i < table.aggregates.size(); ++i) {
+    States& states = table.aggregates[i];
+    AnswerColumn& values = view.aggregates.emplace_back(
+        AnswerColumn{.column = std::move(states.column), .wide = std::move(states.sums)});
+    if (!IsCompared(cuboid, set.aggregates(static_cast<int>(i)))) continue;
+    for (std::size_t row = 0; row < states.exact.size(); ++row) {
+      values.column.values[row] = EncodeDouble(states.exact[row].Round());
+    }
+  }
+  const Rows kept = KeptRows(cuboid, set, view);
+  table.rows = kept.size();
+  table.keys.clear();
+  for (const Column& key : view.keys) table.keys.push_back(Gather(key, kept));
+  for (std::size_t i = 0; i < table.aggregates.size(); ++i) {
+    States& states = table.aggregates[i];
+    states.column = std::move(view.aggregates[i].column);
+    states.sums = std::move(view.aggregates[i].wide);
+    states = Gather(states, kept);
+  }
+}
+
 Rows KeptRows(const pb::Cuboid& request, const pb::GroupingSet& set, const AnswerTable& table) {
   Rows rows(table.rows);
   std::ranges::iota(rows, 0U);
   for (const pb::Having& having : request.having()) {
-    KeepHaving(Ordered(request, set, table, having.aggregate()), having.set(), rows);
+    KeepHaving(FinalValues(request, set, table, having.aggregate()), having.set(), rows);
   }
   return request.has_top() ? KeepTop(request, set, table, std::move(rows)) : rows;
 }

@@ -2,13 +2,36 @@
 #pragma once
 
 #include <cstdint>
-#include <optional>
+#include <span>
 #include <vector>
 
 #include "proto/cuboid.pb.h"
 #include "query/answer.h"
+#include "query/partial.h"
 
 namespace shellcube::query {
+
+// A key's or an aggregate's values in an answer. It points into the answer.
+class FinalValues {
+ public:
+  explicit FinalValues(const Column& key) : column_(&key) {}
+  // Requires: `table` answers `set`, which has the request's aggregate number `index`.
+  FinalValues(const pb::Cuboid& request, const pb::GroupingSet& set, const AnswerTable& table,
+              std::uint32_t index);
+
+  [[nodiscard]] bool IsNull(std::uint32_t row) const { return column_->nulls[row] != 0; }
+  [[nodiscard]] Int128 At(std::uint32_t row) const;  // These sort as SQL sorts the values.
+  [[nodiscard]] double AsDouble(std::uint32_t row) const;
+
+ private:
+  const Column* column_;
+  std::span<const Int128> wide_;
+  bool is_double_ = false;
+};
+
+// Applies a lowered cuboid's `having` and `top` to the groups of some slices.
+// Requires: it has one set, and `table` answers it and has rows.
+void KeepLocalTop(const pb::Cuboid& cuboid, GroupTable& table);
 
 // The rows of `table` to keep, ascending. Requires: `table` answers `set`, one of the request's.
 std::vector<std::uint32_t> KeptRows(const pb::Cuboid& request, const pb::GroupingSet& set,

@@ -1,12 +1,14 @@
 #include <absl/strings/str_cat.h>
 
 #include <algorithm>
+#include <bit>
 #include <functional>
 #include <limits>
 #include <optional>
 
 #include "base/ids.h"
 #include "query/expression.h"
+#include "query/quotient.h"
 
 namespace shellcube::query {
 namespace {
@@ -66,6 +68,7 @@ bool HasRightArguments(const Expr& expr) {
     case Expr::LOOKUP:
     case Expr::IN_SET:
     case Expr::NOT:
+    case Expr::BIN:
     case Expr::CHECK_RANGE:
       return expr.args_size() == 1;
     case Expr::CASE:
@@ -89,8 +92,18 @@ bool HasRightArguments(const Expr& expr) {
       return are(1, expr.is_double());
     case Expr::TO_DOUBLE:
       return are(1, false) && expr.is_double() && expr.value() >= 0 && expr.value() <= kMaxScale;
+    case Expr::BUCKET:
+      return expr.value() > 1 && std::has_single_bit(static_cast<std::uint64_t>(expr.value()));
     case Expr::TO_INTEGER:
       return are(1, true) && !expr.is_double();
+    case Expr::QUOTIENT:
+      return are(2, false) && !expr.is_double() && QuotientForm(expr.value()).IsValid();
+    case Expr::POWER:
+      return are(2, true) && expr.is_double();
+    case Expr::LN:
+    case Expr::LOG10:
+    case Expr::SQRT:
+    case Expr::EXP:
     case Expr::FLOOR:
     case Expr::CEILING:
     case Expr::ROUND:

@@ -122,30 +122,48 @@ std::int64_t ValueAtRank(std::span<Counted> values, std::int64_t rank) {
   return values[at].value;
 }
 
-// The arithmetic is PostgreSQL's, step for step, so that it rounds the same way.
-std::int64_t Percentile(const Aggregate& aggregate, std::span<Counted> values) {
+// The arithmetic here and in Interpolate is PostgreSQL's, step for step, so it rounds the same way.
+Neighbours FindNeighbours(const Aggregate& aggregate, std::span<Counted> values) {
   const std::int64_t total = TotalCount(values);
   const auto at = [&](double position) {
     const auto rank = static_cast<std::int64_t>(position);
     return ValueAtRank(values, aggregate.descending() ? total - 1 - rank : rank);
   };
-  if (aggregate.function() == Aggregate::PERCENTILE_DISC) {
-    return at(std::max(1.0, std::ceil(aggregate.fraction() * static_cast<double>(total))) - 1);
-  }
-  const pb::Expr& arg = aggregate.args(0);
-  const auto double_at = [&](double position) {
-    return arg.op() == pb::Expr::TO_DOUBLE
-               ? ScaledToDouble(at(position), static_cast<int>(arg.value()))
-               : DecodeDouble(at(position));
-  };
-  const double position = aggregate.fraction() * static_cast<double>(total - 1);
+  const double position =
+      aggregate.function() == Aggregate::PERCENTILE_DISC
+          ? std::max(1.0, std::ceil(aggregate.fraction() * static_cast<double>(total))) - 1
+          : aggregate.fraction() * static_cast<double>(total - 1);
   const double before = std::floor(position);
-  const double first = double_at(before);
-  if (before == position) return EncodeDouble(first);
-  return EncodeDouble(first + ((position - before) * (double_at(before + 1) - first)));
+  const std::int64_t first = at(before);
+  return {.first = first,
+          .second = before == position ? first : at(before + 1),
+          .share = position - before};
+}
+
+std::int64_t Interpolate(const Aggregate& aggregate, const Neighbours& neighbours) {
+  if (aggregate.function() == Aggregate::PERCENTILE_DISC) return neighbours.first;
+  const pb::Expr& arg = aggregate.args(0);
+  const auto decode = [&](std::int64_t value) {
+    return arg.op() == pb::Expr::TO_DOUBLE ? ScaledToDouble(value, static_cast<int>(arg.value()))
+                                           : DecodeDouble(value);
+  };
+  const double first = decode(neighbours.first);
+  if (neighbours.share == 0) return EncodeDouble(first);
+  return EncodeDouble(first + (neighbours.share * (decode(neighbours.second) - first)));
 }
 
 States Percentiles(const Aggregate& aggregate, const ValueCounts& input) {
+  States states;
+  for (const std::optional<Neighbours>& neighbours : NeighboursByGroup(aggregate, input)) {
+    states.column.push_back(neighbours ? Interpolate(aggregate, *neighbours) : Value());
+  }
+  return states;
+}
+
+}  // namespace
+
+std::vector<std::optional<Neighbours>> NeighboursByGroup(const Aggregate& aggregate,
+                                                         const ValueCounts& input) {
   std::vector<std::size_t> ends(input.groups + 1);
   for (std::size_t row = 0; row < input.ids.size(); ++row) {
     ends[input.ids[row] + 1] += CountAt(input, row) > 0 ? 1 : 0;
@@ -157,17 +175,18 @@ States Percentiles(const Aggregate& aggregate, const ValueCounts& input) {
     if (count > 0) by_group[ends[input.ids[row]]++] = {input.values->values[row], count};
   }
 
-  States states;
-  std::size_t start = 0;
-  for (const std::size_t end : std::span(ends).first(input.groups)) {
-    const std::span<Counted> values = std::span(by_group).subspan(start, end - start);
-    states.column.push_back(values.empty() ? Value() : Percentile(aggregate, values));
-    start = end;
+  std::vector<std::optional<Neighbours>> all(input.groups);
+  for (std::size_t group = 0, start = 0; group < input.groups; start = ends[group++]) {
+    if (start == ends[group]) continue;
+    all[group] = FindNeighbours(aggregate, std::span(by_group).subspan(start, ends[group] - start));
   }
-  return states;
+  return all;
 }
 
-}  // namespace
+bool IsPercentile(const Aggregate& aggregate) {
+  return aggregate.function() == Aggregate::PERCENTILE_DISC ||
+         aggregate.function() == Aggregate::PERCENTILE_CONT;
+}
 
 bool IgnoresRepeats(const Aggregate& aggregate) {
   return aggregate.function() == Aggregate::COUNT_DISTINCT ||
@@ -175,8 +194,7 @@ bool IgnoresRepeats(const Aggregate& aggregate) {
 }
 
 bool NeedsValues(const Aggregate& aggregate) {
-  return IgnoresRepeats(aggregate) || aggregate.function() == Aggregate::PERCENTILE_DISC ||
-         aggregate.function() == Aggregate::PERCENTILE_CONT ||
+  return IgnoresRepeats(aggregate) || IsPercentile(aggregate) ||
          aggregate.function() == Aggregate::MODE;
 }
 

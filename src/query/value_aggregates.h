@@ -3,7 +3,9 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <optional>
 #include <span>
+#include <vector>
 
 #include "base/column.h"
 #include "base/error.h"
@@ -13,6 +15,7 @@
 namespace shellcube::query {
 
 bool NeedsValues(const pb::Aggregate& aggregate);
+bool IsPercentile(const pb::Aggregate& aggregate);
 
 // These two require NeedsValues(aggregate).
 bool IgnoresRepeats(const pb::Aggregate& aggregate);
@@ -30,5 +33,16 @@ struct ValueCounts {
 
 // Gives SUM_DISTINCT as SUM's states, and the others in States.column.
 States AggregateValues(const pb::Aggregate& aggregate, const ValueCounts& input);
+
+// The values that a percentile lies between, and how far it is from the first to the second.
+struct Neighbours {
+  std::int64_t first = 0;
+  std::int64_t second = 0;
+  double share = 0;
+};
+
+// Gives nothing for a group with no values. Requires: IsPercentile(aggregate).
+std::vector<std::optional<Neighbours>> NeighboursByGroup(const pb::Aggregate& aggregate,
+                                                         const ValueCounts& input);
 
 }  // namespace shellcube::query

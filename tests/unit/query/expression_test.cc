@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "fragment/every_target.h"
+#include "query/quotient.h"
 #include "query/random_cuboid.h"
 
 namespace shellcube::query {
@@ -10,11 +12,15 @@ namespace {
 using pb::Expr;
 using testing::RandomCuboids;
 
-TEST(Evaluate, GivesWhatEachRowGivesAloneAndFailsOnlyIfOneDoes) {
+class Operators : public testing::EveryTarget {};
+SC_RUN_ON_EVERY_TARGET(Operators);
+
+TEST_P(Operators, GiveWhatEachRowGivesAloneAndFailOnlyIfOneDoes) {
   std::size_t failures = 0;
   for (std::uint64_t seed = 0; seed < 60; ++seed) {
     testing::RandomTable table(seed);
-    const std::vector<testing::Row> rows = testing::RowsOf(table.Make(1 + table.Below(40), 10));
+    const std::vector<testing::Row> rows =
+        testing::RowsOf(table.Make(1 + table.Below(seed % 2 == 0 ? 20 : 200), 10));
     std::map<ColumnId, Column> columns;
     for (const testing::Row& row : rows) {
       for (const auto& [id, value] : row) columns[id].push_back(value);
@@ -23,7 +29,7 @@ TEST(Evaluate, GivesWhatEachRowGivesAloneAndFailsOnlyIfOneDoes) {
       return columns.at(static_cast<ColumnId>(leaf.value()));
     };
     RandomCuboids random(seed, table.schema, rows);
-    for (int i = 0; i < 500; ++i) {
+    for (int i = 0; i < 300; ++i) {
       pb::Cuboid cuboid;
       const Expr& expr = *cuboid.add_keys() =
           i % 3 == 0 ? random.Condition(3) : random.Number(i % 3 == 1, 3);
@@ -45,7 +51,24 @@ TEST(Evaluate, GivesWhatEachRowGivesAloneAndFailsOnlyIfOneDoes) {
       }
     }
   }
-  EXPECT_GT(failures, 500);
+  EXPECT_GT(failures, 300);
+}
+
+// The expected quotients are PostgreSQL's.
+TEST(Quotient, HasTheDigitsAndScaleOfNumericDivision) {
+  const auto parts = [](std::int64_t x, int x_scale, std::int64_t y, int y_scale) {
+    std::vector<Value> all;
+    for (int part = 0; part < 4; ++part) {
+      all.push_back(QuotientPart(QuotientForm(part | x_scale << 8 | y_scale << 16), x, y));
+    }
+    return all;
+  };
+  using Parts = std::vector<Value>;
+  EXPECT_EQ(parts(2, 0, 3, 0), (Parts{0, 666666666666666666, 670000000000000000, 20}));
+  EXPECT_EQ(parts(-14050, 2, 7, 0), (Parts{-20, -71428571428571400, 0, 16}));
+  EXPECT_EQ(parts(0, 2, 5, 0), (Parts{0, 0, 0, 20}));
+  EXPECT_EQ(parts(199999999999999999, 0, 20000000000000000, 0), (Parts{10, 0, 0, 16}));
+  EXPECT_EQ(parts(INT64_MAX, 0, 1, 1)[0], std::nullopt);
 }
 
 TEST(Validate, RefusesWhatCouldCrashAnEvaluation) {

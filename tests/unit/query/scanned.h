@@ -10,19 +10,23 @@
 
 namespace shellcube::testing {
 
+using Slices = std::vector<std::shared_ptr<const query::Slice>>;
+
 // Requires: no entity is in two of the slices.
-inline Result<Canonical> ScanAnswer(
-    const pb::Cuboid& request, const std::vector<std::shared_ptr<const query::Slice>>& slices) {
-  const query::Lowered lowered = SC_TRY(query::Lower(request));
-  const auto plan = SC_TRY(query::PlanScan(lowered.cuboid));
+inline Result<query::Partial> ScanSlices(const pb::Cuboid& cuboid, const Slices& slices) {
+  const auto plan = SC_TRY(query::PlanScan(cuboid));
   std::vector<query::Partial> parts;
   for (const auto& slice : slices) {
     query::Scanner scanner(plan, std::size_t{1} << 30);
     SC_TRY(scanner.Scan(*slice, std::atomic(false)));
-    parts.push_back(
-        SC_TRY(query::DecodePartial(lowered.cuboid, Encode(std::move(scanner).Finish()))));
+    parts.push_back(SC_TRY(query::DecodePartial(cuboid, Encode(std::move(scanner).Finish()))));
   }
-  const query::Answer answer = SC_TRY(Finish(lowered, Merge(lowered.cuboid, std::move(parts))));
+  return Merge(cuboid, std::move(parts));
+}
+
+inline Result<Canonical> ScanAnswer(const pb::Cuboid& request, const Slices& slices) {
+  const query::Lowered lowered = SC_TRY(query::Lower(request));
+  const query::Answer answer = SC_TRY(Finish(lowered, SC_TRY(ScanSlices(lowered.cuboid, slices))));
   return CanonicalOf(SC_TRY(query::DecodeAnswer(Encode(answer))));
 }
 

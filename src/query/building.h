@@ -1,0 +1,35 @@
+// Helps to build the expressions of a cuboid.
+#pragma once
+
+#include <initializer_list>
+#include <utility>
+
+#include "base/ids.h"
+#include "proto/cuboid.pb.h"
+
+namespace shellcube::query {
+
+// It copies the arguments.
+inline pb::Expr Node(pb::Expr::Op op, bool is_double,
+                     std::initializer_list<const pb::Expr*> args = {}) {
+  pb::Expr expr;
+  expr.set_op(op);
+  expr.set_is_double(is_double);
+  for (const pb::Expr* arg : args) *expr.add_args() = *arg;
+  return expr;
+}
+
+inline bool IsEntity(const pb::Expr& expr) {
+  return expr.op() == pb::Expr::COLUMN && expr.value() == std::to_underlying(kEntityColumn);
+}
+
+// Narrows the filter of a cuboid or an aggregate. Only rows that pass the old one reach
+// `condition`.
+template <class Filtered>
+void AddFilter(Filtered& filtered, pb::Expr condition) {
+  if (filtered.has_filter())
+    condition = Node(pb::Expr::AND, false, {&filtered.filter(), &condition});
+  *filtered.mutable_filter() = std::move(condition);
+}
+
+}  // namespace shellcube::query

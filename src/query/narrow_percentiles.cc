@@ -1,0 +1,144 @@
+// The first scan counts each group's values by BIN. A percentile needs the values themselves only
+// in the bins that it falls in. Any value of another bin can stand for all of that bin's.
+#include <algorithm>
+
+#include "query/building.h"
+#include "query/expression.h"
+#include "query/finish.h"
+#include "query/grouping.h"
+#include "query/narrowing.h"
+#include "query/states.h"
+#include "query/value_aggregates.h"
+
+namespace shellcube::query {
+namespace {
+
+// A bin that shares a bucket with a wanted one is only read in vain.
+constexpr std::int64_t kBuckets = 1 << 16;
+
+class BinnedTable {
+ public:
+  // Makes `first` count this table's rows by bin, and note each bin's least value.
+  BinnedTable(const Lowered& lowered, std::uint32_t table, pb::Cuboid& first)
+      : lowered_(&lowered), table_(table) {
+    const std::uint32_t value_key =
+        std::ranges::find(lowered.sets[0].aggregates, table, &Recipe::table)->value_key;
+    const pb::Expr& value = lowered.cuboid.keys(static_cast<int>(value_key));
+    pb::GroupingSet& set = *first.mutable_sets(static_cast<int>(table));
+    position_ =
+        static_cast<std::size_t>(std::ranges::find(set.keys(), value_key) - set.keys().begin());
+    set.set_keys(static_cast<int>(position_), static_cast<std::uint32_t>(first.keys_size()));
+    *first.add_keys() = Node(pb::Expr::BIN, false, {&value});
+    set.add_aggregates(static_cast<std::uint32_t>(first.aggregates_size()));
+    pb::Aggregate& least = *first.add_aggregates();
+    least.set_function(pb::Aggregate::MIN);
+    *least.add_args() = value;
+    bucket_ = BucketOf(first, set, kBuckets);
+  }
+
+  // Turns the table that `first` gave into one with the same percentiles as the lowered cuboid's.
+  Status Refine(Partial& partial, const ScanAll& scan) const {
+    GroupTable& bins = partial.tables[table_];
+    if (bins.rows == 0) return {};
+    const Column buckets = SC_TRY(BucketsOf(bins));
+    const pb::Expr is_wanted = IsAmong(bucket_, WantedBuckets(bins, buckets));
+
+    const pb::GroupingSet& set = lowered_->cuboid.sets(static_cast<int>(table_));
+    pb::Cuboid second = lowered_->cuboid;
+    second.clear_sets();
+    *second.add_sets() = set;
+    AddFilter(second, is_wanted);
+    std::vector<GroupTable> parts = SC_TRY(scan(second)).tables;
+
+    std::vector<std::uint32_t> others;
+    for (std::uint32_t row = 0; row < bins.rows; ++row) {
+      if (!Contains(is_wanted.set(), buckets[row])) others.push_back(row);
+    }
+    bins.keys[position_] = std::move(bins.aggregates.back().column);
+    bins.aggregates.pop_back();
+    GroupTable& rest = parts.emplace_back(others.size());
+    for (const Column& key : bins.keys) rest.keys.push_back(Gather(key, others));
+    for (const States& states : bins.aggregates) rest.aggregates.push_back(Gather(states, others));
+    bins = MergeTables(set.keys().size(), KindsOf(second, set), std::move(parts));
+    return {};
+  }
+
+ private:
+  // What `bucket_` is for the facts in each row of `bins`.
+  [[nodiscard]] static Result<Column> BucketsOf(const GroupTable& bins) {
+    pb::Expr bucket = Node(pb::Expr::BUCKET, false);
+    bucket.set_value(kBuckets);
+    for (std::size_t key = 0; key < bins.keys.size(); ++key) {
+      *bucket.add_args() = Node(pb::Expr::COLUMN, false);
+      bucket.mutable_args()->rbegin()->set_value(static_cast<std::int64_t>(key));
+    }
+    return Evaluate(bucket, bins.rows, [&](const pb::Expr& leaf) -> const Column& {
+      return bins.keys[static_cast<std::size_t>(leaf.value())];
+    });
+  }
+
+  [[nodiscard]] std::vector<std::int64_t> WantedBuckets(const GroupTable& bins,
+                                                        const Column& buckets) const {
+    std::vector<const Column*> keys;
+    for (std::size_t key = 0; key < bins.keys.size(); ++key) {
+      if (key != position_) keys.push_back(&bins.keys[key]);
+    }
+    const Grouping groups = GroupRows(keys, bins.rows);
+    const Column& bin = bins.keys[position_];
+    std::vector<std::int64_t> wanted;
+    for (int i = 0; i < lowered_->request.sets(0).aggregates_size(); ++i) {
+      const Recipe& recipe = lowered_->sets[0].aggregates[static_cast<std::size_t>(i)];
+      if (recipe.table != table_) continue;
+      const std::vector<std::optional<Neighbours>> neighbours = NeighboursByGroup(
+          lowered_->request.aggregates(static_cast<int>(lowered_->request.sets(0).aggregates(i))),
+          {.groups = groups.groups(),
+           .ids = groups.ids,
+           .values = &bin,
+           .counts = bins.aggregates[recipe.states[0]].column.values});
+      for (std::size_t row = 0; row < bins.rows; ++row) {
+        const std::optional<Neighbours>& around = neighbours[groups.ids[row]];
+        if (around && (bin[row] == around->first || bin[row] == around->second)) {
+          wanted.push_back(buckets.values[row]);
+        }
+      }
+    }
+    return wanted;
+  }
+
+  const Lowered* lowered_;
+  std::uint32_t table_;
+  std::size_t position_ = 0;  // Of the values, or their bins, among the table's keys.
+  pb::Expr bucket_;           // Of a fact's group and bin.
+};
+
+}  // namespace
+
+std::vector<std::uint32_t> PercentileTables(const Lowered& lowered) {
+  const pb::Cuboid& request = lowered.request;
+  if (request.sets_size() != 1) return {};
+  std::vector<std::uint32_t> tables;
+  std::vector<std::uint32_t> others;
+  for (int i = 0; i < request.sets(0).aggregates_size(); ++i) {
+    const Recipe& recipe = lowered.sets[0].aggregates[static_cast<std::size_t>(i)];
+    const bool is_grouped_by = std::ranges::any_of(
+        request.sets(0).keys(), [&](auto key) { return lowered.key_of[key] == recipe.value_key; });
+    const bool is_percentile =
+        IsPercentile(request.aggregates(static_cast<int>(request.sets(0).aggregates(i))));
+    std::vector<std::uint32_t>& list = is_percentile && !is_grouped_by ? tables : others;
+    if (!std::ranges::contains(list, recipe.table)) list.push_back(recipe.table);
+  }
+  std::erase_if(tables, [&](auto table) { return std::ranges::contains(others, table); });
+  return tables;
+}
+
+Result<Answer> SolvePercentiles(const Lowered& lowered, std::span<const std::uint32_t> tables,
+                                const ScanAll& scan) {
+  pb::Cuboid first = lowered.cuboid;
+  std::vector<BinnedTable> binned;
+  for (const std::uint32_t table : tables) binned.emplace_back(lowered, table, first);
+  Partial partial = SC_TRY(scan(first));
+  for (const BinnedTable& table : binned) SC_TRY(table.Refine(partial, scan));
+  return Finish(lowered, std::move(partial));
+}
+
+}  // namespace shellcube::query
