@@ -1,1 +1,1 @@
-shellcube_library(postgres sc_base)
+shellcube_library(postgres sc_query)
