@@ -5,47 +5,67 @@
 #include "cluster/build.h"
 #include "cluster/placement.h"
 #include "cluster/relayout.h"
-#include "load/cells.h"
-#include "load/label_book.h"
+#include "load/facts_reader.h"
 #include "load/stored.h"
+#include "schema/dictionary.h"
 #include "schema/schema.h"
 
 namespace shellcube::load {
 namespace {
 
+// Both are empty if the work is already done.
 struct Erasure {
-  pb::RowDrop drop;  // Empty if there is nothing left to do.
-  std::vector<pb::Shard> additions;
+  pb::RowDrop drop;
+  std::vector<std::int64_t> barred;  // To join the list of the withdrawn.
 };
 
-using Planner = std::function<Result<Erasure>(const pb::Table&, const cluster::Change&)>;
+using Planner = std::function<Result<Erasure>(const pb::Table&, cluster::Files&)>;
+
+// Every slice and cube fragment without the rows, and the dictionary without what only they had.
+Result<cluster::Rebuilt> RebuildWithout(const pb::RowDrop& drop, const pb::Table& table,
+                                        const cluster::Change& change, net::Network& network,
+                                        cluster::Files& files) {
+  if (!table.has_layout() || drop.ByteSizeLong() == 0) return {};
+  cluster::Rebuilt rebuilt =
+      SC_TRY(cluster::Rebuild(network, change.id(), change.base()->state.nodes(), table, drop));
+  if (rebuilt.dropped_rows == 0) return rebuilt;
+  const pb::Shard& shard = SoleShard(table, pb::SHARD_KIND_DICTIONARY);
+  pb::DictionaryDelta dictionary = SC_TRY(FetchDeltas(files, shard));
+  if (schema::Purge(dictionary, std::bind_front(&fragment::UsedValues::Has, &rebuilt.used))) {
+    SC_TRY(StoreDelta(files, change.id(), shard, dictionary, rebuilt.shards));
+  }
+  return rebuilt;
+}
 
 Result<Erased> TryErase(const Session& session, const cluster::ChangeOptions& options,
                         const Planner& plan) {
   const auto change = SC_TRY(cluster::Change::Begin(session.cluster, options));
   const pb::State& base = change->base()->state;
   const pb::Table& locked = *SC_TRY(TableIn(base, options.table));
-  const Erasure erasure = SC_TRY(plan(locked, *change));
-  const pb::RowDrop& drop = erasure.drop;
-  if (drop.entities().empty() && drop.batches().empty()) {
+  cluster::Files files(session.cluster.network(), base.nodes());
+  const Erasure erasure = SC_TRY(plan(locked, files));
+  if (erasure.barred.empty() && erasure.drop.batches().empty()) {
     SC_TRY(session.cluster.Publish(change->base()->root));
     return Erased{.epoch = Epoch{base.epoch()}, .is_repeat = true};
   }
 
-  cluster::Rebuilt rebuilt;
-  if (locked.has_layout()) {
-    rebuilt = SC_TRY(
-        cluster::Rebuild(session.cluster.network(), change->id(), base.nodes(), locked, drop));
+  std::vector<pb::Shard> additions;
+  if (!erasure.barred.empty()) {
+    pb::DictionaryDelta list;
+    list.add_columns()->mutable_values()->Assign(erasure.barred.begin(), erasure.barred.end());
+    SC_TRY(StoreDelta(files, change->id(), SoleShard(locked, pb::SHARD_KIND_WITHDRAWN), list,
+                      additions));
   }
-  Erased erased{.rows = rebuilt.dropped_rows,
-                .entities = static_cast<std::uint64_t>(drop.entities_size())};
+  const cluster::Rebuilt rebuilt =
+      SC_TRY(RebuildWithout(erasure.drop, locked, *change, session.cluster.network(), files));
+  Erased erased{.rows = rebuilt.dropped_rows, .entities = erasure.barred.size()};
   SC_TRY(change->Commit([&](pb::State& state) -> Result<cluster::Effect> {
     pb::Table& table = *SC_TRY(TableIn(state, options.table));
     erased.epoch = Epoch{state.epoch() + 1};
     cluster::ReplaceFiles(table, rebuilt.shards);
-    cluster::AppendFiles(table, erasure.additions);
+    cluster::AppendFiles(table, additions);
     for (pb::Batch& batch : *table.mutable_batch_log()) {
-      if (std::ranges::contains(drop.batches(), batch.number())) {
+      if (std::ranges::contains(erasure.drop.batches(), batch.number())) {
         batch.set_retracted_epoch(std::to_underlying(erased.epoch));
       }
     }
@@ -60,71 +80,51 @@ Result<Erased> Erase(const Session& session, std::string purpose, TableId table,
   return session.Persist<Erased>([&] { return TryErase(session, options, plan); });
 }
 
-std::unexpected<Error> BadId(const pb::ColumnSchema& entity, std::string_view id,
-                             std::string_view what) {
-  return Fail(
-      code::kBadData,
-      std::format("{} ({}): {} {}", entity.name(), schema::SqlTypeName(entity), Excerpt(id), what),
-      "Correct the list. Nobody has been withdrawn.");
+Result<std::int64_t> KeyOf(const pb::ColumnSchema& entity, std::string_view id) {
+  const Parsed<Value> key =
+      entity.type() == pb::TYPE_TEXT ? WithdrawalKey(id) : ParseValue(id, entity, {});
+  if (key && *key) return key->value_or(0);
+  return Fail(code::kBadData,
+              std::format("{} ({}): {} is not a value of that type", entity.name(),
+                          schema::SqlTypeName(entity), Excerpt(id)),
+              "Correct the list. Nobody has been withdrawn.");
 }
 
-Result<std::vector<std::int64_t>> ParseIds(const pb::ColumnSchema& entity,
-                                           std::span<const std::string> ids) {
-  std::vector<std::int64_t> values;
-  for (const std::string& id : ids) {
-    const Parsed<Value> value = ParseValue(id, entity, {});
-    if (!value || !*value) return BadId(entity, id, "is not a value of that type");
-    values.push_back(value->value_or(0));
-  }
-  return values;
-}
-
-// An id that the table hasn't seen gets a number too, so that a later batch can't bring it.
-Result<std::vector<std::int64_t>> NumberIds(const pb::Table& table,
-                                            std::span<const std::string> ids, cluster::Files& files,
-                                            std::uint64_t change,
-                                            std::vector<pb::Shard>& additions) {
+Result<Erasure> PlanWithdrawal(const Session& session, std::span<const std::string> ids,
+                               const pb::Table& table, cluster::Files& files) {
   const pb::ColumnSchema& entity = table.schema().entity();
+  auto withdrawn = SC_TRY(FetchWithdrawn(files, SoleShard(table, pb::SHARD_KIND_WITHDRAWN)));
+  Erasure erasure;
   for (const std::string& id : ids) {
-    if (const auto checked = CheckLabel(id); !checked)
-      return BadId(entity, id, checked.error().what);
+    const std::int64_t key = SC_TRY(KeyOf(entity, id));
+    if (withdrawn.insert(key).second) erasure.barred.push_back(key);
   }
-  const pb::Shard& dictionary = SoleShard(table, pb::SHARD_KIND_DICTIONARY);
-  LabelBook labels(table.schema(), SC_TRY(FetchDeltas(files, dictionary)));
-  const std::vector<std::string_view> views(ids.begin(), ids.end());
-  auto numbers = SC_TRY(labels.Add(entity.id(), views));
-  SC_TRY(StoreDelta(files, change, dictionary, labels.Additions(), additions));
-  return numbers;
+  std::vector<std::int64_t> entities = erasure.barred;
+  if (entity.type() == pb::TYPE_TEXT) {
+    LabelBook labels(table.schema(),
+                     SC_TRY(FetchDeltas(files, SoleShard(table, pb::SHARD_KIND_DICTIONARY))));
+    entities = labels.Find(entity.id(), std::vector<std::string_view>(ids.begin(), ids.end()));
+    if (const auto unknown = std::ranges::find(entities, LabelBook::kUnknown);
+        unknown != entities.end()) {
+      session.tell(std::format("note: {} of the ids have no facts, such as {}",
+                               std::ranges::count(entities, LabelBook::kUnknown),
+                               Excerpt(ids[unknown - entities.begin()])));
+    }
+    std::erase(entities, LabelBook::kUnknown);
+  }
+  erasure.drop.mutable_entities()->Assign(entities.begin(), entities.end());
+  return erasure;
 }
 
 }  // namespace
 
 Result<Erased> Withdraw(const Session& session, TableId table, std::span<const std::string> ids) {
-  const auto plan = [&](const pb::Table& locked, const cluster::Change& change) -> Result<Erasure> {
-    cluster::Files files(session.cluster.network(), change.base()->state.nodes());
-    Erasure erasure;
-    const pb::ColumnSchema& entity = locked.schema().entity();
-    const std::vector<std::int64_t> entities =
-        SC_TRY(entity.type() == pb::TYPE_TEXT
-                   ? NumberIds(locked, ids, files, change.id(), erasure.additions)
-                   : ParseIds(entity, ids));
-    const pb::Shard& list = SoleShard(locked, pb::SHARD_KIND_WITHDRAWN);
-    auto withdrawn = SC_TRY(FetchWithdrawn(files, list));
-    for (const std::int64_t value : entities) {
-      if (withdrawn.insert(value).second) erasure.drop.add_entities(value);
-    }
-    pb::DictionaryDelta delta;
-    if (!erasure.drop.entities().empty()) {
-      *delta.add_columns()->mutable_values() = erasure.drop.entities();
-    }
-    SC_TRY(StoreDelta(files, change.id(), list, delta, erasure.additions));
-    return erasure;
-  };
-  return Erase(session, "withdrawal", table, plan);
+  return Erase(session, "withdrawal", table,
+               std::bind_front(PlanWithdrawal, std::cref(session), ids));
 }
 
 Result<Erased> Retract(const Session& session, TableId table, const std::string& batch) {
-  const auto plan = [&](const pb::Table& locked, const cluster::Change&) -> Result<Erasure> {
+  const auto plan = [&](const pb::Table& locked, cluster::Files&) -> Result<Erasure> {
     const pb::Batch* found = FindBatch(locked, batch);
     if (found == nullptr) {
       return Fail(code::kNotFound,

@@ -7,11 +7,16 @@
 #include <cstdint>
 #include <functional>
 
+#include "base/bytes.h"
 #include "fragment/facts.h"
 #include "load/label_book.h"
 #include "load/source.h"
 
 namespace shellcube::load {
+
+// How a text entity is listed as withdrawn, so that the id itself needn't be kept. An integer
+// entity is listed as itself.
+inline Value WithdrawalKey(std::string_view id) { return static_cast<std::int64_t>(Checksum(id)); }
 
 struct ReadRules {
   std::uint32_t batch = 0;                      // The number that each fact carries.

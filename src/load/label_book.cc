@@ -1,16 +1,15 @@
 #include "load/label_book.h"
 
-#include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 
 #include <algorithm>
 #include <format>
-#include <memory_resource>
 #include <mutex>
-#include <numeric>
+#include <ranges>
 #include <shared_mutex>
 
 #include "schema/dictionary.h"
+#include "schema/label_index.h"
 #include "schema/labels.h"
 #include "schema/schema.h"
 
@@ -23,19 +22,24 @@ struct LabelBook::Page {
   std::once_flag indexed;  // Whichever thread needs a column first indexes it.
 
   std::shared_mutex mutex;
-  absl::flat_hash_map<std::string_view, std::uint32_t> numbers;
+  std::string text;
+  std::vector<std::uint32_t> offsets;
+  std::vector<schema::LabelSlot> slots;
+  // A label's number is its position, except for those after the stored ones that an assigner gave.
+  Numbers assigned;
   absl::flat_hash_set<std::int64_t> values;
-  std::pmr::monotonic_buffer_resource new_text;
   pb::ColumnDelta added;
 
-  void Remember(std::string_view label, std::int64_t number) {
-    auto* copy = static_cast<char*>(new_text.allocate(label.size() + 1, 1));
-    std::ranges::copy(label, copy);
-    numbers.try_emplace({copy, label.size()}, number);
+  [[nodiscard]] schema::LabelList list() const { return {.text = text.data(), .offsets = offsets}; }
+
+  void Append(std::span<const std::string_view> labels) {
+    const std::size_t before = list().size();
+    for (const std::string_view label : labels) offsets.push_back(text.append(label).size());
+    schema::IndexLabels(list(), before, slots);
   }
 
-  [[nodiscard]] Status CheckRoom() const {
-    if (!is_level || numbers.size() + values.size() < schema::kMaxLevelValues) return {};
+  [[nodiscard]] Status CheckRoom(std::size_t more) const {
+    if (!is_level || list().size() + values.size() + more <= schema::kMaxLevelValues) return {};
     return Fail(code::kLimit,
                 std::format("level '{}' would pass the limit of {} distinct values", name,
                             schema::kMaxLevelValues),
@@ -66,10 +70,9 @@ LabelBook::~LabelBook() = default;
 LabelBook::Page& LabelBook::PageOf(std::uint32_t column) {
   Page& page = *pages_.at(column);
   std::call_once(page.indexed, [&] {
-    page.numbers.reserve(page.stored.labels().lengths_size());
-    for (const std::string_view label : schema::SplitLabels(page.stored.labels())) {
-      page.numbers.emplace(label, page.numbers.size());
-    }
+    page.offsets = schema::OffsetsOf(page.stored.labels());
+    page.text = std::move(*page.stored.mutable_labels()->mutable_text());
+    schema::IndexLabels(page.list(), 0, page.slots);
     page.values.insert(page.stored.values().begin(), page.stored.values().end());
   });
   return page;
@@ -77,11 +80,11 @@ LabelBook::Page& LabelBook::PageOf(std::uint32_t column) {
 
 LabelBook::Numbers LabelBook::Find(std::uint32_t column, std::span<const std::string_view> labels) {
   Page& page = PageOf(column);
-  Numbers numbers(labels.size());
   const std::shared_lock lock(page.mutex);
-  for (std::size_t i = 0; i < labels.size(); ++i) {
-    const auto found = page.numbers.find(labels[i]);
-    numbers[i] = found == page.numbers.end() ? kUnknown : std::int64_t{found->second};
+  Numbers numbers = schema::FindLabels(page.list(), page.slots, labels);
+  const auto stored = static_cast<std::int64_t>(page.added.first());
+  for (std::int64_t& number : numbers) {
+    if (assigner_ && number >= stored) number = page.assigned[number - stored];
   }
   return numbers;
 }
@@ -92,35 +95,42 @@ Result<LabelBook::Numbers> LabelBook::Add(std::uint32_t column,
   if (!assigner_) return Assign(page, labels);
   Numbers numbers = SC_TRY(assigner_(column, labels));
   const std::scoped_lock lock(page.mutex);
-  for (std::size_t i = 0; i < labels.size(); ++i) page.Remember(labels[i], numbers[i]);
+  page.Append(labels);
+  page.assigned.insert(page.assigned.end(), numbers.begin(), numbers.end());
   return numbers;
 }
 
 Result<LabelBook::Numbers> LabelBook::Assign(Page& page, std::span<const std::string_view> labels) {
   Numbers numbers = Find(page.added.id(), labels);
-  std::vector<std::uint32_t> unknown;
-  for (std::uint32_t i = 0; i < labels.size(); ++i) {
-    if (numbers[i] == kUnknown) unknown.push_back(i);
+  std::vector<std::pair<std::string_view, std::size_t>> unknown;
+  for (std::size_t i = 0; i < labels.size(); ++i) {
+    if (numbers[i] == kUnknown) unknown.emplace_back(labels[i], i);
   }
-  std::ranges::sort(unknown, {}, [&](std::uint32_t i) { return labels[i]; });
+  if (unknown.empty()) return numbers;
+  std::ranges::sort(unknown);
+  const auto keys = std::views::keys(unknown);
+  const std::vector<std::string_view> sorted(keys.begin(), keys.end());
 
   const std::scoped_lock lock(page.mutex);
-  for (const std::uint32_t i : unknown) {
-    if (const auto found = page.numbers.find(labels[i]); found != page.numbers.end()) {
-      numbers[i] = found->second;
-      continue;
+  const Numbers meanwhile = schema::FindLabels(page.list(), page.slots, sorted);
+  std::vector<std::string_view> fresh;
+  std::size_t fresh_bytes = 0;
+  for (std::size_t i = 0; i < sorted.size(); ++i) {
+    if (meanwhile[i] == kUnknown && (fresh.empty() || fresh.back() != sorted[i])) {
+      fresh_bytes += fresh.emplace_back(sorted[i]).size();
     }
-    SC_TRY(page.CheckRoom());
-    if ((label_bytes_ += labels[i].size()) > schema::kMaxDictionaryBytes) {
-      return Fail(code::kLimit,
-                  std::format("column '{}' would take the table past the limit of {} MiB of labels",
-                              page.name, schema::kMaxDictionaryBytes >> 20),
-                  "Use shorter labels, or integers.");
-    }
-    numbers[i] = std::ssize(page.numbers);
-    page.Remember(labels[i], numbers[i]);
-    schema::AddLabel(*page.added.mutable_labels(), labels[i]);
+    const auto last = static_cast<std::int64_t>(page.list().size() + fresh.size()) - 1;
+    numbers[unknown[i].second] = meanwhile[i] == kUnknown ? last : meanwhile[i];
   }
+  SC_TRY(page.CheckRoom(fresh.size()));
+  if ((label_bytes_ += fresh_bytes) > schema::kMaxDictionaryBytes) {
+    return Fail(code::kLimit,
+                std::format("column '{}' would take the table past the limit of {} MiB of labels",
+                            page.name, schema::kMaxDictionaryBytes >> 20),
+                "Use shorter labels, or integers.");
+  }
+  page.Append(fresh);
+  for (const std::string_view label : fresh) schema::AddLabel(*page.added.mutable_labels(), label);
   return numbers;
 }
 
@@ -135,7 +145,7 @@ Status LabelBook::Note(std::uint32_t column, std::span<const std::int64_t> value
   const std::scoped_lock lock(page.mutex);
   for (const std::int64_t value : values) {
     if (page.values.contains(value)) continue;
-    SC_TRY(page.CheckRoom());
+    SC_TRY(page.CheckRoom(1));
     page.values.insert(value);
     page.added.add_values(value);
   }

@@ -35,6 +35,7 @@ class PieceConverter {
     facts_.rows = SC_TRY(piece_.Open());
     if (facts_.rows == 0) return Converted();
     SC_TRY(CheckUnnamedColumns());
+    const Column entities = schema_.has_entity() ? SC_TRY(ReadEntities(rules)) : Column();
     for (const pb::DimensionSchema& dimension : schema_.dimensions()) {
       facts_.dimensions.push_back(SC_TRY(ReadDimension(dimension)));
     }
@@ -44,19 +45,22 @@ class PieceConverter {
                                  .is_double = measure.type() == pb::TYPE_DOUBLE,
                                  .column = SC_TRY(ValuesByRow(measure, cells))});
     }
-    const std::size_t skipped = schema_.has_entity() ? SC_TRY(ReadEntities(rules)) : 0;
+    if (schema_.has_entity()) SC_TRY(KeepRowsWith(entities));
     facts_.measures.push_back(
         {.id = kBatchColumn,
          .column = {.values = std::vector<std::int64_t>(facts_.rows, rules.batch),
                     .nulls = std::vector<std::uint8_t>(facts_.rows)}});
     return Converted{.facts = std::move(facts_),
-                     .skipped_rows = skipped,
+                     .skipped_rows = skipped_.size(),
                      .has_padded_labels = has_padded_labels_};
   }
 
  private:
+  // Skipped rows read as NULL, so that nothing of theirs reaches the dictionary.
   Result<Cells> Read(const pb::ColumnSchema& column, bool repeats) {
-    return piece_.Read(positions_[column.id()], repeats);
+    Cells cells = SC_TRY(piece_.Read(positions_[column.id()], repeats));
+    for (const std::uint32_t row : skipped_) cells.codes[row] = Cells::kNull;
+    return cells;
   }
 
   [[nodiscard]] const CellType& TypeOf(const pb::ColumnSchema& column) const {
@@ -189,35 +193,48 @@ class PieceConverter {
            });
   }
 
-  // Drops blank rows and, if allowed, withdrawn ones. Returns how many of those there were.
-  Result<std::size_t> ReadEntities(const ReadRules& rules) {
+  [[nodiscard]] bool IsWithdrawn(std::string_view cell, const ReadRules& rules) const {
+    const pb::ColumnSchema& entity = schema_.entity();
+    const Parsed<Value> key = entity.type() == pb::TYPE_TEXT
+                                  ? WithdrawalKey(Render(cell, TypeOf(entity)))
+                                  : Convert(cell, TypeOf(entity), entity);
+    return key && *key && rules.withdrawn.contains(key->value_or(0));
+  }
+
+  Result<Column> ReadEntities(const ReadRules& rules) {
     const pb::ColumnSchema& entity = schema_.entity();
     Cells cells = SC_TRY(Read(entity, entity.type() == pb::TYPE_TEXT));
-    const Column entities = SC_TRY(ValuesByRow(entity, cells));
-    std::vector<std::uint32_t> kept;
-    kept.reserve(facts_.rows);
-    std::size_t skipped = 0;
-    for (std::uint32_t row = 0; row < facts_.rows; ++row) {
-      if (entities.nulls[row] != 0) {
-        if (IsBlank(row)) continue;
-        return Fail(
-            code::kBadData,
-            std::format("{}, column {}: the entity is NULL", piece_.Locate(row), entity.name()),
-            "Fill it in, or remove the row.");
-      }
-      if (!rules.withdrawn.contains(entities.values[row])) {
-        kept.push_back(row);
-      } else if (rules.skip_withdrawn) {
-        ++skipped;
-      } else {
-        return Refuse(entity, cells, cells.codes[row],
+    for (std::uint32_t row = 0; row < facts_.rows && !rules.withdrawn.empty(); ++row) {
+      const std::uint32_t code = cells.codes[row];
+      if (code == Cells::kNull || !IsWithdrawn(cells.entries[code], rules)) continue;
+      if (!rules.skip_withdrawn) {
+        return Refuse(entity, cells, code,
                       {.what = "has been withdrawn",
                        .remedy = "Remove their rows, or pass --skip-withdrawn to leave them out."});
+      }
+      skipped_.push_back(row);
+      cells.codes[row] = Cells::kNull;
+    }
+    return ValuesByRow(entity, cells);
+  }
+
+  // Only skipped and blank rows may lack an entity.
+  Status KeepRowsWith(const Column& entities) {
+    std::vector<std::uint32_t> kept;
+    kept.reserve(facts_.rows);
+    for (std::uint32_t row = 0; row < facts_.rows; ++row) {
+      if (entities.nulls[row] == 0) {
+        kept.push_back(row);
+      } else if (!std::ranges::binary_search(skipped_, row) && !IsBlank(row)) {
+        return Fail(code::kBadData,
+                    std::format("{}, column {}: the entity is NULL", piece_.Locate(row),
+                                schema_.entity().name()),
+                    "Fill it in, or remove the row.");
       }
     }
     facts_.entities = entities.values;
     if (kept.size() < facts_.rows) facts_ = fragment::Take(facts_, kept);
-    return skipped;
+    return {};
   }
 
   const pb::TableSchema& schema_;
@@ -226,6 +243,7 @@ class PieceConverter {
   Piece& piece_;
   LabelBook& labels_;
   fragment::Facts facts_;
+  std::vector<std::uint32_t> skipped_;  // Rows of withdrawn entities.
   bool has_padded_labels_ = false;
 };
 

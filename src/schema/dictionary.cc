@@ -1,10 +1,8 @@
 #include "schema/dictionary.h"
 
 #include <algorithm>
-#include <bit>
 #include <cstring>
 #include <format>
-#include <limits>
 #include <numeric>
 
 #include "schema/labels.h"
@@ -28,17 +26,6 @@ struct Entry {
   Section text, offsets, order, ranks, slots, values;
 };
 
-constexpr std::uint32_t kEmptySlot = std::numeric_limits<std::uint32_t>::max();
-
-template <class Array>
-Section Write(std::string& image, const Array& array) {
-  const Section section{.offset = image.size(), .count = array.size()};
-  const auto bytes = std::as_bytes(std::span(array));
-  image.append(reinterpret_cast<const char*>(bytes.data()), bytes.size());
-  image.resize((image.size() + 7) / 8 * 8);
-  return section;
-}
-
 template <class T>
 Result<std::span<const T>> Read(std::string_view image, Section section) {
   if (section.offset % 8 != 0 || section.offset > image.size() ||
@@ -48,13 +35,14 @@ Result<std::span<const T>> Read(std::string_view image, Section section) {
   return std::span(reinterpret_cast<const T*>(image.data() + section.offset), section.count);
 }
 
-// Loads number their new labels in sorted runs, so merging the runs beats sorting afresh.
-std::vector<std::uint32_t> BytewiseOrder(std::span<const std::string_view> labels) {
-  std::vector<std::uint32_t> order(labels.size());
-  std::ranges::iota(order, 0);
+// The numbers from `first` on, by their labels. Loads number new labels in sorted runs, so merging
+// the runs beats sorting afresh.
+std::vector<std::uint32_t> SortNumbers(LabelList labels, std::size_t first) {
+  std::vector<std::uint32_t> order(labels.size() - first);
+  std::ranges::iota(order, first);
   std::vector<std::uint32_t*> runs;
-  for (std::size_t i = 0; i < labels.size(); ++i) {
-    if (i == 0 || labels[i] < labels[i - 1]) runs.push_back(&order[i]);
+  for (std::uint32_t& number : order) {
+    if (number == first || labels[number] < labels[number - 1]) runs.push_back(&number);
   }
   const auto start = [&](std::size_t run) {
     return run < runs.size() ? runs[run] : order.data() + order.size();
@@ -68,67 +56,108 @@ std::vector<std::uint32_t> BytewiseOrder(std::span<const std::string_view> label
   return order;
 }
 
-// Open addressing, at most two thirds full.
-std::vector<std::uint32_t> HashSlots(std::span<const std::string_view> labels) {
-  std::vector<std::uint32_t> slots(std::bit_ceil((labels.size() * 3 / 2) + 1), kEmptySlot);
-  const std::size_t mask = slots.size() - 1;
-  for (std::uint32_t number = 0; number < labels.size(); ++number) {
-    std::size_t slot = Checksum(labels[number]) & mask;
-    while (slots[slot] != kEmptySlot) slot = (slot + 1) & mask;
-    slots[slot] = number;
+// `known` is the order of the first labels. The rest are put into it by galloping, which reads few
+// of its labels when they are few.
+std::vector<std::uint32_t> BytewiseOrder(LabelList labels, std::span<const std::uint32_t> known) {
+  std::vector<std::uint32_t> order;
+  order.reserve(labels.size());
+  for (const std::uint32_t number : SortNumbers(labels, known.size())) {
+    const auto is_before = [&](std::uint32_t other) { return labels[other] < labels[number]; };
+    std::size_t reach = 1;
+    while (reach < known.size() && is_before(known[reach])) reach *= 2;
+    const auto range = known.first(std::min(reach, known.size())).subspan(reach / 2);
+    const std::size_t before =
+        (reach / 2) + (std::ranges::partition_point(range, is_before) - range.begin());
+    order.insert(order.end(), known.begin(), known.begin() + static_cast<std::ptrdiff_t>(before));
+    order.push_back(number);
+    known = known.subspan(before);
   }
-  return slots;
+  order.insert(order.end(), known.begin(), known.end());
+  return order;
 }
 
-Entry WriteColumn(std::string& image, const pb::ColumnDelta& column) {
-  const std::vector<std::string_view> labels = SplitLabels(column.labels());
-  std::vector<std::uint32_t> offsets(labels.size() + 1);
-  std::partial_sum(column.labels().lengths().begin(), column.labels().lengths().end(),
-                   offsets.begin() + 1);
-  const std::vector<std::uint32_t> order = BytewiseOrder(labels);
-  std::vector<std::uint32_t> ranks(order.size());
-  for (std::uint32_t rank = 0; rank < order.size(); ++rank) ranks[order[rank]] = rank;
-  std::vector<std::int64_t> values(column.values().begin(), column.values().end());
-  std::ranges::sort(values);
-  values.erase(std::ranges::unique(values).begin(), values.end());
-
-  return {.id = column.id(),
-          .text = Write(image, column.labels().text()),
-          .offsets = Write(image, offsets),
-          .order = Write(image, order),
-          .ranks = Write(image, ranks),
-          .slots = Write(image, HashSlots(labels)),
-          .values = Write(image, values)};
+bool StartsWith(LabelList labels, LabelList start) {
+  if (start.size() == 0 || start.size() > labels.size()) return false;
+  return std::ranges::equal(labels.offsets.first(start.offsets.size()), start.offsets) &&
+         std::memcmp(labels.text, start.text, start.offsets.back()) == 0;
 }
 
 }  // namespace
 
-Result<std::string> BuildImage(std::span<const Bytes> files) {
+class ImageBuilder {
+ public:
+  explicit ImageBuilder(const pb::DictionaryDelta& whole)
+      : header_{.columns = static_cast<std::uint64_t>(whole.columns_size())} {
+    // Untouched memory costs nothing, and growing would copy the image again and again.
+    constexpr std::size_t kMostBytesPerLabel = 36;
+    std::size_t most = sizeof header_;
+    for (const pb::ColumnDelta& column : whole.columns()) {
+      most += (2 * sizeof(Entry)) + column.labels().text().size() +
+              (kMostBytesPerLabel * (column.labels().lengths_size() + column.values_size()));
+    }
+    image_.reserve(most);
+    image_.resize(sizeof header_ + (header_.columns * sizeof(Entry)));
+  }
+
+  void Add(const pb::ColumnDelta& column, const ColumnDictionary& earlier) {
+    const std::vector<std::uint32_t> offsets = OffsetsOf(column.labels());
+    const LabelList labels{.text = column.labels().text().data(), .offsets = offsets};
+    const ColumnDictionary known =
+        StartsWith(labels, earlier.labels_) ? earlier : ColumnDictionary();
+    std::vector<LabelSlot> slots(known.slots_.begin(), known.slots_.end());
+    IndexLabels(labels, known.size(), slots);
+    const std::vector<std::uint32_t> order = BytewiseOrder(labels, known.order_);
+    std::vector<std::uint32_t> ranks(order.size());
+    for (std::uint32_t rank = 0; rank < order.size(); ++rank) ranks[order[rank]] = rank;
+    std::vector<std::int64_t> values(column.values().begin(), column.values().end());
+    std::ranges::sort(values);
+    values.erase(std::ranges::unique(values).begin(), values.end());
+
+    entries_.push_back({.id = column.id(),
+                        .text = Write(column.labels().text()),
+                        .offsets = Write(offsets),
+                        .order = Write(order),
+                        .ranks = Write(ranks),
+                        .slots = Write(slots),
+                        .values = Write(values)});
+  }
+
+  std::string Finish() && {
+    std::memcpy(image_.data(), &header_, sizeof header_);
+    std::ranges::copy(std::as_bytes(std::span(entries_)),
+                      reinterpret_cast<std::byte*>(image_.data() + sizeof header_));
+    return std::move(image_);
+  }
+
+ private:
+  Section Write(const auto& array) {
+    const Section section{.offset = image_.size(), .count = array.size()};
+    const auto bytes = std::as_bytes(std::span(array));
+    image_.append(reinterpret_cast<const char*>(bytes.data()), bytes.size());
+    image_.resize((image_.size() + 7) / 8 * 8);
+    return section;
+  }
+
+  Header header_;
+  std::vector<Entry> entries_;
+  std::string image_;
+};
+
+Result<std::string> BuildImage(std::span<const Bytes> files, const Dictionary& earlier) {
   const pb::DictionaryDelta whole = SC_TRY(JoinDeltas(files));
-  std::vector<Entry> entries;
-  const Header header{.columns = static_cast<std::uint64_t>(whole.columns_size())};
-  std::string image(sizeof header + (header.columns * sizeof(Entry)), '\0');
+  ImageBuilder builder(whole);
   for (const pb::ColumnDelta& column : whole.columns()) {
     if (column.first() != 0) {
       return Fail(code::kCorrupt,
                   std::format("the dictionary lacks the first labels of column {}", column.id()));
     }
-    entries.push_back(WriteColumn(image, column));
+    builder.Add(column, earlier.column(ColumnId{column.id()}));
   }
-  std::memcpy(image.data(), &header, sizeof header);
-  std::ranges::copy(std::as_bytes(std::span(entries)),
-                    reinterpret_cast<std::byte*>(image.data() + sizeof header));
-  return image;
+  return std::move(builder).Finish();
 }
 
 std::optional<std::int64_t> ColumnDictionary::Find(std::string_view label) const {
-  if (slots_.empty()) return std::nullopt;
-  const std::size_t mask = slots_.size() - 1;
-  for (std::size_t slot = Checksum(label) & mask; slots_[slot] != kEmptySlot;
-       slot = (slot + 1) & mask) {
-    if (Label(slots_[slot]) == label) return slots_[slot];
-  }
-  return std::nullopt;
+  return FindLabel(labels_, slots_, label, HashLabel(label));
 }
 
 std::size_t ColumnDictionary::LowerBound(std::string_view label) const {
@@ -150,11 +179,11 @@ Result<Dictionary> Dictionary::Open(Bytes image) {
     if (entry.id > kMaxColumnId) return Fail(code::kCorrupt, "a dictionary image is damaged");
     dictionary.columns_.resize(std::max(dictionary.columns_.size(), entry.id + 1));
     ColumnDictionary& column = dictionary.columns_[entry.id];
-    column.text_ = SC_TRY(Read<char>(bytes, entry.text)).data();
-    column.offsets_ = SC_TRY(Read<std::uint32_t>(bytes, entry.offsets));
+    column.labels_.text = SC_TRY(Read<char>(bytes, entry.text)).data();
+    column.labels_.offsets = SC_TRY(Read<std::uint32_t>(bytes, entry.offsets));
     column.order_ = SC_TRY(Read<std::uint32_t>(bytes, entry.order));
     column.ranks_ = SC_TRY(Read<std::uint32_t>(bytes, entry.ranks));
-    column.slots_ = SC_TRY(Read<std::uint32_t>(bytes, entry.slots));
+    column.slots_ = SC_TRY(Read<LabelSlot>(bytes, entry.slots));
     column.values_ = SC_TRY(Read<std::int64_t>(bytes, entry.values));
   }
   return dictionary;

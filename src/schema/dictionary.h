@@ -1,11 +1,13 @@
 // A table's dictionary: the number of each text label, and the distinct values of other levels.
 //
 // It is stored as deltas, one from each load that brought something new, and read through an
-// image built from them. It only grows: a label may stay after its last fact has gone.
+// image built from them. A number keeps its label for as long as any fact has it, and a
+// dictionary may list what no fact has.
 #pragma once
 
 #include <cstddef>
 #include <cstdint>
+#include <functional>
 #include <optional>
 #include <span>
 #include <string>
@@ -16,6 +18,7 @@
 #include "base/error.h"
 #include "base/ids.h"
 #include "proto/dictionary.pb.h"
+#include "schema/label_index.h"
 
 namespace shellcube::schema {
 
@@ -32,9 +35,11 @@ Result<pb::DictionaryDelta> DecodeDelta(std::string_view file);
 Result<pb::DictionaryDelta> JoinDeltas(std::span<const Bytes> files);
 Result<std::string> MergeDeltas(std::span<const Bytes> files);
 
-// The image of all of a table's delta files, oldest first, or of none. It is meant for mmap on the
-// machine that built it, and is not a stored format.
-Result<std::string> BuildImage(std::span<const Bytes> files);
+// Forgets what no fact has any more, and returns whether there was any. Numbers can't change, so
+// such a label gives way to a placeholder: a control character and its number.
+// Requires: `whole` is all of a table's deltas, joined.
+bool Purge(pb::DictionaryDelta& whole,
+           const std::function<bool(std::uint32_t column, std::int64_t value)>& is_used);
 
 // One column of an image, valid while its Dictionary lives.
 class ColumnDictionary {
@@ -44,8 +49,7 @@ class ColumnDictionary {
 
   // Of a text column. Requires: 0 <= number < size().
   [[nodiscard]] std::string_view Label(std::int64_t number) const {
-    const auto at = static_cast<std::size_t>(number);
-    return {text_ + offsets_[at], offsets_[at + 1] - offsets_[at]};
+    return labels_[static_cast<std::size_t>(number)];
   }
   // One hash look-up.
   [[nodiscard]] std::optional<std::int64_t> Find(std::string_view label) const;
@@ -60,12 +64,12 @@ class ColumnDictionary {
 
  private:
   friend class Dictionary;
+  friend class ImageBuilder;
 
-  const char* text_ = nullptr;
-  std::span<const std::uint32_t> offsets_;
+  LabelList labels_;
   std::span<const std::uint32_t> order_;
   std::span<const std::uint32_t> ranks_;
-  std::span<const std::uint32_t> slots_;
+  std::span<const LabelSlot> slots_;
   std::span<const std::int64_t> values_;
 };
 
@@ -84,5 +88,10 @@ class Dictionary {
   Bytes image_;
   std::vector<ColumnDictionary> columns_;  // By id.
 };
+
+// The image of all of a table's delta files, oldest first, or of none. It is meant for mmap on the
+// machine that built it, and is not a stored format. Any `earlier` dictionary gives the same
+// answers, and the table's last one saves sorting and hashing its labels again.
+Result<std::string> BuildImage(std::span<const Bytes> files, const Dictionary& earlier = {});
 
 }  // namespace shellcube::schema

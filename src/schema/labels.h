@@ -20,6 +20,13 @@ inline bool IsWellFormed(const pb::Labels& labels) {
          labels.text().size();
 }
 
+// For a LabelList.
+inline std::vector<std::uint32_t> OffsetsOf(const pb::Labels& labels) {
+  std::vector<std::uint32_t> offsets(labels.lengths_size() + 1);
+  std::partial_sum(labels.lengths().begin(), labels.lengths().end(), offsets.begin() + 1);
+  return offsets;
+}
+
 // Views into `labels`. Requires: IsWellFormed(labels).
 inline std::vector<std::string_view> SplitLabels(const pb::Labels& labels) {
   std::vector<std::string_view> views;

@@ -1,9 +1,11 @@
 """withdraw, retract, drop and alter."""
 
+import subprocess
 from collections import Counter
 
 import pytest
 
+from harness import wait_until
 from typed_table import COLUMNS, TypedTable, make_rows, write_csv, write_parquet
 
 FIRST = make_rows(6000, seed=1)
@@ -53,6 +55,31 @@ def test_the_withdrawn_cannot_return_unnoticed(shared_cluster, tmp_path, entity,
     table.load("a", "--skip-withdrawn", path)
     table.run("withdraw", first)
     table.assert_holds(without(rows, {first, later}))
+
+
+def test_labels_of_removed_rows_leave_every_disk(shared_cluster, tmp_path):
+    def traces(text):
+        files = [path for path in (shared_cluster.folder / "data").rglob("*") if path.is_file()]
+        return subprocess.run(["grep", "-lsF", text, *files], capture_output=True).stdout
+
+    def row(person, clinic):
+        return (person, "Nord", clinic, *FIRST[0][3:])
+
+    table = TypedTable(shared_cluster, "text")
+    kept = [row("stays", "12")]
+    leaver = row("secret id", "secret clinic")
+    table.load("a", write_csv(tmp_path / "a", [leaver, *kept]))
+    table.load("bad", write_csv(tmp_path / "bad", [row("secret typo", "secret name")]))
+    assert traces("secret")
+    table.run("withdraw", leaver[0])
+    table.run("retract", "--batch", "bad")
+    table.load("b", "--skip-withdrawn", tmp_path / "a")
+    wait_until(lambda: shared_cluster.status()["purged"])
+    assert not traces("secret")
+    assert table.query("SELECT clinic::integer, count(*) FROM {} GROUP BY 1") == [(12, 2)]
+
+    table.load("c", tmp_path / "bad")
+    table.assert_holds([*kept, *kept, row("secret typo", "secret name")])
 
 
 def test_retraction_removes_one_batch(table, tmp_path):

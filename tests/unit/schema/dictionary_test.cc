@@ -22,8 +22,8 @@ Bytes DeltaOf(std::size_t first, std::span<const std::string> labels) {
   return Bytes::Own(EncodeDelta(delta));
 }
 
-Dictionary Open(std::span<const Bytes> files) {
-  return Dictionary::Open(Bytes::Own(BuildImage(files).value())).value();
+Dictionary Open(std::span<const Bytes> files, const Dictionary& earlier = {}) {
+  return Dictionary::Open(Bytes::Own(BuildImage(files, earlier).value())).value();
 }
 
 RC_GTEST_PROP(Dictionary, FindsAndOrdersEveryLabel, (const std::string& probe)) {
@@ -34,7 +34,9 @@ RC_GTEST_PROP(Dictionary, FindsAndOrdersEveryLabel, (const std::string& probe)) 
   const std::vector merged = {Bytes::Own(MergeDeltas(files).value())};
   RC_ASSERT(BuildImage(merged).value() == BuildImage(files).value());
 
-  const Dictionary dictionary = Open(files);
+  // An earlier version, or an unrelated dictionary.
+  const Bytes earlier = *rc::gen::arbitrary<bool>() ? files.front() : DeltaOf(0, {&probe, 1});
+  const Dictionary dictionary = Open(files, Open({&earlier, 1}));
   const ColumnDictionary& column = dictionary.column(kColumn);
   RC_ASSERT(column.size() == labels.size());
   RC_ASSERT(column.Find(probe).has_value() == std::ranges::contains(labels, probe));
@@ -56,6 +58,18 @@ TEST(Dictionary, ListsOtherLevelsValuesInOrder) {
   const Dictionary dictionary = Open({{Bytes::Own(EncodeDelta(delta))}});
   EXPECT_THAT(dictionary.column(kColumn).values(), testing::ElementsAre(-3, 0, 7));
   EXPECT_EQ(dictionary.column(ColumnId{99}).Find("x"), std::nullopt);
+}
+
+TEST(Dictionary, PurgeKeepsNumbersAndDistinctLabels) {
+  const std::vector<std::string> labels = {"secret", "\0010", "kept"};
+  pb::DictionaryDelta whole = DecodeDelta(DeltaOf(0, labels).view).value();
+  for (const int value : {0, 2}) whole.mutable_columns(0)->add_values(value);
+  const auto is_used = [](std::uint32_t, std::int64_t value) { return value != 0; };
+  EXPECT_TRUE(Purge(whole, is_used));
+  EXPECT_THAT(SplitLabels(whole.columns(0).labels()),
+              testing::ElementsAre("\0010\1", "\0010", "kept"));
+  EXPECT_THAT(whole.columns(0).values(), testing::ElementsAre(2));
+  EXPECT_FALSE(Purge(whole, is_used));
 }
 
 TEST(Dictionary, RefusesDamageAndGaps) {

@@ -1,0 +1,58 @@
+#include "schema/label_index.h"
+
+#include <algorithm>
+#include <array>
+#include <bit>
+
+namespace shellcube::schema {
+namespace {
+
+// Calls use(i, hash) for each of `count` labels, some time after asking for its slot's cache line.
+void WithSlotsFetched(std::span<const LabelSlot> slots, std::size_t count, const auto& label_at,
+                      const auto& use) {
+  std::array<std::uint32_t, 64> hashes{};
+  for (std::size_t start = 0; start < count; start += hashes.size()) {
+    const std::size_t end = std::min(start + hashes.size(), count);
+    for (std::size_t i = start; i < end; ++i) {
+      hashes[i - start] = HashLabel(label_at(i));
+      __builtin_prefetch(&slots[hashes[i - start] & (slots.size() - 1)]);
+    }
+    for (std::size_t i = start; i < end; ++i) use(i, hashes[i - start]);
+  }
+}
+
+void Place(std::vector<LabelSlot>& slots, LabelSlot slot) {
+  const std::size_t mask = slots.size() - 1;
+  std::size_t at = (slot >> 32) & mask;
+  while (slots[at] != 0) at = (at + 1) & mask;
+  slots[at] = slot;
+}
+
+}  // namespace
+
+void IndexLabels(LabelList labels, std::size_t first, std::vector<LabelSlot>& slots) {
+  // At most three quarters full.
+  const std::size_t needed = std::bit_ceil((labels.size() * 4 / 3) + 1);
+  if (slots.size() < needed) {
+    for (const LabelSlot slot : std::exchange(slots, std::vector<LabelSlot>(needed))) {
+      if (slot != 0) Place(slots, slot);
+    }
+  }
+  WithSlotsFetched(
+      slots, labels.size() - first, [&](std::size_t i) { return labels[first + i]; },
+      [&](std::size_t i, std::uint64_t hash) { Place(slots, (hash << 32) | (first + i + 1)); });
+}
+
+std::vector<std::int64_t> FindLabels(LabelList labels, std::span<const LabelSlot> slots,
+                                     std::span<const std::string_view> wanted) {
+  std::vector<std::int64_t> positions(wanted.size(), -1);
+  if (slots.empty()) return positions;
+  WithSlotsFetched(
+      slots, wanted.size(), [&](std::size_t i) { return wanted[i]; },
+      [&](std::size_t i, std::uint32_t hash) {
+        if (const auto found = FindLabel(labels, slots, wanted[i], hash)) positions[i] = *found;
+      });
+  return positions;
+}
+
+}  // namespace shellcube::schema

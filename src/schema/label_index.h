@@ -1,0 +1,52 @@
+// A hash table from labels to their positions in a list. It is flat, so that it can be mapped, and
+// is filled with prefetching, since a text entity's is far larger than any cache.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <optional>
+#include <span>
+#include <string_view>
+#include <vector>
+
+#include "base/bytes.h"
+
+namespace shellcube::schema {
+
+// Strings end to end, and where each starts. The last offset is the end of the text.
+struct LabelList {
+  const char* text = nullptr;
+  std::span<const std::uint32_t> offsets;
+
+  [[nodiscard]] std::size_t size() const { return offsets.empty() ? 0 : offsets.size() - 1; }
+  std::string_view operator[](std::size_t at) const {
+    return {text + offsets[at], offsets[at + 1] - offsets[at]};
+  }
+};
+
+// 0 if empty. Otherwise a label's hash in the high half, and its position plus one in the low.
+using LabelSlot = std::uint64_t;
+
+inline std::uint32_t HashLabel(std::string_view label) { return Checksum(label) >> 32; }
+
+// Adds the labels from position `first` on, growing `slots` if need be.
+// Requires: `slots` has exactly the labels before `first`.
+void IndexLabels(LabelList labels, std::size_t first, std::vector<LabelSlot>& slots);
+
+// Requires: `hash` is HashLabel(label).
+inline std::optional<std::uint32_t> FindLabel(LabelList labels, std::span<const LabelSlot> slots,
+                                              std::string_view label, std::uint32_t hash) {
+  if (slots.empty()) return std::nullopt;
+  const std::size_t mask = slots.size() - 1;
+  for (std::size_t at = hash & mask; slots[at] != 0; at = (at + 1) & mask) {
+    const std::uint32_t position = static_cast<std::uint32_t>(slots[at]) - 1;
+    if (slots[at] >> 32 == hash && labels[position] == label) return position;
+  }
+  return std::nullopt;
+}
+
+// Each wanted label's position, or -1.
+std::vector<std::int64_t> FindLabels(LabelList labels, std::span<const LabelSlot> slots,
+                                     std::span<const std::string_view> wanted);
+
+}  // namespace shellcube::schema
