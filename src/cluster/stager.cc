@@ -4,6 +4,7 @@
 #include <format>
 #include <map>
 #include <random>
+#include <thread>
 
 #include "base/random_id.h"
 #include "proto/node.pb.h"
@@ -17,12 +18,14 @@ constexpr std::size_t kFlyingBytes = std::size_t{64} << 20;
 constexpr std::size_t kFlyingRequests = 64;
 constexpr int kTries = 2;  // A connection may break although its node is well.
 constexpr std::chrono::minutes kTimeout{5};
+constexpr std::chrono::milliseconds kPause{20};  // Before asking an overloaded builder again.
 
 struct Batch {
   std::uint32_t node = 0;
   pb::StageRequest request;
   std::string bytes;
   int tries = 0;
+  int refusals = 0;
 };
 
 struct Outbox {
@@ -124,7 +127,13 @@ class Stager::Impl : public std::enable_shared_from_this<Impl> {
       }
       auto [batch, error] = std::move(failed_.back());
       failed_.pop_back();
-      if (batch->tries < kTries && error.Is(code::kUnavailable)) {
+      if (error.Is(code::kOverloaded) && ++batch->refusals * kPause < kTimeout) {
+        --batch->tries;
+        lock.unlock();
+        std::this_thread::sleep_for(kPause);
+        lock.lock();
+        Launch(lock, std::move(batch));
+      } else if (batch->tries < kTries && error.Is(code::kUnavailable)) {
         Launch(lock, std::move(batch));
       } else {
         GiveUp(batch->node, error);

@@ -2,6 +2,7 @@
 #include <absl/cleanup/cleanup.h>
 
 #include <algorithm>
+#include <format>
 
 #include "cluster/daemon.h"
 #include "cluster/metrics.h"
@@ -28,7 +29,7 @@ Status Serve(cluster::Daemon& daemon) {
   const int threads = daemon.threads();
   const auto network = SC_TRY(net::Network::Create(
       daemon.credentials(), std::clamp(threads / kCoresPerNetworkThread, 1, kMaxNetworkThreads)));
-  store::Store store(self.disks);
+  store::Store store(self.disks, std::format("{}-of-{}", self.name, daemon.config().id));
   cluster::Witness witness(daemon.config(), *network, self.name, self.disks);
   QueryService queries(*network, store, threads, daemon.memory_bytes());
   StorageService storage(*network, store,

@@ -40,6 +40,7 @@ StorageService::StorageService(net::Network& network, store::Store& store, Stora
                  .threads = kBuildThreadsPerCore * options_.threads},
       reads_("read", kReadThreads, Priority::kNormal),
       writes_("write", kWriteThreads, Priority::kBackground),
+      stages_("stage", 1, Priority::kBackground, options_.memory_bytes / 8),
       copies_("copy", kCopyThreads, Priority::kBackground),
       builds_("build", kBuildsAtOnce, Priority::kBackground) {
   network_.Handle<pb::NodeStatusRequest>(
@@ -76,10 +77,10 @@ void StorageService::ServeFiles() {
 }
 
 void StorageService::ServeBuilds() {
-  writes_.Serve<pb::StageRequest>(network_, Writers(), [this](const auto& request, auto& call) {
+  stages_.Serve<pb::StageRequest>(network_, Writers(), [this](const auto& request, auto& call) {
     return staging_.Add(request, call.attachment());
   });
-  writes_.Serve<pb::UnstageRequest>(network_, Directors(), [this](const auto& request, auto&) {
+  stages_.Serve<pb::UnstageRequest>(network_, Directors(), [this](const auto& request, auto&) {
     staging_.Drop(request.change(), request.change() + 1);
     return Status();
   });

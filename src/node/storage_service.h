@@ -46,6 +46,7 @@ class StorageService {
   // Work on one pool may wait for a pool above it, here or on another node, but never for its own.
   Workers reads_;
   Workers writes_;
+  Workers stages_;
   Workers copies_;
   Workers builds_;
 };

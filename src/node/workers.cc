@@ -19,8 +19,12 @@ void YieldToQueries() {
   setpriority(PRIO_PROCESS, gettid(), getpriority(PRIO_PROCESS, getpid()) + kBackgroundNiceness);
 }
 
-Workers::Workers(std::string name, std::size_t max_threads, Priority priority)
-    : name_(std::move(name)), max_threads_(max_threads), priority_(priority) {}
+Workers::Workers(std::string name, std::size_t max_threads, Priority priority,
+                 std::uint64_t max_attached_bytes)
+    : name_(std::move(name)),
+      max_threads_(max_threads),
+      priority_(priority),
+      max_attached_bytes_(max_attached_bytes) {}
 
 Workers::~Workers() {
   std::unique_lock lock(mutex_);

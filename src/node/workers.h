@@ -1,10 +1,12 @@
 // Threads for work that may block. They exist only while there is some, so an idle node is small.
 #pragma once
 
+#include <atomic>
 #include <condition_variable>
 #include <cstdint>
 #include <deque>
 #include <functional>
+#include <limits>
 #include <memory>
 #include <mutex>
 #include <string>
@@ -27,7 +29,9 @@ void YieldToQueries();
 // Thread-safety: any thread.
 class Workers {
  public:
-  Workers(std::string name, std::size_t max_threads, Priority priority);
+  // Requests are refused with code::kOverloaded while those waiting hold `max_attached_bytes`.
+  Workers(std::string name, std::size_t max_threads, Priority priority,
+          std::uint64_t max_attached_bytes = std::numeric_limits<std::uint64_t>::max());
   Workers(const Workers&) = delete;
   Workers& operator=(const Workers&) = delete;
   // Drops the tasks that haven't started, and waits for the rest.
@@ -39,23 +43,28 @@ class Workers {
   // message, a Result<Bytes> for an attachment, or a Status.
   template <class Request, class Work>
   void Serve(net::Network& network, std::vector<net::Role> allowed, Work work) {
-    network.Handle<Request>(std::move(allowed),
-                            [this, work](Request request, std::shared_ptr<net::Call> call) {
-                              Post([work, request = std::move(request), call = std::move(call)] {
-                                if (call->cancelled()) return;
-                                auto outcome = work(request, *call);
-                                using Value = decltype(outcome)::value_type;
-                                if (!outcome) {
-                                  call->Fail(outcome.error());
-                                } else if constexpr (std::is_void_v<Value>) {
-                                  call->Respond(pb::Done());
-                                } else if constexpr (std::is_same_v<Value, Bytes>) {
-                                  call->Respond(pb::Done(), *std::move(outcome));
-                                } else {
-                                  call->Respond(*outcome);
-                                }
-                              });
-                            });
+    network.Handle<Request>(
+        std::move(allowed), [this, work](Request request, std::shared_ptr<net::Call> call) {
+          if (attached_bytes_ >= max_attached_bytes_) {
+            return call->Fail(Fail(code::kOverloaded, "too much is waiting for its disks").error());
+          }
+          attached_bytes_ += call->attachment().view.size();
+          Post([this, work, request = std::move(request), call = std::move(call)] {
+            attached_bytes_ -= call->attachment().view.size();
+            if (call->cancelled()) return;
+            auto outcome = work(request, *call);
+            using Value = decltype(outcome)::value_type;
+            if (!outcome) {
+              call->Fail(outcome.error());
+            } else if constexpr (std::is_void_v<Value>) {
+              call->Respond(pb::Done());
+            } else if constexpr (std::is_same_v<Value, Bytes>) {
+              call->Respond(pb::Done(), *std::move(outcome));
+            } else {
+              call->Respond(*outcome);
+            }
+          });
+        });
   }
 
  private:
@@ -64,6 +73,8 @@ class Workers {
   const std::string name_;
   const std::size_t max_threads_;
   const Priority priority_;
+  const std::uint64_t max_attached_bytes_;
+  std::atomic<std::uint64_t> attached_bytes_ = 0;
 
   std::mutex mutex_;
   std::condition_variable posted_;

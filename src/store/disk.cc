@@ -10,6 +10,7 @@ namespace shellcube::store {
 namespace {
 
 constexpr std::string_view kFolder = "files-v1";
+constexpr std::string_view kMark = "owner-";
 constexpr std::string_view kTemporary = ".partial";
 
 std::unexpected<Error> NotHere(const Digest& digest) {
@@ -18,9 +19,11 @@ std::unexpected<Error> NotHere(const Digest& digest) {
 
 }  // namespace
 
-Disk::Disk(std::filesystem::path root, FileSystem& file_system, Listener listener)
+Disk::Disk(std::filesystem::path root, std::string_view owner, FileSystem& file_system,
+           Listener listener)
     : root_(std::move(root)),
       folder_(root_ / kFolder),
+      mark_(std::format("{}{}", kMark, owner)),
       file_system_(file_system),
       listener_(std::move(listener)) {}
 
@@ -36,15 +39,17 @@ Status Disk::Exclusively(const std::function<Status()>& work) {
 // Takes the disk out of use if `status` is its fault.
 Status Disk::Observe(Status status) {
   if (status || status.error().Is(code::kOverloaded)) return status;
-  if (status.error().Is(code::kDiskFull)) {
+  if (status.error().Is(code::kDiskFull) && healthy()) {
     free_bytes_ = 0;
     return status;
   }
   return Exclusively([&] {
-    if (healthy()) spdlog::error("disk {} is out of use: {}", root_.string(), status.error().cause);
+    const std::string& cause = status.error().cause;
+    if (Describe().failure() != cause)
+      spdlog::error("disk {} is out of use: {}", root_.string(), cause);
     for (const FileName& name : Files()) Forget(name.digest, Drop::kLost);
     const std::scoped_lock lock(mutex_);
-    failure_ = status.error().cause;
+    failure_ = cause;
     return status;
   });
 }
@@ -62,6 +67,7 @@ void Disk::Check() {
 
 Status Disk::Revive() {
   SC_TRY(file_system_.MakeFolder(folder_));
+  SC_TRY(Claim());
   const auto probe = folder_ / std::format("probe{}", kTemporary);
   // A full disk can still be read.
   if (Status wrote = file_system_.Write(probe, "probe");
@@ -73,6 +79,23 @@ Status Disk::Revive() {
   }
   // A process that crashed may have left names that aren't durable yet.
   return file_system_.SyncFolder(folder_);
+}
+
+// Clean-up would delete another cluster's files, and two nodes on one folder are only one copy.
+Status Disk::Claim() {
+  bool claimed = false;
+  for (const auto& entry : SC_TRY(file_system_.List(root_))) {
+    claimed |= entry.name == mark_;
+    if (entry.name == mark_ || !entry.name.starts_with(kMark)) continue;
+    return Fail(code::kIo,
+                std::format("it is marked {}, for another node or cluster; use another folder, or "
+                            "empty this one",
+                            entry.name));
+  }
+  if (claimed) return {};
+  const Status marked = file_system_.Write(root_ / mark_, "");
+  if (!marked && marked.error().Is(code::kDiskFull)) return {};
+  return marked.and_then([&] { return file_system_.SyncFolder(root_); });
 }
 
 Status Disk::Reconcile() {

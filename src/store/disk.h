@@ -25,7 +25,8 @@ class Disk {
   // Called with no lock held.
   using Listener = std::function<void(const Digest&, Drop)>;
 
-  Disk(std::filesystem::path root, FileSystem& file_system, Listener listener);
+  Disk(std::filesystem::path root, std::string_view owner, FileSystem& file_system,
+       Listener listener);
 
   // Makes the list of files agree with the folder.
   void Check();
@@ -55,6 +56,7 @@ class Disk {
   Status Exclusively(const std::function<Status()>& work);
   Status Observe(Status status);
   Status Revive();
+  Status Claim();
   Status Reconcile();
   Status Install(const std::filesystem::path& temporary, const FileName& name);
   Status RaiseTag(FileName name, std::uint64_t change);
@@ -68,6 +70,7 @@ class Disk {
 
   const std::filesystem::path root_;
   const std::filesystem::path folder_;
+  const std::string mark_;
   FileSystem& file_system_;
   const Listener listener_;
   std::atomic<std::uint64_t> bytes_read_ = 0;

@@ -26,10 +26,11 @@ std::unexpected<Error> NoDisk() {
 
 class Store::Impl {
  public:
-  Impl(const std::vector<std::filesystem::path>& roots, FileSystem& file_system) {
+  Impl(const std::vector<std::filesystem::path>& roots, std::string_view owner,
+       FileSystem& file_system) {
     for (const auto& root : roots) {
       disks.push_back(
-          std::make_unique<Disk>(root, file_system, std::bind_front(&Impl::Dropped, this)));
+          std::make_unique<Disk>(root, owner, file_system, std::bind_front(&Impl::Dropped, this)));
     }
   }
 
@@ -114,8 +115,9 @@ class Store::Impl {
   std::list<std::pair<Disk*, ShardName>> writing;
 };
 
-Store::Store(const std::vector<std::filesystem::path>& disks, FileSystem& file_system)
-    : impl_(std::make_unique<Impl>(disks, file_system)) {
+Store::Store(const std::vector<std::filesystem::path>& disks, std::string_view owner,
+             FileSystem& file_system)
+    : impl_(std::make_unique<Impl>(disks, owner, file_system)) {
   CheckDisks();
 }
 

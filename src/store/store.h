@@ -31,8 +31,9 @@ struct OpenFile {
 class Store {
  public:
   // Creates missing folders. A disk that can't be used is reported by Describe, and is no error.
-  explicit Store(const std::vector<std::filesystem::path>& disks,
-                 FileSystem& file_system = LocalFileSystem());
+  // Each disk is marked with `owner`, and one that bears another mark is left untouched.
+  Store(const std::vector<std::filesystem::path>& disks, std::string_view owner,
+        FileSystem& file_system = LocalFileSystem());
   ~Store();
 
   // Maps a file, without verifying it. code::kNotFound if it isn't here. Touches the disk.

@@ -21,7 +21,7 @@ class StagingTest : public ::testing::Test {
   }
 
   store::ForgetfulFileSystem disks_;
-  store::Store store_{{"a"}, disks_};
+  store::Store store_{{"a"}, "me", disks_};
   Staging staging_{store_, 10};
 };
 

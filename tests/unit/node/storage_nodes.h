@@ -27,7 +27,8 @@ class StorageNode {
 
   void Start() {
     network_ = net::Network::Create(credentials_, 1).value();
-    store_ = std::make_unique<store::Store>(std::vector<std::filesystem::path>{"a", "b"}, disks);
+    store_ =
+        std::make_unique<store::Store>(std::vector<std::filesystem::path>{"a", "b"}, "me", disks);
     service_ = std::make_unique<StorageService>(
         *network_, *store_, StorageOptions{.threads = 1, .memory_bytes = memory_bytes_});
     network_->Listen(address).value();

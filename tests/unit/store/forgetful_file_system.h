@@ -1,6 +1,7 @@
 // A file system in memory that loses whatever wasn't synced, and fails on request.
 #pragma once
 
+#include <algorithm>
 #include <map>
 #include <mutex>
 #include <optional>
@@ -47,7 +48,7 @@ class ForgetfulFileSystem final : public FileSystem {
 
   [[nodiscard]] std::size_t FileCount() {
     const std::scoped_lock lock(mutex_);
-    return files_.size();
+    return std::ranges::count_if(files_, [](const auto& file) { return !file.second.empty(); });
   }
 
   Status MakeFolder(const Path& folder) override {

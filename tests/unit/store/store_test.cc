@@ -29,7 +29,9 @@ class StoreTest : public testing::Test {
     Restart();
   }
 
-  void Restart() { store_ = std::make_unique<Store>(disks_, *file_system_); }
+  void Restart(std::string_view owner = "me") {
+    store_ = std::make_unique<Store>(disks_, owner, *file_system_);
+  }
   Status Put(const std::string& text, std::uint32_t slice = 1, std::uint64_t change = 1) {
     return store_->Put(change, Slice(slice), DigestOf(text), text);
   }
@@ -194,6 +196,16 @@ TEST_F(StoreTest, AWipedDiskChangesTheIncarnation) {
   store_->CheckDisks();
   EXPECT_NE(Incarnation(), incarnation);
   EXPECT_EQ(store_->List().files_size(), 0);
+}
+
+TEST_F(StoreTest, AnotherOwnersDisksAreLeftAlone) {
+  ASSERT_TRUE(Put("mine"));
+  Restart("you");
+  EXPECT_TRUE(store_->Describe().disks(0).failure().contains("owner-me"));
+  EXPECT_FALSE(Put("yours"));
+  EXPECT_EQ(store_->Clean(Keeping({}, 9)).files(), 0);
+  Restart("me");
+  EXPECT_TRUE(Has("mine"));
 }
 
 TEST(FileName, OnlyOurOwnNamesAreTaken) {
