@@ -4,9 +4,8 @@
 #include <format>
 
 #include "cluster/metrics.h"
-#include "cube/route.h"
 #include "query/finish.h"
-#include "query/lower.h"
+#include "query/solve.h"
 
 namespace shellcube::gateway {
 namespace {
@@ -28,6 +27,12 @@ constexpr std::uint64_t kMaxCacheBytes = std::uint64_t{1} << 30;
 
 bool IsUnavailable(const Result<cluster::Gathered>& gathered) {
   return !gathered && gathered.error().Is(code::kUnavailable);
+}
+
+cluster::Errand ErrandFor(const pb::Cuboid& cuboid) {
+  cluster::Errand errand{.cuboid = Bytes::Own(cuboid.SerializeAsString())};
+  if (cuboid.has_row_limit()) errand.enough_rows = cuboid.row_limit();
+  return errand;
 }
 
 std::string DescribeParcel(const pb::State& state, const pb::Parcel& parcel) {
@@ -58,6 +63,7 @@ struct Coordinator::Query {
   Waiter& waiter;
   pb::RunReply& reply;
   QueryLog::Entry& entry;
+  std::vector<std::shared_ptr<const void>> memory;  // Reserved until the answer is encoded.
 };
 
 Coordinator::Coordinator(cluster::Cluster& cluster, const Options& options)
@@ -118,35 +124,37 @@ Result<Bytes> Coordinator::Compute(Query& query, pb::RunRequest& request) {
   reply.set_shards(route ? 1 : query.table->slices.shards);
   if (request.plan_only()) return Bytes();
 
-  cluster::Errand errand{.cuboid = Bytes::Own(lowered.cuboid.SerializeAsString())};
-  if (lowered.cuboid.has_row_limit()) errand.enough_rows = lowered.cuboid.row_limit();
   reply.set_plan_us(query.entry.Enter("gathering"));
-  Result<cluster::Gathered> gathered;
-  if (route) {
-    const Source& fragment = query.table->cubes.at(route->fragment);
-    cluster::Errand from_cube = errand;
-    from_cube.routes = fragment.flat;
-    from_cube.patience = kCubePatience;
-    from_cube.request.set_cube_group(route->group);
-    gathered = Gather(query, fragment, std::move(from_cube));
+  Result<query::Answer> answer = Fail(code::kUnavailable, {});
+  if (route) answer = AskCube(query, *route, lowered);
+  if (!answer && answer.error().Is(code::kUnavailable)) {
+    reply.set_path(pb::QUERY_PATH_ASSEMBLY);
+    reply.set_shards(query.table->slices.shards);
+    answer = query::Solve(lowered, query.table->table->layout(), [&](const pb::Cuboid& cuboid) {
+      return Merge(query, cuboid, Assemble(query, ErrandFor(cuboid)));
+    });
   }
-  if (!route || IsUnavailable(gathered)) gathered = Assemble(query, std::move(errand));
-  reply.set_gather_us(query.entry.Enter("merging"));
-  if (!gathered) return std::unexpected(gathered.error());
+  Bytes encoded = Bytes::Own(query::Encode(SC_TRY(std::move(answer))));
+  reply.set_finish_us(reply.finish_us() + query.entry.Enter("replying"));
+  return encoded;
+}
 
-  *reply.mutable_work() = gathered->work;
-  query::Partial merged = SC_TRY(Merge(lowered.cuboid, *gathered));
-  Bytes answer = Bytes::Own(query::Encode(SC_TRY(query::Finish(lowered, std::move(merged)))));
-  reply.set_finish_us(query.entry.Enter("replying"));
-  return answer;
+Result<query::Answer> Coordinator::AskCube(Query& query, const cube::CubeRoute& route,
+                                           const query::Lowered& lowered) {
+  const Source& fragment = query.table->cubes.at(route.fragment);
+  cluster::Errand errand = ErrandFor(lowered.cuboid);
+  errand.routes = fragment.flat;
+  errand.patience = kCubePatience;
+  errand.request.set_cube_group(route.group);
+  return query::Finish(
+      lowered, SC_TRY(Merge(query, lowered.cuboid, Gather(query, fragment, std::move(errand)))));
 }
 
 Result<cluster::Gathered> Coordinator::Assemble(Query& query, cluster::Errand errand) {
-  query.reply.set_path(pb::QUERY_PATH_ASSEMBLY);
-  query.reply.set_shards(query.table->slices.shards);
-  query.entry.Enter("waiting for admission");
+  pb::RunReply& reply = query.reply;
+  reply.set_finish_us(reply.finish_us() + query.entry.Enter("waiting for admission"));
   const Admission::Place place = SC_TRY(admission_.Enter(query.waiter));
-  query.reply.set_admission_us(query.entry.Enter("gathering"));
+  reply.set_admission_us(reply.admission_us() + query.entry.Enter("gathering"));
   errand.request.set_spread(admission_.running() <= kFewScans);
   errand.patience = kFirstPatience;
 
@@ -162,7 +170,7 @@ Result<cluster::Gathered> Coordinator::Assemble(Query& query, cluster::Errand er
     if (!IsUnavailable(gathered)) return gathered;
     if (!MoveToNewerLayout(query) && errand.patience != kFirstPatience) return gathered;
     errand.patience = kPatience - kFirstPatience;
-    query.entry.Enter("waiting for a replica");
+    reply.set_gather_us(reply.gather_us() + query.entry.Enter("waiting for a replica"));
   }
 }
 
@@ -186,11 +194,15 @@ Result<cluster::Gathered> Coordinator::Gather(Query& query, const Source& source
   return gathered;
 }
 
-// The cores are shared among the queries that are running.
-Result<query::Partial> Coordinator::Merge(const pb::Cuboid& cuboid,
-                                          const cluster::Gathered& gathered) {
+Result<query::Partial> Coordinator::Merge(Query& query, const pb::Cuboid& cuboid,
+                                          Result<cluster::Gathered> gathered) {
+  query.reply.set_gather_us(query.reply.gather_us() + query.entry.Enter("merging"));
+  if (!gathered) return std::unexpected(gathered.error());
+  cluster::AddWork(*query.reply.mutable_work(), gathered->work);
+  query.memory = std::move(gathered->memory);
+  // The cores are shared among the queries that are running.
   const std::size_t sharers = ++merging_ + admission_.running();
-  auto merged = gathered.Merge(cuboid, std::max<std::size_t>(threads_ / sharers, 1));
+  auto merged = gathered->Merge(cuboid, std::max<std::size_t>(threads_ / sharers, 1));
   --merging_;
   return merged;
 }

@@ -6,11 +6,14 @@
 
 #include "cluster/cluster.h"
 #include "cluster/gather/dispatcher.h"
+#include "cube/route.h"
 #include "gateway/admission.h"
 #include "gateway/query_log.h"
 #include "gateway/result_cache.h"
 #include "gateway/view_keeper.h"
 #include "proto/gateway.pb.h"
+#include "query/answer.h"
+#include "query/lower.h"
 
 namespace shellcube::gateway {
 
@@ -22,7 +25,7 @@ class Coordinator {
     std::filesystem::path dictionary_folder;
     std::size_t threads = 1;
     std::uint64_t memory_bytes = 0;
-    std::size_t tree_from_nodes = 48;
+    std::size_t tree_from_nodes = 100;
   };
 
   // Requires: the cluster's network stops before this goes.
@@ -40,9 +43,12 @@ class Coordinator {
   struct Query;
 
   Result<Bytes> Compute(Query& query, pb::RunRequest& request);
+  Result<query::Answer> AskCube(Query& query, const cube::CubeRoute& route,
+                                const query::Lowered& lowered);
   Result<cluster::Gathered> Assemble(Query& query, cluster::Errand errand);
   Result<cluster::Gathered> Gather(Query& query, const Source& source, cluster::Errand errand);
-  Result<query::Partial> Merge(const pb::Cuboid& cuboid, const cluster::Gathered& gathered);
+  Result<query::Partial> Merge(Query& query, const pb::Cuboid& cuboid,
+                               Result<cluster::Gathered> gathered);
   bool MoveToNewerLayout(Query& query);
   void DescribeNodes(const pb::State& state, pb::DescribeReply& reply) const;
 
