@@ -1,0 +1,56 @@
+# Where a load's time went on the nodes
+
+The test: 10 million rows of 140 dimensions, from 80 Parquet files, into five nodes on one 32-thread
+AMD EPYC virtual machine. The machine was busy throughout (load 21 to 113), so wall time meant little
+and the measure is CPU seconds, user plus system. Repeats differed by about 10%.
+
+| Step | Nodes | Loader | A node's peak memory |
+|---|---|---|---|
+| First working version | 62 + 34 | 28 + 9 | 3.1 GB |
+| mimalloc really in use | 63 + 34 | 35 + 10 | 3.3 GB |
+| One build for each core, not two | 57 + 30 | 33 + 7 | 3.2 GB |
+| Chunks decoded straight into one set of facts | 51 + 25 | 29 + 7 | 2.4 GB |
+| The cubes' measures folded in vectors, and a smaller layout | 26 + 21 | 31 + 6 | 2.2 GB |
+| Several values packed in one write, and a faster Parquet reader | 25 + 25 | 16 + 6 | 2.4 GB |
+
+The last two rows include changes to the cubes and the reader made at the same time.
+
+## Wrong guesses
+
+**That the allocator was the cause of the page faults.** The profile showed glibc's `_int_malloc`,
+although every program linked mimalloc: conda-forge's build replaces nothing by itself. That was worth
+fixing, but it saved nothing here. Neither did `MIMALLOC_PURGE_DELAY=5000` or
+`MIMALLOC_ALLOW_LARGE_OS_PAGES=1`: system time stayed at 30 to 34 s. The nodes simply touched 16 GB
+of fresh memory, and the cure was to touch less.
+
+**That half as many builds at once would halve the memory.** The peak hardly moved. It fell only when
+chunks stopped being decoded one by one. A chunk has about a thousand rows and lists its own members,
+so the decoded chunks were larger than the facts that they joined into. The decoder now reads all of a
+slice's chunks in step, one column at a time, and holds nothing but the result.
+
+## Small things that were large
+
+- Renumbering a chunk's members was 16% of the loader. Its loop had no branch, but each row loaded the
+  entry that the row before had just stored whenever both had the same member, which in a mostly NULL
+  dimension is nearly always. Marking, listing and looking up in three passes halved its share.
+- The run builder read `codes[members[order[row]]]`, which took 59% of the time spent on a dimension:
+  the members came from memory in random order. It now looks up in the members' own order, and then
+  permutes what is in cache.
+- GCC did not vectorise a plain loop of `std::min` and `std::max` inside Highway's target regions.
+
+## What is left
+
+On the nodes, 17% is the kernel clearing pages, mostly for the page cache, at about 3 ms a MB. That
+is far slower than clearing memory, so it is probably the host supplying pages to the virtual machine.
+Direct writes would avoid it, and make the first queries of each new batch wait for the disk. They
+were not tried. Other page faults are about as much again. The cubes are a quarter.
+
+Feeding and building don't overlap, because a run is sorted and so needs all its rows. Both phases
+use every core, so an overlap could win only their tails.
+
+## Memory after a load
+
+An idle node should be under 50 MB, but 25 s after a load one still had 59 MB, and 8 s after a larger
+one 144 MB. Calling `mi_collect` was not enough. With transparent huge pages allowed, mimalloc returns
+only whole 2 MiB pages, and a few live blocks held dozens. Returning 64 KiB at a time, and collecting
+once the process is idle, gives 32 MB.
