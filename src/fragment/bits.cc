@@ -1,5 +1,7 @@
 #include "fragment/bits.h"
 
+#include <algorithm>
+#include <array>
 #include <bit>
 
 #undef HWY_TARGET_INCLUDE
@@ -97,6 +99,46 @@ std::size_t Positions(const Word* bits, std::size_t words, std::uint16_t* HWY_RE
   return n;
 }
 
+std::size_t FewPositions(const Word* bits, std::size_t words, std::uint16_t* HWY_RESTRICT out) {
+  const Lanes<Word> d;
+  std::size_t n = 0;
+  for (std::size_t first = 0; first < words; first += 64) {
+    const std::size_t some = std::min<std::size_t>(64, words - first);
+    Word occupied = 0;
+    for (std::size_t w = 0; w < some; w += hn::Lanes(d)) {
+      const auto loaded = hn::LoadN(d, bits + first + w, some - w);
+      occupied |= WordFromMask(d, hn::Ne(loaded, hn::Zero(d))) << w;
+    }
+    for (; occupied != 0; occupied &= occupied - 1) {
+      const std::size_t w = first + std::countr_zero(occupied);
+      const std::size_t count = hwy::PopCount(bits[w]);
+      // Four at a time, needed or not, so that the loop's end is predictable.
+      Word word = bits[w];
+      for (std::size_t i = 0; i < count; i += 4) {
+        for (std::size_t k = 0; k < 4; ++k, word &= word - 1) {
+          out[n + i + k] = 64 * w + std::countr_zero(word);
+        }
+      }
+      n += count;
+    }
+  }
+  return n;
+}
+
+void Ranks(const Word* bits, std::size_t words, const std::uint16_t* positions, std::size_t n,
+           std::uint16_t first, std::uint16_t* HWY_RESTRICT out) {
+  std::array<std::uint16_t, 1024> before;  // NOLINT(*-member-init)
+#pragma GCC unroll 4
+  for (std::size_t w = 0; w < words; ++w) {
+    before[w] = first;
+    first += hwy::PopCount(bits[w]);
+  }
+  for (std::size_t i = 0; i < n; ++i) {
+    const std::size_t at = positions[i];
+    out[i] = before[at / 64] + hwy::PopCount(bits[at / 64] << (~at % 64));
+  }
+}
+
 std::size_t Keep(const std::uint32_t* values, std::size_t n, const Word* bits, bool invert,
                  std::uint32_t* out) {
   const Lanes<std::uint32_t> d;
@@ -166,6 +208,8 @@ HWY_EXPORT(Extract);
 HWY_EXPORT(Deposit);
 HWY_EXPORT(Spread);
 HWY_EXPORT(Positions);
+HWY_EXPORT(FewPositions);
+HWY_EXPORT(Ranks);
 HWY_EXPORT(Keep);
 HWY_EXPORT(Expand);
 HWY_EXPORT(FirstChosen);
@@ -192,6 +236,15 @@ void Spread(const Word* packed, std::size_t skip, bool before, const Word* start
 
 std::size_t Positions(const Word* bits, std::size_t words, std::uint16_t* out) {
   return HWY_DYNAMIC_DISPATCH(Positions)(bits, words, out);
+}
+
+std::size_t FewPositions(const Word* bits, std::size_t words, std::uint16_t* out) {
+  return HWY_DYNAMIC_DISPATCH(FewPositions)(bits, words, out);
+}
+
+void Ranks(const Word* bits, std::size_t words, const std::uint16_t* positions, std::size_t n,
+           std::uint16_t first, std::uint16_t* out) {
+  HWY_DYNAMIC_DISPATCH(Ranks)(bits, words, positions, n, first, out);
 }
 
 std::size_t Keep(const std::uint32_t* values, std::size_t n, const Word* bits, bool invert,

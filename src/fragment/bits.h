@@ -35,6 +35,13 @@ void Spread(const Word* packed, std::size_t skip, bool before, const Word* start
 // Lists the set bits, and returns how many. Requires: at most 1,024 words.
 std::size_t Positions(const Word* bits, std::size_t words, std::uint16_t* out);
 
+// The same, and quicker where most words are 0.
+std::size_t FewPositions(const Word* bits, std::size_t words, std::uint16_t* out);
+
+// For each position, `first` plus the number of set bits up to it, itself included.
+void Ranks(const Word* bits, std::size_t words, const std::uint16_t* positions, std::size_t n,
+           std::uint16_t first, std::uint16_t* out);
+
 // Keeps values[i] where bit i is set, or clear if `invert`, and returns how many.
 std::size_t Keep(const std::uint32_t* values, std::size_t n, const Word* bits, bool invert,
                  std::uint32_t* out);

@@ -5,6 +5,7 @@
 #include <format>
 #include <functional>
 
+#include "base/paging.h"
 #include "fragment/hierarchy_codes.h"
 #include "fragment/run_builder.h"
 #include "fragment/run_format.h"
@@ -16,6 +17,10 @@ namespace {
 std::unexpected<Error> Damaged(std::string_view what) {
   return Fail(code::kCorrupt, std::format("a run file is damaged: {}", what),
               "Another copy will replace it.");
+}
+
+std::string_view AsBytes(const Word* words, std::size_t count) {
+  return {reinterpret_cast<const char*>(words), sizeof(Word) * count};
 }
 
 }  // namespace
@@ -75,6 +80,7 @@ Result<const char*> Run::Section(std::uint32_t section, std::size_t bytes) const
     return Damaged(std::format("section {} has the wrong size", section));
   }
   const std::size_t offset = directory_.section_offsets(index);
+  WillRead(file_.view.substr(offset, bytes));
   if (!sections_[section].verified.load(std::memory_order_relaxed)) {
     if (Checksum(file_.view.substr(offset, bytes)) != directory_.section_checksums(index)) {
       return Damaged(std::format("the section at byte {} fails its checksum", offset));
@@ -112,7 +118,15 @@ Result<std::optional<LevelView>> Run::Level(ColumnId column) const {
   const auto found = levels_.find(column);
   if (found == levels_.end()) return std::nullopt;
   KnownLevel& known = found->second;
-  if (const LevelView* view = known.view.load(std::memory_order_acquire)) return *view;
+  if (const LevelView* view = known.view.load(std::memory_order_acquire)) {
+    WillRead(AsBytes(view->planes.first, view->planes.stride * view->planes.bits));
+    if (view->stored.words != nullptr) WillRead(AsBytes(view->stored.words, WordsFor(rows())));
+    WillRead(AsBytes(view->starts.words, WordsFor(std::size_t{1} << view->planes.bits)));
+    for (const PackedInts& table : {view->labels, view->zones}) {
+      WillRead({table.data, table.packing.BytesFor(table.count)});
+    }
+    return *view;
+  }
   const LevelView view = SC_TRY(LevelAt(known.place));
   auto kept = std::make_unique<LevelView>(view);
   if (const LevelView* none = nullptr; known.view.compare_exchange_strong(none, kept.get())) {
@@ -168,8 +182,10 @@ Result<std::optional<MeasureView>> Run::Measure(ColumnId column) const {
   if (found == directory_.measures().end()) return std::nullopt;
   MeasureView view{.values = SC_TRY(Packed(found->values()))};
   if (found->has_present()) {
-    view.present = SC_TRY(Ranked(found->present(), rows(), view.values.count));
-  } else if (view.values.count != rows()) {
+    view.present = SC_TRY(Ranked(found->present(), rows(), found->present_rows()));
+    view.skips_nulls = view.values.count != rows();
+  }
+  if (view.values.count != (view.skips_nulls ? found->present_rows() : rows())) {
     return Damaged("a measure has the wrong number of rows");
   }
   if (found->has_decimals()) {

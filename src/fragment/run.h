@@ -63,7 +63,8 @@ struct LevelView {
 
 struct MeasureView {
   RankedBits present;  // Has no words if no row is NULL.
-  PackedInts values;   // Of the rows that aren't NULL.
+  PackedInts values;
+  bool skips_nulls = false;  // Otherwise a NULL row has a value too, which means nothing.
   double divisor = 0;  // If not 0, a value is a double's multiple of this rather than its encoding.
 };
 

@@ -20,6 +20,8 @@ namespace shellcube::fragment {
 namespace {
 
 constexpr std::size_t kFragmentRows = 4096;
+// A measure with at most one NULL in this many rows keeps their places, which is quicker to sum.
+constexpr std::size_t kNullsLeftInPlace = 8;
 
 // Rows' entities as numbers from 0, in the order of their ids.
 struct Entities {
@@ -155,9 +157,13 @@ class RunWriter {
       present[row / 64] |= has_value << (row % 64);
     }
     values.resize(count);
-    if (count < order_.size()) out.set_present(AddWords(present));
     if (measure.is_double) {
       if (const auto decimals = ToDecimals(values)) out.set_decimals(*decimals);
+    }
+    if (count < order_.size()) {
+      out.set_present(AddWords(present));
+      out.set_present_rows(count);
+      if (count >= order_.size() - order_.size() / kNullsLeftInPlace) FillGaps(present, values);
     }
     AddPacked(values, *out.mutable_values());
   }
@@ -173,6 +179,16 @@ class RunWriter {
   }
 
  private:
+  // Moves each value to its row. A NULL row repeats a neighbour, so the range stays the same.
+  void FillGaps(const std::vector<Word>& present, std::vector<std::int64_t>& values) const {
+    std::size_t before = values.size();
+    values.resize(order_.size());
+    for (std::size_t row = order_.size(); row-- > 0;) {
+      before -= TestBit(present.data(), row) ? 1 : 0;
+      values[row] = values[TestBit(present.data(), row) || before == 0 ? before : before - 1];
+    }
+  }
+
   void AddSegments(const Entities& entities) {
     std::vector<Word> starts(WordsFor(order_.size()));
     std::vector<std::uint32_t> owners;

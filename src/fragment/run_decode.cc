@@ -59,7 +59,7 @@ Column DecodeMeasure(const MeasureView& measure, std::size_t rows) {
   Column column;
   column.resize(rows);
   ForEachOwner(measure.present.words, rows, [&](std::size_t row, std::size_t owner, bool is_set) {
-    column.values[row] = is_set ? stored.values[owner] : 0;
+    column.values[row] = is_set ? stored.values[measure.skips_nulls ? owner : row] : 0;
     column.nulls[row] = is_set ? 0 : 1;
   });
   return column;

@@ -195,16 +195,26 @@ class Scanner::Impl {
 };
 
 Scanner::Scanner(std::shared_ptr<const ScanPlan> plan, std::size_t memory_limit_bytes)
-    : impl_(std::make_unique<Impl>(std::move(plan), memory_limit_bytes)) {}
+    : plan_(std::move(plan)),
+      memory_limit_bytes_(memory_limit_bytes),
+      impl_(std::make_unique<Impl>(plan_, memory_limit_bytes)) {}
 
 Scanner::~Scanner() = default;
 
 Result<ScanStats> Scanner::Scan(const Slice& slice, const std::atomic<bool>& cancelled) {
-  return impl_->Scan(slice, cancelled);
+  const ScanStats stats = SC_TRY(impl_->Scan(slice, cancelled));
+  // Groups that belong to one entity are complete, so those that can't matter go at once.
+  if (const pb::Cuboid& cuboid = plan_->main.cuboid; DropsGroups(cuboid)) {
+    kept_.push_back(impl_->Finish());
+    Partial merged = Merge(cuboid, std::exchange(kept_, {}));
+    kept_.push_back(std::move(merged));
+    impl_ = std::make_unique<Impl>(plan_, memory_limit_bytes_);
+  }
+  return stats;
 }
 
 std::size_t Scanner::memory_bytes() const { return impl_->memory_bytes(); }
 
-Partial Scanner::Finish() && { return impl_->Finish(); }
+Partial Scanner::Finish() && { return kept_.empty() ? impl_->Finish() : std::move(kept_[0]); }
 
 }  // namespace shellcube::query

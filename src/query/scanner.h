@@ -4,6 +4,7 @@
 #include <atomic>
 #include <cstdint>
 #include <memory>
+#include <vector>
 
 #include "base/error.h"
 #include "proto/cuboid.pb.h"
@@ -41,7 +42,10 @@ class Scanner {
 
  private:
   class Impl;
+  std::shared_ptr<const ScanPlan> plan_;
+  std::size_t memory_limit_bytes_;
   std::unique_ptr<Impl> impl_;
+  std::vector<Partial> kept_;  // At most one, with the earlier slices' groups.
 };
 
 }  // namespace shellcube::query

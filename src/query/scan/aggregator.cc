@@ -23,6 +23,21 @@ std::size_t FindOrAdd(std::vector<T>& items, Matches matches, Make make) {
   return index;
 }
 
+Nulls NullsFor(Aggregate::Function function) {
+  if (function == Aggregate::COUNT) return Nulls::kOnlyFound;
+  return function == Aggregate::COUNT_DISTINCT ? Nulls::kDropped : Nulls::kKeptIfQuicker;
+}
+
+// The groups of a few rows.
+Groups Pick(Groups groups, std::span<const std::uint16_t> rows) {
+  groups.rows = rows.size();
+  if (groups.ids == nullptr) return groups;
+  auto* ids = Take<std::uint32_t>(rows.size());
+  std::ranges::transform(rows, ids, [&](std::size_t row) { return groups.ids[row]; });
+  groups.ids = ids;
+  return groups;
+}
+
 template <class Better>
 void KeepBest(const Groups& groups, std::span<const std::int64_t> values, std::int64_t worst,
               std::vector<std::int64_t>& best, Better better) {
@@ -55,11 +70,20 @@ void AddEntities(Selection& selection, const Groups& groups, DistinctCounts& dis
   distinct.Add(groups, owners, entities);
 }
 
+void AddDistinctValues(const Groups& groups, std::span<const std::int64_t> values, bool are_doubles,
+                       ValueNumbering& numbering, DistinctCounts& distinct) {
+  auto* items = Take<std::uint32_t>(values.size());
+  std::ranges::transform(values, items, [&](std::int64_t value) {
+    return numbering.Number(are_doubles && value == EncodeDouble(-0.0) ? 0 : value);
+  });
+  distinct.Add(groups, items, std::nullopt);
+}
+
 // The arguments of the rows that have them all.
 Result<std::array<Values, 2>> ReadArguments(const AggregatePlan::Input& input,
                                             Selection& selection) {
   if (input.args.size() == 1) {
-    const Values values = SC_TRY(ReadValues(*input.args[0], selection, input.needs_values));
+    const Values values = SC_TRY(ReadValues(*input.args[0], selection, input.nulls));
     return std::array{values, values};
   }
   std::array<Column, 2> columns;
@@ -98,7 +122,7 @@ AggregatePlan::AggregatePlan(const pb::Cuboid& cuboid) : sets(cuboid.sets_size()
           input.uses, [&](const Wanted& use) { return use.set == set; },
           [&] { return Wanted{.set = set}; });
       input.uses[place.use].functions |= 1U << aggregate.function();
-      input.needs_values = input.needs_values || aggregate.function() != Aggregate::COUNT;
+      input.nulls = std::max(input.nulls, NullsFor(aggregate.function()));
       // Rows with a value are counted as all the rows less those without.
       if (!args.empty()) inputs[0].uses[set].functions |= 1U << Aggregate::COUNT;
     }
@@ -141,60 +165,84 @@ Status Aggregator::Add(Selection& selection, std::span<const Groups> sets) {
 
 Status Aggregator::AddSubset(const AggregatePlan::Subset& subset, Selection& selection,
                              std::span<const Groups> sets, SubsetCells& cells) {
+  // For each set, the count of all its rows, until something has added to it.
+  auto** uncounted = Take<IntegerSums*>(sets.size());
   for (const AggregatePlan::Wanted& use : subset.inputs[0].uses) {
     Cells& cell = cells[0][use.set];
-    if (use.Has(Aggregate::COUNT)) cell.rows.AddOnes(sets[use.set]);
+    uncounted[use.set] = use.Has(Aggregate::COUNT) ? &cell.rows : nullptr;
     if (use.Has(Aggregate::COUNT_ENTITIES)) AddEntities(selection, sets[use.set], cell.distinct);
   }
-  for (std::size_t input = 1; input < subset.inputs.size(); ++input) {
-    SC_TRY(AddInput(subset.inputs[input], selection, sets, cells[input]));
+  for (std::size_t index = 1; index < subset.inputs.size(); ++index) {
+    const AggregatePlan::Input& input = subset.inputs[index];
+    const std::array<Values, 2> read = SC_TRY(ReadArguments(input, selection));
+    for (auto [use, cell] : std::views::zip(input.uses, cells[index])) {
+      if (AddValues(use, *input.args[0], read, sets[use.set], cell, uncounted[use.set])) {
+        uncounted[use.set] = nullptr;
+      }
+    }
+  }
+  for (std::size_t set = 0; set < sets.size(); ++set) {
+    if (uncounted[set] != nullptr) uncounted[set]->AddOnes(sets[set]);
   }
   return {};
 }
 
-Status Aggregator::AddInput(const AggregatePlan::Input& input, Selection& selection,
-                            std::span<const Groups> sets, InputCells& cells) {
-  const auto [first, second] = SC_TRY(ReadArguments(input, selection));
-  const std::span<const std::int64_t> values = first.values;
-  const std::size_t nulls = selection.size() - values.size();
-  const bool is_double = input.args[0]->is_double();
-  for (std::size_t index = 0; index < input.uses.size(); ++index) {
-    const ScratchFrame frame;
-    const AggregatePlan::Wanted& use = input.uses[index];
-    Cells& cell = cells[index];
-    const Groups groups = sets[use.set].Where(first.present, values.size());
-    if (!cell.counts_nulls) cell.counts_nulls = nulls < values.size();
-    cell.rows.AddOnes(*cell.counts_nulls ? sets[use.set].Where(first.present, nulls, true)
-                                         : groups);
-    if (values.empty()) continue;
+bool Aggregator::AddValues(const AggregatePlan::Wanted& use, const pb::Expr& arg,
+                           const std::array<Values, 2>& read, const Groups& all, Cells& cell,
+                           IntegerSums* all_rows) {
+  const ScratchFrame frame;
+  const Values& first = read[0];
+  const std::span<std::int64_t> values = first.values;
+  const bool has_all_rows = values.size() == all.rows;
+  const Groups groups = has_all_rows ? all : all.Where(first.present, all.rows - first.nulls);
+  // NULL rows that have a value are given one that changes nothing.
+  const auto blanks = has_all_rows ? ListNulls(first, all.rows) : std::span<const std::uint16_t>();
+  const auto blank_with = [&](std::int64_t neutral) {
+    for (const std::size_t row : blanks) values[row] = neutral;
+  };
 
-    if (use.Has(Aggregate::SUM) && is_double) cell.doubles.AddEncoded(groups, values.data());
-    if (use.Has(Aggregate::SUM) && !is_double) {
-      cell.integers.Add(groups, values.data(), first.bounds);
-    }
-    if (use.Has(Aggregate::SUM_OF_PRODUCTS)) {
-      cell.products.AddProducts(groups, values.data(), second.values.data(), is_double);
-    }
-    using Limits = std::numeric_limits<std::int64_t>;
-    if (use.Has(Aggregate::MIN)) KeepBest(groups, values, Limits::max(), cell.lows, std::less());
-    if (use.Has(Aggregate::MAX))
-      KeepBest(groups, values, Limits::min(), cell.highs, std::greater());
-    if (use.Has(Aggregate::COUNT_DISTINCT)) {
-      auto* items = Take<std::uint32_t>(values.size());
-      for (std::size_t row = 0; row < values.size(); ++row) {
-        const bool is_minus_zero = is_double && values[row] == EncodeDouble(-0.0);
-        items[row] = cell.distinct_values.Number(is_minus_zero ? 0 : values[row]);
-      }
-      cell.distinct.Add(groups, items, std::nullopt);
-    }
+  if (!cell.counts_nulls) cell.counts_nulls = has_all_rows || 2 * first.nulls < all.rows;
+  if (!*cell.counts_nulls) {
+    cell.rows.AddOnes(has_all_rows ? all.Where(first.present, all.rows - first.nulls) : groups);
+  } else {
+    cell.rows.AddOnes(has_all_rows ? Pick(all, blanks)
+                                   : all.Where(first.present, first.nulls, true));
   }
-  return {};
+  if (values.empty()) return false;
+
+  using Limits = std::numeric_limits<std::int64_t>;
+  if (use.Has(Aggregate::MIN)) {
+    blank_with(Limits::max());
+    KeepBest(groups, values, Limits::max(), cell.lows, std::less());
+  }
+  if (use.Has(Aggregate::MAX)) {
+    blank_with(Limits::min());
+    KeepBest(groups, values, Limits::min(), cell.highs, std::greater());
+  }
+  if (use.Has(Aggregate::COUNT_DISTINCT)) {
+    AddDistinctValues(groups, values, arg.is_double(), cell.distinct_values, cell.distinct);
+  }
+  blank_with(0);
+  if (use.Has(Aggregate::SUM_OF_PRODUCTS)) {
+    cell.products.AddProducts(groups, values.data(), read[1].values.data(), arg.is_double());
+  }
+  if (!use.Has(Aggregate::SUM)) return false;
+  if (arg.is_double()) {
+    cell.doubles.AddEncoded(groups, values.data());
+  } else if (all_rows != nullptr && has_all_rows && CountedSums::Suits(groups, first.bounds)) {
+    cell.counted.Add(groups, values.data(), *first.bounds, cell.integers, *all_rows);
+    return true;
+  } else {
+    cell.integers.Add(groups, values.data(), first.bounds);
+  }
+  return false;
 }
 
 void Aggregator::EndSlice(std::size_t entities) {
-  for (SubsetCells& subset : cells_) {
-    for (std::size_t input = 0; input < subset.size(); ++input) {
-      for (Cells& cell : subset[input]) {
+  for (auto [subset, cells] : std::views::zip(plan_.subsets, cells_)) {
+    for (std::size_t input = 0; input < cells.size(); ++input) {
+      for (auto [use, cell] : std::views::zip(subset.inputs[input].uses, cells[input])) {
+        cell.counted.Flush(cell.integers, cells[0][use.set].rows);
         cell.distinct.EndSlice(input == 0 ? entities : cell.distinct_values.values().size());
       }
     }

@@ -1,6 +1,7 @@
 // Computes a cuboid's aggregates over rows whose groups are known.
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <optional>
 #include <span>
@@ -29,7 +30,7 @@ struct AggregatePlan {
   struct Input {
     std::vector<const pb::Expr*> args;
     std::vector<Wanted> uses;
-    bool needs_values = false;
+    Nulls nulls = Nulls::kOnlyFound;
   };
   struct Subset {
     Condition filter;
@@ -67,6 +68,7 @@ class Aggregator {
     IntegerSums rows;
     std::optional<bool> counts_nulls;
     IntegerSums integers;
+    CountedSums counted;  // Stands in for `integers` and for the first input's `rows`.
     DoubleSums doubles;
     DoubleSums products;
     std::vector<std::int64_t> lows;
@@ -79,8 +81,10 @@ class Aggregator {
 
   static Status AddSubset(const AggregatePlan::Subset& subset, Selection& selection,
                           std::span<const Groups> sets, SubsetCells& cells);
-  static Status AddInput(const AggregatePlan::Input& input, Selection& selection,
-                         std::span<const Groups> sets, InputCells& cells);
+  // Returns whether it also added the rows to `all_rows`, which it does only if that isn't null.
+  static bool AddValues(const AggregatePlan::Wanted& use, const pb::Expr& arg,
+                        const std::array<Values, 2>& read, const Groups& all, Cells& cell,
+                        IntegerSums* all_rows);
   [[nodiscard]] States StatesOf(const AggregatePlan::Place& place, std::size_t set,
                                 std::size_t groups) const;
 

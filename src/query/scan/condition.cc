@@ -168,15 +168,18 @@ Status Filter::ClearMatches(const Block& block, Word* mask) const {
 
 void Filter::ApplyMeasure(const Block& block, Word* mask) const {
   Selection selection(block, mask);
-  const Values read = selection.ReadMeasure(*measure_, true);
+  const Values read = selection.ReadMeasure(*measure_, Nulls::kKeptIfQuicker);
   const std::size_t words = WordsFor(selection.size());
   Word* passes = Take<Word>(words);
   condition_->set->Mark(read.values, passes);
-  if (read.present != nullptr) {
+  if (read.values.size() < selection.size()) {
     const Word* of_present = std::exchange(passes, Take<Word>(words));
     fragment::Deposit(of_present, 0, read.present, words, passes);
-    if (condition_->set->has_null()) {
-      for (std::size_t w = 0; w < words; ++w) passes[w] |= ~read.present[w];
+  }
+  if (read.present != nullptr) {
+    const Word null_passes = condition_->set->has_null() ? ~Word{0} : 0;
+    for (std::size_t w = 0; w < words; ++w) {
+      passes[w] = (passes[w] & read.present[w]) | (null_passes & ~read.present[w]);
     }
   }
   fragment::Deposit(passes, 0, mask, block.words, mask);

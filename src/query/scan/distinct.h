@@ -3,13 +3,15 @@
 #pragma once
 
 #include <cstdint>
-#include <memory>
+#include <optional>
 #include <vector>
 
 #include "query/scan/grouper.h"
 
 namespace shellcube::query::scan {
 
+// As groups multiply, it moves from a byte for each group and item, to a bit, to a list of the
+// pairs that occur. Bytes are quickest, since setting one never waits for the last.
 class DistinctCounts {
  public:
   // `limit` is what EndSlice will be given, if that is known.
@@ -22,28 +24,27 @@ class DistinctCounts {
     return group < counts_.size() ? counts_[group] : 0;
   }
   [[nodiscard]] std::size_t memory_bytes() const {
-    return 8 * (counts_.size() + capacity_) + flags_.size();
+    return 8 * (counts_.size() + bits_.size() + pairs_.capacity()) + flags_.size();
   }
 
  private:
+  enum class Form : std::uint8_t { kNothing, kFlags, kBits, kPairs };
   struct Pair {
     std::uint32_t group;
     std::uint32_t item;
   };
 
+  void MoveOnTo(Form form);
   void AddPairs(const Groups& groups, const std::uint32_t* items);
-  void TurnFlagsIntoPairs();
-  void CountWithBits(std::size_t items);
-  void CountBySorting(std::size_t items);
+  void CountPairs(std::size_t items);
+  void CountBits();
 
   std::vector<std::int64_t> counts_;
-  // While groups are few, each has a byte for every item. Setting one never waits for the last.
+  Form form_ = Form::kNothing;
+  std::size_t stride_ = 0;  // Flags or bits for each group. They are all clear between slices.
   std::vector<std::uint8_t> flags_;
-  std::size_t stride_ = 0;  // 0 when no flag is set.
-  // With more groups, how best to count depends on how many rows there are, so pairs wait.
-  std::unique_ptr<Pair[]> pairs_;  // NOLINT(*-c-arrays): a vector would zero them.
-  std::size_t size_ = 0;
-  std::size_t capacity_ = 0;
+  std::vector<Word> bits_;
+  std::vector<Pair> pairs_;
 };
 
 }  // namespace shellcube::query::scan

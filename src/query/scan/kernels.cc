@@ -54,6 +54,16 @@ void FlagsToBits(const std::uint8_t* flags, std::size_t n, Word* bits) {
   }
 }
 
+void SetBits(const std::uint32_t* positions, std::size_t n, Word* bits) {
+  // Neighbours often share a word, and would wait for one another. Distant rows seldom do.
+  constexpr std::size_t kWays = 4;
+  const std::size_t part = n / kWays;
+  for (std::size_t i = 0; i < part; ++i) {
+    for (std::size_t way = 0; way < kWays; ++way) fragment::SetBit(bits, positions[way * part + i]);
+  }
+  for (std::size_t i = kWays * part; i < n; ++i) fragment::SetBit(bits, positions[i]);
+}
+
 std::size_t TakeFlags(std::uint8_t* flags, std::size_t n) {
   const Lanes<std::uint8_t> d;
   std::size_t count = 0;
@@ -198,6 +208,7 @@ HWY_EXPORT(MarkWithin);
 HWY_EXPORT(FlagsToBits);
 HWY_EXPORT(LookUpInRegisters);
 HWY_EXPORT(JoinIndexes);
+HWY_EXPORT(SetBits);
 HWY_EXPORT(TakeFlags);
 HWY_EXPORT(BoundsOf);
 HWY_EXPORT(SumOf);
@@ -218,6 +229,10 @@ void FlagsToBits(const std::uint8_t* flags, std::size_t n, Word* bits) {
 std::optional<std::size_t> LookUpInRegisters(std::span<const std::uint32_t> table,
                                              std::uint32_t* indexes, std::size_t n) {
   return HWY_DYNAMIC_DISPATCH(LookUpInRegisters)(table, indexes, n);
+}
+
+void SetBits(const std::uint32_t* positions, std::size_t n, Word* bits) {
+  HWY_DYNAMIC_DISPATCH(SetBits)(positions, n, bits);
 }
 
 std::size_t TakeFlags(std::uint8_t* flags, std::size_t n) {

@@ -23,6 +23,8 @@ void MarkWithin(const std::int64_t* values, std::size_t n, Bounds bounds, Word* 
 // Bit i becomes whether flags[i] isn't 0. Bits past `n` are arbitrary.
 void FlagsToBits(const std::uint8_t* flags, std::size_t n, Word* bits);
 
+void SetBits(const std::uint32_t* positions, std::size_t n, Word* bits);
+
 // Counts the flags that aren't 0, and clears them. Requires: n is a multiple of 64.
 std::size_t TakeFlags(std::uint8_t* flags, std::size_t n);
 

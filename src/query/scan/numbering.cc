@@ -1,6 +1,7 @@
 #include "query/scan/numbering.h"
 
 #include <algorithm>
+#include <array>
 #include <bit>
 
 namespace shellcube::query::scan {
@@ -30,11 +31,23 @@ std::uint32_t ValueNumbering::Number(Value value) {
 }
 
 void ValueNumbering::NumberAll(const Column& values, std::uint32_t* out) {
-  for (std::size_t i = 0; i < values.size(); ++i) {
-    const auto index = static_cast<std::uint64_t>(values.values[i]);
-    const std::uint32_t small = index < small_.size() ? small_[index] : kUnnumbered;
-    const std::uint32_t known = values.nulls[i] != 0 ? null_ : small;
-    out[i] = known != kUnnumbered ? known : Number(values[i]);
+  // Keys such as bins of a double are few but not small, so recent ones are remembered.
+  constexpr int kRecentBits = 8;
+  struct Recent {
+    std::int64_t value = 0;
+    std::uint32_t number = kUnnumbered;
+  };
+  std::array<Recent, 1 << kRecentBits> recents;
+  Recent null;
+  for (std::size_t i = 0, n = values.size(); i < n; ++i) {
+    const std::int64_t value = values.values[i];
+    const std::uint64_t hash = static_cast<std::uint64_t>(value) * 0x9e3779b97f4a7c15;
+    Recent* recent = &recents[hash >> (64 - kRecentBits)];
+    recent = values.nulls[i] != 0 ? &null : recent;
+    if (recent->value != value || recent->number == kUnnumbered) [[unlikely]] {
+      *recent = {.value = value, .number = Number(values[i])};
+    }
+    out[i] = recent->number;
   }
 }
 

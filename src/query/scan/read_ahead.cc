@@ -50,14 +50,16 @@ void ReadAhead(const Block& block, const fragment::LevelView& level) {
 void ReadAhead(const Block& block, const fragment::MeasureView& measure, bool with_values) {
   ForRowsAhead(block, [&](Stretch rows) {
     const Stretch values = Marked(measure.present, rows);
-    if (with_values) Fetch(measure.values.data, values, measure.values.packing.width);
+    if (with_values)
+      Fetch(measure.values.data, measure.skips_nulls ? values : rows, measure.values.packing.width);
   });
 }
 
-void ReadSegmentsAhead(const Block& block) {
+void ReadSegmentsAhead(const Block& block, bool with_entities) {
   const Slice::Part& part = *block.source.part;
   ForRowsAhead(block, [&](Stretch rows) {
-    Fetch(part.segment_entities.data(), Marked(part.segment_starts, rows), 32);
+    const Stretch segments = Marked(part.segment_starts, rows);
+    if (with_entities) Fetch(part.segment_entities.data(), segments, 32);
   });
 }
 

@@ -12,7 +12,7 @@ namespace shellcube::query::scan {
 
 void ReadAhead(const Block& block, const fragment::LevelView& level);
 void ReadAhead(const Block& block, const fragment::MeasureView& measure, bool with_values);
-void ReadSegmentsAhead(const Block& block);
+void ReadSegmentsAhead(const Block& block, bool with_entities);
 
 // The small tables that are consulted before a level's first block.
 void ReadTablesAhead(const fragment::LevelView& level, std::size_t rows);

@@ -10,28 +10,54 @@ namespace {
 using fragment::CountBits;
 using fragment::WordsFor;
 
-// With fewer chosen in each word than these, reading one at a time beats decoding whole words.
-constexpr std::size_t kFewCodes = 1;
+// With fewer chosen in each word than these, taking them one at a time beats whole words.
+constexpr std::size_t kFewRows = 2;
 constexpr std::size_t kFewValues = 6;
 
 }  // namespace
 
 std::span<const std::uint16_t> ListBits(const Word* bits, std::size_t length) {
-  auto* positions = Take<std::uint16_t>(CountBits(bits, WordsFor(length)));
-  return {positions, fragment::Positions(bits, WordsFor(length), positions)};
+  const std::size_t words = WordsFor(length);
+  const std::size_t count = CountBits(bits, words);
+  auto* positions = Take<std::uint16_t>(count);
+  (count < 3 * words ? fragment::FewPositions : fragment::Positions)(bits, words, positions);
+  return {positions, count};
 }
 
 Selection::Selection(const Block& block, const Word* mask)
     : block_(block),
       rows_{.first_word = block.first_word,
             .words = block.words,
-            .bits = mask,
-            .count = CountBits(mask, block.words)} {}
+            .count = CountBits(mask, block.words),
+            .bits = mask} {
+  if (size() < kFewRows * block.words) rows_.list = rows_.List().data();
+}
 
 const Word* Selection::Among(const Word* bits) const {
   Word* among = Take<Word>(WordsFor(size()));
-  fragment::Extract(bits, mask(), block_.words, 0, among);
+  if (rows_.list == nullptr) {
+    fragment::Extract(bits, mask(), block_.words, 0, among);
+    return among;
+  }
+  for (std::size_t first = 0; first < size(); first += 64) {
+    Word word = 0;
+    for (std::size_t i = std::min(size(), first + 64); i-- > first;) {
+      word = 2 * word + (fragment::TestBit(bits, rows_.list[i]) ? 1 : 0);
+    }
+    among[first / 64] = word;
+  }
   return among;
+}
+
+Choice Selection::OwnersOf(const fragment::RankedBits& marks,
+                           std::span<const std::uint16_t> rows) const {
+  const Window window = Window::Of(marks, block_);
+  auto* owners = Take<std::uint16_t>(rows.size());
+  fragment::Ranks(marks.words + block_.first_word, block_.words, rows.data(), rows.size(),
+                  window.skip - 1, owners);
+  block_.source.stats.bytes_read += 8 * block_.words;
+  return {
+      .first_word = window.first_word, .words = window.words, .count = rows.size(), .list = owners};
 }
 
 Choice Selection::Within(const Word* marks, std::size_t first_element) const {
@@ -41,28 +67,46 @@ Choice Selection::Within(const Word* marks, std::size_t first_element) const {
   block_.source.stats.bytes_read += 8 * block_.words;
   return {.first_word = first_element / 64,
           .words = words,
-          .bits = bits,
-          .count = CountBits(bits, words)};
+          .count = CountBits(bits, words),
+          .bits = bits};
 }
 
 Choice Selection::Within(const fragment::RankedBits& marks) const {
-  return Within(marks.words + block_.first_word, marks.BeforeWord(block_.first_word));
+  const Word* bits = marks.words + block_.first_word;
+  if (rows_.list == nullptr) return Within(bits, marks.BeforeWord(block_.first_word));
+  auto* marked = Take<std::uint16_t>(size());
+  std::size_t count = 0;
+  for (const std::uint16_t row : rows_.List()) {
+    marked[count] = row;
+    count += fragment::TestBit(bits, row) ? 1 : 0;
+  }
+  return OwnersOf(marks, {marked, count});
+}
+
+void Selection::FindSegmentsOfFew(Segments& found) const {
+  const Slice::Part* part = block_.source.part;
+  static_cast<Choice&>(found) =
+      part == nullptr ? rows_ : OwnersOf(part->segment_starts, rows_.List());
+  Word* heads = Take<Word>(WordsFor(size()));
+  std::fill_n(heads, WordsFor(size()), ~Word{0});
+  found.heads = heads;
+  auto* entities = Take<std::uint32_t>(size());
+  std::ranges::transform(found.List(), entities, [&](std::size_t position) {
+    const std::size_t at = 64 * found.first_word + position;
+    return part == nullptr ? at : part->segment_entities[at];
+  });
+  found.entities = entities;
 }
 
 const Selection::Segments& Selection::segments() {
   if (segments_) return *segments_;
   Segments& found = segments_.emplace();
   const Slice::Part* part = block_.source.part;
-  if (part == nullptr) {
-    static_cast<Choice&>(found) = rows_;
-    found.heads = Among(mask());
-    auto* entities = Take<std::uint32_t>(size());
-    std::ranges::transform(ListBits(mask(), 64 * block_.words), entities,
-                           [&](std::size_t row) { return 64 * block_.first_word + row; });
-    found.entities = entities;
+  if (part != nullptr) ReadSegmentsAhead(block_, size() >= block_.words);
+  if (part == nullptr || rows_.list != nullptr) {
+    FindSegmentsOfFew(found);
     return found;
   }
-  ReadSegmentsAhead(block_);
   Word* firsts = Take<Word>(block_.words);
   fragment::FirstChosen(mask(), part->segment_starts.words + block_.first_word, block_.words,
                         firsts);
@@ -78,10 +122,15 @@ const Selection::Segments& Selection::segments() {
 
 void Selection::Decode(fragment::Planes planes, const Choice& choice, std::uint32_t* out) const {
   block_.source.stats.bytes_read += planes.bits * std::min(8 * choice.words, 64 * choice.count);
-  if (choice.count < kFewCodes * choice.words) {
-    PickCodes(planes.From(choice.first_word), ListBits(choice.bits, 64 * choice.words), out);
+  planes = planes.From(choice.first_word);
+  if (choice.count < choice.words) {
+    PickCodes(planes, choice.List(), out);
+  } else if (choice.bits != nullptr) {
+    SelectCodes(planes, choice.bits, choice.words, out);
   } else {
-    SelectCodes(planes.From(choice.first_word), choice.bits, choice.words, out);
+    auto* all = Take<std::uint32_t>(64 * choice.words);
+    DecodePlanes(planes, choice.words, all);
+    std::ranges::transform(choice.List(), out, [all](std::size_t at) { return all[at]; });
   }
 }
 
@@ -118,22 +167,30 @@ void Selection::ReadEntities(std::uint32_t* out, Translator translate) {
   fragment::Expand(numbers, found.heads, size(), std::nullopt, out);
 }
 
-Values Selection::ReadMeasure(const fragment::MeasureView& measure, bool with_values) const {
-  ReadAhead(block_, measure, with_values && size() >= block_.words);
+Values Selection::ReadMeasure(const fragment::MeasureView& measure, Nulls nulls) const {
+  ReadAhead(block_, measure, nulls != Nulls::kOnlyFound && size() >= block_.words);
   Values read;
   Choice choice = rows_;
   if (measure.present.words != nullptr) {
-    read.present = Among(measure.present.words + block_.first_word);
-    choice = Within(measure.present);
+    const Word* present = measure.present.words + block_.first_word;
+    read.present = Among(present);
+    read.nulls = size() - CountBits(read.present, WordsFor(size()));
+    if (measure.skips_nulls) {
+      choice = Within(measure.present);
+    } else if (nulls == Nulls::kDropped) {
+      Word* both = Take<Word>(block_.words);
+      for (std::size_t w = 0; w < block_.words; ++w) both[w] = mask()[w] & present[w];
+      choice = Selection(block_, both).rows_;
+    }
   }
-  auto* values = Take<std::int64_t>(with_values ? choice.count : 0);
-  read.values = {values, choice.count};
-  if (!with_values) return read;
+  if (nulls == Nulls::kOnlyFound) return read;
 
+  auto* values = Take<std::int64_t>(choice.count);
+  read.values = {values, choice.count};
   const fragment::Packing& packing = measure.values.packing;
-  if (choice.count < kFewValues * choice.words || packing.width > 32) {
+  if (choice.list != nullptr || choice.count < kFewValues * choice.words || packing.width > 32) {
     const ScratchFrame frame;
-    measure.values.Gather(64 * choice.first_word, ListBits(choice.bits, 64 * choice.words), values);
+    measure.values.Gather(64 * choice.first_word, choice.List(), values);
   } else {
     measure.values.Select(64 * choice.first_word, choice.bits, choice.words, values);
   }

@@ -16,19 +16,31 @@ namespace shellcube::query::scan {
 // Lists the set bits among the first `length`.
 std::span<const std::uint16_t> ListBits(const Word* bits, std::size_t length);
 
-// The values of the chosen rows that aren't NULL.
+// What a reader of values does about the rows that are NULL.
+enum class Nulls : std::uint8_t {
+  kOnlyFound,      // No values are read.
+  kKeptIfQuicker,  // A NULL row may have a value, which means nothing.
+  kDropped,
+};
+
 struct Values {
-  std::span<const std::int64_t> values;  // Has only a length, if the values weren't asked for.
-  const Word* present = nullptr;         // A bit for each chosen row. Null if none is NULL.
+  std::span<std::int64_t> values;  // One for each chosen row, or each that isn't NULL.
+  const Word* present = nullptr;   // A bit for each chosen row. Null if none is NULL.
+  std::size_t nulls = 0;
   std::optional<Bounds> bounds;
 };
 
-// Some elements of an array, from a whole word on.
+// Some elements of an array, from a whole word on: as bits or, if they are few, as a list.
 struct Choice {
   std::size_t first_word = 0;
   std::size_t words = 0;
-  const Word* bits = nullptr;
   std::size_t count = 0;
+  const Word* bits = nullptr;
+  const std::uint16_t* list = nullptr;
+
+  [[nodiscard]] std::span<const std::uint16_t> List() const {
+    return list != nullptr ? std::span(list, count) : ListBits(bits, 64 * words);
+  }
 };
 
 class Selection {
@@ -37,7 +49,8 @@ class Selection {
   // and before they are repeated for each row.
   using Translator = absl::FunctionRef<void(std::span<std::uint32_t>)>;
 
-  // The segments that have a chosen row. Where the rows are entities, each is its own segment.
+  // The segments that have a chosen row. Where those rows are few, or are entities, each stands
+  // for a segment of its own.
   struct Segments : Choice {
     const Word* heads = nullptr;  // For each chosen row, whether it is the first of its segment.
     const std::uint32_t* entities = nullptr;
@@ -62,7 +75,7 @@ class Selection {
                  Translator translate = Unchanged);
   void ReadEntities(std::uint32_t* out, Translator translate = Unchanged);
 
-  [[nodiscard]] Values ReadMeasure(const fragment::MeasureView& measure, bool with_values) const;
+  [[nodiscard]] Values ReadMeasure(const fragment::MeasureView& measure, Nulls nulls) const;
 
  private:
   static void Unchanged(std::span<std::uint32_t> /*numbers*/) {}
@@ -70,6 +83,9 @@ class Selection {
   // The chosen rows among those that `marks` has. Their elements begin at `first_element`.
   [[nodiscard]] Choice Within(const Word* marks, std::size_t first_element) const;
   [[nodiscard]] Choice Within(const fragment::RankedBits& marks) const;
+  [[nodiscard]] Choice OwnersOf(const fragment::RankedBits& marks,
+                                std::span<const std::uint16_t> rows) const;
+  void FindSegmentsOfFew(Segments& found) const;
   void Decode(fragment::Planes planes, const Choice& choice, std::uint32_t* out) const;
 
   const Block& block_;

@@ -33,7 +33,8 @@ struct Entities {
 struct RunColumn {
   std::optional<fragment::LevelView> level;
   std::optional<fragment::MeasureView> measure;
-  Column labels_by_code;  // Filled on first use.
+  std::size_t rows_read = 0;  // As labels.
+  Column labels_by_code;      // Filled once they are many.
 };
 
 struct Source {

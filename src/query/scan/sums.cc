@@ -9,6 +9,11 @@ namespace {
 
 constexpr Int128 kNarrowReach = std::numeric_limits<std::int64_t>::max();
 
+constexpr int kCountShift = 44;
+constexpr std::uint64_t kCountedReach = std::uint64_t{1} << (kCountShift - 1);
+constexpr std::size_t kMostCountedRows = std::size_t{1} << (63 - kCountShift);
+constexpr std::size_t kMostCountedGroups = 4096;  // Each flush visits them all.
+
 // Limbs start at 2^22, 2^-22, 2^-66 and so on, so two of them hold 2^-14 up to 2^22.
 constexpr int kLimbBits = 44;
 constexpr int kLimbOrigin = 22;
@@ -32,39 +37,65 @@ void Grow(std::vector<T>& cells, std::size_t size) {
 
 }  // namespace
 
-void IntegerSums::MakeRoom(const Groups& groups, std::uint64_t bound) {
-  const Int128 more = Int128{bound} * groups.rows;
-  if (reach_ + more > kNarrowReach) {
-    Grow(wide_, groups.count);
-    for (std::size_t group = 0; group < wide_.size(); ++group) wide_[group] = Of(group);
-    laned_.clear();
-    narrow_.clear();
-    reach_ = 0;
-  }
-  reach_ += more;
-}
-
 template <class ValueAt>
-void IntegerSums::Scatter(const Groups& groups, ValueAt value_at) {
+void LanedCells::Scatter(const Groups& groups, ValueAt value_at) {
   const std::uint32_t* ids = groups.ids;
   const std::size_t rows = groups.rows;
   if (groups.count > kMostLanedGroups) {
-    Grow(narrow_, groups.count);
-    std::int64_t* cells = narrow_.data();
+    Grow(plain_, groups.count);
+    std::int64_t* cells = plain_.data();
 #pragma GCC unroll 4
     for (std::size_t row = 0; row < rows; ++row) cells[ids[row]] += value_at(row);
     return;
   }
-  Grow(laned_, kLanes * groups.count);
+  // Each lane is an array of its own, so that a row's cell needs no arithmetic to find.
+  Grow(laned_, kLanes * kLaneCells);
   std::int64_t* cells = laned_.data();
   std::size_t row = 0;
-  for (; row + kLanes <= rows; row += kLanes) {
-#pragma GCC unroll 4
-    for (std::size_t lane = 0; lane < kLanes; ++lane) {
-      cells[kLanes * ids[row + lane] + lane] += value_at(row + lane);
+  for (; row + 2 * kLanes <= rows; row += 2 * kLanes) {
+#pragma GCC unroll 8
+    for (std::size_t i = 0; i < 2 * kLanes; ++i) {
+      (cells + i % kLanes * kLaneCells)[ids[row + i]] += value_at(row + i);
     }
   }
-  for (; row < rows; ++row) cells[kLanes * ids[row]] += value_at(row);
+  for (; row < rows; ++row) cells[ids[row]] += value_at(row);
+}
+
+void LanedCells::Add(const Groups& groups, const std::int64_t* values, std::int64_t extra) {
+  if (groups.rows == 0) return;
+  if (groups.ids == nullptr) {
+    Grow(plain_, 1);
+    plain_[0] += extra * static_cast<std::int64_t>(groups.rows) +
+                 (values == nullptr ? 0 : SumOf(values, groups.rows));
+  } else if (values == nullptr) {
+    Scatter(groups, [extra](std::size_t) { return extra; });
+  } else {
+    Scatter(groups, [values, extra](std::size_t row) { return values[row] + extra; });
+  }
+}
+
+void LanedCells::Clear() {
+  laned_.clear();
+  plain_.clear();
+}
+
+std::int64_t LanedCells::Of(std::size_t group) const {
+  std::int64_t sum = group < plain_.size() ? plain_[group] : 0;
+  if (group < kMostLanedGroups && !laned_.empty()) {
+    for (std::size_t lane = 0; lane < kLanes; ++lane) sum += laned_[lane * kLaneCells + group];
+  }
+  return sum;
+}
+
+void IntegerSums::MakeRoom(const Groups& groups, std::uint64_t bound) {
+  const Int128 more = Int128{bound} * groups.rows;
+  if (reach_ + more > kNarrowReach) {
+    Grow(wide_, groups.count);
+    for (std::size_t group = 0; group < groups.count; ++group) wide_[group] += narrow_.Of(group);
+    narrow_.Clear();
+    reach_ = 0;
+  }
+  reach_ += more;
 }
 
 void IntegerSums::Add(const Groups& groups, const std::int64_t* values,
@@ -77,30 +108,48 @@ void IntegerSums::Add(const Groups& groups, const std::int64_t* values,
     return;
   }
   MakeRoom(groups, bound);
-  if (groups.ids != nullptr) {
-    Scatter(groups, [values](std::size_t row) { return values[row]; });
-  } else {
-    Grow(narrow_, 1);
-    narrow_[0] += SumOf(values, groups.rows);
-  }
+  narrow_.Add(groups, values, 0);
 }
 
 void IntegerSums::AddOnes(const Groups& groups) {
   MakeRoom(groups, 1);
-  if (groups.ids != nullptr) {
-    Scatter(groups, [](std::size_t) { return 1; });
-  } else {
-    Grow(narrow_, 1);
-    narrow_[0] += static_cast<std::int64_t>(groups.rows);
-  }
+  narrow_.Add(groups, nullptr, 1);
+}
+
+void IntegerSums::AddTo(std::size_t group, Int128 value) {
+  Grow(wide_, group + 1);
+  wide_[group] += value;
 }
 
 Int128 IntegerSums::Of(std::size_t group) const {
-  std::int64_t narrow = group < narrow_.size() ? narrow_[group] : 0;
-  if (kLanes * group < laned_.size()) {
-    for (std::size_t lane = 0; lane < kLanes; ++lane) narrow += laned_[kLanes * group + lane];
+  return narrow_.Of(group) + (group < wide_.size() ? wide_[group] : 0);
+}
+
+bool CountedSums::Suits(const Groups& groups, std::optional<Bounds> bounds) {
+  return groups.ids != nullptr && groups.count <= kMostCountedGroups && bounds &&
+         GreatestMagnitude(*bounds) < kCountedReach / kBlockRows;
+}
+
+void CountedSums::Add(const Groups& groups, const std::int64_t* values, Bounds bounds,
+                      IntegerSums& sums, IntegerSums& counts) {
+  const std::uint64_t more = GreatestMagnitude(bounds) * groups.rows;
+  if (reach_ + more >= kCountedReach || rows_ + groups.rows >= kMostCountedRows)
+    Flush(sums, counts);
+  reach_ += more;
+  rows_ += groups.rows;
+  groups_ = groups.count;
+  cells_.Add(groups, values, std::int64_t{1} << kCountShift);
+}
+
+void CountedSums::Flush(IntegerSums& sums, IntegerSums& counts) {
+  for (std::size_t group = groups_; group-- > 0;) {
+    const std::int64_t cell = cells_.Of(group);
+    const std::int64_t count = (cell + static_cast<std::int64_t>(kCountedReach)) >> kCountShift;
+    counts.AddTo(group, count);
+    sums.AddTo(group, cell - (count << kCountShift));
   }
-  return group < wide_.size() ? wide_[group] + narrow : narrow;
+  cells_.Clear();
+  groups_ = rows_ = reach_ = 0;
 }
 
 template <class Use>

@@ -11,32 +11,67 @@
 
 namespace shellcube::query::scan {
 
+// A 64-bit sum for each group. An addition must wait for the last one to the same cell. So while
+// groups are few, and therefore often repeat, neighbouring rows add to different cells.
+class LanedCells {
+ public:
+  static constexpr std::size_t kMostLanedGroups = 512;
+
+  // Adds values[row] + extra. Null values are zeros.
+  void Add(const Groups& groups, const std::int64_t* values, std::int64_t extra);
+  void Clear();
+
+  [[nodiscard]] std::int64_t Of(std::size_t group) const;
+  [[nodiscard]] std::size_t memory_bytes() const { return 8 * (laned_.size() + plain_.size()); }
+
+ private:
+  static constexpr std::size_t kLanes = 4;
+  // Padded, so that a group's cells in different lanes don't share a cache set.
+  static constexpr std::size_t kLaneCells = kMostLanedGroups + 72;
+
+  template <class ValueAt>
+  void Scatter(const Groups& groups, ValueAt value_at);
+
+  std::vector<std::int64_t> laned_;
+  std::vector<std::int64_t> plain_;
+};
+
 // Adds in 64 bits while a bound shows that nothing can overflow, then carries into 128.
 class IntegerSums {
  public:
   // Bounds that are known save a pass over the values.
   void Add(const Groups& groups, const std::int64_t* values, std::optional<Bounds> bounds);
   void AddOnes(const Groups& groups);
+  void AddTo(std::size_t group, Int128 value);
 
   [[nodiscard]] Int128 Of(std::size_t group) const;
   [[nodiscard]] std::size_t memory_bytes() const {
-    return 8 * (laned_.size() + narrow_.size()) + 16 * wide_.size();
+    return narrow_.memory_bytes() + 16 * wide_.size();
   }
 
  private:
-  // An addition must wait for the last one to the same cell. So while groups are few, and
-  // therefore often repeat, neighbouring rows add to different cells.
-  static constexpr std::size_t kLanes = 4;
-  static constexpr std::size_t kMostLanedGroups = 512;
-
-  template <class ValueAt>
-  void Scatter(const Groups& groups, ValueAt value_at);
   void MakeRoom(const Groups& groups, std::uint64_t bound);
 
-  std::vector<std::int64_t> laned_;
-  std::vector<std::int64_t> narrow_;
+  LanedCells narrow_;
   std::vector<Int128> wide_;
   Int128 reach_ = 0;  // No 64-bit cell's magnitude is above it.
+};
+
+// Counts rows in the high bits of a small sum's cells, so that one addition does for both.
+class CountedSums {
+ public:
+  static bool Suits(const Groups& groups, std::optional<Bounds> bounds);
+
+  // Requires: Suits(groups, bounds). The totals reach `sums` and `counts` by the next Flush.
+  void Add(const Groups& groups, const std::int64_t* values, Bounds bounds, IntegerSums& sums,
+           IntegerSums& counts);
+  void Flush(IntegerSums& sums, IntegerSums& counts);
+
+ private:
+  LanedCells cells_;
+  std::size_t groups_ = 0;
+  std::size_t rows_ = 0;
+  std::uint64_t reach_ = 0;
 };
 
 // Cuts each double into integer limbs on a fixed binary grid, and sums each limb apart. Most

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <map>
+#include <numeric>
 
 #include "fragment/members.h"
 #include "query/expression.h"
@@ -23,11 +24,15 @@ Column ReadLevel(RunColumn& column, const fragment::LevelView& level, Selection&
   auto* codes = Take<std::uint32_t>(selection.size());
   selection.ReadCodes(level, codes);
   const std::size_t possible = std::size_t{1} << level.planes.bits;
-  // The table pays only once it serves more rows than it has entries.
-  if (column.labels_by_code.size() == 0 && possible <= 4 * selection.size()) {
-    for (std::uint32_t code = 0; code < possible; ++code) {
-      column.labels_by_code.push_back(level.LabelOf(code));
-    }
+  // The table pays only once it has served a fair share of its entries.
+  column.rows_read += selection.size();
+  if (column.labels_by_code.size() == 0 && possible <= 8 * column.rows_read) {
+    std::vector<std::uint32_t> members(possible + 64);
+    std::vector<std::uint32_t> in_order(level.labels.count + 64);
+    std::ranges::iota(in_order, 0U);
+    fragment::Expand(in_order.data(), level.starts.words, possible, std::nullopt, members.data());
+    fragment::TakeRows(level.labels.ToColumn(), std::span(members).first(possible),
+                       column.labels_by_code);
   }
   Column labels;
   if (column.labels_by_code.size() != 0) {
@@ -39,11 +44,15 @@ Column ReadLevel(RunColumn& column, const fragment::LevelView& level, Selection&
 }
 
 Column ReadMeasure(const fragment::MeasureView& measure, Selection& selection) {
-  const Values read = selection.ReadMeasure(measure, true);
+  const Values read = selection.ReadMeasure(measure, Nulls::kKeptIfQuicker);
   Column column;
-  if (read.present == nullptr) {
+  if (read.values.size() == selection.size()) {
     column.values.assign(read.values.begin(), read.values.end());
     column.nulls.resize(selection.size());
+    for (const std::size_t row : ListNulls(read, selection.size())) {
+      column.values[row] = 0;
+      column.nulls[row] = 1;
+    }
     return column;
   }
   column.values.resize(selection.size());
@@ -107,16 +116,24 @@ Values WithoutNulls(std::span<const Column> columns, std::size_t which) {
   }
   const auto kept = ListBits(present, rows);
   for (std::size_t i = 0; i < count; ++i) values[i] = all[kept[i]];
-  return {.values = {values, count}, .present = present};
+  return {.values = {values, count}, .present = present, .nulls = rows - count};
 }
 
-Result<Values> ReadValues(const pb::Expr& expr, Selection& selection, bool with_values) {
+Result<Values> ReadValues(const pb::Expr& expr, Selection& selection, Nulls nulls) {
   const RunColumn* column = selection.block().source.Find(expr);
   if (column != nullptr && column->measure) {
-    return selection.ReadMeasure(*column->measure, with_values);
+    return selection.ReadMeasure(*column->measure, nulls);
   }
   const Column values = SC_TRY(EvaluateRows(expr, selection));
   return WithoutNulls({&values, 1}, 0);
+}
+
+std::span<const std::uint16_t> ListNulls(const Values& values, std::size_t rows) {
+  if (values.nulls == 0) return {};
+  const std::size_t words = fragment::WordsFor(rows);
+  Word* absent = Take<Word>(words);
+  for (std::size_t w = 0; w < words; ++w) absent[w] = ~values.present[w];
+  return ListBits(absent, rows).first(values.nulls);
 }
 
 bool IsOfEntity(const pb::Expr& expr) {

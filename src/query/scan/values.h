@@ -15,8 +15,10 @@ Result<Column> EvaluateRows(const pb::Expr& expr, Selection& selection);
 // Drops the rows where any of `columns` is NULL, and gives the values of column `which`.
 Values WithoutNulls(std::span<const Column> columns, std::size_t which);
 
-// A measure is read with no copy, and only for its NULLs unless `with_values`.
-Result<Values> ReadValues(const pb::Expr& expr, Selection& selection, bool with_values);
+Result<Values> ReadValues(const pb::Expr& expr, Selection& selection, Nulls nulls);
+
+// Lists the rows that are NULL.
+std::span<const std::uint16_t> ListNulls(const Values& values, std::size_t rows);
 
 // Whether `expr` has one value for all of an entity's rows, and can't fail.
 bool IsOfEntity(const pb::Expr& expr);
