@@ -29,6 +29,15 @@ Status WriteReadable(const std::filesystem::path& path, std::string_view bytes) 
   return {};
 }
 
+// It only saves work, so an image that can't be read is as good as none.
+schema::Dictionary Reopen(const DictionaryImagePtr& image) {
+  if (!image) return {};
+  return ReadFile(image->path)
+      .transform(Bytes::Own)
+      .and_then(schema::Dictionary::Open)
+      .value_or(schema::Dictionary());
+}
+
 }  // namespace
 
 DictionaryImage::~DictionaryImage() {
@@ -71,7 +80,7 @@ Result<DictionaryImagePtr> DictionaryImages::Make(const pb::State& state, const 
 
   SC_TRY(MakeFolder(folder_, 0755));
   image->path = folder_ / std::format("table-{}-{:016x}", table.id(), RandomId());
-  SC_TRY(WriteReadable(image->path, SC_TRY(schema::BuildImage(image->deltas))));
+  SC_TRY(WriteReadable(image->path, SC_TRY(schema::BuildImage(image->deltas, Reopen(earlier)))));
   return image;
 }
 

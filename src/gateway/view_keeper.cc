@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "cluster/metrics.h"
+
 namespace shellcube::gateway {
 namespace {
 
@@ -58,12 +60,16 @@ void ViewKeeper::Keep(const std::stop_token& stop) {
     lock.unlock();
     if (!wanted || stop.stop_requested()) continue;
 
+    const auto started = std::chrono::steady_clock::now();
     const auto made =
         View::Make(wanted, earlier.get(), cluster_.network(), images_, tree_from_nodes_);
     const std::uint64_t version = wanted->state.version();
     if (!made && std::exchange(failed_version, version) != version) {
       spdlog::warn("can't serve version {} yet: {}", version, made.error().Text());
     }
+    const std::chrono::duration<double> took = std::chrono::steady_clock::now() - started;
+    metrics::Latency("version_setup_seconds", "Time to fetch a version's dictionaries and route it")
+        .Observe(took.count());
     Settle(made);
   }
 }

@@ -49,7 +49,7 @@ void NodeTracker::OnAnswer(NodeId node, std::size_t backlog, Duration latency, T
   known.others = static_cast<double>(backlog - std::min(backlog, known.in_flight));
   known.reported = now;
   Blend(others_, known.others, 1.0 / 32);
-  Blend(latency_s_, Seconds(latency), 1.0 / 64);
+  Blend(latency_s_, Seconds(latency), 1 / std::min(++answers_, 64.0));
 }
 
 void NodeTracker::OnPace(NodeId node, double ratio, Time now) {

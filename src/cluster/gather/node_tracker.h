@@ -22,7 +22,7 @@ class NodeTracker {
  public:
   // Hedges of slow requests are at most this share of all requests, plus a few each second.
   static constexpr double kHedgeShare = 0.05;
-  static constexpr double kHedgesPerSecond = 10;
+  static constexpr double kHedgesPerSecond = 4;
   static constexpr double kHedgeBurst = 20;
 
   void OnSent(NodeId node, std::size_t parcels, Time now);
@@ -78,6 +78,7 @@ class NodeTracker {
 
   absl::flat_hash_map<NodeId, Node> nodes_;
   std::uint64_t changes_ = 0;
+  double answers_ = 0;
   double latency_s_ = 0.005;
   double others_ = 0;
   double probe_s_ = 0.005;

@@ -47,9 +47,15 @@ void AddPart(Routes& routes, Holders holders, const Digest& digest) {
   request.add_parcels(digest.low);
 }
 
-Routes WithAddresses(const Nodes& nodes) {
+Routes WithAddresses(const pb::State& state, std::span<const PlacedParcel> parcels) {
   Routes routes;
-  for (const pb::Node& node : nodes) routes.addresses.emplace(NodeId{node.id()}, node.address());
+  for (const PlacedParcel& parcel : parcels) {
+    for (const NodeId node : parcel.holders) routes.addresses.try_emplace(node);
+  }
+  for (const pb::Node& node : state.nodes()) {
+    const auto holder = routes.addresses.find(NodeId{node.id()});
+    if (holder != routes.addresses.end()) holder->second = node.address();
+  }
   return routes;
 }
 
@@ -92,7 +98,9 @@ Digest DigestOf(const pb::Parcel& parcel) {
 std::vector<PlacedParcel> MakeParcels(const pb::State& state,
                                       std::span<const pb::Shard* const> shards) {
   Positions positions;
-  for (const std::uint32_t node : state.ring()) positions.emplace(node, positions.size());
+  if (shards.size() > 1) {
+    for (const std::uint32_t node : state.ring()) positions.emplace(node, positions.size());
+  }
   std::map<std::pair<std::size_t, Holders>, PlacedParcel> by_place;
   for (const pb::Shard* shard : shards) {
     if (shard->files().empty()) continue;
@@ -109,13 +117,13 @@ std::vector<PlacedParcel> MakeParcels(const pb::State& state,
 }
 
 Routes FlatRoutes(const pb::State& state, std::span<const PlacedParcel> parcels) {
-  Routes routes = WithAddresses(state.nodes());
+  Routes routes = WithAddresses(state, parcels);
   for (const PlacedParcel& parcel : parcels) AddPart(routes, parcel.holders, parcel.digest);
   return routes;
 }
 
 Routes TreeRoutes(const pb::State& state, std::span<const PlacedParcel> parcels) {
-  Routes routes = WithAddresses(state.nodes());
+  Routes routes = WithAddresses(state, parcels);
   const auto branches =
       static_cast<std::size_t>(std::ceil(std::sqrt(static_cast<double>(parcels.size()) / kCopies)));
   for (std::size_t i = 0; i < branches; ++i) {
@@ -126,7 +134,8 @@ Routes TreeRoutes(const pb::State& state, std::span<const PlacedParcel> parcels)
 }
 
 Routes BranchRoutes(const pb::Branch& branch) {
-  Routes routes = WithAddresses(branch.nodes());
+  Routes routes;
+  for (const pb::Node& node : branch.nodes()) routes.addresses[NodeId{node.id()}] = node.address();
   for (const pb::Branch::Leaf& leaf : branch.leaves()) {
     Holders holders;
     for (const std::uint32_t node : leaf.holders()) holders.push_back(NodeId{node});
