@@ -44,9 +44,7 @@ Result<pb::Root> StoreFirstState(Cluster& cluster, std::vector<pb::Node> nodes) 
   for (std::size_t i = 0; i < nodes.size(); ++i) {
     if (statuses[i]) nodes[i].set_cores(statuses[i]->cores());
   }
-  const pb::State state = FirstState(nodes);
-  Files files(cluster.network(), state.nodes());
-  return StoreState(files, kFirstChange, state, {});
+  return StoreState(cluster.network(), kFirstChange, FirstState(nodes), {});
 }
 
 }  // namespace

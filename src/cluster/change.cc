@@ -169,10 +169,10 @@ class Change::Impl {
   }
 
   Status Propose(const pb::State& parent, pb::State state, std::uint64_t parent_revision) {
-    Files files(cluster_.network(), state.nodes());
     std::vector<pb::Shard> added = NewFiles(parent, state);
     if (!added.empty() &&
         (Clock::now() > confirmed_until_ || !ApplyHolders(confirmed_, added, state))) {
+      Files files(cluster_.network(), state.nodes());
       SC_TRY(files.Confirm(id(), added));
       Unstrand(files, state, added);
       confirmed_ = added;
@@ -182,7 +182,8 @@ class Change::Impl {
                     "Run the same command again.");
       }
     }
-    pb::Root root = SC_TRY(StoreState(files, id(), state, cluster_.witnesses().Responsive()));
+    pb::Root root =
+        SC_TRY(StoreState(cluster_.network(), id(), state, cluster_.witnesses().Responsive()));
     root.set_id_base(id_base_);
     Transaction commit = CommitOf(root, parent_revision, change_);
     if (options_.fence) commit.guards.push_back(*options_.fence);

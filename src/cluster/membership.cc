@@ -84,6 +84,7 @@ Status AddNodes(Cluster& cluster, std::span<const Member> members) {
       }
       *(known != nullptr ? known : state.add_nodes()) = node;
     }
+    ArrangeRing(state, std::vector(state.ring().begin(), state.ring().end()));  // For new labels.
     return Effect::kNewLayout;
   });
 }

@@ -5,6 +5,7 @@
 #include <format>
 
 #include "base/bytes.h"
+#include "cluster/peers.h"
 #include "cluster/quorum.h"
 
 namespace shellcube::cluster {
@@ -15,6 +16,8 @@ constexpr std::string_view kRootKind = "SCROOT";
 constexpr std::string_view kStateKind = "SCSTAT";
 constexpr std::string_view kFormat = "01";
 constexpr std::size_t kHeaderBytes = 16;
+
+constexpr std::chrono::seconds kProbeTimeout{1};
 
 std::string Encode(std::string_view kind, const google::protobuf::Message& message) {
   const std::string body = message.SerializeAsString();
@@ -40,6 +43,24 @@ Result<Message> Decode(std::string_view kind, std::string_view bytes) {
       return message;
   }
   return Fail(code::kCorrupt, std::format("the cluster's {} record is damaged", name));
+}
+
+// Of the next few nodes in the ring that aren't witnesses, the first to answer.
+std::optional<std::uint32_t> QuickOutsider(net::Network& network, const pb::State& state,
+                                           std::uint32_t after) {
+  const auto& ring = state.ring();
+  const auto start = std::ranges::find(ring, after) - ring.begin();
+  Peers peers(network, state.nodes());
+  Replies<pb::NodeStatus> replies(peers);
+  for (int step = 0; step < ring.size() && replies.open() < kCopies; ++step) {
+    const std::uint32_t node = ring[static_cast<int>((start + step) % ring.size())];
+    if (!std::ranges::contains(state.witnesses(), node))
+      replies.Send(node, pb::NodeStatusRequest(), {}, kProbeTimeout);
+  }
+  while (const auto arrival = replies.Next()) {
+    if (arrival->reply) return arrival->node;
+  }
+  return std::nullopt;
 }
 
 }  // namespace
@@ -72,7 +93,7 @@ pb::Root RootOf(const pb::State& state, const pb::File& file) {
   return root;
 }
 
-Result<pb::Root> StoreState(Files& files, std::uint64_t change, const pb::State& state,
+Result<pb::Root> StoreState(net::Network& network, std::uint64_t change, const pb::State& state,
                             std::span<const std::uint32_t> preferred) {
   // The witnesses are already spread over racks and machines, and are in every gateway's reach.
   std::vector<std::uint32_t> homes(state.witnesses().begin(), state.witnesses().end());
@@ -80,19 +101,14 @@ Result<pb::Root> StoreState(Files& files, std::uint64_t change, const pb::State&
     return std::ranges::find(preferred, node) - preferred.begin();
   });
   SC_CHECK(homes.size() >= kCopies);
-  // The state must outlast the loss of most witnesses, so one home is the next node that isn't one.
-  const auto& ring = state.ring();
-  const auto start = std::ranges::find(ring, homes.front()) - ring.begin();
-  for (int step = 0; step < ring.size(); ++step) {
-    const std::uint32_t node = ring[static_cast<int>((start + step) % ring.size())];
-    if (std::ranges::contains(homes, node)) continue;
-    homes[kCopies - 1] = node;
-    break;
-  }
+  // The state must outlast the loss of most witnesses.
+  homes[kCopies - 1] = QuickOutsider(network, state, homes.front()).value_or(homes[kCopies - 1]);
   pb::Shard shard;
   shard.mutable_key()->set_kind(pb::SHARD_KIND_STATE);
   shard.mutable_homes()->Assign(homes.begin(), homes.begin() + kCopies);
-  return RootOf(state, SC_TRY(files.Put(change, shard, Bytes::Own(EncodeState(state)))));
+  return RootOf(
+      state,
+      SC_TRY(Files(network, state.nodes()).Put(change, shard, Bytes::Own(EncodeState(state)))));
 }
 
 Result<pb::State> ReadState(net::Network& network, const pb::Root& root) {

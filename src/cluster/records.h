@@ -34,7 +34,7 @@ pb::Root RootOf(const pb::State& state, const pb::File& file);
 
 // Syncs `state` on three nodes, with witnesses that come early in `preferred`, and returns its
 // root.
-Result<pb::Root> StoreState(Files& files, std::uint64_t change, const pb::State& state,
+Result<pb::Root> StoreState(net::Network& network, std::uint64_t change, const pb::State& state,
                             std::span<const std::uint32_t> preferred);
 
 Result<pb::State> ReadState(net::Network& network, const pb::Root& root);

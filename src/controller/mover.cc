@@ -25,6 +25,7 @@ constexpr std::uint64_t kMoveBytesPerMs = 50'000;
 constexpr auto kRoundTime = 4s;  // No copy starts later, so a slow node doesn't hold back the rest.
 constexpr std::uint64_t kRoundBytesPerNode = kRepairBytesPerMs * Millis(kRoundTime).count();
 constexpr std::size_t kNodesAtOnce = 128;
+constexpr int kMostFailures = 3;  // For one node in one round.
 
 // Makes one node's copies, and leaves in `copies` those that succeeded.
 void CopyToNode(cluster::Files& files, std::uint64_t change, Survey& survey,
@@ -33,15 +34,17 @@ void CopyToNode(cluster::Files& files, std::uint64_t change, Survey& survey,
   static auto& copied_bytes =
       metrics::Counter("copied_bytes_total", "Bytes copied for repair and rebalancing");
   std::vector<Copy> done;
+  int failures = 0;
   for (Copy& copy : copies) {
     const auto began = Clock::now();
     if (began > deadline || stop.stop_requested()) break;
     const Status copied = files.Copy(change, copy.shard, copy.file, NodeId{copy.to});
     if (!copied) {
       spdlog::warn("a copy to node {} failed: {}", copy.to, copied.error().cause);
-      if (!copied.error().Is(code::kDiskFull) && !copied.error().Is(code::kIo)) continue;
-      survey.OnRefusal(copy.to);
-      break;
+      const bool refused = copied.error().Is(code::kDiskFull) || copied.error().Is(code::kIo);
+      if (refused) survey.OnRefusal(copy.to);
+      if (refused || ++failures == kMostFailures) break;
+      continue;
     }
     copied_bytes.Increment(static_cast<double>(copy.file.bytes()));
     const Millis due(copy.file.bytes() / (copy.is_repair ? kRepairBytesPerMs : kMoveBytesPerMs));

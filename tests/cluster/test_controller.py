@@ -39,7 +39,7 @@ def witnesses(cluster):
 
 
 def copy_disks(cluster, name, backup):
-    """Returns a function that puts the stopped node's disks back as they are now."""
+    """Returns a function that puts the stopped member's disks back as they are now."""
     disks = cluster.paths(name)
     cluster.pause(name)
     for i, disk in enumerate(disks):
@@ -189,4 +189,28 @@ def test_queries_outlast_the_catalog_and_every_restart(cluster, tmp_path):
     cluster.up()
     loading.join()
     assert len(facts.rows) == 24_000
+    assert_right(facts)
+
+
+def test_a_catalog_rolled_back_on_every_member_is_put_right(cluster, tmp_path):
+    facts = loaded(cluster)
+    restores = [copy_disks(cluster, name, tmp_path) for name in CATALOG]
+    facts.load("second", 3000)
+    version = wait_until_settled(cluster)["version"]
+    with steady_queries(facts):
+        cluster.kill(*CATALOG)
+        for restore in restores:
+            restore()
+        cluster.start(*CATALOG)
+        again = (
+            "load",
+            "--table",
+            "facts",
+            "--batch",
+            "second",
+            cluster.folder.parent / "second.csv",
+        )
+        wait_until(lambda: cluster.run(*again, check=False).returncode == 0)
+        facts.load("third", 1000)
+    assert cluster.status()["version"] > version
     assert_right(facts)
