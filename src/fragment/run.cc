@@ -99,7 +99,8 @@ Result<PackedInts> Run::Packed(const pb::PackedSection& packed) const {
                     .packing = packing};
 }
 
-Result<RankedBits> Run::Ranked(std::uint32_t section, std::size_t bits, std::size_t set) const {
+Result<RankedBits> Run::Ranked(std::uint32_t section, std::size_t bits,
+                               std::optional<std::size_t> set) const {
   const std::size_t count = WordsFor(bits);
   const auto* words = reinterpret_cast<const Word*>(SC_TRY(Section(section, 8 * count)));
   SectionState& state = sections_[section];
@@ -110,7 +111,8 @@ Result<RankedBits> Run::Ranked(std::uint32_t section, std::size_t bits, std::siz
                              CountBits(words + w, std::min(RankedBits::kStepWords, count - w)));
     }
   });
-  if (state.ranks->back() != set) return Damaged("a bitmap has the wrong number of bits set");
+  if (set && state.ranks->back() != *set)
+    return Damaged("a bitmap has the wrong number of bits set");
   return RankedBits{.words = words, .ranks = state.ranks->data()};
 }
 
@@ -181,11 +183,12 @@ Result<std::optional<MeasureView>> Run::Measure(ColumnId column) const {
       std::ranges::find(directory_.measures(), std::to_underlying(column), &pb::RunMeasure::column);
   if (found == directory_.measures().end()) return std::nullopt;
   MeasureView view{.values = SC_TRY(Packed(found->values()))};
+  view.skips_nulls = view.values.count != rows();
   if (found->has_present()) {
-    view.present = SC_TRY(Ranked(found->present(), rows(), found->present_rows()));
-    view.skips_nulls = view.values.count != rows();
-  }
-  if (view.values.count != (view.skips_nulls ? found->present_rows() : rows())) {
+    view.present =
+        SC_TRY(Ranked(found->present(), rows(),
+                      view.skips_nulls ? std::optional(view.values.count) : std::nullopt));
+  } else if (view.skips_nulls) {
     return Damaged("a measure has the wrong number of rows");
   }
   if (found->has_decimals()) {

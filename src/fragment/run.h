@@ -120,7 +120,8 @@ class Run {
   Status ReadDirectory();
   Result<const char*> Section(std::uint32_t section, std::size_t bytes) const;
   Result<PackedInts> Packed(const pb::PackedSection& packed) const;
-  Result<RankedBits> Ranked(std::uint32_t section, std::size_t bits, std::size_t set) const;
+  Result<RankedBits> Ranked(std::uint32_t section, std::size_t bits,
+                            std::optional<std::size_t> set) const;
   Result<LevelView> LevelAt(LevelPlace place) const;
 
   Bytes file_;

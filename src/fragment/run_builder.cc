@@ -162,7 +162,6 @@ class RunWriter {
     }
     if (count < order_.size()) {
       out.set_present(AddWords(present));
-      out.set_present_rows(count);
       if (count >= order_.size() - order_.size() / kNullsLeftInPlace) FillGaps(present, values);
     }
     AddPacked(values, *out.mutable_values());
