@@ -18,25 +18,29 @@ bool Any(ActiveRows rows) {
 }
 
 Column Filled(std::size_t rows, Value value) {
-  return {.values = std::vector<std::int64_t>(rows, value.value_or(0)),
-          .nulls = Flags(rows, value ? 0 : 1)};
+  Column column{.values = std::vector<std::int64_t>(rows), .nulls = Flags(rows, value ? 0 : 1)};
+  if (value.value_or(0) != 0) std::ranges::fill(column.values, *value);
+  return column;
 }
 
 // Takes the rows whose condition is `wanted` out of `rows`, and returns them.
-Flags TakeRows(const Column& condition, bool wanted, Flags& rows) {
+Flags TakeRows(Input condition, bool wanted, Flags& rows) {
   Flags taken(rows.size());
   TakeRowsWhere(condition, wanted, rows, taken);
   return taken;
 }
 
-// A column that was computed, or that the reader owns.
+// A constant, a column that was computed, or one that the reader owns.
 class Operand {
  public:
-  explicit Operand(const Column* borrowed) : borrowed_(borrowed) {}
+  explicit Operand(Value constant)
+      : owned_(Filled(Input::kConstantRows, constant)), is_constant_(true) {}
   explicit Operand(Column owned) : owned_(std::move(owned)) {}
+  explicit Operand(const Column* borrowed) : borrowed_(borrowed) {}
 
-  const Column& operator*() const { return borrowed_ != nullptr ? *borrowed_ : owned_; }
-  Column Release() && {
+  Input operator*() const { return {borrowed_ != nullptr ? *borrowed_ : owned_, is_constant_}; }
+  Column Release(std::size_t rows) && {
+    if (is_constant_) return Filled(rows, owned_[0]);
     if (borrowed_ != nullptr) return *borrowed_;
     return std::move(owned_);
   }
@@ -44,6 +48,7 @@ class Operand {
  private:
   const Column* borrowed_ = nullptr;
   Column owned_;
+  bool is_constant_ = false;
 };
 
 class Evaluator {
@@ -56,9 +61,9 @@ class Evaluator {
       case Expr::ENTITY_AGGREGATE:
         return Operand(&(*read_)(expr));
       case Expr::CONSTANT:
-        return Operand(Filled(active.size(), expr.value()));
+        return Operand(Value(expr.value()));
       case Expr::NULL_VALUE:
-        return Operand(Filled(active.size(), std::nullopt));
+        return Operand(Value());
       case Expr::CASE:
         return Operand(SC_TRY(Case(expr, active)));
       case Expr::AND:
@@ -70,12 +75,11 @@ class Evaluator {
         break;
     }
     const Operand left = SC_TRY(Run(expr.args(0), active));
-    if (expr.args_size() == 1) return Operand(SC_TRY(ApplyUnary(expr, *left, active)));
+    if (expr.args_size() == 1) return Operand(SC_TRY(Apply(expr, *left, *left, active)));
     const Operand right = SC_TRY(Run(expr.args(1), active));
-    return Operand(SC_TRY(ApplyBinary(expr, *left, *right, active)));
+    return Operand(SC_TRY(Apply(expr, *left, *right, active)));
   }
 
-  // Requires: `into` is NULL in those rows.
   Status RunInto(const Expr& expr, ActiveRows rows, Column& into) const {
     if (expr.op() != Expr::NULL_VALUE && Any(rows)) CopyRows(*SC_TRY(Run(expr, rows)), rows, into);
     return {};
@@ -112,8 +116,7 @@ class Evaluator {
     Column result = Filled(active.size(), 0);
     const int bits = std::countr_zero(static_cast<std::uint64_t>(expr.value()));
     for (int i = 0; i < expr.args_size(); ++i) {
-      MixInto(*SC_TRY(Run(expr.args(i), active)), i + 1 < expr.args_size() ? 64 : bits,
-              result.values);
+      MixInto(*SC_TRY(Run(expr.args(i), active)), i + 1 < expr.args_size() ? 64 : bits, result);
     }
     return result;
   }
@@ -130,13 +133,13 @@ bool SameMap(const pb::ValueMap& a, const pb::ValueMap& b) {
 }  // namespace
 
 Result<Column> Evaluate(const Expr& expr, std::size_t rows, const LeafReader& read) {
-  return SC_TRY(Evaluator(read).Run(expr, Flags(rows, 1))).Release();
+  return SC_TRY(Evaluator(read).Run(expr, Flags(rows, 1))).Release(rows);
 }
 
 Result<Column> EvaluateWhere(const Expr& expr, const Column& condition, const LeafReader& read) {
   Flags all(condition.size(), 1);
   Column result = Filled(condition.size(), std::nullopt);
-  SC_TRY(Evaluator(read).RunInto(expr, TakeRows(condition, true, all), result));
+  SC_TRY(Evaluator(read).RunInto(expr, TakeRows(Input(condition, false), true, all), result));
   return result;
 }
 

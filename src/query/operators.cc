@@ -1,15 +1,13 @@
-// These loops have no branches, so that the compiler vectorises them for each of Highway's targets.
+// These kernels handle ordinary values. If a wanted row might fail, or needs more care than they
+// take, the whole column is left to ApplyByRow.
 #include "query/operators.h"
 
 #include <algorithm>
-#include <bit>
-#include <cmath>
-#include <functional>
 #include <limits>
+#include <optional>
+#include <vector>
 
-#include "query/expression.h"
-#include "query/quotient.h"
-#include "query/value_tables.h"
+#include "query/scalar_operators.h"
 
 #undef HWY_TARGET_INCLUDE
 #define HWY_TARGET_INCLUDE "query/operators.cc"
@@ -19,342 +17,319 @@
 
 HWY_BEFORE_NAMESPACE();
 namespace shellcube::query::HWY_NAMESPACE {
-
+namespace hn = hwy::HWY_NAMESPACE;
 using pb::Expr;
-using Int = std::int64_t;
-using Bits = std::uint64_t;
 
-constexpr Int kMinInteger = std::numeric_limits<Int>::min();
-constexpr Int kEncodedNegativeZero = -1;
-constexpr double kMaxDouble = std::numeric_limits<double>::max();
+constexpr hn::CappedTag<std::int64_t, Input::kConstantRows> kInts;
+constexpr hn::RebindToUnsigned<decltype(kInts)> kBits;
+constexpr hn::RebindToFloat<decltype(kInts)> kDoubles;
+constexpr hn::Rebind<std::uint8_t, decltype(kInts)> kFlags;
+using Ints = hn::Vec<decltype(kInts)>;
+using Doubles = hn::Vec<decltype(kDoubles)>;
+using Mask = hn::Mask<decltype(kInts)>;
+using Vectorised = std::optional<Column>;
 
-// The ways in which an operator fails, as bits.
-using Faults = Int;
-constexpr Faults kZeroDivisor = 1;
-constexpr Faults kIntegerOverflow = 2;
-constexpr Faults kDoubleOverflow = 4;
-constexpr Faults kDoubleUnderflow = 8;
-constexpr Faults kOutsideType = 16;
+HWY_INLINE Ints Int(std::int64_t value) { return hn::Set(kInts, value); }
+HWY_INLINE Doubles Double(double value) { return hn::Set(kDoubles, value); }
+HWY_INLINE Mask Where(hn::Mask<decltype(kDoubles)> mask) { return hn::RebindMask(kInts, mask); }
+
+HWY_INLINE Ints Flip(Ints bits) {
+  return hn::Xor(
+      bits, hn::And(hn::BroadcastSignBit(bits), Int(std::numeric_limits<std::int64_t>::max())));
+}
+HWY_INLINE Doubles Decode(Ints value) { return hn::BitCast(kDoubles, Flip(value)); }
+// Requires: no NaN.
+HWY_INLINE Ints Encode(Doubles value) { return Flip(hn::BitCast(kInts, value)); }
+
+// The lanes that aren't from -2^bits to 2^bits - 1.
+HWY_INLINE Mask Beyond(Ints value, int bits) {
+  return hn::Ge(hn::Xor(value, hn::BroadcastSignBit(value)), Int(std::int64_t{1} << bits));
+}
+
+// A vector's worth of rows, or the fewer that are left.
+template <bool kIsWhole>
+struct Rows {
+  template <class Tag>
+  HWY_INLINE auto Load(Tag tag, const hn::TFromD<Tag>* from) const {
+    return kIsWhole ? hn::LoadU(tag, from) : hn::LoadN(tag, from, count);
+  }
+  template <class Tag>
+  HWY_INLINE void Store(hn::Vec<Tag> lanes, Tag tag, hn::TFromD<Tag>* to) const {
+    kIsWhole ? hn::StoreU(lanes, tag, to + first) : hn::StoreN(lanes, tag, to + first, count);
+  }
+  HWY_INLINE Mask AreSet(const std::uint8_t* flags) const {
+    return hn::Ne(hn::PromoteTo(kInts, Load(kFlags, flags)), Int(0));
+  }
+  HWY_INLINE void Store(Mask mask, std::uint8_t* flags) const {
+    Store(hn::TruncateTo(kFlags, hn::BitCast(kBits, hn::IfThenElseZero(mask, Int(1)))), kFlags,
+          flags);
+  }
+  HWY_INLINE Ints Values(Input in) const { return Load(kInts, in.values + (first & in.mask)); }
+  HWY_INLINE Mask Nulls(Input in) const { return AreSet(in.nulls + (first & in.mask)); }
+
+  std::size_t first;
+  std::size_t count;
+};
+
+template <class Step>
+HWY_INLINE void ForEachVector(std::size_t rows, Step step) {
+  const std::size_t lanes = hn::Lanes(kInts);
+  std::size_t first = 0;
+  for (; first + lanes <= rows; first += lanes) step(Rows<true>{first, lanes});
+  if (first < rows) step(Rows<false>{first, rows - first});
+}
 
 struct Outcome {
-  Int value = 0;
-  Faults faults = 0;
+  Ints value;
+  Mask needs_care = hn::MaskFalse(kInts);
 };
 
-HWY_INLINE Faults If(bool condition, Faults fault) { return condition ? fault : 0; }
-
-Status Report(Faults faults) {
-  if (faults == 0) return {};
-  if ((faults & kZeroDivisor) != 0) return Fail(code::kDivisionByZero, "division by zero");
-  if ((faults & kOutsideType) != 0) return Fail(code::kOverflow, "integer out of range");
-  if ((faults & kDoubleOverflow) != 0) return Fail(code::kOverflow, "value out of range: overflow");
-  if ((faults & kDoubleUnderflow) != 0) {
-    return Fail(code::kOverflow, "value out of range: underflow");
-  }
-  return Fail(code::kOverflow, "bigint out of range",
-              "Each row's arithmetic, with its decimal places, must fit in 64 bits. Cast an "
-              "operand to double precision.");
-}
-
-// The pointers of a column, which the loops' stores are known to leave alone.
-struct Input {
-  explicit Input(const Column& column) : values(column.values.data()), nulls(column.nulls.data()) {}
-
-  const Int* values;
-  const std::uint8_t* nulls;
-};
-
-// Applies an operator that gives NULL for NULL. A unary one is given its argument twice.
+// Applies an operator that gives NULL for NULL.
 template <class Operator>
-Result<Column> Strict(Input a, Input b, ActiveRows active, Operator apply) {
+Vectorised Strict(Input a, Input b, ActiveRows active, Operator apply) {
   Column result;
   result.resize(active.size());
-  Int* HWY_RESTRICT values = result.values.data();
-  std::uint8_t* HWY_RESTRICT nulls = result.nulls.data();
-  Faults faults = 0;
-  for (std::size_t row = 0; row < active.size(); ++row) {
-    const Outcome outcome = apply(a.values[row], b.values[row]);
-    nulls[row] = a.nulls[row] | b.nulls[row];
-    const Int keep = Int{nulls[row]} - 1;
-    values[row] = outcome.value & keep;
-    faults |= outcome.faults & keep & -Int{active[row]};
-  }
-  SC_TRY(Report(faults));
+  Mask needs_care = hn::MaskFalse(kInts);
+  ForEachVector(
+      active.size(), [&, values = result.values.data(), nulls = result.nulls.data()](auto rows) {
+        const Outcome outcome = apply(rows.Values(a), rows.Values(b));
+        const Mask is_null = hn::Or(rows.Nulls(a), rows.Nulls(b));
+        rows.Store(hn::IfThenZeroElse(is_null, outcome.value), kInts, values);
+        rows.Store(is_null, nulls);
+        const Mask is_wanted = hn::AndNot(is_null, rows.AreSet(active.data() + rows.first));
+        needs_care = hn::Or(needs_care, hn::And(outcome.needs_care, is_wanted));
+      });
+  if (!hn::AllFalse(kInts, needs_care)) return std::nullopt;
   return result;
-}
-
-template <class Operator>
-Result<Column> Strict(Input arg, ActiveRows active, Operator apply) {
-  return Strict(arg, arg, active, [=](Int a, Int /*same*/) { return apply(a); });
-}
-
-template <class Function>
-Result<Column> OfDouble(Input arg, ActiveRows active, Function apply) {
-  return Strict(arg, active,
-                [=](Int a) { return Outcome{.value = EncodeDouble(apply(DecodeDouble(a)))}; });
 }
 
 // Gives a condition, which is never NULL.
 template <class Test>
-Column Tested(Input a, Input b, std::size_t rows, bool if_null, Test test) {
+Column Tested(Input a, Input b, std::size_t count, bool if_null, Test test) {
   Column result;
-  result.resize(rows);
-  Int* HWY_RESTRICT values = result.values.data();
-  for (std::size_t row = 0; row < rows; ++row) {
-    const Int is_null = a.nulls[row] | b.nulls[row];
-    values[row] = (is_null & Int{if_null}) | (~is_null & Int{test(a.values[row], b.values[row])});
-  }
+  result.resize(count);
+  ForEachVector(count, [=, values = result.values.data()](auto rows) {
+    const Ints holds = hn::IfThenElseZero(test(rows.Values(a), rows.Values(b)), Int(1));
+    rows.Store(hn::IfThenElse(hn::Or(rows.Nulls(a), rows.Nulls(b)), Int(if_null), holds), kInts,
+               values);
+  });
   return result;
 }
 
-template <class Test>
-Column Tested(Input arg, std::size_t rows, bool if_null, Test test) {
-  return Tested(arg, arg, rows, if_null, [=](Int a, Int /*same*/) { return test(a); });
+HWY_INLINE Outcome Finite(Doubles result) {
+  return {Encode(result), hn::Not(Where(hn::IsFinite(result)))};
 }
 
-HWY_INLINE bool IsFinite(double value) { return std::fabs(value) <= kMaxDouble; }
-
-// The outcome of an operator on doubles, which may give an infinity only if it was given one.
-HWY_INLINE Outcome Checked(double result, double a, double b, Faults faults = 0) {
-  return {.value = EncodeDouble(result),
-          .faults = faults | If((std::fabs(result) > kMaxDouble) & IsFinite(a) & IsFinite(b),
-                                kDoubleOverflow)};
+// Also takes care over a 0 that might be an underflow.
+HWY_INLINE Outcome Product(Doubles result, Doubles a, Doubles b) {
+  const auto is_zero = [](Doubles value) { return Where(hn::Eq(value, Double(0))); };
+  const Mask underflows = hn::AndNot(hn::Or(is_zero(a), is_zero(b)), is_zero(result));
+  return {Encode(result), hn::Or(Finite(result).needs_care, underflows)};
 }
 
-// The outcome of a function that may give only a finite number, and 0 only if `may_be_zero`.
-HWY_INLINE Outcome Ordinary(double result, bool may_be_zero = true) {
-  return {.value = EncodeDouble(result),
-          .faults = If(!IsFinite(result), kDoubleOverflow) |
-                    If(result == 0 && !may_be_zero, kDoubleUnderflow)};
-}
-
-Result<Column> DoubleArithmetic(Expr::Op op, Input left, Input right, ActiveRows active) {
+Vectorised OfDoubles(Expr::Op op, Input left, Input right, ActiveRows active) {
   const auto apply = [&](auto function) {
     return Strict(left, right, active,
-                  [=](Int a, Int b) { return function(DecodeDouble(a), DecodeDouble(b)); });
+                  [=](Ints a, Ints b) { return function(Decode(a), Decode(b)); });
   };
   switch (op) {
     case Expr::ADD:
-      return apply([](double a, double b) { return Checked(a + b, a, b); });
+      return apply([](Doubles a, Doubles b) { return Finite(hn::Add(a, b)); });
     case Expr::SUBTRACT:
-      return apply([](double a, double b) { return Checked(a - b, a, b); });
+      return apply([](Doubles a, Doubles b) { return Finite(hn::Sub(a, b)); });
     case Expr::MULTIPLY:
-      return apply([](double a, double b) {
-        return Checked(a * b, a, b, If((a * b == 0) & (a != 0) & (b != 0), kDoubleUnderflow));
-      });
-    case Expr::POWER:
-      return apply([](double a, double b) { return Ordinary(std::pow(a, b), a == 0); });
+      return apply([](Doubles a, Doubles b) { return Product(hn::Mul(a, b), a, b); });
+    case Expr::DIVIDE:
+      return apply([](Doubles a, Doubles b) { return Product(hn::Div(a, b), a, a); });
+    case Expr::SQRT:
+      return apply([](Doubles a, Doubles) { return Finite(hn::Sqrt(a)); });
+    case Expr::ABS:
+      return apply([](Doubles a, Doubles) { return Finite(hn::Abs(a)); });
+    case Expr::FLOOR:
+      return apply([](Doubles a, Doubles) { return Finite(hn::CopySign(hn::Floor(a), a)); });
+    case Expr::CEILING:
+      return apply([](Doubles a, Doubles) { return Finite(hn::CopySign(hn::Ceil(a), a)); });
+    case Expr::ROUND:
+      return apply([](Doubles a, Doubles) { return Finite(hn::CopySign(hn::Round(a), a)); });
     default:
-      return apply([](double a, double b) {
-        const bool is_number = !std::isnan(a);
-        return Checked(a / b, a, b,
-                       If((b == 0) & is_number, kZeroDivisor) |
-                           If((a / b == 0) & (a != 0) & IsFinite(b), kDoubleUnderflow));
-      });
+      return std::nullopt;
   }
 }
 
-// Whether every value is from -2^bits to 2^bits - 1.
-bool AllWithin(Input arg, std::size_t rows, int bits) {
-  Int all = 0;
-  for (std::size_t row = 0; row < rows; ++row) all |= arg.values[row] ^ (arg.values[row] >> 63);
-  return all >> bits == 0;
+// Below 2^52, rounding a quotient of doubles never takes it to the next integer.
+HWY_INLINE Outcome Divided(Expr::Op op, Ints a, Ints b) {
+  const Doubles exact = hn::Div(hn::ConvertTo(kDoubles, a), hn::ConvertTo(kDoubles, b));
+  const Ints quotient = hn::ConvertTo(kInts, op == Expr::FLOOR_DIVIDE ? hn::Floor(exact) : exact);
+  return {op == Expr::MODULO ? hn::Sub(a, hn::Mul(quotient, b)) : quotient,
+          hn::Or(hn::Eq(b, Int(0)), hn::Or(Beyond(a, 52), Beyond(b, 52)))};
 }
 
-// `quotient` is a / b towards zero.
-HWY_INLINE Int FromQuotient(Expr::Op op, Int a, Int b, Int quotient) {
-  const Int rest = a - (quotient * b);
-  const Int floor = quotient - static_cast<Int>((rest != 0) & ((a ^ b) < 0));
-  return op == Expr::DIVIDE ? quotient : op == Expr::MODULO ? rest : floor;
-}
-
-Result<Column> Divide(Expr::Op op, Input left, Input right, ActiveRows active) {
-  // Below 2^52, the rounding of a quotient of doubles never reaches the next integer.
-  if (AllWithin(left, active.size(), 52) && AllWithin(right, active.size(), 52)) {
-    return Strict(left, right, active, [op](Int a, Int b) {
-      const double quotient = static_cast<double>(a) / static_cast<double>(b | Int{b == 0});
-      return Outcome{.value = FromQuotient(op, a, b, static_cast<Int>(quotient)),
-                     .faults = If(b == 0, kZeroDivisor)};
+Vectorised OfIntegers(Expr::Op op, Input left, Input right, ActiveRows active) {
+  // Operands within `bits` can't overflow.
+  const auto within = [&](int bits, auto function) {
+    return Strict(left, right, active, [=](Ints a, Ints b) {
+      return Outcome{function(a, b), hn::Or(Beyond(a, bits), Beyond(b, bits))};
     });
-  }
-  return Strict(left, right, active, [op](Int a, Int b) -> Outcome {
-    if (b == 0) return {.faults = kZeroDivisor};
-    if (b == -1 && a == kMinInteger) return {.faults = If(op != Expr::MODULO, kIntegerOverflow)};
-    return {.value = FromQuotient(op, a, b, a / b)};
-  });
-}
-
-Result<Column> IntegerArithmetic(Expr::Op op, Input left, Input right, ActiveRows active) {
+  };
   switch (op) {
     case Expr::ADD:
-      return Strict(left, right, active, [](Int a, Int b) {
-        const auto sum = static_cast<Int>(static_cast<Bits>(a) + static_cast<Bits>(b));
-        return Outcome{sum, If(((a ^ sum) & (b ^ sum)) < 0, kIntegerOverflow)};
-      });
+      return within(61, [](Ints a, Ints b) { return hn::Add(a, b); });
     case Expr::SUBTRACT:
-      return Strict(left, right, active, [](Int a, Int b) {
-        const auto rest = static_cast<Int>(static_cast<Bits>(a) - static_cast<Bits>(b));
-        return Outcome{rest, If(((a ^ b) & (a ^ rest)) < 0, kIntegerOverflow)};
-      });
+      return within(61, [](Ints a, Ints b) { return hn::Sub(a, b); });
+    case Expr::ABS:
+      return within(61, [](Ints a, Ints) { return hn::Abs(a); });
     case Expr::MULTIPLY:
-      if (AllWithin(left, active.size(), 31) && AllWithin(right, active.size(), 31)) {
-        return Strict(left, right, active, [](Int a, Int b) { return Outcome{.value = a * b}; });
-      }
-      return Strict(left, right, active, [](Int a, Int b) {
-        Int product = 0;
-        const bool overflows = __builtin_mul_overflow(a, b, &product);
-        return Outcome{product, If(overflows, kIntegerOverflow)};
+      return Strict(left, right, active, [](Ints a, Ints b) {
+        const Doubles rough = hn::Mul(hn::ConvertTo(kDoubles, a), hn::ConvertTo(kDoubles, b));
+        return Outcome{hn::Mul(a, b), Where(hn::Gt(hn::Abs(rough), Double(0x1p62)))};
+      });
+    case Expr::DIVIDE:
+    case Expr::MODULO:
+    case Expr::FLOOR_DIVIDE:
+      return Strict(left, right, active, [op](Ints a, Ints b) { return Divided(op, a, b); });
+    case Expr::TO_INTEGER:
+      return Strict(left, right, active, [](Ints a, Ints) {
+        const Doubles whole = hn::Round(Decode(a));
+        return Outcome{hn::ConvertTo(kInts, whole),
+                       hn::Not(Where(hn::Lt(hn::Abs(whole), Double(0x1p63))))};
       });
     default:
-      return Divide(op, left, right, active);
+      return std::nullopt;
   }
 }
 
-Result<Column> Quotient(const QuotientForm& form, Input left, Input right, ActiveRows active) {
-  return Strict(left, right, active, [&](Int a, Int b) -> Outcome {
-    if (b == 0) return {.faults = kZeroDivisor};
-    const std::optional<Int> part = QuotientPart(form, a, b);
-    return {.value = part.value_or(0), .faults = If(!part, kIntegerOverflow)};
-  });
-}
-
-Result<Column> ToDouble(Input arg, ActiveRows active, int scale) {
-  // An exact integer over an exact power of ten is rounded just once.
-  if (scale == 0 || (scale <= kMaxExactPower && AllWithin(arg, active.size(), 53))) {
-    return Strict(arg, active, [power = PowerOfTen(scale)](Int a) {
-      return Outcome{.value = EncodeDouble(static_cast<double>(a) / power)};
-    });
-  }
-  return Strict(arg, active, [scale](Int a) {
-    return Outcome{.value = EncodeDouble(ScaledToDouble(a, scale))};
+// An exact integer over an exact power of ten is rounded just once.
+Vectorised ToDouble(Input arg, ActiveRows active, int scale) {
+  if (scale > kMaxExactPower) return std::nullopt;
+  return Strict(arg, arg, active, [scale, power = PowerOfTen(scale)](Ints a, Ints) {
+    const Doubles whole = hn::ConvertTo(kDoubles, a);
+    return Outcome{Encode(scale == 0 ? whole : hn::Div(whole, Double(power))), Beyond(a, 53)};
   });
 }
 
 // A sign, 10 bits of exponent and 5 of mantissa.
-HWY_INLINE Outcome BinOf(Int encoded) {
-  constexpr Int kHalf = 1 << 15;
-  const Int sign = encoded >> 63;
-  const Int above_least = ((encoded ^ sign) >> 47) - ((1023 - 512) << 5);
-  return {.value = kHalf + (std::min(std::max(above_least, Int{0}), kHalf - 1) ^ sign)};
-}
-
-// Calls use(test), with the fastest test for the set.
-template <class Use>
-auto WithTest(const pb::ValueSet& set, std::size_t rows, Use use) {
-  const std::span<const Int> bounds = set.bounds();
-  if (bounds.size() == 2) {
-    return use(
-        [low = bounds[0], high = bounds[1]](Int a) -> bool { return (a >= low) & (a <= high); });
-  }
-  const std::vector<Bits> bitmap = BitmapOf(bounds, rows);
-  if (bitmap.empty()) return use([bounds](Int a) { return InBounds(bounds, a); });
-  return use([words = bitmap.data(), last = (64 * bitmap.size()) - 1, low = bounds[0]](Int a) {
-    const Bits at = std::min<Bits>(static_cast<Bits>(a) - static_cast<Bits>(low), last);
-    return ((words[at / 64] >> (at % 64)) & 1) != 0;
+Vectorised Bins(Input arg, ActiveRows active, bool is_double) {
+  return Strict(arg, arg, active, [is_double](Ints a, Ints) {
+    constexpr std::int64_t kHalf = 1 << 15;
+    const Ints encoded = is_double ? a : Encode(hn::ConvertTo(kDoubles, a));
+    const Ints sign = hn::BroadcastSignBit(encoded);
+    const Ints size = hn::Sub(hn::ShiftRight<47>(hn::Xor(encoded, sign)), Int((1023 - 512) << 5));
+    return Outcome{hn::Add(Int(kHalf), hn::Xor(hn::Clamp(size, Int(0), Int(kHalf - 1)), sign))};
   });
 }
 
-Result<Column> ApplyUnary(const Expr& expr, const Column& column, ActiveRows active) {
-  const Input arg(column);
+// A bit for each value from bounds[0] on, ending with a clear one. It is empty if making it would
+// cost more than searching the bounds for `rows` values.
+std::vector<std::uint64_t> BitmapOf(std::span<const std::int64_t> bounds, std::size_t rows) {
+  const auto offset = [&](std::size_t i) {
+    return static_cast<std::uint64_t>(bounds[i]) - static_cast<std::uint64_t>(bounds[0]);
+  };
+  if (bounds.size() > 16 * rows || offset(bounds.size() - 1) / 64 > 4 * rows) return {};
+  std::vector<std::uint64_t> bitmap((offset(bounds.size() - 1) / 64) + 2);
+  constexpr std::uint64_t kAll = ~std::uint64_t{0};
+  for (std::size_t i = 0; i < bounds.size(); i += 2) {
+    for (std::uint64_t at = offset(i), last = offset(i + 1); at <= last; at = (at | 63) + 1) {
+      bitmap[at / 64] |= (kAll << (at % 64)) & (kAll >> (63 - (std::min(last, at | 63) % 64)));
+    }
+  }
+  return bitmap;
+}
+
+// Calls use(test), with a vector test for the set, if it has one.
+template <class Use>
+Vectorised WithTest(std::span<const std::int64_t> bounds, std::size_t rows, Use use) {
+  constexpr std::size_t kFewBounds = 8;
+  if (bounds.size() <= kFewBounds) {
+    return use([bounds](Ints a, Ints) {
+      Mask within = hn::MaskFalse(kInts);
+      for (std::size_t i = 0; i < bounds.size(); i += 2) {
+        within = hn::Or(within, hn::And(hn::Ge(a, Int(bounds[i])), hn::Le(a, Int(bounds[i + 1]))));
+      }
+      return within;
+    });
+  }
+  const std::vector<std::uint64_t> bitmap = BitmapOf(bounds, rows);
+  if (bitmap.empty()) return std::nullopt;
+  return use([words = bitmap.data(), last = (64 * bitmap.size()) - 1, low = bounds[0]](Ints a,
+                                                                                       Ints) {
+    const auto at = hn::Min(hn::BitCast(kBits, hn::Sub(a, Int(low))), hn::Set(kBits, last));
+    const auto word = hn::GatherIndex(kBits, words, hn::BitCast(kInts, hn::ShiftRight<6>(at)));
+    return hn::TestBit(hn::BitCast(kInts, hn::Shr(word, hn::And(at, hn::Set(kBits, 63)))), Int(1));
+  });
+}
+
+Column Compared(const Expr& expr, Input left, Input right, std::size_t rows) {
+  // Moves -0 onto +0, and does nothing to integers.
+  const auto one_zero = [zero = expr.args(0).is_double() ? EncodeDouble(-0.0) : 0](Ints a) {
+    return hn::IfThenZeroElse(hn::Eq(a, Int(zero)), a);
+  };
+  return Tested(left, right, rows, false, [=, op = expr.op()](Ints x, Ints y) {
+    const Ints a = one_zero(x);
+    const Ints b = one_zero(y);
+    return op == Expr::EQUAL ? hn::Eq(a, b) : op == Expr::LESS ? hn::Lt(a, b) : hn::Le(a, b);
+  });
+}
+
+Vectorised Apply(const Expr& expr, Input left, Input right, ActiveRows active) {
   switch (expr.op()) {
     case Expr::LOOKUP:
-      return Lookup(expr.map(), column);
+      return std::nullopt;
     case Expr::IN_SET:
-      return WithTest(expr.set(), active.size(), [&](auto test) {
-        return Tested(arg, active.size(), expr.set().has_null(), test);
+      return WithTest(expr.set().bounds(), active.size(), [&](auto test) {
+        return Tested(left, left, active.size(), expr.set().has_null(), test);
       });
     case Expr::CHECK_RANGE:
-      return WithTest(expr.set(), active.size(), [&](auto test) {
-        return Strict(arg, active, [=](Int a) { return Outcome{a, If(!test(a), kOutsideType)}; });
+      return WithTest(expr.set().bounds(), active.size(), [&](auto test) {
+        return Strict(left, left, active,
+                      [=](Ints a, Ints) { return Outcome{a, hn::Not(test(a, a))}; });
       });
     case Expr::NOT:
-      return Tested(arg, active.size(), true, [](Int a) { return a == 0; });
-    case Expr::ABS:
-      if (expr.is_double()) return OfDouble(arg, active, [](double a) { return std::fabs(a); });
-      return Strict(arg, active, [](Int a) {
-        return Outcome{std::abs(std::max(a, kMinInteger + 1)),
-                       If(a == kMinInteger, kIntegerOverflow)};
-      });
-    case Expr::TO_DOUBLE:
-      return ToDouble(arg, active, static_cast<int>(expr.value()));
-    case Expr::TO_INTEGER:
-      return Strict(arg, active, [](Int a) {
-        const double rounded = std::nearbyint(DecodeDouble(a));
-        const bool fits = (rounded >= -0x1p63) & (rounded < 0x1p63);
-        return Outcome{static_cast<Int>(fits ? rounded : 0), If(!fits, kIntegerOverflow)};
-      });
-    case Expr::BIN:
-      if (expr.args(0).is_double()) return Strict(arg, active, [](Int a) { return BinOf(a); });
-      return Strict(arg, active, [](Int a) { return BinOf(EncodeDouble(static_cast<double>(a))); });
-    case Expr::LN:
-      return Strict(arg, active, [](Int a) { return Ordinary(std::log(DecodeDouble(a))); });
-    case Expr::LOG10:
-      return Strict(arg, active, [](Int a) { return Ordinary(std::log10(DecodeDouble(a))); });
-    case Expr::SQRT:
-      return Strict(arg, active, [](Int a) { return Ordinary(std::sqrt(DecodeDouble(a))); });
-    case Expr::EXP:
-      return Strict(arg, active, [](Int a) { return Ordinary(std::exp(DecodeDouble(a)), false); });
-    case Expr::FLOOR:
-      return OfDouble(arg, active, [](double a) { return std::floor(a); });
-    case Expr::CEILING:
-      return OfDouble(arg, active, [](double a) { return std::ceil(a); });
-    default:
-      return OfDouble(arg, active, [](double a) { return std::nearbyint(a); });
-  }
-}
-
-Result<Column> ApplyBinary(const Expr& expr, const Column& left, const Column& right,
-                           ActiveRows active) {
-  // Moves -0 onto +0, and does nothing to integers.
-  const auto canonical = [step = Int{expr.args(0).is_double()}](Int a) {
-    return a + (a == kEncodedNegativeZero ? step : 0);
-  };
-  const auto compared = [&](auto compare) {
-    return Tested(Input(left), Input(right), active.size(), false,
-                  [=](Int a, Int b) { return compare(canonical(a), canonical(b)); });
-  };
-  switch (expr.op()) {
+      return Tested(left, left, active.size(), true,
+                    [](Ints a, Ints) { return hn::Eq(a, Int(0)); });
     case Expr::EQUAL:
-      return compared(std::equal_to());
     case Expr::LESS:
-      return compared(std::less());
     case Expr::LESS_OR_EQUAL:
-      return compared(std::less_equal());
-    case Expr::QUOTIENT:
-      return Quotient(QuotientForm(expr.value()), Input(left), Input(right), active);
+      return Compared(expr, left, right, active.size());
+    case Expr::TO_DOUBLE:
+      return ToDouble(left, active, static_cast<int>(expr.value()));
+    case Expr::BIN:
+      return Bins(left, active, expr.args(0).is_double());
     default:
-      return expr.is_double() ? DoubleArithmetic(expr.op(), Input(left), Input(right), active)
-                              : IntegerArithmetic(expr.op(), Input(left), Input(right), active);
+      return expr.is_double() ? OfDoubles(expr.op(), left, right, active)
+                              : OfIntegers(expr.op(), left, right, active);
   }
 }
 
-void MixInto(const Column& column, int bits, std::span<Int> hashes) {
-  constexpr Bits kNull = 0x9e3779b97f4a7c15;
-  const Input arg(column);
-  for (std::size_t row = 0; row < hashes.size(); ++row) {
-    const Bits value = static_cast<Bits>(arg.values[row]) | (kNull & -Bits{arg.nulls[row]});
-    const Bits sum = static_cast<Bits>(hashes[row]) + value;
-    hashes[row] = static_cast<Int>(((sum ^ (sum >> 31)) * 0xbf58476d1ce4e5b9) >> (64 - bits));
-  }
+void MixInto(Input arg, int bits, Column& hashes) {
+  ForEachVector(hashes.size(), [=, so_far = Input(hashes, false),
+                                out = hashes.values.data()](auto rows) {
+    const Ints value = hn::IfThenElse(rows.Nulls(arg), Int(0x1e3779b97f4a7c15), rows.Values(arg));
+    const auto sum = hn::BitCast(kBits, hn::Add(rows.Values(so_far), value));
+    const auto mixed =
+        hn::Mul(hn::Xor(sum, hn::ShiftRight<31>(sum)), hn::Set(kBits, 0xbf58476d1ce4e5b9));
+    rows.Store(hn::BitCast(kInts, hn::ShiftRightSame(mixed, 64 - bits)), kInts, out);
+  });
 }
 
-void TakeRowsWhere(const Column& condition, bool wanted, std::span<std::uint8_t> rows,
+void TakeRowsWhere(Input condition, bool wanted, std::span<std::uint8_t> from,
                    std::span<std::uint8_t> taken) {
-  const Int* values = condition.values.data();
-  for (std::size_t row = 0; row < rows.size(); ++row) {
-    taken[row] = rows[row] & static_cast<std::uint8_t>((values[row] != 0) == wanted);
-    rows[row] ^= taken[row];
-  }
+  ForEachVector(from.size(), [=](auto rows) {
+    const Mask is_false = hn::Eq(rows.Values(condition), Int(0));
+    const Mask matches = wanted ? hn::Not(is_false) : is_false;
+    const Mask before = rows.AreSet(from.data() + rows.first);
+    rows.Store(hn::And(matches, before), taken.data());
+    rows.Store(hn::AndNot(matches, before), from.data());
+  });
 }
 
-void CopyRows(const Column& column, ActiveRows rows, Column& into) {
-  const Input from(column);
-  Int* values = into.values.data();
-  std::uint8_t* nulls = into.nulls.data();
-  for (std::size_t row = 0; row < rows.size(); ++row) {
-    values[row] |= from.values[row] & -Int{rows[row]};
-    nulls[row] &= static_cast<std::uint8_t>(from.nulls[row] | (rows[row] ^ 1U));
-  }
+void CopyRows(Input from, ActiveRows chosen, Column& into) {
+  ForEachVector(chosen.size(), [=, old = Input(into, false), values = into.values.data(),
+                                nulls = into.nulls.data()](auto rows) {
+    const Mask copies = rows.AreSet(chosen.data() + rows.first);
+    rows.Store(hn::IfThenElse(copies, rows.Values(from), rows.Values(old)), kInts, values);
+    rows.Store(hn::Or(hn::And(copies, rows.Nulls(from)), hn::AndNot(copies, rows.Nulls(old))),
+               nulls);
+  });
 }
 
 }  // namespace shellcube::query::HWY_NAMESPACE
@@ -363,31 +338,27 @@ HWY_AFTER_NAMESPACE();
 #if HWY_ONCE
 namespace shellcube::query {
 
-HWY_EXPORT(ApplyUnary);
-HWY_EXPORT(ApplyBinary);
+HWY_EXPORT(Apply);
 HWY_EXPORT(MixInto);
 HWY_EXPORT(TakeRowsWhere);
 HWY_EXPORT(CopyRows);
 
-Result<Column> ApplyUnary(const pb::Expr& expr, const Column& arg, ActiveRows active) {
-  return HWY_DYNAMIC_DISPATCH(ApplyUnary)(expr, arg, active);
+Result<Column> Apply(const pb::Expr& expr, Input left, Input right, ActiveRows active) {
+  std::optional<Column> result = HWY_DYNAMIC_DISPATCH(Apply)(expr, left, right, active);
+  if (result) return *std::move(result);
+  return ApplyByRow(expr, left, right, active);
 }
 
-Result<Column> ApplyBinary(const pb::Expr& expr, const Column& left, const Column& right,
-                           ActiveRows active) {
-  return HWY_DYNAMIC_DISPATCH(ApplyBinary)(expr, left, right, active);
-}
-
-void MixInto(const Column& arg, int bits, std::span<std::int64_t> hashes) {
+void MixInto(Input arg, int bits, Column& hashes) {
   HWY_DYNAMIC_DISPATCH(MixInto)(arg, bits, hashes);
 }
 
-void TakeRowsWhere(const Column& condition, bool wanted, std::span<std::uint8_t> rows,
+void TakeRowsWhere(Input condition, bool wanted, std::span<std::uint8_t> rows,
                    std::span<std::uint8_t> taken) {
   HWY_DYNAMIC_DISPATCH(TakeRowsWhere)(condition, wanted, rows, taken);
 }
 
-void CopyRows(const Column& from, ActiveRows rows, Column& into) {
+void CopyRows(Input from, ActiveRows rows, Column& into) {
   HWY_DYNAMIC_DISPATCH(CopyRows)(from, rows, into);
 }
 

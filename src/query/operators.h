@@ -1,6 +1,7 @@
 // The operators that take whole columns and give one, and the steps of those that choose rows.
 #pragma once
 
+#include <cstddef>
 #include <cstdint>
 #include <span>
 
@@ -13,18 +14,33 @@ namespace shellcube::query {
 // 1 for each row whose result is wanted. The others get some valid value, and never fail.
 using ActiveRows = std::span<const std::uint8_t>;
 
-Result<Column> ApplyUnary(const pb::Expr& expr, const Column& arg, ActiveRows active);
-Result<Column> ApplyBinary(const pb::Expr& expr, const Column& left, const Column& right,
-                           ActiveRows active);
+// An argument's rows, or a constant. It points into a column.
+struct Input {
+  // A constant is held as this many copies, which is at least a vector's worth.
+  static constexpr std::size_t kConstantRows = 8;
+
+  Input(const Column& column, bool is_constant)
+      : values(column.values.data()), nulls(column.nulls.data()), mask(is_constant ? 0 : ~0UL) {}
+
+  [[nodiscard]] Value operator[](std::size_t row) const {
+    return nulls[row & mask] != 0 ? Value() : values[row & mask];
+  }
+
+  const std::int64_t* values;
+  const std::uint8_t* nulls;
+  std::size_t mask;  // Of a row's number.
+};
+
+// A unary operator is given its argument twice.
+Result<Column> Apply(const pb::Expr& expr, Input left, Input right, ActiveRows active);
 
 // Mixes `arg` into each row's hash, then keeps its top `bits`.
-void MixInto(const Column& arg, int bits, std::span<std::int64_t> hashes);
+void MixInto(Input arg, int bits, Column& hashes);
 
 // Moves the rows whose condition is `wanted` from `rows` to `taken`.
-void TakeRowsWhere(const Column& condition, bool wanted, std::span<std::uint8_t> rows,
+void TakeRowsWhere(Input condition, bool wanted, std::span<std::uint8_t> rows,
                    std::span<std::uint8_t> taken);
 
-// Requires: `into` is NULL in those rows.
-void CopyRows(const Column& from, ActiveRows rows, Column& into);
+void CopyRows(Input from, ActiveRows rows, Column& into);
 
 }  // namespace shellcube::query
