@@ -90,6 +90,12 @@ Result<const char*> Run::Section(std::uint32_t section, std::size_t bytes) const
   return file_.view.data() + offset;
 }
 
+Result<const Word*> Run::Words(std::uint32_t section, std::size_t count) const {
+  const char* bytes = SC_TRY(Section(section, sizeof(Word) * count));
+  if ((bytes - file_.view.data()) % sizeof(Word) != 0) return Damaged("a section is misaligned");
+  return reinterpret_cast<const Word*>(bytes);
+}
+
 Result<PackedInts> Run::Packed(const pb::PackedSection& packed) const {
   Packing packing{.base = packed.base(), .width = packed.width()};
   if (packed.has_null_value()) packing.null_value = packed.null_value();
@@ -102,7 +108,7 @@ Result<PackedInts> Run::Packed(const pb::PackedSection& packed) const {
 Result<RankedBits> Run::Ranked(std::uint32_t section, std::size_t bits,
                                std::optional<std::size_t> set) const {
   const std::size_t count = WordsFor(bits);
-  const auto* words = reinterpret_cast<const Word*>(SC_TRY(Section(section, 8 * count)));
+  const auto* words = SC_TRY(Words(section, count));
   SectionState& state = sections_[section];
   std::call_once(state.ranked, [&] {
     state.ranks = std::make_unique<std::vector<std::uint32_t>>(1);
@@ -158,8 +164,8 @@ Result<LevelView> Run::LevelAt(LevelPlace place) const {
 
   for (int above = 0; above <= place.level; ++above) {
     const pb::RunLevel& part = dimension.levels(above);
-    const auto* planes = reinterpret_cast<const Word*>(
-        SC_TRY(Section(part.planes(), 8 * view.planes.stride * (part.bits() - view.planes.bits))));
+    const auto* planes =
+        SC_TRY(Words(part.planes(), view.planes.stride * (part.bits() - view.planes.bits)));
     if (above == 0) view.planes.first = planes;
     if (planes != view.planes.first + view.planes.stride * view.planes.bits) {
       return Damaged("a dimension's planes are apart");

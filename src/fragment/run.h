@@ -119,6 +119,7 @@ class Run {
   Run() = default;
   Status ReadDirectory();
   Result<const char*> Section(std::uint32_t section, std::size_t bytes) const;
+  Result<const Word*> Words(std::uint32_t section, std::size_t count) const;
   Result<PackedInts> Packed(const pb::PackedSection& packed) const;
   Result<RankedBits> Ranked(std::uint32_t section, std::size_t bits,
                             std::optional<std::size_t> set) const;
