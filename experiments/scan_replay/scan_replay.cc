@@ -32,6 +32,7 @@ struct Options {
   std::size_t queries = 2000;
   std::size_t slices_per_scanner = 8;
   std::size_t together = 1;
+  int split_bits = 0;  // Cuts each slice into smaller ones, down to a block that fits the cache.
   int repeats = 2;
   bool huge_pages = false;
   bool itemise = false;
@@ -52,16 +53,25 @@ Result<Slices> Rebuild(const Options& options) {
   const auto schema = SC_TRY(schema::ParseSchema(SC_TRY(ReadFile(options.schema)), options.schema));
   pb::Layout layout;
   layout.mutable_fragment_by()->Add(options.fragment_by.begin(), options.fragment_by.end());
-  Slices slices(options.runs.size());
+  const std::size_t pieces = std::size_t{1} << options.split_bits;
+  Slices slices(options.runs.size() * pieces);
   std::atomic<std::size_t> bytes = 0;
   std::atomic<std::size_t> rows = 0;
-  SC_TRY(ParallelFor(slices.size(), CoreCount(), [&](std::size_t slice) -> Status {
-    const auto stored = SC_TRY(fragment::Run::Open(Bytes::Own(SC_TRY(ReadFile(options.runs[slice])))));
+  SC_TRY(ParallelFor(options.runs.size(), CoreCount(), [&](std::size_t run) -> Status {
+    const auto stored = SC_TRY(fragment::Run::Open(Bytes::Own(SC_TRY(ReadFile(options.runs[run])))));
     const fragment::Facts facts = SC_TRY(stored->Decode());
-    const std::string file = BuildRun(schema, layout, fragment::Concatenate(schema, {&facts, 1}));
-    bytes += file.size();
-    rows += facts.rows;
-    slices[slice] = SC_TRY(query::Slice::Open({SC_TRY(fragment::Run::Open(InMemory(file, options.huge_pages)))}));
+    std::vector<std::vector<std::uint32_t>> lists(pieces);
+    for (std::uint32_t row = 0; row < facts.rows; ++row) {
+      lists[Mix(facts.entities[row]) % pieces].push_back(row);
+    }
+    for (std::size_t piece = 0; piece < pieces; ++piece) {
+      const fragment::Facts some = Take(facts, lists[piece]);
+      const std::string file = BuildRun(schema, layout, fragment::Concatenate(schema, {&some, 1}));
+      bytes += file.size();
+      rows += some.rows;
+      slices[run * pieces + piece] = SC_TRY(
+          query::Slice::Open({SC_TRY(fragment::Run::Open(InMemory(file, options.huge_pages)))}));
+    }
     return {};
   }));
   std::println("{} rows, {:.1f} bytes a row", rows.load(), 1.0 * bytes / rows);
@@ -173,6 +183,7 @@ int main(int argc, char** argv) {
   app.add_option("--repeats", options.repeats);
   app.add_flag("--huge-pages", options.huge_pages);
   app.add_flag("--itemise", options.itemise);
+  app.add_option("--split-bits", options.split_bits);
   app.add_option("runs", options.runs)->required();
   CLI11_PARSE(app, argc, argv);
   const shellcube::Status status = shellcube::Run(options);
