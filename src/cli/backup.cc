@@ -17,9 +17,6 @@
 namespace shellcube::cli {
 namespace {
 
-constexpr std::size_t kFilesAtOnce = 8;
-constexpr int kNetworkThreads = 4;
-
 struct BackupOptions {
   std::filesystem::path folder;
   std::size_t keep = std::numeric_limits<std::size_t>::max();
@@ -56,7 +53,7 @@ Status Backup(const cluster::Config& config, const BackupOptions& options) {
   const auto folder = SC_TRY(BackupFolder::Open(options.folder, BackupFolder::Access::kWrite));
   SC_TRY(CheckOwner(folder, config));
   const auto network =
-      SC_TRY(net::Network::Create(config.CredentialsFor(net::Role::kAdmin), kNetworkThreads));
+      SC_TRY(net::Network::Create(config.CredentialsFor(net::Role::kAdmin), kFilesAtOnce / 2));
   cluster::Cluster cluster(config, *network);
   const cluster::SnapshotPtr pinned = SC_TRY(cluster.Published());
 

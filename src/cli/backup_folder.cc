@@ -26,8 +26,6 @@ std::unexpected<Error> Damaged(const std::filesystem::path& path) {
               "Use another copy of the backup, or another epoch.");
 }
 
-}  // namespace
-
 std::string EncodeManifest(const pb::Backup& backup) {
   const std::string body = backup.SerializeAsString();
   return std::format("{}{}{}", kMagic, DigestOf(body).Hex(), body);
@@ -43,6 +41,8 @@ Result<pb::Backup> DecodeManifest(std::string_view bytes) {
   }
   return backup;
 }
+
+}  // namespace
 
 Result<BackupFolder> BackupFolder::Open(std::filesystem::path path, Access access) {
   if (access == Access::kWrite) {

@@ -14,8 +14,8 @@
 
 namespace shellcube::cli {
 
-std::string EncodeManifest(const pb::Backup& backup);
-Result<pb::Backup> DecodeManifest(std::string_view bytes);
+// How many a backup or a restore moves at once. Each is held in memory.
+inline constexpr std::size_t kFilesAtOnce = 8;
 
 // Every write is durable. Thread-safety: any thread.
 class BackupFolder {

@@ -19,9 +19,6 @@
 namespace shellcube::cli {
 namespace {
 
-constexpr std::size_t kFilesAtOnce = 8;
-constexpr int kNetworkThreads = 4;
-
 struct RestoreOptions {
   std::filesystem::path folder;
   std::optional<std::uint64_t> epoch;
@@ -133,7 +130,7 @@ Status Restore(const cluster::Config& config, const RestoreOptions& options) {
   const auto folder = SC_TRY(BackupFolder::Open(options.folder, BackupFolder::Access::kRead));
   const pb::Backup backup = SC_TRY(Choose(folder, options));
   const auto network =
-      SC_TRY(net::Network::Create(config.CredentialsFor(net::Role::kAdmin), kNetworkThreads));
+      SC_TRY(net::Network::Create(config.CredentialsFor(net::Role::kAdmin), kFilesAtOnce / 2));
   cluster::Cluster cluster(config, *network);
   const cluster::SnapshotPtr restored = SC_TRY(RestoreTables(cluster, folder, backup));
   SC_TRY(RestoreUsers(cluster.catalog(), backup, restored->state));
