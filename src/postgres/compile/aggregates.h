@@ -38,9 +38,13 @@ class Aggregates {
 
   // sums.cc
   Output Sum(const Call& call);
+  Output SumOf(const Call& call, const Operand& operand);
   Output SumWithZeros(const Call& call, const Filtered& parts);
   Output Total(const Operand& operand, Term filter, bool distinct, Oid type);
   Output ListedTotal(const Tabulation& table, Term filter);
+  Output QuotientTotal(const QuotientParts& parts, Term filter);
+  // Requires: `limbs` are highest first, and `shown` is NULL exactly where the value is.
+  const Reader* LimbTotal(std::span<const Term> limbs, int scale, Term shown, Term filter);
   Output Average(const Call& call);
   // Null if every row of a numeric shows the same decimals. Otherwise it reads the most, as an
   // int4.

@@ -21,6 +21,16 @@ std::optional<Op::Op> OpNamed(std::string_view name) {
   return std::nullopt;
 }
 
+// Of doubles. Where PostgreSQL would raise an error, these report an overflow.
+std::optional<Op::Op> MathNamed(std::string_view name) {
+  if (name == "ln") return Op::LN;
+  if (name == "log" || name == "log10") return Op::LOG10;
+  if (name == "sqrt" || name == "|/") return Op::SQRT;
+  if (name == "exp") return Op::EXP;
+  if (name == "power" || name == "pow" || name == "^") return Op::POWER;
+  return std::nullopt;
+}
+
 std::optional<Rounding> RoundingNamed(std::string_view name) {
   if (name == "floor") return Rounding::kDown;
   if (name == "ceil" || name == "ceiling") return Rounding::kUp;
@@ -111,6 +121,12 @@ std::optional<Operand> Compiler::Operation(std::string_view name, const List* ar
   if (!is_integral && !((family == FLOAT8OID || family == NUMERICOID) && AreAll(args, {family}))) {
     return std::nullopt;
   }
+  if (const std::optional<Op::Op> math = MathNamed(name); math && family == FLOAT8OID) {
+    const Term first = ValueOf(Nth(args, 0)).term;
+    return DoubleOperand(list_length(args) == 1
+                             ? terms_.Apply(*math, {first})
+                             : terms_.Apply(*math, {first, ValueOf(Nth(args, 1)).term}));
+  }
   if (list_length(args) == 1) {
     if (name != "-" && name != "@" && name != "abs") return std::nullopt;
     Operand operand = ValueOf(Nth(args, 0));
@@ -172,7 +188,7 @@ std::optional<Operand> Compiler::Function(const FuncExpr& call) {
   const Oid type = call.funcresulttype;
   const Oid from = FamilyOf(call.args, 0);
   Node* first = Nth(call.args, 0);
-  if (name == "abs" || name == "mod") return Operation(name, call.args, type);
+  if (name == "abs" || name == "mod" || MathNamed(name)) return Operation(name, call.args, type);
   if (name == "width_bucket") return Bucket(call.args);
 
   if (const std::optional<Rounding> rounding = RoundingNamed(name)) {
@@ -194,6 +210,29 @@ std::optional<Operand> Compiler::Function(const FuncExpr& call) {
   return Round(first, Rounding::kNearest, 0).transform([&](const Operand& whole) {
     return Integer(whole.term, type);
   });
+}
+
+std::optional<QuotientParts> Compiler::QuotientOf(Node* node) {
+  const OpExpr* division = BinaryOperation(node);
+  if (division == nullptr || division->opfuncid != F_NUMERIC_DIV || options_.cautious ||
+      OnlyLevel(node) != nullptr) {
+    return std::nullopt;
+  }
+  const std::array sides{ValueOf(Nth(division->args, 0)), ValueOf(Nth(division->args, 1))};
+  for (const Operand& side : sides) {
+    if (side.form != Form::kNumeric || side.shown_scale != nullptr ||
+        side.scale > kMaxArithmeticScale)
+      return std::nullopt;
+  }
+  const auto part = [&](int number) {
+    const Term term = terms_.Apply(Op::QUOTIENT, {sides[0].term, sides[1].term});
+    Shared(term)->set_value(number | (sides[0].scale << 8) | (sides[1].scale << 16));
+    return term;
+  };
+  return QuotientParts{
+      .limbs = {part(0), part(1), part(2)},
+      .scale = part(3),
+      .is_known = terms_.Both(terms_.IsNotNull(sides[0].term), terms_.IsNotNull(sides[1].term))};
 }
 
 // The numeric times 10^scale. It may be a quotient, which has no fixed scale of its own.

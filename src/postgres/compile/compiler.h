@@ -42,6 +42,13 @@ struct JoinPass {
   Term weight = nullptr;  // How many rows each stands for, unless that is always one.
 };
 
+// A numeric quotient, which is too long for one term.
+struct QuotientParts {
+  std::array<Term, 3> limbs;  // The whole part, then kMaxArithmeticScale decimals in each.
+  Term scale;
+  Term is_known;
+};
+
 class Compiler {
  public:
   Compiler(const Snapshot& snapshot, const Request& request, CompileOptions options);
@@ -49,6 +56,7 @@ class Compiler {
   // Whether the condition is `wanted`, as opposed to the opposite or NULL.
   Term Condition(Node* node, bool wanted = true);
   Operand ValueOf(Node* node);
+  std::optional<QuotientParts> QuotientOf(Node* node);
 
   // Only the rows that pass `guard` matter to what `body` compiles.
   template <class Body>

@@ -32,7 +32,13 @@ const Reader* Aggregates::MostDecimals(const Operand& operand, Term filter) {
 }
 
 Output Aggregates::Sum(const Call& call) {
-  const Operand operand = compiler_.ValueOf(call.argument);
+  if (const auto parts = call.distinct() ? std::nullopt : compiler_.QuotientOf(call.argument)) {
+    return QuotientTotal(*parts, call.filter);
+  }
+  return SumOf(call, compiler_.ValueOf(call.argument));
+}
+
+Output Aggregates::SumOf(const Call& call, const Operand& operand) {
   if (operand.form == Form::kListed && call.distinct()) {
     compiler_.RaiseUnsupported(AsNode(Shallow(&call.node)),
                                "DISTINCT needs numerics of one scale, within 64 bits");
@@ -77,7 +83,27 @@ Output Aggregates::Total(const Operand& operand, Term filter, bool distinct, Oid
                       .scale = operand.scale}};
 }
 
-// For numerics of any length and scale, such as quotients. Each limb is summed on its own.
+const Reader* Aggregates::LimbTotal(std::span<const Term> limbs, int scale, Term shown,
+                                    Term filter) {
+  Vector<const Reader*> sums;
+  for (const Term limb : limbs)
+    sums.push_back(Total({.term = limb}, filter, false, NUMERICOID).reader);
+  return NewReader([sums, scale, decimals = Add(pb::Aggregate::MAX, {shown}, filter)](
+                       const Row& row) -> SqlValue {
+    if (row.IsNull(decimals)) return std::nullopt;
+    Datum total = NumericOf(0);
+    for (const Reader* sum : sums) {
+      total = Plus(Shifted(total, kMaxArithmeticScale), sum->Read(row).value_or(NumericOf(0)));
+    }
+    return Rounded(Shifted(total, -scale), static_cast<int>(row.IntegerAt(decimals)));
+  });
+}
+
+Output Aggregates::QuotientTotal(const QuotientParts& parts, Term filter) {
+  return {.reader = LimbTotal(parts.limbs, 2 * kMaxArithmeticScale, parts.scale, filter)};
+}
+
+// For numerics of any length and scale.
 Output Aggregates::ListedTotal(const Tabulation& table, Term filter) {
   int scale = 0;
   for (const SqlValue& value : table.values) {
@@ -90,11 +116,9 @@ Output Aggregates::ListedTotal(const Tabulation& table, Term filter) {
     if (digits.size() > limbs.size()) limbs.resize(digits.size());
     for (const auto& [limb, digit] : std::views::zip(limbs, digits)) limb.emplace_back(from, digit);
   }
-  Vector<const Reader*> sums;
-  for (Vector<Entry>& limb : limbs | std::views::reverse) {
-    sums.push_back(
-        Total({.term = terms_.Lookup(table.index, limb)}, filter, false, NUMERICOID).reader);
-  }
+  Vector<Term> lookups;
+  for (Vector<Entry>& limb : limbs | std::views::reverse)
+    lookups.push_back(terms_.Lookup(table.index, limb));
   const Term shown = LookupIn(terms_, table, false,
                               [](Datum value) { return IsFinite(value) ? ScaleOf(value) : 0; });
   const Term special = LookupIn(terms_, table, true, [](Datum value) {
@@ -102,55 +126,55 @@ Output Aggregates::ListedTotal(const Tabulation& table, Term filter) {
                ? Value()
                : EncodeDouble(DatumGetFloat8(DirectFunctionCall1(numeric_float8, value)));
   });
-  return {.reader = NewReader([sums, scale, decimals = Add(pb::Aggregate::MAX, {shown}, filter),
-                               specials = Add(pb::Aggregate::SUM, {special}, filter)](
-                                  const Row& row) -> SqlValue {
-            if (row.IsNull(decimals)) return std::nullopt;
-            if (!row.IsNull(specials))
-              return DirectFunctionCall1(float8_numeric, Float8GetDatum(row.DoubleAt(specials)));
-            Datum total = NumericOf(0);
-            for (const Reader* sum : sums) {
-              total =
-                  Plus(Shifted(total, kMaxArithmeticScale), sum->Read(row).value_or(NumericOf(0)));
-            }
-            return Rounded(Shifted(total, -scale), static_cast<int>(row.IntegerAt(decimals)));
-          })};
+  return {.reader =
+              NewReader([finite = LimbTotal(lookups, scale, shown, filter),
+                         specials = Add(pb::Aggregate::SUM, {special}, filter)](const Row& row) {
+                if (row.IsNull(specials)) return finite->Read(row);
+                return SqlValue(
+                    DirectFunctionCall1(float8_numeric, Float8GetDatum(row.DoubleAt(specials))));
+              })};
 }
 
 // The zeros only decide whether an empty sum is 0 or NULL, so they are counted and not added.
 Output Aggregates::SumWithZeros(const Call& call, const Filtered& parts) {
   const Term when = compiler_.Condition(parts.condition);
   const Term filter = terms_.Both(call.filter, when);
-  const Operand operand = compiler_.Assuming(when, [&] { return compiler_.ValueOf(parts.value); });
   const Oid type = call.node.aggtype;
-  if (type == INT8OID && operand.term->op() == pb::Expr::CONSTANT) {
-    return {.reader = NewReader([each = operand.term->value(),
+  if (const auto* constant = As<Const>(parts.value);
+      type == INT8OID && constant != nullptr && !constant->constisnull) {
+    return {.reader = NewReader([each = compiler_.ValueOf(parts.value).term->value(),
                                  chosen = AddCount(nullptr, filter, false),
                                  all = AddCount(nullptr, call.filter, false)](const Row& row) {
               return row.IntegerAt(all) == 0 ? SqlValue() : Bigint(row.IntegerAt(chosen) * each);
             })};
   }
+  const Output chosen = compiler_.Assuming(
+      when, [&] { return Compile({call.node, call.statistic, parts.value, filter}); });
   const int zeros = AddCount(nullptr, terms_.Both(call.filter, terms_.Not(when)), false);
-  return {.reader = NewReader(
-              [zeros, type, zero = parts.zero->constvalue,
-               sum = Total(operand, filter, false, type).reader](const Row& row) -> SqlValue {
-                const SqlValue total = sum->Read(row);
-                if (row.IntegerAt(zeros) == 0) return total;
-                if (type == FLOAT8OID)
-                  return Float8GetDatum(DatumGetFloat8(total.value_or(zero)) + 0.0);
-                return total.value_or(type == NUMERICOID ? NumericOf(0) : zero);
-              })};
+  return {.reader = NewReader([zeros, type, zero = parts.zero->constvalue,
+                               sum = chosen.reader](const Row& row) -> SqlValue {
+            const SqlValue total = sum->Read(row);
+            if (row.IntegerAt(zeros) == 0) return total;
+            if (type == FLOAT8OID)
+              return Float8GetDatum(DatumGetFloat8(total.value_or(zero)) + 0.0);
+            return total.value_or(type == NUMERICOID ? NumericOf(0) : zero);
+          })};
 }
 
 Output Aggregates::Average(const Call& call) {
-  const Operand operand = compiler_.ValueOf(call.argument);
-  Output output = operand.form == Form::kListed
-                      ? Sum(call)
-                      : Total(operand, call.filter, call.distinct(), call.node.aggtype);
-  const int count = AddCount(operand.term, call.filter, call.distinct());
+  Output output;
+  int count = 0;
+  if (const auto parts = call.distinct() ? std::nullopt : compiler_.QuotientOf(call.argument)) {
+    output = QuotientTotal(*parts, call.filter);
+    count = AddCount(nullptr, terms_.Both(call.filter, parts->is_known), false);
+  } else {
+    const Operand operand = compiler_.ValueOf(call.argument);
+    output = SumOf(call, operand);
+    count = AddCount(operand.term, call.filter, call.distinct());
+  }
   output.divisor = count;
   output.reader = NewReader(
-      [count, sum = output.reader, is_double = operand.form == Form::kDouble](const Row& row) {
+      [count, sum = output.reader, is_double = call.node.aggtype == FLOAT8OID](const Row& row) {
         return sum->Read(row).transform([&](Datum total) {
           if (is_double)
             return Float8GetDatum((DatumGetFloat8(total) + 0.0) /

@@ -45,3 +45,8 @@ SELECT sex, avg(ln(lab)), sum(sqrt(lab)), max(lab ^ 2), min(exp(lab / 100)), avg
 SELECT avg(ln(lab)) FROM visits;
 SELECT count(*) FILTER (WHERE cost / 3 > 100.1), count(*) FILTER (WHERE cost / -7 <= -50) FROM visits;
 SELECT coalesce(cost, 0), count(*) FROM visits WHERE cost IS DISTINCT FROM 0 GROUP BY 1;
+SELECT day, sum(cost / minutes), avg(minutes / 0.07), sum(big / 3.0), avg(0.01 / big),
+  sum(CASE WHEN smoker THEN cost / minutes ELSE 0 END) FROM visits WHERE minutes <> 0 GROUP BY 1;
+SELECT day, sum(cost / minutes), avg(minutes / 0.07), avg(1 / cost) FROM visits
+  WHERE minutes <> 0 AND cost <> 0 GROUP BY 1;
+SELECT max(sqrt(odd)), min(exp(odd)), max(power(odd, 0)), sum(ln(cost)) FROM visits WHERE odd >= 0 AND cost > 0;
