@@ -84,6 +84,7 @@ class CsvSource : public Source {
     const std::size_t rows = CountLines(head.substr(dialect_.body_offset));
     row_bytes_ = (head.size() - dialect_.body_offset + 1) / (rows + 1) + 1;
     estimated_rows = rows * bytes / std::max<std::uint64_t>(stream->file_position(), 1);
+    estimated_pieces = (estimated_rows * row_bytes_ / PieceBytes(options_.piece_rows)) + 1;
     return {};
   }
 
@@ -111,6 +112,10 @@ class CsvSource : public Source {
     Extents extents;
   };
 
+  [[nodiscard]] std::size_t PieceBytes(std::size_t rows) const {
+    return std::clamp(rows * row_bytes_, kLeastPieceBytes, kMostPieceBytes);
+  }
+
   Result<Cursor> Start() {
     Cursor cursor{.stream = SC_TRY(TextStream::Open(path, compression_))};
     SC_TRY(cursor.stream->Read({}, dialect_.body_offset));
@@ -130,8 +135,7 @@ class CsvSource : public Source {
   }
 
   Result<std::unique_ptr<Piece>> Cut(Cursor& cursor, std::size_t rows) {
-    const std::size_t wanted = std::clamp(rows * row_bytes_, kLeastPieceBytes, kMostPieceBytes);
-    Text text = SC_TRY(cursor.stream->Read(cursor.unfinished_row, wanted));
+    Text text = SC_TRY(cursor.stream->Read(cursor.unfinished_row, PieceBytes(rows)));
     if (!cursor.stream->has_ended()) {
       // A CR at the very end may be half of a CRLF.
       std::int64_t end = SC_TRY(EndOfRows(arrow::SliceBuffer(text, 0, text->size() - 1)));

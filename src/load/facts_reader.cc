@@ -27,9 +27,14 @@ Status ReadFacts(const pb::TableSchema& schema, const Sources& sources, const Re
                  LabelBook& labels, ReadProgress& progress,
                  const std::function<Status(fragment::Facts)>& sink) {
   const std::vector<ColumnPositions> positions = SC_TRY(MatchAll(schema, sources));
+  // The cores that a small batch's few pieces leave idle share each piece's dimensions.
+  std::size_t pieces = 0;
+  for (const auto& source : sources) pieces += source->estimated_pieces;
+  const std::size_t threads =
+      std::clamp<std::size_t>(CoreCount() / std::max<std::size_t>(pieces, 1), 1, 8);
   return ForEachPiece(sources, [&](std::size_t file, std::unique_ptr<Piece> piece) -> Status {
-    Converted converted =
-        SC_TRY(ConvertPiece(schema, *sources[file], positions[file], *piece, rules, labels));
+    Converted converted = SC_TRY(
+        ConvertPiece(schema, *sources[file], positions[file], *piece, rules, labels, threads));
     const std::uint64_t bytes = piece->bytes();
     const std::size_t rows = converted.facts.rows;
     piece.reset();

@@ -146,6 +146,7 @@ class ParquetSource : public Source {
     for (int group = 0; group < metadata_->num_row_groups(); ++group) {
       Cut(group, static_cast<std::int64_t>(options.piece_rows));
     }
+    estimated_pieces = stretches_.size();
   }
 
   Result<std::unique_ptr<Piece>> Next() override {

@@ -6,6 +6,7 @@
 #include <format>
 #include <ranges>
 
+#include "base/parallel.h"
 #include "load/members.h"
 #include "schema/schema.h"
 
@@ -31,14 +32,16 @@ class PieceConverter {
                  const ColumnPositions& positions, Piece& piece, LabelBook& labels)
       : schema_(schema), source_(source), positions_(positions), piece_(piece), labels_(labels) {}
 
-  Result<Converted> Run(const ReadRules& rules) {
+  Result<Converted> Run(const ReadRules& rules, std::size_t threads) {
     facts_.rows = SC_TRY(piece_.Open());
     if (facts_.rows == 0) return Converted();
     SC_TRY(CheckUnnamedColumns());
     const Column entities = schema_.has_entity() ? SC_TRY(ReadEntities(rules)) : Column();
-    for (const pb::DimensionSchema& dimension : schema_.dimensions()) {
-      facts_.dimensions.push_back(SC_TRY(ReadDimension(dimension)));
-    }
+    facts_.dimensions.resize(schema_.dimensions_size());
+    SC_TRY(ParallelFor(facts_.dimensions.size(), threads, [&](std::size_t i) -> Status {
+      facts_.dimensions[i] = SC_TRY(ReadDimension(schema_.dimensions(static_cast<int>(i))));
+      return {};
+    }));
     for (const pb::ColumnSchema& measure : schema_.measures()) {
       const Cells cells = SC_TRY(Read(measure, false));
       facts_.measures.push_back({.id = ColumnId{measure.id()},
@@ -152,8 +155,8 @@ class PieceConverter {
       if (const auto checked = CheckLabel(labels[i]); !checked) {
         return Refuse(column, cells, used[i], checked.error());
       }
-      has_padded_labels_ |=
-          source_.is_csv && (labels[i].starts_with(' ') || labels[i].ends_with(' '));
+      if (source_.is_csv && (labels[i].starts_with(' ') || labels[i].ends_with(' ')))
+        has_padded_labels_ = true;
       new_codes.push_back(used[i]);
       new_labels.push_back(labels[i]);
     }
@@ -244,7 +247,7 @@ class PieceConverter {
   LabelBook& labels_;
   fragment::Facts facts_;
   std::vector<std::uint32_t> skipped_;  // Rows of withdrawn entities.
-  bool has_padded_labels_ = false;
+  std::atomic<bool> has_padded_labels_ = false;
 };
 
 }  // namespace
@@ -290,8 +293,8 @@ Result<ColumnPositions> MatchColumns(const pb::TableSchema& schema, const Source
 
 Result<Converted> ConvertPiece(const pb::TableSchema& schema, const Source& source,
                                const ColumnPositions& positions, Piece& piece,
-                               const ReadRules& rules, LabelBook& labels) {
-  return PieceConverter(schema, source, positions, piece, labels).Run(rules);
+                               const ReadRules& rules, LabelBook& labels, std::size_t threads) {
+  return PieceConverter(schema, source, positions, piece, labels).Run(rules, threads);
 }
 
 }  // namespace shellcube::load

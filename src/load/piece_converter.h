@@ -23,6 +23,6 @@ struct Converted {
 // value.
 Result<Converted> ConvertPiece(const pb::TableSchema& schema, const Source& source,
                                const ColumnPositions& positions, Piece& piece,
-                               const ReadRules& rules, LabelBook& labels);
+                               const ReadRules& rules, LabelBook& labels, std::size_t threads = 1);
 
 }  // namespace shellcube::load

@@ -9,7 +9,7 @@
 namespace shellcube::load {
 namespace {
 
-constexpr std::chrono::seconds kFirstContact{20};
+constexpr std::chrono::seconds kFirstContact{10};
 constexpr std::chrono::milliseconds kLongestPause{3000};
 
 template <class Tables>
@@ -24,7 +24,10 @@ auto FindById(Tables& tables, TableId id) -> Result<decltype(&*tables.begin())> 
 Result<cluster::SnapshotPtr> Session::Reach() const {
   Session brief = *this;
   brief.timeout = std::min(timeout, kFirstContact);
-  return brief.Persist<cluster::SnapshotPtr>([&] { return cluster.Latest(); });
+  const auto latest = [&] { return cluster.Latest(); };
+  Result<cluster::SnapshotPtr> snapshot = brief.Persist<cluster::SnapshotPtr>(latest);
+  if (snapshot || timeout == brief.timeout || !cluster.Published()) return snapshot;
+  return Persist<cluster::SnapshotPtr>(latest);
 }
 
 Result<pb::Table> Session::FindTable(std::string_view name) const {

@@ -95,9 +95,15 @@ Result<std::vector<fs::path>> ListFiles(std::span<const fs::path> paths) {
 
 Result<Sources> OpenSources(std::span<const fs::path> files, const ReadOptions& options,
                             const pb::TableSchema* schema) {
+  ReadOptions fitted = options;
+  if (schema != nullptr) {
+    const std::size_t row_bytes =
+        (4 * schema->dimensions_size()) + (9 * (schema->measures_size() + 2));
+    fitted.piece_rows = std::min(options.piece_rows, kMostFactsBytes / row_bytes);
+  }
   Sources sources(files.size());
   SC_TRY(ParallelFor(files.size(), CoreCount(), [&](std::size_t i) -> Status {
-    sources[i] = SC_TRY(OpenSource(files[i], options, schema));
+    sources[i] = SC_TRY(OpenSource(files[i], fitted, schema));
     return {};
   }));
   return sources;

@@ -15,6 +15,9 @@
 
 namespace shellcube::load {
 
+// Pieces are cut so that the facts of one take no more memory than this.
+inline constexpr std::size_t kMostFactsBytes = 96 << 20;
+
 // What the user has said about the files. Whatever is unset is found from each file.
 struct ReadOptions {
   std::optional<char> delimiter;
@@ -24,7 +27,7 @@ struct ReadOptions {
   std::size_t piece_rows = 1 << 17;
 };
 
-// Some consecutive rows. Thread-safety: one thread at a time. It must not outlive its Source.
+// Some consecutive rows. It must not outlive its Source. Thread-safety: any thread, once opened.
 class Piece {
  public:
   virtual ~Piece() = default;
@@ -64,6 +67,7 @@ class Source {
   std::vector<SourceColumn> columns;
   std::uint64_t bytes = 0;
   std::uint64_t estimated_rows = 0;
+  std::size_t estimated_pieces = 0;
   bool is_csv = false;
 };
 

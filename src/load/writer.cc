@@ -1,5 +1,8 @@
 #include "load/writer.h"
 
+#include <spdlog/spdlog.h>
+#include <spdlog/stopwatch.h>
+
 #include <format>
 #include <future>
 
@@ -65,6 +68,7 @@ class Attempt {
         cluster::PlanBuild(network_, change_.id(), state.nodes(), table_, part_.request.parts));
 
     Result<pb::Batch> batch = FeedAndCommit();
+    spdlog::info("ended after {:.2f} s", stopwatch_);
     if (server_ != nullptr) server_->Close(batch ? &*batch : nullptr);
     if (!batch) cluster::Unstage(network_, assignment_.plan());
     return batch;
@@ -91,6 +95,7 @@ class Attempt {
 
   Result<pb::Batch> FeedAndCommit() {
     if (server_ != nullptr) SC_TRY(InviteParts());
+    spdlog::info("planned after {:.2f} s", stopwatch_);
     std::vector<pb::PartReport> reports;
     reports.push_back(SC_TRY(part_.Feed(assignment_, files_, *labels_)));
     if (server_ != nullptr) {
@@ -110,17 +115,20 @@ class Attempt {
     batch.set_number(assignment_.batch_number());
     batch.set_fingerprint(Fingerprint(digests));
 
+    spdlog::info("staged after {:.2f} s", stopwatch_);
     part_.progress.stage = Stage::kBuilding;
     if (first_layout_.valid()) {
       *table_.mutable_layout() = SC_TRY(first_layout_.get());
       cluster::PlaceCubeFragments(change_.base()->state, table_);
       cluster::SetLayout(*assignment_.mutable_plan(), table_);
     }
+    spdlog::info("building after {:.2f} s", stopwatch_);
     std::vector<pb::Shard> additions;
     SC_TRY(StoreDelta(files_, change_.id(), assignment_.dictionary(), labels_->Additions(),
                       additions));
     std::ranges::move(SC_TRY(cluster::Build(network_, assignment_.plan(), receipts)),
                       std::back_inserter(additions));
+    spdlog::info("built after {:.2f} s", stopwatch_);
     part_.progress.stage = Stage::kCommitting;
     return Commit(std::move(batch), additions);
   }
@@ -152,6 +160,7 @@ class Attempt {
   net::Network& network_;
   cluster::Files files_;
   pb::Table table_;
+  spdlog::stopwatch stopwatch_;
   pb::Assignment assignment_;
   std::future<Result<pb::Layout>> first_layout_;  // Chosen while the first batch is fed.
   std::shared_ptr<LabelBook> labels_;

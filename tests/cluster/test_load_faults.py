@@ -48,19 +48,26 @@ def test_loads_at_once_are_put_in_order(table, tmp_path):
     table.assert_holds(rows)
 
 
-def test_a_killed_loader_leaves_all_or_none(shared_cluster, tmp_path):
+def test_an_interrupted_loader_leaves_all_or_none(shared_cluster, tmp_path):
     (file,), rows = write_parts(tmp_path, 1)
-    tables = [TypedTable(shared_cluster) for _ in range(9)]
+    tables = [TypedTable(shared_cluster) for _ in range(13)]
     start = time.monotonic()
     tables.pop().load("night", file)
     whole = time.monotonic() - start
+    loaders = []
     for step, table in enumerate(tables, 1):
-        loader = table.spawn_load("night", file)
+        loaders.append(table.spawn_load("night", file))
         time.sleep(whole * step / len(tables))
-        loader.kill()
-        loader.communicate()
+        loaders[-1].send_signal(signal.SIGKILL if step % 2 else signal.SIGSTOP)
         assert table.rows() in (Counter(), Counter(rows))
+
+    # These wait until the interrupted loaders lose their locks, so the paused wake up fenced.
     acknowledged(*[table.spawn_load("night", file) for table in tables])
+    for loader in loaders:
+        loader.send_signal(signal.SIGCONT)
+    acknowledged(*loaders[1::2])
+    for loader in loaders[::2]:
+        loader.communicate()
     for table in tables:
         table.assert_holds(rows)
 

@@ -45,6 +45,7 @@ def _parser() -> argparse.ArgumentParser:
     add("--engines", type=_some_of(ENGINES), default=ENGINES, help="parted by commas")
     add("--sections", type=_some_of(SECTIONS), default=USUAL_SECTIONS, help=",".join(SECTIONS))
     add("--classes", default="all", help="the classes to run alone and with one client")
+    add("--beside", type=Path, nargs="*", default=[], help="earlier results.json, for their peers")
     return parser
 
 
@@ -84,6 +85,12 @@ def main() -> int:
     results: Results = {"format": 1, "cores": CORES, "classes": classes}
     results |= {key: getattr(options, key) for key in ("rows", "seed", "clients", "duration")}
     results |= _measure(settings, options.engines)
+    for path in options.beside:
+        earlier = json.loads(path.read_text())
+        if any(earlier[key] != results[key] for key in ("rows", "seed", "clients", "cores")):
+            parser.error(f"{path} has other rows, seed, clients or cores")
+        for name in filter(earlier["engines"].get, report.PEERS):
+            results["engines"].setdefault(name, earlier["engines"][name])
 
     out = options.out or options.work
     out.mkdir(parents=True, exist_ok=True)
