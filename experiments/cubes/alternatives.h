@@ -7,6 +7,7 @@
 
 #include "cube/sample.h"
 #include "generated.h"
+#include "needs.h"
 #include "proto/layout.pb.h"
 
 namespace shellcube::experiment {
@@ -65,9 +66,6 @@ inline std::vector<Axes> Disjoint(const cube::Sample& sample, std::size_t size, 
   }
   return groups;
 }
-
-// The depth that a statement needs of each of its dimensions.
-using Depths = std::map<std::size_t, std::size_t>;
 
 // Greedily takes the logged combination that answers the most weight for its cost. A group costs
 // its cells, and as much again as `pass_cells` for its pass over the rows.

@@ -1,85 +1,26 @@
 // Builds the cubes of generated facts under a layout, and prints what they cost and answer.
 // Usage: layouts ROWS SLICES [NAME...]. It builds only the named layouts.
-#include <absl/strings/str_split.h>
 #include <mimalloc-new-delete.h>
 
-#include <ctime>
 #include <map>
 #include <print>
-#include <set>
 
 #include "alternatives.h"
 #include "base/parallel.h"
 #include "cube/builder.h"
-#include "cube/cells.h"
 #include "cube/layout.h"
 #include "generated.h"
-#include "workload/classes.h"
+#include "needs.h"
 
-namespace shellcube {
-using experiment::Schema;
+namespace shellcube::experiment {
 
 constexpr std::size_t kThreads = 4;
 constexpr std::size_t kNodes = 5;
 
-double Cpu() {
-  timespec now{};
-  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &now);
-  return now.tv_sec + now.tv_nsec * 1e-9;
-}
-
-// What a statement needs, read from its text.
-struct Need {
-  std::string query_class;
-  double weight = 0;
-  std::set<std::uint32_t> levels;
-  experiment::Depths depths;
-  bool counts_people = false;
-  bool filters_measure = false;
-};
-
-std::vector<Need> Needs(const generate::Batch& batch) {
-  std::map<std::string, schema::ColumnRef, std::less<>> columns;
-  for (const auto& column : schema::Columns(Schema())) columns[column.name()] = column;
-  const workload::Workload workload = workload::MakeWorkload(batch, 20000);
-  std::vector<Need> needs;
-  for (const auto& session : workload.sessions) {
-    if (!std::ranges::contains(workload.mixed, session.query_class) &&
-        session.query_class != "mini_cube") {
-      continue;
-    }
-    for (const std::size_t index : session.statements) {
-      Need& need = needs.emplace_back(session.query_class, session.weight);
-      const std::vector<std::string> words = absl::StrSplit(
-          workload.statements[index].sql, absl::ByAnyChar(" ,()"), absl::SkipEmpty());
-      for (std::size_t i = 0; i < words.size(); ++i) {
-        const auto found = columns.find(words[i]);
-        if (found == columns.end()) continue;
-        if (found->second.role == schema::Role::kEntity) need.counts_people = true;
-        if (found->second.role == schema::Role::kMeasure && words[i + 1] == ">=") {
-          need.filters_measure = true;
-        }
-        if (found->second.role != schema::Role::kLevel) continue;
-        need.levels.insert(found->second.column->id());
-        std::size_t& depth = need.depths[found->second.dimension];
-        depth = std::max<std::size_t>(depth, found->second.position + 1);
-      }
-    }
-  }
-  return needs;
-}
-
 void PrintShares(const pb::Layout& layout, const std::vector<Need>& needs) {
-  std::vector<std::set<std::uint32_t>> groups;
-  for (const auto& group : layout.groups()) {
-    const auto columns = cube::ColumnsOf(cube::AxesOf(group));
-    groups.emplace_back(columns.begin(), columns.end());
-  }
   std::map<std::string, std::array<double, 3>> shares;
   for (const Need& need : needs) {
-    const bool covered = !need.filters_measure && std::ranges::any_of(groups, [&](const auto& g) {
-      return std::ranges::includes(g, need.levels);
-    });
+    const bool covered = IsCovered(layout, need);
     for (const std::string& name : {need.query_class, std::string("MIXED")}) {
       if (name == "MIXED" && need.query_class == "mini_cube") continue;
       shares[name][0] += need.weight;
@@ -135,8 +76,7 @@ void PrintCosts(const pb::Layout& layout, const std::vector<fragment::Facts>& sl
 }
 
 std::vector<std::pair<std::string, pb::Layout>> Layouts(const generate::Batch& batch) {
-  const fragment::Facts facts =
-      experiment::MakeFacts(batch, experiment::Slices(batch, cube::kLayoutSampleRows, 1)[0]);
+  const fragment::Facts facts = MakeFacts(batch, Slices(batch, cube::kLayoutSampleRows, 1)[0]);
   const double start = Cpu();
   std::vector<std::pair<std::string, pb::Layout>> layouts = {
       {"chosen", cube::ChooseLayout(Schema(), facts, batch.history_rows)}};
@@ -150,34 +90,32 @@ std::vector<std::pair<std::string, pb::Layout>> Layouts(const generate::Batch& b
   std::println("");
 
   const cube::Sample sample(facts, batch.history_rows);
-  const std::map<std::string, experiment::Axes> splits = {
+  const std::map<std::string, Axes> splits = {
       {"none", {}}, {"year", {{2, 1}}}, {"month", {{2, 2}}}, {"year+region", {{2, 1}, {0, 1}}}};
   for (std::size_t size = 1; size <= 4; ++size) {
     for (const auto& [name, split] : splits) {
-      layouts.emplace_back(
-          std::format("size{}/{}", size, name),
-          experiment::LayoutOf(sample, experiment::Disjoint(sample, size, split, 10'000)));
+      layouts.emplace_back(std::format("size{}/{}", size, name),
+                           LayoutOf(sample, Disjoint(sample, size, split, 10'000)));
     }
   }
   // The log is of other sessions than those that are then counted.
-  std::map<experiment::Depths, double> log;
+  std::map<Depths, double> log;
   for (const Need& need : Needs({.seed = 2, .history_rows = batch.history_rows})) {
     if (!need.counts_people && !need.filters_measure) log[need.depths] += 1;
   }
   for (const double budget : {250e3, 500e3, 1e6, 2e6}) {
-    layouts.emplace_back(
-        std::format("log/{:.0f}k", budget / 1e3),
-        experiment::LayoutOf(sample, experiment::FromLog(sample, log, budget, 2000)));
+    layouts.emplace_back(std::format("log/{:.0f}k", budget / 1e3),
+                         LayoutOf(sample, FromLog(sample, log, budget, 2000)));
   }
   return layouts;
 }
 
 void Run(std::vector<std::string> args) {
   const generate::Batch batch{.seed = 1, .history_rows = std::stoull(args[1])};
-  const auto numbers = experiment::Slices(batch, batch.history_rows, std::stoul(args[2]));
+  const auto numbers = Slices(batch, batch.history_rows, std::stoul(args[2]));
   std::vector<fragment::Facts> slices(args.size() > 3 ? numbers.size() : 0);
   (void)ParallelFor(slices.size(), kThreads, [&](std::size_t i) -> Status {
-    slices[i] = experiment::MakeFacts(batch, numbers[i]);
+    slices[i] = MakeFacts(batch, numbers[i]);
     return {};
   });
   const std::vector<Need> needs = Needs(batch);
@@ -190,6 +128,6 @@ void Run(std::vector<std::string> args) {
   }
 }
 
-}  // namespace shellcube
+}  // namespace shellcube::experiment
 
-int main(int argc, char** argv) { shellcube::Run({argv, argv + argc}); }
+int main(int argc, char** argv) { shellcube::experiment::Run({argv, argv + argc}); }

@@ -1,7 +1,9 @@
 // Helps to build the expressions of a cuboid.
 #pragma once
 
+#include <cstdint>
 #include <initializer_list>
+#include <limits>
 #include <utility>
 
 #include "base/ids.h"
@@ -17,6 +19,13 @@ inline pb::Expr Node(pb::Expr::Op op, bool is_double,
   expr.set_is_double(is_double);
   for (const pb::Expr* arg : args) *expr.add_args() = *arg;
   return expr;
+}
+
+inline pb::Expr IsAtLeast(const pb::Expr& arg, std::int64_t least) {
+  pb::Expr test = Node(pb::Expr::IN_SET, false, {&arg});
+  test.mutable_set()->add_bounds(least);
+  test.mutable_set()->add_bounds(std::numeric_limits<std::int64_t>::max());
+  return test;
 }
 
 inline bool IsEntity(const pb::Expr& expr) {

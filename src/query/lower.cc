@@ -19,11 +19,29 @@ using Keys = std::vector<std::uint32_t>;  // Into the lowered keys: ascending, w
 
 constexpr int kMaxRequestDepth = 80;
 
+// A conversion is NULL only where its argument is, which is cheaper to test.
 Expr IsNotNull(const Expr& arg) {
-  Expr test = Node(Expr::IN_SET, false, {&arg});
-  test.mutable_set()->add_bounds(std::numeric_limits<std::int64_t>::min());
-  test.mutable_set()->add_bounds(std::numeric_limits<std::int64_t>::max());
-  return test;
+  return IsAtLeast(arg.op() == Expr::TO_DOUBLE ? arg.args(0) : arg,
+                   std::numeric_limits<std::int64_t>::min());
+}
+
+void SimplifyNullTests(Expr& condition) {
+  if (condition.op() == Expr::AND) {
+    for (Expr& part : *condition.mutable_args()) SimplifyNullTests(part);
+  } else if (condition.op() == Expr::IN_SET && condition.args(0).op() == Expr::TO_DOUBLE) {
+    Expr simpler = IsNotNull(condition.args(0));
+    if (!condition.set().has_null() &&
+        std::ranges::equal(condition.set().bounds(), simpler.set().bounds())) {
+      condition = std::move(simpler);
+    }
+  }
+}
+
+bool Implies(const Expr& condition, const Expr& part) {
+  return SameExpr(condition, part) || (condition.op() == Expr::AND &&
+                                       std::ranges::any_of(condition.args(), [&](const Expr& arg) {
+                                         return Implies(arg, part);
+                                       }));
 }
 
 Aggregate Call(Aggregate::Function function, std::initializer_list<const Expr*> args,
@@ -52,6 +70,7 @@ void Simplify(Aggregate& aggregate, pb::Cuboid::Grain grain) {
     chosen.set_is_double(arg.is_double());
     arg = std::move(chosen);
   }
+  if (aggregate.has_filter()) SimplifyNullTests(*aggregate.mutable_filter());
   const bool of_entity = aggregate.args_size() == 1 && IsEntity(aggregate.args(0));
   if (aggregate.function() == Aggregate::COUNT_DISTINCT && of_entity) {
     aggregate.set_function(Aggregate::COUNT_ENTITIES);
@@ -138,17 +157,19 @@ class Lowering {
     return needs;
   }
 
-  Needs ComomentNeeds(const Aggregate& aggregate) {
+  // All four share one filter, so that a scan selects their rows once.
+  Needs ComomentNeeds(Aggregate aggregate) {
     const Expr& x = aggregate.args(0);
     const Expr& y = aggregate.args(1);
-    const auto where_both = [&](Aggregate::Function function, const Expr& arg, const Expr& other) {
-      Aggregate call = Call(function, {&arg}, aggregate);
-      if (!SameExpr(x, y)) AddFilter(call, IsNotNull(other));
-      return AddAggregate(std::move(call));
-    };
-    return {.aggregates = {where_both(Aggregate::COUNT, x, y),
+    for (const Expr& arg : aggregate.args()) {
+      if (!SameExpr(x, y) && !Implies(aggregate.filter(), IsNotNull(arg))) {
+        AddFilter(aggregate, IsNotNull(arg));
+      }
+    }
+    return {.aggregates = {AddAggregate(Call(Aggregate::COUNT, {&x}, aggregate)),
                            AddAggregate(Call(Aggregate::SUM_OF_PRODUCTS, {&x, &y}, aggregate)),
-                           where_both(Aggregate::SUM, x, y), where_both(Aggregate::SUM, y, x)}};
+                           AddAggregate(Call(Aggregate::SUM, {&x}, aggregate)),
+                           AddAggregate(Call(Aggregate::SUM, {&y}, aggregate))}};
   }
 
   pb::Cuboid* out_;

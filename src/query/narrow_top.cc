@@ -8,6 +8,7 @@
 #include "query/building.h"
 #include "query/finish.h"
 #include "query/narrowing.h"
+#include "query/states.h"
 #include "query/top.h"
 
 namespace shellcube::query {
@@ -25,64 +26,73 @@ const Aggregate& Ranked(const Lowered& lowered) {
   return lowered.request.aggregates(static_cast<int>(FirstOrder(lowered).index()));
 }
 
-// The positions of what the first scan computes for each bucket.
-enum Total : std::uint8_t { kRanked, kRows, kValues, kMinimum };
-
-pb::Cuboid BucketRequest(const Lowered& lowered, const pb::Expr& bucket) {
-  const pb::Cuboid& cuboid = lowered.cuboid;
-  pb::Cuboid request;
-  request.set_grain(cuboid.grain());
-  if (cuboid.has_filter()) *request.mutable_filter() = cuboid.filter();
-  *request.mutable_entity_aggregates() = cuboid.entity_aggregates();
-  *request.add_keys() = bucket;
-  pb::GroupingSet& set = *request.add_sets();
-  set.add_keys(0);
-  const auto add = [&](Aggregate::Function function) {
-    set.add_aggregates(static_cast<std::uint32_t>(request.aggregates_size()));
-    Aggregate& aggregate = *request.add_aggregates() = Ranked(lowered);
-    aggregate.set_function(function);
-    return &aggregate;
-  };
-  const Aggregate::Function function = Ranked(lowered).function();
-  add(function);
-  if (function == Aggregate::SUM || function == Aggregate::MAX) {
-    Aggregate* rows = add(Aggregate::COUNT);
-    rows->clear_args();
-    rows->clear_filter();
-    add(Aggregate::COUNT);
-    add(Aggregate::MIN);
-  }
-  return request;
-}
-
 // NaN sorts above every number.
 double Ordered(double value) { return std::isnan(value) ? kInfinity : value; }
 
-// For each bucket, more than any of its groups has.
-std::vector<double> Bounds(const Lowered& lowered, const pb::Cuboid& request,
-                           const AnswerTable& buckets) {
-  const auto total = [&](Total which) {
-    return FinalValues(request, request.sets(0), buckets, which);
-  };
-  const FinalValues ranked = total(kRanked);
-  std::vector<double> bounds(buckets.rows);
-  for (std::uint32_t row = 0; row < buckets.rows; ++row) {
-    const double value = ranked.AsDouble(row);
-    bounds[row] = ranked.IsNull(row) ? -kInfinity : Ordered(value + (kSlack * std::fabs(value)));
-  }
-  if (request.aggregates_size() == 1) return bounds;
+double BoundOf(const States& states, const Aggregate& ranked, std::size_t row) {
+  if (states.column.nulls[row] != 0) return -kInfinity;
+  const std::int64_t value = states.column.values[row];
+  const bool is_double = ranked.function() == Aggregate::MAX && ranked.args(0).is_double();
+  const double total = !states.sums.empty()    ? static_cast<double>(states.sums[row])
+                       : !states.exact.empty() ? states.exact[row].Round()
+                       : is_double             ? DecodeDouble(value)
+                                               : static_cast<double>(value);
+  return std::isfinite(total) ? total + (kSlack * std::fabs(total)) : Ordered(total);
+}
 
-  const FinalValues rows = total(kRows);
-  const FinalValues values = total(kValues);
-  const FinalValues minimum = total(kMinimum);
-  const bool is_sum = Ranked(lowered).function() == Aggregate::SUM;
-  for (std::uint32_t row = 0; row < buckets.rows; ++row) {
-    // Other groups' negative values may hide this much.
-    const double hidden = is_sum ? -std::min(0.0, minimum.AsDouble(row)) * values.AsDouble(row) : 0;
-    bounds[row] = Ordered(bounds[row] + (hidden * (1 + kSlack)));
-    if (FirstOrder(lowered).nulls_first() && values.At(row) < rows.At(row)) bounds[row] = kInfinity;
+struct Buckets {
+  std::vector<std::int64_t> numbers;
+  std::vector<double> bounds;  // No group in the bucket has more.
+};
+
+// One group's negative values could hide another's large sum, so if a first look finds any, it
+// looks again at only the positive ones.
+Result<Buckets> ScanBuckets(const Lowered& lowered, const pb::Expr& bucket, const ScanAll& scan,
+                            bool only_positive = false) {
+  const Aggregate& ranked = Ranked(lowered);
+  pb::Cuboid cuboid = lowered.cuboid;
+  cuboid.clear_keys();
+  cuboid.clear_aggregates();
+  cuboid.clear_sets();
+  *cuboid.add_keys() = bucket;
+  cuboid.add_sets()->add_keys(0);
+  const auto add = [&](int set, Aggregate::Function function) -> Aggregate& {
+    cuboid.mutable_sets(set)->add_aggregates(static_cast<std::uint32_t>(cuboid.aggregates_size()));
+    Aggregate& aggregate = *cuboid.add_aggregates() = ranked;
+    aggregate.set_function(function);
+    return aggregate;
+  };
+  Aggregate& total = add(0, ranked.function());
+  if (only_positive) AddFilter(total, IsAtLeast(ranked.args(0), 0));
+  const bool nulls_win = FirstOrder(lowered).nulls_first() && KindOf(ranked) != StateKind::kCount;
+  if (nulls_win) {
+    add(0, Aggregate::COUNT);
+    Aggregate& rows = add(0, Aggregate::COUNT);
+    rows.clear_args();
+    rows.clear_filter();
   }
-  return bounds;
+  if (ranked.function() == Aggregate::SUM && !only_positive) {
+    cuboid.add_sets();
+    add(1, Aggregate::MIN);
+  }
+
+  Partial partial = SC_TRY(scan(cuboid));
+  if (cuboid.sets_size() > 1 && partial.tables[1].rows > 0 &&
+      partial.tables[1].aggregates[0].column.values[0] < 0) {
+    return ScanBuckets(lowered, bucket, scan, true);
+  }
+  GroupTable& table = partial.tables[0];
+  Buckets buckets{.numbers = std::move(table.keys[0].values)};
+  for (std::size_t row = 0; row < table.rows; ++row) {
+    const auto count = [&](std::size_t which) {
+      return table.aggregates[which].column.values[row];
+    };
+    double bound = BoundOf(table.aggregates[0], ranked, row);
+    if (only_positive) bound = std::max(bound, 0.0);
+    if (nulls_win && count(1) < count(2)) bound = kInfinity;
+    buckets.bounds.push_back(bound);
+  }
+  return buckets;
 }
 
 // A guess at the least that a group in the answer has, on the low side. The fullest buckets have
@@ -131,17 +141,7 @@ Result<Answer> SolveTop(const Lowered& lowered, std::int64_t buckets, const Scan
   pb::GroupingSet keys;
   for (const std::uint32_t key : lowered.request.sets(0).keys()) keys.add_keys(lowered.key_of[key]);
   const pb::Expr bucket = BucketOf(lowered.cuboid, keys, buckets);
-  const pb::Cuboid request = BucketRequest(lowered, bucket);
-  const Result<Answer> totals = Lower(request).and_then([&](const Lowered& first) {
-    return scan(first.cuboid).and_then([&](Partial all) { return Finish(first, std::move(all)); });
-  });
-  // A bucket's sum can overflow, or its expression be too deep, where no group's is.
-  if (!totals && (totals.error().Is(code::kOverflow) || totals.error().Is(code::kLimit))) {
-    return Finish(lowered, SC_TRY(scan(lowered.cuboid)));
-  }
-  if (!totals) return totals;
-  const AnswerTable& table = totals->tables[0];
-  const std::vector<double> bounds = Bounds(lowered, request, table);
+  const auto [numbers, bounds] = SC_TRY(ScanBuckets(lowered, bucket, scan));
 
   // The second time round, the bar is one that the answer is known to reach.
   double bar =
@@ -149,14 +149,14 @@ Result<Answer> SolveTop(const Lowered& lowered, std::int64_t buckets, const Scan
   while (true) {
     std::vector<std::int64_t> wanted;
     double best_left_out = -kInfinity;
-    for (std::size_t row = 0; row < table.rows; ++row) {
+    for (std::size_t row = 0; row < bounds.size(); ++row) {
       if (bounds[row] < bar) {
         best_left_out = std::max(best_left_out, bounds[row]);
       } else {
-        wanted.push_back(table.keys[0].values[row]);
+        wanted.push_back(numbers[row]);
       }
     }
-    if (wanted.size() == table.rows) return Finish(lowered, SC_TRY(scan(lowered.cuboid)));
+    if (wanted.size() == bounds.size()) return Finish(lowered, SC_TRY(scan(lowered.cuboid)));
     pb::Cuboid narrowed = lowered.cuboid;
     AddFilter(narrowed, IsAmong(bucket, std::move(wanted)));
     Answer answer = SC_TRY(Finish(lowered, SC_TRY(scan(narrowed))));

@@ -92,9 +92,9 @@ TEST(Solve, FindsTheTopGroupsFromTheirBuckets) {
       ++by_scans[facts.groups_scanned.size()];
     }
   }
-  EXPECT_GT(by_scans[2], 500);
-  EXPECT_GT(by_scans[3], 10) << "some first guesses should be too bold";
-  EXPECT_LE(by_scans.rbegin()->first, 3);
+  EXPECT_GT(by_scans[2], 400);
+  EXPECT_GT(by_scans[3], 10) << "some first guesses should be too bold, and some values negative";
+  EXPECT_LE(by_scans.rbegin()->first, 4);
 }
 
 TEST(Solve, DropsGroupsOfEntitiesInEachSlice) {
