@@ -7,6 +7,7 @@ SANITIZER ?= address,undefined
 export ENVIRONMENT := $(CURDIR)/.env
 export PATH := $(ENVIRONMENT)/bin:$(PATH)
 export PYTHONNOUSERSITE := 1
+export RC_PARAMS ?= seed=1
 export SHELLCUBE_BIN := $(abspath $(BUILD))/bin
 
 .PHONY: help environment build build-all demo test lint format sanitize install dist bench clean

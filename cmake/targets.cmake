@@ -1,3 +1,5 @@
+include(GoogleTest)
+
 # shellcube_library(NAME DEPENDENCY...) builds this folder's sources, apart from main.cc, as
 # sc_NAME, and tests/unit/NAME/*.cc as the program NAME_test.
 function(shellcube_library name)
@@ -17,7 +19,8 @@ function(shellcube_library name)
     target_include_directories(${name}_test PRIVATE ${PROJECT_SOURCE_DIR}/tests/unit)
     target_link_libraries(${name}_test sc_${name} GTest::gmock_main ${RAPIDCHECK})
     set_target_properties(${name}_test PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/tests)
-    add_test(NAME ${name} COMMAND ${name}_test)
+    gtest_discover_tests(${name}_test TEST_PREFIX ${name}. DISCOVERY_MODE PRE_TEST
+                         DISCOVERY_TIMEOUT 60 NO_PRETTY_VALUES)
   endif()
 endfunction()
 

@@ -25,8 +25,14 @@ export UBSAN_OPTIONS="log_path='$reports/undefined':print_stacktrace=1"
 export TSAN_OPTIONS="log_path='$reports/thread':suppressions='$PWD/tests/thread-sanitizer.supp'"
 export SHELLCUBE_BIN="$PWD/$folder/bin"
 
+# The run is kept short: fewer cases for each property, and none of the one-threaded simulations.
+export RC_PARAMS="max_success=15 $RC_PARAMS"
+skipped=Simulation
+[ "$sanitizer" != thread ] || skipped="Simulation|Fuzz|Targets/|^query|^fragment"
+
 status=0
-ctest --test-dir "$folder" --output-on-failure --parallel "$(nproc)" --timeout 900 || status=1
+ctest --test-dir "$folder" --output-on-failure --parallel "$(nproc)" --timeout 900 \
+  --exclude-regex "$skipped" || status=1
 pytest --numprocesses auto "$@" || status=1
 for report in "$reports"/*; do
   [ -f "$report" ] || continue

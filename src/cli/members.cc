@@ -164,8 +164,8 @@ Status AwaitMembers(const Config& config, const Members& members, std::chrono::s
 
 Status StopMembers(const Config& config, const Members& members) {
   // etcd's leader would spend seconds looking for a successor among members that are stopping.
-  for (const Stage& stage : {Stage{{net::Role::kGateway, net::Role::kController}, 10s},
-                             Stage{{net::Role::kNode}, 10s}, Stage{{net::Role::kCatalog}, 1s}}) {
+  for (const Stage& stage : {Stage{{net::Role::kGateway, net::Role::kController}, 3s},
+                             Stage{{net::Role::kNode}, 3s}, Stage{{net::Role::kCatalog}, 1s}}) {
     Members chosen = members;
     std::erase_if(chosen,
                   [&](const Member& one) { return !std::ranges::contains(stage.roles, one.role); });

@@ -50,15 +50,6 @@ sigset_t StopSignals() {
   return signals;
 }
 
-// The machine's memory, or the container's limit if that is lower.
-std::uint64_t UsableMemoryBytes() {
-  const auto physical = static_cast<std::uint64_t>(sysconf(_SC_PHYS_PAGES)) * getpagesize();
-  const std::string limit = ReadFile("/sys/fs/cgroup/memory.max").value_or("");
-  std::uint64_t allowed = physical;
-  std::from_chars(limit.data(), limit.data() + limit.size(), allowed);
-  return std::min(physical, allowed);
-}
-
 // How many members of `self`'s role share its machine, itself included.
 std::size_t Sharers(const Config& config, const Member& self) {
   return std::ranges::count_if(config.members, [&](const Member& other) {

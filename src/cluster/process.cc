@@ -6,8 +6,10 @@
 #include <sys/wait.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <array>
 #include <cerrno>
+#include <charconv>
 #include <csignal>
 #include <format>
 
@@ -51,6 +53,14 @@ void PrepareProcess() {
   limit.rlim_cur = limit.rlim_max;
   setrlimit(RLIMIT_NOFILE, &limit);
   std::signal(SIGPIPE, SIG_IGN);
+}
+
+std::uint64_t UsableMemoryBytes() {
+  const auto physical = static_cast<std::uint64_t>(sysconf(_SC_PHYS_PAGES)) * getpagesize();
+  const std::string limit = ReadFile("/sys/fs/cgroup/memory.max").value_or("");
+  std::uint64_t allowed = physical;
+  std::from_chars(limit.data(), limit.data() + limit.size(), allowed);
+  return std::min(physical, allowed);
 }
 
 Result<Descriptor> LockMember(const Config& config, const Member& member) {

@@ -3,6 +3,7 @@
 
 #include <sys/types.h>
 
+#include <cstdint>
 #include <filesystem>
 #include <functional>
 #include <optional>
@@ -18,6 +19,9 @@ namespace shellcube::cluster {
 
 // Raises the limit on descriptors as far as allowed, and turns SIGPIPE into an error.
 void PrepareProcess();
+
+// The machine's memory, or the container's limit if that is lower.
+std::uint64_t UsableMemoryBytes();
 
 // Marks this process as the member, until the descriptor is closed or the process ends. The kernel
 // keeps the mark, so it is never stale. Fails if the member is running.
