@@ -1,0 +1,138 @@
+"""Checks a record against each promise."""
+
+import bisect
+import itertools
+import re
+from collections import Counter
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+
+from history.oracle import Oracle, Timeline
+from history.record import Record, Statement
+
+STALL_S = 10  # How long a statement may wait while its faults are ones that it should outlive.
+THREADS = 4
+SHOWN = 5
+
+
+def check(record: Record) -> dict[str, list[str]]:
+    """Returns the violations of each promise that has any."""
+    timeline = Timeline(record)
+    found = {
+        "each change has one epoch": _epochs(record, timeline),
+        "answers equal the raw facts": _answers(record, timeline),
+        "no older epoch after a newer": _order(record, timeline),
+        "queries continue": _availability(record),
+        "progress once faults stop": _progress(record),
+    }
+    return {promise: listed for promise, lines in found.items() if (listed := list(lines))}
+
+
+def _describe(statement: Statement) -> str:
+    return (
+        f"question {statement.question} on {statement.gateway}, "
+        f"{statement.start:.3f} to {statement.end:.3f} s,"
+    )
+
+
+def _epochs(record: Record, timeline: Timeline) -> Iterator[str]:
+    yield from timeline.contradictions()
+    seen = max([*timeline.made_by, *(s.epoch or 0 for s in record.statements)])
+    finished = record.ending and all(change.acknowledgements for change in timeline.changes)
+    if finished and seen > timeline.last:
+        yield f"no change accounts for epoch {timeline.last + 1}"
+    starts = {epoch: change.start for epoch, change in timeline.made_by.items()}
+    for statement in record.statements:
+        if statement.end < starts.get(statement.epoch or -1, 0):
+            yield f"{_describe(statement)} read epoch {statement.epoch} before its change began"
+
+
+def _answers(record: Record, timeline: Timeline) -> Iterator[str]:
+    """A lost batch, a slice missed or counted twice, and a mix of epochs all show here."""
+    oracle = Oracle(record, timeline)
+    different: dict[tuple[int, int, int], Statement] = {}
+    for statement in record.statements:
+        if statement.answer is None:
+            continue
+        if statement.epoch is None:
+            yield f"{_describe(statement)} had no rows, or rows of several epochs"
+        elif statement.epoch <= timeline.last:
+            different.setdefault((statement.question, statement.epoch, statement.answer), statement)
+
+    def compare(key: tuple[int, int, int]) -> str | None:
+        question, epoch, answer = key
+        expected = oracle.answer(record.header.questions[question], epoch)
+        if (rows := record.answers[answer].rows) == expected:
+            return None
+        return f"{_describe(different[key])} gave {rows} at epoch {epoch}, not {expected}"
+
+    with ThreadPoolExecutor(THREADS) as pool:
+        yield from filter(None, pool.map(compare, different))
+
+
+def _order(record: Record, timeline: Timeline) -> Iterator[str]:
+    """Whatever begins after an epoch was acknowledged or read must see it, on any gateway."""
+    outcomes = itertools.chain(record.statements, record.attempts)
+    known = sorted((one.end, one.epoch) for one in outcomes if one.epoch is not None)  # type: ignore[attr-defined]
+    times = [time for time, _ in known]
+    highest = list(itertools.accumulate((epoch for _, epoch in known), max, initial=0))
+
+    def floor(time: float) -> int:
+        return int(highest[bisect.bisect_left(times, time)])
+
+    for statement in record.statements:
+        if (epoch := statement.epoch) is None:
+            continue
+        if statement.pinned:
+            if epoch != statement.pinned[0]:
+                yield f"{_describe(statement)} left its epoch {statement.pinned[0]} for {epoch}"
+        elif epoch < (least := floor(statement.start)):
+            yield f"{_describe(statement)} read epoch {epoch} after {least} was known"
+    for epoch, change in timeline.made_by.items():
+        if epoch <= (least := floor(change.start)):
+            yield f"{change} got epoch {epoch} after {least} was known"
+
+
+def _availability(record: Record) -> Iterator[str]:
+    starts = [window.start for window in record.windows]
+    for statement in record.statements:
+        began = statement.pinned[1] if statement.pinned else statement.start
+        index = bisect.bisect_right(starts, began) - 1
+        if index < 0 or statement.gateway not in (window := record.windows[index]).gateways:
+            continue
+        if statement.error and statement.end <= window.end:
+            yield f"{_describe(statement)} failed with {statement.error}"
+        elif min(statement.end, window.end) - statement.start > STALL_S:
+            yield f"{_describe(statement)} waited over {STALL_S} s"
+
+
+def _progress(record: Record) -> Iterator[str]:
+    for stall in record.stalls:
+        yield f"at {stall.time:.3f} s: {stall.what}"
+    if not record.ending:
+        yield "the record is unfinished"
+
+
+def report(record: Record, violations: dict[str, list[str]]) -> str:
+    timeline = Timeline(record)
+    checked = sum(s.epoch is not None and s.epoch <= timeline.last for s in record.statements)
+    errors = Counter(re.sub(r"\b\d{1,4}\b", "N", s.error) for s in record.statements if s.error)
+    changes = Counter(change.kind for change in timeline.made_by.values())
+    repeated = sum(attempt.epoch is None for attempt in record.attempts)
+    lines = [
+        f"seed {record.header.seed}: {checked} answers checked, over {changes.total()} epochs",
+        f"changes: {_counts(changes)}; {repeated} attempts were not acknowledged",
+        f"{errors.total()} statements failed",
+        *(f"  {count} {error[:160]}" for error, count in errors.most_common(3 * SHOWN)),
+        f"{len(record.faults)} faults: {_counts(Counter(f.kind for f in record.faults))}",
+        f"  on: {_counts(Counter(f.target.split('-')[0] for f in record.faults))}",
+        f"  during: {_counts(Counter(work for f in record.faults for work in f.during))}",
+    ]
+    for promise, found in violations.items():
+        lines.append(f"VIOLATED, {len(found)} times: {promise}")
+        lines += [f"  {line}" for line in found[:SHOWN]]
+    return "\n".join(lines if violations else [*lines, "no violation"])
+
+
+def _counts(counter: Counter[str]) -> str:
+    return ", ".join(f"{name} {count}" for name, count in counter.most_common()) or "none"

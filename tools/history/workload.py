@@ -1,0 +1,68 @@
+"""Two narrow tables, their batches, and questions that take each path through the engine."""
+
+import gzip
+import random
+from pathlib import Path
+
+# Both tables have the same columns, and differ in their entity's type.
+TABLES = {"history_visits": "bigint", "history_samples": "text"}
+PEOPLE = 4000
+MEASURES = {"cost": "numeric(12,2)", "n": "integer", "reading": "double precision"}
+DIMENSIONS = {
+    "place": {"region": "text", "site": "text"},
+    "drug": {"drug_class": "text", "compound": "text"},
+    "time": {"visit_year": "integer"},
+    "sex": {"sex": "text"},
+}
+LEVELS = {name: kind for levels in DIMENSIONS.values() for name, kind in levels.items()}
+
+# None has an empty answer, which would have no row to show its epoch.
+_FORMS = [
+    "SELECT count(*) AS a, sum(n) AS b, sum(cost) AS c FROM {}",
+    "SELECT region, count(*) AS a, sum(cost) AS b, min(n) AS c, max(n) AS d FROM {} GROUP BY 1",
+    "SELECT region, count(DISTINCT person) AS a, sum(n) AS b FROM {} GROUP BY 1",
+    "SELECT region, sex, count(*) AS a, sum(reading) AS b FROM {} "
+    "WHERE region IN ('r0', 'r3') AND visit_year > 2022 GROUP BY ROLLUP (region, sex)",
+    "SELECT drug_class, count(DISTINCT person) AS a, sum(cost) AS b FROM {} "
+    "WHERE region = 'r0' AND sex = 'F' AND visit_year = 2024 GROUP BY 1",
+    "SELECT count(*) AS a FROM (SELECT person FROM {} GROUP BY person "
+    "HAVING bool_or(compound = 'c1') AND NOT bool_or(compound = 'c7' AND n < 100000)) AS cohort",
+    "SELECT count(DISTINCT site) AS a, min(site) AS b, max(site) AS c FROM {}",
+    "SELECT site, count(*) AS a FROM {} GROUP BY 1 ORDER BY 1 DESC LIMIT 4",
+    "SELECT person, n FROM {} WHERE n < 10000 ORDER BY n DESC, person LIMIT 3",
+]
+QUESTIONS = [form.format(table) for table in TABLES for form in _FORMS] + [
+    "SELECT (SELECT sum(n) FROM {}) AS a, (SELECT count(DISTINCT person) FROM {}) AS b".format(
+        *TABLES
+    )
+]
+
+
+def columns(table: str) -> dict[str, str]:
+    return {"person": TABLES[table], **MEASURES, **LEVELS}
+
+
+def schema(table: str) -> str:
+    def listed(typed: dict[str, str]) -> str:
+        return str([f"{name} {kind}" for name, kind in typed.items()])
+
+    lines = [f"table = '{table}'", f"entity = 'person {TABLES[table]}'"]
+    lines += [f"measures = {listed(MEASURES)}", "[dimensions]"]
+    return "\n".join(lines + [f"{name} = {listed(levels)}" for name, levels in DIMENSIONS.items()])
+
+
+def write_facts(path: Path, batch: int, count: int, chance: random.Random) -> None:
+    """Each batch brings new sites, so its labels must commit with it, and leave with it."""
+    draw = chance.randrange
+    lines = [",".join(["person", *MEASURES, *LEVELS])]
+    for _ in range(count):
+        person, compound = draw(PEOPLE), draw(12)
+        region = 0 if draw(100) < 35 else draw(1, 5)
+        site = f"s{batch if draw(4) == 0 else 0:05}-{region}"
+        drug = f"d{compound % 3},c{compound}" if draw(3) else ","
+        cost = f"{draw(500)}.{draw(100):02}" if draw(10) else ""
+        lines.append(
+            f"{person},{cost},{draw(10**6)},{draw(800) / 8},"
+            f"r{region},{site},{drug},{2021 + draw(5)},{'FM'[person % 2]}"
+        )
+    path.write_bytes(gzip.compress("\n".join(lines).encode()))
