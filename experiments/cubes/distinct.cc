@@ -2,7 +2,6 @@
 // costs a first load and a night's, and how many more statements it could answer.
 // Usage: distinct ROWS SLICES
 #include <absl/container/flat_hash_map.h>
-#include <mimalloc-new-delete.h>
 
 #include <print>
 

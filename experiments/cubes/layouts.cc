@@ -1,6 +1,5 @@
 // Builds the cubes of generated facts under a layout, and prints what they cost and answer.
 // Usage: layouts ROWS SLICES [NAME...]. It builds only the named layouts.
-#include <mimalloc-new-delete.h>
 
 #include <map>
 #include <print>

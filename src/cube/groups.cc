@@ -10,6 +10,7 @@
 #include <queue>
 
 #include "base/bytes.h"
+#include "schema/schema.h"
 
 namespace shellcube::cube {
 namespace {
@@ -23,6 +24,10 @@ constexpr double kCorrelationBonus = 10;
 constexpr double kPassShare = 0.01;
 // A group's first, second and third dimension come from this many of the most interesting.
 constexpr std::array<std::size_t, kMaxDimensions> kReach = {4, 16, 1000};
+
+// Kept back for the dimensions that no likely query earns a group.
+constexpr double kLeftoverShare = 0.08;
+constexpr std::size_t kLeftoverDepth = 2;
 
 bool Covers(const Combination& group, const Combination& other) {
   return std::ranges::all_of(other, [&](Prefix need) {
@@ -86,7 +91,7 @@ class Chooser {
       const Candidate& candidate = candidates_[queue_.top().second];
       const std::size_t index = queue_.top().second;
       queue_.pop();
-      if (Cost(candidate) > cells_left_) continue;
+      if (Cost(candidate) > cells_left_ - (kLeftoverShare * request_->budget_cells)) continue;
       const double gain = Gain(candidate);
       if (gain == 0) continue;
       if (!queue_.empty() && gain < queue_.top().first) {
@@ -95,6 +100,36 @@ class Chooser {
         Take(candidate.group, candidate.cells);
       }
     }
+  }
+
+  // These are mostly NULL, so several together have few more cells than they have members, and
+  // they can share a pass.
+  void AddLeftovers() {
+    Candidate packed;
+    const auto flush = [&] {
+      if (!packed.group.empty() && packed.cells <= cells_left_) {
+        Take(packed.group, packed.cells);
+        cells_left_ += kPassShare * request_->budget_cells;  // Only bytes limit these.
+      }
+      packed = {};
+    };
+    const double most_cells = kPassShare * request_->budget_cells;
+    // A sample sees few combinations of sparse dimensions, so it underrates them.
+    const double most_joined = most_cells / 4;
+    for (std::size_t dimension = 0; dimension < sample_->dimensions(); ++dimension) {
+      const Combination alone = {{dimension, std::min(kLeftoverDepth, sample_->levels(dimension))}};
+      if (is_required_[dimension] || sample_->Members(alone[0]) > most_cells ||
+          std::ranges::any_of(taken_, [&](const auto& old) { return Covers(old.group, alone); })) {
+        continue;
+      }
+      Combination joined = packed.group;
+      joined.push_back(alone[0]);
+      if (joined.size() > schema::kMaxGroupDimensions || sample_->Cells(joined) > most_joined)
+        flush();
+      packed.group.push_back(alone[0]);
+      packed.cells = sample_->Cells(packed.group);
+    }
+    flush();
   }
 
   std::vector<Combination> Finish() && {
@@ -208,6 +243,7 @@ std::vector<Combination> ChooseGroups(const Sample& sample, const GroupRequest& 
   Chooser chooser(sample, request);
   for (const auto& dimensions : request.required) chooser.AddRequired(dimensions);
   chooser.AddTheBest();
+  chooser.AddLeftovers();
   return std::move(chooser).Finish();
 }
 

@@ -61,7 +61,7 @@ pb::CubeGroup Describe(const pb::TableSchema& schema, const Sample& sample,
     }
   }
   out.set_split_members(Count(sample.MaxCells(split)));
-  out.set_cells(Count(sample.MaxCells(group)));
+  out.set_cells(Count(sample.Cells(group)));
   return out;
 }
 
