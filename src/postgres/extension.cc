@@ -3,6 +3,7 @@
 #include "postgres/plan/planner_hook.h"
 #include "postgres/plan/scan_entry.h"
 #include "postgres/session/audit.h"
+#include "postgres/session/copy.h"
 #include "postgres/session/statement.h"
 #include "postgres/session/views.h"
 #include "postgres/settings.h"
@@ -22,6 +23,7 @@ void _PG_init() {
   InstallPlannerHook();
   InstallScanPaths();
   InstallStatementHooks();
+  InstallCopyHook();
   InstallAuditHooks();
 }
 

@@ -69,6 +69,21 @@ Node* CastTo(Oid type, Node* expression) {
                                COERCION_EXPLICIT, COERCE_EXPLICIT_CAST, -1);
 }
 
+Aggref* AggregateCall(Oid function, const List* arguments) {
+  Aggref* call = makeNode(Aggref);
+  call->aggfnoid = function;
+  call->aggtype = get_func_rettype(function);
+  call->aggkind = AGGKIND_NORMAL;
+  call->aggstar = arguments == NIL;
+  call->location = -1;
+  for (AttrNumber number = 1; Node* argument : Each(arguments)) {
+    call->args = lappend(call->args, makeTargetEntry(AsExpr(argument), number++, nullptr, false));
+    call->aggargtypes = lappend_oid(call->aggargtypes, exprType(argument));
+    call->aggcollid = call->inputcollid = exprCollation(argument);
+  }
+  return call;
+}
+
 Node* WithoutRelabel(Node* node) {
   const auto* relabel = As<RelabelType>(node);
   return relabel != nullptr ? WithoutRelabel(AsNode(relabel->arg)) : node;

@@ -16,6 +16,7 @@ SC_TAG(BooleanTest);
 SC_TAG(CaseExpr);
 SC_TAG(CoalesceExpr);
 SC_TAG(Const);
+SC_TAG(CopyStmt);
 SC_TAG(FromExpr);
 SC_TAG(FuncExpr);
 SC_TAG(GroupingFunc);
@@ -137,6 +138,7 @@ Node* BigintConstant(std::int64_t value);
 // Requires: pg_catalog has the operator for exactly these types.
 Node* Operator(const char* name, Node* left, Node* right);
 Node* CastTo(Oid type, Node* expression);
+Aggref* AggregateCall(Oid function, const List* arguments);
 Node* WithoutRelabel(Node* node);
 // The same column of another entry in the current query.
 Var* WithVarno(const Var& var, int varno);

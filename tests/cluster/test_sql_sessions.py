@@ -303,3 +303,23 @@ def test_the_audit_log_has_each_statement_with_its_user_and_epoch(facts, session
     ]
     assert records[0]["parameters"] == "$1 = '\"\nF'"
     assert "hush" not in text
+
+
+@pytest.mark.parametrize("columns", ["", "(sex, cost)"])
+def test_copy_takes_a_table_by_name(session, columns):
+    def lines(source):
+        with session.cursor().copy(f"COPY {source} TO STDOUT (FORMAT csv, HEADER)") as copy:
+            return sorted(map(bytes, copy))
+
+    assert lines(f"visits {columns}") == lines(f"(SELECT {columns[1:-1] or '*'} FROM visits)")
+
+
+def test_long_lists_work_and_deep_expressions_are_refused(session):
+    everyone = one(session, "SELECT count(*) FROM visits")
+    ids = "SELECT i FROM generate_series(-20, 500000) i"
+    assert one(session, f"SELECT count(*) FROM visits WHERE pid IN ({ids})") == everyone
+    assert one(session, f"SELECT count(*) FROM visits JOIN ({ids}) ids ON i = pid") == everyone
+    for terms in 90, 900:
+        with pytest.raises(errors.ProgramLimitExceeded, match="nested too deeply"):
+            session.execute(f"SELECT sum({' + '.join(['cost'] * terms)}) FROM visits")
+    assert one(session, "SELECT count(*) FROM visits") == everyone

@@ -69,6 +69,11 @@ int Aggregates::AddCount(Term argument, Term filter, bool distinct) {
   return Add(pb::Aggregate::COUNT, {argument}, filter);
 }
 
+int Aggregates::AddInputCount(Term argument, Term filter) {
+  if (argument->op() == pb::Expr::COLUMN) return AddCount(argument, filter, false);
+  return AddCount(nullptr, terms_.Both(filter, terms_.HasValue(argument)), false);
+}
+
 Output Aggregates::Count(const Call& call) {
   const Term argument = call.argument != nullptr ? compiler_.ValueOf(call.argument).term : nullptr;
   const int count = AddCount(argument, call.filter, call.distinct());
@@ -134,7 +139,7 @@ Output Aggregates::Percentile(const Call& call) {
 
   Vector<const Reader*> elements;
   for (const SqlValue& fraction : ElementsOf(*given)) elements.push_back(at(fraction).reader);
-  const int count = AddCount(operand.term, call.filter, false);
+  const int count = AddInputCount(operand.term, call.filter);
   return {.reader = NewReader([elements, count, shape = DatumGetArrayTypeP(*given),
                                type = exprType(call.argument)](const Row& row) -> SqlValue {
             if (row.IntegerAt(count) == 0) return std::nullopt;

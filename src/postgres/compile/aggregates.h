@@ -31,6 +31,8 @@ class Aggregates {
   // Returns its position in the cuboid.
   int Add(pb::Aggregate::Function function, std::initializer_list<Term> arguments, Term filter);
   int AddCount(Term argument, Term filter, bool distinct);
+  // For an argument that another aggregate computes, and so checks.
+  int AddInputCount(Term argument, Term filter);
   Output Count(const Call& call);
   Output Logic(const Call& call);
 

@@ -95,6 +95,40 @@ Operand NumericOperand(Term term, int scale) {
   return {.term = term, .type = NUMERICOID, .form = Form::kNumeric, .scale = scale};
 }
 
+// `below` counts the buckets under x, for x from `low` up to `high`. Past `last`, it must fail.
+Operand Bucketed(Terms& terms, Term x, std::int64_t low, std::int64_t high, std::int64_t last,
+                 std::int64_t count, Term below) {
+  const std::array branches{
+      Branch{terms.InSet(x, RangeSet(kLowest, Int128{low} - 1)), terms.Constant(0)},
+      Branch{terms.InSet(x, RangeSet(high, last)), terms.Constant(count + 1)}};
+  return {.term = terms.Case(branches, terms.Apply(Op::ADD, {below, terms.Constant(1)})),
+          .type = INT4OID};
+}
+
+std::optional<Operand> DoubleBucket(Terms& terms, Term x, double low, double high,
+                                    std::int64_t count) {
+  const double width = high - low;
+  if (!std::isfinite(width) || width == 0) return std::nullopt;
+  const Term share = terms.Apply(
+      Op::DIVIDE, {terms.Apply(Op::SUBTRACT, {x, terms.Double(low)}), terms.Double(width)});
+  const Term scaled = terms.Apply(Op::MULTIPLY, {terms.Double(static_cast<double>(count)), share});
+  Term below = terms.Apply(Op::TO_INTEGER, {terms.Apply(Op::FLOOR, {scaled})});
+  // Just under `high`, the share may round up to 1. PostgreSQL keeps those in the last bucket.
+  const auto first_equal = [](double bound) { return EncodeDouble(bound == 0 ? -0.0 : bound); };
+  const auto values = std::views::iota(Int128{first_equal(low)}, Int128{first_equal(high)});
+  const auto rounds_up = std::ranges::partition_point(values, [&](Int128 value) {
+    return static_cast<double>(count) *
+               ((DecodeDouble(static_cast<std::int64_t>(value)) - low) / width) <
+           static_cast<double>(count);
+  });
+  if (rounds_up != values.end()) {
+    below = terms.If(terms.InSet(x, RangeSet(*rounds_up, first_equal(high))),
+                     terms.Constant(count - 1), below);
+  }
+  return Bucketed(terms, x, first_equal(low), first_equal(high),
+                  EncodeDouble(get_float8_infinity()), count, below);
+}
+
 }  // namespace
 
 Operand Compiler::Integer(Term term, Oid type) {
@@ -229,10 +263,7 @@ std::optional<QuotientParts> Compiler::QuotientOf(Node* node) {
     Shared(term)->set_value(number | (sides[0].scale << 8) | (sides[1].scale << 16));
     return term;
   };
-  return QuotientParts{
-      .limbs = {part(0), part(1), part(2)},
-      .scale = part(3),
-      .is_known = terms_.Both(terms_.IsNotNull(sides[0].term), terms_.IsNotNull(sides[1].term))};
+  return QuotientParts{.limbs = {part(0), part(1), part(2)}, .scale = part(3)};
 }
 
 // The numeric times 10^scale. It may be a quotient, which has no fixed scale of its own.
@@ -273,7 +304,7 @@ std::optional<Operand> Compiler::Bucket(const List* args) {
   std::array sides{ValueOf(Nth(args, 0)), ValueOf(Nth(args, 1)), ValueOf(Nth(args, 2))};
   const Term count = ValueOf(Nth(args, 3)).term;
   if (!Unify(terms_, sides, InvalidOid)) return std::nullopt;
-  Term x = sides[0].term;
+  const Term x = sides[0].term;
   const Term low = sides[1].term;
   const Term high = sides[2].term;
   const auto is_constant = [](Term term) { return term->op() == Op::CONSTANT; };
@@ -281,30 +312,15 @@ std::optional<Operand> Compiler::Bucket(const List* args) {
       count->value() == PG_INT32_MAX || low->value() >= high->value()) {
     return std::nullopt;
   }
-  const Term offset = terms_.Apply(Op::SUBTRACT, {x, low});
-  const Term width = terms_.Apply(Op::SUBTRACT, {high, low});
-  Term below = terms_.Apply(Op::DIVIDE, {terms_.Times(offset, count->value()), width});
-  if (x->is_double()) {
-    const double span = DecodeDouble(high->value()) - DecodeDouble(low->value());
-    if (!std::isfinite(span) || span == 0) return std::nullopt;
-    const Term share = terms_.Apply(Op::DIVIDE, {offset, width});
-    const Term scaled =
-        terms_.Apply(Op::MULTIPLY, {terms_.Double(static_cast<double>(count->value())), share});
-    below = terms_.Apply(Op::TO_INTEGER, {terms_.Apply(Op::FLOOR, {scaled})});
-    // The share may round up to 1.
-    below = terms_.If(terms_.Apply(Op::EQUAL, {below, count}), terms_.Constant(count->value() - 1),
-                      below);
-    x = terms_.CheckRange(GroupingTerm(terms_, sides[0]), kLowest,
-                          EncodeDouble(get_float8_infinity()));
-  }
-  const auto from = [&](Term bound) {
-    return bound->is_double() ? EncodeDouble(DecodeDouble(bound->value()) + 0.0) : bound->value();
-  };
-  const std::array branches{
-      Branch{terms_.InSet(x, RangeSet(kLowest, Int128{from(low)} - 1)), terms_.Constant(0)},
-      Branch{terms_.InSet(x, RangeSet(from(high), kHighest)), terms_.Constant(count->value() + 1)}};
-  return Operand{.term = terms_.Case(branches, terms_.Apply(Op::ADD, {below, terms_.Constant(1)})),
-                 .type = INT4OID};
+  std::int64_t width = 0;
+  if (!x->is_double() && __builtin_sub_overflow(high->value(), low->value(), &width))
+    return std::nullopt;
+  if (x->is_double())
+    return DoubleBucket(terms_, x, DecodeDouble(low->value()), DecodeDouble(high->value()),
+                        count->value());
+  const Term offset = terms_.Times(terms_.Apply(Op::SUBTRACT, {x, low}), count->value());
+  const Term below = terms_.Apply(Op::FLOOR_DIVIDE, {offset, terms_.Constant(width)});
+  return Bucketed(terms_, x, low->value(), high->value(), kHighest, count->value(), below);
 }
 
 }  // namespace shellcube::postgres

@@ -40,6 +40,7 @@ pb::Cuboid& Compiler::NewCuboid() {
 }
 
 Outcome Compiler::Send(pb::Cuboid& cuboid, bool plan_only) {
+  CheckLimits(cuboid);
   AddEntityAggregates(cuboid);
   const Outcome outcome = snapshot_.Run(table_, cuboid, plan_only);
   for (const auto& [number, entry] : std::views::enumerate(entity_aggregates_)) {
@@ -68,6 +69,12 @@ void Compiler::RaiseUnsupported(Node* expression, const char* reason) const {
   Raise(ERRCODE_FEATURE_NOT_SUPPORTED,
         psprintf("cannot compute %s: %s", Describe(relation_, expression), reason),
         "Round the argument to a fixed scale, or cast it to double precision.");
+}
+
+void CheckLimits(const pb::Cuboid& cuboid) {
+  if (IsWithinLimits(cuboid)) return;
+  Raise(ERRCODE_PROGRAM_LIMIT_EXCEEDED, "an expression is nested too deeply, or is too large",
+        psprintf("Split or regroup it. The limit is %d levels of operators.", kMaxTermDepth));
 }
 
 pb::Aggregate* NewAggregate(google::protobuf::Arena* arena, pb::Aggregate::Function function,

@@ -46,7 +46,6 @@ struct JoinPass {
 struct QuotientParts {
   std::array<Term, 3> limbs;  // The whole part, then kMaxArithmeticScale decimals in each.
   Term scale;
-  Term is_known;
 };
 
 class Compiler {
@@ -182,6 +181,9 @@ class Compiler {
 
 // The operand's values that pass `test`, if that compares it with a constant.
 std::optional<pb::ValueSet> Satisfying(const OpExpr& test, const Operand& operand);
+
+// Raises unless IsWithinLimits.
+void CheckLimits(const pb::Cuboid& cuboid);
 
 // A message in the arena of its terms. `arguments` may hold nulls, which are skipped.
 pb::Aggregate* NewAggregate(google::protobuf::Arena* arena, pb::Aggregate::Function function,

@@ -195,8 +195,8 @@ Term Compiler::CompareOperands(Comparison comparison, Operand left, Operand righ
   std::array sides{left, right};
   if ((options_.cautious && left.scale != right.scale) || !Unify(terms_, sides, collation))
     return nullptr;
-  const Term a = GroupingTerm(terms_, sides[0]);
-  const Term b = GroupingTerm(terms_, sides[1]);
+  const Term a = sides[0].term;
+  const Term b = sides[1].term;
   switch (comparison) {
     case kLess:
       return terms_.Apply(pb::Expr::LESS, {a, b});

@@ -1,6 +1,7 @@
 // Aggregates over the facts of one entity, which cohorts are made of.
 #include "postgres/compile/compiler.h"
 #include "postgres/numerics.h"
+#include "postgres/session/coordinator.h"
 
 namespace shellcube::postgres {
 
@@ -117,6 +118,9 @@ std::optional<Operand> Compiler::EntityFlag(Statistic statistic, const Filtered&
 
 Term Compiler::EntityAggregate(pb::Aggregate::Function function, Term argument, Term filter) {
   pb::Aggregate* aggregate = NewAggregate(arena_, function, {argument}, filter);
+  auto& alone = NewMessage<pb::Cuboid>(arena_);
+  alone.mutable_entity_aggregates()->UnsafeArenaAddAllocated(aggregate);
+  CheckLimits(alone);
   for (const auto& [known, leaf] : entity_aggregates_) {
     if (known->function() == function && query::SameExpr(known->filter(), aggregate->filter()) &&
         std::ranges::equal(known->args(), aggregate->args(), query::SameExpr)) {

@@ -14,6 +14,23 @@ Datum RootAtSameScale(Datum variance) {
   return Rounded(DirectFunctionCall1(numeric_sqrt, Rounded(variance, (2 * scale) + 40)), scale);
 }
 
+struct Variable {
+  Term term;
+  int scale = 0;
+};
+
+// An aggregate of doubles, or of scaled integers.
+struct Moment {
+  int position;
+  int scale;
+
+  [[nodiscard]] double Read(const Row& row) const {
+    if (row.aggregate(position).kind == query::AnswerColumn::Kind::kValue)
+      return row.DoubleAt(position);
+    return DatumGetFloat8(DirectFunctionCall1(numeric_float8, row.NumericAt(position, scale)));
+  }
+};
+
 struct Pairs {
   double n;
   double xx;
@@ -25,8 +42,7 @@ struct Pairs {
 
 std::optional<double> Regress(Statistic statistic, const Pairs& pairs) {
   const auto [n, xx, yy, xy, x, y] = pairs;
-  if (n < (statistic == kCovariance ? 2 : 1)) return std::nullopt;
-  if (statistic == kCovariance) return xy / (n * (n - 1));
+  if (statistic == kCovariance) return n > 1 ? std::optional(xy / (n * (n - 1))) : std::nullopt;
   if (statistic == kPopulationCovariance) return xy / (n * n);
   if (xx == 0) return std::nullopt;
   if (statistic == kSlope) return xy / xx;
@@ -64,7 +80,7 @@ const Reader* Aggregates::ExactComoment(const Operand& operand, Term filter, int
 
 Output Aggregates::Spread(const Call& call) {
   const Operand operand = compiler_.ValueOf(call.argument);
-  const int count = AddCount(operand.term, call.filter, false);
+  const int count = AddInputCount(operand.term, call.filter);
   const int lost = call.statistic == kVariance || call.statistic == kDeviation ? 1 : 0;
   const bool root = call.statistic == kDeviation || call.statistic == kPopulationDeviation;
   if (operand.form == Form::kDouble) {
@@ -89,27 +105,42 @@ Output Aggregates::Spread(const Call& call) {
 }
 
 Output Aggregates::Regression(const Call& call) {
-  const Term y = compiler_.ValueOf(ArgumentOf(call.node, 0)).term;
-  const Term x = compiler_.ValueOf(ArgumentOf(call.node, 1)).term;
-  const Term both = terms_.All({{call.filter, terms_.IsNotNull(x), terms_.IsNotNull(y)}});
+  Variable y{.term = compiler_.ValueOf(ArgumentOf(call.node, 0)).term};
+  Variable x{.term = compiler_.ValueOf(ArgumentOf(call.node, 1)).term};
   const Statistic statistic = call.statistic;
-  if (statistic == kPairCount) return Count({call.node, kCount, nullptr, both});
-  const auto comoment = [&](Term a, Term b) { return Add(pb::Aggregate::COMOMENT, {a, b}, both); };
-  const int n = AddCount(nullptr, both, false);
-  const int xy = comoment(x, y);
+  if (statistic == kPairCount) {
+    return Count({call.node, kCount, nullptr,
+                  terms_.All({{call.filter, terms_.IsNotNull(x.term), terms_.IsNotNull(y.term)}})});
+  }
+  const Term both = terms_.All({{call.filter, terms_.HasValue(x.term), terms_.HasValue(y.term)}});
+  // Integers are cheaper to multiply exactly than the doubles that they were cast to.
+  if (x.term->op() == pb::Expr::TO_DOUBLE && y.term->op() == pb::Expr::TO_DOUBLE) {
+    for (Variable* cast : {&x, &y})
+      *cast = {.term = &cast->term->args(0), .scale = static_cast<int>(cast->term->value())};
+  }
+  const auto comoment = [&](const Variable& a, const Variable& b) {
+    return Moment{.position = Add(pb::Aggregate::COMOMENT, {a.term, b.term}, both),
+                  .scale = a.scale + b.scale};
+  };
+  const Moment xy = comoment(x, y);
   // Those that the statistic doesn't need are read from `xy`.
-  const bool is_covariance = statistic == kCovariance || statistic == kPopulationCovariance;
-  const int xx = is_covariance ? xy : comoment(x, x);
-  const int yy = statistic == kCorrelation || statistic == kRSquared ? comoment(y, y) : xy;
-  const int sum_x = statistic == kIntercept ? Add(pb::Aggregate::SUM, {x}, both) : xy;
-  const int sum_y = statistic == kIntercept ? Add(pb::Aggregate::SUM, {y}, both) : xy;
-  return {.reader = NewReader([=](const Row& row) {
+  const auto sum = [&](const Variable& a) {
+    return statistic == kIntercept
+               ? Moment{.position = Add(pb::Aggregate::SUM, {a.term}, both), .scale = a.scale}
+               : xy;
+  };
+  const Moment xx =
+      statistic == kCovariance || statistic == kPopulationCovariance ? xy : comoment(x, x);
+  const Moment yy = statistic == kCorrelation || statistic == kRSquared ? comoment(y, y) : xy;
+  return {.reader = NewReader([=, n = AddCount(nullptr, both, false), sum_x = sum(x),
+                               sum_y = sum(y)](const Row& row) -> SqlValue {
+            if (row.IntegerAt(n) == 0) return std::nullopt;
             return Regress(statistic, {.n = static_cast<double>(row.IntegerAt(n)),
-                                       .xx = row.DoubleAt(xx),
-                                       .yy = row.DoubleAt(yy),
-                                       .xy = row.DoubleAt(xy),
-                                       .x = row.DoubleAt(sum_x),
-                                       .y = row.DoubleAt(sum_y)})
+                                       .xx = xx.Read(row),
+                                       .yy = yy.Read(row),
+                                       .xy = xy.Read(row),
+                                       .x = sum_x.Read(row),
+                                       .y = sum_y.Read(row)})
                 .transform(Float8GetDatum);
           })};
 }

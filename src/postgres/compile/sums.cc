@@ -27,7 +27,7 @@ Vector<std::int64_t> LimbsOf(Datum whole) {
 const Reader* Aggregates::MostDecimals(const Operand& operand, Term filter) {
   if (operand.shown_scale == nullptr) return nullptr;
   return Pick(pb::Aggregate::MAX, {.term = operand.shown_scale, .type = INT4OID},
-              terms_.Both(filter, terms_.IsNotNull(operand.term)))
+              terms_.Both(filter, terms_.HasValue(operand.term)))
       .reader;
 }
 
@@ -166,11 +166,12 @@ Output Aggregates::Average(const Call& call) {
   int count = 0;
   if (const auto parts = call.distinct() ? std::nullopt : compiler_.QuotientOf(call.argument)) {
     output = QuotientTotal(*parts, call.filter);
-    count = AddCount(nullptr, terms_.Both(call.filter, parts->is_known), false);
+    count = AddInputCount(parts->scale, call.filter);
   } else {
     const Operand operand = compiler_.ValueOf(call.argument);
     output = SumOf(call, operand);
-    count = AddCount(operand.term, call.filter, call.distinct());
+    count = call.distinct() ? AddCount(operand.term, call.filter, true)
+                            : AddInputCount(operand.term, call.filter);
   }
   output.divisor = count;
   output.reader = NewReader(

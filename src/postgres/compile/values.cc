@@ -61,6 +61,7 @@ Operand Compiler::Constant(Node* node) {
 
 Operand Compiler::ValueOf(Node* node) {
   check_stack_depth();
+  CHECK_FOR_INTERRUPTS();
   if (!DependsOnFacts(node)) return Constant(node);
   if (IsCondition(node) && OnlyLevel(node) == nullptr) {
     return {.term = terms_.Boolean(Condition(node, true), Condition(node, false)), .type = BOOLOID};
@@ -157,8 +158,8 @@ std::optional<Operand> Compiler::Extreme(const MinMaxExpr& extreme) {
   if (!Unify(terms_, args, extreme.inputcollid)) return std::nullopt;
   Operand best = args.front();
   for (const Operand& next : std::span(args).subspan(1)) {
-    const Term a = GroupingTerm(terms_, extreme.op == IS_GREATEST ? best : next);
-    const Term b = GroupingTerm(terms_, extreme.op == IS_GREATEST ? next : best);
+    const Term a = (extreme.op == IS_GREATEST ? best : next).term;
+    const Term b = (extreme.op == IS_GREATEST ? next : best).term;
     const Term better =
         terms_.Either(terms_.IsNull(best.term), terms_.Apply(pb::Expr::LESS, {a, b}));
     best = Merge({{better}}, {{next, best}});

@@ -55,7 +55,8 @@ void ShowRequest(ExplainState& state, const Request& request) {
   for (const List* join : Each<List>(request.joins))
     equalities = list_concat(equalities, UnpackJoin(join).equalities);
   show("Pushed Join", equalities);
-  if (request.filter != NIL) show("Pushed Filter", ListOf(Conjunction(request.filter)));
+  List* filter = list_difference(request.filter, ListOf(makeBoolConst(true, false)));
+  if (filter != NIL) show("Pushed Filter", ListOf(Conjunction(filter)));
   if (request.sets != NIL) {
     show("Pushed Keys", request.keys);
   } else if (state.verbose) {

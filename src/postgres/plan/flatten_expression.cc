@@ -58,9 +58,8 @@ Node* Flattener::Translate(Node* node, Scope& scope) {
     if (!scope.aggregated || call->agglevelsup != 0) return Refuse("an outer aggregate", node);
     return EntityAggregate(TranslateParts(*call, scope), *scope.aggregated);
   }
-  if (IsA(node, GroupingFunc) || IsA(node, WindowFunc) || IsA(node, CurrentOfExpr)) {
-    return Refuse("GROUPING or a window in a subquery", node);
-  }
+  if (const auto* call = As<WindowFunc>(node)) return EntityWindow(*call, scope);
+  if (IsA(node, GroupingFunc)) return Refuse("GROUPING in a subquery", node);
   return MapChildren(node, [&](Node* child) { return Translate(child, scope); });
 }
 
@@ -133,6 +132,27 @@ Node* Flattener::EntityAggregate(Aggref* call, const Rows& rows) {
     return Refuse(psprintf("%s for each entity", Describe(table_, AsNode(call))), AsNode(call));
   }
   return statistic == Statistic::kAverage ? SumOverCount(*call) : AsNode(call);
+}
+
+// An aggregate OVER (PARTITION BY entity) is that entity's aggregate.
+Node* Flattener::EntityWindow(const WindowFunc& call, Scope& scope) {
+  const Query& query = *scope.query;
+  const auto windows = Each<WindowClause>(query.windowClause);
+  const WindowClause& window = **std::ranges::find(windows, call.winref, &WindowClause::winref);
+  if (!scope.aggregated || !call.winagg || window.orderClause != NIL ||
+      (window.frameOptions & FRAMEOPTION_NONDEFAULT) != 0 ||
+      list_length(window.partitionClause) != 1 ||
+      !IsEntity(Translate(get_sortgroupclause_expr(Nth<SortGroupClause>(window.partitionClause, 0),
+                                                   query.targetList),
+                          scope))) {
+    return Refuse(psprintf("%s over a window of facts", get_func_name(call.winfnoid)),
+                  AsNode(Shallow(&call)));
+  }
+  Aggref* aggregate = AggregateCall(call.winfnoid, call.args);
+  aggregate->aggtype = call.wintype;
+  aggregate->aggcollid = call.wincollid;
+  aggregate->aggfilter = call.aggfilter;
+  return EntityAggregate(TranslateParts(*aggregate, scope), *scope.aggregated);
 }
 
 bool Flattener::IsEntity(Node* translated) {

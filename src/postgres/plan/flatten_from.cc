@@ -139,7 +139,9 @@ Rows Flattener::Join(const Vector<Rows>& parts, List* conditions) {
 // With `as_set`, only the set of entities in the first column matters.
 Rows Flattener::Subquery(Scope& scope, bool as_set) {
   const Query& query = *scope.query;
-  if (!IsPlainSelect(query)) {
+  Query windowless = query;
+  windowless.hasWindowFuncs = query.hasWindowFuncs && IsGrouped(query);
+  if (!IsPlainSelect(windowless)) {
     Refuse("a subquery with LIMIT, DISTINCT ON, grouping sets, a window or a set-returning call");
     return {};
   }
@@ -147,6 +149,7 @@ Rows Flattener::Subquery(Scope& scope, bool as_set) {
   Rows rows = From(scope);
   if (failed()) return {};
   if (IsGrouped(query)) rows = GroupByEntity(scope, rows);
+  if (query.hasWindowFuncs) scope.aggregated = rows;
   if (as_set && !failed() && !IsEntity(Translate(FirstColumn(query), scope))) {
     Refuse("a subquery that doesn't select the entity");
   }
@@ -186,7 +189,7 @@ Node* Flattener::TryEntityHaving(const Rows& rows) {
   }
   const std::optional<Node*> test = Try([&] {
     const Rows entities = GroupByEntity(*root_, rows);
-    return failed() ? nullptr : Checked(Conjunction(list_delete_first(entities.filter)));
+    return failed() ? nullptr : Checked(Conjunction(entities.filter));
   });
   root_->aggregated.reset();
   return test.value_or(nullptr);

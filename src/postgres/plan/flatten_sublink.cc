@@ -13,21 +13,6 @@ bool IsLiftable(Node* subquery, const Scope& scope) {
   return !contain_vars_of_level(subquery, 1);
 }
 
-Aggref* AggregateCall(Oid function, Node* argument) {
-  Aggref* call = makeNode(Aggref);
-  call->aggfnoid = function;
-  call->aggtype = get_func_rettype(function);
-  call->aggkind = AGGKIND_NORMAL;
-  call->aggstar = argument == nullptr;
-  call->location = -1;
-  if (argument != nullptr) {
-    call->args = ListOf(makeTargetEntry(AsExpr(argument), 1, nullptr, false));
-    call->aggargtypes = lappend_oid(NIL, exprType(argument));
-    call->aggcollid = call->inputcollid = exprCollation(argument);
-  }
-  return call;
-}
-
 // EXISTS ignores any positive constant LIMIT.
 Query* WithoutIdleLimit(Query* query) {
   const auto* limit = As<Const>(eval_const_expressions(nullptr, query->limitCount));
@@ -63,7 +48,7 @@ Node* Flattener::Membership(const Rows& rows) {
   used_subqueries_ = true;
   if (rows.filter == NIL) return makeBoolConst(true, false);
   if (rows.per_entity) return IsTrueTest(Conjunction(rows.filter));
-  return Operator(">", EntityAggregate(AggregateCall(F_COUNT_, nullptr), rows), BigintConstant(0));
+  return Operator(">", EntityAggregate(AggregateCall(F_COUNT_, NIL), rows), BigintConstant(0));
 }
 
 Node* Flattener::Cohort(SubLink& link, Scope& scope) {
@@ -131,7 +116,7 @@ Node* Flattener::HasLaterFact(Rows rows) {
   OpExpr* extreme = Shallow(test);
   extreme->args = list_copy(test->args);
   list_nth_cell(extreme->args, side)->ptr_value =
-      EntityAggregate(AggregateCall(function, own), rows);
+      EntityAggregate(AggregateCall(function, ListOf(own)), rows);
   return IsTrueTest(AsNode(extreme));
 }
 

@@ -39,7 +39,7 @@ struct Scope {
   Query* query = nullptr;
   Scope* outer = nullptr;          // Null for the query that is being rewritten.
   Binding* bindings = nullptr;     // By position in the range table, from 1.
-  std::optional<Rows> aggregated;  // What its Aggrefs range over, for each entity.
+  std::optional<Rows> aggregated;  // What its aggregates or windows range over, for each entity.
 };
 
 class Flattener {
@@ -90,6 +90,7 @@ class Flattener {
   Node* SearchedCase(const CaseExpr& choice, Scope& scope);
   Aggref* TranslateParts(const Aggref& call, Scope& scope);
   Node* EntityAggregate(Aggref* call, const Rows& rows);
+  Node* EntityWindow(const WindowFunc& call, Scope& scope);
   Node* Checked(Node* translated);
   bool IsEntity(Node* translated);
   // The two scans whose entities a condition equates.

@@ -2,10 +2,10 @@
 
 #include "postgres/plan/entity_counts.h"
 #include "postgres/plan/foreign_paths.h"
+#include "postgres/plan/inlining.h"
 #include "postgres/plan/joined_table.h"
 #include "postgres/plan/rewrite.h"
 #include "postgres/plan/tables.h"
-#include "postgres/plan/with_queries.h"
 
 namespace shellcube::postgres {
 namespace {
@@ -65,7 +65,9 @@ void PushEverywhere(Node* node) {
 }
 
 PlannedStmt* PlanQuery(Query* query, const char* source, int options, ParamListInfo parameters) {
+  PlannerGlobal dependencies{.type = T_PlannerGlobal};
   Entered([&] {
+    InlineFunctions(AsNode(query), dependencies);
     if (!ReadsFacts(AsNode(query))) return;
     InlineWithQueries(AsNode(query));
     PushEverywhere(AsNode(query));
@@ -74,6 +76,8 @@ PlannedStmt* PlanQuery(Query* query, const char* source, int options, ParamListI
   const bool is_transient = TakeRelianceOnData();
   PlannedStmt* plan = next_planner(query, source, options, parameters);
   plan->transientPlan = plan->transientPlan || is_transient;
+  plan->dependsOnRole = plan->dependsOnRole || dependencies.dependsOnRole;
+  plan->invalItems = list_concat(plan->invalItems, dependencies.invalItems);
   return plan;
 }
 

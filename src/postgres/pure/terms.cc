@@ -40,6 +40,22 @@ bool GivesDouble(pb::Expr::Op op, Term first) {
 
 }  // namespace
 
+bool IsWithinLimits(const pb::Cuboid& cuboid) {
+  std::int64_t terms = 0;
+  const auto fits = [&](this auto self, const pb::Expr& term, int depth) -> bool {
+    return depth <= kMaxTermDepth && ++terms <= kMaxTerms &&
+           std::ranges::all_of(term.args(),
+                               [&](const pb::Expr& arg) { return self(arg, depth + 1); });
+  };
+  const auto root_fits = [&](const pb::Expr& term) { return fits(term, 1); };
+  const auto inputs_fit = [&](const pb::Aggregate& aggregate) {
+    return root_fits(aggregate.filter()) && std::ranges::all_of(aggregate.args(), root_fits);
+  };
+  return root_fits(cuboid.filter()) && std::ranges::all_of(cuboid.keys(), root_fits) &&
+         std::ranges::all_of(cuboid.aggregates(), inputs_fit) &&
+         std::ranges::all_of(cuboid.entity_aggregates(), inputs_fit);
+}
+
 bool IsTrue(Term condition) {
   return condition->op() == pb::Expr::AND && condition->args().empty();
 }
@@ -109,6 +125,10 @@ Term Terms::Case(std::span<const Branch> branches, Term otherwise) {
 Term Terms::If(Term when, Term then, Term otherwise) { return Case({{{when, then}}}, otherwise); }
 
 Term Terms::Lookup(Term arg, std::span<Entry> entries, bool is_double) {
+  if (IsConstant(*arg)) {
+    const auto found = std::ranges::find(entries, ValueOf(*arg), &Entry::from);
+    return Constant(found != entries.end() ? found->to : Value(), is_double);
+  }
   if (!std::ranges::is_sorted(entries, {}, &Entry::from)) {
     std::ranges::sort(entries, {}, &Entry::from);
   }
@@ -192,6 +212,14 @@ Term Terms::CaseInSet(const pb::Expr& choice, const pb::ValueSet& set) {
 }
 
 Term Terms::IsNull(Term arg) { return InSet(arg, NullSet()); }
+
+Term Terms::HasValue(Term arg) {
+  if (arg->args().empty() || arg->op() == pb::Expr::LOOKUP || arg->op() == pb::Expr::CASE)
+    return IsNotNull(arg);
+  TermList tests;
+  for (const pb::Expr& part : arg->args()) tests.push_back(HasValue(&part));
+  return All(tests);
+}
 
 Term Terms::Not(Term condition) {
   switch (condition->op()) {

@@ -52,6 +52,8 @@ class Terms {
   Term InSet(Term arg, const pb::ValueSet& set);
   Term IsNull(Term arg);
   Term IsNotNull(Term arg) { return Not(IsNull(arg)); }
+  // The same, but it skips arithmetic, and so the errors that arithmetic might raise.
+  Term HasValue(Term arg);
   Term Not(Term condition);
   // These merge the tests of one column into a single set, and put such tests first. The others,
   // which might fail, keep their order.
@@ -69,6 +71,13 @@ class Terms {
 
   google::protobuf::Arena* arena_;
 };
+
+// Shared arguments are written out each time, so a few terms can make a huge message.
+inline constexpr int kMaxTermDepth = 80;
+inline constexpr std::int64_t kMaxTerms = 1'000'000;
+
+// Whether the cuboid's expressions are within those limits. It looks at no more than that.
+bool IsWithinLimits(const pb::Cuboid& cuboid);
 
 bool IsTrue(Term condition);
 bool IsFalse(Term condition);

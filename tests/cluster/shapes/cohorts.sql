@@ -44,3 +44,12 @@ SELECT count(*) FROM (SELECT pid, min(day) d FROM visits WHERE dx = 'A1' GROUP B
   (SELECT pid, max(day) d FROM visits WHERE dx = 'B1' GROUP BY 1) b WHERE a.pid = b.pid AND a.d < b.d;
 SELECT sex, count(*) FROM (SELECT DISTINCT pid, sex FROM visits WHERE smoker) p GROUP BY 1;
 SELECT pid, count(*) FROM visits GROUP BY pid HAVING count(*) >= 20;
+SELECT sex, count(*), avg(n) FROM (SELECT *, min(day) OVER person first, count(*) FILTER (WHERE age > 9) OVER person n
+  FROM visits WHERE smoker WINDOW person AS (PARTITION BY pid)) w WHERE day = first GROUP BY 1;
+SELECT 10 * a / n, count(*), sum(100 / n) FROM (SELECT count(*) FILTER (WHERE smoker) a, count(*) n
+  FROM visits WHERE dx = 'A1' GROUP BY pid) p GROUP BY 1;
+SELECT pid FROM visits WHERE dx = 'A1' GROUP BY 1 HAVING count(*) FILTER (WHERE smoker) / count(*) = 1;
+SELECT count(*) FROM visits WHERE pid IN (SELECT pid FROM visits WHERE dx = 'A1' GROUP BY 1
+  HAVING 1.0 * count(*) FILTER (WHERE smoker) / count(*) > 0.4);
+SELECT 100 / n, count(*) FROM visits JOIN (SELECT pid, count(*) n FROM visits WHERE dx = 'A1' GROUP BY 1) p USING (pid)
+  GROUP BY 1;

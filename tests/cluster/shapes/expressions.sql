@@ -50,3 +50,5 @@ SELECT day, sum(cost / minutes), avg(minutes / 0.07), sum(big / 3.0), avg(0.01 /
 SELECT day, sum(cost / minutes), avg(minutes / 0.07), avg(1 / cost) FROM visits
   WHERE minutes <> 0 AND cost <> 0 GROUP BY 1;
 SELECT max(sqrt(odd)), min(exp(odd)), max(power(odd, 0)), sum(ln(cost)) FROM visits WHERE odd >= 0 AND cost > 0;
+SELECT width_bucket(odd - 1e-20, -1e3, 0, 4), width_bucket(odd, 0, 1.5, 3), count(*) FROM visits
+  WHERE odd <> 'NaN' GROUP BY 1, 2;

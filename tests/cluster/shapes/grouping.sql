@@ -17,7 +17,7 @@ SELECT sex, count(region), count(cost), count(1), count(NULL), count(DISTINCT dx
   count(DISTINCT odd), count(DISTINCT cost), count(DISTINCT (dx, age)) FROM visits GROUP BY 1;
 SELECT dx, sum(cost), sum(minutes), sum(big), sum(lab), sum(age), sum(pid) FROM visits GROUP BY 1;
 SELECT dx, avg(cost), avg(minutes), avg(big), avg(lab), avg(age) FROM visits GROUP BY 1;
-SELECT odd::text, sum(odd), avg(odd), min(odd), max(odd) FROM visits GROUP BY 1;
+SELECT odd::text, sum(odd) + 0, avg(odd), min(odd), max(odd) FROM visits GROUP BY 1;
 SELECT sum(odd), avg(odd), min(odd), max(odd) FROM visits;
 SELECT sex, sum(DISTINCT cost), avg(DISTINCT age), sum(DISTINCT lab) FROM visits GROUP BY 1;
 SELECT dx, min(region), max(clinic), min(day), max(cost), min(big), max(lab),

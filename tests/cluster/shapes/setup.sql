@@ -11,3 +11,5 @@ CREATE FUNCTION pg_temp.band(integer) RETURNS text IMMUTABLE LANGUAGE plpgsql
   AS $$ BEGIN RETURN 'band ' || $1 / 20; END $$;
 PREPARE filtered (text[], date, numeric, int) AS SELECT sex, count(*) FROM visits
   WHERE dx = ANY ($1) AND day >= $2 AND cost > $3 GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT $4;
+CREATE FUNCTION pg_temp.with_dx(code text) RETURNS TABLE (pid bigint, cost numeric) STABLE LANGUAGE sql
+  AS $$ SELECT pid, cost FROM visits WHERE dx = code $$;

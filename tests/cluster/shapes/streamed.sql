@@ -20,3 +20,7 @@ SELECT count(*) FROM (SELECT pid FROM visits WHERE smoker EXCEPT ALL SELECT pid 
 SELECT category, sum(cost * weight), stddev(cost) FROM visits JOIN codes ON dx = code GROUP BY ROLLUP (1);
 SELECT pid FROM visits WHERE dx = 'A1' INTERSECT SELECT pid FROM visits WHERE smoker ORDER BY 1 LIMIT 9;
 SELECT pid FROM visits WHERE dx = 'A1' EXCEPT SELECT pid FROM visits WHERE smoker;
+SELECT f::text FROM keyed, pg_temp.with_dx(code) f;
+SELECT sum(n) FROM (SELECT row_number() OVER (PARTITION BY pid ORDER BY day) n FROM visits) w;
+SELECT * FROM (SELECT pid, day, min(day) OVER (PARTITION BY pid) first FROM visits) w WHERE day = first;
+SELECT pid, (SELECT max(cost) FROM visits o WHERE o.dx = v.dx) FROM visits v WHERE age = 5 AND smoker LIMIT 900;

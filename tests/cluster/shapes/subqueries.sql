@@ -38,3 +38,6 @@ SELECT arm, count(*) FROM visits JOIN people ON pid = id
 SELECT date_trunc('month', day), region, sex, count(*) FROM visits
   JOIN (SELECT region AS r, sex AS s, count(*) n FROM visits WHERE smoker GROUP BY region, sex
   ORDER BY n DESC, 1, 2 LIMIT 3) top ON region = r AND sex = s WHERE smoker GROUP BY 1, 2, 3;
+SELECT sum(cost) FROM pg_temp.with_dx('A1') WHERE pid IN (SELECT pid FROM pg_temp.with_dx(code => 'B1'));
+SELECT code, (SELECT sum(cost) FROM pg_temp.with_dx(code)) FROM codes;
+SELECT (SELECT sum(a.cost) FROM (SELECT cost FROM visits WHERE dx = code) a) FROM keyed;

@@ -1,4 +1,4 @@
-#include "postgres/plan/with_queries.h"
+#include "postgres/plan/inlining.h"
 
 #include "postgres/plan/tables.h"
 
@@ -44,6 +44,23 @@ bool ShouldInline(const CommonTableExpr& with) {
 }
 
 }  // namespace
+
+void InlineFunctions(Node* node, PlannerGlobal& dependencies) {
+  auto* entry = As<RangeTblEntry>(node);
+  if (entry == nullptr) {
+    return ForEachChild(node, [&](Node* child) { InlineFunctions(child, dependencies); },
+                        QTW_EXAMINE_RTES_BEFORE | QTW_IGNORE_JOINALIASES);
+  }
+  const auto* call = entry->rtekind == RTE_FUNCTION ? As<FuncExpr>(Nth<RangeTblFunction>(entry->functions, 0)->funcexpr) : nullptr;
+  if (call == nullptr || call->funcid < FirstNormalObjectId) return;
+  PlannerInfo root{.type = T_PlannerInfo, .glob = &dependencies};
+  RangeTblEntry* simplified = Shallow(entry);
+  simplified->functions = AsList(eval_const_expressions(&root, AsNode(entry->functions)));
+  Query* body = inline_set_returning_function(&root, simplified);
+  if (body == nullptr || !ReadsFacts(AsNode(body))) return;
+  entry->rtekind = RTE_SUBQUERY;
+  entry->subquery = body;
+}
 
 void InlineWithQueries(Node* node) {
   if (auto* query = As<Query>(node); query != nullptr && !query->hasRecursive) {

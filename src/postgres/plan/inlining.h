@@ -1,3 +1,4 @@
+// Brings into a query, as subqueries, the parts that the rewrites must see through.
 #pragma once
 
 #include "postgres/nodes.h"
@@ -7,5 +8,9 @@ namespace shellcube::postgres {
 // Turns WITH queries into subqueries, throughout the tree, wherever that can't change the result.
 // PostgreSQL would store one that is used twice, and its rows may be all the facts.
 void InlineWithQueries(Node* node);
+
+// Does the same to the SQL functions in FROM that read facts, as the planner would after the
+// rewrites. Notes in `dependencies` what the plan then depends on.
+void InlineFunctions(Node* node, PlannerGlobal& dependencies);
 
 }  // namespace shellcube::postgres

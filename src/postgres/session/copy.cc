@@ -1,0 +1,47 @@
+#include "postgres/session/copy.h"
+
+#include "postgres/nodes.h"
+
+namespace shellcube::postgres {
+namespace {
+
+ProcessUtility_hook_type next_utility = nullptr;
+
+Node* SelectFor(const CopyStmt& copy) {
+  SelectStmt* select = makeNode(SelectStmt);
+  select->fromClause = ListOf(copy.relation);
+  for (Node* name : Each(copy.attlist != NIL ? copy.attlist : ListOf(makeNode(A_Star)))) {
+    ColumnRef* column = makeNode(ColumnRef);
+    column->fields = ListOf(name);
+    column->location = -1;
+    ResTarget* target = makeNode(ResTarget);
+    target->val = AsNode(column);
+    target->location = -1;
+    select->targetList = lappend(select->targetList, target);
+  }
+  return AsNode(select);
+}
+
+void RunUtility(PlannedStmt* plan, const char* source, bool read_only,
+                ProcessUtilityContext context, ParamListInfo parameters,
+                QueryEnvironment* environment, DestReceiver* receiver,
+                QueryCompletion* completion) {
+  const auto* copy = As<CopyStmt>(plan->utilityStmt);
+  if (copy != nullptr && !copy->is_from && copy->relation != nullptr &&
+      get_rel_relkind(RangeVarGetRelid(copy->relation, NoLock, true)) == RELKIND_FOREIGN_TABLE) {
+    plan = Copy(plan);
+    auto& rewritten = *As<CopyStmt>(plan->utilityStmt);
+    rewritten.query = SelectFor(rewritten);
+    rewritten.relation = nullptr;
+    rewritten.attlist = NIL;
+  }
+  next_utility(plan, source, read_only, context, parameters, environment, receiver, completion);
+}
+
+}  // namespace
+
+void InstallCopyHook() {
+  next_utility = ReplaceHook(ProcessUtility_hook, RunUtility, standard_ProcessUtility);
+}
+
+}  // namespace shellcube::postgres
