@@ -1,8 +1,5 @@
 // Replays recorded cuboids against run files, with no SQL, network or cubes, to compare layouts
 // and kernels. README.md says how to record them.
-#include <absl/strings/str_split.h>
-#include <google/protobuf/io/zero_copy_stream_impl_lite.h>
-#include <google/protobuf/util/delimited_message_util.h>
 
 #include <sys/mman.h>
 
@@ -18,6 +15,7 @@
 #include "base/parallel.h"
 #include "fragment/run_builder.h"
 #include "query/scanner.h"
+#include "recorded.h"
 #include "schema/schema.h"
 
 namespace shellcube {
@@ -58,7 +56,8 @@ Result<Slices> Rebuild(const Options& options) {
   std::atomic<std::size_t> bytes = 0;
   std::atomic<std::size_t> rows = 0;
   SC_TRY(ParallelFor(options.runs.size(), CoreCount(), [&](std::size_t run) -> Status {
-    const auto stored = SC_TRY(fragment::Run::Open(Bytes::Own(SC_TRY(ReadFile(options.runs[run])))));
+    const auto stored =
+        SC_TRY(fragment::Run::Open(Bytes::Own(SC_TRY(ReadFile(options.runs[run])))));
     const fragment::Facts facts = SC_TRY(stored->Decode());
     std::vector<std::vector<std::uint32_t>> lists(pieces);
     for (std::uint32_t row = 0; row < facts.rows; ++row) {
@@ -78,21 +77,9 @@ Result<Slices> Rebuild(const Options& options) {
   return slices;
 }
 
-Result<std::vector<pb::Cuboid>> ReadCuboids(const Options& options) {
-  const std::string recorded = SC_TRY(ReadFile(options.cuboids));
-  google::protobuf::io::ArrayInputStream stream(recorded.data(), recorded.size());
-  std::vector<pb::Cuboid> cuboids;
-  for (pb::Cuboid cuboid;
-       cuboids.size() < options.queries &&
-       google::protobuf::util::ParseDelimitedFromZeroCopyStream(&cuboid, &stream, nullptr);
-       cuboid.Clear()) {
-    cuboids.push_back(cuboid);
-  }
-  return cuboids;
-}
-
 // Each task is a few queries on a few slices. With --together, they take turns on each slice.
-Status Replay(const Options& options, const Slices& slices, const std::vector<pb::Cuboid>& cuboids) {
+Status Replay(const Options& options, const Slices& slices,
+              const std::vector<pb::Cuboid>& cuboids) {
   const std::size_t shares = (slices.size() - 1) / options.slices_per_scanner + 1;
   const std::size_t batches = cuboids.size() / options.together;
   std::mutex mutex;
@@ -104,7 +91,8 @@ Status Replay(const Options& options, const Slices& slices, const std::vector<pb
     std::vector<std::unique_ptr<query::Scanner>> scanners;
     for (std::size_t i = 0; i < options.together; ++i) {
       const pb::Cuboid& cuboid = cuboids[task / shares * options.together + i];
-      scanners.push_back(std::make_unique<query::Scanner>(SC_TRY(query::PlanScan(cuboid)), 1 << 30));
+      scanners.push_back(
+          std::make_unique<query::Scanner>(SC_TRY(query::PlanScan(cuboid)), 1 << 30));
     }
     for (std::size_t slice = task % shares; slice < slices.size(); slice += shares) {
       for (auto& scanner : scanners) {
@@ -123,10 +111,10 @@ Status Replay(const Options& options, const Slices& slices, const std::vector<pb
     return {};
   }));
   const double count = batches * options.together;
-  std::println("{:.2f} core-ms a query; {:.2f}M rows scanned, {:.2f}M chosen, {:.1f} MB, {:.0f} groups",
-               1e3 * (std::clock() - start) / CLOCKS_PER_SEC / count, total.rows_scanned / count / 1e6,
-               total.rows_selected / count / 1e6, total.bytes_read / count / 1e6,
-               groups / count / shares);
+  std::println(
+      "{:.2f} core-ms a query; {:.2f}M rows scanned, {:.2f}M chosen, {:.1f} MB, {:.0f} groups",
+      1e3 * (std::clock() - start) / CLOCKS_PER_SEC / count, total.rows_scanned / count / 1e6,
+      total.rows_selected / count / 1e6, total.bytes_read / count / 1e6, groups / count / shares);
   return {};
 }
 
@@ -151,8 +139,8 @@ Status Itemise(const Slices& slices, const std::vector<pb::Cuboid>& cuboids) {
     }
     const std::size_t groups = std::move(scanner).Finish().tables[0].rows;
     std::println("{},{},{},{},{},{},{},{},{:d}", 1e3 * (std::clock() - start) / CLOCKS_PER_SEC,
-                 total.rows_scanned, total.rows_selected, Leaves(cuboid.filter()), cuboid.keys_size(),
-                 cuboid.sets_size(), groups, cuboid.aggregates_size(),
+                 total.rows_scanned, total.rows_selected, Leaves(cuboid.filter()),
+                 cuboid.keys_size(), cuboid.sets_size(), groups, cuboid.aggregates_size(),
                  std::ranges::contains(cuboid.aggregates(), pb::Aggregate::COUNT_ENTITIES,
                                        &pb::Aggregate::function));
   }
@@ -161,7 +149,7 @@ Status Itemise(const Slices& slices, const std::vector<pb::Cuboid>& cuboids) {
 
 Status Run(const Options& options) {
   const Slices slices = SC_TRY(Rebuild(options));
-  const auto cuboids = SC_TRY(ReadCuboids(options));
+  const auto cuboids = SC_TRY(ReadCuboids(options.cuboids, options.queries));
   if (options.itemise) return Itemise(slices, cuboids);
   for (int i = 0; i < options.repeats; ++i) SC_TRY(Replay(options, slices, cuboids));
   return {};

@@ -3,6 +3,7 @@
 
 #include <absl/container/node_hash_map.h>
 
+#include <map>
 #include <optional>
 #include <span>
 #include <vector>
@@ -33,8 +34,9 @@ struct Entities {
 struct RunColumn {
   std::optional<fragment::LevelView> level;
   std::optional<fragment::MeasureView> measure;
-  std::size_t rows_read = 0;  // As labels.
-  Column labels_by_code;      // Filled once they are many.
+  std::size_t rows_read = 0;  // As values rather than codes.
+  // For the level itself (null) and each look-up of it, the value of every code.
+  std::map<const pb::Expr*, Column> by_code;
 };
 
 struct Source {

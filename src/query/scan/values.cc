@@ -20,27 +20,34 @@ bool ReadsFacts(const pb::Expr& expr) {
          std::ranges::any_of(expr.args(), ReadsFacts);
 }
 
-Column ReadLevel(RunColumn& column, const fragment::LevelView& level, Selection& selection) {
+// `expr` is the level, or a look-up of it, which is then made once for each member.
+Column ReadLevel(const pb::Expr& expr, RunColumn& column, const fragment::LevelView& level,
+                 Selection& selection) {
   auto* codes = Take<std::uint32_t>(selection.size());
   selection.ReadCodes(level, codes);
+  const auto apply = [&expr](Column labels) {
+    if (expr.op() == pb::Expr::COLUMN) return labels;
+    return Evaluate(expr, labels.size(), [&](const pb::Expr&) -> const Column& { return labels; })
+        .value();
+  };
+  // A table pays only once it has served a fair share of its entries.
   const std::size_t possible = std::size_t{1} << level.planes.bits;
-  // The table pays only once it has served a fair share of its entries.
+  Column& by_code = column.by_code[expr.op() == pb::Expr::COLUMN ? nullptr : &expr];
   column.rows_read += selection.size();
-  if (column.labels_by_code.size() == 0 && possible <= 8 * column.rows_read) {
+  if (by_code.size() == 0 && possible <= 8 * column.rows_read) {
     std::vector<std::uint32_t> members(possible + 64);
     std::vector<std::uint32_t> in_order(level.labels.count + 64);
     std::ranges::iota(in_order, 0U);
     fragment::Expand(in_order.data(), level.starts.words, possible, std::nullopt, members.data());
-    fragment::TakeRows(level.labels.ToColumn(), std::span(members).first(possible),
-                       column.labels_by_code);
+    fragment::TakeRows(apply(level.labels.ToColumn()), std::span(members).first(possible), by_code);
   }
-  Column labels;
-  if (column.labels_by_code.size() != 0) {
-    fragment::TakeRows(column.labels_by_code, {codes, selection.size()}, labels);
-  } else {
-    for (std::size_t i = 0; i < selection.size(); ++i) labels.push_back(level.LabelOf(codes[i]));
+  Column values;
+  if (by_code.size() != 0) {
+    fragment::TakeRows(by_code, {codes, selection.size()}, values);
+    return values;
   }
-  return labels;
+  for (std::size_t i = 0; i < selection.size(); ++i) values.push_back(level.LabelOf(codes[i]));
+  return apply(std::move(values));
 }
 
 Column ReadMeasure(const fragment::MeasureView& measure, Selection& selection) {
@@ -77,7 +84,7 @@ Column ReadLeaf(const pb::Expr& leaf, Selection& selection) {
     return values;
   }
   RunColumn& column = *source.Find(leaf);
-  if (column.level) return ReadLevel(column, *column.level, selection);
+  if (column.level) return ReadLevel(leaf, column, *column.level, selection);
   if (column.measure) return ReadMeasure(*column.measure, selection);
   values.values.resize(selection.size());
   values.nulls.assign(selection.size(), 1);
@@ -88,6 +95,11 @@ Column ReadLeaf(const pb::Expr& leaf, Selection& selection) {
 
 Result<Column> EvaluateRows(const pb::Expr& expr, Selection& selection) {
   if (expr.op() == pb::Expr::COLUMN) return ReadLeaf(expr, selection);
+  if (expr.op() == pb::Expr::LOOKUP) {
+    RunColumn* column = selection.block().source.Find(expr.args(0));
+    if (column != nullptr && column->level)
+      return ReadLevel(expr, *column, *column->level, selection);
+  }
   std::map<std::pair<int, std::int64_t>, Column> leaves;
   return Evaluate(expr, selection.size(), [&](const pb::Expr& leaf) -> const Column& {
     const auto [found, is_new] = leaves.try_emplace({leaf.op(), leaf.value()});
