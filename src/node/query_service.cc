@@ -107,8 +107,8 @@ void QueryService::GatherBranch(pb::ScanRequest request, const std::shared_ptr<n
     std::unique_lock lock(unprepared->mutex);
     pb::ScanReply reply = unprepared->reply;
     lock.unlock();
-    for (const NodeId node : dispatcher_.SilentNodes()) {
-      if (routes->addresses.contains(node)) reply.add_silent_nodes(std::to_underlying(node));
+    for (const NodeId node : dispatcher_.Rumours(*routes)) {
+      reply.add_silent_nodes(std::to_underlying(node));
     }
     if (!gathered) {
       reply.set_outcome(pb::ScanReply::STUCK);

@@ -173,7 +173,8 @@ void Dispatcher::Advance(const RunPtr& run, Lock lock) {
     const auto address = run->errand.routes->addresses.find(send.node);
     if (address != run->errand.routes->addresses.end()) addresses_[send.node] = address->second;
   }
-  const std::vector<NodeId> silent = actions.sends.empty() ? std::vector<NodeId>() : silent_;
+  const std::vector<NodeId> silent =
+      actions.sends.empty() ? std::vector<NodeId>() : RumoursLocked(*run->errand.routes);
   lock.unlock();
 
   for (const Gather::Send& send : actions.sends) {
@@ -292,6 +293,19 @@ void Dispatcher::NoteSilentNodes() {
 std::vector<NodeId> Dispatcher::SilentNodes() const {
   const std::scoped_lock lock(mutex_);
   return tracker_.SilentNodes();
+}
+
+std::vector<NodeId> Dispatcher::Rumours(const Routes& routes) const {
+  const std::scoped_lock lock(mutex_);
+  return RumoursLocked(routes);
+}
+
+std::vector<NodeId> Dispatcher::RumoursLocked(const Routes& routes) const {
+  std::vector<NodeId> nodes = silent_;
+  std::erase_if(nodes, [&](NodeId node) {
+    return !routes.addresses.contains(node) || !tracker_.IsLongSilent(node, Now());
+  });
+  return nodes;
 }
 
 std::size_t Dispatcher::ParcelsInFlight(NodeId node) const {

@@ -52,6 +52,8 @@ class Dispatcher {
   std::function<void()> Start(Errand errand, std::function<void(Result<Gathered>)> done);
 
   [[nodiscard]] std::vector<NodeId> SilentNodes() const;
+  // Those of the routes' nodes that others should be told are silent.
+  [[nodiscard]] std::vector<NodeId> Rumours(const Routes& routes) const;
   [[nodiscard]] std::size_t ParcelsInFlight(NodeId node) const;
 
  private:
@@ -67,6 +69,7 @@ class Dispatcher {
   void HearRumours(const Routes& routes, const google::protobuf::RepeatedField<std::uint32_t>& ids);
   void Tick();
   void NoteSilentNodes();
+  [[nodiscard]] std::vector<NodeId> RumoursLocked(const Routes& routes) const;
 
   net::Network& network_;
   const std::uint64_t memory_budget_bytes_;

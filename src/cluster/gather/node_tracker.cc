@@ -12,7 +12,10 @@ constexpr Duration kLeastQuiet = 10ms;
 constexpr Duration kMostQuiet = 300ms;
 constexpr double kLeastProbePatienceSeconds = 0.025;
 constexpr double kMostProbePatienceSeconds = 1;
+constexpr double kAlarmMemorySeconds = 5;
+constexpr double kProbeDeviations = 6;
 constexpr Duration kProbeAgainAfter = 100ms;
+constexpr Duration kRumourAfter = 500ms;
 constexpr Duration kFirstHandFor = 1s;
 
 constexpr double kBacklogMemorySeconds = 0.5;
@@ -68,7 +71,7 @@ void NodeTracker::Penalize(NodeId node, Time now) {
 void NodeTracker::OnUnreachable(NodeId node, Time now) {
   Node& known = nodes_[node];
   if (!known.silent) known.next_probe = now;
-  SetSilent(known, true);
+  SetSilent(known, true, now);
 }
 
 void NodeTracker::OnRumour(NodeId node, Time now) {
@@ -78,11 +81,12 @@ void NodeTracker::OnRumour(NodeId node, Time now) {
 
 std::vector<NodeId> NodeTracker::Tick(Time now) {
   const Duration quiet = std::clamp(2 * typical_latency(), kLeastQuiet, kMostQuiet);
+  const double patience = ProbePatienceSeconds(now);
   std::vector<NodeId> probes;
   for (auto& [id, node] : nodes_) {
     if (node.probed) {
       const Time since = std::max(*node.probed, node.heard.value_or(*node.probed));
-      if (Seconds(now - since) > ProbePatienceSeconds()) SetSilent(node, true);
+      if (Seconds(now - since) > patience) SetSilent(node, true, now);
     } else if (node.silent ? now >= node.next_probe
                            : node.unanswered_since && now - *node.unanswered_since > quiet) {
       node.probed = now;
@@ -97,12 +101,19 @@ void NodeTracker::OnProbe(NodeId node, bool answered, Time now) {
   Node& known = nodes_[node];
   const Duration took = now - std::exchange(known.probed, std::nullopt).value_or(now);
   known.next_probe = now + kProbeAgainAfter;
-  if (!answered) return SetSilent(known, true);
+  if (!answered) return SetSilent(known, true, now);
   Hear(known, now);
   // The answer of a node that was paused for long says little about the next one.
-  const double sample = std::min(Seconds(took), 2 * ProbePatienceSeconds());
+  if (Seconds(took) > 2 * kMostProbePatienceSeconds) return;
+  const double patience = ProbePatienceSeconds(now);
+  const double sample = std::min(Seconds(took), 2 * patience);
   Blend(probe_deviation_s_, std::abs(sample - probe_s_), 1.0 / 8);
   Blend(probe_s_, sample, 1.0 / 16);
+  // A false alarm repeats work without any budget, so the same delay must not soon cause another.
+  if (Seconds(took) > patience) {
+    false_alarm_s_ = Seconds(took);
+    false_alarm_at_ = now;
+  }
 }
 
 bool NodeTracker::IsSilent(NodeId node) const {
@@ -116,6 +127,10 @@ std::vector<NodeId> NodeTracker::SilentNodes() const {
     if (node.silent) silent.push_back(id);
   }
   return silent;
+}
+
+bool NodeTracker::IsLongSilent(NodeId node, Time now) const {
+  return IsSilent(node) && now - nodes_.at(node).silent_since >= kRumourAfter;
 }
 
 std::size_t NodeTracker::ParcelsInFlight(NodeId node) const {
@@ -149,18 +164,21 @@ bool NodeTracker::TryHedge(Time now) {
 }
 
 void NodeTracker::Hear(Node& node, Time now) {
-  SetSilent(node, false);
+  SetSilent(node, false, now);
   node.heard = now;
   node.unanswered_since = node.in_flight > 0 ? std::optional(now) : std::nullopt;
 }
 
-void NodeTracker::SetSilent(Node& node, bool silent) {
-  if (std::exchange(node.silent, silent) != silent) ++changes_;
+void NodeTracker::SetSilent(Node& node, bool silent, Time now) {
+  if (std::exchange(node.silent, silent) == silent) return;
+  node.silent_since = now;
+  ++changes_;
 }
 
-double NodeTracker::ProbePatienceSeconds() const {
-  return std::clamp(probe_s_ + (6 * probe_deviation_s_), kLeastProbePatienceSeconds,
-                    kMostProbePatienceSeconds);
+double NodeTracker::ProbePatienceSeconds(Time now) const {
+  const double usual = probe_s_ + (kProbeDeviations * probe_deviation_s_);
+  const double lately = 1.5 * false_alarm_s_ * Fade(now - false_alarm_at_, kAlarmMemorySeconds);
+  return std::clamp(std::max(usual, lately), kLeastProbePatienceSeconds, kMostProbePatienceSeconds);
 }
 
 }  // namespace shellcube::cluster

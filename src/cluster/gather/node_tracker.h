@@ -47,6 +47,8 @@ class NodeTracker {
   [[nodiscard]] std::uint64_t changes() const { return changes_; }
   [[nodiscard]] bool IsSilent(NodeId node) const;
   [[nodiscard]] std::vector<NodeId> SilentNodes() const;
+  // Whether it has been silent for long enough that others should be told.
+  [[nodiscard]] bool IsLongSilent(NodeId node, Time now) const;
   [[nodiscard]] std::size_t ParcelsInFlight(NodeId node) const;
   // Proportional to how long a further parcel would take there.
   [[nodiscard]] double Price(NodeId node, Time now) const;
@@ -66,6 +68,7 @@ class NodeTracker {
     Time paced;
 
     bool silent = false;
+    Time silent_since;
     std::optional<Time> heard;
     std::optional<Time> unanswered_since;
     std::optional<Time> probed;  // While a probe is open.
@@ -73,8 +76,8 @@ class NodeTracker {
   };
 
   void Hear(Node& node, Time now);
-  void SetSilent(Node& node, bool silent);
-  [[nodiscard]] double ProbePatienceSeconds() const;
+  void SetSilent(Node& node, bool silent, Time now);
+  [[nodiscard]] double ProbePatienceSeconds(Time now) const;
 
   absl::flat_hash_map<NodeId, Node> nodes_;
   std::uint64_t changes_ = 0;
@@ -83,6 +86,8 @@ class NodeTracker {
   double others_ = 0;
   double probe_s_ = 0.005;
   double probe_deviation_s_ = 0.01;
+  double false_alarm_s_ = 0;
+  Time false_alarm_at_;
   double hedges_ = kHedgeBurst;
   Time hedges_counted_;
 };

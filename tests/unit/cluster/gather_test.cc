@@ -153,6 +153,19 @@ TEST(GatherSimulation, ASlowNodeCostsLittle) {
   CheckFaultAtPeakLoad([](Simulation::Node& node) { node.slowdown = 10; });
 }
 
+TEST(NodeTracker, OneDelayCausesOnlyOneFalseAlarm) {
+  NodeTracker tracker;
+  Time now = Time() + 1h;
+  tracker.OnSent(NodeId{0}, 1, now);
+  for (const bool alarmed : {true, false}) {
+    ASSERT_THAT(tracker.Tick(now += 1s), testing::ElementsAre(NodeId{0}));
+    tracker.Tick(now += 400ms);
+    EXPECT_EQ(tracker.IsSilent(NodeId{0}), alarmed);
+    EXPECT_FALSE(tracker.IsLongSilent(NodeId{0}, now));
+    tracker.OnProbe(NodeId{0}, true, now);
+  }
+}
+
 TEST(NodeTracker, HedgesAreAShareOfRequests) {
   NodeTracker tracker;
   const Time now = Time() + 1h;
