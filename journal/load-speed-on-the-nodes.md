@@ -19,14 +19,20 @@ The last two rows include changes to the cubes and the reader made at the same t
 
 **That the allocator was the cause of the page faults.** The profile showed glibc's `_int_malloc`,
 although every program linked mimalloc: conda-forge's build replaces nothing by itself. That was worth
-fixing, but it saved nothing here. Neither did `MIMALLOC_PURGE_DELAY=5000` or
-`MIMALLOC_ALLOW_LARGE_OS_PAGES=1`: system time stayed at 30 to 34 s. The nodes simply touched 16 GB
-of fresh memory, and the cure was to touch less.
+fixing, but it saved nothing here, and neither did `MIMALLOC_PURGE_DELAY=5000`: system time stayed at
+30 to 34 s. The nodes simply touched 16 GB of fresh memory, and the cure was to touch less.
 
-**That half as many builds at once would halve the memory.** The peak hardly moved. It fell only when
-chunks stopped being decoded one by one. A chunk has about a thousand rows and lists its own members,
-so the decoded chunks were larger than the facts that they joined into. The decoder now reads all of a
-slice's chunks in step, one column at a time, and holds nothing but the result.
+**That half as many builds at once would halve the memory.** The peak hardly moved, and it took several
+experiments on the allocator to see why: the table had 32 slices, not 64, so all were built at once
+either way. The peak fell only when chunks stopped being decoded one by one. A chunk lists its own
+members, so the decoded chunks were about as large as the facts that they joined into. The decoder now
+reads all of a slice's chunks in step, one column at a time, and holds nothing but the result.
+
+**That huge pages had been tried.** `MIMALLOC_ALLOW_LARGE_OS_PAGES=1` changed nothing, but
+`/proc/vmstat` later showed that it had given hardly any. With the whole heap advised as huge, the
+nodes' system time was 54 s for a first load and 13 s for a second, against 19 and 18 without. The
+host seems to take back free huge pages, and to be slow to return them. An idle node also kept 58 MB,
+not 35. So they stay off, though a machine that owns its memory would probably gain.
 
 ## Small things that were large
 
@@ -43,7 +49,8 @@ slice's chunks in step, one column at a time, and holds nothing but the result.
 On the nodes, 17% is the kernel clearing pages, mostly for the page cache, at about 3 ms a MB. That
 is far slower than clearing memory, so it is probably the host supplying pages to the virtual machine.
 Direct writes would avoid it, and make the first queries of each new batch wait for the disk. They
-were not tried. Other page faults are about as much again. The cubes are a quarter.
+were not tried. Other page faults are about as much again: 5.6 GB of them are the facts' 32-bit members, which 16
+bits would usually hold. The cubes are a quarter.
 
 Feeding and building don't overlap, because a run is sorted and so needs all its rows. Both phases
 use every core, so an overlap could win only their tails.

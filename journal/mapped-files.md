@@ -27,7 +27,7 @@ scrub bounds that, and uses `O_DIRECT`, since a scrub through the cache would on
 ## Data larger than memory
 
 The test machine's disk has a read-ahead of 8 MiB, and a fault reads that much around its page. Runs
-were 14 MB, and a query uses a few of their 380 columns.
+were 28 MB, and a query uses a few of their 380 columns.
 
 No real memory limit was set. `experiments/paging/evict.py` dropped whole files in turn, to hold 2,680
 MB of runs to a budget. The machine was very busy (load 44 to 76), and the evictor often fell behind, so
