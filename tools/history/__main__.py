@@ -7,6 +7,8 @@ import time
 from pathlib import Path
 
 from history.commands import Commands
+from history.lab import Lab, enter_namespaces
+from history.nemesis import Nemesis
 from history.record import Log, Record
 from history.recorder import Traffic, record
 from history.writers import Writers
@@ -60,7 +62,14 @@ def main() -> int:
         while running():
             time.sleep(0.2)
 
-    record(Log(folder), Commands(options.program, options.cluster), traffic, wait)
+    if options.action == "record":
+        record(Log(folder), Commands(options.program, options.cluster), traffic, wait)
+    else:
+        isolated = enter_namespaces()
+        log = Log(folder)
+        with Lab(options.program.resolve(), folder / "cluster", isolated) as lab:
+            nemesis = Nemesis(lab, log, options.seed, options.faults)
+            record(log, lab, traffic, lambda writers: nemesis.run(writers, running))
     print(f"recorded {folder}")
     return 0
 

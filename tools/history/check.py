@@ -94,11 +94,12 @@ def _order(record: Record, timeline: Timeline) -> Iterator[str]:
 
 
 def _availability(record: Record) -> Iterator[str]:
-    starts = [window.start for window in record.windows]
+    windows = sorted(record.windows, key=lambda window: (window.gateway, window.start))
+    starts = [(window.gateway, window.start) for window in windows]
     for statement in record.statements:
         began = statement.pinned[1] if statement.pinned else statement.start
-        index = bisect.bisect_right(starts, began) - 1
-        if index < 0 or statement.gateway not in (window := record.windows[index]).gateways:
+        index = bisect.bisect_right(starts, (statement.gateway, began)) - 1
+        if index < 0 or statement.gateway != (window := windows[index]).gateway:
             continue
         if statement.error and statement.end <= window.end:
             yield f"{_describe(statement)} failed with {statement.error}"

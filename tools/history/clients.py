@@ -7,7 +7,7 @@ from collections.abc import Callable
 from dataclasses import dataclass, field
 
 from history.record import Answer, Log, Stall, Statement
-from history.wire import FAILURES, Connection
+from history.wire import FAILURES, Connection, ServerError
 from history.workload import QUESTIONS
 
 ANSWER_PATIENCE_S = 120
@@ -23,6 +23,10 @@ class Gateway:
     url: str
     idle: list[Connection] = field(default_factory=list)
     clients: int = 0
+
+    def close_idle(self) -> None:
+        while self.idle:
+            self.idle.pop().close()
 
 
 class Clients:
@@ -57,8 +61,7 @@ class Clients:
                         self._log.write(Stall(self._log.now(), f"{gateway.name} does not answer"))
                         return
                     await asyncio.sleep(0.2)
-            for connection in gateway.idle:
-                connection.close()
+            gateway.close_idle()
 
     async def _visit(self, client: int, gateway: Gateway, questions: list[int]) -> bool:
         """Sends one statement, or several in one transaction. Returns whether all succeeded."""
@@ -85,6 +88,8 @@ class Clients:
             statement.end = self._log.now()
             statement.error = f"{type(failure).__name__}: {failure}"
             self._log.write(statement)
+            if not isinstance(failure, ServerError) or str(failure).startswith("57P"):
+                gateway.close_idle()  # They led to the same PostgreSQL, which has gone.
             return False
         finally:
             gateway.clients -= 1

@@ -73,11 +73,11 @@ class Fault:
 
 @dataclass
 class Window:
-    """A time whose faults are few enough that these gateways must go on answering."""
+    """A time whose faults are few enough that this gateway must go on answering."""
 
+    gateway: str
     start: float
     end: float
-    gateways: list[str]
 
 
 @dataclass

@@ -1,4 +1,4 @@
-"""Loads, withdrawals and retractions, each repeated until it is acknowledged, as the manual says."""
+"""Loads, withdrawals and retractions, each repeated until it is acknowledged."""
 
 import itertools
 import random
