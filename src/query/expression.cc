@@ -1,7 +1,6 @@
 #include "query/expression.h"
 
 #include <algorithm>
-#include <bit>
 #include <cstring>
 #include <vector>
 
@@ -113,11 +112,12 @@ class Evaluator {
   }
 
   [[nodiscard]] Result<Column> Bucket(const Expr& expr, ActiveRows active) const {
+    std::vector<std::uint32_t> sums(active.size());
+    for (int i = 0; i < expr.args_size(); ++i)
+      AddHashes(*SC_TRY(Run(expr.args(i), active)), i, sums);
     Column result = Filled(active.size(), 0);
-    const int bits = std::countr_zero(static_cast<std::uint64_t>(expr.value()));
-    for (int i = 0; i < expr.args_size(); ++i) {
-      MixInto(*SC_TRY(Run(expr.args(i), active)), i + 1 < expr.args_size() ? 64 : bits, result);
-    }
+    for (std::size_t row = 0; row < sums.size(); ++row)
+      result.values[row] = sums[row] & (expr.value() - 1);
     return result;
   }
 

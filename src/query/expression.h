@@ -13,6 +13,8 @@ namespace shellcube::query {
 // Protobuf refuses messages nested 100 deep, and lowering adds a few levels.
 inline constexpr int kMaxExprDepth = 88;
 
+inline constexpr std::int64_t kMaxBuckets = 1 << 16;
+
 // Gives the rows' values for a COLUMN or ENTITY_AGGREGATE. They must outlive the evaluation.
 using LeafReader = std::function<const Column&(const pb::Expr& leaf)>;
 
@@ -33,6 +35,7 @@ bool CanFail(const pb::Expr& expr);
 bool SameExpr(const pb::Expr& a, const pb::Expr& b);
 
 bool Contains(const pb::ValueSet& set, Value value);
+Value LookUp(const pb::ValueMap& map, Value value);
 
 // value / 10^scale, correctly rounded.
 double ScaledToDouble(std::int64_t value, int scale);

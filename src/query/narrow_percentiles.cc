@@ -14,7 +14,7 @@ namespace shellcube::query {
 namespace {
 
 // A bin that shares a bucket with a wanted one is only read in vain.
-constexpr std::int64_t kBuckets = 1 << 16;
+constexpr std::int64_t kBuckets = kMaxBuckets;
 
 class BinnedTable {
  public:

@@ -7,6 +7,7 @@
 #include <optional>
 #include <vector>
 
+#include "base/bytes.h"
 #include "query/scalar_operators.h"
 
 #undef HWY_TARGET_INCLUDE
@@ -300,14 +301,19 @@ Vectorised Apply(const Expr& expr, Input left, Input right, ActiveRows active) {
   }
 }
 
-void MixInto(Input arg, int bits, Column& hashes) {
-  ForEachVector(hashes.size(), [=, so_far = Input(hashes, false),
-                                out = hashes.values.data()](auto rows) {
-    const Ints value = hn::IfThenElse(rows.Nulls(arg), Int(0x1e3779b97f4a7c15), rows.Values(arg));
-    const auto sum = hn::BitCast(kBits, hn::Add(rows.Values(so_far), value));
-    const auto mixed =
-        hn::Mul(hn::Xor(sum, hn::ShiftRight<31>(sum)), hn::Set(kBits, 0xbf58476d1ce4e5b9));
-    rows.Store(hn::BitCast(kInts, hn::ShiftRightSame(mixed, 64 - bits)), kInts, out);
+void AddHashes(Input arg, int position, std::span<std::uint32_t> sums) {
+  constexpr hn::Rebind<std::uint32_t, decltype(kInts)> kSums;
+  const auto mixed = [](auto bits, std::uint64_t factor) {
+    return hn::Mul(hn::Xor(bits, hn::ShiftRight<30>(bits)), hn::Set(kBits, factor));
+  };
+  ForEachVector(sums.size(), [=, salt = Mix(position + 1)](auto rows) {
+    const Ints value =
+        hn::IfThenElse(rows.Nulls(arg), Int(std::int64_t{1} << 62), rows.Values(arg));
+    const auto salted = hn::Add(hn::BitCast(kBits, value), hn::Set(kBits, salt));
+    const auto hash =
+        hn::ShiftRight<32>(mixed(mixed(salted, 0xbf58476d1ce4e5b9), 0x94d049bb133111eb));
+    rows.Store(hn::Add(rows.Load(kSums, sums.data() + rows.first), hn::TruncateTo(kSums, hash)),
+               kSums, sums.data());
   });
 }
 
@@ -339,7 +345,7 @@ HWY_AFTER_NAMESPACE();
 namespace shellcube::query {
 
 HWY_EXPORT(Apply);
-HWY_EXPORT(MixInto);
+HWY_EXPORT(AddHashes);
 HWY_EXPORT(TakeRowsWhere);
 HWY_EXPORT(CopyRows);
 
@@ -349,8 +355,8 @@ Result<Column> Apply(const pb::Expr& expr, Input left, Input right, ActiveRows a
   return ApplyByRow(expr, left, right, active);
 }
 
-void MixInto(Input arg, int bits, Column& hashes) {
-  HWY_DYNAMIC_DISPATCH(MixInto)(arg, bits, hashes);
+void AddHashes(Input arg, int position, std::span<std::uint32_t> sums) {
+  HWY_DYNAMIC_DISPATCH(AddHashes)(arg, position, sums);
 }
 
 void TakeRowsWhere(Input condition, bool wanted, std::span<std::uint8_t> rows,

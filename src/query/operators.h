@@ -34,8 +34,8 @@ struct Input {
 // A unary operator is given its argument twice.
 Result<Column> Apply(const pb::Expr& expr, Input left, Input right, ActiveRows active);
 
-// Mixes `arg` into each row's hash, then keeps its top `bits`.
-void MixInto(Input arg, int bits, Column& hashes);
+// A BUCKET is the low bits of the sum of its arguments' hashes. This adds one argument's.
+void AddHashes(Input arg, int position, std::span<std::uint32_t> sums);
 
 // Moves the rows whose condition is `wanted` from `rows` to `taken`.
 void TakeRowsWhere(Input condition, bool wanted, std::span<std::uint8_t> rows,

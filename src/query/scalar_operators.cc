@@ -57,17 +57,6 @@ std::size_t CountBelow(std::span<const T> sorted, T value) {
   return low + static_cast<std::size_t>(sorted[low] < value);
 }
 
-Value Lookup(const pb::ValueMap& map, Value value) {
-  if (!value) return map.has_null_to() ? Value(map.null_to()) : Value();
-  const std::span<const std::int64_t> from = map.from();
-  const std::size_t at = from.empty() ? static_cast<std::size_t>(*value) : CountBelow(from, *value);
-  if (at >= static_cast<std::size_t>(map.to_size()) || (!from.empty() && from[at] != *value) ||
-      std::ranges::binary_search(map.null_at(), at)) {
-    return {};
-  }
-  return map.to(static_cast<int>(at));
-}
-
 Outcome Checked(double result, bool overflows, bool may_be_zero = true) {
   if (overflows) return {.fault = Fault::kOverflow};
   if (result == 0 && !may_be_zero) return {.fault = Fault::kUnderflow};
@@ -166,6 +155,21 @@ bool Contains(const pb::ValueSet& set, Value value) {
   return below < bounds.size() && ((below % 2 == 1) | (bounds[below] == *value));
 }
 
+Value LookUp(const pb::ValueMap& map, Value value) {
+  if (!value) return map.has_null_to() ? Value(map.null_to()) : Value();
+  const std::span<const std::int64_t> from = map.from();
+  const auto first = static_cast<std::uint64_t>(from.empty() ? 0 : from.front());
+  const bool has_gaps =
+      !from.empty() && static_cast<std::uint64_t>(from.back()) - first >= from.size();
+  const std::size_t at =
+      has_gaps ? CountBelow(from, *value) : static_cast<std::uint64_t>(*value) - first;
+  if (std::cmp_greater_equal(at, map.to_size()) || (has_gaps && from[at] != *value) ||
+      std::ranges::binary_search(map.null_at(), at)) {
+    return {};
+  }
+  return map.to(static_cast<int>(at));
+}
+
 double PowerOfTen(int exponent) {
   static constexpr auto kPowers = [] {
     std::array<double, kMaxExactPower + 1> powers{1};
@@ -195,7 +199,7 @@ Result<Column> ApplyByRow(const Expr& expr, Input left, Input right, ActiveRows 
     const Value b = right[row];
     Value value;
     if (expr.op() == Expr::LOOKUP) {
-      value = Lookup(expr.map(), a);
+      value = LookUp(expr.map(), a);
     } else if (expr.op() == Expr::IN_SET) {
       value = Contains(expr.set(), a) ? 1 : 0;
     } else if (a && b) {

@@ -4,6 +4,7 @@
 #include <bit>
 
 #include "query/building.h"
+#include "query/expression.h"
 #include "query/finish.h"
 #include "query/narrowing.h"
 
@@ -42,9 +43,9 @@ double GroupsOf(const Lowered& lowered, const pb::Layout& layout) {
 
 // More buckets bound each group more tightly, but every node sends them all.
 std::int64_t BucketsFor(const pb::Layout& layout) {
-  constexpr std::uint64_t kRowsPerBucket = 256;
+  constexpr std::uint64_t kRowsPerBucket = 512;
   return static_cast<std::int64_t>(std::bit_ceil(
-      std::clamp<std::uint64_t>(layout.planned_rows() / kRowsPerBucket, 4096, 65536)));
+      std::clamp<std::uint64_t>(layout.planned_rows() / kRowsPerBucket, 4096, kMaxBuckets)));
 }
 
 bool HasManyValues(const Lowered& lowered, std::uint32_t table, const pb::Layout& layout) {

@@ -93,7 +93,8 @@ bool HasRightArguments(const Expr& expr) {
     case Expr::TO_DOUBLE:
       return are(1, false) && expr.is_double() && expr.value() >= 0 && expr.value() <= kMaxScale;
     case Expr::BUCKET:
-      return expr.value() > 1 && std::has_single_bit(static_cast<std::uint64_t>(expr.value()));
+      return expr.value() > 1 && expr.value() <= kMaxBuckets &&
+             std::has_single_bit(static_cast<std::uint64_t>(expr.value()));
     case Expr::TO_INTEGER:
       return are(1, true) && !expr.is_double();
     case Expr::QUOTIENT:

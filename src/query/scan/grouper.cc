@@ -9,6 +9,14 @@
 #include "query/scan/values.h"
 
 namespace shellcube::query::scan {
+namespace {
+
+// Requires: `expr` is any number of look-ups of one leaf.
+Value Mapped(const pb::Expr& expr, Value leaf) {
+  return expr.op() == pb::Expr::LOOKUP ? LookUp(expr.map(), Mapped(expr.args(0), leaf)) : leaf;
+}
+
+}  // namespace
 
 Groups Groups::Where(const Word* bits, std::size_t kept, bool invert) const {
   Groups some = *this;
@@ -26,6 +34,10 @@ KeyReader::KeyReader(const pb::Expr& expr) : expr_(expr), is_of_entity_(IsOfEnti
 }
 
 void KeyReader::Bind(Source& source) {
+  if (is_bucket()) {
+    buckets_.emplace(expr_, source);
+    return;
+  }
   if (is_of_entity_) {
     entity_values_ = EvaluateEntities(expr_, source.entities);
     known_.assign(entity_values_.size(), kUnnumbered);
@@ -38,16 +50,18 @@ void KeyReader::Bind(Source& source) {
 
 std::uint32_t KeyReader::Learn(std::uint32_t index) {
   if (is_of_entity_) return numbering_.Number(entity_values_[index]);
-  const Value label = level_->LabelOf(index);
-  if (leaf_ == &expr_) return numbering_.Number(label);
-  const std::uint32_t label_number = labels_.Number(label);
-  if (label_number == of_label_.size()) {
-    Column one;
-    one.push_back(label);
-    const auto mapped = Evaluate(expr_, 1, [&](const pb::Expr&) -> const Column& { return one; });
-    of_label_.push_back(numbering_.Number(mapped.value()[0]));
+  return numbering_.Number(Mapped(expr_, level_->LabelOf(index)));
+}
+
+Column KeyReader::ValuesOf(std::span<const std::uint32_t> numbers) const {
+  Column values;
+  if (is_bucket()) {
+    values.values.assign(numbers.begin(), numbers.end());
+    values.nulls.resize(numbers.size());
+  } else {
+    fragment::TakeRows(numbering_.values(), numbers, values);
   }
-  return of_label_[label_number];
+  return values;
 }
 
 Result<const std::uint32_t*> KeyReader::Read(Selection& selection) {
@@ -55,7 +69,9 @@ Result<const std::uint32_t*> KeyReader::Read(Selection& selection) {
   const auto translate = [this](std::span<std::uint32_t> indexes) {
     Translate(known_, indexes, [this](std::uint32_t index) { return Learn(index); });
   };
-  if (level_ != nullptr) {
+  if (buckets_) {
+    SC_TRY(buckets_->Read(selection, numbers));
+  } else if (level_ != nullptr) {
     selection.ReadCodes(*level_, numbers, translate);
   } else if (is_of_entity_) {
     selection.ReadEntities(numbers, translate);
@@ -97,10 +113,9 @@ Result<std::span<const Groups>> Grouper::Read(Selection& selection) {
     const Prefix& shorter = prefixes_[prefix.shorter];
     prefix.follows_segments = prefix.follows_segments && shorter.follows_segments;
     auto* ids = Take<std::uint32_t>(selection.size());
-    prefix.pairs.NumberAll(
-        {.numbers = shorter.ids, .distinct = CountOf(shorter)},
-        {.numbers = prefix.ids, .distinct = keys_[prefix.key].numbering().values().size()},
-        selection.size(), ids);
+    prefix.pairs.NumberAll({.numbers = shorter.ids, .distinct = CountOf(shorter)},
+                           {.numbers = prefix.ids, .distinct = keys_[prefix.key].count()},
+                           selection.size(), ids);
     prefix.ids = ids;
   }
   for (std::size_t set = 0; set < sets_.size(); ++set) {
@@ -114,8 +129,7 @@ Result<std::span<const Groups>> Grouper::Read(Selection& selection) {
 }
 
 std::size_t Grouper::CountOf(const Prefix& prefix) const {
-  return prefix.shorter == kNoPrefix ? keys_[prefix.key].numbering().values().size()
-                                     : prefix.pairs.size();
+  return prefix.shorter == kNoPrefix ? keys_[prefix.key].count() : prefix.pairs.size();
 }
 
 std::size_t Grouper::GroupCount(std::size_t set) const {
@@ -133,7 +147,7 @@ std::vector<Column> Grouper::Keys(std::size_t set) const {
       for (std::uint32_t& number : numbers) number = prefix.pairs.rights()[number];
       for (std::uint32_t& id : ids) id = prefix.pairs.lefts()[id];
     }
-    fragment::TakeRows(keys_[prefix.key].numbering().values(), numbers, keys.emplace_back());
+    keys.push_back(keys_[prefix.key].ValuesOf(numbers));
   }
   std::ranges::reverse(keys);
   return keys;
@@ -141,7 +155,7 @@ std::vector<Column> Grouper::Keys(std::size_t set) const {
 
 std::size_t Grouper::memory_bytes() const {
   std::size_t bytes = 0;
-  for (const KeyReader& key : keys_) bytes += key.numbering().memory_bytes();
+  for (const KeyReader& key : keys_) bytes += key.memory_bytes();
   for (const Prefix& prefix : prefixes_) bytes += prefix.pairs.memory_bytes();
   return bytes;
 }

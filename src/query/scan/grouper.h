@@ -2,11 +2,13 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <span>
 #include <vector>
 
 #include "base/error.h"
 #include "proto/cuboid.pb.h"
+#include "query/scan/buckets.h"
 #include "query/scan/numbering.h"
 #include "query/scan/selection.h"
 
@@ -34,9 +36,17 @@ class KeyReader {
     return is_of_entity_ ||
            (level_ != nullptr && level_->storage == pb::RunDimension::EVERY_SEGMENT);
   }
-  [[nodiscard]] const ValueNumbering& numbering() const { return numbering_; }
+  // More than any number so far.
+  [[nodiscard]] std::size_t count() const {
+    return is_bucket() ? static_cast<std::size_t>(expr_.value()) : numbering_.values().size();
+  }
+  [[nodiscard]] Column ValuesOf(std::span<const std::uint32_t> numbers) const;
+  [[nodiscard]] std::size_t memory_bytes() const { return numbering_.memory_bytes(); }
 
  private:
+  // A bucket is its own number.
+  [[nodiscard]] bool is_bucket() const { return expr_.op() == pb::Expr::BUCKET; }
+
   // A key of one level or of the entity is worked out once for each code or entity that occurs.
   [[gnu::noinline]] std::uint32_t Learn(std::uint32_t index);
 
@@ -47,9 +57,7 @@ class KeyReader {
   const fragment::LevelView* level_ = nullptr;
   Column entity_values_;
   std::vector<std::uint32_t> known_;
-  // A label is looked up once, however many runs have it.
-  ValueNumbering labels_;
-  std::vector<std::uint32_t> of_label_;
+  std::optional<BucketReader> buckets_;
 };
 
 class Grouper {

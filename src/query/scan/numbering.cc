@@ -14,15 +14,17 @@ std::uint64_t Join(std::uint64_t left, std::uint32_t right) { return left << 32 
 
 }  // namespace
 
-std::uint32_t& ValueNumbering::SlotOf(std::int64_t value) {
-  const auto index = static_cast<std::uint64_t>(value);
-  if (index >= kWindowValues) return others_.try_emplace(value, kUnnumbered).first->second;
-  if (index >= small_.size()) small_.resize(std::bit_ceil(index + 1), kUnnumbered);
+std::uint32_t& ValueNumbering::SlotOf(Value value) {
+  if (value && static_cast<std::uint64_t>(*value) >= kWindowValues) {
+    return others_.try_emplace(*value, kUnnumbered).first->second;
+  }
+  const auto index = static_cast<std::size_t>(value.value_or(-1) + 1);
+  if (index >= small_.size()) small_.resize(std::bit_ceil(index) + 1, kUnnumbered);
   return small_[index];
 }
 
 std::uint32_t ValueNumbering::Number(Value value) {
-  std::uint32_t& number = value ? SlotOf(*value) : null_;
+  std::uint32_t& number = SlotOf(value);
   if (number == kUnnumbered) {
     number = values_.size();
     values_.push_back(value);
@@ -31,23 +33,39 @@ std::uint32_t ValueNumbering::Number(Value value) {
 }
 
 void ValueNumbering::NumberAll(const Column& values, std::uint32_t* out) {
-  // Keys such as bins of a double are few but not small, so recent ones are remembered.
-  constexpr int kRecentBits = 8;
+  const std::size_t rows = values.size();
+  if (rows == 0) return;
+  std::uint64_t all_bits = 0;
+  for (const std::int64_t value : values.values) all_bits |= static_cast<std::uint64_t>(value);
+  if (all_bits >= kWindowValues) return NumberLarge(values, out);
+
+  SlotOf(static_cast<std::int64_t>(all_bits));
+  const std::int64_t* in = values.values.data();
+  const std::uint8_t* nulls = values.nulls.data();
+  for (std::size_t i = 0; i < rows; ++i) out[i] = static_cast<std::uint32_t>(in[i]) + 1 - nulls[i];
+  Translate(small_, {out, rows},
+            [this](std::uint32_t index) { return Number(index == 0 ? Value() : index - 1); });
+}
+
+// Keys such as bins of a double are few but not small, so recent ones are remembered.
+void ValueNumbering::NumberLarge(const Column& values, std::uint32_t* out) {
+  constexpr int kRecentBits = 10;
   struct Recent {
     std::int64_t value = 0;
     std::uint32_t number = kUnnumbered;
   };
-  std::array<Recent, 1 << kRecentBits> recents;
-  Recent null;
+  // NULL is stored as 0, whose hash is 0, and takes the last place.
+  std::array<Recent, (1 << kRecentBits) + 1> recents;
+  const std::int64_t* in = values.values.data();
+  const std::uint8_t* nulls = values.nulls.data();
   for (std::size_t i = 0, n = values.size(); i < n; ++i) {
-    const std::int64_t value = values.values[i];
-    const std::uint64_t hash = static_cast<std::uint64_t>(value) * 0x9e3779b97f4a7c15;
-    Recent* recent = &recents[hash >> (64 - kRecentBits)];
-    recent = values.nulls[i] != 0 ? &null : recent;
-    if (recent->value != value || recent->number == kUnnumbered) [[unlikely]] {
-      *recent = {.value = value, .number = Number(values[i])};
+    const auto bits = static_cast<std::uint64_t>(in[i]);
+    const std::uint64_t hash = (bits ^ (bits >> 32)) * 0x9e3779b97f4a7c15;
+    Recent& recent = recents[(hash >> (64 - kRecentBits)) | (std::size_t{nulls[i]} << kRecentBits)];
+    if (recent.value != in[i] || recent.number == kUnnumbered) [[unlikely]] {
+      recent = {.value = in[i], .number = Number(values[i])};
     }
-    out[i] = recent->number;
+    out[i] = recent.number;
   }
 }
 

@@ -46,11 +46,11 @@ class ValueNumbering {
  private:
   static constexpr std::size_t kWindowValues = 1 << 16;
 
-  std::uint32_t& SlotOf(std::int64_t value);
+  std::uint32_t& SlotOf(Value value);
+  void NumberLarge(const Column& values, std::uint32_t* out);
 
   Column values_;
-  std::uint32_t null_ = kUnnumbered;
-  // Small values that aren't negative, as labels and dates are, need no hashing.
+  // Small values that aren't negative, as labels and dates are, need no hashing. NULL comes first.
   std::vector<std::uint32_t> small_;
   absl::flat_hash_map<std::int64_t, std::uint32_t> others_;
 };

@@ -1,0 +1,85 @@
+#include "query/scan/buckets.h"
+
+#include <algorithm>
+
+#include "query/operators.h"
+#include "query/scan/values.h"
+
+namespace shellcube::query::scan {
+namespace {
+
+// Vector kernels may touch this many elements past the end.
+constexpr std::size_t kSlack = 64;
+
+std::vector<std::uint32_t> HashesByCode(const fragment::LevelView& level, int position) {
+  const Column labels = level.labels.ToColumn();
+  std::vector<std::uint32_t> by_member(labels.size() + kSlack);
+  AddHashes(Input(labels, false), position, std::span(by_member).first(labels.size()));
+  const std::size_t codes = std::size_t{1} << level.planes.bits;
+  std::vector<std::uint32_t> by_code(codes + kSlack);
+  fragment::Expand(by_member.data(), level.starts.words, codes, std::nullopt, by_code.data());
+  return by_code;
+}
+
+}  // namespace
+
+BucketReader::BucketReader(const pb::Expr& bucket, Source& source) : bucket_(&bucket) {
+  for (int position = 0; position < bucket.args_size(); ++position) {
+    const RunColumn* column = source.Find(bucket.args(position));
+    Argument& argument = arguments_.emplace_back();
+    if (column == nullptr || !column->level) continue;
+    argument = {.level = &*column->level, .hashes = HashesByCode(*column->level, position)};
+  }
+}
+
+Status BucketReader::Read(Selection& selection, std::uint32_t* out) const {
+  const std::size_t rows = selection.size();
+  std::fill_n(out, rows, 0);
+  auto* codes = Take<std::uint32_t>(rows);
+  for (int position = 0; const Argument& argument : arguments_) {
+    if (argument.level == nullptr) {
+      const Column values = SC_TRY(EvaluateRows(bucket_->args(position), selection));
+      AddHashes(Input(values, false), position, {out, rows});
+    } else {
+      selection.ReadCodes(*argument.level, codes);
+      const std::uint32_t* hashes = argument.hashes.data();
+#pragma GCC unroll 4
+      for (std::size_t row = 0; row < rows; ++row) out[row] += hashes[codes[row]];
+    }
+    ++position;
+  }
+  const auto last = static_cast<std::uint32_t>(bucket_->value() - 1);
+  for (std::size_t row = 0; row < rows; ++row) out[row] &= last;
+  return {};
+}
+
+bool BucketFilter::Handles(const pb::Expr& condition) {
+  return condition.op() == pb::Expr::IN_SET && condition.args(0).op() == pb::Expr::BUCKET;
+}
+
+BucketFilter::BucketFilter(const pb::Expr& condition, Source& source)
+    : reader_(condition.args(0), source), passes_(condition.args(0).value()) {
+  const auto& bounds = condition.set().bounds();
+  for (int i = 0; i < bounds.size(); i += 2) {
+    const std::int64_t last = std::min(bounds[i + 1], std::ssize(passes_) - 1);
+    for (std::int64_t at = std::max<std::int64_t>(bounds[i], 0); at <= last; ++at) passes_[at] = 1;
+  }
+}
+
+Status BucketFilter::Apply(const Block& block, Word* mask) const {
+  Selection selection(block, mask);
+  const std::size_t rows = selection.size();
+  if (rows == 0) return {};
+  auto* buckets = Take<std::uint32_t>(rows);
+  SC_TRY(reader_.Read(selection, buckets));
+  auto* flags = Take<std::uint8_t>(rows);
+  const std::uint8_t* passes = passes_.data();
+#pragma GCC unroll 4
+  for (std::size_t row = 0; row < rows; ++row) flags[row] = passes[buckets[row]];
+  Word* bits = Take<Word>(fragment::WordsFor(rows));
+  FlagsToBits(flags, rows, bits);
+  fragment::Deposit(bits, 0, mask, block.words, mask);
+  return {};
+}
+
+}  // namespace shellcube::query::scan
