@@ -6,6 +6,7 @@
 
 #include <cstdlib>
 #include <fstream>
+#include <thread>
 
 #include "store/guarded_mapping.h"
 
@@ -38,8 +39,9 @@ TEST_F(LocalFiles, ReadersAndDeletionLeaveAMappingIntact) {
 
 TEST_F(LocalFiles, AWriterSpoilsAMappingBeforeItWrites) {
   const auto mapping = LocalFileSystem().Map(path_).value();
+  ASSERT_EQ(open(path_.c_str(), O_WRONLY | O_NONBLOCK), -1) << "a writer must be held up";
+  while (mapping->intact()) std::this_thread::sleep_for(std::chrono::milliseconds(1));
   std::fstream writer(path_, std::ios::in | std::ios::out);
-  EXPECT_FALSE(mapping->intact());
   EXPECT_FALSE(LocalFileSystem().Map(path_).value()->intact());
   writer.close();
   EXPECT_TRUE(LocalFileSystem().Map(path_).value()->intact());
