@@ -19,7 +19,8 @@ age = ["age integer"]
 smoker = ["smoker boolean"]
 dose = ["dose text"]
 """
-COLUMNS = "pid region clinic dx year day sex age smoker dose cost minutes lab big odd".split()
+HEADER = "pid,region,clinic,dx,year,day,sex,age,smoker,dose,cost,minutes,lab,big,odd"
+COLUMNS = HEADER.split(",")
 REGIONS = ["north", "North", "south", "Ünder", "e%st", "west end", None]
 DOSES = ["1", "2", "10", "none", None]
 ODD = ["0", "-0", "1.5", "-1.5", "NaN", "Infinity", "-Infinity", None]
@@ -67,7 +68,7 @@ def fill(cluster, rows=3000):
     with cluster.connect() as connection:
         connection.execute("CREATE SCHEMA plain")
         connection.execute("CREATE TABLE plain.visits (LIKE public.visits)")
-        statement = f"COPY plain.visits ({', '.join(COLUMNS)}) FROM STDIN (FORMAT csv, HEADER)"
+        statement = f"COPY plain.visits ({HEADER}) FROM STDIN (FORMAT csv, HEADER)"
         with connection.cursor().copy(statement) as copy:
             copy.write(path.read_bytes())
         connection.execute("CREATE INDEX ON plain.visits (pid)")

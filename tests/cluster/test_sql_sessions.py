@@ -34,7 +34,7 @@ def load_row(cluster, label="x"):
     name = f"batch-{cluster.status()['epoch']}"
     path = cluster.folder / f"{name}.csv"
     values = ["1", label] + [""] * (len(sql_table.COLUMNS) - 2)
-    path.write_text(f"{','.join(sql_table.COLUMNS)}\n{','.join(values)}\n")
+    path.write_text(f"{sql_table.HEADER}\n{','.join(values)}\n")
     return cluster.load("visits", name, path)
 
 
@@ -157,6 +157,7 @@ def test_streaming_past_the_limit_names_the_obstacle(session, sql, named):
     [
         "SELECT * FROM visits LIMIT 100",
         "SELECT * FROM visits ORDER BY day, pid LIMIT 20",
+        "SELECT * FROM (SELECT * FROM visits ORDER BY cost) wrapped LIMIT 20",
         "SELECT * FROM visits WHERE dx = 'A1' AND smoker",
         "SELECT * FROM visits JOIN people ON pid = id",
         "SELECT id, cost FROM people LEFT JOIN visits ON id = pid",
@@ -188,7 +189,7 @@ def test_explain_shows_what_is_pushed_and_the_path(session):
     ("sql", "most"),
     [
         (
-            "SELECT pid, day, sum(cost) FROM visits GROUP BY 1, 2 ORDER BY 3 DESC NULLS LAST LIMIT 5",
+            "SELECT pid, day, sum(cost) FROM visits GROUP BY 1, 2 ORDER BY 3 LIMIT 5",
             9,
         ),
         ("SELECT pid, avg(lab) FROM visits GROUP BY 1 ORDER BY 2 LIMIT 5", 9),

@@ -5,8 +5,18 @@
 namespace shellcube::postgres {
 namespace {
 
+struct Chosen {
+  Term condition;
+  std::int64_t rows;
+};
+
+Chosen AllRows(Compiler& compiler) {
+  return {.condition = compiler.terms().Truth(true),
+          .rows = compiler.Probe({}).aggregates.front().column.values.front()};
+}
+
 // The first rows have one of the first values of the first sort key.
-Term LeadingRows(Compiler& compiler, const Request& request, std::int64_t wanted) {
+Chosen LeadingRows(Compiler& compiler, const Request& request, std::int64_t wanted) {
   Terms& terms = compiler.terms();
   const auto& clause = *Nth<SortGroupClause>(request.order, 0);
   const Operand operand =
@@ -26,18 +36,16 @@ Term LeadingRows(Compiler& compiler, const Request& request, std::int64_t wanted
     return clause.reverse_sort ? a.first > b.first : a.first < b.first;
   });
   Vector<Value> values;
-  for (std::int64_t rows = 0; const auto& [value, count] : counts) {
+  std::int64_t rows = 0;
+  for (const auto& [value, count] : counts) {
     values.push_back(value);
     rows += count;
     if (rows >= wanted) break;
   }
-  return IsAmong(terms, key, values);
+  return {.condition = IsAmong(terms, key, values), .rows = rows};
 }
 
-// Counting is quick, and fetching rows only to refuse them is not.
-void RefuseBeyond(Compiler& compiler, const Request& request, std::int64_t limit) {
-  const std::int64_t rows = compiler.Probe({}).aggregates.front().column.values.front();
-  if (rows <= limit) return;
+[[noreturn]] void Refuse(const Request& request, std::int64_t rows, std::int64_t limit) {
   const char* cause = psprintf("the query needs " INT64_FORMAT
                                " rows brought to the gateway, and the limit is " INT64_FORMAT,
                                rows, limit);
@@ -76,12 +84,11 @@ Batch CompileRows(Compiler& compiler, const Request& request) {
   const std::optional<std::int64_t> wanted = RowsWanted(request);
   if (wanted && request.order == NIL && *wanted <= limit)
     return Columns(compiler, request, *wanted);
-  const Term leading = wanted && request.order != NIL ? LeadingRows(compiler, request, *wanted)
-                                                      : compiler.terms().Truth(true);
-  return compiler.Assuming(leading, [&] {
-    RefuseBeyond(compiler, request, limit);
-    return Columns(compiler, request, limit + 1);
-  });
+  // Counting is quick, and fetching rows only to refuse them is not.
+  const Chosen chosen =
+      wanted && request.order != NIL ? LeadingRows(compiler, request, *wanted) : AllRows(compiler);
+  if (chosen.rows > limit) Refuse(request, chosen.rows, limit);
+  return compiler.Assuming(chosen.condition, [&] { return Columns(compiler, request, limit + 1); });
 }
 
 }  // namespace shellcube::postgres

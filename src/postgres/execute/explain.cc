@@ -124,7 +124,7 @@ void Scan::Explain(ExplainState& state, List* ancestors, bool shows_arguments) c
   }
   const bool has_run = totals_ != nullptr && totals_->requests > 0;
   if (request_.sets == NIL) {
-    ExplainPropertyText("Path", "streamed rows", &state);
+    ExplainPropertyText("Path", request_.per_entity ? "assembly" : "streamed rows", &state);
   } else {
     ExplainPropertyText("Path", has_run ? NameOf(totals_->sum.path()) : PredictedPath(), &state);
   }

@@ -145,6 +145,7 @@ Rows Flattener::Subquery(Scope& scope, bool as_set) {
     Refuse("a subquery with LIMIT, DISTINCT ON, grouping sets, a window or a set-returning call");
     return {};
   }
+  ignored_order_ = ignored_order_ || (query.sortClause != NIL && !as_set);
   if (query.setOperations != nullptr) return SetOperation(query.setOperations, scope, as_set);
   Rows rows = From(scope);
   if (failed()) return {};

@@ -69,6 +69,8 @@ class Flattener {
   Node* Lift(Node* argument) { return ArgumentFor(argument, arguments_); }
   // Whether it has done anything that the planner can't do with a plain scan.
   [[nodiscard]] bool used_subqueries() const { return used_subqueries_; }
+  // Whether it has dropped the ORDER BY of a subquery, which only aggregates can do without.
+  [[nodiscard]] bool ignored_order() const { return ignored_order_; }
   [[nodiscard]] std::span<const JoinedEntry> joined() const { return joined_; }
 
  private:
@@ -133,6 +135,7 @@ class Flattener {
   Vector<JoinedEntry> joined_;
   bool may_join_ = false;
   bool used_subqueries_ = false;
+  bool ignored_order_ = false;
   List* arguments_ = NIL;
   const char* obstacle_ = nullptr;
   const char* last_refusal_ = nullptr;  // Why the last Try failed.

@@ -42,6 +42,22 @@ void PushSetOperation(Query& query) {
   if (PushSelection(select, nullptr)) query = select;
 }
 
+// Tools wrap the analyst's query in SELECT * FROM (...) LIMIT n. The inner one can stop early too.
+void ShareLimit(const Query& query) {
+  const List* from = query.jointree->fromlist;
+  const auto* reference = list_length(from) == 1 ? As<RangeTblRef>(Nth(from, 0)) : nullptr;
+  if (reference == nullptr || query.limitCount == nullptr || query.limitOffset != nullptr ||
+      query.jointree->quals != nullptr || query.sortClause != NIL || query.distinctClause != NIL ||
+      query.hasWindowFuncs || query.hasTargetSRFs || IsGrouped(query) ||
+      !IsSelfContained(query.limitCount)) {
+    return;
+  }
+  Query* inner = rt_fetch(reference->rtindex, query.rtable)->subquery;
+  if (inner == nullptr || inner->limitCount != nullptr) return;
+  inner->limitCount = Copy(query.limitCount);
+  inner->limitOption = LIMIT_OPTION_COUNT;
+}
+
 void Push(Query& query) {
   if (query.commandType != CMD_SELECT || query.rowMarks != NIL || !SelectsFromFacts(query)) return;
   if (query.setOperations != nullptr) {
@@ -56,6 +72,7 @@ void Push(Query& query) {
   }
   if (PushSelection(query, obstacle)) return;
   if (obstacle != nullptr) BlameScans(query, obstacle);
+  ShareLimit(query);
   NarrowJoinedFacts(query);
 }
 

@@ -189,7 +189,7 @@ bool PushSelection(Query& query, const char* obstacle) {
   unfiltered->jointree = makeFromExpr(query.jointree->fromlist, nullptr);
   Flattener flattener(unfiltered);
   Rows rows = flattener.From(/*may_join=*/false);
-  if (flattener.failed()) return false;
+  if (flattener.failed() || flattener.ignored_order()) return false;
   List* local = NIL;
   for (Node* condition : Each(Conjuncts(query.jointree->quals))) {
     Node* translated = flattener.TryTranslate(condition);

@@ -53,3 +53,7 @@ SELECT count(*) FROM visits WHERE pid IN (SELECT pid FROM visits WHERE dx = 'A1'
   HAVING 1.0 * count(*) FILTER (WHERE smoker) / count(*) > 0.4);
 SELECT 100 / n, count(*) FROM visits JOIN (SELECT pid, count(*) n FROM visits WHERE dx = 'A1' GROUP BY 1) p USING (pid)
   GROUP BY 1;
+SELECT pid, n FROM (SELECT pid, count(*) n FROM visits GROUP BY 1) p ORDER BY n DESC, pid LIMIT 3;
+SELECT pid FROM visits WHERE dx = 'A1' INTERSECT SELECT pid FROM visits WHERE smoker ORDER BY 1 LIMIT 9;
+SELECT pid FROM visits WHERE dx = 'A1' EXCEPT SELECT pid FROM visits WHERE smoker;
+SELECT * FROM (SELECT pid, count(*) FROM visits GROUP BY 1 ORDER BY 2 DESC, 1) sorted LIMIT 5;

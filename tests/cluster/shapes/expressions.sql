@@ -52,3 +52,10 @@ SELECT day, sum(cost / minutes), avg(minutes / 0.07), avg(1 / cost) FROM visits
 SELECT max(sqrt(odd)), min(exp(odd)), max(power(odd, 0)), sum(ln(cost)) FROM visits WHERE odd >= 0 AND cost > 0;
 SELECT width_bucket(odd - 1e-20, -1e3, 0, 4), width_bucket(odd, 0, 1.5, 3), count(*) FROM visits
   WHERE odd <> 'NaN' GROUP BY 1, 2;
+SELECT sum(-odd), max(odd * 2), min(odd / 3), min(abs(odd)), max(floor(odd)), sum(odd - odd) FROM visits;
+SELECT least(region, clinic), greatest(day, date '2024-01-01' + minutes), count(*) FROM visits GROUP BY 1, 2;
+SELECT cost % 7.5, nullif(dx, dose), cost::numeric(8, 1), count(*) FROM visits GROUP BY 1, 2, 3;
+SELECT day + interval '1 month' * age, ARRAY[year, age], count(DISTINCT pid) FROM visits GROUP BY 1, 2;
+SELECT CASE WHEN smoker THEN 1.5 ELSE 2 END, sum(CASE sex WHEN 'F' THEN 0.25 ELSE 1 END * cost),
+  count(to_json(age)), max(day::timestamptz) FROM visits GROUP BY 1;
+SELECT sum(cost::real::float8), max(lab::real), sum(minutes::smallint * 2::smallint) FROM visits;

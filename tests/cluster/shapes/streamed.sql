@@ -6,7 +6,6 @@ SELECT count(*) FROM (SELECT * FROM visits WHERE smoker LIMIT 20 OFFSET 3) first
 SELECT pid, day, cost FROM visits ORDER BY cost DESC NULLS LAST, 1, 2 LIMIT 12;
 SELECT region, pid, day FROM visits ORDER BY region DESC, 2, 3 LIMIT 500;
 SELECT pid, dx FROM visits WHERE pid IN (SELECT pid FROM visits WHERE cost > 895) AND random() < 2;
-SELECT pid, n FROM (SELECT pid, count(*) n FROM visits GROUP BY 1) p ORDER BY n DESC, pid LIMIT 3;
 SELECT sex, string_agg(dx, ',' ORDER BY dx) FROM visits WHERE pid IN (SELECT id FROM people) GROUP BY 1;
 SELECT count(*) FROM visits WHERE random() < 2;
 SELECT count(*) FROM guarded WHERE smoker;
@@ -18,9 +17,10 @@ SELECT pid, arm, cost FROM visits JOIN people ON pid = id;
 SELECT code, count(pid) FROM codes LEFT JOIN visits ON dx = code GROUP BY 1;
 SELECT count(*) FROM (SELECT pid FROM visits WHERE smoker EXCEPT ALL SELECT pid FROM visits WHERE age > 9) p;
 SELECT category, sum(cost * weight), stddev(cost) FROM visits JOIN codes ON dx = code GROUP BY ROLLUP (1);
-SELECT pid FROM visits WHERE dx = 'A1' INTERSECT SELECT pid FROM visits WHERE smoker ORDER BY 1 LIMIT 9;
-SELECT pid FROM visits WHERE dx = 'A1' EXCEPT SELECT pid FROM visits WHERE smoker;
 SELECT f::text FROM keyed, pg_temp.with_dx(code) f;
 SELECT sum(n) FROM (SELECT row_number() OVER (PARTITION BY pid ORDER BY day) n FROM visits) w;
 SELECT * FROM (SELECT pid, day, min(day) OVER (PARTITION BY pid) first FROM visits) w WHERE day = first;
 SELECT pid, (SELECT max(cost) FROM visits o WHERE o.dx = v.dx) FROM visits v WHERE age = 5 AND smoker LIMIT 900;
+SELECT array_agg(day) FROM (SELECT day FROM visits WHERE pid IN (SELECT pid FROM visits WHERE cost > 898)
+  ORDER BY day) sorted;
+SELECT * FROM (SELECT cost, pid FROM visits ORDER BY 1 DESC NULLS LAST, 2) sorted LIMIT 5;

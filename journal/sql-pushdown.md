@@ -1,0 +1,75 @@
+# Getting SQL out of PostgreSQL's planner
+
+Figures are from 1 million generated rows of 380 columns on three nodes. The 32-core machine had a
+load of 90 to 130 throughout, so they are minima of several runs, and CPU time where that is said.
+
+## The problem
+
+Every grouped query, cohort and join against a code list must reach the nodes as one request.
+Whatever the planner keeps for itself silently streams raw facts. And the backend's CPU is paid on
+every query.
+
+## Options
+
+**The foreign-data callbacks** (`GetForeignUpperPaths`, `GetForeignJoinPaths`) are the usual way, and
+an early experiment showed that they handle plain grouping. They come late, though. By then
+`NOT IN` is a SubPlan, a CTE used twice is materialised, and a per-participant subquery has been
+planned apart from its parent. Each of those needed a rewrite before planning anyway. Keys also
+arrive with nulling bits that `setrefs.c` must match exactly.
+
+**Rewriting the Query tree** in `planner_hook` sees all of these in one form. PostgreSQL 18 has already
+replaced each grouping key by a Var of its `RTE_GROUP` entry, which is exactly "column n of the scan".
+The cost is doing our own flattening of views and subqueries.
+
+We chose the rewrite, and kept a plain Foreign Scan for what it declines. The request travels as a
+function in FROM, so the planner turns its arguments into parameters, InitPlans and lateral
+references with no code of ours. It never builds its arrays for 380 columns either:
+
+| Planning time, four filters and two keys | Rewritten | Planned over the table (an aggregate that isn't pushed) |
+|---|---|---|
+| On the table | 18 µs | 48 µs |
+| Under two `SELECT *` subqueries | 70 µs | 409 µs |
+
+Columns of subqueries are translated only when they are read, which is why the second row stays low.
+The whole backend takes 150 µs of CPU for the first query, over TLS and with the audit log, against
+23 µs for `SELECT 1`. The second takes 567 µs, mostly in the parser, which we can't change. A result
+row costs 0.22 µs with two integers, and 0.45 µs with a label, a count and a numeric.
+
+In a profile of the drill-down class, the kernel had 40% of the backend's time, PostgreSQL 36% and
+the extension 8%. Most of the kernel's share is wake-ups: a statement sends a pin, a request and a
+release. Sending all three as one message is the next saving. It has not been tried.
+
+## Cohorts are aggregates
+
+`id IN (SELECT id ... WHERE c)` is `count(*) FILTER (WHERE c) > 0` over the entity's facts. So a
+cohort is an ordinary `Aggref` nested in a filter, and the set operations are AND, OR and NOT.
+PostgreSQL can already copy, fold and print such a tree, so there is no second expression language,
+and EXPLAIN comes free.
+
+## Joins
+
+The textbook answer is to aggregate by the join key and join afterwards. But distinct counts don't
+add, so that ships every (code, participant) pair, and they are half of the workload. Instead the
+joined table becomes a look-up on the nodes. Repeated keys become weights, or further requests when
+they fall in different groups.
+
+That is exact only for some queries unless the keys are unique, and analysts don't declare primary
+keys on temporary tables. The first version streamed a median by study arm for that reason. Now the
+planner counts the table's distinct keys, marks the plan transient, and the executor checks again.
+
+## What went wrong
+
+- Removing a subquery removes its permission checks. Every relation that the query named is kept as
+  an unread entry in the range table, which the executor still checks.
+- SQL functions in FROM are inlined inside the planner, after the hook, so their aggregates would
+  have streamed. The hook now inlines them first.
+- Renumbering Vars in place corrupted a filter that a later column shared. It showed only as a
+  LEFT JOIN that wasn't pushed down, so the tests assert the plan as well as the answer.
+- `palloc` aligns to 8 bytes, and a vector of 128-bit counts crashed `ORDER BY ... LIMIT`. The
+  allocator now refuses such types at compile time.
+
+## Errors across C++
+
+PostgreSQL raises errors by `longjmp`. Wrapping each call to turn that into an exception would have
+doubled the code. Instead nothing on the stack owns anything: vectors and protobuf arenas live in
+memory contexts, which an abort frees.
