@@ -55,6 +55,14 @@ bits would usually hold. The cubes are a quarter.
 Feeding and building don't overlap, because a run is sorted and so needs all its rows. Both phases
 use every core, so an overlap could win only their tails.
 
+## Queries during a load
+
+Build threads have a niceness of 10, not 19: at 19 a busy core would give them about 1.5% of its time,
+and a nightly load could miss its night. With 250 closed-loop clients on 10 million rows, three loads of
+a million rows took 3.5 to 4.8 s each. The p99 was 928, 505 and 682 ms during them, and 713, 513, 518
+and 965 ms in the four quiet windows around them. Other work on the machine (load about 80) moved it
+more than the loads did, so this shows only that there is no large effect.
+
 ## Memory after a load
 
 An idle node should be under 50 MB, but 25 s after a load one still had 59 MB, and 8 s after a larger
