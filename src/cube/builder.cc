@@ -1,5 +1,7 @@
 #include "cube/builder.h"
 
+#include <map>
+
 #include "cube/cells.h"
 #include "cube/measures.h"
 
@@ -10,25 +12,37 @@ namespace {
 constexpr std::size_t kMaxPassGroups = 32;
 constexpr std::size_t kMaxPassBytes = 8 << 20;
 
-// Finds each row's cell, and appends the cells' keys to `keys`.
-query::Grouping FindCellsAndKeys(const pb::CubeGroup& group, const fragment::Facts& facts,
-                                 std::vector<Column>& keys) {
-  std::vector<AxisFacts> axes;
-  for (const pb::CubeAxis& axis : AxesOf(group)) axes.push_back(FindAxis(facts, axis.columns()));
-  std::vector<const AxisFacts*> pointers;
-  for (const AxisFacts& axis : axes) pointers.push_back(&axis);
-  query::Grouping cells = FindCells(pointers, facts.rows);
+// Groups share axes, so each is found once.
+class CellFinder {
+ public:
+  explicit CellFinder(const fragment::Facts& facts) : facts_(&facts) {}
 
-  std::vector<std::uint32_t> members(cells.groups());
-  for (const AxisFacts& axis : axes) {
-    for (std::size_t i = 0; i < members.size(); ++i) members[i] = axis.members[cells.firsts[i]];
-    for (const Column* path : axis.paths) keys.push_back(query::Gather(*path, members));
+  // Finds each row's cell, and appends the cells' keys to `keys`.
+  query::Grouping Find(const pb::CubeGroup& group, std::vector<Column>& keys) {
+    std::vector<const AxisFacts*> axes;
+    for (const pb::CubeAxis& axis : AxesOf(group)) {
+      const auto [entry, is_new] =
+          axes_.try_emplace({axis.columns().begin(), axis.columns().end()});
+      if (is_new) entry->second = FindAxis(*facts_, axis.columns());
+      axes.push_back(&entry->second);
+    }
+    query::Grouping cells = FindCells(axes, facts_->rows);
+
+    std::vector<std::uint32_t> members(cells.groups());
+    for (const AxisFacts* axis : axes) {
+      for (std::size_t i = 0; i < members.size(); ++i) members[i] = axis->members[cells.firsts[i]];
+      for (const Column* path : axis->paths) keys.push_back(query::Gather(*path, members));
+    }
+    return cells;
   }
-  return cells;
-}
+
+ private:
+  const fragment::Facts* facts_;
+  std::map<std::vector<std::uint32_t>, AxisFacts> axes_;  // By their columns.
+};
 
 // Writes the groups from `first` on that fit in one pass, and returns the next one.
-int BuildPass(const pb::Layout& layout, int first, const fragment::Facts& facts, Measures& measures,
+int BuildPass(const pb::Layout& layout, int first, CellFinder& finder, Measures& measures,
               std::span<CubeWriter> writers) {
   std::vector<query::Grouping> cells;
   std::vector<query::GroupTable> tables;
@@ -37,8 +51,7 @@ int BuildPass(const pb::Layout& layout, int first, const fragment::Facts& facts,
        index < layout.groups_size() && cells.size() < kMaxPassGroups && bytes < kMaxPassBytes;
        ++index) {
     query::GroupTable& table = tables.emplace_back();
-    table.rows =
-        cells.emplace_back(FindCellsAndKeys(layout.groups(index), facts, table.keys)).groups();
+    table.rows = cells.emplace_back(finder.Find(layout.groups(index), table.keys)).groups();
     bytes += table.rows * measures.bytes_per_cell();
   }
   std::vector<std::vector<query::States>> states = measures.Aggregate(cells);
@@ -59,9 +72,10 @@ int BuildPass(const pb::Layout& layout, int first, const fragment::Facts& facts,
 
 std::vector<Piece> BuildPieces(const pb::Layout& layout, const fragment::Facts& facts) {
   Measures measures(facts);
+  CellFinder finder(facts);
   std::vector<CubeWriter> writers(layout.cube_fragments(), CubeWriter(measures.states()));
   for (int group = 0; group < layout.groups_size();) {
-    group = BuildPass(layout, group, facts, measures, writers);
+    group = BuildPass(layout, group, finder, measures, writers);
   }
   std::vector<Piece> pieces;
   pieces.reserve(writers.size());

@@ -12,8 +12,8 @@ HWY_BEFORE_NAMESPACE();
 namespace shellcube::cube::HWY_NAMESPACE {
 namespace hn = hwy::HWY_NAMESPACE;
 
-void FoldRecords(RecordShape shape, std::span<const Line> records, std::size_t first_row,
-                 std::span<const FoldTarget> targets) {
+HWY_INLINE void FoldAll(RecordShape shape, std::span<const Line> records, std::size_t first_row,
+                        std::span<const FoldTarget> targets) {
   constexpr std::size_t kLookAhead = 24;
   const hn::CappedTag<std::int64_t, Line::kLanes> d;
   const std::size_t lines = shape.lines();
@@ -36,6 +36,14 @@ void FoldRecords(RecordShape shape, std::span<const Line> records, std::size_t f
       }
     }
   }
+}
+
+// The loops are unrolled for the shapes that up to eight measures usually have.
+void FoldRecords(RecordShape shape, std::span<const Line> records, std::size_t first_row,
+                 std::span<const FoldTarget> targets) {
+  if (shape == RecordShape{1, 1}) return FoldAll({1, 1}, records, first_row, targets);
+  if (shape == RecordShape{2, 2}) return FoldAll({2, 2}, records, first_row, targets);
+  FoldAll(shape, records, first_row, targets);
 }
 
 }  // namespace shellcube::cube::HWY_NAMESPACE

@@ -18,6 +18,7 @@ struct RecordShape {
   std::size_t min_lines = 0;
 
   [[nodiscard]] std::size_t lines() const { return sum_lines + min_lines; }
+  bool operator==(const RecordShape&) const = default;
 };
 
 struct FoldTarget {
