@@ -189,3 +189,22 @@ def test_too_many_groups_get_an_error_and_the_nodes_carry_on(make_cluster):
     with pytest.raises(psycopg.errors.OutOfMemory, match="MiB"):
         cluster.query(wide)
     assert cluster.query(BY_REGION) == facts.by_region()
+
+
+def test_lost_cubes_fall_back_to_the_slices(make_cluster):
+    cluster = make_cluster(nodes=3, disks=1)
+    facts = loaded(cluster, 100_000)
+    sql = "SELECT sum(cost) FROM facts WHERE region = 'r1'"
+    expected = [(cost,) for region, _, cost in facts.by_region() if region == "r1"]
+
+    def check(path):
+        with facts.connect() as connection:
+            assert connection.execute(sql).fetchall() == expected
+            assert f"Path: {path}" in str(connection.execute(f"EXPLAIN ANALYZE {sql}").fetchall())
+
+    check("cube")
+    cluster.down()
+    for cube in cluster.folder.glob("data/node-*/disk-0/files-v1/1-2-*"):
+        cube.unlink()
+    cluster.up()
+    check("assembly")
