@@ -78,7 +78,11 @@ Filter::Filter(const Condition& condition, Source& source) : condition_(&conditi
   std::ranges::stable_sort(parts_, {}, &Filter::cost_);
   if (condition.kind == Kind::kColumnInSet) BindColumn(source);
   if (condition.kind == Kind::kOfEntity) BindEntities(source.entities);
-  if (condition.kind == Kind::kAny) cost_ = kAnyCost;
+  if (condition.kind != Kind::kAny) return;
+  cost_ = kAnyCost;
+  if (BucketFilter::Handles(*condition.expr)) {
+    buckets_ = std::make_unique<BucketFilter>(*condition.expr, source);
+  }
 }
 
 void Filter::BindColumn(Source& source) {
@@ -143,7 +147,7 @@ Status Filter::Apply(const Block& block, Word* mask) const {
       ApplyEntities(block, mask);
       return {};
     case Kind::kAny:
-      return ApplyAny(block, mask);
+      return buckets_ ? buckets_->Apply(block, mask) : ApplyAny(block, mask);
   }
   std::unreachable();
 }

@@ -7,6 +7,7 @@
 
 #include "base/error.h"
 #include "proto/cuboid.pb.h"
+#include "query/scan/buckets.h"
 #include "query/scan/level_filter.h"
 #include "query/scan/source.h"
 #include "query/scan/value_filter.h"
@@ -51,6 +52,7 @@ class Filter {
   int cost_ = 0;  // Cheap parts go first, since they leave fewer rows for the others.
   Verdict verdict_ = Verdict::kSome;
   std::unique_ptr<LevelFilter> level_;
+  std::unique_ptr<BucketFilter> buckets_;
   const fragment::MeasureView* measure_ = nullptr;
   std::vector<std::uint8_t> entities_;  // Whether each passes.
 };

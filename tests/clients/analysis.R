@@ -1,0 +1,30 @@
+# Prints the answers to a few dplyr pipelines. Arguments: the schema that holds `visits`.
+# The connection comes from libpq's environment variables.
+suppressMessages({
+  library(DBI)
+  library(dplyr)
+})
+
+connection <- dbConnect(RPostgreSQL::PostgreSQL(), dbname = Sys.getenv("PGDATABASE"))
+visits <- tbl(connection, dbplyr::in_schema(commandArgs(TRUE)[1], "visits"))
+show <- function(query) write.csv(collect(query), row.names = FALSE)
+
+show(visits |>
+  filter(sex == "F", year >= 2024, region %in% c("north", "south")) |>
+  group_by(region, clinic) |>
+  summarise(people = n_distinct(pid), cost = mean(cost, na.rm = TRUE), .groups = "drop") |>
+  arrange(region, clinic))
+
+show(visits |>
+  mutate(band = case_when(age < 40 ~ "young", age < 65 ~ "middle", TRUE ~ "old")) |>
+  count(band, smoker) |>
+  arrange(band, smoker))
+
+show(visits |>
+  semi_join(filter(visits, dx == "A1"), by = "pid") |>
+  anti_join(filter(visits, dx == "B2"), by = "pid") |>
+  summarise(people = n_distinct(pid), middle = median(minutes, na.rm = TRUE)))
+
+show(visits |> count(pid) |> count(n, name = "people") |> arrange(n))
+show(visits |> distinct(region) |> arrange(region))
+stopifnot(nrow(collect(head(visits, 3))) == 3)
