@@ -115,4 +115,4 @@ def test_queries_must_continue_only_within_a_window(record, fails):
 
 def test_no_recovery_is_caught(record):
     record.stalls.append(Stall(1, "the cluster does not recover"))
-    assert list(check(record)) == ["progress once faults stop"]
+    assert list(check(record)) == ["loads go on, and the cluster recovers"]

@@ -23,7 +23,7 @@ def check(record: Record) -> dict[str, list[str]]:
         "answers equal the raw facts": _answers(record, timeline),
         "no older epoch after a newer": _order(record, timeline),
         "queries continue": _availability(record),
-        "progress once faults stop": _progress(record),
+        "loads go on, and the cluster recovers": _progress(record),
     }
     return {promise: listed for promise, lines in found.items() if (listed := list(lines))}
 

@@ -4,6 +4,7 @@ import contextlib
 import itertools
 import os
 import random
+import re
 import shutil
 import signal
 import subprocess
@@ -17,6 +18,7 @@ from history.lab import GROUPS, Lab, empty, group_of, role_of
 from history.writers import Writers
 
 FAKETIME = next(Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1"), None)
+LOADER_PORTS = range(7390, 7400)
 CLOCK_JUMPS_S = [-86400, -600, -30, 30, 600, 86400]
 Outcome = Iterator[str | None]
 _table_numbers = itertools.count()
@@ -29,6 +31,7 @@ class Aim:
     target: str  # A member's name, or "loader".
     chance: random.Random
     flipped: list[tuple[Path, bytes]]  # Damage that the cluster may not have noticed yet.
+    missed: bool = False  # It turned out to have had no effect, so it is not counted.
 
     @property
     def old_copy(self) -> Path:
@@ -77,38 +80,49 @@ def pause(aim: Aim) -> Outcome:
 
 
 @contextmanager
-def cut(lab: Lab, *barriers: tuple[list[str], list[str], str]) -> Iterator[None]:
+def _cut(aim: Aim, *barriers: tuple[list[str], list[str], str]) -> Iterator[None]:
     """A barrier (callers, called, way) drops packets on the connections that callers open: those
     that they send if `way` is "original", and those sent back if it is "reply". SQL clients pass.
     """
-    members = lab.members()
+    members = aim.lab.members()
     rules = []
     for callers, called, way in barriers:
         entries = [members[name] for name in called if name in members]
         ports = {entry[key] for entry in entries for key in ("port", "peer_port") if key in entry}
-        ports |= set(range(7390, 7400)) if "loader" in called else set()
+        ports |= set(LOADER_PORTS if "loader" in called else [])
         side = "dport" if way == "original" else "sport"
         groups = set(map(group_of, callers))
-        rules.append(f"ct mark {groups} ct direction {way} tcp {side} {ports} drop")
-    table = f"inet cut{next(_table_numbers)}"
-    _nft(
-        f"table {table} {{", "chain arriving { type filter hook input priority 0;", *rules, "}", "}"
-    )
+        rules.append(f"ct mark {groups} ct direction {way} tcp {side} {ports} counter drop")
+    table = f"cut{next(_table_numbers)}"
+    _add_rules(table, "input", *rules)
     yield
-    _nft(f"delete table {table}")
+    aim.missed = not re.search("packets [1-9]", _nft(f"list table inet {table}"))
+    _nft(f"delete table inet {table}")
 
 
 def mark_connections() -> None:
     """Labels each connection with the group of the process that opened it."""
     marks = ", ".join(f"{group} : {group}" for group in GROUPS)
-    rule = f"ct direction original ct mark set meta skgid map {{ {marks} }}"
-    _nft(
-        "table inet marks {", "chain leaving { type filter hook output priority 0;", rule, "}", "}"
-    )
+    _add_rules("marks", "output", f"ct direction original ct mark set meta skgid map {{{marks}}}")
 
 
-def _nft(*lines: str) -> None:
-    subprocess.run(["nft", "-f", "-"], input="\n".join([*lines, ""]), text=True, check=True)
+def _add_rules(table: str, hook: str, *rules: str) -> None:
+    chain = "; ".join([f"type filter hook {hook} priority 0", *rules])
+    _nft(f"table inet {table} {{ chain rules {{ {chain}; }}; }}")
+
+
+def _nft(script: str) -> str:
+    return subprocess.check_output(["nft", script], text=True)
+
+
+@contextmanager
+def split(aim: Aim) -> Outcome:
+    """Cuts the whole cluster in two."""
+    everyone = [*aim.lab.members(), "loader"]
+    left = aim.chance.sample(everyone, len(everyone) // 2)
+    right = [name for name in everyone if name not in left]
+    with _cut(aim, (left, right, "original"), (right, left, "original")):
+        yield " ".join(sorted(left))
 
 
 def _some_others(aim: Aim) -> list[str]:
@@ -122,7 +136,7 @@ def _some_others(aim: Aim) -> list[str]:
 def partition(aim: Aim) -> Outcome:
     own, others = [aim.target], _some_others(aim)
     ways = ("original", "reply")
-    with cut(aim.lab, *[(a, b, way) for a, b in [(own, others), (others, own)] for way in ways]):
+    with _cut(aim, *[(a, b, way) for a, b in [(own, others), (others, own)] for way in ways]):
         yield f"from {' '.join(others)}"
 
 
@@ -136,7 +150,7 @@ def one_way_partition(aim: Aim) -> Outcome:
         "cannot be called by": [(others, own, "original")],
     }
     shape = aim.chance.choice(list(shapes))
-    with cut(aim.lab, *shapes[shape]):
+    with _cut(aim, *shapes[shape]):
         yield f"{shape} {' '.join(others)}"
 
 

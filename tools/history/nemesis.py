@@ -9,9 +9,10 @@ import contextlib
 import random
 import subprocess
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from threading import Event
 from typing import Any
 
 from history import faults
@@ -24,6 +25,7 @@ from history.writers import Writers
 HOLDS_S = {0.2: 5, 1: 8, 2: 6, 4: 3, 7: 2, 12: 1, 18: 1, 24: 1}
 ROLES = {"node": 8, "catalog": 3, "controller": 3, "loader": 3, "gateway": 2}
 TOLERATED = 2
+LOAD_PATIENCE_S = 90
 SWEEPING_SHARE = 0.15
 SETTLING_SHARE = 0.5
 REBALANCING_SHARE = 0.4
@@ -79,10 +81,29 @@ class Nemesis:
         if self._count(self._touched, "node") > TOLERATED or "all" in self._touched:
             self._touched |= set(self._lab.named("gateway"))
         self._close_windows([name for name in self._open_windows if name in self._touched])
+        released = Event()
         with ThreadPoolExecutor(len(plan) + 1) as pool:
-            jobs = [pool.submit(self._inject, *step, hold_s, chance.random()) for step in plan]
+            jobs = [pool.submit(self._inject, *s, hold_s, released, chance.random()) for s in plan]
+            if hold_s >= 2 and self._loads_must_go_on():
+                self._await_changes(plan)
+            released.set()
         for job in jobs:
             job.result()
+
+    def _loads_must_go_on(self) -> bool:
+        most = max(self._count(self._touched, role) for role in ("node", "catalog"))
+        return most <= TOLERATED and self._touched.isdisjoint({"loader", "all"})
+
+    def _await_changes(self, plan: list[tuple[str, str]]) -> None:
+        """Returns once more changes are acknowledged than can have been under way."""
+        time.sleep(1)
+        wanted = self._writers.acknowledged + 4
+        deadline = time.monotonic() + LOAD_PATIENCE_S
+        while self._writers.acknowledged < wanted:
+            if time.monotonic() > deadline:
+                self._log.write(Stall(self._log.now(), f"loads do not go on under {plan}"))
+                return
+            time.sleep(0.1)
 
     def _scatter(self, chance: random.Random) -> list[tuple[str, str]]:
         """Different faults on different members, of whom at most two are nodes."""
@@ -124,24 +145,18 @@ class Nemesis:
         name = chance.choice(["kill", "kill", "pause", "split" if self._lab.isolated else "pause"])
         return [(name, "all")] if name == "split" else [(name, target) for target in targets]
 
-    @contextlib.contextmanager
-    def _split(self, chance: random.Random) -> Iterator[str]:
-        everyone = [*self._lab.members(), "loader"]
-        left = chance.sample(everyone, len(everyone) // 2)
-        right = [name for name in everyone if name not in left]
-        with faults.cut(self._lab, (left, right, "original"), (right, left, "original")):
-            yield " ".join(sorted(left))
-
-    def _inject(self, name: str, target: str, hold_s: float, seed: float) -> None:
+    def _inject(self, name: str, target: str, hold_s: float, released: Event, seed: float) -> None:
         chance = random.Random(seed)
         time.sleep(chance.uniform(0, 0.3))
         during = [work for figure, work in WORK.items() if self._status[figure]]
         during += ["a change"] if self._writers.running else []
         fault = Fault(name, target, self._log.now(), during=during)
         aim = faults.Aim(self._lab, self._writers, target, chance, self._flipped)
-        with self._split(chance) if name == "split" else self._kinds[name].inject(aim) as detail:
+        inject = faults.split if name == "split" else self._kinds[name].inject
+        with inject(aim) as detail:
             time.sleep(hold_s * chance.uniform(0.7, 1))
-        if detail is not None:
+            released.wait()
+        if detail is not None and not aim.missed:
             fault.end, fault.detail = self._log.now(), detail
             self._log.write(fault)
 

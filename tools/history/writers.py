@@ -23,6 +23,7 @@ class Writers:
 
     def __init__(self, log: Log, commands: Commands, seed: int, pause_s: float) -> None:
         self.running: set[subprocess.Popen[str]] = set()
+        self.acknowledged = 0
         self._log = log
         self._commands = commands
         self._seed = seed
@@ -113,4 +114,5 @@ class Writers:
                 time.sleep(0.2)
             self.running.remove(process)
             if process.returncode == 0:
+                self.acknowledged += 1
                 return
