@@ -74,3 +74,9 @@ Backend CPU for a whole statement, over 13,462 codes or 4,018 dates:
 | `date_trunc('month', ...)` as a key | 750 |
 
 These results are not cached between statements.
+
+## Checking it
+
+`tests/sql_grammar.py` nests casts, CASE, quotients, cohorts and joins at random, and the text of each
+answer is compared with an ordinary table's. 10,000 statements gave no difference. With two of the
+3,000 rows removed from the ordinary table, 12 of the first 100 did. The test suite runs 300.

@@ -35,9 +35,15 @@ The whole backend takes 150 µs of CPU for the first query, over TLS and with th
 23 µs for `SELECT 1`. The second takes 567 µs, mostly in the parser, which we can't change. A result
 row costs 0.22 µs with two integers, and 0.45 µs with a label, a count and a numeric.
 
-In a profile of the drill-down class, the kernel had 40% of the backend's time, PostgreSQL 36% and
-the extension 8%. Most of the kernel's share is wake-ups: a statement sends a pin, a request and a
-release. Sending all three as one message is the next saving. It has not been tried.
+Those figures repeat one statement with warm caches. On the mixed workload, with 12 clients competing
+with the nodes and the rest of the machine, a statement cost 876 µs in the backend, 580 µs in the
+coordinator and 2,973 µs on the nodes. The backend's profile is flat: PostgreSQL has 45% of it, the
+kernel 26% and the extension 10%. Parsing is 21%, planning with the rewrite 9%, and the audit log 4%.
+
+A statement sends a pin, a request and a release. Compiling against the last known version and sending
+one message would save the pin's 7.5% and a little more, which is about 2% of the whole at this size
+and less at any larger one. We left it, since it would put a second path under the promise that epochs
+never go back.
 
 ## Cohorts are aggregates
 
@@ -65,6 +71,8 @@ planner counts the table's distinct keys, marks the plan transient, and the exec
   have streamed. The hook now inlines them first.
 - Renumbering Vars in place corrupted a filter that a later column shared. It showed only as a
   LEFT JOIN that wasn't pushed down, so the tests assert the plan as well as the answer.
+- Flattening dropped a subquery's ORDER BY, which aggregates don't need but `SELECT * FROM (... ORDER
+  BY x) LIMIT 10` does. The outer LIMIT is now given to the subquery instead.
 - `palloc` aligns to 8 bytes, and a vector of 128-bit counts crashed `ORDER BY ... LIMIT`. The
   allocator now refuses such types at compile time.
 

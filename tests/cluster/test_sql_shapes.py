@@ -8,6 +8,7 @@ import psycopg
 import pytest
 
 import sql_table
+from sql_grammar import random_statement
 
 SHAPES = Path(__file__).parent / "shapes"
 FLOAT8 = 701
@@ -56,8 +57,7 @@ def is_close(ours, theirs):
     )
 
 
-@pytest.mark.parametrize(("kind", "sql"), CASES)
-def test_matches_an_ordinary_table(sessions, kind, sql):
+def check(sessions, sql, streams):
     ours, expected = (outcome(session, sql) for session in sessions)
     if isinstance(expected, str) or isinstance(ours, str):
         assert ours == expected, sql
@@ -69,4 +69,15 @@ def test_matches_an_ordinary_table(sessions, kind, sql):
             assert value == wanted or (oid == FLOAT8 and is_close(value, wanted)), (name, sql)
 
     plan = "\n".join(line for (line,) in sessions[0].execute(f"EXPLAIN VERBOSE {sql}"))
-    assert ("Path: streamed rows" in plan) == (kind == "streamed"), plan
+    assert ("Path: streamed rows" in plan) == streams, plan
+
+
+@pytest.mark.parametrize(("kind", "sql"), CASES)
+def test_matches_an_ordinary_table(sessions, kind, sql):
+    check(sessions, sql, streams=kind == "streamed")
+
+
+@pytest.mark.parametrize("hundred", range(3))
+def test_random_expressions_match_an_ordinary_table(sessions, hundred):
+    for seed in range(100 * hundred, 100 * (hundred + 1)):
+        check(sessions, random_statement(seed), streams=False)
