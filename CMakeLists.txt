@@ -37,6 +37,11 @@ foreach(folder allocator proto base schema fragment query cube store net cluster
 endforeach()
 add_subdirectory(tools)
 
+# PostgreSQL can't load an instrumented extension.
+if(SHELLCUBE_SANITIZER)
+  set_target_properties(shellcube_extension PROPERTIES EXCLUDE_FROM_ALL ON)
+endif()
+
 # Everything but the unit tests.
 add_custom_target(programs)
 foreach(program shellcube shellcube-node shellcube-controller shellcube-gateway shellcube_extension

@@ -40,6 +40,7 @@ dependencies:
   - hypothesis=6.170
   - mypy=2.3
   - nodejs=26.10
+  - pandas=3.0
   - psycopg=3.3
   - pyarrow=25.0
   - pytest=9.1
@@ -48,3 +49,4 @@ dependencies:
   - python-duckdb=1.5
   - rapidcheck=2023.4
   - ruff=0.16
+  - sqlalchemy=2.1

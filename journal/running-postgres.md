@@ -6,10 +6,18 @@ A conda environment that is moved breaks PostgreSQL, so the plan was to create o
 or to use `conda-pack`. The first needs a registry, and the second a step after unpacking. The whole
 environment is 2.6 GB.
 
-PostgreSQL finds its libraries and its `share` folder from its own path. The exception is the time zone
-folder, which conda-forge compiles in. The bundle overwrites that one string with `../zoneinfo`.
+PostgreSQL is meant to find its libraries and its `share` folder from its own path, so I assumed that only
+the compiled-in time zone folder was at fault. The bundle passed its test for an hour, and then failed on
+the first clean machine: PostgreSQL had been falling back, silently, on the environment that it came from.
+The test looked at the mapped files of one backend, which had loaded no module of PostgreSQL's own.
+
+conda builds under a 255-byte prefix, and installing overwrites that with a shorter one, padded with zeros.
+PostgreSQL compares its compiled-in paths to work out the relative ones, and evidently the compiler has
+built their lengths in: with the prefix padded back to 255 bytes, it relocates. The bundle does that, with a
+prefix that doesn't exist, so a fallback now fails on every machine. The time zones' path becomes
+`../zoneinfo`.
 PostgreSQL always runs in its data folder, and the gateway puts a link beside that. With only the
-libraries that `ldd` lists, the bundle is 198 MB and runs from any path. Assembling it took 2.5 s, and a
+libraries that `ldd` lists, the bundle is 206 MB, or 78 MB packed, and runs from any path. Assembling it took 2.5 s, and a
 repeat 1.1 s. ICU's data is 32 MB of it, etcd 30 MB and Arrow 25 MB.
 
 ## Root
@@ -48,4 +56,6 @@ I meant to skip `initdb`'s sync and rebuild after a power loss. It was 0.64 s wi
 without, so the sync stays.
 
 PostgreSQL admits no client until its first comparison is done. Otherwise a user who was removed while
-the gateway was down could connect for a moment.
+the gateway was down could connect for a moment. At first `pg_hba.conf` kept them out, which needs only a
+reload. The fault tests showed clients getting SQLSTATE 28000 for about a second, and pools take that as
+final. Now the port stays closed, at the price of a second start.

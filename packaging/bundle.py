@@ -8,6 +8,7 @@ import re
 import shutil
 import subprocess
 import sys
+import zlib
 from collections.abc import Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -18,10 +19,18 @@ MANIFEST = "share/shellcube/manifest.json"
 
 C_LIBRARY = re.compile(r"lib(c|m|mvec|dl|rt|pthread|resolv|util)\.so|.*ld-linux")
 
-# PostgreSQL finds its other files from its own path, but has this one compiled in. It always runs
-# in its data folder, and the gateway puts a link to the bundle's time zones beside that.
-BUILT_TIME_ZONES = os.fsencode(ENVIRONMENT / "share/zoneinfo") + b"\0"
-BUNDLED_TIME_ZONES = b"../zoneinfo"
+# A conda package is built under a prefix of 255 bytes, which installing overwrites with the
+# environment's, padding each path with zeros. PostgreSQL finds its files from its own path only if
+# the prefix has its first length, which the compiler built in. So each path gets that length back,
+# under a prefix that leads nowhere.
+NOWHERE = b"/nonexistent/".ljust(255, b"_")
+PREFIX = os.fsencode(ENVIRONMENT)
+INSTALLED_PATH = re.compile(re.escape(PREFIX) + rb"([/\w.-]*)\0{%d}" % (len(NOWHERE) - len(PREFIX)))
+
+# The time zones' path is used as it stands. PostgreSQL always runs in its data folder, and the
+# gateway puts a link to the bundle's time zones beside that.
+BUILT_TIME_ZONES = NOWHERE + b"/share/zoneinfo\0"
+BUNDLED_TIME_ZONES = b"../zoneinfo".ljust(len(BUILT_TIME_ZONES), b"\0")
 
 Files = dict[str, Path]  # From a path in the bundle to its source.
 
@@ -49,8 +58,10 @@ def packages() -> Iterator[tuple[str, str, set[str]]]:
 
 
 def postgres_files() -> Files:
-    names = next(files for name, _, files in packages() if name == "postgresql")
-    wanted = re.compile(r"bin/(postgres|initdb|psql)|lib/(?!llvm)[^/]+\.so|share/(?!doc|man|loc).*")
+    names = [n for name, _, files in packages() if name in ("postgresql", "libpq") for n in files]
+    wanted = re.compile(
+        r"bin/(postgres|initdb|psql)|lib/(?!llvm|lib[pe])[^/]+\.so|share/(?!doc|man|loc).*"
+    )
     files = {name: ENVIRONMENT / name for name in names if wanted.fullmatch(name)}
     return files | tree(ENVIRONMENT / "share/zoneinfo", "share/zoneinfo")
 
@@ -91,16 +102,15 @@ def notices(files: Files) -> str:
 
 
 def relocate(program: Path) -> None:
-    if program.name in ("postgres", "initdb"):
-        code = program.read_bytes()
-        if BUILT_TIME_ZONES not in code:
-            sys.exit(f"error: {program.name} no longer names its time zones as expected")
-        replacement = BUNDLED_TIME_ZONES.ljust(len(BUILT_TIME_ZONES), b"\0")
-        program.write_bytes(code.replace(BUILT_TIME_ZONES, replacement))
     if program.name.startswith("shellcube"):
         output_of("x86_64-conda-linux-gnu-strip", "--strip-debug", program)
         output_of("patchelf", "--force-rpath", "--set-rpath", "$ORIGIN/../lib", program)
-    elif program.name.startswith(("libstdc++", "libgcc_s", "libatomic")):
+        return
+    code = INSTALLED_PATH.sub(NOWHERE + rb"\1", program.read_bytes())
+    if program.name == "postgres" and BUILT_TIME_ZONES not in code:
+        sys.exit("error: this PostgreSQL doesn't name its time zones as expected")
+    program.write_bytes(code.replace(BUILT_TIME_ZONES, BUNDLED_TIME_ZONES))
+    if program.name.startswith(("libstdc++", "libgcc_s", "libatomic")):
         output_of("x86_64-conda-linux-gnu-strip", "--strip-debug", program)
 
 
@@ -118,7 +128,10 @@ def place(source: Path, target: Path) -> None:
 def assemble(build: Path, bundle: Path) -> None:
     """Copies only what has changed since the last time."""
     files = contents(build)
-    stamps = {name: [path.stat().st_size, path.stat().st_mtime_ns] for name, path in files.items()}
+    method = zlib.crc32(Path(__file__).read_bytes())
+    stamps = {
+        n: [method, path.stat().st_size, path.stat().st_mtime_ns] for n, path in files.items()
+    }
     manifest = bundle / MANIFEST
     earlier = json.loads(manifest.read_text()) if manifest.exists() else {}
     stale = [n for n in files if earlier.get(n) != stamps[n] or not (bundle / n).exists()]

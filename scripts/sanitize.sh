@@ -11,9 +11,8 @@ scripts/build.sh "$folder" all -DSHELLCUBE_SANITIZER="$sanitizer" \
   -DCMAKE_CXX_FLAGS_RELEASE='-O1 -DNDEBUG'
 
 # PostgreSQL can't load an instrumented extension, so it gets the ordinary one.
-ordinary=$(dirname "$SHELLCUBE_BIN")
-ln -sfn "$ordinary/lib" "$folder/lib"
-ln -sfn "$ordinary/share" "$folder/share"
+mkdir -p "$folder/lib"
+cp --remove-destination "$SHELLCUBE_BIN/../lib/shellcube.so" "$folder/lib"
 
 # A member's report would be lost in its log, so all of them go to one place.
 reports="$PWD/$folder/reports"
@@ -23,6 +22,8 @@ mkdir "$reports"
 export ASAN_OPTIONS="log_path='$reports/address':detect_container_overflow=0"
 export UBSAN_OPTIONS="log_path='$reports/undefined':print_stacktrace=1"
 export TSAN_OPTIONS="log_path='$reports/thread':suppressions='$PWD/tests/thread-sanitizer.supp'"
+# The sanitizers can't see into Arrow's own allocator.
+export ARROW_DEFAULT_MEMORY_POOL=system
 export SHELLCUBE_BIN="$PWD/$folder/bin"
 
 # The run is kept short: fewer cases for each property, and none of the one-threaded simulations.

@@ -4,7 +4,9 @@ A file's tests stay in one process and in order, so a module's fixture is made o
 """
 
 import contextlib
+import itertools
 import os
+import re
 import shutil
 import tempfile
 from pathlib import Path
@@ -19,6 +21,7 @@ settings.load_profile("seeded")
 
 LIVE_CLUSTERS = []
 LOG_LINES_SHOWN = 12
+BUG = re.compile(r"^.*(?:check failed: |runtime error: |terminate called).*", re.MULTILINE)
 
 
 def pytest_xdist_auto_num_workers():
@@ -44,8 +47,12 @@ def cluster_factory():
     def remove(cluster):
         LIVE_CLUSTERS.remove(cluster)
         cluster.run("down", check=False)
+        ours = cluster.folder.glob("logs/[ng]*.log"), cluster.folder.glob("logs/controller*.log")
+        logs = [log.read_text(errors="replace") for log in itertools.chain(*ours)]
         if not os.environ.get("SHELLCUBE_KEEP_CLUSTERS"):
             shutil.rmtree(cluster.folder.parent, ignore_errors=True)
+        # Other replicas hide a member that dies of a bug.
+        assert not [line for log in logs for line in BUG.findall(log)]
 
     def make(nodes=5, disks=2, gateways=1, options=(), start=True):
         cluster = Cluster(Path(tempfile.mkdtemp(prefix="shellcube-test-")) / "cluster")

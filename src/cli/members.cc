@@ -1,5 +1,6 @@
 #include "cli/members.h"
 
+#include <absl/strings/str_join.h>
 #include <spdlog/spdlog.h>
 #include <sys/utsname.h>
 #include <sys/wait.h>
@@ -7,6 +8,7 @@
 
 #include <algorithm>
 #include <csignal>
+#include <deque>
 #include <format>
 #include <fstream>
 #include <thread>
@@ -26,6 +28,7 @@ using cluster::Member;
 using Clock = std::chrono::steady_clock;
 
 constexpr int kMaxLaunches = 3;
+constexpr std::size_t kLogLinesShown = 8;
 constexpr std::size_t kCheckingThreads = 16;
 
 std::vector<std::string> CommandLine(const Config& config, const Member& member) {
@@ -40,9 +43,13 @@ std::vector<std::string> CommandLine(const Config& config, const Member& member)
 std::string LogAdvice(const Config& config, const Member& member) {
   std::ifstream log(config.LogOf(member));
   if (!log) return std::format("See its log on {}.", member.host);
-  std::string last;
-  for (std::string line; std::getline(log, line);) last = line;
-  return std::format("Its log, {}, ends:\n{}", config.LogOf(member).string(), last);
+  std::deque<std::string> last;
+  for (std::string line; std::getline(log, line);) {
+    last.push_back(line);
+    if (last.size() > kLogLinesShown) last.pop_front();
+  }
+  return std::format("Its log, {}, ends:\n{}", config.LogOf(member).string(),
+                     absl::StrJoin(last, "\n"));
 }
 
 // One member on its way to serving.
@@ -51,7 +58,8 @@ class Starter {
   Starter(const Config& config, const Member& member, bool launch)
       : config_(&config), member_(&member), launch_(launch) {}
 
-  // Launches it unless it runs. etcd may need a second try, if its seat was given away meanwhile.
+  // Launches it unless it runs. A port may be slow to come free, and etcd's seat may have been
+  // given away, so it gets a few tries.
   Status KeepRunning() {
     if (!launch_) return {};
     if (child_ != 0 && waitpid(child_, nullptr, WNOHANG) == 0) return {};

@@ -16,7 +16,6 @@ using cluster::Member;
 struct SqlOptions {
   std::string gateway;
   std::string user{cluster::kAdministrator};
-  std::vector<std::string> commands;
 };
 
 Result<Member> ChooseGateway(const Config& config, const std::string& name) {
@@ -46,21 +45,20 @@ Status OpenPsql(const Config& config, const SqlOptions& options,
                                         "--username=" + options.user,
                                         std::format("--dbname={}", cluster::kDatabase)};
   // Without this, psql's exit status would tell only of a script's last statement, or of none.
-  if (!options.commands.empty() || !rest.empty() || isatty(STDIN_FILENO) == 0) {
+  if (!rest.empty() || isatty(STDIN_FILENO) == 0) {
     arguments.emplace_back("--set=ON_ERROR_STOP=1");
   }
-  for (const std::string& command : options.commands) arguments.push_back("--command=" + command);
+
   std::ranges::copy_if(rest, std::back_inserter(arguments),
                        [](const std::string& word) { return word != "--"; });
   return cluster::Execute(arguments);
 }
 
 const Command kSql(
-    "sql", "Opens psql on a gateway; other options, such as --csv, go to psql",
+    "sql", "Opens psql on a gateway, or with -c SQL runs that",
     [](CLI::App& app) -> ClusterAction {
       auto options = std::make_shared<SqlOptions>();
-      app.add_option("-c,--command", options->commands, "Runs this SQL, and exits")
-          ->allow_extra_args(false);
+      app.footer("Other options go to psql, in order: -c SQL, -f FILE, --csv and so on.");
       app.add_option("-U,--user", options->user, "The SQL user")->capture_default_str();
       app.add_option("--gateway", options->gateway, "Which one; by default the first that serves");
       app.allow_extras();

@@ -74,12 +74,6 @@ PostgresProcess::PostgresProcess(cluster::Config config, cluster::Member self,
                                  PostgresAccount account)
     : config_(std::move(config)), self_(std::move(self)), account_(account) {}
 
-PostgresProcess::~PostgresProcess() {
-  if (!Running()) return;
-  kill(pid_, SIGINT);
-  waitpid(pid_, nullptr, 0);
-}
-
 Result<PostgresAccount> PostgresProcess::PrepareFolders(const cluster::Config& config,
                                                         const cluster::Member& self) {
   const fs::path logs = LogFolder(config, self);
@@ -135,11 +129,18 @@ Status PostgresProcess::Initialize() {
   return {};
 }
 
-Status PostgresProcess::Start() {
+void PostgresProcess::Stop() {
+  if (!Running()) return;
+  kill(pid_, SIGINT);
+  waitpid(std::exchange(pid_, 0), nullptr, 0);
+}
+
+Status PostgresProcess::Start(bool open) {
+  open_ = open;
   if (access((data_ / "PG_VERSION").c_str(), F_OK) != 0) SC_TRY(Initialize());
   SC_TRY(account_.Give(data_));
   written_.clear();
-  SC_TRY(Configure(false));
+  SC_TRY(Configure());
   pid_ = SC_TRY(Run("postgres", {"-D", data_}, data_));
   spdlog::info("started PostgreSQL as process {}", pid_);
   return {};
@@ -161,34 +162,34 @@ std::string PostgresProcess::Settings() const {
   const std::string prefix = cluster::OwnPrefix();
   const std::string logs = LogFolder(config_, self_);
   return "# Written by the gateway. Put changes in the cluster folder's site/postgresql.conf.\n" +
-         Setting("listen_addresses", self_.listen_host) +
+
          Setting("port", std::to_string(self_.sql_port)) + Setting("cluster_name", self_.name) +
          Setting("dynamic_library_path", prefix + "/lib:$libdir") +
          Setting("extension_control_path", prefix + "/share:$system") +
          Setting("shellcube.socket", std::format("../{}", cluster::kCoordinatorSocket)) +
          Setting("shellcube.audit_directory", logs) + Setting("log_directory", logs) +
-         std::string(kFixedSettings) + SiteFile("postgresql.conf");
+         std::string(kFixedSettings) + SiteFile("postgresql.conf") +
+         Setting("listen_addresses", open_ ? self_.listen_host : "");
 }
 
-std::string PostgresProcess::AccessRules(bool open) const {
+std::string PostgresProcess::AccessRules() const {
   // Only the gateway can reach the Unix socket, which lies in the data folder.
-  const std::string rules = std::format("local all {} trust\n", cluster::kAdministrator);
-  if (!open) return rules;
-  return rules + std::format("hostssl all {} all scram-sha-256\n", cluster::kAdministrator) +
+  return std::format("local all {0} trust\nhostssl all {0} all scram-sha-256\n",
+                     cluster::kAdministrator) +
          SiteFile("pg_hba.conf") +
          "hostssl all all all scram-sha-256\n"
          "host all all 127.0.0.1/32 scram-sha-256\n"
          "host all all ::1/128 scram-sha-256\n";
 }
 
-Status PostgresProcess::Configure(bool open) {
+Status PostgresProcess::Configure() {
   net::Credentials server = net::CredentialsIn(config_.folder / "site", "server");
   if (access(server.key.c_str(), F_OK) != 0) {
     server = net::CredentialsIn(config_.credentials_folder(), net::kSqlSubject);
   }
   const std::map<std::string, std::string> files = {
       {"postgresql.conf", Settings()},
-      {"pg_hba.conf", AccessRules(open)},
+      {"pg_hba.conf", AccessRules()},
       {"pg_ident.conf", SiteFile("pg_ident.conf")},
       {"ldap.conf", SiteFile("ldap.conf")},
       {"server.crt", SC_TRY(ReadFile(server.certificate))},

@@ -21,18 +21,20 @@ class PostgresProcess {
   PostgresProcess(cluster::Config config, cluster::Member self, PostgresAccount account);
   PostgresProcess(const PostgresProcess&) = delete;
   PostgresProcess& operator=(const PostgresProcess&) = delete;
-  ~PostgresProcess();
+  ~PostgresProcess() { Stop(); }
 
   // Makes the gateway's folders, and chooses the account that can use them.
   static Result<PostgresAccount> PrepareFolders(const cluster::Config& config,
                                                 const cluster::Member& self);
 
-  // Makes the data folder if there is none, and starts PostgreSQL, closed to clients.
-  Status Start();
+  // Makes the data folder if there is none, and starts PostgreSQL, with its port open or not.
+  Status Start(bool open);
+  void Stop();
   bool Running();
+  [[nodiscard]] bool open() const { return open_; }
 
-  // Passes on renewed certificates and the site's settings, and lets clients in or not.
-  Status Configure(bool open);
+  // Passes on renewed certificates and the site's settings.
+  Status Configure();
 
  private:
   Status Initialize();
@@ -40,7 +42,7 @@ class PostgresProcess {
                     const std::filesystem::path& folder,
                     const std::filesystem::path& log = {}) const;
   [[nodiscard]] std::string Settings() const;
-  [[nodiscard]] std::string AccessRules(bool open) const;
+  [[nodiscard]] std::string AccessRules() const;
   [[nodiscard]] std::string SiteFile(const std::string& name) const;
 
   const cluster::Config config_;
@@ -49,6 +51,7 @@ class PostgresProcess {
   const std::filesystem::path data_ = self_.folder / "postgres";
   std::map<std::string, std::string> written_;
   pid_t pid_ = 0;
+  bool open_ = false;
 };
 
 }  // namespace shellcube::gateway

@@ -20,6 +20,8 @@ using std::chrono::milliseconds;
 
 constexpr milliseconds kStartingPause{50};
 constexpr milliseconds kPause{1000};
+// In a row. The gateway then stops, so that whoever started it hears.
+constexpr int kMaxFailedStarts = 5;
 
 std::string SchemasOf(const pb::State& state) {
   std::string text = "tables";
@@ -35,14 +37,19 @@ class Supervisor {
   Supervisor(const cluster::Daemon& daemon, cluster::Cluster& cluster, PostgresAccount account)
       : daemon_(daemon), cluster_(cluster), process_(daemon.config(), daemon.self(), account) {}
 
+  // Whether PostgreSQL still runs, with its port open.
+  bool Serving() { return open_ = open_ && process_.Running(); }
+
   Status Refresh() {
     SC_TRY(Connect());
     const cluster::SnapshotPtr snapshot = SC_TRY(cluster_.Published());
     const Status tables = RefreshTables(snapshot->state);
     // With the catalog down, the users that PostgreSQL already knows can still query.
     const Status users = RefreshUsers(snapshot->state);
-    SC_TRY(process_.Configure(true));
+    SC_TRY(process_.Configure());
+    if (!process_.open()) SC_TRY(OpenPort());
     open_ = true;
+    failed_starts_ = 0;
     return tables ? users : tables;
   }
 
@@ -53,9 +60,10 @@ class Supervisor {
     if (!process_.Running()) {
       open_ = false;
       session_.reset();
+      if (failed_starts_++ == kMaxFailedStarts) cluster::Daemon::RequestStop();
       std::this_thread::sleep_until(next_start_);
       next_start_ = Clock::now() + kPause;
-      SC_TRY(process_.Start());
+      SC_TRY(process_.Start(false));
     }
     if (session_ && !session_->broken()) return {};
     session_.reset();
@@ -64,6 +72,23 @@ class Supervisor {
     const std::string password = SC_TRY(daemon_.config().AdministratorPassword());
     session_ = SC_TRY(OpenDatabase(daemon_.self().sql_port, password));
     return {};
+  }
+
+  // Until PostgreSQL is in step its port is closed, which clients take as a reason to try again or
+  // elsewhere. Opening it takes a restart.
+  Status OpenPort() {
+    session_.reset();
+    process_.Stop();
+    SC_TRY(process_.Start(true));
+    const auto deadline = Clock::now() + 30 * kPause;
+    while (true) {
+      auto session = PostgresSession::Connect(daemon_.self().sql_port, cluster::kDatabase);
+      if (session || !process_.Running() || Clock::now() > deadline) {
+        session_ = SC_TRY(std::move(session));
+        return {};
+      }
+      std::this_thread::sleep_for(milliseconds(10));
+    }
   }
 
   Status RefreshTables(const pb::State& state) {
@@ -90,6 +115,7 @@ class Supervisor {
   std::optional<PostgresSession> session_;
   Clock::time_point next_start_;
   bool open_ = false;
+  int failed_starts_ = 0;
   std::string tables_;  // What was last mirrored.
   std::string users_;
 };
@@ -114,6 +140,10 @@ class Postgres::Mailbox {
     std::string last_problem;
     Calls calls;
     while (!stop.stop_requested()) {
+      if (!supervisor.Serving()) {
+        const std::scoped_lock lock(mutex_);
+        if (health_) health_ = Fail(code::kUnavailable, "PostgreSQL is starting again");
+      }
       const Status outcome = supervisor.Refresh();
       for (const auto& call : calls)
         outcome ? call->Respond(pb::Done()) : call->Fail(outcome.error());

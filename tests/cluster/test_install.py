@@ -42,14 +42,19 @@ def test_it_needs_nothing_from_the_checkout(prefix, make_cluster):
     assert cluster.run("sql", "-Atc", ELSEWHERE).stdout == "2026-07-01 21:00:00\n"
 
     with cluster.connect() as connection:
+        connection.execute("DO $$ BEGIN END $$; SET client_encoding = LATIN2; RESET ALL")
         backend = connection.info.backend_pid
         assert "Uid:\t0" not in Path(f"/proc/{backend}/status").read_text()
         pids = [backend, *map(cluster.pid, ("node-0", "gateway-0", "controller-0", "catalog-0"))]
         mapped = set().union(*map(files_mapped_by, pids))
     outside = (str(ROOT), str(BIN.parent), str(Path(sys.prefix).resolve()))
     assert [path for path in mapped if path.startswith(outside)] == []
-    zones = os.fsencode(Path(sys.prefix).resolve() / "share/zoneinfo") + b"\0"
-    assert zones not in (prefix / "lib/shellcube/bin/postgres").read_bytes()
+    folders = cluster.query("SELECT setting FROM pg_config WHERE name IN ('SHAREDIR', 'PKGLIBDIR')")
+    assert sorted(folders) == [(f"{prefix}/lib/shellcube/{name}",) for name in ("lib", "share")]
+    # So that nothing can fall back on the environment, which still exists here.
+    left = re.compile(re.escape(os.fsencode(Path(sys.prefix).resolve())) + rb"/[/\w.-]*\0")
+    for name in ("bin/postgres", "bin/initdb", "bin/psql", "lib/libcrypto.so.3"):
+        assert left.findall((prefix / "lib/shellcube" / name).read_bytes()) == [], name
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="every other test already runs as an ordinary user")

@@ -100,9 +100,10 @@ def test_postgres_is_restarted_if_it_stops(loaded):
     postmaster = postmaster_of(loaded, "gateway-1")
     loaded.member("gateway-1")["pid"] = postmaster
     loaded.kill("gateway-1")
-    wait_until(lambda: postmaster_of(loaded, "gateway-1") != postmaster)
-    loaded.up()
+    wait_until(lambda: "PostgreSQL has stopped" in loaded.log("gateway-1"))
+    loaded.run("wait")
     assert loaded.query(TOTALS, gateway=1) == totals()
+    assert postmaster_of(loaded, "gateway-1") != postmaster
 
 
 def test_a_rolling_restart_fails_no_query(loaded):
