@@ -1,8 +1,9 @@
 #include "query/grouping.h"
 
 #include <algorithm>
-#include <bit>
 #include <limits>
+
+#include "query/code_table.h"
 
 namespace shellcube::query {
 namespace {
@@ -26,63 +27,14 @@ Grouping GroupDensely(std::span<const std::uint64_t> codes, std::size_t slot_cou
   return grouping;
 }
 
-// Open addressing, at most half full.
-class CodeTable {
- public:
-  struct [[gnu::packed]] Slot {
-    std::uint64_t code = 0;
-    std::uint32_t number = 0;
-  };
-
-  explicit CodeTable(std::size_t groups)
-      : slots_(std::bit_ceil(std::max<std::size_t>(2 * groups, 16))),
-        shift_(std::countl_zero(slots_.size()) + 1) {}
-
-  [[nodiscard]] std::size_t capacity() const { return slots_.size() / 2; }
-  void Prefetch(std::uint64_t code) const { __builtin_prefetch(&slots_[Home(code)]); }
-
-  // The slot with that code, or else the empty one where it belongs.
-  Slot& Find(std::uint64_t code) {
-    std::size_t at = Home(code);
-    while (slots_[at].number != 0 && slots_[at].code != code) at = (at + 1) & (slots_.size() - 1);
-    return slots_[at];
-  }
-
-  void Grow(std::size_t groups) {
-    CodeTable larger(groups);
-    for (const Slot& slot : slots_) {
-      if (slot.number != 0) larger.Find(slot.code) = slot;
-    }
-    *this = std::move(larger);
-  }
-
- private:
-  [[nodiscard]] std::size_t Home(std::uint64_t code) const {
-    return ((code ^ (code >> 29)) * 0x9e3779b97f4a7c15) >> shift_;
-  }
-
-  std::vector<Slot> slots_;
-  int shift_;
-};
-
 Grouping GroupByHash(std::span<const std::uint64_t> codes) {
-  constexpr std::size_t kLookAhead = 16;
   Grouping grouping{.ids = std::vector<std::uint32_t>(codes.size())};
-  CodeTable table(std::min<std::size_t>(codes.size(), 4096));
-  for (std::uint32_t row = 0; row < codes.size(); ++row) {
-    if (row + kLookAhead < codes.size()) table.Prefetch(codes[row + kLookAhead]);
-    CodeTable::Slot& slot = table.Find(codes[row]);
-    if (slot.number != 0) {
-      grouping.ids[row] = slot.number - 1;
-      continue;
-    }
-    grouping.ids[row] = static_cast<std::uint32_t>(grouping.groups());
-    grouping.firsts.push_back(row);
-    slot = {.code = codes[row], .number = grouping.ids[row] + 1};
-    if (grouping.groups() > table.capacity()) {
-      table.Grow(std::min(4 * table.capacity(), codes.size()));
-    }
-  }
+  const auto add = [&](std::size_t row) {
+    grouping.firsts.push_back(static_cast<std::uint32_t>(row));
+    return static_cast<std::uint32_t>(grouping.groups() - 1);
+  };
+  CodeTable().NumberAll(
+      codes.size(), [codes](std::size_t row) { return codes[row]; }, add, grouping.ids.data());
   return grouping;
 }
 

@@ -16,15 +16,26 @@ namespace {
 // A bin that shares a bucket with a wanted one is only read in vain.
 constexpr std::int64_t kBuckets = kMaxBuckets;
 
+// Calls visit(set, aggregate, recipe) for every aggregate of each of the request's sets.
+template <class Visit>
+void ForEachRecipe(const Lowered& lowered, Visit visit) {
+  for (int i = 0; i < lowered.request.sets_size(); ++i) {
+    const pb::GroupingSet& set = lowered.request.sets(i);
+    for (int position = 0;
+         const Recipe& recipe : lowered.sets[static_cast<std::size_t>(i)].aggregates) {
+      visit(set, lowered.request.aggregates(static_cast<int>(set.aggregates(position++))), recipe);
+    }
+  }
+}
+
 class BinnedTable {
  public:
   // Makes `first` count this table's rows by bin, and note each bin's least value.
-  BinnedTable(const Lowered& lowered, std::uint32_t table, pb::Cuboid& first)
-      : lowered_(&lowered), table_(table) {
-    const std::uint32_t value_key =
-        std::ranges::find(lowered.sets[0].aggregates, table, &Recipe::table)->value_key;
+  BinnedTable(const Lowered& lowered, PercentileTable table, pb::Cuboid& first)
+      : lowered_(&lowered), table_(table.table) {
+    const std::uint32_t value_key = table.value_key;
     const pb::Expr& value = lowered.cuboid.keys(static_cast<int>(value_key));
-    pb::GroupingSet& set = *first.mutable_sets(static_cast<int>(table));
+    pb::GroupingSet& set = *first.mutable_sets(static_cast<int>(table_));
     position_ =
         static_cast<std::size_t>(std::ranges::find(set.keys(), value_key) - set.keys().begin());
     set.set_keys(static_cast<int>(position_), static_cast<std::uint32_t>(first.keys_size()));
@@ -77,31 +88,35 @@ class BinnedTable {
     });
   }
 
+  // The rows of `bins`, rolled up to one of the request's sets.
+  [[nodiscard]] Grouping GroupsOf(const pb::GroupingSet& set, const GroupTable& bins) const {
+    const auto& listed = lowered_->cuboid.sets(static_cast<int>(table_)).keys();
+    std::vector<const Column*> keys;
+    for (const std::uint32_t key : set.keys()) {
+      keys.push_back(&bins.keys[std::ranges::find(listed, lowered_->key_of[key]) - listed.begin()]);
+    }
+    return GroupRows(keys, bins.rows);
+  }
+
   [[nodiscard]] std::vector<std::int64_t> WantedBuckets(const GroupTable& bins,
                                                         const Column& buckets) const {
-    std::vector<const Column*> keys;
-    for (std::size_t key = 0; key < bins.keys.size(); ++key) {
-      if (key != position_) keys.push_back(&bins.keys[key]);
-    }
-    const Grouping groups = GroupRows(keys, bins.rows);
     const Column& bin = bins.keys[position_];
     std::vector<std::int64_t> wanted;
-    for (int i = 0; i < lowered_->request.sets(0).aggregates_size(); ++i) {
-      const Recipe& recipe = lowered_->sets[0].aggregates[static_cast<std::size_t>(i)];
-      if (recipe.table != table_) continue;
-      const std::vector<std::optional<Neighbours>> neighbours = NeighboursByGroup(
-          lowered_->request.aggregates(static_cast<int>(lowered_->request.sets(0).aggregates(i))),
-          {.groups = groups.groups(),
-           .ids = groups.ids,
-           .values = &bin,
-           .counts = bins.aggregates[recipe.states[0]].column.values});
+    ForEachRecipe(*lowered_, [&](const auto& set, const auto& aggregate, const Recipe& recipe) {
+      if (recipe.table != table_) return;
+      const Grouping groups = GroupsOf(set, bins);
+      const std::vector<std::optional<Neighbours>> neighbours =
+          NeighboursByGroup(aggregate, {.groups = groups.groups(),
+                                        .ids = groups.ids,
+                                        .values = &bin,
+                                        .counts = bins.aggregates[recipe.states[0]].column.values});
       for (std::size_t row = 0; row < bins.rows; ++row) {
         const std::optional<Neighbours>& around = neighbours[groups.ids[row]];
         if (around && (bin[row] == around->first || bin[row] == around->second)) {
           wanted.push_back(buckets.values[row]);
         }
       }
-    }
+    });
     return wanted;
   }
 
@@ -113,29 +128,25 @@ class BinnedTable {
 
 }  // namespace
 
-std::vector<std::uint32_t> PercentileTables(const Lowered& lowered) {
-  const pb::Cuboid& request = lowered.request;
-  if (request.sets_size() != 1) return {};
-  std::vector<std::uint32_t> tables;
+std::vector<PercentileTable> PercentileTables(const Lowered& lowered) {
+  std::vector<PercentileTable> tables;
   std::vector<std::uint32_t> others;
-  for (int i = 0; i < request.sets(0).aggregates_size(); ++i) {
-    const Recipe& recipe = lowered.sets[0].aggregates[static_cast<std::size_t>(i)];
-    const bool is_grouped_by = std::ranges::any_of(
-        request.sets(0).keys(), [&](auto key) { return lowered.key_of[key] == recipe.value_key; });
-    const bool is_percentile =
-        IsPercentile(request.aggregates(static_cast<int>(request.sets(0).aggregates(i))));
-    std::vector<std::uint32_t>& list = is_percentile && !is_grouped_by ? tables : others;
-    if (!std::ranges::contains(list, recipe.table)) list.push_back(recipe.table);
-  }
-  std::erase_if(tables, [&](auto table) { return std::ranges::contains(others, table); });
+  ForEachRecipe(lowered, [&](const auto& /*set*/, const auto& aggregate, const Recipe& recipe) {
+    if (!IsPercentile(aggregate) || std::ranges::contains(lowered.key_of, recipe.value_key)) {
+      others.push_back(recipe.table);
+    } else if (!std::ranges::contains(tables, recipe.table, &PercentileTable::table)) {
+      tables.push_back({.table = recipe.table, .value_key = recipe.value_key});
+    }
+  });
+  std::erase_if(tables, [&](auto each) { return std::ranges::contains(others, each.table); });
   return tables;
 }
 
-Result<Answer> SolvePercentiles(const Lowered& lowered, std::span<const std::uint32_t> tables,
+Result<Answer> SolvePercentiles(const Lowered& lowered, std::span<const PercentileTable> tables,
                                 const ScanAll& scan) {
   pb::Cuboid first = lowered.cuboid;
   std::vector<BinnedTable> binned;
-  for (const std::uint32_t table : tables) binned.emplace_back(lowered, table, first);
+  for (const PercentileTable table : tables) binned.emplace_back(lowered, table, first);
   Partial partial = SC_TRY(scan(first));
   for (const BinnedTable& table : binned) SC_TRY(table.Refine(partial, scan));
   return Finish(lowered, std::move(partial));

@@ -15,10 +15,15 @@ bool HasBoundedTop(const Lowered& lowered);
 // Requires: HasBoundedTop(lowered), and `buckets` is a power of two.
 Result<Answer> SolveTop(const Lowered& lowered, std::int64_t buckets, const ScanAll& scan);
 
-// The lowered sets that serve only percentiles, if the request has one set.
-std::vector<std::uint32_t> PercentileTables(const Lowered& lowered);
+// A lowered set that serves only percentiles, and the lowered key that has their values.
+struct PercentileTable {
+  std::uint32_t table = 0;
+  std::uint32_t value_key = 0;
+};
+
+std::vector<PercentileTable> PercentileTables(const Lowered& lowered);
 // Requires: `tables` are some of PercentileTables(lowered).
-Result<Answer> SolvePercentiles(const Lowered& lowered, std::span<const std::uint32_t> tables,
+Result<Answer> SolvePercentiles(const Lowered& lowered, std::span<const PercentileTable> tables,
                                 const ScanAll& scan);
 
 // The BUCKET of a set's keys.

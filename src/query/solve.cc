@@ -48,10 +48,12 @@ std::int64_t BucketsFor(const pb::Layout& layout) {
       std::clamp<std::uint64_t>(layout.planned_rows() / kRowsPerBucket, 4096, kMaxBuckets)));
 }
 
-bool HasManyValues(const Lowered& lowered, std::uint32_t table, const pb::Layout& layout) {
-  const Recipe& recipe = *std::ranges::find(lowered.sets[0].aggregates, table, &Recipe::table);
-  const double values = ValuesOf(lowered.cuboid.keys(static_cast<int>(recipe.value_key)), layout);
-  const double groups = GroupsOf(lowered, layout);
+bool HasManyValues(const pb::Cuboid& cuboid, PercentileTable table, const pb::Layout& layout) {
+  const double values = ValuesOf(cuboid.keys(static_cast<int>(table.value_key)), layout);
+  double groups = 1;
+  for (const std::uint32_t key : cuboid.sets(static_cast<int>(table.table)).keys()) {
+    if (key != table.value_key) groups *= ValuesOf(cuboid.keys(static_cast<int>(key)), layout);
+  }
   return values >= kManyValues && groups <= kMaxPercentileGroups &&
          std::min(groups * values, static_cast<double>(layout.planned_rows())) >= kManyGroups;
 }
@@ -82,8 +84,8 @@ Result<Answer> Solve(const Lowered& lowered, const pb::Layout& layout, const Sca
       GroupsOf(lowered, layout) >= kManyGroups) {
     return SolveTop(lowered, BucketsFor(layout), scan);
   }
-  std::vector<std::uint32_t> tables = PercentileTables(lowered);
-  std::erase_if(tables, [&](auto table) { return !HasManyValues(lowered, table, layout); });
+  std::vector<PercentileTable> tables = PercentileTables(lowered);
+  std::erase_if(tables, [&](auto table) { return !HasManyValues(lowered.cuboid, table, layout); });
   if (!tables.empty()) return SolvePercentiles(lowered, tables, scan);
   return Finish(lowered, SC_TRY(scan(lowered.cuboid)));
 }

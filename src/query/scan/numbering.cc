@@ -15,20 +15,22 @@ std::uint64_t Join(std::uint64_t left, std::uint32_t right) { return left << 32 
 }  // namespace
 
 std::uint32_t& ValueNumbering::SlotOf(Value value) {
-  if (value && static_cast<std::uint64_t>(*value) >= kWindowValues) {
-    return others_.try_emplace(*value, kUnnumbered).first->second;
-  }
   const auto index = static_cast<std::size_t>(value.value_or(-1) + 1);
   if (index >= small_.size()) small_.resize(std::bit_ceil(index) + 1, kUnnumbered);
   return small_[index];
 }
 
+std::uint32_t ValueNumbering::Add(Value value) {
+  values_.push_back(value);
+  return values_.size() - 1;
+}
+
 std::uint32_t ValueNumbering::Number(Value value) {
-  std::uint32_t& number = SlotOf(value);
-  if (number == kUnnumbered) {
-    number = values_.size();
-    values_.push_back(value);
+  if (value && static_cast<std::uint64_t>(*value) >= kWindowValues) {
+    return others_.Number(static_cast<std::uint64_t>(*value), [&] { return Add(value); });
   }
+  std::uint32_t& number = SlotOf(value);
+  if (number == kUnnumbered) number = Add(value);
   return number;
 }
 
@@ -47,9 +49,18 @@ void ValueNumbering::NumberAll(const Column& values, std::uint32_t* out) {
             [this](std::uint32_t index) { return Number(index == 0 ? Value() : index - 1); });
 }
 
-// Keys such as bins of a double are few but not small, so recent ones are remembered.
 void ValueNumbering::NumberLarge(const Column& values, std::uint32_t* out) {
   constexpr int kRecentBits = 10;
+  if (values_.size() > 1 << kRecentBits) {
+    for (std::size_t i = 0, n = values.size(); i < n; ++i) {
+      const std::size_t later = std::min(i + CodeTable::kLookAhead, n - 1);
+      others_.Prefetch(static_cast<std::uint64_t>(values.values[later]));
+      out[i] = Number(values[i]);
+    }
+    return;
+  }
+
+  // Keys such as bins of a double are few but not small, so recent ones are remembered.
   struct Recent {
     std::int64_t value = 0;
     std::uint32_t number = kUnnumbered;
@@ -75,9 +86,8 @@ void PairNumbering::Fit(std::size_t lefts, std::size_t rights) {
   if (lefts * stride > kMostCells) {
     hashes_ = true;
     cells_ = {};
-    hashed_.reserve(2 * size());
     for (std::uint32_t pair = 0; pair < size(); ++pair) {
-      hashed_[Join(lefts_[pair], rights_[pair])] = pair;
+      hashed_.Number(Join(lefts_[pair], rights_[pair]), [pair] { return pair; });
     }
   } else if (stride != stride_) {
     stride_ = stride;
@@ -99,12 +109,9 @@ std::uint32_t PairNumbering::Add(std::uint32_t left, std::uint32_t right) {
 void PairNumbering::NumberAll(Side left, Side right, std::size_t n, std::uint32_t* out) {
   Fit(left.distinct, right.distinct);
   if (hashes_) {
-    for (std::size_t i = 0; i < n; ++i) {
-      const auto [found, is_new] =
-          hashed_.try_emplace(Join(left.numbers[i], right.numbers[i]), size());
-      if (is_new) Add(left.numbers[i], right.numbers[i]);
-      out[i] = found->second;
-    }
+    hashed_.NumberAll(
+        n, [=](std::size_t i) { return Join(left.numbers[i], right.numbers[i]); },
+        [&](std::size_t i) { return Add(left.numbers[i], right.numbers[i]); }, out);
     return;
   }
   JoinIndexes(left.numbers, stride_, right.numbers, n, out);

@@ -2,14 +2,13 @@
 // their states stay dense however sparse their keys are.
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
-
 #include <algorithm>
 #include <cstdint>
 #include <span>
 #include <vector>
 
 #include "base/column.h"
+#include "query/code_table.h"
 #include "query/scan/kernels.h"
 
 namespace shellcube::query::scan {
@@ -41,18 +40,22 @@ class ValueNumbering {
   void NumberAll(const Column& values, std::uint32_t* out);
 
   [[nodiscard]] const Column& values() const { return values_; }
-  [[nodiscard]] std::size_t memory_bytes() const { return 32 * values_.size(); }
+  [[nodiscard]] std::size_t memory_bytes() const {
+    return (9 * values_.size()) + (4 * small_.size()) + others_.memory_bytes();
+  }
 
  private:
-  static constexpr std::size_t kWindowValues = 1 << 16;
+  static constexpr std::size_t kWindowValues = 1 << 17;
 
+  std::uint32_t Add(Value value);
+  // Requires: `value` is NULL or within the window.
   std::uint32_t& SlotOf(Value value);
   void NumberLarge(const Column& values, std::uint32_t* out);
 
   Column values_;
   // Small values that aren't negative, as labels and dates are, need no hashing. NULL comes first.
   std::vector<std::uint32_t> small_;
-  absl::flat_hash_map<std::int64_t, std::uint32_t> others_;
+  CodeTable others_;
 };
 
 // Uses a table with a cell for every possible pair while that is small, and then hashes.
@@ -69,7 +72,7 @@ class PairNumbering {
   [[nodiscard]] std::span<const std::uint32_t> lefts() const { return lefts_; }
   [[nodiscard]] std::span<const std::uint32_t> rights() const { return rights_; }
   [[nodiscard]] std::size_t memory_bytes() const {
-    return 4 * cells_.size() + 8 * size() + 17 * hashed_.capacity();
+    return 4 * cells_.size() + 8 * size() + hashed_.memory_bytes();
   }
 
  private:
@@ -81,7 +84,7 @@ class PairNumbering {
   std::size_t stride_ = 0;
   std::vector<std::uint32_t> cells_;
   bool hashes_ = false;
-  absl::flat_hash_map<std::uint64_t, std::uint32_t> hashed_;
+  CodeTable hashed_;
 };
 
 }  // namespace shellcube::query::scan

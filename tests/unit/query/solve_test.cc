@@ -11,7 +11,7 @@ namespace {
 
 using pb::Aggregate;
 
-// Random facts in three slices, and random requests of one set.
+// Random facts in three slices, and random requests.
 class Facts {
  public:
   explicit Facts(std::uint64_t seed) : table_(seed) {
@@ -23,14 +23,9 @@ class Facts {
     random.emplace(seed, table_.schema, rows_);
   }
 
-  pb::Cuboid Request() {
+  pb::Cuboid TopRequest() {
     pb::Cuboid request = random->Request();
     request.mutable_sets()->DeleteSubrange(1, request.sets_size() - 1);
-    return request;
-  }
-
-  pb::Cuboid TopRequest() {
-    pb::Cuboid request = Request();
     request.mutable_top()->set_limit(random->Below(6));
     for (std::uint32_t index = 0; std::cmp_less(index, request.aggregates_size()); ++index) {
       pb::TopN::Order& order = *request.mutable_top()->add_order();
@@ -126,9 +121,9 @@ TEST(Solve, FindsPercentilesFromTheirBins) {
     facts.random->functions = {Aggregate::PERCENTILE_CONT, Aggregate::PERCENTILE_DISC,
                                Aggregate::PERCENTILE_CONT, Aggregate::SUM, Aggregate::MODE};
     for (int i = 0; i < 50; ++i) {
-      const pb::Cuboid request = facts.Request();
+      const pb::Cuboid request = facts.random->Request();
       const Lowered lowered = Lower(request).value();
-      const std::vector<std::uint32_t> tables = PercentileTables(lowered);
+      const std::vector<PercentileTable> tables = PercentileTables(lowered);
       const auto expected = facts.Plainly(lowered);
       if (tables.empty() || !expected) continue;
       ASSERT_TRUE(SolvePercentiles(lowered, tables, facts.scan).transform(testing::CanonicalOf) ==

@@ -1,0 +1,81 @@
+// A hash table from 64-bit codes to 32-bit numbers, made for many look-ups in a row.
+#pragma once
+
+#include <algorithm>
+#include <bit>
+#include <cstddef>
+#include <cstdint>
+#include <utility>
+#include <vector>
+
+namespace shellcube::query {
+
+class CodeTable {
+ public:
+  // The code's number. If it has none yet, it gets make(), which must be below 2^32 - 1.
+  template <class Make>
+  std::uint32_t Number(std::uint64_t code, Make make) {
+    if (2 * size_ >= slots_.size()) [[unlikely]] {
+      Grow();
+    }
+    Slot& slot = Find(code);
+    if (slot.number_plus_one == 0) {
+      slot = {.code = code, .number_plus_one = make() + 1};
+      ++size_;
+    }
+    return slot.number_plus_one - 1;
+  }
+
+  // out[i] = Number(code_of(i), [] { return make(i); }), with the cache misses overlapped.
+  template <class CodeOf, class Make>
+  void NumberAll(std::size_t count, CodeOf code_of, Make make, std::uint32_t* out) {
+    for (std::size_t i = 0; i < count; ++i) {
+      if (i + kLookAhead < count) Prefetch(code_of(i + kLookAhead));
+      out[i] = Number(code_of(i), [&] { return make(i); });
+    }
+  }
+
+  static constexpr std::size_t kLookAhead = 16;
+  void Prefetch(std::uint64_t code) const {
+    if (!slots_.empty()) __builtin_prefetch(&slots_[Home(code)]);
+  }
+
+  [[nodiscard]] std::size_t size() const { return size_; }
+  [[nodiscard]] std::size_t memory_bytes() const { return slots_.size() * sizeof(Slot); }
+
+ private:
+  struct [[gnu::packed]] Slot {
+    std::uint64_t code = 0;
+    std::uint32_t number_plus_one = 0;
+  };
+
+  [[nodiscard]] std::size_t Home(std::uint64_t code) const {
+    return ((code ^ (code >> 29)) * 0x9e3779b97f4a7c15) >> shift_;
+  }
+
+  // The slot with that code, or else the empty one where it belongs.
+  Slot& Find(std::uint64_t code) {
+    std::size_t at = Home(code);
+    while (slots_[at].number_plus_one != 0 && slots_[at].code != code) {
+      at = (at + 1) & (slots_.size() - 1);
+    }
+    return slots_[at];
+  }
+
+  // Slots are in order of the hash's top bits, so this writes the new ones in order too.
+  [[gnu::noinline]] void Grow() {
+    constexpr std::size_t kFewest = 256;
+    constexpr std::size_t kLarge = 1 << 20;
+    const std::size_t count = std::max(kFewest, slots_.size() * (slots_.size() < kLarge ? 4 : 2));
+    shift_ = std::countl_zero(count) + 1;
+    for (const Slot& slot : std::exchange(slots_, std::vector<Slot>(count))) {
+      if (slot.number_plus_one != 0) Find(slot.code) = slot;
+    }
+  }
+
+  std::vector<Slot> slots_;  // At most half are in use.
+  std::size_t size_ = 0;
+  int shift_ = 0;
+};
+
+}  // namespace shellcube::query
