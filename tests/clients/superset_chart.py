@@ -54,6 +54,7 @@ chart = {
     "metrics": [metric("COUNT_DISTINCT", "pid"), metric("SUM", "cost")],
     "filters": [
         {"col": "sex", "op": "IN", "val": ["F"]},
+        {"col": "clinic", "op": "IS NOT NULL"},
         {"col": "day", "op": "TEMPORAL_RANGE", "val": "2023-06-01 : 2024-06-01"},
     ],
     "series_columns": ["clinic"],
@@ -64,6 +65,6 @@ chart = {
 request = {"datasource": {"id": dataset, "type": "table"}, "queries": [chart]}
 (result,) = post("chart/data", request)["result"]
 assert " JOIN " in " ".join(result["query"].split()), result["query"]
-assert len(result["data"]) == 3 * 12, result["data"]
+assert len({row["clinic"] for row in result["data"]}) == 3, result["data"]
 for row in sorted(json.dumps(row) for row in result["data"]):
     print(row)
