@@ -29,6 +29,12 @@ default row group has a million rows, so whole groups would leave most cores idl
 million, and hold 600 MB each. The price is that each piece reads the chunk's bytes and its dictionary
 again.
 
+## Idle cores
+
+On a quiet machine staging took 2.1 s for about 1 s of work on each core. Samples by the tenth of a
+second showed what a flat profile had hidden: for 0.6 s one thread was unmapping the others' 3.7 GB as
+they ended, while the loader waited to join them. Now it starts the build without waiting.
+
 ## CSV
 
 | 1 million rows, 1.9 GB, all text quoted | User CPU | Of which one thread must do |

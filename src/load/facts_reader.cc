@@ -16,6 +16,15 @@ Result<std::vector<ColumnPositions>> MatchAll(const pb::TableSchema& schema,
   return positions;
 }
 
+// The cores that the last round of pieces leaves idle share those pieces' dimensions.
+Share ShareOf(std::size_t piece, std::size_t pieces) {
+  constexpr std::size_t kMostThreads = 8;
+  const std::size_t cores = CoreCount();
+  const std::size_t last_round = pieces % cores;
+  const bool is_last = piece < pieces && piece >= pieces - last_round;
+  return {.threads = is_last ? std::min(cores / last_round, kMostThreads) : 1, .turn = piece};
+}
+
 }  // namespace
 
 Status CheckColumns(const pb::TableSchema& schema, const Sources& sources) {
@@ -27,14 +36,12 @@ Status ReadFacts(const pb::TableSchema& schema, const Sources& sources, const Re
                  LabelBook& labels, ReadProgress& progress,
                  const std::function<Status(fragment::Facts)>& sink) {
   const std::vector<ColumnPositions> positions = SC_TRY(MatchAll(schema, sources));
-  // The cores that a small batch's few pieces leave idle share each piece's dimensions.
   std::size_t pieces = 0;
   for (const auto& source : sources) pieces += source->estimated_pieces;
-  const std::size_t threads =
-      std::clamp<std::size_t>(CoreCount() / std::max<std::size_t>(pieces, 1), 1, 8);
+  std::atomic<std::size_t> started = 0;
   return ForEachPiece(sources, [&](std::size_t file, std::unique_ptr<Piece> piece) -> Status {
-    Converted converted = SC_TRY(
-        ConvertPiece(schema, *sources[file], positions[file], *piece, rules, labels, threads));
+    Converted converted = SC_TRY(ConvertPiece(schema, *sources[file], positions[file], *piece,
+                                              rules, labels, ShareOf(started++, pieces)));
     const std::uint64_t bytes = piece->bytes();
     const std::size_t rows = converted.facts.rows;
     piece.reset();

@@ -91,8 +91,8 @@ LabelBook::Numbers LabelBook::Find(std::uint32_t column, std::span<const std::st
 
 Result<LabelBook::Numbers> LabelBook::Add(std::uint32_t column,
                                           std::span<const std::string_view> labels) {
+  if (!assigner_) return Assign(column, labels);
   Page& page = PageOf(column);
-  if (!assigner_) return Assign(page, labels);
   Numbers numbers = SC_TRY(assigner_(column, labels));
   const std::scoped_lock lock(page.mutex);
   page.Append(labels);
@@ -100,8 +100,10 @@ Result<LabelBook::Numbers> LabelBook::Add(std::uint32_t column,
   return numbers;
 }
 
-Result<LabelBook::Numbers> LabelBook::Assign(Page& page, std::span<const std::string_view> labels) {
-  Numbers numbers = Find(page.added.id(), labels);
+Result<LabelBook::Numbers> LabelBook::Assign(std::uint32_t column,
+                                             std::span<const std::string_view> labels) {
+  Page& page = PageOf(column);
+  Numbers numbers = Find(column, labels);
   std::vector<std::pair<std::string_view, std::size_t>> unknown;
   for (std::size_t i = 0; i < labels.size(); ++i) {
     if (numbers[i] == kUnknown) unknown.emplace_back(labels[i], i);

@@ -48,7 +48,7 @@ class LabelBook {
  private:
   struct Page;
   Page& PageOf(std::uint32_t column);
-  Result<Numbers> Assign(Page& page, std::span<const std::string_view> labels);
+  Result<Numbers> Assign(std::uint32_t column, std::span<const std::string_view> labels);
 
   Assigner assigner_;
   std::map<std::uint32_t, std::unique_ptr<Page>> pages_;

@@ -32,13 +32,14 @@ class PieceConverter {
                  const ColumnPositions& positions, Piece& piece, LabelBook& labels)
       : schema_(schema), source_(source), positions_(positions), piece_(piece), labels_(labels) {}
 
-  Result<Converted> Run(const ReadRules& rules, std::size_t threads) {
+  Result<Converted> Run(const ReadRules& rules, Share share) {
     facts_.rows = SC_TRY(piece_.Open());
     if (facts_.rows == 0) return Converted();
     SC_TRY(CheckUnnamedColumns());
     const Column entities = schema_.has_entity() ? SC_TRY(ReadEntities(rules)) : Column();
     facts_.dimensions.resize(schema_.dimensions_size());
-    SC_TRY(ParallelFor(facts_.dimensions.size(), threads, [&](std::size_t i) -> Status {
+    SC_TRY(ParallelFor(facts_.dimensions.size(), share.threads, [&](std::size_t step) -> Status {
+      const std::size_t i = (step + (5 * share.turn)) % facts_.dimensions.size();
       facts_.dimensions[i] = SC_TRY(ReadDimension(schema_.dimensions(static_cast<int>(i))));
       return {};
     }));
@@ -293,8 +294,8 @@ Result<ColumnPositions> MatchColumns(const pb::TableSchema& schema, const Source
 
 Result<Converted> ConvertPiece(const pb::TableSchema& schema, const Source& source,
                                const ColumnPositions& positions, Piece& piece,
-                               const ReadRules& rules, LabelBook& labels, std::size_t threads) {
-  return PieceConverter(schema, source, positions, piece, labels).Run(rules, threads);
+                               const ReadRules& rules, LabelBook& labels, Share share) {
+  return PieceConverter(schema, source, positions, piece, labels).Run(rules, share);
 }
 
 }  // namespace shellcube::load

@@ -19,10 +19,17 @@ struct Converted {
   bool has_padded_labels = false;
 };
 
+struct Share {
+  std::size_t threads = 1;
+  // Each turn starts at another dimension, so that pieces don't queue to number one column's
+  // labels.
+  std::size_t turn = 0;
+};
+
 // Opens the piece. Work for each row is done on codes; text is touched once for each distinct
 // value.
 Result<Converted> ConvertPiece(const pb::TableSchema& schema, const Source& source,
                                const ColumnPositions& positions, Piece& piece,
-                               const ReadRules& rules, LabelBook& labels, std::size_t threads = 1);
+                               const ReadRules& rules, LabelBook& labels, Share share = {});
 
 }  // namespace shellcube::load

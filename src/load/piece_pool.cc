@@ -1,19 +1,37 @@
 #include "load/piece_pool.h"
 
+#include <arrow/memory_pool.h>
+#include <mimalloc.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <atomic>
+#include <latch>
 #include <map>
 #include <mutex>
 #include <thread>
 
 #include "base/parallel.h"
+#include "cluster/process.h"
+
+// Tests, and builds with a sanitizer, don't have this allocator.
+#pragma weak mi_collect
 
 namespace shellcube::load {
 namespace {
 
 constexpr int kNiceness = 10;
+
+// A piece takes about twice its facts' memory at the worst, and the loader may have half of all.
+std::size_t ThreadCount() {
+  return std::clamp<std::size_t>(cluster::UsableMemoryBytes() / (4 * kMostFactsBytes), 1,
+                                 CoreCount());
+}
+
+void ReleaseMemory() {
+  arrow::default_memory_pool()->ReleaseUnused();
+  if (mi_collect != nullptr) mi_collect(true);
+}
 
 // Cutting a file is serial, and slow if it is compressed. A thread that finds one file being cut
 // goes on to the next, so that a folder of gzip files uses every core.
@@ -90,17 +108,22 @@ class PiecePool {
 
 Status ForEachPiece(const Sources& sources,
                     const std::function<Status(std::size_t, std::unique_ptr<Piece>)>& work) {
+  // Giving gigabytes back to the system takes over half a second, so the caller doesn't wait for
+  // the threads to end. They are joined by its next call, or when it ends itself.
+  thread_local std::vector<std::jthread> threads;
+  threads = std::vector<std::jthread>(ThreadCount());
   PiecePool pool(sources);
-  {
-    // Linux gives each thread its own priority. The caller keeps its own, for leases and replies.
-    std::vector<std::jthread> threads(CoreCount());
-    for (std::jthread& thread : threads) {
-      thread = std::jthread([&] {
-        std::ignore = nice(kNiceness);
-        pool.Drain(work);
-      });
-    }
+  const auto working = std::make_shared<std::latch>(std::ssize(threads));
+  for (std::jthread& thread : threads) {
+    thread = std::jthread([&pool, &work, working] {
+      // Linux gives each thread its own priority. The caller keeps its own, for leases and replies.
+      std::ignore = nice(kNiceness);
+      pool.Drain(work);
+      working->arrive_and_wait();
+      ReleaseMemory();
+    });
   }
+  working->wait();
   return pool.Outcome();
 }
 
