@@ -26,8 +26,7 @@ constexpr double kPassShare = 0.01;
 constexpr std::array<std::size_t, kMaxDimensions> kReach = {4, 16, 1000};
 
 // Kept back for the dimensions that no likely query earns a group.
-constexpr double kLeftoverShare = 0.08;
-constexpr std::size_t kLeftoverDepth = 2;
+constexpr double kLeftoverShare = 0.03;
 
 bool Covers(const Combination& group, const Combination& other) {
   return std::ranges::all_of(other, [&](Prefix need) {
@@ -117,7 +116,7 @@ class Chooser {
     // A sample sees few combinations of sparse dimensions, so it underrates them.
     const double most_joined = most_cells / 4;
     for (std::size_t dimension = 0; dimension < sample_->dimensions(); ++dimension) {
-      const Combination alone = {{dimension, std::min(kLeftoverDepth, sample_->levels(dimension))}};
+      const Combination alone = {{.dimension = dimension, .depth = 1}};
       if (is_required_[dimension] || sample_->Members(alone[0]) > most_cells ||
           std::ranges::any_of(taken_, [&](const auto& old) { return Covers(old.group, alone); })) {
         continue;

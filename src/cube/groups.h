@@ -23,7 +23,7 @@ struct GroupRequest {
 };
 
 // Takes the groups that answer the most likely queries for their cost until the budget is spent,
-// and then packs the upper levels of the dimensions that are left into a few more.
+// and then packs the first levels of the dimensions that are left into a few more.
 // Groups may share dimensions, but none contains another.
 std::vector<Combination> ChooseGroups(const Sample& sample, const GroupRequest& request);
 

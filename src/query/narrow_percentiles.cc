@@ -7,6 +7,7 @@
 #include "query/finish.h"
 #include "query/grouping.h"
 #include "query/narrowing.h"
+#include "query/scalar_operators.h"
 #include "query/states.h"
 #include "query/value_aggregates.h"
 
@@ -30,7 +31,7 @@ void ForEachRecipe(const Lowered& lowered, Visit visit) {
 
 class BinnedTable {
  public:
-  // Makes `first` count this table's rows by bin, and note each bin's least value.
+  // Makes `first` count this table's rows by bin.
   BinnedTable(const Lowered& lowered, PercentileTable table, pb::Cuboid& first)
       : lowered_(&lowered), table_(table.table) {
     const std::uint32_t value_key = table.value_key;
@@ -40,10 +41,7 @@ class BinnedTable {
         static_cast<std::size_t>(std::ranges::find(set.keys(), value_key) - set.keys().begin());
     set.set_keys(static_cast<int>(position_), static_cast<std::uint32_t>(first.keys_size()));
     *first.add_keys() = Node(pb::Expr::BIN, false, {&value});
-    set.add_aggregates(static_cast<std::uint32_t>(first.aggregates_size()));
-    pb::Aggregate& least = *first.add_aggregates();
-    least.set_function(pb::Aggregate::MIN);
-    *least.add_args() = value;
+    is_double_ = value.is_double();
     bucket_ = BucketOf(first, set, kBuckets);
   }
 
@@ -65,8 +63,10 @@ class BinnedTable {
     for (std::uint32_t row = 0; row < bins.rows; ++row) {
       if (!Contains(is_wanted.set(), buckets[row])) others.push_back(row);
     }
-    bins.keys[position_] = std::move(bins.aggregates.back().column);
-    bins.aggregates.pop_back();
+    Column& values = bins.keys[position_];
+    for (std::size_t row = 0; row < bins.rows; ++row) {
+      if (values.nulls[row] == 0) values.values[row] = ValueInBin(values.values[row], is_double_);
+    }
     GroupTable& rest = parts.emplace_back(others.size());
     for (const Column& key : bins.keys) rest.keys.push_back(Gather(key, others));
     for (const States& states : bins.aggregates) rest.aggregates.push_back(Gather(states, others));
@@ -123,7 +123,8 @@ class BinnedTable {
   const Lowered* lowered_;
   std::uint32_t table_;
   std::size_t position_ = 0;  // Of the values, or their bins, among the table's keys.
-  pb::Expr bucket_;           // Of a fact's group and bin.
+  bool is_double_ = false;
+  pb::Expr bucket_;  // Of a fact's group and bin.
 };
 
 }  // namespace

@@ -208,14 +208,13 @@ Vectorised ToDouble(Input arg, ActiveRows active, int scale) {
   });
 }
 
-// A sign, 10 bits of exponent and 5 of mantissa.
 Vectorised Bins(Input arg, ActiveRows active, bool is_double) {
   return Strict(arg, arg, active, [is_double](Ints a, Ints) {
-    constexpr std::int64_t kHalf = 1 << 15;
     const Ints encoded = is_double ? a : Encode(hn::ConvertTo(kDoubles, a));
     const Ints sign = hn::BroadcastSignBit(encoded);
-    const Ints size = hn::Sub(hn::ShiftRight<47>(hn::Xor(encoded, sign)), Int((1023 - 512) << 5));
-    return Outcome{hn::Add(Int(kHalf), hn::Xor(hn::Clamp(size, Int(0), Int(kHalf - 1)), sign))};
+    const Ints size = hn::Sub(hn::ShiftRight<kBinShift>(hn::Xor(encoded, sign)), Int(kLeastBinned));
+    return Outcome{hn::Add(Int(kBinsOfEachSign),
+                           hn::Xor(hn::Clamp(size, Int(0), Int(kBinsOfEachSign - 1)), sign))};
   });
 }
 

@@ -6,6 +6,7 @@
 #include <array>
 #include <charconv>
 #include <cmath>
+#include <limits>
 
 #include "query/expression.h"
 #include "query/quotient.h"
@@ -168,6 +169,16 @@ Value LookUp(const pb::ValueMap& map, Value value) {
     return {};
   }
   return map.to(static_cast<int>(at));
+}
+
+std::int64_t ValueInBin(std::int64_t bin, bool is_double) {
+  const std::int64_t sign = bin < kBinsOfEachSign ? -1 : 0;
+  const std::int64_t size = (bin - kBinsOfEachSign) ^ sign;
+  const std::int64_t magnitude = size == 0 ? 0 : (size + kLeastBinned) << kBinShift;
+  if (is_double) return magnitude ^ sign;
+  const double whole = std::ceil(DecodeDouble(magnitude));
+  if (whole >= 0x1p63) return std::numeric_limits<std::int64_t>::max() ^ sign;
+  return static_cast<std::int64_t>(sign == 0 ? whole : -whole);
 }
 
 double PowerOfTen(int exponent) {

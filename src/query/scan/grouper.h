@@ -50,6 +50,8 @@ class KeyReader {
   // A key of one level or of the entity is worked out once for each code or entity that occurs.
   [[gnu::noinline]] std::uint32_t Learn(std::uint32_t index);
 
+  Status ReadByValue(Selection& selection, std::uint32_t* numbers);
+
   const pb::Expr& expr_;
   const pb::Expr* leaf_ = &expr_;  // What is left under any look-ups.
   bool is_of_entity_;
@@ -58,6 +60,10 @@ class KeyReader {
   Column entity_values_;
   std::vector<std::uint32_t> known_;
   std::optional<BucketReader> buckets_;
+  // A long formula of one column is worked out once for each of its values, while they are few.
+  const pb::Expr* only_column_;
+  ValueNumbering column_values_;
+  std::vector<std::uint32_t> of_value_;
 };
 
 class Grouper {

@@ -158,7 +158,9 @@ class RandomCuboids {
     return ToDouble(AnyLeaf(false));
   }
 
-  Expr Simple() { return Number(Below(5) == 0, Below(3) == 0 ? 2 : 0); }
+  Expr Simple() {
+    return Number(Below(5) == 0, Below(3) == 0 ? 2 + static_cast<int>(Below(2)) : 0);
+  }
 
   Expr ToDouble(const Expr& arg) { return Node(Expr::TO_DOUBLE, true, {arg}, Pick({0, 2, 25})); }
 
