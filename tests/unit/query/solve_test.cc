@@ -5,6 +5,7 @@
 #include "query/narrowing.h"
 #include "query/random_cuboid.h"
 #include "query/scanned.h"
+#include "query/split.h"
 
 namespace shellcube::query {
 namespace {
@@ -133,6 +134,31 @@ TEST(Solve, FindsPercentilesFromTheirBins) {
     }
   }
   EXPECT_GT(narrowed, 300);
+}
+
+TEST(Split, CountsOfEntitiesRejoinTheOtherAggregates) {
+  std::size_t rejoined = 0;
+  for (std::uint64_t seed = 0; seed < 10; ++seed) {
+    Facts facts(seed);
+    facts.random->functions = {Aggregate::COUNT_ENTITIES,
+                               Aggregate::COUNT_ENTITIES,
+                               Aggregate::SUM,
+                               Aggregate::MIN,
+                               Aggregate::COUNT,
+                               Aggregate::MODE};
+    for (int i = 0; i < 50; ++i) {
+      const Lowered lowered = Lower(facts.random->Request()).value();
+      const std::optional<SplitCuboid> split = SplitOffEntities(lowered.cuboid);
+      const auto expected = facts.Plainly(lowered);
+      if (!split || !expected) continue;
+      Partial whole = Rejoin(lowered.cuboid, facts.scan(split->entities).value(),
+                             facts.scan(split->others).value());
+      ASSERT_TRUE(Finish(lowered, std::move(whole)).transform(testing::CanonicalOf) == *expected)
+          << seed;
+      ++rejoined;
+    }
+  }
+  EXPECT_GT(rejoined, 50);
 }
 
 TEST(Solve, ScansTwiceOnlyWhereTheLayoutExpectsManyGroups) {
