@@ -191,12 +191,14 @@ std::string NodeTable(const std::vector<NodeView>& nodes) {
       std::format(kRow, "NODE", "STATE", "ADDRESS", "DISKS", "STORED", "ROWS SCANNED", "NOTES") +
       "\n";
   for (const NodeView& node : nodes) {
+    const bool heard = !node.health.status().name().empty();
     std::vector<std::string_view> notes;
     if (node.health.witness()) notes.emplace_back("witness");
     if (node.health.node().draining()) notes.emplace_back("draining");
     table += std::format(kRow, node.name, node.state, node.address,
-                         node.health.status().disks_size(), Size(node.Bytes()),
-                         node.health.status().rows_scanned(), absl::StrJoin(notes, ", ")) +
+                         node.health.status().disks_size(), heard ? Size(node.Bytes()) : "-",
+                         heard ? std::to_string(node.health.status().rows_scanned()) : "-",
+                         absl::StrJoin(notes, ", ")) +
              "\n";
   }
   return table;
