@@ -214,7 +214,7 @@ void MatchRanges(Planes planes, std::size_t words, const CodeRange* ranges, std:
 }
 
 // The whole set fits two shuffles.
-void MatchSet(Planes planes, std::size_t words, const Word* wanted, Word* mask) {
+HWY_INLINE void MatchSmallSet(Planes planes, std::size_t words, const Word* wanted, Word* mask) {
   const Lanes<std::uint8_t> d;
   const auto* bytes = reinterpret_cast<const std::uint8_t*>(wanted);
   const auto low = hn::LoadDup128(d, bytes);
@@ -233,15 +233,36 @@ void MatchSet(Planes planes, std::size_t words, const Word* wanted, Word* mask) 
   }
 }
 
-void MarkCodes(const std::uint32_t* codes, std::size_t n, const Word* wanted, Word* marks) {
+template <class T>
+HWY_INLINE void MatchLargeSet(Planes planes, std::size_t words, const Word* wanted, Word* mask) {
   const Lanes<std::int32_t> d;
   const auto* table = reinterpret_cast<const std::int32_t*>(wanted);
-  std::fill_n(marks, WordsFor(n), 0);
-  for (std::size_t i = 0; i < n; i += hn::Lanes(d)) {
-    const auto code = hn::LoadN(d, reinterpret_cast<const std::int32_t*>(codes) + i, n - i);
-    const auto found = hn::GatherIndex(d, table, hn::ShiftRight<5>(code));
-    const auto bit = hn::Shl(hn::Set(d, 1), hn::And(code, hn::Set(d, 31)));
-    marks[i / 64] |= WordFromMask(d, hn::TestBit(found, bit)) << (i % 64);
+  constexpr std::size_t kStep = 8;
+  std::array<T, 64 * kStep> codes;  // NOLINT(*-member-init)
+  for (std::size_t first = 0; first < words; first += kStep) {
+    if (std::all_of(mask + first, mask + first + kStep, [](Word w) { return w == 0; })) continue;
+    const std::size_t some = std::min(kStep, words - first);
+    Decode(planes.From(first), some, codes.data());
+    for (std::size_t w = 0; w < some; ++w) {
+      Word hits = 0;
+      for (std::size_t lane = 0; lane < 64; lane += hn::Lanes(d)) {
+        const auto code = hn::BitCast(d, LoadWidened(&codes[64 * w + lane]));
+        const auto found = hn::GatherIndex(d, table, hn::ShiftRight<5>(code));
+        const auto bit = hn::Shl(hn::Set(d, 1), hn::And(code, hn::Set(d, 31)));
+        hits |= WordFromMask(d, hn::TestBit(found, bit)) << lane;
+      }
+      mask[first + w] &= hits;
+    }
+  }
+}
+
+void MatchSet(Planes planes, std::size_t words, const Word* wanted, Word* mask) {
+  if (planes.bits <= 8) {
+    MatchSmallSet(planes, words, wanted, mask);
+  } else if (planes.bits <= 16) {
+    MatchLargeSet<std::uint16_t>(planes, words, wanted, mask);
+  } else {
+    MatchLargeSet<std::uint32_t>(planes, words, wanted, mask);
   }
 }
 
@@ -257,7 +278,6 @@ HWY_EXPORT(SelectCodes);
 HWY_EXPORT(PickCodes);
 HWY_EXPORT(MatchRanges);
 HWY_EXPORT(MatchSet);
-HWY_EXPORT(MarkCodes);
 }  // namespace
 
 std::vector<Word> ToPlanes(std::span<const std::uint32_t> codes, std::uint32_t bits) {
@@ -285,10 +305,6 @@ void MatchRanges(Planes planes, std::size_t words, std::span<const CodeRange> ra
 
 void MatchSet(Planes planes, std::size_t words, const Word* wanted, Word* mask) {
   HWY_DYNAMIC_DISPATCH(MatchSet)(planes, words, wanted, mask);
-}
-
-void MarkCodes(std::span<const std::uint32_t> codes, const Word* wanted, Word* marks) {
-  HWY_DYNAMIC_DISPATCH(MarkCodes)(codes.data(), codes.size(), wanted, marks);
 }
 
 }  // namespace shellcube::fragment

@@ -49,13 +49,8 @@ inline constexpr std::size_t kMatchWords = 32;
 // Clears each bit of `mask` whose code is in none of the ranges.
 void MatchRanges(Planes planes, std::size_t words, std::span<const CodeRange> ranges, Word* mask);
 
-inline constexpr std::uint32_t kSetBits = 8;
-
 // Clears each bit of `mask` whose code's bit is clear in `wanted`. The cost doesn't depend on how
-// many codes are wanted. Requires: there are at most kSetBits planes, and `wanted` has 256 bits.
+// many codes are wanted. Requires: `wanted` has 2^bits bits, and at least 256.
 void MatchSet(Planes planes, std::size_t words, const Word* wanted, Word* mask);
-
-// Bit i of `marks` becomes bit codes[i] of `wanted`.
-void MarkCodes(std::span<const std::uint32_t> codes, const Word* wanted, Word* marks);
 
 }  // namespace shellcube::fragment

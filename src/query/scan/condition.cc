@@ -12,11 +12,10 @@ using fragment::WordsFor;
 using Kind = Condition::Kind;
 
 // Parts that can fail cost the most, so sorting never moves one ahead of a part that guards it.
-constexpr int kPlanesCost = 1;
-constexpr int kDecodingCost = 2;
-constexpr int kEntityCost = 3;
-constexpr int kMeasureCost = 4;
-constexpr int kAnyCost = 5;
+constexpr int kLevelCost = 1;
+constexpr int kEntityCost = 2;
+constexpr int kMeasureCost = 3;
+constexpr int kAnyCost = 4;
 
 bool IsEmpty(const Word* mask, std::size_t words) {
   Word any = 0;
@@ -90,7 +89,7 @@ void Filter::BindColumn(Source& source) {
   if (column.level) {
     level_ = std::make_unique<LevelFilter>(*column.level, *condition_->set,
                                            source.part->run->fragment_ends().size());
-    cost_ = level_->decodes() ? kDecodingCost : kPlanesCost;
+    cost_ = kLevelCost;
   } else if (column.measure) {
     measure_ = &*column.measure;
     cost_ = kMeasureCost;

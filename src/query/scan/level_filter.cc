@@ -4,16 +4,13 @@
 #include <bit>
 
 #include "query/scan/read_ahead.h"
-#include "query/scan/selection.h"
+#include "query/scan/scratch.h"
 
 namespace shellcube::query::scan {
 
 using fragment::CodeRange;
 using fragment::TestBit;
 using fragment::WordsFor;
-
-// Each bound of a range costs one step for each plane. Decoding costs about as much as these.
-constexpr std::size_t kMostBounds = 20;
 
 LevelFilter::LevelFilter(const fragment::LevelView& level, const ValueFilter& labels,
                          std::size_t fragments)
@@ -27,16 +24,10 @@ LevelFilter::LevelFilter(const fragment::LevelView& level, const ValueFilter& la
     const bool covers = range->low <= zone.low && zone.high <= range->high;
     verdicts_[fragment] = covers ? Verdict::kAll : Verdict::kSome;
   }
-  const std::uint32_t trailing =
-      level.planes.bits - std::min(level.planes.bits, fragment::kSetBits);
+  // Each bound costs one step a plane. Decoding costs as much as 20 bounds, or 60 for long codes.
   std::size_t bounds = 0;
-  for (const CodeRange range : ranges_) {
-    bounds += range.low == range.high ? 1 : 2;
-    for (std::uint32_t prefix = range.low >> trailing; prefix <= range.high >> trailing; ++prefix) {
-      fragment::SetBit(prefixes_.data(), prefix);
-    }
-  }
-  compares_ranges_ = bounds <= kMostBounds;
+  for (const CodeRange range : ranges_) bounds += range.low == range.high ? 1 : 2;
+  compares_ranges_ = bounds <= (level.planes.bits <= 8 ? 20 : 60);
 }
 
 void LevelFilter::FindCodes(const ValueFilter& labels) {
@@ -59,7 +50,7 @@ void LevelFilter::FindCodes(const ValueFilter& labels) {
     }
   }
   const std::size_t codes = std::size_t{1} << level_.planes.bits;
-  codes_.resize(WordsFor(codes) + 1);
+  codes_.resize(std::max<std::size_t>(WordsFor(codes) + 1, 4));
   fragment::Spread(members.data(), 0, false, level_.starts.words, WordsFor(codes), codes_.data());
   if (codes < 64) codes_[0] &= (Word{1} << codes) - 1;
 }
@@ -83,23 +74,12 @@ void LevelFilter::Match(const Block& block, std::size_t first_word, std::size_t 
                         Word* mask) const {
   const fragment::Planes planes = level_.planes.From(first_word);
   std::fill_n(mask + words, fragment::kMatchWords, 0);
-  block.source.stats.bytes_read += 8 * words * planes.bits;
   if (compares_ranges_) {
     MatchRanges(planes, words, ranges_, mask);
-    return;
+  } else {
+    MatchSet(planes, words, codes_.data(), mask);
   }
-  fragment::Planes leading = planes;
-  leading.bits = std::min(planes.bits, fragment::kSetBits);
-  MatchSet(leading, words, prefixes_.data(), mask);
-  if (!decodes()) return;
-
-  const ScratchFrame frame;
-  const Choice candidates{.words = words, .count = fragment::CountBits(mask, words), .bits = mask};
-  auto* codes = Take<std::uint32_t>(candidates.count);
-  candidates.Decode(planes, codes);
-  Word* passes = Take<Word>(words);
-  fragment::MarkCodes({codes, candidates.count}, codes_.data(), passes);
-  fragment::Deposit(passes, 0, mask, words, mask);
+  block.source.stats.bytes_read += 8 * words * planes.bits;
 }
 
 void LevelFilter::Apply(const Block& block, Word* mask) const {

@@ -1,7 +1,6 @@
 // A set of labels, translated into one run's codes for one level.
 #pragma once
 
-#include <array>
 #include <cstdint>
 #include <vector>
 
@@ -21,11 +20,6 @@ class LevelFilter {
 
   [[nodiscard]] Verdict On(std::size_t fragment) const { return verdicts_[fragment]; }
 
-  // Whether its cost falls with the number of rows that are still chosen.
-  [[nodiscard]] bool decodes() const {
-    return !compares_ranges_ && level_.planes.bits > fragment::kSetBits;
-  }
-
   // Clears the bits of the rows that don't pass.
   void Apply(const Block& block, Word* mask) const;
 
@@ -37,8 +31,6 @@ class LevelFilter {
   const fragment::LevelView& level_;
   std::vector<Word> codes_;
   std::vector<fragment::CodeRange> ranges_;  // The same codes.
-  // Which values of the leading planes begin a wanted code. It rules most rows out cheaply.
-  std::array<Word, (1U << fragment::kSetBits) / 64> prefixes_{};
   std::vector<Verdict> verdicts_;
   bool compares_ranges_ = false;
 };

@@ -24,19 +24,6 @@ std::span<const std::uint16_t> ListBits(const Word* bits, std::size_t length) {
   return {positions, count};
 }
 
-void Choice::Decode(fragment::Planes planes, std::uint32_t* out) const {
-  planes = planes.From(first_word);
-  if (count < words) {
-    PickCodes(planes, List(), out);
-  } else if (bits != nullptr) {
-    SelectCodes(planes, bits, words, out);
-  } else {
-    auto* all = Take<std::uint32_t>(64 * words);
-    DecodePlanes(planes, words, all);
-    std::ranges::transform(List(), out, [all](std::size_t at) { return all[at]; });
-  }
-}
-
 Selection::Selection(const Block& block, const Word* mask)
     : block_(block),
       rows_{.first_word = block.first_word,
@@ -135,7 +122,16 @@ const Selection::Segments& Selection::segments() {
 
 void Selection::Decode(fragment::Planes planes, const Choice& choice, std::uint32_t* out) const {
   block_.source.stats.bytes_read += planes.bits * std::min(8 * choice.words, 64 * choice.count);
-  choice.Decode(planes, out);
+  planes = planes.From(choice.first_word);
+  if (choice.count < choice.words) {
+    PickCodes(planes, choice.List(), out);
+  } else if (choice.bits != nullptr) {
+    SelectCodes(planes, choice.bits, choice.words, out);
+  } else {
+    auto* all = Take<std::uint32_t>(64 * choice.words);
+    DecodePlanes(planes, choice.words, all);
+    std::ranges::transform(choice.List(), out, [all](std::size_t at) { return all[at]; });
+  }
 }
 
 void Selection::ReadCodes(const fragment::LevelView& level, std::uint32_t* out,

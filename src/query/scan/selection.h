@@ -41,8 +41,6 @@ struct Choice {
   [[nodiscard]] std::span<const std::uint16_t> List() const {
     return list != nullptr ? std::span(list, count) : ListBits(bits, 64 * words);
   }
-  // Writes their codes. Requires: `out` came from Take.
-  void Decode(fragment::Planes planes, std::uint32_t* out) const;
 };
 
 class Selection {
