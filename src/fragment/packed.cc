@@ -32,92 +32,150 @@ HWY_INLINE void Read(const PackedInts& ints, std::size_t first, std::size_t n, I
   }
 }
 
-// Reads values of at most 32 bits a vector at a time. Eight of them are a whole number of bytes,
-// so every vector's values lie at the same bits of the words loaded for it.
+// Reads a vector of values at a time. Eight of them are a whole number of bytes, so they lie at the
+// same bits of every load. One permutation, of `Unit`s, brings each 16 bytes of the result the
+// stretch that has its values, and a shuffle within those bytes does the rest.
+template <class T, class Unit>
 class VectorReader {
  public:
-  using D = Lanes<std::uint32_t>;
-  static constexpr bool kIsUsable = hn::MaxLanes(D()) % 8 == 0;
+  using D = Lanes<T>;
+  static constexpr std::size_t kLanes = hn::MaxLanes(D());
+
+  static bool Suits(std::uint32_t width) {
+    return kLanes % 8 == 0 && (width + 7 <= 8 * sizeof(T) || width == 8 * sizeof(T));
+  }
 
   explicit VectorReader(const PackedInts& ints)
-      : data_(ints.data),
+      : data_(reinterpret_cast<const std::uint8_t*>(ints.data)),
         width_(ints.packing.width),
-        mask_(hn::Set(D(), ints.packing.Mask())),
-        base_(hn::Set(Lanes<std::uint64_t>(), ints.packing.base)) {
-    const auto bits = hn::Mul(hn::Iota(D(), 0), hn::Set(D(), width_));
-    words_ = hn::IndicesFromVec(D(), hn::ShiftRight<5>(bits));
-    down_ = hn::And(bits, hn::Set(D(), 31));
-    up_ = hn::Sub(hn::Set(D(), 31), down_);
+        mask_(hn::Set(D(), ints.packing.Mask())) {
+    constexpr std::size_t kUnits = 16 / sizeof(Unit);
+    HWY_ALIGN std::array<Unit, 64 / sizeof(Unit)> units{};
+    HWY_ALIGN std::array<T, 64 / sizeof(T)> bytes{};
+    HWY_ALIGN std::array<T, 64 / sizeof(T)> shifts{};
+    for (std::size_t lane = 0; lane < kLanes; ++lane) {
+      const std::size_t block = lane * sizeof(T) / 16;
+      const std::size_t first_unit = block * (16 / sizeof(T)) * width_ / (8 * sizeof(Unit));
+      for (std::size_t i = 0; i < kUnits; ++i) units[block * kUnits + i] = first_unit + i;
+      const std::size_t bit = lane * width_ - 8 * sizeof(Unit) * first_unit;
+      constexpr auto kEachByte = static_cast<T>(0x0101010101010101);
+      bytes[lane] = (static_cast<T>(0x0706050403020100) + bit / 8 * kEachByte) & (15 * kEachByte);
+      shifts[lane] = bit % 8;
+    }
+    units_ = hn::SetTableIndices(Lanes<Unit>(), units.data());
+    bytes_ = hn::Load(D(), bytes.data());
+    shifts_ = hn::Load(D(), shifts.data());
   }
 
   // Requires: `first` is a multiple of 8.
   [[nodiscard]] HWY_INLINE hn::Vec<D> Distances(std::size_t first) const {
-    const auto* at = reinterpret_cast<const std::uint8_t*>(data_) + first / 8 * width_;
-    const auto words = [&](std::size_t offset) HWY_ATTR {
-      const auto loaded = hn::LoadU(Lanes<std::uint8_t>(), at + offset);
-      return hn::TableLookupLanes(hn::BitCast(D(), loaded), words_);
-    };
-    const auto next = words(4);
-    return hn::And(hn::Or(hn::Shr(words(0), down_), hn::Shl(hn::Add(next, next), up_)), mask_);
-  }
-
-  HWY_INLINE void StoreValues(hn::Vec<D> distances, std::int64_t* out) const {
-    const Lanes<std::uint64_t> wide;
-    auto* to = reinterpret_cast<std::uint64_t*>(out);
-    hn::StoreU(hn::Add(hn::PromoteLowerTo(wide, distances), base_), wide, to);
-    hn::StoreU(hn::Add(hn::PromoteUpperTo(wide, distances), base_), wide, to + hn::Lanes(wide));
+    const auto loaded = hn::LoadU(Lanes<std::uint8_t>(), data_ + first / 8 * width_);
+    const auto near = hn::TableLookupLanes(hn::BitCast(Lanes<Unit>(), loaded), units_);
+    return hn::And(hn::Shr(hn::TableLookupBytes(hn::BitCast(D(), near), bytes_), shifts_), mask_);
   }
 
  private:
-  const char* data_;
-  std::uint32_t width_;
+  const std::uint8_t* data_;
+  std::size_t width_;
   hn::Vec<D> mask_;
-  hn::Vec<Lanes<std::uint64_t>> base_;
-  decltype(hn::IndicesFromVec(D(), hn::Zero(D()))) words_;
-  hn::Vec<D> down_;
-  hn::Vec<D> up_;
+  decltype(hn::IndicesFromVec(Lanes<Unit>(), hn::Zero(Lanes<Unit>()))) units_;
+  hn::Vec<D> bytes_;
+  hn::Vec<D> shifts_;
 };
 
-void Unpack(const PackedInts& ints, std::size_t first, std::size_t n, std::int64_t* out) {
+using NarrowReader = VectorReader<std::uint32_t, std::uint32_t>;
+using WideReader = VectorReader<std::uint64_t, std::uint16_t>;
+
+template <class Distances>
+HWY_INLINE void StoreValues(Distances distances, std::int64_t base, std::int64_t* out) {
+  const Lanes<std::uint64_t> d;
+  const auto from = hn::Set(d, base);
+  auto* to = reinterpret_cast<std::uint64_t*>(out);
+  if constexpr (sizeof(hn::TFromV<Distances>) == 8) {
+    hn::StoreU(hn::Add(distances, from), d, to);
+  } else {
+    hn::StoreU(hn::Add(hn::PromoteLowerTo(d, distances), from), d, to);
+    hn::StoreU(hn::Add(hn::PromoteUpperTo(d, distances), from), d, to + hn::Lanes(d));
+  }
+}
+
+// Returns how many it did. Vectors stop well short of the end, so they need no padding after it.
+template <class Reader>
+HWY_INLINE std::size_t UnpackWith(const PackedInts& ints, std::size_t first, std::size_t n,
+                                  std::int64_t* out) {
+  const Reader reader(ints);
+  const std::int64_t base = ints.packing.base;
+  const std::size_t reach = 512 / ints.packing.width + 1;
+  const std::size_t safe = std::min(n, ints.count - std::min(ints.count, first + reach));
   std::size_t done = 0;
-  // Vectors stop well short of the end, so that they need no padding after it.
-  if (VectorReader::kIsUsable && ints.packing.width - 1 < 32 && first % 8 == 0) {
-    const VectorReader reader(ints);
-    const std::size_t lanes = hn::Lanes(VectorReader::D());
-    const std::size_t reach = (68 * 8) / ints.packing.width + 1;
-    for (; done + lanes <= n && first + done + reach <= ints.count; done += lanes) {
-      reader.StoreValues(reader.Distances(first + done), out + done);
+  for (; done + Reader::kLanes <= safe; done += Reader::kLanes) {
+    StoreValues(reader.Distances(first + done), base, out + done);
+  }
+  return done;
+}
+
+void Unpack(const PackedInts& ints, std::size_t first, std::size_t n, std::int64_t* out) {
+  const std::uint32_t width = ints.packing.width;
+  std::size_t done = 0;
+  if (n >= 128 && width != 0 && first % 8 == 0) {
+    if (NarrowReader::Suits(width)) {
+      done = UnpackWith<NarrowReader>(ints, first, n, out);
+    } else if (WideReader::Suits(width)) {
+      done = UnpackWith<WideReader>(ints, first, n, out);
     }
   }
   Read(ints, first + done, n - done, std::identity(), out + done);
 }
 
-void Select(const PackedInts& ints, std::size_t first, const std::uint64_t* chosen,
-            std::size_t words, std::int64_t* out) {
-  if (!VectorReader::kIsUsable) {
-    for (std::size_t w = 0; w < words; ++w) {
-      for (std::uint64_t left = chosen[w]; left != 0; left &= left - 1) {
-        *out++ = ints[first + 64 * w + std::countr_zero(left)];
-      }
-    }
-    return;
-  }
-  const VectorReader reader(ints);
-  const VectorReader::D d;
-  const std::size_t lanes = hn::Lanes(d);
+template <class Reader>
+HWY_INLINE void SelectWith(const PackedInts& ints, std::size_t first, const std::uint64_t* chosen,
+                           std::size_t words, std::int64_t* out) {
+  const Reader reader(ints);
+  const typename Reader::D d;
+  const std::int64_t base = ints.packing.base;
   constexpr std::size_t kStep = 16;
-  HWY_ALIGN std::array<std::uint32_t, 64 * (kStep + 1)> kept;  // NOLINT(*-member-init)
+  HWY_ALIGN std::array<hn::TFromD<decltype(d)>, 64 * (kStep + 1)> kept;  // NOLINT(*-member-init)
   for (std::size_t begin = 0; begin < words; begin += kStep) {
     std::size_t n = 0;
     for (std::size_t w = begin; w < std::min(words, begin + kStep); ++w) {
       const std::uint64_t word = chosen[w];
-      for (std::size_t lane = 0; lane < 64; lane += lanes) {
+      for (std::size_t lane = 0; lane < 64; lane += Reader::kLanes) {
         n += StoreChosen(d, reader.Distances(first + 64 * w + lane), word >> lane, &kept[n]);
       }
     }
-    for (std::size_t i = 0; i < n; i += lanes) reader.StoreValues(hn::Load(d, &kept[i]), out + i);
+    for (std::size_t i = 0; i < n; i += Reader::kLanes) {
+      StoreValues(hn::Load(d, &kept[i]), base, out + i);
+    }
     out += n;
   }
+}
+
+bool Select(const PackedInts& ints, std::size_t first, const std::uint64_t* chosen,
+            std::size_t words, std::int64_t* out) {
+  if (NarrowReader::Suits(ints.packing.width)) {
+    SelectWith<NarrowReader>(ints, first, chosen, words, out);
+  } else if (WideReader::Suits(ints.packing.width)) {
+    SelectWith<WideReader>(ints, first, chosen, words, out);
+  } else {
+    return false;
+  }
+  return true;
+}
+
+bool Match(const PackedInts& ints, std::size_t first, std::uint32_t low, std::uint32_t span,
+           std::size_t words, std::uint64_t* HWY_RESTRICT marks) {
+  if (!NarrowReader::Suits(ints.packing.width)) return false;
+  const NarrowReader reader(ints);
+  const NarrowReader::D d;
+  for (std::size_t w = 0; w < words; ++w) {
+    std::uint64_t word = 0;
+    for (std::size_t lane = 0; lane < 64; lane += NarrowReader::kLanes) {
+      const auto past_low = hn::Sub(reader.Distances(first + 64 * w + lane), hn::Set(d, low));
+      word |= WordFromMask(d, hn::Le(past_low, hn::Set(d, span))) << lane;
+    }
+    marks[w] = word;
+  }
+  return true;
 }
 
 void Gather(const PackedInts& ints, std::size_t first, const std::uint16_t* positions,
@@ -195,6 +253,7 @@ namespace {
 HWY_EXPORT(Unpack);
 HWY_EXPORT(Gather);
 HWY_EXPORT(Select);
+HWY_EXPORT(Match);
 HWY_EXPORT(Pack64);
 HWY_EXPORT(Pack32);
 
@@ -223,9 +282,18 @@ void PackedInts::Gather(std::size_t first, std::span<const std::uint16_t> positi
   HWY_DYNAMIC_DISPATCH(Gather)(*this, first, positions.data(), positions.size(), out);
 }
 
-void PackedInts::Select(std::size_t first, const std::uint64_t* chosen, std::size_t words,
+bool PackedInts::Select(std::size_t first, const std::uint64_t* chosen, std::size_t words,
                         std::int64_t* out) const {
-  HWY_DYNAMIC_DISPATCH(Select)(*this, first, chosen, words, out);
+  return HWY_DYNAMIC_DISPATCH(Select)(*this, first, chosen, words, out);
+}
+
+bool PackedInts::Match(std::size_t first, std::int64_t low, std::int64_t high, std::size_t words,
+                       std::uint64_t* marks) const {
+  const Int128 from = std::max<Int128>(Int128{low} - packing.base, 0);
+  const Int128 to = std::min<Int128>(Int128{high} - packing.base, packing.Mask());
+  if (from <= to) return HWY_DYNAMIC_DISPATCH(Match)(*this, first, from, to - from, words, marks);
+  std::fill_n(marks, words, 0);
+  return true;
 }
 
 Column PackedInts::ToColumn() const {

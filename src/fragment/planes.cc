@@ -55,13 +55,12 @@ HWY_INLINE hn::Vec<Lanes<std::uint32_t>> LoadWidened(const T* codes) {
 template <class D, class Use>
 HWY_INLINE void DecodeFour(D d, Planes planes, std::size_t row, Use use) {
   const std::size_t lanes = hn::Lanes(d);
-  const auto one = hn::Set(d, 1);
+  auto weight = hn::Set(d, (1U << planes.bits) >> 1);
   const auto* at = reinterpret_cast<const std::uint8_t*>(planes.first) + row / 8;
   const auto append = [&](hn::Vec<D> codes, std::size_t first) HWY_ATTR {
     const auto set = lanes < 8 ? MaskFromWord(d, at[first / 8] >> (first % 8))
                                : hn::LoadMaskBits(d, at + first / 8);
-    const auto doubled = hn::Add(codes, codes);
-    return hn::MaskedAddOr(doubled, set, doubled, one);
+    return hn::MaskedAddOr(codes, set, codes, weight);
   };
   auto a = hn::Zero(d);
   auto b = a;
@@ -72,6 +71,8 @@ HWY_INLINE void DecodeFour(D d, Planes planes, std::size_t row, Use use) {
     b = append(b, lanes);
     c = append(c, 2 * lanes);
     e = append(e, 3 * lanes);
+    // The bit never crosses into another lane, and bytes have no shift of their own.
+    weight = hn::BitCast(d, hn::ShiftRight<1>(hn::BitCast(Lanes<std::uint32_t>(), weight)));
   }
   use(a, row);
   use(b, row + lanes);
@@ -115,14 +116,39 @@ HWY_INLINE void Select(Planes planes, const Word* chosen, std::size_t words, std
   }
 }
 
+// The other way round, for processors that compress only 32-bit lanes quickly.
+template <class T>
+HWY_INLINE void WidenThenSelect(Planes planes, const Word* chosen, std::size_t words,
+                                std::uint32_t* out) {
+  const Lanes<std::uint32_t> wide;
+  constexpr std::size_t kStep = 32;
+  HWY_ALIGN std::array<T, 64 * kStep> all;  // NOLINT(*-member-init)
+  for (std::size_t begin = 0; begin < words; begin += kStep) {
+    const std::size_t some = std::min(kStep, words - begin);
+    Decode(planes.From(begin), some, all.data());
+    for (std::size_t w = 0; w < some; ++w) {
+      const Word word = chosen[begin + w];
+      for (std::size_t lane = 0; lane < 64; lane += hn::Lanes(wide)) {
+        out += StoreChosen(wide, LoadWidened(&all[64 * w + lane]), word >> lane, out);
+      }
+    }
+  }
+}
+
 void SelectCodes(Planes planes, const Word* chosen, std::size_t words, std::uint32_t* out) {
-  // Only AVX-512 with VBMI2 compresses bytes quickly.
-  if (planes.bits <= 8 && HWY_TARGET <= HWY_AVX3_DL) {
-    Select<std::uint8_t>(planes, chosen, words, out);
+  const auto select = [&]<class T>(T) HWY_ATTR {
+    if constexpr (HWY_TARGET <= HWY_AVX3_DL) {
+      Select<T>(planes, chosen, words, out);
+    } else {
+      WidenThenSelect<T>(planes, chosen, words, out);
+    }
+  };
+  if (planes.bits <= 8) {
+    select(std::uint8_t{});
   } else if (planes.bits <= 16) {
-    Select<std::uint16_t>(planes, chosen, words, out);
+    select(std::uint16_t{});
   } else {
-    Select<std::uint32_t>(planes, chosen, words, out);
+    select(std::uint32_t{});
   }
 }
 

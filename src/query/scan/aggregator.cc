@@ -182,7 +182,7 @@ Status Aggregator::AddSubset(const AggregatePlan::Subset& subset, Selection& sel
     }
   }
   for (std::size_t set = 0; set < sets.size(); ++set) {
-    if (uncounted[set] != nullptr) uncounted[set]->AddOnes(sets[set]);
+    if (uncounted[set] != nullptr) uncounted[set]->AddEach(sets[set], 1);
   }
   return {};
 }
@@ -193,20 +193,20 @@ bool Aggregator::AddValues(const AggregatePlan::Wanted& use, const pb::Expr& arg
   const ScratchFrame frame;
   const Values& first = read[0];
   const std::span<std::int64_t> values = first.values;
-  const bool has_all_rows = values.size() == all.rows;
-  const Groups groups = has_all_rows ? all : all.Where(first.present, all.rows - first.nulls);
+  const bool has_all_rows = first.dropped == 0;
+  const Groups groups = all.Where(first.present, all.rows - first.dropped);
   // NULL rows that have a value are given one that changes nothing.
-  const auto blanks = has_all_rows ? ListNulls(first, all.rows) : std::span<const std::uint16_t>();
   const auto blank_with = [&](std::int64_t neutral) {
-    for (const std::size_t row : blanks) values[row] = neutral;
+    for (const std::size_t row : first.blanks) values[row] = neutral;
   };
 
-  if (!cell.counts_nulls) cell.counts_nulls = has_all_rows || 2 * first.nulls < all.rows;
-  if (!*cell.counts_nulls) {
-    cell.rows.AddOnes(has_all_rows ? all.Where(first.present, all.rows - first.nulls) : groups);
+  if (!cell.counts_nulls) cell.counts_nulls = 2 * first.dropped < all.rows;
+  if (*cell.counts_nulls) {
+    cell.rows.AddEach(all.Where(first.present, first.dropped, true), 1);
+    cell.rows.AddEach(Pick(all, first.blanks), 1);
   } else {
-    cell.rows.AddOnes(has_all_rows ? Pick(all, blanks)
-                                   : all.Where(first.present, first.nulls, true));
+    cell.rows.AddEach(groups, 1);
+    cell.rows.AddEach(Pick(all, first.blanks), -1);
   }
   if (values.empty()) return false;
 

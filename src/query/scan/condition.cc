@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "query/scan/selection.h"
+#include "query/scan/read_ahead.h"
 #include "query/scan/values.h"
 
 namespace shellcube::query::scan {
@@ -170,23 +170,38 @@ Status Filter::ClearMatches(const Block& block, Word* mask) const {
   return {};
 }
 
+// Compares every row where it lies. Returns whether that suits the measure and the set.
+bool Filter::MatchMeasure(const Selection& selection, Word* passes) const {
+  const Block& block = selection.block();
+  const auto& bounds = condition_->expr->set().bounds();
+  if (bounds.size() != 2 || measure_->skips_nulls || measure_->divisor != 0 ||
+      selection.size() < 4 * block.words) {
+    return false;
+  }
+  ReadAhead(block, *measure_, true);
+  block.source.stats.bytes_read += 8 * block.words * measure_->values.packing.width;
+  return measure_->values.Match(64 * block.first_word, bounds[0], bounds[1], block.words, passes);
+}
+
 void Filter::ApplyMeasure(const Block& block, Word* mask) const {
-  Selection selection(block, mask);
-  const Values read = selection.ReadMeasure(*measure_, Nulls::kKeptIfQuicker);
-  const std::size_t words = WordsFor(selection.size());
-  Word* passes = Take<Word>(words);
-  condition_->set->Mark(read.values, passes);
-  if (read.values.size() < selection.size()) {
-    const Word* of_present = std::exchange(passes, Take<Word>(words));
-    fragment::Deposit(of_present, 0, read.present, words, passes);
-  }
-  if (read.present != nullptr) {
-    const Word null_passes = condition_->set->has_null() ? ~Word{0} : 0;
-    for (std::size_t w = 0; w < words; ++w) {
-      passes[w] = (passes[w] & read.present[w]) | (null_passes & ~read.present[w]);
+  const Selection selection(block, mask);
+  const Word* present = measure_->present.words;
+  if (present != nullptr) present += block.first_word;
+  Word* passes = Take<Word>(block.words);
+  if (!MatchMeasure(selection, passes)) {
+    const Values read = selection.ReadMeasure(*measure_, Nulls::kKeptIfQuicker);
+    Word* marks = Take<Word>(block.words);
+    condition_->set->Mark(read.values, marks);
+    for (std::size_t w = 0; w < block.words; ++w) {
+      passes[w] = read.dropped == 0 ? mask[w] : mask[w] & present[w];
     }
+    fragment::Deposit(marks, 0, passes, block.words, passes);
   }
-  fragment::Deposit(passes, 0, mask, block.words, mask);
+  const Word null_passes = condition_->set->has_null() ? ~Word{0} : 0;
+  for (std::size_t w = 0; w < block.words; ++w) {
+    mask[w] &=
+        present == nullptr ? passes[w] : (passes[w] & present[w]) | (null_passes & ~present[w]);
+  }
 }
 
 void Filter::ApplyEntities(const Block& block, Word* mask) const {

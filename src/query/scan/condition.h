@@ -9,6 +9,7 @@
 #include "proto/cuboid.pb.h"
 #include "query/scan/buckets.h"
 #include "query/scan/level_filter.h"
+#include "query/scan/selection.h"
 #include "query/scan/source.h"
 #include "query/scan/value_filter.h"
 
@@ -43,6 +44,7 @@ class Filter {
   void BindEntities(const Entities& entities);
   Status ApplyAll(const Block& block, Word* mask) const;
   Status ClearMatches(const Block& block, Word* mask) const;
+  bool MatchMeasure(const Selection& selection, Word* passes) const;
   void ApplyMeasure(const Block& block, Word* mask) const;
   void ApplyEntities(const Block& block, Word* mask) const;
   Status ApplyAny(const Block& block, Word* mask) const;

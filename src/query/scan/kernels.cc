@@ -54,6 +54,34 @@ void FlagsToBits(const std::uint8_t* flags, std::size_t n, Word* bits) {
   }
 }
 
+void CountIds(const std::uint32_t* ids, std::size_t n, std::int64_t step,
+              std::span<std::int64_t> counts) {
+  const Lanes<std::uint8_t> d;
+  const Lanes<std::uint32_t> wide;
+  const hn::Rebind<std::uint8_t, decltype(wide)> narrow;
+  constexpr std::size_t kBatch = 2048;                     // No byte's tally reaches 256.
+  HWY_ALIGN std::array<std::uint8_t, kBatch + 256> bytes;  // NOLINT(*-member-init)
+  for (std::size_t first = 0; first < n; first += kBatch) {
+    const std::size_t some = std::min(kBatch, n - first);
+    for (std::size_t i = 0; i < some; i += hn::Lanes(wide)) {
+      hn::StoreU(hn::TruncateTo(narrow, hn::LoadU(wide, ids + first + i)), narrow, &bytes[i]);
+    }
+    std::fill_n(&bytes[some], 256, 0xff);
+    const auto one = hn::Set(d, 1);
+    for (std::size_t id = 0; id < counts.size(); ++id) {
+      const auto wanted = hn::Set(d, id);
+      auto even = hn::Zero(d);
+      auto odd = hn::Zero(d);
+      for (std::size_t i = 0; i < some; i += 2 * hn::Lanes(d)) {
+        even = hn::MaskedAddOr(even, hn::Eq(hn::Load(d, &bytes[i]), wanted), even, one);
+        odd = hn::MaskedAddOr(odd, hn::Eq(hn::Load(d, &bytes[i + hn::Lanes(d)]), wanted), odd, one);
+      }
+      counts[id] +=
+          step * hn::ReduceSum(kInts, hn::BitCast(kInts, hn::SumsOf8(hn::Add(even, odd))));
+    }
+  }
+}
+
 void SetBits(const std::uint32_t* positions, std::size_t n, Word* bits) {
   // Neighbours often share a word, and would wait for one another. Distant rows seldom do.
   constexpr std::size_t kWays = 4;
@@ -208,6 +236,7 @@ HWY_EXPORT(MarkWithin);
 HWY_EXPORT(FlagsToBits);
 HWY_EXPORT(LookUpInRegisters);
 HWY_EXPORT(JoinIndexes);
+HWY_EXPORT(CountIds);
 HWY_EXPORT(SetBits);
 HWY_EXPORT(TakeFlags);
 HWY_EXPORT(BoundsOf);
@@ -229,6 +258,11 @@ void FlagsToBits(const std::uint8_t* flags, std::size_t n, Word* bits) {
 std::optional<std::size_t> LookUpInRegisters(std::span<const std::uint32_t> table,
                                              std::uint32_t* indexes, std::size_t n) {
   return HWY_DYNAMIC_DISPATCH(LookUpInRegisters)(table, indexes, n);
+}
+
+void CountIds(const std::uint32_t* ids, std::size_t n, std::int64_t step,
+              std::span<std::int64_t> counts) {
+  HWY_DYNAMIC_DISPATCH(CountIds)(ids, n, step, counts);
 }
 
 void SetBits(const std::uint32_t* positions, std::size_t n, Word* bits) {

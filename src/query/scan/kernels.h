@@ -23,6 +23,12 @@ void MarkWithin(const std::int64_t* values, std::size_t n, Bounds bounds, Word* 
 // Bit i becomes whether flags[i] isn't 0. Bits past `n` are arbitrary.
 void FlagsToBits(const std::uint8_t* flags, std::size_t n, Word* bits);
 
+inline constexpr std::size_t kMostCountedIds = 24;
+
+// Adds `step` to counts[id] for each id, by comparing all the ids with each possible one.
+void CountIds(const std::uint32_t* ids, std::size_t n, std::int64_t step,
+              std::span<std::int64_t> counts);
+
 void SetBits(const std::uint32_t* positions, std::size_t n, Word* bits);
 
 // Counts the flags that aren't 0, and clears them. Requires: n is a multiple of 64.

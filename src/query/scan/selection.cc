@@ -34,6 +34,7 @@ Selection::Selection(const Block& block, const Word* mask)
 }
 
 const Word* Selection::Among(const Word* bits) const {
+  if (IsWhole()) return bits;
   Word* among = Take<Word>(WordsFor(size()));
   if (rows_.list == nullptr) {
     fragment::Extract(bits, mask(), block_.words, 0, among);
@@ -47,6 +48,17 @@ const Word* Selection::Among(const Word* bits) const {
     among[first / 64] = word;
   }
   return among;
+}
+
+// The few chosen rows whose bit is clear, as positions among the chosen.
+std::span<const std::uint16_t> Selection::Lacking(const Word* bits) const {
+  Word* lacking = Take<Word>(block_.words);
+  for (std::size_t w = 0; w < block_.words; ++w) lacking[w] = mask()[w] & ~bits[w];
+  const auto rows = ListBits(lacking, 64 * block_.words);
+  if (IsWhole() || rows.empty()) return rows;
+  auto* among = Take<std::uint16_t>(rows.size());
+  fragment::Ranks(mask(), block_.words, rows.data(), rows.size(), -1, among);
+  return {among, rows.size()};
 }
 
 Choice Selection::OwnersOf(const fragment::RankedBits& marks,
@@ -173,8 +185,12 @@ Values Selection::ReadMeasure(const fragment::MeasureView& measure, Nulls nulls)
   Choice choice = rows_;
   if (measure.present.words != nullptr) {
     const Word* present = measure.present.words + block_.first_word;
-    read.present = Among(present);
-    read.nulls = size() - CountBits(read.present, WordsFor(size()));
+    if (!measure.skips_nulls && nulls != Nulls::kDropped) {
+      read.blanks = Lacking(present);
+    } else {
+      read.present = Among(present);
+      read.dropped = size() - CountBits(read.present, WordsFor(size()));
+    }
     if (measure.skips_nulls) {
       choice = Within(measure.present);
     } else if (nulls == Nulls::kDropped) {
@@ -188,11 +204,13 @@ Values Selection::ReadMeasure(const fragment::MeasureView& measure, Nulls nulls)
   auto* values = Take<std::int64_t>(choice.count);
   read.values = {values, choice.count};
   const fragment::Packing& packing = measure.values.packing;
-  if (choice.list != nullptr || choice.count < kFewValues * choice.words || packing.width > 32) {
+  const std::size_t first = 64 * choice.first_word;
+  if (choice.count == 64 * choice.words && choice.list == nullptr) {
+    measure.values.Unpack(first, choice.count, values);
+  } else if (choice.list != nullptr || choice.count < kFewValues * choice.words ||
+             !measure.values.Select(first, choice.bits, choice.words, values)) {
     const ScratchFrame frame;
-    measure.values.Gather(64 * choice.first_word, choice.List(), values);
-  } else {
-    measure.values.Select(64 * choice.first_word, choice.bits, choice.words, values);
+    measure.values.Gather(first, choice.List(), values);
   }
   block_.source.stats.bytes_read += std::min(64 * choice.count, 8 * choice.words * packing.width);
   if (measure.divisor != 0) {

@@ -23,10 +23,12 @@ enum class Nulls : std::uint8_t {
   kDropped,
 };
 
+// A reader either drops the NULL rows and gives `present`, or keeps them and gives `blanks`.
 struct Values {
-  std::span<std::int64_t> values;  // One for each chosen row, or each that isn't NULL.
-  const Word* present = nullptr;   // A bit for each chosen row. Null if none is NULL.
-  std::size_t nulls = 0;
+  std::span<std::int64_t> values;
+  const Word* present = nullptr;          // A bit for each chosen row.
+  std::size_t dropped = 0;                // How many of those are clear.
+  std::span<const std::uint16_t> blanks;  // Which of the chosen rows are NULL.
   std::optional<Bounds> bounds;
 };
 
@@ -85,6 +87,8 @@ class Selection {
   [[nodiscard]] Choice Within(const fragment::RankedBits& marks) const;
   [[nodiscard]] Choice OwnersOf(const fragment::RankedBits& marks,
                                 std::span<const std::uint16_t> rows) const;
+  [[nodiscard]] bool IsWhole() const { return size() == 64 * block_.words; }
+  [[nodiscard]] std::span<const std::uint16_t> Lacking(const Word* bits) const;
   void FindSegmentsOfFew(Segments& found) const;
   void Decode(fragment::Planes planes, const Choice& choice, std::uint32_t* out) const;
 

@@ -67,6 +67,9 @@ void LanedCells::Add(const Groups& groups, const std::int64_t* values, std::int6
     Grow(plain_, 1);
     plain_[0] += extra * static_cast<std::int64_t>(groups.rows) +
                  (values == nullptr ? 0 : SumOf(values, groups.rows));
+  } else if (values == nullptr && groups.count <= kMostCountedIds && groups.rows >= 512) {
+    Grow(plain_, groups.count);
+    CountIds(groups.ids, groups.rows, extra, std::span(plain_).first(groups.count));
   } else if (values == nullptr) {
     Scatter(groups, [extra](std::size_t) { return extra; });
   } else {
@@ -111,9 +114,9 @@ void IntegerSums::Add(const Groups& groups, const std::int64_t* values,
   narrow_.Add(groups, values, 0);
 }
 
-void IntegerSums::AddOnes(const Groups& groups) {
+void IntegerSums::AddEach(const Groups& groups, int step) {
   MakeRoom(groups, 1);
-  narrow_.Add(groups, nullptr, 1);
+  narrow_.Add(groups, nullptr, step);
 }
 
 void IntegerSums::AddTo(std::size_t group, Int128 value) {

@@ -41,7 +41,7 @@ class IntegerSums {
  public:
   // Bounds that are known save a pass over the values.
   void Add(const Groups& groups, const std::int64_t* values, std::optional<Bounds> bounds);
-  void AddOnes(const Groups& groups);
+  void AddEach(const Groups& groups, int step);  // Requires: `step` is 1 or -1.
   void AddTo(std::size_t group, Int128 value);
 
   [[nodiscard]] Int128 Of(std::size_t group) const;

@@ -53,10 +53,10 @@ Column ReadLevel(const pb::Expr& expr, RunColumn& column, const fragment::LevelV
 Column ReadMeasure(const fragment::MeasureView& measure, Selection& selection) {
   const Values read = selection.ReadMeasure(measure, Nulls::kKeptIfQuicker);
   Column column;
-  if (read.values.size() == selection.size()) {
+  if (read.dropped == 0) {
     column.values.assign(read.values.begin(), read.values.end());
     column.nulls.resize(selection.size());
-    for (const std::size_t row : ListNulls(read, selection.size())) {
+    for (const std::size_t row : read.blanks) {
       column.values[row] = 0;
       column.nulls[row] = 1;
     }
@@ -128,7 +128,7 @@ Values WithoutNulls(std::span<const Column> columns, std::size_t which) {
   }
   const auto kept = ListBits(present, rows);
   for (std::size_t i = 0; i < count; ++i) values[i] = all[kept[i]];
-  return {.values = {values, count}, .present = present, .nulls = rows - count};
+  return {.values = {values, count}, .present = present, .dropped = rows - count};
 }
 
 Result<Values> ReadValues(const pb::Expr& expr, Selection& selection, Nulls nulls) {
@@ -138,14 +138,6 @@ Result<Values> ReadValues(const pb::Expr& expr, Selection& selection, Nulls null
   }
   const Column values = SC_TRY(EvaluateRows(expr, selection));
   return WithoutNulls({&values, 1}, 0);
-}
-
-std::span<const std::uint16_t> ListNulls(const Values& values, std::size_t rows) {
-  if (values.nulls == 0) return {};
-  const std::size_t words = fragment::WordsFor(rows);
-  Word* absent = Take<Word>(words);
-  for (std::size_t w = 0; w < words; ++w) absent[w] = ~values.present[w];
-  return ListBits(absent, rows).first(values.nulls);
 }
 
 bool IsOfEntity(const pb::Expr& expr) {

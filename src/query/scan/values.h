@@ -17,9 +17,6 @@ Values WithoutNulls(std::span<const Column> columns, std::size_t which);
 
 Result<Values> ReadValues(const pb::Expr& expr, Selection& selection, Nulls nulls);
 
-// Lists the rows that are NULL.
-std::span<const std::uint16_t> ListNulls(const Values& values, std::size_t rows);
-
 // Whether `expr` has one value for all of an entity's rows, and can't fail.
 bool IsOfEntity(const pb::Expr& expr);
 
