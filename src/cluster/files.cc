@@ -136,9 +136,18 @@ Result<pb::File> Files::Put(std::uint64_t change, const pb::Shard& shard, const 
   *request.mutable_file() = file;
   // A request that is given up may still be on its way out when this returns.
   const Bytes owned = bytes.owner ? bytes : Bytes::Own(std::string(bytes.view));
-  SC_TRY(Spread(shard, file, [&](Replies<pb::Done>& replies, std::uint32_t node) {
+  const Sender send = [&](Replies<pb::Done>& replies, std::uint32_t node) {
     replies.Send(node, request, owned, TimeoutFor(file));
-  }));
+  };
+  if (local_ && std::ranges::contains(shard.homes(), local_->first)) {
+    std::future<Status> written = local_->second(request, owned);
+    file.add_holders(local_->first);
+    SC_TRY(Spread(shard, file, send));
+    if (written.wait_for(TimeoutFor(file)) == std::future_status::ready && written.get())
+      return file;
+    file.mutable_holders()->erase(std::ranges::find(file.holders(), local_->first));
+  }
+  SC_TRY(Spread(shard, file, send));
   return file;
 }
 

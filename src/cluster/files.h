@@ -4,6 +4,7 @@
 #include <chrono>
 #include <cstdint>
 #include <functional>
+#include <future>
 #include <map>
 #include <memory>
 #include <span>
@@ -25,6 +26,11 @@ inline constexpr int kCopies = 3;
 class Files {
  public:
   Files(net::Network& network, const Nodes& nodes) : peers_(network, nodes) {}
+
+  // For a node's own use: Put then calls `write` for that node's copy, and doesn't send it.
+  // Requires: no other thread uses this yet.
+  using LocalWrite = std::function<std::future<Status>(pb::PutFileRequest, Bytes)>;
+  void WriteLocally(std::uint32_t node, LocalWrite write) { local_ = {node, std::move(write)}; }
 
   // Syncs the bytes on three distinct nodes, which become the result's holders: the shard's homes
   // and, for each that fails or that the shard lacks, a substitute. Uses the shard's key and homes.
@@ -53,6 +59,7 @@ class Files {
                                                 const pb::File& file) const;
 
   Peers peers_;
+  std::optional<std::pair<std::uint32_t, LocalWrite>> local_;
 };
 
 }  // namespace shellcube::cluster

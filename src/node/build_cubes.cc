@@ -41,7 +41,8 @@ Result<pb::Shard> BuildFragment(BuildJob& job, const pb::BuildTask& task) {
   if (pieces.empty()) return shard;
   cube::Piece delta = SC_TRY(MergeAll(job, std::move(pieces), step_bytes));
   pass.reset();
-  *shard.add_files() = SC_TRY(job.Store(task.targets(0), std::move(delta.bytes), delta.cells));
+  *shard.add_files() =
+      SC_TRY(job.Store(task.targets(0), std::move(delta.bytes), delta.cells).get());
   return shard;
 }
 

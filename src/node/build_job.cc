@@ -1,21 +1,37 @@
 #include "node/build_job.h"
 
+#include <algorithm>
+
 #include "base/file_digest.h"
 #include "cluster/stager.h"
 
 namespace shellcube::node {
 
-BuildJob::BuildJob(const BuildResources& resources, const pb::BuildRequest& request,
-                   const std::atomic<bool>& cancelled)
+BuildJob::BuildJob(const BuildResources& resources, net::Network& network,
+                   const pb::BuildRequest& request, const std::atomic<bool>& cancelled)
     : resources_(resources),
       request_(request),
       cancelled_(cancelled),
       feeds_(request.feeds().begin(), request.feeds().end()),
-      files_(resources.network, request.plan().nodes()) {}
+      files_(network, request.plan().nodes()),
+      store_slots_(static_cast<std::ptrdiff_t>(resources.threads + 1)) {
+  const auto& nodes = request.plan().nodes();
+  const auto self = std::ranges::find(nodes, resources.node, &pb::Node::name);
+  if (self == nodes.end()) return;
+  files_.WriteLocally(self->id(), [&resources](pb::PutFileRequest put, Bytes bytes) {
+    std::packaged_task<Status()> write([&store = resources.store, put, bytes] {
+      return store.Put(put.change(), put.shard(), DigestOf(put.file()), bytes.view);
+    });
+    std::future<Status> written = write.get_future();
+    resources.writes.Post(std::move(write));
+    return written;
+  });
+}
 
 Status BuildJob::Continue() const {
   if (cancelled_) return Fail(code::kCancelled, "the build was cancelled");
-  return {};
+  const std::scoped_lock lock(mutex_);
+  return stored_;
 }
 
 Result<std::vector<Chunk>> BuildJob::Staged(const pb::BuildTask& task) const {
@@ -33,11 +49,18 @@ Result<Bytes> BuildJob::Fetch(const pb::File& file) {
   return files_.Get(file);
 }
 
-Result<pb::File> BuildJob::Store(const pb::BuildTarget& target, std::string bytes,
-                                 std::uint64_t rows) {
-  SC_TRY(Continue());
-  return files_.Put(request_.plan().change(), cluster::ShardFor(target),
-                    Bytes::Own(std::move(bytes)), rows);
+std::future<Result<pb::File>> BuildJob::Store(const pb::BuildTarget& target, std::string bytes,
+                                              std::uint64_t rows) {
+  store_slots_.acquire();
+  const auto store = [this, &target, rows](std::string contents) {
+    Result<pb::File> file = files_.Put(request_.plan().change(), cluster::ShardFor(target),
+                                       Bytes::Own(std::move(contents)), rows);
+    const std::scoped_lock lock(mutex_);
+    if (!file) stored_ = std::unexpected(file.error());
+    store_slots_.release();
+    return file;
+  };
+  return std::async(std::launch::async, store, std::move(bytes));
 }
 
 }  // namespace shellcube::node

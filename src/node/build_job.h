@@ -5,20 +5,25 @@
 
 #include <atomic>
 #include <cstdint>
+#include <future>
+#include <mutex>
+#include <semaphore>
 #include <string>
 #include <vector>
 
 #include "cluster/files.h"
 #include "node/build_gate.h"
 #include "node/staging.h"
+#include "node/workers.h"
 #include "proto/build.pb.h"
 #include "store/store.h"
 
 namespace shellcube::node {
 
 struct BuildResources {
-  net::Network& network;
+  std::string node;  // Its name.
   store::Store& store;
+  Workers& writes;
   Staging& staging;
   BuildGate& gate;
   std::size_t threads = 1;
@@ -28,7 +33,7 @@ struct BuildResources {
 class BuildJob {
  public:
   // Requires: the arguments outlive it.
-  BuildJob(const BuildResources& resources, const pb::BuildRequest& request,
+  BuildJob(const BuildResources& resources, net::Network& network, const pb::BuildRequest& request,
            const std::atomic<bool>& cancelled);
 
   [[nodiscard]] const pb::BuildRequest& request() const { return request_; }
@@ -36,7 +41,7 @@ class BuildJob {
   [[nodiscard]] std::size_t threads() const { return resources_.threads; }
   cluster::Peers& peers() { return files_.peers(); }
 
-  // An error once the caller has gone.
+  // An error once the caller has gone, or a file couldn't be stored.
   [[nodiscard]] Status Continue() const;
 
   [[nodiscard]] Result<std::vector<Chunk>> Staged(const pb::BuildTask& task) const;
@@ -44,7 +49,10 @@ class BuildJob {
   // A verified copy in memory, which no fault of a disk can alter. From another node if need be.
   Result<Bytes> Fetch(const pb::File& file);
 
-  Result<pb::File> Store(const pb::BuildTarget& target, std::string bytes, std::uint64_t rows);
+  // Starts to sync a file on three nodes, after waiting if too many are on their way.
+  // Requires: `target` and the job outlive the result.
+  std::future<Result<pb::File>> Store(const pb::BuildTarget& target, std::string bytes,
+                                      std::uint64_t rows);
 
  private:
   const BuildResources& resources_;
@@ -52,6 +60,9 @@ class BuildJob {
   const std::atomic<bool>& cancelled_;
   const absl::flat_hash_set<std::uint64_t> feeds_;
   cluster::Files files_;
+  std::counting_semaphore<> store_slots_;
+  mutable std::mutex mutex_;
+  Status stored_;
 };
 
 // Each requires a request whose tasks all have a target, of its kind.

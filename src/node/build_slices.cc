@@ -22,14 +22,8 @@ struct Unit {
   std::vector<const pb::File*> files;
   std::uint64_t rows = 0;
 
-  std::vector<std::pair<int, pb::File>> outputs;  // With their targets.
+  std::vector<std::pair<int, std::shared_future<Result<pb::File>>>> outputs;  // With their targets.
   std::uint64_t dropped_rows = 0;
-};
-
-struct NewRun {
-  int target = 0;
-  std::string bytes;
-  std::uint64_t rows = 0;
 };
 
 // Runs are decoded and then concatenated, so their facts exist twice. Building takes about half as
@@ -79,7 +73,7 @@ class SliceBuilder {
     for (const Unit& unit : units_) {
       response.set_dropped_rows(response.dropped_rows() + unit.dropped_rows);
       for (const auto& [target, file] : unit.outputs) {
-        *response.mutable_shards(first_shard[unit.task] + target)->add_files() = file;
+        *response.mutable_shards(first_shard[unit.task] + target)->add_files() = SC_TRY(file.get());
       }
     }
     return response;
@@ -105,39 +99,29 @@ class SliceBuilder {
     return {};
   }
 
+  // The run comes first, so that it is sent and synced while the cubes are built.
   Status Build(Unit& unit) {
-    BuildGate::Pass pass = job_.gate().Enter(PeakBytes(schema_, unit));
-    std::vector<NewRun> runs = SC_TRY(MakeRuns(unit));
-    pass.reset();
-    for (NewRun& run : runs) {
-      const pb::BuildTarget& target = request_.tasks(unit.task).targets(run.target);
-      unit.outputs.emplace_back(run.target,
-                                SC_TRY(job_.Store(target, std::move(run.bytes), run.rows)));
-    }
-    return {};
-  }
-
-  Result<std::vector<NewRun>> MakeRuns(Unit& unit) {
+    const BuildGate::Pass pass = job_.gate().Enter(PeakBytes(schema_, unit));
     SC_TRY(job_.Continue());
     Facts facts = SC_TRY(Read(unit));
     DropRows(facts);
     unit.dropped_rows = unit.rows - facts.rows;
     if (facts.rows == 0) return {};
+
+    if (request_.tasks(unit.task).targets_size() > 1) {
+      SC_TRY(Split(unit, facts));
+    } else if (request_.keep_unchanged() && unit.dropped_rows == 0 && !unit.files.empty()) {
+      const auto keep = [file = *unit.files.front()] { return Result<pb::File>(file); };
+      unit.outputs.emplace_back(0, std::async(std::launch::deferred, keep));
+    } else {
+      Write(unit, 0, facts);
+    }
     if (cubes_) SC_TRY(cubes_->Add(facts));
     if (cluster::DropsRows(request_)) {
       const std::scoped_lock lock(used_mutex_);
       used_.Add(schema_, facts);
     }
-
-    const pb::BuildTask& task = request_.tasks(unit.task);
-    if (task.targets_size() > 1) return Split(unit, facts);
-    if (request_.keep_unchanged() && unit.dropped_rows == 0 && !unit.files.empty()) {
-      unit.outputs.emplace_back(0, *unit.files.front());
-      return {};
-    }
-    std::vector<NewRun> runs;
-    runs.push_back(MakeRun(0, facts));
-    return runs;
+    return {};
   }
 
   Result<Facts> Read(Unit& unit) {
@@ -169,7 +153,7 @@ class SliceBuilder {
     if (kept.size() < facts.rows) facts = fragment::Take(facts, kept);
   }
 
-  [[nodiscard]] Result<std::vector<NewRun>> Split(const Unit& unit, const Facts& facts) const {
+  Status Split(Unit& unit, const Facts& facts) {
     std::vector<SliceId> slices;
     for (const pb::BuildTarget& target : request_.tasks(unit.task).targets()) {
       slices.push_back(SliceId{target.key().id()});
@@ -182,19 +166,20 @@ class SliceBuilder {
         by_slice[row % slices.size()].push_back(row);
       }
     }
-    std::vector<NewRun> runs;
     std::size_t placed = 0;
     for (int target = 0; const auto& rows : by_slice) {
-      if (!rows.empty()) runs.push_back(MakeRun(target, fragment::Take(facts, rows)));
+      if (!rows.empty()) Write(unit, target, fragment::Take(facts, rows));
       placed += rows.size();
       ++target;
     }
-    if (placed == facts.rows) return runs;
+    if (placed == facts.rows) return {};
     return Fail(code::kInvalid, std::format("a split takes {} of {} rows", placed, facts.rows));
   }
 
-  [[nodiscard]] NewRun MakeRun(int target, const Facts& facts) const {
-    return {target, fragment::BuildRun(schema_, request_.plan().layout(), facts), facts.rows};
+  void Write(Unit& unit, int target, const Facts& facts) {
+    std::string run = fragment::BuildRun(schema_, request_.plan().layout(), facts);
+    const pb::BuildTarget& where = request_.tasks(unit.task).targets(target);
+    unit.outputs.emplace_back(target, job_.Store(where, std::move(run), facts.rows));
   }
 
   BuildJob& job_;

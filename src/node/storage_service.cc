@@ -16,8 +16,7 @@ constexpr std::size_t kWriteThreads = 24;  // They mostly wait for fsync.
 constexpr std::size_t kCopyThreads = 4;
 constexpr std::size_t kBuildsAtOnce = 4;
 
-// A build thread waits while its file is synced, and another can then have the core.
-constexpr std::size_t kBuildThreadsPerCore = 2;
+constexpr std::size_t kMaxSendingThreads = 4;
 
 std::vector<Role> Writers() { return {Role::kAdmin, Role::kController, Role::kNode}; }
 std::vector<Role> Readers() {
@@ -33,11 +32,12 @@ StorageService::StorageService(net::Network& network, store::Store& store, Stora
       options_(std::move(options)),
       staging_(store, options_.memory_bytes / 4),
       gate_(options_.threads, options_.memory_bytes / 2),
-      resources_{.network = network,
+      resources_{.node = options_.name,
                  .store = store,
+                 .writes = writes_,
                  .staging = staging_,
                  .gate = gate_,
-                 .threads = kBuildThreadsPerCore * options_.threads},
+                 .threads = options_.threads},
       reads_("read", kReadThreads, Priority::kNormal),
       writes_("write", kWriteThreads, Priority::kBackground),
       stages_("stage", 1, Priority::kBackground, options_.memory_bytes / 8),
@@ -109,7 +109,10 @@ Result<pb::BuildResponse> StorageService::Build(const pb::BuildRequest& request,
       return !task.targets().empty() && task.targets(0).key().kind() == kind;
     });
   };
-  BuildJob job(resources_, request, call.cancelled());
+  // Its threads inherit this one's low priority, so encrypting files doesn't hold up queries.
+  const auto network = SC_TRY(net::Network::Create(
+      network_.credentials(), static_cast<int>(std::min(options_.threads, kMaxSendingThreads))));
+  BuildJob job(resources_, *network, request, call.cancelled());
   if (all_of_kind(pb::SHARD_KIND_SLICE)) return BuildSlices(job);
   if (all_of_kind(pb::SHARD_KIND_CUBE)) return BuildCubeFragments(job);
   return Fail(code::kInvalid, "one build must be of slices only, or of cube fragments only");

@@ -5,6 +5,7 @@
 #include <unistd.h>
 #include <xxhash.h>
 
+#include <algorithm>
 #include <array>
 #include <cerrno>
 #include <format>
@@ -16,6 +17,8 @@ namespace shellcube::store {
 namespace {
 
 namespace fs = std::filesystem;
+
+constexpr std::size_t kWriteBytes = 4 << 20;
 
 std::unexpected<Error> Failure(std::string_view verb, const fs::path& path, int number = errno) {
   std::string cause =
@@ -36,11 +39,15 @@ std::unexpected<Error> Failure(std::string_view verb, const fs::path& path, int 
   }
 }
 
-Status WriteAll(int descriptor, const fs::path& path, std::string_view bytes) {
-  while (!bytes.empty()) {
-    const ssize_t written = write(descriptor, bytes.data(), bytes.size());
+Status WriteAll(int descriptor, const fs::path& path, std::string_view bytes, bool will_sync) {
+  for (off_t offset = 0; !bytes.empty();) {
+    const ssize_t written = write(descriptor, bytes.data(), std::min(bytes.size(), kWriteBytes));
     if (written < 0 && errno != EINTR) return Failure("write", path);
-    if (written > 0) bytes.remove_prefix(written);
+    if (written <= 0) continue;
+    // The disk can work on this much while the rest is copied. Only fsync's outcome counts.
+    if (will_sync) sync_file_range(descriptor, offset, written, SYNC_FILE_RANGE_WRITE);
+    offset += written;
+    bytes.remove_prefix(written);
   }
   return {};
 }
@@ -81,7 +88,7 @@ class PosixFileSystem final : public FileSystem {
     const int descriptor = open(file.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0600);
     if (descriptor < 0) return Failure("create", file);
     const absl::Cleanup closer = [descriptor] { close(descriptor); };
-    SC_TRY(WriteAll(descriptor, file, bytes));
+    SC_TRY(WriteAll(descriptor, file, bytes, /*will_sync=*/true));
     if (fsync(descriptor) != 0) return Failure("sync", file);
     return {};
   }
@@ -137,7 +144,7 @@ class PosixFileSystem final : public FileSystem {
     const int descriptor = open(folder.c_str(), O_RDWR | O_TMPFILE | O_CLOEXEC, 0600);
     if (descriptor < 0) return Failure("create a file in", folder);
     absl::Cleanup closer = [descriptor] { close(descriptor); };
-    SC_TRY(WriteAll(descriptor, folder, bytes));
+    SC_TRY(WriteAll(descriptor, folder, bytes, /*will_sync=*/false));
     std::move(closer).Cancel();
     auto mapping = MapGuarded(descriptor, /*lease=*/false);
     if (!mapping) return Failure("map a file in", folder);

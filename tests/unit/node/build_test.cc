@@ -173,6 +173,16 @@ TEST_P(BuildTest, LoadsGoOnWithTwoNodesDownButNotThree) {
                   .Is(code::kUnavailable));
 }
 
+TEST_P(BuildTest, ABuilderWhoseDisksFillUpStoresElsewhere) {
+  const pb::BuildPlan plan = Plan(2);
+  const pb::FeedReceipt receipt = FeedNewBatch(plan);
+  const std::uint32_t full = plan.slices(0).builders(0);
+  for (const char* disk : {"a", "b"}) cluster_[full].disks.Break(disk, code::kDiskFull);
+  Build(plan, {receipt}).value();
+  EXPECT_FALSE(std::ranges::contains(table_.shards(0).files(0).holders(), full));
+  ExpectTableHoldsExpectedFacts();
+}
+
 TEST_P(BuildTest, CompactionAndSplitsKeepEveryFact) {
   for (int batch = 0; batch < 3; ++batch) Load();
   for (int node = 0; node < 2; ++node) {

@@ -17,8 +17,8 @@ namespace shellcube::node {
 
 class StorageNode {
  public:
-  StorageNode(net::Credentials credentials, std::uint64_t memory_bytes)
-      : credentials_(std::move(credentials)), memory_bytes_(memory_bytes) {
+  StorageNode(std::string name, net::Credentials credentials, std::uint64_t memory_bytes)
+      : name_(std::move(name)), credentials_(std::move(credentials)), memory_bytes_(memory_bytes) {
     Start();
   }
   StorageNode(const StorageNode&) = delete;
@@ -30,7 +30,8 @@ class StorageNode {
     store_ =
         std::make_unique<store::Store>(std::vector<std::filesystem::path>{"a", "b"}, "me", disks);
     service_ = std::make_unique<StorageService>(
-        *network_, *store_, StorageOptions{.threads = 1, .memory_bytes = memory_bytes_});
+        *network_, *store_,
+        StorageOptions{.name = name_, .threads = 1, .memory_bytes = memory_bytes_});
     network_->Listen(address).value();
     address = std::format("127.0.0.1:{}", network_->port());
   }
@@ -61,6 +62,7 @@ class StorageNode {
   store::ForgetfulFileSystem disks;
 
  private:
+  std::string name_;
   net::Credentials credentials_;
   std::uint64_t memory_bytes_;
   std::optional<std::promise<void>> resume_;
@@ -79,7 +81,9 @@ class StorageNodes {
       node.set_id(id);
       node.set_name(std::format("node-{}", id));
       node.set_address(
-          members_.emplace_back(std::make_unique<StorageNode>(credentials, memory_bytes))->address);
+          members_
+              .emplace_back(std::make_unique<StorageNode>(node.name(), credentials, memory_bytes))
+              ->address);
     }
   }
 
