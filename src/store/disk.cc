@@ -156,16 +156,13 @@ Status Disk::Retag(const Digest& digest, std::uint64_t change) {
   return Observe(file_system_.SyncFolder(folder_));
 }
 
+// The caller may hold a lock that the listener takes, so a loss is told of later, by Check.
 Result<std::shared_ptr<const Mapping>> Disk::Map(const Digest& digest) {
-  std::shared_ptr<const Mapping> mapping;
-  SC_TRY(Exclusively([&]() -> Status {
-    const auto name = Find(digest);
-    if (!name) return NotHere(digest);
-    auto mapped = file_system_.Map(PathOf(*name));
-    if (!mapped && !mapped.error().Is(code::kOverloaded)) Forget(digest, Drop::kLost);
-    mapping = SC_TRY(std::move(mapped));
-    return {};
-  }));
+  const std::scoped_lock lock(names_mutex_);
+  const auto name = Find(digest);
+  if (!name) return NotHere(digest);
+  auto mapping = file_system_.Map(PathOf(*name));
+  if (!mapping && !mapping.error().Is(code::kOverloaded)) Forget(digest, Drop::kLost);
   return mapping;
 }
 

@@ -37,6 +37,7 @@ class Store {
   ~Store();
 
   // Maps a file, without verifying it. code::kNotFound if it isn't here. Touches the disk.
+  // It never calls a listener.
   Result<OpenFile> Open(const Digest& digest);
 
   // Open, and verify every byte. A damaged file is set aside, and is code::kCorrupt.

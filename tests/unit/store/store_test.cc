@@ -198,6 +198,19 @@ TEST_F(StoreTest, AWipedDiskChangesTheIncarnation) {
   EXPECT_EQ(store_->List().files_size(), 0);
 }
 
+TEST_F(StoreTest, OpenLeavesTellingOfALossToTheNextCheck) {
+  int drops = 0;
+  store_->OnDrop([&](const Digest&) { ++drops; });
+  ASSERT_TRUE(Put("one"));
+  const std::uint64_t incarnation = Incarnation();
+  file_system_->Wipe(disks_[DiskOf("one")]);
+  EXPECT_FALSE(store_->Open(DigestOf("one")));
+  EXPECT_EQ(drops, 0);
+  store_->CheckDisks();
+  EXPECT_EQ(drops, 1);
+  EXPECT_NE(Incarnation(), incarnation);
+}
+
 TEST_F(StoreTest, AnotherOwnersDisksAreLeftAlone) {
   ASSERT_TRUE(Put("mine"));
   Restart("you");
