@@ -61,6 +61,10 @@ common enough to avoid that: it becomes a filtered sum and a count, at 3.9 core-
 | Key `CASE WHEN cost < 50 THEN 'a' ELSE 'b' END` | 16.5 | 7.1 | look-ups of constants folded |
 | Key `width_bucket` of a double | 26.2 | 13.2 | the rounding case found by bisection, not by computing the bucket twice |
 | `corr(cost, duration_min)` | 41.1 | 17.1 | the integers used, not their casts |
+| `sum(cost - reimbursed), avg(cost * 3 + duration_min)` | 12.0 | 5.8 | the columns summed, and the sums combined afterwards |
+| Key `floor(lab_value / 10)` | 9.2 | 6.9 | a count of `-0`s decides how zero prints, not a maximum of the key |
+
+The last two gain nothing under a narrow filter, where reading the columns dominates.
 
 ## Cost for each member
 

@@ -63,6 +63,13 @@ That is exact only for some queries unless the keys are unique, and analysts don
 keys on temporary tables. The first version streamed a median by study arm for that reason. Now the
 planner counts the table's distinct keys, marks the plan transient, and the executor checks again.
 
+## Drill-through
+
+Refusing too many rows needs a count, and `ORDER BY ... LIMIT` needs the leading values of the sort
+key, so each took two requests. The first benchmark run showed the class at only 1.1 to 1.4 times the
+better peer for one client. Most cells are small, so the backend now asks for up to 20,000 values
+first, and does the rest only if there are more.
+
 ## What went wrong
 
 - Removing a subquery removes its permission checks. Every relation that the query named is kept as

@@ -82,7 +82,7 @@ RULES = {
         None,
         "SELECT pid FROM visits WHERE {bool} AND dx < 'A4'",
         "SELECT pid FROM visits WHERE {bool} GROUP BY pid HAVING {person_test}",
-        "(SELECT pid FROM visits WHERE {bool}) {set_operator} (SELECT pid FROM visits WHERE {bool})",
+        "SELECT pid FROM visits WHERE {bool} {set_operator} SELECT pid FROM visits WHERE {bool}",
     ],
     "person_test": [
         "count(*) > 3",

@@ -27,6 +27,7 @@
 #include "gateway/backend_wire.h"
 #include "postgres/pure/numeric_image.h"
 #include "postgres/pure/passes.h"
+#include "postgres/pure/term_shapes.h"
 #include "postgres/pure/terms.h"
 #include "postgres/pure/value_set.h"
 #include "proto/gateway.pb.h"

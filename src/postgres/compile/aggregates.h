@@ -9,10 +9,13 @@ namespace shellcube::postgres {
 
 class Aggregates {
  public:
-  Aggregates(Compiler& compiler, pb::Cuboid& cuboid)
-      : compiler_(compiler), terms_(compiler.terms()), cuboid_(cuboid) {}
+  // With `cuts_groups`, a sum stays one aggregate, so that the cluster can test and sort by it.
+  Aggregates(Compiler& compiler, pb::Cuboid& cuboid, bool cuts_groups)
+      : compiler_(compiler), terms_(compiler.terms()), cuboid_(cuboid), cuts_groups_(cuts_groups) {}
 
   Output Compile(const Aggref& call);
+  // Of rows, if `argument` is null. Returns its position in the cuboid.
+  int AddCount(Term argument, Term filter, bool distinct);
   // For the functions that choose one of their inputs.
   Output Pick(pb::Aggregate::Function function, const Operand& operand, Term filter);
 
@@ -30,7 +33,7 @@ class Aggregates {
   Output Compile(const Call& call);
   // Returns its position in the cuboid.
   int Add(pb::Aggregate::Function function, std::initializer_list<Term> arguments, Term filter);
-  int AddCount(Term argument, Term filter, bool distinct);
+
   // For an argument that another aggregate computes, and so checks.
   int AddInputCount(Term argument, Term filter);
   Output Count(const Call& call);
@@ -43,6 +46,7 @@ class Aggregates {
   Output SumOf(const Call& call, const Operand& operand);
   Output SumWithZeros(const Call& call, const Filtered& parts);
   Output Total(const Operand& operand, Term filter, bool distinct, Oid type);
+  Output LinearTotal(const LinearForm& form, int scale, Term filter);
   Output ListedTotal(const Tabulation& table, Term filter);
   Output QuotientTotal(const QuotientParts& parts, Term filter);
   // Requires: `limbs` are highest first, and `shown` is NULL exactly where the value is.
@@ -60,6 +64,7 @@ class Aggregates {
   Compiler& compiler_;
   Terms& terms_;
   pb::Cuboid& cuboid_;
+  bool cuts_groups_;
 };
 
 }  // namespace shellcube::postgres

@@ -77,7 +77,7 @@ Answers Answer(const Snapshot& snapshot, const Request& request, ParamListInfo a
     Answers answers;
     bool overflowed = false;
     ForEachBatch(compiler, bound, [&](Batch batch) {
-      batch.outcome = compiler.Send(*batch.cuboid);
+      if (batch.outcome.reply == nullptr) batch.outcome = compiler.Send(*batch.cuboid);
       overflowed = !cautious && batch.outcome.reply->failure().sqlstate() == code::kOverflow;
       if (!overflowed) RaiseAnyFailure(*batch.outcome.reply);
       answers.batches.push_back(std::move(batch));

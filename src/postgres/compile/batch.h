@@ -17,7 +17,7 @@ struct Batch {
 };
 
 Batch CompileGroups(Compiler& compiler, const Request& request);
-// Raises if there are more rows than the limits allow.
+// Raises if there are more rows than the limits allow. It may already have the outcome.
 Batch CompileRows(Compiler& compiler, const Request& request);
 
 // How many rows the plan above can use. An invalid LIMIT is left for that plan to report.

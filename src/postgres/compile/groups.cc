@@ -26,7 +26,7 @@ class Groups {
       : compiler_(compiler),
         request_(request),
         cuboid_(compiler.NewCuboid()),
-        aggregates_(compiler, cuboid_) {}
+        aggregates_(compiler, cuboid_, request.having != NIL || request.limit != NIL) {}
 
   Batch Compile() {
     for (Node* key : Each(request_.keys)) outputs_.push_back(AddKey(compiler_.ValueOf(key)));
@@ -56,6 +56,18 @@ class Groups {
       return {.reader = KeyReader(key, operand), .operand = operand};
     }
     // Where equal values can look different, as 0 and -0 do, the key shows one from its own group.
+    if (const Term source =
+            operand.form == Form::kDouble ? SourceOfNegativeZero(operand.term) : nullptr) {
+      const Term is_negative_zero =
+          terms.InSet(source, RangeSet(EncodeDouble(-0.0), EncodeDouble(-0.0)));
+      return {.reader = NewReader(
+                  [key, plain = KeyReader(key, operand),
+                   zeros = aggregates_.AddCount(nullptr, is_negative_zero, false)](const Row& row) {
+                    return row.HasKey(key) && row.IntegerAt(zeros) > 0 ? Float8GetDatum(-0.0)
+                                                                       : plain->Read(row);
+                  }),
+              .operand = operand};
+    }
     const Reader* shown = aggregates_.Pick(pb::Aggregate::MAX, operand, terms.Truth(true)).reader;
     return {.reader = NewReader([key, shown](const Row& row) {
               return row.HasKey(key) ? shown->Read(row) : SqlValue();

@@ -5,6 +5,8 @@
 namespace shellcube::postgres {
 namespace {
 
+constexpr std::int64_t kFewValues = 20'000;
+
 struct Chosen {
   Term condition;
   std::int64_t rows;
@@ -84,6 +86,14 @@ Batch CompileRows(Compiler& compiler, const Request& request) {
   const std::optional<std::int64_t> wanted = RowsWanted(request);
   if (wanted && request.order == NIL && *wanted <= limit)
     return Columns(compiler, request, *wanted);
+  // Most cells hold few facts, and then one request is enough.
+  const std::int64_t few = std::min(limit, kFewValues / std::max<std::int64_t>(columns, 1));
+  Batch first = Columns(compiler, request, few + 1);
+  first.outcome = compiler.Send(*first.cuboid);
+  if (first.outcome.answer == nullptr ||
+      std::cmp_less_equal(first.outcome.answer->tables.front().rows, few))
+    return first;
+
   // Counting is quick, and fetching rows only to refuse them is not.
   const Chosen chosen =
       wanted && request.order != NIL ? LeadingRows(compiler, request, *wanted) : AllRows(compiler);

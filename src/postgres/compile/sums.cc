@@ -60,6 +60,12 @@ Output Aggregates::Total(const Operand& operand, Term filter, bool distinct, Oid
             .aggregate = weight == nullptr ? std::optional(sum) : std::nullopt,
             .operand = operand};
   }
+  if (operand.form == Form::kNumeric && !operand.term->args().empty() &&
+      operand.shown_scale == nullptr && !distinct && weight == nullptr && !cuts_groups_) {
+    if (const std::optional<LinearForm> form = AsLinear(operand.term)) {
+      return LinearTotal(*form, operand.scale, terms_.Both(filter, terms_.HasValue(operand.term)));
+    }
+  }
   const int sum = weight == nullptr
                       ? Add(function, {operand.term}, filter)
                       : Add(pb::Aggregate::SUM_OF_PRODUCTS, {operand.term, weight}, filter);
@@ -81,6 +87,19 @@ Output Aggregates::Total(const Operand& operand, Term filter, bool distinct, Oid
           .operand = {.type = type,
                       .form = type == INT8OID ? Form::kInteger : Form::kNumeric,
                       .scale = operand.scale}};
+}
+
+// Requires: `filter` passes only the rows that have all the columns.
+Output Aggregates::LinearTotal(const LinearForm& form, int scale, Term filter) {
+  Vector<std::pair<int, std::int64_t>> sums;
+  for (const auto& [column, factor] : form.parts())
+    sums.emplace_back(Add(pb::Aggregate::SUM, {column}, filter), factor);
+  return {.reader = NewReader([sums, scale](const Row& row) -> SqlValue {
+            if (row.IsNull(sums.front().first)) return std::nullopt;
+            Int128 total = 0;
+            for (const auto& [sum, factor] : sums) total += row.IntegerAt(sum) * factor;
+            return NumericOf(total, scale);
+          })};
 }
 
 const Reader* Aggregates::LimbTotal(std::span<const Term> limbs, int scale, Term shown,

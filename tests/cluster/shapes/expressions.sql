@@ -59,3 +59,5 @@ SELECT day + interval '1 month' * age, ARRAY[year, age], count(DISTINCT pid) FRO
 SELECT CASE WHEN smoker THEN 1.5 ELSE 2 END, sum(CASE sex WHEN 'F' THEN 0.25 ELSE 1 END * cost),
   count(to_json(age)), max(day::timestamptz) FROM visits GROUP BY 1;
 SELECT sum(cost::real::float8), max(lab::real), sum(minutes::smallint * 2::smallint) FROM visits;
+SELECT day, sum(cost - 2 * (big - cost)), avg(-cost * 1.5 + minutes) FROM visits GROUP BY 1;
+SELECT floor(odd / 10) * 10, count(*) FROM visits WHERE odd::text NOT IN ('0', '1.5') GROUP BY ROLLUP (1);
