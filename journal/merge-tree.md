@@ -42,7 +42,7 @@ looked at had 104 and 171 descriptors in the cluster of 1,000.
 
 ## Merging in partitions
 
-For a query with about a million groups, the gateway's merge and finish took a median of 586 and
+For 2 million rows grouped by site, dose and date, the gateway's merge and finish took a median of 586 and
 506 ms in two runs on one thread, and 355 and 448 ms in hash partitions on 16, on a busy machine.
 The hope that cache-sized partitions would pay even on one thread was wrong: 655 and 616 ms against
 288 and 380, since the copying costs more than the misses. So partitions are used only when four
