@@ -55,9 +55,11 @@ follow the schema's order, and the calendar's weight was tuned on it. On a schem
 order a log would win, but all that cubes can win is this 7 to 10%. `ChooseGroups` takes each
 dimension's interest as an argument, which is where a log would go.
 
-That left 5% of one-dimension queries scanning, and those scans took a third or more of that class's
-CPU. So the leftover dimensions are now packed into a few more groups. As shipped: 127 groups, 7.3% of mixed, every one-dimension
-statement, 2.3 µs and 2.2 bytes a row.
+That left 5% of one-dimension statements scanning, and those scans took a third or more of that
+class's CPU. Packing two levels of every leftover dimension answered them all, but made 127 groups and
+added nothing to the mixed workload, while loads were short of their goal. So only first levels are
+packed: 101 groups, 7.4% of mixed, 95.8% of one-dimension statements, 1.8 bytes and 2.1 µs a row (the
+last at a load of 77).
 
 The limit is load time and not bytes. Every group is a pass over each row, about 12 ns, which on a
 slice of 250,000 rows costs as much as 10,000 cells. The first chooser priced a pass at 1,700 cells and made 227 tiny groups.
@@ -78,6 +80,10 @@ level. Any range of dates rules it out. Nor do the counts add across batches. A 
 those pairs, which outnumber the facts, or decode the whole history at 0.5 µs a row, and then nights
 slow down as history grows. Counts that held only until the first nightly batch would speed up a
 benchmark and no biobank. They were left out.
+
+What cells can do for such a statement is give its other aggregates, so that the scan reads no measure.
+That is exact after any batch, and applies to 5.7% of the mixed workload. Three such statements fell
+from 52 to 33 ms of CPU on average.
 
 ## The builder
 

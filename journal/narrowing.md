@@ -51,3 +51,26 @@ The compiler reported dozens of vectorised loops, so it looked done. Those over 
 them, and NULLs, stored as 0, made their tests for underflow unpredictable. The kernels now handle only
 ordinary values and flag the rest. A flagged column is redone a row at a time, by the only code that knows
 PostgreSQL's error rules.
+
+A long formula of one column is now worked out once for each of its values, while there are under
+4,096. The same three statements then took 65 ms. With a branch-free numbering of keys besides, the
+`measure_expr` class under six to eight clients went from 111 ms to 65, and `statistics` from 77 to
+between 54 and 65. What is left of them is mostly reading and summing the measures.
+
+## What is still slow
+
+One statement each, with DuckDB on two threads over the same rows in memory:
+
+| ms of CPU | Shellcube | DuckDB |
+|---|---|---|
+| quartiles of `cost` by region | 189 | 1,148 |
+| a median under `ROLLUP` | 286 | 2,018 |
+| `count(DISTINCT diagnosis_code)` by region | 268 | 1,458 |
+| `count(DISTINCT provider)` by clinic | 344 | 1,194 |
+| `count(DISTINCT cost)` by year | 1,683 | 1,096 |
+| top pairs by average | 1,095 | 2,503 |
+| top pairs by sum, NULLs first | 983 | 2,279 |
+
+The last three make hundreds of thousands of groups on each of 40 threads. A distinct count of a measure
+wants a bitmap of values for each group instead of a hidden key. An average has no bound that a bucket
+could give.
