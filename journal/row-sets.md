@@ -24,4 +24,4 @@ So every cell's row set is derived from the planes, and the budget for lists is 
 
 ## A guess that failed
 
-Long code lists were decoded and looked up with a gather for every row, which was 5% of scan time. Ruling rows out first on the leading eight planes, with two shuffles, and gathering only for the rest, changed nothing that could be measured: 7.3 to 8.1 ms before and 7.9 to 8.0 after, for 5 million rows, side by side. Reading the planes is the cost, not the gather. It stayed because it is no more code.
+Long code lists are decoded and looked up with a gather for every row, which is 5% of scan time. Ruling rows out first on the leading eight planes, with two shuffles, and gathering only for the rest, looked sure to help. Timed side by side it changed nothing (7.3 to 8.1 ms before and 7.9 to 8.0 after, for 5 million rows), and it was kept for a while. A profile then showed the functions involved at 18.7% of a scan where they had been 15.7%: a list's common codes leave too many candidates, and those are decoded twice. It was taken out.

@@ -29,6 +29,12 @@ On the shared machine, run side by side, the first and last of these took 6.2 to
 
 **Each later step was expected to gain 5 to 15%, and together they gained about 5.** Blocks of 8,192 and 32,768 rows are no different from 16,384.
 
+**Cutting instructions gained almost nothing.** A last round unpacked with one permutation instead of two, gave wide values vectors too, compared ranges on a measure in place, counted up to 24 groups by comparison, and skipped compaction for whole blocks. Each was expected to give 2 or 3%. Side by side on the busy machine, five rounds took 8.76 to 9.17 ms before and 8.54 to 9.21 after. With everything in the cache, by repeating each query on small slices, it was 6.5 to 7.2 before and 6.5 to 6.8 after, against 9.7 to 10.4 for the same slices out of memory. So memory is nearer 35% of the time than 22%, and time saved in one kernel goes to waiting in the next.
+
+These also made no difference beyond the noise: shorter top-level prefixes at the price of 4% more bytes (1% fewer bytes read), and fragments of 1,024 or 16,384 rows instead of 4,096 (4% fewer or 7% more bytes read).
+
+**On AVX2, compressing 16-bit lanes was a quarter of a scan**, which took 15.4 ms where AVX-512 took 8.6. There the codes are now widened to 32 bits first.
+
 ## What is left
 
 There is no single bottleneck. In a running cluster:
