@@ -6,6 +6,7 @@
 #include "cluster/metrics.h"
 #include "query/finish.h"
 #include "query/solve.h"
+#include "query/split.h"
 
 namespace shellcube::gateway {
 namespace {
@@ -126,12 +127,16 @@ Result<Bytes> Coordinator::Compute(Query& query, pb::RunRequest& request) {
 
   reply.set_plan_us(query.entry.Enter("gathering"));
   Result<query::Answer> answer = Fail(code::kUnavailable, {});
-  if (route) answer = AskCube(query, *route, lowered);
+  if (route) {
+    answer = AskCube(query, *route, lowered.cuboid).and_then([&](query::Partial cells) {
+      return query::Finish(lowered, std::move(cells));
+    });
+  }
   if (!answer && answer.error().Is(code::kUnavailable)) {
     reply.set_path(pb::QUERY_PATH_ASSEMBLY);
     reply.set_shards(query.table->slices.shards);
     answer = query::Solve(lowered, query.table->table->layout(), [&](const pb::Cuboid& cuboid) {
-      return Merge(query, cuboid, Assemble(query, ErrandFor(cuboid)));
+      return request.avoid_cubes() ? Scan(query, cuboid) : ScanWhatCubesLack(query, cuboid);
     });
   }
   Bytes encoded = Bytes::Own(query::Encode(SC_TRY(std::move(answer))));
@@ -139,15 +144,28 @@ Result<Bytes> Coordinator::Compute(Query& query, pb::RunRequest& request) {
   return encoded;
 }
 
-Result<query::Answer> Coordinator::AskCube(Query& query, const cube::CubeRoute& route,
-                                           const query::Lowered& lowered) {
+Result<query::Partial> Coordinator::AskCube(Query& query, const cube::CubeRoute& route,
+                                            const pb::Cuboid& cuboid) {
   const Source& fragment = query.table->cubes.at(route.fragment);
-  cluster::Errand errand = ErrandFor(lowered.cuboid);
+  cluster::Errand errand = ErrandFor(cuboid);
   errand.routes = fragment.flat;
   errand.patience = kCubePatience;
   errand.request.set_cube_group(route.group);
-  return query::Finish(
-      lowered, SC_TRY(Merge(query, lowered.cuboid, Gather(query, fragment, std::move(errand)))));
+  return Merge(query, cuboid, Gather(query, fragment, std::move(errand)));
+}
+
+Result<query::Partial> Coordinator::Scan(Query& query, const pb::Cuboid& cuboid) {
+  return Merge(query, cuboid, Assemble(query, ErrandFor(cuboid)));
+}
+
+// Cells can't count entities, but they can spare the scan that does from reading any measure.
+Result<query::Partial> Coordinator::ScanWhatCubesLack(Query& query, const pb::Cuboid& cuboid) {
+  const auto split = query::SplitOffEntities(cuboid);
+  const auto route = split ? cube::Route(*query.table->table, split->others) : std::nullopt;
+  if (!route) return Scan(query, cuboid);
+  Result<query::Partial> others = AskCube(query, *route, split->others);
+  if (!others) return others.error().Is(code::kUnavailable) ? Scan(query, cuboid) : others;
+  return query::Rejoin(cuboid, SC_TRY(Scan(query, split->entities)), *std::move(others));
 }
 
 Result<cluster::Gathered> Coordinator::Assemble(Query& query, cluster::Errand errand) {

@@ -43,8 +43,10 @@ class Coordinator {
   struct Query;
 
   Result<Bytes> Compute(Query& query, pb::RunRequest& request);
-  Result<query::Answer> AskCube(Query& query, const cube::CubeRoute& route,
-                                const query::Lowered& lowered);
+  Result<query::Partial> AskCube(Query& query, const cube::CubeRoute& route,
+                                 const pb::Cuboid& cuboid);
+  Result<query::Partial> Scan(Query& query, const pb::Cuboid& cuboid);
+  Result<query::Partial> ScanWhatCubesLack(Query& query, const pb::Cuboid& cuboid);
   Result<cluster::Gathered> Assemble(Query& query, cluster::Errand errand);
   Result<cluster::Gathered> Gather(Query& query, const Source& source, cluster::Errand errand);
   Result<query::Partial> Merge(Query& query, const pb::Cuboid& cuboid,

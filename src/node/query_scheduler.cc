@@ -12,7 +12,7 @@ namespace {
 using namespace std::chrono_literals;
 
 // A further lane costs a scanner and a merge, so it must have this much to do.
-constexpr auto kLeastShareWhenBusy = 10ms;
+constexpr std::chrono::microseconds kLeastShareWhenBusy = 10ms;
 constexpr auto kLeastShareWhenIdle = 300us;
 
 // A thread stays with a job for this long before it looks at the others.
@@ -24,9 +24,10 @@ QueryScheduler::Clock::duration QueryScheduler::Entry::StepCost() const {
   return spent / std::max<std::int64_t>(static_cast<std::int64_t>(steps_timed), 1);
 }
 
-bool QueryScheduler::Entry::WantsThread(Clock::duration least_share) const {
+bool QueryScheduler::Entry::WantsThread(bool has_idle_core) const {
   if (next_step >= ticket.steps) return false;
-  if (running == 0 || ticket.spread || !resting_lanes.empty()) return true;
+  if (running == 0 || (has_idle_core && (ticket.spread || !resting_lanes.empty()))) return true;
+  const Clock::duration least_share = has_idle_core ? kLeastShareWhenIdle : kLeastShareWhenBusy;
   const auto left = static_cast<std::int64_t>(ticket.steps - next_step);
   return StepCost() * left > least_share * static_cast<std::int64_t>(running);
 }
@@ -42,7 +43,8 @@ bool QueryScheduler::Submit(std::shared_ptr<QueryJob> job, const Ticket& ticket)
   if (entries_.size() >= options_.max_jobs) return false;
   entries_.push_back({.job = std::move(job), .ticket = ticket});
   backlog_ += ticket.parcels;
-  while (threads_.size() < options_.threads) threads_.emplace_back([this] { Work(); });
+  while (threads_.size() < options_.threads + options_.spare_threads)
+    threads_.emplace_back([this] { Work(); });
   lock.unlock();
   ticket.spread&& ticket.steps > 1 ? wake_.notify_all() : wake_.notify_one();
   return true;
@@ -58,7 +60,9 @@ void QueryScheduler::Work() {
   while (!stopping_) {
     if (const auto entry = Pick(); entry != entries_.end()) {
       const auto until = Clock::now() + kQuantum;
+      ++busy_threads_;
       while (RunStep(entry, lock) && Clock::now() < until) continue;
+      --busy_threads_;
     } else {
       ++idle_threads_;
       wake_.wait(lock);
@@ -77,9 +81,9 @@ QueryScheduler::Entries::iterator QueryScheduler::Pick() {
   auto best = end;
   std::pair<bool, Clock::time_point> best_rank;
   for (auto entry = entries_.begin(); entry != end; ++entry) {
-    if (!entry->WantsThread(kLeastShareWhenIdle)) continue;
+    if (!entry->WantsThread(HasIdleCore())) continue;
     if (entry->job->cancelled()) return entry;
-    const std::pair rank(!entry->WantsThread(kLeastShareWhenBusy), TurnOf(*entry));
+    const std::pair rank(!entry->WantsThread(false), TurnOf(*entry));
     if (best == end || rank < best_rank) {
       best = entry;
       best_rank = rank;

@@ -42,6 +42,9 @@ class QueryScheduler {
 
   struct Options {
     std::size_t threads = 1;
+    // On a shared machine, these use the cores that other nodes leave idle. They take only jobs
+    // that are waiting, and never add a lane to a short one.
+    std::size_t spare_threads = 0;
     std::size_t max_jobs = 4096;
     // Above this, only the job with the most memory advances, until it ends and frees it.
     std::size_t memory_bytes = SIZE_MAX;
@@ -59,7 +62,7 @@ class QueryScheduler {
   explicit QueryScheduler(const Options& options) : options_(options) {}
   ~QueryScheduler();
 
-  // False if the queue is full. A job has at most as many lanes as there are threads.
+  // False if the queue is full. A job has at most as many lanes as there are threads of both kinds.
   [[nodiscard]] bool Submit(std::shared_ptr<QueryJob> job, const Ticket& ticket);
 
   [[nodiscard]] std::size_t backlog() const { return backlog_; }
@@ -78,13 +81,14 @@ class QueryScheduler {
     std::size_t memory_bytes = 0;
 
     [[nodiscard]] Clock::duration StepCost() const;
-    [[nodiscard]] bool WantsThread(Clock::duration least_share) const;
+    [[nodiscard]] bool WantsThread(bool has_idle_core) const;
   };
   using Entries = std::list<Entry>;
   using Lock = std::unique_lock<std::mutex>;
 
   void Work();
   Entries::iterator Pick();
+  [[nodiscard]] bool HasIdleCore() const { return busy_threads_ < options_.threads; }
   [[nodiscard]] Clock::time_point TurnOf(const Entry& entry) const;
   bool RunStep(Entries::iterator entry, Lock& lock);
 
@@ -93,6 +97,7 @@ class QueryScheduler {
   std::condition_variable wake_;
   Entries entries_;
   std::size_t idle_threads_ = 0;
+  std::size_t busy_threads_ = 0;
   bool stopping_ = false;
   std::atomic<std::size_t> backlog_ = 0;
   std::atomic<std::size_t> memory_bytes_ = 0;

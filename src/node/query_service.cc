@@ -1,5 +1,8 @@
 #include "node/query_service.h"
 
+#include <algorithm>
+
+#include "base/parallel.h"
 #include "cluster/metrics.h"
 #include "node/query_jobs.h"
 #include "proto/node.pb.h"
@@ -27,14 +30,18 @@ struct Unprepared {
 }  // namespace
 
 QueryService::QueryService(net::Network& network, store::Store& store, int threads,
-                           std::uint64_t memory_bytes)
+                           std::uint64_t memory_bytes, bool borrow_cores)
     : network_(network),
       store_(store),
-      threads_(threads),
+      threads_(std::max<std::size_t>(
+          threads,
+          borrow_cores ? std::min(2 * static_cast<std::size_t>(threads), CoreCount()) : 0)),
       query_memory_bytes_(memory_bytes / 4),
       parcels_(std::make_shared<ParcelCache>(store)),
       dispatcher_(network, memory_bytes / 4),
-      scheduler_({.threads = threads_, .memory_bytes = memory_bytes / 8}) {
+      scheduler_({.threads = static_cast<std::size_t>(threads),
+                  .spare_threads = threads_ - threads,
+                  .memory_bytes = memory_bytes / 8}) {
   store.OnDrop([parcels = parcels_](const Digest& file) { parcels->OnDrop(file); });
   network.Handle<pb::ProbeRequest>(
       {Role::kGateway, Role::kNode},

@@ -16,8 +16,10 @@ namespace shellcube::node {
 class QueryService {
  public:
   // Registers its handlers, and a listener with the store. Queries take at most about half of
-  // `memory_bytes`. Requires: `network` isn't listening yet, and stops before this goes.
-  QueryService(net::Network& network, store::Store& store, int threads, std::uint64_t memory_bytes);
+  // `memory_bytes`. With `borrow_cores`, a backlog may use twice `threads` if the machine has them.
+  // Requires: `network` isn't listening yet, and stops before this goes.
+  QueryService(net::Network& network, store::Store& store, int threads, std::uint64_t memory_bytes,
+               bool borrow_cores = false);
 
  private:
   void Scan(const pb::ScanRequest& request, const std::shared_ptr<net::Call>& call);
