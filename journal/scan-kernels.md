@@ -33,7 +33,7 @@ On the shared machine, run side by side, the first and last of these took 6.2 to
 
 These also made no difference beyond the noise: shorter top-level prefixes at the price of 4% more bytes (1% fewer bytes read), and fragments of 1,024 or 16,384 rows instead of 4,096 (4% fewer or 7% more bytes read).
 
-**On AVX2, compressing 16-bit lanes was a quarter of a scan**, which took 15.4 ms where AVX-512 took 8.6. There the codes are now widened to 32 bits first.
+**On AVX2, compressing 16-bit lanes was a quarter of a scan**, which took 15.4 ms where AVX-512 took 8.6. There the codes are now widened to 32 bits first, and it takes 12.7 to 13.0.
 
 ## What is left
 
