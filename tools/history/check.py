@@ -7,6 +7,7 @@ from collections import Counter
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 
+from history.lab import role_of
 from history.oracle import Oracle, Timeline
 from history.record import Record, Statement
 
@@ -119,6 +120,7 @@ def report(record: Record, violations: dict[str, list[str]]) -> str:
     checked = sum(s.epoch is not None and s.epoch <= timeline.last for s in record.statements)
     errors = Counter(re.sub(r"\b\d{1,4}\b", "N", s.error) for s in record.statements if s.error)
     changes = Counter(change.kind for change in timeline.made_by.values())
+    targets = Counter("several" if " " in f.target else role_of(f.target) for f in record.faults)
     repeated = sum(attempt.epoch is None for attempt in record.attempts)
     lines = [
         f"seed {record.header.seed}: {checked} answers checked, over {changes.total()} epochs",
@@ -126,7 +128,7 @@ def report(record: Record, violations: dict[str, list[str]]) -> str:
         f"{errors.total()} statements failed",
         *(f"  {count} {error[:160]}" for error, count in errors.most_common(3 * SHOWN)),
         f"{len(record.faults)} faults: {_counts(Counter(f.kind for f in record.faults))}",
-        f"  on: {_counts(Counter(f.target.split('-')[0] for f in record.faults))}",
+        f"  on: {_counts(targets)}",
         f"  during: {_counts(Counter(work for f in record.faults for work in f.during))}",
     ]
     for promise, found in violations.items():

@@ -117,12 +117,11 @@ def _nft(script: str) -> str:
 
 @contextmanager
 def split(aim: Aim) -> Outcome:
-    """Cuts the whole cluster in two."""
-    everyone = [*aim.lab.members(), "loader"]
-    left = aim.chance.sample(everyone, len(everyone) // 2)
-    right = [name for name in everyone if name not in left]
+    """Cuts the cluster in two. The target lists one side."""
+    left = aim.target.split()
+    right = [name for name in [*aim.lab.members(), "loader"] if name not in left]
     with _cut(aim, (left, right, "original"), (right, left, "original")):
-        yield " ".join(sorted(left))
+        yield ""
 
 
 def _some_others(aim: Aim) -> list[str]:

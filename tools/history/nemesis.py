@@ -26,7 +26,6 @@ HOLDS_S = {0.2: 5, 1: 8, 2: 6, 4: 3, 7: 2, 12: 1, 18: 1, 24: 1}
 ROLES = {"node": 8, "catalog": 3, "controller": 3, "loader": 3, "gateway": 2}
 TOLERATED = 2
 LOAD_PATIENCE_S = 90
-SWEEPING_SHARE = 0.15
 SETTLING_SHARE = 0.5
 REBALANCING_SHARE = 0.4
 WORK = {
@@ -76,9 +75,11 @@ class Nemesis:
 
     def _round(self, chance: random.Random) -> None:
         hold_s = chance.choices(list(HOLDS_S), list(HOLDS_S.values()))[0]
-        plan = self._sweep(chance) if chance.random() < SWEEPING_SHARE else self._scatter(chance)
-        self._touched |= {target for _, target in plan}
-        if self._count(self._touched, "node") > TOLERATED or "all" in self._touched:
+        shapes = [self._scatter, self._sweep, self._split]
+        weights = [8, 1, 1 if self._lab.isolated else 0]
+        plan = chance.choices(shapes, weights)[0](chance)
+        self._touched |= {name for _, target in plan for name in target.split()}
+        if self._count(self._touched, "node") > TOLERATED:
             self._touched |= set(self._lab.named("gateway"))
         self._close_windows([name for name in self._open_windows if name in self._touched])
         released = Event()
@@ -92,7 +93,7 @@ class Nemesis:
 
     def _loads_must_go_on(self) -> bool:
         most = max(self._count(self._touched, role) for role in ("node", "catalog"))
-        return most <= TOLERATED and self._touched.isdisjoint({"loader", "all"})
+        return most <= TOLERATED and "loader" not in self._touched
 
     def _await_changes(self, plan: list[tuple[str, str]]) -> None:
         """Returns once more changes are acknowledged than can have been under way."""
@@ -142,8 +143,17 @@ class Nemesis:
                 [*self._lab.members(), "loader"],
             ]
         )
-        name = chance.choice(["kill", "kill", "pause", "split" if self._lab.isolated else "pause"])
-        return [(name, "all")] if name == "split" else [(name, target) for target in targets]
+        name = chance.choice(["kill", "kill", "pause"])
+        return [(name, target) for target in targets]
+
+    def _split(self, chance: random.Random) -> list[tuple[str, str]]:
+        """Mostly strands a gateway with a minority of each role, where it could go stale."""
+        everyone = [*self._lab.members(), "loader"]
+        side = chance.sample(everyone, len(everyone) // 2)
+        if chance.random() < 0.7:
+            counts = {"gateway": 1, "node": 2, "catalog": 2, "controller": 1}
+            side = [one for r, n in counts.items() for one in chance.sample(self._lab.named(r), n)]
+        return [("split", " ".join(side))]
 
     def _inject(self, name: str, target: str, hold_s: float, released: Event, seed: float) -> None:
         chance = random.Random(seed)

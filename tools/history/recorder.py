@@ -1,13 +1,14 @@
 """Makes a record of a running cluster. It needs only Python's standard library."""
 
 import asyncio
+import time
 from collections.abc import Callable
 from dataclasses import dataclass
 
 from history import workload
 from history.clients import Clients
 from history.commands import Commands
-from history.record import FORMAT, Ending, Header, Log
+from history.record import FORMAT, Ending, Header, Log, Stall
 from history.writers import Writers
 
 RECOVERY_PATIENCE_S = 180
@@ -49,6 +50,21 @@ def record(log: Log, commands: Commands, traffic: Traffic, span: Callable[[Write
     try:
         writers.start()
         asyncio.run(ask())
+        _await_rest(log, commands)
     finally:
         writers.abandon()
         log.close()
+
+
+def _await_rest(log: Log, commands: Commands) -> None:
+    """Repair, moves, compaction and the purge of erased facts must all come to an end."""
+    wanted = {"healthy": True, "purged": True, "misplaced_shards": 0, "shards_to_compact": 0}
+    deadline = time.monotonic() + RECOVERY_PATIENCE_S
+    while True:
+        status = commands.status()
+        if not (left := {key: status[key] for key in wanted if status[key] != wanted[key]}):
+            return
+        if time.monotonic() > deadline:
+            log.write(Stall(log.now(), f"the cluster never rests: {left} {status['problems']}"))
+            return
+        time.sleep(0.5)
