@@ -16,7 +16,7 @@ void Fetch(const void* array, Stretch elements, std::size_t bits_each) {
   const auto* bytes = static_cast<const char*>(array);
   const std::size_t end = elements.end * bits_each / 8;
   for (std::size_t at = elements.begin * bits_each / 8; at <= end; at += 64) {
-    __builtin_prefetch(bytes + at, 0, 2);
+    __builtin_prefetch(bytes + at, 0, 0);  // Read once, so it needn't stay in the cache.
   }
 }
 
