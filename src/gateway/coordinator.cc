@@ -59,7 +59,8 @@ void DescribeBatches(const pb::State& state, pb::DescribeReply& reply) {
 }  // namespace
 
 struct Coordinator::Query {
-  ViewPtr view;
+  ViewPtr pinned;  // The newest layout of its epoch that it knows.
+  ViewPtr view;    // That one, perhaps with more holders.
   const TableView* table;
   Waiter& waiter;
   pb::RunReply& reply;
@@ -98,7 +99,12 @@ Result<Bytes> Coordinator::Run(const ViewPtr& view, pb::RunRequest request, Wait
     return Fail(code::kNotFound, std::format("the table does not exist at epoch {}", epoch));
   }
   QueryLog::Entry entry(log_, request.backend_pid(), table->table->schema().name(), epoch);
-  Query query{.view = view, .table = table, .waiter = waiter, .reply = reply, .entry = entry};
+  Query query{.pinned = view,
+              .view = view,
+              .table = table,
+              .waiter = waiter,
+              .reply = reply,
+              .entry = entry};
   if (request.plan_only()) return Compute(query, request);
 
   Result<Bytes> answer;
@@ -182,12 +188,12 @@ Result<cluster::Gathered> Coordinator::Assemble(Query& query, cluster::Errand er
     if (!IsUnavailable(gathered)) return gathered;
   }
   // Only a flat gather knows which slices are missing.
-  while (true) {
+  for (auto waited = 0s;; errand.patience += kFirstPatience) {
     errand.routes = query.table->slices.flat;
     auto gathered = Gather(query, query.table->slices, errand);
-    if (!IsUnavailable(gathered)) return gathered;
-    if (!MoveToNewerLayout(query) && errand.patience != kFirstPatience) return gathered;
-    errand.patience = kPatience - kFirstPatience;
+    waited += std::chrono::duration_cast<std::chrono::seconds>(errand.patience);
+    if (!IsUnavailable(gathered) || waited >= kPatience) return gathered;
+    FollowRepairs(query);
     reply.set_gather_us(reply.gather_us() + query.entry.Enter("waiting for a replica"));
   }
 }
@@ -226,16 +232,13 @@ Result<query::Partial> Coordinator::Merge(Query& query, const pb::Cuboid& cuboid
 }
 
 // Repair or a move may have put the epoch's facts on other nodes since it was pinned.
-bool Coordinator::MoveToNewerLayout(Query& query) {
-  ViewPtr newest = views_.Current();
-  const TableView* table = newest->FindTable(query.table->table->id());
-  if (table == nullptr || newest == query.view ||
-      newest->state().epoch() != query.view->state().epoch()) {
-    return false;
-  }
-  query.view = std::move(newest);
-  query.table = table;
-  return true;
+void Coordinator::FollowRepairs(Query& query) {
+  const std::uint32_t id = query.table->table->id();
+  const ViewPtr newest = views_.Current();
+  if (newest == query.pinned || newest->FindTable(id) == nullptr) return;
+  if (newest->state().epoch() == query.pinned->state().epoch()) query.pinned = newest;
+  query.view = newest == query.pinned ? newest : query.pinned->WithHoldersFrom(*newest);
+  query.table = query.view->FindTable(id);
 }
 
 Result<pb::DescribeReply> Coordinator::Describe(pb::DescribeRequest::Subject subject,

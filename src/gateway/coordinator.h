@@ -51,7 +51,7 @@ class Coordinator {
   Result<cluster::Gathered> Gather(Query& query, const Source& source, cluster::Errand errand);
   Result<query::Partial> Merge(Query& query, const pb::Cuboid& cuboid,
                                Result<cluster::Gathered> gathered);
-  bool MoveToNewerLayout(Query& query);
+  void FollowRepairs(Query& query);
   void DescribeNodes(const pb::State& state, pb::DescribeReply& reply) const;
 
   const std::size_t threads_;

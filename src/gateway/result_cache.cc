@@ -12,23 +12,21 @@ Result<Bytes> ResultCache::Get(std::uint64_t epoch, const std::string& key, Wait
                                absl::FunctionRef<Result<Bytes>()> compute) {
   const std::pair<std::uint64_t, std::string_view> name(epoch, key);
   std::unique_lock lock(mutex_);
-  while (true) {
-    if (epoch > epoch_) {
-      by_key_.clear();
-      by_use_.clear();
-      bytes_ = 0;
-      epoch_ = epoch;
-    }
-    if (const auto found = by_key_.find(key); epoch == epoch_ && found != by_key_.end()) {
-      by_use_.splice(by_use_.begin(), by_use_, found->second);
-      return found->second->answer;
-    }
-    const auto [leader, leading] = running_.try_emplace(name);
-    if (leading) break;
+  if (epoch > epoch_) {
+    by_key_.clear();
+    by_use_.clear();
+    bytes_ = 0;
+    epoch_ = epoch;
+  }
+  if (const auto found = by_key_.find(key); epoch == epoch_ && found != by_key_.end()) {
+    by_use_.splice(by_use_.begin(), by_use_, found->second);
+    return found->second->answer;
+  }
+  if (const auto [leader, leading] = running_.try_emplace(name); !leading) {
     const auto slot = leader->second.emplace_back(std::make_shared<Waiter::Slot<Bytes>>(waiter));
     lock.unlock();
-    if (Bytes shared = SC_TRY(waiter.Take(*slot)); shared.owner) return shared;
-    lock.lock();
+    Bytes shared = SC_TRY(waiter.Take(*slot));
+    return shared.owner ? shared : compute();
   }
   lock.unlock();
   Result<Bytes> answer = compute();

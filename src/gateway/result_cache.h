@@ -21,7 +21,7 @@ class ResultCache {
   explicit ResultCache(std::size_t capacity_bytes) : capacity_bytes_(capacity_bytes) {}
 
   // The answer from an earlier call with the same epoch and key, or from one that is running, or
-  // else from `compute`. A failure is never shared: a call that was waiting then takes over.
+  // else from `compute`. A failure is never shared: the calls that were waiting each compute.
   Result<Bytes> Get(std::uint64_t epoch, const std::string& key, Waiter& waiter,
                     absl::FunctionRef<Result<Bytes>()> compute);
 

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/file_digest.h"
 #include "proto/node.pb.h"
 
 namespace shellcube::gateway {
@@ -39,29 +40,70 @@ TableView MakeTableView(const pb::State& state, const pb::Table& table,
   return view;
 }
 
+void AddHolders(const pb::State& newer, pb::State& state) {
+  absl::flat_hash_map<Digest, std::vector<std::uint32_t>> holders;
+  for (const pb::Table& table : newer.tables()) {
+    for (const pb::Shard& shard : table.shards()) {
+      for (const pb::File& file : shard.files()) {
+        std::ranges::copy(file.holders(), std::back_inserter(holders[DigestOf(file)]));
+      }
+    }
+  }
+  for (pb::Table& table : *state.mutable_tables()) {
+    for (pb::Shard& shard : *table.mutable_shards()) {
+      for (pb::File& file : *shard.mutable_files()) {
+        for (const std::uint32_t node : holders[DigestOf(file)]) {
+          if (!std::ranges::contains(file.holders(), node)) file.add_holders(node);
+        }
+      }
+    }
+  }
+  for (const pb::Node& node : newer.nodes()) {
+    if (cluster::FindNode(state, NodeId{node.id()}) == nullptr) *state.add_nodes() = node;
+  }
+}
+
 }  // namespace
 
 Result<ViewPtr> View::Make(cluster::SnapshotPtr snapshot, const View* earlier,
                            net::Network& network, DictionaryImages& images,
                            std::size_t tree_from_nodes) {
-  const auto view = std::make_shared<View>(std::move(snapshot), network);
-  for (const pb::Table& table : view->state().tables()) {
-    view->tables_.emplace(table.id(), MakeTableView(view->state(), table, tree_from_nodes));
-  }
-  const auto index = [&](const Source& source) {
-    for (const cluster::PlacedParcel& parcel : source.parcels) {
-      for (const NodeId node : parcel.holders) view->held_[node].push_back(&parcel);
-    }
-  };
+  const auto view = std::make_shared<View>(std::move(snapshot), network, tree_from_nodes);
   for (auto& [id, table] : view->tables_) {
-    index(table.slices);
-    for (const auto& [fragment, cube] : table.cubes) index(cube);
     const TableView* before = earlier != nullptr ? earlier->FindTable(id) : nullptr;
     table.dictionary = SC_TRY(
         images.Make(view->state(), *table.table, before != nullptr ? before->dictionary : nullptr));
   }
   view->Announce(earlier);
   return view;
+}
+
+void View::Route() {
+  for (const pb::Table& table : state().tables()) {
+    tables_.emplace(table.id(), MakeTableView(state(), table, tree_from_nodes_));
+  }
+  const auto index = [&](const Source& source) {
+    for (const cluster::PlacedParcel& parcel : source.parcels) {
+      for (const NodeId node : parcel.holders) held_[node].push_back(&parcel);
+    }
+  };
+  for (const auto& [id, table] : tables_) {
+    index(table.slices);
+    for (const auto& [fragment, cube] : table.cubes) index(cube);
+  }
+}
+
+ViewPtr View::WithHoldersFrom(const View& newer) const {
+  const std::scoped_lock lock(relocating_);
+  if (std::exchange(relocated_for_, newer.state().version()) == newer.state().version()) {
+    return relocated_;
+  }
+  const auto snapshot = std::make_shared<cluster::Snapshot>(*snapshot_);
+  AddHolders(newer.state(), snapshot->state);
+  const auto view = std::make_shared<View>(snapshot, network_, tree_from_nodes_);
+  for (auto& [id, table] : view->tables_) table.dictionary = tables_.at(id).dictionary;
+  view->Announce(this);
+  return relocated_ = view;
 }
 
 const TableView* View::FindTable(std::uint32_t id) const {

@@ -40,12 +40,17 @@ class View {
                                                   DictionaryImages& images,
                                                   std::size_t tree_from_nodes);
 
-  View(cluster::SnapshotPtr snapshot, net::Network& network)
-      : snapshot_(std::move(snapshot)), network_(network) {}
+  View(cluster::SnapshotPtr snapshot, net::Network& network, std::size_t tree_from_nodes)
+      : snapshot_(std::move(snapshot)), network_(network), tree_from_nodes_(tree_from_nodes) {
+    Route();
+  }
 
   [[nodiscard]] const pb::State& state() const { return snapshot_->state; }
   [[nodiscard]] const TableView* FindTable(std::uint32_t id) const;
   [[nodiscard]] pb::PinReply Describe(bool with_tables) const;
+
+  // The same version, with the further holders that its files have in `newer`. It pins nothing.
+  [[nodiscard]] std::shared_ptr<const View> WithHoldersFrom(const View& newer) const;
 
   // Sends all its parcels to a node that has forgotten some, unless that was just done.
   void Remind(NodeId node) const;
@@ -53,16 +58,22 @@ class View {
  private:
   using Parcels = std::vector<const cluster::PlacedParcel*>;
 
+  void Route();
   void Announce(const View* earlier) const;
   void Prepare(NodeId node, const Parcels& parcels) const;
 
   const cluster::SnapshotPtr snapshot_;
   net::Network& network_;
+  const std::size_t tree_from_nodes_;
   absl::flat_hash_map<std::uint32_t, TableView> tables_;
   absl::flat_hash_map<NodeId, Parcels> held_;
 
   mutable std::mutex mutex_;
   mutable absl::flat_hash_map<NodeId, std::chrono::steady_clock::time_point> next_reminder_;
+
+  mutable std::mutex relocating_;
+  mutable std::uint64_t relocated_for_ = 0;  // The newer version.
+  mutable std::shared_ptr<const View> relocated_;
 };
 
 using ViewPtr = std::shared_ptr<const View>;

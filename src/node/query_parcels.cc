@@ -19,12 +19,13 @@ CachedShard::CachedShard(store::Store& store, const pb::Shard& shard)
 }
 
 Result<std::shared_ptr<const OpenShard>> CachedShard::Open() {
-  std::unique_lock lock(mutex_);
-  if (open_) return open_;
+  if (auto open = open_.load()) return open;
+  std::unique_lock lock(opening_);
+  if (auto open = open_.load()) return open;
   auto open = std::make_shared<OpenShard>();
   for (const Digest& file : files_) open->files.push_back(SC_TRY(store_.Open(file)));
   const Status read = Read(*open);
-  if (read) open_ = open;
+  if (read) open_.store(open);
   lock.unlock();
   SC_TRY(Vouch(*open, read));
   return open;
@@ -57,10 +58,8 @@ Status CachedShard::Vouch(const OpenShard& open, Status outcome) {
   return corrupt ? outcome : Fail(code::kCorrupt, "a file changed or failed while it was read");
 }
 
-void CachedShard::Close() {
-  const std::scoped_lock lock(mutex_);
-  open_ = nullptr;
-}
+// It takes no lock, since the store may call it from inside Open.
+void CachedShard::Close() { open_ = nullptr; }
 
 void ParcelCache::Prepare(const pb::PrepareRequest& request) {
   const std::scoped_lock lock(mutex_);

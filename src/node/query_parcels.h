@@ -3,6 +3,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <atomic>
 #include <chrono>
 #include <memory>
 #include <mutex>
@@ -43,14 +44,14 @@ class CachedShard {
   store::Store& store_;
   const bool is_cube_;
   std::vector<Digest> files_;
-  std::mutex mutex_;
-  std::shared_ptr<const OpenShard> open_;
+  std::mutex opening_;
+  std::atomic<std::shared_ptr<const OpenShard>> open_;
   std::atomic<bool> verifying_ = false;
 };
 
 using CachedShards = std::vector<std::shared_ptr<CachedShard>>;
 
-// Thread-safety: any thread. Only OnDrop may wait for the disk.
+// Thread-safety: any thread. Nothing here waits for a disk.
 class ParcelCache {
  public:
   explicit ParcelCache(store::Store& store) : store_(store) {}

@@ -138,25 +138,35 @@ void Gather::Wait(std::uint32_t index, Time now) {
   Part& part = parts_[index];
   if (!part.stranded_since) part.stranded_since = now;
   if (now - *part.stranded_since >= options_.patience) stuck_ = index;
+  ForgiveLater(part, now);
+}
+
+void Gather::ForgiveLater(Part& part, Time now) {
   if (part.failed.empty()) return;
   part.failed.clear();
   part.next_round = now + kFirstPause * (1 << std::min(part.rounds++, kMostDoublings));
 }
 
+// A late request is hedged again if its hedges fail, since it may never end.
 void Gather::HedgeLate(Time now) {
   const Duration late = LateAfter();
   for (std::size_t i = 0, count = attempts_.size(); i < count; ++i) {
-    Attempt& attempt = attempts_[i];
-    if (!attempt.open || attempt.hedged) continue;
+    const Attempt& attempt = attempts_[i];
+    if (!attempt.open) continue;
     due_ = std::min(due_, attempt.sent + late);
-    if (now - attempt.sent < late) continue;
-    // A hedge can win only if others take every part.
-    const bool replaceable = std::ranges::none_of(
-        attempt.parts, [&](std::uint32_t part) { return OffersFor(part, now).empty(); });
-    if (!replaceable || tracker_.IsSilent(attempt.node) || !tracker_.TryHedge(now)) continue;
-    attempt.hedged = true;
+    if (now - attempt.sent < late || tracker_.IsSilent(attempt.node)) continue;
+    std::vector<std::uint32_t> uncovered;
+    bool replaceable = true;  // A hedge wastes the request unless others take all its parts.
+    for (const std::uint32_t index : attempt.parts) {
+      Part& part = parts_[index];
+      if (part.attempts.back() != i) continue;
+      uncovered.push_back(index);
+      if (OffersFor(index, now).empty()) ForgiveLater(part, now);
+      replaceable &= now >= part.next_round && !OffersFor(index, now).empty();
+    }
+    if (uncovered.empty() || !replaceable || !tracker_.TryHedge(now)) continue;
     ++hedges_;
-    Ask({attempt.parts.begin(), attempt.parts.end()}, now);
+    Ask(std::move(uncovered), now);
   }
 }
 

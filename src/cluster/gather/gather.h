@@ -68,7 +68,6 @@ class Gather {
     Parts parts;
     Time sent;
     bool open = true;
-    bool hedged = false;
     double pace = 0;
   };
   struct Part {
@@ -86,6 +85,7 @@ class Gather {
   void ReplaceLost(Time now);
   void HedgeLate(Time now);
   void Wait(std::uint32_t part, Time now);
+  static void ForgiveLater(Part& part, Time now);
   void Ask(std::vector<std::uint32_t> parts, Time now);
   [[nodiscard]] Offers OffersFor(std::uint32_t part, Time now) const;
   [[nodiscard]] Duration LateAfter() const;

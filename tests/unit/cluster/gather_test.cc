@@ -81,6 +81,17 @@ TEST(GatherSimulation, APartWithNoHolderWaitsAndIsThenNamed) {
   EXPECT_THAT(simulation.queries[1].counted, testing::Each(1));
 }
 
+TEST(GatherSimulation, ANodeThatAnswersOnlyProbesIsHedgedUntilAnotherHelps) {
+  Simulation simulation(3, 1);
+  simulation.nodes[0].slowdown = 1e9;
+  simulation.nodes[1].refusal_chance = simulation.nodes[2].refusal_chance = 1;
+  simulation.StartQuery(1ms);
+  simulation.RunFor(5s);
+  simulation.nodes[1].refusal_chance = 0;
+  simulation.RunFor(5s);
+  EXPECT_THAT(simulation.queries[0].counted, testing::Each(1));
+}
+
 TEST(GatherSimulation, ABusyClusterIsAskedThinlyAndAnIdleOneWidely) {
   for (const auto& [nodes, few] : {std::pair(5, 2), {16, 6}, {400, 134}}) {
     Simulation simulation(nodes, 1);
