@@ -15,7 +15,7 @@ check() {
 }
 tidy() {
   find src tools -name '*.cc' -printf '%s %p\n' | sort -rn | cut -d ' ' -f 2 |
-    xargs -P "$(nproc)" -n 1 clang-tidy -p "$1" --quiet 2> >(grep -v ' generated\.$' >&2)
+    nice xargs -P "$(nproc)" -n 1 clang-tidy -p "$1" --quiet 2> >(grep -v ' generated\.$' >&2)
 }
 check clang-format clang-format --dry-run --Werror "${sources[@]}"
 check ruff-format ruff format --check --quiet .

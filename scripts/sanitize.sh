@@ -7,7 +7,7 @@ sanitizer=$1
 shift
 [ $# -gt 0 ] || set -- tests/cluster/test_lifecycle.py
 folder="build-${sanitizer%%,*}"
-scripts/build.sh "$folder" all -DSHELLCUBE_SANITIZER="$sanitizer" \
+nice scripts/build.sh "$folder" all -DSHELLCUBE_SANITIZER="$sanitizer" \
   -DCMAKE_CXX_FLAGS_RELEASE='-O1 -DNDEBUG'
 
 # PostgreSQL can't load an instrumented extension, so it gets the ordinary one.
