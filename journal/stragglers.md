@@ -30,6 +30,13 @@ Taking whole nodes greedily was rejected on paper: a dead node's two neighbours 
 of all queries with three parcels, 1.5 times their share. The path passes the excess along the ring,
 and the runs above keep 89% of the throughput with 92% of the nodes.
 
+## What it missed
+
+The history checker found a statement that waited two minutes. A deadlock had stopped one worker on
+a node that still answered probes. That was a bug of its own, but the gather should have survived
+it. A request was hedged only once, so a failed hedge left it waiting for ever. The simulation never
+saw this, because its slow nodes always finished. Hedges now repeat, and it has a node that doesn't.
+
 ## On real processes
 
 12 nodes on 8 cores, 2 million rows, the ten seconds before the fault against the ten in which it

@@ -208,3 +208,22 @@ def test_lost_cubes_fall_back_to_the_slices(make_cluster):
         cube.unlink()
     cluster.up()
     check("assembly")
+
+
+def test_an_old_epoch_finds_its_files_on_their_new_holders(make_cluster):
+    cluster = make_cluster(nodes=3, disks=1)
+    facts = loaded(cluster)
+    first_holders = [f"node-{i}" for i in range(3)]
+    cluster.create(SCHEMA.replace('"facts"', '"other"'))
+    with facts.connect() as connection:
+        connection.execute("BEGIN ISOLATION LEVEL REPEATABLE READ")
+        [(epoch,)] = connection.execute("SELECT shellcube.epoch()")
+        assert cluster.load("other", "later", cluster.folder.parent / "first.csv") > epoch
+        # One at a time, since six nodes would split the slices into new files.
+        for name in first_holders:
+            cluster.run("node add", "--count", 1)
+            cluster.run("node drain", name)
+        wait_until(lambda: cluster.status()["misplaced_shards"] == 0)
+        assert cluster.query(BY_REGION) == facts.by_region()
+        cluster.kill(*first_holders)
+        assert connection.execute(BY_REGION).fetchall() == facts.by_region()
