@@ -23,6 +23,7 @@ from history.writers import Writers
 
 # The longer ones outlast a controller's lease, a change's, a node's place in the ring and a pin.
 HOLDS_S = {0.2: 5, 1: 8, 2: 6, 4: 3, 7: 2, 12: 1, 18: 1, 24: 1}
+SPLIT_HOLD_S = 18  # For one side to commit, and the other side's clients to time out and ask again.
 ROLES = {"node": 8, "catalog": 3, "controller": 3, "loader": 3, "gateway": 2}
 TOLERATED = 2
 LOAD_PATIENCE_S = 90
@@ -76,8 +77,10 @@ class Nemesis:
     def _round(self, chance: random.Random) -> None:
         hold_s = chance.choices(list(HOLDS_S), list(HOLDS_S.values()))[0]
         shapes = [self._scatter, self._sweep, self._split]
-        weights = [8, 1, 1 if self._lab.isolated else 0]
-        plan = chance.choices(shapes, weights)[0](chance)
+        weights = [12, 2, 1 if self._lab.isolated else 0]
+        plan = (shape := chance.choices(shapes, weights)[0])(chance)
+        if shape == self._split:
+            hold_s = max(hold_s, SPLIT_HOLD_S)
         self._touched |= {name for _, target in plan for name in target.split()}
         if self._count(self._touched, "node") > TOLERATED:
             self._touched |= set(self._lab.named("gateway"))
