@@ -15,6 +15,7 @@ from bench.dataset import declared_columns, evict
 
 CORES = len(os.sched_getaffinity(0))
 CHDB_PACKAGE = "chdb@3.4.0"
+SORTED_AT_ONCE = 11_000_000  # DuckDB needs over 125 GB to sort 30 million of these rows.
 WIDE_WRITERS = 10  # Each holds about 1,500 descriptors, of the 20,000 that a process may have.
 
 Execute = Callable[[dict[str, Any]], object]
@@ -67,10 +68,18 @@ class DuckDb:
 
     def load(self, schema: Path, files: Sequence[Path]) -> tuple[float, int]:
         started = time.monotonic()
-        self.database.execute(
-            f"CREATE TABLE visits AS FROM read_parquet({sql_list(files)}) "
-            "ORDER BY visit_year, region, drug_class, compound; CHECKPOINT"
-        )
+        facts = f"FROM read_parquet({sql_list(files)})"
+        self.database.execute(f"CREATE TABLE visits AS {facts} LIMIT 0")
+        stretches = self.database.execute(
+            "SELECT min(visit_year), max(visit_year) FROM (SELECT visit_year, "
+            f"sum(count(*)) OVER (ORDER BY visit_year) // {SORTED_AT_ONCE} AS stretch {facts} "
+            "GROUP BY 1) GROUP BY stretch ORDER BY 1"
+        ).fetchall()
+        for first, last in stretches:
+            self.database.execute(
+                f"INSERT INTO visits {facts} WHERE visit_year BETWEEN {first} AND {last} "
+                "ORDER BY visit_year, region, drug_class, compound; CHECKPOINT"
+            )
         return time.monotonic() - started, self.path.stat().st_size
 
     def restart_cold(self) -> None:
