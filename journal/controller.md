@@ -49,5 +49,8 @@ That is small enough to plan from scratch twice a second, so nothing is incremen
   With both mended, 12,000 seeds pass.
 - **Repair needed the catalog** (cluster test). Two nodes with old disks lacked files that the state said they
   held, and no node was complete. Giving them back needs no commit, so any controller now does it.
+- **A load that lost its race to a move stranded its file** (history checker). It copied its file to the
+  shard's new nodes only when it also asked its holders again, which a quick retry skips. Scans of that epoch
+  failed. It now does so against every parent, and waits rather than commit a shard that no node can answer for.
 - **The state lived on three witnesses** (by reading). The command for three lost witnesses would have had
   nothing to read one time in ten. One copy is now on another node.

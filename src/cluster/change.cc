@@ -168,20 +168,28 @@ class Change::Impl {
     return stored;
   }
 
-  Status Propose(const pb::State& parent, pb::State state, std::uint64_t parent_revision) {
+  // Gives the new files in `state` holders that have just been seen to have them.
+  Status SecureNewFiles(const pb::State& parent, pb::State& state) {
     std::vector<pb::Shard> added = NewFiles(parent, state);
-    if (!added.empty() &&
-        (Clock::now() > confirmed_until_ || !ApplyHolders(confirmed_, added, state))) {
-      Files files(cluster_.network(), state.nodes());
+    if (added.empty()) return {};
+    Files files(cluster_.network(), state.nodes());
+    if (Clock::now() > confirmed_until_ || !ApplyHolders(confirmed_, added, state)) {
       SC_TRY(files.Confirm(id(), added));
-      Unstrand(files, state, added);
-      confirmed_ = added;
       confirmed_until_ = Clock::now() + kConfirmationLife;
-      if (!ApplyHolders(confirmed_, added, state)) {
+      if (!ApplyHolders(added, added, state)) {
         return Fail(code::kConflict, "a node that held the change's files has left the cluster",
                     "Run the same command again.");
       }
     }
+    // Against every parent, since the commit that got in first may have been a move.
+    confirmed_ = NewFiles(parent, state);
+    Unstrand(files, state, confirmed_);
+    ApplyHolders(confirmed_, confirmed_, state);
+    return CheckAnswerable(state, confirmed_);
+  }
+
+  Status Propose(const pb::State& parent, pb::State state, std::uint64_t parent_revision) {
+    SC_TRY(SecureNewFiles(parent, state));
     pb::Root root =
         SC_TRY(StoreState(cluster_.network(), id(), state, cluster_.witnesses().Responsive()));
     root.set_id_base(id_base_);

@@ -106,6 +106,19 @@ std::vector<std::uint32_t> Stranded(const pb::Shard& whole, const pb::Shard& add
   return nodes;
 }
 
+Status CheckAnswerable(const pb::State& state, std::span<const pb::Shard> added) {
+  const auto shards = IndexShards(state);
+  for (const pb::Shard& addition : added) {
+    const pb::Shard& whole = *shards.at(IdOf(addition.key()));
+    if (CompleteHolders(whole).empty() && !Stranded(whole, addition).empty()) {
+      return Fail(code::kUnavailable,
+                  "no node that holds " + Describe(state, whole.key()) + " can take its new file",
+                  "See `shellcube status`.");
+    }
+  }
+  return {};
+}
+
 bool ApplyHolders(std::span<const pb::Shard> confirmed, std::span<const pb::Shard> added,
                   pb::State& state) {
   absl::flat_hash_set<std::uint32_t> members;

@@ -31,6 +31,10 @@ std::vector<std::uint32_t> CompleteHolders(const pb::Shard& shard);
 // happens when a shard moves during a load, which then has written to the wrong nodes.
 std::vector<std::uint32_t> Stranded(const pb::Shard& whole, const pb::Shard& added);
 
+// code::kUnavailable if `added` leaves a shard with no node that can answer for it, where one
+// could.
+Status CheckAnswerable(const pb::State& state, std::span<const pb::Shard> added);
+
 // Gives each file in `state` the holders that it has in `confirmed`. Returns false if one of
 // `added` isn't there, or is held by a node that has left.
 bool ApplyHolders(std::span<const pb::Shard> confirmed, std::span<const pb::Shard> added,

@@ -51,6 +51,9 @@ TEST(Commit, AWriterCannotPutBackHoldersFromBeforeAMove) {
   ASSERT_EQ(added[0].files_size(), 1);
   EXPECT_THAT(CompleteHolders(shard), IsEmpty());
   EXPECT_THAT(Stranded(shard, added[0]), ElementsAre(4, 5, 6));
+  EXPECT_FALSE(CheckAnswerable(state, added));
+  state.mutable_tables(0)->mutable_shards(0)->mutable_files(1)->add_holders(5);
+  EXPECT_TRUE(CheckAnswerable(state, NewFiles(parent, state)));
 }
 
 TEST(Records, AnyFlippedByteIsNoticed) {
