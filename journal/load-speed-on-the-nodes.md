@@ -55,6 +55,14 @@ bits would usually hold. The cubes are a quarter.
 Feeding and building don't overlap, because a run is sorted and so needs all its rows. Both phases
 use every core, so an overlap could win only their tails.
 
+## The disk is the floor
+
+CPU seconds hid something. On a quiet machine the best load took 5.8 s, 3.4 s of it building, though the
+builders' CPU would fit in under 2 s. Three copies are 2.7 GB, all on this machine's one disk, which
+took 1 GB/s of direct writes when busy. And the disk was idle until every run and cube had been
+computed. So the run is now made first, and is written while the cubes are built; writeback starts
+every 4 MiB; and a builder's own copy skips the network. The machine was too busy to time the result.
+
 ## Queries during a load
 
 Build threads have a niceness of 10, not 19: at 19 a busy core would give them about 1.5% of its time,

@@ -18,6 +18,13 @@ Only the last was built. Its handler, and the one for SIGBUS, clear a flag on th
 loads that flag after scanning. The cluster tests flip bytes in, and truncate, files that running
 queries have already verified, on two of three nodes at once.
 
+At first a flag was all: the query's answer would be discarded anyway, so it seemed not to matter what
+it read. The test passed for an hour, and then two nodes died of a corrupt heap. The kernels had come
+to keep counts from verified bitmaps, and zeros in their place sent them out of bounds. Now the lease's
+handler swaps the mapping for a private copy before it lets the writer in. A real read error has no
+bytes to copy, so that hazard remains. The cure is to leave the scan from the handler, which needs scans
+that own nothing while they read.
+
 A broken lease doesn't prove damage. Setting the file aside at once would let a harmless `touch` of
 every disk remove all three copies, so it is set aside only if its hash is wrong.
 

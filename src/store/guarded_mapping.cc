@@ -10,6 +10,7 @@
 #include <csignal>
 #include <mutex>
 #include <thread>
+#include <utility>
 
 namespace shellcube::store {
 namespace {
@@ -21,6 +22,10 @@ constexpr int kMaxDescriptors = 1 << 16;
 constinit std::array<std::atomic<GuardedMapping*>, kMaxDescriptors> mappings{};
 constinit std::atomic<int> running_handlers = 0;
 constinit std::size_t page_bytes = 0;
+
+// For all the private copies together, since a program may open every file at once.
+constexpr std::size_t kMaxCopiedBytes = std::size_t{512} << 20;
+constinit std::atomic<std::size_t> copied_bytes = 0;
 
 class GuardedMapping final : public Mapping {
  public:
@@ -36,12 +41,32 @@ class GuardedMapping final : public Mapping {
     while (running_handlers > 0) std::this_thread::yield();
     if (!view_.empty()) munmap(const_cast<char*>(view_.data()), view_.size());
     close(descriptor_);
+    if (copied_) copied_bytes -= view_.size();
   }
 
   void Spoil() { intact_ = false; }
 
+  // Swaps the file for a private copy. Scans in progress trust what they have verified, and could
+  // crash if it changed. Safe in a signal handler.
+  void Detach() {
+    const std::size_t size = view_.size();
+    if (size == 0 || copied_.exchange(true)) return;
+    void* copy = MAP_FAILED;
+    if ((copied_bytes += size) <= kMaxCopiedBytes) {
+      copy = mmap(nullptr, size, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+    }
+    if (copy != MAP_FAILED && std::cmp_equal(pread(descriptor_, copy, size, 0), size) &&
+        mremap(copy, size, size, MREMAP_MAYMOVE | MREMAP_FIXED, view_.data()) != MAP_FAILED) {
+      return;
+    }
+    if (copy != MAP_FAILED) munmap(copy, size);
+    copied_bytes -= size;
+    copied_ = false;
+  }
+
  private:
   int descriptor_;
+  std::atomic<bool> copied_ = false;
 };
 
 bool ReplaceFaultedPage(const char* address) {
@@ -76,6 +101,7 @@ void OnLeaseBreak(int /*number*/, siginfo_t* info, void* /*context*/) {
   ++running_handlers;
   if (GuardedMapping* mapping = mappings[info->si_fd]) {
     mapping->Spoil();
+    mapping->Detach();
     fcntl(info->si_fd, F_SETLEASE, F_UNLCK);
   }
   --running_handlers;

@@ -2,8 +2,9 @@
 //
 // A failed read of a mapped page raises SIGBUS, and another program's write shows through at once,
 // after checksums were verified. The first is caught and the page replaced with zeros. The second
-// is seen coming: a read lease holds the writer up until this process has been told. Either way
-// Mapping::intact turns false before a wrong byte can be read.
+// is seen coming: a read lease holds the writer up until this process has been told, and has
+// swapped in a private copy. Either way Mapping::intact turns false before a wrong byte can be
+// read.
 #pragma once
 
 #include <memory>

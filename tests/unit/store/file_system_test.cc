@@ -43,7 +43,10 @@ TEST_F(LocalFiles, AWriterSpoilsAMappingBeforeItWrites) {
   while (mapping->intact()) std::this_thread::sleep_for(std::chrono::milliseconds(1));
   std::fstream writer(path_, std::ios::in | std::ios::out);
   EXPECT_FALSE(LocalFileSystem().Map(path_).value()->intact());
+  writer << "changed";
   writer.close();
+  std::filesystem::resize_file(path_, 4096);
+  EXPECT_EQ(mapping->view(), text_);
   EXPECT_TRUE(LocalFileSystem().Map(path_).value()->intact());
 }
 
