@@ -52,5 +52,8 @@ is waking threads.
 - Holding statements for up to 5 ms, so that more share a round of the witnesses, did nothing that
   could be measured: the nodes' network threads woke about 3 times a query either way. A saturated
   gateway batches by itself. It was removed.
+- With five nodes on one machine, 7% of the CPU was idle at 250 clients, so a node with a backlog
+  may now run twice its share of threads. On 8 contended cores that showed no gain (1,422 and 1,401
+  queries a second without it, 1,429 and 1,254 with it), but there were no idle cores to win.
 - A thread for each backend keeps the coordinator's code sequential. Its price is memory, since each
   thread has its own heap: 430 MB with 250 clients. An event loop was not built.

@@ -19,7 +19,10 @@ CachedShard::CachedShard(store::Store& store, const pb::Shard& shard)
 }
 
 Result<std::shared_ptr<const OpenShard>> CachedShard::Open() {
-  if (auto open = open_.load()) return open;
+  if (auto open = open_.load()) {
+    SC_TRY(Vouch(*open, {}));  // The kernels trust bytes that they have verified once.
+    return open;
+  }
   std::unique_lock lock(opening_);
   if (auto open = open_.load()) return open;
   auto open = std::make_shared<OpenShard>();
