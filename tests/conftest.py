@@ -21,7 +21,7 @@ settings.load_profile("seeded")
 
 LIVE_CLUSTERS = []
 LOG_LINES_SHOWN = 12
-BUG = re.compile(r"^.*(?:check failed: |runtime error: |terminate called).*", re.MULTILINE)
+BUG = re.compile(r"^.*(?:check failed: |runtime error: |\*\*\* SIG).*", re.MULTILINE)
 
 
 def pytest_xdist_auto_num_workers():

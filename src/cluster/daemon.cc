@@ -1,5 +1,7 @@
 #include "cluster/daemon.h"
 
+#include <absl/debugging/failure_signal_handler.h>
+#include <absl/debugging/symbolize.h>
 #include <spdlog/pattern_formatter.h>
 #include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
@@ -117,6 +119,9 @@ int RunDaemon(int argc, char** argv, net::Role role, const std::function<Status(
   CLI11_PARSE(app, argc, argv);
 
   LogAsJson(name, level);
+  // A crash leaves its signal and stack in the log.
+  absl::InitializeSymbolizer(argv[0]);
+  absl::InstallFailureSignalHandler({});
   PrepareProcess();
   const sigset_t signals = StopSignals();
   pthread_sigmask(SIG_BLOCK, &signals, nullptr);
