@@ -56,7 +56,7 @@ class Attempt {
         files_(network_, change.base()->state.nodes()),
         table_(std::move(table)) {}
 
-  Result<pb::Batch> Run() {
+  Result<pb::Batch> Run(bool is_retry) {
     const pb::State& state = change_.base()->state;
     if (!table_.has_layout()) {
       first_layout_ = std::async(std::launch::async, LayoutFromFiles, std::cref(part_), table_);
@@ -64,8 +64,10 @@ class Attempt {
     assignment_ = AssignmentFor(table_);
     labels_ = std::make_shared<LabelBook>(table_.schema(),
                                           SC_TRY(FetchDeltas(files_, assignment_.dictionary())));
-    *assignment_.mutable_plan() = SC_TRY(
-        cluster::PlanBuild(network_, change_.id(), state.nodes(), table_, part_.request.parts));
+    // A builder that answers may still be unable to build, so a retry gives each slice a reserve.
+    const std::size_t parts = std::max(part_.request.parts, is_retry ? 2U : 1U);
+    *assignment_.mutable_plan() =
+        SC_TRY(cluster::PlanBuild(network_, change_.id(), state.nodes(), table_, parts));
 
     Result<pb::Batch> batch = FeedAndCommit();
     spdlog::info("ended after {:.2f} s", stopwatch_);
@@ -166,7 +168,7 @@ class Attempt {
   std::shared_ptr<LabelBook> labels_;
 };
 
-Result<pb::Batch> TryBatch(Part& part, PartServer* server) {
+Result<pb::Batch> TryBatch(Part& part, PartServer* server, bool is_retry) {
   const Session& session = part.session;
   cluster::ChangeOptions options = session.Options(
       std::format("load of batch {}", part.request.batch), part.table, pb::TABLE_LOCK_APPEND);
@@ -178,7 +180,7 @@ Result<pb::Batch> TryBatch(Part& part, PartServer* server) {
     SC_TRY(session.cluster.Publish(change->base()->root));
     return part.Recognise(*committed);
   }
-  return Attempt(part, server, *change, table).Run();
+  return Attempt(part, server, *change, table).Run(is_retry);
 }
 
 }  // namespace
@@ -190,7 +192,8 @@ Result<pb::Batch> WriteBatch(Part& part, const pb::Table& table) {
   if (const Status status = RelayoutIfDwarfed(part, table); !status && !IsPassing(status.error())) {
     return std::unexpected(status.error());
   }
-  return part.session.Persist<pb::Batch>([&] { return TryBatch(part, server.get()); });
+  int tries = 0;
+  return part.session.Persist<pb::Batch>([&] { return TryBatch(part, server.get(), tries++ > 0); });
 }
 
 pb::Assignment AssignmentFor(const pb::Table& table) {
