@@ -33,6 +33,8 @@ On the shared machine, run side by side, the first and last of these took 6.2 to
 
 These also made no difference beyond the noise: shorter top-level prefixes at the price of 4% more bytes (1% fewer bytes read), and fragments of 1,024 or 16,384 rows instead of 4,096 (4% fewer or 7% more bytes read).
 
+Four more ways to read ahead ran side by side against 7.7 to 8.2 ms. Touching each page two blocks early took 7.8 to 8.4, fetching every other line 8.6 to 9.2, and huge pages in the guest 7.6 to 8.1. The non-temporal hint took 7.4 to 8.2 and was the quicker in all four rounds, so it stayed. Reading segments' participants only when a query needs them took 8.1 to 8.7 against 7.9 to 8.6, which proves nothing, and stayed because it reads less.
+
 **On AVX2, compressing 16-bit lanes was a quarter of a scan**, which took 15.4 ms where AVX-512 took 8.6. There the codes are now widened to 32 bits first, and it takes 12.7 to 13.0.
 
 ## What is left

@@ -59,10 +59,11 @@ void KeepBest(const Groups& groups, std::span<const std::int64_t> values, std::i
 
 void AddEntities(Selection& selection, const Groups& groups, DistinctCounts& distinct) {
   const Selection::Segments& segments = selection.segments();
+  const std::uint32_t* of_segments = selection.segment_entities();
   const std::size_t entities = selection.block().source.entities.size();
   const ScratchFrame frame;
   if (groups.follow_segments) {
-    distinct.Add(groups.Where(segments.heads, segments.count), segments.entities, entities);
+    distinct.Add(groups.Where(segments.heads, segments.count), of_segments, entities);
     return;
   }
   auto* owners = Take<std::uint32_t>(selection.size());

@@ -95,41 +95,42 @@ Choice Selection::Within(const fragment::RankedBits& marks) const {
   return OwnersOf(marks, {marked, count});
 }
 
-void Selection::FindSegmentsOfFew(Segments& found) const {
-  const Slice::Part* part = block_.source.part;
-  static_cast<Choice&>(found) =
-      part == nullptr ? rows_ : OwnersOf(part->segment_starts, rows_.List());
-  Word* heads = Take<Word>(WordsFor(size()));
-  std::fill_n(heads, WordsFor(size()), ~Word{0});
-  found.heads = heads;
-  auto* entities = Take<std::uint32_t>(size());
-  std::ranges::transform(found.List(), entities, [&](std::size_t position) {
-    const std::size_t at = 64 * found.first_word + position;
-    return part == nullptr ? at : part->segment_entities[at];
-  });
-  found.entities = entities;
-}
-
 const Selection::Segments& Selection::segments() {
   if (segments_) return *segments_;
   Segments& found = segments_.emplace();
+  Choice& choice = found;
   const Slice::Part* part = block_.source.part;
-  if (part != nullptr) ReadSegmentsAhead(block_, size() >= block_.words);
+  if (part != nullptr) ReadSegmentsAhead(block_, false);
   if (part == nullptr || rows_.list != nullptr) {
-    FindSegmentsOfFew(found);
+    choice = part == nullptr ? rows_ : OwnersOf(part->segment_starts, rows_.List());
+    Word* heads = Take<Word>(WordsFor(size()));
+    std::fill_n(heads, WordsFor(size()), ~Word{0});
+    found.heads = heads;
     return found;
   }
   Word* firsts = Take<Word>(block_.words);
   fragment::FirstChosen(mask(), part->segment_starts.words + block_.first_word, block_.words,
                         firsts);
-  static_cast<Choice&>(found) =
-      Within(firsts, part->segment_starts.OwnerOf(64 * block_.first_word));
+  choice = Within(firsts, part->segment_starts.OwnerOf(64 * block_.first_word));
   found.heads = Among(firsts);
-  auto* entities = Take<std::uint32_t>(found.count);
-  fragment::Keep(&part->segment_entities[64 * found.first_word], 64 * found.words, found.bits,
-                 false, entities);
-  found.entities = entities;
   return found;
+}
+
+const std::uint32_t* Selection::segment_entities() {
+  if (segment_entities_ != nullptr) return segment_entities_;
+  const Segments& found = segments();
+  const Slice::Part* part = block_.source.part;
+  if (part != nullptr && size() >= block_.words) ReadSegmentsAhead(block_, true);
+  const std::size_t first = 64 * found.first_word;
+  auto* entities = Take<std::uint32_t>(found.count);
+  if (part == nullptr || found.list != nullptr) {
+    std::ranges::transform(found.List(), entities, [&](std::size_t at) {
+      return part == nullptr ? first + at : part->segment_entities[first + at];
+    });
+  } else {
+    fragment::Keep(&part->segment_entities[first], 64 * found.words, found.bits, false, entities);
+  }
+  return segment_entities_ = entities;
 }
 
 void Selection::Decode(fragment::Planes planes, const Choice& choice, std::uint32_t* out) const {
@@ -172,9 +173,10 @@ void Selection::ReadCodes(const fragment::LevelView& level, std::uint32_t* out,
 
 void Selection::ReadEntities(std::uint32_t* out, Translator translate) {
   const Segments& found = segments();
+  const std::uint32_t* entities = segment_entities();
   const ScratchFrame frame;
   auto* numbers = Take<std::uint32_t>(found.count);
-  std::copy_n(found.entities, found.count, numbers);
+  std::copy_n(entities, found.count, numbers);
   translate({numbers, found.count});
   fragment::Expand(numbers, found.heads, size(), std::nullopt, out);
 }

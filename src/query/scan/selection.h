@@ -55,7 +55,6 @@ class Selection {
   // for a segment of its own.
   struct Segments : Choice {
     const Word* heads = nullptr;  // For each chosen row, whether it is the first of its segment.
-    const std::uint32_t* entities = nullptr;
   };
 
   // `mask` must stay as it is while this is used.
@@ -68,6 +67,7 @@ class Selection {
   // They are kept, so the scratch frame of the first call must outlast the last. Reading codes
   // or entities may be that call.
   const Segments& segments();
+  const std::uint32_t* segment_entities();  // One for each of those segments.
 
   // Of `bits`, which has one for each row of the block, those of the chosen rows.
   [[nodiscard]] const Word* Among(const Word* bits) const;
@@ -89,12 +89,12 @@ class Selection {
                                 std::span<const std::uint16_t> rows) const;
   [[nodiscard]] bool IsWhole() const { return size() == 64 * block_.words; }
   [[nodiscard]] std::span<const std::uint16_t> Lacking(const Word* bits) const;
-  void FindSegmentsOfFew(Segments& found) const;
   void Decode(fragment::Planes planes, const Choice& choice, std::uint32_t* out) const;
 
   const Block& block_;
   Choice rows_;
   std::optional<Segments> segments_;
+  const std::uint32_t* segment_entities_ = nullptr;
 };
 
 }  // namespace shellcube::query::scan
