@@ -224,8 +224,8 @@ Result<pb::BuildPlan> PlanBuild(net::Network& network, std::uint64_t change, con
 
 void SetLayout(pb::BuildPlan& plan, const pb::Table& table) {
   *plan.mutable_layout() = table.layout();
-  const int builders = plan.slices().empty() ? 1 : plan.slices(0).builders_size();
-  *plan.mutable_cubes() = TargetsOf(table, pb::SHARD_KIND_CUBE, plan.nodes(), builders);
+  // Pieces are small beside the facts, so they always have a reserve.
+  *plan.mutable_cubes() = TargetsOf(table, pb::SHARD_KIND_CUBE, plan.nodes(), 2);
 }
 
 Result<std::vector<pb::Shard>> Build(net::Network& network, const pb::BuildPlan& plan,

@@ -22,8 +22,9 @@
 
 namespace shellcube::cluster {
 
-// Chooses builders among the nodes that answer. With more than one part, everything is staged
-// twice, so that losing a node doesn't make every machine feed again.
+// Chooses builders among the nodes that answer. With more than one part, facts are staged twice, so
+// that losing a node doesn't make every machine feed again. Ask for that after a failed try too: a
+// builder that answers here may yet be cut off from the other nodes, or have full disks.
 // Requires: `table` has a shard with homes for each slice and each cube fragment.
 Result<pb::BuildPlan> PlanBuild(net::Network& network, std::uint64_t change, const Nodes& nodes,
                                 const pb::Table& table, std::size_t parts = 1);
