@@ -75,16 +75,14 @@ Answers Answer(const Snapshot& snapshot, const Request& request, ParamListInfo a
   for (bool cautious = false;; cautious = true) {
     Compiler compiler(snapshot, bound, {.cautious = cautious});
     Answers answers;
-    bool overflowed = false;
     ForEachBatch(compiler, bound, [&](Batch batch) {
+      if (compiler.overflowed()) return false;
       if (batch.outcome.reply == nullptr) batch.outcome = compiler.Send(*batch.cuboid);
-      overflowed = !cautious && batch.outcome.reply->failure().sqlstate() == code::kOverflow;
-      if (!overflowed) RaiseAnyFailure(*batch.outcome.reply);
       answers.batches.push_back(std::move(batch));
-      return !overflowed;
+      return compiler.Accept(answers.batches.back().outcome);
     });
     answers.reports.assign(compiler.reports().begin(), compiler.reports().end());
-    if (!overflowed) return answers;
+    if (!compiler.overflowed()) return answers;
   }
 }
 

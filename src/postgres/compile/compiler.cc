@@ -60,9 +60,19 @@ const query::AnswerTable& Compiler::Probe(std::span<const Term> keys, const pb::
   cuboid.add_aggregates()->set_function(pb::Aggregate::COUNT);
   set.add_aggregates(0);
   if (top != nullptr) *cuboid.mutable_top() = *top;
-  const Outcome outcome = Send(cuboid);
-  RaiseAnyFailure(*outcome.reply);
-  return outcome.answer->tables.front();
+  if (!overflowed_) {
+    const Outcome outcome = Send(cuboid);
+    if (Accept(outcome)) return outcome.answer->tables.front();
+  }
+  auto& nothing = *Own<query::AnswerTable>();
+  nothing.keys.resize(keys.size());
+  return nothing;
+}
+
+bool Compiler::Accept(const Outcome& outcome) {
+  overflowed_ |= !options_.cautious && outcome.reply->failure().sqlstate() == code::kOverflow;
+  if (!overflowed_) RaiseAnyFailure(*outcome.reply);
+  return !overflowed_;
 }
 
 void Compiler::RaiseUnsupported(Node* expression, const char* reason) const {

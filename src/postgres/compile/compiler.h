@@ -70,7 +70,12 @@ class Compiler {
   pb::Cuboid& NewCuboid();
   // Adds the entity aggregates, and runs it. Only a failure is left to the caller.
   Outcome Send(pb::Cuboid& cuboid, bool plan_only = false);
-  // Counts the assumed rows by `keys`. With `top`, it keeps only the first groups.
+  // Raises any failure, except an overflow that cautious options may avoid. From then on it returns
+  // false, and all that this compiler has made is to be thrown away.
+  bool Accept(const Outcome& outcome);
+  [[nodiscard]] bool overflowed() const { return overflowed_; }
+  // Counts the assumed rows by `keys`. With `top`, it keeps only the first groups. Once overflowed,
+  // it finds no groups at all.
   const query::AnswerTable& Probe(std::span<const Term> keys, const pb::TopN* top = nullptr);
   [[nodiscard]] std::span<const pb::RunReply* const> reports() const { return reports_; }
 
@@ -171,6 +176,7 @@ class Compiler {
   CompileOptions options_;
   bool per_entity_;
   bool blocked_ = false;
+  bool overflowed_ = false;
   std::span<const JoinPass* const> passes_;
   Term weight_ = nullptr;
   Vector<Term> guards_;

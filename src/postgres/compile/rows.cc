@@ -13,8 +13,9 @@ struct Chosen {
 };
 
 Chosen AllRows(Compiler& compiler) {
+  const query::AnswerTable& total = compiler.Probe({});
   return {.condition = compiler.terms().Truth(true),
-          .rows = compiler.Probe({}).aggregates.front().column.values.front()};
+          .rows = total.rows == 0 ? 0 : total.aggregates.front().column.values.front()};
 }
 
 // The first rows have one of the first values of the first sort key.

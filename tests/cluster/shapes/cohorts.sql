@@ -57,3 +57,4 @@ SELECT pid, n FROM (SELECT pid, count(*) n FROM visits GROUP BY 1) p ORDER BY n 
 SELECT pid FROM visits WHERE dx = 'A1' INTERSECT SELECT pid FROM visits WHERE smoker ORDER BY 1 LIMIT 9;
 SELECT pid FROM visits WHERE dx = 'A1' EXCEPT SELECT pid FROM visits WHERE smoker;
 SELECT * FROM (SELECT pid, count(*) FROM visits GROUP BY 1 ORDER BY 2 DESC, 1) sorted LIMIT 5;
+SELECT mean::text, count(*) FROM (SELECT avg(big) mean FROM visits GROUP BY pid) p GROUP BY 1;

@@ -61,3 +61,5 @@ SELECT CASE WHEN smoker THEN 1.5 ELSE 2 END, sum(CASE sex WHEN 'F' THEN 0.25 ELS
 SELECT sum(cost::real::float8), max(lab::real), sum(minutes::smallint * 2::smallint) FROM visits;
 SELECT day, sum(cost - 2 * (big - cost)), avg(-cost * 1.5 + minutes) FROM visits GROUP BY 1;
 SELECT floor(odd / 10) * 10, count(*) FROM visits WHERE odd::text NOT IN ('0', '1.5') GROUP BY ROLLUP (1);
+SELECT max((big * 1.5)::text), sum(sqrt(abs(cost * cost * cost * cost))) FROM visits;
+SELECT count(DISTINCT region || cost) FROM visits WHERE big * 1.5 > cost;
