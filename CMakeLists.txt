@@ -22,7 +22,7 @@ if(SHELLCUBE_SANITIZER)
   add_compile_options(-fno-sanitize=null,nonnull-attribute,returns-nonnull-attribute)
   add_compile_definitions(NDEBUG_SANITIZER)
   # Asio uses fences, which the thread sanitizer warns that it can't follow.
-  add_compile_options($<$<STREQUAL:${SHELLCUBE_SANITIZER},thread>:-Wno-tsan>)
+  add_compile_options(-Wno-tsan)
   add_link_options(-fsanitize=${SHELLCUBE_SANITIZER})
 endif()
 

@@ -1,5 +1,7 @@
 // The commands that make, start and stop a cluster, and renew its certificates.
 
+#include <absl/strings/ascii.h>
+#include <absl/strings/str_replace.h>
 #include <spdlog/spdlog.h>
 
 #include <format>
@@ -60,6 +62,14 @@ Status CheckCatalogData(const Config& config) {
   return ResetCatalog(config);
 }
 
+std::string ForShell(const std::string& word) {
+  const auto plain = [](char c) {
+    return absl::ascii_isalnum(c) || std::string_view("/._-").contains(c);
+  };
+  if (std::ranges::all_of(word, plain)) return word;
+  return "'" + absl::StrReplaceAll(word, {{"'", R"('\'')"}}) + "'";
+}
+
 Status Up(const fs::path& folder, const ClusterShape& shape, bool nodes_given) {
   const Config config = SC_TRY(LoadOrMake(folder, shape));
   if (!IsLocal(config)) {
@@ -73,7 +83,7 @@ Status Up(const fs::path& folder, const ClusterShape& shape, bool nodes_given) {
   SC_TRY(CheckCatalogData(config));
   SC_TRY(StartMembers(config, config.members));
   std::println("The cluster is up, with {} nodes. Connect with: shellcube sql --cluster {}", nodes,
-               folder.string());
+               ForShell(folder));
   return {};
 }
 

@@ -113,6 +113,7 @@ Status PostgresProcess::Initialize() {
   const fs::path log = self_.folder / "initdb.log";
   std::error_code ignored;
   fs::remove_all(fresh, ignored);
+  fs::remove(log, ignored);
   SC_TRY(MakeFolder(fresh));
   SC_TRY(account_.Give(fresh));
   const pid_t child = SC_TRY(
@@ -123,7 +124,7 @@ Status PostgresProcess::Initialize() {
           fresh, log));
   int status = 0;
   if (waitpid(child, &status, 0) != child || status != 0) {
-    return Fail(code::kIo, "initdb failed", std::format("See {}.", log.string()));
+    return Fail(code::kIo, "initdb failed", ReadFile(log).value_or(""));
   }
   if (rename(fresh.c_str(), data_.c_str()) != 0) return FailFromErrno("rename", fresh);
   return {};

@@ -13,7 +13,8 @@ struct Answers {
 // All that it returns is in the current memory context.
 Answers Answer(const Snapshot& snapshot, const Request& request, ParamListInfo arguments);
 
-// How the cluster would answer a grouped request, or null if that can't be known without running something.
+// How the cluster would answer a grouped request, or null if that can't be known without running
+// something.
 const pb::RunReply* Predict(const Snapshot& snapshot, const Request& request,
                             ParamListInfo arguments);
 

@@ -48,10 +48,13 @@ bool ShouldInline(const CommonTableExpr& with) {
 void InlineFunctions(Node* node, PlannerGlobal& dependencies) {
   auto* entry = As<RangeTblEntry>(node);
   if (entry == nullptr) {
-    return ForEachChild(node, [&](Node* child) { InlineFunctions(child, dependencies); },
-                        QTW_EXAMINE_RTES_BEFORE | QTW_IGNORE_JOINALIASES);
+    return ForEachChild(
+        node, [&](Node* child) { InlineFunctions(child, dependencies); },
+        QTW_EXAMINE_RTES_BEFORE | QTW_IGNORE_JOINALIASES);
   }
-  const auto* call = entry->rtekind == RTE_FUNCTION ? As<FuncExpr>(Nth<RangeTblFunction>(entry->functions, 0)->funcexpr) : nullptr;
+  const auto* call = entry->rtekind == RTE_FUNCTION
+                         ? As<FuncExpr>(Nth<RangeTblFunction>(entry->functions, 0)->funcexpr)
+                         : nullptr;
   if (call == nullptr || call->funcid < FirstNormalObjectId) return;
   PlannerInfo root{.type = T_PlannerInfo, .glob = &dependencies};
   RangeTblEntry* simplified = Shallow(entry);
