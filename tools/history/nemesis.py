@@ -19,7 +19,7 @@ from history import faults
 from history.lab import NODES, Lab, role_of
 from history.record import Fault, Log, Stall, Window
 from history.recorder import RECOVERY_PATIENCE_S
-from history.writers import Writers
+from history.writers import LOADERS, Writers
 
 # The longer ones outlast a controller's lease, a change's, a node's place in the ring and a pin.
 HOLDS_S = {0.2: 5, 1: 8, 2: 6, 4: 3, 7: 2, 12: 1, 18: 1, 24: 1}
@@ -89,7 +89,7 @@ class Nemesis:
         with ThreadPoolExecutor(len(plan) + 1) as pool:
             jobs = [pool.submit(self._inject, *s, hold_s, released, chance.random()) for s in plan]
             if hold_s >= 2 and self._loads_must_go_on():
-                self._await_changes(plan)
+                self._await_loads(plan)
             released.set()
         for job in jobs:
             job.result()
@@ -98,12 +98,12 @@ class Nemesis:
         most = max(self._count(self._touched, role) for role in ("node", "catalog"))
         return most <= TOLERATED and "loader" not in self._touched
 
-    def _await_changes(self, plan: list[tuple[str, str]]) -> None:
-        """Returns once more changes are acknowledged than can have been under way."""
+    def _await_loads(self, plan: list[tuple[str, str]]) -> None:
+        """Returns once more batches are acknowledged than can have been under way."""
         time.sleep(1)
-        wanted = self._writers.acknowledged + 4
+        wanted = self._writers.batches + LOADERS + 1
         deadline = time.monotonic() + LOAD_PATIENCE_S
-        while self._writers.acknowledged < wanted:
+        while self._writers.batches < wanted:
             if time.monotonic() > deadline:
                 self._log.write(Stall(self._log.now(), f"loads do not go on under {plan}"))
                 return

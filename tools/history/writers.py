@@ -23,7 +23,7 @@ class Writers:
 
     def __init__(self, log: Log, commands: Commands, seed: int, pause_s: float) -> None:
         self.running: set[subprocess.Popen[str]] = set()
-        self.acknowledged = 0
+        self.batches = 0  # Acknowledged so far.
         self._log = log
         self._commands = commands
         self._seed = seed
@@ -67,6 +67,7 @@ class Writers:
             parts = 2 if chance.random() < PARTS_SHARE else 1
             batch = self._load_batch(table, chance.choice([3, 100, 300, 600]), parts, chance)
             self._retractable.append((table, batch))
+            self.batches += 1
 
     def _load_batch(self, table: str, rows: int, parts: int, chance: random.Random) -> str:
         number = next(self._numbers)
@@ -114,5 +115,4 @@ class Writers:
                 time.sleep(0.2)
             self.running.remove(process)
             if process.returncode == 0:
-                self.acknowledged += 1
                 return
