@@ -22,8 +22,10 @@ At first a flag was all: the query's answer would be discarded anyway, so it see
 it read. The test passed for an hour, and then two nodes died of a corrupt heap. The kernels had come
 to keep counts from verified bitmaps, and zeros in their place sent them out of bounds. Now the lease's
 handler swaps the mapping for a private copy before it lets the writer in. A real read error has no
-bytes to copy, so that hazard remains. The cure is to leave the scan from the handler, which needs scans
-that own nothing while they read.
+bytes to copy. Leaving the scan from the signal handler would need scans that own nothing while they
+read, and stopping the node would let one bad sector take it down. Instead, the few bitmaps that say
+where other data is are copied to the heap at first use. Zeros in the rest are harmless until the
+answer is discarded.
 
 A broken lease doesn't prove damage. Setting the file aside at once would let a harmless `touch` of
 every disk remove all three copies, so it is set aside only if its hash is wrong.

@@ -108,18 +108,23 @@ Result<PackedInts> Run::Packed(const pb::PackedSection& packed) const {
 Result<RankedBits> Run::Ranked(std::uint32_t section, std::size_t bits,
                                std::optional<std::size_t> set) const {
   const std::size_t count = WordsFor(bits);
-  const auto* words = SC_TRY(Words(section, count));
+  const Word* stored = SC_TRY(Words(section, count));
   SectionState& state = sections_[section];
   std::call_once(state.ranked, [&] {
-    state.ranks = std::make_unique<std::vector<std::uint32_t>>(1);
+    state.copy = std::make_unique<RankedCopy>();
+    auto& [words, ranks] = *state.copy;
+    words.resize(count + 1);  // Kernels may read one word more.
+    std::copy_n(stored, count, words.begin());
+    ranks.reserve(count / RankedBits::kStepWords + 2);
+    ranks.push_back(0);
     for (std::size_t w = 0; w < count; w += RankedBits::kStepWords) {
-      state.ranks->push_back(state.ranks->back() +
-                             CountBits(words + w, std::min(RankedBits::kStepWords, count - w)));
+      ranks.push_back(ranks.back() +
+                      CountBits(&words[w], std::min(RankedBits::kStepWords, count - w)));
     }
   });
-  if (set && state.ranks->back() != *set)
-    return Damaged("a bitmap has the wrong number of bits set");
-  return RankedBits{.words = words, .ranks = state.ranks->data()};
+  const RankedCopy& copy = *state.copy;
+  if (set && copy.ranks.back() != *set) return Damaged("a bitmap has the wrong number of bits set");
+  return RankedBits{.words = copy.words.data(), .ranks = copy.ranks.data()};
 }
 
 Result<std::optional<LevelView>> Run::Level(ColumnId column) const {
@@ -128,8 +133,6 @@ Result<std::optional<LevelView>> Run::Level(ColumnId column) const {
   KnownLevel& known = found->second;
   if (const LevelView* view = known.view.load(std::memory_order_acquire)) {
     WillRead(AsBytes(view->planes.first, view->planes.stride * view->planes.bits));
-    if (view->stored.words != nullptr) WillRead(AsBytes(view->stored.words, WordsFor(rows())));
-    WillRead(AsBytes(view->starts.words, WordsFor(std::size_t{1} << view->planes.bits)));
     for (const PackedInts& table : {view->labels, view->zones}) {
       WillRead({table.data, table.packing.BytesFor(table.count)});
     }

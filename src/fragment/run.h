@@ -96,10 +96,17 @@ class Run {
   [[nodiscard]] Result<Facts> Decode() const;
 
  private:
+  // Bitmaps that say where other things are, once used, are kept in memory of our own. A disk
+  // error turns a mapped file into zeros under a running scan. Zeros in anything else give only a
+  // wrong partial answer, which the node discards, but in these they would lead out of bounds.
+  struct RankedCopy {
+    std::vector<Word> words;
+    std::vector<std::uint32_t> ranks;
+  };
   struct SectionState {
     std::atomic<bool> verified = false;
     std::once_flag ranked;
-    std::unique_ptr<std::vector<std::uint32_t>> ranks;
+    std::unique_ptr<RankedCopy> copy;
   };
   struct LevelPlace {
     int dimension = 0;

@@ -114,6 +114,30 @@ TEST_P(ScannerTest, EqualsRowByRowEvaluation) {
   EXPECT_GT(compared, 50);
 }
 
+// As a disk's read error leaves it. The answer is wrong, and the node discards it.
+TEST(ScannerOnAFailingDisk, StaysInBoundsWhenAVerifiedFileTurnsToZeros) {
+  int changed = 0;
+  for (std::uint64_t seed = 0; seed < 60; ++seed) {
+    RandomTable table(seed);
+    const auto made = table.Make(1 + table.Below(3000), 200);
+    const auto facts = fragment::Concatenate(table.schema, {&made, 1});
+    const auto file = std::make_shared<std::string>(BuildRun(table.schema, table.layout, facts));
+    const auto run = fragment::Run::Open({.view = *file, .owner = file}).value();
+    ASSERT_TRUE(run->Decode());
+    const Sample sample{.slices = {Slice::Open({run}).value()}, .rows = testing::RowsOf(facts)};
+    const pb::Cuboid cuboid = Lower(RandomRequest(seed, table, sample)).value().cuboid;
+    const auto scan = [&] {
+      return ScanAll(cuboid, sample.slices, 1 << 30)
+          .transform([](const Partial& partial) { return Encode(partial); })
+          .value_or("");
+    };
+    const std::string before = scan();
+    std::ranges::fill(*file, '\0');
+    changed += scan() != before ? 1 : 0;
+  }
+  EXPECT_GT(changed, 20);
+}
+
 class OneDimension : public ::testing::Test {
  protected:
   static constexpr std::int64_t kRows = 100000;
