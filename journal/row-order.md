@@ -6,7 +6,7 @@ Ordering rows by hierarchy code lets a filter skip fragments. Ordering them by p
 
 A run is split into fragments by hierarchy, and each fragment is in participant order. A *segment* is one participant's rows in one fragment, and a dimension that is constant in every segment is stored for segments rather than rows. With no fragmentation dimension this is plain participant order. With fine fragments, segments shrink to single rows and it is plain hierarchy order. So one format could measure the whole range.
 
-`experiments/scan_replay` rebuilt 16 real runs (5 million facts) for each choice and replayed 1,600 recorded statements of the mixed workload that no cube answers. All five ran at the same moment on a busy machine, three rounds each:
+`experiments/scan_replay` rebuilt 16 runs (5 million generated facts) for each choice and replayed 1,600 recorded statements of the mixed workload that no cube answers. All five ran at the same moment on a busy machine, three rounds each:
 
 | Fragmented by | Bytes a fact | Core-ms a query | Rows not skipped |
 |---|---|---|---|

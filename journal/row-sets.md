@@ -4,7 +4,7 @@ A mini-cube's cell has a set of rows as well as aggregates, and a query over sev
 
 ## What was tried
 
-`experiments/scan_replay/row_sets.cc` takes the filters of 1,174 recorded statements of the mixed workload, those that are conjunctions of sets of labels, and finds their rows in six real runs of 312,000 facts. Every way must give the same count. Groups were pairs of neighbouring dimensions. Lists got every advantage: only their unions and intersections were timed, and finding the cells was free, while the planes' time includes translating labels to codes. One thread on a busy machine, scaled to 10 million rows:
+`experiments/scan_replay/row_sets.cc` takes the filters of 1,174 recorded statements of the mixed workload, those that are conjunctions of sets of labels, and finds their rows in six runs of 312,000 generated facts. Every way must give the same count. Groups were pairs of neighbouring dimensions. Lists got every advantage: only their unions and intersections were timed, and finding the cells was free, while the planes' time includes translating labels to codes. One thread on a busy machine, scaled to 10 million rows:
 
 | Row sets | Filter, ms | With the better of it and planes for each query | Extra bytes a fact | Extra µs a fact to build |
 |---|---|---|---|---|

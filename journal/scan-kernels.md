@@ -1,6 +1,6 @@
 # The scan kernels
 
-Scans are two thirds of the machine under the mixed workload, so they decide throughput. Figures are from `experiments/scan_replay`: recorded statements that no cube answers, on 5 million real facts. "Quiet" is a separate 8-thread virtual machine (AMD Zen 5) with all threads scanning. Its rounds differ by up to 10%.
+Scans are two thirds of the machine under the mixed workload, so they decide throughput. Figures are from `experiments/scan_replay`: recorded statements that no cube answers, on 5 million generated facts. "Quiet" is a separate 8-thread virtual machine (AMD Zen 5) with all threads scanning. Its rounds differ by up to 10%.
 
 The average such statement reads 7.9 million of 10 million rows after pruning, chooses 2.05 million, touches 35 MB and has 91 groups.
 

@@ -176,6 +176,11 @@ std::optional<ColumnRef> FindBy(const pb::TableSchema& schema, Key key, Projecti
 Status Validate(const pb::TableSchema& schema) {
   Names tables;
   SC_TRY(CheckName("table", schema.name(), tables));
+  // PostgreSQL looks in its own catalog first, so a query could read another table of that name.
+  if (schema.name().starts_with("pg_")) {
+    return Fail(code::kInvalid, "PostgreSQL reserves table names that begin with 'pg_'",
+                "Choose another name.");
+  }
   SC_TRY(CheckDimensions(schema));
   SC_TRY(CheckColumns(schema));
   return CheckOverrides(schema);

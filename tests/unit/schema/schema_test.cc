@@ -62,6 +62,7 @@ TEST(Schema, RefusalsNameCauseAndRemedy) {
   EXPECT_THAT(Refusal(Edited("day date", "day float8")), HasSubstr("level 'day' can't be"));
   EXPECT_THAT(Refusal(Edited("clinic", "REGION")), HasSubstr("two columns are named 'region'"));
   EXPECT_THAT(Refusal(Edited("12, 2", "39, 2")), HasSubstr("precision of 1 to 38"));
+  EXPECT_THAT(Refusal(Edited("Visits", "PG_class")), HasSubstr("begin with 'pg_'"));
   EXPECT_THAT(Refusal(Edited("clinic", "xmin")), HasSubstr("reserves the name"));
   EXPECT_THAT(Refusal(Edited("clinic", std::string(64, 'c'))), HasSubstr("at most 63 bytes"));
   EXPECT_THAT(Refusal(Edited("[dim", "fragment_by = [\"tme\"]\n[dim")), HasSubstr("mean 'time'"));
