@@ -8,7 +8,7 @@ either; one part's 40 partial answers took 14 s on one core, so it is cheap.
 ## What 16 machines showed
 
 - **The bundle didn't run on a clean machine**, though its test passed. PostgreSQL fell back on folders
-  compiled into it, which exist wherever the bundle is built. It is now tested with those hidden. The first
+  compiled into it, which exist wherever the bundle is built. The mended bundle was checked with those hidden. The first
   diagnosis, that only the path was wrong, missed that 80 of its files were absent too.
 - **A paused or dead node is cheap.** The placement model predicted 6 to 20% less throughput with one of 15
   nodes down. With one of 16 killed it was 9% less.
