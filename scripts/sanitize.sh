@@ -18,8 +18,8 @@ cp --remove-destination "$SHELLCUBE_BIN/../lib/shellcube.so" "$folder/lib"
 reports="$PWD/$folder/reports"
 rm -rf "$reports"
 mkdir "$reports"
-# Protobuf's packaged half doesn't mark how far its containers are filled.
-export ASAN_OPTIONS="log_path='$reports/address':detect_container_overflow=0"
+# Protobuf's packaged half doesn't mark which parts of its containers and arenas are in use.
+export ASAN_OPTIONS="log_path='$reports/address':allow_user_poisoning=0:detect_container_overflow=0"
 export UBSAN_OPTIONS="log_path='$reports/undefined':print_stacktrace=1"
 export TSAN_OPTIONS="log_path='$reports/thread':suppressions='$PWD/tests/thread-sanitizer.supp'"
 # The sanitizers can't see into Arrow's own allocator.
