@@ -33,6 +33,11 @@ constexpr int kAuthorityDays = 30 * 365;
 constexpr int kCertificateDays = 2 * 365;
 constexpr int kBackdatedDays = 7;  // For machines whose clocks run behind.
 
+// OpenSSL would free its state at exit, under detached threads that are still ending.
+[[gnu::constructor]] void KeepOpenSslAtExit() {
+  OPENSSL_init_crypto(OPENSSL_INIT_NO_ATEXIT, nullptr);
+}
+
 struct Extension {
   int id;
   std::string value;
