@@ -1,5 +1,6 @@
 """A real local cluster, driven through the `shellcube` program as a user drives it."""
 
+import contextlib
 import json
 import os
 import shutil
@@ -37,6 +38,14 @@ def has_ended(pid):
         return all(stat.read_text().rpartition(") ")[2][0] in "ZX" for stat in threads)
     except (FileNotFoundError, ProcessLookupError):
         return not Path(f"/proc/{pid}").exists()
+
+
+def children_of(pid):
+    for entry in filter(str.isdigit, os.listdir("/proc")):
+        with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+            fields = Path(f"/proc/{entry}/stat").read_bytes().rpartition(b") ")[2].split()
+            if fields[1:2] == [b"%d" % pid]:
+                yield int(entry)
 
 
 class Cluster:
@@ -137,10 +146,13 @@ class Cluster:
     def kill(self, *names):
         """Kills them at once, as in a crash, and waits until they are gone."""
         pids = [self.pid(name) for name in names]
+        # A gateway's PostgreSQL takes a moment to follow it, and removes files as it goes.
+        gateways = [self.pid(name) for name in names if name.startswith("gateway")]
+        children = [child for pid in gateways for child in children_of(pid)]
         for name, pid in zip(names, pids, strict=True):
             os.kill(pid, signal.SIGKILL)
             self.member(name)["pid"] = None
-        wait_until(lambda: all(map(has_ended, pids)))
+        wait_until(lambda: all(map(has_ended, pids + children)))
 
     def pause(self, *names):
         for name in names:
