@@ -29,8 +29,10 @@ std::size_t ThreadCount() {
 }
 
 void ReleaseMemory() {
+  // Under a sanitizer there is no mimalloc, and Arrow would trim a glibc heap that isn't in use.
+  if (mi_collect == nullptr) return;
   arrow::default_memory_pool()->ReleaseUnused();
-  if (mi_collect != nullptr) mi_collect(true);
+  mi_collect(true);
 }
 
 // Cutting a file is serial, and slow if it is compressed. A thread that finds one file being cut
