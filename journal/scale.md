@@ -1,7 +1,8 @@
 # On separate machines
 
 The plan was 16 machines, then 400 with 1.5 billion facts, then 64 and 1,000 nodes. Only the first took
-place: requests for 410, 108 and 24 machines could not be met. `docs/scale.md` has its figures, and gives
+place: requests for 410, 108, 24 and 11 machines could not be met, so
+there was no run with real power loss either. `docs/scale.md` has its figures, and gives
 400 nodes only as a projection. The comparison with DuckDB was to be done at full size, so it wasn't done
 either; one part's 40 partial answers took 14 s on one core, so it is cheap.
 
