@@ -37,6 +37,8 @@ Four more ways to read ahead ran side by side against 7.7 to 8.2 ms. Touching ea
 
 **On AVX2, compressing 16-bit lanes was a quarter of a scan**, which took 15.4 ms where AVX-512 took 8.6. There the codes are now widened to 32 bits first, and it takes 12.7 to 13.0.
 
+**A result that these figures don't explain.** With all 32 threads serving the benchmark, one run on AVX2 reached 96% of the AVX-512 throughput, where the replay, on a few threads, makes it half as slow again. That run is within the noise of a third, but together with the instruction cuts that gained nothing it suggests that a full machine is bound by memory. If so, a shared pass (`row-order.md`), which was also timed on only a few threads, would gain more there, and is the next thing to measure.
+
 ## What is left
 
 There is no single bottleneck. In a running cluster:
