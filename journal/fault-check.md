@@ -56,3 +56,10 @@ and checkers. Seeds 101 and 102 count partitions that dropped nothing, and 104 e
 | 104 | 250 | 247 | 787,989 | 709 | 245 statements, and no recovery |
 | 105 | 60 | 464 | 275,601 | 1,356 | none |
 | 106 | 250 | 500 | 1,198,441 | 795 | 1 statement |
+| 201 | 250 | 243 | 322,129 | 384 | none |
+| 202 | 250 | 224 | 346,788 | 374 | none |
+| 203 | 250 | 236 | 348,636 | 402 | none |
+
+The last three ran side by side on the build with all the fixes. The stall with two half-connected nodes
+came from three more short runs that injected only such partitions. No run has used separate machines
+or real power loss. `history record` is written for that, and has been tried only on one machine.
