@@ -22,6 +22,8 @@ mkdir "$reports"
 export ASAN_OPTIONS="log_path='$reports/address':allow_user_poisoning=0:detect_container_overflow=0"
 export UBSAN_OPTIONS="log_path='$reports/undefined':print_stacktrace=1"
 export TSAN_OPTIONS="log_path='$reports/thread':suppressions='$PWD/tests/thread-sanitizer.supp'"
+# A catalog member's promoter is a fork that starts threads, which the sanitizer forbids by default.
+TSAN_OPTIONS="$TSAN_OPTIONS:die_after_fork=0"
 # The sanitizers can't see into Arrow's own allocator.
 export ARROW_DEFAULT_MEMORY_POOL=system
 export SHELLCUBE_BIN="$PWD/$folder/bin"
