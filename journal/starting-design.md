@@ -4,7 +4,7 @@ These decisions were made before any code. Each has its reason, and what became 
 
 | Decision | Reason | What building it showed |
 |---|---|---|
-| Slice by participant, then fragment by hierarchy | A 35% member costs every disk the same, and distinct counts add across slices | Held. It also made cohorts one small mechanism: a value for each participant of a slice. See `placement.md`. |
+| Slice by participant, then fragment by hierarchy | A 35% member costs every disk the same, and distinct counts add across slices | Held. It also made cohorts one small mechanism: a value for each participant of a slice. Placing by hierarchy alone has not been built to compare. |
 | Real PostgreSQL as the gateway | No home-made protocol satisfies every client | Held. In a profile of the mixed workload at 10 million rows, its backends took 5% of the machine and scans 64%. |
 | etcd for commits, witnesses for reads | Queries must not wait on the catalog | Held. See `witnesses.md`. |
 | Immutable, content-named files | Repair, moves and clean-up are alike for all data | Held, and went further: runs, cube deltas, dictionaries and the state are all "shards" to the same code. |
