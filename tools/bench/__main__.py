@@ -12,12 +12,19 @@ from bench import plot, report
 from bench.dataset import Dataset
 from bench.peers import CORES, ClickHouse, DuckDb
 from bench.reference import check
-from bench.sections import Results, Settings, measure_nightly, measure_peer, measure_shellcube
+from bench.sections import (
+    Results,
+    Settings,
+    measure_growth,
+    measure_nightly,
+    measure_peer,
+    measure_shellcube,
+)
 from bench.system import Observed
 
 ENGINES = ["shellcube", "duckdb", "clickhouse"]
 USUAL_SECTIONS = ["mixed", "alone", "one_client"]
-SECTIONS = [*USUAL_SECTIONS, "sweep", "cache", "cold", "avx2", "nightly"]
+SECTIONS = [*USUAL_SECTIONS, "sweep", "cache", "cold", "avx2", "nightly", "growth", "tight"]
 
 
 def _some_of(choices: Sequence[str]) -> Callable[[str], list[str]]:
@@ -42,6 +49,7 @@ def _parser() -> argparse.ArgumentParser:
     add("--seed", type=int, default=1, help="for the rows and the workload")
     add("--clients", type=int, default=250, help="concurrent clients")
     add("--duration", type=float, default=10, help="seconds of mixed workload; the rest scale")
+    add("--tight-gib", type=float, default=4, help="the memory left free in the section 'tight'")
     add("--engines", type=_some_of(ENGINES), default=ENGINES, help="parted by commas")
     add("--sections", type=_some_of(SECTIONS), default=USUAL_SECTIONS, help=",".join(SECTIONS))
     add("--classes", default="all", help="the classes to run alone and with one client")
@@ -55,7 +63,10 @@ def _measure(settings: Settings, engines: list[str]) -> Results:
     results: Results = {"engines": measured}
     observed = Observed()
     if "shellcube" in engines:
-        measured["shellcube"] = measure_shellcube(settings, observed)
+        if settings.sections != ["growth"]:
+            measured["shellcube"] = measure_shellcube(settings, observed)
+        if "growth" in settings.sections:
+            results["growth"] = measure_growth(settings)
         if "nightly" in settings.sections:
             results["nightly"] = measure_nightly(settings)
     if "duckdb" in engines:
@@ -81,9 +92,14 @@ def main() -> int:
         classes = _some_of(data.classes)(options.classes)
     except argparse.ArgumentTypeError as error:
         parser.error(f"argument --classes: {error}")
-    settings = Settings(data, options.sections, classes, options.clients, options.duration)
+    tight_bytes = int(options.tight_gib * 2**30)
+    settings = Settings(
+        data, options.sections, classes, options.clients, options.duration, tight_bytes
+    )
     results: Results = {"format": 1, "cores": CORES, "classes": classes}
-    results |= {key: getattr(options, key) for key in ("rows", "seed", "clients", "duration")}
+    results |= {
+        key: getattr(options, key) for key in ("rows", "seed", "clients", "duration", "tight_gib")
+    }
     results |= _measure(settings, options.engines)
     for path in options.beside:
         earlier = json.loads(path.read_text())
@@ -99,7 +115,8 @@ def main() -> int:
         sweeps = {name: engine["sweep"] for name, engine in results["engines"].items()}
         (out / "latency.svg").write_text(plot.latency_against_load(sweeps))
     print(*report.tables(results), *report.summary(results), sep="\n")
-    checks = [part["answers"] for part in (results, results.get("nightly")) if part]
+    parts = [results, results.get("nightly"), *results.get("growth", {}).values()]
+    checks = [part["answers"] for part in parts if part]
     return int(any(counts["wrong"] or counts["failed"] for counts in checks))
 
 

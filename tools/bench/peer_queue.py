@@ -10,6 +10,8 @@ from concurrent.futures import ThreadPoolExecutor
 from itertools import accumulate
 from typing import Any
 
+import duckdb
+
 from bench.peers import Peer
 
 Figures = dict[str, dict[str, float]]  # By class and "all", as in shellcube-drive's summary.
@@ -40,17 +42,20 @@ def run(
     clients: int,
     warm_up_s: float,
     duration_s: float,
+    at_once: int | None = None,
 ) -> Figures:
     """Latency includes the wait in the queue, for statements that end after the warm-up.
 
     A statement that runs across either end of the period counts in proportion, so that short
     periods give a fair throughput. Those still queued at the end are dropped, in the peer's favour.
+    One that runs out of memory counts as failed, and its client goes on.
     """
     sessions = [session for session in workload["sessions"] if session["query_class"] in classes]
     setup = [step for name in classes for step in workload["setup"].get(name, [])]
-    concurrency = min(clients, peer.concurrency)
+    concurrency = min(clients, at_once or peer.concurrency)
     waiting: deque[tuple[Iterator[tuple[str, int]], float]] = deque()
     finished: list[tuple[str, float, float, float]] = []
+    failed: list[int] = []
     period: list[float] = []
 
     def begin() -> None:
@@ -72,10 +77,12 @@ def run(
             while (started := time.monotonic()) < period[1]:
                 client, due = waiting.popleft()
                 name, statement = next(client)
-                execute(workload["statements"][statement])
-                done = time.monotonic()
-                finished.append((name, due, started, done))
-                waiting.append((client, done))
+                try:
+                    execute(workload["statements"][statement])
+                    finished.append((name, due, started, time.monotonic()))
+                except duckdb.OutOfMemoryException:
+                    failed.append(statement)
+                waiting.append((client, time.monotonic()))
 
     with ThreadPoolExecutor(concurrency) as pool:
         for worker in [pool.submit(serve) for _ in range(concurrency)]:
@@ -88,7 +95,11 @@ def run(
             for key in "all", name:
                 latencies[key].append(done - due)
                 answered[key] += (min(done, period[1]) - max(started, period[0])) / (done - started)
-    return {key: _describe(latencies[key], answered[key], duration_s) for key in latencies}
+    figures = {
+        key: _describe(latencies[key], answered[key], duration_s) for key in ("all", *latencies)
+    }
+    figures["all"]["failed"] = len(failed)
+    return figures
 
 
 def run_once(peer: Peer, workload: dict[str, Any]) -> Figures:

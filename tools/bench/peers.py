@@ -1,6 +1,7 @@
 """DuckDB and ClickHouse, each set up as well as we could find: see journal/peers.md."""
 
 import ctypes
+import math
 import os
 import subprocess
 import time
@@ -17,6 +18,7 @@ CORES = len(os.sched_getaffinity(0))
 CHDB_PACKAGE = "chdb@3.4.0"
 SORTED_AT_ONCE = 11_000_000  # DuckDB needs over 125 GB to sort 30 million of these rows.
 WIDE_WRITERS = 10  # Each holds about 1,500 descriptors, of the 20,000 that a process may have.
+LEAST_PART_ROWS = 1_000_000
 
 Execute = Callable[[dict[str, Any]], object]
 
@@ -30,7 +32,14 @@ class Peer(Protocol):
     def load(self, schema: Path, files: Sequence[Path]) -> tuple[float, int]:
         """Gives the seconds taken and the bytes stored."""
 
-    def restart_cold(self) -> None: ...
+    def smaller_forms(self, schema: Path, files: Sequence[Path]) -> Iterator[str]:
+        """Stores the rows in each way that may be best when memory is short, and names it."""
+
+    def stop_cold(self) -> None:
+        """Closes, and drops its files from the page cache."""
+
+    def start(self, memory_bytes: int | None = None) -> None:
+        """Opens again, told how much memory it has if that is less than the machine's."""
 
     def connect(self, concurrency: int) -> AbstractContextManager[Execute]: ...
 
@@ -82,10 +91,17 @@ class DuckDb:
             )
         return time.monotonic() - started, self.path.stat().st_size
 
-    def restart_cold(self) -> None:
+    def smaller_forms(self, schema: Path, files: Sequence[Path]) -> Iterator[str]:
+        yield "as loaded"
+
+    def stop_cold(self) -> None:
         self.close()
         evict(self.path.parent)
+
+    def start(self, memory_bytes: int | None = None) -> None:
         self.database = open_duckdb(self.path)
+        if memory_bytes:
+            self.database.execute(f"SET memory_limit = '{memory_bytes * 3 // 4} bytes'")
 
     @contextmanager
     def connect(self, concurrency: int) -> Iterator[Execute]:
@@ -127,7 +143,7 @@ class ClickHouse:
     def __init__(self, folder: Path, packages: Path) -> None:
         self.library = _load_chdb(packages)
         self.path = folder / "clickhouse"
-        self.connection = self._open()
+        self.start()
 
     def _open(self) -> Any:
         arguments = (ctypes.c_char_p * 2)(b"clickhouse", f"--path={self.path}".encode())
@@ -154,11 +170,21 @@ class ClickHouse:
     def load(self, schema: Path, files: Sequence[Path]) -> tuple[float, int]:
         """Its usual codec gives its size, and then an uncompressed table gives its best speed."""
         compressed_s, compressed_bytes = self._load(schema, files, "LZ4")
-        self.query("DROP TABLE visits SYNC")
         uncompressed_s, _ = self._load(schema, files, "NONE")
         return min(compressed_s, uncompressed_s), compressed_bytes
 
+    def smaller_forms(self, schema: Path, files: Sequence[Path]) -> Iterator[str]:
+        for codec in "LZ4", "ZSTD":
+            self._load(schema, files, codec)
+            yield codec
+
     def _load(self, schema: Path, files: Sequence[Path], codec: str) -> tuple[float, int]:
+        self.query("DROP TABLE IF EXISTS visits SYNC")
+        # A writer keeps its last part open while it writes the next, so each gets only one.
+        [(rows,)] = duckdb.execute(
+            f"SELECT count(*) FROM read_parquet({sql_list(files)})"
+        ).fetchall()
+        block_rows = max(LEAST_PART_ROWS, math.ceil(rows / WIDE_WRITERS))
         columns = ", ".join(_clickhouse_columns(schema, files))
         self.query(
             f"CREATE TABLE visits ({columns}) ENGINE = MergeTree ORDER BY visit_date "
@@ -170,14 +196,17 @@ class ClickHouse:
         self.query(
             f"INSERT INTO visits SELECT * FROM file('{files[0].parent}/{{{names}}}', Parquet, "
             f"'{columns}') SETTINGS max_insert_threads = {min(CORES, WIDE_WRITERS)}, "
-            "min_insert_block_size_rows = 1000000, min_insert_block_size_bytes = 0"
+            f"min_insert_block_size_rows = {block_rows}, min_insert_block_size_bytes = 0"
         )
         seconds = time.monotonic() - started
         return seconds, int(self.query("SELECT sum(bytes_on_disk) FROM system.parts WHERE active"))
 
-    def restart_cold(self) -> None:
+    def stop_cold(self) -> None:
         self.close()
         evict(self.path)
+
+    def start(self, memory_bytes: int | None = None) -> None:
+        self.memory_bytes = memory_bytes
         self.connection = self._open()
 
     @contextmanager
@@ -189,6 +218,11 @@ class ClickHouse:
                 "cast_keep_nullable = 1, local_filesystem_read_method = 'pread'",
                 connection,
             )
+            if self.memory_bytes:
+                self.query(
+                    f"SET max_bytes_before_external_group_by = {self.memory_bytes // concurrency}",
+                    connection,
+                )
             yield lambda statement: self.query(
                 statement["clickhouse"] or statement["sql"], connection, "RowBinary"
             )

@@ -43,8 +43,9 @@ def _expected(
     if missing := sorted(questions - answers.keys()):
         print(f"asking DuckDB {len(missing)} questions", file=sys.stderr)
         database = loaded.database if loaded else open_duckdb()
-        if not loaded:
-            database.execute(f"CREATE TABLE visits AS FROM read_parquet({sql_list(files)})")
+        if not loaded:  # The files are read in place, since they need not fit in memory.
+            database.execute("SET GLOBAL parquet_metadata_cache = true")
+            database.execute(f"CREATE VIEW visits AS FROM read_parquet({sql_list(files)})")
         answers |= _ask(database, workload, missing)
         kept.write_bytes(pickle.dumps(answers))
     return answers

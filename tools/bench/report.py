@@ -1,6 +1,6 @@
 """Results as text."""
 
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from typing import Any
 
 PEERS = ("duckdb", "clickhouse")
@@ -76,9 +76,52 @@ def _answers(counts: dict[str, int]) -> str:
     )
 
 
+def _growth(sizes: Results) -> Iterator[str]:
+    def largest(peaks: dict[str, int], role: str) -> float:
+        return max(peak for name, peak in peaks.items() if name.startswith(role)) / 1e6
+
+    figures: dict[str, Callable[[Results], float]] = {
+        "CPU ms a query": lambda size: size["cpu_ms"],
+        "mixed/s": lambda size: size["mixed"]["all"]["per_second"],
+        "mini-cube ms": lambda size: size["mini_cube_ms"],
+        "load s": lambda size: size["load_s"],
+        "one copy MB": lambda size: size["bytes"] / 1e6,
+        "node MB, loading": lambda size: largest(size["load_peaks"], "node"),
+        "node MB, queries": lambda size: largest(size["query_peaks"], "node"),
+        "gateway MB": lambda size: largest(size["query_peaks"], "gateway"),
+    }
+    yield f"{'growth':<17}{'a tenth':>8}{'all':>8}"
+    for label, figure in figures.items():
+        tenth, whole = figure(sizes["tenth"]), figure(sizes["whole"])
+        ratio = _times(whole / tenth if tenth else None)
+        yield f"{label:<17}{_number(tenth):>8}{_number(whole):>8}{ratio:>8}"
+    yield from (_answers(size["answers"]) for size in sizes.values())
+
+
+def _tight(results: Results) -> Iterator[str]:
+    yield _line(
+        results, f"in {results['tight_gib']:g} GiB/s", 1, "1x", "tight", "all", "per_second"
+    )
+    for engine, sections in results["engines"].items():
+        if not (tight := sections.get("tight")):
+            continue
+        for name, trial in tight.get("trials", {"as loaded": tight}).items():
+            yield (
+                f"  {engine}, {name}: {_speed(trial['all'])}, {trial['all']['failed']} failed, "
+                f"read {_number(trial['read_bytes_per_second'] / 1e6)} MB/s"
+                + ("" if trial["within_memory"] else ", PAST THE LIMIT")
+            )
+        if read := tight.get("disks_read_bytes"):
+            least, most = min(read) / sum(read), max(read) / sum(read)
+            yield f"  each of its {len(read)} disks served {least:.1%} to {most:.1%}"
+
+
 def summary(results: Results) -> Iterator[str]:
-    """Under 1,800 characters with every section."""
     yield "{rows:,} rows, seed {seed}, {clients} clients, {cores} cores".format(**results)
+    if "growth" in results:
+        yield from _growth(results["growth"])
+    if not results["engines"]:
+        return
     yield (" " * 13 + "".join(f"{engine:>11}" for engine in results["engines"]) + "   gain")
     yield _line(results, "mixed/s", 1, "20x", "mixed", "all", "per_second")
     yield _line(results, "mixed p99 ms", 1, "10x", "mixed", "all", "p99_ms")
@@ -86,6 +129,8 @@ def summary(results: Results) -> Iterator[str]:
     yield _line(results, "one copy MB", 1e-6, "1x", "bytes")
     if any("cold" in engine for engine in results["engines"].values()):
         yield _line(results, "cold start/s", 1, "1x", "cold", "all", "per_second")
+    if any("tight" in engine for engine in results["engines"].values()):
+        yield from _tight(results)
     if "shellcube" not in results["engines"]:
         return
     ours = results["engines"]["shellcube"]

@@ -14,6 +14,7 @@ from tempfile import TemporaryDirectory
 from typing import Any
 
 from bench.answers import Row, from_text
+from bench.dataset import evict
 from bench.peer_queue import Figures
 
 NODES = 5
@@ -65,9 +66,29 @@ class Shellcube:
         self.command("load", "--table", "visits", "--batch", batch, *files)
         return time.monotonic() - started
 
+    def disks(self) -> list[dict[str, Any]]:
+        return [disk for node in self.status()["nodes"] for disk in node["disks"]]
+
     def stored_bytes(self) -> int:
-        disks = [disk for node in self.status()["nodes"] for disk in node["disks"]]
-        return int(sum(disk["bytes"] for disk in disks) // REPLICAS)
+        return int(sum(disk["bytes"] for disk in self.disks()) // REPLICAS)
+
+    def pids(self) -> dict[str, int]:
+        status = self.status()
+        return {member["name"]: member["pid"] for member in status["nodes"] + status["gateways"]}
+
+    def stop_cold(self) -> None:
+        self.command("down")
+        evict(self.folder)
+
+    def size_for(self, memory_bytes: int) -> None:
+        """Gives the members the limits that they would choose on a machine with this much."""
+        config = self.folder / "cluster.toml"
+        text = config.read_text()
+        for role, share in ("node", 2 * NODES), ("gateway", 4):
+            line = f"role = '{role}'\n"
+            assert line in text
+            text = text.replace(line, f"{line}memory_mib = {memory_bytes // share >> 20}\n")
+        config.write_text(text)
 
     def drive(self, workload: dict[str, Any], *arguments: object) -> Figures:
         urls = " ".join(gateway["url"] for gateway in self.status()["gateways"])
