@@ -7,6 +7,7 @@
 #include <random>
 #include <ranges>
 #include <set>
+#include <thread>
 #include <tuple>
 
 #include "base/file_digest.h"
@@ -23,6 +24,9 @@ constexpr std::size_t kMaxFailures = 12;
 constexpr int kConfirmRounds = 4;
 constexpr std::size_t kMendThreads = 16;
 constexpr auto kListTimeout = 60s;
+constexpr std::size_t kPartBytes = 1 << 20;
+constexpr auto kPartTimeout = 2s;
+constexpr std::chrono::microseconds kLongestRest = 1s;
 
 // For a node that answers probes but has a very slow disk or link.
 std::chrono::milliseconds TimeoutFor(const pb::File& file) {
@@ -32,6 +36,10 @@ std::chrono::milliseconds TimeoutFor(const pb::File& file) {
 // How long a holder has before the next is asked as well.
 std::chrono::milliseconds HedgeFor(const pb::File& file) {
   return 100ms + 100ms * (file.bytes() >> 20);
+}
+
+void Rest(std::chrono::microseconds time) {
+  std::this_thread::sleep_for(std::min(time, kLongestRest));
 }
 
 bool Share(const std::string& a, const std::string& b) { return !a.empty() && a == b; }
@@ -173,6 +181,43 @@ Result<Bytes> Files::Get(const pb::File& file) {
   }
   return Fail(code::kUnavailable, std::format("can't read file {} ({})", DigestOf(file).Hex(), why),
               "See 'shellcube status'.");
+}
+
+// Unverified, and cut short if every holder fails.
+std::string Files::GetParts(const pb::File& file, const RestAfter& rest_after) {
+  std::vector<std::uint32_t> holders(file.holders().begin(), file.holders().end());
+  std::ranges::shuffle(holders, std::minstd_rand(RandomId()));
+  pb::GetPartRequest request;
+  *request.mutable_file() = file;
+  request.set_bytes(kPartBytes);
+  std::string bytes;
+  bytes.reserve(std::min(file.bytes(), net::kMaxAttachmentBytes));
+  Replies<pb::FilePart> replies(peers_);
+  while (bytes.size() < file.bytes() && !holders.empty()) {
+    request.set_offset(bytes.size());
+    replies.Send(holders.back(), request, {}, kPartTimeout);
+    const auto arrival = replies.Next();
+    SC_CHECK(arrival.has_value());
+    const auto& part = arrival->reply;
+    if (!part || part->attachment.view.empty()) {
+      holders.pop_back();
+      continue;
+    }
+    bytes += part->attachment.view;
+    Rest(std::max(std::chrono::microseconds(part->message.rest_us()),
+                  rest_after(part->attachment.view.size())));
+  }
+  return bytes;
+}
+
+Result<Bytes> Files::GetGently(const pb::File& file, const RestAfter& rest_after) {
+  if (file.bytes() <= kPartBytes) {
+    Rest(rest_after(file.bytes()));
+  } else if (std::string bytes = GetParts(file, rest_after); DigestOf(bytes) == DigestOf(file)) {
+    return Bytes::Own(std::move(bytes));
+  }
+  // A holder verifies a file that it sends whole, so this also finds a damaged copy.
+  return Get(file);
 }
 
 pb::CopyFileRequest Files::CopyRequest(std::uint64_t change, const pb::ShardKey& shard,

@@ -8,6 +8,7 @@
 #include <map>
 #include <memory>
 #include <span>
+#include <string>
 #include <vector>
 
 #include "base/bytes.h"
@@ -41,6 +42,11 @@ class Files {
   // The verified bytes, from any holder. code::kUnavailable if none can give them.
   Result<Bytes> Get(const pb::File& file);
 
+  // As Get, for a node's own use, but a megabyte at a time. After each part it rests for as long as
+  // the holder asks, or as `rest_after` says for that many bytes if that is longer.
+  using RestAfter = std::function<std::chrono::microseconds(std::size_t bytes)>;
+  Result<Bytes> GetGently(const pb::File& file, const RestAfter& rest_after);
+
   // Has `to` fetch the file from its holders and sync it, tagged with `change`.
   Status Copy(std::uint64_t change, const pb::ShardKey& shard, const pb::File& file, NodeId to);
 
@@ -54,6 +60,7 @@ class Files {
 
  private:
   using Sender = std::function<void(Replies<pb::Done>&, std::uint32_t node)>;
+  std::string GetParts(const pb::File& file, const RestAfter& rest_after);
   Status Spread(const pb::Shard& shard, pb::File& file, const Sender& send);
   [[nodiscard]] pb::CopyFileRequest CopyRequest(std::uint64_t change, const pb::ShardKey& shard,
                                                 const pb::File& file) const;

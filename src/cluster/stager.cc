@@ -6,6 +6,7 @@
 #include <random>
 #include <thread>
 
+#include "base/pace.h"
 #include "base/random_id.h"
 #include "proto/node.pb.h"
 
@@ -110,6 +111,7 @@ class Stager::Impl : public std::enable_shared_from_this<Impl> {
   }
 
   Status Send(std::shared_ptr<Batch> batch) {
+    RestAfterMoving(batch->bytes.size());
     std::unique_lock lock(mutex_);
     SC_TRY(Await(
         lock, [this] { return flying_bytes_ < kFlyingBytes && flying_.size() < kFlyingRequests; }));

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <format>
 
+#include "cluster/query_watch.h"
 #include "load/follower.h"
 #include "load/part.h"
 #include "load/stored.h"
@@ -27,6 +28,8 @@ Result<Loaded> UnlessRepeat(const Session& session, const LoadRequest& request,
   SC_TRY(CheckBatchName(request.batch));
   std::vector<std::filesystem::path> files = SC_TRY(ListFiles(request.paths));
   const pb::Table table = SC_TRY(session.FindTable(request.table));
+  const std::jthread watch =
+      cluster::WatchQueries(session.cluster.network(), SC_TRY(session.Reach())->state.nodes());
   Part part(session, request, progress, TableId{table.id()},
             SC_TRY(HashedFiles::Hash(std::move(files))));
   if (FindBatch(table, request.batch) != nullptr) {

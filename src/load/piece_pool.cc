@@ -2,7 +2,6 @@
 
 #include <arrow/memory_pool.h>
 #include <mimalloc.h>
-#include <unistd.h>
 
 #include <algorithm>
 #include <atomic>
@@ -11,6 +10,7 @@
 #include <mutex>
 #include <thread>
 
+#include "base/pace.h"
 #include "base/parallel.h"
 #include "cluster/process.h"
 
@@ -19,8 +19,6 @@
 
 namespace shellcube::load {
 namespace {
-
-constexpr int kNiceness = 10;
 
 // A piece takes about twice its facts' memory at the worst, and the loader may have half of all.
 std::size_t ThreadCount() {
@@ -118,8 +116,7 @@ Status ForEachPiece(const Sources& sources,
   const auto working = std::make_shared<std::latch>(std::ssize(threads));
   for (std::jthread& thread : threads) {
     thread = std::jthread([&pool, &work, working] {
-      // Linux gives each thread its own priority. The caller keeps its own, for leases and replies.
-      std::ignore = nice(kNiceness);
+      const PacedThread paced;  // The caller keeps its own pace, for leases and replies.
       pool.Drain(work);
       working->arrive_and_wait();
       ReleaseMemory();

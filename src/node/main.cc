@@ -37,7 +37,8 @@ Status Serve(cluster::Daemon& daemon) {
                          {.name = self.name,
                           .threads = static_cast<std::size_t>(threads),
                           .memory_bytes = daemon.memory_bytes() / 2,
-                          .caught_up = [&witness] { return witness.caught_up(); }});
+                          .caught_up = [&witness] { return witness.caught_up(); },
+                          .has_queries = [&queries] { return queries.backlog() > 0; }});
   const std::jthread upkeep = StartUpkeep(store);
   const absl::Cleanup stop = [&network] { network->Stop(); };
 

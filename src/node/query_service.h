@@ -21,6 +21,9 @@ class QueryService {
   QueryService(net::Network& network, store::Store& store, int threads, std::uint64_t memory_bytes,
                bool borrow_cores = false);
 
+  // Above 0 while any query is queued or running.
+  [[nodiscard]] std::size_t backlog() const { return scheduler_.backlog(); }
+
  private:
   void Scan(const pb::ScanRequest& request, const std::shared_ptr<net::Call>& call);
   void GatherBranch(pb::ScanRequest request, const std::shared_ptr<net::Call>& call);

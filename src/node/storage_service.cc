@@ -32,6 +32,7 @@ StorageService::StorageService(net::Network& network, store::Store& store, Stora
       options_(std::move(options)),
       staging_(store, options_.memory_bytes / 4),
       gate_(options_.threads, options_.memory_bytes / 2),
+      throttle_(options_.threads),
       resources_{.node = options_.name,
                  .store = store,
                  .writes = writes_,
@@ -55,6 +56,7 @@ pb::NodeStatus StorageService::Describe() const {
   status.set_state(options_.caught_up() ? pb::NodeStatus::UP : pb::NodeStatus::CATCHING_UP);
   status.set_staged_bytes(staging_.bytes());
   status.set_cores(CoreCount());
+  status.set_has_queries(options_.has_queries());
   return status;
 }
 
@@ -62,6 +64,8 @@ void StorageService::ServeFiles() {
   reads_.Serve<pb::GetFileRequest>(network_, Readers(), [this](const auto& request, auto&) {
     return store_.Read(DigestOf(request.file()));
   });
+  reads_.Serve<pb::GetPartRequest>(
+      network_, {Role::kNode}, [this](const auto& request, auto&) { return ReadPart(request); });
   reads_.Serve<pb::InventoryRequest>(network_, Writers(), [this](const auto& request, auto&) {
     return Result<pb::Inventory>(store_.List(request));
   });
@@ -98,8 +102,29 @@ Status StorageService::Put(const pb::PutFileRequest& request, const Bytes& bytes
 Status StorageService::Copy(const pb::CopyFileRequest& request) {
   const Digest digest = DigestOf(request.file());
   if (store_.Retag(request.change(), digest)) return {};
-  const Bytes bytes = SC_TRY(cluster::Files(network_, request.sources()).Get(request.file()));
+  cluster::Files files(network_, request.sources());
+  // A file's last copy is in too much danger to wait for queries.
+  const Bytes bytes = SC_TRY(
+      request.sources_size() == 1
+          ? files.Get(request.file())
+          : files.GetGently(request.file(), std::bind_front(&StorageService::RestAfterPart, this)));
   return store_.Put(request.change(), request.shard(), digest, bytes.view);
+}
+
+Result<net::Reply<pb::FilePart>> StorageService::ReadPart(const pb::GetPartRequest& request) {
+  net::Reply<pb::FilePart> part{.attachment =
+                                    SC_TRY(store_.Open(DigestOf(request.file()))).bytes()};
+  std::string_view& view = part.attachment.view;
+  if (request.offset() > view.size()) return Fail(code::kInvalid, "a part lies outside its file");
+  // Copied here, since a network thread mustn't wait for the disk.
+  part.attachment = Bytes::Own(std::string(view.substr(request.offset(), request.bytes())));
+  part.message.set_rest_us(RestAfterPart(view.size()).count());
+  return part;
+}
+
+std::chrono::microseconds StorageService::RestAfterPart(std::size_t bytes) {
+  return std::chrono::ceil<std::chrono::microseconds>(
+      throttle_.Charge(bytes, options_.has_queries(), CopyThrottle::Clock::now()));
 }
 
 Result<pb::BuildResponse> StorageService::Build(const pb::BuildRequest& request,

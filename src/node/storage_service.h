@@ -8,6 +8,7 @@
 #include "net/rpc.h"
 #include "node/build_gate.h"
 #include "node/build_job.h"
+#include "node/copy_throttle.h"
 #include "node/staging.h"
 #include "node/workers.h"
 #include "store/store.h"
@@ -19,6 +20,7 @@ struct StorageOptions {
   std::size_t threads = 1;         // The node's share of its machine's cores.
   std::uint64_t memory_bytes = 0;  // For staging and building.
   std::function<bool()> caught_up = [] { return true; };
+  std::function<bool()> has_queries = [] { return false; };
 };
 
 class StorageService {
@@ -34,6 +36,8 @@ class StorageService {
   void ServeBuilds();
   Status Put(const pb::PutFileRequest& request, const Bytes& bytes);
   Status Copy(const pb::CopyFileRequest& request);
+  Result<net::Reply<pb::FilePart>> ReadPart(const pb::GetPartRequest& request);
+  std::chrono::microseconds RestAfterPart(std::size_t bytes);
   Result<pb::BuildResponse> Build(const pb::BuildRequest& request, const net::Call& call);
 
   net::Network& network_;
@@ -41,6 +45,7 @@ class StorageService {
   const StorageOptions options_;
   Staging staging_;
   BuildGate gate_;
+  CopyThrottle throttle_;
   const BuildResources resources_;
 
   // Work on one pool may wait for a pool above it, here or on another node, but never for its own.

@@ -3,13 +3,15 @@
 #include <pthread.h>
 
 #include <algorithm>
+#include <condition_variable>
+#include <mutex>
 #include <random>
 
 #include "base/file_digest.h"
+#include "base/pace.h"
 #include "base/paging.h"
 #include "base/random_id.h"
 #include "node/idle_memory.h"
-#include "node/workers.h"
 
 namespace shellcube::node {
 namespace {

@@ -1,23 +1,17 @@
 #include "node/workers.h"
 
 #include <pthread.h>
-#include <sys/resource.h>
-#include <unistd.h>
 
 #include <thread>
+
+#include "base/pace.h"
 
 namespace shellcube::node {
 namespace {
 
 constexpr std::chrono::seconds kIdleLifetime{1};
-constexpr int kBackgroundNiceness = 10;
 
 }  // namespace
-
-void YieldToQueries() {
-  // On Linux niceness is a thread's own.
-  setpriority(PRIO_PROCESS, gettid(), getpriority(PRIO_PROCESS, getpid()) + kBackgroundNiceness);
-}
 
 Workers::Workers(std::string name, std::size_t max_threads, Priority priority,
                  std::uint64_t max_attached_bytes)

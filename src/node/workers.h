@@ -23,9 +23,6 @@ enum class Priority : std::uint8_t {
   kBackground,
 };
 
-// Lowers the calling thread to Priority::kBackground, for good.
-void YieldToQueries();
-
 // Thread-safety: any thread.
 class Workers {
  public:
@@ -40,7 +37,7 @@ class Workers {
   void Post(std::move_only_function<void()> task);
 
   // Answers each `Request` on one of these threads, with what `work` returns: a Result of a
-  // message, a Result<Bytes> for an attachment, or a Status.
+  // message, of Bytes for an attachment or of a net::Reply for both, or a Status.
   template <class Request, class Work>
   void Serve(net::Network& network, std::vector<net::Role> allowed, Work work) {
     network.Handle<Request>(
@@ -60,6 +57,8 @@ class Workers {
               call->Respond(pb::Done());
             } else if constexpr (std::is_same_v<Value, Bytes>) {
               call->Respond(pb::Done(), *std::move(outcome));
+            } else if constexpr (requires { outcome->attachment; }) {
+              call->Respond(outcome->message, std::move(outcome->attachment));
             } else {
               call->Respond(*outcome);
             }

@@ -3,6 +3,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include <atomic>
 #include <format>
 #include <future>
 #include <memory>
@@ -31,7 +32,10 @@ class StorageNode {
         std::make_unique<store::Store>(std::vector<std::filesystem::path>{"a", "b"}, "me", disks);
     service_ = std::make_unique<StorageService>(
         *network_, *store_,
-        StorageOptions{.name = name_, .threads = 1, .memory_bytes = memory_bytes_});
+        StorageOptions{
+            .name = name_, .threads = 1, .memory_bytes = memory_bytes_, .has_queries = [this] {
+              return has_queries.load();
+            }});
     network_->Listen(address).value();
     address = std::format("127.0.0.1:{}", network_->port());
   }
@@ -60,6 +64,7 @@ class StorageNode {
 
   std::string address = "127.0.0.1:0";
   store::ForgetfulFileSystem disks;
+  std::atomic<bool> has_queries = false;
 
  private:
   std::string name_;

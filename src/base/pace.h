@@ -1,0 +1,54 @@
+// Holds background work to a share of its time while queries want the machine.
+//
+// Niceness can't do that between processes: Linux first divides a core equally between sessions or
+// control groups, and only then looks at niceness inside each. Nor does it cover the kernel's own
+// work of moving bytes. So background work rests instead.
+#pragma once
+
+#include <chrono>
+#include <cstddef>
+#include <ctime>
+#include <optional>
+
+namespace shellcube {
+
+// What background work keeps of a machine that queries saturate.
+inline constexpr double kLeastBackgroundShare = 1.0 / 12;
+
+// The share that leaves room for queries, when they keep a node busy for `busy` of the time.
+double BackgroundShareBeside(double busy);
+
+// The rest that makes `work` a `share` of the whole.
+std::chrono::nanoseconds RestAfter(std::chrono::nanoseconds work, double share);
+
+// About the CPU time that one end spends on sending or storing bytes, the kernel's included.
+constexpr std::chrono::nanoseconds WorkOfMoving(std::size_t bytes) {
+  return std::chrono::nanoseconds(4) * bytes;
+}
+
+// For the whole process. It starts at 1, where nothing rests. Thread-safety: any thread.
+void SetBackgroundShare(double share);
+double BackgroundShare();
+
+// Sleeps for as long as the process's share asks. Requires: the caller holds no lock.
+void RestAfterMoving(std::size_t bytes);
+
+// While this lives, its thread is interrupted every few milliseconds of CPU time, and sleeps for as
+// long as the process's share asks. It also lowers the thread's priority, for good.
+// Requires: it is destroyed on that thread, which keeps no lease and answers no request.
+class PacedThread {
+ public:
+  PacedThread();
+  PacedThread(const PacedThread&) = delete;
+  PacedThread& operator=(const PacedThread&) = delete;
+  ~PacedThread();
+
+ private:
+  std::optional<timer_t> timer_;
+};
+
+// Lowers the calling thread's priority for good, to about a tenth of a normal thread's share of a
+// busy core. Threads that it starts inherit that.
+void YieldToQueries();
+
+}  // namespace shellcube

@@ -1,0 +1,35 @@
+// Spaces out the parts of files that a node sends and fetches for repair and rebalancing.
+#pragma once
+
+#include <algorithm>
+#include <chrono>
+#include <cstddef>
+#include <mutex>
+
+#include "base/pace.h"
+
+namespace shellcube::node {
+
+// All of a node's copies share one budget. Uses no clock. Thread-safety: any thread.
+class CopyThrottle {
+ public:
+  using Clock = std::chrono::steady_clock;
+
+  explicit CopyThrottle(std::size_t cores) : cores_(cores) {}
+
+  // How long the copy that has just moved `bytes` must wait before it moves more.
+  Clock::duration Charge(std::size_t bytes, bool has_queries, Clock::time_point now) {
+    if (!has_queries) return {};
+    const std::scoped_lock lock(mutex_);
+    free_at_ =
+        std::max(free_at_, now) + RestAfter(WorkOfMoving(bytes / cores_), kLeastBackgroundShare);
+    return free_at_ - now;
+  }
+
+ private:
+  const std::size_t cores_;
+  std::mutex mutex_;
+  Clock::time_point free_at_;
+};
+
+}  // namespace shellcube::node

@@ -1,0 +1,106 @@
+// Rests are checked from below only, so a slow machine can't fail these.
+#include <gtest/gtest.h>
+
+#include <ctime>
+#include <thread>
+
+#include "base/file_digest.h"
+#include "base/pace.h"
+#include "cluster/query_watch.h"
+#include "node/copy_throttle.h"
+#include "node/storage_nodes.h"
+
+namespace shellcube::node {
+namespace {
+
+using namespace std::chrono_literals;
+using Clock = std::chrono::steady_clock;
+
+constexpr std::size_t kMebibyte = 1 << 20;
+
+std::chrono::nanoseconds ThreadTime() {
+  timespec now{};
+  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &now);
+  return std::chrono::seconds(now.tv_sec) + std::chrono::nanoseconds(now.tv_nsec);
+}
+
+TEST(PaceTest, OnlyQueriesCauseRests) {
+  EXPECT_EQ(RestAfter(1s, BackgroundShareBeside(0)), 0s);
+  EXPECT_EQ(RestAfter(1s, BackgroundShareBeside(0.25)), 1s);
+  EXPECT_EQ(BackgroundShareBeside(1), kLeastBackgroundShare);
+}
+
+TEST(PaceTest, APacedThreadRestsInTheMidstOfItsWork) {
+  SetBackgroundShare(0.1);
+  const auto began = Clock::now();
+  std::thread([] {
+    const PacedThread paced;
+    while (ThreadTime() < 60ms) continue;
+  }).join();
+  SetBackgroundShare(1);
+  EXPECT_GT(Clock::now() - began, 300ms);
+}
+
+TEST(PaceTest, ALoaderRestsWhileANodeOnItsMachineHasQueries) {
+  StorageNodes cluster(1);
+  cluster[0].has_queries = true;
+  {
+    const std::jthread watch = cluster::WatchQueries(*cluster.admin, cluster.nodes);
+    const auto deadline = Clock::now() + 1min;
+    while (BackgroundShare() > kLeastBackgroundShare && Clock::now() < deadline)
+      std::this_thread::sleep_for(1ms);
+    EXPECT_EQ(BackgroundShare(), kLeastBackgroundShare);
+    cluster[0].has_queries = false;
+    while (BackgroundShare() < 0.5 && Clock::now() < deadline) std::this_thread::sleep_for(1ms);
+    EXPECT_GE(BackgroundShare(), 0.5);
+  }
+  EXPECT_EQ(BackgroundShare(), 1);
+}
+
+TEST(CopyThrottleTest, CopiesShareOneBudgetThatGrowsWithTheCores) {
+  const Clock::time_point now = Clock::now();
+  CopyThrottle small(1);
+  EXPECT_EQ(small.Charge(kMebibyte, /*has_queries=*/false, now), 0s);
+  const Clock::duration rest = small.Charge(kMebibyte, true, now);
+  EXPECT_GT(rest, 0s);
+  EXPECT_EQ(small.Charge(kMebibyte, true, now), 2 * rest);
+  EXPECT_EQ(small.Charge(kMebibyte, true, now + 1h), rest);
+  EXPECT_EQ(CopyThrottle(8).Charge(8 * kMebibyte, true, now), rest);
+}
+
+class GentleCopyTest : public ::testing::Test {
+ protected:
+  void ExpectCopiedTo(std::uint32_t node) {
+    files_.Copy(2, shard_.key(), file_, NodeId{node}).value();
+    EXPECT_EQ(cluster_[node].store().Read(DigestOf(file_)).value().view, bytes_.view);
+  }
+
+  StorageNodes cluster_;
+  cluster::Files files_{*cluster_.admin, cluster_.nodes};
+  pb::Shard shard_ = cluster_.NewShard(pb::SHARD_KIND_SLICE, 0);
+  Bytes bytes_ = Bytes::Own(std::string((3 * kMebibyte) + 5, 'x') + "end");
+  pb::File file_ = files_.Put(1, shard_, bytes_).value();
+};
+
+TEST_F(GentleCopyTest, QueriesAtEitherEndSlowACopy) {
+  const auto least = RestAfter(WorkOfMoving(3 * kMebibyte), kLeastBackgroundShare);
+  cluster_[3].has_queries = true;
+  auto began = Clock::now();
+  ExpectCopiedTo(3);
+  EXPECT_GT(Clock::now() - began, least);
+
+  for (int holder = 0; holder < 3; ++holder) cluster_[holder].has_queries = true;
+  began = Clock::now();
+  ExpectCopiedTo(4);
+  EXPECT_GT(Clock::now() - began, least);
+}
+
+TEST_F(GentleCopyTest, ADamagedAndADeadHolderArePassedOver) {
+  cluster_[0].disks.FlipFirstByte(DigestOf(file_));
+  cluster_[1].Kill();
+  ExpectCopiedTo(3);
+  ExpectCopiedTo(4);
+}
+
+}  // namespace
+}  // namespace shellcube::node
