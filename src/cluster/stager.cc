@@ -23,7 +23,7 @@ constexpr std::chrono::milliseconds kPause{20};  // Before asking an overloaded 
 
 struct Batch {
   std::uint32_t node = 0;
-  pb::StageRequest request;
+  pb::StageChunksRequest request;
   std::string bytes;
   int tries = 0;
   int refusals = 0;
@@ -102,7 +102,7 @@ class Stager::Impl : public std::enable_shared_from_this<Impl> {
       outbox.batch->bytes.reserve(batch_bytes_ + PaddedSize(2 * bytes.size()));
     }
     Batch& batch = *outbox.batch;
-    pb::StageRequest::Chunk& chunk = *batch.request.add_chunks();
+    pb::StageChunksRequest::Chunk& chunk = *batch.request.add_chunks();
     *chunk.mutable_shard() = shard;
     chunk.set_rows(rows);
     chunk.set_bytes(bytes.size());
@@ -151,7 +151,9 @@ class Stager::Impl : public std::enable_shared_from_this<Impl> {
     };
     for (const pb::BuildTarget& target : targets_) {
       if (!std::ranges::all_of(target.builders(), missed)) continue;
-      status_ = Fail(error.Is(code::kIo) ? code::kUnavailable : error.sqlstate,
+      // A node of an earlier release doesn't know the request, until an upgrade reaches it.
+      const bool may_pass = error.Is(code::kIo) || error.Is(code::kUnsupported);
+      status_ = Fail(may_pass ? code::kUnavailable : error.sqlstate,
                      std::format("can't stage data ({})", error.cause), error.remedy);
       landed_.notify_all();
       return;

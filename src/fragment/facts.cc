@@ -90,7 +90,7 @@ Facts Take(const Facts& facts, std::span<const std::uint32_t> rows) {
     for (const std::uint32_t row : rows) taken.entities.push_back(facts.entities[row]);
   }
   for (const DimensionFacts& dimension : facts.dimensions) {
-    MemberTaker(dimension).Take(rows, taken.dimensions.emplace_back());
+    taken.dimensions.push_back(TakeRows(dimension, rows));
   }
   for (const MeasureFacts& measure : facts.measures) {
     TakeRows(measure.column, rows,

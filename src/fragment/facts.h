@@ -56,15 +56,14 @@ bool SliceHolds(SliceId slice, std::int64_t entity);
 
 // The compact, versioned and checksummed form in which facts travel and are staged.
 std::string Encode(const Facts& facts);
-// Encode(Take(facts, rows)), without the copy.
-std::string Encode(const Facts& facts, std::span<const std::uint32_t> rows);
-// The same for several lists of rows. It reads `facts` from memory only once.
+// Encode(Take(facts, rows)) for each list of rows, without the copies.
+// Requires: no row is listed twice.
 std::vector<std::string> EncodeEach(const Facts& facts,
                                     std::span<const std::vector<std::uint32_t>> row_lists);
 Result<Facts> DecodeFacts(std::string_view bytes);
 // The rows of several, with each member once, and without decoding each by itself first. They must
 // all have the same columns in the same order. If they follow a schema, the result is as good as
 // Concatenate's.
-Result<Facts> DecodeFacts(std::span<const std::string_view> parts);
+Result<Facts> DecodeFacts(std::span<const std::string_view> parts, std::size_t threads = 1);
 
 }  // namespace shellcube::fragment

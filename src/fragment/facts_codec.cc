@@ -1,14 +1,11 @@
-// Encoded facts are a magic number, then counts and packed columns in the order of Facts' fields,
-// then a checksum of all that. Counts are varints.
-#include <google/protobuf/io/coded_stream.h>
-#include <google/protobuf/wire_format_lite.h>
-
+// docs/building.md has the format.
 #include <algorithm>
 #include <array>
-#include <deque>
 #include <numeric>
 
 #include "base/bytes.h"
+#include "base/packing.h"
+#include "base/parallel.h"
 #include "fragment/facts.h"
 #include "fragment/members.h"
 #include "fragment/numbers.h"
@@ -17,73 +14,156 @@
 namespace shellcube::fragment {
 namespace {
 
-using google::protobuf::internal::WireFormatLite;
+using RowLists = std::span<const std::vector<std::uint32_t>>;
 
-constexpr std::string_view kMagic = "SCFACT02";
+constexpr std::string_view kMagic = "SCFACT03";
 constexpr std::size_t kChecksumBytes = 8;
 constexpr std::size_t kMaxRows = 1 << 24;
 constexpr std::size_t kMaxColumns = 1 << 12;
 
-void PutNumber(std::uint64_t number, std::string& out) {
-  std::array<std::uint8_t, 10> bytes{};
-  const std::uint8_t* end =
-      google::protobuf::io::CodedOutputStream::WriteVarint64ToArray(number, bytes.data());
-  out.append(reinterpret_cast<const char*>(bytes.data()), end - bytes.data());
-}
+constexpr std::size_t BitmapBytes(std::size_t rows) { return (rows + 7) / 8; }
 
-template <class Values>
-void PutPacked(const Values& values, std::string& out) {
-  thread_local std::string packed;
-  packed.clear();
-  const Packing packing = Pack(values, packed);
-  PutNumber(packing.width * 2 + (packing.null_value ? 1 : 0), out);
-  PutNumber(WireFormatLite::ZigZagEncode64(packing.base), out);
-  if (packing.null_value) PutNumber(WireFormatLite::ZigZagEncode64(*packing.null_value), out);
-  out += packed;
-}
-
-// After a failure it gives zeros and empty columns, so that one check at the end is enough.
-class Reader {
+// Goes a column at a time through all the lists, so that each column comes from memory only once.
+class Encoder {
  public:
-  explicit Reader(std::string_view bytes)
-      : bytes_(bytes),
-        stream_(reinterpret_cast<const std::uint8_t*>(bytes.data()),
-                static_cast<int>(bytes.size())) {}
+  Encoder(const Facts& facts, RowLists lists) : facts_(facts), lists_(lists) {
+    std::size_t listed = 0;
+    std::size_t longest = 0;
+    for (const auto& rows : lists) {
+      listed += rows.size();
+      longest = std::max(longest, rows.size());
+    }
+    SC_CHECK(longest <= kMaxRows);
+    places_.assign(facts.rows, listed);
+    for (std::uint32_t next = 0; const auto& rows : lists) {
+      for (const std::uint32_t row : rows) {
+        SC_CHECK(places_[row] == listed);
+        places_[row] = next++;
+      }
+    }
+    placed_.resize(listed + kWriteAhead);
+    uncommon_.resize(longest + kWriteAhead);
+    bitmap_.resize(WordsFor(longest));
 
-  std::uint64_t Number(std::uint64_t most = ~0ULL) {
-    std::uint64_t number = 0;
-    Require(stream_.ReadVarint64(&number) && number <= most);
-    return ok_ ? number : 0;
+    if (!facts.entities.empty()) AddEntities();
+    for (const DimensionFacts& dimension : facts.dimensions) AddDimension(dimension);
+    for (const MeasureFacts& measure : facts.measures) AddMeasure(measure);
   }
 
-  PackedInts Next(std::size_t count) {
-    const std::uint64_t head = Number(129);
-    Packing packing{.base = WireFormatLite::ZigZagDecode64(Number()),
-                    .width = static_cast<std::uint32_t>(head / 2)};
-    if (head % 2 != 0) packing.null_value = WireFormatLite::ZigZagDecode64(Number());
-    const char* data = bytes_.data() + stream_.CurrentPosition();
-    Require(packing.IsValid() && stream_.Skip(static_cast<int>(packing.BytesFor(count))));
-    return ok_ ? PackedInts{.data = data, .count = count, .packing = packing} : PackedInts{};
-  }
-
-  void Require(bool condition) { ok_ = ok_ && condition; }
-  [[nodiscard]] bool ok() const { return ok_; }
-  [[nodiscard]] bool IsWhollyRead() const {
-    return ok_ && std::cmp_equal(stream_.CurrentPosition(), bytes_.size());
+  [[nodiscard]] std::string Chunk(std::size_t list) const {
+    Packer body;
+    body.Number(lists_[list].size());
+    body.Number(facts_.entities.empty() ? 0 : 1);
+    body.Number(facts_.dimensions.size());
+    body.Number(facts_.measures.size());
+    for (const auto& [bytes, offsets] : columns_) {
+      body.Text(std::string_view(bytes).substr(offsets[list], offsets[list + 1] - offsets[list]));
+    }
+    std::string chunk;
+    chunk.reserve(kMagic.size() + body.size() + kChecksumBytes);
+    chunk.append(kMagic).append(std::move(body).Finish());
+    const std::uint64_t checksum = Checksum(chunk);
+    chunk.append(reinterpret_cast<const char*>(&checksum), kChecksumBytes);
+    return chunk;
   }
 
  private:
-  std::string_view bytes_;
-  google::protobuf::io::CodedInputStream stream_;
-  bool ok_ = true;
+  struct EncodedColumn {
+    std::string bytes;  // Of every list, end to end.
+    std::vector<std::size_t> offsets = {0};
+  };
+
+  void AddColumn(const auto& put_rows) {
+    EncodedColumn& column = columns_.emplace_back();
+    Packer out;
+    for (const std::span<const std::uint32_t> rows : lists_) {
+      put_rows(rows, out);
+      column.offsets.push_back(out.size());
+    }
+    column.bytes = std::move(out).Finish();
+  }
+
+  void PutPacked(const auto& values, Packer& out) {
+    packed_.clear();
+    const Packing packing = Pack(values, packed_);
+    out.Number((packing.width * 2) + (packing.null_value ? 1 : 0));
+    out.Signed(packing.base);
+    if (packing.null_value) out.Signed(*packing.null_value);
+    out.Text(packed_);
+  }
+
+  void AddEntities() {
+    AddColumn([&](std::span<const std::uint32_t> rows, Packer& out) {
+      taken_.values.clear();
+      for (const std::uint32_t row : rows) taken_.values.push_back(facts_.entities[row]);
+      PutPacked(taken_.values, out);
+    });
+  }
+
+  // Most dimensions have one member, often NULL, in most rows. Those rows cost a bit each, and
+  // only the others are renumbered and packed.
+  void AddDimension(const DimensionFacts& dimension) {
+    Scatter(dimension.members, places_.data(), placed_.data());
+    const std::uint32_t common = CommonNumber(dimension.members);
+    Renumberer renumberer(dimension);
+    const std::uint32_t* next = placed_.data();
+    AddColumn([&](std::span<const std::uint32_t> rows, Packer& out) {
+      const std::span members(std::exchange(next, next + rows.size()), rows.size());
+      MarkDifferent(members, common, bitmap_.data());
+      const std::span uncommon(uncommon_.data(), Keep(members.data(), members.size(),
+                                                      bitmap_.data(), false, uncommon_.data()));
+      renumberer.Renumber(uncommon, used_);
+      if (uncommon.size() < members.size()) used_.push_back(common);
+
+      out.Number(dimension.levels.size());
+      for (const ColumnId level : dimension.levels) out.Number(std::to_underlying(level));
+      out.Number(used_.size());
+      for (const Column& level : dimension.paths) {
+        TakeRows(level, used_, taken_);
+        PutPacked(taken_, out);
+      }
+      out.Text({reinterpret_cast<const char*>(bitmap_.data()), BitmapBytes(rows.size())});
+      PutPacked(uncommon, out);
+    });
+  }
+
+  void AddMeasure(const MeasureFacts& measure) {
+    AddColumn([&](std::span<const std::uint32_t> rows, Packer& out) {
+      out.Number(std::to_underlying(measure.id));
+      out.Number(measure.is_double ? 1 : 0);
+      TakeRows(measure.column, rows, taken_);
+      PutPacked(taken_, out);
+    });
+  }
+
+  const Facts& facts_;
+  const RowLists lists_;
+  std::vector<std::uint32_t> places_;  // Of each row among all the lists' rows, or just past them.
+  std::vector<EncodedColumn> columns_;
+
+  std::vector<std::uint32_t> placed_;
+  std::vector<std::uint32_t> uncommon_;
+  std::vector<std::uint32_t> used_;
+  std::vector<Word> bitmap_;
+  Column taken_;
+  std::string packed_;
 };
 
-void PutDimension(const DimensionFacts& dimension, std::string& out) {
-  PutNumber(dimension.levels.size(), out);
-  for (const ColumnId level : dimension.levels) PutNumber(std::to_underlying(level), out);
-  PutNumber(dimension.paths.empty() ? 0 : dimension.paths[0].size(), out);
-  for (const Column& level : dimension.paths) PutPacked(level, out);
-  PutPacked(dimension.members, out);
+std::unexpected<Error> Damaged() { return Fail(code::kCorrupt, "staged facts are damaged"); }
+
+std::uint64_t NumberUpTo(std::uint64_t most, Unpacker& in) {
+  const std::uint64_t number = in.Number();
+  return in.Require(number <= most) ? number : 0;
+}
+
+// Empty after a failure.
+PackedInts NextPacked(std::size_t count, Unpacker& in) {
+  const std::uint64_t head = NumberUpTo(129, in);
+  Packing packing{.base = in.Signed(), .width = static_cast<std::uint32_t>(head / 2)};
+  if (head % 2 != 0) packing.null_value = in.Signed();
+  const std::string_view bytes = in.Text();
+  if (!in.Require(packing.IsValid() && bytes.size() == packing.BytesFor(count))) return {};
+  return {.data = bytes.data(), .count = count, .packing = packing};
 }
 
 // Writes over `column`'s rows from `first` on.
@@ -102,169 +182,174 @@ void UnpackInto(const PackedInts& packed, Column& column, std::size_t first = 0)
   }
 }
 
-// Reads all the parts in step, a column at a time, so that one table of paths is in use at once.
-class Decoder {
+// A chunk whose checksum is right, cut into its columns.
+struct OpenChunk {
+  std::size_t rows = 0;
+  std::array<std::size_t, 3> shape{};  // Its entities (0 or 1), dimensions and measures.
+  std::vector<std::string_view> columns;
+};
+
+Result<OpenChunk> Open(std::string_view bytes) {
+  if (bytes.size() < kMagic.size() + kChecksumBytes || !bytes.starts_with(kMagic)) return Damaged();
+  // The checksum is also what a packed column's last load reads into.
+  bytes.remove_suffix(kChecksumBytes);
+  if (Checksum(bytes) != LoadWord(bytes.data() + bytes.size())) return Damaged();
+  Unpacker in(bytes.substr(kMagic.size()));
+  OpenChunk chunk{
+      .rows = NumberUpTo(kMaxRows, in),
+      .shape = {NumberUpTo(1, in), NumberUpTo(kMaxColumns, in), NumberUpTo(kMaxColumns, in)}};
+  chunk.columns.resize(std::reduce(chunk.shape.begin(), chunk.shape.end()));
+  for (std::string_view& column : chunk.columns) column = in.Text();
+  if (!in.finished()) return Damaged();
+  return chunk;
+}
+
+// Reads one column of all the chunks, so that one table of paths is in use at once.
+class ColumnDecoder {
  public:
-  Result<Facts> Decode(std::span<const std::string_view> parts) {
-    for (const std::string_view part : parts) SC_TRY(Open(part));
-    Facts facts{.rows = rows_};
-    const bool has_entity = Agreed(1) != 0;
-    facts.dimensions.resize(Agreed(kMaxColumns));
-    facts.measures.resize(Agreed(kMaxColumns));
-    if (has_entity) facts.entities = ReadColumn().values;
-    for (DimensionFacts& dimension : facts.dimensions) SC_TRY(ReadDimension(dimension));
-    for (MeasureFacts& measure : facts.measures) {
-      measure.id = ColumnId(Agreed(~0U));
-      measure.is_double = Agreed(1) != 0;
-      measure.column = ReadColumn();
-    }
-    if (!std::ranges::all_of(readers_, &Reader::IsWhollyRead)) return Damaged();
-    return facts;
-  }
+  ColumnDecoder(std::span<const OpenChunk> chunks, std::size_t column, std::size_t rows)
+      : chunks_(chunks), column_(column), rows_(rows) {}
 
- private:
-  static std::unexpected<Error> Damaged() {
-    return Fail(code::kCorrupt, "staged facts are damaged");
-  }
-
-  Status Open(std::string_view bytes) {
-    if (bytes.size() < kMagic.size() + kChecksumBytes || !bytes.starts_with(kMagic)) {
-      return Damaged();
-    }
-    // The checksum is also what a packed column's last load reads into.
-    const std::string_view body = bytes.substr(0, bytes.size() - kChecksumBytes);
-    if (Checksum(body) != LoadWord(bytes.data() + body.size())) return Damaged();
-    Reader& reader = readers_.emplace_back(body.substr(kMagic.size()));
-    rows_ += part_rows_.emplace_back(reader.Number(kMaxRows - rows_));
+  Status ReadEntities(std::vector<std::int64_t>& entities) {
+    Column column;
+    SC_TRY(ForEachChunk([&](std::size_t rows, Unpacker& in) { Append(rows, in, column); }));
+    entities = std::move(column.values);
     return {};
   }
 
-  // A number that every part has next.
-  std::uint64_t Agreed(std::uint64_t most) {
-    std::optional<std::uint64_t> agreed;
-    for (Reader& reader : readers_) {
-      const std::uint64_t number = reader.Number(most);
-      reader.Require(number == agreed.value_or(number));
-      agreed = agreed.value_or(number);
-    }
-    return agreed.value_or(0);
-  }
-
-  Column ReadColumn() {
-    Column column;
-    column.values.reserve(rows_);
-    column.nulls.reserve(rows_);
-    for (std::size_t part = 0; part < readers_.size(); ++part) {
-      UnpackInto(readers_[part].Next(part_rows_[part]), column, column.size());
-    }
-    return column;
+  Status ReadMeasure(MeasureFacts& measure) {
+    return ForEachChunk([&](std::size_t rows, Unpacker& in) {
+      Agree(measure.id, ~0U, in);
+      Agree(measure.is_double, 1, in);
+      Append(rows, in, measure.column);
+    });
   }
 
   Status ReadDimension(DimensionFacts& dimension) {
-    dimension.levels.resize(Agreed(PathSet::kMaxLevels));
-    if (dimension.levels.empty()) return Damaged();
-    for (ColumnId& level : dimension.levels) level = ColumnId(Agreed(~0U));
-    labels_.resize(dimension.levels.size());
+    Unpacker first(chunks_.front().columns[column_]);
+    std::vector<Column> labels(NumberUpTo(PathSet::kMaxLevels, first));
+    if (labels.empty()) return Damaged();
     std::vector<const Column*> levels;
-    for (const Column& level : labels_) levels.push_back(&level);
-
+    for (const Column& level : labels) levels.push_back(&level);
     PathSet paths(levels.size());
+    dimension.levels.resize(levels.size());
     dimension.members.reserve(rows_);
-    for (std::size_t part = 0; part < readers_.size(); ++part) {
-      Reader& reader = readers_[part];
-      const std::size_t members = reader.Number(part_rows_[part]);
-      for (Column& level : labels_) UnpackInto(reader.Next(members), level);
-      const PackedInts rows = reader.Next(part_rows_[part]);
-      if (!reader.ok()) return Damaged();
-      SC_TRY(AppendMembers(rows, paths.Add(levels, members), dimension.members));
-    }
+    SC_TRY(ForEachChunk([&](std::size_t rows, Unpacker& in) {
+      in.Require(in.Number() == levels.size());
+      for (ColumnId& level : dimension.levels) Agree(level, ~0U, in);
+      const std::size_t members = NumberUpTo(rows, in);
+      for (Column& level : labels) UnpackInto(NextPacked(members, in), level);
+      if (in.Require(members > 0 || rows == 0)) {
+        AppendMembers(rows, paths.Add(levels, members), in, dimension.members);
+      }
+    }));
     dimension.paths = paths.Paths();
     return {};
   }
 
-  Status AppendMembers(const PackedInts& rows, std::span<const std::uint32_t> numbers,
-                       std::vector<std::uint32_t>& members) {
-    for (std::size_t first = 0; first < rows.count; first += kStepRows) {
-      const std::size_t count = std::min(kStepRows, rows.count - first);
-      rows.Unpack(first, count, wide_.data());
-      std::copy_n(wide_.begin(), count, narrow_.begin());
-      const std::span step(narrow_.data(), count);
-      if (LowestAndHighest(step).second >= numbers.size()) return Damaged();
-      LookUp(numbers.data(), step, step.data());
-      members.insert(members.end(), step.begin(), step.end());
+ private:
+  static constexpr std::size_t kStepRows = 1024;
+
+  Status ForEachChunk(const auto& read) {
+    for (const OpenChunk& chunk : chunks_) {
+      is_first_ = &chunk == chunks_.data();
+      if (&chunk != &chunks_.back()) __builtin_prefetch((&chunk)[1].columns[column_].data());
+      Unpacker in(chunk.columns[column_]);
+      read(chunk.rows, in);
+      if (!in.finished()) return Damaged();
     }
     return {};
   }
 
-  static constexpr std::size_t kStepRows = 1024;
+  // Reads a number that must be the same in every chunk.
+  template <class T>
+  void Agree(T& agreed, std::uint64_t most, Unpacker& in) const {
+    const auto number = static_cast<T>(NumberUpTo(most, in));
+    in.Require(is_first_ || number == agreed);
+    agreed = number;
+  }
 
-  std::deque<Reader> readers_;
-  std::vector<std::size_t> part_rows_;
-  std::size_t rows_ = 0;
-  std::vector<Column> labels_;
+  void Append(std::size_t rows, Unpacker& in, Column& column) const {
+    column.values.reserve(rows_);
+    column.nulls.reserve(rows_);
+    UnpackInto(NextPacked(rows, in), column, column.size());
+  }
+
+  // `numbers` are the joined numbers of the chunk's members.
+  void AppendMembers(std::size_t rows, std::span<const std::uint32_t> numbers, Unpacker& in,
+                     std::vector<std::uint32_t>& members) {
+    const std::string_view bits = in.Text();
+    if (!in.Require(bits.size() == BitmapBytes(rows))) return;
+    bitmap_.assign(WordsFor(rows) + 1, 0);
+    std::ranges::copy(bits, reinterpret_cast<char*>(bitmap_.data()));
+    const PackedInts packed = NextPacked(CountBits(bitmap_.data(), bitmap_.size()), in);
+    if (!in.ok()) return;
+
+    uncommon_.resize(std::max(uncommon_.size(), packed.count + kWriteAhead));
+    for (std::size_t first = 0; first < packed.count; first += kStepRows) {
+      const std::span step(&uncommon_[first], std::min(kStepRows, packed.count - first));
+      packed.Unpack(first, step.size(), wide_.data());
+      std::copy_n(wide_.begin(), step.size(), step.begin());
+      if (!in.Require(LowestAndHighest(step).second < numbers.size())) return;
+      LookUp(numbers.data(), step, step.data());
+    }
+    const std::uint32_t* next = uncommon_.data();
+    for (std::size_t first = 0; first < rows; first += kStepRows) {
+      const std::size_t count = std::min(kStepRows, rows - first);
+      Expand(next, &bitmap_[first / 64], count, numbers.back(), expanded_.data());
+      members.insert(members.end(), expanded_.begin(), expanded_.begin() + count);
+      next += CountBits(&bitmap_[first / 64], WordsFor(count));
+    }
+  }
+
+  const std::span<const OpenChunk> chunks_;
+  const std::size_t column_;
+  const std::size_t rows_;
+  bool is_first_ = true;
+  std::vector<Word> bitmap_;
+  std::vector<std::uint32_t> uncommon_;
   std::array<std::int64_t, kStepRows> wide_{};
-  std::array<std::uint32_t, kStepRows> narrow_{};
+  std::array<std::uint32_t, kStepRows> expanded_{};
 };
 
 }  // namespace
 
-std::vector<std::string> EncodeEach(const Facts& facts,
-                                    std::span<const std::vector<std::uint32_t>> row_lists) {
-  std::vector<std::string> outs(row_lists.size());
-  const auto for_each_list = [&](const auto& put) {
-    for (std::size_t list = 0; list < outs.size(); ++list) put(row_lists[list], outs[list]);
-  };
-  std::vector<std::int64_t> entities;
-  for_each_list([&](std::span<const std::uint32_t> rows, std::string& out) {
-    SC_CHECK(rows.size() <= kMaxRows);
-    out.reserve(rows.size() * (facts.dimensions.size() + 4 * facts.measures.size()));
-    out += kMagic;
-    PutNumber(rows.size(), out);
-    PutNumber(facts.entities.empty() ? 0 : 1, out);
-    PutNumber(facts.dimensions.size(), out);
-    PutNumber(facts.measures.size(), out);
-    if (facts.entities.empty()) return;
-    entities.clear();
-    for (const std::uint32_t row : rows) entities.push_back(facts.entities[row]);
-    PutPacked(entities, out);
-  });
-  DimensionFacts taken;
-  for (const DimensionFacts& dimension : facts.dimensions) {
-    MemberTaker taker(dimension);
-    for_each_list([&](std::span<const std::uint32_t> rows, std::string& out) {
-      taker.Take(rows, taken);
-      PutDimension(taken, out);
-    });
-  }
-  Column column;
-  for (const MeasureFacts& measure : facts.measures) {
-    for_each_list([&](std::span<const std::uint32_t> rows, std::string& out) {
-      TakeRows(measure.column, rows, column);
-      PutNumber(std::to_underlying(measure.id), out);
-      PutNumber(measure.is_double ? 1 : 0, out);
-      PutPacked(column, out);
-    });
-  }
-  for (std::string& out : outs) {
-    const std::uint64_t checksum = Checksum(out);
-    out.append(reinterpret_cast<const char*>(&checksum), kChecksumBytes);
-  }
-  return outs;
-}
-
-std::string Encode(const Facts& facts, std::span<const std::uint32_t> rows) {
-  const std::vector<std::uint32_t> list(rows.begin(), rows.end());
-  return std::move(EncodeEach(facts, {&list, 1})[0]);
+std::vector<std::string> EncodeEach(const Facts& facts, RowLists row_lists) {
+  const Encoder encoder(facts, row_lists);
+  std::vector<std::string> chunks;
+  while (chunks.size() < row_lists.size()) chunks.push_back(encoder.Chunk(chunks.size()));
+  return chunks;
 }
 
 std::string Encode(const Facts& facts) {
   std::vector<std::uint32_t> rows(facts.rows);
   std::ranges::iota(rows, 0U);
-  return Encode(facts, rows);
+  return Encoder(facts, {&rows, 1}).Chunk(0);
 }
 
-Result<Facts> DecodeFacts(std::span<const std::string_view> parts) {
-  return Decoder().Decode(parts);
+Result<Facts> DecodeFacts(std::span<const std::string_view> parts, std::size_t threads) {
+  if (parts.empty()) return Facts();
+  std::vector<OpenChunk> chunks(parts.size());
+  SC_TRY(ParallelFor(parts.size(), threads, [&](std::size_t part) -> Status {
+    chunks[part] = SC_TRY(Open(parts[part]));
+    return {};
+  }));
+  Facts facts;
+  for (const OpenChunk& chunk : chunks) {
+    facts.rows += chunk.rows;
+    if (chunk.shape != chunks.front().shape || facts.rows > kMaxRows) return Damaged();
+  }
+  const auto [entities, dimensions, measures] = chunks.front().shape;
+  facts.dimensions.resize(dimensions);
+  facts.measures.resize(measures);
+  SC_TRY(ParallelFor(entities + dimensions + measures, threads, [&](std::size_t column) {
+    ColumnDecoder decoder(chunks, column, facts.rows);
+    if (column < entities) return decoder.ReadEntities(facts.entities);
+    column -= entities;
+    return column < dimensions ? decoder.ReadDimension(facts.dimensions[column])
+                               : decoder.ReadMeasure(facts.measures[column - dimensions]);
+  }));
+  return facts;
 }
 
 Result<Facts> DecodeFacts(std::string_view bytes) { return DecodeFacts(std::span(&bytes, 1)); }

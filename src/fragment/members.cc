@@ -2,7 +2,7 @@
 
 #include <algorithm>
 #include <bit>
-#include <numeric>
+#include <utility>
 
 #include "base/error.h"
 #include "fragment/numbers.h"
@@ -28,34 +28,40 @@ void TakeRows(const Column& column, std::span<const std::uint32_t> rows, Column&
   }
 }
 
-MemberTaker::MemberTaker(const DimensionFacts& source)
-    : source_(source),
-      seen_(64 * WordsFor(MemberCount(source))),
-      used_(MemberCount(source)),
-      numbers_(MemberCount(source)) {}
+Renumberer::Renumberer(const DimensionFacts& dimension)
+    : seen_(64 * WordsFor(MemberCount(dimension))),
+      listed_(MemberCount(dimension) + 1),
+      numbers_(MemberCount(dimension)) {}
 
-// No step depends on the one before, so a member that most rows have costs no more than another.
-void MemberTaker::Take(std::span<const std::uint32_t> rows, DimensionFacts& out) {
-  out.levels = source_.levels;
-  out.members.resize(rows.size());
-  const std::uint32_t* members = source_.members.data();
+void Renumberer::Renumber(std::span<std::uint32_t> members, std::vector<std::uint32_t>& used) {
+  constexpr std::size_t kFlagsReadInARowsTime = 32;
   std::uint8_t* seen = seen_.data();
-  std::uint32_t* taken = out.members.data();
+  std::uint32_t* listed = listed_.data();
+  std::size_t count = 0;
+  if (members.size() * kFlagsReadInARowsTime < seen_.size()) {
+    for (const std::uint32_t member : members) {
+      listed[count] = member;
+      count += 1 - std::exchange(seen[member], 1);
+    }
+    for (const std::uint32_t member : std::span(listed, count)) seen[member] = 0;
+  } else {
+    // No step depends on the one before, so a member that most rows have costs no more.
 #pragma GCC unroll 8
-  for (const std::uint32_t row : rows) {
-    const std::uint32_t member = members[row];
-    *taken++ = member;
-    seen[member] = 1;
+    for (const std::uint32_t member : members) seen[member] = 1;
+    count = TakeFlags(seen_, listed);
   }
-  const std::span used(used_.data(), TakeFlags(seen_, used_.data()));
-  if (!used.empty() && used.back() >= used.size()) {
-    for (std::uint32_t number = 0; number < used.size(); ++number) numbers_[used[number]] = number;
-    LookUp(numbers_.data(), out.members, out.members.data());
-  }
-  out.paths.resize(source_.paths.size());
-  for (std::size_t level = 0; level < out.paths.size(); ++level) {
-    TakeRows(source_.paths[level], used, out.paths[level]);
-  }
+  used.assign(listed, listed + count);
+  for (std::uint32_t number = 0; number < count; ++number) numbers_[listed[number]] = number;
+  LookUp(numbers_.data(), members, members.data());
+}
+
+DimensionFacts TakeRows(const DimensionFacts& dimension, std::span<const std::uint32_t> rows) {
+  DimensionFacts taken{.levels = dimension.levels,
+                       .paths = dimension.paths,
+                       .members = std::vector<std::uint32_t>(rows.size())};
+  LookUp(dimension.members.data(), rows, taken.members.data());
+  DropUnusedMembers(taken);
+  return taken;
 }
 
 void DropUnusedMembers(DimensionFacts& dimension) {
@@ -64,10 +70,9 @@ void DropUnusedMembers(DimensionFacts& dimension) {
     flags[member] = 1;
   }
   if (!std::ranges::contains(seen, 0)) return;
-  std::vector<std::uint32_t> rows(dimension.members.size());
-  std::ranges::iota(rows, 0U);
-  const DimensionFacts source = std::exchange(dimension, {});
-  MemberTaker(source).Take(rows, dimension);
+  std::vector<std::uint32_t> used;
+  Renumberer(dimension).Renumber(dimension.members, used);
+  for (Column& level : dimension.paths) TakeRows(std::exchange(level, {}), used, level);
 }
 
 PathSet::PathSet(std::size_t levels) : width_(levels + 1) { SC_CHECK(levels <= kMaxLevels); }

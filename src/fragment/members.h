@@ -13,20 +13,22 @@ namespace shellcube::fragment {
 // `out` becomes the given rows of `column`.
 void TakeRows(const Column& column, std::span<const std::uint32_t> rows, Column& out);
 
-// Takes rows of one dimension again and again, at a cost that follows the rows taken.
-class MemberTaker {
+// Numbers some rows' members from 0, again and again, at a cost that follows the rows.
+class Renumberer {
  public:
-  explicit MemberTaker(const DimensionFacts& source);
+  explicit Renumberer(const DimensionFacts& dimension);
 
-  // `out` becomes the given rows, with only the members that they use.
-  void Take(std::span<const std::uint32_t> rows, DimensionFacts& out);
+  // `used` becomes the old number of each member that remains.
+  void Renumber(std::span<std::uint32_t> members, std::vector<std::uint32_t>& used);
 
  private:
-  const DimensionFacts& source_;
   std::vector<std::uint8_t> seen_;  // All 0 between calls.
-  std::vector<std::uint32_t> used_;
+  std::vector<std::uint32_t> listed_;
   std::vector<std::uint32_t> numbers_;
 };
+
+// The given rows, with only the members that they use.
+DimensionFacts TakeRows(const DimensionFacts& dimension, std::span<const std::uint32_t> rows);
 
 // Renumbers the members, if any is unused.
 void DropUnusedMembers(DimensionFacts& dimension);

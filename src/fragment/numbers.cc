@@ -1,5 +1,7 @@
 #include "fragment/numbers.h"
 
+#include <absl/container/flat_hash_map.h>
+
 #include <algorithm>
 #include <array>
 #include <bit>
@@ -66,6 +68,25 @@ void LookUp(const std::uint32_t* table, std::span<const std::uint32_t> indexes,
             std::uint32_t* out) {
 #pragma GCC unroll 8
   for (const std::uint32_t index : indexes) *out++ = table[index];
+}
+
+void Scatter(std::span<const std::uint32_t> numbers, const std::uint32_t* places,
+             std::uint32_t* out) {
+#pragma GCC unroll 8
+  for (const std::uint32_t number : numbers) out[*places++] = number;
+}
+
+std::uint32_t CommonNumber(std::span<const std::uint32_t> numbers) {
+  absl::flat_hash_map<std::uint32_t, std::uint32_t> counts;
+  std::uint32_t common = 0;
+  std::uint32_t most = 0;
+  for (std::size_t row = 0; row < numbers.size(); row += (numbers.size() / 128) + 1) {
+    if (const std::uint32_t count = ++counts[numbers[row]]; count > most) {
+      most = count;
+      common = numbers[row];
+    }
+  }
+  return common;
 }
 
 std::pair<std::uint32_t, std::uint32_t> LowestAndHighest(std::span<const std::uint32_t> numbers) {

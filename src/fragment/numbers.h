@@ -13,6 +13,12 @@ namespace shellcube::fragment {
 // out[i] = table[indexes[i]]. `out` may be `indexes`.
 void LookUp(const std::uint32_t* table, std::span<const std::uint32_t> indexes, std::uint32_t* out);
 
+// out[places[i]] = numbers[i].
+void Scatter(std::span<const std::uint32_t> numbers, const std::uint32_t* places, std::uint32_t* out);
+
+// The number that most of a sample have, or 0 if there are none.
+std::uint32_t CommonNumber(std::span<const std::uint32_t> numbers);
+
 // Requires: `numbers` isn't empty.
 std::pair<std::uint32_t, std::uint32_t> LowestAndHighest(std::span<const std::uint32_t> numbers);
 

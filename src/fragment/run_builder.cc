@@ -59,20 +59,6 @@ std::vector<std::uint32_t> OrderByEntity(const Entities& entities, std::size_t r
   return order;
 }
 
-// The code that most rows of a sample have.
-std::uint32_t CommonCode(std::span<const std::uint32_t> codes) {
-  absl::flat_hash_map<std::uint32_t, std::uint32_t> counts;
-  std::uint32_t common = codes[0];
-  std::uint32_t most = 0;
-  for (std::size_t row = 0; row < codes.size(); row += codes.size() / 128 + 1) {
-    if (const std::uint32_t count = ++counts[codes[row]]; count > most) {
-      most = count;
-      common = codes[row];
-    }
-  }
-  return common;
-}
-
 // Doubles that were typed as short decimals take far fewer bits as integers.
 std::optional<std::uint32_t> ToDecimals(std::vector<std::int64_t>& values) {
   const auto scaled = [](std::int64_t value, std::uint32_t decimals) -> Value {
@@ -233,7 +219,7 @@ class RunWriter {
   // time to read, so it must save a third of the bits.
   void DropRepeats(std::uint32_t bits, pb::RunDimension& out) {
     const std::size_t rows = codes_.size();
-    const std::uint32_t common = CommonCode(codes_);
+    const std::uint32_t common = CommonNumber(codes_);
     std::vector<Word> stored(WordsFor(rows));
     MarkDifferent(codes_, common, stored.data());
     const std::size_t uncommon = CountBits(stored.data(), stored.size());

@@ -18,6 +18,29 @@ constexpr std::size_t kMostRequestBytes = 256 << 10;
 constexpr std::uint64_t kMostFetchedBytes = 32 << 20;
 constexpr std::chrono::milliseconds kLongestPoll{2000};
 
+// Keeps the labels' order. No request holds up the other parts for long.
+std::vector<pb::NumberColumnsRequest> InRequests(const pb::DictionaryDelta& labels) {
+  std::vector<pb::NumberColumnsRequest> requests;
+  std::size_t bytes = kMostRequestBytes;
+  for (const pb::ColumnDelta& column : labels.columns()) {
+    pb::ColumnDelta* asked = nullptr;
+    for (const std::string_view label : schema::SplitLabels(column.labels())) {
+      if (bytes >= kMostRequestBytes) {
+        requests.emplace_back();
+        asked = nullptr;
+        bytes = 0;
+      }
+      if (asked == nullptr) {
+        asked = requests.back().mutable_labels()->add_columns();
+        asked->set_id(column.id());
+      }
+      schema::AddLabel(*asked->mutable_labels(), label);
+      bytes += label.size() + 1;
+    }
+  }
+  return requests;
+}
+
 class Follower {
  public:
   explicit Follower(Part& part) : part_(part), session_(part.session) {}
@@ -73,18 +96,13 @@ class Follower {
     return std::nullopt;
   }
 
-  Result<LabelBook::Numbers> NumberLabels(std::uint32_t column,
-                                          std::span<const std::string_view> labels) {
+  Result<LabelBook::Numbers> NumberLabels(const pb::DictionaryDelta& labels) {
     LabelBook::Numbers numbers;
-    while (numbers.size() < labels.size()) {
-      pb::NumberLabelsRequest request;
-      request.set_column(column);
-      for (const std::string_view label : labels.subspan(numbers.size())) {
-        schema::AddLabel(*request.mutable_labels(), label);
-        if (request.labels().text().size() >= kMostRequestBytes) break;
-      }
+    for (pb::NumberColumnsRequest& request : InRequests(labels)) {
+      int count = 0;
+      for (const auto& column : request.labels().columns()) count += column.labels().lengths_size();
       const auto response = SC_TRY(Ask<pb::LabelNumbers>(request));
-      if (response.numbers_size() != request.labels().lengths_size()) {
+      if (response.numbers_size() != count) {
         return Fail(code::kProtocol, "part 1 numbered too few or too many labels");
       }
       numbers.insert(numbers.end(), response.numbers().begin(), response.numbers().end());

@@ -89,14 +89,24 @@ LabelBook::Numbers LabelBook::Find(std::uint32_t column, std::span<const std::st
   return numbers;
 }
 
-Result<LabelBook::Numbers> LabelBook::Add(std::uint32_t column,
-                                          std::span<const std::string_view> labels) {
-  if (!assigner_) return Assign(column, labels);
-  Page& page = PageOf(column);
-  Numbers numbers = SC_TRY(assigner_(column, labels));
-  const std::scoped_lock lock(page.mutex);
-  page.Append(labels);
-  page.assigned.insert(page.assigned.end(), numbers.begin(), numbers.end());
+Result<LabelBook::Numbers> LabelBook::Add(const pb::DictionaryDelta& labels) {
+  Numbers numbers;
+  if (!assigner_) {
+    for (const pb::ColumnDelta& column : labels.columns()) {
+      std::ranges::copy(SC_TRY(Assign(column.id(), schema::SplitLabels(column.labels()))), std::back_inserter(numbers));
+    }
+    return numbers;
+  }
+  numbers = SC_TRY(assigner_(labels));
+  std::span<const std::int64_t> rest = numbers;
+  for (const pb::ColumnDelta& column : labels.columns()) {
+    const std::vector<std::string_view> split = schema::SplitLabels(column.labels());
+    Page& page = PageOf(column.id());
+    const std::scoped_lock lock(page.mutex);
+    page.Append(split);
+    std::ranges::copy(rest.first(split.size()), std::back_inserter(page.assigned));
+    rest = rest.subspan(split.size());
+  }
   return numbers;
 }
 

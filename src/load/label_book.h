@@ -20,8 +20,7 @@ namespace shellcube::load {
 class LabelBook {
  public:
   using Numbers = std::vector<std::int64_t>;
-  using Assigner =
-      std::function<Result<Numbers>(std::uint32_t column, std::span<const std::string_view>)>;
+  using Assigner = std::function<Result<Numbers>(const pb::DictionaryDelta& labels)>;
 
   static constexpr std::int64_t kUnknown = -1;
 
@@ -33,8 +32,9 @@ class LabelBook {
   // Each label's number, or kUnknown. Here and below, requires: Has(column).
   Numbers Find(std::uint32_t column, std::span<const std::string_view> labels);
 
-  // Each label's number. Those that are new get the next numbers, in bytewise order.
-  Result<Numbers> Add(std::uint32_t column, std::span<const std::string_view> labels);
+  // Each label's number, column after column. Those that are new get their column's next numbers,
+  // in bytewise order. An assigner is called once. Requires: the labels are well formed.
+  Result<Numbers> Add(const pb::DictionaryDelta& labels);
 
   // Records values of a level that isn't text.
   Status Note(std::uint32_t column, std::span<const std::int64_t> values);

@@ -115,12 +115,13 @@ Result<pb::Assignment> PartServer::Join(Round& round, pb::JoinBatchRequest reque
   return round.assignment;
 }
 
-Result<pb::LabelNumbers> PartServer::NumberLabels(Round& round, pb::NumberLabelsRequest request) {
-  if (!round.labels->Has(request.column()) || !schema::IsWellFormed(request.labels())) {
-    return Malformed();
+Result<pb::LabelNumbers> PartServer::NumberLabels(Round& round, pb::NumberColumnsRequest request) {
+  for (const pb::ColumnDelta& column : request.labels().columns()) {
+    if (!round.labels->Has(column.id()) || !schema::IsWellFormed(column.labels())) {
+      return Malformed();
+    }
   }
-  const auto numbers =
-      SC_TRY(round.labels->Add(request.column(), schema::SplitLabels(request.labels())));
+  const auto numbers = SC_TRY(round.labels->Add(request.labels()));
   pb::LabelNumbers response;
   response.mutable_numbers()->Assign(numbers.begin(), numbers.end());
   return response;

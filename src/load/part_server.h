@@ -56,7 +56,7 @@ class PartServer {
   Result<std::shared_ptr<Round>> RoundOf(std::uint64_t change);
 
   Result<pb::Assignment> Join(Round& round, pb::JoinBatchRequest request);
-  Result<pb::LabelNumbers> NumberLabels(Round& round, pb::NumberLabelsRequest request);
+  Result<pb::LabelNumbers> NumberLabels(Round& round, pb::NumberColumnsRequest request);
   Result<pb::BatchStatus> Report(Round& round, pb::PartReport report);
   void Await(const pb::AwaitBatchRequest& request, Call call);
   void AnswerWaiting();

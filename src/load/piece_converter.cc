@@ -4,10 +4,12 @@
 
 #include <algorithm>
 #include <format>
+#include <mutex>
 #include <ranges>
 
 #include "base/parallel.h"
 #include "load/members.h"
+#include "schema/labels.h"
 #include "schema/schema.h"
 
 namespace shellcube::load {
@@ -36,7 +38,7 @@ class PieceConverter {
     facts_.rows = SC_TRY(piece_.Open());
     if (facts_.rows == 0) return Converted();
     SC_TRY(CheckUnnamedColumns());
-    const Column entities = schema_.has_entity() ? SC_TRY(ReadEntities(rules)) : Column();
+    Column entities = schema_.has_entity() ? SC_TRY(ReadEntities(rules)) : Column();
     facts_.dimensions.resize(schema_.dimensions_size());
     SC_TRY(ParallelFor(facts_.dimensions.size(), share.threads, [&](std::size_t step) -> Status {
       const std::size_t i = (step + (5 * share.turn)) % facts_.dimensions.size();
@@ -49,6 +51,7 @@ class PieceConverter {
                                  .is_double = measure.type() == pb::TYPE_DOUBLE,
                                  .column = SC_TRY(ValuesByRow(measure, cells))});
     }
+    SC_TRY(NumberNewLabels(entities));
     if (schema_.has_entity()) SC_TRY(KeepRowsWith(entities));
     facts_.measures.push_back(
         {.id = kBatchColumn,
@@ -148,8 +151,7 @@ class PieceConverter {
     }
 
     const LabelBook::Numbers known = labels_.Find(column.id(), labels);
-    std::vector<std::uint32_t> new_codes;
-    std::vector<std::string_view> new_labels;
+    pb::ColumnDelta unknown;
     for (std::size_t i = 0; i < used.size(); ++i) {
       values.values[used[i]] = known[i];
       if (known[i] != LabelBook::kUnknown) continue;
@@ -158,12 +160,31 @@ class PieceConverter {
       }
       if (source_.is_csv && (labels[i].starts_with(' ') || labels[i].ends_with(' ')))
         has_padded_labels_ = true;
-      new_codes.push_back(used[i]);
-      new_labels.push_back(labels[i]);
+      values.values[used[i]] = ~std::int64_t{unknown.labels().lengths_size()};
+      schema::AddLabel(*unknown.mutable_labels(), labels[i]);
     }
-    if (new_labels.empty()) return {};
-    const LabelBook::Numbers added = SC_TRY(labels_.Add(column.id(), new_labels));
-    for (std::size_t i = 0; i < added.size(); ++i) values.values[new_codes[i]] = added[i];
+    if (!unknown.has_labels()) return {};
+    unknown.set_id(column.id());
+    const std::scoped_lock lock(new_labels_mutex_);
+    *new_labels_.add_columns() = std::move(unknown);
+    return {};
+  }
+
+  // All the columns' new labels go to the book together, since it may have to ask the writer.
+  // Until then, each has stood as the complement of its position among its column's.
+  Status NumberNewLabels(Column& entities) {
+    if (new_labels_.columns().empty()) return {};
+    absl::flat_hash_map<ColumnId, Column*> columns = {{kEntityColumn, &entities}};
+    for (fragment::DimensionFacts& dimension : facts_.dimensions) {
+      for (auto [id, path] : std::views::zip(dimension.levels, dimension.paths)) columns[id] = &path;
+    }
+    const LabelBook::Numbers numbers = SC_TRY(labels_.Add(new_labels_));
+    for (const std::int64_t* next = numbers.data(); const auto& column : new_labels_.columns()) {
+      for (std::int64_t& value : columns.at(ColumnId{column.id()})->values) {
+        if (value < 0) value = next[~value];
+      }
+      next += column.labels().lengths_size();
+    }
     return {};
   }
 
@@ -248,6 +269,8 @@ class PieceConverter {
   LabelBook& labels_;
   fragment::Facts facts_;
   std::vector<std::uint32_t> skipped_;  // Rows of withdrawn entities.
+  std::mutex new_labels_mutex_;
+  pb::DictionaryDelta new_labels_;
   std::atomic<bool> has_padded_labels_ = false;
 };
 

@@ -10,8 +10,8 @@ namespace {
 // Each spill holds a descriptor, so it takes many messages.
 constexpr std::uint64_t kSpillBytes = 32 << 20;
 
-Status Validate(const pb::StageRequest& request, std::uint64_t attached) {
-  for (const pb::StageRequest::Chunk& chunk : request.chunks()) {
+Status Validate(const pb::StageChunksRequest& request, std::uint64_t attached) {
+  for (const pb::StageChunksRequest::Chunk& chunk : request.chunks()) {
     if (chunk.rows() == 0 || chunk.bytes() > attached ||
         cluster::PaddedSize(chunk.bytes()) > attached) {
       return Fail(code::kProtocol, "a staged chunk is empty or cut short");
@@ -24,7 +24,7 @@ Status Validate(const pb::StageRequest& request, std::uint64_t attached) {
 
 }  // namespace
 
-Status Staging::Add(const pb::StageRequest& request, const Bytes& attachment) {
+Status Staging::Add(const pb::StageChunksRequest& request, const Bytes& attachment) {
   SC_TRY(Validate(request, attachment.view.size()));
   SC_TRY(MakeRoom());
   const auto message = std::make_shared<Message>(attachment);
@@ -32,7 +32,7 @@ Status Staging::Add(const pb::StageRequest& request, const Bytes& attachment) {
   Staged& staged = changes_[request.change()];
   if (!staged.messages.try_emplace({request.feed(), request.sequence()}, message).second) return {};
   std::uint64_t offset = 0;
-  for (const pb::StageRequest::Chunk& chunk : request.chunks()) {
+  for (const pb::StageChunksRequest::Chunk& chunk : request.chunks()) {
     staged.shards[store::ShardName::Of(chunk.shard())].push_back({.message = message,
                                                                   .feed = request.feed(),
                                                                   .offset = offset,

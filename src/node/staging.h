@@ -31,7 +31,7 @@ class Staging {
       : store_(store), memory_bytes_(memory_bytes) {}
 
   // May write to disk. A repeat of a feed's sequence number is ignored.
-  Status Add(const pb::StageRequest& request, const Bytes& attachment);
+  Status Add(const pb::StageChunksRequest& request, const Bytes& attachment);
 
   // The shard's chunks from `feeds`. code::kUnavailable unless they have exactly `rows` rows.
   [[nodiscard]] Result<std::vector<Chunk>> Get(std::uint64_t change, const pb::ShardKey& shard,

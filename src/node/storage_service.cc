@@ -81,7 +81,7 @@ void StorageService::ServeFiles() {
 }
 
 void StorageService::ServeBuilds() {
-  stages_.Serve<pb::StageRequest>(network_, Writers(), [this](const auto& request, auto& call) {
+  stages_.Serve<pb::StageChunksRequest>(network_, Writers(), [this](const auto& request, auto& call) {
     return staging_.Add(request, call.attachment());
   });
   stages_.Serve<pb::UnstageRequest>(network_, Directors(), [this](const auto& request, auto&) {

@@ -81,7 +81,8 @@ TEST(Facts, SlicesPartitionTheRowsAndSurviveEncoding) {
     const Facts facts = MakeJoined(table, 1 + table.Below(2000), 300);
     const auto lists = RowsBySlice(facts, slices, seed);
     std::vector<Facts> parts;
-    for (const std::string& encoded : EncodeEach(facts, lists)) {
+    const std::vector<std::string> chunks = EncodeEach(facts, lists);
+    for (const std::string& encoded : chunks) {
       const std::size_t slice = parts.size();
       parts.push_back(DecodeFacts(encoded).value());
       ASSERT_EQ(RowsOf(parts.back()), RowsOf(Take(facts, lists[slice])));
@@ -90,6 +91,8 @@ TEST(Facts, SlicesPartitionTheRowsAndSurviveEncoding) {
       ASSERT_FALSE(DecodeFacts(encoded.substr(0, encoded.size() - 1)));
     }
     ASSERT_TRUE(SortedRows(Concatenate(table.schema, parts)) == SortedRows(facts));
+    const std::vector<std::string_view> views(chunks.begin(), chunks.end());
+    ASSERT_EQ(RowsOf(DecodeFacts(views, 3).value()), RowsOf(Concatenate(table.schema, parts)));
   }
 }
 

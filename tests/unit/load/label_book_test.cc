@@ -5,6 +5,7 @@
 
 #include "base/parallel.h"
 #include "schema/dictionary.h"
+#include "schema/labels.h"
 #include "schema/schema.h"
 
 namespace shellcube::load {
@@ -22,16 +23,24 @@ const pb::TableSchema& Table() {
   return kTable;
 }
 
+pb::DictionaryDelta Regions(const Labels& labels) {
+  pb::DictionaryDelta delta;
+  pb::ColumnDelta& column = *delta.add_columns();
+  column.set_id(kRegion);
+  for (const std::string_view label : labels) schema::AddLabel(*column.mutable_labels(), label);
+  return delta;
+}
+
 TEST(LabelBook, NumbersNewLabelsBytewiseAfterTheStoredOnes) {
   LabelBook first(Table(), {});
-  EXPECT_THAT(first.Add(kRegion, Labels{"é", "z", "", "z"}).value(), ElementsAre(2, 1, 0, 1));
+  EXPECT_THAT(first.Add(Regions(Labels{"é", "z", "", "z"})).value(), ElementsAre(2, 1, 0, 1));
   ASSERT_TRUE(first.Note(kYear, {{2026}}));
 
   LabelBook second(Table(), first.Additions());
   EXPECT_THAT(second.Find(kRegion, Labels{"z", "b"}), ElementsAre(1, LabelBook::kUnknown));
   ASSERT_TRUE(second.Note(kYear, {{2026}}));
   EXPECT_TRUE(second.Additions().columns().empty());
-  EXPECT_THAT(second.Add(kRegion, Labels{"b", "z", "a"}).value(), ElementsAre(4, 1, 3));
+  EXPECT_THAT(second.Add(Regions(Labels{"b", "z", "a"})).value(), ElementsAre(4, 1, 3));
   EXPECT_EQ(second.Additions().columns(0).first(), 3);
 }
 
@@ -45,7 +54,7 @@ TEST(LabelBook, PartsAgreeWithTheWriter) {
   std::vector<LabelBook::Numbers> numbers(8);
   ASSERT_TRUE(ParallelFor(numbers.size(), numbers.size(), [&](std::size_t part) -> Status {
     LabelBook book(Table(), {}, std::bind_front(&LabelBook::Add, &writer));
-    numbers[part] = SC_TRY(book.Add(kRegion, share(part)));
+    numbers[part] = SC_TRY(book.Add(Regions(share(part))));
     EXPECT_EQ(book.Find(kRegion, share(part)), numbers[part]);
     return {};
   }));

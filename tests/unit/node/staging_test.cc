@@ -11,7 +11,7 @@ class StagingTest : public ::testing::Test {
  protected:
   Status Add(std::uint64_t change, std::uint64_t sequence, std::string text,
              std::uint64_t claimed_bytes = 8) {
-    pb::StageRequest request;
+    pb::StageChunksRequest request;
     request.set_change(change);
     request.set_feed(1);
     request.set_sequence(sequence);
