@@ -18,6 +18,8 @@ class Aggregates {
   int AddCount(Term argument, Term filter, bool distinct);
   // For the functions that choose one of their inputs.
   Output Pick(pb::Aggregate::Function function, const Operand& operand, Term filter);
+  // The sums of doubles that would give 0 where every input is -0.
+  [[nodiscard]] const Vector<int>& unsigned_sums() const { return unsigned_sums_; }
 
  private:
   // The rows that one aggregate takes.
@@ -44,6 +46,7 @@ class Aggregates {
   // sums.cc
   Output Sum(const Call& call);
   Output SumOf(const Call& call, const Operand& operand);
+  Output WithSignedZero(Output sum, int position, Term argument, Term filter);
   Output SumWithZeros(const Call& call, const Filtered& parts);
   Output Total(const Operand& operand, Term filter, bool distinct, Oid type);
   Output LinearTotal(const LinearForm& form, int scale, Term filter);
@@ -65,6 +68,7 @@ class Aggregates {
   Terms& terms_;
   pb::Cuboid& cuboid_;
   bool cuts_groups_;
+  Vector<int> unsigned_sums_;
 };
 
 }  // namespace shellcube::postgres

@@ -72,8 +72,8 @@ void ForEachBatch(Compiler& compiler, Request request, Use use) {
 
 Answers Answer(const Snapshot& snapshot, const Request& request, ParamListInfo arguments) {
   const Request bound = Bound(request, arguments);
-  for (bool cautious = false;; cautious = true) {
-    Compiler compiler(snapshot, bound, {.cautious = cautious});
+  for (CompileOptions options;;) {
+    Compiler compiler(snapshot, bound, options);
     Answers answers;
     ForEachBatch(compiler, bound, [&](Batch batch) {
       if (compiler.overflowed()) return false;
@@ -82,7 +82,13 @@ Answers Answer(const Snapshot& snapshot, const Request& request, ParamListInfo a
       return compiler.Accept(answers.batches.back().outcome);
     });
     answers.reports.assign(compiler.reports().begin(), compiler.reports().end());
-    if (!compiler.overflowed()) return answers;
+    if (compiler.overflowed()) {
+      options.cautious = true;
+    } else if (std::ranges::any_of(answers.batches, &Batch::MayMisplaceZero)) {
+      options.signs_zeros = true;
+    } else {
+      return answers;
+    }
   }
 }
 

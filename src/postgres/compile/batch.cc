@@ -2,6 +2,25 @@
 
 namespace shellcube::postgres {
 
+bool Batch::MayMisplaceZero() const {
+  const auto has = [](const Column& column, double zero) {
+    for (std::size_t row = 0; row < column.size(); ++row) {
+      if (column[row] == EncodeDouble(zero)) return true;
+    }
+    return false;
+  };
+  for (const auto& [set, table] : std::views::zip(cuboid->sets(), outcome.answer->tables)) {
+    for (const int sum : unsigned_sums) {
+      if (has(table.aggregates[static_cast<std::size_t>(sum)].column, 0.0)) return true;
+    }
+    for (const auto& [key, column] : std::views::zip(set.keys(), table.keys)) {
+      if (std::ranges::contains(signed_keys, static_cast<int>(key)) && has(column, -0.0))
+        return true;
+    }
+  }
+  return false;
+}
+
 std::optional<std::int64_t> RowsWanted(const Request& request) {
   Int128 wanted = 0;
   for (Node* part : Each(request.limit)) {

@@ -14,6 +14,12 @@ struct Batch {
   pb::Cuboid* cuboid = nullptr;
   Vector<const Reader*> readers;
   Outcome outcome{};
+  // Unless the options sign zeros: the sums that give 0 for -0, and the keys that part the two.
+  Vector<int> unsigned_sums;
+  Vector<int> signed_keys;
+
+  // Whether the answer has such a zero, so that it must be asked for again.
+  [[nodiscard]] bool MayMisplaceZero() const;
 };
 
 Batch CompileGroups(Compiler& compiler, const Request& request);

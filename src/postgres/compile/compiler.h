@@ -32,6 +32,8 @@ struct CompileOptions {
   bool may_probe = true;
   // Leaves all arithmetic to PostgreSQL, whose numerics don't end at 64 bits.
   bool cautious = false;
+  // Spends aggregates on telling -0 from 0. Without it, see Batch::MayMisplaceZero.
+  bool signs_zeros = false;
 };
 
 // The rows of a joined table that one request covers. Each has its own value of `index`.
@@ -83,6 +85,7 @@ class Compiler {
   void SetPasses(std::span<const JoinPass* const> passes);
   [[nodiscard]] Term weight() const { return weight_; }
   [[nodiscard]] bool may_probe() const { return options_.may_probe; }
+  [[nodiscard]] bool signs_zeros() const { return options_.signs_zeros; }
   [[nodiscard]] bool blocked() const { return blocked_; }
   Terms& terms() { return terms_; }
   [[noreturn]] void RaiseUnsupported(Node* expression, const char* reason) const;

@@ -65,7 +65,17 @@ Operand Compiler::NewEntityValue(const Aggref& call, Term filter) {
                                           terms_.Both(filter, terms_.IsNotNull(operand.term)));
   }
   if (options_.cautious && call.aggtype == NUMERICOID) return WideEntitySum(call, operand, filter);
-  operand.term = EntityAggregate(pb::Aggregate::SUM, operand.term, filter);
+  const Term argument_term = operand.term;
+  operand.term = EntityAggregate(pb::Aggregate::SUM, argument_term, filter);
+  if (operand.form == Form::kDouble) {
+    // As in Aggregates::WithSignedZero.
+    const auto is = [&](Term term, double zero) {
+      return terms_.InSet(term, RangeSet(EncodeDouble(zero), EncodeDouble(zero)));
+    };
+    const Term most = EntityAggregate(pb::Aggregate::MAX, argument_term, filter);
+    operand.term =
+        terms_.If(terms_.Both(is(operand.term, 0.0), is(most, -0.0)), most, operand.term);
+  }
   if (call.aggtype == NUMERICOID) operand.form = Form::kNumeric;
   return operand;
 }

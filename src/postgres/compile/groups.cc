@@ -20,13 +20,15 @@ bool IsAlikeBeyondEnds(const pb::ValueSet& set) {
          !IsEverything(Union(set, NullSet()));
 }
 
+bool CutsGroups(const Request& request) { return request.having != NIL || request.limit != NIL; }
+
 class Groups {
  public:
   Groups(Compiler& compiler, const Request& request)
       : compiler_(compiler),
         request_(request),
         cuboid_(compiler.NewCuboid()),
-        aggregates_(compiler, cuboid_, request.having != NIL || request.limit != NIL) {}
+        aggregates_(compiler, cuboid_, CutsGroups(request)) {}
 
   Batch Compile() {
     for (Node* key : Each(request_.keys)) outputs_.push_back(AddKey(compiler_.ValueOf(key)));
@@ -41,7 +43,9 @@ class Groups {
       has_all_having = AddHaving(condition) && has_all_having;
     if (const std::optional<std::int64_t> wanted = RowsWanted(request_); wanted && has_all_having)
       AddTop(*wanted);
-    Batch batch{.cuboid = &cuboid_};
+    Batch batch{.cuboid = &cuboid_,
+                .unsigned_sums = aggregates_.unsigned_sums(),
+                .signed_keys = signed_keys_};
     for (const Output& output : outputs_) batch.readers.push_back(output.reader);
     return batch;
   }
@@ -51,13 +55,20 @@ class Groups {
     Terms& terms = compiler_.terms();
     const int key = cuboid_.keys_size();
     if (DeservesRanks(key)) operand = Ordered(terms, operand);
+    const Term source =
+        operand.form == Form::kDouble ? SourceOfNegativeZero(operand.term) : nullptr;
+    // Facts seldom hold a -0. If no group is cut, the answer shows whether these do.
+    if (source != nullptr && !compiler_.signs_zeros() && !CutsGroups(request_)) {
+      signed_keys_.push_back(key);
+      cuboid_.mutable_keys()->UnsafeArenaAddAllocated(Shared(operand.term));
+      return {.reader = KeyReader(key, operand), .operand = operand};
+    }
     cuboid_.mutable_keys()->UnsafeArenaAddAllocated(Shared(GroupingTerm(terms, operand)));
     if (operand.form != Form::kDouble && operand.shown_scale == nullptr) {
       return {.reader = KeyReader(key, operand), .operand = operand};
     }
     // Where equal values can look different, as 0 and -0 do, the key shows one from its own group.
-    if (const Term source =
-            operand.form == Form::kDouble ? SourceOfNegativeZero(operand.term) : nullptr) {
+    if (source != nullptr) {
       const Term is_negative_zero =
           terms.InSet(source, RangeSet(EncodeDouble(-0.0), EncodeDouble(-0.0)));
       return {.reader = NewReader(
@@ -125,6 +136,7 @@ class Groups {
   pb::Cuboid& cuboid_;
   Aggregates aggregates_;
   Vector<Output> outputs_;
+  Vector<int> signed_keys_;
 };
 
 }  // namespace

@@ -35,7 +35,26 @@ Output Aggregates::Sum(const Call& call) {
   if (const auto parts = call.distinct() ? std::nullopt : compiler_.QuotientOf(call.argument)) {
     return QuotientTotal(*parts, call.filter);
   }
-  return SumOf(call, compiler_.ValueOf(call.argument));
+  const Operand operand = compiler_.ValueOf(call.argument);
+  const Output sum = SumOf(call, operand);
+  if (operand.form != Form::kDouble) return sum;
+  return WithSignedZero(sum, cuboid_.aggregates_size() - 1, operand.term, call.filter);
+}
+
+// An exact sum has one zero. PostgreSQL's is -0 if all its inputs are, and then so is their
+// maximum.
+Output Aggregates::WithSignedZero(Output sum, int position, Term argument, Term filter) {
+  if (!compiler_.signs_zeros()) {
+    unsigned_sums_.push_back(position);
+    return sum;
+  }
+  sum.reader = NewReader([position, plain = sum.reader,
+                          most = Add(pb::Aggregate::MAX, {argument}, filter)](const Row& row) {
+    return row.ValueAt(position) == 0 && row.ValueAt(most) == EncodeDouble(-0.0)
+               ? Float8GetDatum(-0.0)
+               : plain->Read(row);
+  });
+  return sum;
 }
 
 Output Aggregates::SumOf(const Call& call, const Operand& operand) {
@@ -189,8 +208,14 @@ Output Aggregates::Average(const Call& call) {
   } else {
     const Operand operand = compiler_.ValueOf(call.argument);
     output = SumOf(call, operand);
-    count = call.distinct() ? AddCount(operand.term, call.filter, true)
-                            : AddInputCount(operand.term, call.filter);
+    if (call.distinct()) {
+      count = AddCount(operand.term, call.filter, true);
+    } else if (output.aggregate) {
+      // A scan counts the inputs of a sum anyway.
+      count = Add(pb::Aggregate::COUNT, {operand.term}, call.filter);
+    } else {
+      count = AddInputCount(operand.term, call.filter);
+    }
   }
   output.divisor = count;
   output.reader = NewReader(

@@ -16,3 +16,11 @@ SELECT dx, corr(cost, lab), covar_samp(cost, minutes), covar_pop(lab, age), regr
 SELECT year, corr(cost, year) FROM visits GROUP BY 1;
 SELECT day, bool_and(smoker), bool_or(smoker), every(cost > 100), bool_or(age > 80 OR lab > 200)
   FROM visits GROUP BY 1;
+SELECT odd::text, sum(odd), sum(DISTINCT odd), avg(odd), sum(-odd), sum(odd) FILTER (WHERE smoker)
+  FROM visits GROUP BY 1;
+SELECT pid, sum(odd) FROM visits WHERE odd = 0 GROUP BY ROLLUP (1);
+SELECT pid, sum(odd * 2) FROM visits WHERE odd = 0 GROUP BY 1 HAVING count(*) < 3 ORDER BY 2, 1 LIMIT 50;
+SELECT total::text, count(*) FROM (SELECT sum(odd) AS total FROM visits WHERE odd = 0 GROUP BY pid) p
+  GROUP BY 1;
+SELECT floor(odd / 2), count(*) FROM visits WHERE odd::text <> '0' GROUP BY 1;
+SELECT count(*), sum(n) FROM (SELECT floor(odd / 2), count(*) AS n FROM visits GROUP BY 1) bins;
