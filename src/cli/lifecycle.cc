@@ -1,4 +1,4 @@
-// The commands that make, start and stop a cluster, and renew its certificates.
+// The commands that make, start and stop a cluster.
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/str_replace.h>
@@ -54,11 +54,10 @@ Status CheckCatalogData(const Config& config) {
     return Fail(
         code::kUnavailable,
         std::format("{} of the catalog's {} members have lost their data", lost, members.size()),
-        "Put their folders back. Or run 'shellcube reset-catalog', which keeps every table "
-        "but forgets users and grants, and then this command again.");
+        "Put their folders back. Or run 'shellcube reset-catalog', and then this command "
+        "again: tables, users and grants come back from the nodes.");
   }
-  spdlog::warn(
-      "the catalog's data is gone; tables come back from the nodes, users and grants don't");
+  spdlog::warn("the catalog's data is gone; tables, users and grants come back from the nodes");
   return ResetCatalog(config);
 }
 
@@ -116,7 +115,10 @@ const Command kDown(
 
 Status Init(const fs::path& folder, const fs::path& hosts, const ClusterShape& shape) {
   const Config config = SC_TRY(PlanCluster(folder, SC_TRY(ReadFile(hosts)), shape));
+  const std::string authority =
+      shape.catalog_authority.empty() ? "" : SC_TRY(ReadFile(shape.catalog_authority));
   SC_TRY(WriteClusterFolder(config));
+  if (!authority.empty()) SC_TRY(ReplaceFile(config.catalog_authority(), authority, 0644));
   std::println("Wrote {}, with {} nodes. Copy it to each host, and run 'shellcube start' there.",
                folder.string(), config.WithRole(net::Role::kNode).size());
   return {};
@@ -136,9 +138,12 @@ const Command kInit(
       app.add_option("--sql-port", shape->sql_port, "The gateways' port for SQL clients")
           ->check(CLI::Range(1, 65535))
           ->capture_default_str();
-      app.add_option("--etcd", shape->external_catalog,
-                     "The URL of each member of a site's own etcd")
-          ->allow_extra_args(false);
+      CLI::Option* etcd = app.add_option("--etcd", shape->external_catalog,
+                                         "The URL of each member of a site's own etcd")
+                              ->allow_extra_args(false);
+      app.add_option("--etcd-authority", shape->catalog_authority,
+                     "The certificate of the authority that signed that etcd's")
+          ->needs(etcd);
       return [=] { return Init(*folder, *hosts, *shape); };
     });
 
@@ -222,16 +227,6 @@ const Command kRun(
       };
     },
     Audit::kNo);
-
-Status Renew(const Config& config) {
-  SC_TRY(RenewCertificates(config));
-  std::println("Renewed the certificates for two years.{}",
-               IsLocal(config) ? "" : " Copy credentials/*.crt to each host.");
-  return {};
-}
-
-const Command kRenew("renew", "Renews the certificates, which running members then take up",
-                     [](CLI::App& /*app*/) -> ClusterAction { return Renew; });
 
 const Command kResetCatalog(
     "reset-catalog", "Empties this machine's catalog members, after most have lost their data",

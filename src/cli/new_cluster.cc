@@ -266,8 +266,7 @@ Status WriteClusterFolder(const Config& config) {
                 "Name a new folder.");
   }
   SC_TRY(MakeFolder(config.folder, 0755));
-  SC_TRY(RenewCertificates(config));
-  SC_TRY(ReplaceFile(config.credentials_folder() / "password", net::RandomHex(16)));
+  SC_TRY(MakeCredentials(config, config.credentials_folder()));
   return config.Save();
 }
 
@@ -284,13 +283,18 @@ Status EditConfig(Config& config, const std::function<Status(Config&)>& edit) {
   return config.Save();
 }
 
-Status RenewCertificates(const Config& config) {
+Status RenewCertificates(const Config& config, const fs::path& folder) {
   std::vector<std::string> hosts;
   for (const Member& member : config.members) {
     if (member.role == Role::kCatalog || member.role == Role::kGateway)
       hosts.push_back(member.host);
   }
-  return net::IssueCertificates(config.credentials_folder(), hosts);
+  return net::IssueCertificates(folder, hosts);
+}
+
+Status MakeCredentials(const Config& config, const fs::path& folder) {
+  SC_TRY(RenewCertificates(config, folder));
+  return ReplaceFile(folder / "password", net::RandomHex(16));
 }
 
 }  // namespace shellcube::cli

@@ -26,6 +26,7 @@ struct ClusterShape {
   std::uint16_t first_port = 7400;  // On each listed host.
   std::uint16_t sql_port = 5433;
   std::vector<std::string> external_catalog;
+  std::filesystem::path catalog_authority;
 };
 
 // Members on free loopback ports.
@@ -52,7 +53,10 @@ Result<Descriptor> LockFolder(const std::filesystem::path& folder);
 // Reads cluster.toml again into `config`, edits it and saves it, with the folder locked.
 Status EditConfig(cluster::Config& config, const std::function<Status(cluster::Config&)>& edit);
 
-// Issues every certificate anew, for the hosts that the configuration now has.
-Status RenewCertificates(const cluster::Config& config);
+// Issues every certificate in `folder` anew, for the hosts that the configuration now has.
+Status RenewCertificates(const cluster::Config& config, const std::filesystem::path& folder);
+
+// The same, with a new password for the administrator.
+Status MakeCredentials(const cluster::Config& config, const std::filesystem::path& folder);
 
 }  // namespace shellcube::cli

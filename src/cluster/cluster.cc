@@ -110,7 +110,8 @@ class Cluster::Impl {
   Impl(const Config& cluster_config, net::Network& cluster_network)
       : config(cluster_config),
         network(cluster_network),
-        catalog(config.CatalogUrls(), network.credentials(), "shellcube/" + config.id + "/") {}
+        catalog(config.CatalogUrls(), config.ForCatalog(network.credentials()),
+                "shellcube/" + config.id + "/") {}
 
   const Config config;
   net::Network& network;

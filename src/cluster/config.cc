@@ -254,6 +254,14 @@ net::Credentials Config::CredentialsFor(net::Role role) const {
   return net::CredentialsIn(credentials_folder(), NameOfRole(role));
 }
 
+net::Credentials Config::ForCatalog(net::Credentials credentials) const {
+  if (std::error_code ignored;
+      !external_catalog.empty() && fs::exists(catalog_authority(), ignored)) {
+    credentials.authority = catalog_authority();
+  }
+  return credentials;
+}
+
 Result<std::string> Config::AdministratorPassword() const {
   return ReadFile(credentials_folder() / "password");
 }

@@ -1,9 +1,9 @@
 // The cluster folder: who the members are, where they listen, and the credentials that they use.
 //
 //   cluster.toml    this configuration; docs/cluster-folder.md lists its keys
-//   credentials/    the authority, a certificate and key for each role, the administrator's
-//   password data/NAME/      a member's own folder, and by default a node's disks run/, logs/     a
-//   lock and a log for each member that runs on this machine
+//   credentials/    the authorities, each role's certificate and key, the administrator's password
+//   data/NAME/      a member's own folder, and by default a node's disks
+//   run/, logs/     a lock and a log for each member that runs on this machine
 #pragma once
 
 #include <cstdint>
@@ -76,9 +76,14 @@ struct Config {
   [[nodiscard]] std::vector<std::string> CatalogUrls() const;
 
   [[nodiscard]] net::Credentials CredentialsFor(net::Role role) const;
+  // A site's own etcd has its own authority, which must vouch for no member.
+  [[nodiscard]] net::Credentials ForCatalog(net::Credentials credentials) const;
   [[nodiscard]] Result<std::string> AdministratorPassword() const;
 
   [[nodiscard]] std::filesystem::path credentials_folder() const { return folder / "credentials"; }
+  [[nodiscard]] std::filesystem::path catalog_authority() const {
+    return credentials_folder() / "etcd-authority.crt";
+  }
   [[nodiscard]] std::filesystem::path LockOf(const Member& member) const;
   [[nodiscard]] std::filesystem::path LogOf(const Member& member) const;
 };

@@ -34,6 +34,7 @@ Result<HttpResponse> HttpSession::Fetch(const HttpRequest& request) {
   if (request.credentials) {
     curl_easy_setopt(curl, CURLOPT_CAINFO, request.credentials->authority.c_str());
     curl_easy_setopt(curl, CURLOPT_CAPATH, nullptr);
+    curl_easy_setopt(curl, CURLOPT_CA_CACHE_TIMEOUT, 0L);  // The authorities may be replaced.
     curl_easy_setopt(curl, CURLOPT_SSLCERT, request.credentials->certificate.c_str());
     curl_easy_setopt(curl, CURLOPT_SSLKEY, request.credentials->key.c_str());
   }
