@@ -5,6 +5,7 @@ import json
 import os
 import shutil
 import signal
+import socket
 import subprocess
 import time
 from pathlib import Path
@@ -30,6 +31,36 @@ def generate(folder, rows, *options):
     command = [BIN / "shellcube-generate", "--out", folder, "--rows", rows, *options]
     printed = subprocess.run(list(map(str, command)), check=True, capture_output=True, text=True)
     return [Path(line) for line in printed.stdout.splitlines() if not line.endswith(".toml")]
+
+
+def free_port():
+    with socket.create_server(("127.0.0.1", 0)) as free:
+        return free.getsockname()[1]
+
+
+@contextlib.contextmanager
+def serving(port, *command, **options):
+    """Runs another maker's server, from when it listens on the loopback port."""
+
+    def listens():
+        assert server.poll() is None, f"{command[0]} stopped"
+        with socket.socket() as probe:
+            return probe.connect_ex(("127.0.0.1", port)) == 0
+
+    with subprocess.Popen(list(map(str, command)), **options) as server:
+        try:
+            wait_until(listens)
+            yield server
+        finally:
+            server.kill()
+
+
+def site_certificate(folder):
+    """Makes server.crt and server.key for the loopback address. It is its own authority."""
+    command = "openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -noenc -subj /CN=site"
+    names = "-addext subjectAltName=IP:127.0.0.1 -out server.crt -keyout server.key"
+    subprocess.run(f"{command} {names}".split(), cwd=folder, check=True, capture_output=True)
+    return folder / "server.crt", folder / "server.key"
 
 
 def has_ended(pid):

@@ -1,5 +1,8 @@
 """A table of a few facts, for tests that are about the cluster and not about answers."""
 
+import contextlib
+import threading
+from concurrent.futures import ThreadPoolExecutor
 from decimal import Decimal
 
 SCHEMA = """
@@ -31,3 +34,25 @@ def fill(cluster):
 def totals(batches=1):
     """What TOTALS gives."""
     return [(ROWS * batches, ROWS // 3, Decimal("1.25") * ROWS * batches)]
+
+
+@contextlib.contextmanager
+def querying(cluster):
+    """Fails unless every query on gateway 0 meanwhile gets the right answer."""
+    expected = cluster.query(TOTALS)
+    stop = threading.Event()
+
+    def ask():
+        with cluster.connect() as connection:
+            connection.execute("SET shellcube.result_cache = off")
+            while not stop.wait(0.002):
+                assert connection.execute(TOTALS).fetchall() == expected
+
+    with ThreadPoolExecutor() as pool:
+        clients = [pool.submit(ask) for _ in range(3)]
+        try:
+            yield
+        finally:
+            stop.set()
+        for client in clients:
+            client.result()

@@ -1,10 +1,12 @@
 // The command that copies one epoch to a folder.
 #include <atomic>
+#include <ctime>
 #include <format>
 #include <limits>
 #include <map>
 #include <print>
 #include <ranges>
+#include <set>
 
 #include "base/file_digest.h"
 #include "base/parallel.h"
@@ -49,19 +51,46 @@ std::vector<pb::File> DetachFiles(pb::Backup& backup) {
   return files | std::views::values | std::ranges::to<std::vector>();
 }
 
+std::size_t WithdrawnCount(const BackupFolder& folder, const pb::Backup& backup, std::uint32_t id) {
+  const auto keys = WithdrawnIn(folder, backup, id);
+  return keys ? keys->size() : 0;
+}
+
+// The withdrawn only grow, so the oldest epoch that has a table tells for all.
+Status WarnOfWithdrawn(const BackupFolder& folder, const pb::Backup& latest) {
+  std::set<std::uint32_t> seen;
+  for (const std::uint64_t epoch : SC_TRY(folder.Epochs())) {
+    const pb::Backup earlier = folder.ReadManifest(epoch).value_or(pb::Backup());
+    for (const pb::Table& table : earlier.tables()) {
+      if (!seen.insert(table.id()).second || WithdrawnCount(folder, earlier, table.id()) >=
+                                                 WithdrawnCount(folder, latest, table.id())) {
+        continue;
+      }
+      std::println(
+          stderr,
+          "warning: the backup of epoch {} predates a withdrawal from {}. A restore repeats "
+          "the withdrawal, but the folder holds the facts until --keep deletes that epoch.",
+          epoch, table.schema().name());
+    }
+  }
+  return {};
+}
+
 Status Backup(const cluster::Config& config, const BackupOptions& options) {
   const auto folder = SC_TRY(BackupFolder::Open(options.folder, BackupFolder::Access::kWrite));
   SC_TRY(CheckOwner(folder, config));
   const auto network =
       SC_TRY(net::Network::Create(config.CredentialsFor(net::Role::kAdmin), kFilesAtOnce / 2));
   cluster::Cluster cluster(config, *network);
+  const std::time_t began = std::time(nullptr);
   const cluster::SnapshotPtr pinned = SC_TRY(cluster.Published());
 
   pb::Backup backup;
   backup.set_cluster(config.id);
+  backup.set_taken_unix_s(began);
   backup.set_epoch(pinned->state.epoch());
   *backup.mutable_tables() = pinned->state.tables();
-  for (pb::User& user : SC_TRY(cluster::ListUsers(cluster.catalog()))) {
+  for (pb::User& user : SC_TRY(cluster::ListUsers(cluster.catalog(), pinned->state))) {
     *backup.add_users() = std::move(user);
   }
   const std::vector<pb::File> wanted = DetachFiles(backup);
@@ -78,7 +107,8 @@ Status Backup(const cluster::Config& config, const BackupOptions& options) {
   SC_TRY(folder.WriteManifest(backup));
   std::println("backed up epoch {}: copied {} of {} files, {} bytes", backup.epoch(),
                copied_files.load(), wanted.size(), copied_bytes.load());
-  return folder.Prune(options.keep);
+  SC_TRY(folder.Prune(options.keep));
+  return WarnOfWithdrawn(folder, backup);
 }
 
 const Command kBackup("backup",

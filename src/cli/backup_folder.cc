@@ -9,6 +9,8 @@
 #include <set>
 
 #include "base/file_digest.h"
+#include "load/stored.h"
+#include "schema/dictionary.h"
 #include "store/file_system.h"
 
 namespace shellcube::cli {
@@ -126,6 +128,20 @@ Status BackupFolder::Prune(std::size_t keep) const {
     if (ours && !needed.contains(entry.name)) SC_TRY(Disk().Remove(path_ / kFiles / entry.name));
   }
   return Disk().SyncFolder(path_ / kFiles);
+}
+
+Result<std::vector<std::int64_t>> WithdrawnIn(const BackupFolder& folder, const pb::Backup& backup,
+                                              std::uint32_t table_id) {
+  std::vector<std::int64_t> keys;
+  const auto table = std::ranges::find(backup.tables(), table_id, &pb::Table::id);
+  if (table == backup.tables().end()) return keys;
+  for (const pb::File& file : load::SoleShard(*table, pb::SHARD_KIND_WITHDRAWN).files()) {
+    const pb::DictionaryDelta list = SC_TRY(schema::DecodeDelta(SC_TRY(folder.Read(file)).view));
+    for (const pb::ColumnDelta& column : list.columns()) {
+      keys.insert(keys.end(), column.values().begin(), column.values().end());
+    }
+  }
+  return keys;
 }
 
 }  // namespace shellcube::cli

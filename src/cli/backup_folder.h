@@ -50,4 +50,8 @@ class BackupFolder {
   Descriptor lock_;
 };
 
+// The keys of the table's withdrawn entities, or none if the backup has no such table.
+Result<std::vector<std::int64_t>> WithdrawnIn(const BackupFolder& folder, const pb::Backup& backup,
+                                              std::uint32_t table_id);
+
 }  // namespace shellcube::cli

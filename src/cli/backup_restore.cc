@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <format>
+#include <map>
 #include <optional>
 #include <print>
 
@@ -11,10 +12,13 @@
 #include "cli/await_gateways.h"
 #include "cli/backup_folder.h"
 #include "cli/command.h"
+#include "cli/table_session.h"
 #include "cluster/change.h"
 #include "cluster/files.h"
 #include "cluster/placement.h"
 #include "cluster/users.h"
+#include "load/erase.h"
+#include "schema/schema.h"
 
 namespace shellcube::cli {
 namespace {
@@ -83,20 +87,17 @@ Status StoreFiles(const BackupFolder& folder, cluster::Files& files, std::uint64
   });
 }
 
-Result<cluster::SnapshotPtr> RestoreTables(cluster::Cluster& cluster, const BackupFolder& folder,
-                                           const pb::Backup& backup) {
+Status RestoreTables(cluster::Cluster& cluster, const BackupFolder& folder,
+                     const pb::Backup& backup) {
   const auto change = SC_TRY(cluster::Change::Begin(
       cluster, {.purpose = std::format("restore of epoch {}", backup.epoch())}));
   const pb::State& base = change->base()->state;
-  if (IsRestored(base, backup)) {
-    SC_TRY(cluster.Publish(change->base()->root));
-    return change->base();
-  }
+  if (IsRestored(base, backup)) return cluster.Publish(change->base()->root);
   if (!base.tables().empty()) return NotEmpty();
   pb::State restored = WithTables(base, backup);
   cluster::Files files(cluster.network(), base.nodes());
   SC_TRY(StoreFiles(folder, files, change->id(), restored));
-  return change->Commit([&](pb::State& state) -> Result<cluster::Effect> {
+  SC_TRY(change->Commit([&](pb::State& state) -> Result<cluster::Effect> {
     if (state.last_table_id() != base.last_table_id()) return NotEmpty();
     *state.mutable_tables() = restored.tables();
     state.set_last_table_id(restored.last_table_id());
@@ -104,39 +105,125 @@ Result<cluster::SnapshotPtr> RestoreTables(cluster::Cluster& cluster, const Back
     // Committing adds one, which gives the backup's own epoch unless the cluster is past it.
     if (backup.epoch() > state.epoch()) state.set_epoch(backup.epoch() - 1);
     return backup.epoch() == 0 ? cluster::Effect::kNewLayout : cluster::Effect::kNewEpoch;
-  });
+  }));
+  return {};
 }
 
-// Users that the cluster already has are left as they are.
-Status RestoreUsers(cluster::Catalog& catalog, const pb::Backup& backup, const pb::State& state) {
-  for (const pb::User& saved : backup.users()) {
-    pb::User user = saved;
-    user.clear_grants();
-    for (pb::Grant grant : saved.grants()) {
-      const auto table = std::ranges::find(backup.tables(), grant.table(), &pb::Table::id);
-      if (table == backup.tables().end()) continue;
-      grant.set_table(state.tables(static_cast<int>(table - backup.tables().begin())).id());
-      *user.add_grants() = grant;
+// What the folder knows of the time after the chosen backup.
+struct Sequel {
+  pb::Backup latest;
+  std::map<std::uint32_t, std::vector<std::int64_t>> withdrawn;  // By the backup's table ids.
+};
+
+Result<Sequel> ReadSequel(const BackupFolder& folder, const pb::Backup& chosen) {
+  Sequel sequel{.latest = chosen};
+  const auto take = [&](std::uint64_t epoch) -> Status {
+    pb::Backup later = SC_TRY(folder.ReadManifest(epoch));
+    for (const pb::Table& table : chosen.tables()) {
+      auto keys = SC_TRY(WithdrawnIn(folder, later, table.id()));
+      if (!keys.empty()) sequel.withdrawn[table.id()] = std::move(keys);
     }
-    SC_TRY(cluster::EditUser(catalog, user.name(), [&](std::optional<pb::User>& present) {
-      if (!present) present = user;
-      return Status();
-    }));
+    sequel.latest = std::move(later);
+    return {};
+  };
+  for (const std::uint64_t epoch : SC_TRY(folder.Epochs())) {
+    if (epoch <= chosen.epoch()) continue;
+    if (const Status taken = take(epoch); !taken) {
+      std::println(stderr, "warning: the withdrawals up to epoch {} are unknown, since {}", epoch,
+                   taken.error().cause);
+    }
+  }
+  return sequel;
+}
+
+Status WithdrawAgain(const load::Session& session, const pb::Backup& backup, const Sequel& sequel) {
+  for (const pb::Table& saved : backup.tables()) {
+    const auto keys = sequel.withdrawn.find(saved.id());
+    if (keys == sequel.withdrawn.end()) continue;
+    const pb::Table table = SC_TRY(session.FindTable(saved.schema().name()));
+    const load::Erased erased =
+        SC_TRY(load::WithdrawKeys(session, TableId{table.id()}, keys->second));
+    if (erased.is_repeat) continue;
+    std::println("withdrew {} from {}, as later backups have, removing {}",
+                 Counted(erased.entities, "id"), saved.schema().name(),
+                 Counted(erased.rows, "row"));
   }
   return {};
 }
 
-Status Restore(const cluster::Config& config, const RestoreOptions& options) {
+// The grants are on the restored tables, and name no column that those lack.
+pb::User WithRestoredGrants(const pb::User& saved, const pb::Backup& backup,
+                            const pb::State& state) {
+  pb::User user = saved;
+  user.clear_grants();
+  for (const pb::Grant& old : saved.grants()) {
+    const auto table = std::ranges::find(backup.tables(), old.table(), &pb::Table::id);
+    if (table == backup.tables().end()) continue;
+    const pb::Table* restored = cluster::FindTable(state, table->schema().name());
+    if (restored == nullptr) continue;
+    pb::Grant& grant = *user.add_grants();
+    grant.set_table(restored->id());
+    grant.set_all_columns(old.all_columns());
+    for (const schema::ColumnRef& column : schema::Columns(table->schema())) {
+      const std::uint32_t id = column.column->id();
+      if (std::ranges::contains(old.columns(), id)) grant.add_columns(id);
+    }
+  }
+  return user;
+}
+
+// A user whom the cluster already has is left as it is.
+Status RestoreUser(cluster::Catalog& catalog, const pb::State& state, const pb::User& user) {
+  return cluster::EditUser(catalog, state, user.name(), [&](std::optional<pb::User>& present) {
+    if (present && present->SerializeAsString() != user.SerializeAsString()) {
+      std::println(stderr, "warning: user {} exists already, and gets no grant", user.name());
+    }
+    if (!present) present = user;
+    return Status();
+  });
+}
+
+std::vector<std::string> SubjectsOf(const pb::Backup& backup, const Sequel& sequel) {
+  std::vector<std::string> subjects;
+  for (const pb::Table& table : backup.tables()) {
+    subjects.push_back(cluster::TableSubject(table.schema().name()));
+  }
+  for (const pb::User& user : sequel.latest.users()) {
+    subjects.push_back(cluster::UserSubject(user.name()));
+  }
+  return subjects;
+}
+
+void WarnOfWhatCameBack(const pb::Backup& backup, const pb::Backup& latest) {
+  const std::chrono::sys_seconds taken(std::chrono::seconds(latest.taken_unix_s()));
+  std::println(stderr,
+               "warning: whoever was withdrawn after epoch {}{} is back, as is any user removed "
+               "since. So is any batch retracted after epoch {}. Repeat those commands, which "
+               "logs/changes.jsonl lists where they ran.",
+               latest.epoch(),
+               latest.taken_unix_s() == 0 ? "" : std::format(" (backed up {:%F %R} UTC)", taken),
+               backup.epoch());
+}
+
+Status Restore(const load::Session& session, const RestoreOptions& options) {
   const auto folder = SC_TRY(BackupFolder::Open(options.folder, BackupFolder::Access::kRead));
   const pb::Backup backup = SC_TRY(Choose(folder, options));
-  const auto network =
-      SC_TRY(net::Network::Create(config.CredentialsFor(net::Role::kAdmin), kFilesAtOnce / 2));
-  cluster::Cluster cluster(config, *network);
-  const cluster::SnapshotPtr restored = SC_TRY(RestoreTables(cluster, folder, backup));
-  SC_TRY(RestoreUsers(cluster.catalog(), backup, restored->state));
-  SC_TRY(AwaitGateways(config, cluster));
+  const Sequel sequel = SC_TRY(ReadSequel(folder, backup));
+  const std::vector<std::string> subjects = SubjectsOf(backup, sequel);
+  cluster::Cluster& cluster = session.cluster;
+  SC_TRY(CheckNamesAreFree(session.config, cluster, subjects));
+  SC_TRY(RestoreTables(cluster, folder, backup));
+  // No analyst has a grant until the withdrawn are gone.
+  SC_TRY(WithdrawAgain(session, backup, sequel));
+  const cluster::SnapshotPtr restored = SC_TRY(cluster.Published());
+  for (const pb::User& user : sequel.latest.users()) {
+    SC_TRY(RestoreUser(cluster.catalog(), restored->state,
+                       WithRestoredGrants(user, backup, restored->state)));
+  }
+  SC_TRY(AwaitUsers(session.config, cluster, subjects));
   std::println("restored epoch {} of the backup; the cluster is at epoch {}", backup.epoch(),
                restored->state.epoch());
+  WarnOfWhatCameBack(backup, sequel.latest);
   return {};
 }
 
@@ -146,9 +233,9 @@ const Command kRestore("restore", "Fills a new cluster, of any size, from a back
                          app.add_option("--from", options->folder, "The backup folder")->required();
                          app.add_option("--epoch", options->epoch,
                                         "The epoch to restore, if not the latest");
-                         return [options](const cluster::Config& config) {
-                           return Restore(config, *options);
-                         };
+                         return WithSession(app, [options](const load::Session& session) {
+                           return Restore(session, *options);
+                         });
                        });
 
 }  // namespace

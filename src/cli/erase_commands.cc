@@ -19,7 +19,9 @@ void Report(const load::Erased& erased, const std::string& done, std::string_vie
   const auto epoch = std::to_underlying(erased.epoch);
   if (erased.is_repeat) return std::println("epoch {}: {}", epoch, repeated);
   std::println("epoch {}: {}, removing {}", epoch, done, Counted(erased.rows, "row"));
-  std::println(stderr, "`shellcube status` says when they are purged from every disk.");
+  std::println(stderr,
+               "`shellcube status` says when they are purged from every disk. Earlier backups "
+               "still hold them, until `shellcube backup --keep 1`.");
 }
 
 Status Withdraw(const load::Session& session, const Options& options) {

@@ -1,4 +1,5 @@
 // create, alter, schema and drop.
+#include <absl/strings/ascii.h>
 #include <absl/strings/str_join.h>
 
 #include <print>
@@ -6,6 +7,7 @@
 #include "base/file.h"
 #include "cli/await_gateways.h"
 #include "cli/table_session.h"
+#include "cluster/users.h"
 #include "load/tables.h"
 #include "schema/schema.h"
 
@@ -33,8 +35,10 @@ auto OnTable(Status (*work)(const load::Session&, const std::string&)) {
 }
 
 Status Create(const load::Session& session, const pb::TableSchema& schema) {
+  const std::string subject = cluster::TableSubject(schema.name());
+  SC_TRY(CheckNamesAreFree(session.config, session.cluster, {subject}));
   const bool is_new = SC_TRY(load::CreateTable(session, schema));
-  SC_TRY(AwaitGateways(session.config, session.cluster));
+  SC_TRY(AwaitGateways(session.config, session.cluster, {subject}));
   std::println("table {} {}, with {}", schema.name(), is_new ? "created" : "already exists",
                Counted(schema::Columns(schema).size(), "column"));
   return {};
@@ -42,7 +46,7 @@ Status Create(const load::Session& session, const pb::TableSchema& schema) {
 
 Status Alter(const load::Session& session, const pb::TableSchema& schema) {
   const std::vector<std::string> added = SC_TRY(load::AlterTable(session, schema));
-  SC_TRY(AwaitGateways(session.config, session.cluster));
+  SC_TRY(AwaitGateways(session.config, session.cluster, {cluster::TableSubject(schema.name())}));
   std::println("table {} gained {}", schema.name(),
                added.empty() ? "no column" : absl::StrJoin(added, ", "));
   return {};
@@ -55,7 +59,8 @@ Status Show(const load::Session& session, const std::string& table) {
 
 Status Drop(const load::Session& session, const std::string& table) {
   const Epoch epoch = SC_TRY(load::DropTable(session, table));
-  SC_TRY(AwaitGateways(session.config, session.cluster));
+  SC_TRY(AwaitGateways(session.config, session.cluster,
+                       {cluster::TableSubject(absl::AsciiStrToLower(table))}));
   std::println("epoch {}: dropped table {}", std::to_underlying(epoch), table);
   return {};
 }

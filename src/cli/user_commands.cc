@@ -67,14 +67,16 @@ Result<std::string> ChoosePassword(const UserOptions& options) {
   return Fail(code::kInvalid, "standard input has no password", "Give it as the first line.");
 }
 
-Status Apply(const Config& config, const std::string& name, const Edit& edit) {
+Status Apply(const Config& config, const std::string& name, const Edit& edit, bool adding = false) {
   SC_TRY(CheckName(name));
   return WithCluster(config, [&](Cluster& cluster) -> Status {
     const cluster::SnapshotPtr snapshot = SC_TRY(cluster.Published());
-    SC_TRY(cluster::EditUser(cluster.catalog(), name, [&](std::optional<pb::User>& user) {
-      return edit(user, snapshot->state);
-    }));
-    return AwaitGateways(config, cluster);
+    const std::string subject = cluster::UserSubject(name);
+    if (adding) SC_TRY(CheckNamesAreFree(config, cluster, {subject}));
+    SC_TRY(cluster::EditUser(
+        cluster.catalog(), snapshot->state, name,
+        [&](std::optional<pb::User>& user) { return edit(user, snapshot->state); }));
+    return AwaitUsers(config, cluster, {subject});
   });
 }
 
@@ -85,20 +87,20 @@ std::unexpected<Error> NoSuchUser(const std::string& name) {
 
 Status SetPassword(const Config& config, const UserOptions& options, bool adding) {
   const std::string password = SC_TRY(ChoosePassword(options));
-  SC_TRY(
-      Apply(config, options.name, [&](std::optional<pb::User>& user, const pb::State&) -> Status {
-        if (!adding && !user) return NoSuchUser(options.name);
-        if (adding && user) {
-          return Fail(code::kDuplicate, std::format("there is already a user '{}'", options.name),
-                      "'shellcube user password' gives a new password.");
-        }
-        if (adding) {
-          user.emplace().set_name(options.name);
-          user->set_token(net::RandomHex(8));
-        }
-        user->set_verifier(password.empty() ? "" : VerifierOf(password));
-        return {};
-      }));
+  const Edit edit = [&](std::optional<pb::User>& user, const pb::State&) -> Status {
+    if (!adding && !user) return NoSuchUser(options.name);
+    if (adding && user) {
+      return Fail(code::kDuplicate, std::format("there is already a user '{}'", options.name),
+                  "'shellcube user password' gives a new password.");
+    }
+    if (adding) {
+      user.emplace().set_name(options.name);
+      user->set_token(net::RandomHex(8));
+    }
+    user->set_verifier(password.empty() ? "" : VerifierOf(password));
+    return {};
+  };
+  SC_TRY(Apply(config, options.name, edit, adding));
   if (!options.external && !options.password_from_input) std::println("{}", password);
   return {};
 }
@@ -185,7 +187,7 @@ std::string DescribeGrants(const pb::User& user, const pb::State& state) {
 
 Status List(Cluster& cluster) {
   const cluster::SnapshotPtr snapshot = SC_TRY(cluster.Published());
-  for (const pb::User& user : SC_TRY(cluster::ListUsers(cluster.catalog()))) {
+  for (const pb::User& user : SC_TRY(cluster::ListUsers(cluster.catalog(), snapshot->state))) {
     std::println("{}{}: {}", user.name(), user.verifier().empty() ? " (external)" : "",
                  DescribeGrants(user, snapshot->state));
   }

@@ -1,9 +1,11 @@
 #include "gateway/postgres_mirror.h"
 
 #include <absl/strings/str_join.h>
+#include <absl/strings/strip.h>
 
 #include <algorithm>
 #include <format>
+#include <functional>
 #include <map>
 #include <set>
 
@@ -15,6 +17,7 @@ namespace shellcube::gateway {
 namespace {
 
 using Labels = std::map<std::string, std::string>;
+using Tables = std::vector<std::reference_wrapper<const pb::Table>>;
 
 // What is ours carries a comment that says which table or user it stands for.
 constexpr const char* kTableLabels = R"(
@@ -94,7 +97,7 @@ std::string GrantStatement(const PostgresSession& session, const pb::Table& tabl
 }
 
 std::string UserStatements(const PostgresSession& session, const pb::User& user, bool exists,
-                           const pb::State& state) {
+                           const Tables& tables) {
   const std::string name = session.Name(user.name());
   std::string sql;
   if (!exists) {
@@ -104,13 +107,49 @@ std::string UserStatements(const PostgresSession& session, const pb::User& user,
   }
   sql += std::format("ALTER ROLE {} LOGIN PASSWORD {};", name,
                      user.verifier().empty() ? "NULL" : session.Literal(user.verifier()));
-  for (const pb::Table& table : state.tables()) {
+  for (const pb::Table& table : tables) {
     sql +=
         std::format("REVOKE ALL ON {} FROM {};", TableName(session, table.schema().name()), name);
     const auto grant = std::ranges::find(user.grants(), table.id(), &pb::Grant::table);
     if (grant != user.grants().end()) sql += GrantStatement(session, table, *grant, name);
   }
   return sql;
+}
+
+// A namesake that was made in SQL must not get the table's grants.
+Result<Tables> ShownTables(PostgresSession& session, const pb::State& state) {
+  Labels present = SC_TRY(ReadLabels(session, kTableLabels));
+  Tables shown;
+  for (const pb::Table& table : state.tables()) {
+    if (present[table.schema().name()] == LabelOf(table)) shown.emplace_back(table);
+  }
+  return shown;
+}
+
+std::string SchemasOf(const pb::State& state) {
+  std::string text = "tables";
+  for (const pb::Table& table : state.tables()) {
+    text += std::to_string(table.id()) + table.schema().SerializeAsString();
+  }
+  return text;
+}
+
+template <class T>
+Result<T> WithClashNamed(Result<T> outcome, const std::string& subject) {
+  // PostgreSQL's codes for a duplicate table, schema, and type or role.
+  if (outcome || !(outcome.error().Is("42P07") || outcome.error().Is("42P06") ||
+                   outcome.error().Is(code::kDuplicate))) {
+    return outcome;
+  }
+  return Fail(
+      code::kDuplicate,
+      std::format("an object made in SQL has the name of {} ({})", subject, outcome.error().cause),
+      "Drop or rename that object.");
+}
+
+template <class T>
+void Note(Obstacles& obstacles, const std::string& subject, Result<T> outcome) {
+  if (!outcome) obstacles.emplace(subject, WithClashNamed(std::move(outcome), subject).error());
 }
 
 }  // namespace
@@ -124,48 +163,82 @@ Result<PostgresSession> OpenDatabase(std::uint16_t port,
     SC_TRY(first.Run("CREATE DATABASE " + first.Name(cluster::kDatabase)));
   }
   PostgresSession session = SC_TRY(PostgresSession::Connect(port, cluster::kDatabase));
-  SC_TRY(
-      session.Run(std::format("CREATE EXTENSION IF NOT EXISTS shellcube; ALTER ROLE {} PASSWORD {};"
-                              "REVOKE CONNECT ON DATABASE postgres, template1 FROM PUBLIC",
-                              session.Name(cluster::kAdministrator),
-                              session.Literal(session.Verifier(administrator_password)))));
+  // The extension's schema has the administrator's name, and by default would hide fact tables.
+  SC_TRY(session.Run(
+      std::format("CREATE EXTENSION IF NOT EXISTS shellcube; ALTER ROLE {0} PASSWORD {1};"
+                  "ALTER ROLE {0} SET search_path = public, shellcube;"
+                  "REVOKE CONNECT ON DATABASE postgres, template1 FROM PUBLIC",
+                  session.Name(cluster::kAdministrator),
+                  session.Literal(session.Verifier(administrator_password)))));
   return session;
 }
 
-Status MirrorTables(PostgresSession& session, const pb::State& state) {
+Status Mirror::ShowTables(PostgresSession& session, const pb::State& state) {
+  Progress next{.wanted = SchemasOf(state)};
+  if (next.wanted == tables_.wanted && tables_.obstacles.empty()) return {};
   Labels wanted;
   for (const pb::Table& table : state.tables()) wanted[table.schema().name()] = LabelOf(table);
   Labels present = SC_TRY(ReadLabels(session, kTableLabels));
   for (const auto& [name, label] : present) {
     if (wanted.contains(name) && wanted[name] == label) continue;
-    SC_TRY(session.Run(std::format("DROP FOREIGN TABLE {} CASCADE", TableName(session, name))));
+    Note(next.obstacles, cluster::TableSubject(name),
+         session.Run(std::format("DROP FOREIGN TABLE {} CASCADE", TableName(session, name))));
   }
-  // One table that can't be made, say for a view of the same name, doesn't hold up the others.
-  Status outcome;
   for (const pb::Table& table : state.tables()) {
-    const Status made =
-        MirrorTable(session, table, present[table.schema().name()] == LabelOf(table));
-    if (!made) outcome = made;
+    const std::string& name = table.schema().name();
+    Note(next.obstacles, cluster::TableSubject(name),
+         MirrorTable(session, table, present[name] == LabelOf(table)));
   }
-  return outcome;
+  tables_ = std::move(next);
+  return {};
 }
 
-Status MirrorUsers(PostgresSession& session, const std::vector<pb::User>& users,
-                   const pb::State& state) {
+Status Mirror::ShowUsers(PostgresSession& session, const std::vector<pb::User>& users,
+                         const pb::State& state) {
+  Progress next{.wanted = tables_.wanted};
+  for (const auto& [subject, error] : tables_.obstacles) next.wanted += subject;
+  for (const pb::User& user : users) next.wanted += user.SerializeAsString();
+  const bool changed = next.wanted != users_.wanted;
+  if (!changed && users_.obstacles.empty()) return {};
+
   Labels wanted;
   for (const pb::User& user : users) wanted[user.name()] = LabelOf(user);
   Labels present = SC_TRY(ReadLabels(session, kUserLabels));
-  Status outcome;
   for (const auto& [name, label] : present) {
     if (wanted.contains(name) && wanted[name] == label) continue;
-    if (const Status removed = RemoveUser(session, name); !removed) outcome = removed;
+    Note(next.obstacles, cluster::UserSubject(name), RemoveUser(session, name));
   }
+  const Tables tables = SC_TRY(ShownTables(session, state));
   for (const pb::User& user : users) {
+    const std::string subject = cluster::UserSubject(user.name());
+    if (!changed && !users_.obstacles.contains(subject)) continue;
     const bool exists = present[user.name()] == LabelOf(user);
-    const auto made = session.Run(UserStatements(session, user, exists, state));
-    if (!made) outcome = std::unexpected(made.error());
+    Note(next.obstacles, subject, session.Run(UserStatements(session, user, exists, tables)));
   }
-  return outcome;
+  users_ = std::move(next);
+  return {};
+}
+
+Obstacles Mirror::obstacles() const {
+  Obstacles all = tables_.obstacles;
+  all.insert(users_.obstacles.begin(), users_.obstacles.end());
+  return all;
+}
+
+Status CheckNameIsFree(PostgresSession& session, const std::string& subject) {
+  std::string_view name = subject;
+  const bool is_table = absl::ConsumePrefix(&name, cluster::TableSubject(""));
+  if (!is_table) absl::ConsumePrefix(&name, cluster::UserSubject(""));
+  const Labels ours = SC_TRY(ReadLabels(session, is_table ? kTableLabels : kUserLabels));
+  if (ours.contains(std::string(name))) return {};
+  const std::string trial =
+      is_table
+          ? std::format("CREATE FOREIGN TABLE {} () SERVER shellcube", TableName(session, name))
+          : std::format("CREATE ROLE {0}; CREATE SCHEMA AUTHORIZATION {0}", session.Name(name));
+  auto made = WithClashNamed(session.Run("BEGIN; " + trial), subject);
+  SC_TRY(session.Run("ROLLBACK"));
+  SC_TRY(std::move(made));
+  return {};
 }
 
 }  // namespace shellcube::gateway

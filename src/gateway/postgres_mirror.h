@@ -1,7 +1,7 @@
-// Makes PostgreSQL's catalogs show the cluster's tables, users and grants. Each function compares
-// what is there with what is wanted, so it can be repeated, and works on a new PostgreSQL too.
+// Makes PostgreSQL's catalogs show the cluster's tables, users and grants.
 #pragma once
 
+#include <map>
 #include <string>
 #include <vector>
 
@@ -15,14 +15,36 @@ namespace shellcube::gateway {
 // Makes the database with the extension in it, if need be, and connects to it.
 Result<PostgresSession> OpenDatabase(std::uint16_t port, const std::string& administrator_password);
 
-// Columns stand in the order in which they were added, so that all gateways agree on `SELECT *`.
-// Dropping a table drops the views on it.
-Status MirrorTables(PostgresSession& session, const pb::State& state);
+// Why each table or user is out of step, by its name in a pb::Subjects.
+using Obstacles = std::map<std::string, Error>;
 
-// Each user gets a schema of the same name for views. Removing a user ends the user's sessions and
-// drops that schema. Roles and tables that an administrator made in SQL are left alone.
-// Requires: the tables of `state` are mirrored.
-Status MirrorUsers(PostgresSession& session, const std::vector<pb::User>& users,
+// It compares what is there with what is wanted, so it works on a new PostgreSQL too. Roles and
+// tables that an administrator made in SQL are left alone. A table or user that can't be made holds
+// up no other, and is tried again by the next call. Thread-safety: one thread at a time.
+class Mirror {
+ public:
+  // Columns stand in the order in which they were added, so that all gateways agree on `SELECT *`.
+  // Dropping a table drops the views on it.
+  Status ShowTables(PostgresSession& session, const pb::State& state);
+
+  // Each user gets a schema of the same name for views. Removing a user ends the user's sessions
+  // and drops that schema. Requires: ShowTables has had `state`.
+  Status ShowUsers(PostgresSession& session, const std::vector<pb::User>& users,
                    const pb::State& state);
+
+  [[nodiscard]] Obstacles obstacles() const;
+
+ private:
+  // What was last asked for, and what of it failed.
+  struct Progress {
+    std::string wanted;
+    Obstacles obstacles;
+  };
+  Progress tables_;
+  Progress users_;
+};
+
+// code::kDuplicate if an object that was made in SQL has the subject's name.
+Status CheckNameIsFree(PostgresSession& session, const std::string& subject);
 
 }  // namespace shellcube::gateway

@@ -1,6 +1,7 @@
 #include "gateway/postgres_process.h"
 
 #include <absl/strings/str_replace.h>
+#include <absl/strings/strip.h>
 #include <spdlog/spdlog.h>
 #include <sys/prctl.h>
 #include <sys/stat.h>
@@ -68,6 +69,20 @@ std::string Setting(std::string_view name, const std::string& value) {
                      absl::StrReplaceAll(value, {{"'", "''"}, {"\\", "\\\\"}}));
 }
 
+// PostgreSQL inherits only the gateway's SHELLCUBE_POSTGRES_NAME=VALUE, as NAME=VALUE. The first
+// of two settings counts.
+std::vector<std::string> EnvironmentFor(const fs::path& data) {
+  std::vector<std::string> environment;
+  for (const std::string& own : cluster::OwnEnvironment()) {
+    if (std::string_view rest = own; absl::ConsumePrefix(&rest, "SHELLCUBE_POSTGRES_")) {
+      environment.emplace_back(rest);
+    }
+  }
+  environment.insert(environment.end(), {"TZ=UTC", "LC_ALL=C", "KRB5_CONFIG=/etc/krb5.conf",
+                                         "LDAPCONF=" + (data / "ldap.conf").string()});
+  return environment;
+}
+
 }  // namespace
 
 PostgresProcess::PostgresProcess(cluster::Config config, cluster::Member self,
@@ -95,11 +110,9 @@ Result<PostgresAccount> PostgresProcess::PrepareFolders(const cluster::Config& c
 Result<pid_t> PostgresProcess::Run(const std::string& program, std::vector<std::string> arguments,
                                    const fs::path& folder, const fs::path& log) const {
   arguments.insert(arguments.begin(), cluster::RuntimeFile("bin/" + program));
-  std::vector<std::string> environment = {"TZ=UTC", "LC_ALL=C", "KRB5_CONFIG=/etc/krb5.conf",
-                                          "LDAPCONF=" + (data_ / "ldap.conf").string()};
   const pid_t parent = getpid();
   return cluster::Spawn({.arguments = std::move(arguments),
-                         .environment = std::move(environment),
+                         .environment = EnvironmentFor(data_),
                          .log = log,
                          .prepare = [&] {
                            // Changing accounts clears the signal, so it is asked for afterwards.

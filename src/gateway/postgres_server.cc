@@ -2,10 +2,13 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
 #include <condition_variable>
+#include <format>
 #include <mutex>
 #include <optional>
 
+#include "cluster/metrics.h"
 #include "cluster/users.h"
 #include "gateway/postgres_mirror.h"
 #include "gateway/postgres_process.h"
@@ -14,7 +17,7 @@
 namespace shellcube::gateway {
 namespace {
 
-using Calls = std::vector<std::shared_ptr<net::Call>>;
+using Calls = std::vector<std::pair<pb::RefreshGatewayRequest, std::shared_ptr<net::Call>>>;
 using Clock = std::chrono::steady_clock;
 using std::chrono::milliseconds;
 
@@ -22,14 +25,6 @@ constexpr milliseconds kStartingPause{50};
 constexpr milliseconds kPause{1000};
 // In a row. The gateway then stops, so that whoever started it hears.
 constexpr int kMaxFailedStarts = 5;
-
-std::string SchemasOf(const pb::State& state) {
-  std::string text = "tables";
-  for (const pb::Table& table : state.tables()) {
-    text += std::to_string(table.id()) + table.schema().SerializeAsString();
-  }
-  return text;
-}
 
 // One PostgreSQL, and how far it is in step.
 class Supervisor {
@@ -43,9 +38,10 @@ class Supervisor {
   Status Refresh() {
     SC_TRY(Connect());
     const cluster::SnapshotPtr snapshot = SC_TRY(cluster_.Published());
-    const Status tables = RefreshTables(snapshot->state);
+    const Status tables = mirror_.ShowTables(*session_, snapshot->state);
     // With the catalog down, the users that PostgreSQL already knows can still query.
     const Status users = RefreshUsers(snapshot->state);
+    if (session_->broken()) return Fail(code::kUnavailable, "PostgreSQL has ended the session");
     SC_TRY(process_.Configure());
     if (!process_.open()) SC_TRY(OpenPort());
     open_ = true;
@@ -53,7 +49,21 @@ class Supervisor {
     return tables ? users : tables;
   }
 
+  // Requires: Refresh has just succeeded.
+  Status Answer(const pb::RefreshGatewayRequest& request) {
+    for (const std::string& subject : request.proposed().names()) {
+      SC_TRY(CheckNameIsFree(*session_, subject));
+    }
+    for (const auto& [subject, error] : obstacles()) {
+      if (!request.has_awaited() || std::ranges::contains(request.awaited().names(), subject)) {
+        return std::unexpected(error);
+      }
+    }
+    return {};
+  }
+
   [[nodiscard]] bool open() const { return open_; }
+  [[nodiscard]] Obstacles obstacles() const { return mirror_.obstacles(); }
 
  private:
   Status Connect() {
@@ -65,12 +75,12 @@ class Supervisor {
       next_start_ = Clock::now() + kPause;
       SC_TRY(process_.Start(false));
     }
-    if (session_ && !session_->broken()) return {};
-    session_.reset();
-    tables_.clear();
-    users_.clear();
     const std::string password = SC_TRY(daemon_.config().AdministratorPassword());
+    if (session_ && !session_->broken() && password == password_) return {};
+    session_.reset();
+    mirror_ = {};
     session_ = SC_TRY(OpenDatabase(daemon_.self().sql_port, password));
+    password_ = password;
     return {};
   }
 
@@ -91,22 +101,9 @@ class Supervisor {
     }
   }
 
-  Status RefreshTables(const pb::State& state) {
-    std::string wanted = SchemasOf(state);
-    if (wanted == tables_) return {};
-    SC_TRY(MirrorTables(*session_, state));
-    tables_ = std::move(wanted);
-    return {};
-  }
-
   Status RefreshUsers(const pb::State& state) {
-    const std::vector<pb::User> users = SC_TRY(cluster::ListUsers(cluster_.catalog()));
-    std::string wanted = tables_ + "users";
-    for (const pb::User& user : users) wanted += user.SerializeAsString();
-    if (wanted == users_) return {};
-    SC_TRY(MirrorUsers(*session_, users, state));
-    users_ = std::move(wanted);
-    return {};
+    return mirror_.ShowUsers(*session_, SC_TRY(cluster::ListUsers(cluster_.catalog(), state)),
+                             state);
   }
 
   const cluster::Daemon& daemon_;
@@ -116,8 +113,8 @@ class Supervisor {
   Clock::time_point next_start_;
   bool open_ = false;
   int failed_starts_ = 0;
-  std::string tables_;  // What was last mirrored.
-  std::string users_;
+  std::string password_;  // The administrator's, as PostgreSQL has it.
+  Mirror mirror_;
 };
 
 }  // namespace
@@ -125,15 +122,20 @@ class Supervisor {
 // What the supervising thread shares with the others.
 class Postgres::Mailbox {
  public:
-  void Post(std::shared_ptr<net::Call> call) {
+  void Post(pb::RefreshGatewayRequest request, std::shared_ptr<net::Call> call) {
     const std::scoped_lock lock(mutex_);
-    calls_.push_back(std::move(call));
+    calls_.emplace_back(std::move(request), std::move(call));
     posted_.notify_one();
   }
 
   Status health() {
     const std::scoped_lock lock(mutex_);
     return health_;
+  }
+
+  pb::Subjects out_of_step() {
+    const std::scoped_lock lock(mutex_);
+    return out_of_step_;
   }
 
   void Supervise(const std::stop_token& stop, Supervisor& supervisor) {
@@ -145,10 +147,13 @@ class Postgres::Mailbox {
         if (health_) health_ = Fail(code::kUnavailable, "PostgreSQL is starting again");
       }
       const Status outcome = supervisor.Refresh();
-      for (const auto& call : calls)
-        outcome ? call->Respond(pb::Done()) : call->Fail(outcome.error());
-      const std::string problem = outcome ? "" : outcome.error().Text();
-      if (!outcome && problem != last_problem) {
+      std::string problem = Report(supervisor.obstacles());
+      for (const auto& [request, call] : calls) {
+        const Status answer = outcome ? supervisor.Answer(request) : outcome;
+        answer ? call->Respond(pb::Done()) : call->Fail(answer.error());
+      }
+      if (!outcome) problem = outcome.error().Text();
+      if (!problem.empty() && problem != last_problem) {
         spdlog::log(supervisor.open() ? spdlog::level::warn : spdlog::level::info,
                     "PostgreSQL is not in step: {}", problem);
       }
@@ -163,9 +168,24 @@ class Postgres::Mailbox {
   }
 
  private:
+  // Returns what to log.
+  std::string Report(const Obstacles& obstacles) {
+    static auto& gauge = metrics::Gauge("gateway_out_of_step", "Tables and users not yet shown");
+    gauge.Set(static_cast<double>(obstacles.size()));
+    const std::scoped_lock lock(mutex_);
+    out_of_step_.Clear();
+    std::string text;
+    for (const auto& [subject, error] : obstacles) {
+      out_of_step_.add_names(subject);
+      text += std::format("{}: {} ", subject, error.Text());
+    }
+    return text;
+  }
+
   std::mutex mutex_;
   std::condition_variable_any posted_;
   Calls calls_;
+  pb::Subjects out_of_step_;
   Status health_ = Fail(code::kUnavailable, "PostgreSQL is starting");
 };
 
@@ -177,8 +197,13 @@ Result<std::unique_ptr<Postgres>> Postgres::Start(const cluster::Daemon& daemon,
   const auto mailbox = postgres->mailbox_ = std::make_shared<Mailbox>();
   cluster.network().Handle<pb::RefreshGatewayRequest>(
       {net::Role::kAdmin},
-      [mailbox](const pb::RefreshGatewayRequest& /*request*/, std::shared_ptr<net::Call> call) {
-        mailbox->Post(std::move(call));
+      [mailbox](pb::RefreshGatewayRequest request, std::shared_ptr<net::Call> call) {
+        mailbox->Post(std::move(request), std::move(call));
+      });
+  cluster.network().Handle<pb::OutOfStepRequest>(
+      {net::Role::kAdmin},
+      [mailbox](const pb::OutOfStepRequest& /*request*/, const std::shared_ptr<net::Call>& call) {
+        call->Respond(mailbox->out_of_step());
       });
   SC_TRY(cluster.network().Listen(daemon.self().ListenAddress()));
   postgres->supervisor_ =

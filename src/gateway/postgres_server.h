@@ -14,7 +14,7 @@ namespace shellcube::gateway {
 // Destroying it stops PostgreSQL.
 class Postgres {
  public:
-  // Returns at once. It makes the cluster's network listen, for RefreshGatewayRequest.
+  // Returns at once. It makes the cluster's network listen, for access.proto's requests.
   // Requires: `cluster` outlives the result.
   static Result<std::unique_ptr<Postgres>> Start(const cluster::Daemon& daemon,
                                                  cluster::Cluster& cluster);

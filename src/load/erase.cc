@@ -8,6 +8,7 @@
 #include "load/facts_reader.h"
 #include "load/stored.h"
 #include "schema/dictionary.h"
+#include "schema/labels.h"
 #include "schema/schema.h"
 
 namespace shellcube::load {
@@ -116,7 +117,34 @@ Result<Erasure> PlanWithdrawal(const Session& session, std::span<const std::stri
   return erasure;
 }
 
+Result<Erasure> PlanByKeys(std::span<const std::int64_t> keys, const pb::Table& table,
+                           cluster::Files& files) {
+  auto withdrawn = SC_TRY(FetchWithdrawn(files, SoleShard(table, pb::SHARD_KIND_WITHDRAWN)));
+  Erasure erasure;
+  for (const std::int64_t key : keys) {
+    if (withdrawn.insert(key).second) erasure.barred.push_back(key);
+  }
+  const pb::ColumnSchema& entity = table.schema().entity();
+  if (entity.type() != pb::TYPE_TEXT) {
+    erasure.drop.mutable_entities()->Assign(erasure.barred.begin(), erasure.barred.end());
+    return erasure;
+  }
+  const auto dictionary = SC_TRY(FetchDeltas(files, SoleShard(table, pb::SHARD_KIND_DICTIONARY)));
+  const auto column = std::ranges::find(dictionary.columns(), entity.id(), &pb::ColumnDelta::id);
+  if (column == dictionary.columns().end()) return erasure;
+  for (std::int64_t number = 0; const std::string_view id : schema::SplitLabels(column->labels())) {
+    if (withdrawn.contains(WithdrawalKey(id).value_or(0))) erasure.drop.add_entities(number);
+    ++number;
+  }
+  return erasure;
+}
+
 }  // namespace
+
+Result<Erased> WithdrawKeys(const Session& session, TableId table,
+                            std::span<const std::int64_t> keys) {
+  return Erase(session, "withdrawal", table, std::bind_front(PlanByKeys, keys));
+}
 
 Result<Erased> Withdraw(const Session& session, TableId table, std::span<const std::string> ids) {
   return Erase(session, "withdrawal", table,

@@ -21,6 +21,10 @@ struct Erased {
 // Requires: the table has an entity.
 Result<Erased> Withdraw(const Session& session, TableId table, std::span<const std::string> ids);
 
+// The same, for entities as the list of the withdrawn has them: see WithdrawalKey.
+Result<Erased> WithdrawKeys(const Session& session, TableId table,
+                            std::span<const std::int64_t> keys);
+
 // The batch's name stays taken.
 Result<Erased> Retract(const Session& session, TableId table, const std::string& batch);
 

@@ -1,5 +1,8 @@
 """Backups are incremental, and restore into a cluster of another size with the same answers."""
 
+import psycopg
+import pytest
+
 from harness import generate
 
 QUESTIONS = [
@@ -72,3 +75,40 @@ def test_damage_is_mended_by_backup_and_refused_by_restore(make_cluster, tmp_pat
     victim.write_bytes(sound[:-1])
     assert f"{victim} is damaged" in cluster.refusal("restore", "--from", saved)
     assert cluster.query("SELECT to_regclass('t')") == [(None,)]
+
+
+def test_a_restore_keeps_users_and_later_withdrawals(make_cluster, tmp_path):
+    source, saved, facts = make_cluster(nodes=3, disks=1), tmp_path / "backup", tmp_path / "t.csv"
+    facts.write_text("id,d,n\n1,a,1\n2,b,20\n2,a,300\n3,c,4000\n")
+    tables = {"numbered": "bigint", "named": "text"}
+    for table, kind in tables.items():
+        source.create(
+            f'table = "{table}"\nentity = "id {kind}"\nmeasures = ["n integer"]\n'
+            '[dimensions]\nd = ["d text"]\n'
+        )
+        before = source.load(table, "one", facts)
+    analyst = {"user": "analyst", "password": source.run("user add", "analyst").stdout.strip()}
+    source.run("grant", "--user", "analyst", "--table", "named")
+    source.run("grant", "--user", "analyst", "--table", "numbered", "--columns", "n")
+    source.run("user add", "leaver")
+    assert source.run("backup", "--to", saved).stderr == ""
+
+    source.run("user remove", "leaver")
+    for table in tables:
+        assert "backups still hold" in source.run("withdraw", "--table", table, 2, 9).stderr
+    assert "predates a withdrawal from named" in source.run("backup", "--to", saved).stderr
+
+    target = make_cluster(nodes=3, disks=1)
+    for _ in range(2):
+        told = target.run("restore", "--from", saved, "--epoch", before).stderr
+        assert f"whoever was withdrawn after epoch {before + 2} (backed up " in told
+    assert target.run("user list").stdout == "analyst: numbered (n), named\n"
+    facts.write_text("id,d,n\n9,a,50000\n4,a,600000\n")
+    with target.connect(**analyst) as connection:
+        for table in tables:
+            assert connection.execute(f"SELECT sum(n) FROM {table}").fetchone() == (4001,)
+            target.run("load", "--table", table, "--batch", "two", "--skip-withdrawn", facts)
+            assert connection.execute(f"SELECT sum(n) FROM {table}").fetchone() == (604001,)
+        with pytest.raises(psycopg.errors.InsufficientPrivilege):
+            connection.execute("SELECT d FROM numbered")
+    assert source.run("backup", "--to", saved, "--keep", 1).stderr == ""

@@ -1,44 +1,19 @@
 """Starting, stopping, inspecting and resizing a cluster."""
 
-import contextlib
 import shutil
-import threading
 import urllib.request
-from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import psycopg
 import pytest
 
 from harness import Cluster, has_ended, wait_until
-from small_table import TOTALS, fill, load_small, totals
+from small_table import TOTALS, fill, load_small, querying, totals
 
 
 @pytest.fixture(scope="module")
 def loaded(make_module_cluster):
     return fill(make_module_cluster(gateways=2))
-
-
-@contextlib.contextmanager
-def querying(cluster):
-    """Fails unless every query on gateway 0 meanwhile gets the right answer."""
-    expected = cluster.query(TOTALS)
-    stop = threading.Event()
-
-    def ask():
-        with cluster.connect() as connection:
-            connection.execute("SET shellcube.result_cache = off")
-            while not stop.wait(0.002):
-                assert connection.execute(TOTALS).fetchall() == expected
-
-    with ThreadPoolExecutor() as pool:
-        clients = [pool.submit(ask) for _ in range(3)]
-        try:
-            yield
-        finally:
-            stop.set()
-        for client in clients:
-            client.result()
 
 
 def postmaster_of(cluster, gateway):
@@ -147,7 +122,13 @@ def test_down_stops_everything_and_up_has_everything(loaded):
     assert loaded.status()["epoch"] == status["epoch"]
 
 
-def test_a_lost_catalog_is_reset_and_loses_no_batch(loaded):
+def test_a_lost_catalog_is_reset_and_loses_no_batch_or_user(loaded):
+    analyst = {"user": "analyst", "password": loaded.run("user add", "analyst").stdout.strip()}
+    loaded.run("grant", "--user", "analyst", "--table", "visits")
+    loaded.run("user add", "leaver")
+    loaded.run("user remove", "leaver")
+    with loaded.connect(**analyst) as connection:
+        connection.execute(f"CREATE VIEW mine (facts, people, cost) AS {TOTALS}")
     expected, epoch = loaded.query(TOTALS), loaded.status()["epoch"]
     assert "has a quorum" in loaded.refusal("reset-catalog")
     loaded.down()
@@ -156,6 +137,11 @@ def test_a_lost_catalog_is_reset_and_loses_no_batch(loaded):
     loaded.run("reset-catalog")
     loaded.up()
     assert loaded.query(TOTALS) == expected
+    assert loaded.run("user list").stdout == "analyst: visits\n"
+    loaded.run("user add", "joiner")
+    assert loaded.run("user list").stdout == "analyst: visits\njoiner: nothing\n"
+    with loaded.connect(**analyst) as connection:
+        assert connection.execute("TABLE mine").fetchall() == expected
     assert load_small(loaded, "after") == epoch + 1
 
 

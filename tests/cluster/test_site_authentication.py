@@ -1,18 +1,15 @@
 """Analysts whom the site's LDAP directory or Kerberos realm vouches for."""
 
 import os
-import socket
-import socketserver
 import subprocess
 import sys
 import tempfile
-import threading
 from pathlib import Path
 
 import psycopg
 import pytest
 
-from harness import wait_until
+from harness import free_port, serving, site_certificate, wait_until
 
 KERBEROS = """
 [libdefaults]
@@ -32,13 +29,30 @@ TEST = {{
 """
 
 
-class Directory(socketserver.BaseRequestHandler):
-    """Answers one LDAP bind request, and knows one user."""
+DIRECTORY = """
+include /etc/ldap/schema/core.schema
+include /etc/ldap/schema/cosine.schema
+modulepath /usr/lib/ldap
+moduleload back_mdb
+TLSCertificateFile {folder}/server.crt
+TLSCertificateKeyFile {folder}/server.key
+security tls=1
+database mdb
+suffix dc=example,dc=org
+directory {folder}
+"""
+PEOPLE = """dn: dc=example,dc=org
+objectClass: domain
 
-    def handle(self):
-        request = self.request.recv(4096)
-        result = 0 if request.endswith(b"uid=listed\x80\x06secret") else 49
-        self.request.sendall(b"\x30\x0c\x02\x01\x01\x61\x07\x0a\x01%c\x04\x00\x04\x00" % result)
+dn: ou=people,dc=example,dc=org
+objectClass: organizationalUnit
+
+dn: uid=listed,ou=people,dc=example,dc=org
+objectClass: account
+objectClass: simpleSecurityObject
+userPassword: secret
+"""
+SLAPD = Path("/usr/sbin/slapd")
 
 
 def admit(cluster, user, method):
@@ -51,17 +65,25 @@ def admit(cluster, user, method):
     cluster.run("user password", user, "--external")
 
 
+@pytest.mark.skipif(not SLAPD.exists(), reason="needs Debian's slapd")
 def test_ldap(shared_cluster):
-    with socketserver.TCPServer(("127.0.0.1", 0), Directory) as server:
-        threading.Thread(target=server.serve_forever, daemon=True).start()
-        port = server.server_address[1]
-        admit(
-            shared_cluster, "listed", f"ldap ldapserver=127.0.0.1 ldapport={port} ldapprefix=uid="
-        )
+    folder, port = shared_cluster.folder.with_name("directory"), free_port()
+    folder.mkdir()
+    authority, _ = site_certificate(folder)
+    settings = folder / "slapd.conf"
+    settings.write_text(DIRECTORY.format(folder=folder))
+    subprocess.run([SLAPD, "-Tadd", "-f", settings], input=PEOPLE, text=True, check=True)
+    with serving(port, SLAPD, "-d0", "-f", settings, "-h", f"ldap://127.0.0.1:{port}"):
+        rule = f'ldap ldapserver=127.0.0.1 ldapport={port} ldaptls=1 ldapprefix="uid=" '
+        admit(shared_cluster, "listed", rule + 'ldapsuffix=",ou=people,dc=example,dc=org"')
+        # The directory's certificate is not trusted yet.
+        with pytest.raises(psycopg.OperationalError, match="LDAP authentication failed"):
+            shared_cluster.connect(user="listed", password="secret")
+        (shared_cluster.folder / "site/ldap.conf").write_text(f"TLS_CACERT {authority}")
+        shared_cluster.run("user password", "listed", "--external")
         shared_cluster.connect(user="listed", password="secret").close()
         with pytest.raises(psycopg.OperationalError, match="LDAP authentication failed"):
             shared_cluster.connect(user="listed", password="wrong")
-        server.shutdown()
 
 
 @pytest.fixture
@@ -70,8 +92,7 @@ def realm():
     with tempfile.TemporaryDirectory(prefix="shellcube-test-") as name:
         folder = Path(name)
         folder.chmod(0o755)
-        with socket.create_server(("127.0.0.1", 0)) as free:
-            port = free.getsockname()[1]
+        port = free_port()
         settings = folder / "krb5.conf"
         settings.write_text(KERBEROS.format(port=port, folder=folder))
         variables = os.environ | {
@@ -86,9 +107,8 @@ def realm():
             return done.returncode == 0
 
         assert succeeds("kdb5_util", "create", "-s", "-P", "master")
-        with subprocess.Popen(["krb5kdc", "-n"], env=variables) as server:
+        with serving(port, "krb5kdc", "-n", env=variables):
             yield folder, variables, succeeds
-            server.kill()
 
 
 def test_kerberos(shared_cluster, realm):

@@ -1,0 +1,157 @@
+"""The remedies that docs/operations.md and docs/security.md give for rare troubles."""
+
+import contextlib
+import os
+import shutil
+
+import psycopg
+import pytest
+
+from harness import Cluster, free_port, serving, site_certificate, wait_until
+from small_table import SCHEMA, TOTALS, fill, load_small, querying, totals
+
+
+@pytest.fixture(scope="module")
+def loaded(make_module_cluster):
+    return fill(make_module_cluster(nodes=3, gateways=2))
+
+
+def schema_file(cluster, table):
+    path = cluster.folder / f"{table}.toml"
+    path.write_text(SCHEMA.replace("visits", table))
+    return path
+
+
+def test_a_name_taken_in_sql_is_refused(loaded):
+    with loaded.connect(1) as connection:
+        connection.execute("CREATE TABLE taken (n int); CREATE ROLE rival; CREATE SCHEMA other")
+    assert "on gateway-1, an object" in loaded.refusal("create", schema_file(loaded, "taken"))
+    assert "has the name of user rival" in loaded.refusal("user add", "rival")
+    assert "has the name of user other" in loaded.refusal("user add", "other")
+    assert loaded.query("SELECT to_regclass('taken')") == [(None,)]
+    assert loaded.run("user list").stdout == ""
+    loaded.run("create", schema_file(loaded, "batches"))
+    assert loaded.query("SELECT count(region) FROM batches") == [(0,)]
+
+
+def test_a_clash_that_slips_through_holds_up_nothing_else(loaded):
+    with loaded.connect(1) as connection:
+        connection.execute("CREATE TABLE public.trial AS SELECT 'private' AS region")
+    loaded.kill("gateway-1")
+    loaded.run("create", schema_file(loaded, "trial"))
+    loaded.up()
+    assert "out of step on gateway-1: table trial" in loaded.refusal("status", "--check")
+
+    loaded.run("create", schema_file(loaded, "later"))
+    analyst = {"user": "analyst", "password": loaded.run("user add", "analyst").stdout.strip()}
+    for table in ("trial", "visits"):
+        loaded.run("grant", "--user", "analyst", "--table", table)
+    with loaded.connect(1, **analyst) as connection:
+        assert connection.execute(TOTALS).fetchall() == totals()
+        with pytest.raises(psycopg.errors.InsufficientPrivilege):
+            connection.execute("SELECT region FROM trial")
+        with loaded.connect(1) as administrator:
+            administrator.execute("ALTER TABLE public.trial RENAME TO notes")
+        loaded.wait_until_healthy()
+        assert connection.execute("SELECT count(region) FROM trial").fetchone() == (0,)
+
+
+def test_a_user_is_shut_out_while_too_few_nodes_are_up_to_commit(loaded):
+    password = loaded.run("user add", "leaver").stdout.strip()
+    loaded.kill("node-2")
+    assert "only the catalog has it" in loaded.run("user remove", "leaver").stderr
+    with pytest.raises(psycopg.OperationalError, match="password authentication failed"):
+        loaded.connect(user="leaver", password=password)
+    loaded.up()
+
+
+def leak(cluster, folder):
+    """An operator's copy of the folder, which trusts whichever authorities the cluster does."""
+    shutil.copytree(cluster.folder / "credentials", folder / "credentials")
+    shutil.copy(cluster.folder / "cluster.toml", folder)
+    (folder / "credentials/authority.crt").unlink()
+    (folder / "credentials/authority.crt").symlink_to(cluster.folder / "credentials/authority.crt")
+    return Cluster(folder)
+
+
+def test_every_key_is_replaced_under_queries(loaded, tmp_path):
+    retired = leak(loaded, tmp_path)
+    retired.run("status", "--check")
+    catalog = [member["name"] for member in loaded.status()["catalog"]]
+    with querying(loaded):
+        loaded.run("rekey")
+        assert f"not trusted by {', '.join(catalog)}." in loaded.refusal("rekey")
+        assert "being replaced" in loaded.refusal("renew")
+        loaded.run("restart", "--name", *catalog)
+        assert "Step 2" in loaded.run("rekey").stdout
+        assert "Step 3" in loaded.run("rekey").stdout
+        assert f"still accepted by {', '.join(catalog)}." in loaded.refusal("rekey")
+        loaded.run("restart", "--name", *catalog, "node-0", "controller-0", "gateway-1")
+        assert "Finished" in loaded.run("rekey").stdout
+    loaded.wait_until_healthy()
+    assert retired.status()["epoch"] is None
+    assert "password authentication failed" in retired.refusal("sql", "-c", "SELECT 1")
+    loaded.run("renew")
+    load_small(loaded, "rekeyed")
+    assert loaded.query(TOTALS) == totals(2)
+
+
+def test_most_witnesses_are_lost(make_cluster):
+    cluster = fill(make_cluster(nodes=9, disks=1))
+    witnesses = [node["name"] for node in cluster.status()["nodes"] if node["witness"]]
+    # Every other one, so that no shard loses all three copies.
+    lost = witnesses[::2]
+    assert "is running" in cluster.refusal("node remove", "--lost-witnesses", *lost)
+    cluster.kill(*lost)
+    assert "only 2 of 5 witnesses" in cluster.run("status").stdout
+    cluster.run("node remove", "--lost-witnesses", *lost)
+    cluster.wait_until_healthy()
+    assert cluster.query(TOTALS) == totals()
+    assert load_small(cluster, "second") == 2
+
+
+@contextlib.contextmanager
+def site_etcd(folder, port, trusted):
+    """Its JSON gateway calls it with its own certificate, so it must trust that too."""
+    certificate, key = folder / "server.crt", folder / "server.key"
+    (folder / "trusted.crt").write_text(trusted.read_text() + certificate.read_text())
+    url, peer = f"https://127.0.0.1:{port}", f"http://127.0.0.1:{free_port()}"
+    settings = {
+        "data-dir": folder / "etcd",
+        "listen-client-urls": url,
+        "advertise-client-urls": url,
+        "listen-peer-urls": peer,
+        "initial-advertise-peer-urls": peer,
+        "initial-cluster": f"default={peer}",
+        "cert-file": certificate,
+        "key-file": key,
+        "trusted-ca-file": folder / "trusted.crt",
+        "client-cert-auth": "true",
+    }
+    with serving(port, "etcd", *(f"--{name}={value}" for name, value in settings.items())):
+        yield
+
+
+def test_a_sites_own_etcd(make_cluster, tmp_path):
+    cluster, port = make_cluster(start=False), free_port()
+    # An address of its own leaves the usual ports free.
+    address = f"127.{os.getpid() // 256 % 250 + 1}.{os.getpid() % 256}.9"
+    (tmp_path / "hosts").write_text(f"{address} listen={address}\n" * 3)
+    authority, _ = site_certificate(tmp_path)
+    etcd = ["--etcd", f"https://127.0.0.1:{port}", "--etcd-authority", authority]
+    cluster.run("init", tmp_path / "hosts", *etcd)
+    trusted = cluster.folder / "credentials/control-authority.crt"
+    with site_etcd(tmp_path, port, trusted):
+        cluster.run("start", "--host", address)
+        assert "the site's own etcd" in cluster.run("status", "--check").stdout
+        cluster.status()
+        cluster.run("renew")
+        assert fill(cluster).query(TOTALS) == totals()
+    wait_until(lambda: "catalog has no quorum" in cluster.run("status").stdout)
+    assert cluster.query(TOTALS) == totals()
+
+    cluster.down()
+    cluster.run("rekey", "--at-once")
+    with site_etcd(tmp_path, port, trusted):
+        cluster.run("start", "--host", address)
+        assert load_small(cluster, "second") == 2
