@@ -8,8 +8,30 @@
 #include <algorithm>
 #include <array>
 #include <cerrno>
+#include <mutex>
 
 namespace shellcube::gateway {
+namespace {
+
+struct PendingPin {
+  std::mutex mutex;
+  std::optional<Result<ViewPtr>> view;
+  bool replied = false;
+};
+
+pb::BackendReply ReplyToPin(const View& view, std::uint64_t known_version) {
+  pb::BackendReply reply;
+  *reply.mutable_pin() = view.Describe(view.state().version() != known_version);
+  return reply;
+}
+
+// Requires: `reply` is a few bytes, which a Unix socket takes whole or not at all.
+bool SendAtOnce(int socket, const pb::BackendReply& reply) {
+  const std::string frame = EncodeFrame(reply);
+  return send(socket, frame.data(), frame.size(), MSG_DONTWAIT | MSG_NOSIGNAL) > 0;
+}
+
+}  // namespace
 
 BackendSession::BackendSession(Coordinator& coordinator, int socket)
     : coordinator_(coordinator),
@@ -20,7 +42,7 @@ BackendSession::BackendSession(Coordinator& coordinator, int socket)
 void BackendSession::Serve() {
   while (!closed_) {
     if (requests_.empty()) {
-      Receive();
+      Listen(Clock::time_point::max());
       continue;
     }
     pb::BackendRequest request = std::move(requests_.front());
@@ -37,13 +59,18 @@ Status BackendSession::Wait(Clock::time_point deadline) {
   if (closed_ || std::ranges::any_of(requests_, &pb::BackendRequest::has_cancel)) {
     return Fail(code::kCancelled, "the query was cancelled");
   }
+  Listen(deadline);
+  return {};
+}
+
+// A thread that waited in recv would also be woken whenever the backend read a reply.
+void BackendSession::Listen(Clock::time_point deadline) {
   const auto left = std::chrono::ceil<std::chrono::milliseconds>(deadline - Clock::now());
   const auto timeout_ms = static_cast<int>(std::clamp<std::int64_t>(left.count(), 0, 1'000'000));
   std::array<pollfd, 2> watched = {{{socket_, POLLIN, 0}, {alarm_->get(), POLLIN, 0}}};
   poll(watched.data(), watched.size(), deadline == Clock::time_point::max() ? -1 : timeout_ms);
   if (watched[0].revents != 0) Receive();
   if (eventfd_t count = 0; watched[1].revents != 0) eventfd_read(alarm_->get(), &count);
-  return {};
 }
 
 void BackendSession::Receive() {
@@ -71,26 +98,43 @@ void BackendSession::Handle(pb::BackendRequest& request) {
     if (pin != pins_.end() && --pin->second.count == 0) pins_.erase(pin);
     return;
   }
+  if (request.has_pin()) return HandlePin(request.pin().known_version());
   pb::BackendReply reply;
   const Result<Bytes> attachment = Answer(request, reply);
-  if (attachment) return Send(reply, attachment->view);
-  pb::Failure& failure = *reply.mutable_failure();
-  failure.set_sqlstate(attachment.error().sqlstate);
-  failure.set_cause(attachment.error().cause);
-  failure.set_remedy(attachment.error().remedy);
-  Send(reply, {});
+  attachment ? Send(reply, attachment->view) : SendFailure(attachment.error());
+}
+
+// The usual reply is sent by the thread that hears from the witnesses. This one then sleeps on
+// until the backend's next request.
+void BackendSession::HandlePin(std::uint64_t known_version) {
+  const auto pending = std::make_shared<PendingPin>();
+  coordinator_.Pin([pending, known_version, socket = socket_, wake = Waker()](auto view) {
+    const std::scoped_lock lock(pending->mutex);
+    if (pending->view) return;  // The session gave up, and its socket may be gone.
+    pending->replied = view && (*view)->state().version() == known_version &&
+                       SendAtOnce(socket, ReplyToPin(**view, known_version));
+    pending->view = std::move(view);
+    if (!pending->replied) wake();
+  });
+  std::unique_lock lock(pending->mutex);
+  while (!pending->view) {
+    lock.unlock();
+    const Status waited = Wait(Clock::time_point::max());
+    lock.lock();
+    if (!waited && !pending->view) pending->view = std::unexpected(waited.error());
+  }
+  const Result<ViewPtr> view = *pending->view;
+  const bool replied = pending->replied;
+  lock.unlock();
+
+  if (!view) return SendFailure(view.error());
+  Pin& pin = pins_[(*view)->state().version()];
+  pin = {.view = *view, .count = pin.count + 1};
+  if (!replied) Send(ReplyToPin(**view, known_version), {});
 }
 
 Result<Bytes> BackendSession::Answer(pb::BackendRequest& request, pb::BackendReply& reply) {
   switch (request.kind_case()) {
-    case pb::BackendRequest::kPin: {
-      const ViewPtr view = SC_TRY(coordinator_.Pin(*this));
-      const std::uint64_t version = view->state().version();
-      Pin& pin = pins_[version];
-      pin = {.view = view, .count = pin.count + 1};
-      *reply.mutable_pin() = view->Describe(version != request.pin().known_version());
-      return Bytes();
-    }
     case pb::BackendRequest::kRun: {
       const auto pin = pins_.find(request.run().version());
       if (pin == pins_.end()) return Fail(code::kProtocol, "the query's version is not pinned");
@@ -104,6 +148,15 @@ Result<Bytes> BackendSession::Answer(pb::BackendRequest& request, pb::BackendRep
     default:
       return Fail(code::kProtocol, "the coordinator doesn't know the request");
   }
+}
+
+void BackendSession::SendFailure(const Error& error) {
+  pb::BackendReply reply;
+  pb::Failure& failure = *reply.mutable_failure();
+  failure.set_sqlstate(error.sqlstate);
+  failure.set_cause(error.cause);
+  failure.set_remedy(error.remedy);
+  Send(reply, {});
 }
 
 void BackendSession::Send(const pb::BackendReply& reply, std::string_view attachment) {

@@ -29,9 +29,12 @@ class BackendSession final : public Waiter {
     int count = 0;
   };
 
+  void Listen(Clock::time_point deadline);
   void Receive();
   void Handle(pb::BackendRequest& request);
+  void HandlePin(std::uint64_t known_version);
   Result<Bytes> Answer(pb::BackendRequest& request, pb::BackendReply& reply);
+  void SendFailure(const Error& error);
   void Send(const pb::BackendReply& reply, std::string_view attachment);
 
   Coordinator& coordinator_;

@@ -24,6 +24,12 @@ constexpr auto kAdmissionPatience = 60s;
 // With no more scans than this, cores are idle, so latency matters more than CPU.
 constexpr std::size_t kFewScans = 2;
 
+// With this many, a statement will queue on the nodes anyway. It may as well spend a little of that
+// time waiting to share a round of the witnesses.
+constexpr std::size_t kCrowd = 32;
+constexpr int kLatenciesPerPinDelay = 16;
+constexpr std::chrono::microseconds kLongestPinDelay = 5ms;
+
 constexpr std::uint64_t kMaxCacheBytes = std::uint64_t{1} << 30;
 
 bool IsUnavailable(const Result<cluster::Gathered>& gathered) {
@@ -85,10 +91,11 @@ Coordinator::Coordinator(cluster::Cluster& cluster, const Options& options)
   });
 }
 
-Result<ViewPtr> Coordinator::Pin(Waiter& waiter) {
-  const auto slot = std::make_shared<Waiter::Slot<ViewPtr>>(waiter);
-  views_.Acquire([slot](Result<ViewPtr> view) { slot->Fill(std::move(view)); });
-  return waiter.Take(*slot);
+void Coordinator::Pin(ViewKeeper::Callback done) {
+  if (admission_.running() < kCrowd) return views_.Acquire(std::move(done));
+  const auto delay = std::chrono::duration_cast<std::chrono::microseconds>(
+      dispatcher_.typical_latency() / kLatenciesPerPinDelay);
+  views_.AcquireInCompany(std::min(delay, kLongestPinDelay), std::move(done));
 }
 
 Result<Bytes> Coordinator::Run(const ViewPtr& view, pb::RunRequest request, Waiter& waiter,
@@ -248,7 +255,9 @@ Result<pb::DescribeReply> Coordinator::Describe(pb::DescribeRequest::Subject sub
     log_.Describe(reply);
     return reply;
   }
-  const ViewPtr view = SC_TRY(Pin(waiter));
+  const auto slot = std::make_shared<Waiter::Slot<ViewPtr>>(waiter);
+  Pin([slot](Result<ViewPtr> view) { slot->Fill(std::move(view)); });
+  const ViewPtr view = SC_TRY(waiter.Take(*slot));
   if (subject == pb::DescribeRequest::NODES) DescribeNodes(view->state(), reply);
   if (subject == pb::DescribeRequest::BATCHES) DescribeBatches(view->state(), reply);
   return reply;

@@ -31,7 +31,8 @@ class Coordinator {
   // Requires: the cluster's network stops before this goes.
   Coordinator(cluster::Cluster& cluster, const Options& options);
 
-  Result<ViewPtr> Pin(Waiter& waiter);
+  // Doesn't block. `done` is called once, on any thread, and must not block either.
+  void Pin(ViewKeeper::Callback done);
 
   // Gives the encoded answer, and describes in `reply` how it was found.
   Result<Bytes> Run(const ViewPtr& view, pb::RunRequest request, Waiter& waiter,

@@ -28,6 +28,21 @@ void ViewKeeper::Acquire(Callback done) {
   });
 }
 
+void ViewKeeper::AcquireInCompany(std::chrono::microseconds delay, Callback done) {
+  std::unique_lock lock(shared_->mutex);
+  shared_->company.push_back(std::move(done));
+  if (shared_->company.size() > 1) return;
+  lock.unlock();
+  cluster_.network().After(delay, [this] {
+    std::unique_lock held(shared_->mutex);
+    auto company = std::exchange(shared_->company, {});
+    held.unlock();
+    Acquire([company = std::move(company)](const Result<ViewPtr>& view) {
+      for (const Callback& member : company) member(view);
+    });
+  });
+}
+
 // A later version than the one asked for will do, since it too came from Published.
 void ViewKeeper::Shared::OnPublished(Result<cluster::SnapshotPtr> snapshot, Callback done) {
   if (!snapshot) return done(std::unexpected(snapshot.error()));

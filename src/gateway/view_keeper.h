@@ -25,6 +25,8 @@ class ViewKeeper {
 
   // A view that a statement starting now may read. `done` is called once, and must not block.
   void Acquire(Callback done);
+  // The same, but the witnesses are asked only after `delay`, for all who have come by then.
+  void AcquireInCompany(std::chrono::microseconds delay, Callback done);
 
   // The newest view made so far, or null.
   [[nodiscard]] ViewPtr Current() const;
@@ -45,6 +47,7 @@ class ViewKeeper {
     ViewPtr current;
     cluster::SnapshotPtr wanted;  // Newer than `current`, or null.
     std::vector<Waiting> waiting;
+    std::vector<Callback> company;
   };
 
   void Keep(const std::stop_token& stop);

@@ -23,6 +23,9 @@ constexpr int kSilentPeerSeconds = 20;
 constexpr std::size_t kBatchBytes = 128 << 10;
 constexpr std::size_t kFirstReadBytes = 4 << 10;
 
+// The most that a thread encrypts for itself. It holds the lock meanwhile, at whatever priority.
+constexpr std::size_t kShortBytes = 16 << 10;
+
 void Tune(tcp::socket& socket) {
   const auto set = [&](int level, int option, int value) {
     setsockopt(socket.native_handle(), level, option, &value, sizeof value);
@@ -44,25 +47,35 @@ std::pair<std::string, std::string> SplitAddress(const std::string& address) {
   return {address.substr(bracket, colon - (2 * bracket)), address.substr(colon + 1)};
 }
 
+std::shared_ptr<Connection> Loop::FindClient(const Peer& server) {
+  const std::scoped_lock lock(mutex);
+  const auto found = clients.find(server);
+  return found == clients.end() ? nullptr : found->second;
+}
+
 Connection::Connection(std::shared_ptr<Loop> loop, tcp::socket socket, SSL_CTX& context,
                        std::optional<Peer> server)
     : loop_(std::move(loop)),
-      socket_(std::move(socket)),
+      server_(std::move(server)),
       timer_(loop_->io),
-      tls_(context, !server),
       received_(kFirstReadBytes, '\0'),
-      server_(std::move(server)) {}
+      socket_(std::move(socket)),
+      tls_(context, !server_) {}
 
 void Connection::Serve(const Methods& methods) {
   methods_ = &methods;
-  loop_->connections.insert(shared_from_this());
-  WakeBy(created_ + kHandshakeTimeout);
+  Enlist();
   Begin();
 }
 
-void Connection::Connect() {
+void Connection::Enlist() {
   loop_->connections.insert(shared_from_this());
+  const Lock lock(mutex_);
   WakeBy(created_ + kHandshakeTimeout);
+}
+
+void Connection::Connect() {
+  Enlist();
   const auto connect = [this, self = shared_from_this()](const auto& endpoints) {
     asio::async_connect(socket_, endpoints, [this, self](std::error_code error, const auto&) {
       if (error) return Close(Unreachable(error.message()));
@@ -102,44 +115,59 @@ void Connection::Read() {
 }
 
 Status Connection::Receive(std::string_view ciphertext) {
-  const bool shaking_hands = !tls_.peer_role();
+  SC_TRY(Decrypt(ciphertext));
+  for (Incoming& message : arrived_) {
+    server_ ? OnReply(std::move(message)) : OnRequest(std::move(message));
+  }
+  arrived_.clear();
+  return {};
+}
+
+Status Connection::Decrypt(std::string_view ciphertext) {
+  Lock lock(mutex_);
   const Status received = tls_.Receive(ciphertext, [this](std::string_view plaintext) {
-    return inbox_.Feed(plaintext, [this](Incoming message) {
-      server_ ? OnReply(std::move(message)) : OnRequest(std::move(message));
-    });
+    return inbox_.Feed(plaintext,
+                       [this](Incoming message) { arrived_.push_back(std::move(message)); });
   });
   if (!received) {
     // The alert tells the peer why.
     std::string alert;
     tls_.TakeCiphertext(alert);
     send(socket_.native_handle(), alert.data(), alert.size(), MSG_DONTWAIT | MSG_NOSIGNAL);
+    role_.reset();
     return std::unexpected(Unreachable(received.error().cause, received.error().remedy));
   }
-  if (!shaking_hands) return {};
+  if (role_) return {};
   if (const auto role = tls_.peer_role(); server_ && role && role != server_->role) {
     return std::unexpected(Unreachable(std::format("its certificate has the role {}, not {}",
                                                    RoleName(*role), RoleName(server_->role))));
   }
-  if (!flushing_) Flush();
+  role_ = tls_.peer_role();
+  if (std::exchange(flushing_, true)) return {};
+  lock.unlock();
+  Flush();
   return {};
 }
 
 void Connection::OnRequest(Incoming request) {
+  Lock lock(mutex_);
   if (request.kind == Kind::kCancel) {
     const auto entry = calls_.extract(request.id);
+    lock.unlock();
     if (const auto call = entry ? entry.mapped().lock() : nullptr) call->Cancel();
     return;
   }
   const auto body = request.attachment.owner;
   auto call = std::make_shared<Call>(shared_from_this(), request.id, std::move(request.attachment));
   calls_[request.id] = call;
+  lock.unlock();
   const auto method = methods_->find(request.method);
   if (method == methods_->end()) {
     return call->Fail(Fail(code::kUnsupported, std::format("unknown request {}", request.method),
                            "Run the same release on every member.")
                           .error());
   }
-  const Role role = tls_.peer_role().value_or(Role{});
+  const Role role = role_.value_or(Role{});
   if (!std::ranges::contains(method->second.allowed, role)) {
     return call->Fail(Fail(code::kDenied, std::format("the role {} may not send {}", RoleName(role),
                                                       request.method))
@@ -149,18 +177,31 @@ void Connection::OnRequest(Incoming request) {
 }
 
 void Connection::Answer(Outgoing reply) {
-  if (calls_.erase(reply.id) != 0) Enqueue(std::move(reply));
+  Lock lock(mutex_);
+  if (calls_.erase(reply.id) != 0) Enqueue(std::move(reply), std::move(lock));
 }
 
-void Connection::Request(Outgoing request, Clock::time_point deadline, RawCallback done) {
-  pending_.emplace(request.id, Pending{deadline, std::move(done)});
+void Connection::Request(Outgoing request, Pending pending) {
+  {
+    const Lock lock(mutex_);
+    WakeBy(pending.deadline);
+  }
+  SC_CHECK(TryRequest(request, pending));
+}
+
+bool Connection::TryRequest(Outgoing& request, Pending& pending) {
+  Lock lock(mutex_);
+  if (closed_ || pending.deadline < wake_at_) return false;
+  pending_.emplace(request.id, std::move(pending));
   last_request_ = Clock::now();
-  WakeBy(deadline);
-  Enqueue(std::move(request));
+  Enqueue(std::move(request), std::move(lock));
+  return true;
 }
 
 void Connection::OnReply(Incoming reply) {
+  Lock lock(mutex_);
   const auto entry = pending_.extract(reply.id);
+  lock.unlock();
   if (!entry) return;
   const RawCallback& done = entry.mapped().done;
   if (reply.kind == Kind::kReply) {
@@ -175,30 +216,54 @@ void Connection::OnReply(Incoming reply) {
 }
 
 void Connection::Abandon(std::uint64_t id, const Error& why) {
+  Lock lock(mutex_);
   const auto entry = pending_.extract(id);
   if (!entry) return;
-  if (!outbox_.Drop(id)) Enqueue({.kind = Kind::kCancel, .id = id});
+  outbox_.Drop(id) ? lock.unlock() : Enqueue({.kind = Kind::kCancel, .id = id}, std::move(lock));
   entry.mapped().done(std::unexpected(why));
 }
 
-// The flush is posted, so that it takes everything that this turn of the loop adds.
-void Connection::Enqueue(Outgoing message) {
+void Connection::Enqueue(Outgoing message, Lock lock) {
+  const bool is_short = message.message.size() + message.attachment.view.size() <= kShortBytes;
   outbox_.Push(std::move(message));
-  if (flushing_ || !tls_.peer_role()) return;
-  flushing_ = true;
-  asio::post(loop_->io, [self = shared_from_this()] { self->Flush(); });
+  const bool is_mine = role_ && !std::exchange(flushing_, true);
+  lock.unlock();
+  if (!is_mine) return;
+  const auto flush = [self = shared_from_this()] { self->Flush(); };
+  // A network thread waits for the end of its turn, so that one call takes all that the turn adds.
+  Loop* const here = Loop::Current();
+  if (is_short && here == nullptr) return flush();
+  if (!is_short || !here->Post(flush)) loop_->Post(flush);
 }
 
 void Connection::Flush() {
-  if (closed_) return;
-  if (tls_.peer_role() && !outbox_.empty()) {
-    loop_->plaintext.clear();
-    outbox_.Drain(loop_->plaintext, kBatchBytes);
-    tls_.Encrypt(loop_->plaintext);
+  if (!Seal()) return;
+  {
+    const std::scoped_lock open(closing_);
+    const ssize_t sent = send(socket_.native_handle(), sending_.data(), sending_.size(),
+                              MSG_DONTWAIT | MSG_NOSIGNAL);
+    sending_.erase(0, std::max<ssize_t>(sent, 0));  // The loop will meet any error again.
+  }
+  if (sending_.empty() && !Seal()) return;
+  loop_->Post([self = shared_from_this()] { self->WriteRest(); });
+}
+
+// Encrypts the next batch into `sending_`. Gives whether there is one.
+bool Connection::Seal() {
+  thread_local std::string plaintext;
+  const Lock lock(mutex_);
+  if (closed_) return false;
+  if (role_ && !outbox_.empty()) {
+    plaintext.clear();
+    outbox_.Drain(plaintext, kBatchBytes);
+    tls_.Encrypt(plaintext);
   }
   tls_.TakeCiphertext(sending_);
-  flushing_ = !sending_.empty();
-  if (!flushing_) return;
+  return flushing_ = !sending_.empty();
+}
+
+void Connection::WriteRest() {
+  if (closed_) return;
   asio::async_write(
       socket_, asio::buffer(sending_),
       [](std::error_code error, std::size_t) { return error ? 0 : 2 * kBatchBytes; },
@@ -219,13 +284,14 @@ void Connection::WakeBy(Clock::time_point time) {
 
 void Connection::OnTimer() {
   const auto now = Clock::now();
-  wake_at_ = Clock::time_point::max();
-  auto next = now + kIdleTimeout;
-  if (!tls_.peer_role()) {
-    next = created_ + kHandshakeTimeout;
-    if (now >= next) return Close(Unreachable("the connection timed out"));
-  }
+  auto next = role_ ? now + kIdleTimeout : created_ + kHandshakeTimeout;
+  if (now >= next) return Close(Unreachable("the connection timed out"));
+  if (role_ && !server_) return;
+
+  Lock lock(mutex_);
+  wake_at_ = Clock::time_point::max();  // Until it is set again, TryRequest takes nothing.
   if (server_ && pending_.empty() && now >= last_request_ + kIdleTimeout) {
+    lock.unlock();
     return Close(Unreachable("idle"));
   }
   std::vector<std::uint64_t> late;
@@ -236,21 +302,32 @@ void Connection::OnTimer() {
       next = std::min(next, request.deadline);
     }
   }
+  WakeBy(next);
+  lock.unlock();
   for (const std::uint64_t id : late) Abandon(id, Unreachable("no reply in time"));
-  if (server_ || !tls_.peer_role()) WakeBy(next);
 }
 
 void Connection::Close(const Error& why) {
-  if (std::exchange(closed_, true)) return;
   const auto self = shared_from_this();
-  std::error_code ignored;
-  std::ignore = socket_.close(ignored);
+  Lock lock(mutex_);
+  if (std::exchange(closed_, true)) return;
+  const Outbox unsent = std::exchange(outbox_, {});
+  const auto pending = std::exchange(pending_, {});
+  const auto calls = std::exchange(calls_, {});
+  lock.unlock();
+  {
+    const std::scoped_lock unused(closing_);
+    std::error_code ignored;
+    std::ignore = socket_.close(ignored);
+  }
   timer_.cancel();
-  outbox_ = {};
   loop_->connections.erase(self);
-  if (server_) loop_->clients.erase({server_->address, server_->role});
-  for (const auto& [id, request] : std::exchange(pending_, {})) request.done(std::unexpected(why));
-  for (const auto& [id, weak] : std::exchange(calls_, {})) {
+  if (server_) {
+    const std::scoped_lock listed(loop_->mutex);
+    loop_->clients.erase(*server_);
+  }
+  for (const auto& [id, request] : pending) request.done(std::unexpected(why));
+  for (const auto& [id, weak] : calls) {
     if (const auto call = weak.lock()) call->Cancel();
   }
 }

@@ -34,9 +34,15 @@ using Methods = absl::flat_hash_map<std::string, Method>;
 // Splits host:port, where an IPv6 host is in brackets.
 std::pair<std::string, std::string> SplitAddress(const std::string& address);
 
-// Everything but Post is for the loop's own thread.
+// A network thread.
 struct Loop {
-  // Once the loop is stopped, returns false and leaves `task` as it was.
+  // The calling thread's, or null.
+  static Loop*& Current() {
+    thread_local Loop* current = nullptr;
+    return current;
+  }
+
+  // From any thread. Once the loop is stopped, returns false and leaves `task` as it was.
   template <class Task>
   bool Post(Task&& task) {
     const std::scoped_lock lock(mutex);
@@ -44,68 +50,88 @@ struct Loop {
     return !stopped;
   }
 
+  // From any thread. Null if there is no connection to that server.
+  std::shared_ptr<Connection> FindClient(const Peer& server);
+
   asio::io_context io{1};
   asio::executor_work_guard<asio::io_context::executor_type> work = asio::make_work_guard(io);
-  absl::flat_hash_map<std::pair<std::string, Role>, std::shared_ptr<Connection>> clients;
-  absl::flat_hash_set<std::shared_ptr<Connection>> connections;
-  absl::flat_hash_map<std::uint64_t, std::unique_ptr<asio::steady_timer>> timers;
-  std::string plaintext;  // Scratch.
+  absl::flat_hash_set<std::shared_ptr<Connection>> connections;  // For its own thread.
 
-  std::mutex mutex;
+  std::mutex mutex;  // Guards the rest.
+  absl::flat_hash_map<Peer, std::shared_ptr<Connection>> clients;
   bool stopped = false;
 };
 
-// Thread-safety: the loop's thread only.
+// Waking a thread costs more than sending a short message, so whoever has one sends it. The loop
+// does the reading, the waiting, and the writing of long messages.
+// Thread-safety: the loop's thread only, except where stated.
 class Connection : public std::enable_shared_from_this<Connection> {
  public:
-  Connection(std::shared_ptr<Loop> loop, asio::ip::tcp::socket socket, SSL_CTX& context,
-             std::optional<Peer> server);
-
-  void Serve(const Methods& methods);
-  void Answer(Outgoing reply);
-
-  void Connect();
-  void Request(Outgoing request, Clock::time_point deadline, RawCallback done);
-  void Abandon(std::uint64_t id, const Error& why);
-
-  void Close(const Error& why);
-  [[nodiscard]] Loop& loop() const { return *loop_; }
-
- private:
   struct Pending {
     Clock::time_point deadline;
     RawCallback done;
   };
 
+  Connection(std::shared_ptr<Loop> loop, asio::ip::tcp::socket socket, SSL_CTX& context,
+             std::optional<Peer> server);
+
+  void Serve(const Methods& methods);
+  void Answer(Outgoing reply);  // From any thread.
+
+  void Connect();
+  // Requires: it is among its loop's clients.
+  void Request(Outgoing request, Pending pending);
+  // From any thread. Takes the arguments, unless it gives false because only the loop can.
+  [[nodiscard]] bool TryRequest(Outgoing& request, Pending& pending);
+  void Abandon(std::uint64_t id, const Error& why);
+
+  void Close(const Error& why);
+
+ private:
+  using Lock = std::unique_lock<std::mutex>;
+
+  void Enlist();
   void Begin();
   void Read();
   Status Receive(std::string_view ciphertext);
+  Status Decrypt(std::string_view ciphertext);
   void OnRequest(Incoming request);
   void OnReply(Incoming reply);
-  void Enqueue(Outgoing message);
-  void Flush();
-  void WakeBy(Clock::time_point time);
   void OnTimer();
   [[nodiscard]] Error Unreachable(std::string_view why, std::string remedy = {}) const;
 
+  // These need the lock.
+  void Enqueue(Outgoing message, Lock lock);
+  void WakeBy(Clock::time_point time);
+
+  // For the one thread that has set `flushing_`, until Seal finds nothing to send.
+  void Flush();
+  [[nodiscard]] bool Seal();
+  void WriteRest();
+
   const std::shared_ptr<Loop> loop_;
-  asio::ip::tcp::socket socket_;
+  const std::optional<Peer> server_;  // Set in a client.
+  const Methods* methods_ = nullptr;  // Set in a server.
+  const Clock::time_point created_ = Clock::now();
   asio::steady_timer timer_;
+  std::string received_;
+  Inbox inbox_;
+  std::vector<Incoming> arrived_;
+  std::string sending_;  // Goes with `flushing_`.
+
+  std::mutex closing_;  // Keeps the socket open while another thread sends.
+  asio::ip::tcp::socket socket_;
+
+  // Guards the rest. Only the loop changes the first three, so it reads them freely.
+  std::mutex mutex_;
+  bool closed_ = false;
+  std::optional<Role> role_;  // The peer's, once it may be sent messages.
   Clock::time_point wake_at_ = Clock::time_point::max();
   TlsSession tls_;
   Outbox outbox_;
-  Inbox inbox_;
-  std::string received_;
-  std::string sending_;
-  bool flushing_ = false;  // A flush is posted, or a write is under way.
-  bool closed_ = false;
-  const Clock::time_point created_ = Clock::now();
-
-  const std::optional<Peer> server_;  // Set in a client.
+  bool flushing_ = false;
   absl::flat_hash_map<std::uint64_t, Pending> pending_;
   Clock::time_point last_request_ = created_;
-
-  const Methods* methods_ = nullptr;  // Set in a server.
   absl::flat_hash_map<std::uint64_t, std::weak_ptr<Call>> calls_;
 };
 

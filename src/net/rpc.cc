@@ -7,6 +7,7 @@
 #include <thread>
 
 #include "net/connection.h"
+#include "net/timers.h"
 #include "proto/net.pb.h"
 
 namespace shellcube::net {
@@ -67,13 +68,10 @@ void Call::Finish(bool failed, std::string message, Bytes attachment) {
     if (answered_.exchange(true)) return;
     unneeded.swap(on_cancel_);
   }
-  Outgoing reply{.kind = failed ? Kind::kFailure : Kind::kReply,
-                 .id = id_,
-                 .message = std::move(message),
-                 .attachment = std::move(attachment)};
-  connection_->loop().Post([connection = connection_, reply = std::move(reply)]() mutable {
-    connection->Answer(std::move(reply));
-  });
+  connection_->Answer({.kind = failed ? Kind::kFailure : Kind::kReply,
+                       .id = id_,
+                       .message = std::move(message),
+                       .attachment = std::move(attachment)});
 }
 
 struct Network::Impl {
@@ -87,6 +85,7 @@ struct Network::Impl {
   std::vector<std::shared_ptr<Loop>> loops;
   std::vector<std::jthread> threads;
   std::optional<tcp::acceptor> acceptor;  // On the first loop.
+  std::shared_ptr<Timers> timers;         // Likewise.
   std::uint16_t port = 0;
   std::size_t accepted = 0;
   std::atomic<std::uint64_t> next_id = 1;
@@ -112,11 +111,13 @@ void Network::Impl::Accept() {
 
 Result<std::shared_ptr<Connection>> Network::Impl::Dial(const std::shared_ptr<Loop>& loop,
                                                         const Peer& peer) {
-  std::pair key(peer.address, peer.role);
-  if (const auto open = loop->clients.find(key); open != loop->clients.end()) return open->second;
+  if (auto open = loop->FindClient(peer)) return open;
   auto connection =
       std::make_shared<Connection>(loop, tcp::socket(loop->io), *SC_TRY(tls.Current()), peer);
-  loop->clients.emplace(std::move(key), connection);
+  {
+    const std::scoped_lock lock(loop->mutex);
+    loop->clients.emplace(peer, connection);
+  }
   connection->Connect();
   return connection;
 }
@@ -131,9 +132,11 @@ Result<std::unique_ptr<Network>> Network::Create(const Credentials& credentials,
   for (int i = 0; i < std::max(threads, 1); ++i) {
     impl->threads.emplace_back([loop = impl->loops.emplace_back(std::make_shared<Loop>())] {
       pthread_setname_np(pthread_self(), "network");
+      Loop::Current() = loop.get();
       loop->io.run();
     });
   }
+  impl->timers = std::make_shared<Timers>(impl->loops.front());
   return std::unique_ptr<Network>(new Network(std::move(impl)));
 }
 
@@ -142,11 +145,13 @@ void Network::Stop() {
     const std::scoped_lock lock(loop->mutex);
     if (std::exchange(loop->stopped, true)) continue;
     asio::post(loop->io, [this, loop] {
-      if (loop == impl_->loops.front() && impl_->acceptor) impl_->acceptor->close();
+      if (loop == impl_->loops.front()) {
+        if (impl_->acceptor) impl_->acceptor->close();
+        impl_->timers->Stop();
+      }
       for (const auto& connection : std::exchange(loop->connections, {})) {
         connection->Close(Stopping());
       }
-      loop->timers.clear();
       loop->work.reset();
     });
   }
@@ -187,40 +192,29 @@ std::function<void()> Network::SendRaw(const Peer& peer, const google::protobuf:
                    .method = request.GetDescriptor()->name(),
                    .message = request.SerializeAsString(),
                    .attachment = std::move(attachment)};
-  auto start = [this, loop, peer, message = std::move(message), deadline = Clock::now() + timeout,
-                done = std::move(done)](bool stopped = false) mutable {
-    if (stopped) return done(std::unexpected(Stopping()));
-    const auto connection =
-        CheckSize(message.message.size(), message.attachment.view.size()).and_then([&] {
-          return impl_->Dial(loop, peer);
-        });
-    if (!connection) return done(std::unexpected(connection.error()));
-    (*connection)->Request(std::move(message), deadline, std::move(done));
-  };
-  if (!loop->Post(std::move(start))) start(true);  // NOLINT(bugprone-use-after-move)
-  return [loop, id, key = std::pair(peer.address, peer.role)] {
-    loop->Post([loop, id, key] {
-      const auto open = loop->clients.find(key);
-      if (open == loop->clients.end()) return;
-      open->second->Abandon(id, Fail(code::kCancelled, "the request was cancelled").error());
+  Connection::Pending pending{.deadline = Clock::now() + timeout, .done = std::move(done)};
+  const Status fits = CheckSize(message.message.size(), message.attachment.view.size());
+  if (const auto open = loop->FindClient(peer);
+      !fits || !open || !open->TryRequest(message, pending)) {
+    auto start = [this, loop, peer, fits, message = std::move(message),
+                  pending = std::move(pending)](bool stopped = false) mutable {
+      if (stopped) return pending.done(std::unexpected(Stopping()));
+      const auto connection = fits.and_then([&] { return impl_->Dial(loop, peer); });
+      if (!connection) return pending.done(std::unexpected(connection.error()));
+      (*connection)->Request(std::move(message), std::move(pending));
+    };
+    if (!loop->Post(std::move(start))) start(true);  // NOLINT(bugprone-use-after-move)
+  }
+  return [loop, id, peer] {
+    loop->Post([loop, id, peer] {
+      const auto open = loop->FindClient(peer);
+      if (open) open->Abandon(id, Fail(code::kCancelled, "the request was cancelled").error());
     });
   };
 }
 
 std::function<void()> Network::After(std::chrono::microseconds delay, std::function<void()> task) {
-  const std::uint64_t id = impl_->next_id++;
-  const auto& loop = impl_->loops[id % impl_->loops.size()];
-  auto cancelled = std::make_shared<std::atomic<bool>>(false);
-  loop->Post([loop, id, cancelled, time = Clock::now() + delay, task = std::move(task)]() mutable {
-    auto& timer = loop->timers[id] = std::make_unique<asio::steady_timer>(loop->io, time);
-    timer->async_wait([loop, id, cancelled, task = std::move(task)](std::error_code) {
-      if (loop->timers.erase(id) != 0 && !*cancelled) task();
-    });
-  });
-  return [loop, id, cancelled] {
-    *cancelled = true;
-    loop->Post([loop, id] { loop->timers.erase(id); });
-  };
+  return impl_->timers->Add(Clock::now() + delay, std::move(task));
 }
 
 Error Network::Malformed(const google::protobuf::Message& message) {

@@ -42,6 +42,12 @@ struct Peer {
   Peer(std::string host_and_port, Role expected = Role::kNode)
       : address(std::move(host_and_port)), role(expected) {}
 
+  friend bool operator==(const Peer&, const Peer&) = default;
+  template <class Hash>
+  friend Hash AbslHashValue(Hash hash, const Peer& peer) {
+    return Hash::combine(std::move(hash), peer.address, peer.role);
+  }
+
   std::string address;
   Role role;
 };

@@ -31,8 +31,7 @@ Status Serve(cluster::Daemon& daemon) {
       daemon.credentials(), std::clamp(threads / kCoresPerNetworkThread, 1, kMaxNetworkThreads)));
   store::Store store(self.disks, std::format("{}-of-{}", self.name, daemon.config().id));
   cluster::Witness witness(daemon.config(), *network, self.name, self.disks);
-  QueryService queries(*network, store, threads, daemon.memory_bytes(),
-                       /*borrow_cores=*/self.threads == 0);
+  QueryService queries(*network, store, threads, daemon.memory_bytes());
   StorageService storage(*network, store,
                          {.name = self.name,
                           .threads = static_cast<std::size_t>(threads),

@@ -18,6 +18,9 @@ constexpr auto kLeastShareWhenIdle = 300us;
 // A thread stays with a job for this long before it looks at the others.
 constexpr auto kQuantum = 500us;
 
+// Scans leave nothing of the queue in the cache, so the whole of it is seldom read.
+constexpr auto kBetweenLooksForCancelled = 50ms;
+
 }  // namespace
 
 QueryScheduler::Clock::duration QueryScheduler::Entry::StepCost() const {
@@ -42,11 +45,14 @@ bool QueryScheduler::Submit(std::shared_ptr<QueryJob> job, const Ticket& ticket)
   Lock lock(mutex_);
   if (entries_.size() >= options_.max_jobs) return false;
   entries_.push_back({.job = std::move(job), .ticket = ticket});
+  SetTurn(std::prev(entries_.end()), ticket.arrival);
   backlog_ += ticket.parcels;
-  while (threads_.size() < options_.threads + options_.spare_threads)
-    threads_.emplace_back([this] { Work(); });
+  while (threads_.size() < options_.threads) threads_.emplace_back([this] { Work(); });
+  const std::size_t wanted = std::min(idle_threads_, ticket.spread ? ticket.steps : 1);
+  const bool wants_all = wanted > 1 && wanted == idle_threads_;
   lock.unlock();
-  ticket.spread&& ticket.steps > 1 ? wake_.notify_all() : wake_.notify_one();
+  if (wants_all) wake_.notify_all();
+  for (std::size_t i = 0; !wants_all && i < wanted; ++i) wake_.notify_one();
   return true;
 }
 
@@ -58,11 +64,10 @@ void QueryScheduler::Work() {
 
   Lock lock(mutex_);
   while (!stopping_) {
+    HurryCancelled();
     if (const auto entry = Pick(); entry != entries_.end()) {
       const auto until = Clock::now() + kQuantum;
-      ++busy_threads_;
       while (RunStep(entry, lock) && Clock::now() < until) continue;
-      --busy_threads_;
     } else {
       ++idle_threads_;
       wake_.wait(lock);
@@ -78,18 +83,38 @@ QueryScheduler::Entries::iterator QueryScheduler::Pick() {
     const bool has_lane = largest->running == 0 || !largest->resting_lanes.empty();
     return has_lane && largest->next_step < largest->ticket.steps ? largest : end;
   }
-  auto best = end;
-  std::pair<bool, Clock::time_point> best_rank;
-  for (auto entry = entries_.begin(); entry != end; ++entry) {
-    if (!entry->WantsThread(HasIdleCore())) continue;
-    if (entry->job->cancelled()) return entry;
-    const std::pair rank(!entry->WantsThread(false), TurnOf(*entry));
-    if (best == end || rank < best_rank) {
-      best = entry;
-      best_rank = rank;
+  // It passes over only jobs that have a thread, so it never goes far.
+  for (const bool has_idle_core : {false, true}) {
+    const auto first = std::ranges::find_if(
+        entries_, [&](const Entry& entry) { return entry.WantsThread(has_idle_core); });
+    if (first != end) return first;
+  }
+  return end;
+}
+
+// They end at their next step, which frees their memory and their place.
+void QueryScheduler::HurryCancelled() {
+  const auto now = Clock::now();
+  if (now < next_look_for_cancelled_) return;
+  next_look_for_cancelled_ = now + kBetweenLooksForCancelled;
+  for (auto next = entries_.begin(); next != entries_.end();) {
+    const auto entry = next++;
+    if (entry->next_step < entry->ticket.steps && entry->job->cancelled()) {
+      entry->turn = Clock::time_point::min();
+      entries_.splice(entries_.begin(), entries_, entry);
     }
   }
-  return best;
+}
+
+// Most turns are the latest, and the rest mostly the earliest.
+void QueryScheduler::SetTurn(Entries::iterator entry, Clock::time_point turn) {
+  Entries held;
+  held.splice(held.end(), entries_, entry);
+  entry->turn = turn;
+  auto place =
+      !entries_.empty() && turn < entries_.front().turn ? entries_.begin() : entries_.end();
+  while (place != entries_.begin() && turn < std::prev(place)->turn) --place;
+  entries_.splice(place, held, entry);
 }
 
 QueryScheduler::Clock::time_point QueryScheduler::TurnOf(const Entry& entry) const {
@@ -115,6 +140,7 @@ bool QueryScheduler::RunStep(Entries::iterator entry, Lock& lock) {
   lock.lock();
   entry->spent += took;
   ++entry->steps_timed;
+  if (entry->spent > options_.allowance) SetTurn(entry, TurnOf(*entry));
   memory_bytes_ +=
       progress.memory_bytes - std::exchange(entry->memory_bytes, progress.memory_bytes);
   if (!progress.go_on) entry->next_step = entry->ticket.steps;

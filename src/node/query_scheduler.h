@@ -42,9 +42,6 @@ class QueryScheduler {
 
   struct Options {
     std::size_t threads = 1;
-    // On a shared machine, these use the cores that other nodes leave idle. They take only jobs
-    // that are waiting, and never add a lane to a short one.
-    std::size_t spare_threads = 0;
     std::size_t max_jobs = 4096;
     // Above this, only the job with the most memory advances, until it ends and frees it.
     std::size_t memory_bytes = SIZE_MAX;
@@ -62,7 +59,7 @@ class QueryScheduler {
   explicit QueryScheduler(const Options& options) : options_(options) {}
   ~QueryScheduler();
 
-  // False if the queue is full. A job has at most as many lanes as there are threads of both kinds.
+  // False if the queue is full. A job has at most as many lanes as there are threads.
   [[nodiscard]] bool Submit(std::shared_ptr<QueryJob> job, const Ticket& ticket);
 
   [[nodiscard]] std::size_t backlog() const { return backlog_; }
@@ -72,6 +69,7 @@ class QueryScheduler {
   struct Entry {
     std::shared_ptr<QueryJob> job;
     Ticket ticket;
+    Clock::time_point turn;
     std::size_t next_step = 0;
     std::size_t steps_timed = 0;
     Clock::duration spent{};
@@ -83,13 +81,14 @@ class QueryScheduler {
     [[nodiscard]] Clock::duration StepCost() const;
     [[nodiscard]] bool WantsThread(bool has_idle_core) const;
   };
-  using Entries = std::list<Entry>;
+  using Entries = std::list<Entry>;  // In order of turn.
   using Lock = std::unique_lock<std::mutex>;
 
   void Work();
   Entries::iterator Pick();
-  [[nodiscard]] bool HasIdleCore() const { return busy_threads_ < options_.threads; }
+  void HurryCancelled();
   [[nodiscard]] Clock::time_point TurnOf(const Entry& entry) const;
+  void SetTurn(Entries::iterator entry, Clock::time_point turn);
   bool RunStep(Entries::iterator entry, Lock& lock);
 
   const Options options_;
@@ -97,7 +96,7 @@ class QueryScheduler {
   std::condition_variable wake_;
   Entries entries_;
   std::size_t idle_threads_ = 0;
-  std::size_t busy_threads_ = 0;
+  Clock::time_point next_look_for_cancelled_;
   bool stopping_ = false;
   std::atomic<std::size_t> backlog_ = 0;
   std::atomic<std::size_t> memory_bytes_ = 0;

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "base/parallel.h"
 #include "cluster/metrics.h"
 #include "node/query_jobs.h"
 #include "proto/node.pb.h"
@@ -30,18 +29,14 @@ struct Unprepared {
 }  // namespace
 
 QueryService::QueryService(net::Network& network, store::Store& store, int threads,
-                           std::uint64_t memory_bytes, bool borrow_cores)
+                           std::uint64_t memory_bytes)
     : network_(network),
       store_(store),
-      threads_(std::max<std::size_t>(
-          threads,
-          borrow_cores ? std::min(2 * static_cast<std::size_t>(threads), CoreCount()) : 0)),
+      threads_(static_cast<std::size_t>(threads)),
       query_memory_bytes_(memory_bytes / 4),
       parcels_(std::make_shared<ParcelCache>(store)),
       dispatcher_(network, memory_bytes / 4),
-      scheduler_({.threads = static_cast<std::size_t>(threads),
-                  .spare_threads = threads_ - threads,
-                  .memory_bytes = memory_bytes / 8}) {
+      scheduler_({.threads = threads_, .memory_bytes = memory_bytes / 8}) {
   store.OnDrop([parcels = parcels_](const Digest& file) { parcels->OnDrop(file); });
   network.Handle<pb::ProbeRequest>(
       {Role::kGateway, Role::kNode},

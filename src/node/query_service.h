@@ -16,10 +16,9 @@ namespace shellcube::node {
 class QueryService {
  public:
   // Registers its handlers, and a listener with the store. Queries take at most about half of
-  // `memory_bytes`. With `borrow_cores`, a backlog may use twice `threads` if the machine has them.
+  // `memory_bytes`.
   // Requires: `network` isn't listening yet, and stops before this goes.
-  QueryService(net::Network& network, store::Store& store, int threads, std::uint64_t memory_bytes,
-               bool borrow_cores = false);
+  QueryService(net::Network& network, store::Store& store, int threads, std::uint64_t memory_bytes);
 
   // Above 0 while any query is queued or running.
   [[nodiscard]] std::size_t backlog() const { return scheduler_.backlog(); }

@@ -3,8 +3,10 @@
 #include <absl/container/flat_hash_map.h>
 #include <absl/strings/str_join.h>
 #include <poll.h>
+#include <sys/epoll.h>
 
 #include <algorithm>
+#include <array>
 #include <chrono>
 #include <cmath>
 #include <deque>
@@ -12,6 +14,7 @@
 #include <future>
 #include <thread>
 
+#include "base/file.h"
 #include "base/parallel.h"
 #include "drive/client.h"
 #include "generate/random.h"
@@ -22,6 +25,7 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr std::int64_t kNever = std::numeric_limits<std::int64_t>::max();
+constexpr std::int64_t kLongestWaitUs = 20'000;
 
 std::int64_t NowUs() {
   using std::chrono::steady_clock;
@@ -67,6 +71,7 @@ struct Seat {
   std::uint32_t number = 0;
   std::size_t gateway = 0;
   std::optional<Client> client;
+  bool watched = false;
   std::future<Result<Client>> reconnecting;
   std::span<const std::size_t> session;  // The statements that it has yet to send.
   std::optional<Execution> running;
@@ -88,7 +93,7 @@ class Loop {
     }
   }
 
-  void Add(Seat seat) { seats_.push_back(std::move(seat)); }
+  void Add(Seat seat) { free_.push_back(&seats_.emplace_back(std::move(seat))); }
 
   void Run(std::int64_t end_us) {
     next_arrival_us_ = rate_ > 0 ? NowUs() + Gap() : kNever;
@@ -101,9 +106,8 @@ class Loop {
       }
       const bool open = plan_.once ? !unsent_.empty() : now_us < end_us;
       if (open || !arrivals_.empty()) {
-        for (Seat& seat : seats_) Start(seat);
-      } else if (std::ranges::none_of(seats_,
-                                      [](auto& seat) { return seat.running.has_value(); })) {
+        std::erase_if(free_, [this](Seat* seat) { return Start(*seat); });
+      } else if (free_.size() == seats_.size()) {
         return;
       }
       Wait();
@@ -137,14 +141,17 @@ class Loop {
     return execution;
   }
 
-  void Start(Seat& seat) {
-    if (seat.running || !Connected(seat)) return;
-    if ((rate_ > 0 && arrivals_.empty()) || (plan_.once && unsent_.empty())) return;
+  // Gives whether the seat is now busy.
+  bool Start(Seat& seat) {
+    if (!Connected(seat)) return false;
+    if ((rate_ > 0 && arrivals_.empty()) || (plan_.once && unsent_.empty())) return false;
+    Watch(seat, true);
     seat.running = NextExecution(seat);
     const std::string& sql = script_.workload.statements[seat.running->statement].sql;
     if (const Status sent = seat.client->Send(sql, plan_.epochs); !sent) {
       Finish(seat, {.error = sent.error().sqlstate + " " + sent.error().cause});
     }
+    return seat.running.has_value();
   }
 
   // Connects on another thread, so that a dead gateway delays only its own clients.
@@ -162,18 +169,35 @@ class Loop {
     return seat.client.has_value();
   }
 
+  void Watch(Seat& seat, bool wanted) {
+    if (std::exchange(seat.watched, wanted) == wanted) return;
+    epoll_event event{.events = EPOLLIN, .data = {.ptr = &seat}};
+    const int change = wanted ? EPOLL_CTL_ADD : EPOLL_CTL_DEL;
+    SC_CHECK(epoll_ctl(events_.get(), change, seat.client->Socket(), &event) == 0);
+  }
+
   void Wait() {
-    sockets_.clear();
-    for (const Seat& seat : seats_) {
-      sockets_.push_back({.fd = seat.running ? seat.client->Socket() : -1, .events = POLLIN});
+    int timeout_ms = kLongestWaitUs / 1000;
+    if (next_arrival_us_ != kNever) {  // Milliseconds are too coarse.
+      pollfd any{.fd = events_.get(), .events = POLLIN};
+      const timespec timeout{.tv_nsec = 1000 * std::clamp<std::int64_t>(next_arrival_us_ - NowUs(),
+                                                                        0, kLongestWaitUs)};
+      if (ppoll(&any, 1, &timeout, nullptr) <= 0) return;
+      timeout_ms = 0;
     }
-    const timespec timeout{
-        .tv_nsec = 1000 * std::clamp<std::int64_t>(next_arrival_us_ - NowUs(), 0, 20'000)};
-    if (ppoll(sockets_.data(), sockets_.size(), &timeout, nullptr) <= 0) return;
-    for (std::size_t index = 0; index < seats_.size(); ++index) {
-      if (sockets_[index].revents == 0) continue;
-      if (auto reply = seats_[index].client->Receive()) Finish(seats_[index], *std::move(reply));
+    std::array<epoll_event, 64> events{};
+    const int ready = epoll_wait(events_.get(), events.data(), events.size(), timeout_ms);
+    for (const epoll_event& event : std::span(events).first(std::max(ready, 0))) {
+      Receive(*static_cast<Seat*>(event.data.ptr));
     }
+  }
+
+  void Receive(Seat& seat) {
+    if (!seat.running) return Watch(seat, false);  // Its next statement will find out.
+    auto reply = seat.client->Receive();
+    if (!reply) return;
+    Finish(seat, *std::move(reply));
+    free_.push_back(&seat);
   }
 
   void Finish(Seat& seat, Client::Reply reply) {
@@ -186,7 +210,10 @@ class Loop {
           Digest(reply.rows.get(), script_.workload.statements[execution.statement].ordered);
       answers_.try_emplace({execution.statement, execution.digest}, std::move(reply.rows));
     }
-    if (seat.client && seat.client->Lost()) seat.client.reset();
+    if (seat.client && seat.client->Lost()) {
+      seat.client.reset();
+      seat.watched = false;  // Closing the socket saw to that.
+    }
   }
 
   void GiveUp() {
@@ -206,8 +233,9 @@ class Loop {
   const Plan& plan_;
   generate::Random random_;
   double rate_;
-  std::vector<Seat> seats_;
-  std::vector<pollfd> sockets_;
+  std::deque<Seat> seats_;
+  std::vector<Seat*> free_;
+  Descriptor events_{epoll_create1(EPOLL_CLOEXEC)};
   std::int64_t next_arrival_us_ = kNever;
   std::deque<std::int64_t> arrivals_;  // Due, and waiting for a free client.
   std::vector<const std::size_t*> unsent_;

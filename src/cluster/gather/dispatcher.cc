@@ -308,6 +308,11 @@ std::vector<NodeId> Dispatcher::RumoursLocked(const Routes& routes) const {
   return nodes;
 }
 
+Duration Dispatcher::typical_latency() const {
+  const std::scoped_lock lock(mutex_);
+  return tracker_.typical_latency();
+}
+
 std::size_t Dispatcher::ParcelsInFlight(NodeId node) const {
   const std::scoped_lock lock(mutex_);
   return tracker_.ParcelsInFlight(node);

@@ -55,6 +55,7 @@ class Dispatcher {
   // Those of the routes' nodes that others should be told are silent.
   [[nodiscard]] std::vector<NodeId> Rumours(const Routes& routes) const;
   [[nodiscard]] std::size_t ParcelsInFlight(NodeId node) const;
+  [[nodiscard]] Duration typical_latency() const;  // Of a request to a node.
 
  private:
   struct Run;
