@@ -1,5 +1,4 @@
-# Example alerts. Scrape each member's metrics address, from `shellcube status --json`, in a job
-# named shellcube.
+# Example alerts, for the job in prometheus.yml.
 groups:
   - name: shellcube
     rules:
@@ -57,3 +56,12 @@ groups:
         for: 6h
         annotations:
           summary: Withdrawn facts are still on a disk. Look for a dead node or an old transaction.
+      - alert: ShellcubeGatewayOutOfStep
+        expr: shellcube_gateway_out_of_step > 0
+        for: 5m
+        annotations:
+          summary: "{{ $labels.instance }} fails to show a table or a user. See `shellcube status`."
+      - alert: ShellcubeCertificateExpiring
+        expr: min(shellcube_certificate_days_left) < 30
+        annotations:
+          summary: "A certificate has {{ $value }} days left. Run `shellcube renew`, and copy them."

@@ -1,7 +1,8 @@
-// The command that reports a cluster's health.
+// The commands that report a cluster's health, and where to watch it.
 #include <unistd.h>
 
 #include <future>
+#include <nlohmann/json.hpp>
 #include <print>
 #include <set>
 
@@ -93,6 +94,18 @@ Result<Findings> Inspect(const Config& config) {
   return findings;
 }
 
+// In the form of Prometheus's file_sd_configs.
+Status PrintTargets(const Config& config) {
+  nlohmann::json targets = nlohmann::json::array();
+  for (const Member& member : config.members) {
+    targets.push_back(
+        {{"targets", {member.At(member.metrics_port)}},
+         {"labels", {{"instance", member.name}, {"role", cluster::NameOfRole(member.role)}}}});
+  }
+  std::println("{}", targets.dump(2));
+  return {};
+}
+
 Status PrintStatus(const Config& config, const StatusOptions& options) {
   const Findings findings = SC_TRY(Inspect(config));
   std::print("{}", options.json ? StatusJson(findings) : StatusText(findings, options.nodes));
@@ -111,6 +124,10 @@ const Command kStatus(
       return [options](const Config& config) { return PrintStatus(config, *options); };
     },
     Audit::kNo);
+
+const Command kTargets(
+    "targets", "Lists the members' metrics addresses, for Prometheus",
+    [](CLI::App& /*app*/) -> ClusterAction { return PrintTargets; }, Audit::kNo);
 
 }  // namespace
 }  // namespace shellcube::cli

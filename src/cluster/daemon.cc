@@ -18,7 +18,9 @@
 #include "base/file.h"
 #include "base/parallel.h"
 #include "cluster/health_endpoint.h"
+#include "cluster/metrics.h"
 #include "cluster/process.h"
+#include "net/certificates.h"
 
 namespace shellcube::cluster {
 namespace {
@@ -98,6 +100,10 @@ std::uint64_t Daemon::memory_bytes() const {
 Status Daemon::WaitForStop(const std::function<Status()>& health) const {
   const sigset_t signals = StopSignals();
   const Descriptor stop(signalfd(-1, &signals, SFD_CLOEXEC));
+  metrics::BeforeScrape([certificate = credentials().certificate] {
+    metrics::Gauge("certificate_days_left", "Until this host's certificate for the role expires")
+        .Set(static_cast<double>(net::DaysLeft(certificate).value_or(std::chrono::days()).count()));
+  });
   SC_TRY(ServeHealth(self_.listen_host, self_.metrics_port, health, stop));
   spdlog::info("stopping");
   return {};

@@ -45,6 +45,10 @@ prometheus::Histogram& Latency(const std::string& name, const std::string& help,
                                                            0.3, 1, 3, 10, 60});
 }
 
+void ForgetGauge(const std::string& name) {
+  All().registry.Remove(Family(prometheus::BuildGauge(), name, {}));
+}
+
 void BeforeScrape(std::function<void()> refresh) {
   const std::scoped_lock lock(All().mutex);
   All().refreshers.push_back(std::move(refresh));

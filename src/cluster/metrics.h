@@ -21,6 +21,9 @@ prometheus::Gauge& Gauge(const std::string& name, const std::string& help,
 prometheus::Histogram& Latency(const std::string& name, const std::string& help,
                                const prometheus::Labels& labels = {});
 
+// Drops a gauge with all its labels, which ends the references to it.
+void ForgetGauge(const std::string& name);
+
 // Runs `refresh` before every scrape, to set gauges from figures that are kept elsewhere. Scrapes
 // end when Daemon::WaitForStop returns.
 void BeforeScrape(std::function<void()> refresh);

@@ -1,0 +1,10 @@
+# An example. Write the list beside this file, and again whenever members are added or removed:
+#   shellcube targets > targets.json
+global:
+  scrape_interval: 15s
+  evaluation_interval: 15s
+rule_files: [alerts.yml]
+scrape_configs:
+  - job_name: shellcube
+    file_sd_configs:
+      - files: [targets.json]

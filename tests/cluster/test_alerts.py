@@ -1,0 +1,110 @@
+"""A real Prometheus scrapes a cluster, and each example alert fires."""
+
+import json
+import re
+import shutil
+import subprocess
+import urllib.request
+
+import pytest
+
+from harness import ROOT, free_port, serving, wait_until
+from small_table import SCHEMA, TOTALS, fill
+
+pytestmark = pytest.mark.skipif(not shutil.which("prometheus"), reason="needs Prometheus")
+
+EXAMPLES = ROOT / "packaging/prometheus"
+RULES = (EXAMPLES / "alerts.yml").read_text()
+DIRECT = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+
+# No short test reaches these bounds, so a copy of each alert gets one that any value passes.
+BOUNDS = {
+    "SlowQueries": ("> 3", "> -1"),
+    "ManyHedges": ("> 0.2 *", "> -1 *"),
+    "LongQueue": ("> 500", "> -1"),
+    "DiskFilling": ("> 0.8", "> -1"),
+    "LateBatch": ("> 30 * 3600", "> -1"),
+    "CertificateExpiring": ("< 30", "< 800"),
+}
+
+
+def rules_with_copies():
+    """No rule waits before it fires."""
+    rules = re.sub(r" +for: .*\n", "", RULES)
+    for name, (bound, passed) in BOUNDS.items():
+        rule = re.search(rf" +- alert: Shellcube{name}\n(        .*\n)+", rules)[0]
+        assert bound in rule
+        rules += rule.replace(bound, passed).replace("Shellcube", "Copy")
+    return rules
+
+
+@pytest.fixture
+def watched(make_cluster, tmp_path):
+    """A cluster, and a function that gives the summaries of the alerts that are firing."""
+    cluster, port = fill(make_cluster(nodes=3)), free_port()
+    settings = tmp_path / "prometheus.yml"
+    settings.write_text((EXAMPLES / "prometheus.yml").read_text().replace("15s", "1s"))
+    (tmp_path / "alerts.yml").write_text(rules_with_copies())
+    (tmp_path / "targets.json").write_text(cluster.run("targets").stdout)
+
+    def firing():
+        try:
+            alerts = json.load(DIRECT.open(f"http://127.0.0.1:{port}/api/v1/alerts"))["data"]
+        except urllib.error.HTTPError:  # It is starting.
+            return {}
+        summaries = {}
+        for alert in alerts["alerts"]:
+            name = alert["labels"]["alertname"]
+            summaries[name] = summaries.get(name, "") + alert["annotations"]["summary"]
+        return summaries
+
+    options = [f"--config.file={settings}", f"--storage.tsdb.path={tmp_path / 'series'}"]
+    with serving(port, "prometheus", f"--web.listen-address=127.0.0.1:{port}", *options):
+        yield cluster, firing
+
+
+def test_every_alert_fires(watched):
+    cluster, firing = watched
+    fired = set()
+
+    def expect(name, text="", meanwhile=lambda: None):
+        def fires():
+            meanwhile()
+            summary = firing().get(name)
+            return summary and text in summary
+
+        wait_until(fires, what=name)
+        fired.add(re.sub("Copy|Shellcube", "", name))
+
+    subprocess.run(["promtool", "check", "config", EXAMPLES / "prometheus.yml"], check=True)
+    cluster.create(SCHEMA.replace("visits", "trial"))
+    cluster.load("trial", "first", cluster.folder / "first.csv")
+    for name in BOUNDS:
+        expect(f"Copy{name}", meanwhile=lambda: cluster.query(TOTALS))
+    expect("CopyLateBatch", "trial has had no batch")
+    # A busy machine may cause hedges and slow queries.
+    quiet = {"ShellcubeManyHedges", "ShellcubeSlowQueries"}
+    wait_until(lambda: all(name.startswith("Copy") for name in firing().keys() - quiet))
+
+    with cluster.connect(autocommit=False) as connection:
+        connection.execute("SET TRANSACTION ISOLATION LEVEL REPEATABLE READ")
+        connection.execute("SELECT count(*) FROM trial")
+        with cluster.spawn("drop", "--table", "trial"):
+            expect("ShellcubeGatewayOutOfStep", "gateway-0 fails to show")
+            expect("ShellcubeSlowPurge")
+            connection.rollback()
+    wait_until(lambda: "trial" not in firing()["CopyLateBatch"])
+
+    for path in cluster.paths("node-1")[0].glob("files-v1/*"):
+        path.write_text("damaged")
+    dead = cluster.paths("node-0")[0]
+    dead.rename(dead.with_name("unplugged"))
+    dead.write_text("no folder can be made here")
+    expect("ShellcubeDamagedFiles", "node-1 found", lambda: cluster.query(TOTALS))
+    expect("ShellcubeDiskFailed", f"{dead} on node-0")
+
+    cluster.kill("node-2", "catalog-0", "catalog-1", "catalog-2")
+    expect("ShellcubeMemberDown", "node-2 does not answer")
+    expect("ShellcubeMissingReplicas")
+    expect("ShellcubeCatalogDown")
+    assert fired == set(re.findall(r"alert: Shellcube(\w+)", RULES))
