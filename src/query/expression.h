@@ -22,7 +22,7 @@ using LeafReader = std::function<const Column&(const pb::Expr& leaf)>;
 Status Validate(const pb::Cuboid& cuboid, int max_depth = kMaxExprDepth);
 
 // Overflow and division follow PostgreSQL's rules. Only a row that reaches an operator, past any
-// CASE, AND and OR above it, can make it fail. A few thousand rows at a time is fastest.
+// CASE, AND and OR above it, can make it fail.
 // Requires: `expr` is part of a cuboid that passed Validate.
 Result<Column> Evaluate(const pb::Expr& expr, std::size_t rows, const LeafReader& read);
 

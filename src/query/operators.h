@@ -1,46 +1,45 @@
-// The operators that take whole columns and give one, and the steps of those that choose rows.
+// Vector kernels for the operators. They work on whole words of 64 rows, and know nothing of NULL.
 #pragma once
 
 #include <cstddef>
 #include <cstdint>
 #include <span>
 
-#include "base/column.h"
-#include "base/error.h"
+#include "fragment/bits.h"
 #include "proto/cuboid.pb.h"
 
 namespace shellcube::query {
 
-// 1 for each row whose result is wanted. The others get some valid value, and never fail.
-using ActiveRows = std::span<const std::uint8_t>;
+using fragment::Word;
 
-// An argument's rows, or a constant. It points into a column.
+// An argument's rows, or a constant.
 struct Input {
   // A constant is held as this many copies, which is at least a vector's worth.
   static constexpr std::size_t kConstantRows = 8;
+  static constexpr std::size_t kConstant = 0;
 
-  Input(const Column& column, bool is_constant)
-      : values(column.values.data()), nulls(column.nulls.data()), mask(is_constant ? 0 : ~0UL) {}
+  [[nodiscard]] std::int64_t operator[](std::size_t row) const { return values[row & mask]; }
 
-  [[nodiscard]] Value operator[](std::size_t row) const {
-    return nulls[row & mask] != 0 ? Value() : values[row & mask];
-  }
-
-  const std::int64_t* values;
-  const std::uint8_t* nulls;
-  std::size_t mask;  // Of a row's number.
+  const std::int64_t* values = nullptr;
+  std::size_t mask = ~std::size_t{0};  // Of a row's number.
 };
 
-// A unary operator is given its argument twice.
-Result<Column> Apply(const pb::Expr& expr, Input left, Input right, ActiveRows active);
+// Applies an operator that gives NULL for NULL, to ordinary values. It marks in `doubtful` the rows
+// that might fail or need more care, whose results mean nothing. A unary operator is given its
+// argument twice.
+void Apply(const pb::Expr& expr, Input left, Input right, std::size_t words, std::int64_t* out,
+           Word* doubtful);
 
-// A BUCKET is the low bits of the sum of its arguments' hashes. This adds one argument's.
-void AddHashes(Input arg, int position, std::span<std::uint32_t> sums);
+// For EQUAL, LESS and LESS_OR_EQUAL.
+void Compare(pb::Expr::Op op, bool of_doubles, Input left, Input right, std::size_t words,
+             Word* holds);
 
-// Moves the rows whose condition is `wanted` from `rows` to `taken`.
-void TakeRowsWhere(Input condition, bool wanted, std::span<std::uint8_t> rows,
-                   std::span<std::uint8_t> taken);
+// Overwrites the chosen rows of `into`.
+void CopyRows(Input from, const Word* chosen, std::size_t words, std::int64_t* into);
 
-void CopyRows(Input from, ActiveRows rows, Column& into);
+// A BUCKET is the low bits of the sum of its arguments' hashes. This adds one argument's, for any
+// number of rows. Requires: NULL rows hold kHashedNull.
+inline constexpr std::int64_t kHashedNull = std::int64_t{1} << 62;
+void AddHashes(const std::int64_t* values, int position, std::span<std::uint32_t> sums);
 
 }  // namespace shellcube::query

@@ -119,8 +119,17 @@ Outcome Divided(const Expr& expr, std::int64_t a, std::int64_t b) {
   return {.value = (a / b) - (rounds_down ? 1 : 0)};
 }
 
+std::int64_t BinOf(std::int64_t encoded) {
+  const std::int64_t sign = encoded >> 63;
+  const std::int64_t size = ((encoded ^ sign) >> kBinShift) - kLeastBinned;
+  return kBinsOfEachSign + (std::clamp<std::int64_t>(size, 0, kBinsOfEachSign - 1) ^ sign);
+}
+
 // For the operators that give NULL for NULL.
 Outcome Strict(const Expr& expr, std::int64_t a, std::int64_t b) {
+  if (expr.op() == Expr::BIN) {
+    return {.value = BinOf(expr.args(0).is_double() ? a : EncodeDouble(static_cast<double>(a)))};
+  }
   if (expr.op() == Expr::CHECK_RANGE) {
     return {.value = a, .fault = Contains(expr.set(), a) ? Fault::kNone : Fault::kOutsideType};
   }
@@ -201,27 +210,10 @@ double ScaledToDouble(std::int64_t value, int scale) {
   return result;
 }
 
-Result<Column> ApplyByRow(const Expr& expr, Input left, Input right, ActiveRows active) {
-  Column result;
-  result.resize(active.size());
-  for (std::size_t row = 0; row < active.size(); ++row) {
-    if (active[row] == 0) continue;
-    const Value a = left[row];
-    const Value b = right[row];
-    Value value;
-    if (expr.op() == Expr::LOOKUP) {
-      value = LookUp(expr.map(), a);
-    } else if (expr.op() == Expr::IN_SET) {
-      value = Contains(expr.set(), a) ? 1 : 0;
-    } else if (a && b) {
-      const Outcome outcome = Strict(expr, *a, *b);
-      if (outcome.fault != Fault::kNone) return Report(outcome.fault);
-      value = outcome.value;
-    }
-    result.values[row] = value.value_or(0);
-    result.nulls[row] = value ? 0 : 1;
-  }
-  return result;
+Result<std::int64_t> ApplyToOne(const Expr& expr, std::int64_t a, std::int64_t b) {
+  const Outcome outcome = Strict(expr, a, b);
+  if (outcome.fault != Fault::kNone) return Report(outcome.fault);
+  return outcome.value;
 }
 
 }  // namespace shellcube::query

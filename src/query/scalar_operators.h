@@ -3,7 +3,8 @@
 
 #include <cstdint>
 
-#include "query/operators.h"
+#include "base/error.h"
+#include "proto/cuboid.pb.h"
 
 namespace shellcube::query {
 
@@ -19,7 +20,7 @@ inline constexpr std::int64_t kLeastBinned = (1023 - 512) << 5;  // After that s
 // The value in the bin that is nearest to 0. Requires: the bin has a value of that kind.
 std::int64_t ValueInBin(std::int64_t bin, bool is_double);
 
-// As Apply, for any operator but NOT, BIN and the comparisons.
-Result<Column> ApplyByRow(const pb::Expr& expr, Input left, Input right, ActiveRows active);
+// For the operators that Apply takes. `a` and `b` aren't NULL.
+Result<std::int64_t> ApplyToOne(const pb::Expr& expr, std::int64_t a, std::int64_t b);
 
 }  // namespace shellcube::query

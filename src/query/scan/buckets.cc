@@ -11,10 +11,17 @@ namespace {
 // Vector kernels may touch this many elements past the end.
 constexpr std::size_t kSlack = 64;
 
+void AddHashesOf(Column column, int position, std::span<std::uint32_t> sums) {
+  for (std::size_t row = 0; row < column.size(); ++row) {
+    column.values[row] += column.nulls[row] * kHashedNull;
+  }
+  AddHashes(column.values.data(), position, sums);
+}
+
 std::vector<std::uint32_t> HashesByCode(const fragment::LevelView& level, int position) {
   const Column labels = level.labels.ToColumn();
   std::vector<std::uint32_t> by_member(labels.size() + kSlack);
-  AddHashes(Input(labels, false), position, std::span(by_member).first(labels.size()));
+  AddHashesOf(labels, position, std::span(by_member).first(labels.size()));
   const std::size_t codes = std::size_t{1} << level.planes.bits;
   std::vector<std::uint32_t> by_code(codes + kSlack);
   fragment::Expand(by_member.data(), level.starts.words, codes, std::nullopt, by_code.data());
@@ -38,8 +45,7 @@ Status BucketReader::Read(Selection& selection, std::uint32_t* out) const {
   auto* codes = Take<std::uint32_t>(rows);
   for (int position = 0; const Argument& argument : arguments_) {
     if (argument.level == nullptr) {
-      const Column values = SC_TRY(EvaluateRows(bucket_->args(position), selection));
-      AddHashes(Input(values, false), position, {out, rows});
+      AddHashesOf(SC_TRY(EvaluateRows(bucket_->args(position), selection)), position, {out, rows});
     } else {
       selection.ReadCodes(*argument.level, codes);
       const std::uint32_t* hashes = argument.hashes.data();

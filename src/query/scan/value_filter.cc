@@ -10,18 +10,23 @@ namespace {
 
 constexpr int kMostComparedRanges = 6;
 constexpr std::uint64_t kMostFlags = 1 << 22;
+constexpr std::uint64_t kFlagsPerSearch = 256;  // They take as long to clear.
 
 }  // namespace
 
-ValueFilter::ValueFilter(const pb::ValueSet& set) : set_(&set) {
+ValueFilter::ValueFilter(const pb::ValueSet& set, std::size_t rows) : set_(&set) {
   const auto& bounds = set.bounds();
-  if (bounds.size() <= 2 * kMostComparedRanges) return;
+  if (bounds.size() <= 2 * kMostComparedRanges || std::cmp_greater(bounds.size() / 16, rows))
+    return;
   // The outer ranges are often open, as in NOT IN.
   const bool open_below = bounds[0] == std::numeric_limits<std::int64_t>::min();
   const bool open_above = *bounds.rbegin() == std::numeric_limits<std::int64_t>::max();
   const std::int64_t low = open_below ? bounds[1] : bounds[0] - 1;
   const std::int64_t high = open_above ? bounds[bounds.size() - 2] : *bounds.rbegin() + 1;
-  if (static_cast<std::uint64_t>(high) - static_cast<std::uint64_t>(low) >= kMostFlags) return;
+  if (static_cast<std::uint64_t>(high) - static_cast<std::uint64_t>(low) >=
+      std::min(kMostFlags, kFlagsPerSearch * rows)) {
+    return;
+  }
   low_ = low;
   flags_.resize(high - low + 1);
   for (int i = 0; i < bounds.size(); i += 2) {

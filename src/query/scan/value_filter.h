@@ -12,8 +12,10 @@ namespace shellcube::query::scan {
 
 class ValueFilter {
  public:
-  // `set` must outlive this.
-  explicit ValueFilter(const pb::ValueSet& set);
+  static constexpr std::size_t kManyRows = 1 << 20;
+
+  // It will test about `rows` values. `set` must outlive this.
+  explicit ValueFilter(const pb::ValueSet& set, std::size_t rows = kManyRows);
 
   [[nodiscard]] bool has_null() const { return set_->has_null(); }
 

@@ -1,11 +1,11 @@
 #include "query/scan/values.h"
 
 #include <algorithm>
-#include <map>
 #include <numeric>
 
 #include "fragment/members.h"
 #include "query/expression.h"
+#include "query/vector_kernels.h"
 
 namespace shellcube::query::scan {
 namespace {
@@ -20,8 +20,22 @@ bool ReadsFacts(const pb::Expr& expr) {
          std::ranges::any_of(expr.args(), ReadsFacts);
 }
 
+Vector TakeRows(const Column& from, const std::uint32_t* indexes, std::size_t rows) {
+  auto* values = Take<std::int64_t>(rows);
+  auto* flags = Take<std::uint8_t>(rows);
+  const std::int64_t* all = from.values.data();
+  const std::uint8_t* nulls = from.nulls.data();
+  for (std::size_t row = 0; row < rows; ++row) {
+    values[row] = all[indexes[row]];
+    flags[row] = nulls[indexes[row]] ^ 1;
+  }
+  Word* present = Take<Word>(fragment::WordsFor(rows));
+  FlagsToBits(flags, rows, present);
+  return {.values = values, .present = present};
+}
+
 // `expr` is the level, or a look-up of it, which is then made once for each member.
-Column ReadLevel(const pb::Expr& expr, RunColumn& column, const fragment::LevelView& level,
+Vector ReadLevel(const pb::Expr& expr, RunColumn& column, const fragment::LevelView& level,
                  Selection& selection) {
   auto* codes = Take<std::uint32_t>(selection.size());
   selection.ReadCodes(level, codes);
@@ -41,71 +55,62 @@ Column ReadLevel(const pb::Expr& expr, RunColumn& column, const fragment::LevelV
     fragment::Expand(in_order.data(), level.starts.words, possible, std::nullopt, members.data());
     fragment::TakeRows(apply(level.labels.ToColumn()), std::span(members).first(possible), by_code);
   }
+  if (by_code.size() != 0) return TakeRows(by_code, codes, selection.size());
   Column values;
-  if (by_code.size() != 0) {
-    fragment::TakeRows(by_code, {codes, selection.size()}, values);
-    return values;
-  }
   for (std::size_t i = 0; i < selection.size(); ++i) values.push_back(level.LabelOf(codes[i]));
-  return apply(std::move(values));
+  return ToVector(apply(std::move(values)), 0, selection.size());
 }
 
-Column ReadMeasure(const fragment::MeasureView& measure, Selection& selection) {
+Vector ReadMeasure(const fragment::MeasureView& measure, Selection& selection) {
   const Values read = selection.ReadMeasure(measure, Nulls::kKeptIfQuicker);
-  Column column;
-  if (read.dropped == 0) {
-    column.values.assign(read.values.begin(), read.values.end());
-    column.nulls.resize(selection.size());
-    for (const std::size_t row : read.blanks) {
-      column.values[row] = 0;
-      column.nulls[row] = 1;
-    }
-    return column;
+  const std::size_t words = fragment::WordsFor(selection.size());
+  if (read.dropped != 0) {
+    auto* values = Take<std::int64_t>(selection.size());
+    SpreadValues(read.values.data(), read.present, words, values);
+    return {.values = values, .present = read.present};
   }
-  column.values.resize(selection.size());
-  column.nulls.assign(selection.size(), 1);
-  const auto rows = ListBits(read.present, selection.size());
-  std::int64_t* values = column.values.data();
-  std::uint8_t* nulls = column.nulls.data();
-  for (std::size_t i = 0; i < rows.size(); ++i) {
-    values[rows[i]] = read.values[i];
-    nulls[rows[i]] = 0;
-  }
-  return column;
+  if (read.blanks.empty()) return {.values = read.values.data()};
+  Word* present = Take<Word>(words);
+  std::fill_n(present, words, ~Word{0});
+  for (const std::size_t row : read.blanks) present[row / 64] ^= Word{1} << (row % 64);
+  return {.values = read.values.data(), .present = present};
 }
 
-Column ReadLeaf(const pb::Expr& leaf, Selection& selection) {
+Vector ReadLeaf(const pb::Expr& leaf, Selection& selection) {
   Source& source = selection.block().source;
-  Column values;
   if (IsEntityLeaf(leaf)) {
     auto* entities = Take<std::uint32_t>(selection.size());
     selection.ReadEntities(entities);
-    fragment::TakeRows(source.entities.Of(leaf), {entities, selection.size()}, values);
-    return values;
+    return TakeRows(source.entities.Of(leaf), entities, selection.size());
   }
-  RunColumn& column = *source.Find(leaf);
+  RunColumn& column = *source.Find(leaf.op() == pb::Expr::LOOKUP ? leaf.args(0) : leaf);
   if (column.level) return ReadLevel(leaf, column, *column.level, selection);
   if (column.measure) return ReadMeasure(*column.measure, selection);
-  values.values.resize(selection.size());
-  values.nulls.assign(selection.size(), 1);
-  return values;
+  Word* none = Take<Word>(selection.block().words);
+  std::fill_n(none, selection.block().words, 0);
+  return {.values = Take<std::int64_t>(selection.size()), .present = none};
 }
 
 }  // namespace
 
+Formula FormulaFor(const pb::Expr& expr, const Selection& selection) {
+  return {expr, selection.size(), [&](const pb::Expr& part) {
+            if (part.op() != pb::Expr::LOOKUP) return false;
+            const RunColumn* column = selection.block().source.Find(part.args(0));
+            return column != nullptr && column->level;
+          }};
+}
+
+Result<Vector> EvaluateVector(const Formula& formula, Selection& selection) {
+  std::vector<Vector> leaves;
+  for (const pb::Expr* leaf : formula.leaves()) leaves.push_back(ReadLeaf(*leaf, selection));
+  return formula.Run(leaves, selection.size());
+}
+
 Result<Column> EvaluateRows(const pb::Expr& expr, Selection& selection) {
-  if (expr.op() == pb::Expr::COLUMN) return ReadLeaf(expr, selection);
-  if (expr.op() == pb::Expr::LOOKUP) {
-    RunColumn* column = selection.block().source.Find(expr.args(0));
-    if (column != nullptr && column->level)
-      return ReadLevel(expr, *column, *column->level, selection);
-  }
-  std::map<std::pair<int, std::int64_t>, Column> leaves;
-  return Evaluate(expr, selection.size(), [&](const pb::Expr& leaf) -> const Column& {
-    const auto [found, is_new] = leaves.try_emplace({leaf.op(), leaf.value()});
-    if (is_new) found->second = ReadLeaf(leaf, selection);
-    return found->second;
-  });
+  Column column;
+  Append(column, SC_TRY(EvaluateVector(FormulaFor(expr, selection), selection)), selection.size());
+  return column;
 }
 
 Values WithoutNulls(std::span<const Column> columns, std::size_t which) {
@@ -136,8 +141,18 @@ Result<Values> ReadValues(const pb::Expr& expr, Selection& selection, Nulls null
   if (column != nullptr && column->measure) {
     return selection.ReadMeasure(*column->measure, nulls);
   }
-  const Column values = SC_TRY(EvaluateRows(expr, selection));
-  return WithoutNulls({&values, 1}, 0);
+  const Vector all = SC_TRY(EvaluateVector(FormulaFor(expr, selection), selection));
+  const std::size_t words = fragment::WordsFor(selection.size());
+  const std::size_t count = fragment::CountBits(all.present, words);
+  Values read{.values = {all.values, count}};
+  if (count < selection.size()) {
+    if (nulls != Nulls::kOnlyFound) KeepValues(all.values, all.present, words, all.values);
+    read.present = all.present;
+    read.dropped = selection.size() - count;
+  }
+  if (nulls == Nulls::kOnlyFound) read.values = {};
+  if (!read.values.empty() && !expr.is_double()) read.bounds = BoundsOf(all.values, count);
+  return read;
 }
 
 bool IsOfEntity(const pb::Expr& expr) {
