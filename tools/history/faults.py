@@ -27,7 +27,7 @@ _table_numbers = itertools.count()
 @dataclass
 class Aim:
     lab: Lab
-    writers: Writers
+    writers: Writers | None  # None on a machine with no loader.
     target: str  # A member's name, or "loader".
     chance: random.Random
     flipped: list[tuple[Path, bytes]]  # Damage that the cluster may not have noticed yet.
@@ -40,6 +40,7 @@ class Aim:
 
 def _signal_a_loader(aim: Aim, number: int) -> subprocess.Popen[str] | None:
     """Catches a load, withdrawal or retraction at a random step."""
+    assert aim.writers
     for _ in range(30):
         time.sleep(aim.chance.uniform(0, 0.1))
         if running := [one for one in list(aim.writers.running) if one.returncode is None]:
