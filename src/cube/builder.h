@@ -3,7 +3,7 @@
 // A load calls BuildPieces on each run's facts, and merges each fragment's pieces, in any order and
 // through any tree, into one delta. Compaction merges deltas. Minima and maxima can't be taken
 // back, so after rows are removed the fragments are built again from all the remaining facts.
-// Every function here works on one thread, and any number may run at once.
+// Any number of calls may run at once.
 #pragma once
 
 #include <cstdint>
@@ -18,10 +18,12 @@
 
 namespace shellcube::cube {
 
-// One piece for each of layout.cube_fragments(), in the order of their ids.
+// One piece for each of layout.cube_fragments(), in the order of their ids. It is quickest for
+// rows in a run's order, where neighbours share few cells.
 // Requires: `facts` came from fragment::Concatenate with the table's schema, and has at most
 // fragment::kMaxRunRows rows.
-std::vector<Piece> BuildPieces(const pb::Layout& layout, const fragment::Facts& facts);
+std::vector<Piece> BuildPieces(const pb::Layout& layout, const fragment::Facts& facts,
+                               std::size_t threads = 1);
 
 enum class Form : std::uint8_t {
   kPiece,  // Only each group's finest cuboid: for what will be merged again before it is stored.

@@ -21,13 +21,11 @@ struct RecordShape {
   bool operator==(const RecordShape&) const = default;
 };
 
-struct FoldTarget {
-  const std::uint32_t* cell_of_row = nullptr;
-  Line* cells = nullptr;
-};
+// Folds each of `records` into its cell.
+void FoldRecords(RecordShape shape, const Line* records, std::span<const std::uint32_t> cell_of_row,
+                 Line* cells);
 
-// Folds `records`, which are the rows from `first_row` on, into their cells in every target.
-void FoldRecords(RecordShape shape, std::span<const Line> records, std::size_t first_row,
-                 std::span<const FoldTarget> targets);
+// codes[i] = codes[i] * radix + digits[i]. Requires: both have room for a multiple of 16.
+void AppendDigits(std::span<std::uint32_t> codes, std::uint32_t radix, const std::uint32_t* digits);
 
 }  // namespace shellcube::cube

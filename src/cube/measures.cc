@@ -142,7 +142,8 @@ void Measures::Transpose(std::size_t first_row, std::span<Line> records) const {
   const std::size_t rows = records.size() / shape_.lines();
   const auto copy = [&](const std::vector<std::int64_t>& values, std::size_t lane) {
     const LaneOf to(records, shape_, lane);
-    for (std::size_t i = 0; i < rows; ++i) to[i] = values[first_row + i];
+    const std::int64_t* from = values.data() + first_row;
+    for (std::size_t i = 0; i < rows; ++i) to[i] = from[i];
   };
   for (std::size_t lane = 0; lane < counts_.size(); ++lane) copy(counts_[lane], lane);
   for (std::size_t index = 0; index < measures_.size(); ++index) {
@@ -153,10 +154,12 @@ void Measures::Transpose(std::size_t first_row, std::span<Line> records) const {
 
     const LaneOf minima(records, shape_, MinLane(shape_, index));
     const LaneOf maxima(records, shape_, MinLane(shape_, index) + 1);
+    const std::int64_t* values = column.values.data() + first_row;
+    const std::uint8_t* nulls = column.nulls.data() + first_row;
     for (std::size_t i = 0; i < rows; ++i) {
       // NULL is stored as 0, and these masks make both of its lanes kNoMinimum.
-      const std::int64_t value = column.values[first_row + i];
-      const std::int64_t null = -std::int64_t{column.nulls[first_row + i]};
+      const std::int64_t value = values[i];
+      const std::int64_t null = -std::int64_t{nulls[i]};
       minima[i] = value | (null & kNoMinimum);
       maxima[i] = ~(value | (null & ~kNoMinimum));
     }
@@ -164,9 +167,10 @@ void Measures::Transpose(std::size_t first_row, std::span<Line> records) const {
 }
 
 void Measures::AppendStates(std::size_t index, std::span<const Line> cells,
-                            const query::Grouping& grouping, std::vector<States>& out) const {
+                            const CellFinder& finder, std::size_t group,
+                            std::vector<States>& out) const {
   const Measure& measure = measures_[index];
-  const std::size_t count = grouping.groups();
+  const std::size_t count = finder.cells(group);
   States counts = CountsOf(cells, shape_, index + 1);
   States sums = query::EmptyStates(states_[(4 * index) + 2].kind, count);
   States minima = query::EmptyStates(StateKind::kMin, count);
@@ -189,45 +193,42 @@ void Measures::AppendStates(std::size_t index, std::span<const Line> cells,
   }
   minima.column.nulls = maxima.column.nulls = sums.column.nulls;
   for (const std::uint32_t row : measure.outliers) {
-    sums.exact[grouping.ids[row]].Add(DecodeDouble(measure.facts->column.values[row]));
+    sums.exact[finder.CellOf(group, row)].Add(DecodeDouble(measure.facts->column.values[row]));
   }
   for (States* states : {&counts, &sums, &minima, &maxima}) out.push_back(std::move(*states));
 }
 
-std::vector<std::vector<States>> Measures::Aggregate(std::span<const query::Grouping> groupings) {
-  constexpr std::size_t kBlockRows = 1024;
+std::vector<std::vector<Line>> Measures::Aggregate(CellFinder& finder) const {
   const std::size_t lines = shape_.lines();
-  Line no_minima;
-  std::ranges::fill(no_minima.lanes, kNoMinimum);
-  std::size_t total = 0;
-  for (const query::Grouping& grouping : groupings) total += grouping.groups() * lines;
-  if (cells_.size() < total) cells_ = std::vector<Line>(total);
-  for (std::size_t first = 0; first < total; first += lines) {
-    std::fill_n(std::fill_n(&cells_[first], shape_.sum_lines, Line{}), shape_.min_lines, no_minima);
+  std::vector<Line> empty(lines);
+  for (Line& line : std::span(empty).last(shape_.min_lines)) {
+    std::ranges::fill(line.lanes, kNoMinimum);
   }
-  std::vector<FoldTarget> targets;
-  for (Line* next = cells_.data(); const query::Grouping& grouping : groupings) {
-    targets.push_back({.cell_of_row = grouping.ids.data(), .cells = next});
-    next += grouping.groups() * lines;
-  }
-
-  std::vector<Line> block(kBlockRows * lines);
-  for (std::size_t first = 0; first < rows_; first += kBlockRows) {
-    const std::span<Line> records =
-        std::span(block).first(std::min(kBlockRows, rows_ - first) * lines);
-    Transpose(first, records);
-    FoldRecords(shape_, records, first, targets);
-  }
-
-  std::vector<std::vector<States>> all(groupings.size());
-  for (std::size_t i = 0; i < groupings.size(); ++i) {
-    const std::span<const Line> cells(targets[i].cells, groupings[i].groups() * lines);
-    all[i].push_back(CountsOf(cells, shape_, 0));
-    for (std::size_t index = 0; index < measures_.size(); ++index) {
-      AppendStates(index, cells, groupings[i], all[i]);
+  std::vector<std::vector<Line>> cells(finder.groups());
+  std::vector<Line> block(CellFinder::kBlockRows * lines);
+  for (std::size_t first = 0; first < rows_; first += CellFinder::kBlockRows) {
+    const std::size_t rows = std::min(CellFinder::kBlockRows, rows_ - first);
+    Transpose(first, std::span(block).first(rows * lines));
+    finder.ReadBlock(first);
+    for (std::size_t group = 0; group < cells.size(); ++group) {
+      const std::span<const std::uint32_t> found = finder.Find(group);
+      while (cells[group].size() < finder.cells(group) * lines) {
+        cells[group].insert(cells[group].end(), empty.begin(), empty.end());
+      }
+      FoldRecords(shape_, block.data(), found, cells[group].data());
     }
   }
-  return all;
+  return cells;
+}
+
+std::vector<States> Measures::StatesOf(std::span<const Line> cells, const CellFinder& finder,
+                                       std::size_t group) const {
+  std::vector<States> states;
+  states.push_back(CountsOf(cells, shape_, 0));
+  for (std::size_t index = 0; index < measures_.size(); ++index) {
+    AppendStates(index, cells, finder, group, states);
+  }
+  return states;
 }
 
 }  // namespace shellcube::cube

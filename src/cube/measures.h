@@ -6,14 +6,15 @@
 #include <span>
 #include <vector>
 
+#include "cube/cell_finder.h"
 #include "cube/file.h"
 #include "cube/lanes.h"
 #include "fragment/facts.h"
-#include "query/grouping.h"
 #include "query/partial.h"
 
 namespace shellcube::cube {
 
+// Thread-safety: any number of threads may use one at once.
 class Measures {
  public:
   // Requires: `facts` has at most fragment::kMaxRunRows rows, and outlives this.
@@ -23,9 +24,13 @@ class Measures {
   [[nodiscard]] const std::vector<StateId>& states() const { return states_; }
   [[nodiscard]] std::size_t bytes_per_cell() const { return shape_.lines() * sizeof(Line); }
 
-  // For each grouping of the rows, those states of its cells. It reads the rows once.
-  [[nodiscard]] std::vector<std::vector<query::States>> Aggregate(
-      std::span<const query::Grouping> groupings);
+  // For each of the finder's groups, its cells' records. It reads the rows once.
+  [[nodiscard]] std::vector<std::vector<Line>> Aggregate(CellFinder& finder) const;
+
+  // Those states of one group's cells.
+  [[nodiscard]] std::vector<query::States> StatesOf(std::span<const Line> cells,
+                                                    const CellFinder& finder,
+                                                    std::size_t group) const;
 
  private:
   struct Measure {
@@ -42,8 +47,8 @@ class Measures {
   static void SplitIntegers(Measure& measure);
   static void SplitDoubles(Measure& measure);
   void Transpose(std::size_t first_row, std::span<Line> records) const;
-  void AppendStates(std::size_t index, std::span<const Line> cells, const query::Grouping& grouping,
-                    std::vector<query::States>& out) const;
+  void AppendStates(std::size_t index, std::span<const Line> cells, const CellFinder& finder,
+                    std::size_t group, std::vector<query::States>& out) const;
 
   std::size_t rows_;
   std::vector<Measure> measures_;
@@ -51,7 +56,6 @@ class Measures {
   // For each of the first lanes, the rows' values. A lane holds several counts.
   std::vector<std::vector<std::int64_t>> counts_;
   RecordShape shape_;
-  std::vector<Line> cells_;  // Kept between calls only to keep its memory.
 };
 
 }  // namespace shellcube::cube

@@ -6,6 +6,7 @@
 #include <array>
 #include <bit>
 #include <tuple>
+#include <vector>
 
 #undef HWY_TARGET_INCLUDE
 #define HWY_TARGET_INCLUDE "fragment/numbers.cc"
@@ -62,6 +63,17 @@ namespace {
 HWY_EXPORT(Bounds);
 HWY_EXPORT(Compare);
 HWY_EXPORT(ListFlags);
+
+// The copy is read at random, so the narrower it is, the more of it stays in cache.
+template <class Narrow>
+void ReorderThrough(std::span<std::uint32_t> numbers, std::span<const std::uint32_t> order) {
+  const std::vector<Narrow> copy(numbers.begin(), numbers.end());
+  const Narrow* from = copy.data();
+  std::uint32_t* out = numbers.data();
+#pragma GCC unroll 8
+  for (const std::uint32_t row : order) *out++ = from[row];
+}
+
 }  // namespace
 
 void LookUp(const std::uint32_t* table, std::span<const std::uint32_t> indexes,
@@ -74,6 +86,13 @@ void Scatter(std::span<const std::uint32_t> numbers, const std::uint32_t* places
              std::uint32_t* out) {
 #pragma GCC unroll 8
   for (const std::uint32_t number : numbers) out[*places++] = number;
+}
+
+void Reorder(std::span<std::uint32_t> numbers, std::size_t limit,
+             std::span<const std::uint32_t> order) {
+  if (limit <= 1U << 8) return ReorderThrough<std::uint8_t>(numbers, order);
+  if (limit <= 1U << 16) return ReorderThrough<std::uint16_t>(numbers, order);
+  ReorderThrough<std::uint32_t>(numbers, order);
 }
 
 std::uint32_t CommonNumber(std::span<const std::uint32_t> numbers) {

@@ -14,7 +14,12 @@ namespace shellcube::fragment {
 void LookUp(const std::uint32_t* table, std::span<const std::uint32_t> indexes, std::uint32_t* out);
 
 // out[places[i]] = numbers[i].
-void Scatter(std::span<const std::uint32_t> numbers, const std::uint32_t* places, std::uint32_t* out);
+void Scatter(std::span<const std::uint32_t> numbers, const std::uint32_t* places,
+             std::uint32_t* out);
+
+// numbers[i] becomes what numbers[order[i]] was. Requires: they are all less than `limit`.
+void Reorder(std::span<std::uint32_t> numbers, std::size_t limit,
+             std::span<const std::uint32_t> order);
 
 // The number that most of a sample have, or 0 if there are none.
 std::uint32_t CommonNumber(std::span<const std::uint32_t> numbers);

@@ -4,11 +4,14 @@
 
 #include <algorithm>
 #include <cmath>
+#include <memory>
 #include <numeric>
 #include <ranges>
 
 #include "base/bytes.h"
+#include "base/parallel.h"
 #include "fragment/hierarchy_codes.h"
+#include "fragment/members.h"
 #include "fragment/numbers.h"
 #include "fragment/packed.h"
 #include "fragment/planes.h"
@@ -84,73 +87,188 @@ std::optional<std::uint32_t> ToDecimals(std::vector<std::int64_t>& values) {
   return {};
 }
 
+// Where a run's rows come from, and how they are cut.
+struct Arrangement {
+  std::vector<std::uint32_t> order;  // The facts' rows, in the order stored.
+  std::vector<std::uint32_t> fragment_ends;
+  std::vector<std::int64_t> entities;
+  std::vector<std::uint32_t> segment_rows;
+  std::vector<std::uint32_t> segment_entities;
+  std::vector<Word> segment_starts;
+};
+
+Arrangement Arrange(const Facts& facts, std::span<const SplitDimension> split) {
+  Entities entities = NumberEntities(facts.entities);
+  Arrangement rows{.order = OrderByEntity(entities, facts.rows)};
+  rows.fragment_ends = SplitRows(split, kFragmentRows, rows.order);
+  if (facts.entities.empty()) return rows;
+
+  rows.entities = std::move(entities.ids);
+  rows.segment_starts.resize(WordsFor(facts.rows));
+  std::uint32_t row = 0;
+  for (const std::uint32_t end : rows.fragment_ends) {
+    for (const std::uint32_t begin = row; row < end; ++row) {
+      const std::uint32_t entity = entities.of_row[rows.order[row]];
+      if (row > begin && entity == rows.segment_entities.back()) continue;
+      SetBit(rows.segment_starts.data(), row);
+      rows.segment_entities.push_back(entity);
+      rows.segment_rows.push_back(row);
+    }
+  }
+  return rows;
+}
+
+struct StoredMeasure {
+  std::vector<std::int64_t> values;
+  std::vector<Word> present;  // Empty if no row is NULL.
+  std::optional<std::uint32_t> decimals;
+};
+
+// Moves each value to its row. A NULL row repeats a neighbour, so the range stays the same.
+void FillGaps(const std::vector<Word>& present, std::size_t rows,
+              std::vector<std::int64_t>& values) {
+  std::size_t before = values.size();
+  values.resize(rows);
+  for (std::size_t row = rows; row-- > 0;) {
+    before -= TestBit(present.data(), row) ? 1 : 0;
+    values[row] = values[TestBit(present.data(), row) || before == 0 ? before : before - 1];
+  }
+}
+
+StoredMeasure StoreMeasure(const MeasureFacts& measure) {
+  const std::size_t rows = measure.column.size();
+  StoredMeasure stored{.values = measure.column.values,
+                       .present = std::vector<Word>(WordsFor(rows))};
+  std::size_t count = 0;
+  for (std::size_t row = 0; row < rows; ++row) {
+    const Word has_value = measure.column.nulls[row] == 0 ? 1 : 0;
+    stored.values[count] = measure.column.values[row];
+    count += has_value;
+    stored.present[row / 64] |= has_value << (row % 64);
+  }
+  stored.values.resize(count);
+  if (measure.is_double) stored.decimals = ToDecimals(stored.values);
+  if (count == rows) {
+    stored.present.clear();
+  } else if (count >= rows - rows / kNullsLeftInPlace) {
+    FillGaps(stored.present, rows, stored.values);
+  }
+  return stored;
+}
+
+struct StoredDimension {
+  pb::RunDimension::Storage storage = pb::RunDimension::EVERY_ROW;
+  std::uint32_t common_code = 0;
+  std::vector<Word> uncommon;
+  std::vector<std::uint32_t> zones;
+  std::size_t codes = 0;
+  std::vector<Word> planes;
+};
+
+bool IsConstantInSegments(std::span<const std::uint32_t> codes, const Arrangement& rows) {
+  // Bit i says that row i + 1 differs from row i.
+  std::vector<Word> changes(WordsFor(codes.size()));
+  MarkDifferent(codes.subspan(1), codes.data(), changes.data());
+  for (std::size_t word = 0; word < changes.size(); ++word) {
+    const Word carried = word == 0 ? 0 : changes[word - 1] >> 63;
+    if (((changes[word] << 1 | carried) & ~rows.segment_starts[word]) != 0) return false;
+  }
+  return true;
+}
+
+// Chooses which rows to store, moves their codes to the front, and returns how many. Skipping rows
+// costs time to read, so it must save a third of the bits.
+// Requires: `codes` is followed by room for kWriteAhead more.
+std::size_t DropRepeats(std::span<std::uint32_t> codes, std::uint32_t bits, const Arrangement& rows,
+                        StoredDimension& stored) {
+  const std::uint32_t common = CommonNumber(codes);
+  std::vector<Word> uncommon(WordsFor(codes.size()));
+  MarkDifferent(codes, common, uncommon.data());
+  const std::size_t worthwhile = codes.size() * bits * 2 / 3;
+  const std::size_t sparse_bits = codes.size() + CountBits(uncommon.data(), uncommon.size()) * bits;
+  const std::size_t segments = rows.segment_rows.size();
+  if (segments > 0 && segments * bits < std::min(worthwhile, sparse_bits) &&
+      IsConstantInSegments(codes, rows)) {
+    stored.storage = pb::RunDimension::EVERY_SEGMENT;
+    LookUp(codes.data(), rows.segment_rows, codes.data());
+    return segments;
+  }
+  if (sparse_bits >= worthwhile) return codes.size();
+  stored.storage = pb::RunDimension::UNCOMMON_ROWS;
+  stored.common_code = common;
+  stored.uncommon = std::move(uncommon);
+  return Keep(codes.data(), codes.size(), stored.uncommon.data(), false, codes.data());
+}
+
+StoredDimension StoreDimension(const DimensionFacts& dimension, const HierarchyCodes& hierarchy,
+                               const Arrangement& rows) {
+  const std::size_t count = dimension.members.size();
+  const auto buffer = std::make_unique_for_overwrite<std::uint32_t[]>(count + kWriteAhead);
+  const std::span codes(buffer.get(), count);
+  LookUp(hierarchy.codes.data(), dimension.members, codes.data());
+
+  StoredDimension stored;
+  for (std::uint32_t row = 0; const std::uint32_t end : rows.fragment_ends) {
+    const auto [low, high] = LowestAndHighest(codes.subspan(row, end - row));
+    row = end;
+    stored.zones.insert(stored.zones.end(), {low, high});
+  }
+  stored.codes = DropRepeats(codes, hierarchy.bits(), rows, stored);
+  stored.planes = ToPlanes(codes.first(stored.codes), hierarchy.bits());
+  return stored;
+}
+
 class RunWriter {
  public:
-  RunWriter(const Facts& facts, std::span<const SplitDimension> split) {
-    file_.reserve(facts.rows * (facts.dimensions.size() / 2 + 4 * facts.measures.size()));
+  RunWriter(const Facts& facts, const Arrangement& rows) {
+    file_.reserve(facts.rows * (facts.dimensions.size() * 2 / 3 + 4 * facts.measures.size()));
     file_ = kRunMagic;
-    const Entities entities = NumberEntities(facts.entities);
-    order_ = OrderByEntity(entities, facts.rows);
-    ends_ = SplitRows(split, kFragmentRows, order_);
-    directory_.mutable_fragment_ends()->Add(ends_.begin(), ends_.end());
-    if (!facts.entities.empty()) AddSegments(entities);
+    directory_.mutable_fragment_ends()->Add(rows.fragment_ends.begin(), rows.fragment_ends.end());
+    if (rows.entities.empty()) return;
+    AddPacked(rows.entities, *directory_.mutable_entities());
+    directory_.set_segment_starts(AddWords(rows.segment_starts));
+    AddPacked(rows.segment_entities, *directory_.mutable_segment_entities());
   }
 
-  void AddDimension(const DimensionFacts& dimension, const HierarchyCodes& hierarchy) {
+  void AddDimension(const DimensionFacts& dimension, const HierarchyCodes& hierarchy,
+                    const StoredDimension& stored) {
     pb::RunDimension& out = *directory_.add_dimensions();
-    // Reading the members in their own order first brings them from memory at full speed.
-    spare_.resize(order_.size() + kWriteAhead);
-    LookUp(hierarchy.codes.data(), dimension.members, spare_.data());
-    codes_.resize(order_.size());
-    LookUp(spare_.data(), order_, codes_.data());
-    AddZones(*out.mutable_zones());
-    DropRepeats(hierarchy.bits(), out);
-    out.set_stored(codes_.size());
+    AddPacked(stored.zones, *out.mutable_zones());
+    out.set_storage(stored.storage);
+    if (stored.storage == pb::RunDimension::UNCOMMON_ROWS) {
+      out.set_common_code(stored.common_code);
+      out.set_uncommon(AddWords(stored.uncommon));
+    }
+    out.set_stored(stored.codes);
 
-    for (std::size_t level = 0; level < hierarchy.levels.size(); ++level) {
-      const LevelCodes& codes = hierarchy.levels[level];
-      pb::RunLevel& stored = *out.add_levels();
-      stored.set_column(std::to_underlying(dimension.levels[level]));
-      stored.set_bits(codes.bits);
+    for (std::size_t index = 0; index < hierarchy.levels.size(); ++index) {
+      const LevelCodes& codes = hierarchy.levels[index];
+      pb::RunLevel& level = *out.add_levels();
+      level.set_column(std::to_underlying(dimension.levels[index]));
+      level.set_bits(codes.bits);
       std::vector<Word> starts(WordsFor(std::size_t{1} << codes.bits));
       for (const std::uint32_t start : codes.starts) SetBit(starts.data(), start);
-      stored.set_starts(AddWords(starts));
-      AddPacked(codes.labels, *stored.mutable_labels());
+      level.set_starts(AddWords(starts));
+      AddPacked(codes.labels, *level.mutable_labels());
     }
     // All of a dimension's planes are adjacent, though each level's are checked apart.
-    const std::vector<Word> planes = ToPlanes(codes_, hierarchy.bits());
-    const std::size_t stride = PlaneStride(codes_.size());
+    const std::size_t stride = PlaneStride(stored.codes);
     std::uint32_t done = 0;
     if (stride % 8 == 0) Align(64);
     for (pb::RunLevel& level : *out.mutable_levels()) {
-      level.set_planes(
-          AddWords(std::span(planes).subspan(done * stride, (level.bits() - done) * stride)));
+      level.set_planes(AddWords(
+          std::span(stored.planes).subspan(done * stride, (level.bits() - done) * stride)));
       done = level.bits();
     }
   }
 
-  void AddMeasure(const MeasureFacts& measure) {
+  void AddMeasure(const MeasureFacts& measure, const StoredMeasure& stored) {
     pb::RunMeasure& out = *directory_.add_measures();
     out.set_column(std::to_underlying(measure.id));
     out.set_is_double(measure.is_double);
-    std::vector<Word> present(WordsFor(order_.size()));
-    std::vector<std::int64_t> values(order_.size());
-    std::size_t count = 0;
-    for (std::size_t row = 0; row < order_.size(); ++row) {
-      const Word has_value = measure.column.nulls[order_[row]] == 0 ? 1 : 0;
-      values[count] = measure.column.values[order_[row]];
-      count += has_value;
-      present[row / 64] |= has_value << (row % 64);
-    }
-    values.resize(count);
-    if (measure.is_double) {
-      if (const auto decimals = ToDecimals(values)) out.set_decimals(*decimals);
-    }
-    if (count < order_.size()) {
-      out.set_present(AddWords(present));
-      if (count >= order_.size() - order_.size() / kNullsLeftInPlace) FillGaps(present, values);
-    }
-    AddPacked(values, *out.mutable_values());
+    if (stored.decimals) out.set_decimals(*stored.decimals);
+    if (!stored.present.empty()) out.set_present(AddWords(stored.present));
+    AddPacked(stored.values, *out.mutable_values());
   }
 
   std::string Finish() && {
@@ -164,82 +282,6 @@ class RunWriter {
   }
 
  private:
-  // Moves each value to its row. A NULL row repeats a neighbour, so the range stays the same.
-  void FillGaps(const std::vector<Word>& present, std::vector<std::int64_t>& values) const {
-    std::size_t before = values.size();
-    values.resize(order_.size());
-    for (std::size_t row = order_.size(); row-- > 0;) {
-      before -= TestBit(present.data(), row) ? 1 : 0;
-      values[row] = values[TestBit(present.data(), row) || before == 0 ? before : before - 1];
-    }
-  }
-
-  void AddSegments(const Entities& entities) {
-    std::vector<Word> starts(WordsFor(order_.size()));
-    std::vector<std::uint32_t> owners;
-    std::uint32_t row = 0;
-    for (const std::uint32_t end : ends_) {
-      for (const std::uint32_t begin = row; row < end; ++row) {
-        const std::uint32_t entity = entities.of_row[order_[row]];
-        if (row > begin && entity == owners.back()) continue;
-        SetBit(starts.data(), row);
-        owners.push_back(entity);
-        segment_rows_.push_back(row);
-      }
-    }
-    AddPacked(entities.ids, *directory_.mutable_entities());
-    directory_.set_segment_starts(AddWords(starts));
-    AddPacked(owners, *directory_.mutable_segment_entities());
-    segment_starts_ = std::move(starts);
-  }
-
-  void AddZones(pb::PackedSection& out) {
-    std::vector<std::uint32_t> zones;
-    std::uint32_t row = 0;
-    for (const std::uint32_t end : ends_) {
-      const auto [low, high] = LowestAndHighest(std::span(codes_).subspan(row, end - row));
-      row = end;
-      zones.insert(zones.end(), {low, high});
-    }
-    AddPacked(zones, out);
-  }
-
-  [[nodiscard]] bool IsConstantInSegments() const {
-    // Bit i says that row i + 1 differs from row i.
-    std::vector<Word> changes(WordsFor(codes_.size()));
-    MarkDifferent(std::span(codes_).subspan(1), codes_.data(), changes.data());
-    for (std::size_t word = 0; word < changes.size(); ++word) {
-      const Word carried = word == 0 ? 0 : changes[word - 1] >> 63;
-      if (((changes[word] << 1 | carried) & ~segment_starts_[word]) != 0) return false;
-    }
-    return true;
-  }
-
-  // Chooses which rows to store, and leaves only their codes in `codes_`. Skipping rows costs
-  // time to read, so it must save a third of the bits.
-  void DropRepeats(std::uint32_t bits, pb::RunDimension& out) {
-    const std::size_t rows = codes_.size();
-    const std::uint32_t common = CommonNumber(codes_);
-    std::vector<Word> stored(WordsFor(rows));
-    MarkDifferent(codes_, common, stored.data());
-    const std::size_t uncommon = CountBits(stored.data(), stored.size());
-    const std::size_t worthwhile = rows * bits * 2 / 3;
-    const std::size_t sparse_bits = rows + uncommon * bits;
-    if (!segment_rows_.empty() && segment_rows_.size() * bits < std::min(worthwhile, sparse_bits) &&
-        IsConstantInSegments()) {
-      out.set_storage(pb::RunDimension::EVERY_SEGMENT);
-      for (std::size_t i = 0; i < segment_rows_.size(); ++i) codes_[i] = codes_[segment_rows_[i]];
-      codes_.resize(segment_rows_.size());
-    } else if (sparse_bits < worthwhile) {
-      out.set_storage(pb::RunDimension::UNCOMMON_ROWS);
-      out.set_common_code(common);
-      out.set_uncommon(AddWords(stored));
-      codes_.resize(rows + kWriteAhead);
-      codes_.resize(Keep(codes_.data(), rows, stored.data(), false, spare_.data()));
-      std::copy_n(spare_.begin(), codes_.size(), codes_.begin());
-    }
-  }
-
   void Align(std::size_t bytes) { file_.resize((file_.size() + bytes - 1) / bytes * bytes); }
 
   std::uint32_t EndSection(std::size_t offset) {
@@ -269,36 +311,58 @@ class RunWriter {
 
   std::string file_;
   pb::RunDirectory directory_;
-  std::vector<std::uint32_t> order_;  // The facts' rows, in the order stored.
-  std::vector<std::uint32_t> ends_;
-  std::vector<std::uint32_t> segment_rows_;
-  std::vector<Word> segment_starts_;
-  std::vector<std::uint32_t> codes_;  // Of the dimension being written.
-  std::vector<std::uint32_t> spare_;
 };
 
-}  // namespace
-
-std::string BuildRun(const pb::TableSchema& schema, const pb::Layout& layout, const Facts& facts) {
-  SC_CHECK(facts.rows > 0 && facts.rows <= kMaxRunRows);
-  SC_CHECK(std::cmp_equal(facts.dimensions.size(), schema.dimensions_size()));
-  std::vector<HierarchyCodes> hierarchies;
-  hierarchies.reserve(facts.dimensions.size());
-  for (const DimensionFacts& dimension : facts.dimensions) {
-    hierarchies.push_back(AssignCodes(dimension.paths));
-  }
+// Gives codes to the dimensions that cut fragments, and arranges the rows by them.
+Arrangement ArrangeByLayout(const pb::TableSchema& schema, const pb::Layout& layout,
+                            const Facts& facts, std::span<HierarchyCodes> hierarchies) {
   std::vector<SplitDimension> split;
   for (const std::string& name : layout.fragment_by()) {
     const auto found = std::ranges::find(schema.dimensions(), name, &pb::DimensionSchema::name);
     if (found == schema.dimensions().end()) continue;
     const std::size_t index = found - schema.dimensions().begin();
+    hierarchies[index] = AssignCodes(facts.dimensions[index].paths);
     split.push_back({.codes = &hierarchies[index], .members = facts.dimensions[index].members});
   }
+  return Arrange(facts, split);
+}
 
-  RunWriter writer(facts, split);
-  for (const MeasureFacts& measure : facts.measures) writer.AddMeasure(measure);
-  for (std::size_t i = 0; i < hierarchies.size(); ++i) {
-    writer.AddDimension(facts.dimensions[i], hierarchies[i]);
+}  // namespace
+
+std::string SortAndBuildRun(const pb::TableSchema& schema, const pb::Layout& layout, Facts& facts,
+                            std::size_t threads) {
+  SC_CHECK(facts.rows > 0 && facts.rows <= kMaxRunRows);
+  SC_CHECK(std::cmp_equal(facts.dimensions.size(), schema.dimensions_size()));
+  std::vector<HierarchyCodes> hierarchies(facts.dimensions.size());
+  const Arrangement rows = ArrangeByLayout(schema, layout, facts, hierarchies);
+  for (std::size_t i = 0, segment = 0; i < facts.entities.size(); ++i) {
+    segment += TestBit(rows.segment_starts.data(), i) ? 1 : 0;
+    facts.entities[i] = rows.entities[rows.segment_entities[segment - 1]];
+  }
+
+  std::vector<StoredMeasure> measures(facts.measures.size());
+  std::vector<StoredDimension> dimensions(facts.dimensions.size());
+  std::ignore = ParallelFor(measures.size() + dimensions.size(), threads, [&](std::size_t i) {
+    if (i < measures.size()) {
+      Column& column = facts.measures[i].column;
+      TakeRows(std::exchange(column, {}), rows.order, column);
+      measures[i] = StoreMeasure(facts.measures[i]);
+      return Status();
+    }
+    i -= measures.size();
+    DimensionFacts& dimension = facts.dimensions[i];
+    if (hierarchies[i].levels.empty()) hierarchies[i] = AssignCodes(dimension.paths);
+    Reorder(dimension.members, dimension.paths[0].size(), rows.order);
+    dimensions[i] = StoreDimension(dimension, hierarchies[i], rows);
+    return Status();
+  });
+
+  RunWriter writer(facts, rows);
+  for (std::size_t i = 0; i < measures.size(); ++i) {
+    writer.AddMeasure(facts.measures[i], std::exchange(measures[i], {}));
+  }
+  for (std::size_t i = 0; i < dimensions.size(); ++i) {
+    writer.AddDimension(facts.dimensions[i], hierarchies[i], std::exchange(dimensions[i], {}));
   }
   return std::move(writer).Finish();
 }

@@ -93,7 +93,8 @@ Result<LabelBook::Numbers> LabelBook::Add(const pb::DictionaryDelta& labels) {
   Numbers numbers;
   if (!assigner_) {
     for (const pb::ColumnDelta& column : labels.columns()) {
-      std::ranges::copy(SC_TRY(Assign(column.id(), schema::SplitLabels(column.labels()))), std::back_inserter(numbers));
+      std::ranges::copy(SC_TRY(Assign(column.id(), schema::SplitLabels(column.labels()))),
+                        std::back_inserter(numbers));
     }
     return numbers;
   }

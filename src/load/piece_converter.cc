@@ -176,7 +176,8 @@ class PieceConverter {
     if (new_labels_.columns().empty()) return {};
     absl::flat_hash_map<ColumnId, Column*> columns = {{kEntityColumn, &entities}};
     for (fragment::DimensionFacts& dimension : facts_.dimensions) {
-      for (auto [id, path] : std::views::zip(dimension.levels, dimension.paths)) columns[id] = &path;
+      for (auto [id, path] : std::views::zip(dimension.levels, dimension.paths))
+        columns[id] = &path;
     }
     const LabelBook::Numbers numbers = SC_TRY(labels_.Add(new_labels_));
     for (const std::int64_t* next = numbers.data(); const auto& column : new_labels_.columns()) {

@@ -9,7 +9,7 @@
 namespace shellcube::node {
 
 // Admits work in order of arrival. Work larger than the budget runs alone. More work at once than
-// cores would finish no sooner, and every fresh page that it touches costs a fault.
+// fills the cores would finish no sooner, and every fresh page that it touches costs a fault.
 // Thread-safety: any thread, but none may hold two passes.
 class BuildGate {
  public:
@@ -20,24 +20,24 @@ class BuildGate {
 
   [[nodiscard]] std::uint64_t budget_bytes() const { return budget_; }
 
-  [[nodiscard]] Pass Enter(std::uint64_t bytes) {
+  // `cores` is how many the work keeps busy.
+  [[nodiscard]] Pass Enter(std::uint64_t bytes, std::size_t cores = 1) {
     std::unique_lock lock(mutex_);
     const std::uint64_t ticket = tickets_++;
     changed_.wait(lock, [&] {
-      return ticket == admitted_ &&
-             (inside_ == 0 || (inside_ < cores_ && used_ + bytes <= budget_));
+      return ticket == admitted_ && (busy_ == 0 || (busy_ < cores_ && used_ + bytes <= budget_));
     });
     ++admitted_;
-    ++inside_;
+    busy_ += cores;
     used_ += bytes;
     changed_.notify_all();
-    return {this, [bytes](BuildGate* gate) { gate->Leave(bytes); }};
+    return {this, [bytes, cores](BuildGate* gate) { gate->Leave(bytes, cores); }};
   }
 
  private:
-  void Leave(std::uint64_t bytes) {
+  void Leave(std::uint64_t bytes, std::size_t cores) {
     const std::scoped_lock lock(mutex_);
-    --inside_;
+    busy_ -= cores;
     used_ -= bytes;
     changed_.notify_all();
   }
@@ -46,7 +46,7 @@ class BuildGate {
   const std::uint64_t budget_;
   std::mutex mutex_;
   std::condition_variable changed_;
-  std::size_t inside_ = 0;
+  std::size_t busy_ = 0;
   std::uint64_t used_ = 0;
   std::uint64_t tickets_ = 0;
   std::uint64_t admitted_ = 0;

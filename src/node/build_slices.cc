@@ -15,12 +15,17 @@ namespace {
 
 using fragment::Facts;
 
+// Large runs are built a few at a time by many threads, and not all at once by one each. So the
+// disks have the first of them early, and each reuses the memory of the one before.
+constexpr std::uint64_t kRowsForAThread = 1 << 15;
+
 // Inputs that are decoded together, and give at most one run for each of their task's targets.
 struct Unit {
   int task = 0;
   std::vector<Chunk> chunks;
   std::vector<const pb::File*> files;
   std::uint64_t rows = 0;
+  std::size_t threads = 1;
 
   std::vector<std::pair<int, std::shared_future<Result<pb::File>>>> outputs;  // With their targets.
   std::uint64_t dropped_rows = 0;
@@ -101,7 +106,10 @@ class SliceBuilder {
 
   // The run comes first, so that it is sent and synced while the cubes are built.
   Status Build(Unit& unit) {
-    const BuildGate::Pass pass = job_.gate().Enter(PeakBytes(schema_, unit));
+    unit.threads = std::clamp<std::size_t>(unit.rows / kRowsForAThread, 1, job_.threads());
+    // Parts of the work are serial, so it keeps about half of its threads busy.
+    const BuildGate::Pass pass =
+        job_.gate().Enter(PeakBytes(schema_, unit), (unit.threads + 1) / 2);
     SC_TRY(job_.Continue());
     Facts facts = SC_TRY(Read(unit));
     DropRows(facts);
@@ -116,7 +124,7 @@ class SliceBuilder {
     } else {
       Write(unit, 0, facts);
     }
-    if (cubes_) SC_TRY(cubes_->Add(facts));
+    if (cubes_) SC_TRY(cubes_->Add(facts, unit.threads));
     if (cluster::DropsRows(request_)) {
       const std::scoped_lock lock(used_mutex_);
       used_.Add(schema_, facts);
@@ -133,7 +141,7 @@ class SliceBuilder {
     if (const std::vector<Chunk> chunks = std::exchange(unit.chunks, {}); !chunks.empty()) {
       std::vector<std::string_view> encoded;
       for (const Chunk& chunk : chunks) encoded.push_back(chunk.bytes.view);
-      parts.push_back(SC_TRY(fragment::DecodeFacts(encoded)));
+      parts.push_back(SC_TRY(fragment::DecodeFacts(encoded, unit.threads)));
     }
     Facts facts = unit.files.empty() ? std::move(parts[0]) : fragment::Concatenate(schema_, parts);
     if (facts.rows != unit.rows || !fragment::FollowsSchema(schema_, facts)) {
@@ -168,7 +176,7 @@ class SliceBuilder {
     }
     std::size_t placed = 0;
     for (int target = 0; const auto& rows : by_slice) {
-      if (!rows.empty()) Write(unit, target, fragment::Take(facts, rows));
+      if (Facts half = fragment::Take(facts, rows); half.rows > 0) Write(unit, target, half);
       placed += rows.size();
       ++target;
     }
@@ -176,8 +184,9 @@ class SliceBuilder {
     return Fail(code::kInvalid, std::format("a split takes {} of {} rows", placed, facts.rows));
   }
 
-  void Write(Unit& unit, int target, const Facts& facts) {
-    std::string run = fragment::BuildRun(schema_, request_.plan().layout(), facts);
+  void Write(Unit& unit, int target, Facts& facts) {
+    std::string run =
+        fragment::SortAndBuildRun(schema_, request_.plan().layout(), facts, unit.threads);
     const pb::BuildTarget& where = request_.tasks(unit.task).targets(target);
     unit.outputs.emplace_back(target, job_.Store(where, std::move(run), facts.rows));
   }

@@ -18,8 +18,8 @@ CubeFeed::CubeFeed(BuildJob& job)
       stager_(job.peers(), plan_.change(), plan_.cubes()),
       held_(plan_.cubes_size()) {}
 
-Status CubeFeed::Add(const fragment::Facts& facts) {
-  std::vector<cube::Piece> pieces = cube::BuildPieces(plan_.layout(), facts);
+Status CubeFeed::Add(const fragment::Facts& facts, std::size_t threads) {
+  std::vector<cube::Piece> pieces = cube::BuildPieces(plan_.layout(), facts, threads);
   const std::uint64_t limit = job_.gate().budget_bytes() / kHeldShare / held_.size();
   for (std::size_t target = 0; target < held_.size(); ++target) {
     cube::Piece& piece = pieces[plan_.cubes(static_cast<int>(target)).key().id()];

@@ -18,7 +18,7 @@ class CubeFeed {
   // Requires: the job's plan has one cube target for each fragment of its layout.
   explicit CubeFeed(BuildJob& job);
 
-  Status Add(const fragment::Facts& facts);
+  Status Add(const fragment::Facts& facts, std::size_t threads);
 
   // Requires: every Add has returned.
   Result<pb::FeedReceipt> Finish();

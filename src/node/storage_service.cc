@@ -81,9 +81,9 @@ void StorageService::ServeFiles() {
 }
 
 void StorageService::ServeBuilds() {
-  stages_.Serve<pb::StageChunksRequest>(network_, Writers(), [this](const auto& request, auto& call) {
-    return staging_.Add(request, call.attachment());
-  });
+  stages_.Serve<pb::StageChunksRequest>(
+      network_, Writers(),
+      [this](const auto& request, auto& call) { return staging_.Add(request, call.attachment()); });
   stages_.Serve<pb::UnstageRequest>(network_, Directors(), [this](const auto& request, auto&) {
     staging_.Drop(request.change(), request.change() + 1);
     return Status();
