@@ -10,6 +10,7 @@
 #include <mutex>
 #include <numeric>
 #include <print>
+#include <random>
 
 #include "base/file.h"
 #include "base/parallel.h"
@@ -34,6 +35,7 @@ struct Options {
   int repeats = 2;
   bool huge_pages = false;
   bool itemise = false;
+  std::pair<double, double> chosen = {0, 1};  // Only queries that choose such a share of the rows.
 };
 
 using Slices = std::vector<std::shared_ptr<const query::Slice>>;
@@ -77,6 +79,24 @@ Result<Slices> Rebuild(const Options& options) {
   return slices;
 }
 
+// The same for any order of the groups, so two builds can be seen to agree.
+std::uint64_t Digest(const query::Partial& partial) {
+  std::uint64_t digest = 0;
+  for (const query::GroupTable& table : partial.tables) {
+    for (std::size_t row = 0; row < table.rows; ++row) {
+      std::uint64_t hash = 1;
+      for (const Column& key : table.keys) hash = Mix(hash + key[row].value_or(-7));
+      for (const query::States& states : table.aggregates) {
+        hash = Mix(hash + states.column[row].value_or(-7));
+        if (!states.sums.empty()) hash += static_cast<std::uint64_t>(states.sums[row]);
+        if (!states.exact.empty()) hash += EncodeDouble(states.exact[row].Round());
+      }
+      digest += Mix(hash);
+    }
+  }
+  return digest;
+}
+
 // Each task is a few queries on a few slices. With --together, they take turns on each slice.
 Status Replay(const Options& options, const Slices& slices,
               const std::vector<pb::Cuboid>& cuboids) {
@@ -85,6 +105,7 @@ Status Replay(const Options& options, const Slices& slices,
   std::mutex mutex;
   query::ScanStats total;
   std::size_t groups = 0;
+  std::uint64_t digest = 0;
   const std::atomic<bool> cancelled = false;
   const std::clock_t start = std::clock();
   SC_TRY(ParallelFor(batches * shares, options.threads, [&](std::size_t task) -> Status {
@@ -105,16 +126,20 @@ Status Replay(const Options& options, const Slices& slices,
     }
     for (auto& scanner : scanners) {
       const query::Partial partial = std::move(*scanner).Finish();
+      const std::uint64_t more = Digest(partial);
       const std::scoped_lock lock(mutex);
+      digest += more;
       groups += partial.tables[0].rows;
     }
     return {};
   }));
   const double count = batches * options.together;
   std::println(
-      "{:.2f} core-ms a query; {:.2f}M rows scanned, {:.2f}M chosen, {:.1f} MB, {:.0f} groups",
+      "{:.2f} core-ms a query; {:.2f}M rows scanned, {:.2f}M chosen, {:.1f} MB, {:.0f} groups, "
+      "digest {:x}",
       1e3 * (std::clock() - start) / CLOCKS_PER_SEC / count, total.rows_scanned / count / 1e6,
-      total.rows_selected / count / 1e6, total.bytes_read / count / 1e6, groups / count / shares);
+      total.rows_selected / count / 1e6, total.bytes_read / count / 1e6, groups / count / shares,
+      digest >> 40);
   return {};
 }
 
@@ -149,8 +174,20 @@ Status Itemise(const Slices& slices, const std::vector<pb::Cuboid>& cuboids) {
 
 Status Run(const Options& options) {
   const Slices slices = SC_TRY(Rebuild(options));
-  const auto cuboids = SC_TRY(ReadCuboids(options.cuboids, options.queries));
+  auto cuboids = SC_TRY(ReadCuboids(options.cuboids, SIZE_MAX));
+  // In a session's order, each query would find the last one's columns in the cache.
+  std::ranges::shuffle(cuboids, std::mt19937());
+  std::erase_if(cuboids, [&](const pb::Cuboid& cuboid) {
+    const std::atomic<bool> cancelled = false;
+    query::Scanner scanner(query::PlanScan(cuboid).value(), 1 << 30);
+    const double share =
+        1.0 * scanner.Scan(*slices[0], cancelled)->rows_selected / slices[0]->rows();
+    return share < options.chosen.first || share > options.chosen.second;
+  });
+  cuboids.resize(std::min(cuboids.size(), options.queries));
+  std::println("{} queries", cuboids.size());
   if (options.itemise) return Itemise(slices, cuboids);
+  pthread_setname_np(pthread_self(), "replay");  // So that a profile can leave out the above.
   for (int i = 0; i < options.repeats; ++i) SC_TRY(Replay(options, slices, cuboids));
   return {};
 }
@@ -171,6 +208,7 @@ int main(int argc, char** argv) {
   app.add_option("--repeats", options.repeats);
   app.add_flag("--huge-pages", options.huge_pages);
   app.add_flag("--itemise", options.itemise);
+  app.add_option("--chosen", options.chosen)->delimiter(':')->allow_extra_args(false);
   app.add_option("--split-bits", options.split_bits);
   app.add_option("runs", options.runs)->required();
   CLI11_PARSE(app, argc, argv);
