@@ -1,6 +1,7 @@
 // Replays recorded cuboids against run files, with no SQL, network or cubes, to compare layouts
 // and kernels. README.md says how to record them.
 
+#include <fcntl.h>
 #include <sys/mman.h>
 
 #include <CLI/CLI.hpp>
@@ -35,6 +36,8 @@ struct Options {
   int repeats = 2;
   bool huge_pages = false;
   bool itemise = false;
+  bool as_stored = false;
+  bool in_step = false;  // Waits for a line of input before each few queries. See in_step.py.
   std::pair<double, double> chosen = {0, 1};  // Only queries that choose such a share of the rows.
 };
 
@@ -47,6 +50,20 @@ Bytes InMemory(const std::string& file, bool huge_pages) {
   if (huge_pages) madvise(copy.get(), size, MADV_HUGEPAGE);
   std::ranges::copy(file, copy.get());
   return {.view = {copy.get(), file.size()}, .owner = copy};
+}
+
+// As a node has them.
+Result<Slices> Map(const Options& options) {
+  Slices slices;
+  for (const std::string& path : options.runs) {
+    const Descriptor file = SC_TRY(Descriptor::Open(path, O_RDONLY));
+    const std::size_t size = std::filesystem::file_size(path);
+    const auto* bytes = static_cast<char*>(mmap(nullptr, size, PROT_READ, MAP_SHARED, file.get(), 0));
+    slices.push_back(
+        SC_TRY(query::Slice::Open({SC_TRY(fragment::Run::Open({.view = {bytes, size}}))})));
+  }
+  std::println("{} runs as stored", slices.size());
+  return slices;
 }
 
 Result<Slices> Rebuild(const Options& options) {
@@ -99,7 +116,7 @@ std::uint64_t Digest(const query::Partial& partial) {
 
 // Each task is a few queries on a few slices. With --together, they take turns on each slice.
 Status Replay(const Options& options, const Slices& slices,
-              const std::vector<pb::Cuboid>& cuboids) {
+              std::span<const pb::Cuboid> cuboids) {
   const std::size_t shares = (slices.size() - 1) / options.slices_per_scanner + 1;
   const std::size_t batches = cuboids.size() / options.together;
   std::mutex mutex;
@@ -173,7 +190,7 @@ Status Itemise(const Slices& slices, const std::vector<pb::Cuboid>& cuboids) {
 }
 
 Status Run(const Options& options) {
-  const Slices slices = SC_TRY(Rebuild(options));
+  const Slices slices = SC_TRY(options.as_stored ? Map(options) : Rebuild(options));
   auto cuboids = SC_TRY(ReadCuboids(options.cuboids, SIZE_MAX));
   // In a session's order, each query would find the last one's columns in the cache.
   std::ranges::shuffle(cuboids, std::mt19937());
@@ -188,7 +205,14 @@ Status Run(const Options& options) {
   std::println("{} queries", cuboids.size());
   if (options.itemise) return Itemise(slices, cuboids);
   pthread_setname_np(pthread_self(), "replay");  // So that a profile can leave out the above.
-  for (int i = 0; i < options.repeats; ++i) SC_TRY(Replay(options, slices, cuboids));
+  const std::size_t step = options.in_step ? 64 : cuboids.size();
+  for (int i = 0; i < options.repeats; ++i) {
+    for (std::size_t first = 0; first + step <= cuboids.size(); first += step) {
+      std::fflush(stdout);
+      if (options.in_step) std::getchar();
+      SC_TRY(Replay(options, slices, std::span(cuboids).subspan(first, step)));
+    }
+  }
   return {};
 }
 
@@ -207,6 +231,8 @@ int main(int argc, char** argv) {
   app.add_option("--together", options.together);
   app.add_option("--repeats", options.repeats);
   app.add_flag("--huge-pages", options.huge_pages);
+  app.add_flag("--as-stored", options.as_stored);
+  app.add_flag("--in-step", options.in_step);
   app.add_flag("--itemise", options.itemise);
   app.add_option("--chosen", options.chosen)->delimiter(':')->allow_extra_args(false);
   app.add_option("--split-bits", options.split_bits);
