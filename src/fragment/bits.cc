@@ -10,6 +10,7 @@
 // foreach_target.h must come first.
 #include <hwy/highway.h>
 
+#include "fragment/fetch_queue.h"
 #include "fragment/mask-inl.h"
 
 HWY_BEFORE_NAMESPACE();
@@ -145,6 +146,7 @@ std::size_t Keep(const std::uint32_t* values, std::size_t n, const Word* bits, b
   const std::size_t lanes = hn::Lanes(d);
   std::size_t kept = 0;
   for (std::size_t first = 0; first < n; first += 64) {
+    if (first % 2048 == 0) FetchSome();
     Word word = invert ? ~bits[first / 64] : bits[first / 64];
     if (n - first < 64) word &= (Word{1} << (n - first)) - 1;
     for (std::size_t lane = 0; lane < 64; lane += lanes) {
@@ -160,6 +162,7 @@ void Expand(const std::uint32_t* values, const Word* bits, std::size_t n,
   const std::size_t lanes = hn::Lanes(d);
   const auto each_vector = [&](auto expand) HWY_ATTR {
     for (std::size_t first = 0; first < n; first += 64) {
+      if (first % 2048 == 0) FetchSome();
       const Word word = bits[first / 64];
       for (std::size_t lane = 0; lane < 64; lane += lanes) {
         hn::StoreU(expand(word >> lane), d, out + first + lane);
@@ -221,29 +224,35 @@ std::size_t CountBits(const Word* bits, std::size_t words) {
 
 std::size_t Extract(const Word* bits, const Word* where, std::size_t words, std::size_t skip,
                     Word* out) {
+  FetchSome();
   return HWY_DYNAMIC_DISPATCH(Extract)(bits, where, words, skip, out);
 }
 
 void Deposit(const Word* packed, std::size_t skip, const Word* where, std::size_t words,
              Word* out) {
+  FetchSome();
   HWY_DYNAMIC_DISPATCH(Deposit)(packed, skip, where, words, out);
 }
 
 void Spread(const Word* packed, std::size_t skip, bool before, const Word* starts,
             std::size_t words, Word* out) {
+  FetchSome();
   HWY_DYNAMIC_DISPATCH(Spread)(packed, skip, before, starts, words, out);
 }
 
 std::size_t Positions(const Word* bits, std::size_t words, std::uint16_t* out) {
+  FetchSome();
   return HWY_DYNAMIC_DISPATCH(Positions)(bits, words, out);
 }
 
 std::size_t FewPositions(const Word* bits, std::size_t words, std::uint16_t* out) {
+  FetchSome();
   return HWY_DYNAMIC_DISPATCH(FewPositions)(bits, words, out);
 }
 
 void Ranks(const Word* bits, std::size_t words, const std::uint16_t* positions, std::size_t n,
            std::uint16_t first, std::uint16_t* out) {
+  FetchSome();
   HWY_DYNAMIC_DISPATCH(Ranks)(bits, words, positions, n, first, out);
 }
 
@@ -258,6 +267,7 @@ void Expand(const std::uint32_t* values, const Word* bits, std::size_t n,
 }
 
 void FirstChosen(const Word* chosen, const Word* starts, std::size_t words, Word* out) {
+  FetchSome();
   HWY_DYNAMIC_DISPATCH(FirstChosen)(chosen, starts, words, out);
 }
 

@@ -13,6 +13,7 @@
 #include <hwy/highway.h>
 
 #include "fragment/bounds-inl.h"
+#include "fragment/fetch_queue.h"
 #include "fragment/mask-inl.h"
 
 HWY_BEFORE_NAMESPACE();
@@ -109,6 +110,7 @@ HWY_INLINE std::size_t UnpackWith(const PackedInts& ints, std::size_t first, std
   const std::size_t safe = std::min(n, ints.count - std::min(ints.count, first + reach));
   std::size_t done = 0;
   for (; done + Reader::kLanes <= safe; done += Reader::kLanes) {
+    if (done % 1024 == 0) FetchSome();
     StoreValues(reader.Distances(first + done), base, out + done);
   }
   return done;
@@ -136,6 +138,7 @@ HWY_INLINE void SelectWith(const PackedInts& ints, std::size_t first, const std:
   constexpr std::size_t kStep = 16;
   HWY_ALIGN std::array<hn::TFromD<decltype(d)>, 64 * (kStep + 1)> kept;  // NOLINT(*-member-init)
   for (std::size_t begin = 0; begin < words; begin += kStep) {
+    FetchSome();
     std::size_t n = 0;
     for (std::size_t w = begin; w < std::min(words, begin + kStep); ++w) {
       const std::uint64_t word = chosen[w];
@@ -168,6 +171,7 @@ bool Match(const PackedInts& ints, std::size_t first, std::uint32_t low, std::ui
   const NarrowReader reader(ints);
   const NarrowReader::D d;
   for (std::size_t w = 0; w < words; ++w) {
+    if (w % 32 == 0) FetchSome();
     std::uint64_t word = 0;
     for (std::size_t lane = 0; lane < 64; lane += NarrowReader::kLanes) {
       const auto past_low = hn::Sub(reader.Distances(first + 64 * w + lane), hn::Set(d, low));

@@ -9,6 +9,7 @@
 // foreach_target.h must come first.
 #include <hwy/highway.h>
 
+#include "fragment/fetch_queue.h"
 #include "fragment/mask-inl.h"
 
 HWY_BEFORE_NAMESPACE();
@@ -101,6 +102,7 @@ HWY_INLINE void Select(Planes planes, const Word* chosen, std::size_t words, std
   constexpr std::size_t kStep = 32;
   HWY_ALIGN std::array<T, 64 * (kStep + 1)> kept;  // NOLINT(*-member-init)
   for (std::size_t begin = 0; begin < words; begin += kStep) {
+    FetchSome();
     const std::size_t end = 64 * std::min(words, begin + kStep);
     std::size_t n = 0;
     for (std::size_t row = 64 * begin; row < end; row += 4 * hn::Lanes(d)) {
@@ -124,6 +126,7 @@ HWY_INLINE void WidenThenSelect(Planes planes, const Word* chosen, std::size_t w
   constexpr std::size_t kStep = 32;
   HWY_ALIGN std::array<T, 64 * kStep> all;  // NOLINT(*-member-init)
   for (std::size_t begin = 0; begin < words; begin += kStep) {
+    FetchSome();
     const std::size_t some = std::min(kStep, words - begin);
     Decode(planes.From(begin), some, all.data());
     for (std::size_t w = 0; w < some; ++w) {
@@ -225,6 +228,7 @@ void MatchRanges(Planes planes, std::size_t words, const CodeRange* ranges, std:
   const WordLanes d;
   const std::size_t lanes = hn::Lanes(d);
   for (std::size_t w = 0; w < words; w += 4 * lanes) {
+    if (w % 64 == 0) FetchSome();
     const Four live = LoadFour(mask + w);
     if (hn::AllBits0(d, hn::Or(hn::Or3(live.a, live.b, live.c), live.e))) continue;
     Four any{.a = hn::Zero(d), .b = hn::Zero(d), .c = hn::Zero(d), .e = hn::Zero(d)};
@@ -248,6 +252,7 @@ HWY_INLINE void MatchSmallSet(Planes planes, std::size_t words, const Word* want
   const auto powers =
       hn::Dup128VecFromValues(d, 1, 2, 4, 8, 16, 32, 64, 128, 0, 0, 0, 0, 0, 0, 0, 0);
   for (std::size_t row = 0; row < 64 * words; row += 4 * hn::Lanes(d)) {
+    if (row % 4096 == 0) FetchSome();
     DecodeFour(d, planes, row, [&](auto codes, std::size_t first) HWY_ATTR {
       const auto index = hn::And(hn::ShiftRight<3>(codes), hn::Set(d, 15));
       const auto byte =
@@ -267,6 +272,7 @@ HWY_INLINE void MatchLargeSet(Planes planes, std::size_t words, const Word* want
   std::array<T, 64 * kStep> codes;  // NOLINT(*-member-init)
   for (std::size_t first = 0; first < words; first += kStep) {
     if (std::all_of(mask + first, mask + first + kStep, [](Word w) { return w == 0; })) continue;
+    FetchSome();
     const std::size_t some = std::min(kStep, words - first);
     Decode(planes.From(first), some, codes.data());
     for (std::size_t w = 0; w < some; ++w) {

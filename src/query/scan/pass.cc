@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "query/scan/read_ahead.h"
+
 namespace shellcube::query::scan {
 namespace {
 
@@ -46,7 +48,6 @@ class SourceScan {
                         .words = fragment::WordsFor(piece.end - FirstRow(piece.begin)),
                         .first_fragment = piece.first_fragment,
                         .end_fragment = piece.end_fragment,
-                        .is_first = i == 0,
                         .next_begin = next.begin,
                         .next_end = next.end};
       if (!SC_TRY(ScanBlock(block, piece.begin, piece.end))) return false;
@@ -87,6 +88,7 @@ class SourceScan {
   }
 
   Result<bool> ScanBlock(const Block& block, std::size_t begin, std::size_t end) {
+    BeginBlock(block);
     const ScratchFrame frame;
     Word* mask = MaskOf(block, begin, end);
     SC_TRY(filter_.Apply(block, mask));

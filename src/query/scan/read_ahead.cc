@@ -2,76 +2,91 @@
 
 #include <algorithm>
 
+#include "fragment/fetch_queue.h"
+
 namespace shellcube::query::scan {
 namespace {
 
+using fragment::FetchLater;
+using fragment::FetchNow;
 using fragment::RankedBits;
 
-struct Stretch {
-  std::size_t begin = 0;
-  std::size_t end = 0;
-};
+constexpr std::size_t kRankRows = 64 * RankedBits::kStepWords;
 
-void Fetch(const void* array, Stretch elements, std::size_t bits_each) {
-  const auto* bytes = static_cast<const char*>(array);
-  const std::size_t end = elements.end * bits_each / 8;
-  for (std::size_t at = elements.begin * bits_each / 8; at <= end; at += 64) {
-    __builtin_prefetch(bytes + at, 0, 0);  // Read once, so it needn't stay in the cache.
+template <class Fetch>
+void FetchRows(const BlockArray& array, std::size_t begin, std::size_t end, Fetch fetch) {
+  if (begin == end) return;
+  if (array.marks.words != nullptr) {
+    begin = array.marks.ranks[begin / kRankRows];
+    end = array.marks.ranks[(end - 1) / kRankRows + 1];
+  }
+  const char* first = static_cast<const char*>(array.data) + begin * array.bits_each / 8;
+  for (std::size_t plane = 0; plane < array.planes; ++plane) {
+    fetch(first + plane * array.stride, (end - begin) * array.bits_each / 8);
   }
 }
 
-// Fetches the bitmap of the rows, and gives the elements that it marks.
-Stretch Marked(const RankedBits& marks, Stretch rows) {
-  if (marks.words == nullptr) return rows;
-  Fetch(marks.words, rows, 1);
-  constexpr std::size_t kStep = 64 * RankedBits::kStepWords;
-  return {.begin = marks.ranks[rows.begin / kStep], .end = marks.ranks[(rows.end - 1) / kStep + 1]};
-}
-
-template <class Read>
-void ForRowsAhead(const Block& block, Read read) {
-  if (block.is_first) {
-    read({.begin = 64 * block.first_word, .end = 64 * (block.first_word + block.words)});
+void Read(const Block& block, BlockArray array) {
+  if (array.data == nullptr) return;
+  std::vector<BlockArray>& arrays = block.source.arrays;
+  const auto known = std::ranges::find_if(arrays, [&](const BlockArray& other) {
+    return other.data == array.data && other.planes >= array.planes;
+  });
+  if (known != arrays.end()) {
+    known->was_read = true;
+    return;
   }
-  if (block.next_begin < block.next_end) read({.begin = block.next_begin, .end = block.next_end});
+  FetchRows(array, 64 * block.first_word, 64 * (block.first_word + block.words), FetchNow);
+  FetchRows(array, block.next_begin, block.next_end, FetchLater);
+  array.was_read = true;
+  arrays.push_back(array);
 }
 
 }  // namespace
 
+void BeginBlock(const Block& block) {
+  fragment::FetchRest();
+  std::erase_if(block.source.arrays, [](const BlockArray& array) { return !array.was_read; });
+  for (BlockArray& array : block.source.arrays) {
+    array.was_read = false;
+    FetchRows(array, block.next_begin, block.next_end, FetchLater);
+  }
+}
+
 void ReadAhead(const Block& block, const fragment::LevelView& level) {
-  ForRowsAhead(block, [&](Stretch rows) {
-    const Stretch codes = Marked(level.stored, rows);
-    for (std::size_t plane = 0; plane < level.planes.bits; ++plane) {
-      Fetch(level.planes.first + plane * level.planes.stride, codes, 1);
-    }
-  });
+  Read(block, {.data = level.stored.words});
+  Read(block, {.data = level.planes.first,
+               .planes = level.planes.bits,
+               .stride = sizeof(fragment::Word) * level.planes.stride,
+               .marks = level.stored});
 }
 
 void ReadAhead(const Block& block, const fragment::MeasureView& measure, bool with_values) {
-  ForRowsAhead(block, [&](Stretch rows) {
-    const Stretch values = Marked(measure.present, rows);
-    if (with_values)
-      Fetch(measure.values.data, measure.skips_nulls ? values : rows, measure.values.packing.width);
-  });
+  Read(block, {.data = measure.present.words});
+  if (!with_values) return;
+  Read(block, {.data = measure.values.data,
+               .bits_each = measure.values.packing.width,
+               .marks = measure.skips_nulls ? measure.present : RankedBits()});
 }
 
 void ReadSegmentsAhead(const Block& block, bool with_entities) {
   const Slice::Part& part = *block.source.part;
-  ForRowsAhead(block, [&](Stretch rows) {
-    const Stretch segments = Marked(part.segment_starts, rows);
-    if (with_entities) Fetch(part.segment_entities.data(), segments, 32);
-  });
+  Read(block, {.data = part.segment_starts.words});
+  if (!with_entities) return;
+  Read(block, {.data = part.segment_entities.data(),
+               .bits_each = 8 * sizeof(part.segment_entities[0]),
+               .marks = part.segment_starts});
 }
 
 void ReadTablesAhead(const fragment::LevelView& level, std::size_t rows) {
   constexpr std::size_t kFirstFew = 256;
   for (const fragment::PackedInts& table : {level.labels, level.zones}) {
-    Fetch(table.data, {.end = std::min(table.count, kFirstFew)}, table.packing.width);
+    FetchNow(table.data, table.packing.BytesFor(std::min(table.count, kFirstFew)));
   }
-  __builtin_prefetch(level.starts.words);
-  __builtin_prefetch(level.starts.ranks);
+  FetchNow(level.starts.words, 1);
+  FetchNow(level.starts.ranks, 1);
   if (level.stored.ranks != nullptr) {
-    Fetch(level.stored.ranks, {.end = rows / (64 * RankedBits::kStepWords)}, 32);
+    FetchNow(level.stored.ranks, sizeof(*level.stored.ranks) * rows / kRankRows);
   }
 }
 

@@ -10,6 +10,9 @@
 
 namespace shellcube::query::scan {
 
+// Queues the next block of each array that the last block read.
+void BeginBlock(const Block& block);
+
 void ReadAhead(const Block& block, const fragment::LevelView& level);
 void ReadAhead(const Block& block, const fragment::MeasureView& measure, bool with_values);
 void ReadSegmentsAhead(const Block& block, bool with_entities);

@@ -11,7 +11,7 @@ using fragment::CountBits;
 using fragment::WordsFor;
 
 // With fewer chosen in each word than these, taking them one at a time beats whole words.
-constexpr std::size_t kFewRows = 2;
+constexpr std::size_t kFewRows = 1;
 constexpr std::size_t kFewValues = 6;
 
 }  // namespace

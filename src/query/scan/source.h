@@ -39,11 +39,22 @@ struct RunColumn {
   std::map<const pb::Expr*, Column> by_code;
 };
 
+// An array with a stretch for each block.
+struct BlockArray {
+  const void* data = nullptr;
+  std::size_t bits_each = 1;
+  std::size_t planes = 1;  // How many such arrays there are, `stride` bytes apart.
+  std::size_t stride = 0;
+  fragment::RankedBits marks;  // The rows that have an element, unless every row does.
+  bool was_read = false;       // In the latest block.
+};
+
 struct Source {
   const Entities& entities;
   ScanStats& stats;
   const Slice::Part* part = nullptr;  // Null when the rows are the entities.
   absl::node_hash_map<ColumnId, RunColumn> columns;
+  std::vector<BlockArray> arrays;  // Those that are being read ahead.
 
   // Verifies the sections of the given columns, so that reading them can't fail.
   Status Open(std::span<const ColumnId> ids);
@@ -60,8 +71,7 @@ struct Block {
   // The fragments that the rows to be read are in.
   std::size_t first_fragment = 0;
   std::size_t end_fragment = 0;
-  // For reading ahead: whether no block came before, and the rows of the next.
-  bool is_first = false;
+  // The rows of the next block, for reading ahead.
   std::size_t next_begin = 0;
   std::size_t next_end = 0;
 };

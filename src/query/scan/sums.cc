@@ -4,6 +4,7 @@
 #include <cmath>
 #include <limits>
 
+#include "fragment/fetch_queue.h"
 namespace shellcube::query::scan {
 namespace {
 
@@ -53,6 +54,7 @@ void LanedCells::Scatter(const Groups& groups, ValueAt value_at) {
   std::int64_t* cells = laned_.data();
   std::size_t row = 0;
   for (; row + 2 * kLanes <= rows; row += 2 * kLanes) {
+    if (row % 512 == 0) fragment::FetchSome();
 #pragma GCC unroll 8
     for (std::size_t i = 0; i < 2 * kLanes; ++i) {
       (cells + i % kLanes * kLaneCells)[ids[row + i]] += value_at(row + i);
