@@ -16,24 +16,6 @@ Value Mapped(const pb::Expr& expr, Value leaf) {
   return expr.op() == pb::Expr::LOOKUP ? LookUp(expr.map(), Mapped(expr.args(0), leaf)) : leaf;
 }
 
-// The column that `expr` reads, if it reads just one and takes many steps.
-const pb::Expr* ColumnOfLongFormula(const pb::Expr& expr) {
-  constexpr int kManySteps = 4;
-  const pb::Expr* column = nullptr;
-  bool reads_one = true;
-  int steps = 0;
-  const auto visit = [&](this const auto& self, const pb::Expr& part) -> void {
-    steps += part.args().empty() ? 0 : 1;
-    if (part.op() == pb::Expr::COLUMN || part.op() == pb::Expr::ENTITY_AGGREGATE) {
-      reads_one = reads_one && (column == nullptr || SameExpr(*column, part));
-      column = &part;
-    }
-    for (const pb::Expr& arg : part.args()) self(arg);
-  };
-  visit(expr);
-  return reads_one && steps >= kManySteps ? column : nullptr;
-}
-
 }  // namespace
 
 Groups Groups::Where(const Word* bits, std::size_t kept, bool invert) const {
@@ -48,7 +30,7 @@ Groups Groups::Where(const Word* bits, std::size_t kept, bool invert) const {
 }
 
 KeyReader::KeyReader(const pb::Expr& expr)
-    : expr_(expr), is_of_entity_(IsOfEntity(expr)), only_column_(ColumnOfLongFormula(expr)) {
+    : expr_(expr), is_of_entity_(IsOfEntity(expr)), formula_(expr) {
   while (leaf_->op() == pb::Expr::LOOKUP) leaf_ = &leaf_->args(0);
 }
 
@@ -83,24 +65,6 @@ Column KeyReader::ValuesOf(std::span<const std::uint32_t> numbers) const {
   return values;
 }
 
-Status KeyReader::ReadByValue(Selection& selection, std::uint32_t* numbers) {
-  constexpr std::size_t kFewValues = 4096;
-  column_values_.NumberAll(SC_TRY(EvaluateRows(*only_column_, selection)), numbers);
-  Column fresh;
-  for (std::size_t i = of_value_.size(); i < column_values_.values().size(); ++i) {
-    fresh.push_back(column_values_.values()[i]);
-  }
-  if (fresh.size() > 0) {
-    const Column keys = SC_TRY(
-        Evaluate(expr_, fresh.size(), [&](const pb::Expr&) -> const Column& { return fresh; }));
-    for (std::size_t i = 0; i < keys.size(); ++i) of_value_.push_back(numbering_.Number(keys[i]));
-  }
-  const std::uint32_t* of_value = of_value_.data();
-  for (std::size_t i = 0, n = selection.size(); i < n; ++i) numbers[i] = of_value[numbers[i]];
-  if (of_value_.size() > kFewValues) only_column_ = nullptr;
-  return {};
-}
-
 Result<const std::uint32_t*> KeyReader::Read(Selection& selection) {
   auto* numbers = Take<std::uint32_t>(selection.size());
   const auto translate = [this](std::span<std::uint32_t> indexes) {
@@ -112,10 +76,8 @@ Result<const std::uint32_t*> KeyReader::Read(Selection& selection) {
     selection.ReadCodes(*level_, numbers, translate);
   } else if (is_of_entity_) {
     selection.ReadEntities(numbers, translate);
-  } else if (only_column_ != nullptr) {
-    SC_TRY(ReadByValue(selection, numbers));
   } else {
-    numbering_.NumberAll(SC_TRY(EvaluateRows(expr_, selection)), numbers);
+    SC_TRY(formula_.Read(selection, numbering_, numbers));
   }
   return numbers;
 }

@@ -9,6 +9,7 @@
 #include "base/error.h"
 #include "proto/cuboid.pb.h"
 #include "query/scan/buckets.h"
+#include "query/scan/formula_key.h"
 #include "query/scan/numbering.h"
 #include "query/scan/selection.h"
 
@@ -50,8 +51,6 @@ class KeyReader {
   // A key of one level or of the entity is worked out once for each code or entity that occurs.
   [[gnu::noinline]] std::uint32_t Learn(std::uint32_t index);
 
-  Status ReadByValue(Selection& selection, std::uint32_t* numbers);
-
   const pb::Expr& expr_;
   const pb::Expr* leaf_ = &expr_;  // What is left under any look-ups.
   bool is_of_entity_;
@@ -60,10 +59,7 @@ class KeyReader {
   Column entity_values_;
   std::vector<std::uint32_t> known_;
   std::optional<BucketReader> buckets_;
-  // A long formula of one column is worked out once for each of its values, while they are few.
-  const pb::Expr* only_column_;
-  ValueNumbering column_values_;
-  std::vector<std::uint32_t> of_value_;
+  FormulaKey formula_;
 };
 
 class Grouper {
