@@ -24,6 +24,7 @@ constexpr std::size_t kMaxFailures = 12;
 constexpr int kConfirmRounds = 4;
 constexpr std::size_t kMendThreads = 16;
 constexpr auto kListTimeout = 60s;
+constexpr auto kProbeTimeout = 1s;
 constexpr std::size_t kPartBytes = 1 << 20;
 constexpr auto kPartTimeout = 2s;
 constexpr std::chrono::microseconds kLongestRest = 1s;
@@ -40,6 +41,17 @@ std::chrono::milliseconds HedgeFor(const pb::File& file) {
 
 void Rest(std::chrono::microseconds time) {
   std::this_thread::sleep_for(std::min(time, kLongestRest));
+}
+
+template <class Response>
+Status Ask(Peers& peers, std::uint32_t node, const google::protobuf::Message& request,
+           Bytes attachment, std::chrono::milliseconds timeout) {
+  Replies<Response> replies(peers);
+  replies.Send(node, request, std::move(attachment), timeout);
+  const auto arrival = replies.Next();
+  SC_CHECK(arrival.has_value());
+  SC_TRY(arrival->reply);
+  return {};
 }
 
 bool Share(const std::string& a, const std::string& b) { return !a.empty() && a == b; }
@@ -234,12 +246,28 @@ pb::CopyFileRequest Files::CopyRequest(std::uint64_t change, const pb::ShardKey&
 
 Status Files::Copy(std::uint64_t change, const pb::ShardKey& shard, const pb::File& file,
                    NodeId to) {
-  Replies<pb::Done> replies(peers_);
-  replies.Send(std::to_underlying(to), CopyRequest(change, shard, file), {}, 2 * TimeoutFor(file));
-  const auto arrival = replies.Next();
-  SC_CHECK(arrival.has_value());
-  SC_TRY(arrival->reply);
+  const std::uint32_t node = std::to_underlying(to);
+  if (!IsRelayed(node)) {
+    const Status fetched =
+        Ask<pb::Done>(peers_, node, CopyRequest(change, shard, file), {}, 2 * TimeoutFor(file));
+    if (fetched || !fetched.error().Is(code::kUnavailable) ||
+        !Ask<pb::NodeStatus>(peers_, node, pb::NodeStatusRequest(), {}, kProbeTimeout)) {
+      return fetched;
+    }
+  }
+  pb::PutFileRequest request;
+  request.set_change(change);
+  *request.mutable_shard() = shard;
+  *request.mutable_file() = file;
+  SC_TRY(Ask<pb::Done>(peers_, node, request, SC_TRY(Get(file)), TimeoutFor(file)));
+  const std::scoped_lock lock(mutex_);
+  relayed_.insert(node);
   return {};
+}
+
+bool Files::IsRelayed(std::uint32_t node) {
+  const std::scoped_lock lock(mutex_);
+  return relayed_.contains(node);
 }
 
 Result<std::map<NodeId, std::uint64_t>> Files::Confirm(std::uint64_t change,

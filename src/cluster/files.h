@@ -7,6 +7,8 @@
 #include <future>
 #include <map>
 #include <memory>
+#include <mutex>
+#include <set>
 #include <span>
 #include <string>
 #include <vector>
@@ -47,7 +49,8 @@ class Files {
   using RestAfter = std::function<std::chrono::microseconds(std::size_t bytes)>;
   Result<Bytes> GetGently(const pb::File& file, const RestAfter& rest_after);
 
-  // Has `to` fetch the file from its holders and sync it, tagged with `change`.
+  // Has `to` fetch the file from its holders and sync it, tagged with `change`. If it answers but
+  // can't reach them, this file and its later ones pass through this process instead.
   Status Copy(std::uint64_t change, const pb::ShardKey& shard, const pb::File& file, NodeId to);
 
   // The last step before a commit. Asks the holders of the shards' files whether they still have
@@ -65,7 +68,11 @@ class Files {
   [[nodiscard]] pb::CopyFileRequest CopyRequest(std::uint64_t change, const pb::ShardKey& shard,
                                                 const pb::File& file) const;
 
+  bool IsRelayed(std::uint32_t node);
+
   Peers peers_;
+  std::mutex mutex_;
+  std::set<std::uint32_t> relayed_;
   std::optional<std::pair<std::uint32_t, LocalWrite>> local_;
 };
 

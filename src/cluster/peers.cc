@@ -4,6 +4,8 @@
 #include <format>
 #include <set>
 
+#include "cluster/files.h"
+#include "cluster/reach.h"
 #include "proto/node.pb.h"
 
 namespace shellcube::cluster {
@@ -17,6 +19,14 @@ constexpr int kProbesPerSilence = 3;
 // First contacts are slow when hundreds of machines all make them at once.
 std::chrono::milliseconds SilenceAmong(int nodes) {
   return std::min(3000ms + 30ms * nodes, 20000ms);
+}
+
+// What a builder spills at a time.
+constexpr std::uint64_t kLeastRoomBytes = 32 << 20;
+
+bool Works(const pb::DiskStatus& disk) { return disk.failure().empty(); }
+bool HasRoom(const pb::DiskStatus& disk) {
+  return Works(disk) && disk.free_bytes() >= kLeastRoomBytes;
 }
 
 }  // namespace
@@ -122,20 +132,45 @@ void Peers::Close(Watch& watch, std::uint64_t ticket, Error* error) {
   watch.suspect = error != nullptr && error->Is(code::kUnavailable);
 }
 
+std::set<std::uint32_t> Peers::CutOffAmong(const std::vector<std::uint32_t>& nodes) {
+  if (nodes.size() <= kCopies) return {};
+  Replies<pb::Reach> replies(*this);
+  for (std::size_t index = 0; index < nodes.size(); ++index) {
+    pb::ReachRequest request;
+    request.set_timeout_ms(silence_.count() / 2);
+    for (const std::uint32_t other : NodesToCall(nodes, index)) *request.add_nodes() = *Find(other);
+    replies.Send(nodes[index], request, {}, silence_);
+  }
+  std::vector<Link> broken;
+  while (const auto arrival = replies.Next()) {
+    if (!arrival->reply) continue;
+    for (const std::uint32_t to : arrival->reply->message.silent())
+      broken.emplace_back(arrival->node, to);
+  }
+  return CutOffNodes(std::move(broken), nodes.size() - kCopies);
+}
+
 Nodes Peers::Answering() {
   Replies<pb::NodeStatus> replies(*this);
   for (const pb::Node& node : nodes_)
     replies.Send(node.id(), pb::NodeStatusRequest(), {}, silence_);
-  std::set<std::uint32_t> answered;
+  std::set<std::uint32_t> chosen;
+  std::vector<std::uint32_t> full;
   while (const auto arrival = replies.Next()) {
-    const auto works = [](const pb::DiskStatus& disk) { return disk.failure().empty(); };
-    if (arrival->reply && std::ranges::any_of(arrival->reply->message.disks(), works)) {
-      answered.insert(arrival->node);
-    }
+    if (!arrival->reply) continue;
+    const auto& disks = arrival->reply->message.disks();
+    if (std::ranges::none_of(disks, Works)) continue;
+    chosen.insert(arrival->node);
+    if (std::ranges::none_of(disks, HasRoom)) full.push_back(arrival->node);
+  }
+  for (const std::uint32_t node : CutOffAmong({chosen.begin(), chosen.end()})) chosen.erase(node);
+  // A full node can still be read, and with three left out a build's input might have no holder.
+  for (const std::uint32_t node : full) {
+    if (chosen.size() > kCopies && nodes_.size() - chosen.size() < kCopies - 1) chosen.erase(node);
   }
   Nodes answering;
   for (const pb::Node& node : nodes_) {
-    if (answered.contains(node.id())) *answering.Add() = node;
+    if (chosen.contains(node.id())) *answering.Add() = node;
   }
   return answering;
 }

@@ -11,6 +11,7 @@
 #include <memory>
 #include <mutex>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "base/error.h"
@@ -51,7 +52,8 @@ class Peers {
     return cancel;
   }
 
-  // The nodes that answer a probe now and have a working disk.
+  // The nodes to build on: those that answer a probe now and have a working disk. As far as three
+  // are left, it omits any that can't reach the others, and any whose disks are all full.
   Nodes Answering();
 
   // Whether its last request failed for want of an answer.
@@ -62,6 +64,7 @@ class Peers {
 
  private:
   struct Watch;
+  std::set<std::uint32_t> CutOffAmong(const std::vector<std::uint32_t>& nodes);
   std::shared_ptr<Watch> WatchOf(std::uint32_t node);
   static Error Unknown(std::uint32_t node);
   static std::uint64_t Open(const std::shared_ptr<Watch>& watch);

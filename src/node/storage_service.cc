@@ -24,6 +24,27 @@ std::vector<Role> Readers() {
 }
 std::vector<Role> Directors() { return {Role::kAdmin, Role::kController}; }
 
+void ReportReach(net::Network& network, const pb::ReachRequest& request,
+                 const std::shared_ptr<net::Call>& call) {
+  struct Tally {
+    std::mutex mutex;
+    pb::Reach reach;
+    int open = 0;
+  };
+  const auto tally = std::make_shared<Tally>();
+  tally->open = request.nodes_size();
+  if (tally->open == 0) return call->Respond(tally->reach);
+  for (const pb::Node& node : request.nodes()) {
+    network.Send<pb::NodeStatus>(node.address(), pb::NodeStatusRequest(), {},
+                                 std::chrono::milliseconds(request.timeout_ms()),
+                                 [tally, call, id = node.id()](const auto& reply) {
+                                   const std::scoped_lock lock(tally->mutex);
+                                   if (!reply) tally->reach.add_silent(id);
+                                   if (--tally->open == 0) call->Respond(tally->reach);
+                                 });
+  }
+}
+
 }  // namespace
 
 StorageService::StorageService(net::Network& network, store::Store& store, StorageOptions options)
@@ -46,6 +67,9 @@ StorageService::StorageService(net::Network& network, store::Store& store, Stora
       builds_("build", kBuildsAtOnce, Priority::kBackground) {
   network_.Handle<pb::NodeStatusRequest>(
       Readers(), [this](const auto& /*request*/, const auto& call) { call->Respond(Describe()); });
+  network_.Handle<pb::ReachRequest>(Directors(), [this](const auto& request, const auto& call) {
+    ReportReach(network_, request, call);
+  });
   ServeFiles();
   ServeBuilds();
 }

@@ -183,6 +183,24 @@ TEST_P(BuildTest, ABuilderWhoseDisksFillUpStoresElsewhere) {
   ExpectTableHoldsExpectedFacts();
 }
 
+TEST_P(BuildTest, ABuilderThatCannotStageMakesTheLoadPlanAgainWithoutIt) {
+  const pb::BuildPlan plan = Plan();
+  for (const int slice : {0, 2}) {
+    StorageNode& builder = cluster_[plan.slices(slice).builders(0)];
+    for (const char* disk : {"a", "b"}) builder.disks.Break(disk, code::kDiskFull);
+    builder.store().CheckDisks();
+  }
+  Result<pb::FeedReceipt> fed;
+  for (int feed = 0; fed && feed < 100; ++feed) fed = Feed(plan, NewBatch(1));
+  ASSERT_FALSE(fed);
+  EXPECT_TRUE(fed.error().Is(code::kUnavailable));
+
+  cluster::Unstage(*cluster_.admin, plan);
+  EXPECT_EQ(Plan().nodes_size(), 3);
+  Load();
+  ExpectTableHoldsExpectedFacts();
+}
+
 TEST_P(BuildTest, CompactionAndSplitsKeepEveryFact) {
   for (int batch = 0; batch < 3; ++batch) Load();
   for (int node = 0; node < 2; ++node) {

@@ -64,7 +64,10 @@ class ForgetfulFileSystem final : public FileSystem {
     return entries;
   }
 
-  Result<std::uint64_t> FreeBytes(const Path& /*folder*/) override { return 1 << 30; }
+  Result<std::uint64_t> FreeBytes(const Path& folder) override {
+    const std::scoped_lock lock(mutex_);
+    return faults_[DiskOf(folder)] == code::kDiskFull ? 0 : 1 << 30;
+  }
 
   Status Write(const Path& file, std::string_view bytes) override {
     const auto lock = SC_TRY(Begin(file, /*needs_space=*/true));

@@ -1,0 +1,56 @@
+"""Nodes that the loader reaches, but other nodes don't. Needs what the history checker's
+partitions need, and runs in a process of its own, since it has its own network.
+"""
+
+import os
+import subprocess
+import sys
+from pathlib import Path
+from types import SimpleNamespace
+
+import pytest
+from test_controller import assert_right, wait_until_settled
+from test_query_path import loaded
+
+from harness import BIN, Cluster
+from history.faults import _cut, mark_connections
+from history.lab import Lab, enter_namespaces
+
+NOT_ISOLATED = 77
+
+
+def load_beside_two_cut_off_nodes(folder):
+    with Lab(BIN / "shellcube", folder / "cluster", isolated=True) as lab:
+        mark_connections()
+        (cluster := Cluster(lab.cluster)).status()
+        facts = loaded(cluster, 3000)
+        few, rest = lab.named("node")[:2], lab.named("node")[2:]
+        aim = SimpleNamespace(lab=lab)
+        with _cut(aim, (few, rest, "original"), (rest, few, "original")):
+            run = cluster.run
+            complaints = []
+            cluster.run = lambda *words: complaints.append((done := run(*words)).stderr) or done
+            facts.load("while cut off", 1000)
+            assert "trying again" not in complaints[0]
+            wait_until_settled(cluster)
+            # The two have been given their share, so they can stand in for others.
+            cluster.kill(rest[0], rest[-1])
+            assert_right(facts)
+        assert not aim.missed
+
+
+def test_loads_go_on_beside_two_nodes_that_are_cut_off_from_the_others(tmp_path):
+    done = subprocess.run(
+        [sys.executable, __file__, tmp_path],
+        env=os.environ | {"PYTHONPATH": os.pathsep.join(sys.path)},
+        check=False,
+    )
+    if done.returncode == NOT_ISOLATED:
+        pytest.skip("partitions need root, nftables and iproute2")
+    assert done.returncode == 0
+
+
+if __name__ == "__main__":
+    if not enter_namespaces():
+        sys.exit(NOT_ISOLATED)
+    load_beside_two_cut_off_nodes(Path(sys.argv[1]))
