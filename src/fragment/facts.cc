@@ -6,6 +6,7 @@
 #include <bit>
 
 #include "base/bytes.h"
+#include "base/parallel.h"
 #include "fragment/members.h"
 #include "fragment/numbers.h"
 
@@ -99,7 +100,8 @@ Facts Take(const Facts& facts, std::span<const std::uint32_t> rows) {
   return taken;
 }
 
-Facts Concatenate(const pb::TableSchema& schema, std::span<const Facts> parts) {
+Facts Concatenate(const pb::TableSchema& schema, std::span<const Facts> parts,
+                  std::size_t threads) {
   Facts joined;
   std::vector<LevelIndex> indexes;
   for (const Facts& part : parts) {
@@ -107,9 +109,12 @@ Facts Concatenate(const pb::TableSchema& schema, std::span<const Facts> parts) {
     joined.entities.insert(joined.entities.end(), part.entities.begin(), part.entities.end());
     indexes.push_back(IndexLevels(part));
   }
-  for (const pb::DimensionSchema& dimension : schema.dimensions()) {
-    joined.dimensions.push_back(JoinDimension(dimension, parts, indexes, joined.rows));
-  }
+  joined.dimensions.resize(schema.dimensions_size());
+  std::ignore = ParallelFor(joined.dimensions.size(), threads, [&](std::size_t i) {
+    joined.dimensions[i] =
+        JoinDimension(schema.dimensions(static_cast<int>(i)), parts, indexes, joined.rows);
+    return Status();
+  });
   for (const pb::ColumnSchema& measure : schema.measures()) {
     joined.measures.push_back(
         JoinMeasure(ColumnId{measure.id()}, measure.type() == pb::TYPE_DOUBLE, parts, joined.rows));

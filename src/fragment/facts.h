@@ -40,7 +40,8 @@ Facts Take(const Facts& facts, std::span<const std::uint32_t> rows);
 
 // All the parts' rows, with each used member once. Dimensions and measures come in the schema's
 // order, then kBatchColumn. A column that a part lacks is NULL in its rows.
-Facts Concatenate(const pb::TableSchema& schema, std::span<const Facts> parts);
+Facts Concatenate(const pb::TableSchema& schema, std::span<const Facts> parts,
+                  std::size_t threads = 1);
 
 // Whether the facts have just the columns that Concatenate gives, in its order.
 bool FollowsSchema(const pb::TableSchema& schema, const Facts& facts);

@@ -93,7 +93,7 @@ class Run {
   [[nodiscard]] Result<std::optional<MeasureView>> Measure(ColumnId column) const;
   [[nodiscard]] Result<std::optional<SegmentsView>> Segments() const;
 
-  [[nodiscard]] Result<Facts> Decode() const;
+  [[nodiscard]] Result<Facts> Decode(std::size_t threads = 1) const;
 
  private:
   // Bitmaps that say where other things are, once used, are kept in memory of our own. A disk

@@ -1,6 +1,8 @@
 // Turns a run back into facts, for compaction, splits and withdrawals.
 #include <span>
 
+#include "base/parallel.h"
+#include "fragment/numbers.h"
 #include "fragment/run.h"
 
 namespace shellcube::fragment {
@@ -21,17 +23,18 @@ std::vector<std::uint32_t> DecodeMembers(const LevelView& leaves, std::size_t ro
   std::vector<std::uint32_t> member_of(std::size_t{1} << leaves.planes.bits);
   ForEachOwner(leaves.starts.words, member_of.size(),
                [&](std::size_t code, std::size_t owner, bool) { member_of[code] = owner; });
-  // Element 0 stands for the rows that aren't stored.
-  std::vector<std::uint32_t> stored(1 + 64 * leaves.planes.stride, leaves.common_code);
-  DecodePlanes(leaves.planes, leaves.planes.stride, stored.data() + 1);
-  for (std::uint32_t& code : stored) code = member_of[code];
-  if (leaves.storage == pb::RunDimension::EVERY_ROW) return {&stored[1], &stored[1] + rows};
-
-  const bool fills_gaps = leaves.storage == pb::RunDimension::EVERY_SEGMENT;
-  std::vector<std::uint32_t> members(rows);
-  ForEachOwner(leaves.stored.words, rows, [&](std::size_t row, std::size_t owner, bool is_set) {
-    members[row] = stored[(owner + 1) * static_cast<std::size_t>(is_set || fills_gaps)];
-  });
+  std::vector<std::uint32_t> stored((64 * leaves.planes.stride) + kWriteAhead);
+  DecodePlanes(leaves.planes, leaves.planes.stride, stored.data());
+  LookUp(member_of.data(), stored, stored.data());
+  if (leaves.storage == pb::RunDimension::EVERY_ROW) {
+    stored.resize(rows);
+    return stored;
+  }
+  std::optional<std::uint32_t> gap;
+  if (leaves.storage == pb::RunDimension::UNCOMMON_ROWS) gap = member_of[leaves.common_code];
+  std::vector<std::uint32_t> members(rows + kWriteAhead);
+  Expand(stored.data(), leaves.stored.words, rows, gap, members.data());
+  members.resize(rows);
   return members;
 }
 
@@ -67,7 +70,7 @@ Column DecodeMeasure(const MeasureView& measure, std::size_t rows) {
 
 }  // namespace
 
-Result<Facts> Run::Decode() const {
+Result<Facts> Run::Decode(std::size_t threads) const {
   Facts facts{.rows = rows()};
   if (const auto segments = SC_TRY(Segments())) {
     facts.entities.resize(facts.rows);
@@ -75,7 +78,9 @@ Result<Facts> Run::Decode() const {
       facts.entities[row] = segments->ids[segments->entities[owner]];
     });
   }
-  for (int dimension = 0; dimension < directory_.dimensions_size(); ++dimension) {
+  facts.dimensions.resize(directory_.dimensions_size());
+  SC_TRY(ParallelFor(facts.dimensions.size(), threads, [&](std::size_t index) -> Status {
+    const auto dimension = static_cast<int>(index);
     std::vector<LevelView> levels;
     std::vector<ColumnId> columns;
     for (const pb::RunLevel& level : directory_.dimensions(dimension).levels()) {
@@ -83,9 +88,10 @@ Result<Facts> Run::Decode() const {
           SC_TRY(LevelAt({.dimension = dimension, .level = static_cast<int>(levels.size())})));
       columns.push_back(ColumnId{level.column()});
     }
-    facts.dimensions.push_back(DecodeDimension(levels, facts.rows));
-    facts.dimensions.back().levels = std::move(columns);
-  }
+    facts.dimensions[index] = DecodeDimension(levels, facts.rows);
+    facts.dimensions[index].levels = std::move(columns);
+    return {};
+  }));
   for (const pb::RunMeasure& measure : directory_.measures()) {
     const ColumnId column{measure.column()};
     if (const auto view = SC_TRY(Measure(column))) {

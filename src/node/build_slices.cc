@@ -136,14 +136,18 @@ class SliceBuilder {
     std::vector<Facts> parts;
     for (const pb::File* file : unit.files) {
       const auto run = SC_TRY(fragment::Run::Open(SC_TRY(job_.Fetch(*file))));
-      parts.push_back(SC_TRY(run->Decode()));
+      parts.push_back(SC_TRY(run->Decode(unit.threads)));
     }
     if (const std::vector<Chunk> chunks = std::exchange(unit.chunks, {}); !chunks.empty()) {
       std::vector<std::string_view> encoded;
       for (const Chunk& chunk : chunks) encoded.push_back(chunk.bytes.view);
       parts.push_back(SC_TRY(fragment::DecodeFacts(encoded, unit.threads)));
     }
-    Facts facts = unit.files.empty() ? std::move(parts[0]) : fragment::Concatenate(schema_, parts);
+    // A lone run lists each of its members once already, but may be from before a column was added.
+    const bool is_whole =
+        unit.files.empty() || (parts.size() == 1 && fragment::FollowsSchema(schema_, parts[0]));
+    Facts facts =
+        is_whole ? std::move(parts[0]) : fragment::Concatenate(schema_, parts, unit.threads);
     if (facts.rows != unit.rows || !fragment::FollowsSchema(schema_, facts)) {
       return Fail(code::kCorrupt, "a build's inputs don't have the rows and columns expected");
     }
