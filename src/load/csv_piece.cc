@@ -70,6 +70,12 @@ class CsvPiece : public Piece {
     std::vector<std::pair<std::uint32_t, std::uint32_t>> filled;  // Row and size.
   };
 
+  struct Field {
+    std::string_view text;
+    std::uint32_t row = 0;
+    bool is_quoted = false;
+  };
+
   // Takes a few rows at a time, so that they are still in cache when they are turned into columns.
   Status Parse() {
     const std::string_view text(*text_);
@@ -77,6 +83,7 @@ class CsvPiece : public Piece {
     for (std::size_t start = 0, window = kWindowBytes; start < text.size();) {
       const std::size_t end = std::min(text.find('\n', start + window), text.size() - 1) + 1;
       const std::size_t used = SC_TRY(ParseRows(text.substr(start, end - start)));
+      if (start == 0 && used > 0) ReserveLikeTheFirst(used);
       start += used;
       window = used == 0 ? 2 * window : kWindowBytes;
       if (end < text.size() || start == end) continue;
@@ -115,20 +122,41 @@ class CsvPiece : public Piece {
   }
 
   void Append(const arrow::csv::BlockParser& parser, int column) {
-    Fields& fields = columns_[column];
-    std::uint32_t row = rows_;
-    const bool trims = dialect_.is_padded || options_.trim;
+    // Which fields are empty is hard to predict, so the others are first listed without a branch.
+    listed_.resize(parser.num_rows() + 1);
+    Field* end = listed_.data();
+    std::uint32_t next_row = rows_;
+    std::size_t bytes = 0;
     std::ignore =
         parser.VisitColumn(column, [&](const std::uint8_t* data, std::uint32_t size, bool quoted) {
-          std::string_view field(reinterpret_cast<const char*>(data), size);
-          if (trims) field = quoted ? absl::StripAsciiWhitespace(field) : Unpadded(field);
-          if (!field.empty() && !std::ranges::contains(options_.nulls, field)) {
-            fields.text.append(field);
-            fields.filled.emplace_back(row, field.size());
-          }
-          ++row;
+          *end = {{reinterpret_cast<const char*>(data), size}, next_row++, quoted};
+          end += size == 0 ? 0 : 1;
+          bytes += size;
           return arrow::Status::OK();
         });
+
+    Fields& fields = columns_[column];
+    const bool trims = dialect_.is_padded || options_.trim;
+    const std::size_t before = fields.text.size();
+    fields.text.resize_and_overwrite(before + bytes, [&](char* start, std::size_t) {
+      char* out = start + before;
+      for (auto [field, row, is_quoted] : std::span(listed_.data(), end)) {
+        if (trims) field = is_quoted ? absl::StripAsciiWhitespace(field) : Unpadded(field);
+        if (field.empty() || std::ranges::contains(options_.nulls, field)) continue;
+        out = std::ranges::copy(field, out).out;
+        fields.filled.emplace_back(row, field.size());
+      }
+      return out - start;
+    });
+  }
+
+  // Growing hundreds of columns step by step would copy each of them twice over.
+  void ReserveLikeTheFirst(std::size_t bytes) {
+    const std::size_t times = (static_cast<std::size_t>(text_->size()) / bytes * 9 / 8) + 1;
+    for (Fields& fields : columns_) {
+      fields.text.reserve(fields.text.size() * times);
+      fields.filled.reserve(fields.filled.size() * times);
+    }
   }
 
   [[nodiscard]] int width() const { return static_cast<int>(dialect_.columns.size()); }
@@ -156,6 +184,7 @@ class CsvPiece : public Piece {
   Extents earlier_;
   std::promise<Extent> extent_;
   std::vector<Fields> columns_;
+  std::vector<Field> listed_;
   std::size_t rows_ = 0;
 };
 
