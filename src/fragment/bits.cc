@@ -45,6 +45,14 @@ std::size_t CountBits(const Word* bits, std::size_t words) {
   return count;
 }
 
+bool HasBits(const Word* bits, std::size_t words) {
+  const Lanes<Word> d;
+  for (std::size_t w = 0; w < words; w += hn::Lanes(d)) {
+    if (!hn::AllBits0(d, hn::LoadN(d, bits + w, words - w))) return true;
+  }
+  return false;
+}
+
 std::size_t Extract(const Word* bits, const Word* where, std::size_t words, std::size_t skip,
                     Word* HWY_RESTRICT out) {
   std::size_t at = skip;
@@ -156,6 +164,22 @@ std::size_t Keep(const std::uint32_t* values, std::size_t n, const Word* bits, b
   return kept;
 }
 
+std::size_t KeepNarrow(const std::uint16_t* values, const Word* bits, std::size_t words,
+                       std::uint32_t* out) {
+  const Lanes<std::uint32_t> d;
+  const hn::Rebind<std::uint16_t, decltype(d)> narrow;
+  std::size_t kept = 0;
+  for (std::size_t w = 0; w < words; ++w) {
+    if (w % 32 == 0) FetchSome();
+    const Word word = bits[w];
+    for (std::size_t lane = 0; lane < 64; lane += hn::Lanes(d)) {
+      const auto some = hn::PromoteTo(d, hn::LoadU(narrow, values + 64 * w + lane));
+      kept += StoreChosen(d, some, word >> lane, out + kept);
+    }
+  }
+  return kept;
+}
+
 void Expand(const std::uint32_t* values, const Word* bits, std::size_t n,
             std::optional<std::uint32_t> gap, std::uint32_t* HWY_RESTRICT out) {
   const Lanes<std::uint32_t> d;
@@ -214,9 +238,15 @@ HWY_EXPORT(Positions);
 HWY_EXPORT(FewPositions);
 HWY_EXPORT(Ranks);
 HWY_EXPORT(Keep);
+HWY_EXPORT(KeepNarrow);
+HWY_EXPORT(HasBits);
 HWY_EXPORT(Expand);
 HWY_EXPORT(FirstChosen);
 }  // namespace
+
+bool HasBits(const Word* bits, std::size_t words) {
+  return HWY_DYNAMIC_DISPATCH(HasBits)(bits, words);
+}
 
 std::size_t CountBits(const Word* bits, std::size_t words) {
   return HWY_DYNAMIC_DISPATCH(CountBits)(bits, words);
@@ -259,6 +289,11 @@ void Ranks(const Word* bits, std::size_t words, const std::uint16_t* positions, 
 std::size_t Keep(const std::uint32_t* values, std::size_t n, const Word* bits, bool invert,
                  std::uint32_t* out) {
   return HWY_DYNAMIC_DISPATCH(Keep)(values, n, bits, invert, out);
+}
+
+std::size_t KeepNarrow(const std::uint16_t* values, const Word* bits, std::size_t words,
+                       std::uint32_t* out) {
+  return HWY_DYNAMIC_DISPATCH(KeepNarrow)(values, bits, words, out);
 }
 
 void Expand(const std::uint32_t* values, const Word* bits, std::size_t n,

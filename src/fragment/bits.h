@@ -20,6 +20,8 @@ constexpr void SetBit(Word* bits, std::size_t at) { bits[at / 64] |= Word{1} << 
 
 std::size_t CountBits(const Word* bits, std::size_t words);
 
+bool HasBits(const Word* bits, std::size_t words);
+
 // Packs together the bits of `bits` where `where` is set, after `skip` zeros (fewer than 64).
 // Returns the length of the result, whose last word ends in zeros.
 std::size_t Extract(const Word* bits, const Word* where, std::size_t words, std::size_t skip,
@@ -45,6 +47,10 @@ void Ranks(const Word* bits, std::size_t words, const std::uint16_t* positions, 
 // Keeps values[i] where bit i is set, or clear if `invert`, and returns how many.
 std::size_t Keep(const std::uint32_t* values, std::size_t n, const Word* bits, bool invert,
                  std::uint32_t* out);
+
+// The same for whole words of narrow values, which it widens.
+std::size_t KeepNarrow(const std::uint16_t* values, const Word* bits, std::size_t words,
+                       std::uint32_t* out);
 
 // The inverse: writes n values, taking the next of `values` at each set bit. At a clear bit it
 // writes `gap`, or without one repeats the last, in which case bit 0 must be set.

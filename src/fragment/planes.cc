@@ -2,6 +2,9 @@
 
 #include <algorithm>
 #include <array>
+#include <bit>
+#include <functional>
+#include <numeric>
 
 #undef HWY_TARGET_INCLUDE
 #define HWY_TARGET_INCLUDE "fragment/planes.cc"
@@ -288,9 +291,67 @@ HWY_INLINE void MatchLargeSet(Planes planes, std::size_t words, const Word* want
   }
 }
 
+// Where two registers of bytes can be looked up at once, they hold a page of 1,024 codes' bits.
+// Going through the pages that aren't empty beats a gather.
+HWY_INLINE void MatchPages(Planes planes, std::size_t words, const Word* wanted, Word* mask) {
+  const Lanes<std::uint8_t> d;
+  const std::size_t lanes = hn::Lanes(d);
+  const std::uint32_t page_bits = std::countr_zero(16 * lanes);
+  std::array<std::uint8_t, 256> pages;  // NOLINT(*-member-init)
+  std::size_t used = 0;
+  for (std::size_t page = 0; page << page_bits < std::size_t{1} << planes.bits; ++page) {
+    const Word* first = wanted + (page << page_bits) / 64;
+    pages[used] = page;
+    used += std::reduce(first, first + lanes / 4, Word{0}, std::bit_or()) != 0 ? 1 : 0;
+  }
+  const auto planes_of = [&](std::uint32_t below, std::uint32_t bit) {
+    below = std::min(below, planes.bits);
+    return Planes{.first = planes.first + (planes.bits - below) * planes.stride,
+                  .stride = planes.stride,
+                  .bits = below - std::min(bit, below)};
+  };
+  const auto* table = reinterpret_cast<const std::uint8_t*>(wanted);
+  const auto powers =
+      hn::Dup128VecFromValues(d, 1, 2, 4, 8, 16, 32, 64, 128, 0, 0, 0, 0, 0, 0, 0, 0);
+  using Vectors = std::array<hn::Vec<Lanes<std::uint8_t>>, 4>;
+  for (std::size_t row = 0; row < 64 * words; row += 4 * lanes) {
+    if (row % 1024 == 0) FetchSome();
+    const auto decode = [&](std::uint32_t below, std::uint32_t bit) HWY_ATTR {
+      Vectors some;  // NOLINT(*-member-init)
+      DecodeFour(d, planes_of(below, bit), row, [&](auto codes, std::size_t first) HWY_ATTR {
+        some[(first - row) / lanes] = codes;
+      });
+      return some;
+    };
+    const Vectors page_of = decode(planes.bits, page_bits);
+    const Vectors byte_of = decode(page_bits, 3);
+    Vectors found = {hn::Zero(d), hn::Zero(d), hn::Zero(d), hn::Zero(d)};
+    for (std::size_t page = 0; page < used; ++page) {
+      const auto low = hn::LoadU(d, table + 2 * lanes * pages[page]);
+      const auto high = hn::LoadU(d, table + 2 * lanes * pages[page] + lanes);
+      const auto number = hn::Set(d, pages[page]);
+#pragma GCC unroll 4
+      for (std::size_t i = 0; i < 4; ++i) {
+        found[i] = hn::IfThenElse(
+            hn::Eq(page_of[i], number),
+            hn::TwoTablesLookupLanes(d, low, high, hn::IndicesFromVec(d, byte_of[i])), found[i]);
+      }
+    }
+    const Vectors bit_of = decode(3, 0);
+#pragma GCC unroll 4
+    for (std::size_t i = 0; i < 4; ++i) {
+      const auto hits = hn::TestBit(found[i], hn::TableLookupBytes(powers, bit_of[i]));
+      const std::size_t first = row + i * lanes;
+      mask[first / 64] &= ~(WordFromMask(d, hn::Not(hits)) << (first % 64));
+    }
+  }
+}
+
 void MatchSet(Planes planes, std::size_t words, const Word* wanted, Word* mask) {
   if (planes.bits <= 8) {
     MatchSmallSet(planes, words, wanted, mask);
+  } else if (planes.bits <= 16 && HWY_TARGET <= HWY_AVX3_DL) {
+    MatchPages(planes, words, wanted, mask);
   } else if (planes.bits <= 16) {
     MatchLargeSet<std::uint16_t>(planes, words, wanted, mask);
   } else {

@@ -49,8 +49,10 @@ inline constexpr std::size_t kMatchWords = 32;
 // Clears each bit of `mask` whose code is in none of the ranges.
 void MatchRanges(Planes planes, std::size_t words, std::span<const CodeRange> ranges, Word* mask);
 
-// Clears each bit of `mask` whose code's bit is clear in `wanted`. The cost doesn't depend on how
-// many codes are wanted. Requires: `wanted` has 2^bits bits, and at least 256.
+inline constexpr std::size_t kLeastSetWords = 16;
+
+// Clears each bit of `mask` whose code's bit is clear in `wanted`. The cost hardly depends on how
+// many codes are wanted. Requires: `wanted` has 2^bits bits, and at least kLeastSetWords words.
 void MatchSet(Planes planes, std::size_t words, const Word* wanted, Word* mask);
 
 }  // namespace shellcube::fragment

@@ -114,7 +114,7 @@ class Scanner::Impl {
       return stats;
     }
     const auto has_no_entity = [](const Slice::Part& part) {
-      return part.segment_entities.empty();
+      return part.low_halves.empty();
     };
     if (plan_->needs_entity && std::ranges::any_of(slice.parts(), has_no_entity)) {
       return Fail(code::kProtocol, "a cuboid asks for the entity of a table that has none");

@@ -21,7 +21,7 @@ Result<std::shared_ptr<const Slice>> Slice::Open(
     part.segment_starts = segments->starts;
     constexpr std::uint32_t kUnknown = ~0U;
     std::vector<std::uint32_t> known(segments->ids.count, kUnknown);
-    part.segment_entities.resize(64 * fragment::WordsFor(segments->entities.count));
+    part.low_halves.resize(64 * fragment::WordsFor(segments->entities.count));
     for (std::size_t segment = 0; segment < segments->entities.count; ++segment) {
       const auto position = static_cast<std::size_t>(segments->entities[segment]);
       if (known[position] == kUnknown) {
@@ -29,7 +29,11 @@ Result<std::shared_ptr<const Slice>> Slice::Open(
         if (is_new) slice->entities_.push_back(found->first);
         known[position] = found->second;
       }
-      part.segment_entities[segment] = known[position];
+      part.low_halves[segment] = known[position];
+      if (const std::uint32_t high = known[position] >> 16; high != 0) {
+        part.high_halves.resize(part.low_halves.size());
+        part.high_halves[segment] = high;
+      }
     }
   }
   return slice;

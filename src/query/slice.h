@@ -17,8 +17,15 @@ class Slice {
  public:
   struct Part {
     std::shared_ptr<const fragment::Run> run;
-    fragment::RankedBits segment_starts;          // Has no words in a table with no entity.
-    std::vector<std::uint32_t> segment_entities;  // Padded to a multiple of 64.
+    fragment::RankedBits segment_starts;  // Has no words in a table with no entity.
+    // The number of each segment's entity, in halves, padded to a multiple of 64. Few slices need
+    // the high halves, and the others have none.
+    std::vector<std::uint16_t> low_halves;
+    std::vector<std::uint16_t> high_halves;
+
+    [[nodiscard]] std::uint32_t EntityOf(std::size_t segment) const {
+      return low_halves[segment] | (high_halves.empty() ? 0U : high_halves[segment] << 16U);
+    }
   };
 
   static Result<std::shared_ptr<const Slice>> Open(

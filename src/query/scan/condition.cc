@@ -1,6 +1,7 @@
 #include "query/scan/condition.h"
 
 #include <algorithm>
+#include <limits>
 
 #include "query/scan/read_ahead.h"
 #include "query/scan/values.h"
@@ -16,12 +17,6 @@ constexpr int kLevelCost = 1;
 constexpr int kEntityCost = 2;
 constexpr int kMeasureCost = 3;
 constexpr int kAnyCost = 4;
-
-bool IsEmpty(const Word* mask, std::size_t words) {
-  Word any = 0;
-  for (std::size_t w = 0; w < words; ++w) any |= mask[w];
-  return any == 0;
-}
 
 Word* Copy(const Word* mask, std::size_t words) {
   Word* copy = Take<Word>(words);
@@ -153,7 +148,7 @@ Status Filter::Apply(const Block& block, Word* mask) const {
 
 Status Filter::ApplyAll(const Block& block, Word* mask) const {
   for (const Filter& part : parts_) {
-    if (IsEmpty(mask, block.words)) break;
+    if (!fragment::HasBits(mask, block.words)) break;
     SC_TRY(part.Apply(block, mask));
   }
   return {};
@@ -161,7 +156,7 @@ Status Filter::ApplyAll(const Block& block, Word* mask) const {
 
 Status Filter::ClearMatches(const Block& block, Word* mask) const {
   for (const Filter& part : parts_) {
-    if (IsEmpty(mask, block.words)) break;
+    if (!fragment::HasBits(mask, block.words)) break;
     const ScratchFrame frame;
     Word* matches = Copy(mask, block.words);
     SC_TRY(part.Apply(block, matches));
@@ -174,6 +169,12 @@ Status Filter::ClearMatches(const Block& block, Word* mask) const {
 bool Filter::MatchMeasure(const Selection& selection, Word* passes) const {
   const Block& block = selection.block();
   const auto& bounds = condition_->expr->set().bounds();
+  using Limits = std::numeric_limits<std::int64_t>;
+  if (bounds.empty() || (bounds[0] == Limits::min() && bounds[1] == Limits::max())) {
+    ReadAhead(block, *measure_, false);
+    std::fill_n(passes, block.words, bounds.empty() ? 0 : ~Word{0});
+    return true;
+  }
   if (bounds.size() != 2 || measure_->skips_nulls || measure_->divisor != 0 ||
       selection.size() < 4 * block.words) {
     return false;
@@ -209,8 +210,8 @@ void Filter::ApplyEntities(const Block& block, Word* mask) const {
   Selection selection(block, mask);
   if (const Slice::Part* part = block.source.part) {
     const Window window = Window::Of(part->segment_starts, block);
-    if (64 * window.words < 2 * selection.size()) {
-      const std::uint32_t* owners = part->segment_entities.data() + 64 * window.first_word;
+    if (64 * window.words < 2 * selection.size() && part->high_halves.empty()) {
+      const std::uint16_t* owners = part->low_halves.data() + 64 * window.first_word;
       const Word* segments =
           BitsWhere(64 * window.words, [=](std::size_t i) { return passes[owners[i]]; });
       Word* rows = Take<Word>(block.words);
@@ -228,10 +229,9 @@ void Filter::ApplyEntities(const Block& block, Word* mask) const {
 
 Status Filter::ApplyAny(const Block& block, Word* mask) const {
   Selection selection(block, mask);
-  const Column passes = SC_TRY(EvaluateRows(*condition_->expr, selection));
-  const std::int64_t* values = passes.values.data();
-  const Word* rows = BitsWhere(selection.size(), [=](std::size_t i) { return values[i] != 0; });
-  fragment::Deposit(rows, 0, mask, block.words, mask);
+  const Vector passes =
+      SC_TRY(EvaluateVector(FormulaFor(*condition_->expr, selection), selection));
+  fragment::Deposit(WhereTrue(passes, selection.size()), 0, mask, block.words, mask);
   return {};
 }
 

@@ -50,7 +50,7 @@ void LevelFilter::FindCodes(const ValueFilter& labels) {
     }
   }
   const std::size_t codes = std::size_t{1} << level_.planes.bits;
-  codes_.resize(std::max<std::size_t>(WordsFor(codes) + 1, 4));
+  codes_.resize(std::max<std::size_t>(WordsFor(codes) + 1, fragment::kLeastSetWords));
   fragment::Spread(members.data(), 0, false, level_.starts.words, WordsFor(codes), codes_.data());
   if (codes < 64) codes_[0] &= (Word{1} << codes) - 1;
 }

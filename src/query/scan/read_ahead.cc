@@ -73,9 +73,9 @@ void ReadSegmentsAhead(const Block& block, bool with_entities) {
   const Slice::Part& part = *block.source.part;
   Read(block, {.data = part.segment_starts.words});
   if (!with_entities) return;
-  Read(block, {.data = part.segment_entities.data(),
-               .bits_each = 8 * sizeof(part.segment_entities[0]),
-               .marks = part.segment_starts});
+  for (const auto* halves : {&part.low_halves, &part.high_halves}) {
+    Read(block, {.data = halves->data(), .bits_each = 16, .marks = part.segment_starts});
+  }
 }
 
 void ReadTablesAhead(const fragment::LevelView& level, std::size_t rows) {

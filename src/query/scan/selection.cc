@@ -12,6 +12,7 @@ using fragment::WordsFor;
 
 // With fewer chosen in each word than these, taking them one at a time beats whole words.
 constexpr std::size_t kFewRows = 1;
+constexpr std::size_t kFewSegments = 2;
 constexpr std::size_t kFewValues = 6;
 
 }  // namespace
@@ -123,12 +124,14 @@ const std::uint32_t* Selection::segment_entities() {
   if (part != nullptr && size() >= block_.words) ReadSegmentsAhead(block_, true);
   const std::size_t first = 64 * found.first_word;
   auto* entities = Take<std::uint32_t>(found.count);
-  if (part == nullptr || found.list != nullptr) {
-    std::ranges::transform(found.List(), entities, [&](std::size_t at) {
-      return part == nullptr ? first + at : part->segment_entities[first + at];
-    });
+  if (part == nullptr) {
+    std::ranges::transform(found.List(), entities, [=](std::size_t at) { return first + at; });
+  } else if (found.list != nullptr || found.count < kFewSegments * found.words ||
+             !part->high_halves.empty()) {
+    std::ranges::transform(found.List(), entities,
+                           [=](std::size_t at) { return part->EntityOf(first + at); });
   } else {
-    fragment::Keep(&part->segment_entities[first], 64 * found.words, found.bits, false, entities);
+    fragment::KeepNarrow(&part->low_halves[first], found.bits, found.words, entities);
   }
   return segment_entities_ = entities;
 }
@@ -193,6 +196,7 @@ Values Selection::ReadMeasure(const fragment::MeasureView& measure, Nulls nulls)
       read.present = Among(present);
       read.dropped = size() - CountBits(read.present, WordsFor(size()));
     }
+    if (nulls == Nulls::kOnlyFound) return read;
     if (measure.skips_nulls) {
       choice = Within(measure.present);
     } else if (nulls == Nulls::kDropped) {
