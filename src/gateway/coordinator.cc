@@ -195,12 +195,16 @@ Result<cluster::Gathered> Coordinator::Assemble(Query& query, cluster::Errand er
     if (!IsUnavailable(gathered)) return gathered;
   }
   // Only a flat gather knows which slices are missing.
+  std::optional<Source> singles;
   for (auto waited = 0s;; errand.patience += kFirstPatience) {
-    errand.routes = query.table->slices.flat;
-    auto gathered = Gather(query, query.table->slices, errand);
+    const Source& source = singles ? *singles : query.table->slices;
+    errand.routes = source.flat;
+    auto gathered = Gather(query, source, errand);
     waited += std::chrono::duration_cast<std::chrono::seconds>(errand.patience);
     if (!IsUnavailable(gathered) || waited >= kPatience) return gathered;
     FollowRepairs(query);
+    // Each holder of a parcel may have lost a different slice of it.
+    singles = OneByOne(query.view->state(), query.table->slices);
     reply.set_gather_us(reply.gather_us() + query.entry.Enter("waiting for a replica"));
   }
 }

@@ -9,6 +9,7 @@
 #include "base/parallel.h"
 #include "base/random_id.h"
 #include "cluster/files.h"
+#include "cluster/metrics.h"
 #include "cluster/snapshot.h"
 #include "schema/dictionary.h"
 
@@ -16,6 +17,13 @@ namespace shellcube::gateway {
 namespace {
 
 constexpr std::size_t kFetchThreads = 8;
+constexpr std::chrono::minutes kKeepForeseen{15};
+
+std::vector<Digest> SourcesOf(const pb::Shard& shard) {
+  std::vector<Digest> sources;
+  for (const pb::File& file : shard.files()) sources.push_back(DigestOf(file));
+  return sources;
+}
 
 // Not synced, since no image outlives the process. PostgreSQL may run as another user.
 Status WriteReadable(const std::filesystem::path& path, std::string_view bytes) {
@@ -55,10 +63,41 @@ Result<DictionaryImagePtr> DictionaryImages::Make(const pb::State& state, const 
                                                   const DictionaryImagePtr& earlier) {
   const pb::Shard* found = cluster::FindShard(table, pb::SHARD_KIND_DICTIONARY, 0);
   const pb::Shard& shard = found != nullptr ? *found : pb::Shard::default_instance();
-  auto image = std::make_shared<DictionaryImage>();
-  for (const pb::File& file : shard.files()) image->sources.push_back(DigestOf(file));
-  if (earlier && earlier->sources == image->sources) return earlier;
+  const std::vector<Digest> sources = SourcesOf(shard);
+  if (earlier && earlier->sources == sources) return earlier;
+  if (foreseen_.image.valid() && foreseen_.sources == sources) {
+    static auto& foreseen = metrics::Counter(
+        "dictionaries_foreseen_total", "New dictionaries that were fetched before their commit");
+    if (auto image = foreseen_.image.get()) {
+      foreseen.Increment();
+      return image;
+    }
+  }
+  return Build(state, shard, earlier);
+}
 
+void DictionaryImages::Foresee(const pb::State& state, const pb::Shard& shard,
+                               DictionaryImagePtr earlier) {
+  if (IsForeseeing()) return;
+  foreseen_ = {.sources = SourcesOf(shard),
+               .expires = std::chrono::steady_clock::now() + kKeepForeseen,
+               .image = std::async(std::launch::async, &DictionaryImages::Build, this, state, shard,
+                                   std::move(earlier))};
+}
+
+void DictionaryImages::ForgetUnwanted() {
+  if (std::chrono::steady_clock::now() > foreseen_.expires && !IsForeseeing()) foreseen_ = {};
+}
+
+bool DictionaryImages::IsForeseeing() const {
+  return foreseen_.image.valid() &&
+         foreseen_.image.wait_for(std::chrono::seconds(0)) != std::future_status::ready;
+}
+
+Result<DictionaryImagePtr> DictionaryImages::Build(const pb::State& state, const pb::Shard& shard,
+                                                   const DictionaryImagePtr& earlier) const {
+  auto image = std::make_shared<DictionaryImage>();
+  image->sources = SourcesOf(shard);
   absl::flat_hash_map<Digest, Bytes> held;
   for (std::size_t i = 0; earlier && i < earlier->sources.size(); ++i) {
     held.emplace(earlier->sources[i], earlier->deltas[i]);
@@ -79,7 +118,7 @@ Result<DictionaryImagePtr> DictionaryImages::Make(const pb::State& state, const 
   }));
 
   SC_TRY(MakeFolder(folder_, 0755));
-  image->path = folder_ / std::format("table-{}-{:016x}", table.id(), RandomId());
+  image->path = folder_ / std::format("table-{}-{:016x}", shard.key().table(), RandomId());
   SC_TRY(WriteReadable(image->path, SC_TRY(schema::BuildImage(image->deltas, Reopen(earlier)))));
   return image;
 }

@@ -3,7 +3,9 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <chrono>
 #include <filesystem>
+#include <future>
 #include <memory>
 
 #include "base/bytes.h"
@@ -36,9 +38,25 @@ class DictionaryImages {
   Result<DictionaryImagePtr> Make(const pb::State& state, const pb::Table& table,
                                   const DictionaryImagePtr& earlier);
 
+  // Starts on an image that Make will probably be asked for, unless it is busy with another.
+  void Foresee(const pb::State& state, const pb::Shard& shard, DictionaryImagePtr earlier);
+  // Call it now and then, so that the labels of a batch that failed don't stay.
+  void ForgetUnwanted();
+
  private:
+  struct Foreseen {
+    std::vector<Digest> sources;
+    std::chrono::steady_clock::time_point expires;
+    std::future<Result<DictionaryImagePtr>> image;
+  };
+
+  [[nodiscard]] Result<DictionaryImagePtr> Build(const pb::State& state, const pb::Shard& shard,
+                                                 const DictionaryImagePtr& earlier) const;
+  [[nodiscard]] bool IsForeseeing() const;
+
   net::Network& network_;
-  std::filesystem::path folder_;
+  const std::filesystem::path folder_;
+  Foreseen foreseen_;
 };
 
 }  // namespace shellcube::gateway

@@ -65,6 +65,12 @@ void AddHolders(const pb::State& newer, pb::State& state) {
 
 }  // namespace
 
+Source OneByOne(const pb::State& state, const Source& source) {
+  Source singles{.parcels = cluster::SplitParcels(source.parcels), .shards = source.shards};
+  singles.flat = std::make_shared<cluster::Routes>(cluster::FlatRoutes(state, singles.parcels));
+  return singles;
+}
+
 Result<ViewPtr> View::Make(cluster::SnapshotPtr snapshot, const View* earlier,
                            net::Network& network, DictionaryImages& images,
                            std::size_t tree_from_nodes) {

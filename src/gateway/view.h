@@ -23,6 +23,9 @@ struct Source {
   std::shared_ptr<const cluster::Routes> tree;  // Null while few nodes would be asked.
 };
 
+// The same shards, each of which may come from a different holder.
+Source OneByOne(const pb::State& state, const Source& source);
+
 struct TableView {
   const pb::Table* table = nullptr;
   DictionaryImagePtr dictionary;

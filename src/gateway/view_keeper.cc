@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "cluster/metrics.h"
+#include "proto/node.pb.h"
 
 namespace shellcube::gateway {
 namespace {
@@ -19,6 +20,13 @@ ViewKeeper::ViewKeeper(cluster::Cluster& cluster, const std::filesystem::path& d
       images_(cluster.network(), dictionary_folder),
       tree_from_nodes_(tree_from_nodes) {
   shared_->patience = patience;
+  cluster.network().Handle<pb::ComingDictionaryRequest>(
+      {net::Role::kAdmin}, [shared = shared_](const auto& request, const auto& call) {
+        call->Respond(pb::Done());
+        const std::scoped_lock lock(shared->mutex);
+        shared->coming_dictionary = request.dictionary();
+        shared->changed.notify_one();
+      });
   thread_ = std::jthread([this](const std::stop_token& stop) { Keep(stop); });
 }
 
@@ -68,11 +76,15 @@ void ViewKeeper::Keep(const std::stop_token& stop) {
     Acquire([](const auto&) {});
     std::unique_lock lock(shared_->mutex);
     shared_->changed.wait_for(lock, stop, kLookEvery, [&] {
-      return shared_->wanted && shared_->wanted->state.version() != failed_version;
+      return shared_->coming_dictionary ||
+             (shared_->wanted && shared_->wanted->state.version() != failed_version);
     });
     const cluster::SnapshotPtr wanted = shared_->wanted;
     const ViewPtr earlier = shared_->current;
+    const auto coming = std::exchange(shared_->coming_dictionary, std::nullopt);
     lock.unlock();
+    images_.ForgetUnwanted();
+    if (coming && earlier) Foresee(*earlier, *coming);
     if (!wanted || stop.stop_requested()) continue;
 
     const auto started = std::chrono::steady_clock::now();
@@ -87,6 +99,11 @@ void ViewKeeper::Keep(const std::stop_token& stop) {
         .Observe(took.count());
     Settle(made);
   }
+}
+
+void ViewKeeper::Foresee(const View& view, const pb::Shard& dictionary) {
+  const TableView* table = view.FindTable(dictionary.key().table());
+  if (table != nullptr) images_.Foresee(view.state(), dictionary, table->dictionary);
 }
 
 void ViewKeeper::Settle(const Result<ViewPtr>& made) {

@@ -5,6 +5,7 @@
 #include <condition_variable>
 #include <functional>
 #include <mutex>
+#include <optional>
 #include <thread>
 #include <vector>
 
@@ -19,7 +20,7 @@ class ViewKeeper {
  public:
   using Callback = std::function<void(Result<ViewPtr>)>;
 
-  // Requires: the cluster's network stops before this goes.
+  // Requires: the cluster's network isn't listening yet, and stops before this goes.
   ViewKeeper(cluster::Cluster& cluster, const std::filesystem::path& dictionary_folder,
              std::size_t tree_from_nodes, std::chrono::milliseconds patience);
 
@@ -48,9 +49,11 @@ class ViewKeeper {
     cluster::SnapshotPtr wanted;  // Newer than `current`, or null.
     std::vector<Waiting> waiting;
     std::vector<Callback> company;
+    std::optional<pb::Shard> coming_dictionary;
   };
 
   void Keep(const std::stop_token& stop);
+  void Foresee(const View& view, const pb::Shard& dictionary);
   void Settle(const Result<ViewPtr>& made);
 
   cluster::Cluster& cluster_;

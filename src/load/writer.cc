@@ -10,6 +10,7 @@
 #include "cluster/placement.h"
 #include "cluster/relayout.h"
 #include "cube/layout.h"
+#include "load/coming_dictionary.h"
 #include "load/part_server.h"
 #include "load/stored.h"
 
@@ -128,6 +129,7 @@ class Attempt {
     std::vector<pb::Shard> additions;
     SC_TRY(StoreDelta(files_, change_.id(), assignment_.dictionary(), labels_->Additions(),
                       additions));
+    AnnounceDictionary(part_.session, assignment_.dictionary(), additions);
     std::ranges::move(SC_TRY(cluster::Build(network_, assignment_.plan(), receipts)),
                       std::back_inserter(additions));
     spdlog::info("built after {:.2f} s", stopwatch_);

@@ -67,22 +67,27 @@ void CachedShard::Close() { open_ = nullptr; }
 void ParcelCache::Prepare(const pb::PrepareRequest& request) {
   const std::scoped_lock lock(mutex_);
   for (const pb::Parcel& parcel : request.parcels()) {
-    const auto [found, is_new] = parcels_.try_emplace(cluster::DigestOf(parcel));
-    Entry& entry = found->second;
-    entry.used = Clock::now();
-    entry.version = std::max(entry.version, request.version());
-    for (const pb::Shard& shard : parcel.shards()) {
-      const Key key(shard.key().table(), shard.key().kind(), shard.key().id());
-      std::uint64_t& newest = newest_versions_[key];
-      newest = std::max(newest, entry.version);
-      if (!is_new) continue;
-      auto cached = std::make_shared<CachedShard>(store_, shard);
-      std::weak_ptr<CachedShard>& earlier = shards_[cached->files()];
-      if (auto same = earlier.lock()) cached = std::move(same);
-      earlier = cached;
-      entry.shards.push_back(std::move(cached));
-      entry.keys.push_back(key);
-    }
+    Add(parcel, request.version());
+    for (const pb::Parcel& single : cluster::SplitParcel(parcel)) Add(single, request.version());
+  }
+}
+
+void ParcelCache::Add(const pb::Parcel& parcel, std::uint64_t version) {
+  const auto [found, is_new] = parcels_.try_emplace(cluster::DigestOf(parcel));
+  Entry& entry = found->second;
+  entry.used = Clock::now();
+  entry.version = std::max(entry.version, version);
+  for (const pb::Shard& shard : parcel.shards()) {
+    const Key key(shard.key().table(), shard.key().kind(), shard.key().id());
+    std::uint64_t& newest = newest_versions_[key];
+    newest = std::max(newest, entry.version);
+    if (!is_new) continue;
+    auto cached = std::make_shared<CachedShard>(store_, shard);
+    std::weak_ptr<CachedShard>& earlier = shards_[cached->files()];
+    if (auto same = earlier.lock()) cached = std::move(same);
+    earlier = cached;
+    entry.shards.push_back(std::move(cached));
+    entry.keys.push_back(key);
   }
 }
 

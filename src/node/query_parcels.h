@@ -78,6 +78,8 @@ class ParcelCache {
     Clock::time_point used;
   };
 
+  void Add(const pb::Parcel& parcel, std::uint64_t version);
+
   store::Store& store_;
   std::mutex mutex_;
   absl::flat_hash_map<Digest, Entry> parcels_;

@@ -1,76 +1,15 @@
 """The path from a gateway's coordinator to the nodes: retries, hedges, the tree and the cache."""
 
-import random
 import re
 import threading
 import time
 import tomllib
-import urllib.request
-from collections import Counter, defaultdict
 
 import psycopg
 import pytest
 
 from harness import wait_until
-
-SCHEMA = """
-table = "facts"
-entity = "person bigint"
-measures = ["cost bigint"]
-[dimensions]
-place = ["region text", "site text"]
-time = ["year integer"]
-"""
-BY_REGION = "SELECT region, count(DISTINCT person), sum(cost) FROM facts GROUP BY 1 ORDER BY 1"
-
-
-class Facts:
-    """A table, and the answers that it should give."""
-
-    def __init__(self, cluster):
-        self.cluster = cluster
-        self.rows = []
-        cluster.create(SCHEMA)
-
-    def load(self, batch, count):
-        draw = random.Random(batch).randrange
-        rows = [
-            (draw(count // 3), draw(10**9), f"r{site % 5}", f"s{site}", 2020 + draw(4))
-            for site in (draw(40) for _ in range(count))
-        ]
-        path = self.cluster.folder.parent / f"{batch}.csv"
-        lines = [",".join(map(str, row)) for row in rows]
-        path.write_text("\n".join(["person,cost,region,site,year", *lines]))
-        self.cluster.load("facts", batch, path)
-        self.rows += rows
-
-    def by_region(self):
-        people, costs = defaultdict(set), Counter()
-        for person, cost, region, *_ in self.rows:
-            people[region].add(person)
-            costs[region] += cost
-        return [(region, len(people[region]), costs[region]) for region in sorted(people)]
-
-    def connect(self):
-        connection = self.cluster.connect()
-        connection.execute("SET shellcube.result_cache = off")
-        return connection
-
-
-def loaded(cluster, count=20_000):
-    facts = Facts(cluster)
-    facts.load("first", count)
-    return facts
-
-
-def metric(cluster, member, name):
-    """The sum over the series that start with `name`."""
-    role, _, number = member.partition("-")
-    members = tomllib.loads((cluster.folder / "cluster.toml").read_text())["member"]
-    [port] = [m["metrics_port"] for m in members if (m["role"], m["id"]) == (role, int(number))]
-    with urllib.request.urlopen(f"http://127.0.0.1:{port}/metrics") as page:
-        lines = page.read().decode().splitlines()
-    return sum(float(line.split()[-1]) for line in lines if line.startswith(f"shellcube_{name}"))
+from query_facts import BY_REGION, SCHEMA, loaded, metric
 
 
 def check_under_faults(facts, faults):
@@ -146,6 +85,19 @@ def test_the_result_cache_serves_one_epoch(facts):
         assert hits() == before + 1
 
 
+def test_new_labels_are_fetched_before_their_commit(facts):
+    cluster = facts.cluster
+    before = metric(cluster, "gateway-0", "dictionaries_foreseen_total")
+    # The announcement is sent before the build, and the commit may still overtake it.
+    for number in range(5):
+        path = cluster.folder.parent / "labels.csv"
+        path.write_text(f"person,cost,region,site,year\n1,5,z{number},s0,2020")
+        cluster.load("facts", f"labels-{number}", path)
+        facts.rows.append((1, 5, f"z{number}", "s0", 2020))
+        assert cluster.query(BY_REGION) == facts.by_region()
+    assert metric(cluster, "gateway-0", "dictionaries_foreseen_total") > before
+
+
 def test_an_unreachable_slice_is_waited_for_and_then_named(facts):
     cluster = facts.cluster
     names = [f"node-{i}" for i in range(3)]
@@ -208,6 +160,21 @@ def test_lost_cubes_fall_back_to_the_slices(make_cluster):
         cube.unlink()
     cluster.up()
     check("assembly")
+
+
+def test_holders_that_each_lost_a_different_slice_still_answer(make_cluster):
+    cluster = make_cluster(nodes=3, disks=1)
+    facts = loaded(cluster)
+    cluster.down()
+    runs = sorted(path.name for path in cluster.folder.glob("data/node-0/disk-0/files-v1/1-1-*"))
+    for node in range(3):
+        # Each loses a third of the slices, so no parcel is whole anywhere.
+        for run in runs[node::3]:
+            (cluster.folder / f"data/node-{node}/disk-0/files-v1" / run).unlink()
+    # Without a controller, nothing is repaired.
+    members = tomllib.loads((cluster.folder / "cluster.toml").read_text())["member"]
+    cluster.start(*(f"{m['role']}-{m['id']}" for m in members if m["role"] != "controller"))
+    assert cluster.query(BY_REGION) == facts.by_region()
 
 
 def test_an_old_epoch_finds_its_files_on_their_new_holders(make_cluster):

@@ -17,8 +17,9 @@ constexpr Duration kSoonestBlindHedge = 2s;
 constexpr Duration kFirstPause = 2ms;
 constexpr int kMostDoublings = 8;
 
-// In a short ring, where the list is cut decides which nodes can take three parts.
-constexpr std::size_t kShortRing = 12;
+bool IsRing(std::span<const Holders> parts) {
+  return std::ranges::find_first_of(parts.front(), parts.back()) != parts.front().end();
+}
 
 }  // namespace
 
@@ -193,7 +194,8 @@ Offers Gather::OffersFor(std::uint32_t index, Time now) const {
 }
 
 void Gather::Ask(std::vector<std::uint32_t> parts, Time now) {
-  if (parts.size() == parts_.size() && parts.size() <= kShortRing) {
+  // The nodes where a ring is cut don't get a fair share, so the cut moves.
+  if (parts.size() == parts_.size() && IsRing(holders_)) {
     std::ranges::rotate(parts,
                         parts.begin() + static_cast<int>(Mix(~options_.seed) % parts.size()));
   }

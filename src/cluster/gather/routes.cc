@@ -116,6 +116,25 @@ std::vector<PlacedParcel> MakeParcels(const pb::State& state,
   return parcels;
 }
 
+std::vector<pb::Parcel> SplitParcel(const pb::Parcel& parcel) {
+  std::vector<pb::Parcel> singles;
+  for (const pb::Shard& shard : parcel.shards()) *singles.emplace_back().add_shards() = shard;
+  return singles;
+}
+
+std::vector<PlacedParcel> SplitParcels(std::span<const PlacedParcel> parcels) {
+  std::vector<PlacedParcel> singles;
+  for (const PlacedParcel& whole : parcels) {
+    for (const pb::Shard& shard : whole.parcel.shards()) {
+      PlacedParcel& single = singles.emplace_back();
+      AddShard(shard, single);
+      single.digest = DigestOf(single.parcel);
+      single.holders = whole.holders;
+    }
+  }
+  return singles;
+}
+
 Routes FlatRoutes(const pb::State& state, std::span<const PlacedParcel> parcels) {
   Routes routes = WithAddresses(state, parcels);
   for (const PlacedParcel& parcel : parcels) AddPart(routes, parcel.holders, parcel.digest);

@@ -27,6 +27,10 @@ struct PlacedParcel {
 std::vector<PlacedParcel> MakeParcels(const pb::State& state,
                                       std::span<const pb::Shard* const> shards);
 
+// A parcel for each shard. A node that knows a parcel knows these too.
+std::vector<pb::Parcel> SplitParcel(const pb::Parcel& parcel);
+std::vector<PlacedParcel> SplitParcels(std::span<const PlacedParcel> parcels);
+
 // A request for several parts is the merge of their `requests`.
 struct Routes {
   std::vector<Holders> holders;

@@ -62,6 +62,10 @@ void Await(std::uint32_t readiness) {
   WaitEvent event{};
   WaitEventSetWait(connection.events, -1, &event, 1, kWaitEvent);
   if ((event.events & WL_LATCH_SET) != 0) ResetLatch(MyLatch);
+  if ((event.events & WL_SOCKET_CLOSED) != 0) {
+    ClientConnectionLost = 1;
+    InterruptPending = 1;
+  }
   CHECK_FOR_INTERRUPTS();
 }
 
@@ -119,11 +123,15 @@ std::uint64_t Connect() {
     Raise(ERRCODE_CONNECTION_FAILURE, psprintf("cannot reach the coordinator: %s", reason),
           "Try again, or use another gateway. `shellcube status` shows which are up.");
   }
-  connection.events = CreateWaitEventSet(nullptr, kSocketEvent + 1);
+  connection.events = CreateWaitEventSet(nullptr, kSocketEvent + 2);
   AddWaitEventToSet(connection.events, WL_LATCH_SET, PGINVALID_SOCKET, MyLatch, nullptr);
   AddWaitEventToSet(connection.events, WL_EXIT_ON_PM_DEATH, PGINVALID_SOCKET, nullptr, nullptr);
   AddWaitEventToSet(connection.events, WL_SOCKET_READABLE, connection.socket.get(), nullptr,
                     nullptr);
+  // PostgreSQL looks only once in that interval, and until then the nodes would work for nobody.
+  if (MyProcPort != nullptr && client_connection_check_interval > 0) {
+    AddWaitEventToSet(connection.events, WL_SOCKET_CLOSED, MyProcPort->sock, nullptr, nullptr);
+  }
   return connection_number;
 }
 

@@ -104,6 +104,18 @@ TEST(GatherSimulation, ABusyClusterIsAskedThinlyAndAnIdleOneWidely) {
   }
 }
 
+TEST(GatherSimulation, EqualNodesScanEquallyAtAnyLoad) {
+  for (const auto& [gap, spread] : {std::pair(3ms, true), {3ms, false}, {30ms, false}}) {
+    Simulation simulation(16, 1);
+    for (int query = 0; query < 3000; ++query) {
+      simulation.StartQuery(2ms, spread && query % 2 == 0);
+      simulation.RunFor(gap);
+    }
+    const auto& busiest = std::ranges::max(simulation.nodes, {}, &Simulation::Node::parts_scanned);
+    EXPECT_LT(busiest.parts_scanned, 1.1 * 3000) << gap << spread;
+  }
+}
+
 struct Window {
   double queries_per_second = 0;
   double p99_ms = 0;
