@@ -9,6 +9,7 @@
 #include "cluster/waiting.h"
 #include "controller/clean_plan.h"
 #include "controller/duty.h"
+#include "controller/retired.h"
 
 namespace shellcube::controller {
 namespace {
@@ -22,6 +23,8 @@ constexpr auto kWitnessPatience = 2s;
 constexpr auto kCleanTimeout = 15s;
 // A write of an abandoned change may arrive after the order that would have deleted it.
 constexpr auto kRepeatInterval = 10min;
+
+std::uint64_t VersionOf(const cluster::Snapshot& snapshot) { return snapshot.root.version(); }
 
 class Cleaning {
  public:
@@ -42,7 +45,10 @@ class Cleaning {
     const Liveness liveness = survey_.liveness();
     Holdings kept;
     AddHoldings(latest->root, latest->state, kept);
-    const std::uint64_t oldest = SC_TRY(AddPinned(stored.root.version(), liveness, kept));
+    SC_TRY(ReadPinned(stored.root.version(), liveness));
+    for (const cluster::Snapshot& version : pinned_) AddHoldings(version.root, version.state, kept);
+    survey_.SetRetired(RetiredFiles(latest->state, pinned_));
+    AddHoldings({}, *survey_.retired(), kept);
     const bool complete = Clean(latest->state, kept, horizon, liveness);
 
     const std::uint64_t erasure = latest->state.erasure_version();
@@ -50,10 +56,15 @@ class Cleaning {
       erasure_ = erasure;
       erasure_horizon_ = stored.root.id_base() + stored.revision;
     }
+    const std::uint64_t oldest = (pinned_.empty() ? stored.root : pinned_.front().root).version();
     if (erasure > view.purged_version && complete && oldest >= erasure &&
         horizon > erasure_horizon_) {
       SC_TRY(cluster_.catalog().Put(cluster::kPurgedKey, std::to_string(erasure)));
       spdlog::info("the facts that version {} removed are purged", erasure);
+    }
+    if (!pinned_.empty()) {
+      survey_.Audit(*latest);
+      Refill(cluster_.network(), *survey_.retired(), survey_, stop);
     }
     return true;
   }
@@ -65,9 +76,8 @@ class Cleaning {
     Clock::time_point repeat_at;
   };
 
-  // Returns the oldest version kept. A later version's files are the latest's, or above the
-  // horizon.
-  Result<std::uint64_t> AddPinned(std::uint64_t latest, const Liveness& liveness, Holdings& kept) {
+  // Only older versions matter. A later version's files are the latest's, or above the horizon.
+  Status ReadPinned(std::uint64_t latest, const Liveness& liveness) {
     std::map<std::uint64_t, pb::Root> pinned;
     for (const cluster::Entry& entry : SC_TRY(cluster_.catalog().List(cluster::kPinsPrefix))) {
       pb::PinRecord record;
@@ -76,23 +86,19 @@ class Cleaning {
         if (root.version() < latest) pinned[root.version()] = root;
       }
     }
-    std::erase_if(pinned_, [&](const auto& entry) { return !pinned.contains(entry.first); });
+    std::erase_if(pinned_, [&](const auto& known) { return pinned.erase(VersionOf(known)) == 0; });
     for (const auto& [version, root] : pinned) {
-      if (pinned_.contains(version)) continue;
       // Read apart from Cluster::Open, which would pin it in turn.
-      const auto state = cluster::ReadState(cluster_.network(), root);
-      if (state) {
-        AddHoldings(root, *state, pinned_[version]);
+      if (auto state = cluster::ReadState(cluster_.network(), root)) {
+        pinned_.push_back({.root = root, .state = *std::move(state)});
       } else if (std::ranges::none_of(root.state().holders(), [&](std::uint32_t node) {
                    return liveness[node].alive || liveness[node].IsLost();
                  })) {
         return std::unexpected(state.error());
       }  // Otherwise the pin came too late, and the version is gone.
     }
-    for (const auto& [version, holdings] : pinned_) {
-      for (const auto& [node, files] : holdings) kept[node].insert(files.begin(), files.end());
-    }
-    return pinned_.empty() ? latest : pinned_.begin()->first;
+    std::ranges::sort(pinned_, {}, VersionOf);
+    return {};
   }
 
   // Returns whether every node has now obeyed in full.
@@ -132,11 +138,11 @@ class Cleaning {
 
   cluster::Cluster& cluster_;
   Survey& survey_;
-  std::map<std::uint64_t, Holdings> pinned_;
+  std::vector<cluster::Snapshot> pinned_;  // Oldest first.
   std::map<std::uint32_t, Obeyed> obeyed_;
   std::uint64_t erasure_ = 0;
-  std::uint64_t erasure_horizon_ =
-      0;  // Every change that could have read the erased facts is below it.
+  // Every change that could have read the erased facts is below it.
+  std::uint64_t erasure_horizon_ = 0;
 };
 
 }  // namespace

@@ -151,7 +151,9 @@ class Controller::Impl {
 
   pb::Health Report() {
     const View view = office_.view();
-    pb::Health health = HealthOf(*view.snapshot, survey_.liveness());
+    const Liveness liveness = survey_.liveness();
+    pb::Health health = HealthOf(*view.snapshot, liveness);
+    if (view.term) CountRetired(*survey_.retired(), liveness, health);
     health.set_controller(name_);
     health.set_leader(view.term.has_value());
     health.set_catalog_up(view.catalog_up);

@@ -1,6 +1,7 @@
 #include "controller/copy_plan.h"
 
 #include <algorithm>
+#include <limits>
 #include <optional>
 #include <tuple>
 
@@ -121,6 +122,12 @@ std::vector<Copy> PlanCopies(const pb::State& state, const Liveness& liveness,
       plan.push_back(std::move(copy));
     }
   }
+  return plan;
+}
+
+std::vector<Copy> PlanRefills(const pb::State& state, const Liveness& liveness) {
+  std::vector<Copy> plan = PlanCopies(state, liveness, std::numeric_limits<std::uint64_t>::max());
+  std::erase_if(plan, [](const Copy& copy) { return !copy.is_refill; });
   return plan;
 }
 

@@ -26,6 +26,9 @@ struct Copy {
 std::vector<Copy> PlanCopies(const pb::State& state, const Liveness& liveness,
                              std::uint64_t bytes_per_node);
 
+// Only those that give a node back a file that `state` says it holds. They need no commit.
+std::vector<Copy> PlanRefills(const pb::State& state, const Liveness& liveness);
+
 // Each returns whether `state` changed.
 bool RecordCopies(pb::State& state, std::span<const Copy> copied);
 bool DropSpareHolders(pb::State& state, const Liveness& liveness);

@@ -24,7 +24,12 @@ Duty Mover(cluster::Cluster& cluster, Office& office, Survey& survey);
 Duty Refiller(cluster::Cluster& cluster, Survey& survey);
 // Splits slices, compacts shards, and lays out anew a table that has outgrown its layout.
 Duty Compactor(cluster::Cluster& cluster, Office& office, Survey& survey);
-// Deletes the files that no version in use names, and records when an erasure has been purged.
+// Deletes the files that no version in use names, repairs those that only pinned versions name, and
+// records when an erasure has been purged. One thread does all three, so no copy outlasts a purge.
 Duty Cleaner(cluster::Cluster& cluster, Survey& survey);
+
+// One round of PlanRefills' copies. Returns whether it made any.
+bool Refill(net::Network& network, const pb::State& state, Survey& survey,
+            const std::stop_token& stop);
 
 }  // namespace shellcube::controller

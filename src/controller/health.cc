@@ -79,4 +79,10 @@ pb::Health HealthOf(const cluster::Snapshot& snapshot, const Liveness& liveness)
   return health;
 }
 
+void CountRetired(const pb::State& retired, const Liveness& liveness, pb::Health& health) {
+  absl::flat_hash_set<cluster::ShardId> shards;
+  for (const Copy& copy : PlanRefills(retired, liveness)) shards.insert(cluster::IdOf(copy.shard));
+  health.set_under_replicated(health.under_replicated() + shards.size());
+}
+
 }  // namespace shellcube::controller

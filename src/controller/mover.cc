@@ -1,6 +1,5 @@
 #include <spdlog/spdlog.h>
 
-#include <limits>
 #include <map>
 #include <ranges>
 #include <tuple>
@@ -102,15 +101,16 @@ Duty Mover(cluster::Cluster& cluster, Office& office, Survey& survey) {
   };
 }
 
+bool Refill(net::Network& network, const pb::State& state, Survey& survey,
+            const std::stop_token& stop) {
+  constexpr std::uint64_t kNoChange = 0;  // The versions that name a file keep it from clean-up.
+  return !MakeCopies(network, kNoChange, state, PlanRefills(state, survey.liveness()), survey, stop)
+              .empty();
+}
+
 Duty Refiller(cluster::Cluster& cluster, Survey& survey) {
   return [&](const View& view, const std::stop_token& stop) -> Result<bool> {
-    constexpr std::uint64_t kNoChange = 0;  // The versions that name a file keep it from clean-up.
-    const pb::State& state = view.snapshot->state;
-    std::vector<Copy> plan =
-        PlanCopies(state, survey.liveness(), std::numeric_limits<std::uint64_t>::max());
-    std::erase_if(plan, [](const Copy& copy) { return !copy.is_refill; });
-    if (MakeCopies(cluster.network(), kNoChange, state, std::move(plan), survey, stop).empty())
-      return false;
+    if (!Refill(cluster.network(), view.snapshot->state, survey, stop)) return false;
     survey.Audit(*view.snapshot);
     return true;
   };

@@ -35,6 +35,7 @@ void Survey::Audit(const cluster::Snapshot& snapshot) {
   Holdings holdings;
   AddHoldings(snapshot.root, snapshot.state, holdings);
   const std::lock_guard auditing(audit_mutex_);
+  AddHoldings({}, *retired(), holdings);
   std::vector<pb::Node> nodes;
   absl::flat_hash_map<std::uint32_t, std::vector<Digest>> asked;
   for (const pb::Node& node : snapshot.state.nodes()) {
@@ -55,6 +56,16 @@ void Survey::Audit(const cluster::Snapshot& snapshot) {
     const std::lock_guard lock(mutex_);
     if (replies[i]) liveness_.OnInventory(nodes[i].id(), asked[nodes[i].id()], *replies[i]);
   }
+}
+
+void Survey::SetRetired(pb::State retired) {
+  const std::lock_guard lock(mutex_);
+  retired_ = std::make_shared<pb::State>(std::move(retired));
+}
+
+std::shared_ptr<const pb::State> Survey::retired() {
+  const std::lock_guard lock(mutex_);
+  return retired_;
 }
 
 void Survey::OnTime(const pb::State& state, Millis elapsed) {

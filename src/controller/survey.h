@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <memory>
 #include <mutex>
 
 #include "cluster/snapshot.h"
@@ -20,6 +21,10 @@ class Survey {
   // Only the second half.
   void Audit(const cluster::Snapshot& snapshot);
 
+  // What RetiredFiles lists, which audits then cover too.
+  void SetRetired(pb::State retired);
+  [[nodiscard]] std::shared_ptr<const pb::State> retired();
+
   void OnTime(const pb::State& state, Millis elapsed);
   void OnRefusal(std::uint32_t node);
 
@@ -30,6 +35,7 @@ class Survey {
   std::mutex audit_mutex_;  // So that an older inventory never overwrites a newer.
   std::mutex mutex_;
   Liveness liveness_;
+  std::shared_ptr<const pb::State> retired_ = std::make_shared<pb::State>();
 };
 
 }  // namespace shellcube::controller

@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-#include "base/file_digest.h"
+#include "cluster/heirs.h"
 #include "proto/node.pb.h"
 
 namespace shellcube::gateway {
@@ -38,29 +38,6 @@ TableView MakeTableView(const pb::State& state, const pb::Table& table,
         std::make_shared<cluster::Routes>(cluster::TreeRoutes(state, view.slices.parcels));
   }
   return view;
-}
-
-void AddHolders(const pb::State& newer, pb::State& state) {
-  absl::flat_hash_map<Digest, std::vector<std::uint32_t>> holders;
-  for (const pb::Table& table : newer.tables()) {
-    for (const pb::Shard& shard : table.shards()) {
-      for (const pb::File& file : shard.files()) {
-        std::ranges::copy(file.holders(), std::back_inserter(holders[DigestOf(file)]));
-      }
-    }
-  }
-  for (pb::Table& table : *state.mutable_tables()) {
-    for (pb::Shard& shard : *table.mutable_shards()) {
-      for (pb::File& file : *shard.mutable_files()) {
-        for (const std::uint32_t node : holders[DigestOf(file)]) {
-          if (!std::ranges::contains(file.holders(), node)) file.add_holders(node);
-        }
-      }
-    }
-  }
-  for (const pb::Node& node : newer.nodes()) {
-    if (cluster::FindNode(state, NodeId{node.id()}) == nullptr) *state.add_nodes() = node;
-  }
 }
 
 }  // namespace
@@ -105,7 +82,7 @@ ViewPtr View::WithHoldersFrom(const View& newer) const {
     return relocated_;
   }
   const auto snapshot = std::make_shared<cluster::Snapshot>(*snapshot_);
-  AddHolders(newer.state(), snapshot->state);
+  cluster::AddHeirs(newer.state(), snapshot->state);
   const auto view = std::make_shared<View>(snapshot, network_, tree_from_nodes_);
   for (auto& [id, table] : view->tables_) table.dictionary = tables_.at(id).dictionary;
   view->Announce(this);

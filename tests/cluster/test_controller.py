@@ -38,6 +38,10 @@ def witnesses(cluster):
     return [node["name"] for node in cluster.status()["nodes"] if node["witness"]]
 
 
+def runs_on(cluster, name):
+    return [path for disk in cluster.paths(name) for path in disk.glob("files-v1/*-1-*-*-*-*")]
+
+
 def copy_disks(cluster, name, backup):
     """Returns a function that puts the stopped member's disks back as they are now."""
     disks = cluster.paths(name)
@@ -156,6 +160,32 @@ def test_runs_are_compacted_and_only_pinned_files_are_kept(cluster):
         pinning.execute("COMMIT")
         wait_until(lambda: stored_bytes() < 0.7 * while_pinned)
     assert_right(facts)
+
+
+def test_an_old_transactions_files_are_repaired_too(make_cluster):
+    facts = loaded(cluster := make_cluster(nodes=6, disks=1), 3000)
+    first = facts.by_region()
+    with facts.connect() as pinning:
+        pinning.execute("BEGIN ISOLATION LEVEL REPEATABLE READ")
+        assert pinning.execute(BY_REGION).fetchall() == first
+        old_runs = {path.name.split("-")[3] for node in NODES for path in runs_on(cluster, node)}
+        # Compaction takes the first batch's files out of the latest version.
+        facts.load("second", 6000)
+        wait_until_settled(cluster)
+
+        cluster.run("node remove", "node-0")
+        cluster.kill("node-1")
+        cluster.wipe("node-1")
+        cluster.start("node-1")
+
+        def copies(run):
+            nodes = (f"node-{i}" for i in range(1, 6))
+            return sum(any(run in path.name for path in runs_on(cluster, node)) for node in nodes)
+
+        wait_until(lambda: min(map(copies, old_runs)) >= 3, what="three copies of the old runs")
+        wait_until_settled(cluster)
+        cluster.kill("node-2", "node-3")
+        assert pinning.execute(BY_REGION).fetchall() == first
 
 
 def test_queries_outlast_the_catalog_and_every_restart(cluster, tmp_path):

@@ -1,0 +1,16 @@
+// Where an old version's files are kept once they have moved, or left the state. No I/O.
+//
+// An old version's state can't list new holders. So the controller copies the files of any version
+// that is still pinned to the homes that their shards have now, and gateways look for them there.
+#pragma once
+
+#include "proto/state.pb.h"
+
+namespace shellcube::cluster {
+
+// Gives each shard of `older` its heirs as homes: the homes of the same shard in `newer`, or of the
+// first slice that it has split into. Adds those to its files' holders, along with the holders that
+// `newer` lists. A holder added in this way may not have the file yet.
+void AddHeirs(const pb::State& newer, pb::State& older);
+
+}  // namespace shellcube::cluster
