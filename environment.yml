@@ -22,6 +22,7 @@ dependencies:
   - libhwy=1.4
   - libparquet=25.0
   - libprotobuf=7.35
+  - libutf8proc=2.11
   - mimalloc=3.2
   - nlohmann_json=3.12
   - openssl=3.6

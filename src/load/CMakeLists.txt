@@ -1,1 +1,2 @@
-shellcube_library(load sc_cluster Arrow::arrow_shared ArrowCompute::arrow_compute_shared Parquet::parquet_shared)
+shellcube_library(load sc_cluster Arrow::arrow_shared ArrowCompute::arrow_compute_shared Parquet::parquet_shared
+                  utf8proc::utf8proc)

@@ -9,6 +9,7 @@
 #include <map>
 #include <set>
 
+#include "load/column_names.h"
 #include "schema/schema.h"
 
 namespace shellcube::load {
@@ -55,7 +56,7 @@ struct Candidate {
 
 // The header is the line with the most known names or, with none, the first that fills more than
 // half of the commonest width.
-Candidate FindHeader(std::vector<Line> lines, char delimiter, const Types& types) {
+Candidate FindHeader(std::vector<Line> lines, char delimiter, const ColumnNames& names) {
   Candidate best{.delimiter = delimiter};
   std::map<std::size_t, std::size_t, std::greater<>> widths;
   for (const Line& line : lines) ++widths[line.fields.size()];
@@ -64,7 +65,7 @@ Candidate FindHeader(std::vector<Line> lines, char delimiter, const Types& types
   for (std::size_t i = 0; i < lines.size(); ++i) {
     const std::size_t width = lines[i].fields.size();
     const std::size_t known = std::ranges::count_if(
-        lines[i].fields, [&](const std::string& field) { return types.contains(FoldName(field)); });
+        lines[i].fields, [&](const std::string& field) { return names.Has(field); });
     const bool is_plausible = width == commonest->first && 2 * lines[i].filled() > width;
     if (known > best.score.first || (is_plausible && best.score.second == 0)) {
       best.header = i;
@@ -164,10 +165,11 @@ Result<CsvDialect> FindDialect(std::string_view head, const ReadOptions& options
   if (schema != nullptr) {
     for (const auto& column : schema::Columns(*schema)) types[column.name()] = column.type();
   }
+  const ColumnNames names(schema);
   const std::size_t start = head.starts_with(kByteOrderMark) ? kByteOrderMark.size() : 0;
   Candidate best;
   for (const char delimiter : options.delimiter ? std::string(1, *options.delimiter) : ",;\t|") {
-    Candidate candidate = FindHeader(SplitLines(head, start, delimiter), delimiter, types);
+    Candidate candidate = FindHeader(SplitLines(head, start, delimiter), delimiter, names);
     if (candidate.score > best.score) best = std::move(candidate);
   }
   if (best.lines.empty()) {
@@ -184,7 +186,8 @@ Result<CsvDialect> FindDialect(std::string_view head, const ReadOptions& options
     }
   }
   CsvDialect dialect{.delimiter = best.delimiter, .body_offset = header.end};
-  for (const std::string& name : header.fields) dialect.columns.push_back({.name = FoldName(name)});
+  for (const std::string& name : header.fields)
+    dialect.columns.push_back({.name = names.Resolve(name)});
   dialect.is_padded = header.fields.size() > 1 &&
                       std::all_of(header.fields.begin() + 1, header.fields.end(),
                                   [](const std::string& name) { return name.starts_with(' '); });
@@ -199,7 +202,8 @@ std::string_view Unpadded(std::string_view field) {
 }
 
 std::size_t CountLines(std::string_view text) {
-  const std::size_t feeds = std::ranges::count(text, '\n');
+  std::size_t feeds = 0;
+  for (std::size_t at = text.find('\n'); at < text.size(); at = text.find('\n', at + 1)) ++feeds;
   return feeds > 0 ? feeds : std::ranges::count(text, '\r');
 }
 

@@ -10,6 +10,7 @@
 
 #include "base/parallel.h"
 #include "load/arrow_result.h"
+#include "load/column_names.h"
 #include "load/csv_source.h"
 #include "load/parquet_source.h"
 
@@ -53,7 +54,12 @@ Result<std::unique_ptr<Source>> OpenSource(const fs::path& path, const ReadOptio
                                            const pb::TableSchema* schema) {
   const auto file = SC_TRY(FromArrow(arrow::io::ReadableFile::Open(path), path));
   const std::string head = SC_TRY(FromArrow(file->Read(10), path))->ToString();
-  if (head.starts_with("PAR1") || path.extension() == ".parquet") return OpenParquet(path, options);
+  if (head.starts_with("PAR1") || path.extension() == ".parquet") {
+    std::unique_ptr<Source> source = SC_TRY(OpenParquet(path, options));
+    const ColumnNames names(schema);
+    for (SourceColumn& column : source->columns) column.name = names.Resolve(column.name);
+    return source;
+  }
   if (head.starts_with("PK\3\4") || head.starts_with("\xd0\xcf\x11\xe0") ||
       head.starts_with("\xfd"
                        "7zXZ")) {

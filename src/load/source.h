@@ -46,7 +46,7 @@ class Piece {
 };
 
 struct SourceColumn {
-  std::string name;  // Trimmed, in lower case. Spreadsheets write empty columns with no name.
+  std::string name;  // See ColumnNames. Spreadsheets write empty columns with no name.
   CellType type;
   int precision = 0;  // Of a decimal, or the bits of an integer.
 };
