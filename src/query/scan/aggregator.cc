@@ -11,6 +11,7 @@ namespace shellcube::query::scan {
 namespace {
 
 using pb::Aggregate;
+using Limits = std::numeric_limits<std::int64_t>;
 
 bool SameOrBothNull(const pb::Expr* a, const pb::Expr* b) {
   return a == nullptr || b == nullptr ? a == b : SameExpr(*a, *b);
@@ -36,6 +37,12 @@ Groups Pick(Groups groups, std::span<const std::uint16_t> rows) {
   std::ranges::transform(rows, ids, [&](std::size_t row) { return groups.ids[row]; });
   groups.ids = ids;
   return groups;
+}
+
+// Whether some value may be one that, as a MIN or MAX, stands for there being none.
+bool ReachesLimits(const Values& read) {
+  const Bounds bounds = read.bounds ? *read.bounds : BoundsOf(read.values.data(), read.values.size());
+  return bounds.low == Limits::min() || bounds.high == Limits::max();
 }
 
 template <class Better>
@@ -124,9 +131,23 @@ AggregatePlan::AggregatePlan(const pb::Cuboid& cuboid) : sets(cuboid.sets_size()
           [&] { return Wanted{.set = set}; });
       input.uses[place.use].functions |= 1U << aggregate.function();
       input.nulls = std::max(input.nulls, NullsFor(aggregate.function()));
-      // Rows with a value are counted as all the rows less those without.
-      if (!args.empty()) inputs[0].uses[set].functions |= 1U << Aggregate::COUNT;
     }
+    HandOverRowCounts(sets[set]);
+  }
+}
+
+void AggregatePlan::HandOverRowCounts(std::vector<Place>& places) {
+  for (Place& count : places) {
+    if (count.aggregate->function() != Aggregate::COUNT || count.input != 0) continue;
+    const auto sum = std::ranges::find_if(places, [&](const Place& other) {
+      return other.subset == count.subset && other.aggregate->function() == Aggregate::SUM;
+    });
+    if (sum == places.end()) continue;
+    std::vector<Input>& inputs = subsets[count.subset].inputs;
+    inputs[0].uses[count.use].functions &= ~(1U << Aggregate::COUNT);
+    inputs[sum->input].uses[sum->use].counts_nulls = true;
+    count.input = sum->input;
+    count.use = sum->use;
   }
 }
 
@@ -166,52 +187,44 @@ Status Aggregator::Add(Selection& selection, std::span<const Groups> sets) {
 
 Status Aggregator::AddSubset(const AggregatePlan::Subset& subset, Selection& selection,
                              std::span<const Groups> sets, SubsetCells& cells) {
-  // For each set, the count of all its rows, until something has added to it.
-  auto** uncounted = Take<IntegerSums*>(sets.size());
-  for (const AggregatePlan::Wanted& use : subset.inputs[0].uses) {
-    Cells& cell = cells[0][use.set];
-    uncounted[use.set] = use.Has(Aggregate::COUNT) ? &cell.rows : nullptr;
+  for (auto [use, cell] : std::views::zip(subset.inputs[0].uses, cells[0])) {
+    if (use.Has(Aggregate::COUNT)) cell.values.Count(sets[use.set], 1);
     if (use.Has(Aggregate::COUNT_ENTITIES)) AddEntities(selection, sets[use.set], cell.distinct);
   }
   for (std::size_t index = 1; index < subset.inputs.size(); ++index) {
     const AggregatePlan::Input& input = subset.inputs[index];
     const std::array<Values, 2> read = SC_TRY(ReadArguments(input, selection));
     for (auto [use, cell] : std::views::zip(input.uses, cells[index])) {
-      if (AddValues(use, *input.args[0], read, sets[use.set], cell, uncounted[use.set])) {
-        uncounted[use.set] = nullptr;
-      }
+      AddValues(use, *input.args[0], read, sets[use.set], cell);
     }
-  }
-  for (std::size_t set = 0; set < sets.size(); ++set) {
-    if (uncounted[set] != nullptr) uncounted[set]->AddEach(sets[set], 1);
   }
   return {};
 }
 
-bool Aggregator::AddValues(const AggregatePlan::Wanted& use, const pb::Expr& arg,
-                           const std::array<Values, 2>& read, const Groups& all, Cells& cell,
-                           IntegerSums* all_rows) {
+void Aggregator::AddValues(const AggregatePlan::Wanted& use, const pb::Expr& arg,
+                           const std::array<Values, 2>& read, const Groups& all, Cells& cell) {
   const ScratchFrame frame;
   const Values& first = read[0];
   const std::span<std::int64_t> values = first.values;
-  const bool has_all_rows = first.dropped == 0;
+  const Groups blanks = Pick(all, first.blanks);
+  if (use.counts_nulls) {
+    cell.nulls.AddEach(all.Where(first.present, first.dropped, true), 1);
+    cell.nulls.AddEach(blanks, 1);
+  }
   const Groups groups = all.Where(first.present, all.rows - first.dropped);
+  if (groups.rows == 0) return;
+
+  const bool sums_integers = use.Has(Aggregate::SUM) && !arg.is_double();
+  if (use.Has(Aggregate::COUNT) || use.Has(Aggregate::SUM) ||
+      use.Has(Aggregate::SUM_OF_PRODUCTS) || ReachesLimits(first)) {
+    if (!sums_integers) cell.values.Count(groups, 1);
+    cell.values.Count(blanks, -1);
+  }
+
   // NULL rows that have a value are given one that changes nothing.
   const auto blank_with = [&](std::int64_t neutral) {
     for (const std::size_t row : first.blanks) values[row] = neutral;
   };
-
-  if (!cell.counts_nulls) cell.counts_nulls = 2 * first.dropped < all.rows;
-  if (*cell.counts_nulls) {
-    cell.rows.AddEach(all.Where(first.present, first.dropped, true), 1);
-    cell.rows.AddEach(Pick(all, first.blanks), 1);
-  } else {
-    cell.rows.AddEach(groups, 1);
-    cell.rows.AddEach(Pick(all, first.blanks), -1);
-  }
-  if (values.empty()) return false;
-
-  using Limits = std::numeric_limits<std::int64_t>;
   if (use.Has(Aggregate::MIN)) {
     blank_with(Limits::max());
     KeepBest(groups, values, Limits::max(), cell.lows, std::less());
@@ -223,41 +236,35 @@ bool Aggregator::AddValues(const AggregatePlan::Wanted& use, const pb::Expr& arg
   if (use.Has(Aggregate::COUNT_DISTINCT)) {
     AddDistinctValues(groups, values, arg.is_double(), cell.distinct_values, cell.distinct);
   }
+  if (values.empty()) return;
   blank_with(0);
   if (use.Has(Aggregate::SUM_OF_PRODUCTS)) {
     cell.products.AddProducts(groups, values.data(), read[1].values.data(), arg.is_double());
   }
-  if (!use.Has(Aggregate::SUM)) return false;
-  if (arg.is_double()) {
+  if (sums_integers) {
+    cell.values.Add(groups, values.data(), first.bounds);
+  } else if (use.Has(Aggregate::SUM)) {
     cell.doubles.AddEncoded(groups, values.data());
-  } else if (all_rows != nullptr && has_all_rows && CountedSums::Suits(groups, first.bounds)) {
-    cell.counted.Add(groups, values.data(), *first.bounds, cell.integers, *all_rows);
-    return true;
-  } else {
-    cell.integers.Add(groups, values.data(), first.bounds);
   }
-  return false;
 }
 
 void Aggregator::EndSlice(std::size_t entities) {
-  for (auto [subset, cells] : std::views::zip(plan_.subsets, cells_)) {
+  for (SubsetCells& cells : cells_) {
     for (std::size_t input = 0; input < cells.size(); ++input) {
-      for (auto [use, cell] : std::views::zip(subset.inputs[input].uses, cells[input])) {
-        cell.counted.Flush(cell.integers, cells[0][use.set].rows);
+      for (Cells& cell : cells[input]) {
         cell.distinct.EndSlice(input == 0 ? entities : cell.distinct_values.values().size());
       }
     }
   }
 }
 
-States Aggregator::StatesOf(const AggregatePlan::Place& place, std::size_t set,
+States Aggregator::StatesOf(const AggregatePlan::Place& place,
                             std::size_t groups) const {
   const Cells& cell = cells_[place.subset][place.input][place.use];
-  const IntegerSums& all_rows = cells_[place.subset][0][set].rows;
-  const auto count_of = [&](std::size_t group) {
-    return static_cast<std::int64_t>(cell.counts_nulls.value_or(false)
-                                         ? all_rows.Of(group) - cell.rows.Of(group)
-                                         : cell.rows.Of(group));
+  const auto has_input = [&](std::size_t group) {
+    return cell.values.CountOf(group) != 0 ||
+           (group < cell.lows.size() && cell.lows[group] != Limits::max()) ||
+           (group < cell.highs.size() && cell.highs[group] != Limits::min());
   };
   States states;
   states.column.resize(groups);
@@ -266,13 +273,16 @@ States Aggregator::StatesOf(const AggregatePlan::Place& place, std::size_t set,
   };
   const auto for_each_with_input = [&](auto fill) {
     for_each([&](std::size_t group, std::int64_t& value) {
-      states.column.nulls[group] = count_of(group) == 0 ? 1 : 0;
+      states.column.nulls[group] = has_input(group) ? 0 : 1;
       if (states.column.nulls[group] == 0) fill(group, value);
     });
   };
   const Aggregate::Function function = place.aggregate->function();
   if (function == Aggregate::COUNT) {
-    for_each([&](auto group, auto& value) { value = count_of(group); });
+    for_each([&](auto group, auto& value) { 
+      value = cell.values.CountOf(group);
+      if (place.aggregate->args().empty()) value += static_cast<std::int64_t>(cell.nulls.Of(group));
+    });
   } else if (function == Aggregate::COUNT_ENTITIES || function == Aggregate::COUNT_DISTINCT) {
     for_each([&](auto group, auto& value) { value = cell.distinct.Of(group); });
   } else if (function == Aggregate::MIN || function == Aggregate::MAX) {
@@ -280,7 +290,7 @@ States Aggregator::StatesOf(const AggregatePlan::Place& place, std::size_t set,
     for_each_with_input([&](auto group, auto& value) { value = best[group]; });
   } else if (function == Aggregate::SUM && !place.aggregate->args(0).is_double()) {
     states.sums.resize(groups);
-    for_each_with_input([&](auto group, auto&) { states.sums[group] = cell.integers.Of(group); });
+    for_each_with_input([&](auto group, auto&) { states.sums[group] = cell.values.SumOf(group); });
   } else {
     const DoubleSums& sums = function == Aggregate::SUM ? cell.doubles : cell.products;
     states.exact.resize(groups);
@@ -291,14 +301,14 @@ States Aggregator::StatesOf(const AggregatePlan::Place& place, std::size_t set,
 
 std::vector<States> Aggregator::Finish(std::size_t set, std::size_t groups) const {
   std::vector<States> states;
-  for (const auto& place : plan_.sets[set]) states.push_back(StatesOf(place, set, groups));
+  for (const auto& place : plan_.sets[set]) states.push_back(StatesOf(place, groups));
   return states;
 }
 
 std::size_t Aggregator::memory_bytes() const {
   std::size_t bytes = 0;
   for (const Cells& cell : cells_ | std::views::join | std::views::join) {
-    bytes += cell.rows.memory_bytes() + cell.integers.memory_bytes() + cell.doubles.memory_bytes() +
+    bytes += cell.values.memory_bytes() + cell.nulls.memory_bytes() + cell.doubles.memory_bytes() +
              cell.products.memory_bytes() + 8 * (cell.lows.size() + cell.highs.size()) +
              cell.distinct.memory_bytes() + cell.distinct_values.memory_bytes();
   }

@@ -22,6 +22,8 @@ struct AggregatePlan {
   struct Wanted {
     std::size_t set = 0;
     std::uint32_t functions = 0;  // A bit for each pb::Aggregate::Function.
+    // An input that is summed counts its rows anyway. Adding those without a value then counts all.
+    bool counts_nulls = false;
 
     [[nodiscard]] bool Has(pb::Aggregate::Function function) const {
       return ((functions >> function) & 1) != 0;
@@ -40,7 +42,7 @@ struct AggregatePlan {
     const pb::Aggregate* aggregate;
     std::size_t subset;
     std::size_t input;
-    std::size_t use;
+    std::size_t use;  // That of another input, for a count of rows that it takes over.
   };
 
   // `cuboid` must outlive this.
@@ -48,6 +50,9 @@ struct AggregatePlan {
 
   std::vector<Subset> subsets;
   std::vector<std::vector<Place>> sets;  // Where each set's aggregates are.
+
+ private:
+  void HandOverRowCounts(std::vector<Place>& places);
 };
 
 class Aggregator {
@@ -64,11 +69,10 @@ class Aggregator {
  private:
   // For one input and one set.
   struct Cells {
-    // Whichever there were fewer of at first: the rows with a value, or those without.
-    IntegerSums rows;
-    std::optional<bool> counts_nulls;
-    IntegerSums integers;
-    CountedSums counted;  // Stands in for `integers` and for the first input's `rows`.
+    // Counts the rows with a value, though for MIN and MAX alone only where that shows more than
+    // `lows` and `highs` do.
+    CountedSums values;
+    IntegerSums nulls;
     DoubleSums doubles;
     DoubleSums products;
     std::vector<std::int64_t> lows;
@@ -81,11 +85,9 @@ class Aggregator {
 
   static Status AddSubset(const AggregatePlan::Subset& subset, Selection& selection,
                           std::span<const Groups> sets, SubsetCells& cells);
-  // Returns whether it also added the rows to `all_rows`, which it does only if that isn't null.
-  static bool AddValues(const AggregatePlan::Wanted& use, const pb::Expr& arg,
-                        const std::array<Values, 2>& read, const Groups& all, Cells& cell,
-                        IntegerSums* all_rows);
-  [[nodiscard]] States StatesOf(const AggregatePlan::Place& place, std::size_t set,
+  static void AddValues(const AggregatePlan::Wanted& use, const pb::Expr& arg,
+                        const std::array<Values, 2>& read, const Groups& all, Cells& cell);
+  [[nodiscard]] States StatesOf(const AggregatePlan::Place& place,
                                 std::size_t groups) const;
 
   const AggregatePlan& plan_;

@@ -13,7 +13,7 @@ constexpr Int128 kNarrowReach = std::numeric_limits<std::int64_t>::max();
 constexpr int kCountShift = 44;
 constexpr std::uint64_t kCountedReach = std::uint64_t{1} << (kCountShift - 1);
 constexpr std::size_t kMostCountedRows = std::size_t{1} << (63 - kCountShift);
-constexpr std::size_t kMostCountedGroups = 4096;  // Each flush visits them all.
+constexpr std::size_t kMostCountedGroups = 1 << 16;  // Each carry visits them all.
 
 // Limbs start at 2^22, 2^-22, 2^-66 and so on, so two of them hold 2^-14 up to 2^22.
 constexpr int kLimbBits = 44;
@@ -26,6 +26,12 @@ std::uint64_t Magnitude(std::int64_t value) {
 std::uint64_t GreatestMagnitude(Bounds bounds) {
   return std::max(Magnitude(bounds.low), Magnitude(bounds.high));
 }
+
+std::int64_t CountIn(std::int64_t cell) {
+  return (cell + static_cast<std::int64_t>(kCountedReach)) >> kCountShift;
+}
+
+std::int64_t SumIn(std::int64_t cell) { return cell - (CountIn(cell) << kCountShift); }
 
 std::size_t GroupOf(const Groups& groups, std::size_t row) {
   return groups.ids == nullptr ? 0 : groups.ids[row];
@@ -130,31 +136,38 @@ Int128 IntegerSums::Of(std::size_t group) const {
   return narrow_.Of(group) + (group < wide_.size() ? wide_[group] : 0);
 }
 
-bool CountedSums::Suits(const Groups& groups, std::optional<Bounds> bounds) {
-  return groups.ids != nullptr && groups.count <= kMostCountedGroups && bounds &&
-         GreatestMagnitude(*bounds) < kCountedReach / kBlockRows;
-}
-
-void CountedSums::Add(const Groups& groups, const std::int64_t* values, Bounds bounds,
-                      IntegerSums& sums, IntegerSums& counts) {
-  const std::uint64_t more = GreatestMagnitude(bounds) * groups.rows;
-  if (reach_ + more >= kCountedReach || rows_ + groups.rows >= kMostCountedRows)
-    Flush(sums, counts);
+void CountedSums::Add(const Groups& groups, const std::int64_t* values,
+                      std::optional<Bounds> bounds) {
+  if (groups.count > kMostCountedGroups || !bounds ||
+      GreatestMagnitude(*bounds) >= kCountedReach / kBlockRows) {
+    counts_.AddEach(groups, 1);
+    sums_.Add(groups, values, bounds);
+    return;
+  }
+  const std::uint64_t more = GreatestMagnitude(*bounds) * groups.rows;
+  if (reach_ + more >= kCountedReach || rows_ + groups.rows >= kMostCountedRows) Carry();
   reach_ += more;
   rows_ += groups.rows;
   groups_ = groups.count;
-  cells_.Add(groups, values, std::int64_t{1} << kCountShift);
+  both_.Add(groups, values, std::int64_t{1} << kCountShift);
 }
 
-void CountedSums::Flush(IntegerSums& sums, IntegerSums& counts) {
+void CountedSums::Carry() {
   for (std::size_t group = groups_; group-- > 0;) {
-    const std::int64_t cell = cells_.Of(group);
-    const std::int64_t count = (cell + static_cast<std::int64_t>(kCountedReach)) >> kCountShift;
-    counts.AddTo(group, count);
-    sums.AddTo(group, cell - (count << kCountShift));
+    const std::int64_t cell = both_.Of(group);
+    counts_.AddTo(group, CountIn(cell));
+    sums_.AddTo(group, SumIn(cell));
   }
-  cells_.Clear();
+  both_.Clear();
   groups_ = rows_ = reach_ = 0;
+}
+
+std::int64_t CountedSums::CountOf(std::size_t group) const {
+  return static_cast<std::int64_t>(counts_.Of(group)) + CountIn(both_.Of(group));
+}
+
+Int128 CountedSums::SumOf(std::size_t group) const {
+  return sums_.Of(group) + SumIn(both_.Of(group));
 }
 
 template <class Use>

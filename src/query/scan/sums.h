@@ -57,21 +57,29 @@ class IntegerSums {
   Int128 reach_ = 0;  // No 64-bit cell's magnitude is above it.
 };
 
-// Counts rows in the high bits of a small sum's cells, so that one addition does for both.
+// A count and a sum for each group. Where values are small, the count is in the high bits of the
+// sum's cell, so that one addition does for both.
 class CountedSums {
  public:
-  static bool Suits(const Groups& groups, std::optional<Bounds> bounds);
+  void Add(const Groups& groups, const std::int64_t* values, std::optional<Bounds> bounds);
+  // Changes only the counts. Requires: `step` is 1 or -1.
+  void Count(const Groups& groups, int step) { counts_.AddEach(groups, step); }
 
-  // Requires: Suits(groups, bounds). The totals reach `sums` and `counts` by the next Flush.
-  void Add(const Groups& groups, const std::int64_t* values, Bounds bounds, IntegerSums& sums,
-           IntegerSums& counts);
-  void Flush(IntegerSums& sums, IntegerSums& counts);
+  [[nodiscard]] std::int64_t CountOf(std::size_t group) const;
+  [[nodiscard]] Int128 SumOf(std::size_t group) const;
+  [[nodiscard]] std::size_t memory_bytes() const {
+    return both_.memory_bytes() + counts_.memory_bytes() + sums_.memory_bytes();
+  }
 
  private:
-  LanedCells cells_;
+  void Carry();
+
+  LanedCells both_;
   std::size_t groups_ = 0;
   std::size_t rows_ = 0;
   std::uint64_t reach_ = 0;
+  IntegerSums counts_;
+  IntegerSums sums_;
 };
 
 // Cuts each double into integer limbs on a fixed binary grid, and sums each limb apart. Most
