@@ -58,13 +58,12 @@ std::size_t Extract(const Word* bits, const Word* where, std::size_t words, std:
   std::size_t at = skip;
   Word pending = 0;
   for (std::size_t w = 0; w < words; ++w) {
-    const Word taken = ExtractWord(bits[w], where[w]);
+    const Word taken = std::rotl(ExtractWord(bits[w], where[w]), static_cast<int>(at % 64));
     const std::size_t next = at + hwy::PopCount(where[w]);
-    pending |= taken << (at % 64);
+    const Word overflow = taken & ((Word{1} << (at % 64)) - 1);
+    pending |= taken ^ overflow;
     out[at / 64] = pending;
-    const Word overflow = taken >> 1 >> (63 - at % 64);
-    const Word stays = ((next ^ at) >> 6 & 1) - 1;  // All ones while the word isn't full.
-    pending = (pending & stays) | overflow;
+    pending = __builtin_expect_with_probability(at / 64 == next / 64, 1, 0.5) ? pending : overflow;
     at = next;
   }
   out[at / 64] = pending;

@@ -2,28 +2,41 @@
 
 #include <algorithm>
 #include <bit>
+#include <memory>
 #include <numeric>
+#include <ranges>
 #include <span>
 
 namespace shellcube::query::scan {
 namespace {
 
-// Each slice clears these many bytes, and they should stay in the second-level cache.
+// Each slice counts and clears all its flags or bits, so there may be only so many bytes of them
+// for each item added. Flags should also stay in the second-level cache.
+constexpr std::size_t kBytesAnItem = 16;
 constexpr std::size_t kMostFlagBytes = 384 << 10;
-constexpr std::size_t kMostBitBytes = 512 << 10;
+constexpr std::size_t kFewBitBytes = 256 << 10;
+constexpr std::size_t kMostBitBytes = 8 << 20;
+constexpr std::size_t kBlocksInASlice = 16;
 
 // An odd number of cache lines keeps the groups' flags for one item in different cache sets.
 std::size_t StrideFor(std::size_t items) { return 64 * (fragment::WordsFor(items) | 1); }
 
 }  // namespace
 
+DistinctCounts::Form DistinctCounts::FormFor(std::size_t cells) const {
+  const std::size_t bytes = kBytesAnItem * added_before_;
+  if (cells <= std::min(bytes, kMostFlagBytes)) return Form::kFlags;
+  return cells / 8 <= std::clamp(bytes, kFewBitBytes, kMostBitBytes) ? Form::kBits : Form::kPairs;
+}
+
 void DistinctCounts::Add(const Groups& groups, const std::uint32_t* items,
                          std::optional<std::size_t> limit) {
+  // In the first slice, the first block is the only guide.
+  if (added_before_ == 0) added_before_ = kBlocksInASlice * groups.rows;
+  added_ += groups.rows;
   stride_ = StrideFor(limit.value_or(0));
   const std::size_t cells = groups.count * stride_;
-  MoveOnTo(!limit || cells > 8 * kMostBitBytes ? Form::kPairs
-           : cells > kMostFlagBytes            ? Form::kBits
-                                               : Form::kFlags);
+  MoveOnTo(std::max(form_, limit ? FormFor(cells) : Form::kPairs));
   counts_.resize(groups.count);
   if (form_ == Form::kPairs) {
     AddPairs(groups, items);
@@ -31,7 +44,8 @@ void DistinctCounts::Add(const Groups& groups, const std::uint32_t* items,
   }
   const std::size_t rows = groups.rows;
   auto* at = Take<std::uint32_t>(rows);
-  JoinIndexes(groups.ids, stride_, items, rows, at);
+  const auto stride = static_cast<std::uint32_t>(stride_);
+  JoinIndexes({.low = items, .high = groups.ids, .stride = stride}, rows, at);
   if (form_ == Form::kFlags) {
     flags_.resize(std::max(flags_.size(), cells));
     std::uint8_t* flags = flags_.data();
@@ -55,7 +69,8 @@ void DistinctCounts::MoveOnTo(Form form) {
     for (std::size_t w = 0; w < words; ++w) {
       for (Word word = bits_[w]; word != 0; word &= word - 1) {
         const std::size_t cell = 64 * w + std::countr_zero(word);
-        pairs_.emplace_back(cell / stride_, cell % stride_);
+        groups_.push_back(cell / stride_);
+        items_.push_back(cell % stride_);
       }
     }
     bits_ = {};
@@ -64,16 +79,14 @@ void DistinctCounts::MoveOnTo(Form form) {
 }
 
 void DistinctCounts::AddPairs(const Groups& groups, const std::uint32_t* items) {
-  pairs_.resize(pairs_.size() + groups.rows);
-  Pair* out = pairs_.data() + (pairs_.size() - groups.rows);
-  const std::uint32_t* ids = groups.ids;
-  for (std::size_t row = 0, rows = groups.rows; row < rows; ++row) {
-    out[row] = {.group = ids == nullptr ? 0 : ids[row], .item = items[row]};
-  }
+  items_.insert(items_.end(), items, items + groups.rows);
+  if (groups.ids != nullptr) groups_.insert(groups_.end(), groups.ids, groups.ids + groups.rows);
+  groups_.resize(items_.size());
 }
 
 void DistinctCounts::EndSlice(std::size_t items) {
   const Form form = std::exchange(form_, Form::kNothing);
+  added_before_ = std::exchange(added_, 0);
   if (form == Form::kPairs) CountPairs(items);
   if (form == Form::kBits) CountBits();
   for (std::size_t group = 0; form == Form::kFlags && group < counts_.size(); ++group) {
@@ -93,15 +106,19 @@ void DistinctCounts::CountBits() {
 // Sorts the pairs by item. A group then meets an item anew whenever its last item was another.
 void DistinctCounts::CountPairs(std::size_t items) {
   std::vector<std::uint32_t> next(items + 1);
-  for (const Pair pair : pairs_) ++next[pair.item + 1];
+  for (const std::uint32_t item : items_) ++next[item + 1];
   std::partial_sum(next.begin(), next.end(), next.begin());
-  std::vector<Pair> sorted(pairs_.size());
-  for (const Pair pair : pairs_) sorted[next[pair.item]++] = pair;
+  const auto sorted = std::make_unique_for_overwrite<std::uint32_t[]>(items_.size());  // NOLINT(*-c-arrays)
+  for (const auto [group, item] : std::views::zip(groups_, items_)) sorted[next[item]++] = group;
   std::vector<std::uint32_t> last_item(counts_.size(), kUnnumbered);
-  for (const Pair pair : sorted) {
-    counts_[pair.group] += std::exchange(last_item[pair.group], pair.item) != pair.item ? 1 : 0;
+  std::int64_t* counts = counts_.data();
+  for (std::uint32_t item = 0, at = 0; item < items; ++item) {
+    for (const std::uint32_t end = next[item]; at < end; ++at) {
+      counts[sorted[at]] += std::exchange(last_item[sorted[at]], item) != item ? 1 : 0;
+    }
   }
-  pairs_.clear();
+  groups_.clear();
+  items_.clear();
 }
 
 }  // namespace shellcube::query::scan

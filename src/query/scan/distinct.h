@@ -24,16 +24,13 @@ class DistinctCounts {
     return group < counts_.size() ? counts_[group] : 0;
   }
   [[nodiscard]] std::size_t memory_bytes() const {
-    return 8 * (counts_.size() + bits_.size() + pairs_.capacity()) + flags_.size();
+    return 8 * (counts_.size() + bits_.size() + items_.capacity()) + flags_.size();
   }
 
  private:
   enum class Form : std::uint8_t { kNothing, kFlags, kBits, kPairs };
-  struct Pair {
-    std::uint32_t group;
-    std::uint32_t item;
-  };
 
+  [[nodiscard]] Form FormFor(std::size_t cells) const;
   void MoveOnTo(Form form);
   void AddPairs(const Groups& groups, const std::uint32_t* items);
   void CountPairs(std::size_t items);
@@ -44,7 +41,10 @@ class DistinctCounts {
   std::size_t stride_ = 0;  // Flags or bits for each group. They are all clear between slices.
   std::vector<std::uint8_t> flags_;
   std::vector<Word> bits_;
-  std::vector<Pair> pairs_;
+  std::vector<std::uint32_t> groups_;  // With `items_`, the pairs.
+  std::vector<std::uint32_t> items_;
+  std::size_t added_ = 0;
+  std::size_t added_before_ = 0;  // In the last slice, which this one will be like.
 };
 
 }  // namespace shellcube::query::scan

@@ -4,6 +4,7 @@
 #include <array>
 #include <cmath>
 #include <limits>
+#include <type_traits>
 
 #include "base/column.h"
 
@@ -13,6 +14,7 @@
 // foreach_target.h must come first.
 #include <hwy/highway.h>
 
+#include "fragment/fetch_queue.h"
 #include "fragment/mask-inl.h"
 
 HWY_BEFORE_NAMESPACE();
@@ -87,6 +89,7 @@ void SetBits(const std::uint32_t* positions, std::size_t n, Word* bits) {
   constexpr std::size_t kWays = 4;
   const std::size_t part = n / kWays;
   for (std::size_t i = 0; i < part; ++i) {
+    if (i % 128 == 0) fragment::FetchSome();
     for (std::size_t way = 0; way < kWays; ++way) fragment::SetBit(bits, positions[way * part + i]);
   }
   for (std::size_t i = kWays * part; i < n; ++i) fragment::SetBit(bits, positions[i]);
@@ -102,47 +105,63 @@ std::size_t TakeFlags(std::uint8_t* flags, std::size_t n) {
   return count;
 }
 
+// Where bytes can be looked up across registers, entries below 255 take a byte each.
+using Entry = std::conditional_t<HWY_TARGET <= HWY_AVX3_DL, std::uint8_t, std::uint32_t>;
+constexpr Lanes<Entry> kEntries;
+constexpr std::size_t kPairEntries = 2 * hn::MaxLanes(kEntries);
+constexpr std::size_t kMostPairs = sizeof(Entry) == 1 ? 8 : hn::MaxLanes(kEntries) < 16 ? 2 : 8;
+
 template <std::size_t kPairs>
-HWY_INLINE std::size_t LookUpPairs(std::span<const std::uint32_t> table, std::uint32_t* indexes,
-                                   std::size_t n) {
+HWY_INLINE std::size_t LookUpPairs(std::span<const std::uint32_t> table, Indexes indexes,
+                                   std::size_t n, std::uint32_t* out) {
   constexpr Lanes<std::uint32_t> d;
   constexpr std::size_t kLanes = hn::MaxLanes(d);
-  std::array<hn::Vec<Lanes<std::uint32_t>>, 2 * kPairs> parts;  // NOLINT(*-member-init)
+  constexpr std::uint32_t kMissing = std::numeric_limits<Entry>::max();
+  HWY_ALIGN std::array<Entry, kPairs * kPairEntries> entries{};
+  for (std::size_t i = 0; i < table.size(); ++i) entries[i] = std::min(table[i], kMissing);
+  std::array<hn::Vec<Lanes<Entry>>, 2 * kPairs> parts;  // NOLINT(*-member-init)
   for (std::size_t part = 0; part < parts.size(); ++part) {
-    const std::size_t first = std::min(part * kLanes, table.size());
-    parts[part] = hn::LoadN(d, table.data() + first, table.size() - first);
+    parts[part] = hn::Load(kEntries, &entries[part * kPairEntries / 2]);
   }
+  const auto stride = hn::Set(d, indexes.stride);
   std::size_t done = 0;
   for (; done + kLanes <= n; done += kLanes) {
-    const auto index = hn::LoadU(d, indexes + done);
-    const auto within = hn::IndicesFromVec(d, hn::And(index, hn::Set(d, 2 * kLanes - 1)));
-    auto found = hn::TwoTablesLookupLanes(d, parts[0], parts[1], within);
+    auto index = hn::LoadU(d, indexes.low + done);
+    if (indexes.high != nullptr) index = hn::MulAdd(hn::LoadU(d, indexes.high + done), stride, index);
+    const auto within = hn::IndicesFromVec(
+        kEntries, hn::BitCast(kEntries, hn::And(index, hn::Set(d, kPairEntries - 1))));
+    const auto in_pair = [&](std::size_t pair) HWY_ATTR {
+      return hn::BitCast(
+          d, hn::TwoTablesLookupLanes(kEntries, parts[2 * pair], parts[2 * pair + 1], within));
+    };
+    auto found = in_pair(0);
     for (std::size_t pair = 1; pair < kPairs; ++pair) {
-      found =
-          hn::IfThenElse(hn::Lt(index, hn::Set(d, 2 * kLanes * pair)), found,
-                         hn::TwoTablesLookupLanes(d, parts[2 * pair], parts[2 * pair + 1], within));
+      found = hn::IfThenElse(hn::Lt(index, hn::Set(d, kPairEntries * pair)), found, in_pair(pair));
     }
-    if (!hn::AllFalse(d, hn::Eq(found, hn::Set(d, kUnnumbered)))) break;
-    hn::StoreU(found, d, indexes + done);
+    found = hn::And(found, hn::Set(d, kMissing));
+    if (!hn::AllFalse(d, hn::Eq(found, hn::Set(d, kMissing)))) break;
+    hn::StoreU(found, d, out + done);
   }
   return done;
 }
 
 std::optional<std::size_t> LookUpInRegisters(std::span<const std::uint32_t> table,
-                                             std::uint32_t* indexes, std::size_t n) {
-  constexpr std::size_t kLanes = hn::MaxLanes(Lanes<std::uint32_t>());
-  const std::size_t pairs = (table.size() + 2 * kLanes - 1) / (2 * kLanes);
-  if (pairs <= 1) return LookUpPairs<1>(table, indexes, n);
-  if (pairs <= 2) return LookUpPairs<2>(table, indexes, n);
-  if (kLanes < 16) return {};
-  if (pairs <= 4) return LookUpPairs<4>(table, indexes, n);
-  if (pairs <= 8) return LookUpPairs<8>(table, indexes, n);
-  return {};
+                                             Indexes indexes, std::size_t n,
+                                             std::uint32_t* out) {
+  const std::size_t pairs = (table.size() + kPairEntries - 1) / kPairEntries;
+  if (pairs > kMostPairs || n < table.size() / 4) return {};
+  std::uint32_t numbers = 0;
+  for (const std::uint32_t entry : table) numbers = std::max(numbers, entry + 1);
+  if (numbers > std::numeric_limits<Entry>::max()) return {};
+  if (pairs <= 1) return LookUpPairs<1>(table, indexes, n, out);
+  if (pairs <= 2) return LookUpPairs<2>(table, indexes, n, out);
+  if (pairs <= 4) return LookUpPairs<4>(table, indexes, n, out);
+  return LookUpPairs<8>(table, indexes, n, out);
 }
 
-void JoinIndexes(const std::uint32_t* high, std::uint32_t stride, const std::uint32_t* low,
-                 std::size_t n, std::uint32_t* out) {
+void JoinIndexes(Indexes indexes, std::size_t n, std::uint32_t* out) {
   const Lanes<std::uint32_t> d;
+  const auto [low, high, stride] = indexes;
   const auto by = hn::Set(d, stride);
   for (std::size_t i = 0; i < n; i += hn::Lanes(d)) {
     const auto above = high == nullptr ? hn::Zero(d) : hn::LoadU(d, high + i);
@@ -256,8 +275,9 @@ void FlagsToBits(const std::uint8_t* flags, std::size_t n, Word* bits) {
 }
 
 std::optional<std::size_t> LookUpInRegisters(std::span<const std::uint32_t> table,
-                                             std::uint32_t* indexes, std::size_t n) {
-  return HWY_DYNAMIC_DISPATCH(LookUpInRegisters)(table, indexes, n);
+                                             Indexes indexes, std::size_t n,
+                                             std::uint32_t* out) {
+  return HWY_DYNAMIC_DISPATCH(LookUpInRegisters)(table, indexes, n, out);
 }
 
 void CountIds(const std::uint32_t* ids, std::size_t n, std::int64_t step,
@@ -273,9 +293,8 @@ std::size_t TakeFlags(std::uint8_t* flags, std::size_t n) {
   return HWY_DYNAMIC_DISPATCH(TakeFlags)(flags, n);
 }
 
-void JoinIndexes(const std::uint32_t* high, std::uint32_t stride, const std::uint32_t* low,
-                 std::size_t n, std::uint32_t* out) {
-  HWY_DYNAMIC_DISPATCH(JoinIndexes)(high, stride, low, n, out);
+void JoinIndexes(Indexes indexes, std::size_t n, std::uint32_t* out) {
+  HWY_DYNAMIC_DISPATCH(JoinIndexes)(indexes, n, out);
 }
 
 Bounds BoundsOf(const std::int64_t* values, std::size_t n) {

@@ -36,14 +36,25 @@ std::size_t TakeFlags(std::uint8_t* flags, std::size_t n);
 
 inline constexpr std::uint32_t kUnnumbered = ~0U;
 
-// Replaces indexes with their entries in a table that fits a few registers, and stops near the
-// first entry that is kUnnumbered. Returns how many it replaced, or nothing for a larger table.
-std::optional<std::size_t> LookUpInRegisters(std::span<const std::uint32_t> table,
-                                             std::uint32_t* indexes, std::size_t n);
+// Index i is high[i] * stride + low[i]. A null `high` is zeros.
+struct Indexes {
+  const std::uint32_t* low = nullptr;
+  const std::uint32_t* high = nullptr;
+  std::uint32_t stride = 0;
 
-// out[i] = high[i] * stride + low[i]. A null `high` is zeros.
-void JoinIndexes(const std::uint32_t* high, std::uint32_t stride, const std::uint32_t* low,
-                 std::size_t n, std::uint32_t* out);
+  [[nodiscard]] Indexes From(std::size_t i) const {
+    return {.low = low + i, .high = high == nullptr ? nullptr : high + i, .stride = stride};
+  }
+};
+
+// Writes the indexes' entries in a table that fits a few registers, and stops near the first that
+// is kUnnumbered. Returns how many it wrote, or nothing if the
+// table doesn't suit. `out` may be `indexes.low`.
+std::optional<std::size_t> LookUpInRegisters(std::span<const std::uint32_t> table,
+                                             Indexes indexes, std::size_t n,
+                                             std::uint32_t* out);
+
+void JoinIndexes(Indexes indexes, std::size_t n, std::uint32_t* out);
 
 // Requires: n > 0.
 Bounds BoundsOf(const std::int64_t* values, std::size_t n);

@@ -110,8 +110,8 @@ void PairNumbering::NumberAll(Side left, Side right, std::size_t n, std::uint32_
         [&](std::size_t i) { return Add(left.numbers[i], right.numbers[i]); }, out);
     return;
   }
-  JoinIndexes(left.numbers, stride_, right.numbers, n, out);
-  Translate(cells_, {out, n},
+  const auto stride = static_cast<std::uint32_t>(stride_);
+  Translate(cells_, {.low = right.numbers, .high = left.numbers, .stride = stride}, {out, n},
             [this](std::uint32_t cell) { return Add(cell / stride_, cell % stride_); });
 }
 

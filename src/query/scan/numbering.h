@@ -13,16 +13,18 @@
 
 namespace shellcube::query::scan {
 
-// Replaces each index with its entry in `known`, having `learn` give the entries that are missing.
+// Writes each index's entry in `known`, having `learn` give the entries that are missing.
 template <class Learn>
-void Translate(std::span<std::uint32_t> known, std::span<std::uint32_t> indexes, Learn learn) {
+void Translate(std::span<std::uint32_t> known, Indexes indexes, std::span<std::uint32_t> out,
+               Learn learn) {
   std::uint32_t* table = known.data();
-  std::uint32_t* at = indexes.data();
-  const std::size_t n = indexes.size();
+  std::uint32_t* at = out.data();
+  const std::size_t n = out.size();
   for (std::size_t done = 0; done < n;) {
-    const auto quickly = LookUpInRegisters(known, at + done, n - done);
+    const auto quickly = LookUpInRegisters(known, indexes.From(done), n - done, at + done);
     done += quickly.value_or(0);
     const std::size_t end = quickly ? std::min(n, done + 64) : n;
+    if (indexes.low != at) JoinIndexes(indexes.From(done), end - done, at + done);
 #pragma GCC unroll 4
     for (; done < end; ++done) {
       std::uint32_t& entry = table[at[done]];
@@ -32,6 +34,12 @@ void Translate(std::span<std::uint32_t> known, std::span<std::uint32_t> indexes,
       at[done] = entry;
     }
   }
+}
+
+// The same, in place.
+template <class Learn>
+void Translate(std::span<std::uint32_t> known, std::span<std::uint32_t> indexes, Learn learn) {
+  Translate(known, {.low = indexes.data()}, indexes, learn);
 }
 
 class ValueNumbering {
