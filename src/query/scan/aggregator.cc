@@ -41,7 +41,8 @@ Groups Pick(Groups groups, std::span<const std::uint16_t> rows) {
 
 // Whether some value may be one that, as a MIN or MAX, stands for there being none.
 bool ReachesLimits(const Values& read) {
-  const Bounds bounds = read.bounds ? *read.bounds : BoundsOf(read.values.data(), read.values.size());
+  const Bounds bounds =
+      read.bounds ? *read.bounds : BoundsOf(read.values.data(), read.values.size());
   return bounds.low == Limits::min() || bounds.high == Limits::max();
 }
 
@@ -215,8 +216,8 @@ void Aggregator::AddValues(const AggregatePlan::Wanted& use, const pb::Expr& arg
   if (groups.rows == 0) return;
 
   const bool sums_integers = use.Has(Aggregate::SUM) && !arg.is_double();
-  if (use.Has(Aggregate::COUNT) || use.Has(Aggregate::SUM) ||
-      use.Has(Aggregate::SUM_OF_PRODUCTS) || ReachesLimits(first)) {
+  if (use.Has(Aggregate::COUNT) || use.Has(Aggregate::SUM) || use.Has(Aggregate::SUM_OF_PRODUCTS) ||
+      ReachesLimits(first)) {
     if (!sums_integers) cell.values.Count(groups, 1);
     cell.values.Count(blanks, -1);
   }
@@ -258,8 +259,7 @@ void Aggregator::EndSlice(std::size_t entities) {
   }
 }
 
-States Aggregator::StatesOf(const AggregatePlan::Place& place,
-                            std::size_t groups) const {
+States Aggregator::StatesOf(const AggregatePlan::Place& place, std::size_t groups) const {
   const Cells& cell = cells_[place.subset][place.input][place.use];
   const auto has_input = [&](std::size_t group) {
     return cell.values.CountOf(group) != 0 ||
@@ -279,7 +279,7 @@ States Aggregator::StatesOf(const AggregatePlan::Place& place,
   };
   const Aggregate::Function function = place.aggregate->function();
   if (function == Aggregate::COUNT) {
-    for_each([&](auto group, auto& value) { 
+    for_each([&](auto group, auto& value) {
       value = cell.values.CountOf(group);
       if (place.aggregate->args().empty()) value += static_cast<std::int64_t>(cell.nulls.Of(group));
     });

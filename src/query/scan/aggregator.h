@@ -87,8 +87,7 @@ class Aggregator {
                           std::span<const Groups> sets, SubsetCells& cells);
   static void AddValues(const AggregatePlan::Wanted& use, const pb::Expr& arg,
                         const std::array<Values, 2>& read, const Groups& all, Cells& cell);
-  [[nodiscard]] States StatesOf(const AggregatePlan::Place& place,
-                                std::size_t groups) const;
+  [[nodiscard]] States StatesOf(const AggregatePlan::Place& place, std::size_t groups) const;
 
   const AggregatePlan& plan_;
   std::vector<SubsetCells> cells_;

@@ -108,7 +108,8 @@ void DistinctCounts::CountPairs(std::size_t items) {
   std::vector<std::uint32_t> next(items + 1);
   for (const std::uint32_t item : items_) ++next[item + 1];
   std::partial_sum(next.begin(), next.end(), next.begin());
-  const auto sorted = std::make_unique_for_overwrite<std::uint32_t[]>(items_.size());  // NOLINT(*-c-arrays)
+  const auto sorted =
+      std::make_unique_for_overwrite<std::uint32_t[]>(items_.size());  // NOLINT(*-c-arrays)
   for (const auto [group, item] : std::views::zip(groups_, items_)) sorted[next[item]++] = group;
   std::vector<std::uint32_t> last_item(counts_.size(), kUnnumbered);
   std::int64_t* counts = counts_.data();

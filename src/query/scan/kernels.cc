@@ -127,7 +127,8 @@ HWY_INLINE std::size_t LookUpPairs(std::span<const std::uint32_t> table, Indexes
   std::size_t done = 0;
   for (; done + kLanes <= n; done += kLanes) {
     auto index = hn::LoadU(d, indexes.low + done);
-    if (indexes.high != nullptr) index = hn::MulAdd(hn::LoadU(d, indexes.high + done), stride, index);
+    if (indexes.high != nullptr)
+      index = hn::MulAdd(hn::LoadU(d, indexes.high + done), stride, index);
     const auto within = hn::IndicesFromVec(
         kEntries, hn::BitCast(kEntries, hn::And(index, hn::Set(d, kPairEntries - 1))));
     const auto in_pair = [&](std::size_t pair) HWY_ATTR {
@@ -145,9 +146,8 @@ HWY_INLINE std::size_t LookUpPairs(std::span<const std::uint32_t> table, Indexes
   return done;
 }
 
-std::optional<std::size_t> LookUpInRegisters(std::span<const std::uint32_t> table,
-                                             Indexes indexes, std::size_t n,
-                                             std::uint32_t* out) {
+std::optional<std::size_t> LookUpInRegisters(std::span<const std::uint32_t> table, Indexes indexes,
+                                             std::size_t n, std::uint32_t* out) {
   const std::size_t pairs = (table.size() + kPairEntries - 1) / kPairEntries;
   if (pairs > kMostPairs || n < table.size() / 4) return {};
   std::uint32_t numbers = 0;
@@ -274,9 +274,8 @@ void FlagsToBits(const std::uint8_t* flags, std::size_t n, Word* bits) {
   HWY_DYNAMIC_DISPATCH(FlagsToBits)(flags, n, bits);
 }
 
-std::optional<std::size_t> LookUpInRegisters(std::span<const std::uint32_t> table,
-                                             Indexes indexes, std::size_t n,
-                                             std::uint32_t* out) {
+std::optional<std::size_t> LookUpInRegisters(std::span<const std::uint32_t> table, Indexes indexes,
+                                             std::size_t n, std::uint32_t* out) {
   return HWY_DYNAMIC_DISPATCH(LookUpInRegisters)(table, indexes, n, out);
 }
 

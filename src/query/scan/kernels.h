@@ -50,9 +50,8 @@ struct Indexes {
 // Writes the indexes' entries in a table that fits a few registers, and stops near the first that
 // is kUnnumbered. Returns how many it wrote, or nothing if the
 // table doesn't suit. `out` may be `indexes.low`.
-std::optional<std::size_t> LookUpInRegisters(std::span<const std::uint32_t> table,
-                                             Indexes indexes, std::size_t n,
-                                             std::uint32_t* out);
+std::optional<std::size_t> LookUpInRegisters(std::span<const std::uint32_t> table, Indexes indexes,
+                                             std::size_t n, std::uint32_t* out);
 
 void JoinIndexes(Indexes indexes, std::size_t n, std::uint32_t* out);
 
