@@ -38,7 +38,9 @@ Status Serve(cluster::Daemon& daemon) {
                           .memory_bytes = daemon.memory_bytes() / 2,
                           .caught_up = [&witness] { return witness.caught_up(); },
                           .has_queries = [&queries] { return queries.backlog() > 0; }});
-  const std::jthread upkeep = StartUpkeep(store);
+  const auto neighbours = std::ranges::count(daemon.config().WithRole(net::Role::kNode), self.host,
+                                             &cluster::Member::host);
+  const std::jthread upkeep = StartUpkeep(store, static_cast<std::size_t>(neighbours));
   const absl::Cleanup stop = [&network] { network->Stop(); };
 
   metrics::BeforeScrape([&storage] { SetStorageMetrics(storage.Describe()); });

@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "cube/answer.h"
+#include "node/memory_watch.h"
 #include "query/expression.h"
 #include "query/scanner.h"
 
@@ -26,6 +27,7 @@ Result<pb::Cuboid> ParseCuboid(const net::Call& call) {
 void Respond(const QueryCall& query, pb::ScanReply& reply, const Result<query::Partial>& partial) {
   if (!partial) return query.call->Fail(partial.error());
   reply.set_backlog(query.scheduler.backlog());
+  reply.set_short_of_memory(IsShortOfMemory());
   const Bytes encoded = cluster::EncodeForReply(*partial, reply);
   query.call->Respond(reply, encoded);
 }

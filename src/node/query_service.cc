@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "cluster/metrics.h"
+#include "node/memory_watch.h"
 #include "node/query_jobs.h"
 #include "proto/node.pb.h"
 
@@ -55,6 +56,8 @@ QueryService::QueryService(net::Network& network, store::Store& store, int threa
         .Set(static_cast<double>(scheduler_.backlog()));
     metrics::Gauge("node_query_memory_bytes", "Memory held by the groups of running scans")
         .Set(static_cast<double>(scheduler_.memory_bytes()));
+    metrics::Gauge("node_short_of_memory", "1 while the machine can't cache all its nodes' files")
+        .Set(IsShortOfMemory() ? 1 : 0);
   });
   Housekeep();
 }

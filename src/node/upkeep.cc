@@ -11,7 +11,7 @@
 #include "base/pace.h"
 #include "base/paging.h"
 #include "base/random_id.h"
-#include "node/idle_memory.h"
+#include "node/memory_watch.h"
 
 namespace shellcube::node {
 namespace {
@@ -21,6 +21,13 @@ using Clock = std::chrono::steady_clock;
 constexpr std::chrono::seconds kTick{2};
 constexpr std::int64_t kScrubBytesPerTick = 4 << 20;  // For each disk: 180 GB a day.
 constexpr std::chrono::seconds kShortestPass{30};
+
+std::uint64_t StoredBytes(const store::Store& store) {
+  const pb::NodeStatus status = store.Describe();
+  std::uint64_t bytes = 0;
+  for (const pb::DiskStatus& disk : status.disks()) bytes += disk.bytes();
+  return bytes;
+}
 
 class Scrubber {
  public:
@@ -54,12 +61,13 @@ class Scrubber {
 
 }  // namespace
 
-std::jthread StartUpkeep(store::Store& store) {
-  return std::jthread([&store](const std::stop_token& stop) {
+std::jthread StartUpkeep(store::Store& store, std::size_t nodes_on_machine) {
+  return std::jthread([&store, nodes_on_machine](const std::stop_token& stop) {
     pthread_setname_np(pthread_self(), "upkeep");
     YieldToQueries();
     Scrubber scrubber(store);
-    IdleMemory memory;
+    MemoryWatch memory(nodes_on_machine);
+    memory.Review(StoredBytes(store));
     std::mutex mutex;
     std::condition_variable_any never;
     std::unique_lock lock(mutex);
@@ -67,7 +75,7 @@ std::jthread StartUpkeep(store::Store& store) {
       ReviewPaging();
       store.CheckDisks();
       scrubber.Tick();
-      memory.Return();
+      memory.Review(StoredBytes(store));
     }
   });
 }

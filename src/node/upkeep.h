@@ -9,6 +9,6 @@ namespace shellcube::node {
 
 // Starts a thread that checks the folders every two seconds, rereads every file from its disk at a
 // gentle pace, and returns freed memory. Requires: `store` outlives it.
-std::jthread StartUpkeep(store::Store& store);
+std::jthread StartUpkeep(store::Store& store, std::size_t nodes_on_machine);
 
 }  // namespace shellcube::node

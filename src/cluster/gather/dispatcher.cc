@@ -33,10 +33,14 @@ bool AnotherNodeMayDoBetter(const Error& error) {
       error.sqlstate);
 }
 
+bool IsTree(const Routes& routes) {
+  return !routes.requests.empty() && routes.requests.front().has_branch();
+}
+
 Gather::Report ReportOf(const pb::ScanReply& reply) {
   constexpr std::uint64_t kLeastTellingUs = 200;
   const pb::WorkStats& work = reply.work();
-  Gather::Report report{.backlog = reply.backlog()};
+  Gather::Report report{.backlog = reply.backlog(), .short_of_memory = reply.short_of_memory()};
   if (work.scan_us() >= kLeastTellingUs && work.rows_scanned() > 0) {
     report.pace = static_cast<double>(work.scan_us()) / static_cast<double>(work.rows_scanned());
   }
@@ -91,7 +95,10 @@ struct Dispatcher::Run {
   Run(Errand asked, NodeTracker& tracker, std::uint64_t seed)
       : errand(std::move(asked)),
         gather(errand.routes->holders, tracker,
-               {.spread = errand.request.spread(), .patience = errand.patience, .seed = seed}) {}
+               {.spread = errand.request.spread(),
+                .reads_files = !IsTree(*errand.routes),
+                .patience = errand.patience,
+                .seed = seed}) {}
 
   [[nodiscard]] std::optional<Result<Gathered>> TakeOutcome();
 

@@ -16,6 +16,7 @@ constexpr Duration kSoonestHedge = 20ms;
 constexpr Duration kSoonestBlindHedge = 2s;
 constexpr Duration kFirstPause = 2ms;
 constexpr int kMostDoublings = 8;
+constexpr double kUncachedSlowness = 8;
 
 bool IsRing(std::span<const Holders> parts) {
   return std::ranges::find_first_of(parts.front(), parts.back()) != parts.front().end();
@@ -45,6 +46,7 @@ bool Gather::OnAnswer(std::uint32_t attempt, const Report& report, Time now) {
   Close(attempt);
   winner.pace = report.pace;
   tracker_.OnAnswer(winner.node, report.backlog, now - winner.sent, now);
+  tracker_.OnMemory(report.short_of_memory);
   slowest_answer_ = std::max(slowest_answer_.value_or(Duration()), now - winner.sent);
   // No open attempt ever has a part that is done, which is what keeps the replies disjoint.
   for (const std::uint32_t index : winner.parts) {
@@ -172,11 +174,13 @@ void Gather::HedgeLate(Time now) {
 }
 
 // Parts are fair samples of the facts, so the other replies say how long this query should take.
-// Until one has come, a slow request is more likely a heavy query than a slow node.
+// Until one has come, a slow request is more likely a heavy query than a slow node. While parts
+// keep to their first holders, queues are unequal, and a hedge would have to read from a disk.
 Duration Gather::LateAfter() const {
   const Duration late = std::max(
       {kSoonestHedge, 3 * tracker_.typical_latency(), 3 * slowest_answer_.value_or(Duration())});
-  return slowest_answer_ || parts_.size() == 1 ? late : std::max(kSoonestBlindHedge, 10 * late);
+  const bool is_telling = (slowest_answer_ || parts_.size() == 1) && !SparesMemory();
+  return is_telling ? late : std::max(kSoonestBlindHedge, 10 * late);
 }
 
 Offers Gather::OffersFor(std::uint32_t index, Time now) const {
@@ -188,9 +192,16 @@ Offers Gather::OffersFor(std::uint32_t index, Time now) const {
     if (asked || tracker_.IsSilent(node) || std::ranges::contains(part.failed, node)) continue;
     // Noise of up to a tenth keeps processes that know the same from all choosing the same.
     const auto noise = static_cast<double>(Mix(options_.seed + std::to_underlying(node)) % 1024);
-    offers.push_back({node, tracker_.Price(node, now) * (1 + (noise / 10240))});
+    offers.push_back({node, PriceOf(index, node, now) * (1 + (noise / 10240))});
   }
   return offers;
+}
+
+// Sharing a part among its holders keeps every copy of it in memory. Where they don't all fit,
+// waiting in any queue is quicker than reading from disks.
+double Gather::PriceOf(std::uint32_t index, NodeId node, Time now) const {
+  if (!SparesMemory()) return tracker_.Price(node, now);
+  return tracker_.Slowness(node, now) * (node == holders_[index].front() ? 1 : kUncachedSlowness);
 }
 
 void Gather::Ask(std::vector<std::uint32_t> parts, Time now) {

@@ -23,7 +23,8 @@ class Gather {
  public:
   struct Options {
     bool spread = false;
-    Duration patience{};  // How long a part may be without any holder that answers.
+    bool reads_files = true;  // False if the holders only gather the parts from others.
+    Duration patience{};      // How long a part may be without any holder that answers.
     std::uint64_t seed = 0;
   };
   struct Send {
@@ -34,6 +35,7 @@ class Gather {
   struct Report {
     std::size_t backlog = 0;
     double pace = 0;  // Time spent on each row, in any unit, or 0 if too little to tell.
+    bool short_of_memory = false;
   };
   // What the owner must do. Attempts are numbered from 0, in the order sent.
   struct Actions {
@@ -88,6 +90,10 @@ class Gather {
   static void ForgiveLater(Part& part, Time now);
   void Ask(std::vector<std::uint32_t> parts, Time now);
   [[nodiscard]] Offers OffersFor(std::uint32_t part, Time now) const;
+  [[nodiscard]] bool SparesMemory() const {
+    return options_.reads_files && tracker_.short_of_memory();
+  }
+  [[nodiscard]] double PriceOf(std::uint32_t part, NodeId node, Time now) const;
   [[nodiscard]] Duration LateAfter() const;
 
   std::span<const Holders> holders_;

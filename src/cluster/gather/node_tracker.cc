@@ -55,6 +55,10 @@ void NodeTracker::OnAnswer(NodeId node, std::size_t backlog, Duration latency, T
   Blend(latency_s_, Seconds(latency), 1 / std::min(++answers_, 64.0));
 }
 
+void NodeTracker::OnMemory(bool is_short) {
+  Blend(short_share_, is_short ? 1 : 0, 1 / std::clamp(answers_, 1.0, 64.0));
+}
+
 void NodeTracker::OnPace(NodeId node, double ratio, Time now) {
   Node& known = nodes_[node];
   known.log_pace *= Fade(now - std::exchange(known.paced, now), kPaceMemorySeconds);
@@ -145,10 +149,16 @@ double NodeTracker::Price(NodeId node, Time now) const {
   // As a report ages, the node is more and more likely to be like the others.
   const double others =
       std::lerp(others_, known.others, Fade(now - known.reported, kBacklogMemorySeconds));
+  return (kIdlePrice + static_cast<double>(known.in_flight) + others) * Slowness(node, now);
+}
+
+double NodeTracker::Slowness(NodeId node, Time now) const {
+  const auto found = nodes_.find(node);
+  if (found == nodes_.end()) return 1;
+  const Node& known = found->second;
   const double penalty = known.penalty * Fade(now - known.penalized, kPenaltyMemorySeconds);
   const double pace = std::exp(known.log_pace * Fade(now - known.paced, kPaceMemorySeconds));
-  return (kIdlePrice + static_cast<double>(known.in_flight) + others) * (1 + penalty) *
-         std::max(1.0, pace / kPaceNoise);
+  return (1 + penalty) * std::max(1.0, pace / kPaceNoise);
 }
 
 Duration NodeTracker::typical_latency() const {

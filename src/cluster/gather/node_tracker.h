@@ -30,6 +30,8 @@ class NodeTracker {
   void OnEnded(NodeId node, std::size_t parcels);
   // After OnEnded. `backlog` counts the parcels that the node has yet to scan.
   void OnAnswer(NodeId node, std::size_t backlog, Duration latency, Time now);
+  // With each answer: whether that node stores more than it can cache.
+  void OnMemory(bool is_short);
   // It took `ratio` times as long for each row as the other nodes did in the same query.
   void OnPace(NodeId node, double ratio, Time now);
   // The node refused a request, or lost to a hedge.
@@ -52,6 +54,10 @@ class NodeTracker {
   [[nodiscard]] std::size_t ParcelsInFlight(NodeId node) const;
   // Proportional to how long a further parcel would take there.
   [[nodiscard]] double Price(NodeId node, Time now) const;
+  // The part of the price that isn't its queue: 1 for a sound node, and more for others.
+  [[nodiscard]] double Slowness(NodeId node, Time now) const;
+  // Whether many of the nodes are. They are taken to be until one has answered.
+  [[nodiscard]] bool short_of_memory() const { return short_share_ > 0.25; }
   [[nodiscard]] Duration typical_latency() const;
 
   // Spends from the budget, if it can.
@@ -84,6 +90,7 @@ class NodeTracker {
   double answers_ = 0;
   double latency_s_ = 0.005;
   double others_ = 0;
+  double short_share_ = 1;
   double probe_s_ = 0.005;
   double probe_deviation_s_ = 0.01;
   double false_alarm_s_ = 0;

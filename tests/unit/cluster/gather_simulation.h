@@ -25,6 +25,7 @@ class GatherSimulation {
     double refusal_chance = 0;
     double slowdown = 1;
     std::size_t parts_scanned = 0;
+    std::set<std::uint32_t> parts_read;
 
    private:
     friend class GatherSimulation;
@@ -86,6 +87,7 @@ class GatherSimulation {
   std::mt19937_64 random;
   Time now = Time() + 1h;
   Duration patience = 10s;
+  bool short_of_memory = false;
   double drop_chance = 0;
   double repeat_chance = 0;
   Duration jitter = 200us;
@@ -159,9 +161,11 @@ class GatherSimulation {
       return Transmit(Failing(request.query, request.send.attempt, false), lost);
     }
     node.parts_scanned += request.send.parts.size();
+    node.parts_read.insert(request.send.parts.begin(), request.send.parts.end());
     std::size_t backlog = 0;
     for (const auto& queued : node.queue) backlog += queued.send.parts.size();
-    const auto arrive = [this, request, report = Gather::Report{backlog, node.slowdown}] {
+    const auto arrive = [this, request,
+                         report = Gather::Report{backlog, node.slowdown, short_of_memory}] {
       Query& query = queries[request.query];
       if (query.gather->OnAnswer(request.send.attempt, report, now)) {
         for (const std::uint32_t part : request.send.parts) ++query.counted[part];

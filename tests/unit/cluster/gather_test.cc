@@ -116,6 +116,23 @@ TEST(GatherSimulation, EqualNodesScanEquallyAtAnyLoad) {
   }
 }
 
+TEST(GatherSimulation, NodesShortOfMemoryReadOneCopyUnlessItsHolderFails) {
+  Simulation simulation(16, 1);
+  simulation.short_of_memory = true;
+  simulation.nodes[7].slowdown = 1.3;
+  simulation.on_query_end = [&] { simulation.StartQuery(1ms, simulation.Chance(0.5)); };
+  for (int client = 0; client < 250; ++client) simulation.on_query_end();
+  simulation.RunFor(5s);
+  for (std::uint32_t node = 0; node < 16; ++node) {
+    EXPECT_THAT(simulation.nodes[node].parts_read, testing::ElementsAre(node));
+  }
+
+  simulation.nodes[3].paused = true;
+  const std::size_t asked = simulation.queries.size();
+  simulation.RunFor(3s);
+  EXPECT_THAT(simulation.queries[asked].counted, testing::Each(1));
+}
+
 struct Window {
   double queries_per_second = 0;
   double p99_ms = 0;

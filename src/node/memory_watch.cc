@@ -1,0 +1,63 @@
+#include "node/memory_watch.h"
+
+#include <mimalloc.h>
+
+#include <algorithm>
+#include <atomic>
+#include <fstream>
+#include <optional>
+#include <string>
+#include <utility>
+
+#include "cluster/process.h"
+
+// Tests, and builds with a sanitizer, don't have this allocator.
+#pragma weak mi_collect
+#pragma weak mi_option_set
+
+namespace shellcube::node {
+namespace {
+
+constexpr std::clock_t kIdleCpuTime = CLOCKS_PER_SEC / 20;
+
+// By default only whole huge pages go back, and after a load a few live blocks hold on to dozens.
+constexpr int kSmallestReturnKib = 64;
+
+std::atomic<bool> is_short = false;
+
+// The number that follows the word `name` in a file of the kernel's.
+std::optional<std::uint64_t> ReadFigure(const char* path, std::string_view name) {
+  std::ifstream file(path);
+  std::uint64_t figure = 0;
+  for (std::string word; file >> word;) {
+    if (word == name && file >> figure) return figure;
+  }
+  return std::nullopt;
+}
+
+// What programs have left for files, whether or not it holds any yet.
+std::uint64_t CacheableBytes() {
+  const std::uint64_t usable = cluster::UsableMemoryBytes();
+  const std::uint64_t taken = ReadFigure("/sys/fs/cgroup/memory.stat", "anon").value_or(0);
+  const std::uint64_t in_container = usable - std::min(usable, taken);
+  const auto available_kib = ReadFigure("/proc/meminfo", "MemAvailable:");
+  return available_kib ? std::min(in_container, *available_kib << 10) : in_container;
+}
+
+}  // namespace
+
+bool IsShortOfMemory() { return is_short; }
+
+MemoryWatch::MemoryWatch(std::size_t nodes_on_machine) : nodes_on_machine_(nodes_on_machine) {
+  if (mi_option_set != nullptr) mi_option_set(mi_option_minimal_purge_size, kSmallestReturnKib);
+}
+
+void MemoryWatch::Review(std::uint64_t stored_bytes) {
+  is_short = stored_bytes * nodes_on_machine_ > CacheableBytes();
+  // A busy process may need the memory again, but not as much as the files do.
+  const std::clock_t before = std::exchange(cpu_time_, std::clock());
+  const bool is_idle = cpu_time_ - before < kIdleCpuTime;
+  if (mi_collect != nullptr && (is_idle || is_short)) mi_collect(true);
+}
+
+}  // namespace shellcube::node

@@ -1,0 +1,26 @@
+// Tells whether a node's files fit in memory, and gives freed memory back to the system. The
+// allocator keeps it for a while, and for ever unless it is being called.
+#pragma once
+
+#include <cstdint>
+#include <ctime>
+
+namespace shellcube::node {
+
+// Whether the machine's nodes store more than it can cache, as of the last Review. It doesn't
+// depend on what is being read, so reading less doesn't end it. Thread-safety: any thread.
+bool IsShortOfMemory();
+
+class MemoryWatch {
+ public:
+  explicit MemoryWatch(std::size_t nodes_on_machine);
+
+  // Call it every few seconds.
+  void Review(std::uint64_t stored_bytes);
+
+ private:
+  const std::size_t nodes_on_machine_;
+  std::clock_t cpu_time_ = 0;
+};
+
+}  // namespace shellcube::node
