@@ -11,6 +11,7 @@
 
 #include "cluster/files.h"
 #include "cluster/snapshot.h"
+#include "fragment/run_builder.h"
 
 namespace shellcube::cluster {
 namespace {
@@ -18,6 +19,11 @@ namespace {
 constexpr std::uint32_t kSlicesPerNode = 8;
 constexpr std::uint32_t kSlicesPerDisk = 2;
 constexpr std::uint32_t kMostSlices = 1 << 14;
+// A first batch gets slices of at most this many rows on average, which scan fastest.
+constexpr std::uint64_t kFirstSliceRows = 600'000;
+// They split before they outgrow one run, since each run of a slice has a part of nearly every
+// participant, which costs bytes and time. Slices differ a little, so their mean stays below that.
+constexpr std::uint64_t kMostSliceRows = fragment::kMaxRunRows / 16 * 15;
 
 // Shares like shards between the ring's windows. Window w is the nodes at w, w + 1 and w + 2, and
 // no window gets two more than another.
@@ -122,6 +128,10 @@ bool AssignHomes(const pb::State& state, pb::Table& table) {
   return changed;
 }
 
+std::uint32_t SlicesFor(std::uint64_t rows, std::uint64_t most_each) {
+  return std::bit_ceil(std::min<std::uint64_t>((rows / most_each) + 1, kMostSlices));
+}
+
 void AddShard(pb::Table& table, pb::ShardKind kind, std::uint32_t id) {
   pb::ShardKey& key = *table.add_shards()->mutable_key();
   key.set_table(table.id());
@@ -173,7 +183,7 @@ void AppendFiles(pb::Table& table, std::span<const pb::Shard> additions) {
   }
 }
 
-std::uint32_t WantedSlices(const pb::State& state) {
+std::uint32_t WantedSlices(const pb::State& state, std::uint64_t rows) {
   std::uint32_t for_disks = 0;
   std::map<std::string, std::uint32_t> cores;  // Nodes on one machine share its cores.
   const std::set<std::uint32_t> ring(state.ring().begin(), state.ring().end());
@@ -185,8 +195,23 @@ std::uint32_t WantedSlices(const pb::State& state) {
   const std::uint32_t for_cores =
       std::ranges::fold_left(cores | std::views::values, 0U, std::plus());
   // The nearest power of two, by ratio, is the one below sqrt(2) times the number.
-  return std::min(std::max(std::bit_floor(for_disks * 10 / 7), std::bit_ceil(for_cores)),
-                  kMostSlices);
+  const std::uint32_t for_nodes =
+      std::max(std::bit_floor(for_disks * 10 / 7), std::bit_ceil(for_cores));
+  return std::min(std::max(for_nodes, SlicesFor(rows, kMostSliceRows)), kMostSlices);
+}
+
+void SliceEmptyTable(const pb::State& state, pb::Table& table, std::uint64_t rows) {
+  const std::uint32_t slices = SlicesFor(rows, kFirstSliceRows);
+  const auto is_slice = [](const pb::Shard& shard) {
+    return shard.key().kind() == pb::SHARD_KIND_SLICE;
+  };
+  auto& shards = *table.mutable_shards();
+  for (const pb::Shard& shard : shards | std::views::filter(is_slice)) {
+    if (!shard.files().empty() || shard.key().id() >= slices) return;
+  }
+  shards.erase(std::remove_if(shards.begin(), shards.end(), is_slice), shards.end());
+  for (std::uint32_t id = slices; id < 2 * slices; ++id) AddShard(table, pb::SHARD_KIND_SLICE, id);
+  AssignHomes(state, table, pb::SHARD_KIND_SLICE);
 }
 
 bool AssignHomes(pb::State& state) {

@@ -23,9 +23,13 @@ void PlaceCubeFragments(const pb::State& state, pb::Table& table);
 // added as it is.
 void AppendFiles(pb::Table& table, std::span<const pb::Shard> additions);
 
-// How many slices a table should have: a power of two, about eight a node, and enough for every
-// disk and core.
-std::uint32_t WantedSlices(const pb::State& state);
+// How many slices a table should have: a power of two, about eight a node, enough for every disk
+// and core, and enough for each slice's share of `rows` to fit in one run.
+std::uint32_t WantedSlices(const pb::State& state, std::uint64_t rows = 0);
+
+// Gives `table` new slices, with homes, if it has no facts and too few slices for `rows`. Their
+// keys don't depend on `state`, and `table` may be a copy of one in it.
+void SliceEmptyTable(const pb::State& state, pb::Table& table, std::uint64_t rows);
 
 // Makes the ring hold exactly `members`, moving few, so that three neighbours share no machine or
 // rack wherever the labels allow it.

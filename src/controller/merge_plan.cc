@@ -7,6 +7,7 @@
 
 #include "base/file_digest.h"
 #include "cluster/placement.h"
+#include "cluster/relayout.h"
 #include "cluster/snapshot.h"
 #include "controller/copy_plan.h"
 #include "fragment/run_builder.h"
@@ -116,7 +117,7 @@ std::vector<cluster::Merge> PlanCompaction(const pb::Table& table, const Livenes
 }
 
 std::uint32_t WantedSlices(const pb::State& state, const pb::Table& table) {
-  std::uint32_t wanted = cluster::WantedSlices(state);
+  std::uint32_t wanted = cluster::WantedSlices(state, cluster::RowsOf(table));
   for (const pb::Shard& shard : table.shards()) {
     if (shard.key().kind() == pb::SHARD_KIND_SLICE)
       wanted = std::max(wanted, std::bit_floor(shard.key().id()));

@@ -60,6 +60,8 @@ class Attempt {
   Result<pb::Batch> Run(bool is_retry) {
     const pb::State& state = change_.base()->state;
     if (!table_.has_layout()) {
+      expected_rows_ = EstimatedRows(part_, *SC_TRY(part_.Open(table_.schema())));
+      cluster::SliceEmptyTable(state, table_, expected_rows_);
       first_layout_ = std::async(std::launch::async, LayoutFromFiles, std::cref(part_), table_);
     }
     assignment_ = AssignmentFor(table_);
@@ -146,6 +148,7 @@ class Attempt {
       }
       if (!table.has_layout()) {
         *table.mutable_layout() = table_.layout();
+        cluster::SliceEmptyTable(state, table, expected_rows_);
         cluster::PlaceCubeFragments(state, table);
       }
       cluster::AppendFiles(table, additions);
@@ -165,6 +168,7 @@ class Attempt {
   cluster::Files files_;
   pb::Table table_;
   spdlog::stopwatch stopwatch_;
+  std::uint64_t expected_rows_ = 0;  // Of a first batch.
   pb::Assignment assignment_;
   std::future<Result<pb::Layout>> first_layout_;  // Chosen while the first batch is fed.
   std::shared_ptr<LabelBook> labels_;

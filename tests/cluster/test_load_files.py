@@ -8,6 +8,7 @@ import subprocess
 from decimal import Decimal
 
 import pyarrow as pa
+import pyarrow.compute as pc
 import pyarrow.parquet as pq
 import pytest
 
@@ -199,6 +200,23 @@ def test_a_table_outgrows_its_first_batch(table, tmp_path):
     for seed, count in enumerate([0, 3, 10_000]):
         table.load(seed, write_parquet(tmp_path / "a", batch := make_rows(count, seed)))
         table.assert_holds(rows := rows + batch)
+
+
+def test_slices_follow_the_rows(make_cluster, tmp_path):
+    cluster = make_cluster(nodes=3)
+    cluster.create("table = 'tall'\nentity = 'id bigint'\n[dimensions]\nd = ['d integer']")
+    ids = pa.array(range(1_000_000))
+    table = pa.table({"id": ids, "d": pc.bit_wise_and(ids, 1)})
+    with pq.ParquetWriter(tmp_path / "a.parquet", table.schema) as writer:
+        for _ in range(20):
+            writer.write_table(table)
+    cluster.load("tall", "a", tmp_path / "a.parquet")
+
+    sql = "SELECT d, count(*), count(DISTINCT id) FROM tall GROUP BY 1 ORDER BY 1"
+    assert cluster.query(sql) == [(0, 10_000_000, 500_000), (1, 10_000_000, 500_000)]
+    # A run's name is TABLE-KIND-SLICE-..., and three nodes have 32 slices unless rows ask for more.
+    runs = [run for disk in cluster.paths("node-0") for run in disk.rglob("*-1-*-*-*-*")]
+    assert len({run.name.split("-")[2] for run in runs}) == len(runs) >= 64
 
 
 def test_a_terminal_gets_a_progress_bar(table, tmp_path):

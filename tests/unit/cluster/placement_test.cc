@@ -78,6 +78,22 @@ TEST_P(Placement, WitnessesAreDistinctAndStay) {
   EXPECT_THAT(ChooseWitnesses(state), testing::ElementsAreArray(witnesses));
 }
 
+TEST(Slices, AnEmptyTableGetsEnoughForItsFirstBatch) {
+  pb::State state = ClusterOf(5);
+  pb::Table& table = *state.mutable_tables(0);
+  SliceEmptyTable(state, table, 19'000'000);
+  EXPECT_EQ(Replicas(state).size(), 3 * 32);
+  SliceEmptyTable(state, table, 70'000'000);
+  EXPECT_EQ(Replicas(state).size(), 3 * 128);
+  EXPECT_EQ(WantedSlices(state, 120'000'000), 128);
+  EXPECT_EQ(WantedSlices(state, 130'000'000), 256);
+  ExpectEven(state);
+
+  table.mutable_shards()->rbegin()->add_files();
+  SliceEmptyTable(state, table, 1'000'000'000);
+  EXPECT_EQ(Replicas(state).size(), 3 * 128);
+}
+
 TEST(Racks, NoShardHasTwoHomesInOneRack) {
   for (const auto& [nodes, racks] : {std::pair{6U, 3U}, {12, 3}, {16, 4}, {17, 5}, {400, 10}}) {
     const pb::State state = ClusterOf(nodes, racks);
