@@ -1,11 +1,87 @@
-# Replica triples, chained declustering or scattered replicas
+# Placement
+
+## Participant slices, or hierarchy codes alone
+
+**Problem.** Classic MDHF gives each disk some combinations of hierarchy members, so a selective query
+asks few disks. Shellcube places by participant, and fragments by hierarchy only inside a slice. That
+was chosen by argument: one region and one compound each hold 35% of the facts, and distinct counts of
+people must add across disks. `experiments/placement/by_hierarchy.cc` tests the argument.
+
+| Placement | A disk holds |
+|---|---|
+| participants | a hash range of participants, as in the product |
+| round robin | fragments of one region and one compound, dealt in turn: classic MDHF |
+| ranges | an equal range of the rows, ordered by region, drug class, compound, year, clinic and site |
+| packed | fragments of one value of all six, the largest first, each to the emptiest disk |
+
+**Measured.** 10 million generated facts (seed 1) were built into runs for each placement by the
+product's run builder, with its adaptive fragments inside every disk. The 2,507 statements of the mixed
+workload ran once on a real cluster, and the 2,301 cuboids that reached the scanner were recorded; cubes
+answered the rest. The real scanner then ran each cuboid on each disk, and the real merge joined the
+parts. That gave the bytes, the disks asked, and the CPU time of each scan and merge. A disk is a set
+of runs in memory, so no device was read. A disk whose fragments were all skipped counts as not asked,
+as if the gateway knew every zone. The machine was busy, so the placements took turns on each cuboid.
+Each figure is from one run. Between two runs, the first placement's scans took 14.0 and 12.9 ms.
+
+1,300 of the cuboids count distinct participants. By hierarchy, a participant is on many disks, so
+those were run in two ways.
+
+- *Exact:* each disk returns its (group, participant) pairs, and they are merged. For every cuboid, the
+  number of groups and the totals of the counts of facts and people matched in all four placements.
+  This uses the general `GROUP BY`, and a kernel made for it would be faster.
+- *Free:* the disks' counts are just added. The answers are wrong, and no exchange could be cheaper.
+
+**Modelled.** Throughput and p99 come from a queueing model fed with those times: one core beside each
+disk, first come first served, 250 closed-loop clients, 0.1 ms for each request, and three chained
+copies, of which the least busy is asked. The merge is shared evenly, and the network costs nothing.
+Real nodes put short queries first, and take several slices in one request; the model does neither.
+
+32 disks, all cuboids. The busiest disk is given as a multiple of the mean, before the choice of a copy.
+
+| Placement | Stored MB | Busiest disk: stored, read | Disks asked | Exact: CPU ms, kB sent | Exact, modelled: a second, p99 ms | Free, modelled: a second, p99 ms |
+|---|---|---|---|---|---|---|
+| participants | 868 | 1.04, 1.04 | 32 | 14, 25 | 1,834, 150 | 1,962, 140 |
+| round robin | 1,071 | 4.35, 4.76 | 31.5 | 144, 3,960 | 151, 2,201 | 901, 343 |
+| ranges | 1,046 | 1.07, 1.06 | 27.2 | 112, 3,388 | 273, 1,290 | 1,986, 145 |
+| packed | 1,110 | 1.00, 1.01 | 32 | 177, 4,834 | 176, 1,959 | 1,587, 179 |
+
+Parts of the workload, and more disks, with the free exchange. Each cell has the busiest disk's bytes
+read, and then the modelled queries a second and p99 in ms.
+
+| Cuboids | Disks | participants | round robin | ranges | packed |
+|---|---|---|---|---|---|
+| all | 128 | 1.07; 4,385, 60 | 16.4; 1,253, 250 | 1.23; 5,137, 54 | 1.02; 3,879, 69 |
+| the 1,001 with no distinct count | 32 | 1.04; 2,088, 131 | 4.71; 1,468, 192 | 1.06; 2,469, 113 | 1.01; 2,069, 132 |
+| the same | 128 | 1.07; 4,525, 59 | 16.2; 2,116, 135 | 1.25; 5,972, 46 | 1.03; 4,494, 59 |
+| the 89 that pick the 35% region or compound | 32 | 1.05; 3,259, 83 | 10.4; 1,316, 243 | 2.72; 2,347, 128 | 1.18; 2,923, 94 |
+| the same | 128 | 1.11; 5,829, 45 | 39.4; 1,433, 223 | 3.11; 5,551, 50 | 1.26; 5,541, 48 |
+
+**Chosen: participants**, as before, but for one of the two reasons more than the other.
+
+- Distinct counts decide it. Made exact, they cost the best placement by hierarchy eight times the CPU
+  and 135 times the bytes on the network.
+- Classic round robin fails on skew alone. The fragment of the heavy region and the heavy compound has
+  about an eighth of the facts, so its disk has 4 times the mean among 32 disks, and 15 among 128.
+- A wrong guess: that skew rules out every placement by hierarchy. Equal ranges cut the heavy members
+  up, and their busiest disk reads only 1.06 to 1.23 times the mean over the whole workload. With no
+  distinct counts they *win*, by 18% on 32 disks and 32% on 128. They lose their balance only on queries
+  for the heavy members, and their bounds would have to move as batches arrive. A table with no entity
+  might do better placed so. That is not built.
+- Few queries are selective on the placing dimensions, among 140: even ranges ask 79% to 85% of the disks.
+- Placing by hierarchy takes 20% to 40% more bytes. The likely cause is that a participant's facts no
+  longer form long segments, which store what never changes once.
+
+Not measured: cohorts that span visits, which the mixed workload lacks and which would need a further
+exchange by hierarchy; real disks; and any placement but ours on real machines.
+
+## Replica triples, chained declustering or scattered replicas
 
 **Problem.** Most queries need one replica of every slice. On small virtual machines a request costs
 about as much as scanning many slices, so few nodes should be able to cover a table. But when a node is
 down its work must spread, since every query waits for the busiest node.
 
 All three are built: chained in `src/cluster/placement.cc`, the others in `experiments/placement/`.
-`experiments/placement/run.sh` feeds each to the real repair planner and the gateway's real choice of
+`experiments/placement/compare.cc` feeds each to the real repair planner and the gateway's real choice of
 replicas (a greedy cover for scattered, whose neighbours share nothing). The nodes are *simulated*: one
 core each, first come first served, 250 closed-loop clients. Throughput is the share of all cores spent
 scanning. A cheap request costs one slice's scan, and a costly one sixteen.
