@@ -37,8 +37,8 @@ foreach(folder allocator proto base schema fragment query cube store net cluster
 endforeach()
 add_subdirectory(tools)
 
-# PostgreSQL can't load an instrumented extension.
-if(SHELLCUBE_SANITIZER)
+# PostgreSQL has one thread.
+if(SHELLCUBE_SANITIZER STREQUAL thread)
   set_target_properties(shellcube_extension PROPERTIES EXCLUDE_FROM_ALL ON)
 endif()
 

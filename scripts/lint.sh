@@ -17,6 +17,17 @@ tidy() {
   find src tools -name '*.cc' -printf '%s %p\n' | sort -rn | cut -d ' ' -f 2 |
     nice xargs -P "$(nproc)" -n 1 clang-tidy -p "$1" --quiet 2> >(grep -v ' generated\.$' >&2)
 }
+# The folders' order is the one in which CMakeLists.txt adds them.
+layers() {
+  local later status=0
+  later=$(tr '\n' ' ' < CMakeLists.txt | sed -E 's/.*foreach\(folder ([^)]*)\).*/\1/' | xargs)
+  for folder in $later; do
+    later=${later#*"$folder"}
+    grep -rnE "^#include \"(${later// /|})/" "src/$folder" && status=1
+  done
+  return $status
+}
+check includes layers
 check clang-format clang-format --dry-run --Werror "${sources[@]}"
 check ruff-format ruff format --check --quiet .
 check ruff ruff check --quiet .

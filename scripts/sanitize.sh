@@ -1,23 +1,22 @@
 #!/bin/sh
 # Usage: sanitize.sh SANITIZER [PYTEST_ARGUMENT...]
-# Runs the unit tests, and by default the cluster's life cycle, in a build of their own.
+# Runs the unit tests, and by default the cluster's life cycle and SQL, in a build of their own.
 set -eu
 
 sanitizer=$1
 shift
-[ $# -gt 0 ] || set -- tests/cluster/test_lifecycle.py
+if [ $# -eq 0 ]; then
+  set -- tests/cluster/test_lifecycle.py
+  [ "$sanitizer" = thread ] || set -- "$@" tests/cluster/test_sql_shapes.py
+fi
 folder="build-${sanitizer%%,*}"
 nice scripts/build.sh "$folder" all -DSHELLCUBE_SANITIZER="$sanitizer" \
   -DCMAKE_CXX_FLAGS_RELEASE='-O1 -DNDEBUG'
 
-# PostgreSQL can't load an instrumented extension, so it gets the ordinary one.
-mkdir -p "$folder/lib"
-cp --remove-destination "$SHELLCUBE_BIN/../lib/shellcube.so" "$folder/lib"
-
 # A member's report would be lost in its log, so all of them go to one place.
 reports="$PWD/$folder/reports"
 rm -rf "$reports"
-mkdir "$reports"
+mkdir -m 777 "$reports"  # PostgreSQL may run under another account.
 # Protobuf's packaged half doesn't mark which parts of its containers and arenas are in use.
 export ASAN_OPTIONS="log_path='$reports/address':allow_user_poisoning=0:detect_container_overflow=0"
 export UBSAN_OPTIONS="log_path='$reports/undefined':print_stacktrace=1"
@@ -26,6 +25,17 @@ export TSAN_OPTIONS="log_path='$reports/thread':suppressions='$PWD/tests/thread-
 TSAN_OPTIONS="$TSAN_OPTIONS:die_after_fork=0"
 # The sanitizers can't see into Arrow's own allocator.
 export ARROW_DEFAULT_MEMORY_POOL=system
+
+if [ "$sanitizer" = thread ]; then
+  # PostgreSQL has one thread, so it gets the ordinary extension.
+  mkdir -p "$folder/lib"
+  cp --remove-destination "$SHELLCUBE_BIN/../lib/shellcube.so" "$folder/lib"
+else
+  # PostgreSQL frees nothing at exit, and measures its stack by the addresses of locals.
+  export SHELLCUBE_POSTGRES_ASAN_OPTIONS="$ASAN_OPTIONS:detect_leaks=0:detect_stack_use_after_return=0"
+  export SHELLCUBE_POSTGRES_UBSAN_OPTIONS="$UBSAN_OPTIONS"
+  export SHELLCUBE_POSTGRES_LD_PRELOAD="$ENVIRONMENT/lib/libasan.so $ENVIRONMENT/lib/libstdc++.so"
+fi
 export SHELLCUBE_BIN="$PWD/$folder/bin"
 
 # The run is kept short: fewer cases for each property, and none of the one-threaded simulations.
