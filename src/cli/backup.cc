@@ -12,6 +12,7 @@
 #include "base/parallel.h"
 #include "cli/backup_folder.h"
 #include "cli/command.h"
+#include "cli/connection.h"
 #include "cluster/cluster.h"
 #include "cluster/files.h"
 #include "cluster/users.h"
@@ -76,12 +77,10 @@ Status WarnOfWithdrawn(const BackupFolder& folder, const pb::Backup& latest) {
   return {};
 }
 
-Status Backup(const cluster::Config& config, const BackupOptions& options) {
+Status Backup(const cluster::Config& config, cluster::Cluster& cluster,
+              const BackupOptions& options) {
   const auto folder = SC_TRY(BackupFolder::Open(options.folder, BackupFolder::Access::kWrite));
   SC_TRY(CheckOwner(folder, config));
-  const auto network =
-      SC_TRY(net::Network::Create(config.CredentialsFor(net::Role::kAdmin), kFilesAtOnce / 2));
-  cluster::Cluster cluster(config, *network);
   const std::time_t began = std::time(nullptr);
   const cluster::SnapshotPtr pinned = SC_TRY(cluster.Published());
 
@@ -94,7 +93,7 @@ Status Backup(const cluster::Config& config, const BackupOptions& options) {
     *backup.add_users() = std::move(user);
   }
   const std::vector<pb::File> wanted = DetachFiles(backup);
-  cluster::Files files(*network, pinned->state.nodes());
+  cluster::Files files(cluster.network(), pinned->state.nodes());
   std::atomic<std::uint64_t> copied_files = 0;
   std::atomic<std::uint64_t> copied_bytes = 0;
   SC_TRY(ParallelFor(wanted.size(), kFilesAtOnce, [&](std::size_t index) -> Status {
@@ -120,7 +119,10 @@ const Command kBackup("backup",
                                        "Then deletes all but this many latest epochs")
                             ->check(CLI::PositiveNumber);
                         return [options](const cluster::Config& config) {
-                          return Backup(config, *options);
+                          const auto copy = [&](auto& cluster) {
+                            return Backup(config, cluster, *options);
+                          };
+                          return WithCluster(config, copy, kFilesAtOnce / 2);
                         };
                       });
 

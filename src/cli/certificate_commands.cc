@@ -12,9 +12,9 @@
 
 #include "base/file.h"
 #include "base/parallel.h"
+#include "cli/cluster_folder.h"
 #include "cli/command.h"
 #include "cli/members.h"
-#include "cli/new_cluster.h"
 #include "cluster/health_endpoint.h"
 #include "cluster/http.h"
 #include "net/certificates.h"

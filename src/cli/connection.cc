@@ -3,8 +3,9 @@
 namespace shellcube::cli {
 
 Status WithCluster(const cluster::Config& config,
-                   const std::function<Status(cluster::Cluster&)>& work) {
-  const auto network = SC_TRY(net::Network::Create(config.CredentialsFor(net::Role::kAdmin), 1));
+                   const std::function<Status(cluster::Cluster&)>& work, int threads) {
+  const auto network =
+      SC_TRY(net::Network::Create(config.CredentialsFor(net::Role::kAdmin), threads));
   cluster::Cluster cluster(config, *network);
   return work(cluster);
 }

@@ -10,6 +10,6 @@ namespace shellcube::cli {
 
 // Calls `work` with a handle on the cluster, as its administrator.
 Status WithCluster(const cluster::Config& config,
-                   const std::function<Status(cluster::Cluster&)>& work);
+                   const std::function<Status(cluster::Cluster&)>& work, int threads = 1);
 
 }  // namespace shellcube::cli

@@ -9,6 +9,7 @@
 
 #include "base/file.h"
 #include "cli/catalog_member.h"
+#include "cli/cluster_folder.h"
 #include "cli/command.h"
 #include "cli/members.h"
 #include "cli/new_cluster.h"

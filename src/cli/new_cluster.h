@@ -1,14 +1,12 @@
-// Making a cluster folder, for this machine alone or for a list of hosts.
+// Planning a cluster's members, for this machine alone or for a list of hosts.
 #pragma once
 
 #include <cstdint>
 #include <filesystem>
-#include <functional>
 #include <string_view>
 #include <vector>
 
 #include "base/error.h"
-#include "base/file.h"
 #include "cluster/config.h"
 
 namespace shellcube::cli {
@@ -43,20 +41,5 @@ Result<std::vector<cluster::Member>> PlanLocalNodes(cluster::Config& config,
                                                     const ClusterShape& shape);
 Result<std::vector<cluster::Member>> PlanNodes(cluster::Config& config, std::string_view hosts,
                                                const ClusterShape& shape);
-
-// Writes the credentials and then the configuration, so an interrupted call can be repeated.
-Status WriteClusterFolder(const cluster::Config& config);
-
-// Keeps other commands from writing cluster.toml until the descriptor is closed.
-Result<Descriptor> LockFolder(const std::filesystem::path& folder);
-
-// Reads cluster.toml again into `config`, edits it and saves it, with the folder locked.
-Status EditConfig(cluster::Config& config, const std::function<Status(cluster::Config&)>& edit);
-
-// Issues every certificate in `folder` anew, for the hosts that the configuration now has.
-Status RenewCertificates(const cluster::Config& config, const std::filesystem::path& folder);
-
-// The same, with a new password for the administrator.
-Status MakeCredentials(const cluster::Config& config, const std::filesystem::path& folder);
 
 }  // namespace shellcube::cli

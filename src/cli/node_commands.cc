@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "base/file.h"
+#include "cli/cluster_folder.h"
 #include "cli/command.h"
 #include "cli/connection.h"
 #include "cli/members.h"

@@ -8,6 +8,7 @@
 #include <print>
 
 #include "base/parallel.h"
+#include "cli/connection.h"
 
 namespace shellcube::cli {
 namespace {
@@ -41,13 +42,13 @@ ClusterAction WithSession(CLI::App& app, std::function<Status(const load::Sessio
       ->capture_default_str();
   return [timeout_s, work = std::move(work)](const cluster::Config& config) -> Status {
     const int threads = std::clamp(static_cast<int>(CoreCount()) / 4, 1, 8);
-    const auto network =
-        SC_TRY(net::Network::Create(config.CredentialsFor(net::Role::kAdmin), threads));
-    cluster::Cluster cluster(config, *network);
-    return work({.config = config,
-                 .cluster = cluster,
-                 .timeout = std::chrono::seconds(*timeout_s),
-                 .tell = Tell});
+    const auto in_session = [&](cluster::Cluster& cluster) {
+      return work({.config = config,
+                   .cluster = cluster,
+                   .timeout = std::chrono::seconds(*timeout_s),
+                   .tell = Tell});
+    };
+    return WithCluster(config, in_session, threads);
   };
 }
 
@@ -76,12 +77,6 @@ void AddReadOptions(CLI::App& app, load::ReadOptions& options) {
   app.add_flag("--trim", options.trim, "Drop the spaces around CSV text, which are otherwise kept");
   app.add_option("--null", options.nulls, "A CSV field that means NULL, such as NA; repeatable")
       ->allow_extra_args(false);
-}
-
-std::string Counted(std::uint64_t count, std::string_view noun) {
-  std::string digits = std::to_string(count);
-  for (auto at = std::ssize(digits) - 3; at > 0; at -= 3) digits.insert(at, ",");
-  return std::format("{} {}{}", digits, noun, count == 1 ? "" : "s");
 }
 
 }  // namespace shellcube::cli

@@ -6,6 +6,7 @@
 #include <string>
 
 #include "cli/command.h"
+#include "cli/quantities.h"
 #include "load/session.h"
 #include "load/source.h"
 
@@ -18,8 +19,5 @@ void AddTableOption(CLI::App& app, std::string& table);
 
 // --delimiter, --decimal, --date-order, --trim and --null.
 void AddReadOptions(CLI::App& app, load::ReadOptions& options);
-
-// Such as "1 row" or "12,345 rows".
-std::string Counted(std::uint64_t count, std::string_view noun);
 
 }  // namespace shellcube::cli

@@ -6,6 +6,7 @@
 #include <format>
 #include <set>
 
+#include "cli/cluster_folder.h"
 #include "net/certificates.h"
 
 namespace shellcube::cli {
