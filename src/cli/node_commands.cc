@@ -194,7 +194,7 @@ const Command kRemove(
       auto options = std::make_shared<NodeOptions>();
       app.add_option("names", options->names, "The nodes")->required();
       app.add_flag("--lost-witnesses", options->lost,
-                   "For when most witnesses are destroyed. These nodes must never run again");
+                   "For when too many witnesses are destroyed. These nodes must never run again");
       return Connected(options, Remove);
     });
 

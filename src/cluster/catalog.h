@@ -44,6 +44,7 @@ struct Transaction {
 struct Outcome {
   bool applied = false;
   std::uint64_t revision = 0;
+  std::uint64_t term = 0;  // Grows with every election, and so whenever a majority restarts.
   std::vector<std::vector<Entry>> reads;  // For each prefix, in key order.
 };
 

@@ -79,6 +79,7 @@ class Change::Impl {
   struct Proposal {
     Snapshot snapshot;
     Transaction transaction;
+    bool only_skips = false;
   };
 
   template <class Attempt>
@@ -137,18 +138,23 @@ class Change::Impl {
     return {};
   }
 
-  // Null means that another commit got in first.
+  // Null means that another commit got in first, or that this one only skipped a version.
   Result<SnapshotPtr> TryCommit(const Mutation& mutation) {
     if (!proposal_) {
       const std::optional<StoredRoot> stored = SC_TRY(ReadPublishedRoot());
       if (!stored) return nullptr;
       const SnapshotPtr parent = SC_TRY(cluster_.Open(stored->root));
       pb::State state = parent->state;
-      const Effect effect = SC_TRY(mutation(state));
-      if (effect == Effect::kNone) return parent;
-      Advance(state, effect);
-      if (!options_.moves_files) KeepHolders(parent->state, state);
-      SC_TRY(Propose(parent->state, std::move(state), stored->revision));
+      if (stored->MayHaveLostChild()) {
+        SkipVersion(state);
+      } else {
+        const Effect effect = SC_TRY(mutation(state));
+        if (effect == Effect::kNone) return parent;
+        Advance(state, effect);
+        if (!options_.moves_files) KeepHolders(parent->state, state);
+        SC_TRY(SecureNewFiles(parent->state, state));
+      }
+      SC_TRY(Propose(*stored, std::move(state)));
     }
     return Settle();
   }
@@ -161,7 +167,7 @@ class Change::Impl {
     const Outcome outcome = SC_TRY(cluster_.catalog().Apply(read));
     if (!outcome.applied) return Ended();
     SC_TRY(FindOwn(SC_TRY(ChangesIn(outcome.reads[1]))));
-    StoredRoot stored = SC_TRY(RootIn(outcome.reads[0]));
+    StoredRoot stored = SC_TRY(RootIn(outcome));
     if (stored.root.id_base() != id_base_) return Ended();
     if (options_.witnesses_are_lost) return stored;
     if (!SC_TRY(Reconcile(cluster_, stored, kWitnessPatience))) return std::nullopt;
@@ -188,14 +194,13 @@ class Change::Impl {
     return CheckAnswerable(state, confirmed_);
   }
 
-  Status Propose(const pb::State& parent, pb::State state, std::uint64_t parent_revision) {
-    SC_TRY(SecureNewFiles(parent, state));
+  Status Propose(const StoredRoot& parent, pb::State state) {
     pb::Root root =
         SC_TRY(StoreState(cluster_.network(), id(), state, cluster_.witnesses().Responsive()));
-    root.set_id_base(id_base_);
-    Transaction commit = CommitOf(root, parent_revision, change_);
+    Descend(parent.root, parent.term, root);
+    Transaction commit = CommitOf(root, parent.revision, change_);
     if (options_.fence) commit.guards.push_back(*options_.fence);
-    proposal_ = {{std::move(root), std::move(state)}, std::move(commit)};
+    proposal_ = {{std::move(root), std::move(state)}, std::move(commit), parent.MayHaveLostChild()};
     return {};
   }
 
@@ -242,8 +247,9 @@ class Change::Impl {
       }
       committed = own->record.committed_version() == proposal_->snapshot.root.version();
     }
-    Snapshot snapshot = std::exchange(proposal_, std::nullopt)->snapshot;
-    return committed ? cluster_.snapshots().Adopt(std::move(snapshot)) : nullptr;
+    Proposal settled = *std::exchange(proposal_, std::nullopt);
+    if (!committed || settled.only_skips) return nullptr;
+    return cluster_.snapshots().Adopt(std::move(settled.snapshot));
   }
 
   Cluster& cluster_;

@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "cluster/bootstrap.h"
+#include "cluster/commit_rules.h"
 #include "cluster/etcd.h"
 #include "cluster/records.h"
 #include "cluster/snapshots.h"
@@ -171,7 +172,10 @@ Result<SnapshotPtr> Cluster::Open(const pb::Root& root) { return snapshots().Ope
 Status Cluster::Publish(const pb::Root& root) {
   witnesses().Learn(root);
   SC_TRY(witnesses().Run(Inquiry::Kind::kPublish, kWitnessPatience));
-  return {};
+  if (!MayHaveSkipped(*witnesses().Highest(), root.version())) return {};
+  return Fail(code::kConflict,
+              "the catalog went back to an old copy before the change was published",
+              "Run the same command again.");
 }
 
 Result<pb::Health> Cluster::Health(bool fresh) {

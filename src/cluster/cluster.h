@@ -44,7 +44,7 @@ class Cluster {
 
   // Returns once a majority of witnesses have `root` or a later one. Change::Commit does this. A
   // command that finds its work already committed must do so too, before it reports success.
-  // Requires: `root` is committed.
+  // code::kConflict if the catalog has lost `root` meanwhile. Requires: `root` was committed.
   Status Publish(const pb::Root& root);
 
   // From the elected controller or, without one, from any. It works while the catalog is down.

@@ -11,6 +11,8 @@
 namespace shellcube::cluster {
 namespace {
 
+constexpr int kSkipsRemembered = 8;
+
 // Two shards may each have a file with the same bytes, on different nodes.
 using FileInShard = std::pair<ShardId, Digest>;
 
@@ -51,6 +53,22 @@ void Advance(pb::State& state, Effect effect) {
   state.set_version(state.version() + 1);
   if (effect == Effect::kNewEpoch || effect == Effect::kErasure) state.set_epoch(state.epoch() + 1);
   if (effect == Effect::kErasure) state.set_erasure_version(state.version());
+}
+
+void SkipVersion(pb::State& state) { state.set_version(state.version() + 2); }
+
+void Descend(const pb::Root& parent, std::uint64_t term, pb::Root& root) {
+  root.set_id_base(parent.id_base());
+  root.set_catalog_term(term);
+  auto& skipped = *root.mutable_skipped_versions() = parent.skipped_versions();
+  if (root.version() > parent.version() + 1) skipped.Add(parent.version() + 1);
+  if (skipped.size() > kSkipsRemembered) skipped.erase(skipped.begin());
+}
+
+bool MayHaveSkipped(const pb::Root& later, std::uint64_t version) {
+  const auto& skipped = later.skipped_versions();
+  return std::ranges::contains(skipped, version) ||
+         (skipped.size() == kSkipsRemembered && version < skipped[0]);
 }
 
 std::vector<pb::Shard> NewFiles(const pb::State& parent, const pb::State& state) {

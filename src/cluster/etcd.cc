@@ -1,12 +1,13 @@
 #include "cluster/etcd.h"
 
-#include <absl/random/random.h>
 #include <absl/strings/escaping.h>
 #include <absl/strings/numbers.h>
 
 #include <format>
 #include <nlohmann/json.hpp>
 #include <utility>
+
+#include "base/random_id.h"
 
 namespace shellcube::cluster {
 namespace {
@@ -109,7 +110,7 @@ Etcd::Etcd(std::vector<std::string> urls, net::Credentials credentials, std::str
     : urls_(std::move(urls)),
       credentials_(std::move(credentials)),
       key_prefix_(std::move(key_prefix)),
-      preferred_(absl::Uniform<std::uint32_t>(absl::BitGen())) {}
+      preferred_(static_cast<std::uint32_t>(RandomId())) {}
 
 std::unique_ptr<HttpSession> Etcd::TakeSession() {
   const std::lock_guard lock(mutex_);
@@ -160,7 +161,8 @@ Result<json> Etcd::Call(std::string_view path, const json& request) {
 Result<Outcome> Etcd::Apply(const Transaction& transaction) {
   const json reply = SC_TRY(Call("kv/txn", EncodeTransaction(transaction, key_prefix_)));
   Outcome outcome{.applied = Field(reply, "succeeded") == true,
-                  .revision = Number(Field(reply, "header"), "revision")};
+                  .revision = Number(Field(reply, "header"), "revision"),
+                  .term = Number(Field(reply, "header"), "raft_term")};
   for (const json& step : Field(reply, "responses")) {
     if (!step.contains("response_range")) continue;
     std::vector<Entry>& entries = outcome.reads.emplace_back();

@@ -9,6 +9,8 @@
 #include "cluster/change.h"
 #include "cluster/files.h"
 #include "cluster/placement.h"
+#include "cluster/records.h"
+#include "cluster/witness_client.h"
 
 namespace shellcube::cluster {
 namespace {
@@ -66,6 +68,23 @@ Status CheckEmptied(const pb::State& state, const pb::Node& node) {
   return {};
 }
 
+// With no quorum to check the catalog against, any node that knows a later root overrules it.
+Status TakeHighestRoot(Cluster& cluster) {
+  const StoredRoot stored = SC_TRY(ReadRoot(cluster.catalog()));
+  const SnapshotPtr latest = SC_TRY(cluster.Open(stored.root));
+  cluster.witnesses().Learn(stored.root);
+  for (const auto& reply :
+       AskAll<pb::WitnessReply>(cluster.network(), latest->state.nodes(), kProbeTimeout,
+                                [](const pb::Node&) { return pb::WitnessRequest(); })) {
+    if (reply) cluster.witnesses().Learn(reply->root());
+  }
+  const RootPtr highest = cluster.witnesses().Highest();
+  if (highest->version() > stored.root.version()) {
+    SC_TRY(cluster.catalog().Apply(RestoreRoot(*highest, stored.revision)));
+  }
+  return {};
+}
+
 }  // namespace
 
 Status AddNodes(Cluster& cluster, std::span<const Member> members) {
@@ -109,6 +128,8 @@ Status RemoveNode(Cluster& cluster, const std::string& name) {
 }
 
 Status AbandonWitnesses(Cluster& cluster, std::span<const std::string> lost) {
+  SC_TRY(TakeHighestRoot(cluster));
+  const bool are_stuck = !cluster.witnesses().Run(Inquiry::Kind::kRead, kProbeTimeout);
   const ChangeOptions options{.purpose = "replacement of lost witnesses",
                               .witnesses_are_lost = true};
   return Commit(cluster, options, [&](pb::State& state) -> Result<Effect> {
@@ -129,8 +150,10 @@ Status AbandonWitnesses(Cluster& cluster, std::span<const std::string> lost) {
     const auto is_broken = [&](const auto& nodes) {
       return 2 * std::ranges::count_if(nodes, is_lost) > nodes.size();
     };
-    if (!is_broken(state.witnesses()) && !is_broken(state.outgoing_witnesses())) {
-      return Fail(code::kInvalid, "those nodes are not a majority of the witnesses",
+    const bool lost_majority =
+        is_broken(state.witnesses()) || is_broken(state.outgoing_witnesses());
+    if (!lost_majority && !(are_stuck && std::ranges::any_of(state.witnesses(), is_lost))) {
+      return Fail(code::kInvalid, "the witnesses can do without those nodes",
                   "Drain them instead.");
     }
     if (members.size() < kCopies) {
@@ -139,8 +162,10 @@ Status AbandonWitnesses(Cluster& cluster, std::span<const std::string> lost) {
     ArrangeRing(state, members);
     AssignHomes(state);
     const std::vector<std::uint32_t> witnesses = ChooseWitnesses(state);
+    // A majority that is left could still be asked, so it must hear of its successors.
+    *state.mutable_outgoing_witnesses() = state.witnesses();
+    if (lost_majority) state.clear_outgoing_witnesses();
     state.mutable_witnesses()->Assign(witnesses.begin(), witnesses.end());
-    state.clear_outgoing_witnesses();
     return Effect::kNewLayout;
   });
 }

@@ -21,9 +21,9 @@ Status DrainNodes(Cluster& cluster, std::span<const std::string> names);
 // holds a file or is a witness, this fails with code::kUnavailable and says what is left.
 Status RemoveNode(Cluster& cluster, const std::string& name);
 
-// The last resort, when a majority of the witnesses are lost for good: drains `lost`, and chooses
-// new witnesses without asking the old. Were one of `lost` to run again, a query could go back an
-// epoch. Refused if one of them answers.
+// The last resort, when so many witnesses are lost for good that the rest can't confirm the epoch:
+// drains `lost`, and chooses new witnesses. Were one of `lost` to run again, a query could go back
+// an epoch. Refused if one of them answers.
 Status AbandonWitnesses(Cluster& cluster, std::span<const std::string> lost);
 
 }  // namespace shellcube::cluster

@@ -52,7 +52,7 @@ Inquiry::Step Inquiry::NewRound() {
   root_ = hearsay_.highest;
   request_.set_known_version(root_->version());
   request_.clear_root();
-  if (kind_ != Kind::kRecover && root_->version() > hearsay_.published->version()) {
+  if (!is_recovery() && root_->version() > hearsay_.published->version()) {
     *request_.mutable_root() = *root_;
   }
   stamps_before_ = hearsay_.stamps;
@@ -100,11 +100,15 @@ bool Inquiry::IsQuorum(Predicate counts) const {
 
 bool Inquiry::HasRead() const {
   if (IsQuorum([](const Answer& answer) { return answer.caught_up; })) return true;
+  const auto answered = [&](std::uint32_t node) { return answers_.contains(node); };
+  // The catalog may have restarted from old disks too, so it stands in for only one witness.
+  if (kind_ == Kind::kRecoverWithCatalog) {
+    return root_->version() > 0 &&
+           std::ranges::count_if(root_->witnesses(), answered) + 1 >= root_->witnesses_size();
+  }
   // After all have restarted, only their disks are left, and a minority of those may be old. Every
   // majority that acknowledged a version has a member outside that minority, so all must answer.
-  return kind_ == Kind::kRecover &&
-         std::ranges::all_of(WitnessesOf(*root_),
-                             [&](std::uint32_t node) { return answers_.contains(node); }) &&
+  return kind_ == Kind::kRecover && std::ranges::all_of(WitnessesOf(*root_), answered) &&
          IsQuorum([](const Answer& answer) { return answer.version > 0; });
 }
 
@@ -122,7 +126,7 @@ Inquiry::Step Inquiry::Decide() {
     needed_version_ = hearsay_.highest->version();
   }
   if (needed_version_) {
-    if (kind_ == Kind::kRecover || hearsay_.published->version() >= *needed_version_) {
+    if (is_recovery() || hearsay_.published->version() >= *needed_version_) {
       return Step::kDone;
     }
     if (*needed_version_ > root_->version() || IsQuorum(holds)) return NewRound();

@@ -28,7 +28,7 @@ class WitnessMemory {
   [[nodiscard]] bool IsNews(const pb::Root& root) const { return root.version() > root_.version(); }
 
   void OnSynced(const pb::Root& root);
-  // Requires: it has synced what the catalog, or a recovery, gave since it started.
+  // Requires: it has synced what a recovery gave since it started.
   void OnCaughtUp() { caught_up_ = true; }
   pb::WitnessReply Answer(const pb::WitnessRequest& request);
 
@@ -59,12 +59,18 @@ class Inquiry {
     kRead,     // Ends with `published` no older than anything published before it began.
     kPublish,  // Ends with `published` no older than `highest` was when it began.
     kRecover,  // Ends with `highest` no older than anything that this witness has acknowledged.
+    // The same, but one witness may be silent after all have restarted.
+    // Requires: the hearsay has a root read from the catalog since this witness started.
+    kRecoverWithCatalog,
   };
   enum class Step : std::uint8_t { kWait, kNewRound, kDone };
 
   // A recovery names the witness and its boot number.
   Inquiry(Hearsay& hearsay, Kind kind, std::string recovering = {}, std::uint64_t boot = 0);
 
+  [[nodiscard]] bool is_recovery() const {
+    return kind_ == Kind::kRecover || kind_ == Kind::kRecoverWithCatalog;
+  }
   [[nodiscard]] int round() const { return round_; }
   [[nodiscard]] const pb::Root& root() const { return *root_; }
   [[nodiscard]] const pb::WitnessRequest& request() const { return request_; }

@@ -120,12 +120,15 @@ Result<pb::State> ReadState(net::Network& network, const pb::Root& root) {
   return DecodeState(bytes->view);
 }
 
-Result<StoredRoot> RootIn(std::span<const Entry> entries) {
-  if (entries.empty()) return StoredRoot();
-  return StoredRoot{SC_TRY(DecodeRoot(entries.front().value)), entries.front().modified};
+Result<StoredRoot> RootIn(const Outcome& outcome) {
+  if (outcome.reads[0].empty()) return StoredRoot();
+  const Entry& entry = outcome.reads[0].front();
+  return StoredRoot{SC_TRY(DecodeRoot(entry.value)), entry.modified, outcome.term};
 }
 
-Result<StoredRoot> ReadRoot(Catalog& catalog) { return RootIn(SC_TRY(catalog.List(kRootKey))); }
+Result<StoredRoot> ReadRoot(Catalog& catalog) {
+  return RootIn(SC_TRY(catalog.Apply({.read_prefixes = {kRootKey}})));
+}
 
 Transaction ReplaceRoot(const pb::Root& root, std::uint64_t revision) {
   return {.guards = {{.key = kRootKey, .revision = revision}},
@@ -134,6 +137,7 @@ Transaction ReplaceRoot(const pb::Root& root, std::uint64_t revision) {
 
 Transaction RestoreRoot(pb::Root root, std::uint64_t revision) {
   root.set_id_base(root.version() << 32);
+  root.clear_catalog_term();
   return ReplaceRoot(root, revision);
 }
 

@@ -42,10 +42,14 @@ Result<pb::State> ReadState(net::Network& network, const pb::Root& root);
 struct StoredRoot {
   pb::Root root;               // Of version 0 in a new cluster.
   std::uint64_t revision = 0;  // At which it was written.
+  std::uint64_t term = 0;      // In which it was read.
+
+  // Whether the catalog may have lost the next version: see SkipVersion.
+  [[nodiscard]] bool MayHaveLostChild() const { return root.catalog_term() != term; }
 };
 
-// From the entries under kRootKey.
-Result<StoredRoot> RootIn(std::span<const Entry> entries);
+// Requires: the outcome's first read is of kRootKey.
+Result<StoredRoot> RootIn(const Outcome& outcome);
 Result<StoredRoot> ReadRoot(Catalog& catalog);
 
 // Writes `root` unless the catalog's root has changed since `revision`.

@@ -1,6 +1,5 @@
 #include "cluster/witness.h"
 
-#include <absl/random/random.h>
 #include <fcntl.h>
 #include <spdlog/spdlog.h>
 #include <unistd.h>
@@ -12,6 +11,7 @@
 #include <utility>
 
 #include "base/file.h"
+#include "base/random_id.h"
 #include "cluster/quorum.h"
 #include "cluster/records.h"
 #include "cluster/waiting.h"
@@ -128,8 +128,7 @@ class Witness::Impl {
 
   void CatchUp(const std::stop_token& stop) {
     for (std::size_t attempt = 0; !stop.stop_requested(); ++attempt) {
-      auto root = FromCatalog(boot_ + attempt);
-      if (!root) root = FromPeers();
+      const Result<pb::Root> root = Recover(FromCatalog(boot_ + attempt));
       if (root && Sync(*root)) {
         spdlog::info("the witness has caught up, at version {}", root->version());
         const std::lock_guard lock(mutex_);
@@ -143,25 +142,30 @@ class Witness::Impl {
     if (controllers_.empty()) return Fail(code::kUnavailable, "there is no controller");
     const net::Peer controller(controllers_[turn % controllers_.size()].Address(),
                                net::Role::kController);
-    const std::uint64_t version_before = Remembered().version();
-    auto reply =
-        SC_TRY(network_.Ask<pb::Root>(controller, pb::LatestRootRequest(), {}, kControllerTimeout));
-    if (reply.message.version() < version_before) {
-      return Fail(code::kUnavailable, "the catalog has lost commits");
-    }
-    return std::move(reply.message);
+    return SC_TRY(
+               network_.Ask<pb::Root>(controller, pb::LatestRootRequest(), {}, kControllerTimeout))
+        .message;
   }
 
-  Result<pb::Root> FromPeers() {
+  // The other witnesses get the first chance, since the catalog may have lost commits.
+  Result<pb::Root> Recover(const Result<pb::Root>& catalogs) {
     peers_->Learn(Remembered());
-    return *SC_TRY(peers_->Recover(name_, boot_, kPeerPatience));
+    if (catalogs) peers_->Learn(*catalogs);
+    if (catalogs && peers_->Highest()->version() == 0) {
+      return Fail(code::kUnavailable, "the cluster has no first version yet");
+    }
+    auto root = peers_->Recover(Inquiry::Kind::kRecover, name_, boot_, kPeerPatience);
+    if (!root && catalogs && catalogs->version() > 0) {
+      root = peers_->Recover(Inquiry::Kind::kRecoverWithCatalog, name_, boot_, kPeerPatience);
+    }
+    return *SC_TRY(std::move(root));
   }
 
   net::Network& network_;
   const std::vector<Member> controllers_;
   const std::string name_;
   const std::vector<std::filesystem::path> disks_;
-  const std::uint64_t boot_ = absl::Uniform<std::uint64_t>(absl::BitGen());
+  const std::uint64_t boot_ = RandomId();
   const std::shared_ptr<WitnessClient> peers_;
 
   std::mutex disk_mutex_;  // Taken before mutex_.

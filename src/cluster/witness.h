@@ -13,7 +13,7 @@
 namespace shellcube::cluster {
 
 // Keeps the file "witness" at the top of the first of `disks` that can be written. After a start
-// it catches up, from the catalog or from the other witnesses, before its answers count.
+// it catches up, from the other witnesses and the catalog, before its answers count.
 class Witness {
  public:
   // Registers its handler. Requires: `network` isn't listening yet, and stops before this goes.

@@ -40,14 +40,15 @@ std::unexpected<Error> NoQuorum(const Inquiry& inquiry) {
   return Fail(code::kUnavailable,
               std::format("the epoch can't be confirmed: the witnesses {} are down or catching up",
                           absl::StrJoin(names, ", ")),
-              "Start those nodes. A majority of the witnesses must answer.");
+              "Start those nodes. A majority of the witnesses must answer, and all but one if "
+              "most have restarted. For nodes that are gone for good, see `shellcube node remove "
+              "--lost-witnesses`.");
 }
 
 }  // namespace
 
 struct WitnessClient::Errand {
   Inquiry inquiry;
-  bool is_recovery;
   Clock::time_point began;
   Clock::time_point deadline;
   Callback done;  // Empty once finished.
@@ -65,6 +66,11 @@ WitnessClient::WitnessClient(const Config& config, net::Network& network) : netw
 void WitnessClient::Learn(const pb::Root& root) {
   const Lock lock(mutex_);
   hearsay_.Learn(root);
+}
+
+RootPtr WitnessClient::Highest() {
+  const Lock lock(mutex_);
+  return hearsay_.highest;
 }
 
 bool WitnessClient::TakeWishForNews() {
@@ -85,10 +91,10 @@ Result<RootPtr> WitnessClient::Run(Inquiry::Kind kind, std::chrono::milliseconds
   return Await<RootPtr>(patience, [&](Callback done) { Start(kind, patience, std::move(done)); });
 }
 
-Result<RootPtr> WitnessClient::Recover(std::string name, std::uint64_t boot,
+Result<RootPtr> WitnessClient::Recover(Inquiry::Kind kind, std::string name, std::uint64_t boot,
                                        std::chrono::milliseconds patience) {
   return Await<RootPtr>(patience, [&](Callback done) {
-    Start(Inquiry::Kind::kRecover, std::move(name), boot, patience, std::move(done));
+    Start(kind, std::move(name), boot, patience, std::move(done));
   });
 }
 
@@ -96,9 +102,8 @@ void WitnessClient::Start(Inquiry::Kind kind, std::string name, std::uint64_t bo
                           std::chrono::milliseconds patience, Callback done) {
   const auto now = Clock::now();
   Lock lock(mutex_);
-  const auto errand = std::make_shared<Errand>(Inquiry(hearsay_, kind, std::move(name), boot),
-                                               kind == Inquiry::Kind::kRecover, now, now + patience,
-                                               std::move(done));
+  const auto errand = std::make_shared<Errand>(Inquiry(hearsay_, kind, std::move(name), boot), now,
+                                               now + patience, std::move(done));
   const auto hedge_delay = std::clamp(3 * usual_time_, kLeastHedgeDelay, kMostHedgeDelay);
   const Reach reach = errand->inquiry.root().version() == 0  ? Reach::kOtherNodesToo
                       : errand->inquiry.request().has_root() ? Reach::kAllWitnesses
@@ -157,7 +162,8 @@ void WitnessClient::Advance(const ErrandPtr& errand, Inquiry::Step step, Reach r
     const auto took =
         std::chrono::duration_cast<std::chrono::microseconds>(Clock::now() - errand->began);
     usual_time_ += (std::min(took, kMostHedgeDelay) - usual_time_) / 8;
-    return Finish(errand, errand->is_recovery ? hearsay_.highest : hearsay_.published, lock);
+    return Finish(errand, errand->inquiry.is_recovery() ? hearsay_.highest : hearsay_.published,
+                  lock);
   }
   if (step == Inquiry::Step::kNewRound) {
     errand->open.clear();

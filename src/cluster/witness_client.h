@@ -25,6 +25,7 @@ class WitnessClient : public std::enable_shared_from_this<WitnessClient> {
   WitnessClient(const Config& config, net::Network& network);
 
   void Learn(const pb::Root& root);
+  RootPtr Highest();
   // Whether an inquiry has been slow since the last call, so that a later root might help it.
   bool TakeWishForNews();
 
@@ -32,7 +33,8 @@ class WitnessClient : public std::enable_shared_from_this<WitnessClient> {
   void Start(Inquiry::Kind kind, std::chrono::milliseconds patience, Callback done);
   // These wait, so they may not be called on a network thread. Recover gives the highest root.
   Result<RootPtr> Run(Inquiry::Kind kind, std::chrono::milliseconds patience);
-  Result<RootPtr> Recover(std::string name, std::uint64_t boot, std::chrono::milliseconds patience);
+  Result<RootPtr> Recover(Inquiry::Kind kind, std::string name, std::uint64_t boot,
+                          std::chrono::milliseconds patience);
 
   // The nodes that last answered, the latest first.
   std::vector<std::uint32_t> Responsive();

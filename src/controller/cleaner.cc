@@ -33,8 +33,9 @@ class Cleaning {
   Result<bool> operator()(const View& view, const std::stop_token& stop) {
     const cluster::Outcome read = SC_TRY(
         cluster_.catalog().Apply({.read_prefixes = {cluster::kRootKey, cluster::kChangesPrefix}}));
-    const cluster::StoredRoot stored = SC_TRY(cluster::RootIn(read.reads[0]));
-    if (stored.root.version() == 0) return false;
+    const cluster::StoredRoot stored = SC_TRY(cluster::RootIn(read));
+    // A lost version could yet be published, and would need its files.
+    if (stored.root.version() == 0 || stored.MayHaveLostChild()) return false;
     const std::uint64_t horizon =
         Horizon(stored.root, SC_TRY(cluster::ChangesIn(read.reads[1])), read.revision);
     // Until it is published, new statements still read its parent.

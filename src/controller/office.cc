@@ -59,7 +59,7 @@ Status Office::ReadCatalog() {
   lock.unlock();
 
   if (leader.empty()) SC_TRY(Bid());
-  const pb::Root root = SC_TRY(cluster::RootIn(outcome->reads[0])).root;
+  const pb::Root root = SC_TRY(cluster::RootIn(*outcome)).root;
   cluster_.witnesses().Learn(root);
   if (root.version() > 0) Observe(SC_TRY(cluster_.Open(root)));
   return {};

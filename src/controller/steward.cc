@@ -43,7 +43,10 @@ Duty Steward(cluster::Cluster& cluster, Office& office, Survey& survey) {
       const bool store = must_store && state.version() == latest->root.version();
       return Reshape(state, liveness) || store ? Effect::kNewLayout : Effect::kNone;
     };
-    if (pb::State trial = latest->state; reshape(trial) == Effect::kNone) return false;
+    // Any commit first skips a version that may be lost, even one that then changes nothing.
+    if (pb::State trial = latest->state;
+        reshape(trial) == Effect::kNone && !stored.MayHaveLostChild())
+      return false;
 
     const cluster::SnapshotPtr done = SC_TRY(
         cluster::CommitChange(cluster, Office::OptionsFor(view, "change of layout"), reshape));

@@ -68,5 +68,24 @@ TEST(Records, AnyFlippedByteIsNoticed) {
   }
 }
 
+TEST(SkipVersion, OnlySkippedVersionsAreDisowned) {
+  pb::State state;
+  pb::Root root;
+  const auto commit = [&](bool skips) {
+    skips ? SkipVersion(state) : Advance(state, Effect::kNewEpoch);
+    const pb::Root parent = std::exchange(root, RootOf(state, {}));
+    Descend(parent, 7, root);
+  };
+  for (const bool skips : {false, true, false, false}) commit(skips);
+  EXPECT_EQ(root.epoch(), 3);
+  for (std::uint64_t version = 1; version <= root.version(); ++version) {
+    EXPECT_EQ(MayHaveSkipped(root, version), version == 2);
+  }
+  for (int election = 0; election < 100; ++election) commit(true);
+  EXPECT_TRUE(MayHaveSkipped(root, 2));
+  EXPECT_FALSE(MayHaveSkipped(root, root.version() - 2));
+  EXPECT_LT(root.skipped_versions_size(), 10);
+}
+
 }  // namespace
 }  // namespace shellcube::cluster

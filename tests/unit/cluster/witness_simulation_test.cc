@@ -1,5 +1,5 @@
 // Drives the real witnesses and inquiries through lost, repeated and reordered messages, crashes,
-// old disks, catalog outages and replacements. No read may go back in time.
+// old disks, a catalog that is down or old, and replacements. No read may go back in time.
 #include <algorithm>
 #include <array>
 #include <map>
@@ -24,6 +24,7 @@ class WitnessWorld : public simulation::World {
   explicit WitnessWorld(std::uint64_t seed) : World(seed) {
     catalog_.set_version(1);
     for (std::uint32_t node = 0; node < witness_count_; ++node) catalog_.add_witnesses(node);
+    first_root_ = catalog_;
     for (std::uint32_t node = 0; node < kNodes; ++node) {
       nodes_[node].disks = {pb::Root(), catalog_};
       Start(node);
@@ -116,13 +117,10 @@ class WitnessWorld : public simulation::World {
     const auto hearsay = std::make_shared<Hearsay>();
     for (bool done = false; !done;) {
       hearsay->Learn(nodes_[node].memory->root());
-      if ((calm_ || catalog_up_) && OneIn(3)) {
-        hearsay->Learn(catalog_);
-        done = true;
-      } else {
-        co_yield elements_of(
-            Inquire(hearsay, Inquiry::Kind::kRecover, done, std::to_string(node), boot));
-      }
+      const bool with_catalog = (calm_ || catalog_up_) && OneIn(3);
+      if (with_catalog) hearsay->Learn(catalog_lies_ ? first_root_ : catalog_);
+      const auto kind = with_catalog ? Inquiry::Kind::kRecoverWithCatalog : Inquiry::Kind::kRecover;
+      co_yield elements_of(Inquire(hearsay, kind, done, std::to_string(node), boot));
       co_yield UpTo(5ms);
       if (nodes_[node].boot != boot) co_return;
     }
@@ -204,7 +202,8 @@ class WitnessWorld : public simulation::World {
     if (!node.memory) return;
     node.memory.reset();
     node.boot = 0;
-    if (loses_disk && std::ranges::count(nodes_, true, &Node::behind) < witness_count_ / 2) {
+    const std::uint32_t most_behind = (witness_count_ / 2) - (catalog_lies_ ? 1 : 0);
+    if (loses_disk && std::ranges::count(nodes_, true, &Node::behind) < most_behind) {
       node.disks.resize(1 + Below(node.disks.size()));
       node.behind = true;
     }
@@ -226,7 +225,10 @@ class WitnessWorld : public simulation::World {
   }
 
   const std::uint32_t witness_count_ = OneIn(2) ? 3 : 5;
+  // It tells restarting witnesses of its first root only, which counts as one old disk.
+  const bool catalog_lies_ = OneIn(4);
   std::array<Node, kNodes> nodes_;
+  pb::Root first_root_;
   pb::Root catalog_;
   bool catalog_up_ = true;
   bool calm_ = false;

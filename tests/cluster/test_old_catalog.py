@@ -1,0 +1,78 @@
+"""A catalog that restarts from old disks, together with the rest of the cluster."""
+
+import psycopg
+import pytest
+from test_controller import CATALOG, NODES, assert_right, copy_disks, wait_until_settled
+from test_query_path import loaded
+
+from harness import wait_until
+
+CONTROLLERS = [f"controller-{i}" for i in range(3)]
+
+
+def assert_no_answer(cluster):
+    with pytest.raises(psycopg.OperationalError):
+        cluster.query("SET statement_timeout = '3s'; SELECT shellcube.epoch()")
+
+
+def test_stale_majorities_of_catalog_and_witnesses_wait_for_a_fourth_witness(cluster, tmp_path):
+    facts = loaded(cluster, 3000)
+    wait_until_settled(cluster)
+    restores = [copy_disks(cluster, name, tmp_path) for name in [*CATALOG[:3], "node-2"]]
+    cluster.kill(*CONTROLLERS, "node-3", "node-4")
+    facts.load("second", 1000)  # Only nodes 0 to 2 witness it.
+    cluster.kill(*CATALOG, *NODES[:3], "gateway-0")
+    for restore in restores:
+        restore()
+
+    # All of these agree on the older epoch.
+    cluster.start(*CATALOG[:3], *CONTROLLERS, *NODES[2:])
+    starting = cluster.spawn("start", "--name", "gateway-0")
+    wait_until(lambda: cluster.status()["leader"])
+    assert_no_answer(cluster)
+    assert [node["state"] for node in cluster.status()["nodes"][2:]] == ["catching_up"] * 3
+
+    cluster.start("node-0")
+    assert starting.wait(60) == 0
+    assert_right(facts)
+    facts.load("third", 1000)
+    assert_right(facts)
+
+
+def test_a_version_that_the_catalog_lost_half_published_never_returns(cluster, tmp_path):
+    facts = loaded(cluster, 3000)
+    wait_until_settled(cluster)
+    cluster.kill(*CONTROLLERS)
+    restores = [copy_disks(cluster, name, tmp_path) for name in [*CATALOG, *NODES[1:]]]
+    kept = list(facts.rows)
+    facts.load("lost", 1000)
+    facts.rows = kept
+    # As if the power had failed when only node-0 had heard of that commit.
+    cluster.kill(*CATALOG, *NODES, "gateway-0")
+    record = cluster.paths("node-0")[0] / "witness"
+    lost_root = record.read_bytes()
+    for restore in restores:
+        restore()
+
+    cluster.start(*CATALOG, *NODES[1:], CONTROLLERS[0])
+    wait_until(lambda: [node["state"] for node in cluster.status()["nodes"]].count("up") == 4)
+    cluster.kill(CONTROLLERS[0])
+    facts.load("second", 2000)
+    assert record.read_bytes() == lost_root
+    cluster.start("node-0")
+    wait_until(lambda: record.read_bytes() != lost_root, 10)
+    cluster.start("gateway-0")
+    assert_right(facts)
+
+
+def test_two_witnesses_that_never_return_from_a_stop_can_be_abandoned(cluster):
+    facts = loaded(cluster, 3000)
+    cluster.kill("node-4")
+    assert "can do without" in cluster.refusal("node remove", "--lost-witnesses", "node-4")
+    cluster.kill(*NODES[:4])
+    cluster.start(*NODES[:3])
+    assert_no_answer(cluster)
+    cluster.run("node remove", "--lost-witnesses", *NODES[3:])
+    assert_right(facts)
+    facts.load("second", 1000)
+    assert_right(facts)
