@@ -1,6 +1,7 @@
 // Helps to build the expressions of a cuboid.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <initializer_list>
 #include <limits>
@@ -8,6 +9,7 @@
 
 #include "base/ids.h"
 #include "proto/cuboid.pb.h"
+#include "query/expression.h"
 
 namespace shellcube::query {
 
@@ -26,6 +28,19 @@ inline pb::Expr IsAtLeast(const pb::Expr& arg, std::int64_t least) {
   test.mutable_set()->add_bounds(least);
   test.mutable_set()->add_bounds(std::numeric_limits<std::int64_t>::max());
   return test;
+}
+
+// A conversion is NULL only where its argument is, which is cheaper to test.
+inline pb::Expr IsNotNull(const pb::Expr& arg) {
+  return IsAtLeast(arg.op() == pb::Expr::TO_DOUBLE ? arg.args(0) : arg,
+                   std::numeric_limits<std::int64_t>::min());
+}
+
+// Whether `part` is the condition, or one of those that it joins with AND.
+inline bool Implies(const pb::Expr& condition, const pb::Expr& part) {
+  return SameExpr(condition, part) ||
+         (condition.op() == pb::Expr::AND &&
+          std::ranges::any_of(condition.args(), [&](auto& arg) { return Implies(arg, part); }));
 }
 
 inline bool IsEntity(const pb::Expr& expr) {

@@ -105,11 +105,10 @@ class SetFinisher {
         .keys[static_cast<std::size_t>(std::ranges::find(keys, key) - keys.begin())];
   }
 
-  // Whether the table is cut by a key that is neither one of the set's nor `also`.
-  [[nodiscard]] bool IsFiner(std::uint32_t table, std::optional<std::uint32_t> also = {}) const {
-    return std::ranges::any_of(SetOf(table).keys(), [&](std::uint32_t key) {
-      return key != also && !std::ranges::contains(keys_, key);
-    });
+  // Whether the table is cut by a key that the set lacks.
+  [[nodiscard]] bool IsFiner(std::uint32_t table) const {
+    return std::ranges::any_of(
+        SetOf(table).keys(), [&](std::uint32_t key) { return !std::ranges::contains(keys_, key); });
   }
 
   // Gives the set's keys, and notes the group of every row in the tables that it draws on.
@@ -161,16 +160,15 @@ class SetFinisher {
     }
     if (!NeedsValues(aggregate)) return RolledUp(recipe, 0);
     const GroupTable& table = partial_->tables[recipe.table];
-    const Column no_values;
-    ValueCounts input{
-        .groups = groups_,
-        .ids = ids_.at(recipe.table),
-        .values = table.rows > 0 ? &KeyOf(recipe.table, recipe.value_key) : &no_values,
-        .may_repeat = IsFiner(recipe.table, recipe.value_key)};
-    if (table.rows > 0 && !recipe.states.empty()) {
-      input.counts = table.aggregates[recipe.states[0]].column.values;
+    if (table.rows == 0) return AggregateValues(aggregate, std::vector<ValueBag>(groups_));
+    if (!recipe.value_key) {
+      return is_one_table_ ? AggregateValues(aggregate, table.aggregates[recipe.states[0]].bags)
+                           : AggregateValues(aggregate, RolledUp(recipe, 0).bags);
     }
-    return AggregateValues(aggregate, input);
+    std::span<const std::int64_t> counts;
+    if (!recipe.states.empty()) counts = table.aggregates[recipe.states[0]].column.values;
+    return AggregateValues(aggregate, FillBags(groups_, ids_.at(recipe.table),
+                                               KeyOf(recipe.table, *recipe.value_key), counts));
   }
 
   const Lowered* lowered_;

@@ -19,12 +19,6 @@ using Keys = std::vector<std::uint32_t>;  // Into the lowered keys: ascending, w
 
 constexpr int kMaxRequestDepth = 80;
 
-// A conversion is NULL only where its argument is, which is cheaper to test.
-Expr IsNotNull(const Expr& arg) {
-  return IsAtLeast(arg.op() == Expr::TO_DOUBLE ? arg.args(0) : arg,
-                   std::numeric_limits<std::int64_t>::min());
-}
-
 void SimplifyNullTests(Expr& condition) {
   if (condition.op() == Expr::AND) {
     for (Expr& part : *condition.mutable_args()) SimplifyNullTests(part);
@@ -35,13 +29,6 @@ void SimplifyNullTests(Expr& condition) {
       condition = std::move(simpler);
     }
   }
-}
-
-bool Implies(const Expr& condition, const Expr& part) {
-  return SameExpr(condition, part) || (condition.op() == Expr::AND &&
-                                       std::ranges::any_of(condition.args(), [&](const Expr& arg) {
-                                         return Implies(arg, part);
-                                       }));
 }
 
 Aggregate Call(Aggregate::Function function, std::initializer_list<const Expr*> args,
@@ -55,7 +42,8 @@ Aggregate Call(Aggregate::Function function, std::initializer_list<const Expr*> 
 
 bool SameAggregate(const Aggregate& a, const Aggregate& b) {
   return a.function() == b.function() && std::ranges::equal(a.args(), b.args(), SameExpr) &&
-         SameExpr(a.filter(), b.filter());
+         SameExpr(a.filter(), b.filter()) && a.fraction() == b.fraction() &&
+         a.margin() == b.margin();
 }
 
 // Puts an aggregate in the form that has the fastest kernels.
@@ -94,12 +82,13 @@ struct Needs {
 
 class Lowering {
  public:
-  explicit Lowering(pb::Cuboid& out) : out_(&out) {}
+  Lowering(pb::Cuboid& out, std::optional<double> margin) : out_(&out), margin_(margin) {}
 
   std::uint32_t AddKey(Expr key) { return Intern(std::move(key), *out_->mutable_keys(), SameExpr); }
 
   Needs NeedsOf(const Aggregate& aggregate) {
-    if (NeedsValues(aggregate)) return ValueNeeds(aggregate);
+    if (NeedsValues(aggregate))
+      return margin_ ? BagNeeds(aggregate, *margin_) : KeyNeeds(aggregate);
     if (aggregate.function() == Aggregate::COMOMENT) return ComomentNeeds(aggregate);
     return {.aggregates = {AddAggregate(aggregate)},
             .rolls_up = aggregate.function() != Aggregate::COUNT_ENTITIES};
@@ -117,7 +106,7 @@ class Lowering {
     if (needs.value_key && !std::ranges::contains(table_keys, *needs.value_key)) {
       table_keys.insert(std::ranges::lower_bound(table_keys, *needs.value_key), *needs.value_key);
     }
-    Recipe recipe{.table = AddTable(table_keys), .value_key = needs.value_key.value_or(0)};
+    Recipe recipe{.table = AddTable(table_keys), .value_key = needs.value_key};
     pb::GroupingSet& table = *out_->mutable_sets(static_cast<int>(recipe.table));
     for (const std::uint32_t aggregate : needs.aggregates) {
       recipe.states.push_back(Intern(aggregate, *table.mutable_aggregates(), std::equal_to()));
@@ -138,7 +127,18 @@ class Lowering {
     return Intern(std::move(aggregate), *out_->mutable_aggregates(), SameAggregate);
   }
 
-  Needs ValueNeeds(const Aggregate& aggregate) {
+  // Windows don't roll up, since each group's is in another place.
+  Needs BagNeeds(const Aggregate& aggregate, double margin) {
+    Aggregate values = Call(Aggregate::VALUES, {&CollectedValue(aggregate)}, aggregate);
+    const bool has_window = IsPercentile(aggregate) && margin != 0;
+    if (has_window) {
+      values.set_fraction(aggregate.descending() ? 1 - aggregate.fraction() : aggregate.fraction());
+      values.set_margin(margin);
+    }
+    return {.aggregates = {AddAggregate(std::move(values))}, .rolls_up = !has_window};
+  }
+
+  Needs KeyNeeds(const Aggregate& aggregate) {
     const Expr& value = CollectedValue(aggregate);
     Aggregate count = Call(Aggregate::COUNT, {}, aggregate);
     Needs needs;
@@ -173,6 +173,7 @@ class Lowering {
   }
 
   pb::Cuboid* out_;
+  std::optional<double> margin_;
   absl::flat_hash_map<Keys, std::uint32_t> tables_;
 };
 
@@ -201,9 +202,9 @@ std::vector<Keys> Roots(std::vector<Keys> sets) {
   return roots;
 }
 
-void LowerSets(Lowered& lowered) {
+void LowerSets(Lowered& lowered, std::optional<double> margin) {
   pb::Cuboid& request = lowered.request;
-  Lowering lowering(lowered.cuboid);
+  Lowering lowering(lowered.cuboid, margin);
   for (Expr& key : *request.mutable_keys()) {
     lowered.key_of.push_back(lowering.AddKey(std::move(key)));
   }
@@ -274,8 +275,20 @@ Result<Lowered> Lower(pb::Cuboid request) {
     return lowered;
   }
   lowered.request = std::move(request);
-  LowerSets(lowered);
+  LowerSets(lowered, std::nullopt);
   PassOnTop(lowered);
+  return lowered;
+}
+
+Lowered WithBags(const Lowered& keyed, double margin) {
+  Lowered lowered{.cuboid = keyed.cuboid, .request = keyed.request};
+  for (const std::uint32_t key : keyed.key_of) {
+    *lowered.request.add_keys() = keyed.cuboid.keys(static_cast<int>(key));
+  }
+  lowered.cuboid.clear_keys();
+  lowered.cuboid.clear_aggregates();
+  lowered.cuboid.clear_sets();
+  LowerSets(lowered, margin);
   return lowered;
 }
 

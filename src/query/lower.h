@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <vector>
 
 #include "base/error.h"
@@ -13,10 +14,10 @@ namespace shellcube::query {
 struct Recipe {
   std::uint32_t table = 0;  // Into the lowered cuboid's sets.
   // Positions among that table's aggregates. A COMOMENT has four: n, sum(xy), sum(x) and sum(y).
-  // A function that needs every value has one that counts each value's rows, or none if it is
-  // enough that the value occurs.
+  // A function that needs every value has a VALUES. If the values are a key instead, it has one
+  // that counts each value's rows, or none if it is enough that the value occurs.
   std::vector<std::uint32_t> states;
-  std::uint32_t value_key = 0;  // For such a function, the lowered key that has the values.
+  std::optional<std::uint32_t> value_key;  // That lowered key.
 };
 
 struct SetRecipe {
@@ -25,9 +26,10 @@ struct SetRecipe {
 };
 
 struct Lowered {
-  // What nodes are asked. It has only COUNT, COUNT_ENTITIES, SUM, MIN, MAX and SUM_OF_PRODUCTS,
-  // each once. Its sets need not be the request's, and have their keys in ascending order. It has
-  // `top` or `having` only if no group spans slices. Entity aggregates and row_limit are unchanged.
+  // What nodes are asked. It has only COUNT, COUNT_ENTITIES, SUM, MIN, MAX, SUM_OF_PRODUCTS and
+  // VALUES, each once. Its sets need not be the request's, and have their keys in ascending order.
+  // It has `top` or `having` only if no group spans slices. Entity aggregates and row_limit are
+  // unchanged.
   pb::Cuboid cuboid;
 
   // The rest is for Finish.
@@ -36,7 +38,12 @@ struct Lowered {
   std::vector<SetRecipe> sets;        // For each of the request's sets.
 };
 
-// Refuses a request that fails Validate, or that has expressions over 80 deep.
+// Refuses a request that fails Validate, or that has expressions over 80 deep. Values that are
+// all needed become keys, which a mini-cube can answer for.
 Result<Lowered> Lower(pb::Cuboid request);
+
+// The same request, with those values in bags, which are far quicker to scan for. Percentiles have
+// windows of that Aggregate.margin. Requires: `keyed` came from Lower, and has such values.
+Lowered WithBags(const Lowered& keyed, double margin);
 
 }  // namespace shellcube::query

@@ -156,10 +156,10 @@ Result<Answer> SolveTop(const Lowered& lowered, std::int64_t buckets, const Scan
         wanted.push_back(numbers[row]);
       }
     }
-    if (wanted.size() == bounds.size()) return Finish(lowered, SC_TRY(scan(lowered.cuboid)));
-    pb::Cuboid narrowed = lowered.cuboid;
-    AddFilter(narrowed, IsAmong(bucket, std::move(wanted)));
-    Answer answer = SC_TRY(Finish(lowered, SC_TRY(scan(narrowed))));
+    if (wanted.size() == bounds.size()) return SolveAll(lowered, scan);
+    Lowered narrowed = lowered;
+    AddFilter(narrowed.cuboid, IsAmong(bucket, std::move(wanted)));
+    Answer answer = SC_TRY(SolveAll(narrowed, scan));
     bar = BarOf(lowered, answer.tables[0]);
     if (bar > best_left_out) return answer;
   }

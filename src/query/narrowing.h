@@ -3,7 +3,6 @@
 
 #include <cstddef>
 #include <cstdint>
-#include <span>
 #include <vector>
 
 #include "query/solve.h"
@@ -15,16 +14,12 @@ bool HasBoundedTop(const Lowered& lowered);
 // Requires: HasBoundedTop(lowered), and `buckets` is a power of two.
 Result<Answer> SolveTop(const Lowered& lowered, std::int64_t buckets, const ScanAll& scan);
 
-// A lowered set that serves only percentiles, and the lowered key that has their values.
-struct PercentileTable {
-  std::uint32_t table = 0;
-  std::uint32_t value_key = 0;
-};
+// Makes every group.
+Result<Answer> SolveAll(const Lowered& lowered, const ScanAll& scan);
 
-std::vector<PercentileTable> PercentileTables(const Lowered& lowered);
-// Requires: `tables` are some of PercentileTables(lowered).
-Result<Answer> SolvePercentiles(const Lowered& lowered, std::span<const PercentileTable> tables,
-                                const ScanAll& scan);
+// Scans for bags of values. If a percentile's rank falls outside its window, it scans again with a
+// wider margin. Requires: some aggregate of the request needs every value.
+Result<Answer> SolveWithBags(const Lowered& lowered, double margin, const ScanAll& scan);
 
 // The BUCKET of a set's keys.
 pb::Expr BucketOf(const pb::Cuboid& cuboid, const pb::GroupingSet& set, std::int64_t buckets);

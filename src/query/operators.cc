@@ -179,6 +179,7 @@ void CopyRows(Input from, const Word* chosen, std::size_t words, std::int64_t* i
   });
 }
 
+// A shorter relative of Mix. Nodes of every version must agree on it.
 void AddHashes(const std::int64_t* values, int position, std::span<std::uint32_t> sums) {
   constexpr hn::RebindToUnsigned<decltype(kInts)> kBits;
   constexpr hn::Rebind<std::uint32_t, decltype(kInts)> kSums;

@@ -1,6 +1,7 @@
 #include "query/partial.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "base/packing.h"
 #include "query/grouping.h"
@@ -38,6 +39,12 @@ GroupTable MergeSet(const pb::Cuboid& cuboid, int set, std::vector<Partial>& par
                      std::move(tables));
 }
 
+void NarrowBags(const pb::Cuboid& cuboid, int set, GroupTable& table) {
+  for (auto [index, states] : std::views::zip(cuboid.sets(set).aggregates(), table.aggregates)) {
+    for (ValueBag& bag : states.bags) bag.Narrow(cuboid.aggregates(static_cast<int>(index)));
+  }
+}
+
 GroupTable UnpackTable(std::size_t keys, std::span<const StateKind> kinds, Unpacker& in) {
   GroupTable table{.rows = in.Number(),
                    .keys = std::vector<Column>(keys),
@@ -63,7 +70,7 @@ Partial Merge(const pb::Cuboid& cuboid, std::vector<Partial> parts) {
     return merged;
   }
   for (int set = 0; set < cuboid.sets_size(); ++set) {
-    merged.tables.push_back(MergeSet(cuboid, set, parts));
+    NarrowBags(cuboid, set, merged.tables.emplace_back(MergeSet(cuboid, set, parts)));
   }
   return merged;
 }

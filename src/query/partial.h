@@ -9,6 +9,7 @@
 #include "base/error.h"
 #include "base/exact_sum.h"
 #include "proto/cuboid.pb.h"
+#include "query/value_bag.h"
 
 namespace shellcube::query {
 
@@ -17,6 +18,7 @@ struct States {
   Column column;                // Holds counts, MIN and MAX. Sums leave its values 0.
   std::vector<Int128> sums;     // SUM of integers.
   std::vector<ExactSum> exact;  // SUM of doubles, and SUM_OF_PRODUCTS.
+  std::vector<ValueBag> bags;   // VALUES. Its groups are never NULL.
 };
 
 // Groups are distinct and in any order. A set with no keys may have no row.

@@ -68,6 +68,7 @@ GroupTable Concatenate(std::vector<GroupTable> tables, std::size_t threads) {
       append_column(to.column, from.column);
       append(to.sums, std::move(from.sums));
       append(to.exact, std::move(from.exact));
+      append(to.bags, std::move(from.bags));
     }
   });
   return all;

@@ -119,7 +119,11 @@ Outcome Divided(const Expr& expr, std::int64_t a, std::int64_t b) {
   return {.value = (a / b) - (rounds_down ? 1 : 0)};
 }
 
+// A BIN is a double's sign, 10 bits of its exponent and 5 of its mantissa.
 std::int64_t BinOf(std::int64_t encoded) {
+  constexpr std::int64_t kBinsOfEachSign = 1 << 15;
+  constexpr int kBinShift = 47;
+  constexpr std::int64_t kLeastBinned = (1023 - 512) << 5;  // After that shift.
   const std::int64_t sign = encoded >> 63;
   const std::int64_t size = ((encoded ^ sign) >> kBinShift) - kLeastBinned;
   return kBinsOfEachSign + (std::clamp<std::int64_t>(size, 0, kBinsOfEachSign - 1) ^ sign);
@@ -178,16 +182,6 @@ Value LookUp(const pb::ValueMap& map, Value value) {
     return {};
   }
   return map.to(static_cast<int>(at));
-}
-
-std::int64_t ValueInBin(std::int64_t bin, bool is_double) {
-  const std::int64_t sign = bin < kBinsOfEachSign ? -1 : 0;
-  const std::int64_t size = (bin - kBinsOfEachSign) ^ sign;
-  const std::int64_t magnitude = size == 0 ? 0 : (size + kLeastBinned) << kBinShift;
-  if (is_double) return magnitude ^ sign;
-  const double whole = std::ceil(DecodeDouble(magnitude));
-  if (whole >= 0x1p63) return std::numeric_limits<std::int64_t>::max() ^ sign;
-  return static_cast<std::int64_t>(sign == 0 ? whole : -whole);
 }
 
 double PowerOfTen(int exponent) {

@@ -9,6 +9,7 @@
 #include "query/scan/aggregator.h"
 #include "query/scan/grouper.h"
 #include "query/scan/pass.h"
+#include "query/scan/statistics.h"
 #include "query/scan/values.h"
 
 namespace shellcube::query {
@@ -23,6 +24,16 @@ pb::Cuboid PassFor(const pb::Aggregate& entity_aggregate) {
   if (aggregate.has_filter()) pass.set_allocated_filter(aggregate.release_filter());
   pass.add_sets()->add_aggregates(0);
   return pass;
+}
+
+// All that it takes to merge a grouped cuboid's partials.
+pb::Cuboid OutputsOf(const pb::Cuboid& cuboid) {
+  pb::Cuboid outputs;
+  *outputs.mutable_aggregates() = cuboid.aggregates();
+  *outputs.mutable_sets() = cuboid.sets();
+  *outputs.mutable_having() = cuboid.having();
+  if (cuboid.has_top()) *outputs.mutable_top() = cuboid.top();
+  return outputs;
 }
 
 bool NeedsEntity(const pb::Expr& expr) {
@@ -76,12 +87,18 @@ Result<Column> AggregateEntities(const scan::PassPlan& plan, const scan::Entitie
 
 class ScanPlan {
  public:
-  explicit ScanPlan(const pb::Cuboid& cuboid) : main(cuboid), needs_entity(NeedsEntity(cuboid)) {
+  explicit ScanPlan(const pb::Cuboid& cuboid)
+      : outputs(OutputsOf(cuboid)),
+        statistics(outputs),
+        main(statistics.Leftovers(cuboid)),
+        needs_entity(NeedsEntity(cuboid)) {
     for (const pb::Aggregate& aggregate : cuboid.entity_aggregates()) {
       entity_passes.emplace_back(PassFor(aggregate));
     }
   }
 
+  pb::Cuboid outputs;
+  scan::StatisticsPlan statistics;
   scan::PassPlan main;
   std::deque<scan::PassPlan> entity_passes;
   bool needs_entity;
@@ -90,7 +107,7 @@ class ScanPlan {
 Result<std::shared_ptr<const ScanPlan>> PlanScan(const pb::Cuboid& cuboid) {
   SC_TRY(Validate(cuboid));
   for (const pb::Aggregate& aggregate : cuboid.aggregates()) {
-    if (aggregate.function() > pb::Aggregate::SUM_OF_PRODUCTS) {
+    if (aggregate.function() > pb::Aggregate::VALUES) {
       return Fail(code::kProtocol, "a node was sent a cuboid that wasn't lowered");
     }
   }
@@ -104,7 +121,8 @@ class Scanner::Impl {
         cuboid_(plan_->main.cuboid),
         memory_limit_bytes_(memory_limit_bytes),
         grouper_(cuboid_),
-        aggregator_(plan_->main.aggregates) {
+        aggregator_(plan_->main.aggregates),
+        statistics_(plan_->statistics) {
     if (cuboid_.has_row_limit()) listed_.keys.resize(cuboid_.keys_size());
   }
 
@@ -113,9 +131,7 @@ class Scanner::Impl {
     if (slice.rows() == 0 || (cuboid_.has_row_limit() && listed_.rows >= cuboid_.row_limit())) {
       return stats;
     }
-    const auto has_no_entity = [](const Slice::Part& part) {
-      return part.low_halves.empty();
-    };
+    const auto has_no_entity = [](const Slice::Part& part) { return part.low_halves.empty(); };
     if (plan_->needs_entity && std::ranges::any_of(slice.parts(), has_no_entity)) {
       return Fail(code::kProtocol, "a cuboid asks for the entity of a table that has none");
     }
@@ -126,6 +142,7 @@ class Scanner::Impl {
     const auto bind = [this](scan::Source& source) {
       grouper_.Bind(source);
       aggregator_.Bind(source);
+      statistics_.Bind(source);
     };
     const auto take = [this](Selection& selection) -> Result<bool> {
       SC_TRY(cuboid_.has_row_limit() ? List(selection) : Group(selection));
@@ -139,11 +156,12 @@ class Scanner::Impl {
     };
     SC_TRY(RunPass(plan_->main, entities, cancelled, {.bind = bind, .take = take}, stats));
     aggregator_.EndSlice(entities.size());
+    statistics_.EndSlice();
     return stats;
   }
 
   [[nodiscard]] std::size_t memory_bytes() const {
-    return grouper_.memory_bytes() + aggregator_.memory_bytes() +
+    return grouper_.memory_bytes() + aggregator_.memory_bytes() + statistics_.memory_bytes() +
            9 * listed_.rows * listed_.keys.size();
   }
 
@@ -155,16 +173,19 @@ class Scanner::Impl {
     }
     for (std::size_t set = 0; std::cmp_less(set, cuboid_.sets_size()); ++set) {
       const std::size_t groups = grouper_.GroupCount(set);
-      partial.tables.push_back({.rows = groups,
-                                .keys = grouper_.Keys(set),
-                                .aggregates = aggregator_.Finish(set, groups)});
+      partial.tables.push_back(
+          {.rows = groups,
+           .keys = grouper_.Keys(set),
+           .aggregates = statistics_.Finish(set, groups, aggregator_.Finish(set, groups))});
     }
     return partial;
   }
 
  private:
   Status Group(Selection& selection) {
-    return aggregator_.Add(selection, SC_TRY(grouper_.Read(selection)));
+    const std::span<const scan::Groups> sets = SC_TRY(grouper_.Read(selection));
+    SC_TRY(aggregator_.Add(selection, sets));
+    return statistics_.Add(selection, sets);
   }
 
   Status List(Selection& selection) {
@@ -191,6 +212,7 @@ class Scanner::Impl {
   std::size_t memory_limit_bytes_;
   scan::Grouper grouper_;
   scan::Aggregator aggregator_;
+  scan::Statistics statistics_;
   GroupTable listed_;
 };
 
@@ -204,7 +226,7 @@ Scanner::~Scanner() = default;
 Result<ScanStats> Scanner::Scan(const Slice& slice, const std::atomic<bool>& cancelled) {
   const ScanStats stats = SC_TRY(impl_->Scan(slice, cancelled));
   // Groups that belong to one entity are complete, so those that can't matter go at once.
-  if (const pb::Cuboid& cuboid = plan_->main.cuboid; DropsGroups(cuboid)) {
+  if (const pb::Cuboid& cuboid = plan_->outputs; DropsGroups(cuboid)) {
     kept_.push_back(impl_->Finish());
     Partial merged = Merge(cuboid, std::exchange(kept_, {}));
     kept_.push_back(std::move(merged));

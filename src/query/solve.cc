@@ -2,21 +2,25 @@
 
 #include <algorithm>
 #include <bit>
+#include <ranges>
 
 #include "query/building.h"
 #include "query/expression.h"
 #include "query/finish.h"
 #include "query/narrowing.h"
+#include "query/value_aggregates.h"
 
 namespace shellcube::query {
 namespace {
 
-// Below these a second scan costs more than the groups that it saves.
+// Below this a second scan costs more than the groups that it saves.
 constexpr double kManyGroups = 200'000;
-constexpr double kManyValues = 4000;
-// The first scan's groups must be few, and a top's must be a small share of the buckets.
-constexpr double kMaxPercentileGroups = 2000;
+// A top's groups must be a small share of the buckets.
 constexpr std::uint64_t kMaxLimit = 1000;
+// A participant's values are alike and share a slice, so a slice's ranks stray several times as far
+// as those of independent rows would.
+constexpr double kFirstMargin = 16;
+constexpr double kMarginGrowth = 8;
 
 double ValuesOf(const pb::Expr& expr, const pb::Layout& layout) {
   if (IsEntity(expr)) return static_cast<double>(layout.planned_rows());
@@ -48,14 +52,27 @@ std::int64_t BucketsFor(const pb::Layout& layout) {
       std::clamp<std::uint64_t>(layout.planned_rows() / kRowsPerBucket, 4096, kMaxBuckets)));
 }
 
-bool HasManyValues(const pb::Cuboid& cuboid, PercentileTable table, const pb::Layout& layout) {
-  const double values = ValuesOf(cuboid.keys(static_cast<int>(table.value_key)), layout);
-  double groups = 1;
-  for (const std::uint32_t key : cuboid.sets(static_cast<int>(table.table)).keys()) {
-    if (key != table.value_key) groups *= ValuesOf(cuboid.keys(static_cast<int>(key)), layout);
+bool WindowsHold(const pb::Cuboid& cuboid, const Partial& partial) {
+  for (const auto& [set, table] : std::views::zip(cuboid.sets(), partial.tables)) {
+    for (const auto& [index, states] : std::views::zip(set.aggregates(), table.aggregates)) {
+      const pb::Aggregate& wanted = cuboid.aggregates(static_cast<int>(index));
+      if (!std::ranges::all_of(states.bags, [&](auto& bag) { return bag.Answers(wanted); }))
+        return false;
+    }
   }
-  return values >= kManyValues && groups <= kMaxPercentileGroups &&
-         std::min(groups * values, static_cast<double>(layout.planned_rows())) >= kManyGroups;
+  return true;
+}
+
+// Each window is a pass over the values, and many would keep most of them anyway.
+double FirstMargin(const pb::Cuboid& request) {
+  constexpr int kMostWindows = 24;
+  for (const pb::Aggregate& one : request.aggregates()) {
+    const auto shares_values = [&](const pb::Aggregate& other) {
+      return IsPercentile(one) && IsPercentile(other) && SameExpr(one.args(0), other.args(0));
+    };
+    if (std::ranges::count_if(request.aggregates(), shares_values) > kMostWindows) return 0;
+  }
+  return kFirstMargin;
 }
 
 }  // namespace
@@ -79,15 +96,29 @@ pb::Expr IsAmong(const pb::Expr& bucket, std::vector<std::int64_t> wanted) {
   return test;
 }
 
+Result<Answer> SolveWithBags(const Lowered& lowered, double margin, const ScanAll& scan) {
+  for (;; margin *= kMarginGrowth) {
+    const Lowered bagged = WithBags(lowered, margin);
+    Partial partial = SC_TRY(scan(bagged.cuboid));
+    if (WindowsHold(bagged.cuboid, partial)) return Finish(bagged, std::move(partial));
+  }
+}
+
+Result<Answer> SolveAll(const Lowered& lowered, const ScanAll& scan) {
+  if (std::ranges::any_of(lowered.request.aggregates(), NeedsValues)) {
+    Result<Answer> answer = SolveWithBags(lowered, FirstMargin(lowered.request), scan);
+    // During an upgrade, some nodes may not know of bags.
+    if (answer || !answer.error().Is(code::kProtocol)) return answer;
+  }
+  return Finish(lowered, SC_TRY(scan(lowered.cuboid)));
+}
+
 Result<Answer> Solve(const Lowered& lowered, const pb::Layout& layout, const ScanAll& scan) {
   if (HasBoundedTop(lowered) && lowered.request.top().limit() <= kMaxLimit &&
       GroupsOf(lowered, layout) >= kManyGroups) {
     return SolveTop(lowered, BucketsFor(layout), scan);
   }
-  std::vector<PercentileTable> tables = PercentileTables(lowered);
-  std::erase_if(tables, [&](auto table) { return !HasManyValues(lowered.cuboid, table, layout); });
-  if (!tables.empty()) return SolvePercentiles(lowered, tables, scan);
-  return Finish(lowered, SC_TRY(scan(lowered.cuboid)));
+  return SolveAll(lowered, scan);
 }
 
 }  // namespace shellcube::query

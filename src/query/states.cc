@@ -77,6 +77,8 @@ StateKind KindOf(const pb::Aggregate& aggregate) {
       return aggregate.args(0).is_double() ? StateKind::kExact : StateKind::kSum;
     case pb::Aggregate::SUM_OF_PRODUCTS:
       return StateKind::kExact;
+    case pb::Aggregate::VALUES:
+      return StateKind::kValues;
     default:
       return StateKind::kCount;
   }
@@ -94,7 +96,9 @@ std::vector<StateKind> KindsOf(const pb::Cuboid& cuboid, const pb::GroupingSet& 
 States EmptyStates(StateKind kind, std::size_t groups) {
   States states;
   states.column.values.resize(groups);
-  states.column.nulls.resize(groups, kind == StateKind::kCount ? 0 : 1);
+  states.column.nulls.resize(groups,
+                             kind == StateKind::kCount || kind == StateKind::kValues ? 0 : 1);
+  if (kind == StateKind::kValues) states.bags.resize(groups);
   if (kind == StateKind::kSum) states.sums.resize(groups);
   if (kind == StateKind::kExact) states.exact.resize(groups);
   return states;
@@ -113,6 +117,9 @@ void Fold(StateKind kind, const States& from, std::span<const std::uint32_t> ids
     case StateKind::kMax:
       FoldExtreme(from.column, ids, into.column, std::greater());
       return;
+    case StateKind::kValues:
+      for (std::size_t row = 0; row < ids.size(); ++row) into.bags[ids[row]].Add(from.bags[row]);
+      return;
     case StateKind::kSum:
       for (std::size_t row = 0; row < ids.size(); ++row) into.sums[ids[row]] += from.sums[row];
       break;
@@ -127,6 +134,7 @@ States Gather(const States& states, std::span<const std::uint32_t> rows) {
   States gathered{.column = Gather(states.column, rows)};
   if (!states.sums.empty()) gathered.sums = Gather(states.sums, rows);
   if (!states.exact.empty()) gathered.exact = Gather(states.exact, rows);
+  if (!states.bags.empty()) gathered.bags = Gather(states.bags, rows);
   return gathered;
 }
 
@@ -164,6 +172,8 @@ void Pack(const States& states, Packer& out) {
     out.WideInts(states.sums);
   } else if (!states.exact.empty()) {
     PackExact(states.exact, out);
+  } else if (!states.bags.empty()) {
+    PackBags(states.bags, out);
   } else {
     out.Ints(states.column.values);
   }
@@ -177,6 +187,8 @@ States UnpackStates(StateKind kind, std::size_t rows, Unpacker& in) {
     states.sums = in.WideInts(rows);
   } else if (kind == StateKind::kExact) {
     states.exact = UnpackExact(rows, in);
+  } else if (kind == StateKind::kValues) {
+    states.bags = UnpackBags(rows, in);
   } else {
     states.column.values = in.Ints(rows);
   }

@@ -13,7 +13,14 @@
 namespace shellcube::query {
 
 // Stored in cube files, so the numbers are fixed.
-enum class StateKind : std::uint8_t { kCount = 0, kMin = 1, kMax = 2, kSum = 3, kExact = 4 };
+enum class StateKind : std::uint8_t {
+  kCount = 0,
+  kMin = 1,
+  kMax = 2,
+  kSum = 3,
+  kExact = 4,
+  kValues = 5
+};
 
 // Requires: `aggregate` is from a lowered cuboid that passed Validate.
 StateKind KindOf(const pb::Aggregate& aggregate);

@@ -158,6 +158,8 @@ bool HasRightArguments(const Aggregate& aggregate) {
     case Aggregate::SUM_DISTINCT:
     case Aggregate::MODE:
       return count == 1;
+    case Aggregate::VALUES:
+      return count == 1 && has_fraction && (aggregate.margin() == 0 || aggregate.margin() >= 1);
     case Aggregate::PERCENTILE_DISC:
       return count == 1 && has_fraction;
     case Aggregate::PERCENTILE_CONT:
@@ -196,6 +198,7 @@ bool IsComparable(const pb::Cuboid& cuboid, std::uint32_t index) {
   if (std::cmp_greater_equal(index, cuboid.aggregates_size())) return false;
   const Aggregate::Function function = cuboid.aggregates(static_cast<int>(index)).function();
   return function != Aggregate::SUM_OF_PRODUCTS && function != Aggregate::COMOMENT &&
+         function != Aggregate::VALUES &&
          std::ranges::all_of(cuboid.sets(), [&](const pb::GroupingSet& set) {
            return std::ranges::contains(set.aggregates(), index);
          });

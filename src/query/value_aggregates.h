@@ -3,12 +3,10 @@
 
 #include <cstddef>
 #include <cstdint>
-#include <optional>
 #include <span>
 #include <vector>
 
 #include "base/column.h"
-#include "base/error.h"
 #include "proto/cuboid.pb.h"
 #include "query/partial.h"
 
@@ -19,30 +17,16 @@ bool IsPercentile(const pb::Aggregate& aggregate);
 
 // These two require NeedsValues(aggregate).
 bool IgnoresRepeats(const pb::Aggregate& aggregate);
-// What nodes group by: the argument, or an integer that sorts as it does.
+// What nodes collect: the argument, or an integer that sorts as it does.
 const pb::Expr& CollectedValue(const pb::Aggregate& aggregate);
 
-// Row i says that values[i] occurs counts[i] times in group ids[i].
-struct ValueCounts {
-  std::size_t groups = 0;
-  std::span<const std::uint32_t> ids;
-  const Column* values = nullptr;
-  std::span<const std::int64_t> counts;  // Empty means once each.
-  bool may_repeat = false;               // Whether two rows can have the same group and value.
-};
+// A bag for each of `groups`, where values[i] occurs counts[i] times in group ids[i]. Empty counts
+// mean once each.
+std::vector<ValueBag> FillBags(std::size_t groups, std::span<const std::uint32_t> ids,
+                               const Column& values, std::span<const std::int64_t> counts);
 
 // Gives SUM_DISTINCT as SUM's states, and the others in States.column.
-States AggregateValues(const pb::Aggregate& aggregate, const ValueCounts& input);
-
-// The values that a percentile lies between, and how far it is from the first to the second.
-struct Neighbours {
-  std::int64_t first = 0;
-  std::int64_t second = 0;
-  double share = 0;
-};
-
-// Gives nothing for a group with no values. Requires: IsPercentile(aggregate).
-std::vector<std::optional<Neighbours>> NeighboursByGroup(const pb::Aggregate& aggregate,
-                                                         const ValueCounts& input);
+// Requires: the bags are whole or, for a percentile, answer it.
+States AggregateValues(const pb::Aggregate& aggregate, std::span<const ValueBag> bags);
 
 }  // namespace shellcube::query

@@ -169,7 +169,8 @@ inline std::int64_t NaivePick(const pb::Aggregate& aggregate, std::vector<std::i
   if (aggregate.function() == Aggregate::MAX) return std::ranges::max(sorted);
   if (aggregate.function() == Aggregate::MODE) {
     std::map<std::int64_t, int> counts;
-    for (auto& value : sorted) ++counts[value = OneZero(value, aggregate.args(0).is_double())];
+    const bool joins_zeros = aggregate.args(0).is_double() && std::ranges::contains(sorted, 0);
+    for (auto& value : sorted) ++counts[value = OneZero(value, joins_zeros)];
     return std::ranges::max(sorted, {}, [&](std::int64_t value) { return counts[value]; });
   }
   if (aggregate.function() == Aggregate::PERCENTILE_DISC) {

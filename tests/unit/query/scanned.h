@@ -7,6 +7,7 @@
 #include "query/finish.h"
 #include "query/naive.h"
 #include "query/scanner.h"
+#include "query/solve.h"
 
 namespace shellcube::testing {
 
@@ -26,7 +27,8 @@ inline Result<query::Partial> ScanSlices(const pb::Cuboid& cuboid, const Slices&
 
 inline Result<Canonical> ScanAnswer(const pb::Cuboid& request, const Slices& slices) {
   const query::Lowered lowered = SC_TRY(query::Lower(request));
-  const query::Answer answer = SC_TRY(Finish(lowered, SC_TRY(ScanSlices(lowered.cuboid, slices))));
+  const query::Answer answer = SC_TRY(
+      Solve(lowered, {}, [&](const pb::Cuboid& cuboid) { return ScanSlices(cuboid, slices); }));
   return CanonicalOf(SC_TRY(query::DecodeAnswer(Encode(answer))));
 }
 
