@@ -19,14 +19,19 @@ constexpr std::size_t kFlyingBytes = std::size_t{64} << 20;
 constexpr std::size_t kFlyingRequests = 64;
 constexpr int kTries = 2;  // A connection may break although its node is well.
 constexpr std::chrono::minutes kTimeout{5};
-constexpr std::chrono::milliseconds kPause{20};  // Before asking an overloaded builder again.
+// Before asking an overloaded builder again. It receives a whole batch in order to refuse it, so
+// hundreds of eager feeders would leave it no time to stage any.
+constexpr std::chrono::milliseconds kFirstPause{20};
+constexpr std::chrono::milliseconds kLongestPause{4000};
 
 struct Batch {
   std::uint32_t node = 0;
   pb::StageChunksRequest request;
   std::string bytes;
   int tries = 0;
-  int refusals = 0;
+  std::chrono::steady_clock::time_point failed_at;
+  std::chrono::milliseconds pause = kFirstPause;
+  std::chrono::milliseconds paused{};
 };
 
 struct Outbox {
@@ -129,10 +134,13 @@ class Stager::Impl : public std::enable_shared_from_this<Impl> {
       }
       auto [batch, error] = std::move(failed_.back());
       failed_.pop_back();
-      if (error.Is(code::kOverloaded) && ++batch->refusals * kPause < kTimeout) {
+      if (error.Is(code::kOverloaded) && batch->paused < kTimeout) {
         --batch->tries;
+        const auto pause = batch->pause * static_cast<int>(8 + (RandomId() % 8)) / 8;
+        batch->paused += pause;
+        batch->pause = std::min(2 * batch->pause, kLongestPause);
         lock.unlock();
-        std::this_thread::sleep_for(kPause);
+        std::this_thread::sleep_until(batch->failed_at + pause);
         lock.lock();
         Launch(lock, std::move(batch));
       } else if (batch->tries < kTries && error.Is(code::kUnavailable)) {
@@ -175,6 +183,7 @@ class Stager::Impl : public std::enable_shared_from_this<Impl> {
           const std::scoped_lock relock(self->mutex_);
           self->flying_bytes_ -= batch->bytes.size();
           self->flying_.erase(ticket);
+          batch->failed_at = std::chrono::steady_clock::now();
           if (!reply) self->failed_.emplace_back(batch, std::move(reply).error());
           self->landed_.notify_all();
         });

@@ -3,6 +3,7 @@
 #include <format>
 #include <optional>
 
+#include "base/paging.h"
 #include "base/parallel.h"
 #include "fragment/run.h"
 #include "fragment/run_builder.h"
@@ -140,7 +141,7 @@ class SliceBuilder {
     }
     if (const std::vector<Chunk> chunks = std::exchange(unit.chunks, {}); !chunks.empty()) {
       std::vector<std::string_view> encoded;
-      for (const Chunk& chunk : chunks) encoded.push_back(chunk.bytes.view);
+      for (const Chunk& chunk : chunks) WillRead(encoded.emplace_back(chunk.bytes.view));
       parts.push_back(SC_TRY(fragment::DecodeFacts(encoded, unit.threads)));
     }
     // A lone run lists each of its members once already, but may be from before a column was added.
