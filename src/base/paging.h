@@ -1,7 +1,10 @@
-// Reads just the needed parts of mapped files, for when they aren't all in memory.
+// Reads just the needed parts of mapped files, for when they don't all fit in memory.
 //
 // A fault on a mapped file reads megabytes around the page, as the device's read-ahead says. That
-// is most of a run for the sake of one column, and it evicts the columns that are in use.
+// warms a cache that can hold everything. In one that can't, it reads most of a run for the sake of
+// one column, and evicts the columns that are in use.
+//
+// Thread-safety: any thread.
 #pragma once
 
 #include <atomic>
@@ -14,12 +17,23 @@ inline constinit std::atomic<bool> is_paging = false;
 void StartReading(std::string_view bytes);
 }  // namespace internal
 
+// Says whether the process's files outgrow the memory that can cache them. At first they don't.
+void SetPaging(bool is_paging);
+inline bool IsPaging() { return internal::is_paging.load(std::memory_order_relaxed); }
+
 // Announces that `bytes` are about to be read. It costs one load, unless the process is paging.
 inline void WillRead(std::string_view bytes) {
-  if (internal::is_paging.load(std::memory_order_relaxed)) internal::StartReading(bytes);
+  if (IsPaging()) internal::StartReading(bytes);
 }
 
-// Decides whether the process is paging. Call it every second or two, from one thread.
-void ReviewPaging();
+// Marks a mapping whose readers announce what they read. While the process is paging, a fault on it
+// reads only its own page. Requires: `mapping` starts on a page, and outlives this object.
+class SparselyRead {
+ public:
+  explicit SparselyRead(std::string_view mapping);
+  SparselyRead(const SparselyRead&) = delete;
+  SparselyRead& operator=(const SparselyRead&) = delete;
+  ~SparselyRead();
+};
 
 }  // namespace shellcube

@@ -74,11 +74,16 @@ Status Run::ReadDirectory() {
   return {};
 }
 
-Result<const char*> Run::Section(std::uint32_t section, std::size_t bytes) const {
-  const auto index = static_cast<int>(section);
-  if (section >= sections_.size() || directory_.section_bytes(index) != bytes) {
+Status Run::CheckSize(std::uint32_t section, std::size_t bytes) const {
+  if (section >= sections_.size() || directory_.section_bytes(static_cast<int>(section)) != bytes) {
     return Damaged(std::format("section {} has the wrong size", section));
   }
+  return {};
+}
+
+Result<const char*> Run::Section(std::uint32_t section, std::size_t bytes) const {
+  SC_TRY(CheckSize(section, bytes));
+  const auto index = static_cast<int>(section);
   const std::size_t offset = directory_.section_offsets(index);
   WillRead(file_.view.substr(offset, bytes));
   if (!sections_[section].verified.load(std::memory_order_relaxed)) {
@@ -106,25 +111,22 @@ Result<PackedInts> Run::Packed(const pb::PackedSection& packed) const {
 }
 
 Result<RankedBits> Run::Ranked(std::uint32_t section, std::size_t bits,
-                               std::optional<std::size_t> set) const {
+                               std::optional<std::size_t> set, OwnCopies* own) const {
   const std::size_t count = WordsFor(bits);
-  const Word* stored = SC_TRY(Words(section, count));
-  SectionState& state = sections_[section];
-  std::call_once(state.ranked, [&] {
-    state.copy = std::make_unique<RankedCopy>();
-    auto& [words, ranks] = *state.copy;
-    words.resize(count + 1);  // Kernels may read one word more.
-    std::copy_n(stored, count, words.begin());
-    ranks.reserve(count / RankedBits::kStepWords + 2);
-    ranks.push_back(0);
-    for (std::size_t w = 0; w < count; w += RankedBits::kStepWords) {
-      ranks.push_back(ranks.back() +
-                      CountBits(&words[w], std::min(RankedBits::kStepWords, count - w)));
+  SC_TRY(CheckSize(section, sizeof(Word) * count));
+  std::atomic<const RankedCopy*>& kept = sections_[section].kept;
+  const RankedCopy* copy = kept.load(std::memory_order_acquire);
+  if (copy == nullptr) {
+    const Word* stored = SC_TRY(Words(section, count));
+    auto made = std::make_unique<const RankedCopy>(std::span(stored, count));
+    if (own != nullptr && !RankedCopy::HasRoom()) {
+      copy = own->emplace_back(std::move(made)).get();
+    } else if (kept.compare_exchange_strong(copy, made.get())) {
+      copy = made.release();
     }
-  });
-  const RankedCopy& copy = *state.copy;
-  if (set && copy.ranks.back() != *set) return Damaged("a bitmap has the wrong number of bits set");
-  return RankedBits{.words = copy.words.data(), .ranks = copy.ranks.data()};
+  }
+  if (set && copy->set_bits() != *set) return Damaged("a bitmap has the wrong number of bits set");
+  return copy->bits();
 }
 
 Result<std::optional<LevelView>> Run::Level(ColumnId column) const {
@@ -139,6 +141,7 @@ Result<std::optional<LevelView>> Run::Level(ColumnId column) const {
     return *view;
   }
   const LevelView view = SC_TRY(LevelAt(known.place));
+  if (!view.copies.empty()) return view;
   auto kept = std::make_unique<LevelView>(view);
   if (const LevelView* none = nullptr; known.view.compare_exchange_strong(none, kept.get())) {
     std::ignore = kept.release();
@@ -160,7 +163,8 @@ Result<LevelView> Run::LevelAt(LevelPlace place) const {
                  .labels = SC_TRY(Packed(level.labels())),
                  .zones = SC_TRY(Packed(dimension.zones())),
                  .zone_shift = code_bits - level.bits()};
-  view.starts = SC_TRY(Ranked(level.starts(), std::size_t{1} << level.bits(), view.labels.count));
+  view.starts = SC_TRY(
+      Ranked(level.starts(), std::size_t{1} << level.bits(), view.labels.count, &view.copies));
   if (!TestBit(view.starts.words, 0) || view.zones.count != 2 * fragment_ends().size()) {
     return Damaged("a level is incomplete");
   }
@@ -177,7 +181,7 @@ Result<LevelView> Run::LevelAt(LevelPlace place) const {
   }
 
   if (view.storage == pb::RunDimension::UNCOMMON_ROWS) {
-    view.stored = SC_TRY(Ranked(dimension.uncommon(), rows(), dimension.stored()));
+    view.stored = SC_TRY(Ranked(dimension.uncommon(), rows(), dimension.stored(), &view.copies));
   } else if (view.storage == pb::RunDimension::EVERY_SEGMENT && directory_.has_entities()) {
     view.stored = SC_TRY(Ranked(directory_.segment_starts(), rows(), dimension.stored()));
     if (!TestBit(view.stored.words, 0)) return Damaged("a row is in no segment");
@@ -194,9 +198,9 @@ Result<std::optional<MeasureView>> Run::Measure(ColumnId column) const {
   MeasureView view{.values = SC_TRY(Packed(found->values()))};
   view.skips_nulls = view.values.count != rows();
   if (found->has_present()) {
-    view.present =
-        SC_TRY(Ranked(found->present(), rows(),
-                      view.skips_nulls ? std::optional(view.values.count) : std::nullopt));
+    view.present = SC_TRY(Ranked(found->present(), rows(),
+                                 view.skips_nulls ? std::optional(view.values.count) : std::nullopt,
+                                 &view.copies));
   } else if (view.skips_nulls) {
     return Damaged("a measure has the wrong number of rows");
   }

@@ -4,9 +4,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <atomic>
-#include <bit>
 #include <memory>
-#include <mutex>
 #include <optional>
 #include <span>
 #include <vector>
@@ -16,29 +14,10 @@
 #include "fragment/facts.h"
 #include "fragment/packed.h"
 #include "fragment/planes.h"
+#include "fragment/ranked_bits.h"
 #include "proto/run.pb.h"
 
 namespace shellcube::fragment {
-
-// A bitmap that can say how many bits are set before any point.
-struct RankedBits {
-  static constexpr std::size_t kStepWords = 8;
-
-  const Word* words = nullptr;
-  const std::uint32_t* ranks = nullptr;  // Before every kStepWords-th word, and one past the end.
-
-  [[nodiscard]] std::size_t BeforeWord(std::size_t word) const {
-    std::size_t rank = ranks[word / kStepWords];
-    for (std::size_t w = word / kStepWords * kStepWords; w < word; ++w) {
-      rank += std::popcount(words[w]);
-    }
-    return rank;
-  }
-  // The number of the last set bit at or before `bit`.
-  [[nodiscard]] std::size_t OwnerOf(std::size_t bit) const {
-    return BeforeWord(bit / 64) + std::popcount(words[bit / 64] << (63 - bit % 64)) - 1;
-  }
-};
 
 // One level of a dimension. All of its codes are prefixes of `planes.bits` bits.
 struct LevelView {
@@ -50,6 +29,7 @@ struct LevelView {
   PackedInts labels;  // Of those members.
   PackedInts zones;
   std::uint32_t zone_shift = 0;
+  OwnCopies copies;
 
   [[nodiscard]] Value LabelOf(std::uint32_t code) const {
     return labels.Nullable(starts.OwnerOf(code));
@@ -66,6 +46,7 @@ struct MeasureView {
   PackedInts values;
   bool skips_nulls = false;  // Otherwise a NULL row has a value too, which means nothing.
   double divisor = 0;  // If not 0, a value is a double's multiple of this rather than its encoding.
+  OwnCopies copies;
 };
 
 // A segment is the rows of one entity in one fragment.
@@ -76,8 +57,8 @@ struct SegmentsView {
 };
 
 // Opening checks only the directory. Each section's checksum is verified on its first use, and a
-// mismatch is a code::kCorrupt error. Views live as long as the run.
-// Thread-safety: any number of threads may use one at once.
+// mismatch is a code::kCorrupt error. Views live as long as the run, and the RankedBits of a level
+// or a measure only as long as its view. Thread-safety: any number of threads may use one at once.
 class Run {
  public:
   // Requires: `file` is 8-byte aligned.
@@ -96,17 +77,11 @@ class Run {
   [[nodiscard]] Result<Facts> Decode(std::size_t threads = 1) const;
 
  private:
-  // Bitmaps that say where other things are, once used, are kept in memory of our own. A disk
-  // error turns a mapped file into zeros under a running scan. Zeros in anything else give only a
-  // wrong partial answer, which the node discards, but in these they would lead out of bounds.
-  struct RankedCopy {
-    std::vector<Word> words;
-    std::vector<std::uint32_t> ranks;
-  };
   struct SectionState {
     std::atomic<bool> verified = false;
-    std::once_flag ranked;
-    std::unique_ptr<RankedCopy> copy;
+    std::atomic<const RankedCopy*> kept = nullptr;
+
+    ~SectionState() { delete kept.load(); }
   };
   struct LevelPlace {
     int dimension = 0;
@@ -125,11 +100,13 @@ class Run {
 
   Run() = default;
   Status ReadDirectory();
+  Status CheckSize(std::uint32_t section, std::size_t bytes) const;
   Result<const char*> Section(std::uint32_t section, std::size_t bytes) const;
   Result<const Word*> Words(std::uint32_t section, std::size_t count) const;
   Result<PackedInts> Packed(const pb::PackedSection& packed) const;
-  Result<RankedBits> Ranked(std::uint32_t section, std::size_t bits,
-                            std::optional<std::size_t> set) const;
+  // Without `own`, the run keeps its copy whether or not there is room.
+  Result<RankedBits> Ranked(std::uint32_t section, std::size_t bits, std::optional<std::size_t> set,
+                            OwnCopies* own = nullptr) const;
   Result<LevelView> LevelAt(LevelPlace place) const;
 
   Bytes file_;

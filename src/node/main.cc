@@ -7,6 +7,7 @@
 #include "cluster/daemon.h"
 #include "cluster/metrics.h"
 #include "cluster/witness.h"
+#include "fragment/ranked_bits.h"
 #include "node/query_service.h"
 #include "node/storage_metrics.h"
 #include "node/storage_service.h"
@@ -31,6 +32,7 @@ Status Serve(cluster::Daemon& daemon) {
       daemon.credentials(), std::clamp(threads / kCoresPerNetworkThread, 1, kMaxNetworkThreads)));
   store::Store store(self.disks, std::format("{}-of-{}", self.name, daemon.config().id));
   cluster::Witness witness(daemon.config(), *network, self.name, self.disks);
+  fragment::RankedCopy::SetLimit(daemon.memory_bytes() / 8);
   QueryService queries(*network, store, threads, daemon.memory_bytes());
   StorageService storage(*network, store,
                          {.name = self.name,

@@ -3,12 +3,12 @@
 #include <mimalloc.h>
 
 #include <algorithm>
-#include <atomic>
 #include <fstream>
 #include <optional>
 #include <string>
 #include <utility>
 
+#include "base/paging.h"
 #include "cluster/process.h"
 
 // Tests, and builds with a sanitizer, don't have this allocator.
@@ -22,8 +22,6 @@ constexpr std::clock_t kIdleCpuTime = CLOCKS_PER_SEC / 20;
 
 // By default only whole huge pages go back, and after a load a few live blocks hold on to dozens.
 constexpr int kSmallestReturnKib = 64;
-
-std::atomic<bool> is_short = false;
 
 // The number that follows the word `name` in a file of the kernel's.
 std::optional<std::uint64_t> ReadFigure(const char* path, std::string_view name) {
@@ -46,14 +44,15 @@ std::uint64_t CacheableBytes() {
 
 }  // namespace
 
-bool IsShortOfMemory() { return is_short; }
+bool IsShortOfMemory() { return IsPaging(); }
 
 MemoryWatch::MemoryWatch(std::size_t nodes_on_machine) : nodes_on_machine_(nodes_on_machine) {
   if (mi_option_set != nullptr) mi_option_set(mi_option_minimal_purge_size, kSmallestReturnKib);
 }
 
 void MemoryWatch::Review(std::uint64_t stored_bytes) {
-  is_short = stored_bytes * nodes_on_machine_ > CacheableBytes();
+  const bool is_short = stored_bytes * nodes_on_machine_ > CacheableBytes();
+  SetPaging(is_short);
   // A busy process may need the memory again, but not as much as the files do.
   const std::clock_t before = std::exchange(cpu_time_, std::clock());
   const bool is_idle = cpu_time_ - before < kIdleCpuTime;

@@ -26,7 +26,10 @@ Result<std::shared_ptr<const OpenShard>> CachedShard::Open() {
   std::unique_lock lock(opening_);
   if (auto open = open_.load()) return open;
   auto open = std::make_shared<OpenShard>();
-  for (const Digest& file : files_) open->files.push_back(SC_TRY(store_.Open(file)));
+  for (const Digest& file : files_) {
+    open->files.push_back(SC_TRY(store_.Open(file)));
+    open->sparse.emplace_back(open->files.back().mapping->view());
+  }
   const Status read = Read(*open);
   if (read) open_.store(open);
   lock.unlock();

@@ -5,11 +5,13 @@
 
 #include <atomic>
 #include <chrono>
+#include <list>
 #include <memory>
 #include <mutex>
 #include <tuple>
 #include <vector>
 
+#include "base/paging.h"
 #include "cube/file.h"
 #include "proto/query.pb.h"
 #include "query/slice.h"
@@ -19,6 +21,7 @@ namespace shellcube::node {
 
 struct OpenShard {
   std::vector<store::OpenFile> files;
+  std::list<SparselyRead> sparse;
   std::shared_ptr<const query::Slice> slice;                 // Of a slice.
   std::vector<std::shared_ptr<const cube::CubeFile>> cubes;  // Of a cube fragment.
 };

@@ -9,7 +9,6 @@
 
 #include "base/file_digest.h"
 #include "base/pace.h"
-#include "base/paging.h"
 #include "base/random_id.h"
 #include "node/memory_watch.h"
 
@@ -72,7 +71,6 @@ std::jthread StartUpkeep(store::Store& store, std::size_t nodes_on_machine) {
     std::condition_variable_any never;
     std::unique_lock lock(mutex);
     while (!never.wait_for(lock, stop, kTick, [&] { return stop.stop_requested(); })) {
-      ReviewPaging();
       store.CheckDisks();
       scrubber.Tick();
       memory.Review(StoredBytes(store));

@@ -1,5 +1,6 @@
 #include "fragment/run.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <gtest/gtest.h>
 
 #include <numeric>
@@ -42,6 +43,29 @@ TEST_P(RunTest, DecodesToTheFactsItWasBuiltFrom) {
     ASSERT_TRUE(decoded) << decoded.error().Text();
     ASSERT_TRUE(SortedRows(*decoded) == SortedRows(facts)) << "seed " << seed;
   }
+}
+
+TEST(RunFile, KeepsCopiesOfBitmapsOnlyWhileThereIsRoom) {
+  const absl::Cleanup lift = [] { RankedCopy::SetLimit(SIZE_MAX); };
+  RandomTable table(1);
+  const Facts facts = MakeJoined(table, 20000, 70);
+  const std::string file = BuildRun(table.schema, table.layout, facts);
+  const auto kept_after_reading = [&](std::size_t limit) {
+    RankedCopy::SetLimit(limit);
+    const auto run = fragment::Run::Open(Bytes::Own(file)).value();
+    EXPECT_TRUE(run->Segments());
+    for (int pass = 0; pass < 2; ++pass) {
+      EXPECT_TRUE(SortedRows(run->Decode().value()) == SortedRows(facts));
+    }
+    return RankedCopy::total_bytes();
+  };
+  const std::size_t least = kept_after_reading(0);
+  const std::size_t most = kept_after_reading(SIZE_MAX);
+  ASSERT_LT(least, most);
+  const std::size_t some = kept_after_reading(std::midpoint(least, most));
+  EXPECT_GT(some, least);
+  EXPECT_LE(some, std::midpoint(least, most));
+  EXPECT_EQ(RankedCopy::total_bytes(), 0U);
 }
 
 TEST(RunFile, AFlippedBitIsNoticedOrHarmless) {
