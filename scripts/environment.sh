@@ -23,11 +23,13 @@ fi
 
 export CONDA_ALWAYS_YES=true MAMBA_ALWAYS_YES=true
 if [ -f "$stamp" ]; then
-  action=update
+  action=install
 else
   action=create
   rm -rf "$ENVIRONMENT"
 fi
 echo "Installing the compiler and libraries into $ENVIRONMENT"
-"$manager" env "$action" --quiet --prefix "$ENVIRONMENT" --file environment.yml
+# Given the file itself, some versions of conda take its `nodefaults` for a channel.
+sed -n '/^dependencies:/,$s/^ *- \([^ ]*\).*/\1/p' environment.yml |
+  xargs "$manager" "$action" --quiet --prefix "$ENVIRONMENT" --override-channels --channel conda-forge
 printf '%s\n%s\n' "$(cd "$ENVIRONMENT" && pwd -P)" "$wanted" > "$stamp"
