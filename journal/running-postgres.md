@@ -59,3 +59,23 @@ PostgreSQL admits no client until its first comparison is done. Otherwise a user
 the gateway was down could connect for a moment. At first `pg_hba.conf` kept them out, which needs only a
 reload. The fault tests showed clients getting SQLSTATE 28000 for about a second, and pools take that as
 final. Now the port stays closed, at the price of a second start.
+
+## A name that SQL has already taken
+
+One table that couldn't be made used to fail every later comparison, so each `create` or `grant` waited a
+minute and failed, while `status` said healthy. Worse, the fact table's grants went to the namesake.
+Renaming the namesake would have needed no command, but its owner's queries would silently have read
+another table. So `create` and `user add` try the name on each live gateway, in a transaction that is
+rolled back, and refuse. A gateway that was down can still have a clash. It keeps a list of what is out
+of step, a command waits only for its own table or user, and `status` shows the list.
+
+The first test of this found another fault. The administrator and the extension's schema are both named
+`shellcube`, so PostgreSQL's default search path put the administrator's tables there, where they hid a
+fact table with no clash at all. That role's path is now `public, shellcube`.
+
+## Under a sanitizer
+
+PostgreSQL was thought unable to load an instrumented extension. It can, with the runtime preloaded and
+the detection of leaks and of use after return off. 402 SQL tests ran that way with no report. One
+failed, since larger frames made PostgreSQL's stack limit refuse a deep expression before ours did.
+Memory from `palloc` is checked only at the edges of PostgreSQL's blocks.
