@@ -224,9 +224,12 @@ def wiped_disk(aim: Aim) -> Outcome:
         yield "running"
         return
     with _stopped(aim):
-        time.sleep(0.2)  # A gateway's PostgreSQL outlives it by a moment.
+        time.sleep(0.2)
         for disk in _some_disks(aim):
-            empty(disk)
+            # A gateway's PostgreSQL outlives it by a moment, and may still make and delete files.
+            while any(disk.iterdir()):
+                with contextlib.suppress(OSError):
+                    empty(disk)
         yield "stopped"
 
 
