@@ -21,6 +21,8 @@ constexpr double kMinCells = 512;
 // Every builder sends each cell that its rows touch, so more would slow loads at any size.
 constexpr double kMaxCells = 1'000'000;
 constexpr double kCellsPerFragment = 20'000;
+// One core merges a fragment's pieces from every node, and a larger table has more nodes.
+constexpr double kRowsPerFragment = 25e6;
 
 Dimensions PositionsOf(const pb::TableSchema& schema,
                        const google::protobuf::RepeatedPtrField<std::string>& names) {
@@ -73,8 +75,9 @@ void AssignFragments(pb::Layout& layout) {
   std::ranges::stable_sort(groups, std::greater(), &pb::CubeGroup::cells);
   double total = 0;
   for (const pb::CubeGroup* group : groups) total += static_cast<double>(group->cells());
-  std::vector<std::uint64_t> cells(
-      std::min({groups.size(), kMaxFragments, std::size_t{Count(total / kCellsPerFragment)}}));
+  const std::size_t wanted = Count(std::max(
+      total / kCellsPerFragment, static_cast<double>(layout.planned_rows()) / kRowsPerFragment));
+  std::vector<std::uint64_t> cells(std::min({groups.size(), kMaxFragments, wanted}));
   for (pb::CubeGroup* group : groups) {
     const auto emptiest = std::ranges::min_element(cells);
     *emptiest += group->cells();
