@@ -4,6 +4,7 @@
 #include "base/random_id.h"
 #include "cluster/build.h"
 #include "cluster/stager.h"
+#include "fragment/gatherer.h"
 #include "fragment/run_builder.h"
 
 namespace shellcube::cluster {
@@ -23,40 +24,25 @@ class Feeder::Impl {
       : plan_(std::move(plan)),
         peers_(network, plan_.nodes()),
         stager_(peers_, plan_.change(), plan_.slices()),
-        wanted_rows_(std::min(kMaxGatheredRows, kWantedChunkRows * plan_.slices_size())) {
+        gatherer_(plan_.schema(),
+                  std::min(kMaxGatheredRows, kWantedChunkRows * plan_.slices_size())) {
     for (const pb::BuildTarget& slice : plan_.slices())
       slices_.push_back(SliceId{slice.key().id()});
   }
 
   Status Add(fragment::Facts facts) {
-    if (facts.rows == 0) return {};
     if (facts.entities.size() != (plan_.schema().has_entity() ? facts.rows : 0)) {
       return Fail(code::kInvalid, "the facts' entities don't fit the table");
     }
-    if (facts.rows >= wanted_rows_ && fragment::FollowsSchema(plan_.schema(), facts))
-      return Send(facts);
-    std::unique_lock lock(mutex_);
-    gathered_rows_ += facts.rows;
-    gathered_.push_back(std::move(facts));
-    return gathered_rows_ >= wanted_rows_ ? SendGathered(std::move(lock)) : Status();
+    return gatherer_.Add(std::move(facts), std::bind_front(&Impl::Send, this));
   }
 
   Result<pb::FeedReceipt> Finish() {
-    SC_TRY(SendGathered(std::unique_lock(mutex_)));
+    SC_TRY(gatherer_.Flush(std::bind_front(&Impl::Send, this)));
     return stager_.Finish();
   }
 
  private:
-  Status SendGathered(std::unique_lock<std::mutex> lock) {
-    auto parts = std::exchange(gathered_, {});
-    gathered_rows_ = 0;
-    lock.unlock();
-    if (parts.empty()) return {};
-    const fragment::Facts facts = fragment::Concatenate(plan_.schema(), parts);
-    parts.clear();
-    return Send(facts);
-  }
-
   Status Send(const fragment::Facts& facts) {
     std::vector<std::vector<std::uint32_t>> chunks;
     std::vector<std::size_t> targets;
@@ -85,12 +71,8 @@ class Feeder::Impl {
   const pb::BuildPlan plan_;
   Peers peers_;
   Stager stager_;
-  const std::size_t wanted_rows_;
+  fragment::Gatherer gatherer_;
   std::vector<SliceId> slices_;
-
-  std::mutex mutex_;
-  std::vector<fragment::Facts> gathered_;
-  std::size_t gathered_rows_ = 0;
 };
 
 Feeder::Feeder(net::Network& network, pb::BuildPlan plan)

@@ -125,12 +125,11 @@ class SliceBuilder {
     } else {
       Write(unit, 0, facts);
     }
-    if (cubes_) SC_TRY(cubes_->Add(facts, unit.threads));
     if (cluster::DropsRows(request_)) {
       const std::scoped_lock lock(used_mutex_);
       used_.Add(schema_, facts);
     }
-    return {};
+    return cubes_ ? cubes_->Add(std::move(facts), unit.threads) : Status();
   }
 
   Result<Facts> Read(Unit& unit) {

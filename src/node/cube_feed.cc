@@ -9,6 +9,8 @@ namespace {
 
 // Held pieces may take this fraction of the builds' memory, on top of it.
 constexpr std::uint64_t kHeldShare = 4;
+// A piece has a cost for each column of each group, which outweighs that of fewer rows than this.
+constexpr std::size_t kWantedPieceRows = 1 << 14;
 
 }  // namespace
 
@@ -16,9 +18,14 @@ CubeFeed::CubeFeed(BuildJob& job)
     : job_(job),
       plan_(job.request().plan()),
       stager_(job.peers(), plan_.change(), plan_.cubes()),
+      gatherer_(plan_.schema(), kWantedPieceRows),
       held_(plan_.cubes_size()) {}
 
-Status CubeFeed::Add(const fragment::Facts& facts, std::size_t threads) {
+Status CubeFeed::Add(fragment::Facts facts, std::size_t threads) {
+  return gatherer_.Add(std::move(facts), std::bind_front(&CubeFeed::Aggregate, this, threads));
+}
+
+Status CubeFeed::Aggregate(std::size_t threads, const fragment::Facts& facts) {
   std::vector<cube::Piece> pieces = cube::BuildPieces(plan_.layout(), facts, threads);
   const std::uint64_t limit = job_.gate().budget_bytes() / kHeldShare / held_.size();
   for (std::size_t target = 0; target < held_.size(); ++target) {
@@ -42,6 +49,7 @@ Status CubeFeed::Send(std::size_t target, const Held& held) {
 }
 
 Result<pb::FeedReceipt> CubeFeed::Finish() {
+  SC_TRY(gatherer_.Flush(std::bind_front(&CubeFeed::Aggregate, this, job_.threads())));
   // Builders finish together, and mustn't all turn to the same fragment first.
   const std::size_t first = RandomId() % held_.size();
   SC_TRY(ParallelFor(held_.size(), job_.threads(), [&](std::size_t turn) {

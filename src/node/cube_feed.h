@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "cluster/stager.h"
-#include "fragment/facts.h"
+#include "fragment/gatherer.h"
 #include "node/build_job.h"
 
 namespace shellcube::node {
@@ -18,7 +18,7 @@ class CubeFeed {
   // Requires: the job's plan has one cube target for each fragment of its layout.
   explicit CubeFeed(BuildJob& job);
 
-  Status Add(const fragment::Facts& facts, std::size_t threads);
+  Status Add(fragment::Facts facts, std::size_t threads);
 
   // Requires: every Add has returned.
   Result<pb::FeedReceipt> Finish();
@@ -29,11 +29,13 @@ class CubeFeed {
     std::uint64_t bytes = 0;
   };
 
+  Status Aggregate(std::size_t threads, const fragment::Facts& facts);
   Status Send(std::size_t target, const Held& held);
 
   BuildJob& job_;
   const pb::BuildPlan& plan_;
   cluster::Stager stager_;
+  fragment::Gatherer gatherer_;
   std::mutex mutex_;
   std::vector<Held> held_;  // For each target.
 };
