@@ -10,6 +10,8 @@
 #include <atomic>
 #include <string_view>
 
+#include "base/read_log.h"
+
 namespace shellcube {
 
 namespace internal {
@@ -21,8 +23,9 @@ void StartReading(std::string_view bytes);
 void SetPaging(bool is_paging);
 inline bool IsPaging() { return internal::is_paging.load(std::memory_order_relaxed); }
 
-// Announces that `bytes` are about to be read. It costs one load, unless the process is paging.
+// Announces that `bytes` are about to be read. It is cheap, unless the process is paging.
 inline void WillRead(std::string_view bytes) {
+  ReadLog::Note(bytes);
   if (IsPaging()) internal::StartReading(bytes);
 }
 

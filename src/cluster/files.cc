@@ -225,10 +225,17 @@ std::string Files::GetParts(const pb::File& file, const RestAfter& rest_after) {
 Result<Bytes> Files::GetGently(const pb::File& file, const RestAfter& rest_after) {
   if (file.bytes() <= kPartBytes) {
     Rest(rest_after(file.bytes()));
-  } else if (std::string bytes = GetParts(file, rest_after); DigestOf(bytes) == DigestOf(file)) {
-    return Bytes::Own(std::move(bytes));
+    return Get(file);
   }
-  // A holder verifies a file that it sends whole, so this also finds a damaged copy.
+  std::string bytes = GetParts(file, rest_after);
+  if (DigestOf(bytes) == DigestOf(file)) return Bytes::Own(std::move(bytes));
+  if (bytes.size() == file.bytes()) {
+    // A holder verifies a file that it is asked for whole, so the damaged copy is set aside.
+    pb::GetFileRequest request;
+    *request.mutable_file() = file;
+    for (const std::uint32_t holder : file.holders())
+      std::ignore = Ask<pb::Done>(peers_, holder, request, {}, TimeoutFor(file));
+  }
   return Get(file);
 }
 

@@ -64,6 +64,7 @@ class Run {
   // Requires: `file` is 8-byte aligned.
   static Result<std::shared_ptr<const Run>> Open(Bytes file);
 
+  [[nodiscard]] const pb::RunDirectory& directory() const { return directory_; }
   [[nodiscard]] std::size_t rows() const { return fragment_ends().back(); }
   [[nodiscard]] std::span<const std::uint32_t> fragment_ends() const {
     return directory_.fragment_ends();

@@ -42,8 +42,10 @@ Status CachedShard::Read(OpenShard& open) const {
   for (const store::OpenFile& file : open.files) {
     if (is_cube_) {
       open.cubes.push_back(SC_TRY(cube::CubeFile::Open(file.bytes())));
+      open.rereads.Add(file.mapping->view(), open.cubes.back());
     } else {
       runs.push_back(SC_TRY(fragment::Run::Open(file.bytes())));
+      open.rereads.Add(file.mapping->view(), runs.back());
     }
   }
   if (!is_cube_) open.slice = SC_TRY(query::Slice::Open(std::move(runs)));
@@ -51,6 +53,7 @@ Status CachedShard::Read(OpenShard& open) const {
 }
 
 Status CachedShard::Vouch(const OpenShard& open, Status outcome) {
+  if (!open.rereads.Check()) outcome = Fail(code::kCorrupt, "a disk gave other bytes than before");
   const bool corrupt = !outcome && outcome.error().Is(code::kCorrupt);
   if (!corrupt && std::ranges::all_of(open.files, &store::OpenFile::intact)) return outcome;
   // Verifying reads whole files, so one thread does it while the others fail at once.

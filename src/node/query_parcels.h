@@ -13,6 +13,7 @@
 
 #include "base/paging.h"
 #include "cube/file.h"
+#include "node/reread_guard.h"
 #include "proto/query.pb.h"
 #include "query/slice.h"
 #include "store/store.h"
@@ -24,6 +25,7 @@ struct OpenShard {
   std::list<SparselyRead> sparse;
   std::shared_ptr<const query::Slice> slice;                 // Of a slice.
   std::vector<std::shared_ptr<const cube::CubeFile>> cubes;  // Of a cube fragment.
+  mutable RereadGuard rereads;
 };
 
 // One exact list of files, opened on first use. Thread-safety: any thread.
