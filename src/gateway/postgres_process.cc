@@ -139,6 +139,10 @@ Status PostgresProcess::Initialize() {
   if (waitpid(child, &status, 0) != child || status != 0) {
     return Fail(code::kIo, "initdb failed", ReadFile(log).value_or(""));
   }
+  // An interrupted deletion leaves a folder with no version.
+  const fs::path remains = self_.folder / "postgres.old";
+  fs::remove_all(remains, ignored);
+  fs::rename(data_, remains, ignored);
   if (rename(fresh.c_str(), data_.c_str()) != 0) return FailFromErrno("rename", fresh);
   return {};
 }

@@ -71,7 +71,7 @@ def test_grants_reach_every_gateway_and_a_rebuilt_one(loaded):
         with pytest.raises(InsufficientPrivilege):
             first.execute(TOTALS)
     loaded.kill("gateway-1")
-    loaded.wipe("gateway-1")
+    (loaded.paths("gateway-1")[0] / "postgres/PG_VERSION").unlink()
     loaded.up()
     with connect(1) as rebuilt:
         assert readable(rebuilt) == ["region", "clinic", "sex", "cost"]
