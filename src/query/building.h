@@ -43,6 +43,10 @@ inline bool Implies(const pb::Expr& condition, const pb::Expr& part) {
           std::ranges::any_of(condition.args(), [&](auto& arg) { return Implies(arg, part); }));
 }
 
+inline bool SameInputs(const pb::Aggregate& a, const pb::Aggregate& b) {
+  return std::ranges::equal(a.args(), b.args(), SameExpr) && SameExpr(a.filter(), b.filter());
+}
+
 inline bool IsEntity(const pb::Expr& expr) {
   return expr.op() == pb::Expr::COLUMN && expr.value() == std::to_underlying(kEntityColumn);
 }

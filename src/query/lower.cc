@@ -41,8 +41,7 @@ Aggregate Call(Aggregate::Function function, std::initializer_list<const Expr*> 
 }
 
 bool SameAggregate(const Aggregate& a, const Aggregate& b) {
-  return a.function() == b.function() && std::ranges::equal(a.args(), b.args(), SameExpr) &&
-         SameExpr(a.filter(), b.filter()) && a.fraction() == b.fraction() &&
+  return a.function() == b.function() && SameInputs(a, b) && a.fraction() == b.fraction() &&
          a.margin() == b.margin();
 }
 

@@ -17,13 +17,11 @@ namespace {
 using pb::Aggregate;
 
 constexpr double kInfinity = std::numeric_limits<double>::infinity();
-// Far more than the rounding of the few steps that work out a bound.
-constexpr double kSlack = 1e-9;
 
 const pb::TopN::Order& FirstOrder(const Lowered& lowered) { return lowered.request.top().order(0); }
 
-const Aggregate& Ranked(const Lowered& lowered) {
-  return lowered.request.aggregates(static_cast<int>(FirstOrder(lowered).index()));
+Aggregate Ranked(const Lowered& lowered) {
+  return BoundingAggregate(lowered.request).value_or(Aggregate());
 }
 
 // NaN sorts above every number.
@@ -37,7 +35,7 @@ double BoundOf(const States& states, const Aggregate& ranked, std::size_t row) {
                        : !states.exact.empty() ? states.exact[row].Round()
                        : is_double             ? DecodeDouble(value)
                                                : static_cast<double>(value);
-  return std::isfinite(total) ? total + (kSlack * std::fabs(total)) : Ordered(total);
+  return std::isfinite(total) ? total + (kBoundSlack * std::fabs(total)) : Ordered(total);
 }
 
 struct Buckets {
@@ -49,7 +47,7 @@ struct Buckets {
 // looks again at only the positive ones.
 Result<Buckets> ScanBuckets(const Lowered& lowered, const pb::Expr& bucket, const ScanAll& scan,
                             bool only_positive = false) {
-  const Aggregate& ranked = Ranked(lowered);
+  const Aggregate ranked = Ranked(lowered);
   pb::Cuboid cuboid = lowered.cuboid;
   cuboid.clear_keys();
   cuboid.clear_aggregates();
@@ -110,31 +108,10 @@ double GuessBar(std::vector<double> bounds, std::size_t limit, bool adds_up) {
   return adds_up ? std::min(bar, kCaution * (nth(limit) - nth(bounds.size() / 2))) : bar;
 }
 
-// What the last group within the limit has, which a left-out group would need to equal.
-double BarOf(const Lowered& lowered, const AnswerTable& table) {
-  const pb::Cuboid& request = lowered.request;
-  if (table.rows < request.top().limit()) return -kInfinity;
-  const FinalValues ranked(request, request.sets(0), table, FirstOrder(lowered).index());
-  const double of_null = FirstOrder(lowered).nulls_first() ? kInfinity : -kInfinity;
-  double bar = kInfinity;
-  for (std::uint32_t row = 0; row < table.rows; ++row) {
-    bar = std::min(bar, ranked.IsNull(row) ? of_null : Ordered(ranked.AsDouble(row)));
-  }
-  return bar;
-}
-
 }  // namespace
 
 bool HasBoundedTop(const Lowered& lowered) {
-  const pb::Cuboid& request = lowered.request;
-  if (request.sets_size() != 1 || request.top().order().empty() || DropsGroups(lowered.cuboid)) {
-    return false;
-  }
-  const pb::TopN::Order& order = FirstOrder(lowered);
-  return order.is_aggregate() && order.descending() && !order.has_divisor() &&
-         std::ranges::contains(std::array{Aggregate::COUNT, Aggregate::COUNT_ENTITIES,
-                                          Aggregate::SUM, Aggregate::MAX},
-                               Ranked(lowered).function());
+  return BoundingAggregate(lowered.request) && !DropsGroups(lowered.cuboid);
 }
 
 Result<Answer> SolveTop(const Lowered& lowered, std::int64_t buckets, const ScanAll& scan) {
@@ -160,7 +137,7 @@ Result<Answer> SolveTop(const Lowered& lowered, std::int64_t buckets, const Scan
     Lowered narrowed = lowered;
     AddFilter(narrowed.cuboid, IsAmong(bucket, std::move(wanted)));
     Answer answer = SC_TRY(SolveAll(narrowed, scan));
-    bar = BarOf(lowered, answer.tables[0]);
+    bar = BarOf(lowered.request, answer.tables[0]);
     if (bar > best_left_out) return answer;
   }
 }

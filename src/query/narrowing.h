@@ -9,7 +9,7 @@
 
 namespace shellcube::query {
 
-// Whether the first order is by an aggregate that a union of groups has at least as much of.
+// Whether the top has a BoundingAggregate, and its groups span slices.
 bool HasBoundedTop(const Lowered& lowered);
 // Requires: HasBoundedTop(lowered), and `buckets` is a power of two.
 Result<Answer> SolveTop(const Lowered& lowered, std::int64_t buckets, const ScanAll& scan);

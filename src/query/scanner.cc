@@ -4,13 +4,17 @@
 #include <deque>
 #include <format>
 #include <limits>
+#include <optional>
 
+#include "query/building.h"
 #include "query/expression.h"
 #include "query/scan/aggregator.h"
+#include "query/scan/entity_top.h"
 #include "query/scan/grouper.h"
 #include "query/scan/pass.h"
 #include "query/scan/statistics.h"
 #include "query/scan/values.h"
+#include "query/top.h"
 
 namespace shellcube::query {
 namespace {
@@ -34,6 +38,15 @@ pb::Cuboid OutputsOf(const pb::Cuboid& cuboid) {
   *outputs.mutable_having() = cuboid.having();
   if (cuboid.has_top()) *outputs.mutable_top() = cuboid.top();
   return outputs;
+}
+
+// Where an EntityTopPlan suits, the filter also asks for an extra entity aggregate that isn't 0.
+pb::Cuboid ForChosenEntities(pb::Cuboid cuboid) {
+  if (!scan::EntityTopPlan::Suits(cuboid)) return cuboid;
+  pb::Expr is_chosen = Node(pb::Expr::ENTITY_AGGREGATE, false);
+  is_chosen.set_value(cuboid.entity_aggregates_size());
+  AddFilter(cuboid, IsAtLeast(is_chosen, 1));
+  return cuboid;
 }
 
 bool NeedsEntity(const pb::Expr& expr) {
@@ -90,17 +103,19 @@ class ScanPlan {
   explicit ScanPlan(const pb::Cuboid& cuboid)
       : outputs(OutputsOf(cuboid)),
         statistics(outputs),
-        main(statistics.Leftovers(cuboid)),
+        main(ForChosenEntities(statistics.Leftovers(cuboid))),
         needs_entity(NeedsEntity(cuboid)) {
     for (const pb::Aggregate& aggregate : cuboid.entity_aggregates()) {
       entity_passes.emplace_back(PassFor(aggregate));
     }
+    if (scan::EntityTopPlan::Suits(cuboid)) entity_top.emplace(cuboid);
   }
 
   pb::Cuboid outputs;
   scan::StatisticsPlan statistics;
   scan::PassPlan main;
   std::deque<scan::PassPlan> entity_passes;
+  std::optional<scan::EntityTopPlan> entity_top;
   bool needs_entity;
 };
 
@@ -126,19 +141,12 @@ class Scanner::Impl {
     if (cuboid_.has_row_limit()) listed_.keys.resize(cuboid_.keys_size());
   }
 
-  Result<ScanStats> Scan(const Slice& slice, const std::atomic<bool>& cancelled) {
-    ScanStats stats;
-    if (slice.rows() == 0 || (cuboid_.has_row_limit() && listed_.rows >= cuboid_.row_limit())) {
-      return stats;
-    }
-    const auto has_no_entity = [](const Slice::Part& part) { return part.low_halves.empty(); };
-    if (plan_->needs_entity && std::ranges::any_of(slice.parts(), has_no_entity)) {
-      return Fail(code::kProtocol, "a cuboid asks for the entity of a table that has none");
-    }
-    scan::Entities entities{.slice = slice};
-    for (const scan::PassPlan& pass : plan_->entity_passes) {
-      entities.aggregates.push_back(SC_TRY(AggregateEntities(pass, entities, cancelled, stats)));
-    }
+  [[nodiscard]] bool is_full() const {
+    return cuboid_.has_row_limit() && listed_.rows >= cuboid_.row_limit();
+  }
+
+  Status Scan(const scan::Entities& entities, const std::atomic<bool>& cancelled,
+              ScanStats& stats) {
     const auto bind = [this](scan::Source& source) {
       grouper_.Bind(source);
       aggregator_.Bind(source);
@@ -152,12 +160,12 @@ class Scanner::Impl {
                                 memory_limit_bytes_ >> 20),
                     "Filter more, or group by fewer or coarser levels.");
       }
-      return !cuboid_.has_row_limit() || listed_.rows < cuboid_.row_limit();
+      return !is_full();
     };
     SC_TRY(RunPass(plan_->main, entities, cancelled, {.bind = bind, .take = take}, stats));
     aggregator_.EndSlice(entities.size());
     statistics_.EndSlice();
-    return stats;
+    return {};
   }
 
   [[nodiscard]] std::size_t memory_bytes() const {
@@ -224,15 +232,55 @@ Scanner::Scanner(std::shared_ptr<const ScanPlan> plan, std::size_t memory_limit_
 Scanner::~Scanner() = default;
 
 Result<ScanStats> Scanner::Scan(const Slice& slice, const std::atomic<bool>& cancelled) {
-  const ScanStats stats = SC_TRY(impl_->Scan(slice, cancelled));
+  ScanStats stats;
+  if (slice.rows() == 0 || impl_->is_full()) return stats;
+  const auto has_no_entity = [](const Slice::Part& part) { return part.low_halves.empty(); };
+  if (plan_->needs_entity && std::ranges::any_of(slice.parts(), has_no_entity)) {
+    return Fail(code::kProtocol, "a cuboid asks for the entity of a table that has none");
+  }
+  scan::Entities entities{.slice = slice};
+  for (const scan::PassPlan& pass : plan_->entity_passes) {
+    entities.aggregates.push_back(SC_TRY(AggregateEntities(pass, entities, cancelled, stats)));
+  }
+  SC_TRY(plan_->entity_top ? ScanBestEntities(*plan_->entity_top, entities, cancelled, stats)
+                           : ScanRows(entities, cancelled, stats));
+  return stats;
+}
+
+Status Scanner::ScanRows(const scan::Entities& entities, const std::atomic<bool>& cancelled,
+                         ScanStats& stats) {
+  SC_TRY(impl_->Scan(entities, cancelled, stats));
   // Groups that belong to one entity are complete, so those that can't matter go at once.
-  if (const pb::Cuboid& cuboid = plan_->outputs; DropsGroups(cuboid)) {
+  if (DropsGroups(plan_->outputs)) {
     kept_.push_back(impl_->Finish());
-    Partial merged = Merge(cuboid, std::exchange(kept_, {}));
+    Partial merged = Merge(plan_->outputs, std::exchange(kept_, {}));
     kept_.push_back(std::move(merged));
     impl_ = std::make_unique<Impl>(plan_, memory_limit_bytes_);
   }
-  return stats;
+  return {};
+}
+
+// The likeliest entities go first. Their groups raise the bar that the others must be able to
+// reach.
+Status Scanner::ScanBestEntities(const scan::EntityTopPlan& top, scan::Entities& entities,
+                                 const std::atomic<bool>& cancelled, ScanStats& stats) {
+  constexpr double kInfinity = std::numeric_limits<double>::infinity();
+  const std::vector<double> bounds = SC_TRY(top.BoundsOf(entities, cancelled, stats));
+  Column& chosen = entities.aggregates.emplace_back();
+  chosen.resize(bounds.size());
+  const auto scan_between = [&](double least, std::optional<double> too_much) {
+    least = std::max(least, kept_.empty() ? -kInfinity : BarOf(plan_->outputs, kept_[0].tables[0]));
+    std::ranges::transform(bounds, chosen.values.begin(), [&](double bound) {
+      return bound >= least && (!too_much || bound < *too_much);
+    });
+    return std::ranges::contains(chosen.values, 1) ? ScanRows(entities, cancelled, stats)
+                                                   : Status();
+  };
+  std::vector<double> best(
+      std::min<std::uint64_t>(plan_->outputs.top().limit(), bounds.size() - 1) + 1);
+  std::ranges::partial_sort_copy(bounds, best, std::greater());
+  SC_TRY(scan_between(best.back(), std::nullopt));
+  return scan_between(-kInfinity, best.back());
 }
 
 std::size_t Scanner::memory_bytes() const { return impl_->memory_bytes(); }

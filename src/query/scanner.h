@@ -13,6 +13,11 @@
 
 namespace shellcube::query {
 
+namespace scan {
+struct Entities;
+class EntityTopPlan;
+}  // namespace scan
+
 struct ScanStats {
   std::uint64_t fragments_read = 0;
   std::uint64_t fragments_skipped = 0;
@@ -42,6 +47,12 @@ class Scanner {
 
  private:
   class Impl;
+
+  Status ScanRows(const scan::Entities& entities, const std::atomic<bool>& cancelled,
+                  ScanStats& stats);
+  Status ScanBestEntities(const scan::EntityTopPlan& top, scan::Entities& entities,
+                          const std::atomic<bool>& cancelled, ScanStats& stats);
+
   std::shared_ptr<const ScanPlan> plan_;
   std::size_t memory_limit_bytes_;
   std::unique_ptr<Impl> impl_;

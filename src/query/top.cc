@@ -1,10 +1,12 @@
 #include "query/top.h"
 
 #include <algorithm>
+#include <cmath>
 #include <limits>
 #include <numeric>
 #include <span>
 
+#include "query/building.h"
 #include "query/expression.h"
 #include "query/grouping.h"
 #include "query/states.h"
@@ -105,6 +107,21 @@ Rows KeepTop(const pb::Cuboid& request, const pb::GroupingSet& set, const Answer
   return kept;
 }
 
+// Takes the keys and columns out of `table`, and leaves its other states.
+AnswerTable TakeValues(const pb::Cuboid& cuboid, GroupTable& table) {
+  AnswerTable view{.rows = table.rows, .keys = std::move(table.keys)};
+  for (std::size_t i = 0; i < table.aggregates.size(); ++i) {
+    States& states = table.aggregates[i];
+    AnswerColumn& values = view.aggregates.emplace_back(
+        AnswerColumn{.column = std::move(states.column), .wide = std::move(states.sums)});
+    if (!IsCompared(cuboid, cuboid.sets(0).aggregates(static_cast<int>(i)))) continue;
+    for (std::size_t row = 0; row < states.exact.size(); ++row) {
+      values.column.values[row] = EncodeDouble(states.exact[row].Round());
+    }
+  }
+  return view;
+}
+
 }  // namespace
 
 FinalValues::FinalValues(const pb::Cuboid& request, const pb::GroupingSet& set,
@@ -132,18 +149,52 @@ double FinalValues::AsDouble(std::uint32_t row) const {
   return narrow == value ? static_cast<double>(narrow) : static_cast<double>(value);
 }
 
+std::optional<pb::Aggregate> BoundingAggregate(const pb::Cuboid& cuboid) {
+  using pb::Aggregate;
+  if (cuboid.sets_size() != 1 || cuboid.top().order().empty()) return std::nullopt;
+  const pb::TopN::Order& order = cuboid.top().order(0);
+  if (!order.is_aggregate() || !order.descending()) return std::nullopt;
+  Aggregate bound = cuboid.aggregates(static_cast<int>(order.index()));
+  if (order.has_divisor()) {
+    const Aggregate& divisor = cuboid.aggregates(static_cast<int>(order.divisor()));
+    if (bound.function() != Aggregate::SUM || divisor.function() != Aggregate::COUNT ||
+        !SameInputs(bound, divisor)) {
+      return std::nullopt;
+    }
+    bound.set_function(Aggregate::MAX);
+  }
+  if (bound.function() == Aggregate::MIN) bound.set_function(Aggregate::MAX);
+  constexpr std::array kBounding{Aggregate::COUNT, Aggregate::COUNT_ENTITIES, Aggregate::SUM,
+                                 Aggregate::MAX};
+  if (!std::ranges::contains(kBounding, bound.function())) return std::nullopt;
+  return bound;
+}
+
+double BarOf(const pb::Cuboid& cuboid, const AnswerTable& table) {
+  constexpr double kInfinity = std::numeric_limits<double>::infinity();
+  if (table.rows < cuboid.top().limit()) return -kInfinity;
+  if (table.rows == 0) return kInfinity;
+  const pb::TopN::Order& order = cuboid.top().order(0);
+  const FinalValues ranked(cuboid, cuboid.sets(0), table, order.index());
+  std::optional<FinalValues> divisors;
+  if (order.has_divisor()) divisors.emplace(cuboid, cuboid.sets(0), table, order.divisor());
+  double bar = kInfinity;
+  for (std::uint32_t row = 0; row < table.rows; ++row) {
+    if (ranked.IsNull(row) && !order.nulls_first()) return -kInfinity;
+    if (ranked.IsNull(row)) continue;
+    const double value = ranked.AsDouble(row) / (divisors ? divisors->AsDouble(row) : 1);
+    if (!std::isnan(value)) bar = std::min(bar, value);  // NaN sorts above every number.
+  }
+  return bar;
+}
+
+double BarOf(const pb::Cuboid& cuboid, GroupTable table) {
+  return BarOf(cuboid, TakeValues(cuboid, table));
+}
+
 void KeepLocalTop(const pb::Cuboid& cuboid, GroupTable& table) {
   const pb::GroupingSet& set = cuboid.sets(0);
-  AnswerTable view{.rows = table.rows, .keys = std::move(table.keys)};
-  for (std::size_t i = 0; i < table.aggregates.size(); ++i) {
-    States& states = table.aggregates[i];
-    AnswerColumn& values = view.aggregates.emplace_back(
-        AnswerColumn{.column = std::move(states.column), .wide = std::move(states.sums)});
-    if (!IsCompared(cuboid, set.aggregates(static_cast<int>(i)))) continue;
-    for (std::size_t row = 0; row < states.exact.size(); ++row) {
-      values.column.values[row] = EncodeDouble(states.exact[row].Round());
-    }
-  }
+  AnswerTable view = TakeValues(cuboid, table);
   const Rows kept = KeptRows(cuboid, set, view);
   table.rows = kept.size();
   table.keys.clear();

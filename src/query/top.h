@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -28,6 +29,18 @@ class FinalValues {
   std::span<const Int128> wide_;
   bool is_double_ = false;
 };
+
+// Far more than the rounding of the few steps that work out a bound.
+inline constexpr double kBoundSlack = 1e-9;
+
+// If the cuboid has one set and wants its highest groups: an aggregate that a union of groups has
+// at least as much of as each is ranked by, provided that no value is negative.
+std::optional<pb::Aggregate> BoundingAggregate(const pb::Cuboid& cuboid);
+
+// What the last group within the limit has, which a group that was left out would need to equal.
+// Requires: the cuboid has a bounding aggregate, and `table` has only the groups that it keeps.
+double BarOf(const pb::Cuboid& cuboid, const AnswerTable& table);
+double BarOf(const pb::Cuboid& cuboid, GroupTable table);
 
 // Applies a lowered cuboid's `having` and `top` to the groups of some slices.
 // Requires: it has one set, and `table` answers it and has rows.

@@ -52,6 +52,16 @@ void SiftValues(const std::int64_t* values, std::size_t rows, std::int64_t low, 
   *sifted = {.below = below, .kept = kept};
 }
 
+void AddAndMask(const std::uint32_t* more, std::size_t rows, std::uint32_t mask,
+                std::uint32_t* sums) {
+  constexpr fragment::HWY_NAMESPACE::Lanes<std::uint32_t> d;
+  for (std::size_t row = 0; row < rows; row += hn::Lanes(d)) {
+    const auto sum =
+        hn::Add(hn::LoadU(d, sums + row), more == nullptr ? hn::Zero(d) : hn::LoadU(d, more + row));
+    hn::StoreU(hn::And(sum, hn::Set(d, mask)), d, sums + row);
+  }
+}
+
 void StoreRows(Vector vector, std::size_t rows, std::int64_t* values, std::uint8_t* nulls) {
   constexpr hn::RebindToUnsigned<decltype(kInts)> kBits;
   constexpr hn::Rebind<std::uint8_t, decltype(kInts)> kFlags;
@@ -100,6 +110,7 @@ namespace {
 HWY_EXPORT(KeepValues);
 HWY_EXPORT(SpreadValues);
 HWY_EXPORT(SiftValues);
+HWY_EXPORT(AddAndMask);
 HWY_EXPORT(StoreRows);
 HWY_EXPORT(NumberSmall);
 
@@ -130,6 +141,11 @@ Sifted SiftValues(const std::int64_t* values, std::size_t rows, std::int64_t low
   Sifted sifted;
   HWY_DYNAMIC_DISPATCH(SiftValues)(values, rows, low, high, out, &sifted);
   return sifted;
+}
+
+void AddAndMask(const std::uint32_t* more, std::size_t rows, std::uint32_t mask,
+                std::uint32_t* sums) {
+  HWY_DYNAMIC_DISPATCH(AddAndMask)(more, rows, mask, sums);
 }
 
 Vector ToVector(const Column& column, std::size_t first, std::size_t rows) {

@@ -4,6 +4,7 @@
 
 #include "query/operators.h"
 #include "query/scan/values.h"
+#include "query/vector_kernels.h"
 
 namespace shellcube::query::scan {
 namespace {
@@ -18,14 +19,15 @@ void AddHashesOf(Column column, int position, std::span<std::uint32_t> sums) {
   AddHashes(column.values.data(), position, sums);
 }
 
-std::vector<std::uint32_t> HashesByCode(const fragment::LevelView& level, int position) {
+// Buckets need only 16 bits of a hash, and the smaller table misses the cache less.
+std::vector<std::uint16_t> HashesByCode(const fragment::LevelView& level, int position) {
   const Column labels = level.labels.ToColumn();
   std::vector<std::uint32_t> by_member(labels.size() + kSlack);
   AddHashesOf(labels, position, std::span(by_member).first(labels.size()));
   const std::size_t codes = std::size_t{1} << level.planes.bits;
   std::vector<std::uint32_t> by_code(codes + kSlack);
   fragment::Expand(by_member.data(), level.starts.words, codes, std::nullopt, by_code.data());
-  return by_code;
+  return {by_code.begin(), by_code.end()};
 }
 
 }  // namespace
@@ -41,21 +43,26 @@ BucketReader::BucketReader(const pb::Expr& bucket, Source& source) : bucket_(&bu
 
 Status BucketReader::Read(Selection& selection, std::uint32_t* out) const {
   const std::size_t rows = selection.size();
-  std::fill_n(out, rows, 0);
-  auto* codes = Take<std::uint32_t>(rows);
+  if (arguments_.empty()) std::fill_n(out, rows, 0);
+  auto* more = Take<std::uint32_t>(rows);
   for (int position = 0; const Argument& argument : arguments_) {
+    std::uint32_t* hashes = position == 0 ? out : more;
     if (argument.level == nullptr) {
-      AddHashesOf(SC_TRY(EvaluateRows(bucket_->args(position), selection)), position, {out, rows});
+      std::fill_n(hashes, rows, 0);
+      AddHashesOf(SC_TRY(EvaluateRows(bucket_->args(position), selection)), position,
+                  {hashes, rows});
     } else {
-      selection.ReadCodes(*argument.level, codes);
-      const std::uint32_t* hashes = argument.hashes.data();
-#pragma GCC unroll 4
-      for (std::size_t row = 0; row < rows; ++row) out[row] += hashes[codes[row]];
+      selection.ReadCodes(*argument.level, hashes, [&](std::span<std::uint32_t> codes) {
+        const std::uint16_t* table = argument.hashes.data();
+#pragma GCC unroll 8
+        for (std::uint32_t& code : codes) code = table[code];
+      });
+    }
+    if (position != 0 || arguments_.size() == 1) {
+      AddAndMask(position == 0 ? nullptr : more, rows, bucket_->value() - 1, out);
     }
     ++position;
   }
-  const auto last = static_cast<std::uint32_t>(bucket_->value() - 1);
-  for (std::size_t row = 0; row < rows; ++row) out[row] &= last;
   return {};
 }
 

@@ -21,7 +21,7 @@ class BucketReader {
  private:
   struct Argument {
     const fragment::LevelView* level = nullptr;  // Null for any other kind of argument.
-    std::vector<std::uint32_t> hashes;           // By the level's code.
+    std::vector<std::uint16_t> hashes;           // By the level's code.
   };
 
   const pb::Expr* bucket_;

@@ -41,7 +41,19 @@ class Facts {
       having.mutable_set()->add_bounds(2);
       having.mutable_set()->add_bounds(INT64_MAX);
     }
+    if (!request.aggregates().empty() && request.aggregates(0).function() == Aggregate::SUM &&
+        random->Below(2) == 0) {
+      RankByAverage(request);
+    }
     return request;
+  }
+
+  static void RankByAverage(pb::Cuboid& request) {
+    request.mutable_top()->mutable_order(0)->set_divisor(request.aggregates_size());
+    request.mutable_sets(0)->add_aggregates(request.aggregates_size());
+    Aggregate count = request.aggregates(0);
+    count.set_function(Aggregate::COUNT);
+    *request.add_aggregates() = count;
   }
 
   // What one scan that keeps every group gives.
