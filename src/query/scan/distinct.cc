@@ -1,8 +1,8 @@
 #include "query/scan/distinct.h"
 
 #include <algorithm>
+#include <array>
 #include <bit>
-#include <memory>
 #include <numeric>
 #include <ranges>
 #include <span>
@@ -14,8 +14,8 @@ namespace {
 // for each item added. Flags should also stay in the second-level cache.
 constexpr std::size_t kBytesAnItem = 16;
 constexpr std::size_t kMostFlagBytes = 384 << 10;
-constexpr std::size_t kFewBitBytes = 256 << 10;
-constexpr std::size_t kMostBitBytes = 8 << 20;
+constexpr std::size_t kFewBitBytes = 32 << 10;
+constexpr std::size_t kMostBitBytes = 4 << 20;
 constexpr std::size_t kBlocksInASlice = 16;
 
 // An odd number of cache lines keeps the groups' flags for one item in different cache sets.
@@ -103,20 +103,51 @@ void DistinctCounts::CountBits() {
   }
 }
 
-// Sorts the pairs by item. A group then meets an item anew whenever its last item was another.
+// Sorting visits every item, so while pairs are few, they are counted a round at a time.
 void DistinctCounts::CountPairs(std::size_t items) {
+  std::size_t steps = items_.size() < items ? 2 * (items + items_.size()) : 0;
+  while (!items_.empty() && items_.size() <= steps) {
+    steps -= items_.size();
+    first_group_.resize(std::max(first_group_.size(), items), kUnnumbered);
+    CountFirstPairs();
+  }
+  if (!items_.empty()) CountSortedPairs(items);
+}
+
+// Counts each item's first pair, and drops it with its repeats.
+void DistinctCounts::CountFirstPairs() {
+  const std::vector<std::uint32_t> items = items_;
+  std::uint32_t* first_group = first_group_.data();
+  std::int64_t* counts = counts_.data();
+  std::uint32_t* groups = groups_.data();
+  std::uint32_t* items_left = items_.data();
+  std::size_t left = 0;
+  for (std::size_t pair = 0; const std::uint32_t item : items) {
+    const std::uint32_t group = groups[pair++];
+    const std::uint32_t is_new = first_group[item] == kUnnumbered ? 1 : 0;
+    const std::uint32_t first = first_group[item] &= group | (is_new - 1);
+    counts[group] += is_new;
+    groups[left] = group;
+    items_left[left] = item;
+    left += first != group ? 1 : 0;
+  }
+  for (const std::uint32_t item : items) first_group[item] = kUnnumbered;
+  groups_.resize(left);
+  items_.resize(left);
+}
+
+// Sorts the pairs by item. A group then meets an item anew whenever its last item was another.
+void DistinctCounts::CountSortedPairs(std::size_t items) {
   std::vector<std::uint32_t> next(items + 1);
   for (const std::uint32_t item : items_) ++next[item + 1];
   std::partial_sum(next.begin(), next.end(), next.begin());
-  const auto sorted =
-      std::make_unique_for_overwrite<std::uint32_t[]>(items_.size());  // NOLINT(*-c-arrays)
-  for (const auto [group, item] : std::views::zip(groups_, items_)) sorted[next[item]++] = group;
+  std::vector<std::array<std::uint32_t, 2>> sorted(items_.size());
+  for (const auto [group, item] : std::views::zip(groups_, items_)) {
+    sorted[next[item]++] = {group, item};
+  }
   std::vector<std::uint32_t> last_item(counts_.size(), kUnnumbered);
-  std::int64_t* counts = counts_.data();
-  for (std::uint32_t item = 0, at = 0; item < items; ++item) {
-    for (const std::uint32_t end = next[item]; at < end; ++at) {
-      counts[sorted[at]] += std::exchange(last_item[sorted[at]], item) != item ? 1 : 0;
-    }
+  for (const auto [group, item] : sorted) {
+    counts_[group] += std::exchange(last_item[group], item) != item ? 1 : 0;
   }
   groups_.clear();
   items_.clear();

@@ -24,7 +24,7 @@ class DistinctCounts {
     return group < counts_.size() ? counts_[group] : 0;
   }
   [[nodiscard]] std::size_t memory_bytes() const {
-    return 8 * (counts_.size() + bits_.size() + items_.capacity()) + flags_.size();
+    return 8 * (counts_.size() + bits_.size() + items_.capacity()) + 4 * first_group_.size() + flags_.size();
   }
 
  private:
@@ -34,6 +34,8 @@ class DistinctCounts {
   void MoveOnTo(Form form);
   void AddPairs(const Groups& groups, const std::uint32_t* items);
   void CountPairs(std::size_t items);
+  void CountFirstPairs();
+  void CountSortedPairs(std::size_t items);
   void CountBits();
 
   std::vector<std::int64_t> counts_;
@@ -43,6 +45,7 @@ class DistinctCounts {
   std::vector<Word> bits_;
   std::vector<std::uint32_t> groups_;  // With `items_`, the pairs.
   std::vector<std::uint32_t> items_;
+  std::vector<std::uint32_t> first_group_;  // Of each item. All kUnnumbered between uses.
   std::size_t added_ = 0;
   std::size_t added_before_ = 0;  // In the last slice, which this one will be like.
 };

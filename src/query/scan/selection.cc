@@ -126,12 +126,17 @@ const std::uint32_t* Selection::segment_entities() {
   auto* entities = Take<std::uint32_t>(found.count);
   if (part == nullptr) {
     std::ranges::transform(found.List(), entities, [=](std::size_t at) { return first + at; });
-  } else if (found.list != nullptr || found.count < kFewSegments * found.words ||
-             !part->high_halves.empty()) {
+  } else if (found.list != nullptr || found.count < kFewSegments * found.words) {
     std::ranges::transform(found.List(), entities,
                            [=](std::size_t at) { return part->EntityOf(first + at); });
   } else {
     fragment::KeepNarrow(&part->low_halves[first], found.bits, found.words, entities);
+    if (!part->high_halves.empty()) {
+      const ScratchFrame frame;
+      auto* high = Take<std::uint32_t>(found.count);
+      fragment::KeepNarrow(&part->high_halves[first], found.bits, found.words, high);
+      JoinIndexes({.low = entities, .high = high, .stride = 1 << 16}, found.count, entities);
+    }
   }
   return segment_entities_ = entities;
 }
