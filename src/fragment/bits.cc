@@ -92,24 +92,34 @@ void Spread(const Word* packed, std::size_t skip, bool before, const Word* start
   }
 }
 
-std::size_t Positions(const Word* bits, std::size_t words, std::uint16_t* HWY_RESTRICT out) {
+HWY_INLINE void ListWord(Word word, std::uint16_t first, std::size_t count, bool is_sparse,
+                         std::uint16_t* HWY_RESTRICT out) {
   const Lanes<std::uint16_t> d;
-  const std::size_t lanes = hn::Lanes(d);
-  const auto step = hn::Set(d, lanes);
-  auto positions = hn::Iota(d, 0);
-  std::size_t n = 0;
-  for (std::size_t w = 0; w < words; ++w) {
-    for (std::size_t lane = 0; lane < 64; lane += lanes) {
-      n += StoreChosen(d, positions, bits[w] >> lane, out + n);
-      positions = hn::Add(positions, step);
+  if constexpr (HWY_TARGET <= HWY_AVX3_DL) {
+    const Lanes<std::uint8_t> bytes;
+    const auto listed = hn::Compress(hn::Iota(bytes, 0), MaskFromWord(bytes, word));
+    hn::StoreU(hn::Add(hn::PromoteLowerTo(d, listed), hn::Set(d, first)), d, out);
+    if (!is_sparse || count > 32) {
+      hn::StoreU(hn::Add(hn::PromoteUpperTo(d, listed), hn::Set(d, first)), d, out + 32);
+    }
+  } else if (is_sparse) {
+    // Four at a time, needed or not, so that the loop's end is predictable.
+    for (std::size_t i = 0; i < count; i += 4) {
+      for (std::size_t k = 0; k < 4; ++k, word &= word - 1) {
+        out[i + k] = first + std::countr_zero(word);
+      }
+    }
+  } else {
+    for (std::size_t lane = 0; lane < 64; lane += hn::Lanes(d)) {
+      out += StoreChosen(d, hn::Iota(d, first + lane), word >> lane, out);
     }
   }
-  return n;
 }
 
-std::size_t FewPositions(const Word* bits, std::size_t words, std::uint16_t* HWY_RESTRICT out) {
+void Positions(const Word* bits, std::size_t words, std::size_t count,
+               std::uint16_t* HWY_RESTRICT out) {
+  const bool is_sparse = count < (HWY_TARGET <= HWY_AVX3_DL ? 16 : 3) * words;
   const Lanes<Word> d;
-  std::size_t n = 0;
   for (std::size_t first = 0; first < words; first += 64) {
     const std::size_t some = std::min<std::size_t>(64, words - first);
     Word occupied = 0;
@@ -119,18 +129,11 @@ std::size_t FewPositions(const Word* bits, std::size_t words, std::uint16_t* HWY
     }
     for (; occupied != 0; occupied &= occupied - 1) {
       const std::size_t w = first + std::countr_zero(occupied);
-      const std::size_t count = hwy::PopCount(bits[w]);
-      // Four at a time, needed or not, so that the loop's end is predictable.
-      Word word = bits[w];
-      for (std::size_t i = 0; i < count; i += 4) {
-        for (std::size_t k = 0; k < 4; ++k, word &= word - 1) {
-          out[n + i + k] = 64 * w + std::countr_zero(word);
-        }
-      }
-      n += count;
+      const std::size_t in_word = hwy::PopCount(bits[w]);
+      ListWord(bits[w], 64 * w, in_word, is_sparse, out);
+      out += in_word;
     }
   }
-  return n;
 }
 
 void Ranks(const Word* bits, std::size_t words, const std::uint16_t* positions, std::size_t n,
@@ -234,7 +237,6 @@ HWY_EXPORT(Extract);
 HWY_EXPORT(Deposit);
 HWY_EXPORT(Spread);
 HWY_EXPORT(Positions);
-HWY_EXPORT(FewPositions);
 HWY_EXPORT(Ranks);
 HWY_EXPORT(Keep);
 HWY_EXPORT(KeepNarrow);
@@ -269,14 +271,9 @@ void Spread(const Word* packed, std::size_t skip, bool before, const Word* start
   HWY_DYNAMIC_DISPATCH(Spread)(packed, skip, before, starts, words, out);
 }
 
-std::size_t Positions(const Word* bits, std::size_t words, std::uint16_t* out) {
+void Positions(const Word* bits, std::size_t words, std::size_t count, std::uint16_t* out) {
   FetchSome();
-  return HWY_DYNAMIC_DISPATCH(Positions)(bits, words, out);
-}
-
-std::size_t FewPositions(const Word* bits, std::size_t words, std::uint16_t* out) {
-  FetchSome();
-  return HWY_DYNAMIC_DISPATCH(FewPositions)(bits, words, out);
+  HWY_DYNAMIC_DISPATCH(Positions)(bits, words, count, out);
 }
 
 void Ranks(const Word* bits, std::size_t words, const std::uint16_t* positions, std::size_t n,

@@ -34,11 +34,8 @@ void Deposit(const Word* packed, std::size_t skip, const Word* where, std::size_
 void Spread(const Word* packed, std::size_t skip, bool before, const Word* starts,
             std::size_t words, Word* out);
 
-// Lists the set bits, and returns how many. Requires: at most 1,024 words.
-std::size_t Positions(const Word* bits, std::size_t words, std::uint16_t* out);
-
-// The same, and quicker where most words are 0.
-std::size_t FewPositions(const Word* bits, std::size_t words, std::uint16_t* out);
+// Lists the set bits, of which there are `count`. Requires: at most 1,024 words.
+void Positions(const Word* bits, std::size_t words, std::size_t count, std::uint16_t* out);
 
 // For each position, `first` plus the number of set bits up to it, itself included.
 void Ranks(const Word* bits, std::size_t words, const std::uint16_t* positions, std::size_t n,

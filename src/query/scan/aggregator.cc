@@ -88,19 +88,6 @@ void AddDistinctValues(const Groups& groups, std::span<const std::int64_t> value
   distinct.Add(groups, items, std::nullopt);
 }
 
-// The arguments of the rows that have them all.
-Result<std::array<Values, 2>> ReadArguments(const AggregatePlan::Input& input,
-                                            Selection& selection) {
-  if (input.args.size() == 1) {
-    const Values values = SC_TRY(ReadValues(*input.args[0], selection, input.nulls));
-    return std::array{values, values};
-  }
-  std::array<Column, 2> columns;
-  columns[0] = SC_TRY(EvaluateRows(*input.args[0], selection));
-  columns[1] = SC_TRY(EvaluateRows(*input.args[1], selection));
-  return std::array{WithoutNulls(columns, 0), WithoutNulls(columns, 1)};
-}
-
 }  // namespace
 
 AggregatePlan::AggregatePlan(const pb::Cuboid& cuboid) : sets(cuboid.sets_size()) {
@@ -108,10 +95,7 @@ AggregatePlan::AggregatePlan(const pb::Cuboid& cuboid) : sets(cuboid.sets_size()
     for (const std::uint32_t index : cuboid.sets(static_cast<int>(set)).aggregates()) {
       const Aggregate& aggregate = cuboid.aggregates(static_cast<int>(index));
       const pb::Expr* filter = aggregate.has_filter() ? &aggregate.filter() : nullptr;
-      std::vector<const pb::Expr*> args;
-      for (const pb::Expr& arg : aggregate.args()) args.push_back(&arg);
-      // A square is read as one argument.
-      if (args.size() == 2 && SameExpr(*args[0], *args[1])) args.pop_back();
+      const pb::Expr* arg = aggregate.args().empty() ? nullptr : &aggregate.args(0);
 
       Place& place = sets[set].emplace_back(&aggregate);
       place.subset = FindOrAdd(
@@ -124,8 +108,8 @@ AggregatePlan::AggregatePlan(const pb::Cuboid& cuboid) : sets(cuboid.sets_size()
       std::vector<Input>& inputs = subsets[place.subset].inputs;
       place.input = FindOrAdd(
           inputs,
-          [&](const Input& input) { return std::ranges::equal(input.args, args, SameOrBothNull); },
-          [&] { return Input{.args = args}; });
+          [&](const Input& input) { return SameOrBothNull(input.arg, arg); },
+          [&] { return Input{.arg = arg}; });
       Input& input = inputs[place.input];
       place.use = FindOrAdd(
           input.uses, [&](const Wanted& use) { return use.set == set; },
@@ -194,37 +178,36 @@ Status Aggregator::AddSubset(const AggregatePlan::Subset& subset, Selection& sel
   }
   for (std::size_t index = 1; index < subset.inputs.size(); ++index) {
     const AggregatePlan::Input& input = subset.inputs[index];
-    const std::array<Values, 2> read = SC_TRY(ReadArguments(input, selection));
+    const Values read = SC_TRY(ReadValues(*input.arg, selection, input.nulls));
     for (auto [use, cell] : std::views::zip(input.uses, cells[index])) {
-      AddValues(use, *input.args[0], read, sets[use.set], cell);
+      AddValues(use, *input.arg, read, sets[use.set], cell);
     }
   }
   return {};
 }
 
 void Aggregator::AddValues(const AggregatePlan::Wanted& use, const pb::Expr& arg,
-                           const std::array<Values, 2>& read, const Groups& all, Cells& cell) {
+                           const Values& read, const Groups& all, Cells& cell) {
   const ScratchFrame frame;
-  const Values& first = read[0];
-  const std::span<std::int64_t> values = first.values;
-  const Groups blanks = Pick(all, first.blanks);
+  const std::span<std::int64_t> values = read.values;
+  const Groups blanks = Pick(all, read.blanks);
   if (use.counts_nulls) {
-    cell.nulls.AddEach(all.Where(first.present, first.dropped, true), 1);
+    cell.nulls.AddEach(all.Where(read.present, read.dropped, true), 1);
     cell.nulls.AddEach(blanks, 1);
   }
-  const Groups groups = all.Where(first.present, all.rows - first.dropped);
+  const Groups groups = all.Where(read.present, all.rows - read.dropped);
   if (groups.rows == 0) return;
 
   const bool sums_integers = use.Has(Aggregate::SUM) && !arg.is_double();
-  if (use.Has(Aggregate::COUNT) || use.Has(Aggregate::SUM) || use.Has(Aggregate::SUM_OF_PRODUCTS) ||
-      ReachesLimits(first)) {
+  if (use.Has(Aggregate::COUNT) || use.Has(Aggregate::SUM) ||
+      ReachesLimits(read)) {
     if (!sums_integers) cell.values.Count(groups, 1);
     cell.values.Count(blanks, -1);
   }
 
   // NULL rows that have a value are given one that changes nothing.
   const auto blank_with = [&](std::int64_t neutral) {
-    for (const std::size_t row : first.blanks) values[row] = neutral;
+    for (const std::size_t row : read.blanks) values[row] = neutral;
   };
   if (use.Has(Aggregate::MIN)) {
     blank_with(Limits::max());
@@ -239,13 +222,10 @@ void Aggregator::AddValues(const AggregatePlan::Wanted& use, const pb::Expr& arg
   }
   if (values.empty()) return;
   blank_with(0);
-  if (use.Has(Aggregate::SUM_OF_PRODUCTS)) {
-    cell.products.AddProducts(groups, values.data(), read[1].values.data(), arg.is_double());
-  }
   if (sums_integers) {
-    cell.values.Add(groups, values.data(), first.bounds);
+    cell.values.Add(groups, values.data(), read.bounds);
   } else if (use.Has(Aggregate::SUM)) {
-    cell.doubles.AddEncoded(groups, values.data());
+    cell.doubles.Add(groups, values.data());
   }
 }
 
@@ -292,9 +272,8 @@ States Aggregator::StatesOf(const AggregatePlan::Place& place, std::size_t group
     states.sums.resize(groups);
     for_each_with_input([&](auto group, auto&) { states.sums[group] = cell.values.SumOf(group); });
   } else {
-    const DoubleSums& sums = function == Aggregate::SUM ? cell.doubles : cell.products;
     states.exact.resize(groups);
-    for_each_with_input([&](auto group, auto&) { states.exact[group] = sums.Of(group); });
+    for_each_with_input([&](auto group, auto&) { states.exact[group] = cell.doubles.Of(group); });
   }
   return states;
 }
@@ -309,7 +288,7 @@ std::size_t Aggregator::memory_bytes() const {
   std::size_t bytes = 0;
   for (const Cells& cell : cells_ | std::views::join | std::views::join) {
     bytes += cell.values.memory_bytes() + cell.nulls.memory_bytes() + cell.doubles.memory_bytes() +
-             cell.products.memory_bytes() + 8 * (cell.lows.size() + cell.highs.size()) +
+             8 * (cell.lows.size() + cell.highs.size()) +
              cell.distinct.memory_bytes() + cell.distinct_values.memory_bytes();
   }
   return bytes;

@@ -1,9 +1,7 @@
 // Computes a cuboid's aggregates over rows whose groups are known.
 #pragma once
 
-#include <array>
 #include <cstdint>
-#include <optional>
 #include <span>
 #include <vector>
 
@@ -30,13 +28,13 @@ struct AggregatePlan {
     }
   };
   struct Input {
-    std::vector<const pb::Expr*> args;
+    const pb::Expr* arg = nullptr;
     std::vector<Wanted> uses;
     Nulls nulls = Nulls::kOnlyFound;
   };
   struct Subset {
     Condition filter;
-    std::vector<Input> inputs;  // The first has no arguments, and a use for every set.
+    std::vector<Input> inputs;  // The first has no argument, and a use for every set.
   };
   struct Place {
     const pb::Aggregate* aggregate;
@@ -74,7 +72,6 @@ class Aggregator {
     CountedSums values;
     IntegerSums nulls;
     DoubleSums doubles;
-    DoubleSums products;
     std::vector<std::int64_t> lows;
     std::vector<std::int64_t> highs;
     DistinctCounts distinct;
@@ -86,7 +83,7 @@ class Aggregator {
   static Status AddSubset(const AggregatePlan::Subset& subset, Selection& selection,
                           std::span<const Groups> sets, SubsetCells& cells);
   static void AddValues(const AggregatePlan::Wanted& use, const pb::Expr& arg,
-                        const std::array<Values, 2>& read, const Groups& all, Cells& cell);
+                        const Values& read, const Groups& all, Cells& cell);
   [[nodiscard]] States StatesOf(const AggregatePlan::Place& place, std::size_t groups) const;
 
   const AggregatePlan& plan_;

@@ -232,19 +232,6 @@ bool TakeLimbs(double* rest, std::size_t n, int exponent, std::int64_t* limbs) {
   return !hn::AllBits0(kInts, hn::BitCast(kInts, left));
 }
 
-bool SplitProducts(double* HWY_RESTRICT a, double* HWY_RESTRICT b, std::size_t n) {
-  int inexact = 0;
-  for (std::size_t i = 0; i < n; ++i) {
-    const double product = a[i] * b[i];
-    const int has_zero = static_cast<int>(a[i] == 0) | static_cast<int>(b[i] == 0);
-    inexact |= static_cast<int>(!(std::abs(product) < 0x1p900));
-    inexact |= static_cast<int>(std::abs(product) < 0x1p-900) & ~has_zero;
-    b[i] = std::fma(a[i], b[i], -product);
-    a[i] = product;
-  }
-  return inexact == 0;
-}
-
 }  // namespace shellcube::query::scan::HWY_NAMESPACE
 HWY_AFTER_NAMESPACE();
 
@@ -263,7 +250,6 @@ HWY_EXPORT(SumOf);
 HWY_EXPORT(DivideToDoubles);
 HWY_EXPORT(DecodeDoubles);
 HWY_EXPORT(TakeLimbs);
-HWY_EXPORT(SplitProducts);
 }  // namespace
 
 void MarkWithin(const std::int64_t* values, std::size_t n, Bounds bounds, Word* bits) {
@@ -314,10 +300,6 @@ double DecodeDoubles(const std::int64_t* values, std::size_t n, double* out) {
 
 bool TakeLimbs(double* rest, std::size_t n, int exponent, std::int64_t* limbs) {
   return HWY_DYNAMIC_DISPATCH(TakeLimbs)(rest, n, exponent, limbs);
-}
-
-bool SplitProducts(double* a, double* b, std::size_t n) {
-  return HWY_DYNAMIC_DISPATCH(SplitProducts)(a, b, n);
 }
 
 }  // namespace shellcube::query::scan

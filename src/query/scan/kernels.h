@@ -71,8 +71,4 @@ double DecodeDoubles(const std::int64_t* values, std::size_t n, double* out);
 // whether anything is left. Requires: the multiples are below 2^53.
 bool TakeLimbs(double* rest, std::size_t n, int exponent, std::int64_t* limbs);
 
-// Replaces a and b with the rounded product and what rounding lost. Returns false, having ruined
-// them, unless every product is far enough from underflow and overflow for that to be exact.
-bool SplitProducts(double* a, double* b, std::size_t n);
-
 }  // namespace shellcube::query::scan

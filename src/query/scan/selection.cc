@@ -13,7 +13,7 @@ using fragment::WordsFor;
 // With fewer chosen in each word than these, taking them one at a time beats whole words.
 constexpr std::size_t kFewRows = 1;
 constexpr std::size_t kFewSegments = 2;
-constexpr std::size_t kFewValues = 6;
+constexpr std::size_t kFewValues = 12;
 
 }  // namespace
 
@@ -21,7 +21,7 @@ std::span<const std::uint16_t> ListBits(const Word* bits, std::size_t length) {
   const std::size_t words = WordsFor(length);
   const std::size_t count = CountBits(bits, words);
   auto* positions = Take<std::uint16_t>(count);
-  (count < 3 * words ? fragment::FewPositions : fragment::Positions)(bits, words, positions);
+  fragment::Positions(bits, words, count, positions);
   return {positions, count};
 }
 

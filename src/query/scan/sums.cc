@@ -10,6 +10,8 @@ namespace {
 
 constexpr Int128 kNarrowReach = std::numeric_limits<std::int64_t>::max();
 
+constexpr std::size_t kLeastLanedRows = 256;
+
 constexpr int kCountShift = 44;
 constexpr std::uint64_t kCountedReach = std::uint64_t{1} << (kCountShift - 1);
 constexpr std::size_t kMostCountedRows = std::size_t{1} << (63 - kCountShift);
@@ -48,8 +50,7 @@ template <class ValueAt>
 void LanedCells::Scatter(const Groups& groups, ValueAt value_at) {
   const std::uint32_t* ids = groups.ids;
   const std::size_t rows = groups.rows;
-  if (groups.count > kMostLanedGroups) {
-    Grow(plain_, groups.count);
+  if (groups.count > kMostLanedGroups || (rows < kLeastLanedRows && laned_.empty())) {
     std::int64_t* cells = plain_.data();
 #pragma GCC unroll 4
     for (std::size_t row = 0; row < rows; ++row) cells[ids[row]] += value_at(row);
@@ -71,12 +72,11 @@ void LanedCells::Scatter(const Groups& groups, ValueAt value_at) {
 
 void LanedCells::Add(const Groups& groups, const std::int64_t* values, std::int64_t extra) {
   if (groups.rows == 0) return;
+  Grow(plain_, groups.count);
   if (groups.ids == nullptr) {
-    Grow(plain_, 1);
     plain_[0] += extra * static_cast<std::int64_t>(groups.rows) +
                  (values == nullptr ? 0 : SumOf(values, groups.rows));
   } else if (values == nullptr && groups.count <= kMostCountedIds && groups.rows >= 512) {
-    Grow(plain_, groups.count);
     CountIds(groups.ids, groups.rows, extra, std::span(plain_).first(groups.count));
   } else if (values == nullptr) {
     Scatter(groups, [extra](std::size_t) { return extra; });
@@ -112,7 +112,8 @@ void IntegerSums::MakeRoom(const Groups& groups, std::uint64_t bound) {
 void IntegerSums::Add(const Groups& groups, const std::int64_t* values,
                       std::optional<Bounds> bounds) {
   if (groups.rows == 0) return;
-  const std::uint64_t bound = GreatestMagnitude(bounds ? *bounds : BoundsOf(values, groups.rows));
+  if (!bounds) bounds = BoundsOf(values, groups.rows);
+  const std::uint64_t bound = GreatestMagnitude(*bounds);
   if (Int128{bound} * kBlockRows > kNarrowReach / 8) {
     Grow(wide_, groups.count);
     for (std::size_t row = 0; row < groups.rows; ++row) wide_[GroupOf(groups, row)] += values[row];
@@ -170,19 +171,16 @@ Int128 CountedSums::SumOf(std::size_t group) const {
   return sums_.Of(group) + SumIn(both_.Of(group));
 }
 
-template <class Use>
-void DoubleSums::ForEachRow(const Groups& groups, Use use) {
-  Grow(rest_, groups.count);
-  for (std::size_t row = 0; row < groups.rows; ++row) use(rest_[GroupOf(groups, row)], row);
-}
-
-void DoubleSums::Add(const Groups& groups, double* values, double greatest_magnitude) {
+void DoubleSums::Add(const Groups& groups, const std::int64_t* encoded) {
+  const ScratchFrame frame;
+  auto* values = Take<double>(groups.rows);
+  const double greatest_magnitude = DecodeDoubles(encoded, groups.rows, values);
   if (greatest_magnitude == 0) return;
   if (!std::isfinite(greatest_magnitude)) {
-    ForEachRow(groups, [&](ExactSum& sum, std::size_t row) { sum.Add(values[row]); });
+    Grow(rest_, groups.count);
+    for (std::size_t row = 0; row < groups.rows; ++row) rest_[GroupOf(groups, row)].Add(values[row]);
     return;
   }
-  const ScratchFrame frame;
   auto* limbs = Take<std::int64_t>(groups.rows);
   constexpr int kBelowAll = kLimbOrigin - 25 * kLimbBits;
   int exponent = kBelowAll + (std::ilogb(greatest_magnitude) - kBelowAll) / kLimbBits * kLimbBits;
@@ -190,40 +188,6 @@ void DoubleSums::Add(const Groups& groups, double* values, double greatest_magni
     is_left = TakeLimbs(values, groups.rows, exponent, limbs);
     limbs_[exponent].Add(groups, limbs,
                          Bounds{.low = -(1LL << kLimbBits), .high = 1LL << kLimbBits});
-  }
-}
-
-void DoubleSums::AddEncoded(const Groups& groups, const std::int64_t* values) {
-  const ScratchFrame frame;
-  auto* decoded = Take<double>(groups.rows);
-  Add(groups, decoded, DecodeDoubles(values, groups.rows, decoded));
-}
-
-void DoubleSums::AddProducts(const Groups& groups, const std::int64_t* a, const std::int64_t* b,
-                             bool are_doubles) {
-  const std::size_t rows = groups.rows;
-  if (rows == 0) return;
-  const ScratchFrame frame;
-  if (!are_doubles) {
-    if ((GreatestMagnitude(BoundsOf(a, rows)) | GreatestMagnitude(BoundsOf(b, rows))) >> 31 != 0) {
-      ForEachRow(groups, [&](ExactSum& sum, std::size_t row) { sum.AddProduct(a[row], b[row]); });
-      return;
-    }
-    auto* products = Take<std::int64_t>(rows);
-    for (std::size_t row = 0; row < rows; ++row) products[row] = a[row] * b[row];
-    limbs_[0].Add(groups, products, std::nullopt);
-    return;
-  }
-  auto* rounded = Take<double>(rows);
-  auto* lost = Take<double>(rows);
-  const double greatest = DecodeDoubles(a, rows, rounded) * DecodeDoubles(b, rows, lost);
-  if (greatest < 0x1p900 && SplitProducts(rounded, lost, rows)) {
-    Add(groups, rounded, greatest);
-    Add(groups, lost, greatest * 0x1p-52);
-  } else {
-    ForEachRow(groups, [&](ExactSum& sum, std::size_t row) {
-      sum.AddProduct(DecodeDouble(a[row]), DecodeDouble(b[row]));
-    });
   }
 }
 

@@ -86,19 +86,12 @@ class CountedSums {
 // columns need two limbs.
 class DoubleSums {
  public:
-  void AddEncoded(const Groups& groups, const std::int64_t* values);
-  void AddProducts(const Groups& groups, const std::int64_t* a, const std::int64_t* b,
-                   bool are_doubles);
+  void Add(const Groups& groups, const std::int64_t* encoded);
 
   [[nodiscard]] ExactSum Of(std::size_t group) const;
   [[nodiscard]] std::size_t memory_bytes() const;
 
  private:
-  // Ruins `values`.
-  void Add(const Groups& groups, double* values, double greatest_magnitude);
-  template <class Use>
-  void ForEachRow(const Groups& groups, Use use);
-
   std::map<int, IntegerSums> limbs_;  // By exponent.
   std::vector<ExactSum> rest_;        // What limbs can't hold, such as NaN.
 };
