@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 #include <bit>
+#include <type_traits>
 
 #undef HWY_TARGET_INCLUDE
 #define HWY_TARGET_INCLUDE "fragment/bits.cc"
@@ -168,16 +169,25 @@ std::size_t Keep(const std::uint32_t* values, std::size_t n, const Word* bits, b
 
 std::size_t KeepNarrow(const std::uint16_t* values, const Word* bits, std::size_t words,
                        std::uint32_t* out) {
-  const Lanes<std::uint32_t> d;
-  const hn::Rebind<std::uint16_t, decltype(d)> narrow;
+  // Where 16-bit lanes compress quickly, they are widened only once the unchosen ones are gone.
+  using Lane = std::conditional_t<HWY_TARGET <= HWY_AVX3_DL, std::uint16_t, std::uint32_t>;
+  const Lanes<Lane> d;
+  const Lanes<std::uint32_t> wide;
+  constexpr std::size_t kStep = 32;
+  HWY_ALIGN std::array<Lane, 64 * (kStep + 1)> some;  // NOLINT(*-member-init)
   std::size_t kept = 0;
-  for (std::size_t w = 0; w < words; ++w) {
-    if (w % 32 == 0) FetchSome();
-    const Word word = bits[w];
-    for (std::size_t lane = 0; lane < 64; lane += hn::Lanes(d)) {
-      const auto some = hn::PromoteTo(d, hn::LoadU(narrow, values + 64 * w + lane));
-      kept += StoreChosen(d, some, word >> lane, out + kept);
+  for (std::size_t begin = 0; begin < words; begin += kStep) {
+    FetchSome();
+    std::size_t n = 0;
+    for (std::size_t w = begin; w < std::min(words, begin + kStep); ++w) {
+      for (std::size_t lane = 0; lane < 64; lane += hn::Lanes(d)) {
+        n += StoreChosen(d, LoadWidened(d, values + 64 * w + lane), bits[w] >> lane, &some[n]);
+      }
     }
+    for (std::size_t i = 0; i < n; i += hn::Lanes(wide)) {
+      hn::StoreU(LoadWidened(wide, &some[i]), wide, out + kept + i);
+    }
+    kept += n;
   }
   return kept;
 }

@@ -44,6 +44,16 @@ HWY_INLINE std::uint64_t WordFromMask(D d, hn::Mask<D> mask) {
   return word;
 }
 
+template <class D, class T>
+HWY_INLINE hn::Vec<D> LoadWidened(D d, const T* values) {
+  const auto loaded = hn::LoadU(hn::Rebind<T, D>(), values);
+  if constexpr (sizeof(T) == sizeof(hn::TFromD<D>)) {
+    return loaded;
+  } else {
+    return hn::PromoteTo(d, loaded);
+  }
+}
+
 }  // namespace shellcube::fragment::HWY_NAMESPACE
 HWY_AFTER_NAMESPACE();
 

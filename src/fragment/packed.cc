@@ -84,6 +84,7 @@ class VectorReader {
   hn::Vec<D> shifts_;
 };
 
+using TinyReader = VectorReader<std::uint16_t, std::uint16_t>;
 using NarrowReader = VectorReader<std::uint32_t, std::uint32_t>;
 using WideReader = VectorReader<std::uint64_t, std::uint16_t>;
 
@@ -146,8 +147,9 @@ HWY_INLINE void SelectWith(const PackedInts& ints, std::size_t first, const std:
         n += StoreChosen(d, reader.Distances(first + 64 * w + lane), word >> lane, &kept[n]);
       }
     }
-    for (std::size_t i = 0; i < n; i += Reader::kLanes) {
-      StoreValues(hn::Load(d, &kept[i]), base, out + i);
+    const Lanes<std::uint64_t> wide;
+    for (std::size_t i = 0; i < n; i += hn::Lanes(wide)) {
+      StoreValues(LoadWidened(wide, &kept[i]), base, out + i);
     }
     out += n;
   }
@@ -155,7 +157,9 @@ HWY_INLINE void SelectWith(const PackedInts& ints, std::size_t first, const std:
 
 bool Select(const PackedInts& ints, std::size_t first, const std::uint64_t* chosen,
             std::size_t words, std::int64_t* out) {
-  if (NarrowReader::Suits(ints.packing.width)) {
+  if (HWY_TARGET <= HWY_AVX3_DL && TinyReader::Suits(ints.packing.width)) {
+    SelectWith<TinyReader>(ints, first, chosen, words, out);
+  } else if (NarrowReader::Suits(ints.packing.width)) {
     SelectWith<NarrowReader>(ints, first, chosen, words, out);
   } else if (WideReader::Suits(ints.packing.width)) {
     SelectWith<WideReader>(ints, first, chosen, words, out);

@@ -44,17 +44,6 @@ void Transpose(const std::uint32_t* codes, std::size_t n, std::uint32_t bits, st
   }
 }
 
-template <class T>
-HWY_INLINE hn::Vec<Lanes<std::uint32_t>> LoadWidened(const T* codes) {
-  const Lanes<std::uint32_t> d;
-  const auto loaded = hn::LoadU(hn::Rebind<T, decltype(d)>(), codes);
-  if constexpr (sizeof(T) == 4) {
-    return loaded;
-  } else {
-    return hn::PromoteTo(d, loaded);
-  }
-}
-
 // Decodes four vectors of codes, from row `row` on, and passes each to `use` with its first row.
 template <class D, class Use>
 HWY_INLINE void DecodeFour(D d, Planes planes, std::size_t row, Use use) {
@@ -115,7 +104,7 @@ HWY_INLINE void Select(Planes planes, const Word* chosen, std::size_t words, std
     }
     const Lanes<std::uint32_t> wide;
     for (std::size_t i = 0; i < n; i += hn::Lanes(wide)) {
-      hn::StoreU(LoadWidened(&kept[i]), wide, out + i);
+      hn::StoreU(LoadWidened(wide, &kept[i]), wide, out + i);
     }
     out += n;
   }
@@ -135,7 +124,7 @@ HWY_INLINE void WidenThenSelect(Planes planes, const Word* chosen, std::size_t w
     for (std::size_t w = 0; w < some; ++w) {
       const Word word = chosen[begin + w];
       for (std::size_t lane = 0; lane < 64; lane += hn::Lanes(wide)) {
-        out += StoreChosen(wide, LoadWidened(&all[64 * w + lane]), word >> lane, out);
+        out += StoreChosen(wide, LoadWidened(wide, &all[64 * w + lane]), word >> lane, out);
       }
     }
   }
@@ -281,7 +270,7 @@ HWY_INLINE void MatchLargeSet(Planes planes, std::size_t words, const Word* want
     for (std::size_t w = 0; w < some; ++w) {
       Word hits = 0;
       for (std::size_t lane = 0; lane < 64; lane += hn::Lanes(d)) {
-        const auto code = hn::BitCast(d, LoadWidened(&codes[64 * w + lane]));
+        const auto code = hn::BitCast(d, LoadWidened(Lanes<std::uint32_t>(), &codes[64 * w + lane]));
         const auto found = hn::GatherIndex(d, table, hn::ShiftRight<5>(code));
         const auto bit = hn::Shl(hn::Set(d, 1), hn::And(code, hn::Set(d, 31)));
         hits |= WordFromMask(d, hn::TestBit(found, bit)) << lane;

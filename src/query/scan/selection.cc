@@ -13,7 +13,7 @@ using fragment::WordsFor;
 // With fewer chosen in each word than these, taking them one at a time beats whole words.
 constexpr std::size_t kFewRows = 1;
 constexpr std::size_t kFewSegments = 2;
-constexpr std::size_t kFewValues = 12;
+constexpr std::size_t FewValues(std::size_t width) { return 2 + width / 3; }
 
 }  // namespace
 
@@ -218,7 +218,7 @@ Values Selection::ReadMeasure(const fragment::MeasureView& measure, Nulls nulls)
   const std::size_t first = 64 * choice.first_word;
   if (choice.count == 64 * choice.words && choice.list == nullptr) {
     measure.values.Unpack(first, choice.count, values);
-  } else if (choice.list != nullptr || choice.count < kFewValues * choice.words ||
+  } else if (choice.list != nullptr || choice.count < FewValues(packing.width) * choice.words ||
              !measure.values.Select(first, choice.bits, choice.words, values)) {
     const ScratchFrame frame;
     measure.values.Gather(first, choice.List(), values);
