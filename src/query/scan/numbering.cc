@@ -49,30 +49,10 @@ void ValueNumbering::NumberAll(const Column& values, std::uint32_t* out) {
 }
 
 void ValueNumbering::NumberLarge(const Column& values, std::uint32_t* out) {
-  if (values_.size() > 1 << kRecentBits) {
-    for (std::size_t i = 0, n = values.size(); i < n; ++i) {
-      const std::size_t later = std::min(i + CodeTable::kLookAhead, n - 1);
-      others_.Prefetch(static_cast<std::uint64_t>(values.values[later]));
-      out[i] = Number(values[i]);
-    }
-    return;
-  }
-
-  // Keys such as bins of a double are few but not small, so recent ones are remembered.
-  // NULL is stored as 0, whose hash is 0, and takes the last place.
-  const int bits = std::clamp<int>(std::bit_width(values_.size()) + 4, 8, kRecentBits + 2);
-  if (recents_.size() <= std::size_t{1} << bits) recents_.assign((std::size_t{1} << bits) + 1, {});
-  Recent* recents = recents_.data();
-  const std::int64_t* in = values.values.data();
-  const std::uint8_t* nulls = values.nulls.data();
   for (std::size_t i = 0, n = values.size(); i < n; ++i) {
-    const auto value = static_cast<std::uint64_t>(in[i]);
-    const std::uint64_t hash = (value ^ (value >> 32)) * 0x9e3779b97f4a7c15;
-    Recent& recent = recents[(hash >> (64 - bits)) | (std::size_t{nulls[i]} << bits)];
-    if (recent.value != in[i] || recent.number == kUnnumbered) [[unlikely]] {
-      recent = {.value = in[i], .number = Number(values[i])};
-    }
-    out[i] = recent.number;
+    const std::size_t later = std::min(i + CodeTable::kLookAhead, n - 1);
+    others_.Prefetch(static_cast<std::uint64_t>(values.values[later]));
+    out[i] = Number(values[i]);
   }
 }
 

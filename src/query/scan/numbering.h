@@ -54,12 +54,6 @@ class ValueNumbering {
 
  private:
   static constexpr std::size_t kWindowValues = 1 << 17;
-  static constexpr int kRecentBits = 12;
-
-  struct Recent {
-    std::int64_t value = 0;
-    std::uint32_t number = kUnnumbered;
-  };
 
   std::uint32_t Add(Value value);
   // Requires: `value` is NULL or within the window.
@@ -70,7 +64,6 @@ class ValueNumbering {
   // Small values that aren't negative, as labels and dates are, need no hashing. NULL comes first.
   std::vector<std::uint32_t> small_;
   CodeTable others_;
-  std::vector<Recent> recents_;
 };
 
 // Uses a table with a cell for every possible pair while that is small, and then hashes.

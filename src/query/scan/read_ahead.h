@@ -2,7 +2,8 @@
 //
 // A scan reads a few kilobytes from each of dozens of places, which is too little for the
 // processor to see coming, and in a virtual machine each first touch takes half a microsecond.
-// Callers ask for a column as they read it, so a column that isn't needed isn't fetched.
+// Callers name a column as they read it, and it is fetched ahead for as long as they go on doing
+// so.
 #pragma once
 
 #include "fragment/run.h"
