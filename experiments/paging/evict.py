@@ -2,8 +2,9 @@
 
 Usage: evict.py BUDGET_MIB CLUSTER_DIR NODE_PID...     (as root, on Linux 6.5 or later)
 
-It drops whole files in turn, which is harsher than the kernel's own choice. It prints what is cached
-and what the nodes have read. To compare with plain faults, make WillRead in base/paging.h do nothing.
+It drops whole files in turn, which is harsher than the kernel's own choice. It prints what is
+cached and what the nodes have read. The nodes don't know of the budget: make SetPaging in
+base/paging.cc ignore its argument, to compare announced sections with plain faults.
 """
 
 import ctypes

@@ -2,9 +2,9 @@
 
 Usage: PYTHONPATH=tools trials.py ROWS SECONDS TRIAL...
 
-A trial is the GiB to leave free, then any NAME=VALUE for the members' environment: "4,A=1,B=2". With
-0 GiB nothing is held back. Any other figure takes all the rest of the machine's memory, so use a
-machine that does nothing else. Each trial prints a line of where the memory and the reads went.
+A trial is the GiB to leave free, then any NAME=VALUE for the members' environment: "4,A=1,B=2".
+With 0 GiB nothing is held back. Any other figure takes all the rest of the machine's memory, so use
+a machine that does nothing else. Each trial prints a line of where the memory and the reads went.
 """
 
 import os

@@ -7,7 +7,6 @@
 #include "cluster/daemon.h"
 #include "cluster/metrics.h"
 #include "cluster/witness.h"
-#include "fragment/ranked_bits.h"
 #include "node/query_service.h"
 #include "node/storage_metrics.h"
 #include "node/storage_service.h"
@@ -32,7 +31,6 @@ Status Serve(cluster::Daemon& daemon) {
       daemon.credentials(), std::clamp(threads / kCoresPerNetworkThread, 1, kMaxNetworkThreads)));
   store::Store store(self.disks, std::format("{}-of-{}", self.name, daemon.config().id));
   cluster::Witness witness(daemon.config(), *network, self.name, self.disks);
-  fragment::RankedCopy::SetLimit(daemon.memory_bytes() / 8);
   QueryService queries(*network, store, threads, daemon.memory_bytes());
   StorageService storage(*network, store,
                          {.name = self.name,
@@ -42,7 +40,9 @@ Status Serve(cluster::Daemon& daemon) {
                           .has_queries = [&queries] { return queries.backlog() > 0; }});
   const auto neighbours = std::ranges::count(daemon.config().WithRole(net::Role::kNode), self.host,
                                              &cluster::Member::host);
-  const std::jthread upkeep = StartUpkeep(store, static_cast<std::size_t>(neighbours));
+  const std::jthread upkeep =
+      StartUpkeep(store, {.nodes_on_machine = static_cast<std::size_t>(neighbours),
+                          .limit_bytes = daemon.memory_bytes()});
   const absl::Cleanup stop = [&network] { network->Stop(); };
 
   metrics::BeforeScrape([&storage] { SetStorageMetrics(storage.Describe()); });

@@ -10,9 +10,11 @@
 
 #include "base/paging.h"
 #include "cluster/process.h"
+#include "fragment/ranked_bits.h"
 
 // Tests, and builds with a sanitizer, don't have this allocator.
 #pragma weak mi_collect
+#pragma weak mi_option_get
 #pragma weak mi_option_set
 
 namespace shellcube::node {
@@ -22,6 +24,7 @@ constexpr std::clock_t kIdleCpuTime = CLOCKS_PER_SEC / 20;
 
 // By default only whole huge pages go back, and after a load a few live blocks hold on to dozens.
 constexpr int kSmallestReturnKib = 64;
+constexpr int kHurriedPurgeDelayMs = 100;
 
 // The number that follows the word `name` in a file of the kernel's.
 std::optional<std::uint64_t> ReadFigure(const char* path, std::string_view name) {
@@ -32,6 +35,8 @@ std::optional<std::uint64_t> ReadFigure(const char* path, std::string_view name)
   }
   return std::nullopt;
 }
+
+std::uint64_t HeldBytes() { return ReadFigure("/proc/self/status", "RssAnon:").value_or(0) << 10; }
 
 // What programs have left for files, whether or not it holds any yet.
 std::uint64_t CacheableBytes() {
@@ -46,17 +51,24 @@ std::uint64_t CacheableBytes() {
 
 bool IsShortOfMemory() { return IsPaging(); }
 
-MemoryWatch::MemoryWatch(std::size_t nodes_on_machine) : nodes_on_machine_(nodes_on_machine) {
-  if (mi_option_set != nullptr) mi_option_set(mi_option_minimal_purge_size, kSmallestReturnKib);
+MemoryWatch::MemoryWatch(const Options& options) : options_(options) {
+  fragment::RankedCopy::SetLimit(options.limit_bytes / 8);
+  if (mi_option_set == nullptr) return;
+  mi_option_set(mi_option_minimal_purge_size, kSmallestReturnKib);
+  usual_purge_delay_ms_ = mi_option_get(mi_option_purge_delay);
 }
 
 void MemoryWatch::Review(std::uint64_t stored_bytes) {
-  const bool is_short = stored_bytes * nodes_on_machine_ > CacheableBytes();
-  SetPaging(is_short);
+  SetPaging(stored_bytes * options_.nodes_on_machine > CacheableBytes());
+  if (mi_option_set == nullptr) return;
+
+  const bool is_near_limit = HeldBytes() > options_.limit_bytes / 4 * 3;
+  mi_option_set(mi_option_purge_delay,
+                is_near_limit ? kHurriedPurgeDelayMs : usual_purge_delay_ms_);
   // A busy process may need the memory again, but not as much as the files do.
   const std::clock_t before = std::exchange(cpu_time_, std::clock());
   const bool is_idle = cpu_time_ - before < kIdleCpuTime;
-  if (mi_collect != nullptr && (is_idle || is_short)) mi_collect(true);
+  if (is_idle || is_near_limit || IsPaging()) mi_collect(true);
 }
 
 }  // namespace shellcube::node

@@ -13,13 +13,19 @@ bool IsShortOfMemory();
 
 class MemoryWatch {
  public:
-  explicit MemoryWatch(std::size_t nodes_on_machine);
+  struct Options {
+    std::size_t nodes_on_machine = 1;
+    std::uint64_t limit_bytes = 0;  // For this node, apart from the page cache.
+  };
+
+  explicit MemoryWatch(const Options& options);
 
   // Call it every few seconds.
   void Review(std::uint64_t stored_bytes);
 
  private:
-  const std::size_t nodes_on_machine_;
+  const Options options_;
+  long usual_purge_delay_ms_ = 0;  // NOLINT(google-runtime-int): the allocator's type.
   std::clock_t cpu_time_ = 0;
 };
 

@@ -10,7 +10,6 @@
 #include "base/file_digest.h"
 #include "base/pace.h"
 #include "base/random_id.h"
-#include "node/memory_watch.h"
 
 namespace shellcube::node {
 namespace {
@@ -60,20 +59,20 @@ class Scrubber {
 
 }  // namespace
 
-std::jthread StartUpkeep(store::Store& store, std::size_t nodes_on_machine) {
-  return std::jthread([&store, nodes_on_machine](const std::stop_token& stop) {
+std::jthread StartUpkeep(store::Store& store, const MemoryWatch::Options& memory) {
+  return std::jthread([&store, memory](const std::stop_token& stop) {
     pthread_setname_np(pthread_self(), "upkeep");
     YieldToQueries();
     Scrubber scrubber(store);
-    MemoryWatch memory(nodes_on_machine);
-    memory.Review(StoredBytes(store));
+    MemoryWatch watch(memory);
+    watch.Review(StoredBytes(store));
     std::mutex mutex;
     std::condition_variable_any never;
     std::unique_lock lock(mutex);
     while (!never.wait_for(lock, stop, kTick, [&] { return stop.stop_requested(); })) {
       store.CheckDisks();
       scrubber.Tick();
-      memory.Review(StoredBytes(store));
+      watch.Review(StoredBytes(store));
     }
   });
 }
