@@ -37,19 +37,54 @@ Four more ways to read ahead ran side by side against 7.7 to 8.2 ms. Touching ea
 
 **On AVX2, compressing 16-bit lanes was a quarter of a scan**, which took 15.4 ms where AVX-512 took 8.6. There the codes are now widened to 32 bits first, and it takes 12.7 to 13.0.
 
-**A result that these figures don't explain.** With all 32 threads serving the benchmark, one run on AVX2 reached 96% of the AVX-512 throughput, where the replay, on a few threads, makes it half as slow again. That run is within the noise of a third, but together with the instruction cuts that gained nothing it suggests that a full machine is bound by memory. If so, a shared pass (`row-order.md`), which was also timed on only a few threads, would gain more there, and is the next thing to measure.
+**That a full machine is bound by memory.** With all 32 threads serving the benchmark, one run on AVX2 reached 96% of the AVX-512 throughput, where the replay makes it half as slow again. Together with the instruction cuts that gained nothing, that pointed to memory. The next section shows that it was mostly noise.
+
+## A better meter
+
+Everything above was timed in rounds that differed by 10%, looking for gains of 3%. "Cutting instructions gained almost nothing" was a statement about the meter. Two changes made it good to about 1%, on a machine at a load of 30 to 60:
+
+- Builds take turns, 64 queries at a time (`in_step.py`). Running them at once, on the same cores or on different ones, still left 10 to 20%, since they finish at different times and the machine drifts.
+- Queries are shuffled. In a session's order each one finds the last one's columns in the cache.
+
+Two copies of one build took 16.21 and 16.20 ms. The figures below are ratios within one such run, on 10 million facts and 1,305 recorded statements, with equal digests of the answers.
+
+Giving every slice the same file, so that all reads hit the third-level cache, then showed where the time was. With the first step below in place, it saved 27% for statements that choose under 1% of the rows, 25% up to a tenth, and 10% above that. So instructions were four fifths of a scan after all.
+
+| Step | Time against the step before |
+|---|---|
+| Prefetch in a trickle from inside the kernels, into the first-level cache | 0.89 |
+| Take rows by position only below one in 64, not two | 0.99 |
+| Entities of segments in 16 bits; long lists of codes matched in registers, a page of 1,024 at a time, instead of gathered | 0.95 |
+| A group's rows counted with its first sum; nothing counted for a minimum or maximum | 0.98 |
+| Keys looked up as bytes; the form of a distinct count chosen by the last slice's rows | 0.96 |
+| A word's rows listed by one compress of bytes, with no loop to mispredict | 0.97 |
+| Narrow measures and entities compressed in 16-bit lanes | 0.985 |
+
+Together that is 0.74.
+
+**The trickle.** A core here gets a line every 7 to 9 ns however it asks, alone or with seven others, with or without huge pages. In a loop with 10 ns of work for each line, prefetching a block's 768 lines at once took 17 ns a line, the same as not prefetching: the core stood still until they came. Spread through the work in eights, it took 13. So each block queues the next one's stretches, and kernels draw on the queue at a pace set by the last block's calls. The non-temporal hint, chosen earlier on four noisy rounds, is 2% slower than the plain one, and fetching into the second-level cache 6% slower. Going 1.5 times as fast as that pace costs 5%, and 0.7 times 4%.
+
+**What made no difference, now measurably**, each within 1%: the thresholds between lists and whole words; the selectivity from which a column is prefetched; eight lanes of cells rather than four (two cost 5% of dense statements); huge pages beyond what the page cache gives; storing every dimension for every row; fragments of 16,384 rows. Fragments of 1,024 cost 5% and of 256, 21%. Blocks of 8,192 or 32,768 rows cost 2 and 5% of dense statements, and gain 1 or 2% of others. Keeping the places of NULLs in half-empty measures cost 5%.
+
+**Vectors instead of scattered additions** (`few_groups.cc`) sum up to 21 groups by products of bytes, and keep the minima of 64 in registers. By instruction counts they should have taken 4% off. They took 1.6%, for 190 lines, and were left out.
+
+## Other shapes of data
+
+A table unlike the generator's found what the workload hid: 30 independent dimensions, and 4 million participants in 10 million rows. A slice then has 115,000 of them. Sorting a distinct count's pairs by participant visited them all, even for a few hundred pairs, and took 31% of scan time. While pairs are fewer than participants they are now counted in rounds, each of which takes every participant's first group. That is 19%, and the cluster went from 476 to 536 queries a second on eight cores. Using rounds for up to three pairs a participant was worse, at 24%.
 
 ## What is left
 
-There is no single bottleneck. In a running cluster:
+There is no single bottleneck:
 
 | Work | Share of scan time |
 |---|---|
-| Filtering on planes, mostly waiting for memory | 17% |
-| Scattered additions, minima and maxima | 15% |
-| Unpacking measures | 14% |
-| Compacting bits and group numbers around NULLs and segments | 15% |
-| Decoding and numbering keys | 10% |
+| Scattered additions, minima and maxima | 16% |
+| Filtering on planes, mostly waiting for memory | 14% |
+| Unpacking measures | 11% |
+| Decoding and numbering keys | 13% |
+| Compacting bits and group numbers around NULLs and segments | 10% |
 | Distinct counts | 9% |
+| Prefetching | 10% |
+| Setting up for each slice and block, and the rest | 17% |
 
-A statement that chooses under 1% of the rows still costs 60% of the average, since it reads the planes of three or four conditions. Halving the total would need every row of this table halved. Larger gains must come from not scanning: 17% of scan time went to statements with no filter, and 22% to those with one condition, which cubes can take.
+A scattered addition takes 0.4 ns, as it does in a bare loop. The average statement fetches 600,000 cache lines, which at this machine's rate is 5 ms of its 10.5, if all else were hidden behind it. Reusing a filter's rows within a session could save only part of the second and seventh lines, and nothing for cohorts and ad hoc statements, whose filters are the dearest.

@@ -1,4 +1,4 @@
-#include "query/scan/few_groups.h"
+#include "few_groups.h"
 
 #include <algorithm>
 #include <array>
@@ -6,7 +6,7 @@
 #include <utility>
 
 #undef HWY_TARGET_INCLUDE
-#define HWY_TARGET_INCLUDE "query/scan/few_groups.cc"
+#define HWY_TARGET_INCLUDE "few_groups.cc"
 #include <hwy/foreach_target.h>
 // foreach_target.h must come first.
 #include <hwy/highway.h>
@@ -21,7 +21,8 @@ using fragment::HWY_NAMESPACE::Lanes;
 
 constexpr Lanes<std::uint8_t> kBytes;
 constexpr Lanes<std::int64_t> kInts;
-constexpr std::size_t kBatchRows = 2048;  // No byte's tally reaches 256, and all of it stays cached.
+constexpr std::size_t kBatchRows =
+    2048;  // No byte's tally reaches 256, and all of it stays cached.
 constexpr std::size_t kLeastRows = 256;
 
 // Takes from a vector's worth of `Wide` numbers, which `load` gives by their first row, the
@@ -51,8 +52,9 @@ struct Batch {  // NOLINT(*-member-init)
   HWY_INLINE void Fill(std::span<const std::uint32_t> some, const std::int64_t* values,
                        std::int64_t low) {
     rows = some.size();
-    const auto id_at = [&](std::size_t row)
-                           HWY_ATTR { return hn::LoadU(Lanes<std::uint32_t>(), some.data() + row); };
+    const auto id_at = [&](std::size_t row) HWY_ATTR {
+      return hn::LoadU(Lanes<std::uint32_t>(), some.data() + row);
+    };
     const auto value_at = [&](std::size_t row) HWY_ATTR {
       return hn::Sub(hn::LoadU(kInts, values + row), hn::Set(kInts, low));
     };
@@ -95,7 +97,8 @@ struct Batch {  // NOLINT(*-member-init)
     for (std::size_t i = 0; i < 2; ++i) {
       auto total = hn::Zero(wide);
       for (std::size_t byte = kWidth; byte-- != 0;) {
-        total = hn::Add(hn::ShiftLeft<8>(total), hn::BitCast(wide, hn::SumsOf2(sums[2 * byte + i])));
+        total =
+            hn::Add(hn::ShiftLeft<8>(total), hn::BitCast(wide, hn::SumsOf2(sums[2 * byte + i])));
       }
       totals[i] = hn::ReduceSum(wide, total) + each * hn::ReduceSum(wide, hn::SumsOf8(counts[i]));
     }
@@ -138,6 +141,20 @@ bool AddToFewGroups(std::span<const std::uint32_t> ids, const std::int64_t* valu
   return bits <= 48 && AddBytes<6>(ids, values, low, extra, cells);
 }
 
+template <class Parts>
+HWY_INLINE hn::Vec<Lanes<std::int64_t>> LookUp(const Parts& parts,
+                                               hn::Vec<Lanes<std::int64_t>> id) {
+  constexpr std::size_t kPair = 2 * hn::MaxLanes(kInts);
+  const auto within = hn::IndicesFromVec(kInts, hn::And(id, hn::Set(kInts, kPair - 1)));
+  auto found = hn::TwoTablesLookupLanes(kInts, parts[0], parts[1], within);
+  for (std::size_t pair = 1; pair < parts.size() / 2; ++pair) {
+    found = hn::IfThenElse(
+        hn::Lt(id, hn::Set(kInts, kPair * pair)), found,
+        hn::TwoTablesLookupLanes(kInts, parts[2 * pair], parts[2 * pair + 1], within));
+  }
+  return found;
+}
+
 // Nearly every vector of rows has none better than its group's best, which registers hold.
 template <std::size_t kPairs, bool kGreatest>
 HWY_INLINE void KeepBest(std::span<const std::uint32_t> ids, const std::int64_t* values,
@@ -152,7 +169,7 @@ HWY_INLINE void KeepBest(std::span<const std::uint32_t> ids, const std::int64_t*
     }
     for (; row + kLanes <= ids.size(); row += kLanes) {
       const auto id = hn::PromoteTo(kInts, hn::LoadU(narrow, ids.data() + row));
-      const auto best = fragment::HWY_NAMESPACE::LookUpInPairs(kInts, kInts, parts, id);
+      const auto best = LookUp(parts, id);
       const auto some = hn::LoadU(kInts, values + row);
       if (!hn::AllFalse(kInts, kGreatest ? hn::Gt(some, best) : hn::Lt(some, best))) break;
     }

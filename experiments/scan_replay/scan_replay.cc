@@ -58,7 +58,8 @@ Result<Slices> Map(const Options& options) {
   for (const std::string& path : options.runs) {
     const Descriptor file = SC_TRY(Descriptor::Open(path, O_RDONLY));
     const std::size_t size = std::filesystem::file_size(path);
-    const auto* bytes = static_cast<char*>(mmap(nullptr, size, PROT_READ, MAP_SHARED, file.get(), 0));
+    const auto* bytes =
+        static_cast<char*>(mmap(nullptr, size, PROT_READ, MAP_SHARED, file.get(), 0));
     slices.push_back(
         SC_TRY(query::Slice::Open({SC_TRY(fragment::Run::Open({.view = {bytes, size}}))})));
   }
@@ -115,8 +116,7 @@ std::uint64_t Digest(const query::Partial& partial) {
 }
 
 // Each task is a few queries on a few slices. With --together, they take turns on each slice.
-Status Replay(const Options& options, const Slices& slices,
-              std::span<const pb::Cuboid> cuboids) {
+Status Replay(const Options& options, const Slices& slices, std::span<const pb::Cuboid> cuboids) {
   const std::size_t shares = (slices.size() - 1) / options.slices_per_scanner + 1;
   const std::size_t batches = cuboids.size() / options.together;
   std::mutex mutex;
