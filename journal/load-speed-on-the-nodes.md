@@ -77,3 +77,43 @@ An idle node should be under 50 MB, but 25 s after a load one still had 59 MB, a
 one 144 MB. Calling `mi_collect` was not enough. With transparent huge pages allowed, mimalloc returns
 only whole 2 MiB pages, and a few live blocks held dozens. Returning 64 KiB at a time, and collecting
 once the process is idle, gives 32 MB.
+
+## A few runs at a time
+
+Each run was built by one thread, and a node built all of its runs at once. So the disk had nothing until
+every run was nearly done, and no run could reuse another's memory. At 30 million rows the memory gate
+admitted three runs on a node with seven threads. Now a run's columns are decoded, sorted and encoded by
+all the node's threads, two runs at a time, and only the last copy into the file is serial. The bytes are
+the same.
+
+Three alternate loads of 10 million rows, on 24 cores at a load of 80 to 97. They include the sparse chunks of
+[staging.md](staging.md) and the next section.
+
+| | Loader's CPU seconds | Nodes' | Nodes' peak memory | Page faults |
+|---|---|---|---|---|
+| Before | 22.6, 23.7, 23.5 | 48.7, 42.4, 49.3 | 10.1 to 10.6 GB | 2.6 million |
+| After | 20.7, 20.5, 19.9 | 42.0, 43.5, 42.5 | 6.5 to 6.6 GB | 1.7 million |
+
+The disk is less of a floor than it seemed. A gigabyte in 36 synced files took 0.5 to 1.0 s, and the device
+was busy for about half a second of that. Direct writes took 0.8 to 1.0 s, though with a tenth of the CPU.
+Reserving the space first, or syncing only at the end, changed nothing.
+
+## The cubes' inner loop again
+
+A row is folded into a cell of 256 bytes for each of 101 groups, which took about 10 ns a fold. In
+isolation, with 130 cells in the nearest cache, it takes 4.2 to 5. Keeping the row in registers for four
+groups gave 3.2 to 3.9, and sorting a block by cell to add in registers 4.2 to 6.8. So only the misses were
+worth chasing.
+
+Most groups have the year as an axis, and a run is sorted by it. The run builder had to permute every column
+anyway, so it now permutes the facts themselves, and the cubes get that order free.
+
+| Rows in the run's order, cells found by the block | Cubes, µs a row |
+|---|---|
+| (before: arrival order, and each row's cell kept for 32 groups) | 1.6 to 2.1 |
+| all 101 groups in one pass, no prefetching | 3.7 to 4.1 |
+| the same, prefetching cells | 2.2 to 3.2 |
+| 16 or 32 groups a pass, prefetching cells and members | 1.2 to 1.8 |
+
+I had expected one pass to win, since a year's cells are 3 MB in all. On a busy machine nothing outside a
+core's own cache stays anywhere. Turning rows into records 32 or 64 at a time gained nothing either.

@@ -69,3 +69,18 @@ pairs of rows from different participants count. And "10 mg" under many compound
 so a column's left neighbour is also accepted on weaker signs. With both, all 140 of the generator's
 dimensions come out exactly from a million rows, in 1.9 s. The thresholds were set before that run,
 but the weaker signs were chosen knowing the generator's style of columns, so other data will fare worse.
+
+## A second look at CSV
+
+CSV costs ten times as much a row as Parquet, which is the widest gap in loading. A `--dry-run` of 500,000
+rows (950 MB) on four cores, at a load of about 30, alternately:
+
+| Fields become columns by | CPU seconds |
+|---|---|
+| appending each one that isn't empty | 7.5, 7.9 |
+| listing those without a branch, then copying; columns reserved after the first window | 6.0, 6.9 |
+
+Hashing each field while its window is in cache, with no copy at all, looked better and was slower: on
+the first pieces it took 1.5 and 2.2 s of user time against 1.2. Each window visits 380 hash tables, and
+they don't stay in cache between visits. Arrow's parser is now a quarter of the whole, so a tokenizer
+of our own could gain no more than that.

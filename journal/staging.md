@@ -37,3 +37,33 @@ read one slice at a time. So chunks are by slice, and a feeder gathers rows unti
 With 100 nodes and 1,024 slices on one busy machine, 2 million rows took the loader 14 CPU seconds,
 against 10 with five nodes. The nodes took 56 against 11, mostly for the cubes' fixed cost on each run
 of 2,000 rows.
+
+## Four hundred parts, read before they ran
+
+With 4,096 slices a feeder's 262,144 gathered rows make chunks of 64. I expected those to be the first
+thing to break, and they were only slow. One thread, 250,000 rows, on a machine at a load of 25 to 65:
+
+| Rows in a chunk | Format | Bytes a row | Encoding, µs a row | Decoding |
+|---|---|---|---|---|
+| 3,900 | every row's member packed | 171 | 0.6 to 1.0 | 0.6 to 0.7 |
+| 3,900 | a bit for the commonest member, the rest packed | 122 | 0.4 to 0.6 | 0.3 to 0.5 |
+| 61 | every row's member packed | 208 | 3.5 to 4.8 | 1.9 to 3.1 |
+| 61 | a bit for the commonest member | 211 | 1.9 | 1.3 |
+
+At 3.75 million rows a machine, that is 12 s of its core. Two designs would make the cost independent of
+the slices: chunks by node, split again on arrival, and paths numbered by the writer as labels are. Neither
+was built, since they could save only those seconds.
+
+What grows with the cluster is whatever one core does for all the others:
+
+- **Labels.** A part asked the writer once for each column of each piece that had a new label: 1,334
+  times for 3.75 million rows, so half a million requests from 400 parts. Now a piece holds its new
+  labels as negative numbers, asks once for all its columns (in requests of up to 256 KiB), and patches
+  its paths. The writer still looks up each part's 370,000 labels.
+- **Cube pieces.** Every node sends a piece of nearly every cell, 15 MB in all, and the layout had nine
+  fragments at any size. With 100 nodes on one busy machine, the busiest node used 8 s of CPU against a
+  mean of 1.8. A table now gets a fragment for each 25 million rows, up to 32. A tree of merges would
+  be the next step.
+- **Refusals.** An overloaded builder receives a whole batch in order to refuse it, on a thread that
+  outranks the one that stages. Feeders asked again every 20 ms, and now back off. This one was found by
+  reading, and never seen.

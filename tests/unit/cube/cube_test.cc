@@ -36,7 +36,7 @@ class CubedTable {
       const fragment::Facts facts = Make(rows_each);
       slices.push_back(testing::SliceOf(source, facts));
       std::ranges::copy(testing::RowsOf(facts), std::back_inserter(rows));
-      for (std::size_t id = 0; Piece& piece : BuildPieces(table.layout(), facts)) {
+      for (std::size_t id = 0; Piece& piece : BuildPieces(table.layout(), facts, i + 1)) {
         built[id].push_back(Bytes::Own(std::move(piece.bytes)));
         if (i == 1) built[id] = {Bytes::Own(Merge(built[id], Form::kPiece).value().bytes)};
         ++id;

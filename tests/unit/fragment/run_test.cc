@@ -85,6 +85,17 @@ TEST(RunFile, AFlippedBitIsNoticedOrHarmless) {
   EXPECT_GT(noticed, file.size() / 2);
 }
 
+TEST(Run, ThreadsChangeNoByteAndFactsAreLeftInItsOrder) {
+  for (std::uint64_t seed = 0; seed < 6; ++seed) {
+    RandomTable table(seed);
+    Facts facts = MakeJoined(table, 1 + table.Below(30000), 300);
+    const std::string file = BuildRun(table.schema, table.layout, facts);
+    ASSERT_TRUE(SortAndBuildRun(table.schema, table.layout, facts, 4) == file);
+    ASSERT_TRUE(RowsOf(fragment::Run::Open(Bytes::Own(file)).value()->Decode(3).value()) ==
+                RowsOf(facts));
+  }
+}
+
 TEST(HierarchyCodes, AMillionUnevenLeavesWasteAtMostTwoBits) {
   std::vector<Column> paths(3);
   for (std::int64_t leaf = 0; leaf < 1000000; ++leaf) {

@@ -1,0 +1,16 @@
+# Why a withdrawal still reads the whole table
+
+Only the withdrawn participants' slices lose rows, and only their runs are rewritten. The cubes are what
+make every run be read. Counts and sums could be subtracted. A minimum or maximum can't, and one that a
+withdrawn participant held must not stay on disk.
+
+The plan was to subtract, and to read the table only if a removed row held one of its cell's extremes.
+Counting ended it before it was built. The layout for 10 million rows has 143,000 cells with 16 extremes
+each, among 333,000 participants: about seven for each participant, before ties. At 1.5 billion rows it is
+0.06 each, so a week's list of a hundred would still hit some, and one hit needs the pass. Keeping each
+slice's own pieces would avoid the pass, but those took 12 MB beside a run of 28.
+
+So the pass was made cheaper. Sparse dimensions are expanded in vectors, a lone run is no longer copied,
+and the cubes read rows in the run's order. Withdrawing one participant from 10 million rows fell from 30
+CPU seconds on the nodes to 20 and 22, on a machine at a load of 50 to 80. That is 2 µs a row, spread over
+all the nodes, however long the list is.
