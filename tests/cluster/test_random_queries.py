@@ -80,7 +80,7 @@ def biobank(changing, request):
     return changing
 
 
-@pytest.mark.parametrize("form", [form for form in FORMS if form != "mode"])
+@pytest.mark.parametrize("form", [form for form in FORMS if form not in ("mode", "long_numerics")])
 def test_answers_equal_duckdbs(biobank, session, form):
     count = QUERIES_PER_FORM[biobank.stage] * SCALE
     queries = make_queries(biobank.profile, form, count, f"{SEED} {biobank.stage}")

@@ -208,6 +208,20 @@ WIDER = {
         ),
         *_filtered_by("{exact} - {exact2} > {n}", "{real} * {n} < {measure}"),
     ],
+    "long_numerics": [
+        *map(
+            _postgres,
+            [
+                *_by_key(
+                    "round(sum(DISTINCT {exact}::numeric / 7), 9)",
+                    "sum(DISTINCT {exact} * 100000000000000000000), avg(DISTINCT {whole} * 1e19)",
+                ),
+                "SELECT sum(total), max(mean) FROM (SELECT sum({exact} * 1e19) AS total, "
+                "avg({exact}::numeric / nullif({whole}, 0)) AS mean FROM {table} {where} "
+                "GROUP BY {entity}) AS persons",
+            ],
+        )
+    ],
     "measure_case": _by_key(
         "sum(CASE WHEN {condition} THEN {measure} ELSE 0 END)",
         "sum(CASE WHEN {measure} > {measure_value} THEN 1 ELSE 0 END)",
@@ -227,6 +241,11 @@ WIDER = {
             "percentile_cont({share}) WITHIN GROUP (ORDER BY {whole}), count(*)",
             "percentile_disc({share}) WITHIN GROUP (ORDER BY {measure})",
         ),
+        "SELECT percentile_cont({share}) WITHIN GROUP (ORDER BY {real}), "
+        "percentile_cont({share2}) WITHIN GROUP (ORDER BY {real}) FROM {table}",
+        "SELECT {coarse}, {key}, GROUPING({coarse}, {key}), count(DISTINCT {measure2}), "
+        "percentile_cont({share}) WITHIN GROUP (ORDER BY {real}) FROM {table} {where} "
+        "GROUP BY ROLLUP ({coarse}, {key})",
         *map(
             _postgres,
             _by_key(
@@ -251,6 +270,8 @@ WIDER = {
             "stddev({measure}), variance({measure2})",
             "stddev_pop({measure}), var_pop({measure2})",
         ),
+        "SELECT {key}, {coarse}, avg({measure}), stddev({measure}), count({measure}) "
+        "FROM {table} {where} GROUP BY 1, 2",
         "SELECT {coarse}, corr({measure}, {measure2}) FROM {table} {where} GROUP BY 1 HAVING "
         "count(DISTINCT {measure}) FILTER (WHERE {measure2} IS NOT NULL) > 2 AND "
         "count(DISTINCT {measure2}) FILTER (WHERE {measure} IS NOT NULL) > 2",
@@ -318,6 +339,18 @@ WIDER = {
         _ordered(
             "SELECT {entity}, {key}, sum({exact}) FROM {table} {where} GROUP BY 1, 2 "
             "ORDER BY 3 {direction}, 1, 2 {direction2} LIMIT {n} OFFSET {n2}"
+        ),
+        _ordered(
+            "SELECT {entity}, count(*), {aggregates} FROM {table} {where} GROUP BY 1 "
+            "ORDER BY 2 DESC, 1 LIMIT {n}"
+        ),
+        _ordered(
+            "SELECT {entity}, {coarse}, {coarse2}, max({measure}), count(*) FROM {table} {where} "
+            "GROUP BY 1, 2, 3 HAVING count(*) > 1 ORDER BY 4 DESC NULLS LAST, 1, 2, 3 LIMIT {n}"
+        ),
+        _ordered(
+            "SELECT {key}, {key2}, {key3}, avg({whole}) FROM {table} {where} GROUP BY 1, 2, 3 "
+            "ORDER BY 4 DESC NULLS LAST, 1, 2, 3 LIMIT {n}"
         ),
     ],
     "drill_through": [

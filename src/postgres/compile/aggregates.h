@@ -51,9 +51,10 @@ class Aggregates {
   Output Total(const Operand& operand, Term filter, bool distinct, Oid type);
   Output LinearTotal(const LinearForm& form, int scale, Term filter);
   Output ListedTotal(const Tabulation& table, Term filter);
-  Output QuotientTotal(const QuotientParts& parts, Term filter);
-  // Requires: `limbs` are highest first, and `shown` is NULL exactly where the value is.
-  const Reader* LimbTotal(std::span<const Term> limbs, int scale, Term shown, Term filter);
+  Output DistinctListedTotal(Operand operand, Term filter);
+  Output LimbTotal(const Limbs& limbs, Term filter);
+  // `sums` read each limb's sum as a numeric.
+  Output JoinedLimbs(const Limbs& limbs, const Vector<const Reader*>& sums, Term filter);
   Output Average(const Call& call);
   // Null if every row of a numeric shows the same decimals. Otherwise it reads the most, as an
   // int4.

@@ -246,7 +246,7 @@ std::optional<Operand> Compiler::Function(const FuncExpr& call) {
   });
 }
 
-std::optional<QuotientParts> Compiler::QuotientOf(Node* node) {
+std::optional<Limbs> Compiler::QuotientOf(Node* node) {
   const OpExpr* division = BinaryOperation(node);
   if (division == nullptr || division->opfuncid != F_NUMERIC_DIV || options_.cautious ||
       OnlyLevel(node) != nullptr) {
@@ -263,7 +263,8 @@ std::optional<QuotientParts> Compiler::QuotientOf(Node* node) {
     Shared(term)->set_value(number | (sides[0].scale << 8) | (sides[1].scale << 16));
     return term;
   };
-  return QuotientParts{.limbs = {part(0), part(1), part(2)}, .scale = part(3)};
+  return Limbs{
+      .terms = {part(0), part(1), part(2)}, .scale = 2 * kMaxArithmeticScale, .shown = part(3)};
 }
 
 // The numeric times 10^scale. It may be a quotient, which has no fixed scale of its own.

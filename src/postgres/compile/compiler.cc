@@ -75,12 +75,6 @@ bool Compiler::Accept(const Outcome& outcome) {
   return !overflowed_;
 }
 
-void Compiler::RaiseUnsupported(Node* expression, const char* reason) const {
-  Raise(ERRCODE_FEATURE_NOT_SUPPORTED,
-        psprintf("cannot compute %s: %s", Describe(relation_, expression), reason),
-        "Round the argument to a fixed scale, or cast it to double precision.");
-}
-
 void CheckLimits(const pb::Cuboid& cuboid) {
   if (IsWithinLimits(cuboid)) return;
   Raise(ERRCODE_PROGRAM_LIMIT_EXCEEDED, "an expression is nested too deeply, or is too large",

@@ -7,6 +7,7 @@
 #pragma once
 
 #include "postgres/compile/evaluate.h"
+#include "postgres/compile/limbs.h"
 #include "postgres/compile/operand.h"
 #include "postgres/request.h"
 #include "postgres/session/snapshot.h"
@@ -44,12 +45,6 @@ struct JoinPass {
   Term weight = nullptr;  // How many rows each stands for, unless that is always one.
 };
 
-// A numeric quotient, which is too long for one term.
-struct QuotientParts {
-  std::array<Term, 3> limbs;  // The whole part, then kMaxArithmeticScale decimals in each.
-  Term scale;
-};
-
 class Compiler {
  public:
   Compiler(const Snapshot& snapshot, const Request& request, CompileOptions options);
@@ -57,7 +52,8 @@ class Compiler {
   // Whether the condition is `wanted`, as opposed to the opposite or NULL.
   Term Condition(Node* node, bool wanted = true);
   Operand ValueOf(Node* node);
-  std::optional<QuotientParts> QuotientOf(Node* node);
+  // For a numeric quotient that the engine can compute.
+  std::optional<Limbs> QuotientOf(Node* node);
 
   // Only the rows that pass `guard` matter to what `body` compiles.
   template <class Body>
@@ -88,7 +84,6 @@ class Compiler {
   [[nodiscard]] bool signs_zeros() const { return options_.signs_zeros; }
   [[nodiscard]] bool blocked() const { return blocked_; }
   Terms& terms() { return terms_; }
-  [[noreturn]] void RaiseUnsupported(Node* expression, const char* reason) const;
 
  private:
   struct Fraction {
@@ -130,7 +125,7 @@ class Compiler {
   Operand NewEntityValue(const Aggref& call, Term filter);
   Term EntityAggregate(pb::Aggregate::Function function, Term argument, Term filter);
   Term EntityHas(Term filter);
-  Operand WideEntitySum(const Aggref& call, const Operand& argument, Term filter);
+  Operand WideEntitySum(const Aggref& call, const Limbs& limbs, Term filter);
   std::optional<Operand> EntityFlag(Statistic statistic, const Filtered& parts, Term filter);
   // Adds those that the cuboid uses, and numbers their leaves to match.
   void AddEntityAggregates(pb::Cuboid& cuboid);

@@ -45,6 +45,9 @@ Operand Compiler::NewEntityValue(const Aggref& call, Term filter) {
     return Assuming(when, [&] { return NewEntityValue(*narrowed, terms_.Both(filter, when)); });
   }
 
+  if (const auto limbs = statistic == Statistic::kSum ? QuotientOf(argument) : std::nullopt) {
+    return WideEntitySum(call, *limbs, filter);
+  }
   Operand operand = ValueOf(argument);
   if (statistic == Statistic::kMin) return EntityExtreme(pb::Aggregate::MIN, operand, filter);
   if (statistic == Statistic::kMax) return EntityExtreme(pb::Aggregate::MAX, operand, filter);
@@ -57,14 +60,18 @@ Operand Compiler::NewEntityValue(const Aggref& call, Term filter) {
                                     terms_.Both(filter, terms_.IsNotNull(operand.term)))};
   }
   if (operand.form == Form::kListed) {
-    RaiseUnsupported(AsNode(Shallow(&call)),
-                     "a sum for each entity needs numerics of one scale, within 64 bits");
+    return WideEntitySum(call, LimbsOf(terms_, TabulationOf(operand)), filter);
+  }
+  if (options_.cautious && call.aggtype == NUMERICOID) {
+    const Term shown = terms_.If(terms_.IsNotNull(operand.term), ShownScale(terms_, operand),
+                                 terms_.Constant(std::nullopt));
+    return WideEntitySum(call, {.terms = {operand.term}, .scale = operand.scale, .shown = shown},
+                         filter);
   }
   if (operand.shown_scale != nullptr) {
     operand.shown_scale = EntityAggregate(pb::Aggregate::MAX, operand.shown_scale,
                                           terms_.Both(filter, terms_.IsNotNull(operand.term)));
   }
-  if (options_.cautious && call.aggtype == NUMERICOID) return WideEntitySum(call, operand, filter);
   const Term argument_term = operand.term;
   operand.term = EntityAggregate(pb::Aggregate::SUM, argument_term, filter);
   if (operand.form == Form::kDouble) {
@@ -80,27 +87,43 @@ Operand Compiler::NewEntityValue(const Aggref& call, Term filter) {
   return operand;
 }
 
-// An entity's sum has only 64 bits, so this takes one of each half of the values.
-Operand Compiler::WideEntitySum(const Aggref& call, const Operand& argument, Term filter) {
+// An entity's sum has only 64 bits, so this takes one of each half of each limb. PostgreSQL joins
+// the combinations that occur.
+Operand Compiler::WideEntitySum(const Aggref& call, const Limbs& limbs, Term filter) {
+  auto& table = *New<Tabulation>(terms_.Constant(0));
+  if (!may_probe()) {
+    blocked_ = true;
+    return EncodeTabulation(terms_, NUMERICOID, InvalidOid, table);
+  }
   constexpr std::int64_t kHalf = std::int64_t{1} << 32;
-  const auto sum = [&](pb::Expr::Op op) {
-    return EntityAggregate(pb::Aggregate::SUM,
-                           terms_.Apply(op, {argument.term, terms_.Constant(kHalf)}), filter);
-  };
-  const std::array keys{sum(pb::Expr::DIVIDE), sum(pb::Expr::MODULO), ShownScale(terms_, argument)};
+  Vector<Term> keys{EntityAggregate(pb::Aggregate::MAX, limbs.shown, filter)};
+  for (const Term limb : limbs.terms) {
+    for (const pb::Expr::Op op : {pb::Expr::DIVIDE, pb::Expr::MODULO}) {
+      keys.push_back(EntityAggregate(pb::Aggregate::SUM,
+                                     terms_.Apply(op, {limb, terms_.Constant(kHalf)}), filter));
+    }
+  }
+  if (limbs.special != nullptr)
+    keys.push_back(EntityAggregate(pb::Aggregate::SUM, limbs.special, filter));
   Vector<Term> guards = std::exchange(guards_, {});
   per_entity_ = true;
   const query::AnswerTable& found = ProbeInputs(AsNode(Shallow(&call)), keys);
   per_entity_ = false;
   guards_ = std::move(guards);
 
-  auto& table = *New<Tabulation>(nullptr, Vector<Value>(found.rows), Vector<SqlValue>(found.rows));
+  table.from.resize(found.rows);
   table.index = terms_.Combination(keys, found.keys, table.from);
   for (std::size_t row = 0; row < found.rows; ++row) {
-    const auto part = [&](std::size_t key) { return found.keys[key].values[row]; };
-    if (!found.keys[0][row]) continue;
-    table.values[row] = Rounded(NumericOf((Int128{part(0)} * kHalf) + part(1), argument.scale),
-                                static_cast<int>(part(2)));
+    const auto sum_of = [&](std::size_t limb) {
+      const auto half = [&](std::size_t which) {
+        return found.keys[(2 * limb) + which].values[row];
+      };
+      return NumericOf((Int128{half(1)} * kHalf) + half(2));
+    };
+    const Value special = limbs.special != nullptr ? found.keys.back()[row] : Value();
+    table.values.push_back(found.keys[0][row].transform([&](std::int64_t decimals) {
+      return special ? SpecialNumeric(*special) : limbs.Join(sum_of, static_cast<int>(decimals));
+    }));
   }
   return EncodeTabulation(terms_, NUMERICOID, InvalidOid, table);
 }

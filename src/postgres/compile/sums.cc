@@ -11,17 +11,6 @@ Datum Bigint(Int128 value) {
   return Int64GetDatum(static_cast<std::int64_t>(value));
 }
 
-// The digits of a whole number in base 10^kMaxArithmeticScale, lowest first, each with its sign.
-Vector<std::int64_t> LimbsOf(Datum whole) {
-  Vector<std::int64_t> limbs;
-  const Datum base = NumericOf(PowerOfTen(kMaxArithmeticScale));
-  for (; Compare(whole, NumericOf(0)) != 0;
-       whole = DirectFunctionCall2(numeric_div_trunc, whole, base)) {
-    limbs.push_back(ScaledInteger(DirectFunctionCall2(numeric_mod, whole, base), 0).value_or(0));
-  }
-  return limbs;
-}
-
 }  // namespace
 
 const Reader* Aggregates::MostDecimals(const Operand& operand, Term filter) {
@@ -33,7 +22,7 @@ const Reader* Aggregates::MostDecimals(const Operand& operand, Term filter) {
 
 Output Aggregates::Sum(const Call& call) {
   if (const auto parts = call.distinct() ? std::nullopt : compiler_.QuotientOf(call.argument)) {
-    return QuotientTotal(*parts, call.filter);
+    return LimbTotal(*parts, call.filter);
   }
   const Operand operand = compiler_.ValueOf(call.argument);
   const Output sum = SumOf(call, operand);
@@ -58,10 +47,8 @@ Output Aggregates::WithSignedZero(Output sum, int position, Term argument, Term 
 }
 
 Output Aggregates::SumOf(const Call& call, const Operand& operand) {
-  if (operand.form == Form::kListed && call.distinct()) {
-    compiler_.RaiseUnsupported(AsNode(Shallow(&call.node)),
-                               "DISTINCT needs numerics of one scale, within 64 bits");
-  }
+  if (operand.form == Form::kListed && call.distinct())
+    return DistinctListedTotal(operand, call.filter);
   return Total(operand, call.filter, call.distinct(), call.node.aggtype);
 }
 
@@ -121,56 +108,48 @@ Output Aggregates::LinearTotal(const LinearForm& form, int scale, Term filter) {
           })};
 }
 
-const Reader* Aggregates::LimbTotal(std::span<const Term> limbs, int scale, Term shown,
-                                    Term filter) {
+Output Aggregates::LimbTotal(const Limbs& limbs, Term filter) {
   Vector<const Reader*> sums;
-  for (const Term limb : limbs)
+  for (const Term limb : limbs.terms)
     sums.push_back(Total({.term = limb}, filter, false, NUMERICOID).reader);
-  return NewReader([sums, scale, decimals = Add(pb::Aggregate::MAX, {shown}, filter)](
-                       const Row& row) -> SqlValue {
-    if (row.IsNull(decimals)) return std::nullopt;
-    Datum total = NumericOf(0);
-    for (const Reader* sum : sums) {
-      total = Plus(Shifted(total, kMaxArithmeticScale), sum->Read(row).value_or(NumericOf(0)));
-    }
-    return Rounded(Shifted(total, -scale), static_cast<int>(row.IntegerAt(decimals)));
-  });
+  return JoinedLimbs(limbs, sums, filter);
 }
 
-Output Aggregates::QuotientTotal(const QuotientParts& parts, Term filter) {
-  return {.reader = LimbTotal(parts.limbs, 2 * kMaxArithmeticScale, parts.scale, filter)};
+Output Aggregates::JoinedLimbs(const Limbs& limbs, const Vector<const Reader*>& sums, Term filter) {
+  const int decimals = Add(pb::Aggregate::MAX, {limbs.shown}, filter);
+  std::optional<int> specials;
+  if (limbs.special != nullptr) specials = Add(pb::Aggregate::SUM, {limbs.special}, filter);
+  return {.reader = NewReader([=](const Row& row) -> SqlValue {
+            if (row.IsNull(decimals)) return std::nullopt;
+            if (const Value special = specials ? row.ValueAt(*specials) : Value())
+              return SpecialNumeric(*special);
+            return limbs.Join(
+                [&](std::size_t i) { return sums[i]->Read(row).value_or(NumericOf(0)); },
+                static_cast<int>(row.IntegerAt(decimals)));
+          })};
 }
 
 // For numerics of any length and scale.
 Output Aggregates::ListedTotal(const Tabulation& table, Term filter) {
-  int scale = 0;
-  for (const SqlValue& value : table.values) {
-    if (value && IsFinite(*value)) scale = std::max(scale, ScaleOf(*value));
+  return LimbTotal(LimbsOf(terms_, table), filter);
+}
+
+// Different numbers may share a limb, so each limb is summed with its number's position below it.
+Output Aggregates::DistinctListedTotal(Operand operand, Term filter) {
+  constexpr int kDigits = 9;  // Leaves room for any position.
+  operand.source = nullptr;
+  const Limbs limbs = LimbsOf(terms_, TabulationOf(operand), kDigits);
+  const std::int64_t room = std::ssize(operand.listed);
+  const int positions = Add(pb::Aggregate::SUM_DISTINCT, {operand.term}, filter);
+  Vector<const Reader*> sums;
+  for (const Term limb : limbs.terms) {
+    const Term tagged = terms_.Apply(pb::Expr::ADD, {terms_.Times(limb, room), operand.term});
+    sums.push_back(
+        NewReader([=, sum = Add(pb::Aggregate::SUM_DISTINCT, {tagged}, filter)](const Row& row) {
+          return NumericOf((row.IntegerAt(sum) - row.IntegerAt(positions)) / room);
+        }));
   }
-  Vector<Vector<Entry>> limbs;
-  for (const auto& [from, value] : std::views::zip(table.from, table.values)) {
-    if (!value || !IsFinite(*value)) continue;
-    const Vector<std::int64_t> digits = LimbsOf(Shifted(*value, scale));
-    if (digits.size() > limbs.size()) limbs.resize(digits.size());
-    for (const auto& [limb, digit] : std::views::zip(limbs, digits)) limb.emplace_back(from, digit);
-  }
-  Vector<Term> lookups;
-  for (Vector<Entry>& limb : limbs | std::views::reverse)
-    lookups.push_back(terms_.Lookup(table.index, limb));
-  const Term shown = LookupIn(terms_, table, false,
-                              [](Datum value) { return IsFinite(value) ? ScaleOf(value) : 0; });
-  const Term special = LookupIn(terms_, table, true, [](Datum value) {
-    return IsFinite(value)
-               ? Value()
-               : EncodeDouble(DatumGetFloat8(DirectFunctionCall1(numeric_float8, value)));
-  });
-  return {.reader =
-              NewReader([finite = LimbTotal(lookups, scale, shown, filter),
-                         specials = Add(pb::Aggregate::SUM, {special}, filter)](const Row& row) {
-                if (row.IsNull(specials)) return finite->Read(row);
-                return SqlValue(
-                    DirectFunctionCall1(float8_numeric, Float8GetDatum(row.DoubleAt(specials))));
-              })};
+  return JoinedLimbs(limbs, sums, filter);
 }
 
 // The zeros only decide whether an empty sum is 0 or NULL, so they are counted and not added.
@@ -203,8 +182,8 @@ Output Aggregates::Average(const Call& call) {
   Output output;
   int count = 0;
   if (const auto parts = call.distinct() ? std::nullopt : compiler_.QuotientOf(call.argument)) {
-    output = QuotientTotal(*parts, call.filter);
-    count = AddInputCount(parts->scale, call.filter);
+    output = LimbTotal(*parts, call.filter);
+    count = AddInputCount(parts->shown, call.filter);
   } else {
     const Operand operand = compiler_.ValueOf(call.argument);
     output = SumOf(call, operand);

@@ -24,3 +24,10 @@ SELECT total::text, count(*) FROM (SELECT sum(odd) AS total FROM visits WHERE od
   GROUP BY 1;
 SELECT floor(odd / 2), count(*) FROM visits WHERE odd::text <> '0' GROUP BY 1;
 SELECT count(*), sum(n) FROM (SELECT floor(odd / 2), count(*) AS n FROM visits GROUP BY 1) bins;
+SELECT sex, sum(DISTINCT big * 1e12), avg(DISTINCT big * 1.5e20), sum(DISTINCT odd::numeric),
+  sum(DISTINCT 1000.0 / age) FILTER (WHERE age > 0) FROM visits GROUP BY ROLLUP (1);
+SELECT count(*), sum(ratio), max(huge), count(*) FILTER (WHERE special = 'NaN')
+  FROM (SELECT avg(cost / nullif(minutes, 0)) AS ratio, sum(big * 1e12) AS huge,
+  sum(odd::numeric) AS special FROM visits GROUP BY pid) p WHERE ratio > 1;
+SELECT sex, count(*) FROM visits WHERE pid IN
+  (SELECT pid FROM visits WHERE age > 0 GROUP BY 1 HAVING sum(100.0 / age) > 20) GROUP BY 1;
