@@ -4,9 +4,9 @@
 
 #include <algorithm>
 #include <format>
-#include <random>
 
 #include "base/parallel.h"
+#include "base/random_id.h"
 #include "proto/node.pb.h"
 #include "query/partitioned_merge.h"
 
@@ -83,6 +83,7 @@ Bytes EncodeForReply(const query::Partial& partial, pb::ScanReply& reply) {
     bytes += table.rows * kValueBytes * (table.keys.size() + table.aggregates.size());
     for (const query::States& states : table.aggregates) {
       bytes += (states.sums.size() * sizeof(Int128)) + (states.exact.size() * sizeof(ExactSum));
+      for (const query::ValueBag& bag : states.bags) bytes += bag.memory_bytes();
     }
   }
   reply.set_rows(rows);
@@ -137,7 +138,7 @@ std::optional<Result<Gathered>> Dispatcher::Run::TakeOutcome() {
 }
 
 Dispatcher::Dispatcher(net::Network& network, std::uint64_t memory_budget_bytes)
-    : network_(network), memory_budget_bytes_(memory_budget_bytes), seed_(std::random_device()()) {}
+    : network_(network), memory_budget_bytes_(memory_budget_bytes), seed_(RandomId()) {}
 
 std::function<void()> Dispatcher::Start(Errand errand, std::function<void(Result<Gathered>)> done) {
   Lock lock(mutex_);

@@ -10,6 +10,7 @@ using namespace std::chrono_literals;
 
 constexpr Duration kLeastQuiet = 10ms;
 constexpr Duration kMostQuiet = 300ms;
+constexpr int kMostQuietDoublings = 5;
 constexpr double kLeastProbePatienceSeconds = 0.025;
 constexpr double kMostProbePatienceSeconds = 1;
 constexpr double kAlarmMemorySeconds = 5;
@@ -49,6 +50,7 @@ void NodeTracker::OnEnded(NodeId node, std::size_t parcels) { nodes_[node].in_fl
 void NodeTracker::OnAnswer(NodeId node, std::size_t backlog, Duration latency, Time now) {
   Node& known = nodes_[node];
   Hear(known, now);
+  known.idle_probes = 0;
   known.others = static_cast<double>(backlog - std::min(backlog, known.in_flight));
   known.reported = now;
   Blend(others_, known.others, 1.0 / 32);
@@ -84,7 +86,6 @@ void NodeTracker::OnRumour(NodeId node, Time now) {
 }
 
 std::vector<NodeId> NodeTracker::Tick(Time now) {
-  const Duration quiet = std::clamp(2 * typical_latency(), kLeastQuiet, kMostQuiet);
   const double patience = ProbePatienceSeconds(now);
   std::vector<NodeId> probes;
   for (auto& [id, node] : nodes_) {
@@ -92,7 +93,7 @@ std::vector<NodeId> NodeTracker::Tick(Time now) {
       const Time since = std::max(*node.probed, node.heard.value_or(*node.probed));
       if (Seconds(now - since) > patience) SetSilent(node, true, now);
     } else if (node.silent ? now >= node.next_probe
-                           : node.unanswered_since && now - *node.unanswered_since > quiet) {
+                           : node.unanswered_since && now - *node.unanswered_since > QuietAllowed(node)) {
       node.probed = now;
       probes.push_back(id);
     }
@@ -107,6 +108,7 @@ void NodeTracker::OnProbe(NodeId node, bool answered, Time now) {
   known.next_probe = now + kProbeAgainAfter;
   if (!answered) return SetSilent(known, true, now);
   Hear(known, now);
+  known.idle_probes = std::min(known.idle_probes + 1, kMostQuietDoublings);
   // The answer of a node that was paused for long says little about the next one.
   if (Seconds(took) > 2 * kMostProbePatienceSeconds) return;
   const double patience = ProbePatienceSeconds(now);
@@ -171,6 +173,13 @@ bool NodeTracker::TryHedge(Time now) {
   if (hedges_ < 1) return false;
   hedges_ -= 1;
   return true;
+}
+
+// After a burst of queries the typical latency is far too short, and every node of a branch probes
+// every other. Unless they slow down, the probes take the cores that the answers need.
+Duration NodeTracker::QuietAllowed(const Node& node) const {
+  const Duration usual = std::max(2 * typical_latency(), kLeastQuiet);
+  return std::min(usual * (1 << node.idle_probes), kMostQuiet);
 }
 
 void NodeTracker::Hear(Node& node, Time now) {

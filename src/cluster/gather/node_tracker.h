@@ -79,8 +79,10 @@ class NodeTracker {
     std::optional<Time> unanswered_since;
     std::optional<Time> probed;  // While a probe is open.
     Time next_probe;
+    int idle_probes = 0;  // Answered since it last answered a request.
   };
 
+  [[nodiscard]] Duration QuietAllowed(const Node& node) const;
   void Hear(Node& node, Time now);
   void SetSilent(Node& node, bool silent, Time now);
   [[nodiscard]] double ProbePatienceSeconds(Time now) const;
