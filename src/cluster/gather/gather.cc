@@ -174,12 +174,15 @@ void Gather::HedgeLate(Time now) {
 }
 
 // Parts are fair samples of the facts, so the other replies say how long this query should take.
-// Until one has come, a slow request is more likely a heavy query than a slow node. While parts
-// keep to their first holders, queues are unequal, and a hedge would have to read from a disk.
+// A hedge is a last resort in three cases:
+//   - Until a reply has come, a slow request is more likely a heavy query than a slow node.
+//   - While parts keep to their first holders, queues differ, and a hedge would read from a disk.
+//   - A branch is late when its nodes are busy, and another merger would ask those same nodes.
 Duration Gather::LateAfter() const {
   const Duration late = std::max(
       {kSoonestHedge, 3 * tracker_.typical_latency(), 3 * slowest_answer_.value_or(Duration())});
-  const bool is_telling = (slowest_answer_ || parts_.size() == 1) && !SparesMemory();
+  const bool is_telling =
+      (slowest_answer_ || parts_.size() == 1) && !SparesMemory() && options_.reads_files;
   return is_telling ? late : std::max(kSoonestBlindHedge, 10 * late);
 }
 

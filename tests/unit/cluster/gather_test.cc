@@ -206,6 +206,20 @@ TEST(NodeTracker, OneDelayCausesOnlyOneFalseAlarm) {
   }
 }
 
+TEST(NodeTracker, ANodeThatIsOnlyBusyIsProbedLessAndLess) {
+  NodeTracker tracker;
+  Time now = Time() + 1h;
+  tracker.OnSent(NodeId{0}, 1, now);
+  int probes = 0;
+  for (int tick = 0; tick < 400; ++tick) {
+    for (const NodeId node : tracker.Tick(now += 5ms)) {
+      ++probes;
+      tracker.OnProbe(node, true, now);
+    }
+  }
+  EXPECT_THAT(probes, testing::AllOf(testing::Ge(2000 / 300), testing::Le(12)));
+}
+
 TEST(NodeTracker, HedgesAreAShareOfRequests) {
   NodeTracker tracker;
   const Time now = Time() + 1h;
