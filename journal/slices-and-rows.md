@@ -22,4 +22,10 @@ table, three nodes went from 32 slices to 128 of one run each within 20 s, and c
 of eight looks meanwhile.
 
 The price is that a night writes a run for every slice, so its fixed cost now grows with the table, by
-doublings. Most of that cost was the cubes' pieces, and small runs now share one.
+doublings. Most of that cost was the cubes' pieces, so small runs now share one. A node's 2,184 rows of a
+night, in milliseconds of one thread on a busy machine:
+
+| Slices on the node | Runs | Cubes of each run, then merged | Cubes of the joined rows |
+|---|---|---|---|
+| 7 | 14 | 122 to 127 | 31 to 39 |
+| 52 | 39 | 237 to 246 | 41 |
