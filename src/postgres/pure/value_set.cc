@@ -85,12 +85,6 @@ pb::ValueSet Preimage(const pb::ValueMap& map, const pb::ValueSet& set) {
   return sources;
 }
 
-bool Contains(const pb::ValueSet& set, Value value) {
-  if (!value) return set.has_null();
-  const auto at = std::lower_bound(set.bounds().begin(), set.bounds().end(), *value);
-  return at != set.bounds().end() && (*at == *value || (at - set.bounds().begin()) % 2 == 1);
-}
-
 bool IsEmpty(const pb::ValueSet& set) { return !set.has_null() && set.bounds().empty(); }
 
 bool IsEverything(const pb::ValueSet& set) {

@@ -7,6 +7,7 @@
 
 #include "base/column.h"
 #include "proto/cuboid.pb.h"
+#include "query/expression.h"
 
 namespace shellcube::postgres {
 
@@ -25,7 +26,7 @@ pb::ValueSet Union(const pb::ValueSet& a, const pb::ValueSet& b);
 // The values that `map` sends into `set`.
 pb::ValueSet Preimage(const pb::ValueMap& map, const pb::ValueSet& set);
 
-bool Contains(const pb::ValueSet& set, Value value);
+using query::Contains;
 bool IsEmpty(const pb::ValueSet& set);
 bool IsEverything(const pb::ValueSet& set);
 

@@ -1,6 +1,7 @@
 #include "query/scan/values.h"
 
 #include <algorithm>
+#include <bit>
 #include <numeric>
 
 #include "fragment/members.h"
@@ -113,29 +114,6 @@ Result<Column> EvaluateRows(const pb::Expr& expr, Selection& selection) {
   return column;
 }
 
-Values WithoutNulls(std::span<const Column> columns, std::size_t which) {
-  const std::size_t rows = columns[which].size();
-  auto* flags = Take<std::uint8_t>(rows);
-  std::fill_n(flags, rows, 1);
-  std::fill_n(flags + rows, 64, 0);
-  for (const Column& column : columns) {
-    const std::uint8_t* nulls = column.nulls.data();
-    for (std::size_t row = 0; row < rows; ++row) flags[row] &= nulls[row] ^ 1;
-  }
-  Word* present = Take<Word>(fragment::WordsFor(rows));
-  FlagsToBits(flags, rows, present);
-  const std::size_t count = fragment::CountBits(present, fragment::WordsFor(rows));
-  auto* values = Take<std::int64_t>(count);
-  const std::int64_t* all = columns[which].values.data();
-  if (count == rows) {
-    std::copy_n(all, rows, values);
-    return {.values = {values, count}};
-  }
-  const auto kept = ListBits(present, rows);
-  for (std::size_t i = 0; i < count; ++i) values[i] = all[kept[i]];
-  return {.values = {values, count}, .present = present, .dropped = rows - count};
-}
-
 Result<Values> ReadValues(const pb::Expr& expr, Selection& selection, Nulls nulls) {
   const RunColumn* column = selection.block().source.Find(expr);
   if (column != nullptr && column->measure) {
@@ -153,6 +131,19 @@ Result<Values> ReadValues(const pb::Expr& expr, Selection& selection, Nulls null
   if (nulls == Nulls::kOnlyFound) read.values = {};
   if (!read.values.empty() && !expr.is_double()) read.bounds = BoundsOf(all.values, count);
   return read;
+}
+
+std::uint32_t SpareBits(const fragment::LevelView& level, absl::FunctionRef<Value(Value)> of_label) {
+  // The bits of every code where the value changes. One plane is always read.
+  std::uint32_t changes = 1U << (std::max<std::uint32_t>(level.planes.bits, 1) - 1);
+  Value last;
+  for (std::size_t w = 0, member = 0; member < level.labels.count && changes % 2 == 0; ++w) {
+    for (Word starts = level.starts.words[w]; starts != 0; starts &= starts - 1) {
+      const Value value = of_label(level.labels.Nullable(member++));
+      if (std::exchange(last, value) != value) changes |= (64 * w) + std::countr_zero(starts);
+    }
+  }
+  return std::countr_zero(changes);
 }
 
 bool IsOfEntity(const pb::Expr& expr) {

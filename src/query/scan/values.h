@@ -1,8 +1,6 @@
 // Evaluates expressions over the chosen rows of a block.
 #pragma once
 
-#include <span>
-
 #include "base/column.h"
 #include "base/error.h"
 #include "proto/cuboid.pb.h"
@@ -23,10 +21,11 @@ inline fragment::MeasureView AsStored(fragment::MeasureView measure) {
   return measure;
 }
 
-// Drops the rows where any of `columns` is NULL, and gives the values of column `which`.
-Values WithoutNulls(std::span<const Column> columns, std::size_t which);
-
 Result<Values> ReadValues(const pb::Expr& expr, Selection& selection, Nulls nulls);
+
+// How many of the last bits of the level's codes make no difference to `of_label`. A quarter, say,
+// is settled by the bits of the month, so the planes of the day needn't be read.
+std::uint32_t SpareBits(const fragment::LevelView& level, absl::FunctionRef<Value(Value)> of_label);
 
 // Whether `expr` has one value for all of an entity's rows, and can't fail.
 bool IsOfEntity(const pb::Expr& expr);
