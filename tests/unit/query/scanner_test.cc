@@ -1,6 +1,7 @@
 // Compares the scanner with a row-by-row evaluation, on random tables and random cuboids.
 #include "query/scanner.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <gtest/gtest.h>
 
 #include "fragment/every_target.h"
@@ -112,6 +113,27 @@ TEST_P(ScannerTest, EqualsRowByRowEvaluation) {
     }
   }
   EXPECT_GT(compared, 50);
+}
+
+TEST(ScannerShortOfMemory, AnswersTheSameWhenRunsKeepNoBitmaps) {
+  const absl::Cleanup lift = [] { fragment::RankedCopy::SetLimit(SIZE_MAX); };
+  int compared = 0;
+  for (std::uint64_t seed = 0; seed < 60; ++seed) {
+    RandomTable table(seed);
+    const Sample sample = MakeSample(table, 3000);
+    const pb::Cuboid request = RandomRequest(seed, table, sample);
+    const std::size_t kept = fragment::RankedCopy::total_bytes();
+    fragment::RankedCopy::SetLimit(0);
+    const auto without = AnswerOf(request, sample).transform(testing::CanonicalOf);
+    ASSERT_EQ(fragment::RankedCopy::total_bytes(), kept);
+    fragment::RankedCopy::SetLimit(SIZE_MAX);
+    const auto with = AnswerOf(request, sample).transform(testing::CanonicalOf);
+    ASSERT_EQ(without.has_value(), with.has_value()) << "seed " << seed;
+    if (!with) continue;
+    ASSERT_TRUE(*without == *with) << "seed " << seed;
+    ++compared;
+  }
+  EXPECT_GT(compared, 30);
 }
 
 // As a disk's read error leaves it. The answer is wrong, and the node discards it.
