@@ -50,6 +50,8 @@ class KeyReader {
 
   // A key of one level or of the entity is worked out once for each code or entity that occurs.
   [[gnu::noinline]] std::uint32_t Learn(std::uint32_t index);
+  // Gives a run's codes the numbers that their labels got in earlier runs.
+  void RecallLabels();
 
   const pb::Expr& expr_;
   const pb::Expr* leaf_ = &expr_;  // What is left under any look-ups.
@@ -58,6 +60,9 @@ class KeyReader {
   const fragment::LevelView* level_ = nullptr;
   Column entity_values_;
   std::vector<std::uint32_t> known_;
+  std::vector<std::uint32_t> of_label_;
+  std::size_t labels_learnt_ = 0;
+  std::size_t rows_read_ = 0;  // Of this run.
   std::optional<BucketReader> buckets_;
   FormulaKey formula_;
 };
