@@ -59,12 +59,13 @@ Giving every slice the same file, so that all reads hit the third-level cache, t
 | Keys looked up as bytes; the form of a distinct count chosen by the last slice's rows | 0.96 |
 | A word's rows listed by one compress of bytes, with no loop to mispredict | 0.97 |
 | Narrow measures and entities compressed in 16-bit lanes | 0.985 |
+| A key's numbers recalled from earlier runs in one pass, rather than learnt a code at a time | 0.99 |
 
-Together that is 0.74.
+Together that is 0.73.
 
 **The trickle.** A core here gets a line every 7 to 9 ns however it asks, alone or with seven others, with or without huge pages. In a loop with 10 ns of work for each line, prefetching a block's 768 lines at once took 17 ns a line, the same as not prefetching: the core stood still until they came. Spread through the work in eights, it took 13. So each block queues the next one's stretches, and kernels draw on the queue at a pace set by the last block's calls. The non-temporal hint, chosen earlier on four noisy rounds, is 2% slower than the plain one, and fetching into the second-level cache 6% slower. Going 1.5 times as fast as that pace costs 5%, and 0.7 times 4%.
 
-**What made no difference, now measurably**, each within 1%: the thresholds between lists and whole words; the selectivity from which a column is prefetched; eight lanes of cells rather than four (two cost 5% of dense statements); huge pages beyond what the page cache gives; storing every dimension for every row; fragments of 16,384 rows. Fragments of 1,024 cost 5% and of 256, 21%. Blocks of 8,192 or 32,768 rows cost 2 and 5% of dense statements, and gain 1 or 2% of others. Keeping the places of NULLs in half-empty measures cost 5%.
+**What made no difference, now measurably**, each within 1%: the thresholds between lists and whole words; the selectivity from which a column is prefetched; eight lanes of cells rather than four (two cost 5% of dense statements); huge pages beyond what the page cache gives; storing every dimension for every row; fragments of 16,384 rows; avoiding the allocations made for each run. Fragments of 1,024 cost 5% and of 256, 21%. Blocks of 8,192 or 32,768 rows cost 2 and 5% of dense statements, and gain 1 or 2% of others. Keeping the places of NULLs in half-empty measures cost 5%.
 
 **Vectors instead of scattered additions** (`few_groups.cc`) sum up to 21 groups by products of bytes, and keep the minima of 64 in registers. By instruction counts they should have taken 4% off. They took 1.6%, for 190 lines, and were left out.
 
