@@ -11,6 +11,8 @@ set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/bin)
 add_compile_options(-Wall -Wextra -Wno-missing-field-initializers -g1)
 # GCC reports a value moved out of std::expected as maybe uninitialized.
 add_compile_options(-Wno-maybe-uninitialized)
+# conda-forge's C++ library is configured for older systems, where timed waits follow the calendar.
+add_compile_definitions(_GLIBCXX_USE_PTHREAD_COND_CLOCKWAIT=1)
 # A node loads only the libraries that it uses, which keeps an idle one small.
 add_link_options(LINKER:--as-needed)
 

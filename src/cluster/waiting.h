@@ -13,6 +13,10 @@
 
 #include "base/error.h"
 
+#if defined(__GLIBCXX__) && !defined(_GLIBCXX_USE_PTHREAD_COND_CLOCKWAIT)
+#error "Timed waits would follow the calendar: setting it back would stop leases and heartbeats."
+#endif
+
 namespace shellcube::cluster {
 
 // Returns false, early, if a stop is requested.
