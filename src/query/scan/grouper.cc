@@ -1,30 +1,13 @@
 #include "query/scan/grouper.h"
 
 #include <algorithm>
-#include <bit>
 #include <map>
 #include <numeric>
-#include <utility>
 
 #include "fragment/members.h"
-#include "query/expression.h"
 #include "query/scan/values.h"
 
 namespace shellcube::query::scan {
-namespace {
-
-// Requires: `expr` is any number of look-ups of one leaf.
-Value Mapped(const pb::Expr& expr, Value leaf) {
-  return expr.op() == pb::Expr::LOOKUP ? LookUp(expr.map(), Mapped(expr.args(0), leaf)) : leaf;
-}
-
-// Labels of text, and dates, are small numbers. NULL comes first.
-constexpr std::size_t kMostSlots = 1 << 17;
-std::size_t SlotOf(Value label) {
-  return label ? std::min(static_cast<std::size_t>(*label), kMostSlots) + 1 : 0;
-}
-
-}  // namespace
 
 Groups Groups::Where(const Word* bits, std::size_t kept, bool invert) const {
   Groups some = *this;
@@ -38,53 +21,17 @@ Groups Groups::Where(const Word* bits, std::size_t kept, bool invert) const {
 }
 
 KeyReader::KeyReader(const pb::Expr& expr)
-    : expr_(expr), is_of_entity_(IsOfEntity(expr)), formula_(expr) {
-  while (leaf_->op() == pb::Expr::LOOKUP) leaf_ = &leaf_->args(0);
-}
+    : expr_(expr), is_of_entity_(IsOfEntity(expr)), level_(expr), formula_(expr) {}
 
 void KeyReader::Bind(Source& source) {
   if (is_bucket()) {
     buckets_.emplace(expr_, source);
-    return;
-  }
-  if (is_of_entity_) {
+  } else if (is_of_entity_) {
     entity_values_ = EvaluateEntities(expr_, source.entities);
-    known_.assign(entity_values_.size(), kUnnumbered);
-    return;
+    of_entity_.assign(entity_values_.size(), kUnnumbered);
+  } else {
+    is_of_level_ = level_.Bind(source);
   }
-  const RunColumn* column = source.Find(*leaf_);
-  level_ = column != nullptr && column->level ? &*column->level : nullptr;
-  if (level_ == nullptr) return;
-  known_.assign(std::size_t{1} << level_->planes.bits, kUnnumbered);
-  // Learning a code costs as much as recalling eight members.
-  const std::size_t expected = std::min(labels_learnt_, std::exchange(rows_read_, 0));
-  if (level_->labels.count <= 8 * expected) RecallLabels();
-}
-
-void KeyReader::RecallLabels() {
-  const fragment::PackedInts& labels = level_->labels;
-  std::vector<std::uint32_t> of_member(labels.count + fragment::kWriteAhead);
-  for (std::size_t member = 0; member < labels.count; ++member) {
-    const std::size_t slot = SlotOf(labels.Nullable(member));
-    of_member[member] = slot < of_label_.size() ? of_label_[slot] : kUnnumbered;
-  }
-  const std::size_t codes = known_.size();
-  known_.resize(codes + fragment::kWriteAhead);
-  fragment::Expand(of_member.data(), level_->starts.words, codes, std::nullopt, known_.data());
-  known_.resize(codes);
-}
-
-std::uint32_t KeyReader::Learn(std::uint32_t index) {
-  if (is_of_entity_) return numbering_.Number(entity_values_[index]);
-  const Value label = level_->LabelOf(index);
-  const std::size_t slot = SlotOf(label);
-  if (slot >= kMostSlots) return numbering_.Number(Mapped(expr_, label));
-  if (slot >= of_label_.size()) of_label_.resize(std::bit_ceil(slot + 1), kUnnumbered);
-  if (of_label_[slot] == kUnnumbered) {
-    of_label_[slot] = numbering_.Number(Mapped(expr_, label));
-    ++labels_learnt_;
-  }
-  return of_label_[slot];
 }
 
 Column KeyReader::ValuesOf(std::span<const std::uint32_t> numbers) const {
@@ -100,16 +47,15 @@ Column KeyReader::ValuesOf(std::span<const std::uint32_t> numbers) const {
 
 Result<const std::uint32_t*> KeyReader::Read(Selection& selection) {
   auto* numbers = Take<std::uint32_t>(selection.size());
-  const auto translate = [this](std::span<std::uint32_t> indexes) {
-    Translate(known_, indexes, [this](std::uint32_t index) { return Learn(index); });
-  };
   if (buckets_) {
     SC_TRY(buckets_->Read(selection, numbers));
-  } else if (level_ != nullptr) {
-    rows_read_ += selection.size();
-    selection.ReadCodes(*level_, numbers, translate);
+  } else if (is_of_level_) {
+    level_.Read(selection, numbering_, numbers);
   } else if (is_of_entity_) {
-    selection.ReadEntities(numbers, translate);
+    selection.ReadEntities(numbers, [this](std::span<std::uint32_t> entities) {
+      Translate(of_entity_, entities,
+                [this](std::uint32_t entity) { return numbering_.Number(entity_values_[entity]); });
+    });
   } else {
     SC_TRY(formula_.Read(selection, numbering_, numbers));
   }

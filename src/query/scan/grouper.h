@@ -10,6 +10,7 @@
 #include "proto/cuboid.pb.h"
 #include "query/scan/buckets.h"
 #include "query/scan/formula_key.h"
+#include "query/scan/level_key.h"
 #include "query/scan/numbering.h"
 #include "query/scan/selection.h"
 
@@ -33,10 +34,7 @@ class KeyReader {
   void Bind(Source& source);
   Result<const std::uint32_t*> Read(Selection& selection);
 
-  [[nodiscard]] bool follows_segments() const {
-    return is_of_entity_ ||
-           (level_ != nullptr && level_->storage == pb::RunDimension::EVERY_SEGMENT);
-  }
+  [[nodiscard]] bool follows_segments() const { return is_of_entity_ || level_.follows_segments(); }
   // More than any number so far.
   [[nodiscard]] std::size_t count() const {
     return is_bucket() ? static_cast<std::size_t>(expr_.value()) : numbering_.values().size();
@@ -48,21 +46,13 @@ class KeyReader {
   // A bucket is its own number.
   [[nodiscard]] bool is_bucket() const { return expr_.op() == pb::Expr::BUCKET; }
 
-  // A key of one level or of the entity is worked out once for each code or entity that occurs.
-  [[gnu::noinline]] std::uint32_t Learn(std::uint32_t index);
-  // Gives a run's codes the numbers that their labels got in earlier runs.
-  void RecallLabels();
-
   const pb::Expr& expr_;
-  const pb::Expr* leaf_ = &expr_;  // What is left under any look-ups.
   bool is_of_entity_;
+  bool is_of_level_ = false;
   ValueNumbering numbering_;
-  const fragment::LevelView* level_ = nullptr;
+  LevelKey level_;
   Column entity_values_;
-  std::vector<std::uint32_t> known_;
-  std::vector<std::uint32_t> of_label_;
-  std::size_t labels_learnt_ = 0;
-  std::size_t rows_read_ = 0;  // Of this run.
+  std::vector<std::uint32_t> of_entity_;
   std::optional<BucketReader> buckets_;
   FormulaKey formula_;
 };
