@@ -100,7 +100,11 @@ Result<Answer> SolveWithBags(const Lowered& lowered, double margin, const ScanAl
   for (;; margin *= kMarginGrowth) {
     const Lowered bagged = WithBags(lowered, margin);
     Partial partial = SC_TRY(scan(bagged.cuboid));
-    if (WindowsHold(bagged.cuboid, partial)) return Finish(bagged, std::move(partial));
+    if (!WindowsHold(bagged.cuboid, partial)) continue;
+    for (GroupTable& table : partial.tables) {
+      for (States& states : table.aggregates) std::ranges::for_each(states.bags, &ValueBag::Sort);
+    }
+    return Finish(bagged, std::move(partial));
   }
 }
 

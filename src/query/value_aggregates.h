@@ -26,7 +26,7 @@ std::vector<ValueBag> FillBags(std::size_t groups, std::span<const std::uint32_t
                                const Column& values, std::span<const std::int64_t> counts);
 
 // Gives SUM_DISTINCT as SUM's states, and the others in States.column.
-// Requires: the bags are whole or, for a percentile, answer it.
+// Requires: the bags are sorted, and are whole or, for a percentile, answer it.
 States AggregateValues(const pb::Aggregate& aggregate, std::span<const ValueBag> bags);
 
 }  // namespace shellcube::query

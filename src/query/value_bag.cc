@@ -6,6 +6,7 @@
 #include <array>
 #include <cmath>
 #include <numeric>
+#include <ranges>
 #include <utility>
 
 namespace shellcube::query {
@@ -33,6 +34,22 @@ std::pair<std::size_t, std::size_t> Within(const ValueBag& bag, std::int64_t low
   return {first - bag.values.begin(), end - bag.values.begin()};
 }
 
+// Adds the values that are within the bag's window to its loose ones, and counts the others.
+void AddLoose(ValueBag& bag, std::span<const std::int64_t> values) {
+  const std::size_t before = bag.loose.size();
+  bag.loose.resize(before + values.size());
+  std::int64_t* kept = bag.loose.data() + before;
+  std::int64_t below = 0;
+  for (const std::int64_t low = bag.low, high = bag.high; const std::int64_t value : values) {
+    *kept = value;
+    kept += (value >= low ? 1 : 0) & (value <= high ? 1 : 0);
+    below += value < low ? 1 : 0;
+  }
+  bag.below += below;
+  bag.above += (bag.loose.data() + bag.loose.size() - kept) - below;
+  bag.loose.resize(kept - bag.loose.data());
+}
+
 // Requires: the new window is within the old one.
 void SetWindow(ValueBag& bag, std::int64_t low, std::int64_t high) {
   if (low == bag.low && high == bag.high) return;
@@ -44,12 +61,18 @@ void SetWindow(ValueBag& bag, std::int64_t low, std::int64_t high) {
   }
   bag.low = low;
   bag.high = high;
+  AddLoose(bag, std::exchange(bag.loose, {}));
 }
 
 // Adds the values and counts to those of `bag`.
 void MergeInto(ValueBag& bag, std::span<const std::int64_t> more_values,
                std::span<const std::int64_t> more_counts) {
   if (more_values.empty()) return;
+  if (bag.values.empty()) {
+    bag.values.assign(more_values.begin(), more_values.end());
+    bag.counts.assign(more_counts.begin(), more_counts.end());
+    return;
+  }
   const std::vector<std::int64_t> old_values = std::exchange(bag.values, {});
   const std::vector<std::int64_t> old_counts = std::exchange(bag.counts, {});
   bag.values.resize(old_values.size() + more_values.size());
@@ -80,31 +103,81 @@ std::int64_t Select(std::span<std::int64_t> values, std::int64_t rank) {
   return values[rank];
 }
 
+// Narrows a bag whose values are all loose. Selecting leaves the lower values before a rank, and
+// the higher ones after it, but some on the far side may equal the window's end.
+void NarrowLoose(ValueBag& bag, std::int64_t first, std::int64_t last) {
+  std::vector<std::int64_t>& loose = bag.loose;
+  if (const std::int64_t rank = last - bag.below; rank >= 0 && rank < std::ssize(loose)) {
+    bag.high = Select(loose, rank);
+    const auto kept = rank + std::count(loose.begin() + rank, loose.end(), bag.high);
+    bag.above += std::ssize(loose) - kept;
+    loose.resize(rank);
+    loose.resize(kept, bag.high);
+  }
+  if (const std::int64_t rank = first - bag.below; rank > 0 && rank < std::ssize(loose)) {
+    bag.low = Select(loose, rank);
+    const auto ties = std::count(loose.begin(), loose.begin() + rank, bag.low);
+    bag.below += rank - ties;
+    loose.erase(loose.begin(), loose.begin() + (rank - ties));
+    std::fill_n(loose.begin(), ties, bag.low);
+  }
+}
+
+bool HasSorted(const ValueBag& bag) { return !bag.counts.empty(); }
+
+// It wraps around.
+std::int64_t Step(std::uint64_t to, std::uint64_t from) {
+  return static_cast<std::int64_t>(to - from);
+}
+
 // What a bag has besides its lists.
 constexpr std::array kPackedFields{&ValueBag::low, &ValueBag::high, &ValueBag::below,
                                    &ValueBag::above};
 
+// Each bag's list's size, and then all the lists.
+void PackLists(std::span<const ValueBag> bags, std::vector<std::int64_t> ValueBag::* list,
+               Packer& out) {
+  std::vector<std::int64_t> sizes;
+  for (const ValueBag& bag : bags) sizes.push_back(std::ssize(bag.*list));
+  out.Ints(sizes);
+  std::vector<std::int64_t> all;
+  all.reserve(Sum(sizes));
+  for (const ValueBag& bag : bags) all.insert(all.end(), (bag.*list).begin(), (bag.*list).end());
+  out.Ints(all);
+}
+
+void UnpackLists(std::span<ValueBag> bags, std::vector<std::int64_t> ValueBag::* list,
+                 Unpacker& in) {
+  constexpr std::int64_t kMostValues = std::int64_t{1} << 31;
+  const std::vector<std::int64_t> sizes = in.Ints(bags.size());
+  const auto is_a_size = [](std::int64_t size) { return size >= 0 && size < kMostValues; };
+  if (!in.Require(std::ranges::all_of(sizes, is_a_size))) return;
+  const std::vector<std::int64_t> all = in.Ints(Sum(sizes));
+  if (!in.ok()) return;
+  for (auto next = all.begin(); auto [bag, size] : std::views::zip(bags, sizes)) {
+    (bag.*list).assign(next, next + size);
+    next += size;
+  }
+}
+
 }  // namespace
 
-ValueBag ValueBag::Of(std::span<std::int64_t> loose) {
-  ValueBag bag;
-  if (loose.empty()) return bag;
-  hwy::VQSort(loose.data(), loose.size(), hwy::SortAscending());
+void ValueBag::Sort() {
+  if (loose.empty()) return;
+  std::vector<std::int64_t> more = std::exchange(loose, {});
+  hwy::VQSort(more.data(), more.size(), hwy::SortAscending());
   std::size_t distinct = 1;
-  for (std::size_t i = 1; i < loose.size(); ++i) distinct += loose[i] != loose[i - 1] ? 1 : 0;
-  bag.values.resize(distinct);
-  bag.counts.resize(distinct);
-  std::int64_t* values = bag.values.data();
-  std::int64_t* ends = bag.counts.data();
-  std::int64_t last = loose[0];
+  for (std::size_t i = 1; i < more.size(); ++i) distinct += more[i] != more[i - 1] ? 1 : 0;
+  std::vector<std::int64_t> ends(distinct);
+  std::int64_t last = more[0];
   std::size_t at = 0;
-  for (std::int64_t seen = 0; const std::int64_t value : loose) {
+  for (std::int64_t seen = 0; const std::int64_t value : more) {
     at += value != std::exchange(last, value) ? 1 : 0;
-    values[at] = value;
+    more[at] = value;
     ends[at] = ++seen;
   }
-  std::adjacent_difference(ends, ends + distinct, ends);
-  return bag;
+  std::adjacent_difference(ends.begin(), ends.end(), ends.begin());
+  MergeInto(*this, std::span(more).first(distinct), ends);
 }
 
 void ValueBag::Add(const ValueBag& other) {
@@ -115,40 +188,21 @@ void ValueBag::Add(const ValueBag& other) {
   above += other.above + Sum(more_counts.subspan(end));
   MergeInto(*this, std::span(other.values).subspan(first, end - first),
             more_counts.subspan(first, end - first));
-}
-
-void ValueBag::Add(ValueBag&& other) {
-  ValueBag smaller = std::move(other);
-  if (values.size() < smaller.values.size()) std::swap(*this, smaller);
-  Add(smaller);
+  AddLoose(*this, other.loose);
 }
 
 void ValueBag::Narrow(const pb::Aggregate& wanted) {
-  if (wanted.margin() == 0) return;
+  constexpr std::size_t kFewLoose = 4096;
+  if (wanted.margin() == 0) return Sort();
   const auto [first, last] = RanksToKeep(wanted, total());
+  if (values.empty()) {
+    NarrowLoose(*this, first, last);
+    // A window that stays much longer than was asked for has many ties.
+    if (loose.size() > kFewLoose && std::ssize(loose) > 2 * (last - first)) Sort();
+    return;
+  }
+  Sort();
   SetWindow(*this, AtRank(first).value_or(low), AtRank(last).value_or(high));
-}
-
-void ValueBag::Narrow(const pb::Aggregate& wanted, std::vector<std::int64_t>& loose) {
-  const auto [first, last] = RanksToKeep(wanted, below + std::ssize(loose) + above);
-  // Selecting leaves the lower values before the rank, and the higher ones after it.
-  std::span<std::int64_t> kept = loose;
-  if (const std::int64_t rank = last - below; rank >= 0 && rank < std::ssize(kept)) {
-    high = Select(kept, rank);
-    std::int64_t* ties = std::ranges::remove_if(kept.subspan(rank), [&](auto value) {
-                           return value != high;
-                         }).data();
-    above += kept.data() + kept.size() - ties;
-    kept = {kept.data(), ties};
-  }
-  loose.resize(kept.size());
-  if (const std::int64_t rank = first - below; rank > 0 && rank < std::ssize(kept)) {
-    low = Select(kept, rank);
-    const std::int64_t* ties =
-        std::ranges::remove_if(kept.first(rank), [&](auto value) { return value != low; }).data();
-    below += kept.data() + rank - ties;
-    loose.erase(loose.begin() + (ties - kept.data()), loose.begin() + rank);
-  }
 }
 
 bool ValueBag::Answers(const pb::Aggregate& wanted) const {
@@ -161,7 +215,7 @@ bool ValueBag::Answers(const pb::Aggregate& wanted) const {
          all - above > std::min(rank + kSlack, all - 1);
 }
 
-std::int64_t ValueBag::total() const { return below + Sum(counts) + above; }
+std::int64_t ValueBag::total() const { return below + Sum(counts) + std::ssize(loose) + above; }
 
 Value ValueBag::AtRank(std::int64_t rank) const {
   rank -= below;
@@ -172,60 +226,54 @@ Value ValueBag::AtRank(std::int64_t rank) const {
   return std::nullopt;
 }
 
-// Each field and the size of every bag. Then for each bag with values, the first; the steps from
-// there to the others; and all the counts.
+// Each field of every bag; the loose values; the counts; each bag's first value, if it has any; and
+// the steps from there to its others.
 void PackBags(std::span<const ValueBag> bags, Packer& out) {
   std::vector<std::int64_t> numbers(bags.size());
   for (const auto field : kPackedFields) {
     std::ranges::transform(bags, numbers.begin(), field);
     out.Ints(numbers);
   }
-  std::ranges::transform(bags, numbers.begin(), [](auto& bag) { return std::ssize(bag.values); });
-  out.Ints(numbers);
+  PackLists(bags, &ValueBag::loose, out);
+  PackLists(bags, &ValueBag::counts, out);
 
   std::vector<std::int64_t> firsts;
-  std::vector<std::int64_t> rest(Sum(numbers));
-  auto next = rest.begin();
-  for (const ValueBag& bag : bags) {
-    if (bag.values.empty()) continue;
+  std::size_t later = 0;
+  for (const ValueBag& bag : bags | std::views::filter(HasSorted)) {
     firsts.push_back(bag.values[0]);
-    next = std::transform(bag.values.begin() + 1, bag.values.end(), bag.values.begin(), next,
-                          std::minus<std::uint64_t>());
+    later += bag.values.size() - 1;
+  }
+  std::vector<std::int64_t> steps(later);
+  for (auto next = steps.begin(); const ValueBag& bag : bags | std::views::filter(HasSorted)) {
+    next = std::transform(bag.values.begin() + 1, bag.values.end(), bag.values.begin(), next, Step);
   }
   out.Ints(firsts);
-  out.Ints({rest.begin(), next});
-  next = rest.begin();
-  for (const ValueBag& bag : bags) next = std::ranges::copy(bag.counts, next).out;
-  out.Ints(rest);
+  out.Ints(steps);
 }
 
 std::vector<ValueBag> UnpackBags(std::size_t count, Unpacker& in) {
-  constexpr std::int64_t kMostValues = std::int64_t{1} << 31;
-  std::array<std::vector<std::int64_t>, kPackedFields.size()> fields;
-  for (std::vector<std::int64_t>& field : fields) field = in.Ints(count);
-  const std::vector<std::int64_t> sizes = in.Ints(count);
-  const auto is_a_size = [](std::int64_t size) { return size >= 0 && size < kMostValues; };
-  if (!in.Require(std::ranges::all_of(sizes, is_a_size))) return {};
-  const std::vector<std::int64_t> firsts = in.Ints(count - std::ranges::count(sizes, 0));
-  const std::vector<std::int64_t> steps = in.Ints(Sum(sizes) - firsts.size());
-  const std::vector<std::int64_t> counts = in.Ints(Sum(sizes));
-  if (!in.ok()) return {};
+  std::vector<ValueBag> bags;
+  for (const auto field : kPackedFields) {
+    const std::vector<std::int64_t> numbers = in.Ints(count);
+    bags.resize(numbers.size());
+    for (auto [bag, number] : std::views::zip(bags, numbers)) bag.*field = number;
+  }
+  UnpackLists(bags, &ValueBag::loose, in);
+  UnpackLists(bags, &ValueBag::counts, in);
 
-  std::vector<ValueBag> bags(count);
+  std::size_t values = 0;
+  for (const ValueBag& bag : bags) values += bag.counts.size();
+  const std::vector<std::int64_t> firsts = in.Ints(std::ranges::count_if(bags, HasSorted));
+  const std::vector<std::int64_t> steps = in.Ints(values - firsts.size());
+  if (!in.ok()) return {};
   auto first = firsts.begin();
   auto step = steps.begin();
-  auto next_count = counts.begin();
-  for (std::size_t row = 0; row < count; ++row) {
-    ValueBag& bag = bags[row];
-    for (std::size_t i = 0; i < fields.size(); ++i) bag.*kPackedFields[i] = fields[i][row];
-    if (sizes[row] == 0) continue;
-    bag.values.resize(sizes[row]);
+  for (ValueBag& bag : bags | std::views::filter(HasSorted)) {
+    bag.values.resize(bag.counts.size());
     bag.values[0] = *first++;
-    std::inclusive_scan(step, step + (sizes[row] - 1), bag.values.begin() + 1, std::plus(),
+    const auto end = step + (std::ssize(bag.counts) - 1);
+    std::inclusive_scan(std::exchange(step, end), end, bag.values.begin() + 1, std::plus(),
                         static_cast<std::uint64_t>(bag.values[0]));
-    bag.counts.assign(next_count, next_count + sizes[row]);
-    step += sizes[row] - 1;
-    next_count += sizes[row];
   }
   return bags;
 }

@@ -18,27 +18,26 @@
 namespace shellcube::query {
 
 struct ValueBag {
-  // It reorders `loose`.
-  static ValueBag Of(std::span<std::int64_t> loose);
-
   // What is left is the part of the window that both have.
   void Add(const ValueBag& other);
-  void Add(ValueBag&& other);
 
-  // Keeps the window that a VALUES aggregate asks for.
+  // Moves `loose` into `values` and `counts`.
+  void Sort();
+  // Keeps the window that a VALUES aggregate asks for. It sorts only if that saves room.
   void Narrow(const pb::Aggregate& wanted);
-  // The same without sorting, for a bag whose window's values are all in `loose` instead.
-  void Narrow(const pb::Aggregate& wanted, std::vector<std::int64_t>& loose);
   // Whether it has the ranks that any percentile at the aggregate's fraction can need.
   [[nodiscard]] bool Answers(const pb::Aggregate& wanted) const;
 
   [[nodiscard]] std::int64_t total() const;
-  // The value that `rank` others come before, if that is in the window.
+  // The value that `rank` others come before, if that is in the window. Requires: none is loose.
   [[nodiscard]] Value AtRank(std::int64_t rank) const;
-  [[nodiscard]] std::size_t memory_bytes() const { return sizeof(ValueBag) + (16 * values.size()); }
+  [[nodiscard]] std::size_t memory_bytes() const {
+    return sizeof(ValueBag) + (16 * values.size()) + (8 * loose.size());
+  }
 
   std::vector<std::int64_t> values;  // Ascending, each once.
   std::vector<std::int64_t> counts;  // Of each of those.
+  std::vector<std::int64_t> loose;   // More values, in any order and with repeats.
   // The window, and how many values lie on either side. If `low` is above `high`, only the sum of
   // the two counts means anything.
   std::int64_t low = std::numeric_limits<std::int64_t>::min();

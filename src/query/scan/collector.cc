@@ -4,6 +4,7 @@
 #include <functional>
 #include <limits>
 #include <numeric>
+#include <ranges>
 
 #include "query/vector_kernels.h"
 
@@ -15,7 +16,6 @@ constexpr std::uint64_t kMostCells = 1 << 20;
 constexpr std::uint64_t kCellsPerRow = 4;
 // Counts have 32 bits.
 constexpr std::size_t kMostCountedRows = std::size_t{1} << 31;
-constexpr std::size_t kLongList = 1 << 15;
 
 std::uint64_t Distance(std::int64_t low, std::int64_t high) {
   return static_cast<std::uint64_t>(high) - static_cast<std::uint64_t>(low);
@@ -96,24 +96,30 @@ std::vector<ValueBag> Histogram::TakeBags() {
 void Sieve::Grow(std::size_t groups) {
   if (bags_.size() >= groups) return;
   bags_.resize(groups);
-  lists_.resize(groups);
-  gates_.resize(groups);
+  settled_.resize(groups);
+}
+
+template <class Change>
+void Sieve::Update(ValueBag& bag, Change change) {
+  bytes_ -= bag.memory_bytes();
+  change();
+  bytes_ += bag.memory_bytes();
 }
 
 void Sieve::Add(const Groups& groups, const std::int64_t* values) {
   Grow(groups.count);
   const ScratchFrame frame;
   const std::uint32_t* ids = groups.ids;
+  ValueBag* bags = bags_.data();
   auto* within = Take<std::uint16_t>(groups.rows);
   std::size_t count = 0;
   if (has_narrowed_) {
-    Gate* gates = gates_.data();
     for (std::size_t row = 0, rows = groups.rows; row < rows; ++row) {
-      Gate& gate = gates[ids[row]];
-      const int is_below = values[row] < gate.low ? 1 : 0;
-      const int is_above = values[row] > gate.high ? 1 : 0;
-      gate.below += is_below;
-      gate.above += is_above;
+      ValueBag& bag = bags[ids[row]];
+      const int is_below = values[row] < bag.low ? 1 : 0;
+      const int is_above = values[row] > bag.high ? 1 : 0;
+      bag.below += is_below;
+      bag.above += is_above;
       within[count] = row;
       count += 1 - is_below - is_above;
     }
@@ -121,80 +127,52 @@ void Sieve::Add(const Groups& groups, const std::int64_t* values) {
     count = groups.rows;
     std::iota(within, within + count, 0);
   }
-  List* lists = lists_.data();
   for (const std::size_t row : std::span(within, count))
-    lists[ids[row]].values.push_back(values[row]);
-  listed_ += count;
+    bags[ids[row]].loose.push_back(values[row]);
+  bytes_ += 8 * count;
 }
 
 void Sieve::Add(std::size_t group, const std::int64_t* values, std::size_t rows) {
   Grow(group + 1);
   std::array<std::int64_t, GroupQueues::kRunRows + 64> within;  // NOLINT(*-member-init)
-  Gate& gate = gates_[group];
-  const auto [below, kept] = SiftValues(values, rows, gate.low, gate.high, within.data());
-  gate.below += static_cast<std::int64_t>(below);
-  gate.above += static_cast<std::int64_t>(rows - below - kept);
-  std::vector<std::int64_t>& list = lists_[group].values;
-  list.insert(list.end(), within.data(), within.data() + kept);
-  listed_ += kept;
-}
-
-void Sieve::Add(std::vector<ValueBag> bags) {
-  Grow(bags.size());
-  for (std::size_t group = 0; group < bags.size(); ++group) {
-    bagged_ -= bags_[group].values.size();
-    bags_[group].Add(std::move(bags[group]));
-    bagged_ += bags_[group].values.size();
-  }
-}
-
-void Sieve::Settle(std::size_t group, bool is_last) {
   ValueBag& bag = bags_[group];
-  std::vector<std::int64_t>& list = lists_[group].values;
-  bagged_ -= bag.values.size();
-  listed_ -= list.size();
-  bag.below += gates_[group].below;
-  bag.above += gates_[group].above;
-  const std::size_t before = list.size();
-  if (has_windows() && bag.values.empty()) bag.Narrow(*wanted_, list);
-  // A list that stays long has many ties, which a bag holds once.
-  if (is_last || !has_windows() || !bag.values.empty() ||
-      (before > kLongList && list.size() > before / 8 * 7)) {
-    bag.Add(ValueBag::Of(list));
-    bag.Narrow(*wanted_);
-    list.clear();
-  }
-  bagged_ += bag.values.size();
-  listed_ += list.size();
-  lists_[group].settled = list.size();
-  gates_[group] = {.low = bag.low, .high = bag.high};
+  const auto [below, kept] = SiftValues(values, rows, bag.low, bag.high, within.data());
+  bag.below += static_cast<std::int64_t>(below);
+  bag.above += static_cast<std::int64_t>(rows - below - kept);
+  bag.loose.insert(bag.loose.end(), within.data(), within.data() + kept);
+  bytes_ += 8 * kept;
+}
+
+void Sieve::Add(std::span<const ValueBag> bags) {
+  Grow(bags.size());
+  for (auto [bag, more] : std::views::zip(bags_, bags)) Update(bag, [&] { bag.Add(more); });
 }
 
 void Sieve::Settle() {
-  constexpr std::size_t kShortestNarrowed = 1024;
-  for (std::size_t group = 0; group < bags_.size(); ++group) {
+  constexpr std::size_t kFewestNarrowed = 1024;
+  constexpr std::size_t kFewestSorted = 1 << 15;
+  for (auto [bag, settled] : std::views::zip(bags_, settled_)) {
     // Settling costs as much as what was settled before, so it waits for as much again.
-    const std::size_t settled = bags_[group].values.size() + lists_[group].settled;
-    const std::size_t due =
-        has_windows() ? std::max(kShortestNarrowed, 2 * settled) : std::max(kLongList, 4 * settled);
-    if (lists_[group].values.size() < due) continue;
-    Settle(group, false);
+    const std::size_t due = has_windows() ? std::max(kFewestNarrowed, 2 * settled)
+                                          : std::max(kFewestSorted, 4 * settled);
+    if (bag.loose.size() < due) continue;
+    Update(bag, [&] { bag.Narrow(*wanted_); });
+    settled = bag.values.size() + bag.loose.size();
     has_narrowed_ = has_windows();
   }
 }
 
 std::vector<ValueBag> Sieve::Finish(std::size_t groups) {
   Grow(groups);
-  for (std::size_t group = 0; group < groups; ++group) {
-    Settle(group, true);
-    lists_[group] = {};
+  for (auto [bag, settled] : std::views::zip(bags_, settled_)) {
+    if (bag.values.size() + bag.loose.size() != settled) bag.Narrow(*wanted_);
   }
   return std::move(bags_);
 }
 
 std::size_t Sieve::memory_bytes() const {
-  return (bags_.size() * (sizeof(ValueBag) + sizeof(List) + sizeof(Gate))) + (12 * listed_) +
-         (16 * bagged_);
+  // Lists have room to grow.
+  return (bags_.size() * (sizeof(ValueBag) + sizeof(std::size_t))) + (bytes_ * 3 / 2);
 }
 
 ValueCollector::ValueCollector(std::span<const pb::Aggregate* const> wanted) {
@@ -247,9 +225,8 @@ bool ValueCollector::Count(const Groups& groups, std::span<const std::int64_t> v
 
 void ValueCollector::EmptyHistogram() {
   if (histogram_.rows() == 0) return;
-  std::vector<ValueBag> bags = histogram_.TakeBags();
-  for (Sieve& sieve : std::span(sieves_).subspan(1)) sieve.Add(bags);
-  sieves_[0].Add(std::move(bags));
+  const std::vector<ValueBag> bags = histogram_.TakeBags();
+  for (Sieve& sieve : sieves_) sieve.Add(bags);
 }
 
 void ValueCollector::EndSlice() {

@@ -40,7 +40,7 @@ class Histogram {
   std::vector<std::uint32_t> cells_;
 };
 
-// Lists the values that are within their group's window, and counts the others.
+// Fills the bags of one aggregate.
 class Sieve {
  public:
   // `wanted` must outlive this.
@@ -51,35 +51,22 @@ class Sieve {
   void Add(const Groups& groups, const std::int64_t* values);
   // Takes a run from GroupQueues.
   void Add(std::size_t group, const std::int64_t* values, std::size_t rows);
-  void Add(std::vector<ValueBag> bags);
-  // Narrows the long lists, or sorts them into their bags. Requires: it has had whole slices.
+  void Add(std::span<const ValueBag> bags);
+  // Narrows or sorts the bags that have grown. Requires: it has had whole slices.
   void Settle();
   std::vector<ValueBag> Finish(std::size_t groups);
   [[nodiscard]] std::size_t memory_bytes() const;
 
  private:
-  // A bag's window, and what has been counted outside it since the bag was last settled.
-  struct Gate {
-    std::int64_t low = ValueBag().low;
-    std::int64_t high = ValueBag().high;
-    std::int64_t below = 0;
-    std::int64_t above = 0;
-  };
-  struct List {
-    std::vector<std::int64_t> values;
-    std::size_t settled = 0;  // How many were left after it was last narrowed.
-  };
-
   void Grow(std::size_t groups);
-  void Settle(std::size_t group, bool is_last);
+  template <class Change>
+  void Update(ValueBag& bag, Change change);
 
   const pb::Aggregate* wanted_;
   std::vector<ValueBag> bags_;
-  std::vector<List> lists_;
-  std::vector<Gate> gates_;
+  std::vector<std::size_t> settled_;  // How many values each had after it was last narrowed.
   bool has_narrowed_ = false;
-  std::size_t listed_ = 0;
-  std::size_t bagged_ = 0;
+  std::size_t bytes_ = 0;  // Of the bags' values.
 };
 
 class ValueCollector {

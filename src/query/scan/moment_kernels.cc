@@ -81,7 +81,7 @@ void SumProducts(std::span<const scan::Product> products, std::size_t n, std::in
 void SumEachProduct(std::span<const scan::Product> products, std::size_t n, std::int64_t* sums) {
   constexpr hn::RebindToUnsigned<decltype(kInts)> kBits;
   for (const scan::Product& product : products) {
-    const auto at = [a = product.a, b = product.b](std::size_t row) {
+    const auto at = [&, a = product.a, b = product.b](std::size_t row) {
       return hn::BitCast(kBits, hn::MulAdd(hn::LoadU(kDoubles, a + row),
                                            hn::LoadU(kDoubles, b + row), Double(kRounder)));
     };

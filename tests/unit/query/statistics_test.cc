@@ -106,7 +106,8 @@ void ExpectHolds(const ValueBag& sent, std::vector<std::int64_t> all) {
   PackBags({&sent, 1}, packer);
   const std::string bytes = std::move(packer).Finish();
   Unpacker unpacker(bytes);
-  const ValueBag bag = UnpackBags(1, unpacker).at(0);
+  ValueBag bag = UnpackBags(1, unpacker).at(0);
+  bag.Sort();
   ASSERT_TRUE(unpacker.finished());
   ASSERT_EQ(bag.total(), std::ssize(all));
   if (bag.low > bag.high) return;
