@@ -13,7 +13,10 @@ has 4,096 slices, and a digest for each would be 64 KB a query before any holder
 
 Requests then grow with the nodes and not the slices. There is one way to heal: a node that doesn't
 know a parcel says so, the reply climbs the tree, and the gateway teaches it again. The cost is that
-a parcel fails as a whole: if each of its holders has lost a different file, it waits for repair.
+a parcel fails as a whole. So a node also knows each of its slices as a parcel of one, and a gather that
+has been stuck for a second asks for those. A list of slice numbers in the request was the other way,
+but an older node would ignore it and answer for them all. A slice of which each holder has lost a
+different file still waits for repair.
 
 ## Flat against tree
 

@@ -40,20 +40,4 @@ One more client then repeated a query that takes 3 core-seconds.
 a long one keeps an eighth of a busy node, so it can't starve. The 50 ms was not tuned, and a
 cluster whose ordinary scans take much longer than that will behave more like time sharing.
 
-## What the path outside the kernels costs
-
-In the same set-up, of all CPU: scan threads 68%, PostgreSQL 13%, network threads 6%, the
-coordinator's backend threads 4.5%. The gateway process takes about 0.4 ms a query, and most of that
-is waking threads.
-
-- Two surprises were cache misses on long lists. The 5 ms tick visited all 250 open gathers (0.5%
-  of all CPU), and a worker walked its whole queue after every slice (0.7%). Gathers now say when
-  they are due, and a worker stays with a job for 500 µs.
-- Holding statements for up to 5 ms, so that more share a round of the witnesses, did nothing that
-  could be measured: the nodes' network threads woke about 3 times a query either way. A saturated
-  gateway batches by itself. It was removed.
-- With five nodes on one machine, 7% of the CPU was idle at 250 clients, so a node with a backlog
-  may now run twice its share of threads. On 8 contended cores that showed no gain (1,422 and 1,401
-  queries a second without it, 1,429 and 1,254 with it), but there were no idle cores to win.
-- A thread for each backend keeps the coordinator's code sequential. Its price is memory, since each
-  thread has its own heap: 430 MB with 250 clients. An event loop was not built.
+[query-path.md](query-path.md) accounts for the CPU outside the scans.

@@ -58,3 +58,44 @@ probe now raises the patience immediately, and only half a second of silence is 
 didn't fall (3,552 before, 4,470 after). Counting again later showed why: all of them came in the
 first seconds, probably from the nodes' first TLS handshakes with their neighbours, and none in the
 next 24 s. The two guards stayed, as the loop is possible, but they were not the cure for this.
+
+## Who scans most
+
+On 16 machines the busiest node scanned 1.34 times the mean, and unequal machines were the first
+guess. Sixteen one-thread processes on one machine showed two causes:
+
+| Load | Before | After |
+|---|---|---|
+| 135 a second | 1.40 | 1.04 |
+| 400 a second | 1.35 | 1.10 |
+| 250 clients, saturated | 1.26, 1.30 | 1.26 |
+
+Below saturation it was always the last node, and the fault was ours. Parcels were dealt out from the
+same point of the ring, each pushed on to the next holder if its first was taken, and what was left
+landed on the last. The starting point moved only in rings of up to 12, and now moves in all.
+
+At saturation the busiest node differs from run to run. Every node has a queue, so each scans as fast
+as its core allows, and the cores of that busy machine weren't equal. Simulated equal nodes stay
+within 1.1. Evening out the rows there would only idle the faster nodes.
+
+## Two faults of the merge tree
+
+The simulation above has one level. `experiments/query_path/tree_simulation.cc` runs the same code at
+both, with 400 one-core nodes, four gateways, 3.3 ms a parcel, and 280 µs of CPU for each message.
+
+**It answered nothing at all.** When 250 clients start together, the typical latency is still that of
+an idle cluster. So every node probed its 33 neighbours every 15 ms, which is more than a core, and no
+scan ended to correct the estimate. A real network thread can take only half a core, so this would be a
+long stall there, and not for ever. The wait now doubles with each probe, until a request is answered.
+
+**Hedging late branches cost a tenth of the throughput**, with speeds that vary by a sigma of 20%. The
+slowest stretch of the ring is always late, so the whole budget went to asking it everything twice.
+
+| 250 clients, simulated | Queries a second | p99 ms |
+|---|---|---|
+| Equal nodes | 266 | 1,023 |
+| Unequal, branches hedged like parcels | 232 | 1,959 |
+| Unequal, branches hedged after ten times as long (chosen) | 259 | 1,700 |
+| The same, with a request priced at 0.1 of a parcel and not 0.7 | 269 | 1,658 |
+
+The last makes 200 requests a query in place of 174. It was left, since small tables would pay for it.

@@ -1,0 +1,70 @@
+# What a query costs outside the scans
+
+**Problem.** At 250 clients on 32 cores, a query took about 29 core-ms, and a replay of its scans
+alone 17 to 19. The difference looked like overhead, which would decide throughput once scans were
+cheaper.
+
+**Method.** Five nodes, 10 million rows, the mixed workload, 250 clients, cache off. CPU is from the
+kernel's count for each thread (`experiments/query_path/threads.py`), split further with `perf`. The
+24 cores were shared, with a load average of 45 to 100, and like runs differed by a fifth. So builds
+were compared by running two clusters at the same moment, where a build differed from itself by 3%.
+
+## The account
+
+Microseconds a query, from single runs at 1,138 and 1,190 queries a second:
+
+| Who | Before | After | Times put on a core, before and after |
+|---|---|---|---|
+| PostgreSQL backend | 1,234 | 1,043 | 4.2, 4.5 |
+| Coordinator's thread for the backend | 498 | 470 | 6.1, 4.6 |
+| Gateway's network threads | 324 | 224 | 3.0, 1.9 |
+| Nodes' network threads | 270 | 166 | 2.7, 1.8 |
+| Driver | 295 | 162 | 0.9, 1.0 |
+| All of those | 2,621 | 2,065 | |
+
+Nothing in the backend changed, so its row shows the noise. Side by side, the gain in these rows was
+only about 100 µs, as some sending moved out of the network threads.
+
+Scan threads also spend 3% of their time outside the scanner, which was 0.45 ms: 1.9% to finish,
+encode and send, 0.6% to parse and plan, and 0.6% to check that files are open and intact. Looking
+through the queue took another 0.8%, and is gone. Page faults were 44 µs, and purges and TLB
+shootdowns didn't show.
+
+So **the overhead was never 10 ms.** It was 3.2, and is about 2.5. The rest of the 29 is the scans
+themselves, which are slower on a full machine than in a replay on a few threads.
+
+The profile is flat because the cost is cold caches. With the result cache on, so that nothing scans,
+the same statements cost the backend 580 µs and not 1,040. Its largest function is 4% of it. The only
+general cure is to be woken less often.
+
+## What was changed
+
+- **A thread sends its own short messages.** Before, it woke a network thread to do it. For one client
+  and a mini-cube, the gateway's network threads ran 10.7 times a query, and now 5.8.
+- **Timers share one alarm.** Each round of the witnesses set and cancelled one, at two wake-ups.
+- **The coordinator waited in `recv`**, and Linux wakes such a thread when the other side *reads*. It
+  waits in `poll` now, and the thread that hears from the witnesses answers the pin itself.
+- **A crowded gateway lets statements gather for up to 5 ms** before a round of the witnesses. An
+  earlier try judged this by throughput, and saw nothing. It does show in the network threads' rows.
+- **The queue on a node is kept in order**, and cancelled jobs are looked for every 50 ms.
+- **The driver polled all its sockets** for every answer, which was a third of its time.
+- **Nodes on one machine no longer borrow threads.**
+
+## What gained nothing
+
+| Idea | Why it looked good | Result, side by side |
+|---|---|---|
+| Reuse the block just freed (`reuse_freed_blocks.patch`) | `mi_new` was 1.4% of the scan threads, all of it cache misses | Nodes' CPU over PostgreSQL's, three runs: 9.9, 10.7, 11.1 without, and 10.5, 10.6, 11.1 with |
+| Let requests and replies wait 5 ms to share a packet (`linger.patch`) | Each message is a system call and a wake-up | At 1,800 queries a second on 2.5 million rows, network threads took 204 and 215 µs without, and 216 and 197 with. A busy machine batches by itself |
+
+Two more were costed and not built. The pin and its release are 12% of the backend and two wake-ups,
+so about 2% of a query, and removing them means compiling against a version that may be stale. An
+event loop in place of a thread for each backend would save perhaps half of that row.
+
+## New dictionaries
+
+Statements waited 55 to 95 ms after a commit while the gateway rebuilt its 16 MB image of the labels.
+A gateway can't learn of a version before it is published, but it doesn't need to: the writer stores a
+batch's labels before it builds the slices, and now says so. Over four loads of 125,000 rows, each
+version then took 0.4 ms to set up. A withdrawal and a merge of dictionary files aren't announced, and
+still pay.
