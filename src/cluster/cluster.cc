@@ -108,16 +108,14 @@ struct HealthPoll {
 
 class Cluster::Impl {
  public:
-  Impl(const Config& cluster_config, net::Network& cluster_network)
-      : config(cluster_config),
-        network(cluster_network),
-        catalog(config.CatalogUrls(), config.ForCatalog(network.credentials()),
-                "shellcube/" + config.id + "/") {}
+  Impl(const Config& cluster_config, net::Network& cluster_network,
+       std::shared_ptr<Catalog> cluster_catalog)
+      : config(cluster_config), network(cluster_network), catalog(std::move(cluster_catalog)) {}
 
   const Config config;
   net::Network& network;
-  Etcd catalog;
-  Snapshots snapshots{catalog, network};
+  const std::shared_ptr<Catalog> catalog;
+  Snapshots snapshots{*catalog, network};
   const std::shared_ptr<WitnessClient> witnesses = std::make_shared<WitnessClient>(config, network);
   const std::shared_ptr<ReaderQueue> readers = std::make_shared<ReaderQueue>(witnesses, snapshots);
 
@@ -126,7 +124,7 @@ class Cluster::Impl {
   void DoChores(const std::stop_token& stop) {
     while (Sleep(stop, kChoreInterval)) {
       if (witnesses->TakeWishForNews()) {
-        if (const auto stored = ReadRoot(catalog)) witnesses->Learn(stored->root);
+        if (const auto stored = ReadRoot(*catalog)) witnesses->Learn(stored->root);
       }
       std::ignore = snapshots.RecordPins();
     }
@@ -137,11 +135,16 @@ class Cluster::Impl {
 };
 
 Cluster::Cluster(const Config& config, net::Network& network)
-    : impl_(std::make_unique<Impl>(config, network)) {}
+    : Cluster(config, network,
+              std::make_shared<Etcd>(config.CatalogUrls(), config.ForCatalog(network.credentials()),
+                                     "shellcube/" + config.id + "/")) {}
+
+Cluster::Cluster(const Config& config, net::Network& network, std::shared_ptr<Catalog> catalog)
+    : impl_(std::make_unique<Impl>(config, network, std::move(catalog))) {}
 
 Cluster::~Cluster() = default;
 
-Catalog& Cluster::catalog() { return impl_->catalog; }
+Catalog& Cluster::catalog() { return *impl_->catalog; }
 net::Network& Cluster::network() { return impl_->network; }
 Snapshots& Cluster::snapshots() { return impl_->snapshots; }
 WitnessClient& Cluster::witnesses() { return *impl_->witnesses; }

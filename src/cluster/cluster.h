@@ -22,6 +22,8 @@ class Cluster {
  public:
   // Contacts nobody. Requires: `network` outlives the handle, and the handle outlives its changes.
   Cluster(const Config& config, net::Network& network);
+  // With another catalog than the configuration's.
+  Cluster(const Config& config, net::Network& network, std::shared_ptr<Catalog> catalog);
   ~Cluster();
 
   // Commits and publishes the first version, with the configuration's nodes and no table, unless

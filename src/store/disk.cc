@@ -65,6 +65,15 @@ void Disk::Check() {
   }));
 }
 
+void Disk::GiveUp() {
+  spdlog::error("disk {} is out of use: it hangs", root_.string());
+  std::unique_lock lock(mutex_);
+  failure_ = "it hangs";
+  const auto lost = std::exchange(files_, {});
+  lock.unlock();
+  for (const auto& [digest, name] : lost) listener_(digest, Drop::kLost);
+}
+
 Status Disk::Revive() {
   SC_TRY(file_system_.MakeFolder(folder_));
   SC_TRY(Claim());

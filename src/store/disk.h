@@ -30,6 +30,8 @@ class Disk {
 
   // Makes the list of files agree with the folder.
   void Check();
+  // As after an I/O error, but without waiting for whatever is stuck on the disk.
+  void GiveUp();
 
   Status Write(const FileName& name, std::string_view bytes);
   Status Retag(const Digest& digest, std::uint64_t change);

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <format>
 #include <list>
+#include <ranges>
 #include <set>
 #include <tuple>
 
@@ -141,11 +142,15 @@ void Store::ReportCorrupt(const Digest& digest) {
   if (impl_->OpenVerified(digest)) impl_->Notify(digest);
 }
 
-std::uint64_t Store::Scrub(const Digest& digest) {
-  std::uint64_t bytes = 0;
-  for (const auto& disk : impl_->disks) bytes += disk->Scrub(digest);
+std::uint64_t Store::Scrub(std::size_t disk, const Digest& digest) {
+  const std::uint64_t bytes = impl_->disks[disk]->Scrub(digest);
   impl_->scrubbed_bytes += bytes;
   return bytes;
+}
+
+std::vector<Digest> Store::FilesOn(std::size_t disk) const {
+  return impl_->disks[disk]->Files() | std::views::transform(&FileName::digest) |
+         std::ranges::to<std::vector>();
 }
 
 void Store::OnDrop(std::function<void(const Digest&)> listener) {
@@ -210,6 +215,9 @@ pb::NodeStatus Store::Describe() const {
 void Store::CheckDisks() {
   for (const auto& disk : impl_->disks) disk->Check();
 }
+
+void Store::CheckDisk(std::size_t disk) { impl_->disks[disk]->Check(); }
+void Store::GiveUpDisk(std::size_t disk) { impl_->disks[disk]->GiveUp(); }
 
 Result<Bytes> Store::Spill(std::string_view bytes) {
   std::vector<std::pair<std::uint64_t, Disk*>> by_space;

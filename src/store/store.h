@@ -48,7 +48,8 @@ class Store {
   void ReportCorrupt(const Digest& digest);
 
   // As ReportCorrupt, but it reads the disk itself, past the page cache. Returns the bytes read.
-  std::uint64_t Scrub(const Digest& digest);
+  std::uint64_t Scrub(std::size_t disk, const Digest& digest);
+  [[nodiscard]] std::vector<Digest> FilesOn(std::size_t disk) const;
 
   // `listener` is called, with no lock held, after a file is deleted or set aside. Its space is
   // freed only once nothing holds its mapping. Requires: no other thread uses the store yet.
@@ -74,6 +75,10 @@ class Store {
 
   // Notices files that vanished, and disks that died, came back or were replaced.
   void CheckDisks();
+  void CheckDisk(std::size_t disk);
+
+  // Takes a disk that hangs out of use, until a check of it succeeds. It doesn't touch the disk.
+  void GiveUpDisk(std::size_t disk);
 
   // Room for data that need not outlive the process, on the healthy disk with the most space.
   Result<Bytes> Spill(std::string_view bytes);

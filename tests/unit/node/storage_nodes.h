@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "cluster/files.h"
+#include "cluster/quorum.h"
 #include "net/test_authority.h"
 #include "node/storage_service.h"
 #include "store/forgetful_file_system.h"
@@ -36,6 +37,12 @@ class StorageNode {
             .name = name_, .threads = 1, .memory_bytes = memory_bytes_, .has_queries = [this] {
               return has_queries.load();
             }});
+    network_->Handle<pb::WitnessRequest>({net::Role::kAdmin},
+                                         [this](const auto& request, const auto& call) {
+                                           witness_.OnSynced(request.root());
+                                           witness_.OnCaughtUp();
+                                           call->Respond(witness_.Answer(request));
+                                         });
     network_->Listen(address).value();
     address = std::format("127.0.0.1:{}", network_->port());
   }
@@ -70,6 +77,7 @@ class StorageNode {
   std::string name_;
   net::Credentials credentials_;
   std::uint64_t memory_bytes_;
+  cluster::WitnessMemory witness_{{}, 1};  // It never forgets. Only the network's thread uses it.
   std::optional<std::promise<void>> resume_;
   std::unique_ptr<net::Network> network_;
   std::unique_ptr<store::Store> store_;

@@ -12,7 +12,7 @@
 
 namespace shellcube::store {
 
-class ForgetfulFileSystem final : public FileSystem {
+class ForgetfulFileSystem : public FileSystem {
  public:
   // Each change of a name since its folder's last sync is kept or lost, independently.
   void LosePower(std::uint64_t seed) {

@@ -129,11 +129,11 @@ TEST_F(StoreTest, ADamagedFileIsSetAsideUntilItIsReplaced) {
   store_->OnDrop([&](const Digest& digest) { dropped.push_back(digest); });
   ASSERT_TRUE(Put("facts"));
   const std::uint64_t incarnation = Incarnation();
-  store_->Scrub(DigestOf("facts"));
+  store_->Scrub(DiskOf("facts"), DigestOf("facts"));
   EXPECT_EQ(Incarnation(), incarnation);
 
   file_system_->FlipFirstByte(DigestOf("facts"));
-  store_->Scrub(DigestOf("facts"));
+  store_->Scrub(DiskOf("facts"), DigestOf("facts"));
   EXPECT_NE(Incarnation(), incarnation);
   EXPECT_EQ(dropped, std::vector{DigestOf("facts")});
   EXPECT_EQ(store_->List().files_size(), 0);

@@ -1,0 +1,49 @@
+// Finds lost and damaged files, and disks that have died or hang, before a query needs them.
+#pragma once
+
+#include <chrono>
+#include <cstddef>
+#include <cstdint>
+#include <future>
+#include <vector>
+
+#include "node/workers.h"
+#include "store/store.h"
+
+namespace shellcube::node {
+
+// Each disk is checked and scrubbed apart from the others, so one that hangs delays only itself.
+// Thread-safety: one owner at a time.
+class DiskKeeper {
+ public:
+  static constexpr std::chrono::seconds kTick{2};
+  // Counted in ticks, so that a pause of the process condemns no disk.
+  static constexpr int kTicksUntilHung = 30;
+
+  // Requires: `store` outlives it.
+  explicit DiskKeeper(store::Store& store);
+
+  // Call it every kTick. It waits only briefly for any disk.
+  void Tick();
+
+ private:
+  using Clock = std::chrono::steady_clock;
+
+  struct Rounds {
+    std::future<void> current;
+    int late_ticks = 0;
+
+    // Only the current round uses these.
+    std::vector<Digest> to_scrub;
+    std::int64_t scrub_credit_bytes = 0;
+    Clock::time_point next_pass;
+  };
+
+  void Scrub(std::size_t disk, Rounds& rounds);
+
+  store::Store& store_;
+  std::vector<Rounds> rounds_;
+  Workers workers_;
+};
+
+}  // namespace shellcube::node

@@ -1,0 +1,107 @@
+// Races between commits, made to happen at an exact step, on real nodes.
+#include "cluster/change.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "base/file_digest.h"
+#include "cluster/bootstrap.h"
+#include "cluster/commit_rules.h"
+#include "cluster/memory_catalog.h"
+#include "cluster/placement.h"
+#include "cluster/records.h"
+#include "node/storage_nodes.h"
+
+namespace shellcube::node {
+namespace {
+
+using cluster::Change;
+using cluster::Effect;
+
+class ChangeTest : public ::testing::Test {
+ protected:
+  ChangeTest() {
+    const std::vector<pb::Node> nodes(nodes_.nodes.begin(), nodes_.nodes.end());
+    const pb::Root first =
+        cluster::StoreState(*nodes_.admin, 1, cluster::FirstState(nodes), {}).value();
+    catalog_->Apply(cluster::ReplaceRoot(first, 0)).value();
+    cluster::CommitChange(cluster_, {}, [&](pb::State& state) {
+      pb::Shard& slice = *cluster::AddTable(state, {}).mutable_shards(0);
+      slice.mutable_homes()->Assign(kOldHomes.begin(), kOldHomes.end());
+      slice_ = slice;
+      return Effect::kNewLayout;
+    }).value();
+  }
+  ~ChangeTest() override { nodes_.admin->Stop(); }
+
+  static constexpr std::array<std::uint32_t, 3> kOldHomes = {0, 1, 2};
+  static constexpr std::array<std::uint32_t, 3> kNewHomes = {3, 4, 5};
+
+  // `meanwhile` runs after the load has read its parent version, and before it first commits.
+  cluster::SnapshotPtr Load(std::string text, std::function<void()> meanwhile = {}) {
+    const auto change = Change::Begin(cluster_, {}).value();
+    const pb::File run = files_.Put(change->id(), slice_, Bytes::Own(std::move(text))).value();
+    return change
+        ->Commit([&](pb::State& state) {
+          *cluster::FindShard(state, slice_.key())->add_files() = run;
+          if (meanwhile) std::exchange(meanwhile, nullptr)();
+          return Effect::kNewEpoch;
+        })
+        .value();
+  }
+
+  void Move() {
+    const auto change = Change::Begin(cluster_, {.moves_files = true}).value();
+    const auto move = [&](pb::State& state) {
+      pb::Shard& slice = *cluster::FindShard(state, slice_.key());
+      slice.mutable_homes()->Assign(kNewHomes.begin(), kNewHomes.end());
+      for (pb::File& file : *slice.mutable_files()) {
+        for (const std::uint32_t home : kNewHomes)
+          files_.Copy(change->id(), slice.key(), file, NodeId{home}).value();
+        *file.mutable_holders() = slice.homes();
+      }
+      return Effect::kNewLayout;
+    };
+    change->Commit(move).value();
+  }
+
+  StorageNodes nodes_{6};
+  cluster::Files files_{*nodes_.admin, nodes_.nodes};
+  std::shared_ptr<cluster::MemoryCatalog> catalog_ = std::make_shared<cluster::MemoryCatalog>();
+  cluster::Cluster cluster_{{}, *nodes_.admin, catalog_};
+  pb::Shard slice_;
+};
+
+TEST_F(ChangeTest, ALoadThatLosesItsRaceToAMoveCopiesItsFileAfterTheOthers) {
+  Load("first");
+  pb::State state = Load("second", [&] { Move(); })->state;
+  const pb::Shard& slice = *cluster::FindShard(state, slice_.key());
+  ASSERT_EQ(slice.files_size(), 2);
+  EXPECT_THAT(cluster::CompleteHolders(slice), ::testing::UnorderedElementsAreArray(kNewHomes));
+  for (const std::uint32_t home : kNewHomes) {
+    EXPECT_TRUE(nodes_[home].store().Read(DigestOf("second")));
+  }
+}
+
+TEST_F(ChangeTest, ACommitThatTheCatalogLostBeforeItsPublicationIsNotAcknowledged) {
+  pb::Root lost = Load("first")->root;
+  lost.set_version(lost.version() + 1);
+  catalog_->RestartFrom(catalog_->Copy());
+  const pb::Root second = Load("second")->root;
+  EXPECT_GT(second.version(), lost.version());
+  EXPECT_TRUE(cluster_.Publish(lost).error().Is(code::kConflict));
+  EXPECT_TRUE(cluster_.Publish(second));
+}
+
+TEST_F(ChangeTest, APublishedCommitThatTheCatalogLostIsPutBack) {
+  const cluster::MemoryCatalog::Disk old = catalog_->Copy();
+  Load("first");
+  catalog_->RestartFrom(old);
+  EXPECT_TRUE(cluster::CommitChange(cluster_, {}, [](pb::State&) { return Effect::kNewEpoch; })
+                  .error()
+                  .Is(code::kConflict));
+  EXPECT_EQ(Load("second")->root.epoch(), 2);
+}
+
+}  // namespace
+}  // namespace shellcube::node

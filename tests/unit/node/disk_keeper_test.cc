@@ -1,0 +1,69 @@
+#include "node/disk_keeper.h"
+
+#include <absl/cleanup/cleanup.h>
+#include <gtest/gtest.h>
+#include <spdlog/spdlog.h>
+
+#include <atomic>
+#include <thread>
+
+#include "store/file_name.h"
+#include "store/forgetful_file_system.h"
+
+namespace shellcube::node {
+namespace {
+
+class HangingFileSystem final : public store::ForgetfulFileSystem {
+ public:
+  Result<std::vector<Entry>> List(const Path& folder) override {
+    if (*folder.begin() == "a") is_hung.wait(true);
+    return ForgetfulFileSystem::List(folder);
+  }
+
+  void Resume() {
+    is_hung = false;
+    is_hung.notify_all();
+  }
+
+  std::atomic<bool> is_hung = false;
+};
+
+TEST(DiskKeeperTest, AHungDiskDelaysNoOtherAndIsOutOfUseUntilItAnswers) {
+  spdlog::set_level(spdlog::level::off);
+  HangingFileSystem disks;
+  store::Store store({"a", "b"}, "me", disks);
+  const auto put = [&](std::uint32_t slice, std::string_view text) {
+    return store.Put(1, store::ShardName{1, pb::SHARD_KIND_SLICE, slice}.Key(), DigestOf(text),
+                     text);
+  };
+  ASSERT_TRUE(put(1, "on a") && put(2, "on b"));
+  ASSERT_EQ(store.Open(DigestOf("on a")).value().disk, 0);
+
+  DiskKeeper keeper(store);
+  const absl::Cleanup resume = [&] { disks.Resume(); };
+  const auto tick_until = [&](const auto& condition) {
+    for (int tick = 0; tick < 3000 && !condition(); ++tick) {
+      keeper.Tick();
+      std::this_thread::sleep_for(std::chrono::milliseconds(20));
+    }
+    return condition();
+  };
+  const auto is_in_use = [&] { return store.Describe().disks(0).failure().empty(); };
+  disks.is_hung = true;
+  disks.FlipFirstByte(DigestOf("on b"));
+  EXPECT_TRUE(tick_until([&] { return store.Describe().damaged_files() == 1; }));
+
+  const std::uint64_t incarnation = store.Describe().incarnation();
+  ASSERT_TRUE(tick_until([&] { return !is_in_use(); }));
+  EXPECT_NE(store.Describe().incarnation(), incarnation);
+  EXPECT_FALSE(store.Open(DigestOf("on a")));
+  ASSERT_TRUE(put(1, "more"));
+  EXPECT_EQ(store.Open(DigestOf("more")).value().disk, 1);
+
+  disks.Resume();
+  EXPECT_TRUE(tick_until(is_in_use));
+  EXPECT_TRUE(store.Read(DigestOf("on a")));
+}
+
+}  // namespace
+}  // namespace shellcube::node
