@@ -38,6 +38,7 @@ foreach(folder allocator proto base schema fragment query cube store net cluster
   add_subdirectory(src/${folder})
 endforeach()
 add_subdirectory(tools)
+add_subdirectory(experiments EXCLUDE_FROM_ALL)
 
 # PostgreSQL has one thread.
 if(SHELLCUBE_SANITIZER STREQUAL thread)

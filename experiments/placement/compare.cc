@@ -1,5 +1,5 @@
 // Compares three placements, with the real placement, repair planning and replica choice, and
-// simulated one-core nodes. run.sh builds and runs it.
+// simulated one-core nodes.
 #include <map>
 #include <numeric>
 #include <print>

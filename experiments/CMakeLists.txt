@@ -1,0 +1,19 @@
+# Each is built only when named, as in `ninja -C build scan_replay`. Being listed here lets
+# clang-tidy check it against today's source.
+function(experiment name source)
+  add_executable(${name} ${source})
+  target_link_libraries(${name} sc_allocator CLI11::CLI11 ${ARGN})
+  set_target_properties(${name} PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR})
+endfunction()
+
+experiment(cube_layouts cubes/layouts.cc sc_cube sc_workload)
+experiment(cube_distinct cubes/distinct.cc sc_cube sc_workload)
+experiment(placement_replicas placement/compare.cc sc_controller)
+experiment(placement_by_hierarchy placement/by_hierarchy.cc sc_query)
+experiment(tree_simulation query_path/tree_simulation.cc sc_cluster)
+experiment(scan_replay scan_replay/scan_replay.cc sc_query)
+
+find_package(roaring CONFIG QUIET)
+if(roaring_FOUND)
+  experiment(row_sets scan_replay/row_sets.cc sc_query roaring::roaring)
+endif()
