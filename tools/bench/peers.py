@@ -64,6 +64,19 @@ def open_duckdb(path: Path | str = ":memory:") -> duckdb.DuckDBPyConnection:
     return database
 
 
+def _stretches(years: Sequence[tuple[int, int]]) -> list[tuple[int, int]]:
+    """The first and last of each run of years whose rows are few enough to sort at once."""
+    stretches: list[tuple[int, int]] = []
+    room = 0
+    for year, rows in years:
+        if rows > room:
+            stretches.append((year, year))
+            room = SORTED_AT_ONCE
+        stretches[-1] = stretches[-1][0], year
+        room -= rows
+    return stretches
+
+
 class DuckDb:
     name = "duckdb"
     concurrency = CORES
@@ -79,12 +92,8 @@ class DuckDb:
         started = time.monotonic()
         facts = f"FROM read_parquet({sql_list(files)})"
         self.database.execute(f"CREATE TABLE visits AS {facts} LIMIT 0")
-        stretches = self.database.execute(
-            "SELECT min(visit_year), max(visit_year) FROM (SELECT visit_year, "
-            f"sum(count(*)) OVER (ORDER BY visit_year) // {SORTED_AT_ONCE} AS stretch {facts} "
-            "GROUP BY 1) GROUP BY stretch ORDER BY 1"
-        ).fetchall()
-        for first, last in stretches:
+        years = self.database.execute(f"SELECT visit_year, count(*) {facts} GROUP BY 1 ORDER BY 1")
+        for first, last in _stretches(years.fetchall()):
             self.database.execute(
                 f"INSERT INTO visits {facts} WHERE visit_year BETWEEN {first} AND {last} "
                 "ORDER BY visit_year, region, drug_class, compound; CHECKPOINT"
