@@ -30,8 +30,10 @@ answer is discarded.
 A broken lease doesn't prove damage. Setting the file aside at once would let a harmless `touch` of
 every disk remove all three copies, so it is set aside only if its hash is wrong.
 
-This does not cover a device that returns other bytes, with no error, for a page that was evicted. The
-scrub bounds that, and uses `O_DIRECT`, since a scrub through the cache would only verify the cache.
+A lease does not cover a device that returns other bytes, with no error, for a page that was evicted.
+For that, sections are verified again once a scan of their shard has read from a disk
+(`src/node/reread_guard.h`). The scrub uses `O_DIRECT`, since one through the cache would only verify
+the cache.
 
 ## Data larger than memory
 
@@ -52,17 +54,12 @@ the cache actually held is given too. The mixed workload on 10 million rows, aft
 | 64 | 600 MiB | sections announced | 1,715 | 4 | 1,657 |
 
 No pair had equal caches, so these show an order of magnitude and no more: with a quarter of the data
-in memory, plain faults read hundreds of megabytes a query. It should be measured again under a real
-limit.
+in memory, plain faults read hundreds of megabytes a query.
 
 Announcing each section with `MADV_WILLNEED` costs system calls even when everything is cached: 19.7 ms
-of CPU a query against 17.0. So a node does it only while it is taking major faults. `MADV_RANDOM` was
-not used. It would stop the read-around too, but Linux then ignores the mapping's accesses when it
-chooses what to evict.
+of CPU a query against 17.0. So at first a node did it only while it was taking major faults, and
+without `MADV_RANDOM`. Both choices [failed under a real limit](short-memory.md).
 
 For a cold start with enough memory, neither way is clearly better. In the first 2 s, 64 clients got
 683 and 749 answers with plain faults, and 869 and 1,005 with sections announced, at a load of 31 to 35.
 Either way nearly all the data was cached by then, and all ten disks were read evenly.
-
-One thing was seen and left: queries go to any of a slice's three replicas, so all three copies end up
-in memory. Preferring one while nodes are paging would cut the working set to a third.
