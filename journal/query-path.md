@@ -40,7 +40,8 @@ general cure is to be woken less often.
 ## What was changed
 
 - **A thread sends its own short messages.** Before, it woke a network thread to do it. For one client
-  and a mini-cube, the gateway's network threads ran 10.7 times a query, and now 5.8.
+  and a mini-cube, the gateway's network threads ran 10.7 times a query, and now 5.8. Only query
+  threads do so: a low-priority one that lost its core in mid-send would hold up the connection.
 - **Timers share one alarm.** Each round of the witnesses set and cancelled one, at two wake-ups.
 - **The coordinator waited in `recv`**, and Linux wakes such a thread when the other side *reads*. It
   waits in `poll` now, and the thread that hears from the witnesses answers the pin itself.

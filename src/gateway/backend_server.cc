@@ -46,6 +46,7 @@ void BackendServer::Accept(const std::stop_token& stop) {
     Backend& backend = backends_.emplace_back(std::move(socket));
     backend.thread = std::jthread([this, &backend] {
       pthread_setname_np(pthread_self(), "backend");
+      net::SendFromThisThread();
       BackendSession(coordinator_, backend.socket.get()).Serve();
       shutdown(backend.socket.get(), SHUT_RDWR);
       backend.ended = true;

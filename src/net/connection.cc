@@ -23,8 +23,10 @@ constexpr int kSilentPeerSeconds = 20;
 constexpr std::size_t kBatchBytes = 128 << 10;
 constexpr std::size_t kFirstReadBytes = 4 << 10;
 
-// The most that a thread encrypts for itself. It holds the lock meanwhile, at whatever priority.
+// The most that a thread encrypts for itself. It holds the lock meanwhile.
 constexpr std::size_t kShortBytes = 16 << 10;
+
+thread_local bool sends_for_itself = false;
 
 void Tune(tcp::socket& socket) {
   const auto set = [&](int level, int option, int value) {
@@ -39,6 +41,8 @@ void Tune(tcp::socket& socket) {
 }
 
 }  // namespace
+
+void SendFromThisThread() { sends_for_itself = true; }
 
 std::pair<std::string, std::string> SplitAddress(const std::string& address) {
   const std::size_t colon = address.rfind(':');
@@ -230,10 +234,10 @@ void Connection::Enqueue(Outgoing message, Lock lock) {
   lock.unlock();
   if (!is_mine) return;
   const auto flush = [self = shared_from_this()] { self->Flush(); };
+  if (is_short && sends_for_itself) return flush();
   // A network thread waits for the end of its turn, so that one call takes all that the turn adds.
   Loop* const here = Loop::Current();
-  if (is_short && here == nullptr) return flush();
-  if (!is_short || !here->Post(flush)) loop_->Post(flush);
+  if (!is_short || here == nullptr || !here->Post(flush)) loop_->Post(flush);
 }
 
 void Connection::Flush() {

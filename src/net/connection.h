@@ -62,9 +62,8 @@ struct Loop {
   bool stopped = false;
 };
 
-// Waking a thread costs more than sending a short message, so whoever has one sends it. The loop
-// does the reading, the waiting, and the writing of long messages.
-// Thread-safety: the loop's thread only, except where stated.
+// The loop does the reading, the waiting, and the writing of long messages. Short ones may be sent
+// by the thread that has them. Thread-safety: the loop's thread only, except where stated.
 class Connection : public std::enable_shared_from_this<Connection> {
  public:
   struct Pending {

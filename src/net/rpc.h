@@ -93,6 +93,10 @@ class Call {
   std::function<void()> on_cancel_;
 };
 
+// From now on, the calling thread sends its own short messages, which is cheaper than waking a
+// network thread. Requires: it has normal priority, since others on the connection wait for it.
+void SendFromThisThread();
+
 using RawHandler = std::function<void(std::string_view message, std::shared_ptr<Call>)>;
 using RawCallback = std::function<void(Result<Reply<std::string_view>>)>;
 

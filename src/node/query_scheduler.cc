@@ -6,6 +6,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "net/rpc.h"
+
 namespace shellcube::node {
 namespace {
 
@@ -61,6 +63,7 @@ void QueryScheduler::Work() {
   // Waking this thread must not push aside the network thread that has more requests to read.
   const sched_param parameters{};
   sched_setscheduler(0, SCHED_BATCH, &parameters);
+  net::SendFromThisThread();
 
   Lock lock(mutex_);
   while (!stopping_) {

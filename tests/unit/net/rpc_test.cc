@@ -5,6 +5,7 @@
 
 #include <future>
 #include <latch>
+#include <thread>
 
 #include "net/test_authority.h"
 #include "proto/state.pb.h"
@@ -65,6 +66,42 @@ TEST_F(RpcTest, ConcurrentRequestsOfEverySizeGetTheirOwnReplies) {
     });
   }
   done.wait();
+}
+
+TEST_F(RpcTest, ThreadsThatSendForThemselvesGetOneOutcomeEachWhileTheServerStops) {
+  constexpr std::uint32_t kThreads = 4;
+  constexpr std::uint32_t kEach = 1000;
+  std::vector<std::atomic<int>> outcomes(std::size_t{kThreads} * kEach);
+  std::latch done(std::ssize(outcomes));
+  std::latch under_way(kThreads);
+  const auto send_many = [&](std::uint32_t first) {
+    SendFromThisThread();
+    for (std::uint32_t id = first; id < first + kEach; ++id) {
+      pb::Node request;
+      request.set_id(id);
+      const Bytes sent = Bytes::Own(std::string(id % 50 == 0 ? 200'000 : id % 300, 'x'));
+      const auto cancel =
+          client_->Send<pb::Node>(address_, request, sent, 60s, [&, id, sent](auto reply) {
+            EXPECT_TRUE(!reply ||
+                        (reply->message.id() == id && reply->attachment.view == sent.view));
+            ++outcomes[id];
+            done.count_down();
+          });
+      if (id % 7 == 0) cancel();
+      if (id % 100 != 0 || id > first + (kEach / 2)) continue;
+      EXPECT_TRUE(client_->Ask<pb::Node>(address_, request, {}, 60s));
+      if (id == first + (kEach / 2)) under_way.count_down();
+    }
+  };
+  std::vector<std::jthread> threads;
+  threads.reserve(kThreads);
+  for (std::uint32_t i = 0; i < kThreads; ++i) threads.emplace_back(send_many, i * kEach);
+  under_way.wait();
+  server_->Stop();
+  done.wait();
+  threads.clear();
+  client_->Stop();
+  EXPECT_TRUE(std::ranges::all_of(outcomes, [](const auto& count) { return count == 1; }));
 }
 
 TEST_F(RpcTest, HostNamesAreResolved) {

@@ -19,9 +19,11 @@ class FakeJob final : public QueryJob {
   FakeJob(std::function<Progress(std::size_t, std::size_t)> step, std::function<void()> finish)
       : step_(std::move(step)), finish_(std::move(finish)) {}
 
-  [[nodiscard]] bool cancelled() const override { return false; }
+  [[nodiscard]] bool cancelled() const override { return is_cancelled; }
   Progress Step(std::size_t step, std::size_t lane) override { return step_(step, lane); }
   void Finish() override { finish_(); }
+
+  bool is_cancelled = false;
 
  private:
   std::function<Progress(std::size_t, std::size_t)> step_;
@@ -113,6 +115,35 @@ TEST(QueryScheduler, WithoutMemoryOnlyTheLargestJobAdvances) {
 
 TEST(QueryScheduler, AFailedJobSkipsItsOtherSteps) {
   EXPECT_EQ(OrderOfSteps({}, 1ms, {.go_on = false}), "LS");
+}
+
+TEST(QueryScheduler, JobsRunInOrderOfArrivalButCancelledOnesEndFirst) {
+  std::string order;
+  std::latch started(1);
+  std::latch submitted(1);
+  std::latch finished(6);
+  QueryScheduler scheduler({});
+  const auto finish = [&] { finished.count_down(); };
+  const auto block = [&](std::size_t, std::size_t) {
+    started.count_down();
+    submitted.wait();
+    std::this_thread::sleep_for(60ms);  // Longer than between two looks for cancelled jobs.
+    return Progress();
+  };
+  ASSERT_TRUE(scheduler.Submit(std::make_shared<FakeJob>(block, finish), {}));
+  started.wait();
+  for (const char name : std::string("cxadb")) {
+    const auto step = [&order, name](std::size_t, std::size_t) {
+      order += name;
+      return Progress();
+    };
+    const auto job = std::make_shared<FakeJob>(step, finish);
+    job->is_cancelled = name == 'x';
+    EXPECT_TRUE(scheduler.Submit(job, {.arrival = Clock::time_point() + (1s * name)}));
+  }
+  submitted.count_down();
+  finished.wait();
+  EXPECT_EQ(order, "xabcd");
 }
 
 TEST(QueryScheduler, AFullQueueRefuses) {
