@@ -111,7 +111,9 @@ double GuessBar(std::vector<double> bounds, std::size_t limit, bool adds_up) {
 }  // namespace
 
 bool HasBoundedTop(const Lowered& lowered) {
-  return BoundingAggregate(lowered.request) && !DropsGroups(lowered.cuboid);
+  if (!BoundingAggregate(lowered.request) || DropsGroups(lowered.cuboid)) return false;
+  // The highest averages are those of the smallest groups, which a HAVING is there to remove.
+  return !FirstOrder(lowered).has_divisor() || lowered.request.having().empty();
 }
 
 Result<Answer> SolveTop(const Lowered& lowered, std::int64_t buckets, const ScanAll& scan) {

@@ -20,7 +20,7 @@ constexpr std::uint64_t kMaxLimit = 1000;
 // A participant's values are alike and share a slice, so a slice's ranks stray several times as far
 // as those of independent rows would.
 constexpr double kFirstMargin = 16;
-constexpr double kMarginGrowth = 8;
+constexpr double kMarginGrowth = 4;
 
 double ValuesOf(const pb::Expr& expr, const pb::Layout& layout) {
   if (IsEntity(expr)) return static_cast<double>(layout.planned_rows());

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <functional>
+#include <numeric>
 
 #include "query/grouping.h"
 
@@ -63,6 +64,18 @@ std::vector<ExactSum> UnpackExact(std::size_t rows, Unpacker& in) {
     sums[row].AddScaled(mantissas[row], static_cast<int>(exponents[row]));
   }
   return sums;
+}
+
+GroupTable MergeAligned(std::span<const StateKind> kinds, std::vector<GroupTable> tables) {
+  GroupTable merged{.rows = tables[0].rows, .keys = std::move(tables[0].keys)};
+  std::vector<std::uint32_t> ids(merged.rows);
+  std::ranges::iota(ids, 0U);
+  for (std::size_t i = 0; i < kinds.size(); ++i) {
+    States& into = merged.aggregates.emplace_back(EmptyStates(kinds[i], merged.rows));
+    for (GroupTable& table : tables)
+      Fold(kinds[i], std::exchange(table.aggregates[i], {}), ids, into);
+  }
+  return merged;
 }
 
 }  // namespace
@@ -138,9 +151,16 @@ States Gather(const States& states, std::span<const std::uint32_t> rows) {
   return gathered;
 }
 
+bool AreAligned(std::span<const GroupTable> tables) {
+  return !tables.empty() && std::ranges::all_of(tables.subspan(1), [&](const GroupTable& table) {
+    return table.rows == tables[0].rows && table.keys == tables[0].keys;
+  });
+}
+
 GroupTable MergeTables(std::size_t keys, std::span<const StateKind> kinds,
                        std::vector<GroupTable> tables) {
   std::erase_if(tables, [](const GroupTable& table) { return table.rows == 0; });
+  if (tables.size() > 1 && AreAligned(tables)) return MergeAligned(kinds, std::move(tables));
   std::size_t rows = 0;
   for (const GroupTable& table : tables) rows += table.rows;
 

@@ -34,6 +34,10 @@ void Fold(StateKind kind, const States& from, std::span<const std::uint32_t> ids
 
 States Gather(const States& states, std::span<const std::uint32_t> rows);
 
+// Whether the tables have the same keys in the same order, as those of a BUCKET do. They merge
+// without a search.
+bool AreAligned(std::span<const GroupTable> tables);
+
 // Combines the rows that have equal keys. Requires: each has `keys` keys and those aggregates.
 GroupTable MergeTables(std::size_t keys, std::span<const StateKind> kinds,
                        std::vector<GroupTable> tables);
