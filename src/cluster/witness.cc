@@ -23,7 +23,10 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr std::string_view kFileName = "witness";
-constexpr auto kControllerTimeout = 2s;
+constexpr auto kControllerTimeout = 3s;
+constexpr auto kPause = 100ms;
+constexpr std::size_t kNodesPerPause = 20;
+constexpr std::size_t kMostAttemptsPerInquiry = 8;
 constexpr auto kPeerPatience = 500ms;
 
 pb::Root ReadHighest(const std::vector<std::filesystem::path>& disks) {
@@ -53,6 +56,8 @@ class Witness::Impl {
        std::vector<std::filesystem::path> disks)
       : network_(network),
         controllers_(config.WithRole(net::Role::kController)),
+        most_pauses_(1 + (config.WithRole(net::Role::kNode).size() / kNodesPerPause)),
+        id_(config.Find(name).value().id),
         name_(std::move(name)),
         disks_(std::move(disks)),
         peers_(std::make_shared<WitnessClient>(config, network)),
@@ -128,34 +133,51 @@ class Witness::Impl {
 
   void CatchUp(const std::stop_token& stop) {
     for (std::size_t attempt = 0; !stop.stop_requested(); ++attempt) {
-      const Result<pb::Root> root = Recover(FromCatalog(boot_ + attempt));
+      const Result<pb::Root> root = TryToCatchUp(attempt);
       if (root && Sync(*root)) {
         spdlog::info("the witness has caught up, at version {}", root->version());
         const std::lock_guard lock(mutex_);
         return memory_.OnCaughtUp();
       }
-      Sleep(stop, 100ms);
+      // A thousand nodes may be starting, and they mustn't crowd out the five that all wait for.
+      for (auto pauses = 1 + (RandomId() % most_pauses_); pauses > 0; --pauses) {
+        if (!Sleep(stop, kPause) || IsWitness()) break;
+      }
     }
   }
 
-  Result<pb::Root> FromCatalog(std::size_t turn) {
-    if (controllers_.empty()) return Fail(code::kUnavailable, "there is no controller");
-    const net::Peer controller(controllers_[turn % controllers_.size()].Address(),
-                               net::Role::kController);
-    return SC_TRY(
-               network_.Ask<pb::Root>(controller, pb::LatestRootRequest(), {}, kControllerTimeout))
-        .message;
-  }
-
-  // The other witnesses get the first chance, since the catalog may have lost commits.
-  Result<pb::Root> Recover(const Result<pb::Root>& catalogs) {
+  bool IsWitness() {
     peers_->Learn(Remembered());
+    return std::ranges::contains(WitnessesOf(*peers_->Highest()), id_);
+  }
+
+  Result<pb::Root> TryToCatchUp(std::size_t attempt) {
+    const Result<pb::Root> catalogs = AskController(attempt, pb::LatestRootRequest());
     if (catalogs) peers_->Learn(*catalogs);
-    if (catalogs && peers_->Highest()->version() == 0) {
-      return Fail(code::kUnavailable, "the cluster has no first version yet");
+    if (IsWitness()) return FromPeers(catalogs && catalogs->version() > 0);
+    if (catalogs && catalogs->version() > 0) {
+      const auto confirmed = AskController(attempt, pb::ConfirmedRootRequest());
+      if (confirmed) return *confirmed;
     }
+    // The catalog may be down, or this node's idea of who the witnesses are may be old.
+    const bool is_new_cluster = catalogs && peers_->Highest()->version() == 0;
+    if (!is_new_cluster && (attempt + 1) % std::min(most_pauses_, kMostAttemptsPerInquiry) == 0) {
+      return FromPeers(/*has_heard_catalog=*/false);
+    }
+    return Fail(code::kUnavailable, "the witnesses have yet to catch up");
+  }
+
+  Result<pb::Root> AskController(std::size_t attempt, const google::protobuf::Message& request) {
+    if (controllers_.empty()) return Fail(code::kUnavailable, "there is no controller");
+    const net::Peer controller(controllers_[(boot_ + attempt) % controllers_.size()].Address(),
+                               net::Role::kController);
+    return SC_TRY(network_.Ask<pb::Root>(controller, request, {}, kControllerTimeout)).message;
+  }
+
+  // The witnesses alone get the first chance, since the catalog may have lost commits.
+  Result<pb::Root> FromPeers(bool has_heard_catalog) {
     auto root = peers_->Recover(Inquiry::Kind::kRecover, name_, boot_, kPeerPatience);
-    if (!root && catalogs && catalogs->version() > 0) {
+    if (!root && has_heard_catalog) {
       root = peers_->Recover(Inquiry::Kind::kRecoverWithCatalog, name_, boot_, kPeerPatience);
     }
     return *SC_TRY(std::move(root));
@@ -163,6 +185,8 @@ class Witness::Impl {
 
   net::Network& network_;
   const std::vector<Member> controllers_;
+  const std::size_t most_pauses_;
+  const std::uint32_t id_;
   const std::string name_;
   const std::vector<std::filesystem::path> disks_;
   const std::uint64_t boot_ = RandomId();

@@ -7,6 +7,7 @@
 #include <set>
 #include <utility>
 
+#include "base/random_id.h"
 #include "cluster/waiting.h"
 
 namespace shellcube::cluster {
@@ -55,9 +56,11 @@ struct WitnessClient::Errand {
   std::function<void()> cancel_timer;
   std::set<std::uint32_t> open;    // Asked in this round, with no reply yet.
   std::set<std::uint32_t> rested;  // Not to be asked again before the next tick.
+  bool has_moved_on = false;       // To other seeds.
 };
 
-WitnessClient::WitnessClient(const Config& config, net::Network& network) : network_(network) {
+WitnessClient::WitnessClient(const Config& config, net::Network& network)
+    : network_(network), next_seed_(RandomId()) {
   for (const Member& node : config.WithRole(net::Role::kNode)) {
     seeds_.push_back({node.id, node.Address()});
   }
@@ -212,11 +215,15 @@ std::vector<WitnessClient::Target> WitnessClient::ChooseTargets(Errand& errand, 
   for (const std::uint32_t id : nodes) {
     if (const pb::Node* node = FindContact(root, id)) add({id, node->address()});
   }
-  if (reach == Reach::kOtherNodesToo) {
-    wishes_for_news_ = true;
-    for (std::size_t i = 0; i < std::min(kSeedsAtOnce, seeds_.size()); ++i) {
-      if (errand.open.size() < kMostOpenRequests) add(seeds_[next_seed_++ % seeds_.size()]);
-    }
+  if (reach != Reach::kOtherNodesToo) return targets;
+  wishes_for_news_ = true;
+  for (std::size_t i = 0; i < std::min(kSeedsAtOnce, seeds_.size()); ++i) {
+    if (errand.open.size() < kMostOpenRequests) add(seeds_[(next_seed_ + i) % seeds_.size()]);
+  }
+  // Every node may be recovering at once, and each would soon be connected to all the others.
+  if (!errand.inquiry.is_recovery() ||
+      (root.version() == 0 && !std::exchange(errand.has_moved_on, true))) {
+    next_seed_ += kSeedsAtOnce;
   }
   return targets;
 }

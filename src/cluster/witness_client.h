@@ -69,7 +69,7 @@ class WitnessClient : public std::enable_shared_from_this<WitnessClient> {
   Hearsay hearsay_;
   std::vector<std::uint32_t> responsive_;
   std::chrono::microseconds usual_time_{1000};
-  std::size_t next_seed_ = 0;
+  std::size_t next_seed_;
   bool wishes_for_news_ = false;
 };
 

@@ -11,6 +11,7 @@
 
 #include "cluster/metrics.h"
 #include "cluster/waiting.h"
+#include "cluster/witness_client.h"
 #include "controller/duty.h"
 #include "controller/health.h"
 
@@ -22,6 +23,7 @@ using Clock = std::chrono::steady_clock;
 using net::Role;
 
 constexpr Millis kHeartbeatInterval = 1s;
+constexpr Millis kWitnessPatience = 1s;
 constexpr Millis kRestInterval = 500ms;
 
 // Answers all the calls that are waiting with one piece of blocking work, begun after they came.
@@ -92,6 +94,10 @@ class Controller::Impl {
     network.Handle<pb::LatestRootRequest>(
         {Role::kNode},
         [this](const auto&, std::shared_ptr<net::Call> call) { root_.Add(std::move(call)); });
+    network.Handle<pb::ConfirmedRootRequest>({Role::kNode},
+                                             [this](const auto&, std::shared_ptr<net::Call> call) {
+                                               confirmed_root_.Add(std::move(call));
+                                             });
     network.Handle<pb::HealthRequest>(
         {Role::kAdmin, Role::kGateway},
         [this](const pb::HealthRequest& request, std::shared_ptr<net::Call> call) {
@@ -169,6 +175,11 @@ class Controller::Impl {
     return Report();
   }
 
+  Result<pb::Root> ConfirmedRoot() {
+    cluster_.witnesses().Learn(SC_TRY(cluster::ReadRoot(cluster_.catalog())).root);
+    return *SC_TRY(cluster_.witnesses().Run(cluster::Inquiry::Kind::kRead, kWitnessPatience));
+  }
+
   const std::string name_;
   cluster::Cluster cluster_;
   Office office_;
@@ -176,6 +187,7 @@ class Controller::Impl {
   SharedAnswer<pb::Root> root_{[this] {
     return cluster::ReadRoot(cluster_.catalog()).transform([](auto stored) { return stored.root; });
   }};
+  SharedAnswer<pb::Root> confirmed_root_{[this] { return ConfirmedRoot(); }};
   SharedAnswer<pb::Health> health_{[this] { return Report(); }};
   SharedAnswer<pb::Health> fresh_health_{[this] { return FreshReport(); }};
   std::vector<std::jthread> threads_;

@@ -1,8 +1,12 @@
 """Repair, rebalancing, compaction and clean-up, and the epoch while the catalog is down."""
 
 import contextlib
+import os
 import shutil
+import statistics
 import threading
+import time
+from pathlib import Path
 
 import psycopg
 import pytest
@@ -244,3 +248,20 @@ def test_a_catalog_rolled_back_on_every_member_is_put_right(cluster, tmp_path):
         facts.load("third", 1000)
     assert cluster.status()["version"] > version
     assert_right(facts)
+
+
+def test_nodes_that_start_before_the_catalog_do_not_connect_to_each_other(make_cluster):
+    cluster = make_cluster(nodes=60, disks=1)
+    names = [node["name"] for node in cluster.status()["nodes"]]
+    others = sorted(set(names) - set(witnesses(cluster)))
+    cluster.down()
+    cluster.start(*others)
+    time.sleep(2)
+    cluster.up()
+    cluster.wait_until_healthy()
+
+    def sockets(name):
+        descriptors = Path(f"/proc/{cluster.pid(name)}/fd").iterdir()
+        return sum("socket" in os.path.realpath(path) for path in descriptors)
+
+    assert statistics.median(map(sockets, others)) < 45
