@@ -7,6 +7,7 @@
 #include <thread>
 
 #include "base/pace.h"
+#include "base/parallel.h"
 #include "base/random_id.h"
 #include "proto/node.pb.h"
 
@@ -15,8 +16,11 @@ namespace {
 
 constexpr std::size_t kBufferedBytes = std::size_t{128} << 20;  // For all the nodes together.
 constexpr std::size_t kMaxBatchBytes = std::size_t{2} << 20;
-constexpr std::size_t kFlyingBytes = std::size_t{64} << 20;
-constexpr std::size_t kFlyingRequests = 64;
+// A loader's threads tend to finish their pieces together. With room for about a piece from each,
+// they read the next while those are sent.
+constexpr std::size_t kFlyingBytesEachCore = std::size_t{16} << 20;
+constexpr std::size_t kFlyingRequestsEachCore = 16;
+constexpr std::size_t kLeastCores = 4;
 constexpr int kTries = 2;  // A connection may break although its node is well.
 constexpr std::chrono::minutes kTimeout{5};
 // Before asking an overloaded builder again. It receives a whole batch in order to refuse it, so
@@ -118,8 +122,10 @@ class Stager::Impl : public std::enable_shared_from_this<Impl> {
   Status Send(std::shared_ptr<Batch> batch) {
     RestAfterMoving(batch->bytes.size());
     std::unique_lock lock(mutex_);
-    SC_TRY(Await(
-        lock, [this] { return flying_bytes_ < kFlyingBytes && flying_.size() < kFlyingRequests; }));
+    SC_TRY(Await(lock, [this] {
+      return flying_bytes_ < cores_ * kFlyingBytesEachCore &&
+             flying_.size() < cores_ * kFlyingRequestsEachCore;
+    }));
     Launch(lock, std::move(batch));
     return {};
   }
@@ -195,6 +201,7 @@ class Stager::Impl : public std::enable_shared_from_this<Impl> {
   const std::uint64_t change_;
   const Targets& targets_;
   const std::uint64_t feed_ = RandomId();
+  const std::size_t cores_ = std::max(CoreCount(), kLeastCores);
   std::size_t batch_bytes_ = 0;
   std::vector<std::atomic<std::uint64_t>> rows_;
   std::atomic<std::uint64_t> sequence_ = 0;
