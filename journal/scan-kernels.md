@@ -61,7 +61,7 @@ Giving every slice the same file, so that all reads hit the third-level cache, t
 | Narrow measures and entities compressed in 16-bit lanes | 0.985 |
 | A key's numbers recalled from earlier runs in one pass, rather than learnt a code at a time | 0.99 |
 
-Together that is 0.73.
+Multiplied, that is 0.73. The first and last builds, compared directly an hour later, gave 0.79, and 0.81 with 32 threads. The trickle alone was then 0.92: its gain depends on how busy the host's memory is.
 
 **The trickle.** A core here gets a line every 7 to 9 ns however it asks, alone or with seven others, with or without huge pages. In a loop with 10 ns of work for each line, prefetching a block's 768 lines at once took 17 ns a line, the same as not prefetching: the core stood still until they came. Spread through the work in eights, it took 13. So each block queues the next one's stretches, and kernels draw on the queue at a pace set by the last block's calls. The non-temporal hint, chosen earlier on four noisy rounds, is 2% slower than the plain one, and fetching into the second-level cache 6% slower. Going 1.5 times as fast as that pace costs 5%, and 0.7 times 4%.
 
