@@ -30,8 +30,20 @@ encode and send, 0.6% to parse and plan, and 0.6% to check that files are open a
 through the queue took another 0.8%, and is gone. Page faults were 44 µs, and purges and TLB
 shootdowns didn't show.
 
-So **the overhead was never 10 ms.** It was 3.2, and is about 2.5. The rest of the 29 is the scans
-themselves, which are slower on a full machine than in a replay on a few threads.
+So **the overhead was never 10 ms.** It was 3.2, and is about 2.5. The rest is the scans
+themselves, which are slower on a full machine than in a replay on a few threads. A quiet machine of
+32 cores agreed, one run for each number of threads a node (7 is the default there), in core-ms:
+
+| Threads | Queries a second | Scan threads | PostgreSQL | Coordinator | Network | Idle |
+|---|---|---|---|---|---|---|
+| 5 | 1,477 | 16.9 | 0.84 | 0.36 | 0.34 | 2.60 |
+| 6 | 1,341 | 20.9 | 0.88 | 0.42 | 0.40 | 0.59 |
+| 7 | 1,334 | 21.6 | 0.87 | 0.42 | 0.42 | 0.05 |
+| 10 | 1,567 | 18.6 | 0.77 | 0.36 | 0.34 | 0.06 |
+| 14 | 1,374 | 21.2 | 0.84 | 0.38 | 0.35 | 0.05 |
+
+Its host's noise of about 15% hides any effect on throughput. But the default leaves nothing idle, so
+there is nothing for borrowed threads to win.
 
 The profile is flat because the cost is cold caches. With the result cache on, so that nothing scans,
 the same statements cost the backend 580 µs and not 1,040. Its largest function is 4% of it. The only
@@ -56,11 +68,20 @@ general cure is to be woken less often.
 | Idea | Why it looked good | Result, side by side |
 |---|---|---|
 | Reuse the block just freed (`reuse_freed_blocks.patch`) | `mi_new` was 1.4% of the scan threads, all of it cache misses | Nodes' CPU over PostgreSQL's, three runs: 9.9, 10.7, 11.1 without, and 10.5, 10.6, 11.1 with |
+| Run the 48 oldest scans over one slice before the next (`slice_by_slice.patch`) | Popular columns would stay in the shared cache | Scan threads took 9.9 and 9.7 ms without, and 11.2 and 10.7 with. Run in turn, 10.3 and 9.5 against 11.5 and 9.2. Other programs shared that cache, and it wasn't tried on a quiet machine |
 | Let requests and replies wait 5 ms to share a packet (`linger.patch`) | Each message is a system call and a wake-up | At 1,800 queries a second on 2.5 million rows, network threads took 204 and 215 µs without, and 216 and 197 with. A busy machine batches by itself |
 
 Two more were costed and not built. The pin and its release are 12% of the backend and two wake-ups,
 so about 2% of a query, and removing them means compiling against a version that may be stale. An
-event loop in place of a thread for each backend would save perhaps half of that row.
+event loop in place of a thread for each backend might save a third of the coordinator's row.
+
+## With 400 nodes
+
+400 one-thread processes on the same busy cores, with too few rows for scans to matter, spent 20 ms a
+query in network threads and 56 in scan threads, mostly setting up for each slice. That is one run, on
+loopback. A query over 1.5 billion facts is expected to scan for over 1,000 core-ms, and a node hears
+from too many mergers for their requests to share packets, so nothing was batched.
+[stragglers.md](stragglers.md) has what did matter at that size.
 
 ## New dictionaries
 

@@ -106,8 +106,10 @@ Partial MergeInPartitions(const pb::Cuboid& cuboid, std::vector<Partial> parts, 
     for (Partial& part : parts) {
       if (part.tables[set].rows > 0) tables.push_back(std::exchange(part.tables[set], {}));
     }
+    const std::vector<StateKind> kinds = KindsOf(cuboid, cuboid.sets(set));
     parts[0].tables[set] =
-        MergeSet(std::move(tables), KindsOf(cuboid, cuboid.sets(set)), partitions, threads);
+        AreAligned(tables) ? MergeTables(cuboid.sets(set).keys().size(), kinds, std::move(tables))
+                           : MergeSet(std::move(tables), kinds, partitions, threads);
   }
   return Merge(cuboid, std::move(parts));
 }
