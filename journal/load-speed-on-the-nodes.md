@@ -94,6 +94,13 @@ Three alternate loads of 10 million rows, on 24 cores at a load of 80 to 97. The
 | Before | 22.6, 23.7, 23.5 | 48.7, 42.4, 49.3 | 10.1 to 10.6 GB | 2.6 million |
 | After | 20.7, 20.5, 19.9 | 42.0, 43.5, 42.5 | 6.5 to 6.6 GB | 1.7 million |
 
+On a quiet 32-core machine, one run each, the benchmark's load fell from 4.9 to 3.9 s for 10 million rows, and
+from 49 to 36 s for 100 million, where a node's peak memory fell from 9.1 to 4.4 GB. The earlier figure of
+24.3 s for 30 million rows did not recur: the same release took 14.4 s, which is linear. In another sitting the new
+code took 4.9 and 5.2 s for 10 million rows and 11.5 s for 30 million. Its loader used over twice the CPU that it
+does here, for no reason that I found. The cores were full while building, but two thirds of them stood idle for
+0.4 s after the first pieces were read, so a feeder may now have more in flight.
+
 The disk is less of a floor than it seemed. A gigabyte in 36 synced files took 0.5 to 1.0 s, and the device
 was busy for about half a second of that. Direct writes took 0.8 to 1.0 s, though with a tenth of the CPU.
 Reserving the space first, or syncing only at the end, changed nothing.

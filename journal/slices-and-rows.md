@@ -17,6 +17,9 @@ participants in a slice for distinct counts to mark. More slices mend both, and 
 | A table's first load | under 600,000 rows a slice, from the files' estimated rows | empty slices are replaced in the batch's own commit, so nothing is rewritten |
 | Later | the controller splits at a mean of 983,040 | each slice can still be one run, and the table is rewritten once for each doubling |
 
+With 256 slices, on another seed, 100 million rows cost 9.9 times the CPU a query and 9.9 times the bytes of
+10 million. That comparison includes other changes to the scans.
+
 A large batch after a small trial one takes the second path. With one row and then 70 million in a narrow
 table, three nodes went from 32 slices to 128 of one run each within 20 s, and counts were right at each
 of eight looks meanwhile.

@@ -67,3 +67,9 @@ What grows with the cluster is whatever one core does for all the others:
 - **Refusals.** An overloaded builder receives a whole batch in order to refuse it, on a thread that
   outranks the one that stages. Feeders asked again every 20 ms, and now back off. This one was found by
   reading, and never seen.
+
+On separate one-core virtual machines, 60 million rows in 16 parts then took 68 s (83 before), and 240
+million in 64 parts 124 s, each in one run. Staging was 40 and 85 s of that, in which part 1 used 9 and 19 s
+of CPU. The rest went to the machines' network tunnels, which used four times the node's CPU. So there it is
+bytes that count, and the second staged copy doubles them. It stays, since without it one paused node
+makes every machine feed again.
