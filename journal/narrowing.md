@@ -30,9 +30,25 @@ numbering 65,536 values then cost more than the totals did. Making the hash a su
 each level's share be tabulated by code.
 
 Keys that include the participant don't suit buckets: a participant's visits in a year are fewer than
-a bucket's rows. They don't need them either, since each slice can drop its own groups.
+a bucket's rows. Each slice can drop its own groups, which seemed enough. It wasn't: those were the class's
+dearest statements, at 105 to 181 ms, because every slice numbered, totalled and copied out all of its
+groups to keep a hundred. Now a first pass adds a double for each participant, or for each of 16 values of
+the other keys, and only the participants whose bound reaches the bar are grouped. They take 27 to 45.
+
+An average is no more than its bucket's maximum. That took the top pairs by average from 1,065 to 217.
+With `HAVING count(*) >= 20` the bound is useless, as the highest averages belong to groups of one, and
+trying it first only adds scans, so it isn't tried.
+
+With one client, the coordinator's own time was 12 to 25 ms: five nodes' buckets passed the threshold for
+a partitioned merge. They all come in one order, and adding them row by row takes 3.
+
+The second scan looked too generous, since it chose 25 to 45% of the rows. Under Zipf's law the few
+hundred fullest buckets really do hold that many. What remains is mostly decoding both keys twice. A round on a
+sample could name the buckets first and save one decoding, and is untried.
 
 ## Percentiles
+
+[value-bags.md](value-bags.md) tells how one scan replaced these two.
 
 The median of a measure whose values are all different made a group for every row. Four such
 statements averaged 770 ms. Counting by bin first, and then collecting only the wanted bins, took 89.
@@ -57,20 +73,22 @@ A long formula of one column is now worked out once for each of its values, whil
 `measure_expr` class under six to eight clients went from 111 ms to 65, and `statistics` from 77 to
 between 54 and 65. What is left of them is mostly reading and summing the measures.
 
-## What is still slow
+### Rewriting the evaluator
 
-One statement each, with DuckDB on two threads over the same rows in memory:
+That evaluator still allocated and cleared a column for each operator, 16,384 rows long, and read and wrote
+a byte a row for NULL. For `floor(lab_value / 10)`, clearing was 8% of the time and hashing the few
+results 17%. Now temporaries are 1,024 rows of scratch memory, NULLs and conditions are bitmaps, and only
+a doubtful row is redone alone. Small whole results are their own index. A key of one narrow measure is a
+table by stored integer, which needs no division to a double either.
 
-| ms of CPU | Shellcube | DuckDB |
+| ms, with 32 clients | Before | After |
 |---|---|---|
-| quartiles of `cost` by region | 189 | 1,148 |
-| a median under `ROLLUP` | 286 | 2,018 |
-| `count(DISTINCT diagnosis_code)` by region | 268 | 1,458 |
-| `count(DISTINCT provider)` by clinic | 344 | 1,194 |
-| `count(DISTINCT cost)` by year | 1,683 | 1,096 |
-| top pairs by average | 1,095 | 2,503 |
-| top pairs by sum, NULLs first | 983 | 2,279 |
+| A plain `GROUP BY` in the same sitting | 15 | 19 |
+| Key `width_bucket(weight_kg, ...)` | 40 | 24 |
+| Key `width_bucket(lab_value, ...)` | 78 | 44 |
+| Key `floor(lab_value / 10)` | 59 | 33 |
 
-The last three make hundreds of thousands of groups on each of 40 threads. A distinct count of a measure
-wants a bitmap of values for each group instead of a hidden key. An average has no bound that a bucket
-could give.
+For wide measures, a table by the top bits of the double was considered, with mixed entries redone by
+row. It needs a proof that the formula is monotone, and was estimated at no better than a vector division.
+
+[forms.md](forms.md) has what every form costs now.

@@ -47,6 +47,21 @@ path is rarer, such as `max` of a numeric quotient, and is limited to 2 million 
 and the backend compiles again with all arithmetic left to PostgreSQL. The second answer is right, or
 is PostgreSQL's own error.
 
+Two cases were still refused: such a sum with `DISTINCT`, and one for each participant. Both now use the
+limbs of a plain sum. Different numbers can share a limb, so for `DISTINCT` each limb is summed with its
+number's position in the low digits, and the positions are taken out afterwards.
+
+## The sign of zero
+
+An exact sum has one zero, and PostgreSQL's sum of only `-0`s is `-0`. A flag in the sum would have had
+to pass through the kernels, the merge and the stored cubes, which lack it. But the sum is `-0` exactly
+when it is zero and the maximum is `-0`, and cubes have the maximum. Asking for it always would tax every
+sum of doubles, so the statement is asked again only if its answer has a zero sum. That doubles the cost
+of such a statement. A participant's sum inside a cohort can't be inspected, so it always pays for the maximum.
+
+Bins such as `floor(x / 10)` now work the same way. They read the measure a second time to count its
+`-0`s. Now `-0` is left as a group of its own, and the careful form runs only if that group appears.
+
 ## Scales
 
 `sum(coalesce(cost, 0))` prints `0` if every cost is NULL, and `0.00` otherwise. A numeric whose rows
@@ -77,7 +92,12 @@ Backend CPU for a whole statement, over 13,462 codes or 4,018 dates:
 | A regular expression | 5,014 |
 | `date_trunc('month', ...)` as a key | 750 |
 
-These results are not cached between statements.
+These results are not cached between statements. A cache in each backend would save a lone client 1 to 6
+ms on a repeated expression. It was left out: `date_trunc` of a date depends on the time zone, users'
+functions can be replaced, and 250 backends would each hold a copy.
+
+On the nodes, a quarter is settled by the bits of the month, so a key now reads only the planes that can
+change its look-up. That took statements keyed by `date_trunc` or `extract` from 33 to 36 ms of CPU down to 27 to 30.
 
 ## Checking it
 
