@@ -49,4 +49,5 @@ majority of voters answer.
 ## Left open
 
 If the whole catalog stops, and three members that all lack the last commits start without the other two,
-they form a quorum. No local rule can tell. The witnesses still hold the latest root.
+they form a quorum. No local rule can tell. The witnesses still hold the latest root, and
+[witnesses.md](witnesses.md) says how they avoid being misled.

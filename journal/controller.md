@@ -54,3 +54,31 @@ That is small enough to plan from scratch twice a second, so nothing is incremen
   failed. It now does so against every parent, and waits rather than commit a shard that no node can answer for.
 - **The state lived on three witnesses** (by reading). The command for three lost witnesses would have had
   nothing to read one time in ten. One copy is now on another node.
+
+## Repairing old versions
+
+A pinned version's state can't be changed, so it can't list new holders. Refilling only the holders that
+it names would mend a flipped bit, but not a node that is gone. Carrying retired files in the latest state
+would need a commit for each pin, and a new format. Instead both sides use one rule: an old file belongs on
+its shard's present homes. The controller lists such files as a make-believe state, which the usual planner
+repairs, and a gateway tries those homes when the old holders fail. That is safe because a node answers only
+for the exact files named. It runs on the cleaner's thread, so that no copy of withdrawn facts is ordered
+after their purge.
+
+## Nodes that only the loader reaches
+
+The loader's probes said nothing about links between nodes, so each load first failed on such a builder.
+Avoiding the builders that had failed would still cost one failed attempt for each, in every load. Now each
+node probes seven others before a plan is made, and the worst connected are left out until no link is broken.
+The cut-off nodes would then have fallen behind for as long as the cut lasted, so whoever orders a copy
+carries it if the node can't fetch it. With two of six nodes cut off, the earlier build had not finished the
+test after 150 s. It now takes 33 s in all, on a busy machine, and the load needs no second attempt.
+
+## Timed waits followed the calendar
+
+On separate machines, twelve transactions lost their files with no disk at fault. It looked like the missing
+repair of old versions, and wasn't. The failures came in three bunches, each on a gateway whose clock had
+just been set a day ahead and back. conda-forge's C++ headers are configured without
+`pthread_cond_clockwait`, so `wait_for` becomes a calendar deadline, and the thread that records pins slept
+for a day. Leases and heartbeats used the same wait. The local fault runs never showed it, since `faketime`
+leaves the kernel's clock alone. One compile definition fixes it, and the build now fails without it.

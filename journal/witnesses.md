@@ -54,3 +54,32 @@ the check for a rolled-back catalog at no further cost.
   only if a reader happened to pick the bad majority. It now cuts witnesses off from writers and checks
   every majority after every step that matters. The three removals fail at seeds 323, 751 and 103, and
   the real code passes 15,000.
+
+## A catalog that restarts from old disks
+
+A witness used to catch up from the catalog alone. After a whole-cluster stop, three catalog members with
+old disks, one witness with an old disk, and two that had missed the last commit all agreed on the older
+epoch. A cluster test showed a query answered from it.
+
+| Option | Why not |
+|---|---|
+| Start the catalog only once all five members are there | The three stale ones can still elect one of their own |
+| Trust the catalog only while its Raft term is unbroken | Sound, but it doesn't help after a whole-cluster stop, which is the case at hand |
+| Never trust it: hear all five witnesses | One machine that doesn't boot after a power cut would stop the cluster |
+| Let it stand in for one witness | Chosen |
+
+With two witnesses silent, no rule can tell a good restart from a bad one, so that case now waits, and
+`node remove --lost-witnesses` ends the wait. It first asks every node for a later root than the catalog's.
+
+There was a second hole. A version that had reached one witness, and that the catalog then lost, had its
+number given to the next commit. That witness kept the wrong root, and acknowledged the right one. Comparing
+hashes would detect this but not say which should win. A restart of a majority always starts a new Raft
+term, so the first commit of each term now skips a number. Its writer, if it lives, finds its number among
+the skipped and doesn't acknowledge. A window of milliseconds is left while the skip is being published.
+Closing that needs a round of promises, as in Paxos, and wasn't built.
+
+**The fix broke a start of 1,000 nodes.** Every node keeps a witness's record, and every one now polled the
+five witnesses and walked the list of nodes while it waited. On 45 machines, no witness had caught up after
+three minutes. It hadn't been tried above a dozen nodes. Nodes that aren't witnesses now back off, and catch
+up from a controller, which reads the catalog and the witnesses once for all who are waiting. With 60 nodes
+started before the catalog, release 0.1.0 had the same walk, and left a median of 120 sockets on a node.

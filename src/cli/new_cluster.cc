@@ -5,6 +5,7 @@
 #include <absl/strings/strip.h>
 #include <netinet/in.h>
 #include <sys/socket.h>
+#include <sys/un.h>
 
 #include <algorithm>
 #include <format>
@@ -167,6 +168,21 @@ bool IsFree(const std::uint16_t* port) {
   return bind(probe.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address) == 0;
 }
 
+// Keeps other commands from choosing the port until this one exits, by when its member has it.
+// Abstract socket names serve as locks, each on a block of ports.
+bool Reserve(const std::uint16_t* port, std::map<int, Descriptor>& locks) {
+  constexpr int kPortsPerLock = 16;
+  const int block = *port / kPortsPerLock;
+  if (locks.contains(block)) return true;
+  Descriptor lock(socket(AF_UNIX, SOCK_DGRAM | SOCK_CLOEXEC, 0));
+  sockaddr_un address{.sun_family = AF_UNIX};
+  std::format_to(&address.sun_path[1], "shellcube-ports-{}", block);
+  if (bind(lock.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address) != 0)
+    return false;
+  locks.emplace(block, std::move(lock));
+  return true;
+}
+
 // The ports are one run, which other clusters are unlikely to hit while this one is stopped, and
 // lie below those that the kernel gives to outgoing connections.
 Result<std::vector<Member>> AddLocalMembers(Config& config, std::vector<Role> roles,
@@ -183,8 +199,14 @@ Result<std::vector<Member>> AddLocalMembers(Config& config, std::vector<Role> ro
     const int first = std::uniform_int_distribution(kLowest, kHighest - room)(random);
     SC_TRY(AssignPorts(trial, first, first));
     const std::span added = std::span(trial.members).subspan(before);
-    if (std::ranges::all_of(
-            added, [](Member& one) { return std::ranges::all_of(PortsOf(one), IsFree); })) {
+    std::map<int, Descriptor> locks;
+    const auto take = [&](const std::uint16_t* port) {
+      return Reserve(port, locks) && IsFree(port);
+    };
+    if (std::ranges::all_of(added,
+                            [&](Member& one) { return std::ranges::all_of(PortsOf(one), take); })) {
+      static std::map<int, Descriptor> held;
+      held.merge(locks);
       config = trial;
       return std::vector(added.begin(), added.end());
     }

@@ -34,8 +34,10 @@ class Cleaning {
     const cluster::Outcome read = SC_TRY(
         cluster_.catalog().Apply({.read_prefixes = {cluster::kRootKey, cluster::kChangesPrefix}}));
     const cluster::StoredRoot stored = SC_TRY(cluster::RootIn(read));
-    // A lost version could yet be published, and would need its files.
-    if (stored.root.version() == 0 || stored.MayHaveLostChild()) return false;
+    if (stored.root.version() == 0) return false;
+    // A lost version could yet be published, and would need its files. Skipping it ends that, but
+    // on full disks no commit is possible until there has been a clean-up.
+    if (stored.MayHaveLostChild() && !NoWitnessIsAheadOf(stored.root)) return false;
     const std::uint64_t horizon =
         Horizon(stored.root, SC_TRY(cluster::ChangesIn(read.reads[1])), read.revision);
     // Until it is published, new statements still read its parent.
@@ -76,6 +78,14 @@ class Cleaning {
     std::uint64_t incarnation = 0;
     Clock::time_point repeat_at;
   };
+
+  bool NoWitnessIsAheadOf(const pb::Root& root) {
+    const auto replies =
+        cluster::AskAll<pb::WitnessReply>(cluster_.network(), root.contacts(), kWitnessPatience,
+                                          [](const pb::Node&) { return pb::WitnessRequest(); });
+    return std::ranges::all_of(
+        replies, [&](const auto& reply) { return reply && reply->version() <= root.version(); });
+  }
 
   // Only older versions matter. A later version's files are the latest's, or above the horizon.
   Status ReadPinned(std::uint64_t latest, const Liveness& liveness) {

@@ -37,6 +37,16 @@ TEST(PlanCluster, GivesUnnamedRolesToTheFirstHosts) {
   EXPECT_THAT(Hosts(config, Role::kGateway), ElementsAre("a"));
 }
 
+TEST(PlanLocalCluster, ClustersThatHaveYetToStartShareNoPort) {
+  std::set<std::uint16_t> ports;
+  for (int cluster = 0; cluster < 60; ++cluster) {
+    const Config config = PlanLocalCluster("/cluster", {}).value();
+    for (const cluster::Member& member : config.members) {
+      ASSERT_TRUE(ports.insert(member.port).second && ports.insert(member.metrics_port).second);
+    }
+  }
+}
+
 TEST(PlanCluster, ReadsAListSavedOnWindows) {
   const auto clean = PlanCluster("/cluster", "a node gateway rack=r1\nb disks=/x,/y\nc", {});
   const auto saved = PlanCluster(
