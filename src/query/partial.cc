@@ -35,7 +35,7 @@ GroupTable MergeSet(const pb::Cuboid& cuboid, int set, std::vector<Partial>& par
     if (table.rows > 0) tables.push_back(std::move(table));
   }
   if (tables.size() == 1) return std::move(tables[0]);
-  return MergeTables(cuboid.sets(set).keys().size(), KindsOf(cuboid, cuboid.sets(set)),
+  return MergeGroups(cuboid.sets(set).keys().size(), KindsOf(cuboid, cuboid.sets(set)),
                      std::move(tables));
 }
 

@@ -108,7 +108,7 @@ Partial MergeInPartitions(const pb::Cuboid& cuboid, std::vector<Partial> parts, 
     }
     const std::vector<StateKind> kinds = KindsOf(cuboid, cuboid.sets(set));
     parts[0].tables[set] =
-        AreAligned(tables) ? MergeTables(cuboid.sets(set).keys().size(), kinds, std::move(tables))
+        AreAligned(tables) ? MergeGroups(cuboid.sets(set).keys().size(), kinds, std::move(tables))
                            : MergeSet(std::move(tables), kinds, partitions, threads);
   }
   return Merge(cuboid, std::move(parts));

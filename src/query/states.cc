@@ -157,10 +157,15 @@ bool AreAligned(std::span<const GroupTable> tables) {
   });
 }
 
+GroupTable MergeGroups(std::size_t keys, std::span<const StateKind> kinds,
+                       std::vector<GroupTable> tables) {
+  return AreAligned(tables) ? MergeAligned(kinds, std::move(tables))
+                            : MergeTables(keys, kinds, std::move(tables));
+}
+
 GroupTable MergeTables(std::size_t keys, std::span<const StateKind> kinds,
                        std::vector<GroupTable> tables) {
   std::erase_if(tables, [](const GroupTable& table) { return table.rows == 0; });
-  if (tables.size() > 1 && AreAligned(tables)) return MergeAligned(kinds, std::move(tables));
   std::size_t rows = 0;
   for (const GroupTable& table : tables) rows += table.rows;
 

@@ -34,11 +34,16 @@ void Fold(StateKind kind, const States& from, std::span<const std::uint32_t> ids
 
 States Gather(const States& states, std::span<const std::uint32_t> rows);
 
-// Whether the tables have the same keys in the same order, as those of a BUCKET do. They merge
-// without a search.
+// Whether the tables have the same keys in the same order, as those of a BUCKET do.
 bool AreAligned(std::span<const GroupTable> tables);
 
-// Combines the rows that have equal keys. Requires: each has `keys` keys and those aggregates.
+// As MergeTables, but with no search if they are aligned. Requires: no table repeats a group, and
+// none is empty.
+GroupTable MergeGroups(std::size_t keys, std::span<const StateKind> kinds,
+                       std::vector<GroupTable> tables);
+
+// Combines the rows that have equal keys, within a table too. Requires: each has `keys` keys and
+// those aggregates.
 GroupTable MergeTables(std::size_t keys, std::span<const StateKind> kinds,
                        std::vector<GroupTable> tables);
 
