@@ -40,7 +40,10 @@ With `HAVING count(*) >= 20` the bound is useless, as the highest averages belon
 trying it first only adds scans, so it isn't tried.
 
 With one client, the coordinator's own time was 12 to 25 ms: five nodes' buckets passed the threshold for
-a partitioned merge. They all come in one order, and adding them row by row takes 3.
+a partitioned merge. They all come in one order, and adding them row by row takes 3. That shortcut
+first went into the merge that mini-cubes use too, whose tables repeat a group, and so left groups
+unmerged when two deltas had the same cells. The unit tests missed it, and a cluster test of added
+columns caught it. It now serves only tables whose groups are distinct.
 
 The second scan looked too generous, since it chose 25 to 45% of the rows. Under Zipf's law the few
 hundred fullest buckets really do hold that many. What remains is mostly decoding both keys twice. A round on a
