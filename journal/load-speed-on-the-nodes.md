@@ -99,7 +99,13 @@ from 49 to 36 s for 100 million, where a node's peak memory fell from 9.1 to 4.4
 24.3 s for 30 million rows did not recur: the same release took 14.4 s, which is linear. In another sitting the new
 code took 4.9 and 5.2 s for 10 million rows and 11.5 s for 30 million. Its loader used over twice the CPU that it
 does here, for no reason that I found. The cores were full while building, but two thirds of them stood idle for
-0.4 s after the first pieces were read, so a feeder may now have more in flight.
+0.4 s after the first pieces were read, so a feeder may now have more in flight. Run alternately
+with the release, a build of about that time took 4.39, 3.94 and 3.76 s against 6.26, 5.05 and 4.55.
+
+Two guesses about that loader's CPU gained nothing here. Pieces of half the rows cost 13 to 28% more user time,
+since each reads the dictionaries again. Decoding Parquet pages and surveying a run's columns in blocks that
+stay in cache (`experiments/block-wise-load`, a patch on 9393c17) took 16.5 and 16.7 s to read and encode, against 16.3 and
+16.8, with 22 cores at work. It was not timed on 32 quiet cores, where memory may be the limit.
 
 The disk is less of a floor than it seemed. A gigabyte in 36 synced files took 0.5 to 1.0 s, and the device
 was busy for about half a second of that. Direct writes took 0.8 to 1.0 s, though with a tenth of the CPU.
