@@ -19,8 +19,8 @@ left for caching, which reading less doesn't change.
 **A stray fault still read 8 MiB.** Advice doesn't refresh a page that is already cached, so it can be
 evicted between being announced and being used. `MADV_RANDOM` makes that fault read one page. We had
 rejected it, because Linux then ignores the mapping's accesses when it chooses what to evict. That is
-true, and it won anyway: see the table. Only queries' mappings get it, since compaction and repair
-read whole files.
+true, yet it won one trial clearly and tied the other. Only queries' mappings get it, since compaction
+and repair read whole files.
 
 **Heap copies of bitmaps had no limit.** Each sparse column's bitmap is copied at first use, so that a
 [read error](mapped-files.md) can't lead a scan out of bounds. That is a bit for each row and column,
@@ -49,6 +49,13 @@ a tenth or so, and the shares of the first two fixes were not measured apart.
 | 30 million | 4 GiB | no bitmaps kept | 406 | 0.86 s | 250 | 2,235 | 896 |
 | 30 million | 4 GiB | no hedges | 360 | 0.89 s | 325 | 1,974 | 1,174 |
 | 30 million | 3 GiB | chosen | 106 | 3.4 s | 1,326 | 1,325 | 801 |
+| 60 million | 5 GiB | chosen | 132 | 2.7 s | 1,031 | 3,202 | 1,188 |
+| 60 million | 5 GiB | without `MADV_RANDOM` | 138 | 2.7 s | 1,016 | 3,366 | 1,180 |
+| 60 million | 5 GiB | every use marked | 120 | 3.3 s | 886 | 3,111 | 1,181 |
+| 60 million | 5 GiB | one use in four marked | 169 | 2.2 s | 585 | 3,108 | 1,268 |
+
+With 60 million rows in 5 GiB, on another seed, we had served 0.35 a second, and ClickHouse 7.
+`experiments/paging/variants.patch` has the switches for `MADV_RANDOM` and for marking.
 
 We had suspected hedges of filling the cache with second copies. Turning them off gained nothing.
 
@@ -70,6 +77,13 @@ rows. A query announces 5.9% of the data. The share that it would read from disk
 
 Room matters more than policy: going from 35% to 50% gains as much as hindsight does. That is why we
 didn't build a buffer pool.
+
+`MADV_POPULATE_READ` marks pages as used even under `MADV_RANDOM`: on a test file, two calls made all
+1,024 pages active, and plain reads made none. Marking one announcement in four favours popular
+columns, and halved the bytes read for each query in the trial above. We haven't adopted it. It is one
+run, marking every use gained nothing, and where everything used is cached it raised system time from
+1.8 to 3.4 ms a query, beside 12 ms of user time. It is the next thing to try, perhaps only while the
+disk is busy.
 
 ## Freed memory
 
