@@ -99,3 +99,19 @@ slowest stretch of the ring is always late, so the whole budget went to asking i
 | The same, with a request priced at 0.1 of a parcel and not 0.7 | 269 | 1,658 |
 
 The last makes 200 requests a query in place of 174. It was left, since small tables would pay for it.
+
+On 344 real nodes with those two changes, the tree still served 230 queries a second with a p99 of 2.2 s,
+against 253 and 1.6 s for flat gathers. The simulation, with a sigma of 25%, gave much the same, and
+showed hedges of only 0.1 of a query's 150 requests. The queues were uneven. A merger hears from each
+node about twice a second but forgot its queue in half a second, and ignored a pace under 1.5.
+
+| Simulated, means of three seeds | Queries a second | p99 ms |
+|---|---|---|
+| As it was | 229 | 1,835 |
+| Queues remembered for 3 s | 234 | 1,752 |
+| Pace counted from 1.1 | 229 | 1,651 |
+| Both (chosen) | 239 | 1,491 |
+
+With a node paused, on a fourth seed, both gave 223 and 1,337 against 208 and 1,860. The price is that
+quick machines take more of the rows: at 170 a second the busiest scanned 1.53 times the mean, from
+1.39. Equal nodes stayed at 1.1.

@@ -19,10 +19,11 @@ constexpr Duration kProbeAgainAfter = 100ms;
 constexpr Duration kRumourAfter = 500ms;
 constexpr Duration kFirstHandFor = 1s;
 
-constexpr double kBacklogMemorySeconds = 0.5;
+// A merger hears from each node about twice a second.
+constexpr double kBacklogMemorySeconds = 3;
 constexpr double kPenaltyMemorySeconds = 2;
 constexpr double kPaceMemorySeconds = 10;
-constexpr double kPaceNoise = 1.5;
+constexpr double kPaceNoise = 1.1;
 constexpr double kMostPenalty = 30;
 constexpr double kIdlePrice = 3;
 
@@ -92,8 +93,9 @@ std::vector<NodeId> NodeTracker::Tick(Time now) {
     if (node.probed) {
       const Time since = std::max(*node.probed, node.heard.value_or(*node.probed));
       if (Seconds(now - since) > patience) SetSilent(node, true, now);
-    } else if (node.silent ? now >= node.next_probe
-                           : node.unanswered_since && now - *node.unanswered_since > QuietAllowed(node)) {
+    } else if (node.silent
+                   ? now >= node.next_probe
+                   : node.unanswered_since && now - *node.unanswered_since > QuietAllowed(node)) {
       node.probed = now;
       probes.push_back(id);
     }
