@@ -9,6 +9,7 @@
 #include <memory>
 #include <print>
 
+#include "base/file.h"
 #include "cli/audit.h"
 #include "cluster/process.h"
 
@@ -47,8 +48,10 @@ void LogPlainly() {
 
 Status Perform(const Action& action) {
   try {
-    return action();
-  } catch (const std::filesystem::filesystem_error& error) {
+    SC_TRY(action());
+    if (std::fflush(stdout) != 0) return FailFromErrno("write", "the output");
+    return {};
+  } catch (const std::system_error& error) {  // From std::filesystem, and from printing.
     return Fail(code::kIo, error.what());
   }
 }

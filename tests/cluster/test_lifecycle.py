@@ -34,6 +34,13 @@ def test_status_has_the_promised_fields(loaded):
     assert loaded.run("status", "--check").stdout.startswith("Healthy.")
 
 
+def test_output_that_cannot_be_written_is_an_error(loaded):
+    for options in (["--json"], []):
+        with loaded.spawn("status", *options) as status:
+            status.stdout.close()
+            assert (status.stderr.read().startswith("error: "), status.wait()) == (True, 1)
+
+
 def test_sql_runs_commands_and_reports_failure(loaded):
     assert loaded.run("sql", "-At", "-c", "SELECT count(*) FROM visits").stdout == "3000\n"
     assert "does not exist" in loaded.refusal("sql", "-c", "SELECT nil", "-c", "SELECT 1")
