@@ -270,7 +270,8 @@ HWY_INLINE void MatchLargeSet(Planes planes, std::size_t words, const Word* want
     for (std::size_t w = 0; w < some; ++w) {
       Word hits = 0;
       for (std::size_t lane = 0; lane < 64; lane += hn::Lanes(d)) {
-        const auto code = hn::BitCast(d, LoadWidened(Lanes<std::uint32_t>(), &codes[64 * w + lane]));
+        const auto code =
+            hn::BitCast(d, LoadWidened(Lanes<std::uint32_t>(), &codes[64 * w + lane]));
         const auto found = hn::GatherIndex(d, table, hn::ShiftRight<5>(code));
         const auto bit = hn::Shl(hn::Set(d, 1), hn::And(code, hn::Set(d, 31)));
         hits |= WordFromMask(d, hn::TestBit(found, bit)) << lane;

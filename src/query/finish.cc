@@ -72,6 +72,29 @@ States Comoments(const States& counts, States products, const States& x, const S
   return products;
 }
 
+// Each Add rewrites the whole of `into`, so many bags are added by halves.
+void AddBags(std::span<const ValueBag> bags, std::span<const std::uint32_t> rows, ValueBag& into) {
+  if (rows.size() <= 2) {
+    for (const std::uint32_t row : rows) into.Add(bags[row]);
+    return;
+  }
+  ValueBag rest;
+  AddBags(bags, rows.first(rows.size() / 2), into);
+  AddBags(bags, rows.subspan(rows.size() / 2), rest);
+  into.Add(rest);
+}
+
+std::vector<ValueBag> RollUpBags(std::span<const ValueBag> bags, std::span<const std::uint32_t> ids,
+                                 std::size_t groups) {
+  std::vector<std::vector<std::uint32_t>> rows_of(groups);
+  for (std::uint32_t row = 0; row < ids.size(); ++row) rows_of[ids[row]].push_back(row);
+  std::vector<ValueBag> rolled_up(groups);
+  for (std::size_t group = 0; group < groups; ++group) {
+    AddBags(bags, rows_of[group], rolled_up[group]);
+  }
+  return rolled_up;
+}
+
 // Gathers one of the request's sets from the lowered tables that it draws on.
 class SetFinisher {
  public:
@@ -162,8 +185,9 @@ class SetFinisher {
     const GroupTable& table = partial_->tables[recipe.table];
     if (table.rows == 0) return AggregateValues(aggregate, std::vector<ValueBag>(groups_));
     if (!recipe.value_key) {
-      return is_one_table_ ? AggregateValues(aggregate, table.aggregates[recipe.states[0]].bags)
-                           : AggregateValues(aggregate, RolledUp(recipe, 0).bags);
+      const std::vector<ValueBag>& bags = table.aggregates[recipe.states[0]].bags;
+      if (is_one_table_) return AggregateValues(aggregate, bags);
+      return AggregateValues(aggregate, RollUpBags(bags, ids_.at(recipe.table), groups_));
     }
     std::span<const std::int64_t> counts;
     if (!recipe.states.empty()) counts = table.aggregates[recipe.states[0]].column.values;
