@@ -8,10 +8,15 @@ endfunction()
 
 experiment(cube_layouts cubes/layouts.cc sc_cube sc_workload)
 experiment(cube_distinct cubes/distinct.cc sc_cube sc_workload)
+experiment(paging_policies paging/policies.cc)
 experiment(placement_replicas placement/compare.cc sc_controller)
 experiment(placement_by_hierarchy placement/by_hierarchy.cc sc_query)
 experiment(tree_simulation query_path/tree_simulation.cc sc_cluster)
 experiment(scan_replay scan_replay/scan_replay.cc sc_query)
+
+add_library(few_groups OBJECT scan_replay/few_groups.cc)
+target_include_directories(few_groups PRIVATE scan_replay)
+target_link_libraries(few_groups sc_query)
 
 find_package(roaring CONFIG QUIET)
 if(roaring_FOUND)

@@ -2,7 +2,7 @@
 # Usage: lint.sh BUILD_FOLDER, or lint.sh --fix. Every check runs even if an earlier one fails.
 set -uo pipefail
 
-mapfile -t sources < <(find src tools tests -name '*.cc' -o -name '*.h')
+mapfile -t sources < <(find src tools tests experiments -name '*.cc' -o -name '*.h')
 if [ "$1" = --fix ]; then
   clang-format -i "${sources[@]}" && ruff check --fix-only . && ruff format .
   exit
@@ -13,9 +13,11 @@ check() {
   echo "== $1"
   "${@:2}" || failed+=("$1")
 }
+# Every source that the build knows. Some experiments are parts of an earlier version, and not built.
 tidy() {
-  find src tools -name '*.cc' -printf '%s %p\n' | sort -rn | cut -d ' ' -f 2 |
-    nice xargs -P "$(nproc)" -n 1 clang-tidy -p "$1" --quiet 2> >(grep -v ' generated\.$' >&2)
+  sed -nE 's,^ *"file": "(.*)".*,\1,p' "$1/compile_commands.json" | grep -v '\.pb\.cc$' | sort -u |
+    xargs -d '\n' ls -S |
+    nice xargs -d '\n' -P "$(nproc)" -n 1 clang-tidy -p "$1" --quiet 2> >(grep -v ' generated\.$' >&2)
 }
 # The folders' order is the one in which CMakeLists.txt adds them.
 layers() {

@@ -86,7 +86,7 @@ def mark(name):
 os.sched_setaffinity(0, OTHER_CORES)
 subprocess.run(shellcube("up"), check=True, stdout=subprocess.DEVNULL)
 report = status()
-for node, core in zip(report["nodes"], NODE_CORES):
+for node, core in zip(report["nodes"], NODE_CORES, strict=False):
     place(node["pid"], {core})
 for member in report["gateways"] + report["catalog"] + report["controllers"]:
     place(member["pid"], OTHER_CORES)
@@ -109,12 +109,13 @@ mark("after")
 driver.wait()
 subprocess.run(shellcube("down"), stdout=subprocess.DEVNULL)
 
-rows = list(csv.DictReader(open(f"{out}/log.csv")))
+with open(f"{out}/log.csv") as log:
+    rows = list(csv.DictReader(log))
 times = [
     (int(row["due_us"]) / 1e6, (int(row["done_us"]) - int(row["due_us"])) / 1e3) for row in rows
 ]
 marks.append(("end", max(due for due, _ in times)))
-for (name, start), (_, end) in zip(marks, marks[1:]):
+for (name, start), (_, end) in zip(marks, marks[1:], strict=False):
     taken = sorted(ms for due, ms in times if start <= due < end)
     if taken:
         p50, p99 = taken[len(taken) // 2], taken[len(taken) * 99 // 100]

@@ -1,8 +1,5 @@
 // The real Gather and NodeTracker at both levels of the merge tree, on simulated one-core nodes.
 //
-//   g++ -std=c++23 -O2 -Isrc experiments/query_path/tree_simulation.cc \
-//       src/cluster/gather/{gather,node_tracker,replica_choice}.cc -Lbuild/src/base -lsc_base \
-//       $(pkg-config --libs absl_flat_hash_map libxxhash) -o tree_simulation
 //   tree_simulation NODES PARCEL_MS SPEED_SPREAD RATE [PAUSED_NODE]
 //
 // A rate of 0 is a closed loop of 250 clients. Speeds are log-normal, with that sigma.
@@ -27,7 +24,9 @@ constexpr int kGateways = 4;
 Time now = Time() + 1h;
 std::multimap<Time, std::function<void()>> events;
 std::mt19937_64 random_bits(1);
-void At(Duration delay, std::function<void()> event) { events.emplace(now + delay, std::move(event)); }
+void At(Duration delay, std::function<void()> event) {
+  events.emplace(now + delay, std::move(event));
+}
 Duration Scaled(Duration d, double by) { return std::chrono::duration_cast<Duration>(d * by); }
 
 struct Request {
@@ -63,7 +62,9 @@ std::vector<Process> all;
 int nodes;
 std::vector<Holders> mergers;
 std::vector<std::vector<Holders>> leaves;
-struct { double requests, probes, top_hedges, leaf_hedges; } count;
+struct {
+  double requests, probes, top_hedges, leaf_hedges;
+} count;
 
 void Transmit(int from, int to, std::function<void()> arrive) {
   if (all[from].paused) return;
@@ -122,7 +123,8 @@ void Advance(int id, RunPtr run, bool stop = false) {
     Transmit(id, to, [=] {
       if (run->is_top) {
         const auto reply = [=, reply = request->reply] { reply({.backlog = all[to].backlog}); };
-        const auto branch = Start(to, leaves[send.parts[0]], false, run->arrival, run->parcel_cost, reply);
+        const auto branch =
+            Start(to, leaves[send.parts[0]], false, run->arrival, run->parcel_cost, reply);
         request->on_cancel = [=] { Advance(to, branch, true); };
         return;
       }
@@ -150,8 +152,8 @@ void Advance(int id, RunPtr run, bool stop = false) {
 RunPtr Start(int id, std::span<const Holders> parts, bool is_top, Time arrival, Duration cost,
              std::function<void()> done) {
   const Gather::Options options{.reads_files = !is_top, .patience = 1h, .seed = random_bits()};
-  auto run = std::make_shared<Run>(std::make_unique<Gather>(parts, all[id].tracker, options), is_top,
-                                   arrival, cost, std::move(done));
+  auto run = std::make_shared<Run>(std::make_unique<Gather>(parts, all[id].tracker, options),
+                                   is_top, arrival, cost, std::move(done));
   all[id].runs.insert(run);
   Advance(id, run);
   return run;
@@ -164,9 +166,11 @@ void Tick() {
     for (const NodeId node : process.tracker.Tick(now)) {
       ++count.probes;
       const int to = static_cast<int>(node);
-      Transmit(id, to, [=] { Transmit(to, id, [=] { all[id].tracker.OnProbe(node, true, now); }); });
+      Transmit(id, to,
+               [=] { Transmit(to, id, [=] { all[id].tracker.OnProbe(node, true, now); }); });
     }
-    const bool changed = std::exchange(process.changes, process.tracker.changes()) != process.tracker.changes();
+    const bool changed =
+        std::exchange(process.changes, process.tracker.changes()) != process.tracker.changes();
     for (const RunPtr& run : std::set(process.runs)) {
       if (changed || run->gather->due() <= now) Advance(id, run);
     }
@@ -184,7 +188,8 @@ void RunFor(Duration duration) {
 
 int main(int argc, char** argv) {
   nodes = std::atoi(argv[1]);
-  const double parcel_ms = std::atof(argv[2]), spread = std::atof(argv[3]), rate = std::atof(argv[4]);
+  const double parcel_ms = std::atof(argv[2]), spread = std::atof(argv[3]),
+               rate = std::atof(argv[4]);
   all = std::vector<Process>(nodes + kGateways);
   double capacity = 0;
   for (int id = 0; id < nodes; ++id) {
@@ -203,10 +208,11 @@ int main(int argc, char** argv) {
   std::vector<double> latencies;
   std::function<void(int)> ask = [&](int client) {
     const double cost = parcel_ms * std::lognormal_distribution(-0.125, 0.5)(random_bits);
-    Start(nodes + (client % kGateways), mergers, true, now, Scaled(1ms, cost), [&, client, began = now] {
-      latencies.push_back((now - began) / 1.0ms);
-      if (rate == 0) At(2ms, [&, client] { ask(client); });
-    });
+    Start(nodes + (client % kGateways), mergers, true, now, Scaled(1ms, cost),
+          [&, client, began = now] {
+            latencies.push_back((now - began) / 1.0ms);
+            if (rate == 0) At(2ms, [&, client] { ask(client); });
+          });
   };
   std::function<void()> arrive = [&] {
     ask(static_cast<int>(random_bits() % kGateways));
@@ -227,10 +233,11 @@ int main(int argc, char** argv) {
   const double queries = static_cast<double>(latencies.size());
   double most = 0;
   for (int id = 0; id < nodes; ++id) most = std::max<double>(most, all[id].scanned);
-  std::printf("%.0f/s (%.0f%% of the ideal), p50 %.0f p99 %.0f ms, busiest %.2f; a query: %.0f requests, "
-              "%.0f probes, hedges %.2f of branches and %.1f of leaves\n",
-              queries / kSeconds, queries / kSeconds * parcel_ms * nodes / capacity / 10,
-              latencies[latencies.size() / 2], latencies[latencies.size() * 99 / 100], most / queries,
-              count.requests / queries, count.probes / queries, count.top_hedges / queries,
-              count.leaf_hedges / queries);
+  std::printf(
+      "%.0f/s (%.0f%% of the ideal), p50 %.0f p99 %.0f ms, busiest %.2f; a query: %.0f requests, "
+      "%.0f probes, hedges %.2f of branches and %.1f of leaves\n",
+      queries / kSeconds, queries / kSeconds * parcel_ms * nodes / capacity / 10,
+      latencies[latencies.size() / 2], latencies[latencies.size() * 99 / 100], most / queries,
+      count.requests / queries, count.probes / queries, count.top_hedges / queries,
+      count.leaf_hedges / queries);
 }

@@ -38,7 +38,9 @@ def main(commands: list[str]) -> None:
         lines = [line for line in taken if line]
         means.append(sum(float(line[0]) for line in lines) / len(lines))
         digest = sum(int(line[-1], 16) for line in lines)
-        print(f"{means[-1]:.2f} core-ms, {means[-1] / means[0]:.3f} of the first, digest {digest:x}")
+        print(
+            f"{means[-1]:.2f} core-ms, {means[-1] / means[0]:.3f} of the first, digest {digest:x}"
+        )
 
 
 if __name__ == "__main__":

@@ -21,7 +21,7 @@ thread_local bool checksums_disarmed = false;
 }  // namespace
 
 // Stands in front of the library's function, for this whole program.
-extern "C" XXH64_hash_t XXH3_64bits(const void* input, size_t length) {
+extern "C" XXH64_hash_t XXH3_64bits(XXH_NOESCAPE const void* input, size_t length) {
   return checksums_disarmed ? 0 : XXH3_64bits_withSeed(input, length, 0);
 }
 
