@@ -32,6 +32,33 @@ in full, with the code that the tests use. An answer that differs once in a mill
 of its own, and is compared too. Against plain PostgreSQL, on a busy machine, the driver ran 52,000
 statements of 20 rows in a second, with 1.0 s of CPU including 250 connections.
 
+When DuckDB isn't being timed, it answers from the Parquet files in place. That costs about 1.2 s of CPU
+a statement at 10 million rows on a busy machine, twice as much as from its own table, but needs no
+memory or disk for a copy, so 100 million rows can be checked.
+
+## Limiting memory
+
+| Option | Why not |
+|---|---|
+| Each engine's own setting, or `RLIMIT_AS` | Neither bounds the page cache, where mapped and `pread` data lives. |
+| Dropping files from the cache in turn | Tried in [mapped-files.md](mapped-files.md): the evictor fell behind, and no two runs had equal caches. |
+| A cgroup | Not built. It needs root or delegation, and the peers run inside the benchmark's own process, beside its answers. |
+| Occupying the rest of the machine | Chosen. It needs no privilege and treats every engine alike, but takes the whole machine. |
+
+The holders are first in line to be killed, and a trial that loses one is marked as past the limit. With
+4 GiB allowed, files and processes together held about 4.5 GiB, because `MemAvailable` keeps some cache
+back.
+
+The first real limit showed what the evictor had hidden. Version 0.1.0 served 556 queries a second on 30
+million rows with all the memory, 41 in 8 GiB and 6.5 in 4 GiB, reading 310 MB a query. On 60 million
+in 5 GiB it served 0.35 and left 238 statements unanswered after a minute, where ClickHouse served 7.
+
+## Ten times the rows
+
+A workload is drawn for its table's size, so each size's own would differ in its statements. `growth`
+asks the larger table's statements of both. From 10 to 100 million rows, version 0.1.0 cost 14.2 times
+the CPU a query and 11.8 times the bytes. Going to 30 million had cost 3.1 times, and hidden this.
+
 ## Distinct counts at full size
 
 Distinct participants don't add across parts cut by row number. Shipping each group's participants

@@ -20,6 +20,10 @@ Getting wide parts took three tries:
 3. Ten writers with blocks of a million rows make ten wide parts and need no merge. That is kept.
    It limits the load to ten writing threads, at about 200 core-seconds for 10 million rows.
 
+At 30 million rows that ran out of descriptors again, since a writer keeps its last part open while it
+writes the next. Blocks are now a tenth of the rows, so no writer gets a second. Nothing changes at 10
+million, and 30 and 60 million load in 31 and 62 s on a quiet machine.
+
 Then, on 2 million rows and 240 fixed statements, each run twice:
 
 | Sort order and setting | ms of CPU a query | MB |
@@ -66,6 +70,10 @@ a second table with the default codec. ZSTD would be 44% smaller than that.
 `ENUM` looked like the match for `LowCardinality`, and doubled the cost. Loading unsorted was no
 cheaper (166 core-seconds against 102 to 144), so the load time reported includes the sort.
 
+It was killed sorting 30 million rows at once in 125 GB, so it sorts a few years at a time. The first
+way of cutting the years let a stretch pass its 11 million rows by most of a year, and it was killed
+again at 60 million. With whole years packed under the limit, that load takes 399 s.
+
 ## The queue
 
 At 10 million rows on 16 threads, by the number of statements let in at once:
@@ -76,3 +84,20 @@ At 10 million rows on 16 threads, by the number of statements let in at once:
 | ClickHouse | | 514 | 452 | 380 | 420 |
 
 Both do best with one statement for each thread, which is what they get.
+
+## Short of memory
+
+The settings that win in memory need not win here, so `tight` tries several each time. On a quiet
+machine, with 60 million rows in 5 GiB, one run each:
+
+| | At once | Queries a second | p99, s | Read, MB/s |
+|---|---|---|---|---|
+| ClickHouse, LZ4 | 8 | 5.94 | 33 | 1,857 |
+| | 32 | 6.42 | 38 | 1,809 |
+| ClickHouse, ZSTD | 8 | 6.34 | 32 | 727 |
+| | 32 | 6.95 | 39 | 813 |
+| DuckDB, `memory_limit` of three quarters | 8 | 4.96 | 35 | 1,477 |
+| | 32 | 2.97, and it passed the allowance | 37 | 1,645 |
+
+The disk gives about 2 GB/s. With LZ4 ClickHouse nearly fills it, and with ZSTD it doesn't, for about
+the same throughput. The p99s are lower bounds, since the runs were hardly longer.

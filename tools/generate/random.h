@@ -6,14 +6,9 @@
 #include <string_view>
 #include <vector>
 
-namespace shellcube::generate {
+#include "base/bytes.h"
 
-// A bijection whose output bits each depend on every input bit.
-constexpr std::uint64_t Mix(std::uint64_t x) {
-  x = (x ^ (x >> 30)) * 0xbf58476d1ce4e5b9;
-  x = (x ^ (x >> 27)) * 0x94d049bb133111eb;
-  return x ^ (x >> 31);
-}
+namespace shellcube::generate {
 
 // The draw numbered `index` in the stream named `stream`.
 constexpr std::uint64_t Draw(std::uint64_t stream, std::uint64_t index) {
