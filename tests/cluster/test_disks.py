@@ -121,5 +121,6 @@ def test_a_dead_disks_files_move_to_the_other(loaded):
         wait_until(lambda: "is out of use" in loaded.log("node-0"))
         wait_until(lambda: contents(loaded, "node-0") == sound, 120)
     # Only runs were compared, and its cube, dictionary and state files may come after them.
-    wait_until(lambda: loaded.status()["nodes"][0]["state"] == "up")
+    wait_until(lambda: loaded.status()["nodes"][0]["missing_files"] == 0)
+    assert loaded.member("node-0")["state"] == "up"
     assert any(disk["failure"] for disk in loaded.member("node-0")["disks"])
