@@ -31,6 +31,8 @@ class DuckDbJudge:
         self.columns = declared_columns(schema)
         self.database = open_duckdb()
         self.database.execute(f"SET threads = {min(8, CORES)}")
+        # With ORDER BY on text and a LIMIT, this optimizer can fail with "Invalid unicode".
+        self.database.execute("SET disabled_optimizers = 'row_group_pruner'")
         self.database.execute(f"CREATE TABLE {table} ({declaration(self.columns)}, batch text)")
 
     def add(self, batch, files):
