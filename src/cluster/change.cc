@@ -208,10 +208,13 @@ class Change::Impl {
   // it.
   void Unstrand(Files& files, const pb::State& state, std::vector<pb::Shard>& added) {
     const ShardIndex<const pb::Shard> shards = IndexShards(state);
-    std::map<std::uint32_t, std::vector<pb::Shard*>> wants;
+    // The threads below only read: even a message's mutable accessor writes to it.
+    std::map<std::uint32_t, std::vector<std::pair<const pb::Shard*, pb::File*>>> wants;
     for (pb::Shard& shard : added) {
       for (const std::uint32_t node : Stranded(*shards.at(IdOf(shard.key())), shard)) {
-        wants[node].push_back(&shard);
+        for (pb::File& file : *shard.mutable_files()) {
+          if (!std::ranges::contains(file.holders(), node)) wants[node].emplace_back(&shard, &file);
+        }
       }
     }
     std::vector<pb::Node> nodes;
@@ -221,12 +224,9 @@ class Change::Impl {
     std::vector<std::vector<pb::File*>> copied(nodes.size());
     std::ignore = ParallelFor(nodes.size(), kCopyThreads, [&](std::size_t i) -> Status {
       if (!statuses[i]) return {};
-      for (pb::Shard* shard : wants.at(nodes[i].id())) {
-        for (pb::File& file : *shard->mutable_files()) {
-          if (std::ranges::contains(file.holders(), nodes[i].id())) continue;
-          if (!files.Copy(id(), shard->key(), file, NodeId{nodes[i].id()})) return {};
-          copied[i].push_back(&file);
-        }
+      for (const auto& [shard, file] : wants.at(nodes[i].id())) {
+        if (!files.Copy(id(), shard->key(), *file, NodeId{nodes[i].id()})) return {};
+        copied[i].push_back(file);
       }
       return {};
     });
