@@ -70,11 +70,13 @@ def test_grants_reach_every_gateway_and_a_rebuilt_one(loaded):
         grant(loaded, "analyst", "--columns", "participant_id", command="revoke")
         with pytest.raises(InsufficientPrivilege):
             first.execute(TOTALS)
-    loaded.kill("gateway-1")
-    (loaded.paths("gateway-1")[0] / "postgres/PG_VERSION").unlink()
-    loaded.up()
-    with connect(1) as rebuilt:
-        assert readable(rebuilt) == ["region", "clinic", "sex", "cost"]
+    version = loaded.paths("gateway-1")[0] / "postgres/PG_VERSION"
+    for damage in (version.unlink, lambda: loaded.wipe("gateway-1")):
+        loaded.kill("gateway-1")
+        damage()
+        loaded.up()
+        with connect(1) as rebuilt:
+            assert readable(rebuilt) == ["region", "clinic", "sex", "cost"]
     assert "analyst: visits (region, clinic, sex, cost)" in loaded.run("user list").stdout
 
 
