@@ -95,8 +95,8 @@ void Spread(const Word* packed, std::size_t skip, bool before, const Word* start
 
 HWY_INLINE void ListWord(Word word, std::uint16_t first, std::size_t count, bool is_sparse,
                          std::uint16_t* HWY_RESTRICT out) {
-  const Lanes<std::uint16_t> d;
   if constexpr (HWY_TARGET <= HWY_AVX3_DL) {
+    const Lanes<std::uint16_t> d;
     const Lanes<std::uint8_t> bytes;
     const auto listed = hn::Compress(hn::Iota(bytes, 0), MaskFromWord(bytes, word));
     hn::StoreU(hn::Add(hn::PromoteLowerTo(d, listed), hn::Set(d, first)), d, out);
@@ -111,8 +111,14 @@ HWY_INLINE void ListWord(Word word, std::uint16_t first, std::size_t count, bool
       }
     }
   } else {
-    for (std::size_t lane = 0; lane < 64; lane += hn::Lanes(d)) {
-      out += StoreChosen(d, hn::Iota(d, first + lane), word >> lane, out);
+    const hn::FixedTag<std::uint16_t, 8> eight;
+    auto from = hn::Set(eight, first);
+#pragma GCC unroll 8
+    for (std::size_t byte = 0; byte < 8; ++byte, word >>= 8) {
+      const auto listed = LoadWidened(eight, kByteTables.set_bits[word & 255].data());
+      hn::StoreU(hn::Add(listed, from), eight, out);
+      out += hwy::PopCount(word & 255);
+      from = hn::Add(from, hn::Set(eight, 8));
     }
   }
 }
@@ -206,21 +212,33 @@ void Expand(const std::uint32_t* values, const Word* bits, std::size_t n,
       }
     }
   };
+  // Generic, so that only the branch for this processor is compiled.
+  const auto spread = [&]<class D>(D tag, Word word) HWY_ATTR {
+    if constexpr (kUsesByteTables<D>) {
+      return Rearrange(tag, hn::LoadU(tag, values), kByteTables.set_before, word);
+    } else {
+      return hn::Expand(hn::LoadU(tag, values), MaskFromWord(tag, word));
+    }
+  };
+  // A lane takes the first lane's value, moved on once for each bit set since.
+  const auto repeat = [&]<class D>(D tag, Word word) HWY_ATTR {
+    const auto from_first = hn::LoadU(tag, values + (word & 1) - 1);
+    if constexpr (kUsesByteTables<D>) {
+      return Rearrange(tag, from_first, kByteTables.set_since, word);
+    } else {
+      const auto since_first = hn::Sub(hn::Shl(hn::Set(tag, 2), hn::Iota(tag, 0)), hn::Set(tag, 2));
+      const auto moves = hn::PopulationCount(hn::And(hn::Set(tag, word), since_first));
+      return hn::TableLookupLanes(from_first, hn::IndicesFromVec(tag, moves));
+    }
+  };
   if (gap) {
     const auto filler = hn::Set(d, *gap);
     each_vector([&](Word word) HWY_ATTR {
-      const auto set = MaskFromWord(d, word);
-      return hn::IfThenElse(set, hn::Expand(hn::LoadU(d, values), set), filler);
+      return hn::IfThenElse(MaskFromWord(d, word), spread(d, word), filler);
     });
-    return;
+  } else {
+    each_vector([&](Word word) HWY_ATTR { return repeat(d, word); });
   }
-  // A lane takes the first lane's value, moved on once for each bit set since.
-  const auto since_first = hn::Sub(hn::Shl(hn::Set(d, 2), hn::Iota(d, 0)), hn::Set(d, 2));
-  each_vector([&](Word word) HWY_ATTR {
-    const auto moves = hn::PopulationCount(hn::And(hn::Set(d, word), since_first));
-    return hn::TableLookupLanes(hn::LoadU(d, values + (word & 1) - 1),
-                                hn::IndicesFromVec(d, moves));
-  });
 }
 
 void FirstChosen(const Word* chosen, const Word* starts, std::size_t words,

@@ -10,6 +10,8 @@
 
 #include <cstdint>
 
+#include "fragment/byte_tables.h"
+
 HWY_BEFORE_NAMESPACE();
 namespace shellcube::fragment::HWY_NAMESPACE {
 namespace hn = hwy::HWY_NAMESPACE;
@@ -30,20 +32,6 @@ HWY_INLINE std::size_t CountChosen(D d, std::uint64_t word) {
   return hwy::PopCount(word << (64 - hn::Lanes(d)));
 }
 
-// Stores the chosen lanes side by side, and then anything up to a whole vector. Returns how many.
-template <class D>
-HWY_INLINE std::size_t StoreChosen(D d, hn::Vec<D> lanes, std::uint64_t word, hn::TFromD<D>* out) {
-  hn::StoreU(hn::Compress(lanes, MaskFromWord(d, word)), d, out);
-  return CountChosen(d, word);
-}
-
-template <class D>
-HWY_INLINE std::uint64_t WordFromMask(D d, hn::Mask<D> mask) {
-  std::uint64_t word = 0;
-  hn::StoreMaskBits(d, mask, reinterpret_cast<std::uint8_t*>(&word));
-  return word;
-}
-
 template <class D, class T>
 HWY_INLINE hn::Vec<D> LoadWidened(D d, const T* values) {
   const auto loaded = hn::LoadU(hn::Rebind<T, D>(), values);
@@ -52,6 +40,36 @@ HWY_INLINE hn::Vec<D> LoadWidened(D d, const T* values) {
   } else {
     return hn::PromoteTo(d, loaded);
   }
+}
+
+// Whether a vector is for one byte of a bitmap, and so can be rearranged by kByteTables.
+template <class D>
+inline constexpr bool kUsesByteTables = HWY_TARGET == HWY_AVX2 && sizeof(hn::TFromD<D>) == 4 && hn::MaxLanes(D()) == 8;
+
+// Requires: kUsesByteTables<D>.
+template <class D>
+HWY_INLINE hn::Vec<D> Rearrange(D d, hn::Vec<D> lanes, const ByteTables::Table& table,
+                                std::uint64_t word) {
+  const auto order = LoadWidened(hn::RebindToUnsigned<D>(), table[word & 255].data());
+  return hn::TableLookupLanes(lanes, hn::IndicesFromVec(d, order));
+}
+
+// Stores the chosen lanes side by side, and then anything up to a whole vector. Returns how many.
+template <class D>
+HWY_INLINE std::size_t StoreChosen(D d, hn::Vec<D> lanes, std::uint64_t word, hn::TFromD<D>* out) {
+  if constexpr (kUsesByteTables<D>) {
+    hn::StoreU(Rearrange(d, lanes, kByteTables.set_bits, word), d, out);
+  } else {
+    hn::StoreU(hn::Compress(lanes, MaskFromWord(d, word)), d, out);
+  }
+  return CountChosen(d, word);
+}
+
+template <class D>
+HWY_INLINE std::uint64_t WordFromMask(D d, hn::Mask<D> mask) {
+  std::uint64_t word = 0;
+  hn::StoreMaskBits(d, mask, reinterpret_cast<std::uint8_t*>(&word));
+  return word;
 }
 
 }  // namespace shellcube::fragment::HWY_NAMESPACE

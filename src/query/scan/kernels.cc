@@ -219,13 +219,16 @@ bool TakeLimbs(double* rest, std::size_t n, int exponent, std::int64_t* limbs) {
   const auto down_b = hn::Set(kDoubles, std::ldexp(1.0, half - exponent));
   const auto up_a = hn::Set(kDoubles, std::ldexp(1.0, half));
   const auto up_b = hn::Set(kDoubles, std::ldexp(1.0, exponent - half));
+  // A whole number added to this shows in its low bits. AVX2 has no conversion to 64 bits.
+  const auto units = hn::Set(kDoubles, 0x1.8p52);
   auto left = hn::Zero(kDoubles);
   std::fill_n(rest + n, hn::Lanes(kDoubles), 0.0);
   for (std::size_t i = 0; i < n; i += hn::Lanes(kDoubles)) {
     const auto some = hn::LoadU(kDoubles, rest + i);
     const auto whole = hn::Trunc(hn::Mul(hn::Mul(some, down_a), down_b));
     const auto remainder = hn::Sub(some, hn::Mul(hn::Mul(whole, up_a), up_b));
-    hn::StoreU(hn::ConvertInRangeTo(kInts, whole), kInts, limbs + i);
+    const auto limb = hn::Sub(hn::BitCast(kInts, hn::Add(whole, units)), hn::BitCast(kInts, units));
+    hn::StoreU(limb, kInts, limbs + i);
     hn::StoreU(remainder, kDoubles, rest + i);
     left = hn::Or(left, hn::Abs(remainder));
   }

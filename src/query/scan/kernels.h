@@ -68,7 +68,7 @@ void DivideToDoubles(std::int64_t* values, std::size_t n, double divisor);
 double DecodeDoubles(const std::int64_t* values, std::size_t n, double* out);
 
 // Moves the whole multiples of 2^exponent out of `rest` into `limbs`, exactly, and returns
-// whether anything is left. Requires: the multiples are below 2^53.
+// whether anything is left. Requires: the multiples are below 2^51.
 bool TakeLimbs(double* rest, std::size_t n, int exponent, std::int64_t* limbs);
 
 }  // namespace shellcube::query::scan
