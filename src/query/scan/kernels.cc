@@ -4,7 +4,6 @@
 #include <array>
 #include <cmath>
 #include <limits>
-#include <type_traits>
 
 #include "base/column.h"
 
@@ -21,6 +20,7 @@ HWY_BEFORE_NAMESPACE();
 namespace shellcube::query::scan::HWY_NAMESPACE {
 namespace hn = hwy::HWY_NAMESPACE;
 using fragment::HWY_NAMESPACE::Lanes;
+using fragment::HWY_NAMESPACE::LoadWidened;
 using fragment::HWY_NAMESPACE::WordFromMask;
 
 constexpr Lanes<std::int64_t> kInts;
@@ -105,67 +105,97 @@ std::size_t TakeFlags(std::uint8_t* flags, std::size_t n) {
   return count;
 }
 
-// Where bytes can be looked up across registers, entries below 255 take a byte each.
-using Entry = std::conditional_t<HWY_TARGET <= HWY_AVX3_DL, std::uint8_t, std::uint32_t>;
-constexpr Lanes<Entry> kEntries;
-constexpr std::size_t kPairEntries = 2 * hn::MaxLanes(kEntries);
-constexpr std::size_t kMostPairs = sizeof(Entry) == 1 ? 8 : hn::MaxLanes(kEntries) < 16 ? 2 : 8;
+// In registers, entries take a byte each, and the greatest stands for kUnnumbered.
+constexpr Lanes<std::uint8_t> kBytes;
+constexpr Lanes<std::uint32_t> kNumbers;
+constexpr std::uint32_t kMissing = 255;
+constexpr std::size_t kMostEntries = HWY_TARGET <= HWY_AVX3_DL ? 1024 : 256;
 
+HWY_INLINE hn::Vec<Lanes<std::uint32_t>> IndexesAt(Indexes indexes, std::size_t i) {
+  const auto low = hn::LoadU(kNumbers, indexes.low + i);
+  if (indexes.high == nullptr) return low;
+  return hn::MulAdd(hn::LoadU(kNumbers, indexes.high + i), hn::Set(kNumbers, indexes.stride), low);
+}
+
+// For processors that look bytes up across a pair of registers.
 template <std::size_t kPairs>
-HWY_INLINE std::size_t LookUpPairs(std::span<const std::uint32_t> table, Indexes indexes,
-                                   std::size_t n, std::uint32_t* out) {
-  constexpr Lanes<std::uint32_t> d;
-  constexpr std::size_t kLanes = hn::MaxLanes(d);
-  constexpr std::uint32_t kMissing = std::numeric_limits<Entry>::max();
-  HWY_ALIGN std::array<Entry, kPairs * kPairEntries> entries{};
-  for (std::size_t i = 0; i < table.size(); ++i) entries[i] = std::min(table[i], kMissing);
-  std::array<hn::Vec<Lanes<Entry>>, 2 * kPairs> parts;  // NOLINT(*-member-init)
+HWY_INLINE std::size_t LookUpPairs(const std::uint8_t* entries, Indexes indexes, std::size_t n,
+                                   std::uint32_t* out) {
+  constexpr std::size_t kPair = 2 * hn::MaxLanes(kBytes);
+  std::array<hn::Vec<Lanes<std::uint8_t>>, 2 * kPairs> parts;  // NOLINT(*-member-init)
   for (std::size_t part = 0; part < parts.size(); ++part) {
-    parts[part] = hn::Load(kEntries, &entries[part * kPairEntries / 2]);
+    parts[part] = hn::Load(kBytes, entries + part * kPair / 2);
   }
-  const auto stride = hn::Set(d, indexes.stride);
   std::size_t done = 0;
-  for (; done + kLanes <= n; done += kLanes) {
-    auto index = hn::LoadU(d, indexes.low + done);
-    if (indexes.high != nullptr)
-      index = hn::MulAdd(hn::LoadU(d, indexes.high + done), stride, index);
+  for (; done + hn::Lanes(kNumbers) <= n; done += hn::Lanes(kNumbers)) {
+    const auto index = IndexesAt(indexes, done);
     const auto within = hn::IndicesFromVec(
-        kEntries, hn::BitCast(kEntries, hn::And(index, hn::Set(d, kPairEntries - 1))));
+        kBytes, hn::BitCast(kBytes, hn::And(index, hn::Set(kNumbers, kPair - 1))));
     const auto in_pair = [&](std::size_t pair) HWY_ATTR {
       return hn::BitCast(
-          d, hn::TwoTablesLookupLanes(kEntries, parts[2 * pair], parts[2 * pair + 1], within));
+          kNumbers, hn::TwoTablesLookupLanes(kBytes, parts[2 * pair], parts[2 * pair + 1], within));
     };
     auto found = in_pair(0);
     for (std::size_t pair = 1; pair < kPairs; ++pair) {
-      found = hn::IfThenElse(hn::Lt(index, hn::Set(d, kPairEntries * pair)), found, in_pair(pair));
+      found = hn::IfThenElse(hn::Lt(index, hn::Set(kNumbers, kPair * pair)), found, in_pair(pair));
     }
-    found = hn::And(found, hn::Set(d, kMissing));
-    if (!hn::AllFalse(d, hn::Eq(found, hn::Set(d, kMissing)))) break;
-    hn::StoreU(found, d, out + done);
+    found = hn::And(found, hn::Set(kNumbers, kMissing));
+    if (!hn::AllFalse(kNumbers, hn::Eq(found, hn::Set(kNumbers, kMissing)))) break;
+    hn::StoreU(found, kNumbers, out + done);
+  }
+  return done;
+}
+
+// The others shuffle 16 entries at a time, so the indexes are narrowed to bytes first.
+HWY_INLINE std::size_t LookUpSixteens(std::span<const std::uint8_t> entries, Indexes indexes,
+                                      std::size_t n, std::uint32_t* out) {
+  const Lanes<std::int16_t> halves;
+  const std::size_t lanes = hn::Lanes(kNumbers);
+  const auto two_at = [&](std::size_t i) HWY_ATTR {
+    const Lanes<std::int32_t> d;
+    return hn::OrderedDemote2To(halves, hn::BitCast(d, IndexesAt(indexes, i)),
+                                hn::BitCast(d, IndexesAt(indexes, i + lanes)));
+  };
+  std::size_t done = 0;
+  for (; done + 4 * lanes <= n; done += 4 * lanes) {
+    auto index = hn::OrderedDemote2To(kBytes, two_at(done), two_at(done + 2 * lanes));
+    auto found = hn::Zero(kBytes);
+    for (std::size_t first = 0; first < entries.size(); first += 16) {
+      // An index past 15 gets its top bit set, and so looks up a zero.
+      found = hn::Or(found, hn::TableLookupBytesOr0(hn::LoadDup128(kBytes, &entries[first]),
+                                                    hn::SaturatedAdd(index, hn::Set(kBytes, 0x70))));
+      index = hn::Sub(index, hn::Set(kBytes, 16));
+    }
+    if (!hn::AllFalse(kBytes, hn::Eq(found, hn::Set(kBytes, kMissing)))) break;
+    HWY_ALIGN std::array<std::uint8_t, 64> bytes;  // NOLINT(*-member-init)
+    hn::Store(found, kBytes, bytes.data());
+    for (std::size_t i = 0; i < 4 * lanes; i += lanes) {
+      hn::StoreU(LoadWidened(kNumbers, &bytes[i]), kNumbers, out + done + i);
+    }
   }
   return done;
 }
 
 std::optional<std::size_t> LookUpInRegisters(std::span<const std::uint32_t> table, Indexes indexes,
                                              std::size_t n, std::uint32_t* out) {
-  const std::size_t pairs = (table.size() + kPairEntries - 1) / kPairEntries;
-  if (pairs > kMostPairs || n < table.size() / 4) return {};
+  if (table.size() > kMostEntries || n < table.size() / 4) return {};
   std::uint32_t numbers = 0;
   for (const std::uint32_t entry : table) numbers = std::max(numbers, entry + 1);
-  if (numbers > std::numeric_limits<Entry>::max()) return {};
-  if (pairs <= 1) return LookUpPairs<1>(table, indexes, n, out);
-  if (pairs <= 2) return LookUpPairs<2>(table, indexes, n, out);
-  if (pairs <= 4) return LookUpPairs<4>(table, indexes, n, out);
-  return LookUpPairs<8>(table, indexes, n, out);
+  if (numbers > kMissing) return {};
+  HWY_ALIGN std::array<std::uint8_t, kMostEntries> entries{};
+  for (std::size_t i = 0; i < table.size(); ++i) entries[i] = table[i];
+  if constexpr (HWY_TARGET > HWY_AVX3_DL) {
+    return LookUpSixteens({entries.data(), table.size()}, indexes, n, out);
+  }
+  if (table.size() <= 128) return LookUpPairs<1>(entries.data(), indexes, n, out);
+  if (table.size() <= 256) return LookUpPairs<2>(entries.data(), indexes, n, out);
+  if (table.size() <= 512) return LookUpPairs<4>(entries.data(), indexes, n, out);
+  return LookUpPairs<8>(entries.data(), indexes, n, out);
 }
 
 void JoinIndexes(Indexes indexes, std::size_t n, std::uint32_t* out) {
-  const Lanes<std::uint32_t> d;
-  const auto [low, high, stride] = indexes;
-  const auto by = hn::Set(d, stride);
-  for (std::size_t i = 0; i < n; i += hn::Lanes(d)) {
-    const auto above = high == nullptr ? hn::Zero(d) : hn::LoadU(d, high + i);
-    hn::StoreU(hn::MulAdd(above, by, hn::LoadU(d, low + i)), d, out + i);
+  for (std::size_t i = 0; i < n; i += hn::Lanes(kNumbers)) {
+    hn::StoreU(IndexesAt(indexes, i), kNumbers, out + i);
   }
 }
 
