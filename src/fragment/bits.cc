@@ -125,7 +125,7 @@ HWY_INLINE void ListWord(Word word, std::uint16_t first, std::size_t count, bool
 
 void Positions(const Word* bits, std::size_t words, std::size_t count,
                std::uint16_t* HWY_RESTRICT out) {
-  const bool is_sparse = count < (HWY_TARGET <= HWY_AVX3_DL ? 16 : 3) * words;
+  const bool is_sparse = count < (HWY_TARGET <= HWY_AVX3_DL ? 16 : 1) * words;
   const Lanes<Word> d;
   for (std::size_t first = 0; first < words; first += 64) {
     const std::size_t some = std::min<std::size_t>(64, words - first);

@@ -44,7 +44,8 @@ HWY_INLINE hn::Vec<D> LoadWidened(D d, const T* values) {
 
 // Whether a vector is for one byte of a bitmap, and so can be rearranged by kByteTables.
 template <class D>
-inline constexpr bool kUsesByteTables = HWY_TARGET == HWY_AVX2 && sizeof(hn::TFromD<D>) == 4 && hn::MaxLanes(D()) == 8;
+inline constexpr bool kUsesByteTables =
+    HWY_TARGET == HWY_AVX2 && sizeof(hn::TFromD<D>) == 4 && hn::MaxLanes(D()) == 8;
 
 // Requires: kUsesByteTables<D>.
 template <class D>

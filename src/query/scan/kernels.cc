@@ -162,8 +162,9 @@ HWY_INLINE std::size_t LookUpSixteens(std::span<const std::uint8_t> entries, Ind
     auto found = hn::Zero(kBytes);
     for (std::size_t first = 0; first < entries.size(); first += 16) {
       // An index past 15 gets its top bit set, and so looks up a zero.
-      found = hn::Or(found, hn::TableLookupBytesOr0(hn::LoadDup128(kBytes, &entries[first]),
-                                                    hn::SaturatedAdd(index, hn::Set(kBytes, 0x70))));
+      found =
+          hn::Or(found, hn::TableLookupBytesOr0(hn::LoadDup128(kBytes, &entries[first]),
+                                                hn::SaturatedAdd(index, hn::Set(kBytes, 0x70))));
       index = hn::Sub(index, hn::Set(kBytes, 16));
     }
     if (!hn::AllFalse(kBytes, hn::Eq(found, hn::Set(kBytes, kMissing)))) break;
