@@ -37,7 +37,7 @@ Four more ways to read ahead ran side by side against 7.7 to 8.2 ms. Touching ea
 
 **On AVX2, compressing 16-bit lanes was a quarter of a scan**, which took 15.4 ms where AVX-512 took 8.6. There the codes are now widened to 32 bits first, and it takes 12.7 to 13.0.
 
-**That a full machine is bound by memory.** With all 32 threads serving the benchmark, one run on AVX2 reached 96% of the AVX-512 throughput, where the replay makes it half as slow again. Together with the instruction cuts that gained nothing, that pointed to memory. The next section shows that it was mostly noise.
+**That a full machine is bound by memory.** With all 32 threads serving the benchmark, one run on AVX2 reached 96% of the AVX-512 throughput, where the replay makes it half as slow again. Together with the instruction cuts that gained nothing, that pointed to memory. It was wrong: see the next two sections.
 
 ## A better meter
 
@@ -68,6 +68,29 @@ Multiplied, that is 0.73. The first and last builds, compared directly an hour l
 **What made no difference, now measurably**, each within 1%: the thresholds between lists and whole words; the selectivity from which a column is prefetched; eight lanes of cells rather than four (two cost 5% of dense statements); huge pages beyond what the page cache gives; storing every dimension for every row; fragments of 16,384 rows; avoiding the allocations made for each run. Fragments of 1,024 cost 5% and of 256, 21%. Blocks of 8,192 or 32,768 rows cost 2 and 5% of dense statements, and gain 1 or 2% of others. Keeping the places of NULLs in half-empty measures cost 5%.
 
 **Vectors instead of scattered additions** (`few_groups.cc`) sum up to 21 groups by products of bytes, and keep the minima of 64 in registers. By instruction counts they should have taken 4% off. They took 1.6%, for 190 lines, and were left out.
+
+## The benchmark's machine had no AVX-512
+
+All that gained only 12% on the quiet machine, where a query's scans took 17 to 21 ms against 9 on the one used for tuning. Every run there came to about 60 GB/s: 40 MB a query at 1,500 a second, and the same at 30 and 100 million rows. That looked exactly like one group of cores at its limit of bandwidth, and it was guessed to be so for a second time. It is also what any cost proportional to the rows looks like.
+
+So nodes were made to take each slice for 32 waiting queries in a row, to share the third-level cache (`experiments/query_path/slices_together.patch`). In queries a second, on the whole cluster:
+
+| Machine | One query at a time | 32 together | 96 together |
+|---|---|---|---|
+| quiet | 1,395; 1,524 | 1,440; 1,536 | 1,301; 1,591 |
+| for tuning, busy, in turn | 2,620; 2,191; 2,381; 2,004 | 2,124; 2,323; 1,968; 2,143 | |
+
+It gained nothing, and was taken out. The cause showed when a probe of bandwidth, sent along with that trial, failed to compile there for want of AVX-512. The machine had been running the AVX2 kernels, which is why "AVX2" had reached 96% of it. Nobody had printed its flags.
+
+The AVX2 kernels had had one look, and Highway was emulating much of them:
+
+| Step, on AVX2 | Time against the step before |
+|---|---|
+| Compress, expand and list by tables of a byte of the mask; decode by transposing eight planes at once; take limbs with no conversion | 0.84 |
+| Look keys up as bytes, 16 entries to a shuffle | 0.98 |
+| List rows by table from one in 64 | 0.99 |
+
+Gathering a long list's bits only for rows still chosen made no difference, and ruling rows out first by eight bits cost 1%. These were timed with AVX2 forced on the tuning machine, where it now takes 1.3 times as long as AVX-512, down from 1.55.
 
 ## Other shapes of data
 

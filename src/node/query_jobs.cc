@@ -46,10 +46,8 @@ class ScanJob final : public QueryJob {
   Progress Step(std::size_t step, std::size_t lane_index) override {
     Lane& lane = lanes_.at(lane_index);
     const auto started = Clock::now();
-    std::call_once(planned_, [&] {
-      lane.work.set_queue_us((started - query_.received) / 1us);
-      plan_ = Plan();
-    });
+    if (step == 0) lane.work.set_queue_us((started - query_.received) / 1us);
+    std::call_once(planned_, [this] { plan_ = Plan(); });
     lane.outcome = Scan(*slices_[step], lane);
     lane.spent += Clock::now() - started;
     return {.go_on = lane.outcome.has_value(), .memory_bytes = memory_bytes_};

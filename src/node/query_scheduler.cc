@@ -18,10 +18,7 @@ constexpr std::chrono::microseconds kLeastShareWhenBusy = 10ms;
 constexpr auto kLeastShareWhenIdle = 300us;
 
 // A thread stays with a job for this long before it looks at the others.
-constexpr auto kQuantum = 100us;
-
-// A job with more groups than this gains more from keeping them in the cache than the facts.
-constexpr std::size_t kMostBytesTogether = 1 << 20;
+constexpr auto kQuantum = 500us;
 
 // Scans leave nothing of the queue in the cache, so the whole of it is seldom read.
 constexpr auto kBetweenLooksForCancelled = 50ms;
@@ -33,23 +30,11 @@ QueryScheduler::Clock::duration QueryScheduler::Entry::StepCost() const {
 }
 
 bool QueryScheduler::Entry::WantsThread(bool has_idle_core) const {
-  if (waiting.empty()) return false;
+  if (next_step >= ticket.steps) return false;
   if (running == 0 || (has_idle_core && (ticket.spread || !resting_lanes.empty()))) return true;
   const Clock::duration least_share = has_idle_core ? kLeastShareWhenIdle : kLeastShareWhenBusy;
-  return StepCost() * std::ssize(waiting) > least_share * static_cast<std::int64_t>(running);
-}
-
-bool QueryScheduler::Entry::GoesWithOthers() const {
-  return running == 0 && !ticket.subjects.empty() && memory_bytes <= kMostBytesTogether &&
-         turn == ticket.arrival;
-}
-
-bool QueryScheduler::Entry::PutFirst(const void* subject) {
-  const auto step =
-      std::ranges::find(waiting, subject, [&](std::size_t each) { return ticket.subjects[each]; });
-  if (step == waiting.end()) return false;
-  std::rotate(step, std::next(step), waiting.end());
-  return true;
+  const auto left = static_cast<std::int64_t>(ticket.steps - next_step);
+  return StepCost() * left > least_share * static_cast<std::int64_t>(running);
 }
 
 QueryScheduler::~QueryScheduler() {
@@ -62,7 +47,6 @@ bool QueryScheduler::Submit(std::shared_ptr<QueryJob> job, const Ticket& ticket)
   Lock lock(mutex_);
   if (entries_.size() >= options_.max_jobs) return false;
   entries_.push_back({.job = std::move(job), .ticket = ticket});
-  for (std::size_t step = ticket.steps; step-- > 0;) entries_.back().waiting.push_back(step);
   SetTurn(std::prev(entries_.end()), ticket.arrival);
   backlog_ += ticket.parcels;
   while (threads_.size() < options_.threads) threads_.emplace_back([this] { Work(); });
@@ -84,8 +68,7 @@ void QueryScheduler::Work() {
   Lock lock(mutex_);
   while (!stopping_) {
     HurryCancelled();
-    if (const auto first = Pick(); first != entries_.end()) {
-      const auto entry = KeepToSubject(first);
+    if (const auto entry = Pick(); entry != entries_.end()) {
       const auto until = Clock::now() + kQuantum;
       while (RunStep(entry, lock) && Clock::now() < until) continue;
     } else {
@@ -101,7 +84,7 @@ QueryScheduler::Entries::iterator QueryScheduler::Pick() {
   if (memory_bytes_ > options_.memory_bytes) {
     const auto largest = std::ranges::max_element(entries_, {}, &Entry::memory_bytes);
     const bool has_lane = largest->running == 0 || !largest->resting_lanes.empty();
-    return has_lane && !largest->waiting.empty() ? largest : end;
+    return has_lane && largest->next_step < largest->ticket.steps ? largest : end;
   }
   // It passes over only jobs that have a thread, so it never goes far.
   for (const bool has_idle_core : {false, true}) {
@@ -112,21 +95,6 @@ QueryScheduler::Entries::iterator QueryScheduler::Pick() {
   return end;
 }
 
-// Gives a job with a step on the subject that was last read, or else moves on to one of `first`'s.
-QueryScheduler::Entries::iterator QueryScheduler::KeepToSubject(Entries::iterator first) {
-  if (!first->GoesWithOthers() || memory_bytes_ > options_.memory_bytes) return first;
-  // Counting the steps keeps jobs that have only that subject from starving the first.
-  if (++steps_on_subject_ < options_.together) {
-    auto entry = first;
-    for (std::size_t i = 0; i < options_.together && entry != entries_.end(); ++i, ++entry) {
-      if (entry->GoesWithOthers() && entry->PutFirst(subject_)) return entry;
-    }
-  }
-  subject_ = first->ticket.subjects[first->waiting.back()];
-  steps_on_subject_ = 0;
-  return first;
-}
-
 // They end at their next step, which frees their memory and their place.
 void QueryScheduler::HurryCancelled() {
   const auto now = Clock::now();
@@ -134,7 +102,7 @@ void QueryScheduler::HurryCancelled() {
   next_look_for_cancelled_ = now + kBetweenLooksForCancelled;
   for (auto next = entries_.begin(); next != entries_.end();) {
     const auto entry = next++;
-    if (!entry->waiting.empty() && entry->job->cancelled()) {
+    if (entry->next_step < entry->ticket.steps && entry->job->cancelled()) {
       entry->turn = Clock::time_point::min();
       entries_.splice(entries_.begin(), entries_, entry);
     }
@@ -160,8 +128,7 @@ QueryScheduler::Clock::time_point QueryScheduler::TurnOf(const Entry& entry) con
 
 // Returns whether the job has steps that haven't begun.
 bool QueryScheduler::RunStep(Entries::iterator entry, Lock& lock) {
-  const std::size_t step = entry->waiting.back();
-  entry->waiting.pop_back();
+  const std::size_t step = entry->next_step++;
   ++entry->running;
   if (entry->resting_lanes.empty()) entry->resting_lanes.push_back(entry->lanes++);
   const std::size_t lane = entry->resting_lanes.back();
@@ -179,15 +146,15 @@ bool QueryScheduler::RunStep(Entries::iterator entry, Lock& lock) {
   if (entry->spent > options_.allowance) SetTurn(entry, TurnOf(*entry));
   memory_bytes_ +=
       progress.memory_bytes - std::exchange(entry->memory_bytes, progress.memory_bytes);
-  if (!progress.go_on) entry->waiting.clear();
-  if (!entry->waiting.empty()) {
+  if (!progress.go_on) entry->next_step = entry->ticket.steps;
+  if (entry->next_step < entry->ticket.steps) {
     entry->resting_lanes.push_back(lane);
   } else if (entry->running > 1) {
     lock.unlock();
     entry->job->CloseLane(lane);
     lock.lock();
   }
-  const bool has_more = !entry->waiting.empty();
+  const bool has_more = entry->next_step < entry->ticket.steps;
   if (--entry->running > 0 || has_more) return has_more;
 
   backlog_ -= entry->ticket.parcels;

@@ -35,9 +35,6 @@ class QueryJob {
 
 // First come, first served, until a job has used its allowance. From then on its turn recedes as it
 // runs, so that others overtake it, and it keeps 1/yield_factor of a busy node.
-//
-// While jobs are waiting, the first few go through their slices together: once one has read a
-// slice, the others read it too, while its columns are in the cache that the cores share.
 // Thread-safety: all methods, from any thread.
 class QueryScheduler {
  public:
@@ -50,15 +47,12 @@ class QueryScheduler {
     std::size_t memory_bytes = SIZE_MAX;
     Clock::duration allowance = std::chrono::milliseconds(50);  // Summed over threads.
     int yield_factor = 8;
-    std::size_t together = 32;  // Jobs that may go through their slices together.
   };
   struct Ticket {
     std::size_t steps = 1;
     std::size_t parcels = 0;  // Its weight in backlog().
     Clock::time_point arrival;
     bool spread = false;  // Use every idle thread from the start.
-    // What each step reads, if other jobs may read it too. They are only compared.
-    std::vector<const void*> subjects;
   };
 
   // Its threads start with the first job.
@@ -76,7 +70,7 @@ class QueryScheduler {
     std::shared_ptr<QueryJob> job;
     Ticket ticket;
     Clock::time_point turn;
-    std::vector<std::size_t> waiting;  // Steps that haven't begun, last first.
+    std::size_t next_step = 0;
     std::size_t steps_timed = 0;
     Clock::duration spent{};
     std::size_t running = 0;
@@ -86,16 +80,12 @@ class QueryScheduler {
 
     [[nodiscard]] Clock::duration StepCost() const;
     [[nodiscard]] bool WantsThread(bool has_idle_core) const;
-    [[nodiscard]] bool GoesWithOthers() const;
-    // Returns whether it has such a step waiting.
-    bool PutFirst(const void* subject);
   };
   using Entries = std::list<Entry>;  // In order of turn.
   using Lock = std::unique_lock<std::mutex>;
 
   void Work();
   Entries::iterator Pick();
-  Entries::iterator KeepToSubject(Entries::iterator first);
   void HurryCancelled();
   [[nodiscard]] Clock::time_point TurnOf(const Entry& entry) const;
   void SetTurn(Entries::iterator entry, Clock::time_point turn);
@@ -105,8 +95,6 @@ class QueryScheduler {
   std::mutex mutex_;
   std::condition_variable wake_;
   Entries entries_;
-  const void* subject_ = nullptr;
-  std::size_t steps_on_subject_ = 0;
   std::size_t idle_threads_ = 0;
   Clock::time_point next_look_for_cancelled_;
   bool stopping_ = false;

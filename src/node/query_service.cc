@@ -81,11 +81,11 @@ void QueryService::Scan(const pb::ScanRequest& request, const std::shared_ptr<ne
     return Submit(MakeCubeJob(query, shards.front(), request.cube_group()),
                   {.arrival = ArrivalOf(request) - 1s}, *call);
   }
-  QueryScheduler::Ticket ticket{.steps = shards.size(),
-                                .parcels = static_cast<std::size_t>(request.parcels_size() / 2),
-                                .arrival = ArrivalOf(request),
-                                .spread = request.spread()};
-  for (const auto& shard : shards) ticket.subjects.push_back(shard.get());
+  const QueryScheduler::Ticket ticket{
+      .steps = shards.size(),
+      .parcels = static_cast<std::size_t>(request.parcels_size() / 2),
+      .arrival = ArrivalOf(request),
+      .spread = request.spread()};
   Submit(MakeScanJob(query, store_, std::move(shards),
                      {.lanes = threads_, .memory_bytes = query_memory_bytes_}),
          ticket, *call);

@@ -3,7 +3,6 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
-#include <format>
 #include <functional>
 #include <latch>
 #include <random>
@@ -31,8 +30,6 @@ class FakeJob final : public QueryJob {
   std::function<void()> finish_;
 };
 
-constexpr std::string_view kSlices = "abcdefgh";
-
 TEST(QueryScheduler, EveryStepRunsOnceAndNoLaneIsShared) {
   constexpr std::size_t kJobs = 500;
   constexpr std::size_t kThreads = 4;
@@ -59,11 +56,8 @@ TEST(QueryScheduler, EveryStepRunsOnceAndNoLaneIsShared) {
       }
       finished.count_down();
     };
-    QueryScheduler::Ticket ticket{.steps = steps, .parcels = 3, .spread = i % 2 == 0};
-    while (i % 5 != 0 && ticket.subjects.size() < steps) {
-      ticket.subjects.push_back(&kSlices.at(random() % kSlices.size()));
-    }
-    ASSERT_TRUE(scheduler.Submit(std::make_shared<FakeJob>(step, finish), ticket));
+    ASSERT_TRUE(scheduler.Submit(std::make_shared<FakeJob>(step, finish),
+                                 {.steps = steps, .parcels = 3, .spread = i % 2 == 0}));
   }
   finished.wait();
   EXPECT_EQ(scheduler.backlog(), 0);
@@ -150,42 +144,6 @@ TEST(QueryScheduler, JobsRunInOrderOfArrivalButCancelledOnesEndFirst) {
   submitted.count_down();
   finished.wait();
   EXPECT_EQ(order, "xabcd");
-}
-
-// Each job is the slices that it reads. Gives each step on one thread, as its job and its slice.
-std::string OrderOfSlices(std::size_t together, const std::vector<std::string>& jobs,
-                          Progress progress = {}) {
-  std::string order;
-  std::latch submitted(1);
-  std::latch finished(std::ssize(jobs));
-  QueryScheduler scheduler({.allowance = 1h, .together = together});
-  for (std::size_t job = 0; job < jobs.size(); ++job) {
-    const auto step = [&, job](std::size_t index, std::size_t) {
-      submitted.wait();
-      std::this_thread::sleep_for(1ms);
-      order += std::format("{}{} ", job, jobs[job][index]);
-      return progress;
-    };
-    QueryScheduler::Ticket ticket{.steps = jobs[job].size()};
-    for (const char slice : jobs[job]) ticket.subjects.push_back(&kSlices.at(slice - 'a'));
-    EXPECT_TRUE(
-        scheduler.Submit(std::make_shared<FakeJob>(step, [&] { finished.count_down(); }), ticket));
-  }
-  submitted.count_down();
-  finished.wait();
-  return order;
-}
-
-TEST(QueryScheduler, WaitingJobsReadEachSliceOneAfterAnother) {
-  EXPECT_EQ(OrderOfSlices(8, {"abc", "cba", "db"}), "0a 1a 0b 1b 2b 0c 1c 2d ");
-}
-
-TEST(QueryScheduler, OnlySoManyStepsOvertakeTheFirstJob) {
-  EXPECT_EQ(OrderOfSlices(3, {"ab", "a", "a", "a", "a"}), "0a 1a 2a 0b 3a 4a ");
-}
-
-TEST(QueryScheduler, AJobWithManyGroupsRunsToItsEnd) {
-  EXPECT_EQ(OrderOfSlices(8, {"ab", "ab"}, {.memory_bytes = 1 << 30}), "0a 0b 1a 1b ");
 }
 
 TEST(QueryScheduler, AFullQueueRefuses) {
