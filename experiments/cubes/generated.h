@@ -21,7 +21,7 @@ inline std::vector<std::vector<std::uint64_t>> Slices(const generate::Batch& bat
                                                       std::size_t rows, std::size_t slices) {
   std::vector<std::vector<std::uint64_t>> numbers(slices);
   for (std::uint64_t row = 0; row < rows; ++row) {
-    numbers[generate::Mix(generate::ParticipantOf(batch, row)) % slices].push_back(row);
+    numbers[Mix(generate::ParticipantOf(batch, row)) % slices].push_back(row);
   }
   return numbers;
 }

@@ -107,8 +107,7 @@ AggregatePlan::AggregatePlan(const pb::Cuboid& cuboid) : sets(cuboid.sets_size()
           });
       std::vector<Input>& inputs = subsets[place.subset].inputs;
       place.input = FindOrAdd(
-          inputs,
-          [&](const Input& input) { return SameOrBothNull(input.arg, arg); },
+          inputs, [&](const Input& input) { return SameOrBothNull(input.arg, arg); },
           [&] { return Input{.arg = arg}; });
       Input& input = inputs[place.input];
       place.use = FindOrAdd(
@@ -199,8 +198,7 @@ void Aggregator::AddValues(const AggregatePlan::Wanted& use, const pb::Expr& arg
   if (groups.rows == 0) return;
 
   const bool sums_integers = use.Has(Aggregate::SUM) && !arg.is_double();
-  if (use.Has(Aggregate::COUNT) || use.Has(Aggregate::SUM) ||
-      ReachesLimits(read)) {
+  if (use.Has(Aggregate::COUNT) || use.Has(Aggregate::SUM) || ReachesLimits(read)) {
     if (!sums_integers) cell.values.Count(groups, 1);
     cell.values.Count(blanks, -1);
   }
@@ -288,8 +286,8 @@ std::size_t Aggregator::memory_bytes() const {
   std::size_t bytes = 0;
   for (const Cells& cell : cells_ | std::views::join | std::views::join) {
     bytes += cell.values.memory_bytes() + cell.nulls.memory_bytes() + cell.doubles.memory_bytes() +
-             8 * (cell.lows.size() + cell.highs.size()) +
-             cell.distinct.memory_bytes() + cell.distinct_values.memory_bytes();
+             8 * (cell.lows.size() + cell.highs.size()) + cell.distinct.memory_bytes() +
+             cell.distinct_values.memory_bytes();
   }
   return bytes;
 }

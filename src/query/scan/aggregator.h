@@ -82,8 +82,8 @@ class Aggregator {
 
   static Status AddSubset(const AggregatePlan::Subset& subset, Selection& selection,
                           std::span<const Groups> sets, SubsetCells& cells);
-  static void AddValues(const AggregatePlan::Wanted& use, const pb::Expr& arg,
-                        const Values& read, const Groups& all, Cells& cell);
+  static void AddValues(const AggregatePlan::Wanted& use, const pb::Expr& arg, const Values& read,
+                        const Groups& all, Cells& cell);
   [[nodiscard]] States StatesOf(const AggregatePlan::Place& place, std::size_t groups) const;
 
   const AggregatePlan& plan_;

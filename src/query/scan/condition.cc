@@ -229,8 +229,7 @@ void Filter::ApplyEntities(const Block& block, Word* mask) const {
 
 Status Filter::ApplyAny(const Block& block, Word* mask) const {
   Selection selection(block, mask);
-  const Vector passes =
-      SC_TRY(EvaluateVector(FormulaFor(*condition_->expr, selection), selection));
+  const Vector passes = SC_TRY(EvaluateVector(FormulaFor(*condition_->expr, selection), selection));
   fragment::Deposit(WhereTrue(passes, selection.size()), 0, mask, block.words, mask);
   return {};
 }

@@ -24,7 +24,8 @@ class DistinctCounts {
     return group < counts_.size() ? counts_[group] : 0;
   }
   [[nodiscard]] std::size_t memory_bytes() const {
-    return 8 * (counts_.size() + bits_.size() + items_.capacity()) + 4 * first_group_.size() + flags_.size();
+    return 8 * (counts_.size() + bits_.size() + items_.capacity()) + 4 * first_group_.size() +
+           flags_.size();
   }
 
  private:

@@ -178,7 +178,8 @@ void DoubleSums::Add(const Groups& groups, const std::int64_t* encoded) {
   if (greatest_magnitude == 0) return;
   if (!std::isfinite(greatest_magnitude)) {
     Grow(rest_, groups.count);
-    for (std::size_t row = 0; row < groups.rows; ++row) rest_[GroupOf(groups, row)].Add(values[row]);
+    for (std::size_t row = 0; row < groups.rows; ++row)
+      rest_[GroupOf(groups, row)].Add(values[row]);
     return;
   }
   auto* limbs = Take<std::int64_t>(groups.rows);

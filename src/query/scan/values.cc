@@ -133,7 +133,8 @@ Result<Values> ReadValues(const pb::Expr& expr, Selection& selection, Nulls null
   return read;
 }
 
-std::uint32_t SpareBits(const fragment::LevelView& level, absl::FunctionRef<Value(Value)> of_label) {
+std::uint32_t SpareBits(const fragment::LevelView& level,
+                        absl::FunctionRef<Value(Value)> of_label) {
   // The bits of every code where the value changes. One plane is always read.
   std::uint32_t changes = 1U << (std::max<std::uint32_t>(level.planes.bits, 1) - 1);
   Value last;
