@@ -40,8 +40,8 @@ defects cost availability.
 | On a healthy cluster, every scan at one epoch failed after 10 s (seeds 101 and 104) | A load that lost its race to a move committed without copying its files to the shard's new holders, so no node had a whole slice | Fixed: the copy is made against every parent version |
 | Those statements failed although repair had mended the slice within a second | They followed newer layouts only within their epoch, and the next load had ended it | Fixed |
 | A load stalled for exactly 60 s (103), a statement got no reply for 23 s (102), and a node never took its emptied disk back (104) | A query that opened a vanished file called the store's listener under its own lock. Stacks confirmed this for the last; the others are inferred. The node still answered probes | Fixed, and a request that a live node sits on is now hedged again |
-| One node cut off from the other nodes, but not from the loader, stopped all loads (104) | Each retry chose it as the only builder again | Partly fixed: a retry has a reserve builder, and a small load then takes about 40 s. With two such nodes no batch committed in 90 s, which still fails the check |
-| A transaction on an older epoch failed with 08006 (106) | One copy of its file was flipped, repair passed over it since the latest version didn't need it, and a split took the other two | Not fixed. It is a stated limit, and the check still flags it |
+| One node cut off from the other nodes, but not from the loader, stopped all loads (104) | Each retry chose it as the only builder again | A reserve builder was not enough: with two such nodes no batch committed in 90 s. Fixed since, by building only on nodes that reach each other |
+| A transaction on an older epoch failed with 08006 (106) | One copy of its file was flipped, repair passed over it since the latest version didn't need it, and a split took the other two | Fixed since: repair covers pinned versions too |
 
 ## Runs
 
@@ -60,6 +60,31 @@ and checkers. Seeds 101 and 102 count partitions that dropped nothing, and 104 e
 | 202 | 250 | 224 | 346,788 | 374 | none |
 | 203 | 250 | 236 | 348,636 | 402 | none |
 
-The last three ran side by side on the build with all the fixes. The stall with two half-connected nodes
-came from three more short runs that injected only such partitions. No run has used separate machines
-or real power loss. `history record` is written for that, and has been tried only on one machine.
+The last three ran side by side, on a build with all but the last two fixes. The stall with two half-connected nodes
+came from three more short runs that injected only such partitions.
+
+## On separate machines
+
+**Options.** One nemesis could reach every machine, but that needs a remote shell and dies with a
+partition. So each machine works out the same schedule from the seed and does its own part. The price is
+that none knows when the cluster is whole, so the same two nodes take all loss of data, and the windows in
+which queries must go on are worked out afterwards. Power cuts, partitions and throttled disks come from
+outside the machines. A rehearsal on one machine, with ext4 images stopped without a flush within
+milliseconds of an acknowledgement, passed 12 cuts and 51,266 answers.
+
+| Seed | Build | Machines | Faults | Answers checked | Violations |
+|---|---|---|---|---|---|
+| 301 | 09557b4 | 13 | 390 | 484,804 | 7 statements; one gateway never came back |
+| 302 | 3941173 | 13 | 490 | 822,177 | none, although it still had the clock defect below |
+| 303 | 5337402 | 103, with 1,000 nodes | 262 | 45,982 | none |
+| 304 | ef0c870 | 13 | 473 | 838,371 | none |
+
+Again no answer was wrong, partial or stale, and no batch was lost. What one machine had hidden:
+
+| Seen | Cause |
+|---|---|
+| `REPEATABLE READ` statements failed with 08006, some with no node down | I blamed repair, and then clean-up of moved copies. Each followed a jump of a gateway's clock by a day. The C++ library timed its waits by the calendar, so the thread that renews pins slept on after the clock came back. `libfaketime` can't show that. Fixed |
+| A gateway refused to start for the rest of the run | The injector died halfway through a wipe, which was the checker's defect. But the gateway could not start over the remains of its PostgreSQL, which was the product's. Both fixed |
+| In 304, no change was acknowledged for 112 s, and then for 107 | A full disk aimed at a gateway had stopped the catalog member beside it, which refused connections from then on, and the injector restarted only its own target. With two more under faults there was rarely a quorum. So that stretch tested little of the loads. The injector now restarts both, which has been tried only on one machine |
+
+Seed 301 was not repeated on the fixed build. Seed 304 has the same kinds of fault, with a gateway's clock a day ahead.

@@ -43,6 +43,23 @@ with the cluster, so it starts at 100 nodes.
 A branch is a fixed stretch of the ring, so a node talks only to its neighbours: two nodes that were
 looked at had 104 and 171 descriptors in the cluster of 1,000.
 
+### On separate machines
+
+250 closed-loop clients, four gateways of four cores, and the machines of `docs/scale.md`:
+
+| Nodes | Facts | Queries a second: flat | Tree | p99, ms: flat | Tree | Coordinator's CPU a query, ms: flat | Tree |
+|---|---|---|---|---|---|---|---|
+| 64 | 240 million | 271 | 250 | 1,990 | 1,767 | 3.5 | 2.0 |
+| 344 | 1.5 billion | 253 | 230 | 1,568 | 2,197 | 10 | 2.9 |
+| 400 | 1.5 billion | 279 | 260 | 1,423 | 1,945 | 11 | 2.5 |
+| 1,000 | 100 million | 312 | 526 | 1,585 | 955 | 18 | 3.1 |
+
+Where scans fill the nodes, flat wins if the gateways have cores to spare. My first guess was the
+tree's hedges, 0.3 a query against none. But that is 0.3 of some 150 requests, and a simulation
+gave the same loss from uneven queues alone. The prices were retuned for that before the row for 400, where flat still wins by 7%.
+Where scans are short, the gateways are the limit and the tree wins outright: flat kept them 73% busy
+and the nodes 29%. So the tree stays the default from 100 nodes.
+
 ## Merging in partitions
 
 For 2 million rows grouped by site, dose and date, the gateway's merge and finish took a median of 586 and

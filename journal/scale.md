@@ -1,26 +1,42 @@
 # On separate machines
 
-The plan was 16 machines, then 400 with 1.5 billion facts, then 64 and 1,000 nodes. Only the first took
-place: requests for 410, 108, 24 and 11 machines could not be met, so
-there was no run with real power loss either. `docs/scale.md` has its figures, and gives
-400 nodes only as a projection. The comparison with DuckDB was to be done at full size, so it wasn't done
-either; one part's 40 partial answers took 14 s on one core, so it is cheap.
+`docs/scale.md` has the figures. This is how they were got, and what was wrong on the way.
 
-## What 16 machines showed
+## Getting 400 nodes
 
-- **The bundle didn't run on a clean machine**, though its test passed. PostgreSQL fell back on folders
-  compiled into it, which exist wherever the bundle is built. The mended bundle was checked with those hidden. The first
-  diagnosis, that only the path was wrong, missed that 80 of its files were absent too.
-- **A paused or dead node is cheap.** The placement model predicted 6 to 20% less throughput with one of 15
-  nodes down. With one of 16 killed it was 9% less.
-- **Feeding hurts, and building doesn't.** Building runs was expected to be the costly half of a load. In
-  ten-second steps, p99 was 7.5 s, then 2.3, 2.3 and 2.0, and throughput first fell from 222 to 99 a second.
-  Builders are low-priority threads inside the node. The loader is low-priority too, but in another session,
-  and with autogroups the kernel shares a core equally between sessions. That explains the halving, but was
-  not verified there, and may not explain all of 7.5 s.
-- **Repair's throttle never engages on one core.** The limit is 200 MB/s a node, and 67 files took 21 s. p99
-  rose 1.9 times, probably because the copies go through TLS and the tunnels at full priority. Draining,
-  limited to 50 MB/s, did no harm. Resting for as long as each copy took should halve the harm and double the
-  time with two copies. It was left alone, since it couldn't be measured again.
-- **Latency is queueing.** Every class has a p50 of 1.35 s in the closed loop and 55 ms at 70% of that load.
-  Only cheaper scans or more cores shorten it.
+The plan was 400 machines of one core. Requests for hundreds of machines, and often for twenty, could
+not be met. What could be had was about 75 of one core and 42 of eight, so the large machines run eight nodes
+each. At 344 nodes the two kinds scanned alike, 628 and 627 million rows a second for a node. But the mix has fewer
+machines to straggle and fewer links, so it flatters 400 separate machines by an unknown amount.
+
+Only the eight-core machines generate and feed the large table. Its staging needs about as much disk as
+the finished files, which nearly filled them.
+
+## What each size showed
+
+- **16: the bundle didn't run on a clean machine**, though its test passed. PostgreSQL fell back on folders
+  compiled into it. The mended bundle has since run on over a hundred.
+- **16: feeding hurt, and building didn't.** A load first cost 3.3 times the quiet p99 and repair 1.9.
+  The loader was low-priority, but in another session, and the kernel shares a core equally between
+  sessions. Repair's limit of 200 MB/s never engaged on one core. Both now rest while queries run.
+  Three copies then took 69 s where they had taken 37. That met the aim in the closed loop, where the quiet
+  p99 is itself a long queue. At a fixed rate a load still costs 2.9 times, and a move 2.1.
+- **64: the imbalance was mostly the machines.** The busiest node scanned 1.53 times the mean, but used 1.05
+  times the mean CPU, and rows followed rows per CPU second with a correlation of 0.99. That alone is circular, since all
+  are saturated. The generator's time for a fixed job, which ranged from 34 to 64 s, is independent, and
+  correlates at -0.63. So unequal machines explain much of it, and perhaps not all.
+- **64: a first load is bound by the network.** Staging took 85 s, of which part 1 computed for 19. The rest
+  was system time in the tunnels.
+- **344: a defect of the day's build showed only after a second load.** 17 statements on cubes with a delta failed
+  as malformed, from a merge that left repeated groups. It had been found and fixed meanwhile. The sample of 100 statements
+  checked against DuckDB had no fault, so a sample is no substitute for counting errors.
+- **344: two lost neighbours are the worst case.** Each of the two nodes beside them held the only copy of
+  a parcel that every scan needs, and sent it at full speed. Those two were saturated and the rest a third busy.
+  Pacing a last copy would shorten the queue and lengthen the time with one copy, so it stays.
+- **1,000: the cluster never started.** On 45 one-core machines, 151 nodes caught up in 15 s and no more in four minutes.
+  Every waiting node walked the list of all the others, so a machine had 19,000 connections, and the five
+  witnesses were crowded out. I first blamed the controllers' reads of etcd, but those were already shared.
+  Killing the 830 others brought the witnesses up within 20 s. Starting the witnesses first didn't help. Other nodes now
+  back off and ask a controller, and the same 1,000 on 45 such machines were up in 8 s.
+- **Latency is queueing**, at every size. All classes have the same median in the closed loop, and at 70%
+  of that load it is a sixth as long or less. Only cheaper scans or more cores shorten it.

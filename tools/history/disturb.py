@@ -103,6 +103,7 @@ def schedule(lab: Lab, kinds: Kinds, seed: int, seconds: float) -> Iterator[Step
 def disturb(lab: Lab, kinds: Kinds, host: str, start: float, steps: list[Step], out: Path) -> None:
     """`start` is a Unix time. Appends each fault to `out`, with times that ignore clock jumps."""
     offset = time.time() - time.monotonic()
+    suffering: set[str] = set()
 
     def now() -> float:
         return time.monotonic() + offset
@@ -120,14 +121,18 @@ def disturb(lab: Lab, kinds: Kinds, host: str, start: float, steps: list[Step], 
             time.sleep(max(0, start + step.at_s - now()))
             began = now()
             aim = faults.Aim(lab, None, name, random.Random(step.seed), [])
+            suffering.add(name)
             try:
                 with kinds[step.kind].inject(aim) as detail:
                     time.sleep(step.hold_s)
-                if not lab.pid(name):  # As systemd would.
-                    lab.start(name)
+                # As systemd would. A full disk may also have stopped a member beside this one.
+                for one in [name, *(other for other in here if other not in suffering)]:
+                    if not lab.pid(one):
+                        lab.start(one)
             except subprocess.SubprocessError as failure:
                 print(failure, flush=True)
                 detail = "it did not start again"
+            suffering.remove(name)
             if detail is not None:
                 shared = kinds[step.kind].inject in (full_disk, clock_jump)
                 note(step.kind, " ".join(here) if shared else name, began, detail)

@@ -146,7 +146,10 @@ class Nemesis:
                 [*self._lab.members(), "loader"],
             ]
         )
-        name = chance.choice(["kill", "kill", "pause"])
+        names = [name for name in ("kill", "kill", "pause") if name in self._kinds]
+        if not names:
+            return self._scatter(chance)
+        name = chance.choice(names)
         return [(name, target) for target in targets]
 
     def _split(self, chance: random.Random) -> list[tuple[str, str]]:
