@@ -46,6 +46,13 @@ certificate, several a second when idle. It runs at `error`.
 thing to avoid. I found this by reading, not by a failure. A member now waits out an election if a
 majority of voters answer.
 
+**A member with the newest of five old disks never served again.** The test of a rolled-back catalog failed
+once, with an empty log. Fourteen loops of it, with etcd logging, stuck twelve times in about 170 rounds. The
+copies are taken one after another, so the last may hold a commit that three others lack. If those elect a
+leader, it writes another entry at that index, and the member refuses it for ever. Now a member that started
+on its own data, and stays silent for 8 s while the others have a leader, is ended, and its next start rejoins.
+No round has stuck since.
+
 ## Left open
 
 If the whole catalog stops, and three members that all lack the last commits start without the other two,

@@ -6,6 +6,7 @@
 #include <sys/wait.h>
 #include <unistd.h>
 
+#include <csignal>
 #include <format>
 #include <mutex>
 #include <nlohmann/json.hpp>
@@ -120,6 +121,7 @@ Result<std::string> TakeTurn(const Config& config, const Member& leader) {
 
 struct Entrance {
   bool first = false;
+  bool on_own_data = false;
   std::vector<std::string> peers;  // NAME=URL
 };
 
@@ -145,6 +147,7 @@ Result<Entrance> Enter(const Config& config, const Member& self, bool await_elec
     return entrance;
   }
   entrance.first = never_started;
+  entrance.on_own_data = !never_started;
   if (HasLostCatalogData(config, self)) {
     return Fail(code::kUnavailable, "its data is gone, and the other members have no quorum",
                 "Start them. If most have lost their data, run 'shellcube reset-catalog' on each "
@@ -154,17 +157,39 @@ Result<Entrance> Enter(const Config& config, const Member& self, bool await_elec
   return entrance;
 }
 
+bool AnswersPeers(const Config& config, const Member& member) {
+  return cluster::Fetch({.url = PeerUrl(member) + "/version",
+                         .credentials = config.CredentialsFor(member.role)})
+      .has_value();
+}
+
 // A founding member opens its peer port, and asks each peer a question before it answers any. Those
 // that start together therefore wait a second for each other, so they start in turn.
 void AwaitPredecessor(const Config& config, const Member& self) {
   const std::vector<Member> all = config.WithRole(net::Role::kCatalog);
   const auto own = std::ranges::find(all, self);
   if (own == all.begin()) return;
-  const cluster::HttpRequest request{.url = PeerUrl(*std::prev(own)) + "/version",
-                                     .credentials = config.CredentialsFor(self.role)};
   const auto deadline = std::chrono::steady_clock::now() + kPatience;
-  while (!cluster::Fetch(request) && std::chrono::steady_clock::now() < deadline) {
+  while (!AnswersPeers(config, *std::prev(own)) && std::chrono::steady_clock::now() < deadline) {
     std::this_thread::sleep_for(10ms);
+  }
+}
+
+// After a whole stop, a member may have commits that the others' older disks lack. If they elect a
+// leader without it, it can never follow. Ending it lets its next start rejoin them.
+void EndIfLeftBehind(const Config& config, const Member& self, pid_t etcd) {
+  constexpr auto kLongestSilence = 8s;  // etcd itself tries again after 7.
+  auto led_since = std::chrono::steady_clock::now();
+  while (cluster::PidOf(config, self) == etcd && !Call(config, self, "maintenance/status")) {
+    const auto now = std::chrono::steady_clock::now();
+    // One that is merely paused doesn't answer its peers either.
+    if (!AskOthers(config, self).leader || !AnswersPeers(config, self)) led_since = now;
+    if (now - led_since > kLongestSilence && cluster::PidOf(config, self) == etcd) {
+      spdlog::warn("ending, since the other members have gone on without this one's data");
+      kill(etcd, SIGKILL);
+      return;
+    }
+    std::this_thread::sleep_for(200ms);
   }
 }
 
@@ -183,11 +208,14 @@ void Promote(const Config& config, const Member& self, pid_t etcd) {
 }
 
 // In a grandchild, since etcd would never reap a child.
-void PromoteInBackground(const Config& config, const Member& self) {
+void WatchInBackground(const Config& config, const Member& self, bool on_own_data) {
   const pid_t etcd = getpid();
   const pid_t child = fork();
   if (child == 0) {
-    if (fork() == 0) Promote(config, self, etcd);
+    if (fork() == 0) {
+      if (on_own_data) EndIfLeftBehind(config, self, etcd);
+      Promote(config, self, etcd);
+    }
     _exit(0);
   }
   waitpid(child, nullptr, 0);
@@ -247,7 +275,7 @@ Status RunCatalogMember(const Config& config, const Member& self) {
     std::this_thread::sleep_for(200ms);
   }
   if (entrance->first) AwaitPredecessor(config, self);
-  PromoteInBackground(config, self);
+  WatchInBackground(config, self, entrance->on_own_data);
   ClearEnvironment();
   return cluster::Execute(EtcdArguments(config, self, *entrance));
 }
