@@ -14,6 +14,10 @@ later commit alternately, three times each, on a 32-core EPYC virtual machine th
 | | 41ed7d4 | 1,086; 1,090; 1,096 | 368; 363; 363 | 6.8; 5.7; 6.1 | 918 |
 | | ClickHouse | 69.4 | 5,052 | 11.3 | 3,044 |
 | | DuckDB | 55.5 | 10,362 | 60.7 | 3,492 |
+| Seed 113 | baseline | 1,143; 1,116; 976 | 625; 638; 735 | 5.6; 5.6; 6.2 | 915 |
+| | ac27bf8 | 1,462; 1,731; 1,689 | 250; 212; 220 | 4.2; 3.9; 3.8 | 920 |
+| | ClickHouse | 79.3; 83.9; 73.1 | 4,437; 4,183; 4,833 | 9.7; 9.4; 10.4 | 3,044 |
+| | DuckDB | 64.6 | 6,595 | 50.4 | 3,493 |
 
 Only figures of one sitting compare. The baseline and ClickHouse were both about a fifth slower in the
 second, when the machine's host was busier, and the seed differed too.
@@ -26,5 +30,26 @@ Of a load's 5.5 s inside its change, staging took 2.0 s and building 3.5 s. Not 
 readers to free their memory had looked worth 0.6 s on a busy machine. On a quiet one, staging went
 only from 2.09 s to 1.95 s, in single runs.
 
-Two peers' set-ups that worked at 10 million rows failed at 30. DuckDB was killed while sorting, and now
-sorts a few years at a time. ClickHouse ran out of descriptors, which is not yet fixed.
+## After version 0.1.0
+
+Two more sittings each ran a pair of commits alternately. The build of a165605 also had switches for
+paging trials, which were off.
+
+| Sitting | Commit | Queries a second | p99, ms | Load, s |
+|---|---|---|---|---|
+| Seed 109 | 09557b4, version 0.1.0 | 1,289; 1,370; 1,384 | 332; 304; 299 | 6.3; 5.1; 4.6 |
+| | a165605 | 1,465; 1,593; 1,539 | 246; 234; 230 | 4.4; 3.9; 3.8 |
+| Seed 127 | ac27bf8 | 1,572; 1,636; 1,451 | 234; 231; 246 | 4.5; 4.2; 4.5 |
+| | b6b3160 | 1,791; 1,919; 1,750 | 205; 192; 209 | 4.7; 3.6; 4.1 |
+
+On 30 million rows, version 0.1.0 served 556 a second (18.7 times ClickHouse), and `statistics` 150
+(3.3x). In another sitting on the same seed, ac27bf8 served 721 and 341, with ClickHouse unchanged.
+
+## The machine had no AVX-512
+
+Holding the kernels to AVX2 kept 96% of the throughput, and we took that to mean that a full machine is
+bound by memory. Then a test program with AVX-512 intrinsics failed to compile there with
+`-march=native`. The benchmark machine calls itself "AMD EPYC", as the development machine does, but it
+is a Zen 3 in both sittings that looked. So the 96% most likely compared AVX2 with itself: on a known
+Zen 3, those two runs gave 1,462 and 1,690. The kernels had been tuned on AVX-512 and judged on AVX2.
+Tuning the AVX2 ones gave the step from ac27bf8 to b6b3160. Record the processor's flags with every figure.
