@@ -16,6 +16,7 @@ namespace {
 using std::chrono::nanoseconds;
 
 constexpr int kBackgroundNiceness = 10;
+constexpr int kSamplesRemembered = 8;
 constexpr timespec kStint{.tv_nsec = 5'000'000};
 // After a long system call, or a machine's suspension, a thread doesn't repay all that it took.
 constexpr nanoseconds kLongestRest = std::chrono::milliseconds(500);
@@ -27,6 +28,7 @@ struct Clocks {
   nanoseconds wall{};
 };
 constinit thread_local Clocks stint_began;
+constinit thread_local bool is_paced = false;
 
 int PaceSignal() { return SIGRTMIN + 1; }  // The store has SIGRTMIN.
 
@@ -67,6 +69,12 @@ double BackgroundShareBeside(double busy) {
   return std::clamp(1 - (2 * busy), kLeastBackgroundShare, 1.0);
 }
 
+double BusyGauge::Add(bool has_queries) {
+  samples_ = std::min(samples_ + 1, kSamplesRemembered);
+  busy_ += ((has_queries ? 1 : 0) - busy_) / samples_;
+  return BackgroundShareBeside(busy_);
+}
+
 nanoseconds RestAfter(nanoseconds work, double share) {
   return std::chrono::duration_cast<nanoseconds>(work * ((1 / share) - 1));
 }
@@ -83,6 +91,7 @@ PacedThread::PacedThread() {
   static std::once_flag installed;
   std::call_once(installed, InstallHandler);
   YieldToQueries();
+  is_paced = true;
   stint_began = Now();
   sigevent event{};
   event.sigev_notify = SIGEV_THREAD_ID;
@@ -97,8 +106,11 @@ PacedThread::PacedThread() {
 }
 
 PacedThread::~PacedThread() {
+  is_paced = false;
   if (timer_) timer_delete(*timer_);
 }
+
+bool PacedThread::IsHere() { return is_paced; }
 
 void YieldToQueries() {
   // On Linux niceness is a thread's own.

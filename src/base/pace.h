@@ -18,6 +18,17 @@ inline constexpr double kLeastBackgroundShare = 1.0 / 12;
 // The share that leaves room for queries, when they keep a node busy for `busy` of the time.
 double BackgroundShareBeside(double busy);
 
+// Follows the share of the time that a node has queries, from evenly spaced samples.
+class BusyGauge {
+ public:
+  // Returns the background share that now suits it.
+  double Add(bool has_queries);
+
+ private:
+  int samples_ = 0;
+  double busy_ = 0;
+};
+
 // The rest that makes `work` a `share` of the whole.
 std::chrono::nanoseconds RestAfter(std::chrono::nanoseconds work, double share);
 
@@ -42,6 +53,9 @@ class PacedThread {
   PacedThread(const PacedThread&) = delete;
   PacedThread& operator=(const PacedThread&) = delete;
   ~PacedThread();
+
+  // Whether the calling thread has one. ParallelFor then paces its helpers too.
+  static bool IsHere();
 
  private:
   std::optional<timer_t> timer_;

@@ -5,8 +5,11 @@
 #include <algorithm>
 #include <atomic>
 #include <mutex>
+#include <optional>
 #include <thread>
 #include <vector>
+
+#include "base/pace.h"
 
 namespace shellcube {
 
@@ -34,9 +37,14 @@ Status ParallelFor(std::size_t count, std::size_t threads,
       }
     }
   };
+  const auto help = [&drain, is_paced = PacedThread::IsHere()] {
+    std::optional<PacedThread> paced;
+    if (is_paced) paced.emplace();
+    drain();
+  };
   {
     std::vector<std::jthread> helpers;
-    for (std::size_t i = 1; i < std::min(threads, count); ++i) helpers.emplace_back(drain);
+    for (std::size_t i = 1; i < std::min(threads, count); ++i) helpers.emplace_back(help);
     drain();
   }
   return outcome;

@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "base/file_digest.h"
+#include "cluster/holders.h"
 
 namespace shellcube::cluster {
 namespace {
@@ -94,17 +95,6 @@ void KeepHolders(const pb::State& parent, pb::State& state) {
     for (const pb::File& file : shard.files()) old_files[Identify(shard, file)] = &file;
   }
   CopyHolders(old_files, state);
-}
-
-std::vector<std::uint32_t> CompleteHolders(const pb::Shard& shard) {
-  if (shard.files().empty()) return {};
-  std::vector<std::uint32_t> nodes(shard.files(0).holders().begin(),
-                                   shard.files(0).holders().end());
-  for (const pb::File& file : shard.files()) {
-    std::erase_if(nodes,
-                  [&](std::uint32_t node) { return !std::ranges::contains(file.holders(), node); });
-  }
-  return nodes;
 }
 
 std::vector<std::uint32_t> Stranded(const pb::Shard& whole, const pb::Shard& added) {

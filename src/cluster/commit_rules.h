@@ -33,9 +33,6 @@ std::vector<pb::Shard> NewFiles(const pb::State& parent, const pb::State& state)
 // holders may have been told to delete them.
 void KeepHolders(const pb::State& parent, pb::State& state);
 
-// The nodes that hold every file of a shard that has any.
-std::vector<std::uint32_t> CompleteHolders(const pb::Shard& shard);
-
 // The nodes that could answer for a shard until it gained `added`, unless three still can. That
 // happens when a shard moves during a load, which then has written to the wrong nodes.
 std::vector<std::uint32_t> Stranded(const pb::Shard& whole, const pb::Shard& added);

@@ -197,8 +197,7 @@ Result<Bytes> Files::Get(const pb::File& file) {
 
 // Unverified, and cut short if every holder fails.
 std::string Files::GetParts(const pb::File& file, const RestAfter& rest_after) {
-  std::vector<std::uint32_t> holders(file.holders().begin(), file.holders().end());
-  std::ranges::shuffle(holders, std::minstd_rand(RandomId()));
+  std::vector<std::uint32_t> holders(file.holders().rbegin(), file.holders().rend());
   pb::GetPartRequest request;
   *request.mutable_file() = file;
   request.set_bytes(kPartBytes);

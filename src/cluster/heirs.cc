@@ -34,6 +34,7 @@ void AddHeirs(const pb::State& newer, pb::State& older) {
       std::ranges::copy(file.holders(), std::back_inserter(holders[DigestOf(file)]));
     }
   }
+  older.clear_filling();
   const auto shards = IndexShards(newer);
   for (pb::Shard& shard : MutableShardsOf(older)) {
     if (const pb::Shard* successor = Successor(shards, shard.key()))

@@ -2,8 +2,6 @@
 
 #include <asio/io_context.hpp>
 #include <asio/ip/udp.hpp>
-#include <cmath>
-#include <optional>
 #include <string>
 #include <vector>
 
@@ -20,7 +18,6 @@ using asio::ip::udp;
 
 constexpr auto kSampleInterval = 50ms;
 constexpr auto kSampleTimeout = 500ms;
-constexpr double kWeightOfSample = 1.0 / 8;
 constexpr std::size_t kMostWatched = 3;
 
 // Only this machine's own addresses can be bound.
@@ -44,13 +41,11 @@ void Watch(const std::stop_token& stop, net::Network& network, const Nodes& node
   }
   if (addresses.empty()) return;
 
-  std::optional<double> busy;
+  BusyGauge gauge;
   for (std::size_t turn = 0; !stop.stop_requested(); ++turn) {
     const auto reply = network.Ask<pb::NodeStatus>(addresses[turn % addresses.size()],
                                                    pb::NodeStatusRequest(), {}, kSampleTimeout);
-    const double sample = reply && reply->message.has_queries() ? 1 : 0;
-    busy = std::lerp(busy.value_or(sample), sample, kWeightOfSample);
-    SetBackgroundShare(BackgroundShareBeside(*busy));
+    SetBackgroundShare(gauge.Add(reply && reply->message.has_queries()));
     Sleep(stop, kSampleInterval);
   }
   SetBackgroundShare(1);

@@ -1,19 +1,23 @@
 #include "controller/copy_plan.h"
 
 #include <algorithm>
-#include <limits>
+#include <map>
 #include <optional>
+#include <ranges>
 #include <tuple>
 
 #include "base/file_digest.h"
-#include "cluster/commit_rules.h"
 #include "cluster/files.h"
+#include "cluster/holders.h"
 #include "cluster/snapshot.h"
 
 namespace shellcube::controller {
 namespace {
 
 using Nodes = std::vector<std::uint32_t>;
+
+// Each source slows its copies for its own queries, so a node without any needs several at once.
+constexpr std::uint32_t kLanesToFill = 3;
 
 bool Serves(std::uint32_t node, const pb::File& file, const Liveness& liveness) {
   return std::ranges::contains(file.holders(), node) && liveness[node].MayServe(DigestOf(file));
@@ -77,6 +81,93 @@ std::vector<Copy> CopiesFor(const pb::State& state, const pb::Shard& shard,
   return copies;
 }
 
+bool IsLast(const Copy& copy) { return copy.file.holders_size() == 1; }
+
+// Keeps the copies to one node: one that gets a last copy, if any does, and is soonest complete.
+void KeepOneTarget(std::vector<Copy>& copies, const Liveness& liveness) {
+  const auto rank = [&](std::uint32_t node) {
+    std::uint64_t bytes = 0;
+    bool rescues = false;
+    for (const Copy& copy : copies) {
+      bytes += copy.to == node ? copy.file.bytes() : 0;
+      rescues |= copy.to == node && IsLast(copy);
+    }
+    return std::tuple(liveness[node].faltering > Millis(), !rescues, bytes);
+  };
+  const std::uint32_t best = std::ranges::min(copies | std::views::transform(&Copy::to), {}, rank);
+  std::erase_if(copies, [&](const Copy& copy) { return copy.to != best; });
+}
+
+struct Need {
+  std::ptrdiff_t whole_replicas;
+  std::vector<Copy> copies;
+};
+
+// The most urgent first.
+std::vector<Need> NeedsOf(const pb::State& state, const Liveness& liveness) {
+  std::vector<Need> needs;
+  for (const pb::Shard& shard : cluster::ShardsOf(state)) {
+    std::vector<Copy> copies = CopiesFor(state, shard, liveness);
+    if (copies.empty()) continue;
+    const bool is_rescue = std::ranges::any_of(copies, IsLast);
+    for (Copy& copy : copies) copy.is_rescue = is_rescue;
+    const auto whole =
+        std::ranges::count_if(cluster::CompleteHolders(shard),
+                              [&](std::uint32_t node) { return ServesAll(node, shard, liveness); });
+    needs.push_back({whole, std::move(copies)});
+  }
+  std::ranges::stable_sort(needs, {}, &Need::whole_replicas);
+  return needs;
+}
+
+// A node has one budget for all that it sends and receives while it has queries.
+void OrderSources(std::vector<Copy>& plan) {
+  absl::flat_hash_map<std::uint32_t, std::uint64_t> burdens;
+  for (const Copy& copy : plan) burdens[copy.to] += copy.file.bytes();
+  for (Copy& copy : plan) {
+    std::ranges::stable_sort(*copy.file.mutable_holders(), {},
+                             [&](std::uint32_t node) { return burdens[node]; });
+    burdens[copy.file.holders(0)] += copy.file.bytes();
+  }
+}
+
+// One whose copies fail stops filling, so that it is of some use and holds nothing back.
+bool EndFilling(pb::State& state, const Liveness& liveness) {
+  if (state.filling().empty()) return false;
+  absl::flat_hash_set<std::uint32_t> receivers;
+  for (const Need& need : NeedsOf(state, liveness)) {
+    for (const Copy& copy : need.copies) receivers.insert(copy.to);
+  }
+  Nodes filling(state.filling().begin(), state.filling().end());
+  const auto ended = std::erase_if(filling, [&](std::uint32_t node) {
+    return !std::ranges::contains(state.ring(), node) || liveness[node].faltering > Millis() ||
+           (liveness[node].alive && !receivers.contains(node));
+  });
+  state.mutable_filling()->Assign(filling.begin(), filling.end());
+  return ended > 0;
+}
+
+bool DropSpareHolders(const pb::State& state, pb::Shard& shard, const Liveness& liveness) {
+  if (std::ranges::all_of(shard.files(), [](const pb::File& file) {
+        return file.holders_size() <= cluster::kCopies;
+      })) {
+    return false;
+  }
+  const Nodes targets = Targets(state, shard, liveness);
+  const auto takes_over = [&](std::uint32_t node) {
+    return !std::ranges::contains(state.filling(), node) &&
+           std::ranges::all_of(shard.files(), [&](const pb::File& file) {
+             return std::ranges::contains(file.holders(), node) &&
+                    liveness[node].present.contains(DigestOf(file));
+           });
+  };
+  if (targets.size() < cluster::kCopies || !std::ranges::all_of(targets, takes_over)) return false;
+  for (pb::File& file : *shard.mutable_files()) {
+    file.mutable_holders()->Assign(targets.begin(), targets.end());
+  }
+  return true;
+}
+
 }  // namespace
 
 int LiveCopies(const pb::File& file, const Liveness& liveness) {
@@ -98,37 +189,44 @@ bool IsSettled(const pb::Shard& shard, const Liveness& liveness) {
 
 std::vector<Copy> PlanCopies(const pb::State& state, const Liveness& liveness,
                              std::uint64_t bytes_per_node) {
-  struct Need {
-    std::ptrdiff_t whole_replicas;
-    std::vector<Copy> copies;
-  };
-  std::vector<Need> needs;
-  for (const pb::Shard& shard : cluster::ShardsOf(state)) {
-    std::vector<Copy> copies = CopiesFor(state, shard, liveness);
-    if (copies.empty()) continue;
-    const auto whole =
-        std::ranges::count_if(cluster::CompleteHolders(shard),
-                              [&](std::uint32_t node) { return ServesAll(node, shard, liveness); });
-    needs.push_back({whole, std::move(copies)});
-  }
-  std::ranges::stable_sort(needs, {}, &Need::whole_replicas);
-
   std::vector<Copy> plan;
   absl::flat_hash_map<std::uint32_t, std::uint64_t> bytes;
-  for (Need& need : needs) {
+  for (Need& need : NeedsOf(state, liveness)) {
+    if (need.whole_replicas < cluster::kCopies) KeepOneTarget(need.copies, liveness);
     for (Copy& copy : need.copies) {
       if (bytes[copy.to] >= bytes_per_node) continue;
       bytes[copy.to] += copy.file.bytes();
       plan.push_back(std::move(copy));
     }
   }
+  OrderSources(plan);
   return plan;
 }
 
 std::vector<Copy> PlanRefills(const pb::State& state, const Liveness& liveness) {
-  std::vector<Copy> plan = PlanCopies(state, liveness, std::numeric_limits<std::uint64_t>::max());
-  std::erase_if(plan, [](const Copy& copy) { return !copy.is_refill; });
+  std::vector<Copy> plan;
+  for (const Need& need : NeedsOf(state, liveness)) {
+    std::ranges::copy_if(need.copies, std::back_inserter(plan), &Copy::is_refill);
+  }
+  OrderSources(plan);
   return plan;
+}
+
+std::vector<Lane> IntoLanes(std::vector<Copy> plan, const pb::State& state,
+                            const Liveness& liveness) {
+  std::vector<Lane> lanes;
+  std::map<std::pair<std::uint32_t, std::uint32_t>, std::size_t> places;
+  absl::flat_hash_map<std::uint32_t, std::uint32_t> turns;
+  for (Copy& copy : plan) {
+    const std::uint32_t node = copy.is_rescue ? copy.file.holders(0) : copy.to;
+    const std::uint32_t width = copy.is_rescue ? std::max(liveness[node].status.threads(), 1U)
+                                : std::ranges::contains(state.filling(), node) ? kLanesToFill
+                                                                               : 1;
+    const auto [place, is_new] = places.try_emplace({node, turns[node]++ % width}, lanes.size());
+    if (is_new) lanes.emplace_back();
+    lanes[place->second].push_back(std::move(copy));
+  }
+  return lanes;
 }
 
 bool RecordCopies(pb::State& state, std::span<const Copy> copied) {
@@ -150,26 +248,10 @@ bool RecordCopies(pb::State& state, std::span<const Copy> copied) {
   return changed;
 }
 
-bool DropSpareHolders(pb::State& state, const Liveness& liveness) {
-  bool changed = false;
+bool CompleteMoves(pb::State& state, const Liveness& liveness) {
+  bool changed = EndFilling(state, liveness);
   for (pb::Shard& shard : cluster::MutableShardsOf(state)) {
-    if (std::ranges::all_of(shard.files(), [](const pb::File& file) {
-          return file.holders_size() <= cluster::kCopies;
-        })) {
-      continue;
-    }
-    const Nodes targets = Targets(state, shard, liveness);
-    const auto is_safe = [&](const pb::File& file) {
-      return std::ranges::all_of(targets, [&](std::uint32_t node) {
-        return std::ranges::contains(file.holders(), node) &&
-               liveness[node].present.contains(DigestOf(file));
-      });
-    };
-    if (targets.size() < cluster::kCopies || !std::ranges::all_of(shard.files(), is_safe)) continue;
-    for (pb::File& file : *shard.mutable_files()) {
-      file.mutable_holders()->Assign(targets.begin(), targets.end());
-    }
-    changed = true;
+    changed |= DropSpareHolders(state, shard, liveness);
   }
   return changed;
 }

@@ -15,23 +15,34 @@ namespace shellcube::controller {
 
 struct Copy {
   pb::ShardKey shard;
-  pb::File file;  // With only the holders that can supply it.
+  pb::File file;  // With only the holders that can supply it, the least burdened first.
   std::uint32_t to = 0;
   bool is_repair = false;  // The file has fewer than three live copies.
+  bool is_rescue = false;  // Some file of the shard has only one.
   bool is_refill = false;  // The state already says that `to` holds it.
 };
 
 // The most urgent first: shards that no live node can answer for, then those with fewest that can.
-// A node is given files until it has `bytes_per_node`.
+// A node is given files until it has `bytes_per_node`. A shard that is short of replicas gets one
+// more at a time, which then shares the work of answering for it and of supplying the rest.
 std::vector<Copy> PlanCopies(const pb::State& state, const Liveness& liveness,
                              std::uint64_t bytes_per_node);
 
 // Only those that give a node back a file that `state` says it holds. They need no commit.
 std::vector<Copy> PlanRefills(const pb::State& state, const Liveness& liveness);
 
+// Copies that are made one after another. Lanes run at once.
+using Lane = std::vector<Copy>;
+
+// A rescue isn't slowed for queries, so its source has a lane for each of its threads. Other copies
+// have a lane for each receiver, or several for one that is being filled.
+std::vector<Lane> IntoLanes(std::vector<Copy> plan, const pb::State& state,
+                            const Liveness& liveness);
+
 // Each returns whether `state` changed.
 bool RecordCopies(pb::State& state, std::span<const Copy> copied);
-bool DropSpareHolders(pb::State& state, const Liveness& liveness);
+// Puts into service the nodes that have been filled, and drops the holders that are now spare.
+bool CompleteMoves(pb::State& state, const Liveness& liveness);
 
 int LiveCopies(const pb::File& file, const Liveness& liveness);
 

@@ -53,7 +53,10 @@ void Liveness::OnHeartbeat(std::uint32_t node, const std::optional<pb::NodeStatu
   if (sighting.HasDisk()) sighting.spent_grace = {};
 }
 
-void Liveness::OnRefusal(std::uint32_t node) { nodes_[node].refusing = kRefusalTime; }
+void Liveness::OnFailedCopy(std::uint32_t node, bool refused) {
+  nodes_[node].faltering = kRefusalTime;
+  if (refused) nodes_[node].refusing = kRefusalTime;
+}
 
 void Liveness::OnTime(const pb::State& state, Millis elapsed) {
   elapsed = std::min(elapsed, kLongestStep);
@@ -69,6 +72,7 @@ void Liveness::OnTime(const pb::State& state, Millis elapsed) {
     members.insert(node.id());
     Sighting& sighting = nodes_[node.id()];
     sighting.refusing = std::max(sighting.refusing - elapsed, Millis());
+    sighting.faltering = std::max(sighting.faltering - elapsed, Millis());
     sighting.until_audit -= elapsed;
     if (sighting.until_audit <= Millis()) {
       sighting.present.clear();

@@ -27,7 +27,8 @@ struct Sighting {
   pb::NodeStatus status;
   Millis silent{};
   Millis spent_grace{};
-  Millis refusing{};  // For how much longer it is taken to be too full for more files.
+  Millis refusing{};   // For how much longer it is taken to be too full for more files.
+  Millis faltering{};  // For how much longer others are preferred, since a copy to it failed.
 
   Millis until_audit{};
 
@@ -53,7 +54,8 @@ class Liveness {
   const Sighting& operator[](std::uint32_t node) const;
 
   void OnHeartbeat(std::uint32_t node, const std::optional<pb::NodeStatus>& status);
-  void OnRefusal(std::uint32_t node);
+  // `refused` means that its disks are full or failing.
+  void OnFailedCopy(std::uint32_t node, bool refused);
   // Counts `elapsed` against the silent nodes, and forgets those that have left.
   void OnTime(const pb::State& state, Millis elapsed);
 

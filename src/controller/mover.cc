@@ -1,5 +1,6 @@
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
 #include <map>
 #include <ranges>
 #include <tuple>
@@ -18,31 +19,34 @@ namespace {
 using namespace std::chrono_literals;
 using Clock = std::chrono::steady_clock;
 
-// A node takes one file at a time, at no more than these rates, so that queries keep its disks.
+// A lane goes at no more than these rates, so that queries keep its node's disks.
 constexpr std::uint64_t kRepairBytesPerMs = 200'000;
 constexpr std::uint64_t kMoveBytesPerMs = 50'000;
-constexpr auto kRoundTime = 4s;  // No copy starts later, so a slow node doesn't hold back the rest.
-constexpr std::uint64_t kRoundBytesPerNode = kRepairBytesPerMs * Millis(kRoundTime).count();
-constexpr std::size_t kNodesAtOnce = 128;
-constexpr int kMostFailures = 3;  // For one node in one round.
+constexpr Millis kRoundTime =
+    4s;  // No copy starts later, so a slow node doesn't hold back the rest.
+// Until a rescued shard is committed, its last holder must scan it for every query.
+constexpr Millis kRescueRoundTime = 1500ms;
+constexpr std::uint64_t kRoundBytesPerNode = kRepairBytesPerMs * kRoundTime.count();
+constexpr std::size_t kLanesAtOnce = 256;
+constexpr int kMostFailures = 3;  // For one receiver in one lane.
 
-// Makes one node's copies, and leaves in `copies` those that succeeded.
-void CopyToNode(cluster::Files& files, std::uint64_t change, Survey& survey,
-                std::vector<Copy>& copies, Clock::time_point deadline,
-                const std::stop_token& stop) {
+// Leaves in `lane` the copies that succeeded.
+void RunLane(cluster::Files& files, std::uint64_t change, Survey& survey, Lane& lane,
+             Clock::time_point deadline, const std::stop_token& stop) {
   static auto& copied_bytes =
       metrics::Counter("copied_bytes_total", "Bytes copied for repair and rebalancing");
-  std::vector<Copy> done;
-  int failures = 0;
-  for (Copy& copy : copies) {
+  Lane done;
+  std::map<std::uint32_t, int> failures;
+  for (Copy& copy : lane) {
     const auto began = Clock::now();
     if (began > deadline || stop.stop_requested()) break;
+    if (failures[copy.to] >= kMostFailures) continue;
     const Status copied = files.Copy(change, copy.shard, copy.file, NodeId{copy.to});
     if (!copied) {
       spdlog::warn("a copy to node {} failed: {}", copy.to, copied.error().cause);
       const bool refused = copied.error().Is(code::kDiskFull) || copied.error().Is(code::kIo);
-      if (refused) survey.OnRefusal(copy.to);
-      if (refused || ++failures == kMostFailures) break;
+      survey.OnFailedCopy(copy.to, refused);
+      failures[copy.to] += refused ? kMostFailures : 1;
       continue;
     }
     copied_bytes.Increment(static_cast<double>(copy.file.bytes()));
@@ -50,29 +54,34 @@ void CopyToNode(cluster::Files& files, std::uint64_t change, Survey& survey,
     cluster::Sleep(stop, due - std::chrono::duration_cast<Millis>(Clock::now() - began));
     done.push_back(std::move(copy));
   }
-  copies = std::move(done);
+  lane = std::move(done);
 }
 
+// Returns the copies that were made.
 std::vector<Copy> MakeCopies(net::Network& network, std::uint64_t change, const pb::State& state,
-                             std::vector<Copy> plan, Survey& survey, const std::stop_token& stop) {
-  std::map<std::uint32_t, std::size_t> places;
-  std::vector<std::vector<Copy>> by_node;  // The most urgent first.
-  for (Copy& copy : plan) {
-    const auto [place, is_new] = places.try_emplace(copy.to, by_node.size());
-    if (is_new) by_node.emplace_back();
-    by_node[place->second].push_back(std::move(copy));
-  }
+                             const std::vector<Copy>& plan, Survey& survey,
+                             const std::stop_token& stop) {
   cluster::Files files(network, state.nodes());
-  const auto deadline = Clock::now() + kRoundTime;
-  std::ignore = ParallelFor(by_node.size(), kNodesAtOnce, [&](std::size_t i) -> Status {
-    CopyToNode(files, change, survey, by_node[i], deadline, stop);
-    return {};
-  });
-  return by_node | std::views::join | std::ranges::to<std::vector>();
+  const auto run = [&](std::vector<Copy> copies, Millis time) {
+    std::vector<Lane> lanes = IntoLanes(std::move(copies), state, survey.liveness());
+    const auto deadline = Clock::now() + time;
+    std::ignore = ParallelFor(lanes.size(), kLanesAtOnce, [&](std::size_t i) -> Status {
+      RunLane(files, change, survey, lanes[i], deadline, stop);
+      return {};
+    });
+    return lanes | std::views::join | std::ranges::to<std::vector>();
+  };
+  // Rescues have a round to themselves, unless none of them can be made.
+  std::vector<Copy> rescues;
+  std::vector<Copy> others;
+  std::ranges::partition_copy(plan, std::back_inserter(rescues), std::back_inserter(others),
+                              &Copy::is_rescue);
+  std::vector<Copy> rescued = run(std::move(rescues), kRescueRoundTime);
+  return rescued.empty() ? run(std::move(others), kRoundTime) : rescued;
 }
 
 bool HasWork(pb::State state, const Liveness& liveness) {
-  return !PlanCopies(state, liveness, 1).empty() || DropSpareHolders(state, liveness);
+  return !PlanCopies(state, liveness, 1).empty() || CompleteMoves(state, liveness);
 }
 
 }  // namespace
@@ -90,9 +99,9 @@ Duty Mover(cluster::Cluster& cluster, Office& office, Survey& survey) {
 
     const Liveness liveness = survey.liveness();
     const cluster::SnapshotPtr done = SC_TRY(change->Commit([&](pb::State& state) {
-      const bool dropped = DropSpareHolders(state, liveness);
-      return RecordCopies(state, copied) || dropped ? cluster::Effect::kNewLayout
-                                                    : cluster::Effect::kNone;
+      const bool completed = CompleteMoves(state, liveness);
+      return RecordCopies(state, copied) || completed ? cluster::Effect::kNewLayout
+                                                      : cluster::Effect::kNone;
     }));
     spdlog::info("copied {} files, as of version {}", copied.size(), done->root.version());
     office.Observe(done);

@@ -24,6 +24,11 @@ bool ReshapeRing(pb::State& state, const Liveness& liveness) {
     if (after.size() < cluster::kCopies && liveness[node].alive) after.insert(node);
   }
   if (after == before || after.size() < cluster::kCopies) return false;
+  for (const std::uint32_t node : after) {
+    if (!before.contains(node) && !std::ranges::contains(state.filling(), node)) {
+      state.add_filling(node);
+    }
+  }
   cluster::ArrangeRing(state, std::vector(after.begin(), after.end()));
   return true;
 }

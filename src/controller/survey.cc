@@ -73,9 +73,9 @@ void Survey::OnTime(const pb::State& state, Millis elapsed) {
   liveness_.OnTime(state, elapsed);
 }
 
-void Survey::OnRefusal(std::uint32_t node) {
+void Survey::OnFailedCopy(std::uint32_t node, bool refused) {
   const std::lock_guard lock(mutex_);
-  liveness_.OnRefusal(node);
+  liveness_.OnFailedCopy(node, refused);
 }
 
 Liveness Survey::liveness() {

@@ -26,7 +26,7 @@ class Survey {
   [[nodiscard]] std::shared_ptr<const pb::State> retired();
 
   void OnTime(const pb::State& state, Millis elapsed);
-  void OnRefusal(std::uint32_t node);
+  void OnFailedCopy(std::uint32_t node, bool refused);
 
   [[nodiscard]] Liveness liveness();
 

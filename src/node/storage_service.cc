@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/file_digest.h"
+#include "base/pace.h"
 #include "base/parallel.h"
 #include "cluster/files.h"
 
@@ -17,6 +18,7 @@ constexpr std::size_t kCopyThreads = 4;
 constexpr std::size_t kBuildsAtOnce = 4;
 
 constexpr std::size_t kMaxSendingThreads = 4;
+constexpr std::chrono::milliseconds kSampleInterval{20};
 
 std::vector<Role> Writers() { return {Role::kAdmin, Role::kController, Role::kNode}; }
 std::vector<Role> Readers() {
@@ -80,6 +82,7 @@ pb::NodeStatus StorageService::Describe() const {
   status.set_state(options_.caught_up() ? pb::NodeStatus::UP : pb::NodeStatus::CATCHING_UP);
   status.set_staged_bytes(staging_.bytes());
   status.set_cores(CoreCount());
+  status.set_threads(options_.threads);
   status.set_has_queries(options_.has_queries());
   return status;
 }
@@ -151,6 +154,14 @@ std::chrono::microseconds StorageService::RestAfterPart(std::size_t bytes) {
       throttle_.Charge(bytes, options_.has_queries(), CopyThrottle::Clock::now()));
 }
 
+// It samples on a network thread, since a thread of low priority wakes when the node is idle.
+void StorageService::FollowQueries(const std::weak_ptr<BusyGauge>& gauge) {
+  const std::shared_ptr<BusyGauge> held = gauge.lock();
+  if (!held) return;
+  SetBackgroundShare(held->Add(options_.has_queries()));
+  network_.After(kSampleInterval, [this, gauge] { FollowQueries(gauge); });
+}
+
 Result<pb::BuildResponse> StorageService::Build(const pb::BuildRequest& request,
                                                 const net::Call& call) {
   const auto all_of_kind = [&](pb::ShardKind kind) {
@@ -161,6 +172,9 @@ Result<pb::BuildResponse> StorageService::Build(const pb::BuildRequest& request,
   // Its threads inherit this one's low priority, so encrypting files doesn't hold up queries.
   const auto network = SC_TRY(net::Network::Create(
       network_.credentials(), static_cast<int>(std::min(options_.threads, kMaxSendingThreads))));
+  const auto gauge = std::make_shared<BusyGauge>();
+  FollowQueries(gauge);
+  const PacedThread paced;
   BuildJob job(resources_, *network, request, call.cancelled());
   if (all_of_kind(pb::SHARD_KIND_SLICE)) return BuildSlices(job);
   if (all_of_kind(pb::SHARD_KIND_CUBE)) return BuildCubeFragments(job);

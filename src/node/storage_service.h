@@ -5,6 +5,7 @@
 #include <functional>
 #include <string>
 
+#include "base/pace.h"
 #include "net/rpc.h"
 #include "node/build_gate.h"
 #include "node/build_job.h"
@@ -38,6 +39,8 @@ class StorageService {
   Status Copy(const pb::CopyFileRequest& request);
   Result<net::Reply<pb::FilePart>> ReadPart(const pb::GetPartRequest& request);
   std::chrono::microseconds RestAfterPart(std::size_t bytes);
+  // Keeps the process's background share in step with its queries, while `gauge` lasts.
+  void FollowQueries(const std::weak_ptr<BusyGauge>& gauge);
   Result<pb::BuildResponse> Build(const pb::BuildRequest& request, const net::Call& call);
 
   net::Network& network_;

@@ -6,6 +6,7 @@
 #include <set>
 
 #include "cluster/files.h"
+#include "cluster/holders.h"
 
 namespace shellcube::cluster {
 namespace {
@@ -13,14 +14,8 @@ namespace {
 using Positions = absl::flat_hash_map<std::uint32_t, std::size_t>;
 
 // Homes come first, in their order.
-Holders HoldersOf(const pb::Shard& shard) {
-  std::vector<std::uint32_t> nodes(shard.files(0).holders().begin(),
-                                   shard.files(0).holders().end());
-  std::erase_if(nodes, [&](std::uint32_t node) {
-    return !std::ranges::all_of(shard.files(), [&](const pb::File& file) {
-      return std::ranges::contains(file.holders(), node);
-    });
-  });
+Holders HoldersOf(const pb::State& state, const pb::Shard& shard) {
+  std::vector<std::uint32_t> nodes = ServingHolders(state, shard);
   std::ranges::sort(nodes, {}, [&](std::uint32_t node) {
     return std::pair(std::ranges::find(shard.homes(), node) - shard.homes().begin(), node);
   });
@@ -105,7 +100,7 @@ std::vector<PlacedParcel> MakeParcels(const pb::State& state,
   for (const pb::Shard* shard : shards) {
     if (shard->files().empty()) continue;
     const std::size_t position = shard->homes().empty() ? 0 : positions[shard->homes(0)];
-    AddShard(*shard, by_place[{position, HoldersOf(*shard)}]);
+    AddShard(*shard, by_place[{position, HoldersOf(state, *shard)}]);
   }
   std::vector<PlacedParcel> parcels;
   for (auto& [place, placed] : by_place) {

@@ -3,6 +3,8 @@
 #include <gmock/gmock.h>
 #include <google/protobuf/text_format.h>
 
+#include "cluster/holders.h"
+
 namespace shellcube::cluster {
 namespace {
 

@@ -117,7 +117,7 @@ Actor LayoutWorld::Move(Liveness& liveness) {
     std::vector<Copy> copies = PlanCopies(session.base->state, liveness, 10 + Below(200));
     std::vector<Write> writes;
     for (const Copy& copy : copies) {
-      if (now() < nodes_[copy.to].full_until) liveness.OnRefusal(copy.to);
+      if (now() < nodes_[copy.to].full_until) liveness.OnFailedCopy(copy.to, /*refused=*/true);
       if (RealCopies(copy.file) > 0) writes.emplace_back(copy.to, DigestOf(copy.file));
     }
     std::set<Write> synced;
@@ -125,8 +125,8 @@ Actor LayoutWorld::Move(Liveness& liveness) {
     std::erase_if(
         copies, [&](const Copy& copy) { return !synced.contains({copy.to, DigestOf(copy.file)}); });
     const auto record = [&](pb::State& state) {
-      const bool dropped = DropSpareHolders(state, liveness);
-      return LayoutIf(RecordCopies(state, copies) || dropped);
+      const bool completed = CompleteMoves(state, liveness);
+      return LayoutIf(RecordCopies(state, copies) || completed);
     };
     co_yield elements_of(CommitAndEnd(session, record, /*moves_files=*/true));
   }

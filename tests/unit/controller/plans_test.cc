@@ -1,7 +1,11 @@
 #include <gmock/gmock.h>
 
+#include <map>
+#include <set>
+
 #include "base/file_digest.h"
 #include "cluster/bootstrap.h"
+#include "cluster/holders.h"
 #include "cluster/placement.h"
 #include "controller/copy_plan.h"
 #include "controller/merge_plan.h"
@@ -37,6 +41,33 @@ class Watched {
       liveness.OnTime(state, 1s);
     }
     return Reshape(state, liveness);
+  }
+
+  // Makes and records a round's copies, which the next audit then finds.
+  std::vector<Copy> Move(std::uint64_t bytes_per_node) {
+    const std::vector<Copy> plan = PlanCopies(state, liveness, bytes_per_node);
+    CompleteMoves(state, liveness);
+    RecordCopies(state, plan);
+    Holdings holdings;
+    AddHoldings({}, state, holdings);
+    for (const auto& [node, files] : holdings) {
+      pb::Inventory inventory;
+      for (const auto& [file, bytes] : files) {
+        *inventory.add_files()->mutable_file() = FileNamed(file, bytes);
+      }
+      liveness.OnInventory(node, {}, inventory);
+    }
+    return plan;
+  }
+
+  // With `per_machine` of 0, they have no labels.
+  void Grow(std::uint32_t count, std::uint32_t per_machine) {
+    for (std::uint32_t i = 0; i < count; ++i) {
+      pb::Node& node = *state.add_nodes();
+      node.set_id(state.nodes_size() - 1);
+      if (per_machine > 0) node.set_machine(std::to_string(i / per_machine));
+    }
+    ASSERT_TRUE(Pass(1s, 0));
   }
 
   pb::State state;
@@ -88,7 +119,89 @@ TEST(Repair, ShardsWithFewestCopiesGoFirst) {
 
   // A copy that hasn't been seen on its node costs no old copy its place.
   EXPECT_TRUE(RecordCopies(cluster.state, plan));
-  EXPECT_FALSE(DropSpareHolders(cluster.state, cluster.liveness));
+  EXPECT_FALSE(CompleteMoves(cluster.state, cluster.liveness));
+}
+
+TEST(Repair, ALastHolderSendsEachShardOnceAndInOneLane) {
+  Watched cluster(400);
+  ASSERT_TRUE(cluster.Pass(20s, 2));
+  std::vector<Copy> rescues = cluster.Move(1 << 30);
+  std::erase_if(rescues, std::not_fn(&Copy::is_rescue));
+  std::set<std::uint32_t> shards;
+  for (const Copy& copy : rescues) EXPECT_TRUE(shards.insert(copy.shard.id()).second);
+  EXPECT_GE(shards.size(), 20);
+  EXPECT_EQ(IntoLanes(rescues, cluster.state, cluster.liveness).size(), 2);
+
+  // The nodes that were just given them supply the third copies.
+  std::map<std::uint32_t, int> supplied;
+  for (const Copy& copy : cluster.Move(1 << 30)) {
+    EXPECT_FALSE(copy.is_rescue);
+    ++supplied[copy.file.holders(0)];
+  }
+  EXPECT_LE(supplied[2] + supplied[399], 4);
+  for (const pb::Shard& shard : cluster::ShardsOf(cluster.state)) {
+    for (const pb::File& file : shard.files()) ASSERT_GE(LiveCopies(file, cluster.liveness), 3);
+  }
+}
+
+TEST(Repair, ANodeThatFailsToTakeALastCopyIsPassedOver) {
+  Watched cluster(16);
+  ASSERT_TRUE(cluster.Pass(20s, 2));
+  const Copy first = PlanCopies(cluster.state, cluster.liveness, 1 << 30).front();
+  cluster.liveness.OnFailedCopy(first.to, /*refused=*/false);
+  const Copy second = PlanCopies(cluster.state, cluster.liveness, 1 << 30).front();
+  EXPECT_EQ(second.shard.id(), first.shard.id());
+  EXPECT_NE(second.to, first.to);
+}
+
+TEST(Growth, NewNodesCauseLittleMoreThanTheirShareToBeCopied) {
+  struct Case {
+    std::uint32_t before, added, per_machine;
+    double most;  // Times their share.
+  };
+  for (const auto& [before, added, per_machine, most] : {Case{400, 7, 0, 1.15},
+                                                         {344, 58, 0, 1.05},
+                                                         {16, 4, 0, 1.1},
+                                                         {16, 1, 0, 1.4},
+                                                         {400, 8, 8, 1.7},
+                                                         {344, 56, 8, 1.05}}) {
+    Watched cluster(before);
+    const double replicas = 3.0 * cluster::WantedSlices(cluster.state);
+    cluster.Grow(added, per_machine);
+    const double ratio =
+        static_cast<double>(cluster.Move(1 << 30).size()) / (replicas * added / (before + added));
+    EXPECT_LE(ratio, most) << added << " added to " << before;
+    EXPECT_THAT(cluster.Move(1 << 30), testing::IsEmpty());
+    EXPECT_TRUE(std::ranges::all_of(cluster::ShardsOf(cluster.state), IsHome));
+  }
+}
+
+TEST(Growth, ANewNodeGetsNoQueriesUntilItIsFull) {
+  Watched cluster(16);
+  cluster.Grow(1, 0);
+  const auto shards_served = [&] {
+    return std::ranges::count_if(cluster::ShardsOf(cluster.state), [&](const pb::Shard& shard) {
+      return std::ranges::contains(cluster::ServingHolders(cluster.state, shard), 16U);
+    });
+  };
+  int rounds = 0;
+  for (; !cluster.Move(500).empty(); ++rounds) EXPECT_EQ(shards_served(), 0);
+  EXPECT_GT(rounds, 3);
+  EXPECT_GT(shards_served(), 20);
+  EXPECT_THAT(cluster.state.filling(), testing::IsEmpty());
+}
+
+TEST(Growth, ANewNodeAnswersForShardsThatHaveLostAHolder) {
+  Watched cluster(16);
+  cluster.Grow(1, 0);
+  cluster.Move(1 << 30);
+  ASSERT_TRUE(cluster.Pass(20s, 2));
+  for (const pb::Shard& shard : cluster::ShardsOf(cluster.state)) {
+    const auto complete = cluster::CompleteHolders(shard);
+    if (std::ranges::count_if(complete, [](auto node) { return node >= 2 && node != 16; }) < 3) {
+      EXPECT_EQ(cluster::ServingHolders(cluster.state, shard), complete);
+    }
+  }
 }
 
 TEST(Compaction, YearsOfNightsLeaveFewRunsAndRewriteRowsRarely) {

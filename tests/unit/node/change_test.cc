@@ -7,6 +7,7 @@
 #include "base/file_digest.h"
 #include "cluster/bootstrap.h"
 #include "cluster/commit_rules.h"
+#include "cluster/holders.h"
 #include "cluster/memory_catalog.h"
 #include "cluster/placement.h"
 #include "cluster/records.h"

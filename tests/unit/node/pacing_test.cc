@@ -2,10 +2,12 @@
 #include <gtest/gtest.h>
 
 #include <ctime>
+#include <latch>
 #include <thread>
 
 #include "base/file_digest.h"
 #include "base/pace.h"
+#include "base/parallel.h"
 #include "cluster/query_watch.h"
 #include "node/copy_throttle.h"
 #include "node/storage_nodes.h"
@@ -39,6 +41,24 @@ TEST(PaceTest, APacedThreadRestsInTheMidstOfItsWork) {
   }).join();
   SetBackgroundShare(1);
   EXPECT_GT(Clock::now() - began, 300ms);
+}
+
+TEST(PaceTest, APacedThreadsHelpersArePacedToo) {
+  const auto paced_calls = [] {
+    std::atomic<int> count = 0;
+    std::latch together(3);
+    ParallelFor(3, 3, [&](std::size_t) {
+      together.arrive_and_wait();
+      count += PacedThread::IsHere() ? 1 : 0;
+      return Status();
+    }).value();
+    return count.load();
+  };
+  EXPECT_EQ(paced_calls(), 0);
+  std::thread([&] {
+    const PacedThread paced;
+    EXPECT_EQ(paced_calls(), 3);
+  }).join();
 }
 
 TEST(PaceTest, ALoaderRestsWhileANodeOnItsMachineHasQueries) {
