@@ -1,8 +1,8 @@
 // The real Gather and NodeTracker at both levels of the merge tree, on simulated one-core nodes.
 //
-//   tree_simulation NODES PARCEL_MS SPEED_SPREAD RATE [PAUSED_NODE]
-//
-// A rate of 0 is a closed loop of 250 clients. Speeds are log-normal, with that sigma.
+// Speeds and costs are log-normal, and the options give their sigmas. Each has its own random
+// numbers, so runs with one seed meet the same machines and the same queries.
+#include <CLI/CLI.hpp>
 #include <algorithm>
 #include <cmath>
 #include <cstdio>
@@ -18,12 +18,20 @@ using namespace shellcube;
 using namespace shellcube::cluster;
 using namespace std::chrono_literals;
 
-constexpr Duration kSend = 180us, kReceive = 100us, kSetUp = 300us, kWire = 1ms;
-constexpr int kGateways = 4;
+constexpr Duration kSetUp = 300us, kWire = 1ms;
+
+int nodes = 400, gateways = 4, paused_node = -1, seconds = 8;
+double parcel_ms = 3.3, rate = 0, message_us = 140;
+double speed_sigma = 0.2, drift_sigma = 0.2, query_sigma = 1, request_sigma = 0.2;
+bool flat = false;
+std::uint64_t seed = 1;
 
 Time now = Time() + 1h;
 std::multimap<Time, std::function<void()>> events;
-std::mt19937_64 random_bits(1);
+std::mt19937_64 random_bits, machine_bits, query_bits;
+double Factor(double sigma, std::mt19937_64& bits) {
+  return std::exp((sigma * std::normal_distribution()(bits)) - (sigma * sigma / 2));
+}
 void At(Duration delay, std::function<void()> event) {
   events.emplace(now + delay, std::move(event));
 }
@@ -34,6 +42,7 @@ struct Request {
   std::function<void()> on_cancel;
   Duration cost{};
   std::size_t parcels = 0;
+  double luck = Factor(request_sigma, random_bits);
   bool cancelled = false;
 };
 using RequestPtr = std::shared_ptr<Request>;
@@ -52,25 +61,30 @@ struct Process {
   NodeTracker tracker;
   std::set<RunPtr> runs;
   std::uint64_t changes = 0;
-  double slowdown = 1;
+  double usual_slowdown = 1, slowdown = 1;
   bool paused = false, busy = false;
   Duration stolen{};  // By messages, from the scan that is running.
+  Duration cpu{};
   std::multimap<Time, RequestPtr> queue;
   std::size_t backlog = 0, scanned = 0;
 };
 std::vector<Process> all;
-int nodes;
 std::vector<Holders> mergers;
 std::vector<std::vector<Holders>> leaves;
 struct {
   double requests, probes, top_hedges, leaf_hedges;
 } count;
 
+void SpendOnMessage(Process& process) {
+  process.stolen += Scaled(1us, message_us);
+  process.cpu += Scaled(1us, message_us);
+}
+
 void Transmit(int from, int to, std::function<void()> arrive) {
   if (all[from].paused) return;
-  all[from].stolen += kSend;
+  SpendOnMessage(all[from]);
   At(kWire, [=] {
-    all[to].stolen += kReceive;
+    SpendOnMessage(all[to]);
     if (!all[to].paused) arrive();
   });
 }
@@ -85,7 +99,7 @@ void EndScan(int id, RequestPtr request) {
   node.scanned += request->parcels;
   if (!request->cancelled) {
     node.backlog -= std::exchange(request->parcels, 0);
-    request->reply({.backlog = node.backlog, .pace = node.slowdown});
+    request->reply({.backlog = node.backlog, .pace = node.slowdown * request->luck});
   }
   Work(id);
 }
@@ -96,8 +110,10 @@ void Work(int id) {
     const RequestPtr request = node.queue.extract(node.queue.begin()).mapped();
     if (request->cancelled) continue;
     node.busy = true;
-    node.stolen = std::min(node.stolen, kSend + kReceive);
-    At(Scaled(request->cost, node.slowdown), [=] { EndScan(id, request); });
+    node.stolen = std::min(node.stolen, Scaled(2us, message_us));
+    const Duration cost = Scaled(request->cost, node.slowdown * request->luck);
+    node.cpu += cost;
+    At(cost, [=] { EndScan(id, request); });
   }
 }
 
@@ -151,7 +167,9 @@ void Advance(int id, RunPtr run, bool stop = false) {
 
 RunPtr Start(int id, std::span<const Holders> parts, bool is_top, Time arrival, Duration cost,
              std::function<void()> done) {
-  const Gather::Options options{.reads_files = !is_top, .patience = 1h, .seed = random_bits()};
+  const Gather::Options options{.kind = is_top ? Gather::Kind::kBranches : Gather::Kind::kParcels,
+                                .patience = 1h,
+                                .seed = random_bits()};
   auto run = std::make_shared<Run>(std::make_unique<Gather>(parts, all[id].tracker, options),
                                    is_top, arrival, cost, std::move(done));
   all[id].runs.insert(run);
@@ -186,58 +204,95 @@ void RunFor(Duration duration) {
   }
 }
 
-int main(int argc, char** argv) {
-  nodes = std::atoi(argv[1]);
-  const double parcel_ms = std::atof(argv[2]), spread = std::atof(argv[3]),
-               rate = std::atof(argv[4]);
-  all = std::vector<Process>(nodes + kGateways);
-  double capacity = 0;
-  for (int id = 0; id < nodes; ++id) {
-    all[id].slowdown = std::exp(spread * std::normal_distribution()(random_bits));
-    capacity += 1 / all[id].slowdown;
-  }
-  const int branches = static_cast<int>(std::ceil(std::sqrt(nodes / 3.0)));
+// A machine's speed changes every two seconds or so.
+void Drift(int id) {
+  all[id].slowdown = all[id].usual_slowdown * Factor(drift_sigma, machine_bits);
+  At(Scaled(2s, std::exponential_distribution()(machine_bits)), [id] { Drift(id); });
+}
+
+void MakeCluster() {
+  all = std::vector<Process>(nodes + gateways);
+  for (Process& process : all) process.tracker = NodeTracker(random_bits());
+  const int branches = flat ? 1 : static_cast<int>(std::ceil(std::sqrt(nodes / 3.0)));
   mergers.resize(branches);
   leaves.resize(branches);
-  for (int part = 0; part < nodes; ++part) {
-    const auto holder = [&](int i) { return static_cast<NodeId>((part + i) % nodes); };
-    mergers[part * branches / nodes].push_back(holder(0));
-    leaves[part * branches / nodes].push_back({holder(0), holder(1), holder(2)});
+  for (int id = 0; id < nodes; ++id) {
+    all[id].usual_slowdown = Factor(speed_sigma, machine_bits);
+    Drift(id);
+    const auto holder = [&](int i) { return static_cast<NodeId>((id + i) % nodes); };
+    mergers[id * branches / nodes].push_back(holder(0));
+    leaves[id * branches / nodes].push_back({holder(0), holder(1), holder(2)});
   }
+}
 
-  std::vector<double> latencies;
-  std::function<void(int)> ask = [&](int client) {
-    const double cost = parcel_ms * std::lognormal_distribution(-0.125, 0.5)(random_bits);
-    Start(nodes + (client % kGateways), mergers, true, now, Scaled(1ms, cost),
-          [&, client, began = now] {
-            latencies.push_back((now - began) / 1.0ms);
-            if (rate == 0) At(2ms, [&, client] { ask(client); });
-          });
-  };
-  std::function<void()> arrive = [&] {
-    ask(static_cast<int>(random_bits() % kGateways));
-    At(Scaled(1s, std::exponential_distribution(rate)(random_bits)), arrive);
-  };
-  for (int client = 0; rate == 0 && client < 250; ++client) ask(client);
-  if (rate > 0) arrive();
-  Tick();
-  RunFor(6s);
-  latencies.clear();
-  count = {};
-  for (Process& process : all) process.scanned = 0;
-  if (argc > 5) all[std::atoi(argv[5])].paused = true;
-  constexpr int kSeconds = 10;
-  RunFor(kSeconds * 1s);
+std::vector<double> latencies;
 
+void Ask(int client) {
+  const Duration cost = Scaled(1ms, parcel_ms * Factor(query_sigma, query_bits));
+  Start(nodes + (client % gateways), flat ? leaves[0] : mergers, !flat, now, cost,
+        [client, began = now] {
+          latencies.push_back((now - began) / 1.0ms);
+          if (rate == 0) At(2ms, [client] { Ask(client); });
+        });
+}
+
+void Arrive() {
+  Ask(static_cast<int>(query_bits() % gateways));
+  At(Scaled(1s, std::exponential_distribution(rate)(query_bits)), Arrive);
+}
+
+void Report() {
   std::ranges::sort(latencies);
-  const double queries = static_cast<double>(latencies.size());
-  double most = 0;
-  for (int id = 0; id < nodes; ++id) most = std::max<double>(most, all[id].scanned);
+  const auto queries = static_cast<double>(latencies.size());
+  double rows = 0, most_rows = 0, cpu = 0, most_cpu = 0;
+  for (const Process& node : std::span(all).first(nodes)) {
+    rows += static_cast<double>(node.scanned);
+    most_rows = std::max<double>(most_rows, node.scanned);
+    cpu += node.cpu / 1.0s;
+    most_cpu = std::max<double>(most_cpu, node.cpu / 1.0s);
+  }
   std::printf(
-      "%.0f/s (%.0f%% of the ideal), p50 %.0f p99 %.0f ms, busiest %.2f; a query: %.0f requests, "
-      "%.0f probes, hedges %.2f of branches and %.1f of leaves\n",
-      queries / kSeconds, queries / kSeconds * parcel_ms * nodes / capacity / 10,
-      latencies[latencies.size() / 2], latencies[latencies.size() * 99 / 100], most / queries,
+      "%.0f/s, p50 %.0f p99 %.0f ms, busy %.2f, busiest by rows %.2f by CPU %.2f; a query: %.0f "
+      "requests, %.0f probes, hedges %.2f of branches and %.1f of leaves\n",
+      queries / seconds, latencies[latencies.size() / 2], latencies[latencies.size() * 99 / 100],
+      cpu / nodes / seconds, most_rows * nodes / rows, most_cpu * nodes / cpu,
       count.requests / queries, count.probes / queries, count.top_hedges / queries,
       count.leaf_hedges / queries);
+}
+
+int main(int argc, char** argv) {
+  CLI::App app("Simulates scans on one-core nodes.");
+  app.option_defaults()->always_capture_default();
+  app.add_option("--nodes", nodes);
+  app.add_option("--gateways", gateways);
+  app.add_flag("--flat", flat, "No merge tree");
+  app.add_option("--rate", rate, "Queries a second, or 0 for a closed loop of 250 clients");
+  app.add_option("--parcel-ms", parcel_ms);
+  app.add_option("--message-us", message_us, "CPU to send one, and again to receive it");
+  app.add_option("--speed-sigma", speed_sigma, "Between machines");
+  app.add_option("--drift-sigma", drift_sigma, "Of one machine over time");
+  app.add_option("--query-sigma", query_sigma);
+  app.add_option("--request-sigma", request_sigma);
+  app.add_option("--pause", paused_node);
+  app.add_option("--seconds", seconds);
+  app.add_option("--seed", seed);
+  CLI11_PARSE(app, argc, argv);
+
+  random_bits.seed(seed);
+  machine_bits.seed(seed + 1000);
+  query_bits.seed(seed + 2000);
+  MakeCluster();
+  for (int client = 0; rate == 0 && client < 250; ++client) Ask(client);
+  if (rate > 0) Arrive();
+  Tick();
+  RunFor(5s);
+  latencies.clear();
+  count = {};
+  for (Process& process : all) {
+    process.scanned = 0;
+    process.cpu = {};
+  }
+  if (paused_node >= 0) all[paused_node].paused = true;
+  RunFor(seconds * 1s);
+  Report();
 }

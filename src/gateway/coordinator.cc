@@ -30,6 +30,9 @@ constexpr std::size_t kCrowd = 32;
 constexpr int kLatenciesPerPinDelay = 16;
 constexpr std::chrono::microseconds kLongestPinDelay = 5ms;
 
+// Partial answers larger than this, all together, are better merged by the tree.
+constexpr std::uint64_t kMostFlatBytes = std::uint64_t{128} << 20;
+
 constexpr std::uint64_t kMaxCacheBytes = std::uint64_t{1} << 30;
 
 bool IsUnavailable(const Result<cluster::Gathered>& gathered) {
@@ -76,6 +79,8 @@ struct Coordinator::Query {
 
 Coordinator::Coordinator(cluster::Cluster& cluster, const Options& options)
     : threads_(options.threads),
+      always_tree_(options.always_tree),
+      fan_out_(options.threads),
       views_(cluster, options.dictionary_folder, options.tree_from_nodes, kPatience),
       dispatcher_(cluster.network(), options.memory_bytes / 4 * 3),
       admission_(kMaxRunningScans, kAdmissionPatience),
@@ -190,8 +195,8 @@ Result<cluster::Gathered> Coordinator::Assemble(Query& query, cluster::Errand er
   errand.patience = kFirstPatience;
 
   if (query.table->slices.tree) {
-    errand.routes = query.table->slices.tree;
-    auto gathered = Gather(query, query.table->slices, errand);
+    auto gathered = GatherWidely(query, errand);
+    if (gathered) fan_out_.OnScan(std::chrono::microseconds(gathered->work.queue_us()));
     if (!IsUnavailable(gathered)) return gathered;
   }
   // Only a flat gather knows which slices are missing.
@@ -207,6 +212,24 @@ Result<cluster::Gathered> Coordinator::Assemble(Query& query, cluster::Errand er
     singles = OneByOne(query.view->state(), query.table->slices);
     reply.set_gather_us(reply.gather_us() + query.entry.Enter("waiting for a replica"));
   }
+}
+
+// For a table that has a merge tree.
+Result<cluster::Gathered> Coordinator::GatherWidely(Query& query, cluster::Errand errand) {
+  static auto& flat = metrics::Counter("query_flat_gathers_total", "Scans that skipped the tree");
+  const Source& source = query.table->slices;
+  if (!always_tree_ && fan_out_.PrefersFlat(source.parcels.size(), admission_.running())) {
+    flat.Increment();
+    const auto started = std::chrono::steady_clock::now();
+    cluster::Errand small = errand;
+    small.routes = source.flat;
+    small.request.set_most_merge_bytes(kMostFlatBytes);
+    auto gathered = Gather(query, source, std::move(small));
+    if (gathered || !gathered.error().Is(code::kOutOfMemory)) return gathered;
+    errand.request.set_age_us((std::chrono::steady_clock::now() - started) / 1us);
+  }
+  errand.routes = source.tree;
+  return Gather(query, source, std::move(errand));
 }
 
 Result<cluster::Gathered> Coordinator::Gather(Query& query, const Source& source,

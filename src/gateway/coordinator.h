@@ -8,6 +8,7 @@
 #include "cluster/gather/dispatcher.h"
 #include "cube/route.h"
 #include "gateway/admission.h"
+#include "gateway/fan_out.h"
 #include "gateway/query_log.h"
 #include "gateway/result_cache.h"
 #include "gateway/view_keeper.h"
@@ -26,6 +27,7 @@ class Coordinator {
     std::size_t threads = 1;
     std::uint64_t memory_bytes = 0;
     std::size_t tree_from_nodes = 100;
+    bool always_tree = false;  // From that size, whatever the load.
   };
 
   // Requires: the cluster's network stops before this goes.
@@ -49,6 +51,7 @@ class Coordinator {
   Result<query::Partial> Scan(Query& query, const pb::Cuboid& cuboid);
   Result<query::Partial> ScanWhatCubesLack(Query& query, const pb::Cuboid& cuboid);
   Result<cluster::Gathered> Assemble(Query& query, cluster::Errand errand);
+  Result<cluster::Gathered> GatherWidely(Query& query, cluster::Errand errand);
   Result<cluster::Gathered> Gather(Query& query, const Source& source, cluster::Errand errand);
   Result<query::Partial> Merge(Query& query, const pb::Cuboid& cuboid,
                                Result<cluster::Gathered> gathered);
@@ -56,6 +59,8 @@ class Coordinator {
   void DescribeNodes(const pb::State& state, pb::DescribeReply& reply) const;
 
   const std::size_t threads_;
+  const bool always_tree_;
+  FanOut fan_out_;
   std::atomic<std::size_t> merging_ = 0;
   ViewKeeper views_;
   cluster::Dispatcher dispatcher_;

@@ -21,6 +21,7 @@ Result<Coordinator::Options> OptionsFor(const cluster::Daemon& daemon) {
   if (nodes != nullptr && !absl::SimpleAtoi(nodes, &options.tree_from_nodes)) {
     return Fail(code::kInvalid, "SHELLCUBE_TREE_FROM_NODES is not a number");
   }
+  options.always_tree = nodes != nullptr;
   return options;
 }
 

@@ -6,6 +6,7 @@
 
 #include "cube/answer.h"
 #include "node/memory_watch.h"
+#include "node/query_metrics.h"
 #include "query/expression.h"
 #include "query/scanner.h"
 
@@ -24,8 +25,15 @@ Result<pb::Cuboid> ParseCuboid(const net::Call& call) {
   return cuboid;
 }
 
+Error TooLarge() {
+  return Fail(code::kOutOfMemory, "the groups are too many for one merger").error();
+}
+
 void Respond(const QueryCall& query, pb::ScanReply& reply, const Result<query::Partial>& partial) {
   if (!partial) return query.call->Fail(partial.error());
+  if (query.most_reply_bytes != 0 && cluster::DecodedBytes(*partial) > query.most_reply_bytes) {
+    return query.call->Fail(TooLarge());
+  }
   reply.set_backlog(query.scheduler.backlog());
   reply.set_short_of_memory(IsShortOfMemory());
   const Bytes encoded = cluster::EncodeForReply(*partial, reply);
@@ -93,9 +101,11 @@ class ScanJob final : public QueryJob {
     if (cancelled()) return Fail(code::kCancelled, "the query was cancelled");
     const auto open = SC_TRY(shard.Open());
     if (!open->slice) return Fail(code::kProtocol, "a cube fragment was named as a slice");
+    const auto started = Clock::now();
     const auto stats = lane.scanner->Scan(*open->slice, query_.call->cancelled());
     SC_TRY(shard.Vouch(*open, stats.transform([](const query::ScanStats&) {})));
     Count(*open, *stats, lane);
+    CountSliceScan(shard.key(), *stats, Clock::now() - started);
 
     const std::size_t held = lane.scanner->memory_bytes();
     if ((memory_bytes_ += held - std::exchange(lane.memory_bytes, held)) <= memory_limit_bytes_) {
@@ -147,6 +157,7 @@ class OneStepJob final : public QueryJob {
     work.set_queue_us((started - query_.received) / 1us);
     work.set_scan_us((Clock::now() - started) / 1us);
     cluster::AddWork(*reply_.mutable_work(), work);
+    reply_.set_step_us(work.scan_us());
     return {};
   }
 

@@ -14,6 +14,7 @@ namespace shellcube::node {
 struct QueryCall {
   std::shared_ptr<net::Call> call;
   const QueryScheduler& scheduler;
+  std::uint64_t most_reply_bytes = 0;  // As in ScanRequest.
   QueryScheduler::Clock::time_point received = QueryScheduler::Clock::now();
 };
 

@@ -14,7 +14,7 @@ constexpr std::chrono::hours kKeepUnused{24};
 }  // namespace
 
 CachedShard::CachedShard(store::Store& store, const pb::Shard& shard)
-    : store_(store), is_cube_(shard.key().kind() == pb::SHARD_KIND_CUBE) {
+    : store_(store), key_(shard.key()), is_cube_(shard.key().kind() == pb::SHARD_KIND_CUBE) {
   for (const pb::File& file : shard.files()) files_.push_back(DigestOf(file));
 }
 

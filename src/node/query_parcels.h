@@ -42,11 +42,13 @@ class CachedShard {
 
   void Close();
   [[nodiscard]] const std::vector<Digest>& files() const { return files_; }
+  [[nodiscard]] const pb::ShardKey& key() const { return key_; }
 
  private:
   Status Read(OpenShard& open) const;
 
   store::Store& store_;
+  const pb::ShardKey key_;
   const bool is_cube_;
   std::vector<Digest> files_;
   std::mutex opening_;

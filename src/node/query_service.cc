@@ -75,7 +75,8 @@ void QueryService::Scan(const pb::ScanRequest& request, const std::shared_ptr<ne
   if (shards.empty() || (request.has_cube_group() && shards.size() > 1)) {
     return call->Fail(Fail(code::kProtocol, "a scan names the wrong number of shards").error());
   }
-  const QueryCall query{.call = call, .scheduler = scheduler_};
+  const QueryCall query{
+      .call = call, .scheduler = scheduler_, .most_reply_bytes = request.most_reply_bytes()};
   if (request.has_cube_group()) {
     // It costs less than the step that it may have to wait for, so it goes first.
     return Submit(MakeCubeJob(query, shards.front(), request.cube_group()),
@@ -98,6 +99,7 @@ void QueryService::GatherBranch(pb::ScanRequest request, const std::shared_ptr<n
   const auto routes = std::make_shared<cluster::Routes>(cluster::BranchRoutes(request.branch()));
   request.clear_branch();
   const auto arrival = ArrivalOf(request);
+  const std::uint64_t most_reply_bytes = request.most_reply_bytes();
   const auto unprepared = std::make_shared<Unprepared>();
   cluster::Errand errand{.routes = routes,
                          .request = std::move(request),
@@ -107,7 +109,8 @@ void QueryService::GatherBranch(pb::ScanRequest request, const std::shared_ptr<n
                            const std::scoped_lock lock(unprepared->mutex);
                            unprepared->reply.add_unprepared_nodes(std::to_underlying(node));
                          }};
-  auto done = [this, call, routes, arrival, unprepared](Result<cluster::Gathered> gathered) {
+  auto done = [this, call, routes, arrival, most_reply_bytes,
+               unprepared](Result<cluster::Gathered> gathered) {
     if (!gathered && !gathered.error().Is(code::kUnavailable)) return call->Fail(gathered.error());
     std::unique_lock lock(unprepared->mutex);
     pb::ScanReply reply = unprepared->reply;
@@ -120,8 +123,10 @@ void QueryService::GatherBranch(pb::ScanRequest request, const std::shared_ptr<n
       return call->Respond(reply);
     }
     // The query has already queued once, for its scans.
-    Submit(MakeMergeJob({.call = call, .scheduler = scheduler_}, *std::move(gathered), reply),
-           {.arrival = arrival - 1s}, *call);
+    Submit(
+        MakeMergeJob({.call = call, .scheduler = scheduler_, .most_reply_bytes = most_reply_bytes},
+                     *std::move(gathered), reply),
+        {.arrival = arrival - 1s}, *call);
   };
   call->OnCancel(dispatcher_.Start(std::move(errand), std::move(done)));
 }

@@ -40,8 +40,11 @@ bool IsTree(const Routes& routes) {
 Gather::Report ReportOf(const pb::ScanReply& reply) {
   constexpr std::uint64_t kLeastTellingUs = 200;
   const pb::WorkStats& work = reply.work();
-  Gather::Report report{.backlog = reply.backlog(), .short_of_memory = reply.short_of_memory()};
-  if (work.scan_us() >= kLeastTellingUs && work.rows_scanned() > 0) {
+  Gather::Report report{.backlog = reply.backlog(),
+                        .short_of_memory = reply.short_of_memory(),
+                        .merging = std::chrono::microseconds(reply.step_us())};
+  // A merger's work is its neighbours'.
+  if (work.nodes_asked() == 0 && work.scan_us() >= kLeastTellingUs && work.rows_scanned() > 0) {
     report.pace = static_cast<double>(work.scan_us()) / static_cast<double>(work.rows_scanned());
   }
   return report;
@@ -74,20 +77,22 @@ void AddWork(pb::WorkStats& total, const pb::WorkStats& part) {
   total.set_retries(total.retries() + part.retries());
 }
 
-Bytes EncodeForReply(const query::Partial& partial, pb::ScanReply& reply) {
+std::uint64_t DecodedBytes(const query::Partial& partial) {
   constexpr std::size_t kValueBytes = sizeof(std::int64_t) + 1;
-  std::uint64_t rows = 0;
   std::uint64_t bytes = 0;
   for (const query::GroupTable& table : partial.tables) {
-    rows += table.rows;
     bytes += table.rows * kValueBytes * (table.keys.size() + table.aggregates.size());
     for (const query::States& states : table.aggregates) {
       bytes += (states.sums.size() * sizeof(Int128)) + (states.exact.size() * sizeof(ExactSum));
       for (const query::ValueBag& bag : states.bags) bytes += bag.memory_bytes();
     }
   }
-  reply.set_rows(rows);
-  reply.set_decoded_bytes(bytes);
+  return bytes;
+}
+
+Bytes EncodeForReply(const query::Partial& partial, pb::ScanReply& reply) {
+  for (const query::GroupTable& table : partial.tables) reply.set_rows(reply.rows() + table.rows);
+  reply.set_decoded_bytes(DecodedBytes(partial));
   return Bytes::Own(query::Encode(partial));
 }
 
@@ -96,8 +101,8 @@ struct Dispatcher::Run {
   Run(Errand asked, NodeTracker& tracker, std::uint64_t seed)
       : errand(std::move(asked)),
         gather(errand.routes->holders, tracker,
-               {.spread = errand.request.spread(),
-                .reads_files = !IsTree(*errand.routes),
+               {.kind = IsTree(*errand.routes) ? Gather::Kind::kBranches : Gather::Kind::kParcels,
+                .spread = errand.request.spread(),
                 .patience = errand.patience,
                 .seed = seed}) {}
 
@@ -138,7 +143,10 @@ std::optional<Result<Gathered>> Dispatcher::Run::TakeOutcome() {
 }
 
 Dispatcher::Dispatcher(net::Network& network, std::uint64_t memory_budget_bytes)
-    : network_(network), memory_budget_bytes_(memory_budget_bytes), seed_(RandomId()) {}
+    : network_(network),
+      memory_budget_bytes_(memory_budget_bytes),
+      tracker_(RandomId()),
+      seed_(RandomId()) {}
 
 std::function<void()> Dispatcher::Start(Errand errand, std::function<void(Result<Gathered>)> done) {
   Lock lock(mutex_);
@@ -188,6 +196,8 @@ void Dispatcher::Advance(const RunPtr& run, Lock lock) {
   for (const Gather::Send& send : actions.sends) {
     pb::ScanRequest request = run->errand.request;
     request.set_age_us(request.age_us() + ((now - run->started) / 1us));
+    request.set_most_reply_bytes(request.most_merge_bytes() * send.parts.size() /
+                                 run->errand.routes->holders.size());
     for (const std::uint32_t part : send.parts) {
       request.MergeFrom(run->errand.routes->requests[part]);
     }

@@ -37,6 +37,7 @@ struct Gathered {
 
 void AddWork(pb::WorkStats& total, const pb::WorkStats& part);
 
+std::uint64_t DecodedBytes(const query::Partial& partial);
 // The attachment of a reply with that partial, whose sizes it puts in `reply`.
 Bytes EncodeForReply(const query::Partial& partial, pb::ScanReply& reply);
 

@@ -17,6 +17,7 @@ constexpr Duration kSoonestBlindHedge = 2s;
 constexpr Duration kFirstPause = 2ms;
 constexpr int kMostDoublings = 8;
 constexpr double kUncachedSlowness = 8;
+constexpr Duration kBranchMessages = 3ms;  // A merger's CPU for a dozen requests and replies.
 
 bool IsRing(std::span<const Holders> parts) {
   return std::ranges::find_first_of(parts.front(), parts.back()) != parts.front().end();
@@ -47,6 +48,7 @@ bool Gather::OnAnswer(std::uint32_t attempt, const Report& report, Time now) {
   winner.pace = report.pace;
   tracker_.OnAnswer(winner.node, report.backlog, now - winner.sent, now);
   tracker_.OnMemory(report.short_of_memory);
+  if (options_.kind == Kind::kBranches) tracker_.OnMerging(winner.node, report.merging, now);
   slowest_answer_ = std::max(slowest_answer_.value_or(Duration()), now - winner.sent);
   // No open attempt ever has a part that is done, which is what keeps the replies disjoint.
   for (const std::uint32_t index : winner.parts) {
@@ -181,8 +183,8 @@ void Gather::HedgeLate(Time now) {
 Duration Gather::LateAfter() const {
   const Duration late = std::max(
       {kSoonestHedge, 3 * tracker_.typical_latency(), 3 * slowest_answer_.value_or(Duration())});
-  const bool is_telling =
-      (slowest_answer_ || parts_.size() == 1) && !SparesMemory() && options_.reads_files;
+  const bool is_telling = (slowest_answer_ || parts_.size() == 1) &&
+                          options_.kind == Kind::kParcels && !tracker_.short_of_memory();
   return is_telling ? late : std::max(kSoonestBlindHedge, 10 * late);
 }
 
@@ -193,18 +195,19 @@ Offers Gather::OffersFor(std::uint32_t index, Time now) const {
     const bool asked = std::ranges::any_of(
         part.attempts, [&](std::uint32_t attempt) { return attempts_[attempt].node == node; });
     if (asked || tracker_.IsSilent(node) || std::ranges::contains(part.failed, node)) continue;
-    // Noise of up to a tenth keeps processes that know the same from all choosing the same.
-    const auto noise = static_cast<double>(Mix(options_.seed + std::to_underlying(node)) % 1024);
-    offers.push_back({node, PriceOf(index, node, now) * (1 + (noise / 10240))});
+    offers.push_back({node, PriceOf(index, node, now)});
   }
   return offers;
 }
 
-// Sharing a part among its holders keeps every copy of it in memory. Where they don't all fit,
-// waiting in any queue is quicker than reading from disks.
 double Gather::PriceOf(std::uint32_t index, NodeId node, Time now) const {
-  if (!SparesMemory()) return tracker_.Price(node, now);
-  return tracker_.Slowness(node, now) * (node == holders_[index].front() ? 1 : kUncachedSlowness);
+  if (options_.kind == Kind::kBranches) return tracker_.MergerPrice(node, now);
+  const double noise = Noise(options_.seed, node);
+  if (!tracker_.short_of_memory()) return noise * tracker_.Price(node, now);
+  // Sharing a part among its holders keeps every copy of it in memory. Where they don't all fit,
+  // waiting in any queue is quicker than reading from disks.
+  const bool is_first = node == holders_[index].front();
+  return noise * tracker_.Slowness(node, now) * (is_first ? 1 : kUncachedSlowness);
 }
 
 void Gather::Ask(std::vector<std::uint32_t> parts, Time now) {
@@ -216,7 +219,8 @@ void Gather::Ask(std::vector<std::uint32_t> parts, Time now) {
   std::vector<Offers> offers;
   offers.reserve(parts.size());
   for (const std::uint32_t part : parts) offers.push_back(OffersFor(part, now));
-  const auto chosen = options_.spread ? ChooseManyNodes(offers) : ChooseFewNodes(offers);
+  const bool spread = options_.spread && options_.kind == Kind::kParcels;
+  const auto chosen = spread ? ChooseManyNodes(offers) : ChooseFewNodes(offers);
 
   const auto first = static_cast<std::uint32_t>(attempts_.size());
   absl::flat_hash_map<NodeId, std::uint32_t> shared;
@@ -231,6 +235,8 @@ void Gather::Ask(std::vector<std::uint32_t> parts, Time now) {
   }
   for (std::uint32_t i = first; i < attempts_.size(); ++i) {
     tracker_.OnSent(attempts_[i].node, attempts_[i].parts.size(), now);
+    if (options_.kind == Kind::kBranches)
+      tracker_.OnMerging(attempts_[i].node, kBranchMessages, now);
     actions_.sends.push_back({i, attempts_[i].node, attempts_[i].parts});
   }
 }

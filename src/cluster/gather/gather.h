@@ -21,10 +21,14 @@ using Parts = absl::InlinedVector<std::uint32_t, 4>;
 // The replies that it accepts cover disjoint sets of parts, whatever is lost, repeated or late.
 class Gather {
  public:
+  enum class Kind : std::uint8_t {
+    kParcels,
+    kBranches,  // The holders only gather the parts from others.
+  };
   struct Options {
+    Kind kind = Kind::kParcels;
     bool spread = false;
-    bool reads_files = true;  // False if the holders only gather the parts from others.
-    Duration patience{};      // How long a part may be without any holder that answers.
+    Duration patience{};  // How long a part may be without any holder that answers.
     std::uint64_t seed = 0;
   };
   struct Send {
@@ -36,6 +40,7 @@ class Gather {
     std::size_t backlog = 0;
     double pace = 0;  // Time spent on each row, in any unit, or 0 if too little to tell.
     bool short_of_memory = false;
+    Duration merging{};
   };
   // What the owner must do. Attempts are numbered from 0, in the order sent.
   struct Actions {
@@ -90,9 +95,6 @@ class Gather {
   static void ForgiveLater(Part& part, Time now);
   void Ask(std::vector<std::uint32_t> parts, Time now);
   [[nodiscard]] Offers OffersFor(std::uint32_t part, Time now) const;
-  [[nodiscard]] bool SparesMemory() const {
-    return options_.reads_files && tracker_.short_of_memory();
-  }
   [[nodiscard]] double PriceOf(std::uint32_t part, NodeId node, Time now) const;
   [[nodiscard]] Duration LateAfter() const;
 

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cmath>
 
+#include "base/bytes.h"
+
 namespace shellcube::cluster {
 namespace {
 
@@ -19,13 +21,16 @@ constexpr Duration kProbeAgainAfter = 100ms;
 constexpr Duration kRumourAfter = 500ms;
 constexpr Duration kFirstHandFor = 1s;
 
-// A merger hears from each node about twice a second.
 constexpr double kBacklogMemorySeconds = 3;
 constexpr double kPenaltyMemorySeconds = 2;
 constexpr double kPaceMemorySeconds = 10;
 constexpr double kPaceNoise = 1.1;
 constexpr double kMostPenalty = 30;
 constexpr double kIdlePrice = 3;
+
+constexpr Duration kFavourLasts = 2s;  // So that all nodes get their turn.
+constexpr double kMergingMemorySeconds = 0.5;
+constexpr double kFullMergingShare = 0.1;
 
 double Seconds(Duration duration) { return std::chrono::duration<double>(duration).count(); }
 
@@ -38,6 +43,10 @@ void Blend(double& average, double sample, double weight) {
 }
 
 }  // namespace
+
+double Noise(std::uint64_t seed, NodeId node) {
+  return 1 + (static_cast<double>(Mix(seed + std::to_underlying(node)) % 1024) / 10240);
+}
 
 void NodeTracker::OnSent(NodeId node, std::size_t parcels, Time now) {
   Node& known = nodes_[node];
@@ -66,6 +75,12 @@ void NodeTracker::OnPace(NodeId node, double ratio, Time now) {
   Node& known = nodes_[node];
   known.log_pace *= Fade(now - std::exchange(known.paced, now), kPaceMemorySeconds);
   Blend(known.log_pace, std::log(ratio), 1.0 / 4);
+}
+
+void NodeTracker::OnMerging(NodeId node, Duration cost, Time now) {
+  Node& known = nodes_[node];
+  known.merging_s *= Fade(now - std::exchange(known.merged, now), kMergingMemorySeconds);
+  known.merging_s += Seconds(cost);
 }
 
 void NodeTracker::Penalize(NodeId node, Time now) {
@@ -154,6 +169,17 @@ double NodeTracker::Price(NodeId node, Time now) const {
   const double others =
       std::lerp(others_, known.others, Fade(now - known.reported, kBacklogMemorySeconds));
   return (kIdlePrice + static_cast<double>(known.in_flight) + others) * Slowness(node, now);
+}
+
+double NodeTracker::MergerPrice(NodeId node, Time now) const {
+  const auto turn = static_cast<std::uint64_t>(now.time_since_epoch() / kFavourLasts);
+  const double favour = Noise(Mix(seed_ + turn), node);
+  const auto found = nodes_.find(node);
+  if (found == nodes_.end()) return favour;
+  const Node& known = found->second;
+  const double share =
+      known.merging_s * Fade(now - known.merged, kMergingMemorySeconds) / kMergingMemorySeconds;
+  return favour * Slowness(node, now) * std::max(1.0, share / kFullMergingShare);
 }
 
 double NodeTracker::Slowness(NodeId node, Time now) const {

@@ -16,6 +16,9 @@ namespace shellcube::cluster {
 using Duration = std::chrono::steady_clock::duration;
 using Time = std::chrono::steady_clock::time_point;
 
+// From 1 to 1.1. It keeps processes that know the same from all choosing the same.
+double Noise(std::uint64_t seed, NodeId node);
+
 // A busy node answers a probe at once, since probes skip its queue. A paused, dead or cut-off one
 // doesn't, and is silent until it is next heard from.
 class NodeTracker {
@@ -24,6 +27,9 @@ class NodeTracker {
   static constexpr double kHedgeShare = 0.05;
   static constexpr double kHedgesPerSecond = 4;
   static constexpr double kHedgeBurst = 20;
+
+  // Trackers with different seeds favour different mergers.
+  explicit NodeTracker(std::uint64_t seed = 0) : seed_(seed) {}
 
   void OnSent(NodeId node, std::size_t parcels, Time now);
   // Once for each OnSent, however the request ended.
@@ -34,6 +40,8 @@ class NodeTracker {
   void OnMemory(bool is_short);
   // It took `ratio` times as long for each row as the other nodes did in the same query.
   void OnPace(NodeId node, double ratio, Time now);
+  // Gathering and merging a branch for this process takes that much more of its CPU.
+  void OnMerging(NodeId node, Duration cost, Time now);
   // The node refused a request, or lost to a hedge.
   void Penalize(NodeId node, Time now);
   void OnUnreachable(NodeId node, Time now);
@@ -54,6 +62,9 @@ class NodeTracker {
   [[nodiscard]] std::size_t ParcelsInFlight(NodeId node) const;
   // Proportional to how long a further parcel would take there.
   [[nodiscard]] double Price(NodeId node, Time now) const;
+  // Low for the same few nodes of a branch, until they spend a tenth of a core on merging. A merger
+  // that is seldom asked has old news of its neighbours' queues, and so chooses badly among them.
+  [[nodiscard]] double MergerPrice(NodeId node, Time now) const;
   // The part of the price that isn't its queue: 1 for a sound node, and more for others.
   [[nodiscard]] double Slowness(NodeId node, Time now) const;
   // Whether many of the nodes are. They are taken to be until one has answered.
@@ -72,6 +83,8 @@ class NodeTracker {
     Time penalized;
     double log_pace = 0;
     Time paced;
+    double merging_s = 0;  // Lately.
+    Time merged;
 
     bool silent = false;
     Time silent_since;
@@ -87,6 +100,7 @@ class NodeTracker {
   void SetSilent(Node& node, bool silent, Time now);
   [[nodiscard]] double ProbePatienceSeconds(Time now) const;
 
+  std::uint64_t seed_;
   absl::flat_hash_map<NodeId, Node> nodes_;
   std::uint64_t changes_ = 0;
   double answers_ = 0;
