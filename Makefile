@@ -10,7 +10,7 @@ export PYTHONNOUSERSITE := 1
 export RC_PARAMS ?= seed=1
 export SHELLCUBE_BIN := $(abspath $(BUILD))/bin
 
-.PHONY: help environment build build-all demo test lint format sanitize install dist bench clean
+.PHONY: help environment build build-all demo test lint format sanitize test-systemd install dist bench clean
 .NOTPARALLEL:
 
 help: ## Lists the targets
@@ -40,6 +40,9 @@ format: environment ## Formats the source
 
 sanitize: build ## Runs tests under SANITIZER: address,undefined or thread
 	@scripts/sanitize.sh "$(SANITIZER)" $(ARGS)
+
+test-systemd: build ## Checks the systemd units in an emulated Debian; needs root
+	@tests/systemd/run.sh "$(BUILD)"
 
 install: build ## Installs into PREFIX, by default ~/.local
 	@env python packaging/bundle.py install "$(BUILD)" "$(DESTDIR)$(PREFIX)"

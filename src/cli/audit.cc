@@ -13,6 +13,7 @@
 
 #include "base/file.h"
 #include "cli/connection.h"
+#include "cli/file_owner.h"
 
 namespace shellcube::cli {
 namespace {
@@ -36,6 +37,7 @@ Status Append(const std::filesystem::path& path, const Json& event) {
   record.update(Caller());
   record.update(event);
   const std::string line = record.dump(-1, ' ', false, Json::error_handler_t::replace) + "\n";
+  const AsOwnerOf owner(path);
   SC_TRY(MakeFolder(path.parent_path(), 0755));
   const Descriptor file = SC_TRY(Descriptor::Open(path, O_WRONLY | O_CREAT | O_APPEND));
   if (write(file.get(), line.data(), line.size()) != std::ssize(line) ||

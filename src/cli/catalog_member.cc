@@ -120,8 +120,9 @@ Result<std::string> TakeTurn(const Config& config, const Member& leader) {
 }
 
 struct Entrance {
-  bool first = false;
-  bool on_own_data = false;
+  enum class Way : std::uint8_t { kFounding, kOnOwnData, kAsLearner };
+
+  Way way = Way::kAsLearner;
   std::vector<std::string> peers;  // NAME=URL
 };
 
@@ -146,8 +147,7 @@ Result<Entrance> Enter(const Config& config, const Member& self, bool await_elec
     }
     return entrance;
   }
-  entrance.first = never_started;
-  entrance.on_own_data = !never_started;
+  entrance.way = never_started ? Entrance::Way::kFounding : Entrance::Way::kOnOwnData;
   if (HasLostCatalogData(config, self)) {
     return Fail(code::kUnavailable, "its data is gone, and the other members have no quorum",
                 "Start them. If most have lost their data, run 'shellcube reset-catalog' on each "
@@ -208,12 +208,12 @@ void Promote(const Config& config, const Member& self, pid_t etcd) {
 }
 
 // In a grandchild, since etcd would never reap a child.
-void WatchInBackground(const Config& config, const Member& self, bool on_own_data) {
+void WatchInBackground(const Config& config, const Member& self, Entrance::Way way) {
   const pid_t etcd = getpid();
   const pid_t child = fork();
   if (child == 0) {
     if (fork() == 0) {
-      if (on_own_data) EndIfLeftBehind(config, self, etcd);
+      if (way == Entrance::Way::kOnOwnData) EndIfLeftBehind(config, self, etcd);
       Promote(config, self, etcd);
     }
     _exit(0);
@@ -234,7 +234,8 @@ std::vector<std::string> EtcdArguments(const Config& config, const Member& self,
       "--initial-advertise-peer-urls=" + PeerUrl(self),
       "--listen-metrics-urls=http://" + self.ListenAt(self.metrics_port),
       "--initial-cluster=" + absl::StrJoin(entrance.peers, ","),
-      std::format("--initial-cluster-state={}", entrance.first ? "new" : "existing"),
+      std::format("--initial-cluster-state={}",
+                  entrance.way == Entrance::Way::kFounding ? "new" : "existing"),
       "--initial-cluster-token=" + config.id,
 
       "--peer-cert-allowed-cn=catalog",
@@ -274,8 +275,8 @@ Status RunCatalogMember(const Config& config, const Member& self) {
     if (problem != std::exchange(last_problem, problem)) spdlog::warn("waiting: {}", problem);
     std::this_thread::sleep_for(200ms);
   }
-  if (entrance->first) AwaitPredecessor(config, self);
-  WatchInBackground(config, self, entrance->on_own_data);
+  if (entrance->way == Entrance::Way::kFounding) AwaitPredecessor(config, self);
+  WatchInBackground(config, self, entrance->way);
   ClearEnvironment();
   return cluster::Execute(EtcdArguments(config, self, *entrance));
 }

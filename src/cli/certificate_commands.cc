@@ -14,6 +14,7 @@
 #include "base/parallel.h"
 #include "cli/cluster_folder.h"
 #include "cli/command.h"
+#include "cli/file_owner.h"
 #include "cli/members.h"
 #include "cluster/health_endpoint.h"
 #include "cluster/http.h"
@@ -144,6 +145,7 @@ Result<std::vector<std::string>> Laggards(const Config& config, const Step& step
 }
 
 Status Rekey(const Config& config, bool at_once) {
+  const AsOwnerOf owner(config.credentials_folder());
   const Descriptor lock = SC_TRY(LockFolder(config.folder));
   const std::size_t done = std::min(StepsDone(config), kSteps.size());
   if (done == 0) SC_TRY(Prepare(config));
@@ -186,6 +188,7 @@ Status Renew(const Config& config) {
   if (fs::exists(WorkFolder(config))) {
     return Fail(code::kConflict, "the keys are being replaced", "Finish with 'shellcube rekey'.");
   }
+  const AsOwnerOf owner(config.credentials_folder());
   SC_TRY(RenewCertificates(config, config.credentials_folder()));
   std::println("Renewed the certificates for two years.{}",
                IsLocal(config) ? "" : " Copy credentials/*.crt to each host.");

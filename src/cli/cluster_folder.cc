@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <sys/file.h>
 
+#include "cli/file_owner.h"
 #include "net/certificates.h"
 
 namespace shellcube::cli {
@@ -32,6 +33,7 @@ Status EditConfig(Config& config, const std::function<Status(Config&)>& edit) {
   const Descriptor lock = SC_TRY(LockFolder(config.folder));
   config = SC_TRY(Config::Load(config.folder));
   SC_TRY(edit(config));
+  const AsOwnerOf owner(config.folder);
   return config.Save();
 }
 

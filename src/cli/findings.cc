@@ -17,7 +17,8 @@ using net::Role;
 constexpr std::chrono::days kRenewalNotice{60};
 constexpr double kFullShare = 0.9;
 constexpr std::string_view kStartRemedy =
-    "Run 'shellcube up', or 'shellcube start' on each one's host, and read logs/ there.";
+    "Read each one's log on its host, and start it there: by systemctl, 'shellcube start' or "
+    "'shellcube up'.";
 
 std::string StateOfNode(const pb::NodeHealth& node) {
   if (node.state() == pb::NodeHealth::UP) return "up";
@@ -127,7 +128,8 @@ std::vector<Error> Problems(const Findings& findings) {
   const auto is_down = [](const MemberFinding& member) { return StateOf(member.health) == "down"; };
   if (std::ranges::all_of(std::views::values(findings.members), is_down)) {
     return {{.cause = "the cluster is stopped",
-             .remedy = "Run 'shellcube up', or 'shellcube start' on each host."}};
+             .remedy = "Run 'shellcube up', or on each host 'shellcube start' or 'systemctl start "
+                       "shellcube.target'."}};
   }
   std::vector<Error> problems;
   ReportOutages(findings, problems);
@@ -144,7 +146,7 @@ std::vector<Error> Problems(const Findings& findings) {
                                    {Role::kController, "controller"}}) {
     Report(problems, InState(findings, role, "down"), noun, "down", kStartRemedy);
     Report(problems, InState(findings, role, "catching_up"), noun, "not ready",
-           "If that lasts, read logs/ on each one's host.");
+           "If that lasts, read each one's log on its host.");
   }
   for (const auto& [gateway, subjects] : findings.out_of_step) {
     Report(problems, subjects, "name", "out of step on " + gateway,

@@ -178,12 +178,15 @@ Status Start(const Config& config, const StartOptions& options) {
   return StartMembers(config, members, std::chrono::seconds(options.wait_s));
 }
 
+CLI::Option* AddHostOption(CLI::App& app, std::string& host) {
+  return app.add_option("--host", host, "This host as it was listed; by default its own name");
+}
+
 const Command kStart(
     "start", "Starts this host's members of a cluster",
     [](CLI::App& app) -> ClusterAction {
       auto options = std::make_shared<StartOptions>();
-      CLI::Option* host = app.add_option("--host", options->host,
-                                         "This host as it was listed; by default its own name");
+      CLI::Option* host = AddHostOption(app, options->host);
       app.add_option("--name", options->names, "Only these members")->excludes(host);
       app.add_option("--data", options->data, "Where this host keeps its data")->type_name("DIR");
       app.add_option("--logs", options->logs, "Where this host keeps its logs")->type_name("DIR");
@@ -202,8 +205,7 @@ Status Restart(const Config& config, const std::vector<std::string>& names) {
                 "Use 'shellcube up' or 'shellcube start'.");
   }
   for (const Member& member : members) {
-    SC_TRY(StopMembers(config, {member}));
-    SC_TRY(StartMembers(config, {member}));
+    SC_TRY(RestartMember(config, member));
     std::println("Restarted {}.", member.name);
   }
   return {};
@@ -225,6 +227,20 @@ const Command kRun(
       app.add_option("--name", *name, "The member to run")->required();
       return [name](const Config& config) -> Status {
         return RunMember(config, SC_TRY(config.Find(*name)));
+      };
+    },
+    Audit::kNo);
+
+const Command kUnits(
+    "units", "Lists the systemd units of this host's members",
+    [](CLI::App& app) -> ClusterAction {
+      auto host = std::make_shared<std::string>();
+      AddHostOption(app, *host);
+      return [host](const Config& config) -> Status {
+        for (const Member& member : SC_TRY(MembersOnHost(config, *host))) {
+          std::println("{}", UnitOf(member));
+        }
+        return {};
       };
     },
     Audit::kNo);

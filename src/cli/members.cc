@@ -16,6 +16,8 @@
 #include "base/file.h"
 #include "base/parallel.h"
 #include "cli/catalog_member.h"
+#include "cli/file_owner.h"
+#include "cluster/control_group.h"
 #include "cluster/health_endpoint.h"
 #include "cluster/process.h"
 
@@ -42,7 +44,10 @@ std::vector<std::string> CommandLine(const Config& config, const Member& member)
 
 std::string LogAdvice(const Config& config, const Member& member) {
   std::ifstream log(config.LogOf(member));
-  if (!log) return std::format("See its log on {}.", member.host);
+  if (!log) {
+    return std::format("See its log on {}: in logs/, or by 'journalctl -u {}'.", member.host,
+                       UnitOf(member));
+  }
   std::deque<std::string> last;
   for (std::string line; std::getline(log, line);) {
     last.push_back(line);
@@ -50,6 +55,18 @@ std::string LogAdvice(const Config& config, const Member& member) {
   }
   return std::format("Its log, {}, ends:\n{}", config.LogOf(member).string(),
                      absl::StrJoin(last, "\n"));
+}
+
+// Root would add files to its folder that the owner can't read. NFS shows root's own as nobody's.
+Status CheckAccount(const Config& config, const Member& member) {
+  constexpr uid_t kNobody = 65534;
+  if (!std::filesystem::exists(member.folder)) return {};
+  const std::optional<Owner> owner = OtherOwnerOf(member.folder);
+  if (!owner || owner->user == kNobody || !OtherOwnerOf(config.credentials_folder())) return {};
+  return Fail(
+      code::kDenied,
+      std::format("{}'s files belong to user {}, and not to root", member.name, owner->user),
+      std::format("Run this as that user, or run 'systemctl start {}'.", UnitOf(member)));
 }
 
 // One member on its way to serving.
@@ -69,6 +86,7 @@ class Starter {
       return Fail(code::kUnavailable, member_->name + " stopped as it started",
                   LogAdvice(*config_, *member_));
     }
+    SC_TRY(CheckAccount(*config_, *member_));
     SC_TRY(MakeFolder(config_->LogOf(*member_).parent_path(), 0755));
     child_ = SC_TRY(cluster::Spawn({.arguments = CommandLine(*config_, *member_),
                                     .environment = cluster::OwnEnvironment(),
@@ -155,9 +173,25 @@ struct Stage {
   std::chrono::seconds patience;
 };
 
+Status End(const Config& config, const Members& members) {
+  // etcd's leader would spend seconds looking for a successor among members that are stopping.
+  for (const Stage& stage : {Stage{{net::Role::kGateway, net::Role::kController}, 3s},
+                             Stage{{net::Role::kNode}, 3s}, Stage{{net::Role::kCatalog}, 1s}}) {
+    Members chosen = members;
+    std::erase_if(chosen,
+                  [&](const Member& one) { return !std::ranges::contains(stage.roles, one.role); });
+    if (SC_TRY(Signal(config, chosen, SIGTERM, stage.patience))) continue;
+    if (SC_TRY(Signal(config, chosen, SIGKILL, 30s))) continue;
+    return Fail(code::kUnavailable, "a member does not end even when killed",
+                "It may be waiting for a failed disk. 'shellcube status' gives its process.");
+  }
+  return {};
+}
+
 }  // namespace
 
 Status RunMember(const Config& config, const Member& member) {
+  SC_TRY(CheckAccount(config, member));
   if (member.role == net::Role::kCatalog) return RunCatalogMember(config, member);
   return cluster::Execute(CommandLine(config, member));
 }
@@ -171,18 +205,31 @@ Status AwaitMembers(const Config& config, const Members& members, std::chrono::s
 }
 
 Status StopMembers(const Config& config, const Members& members) {
-  // etcd's leader would spend seconds looking for a successor among members that are stopping.
-  for (const Stage& stage : {Stage{{net::Role::kGateway, net::Role::kController}, 3s},
-                             Stage{{net::Role::kNode}, 3s}, Stage{{net::Role::kCatalog}, 1s}}) {
-    Members chosen = members;
-    std::erase_if(chosen,
-                  [&](const Member& one) { return !std::ranges::contains(stage.roles, one.role); });
-    if (SC_TRY(Signal(config, chosen, SIGTERM, stage.patience))) continue;
-    if (SC_TRY(Signal(config, chosen, SIGKILL, 30s))) continue;
-    return Fail(code::kUnavailable, "a member does not end even when killed",
-                "It may be waiting for a failed disk. 'shellcube status' gives its process.");
+  for (const Member& member : members) {
+    if (!RunsUnderSystemd(config, member)) continue;
+    return Fail(code::kConflict,
+                std::format("systemd runs {}, and would start it again", member.name),
+                std::format("Run 'systemctl stop {}', or stop shellcube.target for all of this "
+                            "machine's members.",
+                            UnitOf(member)));
   }
-  return {};
+  return End(config, members);
+}
+
+Status RestartMember(const Config& config, const Member& member) {
+  const bool launch = !RunsUnderSystemd(config, member);
+  if (launch) SC_TRY(CheckAccount(config, member));
+  SC_TRY(End(config, {member}));
+  return Await(config, {member}, kStartPatience, launch);
+}
+
+std::string UnitOf(const Member& member) {
+  return std::format("shellcube@{}.service", member.name);
+}
+
+bool RunsUnderSystemd(const Config& config, const Member& member) {
+  const std::optional<pid_t> pid = cluster::PidOf(config, member);
+  return pid && cluster::ControlGroupOf(*pid).filename() == UnitOf(member);
 }
 
 Status CheckMember(const Config& config, const Member& member) {

@@ -26,8 +26,16 @@ Status StartMembers(const cluster::Config& config, const Members& members,
 Status AwaitMembers(const cluster::Config& config, const Members& members,
                     std::chrono::seconds patience);
 
-// Returns once they have ended. Those that take too long are killed, which loses nothing.
+// Returns once they have ended. Those that take too long are killed, which loses nothing. It stops
+// none if systemd runs any, since that would start again.
 Status StopMembers(const cluster::Config& config, const Members& members);
+
+// Stops it, and waits until it serves again. One that systemd ran is left for systemd to start.
+Status RestartMember(const cluster::Config& config, const cluster::Member& member);
+
+// The name that systemd knows it by.
+std::string UnitOf(const cluster::Member& member);
+bool RunsUnderSystemd(const cluster::Config& config, const cluster::Member& member);
 
 // Why the member doesn't serve, if it doesn't. No answer is code::kUnavailable.
 Status CheckMember(const cluster::Config& config, const cluster::Member& member);

@@ -11,6 +11,7 @@
 #include "cli/connection.h"
 #include "cli/members.h"
 #include "cli/new_cluster.h"
+#include "cli/quantities.h"
 #include "cli/shape_options.h"
 #include "cluster/membership.h"
 
@@ -69,8 +70,9 @@ Status CheckMoved(Cluster& cluster, const std::vector<std::string>& names) {
     }
     if (health.misplaced_shards() + health.slices_to_split() > 0) {
       return Fail(code::kUnavailable,
-                  std::format("{} shards are still to move, and {} slices to split",
-                              health.misplaced_shards(), health.slices_to_split()));
+                  std::format("{} shards ({}) are still to move, and {} slices to split",
+                              health.misplaced_shards(), Size(health.misplaced_bytes()),
+                              health.slices_to_split()));
     }
   }
   return {};
@@ -123,13 +125,15 @@ Status Drain(Cluster& cluster, const Config& /*config*/, const NodeOptions& opti
 
 // A removed node's copies would escape the purge of withdrawn facts, so they must not stay.
 Status Retire(Config& config, const Member& node) {
-  SC_TRY(StopMembers(config, {node}));
-  const bool ours = IsLocal(config) && node.folder.parent_path() == config.folder / "data" &&
-                    std::ranges::all_of(node.disks, [&](const auto& disk) {
-                      return disk.parent_path() == node.folder;
-                    });
+  const bool supervised = RunsUnderSystemd(config, node);
+  if (!supervised) SC_TRY(StopMembers(config, {node}));
+  const bool ours =
+      !supervised && IsLocal(config) && node.folder.parent_path() == config.folder / "data" &&
+      std::ranges::all_of(node.disks,
+                          [&](const auto& disk) { return disk.parent_path() == node.folder; });
   if (ours) std::filesystem::remove_all(node.folder);
-  std::println("Removed {}.{}", node.name, ours ? "" : " Stop it if it runs, and erase its disks.");
+  std::println("Removed {}.{}", node.name,
+               ours ? "" : " Stop it if it runs, disable any unit of its, and erase its disks.");
   return EditConfig(config, [&](Config& current) -> Status {
     std::erase_if(current.members, [&](const Member& member) { return member.name == node.name; });
     return {};

@@ -7,6 +7,7 @@
 #include <nlohmann/json.hpp>
 
 #include "cli/quantities.h"
+#include "cluster/http.h"
 
 namespace shellcube::cli {
 namespace {
@@ -18,7 +19,8 @@ using Json = nlohmann::ordered_json;
 constexpr std::size_t kNodesShown = 20;
 
 std::string Url(const Findings& findings, const Member& gateway, bool with_password) {
-  const std::string password = with_password && findings.password ? ":" + *findings.password : "";
+  const std::string password =
+      with_password && findings.password ? ":" + cluster::EscapedForUrl(*findings.password) : "";
   return std::format("postgresql://{}{}@{}/{}", cluster::kAdministrator, password,
                      gateway.At(gateway.sql_port), cluster::kDatabase);
 }
@@ -105,6 +107,7 @@ Json HealthJson(const Result<pb::Health>& account) {
       {"under_replicated", health.under_replicated()},
       {"unavailable", health.unavailable_size()},
       {"misplaced_shards", health.misplaced_shards()},
+      {"misplaced_bytes", health.misplaced_bytes()},
       {"slices_to_split", health.slices_to_split()},
       {"shards_to_compact", health.shards_to_compact()},
       {"purged", health.purged()},

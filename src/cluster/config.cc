@@ -263,7 +263,8 @@ net::Credentials Config::ForCatalog(net::Credentials credentials) const {
 }
 
 Result<std::string> Config::AdministratorPassword() const {
-  return ReadFile(credentials_folder() / "password");
+  const std::string text = SC_TRY(ReadFile(credentials_folder() / "password"));
+  return text.substr(0, text.find_first_of("\r\n"));
 }
 
 fs::path Config::LockOf(const Member& member) const {

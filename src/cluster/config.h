@@ -78,6 +78,7 @@ struct Config {
   [[nodiscard]] net::Credentials CredentialsFor(net::Role role) const;
   // A site's own etcd has its own authority, which must vouch for no member.
   [[nodiscard]] net::Credentials ForCatalog(net::Credentials credentials) const;
+  // The first line of its file.
   [[nodiscard]] Result<std::string> AdministratorPassword() const;
 
   [[nodiscard]] std::filesystem::path credentials_folder() const { return folder / "credentials"; }

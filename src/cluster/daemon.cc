@@ -5,7 +5,6 @@
 #include <spdlog/pattern_formatter.h>
 #include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
-#include <sys/resource.h>
 #include <sys/signalfd.h>
 #include <sys/stat.h>
 #include <unistd.h>
@@ -76,7 +75,8 @@ Status Run(const std::string& folder, const std::string& name, net::Role role,
   // A gateway shares files with PostgreSQL's account, and guards its folder instead.
   if (role != net::Role::kGateway) umask(077);
   Daemon daemon(config, self);
-  spdlog::info("starting version {} as process {}", SHELLCUBE_VERSION, getpid());
+  spdlog::info("starting version {} as process {}, with {} threads and {} MiB", SHELLCUBE_VERSION,
+               getpid(), daemon.threads(), daemon.memory_bytes() >> 20);
   return serve(daemon);
 }
 

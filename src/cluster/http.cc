@@ -48,4 +48,11 @@ Result<HttpResponse> HttpSession::Fetch(const HttpRequest& request) {
   return response;
 }
 
+std::string EscapedForUrl(const std::string& text) {
+  const std::unique_ptr<char, decltype(&curl_free)> escaped(
+      curl_easy_escape(nullptr, text.c_str(), 0), curl_free);
+  SC_CHECK(escaped != nullptr);
+  return escaped.get();
+}
+
 }  // namespace shellcube::cluster

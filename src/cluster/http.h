@@ -35,6 +35,9 @@ class HttpSession {
   std::unique_ptr<void, void (*)(void*)> curl_;
 };
 
+// With all but letters, digits and "-._~" percent-encoded.
+std::string EscapedForUrl(const std::string& text);
+
 inline Result<HttpResponse> Fetch(const HttpRequest& request) {
   return HttpSession().Fetch(request);
 }

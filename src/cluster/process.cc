@@ -6,12 +6,12 @@
 #include <sys/wait.h>
 #include <unistd.h>
 
-#include <algorithm>
 #include <array>
 #include <cerrno>
-#include <charconv>
 #include <csignal>
 #include <format>
+
+#include "cluster/control_group.h"
 
 namespace shellcube::cluster {
 namespace {
@@ -55,13 +55,7 @@ void PrepareProcess() {
   std::signal(SIGPIPE, SIG_IGN);
 }
 
-std::uint64_t UsableMemoryBytes() {
-  const auto physical = static_cast<std::uint64_t>(sysconf(_SC_PHYS_PAGES)) * getpagesize();
-  const std::string limit = ReadFile("/sys/fs/cgroup/memory.max").value_or("");
-  std::uint64_t allowed = physical;
-  std::from_chars(limit.data(), limit.data() + limit.size(), allowed);
-  return std::min(physical, allowed);
-}
+std::uint64_t UsableMemoryBytes() { return OwnMemoryLimit().bytes; }
 
 Result<Descriptor> LockMember(const Config& config, const Member& member) {
   const fs::path path = config.LockOf(member);

@@ -20,7 +20,7 @@ namespace shellcube::cluster {
 // Raises the limit on descriptors as far as allowed, and turns SIGPIPE into an error.
 void PrepareProcess();
 
-// The machine's memory, or the container's limit if that is lower.
+// The machine's memory, or the container's or the unit's limit if that is lower.
 std::uint64_t UsableMemoryBytes();
 
 // Marks this process as the member, until the descriptor is closed or the process ends. The kernel

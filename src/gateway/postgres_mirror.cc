@@ -76,12 +76,15 @@ Status MirrorTable(PostgresSession& session, const pb::Table& table, bool exists
 }
 
 // The user is shut out first, since dropping may have to wait for other analysts' transactions.
+// Shutting out would itself wait for a session that is changing its own password.
 Status RemoveUser(PostgresSession& session, const std::string& user) {
   const std::string name = session.Name(user);
-  SC_TRY(session.Run(std::format("ALTER ROLE {} NOLOGIN", name)));
-  SC_TRY(session.Run(
+  const std::string end_sessions =
       std::format("SELECT pg_terminate_backend(pid, 2000) FROM pg_stat_activity WHERE usename = {}",
-                  session.Literal(user))));
+                  session.Literal(user));
+  SC_TRY(session.Run(end_sessions));
+  SC_TRY(session.Run(std::format("ALTER ROLE {} NOLOGIN", name)));
+  SC_TRY(session.Run(end_sessions));
   SC_TRY(session.Run(std::format("DROP OWNED BY {0} CASCADE; DROP ROLE {0}", name)));
   return {};
 }
@@ -96,8 +99,9 @@ std::string GrantStatement(const PostgresSession& session, const pb::Table& tabl
                      TableName(session, table.schema().name()), grantee);
 }
 
-std::string UserStatements(const PostgresSession& session, const pb::User& user, bool exists,
-                           const Tables& tables) {
+// Grants change apart from the password, which an open transaction of the user's own can hold up.
+Status MirrorUser(PostgresSession& session, const pb::User& user, bool exists,
+                  const Tables& tables) {
   const std::string name = session.Name(user.name());
   std::string sql;
   if (!exists) {
@@ -105,15 +109,20 @@ std::string UserStatements(const PostgresSession& session, const pb::User& user,
         std::format("CREATE ROLE {0}; CREATE SCHEMA AUTHORIZATION {0}; COMMENT ON ROLE {0} IS {1};",
                     name, session.Literal(LabelOf(user)));
   }
-  sql += std::format("ALTER ROLE {} LOGIN PASSWORD {};", name,
-                     user.verifier().empty() ? "NULL" : session.Literal(user.verifier()));
   for (const pb::Table& table : tables) {
     sql +=
         std::format("REVOKE ALL ON {} FROM {};", TableName(session, table.schema().name()), name);
     const auto grant = std::ranges::find(user.grants(), table.id(), &pb::Grant::table);
     if (grant != user.grants().end()) sql += GrantStatement(session, table, *grant, name);
   }
-  return sql;
+  const auto granted = session.Run(sql);
+  if (granted || exists) {
+    SC_TRY(session.Run(
+        std::format("ALTER ROLE {} LOGIN PASSWORD {}", name,
+                    user.verifier().empty() ? "NULL" : session.Literal(user.verifier()))));
+  }
+  SC_TRY(granted);
+  return {};
 }
 
 // A namesake that was made in SQL must not get the table's grants.
@@ -213,7 +222,7 @@ Status Mirror::ShowUsers(PostgresSession& session, const std::vector<pb::User>& 
     const std::string subject = cluster::UserSubject(user.name());
     if (!changed && !users_.obstacles.contains(subject)) continue;
     const bool exists = present[user.name()] == LabelOf(user);
-    Note(next.obstacles, subject, session.Run(UserStatements(session, user, exists, tables)));
+    Note(next.obstacles, subject, MirrorUser(session, user, exists, tables));
   }
   users_ = std::move(next);
   return {};

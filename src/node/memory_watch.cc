@@ -9,7 +9,7 @@
 #include <utility>
 
 #include "base/paging.h"
-#include "cluster/process.h"
+#include "cluster/control_group.h"
 #include "fragment/ranked_bits.h"
 
 // Tests, and builds with a sanitizer, don't have this allocator.
@@ -27,7 +27,7 @@ constexpr int kSmallestReturnKib = 64;
 constexpr int kHurriedPurgeDelayMs = 100;
 
 // The number that follows the word `name` in a file of the kernel's.
-std::optional<std::uint64_t> ReadFigure(const char* path, std::string_view name) {
+std::optional<std::uint64_t> ReadFigure(const std::filesystem::path& path, std::string_view name) {
   std::ifstream file(path);
   std::uint64_t figure = 0;
   for (std::string word; file >> word;) {
@@ -40,8 +40,8 @@ std::uint64_t HeldBytes() { return ReadFigure("/proc/self/status", "RssAnon:").v
 
 // What programs have left for files, whether or not it holds any yet.
 std::uint64_t CacheableBytes() {
-  const std::uint64_t usable = cluster::UsableMemoryBytes();
-  const std::uint64_t taken = ReadFigure("/sys/fs/cgroup/memory.stat", "anon").value_or(0);
+  const auto [usable, group] = cluster::OwnMemoryLimit();
+  const std::uint64_t taken = ReadFigure(group / "memory.stat", "anon").value_or(0);
   const std::uint64_t in_container = usable - std::min(usable, taken);
   const auto available_kib = ReadFigure("/proc/meminfo", "MemAvailable:");
   return available_kib ? std::min(in_container, *available_kib << 10) : in_container;

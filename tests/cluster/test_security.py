@@ -1,6 +1,7 @@
 """Users, grants, certificates and the record of changes."""
 
 import json
+import os
 import ssl
 import urllib.request
 from pathlib import Path
@@ -112,6 +113,35 @@ def test_a_removed_user_is_shut_out_even_by_a_gateway_that_was_down(loaded):
         connect(1)
     with add_user(loaded, "leaver")(1) as namesake:
         assert readable(namesake) == []
+
+
+def test_an_open_change_of_password_delays_neither_a_revoke_nor_a_removal(loaded):
+    connect = add_user(loaded, "lingerer")
+    grant(loaded, "lingerer")
+    with connect() as reader, connect() as changer:
+        changer.execute("BEGIN; ALTER ROLE lingerer PASSWORD 'mine'")
+        with loaded.spawn("revoke", "--user", "lingerer", "--table", "visits") as revoke:
+            wait_until(lambda: readable(reader) == [])
+            loaded.run("user remove", "lingerer")
+        assert revoke.returncode == 0
+        with pytest.raises(psycopg.OperationalError):
+            changer.execute("COMMIT")
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="needs root")
+def test_root_leaves_another_accounts_cluster_to_it(make_cluster, tmp_path):
+    cluster, owner = make_cluster(start=False), 54321
+    (tmp_path / "hosts").write_text("127.0.0.1 node node node listen=127.0.0.1")
+    cluster.run("init", tmp_path / "hosts")
+    (cluster.folder / "data/node-0").mkdir(parents=True)
+    for path in (cluster.folder.parent, *cluster.folder.parent.rglob("*")):
+        os.chown(path, owner, owner)
+    cluster.run("renew")
+    cluster.run("rekey", "--at-once")
+    for command in ("start", "run"):
+        assert "systemctl start shellcube@node-0" in cluster.refusal(command, "--name", "node-0")
+    assert (cluster.folder / "logs/changes.jsonl").exists()
+    assert {path.stat().st_uid for path in cluster.folder.rglob("*")} == {owner}
 
 
 def test_a_new_table_of_the_same_name_inherits_no_grant(loaded):

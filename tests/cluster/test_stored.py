@@ -17,6 +17,34 @@ QUERIES = [
     "SELECT sex, count(DISTINCT participant_id) FROM visits WHERE smoker GROUP BY 1",
     "SELECT visit_year, clinic, max(visit_date) FROM visits WHERE site < 5 GROUP BY CUBE (1, 2)",
 ]
+TRIAL_QUERIES = [
+    "SELECT subject, arm, dose, centre, score, weight FROM trial",
+    "SELECT arm, count(*), sum(score), sum(weight), count(weight) FROM trial GROUP BY 1",
+    "SELECT centre, dose, count(DISTINCT subject) FROM trial GROUP BY ROLLUP (1, 2)",
+]
+
+
+def has_trial(folder):
+    """The first archive has only `visits`."""
+    return (folder / "enrolled.csv").exists()
+
+
+def compare(cluster, oracle, queries):
+    for sql in queries:
+        assert sorted(cluster.query(sql), key=repr) == sorted(oracle.sql(sql).fetchall(), key=repr)
+
+
+def check_trial(cluster, folder):
+    oracle = duckdb.connect()
+    oracle.execute(
+        "CREATE TABLE trial AS FROM read_csv(?, union_by_name = true) WHERE subject <> 'S-7'",
+        [[str(folder / "enrolled.csv"), str(folder / "followed.csv")]],
+    )
+    oracle.execute("ALTER TABLE trial ALTER score TYPE decimal(18, 0)")
+    compare(cluster, oracle, TRIAL_QUERIES)
+    assert "Path: cube" in str(cluster.query(f"EXPLAIN {TRIAL_QUERIES[1]}"))
+    users = "analyst: visits (sex), trial\nvisitor (external): nothing\n"
+    assert cluster.run("user list").stdout == users
 
 
 def check_answers(cluster, folder, batches):
@@ -27,8 +55,9 @@ def check_answers(cluster, folder, batches):
         " WHERE participant_id <> 1000003",
         [files],
     )
-    for sql in QUERIES:
-        assert sorted(cluster.query(sql), key=repr) == sorted(oracle.sql(sql).fetchall(), key=repr)
+    compare(cluster, oracle, QUERIES)
+    if has_trial(folder):
+        check_trial(cluster, folder)
 
 
 @pytest.fixture
@@ -58,7 +87,7 @@ def test_a_stored_cluster_opens(archive, sole_use, make_cluster):
     members = tomllib.loads((cluster.folder / "cluster.toml").read_text())["member"]
     cluster.run("start", "--host", members[0]["host"])
     cluster.wait_until_healthy()
-    assert cluster.status()["epoch"] == 5
+    assert cluster.status()["epoch"] == (8 if has_trial(top) else 5)
     check_answers(cluster, top, ["history", "night"])
 
     with cluster.connect(user="analyst", password="stored") as analyst:

@@ -1,11 +1,13 @@
 """Adds VERSION.tar.xz: a stopped cluster, its backup and its input, which later versions must open.
 
-Run it once for each release: PYTHONPATH=tests python tests/stored/write.py
+Run it once for each release: PYTHONPATH=tests python tests/stored/write.py [SUFFIX]
 """
 
 import csv
+import itertools
 import random
 import subprocess
+import sys
 import tarfile
 import tempfile
 from datetime import date, timedelta
@@ -27,6 +29,21 @@ time = ["visit_year integer", "visit_date date"]
 sex = ["sex text"]
 smoker = ["smoker boolean"]
 """
+TRIAL = """
+table = "trial"
+entity = "subject text"
+measures = ["score bigint"]
+groups = [["arm"]]
+
+[dimensions]
+arm = ["arm text"]
+"""
+WIDER_TRIAL = (
+    TRIAL.replace('"score bigint"', '"score bigint", "weight double precision"').replace(
+        '"arm text"', '"arm text", "dose integer"'
+    )
+    + 'centre = ["centre text"]'
+)
 
 
 def fact(rng):
@@ -47,22 +64,53 @@ def fact(rng):
     }
 
 
-def fill(cluster, top):
+def load(cluster, top, table, batch, facts):
+    with (top / f"{batch}.csv").open("w", encoding="utf-8") as file:
+        writer = csv.DictWriter(file, facts[0])
+        writer.writeheader()
+        writer.writerows(facts)
+    cluster.load(table, batch, top / f"{batch}.csv")
+
+
+def fill_visits(cluster, top):
     cluster.create(SCHEMA)
     rng = random.Random(1)
     for batch, rows in (("history", 12000), ("bad", 200), ("night", 800)):
-        facts = [fact(rng) for _ in range(rows)]
-        with (top / f"{batch}.csv").open("w", encoding="utf-8") as file:
-            writer = csv.DictWriter(file, facts[0])
-            writer.writeheader()
-            writer.writerows(facts)
-        cluster.load("visits", batch, top / f"{batch}.csv")
+        load(cluster, top, "visits", batch, [fact(rng) for _ in range(rows)])
     cluster.run("retract", "--table", "visits", "--batch", "bad")
     cluster.run("withdraw", "--table", "visits", 1_000_003)
     cluster.run("user add", "analyst", "--password-stdin", input="stored")
     cluster.run("grant", "--user", "analyst", "--table", "visits", "--columns", "sex")
+
+
+def trial_fact(rng, columns):
+    dose = rng.randrange(1, 4) * 10
+    whole = {
+        "subject": f"S-{rng.randrange(3000)}",
+        "arm": rng.choice(["placebo", "active"]),
+        "score": rng.randrange(-50, 1000) * 10**9,
+        "dose": dose,
+        "centre": rng.choice(["Zürich", "Leeds", ""]),
+        "weight": rng.randrange(4000, 12000) / 64,
+    }
+    return dict(itertools.islice(whole.items(), columns))
+
+
+def fill_trial(cluster, top):
+    """A text entity, columns added after the first batch, and a cube with a delta on top."""
+    rng = random.Random(2)
+    cluster.create(TRIAL)
+    load(cluster, top, "trial", "enrolled", [trial_fact(rng, 3) for _ in range(9000)])
+    (top / "wider.toml").write_text(WIDER_TRIAL)
+    cluster.run("alter", top / "wider.toml")
+    cluster.run("withdraw", "--table", "trial", "S-7")
     wait_until(lambda: cluster.status()["purged"], timeout=300)
-    cluster.run("backup", "--to", top / "backup")
+    # They would merge the last batch's runs and deltas with the earlier ones.
+    cluster.run("down", "--name", *(member["name"] for member in cluster.status()["controllers"]))
+    facts = [trial_fact(rng, 6) for _ in range(300)]
+    load(cluster, top, "trial", "followed", [fact for fact in facts if fact["subject"] != "S-7"])
+    cluster.run("grant", "--user", "analyst", "--table", "trial")
+    cluster.run("user add", "visitor", "--external")
 
 
 def without_keys(entry):
@@ -73,6 +121,7 @@ def without_keys(entry):
 
 def main():
     version = subprocess.check_output([BIN / "shellcube", "--version"], text=True).strip()
+    version += "".join(sys.argv[1:])
     with tempfile.TemporaryDirectory() as folder:
         top = Path(folder)
         cluster = Cluster(top / "cluster")
@@ -80,7 +129,9 @@ def main():
         cluster.run("init", top / "hosts", "--first-port", 7800, "--sql-port", 7799)
         try:
             cluster.run("start", "--host", HOST)
-            fill(cluster, top)
+            fill_visits(cluster, top)
+            fill_trial(cluster, top)
+            cluster.run("backup", "--to", top / "backup")
         finally:
             cluster.down()
         with tarfile.open(Path(__file__).with_name(f"{version}.tar.xz"), "x:xz") as archive:

@@ -4,10 +4,12 @@
 #include <rapidcheck/gtest.h>
 
 #include <format>
+#include <fstream>
 #include <set>
 
 #include "cli/cluster_folder.h"
 #include "net/certificates.h"
+#include "node/fuzz.h"
 
 namespace shellcube::cli {
 namespace {
@@ -117,6 +119,31 @@ TEST_F(ClusterFolder, IsNeverOverwritten) {
   const std::string password = config.AdministratorPassword().value();
   EXPECT_TRUE(WriteClusterFolder(config).error().Is(code::kDuplicate));
   EXPECT_EQ(config.AdministratorPassword(), password);
+}
+
+TEST_F(ClusterFolder, APasswordMayBeSavedByAnEditor) {
+  const Config config{.folder = top_};
+  ASSERT_TRUE(MakeFolder(config.credentials_folder()));
+  for (const char* text : {"a b", "a b\n", "a b\r\n"}) {
+    ASSERT_TRUE(ReplaceFile(config.credentials_folder() / "password", text));
+    EXPECT_EQ(config.AdministratorPassword(), "a b");
+  }
+}
+
+constexpr std::string_view kEveryKindOfHost =
+    "a node,gateway rack=r1 memory_mib=900 # first\nb disks=/x,/y threads=3\nfd00::1 listen=::1\n";
+
+TEST(Fuzz, Hosts) {
+  fuzz::Fuzz(std::string(kEveryKindOfHost),
+             [](const Bytes& text) { return PlanCluster("/cluster", text.view, {}).has_value(); });
+}
+
+TEST_F(ClusterFolder, FuzzItsConfiguration) {
+  ASSERT_TRUE(MakeFolder(top_) && PlanCluster(top_, kEveryKindOfHost, {})->Save());
+  fuzz::Fuzz(ReadFile(top_ / "cluster.toml").value(), [&](const Bytes& text) {
+    std::ofstream(top_ / "cluster.toml") << text.view;
+    return Config::Load(top_).has_value();
+  });
 }
 
 TEST_F(ClusterFolder, MistakesInTheFileAreNamed) {

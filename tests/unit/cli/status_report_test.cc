@@ -59,6 +59,13 @@ TEST(Status, AThousandNodesFitOneScreenWithTheGravestProblemFirst) {
   EXPECT_THAT(StatusText(findings, true), HasSubstr("node-999"));
 }
 
+TEST(Status, AnyPasswordFitsTheUrl) {
+  Findings findings = Healthy(3);
+  findings.password = "p@ss/w%rd";
+  EXPECT_EQ(nlohmann::json::parse(StatusJson(findings))["gateways"][0]["url"],
+            "postgresql://shellcube:p%40ss%2Fw%25rd@h0:5433/shellcube");
+}
+
 TEST(Status, UnknownFiguresAreNullAndNeverZero) {
   Findings findings = Healthy(3);
   findings.health = Fail(code::kUnavailable, "no controller answers");

@@ -1,0 +1,78 @@
+"""The rolling upgrade of docs/operations.md, with every form of query checked at each step.
+
+SHELLCUBE_EARLIER names the PREFIX of each earlier release's `make install`, separated by colons.
+"""
+
+import os
+import shutil
+import subprocess
+import sys
+from contextlib import closing
+
+import pytest
+
+from comparison.fields import Profile
+from comparison.forms import FORMS, make_queries
+from comparison.judges import DuckDbJudge, Session, disagreement, fail_on_any
+from harness import BIN, ROOT, generate
+from small_table import querying
+
+EARLIER = [prefix for prefix in os.environ.get("SHELLCUBE_EARLIER", "").split(":") if prefix]
+ROWS = 200_000
+QUERIES_PER_FORM = 12
+NODES = [f"node-{number}" for number in range(5)]
+OTHERS = [f"controller-{number}" for number in range(3)] + [f"catalog-{n}" for n in range(5)]
+ORDERS = {
+    "as documented": [NODES[:1], NODES[1:4], NODES[4:], OTHERS, ["gateway-1"]],
+    "gateway first": [["gateway-1"], OTHERS, NODES[:1], NODES[1:4], NODES[4:]],
+}
+
+
+def ask_all(cluster, gateway, queries):
+    with closing(Session(cluster.url(gateway))) as session:
+        return {query: session.ask(query) for query in queries}
+
+
+def check(cluster, expected):
+    for gateway in (0, 1):
+        found = ask_all(cluster, gateway, expected)
+        faults = {query: disagreement(query, found[query], expected[query]) for query in expected}
+        fail_on_any(expected, faults.get)
+
+
+@pytest.mark.parametrize("order", ORDERS)
+@pytest.mark.parametrize("earlier", EARLIER)
+def test_no_query_fails_or_errs(make_cluster, tmp_path, earlier, order):
+    cluster = make_cluster(start=False)
+    prefix = shutil.copytree(earlier, cluster.folder.with_name("prefix"), symlinks=True)
+    cluster.program = prefix / "bin/shellcube"
+    cluster.up("--gateways", 2)
+    history, night = generate(tmp_path, ROWS), generate(tmp_path, ROWS, "--night", 1)
+    cluster.create(tmp_path / "schema.toml")
+    cluster.load("visits", "history", *history)
+    analyst = {"user": "analyst", "password": cluster.run("user add", "analyst").stdout.strip()}
+    judge = DuckDbJudge("visits", tmp_path / "schema.toml")
+    judge.add("history", history)
+    profile = Profile(tmp_path / "schema.toml", judge.database)
+    forms = [form for form in FORMS if form not in ("mode", "long_numerics")]
+    queries = [one for form in forms for one in make_queries(profile, form, QUERIES_PER_FORM, 1)]
+    # The earlier release may lack a form.
+    known = [query for query, answer in ask_all(cluster, 0, queries).items() if not answer.error]
+    assert len(known) > 0.9 * len(queries)
+    expected = {query: judge.ask(query) for query in known}
+
+    install = [sys.executable, ROOT / "packaging/bundle.py", "install", BIN.parent, prefix]
+    with querying(cluster):
+        subprocess.run(install, check=True)
+        for names in ORDERS[order]:
+            cluster.run("restart", "--name", *names)
+            check(cluster, expected)
+    cluster.run("restart", "--name", "gateway-0")
+
+    cluster.run("grant", "--user", "analyst", "--table", "visits")
+    cluster.load("visits", "night", *night)
+    judge.add("night", night)
+    check(cluster, {query: judge.ask(query) for query in queries})
+    with cluster.connect(**analyst) as connection:
+        assert connection.execute("SELECT count(*) FROM visits").fetchone() == (ROWS * 11 // 10,)
+    cluster.wait_until_healthy()
