@@ -1,10 +1,11 @@
-"""Five nodes, each held to one core, under 250 clients: p99 when quiet, during a load with a loader
-on each node's core, and during a repair. Needs root, to outweigh whatever else the machine runs.
+"""Nodes held to one core each, under 250 clients: p99 when quiet, and during each of some events.
+Needs root, to outweigh whatever else the machine runs.
 
-    python one_core_nodes.py BIN CLUSTER WORKLOAD FIRST_CORE load NIGHT_FOLDER...
-    python one_core_nodes.py BIN CLUSTER WORKLOAD FIRST_CORE repair
+    python one_core_nodes.py BIN CLUSTER WORKLOAD FIRST_CORE EVENT...
 
-CLUSTER has been made with `up --nodes 5 --threads 1`, loaded and stopped. RATE sets fixed arrivals.
+An event is `load:FOLDER`, where FOLDER/1, FOLDER/2... are a night's parts, one for each node's core;
+`lose:N`, which kills N neighbours; or `add`. CLUSTER has been made with `up --threads 1`, loaded and
+stopped. RATE sets fixed arrivals.
 """
 
 import csv
@@ -17,13 +18,14 @@ import tempfile
 import time
 from pathlib import Path
 
-programs, cluster, workload, first_core, mode, *nights = sys.argv[1:]
-NODE_CORES = range(int(first_core), int(first_core) + 5)
-OTHER_CORES = set(range(int(first_core) - 3, int(first_core)))
+programs, cluster, workload, first_core, *events = sys.argv[1:]
+FIRST_CORE = int(first_core)
+OTHER_CORES = {FIRST_CORE - 2, FIRST_CORE - 1}
+QUIET_SECONDS = 7
 
 
 def shellcube(name, *arguments):
-    return [f"{programs}/shellcube", name, "--cluster", cluster, *map(str, arguments)]
+    return [f"{programs}/shellcube", *name.split(), "--cluster", cluster, *map(str, arguments)]
 
 
 def status():
@@ -36,6 +38,11 @@ def place(pid, cores):
         os.sched_setaffinity(int(thread), cores)
 
 
+def place_nodes():
+    for core, node in enumerate(status()["nodes"], FIRST_CORE):
+        place(node["pid"], {core})
+
+
 def spawn(command, cores):
     def prepare():
         os.setsid()
@@ -44,68 +51,90 @@ def spawn(command, cores):
     return subprocess.Popen(command, preexec_fn=prepare, stdout=subprocess.DEVNULL)
 
 
-def cpu_seconds(pid):
-    fields = Path(f"/proc/{pid}/stat").read_text().rpartition(") ")[2].split()
-    return (int(fields[11]) + int(fields[12])) / 100
+def wait_for(*figures):
+    while any(map(status().get, figures)):
+        time.sleep(0.5)
 
 
-def load():
-    batch = f"night-{time.time():.0f}"
+def load(folder):
+    mark("load")
+    parts = sorted(Path(folder).iterdir())
+    batch = ("--table", "visits", "--batch", f"night-{time.time():.0f}")
     loaders = [
         spawn(
-            shellcube("load", "--table", "visits", "--batch", batch, "--part", f"{i + 1}/5", night),
-            {NODE_CORES[i]},
+            shellcube("load", *batch, "--part", f"{i + 1}/{len(parts)}", *part.glob("*.parquet")),
+            {FIRST_CORE + i},
         )
-        for i, night in enumerate(nights)
+        for i, part in enumerate(parts)
     ]
-    shares, used = [], 0
-    while loaders[1].poll() is None:
-        before, used = used, cpu_seconds(loaders[1].pid)
-        shares.append(round(100 * (used - before)))
-        if shares[-2:] == [0, 0] and any(shares) and marks[-1][0] == "load":
-            mark("building")
-        time.sleep(1)
+    while not any("build" in name for name in thread_names(status()["nodes"][0]["pid"])):
+        time.sleep(0.3)
+    mark("building")
     assert all(loader.wait() == 0 for loader in loaders)
-    print("a loader's share of its core, by second:", shares)
+    mark("committed")
+    time.sleep(3)
+    wait_for("shards_to_compact")
 
 
-def repair():
-    os.kill(report["nodes"][4]["pid"], signal.SIGKILL)
-    time.sleep(4)
-    mark("one dead")
-    time.sleep(12)
+def thread_names(pid):
+    return subprocess.getoutput(f"cat /proc/{pid}/task/*/comm").split()
+
+
+def lose(count):
+    lost = status()["nodes"][1 : 1 + int(count)]
+    for node in lost:
+        os.kill(node["pid"], signal.SIGKILL)
+    mark("dead")
+    while status()["nodes"][1]["in_ring"]:
+        time.sleep(0.3)
     mark("repair")
-    while status()["under_replicated"]:
-        time.sleep(1)
+    wait_for("under_replicated")
+    mark("moves")
+    wait_for("misplaced_shards")
+
+
+def add():
+    subprocess.run(shellcube("node add", "--no-wait"), check=True, stdout=subprocess.DEVNULL)
+    place_nodes()
+    while not status()["nodes"][-1]["in_ring"]:
+        time.sleep(0.3)
+    mark("add")
+    wait_for("misplaced_shards")
+    mark("added")
+    time.sleep(3)
 
 
 def mark(name):
     marks.append((name, time.time()))
 
 
+def stay_quiet():
+    mark("quiet")
+    time.sleep(QUIET_SECONDS)
+
+
 os.sched_setaffinity(0, OTHER_CORES)
 subprocess.run(shellcube("up"), check=True, stdout=subprocess.DEVNULL)
 report = status()
-for node, core in zip(report["nodes"], NODE_CORES, strict=False):
-    place(node["pid"], {core})
+place_nodes()
 for member in report["gateways"] + report["catalog"] + report["controllers"]:
     place(member["pid"], OTHER_CORES)
 
 out = tempfile.mkdtemp()
-seconds = int(os.environ.get("SECONDS_IN_ALL", 40))
 rate = ["--rate", os.environ["RATE"]] if "RATE" in os.environ else []
 driver = spawn(
     [f"{programs}/shellcube-drive", "--workload", workload, "--url", report["gateways"][0]["url"]]
-    + ["--duration", str(seconds), "--out", out, *rate],
+    + ["--duration", os.environ.get("SECONDS_IN_ALL", "60"), "--out", out, *rate],
     OTHER_CORES,
 )
 marks = []
-time.sleep(5)
-mark("quiet")
-time.sleep(7)
-mark(mode)
-load() if mode == "load" else repair()
-mark("after")
+time.sleep(4)
+stay_quiet()
+for event in events:
+    name, *arguments = event.split(":")
+    {"load": load, "lose": lose, "add": add}[name](*arguments)
+    stay_quiet()
+mark("end")
 driver.wait()
 subprocess.run(shellcube("down"), stdout=subprocess.DEVNULL)
 
@@ -114,16 +143,9 @@ with open(f"{out}/log.csv") as log:
 times = [
     (int(row["due_us"]) / 1e6, (int(row["done_us"]) - int(row["due_us"])) / 1e3) for row in rows
 ]
-marks.append(("end", max(due for due, _ in times)))
 for (name, start), (_, end) in zip(marks, marks[1:], strict=False):
-    taken = sorted(ms for due, ms in times if start <= due < end)
-    if taken:
-        p50, p99 = taken[len(taken) // 2], taken[len(taken) * 99 // 100]
-        rate = len(taken) / (end - start)
-        print(f"{name:9} {end - start:5.1f} s {rate:5.0f}/s  p50 {p50:5.0f}  p99 {p99:5.0f} ms")
-worst = {}
-for due, ms in times:
-    second = int(due - marks[0][1])
-    worst[second] = max(worst.get(second, 0), round(ms))
-print("slowest, by second:", [worst[s] for s in sorted(worst) if s >= 0])
+    taken = sorted(ms for due, ms in times if start <= due < end) or [0]
+    p50, p90, p99 = (taken[len(taken) * percent // 100] for percent in (50, 90, 99))
+    figures = f"{len(taken) / (end - start):5.0f}/s  p50 {p50:5.0f}  p90 {p90:5.0f}  p99 {p99:5.0f}"
+    print(f"{name:9} {end - start:5.1f} s {figures} ms")
 print("failed:", sum(bool(row["error"]) for row in rows))

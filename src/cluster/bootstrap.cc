@@ -88,7 +88,7 @@ Status TryBootstrap(Cluster& cluster, const Config& config) {
                                                             : ReplaceRoot(root, 0)));
     stored = SC_TRY(ReadRoot(cluster.catalog()));
   }
-  return cluster.Publish(stored.root);
+  return cluster.Publish(stored.root, /*announce=*/false);
 }
 
 }  // namespace shellcube::cluster

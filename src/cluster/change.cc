@@ -67,7 +67,9 @@ class Change::Impl {
   Result<SnapshotPtr> Commit(const Mutation& mutation) {
     SnapshotPtr committed;
     while (!committed) committed = SC_TRY(Patiently([&] { return TryCommit(mutation); }));
-    SC_TRY(Patiently([&] { return cluster_.Publish(committed->root); }));
+    // The controller acknowledges nothing, and announces every version anyway.
+    const bool announce = !options_.fence;
+    SC_TRY(Patiently([&] { return cluster_.Publish(committed->root, announce); }));
     return committed;
   }
 
@@ -133,8 +135,10 @@ class Change::Impl {
   }
 
   Status ReadBase() {
-    base_ = SC_TRY(Patiently([&] { return cluster_.Latest(); }));
+    // In this order: if a lost root is put back in between, the change can't commit on a stale
+    // base.
     id_base_ = SC_TRY(Patiently([&] { return ReadRoot(cluster_.catalog()); })).root.id_base();
+    base_ = SC_TRY(Patiently([&] { return cluster_.Latest(); }));
     return {};
   }
 

@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "cluster/bootstrap.h"
+#include "cluster/bystanders.h"
 #include "cluster/commit_rules.h"
 #include "cluster/etcd.h"
 #include "cluster/records.h"
@@ -24,6 +25,7 @@ using namespace std::chrono_literals;
 using Reader = std::function<void(Result<SnapshotPtr>)>;
 
 constexpr auto kWitnessPatience = 5s;
+constexpr auto kAnnouncementPatience = 3s;
 constexpr auto kChoreInterval = 250ms;
 constexpr auto kHealthTimeout = 8s;
 constexpr auto kLeaderHeadStart = 300ms;
@@ -172,13 +174,16 @@ Result<SnapshotPtr> Cluster::Latest() {
 
 Result<SnapshotPtr> Cluster::Open(const pb::Root& root) { return snapshots().Open(root); }
 
-Status Cluster::Publish(const pb::Root& root) {
+Status Cluster::Publish(const pb::Root& root, bool announce) {
   witnesses().Learn(root);
   SC_TRY(witnesses().Run(Inquiry::Kind::kPublish, kWitnessPatience));
-  if (!MayHaveSkipped(*witnesses().Highest(), root.version())) return {};
-  return Fail(code::kConflict,
-              "the catalog went back to an old copy before the change was published",
-              "Run the same command again.");
+  if (MayHaveSkipped(*witnesses().Highest(), root.version())) {
+    return Fail(code::kConflict,
+                "the catalog went back to an old copy before the change was published",
+                "Run the same command again.");
+  }
+  if (announce) Announce(network(), *SC_TRY(Open(root)), kAnnouncementPatience);
+  return {};
 }
 
 Result<pb::Health> Cluster::Health(bool fresh) {

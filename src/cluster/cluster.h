@@ -47,7 +47,8 @@ class Cluster {
   // Returns once a majority of witnesses have `root` or a later one. Change::Commit does this. A
   // command that finds its work already committed must do so too, before it reports success.
   // code::kConflict if the catalog has lost `root` meanwhile. Requires: `root` was committed.
-  Status Publish(const pb::Root& root);
+  // With `announce`, it then tells the other nodes too: see cluster/bystanders.h.
+  Status Publish(const pb::Root& root, bool announce = true);
 
   // From the elected controller or, without one, from any. It works while the catalog is down.
   // `fresh` has it ask every node first, which takes up to two seconds if one is silent.

@@ -98,8 +98,11 @@ bool Inquiry::IsQuorum(Predicate counts) const {
          (root_->outgoing_witnesses().empty() || majority(root_->outgoing_witnesses()));
 }
 
-bool Inquiry::HasRead() const {
-  if (IsQuorum([](const Answer& answer) { return answer.caught_up; })) return true;
+bool Inquiry::HasReadCaughtUp() const {
+  return IsQuorum([](const Answer& answer) { return answer.caught_up; });
+}
+
+bool Inquiry::HasReadDisks() const {
   const auto answered = [&](std::uint32_t node) { return answers_.contains(node); };
   // The catalog may have restarted from old disks too, so it stands in for only one witness.
   if (kind_ == Kind::kRecoverWithCatalog) {
@@ -122,7 +125,8 @@ Inquiry::Step Inquiry::Decide() {
   }
 
   const bool same_witnesses = SameWitnesses(*root_, *hearsay_.highest);
-  if (!needed_version_ && same_witnesses && HasRead()) {
+  if (!needed_version_ && same_witnesses && (HasReadCaughtUp() || HasReadDisks())) {
+    rests_on_disks_ = !HasReadCaughtUp();
     needed_version_ = hearsay_.highest->version();
   }
   if (needed_version_) {

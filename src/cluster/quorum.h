@@ -71,6 +71,8 @@ class Inquiry {
   [[nodiscard]] bool is_recovery() const {
     return kind_ == Kind::kRecover || kind_ == Kind::kRecoverWithCatalog;
   }
+  // Whether it ended without a majority that had caught up, on the word of disks that may be old.
+  [[nodiscard]] bool rests_on_disks() const { return rests_on_disks_; }
   [[nodiscard]] int round() const { return round_; }
   [[nodiscard]] const pb::Root& root() const { return *root_; }
   [[nodiscard]] const pb::WitnessRequest& request() const { return request_; }
@@ -90,13 +92,15 @@ class Inquiry {
   };
 
   Step NewRound();
-  [[nodiscard]] bool HasRead() const;
+  [[nodiscard]] bool HasReadCaughtUp() const;
+  [[nodiscard]] bool HasReadDisks() const;
   template <class Predicate>
   [[nodiscard]] bool IsQuorum(Predicate counts) const;
 
   Hearsay& hearsay_;
   Kind kind_;
   std::optional<std::uint64_t> needed_version_;  // Unknown until a quorum has been read.
+  bool rests_on_disks_ = false;
 
   int round_ = 0;
   RootPtr root_;

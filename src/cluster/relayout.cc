@@ -4,7 +4,6 @@
 #include <map>
 #include <random>
 
-#include "base/file_digest.h"
 #include "cluster/build.h"
 #include "cluster/placement.h"
 #include "cube/layout.h"
@@ -102,14 +101,7 @@ void ReplaceFiles(pb::Table& table, std::span<const pb::Shard> rebuilt) {
   for (const pb::Shard& shard : rebuilt) by_key[key_of(shard)] = &shard;
   for (pb::Shard& shard : *table.mutable_shards()) {
     const auto replacement = by_key.extract(key_of(shard));
-    if (!replacement) continue;
-    auto files = replacement.mapped()->files();
-    for (pb::File& file : files) {
-      const auto kept = std::ranges::find(shard.files(), DigestOf(file),
-                                          [](const pb::File& old) { return DigestOf(old); });
-      if (kept != shard.files().end()) file = *kept;
-    }
-    *shard.mutable_files() = std::move(files);
+    if (replacement) *shard.mutable_files() = replacement.mapped()->files();
   }
   SC_CHECK(by_key.empty());
 }

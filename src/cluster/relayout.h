@@ -25,8 +25,7 @@ Result<pb::Layout> LayoutFromRuns(const pb::Table& table, Files& files);
 Status Relayout(Cluster& cluster, ChangeOptions options,
                 const LayoutChooser& choose = LayoutFromRuns);
 
-// Gives each of the table's shards that is in `rebuilt` exactly the files listed there. A file
-// that it already has keeps its present holders.
+// Gives each of the table's shards that is in `rebuilt` exactly the files listed there.
 void ReplaceFiles(pb::Table& table, std::span<const pb::Shard> rebuilt);
 
 }  // namespace shellcube::cluster

@@ -12,6 +12,7 @@
 
 #include "base/file.h"
 #include "base/random_id.h"
+#include "cluster/bystanders.h"
 #include "cluster/quorum.h"
 #include "cluster/records.h"
 #include "cluster/waiting.h"
@@ -52,8 +53,7 @@ bool Keep(const std::filesystem::path& path, std::string_view bytes) {
 
 class Witness::Impl {
  public:
-  Impl(const Config& config, net::Network& network, std::string name,
-       std::vector<std::filesystem::path> disks)
+  Impl(const Config& config, net::Network& network, std::string name, Disks disks)
       : network_(network),
         controllers_(config.WithRole(net::Role::kController)),
         most_pauses_(1 + (config.WithRole(net::Role::kNode).size() / kNodesPerPause)),
@@ -61,7 +61,8 @@ class Witness::Impl {
         name_(std::move(name)),
         disks_(std::move(disks)),
         peers_(std::make_shared<WitnessClient>(config, network)),
-        memory_(ReadHighest(disks_), boot_) {
+        canvass_(config, network),
+        memory_(ReadHighest(disks_()), boot_) {
     network.Handle<pb::WitnessRequest>(
         {net::Role::kAdmin, net::Role::kNode, net::Role::kGateway, net::Role::kController},
         [this](pb::WitnessRequest request, std::shared_ptr<net::Call> call) {
@@ -116,7 +117,7 @@ class Witness::Impl {
     const std::lock_guard writing(disk_mutex_);
     if (root.version() <= Remembered().version()) return true;
     const std::string bytes = EncodeRoot(root);
-    if (std::ranges::none_of(disks_,
+    if (std::ranges::none_of(disks_(),
                              [&](const auto& disk) { return Keep(disk / kFileName, bytes); })) {
       spdlog::warn("no disk can keep the witness's record of version {}", root.version());
       return false;
@@ -176,11 +177,23 @@ class Witness::Impl {
 
   // The witnesses alone get the first chance, since the catalog may have lost commits.
   Result<pb::Root> FromPeers(bool has_heard_catalog) {
-    auto root = peers_->Recover(Inquiry::Kind::kRecover, name_, boot_, kPeerPatience);
-    if (!root && has_heard_catalog) {
-      root = peers_->Recover(Inquiry::Kind::kRecoverWithCatalog, name_, boot_, kPeerPatience);
+    auto found = peers_->Recover(Inquiry::Kind::kRecover, name_, boot_, kPeerPatience);
+    if (!found && has_heard_catalog) {
+      found = peers_->Recover(Inquiry::Kind::kRecoverWithCatalog, name_, boot_, kPeerPatience);
     }
-    return *SC_TRY(std::move(root));
+    const auto [root, rests_on_disks] = SC_TRY(std::move(found));
+    if (rests_on_disks) SC_TRY(ConfirmWithOthers(*root));
+    return *root;
+  }
+
+  Status ConfirmWithOthers(const pb::Root& root) {
+    if (!IsWitness()) return Fail(code::kUnavailable, "the witnesses have yet to catch up");
+    const pb::Root highest = SC_TRY(canvass_.Continue(root));
+    if (highest.version() == root.version()) return {};
+    spdlog::warn("the witnesses' disks have version {}, but another node has {}", root.version(),
+                 highest.version());
+    peers_->Learn(highest);
+    return Fail(code::kUnavailable, "that version's witnesses must be asked");
   }
 
   net::Network& network_;
@@ -188,9 +201,10 @@ class Witness::Impl {
   const std::size_t most_pauses_;
   const std::uint32_t id_;
   const std::string name_;
-  const std::vector<std::filesystem::path> disks_;
+  const Disks disks_;
   const std::uint64_t boot_ = RandomId();
   const std::shared_ptr<WitnessClient> peers_;
+  Canvass canvass_;
 
   std::mutex disk_mutex_;  // Taken before mutex_.
   std::mutex mutex_;
@@ -202,8 +216,7 @@ class Witness::Impl {
   std::jthread catcher_{[this](const std::stop_token& stop) { CatchUp(stop); }};
 };
 
-Witness::Witness(const Config& config, net::Network& network, std::string name,
-                 std::vector<std::filesystem::path> disks)
+Witness::Witness(const Config& config, net::Network& network, std::string name, Disks disks)
     : impl_(std::make_unique<Impl>(config, network, std::move(name), std::move(disks))) {}
 
 Witness::~Witness() = default;

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
 #include <memory>
 #include <string>
 #include <vector>
@@ -13,12 +14,15 @@
 namespace shellcube::cluster {
 
 // Keeps the file "witness" at the top of the first of `disks` that can be written. After a start
-// it catches up, from the other witnesses and the catalog, before its answers count.
+// it catches up, from the other nodes and the catalog, before its answers count.
 class Witness {
  public:
+  // The disks that are in use now. Another cluster's must not be among them, or its root would pass
+  // for this one's.
+  using Disks = std::function<std::vector<std::filesystem::path>()>;
+
   // Registers its handler. Requires: `network` isn't listening yet, and stops before this goes.
-  Witness(const Config& config, net::Network& network, std::string name,
-          std::vector<std::filesystem::path> disks);
+  Witness(const Config& config, net::Network& network, std::string name, Disks disks);
   ~Witness();
 
   [[nodiscard]] bool caught_up() const;

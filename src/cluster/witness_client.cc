@@ -41,9 +41,9 @@ std::unexpected<Error> NoQuorum(const Inquiry& inquiry) {
   return Fail(code::kUnavailable,
               std::format("the epoch can't be confirmed: the witnesses {} are down or catching up",
                           absl::StrJoin(names, ", ")),
-              "Start those nodes. A majority of the witnesses must answer, and all but one if "
-              "most have restarted. For nodes that are gone for good, see `shellcube node remove "
-              "--lost-witnesses`.");
+              "Start those nodes. A majority of the witnesses must answer. If most have restarted, "
+              "all but one must, with half of all the nodes. For nodes that are gone for good, see "
+              "`shellcube node remove --lost-witnesses`.");
 }
 
 }  // namespace
@@ -94,25 +94,31 @@ Result<RootPtr> WitnessClient::Run(Inquiry::Kind kind, std::chrono::milliseconds
   return Await<RootPtr>(patience, [&](Callback done) { Start(kind, patience, std::move(done)); });
 }
 
-Result<RootPtr> WitnessClient::Recover(Inquiry::Kind kind, std::string name, std::uint64_t boot,
-                                       std::chrono::milliseconds patience) {
-  return Await<RootPtr>(patience, [&](Callback done) {
-    Start(kind, std::move(name), boot, patience, std::move(done));
-  });
+Result<WitnessClient::Recovery> WitnessClient::Recover(Inquiry::Kind kind, std::string name,
+                                                       std::uint64_t boot,
+                                                       std::chrono::milliseconds patience) {
+  ErrandPtr errand;
+  RootPtr highest = SC_TRY(Await<RootPtr>(patience, [&](Callback done) {
+    errand = Start(kind, std::move(name), boot, patience, std::move(done));
+  }));
+  const Lock lock(mutex_);
+  return Recovery{std::move(highest), errand->inquiry.rests_on_disks()};
 }
 
-void WitnessClient::Start(Inquiry::Kind kind, std::string name, std::uint64_t boot,
-                          std::chrono::milliseconds patience, Callback done) {
+WitnessClient::ErrandPtr WitnessClient::Start(Inquiry::Kind kind, std::string name,
+                                              std::uint64_t boot,
+                                              std::chrono::milliseconds patience, Callback done) {
   const auto now = Clock::now();
   Lock lock(mutex_);
-  const auto errand = std::make_shared<Errand>(Inquiry(hearsay_, kind, std::move(name), boot), now,
-                                               now + patience, std::move(done));
+  auto errand = std::make_shared<Errand>(Inquiry(hearsay_, kind, std::move(name), boot), now,
+                                         now + patience, std::move(done));
   const auto hedge_delay = std::clamp(3 * usual_time_, kLeastHedgeDelay, kMostHedgeDelay);
   const Reach reach = errand->inquiry.root().version() == 0  ? Reach::kOtherNodesToo
                       : errand->inquiry.request().has_root() ? Reach::kAllWitnesses
                                                              : Reach::kQuorum;
   Advance(errand, errand->inquiry.Decide(), reach, lock);
   Arm(errand, hedge_delay);
+  return errand;
 }
 
 void WitnessClient::Arm(const ErrandPtr& errand, std::chrono::microseconds delay) {

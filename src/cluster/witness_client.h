@@ -31,10 +31,14 @@ class WitnessClient : public std::enable_shared_from_this<WitnessClient> {
 
   // `done` gets the published root, or code::kUnavailable after `patience`.
   void Start(Inquiry::Kind kind, std::chrono::milliseconds patience, Callback done);
-  // These wait, so they may not be called on a network thread. Recover gives the highest root.
+  // These wait, so they may not be called on a network thread.
   Result<RootPtr> Run(Inquiry::Kind kind, std::chrono::milliseconds patience);
-  Result<RootPtr> Recover(Inquiry::Kind kind, std::string name, std::uint64_t boot,
-                          std::chrono::milliseconds patience);
+  struct Recovery {
+    RootPtr highest;
+    bool rests_on_disks = false;
+  };
+  Result<Recovery> Recover(Inquiry::Kind kind, std::string name, std::uint64_t boot,
+                           std::chrono::milliseconds patience);
 
   // The nodes that last answered, the latest first.
   std::vector<std::uint32_t> Responsive();
@@ -49,8 +53,8 @@ class WitnessClient : public std::enable_shared_from_this<WitnessClient> {
   using ErrandPtr = std::shared_ptr<Errand>;
   using Lock = std::unique_lock<std::mutex>;
 
-  void Start(Inquiry::Kind kind, std::string name, std::uint64_t boot,
-             std::chrono::milliseconds patience, Callback done);
+  ErrandPtr Start(Inquiry::Kind kind, std::string name, std::uint64_t boot,
+                  std::chrono::milliseconds patience, Callback done);
   void OnReply(const ErrandPtr& errand, int round, std::uint32_t node,
                const Result<net::Reply<pb::WitnessReply>>& reply);
   void OnTick(const ErrandPtr& errand);

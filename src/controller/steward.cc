@@ -1,6 +1,9 @@
 #include <absl/strings/str_join.h>
 #include <spdlog/spdlog.h>
 
+#include <utility>
+
+#include "cluster/bystanders.h"
 #include "cluster/quorum.h"
 #include "controller/duty.h"
 #include "controller/reshape.h"
@@ -13,29 +16,19 @@ using cluster::Effect;
 
 constexpr auto kWitnessPatience = 2s;
 
-// A gateway that starts while the catalog is down asks any node who the witnesses are.
-void Announce(net::Network& network, const cluster::Snapshot& snapshot) {
-  pb::WitnessRequest request;
-  *request.mutable_root() = snapshot.root;
-  request.set_known_version(snapshot.root.version());
-  for (const pb::Node& node : snapshot.state.nodes()) {
-    network.Send<pb::WitnessReply>(node.address(), request, {}, 10s, [](const auto&) {});
-  }
-}
-
 }  // namespace
 
 Duty Steward(cluster::Cluster& cluster, Office& office, Survey& survey) {
-  return [&, announced = pb::Root()](const View& view,
-                                     const std::stop_token&) mutable -> Result<bool> {
+  return [&, announced = std::uint64_t{0}](const View& view,
+                                           const std::stop_token&) mutable -> Result<bool> {
     const cluster::StoredRoot stored = SC_TRY(cluster::ReadRoot(cluster.catalog()));
     if (stored.root.version() == 0) return cluster.Bootstrap({}).transform([] { return true; });
     if (!SC_TRY(cluster::Reconcile(cluster, stored, kWitnessPatience))) return true;
 
     const cluster::SnapshotPtr latest = SC_TRY(cluster.Open(stored.root));
-    if (!cluster::SameWitnesses(announced, latest->root)) {
-      Announce(cluster.network(), *latest);
-      announced = latest->root;
+    // Well before clean-up can leave earlier versions without their files.
+    if (std::exchange(announced, latest->root.version()) != latest->root.version()) {
+      cluster::Announce(cluster.network(), *latest, /*patience=*/{});
     }
     const Liveness liveness = survey.liveness();
     const bool must_store = StateNeedsStoring(latest->root, latest->state, liveness);

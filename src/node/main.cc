@@ -2,7 +2,9 @@
 #include <absl/cleanup/cleanup.h>
 
 #include <algorithm>
+#include <filesystem>
 #include <format>
+#include <vector>
 
 #include "cluster/daemon.h"
 #include "cluster/metrics.h"
@@ -18,9 +20,17 @@ namespace {
 constexpr int kCoresPerNetworkThread = 4;
 constexpr int kMaxNetworkThreads = 8;
 
-Status Health(const pb::NodeStatus& status) {
-  const auto works = [](const pb::DiskStatus& disk) { return disk.failure().empty(); };
-  if (std::ranges::any_of(status.disks(), works)) return {};
+std::vector<std::filesystem::path> WorkingDisks(const store::Store& store) {
+  const pb::NodeStatus status = store.Describe();
+  std::vector<std::filesystem::path> paths;
+  for (const pb::DiskStatus& disk : status.disks()) {
+    if (disk.failure().empty()) paths.emplace_back(disk.path());
+  }
+  return paths;
+}
+
+Status Health(const store::Store& store) {
+  if (!WorkingDisks(store).empty()) return {};
   return Fail(code::kIo, "the node has no working disk", "See its log for each disk's failure.");
 }
 
@@ -30,7 +40,8 @@ Status Serve(cluster::Daemon& daemon) {
   const auto network = SC_TRY(net::Network::Create(
       daemon.credentials(), std::clamp(threads / kCoresPerNetworkThread, 1, kMaxNetworkThreads)));
   store::Store store(self.disks, std::format("{}-of-{}", self.name, daemon.config().id));
-  cluster::Witness witness(daemon.config(), *network, self.name, self.disks);
+  cluster::Witness witness(daemon.config(), *network, self.name,
+                           [&store] { return WorkingDisks(store); });
   QueryService queries(*network, store, threads, daemon.memory_bytes());
   StorageService storage(*network, store,
                          {.name = self.name,
@@ -47,7 +58,7 @@ Status Serve(cluster::Daemon& daemon) {
 
   metrics::BeforeScrape([&storage] { SetStorageMetrics(storage.Describe()); });
   SC_TRY(network->Listen(self.ListenAddress()));
-  return daemon.WaitForStop([&storage] { return Health(storage.Describe()); });
+  return daemon.WaitForStop([&store] { return Health(store); });
 }
 
 }  // namespace

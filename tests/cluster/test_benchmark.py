@@ -2,31 +2,65 @@
 
 import csv
 import json
+import os
+import signal
 import subprocess
 import sys
+from pathlib import Path
 
 import duckdb
 import pytest
 
-from bench import parts
+from bench import machine, parts
 from bench.dataset import Dataset
 from bench.reference import check
 from bench.system import Observed
-from harness import BIN, ROOT, generate
+from harness import BIN, ROOT, children_of, generate, wait_until
 
 ROWS = 20_000
 
 
-def test_benchmark_checks_every_class(tmp_path):
-    options = ["--rows", ROWS, "--clients", 8, "--duration", 1, "--engines", "shellcube,duckdb"]
-    options += ["--sections", "mixed,one_client,sweep", "--bin", BIN, "--work", tmp_path]
+def run_benchmark(work, *options):
+    options += ("--rows", ROWS, "--clients", 8, "--bin", BIN, "--work", work)
     command = [sys.executable, "-m", "bench", *map(str, options)]
     done = subprocess.run(command, cwd=ROOT / "tools", capture_output=True, text=True)
     assert done.returncode == 0, done.stdout + done.stderr
-    results = json.loads((tmp_path / "results.json").read_text())
+    return json.loads((work / "results.json").read_text()), done.stdout
+
+
+def test_benchmark_checks_every_class(tmp_path):
+    options = ["--duration=1", "--engines=shellcube,duckdb", "--sections=mixed,one_client,sweep"]
+    results, _ = run_benchmark(tmp_path, *options)
     assert results["answers"]["checked"] > 25 * len(results["classes"])
     assert set(results["engines"]["shellcube"]["one_client"]) == {"all", *results["classes"]}
     assert (tmp_path / "latency.svg").read_text().count("<polyline") == 4
+
+
+def test_growth_and_tight_memory_are_measured(tmp_path):
+    # More than the machine has, so that none is held back from the tests beside this one.
+    gib = 2 * machine.available_bytes() // 2**30 + 4
+    options = ["--duration=0.2", "--engines=shellcube,duckdb", "--sections=growth,tight"]
+    results, printed = run_benchmark(tmp_path, *options, f"--tight-gib={gib}")
+    tenth, whole = results["growth"]["tenth"], results["growth"]["whole"]
+    assert 0 < tenth["bytes"] < whole["bytes"]
+    assert tenth["answers"]["checked"] > 0 < whole["answers"]["checked"]
+    for engine in results["engines"].values():
+        assert engine["tight"]["within_memory"]
+        assert engine["tight"]["all"]["per_second"] > 0
+    print(printed)
+
+
+@pytest.mark.skipif(len(Path("/proc/swaps").read_text().splitlines()) > 1, reason="swap is on")
+def test_memory_is_held_back_and_a_lost_holder_is_noticed(monkeypatch):
+    monkeypatch.setattr(machine, "available_bytes", lambda: 1100 << 20)
+    others = set(children_of(os.getpid()))
+    with machine.leaving_only(1000 << 20) as held:
+        (holder,) = set(children_of(os.getpid())) - others
+        with machine.peak_memory({"holder": holder}) as peaks:
+            wait_until(lambda: peaks["holder"] >= 100 << 20, 10)
+        assert held()
+        os.kill(holder, signal.SIGKILL)
+        wait_until(lambda: not held(), 10)
 
 
 @pytest.fixture(scope="module")

@@ -103,6 +103,26 @@ def test_empty_and_old_disks_are_refilled(cluster, tmp_path):
     assert_right(facts)
 
 
+def test_another_clusters_disk_is_neither_believed_nor_written(make_cluster):
+    other = loaded(stranger := make_cluster(nodes=3, disks=1), 1000)
+    for night in range(4):
+        other.load(f"night-{night}", 10)
+    stranger.down()
+    facts = loaded(cluster := make_cluster(), 1000)
+    cluster.kill("node-0")
+    disk = cluster.paths("node-0")[0]
+    shutil.rmtree(disk)
+    shutil.copytree(stranger.paths("node-0")[0], disk)
+    record = (disk / "witness").read_bytes()
+
+    cluster.start("node-0")
+    wait_until_settled(cluster)
+    cluster.kill("node-1", "node-2")
+    facts.load("second", 1000)
+    assert (disk / "witness").read_bytes() == record
+    assert_right(facts)
+
+
 def test_lost_nodes_and_witnesses_are_replaced_under_a_new_controller(make_cluster):
     facts = loaded(cluster := make_cluster(nodes=7, disks=1))
     lost = witnesses(cluster)[:2]

@@ -1,11 +1,13 @@
 """A catalog that restarts from old disks, together with the rest of the cluster."""
 
+from pathlib import Path
+
 import psycopg
 import pytest
-from test_controller import CATALOG, NODES, assert_right, copy_disks, wait_until_settled
+from test_controller import CATALOG, NODES, assert_right, copy_disks, wait_until_settled, witnesses
 from test_query_path import loaded
 
-from harness import wait_until
+from harness import has_ended, wait_until
 
 CONTROLLERS = [f"controller-{i}" for i in range(3)]
 
@@ -36,6 +38,63 @@ def test_stale_majorities_of_catalog_and_witnesses_wait_for_a_fourth_witness(clu
     assert starting.wait(60) == 0
     assert_right(facts)
     facts.load("third", 1000)
+    assert_right(facts)
+
+
+def test_other_nodes_overrule_a_catalog_and_witnesses_that_are_all_old(make_cluster, tmp_path):
+    facts = loaded(cluster := make_cluster(nodes=13, disks=1), 3000)
+    nodes = [node["name"] for node in wait_until_settled(cluster)["nodes"]]
+    old = witnesses(cluster)
+    cluster.kill(*CONTROLLERS)  # So only the load itself tells the other nodes.
+    cluster.pause(*CATALOG)
+    restores = [copy_disks(cluster, name, tmp_path) for name in [*CATALOG, *old]]
+    facts.load("second", 3000)
+    cluster.kill(*CATALOG, *nodes, "gateway-0")
+    for restore in restores:
+        restore()
+
+    # All of these agree on the older epoch, so they must not serve, commit or clean up.
+    cluster.start(*CATALOG, *CONTROLLERS, *old)
+    starting = cluster.spawn("start", "--name", "gateway-0")
+    wait_until(lambda: cluster.status()["leader"])
+    assert_no_answer(cluster)
+    states = {node["name"]: node["state"] for node in cluster.status()["nodes"]}
+    assert [states[name] for name in old] == ["catching_up"] * 5
+
+    cluster.start(*set(nodes) - set(old))
+    assert starting.wait(60) == 0
+    wait_until_settled(cluster)
+    assert_right(facts)
+    facts.load("third", 1000)
+    assert_right(facts)
+
+
+def test_a_catalog_member_that_the_others_left_behind_rejoins(cluster, tmp_path):
+    facts = loaded(cluster, 3000)
+    cluster.kill(*CONTROLLERS)
+    cluster.pause(*CATALOG[:4])  # So that their copies are all of one moment.
+    restores = [copy_disks(cluster, name, tmp_path) for name in CATALOG[:4]]
+    facts.load("second", 1000)
+    cluster.kill(*CATALOG)
+    for restore in restores:
+        restore()
+
+    # With no leader about, it starts on its own data, and then misses the others' election.
+    starting = cluster.spawn("start", "--name", "catalog-4")
+    pid = wait_until(lambda: cluster.status()["catalog"][4]["pid"])
+    wait_until(lambda: Path(f"/proc/{pid}/comm").read_text() == "etcd\n")
+    cluster.pause("catalog-4")
+    cluster.start(*CATALOG[:4], *CONTROLLERS)
+    facts.load("third", 1000)
+    cluster.resume("catalog-4")
+
+    wait_until(lambda: has_ended(pid), what="the member to be ended")
+    starting.communicate()
+    assert "have gone on without" in cluster.log("catalog-4")
+    cluster.start("catalog-4")
+    cluster.wait_until_healthy()
+    cluster.kill(*CATALOG[:2])
+    facts.load("fourth", 1000)
     assert_right(facts)
 
 

@@ -24,7 +24,14 @@ def check(folder, model, *macros):
 
 
 @pytest.mark.parametrize(
-    "setup", ["witnesses OLD_DISK", "witnesses MASS_RESTART", "witnesses REPLACE", "clean_up"]
+    "setup",
+    [
+        "witnesses OLD_DISK",
+        "witnesses MASS_RESTART",
+        "witnesses ALL_OLD",
+        "witnesses REPLACE",
+        "clean_up",
+    ],
 )
 def test_the_protocol_keeps_its_promises(tmp_path, setup):
     report = check(tmp_path, *setup.split())
@@ -41,6 +48,8 @@ def test_the_protocol_keeps_its_promises(tmp_path, setup):
         "witnesses OLD_DISK WITHOUT_CATCH_UP",
         "witnesses OLD_DISK WITHOUT_STAMPS",
         "witnesses MASS_RESTART WITHOUT_ALL_AFTER_MASS_RESTART",
+        "witnesses ALL_OLD WITHOUT_ANNOUNCEMENT",
+        "witnesses ALL_OLD WITHOUT_CANVASS",
         "witnesses REPLACE WITHOUT_JOINT_QUORUM",
         "witnesses REPLACE WITHOUT_PUBLISHED_PARENT",
         "clean_up WITHOUT_STAGING_CHECK",

@@ -6,7 +6,9 @@
  *
  * -DWITHOUT_X removes guard X. With -DREPLACE, version 2 begins to replace node 0 by node 3, and
  * version 3 completes that. With -DOLD_DISK, a witness restarts with an old disk. With
- * -DMASS_RESTART, the others restart with it.
+ * -DMASS_RESTART, the others restart with it. With -DALL_OLD, the whole cluster stops, and the catalog
+ * and every witness come back with old disks. Node 3 then stands for the other nodes: any one that is
+ * both among those told of a version and among those heard at the restart.
  */
 #define OLD 7  /* Sets of nodes, as bits. */
 #define NEW 14
@@ -42,6 +44,10 @@ byte caught_up = 15;
 byte disturbed[2] = 15; /* The witnesses whose stamps have changed during each client's round. */
 bool recovering;     /* They recover one at a time, to keep the search small. */
 byte seen = 1;      /* The highest version that anyone has been given. */
+#ifdef ALL_OLD
+byte acknowledged = 1;
+bool reading, stopped;
+#endif
 
 inline pick(n, set) {
   if
@@ -118,7 +124,14 @@ active proctype Writer() {
 #ifndef WITHOUT_PUBLISH_BEFORE_ACKNOWLEDGING
         publish(WRITER);
 #endif
+#ifdef ALL_OLD
+#ifndef WITHOUT_ANNOUNCEMENT
+        disk[3] = larger(disk[3], known);
+#endif
+        atomic { !stopped -> acknowledged = known; seen = larger(seen, known) }
+#else
         seen = larger(seen, known)
+#endif
      fi
   od
 }
@@ -127,7 +140,12 @@ active proctype Writer() {
 active proctype Reader() {
   byte known, root, counted, n, floor;
   do
-  :: atomic { floor = seen; select(known : 1 .. catalog) }
+  :: atomic {
+#ifdef ALL_OLD
+       reading = true;
+#endif
+       floor = seen; select(known : 1 .. catalog)
+     }
      read();
 #ifndef WITHOUT_WRITE_BACK
      publish(READER);
@@ -135,6 +153,9 @@ active proctype Reader() {
      atomic {
        assert(known >= floor);
        seen = larger(seen, known);
+#ifdef ALL_OLD
+       reading = false;
+#endif
        known = 0; floor = 0
      }
   od
@@ -172,6 +193,9 @@ again:
      od
   fi;
   atomic {
+#if defined(ALL_OLD) && !defined(WITHOUT_CANVASS)
+    known = (quorum(counted, root) -> known : larger(known, disk[3]));
+#endif
     disk[self] = larger(disk[self], known);
     caught_up = caught_up | bit(self);
     known = 0; root = 0; counted = 0; answered = 0;
@@ -194,6 +218,20 @@ active proctype Faults() {
     caught_up = caught_up & ~bit(n);
     disturb(n);
     n = 0
+  }
+}
+#endif
+
+/* The stop ends every read. What was read but never acknowledged may then be lost. */
+#ifdef ALL_OLD
+active proctype Stop() {
+  atomic {
+    !reading ->
+    stopped = true;
+    seen = acknowledged;
+    catalog = 1; disk[0] = 1; disk[1] = 1; disk[2] = 1;
+    caught_up = 8;
+    disturb(0); disturb(1); disturb(2)
   }
 }
 #endif

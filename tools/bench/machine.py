@@ -73,12 +73,12 @@ def leaving_only(allowed_bytes: int) -> Iterator[Callable[[], bool]]:
     Gives a function that says whether the allowance has held so far. This needs no privilege, and
     binds an engine inside this process just as it binds a cluster.
     """
-    if _kibibytes("/proc/meminfo", "SwapTotal"):
-        raise RuntimeError("memory can't be held back while swap is on: turn it off first")
     with ExitStack() as stack:
         holders: list[subprocess.Popen[bytes]] = []
 
         def hold(processes: int, total: int) -> None:
+            if _kibibytes("/proc/meminfo", "SwapTotal"):
+                raise RuntimeError("memory can't be held back while swap is on: turn it off first")
             command = [sys.executable, "-c", _HOLD, str(total // processes)]
             for _ in range(processes):
                 holder = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE)

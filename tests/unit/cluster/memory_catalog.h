@@ -2,6 +2,7 @@
 #pragma once
 
 #include <algorithm>
+#include <functional>
 #include <map>
 #include <mutex>
 
@@ -29,6 +30,7 @@ class MemoryCatalog final : public Catalog {
   }
 
   Result<Outcome> Apply(const Transaction& transaction) override {
+    if (before_apply) before_apply(transaction);
     const std::scoped_lock lock(mutex_);
     const bool applies = std::ranges::all_of(transaction.guards, [&](const auto& guard) {
       const Entry entry = disk_.entries.contains(guard.key) ? disk_.entries[guard.key] : Entry();
@@ -63,6 +65,9 @@ class MemoryCatalog final : public Catalog {
     std::erase_if(disk_.entries, [&](const auto& named) { return named.second.lease == lease; });
     return {};
   }
+
+  // Set it before any other thread uses the catalog.
+  std::function<void(const Transaction&)> before_apply;
 
  private:
   std::mutex mutex_;

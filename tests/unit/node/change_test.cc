@@ -104,5 +104,27 @@ TEST_F(ChangeTest, APublishedCommitThatTheCatalogLostIsPutBack) {
   EXPECT_EQ(Load("second")->root.epoch(), 2);
 }
 
+TEST_F(ChangeTest, AChangeNeverCommitsOnABaseFromBeforeTheCatalogWasPutRight) {
+  const cluster::MemoryCatalog::Disk old = catalog_->Copy();
+  const pb::Root lost = Load("first")->root;
+  for (int reads_before = 0; reads_before < 3; ++reads_before) {
+    const auto catalog = std::make_shared<cluster::MemoryCatalog>();
+    catalog->RestartFrom(old);
+    int reads = 0;
+    catalog->before_apply = [&, self = catalog.get()](const cluster::Transaction& transaction) {
+      if (transaction.read_prefixes != std::vector<std::string>{cluster::kRootKey} ||
+          reads++ != reads_before) {
+        return;
+      }
+      const auto revision = old.entries.at(cluster::kRootKey).modified;
+      self->Apply(cluster::RestoreRoot(lost, revision)).value();
+    };
+    cluster::Cluster writer({}, *nodes_.admin, catalog);
+    const auto change = Change::Begin(writer, {}).value();
+    const auto committed = change->Commit([](pb::State&) { return Effect::kNone; });
+    EXPECT_TRUE(!committed || change->base()->root.epoch() == lost.epoch()) << reads_before;
+  }
+}
+
 }  // namespace
 }  // namespace shellcube::node
