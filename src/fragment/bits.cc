@@ -41,9 +41,20 @@ HWY_INLINE Word BitsFrom(const Word* bits, std::size_t at) {
 }
 
 std::size_t CountBits(const Word* bits, std::size_t words) {
-  std::size_t count = 0;
-  for (std::size_t w = 0; w < words; ++w) count += hwy::PopCount(bits[w]);
+  const Lanes<Word> d;
+  auto counts = hn::Zero(d);
+  std::size_t w = 0;
+  for (; HWY_TARGET <= HWY_AVX2 && w + hn::Lanes(d) <= words; w += hn::Lanes(d)) {
+    counts = hn::Add(counts, hn::PopulationCount(hn::LoadU(d, bits + w)));
+  }
+  std::size_t count = hn::ReduceSum(d, counts);
+  for (; w < words; ++w) count += hwy::PopCount(bits[w]);
   return count;
+}
+
+void Intersect(const Word* a, const Word* b, bool invert, std::size_t words, Word* out) {
+  const Word flip = invert ? ~Word{0} : 0;
+  for (std::size_t w = 0; w < words; ++w) out[w] = a[w] & (b[w] ^ flip);
 }
 
 bool HasBits(const Word* bits, std::size_t words) {
@@ -261,6 +272,7 @@ HWY_AFTER_NAMESPACE();
 namespace shellcube::fragment {
 namespace {
 HWY_EXPORT(CountBits);
+HWY_EXPORT(Intersect);
 HWY_EXPORT(Extract);
 HWY_EXPORT(Deposit);
 HWY_EXPORT(Spread);
@@ -279,6 +291,10 @@ bool HasBits(const Word* bits, std::size_t words) {
 
 std::size_t CountBits(const Word* bits, std::size_t words) {
   return HWY_DYNAMIC_DISPATCH(CountBits)(bits, words);
+}
+
+void Intersect(const Word* a, const Word* b, bool invert, std::size_t words, Word* out) {
+  HWY_DYNAMIC_DISPATCH(Intersect)(a, b, invert, words, out);
 }
 
 std::size_t Extract(const Word* bits, const Word* where, std::size_t words, std::size_t skip,

@@ -22,6 +22,9 @@ std::size_t CountBits(const Word* bits, std::size_t words);
 
 bool HasBits(const Word* bits, std::size_t words);
 
+// `out` becomes `a` and `b`, or with `invert`, `a` and not `b`. It may be either.
+void Intersect(const Word* a, const Word* b, bool invert, std::size_t words, Word* out);
+
 // Packs together the bits of `bits` where `where` is set, after `skip` zeros (fewer than 64).
 // Returns the length of the result, whose last word ends in zeros.
 std::size_t Extract(const Word* bits, const Word* where, std::size_t words, std::size_t skip,
@@ -50,7 +53,7 @@ std::size_t KeepNarrow(const std::uint16_t* values, const Word* bits, std::size_
                        std::uint32_t* out);
 
 // The inverse: writes n values, taking the next of `values` at each set bit. At a clear bit it
-// writes `gap`, or without one repeats the last, in which case bit 0 must be set.
+// writes `gap`, or without one repeats the last, which before any set bit is values[-1].
 void Expand(const std::uint32_t* values, const Word* bits, std::size_t n,
             std::optional<std::uint32_t> gap, std::uint32_t* out);
 

@@ -64,6 +64,7 @@ Status Run::ReadDirectory() {
     }
   }
   sections_ = std::vector<SectionState>(sections);
+  lists_ = std::vector<KeptLists>(directory_.dimensions_size());
   for (int dimension = 0; dimension < directory_.dimensions_size(); ++dimension) {
     const auto& levels = directory_.dimensions(dimension).levels();
     if (levels.empty()) return Damaged("a dimension has no level");
@@ -157,12 +158,13 @@ Result<LevelView> Run::LevelAt(LevelPlace place) const {
       dimension.common_code() >> code_bits != 0) {
     return Damaged("a code is too long");
   }
-  LevelView view{.storage = dimension.storage(),
+  LevelView view{.dimension = place.dimension,
+.storage = dimension.storage(),
                  .planes = {.stride = PlaneStride(dimension.stored())},
                  .common_code = dimension.common_code() >> (code_bits - level.bits()),
                  .labels = SC_TRY(Packed(level.labels())),
                  .zones = SC_TRY(Packed(dimension.zones())),
-                 .zone_shift = code_bits - level.bits()};
+                 .finer_bits = code_bits - level.bits()};
   view.starts = SC_TRY(
       Ranked(level.starts(), std::size_t{1} << level.bits(), view.labels.count, &view.copies));
   if (!TestBit(view.starts.words, 0) || view.zones.count != 2 * fragment_ends().size()) {
@@ -189,6 +191,45 @@ Result<LevelView> Run::LevelAt(LevelPlace place) const {
     return Damaged("a dimension has the wrong number of rows");
   }
   return view;
+}
+
+std::shared_ptr<const RowLists> Run::Lists(int dimension, std::size_t saving_ns) const {
+  constexpr std::size_t kMakingNsARow = 4;
+  KeptLists& kept = lists_[dimension];
+  if (auto lists = kept.Get()) return lists;
+  const pb::RunDimension& stored = directory_.dimensions(dimension);
+  const std::size_t listed =
+      stored.storage() == pb::RunDimension::UNCOMMON_ROWS ? stored.stored() : rows();
+  const std::size_t codes = std::size_t{1} << std::min(stored.levels().rbegin()->bits(), kMaxCodeBits);
+  if (kept.Reserve(saving_ns, kMakingNsARow * (rows() + codes),
+                   sizeof(std::uint32_t) * (listed + codes))) {
+    // Damage is reported by whoever reads those planes next.
+    kept.Put(MakeLists(dimension).value_or(nullptr));
+  }
+  return kept.Get();
+}
+
+// Lists outlast the scan that makes them, so they come from a copy that is verified as it stands.
+Result<std::shared_ptr<const RowLists>> Run::MakeLists(int dimension) const {
+  const auto& levels = directory_.dimensions(dimension).levels();
+  LevelView leaves = SC_TRY(LevelAt({.dimension = dimension, .level = levels.size() - 1}));
+  const std::vector<Word> planes(leaves.planes.first,
+                                 leaves.planes.first + (leaves.planes.stride * leaves.planes.bits) +
+                                     (kReadAheadBytes / sizeof(Word)));
+  leaves.planes.first = planes.data();
+  std::string_view rest = AsBytes(planes.data(), planes.size());
+  for (const pb::RunLevel& level : levels) {
+    const auto section = static_cast<int>(level.planes());
+    const std::size_t bytes = directory_.section_bytes(section);
+    if (Checksum(rest.substr(0, bytes)) != directory_.section_checksums(section)) {
+      return Damaged("a dimension's planes changed");
+    }
+    rest.remove_prefix(bytes);
+  }
+  const bool omits = leaves.storage == pb::RunDimension::UNCOMMON_ROWS;
+  const std::vector<std::uint32_t> codes = DecodeCodes(leaves, rows());
+  return std::make_shared<const RowLists>(std::span(codes).first(rows()), leaves.planes.bits,
+                                          omits ? std::optional(leaves.common_code) : std::nullopt);
 }
 
 Result<std::optional<MeasureView>> Run::Measure(ColumnId column) const {

@@ -15,12 +15,14 @@
 #include "fragment/packed.h"
 #include "fragment/planes.h"
 #include "fragment/ranked_bits.h"
+#include "fragment/row_lists.h"
 #include "proto/run.pb.h"
 
 namespace shellcube::fragment {
 
 // One level of a dimension. All of its codes are prefixes of `planes.bits` bits.
 struct LevelView {
+  int dimension = 0;  // Its place in the run.
   pb::RunDimension::Storage storage{};
   RankedBits stored;  // The rows that have a code in the planes, unless every row does.
   Planes planes;
@@ -28,18 +30,28 @@ struct LevelView {
   RankedBits starts;  // The codes at which members begin.
   PackedInts labels;  // Of those members.
   PackedInts zones;
-  std::uint32_t zone_shift = 0;
+  std::uint32_t finer_bits = 0;  // That the levels below add to a code.
   OwnCopies copies;
 
   [[nodiscard]] Value LabelOf(std::uint32_t code) const {
     return labels.Nullable(starts.OwnerOf(code));
   }
+  // The whole codes that begin with these.
+  [[nodiscard]] CodeRange Whole(CodeRange codes) const {
+    return {.low = codes.low << finer_bits, .high = ((codes.high + 1) << finer_bits) - 1};
+  }
+  [[nodiscard]] CodeRange Prefixes(CodeRange whole) const {
+    return {.low = whole.low >> finer_bits, .high = whole.high >> finer_bits};
+  }
   // Bounds the codes of one fragment.
   [[nodiscard]] CodeRange ZoneOf(std::size_t fragment) const {
-    return {.low = static_cast<std::uint32_t>(zones[2 * fragment]) >> zone_shift,
-            .high = static_cast<std::uint32_t>(zones[2 * fragment + 1]) >> zone_shift};
+    return Prefixes({.low = static_cast<std::uint32_t>(zones[2 * fragment]),
+                     .high = static_cast<std::uint32_t>(zones[2 * fragment + 1])});
   }
 };
+
+// The code of each of a run's rows, with kWriteAhead spare ones after them.
+std::vector<std::uint32_t> DecodeCodes(const LevelView& level, std::size_t rows);
 
 struct MeasureView {
   RankedBits present;  // Has no words if no row is NULL.
@@ -75,6 +87,10 @@ class Run {
   [[nodiscard]] Result<std::optional<MeasureView>> Measure(ColumnId column) const;
   [[nodiscard]] Result<std::optional<SegmentsView>> Segments() const;
 
+  // A dimension's lists by whole code, or null. They are made once the nanoseconds that callers
+  // hoped to save add up to what making them takes. They omit a code that has no bits in the planes.
+  [[nodiscard]] std::shared_ptr<const RowLists> Lists(int dimension, std::size_t saving_ns) const;
+
   [[nodiscard]] Result<Facts> Decode(std::size_t threads = 1) const;
 
  private:
@@ -109,11 +125,13 @@ class Run {
   Result<RankedBits> Ranked(std::uint32_t section, std::size_t bits, std::optional<std::size_t> set,
                             OwnCopies* own = nullptr) const;
   Result<LevelView> LevelAt(LevelPlace place) const;
+  Result<std::shared_ptr<const RowLists>> MakeLists(int dimension) const;
 
   Bytes file_;
   pb::RunDirectory directory_;
   mutable absl::flat_hash_map<ColumnId, KnownLevel> levels_;
   mutable std::vector<SectionState> sections_;
+  mutable std::vector<KeptLists> lists_;
 };
 
 }  // namespace shellcube::fragment

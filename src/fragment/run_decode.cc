@@ -23,17 +23,8 @@ std::vector<std::uint32_t> DecodeMembers(const LevelView& leaves, std::size_t ro
   std::vector<std::uint32_t> member_of(std::size_t{1} << leaves.planes.bits);
   ForEachOwner(leaves.starts.words, member_of.size(),
                [&](std::size_t code, std::size_t owner, bool) { member_of[code] = owner; });
-  std::vector<std::uint32_t> stored((64 * leaves.planes.stride) + kWriteAhead);
-  DecodePlanes(leaves.planes, leaves.planes.stride, stored.data());
-  LookUp(member_of.data(), stored, stored.data());
-  if (leaves.storage == pb::RunDimension::EVERY_ROW) {
-    stored.resize(rows);
-    return stored;
-  }
-  std::optional<std::uint32_t> gap;
-  if (leaves.storage == pb::RunDimension::UNCOMMON_ROWS) gap = member_of[leaves.common_code];
-  std::vector<std::uint32_t> members(rows + kWriteAhead);
-  Expand(stored.data(), leaves.stored.words, rows, gap, members.data());
+  std::vector<std::uint32_t> members = DecodeCodes(leaves, rows);
+  LookUp(member_of.data(), std::span(members).first(rows), members.data());
   members.resize(rows);
   return members;
 }
@@ -45,7 +36,7 @@ DimensionFacts DecodeDimension(std::span<const LevelView> levels, std::size_t ro
   for (std::uint32_t code = 0; code >> leaves.planes.bits == 0; ++code) {
     if (!TestBit(leaves.starts.words, code)) continue;
     for (std::size_t level = 0; level < levels.size(); ++level) {
-      dimension.paths[level].push_back(levels[level].LabelOf(code >> levels[level].zone_shift));
+      dimension.paths[level].push_back(levels[level].LabelOf(code >> levels[level].finer_bits));
     }
   }
   return dimension;
@@ -69,6 +60,17 @@ Column DecodeMeasure(const MeasureView& measure, std::size_t rows) {
 }
 
 }  // namespace
+
+std::vector<std::uint32_t> DecodeCodes(const LevelView& level, std::size_t rows) {
+  std::vector<std::uint32_t> stored((64 * level.planes.stride) + kWriteAhead);
+  DecodePlanes(level.planes, level.planes.stride, stored.data());
+  if (level.storage == pb::RunDimension::EVERY_ROW) return stored;
+  std::optional<std::uint32_t> gap;
+  if (level.storage == pb::RunDimension::UNCOMMON_ROWS) gap = level.common_code;
+  std::vector<std::uint32_t> codes(rows + kWriteAhead);
+  Expand(stored.data(), level.stored.words, rows, gap, codes.data());
+  return codes;
+}
 
 Result<Facts> Run::Decode(std::size_t threads) const {
   Facts facts{.rows = rows()};

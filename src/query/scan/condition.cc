@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <limits>
+#include <numeric>
 
 #include "query/scan/read_ahead.h"
 #include "query/scan/values.h"
@@ -13,6 +14,7 @@ using fragment::WordsFor;
 using Kind = Condition::Kind;
 
 // Parts that can fail cost the most, so sorting never moves one ahead of a part that guards it.
+constexpr int kListCost = 0;
 constexpr int kLevelCost = 1;
 constexpr int kEntityCost = 2;
 constexpr int kMeasureCost = 3;
@@ -22,10 +24,6 @@ Word* Copy(const Word* mask, std::size_t words) {
   Word* copy = Take<Word>(words);
   std::copy_n(mask, words, copy);
   return copy;
-}
-
-void Remove(const Word* bits, std::size_t words, Word* mask) {
-  for (std::size_t w = 0; w < words; ++w) mask[w] &= ~bits[w];
 }
 
 // A bit for each of `count` things.
@@ -65,11 +63,24 @@ Condition::Condition(const pb::Expr* expr) : expr(expr) {
   }
 }
 
-Filter::Filter(const Condition& condition, Source& source) : condition_(&condition) {
-  for (const Condition& part : condition.parts) {
-    cost_ = std::max(cost_, parts_.emplace_back(part, source).cost_);
+Filter::Filter(const Condition& condition, Source& source) : Filter(condition, source, AsPart()) {
+  if (condition.expr == nullptr) return;
+  std::vector<std::uint32_t> scanned;
+  if (source.part != nullptr) {
+    scanned.resize(source.part->run->fragment_ends().size());
+    std::adjacent_difference(source.part->run->fragment_ends().begin(),
+                             source.part->run->fragment_ends().end(), scanned.begin());
+    for (std::size_t fragment = 0; fragment < scanned.size(); ++fragment) {
+      if (On(fragment) == Verdict::kNone) scanned[fragment] = 0;
+    }
   }
-  std::ranges::stable_sort(parts_, {}, &Filter::cost_);
+  Arrange(source, scanned);
+}
+
+Filter::Filter(const Condition& condition, Source& source, AsPart /*tag*/) : condition_(&condition) {
+  parts_.reserve(condition.parts.size());
+  for (const Condition& part : condition.parts) parts_.push_back(Filter(part, source, AsPart()));
+  if (condition.kind == Kind::kAnd) JoinLevels();
   if (condition.kind == Kind::kColumnInSet) BindColumn(source);
   if (condition.kind == Kind::kOfEntity) BindEntities(source.entities);
   if (condition.kind != Kind::kAny) return;
@@ -77,6 +88,33 @@ Filter::Filter(const Condition& condition, Source& source) : condition_(&conditi
   if (BucketFilter::Handles(*condition.expr)) {
     buckets_ = std::make_unique<BucketFilter>(*condition.expr, source);
   }
+}
+
+// A drill-down names a member at each level, and the finest can test for them all.
+void Filter::JoinLevels() {
+  for (auto part = parts_.begin(); part != parts_.end();) {
+    const auto absorbs = [&](const Filter& other) {
+      return &other != &*part && other.level_ && other.level_->Absorb(*part->level_);
+    };
+    part = part->level_ && std::ranges::any_of(parts_, absorbs) ? parts_.erase(part) : part + 1;
+  }
+}
+
+void Filter::Arrange(const Source& source, std::span<const std::uint32_t> scanned) {
+  if (level_ && level_->TryLists(*source.part->run, scanned)) cost_ = kListCost;
+  for (Filter& part : parts_) {
+    part.Arrange(source, scanned);
+    cost_ = std::max(cost_, part.cost_);
+  }
+  if (!std::ranges::is_sorted(parts_, {}, &Filter::cost_)) {
+    std::ranges::stable_sort(parts_, {}, &Filter::cost_);
+  }
+}
+
+void Filter::Confine(Source& source) const {
+  if (level_) level_->Confine(source);
+  if (condition_->kind != Kind::kAnd) return;
+  for (const Filter& part : parts_) part.Confine(source);
 }
 
 void Filter::BindColumn(Source& source) {
@@ -131,7 +169,7 @@ Status Filter::Apply(const Block& block, Word* mask) const {
     case Kind::kOr: {
       Word* failing = Copy(mask, block.words);
       SC_TRY(ClearMatches(block, failing));
-      Remove(failing, block.words, mask);
+      fragment::Intersect(mask, failing, true, block.words, mask);
       return {};
     }
     case Kind::kColumnInSet:
@@ -160,7 +198,7 @@ Status Filter::ClearMatches(const Block& block, Word* mask) const {
     const ScratchFrame frame;
     Word* matches = Copy(mask, block.words);
     SC_TRY(part.Apply(block, matches));
-    Remove(matches, block.words, mask);
+    fragment::Intersect(mask, matches, true, block.words, mask);
   }
   return {};
 }
@@ -193,16 +231,13 @@ void Filter::ApplyMeasure(const Block& block, Word* mask) const {
     const Values read = selection.ReadMeasure(*measure_, Nulls::kKeptIfQuicker);
     Word* marks = Take<Word>(block.words);
     condition_->set->Mark(read.values, marks);
-    for (std::size_t w = 0; w < block.words; ++w) {
-      passes[w] = read.dropped == 0 ? mask[w] : mask[w] & present[w];
-    }
+    fragment::Intersect(mask, read.dropped == 0 ? mask : present, false, block.words, passes);
     fragment::Deposit(marks, 0, passes, block.words, passes);
   }
-  const Word null_passes = condition_->set->has_null() ? ~Word{0} : 0;
-  for (std::size_t w = 0; w < block.words; ++w) {
-    mask[w] &=
-        present == nullptr ? passes[w] : (passes[w] & present[w]) | (null_passes & ~present[w]);
-  }
+  // Where NULL passes, `passes` becomes the rows that fail.
+  const bool nulls_pass = present != nullptr && condition_->set->has_null();
+  if (present != nullptr) fragment::Intersect(present, passes, nulls_pass, block.words, passes);
+  fragment::Intersect(mask, passes, nulls_pass, block.words, mask);
 }
 
 void Filter::ApplyEntities(const Block& block, Word* mask) const {
@@ -217,7 +252,7 @@ void Filter::ApplyEntities(const Block& block, Word* mask) const {
       Word* rows = Take<Word>(block.words);
       SpreadSegments(segments, window, part->segment_starts.words + block.first_word, block.words,
                      rows);
-      for (std::size_t w = 0; w < block.words; ++w) mask[w] &= rows[w];
+      fragment::Intersect(mask, rows, false, block.words, mask);
       return;
     }
   }

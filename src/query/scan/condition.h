@@ -36,10 +36,18 @@ class Filter {
   // What the fragment's zones alone can tell.
   [[nodiscard]] Verdict On(std::size_t fragment) const;
 
+  // Tells the source's columns what it knows of the rows that pass.
+  void Confine(Source& source) const;
+
   // Clears the bits of the rows that don't pass. Requires: `mask` came from Take.
   Status Apply(const Block& block, Word* mask) const;
 
  private:
+  struct AsPart {};
+  Filter(const Condition& condition, Source& source, AsPart /*tag*/);
+
+  void JoinLevels();
+  void Arrange(const Source& source, std::span<const std::uint32_t> scanned);
   void BindColumn(Source& source);
   void BindEntities(const Entities& entities);
   Status ApplyAll(const Block& block, Word* mask) const;

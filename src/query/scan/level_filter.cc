@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <bit>
 
+#include "fragment/fetch_queue.h"
 #include "query/scan/read_ahead.h"
 #include "query/scan/scratch.h"
 
@@ -12,22 +13,123 @@ using fragment::CodeRange;
 using fragment::TestBit;
 using fragment::WordsFor;
 
+namespace {
+
+// What it takes to find rows. Reading a plane is bound by memory.
+constexpr double kPlaneNsARow = 0.012;
+constexpr double kListedRowNs = 1;
+constexpr double kListNs = 50;
+
+// Each bound costs one step a plane. Decoding costs as much as 20 bounds, or 60 for long codes.
+std::size_t DecodingBounds(std::uint32_t bits) { return bits <= 8 ? 20 : 60; }
+
+void ClearBits(CodeRange range, Word* bits) {
+  for (std::size_t w = range.low / 64; w <= range.high / 64; ++w) {
+    const Word from_low = w == range.low / 64 ? ~Word{0} << (range.low % 64) : ~Word{0};
+    const Word to_high = w == range.high / 64 ? ~Word{0} >> (63 - range.high % 64) : ~Word{0};
+    bits[w] &= ~(from_low & to_high);
+  }
+}
+
+}  // namespace
+
 LevelFilter::LevelFilter(const fragment::LevelView& level, const ValueFilter& labels,
                          std::size_t fragments)
     : level_(level), verdicts_(fragments) {
   FindCodes(labels);
   FindRanges();
-  for (std::size_t fragment = 0; fragment < fragments; ++fragment) {
-    const CodeRange zone = level.ZoneOf(fragment);
-    const auto range = std::ranges::lower_bound(ranges_, zone.low, {}, &CodeRange::high);
-    if (range == ranges_.end() || range->low > zone.high) continue;
-    const bool covers = range->low <= zone.low && zone.high <= range->high;
-    verdicts_[fragment] = covers ? Verdict::kAll : Verdict::kSome;
+  JudgeFragments();
+}
+
+bool LevelFilter::Absorb(const LevelFilter& other) {
+  if (other.level_.dimension != level_.dimension || other.level_.finer_bits < level_.finer_bits) {
+    return false;
   }
-  // Each bound costs one step a plane. Decoding costs as much as 20 bounds, or 60 for long codes.
+  for (const CodeRange gap : other.Gaps()) {
+    ClearBits(level_.Prefixes(other.level_.Whole(gap)), codes_.data());
+  }
+  FindRanges();
+  JudgeFragments();
+  return true;
+}
+
+void LevelFilter::JudgeFragments() {
+  for (std::size_t fragment = 0; fragment < verdicts_.size(); ++fragment) {
+    const CodeRange zone = level_.ZoneOf(fragment);
+    const auto range = std::ranges::lower_bound(ranges_, zone.low, {}, &CodeRange::high);
+    if (range == ranges_.end() || range->low > zone.high) {
+      verdicts_[fragment] = Verdict::kNone;
+    } else {
+      const bool covers = range->low <= zone.low && zone.high <= range->high;
+      verdicts_[fragment] = covers ? Verdict::kAll : Verdict::kSome;
+    }
+  }
+}
+
+std::size_t LevelFilter::bounds() const {
   std::size_t bounds = 0;
   for (const CodeRange range : ranges_) bounds += range.low == range.high ? 1 : 2;
-  compares_ranges_ = bounds <= (level.planes.bits <= 8 ? 20 : 60);
+  return bounds;
+}
+
+bool LevelFilter::PassesOmitted() const {
+  return level_.storage == pb::RunDimension::UNCOMMON_ROWS && TestBit(codes_.data(), level_.common_code);
+}
+
+std::vector<CodeRange> LevelFilter::Gaps() const {
+  std::vector<CodeRange> gaps;
+  std::uint32_t next = 0;
+  for (const CodeRange range : ranges_) {
+    if (next < range.low) gaps.push_back({.low = next, .high = range.low - 1});
+    next = range.high + 1;
+  }
+  const std::uint32_t end = 1U << level_.planes.bits;
+  if (next < end) gaps.push_back({.low = next, .high = end - 1});
+  return gaps;
+}
+
+bool LevelFilter::TryLists(const fragment::Run& run, std::span<const std::uint32_t> scanned) {
+  std::size_t undecided = 0;
+  for (std::size_t fragment = 0; fragment < scanned.size(); ++fragment) {
+    undecided += verdicts_[fragment] == Verdict::kSome ? scanned[fragment] : 0;
+  }
+  // Comparing four bounds takes as long as fetching the planes, and spreading as three more planes.
+  const double steps = std::max(1.0, std::min(bounds(), DecodingBounds(level_.planes.bits)) / 20.0);
+  const double planes =
+      (steps * level_.planes.bits * 64 * level_.planes.stride / run.rows()) +
+      (level_.storage == pb::RunDimension::EVERY_ROW ? 0 : 3);
+  const double affordable_ns = (kPlaneNsARow * ((planes * undecided) - run.rows())) -
+                               (kListNs * ranges_.size());
+  if (affordable_ns <= 0) return false;
+
+  const std::size_t passing = fragment::CountBits(codes_.data(), codes_.size());
+  const std::size_t codes = std::size_t{1} << level_.planes.bits;
+  const bool lists_failures = level_.storage == pb::RunDimension::UNCOMMON_ROWS ? PassesOmitted() : 2 * passing > codes;
+  if (4 * (lists_failures ? codes - passing : passing) > codes) return false;
+  const auto lists = run.Lists(level_.dimension, affordable_ns);
+  if (!lists) return false;
+
+  std::vector<std::span<const std::uint32_t>> found;
+  std::size_t rows = 0;
+  for (const CodeRange range : lists_failures ? Gaps() : ranges_) {
+    rows += found.emplace_back(lists->Of(level_.Whole(range))).size();
+  }
+  if (kListedRowNs * rows > affordable_ns) return false;
+  for (const auto some : found) fragment::FetchNow(some.data(), std::min<std::size_t>(some.size_bytes(), 512));
+  listed_.resize(WordsFor(run.rows()));
+  lists_failures_ = lists_failures;
+  for (const auto some : found) SetBits(some.data(), some.size(), listed_.data());
+  return true;
+}
+
+void LevelFilter::Confine(Source& source) const {
+  if (ranges_.empty()) return;
+  const CodeRange whole = level_.Whole({.low = ranges_.front().low, .high = ranges_.back().high});
+  for (auto& [id, column] : source.columns) {
+    if (column.level && column.level->dimension == level_.dimension) {
+      column.chosen_codes = column.level->Prefixes(whole);
+    }
+  }
 }
 
 void LevelFilter::FindCodes(const ValueFilter& labels) {
@@ -56,6 +158,7 @@ void LevelFilter::FindCodes(const ValueFilter& labels) {
 }
 
 void LevelFilter::FindRanges() {
+  ranges_.clear();
   Word before = 0;
   for (std::size_t w = 0; w < codes_.size(); ++w) {
     for (Word edges = codes_[w] ^ (codes_[w] << 1 | before); edges != 0; edges &= edges - 1) {
@@ -68,6 +171,7 @@ void LevelFilter::FindRanges() {
     }
     before = codes_[w] >> 63;
   }
+  compares_ranges_ = bounds() <= DecodingBounds(level_.planes.bits);
 }
 
 void LevelFilter::Match(const Block& block, std::size_t first_word, std::size_t words,
@@ -90,6 +194,10 @@ void LevelFilter::Apply(const Block& block, Word* mask) const {
     std::fill_n(mask, block.words, 0);
     return;
   }
+  if (!listed_.empty()) {
+    fragment::Intersect(mask, &listed_[block.first_word], lists_failures_, block.words, mask);
+    return;
+  }
   ReadAhead(block, level_);
   if (level_.storage == pb::RunDimension::EVERY_ROW) {
     Match(block, block.first_word, block.words, mask);
@@ -103,15 +211,16 @@ void LevelFilter::Apply(const Block& block, Word* mask) const {
   Match(block, window.first_word, window.words, matches);
   const Word* stored = level_.stored.words + block.first_word;
   block.source.stats.bytes_read += 8 * block.words;
-  Word* passes = Take<Word>(block.words);
-  Word others = 0;
+  Word* rows = Take<Word>(block.words);
   if (level_.storage == pb::RunDimension::EVERY_SEGMENT) {
-    SpreadSegments(matches, window, stored, block.words, passes);
+    SpreadSegments(matches, window, stored, block.words, rows);
   } else {
-    fragment::Deposit(matches, window.skip, stored, block.words, passes);
-    if (TestBit(codes_.data(), level_.common_code)) others = ~Word{0};
+    fragment::Deposit(matches, window.skip, stored, block.words, rows);
   }
-  for (std::size_t w = 0; w < block.words; ++w) mask[w] &= passes[w] | (others & ~stored[w]);
+  // The rows that fail are then the stored ones that don't match.
+  const bool others_pass = PassesOmitted();
+  if (others_pass) fragment::Intersect(stored, rows, true, block.words, rows);
+  fragment::Intersect(mask, rows, others_pass, block.words, mask);
 }
 
 }  // namespace shellcube::query::scan

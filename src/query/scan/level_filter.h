@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <span>
 #include <vector>
 
 #include "fragment/run.h"
@@ -18,7 +19,17 @@ class LevelFilter {
   // `level` must outlive this.
   LevelFilter(const fragment::LevelView& level, const ValueFilter& labels, std::size_t fragments);
 
+  // Also requires what `other` does, if that is of this level or of one above. Returns whether so.
+  bool Absorb(const LevelFilter& other);
+
   [[nodiscard]] Verdict On(std::size_t fragment) const { return verdicts_[fragment]; }
+
+  // Finds the rows through the run's lists, if that beats reading the planes, and returns whether
+  // it did. `scanned` has each fragment's rows, or 0 for one that will be skipped.
+  bool TryLists(const fragment::Run& run, std::span<const std::uint32_t> scanned);
+
+  // Tells the columns of its dimension between which codes the passing rows are.
+  void Confine(Source& source) const;
 
   // Clears the bits of the rows that don't pass.
   void Apply(const Block& block, Word* mask) const;
@@ -26,6 +37,10 @@ class LevelFilter {
  private:
   void FindCodes(const ValueFilter& labels);
   void FindRanges();
+  void JudgeFragments();
+  [[nodiscard]] std::size_t bounds() const;
+  [[nodiscard]] bool PassesOmitted() const;  // The rows that have no bits in the planes.
+  [[nodiscard]] std::vector<fragment::CodeRange> Gaps() const;
   void Match(const Block& block, std::size_t first_word, std::size_t words, Word* mask) const;
 
   const fragment::LevelView& level_;
@@ -33,6 +48,8 @@ class LevelFilter {
   std::vector<fragment::CodeRange> ranges_;  // The same codes.
   std::vector<Verdict> verdicts_;
   bool compares_ranges_ = false;
+  std::vector<Word> listed_;  // With lists, the run's rows that pass, or else those that don't.
+  bool lists_failures_ = false;
 };
 
 }  // namespace shellcube::query::scan

@@ -30,6 +30,10 @@ LevelKey::LevelKey(const pb::Expr& expr) : expr_(expr) {
 bool LevelKey::Bind(Source& source) {
   const RunColumn* column = source.Find(*leaf_);
   level_ = column != nullptr && column->level ? &*column->level : nullptr;
+  if (level_ != nullptr) {
+    chosen_codes_ = column->chosen_codes.value_or(
+        fragment::CodeRange{.high = (1U << level_->planes.bits) - 1});
+  }
   of_code_.clear();
   return level_ != nullptr;
 }
@@ -37,9 +41,11 @@ bool LevelKey::Bind(Source& source) {
 void LevelKey::Read(Selection& selection, ValueNumbering& numbering, std::uint32_t* out) {
   if (of_code_.empty()) BeginRun(selection.size());
   rows_read_ += selection.size();
-  selection.ReadCodes(prefix_, out, [&](std::span<std::uint32_t> codes) {
-    Translate(of_code_, codes, [&](std::uint32_t code) {
-      return Learn(level_->LabelOf(code << spare_bits_), numbering);
+  selection.ReadCodes(digits_, out, [&](std::span<std::uint32_t> codes) {
+    Translate(of_code_, codes, [&](std::uint32_t digits) {
+      const std::uint32_t code = codes_.low + ((digits - codes_.low) & (of_code_.size() - 1));
+      // Only a failing disk gives a code past the last.
+      return Learn(level_->LabelOf(std::min(code, codes_.high) << spare_bits_), numbering);
     });
   });
 }
@@ -49,26 +55,36 @@ void LevelKey::BeginRun(std::size_t first_rows) {
   const bool may_spare = leaf_ != &expr_ && members <= 4 * first_rows;
   spare_bits_ =
       may_spare ? SpareBits(*level_, [this](Value label) { return Mapped(expr_, label); }) : 0;
-  prefix_ = *level_;
-  prefix_.planes.bits -= spare_bits_;
-  prefix_.common_code >>= spare_bits_;
-  of_code_.assign(std::size_t{1} << prefix_.planes.bits, kUnnumbered);
-  // Learning a code costs as much as recalling eight members.
+  codes_ = {.low = chosen_codes_.low >> spare_bits_, .high = chosen_codes_.high >> spare_bits_};
+  const std::uint32_t bits = std::bit_width(codes_.high - codes_.low);
+  digits_ = *level_;
+  digits_.planes.first += (level_->planes.bits - spare_bits_ - bits) * level_->planes.stride;
+  digits_.planes.bits = bits;
+  of_code_.assign(std::size_t{1} << bits, kUnnumbered);
+  digits_.common_code = (level_->common_code >> spare_bits_) & (of_code_.size() - 1);
   const std::size_t expected = std::min(labels_learnt_, std::exchange(rows_read_, 0));
-  if (spare_bits_ == 0 && members <= 8 * expected) RecallLabels();
+  if (spare_bits_ == 0) RecallLabels(expected);
 }
 
-void LevelKey::RecallLabels() {
-  const fragment::PackedInts& labels = level_->labels;
-  std::vector<std::uint32_t> of_member(labels.count + fragment::kWriteAhead);
-  for (std::size_t member = 0; member < labels.count; ++member) {
-    const std::size_t slot = SlotOf(labels.Nullable(member));
+void LevelKey::RecallLabels(std::size_t expected) {
+  // It begins on a whole word of the codes.
+  const std::size_t skip = codes_.low % 64;
+  const std::size_t first = level_->starts.OwnerOf(codes_.low - skip);
+  const std::size_t members = level_->starts.OwnerOf(codes_.high) + 1 - first;
+  // Learning a code costs as much as recalling eight members.
+  if (members > 8 * expected) return;
+  std::vector<std::uint32_t> of_member(members + fragment::kWriteAhead);
+  for (std::size_t member = 0; member < members; ++member) {
+    const std::size_t slot = SlotOf(level_->labels.Nullable(first + member));
     of_member[member] = slot < of_label_.size() ? of_label_[slot] : kUnnumbered;
   }
-  const std::size_t codes = of_code_.size();
-  of_code_.resize(codes + fragment::kWriteAhead);
-  fragment::Expand(of_member.data(), level_->starts.words, codes, std::nullopt, of_code_.data());
-  of_code_.resize(codes);
+  const std::size_t codes = codes_.high + 1 - codes_.low;
+  const Word* starts = level_->starts.words + (codes_.low / 64);
+  std::vector<std::uint32_t> in_order(skip + codes + fragment::kWriteAhead);
+  fragment::Expand(of_member.data() + (fragment::TestBit(starts, 0) ? 0 : 1), starts, skip + codes,
+                   std::nullopt, in_order.data());
+  const std::size_t mask = of_code_.size() - 1;
+  for (std::size_t i = 0; i < codes; ++i) of_code_[(codes_.low + i) & mask] = in_order[skip + i];
 }
 
 std::uint32_t LevelKey::Learn(Value label, ValueNumbering& numbering) {

@@ -25,8 +25,9 @@ class LevelKey {
 
  private:
   void BeginRun(std::size_t first_rows);
-  // Gives the run's codes the numbers that their labels got in earlier runs.
-  void RecallLabels();
+  // Gives the run's codes the numbers that their labels got in earlier runs, if that is quicker
+  // than learning the `expected` ones.
+  void RecallLabels(std::size_t expected);
   [[gnu::noinline]] std::uint32_t Learn(Value label, ValueNumbering& numbering);
 
   const pb::Expr& expr_;
@@ -36,8 +37,12 @@ class LevelKey {
 
   // Of the present run.
   const fragment::LevelView* level_ = nullptr;
-  fragment::LevelView prefix_;  // Only its codes mean anything: the level's, less the spare bits.
+  // A code's last `spare_bits_` never change the key. Without them, chosen rows' codes are within
+  // `codes_`, and so their last few bits tell them apart. `digits_` reads just those.
   std::uint32_t spare_bits_ = 0;
+  fragment::CodeRange chosen_codes_;
+  fragment::CodeRange codes_;
+  fragment::LevelView digits_;
   std::vector<std::uint32_t> of_code_;
   std::size_t rows_read_ = 0;
 };

@@ -32,7 +32,9 @@ class SourceScan {
  public:
   SourceScan(const PassPlan& plan, Source& source, const std::atomic<bool>& cancelled,
              const Consumer& consumer)
-      : source_(source), filter_(plan.filter, source), cancelled_(cancelled), consumer_(consumer) {}
+      : source_(source), filter_(plan.filter, source), cancelled_(cancelled), consumer_(consumer) {
+ filter_.Confine(source);
+}
 
   // Returns whether the consumer wants more.
   Result<bool> Scan(std::span<const std::uint32_t> ends) {

@@ -13,15 +13,20 @@ using fragment::WordsFor;
 // With fewer chosen in each word than these, taking them one at a time beats whole words.
 constexpr std::size_t kFewRows = 1;
 constexpr std::size_t kFewSegments = 2;
+constexpr std::size_t kRankWords = 16;  // Counting as many costs the same as ranking one row.
 constexpr std::size_t FewValues(std::size_t width) { return 2 + width / 3; }
 
 }  // namespace
 
 std::span<const std::uint16_t> ListBits(const Word* bits, std::size_t length) {
   const std::size_t words = WordsFor(length);
-  const std::size_t count = CountBits(bits, words);
+  return Choice{.words = words, .count = CountBits(bits, words), .bits = bits}.List();
+}
+
+std::span<const std::uint16_t> Choice::List() const {
+  if (list != nullptr) return {list, count};
   auto* positions = Take<std::uint16_t>(count);
-  fragment::Positions(bits, words, count, positions);
+  if (count != 0) fragment::Positions(bits, words, count, positions);
   return {positions, count};
 }
 
@@ -53,8 +58,17 @@ const Word* Selection::Among(const Word* bits) const {
 
 // The few chosen rows whose bit is clear, as positions among the chosen.
 std::span<const std::uint16_t> Selection::Lacking(const Word* bits) const {
+  if (rows_.list != nullptr) {
+    auto* among = Take<std::uint16_t>(size());
+    std::size_t count = 0;
+    for (std::size_t i = 0; i < size(); ++i) {
+      among[count] = i;
+      count += fragment::TestBit(bits, rows_.list[i]) ? 0 : 1;
+    }
+    return {among, count};
+  }
   Word* lacking = Take<Word>(block_.words);
-  for (std::size_t w = 0; w < block_.words; ++w) lacking[w] = mask()[w] & ~bits[w];
+  fragment::Intersect(mask(), bits, true, block_.words, lacking);
   const auto rows = ListBits(lacking, 64 * block_.words);
   if (IsWhole() || rows.empty()) return rows;
   auto* among = Take<std::uint16_t>(rows.size());
@@ -66,8 +80,14 @@ Choice Selection::OwnersOf(const fragment::RankedBits& marks,
                            std::span<const std::uint16_t> rows) const {
   const Window window = Window::Of(marks, block_);
   auto* owners = Take<std::uint16_t>(rows.size());
+  if (rows.size() < block_.words / kRankWords) {
+    std::ranges::transform(rows, owners, [&](std::size_t row) {
+      return marks.OwnerOf((64 * block_.first_word) + row) - (64 * window.first_word);
+    });
+  } else {
   fragment::Ranks(marks.words + block_.first_word, block_.words, rows.data(), rows.size(),
                   window.skip - 1, owners);
+  }
   block_.source.stats.bytes_read += 8 * block_.words;
   return {
       .first_word = window.first_word, .words = window.words, .count = rows.size(), .list = owners};
@@ -121,7 +141,7 @@ const std::uint32_t* Selection::segment_entities() {
   if (segment_entities_ != nullptr) return segment_entities_;
   const Segments& found = segments();
   const Slice::Part* part = block_.source.part;
-  if (part != nullptr && size() >= block_.words) ReadSegmentsAhead(block_, true);
+  if (part != nullptr && IsDense(16)) ReadSegmentsAhead(block_, true);
   const std::size_t first = 64 * found.first_word;
   auto* entities = Take<std::uint32_t>(found.count);
   if (part == nullptr) {
@@ -157,7 +177,7 @@ void Selection::Decode(fragment::Planes planes, const Choice& choice, std::uint3
 
 void Selection::ReadCodes(const fragment::LevelView& level, std::uint32_t* out,
                           Translator translate) {
-  if (size() >= block_.words / 8) ReadAhead(block_, level);
+  if (IsDense(1)) ReadAhead(block_, level);
   if (level.storage == pb::RunDimension::EVERY_ROW) {
     Decode(level.planes, rows_, out);
     translate({out, size()});
@@ -190,7 +210,8 @@ void Selection::ReadEntities(std::uint32_t* out, Translator translate) {
 }
 
 Values Selection::ReadMeasure(const fragment::MeasureView& measure, Nulls nulls) const {
-  ReadAhead(block_, measure, nulls != Nulls::kOnlyFound && size() >= block_.words);
+  const bool is_dense = IsDense(measure.values.packing.width);
+  ReadAhead(block_, measure, nulls != Nulls::kOnlyFound && is_dense);
   Values read;
   Choice choice = rows_;
   if (measure.present.words != nullptr) {
@@ -206,7 +227,7 @@ Values Selection::ReadMeasure(const fragment::MeasureView& measure, Nulls nulls)
       choice = Within(measure.present);
     } else if (nulls == Nulls::kDropped) {
       Word* both = Take<Word>(block_.words);
-      for (std::size_t w = 0; w < block_.words; ++w) both[w] = mask()[w] & present[w];
+      fragment::Intersect(mask(), present, false, block_.words, both);
       choice = Selection(block_, both).rows_;
     }
   }
@@ -221,7 +242,12 @@ Values Selection::ReadMeasure(const fragment::MeasureView& measure, Nulls nulls)
   } else if (choice.list != nullptr || choice.count < FewValues(packing.width) * choice.words ||
              !measure.values.Select(first, choice.bits, choice.words, values)) {
     const ScratchFrame frame;
-    measure.values.Gather(first, choice.List(), values);
+    const auto list = choice.List();
+    // A loop that does nothing else keeps more misses in flight.
+    for (std::size_t i = 0; !is_dense && i < list.size(); ++i) {
+      __builtin_prefetch(measure.values.data + ((first + list[i]) * packing.width / 8));
+    }
+    measure.values.Gather(first, list, values);
   }
   block_.source.stats.bytes_read += std::min(64 * choice.count, 8 * choice.words * packing.width);
   if (measure.divisor != 0) {

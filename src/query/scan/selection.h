@@ -40,9 +40,7 @@ struct Choice {
   const Word* bits = nullptr;
   const std::uint16_t* list = nullptr;
 
-  [[nodiscard]] std::span<const std::uint16_t> List() const {
-    return list != nullptr ? std::span(list, count) : ListBits(bits, 64 * words);
-  }
+  [[nodiscard]] std::span<const std::uint16_t> List() const;
 };
 
 class Selection {
@@ -87,6 +85,8 @@ class Selection {
   [[nodiscard]] Choice Within(const fragment::RankedBits& marks) const;
   [[nodiscard]] Choice OwnersOf(const fragment::RankedBits& marks,
                                 std::span<const std::uint16_t> rows) const;
+  // Whether a chosen row has an element in about every cache line of such an array.
+  [[nodiscard]] bool IsDense(std::size_t bits_each) const { return 8 * size() >= bits_each * block_.words; }
   [[nodiscard]] bool IsWhole() const { return size() == 64 * block_.words; }
   [[nodiscard]] std::span<const std::uint16_t> Lacking(const Word* bits) const;
   void Decode(fragment::Planes planes, const Choice& choice, std::uint32_t* out) const;
