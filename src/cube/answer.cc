@@ -139,7 +139,7 @@ Result<query::Partial> Answer(std::span<const std::shared_ptr<const CubeFile>> f
     std::vector<query::GroupTable> tables;
     for (const auto& file : files) tables.push_back(SC_TRY(ReadCells(*file, group, cuboid, set)));
     partial.tables.push_back(
-        query::MergeTables(set.keys().size(), query::KindsOf(cuboid, set), std::move(tables)));
+        query::MergeTables(set.keys().size(), query::KindsOf(cuboid, set), tables));
   }
   return partial;
 }

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <limits>
 
+#include "query/code_numbering.h"
 #include "query/code_table.h"
 
 namespace shellcube::query {
@@ -10,6 +11,7 @@ namespace {
 
 constexpr std::uint64_t kMaxCode = std::numeric_limits<std::uint64_t>::max();
 constexpr std::uint64_t kMaxDigit = std::numeric_limits<std::uint32_t>::max();
+constexpr std::size_t kMostCachedRows = 1 << 17;
 
 // Slots hold a group's number plus one, so that 0 is empty.
 Grouping GroupDensely(std::span<const std::uint64_t> codes, std::size_t slot_count) {
@@ -29,6 +31,13 @@ Grouping GroupDensely(std::span<const std::uint64_t> codes, std::size_t slot_cou
 
 Grouping GroupByHash(std::span<const std::uint64_t> codes) {
   Grouping grouping{.ids = std::vector<std::uint32_t>(codes.size())};
+  if (codes.size() <= kMostCachedRows) {
+    CodeNumbering numbering(codes.size() / 2);
+    numbering.NumberAll(codes, grouping.ids.data());
+    grouping.firsts.resize(numbering.size());
+    for (std::uint32_t row = codes.size(); row-- > 0;) grouping.firsts[grouping.ids[row]] = row;
+    return grouping;
+  }
   const auto add = [&](std::size_t row) {
     grouping.firsts.push_back(static_cast<std::uint32_t>(row));
     return static_cast<std::uint32_t>(grouping.groups() - 1);
@@ -97,9 +106,12 @@ Grouping KeepDistinctRows(std::span<Column> keys, std::size_t rows) {
   return grouping;
 }
 
-void Append(Column& to, const Column& from) {
-  to.values.insert(to.values.end(), from.values.begin(), from.values.end());
-  to.nulls.insert(to.nulls.end(), from.nulls.begin(), from.nulls.end());
+void Append(Column& to, const Column& from, std::size_t first, std::size_t count) {
+  const auto append = [&](auto& all, const auto& more) {
+    all.insert(all.end(), more.data() + first, more.data() + first + count);
+  };
+  append(to.values, from.values);
+  append(to.nulls, from.nulls);
 }
 
 }  // namespace shellcube::query

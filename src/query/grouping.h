@@ -62,6 +62,7 @@ inline Column Gather(const Column& column, std::span<const std::uint32_t> rows) 
 }
 
 // Adds the rows of `from` to the end of `to`.
-void Append(Column& to, const Column& from);
+void Append(Column& to, const Column& from, std::size_t first, std::size_t count);
+inline void Append(Column& to, const Column& from) { Append(to, from, 0, from.size()); }
 
 }  // namespace shellcube::query

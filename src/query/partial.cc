@@ -1,10 +1,12 @@
 #include "query/partial.h"
 
 #include <algorithm>
+#include <numeric>
 #include <ranges>
 
 #include "base/packing.h"
 #include "query/grouping.h"
+#include "query/partitioned_merge.h"
 #include "query/states.h"
 #include "query/top.h"
 
@@ -26,7 +28,27 @@ GroupTable ConcatenateRows(const pb::Cuboid& cuboid, const std::vector<Partial>&
   return all;
 }
 
-GroupTable MergeSet(const pb::Cuboid& cuboid, int set, std::vector<Partial>& parts) {
+// Whether the tables have the same keys in the same order, as those of a BUCKET do.
+bool AreAligned(std::span<const GroupTable> tables) {
+  return !tables.empty() && std::ranges::all_of(tables.subspan(1), [&](const GroupTable& table) {
+    return table.rows == tables[0].rows && table.keys == tables[0].keys;
+  });
+}
+
+// Requires: no table repeats a group.
+GroupTable MergeAligned(std::span<const StateKind> kinds, std::vector<GroupTable> tables) {
+  GroupTable merged{.rows = tables[0].rows, .keys = std::move(tables[0].keys)};
+  std::vector<std::uint32_t> ids(merged.rows);
+  std::ranges::iota(ids, 0U);
+  for (std::size_t i = 0; i < kinds.size(); ++i) {
+    States& into = merged.aggregates.emplace_back(EmptyStates(kinds[i], merged.rows));
+    for (const GroupTable& table : tables) Fold(kinds[i], table.aggregates[i], ids, into);
+  }
+  return merged;
+}
+
+GroupTable MergeSet(const pb::Cuboid& cuboid, int set, std::vector<Partial>& parts,
+                    std::size_t threads) {
   std::vector<GroupTable> tables;
   tables.reserve(parts.size());
   for (Partial& part : parts) {
@@ -35,8 +57,10 @@ GroupTable MergeSet(const pb::Cuboid& cuboid, int set, std::vector<Partial>& par
     if (table.rows > 0) tables.push_back(std::move(table));
   }
   if (tables.size() == 1) return std::move(tables[0]);
-  return MergeGroups(cuboid.sets(set).keys().size(), KindsOf(cuboid, cuboid.sets(set)),
-                     std::move(tables));
+  const std::vector<StateKind> kinds = KindsOf(cuboid, cuboid.sets(set));
+  if (AreAligned(tables)) return MergeAligned(kinds, std::move(tables));
+  if (DeservePartitions(tables)) return MergePartitions(kinds, std::move(tables), threads);
+  return MergeTables(cuboid.sets(set).keys().size(), kinds, tables);
 }
 
 void NarrowBags(const pb::Cuboid& cuboid, int set, GroupTable& table) {
@@ -63,14 +87,14 @@ bool DropsGroups(const pb::Cuboid& cuboid) {
   return cuboid.sets_size() == 1 && (cuboid.has_top() || !cuboid.having().empty());
 }
 
-Partial Merge(const pb::Cuboid& cuboid, std::vector<Partial> parts) {
+Partial Merge(const pb::Cuboid& cuboid, std::vector<Partial> parts, std::size_t threads) {
   Partial merged;
   if (cuboid.has_row_limit()) {
     merged.tables.push_back(ConcatenateRows(cuboid, parts));
     return merged;
   }
   for (int set = 0; set < cuboid.sets_size(); ++set) {
-    NarrowBags(cuboid, set, merged.tables.emplace_back(MergeSet(cuboid, set, parts)));
+    NarrowBags(cuboid, set, merged.tables.emplace_back(MergeSet(cuboid, set, parts, threads)));
   }
   return merged;
 }

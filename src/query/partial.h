@@ -37,8 +37,8 @@ struct Partial {
 // each slice into a part of its own.
 bool DropsGroups(const pb::Cuboid& cuboid);
 
-// Requires: the parts answer `cuboid` for disjoint sets of slices.
-Partial Merge(const pb::Cuboid& cuboid, std::vector<Partial> parts);
+// Requires: the parts answer `cuboid` for disjoint sets of slices. Small ones start no thread.
+Partial Merge(const pb::Cuboid& cuboid, std::vector<Partial> parts, std::size_t threads = 1);
 
 std::string Encode(const Partial& partial);
 Result<Partial> DecodePartial(const pb::Cuboid& cuboid, std::string_view bytes);

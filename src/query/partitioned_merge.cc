@@ -1,21 +1,25 @@
 #include "query/partitioned_merge.h"
 
 #include <algorithm>
+#include <array>
 #include <iterator>
+#include <numeric>
+#include <ranges>
 
-#include "base/bytes.h"
 #include "base/parallel.h"
 #include "query/grouping.h"
-#include "query/states.h"
+#include "query/operators.h"
 
 namespace shellcube::query {
 namespace {
 
-constexpr std::size_t kLeastThreads = 4;  // Partitioning about doubles the work.
-constexpr std::size_t kLeastPartitions = 4;
-constexpr std::size_t kMostPartitions = 128;
+// Fewer rows fit the cache as they are, and so does a table with a cell for fewer possible groups.
+constexpr std::size_t kFewestRows = 1 << 16;
+constexpr double kFewestPossibleGroups = 1 << 19;
+constexpr std::size_t kRowsWorthAThread = 1 << 17;
 
-using Rows = std::vector<std::uint32_t>;
+// Where each partition begins, and where the last ends.
+using Starts = std::array<std::uint32_t, kPartitions + 1>;
 
 void ForEach(std::size_t count, std::size_t threads, const std::function<void(std::size_t)>& work) {
   std::ignore = ParallelFor(count, threads, [&](std::size_t i) {
@@ -24,94 +28,105 @@ void ForEach(std::size_t count, std::size_t threads, const std::function<void(st
   });
 }
 
-std::vector<Rows> Partition(const GroupTable& table, std::size_t partitions) {
-  std::vector<Rows> rows(partitions);
-  for (Rows& some : rows) some.reserve(table.rows / partitions * 9 / 8);
-  for (std::uint32_t row = 0; row < table.rows; ++row) {
-    std::uint64_t hash = 0;
-    for (const Column& key : table.keys) {
-      hash = Mix(hash + (key.nulls[row] != 0 ? 0 : static_cast<std::uint64_t>(key.values[row])));
-    }
-    rows[((hash >> 32) * partitions) >> 32].push_back(row);
-  }
+std::size_t RowsIn(std::span<const GroupTable> tables) {
+  std::size_t rows = 0;
+  for (const GroupTable& table : tables) rows += table.rows;
   return rows;
 }
 
-GroupTable Take(const GroupTable& table, const Rows& rows) {
-  GroupTable taken{.rows = rows.size()};
-  for (const Column& key : table.keys) taken.keys.push_back(Gather(key, rows));
-  for (const States& states : table.aggregates) taken.aggregates.push_back(Gather(states, rows));
-  return taken;
-}
-
-GroupTable Concatenate(std::vector<GroupTable> tables, std::size_t threads) {
-  GroupTable all{.keys = std::vector<Column>(tables[0].keys.size()),
-                 .aggregates = std::vector<States>(tables[0].aggregates.size())};
-  for (const GroupTable& table : tables) all.rows += table.rows;
-  const auto append = [&]<class T>(std::vector<T>& to, std::vector<T> from) {
-    if (!from.empty()) to.reserve(all.rows);
-    to.insert(to.end(), std::move_iterator(from.begin()), std::move_iterator(from.end()));
-  };
-  const auto append_column = [&](Column& to, Column& from) {
-    append(to.values, std::move(from.values));
-    append(to.nulls, std::move(from.nulls));
-  };
-  const std::size_t keys = all.keys.size();
-  ForEach(keys + all.aggregates.size(), threads, [&](std::size_t i) {
-    for (GroupTable& table : tables) {
-      if (i < keys) {
-        append_column(all.keys[i], table.keys[i]);
-        continue;
-      }
-      States& to = all.aggregates[i - keys];
-      States& from = table.aggregates[i - keys];
-      append_column(to.column, from.column);
-      append(to.sums, std::move(from.sums));
-      append(to.exact, std::move(from.exact));
-      append(to.bags, std::move(from.bags));
+Starts PutInOrder(GroupTable& table) {
+  std::vector<std::uint8_t> partitions(table.rows);
+  for (std::size_t key = 0; key < table.keys.size(); ++key) {
+    AddToPartitions(table.keys[key], key, 0, partitions);
+  }
+  Starts starts{};
+  if (std::ranges::is_sorted(partitions)) {
+    for (std::size_t p = 0; p < kPartitions; ++p) {
+      starts[p + 1] = std::ranges::upper_bound(partitions, p) - partitions.begin();
     }
-  });
-  return all;
-}
-
-GroupTable MergeSet(std::vector<GroupTable> tables, std::span<const StateKind> kinds,
-                    std::size_t partitions, std::size_t threads) {
-  std::vector<std::vector<GroupTable>> pieces(partitions, std::vector<GroupTable>(tables.size()));
-  const std::size_t keys = tables[0].keys.size();
-  ForEach(tables.size(), threads, [&](std::size_t i) {
-    const GroupTable table = std::move(tables[i]);
-    const std::vector<Rows> rows = Partition(table, partitions);
-    for (std::size_t p = 0; p < partitions; ++p) pieces[p][i] = Take(table, rows[p]);
-  });
-  std::vector<GroupTable> merged(partitions);
-  ForEach(partitions, threads,
-          [&](std::size_t p) { merged[p] = MergeTables(keys, kinds, std::move(pieces[p])); });
-  return Concatenate(std::move(merged), threads);
+    return starts;
+  }
+  for (const std::uint8_t partition : partitions) ++starts[partition + 1];
+  std::partial_sum(starts.begin(), starts.end(), starts.begin());
+  Starts next = starts;
+  std::vector<std::uint32_t> rows(table.rows);
+  for (std::uint32_t row = 0; row < table.rows; ++row) rows[next[partitions[row]]++] = row;
+  for (Column& key : table.keys) key = Gather(key, rows);
+  for (States& states : table.aggregates) states = Gather(states, rows);
+  return starts;
 }
 
 }  // namespace
 
-Partial MergeInPartitions(const pb::Cuboid& cuboid, std::vector<Partial> parts, std::size_t threads,
-                          std::size_t partition_rows) {
-  if (cuboid.has_row_limit() || parts.size() < 2 || threads < kLeastThreads) {
-    return Merge(cuboid, std::move(parts));
+// A BUCKET has the hash's low bits, so rows that were chosen by one still fill every partition.
+void AddToPartitions(const Column& key, std::size_t position, std::size_t first,
+                     std::span<std::uint8_t> partitions) {
+  constexpr std::size_t kRowsAtOnce = 1024;
+  for (std::size_t done = 0; done < partitions.size(); done += kRowsAtOnce) {
+    const std::size_t rows = std::min(kRowsAtOnce, partitions.size() - done);
+    std::array<std::uint32_t, kRowsAtOnce> hashes{};
+    AddHashes(&key.values[first + done], static_cast<int>(position), {hashes.data(), rows});
+    std::uint8_t* out = &partitions[done];
+    for (std::size_t row = 0; row < rows; ++row) out[row] += hashes[row] >> 24;
   }
-  // A large set is merged here and left in the first part, where Merge passes it through.
-  for (int set = 0; set < cuboid.sets_size(); ++set) {
-    std::size_t rows = 0;
-    for (const Partial& part : parts) rows += part.tables[set].rows;
-    const std::size_t partitions = std::min(rows / partition_rows, kMostPartitions);
-    if (partitions < kLeastPartitions) continue;
-    std::vector<GroupTable> tables;
-    for (Partial& part : parts) {
-      if (part.tables[set].rows > 0) tables.push_back(std::exchange(part.tables[set], {}));
+}
+
+void AppendPartition(GroupTable& all, GroupTable part, std::size_t partition) {
+  all.keys.resize(part.keys.size());
+  all.aggregates.resize(part.aggregates.size());
+  all.rows += part.rows;
+  // Partitions are alike, so the first few say how much room they all need.
+  const std::size_t room = all.rows * kPartitions / (partition + 1) * 9 / 8;
+  const auto append = [&]<class T>(std::vector<T>& to, std::vector<T>& from) {
+    if (to.size() + from.size() > to.capacity()) to.reserve(room);
+    to.insert(to.end(), std::move_iterator(from.begin()), std::move_iterator(from.end()));
+  };
+  const auto append_column = [&](Column& to, Column& from) {
+    append(to.values, from.values);
+    append(to.nulls, from.nulls);
+  };
+  for (auto [to, from] : std::views::zip(all.keys, part.keys)) append_column(to, from);
+  for (auto [to, from] : std::views::zip(all.aggregates, part.aggregates)) {
+    append_column(to.column, from.column);
+    append(to.sums, from.sums);
+    append(to.exact, from.exact);
+    append(to.bags, from.bags);
+  }
+}
+
+bool DeservePartitions(std::span<const GroupTable> tables) {
+  if (RowsIn(tables) < kFewestRows) return false;
+  constexpr std::size_t kSampleRows = 1024;
+  const GroupTable& largest = *std::ranges::max_element(tables, {}, &GroupTable::rows);
+  double possible_groups = 1;
+  for (const Column& key : largest.keys) {
+    const auto [low, high] =
+        std::ranges::minmax(key.values | std::views::stride(1 + (largest.rows / kSampleRows)));
+    possible_groups *= static_cast<double>(high) - static_cast<double>(low) + 1;
+  }
+  return possible_groups >= kFewestPossibleGroups;
+}
+
+GroupTable MergePartitions(std::span<const StateKind> kinds, std::vector<GroupTable> tables,
+                           std::size_t threads) {
+  threads = std::min(threads, 1 + (RowsIn(tables) / kRowsWorthAThread));
+  std::vector<Starts> starts(tables.size());
+  ForEach(tables.size(), threads, [&](std::size_t i) { starts[i] = PutInOrder(tables[i]); });
+  const auto merge = [&](std::size_t p) {
+    std::vector<SomeRows> pieces;
+    for (const auto& [table, at] : std::views::zip(tables, starts)) {
+      pieces.push_back({.table = &table, .first = at[p], .count = at[p + 1] - at[p]});
     }
-    const std::vector<StateKind> kinds = KindsOf(cuboid, cuboid.sets(set));
-    parts[0].tables[set] =
-        AreAligned(tables) ? MergeGroups(cuboid.sets(set).keys().size(), kinds, std::move(tables))
-                           : MergeSet(std::move(tables), kinds, partitions, threads);
+    return MergeRows(tables[0].keys.size(), kinds, pieces);
+  };
+  // One thread appends each partition while it is still in the cache.
+  std::vector<GroupTable> merged(threads > 1 ? kPartitions : 0);
+  ForEach(merged.size(), threads, [&](std::size_t p) { merged[p] = merge(p); });
+  GroupTable all;
+  for (std::size_t p = 0; p < kPartitions; ++p) {
+    AppendPartition(all, merged.empty() ? merge(p) : std::move(merged[p]), p);
   }
-  return Merge(cuboid, std::move(parts));
+  return all;
 }
 
 }  // namespace shellcube::query

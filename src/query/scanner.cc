@@ -11,6 +11,7 @@
 #include "query/scan/aggregator.h"
 #include "query/scan/entity_top.h"
 #include "query/scan/grouper.h"
+#include "query/scan/many_groups.h"
 #include "query/scan/pass.h"
 #include "query/scan/statistics.h"
 #include "query/scan/values.h"
@@ -100,10 +101,12 @@ Result<Column> AggregateEntities(const scan::PassPlan& plan, const scan::Entitie
 
 class ScanPlan {
  public:
-  explicit ScanPlan(const pb::Cuboid& cuboid)
+  ScanPlan(const pb::Cuboid& cuboid, std::size_t most_hashed_groups)
       : outputs(OutputsOf(cuboid)),
         statistics(outputs),
         main(ForChosenEntities(statistics.Leftovers(cuboid))),
+        many_groups(scan::ManyGroupsPlan::For(outputs, main.cuboid)),
+        most_hashed_groups(most_hashed_groups),
         needs_entity(NeedsEntity(cuboid)) {
     for (const pb::Aggregate& aggregate : cuboid.entity_aggregates()) {
       entity_passes.emplace_back(PassFor(aggregate));
@@ -116,38 +119,59 @@ class ScanPlan {
   scan::PassPlan main;
   std::deque<scan::PassPlan> entity_passes;
   std::optional<scan::EntityTopPlan> entity_top;
+  std::optional<scan::ManyGroupsPlan> many_groups;
+  std::size_t most_hashed_groups;
   bool needs_entity;
 };
 
-Result<std::shared_ptr<const ScanPlan>> PlanScan(const pb::Cuboid& cuboid) {
+Result<std::shared_ptr<const ScanPlan>> PlanScan(const pb::Cuboid& cuboid,
+                                                 std::size_t most_hashed_groups) {
   SC_TRY(Validate(cuboid));
   for (const pb::Aggregate& aggregate : cuboid.aggregates()) {
     if (aggregate.function() > pb::Aggregate::VALUES) {
       return Fail(code::kProtocol, "a node was sent a cuboid that wasn't lowered");
     }
   }
-  return std::make_shared<const ScanPlan>(cuboid);
+  return std::make_shared<const ScanPlan>(cuboid, most_hashed_groups);
 }
 
 class Scanner::Impl {
  public:
-  Impl(std::shared_ptr<const ScanPlan> plan, std::size_t memory_limit_bytes)
+  // With `key_values`, it finds groups a partition at a time if so many fit their codes.
+  Impl(std::shared_ptr<const ScanPlan> plan, std::size_t memory_limit_bytes,
+       std::span<const std::size_t> key_values = {})
       : plan_(std::move(plan)),
         cuboid_(plan_->main.cuboid),
         memory_limit_bytes_(memory_limit_bytes),
         grouper_(cuboid_),
         aggregator_(plan_->main.aggregates),
-        statistics_(plan_->statistics) {
+        statistics_(plan_->statistics),
+        may_outgrow_(plan_->many_groups && key_values.empty()) {
     if (cuboid_.has_row_limit()) listed_.keys.resize(cuboid_.keys_size());
+    if (key_values.empty() || !plan_->many_groups) return;
+    if (const auto widths = plan_->many_groups->WidthsFor(key_values)) {
+      many_ = std::make_unique<scan::ManyGroups>(*plan_->many_groups, *widths, memory_limit_bytes);
+    }
+  }
+
+  // Whether later slices need another way of finding groups.
+  [[nodiscard]] bool is_outgrown() const {
+    return lost_slice_ || (may_outgrow_ && grouper_.HashedGroups(0) >= plan_->most_hashed_groups);
+  }
+  [[nodiscard]] bool has_slices() const { return has_slices_; }
+  [[nodiscard]] std::vector<std::size_t> KeyValues() const {
+    return many_ ? many_->KeyValues() : grouper_.KeyValues(0);
   }
 
   [[nodiscard]] bool is_full() const {
     return cuboid_.has_row_limit() && listed_.rows >= cuboid_.row_limit();
   }
 
-  Status Scan(const scan::Entities& entities, const std::atomic<bool>& cancelled,
-              ScanStats& stats) {
+  // Returns false if it was outgrown during the slice, and has given that up.
+  Result<bool> Scan(const scan::Entities& entities, const std::atomic<bool>& cancelled,
+                    ScanStats& stats) {
     const auto bind = [this](scan::Source& source) {
+      if (many_) return many_->Bind(source);
       grouper_.Bind(source);
       aggregator_.Bind(source);
       statistics_.Bind(source);
@@ -160,23 +184,27 @@ class Scanner::Impl {
                                 memory_limit_bytes_ >> 20),
                     "Filter more, or group by fewer or coarser levels.");
       }
-      return !is_full();
+      return !is_full() && !lost_slice_;
     };
     SC_TRY(RunPass(plan_->main, entities, cancelled, {.bind = bind, .take = take}, stats));
+    if (lost_slice_) return false;
+    if (many_) many_->EndSlice(entities.size());
     aggregator_.EndSlice(entities.size());
     statistics_.EndSlice();
-    return {};
+    has_slices_ = true;
+    return true;
   }
 
   [[nodiscard]] std::size_t memory_bytes() const {
+    if (many_) return many_->memory_bytes();
     return grouper_.memory_bytes() + aggregator_.memory_bytes() + statistics_.memory_bytes() +
            9 * listed_.rows * listed_.keys.size();
   }
 
   Partial Finish() {
     Partial partial;
-    if (cuboid_.has_row_limit()) {
-      partial.tables.push_back(std::move(listed_));
+    if (many_ || cuboid_.has_row_limit()) {
+      partial.tables.push_back(many_ ? many_->Finish() : std::move(listed_));
       return partial;
     }
     for (std::size_t set = 0; std::cmp_less(set, cuboid_.sets_size()); ++set) {
@@ -191,7 +219,13 @@ class Scanner::Impl {
 
  private:
   Status Group(Selection& selection) {
+    if (many_) {
+      lost_slice_ = !SC_TRY(many_->Add(selection));
+      return {};
+    }
     const std::span<const scan::Groups> sets = SC_TRY(grouper_.Read(selection));
+    // Starting again is cheap in the first slice, and spares a merge.
+    lost_slice_ = !has_slices_ && is_outgrown();
     SC_TRY(aggregator_.Add(selection, sets));
     return statistics_.Add(selection, sets);
   }
@@ -222,6 +256,10 @@ class Scanner::Impl {
   scan::Aggregator aggregator_;
   scan::Statistics statistics_;
   GroupTable listed_;
+  std::unique_ptr<scan::ManyGroups> many_;  // It does the work of the three above.
+  bool may_outgrow_;
+  bool has_slices_ = false;
+  bool lost_slice_ = false;
 };
 
 Scanner::Scanner(std::shared_ptr<const ScanPlan> plan, std::size_t memory_limit_bytes)
@@ -249,15 +287,31 @@ Result<ScanStats> Scanner::Scan(const Slice& slice, const std::atomic<bool>& can
 
 Status Scanner::ScanRows(const scan::Entities& entities, const std::atomic<bool>& cancelled,
                          ScanStats& stats) {
-  SC_TRY(impl_->Scan(entities, cancelled, stats));
+  const ScanStats before = stats;
+  for (bool is_scanned = false; !is_scanned;) {
+    if (impl_->is_outgrown()) Regroup();
+    stats = before;
+    is_scanned = SC_TRY(impl_->Scan(entities, cancelled, stats));
+  }
   // Groups that belong to one entity are complete, so those that can't matter go at once.
   if (DropsGroups(plan_->outputs)) {
     kept_.push_back(impl_->Finish());
     Partial merged = Merge(plan_->outputs, std::exchange(kept_, {}));
     kept_.push_back(std::move(merged));
-    impl_ = std::make_unique<Impl>(plan_, memory_limit_bytes_);
+    impl_ = std::make_unique<Impl>(plan_, memory_limit_bytes_, key_values_);
   }
   return {};
+}
+
+void Scanner::Regroup() {
+  const std::vector<std::size_t> values = impl_->KeyValues();
+  key_values_.resize(values.size());
+  std::ranges::transform(values, key_values_, key_values_.begin(), std::ranges::max);
+  if (impl_->has_slices()) {
+    kept_bytes_ += impl_->memory_bytes();
+    kept_.push_back(impl_->Finish());
+  }
+  impl_ = std::make_unique<Impl>(plan_, memory_limit_bytes_, key_values_);
 }
 
 // The likeliest entities go first. Their groups raise the bar that the others must be able to
@@ -283,8 +337,13 @@ Status Scanner::ScanBestEntities(const scan::EntityTopPlan& top, scan::Entities&
   return scan_between(-kInfinity, best.back());
 }
 
-std::size_t Scanner::memory_bytes() const { return impl_->memory_bytes(); }
+std::size_t Scanner::memory_bytes() const { return impl_->memory_bytes() + kept_bytes_; }
 
-Partial Scanner::Finish() && { return kept_.empty() ? impl_->Finish() : std::move(kept_[0]); }
+Partial Scanner::Finish() && {
+  if (kept_.empty()) return impl_->Finish();
+  if (impl_->has_slices()) kept_.push_back(impl_->Finish());
+  impl_.reset();
+  return Merge(plan_->outputs, std::move(kept_));
+}
 
 }  // namespace shellcube::query

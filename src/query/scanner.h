@@ -26,9 +26,13 @@ struct ScanStats {
   std::uint64_t bytes_read = 0;
 };
 
+// A hash table of more groups misses the cache, so they are found a partition at a time.
+inline constexpr std::size_t kMostHashedGroups = 1 << 14;
+
 // A lowered cuboid, validated and prepared once for all the threads that scan for it.
 class ScanPlan;
-Result<std::shared_ptr<const ScanPlan>> PlanScan(const pb::Cuboid& cuboid);
+Result<std::shared_ptr<const ScanPlan>> PlanScan(
+    const pb::Cuboid& cuboid, std::size_t most_hashed_groups = kMostHashedGroups);
 
 // Accumulates any number of slices. Thread-safety: one thread at a time, though not always the
 // same one.
@@ -50,13 +54,16 @@ class Scanner {
 
   Status ScanRows(const scan::Entities& entities, const std::atomic<bool>& cancelled,
                   ScanStats& stats);
+  void Regroup();
   Status ScanBestEntities(const scan::EntityTopPlan& top, scan::Entities& entities,
                           const std::atomic<bool>& cancelled, ScanStats& stats);
 
   std::shared_ptr<const ScanPlan> plan_;
   std::size_t memory_limit_bytes_;
   std::unique_ptr<Impl> impl_;
-  std::vector<Partial> kept_;  // At most one, with the earlier slices' groups.
+  std::vector<std::size_t> key_values_;  // The most that each key had when `impl_` was outgrown.
+  std::vector<Partial> kept_;            // The groups of earlier slices that `impl_` lacks.
+  std::size_t kept_bytes_ = 0;
 };
 
 }  // namespace shellcube::query

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 #include <functional>
-#include <numeric>
+#include <ranges>
 
 #include "query/grouping.h"
 
@@ -10,22 +10,25 @@ namespace shellcube::query {
 namespace {
 
 template <class Better>
-void FoldExtreme(const Column& from, std::span<const std::uint32_t> ids, Column& into,
-                 Better better) {
+void FoldExtreme(const std::int64_t* from, const std::uint8_t* from_nulls,
+                 std::span<const std::uint32_t> ids, Column& into, Better better) {
   std::int64_t* values = into.values.data();
   std::uint8_t* nulls = into.nulls.data();
   for (std::size_t row = 0; row < ids.size(); ++row) {
     const std::uint32_t id = ids[row];
-    const bool wins = (from.nulls[row] == 0) &
-                      ((nulls[id] != 0) | static_cast<bool>(better(from.values[row], values[id])));
-    values[id] = wins ? from.values[row] : values[id];
-    nulls[id] &= from.nulls[row];
+    const bool wins = (from_nulls[row] == 0) &
+                      ((nulls[id] != 0) | static_cast<bool>(better(from[row], values[id])));
+    values[id] = wins ? from[row] : values[id];
+    nulls[id] &= from_nulls[row];
   }
 }
 
-void FoldNulls(std::span<const std::uint8_t> from, std::span<const std::uint32_t> ids,
-               std::span<std::uint8_t> into) {
-  for (std::size_t row = 0; row < ids.size(); ++row) into[ids[row]] &= from[row];
+template <class T, class Add>
+void FoldEach(const std::vector<T>& from, std::size_t first, std::span<const std::uint32_t> ids,
+              std::vector<T>& into, Add add) {
+  const T* in = from.data() + first;
+  T* out = into.data();
+  for (std::size_t row = 0; row < ids.size(); ++row) add(out[ids[row]], in[row]);
 }
 
 void PackExact(std::span<const ExactSum> sums, Packer& out) {
@@ -66,18 +69,6 @@ std::vector<ExactSum> UnpackExact(std::size_t rows, Unpacker& in) {
   return sums;
 }
 
-GroupTable MergeAligned(std::span<const StateKind> kinds, std::vector<GroupTable> tables) {
-  GroupTable merged{.rows = tables[0].rows, .keys = std::move(tables[0].keys)};
-  std::vector<std::uint32_t> ids(merged.rows);
-  std::ranges::iota(ids, 0U);
-  for (std::size_t i = 0; i < kinds.size(); ++i) {
-    States& into = merged.aggregates.emplace_back(EmptyStates(kinds[i], merged.rows));
-    for (GroupTable& table : tables)
-      Fold(kinds[i], std::exchange(table.aggregates[i], {}), ids, into);
-  }
-  return merged;
-}
-
 }  // namespace
 
 StateKind KindOf(const pb::Aggregate& aggregate) {
@@ -108,39 +99,52 @@ std::vector<StateKind> KindsOf(const pb::Cuboid& cuboid, const pb::GroupingSet& 
 
 States EmptyStates(StateKind kind, std::size_t groups) {
   States states;
+  Resize(kind, groups, states);
+  return states;
+}
+
+void Resize(StateKind kind, std::size_t groups, States& states) {
   states.column.values.resize(groups);
   states.column.nulls.resize(groups,
                              kind == StateKind::kCount || kind == StateKind::kValues ? 0 : 1);
   if (kind == StateKind::kValues) states.bags.resize(groups);
   if (kind == StateKind::kSum) states.sums.resize(groups);
   if (kind == StateKind::kExact) states.exact.resize(groups);
-  return states;
 }
 
-void Fold(StateKind kind, const States& from, std::span<const std::uint32_t> ids, States& into) {
+std::size_t BytesOf(StateKind kind) {
+  return 9 + (kind == StateKind::kSum      ? sizeof(Int128)
+              : kind == StateKind::kExact  ? sizeof(ExactSum)
+              : kind == StateKind::kValues ? sizeof(ValueBag)
+                                           : 0);
+}
+
+void Fold(StateKind kind, const States& from, std::span<const std::uint32_t> ids, States& into,
+          std::size_t first) {
+  const auto plus = [](auto& total, auto more) { total += more; };
+  const auto add = [](auto& total, const auto& more) { total.Add(more); };
+  const auto extreme = [&](auto better) {
+    FoldExtreme(from.column.values.data() + first, from.column.nulls.data() + first, ids,
+                into.column, better);
+  };
   switch (kind) {
     case StateKind::kCount:
-      for (std::size_t row = 0; row < ids.size(); ++row) {
-        into.column.values[ids[row]] += from.column.values[row];
-      }
-      return;
+      return FoldEach(from.column.values, first, ids, into.column.values, plus);
     case StateKind::kMin:
-      FoldExtreme(from.column, ids, into.column, std::less());
-      return;
+      return extreme(std::less());
     case StateKind::kMax:
-      FoldExtreme(from.column, ids, into.column, std::greater());
-      return;
+      return extreme(std::greater());
     case StateKind::kValues:
-      for (std::size_t row = 0; row < ids.size(); ++row) into.bags[ids[row]].Add(from.bags[row]);
-      return;
+      return FoldEach(from.bags, first, ids, into.bags, add);
     case StateKind::kSum:
-      for (std::size_t row = 0; row < ids.size(); ++row) into.sums[ids[row]] += from.sums[row];
+      FoldEach(from.sums, first, ids, into.sums, plus);
       break;
     case StateKind::kExact:
-      for (std::size_t row = 0; row < ids.size(); ++row) into.exact[ids[row]].Add(from.exact[row]);
+      FoldEach(from.exact, first, ids, into.exact, add);
       break;
   }
-  FoldNulls(from.column.nulls, ids, into.column.nulls);
+  FoldEach(from.column.nulls, first, ids, into.column.nulls,
+           [](std::uint8_t& is_null, std::uint8_t more) { is_null &= more; });
 }
 
 States Gather(const States& states, std::span<const std::uint32_t> rows) {
@@ -151,30 +155,18 @@ States Gather(const States& states, std::span<const std::uint32_t> rows) {
   return gathered;
 }
 
-bool AreAligned(std::span<const GroupTable> tables) {
-  return !tables.empty() && std::ranges::all_of(tables.subspan(1), [&](const GroupTable& table) {
-    return table.rows == tables[0].rows && table.keys == tables[0].keys;
-  });
-}
-
-GroupTable MergeGroups(std::size_t keys, std::span<const StateKind> kinds,
-                       std::vector<GroupTable> tables) {
-  return AreAligned(tables) ? MergeAligned(kinds, std::move(tables))
-                            : MergeTables(keys, kinds, std::move(tables));
-}
-
-GroupTable MergeTables(std::size_t keys, std::span<const StateKind> kinds,
-                       std::vector<GroupTable> tables) {
-  std::erase_if(tables, [](const GroupTable& table) { return table.rows == 0; });
+GroupTable MergeRows(std::size_t keys, std::span<const StateKind> kinds,
+                     std::span<const SomeRows> pieces) {
+  auto filled = pieces | std::views::filter([](const SomeRows& some) { return some.count != 0; });
   std::size_t rows = 0;
-  for (const GroupTable& table : tables) rows += table.rows;
+  for (const SomeRows& some : filled) rows += some.count;
 
   GroupTable merged{.keys = std::vector<Column>(keys)};
   for (std::size_t key = 0; key < keys; ++key) {
     Column& column = merged.keys[key];
     column.values.reserve(rows);
     column.nulls.reserve(rows);
-    for (GroupTable& table : tables) Append(column, std::exchange(table.keys[key], {}));
+    for (const auto& [table, first, count] : filled) Append(column, table->keys[key], first, count);
   }
   const Grouping grouping = KeepDistinctRows(merged.keys, rows);
   merged.rows = grouping.groups();
@@ -183,12 +175,19 @@ GroupTable MergeTables(std::size_t keys, std::span<const StateKind> kinds,
   for (std::size_t i = 0; i < kinds.size(); ++i) {
     States& into = merged.aggregates.emplace_back(EmptyStates(kinds[i], merged.rows));
     std::span<const std::uint32_t> ids = grouping.ids;
-    for (GroupTable& table : tables) {
-      Fold(kinds[i], std::exchange(table.aggregates[i], {}), ids.first(table.rows), into);
-      ids = ids.subspan(table.rows);
+    for (const auto& [table, first, count] : filled) {
+      Fold(kinds[i], table->aggregates[i], ids.first(count), into, first);
+      ids = ids.subspan(count);
     }
   }
   return merged;
+}
+
+GroupTable MergeTables(std::size_t keys, std::span<const StateKind> kinds,
+                       std::span<const GroupTable> tables) {
+  std::vector<SomeRows> pieces;
+  for (const GroupTable& table : tables) pieces.push_back({.table = &table, .count = table.rows});
+  return MergeRows(keys, kinds, pieces);
 }
 
 void Pack(const States& states, Packer& out) {

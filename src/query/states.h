@@ -28,24 +28,29 @@ std::vector<StateKind> KindsOf(const pb::Cuboid& cuboid, const pb::GroupingSet& 
 
 // The states of groups that have had no input.
 States EmptyStates(StateKind kind, std::size_t groups);
+// Adds such states, or drops the last ones.
+void Resize(StateKind kind, std::size_t groups, States& states);
+// For each group, apart from what a state points to.
+std::size_t BytesOf(StateKind kind);
 
-// Adds row i of `from` to group ids[i] of `into`. Counts in `into` are never NULL.
-void Fold(StateKind kind, const States& from, std::span<const std::uint32_t> ids, States& into);
+// Adds row first + i of `from` to group ids[i] of `into`. Counts in `into` are never NULL.
+void Fold(StateKind kind, const States& from, std::span<const std::uint32_t> ids, States& into,
+          std::size_t first = 0);
 
 States Gather(const States& states, std::span<const std::uint32_t> rows);
 
-// Whether the tables have the same keys in the same order, as those of a BUCKET do.
-bool AreAligned(std::span<const GroupTable> tables);
+struct SomeRows {
+  const GroupTable* table = nullptr;
+  std::size_t first = 0;
+  std::size_t count = 0;
+};
 
-// As MergeTables, but with no search if they are aligned. Requires: no table repeats a group, and
-// none is empty.
-GroupTable MergeGroups(std::size_t keys, std::span<const StateKind> kinds,
-                       std::vector<GroupTable> tables);
-
-// Combines the rows that have equal keys, within a table too. Requires: each has `keys` keys and
-// those aggregates.
+// Combines the rows that have equal keys, within a table too. Requires: each table has `keys` keys
+// and those aggregates, unless it gives no rows.
+GroupTable MergeRows(std::size_t keys, std::span<const StateKind> kinds,
+                     std::span<const SomeRows> pieces);
 GroupTable MergeTables(std::size_t keys, std::span<const StateKind> kinds,
-                       std::vector<GroupTable> tables);
+                       std::span<const GroupTable> tables);
 
 void Pack(const States& states, Packer& out);
 // If `in` fails, the states are unusable.

@@ -134,6 +134,19 @@ std::vector<Column> Grouper::Keys(std::size_t set) const {
   return keys;
 }
 
+std::size_t Grouper::HashedGroups(std::size_t set) const {
+  return sets_[set] != kNoPrefix && prefixes_[sets_[set]].pairs.hashes() ? GroupCount(set) : 0;
+}
+
+std::vector<std::size_t> Grouper::KeyValues(std::size_t set) const {
+  std::vector<std::size_t> values;
+  for (std::size_t at = sets_[set]; at != kNoPrefix; at = prefixes_[at].shorter) {
+    values.push_back(keys_[prefixes_[at].key].count());
+  }
+  std::ranges::reverse(values);
+  return values;
+}
+
 std::size_t Grouper::memory_bytes() const {
   std::size_t bytes = 0;
   for (const KeyReader& key : keys_) bytes += key.memory_bytes();

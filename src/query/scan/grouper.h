@@ -69,6 +69,10 @@ class Grouper {
 
   [[nodiscard]] std::size_t GroupCount(std::size_t set) const;
   [[nodiscard]] std::vector<Column> Keys(std::size_t set) const;
+  // The set's groups, if they are found by hashing, and otherwise 0.
+  [[nodiscard]] std::size_t HashedGroups(std::size_t set) const;
+  // How many values each of the set's keys has had.
+  [[nodiscard]] std::vector<std::size_t> KeyValues(std::size_t set) const;
   [[nodiscard]] std::size_t memory_bytes() const;
 
  private:

@@ -76,6 +76,7 @@ class PairNumbering {
 
   void NumberAll(Side left, Side right, std::size_t n, std::uint32_t* out);
 
+  [[nodiscard]] bool hashes() const { return hashes_; }
   [[nodiscard]] std::size_t size() const { return lefts_.size(); }
   [[nodiscard]] std::span<const std::uint32_t> lefts() const { return lefts_; }
   [[nodiscard]] std::span<const std::uint32_t> rights() const { return rights_; }

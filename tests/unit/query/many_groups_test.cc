@@ -1,0 +1,113 @@
+// Compares grouping by partition with a row-by-row evaluation.
+#include <gtest/gtest.h>
+
+#include "fragment/random_facts.h"
+#include "query/partitioned_merge.h"
+#include "query/random_cuboid.h"
+#include "query/scanned.h"
+
+namespace shellcube::query {
+namespace {
+
+using pb::Aggregate;
+using pb::Expr;
+
+struct Sample {
+  Sample(std::uint64_t seed, std::initializer_list<std::size_t> slice_rows) : table(seed) {
+    for (const std::size_t count : slice_rows) {
+      const fragment::Facts facts = table.Make(count, 1 + (count / 9), std::ssize(slices) << 20);
+      std::ranges::move(testing::RowsOf(facts), std::back_inserter(rows));
+      slices.push_back(testing::SliceOf(table, facts));
+    }
+    random.emplace(seed, table.schema, rows);
+    random->functions = {Aggregate::COUNT, Aggregate::COUNT_ENTITIES,
+                         Aggregate::SUM,   Aggregate::SUM,
+                         Aggregate::MIN,   Aggregate::MAX};
+  }
+
+  // A request of one set, with at least that many keys.
+  pb::Cuboid Request(int keys) {
+    pb::Cuboid request = random->Request();
+    request.mutable_sets()->DeleteSubrange(1, request.sets_size() - 1);
+    while (request.keys_size() < keys) {
+      request.mutable_sets(0)->add_keys(request.keys_size());
+      *request.add_keys() = random->leaves[random->Below(random->leaves.size())];
+    }
+    return request;
+  }
+
+  // Expects the right answer from one scanner of every slice, and says whether that left more than
+  // a few groups in order of partition.
+  bool IsPartitioned(const pb::Cuboid& request, std::size_t most_hashed_groups,
+                     std::size_t memory_bytes) {
+    const auto expected = testing::NaiveAnswer(request, rows);
+    if (!expected) return false;
+    const Lowered lowered = Lower(request).value();
+    Scanner scanner(PlanScan(lowered.cuboid, most_hashed_groups).value(), memory_bytes);
+    for (const auto& slice : slices) {
+      EXPECT_LE(scanner.Scan(*slice, std::atomic(false)).value().rows_scanned, slice->rows());
+    }
+    const Partial partial = std::move(scanner).Finish();
+    EXPECT_TRUE(Finish(lowered, partial).transform(testing::CanonicalOf) == *expected)
+        << request.ShortDebugString();
+    const GroupTable& groups = partial.tables[0];
+    std::vector<std::uint8_t> partitions(groups.rows);
+    for (std::size_t key = 0; key < groups.keys.size(); ++key) {
+      AddToPartitions(groups.keys[key], key, 0, partitions);
+    }
+    return groups.rows > 10 && std::ranges::is_sorted(partitions);
+  }
+
+  testing::RandomTable table;
+  std::vector<testing::Row> rows;
+  testing::Slices slices;
+  std::optional<testing::RandomCuboids> random;
+};
+
+TEST(ManyGroups, EqualRowByRowEvaluation) {
+  int partitioned = 0;
+  for (std::uint64_t seed = 0; seed < 16; ++seed) {
+    Sample sample(seed, {seed % 4 == 0 ? 18000UL : 900UL, 700, 1500});
+    for (int i = 0; i < (seed % 4 == 0 ? 4 : 16); ++i) {
+      SCOPED_TRACE(seed);
+      // With the smaller limit, queues are totalled between slices.
+      partitioned += sample.IsPartitioned(sample.Request(2), 0, i % 2 == 0 ? 1 << 30 : 24 << 20);
+    }
+  }
+  EXPECT_GT(partitioned, 80);
+}
+
+// A small first slice leaves each key few bits, which a later one outgrows.
+TEST(ManyGroups, StartASliceAgainWhenTheyOutgrowTheirTableOrTheirCodes) {
+  for (std::uint64_t seed = 0; seed < 12; ++seed) {
+    Sample sample(seed, {3, 40, 2500, 1000});
+    for (int i = 0; i < 10; ++i) {
+      SCOPED_TRACE(seed);
+      sample.IsPartitioned(sample.Request(3 + i), i % 3 == 0 ? 500 : 0, 1 << 30);
+    }
+  }
+}
+
+TEST(ManyGroups, FillSeveralPagesOfAQueue) {
+  Sample sample(3, {9000, 9000});
+  pb::Cuboid request = sample.Request(0);
+  request.clear_filter();
+  request.clear_keys();
+  request.mutable_sets(0)->clear_keys();
+  for (const std::uint32_t key : {0, 1}) {
+    request.mutable_sets(0)->add_keys(key);
+    const Expr divisor = testing::RandomCuboids::Node(Expr::CONSTANT, false, {}, 4 + key);
+    *request.add_keys() =
+        testing::RandomCuboids::Node(Expr::MODULO, false, {sample.random->measures[key], divisor});
+  }
+  for (const Aggregate::Function function : {Aggregate::COUNT_ENTITIES, Aggregate::SUM}) {
+    request.mutable_sets(0)->add_aggregates(request.aggregates_size());
+    request.add_aggregates()->set_function(function);
+  }
+  *request.mutable_aggregates()->rbegin()->add_args() = sample.random->measures[4];
+  EXPECT_TRUE(sample.IsPartitioned(request, 0, 1 << 30));
+  EXPECT_TRUE(sample.IsPartitioned(request, 0, 16 << 20));
+}
+
+}  // namespace
+}  // namespace shellcube::query
