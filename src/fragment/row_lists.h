@@ -25,7 +25,6 @@ class RowLists {
     return std::span(rows_).subspan(before_[codes.low],
                                     before_[codes.high + 1] - before_[codes.low]);
   }
-  [[nodiscard]] std::size_t size() const { return rows_.size(); }
 
  private:
   std::vector<std::uint32_t> before_;
@@ -49,7 +48,7 @@ class KeptLists {
   // Notes that lists would have saved `saving`. Once such savings reach `price`, and there is room
   // for `bytes`, it returns true to one caller, who should then make the lists and Put them.
   bool Reserve(std::size_t saving, std::size_t price, std::size_t bytes);
-  void Put(std::shared_ptr<const RowLists> lists) ;
+  void Put(std::shared_ptr<const RowLists> lists);
 
   // Drops what is over the limit, and what has long been out of use. At first there is no limit.
   static void SetLimit(std::size_t bytes, Clock::time_point now = Clock::now());

@@ -11,6 +11,7 @@
 #include "base/paging.h"
 #include "cluster/control_group.h"
 #include "fragment/ranked_bits.h"
+#include "fragment/row_lists.h"
 
 // Tests, and builds with a sanitizer, don't have this allocator.
 #pragma weak mi_collect
@@ -47,22 +48,35 @@ std::uint64_t CacheableBytes() {
   return available_kib ? std::min(in_container, *available_kib << 10) : in_container;
 }
 
+// Row lists only save time, so they get just half of what the files and the node leave.
+std::uint64_t ListLimit(std::int64_t spare_bytes, std::uint64_t limit_bytes) {
+  const std::int64_t without_lists =
+      spare_bytes + static_cast<std::int64_t>(fragment::KeptLists::total_bytes());
+  return std::min<std::uint64_t>(limit_bytes / 8, std::max<std::int64_t>(without_lists / 2, 0));
+}
+
 }  // namespace
 
 bool IsShortOfMemory() { return IsPaging(); }
 
 MemoryWatch::MemoryWatch(const Options& options) : options_(options) {
   fragment::RankedCopy::SetLimit(options.limit_bytes / 8);
+  fragment::KeptLists::SetLimit(0);
   if (mi_option_set == nullptr) return;
   mi_option_set(mi_option_minimal_purge_size, kSmallestReturnKib);
   usual_purge_delay_ms_ = mi_option_get(mi_option_purge_delay);
 }
 
 void MemoryWatch::Review(std::uint64_t stored_bytes) {
-  SetPaging(stored_bytes * options_.nodes_on_machine > CacheableBytes());
+  const auto left_by_files =
+      static_cast<std::int64_t>((CacheableBytes() / options_.nodes_on_machine) - stored_bytes);
+  const auto left_by_node = static_cast<std::int64_t>((options_.limit_bytes / 4 * 3) - HeldBytes());
+  SetPaging(left_by_files < 0);
+  fragment::KeptLists::SetLimit(
+      ListLimit(std::min(left_by_files, left_by_node), options_.limit_bytes));
   if (mi_option_set == nullptr) return;
 
-  const bool is_near_limit = HeldBytes() > options_.limit_bytes / 4 * 3;
+  const bool is_near_limit = left_by_node < 0;
   mi_option_set(mi_option_purge_delay,
                 is_near_limit ? kHurriedPurgeDelayMs : usual_purge_delay_ms_);
   // A busy process may need the memory again, but not as much as the files do.

@@ -1,6 +1,7 @@
 #include "node/storage_metrics.h"
 
 #include "cluster/metrics.h"
+#include "fragment/row_lists.h"
 
 namespace shellcube::node {
 namespace {
@@ -27,6 +28,8 @@ void SetStorageMetrics(const pb::NodeStatus& status) {
   Set(Counter("rows_scanned_total", "Facts scanned by queries"), status.rows_scanned());
   Set(Counter("damaged_files_total", "Files set aside as damaged"), status.damaged_files());
   Set(Counter("scrubbed_bytes_total", "Bytes verified in the background"), status.scrubbed_bytes());
+  Set(Gauge("row_list_bytes", "Memory of the row lists that are kept"),
+      fragment::KeptLists::total_bytes());
   Set(Gauge("staged_bytes", "Bytes waiting to be built into files"), status.staged_bytes());
 }
 

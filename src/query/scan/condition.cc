@@ -77,7 +77,8 @@ Filter::Filter(const Condition& condition, Source& source) : Filter(condition, s
   Arrange(source, scanned);
 }
 
-Filter::Filter(const Condition& condition, Source& source, AsPart /*tag*/) : condition_(&condition) {
+Filter::Filter(const Condition& condition, Source& source, AsPart /*tag*/)
+    : condition_(&condition) {
   parts_.reserve(condition.parts.size());
   for (const Condition& part : condition.parts) parts_.push_back(Filter(part, source, AsPart()));
   if (condition.kind == Kind::kAnd) JoinLevels();
@@ -101,7 +102,7 @@ void Filter::JoinLevels() {
 }
 
 void Filter::Arrange(const Source& source, std::span<const std::uint32_t> scanned) {
-  if (level_ && level_->TryLists(*source.part->run, scanned)) cost_ = kListCost;
+  if (level_ && level_->TryLists(source, scanned)) cost_ = kListCost;
   for (Filter& part : parts_) {
     part.Arrange(source, scanned);
     cost_ = std::max(cost_, part.cost_);

@@ -17,8 +17,12 @@ namespace {
 
 // What it takes to find rows. Reading a plane is bound by memory.
 constexpr double kPlaneNsARow = 0.012;
+constexpr double kBoundsAPlane = 20;    // Comparing as many takes as long as fetching it.
+constexpr double kSpreadingPlanes = 3;  // From the stored codes to the rows.
 constexpr double kListedRowNs = 1;
 constexpr double kListNs = 50;
+
+constexpr std::size_t kFirstListBytes = 512;  // The processor foresees the rest.
 
 // Each bound costs one step a plane. Decoding costs as much as 20 bounds, or 60 for long codes.
 std::size_t DecodingBounds(std::uint32_t bits) { return bits <= 8 ? 20 : 60; }
@@ -73,7 +77,8 @@ std::size_t LevelFilter::bounds() const {
 }
 
 bool LevelFilter::PassesOmitted() const {
-  return level_.storage == pb::RunDimension::UNCOMMON_ROWS && TestBit(codes_.data(), level_.common_code);
+  return level_.storage == pb::RunDimension::UNCOMMON_ROWS &&
+         TestBit(codes_.data(), level_.common_code);
 }
 
 std::vector<CodeRange> LevelFilter::Gaps() const {
@@ -88,37 +93,47 @@ std::vector<CodeRange> LevelFilter::Gaps() const {
   return gaps;
 }
 
-bool LevelFilter::TryLists(const fragment::Run& run, std::span<const std::uint32_t> scanned) {
+// How much longer the planes would take than lists that had no rows.
+double LevelFilter::PlanesNs(std::size_t rows, std::span<const std::uint32_t> scanned) const {
   std::size_t undecided = 0;
   for (std::size_t fragment = 0; fragment < scanned.size(); ++fragment) {
     undecided += verdicts_[fragment] == Verdict::kSome ? scanned[fragment] : 0;
   }
-  // Comparing four bounds takes as long as fetching the planes, and spreading as three more planes.
-  const double steps = std::max(1.0, std::min(bounds(), DecodingBounds(level_.planes.bits)) / 20.0);
-  const double planes =
-      (steps * level_.planes.bits * 64 * level_.planes.stride / run.rows()) +
-      (level_.storage == pb::RunDimension::EVERY_ROW ? 0 : 3);
-  const double affordable_ns = (kPlaneNsARow * ((planes * undecided) - run.rows())) -
-                               (kListNs * ranges_.size());
+  const auto steps = static_cast<double>(std::min(bounds(), DecodingBounds(level_.planes.bits)));
+  const double stored =
+      64.0 * static_cast<double>(level_.planes.stride) / static_cast<double>(rows);
+  const double planes = (std::max(1.0, steps / kBoundsAPlane) * level_.planes.bits * stored) +
+                        (level_.storage == pb::RunDimension::EVERY_ROW ? 0 : kSpreadingPlanes);
+  return (kPlaneNsARow * ((planes * static_cast<double>(undecided)) - static_cast<double>(rows))) -
+         (kListNs * static_cast<double>(ranges_.size()));
+}
+
+bool LevelFilter::TryLists(const Source& source, std::span<const std::uint32_t> scanned) {
+  const fragment::Run& run = *source.part->run;
+  const double affordable_ns = PlanesNs(run.rows(), scanned);
   if (affordable_ns <= 0) return false;
 
-  const std::size_t passing = fragment::CountBits(codes_.data(), codes_.size());
   const std::size_t codes = std::size_t{1} << level_.planes.bits;
-  const bool lists_failures = level_.storage == pb::RunDimension::UNCOMMON_ROWS ? PassesOmitted() : 2 * passing > codes;
-  if (4 * (lists_failures ? codes - passing : passing) > codes) return false;
-  const auto lists = run.Lists(level_.dimension, affordable_ns);
+  const std::size_t passing = fragment::CountBits(codes_.data(), codes_.size());
+  lists_failures_ =
+      level_.storage == pb::RunDimension::UNCOMMON_ROWS ? PassesOmitted() : 2 * passing > codes;
+  // Until there are lists, the share of the codes is the only guide to that of the rows.
+  if (4 * (lists_failures_ ? codes - passing : passing) > codes) return false;
+  const auto lists = run.Lists(level_.dimension, static_cast<std::size_t>(affordable_ns));
   if (!lists) return false;
 
   std::vector<std::span<const std::uint32_t>> found;
   std::size_t rows = 0;
-  for (const CodeRange range : lists_failures ? Gaps() : ranges_) {
+  for (const CodeRange range : lists_failures_ ? Gaps() : ranges_) {
     rows += found.emplace_back(lists->Of(level_.Whole(range))).size();
   }
-  if (kListedRowNs * rows > affordable_ns) return false;
-  for (const auto some : found) fragment::FetchNow(some.data(), std::min<std::size_t>(some.size_bytes(), 512));
+  if (kListedRowNs * static_cast<double>(rows) > affordable_ns) return false;
+  for (const auto some : found) {
+    fragment::FetchNow(some.data(), std::min(some.size_bytes(), kFirstListBytes));
+  }
   listed_.resize(WordsFor(run.rows()));
-  lists_failures_ = lists_failures;
   for (const auto some : found) SetBits(some.data(), some.size(), listed_.data());
+  source.stats.bytes_read += sizeof(std::uint32_t) * rows;
   return true;
 }
 

@@ -26,7 +26,7 @@ class LevelFilter {
 
   // Finds the rows through the run's lists, if that beats reading the planes, and returns whether
   // it did. `scanned` has each fragment's rows, or 0 for one that will be skipped.
-  bool TryLists(const fragment::Run& run, std::span<const std::uint32_t> scanned);
+  bool TryLists(const Source& source, std::span<const std::uint32_t> scanned);
 
   // Tells the columns of its dimension between which codes the passing rows are.
   void Confine(Source& source) const;
@@ -41,6 +41,7 @@ class LevelFilter {
   [[nodiscard]] std::size_t bounds() const;
   [[nodiscard]] bool PassesOmitted() const;  // The rows that have no bits in the planes.
   [[nodiscard]] std::vector<fragment::CodeRange> Gaps() const;
+  [[nodiscard]] double PlanesNs(std::size_t rows, std::span<const std::uint32_t> scanned) const;
   void Match(const Block& block, std::size_t first_word, std::size_t words, Word* mask) const;
 
   const fragment::LevelView& level_;

@@ -114,6 +114,35 @@ class RandomCuboids {
     return request;
   }
 
+  // Conditions and keys on the levels of one dimension, and perhaps another condition.
+  pb::Cuboid DrillDown(const pb::DimensionSchema& dimension) {
+    const auto any_level = [&] {
+      return Leaf(dimension.levels(static_cast<int>(Below(dimension.levels_size()))));
+    };
+    pb::Cuboid request;
+    Expr& filter = *request.mutable_filter() = Node(Expr::AND, false, {});
+    const Row& row = (*rows_)[Below(rows_->size())];
+    for (std::size_t i = 1 + Below(3); i > 0; --i) {
+      Expr part = WithSet(Expr::IN_SET, any_level());
+      const Value own = row.at(static_cast<ColumnId>(part.args(0).value()));
+      if (own && Below(3) != 0) {
+        part.clear_set();
+        part.mutable_set()->add_bounds(*own);
+        part.mutable_set()->add_bounds(*own);
+      }
+      *filter.add_args() = Below(8) == 0 ? Node(Expr::NOT, false, {part}) : part;
+    }
+    if (Below(3) == 0) *filter.add_args() = Condition(1);
+    pb::GroupingSet& set = *request.add_sets();
+    for (std::size_t i = 1 + Below(2); i > 0; --i) {
+      set.add_keys(request.keys_size());
+      *request.add_keys() = Below(4) == 0 ? Lookup(any_level()) : any_level();
+    }
+    request.add_aggregates()->set_function(pb::Aggregate::COUNT);
+    set.add_aggregates(0);
+    return request;
+  }
+
   // Narrow these to get requests of one kind.
   std::vector<Expr> leaves;    // For any expression. At least one is an integer.
   std::vector<Expr> measures;  // Also for an aggregate's bare argument.

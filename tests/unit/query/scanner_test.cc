@@ -115,6 +115,40 @@ TEST_P(ScannerTest, EqualsRowByRowEvaluation) {
   EXPECT_GT(compared, 50);
 }
 
+TEST_P(ScannerTest, DrillsDownAlikeThroughPlanesAndRowLists) {
+  const absl::Cleanup lift = [] { fragment::KeptLists::SetLimit(SIZE_MAX); };
+  const std::uint64_t first = (GetParam() + GTEST_FLAG_GET(random_seed)) * 100;
+  int through_lists = 0;
+  for (std::uint64_t seed = first; seed < first + 8; ++seed) {
+    RandomTable table(seed);
+    Sample sample = MakeSample(table, 40000);
+    std::ranges::reverse(sample.slices);  // The statistics are of the last, and largest.
+    RandomCuboids random(seed, table.schema, sample.rows);
+    for (int query = 0; query < 18; ++query) {
+      const int dimension = query % table.schema.dimensions_size();
+      const pb::Cuboid request = random.DrillDown(table.schema.dimensions(dimension));
+      const auto expected = testing::NaiveAnswer(request, sample.rows);
+      if (!expected) continue;
+      std::set<std::uint64_t> bytes_read;
+      for (const std::size_t limit : {std::size_t{0}, SIZE_MAX}) {
+        fragment::KeptLists::SetLimit(limit);
+        for (const Slice::Part& part : sample.slices.back()->parts()) {
+          ASSERT_EQ(part.run->Lists(dimension, 1 << 30) != nullptr, limit != 0);
+        }
+        ScanStats stats;
+        const Lowered lowered = Lower(request).value();
+        const auto answer =
+            Finish(lowered, ScanAll(lowered.cuboid, sample.slices, 1 << 30, &stats).value());
+        ASSERT_TRUE(testing::CanonicalOf(answer.value()) == *expected)
+            << "seed " << seed << ", limit " << limit << ": " << request.ShortDebugString();
+        bytes_read.insert(stats.bytes_read);
+      }
+      through_lists += bytes_read.size() == 2 ? 1 : 0;
+    }
+  }
+  EXPECT_GT(through_lists, 5);
+}
+
 TEST(ScannerShortOfMemory, AnswersTheSameWhenRunsKeepNoBitmaps) {
   const absl::Cleanup lift = [] { fragment::RankedCopy::SetLimit(SIZE_MAX); };
   int compared = 0;
