@@ -20,6 +20,7 @@ dependencies:
   - libarrow-compute=25.0
   - libcurl=8.23
   - libhwy=1.4
+  - libiconv=1.18
   - libparquet=25.0
   - libprotobuf=7.35
   - libutf8proc=2.11

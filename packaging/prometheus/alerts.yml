@@ -60,7 +60,7 @@ groups:
         expr: shellcube_gateway_out_of_step > 0
         for: 5m
         annotations:
-          summary: "{{ $labels.instance }} fails to show a table or a user. See `shellcube status`."
+          summary: "{{ $labels.instance }} fails to show a table, user or setting. See `shellcube status`."
       - alert: ShellcubeCertificateExpiring
         expr: min(shellcube_certificate_days_left) < 30
         annotations:

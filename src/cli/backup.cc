@@ -89,9 +89,7 @@ Status Backup(const cluster::Config& config, cluster::Cluster& cluster,
   backup.set_taken_unix_s(began);
   backup.set_epoch(pinned->state.epoch());
   *backup.mutable_tables() = pinned->state.tables();
-  for (pb::User& user : SC_TRY(cluster::ListUsers(cluster.catalog(), pinned->state))) {
-    *backup.add_users() = std::move(user);
-  }
+  *backup.mutable_users() = SC_TRY(cluster::ReadUsers(cluster.catalog(), pinned->state)).users();
   const std::vector<pb::File> wanted = DetachFiles(backup);
   cluster::Files files(cluster.network(), pinned->state.nodes());
   std::atomic<std::uint64_t> copied_files = 0;

@@ -150,8 +150,8 @@ std::vector<Error> Problems(const Findings& findings) {
   }
   for (const auto& [gateway, subjects] : findings.out_of_step) {
     Report(problems, subjects, "name", "out of step on " + gateway,
-           "Drop or rename the namesake that was made there in SQL, or end the transaction that is "
-           "in the way. The gateway's log says which.");
+           "Correct the file, drop or rename the namesake that was made there in SQL, or end the "
+           "transaction that is in the way. The gateway's log says which.");
   }
   if (findings.certificate_days && *findings.certificate_days < kRenewalNotice) {
     problems.push_back({.cause = std::format("the certificates have {} days left",

@@ -31,8 +31,7 @@ struct ClusterShape {
 Result<cluster::Config> PlanLocalCluster(const std::filesystem::path& folder,
                                          const ClusterShape& shape);
 
-// `hosts` has a line for each machine: its address, its roles, and KEY=VALUE settings. A line with
-// no role is a node. Roles that no line names go to the first hosts: see docs/operations.md.
+// `hosts` is as cli/hosts.h reads it. Roles that no line names go to the first hosts.
 Result<cluster::Config> PlanCluster(const std::filesystem::path& folder, std::string_view hosts,
                                     const ClusterShape& shape);
 

@@ -187,7 +187,8 @@ std::string DescribeGrants(const pb::User& user, const pb::State& state) {
 
 Status List(Cluster& cluster) {
   const cluster::SnapshotPtr snapshot = SC_TRY(cluster.Published());
-  for (const pb::User& user : SC_TRY(cluster::ListUsers(cluster.catalog(), snapshot->state))) {
+  const pb::Access access = SC_TRY(cluster::ReadUsers(cluster.catalog(), snapshot->state));
+  for (const pb::User& user : access.users()) {
     std::println("{}{}: {}", user.name(), user.verifier().empty() ? " (external)" : "",
                  DescribeGrants(user, snapshot->state));
   }

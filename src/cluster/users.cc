@@ -72,10 +72,9 @@ std::string Serialized(const std::optional<pb::User>& user) {
 
 }  // namespace
 
-Result<std::vector<pb::User>> ListUsers(Catalog& catalog, const pb::State& state) {
+Result<pb::Access> ReadUsers(Catalog& catalog, const pb::State& state) {
   const pb::Access stored = SC_TRY(Read(catalog)).access;
-  const pb::Access& later = stored.serial() < state.access().serial() ? state.access() : stored;
-  return std::vector(later.users().begin(), later.users().end());
+  return stored.serial() < state.access().serial() ? state.access() : stored;
 }
 
 std::vector<std::string> GrantedColumns(const pb::Grant& grant, const pb::TableSchema& table) {

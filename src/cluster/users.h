@@ -16,8 +16,8 @@
 
 namespace shellcube::cluster {
 
-// In order of name.
-Result<std::vector<pb::User>> ListUsers(Catalog& catalog, const pb::State& state);
+// In order of name, with the serial of the last edit.
+Result<pb::Access> ReadUsers(Catalog& catalog, const pb::State& state);
 
 // The names of the columns that the grant lists.
 std::vector<std::string> GrantedColumns(const pb::Grant& grant, const pb::TableSchema& table);

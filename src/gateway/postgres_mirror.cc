@@ -1,5 +1,6 @@
 #include "gateway/postgres_mirror.h"
 
+#include <absl/strings/numbers.h>
 #include <absl/strings/str_join.h>
 #include <absl/strings/strip.h>
 
@@ -27,6 +28,18 @@ constexpr const char* kTableLabels = R"(
 constexpr const char* kUserLabels = R"(
   SELECT rolname, shobj_description(oid, 'pg_authid') FROM pg_authid
   WHERE shobj_description(oid, 'pg_authid') LIKE 'Shellcube user %')";
+constexpr const char* kUsersSerial = R"(
+  SELECT obj_description(oid, 'pg_foreign_server') FROM pg_foreign_server
+  WHERE srvname = 'shellcube')";
+
+// A setting that only awaits a restart is no mistake.
+constexpr const char* kRefusedFiles = R"(
+  SELECT 'pg_hba.conf' FROM pg_hba_file_rules WHERE error IS NOT NULL
+  UNION SELECT 'pg_ident.conf' FROM pg_ident_file_mappings WHERE error IS NOT NULL
+  UNION SELECT 'postgresql.conf' FROM pg_file_settings f WHERE error IS NOT NULL
+    AND NOT EXISTS (SELECT FROM pg_settings s
+                    WHERE (f.name IS NULL AND f.error LIKE '%without restarting%')
+                       OR (lower(f.name) = lower(s.name) AND context = 'postmaster')))";
 
 std::string LabelOf(const pb::Table& table) {
   return std::format("Shellcube table {}", table.id());
@@ -202,8 +215,13 @@ Status Mirror::ShowTables(PostgresSession& session, const pb::State& state) {
   return {};
 }
 
-Status Mirror::ShowUsers(PostgresSession& session, const std::vector<pb::User>& users,
+Status Mirror::ShowUsers(PostgresSession& session, const pb::Access& access,
                          const pb::State& state) {
+  if (serial_ != access.serial()) {
+    SC_TRY(session.Run(std::format("COMMENT ON SERVER shellcube IS '{}'", access.serial())));
+    serial_ = access.serial();
+  }
+  const auto& users = access.users();
   Progress next{.wanted = tables_.wanted};
   for (const auto& [subject, error] : tables_.obstacles) next.wanted += subject;
   for (const pb::User& user : users) next.wanted += user.SerializeAsString();
@@ -228,8 +246,31 @@ Status Mirror::ShowUsers(PostgresSession& session, const std::vector<pb::User>& 
   return {};
 }
 
+Status Mirror::ShowCopyOfUsers(PostgresSession& session, const pb::State& state) {
+  if (!serial_) {
+    const PostgresSession::Rows rows = SC_TRY(session.Run(kUsersSerial));
+    std::uint64_t serial = 0;
+    serial_ = !rows.empty() && absl::SimpleAtoi(rows[0][0], &serial) ? serial : 0;
+  }
+  if (serial_ == 0 || state.access().serial() < serial_) return {};
+  return ShowUsers(session, state.access(), state);
+}
+
+// PostgreSQL's own messages may quote a secret, so they stay in its log.
+Status Mirror::CheckSettings(PostgresSession& session) {
+  Obstacles refused;
+  for (const auto& row : SC_TRY(session.Run(kRefusedFiles))) {
+    refused.emplace("file site/" + row[0], Error{.sqlstate = std::string(code::kInvalid),
+                                                 .cause = "PostgreSQL refuses it",
+                                                 .remedy = "Its own log says why."});
+  }
+  settings_ = std::move(refused);
+  return {};
+}
+
 Obstacles Mirror::obstacles() const {
   Obstacles all = tables_.obstacles;
+  all.insert(settings_.begin(), settings_.end());
   all.insert(users_.obstacles.begin(), users_.obstacles.end());
   return all;
 }

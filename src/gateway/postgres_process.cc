@@ -180,7 +180,6 @@ std::string PostgresProcess::Settings() const {
   const std::string prefix = cluster::OwnPrefix();
   const std::string logs = LogFolder(config_, self_);
   return "# Written by the gateway. Put changes in the cluster folder's site/postgresql.conf.\n" +
-
          Setting("port", std::to_string(self_.sql_port)) + Setting("cluster_name", self_.name) +
          Setting("dynamic_library_path", prefix + "/lib:$libdir") +
          Setting("extension_control_path", prefix + "/share:$system") +
@@ -200,7 +199,7 @@ std::string PostgresProcess::AccessRules() const {
          "host all all ::1/128 scram-sha-256\n";
 }
 
-Status PostgresProcess::Configure() {
+Result<bool> PostgresProcess::Configure() {
   net::Credentials server = net::CredentialsIn(config_.folder / "site", "server");
   if (access(server.key.c_str(), F_OK) != 0) {
     server = net::CredentialsIn(config_.credentials_folder(), net::kSqlSubject);
@@ -212,7 +211,7 @@ Status PostgresProcess::Configure() {
       {"ldap.conf", SiteFile("ldap.conf")},
       {"server.crt", SC_TRY(ReadFile(server.certificate))},
       {"server.key", SC_TRY(ReadFile(server.key))}};
-  if (files == written_) return {};
+  if (files == written_) return false;
   // Each is made in our own folder, where PostgreSQL's account can't plant a link.
   const fs::path staged = self_.folder / "staged";
   for (const auto& [name, contents] : files) {
@@ -225,7 +224,7 @@ Status PostgresProcess::Configure() {
   }
   written_ = files;
   if (pid_ != 0) kill(pid_, SIGHUP);
-  return {};
+  return true;
 }
 
 }  // namespace shellcube::gateway

@@ -1,4 +1,4 @@
-// A gateway's PostgreSQL as files and a process. docs/operations.md lists its settings.
+// A gateway's PostgreSQL as files and a process. docs/cluster-folder.md gives its settings.
 #pragma once
 
 #include <sys/types.h>
@@ -33,8 +33,8 @@ class PostgresProcess {
   bool Running();
   [[nodiscard]] bool open() const { return open_; }
 
-  // Passes on renewed certificates and the site's settings.
-  Status Configure();
+  // Passes on renewed certificates and the site's settings. Returns whether any had changed.
+  Result<bool> Configure();
 
  private:
   Status Initialize();

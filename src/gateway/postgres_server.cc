@@ -42,8 +42,9 @@ class Supervisor {
     // With the catalog down, the users that PostgreSQL already knows can still query.
     const Status users = RefreshUsers(snapshot->state);
     if (session_->broken()) return Fail(code::kUnavailable, "PostgreSQL has ended the session");
-    SC_TRY(process_.Configure());
+    if (SC_TRY(process_.Configure())) settings_checked_ = false;
     if (!process_.open()) SC_TRY(OpenPort());
+    if (!settings_checked_) settings_checked_ = mirror_.CheckSettings(*session_).has_value();
     open_ = true;
     failed_starts_ = 0;
     return tables ? users : tables;
@@ -79,6 +80,7 @@ class Supervisor {
     if (session_ && !session_->broken() && password == password_) return {};
     session_.reset();
     mirror_ = {};
+    settings_checked_ = false;
     session_ = SC_TRY(OpenDatabase(daemon_.self().sql_port, password));
     password_ = password;
     return {};
@@ -102,8 +104,10 @@ class Supervisor {
   }
 
   Status RefreshUsers(const pb::State& state) {
-    return mirror_.ShowUsers(*session_, SC_TRY(cluster::ListUsers(cluster_.catalog(), state)),
-                             state);
+    const Result<pb::Access> access = cluster::ReadUsers(cluster_.catalog(), state);
+    if (access) return mirror_.ShowUsers(*session_, *access, state);
+    SC_TRY(mirror_.ShowCopyOfUsers(*session_, state));
+    return std::unexpected(access.error());
   }
 
   const cluster::Daemon& daemon_;
@@ -112,6 +116,7 @@ class Supervisor {
   std::optional<PostgresSession> session_;
   Clock::time_point next_start_;
   bool open_ = false;
+  bool settings_checked_ = false;
   int failed_starts_ = 0;
   std::string password_;  // The administrator's, as PostgreSQL has it.
   Mirror mirror_;
@@ -170,7 +175,8 @@ class Postgres::Mailbox {
  private:
   // Returns what to log.
   std::string Report(const Obstacles& obstacles) {
-    static auto& gauge = metrics::Gauge("gateway_out_of_step", "Tables and users not yet shown");
+    static auto& gauge =
+        metrics::Gauge("gateway_out_of_step", "Tables, users and site files not yet taken up");
     gauge.Set(static_cast<double>(obstacles.size()));
     const std::scoped_lock lock(mutex_);
     out_of_step_.Clear();

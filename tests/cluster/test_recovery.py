@@ -65,6 +65,31 @@ def test_a_user_is_shut_out_while_too_few_nodes_are_up_to_commit(loaded):
     loaded.up()
 
 
+def test_a_gateway_learns_of_a_removal_from_the_nodes_while_the_catalog_is_down(loaded):
+    passwords = {name: loaded.run("user add", name).stdout.strip() for name in ("goes", "stays")}
+    loaded.kill("gateway-1")
+    loaded.run("user remove", "goes")
+    loaded.kill(*(member["name"] for member in loaded.status()["catalog"]))
+    loaded.start("gateway-1")
+    loaded.connect(1, user="stays", password=passwords["stays"]).close()
+    with pytest.raises(psycopg.OperationalError, match="password authentication failed"):
+        loaded.connect(1, user="goes", password=passwords["goes"])
+    loaded.up()
+
+
+def test_status_reports_site_files_that_postgres_refuses(loaded):
+    site = loaded.folder / "site"
+    site.mkdir()
+    for name, text in ("pg_hba.conf", "hostssl all all all ldapp"), ("postgresql.conf", "wrok = 1"):
+        (site / name).write_text(text)
+        problem = f"out of step on gateway-1: file site/{name}."
+        wait_until(lambda problem=problem: problem in str(loaded.status()["problems"]))
+        (site / name).unlink()
+    (site / "postgresql.conf").write_text("max_connections = 1100\nmax_files_per_process = 900")
+    loaded.wait_until_healthy()
+    (site / "postgresql.conf").unlink()
+
+
 def leak(cluster, folder):
     """An operator's copy of the folder, which trusts whichever authorities the cluster does."""
     shutil.copytree(cluster.folder / "credentials", folder / "credentials")
