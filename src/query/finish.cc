@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <map>
 #include <numeric>
+#include <ranges>
 
 #include "query/grouping.h"
 #include "query/states.h"
@@ -72,38 +73,18 @@ States Comoments(const States& counts, States products, const States& x, const S
   return products;
 }
 
-// Each Add rewrites the whole of `into`, so many bags are added by halves.
-void AddBags(std::span<const ValueBag> bags, std::span<const std::uint32_t> rows, ValueBag& into) {
-  if (rows.size() <= 2) {
-    for (const std::uint32_t row : rows) into.Add(bags[row]);
-    return;
-  }
-  ValueBag rest;
-  AddBags(bags, rows.first(rows.size() / 2), into);
-  AddBags(bags, rows.subspan(rows.size() / 2), rest);
-  into.Add(rest);
-}
-
-std::vector<ValueBag> RollUpBags(std::span<const ValueBag> bags, std::span<const std::uint32_t> ids,
-                                 std::size_t groups) {
-  std::vector<std::vector<std::uint32_t>> rows_of(groups);
-  for (std::uint32_t row = 0; row < ids.size(); ++row) rows_of[ids[row]].push_back(row);
-  std::vector<ValueBag> rolled_up(groups);
-  for (std::size_t group = 0; group < groups; ++group) {
-    AddBags(bags, rows_of[group], rolled_up[group]);
-  }
-  return rolled_up;
-}
-
 // Gathers one of the request's sets from the lowered tables that it draws on.
 class SetFinisher {
  public:
-  SetFinisher(const Lowered& lowered, const Partial& partial, int set)
+  SetFinisher(const Lowered& lowered, Partial& partial, int set)
       : lowered_(&lowered),
         partial_(&partial),
         set_(&lowered.request.sets(set)),
         recipe_(&lowered.sets[static_cast<std::size_t>(set)]) {
     for (const std::uint32_t key : set_->keys()) keys_.push_back(lowered.key_of[key]);
+    for (const Recipe& recipe : recipe_->aggregates) {
+      for (const std::uint32_t position : recipe.states) ++uses_[position];
+    }
   }
 
   Result<AnswerTable> Finish() && {
@@ -112,8 +93,10 @@ class SetFinisher {
       const Aggregate& aggregate =
           lowered_->request.aggregates(static_cast<int>(set_->aggregates(i)));
       const Recipe& recipe = recipe_->aggregates[static_cast<std::size_t>(i)];
-      table.aggregates.push_back(SC_TRY(FinishStates(aggregate, StatesOf(aggregate, recipe))));
+      States states = SC_TRY(StatesOf(aggregate, recipe));
+      table.aggregates.push_back(SC_TRY(FinishStates(aggregate, std::move(states))));
     }
+    if (is_one_table_) TakeKeys(table);
     return table;
   }
 
@@ -122,7 +105,7 @@ class SetFinisher {
     return lowered_->cuboid.sets(static_cast<int>(table));
   }
 
-  [[nodiscard]] const Column& KeyOf(std::uint32_t table, std::uint32_t key) const {
+  [[nodiscard]] Column& KeyOf(std::uint32_t table, std::uint32_t key) const {
     const auto& keys = SetOf(table).keys();
     return partial_->tables[table]
         .keys[static_cast<std::size_t>(std::ranges::find(keys, key) - keys.begin())];
@@ -134,25 +117,22 @@ class SetFinisher {
         SetOf(table).keys(), [&](std::uint32_t key) { return !std::ranges::contains(keys_, key); });
   }
 
-  // Gives the set's keys, and notes the group of every row in the tables that it draws on.
+  // Notes the group of every row in the tables that the set draws on, and gives its keys unless it
+  // is one table.
   AnswerTable FindGroups() {
     const std::uint32_t first = recipe_->table;
     ids_[first];
     for (const Recipe& recipe : recipe_->aggregates) ids_[recipe.table];
+    groups_ = partial_->tables[first].rows;
+    is_one_table_ = ids_.size() == 1 && groups_ > 0 && !IsFiner(first);
+    if (is_one_table_) return {.rows = groups_};
+
     std::size_t rows = 0;
     AnswerTable answer{.keys = std::vector<Column>(keys_.size())};
     for (const auto& [table, ids] : ids_) {
       if (partial_->tables[table].rows == 0) continue;
       rows += partial_->tables[table].rows;
       for (std::size_t i = 0; i < keys_.size(); ++i) Append(answer.keys[i], KeyOf(table, keys_[i]));
-    }
-
-    is_one_table_ = ids_.size() == 1 && rows > 0 && !IsFiner(first);
-    if (is_one_table_) {
-      answer.rows = groups_ = rows;
-      ids_[first].resize(rows);
-      std::ranges::iota(ids_[first], 0U);
-      return answer;
     }
     const Grouping grouping = KeepDistinctRows(answer.keys, rows);
     answer.rows = groups_ = keys_.empty() ? 1 : grouping.groups();
@@ -165,10 +145,24 @@ class SetFinisher {
     return answer;
   }
 
-  [[nodiscard]] States RolledUp(const Recipe& recipe, std::size_t state) const {
+  // The last set may have what it needs only once, rather than a copy.
+  [[nodiscard]] bool IsLast() const { return recipe_ == &lowered_->sets.back(); }
+
+  void TakeKeys(AnswerTable& answer) {
+    for (const std::uint32_t key : keys_) {
+      Column& column = KeyOf(recipe_->table, key);
+      const bool may_take = IsLast() && std::ranges::count(keys_, key) == 1;
+      answer.keys.push_back(may_take ? std::move(column) : Column(column));
+    }
+  }
+
+  States RolledUp(const Recipe& recipe, std::size_t state) {
     const std::uint32_t position = recipe.states[state];
-    const GroupTable& table = partial_->tables[recipe.table];
-    if (is_one_table_) return table.aggregates[position];
+    GroupTable& table = partial_->tables[recipe.table];
+    if (is_one_table_) {
+      States& states = table.aggregates[position];
+      return IsLast() && uses_[position] == 1 ? std::move(states) : States(states);
+    }
     const StateKind kind = KindOf(lowered_->cuboid.aggregates(
         static_cast<int>(SetOf(recipe.table).aggregates(static_cast<int>(position)))));
     States states = EmptyStates(kind, groups_);
@@ -176,31 +170,51 @@ class SetFinisher {
     return states;
   }
 
-  [[nodiscard]] States StatesOf(const Aggregate& aggregate, const Recipe& recipe) const {
+  std::span<ValueBag> BagsOf(const Recipe& recipe) {
+    GroupTable& table = partial_->tables[recipe.table];
+    if (is_one_table_) return table.aggregates[recipe.states[0]].bags;
+    const auto [entry, is_new] = rolled_up_.try_emplace({recipe.table, recipe.states[0]});
+    if (is_new) {
+      entry->second =
+          RollUpBags(table.aggregates[recipe.states[0]].bags, ids_.at(recipe.table), groups_);
+    }
+    return entry->second;
+  }
+
+  std::vector<ValueBag> BagsOfKey(const Recipe& recipe, std::uint32_t value_key) {
+    const GroupTable& table = partial_->tables[recipe.table];
+    std::vector<std::uint32_t>& ids = ids_.at(recipe.table);
+    if (is_one_table_) {
+      ids.resize(groups_);
+      std::ranges::iota(ids, 0U);
+    }
+    std::span<const std::int64_t> counts;
+    if (!recipe.states.empty()) counts = table.aggregates[recipe.states[0]].column.values;
+    return FillBags(groups_, ids, KeyOf(recipe.table, value_key), counts);
+  }
+
+  Result<States> StatesOf(const Aggregate& aggregate, const Recipe& recipe) {
     if (aggregate.function() == Aggregate::COMOMENT) {
       return Comoments(RolledUp(recipe, 0), RolledUp(recipe, 1), RolledUp(recipe, 2),
                        RolledUp(recipe, 3));
     }
     if (!NeedsValues(aggregate)) return RolledUp(recipe, 0);
-    const GroupTable& table = partial_->tables[recipe.table];
-    if (table.rows == 0) return AggregateValues(aggregate, std::vector<ValueBag>(groups_));
-    if (!recipe.value_key) {
-      const std::vector<ValueBag>& bags = table.aggregates[recipe.states[0]].bags;
-      if (is_one_table_) return AggregateValues(aggregate, bags);
-      return AggregateValues(aggregate, RollUpBags(bags, ids_.at(recipe.table), groups_));
-    }
-    std::span<const std::int64_t> counts;
-    if (!recipe.states.empty()) counts = table.aggregates[recipe.states[0]].column.values;
-    return AggregateValues(aggregate, FillBags(groups_, ids_.at(recipe.table),
-                                               KeyOf(recipe.table, *recipe.value_key), counts));
+    const bool has_rows = partial_->tables[recipe.table].rows != 0;
+    if (has_rows && !recipe.value_key) return AggregateValues(aggregate, BagsOf(recipe));
+    std::vector<ValueBag> bags =
+        has_rows ? BagsOfKey(recipe, *recipe.value_key) : std::vector<ValueBag>(groups_);
+    return AggregateValues(aggregate, bags);
   }
 
   const Lowered* lowered_;
-  const Partial* partial_;
+  Partial* partial_;
   const pb::GroupingSet* set_;
   const SetRecipe* recipe_;
   std::vector<std::uint32_t> keys_;                          // Into the lowered keys.
   std::map<std::uint32_t, std::vector<std::uint32_t>> ids_;  // By lowered table.
+  std::map<std::uint32_t, int> uses_;  // Of each position, by the set's aggregates.
+  // By lowered table and position.
+  std::map<std::pair<std::uint32_t, std::uint32_t>, std::vector<ValueBag>> rolled_up_;
   std::size_t groups_ = 0;
   bool is_one_table_ = false;  // The set's groups are the rows of one lowered table.
 };
@@ -216,7 +230,26 @@ void KeepRows(std::span<const std::uint32_t> rows, AnswerTable& table) {
   }
 }
 
+// `rows` counts those of the sets so far.
+Status TrimSet(const pb::Cuboid& request, const pb::GroupingSet& set, AnswerTable& table,
+               std::size_t& rows) {
+  if (request.has_top() || !request.having().empty())
+    KeepRows(KeptRows(request, set, table), table);
+  rows += table.rows;
+  if (rows <= kMaxAnswerRows) return {};
+  return Fail(code::kLimit, absl::StrCat("the result has more than ", kMaxAnswerRows, " groups"),
+              "Add a filter, group by coarser levels, or use ORDER BY with LIMIT.");
+}
+
 }  // namespace
+
+Result<Answer> Trim(const pb::Cuboid& request, Answer answer) {
+  std::size_t rows = 0;
+  for (auto [set, table] : std::views::zip(request.sets(), answer.tables)) {
+    SC_TRY(TrimSet(request, set, table, rows));
+  }
+  return answer;
+}
 
 Result<Answer> Finish(const Lowered& lowered, Partial partial) {
   Answer answer;
@@ -229,17 +262,8 @@ Result<Answer> Finish(const Lowered& lowered, Partial partial) {
   const pb::Cuboid& request = lowered.request;
   std::size_t rows = 0;
   for (int set = 0; set < request.sets_size(); ++set) {
-    AnswerTable table = SC_TRY(SetFinisher(lowered, partial, set).Finish());
-    if (request.has_top() || !request.having().empty()) {
-      KeepRows(KeptRows(request, request.sets(set), table), table);
-    }
-    rows += table.rows;
-    if (rows > kMaxAnswerRows) {
-      return Fail(code::kLimit,
-                  absl::StrCat("the result has more than ", kMaxAnswerRows, " groups"),
-                  "Add a filter, group by coarser levels, or use ORDER BY with LIMIT.");
-    }
-    answer.tables.push_back(std::move(table));
+    answer.tables.push_back(SC_TRY(SetFinisher(lowered, partial, set).Finish()));
+    SC_TRY(TrimSet(request, request.sets(set), answer.tables.back(), rows));
   }
   return answer;
 }

@@ -3,7 +3,6 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <algorithm>
-#include <limits>
 #include <optional>
 
 #include "query/building.h"
@@ -41,8 +40,7 @@ Aggregate Call(Aggregate::Function function, std::initializer_list<const Expr*> 
 }
 
 bool SameAggregate(const Aggregate& a, const Aggregate& b) {
-  return a.function() == b.function() && SameInputs(a, b) && a.fraction() == b.fraction() &&
-         a.margin() == b.margin();
+  return a.function() == b.function() && SameInputs(a, b);
 }
 
 // Puts an aggregate in the form that has the fastest kernels.
@@ -79,15 +77,19 @@ struct Needs {
   bool rolls_up = true;
 };
 
+// Where the values go, for the aggregates that need them all.
+enum class ValuesIn : std::uint8_t { kKeys, kBags };
+
 class Lowering {
  public:
-  Lowering(pb::Cuboid& out, std::optional<double> margin) : out_(&out), margin_(margin) {}
+  Lowering(pb::Cuboid& out, ValuesIn values_in) : out_(&out), values_in_(values_in) {}
 
   std::uint32_t AddKey(Expr key) { return Intern(std::move(key), *out_->mutable_keys(), SameExpr); }
 
   Needs NeedsOf(const Aggregate& aggregate) {
-    if (NeedsValues(aggregate))
-      return margin_ ? BagNeeds(aggregate, *margin_) : KeyNeeds(aggregate);
+    if (NeedsValues(aggregate)) {
+      return values_in_ == ValuesIn::kBags ? BagNeeds(aggregate) : KeyNeeds(aggregate);
+    }
     if (aggregate.function() == Aggregate::COMOMENT) return ComomentNeeds(aggregate);
     return {.aggregates = {AddAggregate(aggregate)},
             .rolls_up = aggregate.function() != Aggregate::COUNT_ENTITIES};
@@ -126,15 +128,14 @@ class Lowering {
     return Intern(std::move(aggregate), *out_->mutable_aggregates(), SameAggregate);
   }
 
-  // Windows don't roll up, since each group's is in another place.
-  Needs BagNeeds(const Aggregate& aggregate, double margin) {
+  Needs BagNeeds(const Aggregate& aggregate) {
     Aggregate values = Call(Aggregate::VALUES, {&CollectedValue(aggregate)}, aggregate);
-    const bool has_window = IsPercentile(aggregate) && margin != 0;
-    if (has_window) {
-      values.set_fraction(aggregate.descending() ? 1 - aggregate.fraction() : aggregate.fraction());
-      values.set_margin(margin);
+    values.set_ignores_repeats(true);
+    const std::uint32_t index = AddAggregate(std::move(values));
+    if (!IgnoresRepeats(aggregate)) {
+      out_->mutable_aggregates(static_cast<int>(index))->set_ignores_repeats(false);
     }
-    return {.aggregates = {AddAggregate(std::move(values))}, .rolls_up = !has_window};
+    return {.aggregates = {index}};
   }
 
   Needs KeyNeeds(const Aggregate& aggregate) {
@@ -172,7 +173,7 @@ class Lowering {
   }
 
   pb::Cuboid* out_;
-  std::optional<double> margin_;
+  ValuesIn values_in_;
   absl::flat_hash_map<Keys, std::uint32_t> tables_;
 };
 
@@ -201,9 +202,9 @@ std::vector<Keys> Roots(std::vector<Keys> sets) {
   return roots;
 }
 
-void LowerSets(Lowered& lowered, std::optional<double> margin) {
+void LowerSets(Lowered& lowered, ValuesIn values_in) {
   pb::Cuboid& request = lowered.request;
-  Lowering lowering(lowered.cuboid, margin);
+  Lowering lowering(lowered.cuboid, values_in);
   for (Expr& key : *request.mutable_keys()) {
     lowered.key_of.push_back(lowering.AddKey(std::move(key)));
   }
@@ -274,12 +275,12 @@ Result<Lowered> Lower(pb::Cuboid request) {
     return lowered;
   }
   lowered.request = std::move(request);
-  LowerSets(lowered, std::nullopt);
+  LowerSets(lowered, ValuesIn::kKeys);
   PassOnTop(lowered);
   return lowered;
 }
 
-Lowered WithBags(const Lowered& keyed, double margin) {
+Lowered WithBags(const Lowered& keyed) {
   Lowered lowered{.cuboid = keyed.cuboid, .request = keyed.request};
   for (const std::uint32_t key : keyed.key_of) {
     *lowered.request.add_keys() = keyed.cuboid.keys(static_cast<int>(key));
@@ -287,7 +288,7 @@ Lowered WithBags(const Lowered& keyed, double margin) {
   lowered.cuboid.clear_keys();
   lowered.cuboid.clear_aggregates();
   lowered.cuboid.clear_sets();
-  LowerSets(lowered, margin);
+  LowerSets(lowered, ValuesIn::kBags);
   return lowered;
 }
 

@@ -42,8 +42,8 @@ struct Lowered {
 // all needed become keys, which a mini-cube can answer for.
 Result<Lowered> Lower(pb::Cuboid request);
 
-// The same request, with those values in bags, which are far quicker to scan for. Percentiles have
-// windows of that Aggregate.margin. Requires: `keyed` came from Lower, and has such values.
-Lowered WithBags(const Lowered& keyed, double margin);
+// The same request, with those values in bags, which are far quicker to scan for.
+// Requires: `keyed` came from Lower, and has such values.
+Lowered WithBags(const Lowered& keyed);
 
 }  // namespace shellcube::query

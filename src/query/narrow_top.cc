@@ -116,7 +116,8 @@ bool HasBoundedTop(const Lowered& lowered) {
   return !FirstOrder(lowered).has_divisor() || lowered.request.having().empty();
 }
 
-Result<Answer> SolveTop(const Lowered& lowered, std::int64_t buckets, const ScanAll& scan) {
+Result<Answer> SolveTop(const Lowered& lowered, const pb::Layout& layout, std::int64_t buckets,
+                        const ScanAll& scan) {
   pb::GroupingSet keys;
   for (const std::uint32_t key : lowered.request.sets(0).keys()) keys.add_keys(lowered.key_of[key]);
   const pb::Expr bucket = BucketOf(lowered.cuboid, keys, buckets);
@@ -135,10 +136,10 @@ Result<Answer> SolveTop(const Lowered& lowered, std::int64_t buckets, const Scan
         wanted.push_back(numbers[row]);
       }
     }
-    if (wanted.size() == bounds.size()) return SolveAll(lowered, scan);
+    if (wanted.size() == bounds.size()) return SolveAll(lowered, layout, scan);
     Lowered narrowed = lowered;
     AddFilter(narrowed.cuboid, IsAmong(bucket, std::move(wanted)));
-    Answer answer = SC_TRY(SolveAll(narrowed, scan));
+    Answer answer = SC_TRY(SolveAll(narrowed, layout, scan));
     bar = BarOf(lowered.request, answer.tables[0]);
     if (bar > best_left_out) return answer;
   }

@@ -12,14 +12,14 @@ namespace shellcube::query {
 // Whether the top has a BoundingAggregate, and its groups span slices.
 bool HasBoundedTop(const Lowered& lowered);
 // Requires: HasBoundedTop(lowered), and `buckets` is a power of two.
-Result<Answer> SolveTop(const Lowered& lowered, std::int64_t buckets, const ScanAll& scan);
+Result<Answer> SolveTop(const Lowered& lowered, const pb::Layout& layout, std::int64_t buckets,
+                        const ScanAll& scan);
 
 // Makes every group.
-Result<Answer> SolveAll(const Lowered& lowered, const ScanAll& scan);
+Result<Answer> SolveAll(const Lowered& lowered, const pb::Layout& layout, const ScanAll& scan);
 
-// Scans for bags of values. If a percentile's rank falls outside its window, it scans again with a
-// wider margin. Requires: some aggregate of the request needs every value.
-Result<Answer> SolveWithBags(const Lowered& lowered, double margin, const ScanAll& scan);
+// An estimate of how many different values it has.
+double ValuesOf(const pb::Expr& expr, const pb::Layout& layout);
 
 // The BUCKET of a set's keys.
 pb::Expr BucketOf(const pb::Cuboid& cuboid, const pb::GroupingSet& set, std::int64_t buckets);

@@ -63,9 +63,13 @@ GroupTable MergeSet(const pb::Cuboid& cuboid, int set, std::vector<Partial>& par
   return MergeTables(cuboid.sets(set).keys().size(), kinds, tables);
 }
 
-void NarrowBags(const pb::Cuboid& cuboid, int set, GroupTable& table) {
+void CompactBags(const pb::Cuboid& cuboid, int set, GroupTable& table) {
   for (auto [index, states] : std::views::zip(cuboid.sets(set).aggregates(), table.aggregates)) {
-    for (ValueBag& bag : states.bags) bag.Narrow(cuboid.aggregates(static_cast<int>(index)));
+    const bool ignores_repeats = cuboid.aggregates(static_cast<int>(index)).ignores_repeats();
+    for (ValueBag& bag : states.bags) {
+      bag.Compact();
+      if (ignores_repeats) bag.tally.ForgetRepeats();
+    }
   }
 }
 
@@ -94,7 +98,7 @@ Partial Merge(const pb::Cuboid& cuboid, std::vector<Partial> parts, std::size_t 
     return merged;
   }
   for (int set = 0; set < cuboid.sets_size(); ++set) {
-    NarrowBags(cuboid, set, merged.tables.emplace_back(MergeSet(cuboid, set, parts, threads)));
+    CompactBags(cuboid, set, merged.tables.emplace_back(MergeSet(cuboid, set, parts, threads)));
   }
   return merged;
 }

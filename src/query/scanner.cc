@@ -13,6 +13,7 @@
 #include "query/scan/grouper.h"
 #include "query/scan/many_groups.h"
 #include "query/scan/pass.h"
+#include "query/scan/sample.h"
 #include "query/scan/statistics.h"
 #include "query/scan/values.h"
 #include "query/top.h"
@@ -38,6 +39,7 @@ pb::Cuboid OutputsOf(const pb::Cuboid& cuboid) {
   *outputs.mutable_sets() = cuboid.sets();
   *outputs.mutable_having() = cuboid.having();
   if (cuboid.has_top()) *outputs.mutable_top() = cuboid.top();
+  if (cuboid.has_sample()) *outputs.mutable_sample() = cuboid.sample();
   return outputs;
 }
 
@@ -145,7 +147,7 @@ class Scanner::Impl {
         memory_limit_bytes_(memory_limit_bytes),
         grouper_(cuboid_),
         aggregator_(plan_->main.aggregates),
-        statistics_(plan_->statistics),
+        statistics_(plan_->statistics, grouper_),
         may_outgrow_(plan_->many_groups && key_values.empty()) {
     if (cuboid_.has_row_limit()) listed_.keys.resize(cuboid_.keys_size());
     if (key_values.empty() || !plan_->many_groups) return;
@@ -190,7 +192,6 @@ class Scanner::Impl {
     if (lost_slice_) return false;
     if (many_) many_->EndSlice(entities.size());
     aggregator_.EndSlice(entities.size());
-    statistics_.EndSlice();
     has_slices_ = true;
     return true;
   }
@@ -219,6 +220,12 @@ class Scanner::Impl {
 
  private:
   Status Group(Selection& selection) {
+    if (cuboid_.sample().row_halvings() == 0) return GroupAll(selection);
+    Selection sampled(selection.block(), scan::SampleRows(cuboid_.sample(), selection));
+    return sampled.size() == 0 ? Status() : GroupAll(sampled);
+  }
+
+  Status GroupAll(Selection& selection) {
     if (many_) {
       lost_slice_ = !SC_TRY(many_->Add(selection));
       return {};
@@ -272,6 +279,8 @@ Scanner::~Scanner() = default;
 Result<ScanStats> Scanner::Scan(const Slice& slice, const std::atomic<bool>& cancelled) {
   ScanStats stats;
   if (slice.rows() == 0 || impl_->is_full()) return stats;
+  const pb::Sample& sample = plan_->outputs.sample();
+  if (sample.slice_halvings() != 0 && scan::HalfOf(sample, slice) == 0) return stats;
   const auto has_no_entity = [](const Slice::Part& part) { return part.low_halves.empty(); };
   if (plan_->needs_entity && std::ranges::any_of(slice.parts(), has_no_entity)) {
     return Fail(code::kProtocol, "a cuboid asks for the entity of a table that has none");

@@ -2,12 +2,12 @@
 
 #include <algorithm>
 #include <bit>
-#include <ranges>
 
 #include "query/building.h"
 #include "query/expression.h"
 #include "query/finish.h"
 #include "query/narrowing.h"
+#include "query/solve_values.h"
 #include "query/value_aggregates.h"
 
 namespace shellcube::query {
@@ -17,25 +17,6 @@ namespace {
 constexpr double kManyGroups = 200'000;
 // A top's groups must be a small share of the buckets.
 constexpr std::uint64_t kMaxLimit = 1000;
-// A participant's values are alike and share a slice, so a slice's ranks stray several times as far
-// as those of independent rows would.
-constexpr double kFirstMargin = 16;
-constexpr double kMarginGrowth = 4;
-
-double ValuesOf(const pb::Expr& expr, const pb::Layout& layout) {
-  if (IsEntity(expr)) return static_cast<double>(layout.planned_rows());
-  if (expr.op() == pb::Expr::COLUMN && expr.value() < layout.values_size()) {
-    return std::max(1U, layout.values(static_cast<int>(expr.value())));
-  }
-  if (expr.op() >= pb::Expr::IN_SET && expr.op() <= pb::Expr::LESS_OR_EQUAL) return 2;
-  double values = 1;
-  for (const pb::Expr& arg : expr.args()) values *= ValuesOf(arg, layout);
-  // Rounding and dividing are how analysts make a few bins.
-  constexpr double kBins = 100;
-  const bool bins = expr.op() == pb::Expr::FLOOR || expr.op() == pb::Expr::CEILING ||
-                    expr.op() == pb::Expr::ROUND || expr.op() == pb::Expr::FLOOR_DIVIDE;
-  return bins ? std::min(values, kBins) : values;
-}
 
 double GroupsOf(const Lowered& lowered, const pb::Layout& layout) {
   double groups = 1;
@@ -52,30 +33,22 @@ std::int64_t BucketsFor(const pb::Layout& layout) {
       std::clamp<std::uint64_t>(layout.planned_rows() / kRowsPerBucket, 4096, kMaxBuckets)));
 }
 
-bool WindowsHold(const pb::Cuboid& cuboid, const Partial& partial) {
-  for (const auto& [set, table] : std::views::zip(cuboid.sets(), partial.tables)) {
-    for (const auto& [index, states] : std::views::zip(set.aggregates(), table.aggregates)) {
-      const pb::Aggregate& wanted = cuboid.aggregates(static_cast<int>(index));
-      if (!std::ranges::all_of(states.bags, [&](auto& bag) { return bag.Answers(wanted); }))
-        return false;
-    }
-  }
-  return true;
-}
-
-// Each window is a pass over the values, and many would keep most of them anyway.
-double FirstMargin(const pb::Cuboid& request) {
-  constexpr int kMostWindows = 24;
-  for (const pb::Aggregate& one : request.aggregates()) {
-    const auto shares_values = [&](const pb::Aggregate& other) {
-      return IsPercentile(one) && IsPercentile(other) && SameExpr(one.args(0), other.args(0));
-    };
-    if (std::ranges::count_if(request.aggregates(), shares_values) > kMostWindows) return 0;
-  }
-  return kFirstMargin;
-}
-
 }  // namespace
+
+double ValuesOf(const pb::Expr& expr, const pb::Layout& layout) {
+  if (IsEntity(expr)) return static_cast<double>(layout.planned_rows());
+  if (expr.op() == pb::Expr::COLUMN && expr.value() < layout.values_size()) {
+    return std::max(1U, layout.values(static_cast<int>(expr.value())));
+  }
+  if (expr.op() >= pb::Expr::IN_SET && expr.op() <= pb::Expr::LESS_OR_EQUAL) return 2;
+  double values = 1;
+  for (const pb::Expr& arg : expr.args()) values *= ValuesOf(arg, layout);
+  // Rounding and dividing are how analysts make a few bins.
+  constexpr double kBins = 100;
+  const bool bins = expr.op() == pb::Expr::FLOOR || expr.op() == pb::Expr::CEILING ||
+                    expr.op() == pb::Expr::ROUND || expr.op() == pb::Expr::FLOOR_DIVIDE;
+  return bins ? std::min(values, kBins) : values;
+}
 
 pb::Expr BucketOf(const pb::Cuboid& cuboid, const pb::GroupingSet& set, std::int64_t buckets) {
   pb::Expr bucket = Node(pb::Expr::BUCKET, false);
@@ -96,23 +69,9 @@ pb::Expr IsAmong(const pb::Expr& bucket, std::vector<std::int64_t> wanted) {
   return test;
 }
 
-Result<Answer> SolveWithBags(const Lowered& lowered, double margin, const ScanAll& scan) {
-  for (;; margin *= kMarginGrowth) {
-    const Lowered bagged = WithBags(lowered, margin);
-    Partial partial = SC_TRY(scan(bagged.cuboid));
-    if (!WindowsHold(bagged.cuboid, partial)) continue;
-    for (GroupTable& table : partial.tables) {
-      for (States& states : table.aggregates) std::ranges::for_each(states.bags, &ValueBag::Sort);
-    }
-    return Finish(bagged, std::move(partial));
-  }
-}
-
-Result<Answer> SolveAll(const Lowered& lowered, const ScanAll& scan) {
+Result<Answer> SolveAll(const Lowered& lowered, const pb::Layout& layout, const ScanAll& scan) {
   if (std::ranges::any_of(lowered.request.aggregates(), NeedsValues)) {
-    Result<Answer> answer = SolveWithBags(lowered, FirstMargin(lowered.request), scan);
-    // During an upgrade, some nodes may not know of bags.
-    if (answer || !answer.error().Is(code::kProtocol)) return answer;
+    return SolveValues(lowered, layout, scan);
   }
   return Finish(lowered, SC_TRY(scan(lowered.cuboid)));
 }
@@ -120,9 +79,9 @@ Result<Answer> SolveAll(const Lowered& lowered, const ScanAll& scan) {
 Result<Answer> Solve(const Lowered& lowered, const pb::Layout& layout, const ScanAll& scan) {
   if (HasBoundedTop(lowered) && lowered.request.top().limit() <= kMaxLimit &&
       GroupsOf(lowered, layout) >= kManyGroups) {
-    return SolveTop(lowered, BucketsFor(layout), scan);
+    return SolveTop(lowered, layout, BucketsFor(layout), scan);
   }
-  return SolveAll(lowered, scan);
+  return SolveAll(lowered, layout, scan);
 }
 
 }  // namespace shellcube::query

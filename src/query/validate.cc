@@ -5,9 +5,11 @@
 #include <functional>
 #include <limits>
 #include <optional>
+#include <span>
 
 #include "base/ids.h"
 #include "query/expression.h"
+#include "query/guide.h"
 #include "query/quotient.h"
 
 namespace shellcube::query {
@@ -157,9 +159,9 @@ bool HasRightArguments(const Aggregate& aggregate) {
     case Aggregate::COUNT_DISTINCT:
     case Aggregate::SUM_DISTINCT:
     case Aggregate::MODE:
-      return count == 1;
+    case Aggregate::MODE_FREQUENCY:
     case Aggregate::VALUES:
-      return count == 1 && has_fraction && (aggregate.margin() == 0 || aggregate.margin() >= 1);
+      return count == 1;
     case Aggregate::PERCENTILE_DISC:
       return count == 1 && has_fraction;
     case Aggregate::PERCENTILE_CONT:
@@ -204,12 +206,25 @@ bool IsComparable(const pb::Cuboid& cuboid, std::uint32_t index) {
          });
 }
 
+bool IsWellFormed(const pb::Guide& guide) {
+  std::span<const std::int64_t> rest = guide.edges();
+  for (const std::size_t size : guide.sizes()) {
+    if (size > std::min(rest.size(), kMostGroupEdges)) return false;
+    if (!std::ranges::is_sorted(rest.first(size))) return false;
+    rest = rest.subspan(size);
+  }
+  return guide.sizes_size() == guide.groups_size();
+}
+
 Status CheckOutputs(const pb::Cuboid& cuboid) {
   for (const pb::GroupingSet& set : cuboid.sets()) {
     SC_TRY(Check(AllBelow(set.keys(), cuboid.keys_size()) &&
                      AllBelow(set.aggregates(), cuboid.aggregates_size()),
                  "a grouping set with an unknown key or aggregate"));
+    SC_TRY(Check(std::ranges::all_of(set.guides(), IsWellFormed), "a malformed guide"));
   }
+  SC_TRY(Check(std::max(cuboid.sample().slice_halvings(), cuboid.sample().row_halvings()) < 63,
+               "a sample of nothing"));
   for (const pb::Having& having : cuboid.having()) {
     SC_TRY(Check(IsComparable(cuboid, having.aggregate()), "a HAVING that it can't test"));
     SC_TRY(CheckSet(having.set()));

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 #include <numeric>
+#include <optional>
 #include <vector>
 
 #include "query/expression.h"
@@ -13,23 +14,29 @@ namespace {
 
 using pb::Aggregate;
 
-// Calls visit(value, count) in ascending order. Where a bag has both zeros, they count as +0.
-template <class Visit>
-void ForEachDistinct(const ValueBag& bag, bool is_double, Visit visit) {
-  const std::int64_t negative_zero = EncodeDouble(-0.0);
-  for (std::size_t at = 0; at < bag.values.size(); ++at) {
-    std::int64_t count = bag.counts[at];
-    if (is_double && bag.values[at] == negative_zero && at + 1 < bag.values.size() &&
-        bag.values[at + 1] == 0) {
-      count += bag.counts[++at];
-    }
-    visit(bag.values[at], count);
+// If a separated bag of doubles has both zeros, a copy where they count as +0. The bag keeps them
+// apart, since a percentile may read it too.
+std::optional<ValueBag> WithOneZero(ValueBag& bag) {
+  const std::int64_t negative = EncodeDouble(-0.0);
+  if (bag.tally.PlaceOf(negative) < bag.tally.cells.size() ||
+      bag.tally.PlaceOf(0) < bag.tally.cells.size()) {
+    bag.Sort();
   }
+  const auto at = std::ranges::lower_bound(bag.values, negative) - bag.values.begin();
+  if (at + 1 >= std::ssize(bag.values) || bag.values[at] != negative || bag.values[at + 1] != 0) {
+    return std::nullopt;
+  }
+  ValueBag joined = bag;
+  joined.counts[at + 1] += joined.counts[at];
+  joined.values.erase(joined.values.begin() + at);
+  joined.counts.erase(joined.counts.begin() + at);
+  return joined;
 }
 
-States SumDistinct(std::span<const ValueBag> bags, bool is_double) {
+States SumDistinct(std::span<ValueBag> bags, bool is_double) {
   States states = EmptyStates(is_double ? StateKind::kExact : StateKind::kSum, bags.size());
   for (std::size_t group = 0; group < bags.size(); ++group) {
+    bags[group].Sort();
     states.column.nulls[group] = bags[group].values.empty() ? 1 : 0;
     for (const std::int64_t value : bags[group].values) {
       if (is_double) {
@@ -42,49 +49,77 @@ States SumDistinct(std::span<const ValueBag> bags, bool is_double) {
   return states;
 }
 
-Value CountDistinct(const ValueBag& bag, bool is_double) {
-  std::int64_t distinct = 0;
-  ForEachDistinct(bag, is_double, [&](std::int64_t, std::int64_t) { ++distinct; });
-  return distinct;
+// Of a separated bag.
+std::int64_t ModeFrequency(const ValueBag& bag) {
+  return std::ranges::fold_left(bag.counts, std::int64_t{bag.tally.Greatest()}, std::ranges::max);
 }
 
 // Of equally frequent values, the first in the sort order wins.
-Value Mode(const ValueBag& bag, bool is_double, bool descending) {
+Value Mode(const ValueBag& bag, bool descending) {
+  const std::int64_t frequency = ModeFrequency(bag);
   Value best;
-  std::int64_t best_count = 0;
-  ForEachDistinct(bag, is_double, [&](std::int64_t value, std::int64_t count) {
-    if (count > best_count || (count == best_count && descending)) {
-      best = value;
-      best_count = count;
-    }
-  });
+  const auto consider = [&](const auto& counts, auto value_at) {
+    const auto found = descending ? std::ranges::find_last(counts, frequency).begin()
+                                  : std::ranges::find(counts, frequency);
+    if (found == counts.end()) return;
+    const std::int64_t value = value_at(found - counts.begin());
+    if (!best || (descending ? value > *best : value < *best)) best = value;
+  };
+  consider(bag.counts, [&](std::ptrdiff_t at) { return bag.values[at]; });
+  consider(bag.tally.cells, [&](std::ptrdiff_t at) { return bag.tally.first + at; });
   return best;
 }
 
 // The arithmetic is PostgreSQL's, step for step, so it rounds the same way.
-Value Percentile(const Aggregate& aggregate, const ValueBag& bag) {
+Result<Value> Percentile(const Aggregate& aggregate, const ValueBag& bag) {
   const std::int64_t total = bag.total();
-  if (total == 0) return std::nullopt;
-  const auto at = [&](double position) {
+  if (total == 0) return Value();
+  const auto at = [&](double position) -> Result<std::int64_t> {
     const auto rank = static_cast<std::int64_t>(position);
     const Value value = bag.AtRank(aggregate.descending() ? total - 1 - rank : rank);
-    SC_CHECK(value);
-    return value.value_or(0);
+    if (!value) return Fail(kRankInGap, "a percentile is not among the values that were kept");
+    return *value;
   };
   if (aggregate.function() == Aggregate::PERCENTILE_DISC) {
     return at(std::max(1.0, std::ceil(aggregate.fraction() * static_cast<double>(total))) - 1);
   }
   const pb::Expr& arg = aggregate.args(0);
-  const auto double_at = [&](double position) {
-    const std::int64_t value = at(position);
+  const auto to_double = [&](std::int64_t value) {
     return arg.op() == pb::Expr::TO_DOUBLE ? ScaledToDouble(value, static_cast<int>(arg.value()))
                                            : DecodeDouble(value);
   };
   const double position = aggregate.fraction() * static_cast<double>(total - 1);
   const double before = std::floor(position);
-  const double first = double_at(before);
+  const double first = to_double(SC_TRY(at(before)));
   if (before == position) return EncodeDouble(first);
-  return EncodeDouble(first + ((position - before) * (double_at(before + 1) - first)));
+  const double second = to_double(SC_TRY(at(before + 1)));
+  return EncodeDouble(first + ((position - before) * (second - first)));
+}
+
+Result<Value> AggregateBag(const Aggregate& aggregate, ValueBag& bag) {
+  if (IsPercentile(aggregate)) {
+    bag.Sort();
+    return Percentile(aggregate, bag);
+  }
+  bag.Separate();
+  std::optional<ValueBag> joined;
+  if (aggregate.args(0).is_double()) joined = WithOneZero(bag);
+  const ValueBag& distinct = joined ? *joined : bag;
+  if (aggregate.function() == Aggregate::MODE) return Mode(distinct, aggregate.descending());
+  if (aggregate.function() == Aggregate::MODE_FREQUENCY) return ModeFrequency(distinct);
+  return static_cast<std::int64_t>(distinct.values.size() + distinct.tally.Used());
+}
+
+// Each Add rewrites the whole of `into`, so many bags are added by halves.
+void AddBags(std::span<const ValueBag> bags, std::span<const std::uint32_t> rows, ValueBag& into) {
+  if (rows.size() <= 2) {
+    for (const std::uint32_t row : rows) into.Add(bags[row]);
+    return;
+  }
+  ValueBag rest;
+  AddBags(bags, rows.first(rows.size() / 2), into);
+  AddBags(bags, rows.subspan(rows.size() / 2), rest);
+  into.Add(rest);
 }
 
 }  // namespace
@@ -101,7 +136,8 @@ bool IgnoresRepeats(const Aggregate& aggregate) {
 
 bool NeedsValues(const Aggregate& aggregate) {
   return IgnoresRepeats(aggregate) || IsPercentile(aggregate) ||
-         aggregate.function() == Aggregate::MODE;
+         aggregate.function() == Aggregate::MODE ||
+         aggregate.function() == Aggregate::MODE_FREQUENCY;
 }
 
 const pb::Expr& CollectedValue(const Aggregate& aggregate) {
@@ -130,16 +166,23 @@ std::vector<ValueBag> FillBags(std::size_t groups, std::span<const std::uint32_t
   return bags;
 }
 
-States AggregateValues(const Aggregate& aggregate, std::span<const ValueBag> bags) {
-  const bool is_double = aggregate.args(0).is_double();
-  if (aggregate.function() == Aggregate::SUM_DISTINCT) return SumDistinct(bags, is_double);
-  States states;
-  for (const ValueBag& bag : bags) {
-    states.column.push_back(IsPercentile(aggregate) ? Percentile(aggregate, bag)
-                            : aggregate.function() == Aggregate::MODE
-                                ? Mode(bag, is_double, aggregate.descending())
-                                : CountDistinct(bag, is_double));
+std::vector<ValueBag> RollUpBags(std::span<const ValueBag> bags, std::span<const std::uint32_t> ids,
+                                 std::size_t groups) {
+  std::vector<std::vector<std::uint32_t>> rows_of(groups);
+  for (std::uint32_t row = 0; row < ids.size(); ++row) rows_of[ids[row]].push_back(row);
+  std::vector<ValueBag> rolled_up(groups);
+  for (std::size_t group = 0; group < groups; ++group) {
+    AddBags(bags, rows_of[group], rolled_up[group]);
   }
+  return rolled_up;
+}
+
+Result<States> AggregateValues(const Aggregate& aggregate, std::span<ValueBag> bags) {
+  if (aggregate.function() == Aggregate::SUM_DISTINCT) {
+    return SumDistinct(bags, aggregate.args(0).is_double());
+  }
+  States states;
+  for (ValueBag& bag : bags) states.column.push_back(SC_TRY(AggregateBag(aggregate, bag)));
   return states;
 }
 

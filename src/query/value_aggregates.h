@@ -4,6 +4,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <span>
+#include <string_view>
 #include <vector>
 
 #include "base/column.h"
@@ -11,6 +12,9 @@
 #include "query/partial.h"
 
 namespace shellcube::query {
+
+// The error of a percentile whose rank is in one of its bag's gaps.
+inline constexpr std::string_view kRankInGap = "XX000";
 
 bool NeedsValues(const pb::Aggregate& aggregate);
 bool IsPercentile(const pb::Aggregate& aggregate);
@@ -25,8 +29,12 @@ const pb::Expr& CollectedValue(const pb::Aggregate& aggregate);
 std::vector<ValueBag> FillBags(std::size_t groups, std::span<const std::uint32_t> ids,
                                const Column& values, std::span<const std::int64_t> counts);
 
-// Gives SUM_DISTINCT as SUM's states, and the others in States.column.
-// Requires: the bags are sorted, and are whole or, for a percentile, answer it.
-States AggregateValues(const pb::Aggregate& aggregate, std::span<const ValueBag> bags);
+// A bag for each of `groups`, where bags[i] goes into that of ids[i].
+std::vector<ValueBag> RollUpBags(std::span<const ValueBag> bags, std::span<const std::uint32_t> ids,
+                                 std::size_t groups);
+
+// Gives SUM_DISTINCT as SUM's states, and the others in States.column. It rearranges the bags.
+// Requires: they have gaps only for a percentile.
+Result<States> AggregateValues(const pb::Aggregate& aggregate, std::span<ValueBag> bags);
 
 }  // namespace shellcube::query

@@ -4,7 +4,6 @@
 
 #include <algorithm>
 #include <array>
-#include <cmath>
 #include <numeric>
 #include <ranges>
 #include <utility>
@@ -12,69 +11,35 @@
 namespace shellcube::query {
 namespace {
 
+using Values = std::vector<std::int64_t>;
+
+// A loose value takes as long to keep, send and sort as this many cells of a tally do.
+constexpr double kCellsPerValue = 64;
+
 std::int64_t Sum(std::span<const std::int64_t> counts) {
   return std::reduce(counts.begin(), counts.end());
 }
 
-// The first and last ranks to keep of `total`. They may lie beyond the ends.
-std::pair<std::int64_t, std::int64_t> RanksToKeep(const pb::Aggregate& wanted, std::int64_t total) {
-  const auto all = static_cast<double>(total);
-  const double rank = wanted.fraction() * all;
-  const double deviation = std::sqrt(rank * (1 - wanted.fraction()));
-  const double reach =
-      wanted.margin() == 0 ? all : std::min(all, wanted.margin() * (deviation + 2));
-  return {static_cast<std::int64_t>(rank - reach) - 1, static_cast<std::int64_t>(rank + reach) + 1};
+void SortValues(std::span<std::int64_t> values) {
+  hwy::VQSort(values.data(), values.size(), hwy::SortAscending());
 }
 
-// The positions of the bag's values that are from `low` to `high`.
-std::pair<std::size_t, std::size_t> Within(const ValueBag& bag, std::int64_t low,
-                                           std::int64_t high) {
-  const auto first = std::ranges::lower_bound(bag.values, low);
-  const auto end = std::upper_bound(first, bag.values.end(), high);
-  return {first - bag.values.begin(), end - bag.values.begin()};
+double Distance(std::int64_t a, std::int64_t b) {
+  return static_cast<double>(static_cast<std::uint64_t>(std::max(a, b)) -
+                             static_cast<std::uint64_t>(std::min(a, b)));
 }
 
-// Adds the values that are within the bag's window to its loose ones, and counts the others.
-void AddLoose(ValueBag& bag, std::span<const std::int64_t> values) {
-  const std::size_t before = bag.loose.size();
-  bag.loose.resize(before + values.size());
-  std::int64_t* kept = bag.loose.data() + before;
-  std::int64_t below = 0;
-  for (const std::int64_t low = bag.low, high = bag.high; const std::int64_t value : values) {
-    *kept = value;
-    kept += (value >= low ? 1 : 0) & (value <= high ? 1 : 0);
-    below += value < low ? 1 : 0;
-  }
-  bag.below += below;
-  bag.above += (bag.loose.data() + bag.loose.size() - kept) - below;
-  bag.loose.resize(kept - bag.loose.data());
-}
-
-// Requires: the new window is within the old one.
-void SetWindow(ValueBag& bag, std::int64_t low, std::int64_t high) {
-  if (low == bag.low && high == bag.high) return;
-  const auto [first, end] = Within(bag, low, high);
-  bag.below += Sum(std::span(bag.counts).first(first));
-  bag.above += Sum(std::span(bag.counts).subspan(end));
-  for (std::vector<std::int64_t>* list : {&bag.values, &bag.counts}) {
-    *list = {list->data() + first, list->data() + end};
-  }
-  bag.low = low;
-  bag.high = high;
-  AddLoose(bag, std::exchange(bag.loose, {}));
+void DivideAll(Values& values, double divisor) {
+  if (divisor == 0) return;
+  for (std::int64_t& value : values) value = EncodeDouble(static_cast<double>(value) / divisor);
 }
 
 // Adds the values and counts to those of `bag`.
 void MergeInto(ValueBag& bag, std::span<const std::int64_t> more_values,
                std::span<const std::int64_t> more_counts) {
   if (more_values.empty()) return;
-  if (bag.values.empty()) {
-    bag.values.assign(more_values.begin(), more_values.end());
-    bag.counts.assign(more_counts.begin(), more_counts.end());
-    return;
-  }
-  const std::vector<std::int64_t> old_values = std::exchange(bag.values, {});
-  const std::vector<std::int64_t> old_counts = std::exchange(bag.counts, {});
+  const Values old_values = std::exchange(bag.values, {});
+  const Values old_counts = std::exchange(bag.counts, {});
   bag.values.resize(old_values.size() + more_values.size());
   bag.counts.resize(bag.values.size());
   std::int64_t* values = bag.values.data();
@@ -98,184 +63,262 @@ void MergeInto(ValueBag& bag, std::span<const std::int64_t> more_values,
   bag.counts.resize(bag.values.size());
 }
 
-std::int64_t Select(std::span<std::int64_t> values, std::int64_t rank) {
-  hwy::VQSelect(values.data(), values.size(), rank, hwy::SortAscending());
-  return values[rank];
+void MoveInto(ValueBag& bag, Values more_values, Values more_counts) {
+  if (!bag.values.empty()) return MergeInto(bag, more_values, more_counts);
+  bag.values = std::move(more_values);
+  bag.counts = std::move(more_counts);
 }
 
-// Narrows a bag whose values are all loose. Selecting leaves the lower values before a rank, and
-// the higher ones after it, but some on the far side may equal the window's end.
-void NarrowLoose(ValueBag& bag, std::int64_t first, std::int64_t last) {
-  std::vector<std::int64_t>& loose = bag.loose;
-  if (const std::int64_t rank = last - bag.below; rank >= 0 && rank < std::ssize(loose)) {
-    bag.high = Select(loose, rank);
-    const auto kept = rank + std::count(loose.begin() + rank, loose.end(), bag.high);
-    bag.above += std::ssize(loose) - kept;
-    loose.resize(rank);
-    loose.resize(kept, bag.high);
+void ListTally(const Tally& tally, double divisor, ValueBag& into) {
+  if (tally.empty()) return;
+  Values values(tally.Used());
+  Values counts(values.size());
+  tally.List(values, counts);
+  DivideAll(values, divisor);
+  MoveInto(into, std::move(values), std::move(counts));
+}
+
+void AddTally(const ValueBag& from, ValueBag& into) {
+  constexpr double kSlackCells = 4096;
+  const Tally& more = from.tally;
+  Tally& tally = into.tally;
+  if (tally.empty()) {
+    tally = more;
+    into.divisor = from.divisor;
+    return;
   }
-  if (const std::int64_t rank = first - bag.below; rank > 0 && rank < std::ssize(loose)) {
-    bag.low = Select(loose, rank);
-    const auto ties = std::count(loose.begin(), loose.begin() + rank, bag.low);
-    bag.below += rank - ties;
-    loose.erase(loose.begin(), loose.begin() + (rank - ties));
-    std::fill_n(loose.begin(), ties, bag.low);
+  const double span =
+      Distance(std::min(tally.first, more.first), std::max(tally.last(), more.last()));
+  if (from.divisor != into.divisor ||
+      span > kSlackCells + (2.0 * static_cast<double>(tally.cells.size() + more.cells.size()))) {
+    return ListTally(more, from.divisor, into);
+  }
+  tally.Cover(more.first, more.last());
+  Values carried = tally.Add(more);
+  DivideAll(carried, into.divisor);
+  into.AddEach(std::move(carried), Tally::kCarry);
+}
+
+// Gaps that overlap become one.
+void AddGaps(std::span<const ValueBag::Gap> more, std::vector<ValueBag::Gap>& gaps) {
+  for (ValueBag::Gap gap : more) {
+    const auto first = std::ranges::lower_bound(gaps, gap.low, {}, &ValueBag::Gap::high);
+    auto end = first;
+    for (; end != gaps.end() && end->low <= gap.high; ++end) {
+      gap = {.low = std::min(gap.low, end->low),
+             .high = std::max(gap.high, end->high),
+             .count = gap.count + end->count};
+    }
+    gaps.insert(gaps.erase(first, end), gap);
   }
 }
 
-bool HasSorted(const ValueBag& bag) { return !bag.counts.empty(); }
-
-// It wraps around.
-std::int64_t Step(std::uint64_t to, std::uint64_t from) {
-  return static_cast<std::int64_t>(to - from);
-}
-
-// What a bag has besides its lists.
-constexpr std::array kPackedFields{&ValueBag::low, &ValueBag::high, &ValueBag::below,
-                                   &ValueBag::above};
-
-// Each bag's list's size, and then all the lists.
-void PackLists(std::span<const ValueBag> bags, std::vector<std::int64_t> ValueBag::* list,
-               Packer& out) {
-  std::vector<std::int64_t> sizes;
-  for (const ValueBag& bag : bags) sizes.push_back(std::ssize(bag.*list));
-  out.Ints(sizes);
-  std::vector<std::int64_t> all;
-  all.reserve(Sum(sizes));
-  for (const ValueBag& bag : bags) all.insert(all.end(), (bag.*list).begin(), (bag.*list).end());
-  out.Ints(all);
-}
-
-void UnpackLists(std::span<ValueBag> bags, std::vector<std::int64_t> ValueBag::* list,
-                 Unpacker& in) {
-  constexpr std::int64_t kMostValues = std::int64_t{1} << 31;
-  const std::vector<std::int64_t> sizes = in.Ints(bags.size());
-  const auto is_a_size = [](std::int64_t size) { return size >= 0 && size < kMostValues; };
-  if (!in.Require(std::ranges::all_of(sizes, is_a_size))) return;
-  const std::vector<std::int64_t> all = in.Ints(Sum(sizes));
-  if (!in.ok()) return;
-  for (auto next = all.begin(); auto [bag, size] : std::views::zip(bags, sizes)) {
-    (bag.*list).assign(next, next + size);
-    next += size;
+// How far to go from `start`, through sampled values that are each worth so many cells.
+std::int64_t Reach(std::int64_t start, std::ranges::range auto sample, double worth) {
+  std::int64_t reach = start;
+  for (double gain = 0, best = 0; const std::int64_t value : sample) {
+    gain += worth;
+    if (const double net = gain - Distance(start, value); net > best) {
+      best = net;
+      reach = value;
+    }
   }
+  return reach;
+}
+
+// Grows the tally, or starts one around the median, for as far as the loose values are dense.
+void WidenTally(ValueBag& bag) {
+  constexpr std::size_t kSample = 64;
+  constexpr std::size_t kFewestCovered = kSample / 8;
+  if (bag.loose.size() < kSample) return;
+  std::array<std::int64_t, kSample> sample{};
+  for (std::size_t i = 0; i < kSample; ++i) sample[i] = bag.loose[i * bag.loose.size() / kSample];
+  SortValues(sample);
+  Tally& tally = bag.tally;
+  const double worth = kCellsPerValue * static_cast<double>(bag.loose.size()) / kSample;
+  const auto below = [&](std::int64_t value) {
+    return std::span(sample.begin(), std::ranges::lower_bound(sample, value));
+  };
+  const auto above = [&](std::int64_t value) {
+    return std::span(std::ranges::upper_bound(sample, value), sample.end());
+  };
+  std::int64_t low = tally.empty() ? sample[kSample / 2] : tally.first;
+  std::int64_t high = tally.empty() ? low : tally.last();
+  low = Reach(low, below(low) | std::views::reverse, worth);
+  high = Reach(high, above(high), worth);
+  if (!tally.empty() || below(low).size() + above(high).size() + kFewestCovered <= kSample) {
+    tally.Cover(low, high);
+  }
+}
+
+// Counts the loose values that have a cell.
+void FillTally(ValueBag& bag) {
+  Tally& tally = bag.tally;
+  if (tally.empty() || bag.divisor != 0) return;
+  std::array<std::int64_t, 1024> within;  // NOLINT(*-member-init)
+  Values carried;
+  std::int64_t* kept = bag.loose.data();
+  std::uint8_t* cells = tally.cells.data();
+  const auto first = static_cast<std::uint64_t>(tally.first);
+  const std::size_t size = tally.cells.size();
+  for (const auto chunk : bag.loose | std::views::chunk(within.size())) {
+    std::size_t count = 0;
+    for (const std::int64_t value : chunk) {
+      const std::size_t has_cell = value - first < size ? 1 : 0;
+      *kept = within[count] = value;
+      count += has_cell;
+      kept += 1 - has_cell;
+    }
+    for (const std::int64_t value : std::span(within).first(count)) {
+      if (++cells[value - first] == 0) carried.push_back(value);
+    }
+  }
+  bag.loose.resize(kept - bag.loose.data());
+  bag.AddEach(std::move(carried), Tally::kCarry);
+}
+
+// Judges by the values that have one of many hashes.
+bool MostlyRepeat(std::span<const std::int64_t> values) {
+  constexpr int kHashBits = 7;
+  Values some;
+  for (const std::uint64_t value : values) {
+    if ((value * 0x9e3779b97f4a7c15) >> (64 - kHashBits) == 1) some.push_back(value);
+  }
+  SortValues(some);
+  const std::size_t distinct = std::ranges::unique(some).begin() - some.begin();
+  return (distinct << kHashBits) < values.size() / 3;
+}
+
+// Gives the gaps the sorted values that are inside them.
+void FillGaps(ValueBag& bag) {
+  std::size_t kept = 0;
+  std::size_t next = 0;
+  const auto keep_until = [&](std::size_t end) {
+    for (Values* list : {&bag.values, &bag.counts}) {
+      if (kept != next) std::copy(list->data() + next, list->data() + end, list->data() + kept);
+    }
+    kept += end - next;
+  };
+  const auto begin = bag.values.begin();
+  for (ValueBag::Gap& gap : bag.gaps) {
+    const std::size_t first = std::lower_bound(begin + next, bag.values.end(), gap.low) - begin;
+    const std::size_t end = std::upper_bound(begin + first, bag.values.end(), gap.high) - begin;
+    gap.count += Sum(std::span(bag.counts).subspan(first, end - first));
+    keep_until(first);
+    next = end;
+  }
+  keep_until(bag.values.size());
+  bag.values.resize(kept);
+  bag.counts.resize(kept);
+}
+
+// The position of the count that takes the running sum past `rank`, which loses those before it.
+std::size_t Skip(std::span<const std::int64_t> counts, std::int64_t& rank) {
+  constexpr std::size_t kStride = 128;
+  std::size_t at = 0;
+  for (; at + kStride <= counts.size(); at += kStride) {
+    const std::int64_t sum = Sum(counts.subspan(at, kStride));
+    if (sum > rank) break;
+    rank -= sum;
+  }
+  for (; at < counts.size() && counts[at] <= rank; ++at) rank -= counts[at];
+  return at;
 }
 
 }  // namespace
 
-void ValueBag::Sort() {
-  if (loose.empty()) return;
-  std::vector<std::int64_t> more = std::exchange(loose, {});
-  hwy::VQSort(more.data(), more.size(), hwy::SortAscending());
-  std::size_t distinct = 1;
-  for (std::size_t i = 1; i < more.size(); ++i) distinct += more[i] != more[i - 1] ? 1 : 0;
-  std::vector<std::int64_t> ends(distinct);
+void ValueBag::Add(const ValueBag& other) {
+  loose.insert(loose.end(), other.loose.begin(), other.loose.end());
+  MergeInto(*this, other.values, other.counts);
+  if (!other.tally.empty()) AddTally(other, *this);
+  AddGaps(other.gaps, gaps);
+}
+
+void ValueBag::AddEach(Values more, std::int64_t times) {
+  if (more.empty()) return;
+  SortValues(more);
+  Values repeats(more.size());
   std::int64_t last = more[0];
   std::size_t at = 0;
   for (std::int64_t seen = 0; const std::int64_t value : more) {
-    at += value != std::exchange(last, value) ? 1 : 0;
+    const std::int64_t is_same = value == std::exchange(last, value) ? 1 : 0;
+    at += 1 - is_same;
     more[at] = value;
-    ends[at] = ++seen;
+    repeats[at] = seen = (seen & -is_same) + times;
   }
-  std::adjacent_difference(ends.begin(), ends.end(), ends.begin());
-  MergeInto(*this, std::span(more).first(distinct), ends);
-}
-
-void ValueBag::Add(const ValueBag& other) {
-  SetWindow(*this, std::max(low, other.low), std::min(high, other.high));
-  const auto [first, end] = Within(other, low, high);
-  const std::span more_counts(other.counts);
-  below += other.below + Sum(more_counts.first(first));
-  above += other.above + Sum(more_counts.subspan(end));
-  MergeInto(*this, std::span(other.values).subspan(first, end - first),
-            more_counts.subspan(first, end - first));
-  AddLoose(*this, other.loose);
-}
-
-void ValueBag::Narrow(const pb::Aggregate& wanted) {
-  constexpr std::size_t kFewLoose = 4096;
-  if (wanted.margin() == 0) return Sort();
-  const auto [first, last] = RanksToKeep(wanted, total());
-  if (values.empty()) {
-    NarrowLoose(*this, first, last);
-    // A window that stays much longer than was asked for has many ties.
-    if (loose.size() > kFewLoose && std::ssize(loose) > 2 * (last - first)) Sort();
-    return;
+  for (Values* list : {&more, &repeats}) {
+    list->resize(at + 1);
+    if (list->size() < list->capacity() / 2) list->shrink_to_fit();
   }
-  Sort();
-  SetWindow(*this, AtRank(first).value_or(low), AtRank(last).value_or(high));
+  MoveInto(*this, std::move(more), std::move(repeats));
 }
 
-bool ValueBag::Answers(const pb::Aggregate& wanted) const {
-  if (below + above == 0) return true;
-  // Definitions of a percentile, and the two directions, differ by a rank or two.
-  constexpr std::int64_t kSlack = 3;
-  const std::int64_t all = total();
-  const auto rank = static_cast<std::int64_t>(wanted.fraction() * static_cast<double>(all));
-  return below <= std::max<std::int64_t>(rank - kSlack, 0) &&
-         all - above > std::min(rank + kSlack, all - 1);
+void ValueBag::Divide(double by) {
+  DivideAll(loose, by);
+  DivideAll(values, by);
+  if (!tally.empty()) divisor = by;
 }
 
-std::int64_t ValueBag::total() const { return below + Sum(counts) + std::ssize(loose) + above; }
+void ValueBag::Compact() {
+  constexpr std::size_t kFewestSorted = 4096;
+  if (divisor == 0) WidenTally(*this);
+  FillTally(*this);
+  if (loose.size() >= std::max(kFewestSorted, values.size()) && MostlyRepeat(loose)) {
+    AddEach(std::exchange(loose, {}), 1);
+  }
+}
+
+void ValueBag::Separate() {
+  if (divisor != 0) ListTally(std::exchange(tally, {}), std::exchange(divisor, 0), *this);
+  FillTally(*this);
+  AddEach(std::exchange(loose, {}), 1);
+  if (tally.empty()) return;
+  for (auto [value, count] : std::views::zip(values, counts)) {
+    if (const std::uint64_t at = tally.PlaceOf(value); at < tally.cells.size()) {
+      count += std::exchange(tally.cells[at], 0);
+    }
+  }
+}
+
+void ValueBag::Sort() {
+  if (loose.empty() && tally.empty() && gaps.empty()) return;
+  Separate();
+  ListTally(std::exchange(tally, {}), 0, *this);
+  FillGaps(*this);
+}
+
+std::int64_t ValueBag::total() const {
+  std::int64_t total = std::ssize(loose) + Sum(counts) + tally.Sum(tally.cells.size());
+  for (const Gap& gap : gaps) total += gap.count;
+  return total;
+}
 
 Value ValueBag::AtRank(std::int64_t rank) const {
-  rank -= below;
-  for (std::size_t at = 0; rank >= 0 && at < values.size(); ++at) {
-    rank -= counts[at];
-    if (rank < 0) return values[at];
+  std::size_t at = 0;
+  for (const Gap& gap : gaps) {
+    const std::size_t end =
+        std::lower_bound(values.begin() + at, values.end(), gap.low) - values.begin();
+    at += Skip(std::span(counts).subspan(at, end - at), rank);
+    if (at < end) return values[at];
+    if (rank < gap.count) return gap.low == gap.high ? Value(gap.low) : std::nullopt;
+    rank -= gap.count;
   }
-  return std::nullopt;
+  at += Skip(std::span(counts).subspan(at), rank);
+  return at < values.size() ? Value(values[at]) : std::nullopt;
 }
 
-// Each field of every bag; the loose values; the counts; each bag's first value, if it has any; and
-// the steps from there to its others.
-void PackBags(std::span<const ValueBag> bags, Packer& out) {
-  std::vector<std::int64_t> numbers(bags.size());
-  for (const auto field : kPackedFields) {
-    std::ranges::transform(bags, numbers.begin(), field);
-    out.Ints(numbers);
+std::vector<ValueBag> CutBag(const ValueBag& bag, std::size_t pieces,
+                             absl::FunctionRef<std::size_t(std::int64_t)> piece_of) {
+  std::vector<ValueBag> cut(pieces);
+  for (const std::int64_t value : bag.loose) cut[piece_of(value)].loose.push_back(value);
+  ValueBag counted{.values = bag.values, .counts = bag.counts};
+  ListTally(bag.tally, bag.divisor, counted);
+  for (const auto [value, count] : std::views::zip(counted.values, counted.counts)) {
+    ValueBag& piece = cut[piece_of(value)];
+    piece.values.push_back(value);
+    piece.counts.push_back(count);
   }
-  PackLists(bags, &ValueBag::loose, out);
-  PackLists(bags, &ValueBag::counts, out);
-
-  std::vector<std::int64_t> firsts;
-  std::size_t later = 0;
-  for (const ValueBag& bag : bags | std::views::filter(HasSorted)) {
-    firsts.push_back(bag.values[0]);
-    later += bag.values.size() - 1;
-  }
-  std::vector<std::int64_t> steps(later);
-  for (auto next = steps.begin(); const ValueBag& bag : bags | std::views::filter(HasSorted)) {
-    next = std::transform(bag.values.begin() + 1, bag.values.end(), bag.values.begin(), next, Step);
-  }
-  out.Ints(firsts);
-  out.Ints(steps);
-}
-
-std::vector<ValueBag> UnpackBags(std::size_t count, Unpacker& in) {
-  std::vector<ValueBag> bags;
-  for (const auto field : kPackedFields) {
-    const std::vector<std::int64_t> numbers = in.Ints(count);
-    bags.resize(numbers.size());
-    for (auto [bag, number] : std::views::zip(bags, numbers)) bag.*field = number;
-  }
-  UnpackLists(bags, &ValueBag::loose, in);
-  UnpackLists(bags, &ValueBag::counts, in);
-
-  std::size_t values = 0;
-  for (const ValueBag& bag : bags) values += bag.counts.size();
-  const std::vector<std::int64_t> firsts = in.Ints(std::ranges::count_if(bags, HasSorted));
-  const std::vector<std::int64_t> steps = in.Ints(values - firsts.size());
-  if (!in.ok()) return {};
-  auto first = firsts.begin();
-  auto step = steps.begin();
-  for (ValueBag& bag : bags | std::views::filter(HasSorted)) {
-    bag.values.resize(bag.counts.size());
-    bag.values[0] = *first++;
-    const auto end = step + (std::ssize(bag.counts) - 1);
-    std::inclusive_scan(std::exchange(step, end), end, bag.values.begin() + 1, std::plus(),
-                        static_cast<std::uint64_t>(bag.values[0]));
-  }
-  return bags;
+  return cut;
 }
 
 }  // namespace shellcube::query

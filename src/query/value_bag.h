@@ -1,50 +1,61 @@
 // One group's values, for the aggregates that need them all: percentiles, the mode and DISTINCT.
-//
-// A percentile needs only the values near its rank. Slices are fair samples, so a bag of n values
-// knows roughly where that will be, and can narrow to a window of about sqrt(n) of them. It still
-// counts the others, so every rank that it can answer for is exact.
 #pragma once
+
+#include <absl/functional/function_ref.h>
 
 #include <cstddef>
 #include <cstdint>
-#include <limits>
 #include <span>
 #include <vector>
 
 #include "base/column.h"
 #include "base/packing.h"
-#include "proto/cuboid.pb.h"
+#include "query/tally.h"
 
 namespace shellcube::query {
 
+// Each occurrence of a value is in one of four parts, whichever is cheapest. Any of them may have
+// more occurrences of the same value.
 struct ValueBag {
-  // What is left is the part of the window that both have.
-  void Add(const ValueBag& other);
+  // Values from `low` to `high` that were only counted, since no percentile should be among them.
+  struct Gap {
+    std::int64_t low = 0;
+    std::int64_t high = 0;
+    std::int64_t count = 0;
+  };
 
-  // Moves `loose` into `values` and `counts`.
+  void Add(const ValueBag& other);
+  // Adds each of `more`, which may be in any order and repeat, so many times.
+  void AddEach(std::vector<std::int64_t> more, std::int64_t times);
+  // Takes each value v to mean EncodeDouble(v / divisor). Requires: it has no gaps or divisor yet.
+  void Divide(double by);
+
+  // Moves loose values to the tally where they are dense, and sorts the rest if many repeat.
+  void Compact();
+  // Leaves nothing loose, and no value in two parts.
+  void Separate();
+  // Leaves only `values`, `counts` and `gaps`, with no value inside a gap.
   void Sort();
-  // Keeps the window that a VALUES aggregate asks for. It sorts only if that saves room.
-  void Narrow(const pb::Aggregate& wanted);
-  // Whether it has the ranks that any percentile at the aggregate's fraction can need.
-  [[nodiscard]] bool Answers(const pb::Aggregate& wanted) const;
 
   [[nodiscard]] std::int64_t total() const;
-  // The value that `rank` others come before, if that is in the window. Requires: none is loose.
+  // The value that `rank` others come before, unless that is in a gap. Requires: it is sorted.
   [[nodiscard]] Value AtRank(std::int64_t rank) const;
   [[nodiscard]] std::size_t memory_bytes() const {
-    return sizeof(ValueBag) + (16 * values.size()) + (8 * loose.size());
+    return sizeof(ValueBag) + (16 * values.size()) + (8 * loose.size()) + tally.cells.size() +
+           (sizeof(Gap) * gaps.size());
   }
 
+  std::vector<std::int64_t> loose;   // In any order.
   std::vector<std::int64_t> values;  // Ascending, each once.
   std::vector<std::int64_t> counts;  // Of each of those.
-  std::vector<std::int64_t> loose;   // More values, in any order and with repeats.
-  // The window, and how many values lie on either side. If `low` is above `high`, only the sum of
-  // the two counts means anything.
-  std::int64_t low = std::numeric_limits<std::int64_t>::min();
-  std::int64_t high = std::numeric_limits<std::int64_t>::max();
-  std::int64_t below = 0;
-  std::int64_t above = 0;
+  Tally tally;
+  double divisor = 0;     // If not 0, the tally's integers are doubles' multiples of this.
+  std::vector<Gap> gaps;  // Ascending and disjoint.
 };
+
+// Deals the values out into `pieces` bags. Requires: it has no gaps.
+std::vector<ValueBag> CutBag(const ValueBag& bag, std::size_t pieces,
+                             absl::FunctionRef<std::size_t(std::int64_t value)> piece_of);
 
 void PackBags(std::span<const ValueBag> bags, Packer& out);
 // If `in` fails, the bags are unusable.

@@ -34,24 +34,6 @@ void SpreadValues(const std::int64_t* values, const Word* bits, std::size_t word
   });
 }
 
-void SiftValues(const std::int64_t* values, std::size_t rows, std::int64_t low, std::int64_t high,
-                std::int64_t* out, Sifted* sifted) {
-  std::size_t below = 0;
-  std::size_t kept = 0;
-  const auto sift = [&](std::size_t row, Mask is_row) {
-    const Ints some = hn::LoadU(kInts, values + row);
-    const Mask is_below = hn::And(is_row, hn::Lt(some, Int(low)));
-    const Mask is_within = hn::AndNot(is_below, hn::And(is_row, hn::Le(some, Int(high))));
-    below += hn::CountTrue(kInts, is_below);
-    hn::StoreU(hn::Compress(some, is_within), kInts, out + kept);
-    kept += hn::CountTrue(kInts, is_within);
-  };
-  std::size_t row = 0;
-  for (; row + kLanes <= rows; row += kLanes) sift(row, hn::Not(hn::MaskFalse(kInts)));
-  if (row < rows) sift(row, hn::FirstN(kInts, rows - row));
-  *sifted = {.below = below, .kept = kept};
-}
-
 void AddAndMask(const std::uint32_t* more, std::size_t rows, std::uint32_t mask,
                 std::uint32_t* sums) {
   constexpr fragment::HWY_NAMESPACE::Lanes<std::uint32_t> d;
@@ -109,7 +91,6 @@ namespace {
 
 HWY_EXPORT(KeepValues);
 HWY_EXPORT(SpreadValues);
-HWY_EXPORT(SiftValues);
 HWY_EXPORT(AddAndMask);
 HWY_EXPORT(StoreRows);
 HWY_EXPORT(NumberSmall);
@@ -134,13 +115,6 @@ std::size_t KeepValues(const std::int64_t* values, const Word* bits, std::size_t
 void SpreadValues(const std::int64_t* values, const Word* bits, std::size_t words,
                   std::int64_t* out) {
   HWY_DYNAMIC_DISPATCH(SpreadValues)(values, bits, words, out);
-}
-
-Sifted SiftValues(const std::int64_t* values, std::size_t rows, std::int64_t low, std::int64_t high,
-                  std::int64_t* out) {
-  Sifted sifted;
-  HWY_DYNAMIC_DISPATCH(SiftValues)(values, rows, low, high, out, &sifted);
-  return sifted;
 }
 
 void AddAndMask(const std::uint32_t* more, std::size_t rows, std::uint32_t mask,

@@ -23,14 +23,6 @@ void SpreadValues(const std::int64_t* values, const Word* bits, std::size_t word
 void AddAndMask(const std::uint32_t* more, std::size_t rows, std::uint32_t mask,
                 std::uint32_t* sums);
 
-struct Sifted {
-  std::size_t below = 0;
-  std::size_t kept = 0;
-};
-// Keeps the values from `low` to `high`, and counts those below.
-Sifted SiftValues(const std::int64_t* values, std::size_t rows, std::int64_t low, std::int64_t high,
-                  std::int64_t* out);
-
 // Rows `first` to `first + rows` of a column, in scratch memory.
 Vector ToVector(const Column& column, std::size_t first, std::size_t rows);
 void Append(Column& column, Vector vector, std::size_t rows);

@@ -117,10 +117,10 @@ std::size_t Grouper::GroupCount(std::size_t set) const {
   return sets_[set] == kNoPrefix ? 1 : CountOf(prefixes_[sets_[set]]);
 }
 
-std::vector<Column> Grouper::Keys(std::size_t set) const {
+std::vector<Column> Grouper::Keys(std::size_t set, std::uint32_t first) const {
   std::vector<Column> keys;
-  std::vector<std::uint32_t> ids(GroupCount(set));
-  std::ranges::iota(ids, 0U);
+  std::vector<std::uint32_t> ids(GroupCount(set) - first);
+  std::ranges::iota(ids, first);
   for (std::size_t at = sets_[set]; at != kNoPrefix; at = prefixes_[at].shorter) {
     const Prefix& prefix = prefixes_[at];
     std::vector<std::uint32_t> numbers = ids;

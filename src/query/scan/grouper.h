@@ -68,7 +68,8 @@ class Grouper {
   Result<std::span<const Groups>> Read(Selection& selection);
 
   [[nodiscard]] std::size_t GroupCount(std::size_t set) const;
-  [[nodiscard]] std::vector<Column> Keys(std::size_t set) const;
+  // Of the groups from `first` on.
+  [[nodiscard]] std::vector<Column> Keys(std::size_t set, std::uint32_t first = 0) const;
   // The set's groups, if they are found by hashing, and otherwise 0.
   [[nodiscard]] std::size_t HashedGroups(std::size_t set) const;
   // How many values each of the set's keys has had.

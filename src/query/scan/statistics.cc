@@ -5,6 +5,8 @@
 
 #include "query/building.h"
 #include "query/expression.h"
+#include "query/guide.h"
+#include "query/scan/sample.h"
 #include "query/scan/values.h"
 #include "query/states.h"
 #include "query/vector_kernels.h"
@@ -110,7 +112,7 @@ void KeepPairs(Values& x, Values& y, std::size_t rows) {
 
 }  // namespace
 
-StatisticsPlan::StatisticsPlan(const pb::Cuboid& cuboid) {
+StatisticsPlan::StatisticsPlan(const pb::Cuboid& cuboid) : cuboid_(&cuboid) {
   for (const pb::GroupingSet& set : cuboid.sets()) taken_.emplace_back(set.aggregates_size());
   std::vector<Kind> kinds;
   for (const Aggregate& aggregate : cuboid.aggregates()) kinds.push_back(KindFor(aggregate));
@@ -146,15 +148,19 @@ void StatisticsPlan::Place(const Aggregate& aggregate, std::size_t set, std::siz
                                           .x = &aggregate.args(0),
                                           .y = kind == Kind::kPair ? &aggregate.args(1) : nullptr});
   }
-  auto use = std::ranges::find_if(input->uses, is_in_set);
+  auto use = input->collects ? input->uses.end() : std::ranges::find_if(input->uses, is_in_set);
   if (use == input->uses.end()) use = input->uses.insert(use, {.set = set});
   use->aggregates.push_back(&aggregate);
   use->positions.push_back(position);
   taken_[set][position] = true;
+  for (const pb::Guide& guide : cuboid_->sets(static_cast<int>(set)).guides()) {
+    if (input->collects && guide.position() == position) use->sieve.emplace(guide);
+  }
 }
 
 pb::Cuboid StatisticsPlan::Leftovers(pb::Cuboid cuboid) const {
   for (auto [set, taken] : std::views::zip(*cuboid.mutable_sets(), taken_)) {
+    set.clear_guides();
     const auto all = std::exchange(*set.mutable_aggregates(), {});
     for (const auto& [index, is_taken] : std::views::zip(all, taken)) {
       if (!is_taken) set.add_aggregates(index);
@@ -163,11 +169,12 @@ pb::Cuboid StatisticsPlan::Leftovers(pb::Cuboid cuboid) const {
   return cuboid;
 }
 
-Statistics::Statistics(const StatisticsPlan& plan) : plan_(plan) {
+Statistics::Statistics(const StatisticsPlan& plan, const Grouper& grouper)
+    : plan_(plan), grouper_(grouper) {
   for (const StatisticsPlan::Subset& subset : plan.subsets()) {
     for (const Input& input : subset.inputs) {
       for (const Use& use : input.uses) {
-        totals_.push_back(input.collects ? Totals(ValueCollector(use.aggregates))
+        totals_.push_back(input.collects ? Totals(Bags{.sieve = std::optional<Sieve>(use.sieve)})
                                          : Totals(SumsFor(input, use)));
       }
     }
@@ -175,6 +182,7 @@ Statistics::Statistics(const StatisticsPlan& plan) : plan_(plan) {
 }
 
 void Statistics::Bind(Source& source) {
+  if (plan_.cuboid().has_sample()) half_ = HalfOf(plan_.cuboid().sample(), source.entities.slice);
   filters_.clear();
   for (const auto& subset : plan_.subsets()) filters_.emplace_back(subset.filter, source);
 }
@@ -193,7 +201,8 @@ Status Statistics::Add(Selection& selection, std::span<const Groups> sets) {
     for (const Groups& groups : sets) passed_sets.push_back(groups.Where(kept, passed.size()));
     for (const Input& input : subset.inputs) {
       if (passed.size() != 0) {
-        SC_TRY((input.collects ? Collect : AddMoments)(input, passed, passed_sets, rest));
+        SC_TRY(input.collects ? Collect(input, passed, passed_sets, rest)
+                              : AddMoments(input, passed, passed_sets, rest));
       }
       rest = rest.subspan(input.uses.size());
     }
@@ -202,17 +211,29 @@ Status Statistics::Add(Selection& selection, std::span<const Groups> sets) {
 }
 
 Status Statistics::Collect(const Input& input, Selection& selection, std::span<const Groups> sets,
-                           std::span<Totals> totals) {
-  // Doubles that are stored as small integers can be counted as such.
+                           std::span<Totals> totals) const {
+  // Doubles that are stored as small integers can be counted as such, but a guide is of doubles.
   const RunColumn* column = selection.block().source.Find(*input.x);
-  const bool is_measure = column != nullptr && column->measure;
-  const Values read = is_measure
-                          ? selection.ReadMeasure(AsStored(*column->measure), Nulls::kDropped)
-                          : SC_TRY(ReadValues(*input.x, selection, Nulls::kDropped));
-  for (auto [use, collector] : std::views::zip(input.uses, totals)) {
+  const bool as_stored =
+      column != nullptr && column->measure &&
+      std::ranges::none_of(input.uses, [](auto& use) { return use.sieve.has_value(); });
+  const Values read = as_stored ? selection.ReadMeasure(AsStored(*column->measure), Nulls::kDropped)
+                                : SC_TRY(ReadValues(*input.x, selection, Nulls::kDropped));
+  if (read.values.empty()) return {};
+  for (auto [use, total] : std::views::zip(input.uses, totals)) {
+    const std::uint32_t half = use.aggregates[0]->half();
+    if (half != 0 && half != half_) continue;
     const ScratchFrame frame;
-    std::get<ValueCollector>(collector).Add(sets[use.set].Where(read.present, read.values.size()),
-                                            read.values, is_measure ? column->measure->divisor : 0);
+    auto& [sieve, collector] = std::get<Bags>(total);
+    Sieve::Passed rows{.groups = sets[use.set].Where(read.present, read.values.size()),
+                       .values = read.values.data()};
+    if (sieve) {
+      if (const std::size_t known = sieve->groups(); known < rows.groups.count) {
+        sieve->AddGroups(HashGroups(grouper_.Keys(use.set, known), rows.groups.count - known));
+      }
+      rows = sieve->Add(rows.groups, rows.values);
+    }
+    collector.Add(rows.groups, rows.values, as_stored ? column->measure->divisor : 0);
   }
   return {};
 }
@@ -234,12 +255,6 @@ Status Statistics::AddMoments(const Input& input, Selection& selection,
   return {};
 }
 
-void Statistics::EndSlice() {
-  for (Totals& totals : totals_) {
-    if (auto* collector = std::get_if<ValueCollector>(&totals)) collector->EndSlice();
-  }
-}
-
 std::vector<States> Statistics::Finish(std::size_t set, std::size_t groups,
                                        std::vector<States> leftovers) {
   std::vector<States> all;
@@ -247,12 +262,11 @@ std::vector<States> Statistics::Finish(std::size_t set, std::size_t groups,
     all.push_back(is_taken ? States() : std::move(*next++));
   }
   const auto finish = [&](const Input& input, const Use& use, Totals& totals) {
-    if (auto* collector = std::get_if<ValueCollector>(&totals)) {
-      std::vector<std::vector<ValueBag>> bags = collector->Finish(groups);
-      for (auto [position, some] : std::views::zip(use.positions, bags)) {
-        all[position].column.resize(groups);
-        all[position].bags = std::move(some);
-      }
+    if (auto* bags = std::get_if<Bags>(&totals)) {
+      States& states = all[use.positions[0]];
+      states.column.resize(groups);
+      states.bags = std::move(bags->collector).Finish(groups);
+      if (bags->sieve) bags->sieve->PutGapsIn(states.bags);
       return;
     }
     std::get<MomentSums>(totals).Finish();

@@ -6,7 +6,6 @@
 #include "query/random_cuboid.h"
 #include "query/scanned.h"
 #include "query/split.h"
-#include "query/value_aggregates.h"
 
 namespace shellcube::query {
 namespace {
@@ -95,7 +94,7 @@ TEST(Solve, FindsTheTopGroupsFromTheirBuckets) {
       const auto expected = facts.Plainly(lowered);
       if (!expected) continue;
       facts.groups_scanned.clear();
-      const auto actual = SolveTop(lowered, 16 << (i % 6), facts.scan);
+      const auto actual = SolveTop(lowered, {}, 16 << (i % 6), facts.scan);
       ASSERT_TRUE(actual.transform(testing::CanonicalOf) == *expected)
           << seed << request.DebugString();
       ++by_scans[facts.groups_scanned.size()];
@@ -126,47 +125,6 @@ TEST(Solve, DropsGroupsOfEntitiesInEachSlice) {
     }
   }
   EXPECT_GT(dropped, 100);
-}
-
-TEST(Solve, FindsInBagsWhatKeysGiveHoweverNarrowTheWindows) {
-  std::map<std::size_t, int> by_scans;
-  for (std::uint64_t seed = 0; seed < 20; ++seed) {
-    Facts facts(seed);
-    facts.random->functions = {Aggregate::PERCENTILE_CONT,
-                               Aggregate::PERCENTILE_DISC,
-                               Aggregate::PERCENTILE_CONT,
-                               Aggregate::SUM,
-                               Aggregate::MODE,
-                               Aggregate::COUNT_DISTINCT};
-    for (int i = 0; i < 40; ++i) {
-      const pb::Cuboid request = facts.random->Request();
-      const Lowered lowered = Lower(request).value();
-      const auto expected = facts.Plainly(lowered);
-      if (std::ranges::none_of(lowered.request.aggregates(), NeedsValues) || !expected) continue;
-      facts.groups_scanned.clear();
-      ASSERT_TRUE(SolveWithBags(lowered, i % 3, facts.scan).transform(testing::CanonicalOf) ==
-                  *expected)
-          << seed << request.DebugString();
-      ++by_scans[facts.groups_scanned.size()];
-    }
-  }
-  EXPECT_GT(by_scans[1], 300);
-  EXPECT_GT(by_scans[2], 10) << "some windows should miss";
-}
-
-TEST(Solve, MakesValuesKeysForNodesThatKnowNoBags) {
-  Facts facts(1);
-  pb::Cuboid request;
-  request.add_aggregates()->set_function(Aggregate::MODE);
-  *request.mutable_aggregates(0)->add_args() = facts.random->leaves[0];
-  request.add_sets()->add_aggregates(0);
-  const ScanAll old_node = [&](const pb::Cuboid& cuboid) -> Result<Partial> {
-    if (cuboid.aggregates(0).function() == Aggregate::VALUES) return Fail(code::kProtocol, "");
-    return facts.scan(cuboid);
-  };
-  const Lowered lowered = Lower(request).value();
-  EXPECT_TRUE(Solve(lowered, {}, old_node).transform(testing::CanonicalOf).value() ==
-              facts.Plainly(lowered).value());
 }
 
 TEST(Split, CountsOfEntitiesRejoinTheOtherAggregates) {

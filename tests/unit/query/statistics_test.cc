@@ -8,6 +8,7 @@
 #include "fragment/every_target.h"
 #include "query/scan/collector.h"
 #include "query/scan/moments.h"
+#include "query/scan/sieve.h"
 
 namespace shellcube::query::scan {
 namespace {
@@ -107,55 +108,116 @@ void ExpectHolds(const ValueBag& sent, std::vector<std::int64_t> all) {
   const std::string bytes = std::move(packer).Finish();
   Unpacker unpacker(bytes);
   ValueBag bag = UnpackBags(1, unpacker).at(0);
-  bag.Sort();
   ASSERT_TRUE(unpacker.finished());
   ASSERT_EQ(bag.total(), std::ssize(all));
-  if (bag.low > bag.high) return;
+  bag.Sort();
   std::ranges::sort(all);
+  for (const ValueBag::Gap& gap : bag.gaps) {
+    const auto first = std::ranges::lower_bound(all, gap.low);
+    const auto end = std::ranges::upper_bound(all, gap.high);
+    ASSERT_EQ(gap.count, end - first);
+    ASSERT_EQ(bag.AtRank(first - all.begin()), gap.low == gap.high ? Value(gap.low) : Value());
+    ASSERT_TRUE(end == all.end() || bag.AtRank(end - all.begin()).value_or(*end) == *end);
+  }
+  std::erase_if(all, [&](std::int64_t value) {
+    return std::ranges::any_of(bag.gaps,
+                               [&](auto& gap) { return gap.low <= value && value <= gap.high; });
+  });
   std::vector<std::int64_t> held;
   for (const auto [value, count] : std::views::zip(bag.values, bag.counts)) {
     held.insert(held.end(), count, value);
   }
-  const auto first = std::ranges::lower_bound(all, bag.low);
-  ASSERT_EQ(bag.below, first - all.begin());
-  ASSERT_TRUE(held == std::vector(first, std::ranges::upper_bound(all, bag.high)));
+  ASSERT_TRUE(held == all);
 }
 
-TEST_P(Statistics, BagsHoldEveryValueInTheirWindowsAndCountTheRest) {
-  std::size_t narrowed = 0;
+TEST_P(Statistics, BagsHoldEveryValueInWhicheverPart) {
+  std::array<std::size_t, 4> with_part{};
   for (std::uint64_t seed = 0; seed < 30; ++seed) {
     Blocks blocks(seed, false);
-    std::array<pb::Aggregate, 2> wanted;
-    for (pb::Aggregate& aggregate : wanted) {
-      aggregate.set_fraction(static_cast<double>(blocks.Below(5)) / 4);
-      aggregate.set_margin(static_cast<double>(4 * blocks.Below(4)));
-    }
-    const std::array<const pb::Aggregate*, 2> pointers{wanted.data(), &wanted[1]};
-    std::array collectors{ValueCollector(pointers), ValueCollector(pointers)};
+    std::array<ValueCollector, 2> collectors;
     std::vector<std::vector<std::int64_t>> all;
     for (int block = 0; block < 24; ++block) {
       const ScratchFrame frame;
       const Groups groups = blocks.NextGroups();
-      const std::span<const std::int64_t> values = blocks.NextValues(groups.rows, 0);
-      collectors[block % 2].Add(groups, values, 0);
-      if (block >= 22 || blocks.Below(3) == 0) collectors[block % 2].EndSlice();
+      const std::span<std::int64_t> values = blocks.NextValues(groups.rows, 0);
+      // Runs may store one column of doubles in different ways.
+      const double divisor = seed % 3 == 0 ? std::array{0, 10, 10, 100}[block / 6] : 0;
+      for (std::int64_t& value : values) {
+        if (divisor != 0) value %= 1LL << (seed % 2 == 0 ? 50 : 9);
+        if (seed % 3 == 1) value = (value / 2) ^ (seed % 2 == 0 ? INT64_MAX : INT64_MIN);
+      }
+      collectors[block % 2].Add(groups, values.data(), divisor);
       all.resize(groups.count);
-      for (std::size_t row = 0; row < groups.rows; ++row)
-        all[blocks.ids[row]].push_back(values[row]);
-    }
-    auto bags = collectors[0].Finish(all.size());
-    const auto others = collectors[1].Finish(all.size());
-    for (std::size_t which = 0; which < wanted.size(); ++which) {
-      for (auto [bag, other, values] : std::views::zip(bags[which], others[which], all)) {
-        bag.Add(other);
-        bag.Narrow(wanted[which]);
-        ASSERT_NO_FATAL_FAILURE(ExpectHolds(bag, values)) << seed;
-        ASSERT_TRUE(wanted[which].margin() != 0 || bag.below + bag.above == 0);
-        narrowed += bag.below + bag.above > bag.total() / 2 && bag.Answers(wanted[which]) ? 1 : 0;
+      for (const auto [row, value] : std::views::enumerate(values)) {
+        all[blocks.ids[row]].push_back(
+            divisor == 0 ? value : EncodeDouble(static_cast<double>(value) / divisor));
       }
     }
+    auto bags = std::move(collectors[0]).Finish(all.size());
+    const auto others = std::move(collectors[1]).Finish(all.size());
+    for (auto [bag, other, values] : std::views::zip(bags, others, all)) {
+      bag.Add(other);
+      bag.Compact();
+      ASSERT_NO_FATAL_FAILURE(ExpectHolds(bag, values)) << seed;
+      const auto pieces = CutBag(bag, 2, [](std::int64_t value) { return value & 1; });
+      std::erase_if(values, [](std::int64_t value) { return (value & 1) == 0; });
+      ASSERT_NO_FATAL_FAILURE(ExpectHolds(pieces[1], values)) << seed;
+      const std::array has{!bag.loose.empty(), !bag.values.empty(), !bag.tally.empty(),
+                           bag.divisor != 0};
+      for (auto [count, has_part] : std::views::zip(with_part, has)) count += has_part ? 1 : 0;
+    }
   }
-  EXPECT_GT(narrowed, 200);
+  EXPECT_GT(std::ranges::min(with_part), 10);
+}
+
+TEST_P(Statistics, SievesKeepEveryValueInTheirWindowsAndCountTheRest) {
+  std::size_t gaps = 0;
+  for (std::uint64_t seed = 0; seed < 20; ++seed) {
+    Blocks blocks(seed, false);
+    // A group's number stands for its hash. Guides needn't agree for their bags to add up.
+    std::array<pb::Guide, 2> guides;
+    for (pb::Guide& guide : guides) {
+      for (std::size_t group = blocks.Below(2); group < 700; group += 1 + blocks.Below(2)) {
+        const ScratchFrame frame;
+        const auto edges = blocks.NextValues(2 + (2 * blocks.Below(1 + (seed % 4 * 3))), 1);
+        std::ranges::sort(edges);
+        guide.add_groups(group);
+        guide.add_sizes(edges.size());
+        guide.mutable_edges()->Add(edges.begin(), edges.end());
+      }
+    }
+    const std::array plans{SievePlan(guides[0]), SievePlan(guides[seed % 2])};
+    std::array sieves{Sieve(plans[0]), Sieve(plans[1])};
+    std::array<ValueCollector, 2> collectors;
+    std::vector<std::vector<std::int64_t>> all;
+    for (int block = 0; block < 12; ++block) {
+      const ScratchFrame frame;
+      const Groups groups = blocks.NextGroups();
+      const std::span<std::int64_t> values = blocks.NextValues(groups.rows, 0);
+      values.front() = INT64_MIN;
+      values.back() = INT64_MAX;
+      Sieve& sieve = sieves[block % 2];
+      sieve.AddGroups(std::views::iota(sieve.groups(), groups.count) |
+                      std::ranges::to<std::vector<std::uint64_t>>());
+      const Sieve::Passed passed = sieve.Add(groups, values.data());
+      collectors[block % 2].Add(passed.groups, passed.values, 0);
+      all.resize(groups.count);
+      for (const auto [row, value] : std::views::enumerate(values)) {
+        all[blocks.ids[row]].push_back(value);
+      }
+    }
+    std::array<std::vector<ValueBag>, 2> bags;
+    for (auto [some, collector, sieve] : std::views::zip(bags, collectors, sieves)) {
+      some = std::move(collector).Finish(all.size());
+      sieve.PutGapsIn(some);
+    }
+    for (auto [bag, other, values] : std::views::zip(bags[0], bags[1], all)) {
+      bag.Add(other);
+      gaps += bag.gaps.size();
+      ASSERT_NO_FATAL_FAILURE(ExpectHolds(bag, values)) << seed;
+    }
+  }
+  EXPECT_GT(gaps, 1000);
 }
 
 }  // namespace

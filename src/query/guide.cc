@@ -1,0 +1,178 @@
+#include "query/guide.h"
+
+#include <algorithm>
+#include <cmath>
+#include <limits>
+#include <ranges>
+
+#include "base/bytes.h"
+#include "query/grouping.h"
+#include "query/value_aggregates.h"
+
+namespace shellcube::query {
+namespace {
+
+using Limits = std::numeric_limits<std::int64_t>;
+
+// Every node is sent the guide, so it lists only groups that are worth it.
+constexpr std::int64_t kFewestSampled = 24;
+constexpr int kMostGuideEdges = 1 << 19;
+
+struct Window {
+  std::int64_t low = 0;
+  std::int64_t high = 0;
+};
+
+// How many values of a sorted bag are at most `value`.
+double CountUpTo(const ValueBag& bag, std::int64_t value) {
+  const auto end = std::ranges::upper_bound(bag.values, value) - bag.values.begin();
+  return static_cast<double>(std::reduce(bag.counts.begin(), bag.counts.begin() + end));
+}
+
+// A participant's rows are alike and share a slice, so a sample of slices strays further than one
+// of independent rows would. How far its two halves differ shows by how much.
+class Straying {
+ public:
+  // A few groups say enough.
+  [[nodiscard]] bool is_known() const { return freedom_ >= kEnoughFreedom; }
+
+  // Both are sorted.
+  void Compare(const ValueBag& half, const ValueBag& whole) {
+    const auto some = static_cast<double>(half.total());
+    const auto all = static_cast<double>(whole.total());
+    if (std::min(some, all - some) < kFewestSampled) return;
+    for (const double fraction : {0.25, 0.75}) {
+      const std::int64_t value = *whole.AtRank(static_cast<std::int64_t>(fraction * all));
+      const double share = CountUpTo(whole, value) / all;
+      if (share == 1) continue;
+      const double excess = CountUpTo(half, value) - (share * some);
+      squares_ += excess * excess / (share * (1 - share) * some * (1 - (some / all)));
+      ++freedom_;
+    }
+  }
+
+  // The margin within which all of so many ranks should fall.
+  [[nodiscard]] double MarginFor(std::size_t windows) const {
+    constexpr double kOdds = 20;
+    constexpr double kMostDoubt = 16;
+    const double square = 2 * std::log(kOdds * static_cast<double>(windows + 1));
+    if (freedom_ == 0) return std::sqrt(square * kMostDoubt);
+    // Student's t, roughly, since few comparisons leave the variance itself in doubt.
+    const double doubt = std::min(kMostDoubt, std::expm1(square / freedom_) * freedom_ / square);
+    return std::sqrt(square * doubt * std::max(1.0, squares_ / freedom_));
+  }
+
+ private:
+  static constexpr double kEnoughFreedom = 400;
+
+  double squares_ = 0;
+  double freedom_ = 0;
+};
+
+Window WindowFor(const ValueBag& sample, std::int64_t total, double fraction, double margin) {
+  const auto all = static_cast<double>(total);
+  const double rank = fraction * all;
+  // The constant allows for the long tail of a rank that is near either end.
+  const double reach = margin * (std::sqrt(rank * (1 - fraction)) + 0.5);
+  const auto at = [&](double place) { return *sample.AtRank(static_cast<std::int64_t>(place)); };
+  return {.low = rank - reach < 1 ? Limits::min() : at(rank - reach - 1),
+          .high = rank + reach >= all ? Limits::max() : at(rank + reach)};
+}
+
+// Joins the windows that touch. The least value is never in one, as no edge can be below it, but
+// a gap of one value hides nothing.
+std::vector<std::int64_t> EdgesOf(std::vector<Window>& windows) {
+  std::ranges::sort(windows, {}, &Window::low);
+  std::vector<std::int64_t> edges;
+  for (const Window& window : windows) {
+    const std::int64_t before = std::max(window.low, Limits::min() + 1) - 1;
+    if (edges.empty() || before > edges.back()) {
+      edges.push_back(before);
+      edges.push_back(window.high);
+    }
+    edges.back() = std::max(edges.back(), window.high);
+  }
+  return edges;
+}
+
+}  // namespace
+
+std::vector<std::uint64_t> HashGroups(std::span<const Column> keys, std::size_t rows) {
+  std::vector<std::uint64_t> hashes(rows);
+  for (const Column& key : keys) {
+    for (std::size_t row = 0; row < rows; ++row) {
+      hashes[row] = Mix(Mix(hashes[row] + 1 + key.nulls[row]) + key[row].value_or(0));
+    }
+  }
+  return hashes;
+}
+
+Guesser::Guesser(std::span<const Column> keys, std::vector<ValueBag> first_half,
+                 std::vector<ValueBag> second_half, std::span<const WantedRanks> wanted)
+    : hashes_(HashGroups(keys, first_half.size())), finest_(std::move(first_half)) {
+  Straying straying;
+  for (auto [whole, half] : std::views::zip(finest_, second_half)) {
+    if (!straying.is_known()) {
+      whole.Sort();
+      half.Sort();
+    }
+    whole.Add(half);
+    whole.Sort();
+    if (!straying.is_known()) straying.Compare(half, whole);
+  }
+  std::size_t windows = 0;
+  for (const WantedRanks& ranks : wanted) {
+    std::vector<const Column*> own_keys;
+    for (const std::size_t key : ranks.keys) own_keys.push_back(&keys[key]);
+    Grouping grouping = GroupRows(own_keys, finest_.size());
+    Level& level = levels_.emplace_back(ranks.fractions, std::move(grouping.ids));
+    if (grouping.groups() < finest_.size()) {
+      level.bags = RollUpBags(finest_, level.ids, grouping.groups());
+      std::ranges::for_each(level.bags, &ValueBag::Sort);
+    }
+    windows += grouping.groups() * ranks.fractions.size();
+  }
+  margin_ = straying.MarginFor(windows);
+}
+
+pb::Guide Guesser::MakeGuide(double caution) const {
+  // For each level, then each of its bags.
+  std::vector<std::vector<std::vector<Window>>> known;
+  for (const Level& level : levels_) known.emplace_back(BagsOf(level).size());
+
+  std::vector<std::int64_t> totals;
+  for (const ValueBag& bag : finest_) totals.push_back(bag.total());
+  std::vector<std::uint32_t> largest_first(finest_.size());
+  std::ranges::iota(largest_first, 0U);
+  std::ranges::stable_sort(largest_first, std::greater(),
+                           [&](auto group) { return totals[group]; });
+
+  pb::Guide guide;
+  std::vector<Window> windows;
+  for (const std::uint32_t group : largest_first) {
+    if (totals[group] < kFewestSampled || guide.edges().size() >= kMostGuideEdges) break;
+    windows.clear();
+    for (auto [level, of_bags] : std::views::zip(levels_, known)) {
+      std::vector<Window>& own = of_bags[level.ids[group]];
+      if (own.empty()) {
+        const ValueBag& sample = BagsOf(level)[level.ids[group]];
+        const std::int64_t total = sample.total();
+        for (const double fraction : level.fractions) {
+          own.push_back(WindowFor(sample, total, fraction, caution * margin_));
+        }
+      }
+      windows.insert(windows.end(), own.begin(), own.end());
+    }
+    const std::vector<std::int64_t> edges = EdgesOf(windows);
+    if (edges.size() > kMostGroupEdges ||
+        (edges[0] == Limits::min() && edges[1] == Limits::max())) {
+      continue;
+    }
+    guide.add_groups(hashes_[group]);
+    guide.add_sizes(edges.size());
+    guide.mutable_edges()->Add(edges.begin(), edges.end());
+  }
+  return guide;
+}
+
+}  // namespace shellcube::query
