@@ -1,11 +1,15 @@
 #include "base/file.h"
 
+#include <absl/strings/ascii.h>
+#include <absl/strings/str_split.h>
+#include <absl/strings/strip.h>
 #include <fcntl.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
 #include <array>
 #include <cerrno>
+#include <charconv>
 #include <format>
 #include <system_error>
 
@@ -61,6 +65,20 @@ Result<std::string> ReadFile(const fs::path& path) {
     if (count == 0) return contents;
     contents.append(block.data(), count);
   }
+}
+
+std::optional<std::uint64_t> FigureIn(std::string_view text, std::string_view name) {
+  for (std::string_view line : absl::StrSplit(text, '\n')) {
+    if (!absl::ConsumePrefix(&line, name) || line.find_first_of(" \t") != 0) continue;
+    line = absl::StripLeadingAsciiWhitespace(line);
+    std::uint64_t figure = 0;
+    if (std::from_chars(line.begin(), line.end(), figure).ec == std::errc()) return figure;
+  }
+  return std::nullopt;
+}
+
+std::optional<std::uint64_t> ReadFigure(const fs::path& path, std::string_view name) {
+  return FigureIn(ReadFile(path).value_or(""), name);
 }
 
 Status ReplaceFile(const fs::path& path, std::string_view contents, mode_t mode) {

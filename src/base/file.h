@@ -3,7 +3,9 @@
 
 #include <sys/types.h>
 
+#include <cstdint>
 #include <filesystem>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <utility>
@@ -40,6 +42,10 @@ class Descriptor {
 };
 
 Result<std::string> ReadFile(const std::filesystem::path& path);
+
+// The number on the line that begins with the word `name`, in text such as that of /proc/meminfo.
+std::optional<std::uint64_t> FigureIn(std::string_view text, std::string_view name);
+std::optional<std::uint64_t> ReadFigure(const std::filesystem::path& path, std::string_view name);
 
 // Durably replaces the file. Readers see the old contents or the new, even after a power loss.
 Status ReplaceFile(const std::filesystem::path& path, std::string_view contents,

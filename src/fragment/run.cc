@@ -82,15 +82,19 @@ Status Run::CheckSize(std::uint32_t section, std::size_t bytes) const {
   return {};
 }
 
+Status Run::Verify(std::uint32_t section, std::string_view bytes) const {
+  const auto index = static_cast<int>(section);
+  if (Checksum(bytes) == directory_.section_checksums(index)) return {};
+  return Damaged(
+      std::format("the section at byte {} fails its checksum", directory_.section_offsets(index)));
+}
+
 Result<const char*> Run::Section(std::uint32_t section, std::size_t bytes) const {
   SC_TRY(CheckSize(section, bytes));
-  const auto index = static_cast<int>(section);
-  const std::size_t offset = directory_.section_offsets(index);
+  const std::size_t offset = directory_.section_offsets(static_cast<int>(section));
   WillRead(file_.view.substr(offset, bytes));
   if (!sections_[section].verified.load(std::memory_order_relaxed)) {
-    if (Checksum(file_.view.substr(offset, bytes)) != directory_.section_checksums(index)) {
-      return Damaged(std::format("the section at byte {} fails its checksum", offset));
-    }
+    SC_TRY(Verify(section, file_.view.substr(offset, bytes)));
     sections_[section].verified.store(true, std::memory_order_relaxed);
   }
   return file_.view.data() + offset;
@@ -122,8 +126,11 @@ Result<RankedBits> Run::Ranked(std::uint32_t section, std::size_t bits,
     auto made = std::make_unique<const RankedCopy>(std::span(stored, count));
     if (own != nullptr && !RankedCopy::HasRoom()) {
       copy = own->emplace_back(std::move(made)).get();
-    } else if (kept.compare_exchange_strong(copy, made.get())) {
-      copy = made.release();
+    } else {
+      // Later scans will use this copy and never look at the section, which may have been read from
+      // the disk again since it was verified.
+      SC_TRY(Verify(section, AsBytes(made->bits().words, count)));
+      if (kept.compare_exchange_strong(copy, made.get())) copy = made.release();
     }
   }
   if (set && copy->set_bits() != *set) return Damaged("a bitmap has the wrong number of bits set");

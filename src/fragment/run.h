@@ -118,6 +118,7 @@ class Run {
   Run() = default;
   Status ReadDirectory();
   Status CheckSize(std::uint32_t section, std::size_t bytes) const;
+  Status Verify(std::uint32_t section, std::string_view bytes) const;
   Result<const char*> Section(std::uint32_t section, std::size_t bytes) const;
   Result<const Word*> Words(std::uint32_t section, std::size_t count) const;
   Result<PackedInts> Packed(const pb::PackedSection& packed) const;

@@ -9,6 +9,7 @@
 #include <format>
 
 #include "base/parallel.h"
+#include "fragment/simd.h"
 #include "load/arrow_result.h"
 #include "load/column_names.h"
 #include "load/csv_source.h"
@@ -101,6 +102,7 @@ Result<std::vector<fs::path>> ListFiles(std::span<const fs::path> paths) {
 
 Result<Sources> OpenSources(std::span<const fs::path> files, const ReadOptions& options,
                             const pb::TableSchema* schema) {
+  fragment::ChooseSimd();
   ReadOptions fitted = options;
   if (schema != nullptr) {
     const std::size_t row_bytes =

@@ -4,6 +4,7 @@
 
 #include "base/file_digest.h"
 #include "cluster/stager.h"
+#include "fragment/simd.h"
 
 namespace shellcube::node {
 
@@ -15,6 +16,7 @@ BuildJob::BuildJob(const BuildResources& resources, net::Network& network,
       feeds_(request.feeds().begin(), request.feeds().end()),
       files_(network, request.plan().nodes()),
       store_slots_(static_cast<std::ptrdiff_t>(resources.threads + 1)) {
+  fragment::ChooseSimd();
   const auto& nodes = request.plan().nodes();
   const auto self = std::ranges::find(nodes, resources.node, &pb::Node::name);
   if (self == nodes.end()) return;

@@ -18,13 +18,13 @@ CachedShard::CachedShard(store::Store& store, const pb::Shard& shard)
   for (const pb::File& file : shard.files()) files_.push_back(DigestOf(file));
 }
 
-Result<std::shared_ptr<const OpenShard>> CachedShard::Open() {
+Result<ShardReading> CachedShard::Open() {
   if (auto open = open_.load()) {
-    SC_TRY(Vouch(*open, {}));  // The kernels trust bytes that they have verified once.
-    return open;
+    SC_TRY(VouchForFiles(*open, {}));  // The kernels trust bytes that they have verified once.
+    return ShardReading(std::move(open));
   }
   std::unique_lock lock(opening_);
-  if (auto open = open_.load()) return open;
+  if (auto open = open_.load()) return ShardReading(std::move(open));
   auto open = std::make_shared<OpenShard>();
   for (const Digest& file : files_) {
     open->files.push_back(SC_TRY(store_.Open(file)));
@@ -33,8 +33,8 @@ Result<std::shared_ptr<const OpenShard>> CachedShard::Open() {
   const Status read = Read(*open);
   if (read) open_.store(open);
   lock.unlock();
-  SC_TRY(Vouch(*open, read));
-  return open;
+  SC_TRY(VouchForFiles(*open, read));
+  return ShardReading(std::move(open));
 }
 
 Status CachedShard::Read(OpenShard& open) const {
@@ -54,6 +54,10 @@ Status CachedShard::Read(OpenShard& open) const {
 
 Status CachedShard::Vouch(const OpenShard& open, Status outcome) {
   if (!open.rereads.Check()) outcome = Fail(code::kCorrupt, "a disk gave other bytes than before");
+  return VouchForFiles(open, std::move(outcome));
+}
+
+Status CachedShard::VouchForFiles(const OpenShard& open, Status outcome) {
   const bool corrupt = !outcome && outcome.error().Is(code::kCorrupt);
   if (!corrupt && std::ranges::all_of(open.files, &store::OpenFile::intact)) return outcome;
   // Verifying reads whole files, so one thread does it while the others fail at once.

@@ -28,16 +28,30 @@ struct OpenShard {
   mutable RereadGuard rereads;
 };
 
+// One thread's use of an open shard, from CachedShard::Open to Vouch.
+class ShardReading {
+ public:
+  explicit ShardReading(std::shared_ptr<const OpenShard> shard)
+      : shard_(std::move(shard)), reader_(std::make_unique<RereadGuard::Reader>(shard_->rereads)) {}
+
+  const OpenShard& operator*() const { return *shard_; }
+  const OpenShard* operator->() const { return shard_.get(); }
+
+ private:
+  std::shared_ptr<const OpenShard> shard_;
+  std::unique_ptr<RereadGuard::Reader> reader_;
+};
+
 // One exact list of files, opened on first use. Thread-safety: any thread.
 class CachedShard {
  public:
   CachedShard(store::Store& store, const pb::Shard& shard);
 
   // Fails unless every file is here. Touches the disk.
-  Result<std::shared_ptr<const OpenShard>> Open();
+  Result<ShardReading> Open();
 
   // Passes on the outcome of reading `open`, unless the bytes may have been wrong. Then the store
-  // is told, and the outcome is code::kCorrupt.
+  // is told, and the outcome is code::kCorrupt. Requires: this thread holds its ShardReading.
   Status Vouch(const OpenShard& open, Status outcome);
 
   void Close();
@@ -46,6 +60,7 @@ class CachedShard {
 
  private:
   Status Read(OpenShard& open) const;
+  Status VouchForFiles(const OpenShard& open, Status outcome);
 
   store::Store& store_;
   const pb::ShardKey key_;

@@ -4,15 +4,9 @@
 #include <functional>
 
 #include "base/bytes.h"
-#include "base/read_log.h"
 
 namespace shellcube::node {
 namespace {
-
-bool Contains(std::string_view outer, std::string_view inner) {
-  return std::less_equal()(outer.begin(), inner.begin()) &&
-         std::less_equal()(inner.end(), outer.end());
-}
 
 std::pair<const void*, std::size_t> KeyOf(std::string_view range) {
   return {range.begin(), range.size()};
@@ -21,48 +15,88 @@ std::pair<const void*, std::size_t> KeyOf(std::string_view range) {
 }  // namespace
 
 void RereadGuard::Add(std::string_view file, std::shared_ptr<const fragment::Run> run) {
-  files_.push_back({.bytes = file, .run = std::move(run)});
+  runs_.emplace_back(file, std::move(run));
 }
 
 void RereadGuard::Add(std::string_view file, std::shared_ptr<const cube::CubeFile> cube) {
-  files_.push_back({.bytes = file, .cube = std::move(cube)});
+  cubes_.emplace_back(file, std::move(cube));
 }
 
-bool RereadGuard::File::IsSound(std::string_view range) const {
-  if (!Contains(bytes, range)) return true;
-  const auto passes = [&](std::uint64_t offset, std::uint64_t size, std::uint64_t checksum) {
-    const std::string_view section = bytes.substr(offset, size);
-    return !Contains(range, section) || Checksum(section) == checksum;
-  };
-  if (cube != nullptr) {
-    return std::ranges::all_of(cube->directory().groups(), [&](const pb::StoredGroup& group) {
-      return std::ranges::all_of(group.cuboids(), [&](const pb::StoredCuboid& cuboid) {
-        return passes(cuboid.offset(), cuboid.bytes(), cuboid.checksum());
-      });
-    });
+RereadGuard::Reader::Reader(RereadGuard& guard) : guard_(guard) {
+  log_.Clear();
+  const std::scoped_lock lock(guard_.mutex_);
+  guard_.readers_.push_back(this);
+}
+
+RereadGuard::Reader::~Reader() {
+  // A reader that gave up has still brought pages back for the others.
+  if (!is_checked_) ReportReads();
+  const std::scoped_lock lock(guard_.mutex_);
+  std::erase(guard_.readers_, this);
+}
+
+void RereadGuard::Reader::ReportReads() {
+  const ThreadReads now = ThreadReads::Now();
+  const ThreadReads before = std::exchange(reported_, now);
+  if (now.blocks != before.blocks || now.major_faults != before.major_faults) {
+    const std::scoped_lock lock(guard_.mutex_);
+    guard_.Doubt();
+    reported_blocks_ = now.blocks;
+  } else if (now.minor_faults != before.minor_faults) {
+    guard_.Suspect();
   }
-  const pb::RunDirectory& directory = run->directory();
-  for (int i = 0; i < directory.section_offsets_size(); ++i) {
-    if (!passes(directory.section_offsets(i), directory.section_bytes(i),
-                directory.section_checksums(i)))
-      return false;
-  }
-  return true;
 }
 
 bool RereadGuard::Check() {
-  ReadLog& log = ReadLog::Own();
-  if (log.TakeDiskRead()) Doubt();
-  const bool is_sound = doubts_ == 0 || log.ranges().empty() || VerifyDoubtful(log.ranges());
-  log.Clear();
-  return is_sound;
+  Reader* own = nullptr;
+  bool is_any_hidden = false;
+  {
+    const std::scoped_lock lock(mutex_);
+    for (Reader* reader : readers_) {
+      if (&reader->log_ == &ReadLog::Own()) {
+        own = reader;
+      } else if (const auto blocks = reader->log_.BlocksRead(); !blocks) {
+        is_any_hidden = true;
+      } else if (std::exchange(reader->reported_blocks_, *blocks) != *blocks) {
+        // It is still at work, and may have brought back a page that this one found in place.
+        Doubt();
+      }
+    }
+  }
+  SC_CHECK(own != nullptr);
+  own->is_checked_ = true;
+  own->ReportReads();
+  if (is_any_hidden) Suspect();
+  if (Clock::time_point due = look_again_; due <= Clock::now()) {
+    DoubtIfEvicted();
+    look_again_.compare_exchange_strong(due, Clock::time_point::max());
+  }
+  return doubts_ == 0 || VerifyDoubtful(*own);
 }
 
-bool RereadGuard::VerifyDoubtful(const std::vector<std::string_view>& ranges) {
+void RereadGuard::Suspect() {
+  if (!DoubtIfEvicted()) look_again_ = Clock::now() + kEvictionsLag;
+}
+
+bool RereadGuard::DoubtIfEvicted() {
+  const std::optional<std::uint64_t> signs = SignsOfEviction();
+  const std::scoped_lock lock(mutex_);
+  if (signs && signs <= signs_) return false;
+  signs_ = signs;
+  Doubt();
+  return true;
+}
+
+void RereadGuard::Doubt() {
+  ++doubts_;
+  sound_.clear();
+}
+
+bool RereadGuard::VerifyDoubtful(Reader& reader) {
   std::unique_lock lock(mutex_);
   const std::uint64_t doubts = doubts_;
   std::vector<std::string_view> doubtful;
-  for (const std::string_view range : ranges) {
+  for (const std::string_view range : reader.log_.ranges()) {
     if (!sound_.contains(KeyOf(range))) doubtful.push_back(range);
   }
   if (doubtful.empty()) return true;
@@ -70,22 +104,41 @@ bool RereadGuard::VerifyDoubtful(const std::vector<std::string_view>& ranges) {
 
   std::ranges::sort(doubtful, {}, KeyOf);
   doubtful.erase(std::ranges::unique(doubtful, {}, KeyOf).begin(), doubtful.end());
-  for (const std::string_view range : doubtful) {
-    if (!std::ranges::all_of(files_, [&](const File& file) { return file.IsSound(range); }))
-      return false;
-  }
-  if (ReadLog::Own().TakeDiskRead()) Doubt();
+  std::call_once(listed_, &RereadGuard::ListSections, this);
+  const bool is_sound = std::ranges::all_of(doubtful, std::bind_front(&RereadGuard::IsSound, this));
+  reader.ReportReads();  // Verifying reads whole sections, and the kernel maps their neighbours.
   lock.lock();
-  if (doubts_ == doubts) {
+  if (is_sound && doubts_ == doubts) {
     for (const std::string_view range : doubtful) sound_.insert(KeyOf(range));
   }
-  return true;
+  return is_sound;
 }
 
-void RereadGuard::Doubt() {
-  const std::scoped_lock lock(mutex_);
-  ++doubts_;
-  sound_.clear();
+void RereadGuard::ListSections() {
+  for (const auto& [file, run] : runs_) {
+    const pb::RunDirectory& directory = run->directory();
+    for (int i = 0; i < directory.section_offsets_size(); ++i) {
+      sections_.emplace_back(file.substr(directory.section_offsets(i), directory.section_bytes(i)),
+                             directory.section_checksums(i));
+    }
+  }
+  for (const auto& [file, cube] : cubes_) {
+    for (const pb::StoredGroup& group : cube->directory().groups()) {
+      for (const pb::StoredCuboid& cuboid : group.cuboids()) {
+        sections_.emplace_back(file.substr(cuboid.offset(), cuboid.bytes()), cuboid.checksum());
+      }
+    }
+  }
+  std::ranges::sort(sections_, {}, &Section::begin);
+}
+
+// A range is one or more whole sections.
+bool RereadGuard::IsSound(std::string_view range) const {
+  const auto first = std::ranges::lower_bound(sections_, range.begin(), {}, &Section::begin);
+  const auto end = std::ranges::lower_bound(sections_, range.end(), {}, &Section::begin);
+  return std::all_of(first, end, [](const Section& section) {
+    return Checksum(section.bytes) == section.checksum;
+  });
 }
 
 }  // namespace shellcube::node

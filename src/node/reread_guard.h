@@ -1,50 +1,87 @@
 // Catches a device that returns other bytes for a page that was verified, and then evicted.
 //
-// A section is verified at its first use. Once a scan of these files has read from a disk, any of
-// their pages may have been read again, so each section is verified once more, after its next use.
+// A section is verified at its first use. Its bytes can change afterwards only if the kernel evicts
+// a page, and some reader of this mapping then takes a page fault. Once there are signs of both, or
+// a reader has read a disk, each section is verified once more, after its next use.
 #pragma once
 
 #include <absl/container/flat_hash_set.h>
 
 #include <atomic>
+#include <chrono>
 #include <cstdint>
 #include <memory>
 #include <mutex>
+#include <optional>
 #include <string_view>
 #include <utility>
 #include <vector>
 
+#include "base/read_log.h"
 #include "cube/file.h"
 #include "fragment/run.h"
 
 namespace shellcube::node {
 
-// For one shard's open files. Thread-safety: Check from any thread, once the files are added.
+// For one shard's mappings, which nothing else reads. Thread-safety: any number of Readers, once
+// the files are added.
 class RereadGuard {
  public:
+  // Spans one thread's reading of the files. Requires: it stays on that thread, which has no other.
+  class Reader {
+   public:
+    explicit Reader(RereadGuard& guard);
+    Reader(const Reader&) = delete;
+    Reader& operator=(const Reader&) = delete;
+    ~Reader();
+
+   private:
+    friend class RereadGuard;
+
+    void ReportReads();
+
+    RereadGuard& guard_;
+    ReadLog& log_ = ReadLog::Own();
+    ThreadReads reported_ = ThreadReads::Now();         // What the guard knows of already.
+    std::uint64_t reported_blocks_ = reported_.blocks;  // Others update it too, under the mutex.
+    bool is_checked_ = false;
+  };
+
   // `file` is the bytes from which the other was opened.
   void Add(std::string_view file, std::shared_ptr<const fragment::Run> run);
   void Add(std::string_view file, std::shared_ptr<const cube::CubeFile> cube);
 
-  // Whether what this thread has read since its last call is sound. Call it after reading, and
-  // before the result is used.
+  // Whether what this thread's Reader has read is sound. Call it once, after reading and before the
+  // result is used.
   [[nodiscard]] bool Check();
 
  private:
-  struct File {
-    std::string_view bytes;
-    std::shared_ptr<const fragment::Run> run;
-    std::shared_ptr<const cube::CubeFile> cube;
+  using Clock = std::chrono::steady_clock;
 
-    // True of a range that is in another file.
-    [[nodiscard]] bool IsSound(std::string_view range) const;
+  struct Section {
+    std::string_view bytes;
+    std::uint64_t checksum = 0;
+
+    [[nodiscard]] const char* begin() const { return bytes.data(); }
   };
 
-  bool VerifyDoubtful(const std::vector<std::string_view>& ranges);
-  void Doubt();
+  // After a fault that read no disk: on the heap, or on a page that something else read back.
+  void Suspect();
+  bool DoubtIfEvicted();
+  void Doubt();  // Requires: the mutex is held.
+  bool VerifyDoubtful(Reader& reader);
+  [[nodiscard]] bool IsSound(std::string_view range) const;
+  void ListSections();
 
-  std::vector<File> files_;
+  std::vector<std::pair<std::string_view, std::shared_ptr<const fragment::Run>>> runs_;
+  std::vector<std::pair<std::string_view, std::shared_ptr<const cube::CubeFile>>> cubes_;
+  std::once_flag listed_;
+  std::vector<Section> sections_;  // By address. Empty until the first doubt.
+
   std::mutex mutex_;
+  std::vector<Reader*> readers_;
+  std::optional<std::uint64_t> signs_ = SignsOfEviction();  // At the last doubt.
+  std::atomic<Clock::time_point> look_again_ = Clock::time_point::max();
   std::atomic<std::uint64_t> doubts_ = 0;
   absl::flat_hash_set<std::pair<const void*, std::size_t>> sound_;  // Since the last doubt.
 };

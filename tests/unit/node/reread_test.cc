@@ -1,9 +1,12 @@
 #include <fcntl.h>
 #include <gtest/gtest.h>
 #include <sys/mman.h>
+#include <sys/wait.h>
 #include <unistd.h>
 
 #include <filesystem>
+#include <latch>
+#include <thread>
 
 #include "base/file.h"
 #include "base/read_log.h"
@@ -14,6 +17,8 @@
 
 namespace shellcube::node {
 namespace {
+
+std::uint64_t BlocksRead() { return ThreadReads::Now().blocks; }
 
 // A mapped run with no lease, so that a write and an eviction can stand for a lying device.
 class RereadTest : public ::testing::Test {
@@ -27,9 +32,9 @@ class RereadTest : public ::testing::Test {
     address_ = mmap(nullptr, bytes.size(), PROT_READ, MAP_SHARED, file_.get(), 0);
     view_ = {static_cast<const char*>(address_), bytes.size()};
     Evict();
-    ReadLog::Own().TakeDiskRead();
+    const std::uint64_t blocks_read = BlocksRead();
     run_ = fragment::Run::Open({.view = view_}).value();
-    if (!ReadLog::Own().TakeDiskRead()) GTEST_SKIP() << "this folder is not on a disk";
+    if (BlocksRead() == blocks_read) GTEST_SKIP() << "this folder is not on a disk";
     guard_.Add(view_, run_);
   }
   void TearDown() override { munmap(address_, view_.size()); }
@@ -40,18 +45,41 @@ class RereadTest : public ::testing::Test {
     posix_fadvise(file_.get(), 0, 0, POSIX_FADV_DONTNEED);
   }
 
-  void Rot(const char* byte) {
+  void Flip(const char* byte) {
     const char rotten = static_cast<char>(*byte ^ 1);
     ASSERT_EQ(pwrite(file_.get(), &rotten, 1, byte - view_.data()), 1);
+  }
+
+  void Rot(const char* byte) {
+    Flip(byte);
     Evict();
   }
 
+  bool IsCached(const char* byte) {
+    const std::ptrdiff_t page = getpagesize();
+    unsigned char state = 0;
+    mincore(static_cast<char*>(address_) + ((byte - view_.data()) / page * page), 1, &state);
+    return (state & 1) != 0;
+  }
+
   // Reads as a scan does, and gives the first byte of the level's planes.
-  const char* Scan(int dimension) {
+  const char* Read(int dimension) {
     const ColumnId column{run_->directory().dimensions(dimension).levels().rbegin()->column()};
     const auto* planes = reinterpret_cast<const char*>(run_->Level(column).value()->planes.first);
-    sum_ = sum_ + *planes;
+    sum_ += *planes;
     return planes;
+  }
+
+  bool Scan(int dimension) {
+    const RereadGuard::Reader reader(guard_);
+    Read(dimension);
+    return guard_.Check();
+  }
+
+  // Until a scan has no doubt left to settle. Gives the byte that scans of dimension 0 read.
+  const char* Warm() {
+    for (int round = 0; round < 3; ++round) EXPECT_TRUE(Scan(0));
+    return Read(0);
   }
 
   testing::RandomTable table_{3};
@@ -60,28 +88,81 @@ class RereadTest : public ::testing::Test {
   std::string_view view_;
   std::shared_ptr<const fragment::Run> run_;
   RereadGuard guard_;
-  volatile int sum_ = 0;
+  std::atomic<std::uint64_t> sum_ = 0;
 };
 
 TEST_F(RereadTest, APageThatComesBackChangedIsCaughtByTheScanThatReadsIt) {
-  const char* planes = Scan(0);
-  EXPECT_TRUE(guard_.Check());
+  const char* planes = Warm();
   Evict();
-  Scan(0);
-  EXPECT_TRUE(guard_.Check());
+  EXPECT_TRUE(Scan(0));
   Rot(planes);
-  Scan(0);
-  EXPECT_FALSE(guard_.Check());
+  EXPECT_FALSE(Scan(0));
 }
 
 TEST_F(RereadTest, APageThatAnotherScanBroughtBackIsCaughtAtItsNextUse) {
-  const char* planes = Scan(0);
-  EXPECT_TRUE(guard_.Check());
-  Rot(planes);
-  sum_ = static_cast<int>(Checksum(view_));  // As the kernel reads around a fault.
-  EXPECT_TRUE(guard_.Check());
-  Scan(0);
-  EXPECT_FALSE(guard_.Check());
+  Rot(Warm());
+  {
+    const RereadGuard::Reader reader(guard_);
+    sum_ += Checksum(view_);  // As the kernel reads around a fault.
+    EXPECT_TRUE(guard_.Check());
+  }
+  EXPECT_FALSE(Scan(0));
+}
+
+TEST_F(RereadTest, APageThatAScanBroughtBackBeforeGivingUpIsCaught) {
+  Rot(Warm());
+  {
+    const RereadGuard::Reader reader(guard_);
+    sum_ += Checksum(view_);
+  }
+  EXPECT_FALSE(Scan(0));
+}
+
+TEST_F(RereadTest, APageThatAnotherProgramBroughtBackIsCaught) {
+  const char* planes = Warm();
+  const std::optional<std::uint64_t> signs = SignsOfEviction();
+  // Evicted as the kernel does it, which leaves a trace, and not dropped from the cache.
+  Flip(planes);
+  fsync(file_.get());
+  for (int round = 0; round < 10 && IsCached(planes); ++round) {
+    madvise(address_, view_.size(), MADV_PAGEOUT);
+  }
+  if (IsCached(planes) || !signs) GTEST_SKIP() << "the kernel won't evict the page";
+
+  std::string copy(view_.size(), '\0');
+  const pid_t child = fork();
+  if (child == 0) _exit(pread(file_.get(), copy.data(), copy.size(), 0) > 0 ? 0 : 1);
+  int status = -1;
+  waitpid(child, &status, 0);
+  ASSERT_EQ(status, 0);
+  for (int round = 0; round < 100 && SignsOfEviction() == signs; ++round) {
+    std::this_thread::sleep_for(std::chrono::milliseconds(kEvictionsLag) / 30);
+  }
+  EXPECT_FALSE(Scan(0));
+}
+
+TEST_F(RereadTest, APageThatAnUnfinishedScanBroughtBackIsCaught) {
+  Rot(Warm());
+  std::latch has_read(1);
+  std::latch may_end(1);
+  const std::jthread first([&] {
+    const RereadGuard::Reader reader(guard_);
+    sum_ += Checksum(view_);
+    has_read.count_down();
+    may_end.wait();
+  });
+  has_read.wait();
+  EXPECT_FALSE(Scan(0));
+  may_end.count_down();
+}
+
+TEST_F(RereadTest, AnotherThreadSeesTheSameCountOfBlocks) {
+  const ReadLog& log = ReadLog::Own();
+  std::optional<std::uint64_t> seen;
+  const std::uint64_t before = BlocksRead();
+  std::jthread([&] { seen = log.BlocksRead(); }).join();
+  EXPECT_GE(seen, before);
+  EXPECT_LE(seen, BlocksRead());
 }
 
 }  // namespace
