@@ -13,6 +13,7 @@ struct Options {
   std::string batch;
   std::vector<std::string> ids;
   std::vector<std::filesystem::path> files;
+  std::string encoding;  // Of those.
 };
 
 void Report(const load::Erased& erased, const std::string& done, std::string_view repeated) {
@@ -41,7 +42,8 @@ Status Withdraw(const load::Session& session, const Options& options) {
     }
   }
   for (const auto& file : options.files) {
-    std::ranges::move(SC_TRY(load::ReadIds(file, schema)), std::back_inserter(ids));
+    std::ranges::move(SC_TRY(load::ReadIds(file, schema, options.encoding)),
+                      std::back_inserter(ids));
   }
   if (ids.empty()) {
     return Fail(code::kInvalid, "there is nobody to withdraw", "Give ids, or a list with --file.");
@@ -67,6 +69,7 @@ const Command kWithdraw(
       app.add_option(
           "--file", options->files,
           "A file with an id on each line, or a Parquet or CSV file with the entity's column");
+      AddEncodingOption(app, options->encoding);
       return WithSession(app,
                          [options](const auto& session) { return Withdraw(session, *options); });
     });

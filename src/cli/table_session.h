@@ -17,7 +17,9 @@ ClusterAction WithSession(CLI::App& app, std::function<Status(const load::Sessio
 
 void AddTableOption(CLI::App& app, std::string& table);
 
-// --delimiter, --decimal, --date-order, --trim and --null.
+void AddEncodingOption(CLI::App& app, std::string& encoding);
+
+// --encoding, --delimiter, --decimal, --date-order, --trim and --null.
 void AddReadOptions(CLI::App& app, load::ReadOptions& options);
 
 }  // namespace shellcube::cli

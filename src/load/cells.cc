@@ -69,12 +69,12 @@ std::string RenderTimestamp(std::string_view cell, int scale) {
   return text;
 }
 
+}  // namespace
+
 bool IsUtf8(std::string_view text) {
   static const bool kReady = (arrow::util::InitializeUTF8(), true);
   return kReady && arrow::util::ValidateUTF8(text);
 }
-
-}  // namespace
 
 std::string Render(std::string_view cell, const CellType& type) {
   switch (type.kind) {
@@ -130,9 +130,7 @@ Parsed<void> CheckLabel(std::string_view label) {
     return std::unexpected(Problem{.what = "is longer than the limit of 4096 bytes"});
   }
   if (label.contains('\0')) return std::unexpected(Problem{.what = "has a NUL character"});
-  if (!IsUtf8(label)) {
-    return std::unexpected(Problem{.what = "is not UTF-8", .remedy = "Save the file as UTF-8."});
-  }
+  if (!IsUtf8(label)) return std::unexpected(kNotUtf8);
   return {};
 }
 

@@ -44,6 +44,13 @@ std::string Render(std::string_view cell, const CellType& type);
 // Requires: the column isn't text.
 Parsed<Value> Convert(std::string_view cell, const CellType& type, const pb::ColumnSchema& column);
 
+bool IsUtf8(std::string_view text);
+
+inline constexpr Problem kNotUtf8{
+    .what = "is not UTF-8",
+    .remedy =
+        "Save the file as UTF-8, or name a CSV file's encoding, as in --encoding windows-1252."};
+
 // Refuses what PostgreSQL's text can't hold, and labels past the limit.
 Parsed<void> CheckLabel(std::string_view label);
 

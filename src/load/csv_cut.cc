@@ -26,31 +26,103 @@ HWY_INLINE std::uint64_t Where(const char* block, char wanted) {
   return bits;
 }
 
-// A byte is inside quotes if an odd number of them come before it, as long as each quote that
-// opens follows a delimiter, a line break or the quote that it doubles.
-std::optional<std::size_t> ScanRows(std::string_view text, char delimiter) {
-  std::size_t end = 0;
-  std::uint64_t was_inside = 0;  // All ones or all zeros.
-  std::uint64_t may_open = 1;
-  std::array<char, 64> tail{};
-  for (std::size_t at = 0; at < text.size(); at += 64) {
+// The marks of one block after another. A byte is inside quotes if an odd number of them come
+// before it, as long as each quote that opens follows a separator or the quote that it doubles.
+class Marks {
+ public:
+  HWY_INLINE void Read(std::string_view text, std::size_t at, char delimiter) {
     const char* block = &text[at];
+    std::uint64_t in_text = ~std::uint64_t{0};
     if (text.size() - at < 64) {
-      text.copy(tail.data(), 64, at);
-      block = tail.data();
+      in_text >>= 64 - text.copy(tail_.data(), 64, at);
+      block = tail_.data();
     }
-    const std::uint64_t quotes = Where(block, '"');
-    const std::uint64_t breaks = Where(block, '\n') | Where(block, '\r');
-    const std::uint64_t boundaries = quotes | breaks | Where(block, delimiter);
+    const std::uint64_t quotes = Where(block, '"') & in_text;
     std::uint64_t inside = quotes;
     for (int shift = 1; shift < 64; shift *= 2) inside ^= inside << shift;
-    inside ^= was_inside;
-    if ((quotes & inside & ~((boundaries << 1) | may_open)) != 0) return std::nullopt;
-    if (const std::uint64_t ends = breaks & ~inside; ends != 0) end = at + std::bit_width(ends);
-    was_inside = -(inside >> 63);
-    may_open = boundaries >> 63;
+    inside ^= was_inside_;
+    const std::uint64_t closing = quotes & ~inside;
+    const std::uint64_t outside = in_text & ~inside;
+    breaks = (Where(block, '\n') | Where(block, '\r')) & outside;
+    separators = breaks | (Where(block, delimiter) & outside);
+
+    const std::uint64_t after_separators = (separators << 1) | ended_in_separator_;
+    const std::uint64_t after_closing = (closing << 1) | ended_in_closing_;
+    field_ends = separators & ~after_separators;
+    stray_quotes = quotes & inside & ~(after_separators | after_closing);
+    stray_text = after_closing & ~(separators | quotes);
+    was_inside_ = -(inside >> 63);
+    ended_in_separator_ = separators >> 63;
+    ended_in_closing_ = closing >> 63;
+  }
+
+  std::uint64_t breaks = 0;
+  std::uint64_t separators = 0;
+  std::uint64_t field_ends = 0;  // Of fields that aren't empty.
+  std::uint64_t stray_quotes = 0;
+  std::uint64_t stray_text = 0;  // Just after a closing quote.
+
+ private:
+  std::uint64_t was_inside_ = 0;  // All ones or all zeros.
+  std::uint64_t ended_in_separator_ = 1;
+  std::uint64_t ended_in_closing_ = 0;
+  std::array<char, 64> tail_{};
+};
+
+std::optional<std::size_t> ScanRows(std::string_view text, char delimiter) {
+  std::size_t end = 0;
+  Marks marks;
+  for (std::size_t at = 0; at < text.size(); at += 64) {
+    marks.Read(text, at, delimiter);
+    if (marks.stray_quotes != 0) return std::nullopt;
+    if (marks.breaks != 0) end = at + std::bit_width(marks.breaks);
   }
   return end;
+}
+
+// The bits below the lowest that is set, or all of them.
+HWY_INLINE std::uint64_t BelowLowest(std::uint64_t bits) { return ~bits & (bits - 1); }
+
+void ScanFields(std::string_view text, char delimiter, std::size_t width, FieldList& list) {
+  // Fields are written this many at a time, whether or not the block has them, to spare a branch.
+  constexpr std::size_t kStep = 10;
+  list.fields.resize(std::max(list.fields.size(), (text.size() / 2) + kStep + 2));
+  list.fields[0] = {.end = ~0U, .separator = ~0U};
+  list.rows.clear();
+  list.bytes = 0;
+  FieldList::Field* const fields = list.fields.data();
+  std::uint32_t listed = 1;
+  std::uint32_t separators = 0;
+  std::uint32_t row_start = 0;  // Its first separator.
+  Marks marks;
+  for (std::uint32_t at = 0; at < text.size(); at += 64) {
+    marks.Read(text, at, delimiter);
+    if ((marks.stray_quotes | marks.stray_text) != 0) return;
+    const auto number_of = [&](std::uint64_t bits) -> std::uint32_t {
+      return separators + hwy::PopCount(marks.separators & BelowLowest(bits));
+    };
+    std::uint64_t ends = marks.field_ends;
+    for (FieldList::Field* out = fields + listed; ends != 0; out += kStep) {
+      HWY_UNROLL(10)
+      for (std::size_t i = 0; i < kStep; ++i, ends &= ends - 1) {
+        out[i] = {.end = at + std::countr_zero(ends), .separator = number_of(ends)};
+      }
+    }
+    for (std::uint64_t breaks = marks.breaks; breaks != 0; breaks &= breaks - 1) {
+      const std::uint32_t end = at + std::countr_zero(breaks);
+      const std::uint32_t next_start = number_of(breaks) + 1;
+      if (next_start - row_start == width) {
+        const std::uint32_t ended = hwy::PopCount(marks.field_ends & (breaks ^ (breaks - 1)));
+        list.rows.push_back({.first_separator = row_start, .fields_end = listed + ended});
+      } else if (end != list.bytes) {
+        return;
+      }
+      row_start = next_start;
+      list.bytes = end + 1;
+    }
+    listed += hwy::PopCount(marks.field_ends);
+    separators += hwy::PopCount(marks.separators);
+  }
 }
 
 }  // namespace shellcube::load::HWY_NAMESPACE
@@ -59,9 +131,14 @@ HWY_AFTER_NAMESPACE();
 #if HWY_ONCE
 namespace shellcube::load {
 HWY_EXPORT(ScanRows);
+HWY_EXPORT(ScanFields);
 
 std::optional<std::size_t> EndOfWholeRows(std::string_view text, char delimiter) {
   return HWY_DYNAMIC_DISPATCH(ScanRows)(text, delimiter);
+}
+
+void ListFields(std::string_view text, char delimiter, std::size_t width, FieldList& list) {
+  HWY_DYNAMIC_DISPATCH(ScanFields)(text, delimiter, width, list);
 }
 
 }  // namespace shellcube::load

@@ -10,6 +10,7 @@
 #include <set>
 
 #include "load/column_names.h"
+#include "load/text_stream.h"
 #include "schema/schema.h"
 
 namespace shellcube::load {
@@ -159,7 +160,7 @@ Result<CsvDialect> FindDialect(std::string_view head, const ReadOptions& options
                                const pb::TableSchema* schema) {
   if (head.substr(0, head.find('\n')).contains('\0')) {
     return Fail(code::kBadData, "it is neither Parquet nor UTF-8 text",
-                "If it is UTF-16, save it as UTF-8.");
+                "If it is UTF-16 with no byte-order mark, pass --encoding utf-16le.");
   }
   Types types;
   if (schema != nullptr) {
@@ -186,8 +187,13 @@ Result<CsvDialect> FindDialect(std::string_view head, const ReadOptions& options
     }
   }
   CsvDialect dialect{.delimiter = best.delimiter, .body_offset = header.end};
-  for (const std::string& name : header.fields)
+  for (const std::string& name : header.fields) {
+    if (!IsUtf8(name)) {
+      return Fail(code::kBadData, std::format("the column name {} is not UTF-8", Excerpt(name)),
+                  std::string(kNotUtf8.remedy));
+    }
     dialect.columns.push_back({.name = names.Resolve(name)});
+  }
   dialect.is_padded = header.fields.size() > 1 &&
                       std::all_of(header.fields.begin() + 1, header.fields.end(),
                                   [](const std::string& name) { return name.starts_with(' '); });

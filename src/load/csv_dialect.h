@@ -10,8 +10,6 @@
 
 namespace shellcube::load {
 
-inline constexpr std::string_view kByteOrderMark = "\xef\xbb\xbf";
-
 struct CsvDialect {
   char delimiter = ',';
   std::size_t body_offset = 0;  // Past any byte-order mark, titles and the header.
@@ -22,7 +20,7 @@ struct CsvDialect {
 };
 
 // The arguments are as in OpenSources. Errors don't name the file.
-// Requires: `head` ends with a line break.
+// Requires: if `head` is the whole file, it ends with a line break.
 Result<CsvDialect> FindDialect(std::string_view head, const ReadOptions& options,
                                const pb::TableSchema* schema);
 

@@ -1,30 +1,41 @@
-// Parses some whole rows of a CSV file.
+// Parses one block of a CSV file.
 #pragma once
-
-#include <arrow/buffer.h>
 
 #include <future>
 #include <memory>
+#include <string>
 #include <vector>
 
 #include "load/csv_dialect.h"
 #include "load/source.h"
+#include "load/text_stream.h"
 
 namespace shellcube::load {
 
-using Text = std::shared_ptr<arrow::Buffer>;
+// Blocks are cut with no regard to rows, so a piece learns the rest by waiting for earlier ones.
+struct EarlierPieces {
+  struct Extent {
+    std::uint64_t rows = 0;
+    std::uint64_t lines = 0;
+  };
 
-// Only parsing tells how many rows a piece has, so a later piece learns its place by waiting.
-struct Extent {
-  std::uint64_t rows = 0;
-  std::uint64_t lines = 0;
+  // As if the header were a piece.
+  explicit EarlierPieces(std::uint64_t header_lines);
+
+  std::vector<std::shared_future<Extent>> extents;
+  std::shared_future<std::string> unfinished_row;  // Of the last of them.
 };
-using Extents = std::vector<std::shared_future<Extent>>;
 
-// `extents` has those of the header and the earlier pieces, and gains this one's. The piece refers
-// to the first three arguments.
+struct CsvBlock {
+  TextStream::Pending text;
+  std::uint64_t file_bytes = 0;
+  bool is_last = false;
+};
+
+// The piece has the rows that end in `block`, and joins `earlier`. It refers to the first three
+// arguments.
 std::unique_ptr<Piece> MakeCsvPiece(const Source& source, const CsvDialect& dialect,
-                                    const ReadOptions& options, Text text, std::uint64_t file_bytes,
-                                    Extents& extents);
+                                    const ReadOptions& options, CsvBlock block,
+                                    EarlierPieces& earlier);
 
 }  // namespace shellcube::load

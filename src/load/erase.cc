@@ -82,6 +82,11 @@ Result<Erased> Erase(const Session& session, std::string purpose, TableId table,
 }
 
 Result<std::int64_t> KeyOf(const pb::ColumnSchema& entity, std::string_view id) {
+  // No fact has such an id, so the one that was meant would stay.
+  if (const Parsed<void> checked = CheckLabel(id); !checked) {
+    return Fail(code::kBadData, std::format("the id {} {}", Excerpt(id), checked.error().what),
+                std::format("{} Nobody has been withdrawn.", checked.error().remedy));
+  }
   const Parsed<Value> key =
       entity.type() == pb::TYPE_TEXT ? WithdrawalKey(id) : ParseValue(id, entity, {});
   if (key && *key) return key->value_or(0);

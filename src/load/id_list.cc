@@ -7,9 +7,9 @@
 #include <algorithm>
 #include <format>
 
-#include "base/file.h"
 #include "load/csv_dialect.h"
 #include "load/source.h"
+#include "load/text_stream.h"
 
 namespace shellcube::load {
 namespace {
@@ -27,8 +27,13 @@ Result<std::vector<std::string>> ReadColumn(Source& source, std::size_t column) 
   return ids;
 }
 
-Result<std::vector<std::string>> ReadLines(const std::filesystem::path& path) {
-  const std::string text = SC_TRY(ReadFile(path));
+Result<std::vector<std::string>> ReadLines(const std::filesystem::path& path,
+                                           const std::string& encoding) {
+  constexpr std::size_t kBlockBytes = 1 << 20;
+  std::string text;
+  for (const auto stream = SC_TRY(TextStream::Open(path, encoding)); !stream->has_ended();) {
+    text += SC_TRY(stream->Read(kBlockBytes)).text();
+  }
   std::vector<std::string> ids;
   for (std::string_view line : absl::StrSplit(absl::StripPrefix(text, kByteOrderMark),
                                               absl::ByAnyChar("\r\n"), absl::SkipWhitespace())) {
@@ -40,13 +45,14 @@ Result<std::vector<std::string>> ReadLines(const std::filesystem::path& path) {
 }  // namespace
 
 Result<std::vector<std::string>> ReadIds(const std::filesystem::path& path,
-                                         const pb::TableSchema& schema) {
-  const Sources sources = SC_TRY(OpenSources({&path, 1}, {}, &schema));
+                                         const pb::TableSchema& schema,
+                                         const std::string& encoding) {
+  const Sources sources = SC_TRY(OpenSources({&path, 1}, {.encoding = encoding}, &schema));
   Source& source = *sources.front();
   const std::string& entity = schema.entity().name();
   const auto column = std::ranges::find(source.columns, entity, &SourceColumn::name);
   if (column != source.columns.end()) return ReadColumn(source, column - source.columns.begin());
-  if (source.is_csv && source.columns.size() == 1) return ReadLines(path);
+  if (source.is_csv && source.columns.size() == 1) return ReadLines(path, encoding);
   return Fail(code::kBadData, std::format("{} has no column '{}'", path.string(), entity),
               "Name the column so, or list just one id on each line.");
 }

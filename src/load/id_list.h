@@ -12,6 +12,7 @@ namespace shellcube::load {
 
 // From the entity's column of a Parquet or CSV file, or from a text file with one id on each line.
 Result<std::vector<std::string>> ReadIds(const std::filesystem::path& path,
-                                         const pb::TableSchema& schema);
+                                         const pb::TableSchema& schema,
+                                         const std::string& encoding = {});
 
 }  // namespace shellcube::load

@@ -77,6 +77,7 @@ class PieceConverter {
   std::unexpected<Error> Refuse(const pb::ColumnSchema& column, const Cells& cells,
                                 std::uint32_t code, Problem problem) {
     const std::size_t row = std::ranges::find(cells.codes, code) - cells.codes.begin();
+    if (source_.is_csv && !IsUtf8(cells.entries[code])) problem = kNotUtf8;
     const std::string value =
         code == Cells::kNull ? "NULL" : Excerpt(Render(cells.entries[code], TypeOf(column)));
     return Fail(code::kBadData,

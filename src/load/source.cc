@@ -68,12 +68,7 @@ Result<std::unique_ptr<Source>> OpenSource(const fs::path& path, const ReadOptio
                 std::format("{} is a workbook, or a zip or xz archive", path.string()),
                 "Save it as CSV, which may be compressed with gzip, zstd, bzip2 or lz4.");
   }
-  arrow::Compression::type compression = arrow::Compression::UNCOMPRESSED;
-  if (head.starts_with("\x1f\x8b")) compression = arrow::Compression::GZIP;
-  if (head.starts_with("\x28\xb5\x2f\xfd")) compression = arrow::Compression::ZSTD;
-  if (head.starts_with("\x04\x22\x4d\x18")) compression = arrow::Compression::LZ4_FRAME;
-  if (head.starts_with("BZh") && head.ends_with("1AY&SY")) compression = arrow::Compression::BZ2;
-  return OpenCsv(path, compression, options, schema);
+  return OpenCsv(path, options, schema);
 }
 
 }  // namespace

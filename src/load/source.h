@@ -20,6 +20,7 @@ inline constexpr std::size_t kMostFactsBytes = 96 << 20;
 
 // What the user has said about the files. Whatever is unset is found from each file.
 struct ReadOptions {
+  std::string encoding;  // Of CSV, as TextStream takes it.
   std::optional<char> delimiter;
   Spelling spelling;
   std::vector<std::string> nulls;  // CSV fields that mean NULL, as an empty one does.
@@ -32,13 +33,15 @@ class Piece {
  public:
   virtual ~Piece() = default;
 
-  // Does the work that all columns share, and returns the number of rows. Call it first.
+  // Does the work that all columns share, and returns the number of rows. Call it first. It may
+  // wait for the file's earlier pieces to be opened, as may Locate.
   virtual Result<std::size_t> Open() = 0;
 
   // With `repeats`, equal values will mostly share a code, which may cost a hash for each row.
+  // Requires: each column is read at most once.
   virtual Result<Cells> Read(std::size_t column, bool repeats) = 0;
 
-  // Such as "visits.csv, row 17 (line 19)". May wait for the file's earlier pieces to be opened.
+  // Such as "visits.csv, row 17 (line 19)".
   virtual std::string Locate(std::size_t row) = 0;
 
   // How much of the file's size this piece stands for.

@@ -84,6 +84,7 @@ SPELLINGS = {
     ),
     "tabs": lambda p: write_csv(p, ROWS, delimiter="\t", quoting=csv.QUOTE_ALL),
     "windows": lambda p: write_csv(p, ROWS, encoding="utf-8-sig", lineterminator="\r\n"),
+    "unicode text": lambda p: write_csv(p, ROWS, encoding="utf-16", delimiter="\t"),
     "title and blank rows": lambda p: write_csv(
         p, [[], *ROWS[:9], [""] * 9, [" "], *ROWS[9:], []], above="Visits, by region\n,,,,,,,,\n\n"
     ),
@@ -155,7 +156,9 @@ def test_a_bad_file_refuses_the_whole_batch(untouched, tmp_path):
     assert "two columns named 'cost'" in refusal(f"{HEADER},Cost".encode())
     assert "looks like data" in refusal(f"{GOOD}\n{HEADER}\n{GOOD}".encode())
     assert "no header" in refusal(b"")
-    assert "UTF-16" in refusal(HEADER.encode("utf-16"))
+    assert "--encoding utf-16le" in refusal(HEADER.encode("utf-16le"))
+    assert "is not valid UTF-16" in refusal(HEADER.encode("utf-16") + b"\0\xd8")
+    assert "--encoding" in refusal(HEADER.replace("region", "région").encode("cp1252"))
     assert "cannot read" in refusal(write_parquet(tmp_path / "p", ROWS).read_bytes()[:-9])
     compressed(tmp_path / "z", "gzip")
     assert "cannot read" in refusal((tmp_path / "z").read_bytes()[:-99])
@@ -170,6 +173,24 @@ def test_options_settle_what_is_ambiguous(table, tmp_path):
     assert "--decimal" in table.refusal("load", "--batch", "a", *options, path)
     table.load("a", *options, "--decimal", "comma", path)
     table.assert_holds([(7, None, "a", 2024, datetime.date(2024, 2, 1), True, 1234, None, 1)])
+
+
+def test_another_encoding_is_named_by_an_option(shared_cluster, tmp_path):
+    table = TypedTable(shared_cluster, "text")
+    rows = [(f"Zoë {row[0]}", "Süd €", *row[2:]) for row in ROWS]
+    path = write_csv(tmp_path / "a.csv", rows, encoding="cp1252")
+    assert "--encoding windows-1252" in table.refusal("load", "--batch", "a", path)
+    assert "no encoding 'ansi'" in table.refusal("load", "--batch", "a", "--encoding", "ansi", path)
+    table.load("a", "--encoding", "windows-1252", path)
+    table.assert_holds(rows)
+
+    ids = tmp_path / "ids.txt"
+    ids.write_text(f"{rows[0][0]}\r\n", encoding="cp1252")
+    assert "--encoding windows-1252" in table.refusal("withdraw", "--file", ids)
+    table.run("withdraw", "--encoding", "windows-1252", "--file", ids)
+    ids.write_text(f"{rows[1][0]}\r\n", encoding="utf-16")
+    table.run("withdraw", "--file", ids)
+    table.assert_holds([row for row in rows if row[0] not in (rows[0][0], rows[1][0])])
 
 
 def test_spaces_are_part_of_text_unless_trimmed(table, tmp_path):

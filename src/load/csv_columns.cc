@@ -1,0 +1,177 @@
+#include "load/csv_columns.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/str_replace.h>
+#include <arrow/csv/parser.h>
+
+#include <algorithm>
+#include <cstring>
+
+#include "load/csv_dialect.h"
+
+namespace shellcube::load {
+namespace {
+
+constexpr std::size_t kFirstSlots = 64;
+// Smaller tables are kept very sparse, since a second probe costs a mispredicted branch.
+constexpr std::size_t kFewSlots = 512;
+
+// From its middle minus n on, it has n bytes of ones and then zeros.
+constexpr auto kKeyMasks = [] {
+  std::array<std::uint8_t, 2 * CsvColumns::kKeyBytes> masks{};
+  std::fill_n(masks.begin(), CsvColumns::kKeyBytes, 0xff);
+  return masks;
+}();
+
+std::uint64_t WordAt(const void* bytes, std::size_t index) {
+  std::uint64_t word = 0;
+  std::memcpy(&word, static_cast<const char*>(bytes) + (index * sizeof word), sizeof word);
+  return word;
+}
+
+std::uint64_t FoldedProduct(std::uint64_t a, std::uint64_t b) {
+  const unsigned __int128 product = static_cast<unsigned __int128>(a) * b;
+  return static_cast<std::uint64_t>(product) ^ static_cast<std::uint64_t>(product >> 64);
+}
+
+}  // namespace
+
+CsvColumns::CsvColumns(std::size_t width, bool trims, const std::vector<std::string>& nulls)
+    : trims_(trims), nulls_(nulls), tables_(width), columns_(width), keys_(width) {
+  for (std::size_t column = 0; column < width; ++column) Grow(column);
+}
+
+[[gnu::always_inline]] inline CsvColumns::Slot CsvColumns::KeyOf(std::string_view field) {
+  const std::uint8_t* mask = &kKeyMasks[kKeyBytes - std::min(field.size(), kKeyBytes)];
+  const auto word = [&](std::size_t i) { return WordAt(field.data(), i) & WordAt(mask, i); };
+  return {.words = {word(0), word(1), word(2)}, .size = static_cast<std::uint32_t>(field.size())};
+}
+
+[[gnu::always_inline]] inline std::uint32_t CsvColumns::HashOf(const Slot& key) {
+  const auto [a, b, c] = key.words;
+  const std::uint64_t mixed = FoldedProduct(a ^ 0x9e3779b97f4a7c15, b ^ 0xbf58476d1ce4e5b9) ^ c;
+  return (mixed * 0x94d049bb133111eb) >> 32;
+}
+
+// The key's slot, or the free one where it belongs.
+[[gnu::always_inline]] inline CsvColumns::Slot* CsvColumns::SlotFor(const Table& table,
+                                                                    const Slot& key,
+                                                                    std::uint32_t hash) {
+  const auto [a, b, c] = key.words;
+  for (;; ++hash) {
+    Slot* slot = &table.slots[hash & table.mask];
+    const auto [x, y, z] = slot->words;
+    if (((x ^ a) | (y ^ b) | (z ^ c) | (slot->size ^ key.size)) == 0) [[likely]] {
+      return slot;
+    }
+    if (slot->size == 0) return slot;
+  }
+}
+
+// Hundreds of tables don't stay in cache together, so a whole row's slots are asked for first.
+void CsvColumns::Add(const char* text, const FieldList& list) {
+  const Table* const tables = tables_.data();
+  std::size_t first = 1;
+  for (const auto [first_separator, end] : list.rows) {
+    Slot* key = keys_.data();
+    for (std::size_t index = first; index < end; ++index, ++key) {
+      const Table& table = tables[list.fields[index].separator - first_separator];
+      *key = KeyOf(list.Text(text, index));
+      key->code = HashOf(*key);
+      __builtin_prefetch(&table.slots[key->code & table.mask]);
+    }
+    std::uint32_t* const codes = CodesOf(rows_++);
+    for (key = keys_.data(); first < end; ++first, ++key) {
+      const std::size_t column = list.fields[first].separator - first_separator;
+      const Slot* slot = SlotFor(tables[column], *key, key->code);
+      codes[column * kTileRows] =
+          slot->size != 0 ? slot->code : CodeOfUnknown(column, list.Text(text, first));
+    }
+  }
+}
+
+void CsvColumns::Add(const arrow::csv::BlockParser& parsed) {
+  for (std::size_t column = 0; column < columns_.size(); ++column) {
+    std::size_t row = rows_;
+    std::ignore = parsed.VisitColumn(
+        static_cast<int>(column), [&](const std::uint8_t* data, std::uint32_t size, bool quoted) {
+          const std::string_view value(reinterpret_cast<const char*>(data), size);
+          CodesOf(row++)[column * kTileRows] = CodeOfValue(column, Cleaned(value, quoted));
+          return arrow::Status::OK();
+        });
+  }
+  rows_ += parsed.num_rows();
+}
+
+Cells CsvColumns::Take(std::size_t column) {
+  Cells cells{.entries = std::move(columns_[column].entries), .owner = values_};
+  cells.codes.reserve(tiles_.size() * kTileRows);
+  for (const std::vector<std::uint32_t>& tile : tiles_) {
+    const auto codes = std::span(tile).subspan(column * kTileRows, kTileRows);
+    cells.codes.insert(cells.codes.end(), codes.begin(), codes.end());
+  }
+  cells.codes.resize(rows_);
+  return cells;
+}
+
+std::uint32_t* CsvColumns::CodesOf(std::size_t row) {
+  if (row / kTileRows == tiles_.size()) tiles_.emplace_back(columns_.size() * kTileRows);
+  return &tiles_[row / kTileRows][row % kTileRows];
+}
+
+[[gnu::noinline]] std::uint32_t CsvColumns::CodeOfUnknown(std::size_t column,
+                                                          std::string_view field) {
+  const std::string_view value = ValueOf(field);
+  if (field.size() > kKeyBytes) return CodeOfValue(column, value);
+  Table& table = tables_[column];
+  if (++table.used * (table.mask < kFewSlots ? 8 : 2) > table.mask) Grow(column);
+  Slot key = KeyOf(field);
+  key.code = value.empty() ? Cells::kNull : AddEntry(column, value);
+  return (*SlotFor(table, key, HashOf(key)) = key).code;
+}
+
+void CsvColumns::Grow(std::size_t column) {
+  std::vector<Slot>& slots = columns_[column].slots;
+  const std::vector<Slot> old =
+      std::exchange(slots, std::vector<Slot>(std::max(kFirstSlots, 4 * slots.size())));
+  Table& table = tables_[column];
+  table.slots = slots.data();
+  table.mask = slots.size() - 1;
+  for (const Slot& slot : old) {
+    if (slot.size != 0) *SlotFor(table, slot, HashOf(slot)) = slot;
+  }
+}
+
+[[gnu::noinline]] std::uint32_t CsvColumns::CodeOfValue(std::size_t column,
+                                                        std::string_view value) {
+  if (value.empty()) return Cells::kNull;
+  Column& own = columns_[column];
+  if (const auto known = own.by_value.find(value); known != own.by_value.end()) {
+    return known->second;
+  }
+  const std::uint32_t code = AddEntry(column, value);
+  own.by_value.emplace(own.entries[code], code);
+  return code;
+}
+
+std::uint32_t CsvColumns::AddEntry(std::size_t column, std::string_view value) {
+  auto* copy = static_cast<char*>(values_->allocate(value.size(), 1));
+  std::ranges::copy(value, copy);
+  std::vector<std::string_view>& entries = columns_[column].entries;
+  entries.emplace_back(copy, value.size());
+  return entries.size() - 1;
+}
+
+std::string_view CsvColumns::ValueOf(std::string_view field) {
+  if (!field.starts_with('"')) return Cleaned(field, false);
+  field = field.substr(1, field.size() - 2);
+  if (field.contains('"')) field = unquoted_ = absl::StrReplaceAll(field, {{"\"\"", "\""}});
+  return Cleaned(field, true);
+}
+
+std::string_view CsvColumns::Cleaned(std::string_view value, bool was_quoted) const {
+  if (trims_) value = was_quoted ? absl::StripAsciiWhitespace(value) : Unpadded(value);
+  return std::ranges::contains(nulls_, value) ? std::string_view() : value;
+}
+
+}  // namespace shellcube::load
