@@ -51,7 +51,8 @@ once, with an empty log. Fourteen loops of it, with etcd logging, stuck twelve t
 copies are taken one after another, so the last may hold a commit that three others lack. If those elect a
 leader, it writes another entry at that index, and the member refuses it for ever. Now a member that started
 on its own data, and stays silent for 8 s while the others have a leader, is ended, and its next start rejoins.
-No round has stuck since.
+No round has stuck since. A test now makes it happen each time: the member with the newest disk starts alone,
+and is paused while four old ones elect a leader and commit.
 
 ## Left open
 

@@ -83,3 +83,40 @@ five witnesses and walked the list of nodes while it waited. On 45 machines, no 
 three minutes. It hadn't been tried above a dozen nodes. Nodes that aren't witnesses now back off, and catch
 up from a controller, which reads the catalog and the witnesses once for all who are waiting. With 60 nodes
 started before the catalog, release 0.1.0 had the same walk, and left a median of 120 sockets on a node.
+
+## When the catalog and the witnesses are all old
+
+Ten disks decided the epoch, however large the cluster. With five catalog members and five witnesses put back
+from old copies, the other 395 nodes held the batch's files, and clean-up would delete them. A test on 13 nodes
+showed a query answered from the older epoch.
+
+| Evidence on the other nodes | Verdict |
+|---|---|
+| A file whose tag is above the catalog's revision | Shows that the catalog went back, but not to what it should return. Uncommitted files look the same, and the revision soon passes the tag again |
+| A later state file | It may never have been committed, and two of its three holders are witnesses |
+| A tag or version sent with each file | The same doubt: files are written before the commit |
+| The published root itself, on every node | Chosen. Every node already kept a witness's record, so no format changed, and the evidence is also the cure |
+
+Only the last was built. It costs each node a sync for each version, and a writer one more round trip.
+Only published roots are announced, so the rule for skipping a half-published version is unchanged.
+
+How many must be heard? All but two would stop 400 nodes after a power cut that left three dead, though
+they could serve. A grace period is a clock, and machines take minutes to boot. Half of the ring needs neither,
+and asks nothing new of a cluster under nine nodes, where four witnesses are half already. It is capped at 32
+because five witnesses connecting to everyone is how a start of 1,000 nodes failed before. The ring is read from
+the state, since a host's `cluster.toml` may list nodes that left long ago.
+
+What is left can't be closed by any rule that lets a node stay down. If every node that answers is old or
+missed the batch, each disk that is read is exactly as it would be had the batch never come.
+
+In the model one node stands for the overlap of those told and those heard. Leaving out either the
+announcement or the canvass gives a counterexample. The simulation doesn't cover the canvass.
+
+## Found by reading
+
+- **A witness believed any disk.** The store leaves another cluster's disk alone, but the witness read its
+  root, which had a higher version, and would write over it. In a test with one such disk and two nodes down,
+  the next load never finished. The witness now uses only the disks that the store has accepted.
+- **A change could keep a stale base.** It read its base and then the base of change ids. If a lost root was
+  put back between the two, it had the old base and the new ids, so nothing stopped its commit, and a load
+  would have numbered new members against an old dictionary. The ids are now read first.

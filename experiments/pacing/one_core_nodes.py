@@ -3,9 +3,9 @@ Needs root, to outweigh whatever else the machine runs.
 
     python one_core_nodes.py BIN CLUSTER WORKLOAD FIRST_CORE EVENT...
 
-An event is `load:FOLDER`, where FOLDER/1, FOLDER/2... are a night's parts, one for each node's core;
-`lose:N`, which kills N neighbours; or `add`. CLUSTER has been made with `up --threads 1`, loaded and
-stopped. RATE sets fixed arrivals.
+An event is `add`, `lose:N`, which kills N neighbours, or `load:FOLDER`, where FOLDER has a folder
+of a night's files for each node's core. CLUSTER has been made with `up --threads 1`, loaded and
+stopped. RATE sets fixed arrivals, and SECONDS_IN_ALL must cover all the events.
 """
 
 import csv

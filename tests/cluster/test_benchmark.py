@@ -47,7 +47,7 @@ def test_growth_and_tight_memory_are_measured(tmp_path):
     for engine in results["engines"].values():
         assert engine["tight"]["within_memory"]
         assert engine["tight"]["all"]["per_second"] > 0
-    print(printed)
+    assert "CPU ms a query" in printed and "disks served" in printed
 
 
 @pytest.mark.skipif(len(Path("/proc/swaps").read_text().splitlines()) > 1, reason="swap is on")

@@ -257,7 +257,7 @@ bool LayoutWorld::IsSettled() {
            (!node.node().draining() || (node.files() == 0 && !node.witness()));
   };
   return acknowledged_batches_ > 0 && published_ == latest_ &&
-         latest_->state.outgoing_witnesses().empty() &&
+         latest_->state.outgoing_witnesses().empty() && latest_->state.filling().empty() &&
          health.under_replicated() + health.misplaced_shards() + health.slices_to_split() +
                  health.shards_to_compact() ==
              0 &&
