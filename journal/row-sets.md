@@ -16,11 +16,58 @@ A mini-cube's cell has a set of rows as well as aggregates, and a query over sev
 
 The whole scan of those statements, with grouping and aggregates, took 14.85 ms. The facts are 89 bytes each, planes included.
 
-## Why planes alone
+## Why the files have planes alone
 
 Even with a planner that always chose right, lists would save 0.9 ms of 14.85, or 6%, and would make a fact four times as large. The trial that favoured lists had equality filters that kept 3% of the rows. Here most filters are weak (`<>`, `IS NOT NULL`, a range, half a dozen large members), so a list is a bitmap anyway, and a union of several costs more than comparing three or four planes.
 
-So every cell's row set is derived from the planes, and the budget for lists is zero. This departs from the starting design, which expected some to pay. Lists for only the rare leaves of a few code dimensions were not measured apart. They can't gain more than the 0.3 ms of the "leaf" row on this workload, but a site whose filters are mostly single rare codes would see more.
+So no list is stored in a file. That departs from the starting design, which expected some to pay.
+
+## Lists in memory, where they pay
+
+That trial let one way answer a whole filter, and was on AVX-512. Sorting the statements by the share of rows
+that they choose showed what it hid. Those that choose under 1% still took 4 to 5 ms, half the average, and on AVX2
+36% of that was matching planes. A cohort's 200 rare codes read all 16 planes of every row, and so does one rare code.
+
+| Option | |
+|---|---|
+| Store lists in the run | Four bytes a fact for each dimension, of which most are never asked for |
+| Keep the rows that a condition chose | A cache of results, which helps only a repeated constant |
+| Make a dimension's lists in memory, once they would have paid for themselves | Chosen |
+
+The lists are one counting sort of a run's rows by whole code, so a member of any level, or a range of them, is one
+stretch. They don't depend on any query's constants. Each condition is costed by itself, from the exact number of
+its rows, and a `NOT IN` lists the rows that fail. Making them costs what some dozens of uses save, so
+each run counts what it would have saved, and makes them when that reaches the price. The mixed workload ended with 230 MB of lists
+for 890 MB of runs.
+
+Two other changes came with it. A drill-down names a member at each level, and those conditions are now one. And a key of
+the same dimension needs only the last few bits of its codes: codes within a range of 2^k differ in their last k.
+Without that, the key would read the planes that the lists had just avoided.
+
+`experiments/scan_replay`, in step, on a machine at a load of 80 to 120. Times are against the build before:
+
+| Share of rows chosen | Joined conditions, short keys | And lists | The same on AVX2, against AVX2 |
+|---|---|---|---|
+| under 0.1% | 0.92 | 0.89 | 0.85 |
+| to 1% | 0.98 | 0.81 | 0.71 |
+| to 5% | 0.96 | 0.91 | 0.85 |
+| to 30% | 0.99 | 1.01 | 0.97 |
+| more | 1.01 | 1.01 | 1.00 |
+
+With the smaller steps below, all 1,305 statements took 0.93 of the time, and 0.88 on AVX2.
+
+**The guess was that rare members would become several times quicker.** They don't, because the filter's planes were only half of
+what such a statement reads. Each chosen row still costs a cache line in each plane of each key, in each measure and in the
+participants, and each of 500 blocks costs a dozen passes over its mask. On AVX-512 the middling statements gained
+nothing at all, though matching left their profile: they had been fetching their measures meanwhile.
+
+| Smaller steps | Gain | Kept |
+|---|---|---|
+| Prefetch a wide measure whole only if most of its lines are needed, and otherwise just the chosen values, in a loop of its own | 3% of statements that choose 1 to 30% | yes |
+| Masks combined by vector kernels; no second count of their bits; few rows ranked one by one | 2% of those up to 30%, and none on AVX2 | yes |
+| Test later conditions by position once few rows are left | none, at any share | no |
+| Prefetch every column's lines for a few chosen rows at once, guessing their places from the ranks | 2% of those under 1.5%, for 35 lines | no |
+| Optimising at link time, or with a profile | 2% each, of all | no: it slows every build |
 
 ## A guess that failed
 

@@ -96,9 +96,14 @@ Gathering a long list's bits only for rows still chosen made no difference, and 
 
 A table unlike the generator's found what the workload hid: 30 independent dimensions, and 4 million participants in 10 million rows. A slice then has 115,000 of them. Sorting a distinct count's pairs by participant visited them all, even for a few hundred pairs, and took 31% of scan time. While pairs are fewer than participants they are now counted in rounds, each of which takes every participant's first group. That is 19%, and the cluster went from 476 to 536 queries a second on eight cores. Using rounds for up to three pairs a participant was worse, at 24%.
 
+With 1.5 million participants, distinct counts were still a third of scan time. Timed alone, a pair cost 3 to 5 ns and a bit 0.6 to 2, even in
+bitmaps far past the second-level cache, since the common groups stay in it. So bits now serve up to 48 bytes an item
+where they had served 16, and 8 MB where 4. Past about 20 MB they lose. Sorting only a 16-bit group, and not the pair, made pairs a
+fifth cheaper. The mixed workload gained 1%.
+
 ## What is left
 
-There is no single bottleneck:
+There is no single bottleneck. Before [row lists](row-sets.md), which halve the second line:
 
 | Work | Share of scan time |
 |---|---|

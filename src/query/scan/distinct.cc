@@ -1,8 +1,8 @@
 #include "query/scan/distinct.h"
 
 #include <algorithm>
-#include <array>
 #include <bit>
+#include <limits>
 #include <numeric>
 #include <ranges>
 #include <span>
@@ -12,10 +12,11 @@ namespace {
 
 // Each slice counts and clears all its flags or bits, so there may be only so many bytes of them
 // for each item added. Flags should also stay in the second-level cache.
-constexpr std::size_t kBytesAnItem = 16;
+constexpr std::size_t kFlagBytesAnItem = 16;
 constexpr std::size_t kMostFlagBytes = 384 << 10;
+constexpr std::size_t kBitBytesAnItem = 48;
 constexpr std::size_t kFewBitBytes = 32 << 10;
-constexpr std::size_t kMostBitBytes = 4 << 20;
+constexpr std::size_t kMostBitBytes = 8 << 20;
 constexpr std::size_t kBlocksInASlice = 16;
 
 // An odd number of cache lines keeps the groups' flags for one item in different cache sets.
@@ -24,9 +25,10 @@ std::size_t StrideFor(std::size_t items) { return 64 * (fragment::WordsFor(items
 }  // namespace
 
 DistinctCounts::Form DistinctCounts::FormFor(std::size_t cells) const {
-  const std::size_t bytes = kBytesAnItem * added_before_;
-  if (cells <= std::min(bytes, kMostFlagBytes)) return Form::kFlags;
-  return cells / 8 <= std::clamp(bytes, kFewBitBytes, kMostBitBytes) ? Form::kBits : Form::kPairs;
+  if (cells <= std::min(kFlagBytesAnItem * added_before_, kMostFlagBytes)) return Form::kFlags;
+  const std::size_t bytes =
+      std::clamp(kBitBytesAnItem * added_before_, kFewBitBytes, kMostBitBytes);
+  return cells / 8 <= bytes ? Form::kBits : Form::kPairs;
 }
 
 void DistinctCounts::Add(const Groups& groups, const std::uint32_t* items,
@@ -111,7 +113,12 @@ void DistinctCounts::CountPairs(std::size_t items) {
     first_group_.resize(std::max(first_group_.size(), items), kUnnumbered);
     CountFirstPairs();
   }
-  if (!items_.empty()) CountSortedPairs(items);
+  if (items_.empty()) return;
+  if (counts_.size() <= std::numeric_limits<std::int16_t>::max()) {
+    CountSortedPairs<std::uint16_t>(items);
+  } else {
+    CountSortedPairs<std::uint32_t>(items);
+  }
 }
 
 // Counts each item's first pair, and drops it with its repeats.
@@ -136,17 +143,24 @@ void DistinctCounts::CountFirstPairs() {
   items_.resize(left);
 }
 
-// Sorts the pairs by item. A group then meets an item anew whenever its last item was another.
+// Sorts the groups by item. A group then meets an item anew whenever its last item was another.
+// `Group` is as narrow as it can be, so that they stay in the cache.
+template <class Group>
 void DistinctCounts::CountSortedPairs(std::size_t items) {
+  constexpr int kNextItemBit = std::numeric_limits<Group>::digits - 1;
+  const std::size_t pairs = items_.size();
   std::vector<std::uint32_t> next(items + 1);
   for (const std::uint32_t item : items_) ++next[item + 1];
   std::partial_sum(next.begin(), next.end(), next.begin());
-  std::vector<std::array<std::uint32_t, 2>> sorted(items_.size());
-  for (const auto [group, item] : std::views::zip(groups_, items_)) {
-    sorted[next[item]++] = {group, item};
-  }
+  std::vector<Group> sorted(pairs + 1);
+  for (const auto [group, item] : std::views::zip(groups_, items_)) sorted[next[item]++] = group;
+  for (const std::uint32_t end : next) sorted[end] |= Group{1} << kNextItemBit;
+
   std::vector<std::uint32_t> last_item(counts_.size(), kUnnumbered);
-  for (const auto [group, item] : sorted) {
+  std::uint32_t item = 0;
+  for (const Group marked : std::span(sorted).first(pairs)) {
+    item += marked >> kNextItemBit;
+    const std::uint32_t group = marked & ~(1U << kNextItemBit);
     counts_[group] += std::exchange(last_item[group], item) != item ? 1 : 0;
   }
   groups_.clear();

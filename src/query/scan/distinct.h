@@ -36,6 +36,7 @@ class DistinctCounts {
   void AddPairs(const Groups& groups, const std::uint32_t* items);
   void CountPairs(std::size_t items);
   void CountFirstPairs();
+  template <class Group>
   void CountSortedPairs(std::size_t items);
   void CountBits();
 

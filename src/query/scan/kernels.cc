@@ -15,6 +15,7 @@
 
 #include "fragment/fetch_queue.h"
 #include "fragment/mask-inl.h"
+#include "query/lanes-inl.h"
 
 HWY_BEFORE_NAMESPACE();
 namespace shellcube::query::scan::HWY_NAMESPACE {
@@ -22,15 +23,11 @@ namespace hn = hwy::HWY_NAMESPACE;
 using fragment::HWY_NAMESPACE::Lanes;
 using fragment::HWY_NAMESPACE::LoadWidened;
 using fragment::HWY_NAMESPACE::WordFromMask;
-
-constexpr Lanes<std::int64_t> kInts;
-constexpr Lanes<double> kDoubles;
-using Ints = hn::Vec<Lanes<std::int64_t>>;
-
-HWY_INLINE Ints FlipNegatives(Ints bits) {
-  return hn::Xor(bits, hn::And(hn::BroadcastSignBit(bits),
-                               hn::Set(kInts, std::numeric_limits<std::int64_t>::max())));
-}
+using query::HWY_NAMESPACE::Decode;
+using query::HWY_NAMESPACE::Encode;
+using query::HWY_NAMESPACE::Ints;
+using query::HWY_NAMESPACE::kDoubles;
+using query::HWY_NAMESPACE::kInts;
 
 void MarkWithin(const std::int64_t* values, std::size_t n, Bounds bounds, Word* bits) {
   const auto low = hn::Set(kInts, bounds.low);
@@ -229,14 +226,14 @@ void DivideToDoubles(std::int64_t* values, std::size_t n, double divisor) {
   const auto by = hn::Set(kDoubles, divisor);
   ForEachVector(values, n, 0, [&](Ints some, std::size_t at) HWY_ATTR {
     const auto quotient = hn::Div(hn::ConvertTo(kDoubles, some), by);
-    hn::StoreU(FlipNegatives(hn::BitCast(kInts, quotient)), kInts, values + at);
+    hn::StoreU(Encode(quotient), kInts, values + at);
   });
 }
 
 double DecodeDoubles(const std::int64_t* values, std::size_t n, double* out) {
   auto greatest = hn::Zero(kInts);
   ForEachVector(values, n, 0, [&](Ints some, std::size_t at) HWY_ATTR {
-    const auto decoded = hn::BitCast(kDoubles, FlipNegatives(some));
+    const auto decoded = Decode(some);
     hn::StoreU(decoded, kDoubles, out + at);
     greatest = hn::Max(greatest, hn::BitCast(kInts, hn::Abs(decoded)));
   });

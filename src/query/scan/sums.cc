@@ -5,6 +5,7 @@
 #include <limits>
 
 #include "fragment/fetch_queue.h"
+
 namespace shellcube::query::scan {
 namespace {
 
