@@ -19,7 +19,7 @@ Node* Printable(Node* node) {
 List* Pack(const Request& request) {
   List* numbers = NIL;
   for (const int number :
-       {static_cast<int>(request.table), int{request.entity}, int{request.per_entity}}) {
+       {static_cast<int>(request.table), int{request.entity}, int{request.per_entity}, int{request.drops_ties}}) {
     numbers = lappend_int(numbers, number);
   }
   String* obstacle = request.obstacle != nullptr ? makeString(pstrdup(request.obstacle)) : nullptr;
@@ -41,6 +41,7 @@ Request Unpack(const List* packed) {
                   .having = AsList(next()),
                   .order = AsList(next()),
                   .limit = AsList(next()),
+ .drops_ties = list_nth_int(numbers, 3) != 0,
                   .joins = AsList(next())};
   if (void* obstacle = next()) request.obstacle = strVal(obstacle);
   return request;

@@ -41,6 +41,7 @@ struct Request {
   List* having = NIL;  // Over the scan's row, as Vars. Null where it needs more than that.
   List* order = NIL;   // SortGroupClauses whose refs are positions in the scan's row.
   List* limit = NIL;   // The count, and any offset.
+  bool drops_ties = false;  // Whether any of the rows that `order` leaves tied at the limit will do.
 
   List* joins = NIL;  // Packed JoinedTables.
 

@@ -6,6 +6,7 @@
 #include <initializer_list>
 #include <limits>
 #include <utility>
+#include <vector>
 
 #include "base/ids.h"
 #include "proto/cuboid.pb.h"
@@ -23,10 +24,26 @@ inline pb::Expr Node(pb::Expr::Op op, bool is_double,
   return expr;
 }
 
-inline pb::Expr IsAtLeast(const pb::Expr& arg, std::int64_t least) {
+inline pb::Expr IsWithin(const pb::Expr& arg, std::int64_t least, std::int64_t most) {
   pb::Expr test = Node(pb::Expr::IN_SET, false, {&arg});
   test.mutable_set()->add_bounds(least);
-  test.mutable_set()->add_bounds(std::numeric_limits<std::int64_t>::max());
+  test.mutable_set()->add_bounds(most);
+  return test;
+}
+
+inline pb::Expr IsAtLeast(const pb::Expr& arg, std::int64_t least) {
+  return IsWithin(arg, least, std::numeric_limits<std::int64_t>::max());
+}
+
+// The values are distinct, and in any order.
+inline pb::Expr IsAmong(const pb::Expr& arg, std::vector<std::int64_t> values) {
+  std::ranges::sort(values);
+  pb::Expr test = Node(pb::Expr::IN_SET, false, {&arg});
+  auto& bounds = *test.mutable_set()->mutable_bounds();
+  for (const std::int64_t value : values) {
+    if (bounds.empty() || *bounds.rbegin() + 1 < value) bounds.resize(bounds.size() + 2, value);
+    *bounds.rbegin() = value;
+  }
   return test;
 }
 
@@ -45,6 +62,11 @@ inline bool Implies(const pb::Expr& condition, const pb::Expr& part) {
 
 inline bool SameInputs(const pb::Aggregate& a, const pb::Aggregate& b) {
   return std::ranges::equal(a.args(), b.args(), SameExpr) && SameExpr(a.filter(), b.filter());
+}
+
+inline pb::Aggregate WithFunction(pb::Aggregate aggregate, pb::Aggregate::Function function) {
+  aggregate.set_function(function);
+  return aggregate;
 }
 
 inline bool IsEntity(const pb::Expr& expr) {

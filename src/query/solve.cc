@@ -15,16 +15,6 @@ namespace {
 
 // Below this a second scan costs more than the groups that it saves.
 constexpr double kManyGroups = 200'000;
-// A top's groups must be a small share of the buckets.
-constexpr std::uint64_t kMaxLimit = 1000;
-
-double GroupsOf(const Lowered& lowered, const pb::Layout& layout) {
-  double groups = 1;
-  for (const std::uint32_t key : lowered.request.sets(0).keys()) {
-    groups *= ValuesOf(lowered.cuboid.keys(static_cast<int>(lowered.key_of[key])), layout);
-  }
-  return std::min(groups, static_cast<double>(layout.planned_rows()));
-}
 
 // More buckets bound each group more tightly, but every node sends them all.
 std::int64_t BucketsFor(const pb::Layout& layout) {
@@ -50,23 +40,37 @@ double ValuesOf(const pb::Expr& expr, const pb::Layout& layout) {
   return bins ? std::min(values, kBins) : values;
 }
 
-pb::Expr BucketOf(const pb::Cuboid& cuboid, const pb::GroupingSet& set, std::int64_t buckets) {
-  pb::Expr bucket = Node(pb::Expr::BUCKET, false);
-  bucket.set_value(buckets);
-  for (const std::uint32_t key : set.keys())
-    *bucket.add_args() = cuboid.keys(static_cast<int>(key));
-  return bucket;
+double GroupsOf(const Lowered& lowered, const pb::Layout& layout) {
+  double groups = 1;
+  for (const std::uint32_t key : lowered.request.sets(0).keys()) {
+    groups *= ValuesOf(lowered.cuboid.keys(static_cast<int>(lowered.key_of[key])), layout);
+  }
+  return std::min(groups, static_cast<double>(layout.planned_rows()));
 }
 
-pb::Expr IsAmong(const pb::Expr& bucket, std::vector<std::int64_t> wanted) {
-  std::ranges::sort(wanted);
-  pb::Expr test = Node(pb::Expr::IN_SET, false, {&bucket});
-  auto& bounds = *test.mutable_set()->mutable_bounds();
-  for (const std::int64_t value : wanted) {
-    if (bounds.empty() || *bounds.rbegin() + 1 < value) bounds.resize(bounds.size() + 2, value);
-    *bounds.rbegin() = value;
+pb::Cuboid SameRows(const Lowered& lowered, const pb::Expr* key) {
+  pb::Cuboid cuboid;
+  cuboid.set_grain(lowered.cuboid.grain());
+  if (lowered.cuboid.has_filter()) *cuboid.mutable_filter() = lowered.cuboid.filter();
+  *cuboid.mutable_entity_aggregates() = lowered.cuboid.entity_aggregates();
+  pb::GroupingSet& set = *cuboid.add_sets();
+  if (key != nullptr) {
+    *cuboid.add_keys() = *key;
+    set.add_keys(0);
   }
-  return test;
+  return cuboid;
+}
+
+std::size_t AddAggregate(const pb::Aggregate& aggregate, pb::Cuboid& cuboid, int set) {
+  auto& listed = *cuboid.mutable_sets(set)->mutable_aggregates();
+  const auto same = std::ranges::find_if(listed, [&](int index) {
+    const pb::Aggregate& other = cuboid.aggregates(index);
+    return other.function() == aggregate.function() && SameInputs(other, aggregate);
+  });
+  if (same != listed.end()) return same - listed.begin();
+  listed.Add(cuboid.aggregates_size());
+  *cuboid.add_aggregates() = aggregate;
+  return listed.size() - 1;
 }
 
 Result<Answer> SolveAll(const Lowered& lowered, const pb::Layout& layout, const ScanAll& scan) {
@@ -77,9 +81,11 @@ Result<Answer> SolveAll(const Lowered& lowered, const pb::Layout& layout, const 
 }
 
 Result<Answer> Solve(const Lowered& lowered, const pb::Layout& layout, const ScanAll& scan) {
-  if (HasBoundedTop(lowered) && lowered.request.top().limit() <= kMaxLimit &&
+  if (DropsGroups(lowered.request) && !DropsGroups(lowered.cuboid) &&
       GroupsOf(lowered, layout) >= kManyGroups) {
-    return SolveTop(lowered, layout, BucketsFor(layout), scan);
+    std::optional<Answer> answer = SC_TRY(SolveByFirstValues(lowered, layout, scan));
+    if (!answer) answer = SC_TRY(SolveByBuckets(lowered, layout, BucketsFor(layout), scan));
+    if (answer) return *std::move(answer);
   }
   return SolveAll(lowered, layout, scan);
 }

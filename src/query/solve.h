@@ -1,6 +1,5 @@
 // Answers a lowered request in one scan or, where that would make very many groups only to throw
-// most away, in a scan that finds where the answer lies and another that looks only there.
-// A top of negative values, or a wrong guess at where, each add a scan.
+// most away, in cheaper scans that find where the answer lies and another that looks only there.
 #pragma once
 
 #include <functional>

@@ -14,8 +14,10 @@
 namespace shellcube::query {
 namespace {
 
+using pb::Aggregate;
 using Rows = std::vector<std::uint32_t>;
 
+constexpr double kInfinity = std::numeric_limits<double>::infinity();
 // Beyond any sum, and any quotient plus its tolerance.
 constexpr Int128 kNullRank = Int128{1} << 126;
 // In units of the last place: far more than the rounding here or in PostgreSQL's avg.
@@ -94,13 +96,15 @@ Rows KeepTop(const pb::Cuboid& request, const pb::GroupingSet& set, const Answer
     if (order.has_divisor()) divisors.emplace(request, set, table, order.divisor());
 
     const std::vector<Int128> ranks = Ranks(order, values, divisors, tied);
-    const Int128 last = NthLowest(ranks, limit - kept.size()) + (divisors ? kQuotientTolerance : 0);
+    Int128 last = NthLowest(ranks, limit - kept.size());
+    const bool is_rough = divisors && last != kNullRank && last != -kNullRank;
+    if (is_rough) last += kQuotientTolerance;
     Rows still_tied;
     for (std::size_t i = 0; i < tied.size(); ++i) {
       if (ranks[i] <= last) (ranks[i] < last ? kept : still_tied).push_back(tied[i]);
     }
     tied = std::move(still_tied);
-    if (divisors) break;
+    if (is_rough) break;
   }
   kept.insert(kept.end(), tied.begin(), tied.end());
   std::ranges::sort(kept);
@@ -149,29 +153,60 @@ double FinalValues::AsDouble(std::uint32_t row) const {
   return narrow == value ? static_cast<double>(narrow) : static_cast<double>(value);
 }
 
-std::optional<pb::Aggregate> BoundingAggregate(const pb::Cuboid& cuboid) {
-  using pb::Aggregate;
-  if (cuboid.sets_size() != 1 || cuboid.top().order().empty()) return std::nullopt;
-  const pb::TopN::Order& order = cuboid.top().order(0);
-  if (!order.is_aggregate() || !order.descending()) return std::nullopt;
-  Aggregate bound = cuboid.aggregates(static_cast<int>(order.index()));
-  if (order.has_divisor()) {
-    const Aggregate& divisor = cuboid.aggregates(static_cast<int>(order.divisor()));
-    if (bound.function() != Aggregate::SUM || divisor.function() != Aggregate::COUNT ||
-        !SameInputs(bound, divisor)) {
-      return std::nullopt;
-    }
-    bound.set_function(Aggregate::MAX);
+std::optional<Bound> BoundOn(const Aggregate& aggregate, bool is_upper) {
+  const Aggregate::Function function = aggregate.function();
+  Bound bound{.total = aggregate, .is_upper = is_upper};
+  if (function == Aggregate::MIN || function == Aggregate::MAX) {
+    bound.total.set_function(is_upper ? Aggregate::MAX : Aggregate::MIN);
+    bound.favours_small_groups = bound.total.function() != function;
+  } else if (function == Aggregate::SUM) {
+    bound.favours_small_groups = !is_upper;
+  } else if (!Counts(aggregate) || !is_upper) {
+    return std::nullopt;
+  } else if (function == Aggregate::COUNT_DISTINCT) {
+    bound.total.set_function(Aggregate::COUNT);
   }
-  if (bound.function() == Aggregate::MIN) bound.set_function(Aggregate::MAX);
-  constexpr std::array kBounding{Aggregate::COUNT, Aggregate::COUNT_ENTITIES, Aggregate::SUM,
-                                 Aggregate::MAX};
-  if (!std::ranges::contains(kBounding, bound.function())) return std::nullopt;
   return bound;
 }
 
+std::optional<Bound> BoundOnTop(const pb::Cuboid& cuboid) {
+  if (cuboid.sets_size() != 1 || cuboid.top().order().empty()) return std::nullopt;
+  const pb::TopN::Order& order = cuboid.top().order(0);
+  if (!order.is_aggregate()) return std::nullopt;
+  const Aggregate& ranked = cuboid.aggregates(static_cast<int>(order.index()));
+  if (!order.has_divisor()) return BoundOn(ranked, order.descending());
+  const Aggregate& divisor = cuboid.aggregates(static_cast<int>(order.divisor()));
+  if (ranked.function() != Aggregate::SUM || divisor.function() != Aggregate::COUNT ||
+      !SameInputs(ranked, divisor)) {
+    return std::nullopt;
+  }
+  return Bound{.total = WithFunction(ranked, order.descending() ? Aggregate::MAX : Aggregate::MIN),
+               .is_upper = order.descending(),
+               .favours_small_groups = true};
+}
+
+// NaN sorts above every number.
+double ScoreOf(double value, bool is_descending) {
+  return (std::isnan(value) ? kInfinity : value) * (is_descending ? 1 : -1);
+}
+
+bool Counts(const Aggregate& aggregate) {
+  return aggregate.function() == Aggregate::COUNT ||
+         aggregate.function() == Aggregate::COUNT_ENTITIES ||
+         aggregate.function() == Aggregate::COUNT_DISTINCT;
+}
+
+std::int64_t LeastCount(const pb::Cuboid& cuboid, std::uint32_t aggregate) {
+  std::int64_t least = 0;
+  for (const pb::Having& having : cuboid.having()) {
+    if (having.aggregate() == aggregate && !having.set().bounds().empty()) {
+      least = std::max(least, having.set().bounds(0));
+    }
+  }
+  return least;
+}
+
 double BarOf(const pb::Cuboid& cuboid, const AnswerTable& table) {
-  constexpr double kInfinity = std::numeric_limits<double>::infinity();
   if (table.rows < cuboid.top().limit()) return -kInfinity;
   if (table.rows == 0) return kInfinity;
   const pb::TopN::Order& order = cuboid.top().order(0);
@@ -183,7 +218,7 @@ double BarOf(const pb::Cuboid& cuboid, const AnswerTable& table) {
     if (ranked.IsNull(row) && !order.nulls_first()) return -kInfinity;
     if (ranked.IsNull(row)) continue;
     const double value = ranked.AsDouble(row) / (divisors ? divisors->AsDouble(row) : 1);
-    if (!std::isnan(value)) bar = std::min(bar, value);  // NaN sorts above every number.
+    bar = std::min(bar, ScoreOf(value, order.descending()));
   }
   return bar;
 }

@@ -33,12 +33,28 @@ class FinalValues {
 // Far more than the rounding of the few steps that work out a bound.
 inline constexpr double kBoundSlack = 1e-9;
 
-// If the cuboid has one set and wants its highest groups: an aggregate that a union of groups has
-// at least as much of as each is ranked by, provided that no value is negative.
-std::optional<pb::Aggregate> BoundingAggregate(const pb::Cuboid& cuboid);
+// A total that a union of groups has at least as much of as each has of some aggregate or, for a
+// lower bound, no more. For a sum that holds only while its values have one sign.
+struct Bound {
+  pb::Aggregate total;
+  bool is_upper = true;
+  // Whether only a group of a few rows is likely to come near it, as with the highest averages.
+  bool favours_small_groups = false;
+};
+std::optional<Bound> BoundOn(const pb::Aggregate& aggregate, bool is_upper);
+// On the first term of the order, in the direction that comes first, if the cuboid has one set.
+std::optional<Bound> BoundOnTop(const pb::Cuboid& cuboid);
 
-// What the last group within the limit has, which a group that was left out would need to equal.
-// Requires: the cuboid has a bounding aggregate, and `table` has only the groups that it keeps.
+// Higher scores come first in that direction.
+double ScoreOf(double value, bool is_descending);
+
+// Whether the aggregate is some kind of count, and so no more than its group's rows.
+bool Counts(const pb::Aggregate& aggregate);
+// The least value of such an aggregate that `having` allows.
+std::int64_t LeastCount(const pb::Cuboid& cuboid, std::uint32_t aggregate);
+
+// The score of the last group within the limit, which a group that was left out would need to
+// equal. Requires: BoundOnTop(cuboid), and `table` has only the groups that the cuboid keeps.
 double BarOf(const pb::Cuboid& cuboid, const AnswerTable& table);
 double BarOf(const pb::Cuboid& cuboid, GroupTable table);
 

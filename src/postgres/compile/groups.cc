@@ -22,6 +22,14 @@ bool IsAlikeBeyondEnds(const pb::ValueSet& set) {
 
 bool CutsGroups(const Request& request) { return request.having != NIL || request.limit != NIL; }
 
+// Few groups share the highest total, whereas very many may be NULL, or have a count of 1.
+bool SeldomTies(const SortGroupClause& clause, Node* output) {
+  const auto* call = As<Aggref>(output);
+  if (call == nullptr) return true;
+  const bool counts = call->aggfnoid == F_COUNT_ || call->aggfnoid == F_COUNT_ANY;
+  return clause.reverse_sort && (counts || !clause.nulls_first);
+}
+
 class Groups {
  public:
   Groups(Compiler& compiler, const Request& request)
@@ -86,11 +94,17 @@ class Groups {
             .operand = operand};
   }
 
-  // Ranks let the cluster cut an answer that is ordered by a label. They cost a pass over its
-  // dictionary, which is as much as the whole answer if it is the only key.
+  // Ranks let the cluster cut an answer that is ordered by a label, or whose ties a label settles.
+  // They cost a pass over its dictionary, which is as much as the whole answer if it is the only key.
   [[nodiscard]] bool DeservesRanks(int key) const {
-    return request_.limit != NIL && request_.order != NIL && list_length(request_.keys) > 1 &&
-           std::cmp_equal(Nth<SortGroupClause>(request_.order, 0)->tleSortGroupRef, key);
+    const int keys = list_length(request_.keys);
+    if (request_.limit == NIL || keys < 2) return false;
+    for (const auto* clause : Each<SortGroupClause>(request_.order)) {
+      const auto column = static_cast<int>(clause->tleSortGroupRef);
+      if (column < keys) return column == key;
+      if (SeldomTies(*clause, Nth(request_.outputs, column - keys))) return false;
+    }
+    return false;
   }
 
   Output AddOutput(Node* output) {
@@ -129,6 +143,21 @@ class Groups {
       order.set_index(is_key ? column : static_cast<std::uint32_t>(output.aggregate.value_or(0)));
       if (output.divisor) order.set_divisor(static_cast<std::uint32_t>(*output.divisor));
     }
+    if (request_.drops_ties && list_length(request_.sets) == 1) BreakTies(wanted);
+  }
+
+  // Any order will do. The cluster's work is least for the newest labels, which tend to be rare, of
+  // the key that has the most.
+  void BreakTies(std::int64_t wanted) {
+    Vector<int> keys;
+    for (const int key : EachInt(Nth<List>(request_.sets, 0))) keys.push_back(key);
+    std::ranges::sort(keys, std::greater(), [&](int key) {
+      const auto* labels = outputs_[static_cast<std::size_t>(key)].operand.labels;
+      return std::pair(labels != nullptr ? labels->size() : 0, -key);
+    });
+    SortGroupClause newest_first{};
+    newest_first.reverse_sort = true;
+    for (const int key : keys) AddOrder(*cuboid_.mutable_top(), wanted, newest_first).set_index(key);
   }
 
   Compiler& compiler_;

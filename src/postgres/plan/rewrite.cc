@@ -44,6 +44,8 @@ void OfferLimit(const Query& query, List* targets, Flattener& flattener, Request
   }
   if (query.sortClause == NIL || request.order != NIL) {
     request.limit = AsList(flattener.TryTranslate(AsNode(limit)));
+    request.drops_ties = query.limitOption != LIMIT_OPTION_WITH_TIES &&
+                         list_length(request.order) == list_length(query.sortClause);
   }
 }
 

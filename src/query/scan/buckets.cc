@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "query/expression.h"
 #include "query/operators.h"
 #include "query/scan/values.h"
 #include "query/vector_kernels.h"
@@ -20,8 +21,13 @@ void AddHashesOf(Column column, int position, std::span<std::uint32_t> sums) {
 }
 
 // Buckets need only 16 bits of a hash, and the smaller table misses the cache less.
-std::vector<std::uint16_t> HashesByCode(const fragment::LevelView& level, int position) {
-  const Column labels = level.labels.ToColumn();
+std::vector<std::uint16_t> HashesByCode(const pb::Expr& arg, const fragment::LevelView& level, int position) {
+  Column labels = level.labels.ToColumn();
+  for (std::size_t member = 0; arg.op() == pb::Expr::LOOKUP && member < labels.size(); ++member) {
+    const Value value = LookUp(arg.map(), labels[member]);
+    labels.values[member] = value.value_or(0);
+    labels.nulls[member] = value ? 0 : 1;
+  }
   std::vector<std::uint32_t> by_member(labels.size() + kSlack);
   AddHashesOf(labels, position, std::span(by_member).first(labels.size()));
   const std::size_t codes = std::size_t{1} << level.planes.bits;
@@ -34,10 +40,11 @@ std::vector<std::uint16_t> HashesByCode(const fragment::LevelView& level, int po
 
 BucketReader::BucketReader(const pb::Expr& bucket, Source& source) : bucket_(&bucket) {
   for (int position = 0; position < bucket.args_size(); ++position) {
-    const RunColumn* column = source.Find(bucket.args(position));
+    const pb::Expr& arg = bucket.args(position);
+    const RunColumn* column = source.Find(arg.op() == pb::Expr::LOOKUP ? arg.args(0) : arg);
     Argument& argument = arguments_.emplace_back();
     if (column == nullptr || !column->level) continue;
-    argument = {.level = &*column->level, .hashes = HashesByCode(*column->level, position)};
+    argument = {.level = &*column->level, .hashes = HashesByCode(arg, *column->level, position)};
   }
 }
 

@@ -27,7 +27,7 @@ pb::Cuboid BoundingPass(const pb::Cuboid& cuboid) {
     if (!IsEntity(key)) *others.add_args() = key;
   }
   if (!others.args().empty()) *pass.add_keys() = others.args_size() == 1 ? others.args(0) : others;
-  Aggregate& bound = *pass.add_aggregates() = BoundingAggregate(cuboid).value_or(Aggregate());
+  Aggregate& bound = *pass.add_aggregates() = BoundOnTop(cuboid).value_or(Bound()).total;
   if (bound.function() != Aggregate::SUM && bound.function() != Aggregate::MAX) bound.Clear();
   return pass;
 }
@@ -55,8 +55,8 @@ void CombineValues(const std::uint32_t* cell_of, std::span<const std::int64_t> v
 }  // namespace
 
 bool EntityTopPlan::Suits(const pb::Cuboid& cuboid) {
-  const std::optional<Aggregate> bound = BoundingAggregate(cuboid);
-  return bound && !bound->has_filter() && cuboid.grain() == pb::Cuboid::FACTS &&
+  const std::optional<Bound> bound = BoundOnTop(cuboid);
+  return bound && bound->is_upper && !bound->total.has_filter() && cuboid.grain() == pb::Cuboid::FACTS &&
          std::ranges::any_of(cuboid.sets(0).keys(),
                              [&](int key) { return IsEntity(cuboid.keys(key)); });
 }

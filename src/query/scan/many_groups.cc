@@ -39,6 +39,10 @@ bool Reads(const ManyGroupsPlan::Input& input, const Aggregate& aggregate) {
               : !aggregate.args().empty() && SameExpr(*input.arg, aggregate.args(0)));
 }
 
+void Fetch(const std::uint64_t* words, std::size_t count) {
+  for (std::size_t i = 0; i < count; i += 8) __builtin_prefetch(words + i, 0, 2);
+}
+
 // One page of one input. A row that lacks the flag has a value of 0.
 struct Rows {
   std::span<const std::uint32_t> groups;
@@ -324,7 +328,9 @@ void ManyGroups::Total(std::size_t index) {
 
   const std::uint64_t key_bits = LowBits(keys_.back().shift + keys_.back().width);
   std::array<std::uint64_t, kPageRows> codes;  // NOLINT(*-member-init)
-  for (const auto& page : partition.pages) {
+  for (std::size_t at = 0; at < partition.pages.size(); ++at) {
+    const auto& page = partition.pages[at];
+    if (at + 1 < partition.pages.size()) Fetch(partition.pages[at + 1].get(), plan_.words * kPageRows);
     const std::size_t rows = std::min(rows_left, kPageRows);
     rows_left -= rows;
     std::transform(page.get(), page.get() + rows, codes.begin(),

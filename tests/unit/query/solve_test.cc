@@ -6,6 +6,7 @@
 #include "query/random_cuboid.h"
 #include "query/scanned.h"
 #include "query/split.h"
+#include "query/top.h"
 
 namespace shellcube::query {
 namespace {
@@ -24,27 +25,73 @@ class Facts {
     random.emplace(seed, table_.schema, rows_);
   }
 
+  // It is ordered by the first of its aggregates, or more, and perhaps then by its keys.
   pb::Cuboid TopRequest() {
     pb::Cuboid request = random->Request();
     request.mutable_sets()->DeleteSubrange(1, request.sets_size() - 1);
     request.mutable_top()->set_limit(random->Below(6));
-    for (std::uint32_t index = 0; std::cmp_less(index, request.aggregates_size()); ++index) {
+    const auto add_order = [&](bool is_aggregate, int index) {
       pb::TopN::Order& order = *request.mutable_top()->add_order();
-      order.set_is_aggregate(true);
+      order.set_is_aggregate(is_aggregate);
       order.set_index(index);
-      order.set_descending(random->Below(6) != 0);
-      order.set_nulls_first(random->Below(4) == 0);
-      if (index == 0 || random->Below(3) != 0) continue;
-      pb::Having& having = *request.add_having();
-      having.set_aggregate(index);
-      having.mutable_set()->add_bounds(2);
-      having.mutable_set()->add_bounds(INT64_MAX);
+      order.set_descending(random->Below(2) == 0);
+      order.set_nulls_first(random->Below(3) == 0);
+    };
+    for (int index = 0; index < request.aggregates_size(); ++index) {
+      if (index == 0 || random->Below(4) == 0) add_order(true, index);
+      if (random->Below(5) == 0) AddHaving(request, index);
+    }
+    for (int index = 0; index < request.keys_size() && random->Below(6) != 0; ++index) {
+      add_order(false, index);
     }
     if (!request.aggregates().empty() && request.aggregates(0).function() == Aggregate::SUM &&
         random->Below(2) == 0) {
       RankByAverage(request);
     }
     return request;
+  }
+
+  // Its set has one end at a value that some group has, or next to it.
+  void AddHaving(pb::Cuboid& request, int index) {
+    pb::Cuboid plain = request;
+    plain.clear_top();
+    plain.clear_having();
+    const auto answer = SolveAll(Lower(plain).value(), {}, scan);
+    if (!answer || answer->tables[0].rows == 0) return;
+    const AnswerTable& table = answer->tables[0];
+    const FinalValues values(plain, plain.sets(0), table, index);
+    const bool is_least = random->Below(3) != 0;
+    Int128 end = values.At(random->Below(table.rows));
+    for (std::size_t tries = random->Below(200); tries > 0; --tries) {
+      const Int128 other = values.At(random->Below(table.rows));
+      end = is_least ? std::max(end, other) : std::min(end, other);
+    }
+    const auto near = static_cast<std::int64_t>(
+        std::clamp<Int128>(end + random->Below(3) - 1, INT64_MIN, INT64_MAX));
+    pb::Having& having = *request.add_having();
+    having.set_aggregate(index);
+    having.mutable_set()->add_bounds(is_least ? near : INT64_MIN);
+    having.mutable_set()->add_bounds(is_least ? INT64_MAX : near);
+    having.mutable_set()->set_has_null(random->Below(10) == 0);
+  }
+
+  // A look-up of a level, which gives some of its labels the same value, and others none.
+  pb::Expr Ranks() {
+    const pb::Expr& level = random->leaves[random->Below(6)];
+    pb::Expr ranks = testing::RandomCuboids::Node(pb::Expr::LOOKUP, false, {level});
+    std::set<std::int64_t> labels;
+    for (const testing::Row& row : rows_) {
+      const Value label = testing::NaiveEvaluate(level, {.columns = &row}).value();
+      if (label) labels.insert(*label);
+    }
+    pb::ValueMap& map = *ranks.mutable_map();
+    for (const std::int64_t label : labels) {
+      if (random->Below(30) == 0) map.add_null_at(map.to_size());
+      map.add_from(label);
+      map.add_to(static_cast<std::int64_t>(random->Below(40)) - 9);
+    }
+    if (random->Below(2) == 0) map.set_null_to(-9);
+    return ranks;
   }
 
   static void RankByAverage(pb::Cuboid& request) {
@@ -81,28 +128,73 @@ const std::vector kComparable = {Aggregate::COUNT, Aggregate::COUNT_ENTITIES,
                                  Aggregate::SUM,   Aggregate::SUM,
                                  Aggregate::MAX,   Aggregate::MIN};
 
+// How the request begins its order, to show that a plan has answered every kind.
+std::string KindOfTop(const pb::Cuboid& request) {
+  if (request.top().order().empty()) return "unordered";
+  const pb::TopN::Order& order = request.top().order(0);
+  if (!order.is_aggregate()) return "key";
+  const auto function = request.aggregates(static_cast<int>(order.index())).function();
+  return (order.has_divisor() ? "AVG" : Aggregate::Function_Name(function)) +
+         (order.descending() ? " DESC" : "");
+}
+
 TEST(Solve, FindsTheTopGroupsFromTheirBuckets) {
+  std::map<std::string, int> answered;
   std::map<std::size_t, int> by_scans;
   for (std::uint64_t seed = 0; seed < 30; ++seed) {
     Facts facts(seed);
     facts.random->functions = kComparable;
-    facts.random->functions.push_back(Aggregate::MODE);
+    facts.random->functions.push_back(seed % 2 == 0 ? Aggregate::MODE : Aggregate::COUNT_DISTINCT);
     for (int i = 0; i < 100; ++i) {
-      const pb::Cuboid request = facts.TopRequest();
+      pb::Cuboid request = facts.TopRequest();
+      if (!request.having().empty() && i % 2 == 0) request.clear_top();
       const Lowered lowered = Lower(request).value();
-      if (!HasBoundedTop(lowered)) continue;
       const auto expected = facts.Plainly(lowered);
-      if (!expected) continue;
+      if (!expected || DropsGroups(lowered.cuboid)) continue;
       facts.groups_scanned.clear();
-      const auto actual = SolveTop(lowered, {}, 16 << (i % 6), facts.scan);
-      ASSERT_TRUE(actual.transform(testing::CanonicalOf) == *expected)
-          << seed << request.DebugString();
+      const auto actual = SolveByBuckets(lowered, {}, 32 << (i % 7), facts.scan);
+      ASSERT_TRUE(actual) << seed << actual.error().Text() << request.DebugString();
+      if (!*actual) continue;
+      ASSERT_TRUE(testing::CanonicalOf(**actual) == *expected) << seed << request.DebugString();
+      if ((*expected)[0].empty() || request.keys().empty()) continue;
       ++by_scans[facts.groups_scanned.size()];
+      ++answered[KindOfTop(request)];
     }
   }
-  EXPECT_GT(by_scans[2], 400);
+  for (const char* kind : {"unordered", "COUNT DESC", "COUNT_ENTITIES DESC", "SUM", "SUM DESC",
+                           "AVG", "AVG DESC", "MIN", "MIN DESC", "MAX", "MAX DESC"}) {
+    EXPECT_GT(answered[kind], 5) << kind;
+  }
   EXPECT_GT(by_scans[3], 10) << "some first guesses should be too bold, and some values negative";
-  EXPECT_LE(by_scans.rbegin()->first, 4);
+}
+
+TEST(Solve, FindsTiedGroupsAmongTheFirstValuesOfAKey) {
+  pb::Layout layout;
+  layout.mutable_values()->resize(100, 100);
+  std::map<std::string, int> answered;
+  for (std::uint64_t seed = 0; seed < 30; ++seed) {
+    Facts facts(seed);
+    layout.set_planned_rows(seed % 3 == 0 ? 100'000'000 : 1'000'000);  // The larger is sampled.
+    facts.random->functions = kComparable;
+    for (int i = 0; i < 100; ++i) {
+      pb::Cuboid request = facts.TopRequest();
+      request.mutable_sets(0)->add_keys(request.keys_size());
+      *request.add_keys() = facts.random->measures[facts.random->Below(6)];
+      if (i % 3 == 0) *request.mutable_keys(0) = facts.Ranks();
+      const Lowered lowered = Lower(request).value();
+      const auto expected = facts.Plainly(lowered);
+      if (!expected || DropsGroups(lowered.cuboid)) continue;
+      const auto actual = SolveByFirstValues(lowered, layout, facts.scan);
+      ASSERT_TRUE(actual) << seed << actual.error().Text() << request.DebugString();
+      if (!*actual) continue;
+      ASSERT_TRUE(testing::CanonicalOf(**actual) == *expected) << seed << request.DebugString();
+      answered[KindOfTop(request)] += (*expected)[0].empty() ? 0 : 1;
+    }
+  }
+  for (const char* kind : {"key", "COUNT", "COUNT_ENTITIES", "SUM", "SUM DESC", "AVG DESC", "MIN",
+                           "MIN DESC", "MAX", "MAX DESC"}) {
+    EXPECT_GT(answered[kind], 1) << kind;
+  }
 }
 
 TEST(Solve, DropsGroupsOfEntitiesInEachSlice) {
