@@ -32,7 +32,7 @@ TEST_P(DistinctTest, EqualsTheSizesOfSets) {
       const std::size_t busy_items = 1 + below(below(2) == 0 ? items : std::min(items, 3UZ));
       std::set<std::pair<std::uint32_t, std::uint32_t>> pairs;
       for (std::size_t blocks = below(5); blocks > 0; --blocks) {
-        groups += any_size(11);
+        groups += seed % 7 == 0 ? 20000 : any_size(11);
         const scan::ScratchFrame frame;
         const std::size_t rows = any_size(12);
         auto* ids = scan::Take<std::uint32_t>(rows);
