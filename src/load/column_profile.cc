@@ -27,13 +27,13 @@ const pb::ColumnSchema kAsDouble = Typed(pb::TYPE_DOUBLE);
 
 }  // namespace
 
-void ColumnProfile::Observe(const Cells& cells, const SourceColumn& column, bool is_csv) {
+void ColumnProfile::Observe(const Cells& cells, const SourceColumn& column) {
   std::vector<bool> is_used(cells.entries.size());
   for (const std::uint32_t code : cells.codes) is_used[code] = true;
   has_nulls_ |= is_used[Cells::kNull];
   for (std::size_t code = 1; code < is_used.size() && (seen_ & kText) == 0; ++code) {
     if (!is_used[code]) continue;
-    if (is_csv) {
+    if (column.is_spelled) {
       ObserveText(absl::StripAsciiWhitespace(cells.entries[code]), column.type.spelling);
     } else {
       ObserveTyped(cells.entries[code], column);

@@ -11,8 +11,7 @@ namespace shellcube::load {
 
 class ColumnProfile {
  public:
-  // Text in a CSV file may be of any type. In a Parquet file it is text.
-  void Observe(const Cells& cells, const SourceColumn& column, bool is_csv);
+  void Observe(const Cells& cells, const SourceColumn& column);
   void Merge(const ColumnProfile& other);
 
   // With no name or id.

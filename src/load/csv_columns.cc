@@ -7,8 +7,6 @@
 #include <algorithm>
 #include <cstring>
 
-#include "load/csv_dialect.h"
-
 namespace shellcube::load {
 namespace {
 
@@ -36,9 +34,22 @@ std::uint64_t FoldedProduct(std::uint64_t a, std::uint64_t b) {
 
 }  // namespace
 
-CsvColumns::CsvColumns(std::size_t width, bool trims, const std::vector<std::string>& nulls)
-    : trims_(trims), nulls_(nulls), tables_(width), columns_(width), keys_(width) {
-  for (std::size_t column = 0; column < width; ++column) Grow(column);
+CsvColumns::CsvColumns(const CsvDialect& dialect, const ReadOptions& options)
+    : trims_(dialect.is_padded || options.trim),
+      is_bare_na_null_(dialect.quotes_all_text),
+      nulls_(options.nulls),
+      memory_(std::make_shared<std::pmr::monotonic_buffer_resource>()),
+      tables_(dialect.columns.size()),
+      columns_(tables_.size()),
+      keys_(tables_.size()) {
+  for (std::size_t column = 0; column < tables_.size(); ++column) Grow(column);
+}
+
+template <class T>
+T* CsvColumns::Zeros(std::size_t count) {
+  T* items = std::pmr::polymorphic_allocator<T>(memory_.get()).allocate(count);
+  std::uninitialized_value_construct_n(items, count);
+  return items;
 }
 
 [[gnu::always_inline]] inline CsvColumns::Slot CsvColumns::KeyOf(std::string_view field) {
@@ -104,10 +115,10 @@ void CsvColumns::Add(const arrow::csv::BlockParser& parsed) {
 }
 
 Cells CsvColumns::Take(std::size_t column) {
-  Cells cells{.entries = std::move(columns_[column].entries), .owner = values_};
+  Cells cells{.entries = std::move(columns_[column].entries), .owner = memory_};
   cells.codes.reserve(tiles_.size() * kTileRows);
-  for (const std::vector<std::uint32_t>& tile : tiles_) {
-    const auto codes = std::span(tile).subspan(column * kTileRows, kTileRows);
+  for (const std::uint32_t* tile : tiles_) {
+    const std::span codes(tile + (column * kTileRows), kTileRows);
     cells.codes.insert(cells.codes.end(), codes.begin(), codes.end());
   }
   cells.codes.resize(rows_);
@@ -115,7 +126,9 @@ Cells CsvColumns::Take(std::size_t column) {
 }
 
 std::uint32_t* CsvColumns::CodesOf(std::size_t row) {
-  if (row / kTileRows == tiles_.size()) tiles_.emplace_back(columns_.size() * kTileRows);
+  if (row / kTileRows == tiles_.size()) {
+    tiles_.push_back(Zeros<std::uint32_t>(columns_.size() * kTileRows));
+  }
   return &tiles_[row / kTileRows][row % kTileRows];
 }
 
@@ -131,12 +144,11 @@ std::uint32_t* CsvColumns::CodesOf(std::size_t row) {
 }
 
 void CsvColumns::Grow(std::size_t column) {
-  std::vector<Slot>& slots = columns_[column].slots;
-  const std::vector<Slot> old =
-      std::exchange(slots, std::vector<Slot>(std::max(kFirstSlots, 4 * slots.size())));
   Table& table = tables_[column];
-  table.slots = slots.data();
-  table.mask = slots.size() - 1;
+  const std::span<const Slot> old(table.slots, table.slots == nullptr ? 0 : table.mask + 1);
+  const std::size_t count = std::max(kFirstSlots, 4 * old.size());
+  table.slots = Zeros<Slot>(count);
+  table.mask = count - 1;
   for (const Slot& slot : old) {
     if (slot.size != 0) *SlotFor(table, slot, HashOf(slot)) = slot;
   }
@@ -155,7 +167,7 @@ void CsvColumns::Grow(std::size_t column) {
 }
 
 std::uint32_t CsvColumns::AddEntry(std::size_t column, std::string_view value) {
-  auto* copy = static_cast<char*>(values_->allocate(value.size(), 1));
+  auto* copy = static_cast<char*>(memory_->allocate(value.size(), 1));
   std::ranges::copy(value, copy);
   std::vector<std::string_view>& entries = columns_[column].entries;
   entries.emplace_back(copy, value.size());
@@ -171,6 +183,7 @@ std::string_view CsvColumns::ValueOf(std::string_view field) {
 
 std::string_view CsvColumns::Cleaned(std::string_view value, bool was_quoted) const {
   if (trims_) value = was_quoted ? absl::StripAsciiWhitespace(value) : Unpadded(value);
+  if (is_bare_na_null_ && !was_quoted && value == "NA") return {};
   return std::ranges::contains(nulls_, value) ? std::string_view() : value;
 }
 

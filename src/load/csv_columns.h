@@ -12,6 +12,7 @@
 
 #include "load/cells.h"
 #include "load/csv_cut.h"
+#include "load/csv_dialect.h"
 
 namespace arrow::csv {
 class BlockParser;
@@ -23,8 +24,8 @@ namespace shellcube::load {
 // row. Thread-safety: one thread adds rows, and then any may take a column.
 class CsvColumns {
  public:
-  // Requires: `nulls` outlives this.
-  CsvColumns(std::size_t width, bool trims, const std::vector<std::string>& nulls);
+  // Requires: `options` outlives this.
+  CsvColumns(const CsvDialect& dialect, const ReadOptions& options);
 
   // Requires: kKeyBytes may be read past the last field.
   void Add(const char* text, const FieldList& list);
@@ -51,7 +52,6 @@ class CsvColumns {
     std::uint32_t used = 0;
   };
   struct Column {
-    std::vector<Slot> slots;
     std::vector<std::string_view> entries = {{}};
     absl::flat_hash_map<std::string_view, std::uint32_t> by_value;  // For what no slot can hold.
   };
@@ -66,6 +66,8 @@ class CsvColumns {
   // These two give what is empty for NULL. The first's lasts until its next call.
   std::string_view ValueOf(std::string_view field);
   [[nodiscard]] std::string_view Cleaned(std::string_view value, bool was_quoted) const;
+  template <class T>
+  T* Zeros(std::size_t count);
   // Where a row's code in column 0 is. Each further column's is kTileRows on.
   std::uint32_t* CodesOf(std::size_t row);
 
@@ -74,14 +76,14 @@ class CsvColumns {
   static constexpr std::size_t kTileRows = 15 * std::size_t{16};
 
   const bool trims_;
+  const bool is_bare_na_null_;
   const std::vector<std::string>& nulls_;
+  std::shared_ptr<std::pmr::memory_resource> memory_;  // Of slots, tiles and values.
   std::vector<Table> tables_;
   std::vector<Column> columns_;
   std::vector<Slot> keys_;  // Of one row, each with its hash in place of a code.
-  std::vector<std::vector<std::uint32_t>> tiles_;
+  std::vector<std::uint32_t*> tiles_;
   std::size_t rows_ = 0;
-  std::shared_ptr<std::pmr::monotonic_buffer_resource> values_ =
-      std::make_shared<std::pmr::monotonic_buffer_resource>();
   std::string unquoted_;
 };
 

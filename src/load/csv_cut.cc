@@ -137,6 +137,22 @@ std::optional<std::size_t> EndOfWholeRows(std::string_view text, char delimiter)
   return HWY_DYNAMIC_DISPATCH(ScanRows)(text, delimiter);
 }
 
+std::optional<std::size_t> FindTextAfterQuote(std::string_view text, char delimiter) {
+  const auto separates = [&](char c) { return c == delimiter || c == '\n' || c == '\r'; };
+  for (std::size_t at = text.find('"'); at < text.size(); at = text.find('"', at)) {
+    if (at > 0 && !separates(text[at - 1])) {
+      ++at;
+      continue;
+    }
+    while (at < text.size() && text[at] == '"') {
+      at = std::min(text.find('"', at + 1), text.size()) + 1;
+    }
+    while (at < text.size() && text[at] == ' ' && delimiter != ' ') ++at;
+    if (at < text.size() && !separates(text[at])) return at;
+  }
+  return std::nullopt;
+}
+
 void ListFields(std::string_view text, char delimiter, std::size_t width, FieldList& list) {
   HWY_DYNAMIC_DISPATCH(ScanFields)(text, delimiter, width, list);
 }

@@ -14,6 +14,10 @@ namespace shellcube::load {
 // inside an unquoted value: then only a lexer can tell. Requires: a row starts at `text`'s start.
 std::optional<std::size_t> EndOfWholeRows(std::string_view text, char delimiter);
 
+// The offset of the first text that follows a value's closing quote, other than spaces. Lexers
+// join it to the value and lose the quotes. Requires: `text` is whole rows.
+std::optional<std::size_t> FindTextAfterQuote(std::string_view text, char delimiter);
+
 // The fields of some rows, apart from the empty ones. Each ends at a *separator*: a delimiter or a
 // line break outside quotes. Separators are numbered from 0.
 struct FieldList {

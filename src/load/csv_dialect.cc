@@ -17,12 +17,14 @@ namespace shellcube::load {
 namespace {
 
 constexpr std::size_t kMostTitleLines = 50;
+constexpr std::string_view kEscapedNull = "\\N";
 
 using Types = absl::flat_hash_map<std::string, pb::Type>;
 
 struct Line {
   std::vector<std::string> fields;
   std::size_t end = 0;
+  bool is_all_quoted = true;
 
   [[nodiscard]] std::size_t filled() const {
     return std::ranges::count_if(fields,
@@ -40,10 +42,12 @@ std::vector<Line> SplitLines(std::string_view head, std::size_t start, char deli
     if (!parser.Parse(head.substr(start), &used).ok() || parser.num_rows() == 0) break;
     start += used;
     Line& line = lines.emplace_back(Line{.end = start});
-    std::ignore = parser.VisitLastRow([&](const std::uint8_t* data, std::uint32_t size, bool) {
-      line.fields.emplace_back(reinterpret_cast<const char*>(data), size);
-      return arrow::Status::OK();
-    });
+    std::ignore =
+        parser.VisitLastRow([&](const std::uint8_t* data, std::uint32_t size, bool quoted) {
+          line.is_all_quoted &= quoted;
+          line.fields.emplace_back(reinterpret_cast<const char*>(data), size);
+          return arrow::Status::OK();
+        });
   }
   return lines;
 }
@@ -109,16 +113,39 @@ struct Habits {
   }
 };
 
-// The user's word comes first, then the column's own values, then those of the other columns.
-void FindSpellings(std::string_view body, const ReadOptions& options, const Types& types,
-                   CsvDialect& dialect) {
-  arrow::csv::ParseOptions parse = dialect.ParseOptions();
-  parse.invalid_row_handler = [](const auto&) { return arrow::csv::InvalidRowResult::Skip; };
-  const int width = static_cast<int>(dialect.columns.size());
-  arrow::csv::BlockParser parser(parse, width);
+// The whole rows of `body` that have as many fields as the header.
+std::unique_ptr<arrow::csv::BlockParser> ParseBody(std::string_view body,
+                                                   const CsvDialect& dialect) {
+  auto parser = std::make_unique<arrow::csv::BlockParser>(dialect.SkippingRaggedRows(),
+                                                          static_cast<int>(dialect.columns.size()));
   std::uint32_t used = 0;
-  std::ignore = parser.Parse(body, &used);
+  std::ignore = parser->Parse(body, &used);
+  return parser;
+}
 
+// Whether any field with no quotes around it passes the test.
+bool HasBareField(const arrow::csv::BlockParser& parser, const auto& test) {
+  bool is_found = false;
+  for (int column = 0; column < parser.num_cols() && !is_found; ++column) {
+    std::ignore =
+        parser.VisitColumn(column, [&](const std::uint8_t* data, std::uint32_t size, bool quoted) {
+          is_found |= !quoted && test(std::string_view(reinterpret_cast<const char*>(data), size));
+          return arrow::Status::OK();
+        });
+  }
+  return is_found;
+}
+
+bool IsWord(std::string_view field) {
+  constexpr std::string_view kValues[] = {"na", "nan", "inf", "true", "false"};
+  return !field.empty() && field[0] != '-' && !absl::ascii_isdigit(field[0]) &&
+         !std::ranges::contains(kValues, absl::AsciiStrToLower(field));
+}
+
+// The user's word comes first, then the column's own values, then those of the other columns.
+void FindSpellings(const arrow::csv::BlockParser& parser, const ReadOptions& options,
+                   const Types& types, CsvDialect& dialect) {
+  const int width = static_cast<int>(dialect.columns.size());
   Habits file;
   std::vector<Habits> columns(width);
   for (int i = 0; i < width; ++i) {
@@ -153,6 +180,12 @@ arrow::csv::ParseOptions CsvDialect::ParseOptions() const {
   options.newlines_in_values = true;
   // In a file of one column, an empty line is a NULL.
   options.ignore_empty_lines = columns.size() != 1;
+  return options;
+}
+
+arrow::csv::ParseOptions CsvDialect::SkippingRaggedRows() const {
+  arrow::csv::ParseOptions options = ParseOptions();
+  options.invalid_row_handler = [](const auto&) { return arrow::csv::InvalidRowResult::Skip; };
   return options;
 }
 
@@ -192,12 +225,20 @@ Result<CsvDialect> FindDialect(std::string_view head, const ReadOptions& options
       return Fail(code::kBadData, std::format("the column name {} is not UTF-8", Excerpt(name)),
                   std::string(kNotUtf8.remedy));
     }
-    dialect.columns.push_back({.name = names.Resolve(name)});
+    dialect.columns.push_back({.name = names.Resolve(name), .is_spelled = true});
   }
   dialect.is_padded = header.fields.size() > 1 &&
                       std::all_of(header.fields.begin() + 1, header.fields.end(),
                                   [](const std::string& name) { return name.starts_with(' '); });
-  FindSpellings(head.substr(header.end), options, types, dialect);
+  const auto body = ParseBody(head.substr(header.end), dialect);
+  if (dialect.delimiter == '\t' && !std::ranges::contains(options.nulls, kEscapedNull) &&
+      HasBareField(*body, [](std::string_view field) { return field == kEscapedNull; })) {
+    return Fail(code::kBadData,
+                "it has \\N for NULL, so it is a database's text format and not CSV",
+                "Export it as CSV or, if no other value has a backslash, pass --null '\\N'.");
+  }
+  dialect.quotes_all_text = header.is_all_quoted && !HasBareField(*body, IsWord);
+  FindSpellings(*body, options, types, dialect);
   return dialect;
 }
 

@@ -12,11 +12,13 @@ namespace shellcube::load {
 
 struct CsvDialect {
   char delimiter = ',';
-  std::size_t body_offset = 0;  // Past any byte-order mark, titles and the header.
-  bool is_padded = false;       // A space follows each delimiter.
+  std::size_t body_offset = 0;   // Past any byte-order mark, titles and the header.
+  bool is_padded = false;        // A space follows each delimiter.
+  bool quotes_all_text = false;  // As R does, so NA with no quotes is no text.
   std::vector<SourceColumn> columns;
 
   [[nodiscard]] arrow::csv::ParseOptions ParseOptions() const;
+  [[nodiscard]] arrow::csv::ParseOptions SkippingRaggedRows() const;
 };
 
 // The arguments are as in OpenSources. Errors don't name the file.

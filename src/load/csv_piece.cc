@@ -22,6 +22,7 @@ using Extent = EarlierPieces::Extent;
 constexpr std::size_t kWindowBytes = 16 << 10;
 constexpr std::size_t kWindowBytesEachColumn = 128;
 constexpr std::size_t kLexedBytes = 256 << 10;
+constexpr std::int32_t kAnyRows = std::numeric_limits<std::int32_t>::max();
 
 static_assert(TextBlock::kReadableAfter >= CsvColumns::kKeyBytes);
 
@@ -40,7 +41,7 @@ class CsvPiece : public Piece {
         dialect_(dialect),
         block_(std::move(block)),
         earlier_(earlier),
-        columns_(dialect.columns.size(), dialect.is_padded || options.trim, options.nulls) {
+        columns_(dialect, options) {
     earlier.extents.emplace_back(extent_.get_future());
     earlier.unfinished_row = unfinished_row_.get_future();
   }
@@ -58,11 +59,10 @@ class CsvPiece : public Piece {
   }
 
   std::string Locate(std::size_t row) override {
-    arrow::csv::ParseOptions parse = dialect_.ParseOptions();
-    parse.invalid_row_handler = [](const auto&) { return arrow::csv::InvalidRowResult::Skip; };
     std::uint32_t offset = 0;
     if (row > 0) {
-      std::ignore = arrow::csv::BlockParser(parse, width(), -1, static_cast<std::int32_t>(row))
+      std::ignore = arrow::csv::BlockParser(dialect_.SkippingRaggedRows(), width(), -1,
+                                            static_cast<std::int32_t>(row))
                         .Parse(text(), &offset);
     }
     return Place(row, text().find_first_not_of("\r\n", offset));
@@ -138,7 +138,7 @@ class CsvPiece : public Piece {
       ragged.emplace(row);
       return arrow::csv::InvalidRowResult::Error;
     };
-    arrow::csv::BlockParser parser(parse, width(), -1, std::numeric_limits<std::int32_t>::max());
+    arrow::csv::BlockParser parser(parse, width(), -1, kAnyRows);
     std::uint32_t used = 0;
     const arrow::Status status = parser.Parse(window, &used);
     if (ragged) {
@@ -147,11 +147,27 @@ class CsvPiece : public Piece {
                               Place(columns_.rows() + parser.num_rows(),
                                     ragged->text.data() - text().data()),
                               ragged->actual_columns, width()),
-                  "Put double quotes around any value that has the delimiter in it.");
+                  "Put double quotes around any value that has the delimiter in it, and give every "
+                  "column a name.");
     }
     SC_TRY(FromArrow(status, source_.path));
+    SC_TRY(CheckQuotes(window.substr(0, used)));
     columns_.Add(parser);
     return used;
+  }
+
+  Status CheckQuotes(std::string_view rows) const {
+    const std::optional<std::size_t> stray = FindTextAfterQuote(rows, dialect_.delimiter);
+    if (!stray) return {};
+    arrow::csv::BlockParser before(dialect_.SkippingRaggedRows(), width(), -1, kAnyRows);
+    std::uint32_t used = 0;
+    std::ignore = before.Parse(rows.substr(0, *stray), &used);
+    return Fail(code::kBadData,
+                std::format("{}: a value goes on after its closing double quote",
+                            Place(columns_.rows() + before.num_rows(),
+                                  rows.data() - text().data() + *stray)),
+                "Write a quote that is part of a value twice, and not after a backslash. In R, use "
+                "write.csv or qmethod = \"double\".");
   }
 
   [[nodiscard]] std::string_view text() const { return text_.text(); }

@@ -18,18 +18,43 @@ namespace shellcube::load {
 namespace {
 
 constexpr std::size_t kSampleRows = 100'000;
+// A hierarchy of plain integers with more members than this at its top is measures that agree.
+constexpr std::size_t kMostBands = 100;
 
 // What the words of a name say about an integer or text column.
-constexpr std::string_view kPeople[] = {"participant", "patient",  "person", "subject",   "eid",
-                                        "donor",       "customer", "user",   "individual"};
+constexpr std::string_view kPeople[] = {"participant", "patient", "person", "subject",
+                                        "subj",        "usubj",   "eid",    "donor",
+                                        "customer",    "cust",    "user",   "individual"};
 constexpr std::string_view kKeys[] = {"id", "key", "no", "number", "nr"};
 constexpr std::string_view kCategories[] = {
     "year",  "quarter", "month", "week",  "weekday", "day",   "hour", "code",     "type",
     "class", "group",   "band",  "stage", "grade",   "level", "flag", "category", "status"};
+constexpr std::string_view kAmounts[] = {"price",  "cost",  "revenue", "profit",
+                                         "amount", "total", "quantity"};
 
+// Names run words together, as in "custkey". Two letters at the end say too little, as in "paid".
 bool HasWord(std::string_view name, std::span<const std::string_view> words) {
   const std::vector<std::string> own = WordsOf(name);
-  return std::ranges::find_first_of(own, words) != own.end();
+  const auto matches = [](const std::string& mine, std::string_view word) {
+    return word.size() > 2 ? mine.ends_with(word) : mine == word;
+  };
+  return std::ranges::find_first_of(own, words, matches) != own.end();
+}
+
+// Such as "subject", "patient_no" or "PatientID".
+bool NamesAPerson(std::string_view name) {
+  const std::vector<std::string> own = WordsOf(name);
+  const auto is_among = [&](const std::string& word) { return std::ranges::contains(own, word); };
+  return std::ranges::any_of(kPeople, [&](std::string_view view) {
+    const std::string person(view);
+    if (is_among(person)) return own.size() == 1 || HasWord(name, kKeys);
+    return std::ranges::any_of(
+        kKeys, [&](std::string_view key) { return is_among(person + std::string(key)); });
+  });
+}
+
+bool NamesALevel(std::string_view name) {
+  return HasWord(name, kKeys) || HasWord(name, kCategories);
 }
 
 bool IsInteger(const pb::ColumnSchema& column) {
@@ -98,8 +123,7 @@ class Inference {
       for (std::size_t i = 0; i < names_.size(); ++i) {
         const std::size_t position = positions[file][std::to_underlying(kFirstUserColumn) + i];
         ColumnProfile profile;
-        profile.Observe(SC_TRY(piece->Read(position, true)), sources_[file]->columns[position],
-                        sources_[file]->is_csv);
+        profile.Observe(SC_TRY(piece->Read(position, true)), sources_[file]->columns[position]);
         const std::scoped_lock lock(mutex);
         profiles_[i].Merge(profile);
       }
@@ -123,9 +147,7 @@ class Inference {
   // Of the columns named for a person, the one with the most values.
   Status ChooseEntity() {
     for (std::size_t i = 0; i < names_.size(); ++i) {
-      const bool is_named = HasWord(names_[i], kPeople) &&
-                            (WordsOf(names_[i]).size() == 1 || HasWord(names_[i], kKeys));
-      if (is_named && (IsInteger(Column(i)) || Column(i).type() == pb::TYPE_TEXT) &&
+      if (NamesAPerson(names_[i]) && (IsInteger(Column(i)) || Column(i).type() == pb::TYPE_TEXT) &&
           (!entity_ || sample_[i].distinct > sample_[*entity_].distinct)) {
         entity_ = i;
       }
@@ -150,17 +172,22 @@ class Inference {
     for (std::size_t i = 0; i < names_.size(); ++i) {
       AddNotes(i);
       const pb::Type type = Column(i).type();
-      if (type == pb::TYPE_NUMERIC || type == pb::TYPE_DOUBLE) measures_.insert(i);
+      // One amount often follows from another, which would make them look like levels.
+      const bool is_amount =
+          IsInteger(Column(i)) && HasWord(names_[i], kAmounts) && !NamesALevel(names_[i]);
+      if (type == pb::TYPE_NUMERIC || type == pb::TYPE_DOUBLE || is_amount) measures_.insert(i);
       if (i == entity_ || measures_.contains(i)) continue;
       levels.push_back(i);
       columns.push_back(std::move(sample_[i]));
     }
     const auto entities = entity_ ? std::span(sample_[*entity_].codes) : std::span<std::uint32_t>();
     for (const std::vector<std::size_t>& chain : FindHierarchies(columns, entities)) {
-      const std::size_t top = levels[chain.front()];
-      if (chain.size() == 1 && IsInteger(Column(top)) && !HasWord(names_[top], kKeys) &&
-          !HasWord(names_[top], kCategories)) {
-        measures_.insert(top);
+      const auto is_number = [&](std::size_t level) {
+        return IsInteger(Column(levels[level])) && !NamesALevel(names_[levels[level]]);
+      };
+      if ((chain.size() == 1 || columns[chain.front()].distinct > kMostBands) &&
+          std::ranges::all_of(chain, is_number)) {
+        for (const std::size_t level : chain) measures_.insert(levels[level]);
         continue;
       }
       pb::DimensionSchema& dimension = *result_.schema.add_dimensions();
@@ -182,7 +209,7 @@ class Inference {
   std::string NameOf(const pb::DimensionSchema& dimension) {
     const std::string& top = dimension.levels(0).name();
     const std::string word = WordsOf(top).front();
-    const bool is_shared = dimension.levels_size() > 1 &&
+    const bool is_shared = dimension.levels_size() > 1 && word.size() > 2 &&
                            std::ranges::all_of(dimension.levels(), [&](const auto& level) {
                              return WordsOf(level.name()).front() == word;
                            });

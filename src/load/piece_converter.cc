@@ -1,6 +1,7 @@
 #include "load/piece_converter.h"
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/strings/ascii.h>
 
 #include <algorithm>
 #include <format>
@@ -90,12 +91,16 @@ class PieceConverter {
     for (std::size_t i = 0; i < source_.columns.size(); ++i) {
       if (!source_.columns[i].name.empty()) continue;
       const Cells cells = SC_TRY(piece_.Read(i, false));
-      const auto filled = std::ranges::find_if(cells.codes, std::identity());
+      // pandas and R begin each row with its number unless they are told not to.
+      const auto filled = std::ranges::find_if(cells.codes, [&](std::uint32_t code) {
+        return code != Cells::kNull &&
+               (i > 0 || !std::ranges::all_of(cells.entries[code], absl::ascii_isdigit));
+      });
       if (filled == cells.codes.end()) continue;
       return Fail(code::kBadData,
                   std::format("{}, column {}: the column has a value but no name",
                               piece_.Locate(filled - cells.codes.begin()), i + 1),
-                  "Remove the column. If it holds row numbers, export without them.");
+                  "Name the column, or remove it. If it holds row names, export without them.");
     }
     return {};
   }

@@ -14,6 +14,7 @@
 #include "load/column_names.h"
 #include "load/csv_source.h"
 #include "load/parquet_source.h"
+#include "load/partition_folders.h"
 
 namespace shellcube::load {
 namespace {
@@ -68,6 +69,10 @@ Result<std::unique_ptr<Source>> OpenSource(const fs::path& path, const ReadOptio
                 std::format("{} is a workbook, or a zip or xz archive", path.string()),
                 "Save it as CSV, which may be compressed with gzip, zstd, bzip2 or lz4.");
   }
+  if (head.starts_with("ARROW1")) {
+    return Fail(code::kUnsupported, std::format("{} is an Arrow or Feather file", path.string()),
+                "Save it as Parquet.");
+  }
   return OpenCsv(path, options, schema);
 }
 
@@ -106,7 +111,7 @@ Result<Sources> OpenSources(std::span<const fs::path> files, const ReadOptions& 
   }
   Sources sources(files.size());
   SC_TRY(ParallelFor(files.size(), CoreCount(), [&](std::size_t i) -> Status {
-    sources[i] = SC_TRY(OpenSource(files[i], fitted, schema));
+    sources[i] = WithPartitionColumns(SC_TRY(OpenSource(files[i], fitted, schema)), fitted, schema);
     return {};
   }));
   return sources;

@@ -51,7 +51,8 @@ class Piece {
 struct SourceColumn {
   std::string name;  // See ColumnNames. Spreadsheets write empty columns with no name.
   CellType type;
-  int precision = 0;  // Of a decimal, or the bits of an integer.
+  int precision = 0;        // Of a decimal, or the bits of an integer.
+  bool is_spelled = false;  // Its text may stand for any type, as in CSV.
 };
 
 // An open Source holds no descriptor until its pieces are asked for.

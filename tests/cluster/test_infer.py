@@ -5,6 +5,7 @@ import tomllib
 import pyarrow.parquet as pq
 import pytest
 
+from comparison import star_schema
 from harness import BIN, generate
 from typed_table import make_rows, write_csv
 
@@ -40,6 +41,15 @@ def test_strict_hierarchies_are_found_in_any_column_order(generated, tmp_path):
         ("visit_year integer", "visit_month text", "visit_date date"),
         ("home_province text", "home_district text", "home_postcode text"),
     }
+
+
+def test_it_finds_the_star_schema(tmp_path):
+    star_schema.write(tmp_path / "lineorder.parquet", orders=10_000, seed=1)
+    found = tomllib.loads(infer(tmp_path / "lineorder.parquet"))
+    truth = tomllib.loads(star_schema.SCHEMA)
+    assert found["entity"] == "lo_custkey bigint"
+    assert set(found["measures"]) == set(truth["measures"])
+    assert chains(found) >= {chain for chain in chains(truth) if "d_year" not in chain[0]}
 
 
 def test_types_hold_every_csv_value(tmp_path):

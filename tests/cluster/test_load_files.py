@@ -58,7 +58,20 @@ def recast(path, write_options=None, **types):
     pq.write_table(facts, path, **(write_options or {}))
 
 
+def as_r_writes(path, rows):
+    def field(value):
+        if isinstance(value, str):
+            return '"' + value.replace('"', '""') + '"'
+        return "NA" if value is None else str(value).upper()
+
+    lines = [("", *COLUMNS), *((str(number), *row) for number, row in enumerate(rows, 1))]
+    path.write_text("".join(",".join(map(field, line)) + "\n" for line in lines))
+    return path
+
+
 SPELLINGS = {
+    "r": lambda p: as_r_writes(p, ROWS),
+    "partitions": lambda p: pq.write_to_dataset(as_arrow(ROWS), p, ["region", "year"]),
     "parquet": lambda p: write_parquet(p, ROWS),
     "plain pages": lambda p: write_parquet(p, ROWS, use_dictionary=False, data_page_version="2.0"),
     "abandoned dictionary": lambda p: write_parquet(
@@ -131,10 +144,11 @@ def test_big_files_are_cut_into_pieces(table, tmp_path):
         (GOOD.replace("Nord", "S\xfcd"), r"column region (text): 'S\374d' is not UTF-8"),
         (GOOD.replace("Nord", "a\0b"), "has a NUL character"),
         (GOOD.replace("Nord", "x" * 5000), "longer than the limit"),
+        (GOOD.replace("Nord", r'"a \"b\""'), "goes on after its closing double quote"),
         (GOOD + ",1", "has 10 fields, but the header has 9"),
         (GOOD.replace("0.5", '"0.5'), "none closes it"),
     ],
-    ids=range(10),
+    ids=range(11),
 )
 def test_a_bad_row_refuses_the_whole_batch(untouched, tmp_path, row, expected):
     (tmp_path / "bad.csv").write_bytes(f"{HEADER}\n{GOOD}\n\n{row}\n{GOOD}\n".encode("latin-1"))
@@ -155,6 +169,10 @@ def test_a_bad_file_refuses_the_whole_batch(untouched, tmp_path):
     assert "lacks column 'score'" in refusal(HEADER.removesuffix(",score").encode())
     assert "two columns named 'cost'" in refusal(f"{HEADER},Cost".encode())
     assert "looks like data" in refusal(f"{GOOD}\n{HEADER}\n{GOOD}".encode())
+    assert "--null" in refusal(
+        f"{HEADER}\n{GOOD}\n".replace(",a,", r",\N,").replace(",", "\t").encode()
+    )
+    assert "no name" in refusal(f",{HEADER}\nfirst,{GOOD}".encode())
     assert "no header" in refusal(b"")
     assert "--encoding utf-16le" in refusal(HEADER.encode("utf-16le"))
     assert "is not valid UTF-16" in refusal(HEADER.encode("utf-16") + b"\0\xd8")
@@ -173,6 +191,13 @@ def test_options_settle_what_is_ambiguous(table, tmp_path):
     assert "--decimal" in table.refusal("load", "--batch", "a", *options, path)
     table.load("a", *options, "--decimal", "comma", path)
     table.assert_holds([(7, None, "a", 2024, datetime.date(2024, 2, 1), True, 1234, None, 1)])
+
+
+def test_na_is_null_only_where_text_would_have_quotes(table, tmp_path):
+    table.load("r", as_r_writes(tmp_path / "r.csv", [(7, "NA", None, *ROWS[0][3:])]))
+    (tmp_path / "a.csv").write_text(f"{HEADER}\n{GOOD.replace('Nord', 'NA')}\n")
+    table.load("plain", tmp_path / "a.csv")
+    assert set(table.query("SELECT region, clinic FROM {}")) == {("NA", None), ("NA", "a")}
 
 
 def test_another_encoding_is_named_by_an_option(shared_cluster, tmp_path):

@@ -32,6 +32,11 @@ RC_GTEST_PROP(EndOfWholeRows, AgreesWithTheParser, ()) {
   RC_ASSERT(end.value_or(parsed) == parsed);
 }
 
+TEST(FindTextAfterQuote, PassesOverQuotesInsideBareValues) {
+  EXPECT_EQ(FindTextAfterQuote("5\" needle,\"a\"\"b\" ,\"\"\n", ','), std::nullopt);
+  EXPECT_EQ(FindTextAfterQuote("5\",\"a\\\"b\\\"\"\n", ','), 7);
+}
+
 using Table = std::vector<std::vector<std::string>>;
 
 Table TableOf(CsvColumns& columns, std::size_t width) {
@@ -84,14 +89,16 @@ TEST_P(ListedFields, AreWhatTheParserFinds) {
     ListFields({text.data(), size}, ',', width, list);
     RC_ASSERT(is_damaged || list.bytes == size);
 
-    const std::vector<std::string> nulls = {"NA"};
-    CsvColumns listed(width, trims, nulls);
+    const CsvDialect dialect{.columns = std::vector<SourceColumn>(width)};
+    const ReadOptions options{.nulls = {"NA"}, .trim = trims};
+    CsvColumns listed(dialect, options);
     listed.Add(text.data(), list);
     arrow::csv::BlockParser parser(CsvDialect().ParseOptions(), static_cast<int>(width));
     std::uint32_t used = 0;
     RC_ASSERT(parser.Parse(std::string_view(text).substr(0, list.bytes), &used).ok());
     RC_ASSERT(used == list.bytes);
-    CsvColumns parsed(width, trims, nulls);
+    RC_ASSERT(!FindTextAfterQuote({text.data(), used}, ','));
+    CsvColumns parsed(dialect, options);
     parsed.Add(parser);
     RC_ASSERT(TableOf(listed, width) == TableOf(parsed, width));
   }));

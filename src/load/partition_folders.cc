@@ -1,0 +1,99 @@
+#include "load/partition_folders.h"
+
+#include <arrow/util/uri.h>
+
+#include <algorithm>
+#include <ranges>
+
+#include "load/column_names.h"
+
+namespace shellcube::load {
+namespace {
+
+using Constants = std::vector<std::optional<std::string>>;
+
+constexpr std::string_view kNullFolders[] = {"", "__HIVE_DEFAULT_PARTITION__", "NULL"};
+
+class PartitionPiece : public Piece {
+ public:
+  PartitionPiece(std::unique_ptr<Piece> own, std::size_t own_columns, const Constants& constants)
+      : own_(std::move(own)), own_columns_(own_columns), constants_(constants) {}
+
+  Result<std::size_t> Open() override { return rows_ = SC_TRY(own_->Open()); }
+
+  Result<Cells> Read(std::size_t column, bool repeats) override {
+    if (column < own_columns_) return own_->Read(column, repeats);
+    Cells cells;
+    if (const auto& value = constants_[column - own_columns_]) cells.entries.emplace_back(*value);
+    cells.codes.assign(rows_, cells.entries.size() - 1);
+    return cells;
+  }
+
+  std::string Locate(std::size_t row) override { return own_->Locate(row); }
+  [[nodiscard]] std::uint64_t bytes() const override { return own_->bytes(); }
+
+ private:
+  const std::unique_ptr<Piece> own_;
+  const std::size_t own_columns_;
+  const Constants& constants_;
+  std::size_t rows_ = 0;
+};
+
+class PartitionSource : public Source {
+ public:
+  PartitionSource(std::unique_ptr<Source> file, std::vector<SourceColumn> all, Constants constants)
+      : Source(*file), file_(std::move(file)), constants_(std::move(constants)) {
+    columns = std::move(all);
+  }
+
+  Result<std::unique_ptr<Piece>> Next() override {
+    std::unique_ptr<Piece> piece = SC_TRY(file_->Next());
+    return piece ? Widen(std::move(piece)) : nullptr;
+  }
+
+  Result<std::vector<std::unique_ptr<Piece>>> Sample(std::size_t count, std::size_t rows) override {
+    std::vector<std::unique_ptr<Piece>> pieces = SC_TRY(file_->Sample(count, rows));
+    for (std::unique_ptr<Piece>& piece : pieces) piece = Widen(std::move(piece));
+    return pieces;
+  }
+
+ private:
+  [[nodiscard]] std::unique_ptr<Piece> Widen(std::unique_ptr<Piece> piece) const {
+    return std::make_unique<PartitionPiece>(std::move(piece), file_->columns.size(), constants_);
+  }
+
+  const std::unique_ptr<Source> file_;
+  const Constants constants_;
+};
+
+}  // namespace
+
+std::unique_ptr<Source> WithPartitionColumns(std::unique_ptr<Source> file,
+                                             const ReadOptions& options,
+                                             const pb::TableSchema* schema) {
+  if (!file->path.parent_path().native().contains('=')) return file;
+  const ColumnNames names(schema);
+  std::vector<SourceColumn> columns = file->columns;
+  Constants constants;
+  const std::filesystem::path folders = file->path.parent_path().lexically_normal();
+  // Of two folders that name one column, the inner counts.
+  for (const std::string folder : folders | std::views::reverse) {
+    const std::size_t equals = folder.find('=');
+    if (equals == 0 || equals == std::string::npos) continue;
+    const std::string name = names.Resolve(arrow::util::UriUnescape(folder.substr(0, equals)));
+    if ((schema != nullptr && !names.Has(name)) ||
+        std::ranges::contains(columns, name, &SourceColumn::name)) {
+      continue;
+    }
+    columns.push_back({.name = name, .is_spelled = true});
+    columns.back().type.spelling.date_order = options.spelling.date_order;
+    const std::string value = folder.substr(equals + 1);
+    auto& constant = constants.emplace_back();
+    if (!std::ranges::contains(kNullFolders, value)) constant = arrow::util::UriUnescape(value);
+  }
+  if (constants.empty()) return file;
+  return std::make_unique<PartitionSource>(std::move(file), std::move(columns),
+                                           std::move(constants));
+}
+
+}  // namespace shellcube::load

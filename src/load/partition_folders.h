@@ -1,0 +1,16 @@
+// Columns that are in the names of a file's folders, as in year=2026/part-0.parquet. Spark, DuckDB
+// and pyarrow leave them out of the file itself.
+#pragma once
+
+#include <memory>
+
+#include "load/source.h"
+
+namespace shellcube::load {
+
+// `file`, with each such column that it lacks and, if there is a `schema`, that the table has.
+std::unique_ptr<Source> WithPartitionColumns(std::unique_ptr<Source> file,
+                                             const ReadOptions& options,
+                                             const pb::TableSchema* schema);
+
+}  // namespace shellcube::load
