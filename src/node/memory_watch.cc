@@ -3,11 +3,9 @@
 #include <mimalloc.h>
 
 #include <algorithm>
-#include <fstream>
-#include <optional>
-#include <string>
 #include <utility>
 
+#include "base/file.h"
 #include "base/paging.h"
 #include "cluster/control_group.h"
 #include "fragment/ranked_bits.h"
@@ -26,16 +24,6 @@ constexpr std::clock_t kIdleCpuTime = CLOCKS_PER_SEC / 20;
 // By default only whole huge pages go back, and after a load a few live blocks hold on to dozens.
 constexpr int kSmallestReturnKib = 64;
 constexpr int kHurriedPurgeDelayMs = 100;
-
-// The number that follows the word `name` in a file of the kernel's.
-std::optional<std::uint64_t> ReadFigure(const std::filesystem::path& path, std::string_view name) {
-  std::ifstream file(path);
-  std::uint64_t figure = 0;
-  for (std::string word; file >> word;) {
-    if (word == name && file >> figure) return figure;
-  }
-  return std::nullopt;
-}
 
 std::uint64_t HeldBytes() { return ReadFigure("/proc/self/status", "RssAnon:").value_or(0) << 10; }
 

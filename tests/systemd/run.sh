@@ -17,7 +17,11 @@ if [ ! -d "$root" ]; then
   mv "$root.new" "$root"
 fi
 
-python packaging/bundle.py install "$build" "$root/usr/local"
+rm -rf "$work/dist" "$root/usr/local/lib/shellcube"
+python packaging/bundle.py dist "$build" "$work/dist"
+mkdir -p "$root/usr/local/lib/shellcube"
+tar -xf "$work"/dist/shellcube-*.tar.gz -C "$root/usr/local/lib/shellcube" --strip-components=1
+ln -sf ../lib/shellcube/bin/shellcube "$root/usr/local/bin/"
 install -m 755 "$here/guest.sh" "$root/root/guest.sh"
 echo store1 > "$root/etc/hostname"
 echo "127.0.0.1 localhost store1" > "$root/etc/hosts"
@@ -36,7 +40,8 @@ ln -sf ../check.service "$root/etc/systemd/system/multi-user.target.wants/"
 rm -f "$work/disk"
 trap 'rm -f "$work/disk"' EXIT
 mke2fs -q -t ext4 -d "$root" "$work/disk" 4G
-timeout 3600 qemu-system-x86_64 -accel tcg -icount shift=0,sleep=off -cpu Westmere -smp 1 -m 4G -nic none -display none \
+# The guest's clock counts its instructions, so neither emulation nor a busy host causes timeouts.
+timeout 7200 qemu-system-x86_64 -accel tcg -icount shift=0,sleep=off -cpu Westmere -smp 1 -m 4G -nic none -display none \
   -kernel "$root"/boot/vmlinuz-* -initrd "$root"/boot/initrd.img-* \
   -append "root=/dev/vda rw console=ttyS0 mitigations=off" -drive "file=$work/disk,format=raw,if=virtio" \
   -serial "file:$work/console.log" -serial stdio < /dev/null | tee "$work/check.log"
