@@ -68,7 +68,7 @@ general cure is to be woken less often.
 | Idea | Why it looked good | Result, side by side |
 |---|---|---|
 | Reuse the block just freed (`reuse_freed_blocks.patch`) | `mi_new` was 1.4% of the scan threads, all of it cache misses | Nodes' CPU over PostgreSQL's, three runs: 9.9, 10.7, 11.1 without, and 10.5, 10.6, 11.1 with |
-| Run the 48 oldest scans over one slice before the next (`slice_by_slice.patch`) | Popular columns would stay in the shared cache | Scan threads took 9.9 and 9.7 ms without, and 11.2 and 10.7 with. Run in turn, 10.3 and 9.5 against 11.5 and 9.2. Other programs shared that cache, and it wasn't tried on a quiet machine |
+| Run the 48 oldest scans over one slice before the next | Popular columns would stay in the shared cache | Scan threads took 9.9 and 9.7 ms without, and 11.2 and 10.7 with. Run in turn, 10.3 and 9.5 against 11.5 and 9.2. Other programs shared that cache, and it wasn't tried on a quiet machine. [A later build](scan-kernels.md) was, and is `slices_together.patch` |
 | Let requests and replies wait 5 ms to share a packet (`linger.patch`) | Each message is a system call and a wake-up | At 1,800 queries a second on 2.5 million rows, network threads took 204 and 215 µs without, and 216 and 197 with. A busy machine batches by itself |
 
 Two more were costed and not built. The pin and its release are 12% of the backend and two wake-ups,

@@ -1,9 +1,15 @@
 """A small table whose answers are known, for tests of the path that a query takes."""
 
 import random
+import threading
+import time
 import tomllib
 import urllib.request
 from collections import Counter, defaultdict
+
+import psycopg
+
+from harness import wait_until
 
 SCHEMA = """
 table = "facts"
@@ -63,3 +69,50 @@ def metric(cluster, member, name):
     with urllib.request.urlopen(f"http://127.0.0.1:{port}/metrics") as page:
         lines = page.read().decode().splitlines()
     return sum(float(line.split()[-1]) for line in lines if line.startswith(f"shellcube_{name}"))
+
+
+def check_under_faults(facts, faults, expected=None, clients=8, each=10):
+    """Every answer must be right, and every client must get more after every fault.
+
+    `expected` maps statements, which the clients share out, to their answers.
+    """
+    statements = list((expected or {BY_REGION: facts.by_region()}).items())
+    answers = [0] * clients
+    failures = []
+    stop = threading.Event()
+
+    def client(index):
+        sql, rows = statements[index % len(statements)]
+        try:
+            with facts.connect() as connection:
+                while not stop.is_set():
+                    assert connection.execute(sql).fetchall() == rows
+                    answers[index] += 1
+                    time.sleep(0.002)
+        except (AssertionError, psycopg.Error) as failure:
+            failures.append(failure)
+
+    def await_answers():
+        wanted = max(answers) + each
+        wait_until(lambda: failures or min(answers) >= wanted)
+        assert not failures
+
+    threads = [threading.Thread(target=client, args=[i], daemon=True) for i in range(clients)]
+    for thread in threads:
+        thread.start()
+    try:
+        await_answers()
+        for fault in faults:
+            fault()
+            await_answers()
+    finally:
+        stop.set()
+    for thread in threads:
+        thread.join()
+    assert not failures
+
+
+def pause_each(cluster, names):
+    for name in names:
+        yield lambda name=name: cluster.pause(name)
+        yield lambda name=name: cluster.resume(name)

@@ -29,6 +29,7 @@ Status Serve(cluster::Daemon& daemon) {
   const Coordinator::Options options = SC_TRY(OptionsFor(daemon));
   const auto network =
       SC_TRY(net::Network::Create(daemon.credentials(), std::clamp(daemon.threads() / 2, 1, 4)));
+  network->LimitReceiving(options.memory_bytes / 4);
   cluster::Cluster cluster(daemon.config(), *network);
   Coordinator coordinator(cluster, options);
   const absl::Cleanup stop_network = [&] { network->Stop(); };

@@ -28,6 +28,11 @@ constexpr std::size_t kShortBytes = 16 << 10;
 
 thread_local bool sends_for_itself = false;
 
+Error NoRoom(std::string_view sqlstate) {
+  return {std::string(sqlstate), "a member is receiving more at once than its memory allows",
+          "Try again later, or raise its memory_mib."};
+}
+
 void Tune(tcp::socket& socket) {
   const auto set = [&](int level, int option, int value) {
     setsockopt(socket.native_handle(), level, option, &value, sizeof value);
@@ -63,6 +68,7 @@ Connection::Connection(std::shared_ptr<Loop> loop, tcp::socket socket, SSL_CTX& 
       server_(std::move(server)),
       timer_(loop_->io),
       received_(kFirstReadBytes, '\0'),
+      inbox_(loop_->inbox_room),
       socket_(std::move(socket)),
       tls_(context, !server_) {}
 
@@ -154,17 +160,13 @@ Status Connection::Decrypt(std::string_view ciphertext) {
 }
 
 void Connection::OnRequest(Incoming request) {
+  if (request.kind == Kind::kCancel) return OnCancel(request.id);
   Lock lock(mutex_);
-  if (request.kind == Kind::kCancel) {
-    const auto entry = calls_.extract(request.id);
-    lock.unlock();
-    if (const auto call = entry ? entry.mapped().lock() : nullptr) call->Cancel();
-    return;
-  }
   const auto body = request.attachment.owner;
   auto call = std::make_shared<Call>(shared_from_this(), request.id, std::move(request.attachment));
   calls_[request.id] = call;
   lock.unlock();
+  if (request.refused) return call->Fail(NoRoom(code::kOverloaded));
   const auto method = methods_->find(request.method);
   if (method == methods_->end()) {
     return call->Fail(Fail(code::kUnsupported, std::format("unknown request {}", request.method),
@@ -178,6 +180,15 @@ void Connection::OnRequest(Incoming request) {
                           .error());
   }
   method->second.handler(request.message, std::move(call));
+}
+
+void Connection::OnCancel(std::uint64_t id) {
+  Lock lock(mutex_);
+  const auto entry = calls_.extract(id);
+  // The client holds what it has of a long reply until it hears that no more will come.
+  const bool is_cut_short = outbox_.Drop(id).value_or(0) > 0;
+  is_cut_short ? Enqueue({.kind = Kind::kCancel, .id = id}, std::move(lock)) : lock.unlock();
+  if (const auto call = entry ? entry.mapped().lock() : nullptr) call->cancellation_.Cancel();
 }
 
 void Connection::Answer(Outgoing reply) {
@@ -208,6 +219,7 @@ void Connection::OnReply(Incoming reply) {
   lock.unlock();
   if (!entry) return;
   const RawCallback& done = entry.mapped().done;
+  if (reply.refused) return done(std::unexpected(NoRoom(code::kOutOfMemory)));
   if (reply.kind == Kind::kReply) {
     const auto body = reply.attachment.owner;
     return done(Reply<std::string_view>{reply.message, std::move(reply.attachment)});
@@ -223,7 +235,8 @@ void Connection::Abandon(std::uint64_t id, const Error& why) {
   Lock lock(mutex_);
   const auto entry = pending_.extract(id);
   if (!entry) return;
-  outbox_.Drop(id) ? lock.unlock() : Enqueue({.kind = Kind::kCancel, .id = id}, std::move(lock));
+  const bool is_unsent = outbox_.Drop(id) == 0;
+  is_unsent ? lock.unlock() : Enqueue({.kind = Kind::kCancel, .id = id}, std::move(lock));
   entry.mapped().done(std::unexpected(why));
 }
 
@@ -332,7 +345,7 @@ void Connection::Close(const Error& why) {
   }
   for (const auto& [id, request] : pending) request.done(std::unexpected(why));
   for (const auto& [id, weak] : calls) {
-    if (const auto call = weak.lock()) call->Cancel();
+    if (const auto call = weak.lock()) call->cancellation_.Cancel();
   }
 }
 

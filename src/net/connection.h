@@ -36,6 +36,8 @@ std::pair<std::string, std::string> SplitAddress(const std::string& address);
 
 // A network thread.
 struct Loop {
+  explicit Loop(std::shared_ptr<InboxRoom> room) : inbox_room(std::move(room)) {}
+
   // The calling thread's, or null.
   static Loop*& Current() {
     thread_local Loop* current = nullptr;
@@ -53,6 +55,7 @@ struct Loop {
   // From any thread. Null if there is no connection to that server.
   std::shared_ptr<Connection> FindClient(const Peer& server);
 
+  const std::shared_ptr<InboxRoom> inbox_room;  // The same for all of a network's loops.
   asio::io_context io{1};
   asio::executor_work_guard<asio::io_context::executor_type> work = asio::make_work_guard(io);
   absl::flat_hash_set<std::shared_ptr<Connection>> connections;  // For its own thread.
@@ -95,6 +98,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   Status Receive(std::string_view ciphertext);
   Status Decrypt(std::string_view ciphertext);
   void OnRequest(Incoming request);
+  void OnCancel(std::uint64_t id);
   void OnReply(Incoming reply);
   void OnTimer();
   [[nodiscard]] Error Unreachable(std::string_view why, std::string remedy = {}) const;

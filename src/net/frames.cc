@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <bit>
-#include <cstring>
 #include <format>
 
 #include "net/rpc.h"
@@ -52,16 +51,16 @@ void Outbox::Push(Outgoing message) {
   (HeaderOf(message).body_bytes() <= kChunkBytes ? short_ : long_).push_back({std::move(message)});
 }
 
-bool Outbox::Drop(std::uint64_t id) {
+std::optional<std::size_t> Outbox::Drop(std::uint64_t id) {
   for (auto* queue : {&short_, &long_}) {
     const auto found =
         std::ranges::find(*queue, id, [](const Entry& entry) { return entry.message.id; });
     if (found == queue->end()) continue;
-    const bool unsent = found->sent == 0;
+    const std::size_t sent = found->sent;
     queue->erase(found);
-    return unsent;
+    return sent;
   }
-  return false;
+  return std::nullopt;
 }
 
 void Outbox::Drain(std::string& out, std::size_t enough) {
@@ -73,9 +72,17 @@ void Outbox::Drain(std::string& out, std::size_t enough) {
   }
 }
 
+bool InboxRoom::Take(std::uint64_t bytes) {
+  const std::uint64_t before = used_bytes.fetch_add(bytes);
+  if (before == 0 || before + bytes <= limit_bytes) return true;
+  used_bytes -= bytes;
+  return false;
+}
+
 Status Inbox::Feed(std::string_view bytes, absl::FunctionRef<void(Incoming)> deliver) {
   const auto take = [&bytes](void* base, std::size_t& filled, std::size_t wanted) {
-    const std::size_t taken = bytes.copy(static_cast<char*>(base) + filled, wanted);
+    const std::size_t taken = std::min(bytes.size(), wanted);
+    if (base != nullptr) bytes.copy(static_cast<char*>(base) + filled, taken);
     bytes.remove_prefix(taken);
     filled += taken;
     return taken;
@@ -92,6 +99,18 @@ Status Inbox::Feed(std::string_view bytes, absl::FunctionRef<void(Incoming)> del
   return {};
 }
 
+Inbox::Assembly Inbox::Begin() const {
+  const std::size_t bytes = header_.body_bytes();
+  Assembly assembly{.header = header_};
+  if (bytes > kChunkBytes) {
+    if (!room_->Take(bytes)) return assembly;
+    assembly.reservation = {nullptr,
+                            [room = room_, bytes](const void*) { room->used_bytes -= bytes; }};
+  }
+  assembly.body = std::make_shared_for_overwrite<std::uint64_t[]>((bytes / 8) + 1);
+  return assembly;
+}
+
 Status Inbox::BeginChunk() {
   if (header_.version != kProtocolVersion) {
     return Fail(code::kProtocol,
@@ -101,13 +120,7 @@ Status Inbox::BeginChunk() {
   }
   SC_TRY(CheckSize(header_.message_bytes, header_.attachment_bytes));
   auto earlier = unfinished_.extract(header_.id);
-  if (earlier && header_.kind != Kind::kCancel) {
-    current_ = std::move(earlier.mapped());
-  } else {
-    current_ = {
-        .header = header_,
-        .body = std::make_shared_for_overwrite<std::uint64_t[]>((header_.body_bytes() / 8) + 1)};
-  }
+  current_ = earlier && header_.kind != Kind::kCancel ? std::move(earlier.mapped()) : Begin();
   chunk_left_ = header_.chunk_bytes;
   if (header_.kind > Kind::kCancel ||
       chunk_left_ > current_.header.body_bytes() - current_.filled) {
@@ -123,6 +136,8 @@ void Inbox::EndChunk(absl::FunctionRef<void(Incoming)> deliver) {
     unfinished_.emplace(header.id, std::move(current_));
     return;
   }
+  current_.reservation = nullptr;
+  if (!current_.body) return deliver({.kind = header.kind, .id = header.id, .refused = true});
   const std::string_view body(reinterpret_cast<const char*>(current_.body.get()), current_.filled);
   deliver({.kind = header.kind,
            .id = header.id,

@@ -4,9 +4,11 @@
 #include <absl/container/flat_hash_map.h>
 #include <absl/functional/function_ref.h>
 
+#include <atomic>
 #include <cstdint>
 #include <deque>
 #include <memory>
+#include <optional>
 #include <string>
 #include <string_view>
 
@@ -51,8 +53,8 @@ class Outbox {
  public:
   // Requires: it passes CheckSize.
   void Push(Outgoing message);
-  // Forgets what is left of a message. Returns whether the peer has been sent none of it.
-  bool Drop(std::uint64_t id);
+  // Forgets what is left of a message. Gives how much of it had been sent, if any was left.
+  std::optional<std::size_t> Drop(std::uint64_t id);
   // Appends frames until `out` has `enough` bytes or nothing is left.
   void Drain(std::string& out, std::size_t enough);
   [[nodiscard]] bool empty() const { return short_.empty() && long_.empty(); }
@@ -73,22 +75,38 @@ struct Incoming {
   std::string_view method;
   std::string_view message;
   Bytes attachment;
+  bool refused = false;  // There was no room for it, so it has only its kind and id.
+};
+
+// Memory for the long messages that a process has begun to receive. Thread-safety: any thread.
+struct InboxRoom {
+  // One message may always be on its way, whatever its size. False takes nothing.
+  [[nodiscard]] bool Take(std::uint64_t bytes);
+
+  std::atomic<std::uint64_t> limit_bytes = UINT64_MAX;
+  std::atomic<std::uint64_t> used_bytes = 0;
 };
 
 class Inbox {
  public:
+  explicit Inbox(std::shared_ptr<InboxRoom> room = std::make_shared<InboxRoom>())
+      : room_(std::move(room)) {}
+
   // Takes the stream in pieces of any size. After an error the stream can't go on.
   Status Feed(std::string_view bytes, absl::FunctionRef<void(Incoming)> deliver);
 
  private:
   struct Assembly {
     FrameHeader header;
-    std::shared_ptr<std::uint64_t[]> body;
+    std::shared_ptr<std::uint64_t[]> body;  // Null if it is refused.
+    std::shared_ptr<const void> reservation;
     std::size_t filled = 0;
   };
+  [[nodiscard]] Assembly Begin() const;
   Status BeginChunk();
   void EndChunk(absl::FunctionRef<void(Incoming)> deliver);
 
+  std::shared_ptr<InboxRoom> room_;
   FrameHeader header_;
   std::size_t header_filled_ = 0;
   std::size_t chunk_left_ = 0;

@@ -27,22 +27,8 @@ Call::~Call() {
 }
 
 void Call::OnCancel(std::function<void()> task) {
-  {
-    const std::scoped_lock lock(mutex_);
-    if (answered_) return;
-    if (!cancelled_) return on_cancel_.swap(task);
-  }
-  task();
-}
-
-void Call::Cancel() {
-  std::function<void()> task;
-  {
-    const std::scoped_lock lock(mutex_);
-    cancelled_ = true;
-    task.swap(on_cancel_);
-  }
-  if (task) task();
+  if (!answered_) cancellation_.Then(std::move(task));
+  if (answered_) cancellation_.Then(nullptr);  // Finish may have come between the two.
 }
 
 void Call::Respond(const google::protobuf::Message& message, Bytes attachment) {
@@ -62,12 +48,8 @@ void Call::Fail(const Error& error) {
 }
 
 void Call::Finish(bool failed, std::string message, Bytes attachment) {
-  std::function<void()> unneeded;
-  {
-    const std::scoped_lock lock(mutex_);
-    if (answered_.exchange(true)) return;
-    unneeded.swap(on_cancel_);
-  }
+  if (answered_.exchange(true)) return;
+  cancellation_.Then(nullptr);
   connection_->Answer({.kind = failed ? Kind::kFailure : Kind::kReply,
                        .id = id_,
                        .message = std::move(message),
@@ -82,6 +64,7 @@ struct Network::Impl {
 
   TlsContext tls;
   Methods methods;
+  const std::shared_ptr<InboxRoom> inbox_room = std::make_shared<InboxRoom>();
   std::vector<std::shared_ptr<Loop>> loops;
   std::vector<std::jthread> threads;
   std::optional<tcp::acceptor> acceptor;  // On the first loop.
@@ -130,11 +113,12 @@ Result<std::unique_ptr<Network>> Network::Create(const Credentials& credentials,
   auto impl = std::make_unique<Impl>(credentials);
   SC_TRY(impl->tls.Current());
   for (int i = 0; i < std::max(threads, 1); ++i) {
-    impl->threads.emplace_back([loop = impl->loops.emplace_back(std::make_shared<Loop>())] {
-      pthread_setname_np(pthread_self(), "network");
-      Loop::Current() = loop.get();
-      loop->io.run();
-    });
+    impl->threads.emplace_back(
+        [loop = impl->loops.emplace_back(std::make_shared<Loop>(impl->inbox_room))] {
+          pthread_setname_np(pthread_self(), "network");
+          Loop::Current() = loop.get();
+          loop->io.run();
+        });
   }
   impl->timers = std::make_shared<Timers>(impl->loops.front());
   return std::unique_ptr<Network>(new Network(std::move(impl)));
@@ -178,6 +162,8 @@ Status Network::Listen(const std::string& address) {
   loop.Post([this] { impl_->Accept(); });
   return {};
 }
+
+void Network::LimitReceiving(std::uint64_t bytes) { impl_->inbox_room->limit_bytes = bytes; }
 
 std::uint16_t Network::port() const { return impl_->port; }
 

@@ -12,13 +12,13 @@
 #include <functional>
 #include <future>
 #include <memory>
-#include <mutex>
 #include <string>
 #include <utility>
 #include <vector>
 
 #include "base/bytes.h"
 #include "base/error.h"
+#include "net/cancellation.h"
 
 namespace shellcube::net {
 
@@ -72,7 +72,7 @@ class Call {
 
   [[nodiscard]] const Bytes& attachment() const { return attachment_; }
   // Set when the caller cancels, times out or disconnects.
-  [[nodiscard]] const std::atomic<bool>& cancelled() const { return cancelled_; }
+  [[nodiscard]] const std::atomic<bool>& cancelled() const { return cancellation_.flag(); }
   // Runs `task` when that happens, or now if it has, unless the call is answered first.
   void OnCancel(std::function<void()> task);
 
@@ -81,16 +81,13 @@ class Call {
 
  private:
   friend class Connection;
-  void Cancel();
   void Finish(bool failed, std::string message, Bytes attachment);
 
   const std::shared_ptr<Connection> connection_;
   const std::uint64_t id_;
   const Bytes attachment_;
-  std::atomic<bool> cancelled_ = false;
   std::atomic<bool> answered_ = false;
-  std::mutex mutex_;
-  std::function<void()> on_cancel_;
+  Cancellation cancellation_;
 };
 
 // From now on, the calling thread sends its own short messages, which is cheaper than waking a
@@ -111,6 +108,10 @@ class Network {
   // before destroying what handlers use. Later requests fail at once, on the caller's thread.
   // Requires: not on a network thread.
   void Stop();
+
+  // Bounds the long messages that are partly received, all together, unless there is only one. A
+  // request past it fails with code::kOverloaded, and a reply with code::kOutOfMemory.
+  void LimitReceiving(std::uint64_t bytes);
 
   // Requires: Listen has not been called yet.
   template <class Request>

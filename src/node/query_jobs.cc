@@ -16,28 +16,16 @@ namespace {
 using namespace std::chrono_literals;
 using Clock = QueryScheduler::Clock;
 
-Result<pb::Cuboid> ParseCuboid(const net::Call& call) {
-  if (call.cancelled()) return Fail(code::kCancelled, "the query was cancelled");
-  pb::Cuboid cuboid;
-  if (!cuboid.ParseFromString(call.attachment().view)) {
-    return Fail(code::kProtocol, "the request's cuboid is malformed");
-  }
-  return cuboid;
-}
-
-Error TooLarge() {
-  return Fail(code::kOutOfMemory, "the groups are too many for one merger").error();
-}
-
-void Respond(const QueryCall& query, pb::ScanReply& reply, const Result<query::Partial>& partial) {
-  if (!partial) return query.call->Fail(partial.error());
-  if (query.most_reply_bytes != 0 && cluster::DecodedBytes(*partial) > query.most_reply_bytes) {
-    return query.call->Fail(TooLarge());
-  }
+void Respond(const QueryCall& query, pb::ScanReply reply, const pb::Cuboid& cuboid,
+             Result<query::Partial> partial) {
+  if (!partial) return query.asker->Decline(std::unexpected(partial.error()));
   reply.set_backlog(query.scheduler.backlog());
   reply.set_short_of_memory(IsShortOfMemory());
-  const Bytes encoded = cluster::EncodeForReply(*partial, reply);
-  query.call->Respond(reply, encoded);
+  query.asker->Answer(std::move(reply), cuboid, *std::move(partial));
+}
+
+Status Unless(const std::atomic<bool>& cancelled) {
+  return cancelled ? Fail(code::kCancelled, "the query was cancelled") : Status();
 }
 
 class ScanJob final : public QueryJob {
@@ -49,13 +37,12 @@ class ScanJob final : public QueryJob {
         memory_limit_bytes_(limits.memory_bytes),
         lanes_(std::min(limits.lanes, slices_.size())) {}
 
-  [[nodiscard]] bool cancelled() const override { return query_.call->cancelled(); }
+  [[nodiscard]] bool cancelled() const override { return query_.asker->cancelled(); }
 
   Progress Step(std::size_t step, std::size_t lane_index) override {
     Lane& lane = lanes_.at(lane_index);
     const auto started = Clock::now();
     if (step == 0) lane.work.set_queue_us((started - query_.received) / 1us);
-    std::call_once(planned_, [this] { plan_ = Plan(); });
     lane.outcome = Scan(*slices_[step], lane);
     lane.spent += Clock::now() - started;
     return {.go_on = lane.outcome.has_value(), .memory_bytes = memory_bytes_};
@@ -72,13 +59,13 @@ class ScanJob final : public QueryJob {
     std::vector<query::Partial> parts;
     for (std::size_t i = 0; i < lanes_.size(); ++i) {
       Lane& lane = lanes_[i];
-      if (!lane.outcome) return query_.call->Fail(lane.outcome.error());
+      if (!lane.outcome) return query_.asker->Decline(std::unexpected(lane.outcome.error()));
       CloseLane(i);
       if (lane.partial) parts.push_back(*std::move(lane.partial));
       lane.work.set_scan_us(lane.spent / 1us);
       cluster::AddWork(*reply.mutable_work(), lane.work);
     }
-    Respond(query_, reply, query::Merge(cuboid_, std::move(parts)));
+    Respond(query_, std::move(reply), cuboid_, query::Merge(cuboid_, std::move(parts)));
   }
 
  private:
@@ -92,24 +79,25 @@ class ScanJob final : public QueryJob {
   };
 
   Result<std::shared_ptr<const query::ScanPlan>> Plan() {
-    cuboid_ = SC_TRY(ParseCuboid(*query_.call));
+    cuboid_ = SC_TRY(ParseCuboid(query_.asker->cuboid()));
     return query::PlanScan(cuboid_);
   }
 
   Status Scan(CachedShard& shard, Lane& lane) {
+    SC_TRY(Unless(query_.asker->cancelled()));
+    std::call_once(planned_, [this] { plan_ = Plan(); });
     if (!lane.scanner) lane.scanner.emplace(SC_TRY(plan_), memory_limit_bytes_);
-    if (cancelled()) return Fail(code::kCancelled, "the query was cancelled");
     const auto open = SC_TRY(shard.Open());
     if (!open->slice) return Fail(code::kProtocol, "a cube fragment was named as a slice");
     const auto started = Clock::now();
-    const auto stats = lane.scanner->Scan(*open->slice, query_.call->cancelled());
+    const auto stats = lane.scanner->Scan(*open->slice, query_.asker->cancelled());
     SC_TRY(shard.Vouch(*open, stats.transform([](const query::ScanStats&) {})));
     Count(*open, *stats, lane);
     CountSliceScan(shard.key(), *stats, Clock::now() - started);
 
     const std::size_t held = lane.scanner->memory_bytes();
     if ((memory_bytes_ += held - std::exchange(lane.memory_bytes, held)) <= memory_limit_bytes_) {
-      return {};
+      return query_.asker->CheckProgress(held);
     }
     return Fail(code::kOutOfMemory,
                 std::format("the query's groups need more than {} MiB on one node",
@@ -148,11 +136,11 @@ class OneStepJob final : public QueryJob {
   OneStepJob(QueryCall query, pb::ScanReply reply, Compute compute)
       : query_(std::move(query)), reply_(std::move(reply)), compute_(std::move(compute)) {}
 
-  [[nodiscard]] bool cancelled() const override { return query_.call->cancelled(); }
+  [[nodiscard]] bool cancelled() const override { return query_.asker->cancelled(); }
 
   Progress Step(std::size_t /*step*/, std::size_t /*lane*/) override {
     const auto started = Clock::now();
-    partial_ = ParseCuboid(*query_.call).and_then(compute_);
+    partial_ = Work();
     pb::WorkStats work;
     work.set_queue_us((started - query_.received) / 1us);
     work.set_scan_us((Clock::now() - started) / 1us);
@@ -161,12 +149,19 @@ class OneStepJob final : public QueryJob {
     return {};
   }
 
-  void Finish() override { Respond(query_, reply_, partial_); }
+  void Finish() override { Respond(query_, reply_, cuboid_, std::move(partial_)); }
 
  private:
+  Result<query::Partial> Work() {
+    SC_TRY(Unless(query_.asker->cancelled()));
+    cuboid_ = SC_TRY(ParseCuboid(query_.asker->cuboid()));
+    return std::exchange(compute_, nullptr)(cuboid_);  // Its inputs aren't needed after this.
+  }
+
   const QueryCall query_;
   pb::ScanReply reply_;
   Compute compute_;
+  pb::Cuboid cuboid_;
   Result<query::Partial> partial_;
 };
 

@@ -4,17 +4,16 @@
 #include <memory>
 
 #include "cluster/gather/dispatcher.h"
-#include "net/rpc.h"
+#include "node/query_asker.h"
 #include "node/query_parcels.h"
 #include "node/query_scheduler.h"
 
 namespace shellcube::node {
 
-// Each job answers the call. Its attachment is the cuboid.
+// Each job answers or declines.
 struct QueryCall {
-  std::shared_ptr<net::Call> call;
+  AskerPtr asker;
   const QueryScheduler& scheduler;
-  std::uint64_t most_reply_bytes = 0;  // As in ScanRequest.
   QueryScheduler::Clock::time_point received = QueryScheduler::Clock::now();
 };
 

@@ -2,57 +2,13 @@
 
 import re
 import threading
-import time
 import tomllib
 
 import psycopg
 import pytest
 
 from harness import wait_until
-from query_facts import BY_REGION, SCHEMA, loaded, metric
-
-
-def check_under_faults(facts, faults):
-    """Every answer must be right, and eight clients must each get more after every fault."""
-    expected = facts.by_region()
-    answers = [0] * 8
-    failures = []
-    stop = threading.Event()
-
-    def client(index):
-        try:
-            with facts.connect() as connection:
-                while not stop.is_set():
-                    assert connection.execute(BY_REGION).fetchall() == expected
-                    answers[index] += 1
-                    time.sleep(0.002)
-        except (AssertionError, psycopg.Error) as failure:
-            failures.append(failure)
-
-    def await_answers():
-        wanted = max(answers) + 10
-        wait_until(lambda: failures or min(answers) >= wanted)
-        assert not failures
-
-    clients = [threading.Thread(target=client, args=[i], daemon=True) for i in range(len(answers))]
-    for thread in clients:
-        thread.start()
-    try:
-        await_answers()
-        for fault in faults:
-            fault()
-            await_answers()
-    finally:
-        stop.set()
-    for thread in clients:
-        thread.join()
-    assert not failures
-
-
-def pause_each(cluster, names):
-    for name in names:
-        yield lambda name=name: cluster.pause(name)
-        yield lambda name=name: cluster.resume(name)
+from query_facts import BY_REGION, SCHEMA, check_under_faults, loaded, metric, pause_each
 
 
 @pytest.fixture(scope="module")

@@ -24,6 +24,9 @@ constexpr std::uint64_t kCopiesWhileMerging = 3;
 
 constexpr std::size_t kBytesWorthAThread = 256 << 10;
 
+constexpr std::string_view kSeeStatus =
+    "Run 'shellcube status' to see which nodes are down, and start them.";
+
 Time Now() { return std::chrono::steady_clock::now(); }
 
 // Whether the cause lies with the node rather than the query.
@@ -31,10 +34,6 @@ bool AnotherNodeMayDoBetter(const Error& error) {
   return std::ranges::contains(
       std::array{code::kUnavailable, code::kNotFound, code::kCorrupt, code::kIo, code::kOverloaded},
       error.sqlstate);
-}
-
-bool IsTree(const Routes& routes) {
-  return !routes.requests.empty() && routes.requests.front().has_branch();
 }
 
 Gather::Report ReportOf(const pb::ScanReply& reply) {
@@ -78,7 +77,6 @@ void AddWork(pb::WorkStats& total, const pb::WorkStats& part) {
 }
 
 std::uint64_t DecodedBytes(const query::Partial& partial) {
-  constexpr std::size_t kValueBytes = sizeof(std::int64_t) + 1;
   std::uint64_t bytes = 0;
   for (const query::GroupTable& table : partial.tables) {
     bytes += table.rows * kValueBytes * (table.keys.size() + table.aggregates.size());
@@ -101,12 +99,14 @@ struct Dispatcher::Run {
   Run(Errand asked, NodeTracker& tracker, std::uint64_t seed)
       : errand(std::move(asked)),
         gather(errand.routes->holders, tracker,
-               {.kind = IsTree(*errand.routes) ? Gather::Kind::kBranches : Gather::Kind::kParcels,
+               {.kind = errand.routes->kind,
                 .spread = errand.request.spread(),
                 .patience = errand.patience,
                 .seed = seed}) {}
 
   [[nodiscard]] std::optional<Result<Gathered>> TakeOutcome();
+  [[nodiscard]] pb::ScanRequest RequestFor(const Gather::Send& send, std::span<const NodeId> silent,
+                                           Time now) const;
 
   const Errand errand;
   const Time started = Now();
@@ -139,7 +139,22 @@ std::optional<Result<Gathered>> Dispatcher::Run::TakeOutcome() {
   return Fail(code::kUnavailable,
               std::format("{} is unreachable: {}",
                           errand.describe ? errand.describe(*part) : "a part", last_failure),
-              "Run 'shellcube status' to see which nodes are down, and start them.");
+              std::string(kSeeStatus));
+}
+
+pb::ScanRequest Dispatcher::Run::RequestFor(const Gather::Send& send,
+                                            std::span<const NodeId> silent, Time now) const {
+  const Routes& routes = *errand.routes;
+  pb::ScanRequest request = errand.request;
+  request.set_age_us(request.age_us() + ((now - started) / 1us));
+  request.set_most_reply_bytes(request.most_merge_bytes() * send.parts.size() /
+                               routes.holders.size());
+  request.MergeFrom(routes.common);
+  for (const std::uint32_t part : send.parts) request.MergeFrom(routes.requests[part]);
+  if (routes.kind != Gather::Kind::kParcels) {
+    for (const NodeId node : silent) request.add_silent_nodes(std::to_underlying(node));
+  }
+  return request;
 }
 
 Dispatcher::Dispatcher(net::Network& network, std::uint64_t memory_budget_bytes)
@@ -152,6 +167,8 @@ std::function<void()> Dispatcher::Start(Errand errand, std::function<void(Result
   Lock lock(mutex_);
   HearRumours(*errand.routes, errand.request.silent_nodes());
   errand.request.clear_silent_nodes();
+  errand.request.set_most_merge_bytes(
+      std::min(errand.request.most_merge_bytes(), memory_budget_bytes_ / kCopiesWhileMerging / 2));
   const auto run = std::make_shared<Run>(std::move(errand), tracker_, Mix(++seed_));
   run->done = std::move(done);
   if (!std::exchange(ticking_, true)) network_.After(kTick, [this] { Tick(); });
@@ -193,19 +210,8 @@ void Dispatcher::Advance(const RunPtr& run, Lock lock) {
       actions.sends.empty() ? std::vector<NodeId>() : RumoursLocked(*run->errand.routes);
   lock.unlock();
 
-  for (const Gather::Send& send : actions.sends) {
-    pb::ScanRequest request = run->errand.request;
-    request.set_age_us(request.age_us() + ((now - run->started) / 1us));
-    request.set_most_reply_bytes(request.most_merge_bytes() * send.parts.size() /
-                                 run->errand.routes->holders.size());
-    for (const std::uint32_t part : send.parts) {
-      request.MergeFrom(run->errand.routes->requests[part]);
-    }
-    if (request.has_branch()) {
-      for (const NodeId node : silent) request.add_silent_nodes(std::to_underlying(node));
-    }
-    Send(run, send, request);
-  }
+  for (const Gather::Send& send : actions.sends)
+    Send(run, send, run->RequestFor(send, silent, now));
   for (const auto& cancel : cancels) cancel();
   if (outcome) done(*std::move(outcome));
 }
@@ -241,7 +247,9 @@ void Dispatcher::OnReply(const RunPtr& run, std::uint32_t attempt, NodeId node,
     run->last_failure = reply.error().cause;
     run->gather.OnFailure(attempt, reply.error().Is(code::kUnavailable), now);
   } else if (reply->message.outcome() == pb::ScanReply::STUCK) {
-    run->error = Fail(code::kUnavailable, "a branch of the merge tree is stuck").error();
+    run->error = Fail(code::kUnavailable, "a node that merges can't reach some of the facts",
+                      std::string(kSeeStatus))
+                     .error();
   } else if (reply->message.outcome() != pb::ScanReply::ANSWERED) {
     run->gather.OnFailure(attempt, false, now);
   } else if (run->gather.OnAnswer(attempt, ReportOf(reply->message), now)) {

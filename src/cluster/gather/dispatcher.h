@@ -16,6 +16,9 @@
 
 namespace shellcube::cluster {
 
+// The error of passing a request's `most_merge_bytes`. It never reaches a user.
+inline constexpr std::string_view kTooLargeToMerge = "53201";
+
 struct Errand {
   std::shared_ptr<const Routes> routes;
   pb::ScanRequest request;  // What all the requests have in common.
@@ -37,6 +40,7 @@ struct Gathered {
 
 void AddWork(pb::WorkStats& total, const pb::WorkStats& part);
 
+inline constexpr std::size_t kValueBytes = sizeof(std::int64_t) + 1;  // In a Column.
 std::uint64_t DecodedBytes(const query::Partial& partial);
 // The attachment of a reply with that partial, whose sizes it puts in `reply`.
 Bytes EncodeForReply(const query::Partial& partial, pb::ScanReply& reply);
@@ -45,7 +49,8 @@ Bytes EncodeForReply(const query::Partial& partial, pb::ScanReply& reply);
 class Dispatcher {
  public:
   // Errands fail with code::kOutOfMemory when what they would merge needs more than the budget,
-  // all together. Requires: `network` stops before this goes.
+  // all together. One's `most_merge_bytes` is held to half of it. Requires: `network` stops before
+  // this goes.
   Dispatcher(net::Network& network, std::uint64_t memory_budget_bytes);
 
   // Calls `done` once, on any thread, and it must not block. code::kUnavailable means that a part

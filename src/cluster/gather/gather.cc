@@ -14,6 +14,7 @@ using namespace std::chrono_literals;
 
 constexpr Duration kSoonestHedge = 20ms;
 constexpr Duration kSoonestBlindHedge = 2s;
+constexpr Duration kSoonestHedgeOfPieces = 30s;
 constexpr Duration kFirstPause = 2ms;
 constexpr int kMostDoublings = 8;
 constexpr double kUncachedSlowness = 8;
@@ -35,7 +36,8 @@ Gather::Gather(std::span<const Holders> parts, NodeTracker& tracker, const Optio
 Gather::Actions Gather::Advance(Time now) {
   due_ = Time::max();
   if (!stopped_ && !complete()) {
-    ReplaceLost(now);
+    may_have_lost_ |= std::exchange(changes_seen_, tracker_.changes()) != tracker_.changes();
+    if (may_have_lost_) ReplaceLost(now);
     HedgeLate(now);
   }
   return std::exchange(actions_, {});
@@ -87,6 +89,7 @@ void Gather::OnFailure(std::uint32_t attempt, bool unreachable, Time now) {
   if (!failed.open) return;
   Close(attempt);
   ++retries_;
+  may_have_lost_ = true;
   unreachable ? tracker_.OnUnreachable(failed.node, now) : tracker_.Penalize(failed.node, now);
   for (const std::uint32_t part : failed.parts) parts_[part].failed.push_back(failed.node);
 }
@@ -110,6 +113,7 @@ void Gather::Close(std::uint32_t attempt) {
 
 void Gather::Cancel(std::uint32_t attempt) {
   Close(attempt);
+  may_have_lost_ = true;
   actions_.cancels.push_back(attempt);
 }
 
@@ -135,6 +139,7 @@ void Gather::ReplaceLost(Time now) {
       hedging |= !part.attempts.empty();
     }
   }
+  may_have_lost_ = due_ == now;
   hedges_ += hedging ? 1 : 0;
   if (!lost.empty()) Ask(std::move(lost), now);
 }
@@ -155,11 +160,13 @@ void Gather::ForgiveLater(Part& part, Time now) {
 // A late request is hedged again if its hedges fail, since it may never end.
 void Gather::HedgeLate(Time now) {
   const Duration late = LateAfter();
-  for (std::size_t i = 0, count = attempts_.size(); i < count; ++i) {
+  while (first_open_ < attempts_.size() && !attempts_[first_open_].open) ++first_open_;
+  for (std::size_t i = first_open_, count = attempts_.size(); i < count; ++i) {
     const Attempt& attempt = attempts_[i];
     if (!attempt.open) continue;
     due_ = std::min(due_, attempt.sent + late);
-    if (now - attempt.sent < late || tracker_.IsSilent(attempt.node)) continue;
+    if (now - attempt.sent < late) return;  // The rest were sent no sooner.
+    if (tracker_.IsSilent(attempt.node)) continue;
     std::vector<std::uint32_t> uncovered;
     bool replaceable = true;  // A hedge wastes the request unless others take all its parts.
     for (const std::uint32_t index : attempt.parts) {
@@ -176,13 +183,15 @@ void Gather::HedgeLate(Time now) {
 }
 
 // Parts are fair samples of the facts, so the other replies say how long this query should take.
-// A hedge is a last resort in three cases:
+// A hedge is a last resort in four cases:
 //   - Until a reply has come, a slow request is more likely a heavy query than a slow node.
 //   - While parts keep to their first holders, queues differ, and a hedge would read from a disk.
 //   - A branch is late when its nodes are busy, and another merger would ask those same nodes.
+//   - Pieces are of work that takes seconds, all of which another holder would do again.
 Duration Gather::LateAfter() const {
   const Duration late = std::max(
       {kSoonestHedge, 3 * tracker_.typical_latency(), 3 * slowest_answer_.value_or(Duration())});
+  if (options_.kind == Kind::kPieces) return std::max(kSoonestHedgeOfPieces, late);
   const bool is_telling = (slowest_answer_ || parts_.size() == 1) &&
                           options_.kind == Kind::kParcels && !tracker_.short_of_memory();
   return is_telling ? late : std::max(kSoonestBlindHedge, 10 * late);
@@ -210,17 +219,26 @@ double Gather::PriceOf(std::uint32_t index, NodeId node, Time now) const {
   return noise * tracker_.Slowness(node, now) * (is_first ? 1 : kUncachedSlowness);
 }
 
+std::vector<NodeId> Gather::Choose(std::span<const std::uint32_t> parts, Time now) const {
+  std::vector<Offers> offers;
+  offers.reserve(parts.size());
+  for (const std::uint32_t part : parts) offers.push_back(OffersFor(part, now));
+  if (options_.kind == Kind::kPieces) {
+    std::vector<NodeId> firsts;
+    for (const Offers& some : offers) firsts.push_back(some.front().node);
+    return firsts;
+  }
+  const bool spread = options_.spread && options_.kind == Kind::kParcels;
+  return spread ? ChooseManyNodes(offers) : ChooseFewNodes(offers);
+}
+
 void Gather::Ask(std::vector<std::uint32_t> parts, Time now) {
   // The nodes where a ring is cut don't get a fair share, so the cut moves.
   if (parts.size() == parts_.size() && IsRing(holders_)) {
     std::ranges::rotate(parts,
                         parts.begin() + static_cast<int>(Mix(~options_.seed) % parts.size()));
   }
-  std::vector<Offers> offers;
-  offers.reserve(parts.size());
-  for (const std::uint32_t part : parts) offers.push_back(OffersFor(part, now));
-  const bool spread = options_.spread && options_.kind == Kind::kParcels;
-  const auto chosen = spread ? ChooseManyNodes(offers) : ChooseFewNodes(offers);
+  const std::vector<NodeId> chosen = Choose(parts, now);
 
   const auto first = static_cast<std::uint32_t>(attempts_.size());
   absl::flat_hash_map<NodeId, std::uint32_t> shared;
@@ -228,7 +246,9 @@ void Gather::Ask(std::vector<std::uint32_t> parts, Time now) {
     Part& part = parts_[parts[i]];
     auto attempt = static_cast<std::uint32_t>(attempts_.size());
     // A part that every holder has failed goes alone, since another part may have been the cause.
-    if (part.rounds == 0) attempt = shared.try_emplace(chosen[i], attempt).first->second;
+    if (part.rounds == 0 && options_.kind != Kind::kPieces) {
+      attempt = shared.try_emplace(chosen[i], attempt).first->second;
+    }
     if (attempt == attempts_.size()) attempts_.push_back({.node = chosen[i], .sent = now});
     attempts_[attempt].parts.push_back(parts[i]);
     part.attempts.push_back(attempt);

@@ -24,6 +24,9 @@ class Gather {
   enum class Kind : std::uint8_t {
     kParcels,
     kBranches,  // The holders only gather the parts from others.
+    // Many ask for pieces of the same work, so all must choose alike: the first holder that
+    // answers, with a request for each part.
+    kPieces,
   };
   struct Options {
     Kind kind = Kind::kParcels;
@@ -94,6 +97,7 @@ class Gather {
   void Wait(std::uint32_t part, Time now);
   static void ForgiveLater(Part& part, Time now);
   void Ask(std::vector<std::uint32_t> parts, Time now);
+  [[nodiscard]] std::vector<NodeId> Choose(std::span<const std::uint32_t> parts, Time now) const;
   [[nodiscard]] Offers OffersFor(std::uint32_t part, Time now) const;
   [[nodiscard]] double PriceOf(std::uint32_t part, NodeId node, Time now) const;
   [[nodiscard]] Duration LateAfter() const;
@@ -105,6 +109,10 @@ class Gather {
   std::vector<Attempt> attempts_;
   Actions actions_;
   std::size_t missing_;
+  // Every reply brings an Advance, so one that looked at every part would make a gather quadratic.
+  bool may_have_lost_ = true;
+  std::uint64_t changes_seen_ = 0;  // The tracker's.
+  std::size_t first_open_ = 0;      // No earlier attempt is.
   Time due_;
   std::optional<Duration> slowest_answer_;
   std::optional<std::uint32_t> stuck_;

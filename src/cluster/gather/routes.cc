@@ -54,9 +54,8 @@ Routes WithAddresses(const pb::State& state, std::span<const PlacedParcel> parce
   return routes;
 }
 
-void AddBranch(Routes& routes, std::span<const PlacedParcel> parcels) {
-  pb::Branch& branch = *routes.requests.emplace_back().mutable_branch();
-  Holders& mergers = routes.holders.emplace_back();
+pb::Branch BranchOf(const Routes& routes, std::span<const PlacedParcel> parcels) {
+  pb::Branch branch;
   std::set<NodeId> nodes;
   for (const PlacedParcel& parcel : parcels) {
     pb::Branch::Leaf& leaf = *branch.add_leaves();
@@ -64,15 +63,53 @@ void AddBranch(Routes& routes, std::span<const PlacedParcel> parcels) {
     leaf.set_digest_low(parcel.digest.low);
     for (const NodeId node : parcel.holders) leaf.add_holders(std::to_underlying(node));
     nodes.insert(parcel.holders.begin(), parcel.holders.end());
-    if (!parcel.holders.empty() && !std::ranges::contains(mergers, parcel.holders.front())) {
-      mergers.push_back(parcel.holders.front());
-    }
   }
   for (const NodeId id : nodes) {
     pb::Node& node = *branch.add_nodes();
     node.set_id(std::to_underlying(id));
-    node.set_address(routes.addresses[id]);
+    node.set_address(routes.addresses.at(id));
   }
+  return branch;
+}
+
+std::vector<pb::Branch> BranchesOf(const Routes& routes, std::span<const PlacedParcel> parcels) {
+  const auto count =
+      static_cast<std::size_t>(std::ceil(std::sqrt(static_cast<double>(parcels.size()) / kCopies)));
+  std::vector<pb::Branch> branches;
+  for (std::size_t i = 0; i < count; ++i) {
+    const std::size_t begin = parcels.size() * i / count;
+    branches.push_back(
+        BranchOf(routes, parcels.subspan(begin, (parcels.size() * (i + 1) / count) - begin)));
+  }
+  return branches;
+}
+
+// The first holders of its leaves, starting with the one in that column.
+Holders MergersOf(const pb::Branch& branch, std::size_t column = 0) {
+  Holders mergers;
+  for (const pb::Branch::Leaf& leaf : branch.leaves()) {
+    if (!leaf.holders().empty() && !std::ranges::contains(mergers, NodeId{leaf.holders(0)})) {
+      mergers.push_back(NodeId{leaf.holders(0)});
+    }
+  }
+  if (!mergers.empty()) std::ranges::rotate(mergers, mergers.begin() + (column % mergers.size()));
+  return mergers;
+}
+
+Holders HoldersOf(const pb::Branch::Leaf& leaf) {
+  Holders holders;
+  for (const std::uint32_t node : leaf.holders()) holders.push_back(NodeId{node});
+  return holders;
+}
+
+void AddAddresses(const pb::Branch& branch, Routes& routes) {
+  for (const pb::Node& node : branch.nodes()) routes.addresses[NodeId{node.id()}] = node.address();
+}
+
+void AddCut(pb::Piece& piece, std::size_t index, std::size_t count) {
+  pb::Piece::Cut& cut = *piece.add_cuts();
+  cut.set_index(static_cast<std::uint32_t>(index));
+  cut.set_count(static_cast<std::uint32_t>(count));
 }
 
 }  // namespace
@@ -138,22 +175,62 @@ Routes FlatRoutes(const pb::State& state, std::span<const PlacedParcel> parcels)
 
 Routes TreeRoutes(const pb::State& state, std::span<const PlacedParcel> parcels) {
   Routes routes = WithAddresses(state, parcels);
-  const auto branches =
-      static_cast<std::size_t>(std::ceil(std::sqrt(static_cast<double>(parcels.size()) / kCopies)));
-  for (std::size_t i = 0; i < branches; ++i) {
-    const std::size_t begin = parcels.size() * i / branches;
-    AddBranch(routes, parcels.subspan(begin, (parcels.size() * (i + 1) / branches) - begin));
+  routes.kind = Gather::Kind::kBranches;
+  for (pb::Branch& branch : BranchesOf(routes, parcels)) {
+    routes.holders.push_back(MergersOf(branch));
+    *routes.requests.emplace_back().mutable_branch() = std::move(branch);
   }
   return routes;
 }
 
 Routes BranchRoutes(const pb::Branch& branch) {
   Routes routes;
-  for (const pb::Node& node : branch.nodes()) routes.addresses[NodeId{node.id()}] = node.address();
+  AddAddresses(branch, routes);
   for (const pb::Branch::Leaf& leaf : branch.leaves()) {
-    Holders holders;
-    for (const std::uint32_t node : leaf.holders()) holders.push_back(NodeId{node});
-    AddPart(routes, std::move(holders), {.high = leaf.digest_high(), .low = leaf.digest_low()});
+    AddPart(routes, HoldersOf(leaf), {.high = leaf.digest_high(), .low = leaf.digest_low()});
+  }
+  return routes;
+}
+
+Routes ShareRoutes(const pb::State& state, std::span<const PlacedParcel> parcels,
+                   bool through_tree) {
+  constexpr std::size_t kMostColumns = 100;
+  Routes routes = WithAddresses(state, parcels);
+  routes.kind = Gather::Kind::kPieces;
+  const std::vector<pb::Branch> rows =
+      through_tree ? BranchesOf(routes, parcels) : std::vector{BranchOf(routes, parcels)};
+  routes.common.mutable_share()->mutable_branches()->Assign(rows.begin(), rows.end());
+  const std::size_t mergers = std::max<std::size_t>(MergersOf(rows.front()).size(), 1);
+  const std::size_t each = through_tree ? 1 : (kLeastShares + mergers - 1) / mergers;
+  const std::size_t columns = std::min(each * mergers, kMostColumns);
+  for (std::size_t row = 0; row < rows.size(); ++row) {
+    for (std::size_t column = 0; column < columns; ++column) {
+      routes.holders.push_back(MergersOf(rows[row], column));
+      pb::Piece& piece = *routes.requests.emplace_back().mutable_share()->mutable_piece();
+      AddCut(piece, column, columns);
+      if (rows.size() > 1) AddCut(piece, row, rows.size());
+    }
+  }
+  return routes;
+}
+
+Routes PieceRoutes(const pb::Piece& piece,
+                   const google::protobuf::RepeatedPtrField<pb::Branch>& branches) {
+  Routes routes{.kind = Gather::Kind::kPieces};
+  *routes.common.mutable_piece() = piece;
+  for (const pb::Branch& branch : branches) {
+    AddAddresses(branch, routes);
+    if (piece.cuts_size() > 1) {
+      routes.holders.push_back(MergersOf(branch, piece.cuts(0).index()));
+      *routes.requests.emplace_back().mutable_piece()->mutable_branch() = branch;
+      continue;
+    }
+    for (const pb::Branch::Leaf& leaf : branch.leaves()) {
+      routes.holders.push_back(HoldersOf(leaf));
+      pb::Piece& own = *routes.requests.emplace_back().mutable_piece();
+      own.add_parcel(leaf.digest_high());
+      own.add_parcel(leaf.digest_low());
+    }
   }
   return routes;
 }

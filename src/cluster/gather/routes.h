@@ -31,9 +31,11 @@ std::vector<PlacedParcel> MakeParcels(const pb::State& state,
 std::vector<pb::Parcel> SplitParcel(const pb::Parcel& parcel);
 std::vector<PlacedParcel> SplitParcels(std::span<const PlacedParcel> parcels);
 
-// A request for several parts is the merge of their `requests`.
+// A request for some parts is the merge of `common` and their `requests`.
 struct Routes {
+  Gather::Kind kind = Gather::Kind::kParcels;
   std::vector<Holders> holders;
+  pb::ScanRequest common;
   std::vector<pb::ScanRequest> requests;
   absl::flat_hash_map<NodeId, std::string> addresses;
 };
@@ -46,5 +48,19 @@ Routes TreeRoutes(const pb::State& state, std::span<const PlacedParcel> parcels)
 
 // What the node that merges a branch asks for.
 Routes BranchRoutes(const pb::Branch& branch);
+
+// A few nodes get several shares each, for their several cores.
+inline constexpr std::size_t kLeastShares = 32;
+
+// A part for each share of an answer, and about one for each node. With `through_tree`, the nodes
+// form a grid with a row for each branch, and talk only within their row and their column.
+// Requires: there is a parcel.
+Routes ShareRoutes(const pb::State& state, std::span<const PlacedParcel> parcels,
+                   bool through_tree);
+
+// What a node asks for to have one piece of all the branches: a part for each leaf if the piece has
+// one cut, and for each branch if it has two.
+Routes PieceRoutes(const pb::Piece& piece,
+                   const google::protobuf::RepeatedPtrField<pb::Branch>& branches);
 
 }  // namespace shellcube::cluster

@@ -3,6 +3,7 @@
 
 #include <cmath>
 
+#include "base/bytes.h"
 #include "cluster/gather_simulation.h"
 
 namespace shellcube::cluster {
@@ -131,6 +132,38 @@ TEST(GatherSimulation, NodesShortOfMemoryReadOneCopyUnlessItsHolderFails) {
   const std::size_t asked = simulation.queries.size();
   simulation.RunFor(3s);
   EXPECT_THAT(simulation.queries[asked].counted, testing::Each(1));
+}
+
+TEST(Gather, AskersOfPiecesAllChooseTheFirstHolderThatAnswers) {
+  const std::vector<Holders> parts = {{NodeId{0}, NodeId{1}}, {NodeId{1}, NodeId{2}}};
+  const Time now = Time() + 1h;
+  for (std::uint64_t seed = 0; seed < 20; ++seed) {
+    NodeTracker tracker(seed);
+    tracker.OnSent(NodeId{1}, seed, now);
+    tracker.OnUnreachable(NodeId{0}, now);
+    Gather gather(parts, tracker, {.kind = Gather::Kind::kPieces, .seed = seed});
+    const auto to_node_1 = testing::Field(&Gather::Send::node, NodeId{1});
+    EXPECT_THAT(gather.Advance(now).sends, testing::ElementsAre(to_node_1, to_node_1));
+    EXPECT_THAT(gather.Advance(now + 10s).sends, testing::IsEmpty());
+    EXPECT_THAT(gather.Advance(now + 1min).sends, testing::SizeIs(1));
+  }
+}
+
+TEST(Gather, FewMergersAreAskedAtOnceAndAllInTurn) {
+  std::vector<Holders> branch(1);
+  for (std::uint32_t node = 0; node < 30; ++node) branch[0].push_back(NodeId{node});
+  const auto mergers_asked = [&](Duration gap, int queries) {
+    NodeTracker tracker(1);
+    std::set<NodeId> asked;
+    for (int query = 0; query < queries; ++query) {
+      Gather gather(branch, tracker, {.kind = Gather::Kind::kBranches, .seed = Mix(query)});
+      asked.insert(gather.Advance(Time() + 1h + (gap * query)).sends.at(0).node);
+    }
+    return asked.size();
+  };
+  EXPECT_EQ(mergers_asked(50ms, 30), 1);
+  EXPECT_GT(mergers_asked(1ms, 1500), 15);
+  EXPECT_EQ(mergers_asked(1s, 600), 30);
 }
 
 struct Window {

@@ -58,6 +58,36 @@ TEST(Frames, AShortMessageOvertakesALongOne) {
   EXPECT_LT(stream.size(), 2 * kChunkBytes);
 }
 
+TEST(Frames, LongMessagesShareTheirRoomAndGiveItBack) {
+  const auto room = std::make_shared<InboxRoom>();
+  room->limit_bytes = 5 * kChunkBytes;
+  Inbox inbox(room);
+  Outbox outbox;
+  std::map<std::uint64_t, bool> refused;
+  const auto push = [&](std::uint64_t id, std::size_t chunks) {
+    outbox.Push({.id = id, .attachment = Bytes::Own(std::string(chunks * kChunkBytes, 'x'))});
+  };
+  const auto pass = [&](std::size_t enough) {
+    std::string stream;
+    outbox.Drain(stream, enough);
+    ASSERT_TRUE(inbox.Feed(stream, [&](const Incoming& got) { refused[got.id] = got.refused; }));
+  };
+  for (const auto& [id, chunks] : {std::pair(1, 3), {2, 3}, {3, 2}, {4, 1}}) push(id, chunks);
+  pass(SIZE_MAX);
+  push(5, 9);  // Alone, it may be over the limit.
+  pass(SIZE_MAX);
+  EXPECT_EQ(refused,
+            decltype(refused)({{1, false}, {2, true}, {3, false}, {4, false}, {5, false}}));
+
+  push(6, 4);
+  pass(1);
+  EXPECT_EQ(room->used_bytes, 4 * kChunkBytes);
+  EXPECT_EQ(outbox.Drop(6), kChunkBytes);
+  outbox.Push({.kind = Kind::kCancel, .id = 6});
+  pass(SIZE_MAX);
+  EXPECT_EQ(room->used_bytes, 0);
+}
+
 TEST(Frames, ADamagedStreamNeverGivesMoreThanItHolds) {
   std::mt19937_64 random(7);
   int refused = 0;

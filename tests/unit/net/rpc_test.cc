@@ -104,6 +104,32 @@ TEST_F(RpcTest, ThreadsThatSendForThemselvesGetOneOutcomeEachWhileTheServerStops
   EXPECT_TRUE(std::ranges::all_of(outcomes, [](const auto& count) { return count == 1; }));
 }
 
+TEST_F(RpcTest, LongMessagesPastALimitFailAndCancelledOnesLeaveRoom) {
+  const Bytes sent = Bytes::Own(std::string(std::size_t{4} << 20, 'x'));
+  const auto outcomes_of_many = [&](std::chrono::microseconds cancel_gap) {
+    std::vector<std::string> codes(16);
+    std::latch done(std::ssize(codes));
+    for (std::size_t i = 0; i < codes.size(); ++i) {
+      const auto cancel =
+          client_->Send<pb::Node>(address_, pb::Node(), sent, 60s, [&, i](auto got) {
+            EXPECT_TRUE(!got || got->attachment.view == sent.view);
+            codes[i] = got.error_or(Error{}).sqlstate;
+            done.count_down();
+          });
+      if (cancel_gap > 0us) client_->After(cancel_gap * i, cancel);
+    }
+    done.wait();
+    return codes;
+  };
+  outcomes_of_many(10ms);
+  // Cancellations are short, so they have arrived before the answer to this.
+  ASSERT_EQ(ErrorOf(*client_, pb::Node()).cause, "");
+  server_->LimitReceiving(1);
+  client_->LimitReceiving(1);
+  EXPECT_TRUE(client_->Ask<pb::Node>(address_, pb::Node(), sent, 60s));
+  EXPECT_THAT(outcomes_of_many(0us), testing::IsSupersetOf({"", "53000"}));
+}
+
 TEST_F(RpcTest, HostNamesAreResolved) {
   const std::string address = std::format("localhost:{}", server_->port());
   EXPECT_TRUE(client_->Ask<pb::Node>(address, pb::Node(), {}, 30s));

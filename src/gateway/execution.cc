@@ -1,0 +1,248 @@
+#include "gateway/execution.h"
+
+#include <algorithm>
+#include <format>
+
+#include "base/random_id.h"
+#include "cluster/metrics.h"
+#include "query/finish.h"
+#include "query/solve.h"
+#include "query/split.h"
+
+namespace shellcube::gateway {
+namespace {
+
+using namespace std::chrono_literals;
+using Clock = std::chrono::steady_clock;
+
+constexpr auto kFirstPatience = 1s;  // Before it looks for the same facts elsewhere.
+constexpr auto kCubePatience = 50ms;
+
+// With no more scans than this, cores are idle, so latency matters more than CPU.
+constexpr std::size_t kFewScans = 2;
+
+// Partial answers larger than these, all together, are better merged by the tree, and in shares.
+constexpr std::uint64_t kMostFlatBytes = std::uint64_t{128} << 20;
+constexpr std::uint64_t kMostUnsharedBytes = std::uint64_t{1} << 30;
+
+template <class T>
+bool FailedWith(const Result<T>& result, std::initializer_list<std::string_view> codes) {
+  return !result && std::ranges::contains(codes, result.error().sqlstate);
+}
+
+cluster::Errand ErrandFor(const pb::Cuboid& cuboid) {
+  cluster::Errand errand{.cuboid = Bytes::Own(cuboid.SerializeAsString()),
+                         .patience = kFirstPatience};
+  if (cuboid.has_row_limit()) errand.enough_rows = cuboid.row_limit();
+  return errand;
+}
+
+std::string DescribeParcel(const pb::State& state, const pb::Parcel& parcel) {
+  const std::string first = cluster::Describe(state, parcel.shards(0).key());
+  if (parcel.shards_size() == 1) return first;
+  return std::format("{} (with {} more on the same nodes)", first, parcel.shards_size() - 1);
+}
+
+}  // namespace
+
+Result<Bytes> Execution::Run(pb::RunRequest request) {
+  const query::Lowered lowered = SC_TRY(query::Lower(std::move(*request.mutable_cuboid())));
+  const auto route =
+      request.avoid_cubes() ? std::nullopt : cube::Route(*table_->table, lowered.cuboid);
+  reply_.set_path(route ? pb::QUERY_PATH_CUBE : pb::QUERY_PATH_ASSEMBLY);
+  reply_.set_shards(route ? 1 : table_->slices.shards);
+  if (request.plan_only()) return Bytes();
+
+  reply_.set_plan_us(entry_.Enter("gathering"));
+  Result<query::Answer> answer = Fail(code::kUnavailable, {});
+  if (route) {
+    answer = AskCube(*route, lowered.cuboid).and_then([&](query::Partial cells) {
+      return query::Finish(lowered, std::move(cells));
+    });
+  }
+  if (FailedWith(answer, {code::kUnavailable})) {
+    reply_.set_path(pb::QUERY_PATH_ASSEMBLY);
+    reply_.set_shards(table_->slices.shards);
+    answer = Assemble(lowered, request.avoid_cubes());
+  }
+  Bytes encoded = Bytes::Own(query::Encode(SC_TRY(std::move(answer))));
+  reply_.set_finish_us(reply_.finish_us() + entry_.Enter("replying"));
+  return encoded;
+}
+
+// No estimate knows what the filter leaves, so it is the scan that finds an answer too large.
+Result<query::Answer> Execution::Assemble(const query::Lowered& lowered, bool avoid_cubes) {
+  const pb::Layout& layout = table_->table->layout();
+  const query::ScanAll scan = [&](const pb::Cuboid& cuboid) {
+    return avoid_cubes ? Scan(cuboid) : ScanWhatCubesLack(cuboid);
+  };
+  const std::size_t about_as_many = std::max(table_->slices.parcels.size(), cluster::kLeastShares);
+  const auto keys = query::ChooseShareKeys(lowered, layout, about_as_many);
+  most_merge_bytes_ = keys ? kMostUnsharedBytes : 0;
+  Result<query::Answer> whole = query::Solve(lowered, layout, scan);
+  if (!keys || !FailedWith(whole, {cluster::kTooLargeToMerge, code::kOutOfMemory})) return whole;
+
+  most_merge_bytes_ = 0;
+  memory_.clear();
+  Result<query::Answer> shared = query::SolveInShares(
+      lowered, layout, *keys,
+      [&](const pb::Cuboid& request) { return ScanInShares(request, *keys); }, scan);
+  // During an upgrade some nodes know no shares. And one share may have most of the groups.
+  if (!FailedWith(shared, {code::kProtocol, code::kOutOfMemory})) return shared;
+  memory_.clear();
+  return FailedWith(whole, {code::kOutOfMemory}) ? whole : query::Solve(lowered, layout, scan);
+}
+
+Result<query::Partial> Execution::AskCube(const cube::CubeRoute& route, const pb::Cuboid& cuboid) {
+  const Source& fragment = table_->cubes.at(route.fragment);
+  cluster::Errand errand = ErrandFor(cuboid);
+  errand.routes = fragment.flat;
+  errand.patience = kCubePatience;
+  errand.request.set_cube_group(route.group);
+  return Merge(cuboid, Gather(fragment, std::move(errand)));
+}
+
+// Cells can't count entities, but they can spare the scan that does from reading any measure.
+Result<query::Partial> Execution::ScanWhatCubesLack(const pb::Cuboid& cuboid) {
+  const auto split = query::SplitOffEntities(cuboid);
+  const auto route = split ? cube::Route(*table_->table, split->others) : std::nullopt;
+  if (!route) return Scan(cuboid);
+  Result<query::Partial> others = AskCube(*route, split->others);
+  if (!others) return others.error().Is(code::kUnavailable) ? Scan(cuboid) : others;
+  return query::Rejoin(cuboid, SC_TRY(Scan(split->entities)), *std::move(others));
+}
+
+Result<query::Partial> Execution::Scan(const pb::Cuboid& cuboid) {
+  return Merge(cuboid, GatherSlices(ErrandFor(cuboid)));
+}
+
+Result<std::vector<query::Answer>> Execution::ScanInShares(const pb::Cuboid& request,
+                                                           const query::ShareKeys& keys) {
+  static auto& scans = metrics::Counter("query_scans_in_shares_total", "Scans merged in shares");
+  const Admission::Place place = SC_TRY(Admit(commons_.scans_in_shares));
+  scans.Increment();
+  cluster::Errand errand = ErrandFor(request);
+  errand.request.set_spread(true);
+  pb::Piece& piece = *errand.request.mutable_share()->mutable_piece();
+  piece.set_exchange(RandomId());
+  piece.mutable_keys()->Assign(keys.begin(), keys.end());
+
+  Result<cluster::Gathered> gathered;
+  for (auto waited = 0s; waited < kPatience; waited += kFirstPatience) {
+    const Source& slices = table_->slices;
+    errand.routes = std::make_shared<cluster::Routes>(
+        cluster::ShareRoutes(view_->state(), slices.parcels, slices.tree != nullptr));
+    const auto next_try = Clock::now() + kFirstPatience;
+    gathered = Gather(slices, errand);
+    if (!FailedWith(gathered, {code::kUnavailable})) break;
+    while (Clock::now() < next_try) SC_TRY(waiter_.Wait(next_try));
+    FollowRepairs();
+  }
+  SC_TRY(Account(gathered));
+  reply_.set_shares(static_cast<std::uint32_t>(gathered->partials.size()));
+  std::vector<query::Answer> answers;
+  for (const Bytes& share : gathered->partials) {
+    answers.push_back(SC_TRY(query::DecodeAnswer(share.view)));
+  }
+  return answers;
+}
+
+Result<Admission::Place> Execution::Admit(Admission& admission) {
+  reply_.set_finish_us(reply_.finish_us() + entry_.Enter("waiting for admission"));
+  Result<Admission::Place> place = admission.Enter(waiter_);
+  reply_.set_admission_us(reply_.admission_us() + entry_.Enter("gathering"));
+  return place;
+}
+
+Result<cluster::Gathered> Execution::GatherSlices(cluster::Errand errand) {
+  const Admission::Place place = SC_TRY(Admit(commons_.scans));
+  errand.request.set_spread(commons_.scans.running() <= kFewScans);
+  errand.request.set_most_merge_bytes(most_merge_bytes_);
+
+  if (table_->slices.tree) {
+    auto gathered = GatherWidely(errand);
+    if (gathered) commons_.fan_out.OnScan(std::chrono::microseconds(gathered->work.queue_us()));
+    if (!FailedWith(gathered, {code::kUnavailable})) return gathered;
+  }
+  // Only a flat gather knows which slices are missing.
+  std::optional<Source> singles;
+  for (auto waited = 0s;; errand.patience += kFirstPatience) {
+    const Source& source = singles ? *singles : table_->slices;
+    errand.routes = source.flat;
+    auto gathered = Gather(source, errand);
+    waited += std::chrono::duration_cast<std::chrono::seconds>(errand.patience);
+    if (!FailedWith(gathered, {code::kUnavailable}) || waited >= kPatience) return gathered;
+    FollowRepairs();
+    // Each holder of a parcel may have lost a different slice of it.
+    singles = OneByOne(view_->state(), table_->slices);
+  }
+}
+
+// For a table that has a merge tree.
+Result<cluster::Gathered> Execution::GatherWidely(cluster::Errand errand) {
+  static auto& flat = metrics::Counter("query_flat_gathers_total", "Scans that skipped the tree");
+  const Source& source = table_->slices;
+  if (!commons_.always_tree &&
+      commons_.fan_out.PrefersFlat(source.parcels.size(), commons_.scans.running())) {
+    flat.Increment();
+    const auto started = Clock::now();
+    cluster::Errand small = errand;
+    small.routes = source.flat;
+    small.request.set_most_merge_bytes(kMostFlatBytes);
+    auto gathered = Gather(source, std::move(small));
+    if (!FailedWith(gathered, {cluster::kTooLargeToMerge, code::kOutOfMemory})) return gathered;
+    errand.request.set_age_us((Clock::now() - started) / 1us);
+  }
+  errand.routes = source.tree;
+  return Gather(source, std::move(errand));
+}
+
+Result<cluster::Gathered> Execution::Gather(const Source& source, cluster::Errand errand) {
+  // The errand may be remembered by the network for longer than its version should stay pinned.
+  errand.on_unprepared = [weak = std::weak_ptr(view_)](NodeId node) {
+    if (const ViewPtr view = weak.lock()) view->Remind(node);
+  };
+  if (errand.routes == source.flat) {
+    errand.describe = [weak = std::weak_ptr(view_), &source](std::uint32_t part) {
+      const ViewPtr view = weak.lock();
+      return view ? DescribeParcel(view->state(), source.parcels[part].parcel) : "";
+    };
+  }
+  const auto slot = std::make_shared<Waiter::Slot<cluster::Gathered>>(waiter_);
+  const auto cancel = commons_.dispatcher.Start(
+      std::move(errand), [slot](auto gathered) { slot->Fill(std::move(gathered)); });
+  auto gathered = waiter_.Take(*slot);
+  if (!gathered) cancel();
+  return gathered;
+}
+
+Status Execution::Account(Result<cluster::Gathered>& gathered) {
+  reply_.set_gather_us(reply_.gather_us() + entry_.Enter("merging"));
+  if (!gathered) return std::unexpected(gathered.error());
+  cluster::AddWork(*reply_.mutable_work(), gathered->work);
+  memory_ = std::move(gathered->memory);
+  return {};
+}
+
+Result<query::Partial> Execution::Merge(const pb::Cuboid& cuboid,
+                                        Result<cluster::Gathered> gathered) {
+  SC_TRY(Account(gathered));
+  // The cores are shared among the queries that are running.
+  const std::size_t sharers = ++commons_.merging + commons_.scans.running();
+  auto merged = gathered->Merge(cuboid, std::max<std::size_t>(commons_.threads / sharers, 1));
+  --commons_.merging;
+  return merged;
+}
+
+// Repair or a move may have put the epoch's facts on other nodes since it was pinned.
+void Execution::FollowRepairs() {
+  reply_.set_gather_us(reply_.gather_us() + entry_.Enter("waiting for a replica"));
+  const std::uint32_t id = table_->table->id();
+  const ViewPtr newest = commons_.views.Current();
+  if (newest == pinned_ || newest->FindTable(id) == nullptr) return;
+  if (newest->state().epoch() == pinned_->state().epoch()) pinned_ = newest;
+  view_ = newest == pinned_ ? newest : pinned_->WithHoldersFrom(*newest);
+  table_ = view_->FindTable(id);
+}
+
+}  // namespace shellcube::gateway

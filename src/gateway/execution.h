@@ -1,0 +1,79 @@
+// Works out one answer from the nodes: see docs/queries.md.
+#pragma once
+
+#include <atomic>
+#include <chrono>
+#include <memory>
+#include <vector>
+
+#include "cluster/gather/dispatcher.h"
+#include "cube/route.h"
+#include "gateway/admission.h"
+#include "gateway/fan_out.h"
+#include "gateway/query_log.h"
+#include "gateway/view_keeper.h"
+#include "proto/gateway.pb.h"
+#include "query/shares.h"
+
+namespace shellcube::gateway {
+
+// How long a query waits for data that no node can give.
+inline constexpr std::chrono::seconds kPatience{10};
+
+// It blocks the calling thread, which also does the merging. Thread-safety: one thread.
+class Execution {
+ public:
+  // What all of a gateway's executions have in common. Thread-safety: any thread.
+  struct Commons {
+    const std::size_t threads;
+    const bool always_tree;
+    const ViewKeeper& views;
+    cluster::Dispatcher dispatcher;
+    FanOut fan_out{threads};
+    Admission scans{256, std::chrono::seconds(60)};
+    Admission scans_in_shares{2, std::chrono::seconds(60)};  // Each may take much of every node.
+    std::atomic<std::size_t> merging = 0;
+  };
+
+  // Requires: `table` is of `view`, and the arguments outlive it.
+  Execution(Commons& commons, const ViewPtr& view, const TableView& table, Waiter& waiter,
+            QueryLog::Entry& entry, pb::RunReply& reply)
+      : commons_(commons),
+        pinned_(view),
+        view_(view),
+        table_(&table),
+        waiter_(waiter),
+        entry_(entry),
+        reply_(reply) {}
+
+  // Gives the encoded answer, and describes in the reply how it was found.
+  Result<Bytes> Run(pb::RunRequest request);
+
+ private:
+  Result<query::Answer> Assemble(const query::Lowered& lowered, bool avoid_cubes);
+  Result<query::Partial> AskCube(const cube::CubeRoute& route, const pb::Cuboid& cuboid);
+  Result<query::Partial> ScanWhatCubesLack(const pb::Cuboid& cuboid);
+  Result<query::Partial> Scan(const pb::Cuboid& cuboid);
+  Result<std::vector<query::Answer>> ScanInShares(const pb::Cuboid& request,
+                                                  const query::ShareKeys& keys);
+
+  Result<Admission::Place> Admit(Admission& admission);
+  Result<cluster::Gathered> GatherSlices(cluster::Errand errand);
+  Result<cluster::Gathered> GatherWidely(cluster::Errand errand);
+  Result<cluster::Gathered> Gather(const Source& source, cluster::Errand errand);
+  Status Account(Result<cluster::Gathered>& gathered);
+  Result<query::Partial> Merge(const pb::Cuboid& cuboid, Result<cluster::Gathered> gathered);
+  void FollowRepairs();
+
+  Commons& commons_;
+  ViewPtr pinned_;  // The newest layout of its epoch that it knows.
+  ViewPtr view_;    // That one, perhaps with more holders.
+  const TableView* table_;
+  Waiter& waiter_;
+  QueryLog::Entry& entry_;
+  pb::RunReply& reply_;
+  std::uint64_t most_merge_bytes_ = 0;               // As in ScanRequest.
+  std::vector<std::shared_ptr<const void>> memory_;  // Reserved until the answer is encoded.
+};
+
+}  // namespace shellcube::gateway
