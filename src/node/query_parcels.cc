@@ -11,10 +11,19 @@ namespace {
 constexpr std::chrono::seconds kKeepReplaced{3};
 constexpr std::chrono::hours kKeepUnused{24};
 
+Status CheckRereads(const OpenShard& open) {
+  if (open.rereads->Check()) return {};
+  return Fail(code::kCorrupt, "a disk gave other bytes than before");
+}
+
 }  // namespace
 
-CachedShard::CachedShard(store::Store& store, const pb::Shard& shard)
-    : store_(store), key_(shard.key()), is_cube_(shard.key().kind() == pb::SHARD_KIND_CUBE) {
+CachedShard::CachedShard(store::Store& store, const pb::Shard& shard,
+                         std::shared_ptr<LastOpened> last)
+    : store_(store),
+      key_(shard.key()),
+      is_cube_(shard.key().kind() == pb::SHARD_KIND_CUBE),
+      last_(std::move(last)) {
   for (const pb::File& file : shard.files()) files_.push_back(DigestOf(file));
 }
 
@@ -26,34 +35,63 @@ Result<ShardReading> CachedShard::Open() {
   std::unique_lock lock(opening_);
   if (auto open = open_.load()) return ShardReading(std::move(open));
   auto open = std::make_shared<OpenShard>();
-  for (const Digest& file : files_) {
-    open->files.push_back(SC_TRY(store_.Open(file)));
-    open->sparse.emplace_back(open->files.back().mapping->view());
-  }
+  SC_TRY(MapFiles(*open));
   const Status read = Read(*open);
-  if (read) open_.store(open);
+  if (read) {
+    open_.store(open);
+    last_->store(open);
+  }
   lock.unlock();
   SC_TRY(VouchForFiles(*open, read));
   return ShardReading(std::move(open));
 }
 
-Status CachedShard::Read(OpenShard& open) const {
-  std::vector<std::shared_ptr<const fragment::Run>> runs;
-  for (const store::OpenFile& file : open.files) {
-    if (is_cube_) {
-      open.cubes.push_back(SC_TRY(cube::CubeFile::Open(file.bytes())));
-      open.rereads.Add(file.mapping->view(), open.cubes.back());
+// Leaves a null run or cube for each file that has yet to be read.
+Status CachedShard::MapFiles(OpenShard& open) const {
+  const std::shared_ptr<const OpenShard> last = last_->load().lock();
+  open.digests = files_;
+  open.runs.resize(is_cube_ ? 0 : files_.size());
+  open.cubes.resize(is_cube_ ? files_.size() : 0);
+  for (std::size_t i = 0; i < files_.size(); ++i) {
+    const std::size_t at =
+        last ? std::ranges::find(last->digests, files_[i]) - last->digests.begin() : 0;
+    if (last && at < last->files.size() && last->files[at].intact()) {
+      open.files.push_back(last->files[at]);
+      open.rereads = last->rereads;
+      if (is_cube_) {
+        open.cubes[i] = last->cubes[at];
+      } else {
+        open.runs[i] = last->runs[at];
+      }
     } else {
-      runs.push_back(SC_TRY(fragment::Run::Open(file.bytes())));
-      open.rereads.Add(file.mapping->view(), runs.back());
+      open.files.push_back(SC_TRY(store_.Open(files_[i])));
     }
+    open.sparse.emplace_back(open.files[i].mapping->view());
   }
-  if (!is_cube_) open.slice = SC_TRY(query::Slice::Open(std::move(runs)));
+  if (!open.rereads) open.rereads = std::make_shared<RereadGuard>();
   return {};
 }
 
+Status CachedShard::Read(OpenShard& open) const {
+  for (std::size_t i = 0; i < files_.size(); ++i) {
+    const Bytes bytes = open.files[i].bytes();
+    if (is_cube_ && !open.cubes[i]) {
+      open.cubes[i] = SC_TRY(cube::CubeFile::Open(bytes));
+      open.rereads->Add(bytes.view, open.cubes[i]);
+    } else if (!is_cube_ && !open.runs[i]) {
+      open.runs[i] = SC_TRY(fragment::Run::Open(bytes));
+      open.rereads->Add(bytes.view, open.runs[i]);
+    }
+  }
+  if (is_cube_) return {};
+  // This reads sections that may have been verified long ago.
+  const RereadGuard::Reader reader(*open.rereads);
+  open.slice = SC_TRY(query::Slice::Open(open.runs));
+  return CheckRereads(open);
+}
+
 Status CachedShard::Vouch(const OpenShard& open, Status outcome) {
-  if (!open.rereads.Check()) outcome = Fail(code::kCorrupt, "a disk gave other bytes than before");
+  if (Status reread = CheckRereads(open); !reread) outcome = std::move(reread);
   return VouchForFiles(open, std::move(outcome));
 }
 
@@ -72,7 +110,10 @@ Status CachedShard::VouchForFiles(const OpenShard& open, Status outcome) {
 }
 
 // It takes no lock, since the store may call it from inside Open.
-void CachedShard::Close() { open_ = nullptr; }
+void CachedShard::Close() {
+  last_->store({});
+  open_ = nullptr;
+}
 
 void ParcelCache::Prepare(const pb::PrepareRequest& request) {
   const std::scoped_lock lock(mutex_);
@@ -89,10 +130,10 @@ void ParcelCache::Add(const pb::Parcel& parcel, std::uint64_t version) {
   entry.version = std::max(entry.version, version);
   for (const pb::Shard& shard : parcel.shards()) {
     const Key key(shard.key().table(), shard.key().kind(), shard.key().id());
-    std::uint64_t& newest = newest_versions_[key];
-    newest = std::max(newest, entry.version);
+    History& history = histories_[key];
+    history.newest_version = std::max(history.newest_version, entry.version);
     if (!is_new) continue;
-    auto cached = std::make_shared<CachedShard>(store_, shard);
+    auto cached = std::make_shared<CachedShard>(store_, shard, history.last);
     std::weak_ptr<CachedShard>& earlier = shards_[cached->files()];
     if (auto same = earlier.lock()) cached = std::move(same);
     earlier = cached;
@@ -128,7 +169,7 @@ void ParcelCache::Sweep() {
   absl::erase_if(parcels_, [&](const auto& named) {
     const Entry& entry = named.second;
     const bool replaced = std::ranges::any_of(
-        entry.keys, [&](const Key& key) { return newest_versions_[key] > entry.version; });
+        entry.keys, [&](const Key& key) { return histories_[key].newest_version > entry.version; });
     return now - entry.used > (replaced ? kKeepReplaced : kKeepUnused);
   });
   absl::erase_if(shards_, [](const auto& named) { return named.second.expired(); });

@@ -21,18 +21,25 @@
 namespace shellcube::node {
 
 struct OpenShard {
+  std::vector<Digest> digests;  // This and the next three are in the order of the shard's files.
   std::vector<store::OpenFile> files;
-  std::list<SparselyRead> sparse;
-  std::shared_ptr<const query::Slice> slice;                 // Of a slice.
+  std::vector<std::shared_ptr<const fragment::Run>> runs;    // Of a slice.
   std::vector<std::shared_ptr<const cube::CubeFile>> cubes;  // Of a cube fragment.
-  mutable RereadGuard rereads;
+  std::list<SparselyRead> sparse;
+  std::shared_ptr<const query::Slice> slice;
+  std::shared_ptr<RereadGuard> rereads;  // The same for all that share a mapping.
 };
+
+// Whichever of a shard's lists of files was opened last. The next takes over the files that they
+// have in common, so a load doesn't undo the verifying and indexing of a slice's older runs.
+using LastOpened = std::atomic<std::weak_ptr<const OpenShard>>;
 
 // One thread's use of an open shard, from CachedShard::Open to Vouch.
 class ShardReading {
  public:
   explicit ShardReading(std::shared_ptr<const OpenShard> shard)
-      : shard_(std::move(shard)), reader_(std::make_unique<RereadGuard::Reader>(shard_->rereads)) {}
+      : shard_(std::move(shard)),
+        reader_(std::make_unique<RereadGuard::Reader>(*shard_->rereads)) {}
 
   const OpenShard& operator*() const { return *shard_; }
   const OpenShard* operator->() const { return shard_.get(); }
@@ -45,7 +52,7 @@ class ShardReading {
 // One exact list of files, opened on first use. Thread-safety: any thread.
 class CachedShard {
  public:
-  CachedShard(store::Store& store, const pb::Shard& shard);
+  CachedShard(store::Store& store, const pb::Shard& shard, std::shared_ptr<LastOpened> last);
 
   // Fails unless every file is here. Touches the disk.
   Result<ShardReading> Open();
@@ -59,6 +66,7 @@ class CachedShard {
   [[nodiscard]] const pb::ShardKey& key() const { return key_; }
 
  private:
+  Status MapFiles(OpenShard& open) const;
   Status Read(OpenShard& open) const;
   Status VouchForFiles(const OpenShard& open, Status outcome);
 
@@ -66,6 +74,7 @@ class CachedShard {
   const pb::ShardKey key_;
   const bool is_cube_;
   std::vector<Digest> files_;
+  const std::shared_ptr<LastOpened> last_;
   std::mutex opening_;
   std::atomic<std::shared_ptr<const OpenShard>> open_;
   std::atomic<bool> verifying_ = false;
@@ -100,13 +109,18 @@ class ParcelCache {
     Clock::time_point used;
   };
 
+  struct History {
+    std::uint64_t newest_version = 0;
+    std::shared_ptr<LastOpened> last = std::make_shared<LastOpened>();
+  };
+
   void Add(const pb::Parcel& parcel, std::uint64_t version);
 
   store::Store& store_;
   std::mutex mutex_;
   absl::flat_hash_map<Digest, Entry> parcels_;
   absl::flat_hash_map<std::vector<Digest>, std::weak_ptr<CachedShard>> shards_;  // By their files.
-  absl::flat_hash_map<Key, std::uint64_t> newest_versions_;
+  absl::flat_hash_map<Key, History> histories_;
 };
 
 }  // namespace shellcube::node

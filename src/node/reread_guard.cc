@@ -14,12 +14,23 @@ std::pair<const void*, std::size_t> KeyOf(std::string_view range) {
 
 }  // namespace
 
-void RereadGuard::Add(std::string_view file, std::shared_ptr<const fragment::Run> run) {
+void RereadGuard::Add(std::string_view file, std::weak_ptr<const fragment::Run> run) {
+  const std::scoped_lock lock(mutex_);
+  ForgetClosedFiles();
   runs_.emplace_back(file, std::move(run));
 }
 
-void RereadGuard::Add(std::string_view file, std::shared_ptr<const cube::CubeFile> cube) {
+void RereadGuard::Add(std::string_view file, std::weak_ptr<const cube::CubeFile> cube) {
+  const std::scoped_lock lock(mutex_);
+  ForgetClosedFiles();
   cubes_.emplace_back(file, std::move(cube));
+}
+
+// A new file may be mapped where one of them was.
+void RereadGuard::ForgetClosedFiles() {
+  const auto is_closed = [](const auto& file) { return file.second.expired(); };
+  if (std::erase_if(runs_, is_closed) + std::erase_if(cubes_, is_closed) > 0) sound_.clear();
+  sections_ = nullptr;
 }
 
 RereadGuard::Reader::Reader(RereadGuard& guard) : guard_(guard) {
@@ -100,12 +111,14 @@ bool RereadGuard::VerifyDoubtful(Reader& reader) {
     if (!sound_.contains(KeyOf(range))) doubtful.push_back(range);
   }
   if (doubtful.empty()) return true;
+  if (!sections_) sections_ = std::make_shared<const Sections>(ListSections());
+  const std::shared_ptr<const Sections> sections = sections_;
   lock.unlock();
 
   std::ranges::sort(doubtful, {}, KeyOf);
   doubtful.erase(std::ranges::unique(doubtful, {}, KeyOf).begin(), doubtful.end());
-  std::call_once(listed_, &RereadGuard::ListSections, this);
-  const bool is_sound = std::ranges::all_of(doubtful, std::bind_front(&RereadGuard::IsSound, this));
+  const bool is_sound = std::ranges::all_of(
+      doubtful, [&](std::string_view range) { return IsSound(*sections, range); });
   reader.ReportReads();  // Verifying reads whole sections, and the kernel maps their neighbours.
   lock.lock();
   if (is_sound && doubts_ == doubts) {
@@ -114,28 +127,34 @@ bool RereadGuard::VerifyDoubtful(Reader& reader) {
   return is_sound;
 }
 
-void RereadGuard::ListSections() {
-  for (const auto& [file, run] : runs_) {
+RereadGuard::Sections RereadGuard::ListSections() const {
+  Sections sections;
+  for (const auto& [file, weak] : runs_) {
+    const auto run = weak.lock();
+    if (!run) continue;
     const pb::RunDirectory& directory = run->directory();
     for (int i = 0; i < directory.section_offsets_size(); ++i) {
-      sections_.emplace_back(file.substr(directory.section_offsets(i), directory.section_bytes(i)),
-                             directory.section_checksums(i));
+      sections.emplace_back(file.substr(directory.section_offsets(i), directory.section_bytes(i)),
+                            directory.section_checksums(i));
     }
   }
-  for (const auto& [file, cube] : cubes_) {
+  for (const auto& [file, weak] : cubes_) {
+    const auto cube = weak.lock();
+    if (!cube) continue;
     for (const pb::StoredGroup& group : cube->directory().groups()) {
       for (const pb::StoredCuboid& cuboid : group.cuboids()) {
-        sections_.emplace_back(file.substr(cuboid.offset(), cuboid.bytes()), cuboid.checksum());
+        sections.emplace_back(file.substr(cuboid.offset(), cuboid.bytes()), cuboid.checksum());
       }
     }
   }
-  std::ranges::sort(sections_, {}, &Section::begin);
+  std::ranges::sort(sections, {}, &Section::begin);
+  return sections;
 }
 
 // A range is one or more whole sections.
-bool RereadGuard::IsSound(std::string_view range) const {
-  const auto first = std::ranges::lower_bound(sections_, range.begin(), {}, &Section::begin);
-  const auto end = std::ranges::lower_bound(sections_, range.end(), {}, &Section::begin);
+bool RereadGuard::IsSound(const Sections& sections, std::string_view range) {
+  const auto first = std::ranges::lower_bound(sections, range.begin(), {}, &Section::begin);
+  const auto end = std::ranges::lower_bound(sections, range.end(), {}, &Section::begin);
   return std::all_of(first, end, [](const Section& section) {
     return Checksum(section.bytes) == section.checksum;
   });

@@ -23,8 +23,7 @@
 
 namespace shellcube::node {
 
-// For one shard's mappings, which nothing else reads. Thread-safety: any number of Readers, once
-// the files are added.
+// For one shard's mappings, which nothing else reads. Thread-safety: any thread.
 class RereadGuard {
  public:
   // Spans one thread's reading of the files. Requires: it stays on that thread, which has no other.
@@ -47,9 +46,9 @@ class RereadGuard {
     bool is_checked_ = false;
   };
 
-  // `file` is the bytes from which the other was opened.
-  void Add(std::string_view file, std::shared_ptr<const fragment::Run> run);
-  void Add(std::string_view file, std::shared_ptr<const cube::CubeFile> cube);
+  // `file` is the bytes from which the other was opened. It is guarded for as long as that lives.
+  void Add(std::string_view file, std::weak_ptr<const fragment::Run> run);
+  void Add(std::string_view file, std::weak_ptr<const cube::CubeFile> cube);
 
   // Whether what this thread's Reader has read is sound. Call it once, after reading and before the
   // result is used.
@@ -65,20 +64,22 @@ class RereadGuard {
     [[nodiscard]] const char* begin() const { return bytes.data(); }
   };
 
+  using Sections = std::vector<Section>;  // By address.
+
   // After a fault that read no disk: on the heap, or on a page that something else read back.
   void Suspect();
   bool DoubtIfEvicted();
   void Doubt();  // Requires: the mutex is held.
   bool VerifyDoubtful(Reader& reader);
-  [[nodiscard]] bool IsSound(std::string_view range) const;
-  void ListSections();
-
-  std::vector<std::pair<std::string_view, std::shared_ptr<const fragment::Run>>> runs_;
-  std::vector<std::pair<std::string_view, std::shared_ptr<const cube::CubeFile>>> cubes_;
-  std::once_flag listed_;
-  std::vector<Section> sections_;  // By address. Empty until the first doubt.
+  static bool IsSound(const Sections& sections, std::string_view range);
+  // These require that the mutex is held.
+  [[nodiscard]] Sections ListSections() const;
+  void ForgetClosedFiles();
 
   std::mutex mutex_;
+  std::vector<std::pair<std::string_view, std::weak_ptr<const fragment::Run>>> runs_;
+  std::vector<std::pair<std::string_view, std::weak_ptr<const cube::CubeFile>>> cubes_;
+  std::shared_ptr<const Sections> sections_;  // Null until a doubt needs them.
   std::vector<Reader*> readers_;
   std::optional<std::uint64_t> signs_ = SignsOfEviction();  // At the last doubt.
   std::atomic<Clock::time_point> look_again_ = Clock::time_point::max();

@@ -99,6 +99,18 @@ TEST_F(RereadTest, APageThatComesBackChangedIsCaughtByTheScanThatReadsIt) {
   EXPECT_FALSE(Scan(0));
 }
 
+TEST_F(RereadTest, AFileStaysGuardedWhileOthersComeAndGo) {
+  const char* planes = Warm();
+  const Bytes other = Bytes::Own(std::string(view_));
+  for (int round = 0; round < 2; ++round) {
+    guard_.Add(other.view, fragment::Run::Open(other).value());
+    Evict();
+    EXPECT_TRUE(Scan(0));
+  }
+  Rot(planes);
+  EXPECT_FALSE(Scan(0));
+}
+
 TEST_F(RereadTest, APageThatAnotherScanBroughtBackIsCaughtAtItsNextUse) {
   Rot(Warm());
   {

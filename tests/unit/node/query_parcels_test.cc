@@ -1,0 +1,73 @@
+#include "node/query_parcels.h"
+
+#include <gtest/gtest.h>
+
+#include "base/file_digest.h"
+#include "cluster/gather/routes.h"
+#include "fragment/random_facts.h"
+#include "fragment/run_builder.h"
+#include "store/forgetful_file_system.h"
+
+namespace shellcube::node {
+namespace {
+
+class ParcelCacheTest : public ::testing::Test {
+ protected:
+  ParcelCacheTest() {
+    key_.set_kind(pb::SHARD_KIND_SLICE);
+    store_.OnDrop([this](const Digest& file) { cache_.OnDrop(file); });
+  }
+
+  pb::File StoreRun(std::size_t rows) {
+    const fragment::Facts facts = table_.Make(rows, 50);
+    const std::string bytes = fragment::BuildRun(table_.schema, table_.layout,
+                                                 fragment::Concatenate(table_.schema, {&facts, 1}));
+    store_.Put(1, key_, DigestOf(bytes), bytes).value();
+    return FileNamed(DigestOf(bytes), bytes.size());
+  }
+
+  std::shared_ptr<CachedShard> NextVersion(const std::vector<pb::File>& files) {
+    pb::PrepareRequest request;
+    request.set_version(++version_);
+    pb::Shard& shard = *request.add_parcels()->add_shards();
+    *shard.mutable_key() = key_;
+    shard.mutable_files()->Assign(files.begin(), files.end());
+    cache_.Prepare(request);
+    CachedShards found;
+    EXPECT_TRUE(cache_.Find(cluster::DigestOf(request.parcels(0)), found));
+    return found.at(0);
+  }
+
+  testing::RandomTable table_{3};
+  store::ForgetfulFileSystem disks_;
+  store::Store store_{{"a"}, "me", disks_};
+  ParcelCache cache_{store_};
+  pb::ShardKey key_;
+  std::uint64_t version_ = 0;
+};
+
+TEST_F(ParcelCacheTest, ASliceKeepsItsOpenRunsThroughLoadsAndCompaction) {
+  const pb::File large = StoreRun(1000);
+  const auto run = NextVersion({large})->Open().value()->runs.at(0);
+  NextVersion({large, StoreRun(20)});  // No query opens this one.
+  for (const std::size_t rows : {30, 40}) {
+    const ShardReading open = NextVersion({StoreRun(rows), large})->Open().value();
+    EXPECT_EQ(open->runs.at(1), run);
+    EXPECT_EQ(open->slice->rows(), 1000 + rows);
+  }
+}
+
+TEST_F(ParcelCacheTest, ARunThatTheStoreHasDroppedIsNotHandedOn) {
+  const pb::File gone = StoreRun(1000);
+  const auto first = NextVersion({gone});
+  const ShardReading in_use = first->Open().value();
+  pb::CleanRequest order;
+  order.set_horizon(2);
+  store_.Clean(order);
+  const auto open = NextVersion({gone, StoreRun(20)})->Open();
+  ASSERT_FALSE(open);
+  EXPECT_TRUE(open.error().Is(code::kNotFound));
+}
+
+}  // namespace
+}  // namespace shellcube::node
