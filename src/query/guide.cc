@@ -1,8 +1,10 @@
 #include "query/guide.h"
 
 #include <algorithm>
+#include <bit>
 #include <cmath>
 #include <limits>
+#include <numeric>
 #include <ranges>
 
 #include "base/bytes.h"
@@ -36,15 +38,17 @@ class Straying {
   // A few groups say enough.
   [[nodiscard]] bool is_known() const { return freedom_ >= kEnoughFreedom; }
 
-  // Both are sorted.
-  void Compare(const ValueBag& half, const ValueBag& whole) {
+  void Compare(ValueBag& half, ValueBag& whole) {
     const auto some = static_cast<double>(half.total());
     const auto all = static_cast<double>(whole.total());
     if (std::min(some, all - some) < kFewestSampled) return;
+    half.Sort();
+    whole.Sort();
     for (const double fraction : {0.25, 0.75}) {
-      const std::int64_t value = *whole.AtRank(static_cast<std::int64_t>(fraction * all));
+      const std::int64_t value =
+          whole.AtRank(static_cast<std::int64_t>(fraction * all)).value_or(0);
       const double share = CountUpTo(whole, value) / all;
-      if (share == 1) continue;
+      if (share <= 0 || share >= 1) continue;
       const double excess = CountUpTo(half, value) - (share * some);
       squares_ += excess * excess / (share * (1 - share) * some * (1 - (some / all)));
       ++freedom_;
@@ -69,14 +73,16 @@ class Straying {
   double freedom_ = 0;
 };
 
-Window WindowFor(const ValueBag& sample, std::int64_t total, double fraction, double margin) {
-  const auto all = static_cast<double>(total);
+Window WindowFor(const ValueBag& sample, Bins bins, double fraction, double margin, double slack) {
+  const auto all = static_cast<double>(sample.total());
   const double rank = fraction * all;
   // The constant allows for the long tail of a rank that is near either end.
-  const double reach = margin * (std::sqrt(rank * (1 - fraction)) + 0.5);
-  const auto at = [&](double place) { return *sample.AtRank(static_cast<std::int64_t>(place)); };
-  return {.low = rank - reach < 1 ? Limits::min() : at(rank - reach - 1),
-          .high = rank + reach >= all ? Limits::max() : at(rank + reach)};
+  const double reach = (margin * (std::sqrt(rank * (1 - fraction)) + 0.5)) + slack;
+  const auto at = [&](double place) {
+    return sample.AtRank(static_cast<std::int64_t>(place)).value_or(0);
+  };
+  return {.low = rank - reach < 1 ? Limits::min() : bins.Least(at(rank - reach - 1)),
+          .high = rank + reach >= all ? Limits::max() : bins.Greatest(at(rank + reach))};
 }
 
 // Joins the windows that touch. The least value is never in one, as no edge can be below it, but
@@ -107,19 +113,22 @@ std::vector<std::uint64_t> HashGroups(std::span<const Column> keys, std::size_t 
   return hashes;
 }
 
-Guesser::Guesser(std::span<const Column> keys, std::vector<ValueBag> first_half,
+Guesser::Guesser(std::span<const Column> keys, Bins bins, std::vector<ValueBag> first_half,
                  std::vector<ValueBag> second_half, std::span<const WantedRanks> wanted)
-    : hashes_(HashGroups(keys, first_half.size())), finest_(std::move(first_half)) {
+    : bins_(bins), hashes_(HashGroups(keys, first_half.size())), finest_(std::move(first_half)) {
   Straying straying;
   for (auto [whole, half] : std::views::zip(finest_, second_half)) {
-    if (!straying.is_known()) {
-      whole.Sort();
-      half.Sort();
-    }
     whole.Add(half);
-    whole.Sort();
     if (!straying.is_known()) straying.Compare(half, whole);
   }
+  std::vector<std::int64_t> totals;
+  for (ValueBag& bag : finest_) {
+    if (totals.emplace_back(bag.total()) < kFewestSampled) continue;
+    listed_.push_back(totals.size() - 1);
+    bag.Sort();
+  }
+  std::ranges::stable_sort(listed_, std::greater(), [&](auto group) { return totals[group]; });
+
   std::size_t windows = 0;
   for (const WantedRanks& ranks : wanted) {
     std::vector<const Column*> own_keys;
@@ -132,7 +141,25 @@ Guesser::Guesser(std::span<const Column> keys, std::vector<ValueBag> first_half,
     }
     windows += grouping.groups() * ranks.fractions.size();
   }
-  margin_ = straying.MarginFor(windows);
+  if (!second_half.empty()) margin_ = straying.MarginFor(windows);
+}
+
+std::uint32_t Guesser::MissingBits() const {
+  // Bins are planned for values that span several doublings.
+  constexpr std::int64_t kPlannedDoublings = 8;
+  constexpr std::int64_t kCrowd = 1000;
+  if (listed_.empty()) return 0;
+  const ValueBag& largest = finest_[listed_[0]];
+  const auto is_one_value = [&](std::int64_t bin) {
+    return bins_.Least(bin) == bins_.Greatest(bin);
+  };
+  const std::int64_t used = std::ssize(largest.values);
+  if (used == 0 || used >> bins_.bits != 0 || largest.total() < kCrowd * used ||
+      std::ranges::all_of(largest.values, is_one_value)) {
+    return 0;
+  }
+  const auto finer = static_cast<std::uint64_t>((kPlannedDoublings << bins_.bits) / used);
+  return std::min<std::uint32_t>(std::bit_width(finer), Bins::kMostBits - bins_.bits);
 }
 
 pb::Guide Guesser::MakeGuide(double caution) const {
@@ -140,25 +167,19 @@ pb::Guide Guesser::MakeGuide(double caution) const {
   std::vector<std::vector<std::vector<Window>>> known;
   for (const Level& level : levels_) known.emplace_back(BagsOf(level).size());
 
-  std::vector<std::int64_t> totals;
-  for (const ValueBag& bag : finest_) totals.push_back(bag.total());
-  std::vector<std::uint32_t> largest_first(finest_.size());
-  std::ranges::iota(largest_first, 0U);
-  std::ranges::stable_sort(largest_first, std::greater(),
-                           [&](auto group) { return totals[group]; });
-
+  // Definitions of a percentile, and the two directions, differ by a rank or two.
+  const double slack = 1.5 * caution;
   pb::Guide guide;
   std::vector<Window> windows;
-  for (const std::uint32_t group : largest_first) {
-    if (totals[group] < kFewestSampled || guide.edges().size() >= kMostGuideEdges) break;
+  for (const std::uint32_t group : listed_) {
+    if (guide.edges().size() >= kMostGuideEdges) break;
     windows.clear();
     for (auto [level, of_bags] : std::views::zip(levels_, known)) {
       std::vector<Window>& own = of_bags[level.ids[group]];
       if (own.empty()) {
         const ValueBag& sample = BagsOf(level)[level.ids[group]];
-        const std::int64_t total = sample.total();
         for (const double fraction : level.fractions) {
-          own.push_back(WindowFor(sample, total, fraction, caution * margin_));
+          own.push_back(WindowFor(sample, bins_, fraction, caution * margin_, slack));
         }
       }
       windows.insert(windows.end(), own.begin(), own.end());

@@ -8,6 +8,7 @@
 
 #include "base/column.h"
 #include "proto/cuboid.pb.h"
+#include "query/bins.h"
 #include "query/value_bag.h"
 
 namespace shellcube::query {
@@ -26,9 +27,13 @@ struct WantedRanks {
 
 class Guesser {
  public:
-  // Each group has a bag from each half of the sample, with no gaps.
-  Guesser(std::span<const Column> keys, std::vector<ValueBag> first_half,
+  // Each group has a bag of bins from each half of the sample. If there is no second half, the
+  // first is of all the rows, and so leaves no doubt.
+  Guesser(std::span<const Column> keys, Bins bins, std::vector<ValueBag> first_half,
           std::vector<ValueBag> second_half, std::span<const WantedRanks> wanted);
+
+  // How many more bits the bins need, if many values are crowded into a few of them. Otherwise 0.
+  [[nodiscard]] std::uint32_t MissingBits() const;
 
   // With a `caution` of 1, about one guide in a hundred misses a percentile. Windows grow in
   // proportion to it, until the guide lists no group.
@@ -46,8 +51,10 @@ class Guesser {
     return level.bags.empty() ? finest_ : level.bags;
   }
 
+  Bins bins_;
   std::vector<std::uint64_t> hashes_;
   std::vector<ValueBag> finest_;
+  std::vector<std::uint32_t> listed_;  // The groups that are worth a guide, the largest first.
   std::vector<Level> levels_;
   double margin_ = 0;  // In standard deviations of a rank among independent rows.
 };

@@ -220,12 +220,6 @@ class Scanner::Impl {
 
  private:
   Status Group(Selection& selection) {
-    if (cuboid_.sample().row_halvings() == 0) return GroupAll(selection);
-    Selection sampled(selection.block(), scan::SampleRows(cuboid_.sample(), selection));
-    return sampled.size() == 0 ? Status() : GroupAll(sampled);
-  }
-
-  Status GroupAll(Selection& selection) {
     if (many_) {
       lost_slice_ = !SC_TRY(many_->Add(selection));
       return {};
@@ -280,7 +274,7 @@ Result<ScanStats> Scanner::Scan(const Slice& slice, const std::atomic<bool>& can
   ScanStats stats;
   if (slice.rows() == 0 || impl_->is_full()) return stats;
   const pb::Sample& sample = plan_->outputs.sample();
-  if (sample.slice_halvings() != 0 && scan::HalfOf(sample, slice) == 0) return stats;
+  if (sample.halvings() != 0 && scan::HalfOf(sample, slice) == 0) return stats;
   const auto has_no_entity = [](const Slice::Part& part) { return part.low_halves.empty(); };
   if (plan_->needs_entity && std::ranges::any_of(slice.parts(), has_no_entity)) {
     return Fail(code::kProtocol, "a cuboid asks for the entity of a table that has none");

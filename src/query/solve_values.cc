@@ -2,7 +2,9 @@
 
 #include <algorithm>
 #include <cmath>
+#include <functional>
 #include <map>
+#include <optional>
 #include <ranges>
 
 #include "query/finish.h"
@@ -61,7 +63,8 @@ Wants WantsOf(const Lowered& bagged, const pb::Layout& layout) {
   return wants;
 }
 
-// It has a set for each wanted bag, with an aggregate for each half of the sample.
+// It has a set for each wanted bag, with an aggregate for each half of the sample, if it has
+// halves.
 pb::Cuboid CuboidOfSample(const pb::Cuboid& whole, const Wants& wants, const pb::Sample& sample) {
   pb::Cuboid cuboid = whole;
   cuboid.clear_aggregates();
@@ -70,7 +73,7 @@ pb::Cuboid CuboidOfSample(const pb::Cuboid& whole, const Wants& wants, const pb:
   for (const Place& place : wants | std::views::keys) {
     pb::GroupingSet& set = *cuboid.add_sets();
     *set.mutable_keys() = whole.sets(place.set).keys();
-    for (const std::uint32_t half : {1, 2}) {
+    for (const std::uint32_t half : sample.halvings() == 0 ? std::vector{0} : std::vector{1, 2}) {
       set.add_aggregates(cuboid.aggregates_size());
       pb::Aggregate& values = *cuboid.add_aggregates();
       values = whole.aggregates(static_cast<int>(whole.sets(place.set).aggregates(place.position)));
@@ -80,39 +83,88 @@ pb::Cuboid CuboidOfSample(const pb::Cuboid& whole, const Wants& wants, const pb:
   return cuboid;
 }
 
-// A sample of m of the n rows leaves about n * sqrt(groups / m) values in each window. The least
-// that both add up to is at this m.
-double BestSampleRows(const Lowered& lowered, const pb::Layout& layout) {
-  constexpr double kMostRows = 16e6;
-  constexpr double kLargestShare = 1.0 / 8;
-  double groups = 1;
-  for (const pb::GroupingSet& set : lowered.cuboid.sets()) {
-    double own = 1;
-    for (const std::uint32_t key : set.keys()) {
-      own *= ValuesOf(lowered.cuboid.keys(static_cast<int>(key)), layout);
-    }
-    groups = std::max(groups, own);
+// One for each wanted bag.
+Result<std::vector<Guesser>> Guess(const pb::Cuboid& whole, const Wants& wants,
+                                   const pb::Sample& sample, const ScanAll& scan) {
+  const pb::Cuboid cuboid = CuboidOfSample(whole, wants, sample);
+  Partial sampled = SC_TRY(scan(cuboid));
+  std::vector<Guesser> guessers;
+  for (auto [set, table, ranks] :
+       std::views::zip(cuboid.sets(), sampled.tables, wants | std::views::values)) {
+    const pb::Expr& value = cuboid.aggregates(static_cast<int>(set.aggregates(0))).args(0);
+    table.aggregates.resize(2);
+    guessers.emplace_back(
+        table.keys, Bins{.bits = sample.bin_bits(), .of_doubles = value.is_double()},
+        std::move(table.aggregates[0].bags), std::move(table.aggregates[1].bags), ranks);
   }
-  const auto windows =
-      static_cast<double>(std::ranges::count_if(lowered.request.aggregates(), IsPercentile));
-  const auto rows = static_cast<double>(layout.planned_rows());
-  return std::min({std::pow(1.5 * windows * std::sqrt(groups) * rows, 2.0 / 3),
-                   kLargestShare * rows, kMostRows});
+  return guessers;
 }
 
-// Leaving out a slice saves all of its work, and leaving out rows only some. But the fewer the
-// slices, the fewer the participants.
-pb::Sample SampleFor(const Lowered& bagged, const pb::Layout& layout) {
-  constexpr double kMostSliceHalvings = 4;
-  constexpr double kSmallTableRows = 500'000;
+Result<std::vector<Guesser>> GuessFinely(const pb::Cuboid& whole, const Wants& wants,
+                                         pb::Sample sample, const ScanAll& scan) {
+  if (wants.empty()) return {};
+  std::vector<Guesser> guessers = SC_TRY(Guess(whole, wants, sample, scan));
+  const std::uint32_t missing =
+      std::ranges::max(guessers | std::views::transform(&Guesser::MissingBits));
+  if (missing == 0) return guessers;
+  sample.set_bin_bits(sample.bin_bits() + missing);
+  return Guess(whole, wants, sample, scan);
+}
+
+// Whether another of the set's keys is a finer level of the same dimension.
+bool HasFinerKey(const pb::Cuboid& cuboid, const pb::GroupingSet& set, const pb::Expr& key,
+                 const pb::Layout& layout) {
+  const auto is_key = [&](std::uint32_t column) {
+    return std::ranges::any_of(set.keys(), [&](std::uint32_t other) {
+      const pb::Expr& expr = cuboid.keys(static_cast<int>(other));
+      return expr.op() == pb::Expr::COLUMN && expr.value() == column;
+    });
+  };
+  if (key.op() != pb::Expr::COLUMN) return false;
+  for (const pb::CubeGroup& group : layout.groups()) {
+    for (const pb::CubeAxis& axis : group.axes()) {
+      const auto own = std::ranges::find(axis.columns(), key.value());
+      if (own != axis.columns().end() && std::any_of(own + 1, axis.columns().end(), is_key)) {
+        return true;
+      }
+    }
+  }
+  return false;
+}
+
+// An estimate for the largest set.
+double MostGroups(const pb::Cuboid& cuboid, const pb::Layout& layout) {
+  double most = 1;
+  for (const pb::GroupingSet& set : cuboid.sets()) {
+    double groups = 1;
+    for (const std::uint32_t index : set.keys()) {
+      const pb::Expr& key = cuboid.keys(static_cast<int>(index));
+      if (!HasFinerKey(cuboid, set, key, layout)) groups *= ValuesOf(key, layout);
+    }
+    most = std::max(most, groups);
+  }
+  return most;
+}
+
+// Gives nothing if the groups are too small to guide. journal/value-bags.md derives the formulas.
+std::optional<pb::Sample> SampleFor(const Lowered& bagged, const pb::Layout& layout) {
   const auto rows = static_cast<double>(layout.planned_rows());
-  const double halvings =
-      std::round(std::log2(std::max(1.0, rows / std::max(1.0, BestSampleRows(bagged, layout)))));
-  const double of_slices = std::floor(std::log2(std::max(1.0, rows / kSmallTableRows)) / 2);
+  const double groups = MostGroups(bagged.cuboid, layout);
+  const auto windows =
+      static_cast<double>(std::ranges::count_if(bagged.request.aggregates(), IsPercentile));
+  constexpr double kSmallGroupRows = 8;
+  if (windows == 0 || kSmallGroupRows * groups > rows) return std::nullopt;
+
   pb::Sample sample;
-  sample.set_slice_halvings(
-      static_cast<std::uint32_t>(std::min({of_slices, halvings, kMostSliceHalvings})));
-  sample.set_row_halvings(static_cast<std::uint32_t>(halvings) - sample.slice_halvings());
+  // Windows from a sample keep a share of the rows that falls as the root of this. Keeping a row
+  // costs as much as scanning ten, so below the least it is better to sample them all.
+  const double rows_each = rows / (windows * windows * groups);
+  constexpr double kLeastRowsEach = 15'000;
+  constexpr double kManyRows = 128e6;
+  if (rows_each >= kLeastRowsEach) sample.set_halvings(rows >= kManyRows ? 4 : 2);
+  // Finer bins leave fewer values to keep, but every thread clears and merges them for each group.
+  const double bins = std::sqrt(300 * std::sqrt(rows) * windows / groups);
+  sample.set_bin_bits(static_cast<std::uint32_t>(std::clamp(std::log2(bins), 3.0, 12.0)));
   // Different statements take different slices, and so spread over the nodes.
   sample.set_seed(std::hash<std::string>()(bagged.cuboid.SerializeAsString()));
   return sample;
@@ -123,14 +175,7 @@ pb::Sample SampleFor(const Lowered& bagged, const pb::Layout& layout) {
 Result<Answer> SolveWithSample(Lowered bagged, const pb::Layout& layout, const pb::Sample& sample,
                                double caution, const ScanAll& scan) {
   const Wants wants = WantsOf(bagged, layout);
-  std::vector<Guesser> guessers;
-  if (!wants.empty()) {
-    Partial sampled = SC_TRY(scan(CuboidOfSample(bagged.cuboid, wants, sample)));
-    for (auto [table, ranks] : std::views::zip(sampled.tables, wants | std::views::values)) {
-      guessers.emplace_back(table.keys, std::move(table.aggregates[0].bags),
-                            std::move(table.aggregates[1].bags), ranks);
-    }
-  }
+  const std::vector<Guesser> guessers = SC_TRY(GuessFinely(bagged.cuboid, wants, sample, scan));
   for (;; caution *= kCautionGrowth) {
     bool is_guided = false;
     for (pb::GroupingSet& set : *bagged.cuboid.mutable_sets()) set.clear_guides();
@@ -147,9 +192,11 @@ Result<Answer> SolveWithSample(Lowered bagged, const pb::Layout& layout, const p
 }
 
 Result<Answer> SolveValues(const Lowered& lowered, const pb::Layout& layout, const ScanAll& scan) {
-  Lowered bagged = WithBags(lowered);
-  const pb::Sample sample = SampleFor(bagged, layout);
-  Result<Answer> answer = SolveWithSample(std::move(bagged), layout, sample, 1, scan);
+  const Lowered bagged = WithBags(lowered);
+  const std::optional<pb::Sample> sample = SampleFor(bagged, layout);
+  Result<Answer> answer =
+      sample ? SolveWithSample(bagged, layout, *sample, 1, scan)
+             : scan(bagged.cuboid).and_then(std::bind_front(Finish, std::cref(bagged)));
   // During an upgrade, some nodes may not know of these bags.
   if (answer || !answer.error().Is(code::kProtocol)) return answer;
   return Finish(lowered, SC_TRY(scan(lowered.cuboid)));

@@ -223,8 +223,8 @@ Status CheckOutputs(const pb::Cuboid& cuboid) {
                  "a grouping set with an unknown key or aggregate"));
     SC_TRY(Check(std::ranges::all_of(set.guides(), IsWellFormed), "a malformed guide"));
   }
-  SC_TRY(Check(std::max(cuboid.sample().slice_halvings(), cuboid.sample().row_halvings()) < 63,
-               "a sample of nothing"));
+  SC_TRY(Check(cuboid.sample().halvings() < 63 && cuboid.sample().bin_bits() <= Bins::kMostBits,
+               "a malformed sample"));
   for (const pb::Having& having : cuboid.having()) {
     SC_TRY(Check(IsComparable(cuboid, having.aggregate()), "a HAVING that it can't test"));
     SC_TRY(CheckSet(having.set()));

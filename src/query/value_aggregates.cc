@@ -57,6 +57,7 @@ std::int64_t ModeFrequency(const ValueBag& bag) {
 // Of equally frequent values, the first in the sort order wins.
 Value Mode(const ValueBag& bag, bool descending) {
   const std::int64_t frequency = ModeFrequency(bag);
+  if (frequency == 0) return std::nullopt;
   Value best;
   const auto consider = [&](const auto& counts, auto value_at) {
     const auto found = descending ? std::ranges::find_last(counts, frequency).begin()

@@ -14,7 +14,7 @@ namespace {
 using Values = std::vector<std::int64_t>;
 
 // A loose value takes as long to keep, send and sort as this many cells of a tally do.
-constexpr double kCellsPerValue = 64;
+constexpr double kCellsPerValue = 32;
 
 std::int64_t Sum(std::span<const std::int64_t> counts) {
   return std::reduce(counts.begin(), counts.end());
@@ -100,16 +100,21 @@ void AddTally(const ValueBag& from, ValueBag& into) {
 }
 
 // Gaps that overlap become one.
-void AddGaps(std::span<const ValueBag::Gap> more, std::vector<ValueBag::Gap>& gaps) {
+void AddGaps(std::span<const ValueBag::Gap> more, ValueBag& into) {
+  auto& gaps = into.gaps;
   for (ValueBag::Gap gap : more) {
-    const auto first = std::ranges::lower_bound(gaps, gap.low, {}, &ValueBag::Gap::high);
-    auto end = first;
+    auto* const first = std::ranges::lower_bound(gaps, gap.low, {}, &ValueBag::Gap::high);
+    auto* end = first;
     for (; end != gaps.end() && end->low <= gap.high; ++end) {
       gap = {.low = std::min(gap.low, end->low),
              .high = std::max(gap.high, end->high),
              .count = gap.count + end->count};
     }
-    gaps.insert(gaps.erase(first, end), gap);
+    if (end - first == 1) {
+      *first = gap;
+    } else {
+      gaps.insert(gaps.erase(first, end), gap);
+    }
   }
 }
 
@@ -231,7 +236,7 @@ void ValueBag::Add(const ValueBag& other) {
   loose.insert(loose.end(), other.loose.begin(), other.loose.end());
   MergeInto(*this, other.values, other.counts);
   if (!other.tally.empty()) AddTally(other, *this);
-  AddGaps(other.gaps, gaps);
+  AddGaps(other.gaps, *this);
 }
 
 void ValueBag::AddEach(Values more, std::int64_t times) {

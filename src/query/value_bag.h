@@ -1,6 +1,7 @@
 // One group's values, for the aggregates that need them all: percentiles, the mode and DISTINCT.
 #pragma once
 
+#include <absl/container/inlined_vector.h>
 #include <absl/functional/function_ref.h>
 
 #include <cstddef>
@@ -49,8 +50,8 @@ struct ValueBag {
   std::vector<std::int64_t> values;  // Ascending, each once.
   std::vector<std::int64_t> counts;  // Of each of those.
   Tally tally;
-  double divisor = 0;     // If not 0, the tally's integers are doubles' multiples of this.
-  std::vector<Gap> gaps;  // Ascending and disjoint.
+  double divisor = 0;  // If not 0, the tally's integers are doubles' multiples of this.
+  absl::InlinedVector<Gap, 2> gaps;  // Ascending and disjoint.
 };
 
 // Deals the values out into `pieces` bags. Requires: it has no gaps.

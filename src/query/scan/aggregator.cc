@@ -29,16 +29,6 @@ Nulls NullsFor(Aggregate::Function function) {
   return function == Aggregate::COUNT_DISTINCT ? Nulls::kDropped : Nulls::kKeptIfQuicker;
 }
 
-// The groups of a few rows.
-Groups Pick(Groups groups, std::span<const std::uint16_t> rows) {
-  groups.rows = rows.size();
-  if (groups.ids == nullptr) return groups;
-  auto* ids = Take<std::uint32_t>(rows.size());
-  std::ranges::transform(rows, ids, [&](std::size_t row) { return groups.ids[row]; });
-  groups.ids = ids;
-  return groups;
-}
-
 // Whether some value may be one that, as a MIN or MAX, stands for there being none.
 bool ReachesLimits(const Values& read) {
   const Bounds bounds =
@@ -189,7 +179,7 @@ void Aggregator::AddValues(const AggregatePlan::Wanted& use, const pb::Expr& arg
                            const Values& read, const Groups& all, Cells& cell) {
   const ScratchFrame frame;
   const std::span<std::int64_t> values = read.values;
-  const Groups blanks = Pick(all, read.blanks);
+  const Groups blanks = all.At(read.blanks);
   if (use.counts_nulls) {
     cell.nulls.AddEach(all.Where(read.present, read.dropped, true), 1);
     cell.nulls.AddEach(blanks, 1);

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -10,24 +11,27 @@
 
 namespace shellcube::query::scan {
 
+// What each row needs to know of its group's tally. Each list has at least kFewGroups entries.
+struct TallyPlaces {
+  static constexpr std::size_t kFewGroups = 32;
+
+  std::vector<std::int64_t> firsts;
+  std::vector<std::int64_t> sizes;
+  std::vector<std::int64_t> addresses;
+};
+
 class ValueCollector {
  public:
-  // One value for each row. They are doubles' multiples of `divisor`, unless that is 0.
-  // Requires: a scratch frame.
+  // One value for each row, in scratch memory. They are doubles' multiples of `divisor`, unless
+  // that is 0.
   void Add(const Groups& groups, const std::int64_t* values, double divisor);
   std::vector<ValueBag> Finish(std::size_t groups) &&;
   [[nodiscard]] std::size_t memory_bytes() const { return bytes_; }
 
  private:
-  // A copy of what each row needs to know of its group's tally.
-  struct Cells {
-    std::uint8_t* cells = nullptr;
-    std::uint64_t first = 0;
-    std::uint64_t size = 0;
-  };
-
-  template <class GroupOf>
-  void AddSome(GroupOf group_of, const std::int64_t* values, std::size_t rows);
+  void Grow(std::size_t groups);
+  void NoteTally(std::size_t group);
+  void AddSome(const Groups& groups, const std::int64_t* values);
   void Keep(std::uint32_t group, std::int64_t value);
   void MakeRoom(std::uint32_t group);
   void Carry(std::uint32_t group, std::int64_t value);
@@ -36,9 +40,11 @@ class ValueCollector {
 
   double divisor_ = 0;  // Of everything in `bags_`.
   std::vector<ValueBag> bags_;
-  std::vector<Cells> cells_;
+  TallyPlaces places_;
   std::vector<std::vector<std::int64_t>> carried_;
-  bool has_cells_ = false;
+  bool has_tallies_ = false;
+  // If the latest rows' values are close together, the range that any group's tally starts with.
+  std::optional<Bounds> usual_;
   std::vector<ValueBag> finished_;
   std::size_t bytes_ = 0;
 };

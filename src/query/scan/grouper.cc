@@ -20,6 +20,16 @@ Groups Groups::Where(const Word* bits, std::size_t kept, bool invert) const {
   return some;
 }
 
+Groups Groups::At(std::span<const std::uint16_t> listed) const {
+  Groups some = *this;
+  some.rows = listed.size();
+  if (ids == nullptr) return some;
+  auto* out = Take<std::uint32_t>(listed.size());
+  std::ranges::transform(listed, out, [this](std::size_t row) { return ids[row]; });
+  some.ids = out;
+  return some;
+}
+
 KeyReader::KeyReader(const pb::Expr& expr)
     : expr_(expr), is_of_entity_(IsOfEntity(expr)), level_(expr), formula_(expr) {}
 

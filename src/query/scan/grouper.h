@@ -24,6 +24,8 @@ struct Groups {
 
   // The rows whose bit is set, or clear if `invert`. Null bits are all set.
   [[nodiscard]] Groups Where(const Word* bits, std::size_t kept, bool invert = false) const;
+  // The groups of a few rows.
+  [[nodiscard]] Groups At(std::span<const std::uint16_t> listed) const;
 };
 
 // Numbers the values of one expression.

@@ -29,6 +29,15 @@ class SievePlan {
   std::size_t most_edges_ = 1;
 };
 
+// Each group's edges, padded with the greatest value.
+struct SieveEdges {
+  static constexpr std::size_t kFewGroups = 32;
+
+  std::size_t stride = 0;
+  std::vector<std::int64_t> by_group;  // Each has `stride`.
+  std::vector<std::int64_t> by_edge;   // The first edge of kFewGroups, then the second, and so on.
+};
+
 class Sieve {
  public:
   struct Passed {
@@ -39,25 +48,27 @@ class Sieve {
   // `plan` must outlive this.
   explicit Sieve(const SievePlan& plan);
 
-  [[nodiscard]] std::size_t groups() const { return edges_.size() / stride_; }
+  [[nodiscard]] std::size_t groups() const { return edges_.by_group.size() / edges_.stride; }
   // Learns the windows of the next groups.
   void AddGroups(std::span<const std::uint64_t> hashes);
+  // The rows in `blanks` are left out.
   // Requires: it has learnt the groups, the values are in scratch memory, and there are some.
-  Passed Add(const Groups& groups, const std::int64_t* values);
+  Passed Add(const Groups& groups, const std::int64_t* values,
+             std::span<const std::uint16_t> blanks);
   // Requires: the bags have no gaps yet.
   void PutGapsIn(std::span<ValueBag> bags) const;
 
   [[nodiscard]] std::size_t memory_bytes() const {
-    return (8 * edges_.size()) + counts_.memory_bytes();
+    return (8 * edges_.by_group.size()) + counts_.memory_bytes();
   }
 
  private:
-  // A group's edges cut the values into stretches, of which the odd ones are windows.
-  [[nodiscard]] std::size_t stretches() const { return stride_ + 2; }
+  // A group's edges cut the values into stretches, of which the odd ones are windows. No
+  // value is in the last.
+  [[nodiscard]] std::size_t stretches() const { return edges_.stride + 2; }
 
   const SievePlan* plan_;
-  std::size_t stride_;  // Edges for each group, padded with the greatest value.
-  std::vector<std::int64_t> edges_;
+  SieveEdges edges_;
   LanedCells counts_;  // For each group, then each stretch.
 };
 

@@ -212,14 +212,20 @@ Status Statistics::Add(Selection& selection, std::span<const Groups> sets) {
 
 Status Statistics::Collect(const Input& input, Selection& selection, std::span<const Groups> sets,
                            std::span<Totals> totals) const {
-  // Doubles that are stored as small integers can be counted as such, but a guide is of doubles.
+  const auto has_sieve = [](const Use& use) { return use.sieve.has_value(); };
+  // Doubles that are stored as small integers can be counted as such, but bins and guides are of
+  // doubles.
   const RunColumn* column = selection.block().source.Find(*input.x);
-  const bool as_stored =
-      column != nullptr && column->measure &&
-      std::ranges::none_of(input.uses, [](auto& use) { return use.sieve.has_value(); });
-  const Values read = as_stored ? selection.ReadMeasure(AsStored(*column->measure), Nulls::kDropped)
-                                : SC_TRY(ReadValues(*input.x, selection, Nulls::kDropped));
+  const bool is_sample = plan_.cuboid().has_sample();
+  const bool as_stored = column != nullptr && column->measure && !is_sample &&
+                         std::ranges::none_of(input.uses, has_sieve);
+  const Nulls nulls =
+      std::ranges::all_of(input.uses, has_sieve) ? Nulls::kKeptIfQuicker : Nulls::kDropped;
+  const Values read = as_stored ? selection.ReadMeasure(AsStored(*column->measure), nulls)
+                                : SC_TRY(ReadValues(*input.x, selection, nulls));
   if (read.values.empty()) return {};
+  const Bins bins{.bits = plan_.cuboid().sample().bin_bits(), .of_doubles = input.x->is_double()};
+  if (is_sample) bins.Find(read.values);
   for (auto [use, total] : std::views::zip(input.uses, totals)) {
     const std::uint32_t half = use.aggregates[0]->half();
     if (half != 0 && half != half_) continue;
@@ -231,7 +237,7 @@ Status Statistics::Collect(const Input& input, Selection& selection, std::span<c
       if (const std::size_t known = sieve->groups(); known < rows.groups.count) {
         sieve->AddGroups(HashGroups(grouper_.Keys(use.set, known), rows.groups.count - known));
       }
-      rows = sieve->Add(rows.groups, rows.values);
+      rows = sieve->Add(rows.groups, rows.values, read.blanks);
     }
     collector.Add(rows.groups, rows.values, as_stored ? column->measure->divisor : 0);
   }

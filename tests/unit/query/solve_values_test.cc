@@ -78,10 +78,10 @@ class Facts {
   testing::Slices slices_;
 };
 
-pb::Sample SampleOf(std::uint32_t slice_halvings, std::uint32_t row_halvings, std::uint64_t seed) {
+pb::Sample SampleOf(std::uint32_t halvings, std::uint32_t bin_bits, std::uint64_t seed) {
   pb::Sample sample;
-  sample.set_slice_halvings(slice_halvings);
-  sample.set_row_halvings(row_halvings);
+  sample.set_halvings(halvings);
+  sample.set_bin_bits(bin_bits);
   sample.set_seed(seed);
   return sample;
 }
@@ -113,7 +113,7 @@ TEST(SolveValues, FindsInBagsWhatKeysGiveHoweverRashTheGuides) {
       const Lowered lowered = Lower(request).value();
       const auto expected = facts.Plainly(lowered);
       if (std::ranges::none_of(lowered.request.aggregates(), NeedsValues) || !expected) continue;
-      ASSERT_TRUE(facts.Guided(lowered, SampleOf(i % 2, i % 3, i), i % 5 < 2 ? 1 : 0.03) ==
+      ASSERT_TRUE(facts.Guided(lowered, SampleOf(i % 2, i % 7 * 8, i), i % 5 < 2 ? 1 : 0.03) ==
                   *expected)
           << seed << request.DebugString();
       ++by_scans[facts.scans];
@@ -136,7 +136,7 @@ TEST(SolveValues, GuidesSeldomMissEvenIfAnEntitysValuesAreAllAlike) {
     double counted = 0;
     constexpr int kTries = 50;
     for (int seed = 0; seed < kTries; ++seed) {
-      ASSERT_TRUE(facts.Guided(lowered, SampleOf(1, 2, seed), 1) == *expected);
+      ASSERT_TRUE(facts.Guided(lowered, SampleOf(2, 8, seed), 1) == *expected);
       misses += facts.scans > 2 ? 1 : 0;
       counted += static_cast<double>(facts.in_gaps) / static_cast<double>(facts.all_values);
     }
@@ -145,12 +145,46 @@ TEST(SolveValues, GuidesSeldomMissEvenIfAnEntitysValuesAreAllAlike) {
   }
 }
 
+TEST(SolveValues, GuidesFromAllTheSlicesNeverMiss) {
+  int with_gaps = 0;
+  for (std::uint64_t seed = 20; seed < 28; ++seed) {
+    Facts facts(seed, 2, 450);  // Too few rows to crowd a bin.
+    facts.random->functions = {Aggregate::PERCENTILE_CONT, Aggregate::PERCENTILE_DISC};
+    for (int i = 0; i < 50; ++i) {
+      pb::Cuboid request = facts.random->Request();
+      for (Aggregate& aggregate : *request.mutable_aggregates()) {
+        aggregate.set_fraction(static_cast<double>(facts.random->Below(101)) / 100);
+      }
+      const Lowered lowered = Lower(request).value();
+      const auto expected = facts.Plainly(lowered);
+      if (request.aggregates().empty() || !expected) continue;
+      ASSERT_TRUE(facts.Guided(lowered, SampleOf(0, i + 3, 0), 1) == *expected);
+      ASSERT_EQ(facts.scans, 2) << seed << request.DebugString();
+      with_gaps += facts.in_gaps > 0 ? 1 : 0;
+    }
+  }
+  EXPECT_GT(with_gaps, 100);
+}
+
+TEST(SolveValues, SamplesAgainWhereTheValuesCrowdIntoOneBin) {
+  using testing::RandomCuboids;
+  Facts facts(3, 2, 20'000);
+  const pb::Expr far = RandomCuboids::Node(pb::Expr::CONSTANT, false, {}, 1 << 24);
+  const pb::Expr shifted =
+      RandomCuboids::Node(pb::Expr::ADD, false, {facts.random->measures[1], far});
+  const Lowered lowered = Lower(RequestFor(Aggregate::PERCENTILE_DISC, shifted)).value();
+  ASSERT_TRUE(facts.Guided(lowered, SampleOf(0, 6, 0), 1) == facts.Plainly(lowered).value());
+  EXPECT_EQ(facts.scans, 3);
+  EXPECT_GT(facts.in_gaps, facts.all_values * 9 / 10);
+}
+
 TEST(SolveValues, TakesNoSampleOfAColumnWithFewValues) {
   Facts facts(1, 2, 100);
   const Lowered lowered =
       Lower(RequestFor(Aggregate::PERCENTILE_DISC, facts.random->measures[0])).value();
   for (const auto& [values, scans] : {std::pair{100, 1}, {100'000, 2}}) {
     pb::Layout layout;
+    layout.set_planned_rows(200);
     layout.mutable_values()->resize(100, values);
     facts.scans = 0;
     ASSERT_TRUE(SolveValues(lowered, layout, facts.scan));

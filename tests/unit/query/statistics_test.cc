@@ -6,6 +6,7 @@
 #include <ranges>
 
 #include "fragment/every_target.h"
+#include "query/bins.h"
 #include "query/scan/collector.h"
 #include "query/scan/moments.h"
 #include "query/scan/sieve.h"
@@ -199,11 +200,12 @@ TEST_P(Statistics, SievesKeepEveryValueInTheirWindowsAndCountTheRest) {
       Sieve& sieve = sieves[block % 2];
       sieve.AddGroups(std::views::iota(sieve.groups(), groups.count) |
                       std::ranges::to<std::vector<std::uint64_t>>());
-      const Sieve::Passed passed = sieve.Add(groups, values.data());
+      const std::array blanks{static_cast<std::uint16_t>(blocks.Below(groups.rows))};
+      const Sieve::Passed passed = sieve.Add(groups, values.data(), blanks);
       collectors[block % 2].Add(passed.groups, passed.values, 0);
       all.resize(groups.count);
       for (const auto [row, value] : std::views::enumerate(values)) {
-        all[blocks.ids[row]].push_back(value);
+        if (row != blanks[0]) all[blocks.ids[row]].push_back(value);
       }
     }
     std::array<std::vector<ValueBag>, 2> bags;
@@ -218,6 +220,28 @@ TEST_P(Statistics, SievesKeepEveryValueInTheirWindowsAndCountTheRest) {
     }
   }
   EXPECT_GT(gaps, 1000);
+}
+
+TEST_P(Statistics, BinsHoldTheirValuesAndTouchTheirNeighbours) {
+  std::mt19937_64 random(1);
+  for (std::uint32_t bits = 0; bits <= Bins::kMostBits; ++bits) {
+    const ScratchFrame frame;
+    std::vector<std::int64_t> values{INT64_MIN, INT64_MAX, -1, 0, 1};
+    while (values.size() < 500)
+      values.push_back(static_cast<std::int64_t>(random()) >> (random() % 64));
+    for (const bool of_doubles : {false, true}) {
+      const Bins bins{.bits = bits, .of_doubles = of_doubles};
+      const std::span found(Take<std::int64_t>(values.size()), values.size());
+      std::ranges::copy(values, found.begin());
+      bins.Find(found);
+      for (const auto [value, bin] : std::views::zip(values, found)) {
+        ASSERT_TRUE(bins.Least(bin) <= value && value <= bins.Greatest(bin))
+            << value << " " << bits;
+        ASSERT_TRUE(bins.Greatest(bin) == INT64_MAX ||
+                    bins.Least(bin + 1) == bins.Greatest(bin) + 1);
+      }
+    }
+  }
 }
 
 }  // namespace
