@@ -50,3 +50,69 @@ On 16 one-core machines with 60 million rows, the worst ten seconds were then 1.
 during a load of 10% more, and 1.38 times during repair. The load took 47 s, and three copies were back
 69 s after a kill, where 37 s had been measured before. That longer time with two copies is the price, so
 a file's last copy is never slowed. The load's worst window is now in building, which is only niced.
+
+## Builds, and the seconds after a commit
+
+At a fixed rate on 16 machines, p99 was still 2.9 times quiet during a load. Part of that was the comparison: the
+load ran on 15 nodes, and the quiet figure was of 16. The rest had two causes.
+
+Builds were only niced. That leaves them all the idle time, and the files that they then send are received at
+normal priority. They now rest as loaders do, by a gauge that the node samples on its network thread. A niced
+thread would have sampled mostly when the node was idle. `SCHED_IDLE` would suit a node below saturation better,
+but it starves a load above it, and an unprivileged thread can't switch back. It wasn't built.
+
+A commit changes every slice's list of files, and a node opened each list from nothing. So it mapped, verified and
+indexed all its old runs again, in the queries' time. A list now takes over the open files of the one before.
+
+Six pinned nodes, 7.5 million rows, 520 queries a second, and a load of 1.2 million. One run each, at a load
+average of 50 to 100, so differences under about 20 ms in p99 are noise.
+
+| p50, p90 and p99 in ms | Quiet | Feeding | Building | 3 s after the commit | Building took |
+|---|---|---|---|---|---|
+| Niced builds | 10, 20, 31 | 13, 30, 59 | 13, 27, 141 | 31, 157, 208 | 4.5 s |
+| Paced builds | 10, 21, 40 | 12, 27, 43 | 10, 22, 38 | 22, 82, 148 | 12.2 s |
+| The same, on a later source | 9, 19, 34 | 11, 24, 47 | 9, 20, 40 | 13, 34, 75 | 10.8 s |
+| That, with runs kept open | 9, 20, 36 | 11, 28, 68 | 8, 17, 34 | 10, 24, 78 | 9.7 s |
+
+Keeping runs open removed the queue after the commit, but not its p99. I didn't find what is left. Gateways fetch
+the new dictionary only then, which is the first suspect. Feeding is at 1.1 to 1.9 times quiet, and wasn't changed.
+
+## Two lost neighbours
+
+With 344 nodes, p99 was 7 to 9 s for 45 s. I had put that down to sending last copies at full speed, and thought
+that the only choice was between safety and latency. The plan showed otherwise. The shards of a lost window get three
+new homes, and all three fetched from the one survivor. So it sent its ten shards three times, in up to thirty streams,
+while it also received others. Nothing was committed until the slowest stream ended, so it went on scanning them all.
+
+| Option | Verdict |
+|---|---|
+| Slow last copies like the rest | A second copy would take longer. Not built |
+| Choose homes that keep the survivor | Windows must stay even, so shards would shift all round the ring. Not built |
+| One new replica at a time, in one stream for each thread, with short rounds and no other copying | Chosen. The survivor sends a third of the bytes, and each commit takes shards off its scans |
+
+One target at a time could stall on a node that answers but can't store. So a failed copy ranks that node last for 30 s.
+
+Loopback hid the problem: p99 in repair was 51 ms before and 43 after. With `OPENSSL_ia32cap=0:0`, encryption
+costs 8 ns a byte, which stands in for a costly network. Six pinned nodes, of which two die, at 300 queries a second:
+
+| | Before | After |
+|---|---|---|
+| p50, p90 and p99 during repair, ms | 21, 50, 111 | 15, 29, 51 |
+| p99 on the four nodes afterwards | 28 | 24 |
+| No file has only one copy after | not separated from the rest | 3.5 s |
+| Three copies after | 16.6 s | 12.2 s |
+
+These are single runs on a busy machine. Six nodes understate the change, since few shards get three new homes there.
+
+## New nodes
+
+Seven nodes that joined 400 were still being filled after 80 s. I suspected the placement of moving too much, but
+its plan is 1.09 times their share. A new node was given queries as soon as it had one shard. From then on it
+slowed its own copies to 22 MB/s, and it has 1.1 GB to fetch.
+
+Lifting that limit would slow every query that it answers. So it answers none until it is full, and takes three
+streams, each slowed only by its source. That needs the old holders to keep their copies until then. Deriving this from
+the order of a file's holders would have hidden the heirs of old versions, so the state lists the nodes that are filling.
+
+On pinned cores at 520 queries a second, a seventh node was filled in 7.0 s, against 14.4. Meanwhile p99 was 100 ms
+against 120, with 111 and 76 just before, so that run says nothing about latency.
