@@ -72,12 +72,19 @@ std::size_t StepsDone(const Config& config) {
   return absl::SimpleAtoi(ReadFile(WorkFolder(config) / "step").value_or(""), &done) ? done : 0;
 }
 
+// Issuing without them would make new authorities, which no other host trusts.
+Status CheckAuthorityKeys(const Config& config) {
+  for (const std::string_view name : {net::kControlAuthority, std::string_view("data-authority")}) {
+    if (fs::exists(net::CredentialsIn(config.credentials_folder(), name).key)) continue;
+    return Fail(code::kNotFound, "this copy of the cluster folder lacks the authorities' keys",
+                "Run this on the machine that has them. If they are lost, run 'shellcube rekey "
+                "--at-once'.");
+  }
+  return {};
+}
+
 Status Prepare(const Config& config) {
   const fs::path work = WorkFolder(config);
-  if (!fs::exists(config.credentials_folder() / std::format("{}.key", net::kControlAuthority))) {
-    return Fail(code::kNotFound, "this copy of the cluster folder lacks the authorities' keys",
-                "Run this on the machine that has them.");
-  }
   SC_TRY(MakeFolder(work));
   // An interrupted first step may have altered the credentials, so what it saved stays.
   if (!fs::exists(work / "old")) {
@@ -148,6 +155,7 @@ Status Rekey(const Config& config, bool at_once) {
   const AsOwnerOf owner(config.credentials_folder());
   const Descriptor lock = SC_TRY(LockFolder(config.folder));
   const std::size_t done = std::min(StepsDone(config), kSteps.size());
+  if (done == 0 && !at_once) SC_TRY(CheckAuthorityKeys(config));
   if (done == 0) SC_TRY(Prepare(config));
   if (at_once) {
     SC_TRY(Install(config, kSteps.size()));
@@ -189,6 +197,8 @@ Status Renew(const Config& config) {
     return Fail(code::kConflict, "the keys are being replaced", "Finish with 'shellcube rekey'.");
   }
   const AsOwnerOf owner(config.credentials_folder());
+  if (fs::exists(config.CredentialsFor(net::Role::kAdmin).authority))
+    SC_TRY(CheckAuthorityKeys(config));
   SC_TRY(RenewCertificates(config, config.credentials_folder()));
   std::println("Renewed the certificates for two years.{}",
                IsLocal(config) ? "" : " Copy credentials/*.crt to each host.");

@@ -99,6 +99,16 @@ def leak(cluster, folder):
     return Cluster(folder)
 
 
+def test_a_copy_without_the_authorities_keys_is_not_renewed(loaded, tmp_path):
+    keys = shutil.ignore_patterns("*-authority.key")
+    copy = shutil.copytree(loaded.folder / "credentials", tmp_path / "credentials", ignore=keys)
+    shutil.copy(loaded.folder / "cluster.toml", tmp_path)
+    before = {path: path.read_bytes() for path in copy.iterdir()}
+    for command in ("renew", "rekey"):
+        assert "lacks the authorities' keys" in Cluster(tmp_path).refusal(command)
+    assert {path: path.read_bytes() for path in copy.iterdir()} == before
+
+
 def test_every_key_is_replaced_under_queries(loaded, tmp_path):
     retired = leak(loaded, tmp_path)
     retired.run("status", "--check")
@@ -176,6 +186,7 @@ def test_a_sites_own_etcd(make_cluster, tmp_path):
     assert cluster.query(TOTALS) == totals()
 
     cluster.down()
+    (cluster.folder / "credentials/control-authority.key").unlink()
     cluster.run("rekey", "--at-once")
     with site_etcd(tmp_path, port, trusted):
         cluster.run("start", "--host", address)
