@@ -98,6 +98,8 @@ class Formula::Chunk {
         return Lookup(part, active, room);
       case Expr::BUCKET:
         return Bucket(part, active, room);
+      case Expr::COUNT_WITHIN:
+        return CountWithin(part, active, room);
       default:
         if (!IsCondition(*part.expr)) return Strict(part, active, room);
         std::fill_n(room, rows(), 0);
@@ -179,6 +181,26 @@ class Formula::Chunk {
       AddHashes(room, position++, sums);
     }
     std::ranges::transform(sums, room, [&](auto sum) { return sum & (part.expr->value() - 1); });
+    return Operand{{room}, Bits::All()};
+  }
+
+  Result<Operand> CountWithin(const Part& part, const Bits& active, std::int64_t* room) const {
+    const scan::ScratchFrame frame;
+    const Vector& lists = leaves_[part.args[0].leaf.value_or(0)];
+    const Operand low = SC_TRY(Evaluate(part.args[1], active, Room()));
+    const Operand high = SC_TRY(Evaluate(part.args[2], active, Room()));
+    const std::int64_t open_ends = part.expr->value();
+    std::fill_n(room, rows(), 0);
+    SC_TRY((active & low.present & high.present).ForEach([&](std::size_t row) {
+      const ListPlace place = ListPlace::Of(lists.values[(64 * first_word_) + row]);
+      const std::span list(lists.listed + place.first, place.size);
+      const auto first = (open_ends & 1) != 0 ? std::ranges::upper_bound(list, low.rows[row])
+                                              : std::ranges::lower_bound(list, low.rows[row]);
+      room[row] = ((open_ends & 2) != 0 ? std::lower_bound(first, list.end(), high.rows[row])
+                                        : std::upper_bound(first, list.end(), high.rows[row])) -
+                  first;
+      return Status();
+    }));
     return Operand{{room}, Bits::All()};
   }
 

@@ -21,7 +21,22 @@ namespace shellcube::query {
 // nothing.
 struct Vector {
   std::int64_t* values = nullptr;
-  const Word* present = nullptr;  // Null if all are.
+  const Word* present = nullptr;         // Null if all are.
+  const std::int64_t* listed = nullptr;  // For a LIST, whose values are places in this.
+};
+
+// Where one entity's LIST is, ascending, among those of its slice.
+struct ListPlace {
+  static ListPlace Of(std::int64_t packed) {
+    return {.first = static_cast<std::size_t>(packed >> 32),
+            .size = static_cast<std::uint32_t>(packed)};
+  }
+  [[nodiscard]] std::int64_t Packed() const {
+    return static_cast<std::int64_t>(first << 32 | size);
+  }
+
+  std::size_t first;
+  std::size_t size;
 };
 
 // The rows that are neither NULL nor 0, in scratch memory.

@@ -1,7 +1,6 @@
 #include "query/scanner.h"
 
 #include <algorithm>
-#include <deque>
 #include <format>
 #include <limits>
 #include <optional>
@@ -9,6 +8,7 @@
 #include "query/building.h"
 #include "query/expression.h"
 #include "query/scan/aggregator.h"
+#include "query/scan/entity_passes.h"
 #include "query/scan/entity_top.h"
 #include "query/scan/grouper.h"
 #include "query/scan/many_groups.h"
@@ -22,15 +22,6 @@ namespace shellcube::query {
 namespace {
 
 using scan::Selection;
-
-// The aggregate's own filter becomes the pass's, so that it prunes fragments.
-pb::Cuboid PassFor(const pb::Aggregate& entity_aggregate) {
-  pb::Cuboid pass;
-  pb::Aggregate& aggregate = *pass.add_aggregates() = entity_aggregate;
-  if (aggregate.has_filter()) pass.set_allocated_filter(aggregate.release_filter());
-  pass.add_sets()->add_aggregates(0);
-  return pass;
-}
 
 // All that it takes to merge a grouped cuboid's partials.
 pb::Cuboid OutputsOf(const pb::Cuboid& cuboid) {
@@ -68,37 +59,6 @@ bool NeedsEntity(const pb::Cuboid& cuboid) {
          std::ranges::any_of(cuboid.aggregates(), in_aggregate);
 }
 
-Result<Column> ToValues(States states) {
-  for (std::size_t entity = 0; entity < states.sums.size(); ++entity) {
-    states.column.values[entity] = static_cast<std::int64_t>(states.sums[entity]);
-    if (states.column.values[entity] != states.sums[entity]) {
-      return Fail(code::kOverflow, "one participant's sum is too large for 64 bits");
-    }
-  }
-  for (std::size_t entity = 0; entity < states.exact.size(); ++entity) {
-    states.column.values[entity] = EncodeDouble(states.exact[entity].Round());
-  }
-  return std::move(states.column);
-}
-
-Result<Column> AggregateEntities(const scan::PassPlan& plan, const scan::Entities& entities,
-                                 const std::atomic<bool>& cancelled, ScanStats& stats) {
-  scan::Aggregator aggregator(plan.aggregates);
-  const auto take = [&](Selection& selection) -> Result<bool> {
-    auto* owners = scan::Take<std::uint32_t>(selection.size());
-    selection.ReadEntities(owners);
-    const scan::Groups groups{
-        .ids = owners, .rows = selection.size(), .count = entities.size(), .follow_segments = true};
-    SC_TRY(aggregator.Add(selection, {&groups, 1}));
-    return true;
-  };
-  SC_TRY(RunPass(plan, entities, cancelled,
-                 {.bind = [&](scan::Source& source) { aggregator.Bind(source); }, .take = take},
-                 stats));
-  aggregator.EndSlice(entities.size());
-  return ToValues(std::move(aggregator.Finish(0, entities.size())[0]));
-}
-
 }  // namespace
 
 class ScanPlan {
@@ -106,20 +66,20 @@ class ScanPlan {
   ScanPlan(const pb::Cuboid& cuboid, std::size_t most_hashed_groups)
       : outputs(OutputsOf(cuboid)),
         statistics(outputs),
-        main(ForChosenEntities(statistics.Leftovers(cuboid))),
-        many_groups(scan::ManyGroupsPlan::For(outputs, main.cuboid)),
+        main(ForChosenEntities(scan::OverEntityParts(statistics.Leftovers(cuboid)))),
+        entity_passes(cuboid),
+        many_groups(cuboid.grain() != pb::Cuboid::ENTITY_PARTS
+                        ? scan::ManyGroupsPlan::For(outputs, main.cuboid)
+                        : std::nullopt),
         most_hashed_groups(most_hashed_groups),
         needs_entity(NeedsEntity(cuboid)) {
-    for (const pb::Aggregate& aggregate : cuboid.entity_aggregates()) {
-      entity_passes.emplace_back(PassFor(aggregate));
-    }
     if (scan::EntityTopPlan::Suits(cuboid)) entity_top.emplace(cuboid);
   }
 
   pb::Cuboid outputs;
   scan::StatisticsPlan statistics;
   scan::PassPlan main;
-  std::deque<scan::PassPlan> entity_passes;
+  scan::EntityPasses entity_passes;
   std::optional<scan::EntityTopPlan> entity_top;
   std::optional<scan::ManyGroupsPlan> many_groups;
   std::size_t most_hashed_groups;
@@ -279,10 +239,7 @@ Result<ScanStats> Scanner::Scan(const Slice& slice, const std::atomic<bool>& can
   if (plan_->needs_entity && std::ranges::any_of(slice.parts(), has_no_entity)) {
     return Fail(code::kProtocol, "a cuboid asks for the entity of a table that has none");
   }
-  scan::Entities entities{.slice = slice};
-  for (const scan::PassPlan& pass : plan_->entity_passes) {
-    entities.aggregates.push_back(SC_TRY(AggregateEntities(pass, entities, cancelled, stats)));
-  }
+  scan::Entities entities = SC_TRY(plan_->entity_passes.Run(slice, cancelled, stats));
   SC_TRY(plan_->entity_top ? ScanBestEntities(*plan_->entity_top, entities, cancelled, stats)
                            : ScanRows(entities, cancelled, stats));
   return stats;

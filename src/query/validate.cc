@@ -101,6 +101,9 @@ bool HasRightArguments(const Expr& expr) {
       return are(1, true) && !expr.is_double();
     case Expr::QUOTIENT:
       return are(2, false) && !expr.is_double() && QuotientForm(expr.value()).IsValid();
+    case Expr::COUNT_WITHIN:
+      return expr.args_size() == 3 && expr.args(0).op() == Expr::ENTITY_AGGREGATE &&
+             !expr.is_double();
     case Expr::POWER:
       return are(2, true) && expr.is_double();
     case Expr::LN:
@@ -118,7 +121,7 @@ bool HasRightArguments(const Expr& expr) {
 
 // What an expression may refer to.
 struct Scope {
-  int entity_aggregates = 0;
+  std::span<const Aggregate* const> entity_aggregates;
   bool has_facts = true;
   int depth = 0;  // How many more levels it may have.
 };
@@ -136,13 +139,15 @@ Status CheckExpr(const Expr& expr, Scope scope) {
                                  : expr.value() == std::to_underlying(kEntityColumn),
                  "a column that its rows lack"));
   } else if (expr.op() == Expr::ENTITY_AGGREGATE) {
-    SC_TRY(Check(expr.value() >= 0 && expr.value() < scope.entity_aggregates,
+    SC_TRY(Check(expr.value() >= 0 && expr.value() < std::ssize(scope.entity_aggregates),
                  "an unknown entity aggregate"));
   }
   if (expr.has_set()) SC_TRY(CheckSet(expr.set()));
   if (expr.has_map()) SC_TRY(CheckMap(expr.map()));
   for (const Expr& arg : expr.args()) SC_TRY(CheckExpr(arg, scope));
-  return {};
+  return Check(expr.op() != Expr::COUNT_WITHIN ||
+                   scope.entity_aggregates[expr.args(0).value()]->function() == Aggregate::LIST,
+               "a count within what is not a list");
 }
 
 bool HasRightArguments(const Aggregate& aggregate) {
@@ -160,6 +165,10 @@ bool HasRightArguments(const Aggregate& aggregate) {
     case Aggregate::SUM_DISTINCT:
     case Aggregate::MODE:
     case Aggregate::MODE_FREQUENCY:
+    case Aggregate::LIST:
+      return count == 1;
+    case Aggregate::PARTS:
+      return count >= 1;
     case Aggregate::VALUES:
       return count == 1;
     case Aggregate::PERCENTILE_DISC:
@@ -181,18 +190,27 @@ Status CheckAggregate(const Aggregate& aggregate, Scope scope) {
   return {};
 }
 
+std::span<const Aggregate* const> EntityAggregates(const pb::Cuboid& cuboid) {
+  return {cuboid.entity_aggregates().data(),
+          static_cast<std::size_t>(cuboid.entity_aggregates_size())};
+}
+
 Status CheckEntityAggregates(const pb::Cuboid& cuboid, int max_depth) {
-  Scope scope{.depth = max_depth};
+  std::size_t usable = 0;
+  bool is_split = false;
   for (const Aggregate& aggregate : cuboid.entity_aggregates()) {
-    SC_TRY(CheckAggregate(aggregate, scope));
+    SC_TRY(CheckAggregate(aggregate, {.entity_aggregates = EntityAggregates(cuboid).first(usable),
+                                      .depth = max_depth}));
     const Aggregate::Function function = aggregate.function();
     SC_TRY(Check(function == Aggregate::COUNT || function == Aggregate::COUNT_DISTINCT ||
                      function == Aggregate::MIN || function == Aggregate::MAX ||
-                     function == Aggregate::SUM,
+                     function == Aggregate::SUM || (function >= Aggregate::LIST && !is_split),
                  "an entity aggregate of an unsupported kind"));
-    ++scope.entity_aggregates;
+    is_split = is_split || function == Aggregate::PARTS;
+    if (!is_split) ++usable;
   }
-  return {};
+  return Check(is_split == (cuboid.grain() == pb::Cuboid::ENTITY_PARTS),
+               "parts that don't suit its grain");
 }
 
 // Whether every set has the aggregate, and it has a value that can be compared.
@@ -250,12 +268,15 @@ Status Validate(const pb::Cuboid& cuboid, int max_depth) {
   }
   SC_TRY(Check(pb::Cuboid::Grain_IsValid(cuboid.grain()), "an unknown grain"));
   SC_TRY(CheckEntityAggregates(cuboid, max_depth));
-  const Scope scope{.entity_aggregates = cuboid.entity_aggregates_size(),
+  const Scope scope{.entity_aggregates = EntityAggregates(cuboid),
                     .has_facts = cuboid.grain() == pb::Cuboid::FACTS,
                     .depth = max_depth};
   if (cuboid.has_filter()) SC_TRY(CheckExpr(cuboid.filter(), scope));
   for (const Expr& key : cuboid.keys()) SC_TRY(CheckExpr(key, scope));
-  for (const Aggregate& aggregate : cuboid.aggregates()) SC_TRY(CheckAggregate(aggregate, scope));
+  for (const Aggregate& aggregate : cuboid.aggregates()) {
+    SC_TRY(Check(aggregate.function() < Aggregate::LIST, "an aggregate that is only for entities"));
+    SC_TRY(CheckAggregate(aggregate, scope));
+  }
   return CheckOutputs(cuboid);
 }
 

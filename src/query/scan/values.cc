@@ -16,9 +16,10 @@ bool IsEntityLeaf(const pb::Expr& expr) {
          (expr.op() == pb::Expr::COLUMN && expr.value() == std::to_underlying(kEntityColumn));
 }
 
+// Only a scan can find an entity's lists.
 bool ReadsFacts(const pb::Expr& expr) {
   return (expr.op() == pb::Expr::COLUMN && !IsEntityLeaf(expr)) ||
-         std::ranges::any_of(expr.args(), ReadsFacts);
+         expr.op() == pb::Expr::COUNT_WITHIN || std::ranges::any_of(expr.args(), ReadsFacts);
 }
 
 Vector TakeRows(const Column& from, const std::uint32_t* indexes, std::size_t rows) {
@@ -82,7 +83,9 @@ Vector ReadLeaf(const pb::Expr& leaf, Selection& selection) {
   if (IsEntityLeaf(leaf)) {
     auto* entities = Take<std::uint32_t>(selection.size());
     selection.ReadEntities(entities);
-    return TakeRows(source.entities.Of(leaf), entities, selection.size());
+    Vector values = TakeRows(source.entities.Of(leaf), entities, selection.size());
+    values.listed = source.entities.listed.data();
+    return values;
   }
   RunColumn& column = *source.Find(leaf.op() == pb::Expr::LOOKUP ? leaf.args(0) : leaf);
   if (column.level) return ReadLevel(leaf, column, *column.level, selection);

@@ -6,6 +6,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <deque>
 #include <map>
 #include <set>
 #include <string>
@@ -22,6 +23,13 @@ namespace shellcube::testing {
 struct NaiveRow {
   const Row* columns = nullptr;
   const std::vector<Value>* entity_aggregates = nullptr;
+  const std::vector<std::vector<std::int64_t>>* lists = nullptr;  // A LIST's value indexes these.
+};
+
+// What NaiveRows point to.
+struct NaiveEntities {
+  std::deque<std::vector<Value>> aggregates;
+  std::vector<std::vector<std::int64_t>> lists;
 };
 
 inline bool NaiveContains(const pb::ValueSet& set, Value value) {
@@ -127,6 +135,15 @@ inline Result<Value> NaiveEvaluate(const pb::Expr& expr, NaiveRow row) {
       return expr.op() == Expr::AND;
     case Expr::NOT:
       return SC_TRY(arg(0)) == 0;
+    case Expr::COUNT_WITHIN: {
+      const Value low = SC_TRY(arg(1));
+      const Value high = SC_TRY(arg(2));
+      if (!low || !high || row.lists == nullptr) return 0;
+      return std::ranges::count_if(row.lists->at(SC_TRY(arg(0)).value_or(0)), [&](auto value) {
+        return (expr.value() % 2 == 1 ? value > low : value >= low) &&
+               (expr.value() / 2 == 1 ? value < high : value <= high);
+      });
+    }
     default:
       break;
   }
@@ -228,33 +245,70 @@ inline Result<Digits> NaiveAggregate(const pb::Aggregate& aggregate,
                   is_double);
 }
 
-// Fills in each entity's aggregates, and gives the rows at the request's grain.
+// The rows that pass the aggregate's filter, by the values of its arguments.
+inline Result<std::map<std::vector<Value>, std::vector<NaiveRow>>> NaiveParts(
+    const pb::Aggregate& aggregate, const std::vector<NaiveRow>& rows) {
+  std::map<std::vector<Value>, std::vector<NaiveRow>> parts;
+  for (const NaiveRow row : rows) {
+    if (aggregate.has_filter() && SC_TRY(NaiveEvaluate(aggregate.filter(), row)) != 1) continue;
+    std::vector<Value> keys;
+    for (const pb::Expr& arg : aggregate.args()) keys.push_back(SC_TRY(NaiveEvaluate(arg, row)));
+    parts[keys].push_back(row);
+  }
+  return parts;
+}
+
+// Adds the remaining aggregates of one entity or part to `known`, and its rows to `out`.
+inline Status NaiveEntity(const pb::Cuboid& request, std::vector<NaiveRow> own,
+                          std::vector<Value> known, NaiveEntities& entities,
+                          std::vector<NaiveRow>& out) {
+  std::vector<Value>& values = entities.aggregates.emplace_back(std::move(known));
+  for (NaiveRow& row : own) row = {row.columns, &values, &entities.lists};
+  while (std::ssize(values) < request.entity_aggregates_size()) {
+    const pb::Aggregate& aggregate = request.entity_aggregates(static_cast<int>(values.size()));
+    if (aggregate.function() == pb::Aggregate::PARTS) {
+      values.emplace_back();
+      for (const auto& [keys, rows] : SC_TRY(NaiveParts(aggregate, own))) {
+        SC_TRY(NaiveEntity(request, rows, values, entities, out));
+      }
+      return {};
+    }
+    if (aggregate.function() == pb::Aggregate::LIST) {
+      std::vector<std::int64_t> list;
+      for (const auto& [keys, rows] : SC_TRY(NaiveParts(aggregate, own))) {
+        list.insert(list.end(), keys[0] ? rows.size() : 0, keys[0].value_or(0));
+      }
+      values.emplace_back(std::ssize(entities.lists));
+      entities.lists.push_back(list);
+      continue;
+    }
+    const Digits digits = SC_TRY(NaiveAggregate(aggregate, own));
+    std::int64_t value = 0;
+    if (digits && !absl::SimpleAtoi(*digits, &value)) return Fail(code::kOverflow, "");
+    values.push_back(digits ? Value(value) : Value());
+  }
+  out.insert(out.end(), own.begin(),
+             request.grain() == pb::Cuboid::FACTS ? own.end() : own.begin() + 1);
+  return {};
+}
+
+// The rows at the request's grain.
 inline Result<std::vector<NaiveRow>> NaiveGrain(const pb::Cuboid& request,
                                                 const std::vector<Row>& facts,
-                                                std::map<Value, std::vector<Value>>& aggregates) {
+                                                NaiveEntities& entities) {
   std::map<Value, std::vector<NaiveRow>> by_entity;
   for (const Row& fact : facts) {
-    const Value entity = fact.contains(kEntityColumn) ? fact.at(kEntityColumn) : Value();
-    by_entity[entity].push_back({&fact, &aggregates[entity]});
+    by_entity[fact.contains(kEntityColumn) ? fact.at(kEntityColumn) : Value()].push_back({&fact});
   }
   std::vector<NaiveRow> rows;
-  for (const auto& [entity, own] : by_entity) {
-    for (const pb::Aggregate& aggregate : request.entity_aggregates()) {
-      const Digits digits = SC_TRY(NaiveAggregate(aggregate, own));
-      std::int64_t value = 0;
-      if (digits && !absl::SimpleAtoi(*digits, &value)) return Fail(code::kOverflow, "");
-      aggregates[entity].push_back(digits ? Value(value) : Value());
-    }
-    rows.insert(rows.end(), own.begin(),
-                request.grain() == pb::Cuboid::FACTS ? own.end() : own.begin() + 1);
-  }
+  for (const auto& [entity, own] : by_entity) SC_TRY(NaiveEntity(request, own, {}, entities, rows));
   return rows;
 }
 
 // It ignores `having`, `top` and `row_limit`. Where several errors are possible, it gives any one.
 inline Result<Canonical> NaiveAnswer(const pb::Cuboid& request, const std::vector<Row>& facts) {
-  std::map<Value, std::vector<Value>> entity_aggregates;
-  const std::vector<NaiveRow> rows = SC_TRY(NaiveGrain(request, facts, entity_aggregates));
+  NaiveEntities entities;
+  const std::vector<NaiveRow> rows = SC_TRY(NaiveGrain(request, facts, entities));
   Canonical answer;
   for (const pb::GroupingSet& set : request.sets()) {
     std::map<std::vector<Value>, std::vector<NaiveRow>> groups;

@@ -51,17 +51,38 @@ pb::Cuboid RandomRequest(std::uint64_t seed, const RandomTable& table, const Sam
   const auto functions =
       std::exchange(random.functions, {Aggregate::COUNT, Aggregate::COUNT_DISTINCT, Aggregate::MIN,
                                        Aggregate::MAX, Aggregate::SUM});
-  for (int index = 0; index < 2; ++index) {
-    const Aggregate& added = *cohort.add_entity_aggregates() = random.AnyAggregate();
-    const bool counts =
-        added.function() == Aggregate::COUNT || added.function() == Aggregate::COUNT_DISTINCT;
-    of_entity.push_back(RandomCuboids::Node(Expr::ENTITY_AGGREGATE,
-                                            !counts && added.args(0).is_double(), {}, index));
-    random.leaves.insert(random.leaves.end(), 5, of_entity.back());
+  const auto add = [&](const Aggregate& aggregate) {
+    *cohort.add_entity_aggregates() = aggregate;
+    const bool is_double = aggregate.function() >= Aggregate::SUM &&
+                           aggregate.function() <= Aggregate::MAX && aggregate.args(0).is_double();
+    return RandomCuboids::Node(Expr::ENTITY_AGGREGATE, is_double, {},
+                               cohort.entity_aggregates_size() - 1);
+  };
+  const auto over_values = [&](Aggregate::Function function) {
+    Aggregate aggregate;
+    aggregate.set_function(function);
+    *aggregate.add_args() = random.Number(false, 0);
+    if (random.Below(2) == 0) *aggregate.mutable_filter() = random.Condition(0);
+    return add(aggregate);
+  };
+  for (std::size_t more = 2 + random.Below(2); more > 0; --more) {
+    of_entity.push_back(add(random.AnyAggregate()));
+    random.leaves.insert(random.leaves.end(), 3, of_entity.back());
+  }
+  if (random.Below(3) == 0) {
+    const Expr count = RandomCuboids::Node(
+        Expr::COUNT_WITHIN, false,
+        {over_values(Aggregate::LIST), random.Number(false, 0), random.Number(false, 0)},
+        static_cast<std::int64_t>(random.Below(4)));
+    random.leaves.insert(random.leaves.end(), 10, count);
+  }
+  cohort.set_grain(static_cast<pb::Cuboid::Grain>(random.Below(5) % 3));
+  if (cohort.grain() == pb::Cuboid::ENTITY_PARTS) {
+    over_values(Aggregate::PARTS);
+    for (int more = 0; more < 2; ++more) of_entity.push_back(add(random.AnyAggregate()));
   }
   random.functions = functions;
-  if (random.Below(3) == 0) {
-    cohort.set_grain(pb::Cuboid::ENTITIES);
+  if (cohort.grain() != pb::Cuboid::FACTS) {
     random.leaves = random.measures = of_entity;
   }
   cohort.MergeFrom(random.Request());
