@@ -10,6 +10,8 @@
 #include <cstring>
 #include <memory_resource>
 
+#include "fragment/bits.h"
+#include "fragment/numbers.h"
 #include "load/null_bitmap.h"
 
 namespace shellcube::load {
@@ -67,8 +69,8 @@ class ColumnDecoder {
         return is_before;
       });
     }
-    cells_.codes.resize(rows);
-    for (std::span<std::uint32_t> unread = cells_.codes; !unread.empty();) {
+    cells_.codes.resize(rows + fragment::kWriteAhead);
+    for (std::span unread(cells_.codes.data(), rows); !unread.empty();) {
       const std::shared_ptr<parquet::Page> page = pages.NextPage();
       Require(page != nullptr, "a column ends early");
       if (page->type() == parquet::PageType::DICTIONARY_PAGE) {
@@ -81,6 +83,7 @@ class ColumnDecoder {
       ReadPage(data, std::exchange(skip, 0), unread.first(count));
       unread = unread.subspan(count);
     }
+    cells_.codes.resize(rows);
     return std::move(cells_);
   }
 
@@ -132,11 +135,12 @@ class ColumnDecoder {
                  [&](std::size_t, std::string_view cell) { AddEntry(cell); });
   }
 
-  // Fills values_ from `first` to `count`, and returns what to add to each to get its code.
-  std::uint32_t ReadValues(const parquet::DataPage& page, std::string_view bytes, std::size_t first,
-                           std::size_t count) {
-    if (values_.size() < count + kSpreadSlack) values_.resize(count + kSpreadSlack);
-    if (count == first) return 0;
+  // Fills values_ with codes, from `first` to `count`.
+  void ReadValues(const parquet::DataPage& page, std::string_view bytes, std::size_t first,
+                  std::size_t count) {
+    // Expanding reads to the end of a word of the bitmap, and a vector more.
+    values_.resize(std::max(values_.size(), count + (2 * fragment::kWriteAhead)));
+    if (count == first) return;
     if (page.encoding() == parquet::Encoding::RLE_DICTIONARY ||
         page.encoding() == parquet::Encoding::PLAIN_DICTIONARY) {
       if (!indices_) indices_ = parquet::MakeDictDecoder<parquet::Int32Type>();
@@ -145,15 +149,16 @@ class ColumnDecoder {
       Require(indices_->DecodeIndices(wanted, reinterpret_cast<std::int32_t*>(values_.data())) ==
                   wanted,
               "a page has too few values");
-      Require(Highest(std::span(values_).first(count)) < dictionary_size_,
+      const std::span used = std::span(values_).subspan(first, count - first);
+      Require(fragment::LowestAndHighest(used).second < dictionary_size_,
               "a page points past its dictionary");
-      return 1;
+      for (std::uint32_t& index : used) ++index;
+      return;
     }
     ForEachValue(page.encoding(), page.num_values(), bytes, count,
                  [&](std::size_t i, std::string_view cell) {
                    if (i >= first) values_[i] = repeats_ ? Intern(cell) : AddEntry(cell);
                  });
-    return 0;
   }
 
   std::uint32_t Intern(std::string_view cell) {
@@ -172,14 +177,15 @@ class ColumnDecoder {
                     : std::vector((end / 64) + 1, ~std::uint64_t{0});
     if (!defined) throw parquet::ParquetException("a page's NULLs are damaged");
     std::size_t next = CountDefined(*defined, skip);
-    const std::uint32_t base = ReadValues(page, body.values, next, CountDefined(*defined, end));
+    ReadValues(page, body.values, next, CountDefined(*defined, end));
 
-    // SpreadValues starts at a whole word of the bitmap.
+    // Expanding starts at a whole word of the bitmap.
     const std::size_t odd = std::min(-skip % 64, codes.size());
     const std::uint64_t odd_bits = (*defined)[skip / 64] >> (skip % 64);
-    SpreadValues(&odd_bits, &values_[next], base, codes.first(odd));
+    fragment::Expand(&values_[next], &odd_bits, odd, Cells::kNull, codes.data());
     next = CountDefined(*defined, skip + odd);
-    SpreadValues(&(*defined)[(skip + odd) / 64], &values_[next], base, codes.subspan(odd));
+    fragment::Expand(&values_[next], &(*defined)[(skip + odd) / 64], codes.size() - odd,
+                     Cells::kNull, codes.data() + odd);
   }
 
   const parquet::ColumnDescriptor& column_;
