@@ -73,3 +73,10 @@ million in 64 parts 124 s, each in one run. Staging was 40 and 85 s of that, in 
 of CPU. The rest went to the machines' network tunnels, which used four times the node's CPU. So there it is
 bytes that count, and the second staged copy doubles them. It stays, since without it one paused node
 makes every machine feed again.
+
+## A part with bad links
+
+On 400 machines, two had broken links to a few nodes. Each time that one of their parts failed twice, the writer made
+a new plan and all 400 fed again, for ever, although the plan came out the same. The writer now probes the nodes
+first, and keeps its plan and the others' receipts unless one of them has become unfit. Routing that part's rows
+through another node was not built: the operator is told which machine to mend.

@@ -140,7 +140,8 @@ class Follower {
     return {};
   }
 
-  // A new plan makes every part feed again, so a part first tries the old one twice.
+  // A new plan makes every part feed again, so a part first tries the old one twice. The writer
+  // makes one only if it too finds fault with a node.
   void AskForNewPlan(const Error& error) {
     if (std::exchange(troubled_change_, writer_.change()) != writer_.change()) return;
     pb::PartReport report;

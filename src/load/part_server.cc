@@ -176,16 +176,25 @@ void PartServer::Open(pb::Assignment assignment, std::shared_ptr<LabelBook> labe
   round_ = std::make_shared<Round>(std::move(assignment), std::move(labels));
 }
 
-Result<std::vector<pb::PartReport>> PartServer::AwaitReports(const std::function<Status()>& check) {
+Result<std::vector<pb::PartReport>> PartServer::AwaitReports(
+    const std::function<Status()>& check, const std::function<bool()>& has_better_plan) {
   std::unique_lock lock(mutex_);
   Round& round = *round_;
   auto last_report = Session::Clock::now();
   while (round.reports.size() + 1 < parts_) {
-    if (round.trouble) return std::unexpected(*round.trouble);
+    if (const std::optional<Error> trouble = std::exchange(round.trouble, std::nullopt)) {
+      lock.unlock();
+      if (has_better_plan()) return std::unexpected(*trouble);
+      session_.tell(std::format("{}; the nodes are well, so check that part's machine and links",
+                                trouble->cause));
+      lock.lock();
+      continue;
+    }
     const auto deadline = last_report + session_.timeout;
     const std::size_t before = round.reports.size();
-    if (reported_.wait_until(lock, std::min(deadline, Session::Clock::now() + kAwaitInterval),
-                             [&] { return round.trouble || round.reports.size() != before; })) {
+    reported_.wait_until(lock, std::min(deadline, Session::Clock::now() + kAwaitInterval),
+                         [&] { return round.trouble || round.reports.size() != before; });
+    if (round.reports.size() != before) {
       last_report = Session::Clock::now();
       continue;
     }
@@ -194,8 +203,9 @@ Result<std::vector<pb::PartReport>> PartServer::AwaitReports(const std::function
       return Fail(code::kCancelled, std::format("timed out waiting for {}", missing),
                   "Nothing was loaded. Run this part again, together with those.");
     }
+    const bool is_troubled = round.trouble.has_value();
     lock.unlock();
-    session_.tell("waiting for " + missing);
+    if (!is_troubled) session_.tell("waiting for " + missing);
     SC_TRY(check());
     lock.lock();
   }

@@ -28,10 +28,11 @@ class PartServer {
 
   void Open(pb::Assignment assignment, std::shared_ptr<LabelBook> labels);
 
-  // The reports of parts 2 to N, in order, whose values are then in the label book. Fails if a part
-  // asks for a new plan, if none reports for the session's timeout, or if `check`, which is called
-  // now and then, does.
-  Result<std::vector<pb::PartReport>> AwaitReports(const std::function<Status()>& check);
+  // The reports of parts 2 to N, in order, whose values are then in the label book. Fails if none
+  // reports for the session's timeout, or if `check` does, which is called now and then. A part
+  // that can't feed makes it fail only if `has_better_plan`, since all the parts then feed again.
+  Result<std::vector<pb::PartReport>> AwaitReports(const std::function<Status()>& check,
+                                                   const std::function<bool()>& has_better_plan);
 
   // Tells the parts that `batch` is acknowledged or, if it is null, that the change is given up.
   void Close(const pb::Batch* batch);

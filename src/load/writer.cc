@@ -98,13 +98,23 @@ class Attempt {
     return Fail(code::kConflict, "the load lost its lock on the table");
   }
 
+  // Only the choice of nodes makes a plan differ, and a node that has come since changes nothing
+  // for a part that can't reach the others.
+  [[nodiscard]] bool HasBetterPlan() const {
+    const cluster::Nodes fit = cluster::Peers(network_, change_.base()->state.nodes()).Answering();
+    return std::ranges::any_of(assignment_.plan().nodes(), [&](const pb::Node& node) {
+      return !std::ranges::contains(fit, node.id(), &pb::Node::id);
+    });
+  }
+
   Result<pb::Batch> FeedAndCommit() {
     if (server_ != nullptr) SC_TRY(InviteParts());
     spdlog::info("planned after {:.2f} s", stopwatch_);
     std::vector<pb::PartReport> reports;
     reports.push_back(SC_TRY(part_.Feed(assignment_, files_, *labels_)));
     if (server_ != nullptr) {
-      std::ranges::move(SC_TRY(server_->AwaitReports([&] { return CheckInvitation(); })),
+      std::ranges::move(SC_TRY(server_->AwaitReports([&] { return CheckInvitation(); },
+                                                     [&] { return HasBetterPlan(); })),
                         std::back_inserter(reports));
     }
 
