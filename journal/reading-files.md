@@ -84,3 +84,57 @@ Hashing each field while its window is in cache, with no copy at all, looked bet
 the first pieces it took 1.5 and 2.2 s of user time against 1.2. Each window visits 380 hash tables, and
 they don't stay in cache between visits. Arrow's parser is now a quarter of the whole, so a tokenizer
 of our own could gain no more than that.
+
+## A third look at CSV
+
+That last guess was wrong about the whole, since a tokenizer of our own also removes the copy. Separators are
+found by vector masks, and only fields that aren't empty are listed. Each is looked up as it is written, quotes
+and all, in a table that holds its first 24 bytes, so quotes, spaces and words for NULL are dealt with once
+for each distinct field. Whatever the masks can't vouch for still goes to Arrow, and a property test holds the
+two to the same result. A plain file's blocks are read by all the threads, and only finding the last whole row is
+serial.
+
+A `--dry-run` of a million rows (1.9 GB), one run each, on a machine at a load of 38 to 75:
+
+| | User seconds, on 24 cores | User and system, on 3 |
+|---|---|---|
+| Arrow's parser, and columns of copied text | 11.1, 11.2 | 7.6 + 0.7 |
+| Fields looked up in the order of the text | 9.4 | |
+| A row's slots asked for first, and small tables kept sparse | 6.7, 7.7 | 4.4 + 0.7 |
+| The same, with the tables in huge pages | 6.7 | 4.3 + 1.2 |
+| The same rows from Parquet | | 0.8 + 0.3 |
+
+I had estimated 2 ns a look-up, and the first try took about 30: the 380 tables miss the cache, as they did before.
+Prefetching a row at a time is what made it pay. Huge pages gained nothing, and on 24 cores cost 3 s of clearing.
+
+So CSV now costs under five times what Parquet does, for ten times the bytes. Look-ups are still 37%, at 175 a
+row. It stopped there because the peers are far behind. Loading that file into a table took DuckDB 107 CPU seconds,
+and ClickHouse, given the benchmark's column types, also 107. Our whole load, with three copies
+and the cubes, took 18 on AVX2. Each is one run on the busy machine, and the peers were not tuned for CSV.
+
+## Files from real tools
+
+Thirty-five files of the same 60 rows were written by LibreOffice, R, pandas, DuckDB and `psql`, and loaded. Our own
+test spellings had missed all of these:
+
+| File | Was | Is |
+|---|---|---|
+| R's `write.table`, with `\"` in a value | loaded, with the quotes moved | refused |
+| R's `NA` or `psql`'s `\N` in text | a label, unless a number was missing too | `NA` is NULL where all text has quotes; `\N` is refused |
+| A list of text ids in Windows-1252 | those with accents matched nobody, with a note | refused, or read with `--encoding` |
+| "Unicode text", and Windows-1252 | refused, with no option | read; the second with `--encoding` |
+| pandas' and R's default row numbers | refused | ignored |
+| DuckDB's partition folders | refused | read |
+
+Windows-1252 isn't guessed, since nearly any bytes are valid in it, and a wrong guess would store wrong labels.
+
+On the Star Schema table, `infer` found the customer, supplier, part and calendar hierarchies at once. It also made a
+dimension of price and revenue, since one nearly settles the other, called the week of the year a measure, and missed
+`lo_custkey`. Those were mended by rules about names, after seeing them, so that table is no longer a fair test.
+
+## A kernel that was slow only on AVX2
+
+`SHELLCUBE_SIMD` took effect when a run was first opened, so it had never applied to a loader. Once it did, a third of
+the loader's time on Parquet was Highway's `Expand`, which AVX2 has no instruction for. The scans already had a
+version with byte tables. With that, 10 million rows took the loader 17.8 s of user time against 23.9,
+in one run each, at loads of 89 and 56.

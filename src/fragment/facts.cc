@@ -4,6 +4,8 @@
 
 #include <algorithm>
 #include <bit>
+#include <functional>
+#include <utility>
 
 #include "base/bytes.h"
 #include "base/parallel.h"
@@ -82,7 +84,38 @@ MeasureFacts JoinMeasure(ColumnId id, bool is_double, std::span<const Facts> par
   return joined;
 }
 
+// `done` is called with the position of each dimension once it has been joined.
+Facts Join(const pb::TableSchema& schema, std::span<const Facts> parts, std::size_t threads,
+           const std::function<void(std::size_t)>& done) {
+  Facts joined;
+  std::vector<LevelIndex> indexes;
+  for (const Facts& part : parts) {
+    joined.rows += part.rows;
+    joined.entities.insert(joined.entities.end(), part.entities.begin(), part.entities.end());
+    indexes.push_back(IndexLevels(part));
+  }
+  joined.dimensions.resize(schema.dimensions_size());
+  std::ignore = ParallelFor(joined.dimensions.size(), threads, [&](std::size_t i) {
+    joined.dimensions[i] =
+        JoinDimension(schema.dimensions(static_cast<int>(i)), parts, indexes, joined.rows);
+    done(i);
+    return Status();
+  });
+  for (const pb::ColumnSchema& measure : schema.measures()) {
+    joined.measures.push_back(
+        JoinMeasure(ColumnId{measure.id()}, measure.type() == pb::TYPE_DOUBLE, parts, joined.rows));
+  }
+  joined.measures.push_back(JoinMeasure(kBatchColumn, false, parts, joined.rows));
+  return joined;
+}
+
 }  // namespace
+
+std::uint64_t BytesPerRow(const pb::TableSchema& schema) {
+  constexpr std::size_t kHiddenColumns = 2;  // The entity and the batch.
+  return (sizeof(std::uint32_t) * schema.dimensions_size()) +
+         ((sizeof(std::int64_t) + 1) * (schema.measures_size() + kHiddenColumns));
+}
 
 Facts Take(const Facts& facts, std::span<const std::uint32_t> rows) {
   Facts taken{.rows = rows.size()};
@@ -100,27 +133,33 @@ Facts Take(const Facts& facts, std::span<const std::uint32_t> rows) {
   return taken;
 }
 
+Facts Take(Facts&& facts, std::span<const std::uint32_t> rows) {
+  Facts old = std::move(facts);
+  std::vector<DimensionFacts> dimensions = std::exchange(old.dimensions, {});
+  for (DimensionFacts& dimension : dimensions) dimension = TakeRows(dimension, rows);
+  Facts taken = Take(old, rows);
+  taken.dimensions = std::move(dimensions);
+  return taken;
+}
+
 Facts Concatenate(const pb::TableSchema& schema, std::span<const Facts> parts,
                   std::size_t threads) {
-  Facts joined;
-  std::vector<LevelIndex> indexes;
-  for (const Facts& part : parts) {
-    joined.rows += part.rows;
-    joined.entities.insert(joined.entities.end(), part.entities.begin(), part.entities.end());
-    indexes.push_back(IndexLevels(part));
-  }
-  joined.dimensions.resize(schema.dimensions_size());
-  std::ignore = ParallelFor(joined.dimensions.size(), threads, [&](std::size_t i) {
-    joined.dimensions[i] =
-        JoinDimension(schema.dimensions(static_cast<int>(i)), parts, indexes, joined.rows);
-    return Status();
+  return Join(schema, parts, threads, [](std::size_t) {});
+}
+
+Facts ConcatenateAndFree(const pb::TableSchema& schema, std::vector<Facts> parts,
+                         std::size_t threads) {
+  return Join(schema, parts, threads, [&](std::size_t joined) {
+    const auto& levels = schema.dimensions(static_cast<int>(joined)).levels();
+    for (Facts& part : parts) {
+      for (DimensionFacts& dimension : part.dimensions) {
+        const std::uint32_t top = std::to_underlying(dimension.levels.front());
+        if (std::ranges::contains(levels, top, &pb::ColumnSchema::id)) {
+          dimension.members = std::vector<std::uint32_t>();
+        }
+      }
+    }
   });
-  for (const pb::ColumnSchema& measure : schema.measures()) {
-    joined.measures.push_back(
-        JoinMeasure(ColumnId{measure.id()}, measure.type() == pb::TYPE_DOUBLE, parts, joined.rows));
-  }
-  joined.measures.push_back(JoinMeasure(kBatchColumn, false, parts, joined.rows));
-  return joined;
 }
 
 bool FollowsSchema(const pb::TableSchema& schema, const Facts& facts) {

@@ -35,13 +35,21 @@ struct Facts {
   std::vector<MeasureFacts> measures;  // kBatchColumn is one of them.
 };
 
+// Of facts that follow the schema, apart from their paths.
+std::uint64_t BytesPerRow(const pb::TableSchema& schema);
+
 // The given rows, in that order, with only the members that they use.
 Facts Take(const Facts& facts, std::span<const std::uint32_t> rows);
+// The same, but it frees each dimension as it goes.
+Facts Take(Facts&& facts, std::span<const std::uint32_t> rows);
 
 // All the parts' rows, with each used member once. Dimensions and measures come in the schema's
 // order, then kBatchColumn. A column that a part lacks is NULL in its rows.
 Facts Concatenate(const pb::TableSchema& schema, std::span<const Facts> parts,
                   std::size_t threads = 1);
+// The same, but it frees each dimension of the parts as it goes.
+Facts ConcatenateAndFree(const pb::TableSchema& schema, std::vector<Facts> parts,
+                         std::size_t threads = 1);
 
 // Whether the facts have just the columns that Concatenate gives, in its order.
 bool FollowsSchema(const pb::TableSchema& schema, const Facts& facts);

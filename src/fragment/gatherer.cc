@@ -20,8 +20,7 @@ Status Gatherer::Flush(std::unique_lock<std::mutex> lock, const Sink& sink) {
   waiting_rows_ = 0;
   lock.unlock();
   if (parts.empty()) return {};
-  const Facts facts = Concatenate(schema_, parts);
-  parts.clear();
+  const Facts facts = ConcatenateAndFree(schema_, std::move(parts));
   return sink(facts);
 }
 

@@ -329,6 +329,18 @@ Arrangement ArrangeByLayout(const pb::TableSchema& schema, const pb::Layout& lay
 
 }  // namespace
 
+// Building takes about half as much again as the facts.
+std::uint64_t BuildBytesPerRow(const pb::TableSchema& schema) {
+  return BytesPerRow(schema) * 3 / 2;
+}
+
+std::uint64_t MostRunRows(const pb::TableSchema& schema, std::uint64_t memory_bytes) {
+  // Below this, each run's fixed costs would take more memory than its rows.
+  constexpr std::uint64_t kFewestRows = 1 << 15;
+  return std::clamp<std::uint64_t>(memory_bytes / BuildBytesPerRow(schema), kFewestRows,
+                                   kMaxRunRows);
+}
+
 std::string SortAndBuildRun(const pb::TableSchema& schema, const pb::Layout& layout, Facts& facts,
                             std::size_t threads) {
   SC_CHECK(facts.rows > 0 && facts.rows <= kMaxRunRows);

@@ -265,7 +265,7 @@ class PieceConverter {
       }
     }
     facts_.entities = entities.values;
-    if (kept.size() < facts_.rows) facts_ = fragment::Take(facts_, kept);
+    if (kept.size() < facts_.rows) facts_ = fragment::Take(std::move(facts_), kept);
     return {};
   }
 

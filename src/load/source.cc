@@ -9,6 +9,7 @@
 #include <format>
 
 #include "base/parallel.h"
+#include "fragment/facts.h"
 #include "fragment/simd.h"
 #include "load/arrow_result.h"
 #include "load/column_names.h"
@@ -105,9 +106,8 @@ Result<Sources> OpenSources(std::span<const fs::path> files, const ReadOptions& 
   fragment::ChooseSimd();
   ReadOptions fitted = options;
   if (schema != nullptr) {
-    const std::size_t row_bytes =
-        (4 * schema->dimensions_size()) + (9 * (schema->measures_size() + 2));
-    fitted.piece_rows = std::min(options.piece_rows, kMostFactsBytes / row_bytes);
+    fitted.piece_rows =
+        std::min(options.piece_rows, kMostFactsBytes / fragment::BytesPerRow(*schema));
   }
   Sources sources(files.size());
   SC_TRY(ParallelFor(files.size(), CoreCount(), [&](std::size_t i) -> Status {

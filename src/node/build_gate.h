@@ -19,6 +19,8 @@ class BuildGate {
   BuildGate(std::size_t cores, std::uint64_t budget_bytes) : cores_(cores), budget_(budget_bytes) {}
 
   [[nodiscard]] std::uint64_t budget_bytes() const { return budget_; }
+  // What work that runs alone should keep within.
+  [[nodiscard]] std::uint64_t most_bytes() const { return budget_ / 2 * 3; }
 
   // `cores` is how many the work keeps busy.
   [[nodiscard]] Pass Enter(std::uint64_t bytes, std::size_t cores = 1) {

@@ -32,14 +32,6 @@ struct Unit {
   std::uint64_t dropped_rows = 0;
 };
 
-// Runs are decoded and then concatenated, so their facts exist twice. Building takes about half as
-// much again as the facts.
-std::uint64_t PeakBytes(const pb::TableSchema& schema, const Unit& unit) {
-  return unit.rows * (unit.files.empty() ? 3 : 5) / 2 *
-         ((sizeof(std::uint32_t) * schema.dimensions_size()) +
-          ((sizeof(std::int64_t) + 1) * (schema.measures_size() + 2)));
-}
-
 Status Validate(const pb::BuildPlan& plan) {
   absl::flat_hash_set<std::uint32_t> fragments;
   for (const pb::BuildTarget& cube : plan.cubes()) {
@@ -88,17 +80,24 @@ class SliceBuilder {
  private:
   Status Divide(int index) {
     const pb::BuildTask& task = request_.tasks(index);
+    const std::uint64_t most_rows = fragment::MostRunRows(schema_, job_.gate().most_bytes());
     const auto unit_for = [&](std::uint64_t rows) -> Result<Unit*> {
       if (rows > fragment::kMaxRunRows) return Fail(code::kLimit, "an input has too many rows");
-      if (units_.empty() || units_.back().task != index || request_.keep_unchanged() ||
-          units_.back().rows + rows > fragment::kMaxRunRows) {
+      const bool is_open =
+          !units_.empty() && units_.back().task == index && !request_.keep_unchanged();
+      // Two runs are joined whatever memory that takes, or the controller would ask for ever.
+      const bool is_lone_run =
+          is_open && units_.back().files.size() == 1 && task.targets_size() == 1;
+      if (!is_open ||
+          units_.back().rows + rows > (is_lone_run ? fragment::kMaxRunRows : most_rows)) {
         units_.push_back({.task = index});
       }
       units_.back().rows += rows;
       return &units_.back();
     };
-    for (const pb::File& file : task.inputs())
+    for (const pb::File& file : task.inputs()) {
       SC_TRY(unit_for(file.rows()))->files.push_back(&file);
+    }
     for (const Chunk& chunk : SC_TRY(job_.Staged(task))) {
       SC_TRY(unit_for(chunk.rows))->chunks.push_back(chunk);
     }
@@ -110,7 +109,7 @@ class SliceBuilder {
     unit.threads = std::clamp<std::size_t>(unit.rows / kRowsForAThread, 1, job_.threads());
     // Parts of the work are serial, so it keeps about half of its threads busy.
     const BuildGate::Pass pass =
-        job_.gate().Enter(PeakBytes(schema_, unit), (unit.threads + 1) / 2);
+        job_.gate().Enter(unit.rows * fragment::BuildBytesPerRow(schema_), (unit.threads + 1) / 2);
     SC_TRY(job_.Continue());
     Facts facts = SC_TRY(Read(unit));
     DropRows(facts);
@@ -146,8 +145,8 @@ class SliceBuilder {
     // A lone run lists each of its members once already, but may be from before a column was added.
     const bool is_whole =
         unit.files.empty() || (parts.size() == 1 && fragment::FollowsSchema(schema_, parts[0]));
-    Facts facts =
-        is_whole ? std::move(parts[0]) : fragment::Concatenate(schema_, parts, unit.threads);
+    Facts facts = is_whole ? std::move(parts[0])
+                           : fragment::ConcatenateAndFree(schema_, std::move(parts), unit.threads);
     if (facts.rows != unit.rows || !fragment::FollowsSchema(schema_, facts)) {
       return Fail(code::kCorrupt, "a build's inputs don't have the rows and columns expected");
     }
@@ -162,7 +161,7 @@ class SliceBuilder {
       const bool withdrawn = !facts.entities.empty() && entities_.contains(facts.entities[row]);
       if (!withdrawn && !batches_.contains(batch.values[row])) kept.push_back(row);
     }
-    if (kept.size() < facts.rows) facts = fragment::Take(facts, kept);
+    if (kept.size() < facts.rows) facts = fragment::Take(std::move(facts), kept);
   }
 
   Status Split(Unit& unit, const Facts& facts) {

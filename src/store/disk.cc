@@ -13,11 +13,11 @@ constexpr std::string_view kFolder = "files-v1";
 constexpr std::string_view kMark = "owner-";
 constexpr std::string_view kTemporary = ".partial";
 
+}  // namespace
+
 std::unexpected<Error> NotHere(const Digest& digest) {
   return Fail(code::kNotFound, std::format("file {} is not on this node", digest.Hex()));
 }
-
-}  // namespace
 
 Disk::Disk(std::filesystem::path root, std::string_view owner, FileSystem& file_system,
            Listener listener)

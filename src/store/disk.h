@@ -17,6 +17,8 @@
 
 namespace shellcube::store {
 
+std::unexpected<Error> NotHere(const Digest& digest);
+
 // An I/O error takes the disk out of use, with all its files, until Check finds it working.
 // Thread-safety: any thread. The const methods never wait for the disk.
 class Disk {

@@ -51,7 +51,7 @@ class Store::Impl {
         return OpenFile{.mapping = SC_TRY(disks[disk]->Map(digest)), .disk = disk};
       }
     }
-    return Fail(code::kNotFound, std::format("file {} is not on this node", digest.Hex()));
+    return NotHere(digest);
   }
 
   Result<OpenFile> OpenVerified(const Digest& digest) const {

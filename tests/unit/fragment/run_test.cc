@@ -121,6 +121,7 @@ TEST(Facts, SlicesPartitionTheRowsAndSurviveEncoding) {
       const std::size_t slice = parts.size();
       parts.push_back(DecodeFacts(encoded).value());
       ASSERT_EQ(RowsOf(parts.back()), RowsOf(Take(facts, lists[slice])));
+      ASSERT_EQ(RowsOf(parts.back()), RowsOf(Take(Facts(facts), lists[slice])));
       for (const std::int64_t id : parts.back().entities)
         ASSERT_TRUE(SliceHolds(slices[slice], id));
       ASSERT_FALSE(DecodeFacts(encoded.substr(0, encoded.size() - 1)));
@@ -142,6 +143,7 @@ TEST(Facts, ColumnsAddedLaterAreNullInEarlierRows) {
     for (const std::uint32_t id : {100, 101, 102}) row[ColumnId{id}] = Value();
   }
   EXPECT_EQ(RowsOf(Concatenate(table.schema, {&facts, 1})), expected);
+  EXPECT_EQ(RowsOf(ConcatenateAndFree(table.schema, {facts}, 2)), expected);
 }
 
 }  // namespace

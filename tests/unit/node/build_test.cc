@@ -8,6 +8,7 @@
 #include "cube/layout.h"
 #include "fragment/random_facts.h"
 #include "fragment/run.h"
+#include "fragment/run_builder.h"
 #include "node/storage_nodes.h"
 
 namespace shellcube::node {
@@ -56,8 +57,8 @@ class BuildTest : public ::testing::TestWithParam<int> {
     }
   }
 
-  Facts NewBatch(std::int64_t number) {
-    Facts facts = random_.Make(1500, 100);
+  Facts NewBatch(std::int64_t number, std::size_t rows = 1500) {
+    Facts facts = random_.Make(rows, 100);
     Column& batch = facts.measures.emplace_back(kBatchColumn, false).column;
     while (batch.size() < facts.rows) batch.push_back(number);
     return fragment::Concatenate(random_.schema, {&facts, 1});
@@ -256,6 +257,27 @@ TEST_P(BuildTest, DroppedRowsLeaveRunsAndCubes) {
   ExpectTableHoldsExpectedFacts();
 }
 
+using LargeBuildTest = BuildTest;
+
+TEST_P(LargeBuildTest, RunsAreCutToFitMemoryYetAnyTwoMerge) {
+  const pb::BuildPlan plan = Plan();
+  const Facts facts = NewBatch(1, 100'000);
+  Build(plan, {Feed(plan, facts).value()}).value();
+  const pb::Shard& half = table_.shards(0);
+  ASSERT_EQ(half.files_size(), 2);
+  std::uint64_t rows = 0;
+  for (const pb::File& run : half.files()) {
+    EXPECT_LE(run.rows(), fragment::MostRunRows(random_.schema, 0));
+    rows += run.rows();
+  }
+  const cluster::Merge merge{.input = half};
+  const auto merged =
+      cluster::MergeFiles(*cluster_.admin, kChange, cluster_.nodes, table_, {&merge, 1}).value();
+  ASSERT_EQ(merged.at(0).files_size(), 1);
+  EXPECT_EQ(merged[0].files(0).rows(), rows);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, LargeBuildTest, ::testing::Values(1));
 INSTANTIATE_TEST_SUITE_P(Seeds, BuildTest, ::testing::Range(0, 6));
 
 }  // namespace
