@@ -131,7 +131,7 @@ Result<std::vector<KeyValue>> ListValues(const Lowered& lowered, const pb::Layou
   if (sign) AddFilter(cuboid, *sign);
   const int halvings = sign || layout.planned_rows() < kFewestSampledRows ? 0 : kSampleHalvings;
   if (halvings != 0) {
-    cuboid.mutable_sample()->set_slice_halvings(halvings);
+    cuboid.mutable_sample()->set_halvings(halvings);
     cuboid.mutable_sample()->set_seed(std::hash<std::string>()(cuboid.SerializeAsString()));
   }
   const Partial partial = SC_TRY(scan(cuboid));
