@@ -50,21 +50,25 @@ class ScanJob final : public QueryJob {
 
   void CloseLane(std::size_t lane_index) override {
     Lane& lane = lanes_.at(lane_index);
+    if (lane.scanner && lane.scanner->prefers_company()) return;
     if (lane.scanner && lane.outcome) lane.partial = std::move(*lane.scanner).Finish();
     lane.scanner.reset();
   }
 
   void Finish() override {
     pb::ScanReply reply;
+    std::vector<query::Scanner*> company;
     std::vector<query::Partial> parts;
     for (std::size_t i = 0; i < lanes_.size(); ++i) {
       Lane& lane = lanes_[i];
       if (!lane.outcome) return query_.asker->Decline(std::unexpected(lane.outcome.error()));
       CloseLane(i);
+      if (lane.scanner) company.push_back(&*lane.scanner);
       if (lane.partial) parts.push_back(*std::move(lane.partial));
       lane.work.set_scan_us(lane.spent / 1us);
       cluster::AddWork(*reply.mutable_work(), lane.work);
     }
+    std::ranges::move(query::Scanner::FinishTogether(company), std::back_inserter(parts));
     Respond(query_, std::move(reply), cuboid_, query::Merge(cuboid_, std::move(parts)));
   }
 

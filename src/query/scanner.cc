@@ -1,6 +1,7 @@
 #include "query/scanner.h"
 
 #include <algorithm>
+#include <array>
 #include <format>
 #include <limits>
 #include <optional>
@@ -121,6 +122,7 @@ class Scanner::Impl {
     return lost_slice_ || (may_outgrow_ && grouper_.HashedGroups(0) >= plan_->most_hashed_groups);
   }
   [[nodiscard]] bool has_slices() const { return has_slices_; }
+  [[nodiscard]] scan::ManyGroups* many() const { return many_.get(); }
   [[nodiscard]] std::vector<std::size_t> KeyValues() const {
     return many_ ? many_->KeyValues() : grouper_.KeyValues(0);
   }
@@ -164,8 +166,9 @@ class Scanner::Impl {
 
   Partial Finish() {
     Partial partial;
-    if (many_ || cuboid_.has_row_limit()) {
-      partial.tables.push_back(many_ ? many_->Finish() : std::move(listed_));
+    if (many_) return {.tables = scan::ManyGroups::Finish(std::array{many_.get()})};
+    if (cuboid_.has_row_limit()) {
+      partial.tables.push_back(std::move(listed_));
       return partial;
     }
     for (std::size_t set = 0; std::cmp_less(set, cuboid_.sets_size()); ++set) {
@@ -298,6 +301,22 @@ Status Scanner::ScanBestEntities(const scan::EntityTopPlan& top, scan::Entities&
 }
 
 std::size_t Scanner::memory_bytes() const { return impl_->memory_bytes() + kept_bytes_; }
+
+bool Scanner::prefers_company() const { return impl_->many() != nullptr && impl_->has_slices(); }
+
+std::vector<Partial> Scanner::FinishTogether(std::span<Scanner* const> scanners) {
+  std::vector<Partial> parts;
+  std::vector<scan::ManyGroups*> all;
+  for (Scanner* scanner : scanners) {
+    std::ranges::move(scanner->kept_, std::back_inserter(parts));
+    all.push_back(scanner->impl_->many());
+  }
+  if (all.empty()) return parts;
+  for (GroupTable& table : scan::ManyGroups::Finish(all)) {
+    parts.emplace_back().tables.push_back(std::move(table));
+  }
+  return parts;
+}
 
 Partial Scanner::Finish() && {
   if (kept_.empty()) return impl_->Finish();

@@ -4,6 +4,7 @@
 #include <atomic>
 #include <cstdint>
 #include <memory>
+#include <span>
 #include <vector>
 
 #include "base/error.h"
@@ -48,6 +49,11 @@ class Scanner {
 
   [[nodiscard]] std::size_t memory_bytes() const;
   Partial Finish() &&;
+
+  // Whether it is quicker to finish this one along with the scan's others than by itself.
+  [[nodiscard]] bool prefers_company() const;
+  // Gives parts for Merge. Requires: they have one plan, and all prefer company.
+  static std::vector<Partial> FinishTogether(std::span<Scanner* const> scanners);
 
  private:
   class Impl;

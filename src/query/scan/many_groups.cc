@@ -2,164 +2,29 @@
 
 #include <algorithm>
 #include <bit>
-#include <limits>
 #include <numeric>
 #include <ranges>
 
-#include "query/code_numbering.h"
-#include "query/expression.h"
 #include "query/grouping.h"
 #include "query/scan/values.h"
 
 namespace shellcube::query::scan {
 namespace {
 
-using pb::Aggregate;
-using Limits = std::numeric_limits<std::int64_t>;
-
-// A whole slice may wait, however few its groups turn out to be.
-constexpr std::size_t kMostWords = 8;
-constexpr std::size_t kMostInputs = 16;
+constexpr std::size_t kPageRows = ManyGroupsPlan::kPageRows;
 // Totalling a queue numbers its partition's groups anew, which only so many rows repay.
 constexpr std::size_t kRowsPerGroup = 4;
 // Each thread of a scan has queues of its own.
 constexpr std::size_t kQueueShare = 32;
 constexpr std::size_t kMostQueueBytes = 96 << 20;
-// Of a code that joins a group with an entity.
-constexpr int kEntityBits = 36;
-
-std::uint64_t LowBits(int count) { return ~std::uint64_t{0} >> (64 - count); }
-
-bool Reads(const ManyGroupsPlan::Input& input, const Aggregate& aggregate) {
-  const pb::Expr* filter = input.filter.expr;
-  return input.is_entity == (aggregate.function() == Aggregate::COUNT_ENTITIES) &&
-         (filter == nullptr ? !aggregate.has_filter() : SameExpr(*filter, aggregate.filter())) &&
-         (input.arg == nullptr
-              ? aggregate.args().empty()
-              : !aggregate.args().empty() && SameExpr(*input.arg, aggregate.args(0)));
-}
-
-void Fetch(const std::uint64_t* words, std::size_t count) {
-  for (std::size_t i = 0; i < count; i += 8) __builtin_prefetch(words + i, 0, 2);
-}
-
-// One page of one input. A row that lacks the flag has a value of 0.
-struct Rows {
-  std::span<const std::uint32_t> groups;
-  const std::uint64_t* codes;
-  const std::uint64_t* values;
-  std::uint64_t flag;
-
-  // Calls add(group, whether the row has the input, its value).
-  template <class Add>
-  void ForEach(Add add) const {
-    const Rows rows = *this;  // So that no store can be taken to change it.
-    for (std::size_t row = 0; row < rows.groups.size(); ++row) {
-      add(rows.groups[row], (rows.codes[row] & rows.flag) == rows.flag,
-          static_cast<std::int64_t>(rows.values[row]));
-    }
-  }
-};
-
-void AddRows(StateKind kind, const Rows& rows, States& states) {
-  std::int64_t* cells = states.column.values.data();
-  std::uint8_t* nulls = states.column.nulls.data();
-  const auto keep_best = [&](std::int64_t worst, auto best_of) {
-    rows.ForEach([=](std::uint32_t group, bool has, std::int64_t value) {
-      const std::int64_t lacking = -static_cast<std::int64_t>(!has);
-      const std::int64_t empty = -static_cast<std::int64_t>(nulls[group]);
-      const std::int64_t best = best_of(cells[group] | (empty & worst), value | (lacking & worst));
-      cells[group] = best & ~(empty & lacking);
-      nulls[group] = empty & lacking & 1;
-    });
-  };
-  if (kind == StateKind::kCount) {
-    rows.ForEach([=](std::uint32_t group, bool has, std::int64_t) { cells[group] += has; });
-  } else if (kind == StateKind::kMin) {
-    keep_best(Limits::max(), [](std::int64_t a, std::int64_t b) { return std::min(a, b); });
-  } else if (kind == StateKind::kMax) {
-    keep_best(Limits::min(), [](std::int64_t a, std::int64_t b) { return std::max(a, b); });
-  } else if (kind == StateKind::kSum) {
-    rows.ForEach([=, sums = states.sums.data()](std::uint32_t group, bool has, std::int64_t value) {
-      sums[group] += value;
-      nulls[group] &= !has;
-    });
-  } else {
-    rows.ForEach([=, sums = states.exact.data()](std::uint32_t group, bool has, auto value) {
-      if (!has) return;
-      sums[group].Add(DecodeDouble(value));
-      nulls[group] = 0;
-    });
-  }
-}
-
-// `pairs` has the groups and entities of the queue's earlier rows.
-void CountEntities(const Rows& rows, CodeNumbering& pairs, States& states) {
-  const ScratchFrame frame;
-  auto* codes = Take<std::uint64_t>(rows.groups.size());
-  std::size_t count = 0;
-  rows.ForEach([&](std::uint64_t group, bool has, std::uint64_t entity) {
-    codes[count] = (group << kEntityBits) | entity;
-    count += has ? 1 : 0;
-  });
-  const std::size_t known = pairs.size();
-  pairs.NumberAll({codes, count}, Take<std::uint32_t>(count));
-  for (const std::uint64_t pair : pairs.codes().subspan(known)) {
-    ++states.column.values[pair >> kEntityBits];
-  }
-}
 
 }  // namespace
-
-std::optional<ManyGroupsPlan> ManyGroupsPlan::For(const pb::Cuboid& cuboid,
-                                                  const pb::Cuboid& keys) {
-  if (cuboid.sets_size() != 1 || cuboid.sets(0).keys_size() < 2) return std::nullopt;
-  ManyGroupsPlan plan;
-  for (const std::uint32_t key : cuboid.sets(0).keys()) {
-    plan.keys.push_back(&keys.keys(static_cast<int>(key)));
-  }
-  for (const std::uint32_t index : cuboid.sets(0).aggregates()) {
-    const Aggregate& aggregate = cuboid.aggregates(static_cast<int>(index));
-    if (aggregate.function() > Aggregate::MAX || plan.inputs.size() == kMostInputs) {
-      return std::nullopt;
-    }
-    const std::size_t at =
-        std::ranges::find_if(plan.inputs, [&](auto& input) { return Reads(input, aggregate); }) -
-        plan.inputs.begin();
-    if (at == plan.inputs.size()) {
-      const bool may_lack = aggregate.has_filter() || !aggregate.args().empty();
-      plan.inputs.push_back(
-          {.filter = Condition(aggregate.has_filter() ? &aggregate.filter() : nullptr),
-           .arg = aggregate.args().empty() ? nullptr : &aggregate.args(0),
-           .is_entity = aggregate.function() == Aggregate::COUNT_ENTITIES,
-           .flag = may_lack ? std::uint64_t{1} << (63 - at) : 0});
-    }
-    if (aggregate.function() != Aggregate::COUNT && plan.inputs[at].word == 0) {
-      plan.inputs[at].word = plan.words++;
-    }
-    plan.outputs.push_back(
-        {.function = aggregate.function(), .kind = KindOf(aggregate), .input = at});
-  }
-  if (plan.words > kMostWords) return std::nullopt;
-  return plan;
-}
-
-std::optional<std::vector<int>> ManyGroupsPlan::WidthsFor(
-    std::span<const std::size_t> values) const {
-  std::vector<int> widths;
-  int spare = 64 - static_cast<int>(inputs.size());
-  for (const std::size_t count : values) spare -= widths.emplace_back(std::bit_width(count));
-  const int each = spare / static_cast<int>(widths.size());
-  if (each < 1) return std::nullopt;
-  for (int& width : widths) width += each;
-  return widths;
-}
 
 ManyGroups::ManyGroups(const ManyGroupsPlan& plan, std::span<const int> widths,
                        std::size_t memory_limit_bytes)
     : plan_(plan), queue_bytes_(std::min(kMostQueueBytes, memory_limit_bytes / kQueueShare)) {
   for (int shift = 0; const auto& [key, width] : std::views::zip(plan.keys, widths)) {
-    keys_.push_back({.reader = KeyReader(*key), .shift = shift, .width = width});
+    keys_.push_back({.reader = KeyReader(*key), .field = {.shift = shift, .width = width}});
     shift += width;
   }
 }
@@ -178,7 +43,7 @@ Result<bool> ManyGroups::ReadKeys(Selection& selection, std::uint64_t* codes,
   for (std::size_t position = 0; position < keys_.size(); ++position) {
     Key& key = keys_[position];
     const std::uint32_t* numbers = SC_TRY(key.reader.Read(selection));
-    if (key.reader.count() > LowBits(key.width)) return false;
+    if (key.reader.count() > key.field.most()) return false;
 
     const std::size_t known = key.values.size();
     std::vector<std::uint32_t> fresh(key.reader.count() - known);
@@ -187,7 +52,7 @@ Result<bool> ManyGroups::ReadKeys(Selection& selection, std::uint64_t* codes,
     key.partitions.resize(key.values.size());
     AddToPartitions(key.values, position, known, std::span(key.partitions).subspan(known));
 
-    const int shift = key.shift;
+    const int shift = key.field.shift;
     for (std::size_t row = 0; row < rows; ++row) codes[row] |= std::uint64_t{numbers[row]} << shift;
     const std::uint8_t* shares = key.partitions.data();
 #pragma GCC unroll 4
@@ -252,7 +117,7 @@ Result<bool> ManyGroups::Add(Selection& selection) {
     ForgetSlice();
     return false;
   }
-  std::array<const std::int64_t*, kMostWords> words{};
+  std::array<const std::int64_t*, ManyGroupsPlan::kMostWords> words{};
   for (std::size_t input = 0; input < plan_.inputs.size(); ++input) {
     words.at(plan_.inputs[input].word) = SC_TRY(ReadInput(input, selection, codes));
   }
@@ -306,57 +171,59 @@ void ManyGroups::EndSlice(std::size_t entities) {
   entities_before_ += static_cast<std::int64_t>(entities);
   const std::size_t rows = pages_ * kPageRows;
   const bool is_due = 8 * plan_.words * rows >= queue_bytes_ && rows >= kRowsPerGroup * groups_;
-  for (std::size_t partition = 0; partition < kPartitions; ++partition) {
-    if (is_due) Total(partition);
-    partitions_[partition].rows_before_slice = RowsWaiting(partition);
+  for (std::size_t index = 0, groups_of_last = 0; index < kPartitions; ++index) {
+    Partition& partition = partitions_[index];
+    if (is_due) {
+      partition.groups = Total(std::array{this}, index, groups_of_last);
+      groups_ += groups_of_last = partition.groups.codes.size();
+    }
+    partition.rows_before_slice = RowsWaiting(index);
   }
 }
 
-void ManyGroups::Total(std::size_t index) {
-  Partition& partition = partitions_[index];
-  std::size_t rows_left = RowsWaiting(index);
-  const std::size_t expected =
-      std::min((groups_in_last_ * 9 / 8) + kPageRows, partition.codes.size() + rows_left);
-  CodeNumbering numbering(expected);
-  std::vector<std::uint32_t> groups(std::max(partition.codes.size(), kPageRows));
-  numbering.NumberAll(partition.codes, groups.data());
-  partition.states.resize(plan_.outputs.size());
-  std::vector<CodeNumbering> pairs;
-  for (const auto& output : plan_.outputs) {
-    pairs.emplace_back(output.function == Aggregate::COUNT_ENTITIES ? rows_left / 2 : 0);
+void ManyGroups::Recode(std::span<const std::uint64_t> codes, bool is_shared,
+                        std::uint64_t* out) const {
+  if (!is_shared) {
+    const Field all_keys{.width = keys_.back().field.shift + keys_.back().field.width};
+    std::ranges::transform(codes, out, [bits = all_keys.most()](auto code) { return code & bits; });
+    return;
   }
-
-  const std::uint64_t key_bits = LowBits(keys_.back().shift + keys_.back().width);
-  std::array<std::uint64_t, kPageRows> codes;  // NOLINT(*-member-init)
-  for (std::size_t at = 0; at < partition.pages.size(); ++at) {
-    const auto& page = partition.pages[at];
-    if (at + 1 < partition.pages.size()) Fetch(partition.pages[at + 1].get(), plan_.words * kPageRows);
-    const std::size_t rows = std::min(rows_left, kPageRows);
-    rows_left -= rows;
-    std::transform(page.get(), page.get() + rows, codes.begin(),
-                   [key_bits](std::uint64_t code) { return code & key_bits; });
-    numbering.NumberAll({codes.data(), rows}, groups.data());
-    for (auto [output, states, seen] : std::views::zip(plan_.outputs, partition.states, pairs)) {
-      const ManyGroupsPlan::Input& input = plan_.inputs[output.input];
-      const Rows some{.groups = {groups.data(), rows},
-                      .codes = page.get(),
-                      .values = page.get() + (input.word * kPageRows),
-                      .flag = input.flag};
-      if (states.column.size() < numbering.size()) {
-        Resize(output.kind, std::max(expected, numbering.size()), states);
-      }
-      input.is_entity ? CountEntities(some, seen, states) : AddRows(output.kind, some, states);
+  std::fill_n(out, codes.size(), 0);
+  for (const Key& key : keys_) {
+    const Field field = key.field;
+    const std::uint32_t* common = key.common_numbers.data();
+    const int shift = key.common_shift;
+#pragma GCC unroll 4
+    for (std::size_t row = 0; row < codes.size(); ++row) {
+      out[row] |= std::uint64_t{common[field.Of(codes[row])]} << shift;
     }
   }
+}
 
-  groups_in_last_ = numbering.size();
-  groups_ += numbering.size() - partition.codes.size();
-  partition.codes.assign(numbering.codes().begin(), numbering.codes().end());
-  for (auto [output, states] : std::views::zip(plan_.outputs, partition.states)) {
-    Resize(output.kind, numbering.size(), states);
+CodedGroups ManyGroups::Total(std::span<ManyGroups* const> all, std::size_t index,
+                              std::size_t groups_of_last) {
+  QueueTotals totals(all[0]->plan_, groups_of_last * 9 / 8);
+  std::vector<std::uint64_t> codes;
+  for (ManyGroups* one : all) {
+    std::size_t rows_left = one->RowsWaiting(index);
+    Partition partition = std::exchange(one->partitions_[index], {});
+    one->ends_[index] = {};
+    one->pages_ -= partition.pages.size();
+    one->groups_ -= partition.groups.codes.size();
+
+    codes.resize(partition.groups.codes.size());
+    one->Recode(partition.groups.codes, all.size() > 1, codes.data());
+    partition.groups.codes.swap(codes);
+    totals.Add(partition.groups);
+    totals.BeginQueue(rows_left);
+    for (const auto& page : partition.pages) {
+      codes.resize(std::min(rows_left, kPageRows));
+      rows_left -= codes.size();
+      one->Recode({page.get(), codes.size()}, all.size() > 1, codes.data());
+      totals.Add(codes, page.get());
+    }
   }
-  pages_ -= std::exchange(partition.pages, {}).size();
-  ends_[index] = {};
+  return std::move(totals).Finish();
 }
 
 std::vector<std::size_t> ManyGroups::KeyValues() const {
@@ -373,24 +240,51 @@ std::size_t ManyGroups::memory_bytes() const {
   return bytes;
 }
 
-GroupTable ManyGroups::Finish() {
-  GroupTable all;
+std::vector<GroupTable> ManyGroups::Finish(std::span<ManyGroups* const> all) {
+  std::vector<CommonKey> keys = NumberInCommon(all);
+  std::vector<GroupTable> tables;
+  if (keys.back().field.shift + keys.back().field.width >= 64) {
+    for (ManyGroups* one : all) tables.push_back(std::move(Finish({&one, 1})[0]));
+    return tables;
+  }
+  GroupTable& table = tables.emplace_back();
   std::vector<std::uint32_t> numbers;
   for (std::size_t index = 0; index < kPartitions; ++index) {
-    Total(index);
-    Partition partition = std::move(partitions_[index]);
-    GroupTable part{.rows = partition.codes.size(), .aggregates = std::move(partition.states)};
+    CodedGroups groups = Total(all, index, numbers.size());
+    GroupTable part{.rows = groups.codes.size(), .aggregates = std::move(groups.states)};
     numbers.resize(part.rows);
-    for (const Key& key : keys_) {
-      std::ranges::transform(partition.codes, numbers.begin(),
-                             [shift = key.shift, bits = LowBits(key.width)](std::uint64_t code) {
-                               return static_cast<std::uint32_t>((code >> shift) & bits);
-                             });
-      part.keys.push_back(Gather(key.values, numbers));
+    for (const auto& [field, values] : keys) {
+      std::ranges::transform(groups.codes, numbers.begin(),
+                             [field](std::uint64_t code) { return field.Of(code); });
+      part.keys.push_back(Gather(values, numbers));
     }
-    AppendPartition(all, std::move(part), index);
+    AppendPartition(table, std::move(part), index);
   }
-  return all;
+  return tables;
+}
+
+std::vector<ManyGroups::CommonKey> ManyGroups::NumberInCommon(std::span<ManyGroups* const> all) {
+  std::vector<CommonKey> keys;
+  int shift = 0;
+  for (std::size_t position = 0; position < all[0]->keys_.size(); ++position) {
+    if (all.size() == 1) {
+      const Key& key = all[0]->keys_[position];
+      keys.push_back({.field = key.field, .values = key.values});
+      continue;
+    }
+    ValueNumbering numbering;
+    for (ManyGroups* one : all) {
+      Key& key = one->keys_[position];
+      key.common_shift = shift;
+      for (std::size_t number = 0; number < key.values.size(); ++number) {
+        key.common_numbers.push_back(numbering.Number(key.values[number]));
+      }
+    }
+    const Field field{.shift = shift, .width = std::bit_width(numbering.values().size())};
+    keys.push_back({.field = field, .values = numbering.values()});
+    shift += field.width;
+  }
+  return keys;
 }
 
 }  // namespace shellcube::query::scan

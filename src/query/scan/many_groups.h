@@ -5,47 +5,15 @@
 #include <array>
 #include <cstdint>
 #include <memory>
-#include <optional>
 #include <span>
 #include <vector>
 
-#include "proto/cuboid.pb.h"
 #include "query/partitioned_merge.h"
 #include "query/scan/condition.h"
 #include "query/scan/grouper.h"
+#include "query/scan/queue_totals.h"
 
 namespace shellcube::query::scan {
-
-// A row waits as a code and some words. The code has the numbers of its keys, and above them a flag
-// for each input that the row has. Immutable, and shared by all threads.
-struct ManyGroupsPlan {
-  // What some aggregates read: the rows that pass a filter, and have a value if there is an `arg`.
-  struct Input {
-    Condition filter;
-    const pb::Expr* arg = nullptr;
-    bool is_entity = false;
-    std::size_t word = 0;  // Where its value waits. Word 0 is the code, and here means nowhere.
-    std::uint64_t flag = 0;
-  };
-  struct Output {
-    pb::Aggregate::Function function;
-    StateKind kind;
-    std::size_t input;
-  };
-
-  // Nothing, unless the cuboid has one set of several keys, with only counts, sums, minima and
-  // maxima of a few inputs. `keys` has its keys, and both must outlive the plan.
-  static std::optional<ManyGroupsPlan> For(const pb::Cuboid& cuboid, const pb::Cuboid& keys);
-
-  // The bits of a code for each key, if they can hold well over that many values of each.
-  [[nodiscard]] std::optional<std::vector<int>> WidthsFor(
-      std::span<const std::size_t> values) const;
-
-  std::vector<const pb::Expr*> keys;
-  std::vector<Input> inputs;
-  std::vector<Output> outputs;
-  std::size_t words = 1;
-};
 
 class ManyGroups {
  public:
@@ -64,26 +32,38 @@ class ManyGroups {
   // How many values each key has had.
   [[nodiscard]] std::vector<std::size_t> KeyValues() const;
   [[nodiscard]] std::size_t memory_bytes() const;
-  // Its groups are in order of partition.
-  GroupTable Finish();
+
+  // Totals the queues of all at once, which spares a merge. Gives one table, or one for each if their
+  // keys together have too many values. Groups are in order of partition.
+  // Requires: they have one plan, and have had different slices.
+  static std::vector<GroupTable> Finish(std::span<ManyGroups* const> all);
 
  private:
-  // Each word of a page's rows is an array. No power of two, or the queues' ends share cache sets.
-  static constexpr std::size_t kPageRows = 640;
-
-  struct Key {
-    KeyReader reader;
+  // Where a code has a key's number.
+  struct Field {
     int shift = 0;
     int width = 0;
-    Column values;                         // By number,
-    std::vector<std::uint8_t> partitions;  // and the share of each in a row's partition.
+
+    [[nodiscard]] std::uint64_t most() const { return (std::uint64_t{1} << width) - 1; }
+    [[nodiscard]] std::uint32_t Of(std::uint64_t code) const { return (code >> shift) & most(); }
+  };
+  struct Key {
+    KeyReader reader;
+    Field field;
+    // By number: the value, its share in a row's partition, and its number among all threads'.
+    Column values;
+    std::vector<std::uint8_t> partitions;
+    std::vector<std::uint32_t> common_numbers;
+    int common_shift = 0;
+  };
+  struct CommonKey {
+    Field field;
+    Column values;
   };
   struct Partition {
     std::vector<std::unique_ptr<std::uint64_t[]>> pages;  // NOLINT(*-avoid-c-arrays)
     std::size_t rows_before_slice = 0;
-    // The groups of the rows that have left the queue.
-    std::vector<std::uint64_t> codes;
-    std::vector<States> states;
+    CodedGroups groups;  // Of the rows that have left the queue.
   };
   // Where a queue's next row goes.
   struct End {
@@ -98,7 +78,13 @@ class ManyGroups {
   [[gnu::noinline]] void AddPage(std::size_t partition);
   [[nodiscard]] std::size_t RowsWaiting(std::size_t partition) const;
   void ForgetSlice();
-  void Total(std::size_t index);
+  // Drops the flags and, with `is_shared`, gives each key its common number.
+  void Recode(std::span<const std::uint64_t> codes, bool is_shared, std::uint64_t* out) const;
+  // One alone keeps its own numbers and fields.
+  static std::vector<CommonKey> NumberInCommon(std::span<ManyGroups* const> all);
+  // Takes all that they have of one partition.
+  static CodedGroups Total(std::span<ManyGroups* const> all, std::size_t index,
+                           std::size_t groups_of_last);
 
   const ManyGroupsPlan& plan_;
   std::size_t queue_bytes_;
@@ -108,7 +94,6 @@ class ManyGroups {
   std::array<End, kPartitions> ends_;
   std::size_t pages_ = 0;
   std::size_t groups_ = 0;
-  std::size_t groups_in_last_ = 0;  // Of the partition that was totalled last.
   std::int64_t entities_before_ = 0;
 };
 

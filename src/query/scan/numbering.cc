@@ -6,8 +6,11 @@
 namespace shellcube::query::scan {
 namespace {
 
-// Past this, clearing the table and missing the cache in it cost more than hashing.
+// Past these, clearing the table and missing the cache in it cost more than hashing.
 constexpr std::size_t kMostCells = 1 << 19;
+
+constexpr std::size_t kFewCells = 1 << 14;
+constexpr std::size_t kCellsPerRow = 16;
 
 std::uint64_t Join(std::uint64_t left, std::uint32_t right) { return left << 32 | right; }
 
@@ -57,15 +60,17 @@ void ValueNumbering::NumberLarge(const Column& values, std::uint32_t* out) {
 }
 
 void PairNumbering::Fit(std::size_t lefts, std::size_t rights) {
-  if (hashes_) return;
   const std::size_t stride = rights <= stride_ ? stride_ : rights + rights / 16;
-  if (lefts * stride > kMostCells) {
-    hashes_ = true;
+  if (lefts * stride > std::min(kMostCells, kFewCells + (kCellsPerRow * rows_))) {
+    if (std::exchange(hashes_, true)) return;
     cells_ = {};
+    stride_ = 0;
     for (std::uint32_t pair = 0; pair < size(); ++pair) {
       hashed_.Number(Join(lefts_[pair], rights_[pair]), [pair] { return pair; });
     }
   } else if (stride != stride_) {
+    hashes_ = false;
+    hashed_ = {};
     stride_ = stride;
     cells_.assign(lefts * stride, kUnnumbered);
     for (std::uint32_t pair = 0; pair < size(); ++pair) {
@@ -83,6 +88,7 @@ std::uint32_t PairNumbering::Add(std::uint32_t left, std::uint32_t right) {
 }
 
 void PairNumbering::NumberAll(Side left, Side right, std::size_t n, std::uint32_t* out) {
+  rows_ += n;
   Fit(left.distinct, right.distinct);
   if (hashes_) {
     hashed_.NumberAll(

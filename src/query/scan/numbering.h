@@ -66,7 +66,8 @@ class ValueNumbering {
   CodeTable others_;
 };
 
-// Uses a table with a cell for every possible pair while that is small, and then hashes.
+// Uses a table with a cell for every possible pair while that is small, and its rows repay clearing
+// it. Otherwise it hashes.
 class PairNumbering {
  public:
   struct Side {
@@ -92,6 +93,7 @@ class PairNumbering {
   std::vector<std::uint32_t> rights_;
   std::size_t stride_ = 0;
   std::vector<std::uint32_t> cells_;
+  std::size_t rows_ = 0;
   bool hashes_ = false;
   CodeTable hashed_;
 };

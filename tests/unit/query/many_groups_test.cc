@@ -1,6 +1,8 @@
 // Compares grouping by partition with a row-by-row evaluation.
 #include <gtest/gtest.h>
 
+#include <deque>
+
 #include "fragment/random_facts.h"
 #include "query/partitioned_merge.h"
 #include "query/random_cuboid.h"
@@ -11,6 +13,20 @@ namespace {
 
 using pb::Aggregate;
 using pb::Expr;
+
+std::vector<Partial> FinishAll(std::deque<Scanner>& scanners) {
+  std::vector<Partial> parts;
+  std::vector<Scanner*> company;
+  for (Scanner& scanner : scanners) {
+    if (scanner.prefers_company() && scanners.size() > 1) {
+      company.push_back(&scanner);
+    } else {
+      parts.push_back(std::move(scanner).Finish());
+    }
+  }
+  std::ranges::move(Scanner::FinishTogether(company), std::back_inserter(parts));
+  return parts;
+}
 
 struct Sample {
   Sample(std::uint64_t seed, std::initializer_list<std::size_t> slice_rows) : table(seed) {
@@ -36,18 +52,23 @@ struct Sample {
     return request;
   }
 
-  // Expects the right answer from one scanner of every slice, and says whether that left more than
+  // Expects the right answer from a few scanners of the slices, and says whether that left more than
   // a few groups in order of partition.
   bool IsPartitioned(const pb::Cuboid& request, std::size_t most_hashed_groups,
                      std::size_t memory_bytes) {
     const auto expected = testing::NaiveAnswer(request, rows);
     if (!expected) return false;
     const Lowered lowered = Lower(request).value();
-    Scanner scanner(PlanScan(lowered.cuboid, most_hashed_groups).value(), memory_bytes);
-    for (const auto& slice : slices) {
-      EXPECT_LE(scanner.Scan(*slice, std::atomic(false)).value().rows_scanned, slice->rows());
+    const auto plan = PlanScan(lowered.cuboid, most_hashed_groups).value();
+    std::deque<Scanner> scanners;
+    for (std::size_t count = 1 + random->Below(3); count > 0; --count) {
+      scanners.emplace_back(plan, memory_bytes);
     }
-    const Partial partial = std::move(scanner).Finish();
+    for (std::size_t i = 0; i < slices.size(); ++i) {
+      const auto stats = scanners[i % scanners.size()].Scan(*slices[i], std::atomic(false));
+      EXPECT_LE(stats.value().rows_scanned, slices[i]->rows());
+    }
+    const Partial partial = Merge(lowered.cuboid, FinishAll(scanners));
     EXPECT_TRUE(Finish(lowered, partial).transform(testing::CanonicalOf) == *expected)
         << request.ShortDebugString();
     const GroupTable& groups = partial.tables[0];
