@@ -8,6 +8,7 @@
 #include <ranges>
 
 #include "query/building.h"
+#include "query/finish.h"
 #include "query/narrowing.h"
 #include "query/top.h"
 
@@ -22,10 +23,11 @@ using Order = pb::TopN::Order;
 // The key's values should be far fewer than the groups.
 constexpr double kFewestGroupsOfAValue = 16;
 // A guess at how many rows to take for each group that is wanted. Few of them make a tie.
-constexpr std::int64_t kRowsForAGroup = 32;
+constexpr std::int64_t kRowsForAGroup = 16;
+constexpr std::int64_t kSpareGroups = 10;
 constexpr std::int64_t kLeastGrowth = 4;
 constexpr std::int64_t kMostGrowth = 16;
-// Where any row may be in the top, a few slices show well enough how the key's values are spread.
+// A few slices of a large table show well enough how the key's values are spread.
 constexpr std::uint64_t kFewestSampledRows = 2'000'000;
 constexpr int kSampleHalvings = 3;
 
@@ -123,13 +125,12 @@ struct KeyValue {
 };
 
 // The key's values in order, among the rows that show `sign`. They only guide the choice.
-Result<std::vector<KeyValue>> ListValues(const Lowered& lowered, const pb::Layout& layout, const Expr& key,
+Result<std::vector<KeyValue>> ListValues(const Lowered& lowered, int halvings, const Expr& key,
                                          const Order& order, const std::optional<Expr>& sign,
                                          const ScanAll& scan) {
   pb::Cuboid cuboid = SameRows(lowered, &key);
   AddAggregate(WithFunction({}, Aggregate::COUNT), cuboid);
   if (sign) AddFilter(cuboid, *sign);
-  const int halvings = sign || layout.planned_rows() < kFewestSampledRows ? 0 : kSampleHalvings;
   if (halvings != 0) {
     cuboid.mutable_sample()->set_halvings(halvings);
     cuboid.mutable_sample()->set_seed(std::hash<std::string>()(cuboid.SerializeAsString()));
@@ -180,17 +181,25 @@ Result<std::optional<Answer>> TryFirstValues(const Lowered& lowered, const pb::L
                                              std::span<const Ideal> ideals, const Expr& key,
                                              const ScanAll& scan) {
   const Order& order = lowered.request.top().order(static_cast<int>(ideals.size()));
-  const auto signed_ideal = std::ranges::find_if(ideals, [](auto& one) { return one.sign.has_value(); });
-  const std::vector<KeyValue> values = SC_TRY(ListValues(
-      lowered, layout, key, order, signed_ideal == ideals.end() ? std::nullopt : signed_ideal->sign, scan));
-  const std::int64_t all_rows = values.empty() ? 0 : values.back().rows_so_far;
-  if (std::cmp_less(all_rows / 2, lowered.request.top().limit())) return std::nullopt;
+  const auto signed_ideal =
+      std::ranges::find_if(ideals, [](const Ideal& one) { return one.sign.has_value(); });
+  const std::optional<Expr> sign = signed_ideal == ideals.end() ? std::nullopt : signed_ideal->sign;
   const auto limit = static_cast<std::int64_t>(lowered.request.top().limit());
+  const std::int64_t likely_rows = kRowsForAGroup * (limit + kSpareGroups);
+  std::vector<KeyValue> values;
+  if (layout.planned_rows() >= kFewestSampledRows) {
+    values = SC_TRY(ListValues(lowered, kSampleHalvings, key, order, sign, scan));
+  }
+  if (values.empty() || values.back().rows_so_far < 4 * likely_rows) {
+    values = SC_TRY(ListValues(lowered, 0, key, order, sign, scan));
+  }
+  const std::int64_t all_rows = values.empty() ? 0 : values.back().rows_so_far;
+  if (all_rows < 2 * limit) return std::nullopt;
   const auto values_for = [&](std::int64_t rows) {
     return 1 + (std::ranges::lower_bound(values, rows, {}, &KeyValue::rows_so_far) - values.begin());
   };
 
-  std::int64_t count = values_for(std::max(limit, std::min(kRowsForAGroup * limit, all_rows / 4)));
+  std::int64_t count = values_for(std::max(limit, std::min(likely_rows, all_rows / 4)));
   while (count < std::ssize(values) && values[count - 1].rows_so_far <= all_rows * 2 / 3) {
     Lowered narrowed = lowered;
     AddFilter(narrowed.cuboid, ComesBefore(key, order, values[count].value));
@@ -220,7 +229,7 @@ Result<std::optional<Answer>> SolveByFirstValues(const Lowered& lowered, const p
     return MayHaveIdeal(request.aggregates(static_cast<int>(order.index())), order);
   };
   if (kFewestGroupsOfAValue * ValuesOf(key, layout) > GroupsOf(lowered, layout) ||
-      !std::ranges::all_of(earlier, may_have_ideal)) {
+      request.top().limit() > kMaxAnswerRows || !std::ranges::all_of(earlier, may_have_ideal)) {
     return std::nullopt;
   }
   std::vector<Ideal> ideals;
