@@ -31,9 +31,4 @@ bool DeservePartitions(std::span<const GroupTable> tables);
 GroupTable MergePartitions(std::span<const StateKind> kinds, std::vector<GroupTable> tables,
                            std::size_t threads);
 
-inline Partial MergeInPartitions(const pb::Cuboid& cuboid, std::vector<Partial> parts,
-                                 std::size_t threads) {
-  return Merge(cuboid, std::move(parts), threads);
-}
-
 }  // namespace shellcube::query

@@ -8,7 +8,6 @@
 #include "base/parallel.h"
 #include "base/random_id.h"
 #include "proto/node.pb.h"
-#include "query/partitioned_merge.h"
 
 namespace shellcube::cluster {
 namespace {
@@ -60,7 +59,7 @@ Result<query::Partial> Gathered::Merge(const pb::Cuboid& cuboid, std::size_t thr
     return {};
   };
   SC_TRY(ParallelFor(parts.size(), std::min(threads, 1 + (bytes / kBytesWorthAThread)), decode));
-  return query::MergeInPartitions(cuboid, std::move(parts), threads);
+  return query::Merge(cuboid, std::move(parts), threads);
 }
 
 void AddWork(pb::WorkStats& total, const pb::WorkStats& part) {
