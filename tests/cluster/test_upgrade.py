@@ -3,14 +3,17 @@
 SHELLCUBE_EARLIER names the PREFIX of each earlier release's `make install`, separated by colons.
 """
 
+import operator
 import os
 import shutil
 import subprocess
 import sys
 from contextlib import closing
 
+import duckdb
 import pytest
 
+from bench.peers import sql_list
 from comparison.fields import Profile
 from comparison.forms import FORMS, make_queries
 from comparison.judges import DuckDbJudge, Session, disagreement, fail_on_any
@@ -40,6 +43,19 @@ def check(cluster, expected):
         fail_on_any(expected, faults.get)
 
 
+def load_regardless(cluster, batch, files):
+    """The docs say to hold loads back. One that is tried anyway commits whole, or not at all."""
+    totals = "SELECT count(*), count(compound), sum(cost) FROM trial"
+    (before,) = cluster.query(totals)
+    options = ["--table", "trial", "--batch", batch, "--timeout", 5]
+    done = cluster.run("load", *options, *files, check=False)
+    (added,) = duckdb.sql(totals.replace("trial", f"read_parquet({sql_list(files)})")).fetchall()
+    after = tuple(map(operator.add, before, added))
+    allowed = [after] if done.returncode == 0 else [before, after]
+    for gateway in (0, 1):
+        assert cluster.query(totals, gateway=gateway)[0] in allowed, done.stderr
+
+
 @pytest.mark.parametrize("order", ORDERS)
 @pytest.mark.parametrize("earlier", EARLIER)
 def test_no_query_fails_or_errs(make_cluster, tmp_path, earlier, order):
@@ -50,6 +66,8 @@ def test_no_query_fails_or_errs(make_cluster, tmp_path, earlier, order):
     history, night = generate(tmp_path, ROWS), generate(tmp_path, ROWS, "--night", 1)
     cluster.create(tmp_path / "schema.toml")
     cluster.load("visits", "history", *history)
+    cluster.create((tmp_path / "schema.toml").read_text().replace('"visits"', '"trial"'))
+    cluster.load("trial", "first", *night)
     analyst = {"user": "analyst", "password": cluster.run("user add", "analyst").stdout.strip()}
     judge = DuckDbJudge("visits", tmp_path / "schema.toml")
     judge.add("history", history)
@@ -67,6 +85,7 @@ def test_no_query_fails_or_errs(make_cluster, tmp_path, earlier, order):
         for names in ORDERS[order]:
             cluster.run("restart", "--name", *names)
             check(cluster, expected)
+            load_regardless(cluster, names[0], night)
     cluster.run("restart", "--name", "gateway-0")
 
     cluster.run("grant", "--user", "analyst", "--table", "visits")
