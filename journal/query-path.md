@@ -90,3 +90,13 @@ A gateway can't learn of a version before it is published, but it doesn't need t
 batch's labels before it builds the slices, and now says so. Over four loads of 125,000 rows, each
 version then took 0.4 ms to set up. A withdrawal and a merge of dictionary files aren't announced, and
 still pay.
+
+## More gateways
+
+One gateway had served 344 nodes as fast as four, which left open whether anything serialises them. Nothing
+does: with a core each, they scale until the nodes are full (`docs/queries.md`). A mini-cube query cost
+492 µs of a gateway with one, 520 with two and 626 with four, on a machine at a load of 70.
+
+A second profile of the coordinator, at 16 nodes, found nothing to take. It is 0.7 ms of a mixed query's
+13, and nearly half of that is the kernel waking threads and sending. Its largest function is `mi_new`, at
+8%, from cold caches. On the nodes, the network thread is 2% and the other libraries and the kernel 9%.

@@ -154,6 +154,7 @@ void QueryService::Gather(cluster::Routes from, pb::ScanRequest request, const A
                          .request = std::move(request),
                          .cuboid = asker->cuboid(),
                          .patience = kBranchPatience,
+                         .is_branch = routes->kind == cluster::Gather::Kind::kParcels,
                          .on_unprepared = [unprepared](NodeId node) {
                            const std::scoped_lock lock(unprepared->mutex);
                            unprepared->reply.add_unprepared_nodes(std::to_underlying(node));

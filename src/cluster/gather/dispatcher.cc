@@ -104,7 +104,7 @@ struct Dispatcher::Run {
                 .seed = seed}) {}
 
   [[nodiscard]] std::optional<Result<Gathered>> TakeOutcome();
-  [[nodiscard]] pb::ScanRequest RequestFor(const Gather::Send& send, std::span<const NodeId> silent,
+  [[nodiscard]] pb::ScanRequest RequestFor(const Gather::Send& send, std::size_t sent_at_once, std::span<const NodeId> silent,
                                            Time now) const;
 
   const Errand errand;
@@ -113,6 +113,7 @@ struct Dispatcher::Run {
   std::function<void(Result<Gathered>)> done;  // Empty once called.
   Gathered gathered;
   std::uint64_t rows = 0;
+  std::uint64_t memory_bytes = 0;
   std::optional<Error> error;
   std::string last_failure = "no holder answers";
 
@@ -141,13 +142,14 @@ std::optional<Result<Gathered>> Dispatcher::Run::TakeOutcome() {
               std::string(kSeeStatus));
 }
 
-pb::ScanRequest Dispatcher::Run::RequestFor(const Gather::Send& send,
+pb::ScanRequest Dispatcher::Run::RequestFor(const Gather::Send& send, std::size_t sent_at_once,
                                             std::span<const NodeId> silent, Time now) const {
   const Routes& routes = *errand.routes;
   pb::ScanRequest request = errand.request;
   request.set_age_us(request.age_us() + ((now - started) / 1us));
-  request.set_most_reply_bytes(request.most_merge_bytes() * send.parts.size() /
-                               routes.holders.size());
+  // Where every part has most of the groups, a reply for one part is as large as any other.
+  const std::uint64_t most = request.most_merge_bytes();
+  request.set_most_reply_bytes(std::max(most * send.parts.size() / routes.holders.size(), most / sent_at_once));
   request.MergeFrom(routes.common);
   for (const std::uint32_t part : send.parts) request.MergeFrom(routes.requests[part]);
   if (routes.kind != Gather::Kind::kParcels) {
@@ -209,8 +211,9 @@ void Dispatcher::Advance(const RunPtr& run, Lock lock) {
       actions.sends.empty() ? std::vector<NodeId>() : RumoursLocked(*run->errand.routes);
   lock.unlock();
 
-  for (const Gather::Send& send : actions.sends)
-    Send(run, send, run->RequestFor(send, silent, now));
+  for (const Gather::Send& send : actions.sends) {
+    Send(run, send, run->RequestFor(send, actions.sends.size(), silent, now));
+  }
   for (const auto& cancel : cancels) cancel();
   if (outcome) done(*std::move(outcome));
 }
@@ -260,8 +263,10 @@ void Dispatcher::OnReply(const RunPtr& run, std::uint32_t attempt, NodeId node,
 void Dispatcher::Accept(Run& run, net::Reply<pb::ScanReply> reply) {
   const std::uint64_t bytes = kCopiesWhileMerging * reply.message.decoded_bytes();
   run.gathered.memory.emplace_back(nullptr, [this, bytes](const void*) { memory_bytes_ -= bytes; });
+  run.memory_bytes += bytes;
   if ((memory_bytes_ += bytes) > memory_budget_bytes_) {
-    run.error = Fail(code::kOutOfMemory,
+    const bool fits_elsewhere = run.errand.is_branch && run.memory_bytes <= memory_budget_bytes_ / 2;
+    run.error = Fail(fits_elsewhere ? code::kOverloaded : code::kOutOfMemory,
                      std::format("the groups being merged need more than the {} MiB allowed",
                                  memory_budget_bytes_ >> 20),
                      "Ask for fewer groups, or try again when fewer large queries are running.")

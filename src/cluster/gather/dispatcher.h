@@ -24,6 +24,7 @@ struct Errand {
   pb::ScanRequest request;  // What all the requests have in common.
   Bytes cuboid;
   Duration patience{};
+  bool is_branch = false;  // If other errands have the memory, another merger should take it.
   std::optional<std::uint64_t> enough_rows;  // Ends the errand early, for ungrouped rows.
   std::function<std::string(std::uint32_t part)> describe;  // For the error when it is stuck.
   std::function<void(NodeId)> on_unprepared;                // Must not block.

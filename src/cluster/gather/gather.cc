@@ -210,8 +210,10 @@ Offers Gather::OffersFor(std::uint32_t index, Time now) const {
 }
 
 double Gather::PriceOf(std::uint32_t index, NodeId node, Time now) const {
-  if (options_.kind == Kind::kBranches) return tracker_.MergerPrice(node, now);
   const double noise = Noise(options_.seed, node);
+  if (options_.kind == Kind::kBranches) {
+    return tracker_.FavoursMergers() ? tracker_.MergerPrice(node, now) : noise * tracker_.Price(node, now);
+  }
   if (!tracker_.short_of_memory()) return noise * tracker_.Price(node, now);
   // Sharing a part among its holders keeps every copy of it in memory. Where they don't all fit,
   // waiting in any queue is quicker than reading from disks.

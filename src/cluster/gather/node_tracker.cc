@@ -182,6 +182,8 @@ double NodeTracker::MergerPrice(NodeId node, Time now) const {
   return favour * Slowness(node, now) * std::max(1.0, share / kFullMergingShare);
 }
 
+bool NodeTracker::FavoursMergers() const { return typical_latency() < kFavourLasts / 8; }
+
 double NodeTracker::Slowness(NodeId node, Time now) const {
   const auto found = nodes_.find(node);
   if (found == nodes_.end()) return 1;

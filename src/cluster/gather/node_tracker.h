@@ -65,6 +65,8 @@ class NodeTracker {
   // Low for the same few nodes of a branch, until they spend a tenth of a core on merging. A merger
   // that is seldom asked has old news of its neighbours' queues, and so chooses badly among them.
   [[nodiscard]] double MergerPrice(NodeId node, Time now) const;
+  // Not while queues are long, since a new favourite would choose blindly until its first replies.
+  [[nodiscard]] bool FavoursMergers() const;
   // The part of the price that isn't its queue: 1 for a sound node, and more for others.
   [[nodiscard]] double Slowness(NodeId node, Time now) const;
   // Whether many of the nodes are. They are taken to be until one has answered.
