@@ -55,7 +55,6 @@ void ReportShard(const pb::Shard& shard, const Liveness& liveness, pb::Health& h
   }
   ReportCopies(shard.key(), fewest, health);
   if (!IsHome(shard)) health.set_misplaced_shards(health.misplaced_shards() + 1);
-  if (!FilesToMerge(shard).empty()) health.set_shards_to_compact(health.shards_to_compact() + 1);
 }
 
 }  // namespace
@@ -72,6 +71,9 @@ pb::Health HealthOf(const cluster::Snapshot& snapshot, const Liveness& liveness)
     const std::uint32_t wanted_slices = WantedSlices(snapshot.state, table);
     for (const pb::Shard& shard : table.shards()) {
       ReportShard(shard, liveness, health);
+      if (!FilesToMerge(table.schema(), shard, liveness).empty()) {
+        health.set_shards_to_compact(health.shards_to_compact() + 1);
+      }
       if (NeedsSplit(shard, wanted_slices))
         health.set_slices_to_split(health.slices_to_split() + 1);
     }

@@ -29,16 +29,25 @@ std::uint64_t Weight(const pb::Shard& shard, const pb::File& file) {
                                                     : std::max(file.bytes(), kLeastBytes);
 }
 
+std::uint64_t MostRunRows(const pb::TableSchema& schema, const pb::Shard& shard,
+                          const Liveness& liveness) {
+  std::uint64_t rows = fragment::kMaxRunRows;
+  for (const std::uint32_t home : shard.homes()) {
+    const std::uint64_t bytes = liveness[home].status.build_bytes();
+    if (bytes > 0) rows = std::min(rows, fragment::MostRunRows(schema, bytes));
+  }
+  return rows;
+}
+
 // The files that may be merged, in the order in which they join in.
-std::vector<pb::File> Candidates(const pb::Shard& shard) {
+std::vector<pb::File> Candidates(const pb::Shard& shard, std::uint64_t most_run_rows) {
   std::vector<pb::File> files(shard.files().rbegin(), shard.files().rend());
   switch (shard.key().kind()) {
     case pb::SHARD_KIND_WITHDRAWN:
     case pb::SHARD_KIND_DICTIONARY:  // Only neighbours merge, and many deltas cost a query nothing.
       return files.size() > kManyFiles ? files : std::vector<pb::File>();
     case pb::SHARD_KIND_SLICE:
-      std::erase_if(files,
-                    [](const pb::File& run) { return 2 * run.rows() >= fragment::kMaxRunRows; });
+      std::erase_if(files, [&](const pb::File& run) { return 2 * run.rows() >= most_run_rows; });
       [[fallthrough]];
     case pb::SHARD_KIND_CUBE:
       std::ranges::stable_sort(files, {},
@@ -88,8 +97,9 @@ std::optional<FileList> Replace(const FileList& files, const FileList& inputs,
 
 }  // namespace
 
-std::vector<pb::File> FilesToMerge(const pb::Shard& shard) {
-  std::vector<pb::File> files = Candidates(shard);
+std::vector<pb::File> FilesToMerge(const pb::TableSchema& schema, const pb::Shard& shard,
+                                   const Liveness& liveness) {
+  std::vector<pb::File> files = Candidates(shard, MostRunRows(schema, shard, liveness));
   std::size_t count = 0;
   std::uint64_t smaller = 0;
   for (std::size_t i = 0; i < files.size(); ++i) {
@@ -106,7 +116,7 @@ std::vector<cluster::Merge> PlanCompaction(const pb::Table& table, const Livenes
                                            bool loading) {
   std::vector<cluster::Merge> merges;
   for (const pb::Shard& shard : table.shards()) {
-    const std::vector<pb::File> files = FilesToMerge(shard);
+    const std::vector<pb::File> files = FilesToMerge(table.schema(), shard, liveness);
     if (std::ssize(files) > (loading ? kManyFiles : 0) && IsSettled(shard, liveness)) {
       merges.push_back(MergeOf(shard, files));
     }

@@ -12,8 +12,10 @@
 namespace shellcube::controller {
 
 // The files of `shard` that should become one, or none. Afterwards each file is over four times the
-// size of all the smaller ones together, so a shard has few, and a row is rewritten rarely.
-std::vector<pb::File> FilesToMerge(const pb::Shard& shard);
+// size of all the smaller ones together, so a shard has few, and a row is rewritten rarely. A run
+// stays as it is once it has half of the rows that its homes have the memory to build.
+std::vector<pb::File> FilesToMerge(const pb::TableSchema& schema, const pb::Shard& shard,
+                                   const Liveness& liveness);
 
 // One round's work, with at most a few merges for each node. Only shards that are at home and whole
 // are touched. While a load runs, only those with very many files are.

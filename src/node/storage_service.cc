@@ -83,6 +83,7 @@ pb::NodeStatus StorageService::Describe() const {
   status.set_staged_bytes(staging_.bytes());
   status.set_cores(CoreCount());
   status.set_threads(options_.threads);
+  status.set_build_bytes(gate_.most_bytes());
   status.set_has_queries(options_.has_queries());
   return status;
 }

@@ -222,7 +222,7 @@ TEST(Compaction, YearsOfNightsLeaveFewRunsAndRewriteRowsRarely) {
     cluster::Merge merge{.input = slice};
     merge.input.clear_files();
     std::uint64_t rows = 0;
-    for (const pb::File& file : FilesToMerge(slice))
+    for (const pb::File& file : FilesToMerge({}, slice, {}))
       rows += (*merge.input.add_files() = file).rows();
     pb::Shard output;
     *output.add_files() = run(rows);
@@ -230,10 +230,27 @@ TEST(Compaction, YearsOfNightsLeaveFewRunsAndRewriteRowsRarely) {
       ASSERT_TRUE(RecordMerges(table, {&merge, 1}, {&output, 1}));
     }
     rewritten += rows;
-    ASSERT_TRUE(FilesToMerge(slice).empty());
+    ASSERT_TRUE(FilesToMerge({}, slice, {}).empty());
     ASSERT_LE(slice.files_size(), 3 + night * kNightRows / 500'000);
   }
   EXPECT_LT(rewritten, 10 * kNights * kNightRows);
+}
+
+TEST(Compaction, LeavesRunsThatAHomeCouldNotJoin) {
+  pb::TableSchema schema;
+  for (int i = 0; i < 140; ++i) schema.add_dimensions();
+  pb::Shard slice;
+  slice.mutable_key()->set_kind(pb::SHARD_KIND_SLICE);
+  for (const std::uint32_t node : {0, 1, 2}) slice.add_homes(node);
+  for (int i = 0; i < 2; ++i) slice.add_files()->set_rows(200'000);
+  Liveness liveness;
+  pb::NodeStatus status;
+  status.set_build_bytes(1 << 30);
+  liveness.OnHeartbeat(0, status);
+  EXPECT_EQ(FilesToMerge(schema, slice, liveness).size(), 2);
+  status.set_build_bytes(150 << 20);
+  liveness.OnHeartbeat(1, status);
+  EXPECT_TRUE(FilesToMerge(schema, slice, liveness).empty());
 }
 
 TEST(Compaction, AnEqualDeltaThatCameLaterIsKept) {
