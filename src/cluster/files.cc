@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <format>
+#include <map>
 #include <random>
 #include <ranges>
 #include <set>
@@ -81,10 +82,7 @@ const pb::Node* NextHolder(const Peers& peers, const pb::Shard& shard,
   return best == untried.end() ? nullptr : &*best;
 }
 
-struct Holdings {
-  std::map<NodeId, std::uint64_t> incarnations;
-  absl::flat_hash_set<std::pair<std::uint32_t, Digest>> files;
-};
+using Holdings = absl::flat_hash_set<std::pair<std::uint32_t, Digest>>;
 
 Holdings AskHolders(Peers& peers, std::span<const pb::Shard> shards) {
   std::map<std::uint32_t, pb::InventoryRequest> requests;
@@ -100,10 +98,8 @@ Holdings AskHolders(Peers& peers, std::span<const pb::Shard> shards) {
   Holdings holdings;
   while (const auto arrival = replies.Next()) {
     if (!arrival->reply) continue;
-    const pb::Inventory& inventory = arrival->reply->message;
-    holdings.incarnations[NodeId{arrival->node}] = inventory.incarnation();
-    for (const pb::StoredFile& stored : inventory.files()) {
-      holdings.files.emplace(arrival->node, DigestOf(stored.file()));
+    for (const pb::StoredFile& stored : arrival->reply->message.files()) {
+      holdings.emplace(arrival->node, DigestOf(stored.file()));
     }
   }
   return holdings;
@@ -276,10 +272,9 @@ bool Files::IsRelayed(std::uint32_t node) {
   return relayed_.contains(node);
 }
 
-Result<std::map<NodeId, std::uint64_t>> Files::Confirm(std::uint64_t change,
-                                                       std::span<pb::Shard> shards) {
+Status Files::Confirm(std::uint64_t change, std::span<pb::Shard> shards) {
   for (int round = 0; round < kConfirmRounds; ++round) {
-    Holdings holdings = AskHolders(peers_, shards);
+    const Holdings holdings = AskHolders(peers_, shards);
     struct Short {
       const pb::Shard* shard;
       pb::File* file;
@@ -290,7 +285,7 @@ Result<std::map<NodeId, std::uint64_t>> Files::Confirm(std::uint64_t change,
       for (pb::File& file : *shard.mutable_files()) {
         std::set<std::uint32_t> confirmed;
         for (const std::uint32_t node : file.holders()) {
-          if (holdings.files.contains({node, DigestOf(file)})) confirmed.insert(node);
+          if (holdings.contains({node, DigestOf(file)})) confirmed.insert(node);
         }
         if (confirmed.size() < kCopies) {
           short_files.push_back({&shard, &file, CopyRequest(change, shard.key(), file)});
@@ -304,7 +299,7 @@ Result<std::map<NodeId, std::uint64_t>> Files::Confirm(std::uint64_t change,
         file.mutable_holders()->Assign(confirmed.begin(), confirmed.end());
       }
     }
-    if (short_files.empty()) return std::move(holdings.incarnations);
+    if (short_files.empty()) return {};
     SC_TRY(ParallelFor(short_files.size(), kMendThreads, [&](std::size_t index) {
       const Short& mend = short_files[index];
       return Spread(*mend.shard, *mend.file, [&](Replies<pb::Done>& replies, std::uint32_t node) {

@@ -5,9 +5,9 @@
 #include <cstdint>
 #include <functional>
 #include <future>
-#include <map>
 #include <memory>
 #include <mutex>
+#include <optional>
 #include <set>
 #include <span>
 #include <string>
@@ -55,10 +55,9 @@ class Files {
   Status Copy(std::uint64_t change, const pb::ShardKey& shard, const pb::File& file, NodeId to);
 
   // The last step before a commit. Asks the holders of the shards' files whether they still have
-  // them, replaces those that don't or are silent, and updates `holders`. Returns the incarnation
-  // in which each holder had them. Give it only the files that the change wrote.
-  Result<std::map<NodeId, std::uint64_t>> Confirm(std::uint64_t change,
-                                                  std::span<pb::Shard> shards);
+  // them, replaces those that don't or are silent, and updates `holders`. Give it only the files
+  // that the change wrote.
+  Status Confirm(std::uint64_t change, std::span<pb::Shard> shards);
 
   Peers& peers() { return peers_; }
 

@@ -66,12 +66,11 @@ TEST_F(FilesTest, ConfirmReplacesHoldersThatLostTheFile) {
   for (const char* disk : {"a", "b"}) cluster_[1].disks.Wipe(disk);
   cluster_[1].Start();
 
-  const auto incarnations = files_.Confirm(1, {&shard_, 1}).value();
+  files_.Confirm(1, {&shard_, 1}).value();
   ASSERT_EQ(shard_.files(0).holders_size(), 3);
   for (const std::uint32_t node : shard_.files(0).holders()) {
     ASSERT_NE(node, 0);
     EXPECT_TRUE(cluster_[node].store().Read(DigestOf(shard_.files(0))));
-    EXPECT_EQ(incarnations.at(NodeId{node}), cluster_[node].status().incarnation());
   }
 }
 
