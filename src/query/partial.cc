@@ -9,6 +9,7 @@
 #include "query/partitioned_merge.h"
 #include "query/states.h"
 #include "query/top.h"
+#include "query/value_aggregates.h"
 
 namespace shellcube::query {
 namespace {
@@ -63,13 +64,9 @@ GroupTable MergeSet(const pb::Cuboid& cuboid, int set, std::vector<Partial>& par
   return MergeTables(cuboid.sets(set).keys().size(), kinds, tables);
 }
 
-void CompactBags(const pb::Cuboid& cuboid, int set, GroupTable& table) {
+void CompactSet(const pb::Cuboid& cuboid, int set, GroupTable& table, std::size_t threads) {
   for (auto [index, states] : std::views::zip(cuboid.sets(set).aggregates(), table.aggregates)) {
-    const bool ignores_repeats = cuboid.aggregates(static_cast<int>(index)).ignores_repeats();
-    for (ValueBag& bag : states.bags) {
-      bag.Compact();
-      if (ignores_repeats) bag.tally.ForgetRepeats();
-    }
+    CompactBags(cuboid.aggregates(static_cast<int>(index)), states.bags, threads);
   }
 }
 
@@ -98,7 +95,8 @@ Partial Merge(const pb::Cuboid& cuboid, std::vector<Partial> parts, std::size_t 
     return merged;
   }
   for (int set = 0; set < cuboid.sets_size(); ++set) {
-    CompactBags(cuboid, set, merged.tables.emplace_back(MergeSet(cuboid, set, parts, threads)));
+    CompactSet(cuboid, set, merged.tables.emplace_back(MergeSet(cuboid, set, parts, threads)),
+               threads);
   }
   return merged;
 }

@@ -111,37 +111,23 @@ Result<std::vector<Guesser>> GuessFinely(const pb::Cuboid& whole, const Wants& w
   return Guess(whole, wants, sample, scan);
 }
 
-// Whether another of the set's keys is a finer level of the same dimension.
-bool HasFinerKey(const pb::Cuboid& cuboid, const pb::GroupingSet& set, const pb::Expr& key,
-                 const pb::Layout& layout) {
-  const auto is_key = [&](std::uint32_t column) {
-    return std::ranges::any_of(set.keys(), [&](std::uint32_t other) {
-      const pb::Expr& expr = cuboid.keys(static_cast<int>(other));
-      return expr.op() == pb::Expr::COLUMN && expr.value() == column;
-    });
-  };
-  if (key.op() != pb::Expr::COLUMN) return false;
-  for (const pb::CubeGroup& group : layout.groups()) {
-    for (const pb::CubeAxis& axis : group.axes()) {
-      const auto own = std::ranges::find(axis.columns(), key.value());
-      if (own != axis.columns().end() && std::any_of(own + 1, axis.columns().end(), is_key)) {
-        return true;
-      }
-    }
-  }
-  return false;
-}
-
-// An estimate for the largest set.
+// An estimate for the largest set. Keys may be levels of one dimension or be unrelated, so it is
+// halfway between the two.
 double MostGroups(const pb::Cuboid& cuboid, const pb::Layout& layout) {
+  // A formula is there to make few groups out of many values.
+  constexpr double kMostValuesOfAFormula = 200;
   double most = 1;
   for (const pb::GroupingSet& set : cuboid.sets()) {
-    double groups = 1;
+    double product = 1;
+    double largest = 1;
     for (const std::uint32_t index : set.keys()) {
       const pb::Expr& key = cuboid.keys(static_cast<int>(index));
-      if (!HasFinerKey(cuboid, set, key, layout)) groups *= ValuesOf(key, layout);
+      double values = ValuesOf(key, layout);
+      if (key.op() != pb::Expr::COLUMN) values = std::min(values, kMostValuesOfAFormula);
+      product *= values;
+      largest = std::max(largest, values);
     }
-    most = std::max(most, groups);
+    most = std::max(most, std::sqrt(product * largest));
   }
   return most;
 }
@@ -163,7 +149,9 @@ std::optional<pb::Sample> SampleFor(const Lowered& bagged, const pb::Layout& lay
   constexpr double kManyRows = 128e6;
   if (rows_each >= kLeastRowsEach) sample.set_halvings(rows >= kManyRows ? 4 : 2);
   // Finer bins leave fewer values to keep, but every thread clears and merges them for each group.
-  const double bins = std::sqrt(300 * std::sqrt(rows) * windows / groups);
+  // A sample's own error hides the finest.
+  const double bins =
+      std::sqrt(300 * std::sqrt(rows) * windows / groups) / (sample.halvings() == 0 ? 1 : 2);
   sample.set_bin_bits(static_cast<std::uint32_t>(std::clamp(std::log2(bins), 3.0, 12.0)));
   // Different statements take different slices, and so spread over the nodes.
   sample.set_seed(std::hash<std::string>()(bagged.cuboid.SerializeAsString()));

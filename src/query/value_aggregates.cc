@@ -6,6 +6,7 @@
 #include <optional>
 #include <vector>
 
+#include "base/parallel.h"
 #include "query/expression.h"
 #include "query/states.h"
 
@@ -165,6 +166,19 @@ std::vector<ValueBag> FillBags(std::size_t groups, std::span<const std::uint32_t
     bag.counts.back() += count;
   }
   return bags;
+}
+
+void CompactBags(const Aggregate& values, std::span<ValueBag> bags, std::size_t threads) {
+  constexpr std::size_t kLooseForAThread = 100'000;
+  std::size_t loose = 0;
+  for (const ValueBag& bag : bags) loose += bag.loose.size();
+  threads = std::clamp<std::size_t>(loose / kLooseForAThread, 1, threads);
+  std::ignore = ParallelFor(bags.size(), threads, [&](std::size_t group) {
+    ValueBag& bag = bags[group];
+    threads == 1 ? bag.Compact() : bag.Separate();
+    if (values.ignores_repeats()) bag.tally.ForgetRepeats();
+    return Status();
+  });
 }
 
 std::vector<ValueBag> RollUpBags(std::span<const ValueBag> bags, std::span<const std::uint32_t> ids,

@@ -29,6 +29,10 @@ const pb::Expr& CollectedValue(const pb::Aggregate& aggregate);
 std::vector<ValueBag> FillBags(std::size_t groups, std::span<const std::uint32_t> ids,
                                const Column& values, std::span<const std::int64_t> counts);
 
+// Makes the merged bags of a VALUES aggregate smaller. If they are large, and there is more than
+// one thread, it also does the sorting that AggregateValues would.
+void CompactBags(const pb::Aggregate& values, std::span<ValueBag> bags, std::size_t threads);
+
 // A bag for each of `groups`, where bags[i] goes into that of ids[i].
 std::vector<ValueBag> RollUpBags(std::span<const ValueBag> bags, std::span<const std::uint32_t> ids,
                                  std::size_t groups);

@@ -198,12 +198,13 @@ inline void ValueCollector::Keep(std::uint32_t group, std::int64_t value) {
   bytes_ -= BytesOf(bag);
   const bool starts_tally = usual_ && tally.empty() && !bag.loose.empty();
   if (starts_tally) tally.Cover(usual_->low, usual_->high);
-  if (starts_tally || bag.loose.size() >= kFewestCompacted) bag.Compact();
+  const std::size_t before = bag.loose.size();
+  if (starts_tally || before >= kFewestCompacted) bag.Compact();
   // Compacting takes as long as what is left, and may copy the tally, so it waits for as much
-  // again.
+  // again, or for more if it gained nothing.
   const std::size_t left = bag.loose.size();
   bag.loose.reserve(
-      std::max({kFirstRoom, (left < kFewestCompacted ? 4 : 2) * left, tally.cells.size() / 64}));
+      std::max({kFirstRoom, (left == before ? 4 : 2) * left, tally.cells.size() / 64}));
   bytes_ += BytesOf(bag);
   NoteTally(group);
 }
