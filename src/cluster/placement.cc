@@ -45,9 +45,14 @@ class Dealer {
     int window = waiting_.empty()
                      ? 0
                      : waiting_.front()->key().kind() * ring_.size() / pb::ShardKind_ARRAYSIZE;
+    // A few shards go far apart. Each is much work for its homes, and queries can only go round
+    // busy nodes that aren't all neighbours.
+    const int stride =
+        share_ > 0 || waiting_.empty() ? 0 : ring_.size() / static_cast<int>(waiting_.size());
     for (pb::Shard* shard : waiting_) {
       window = Emptiest(window + static_cast<int>(shard->key().table()));
       Give(*shard, window);
+      window += std::max(stride - static_cast<int>(shard->key().table()), 0);
     }
     return changed_;
   }

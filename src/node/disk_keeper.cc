@@ -20,7 +20,7 @@ constexpr auto kTurn = 100ms;
 DiskKeeper::DiskKeeper(store::Store& store)
     : store_(store),
       rounds_(store.Describe().disks_size()),
-      workers_("disks", rounds_.size(), Priority::kBackground) {}
+      workers_("disks", rounds_.size() + 1, Priority::kBackground) {}
 
 void DiskKeeper::Tick() {
   for (std::size_t disk = 0; disk < rounds_.size(); ++disk) {
@@ -38,6 +38,10 @@ void DiskKeeper::Tick() {
     workers_.Post(std::move(round));
     rounds.current.wait_for(kTurn);
   }
+  if (evening_.valid() && evening_.wait_for(0s) != std::future_status::ready) return;
+  std::packaged_task<void()> evening([this] { store_.EvenDisks(); });
+  evening_ = evening.get_future();
+  workers_.Post(std::move(evening));
 }
 
 void DiskKeeper::Scrub(std::size_t disk, Rounds& rounds) {

@@ -1,4 +1,5 @@
 // Finds lost and damaged files, and disks that have died or hang, before a query needs them.
+// It also keeps the disks equally loaded.
 #pragma once
 
 #include <chrono>
@@ -43,6 +44,7 @@ class DiskKeeper {
 
   store::Store& store_;
   std::vector<Rounds> rounds_;
+  std::future<void> evening_;
   Workers workers_;
 };
 

@@ -165,6 +165,18 @@ Status Disk::Retag(const Digest& digest, std::uint64_t change) {
   return Observe(file_system_.SyncFolder(folder_));
 }
 
+Result<bool> Disk::Remove(const FileName& name) {
+  bool removed = false;
+  SC_TRY(Observe(Exclusively([&]() -> Status {
+    if (Find(name.digest) != name) return {};
+    SC_TRY(file_system_.Remove(PathOf(name)));
+    Forget(name.digest, Drop::kDeleted);
+    removed = true;
+    return file_system_.SyncFolder(folder_);
+  })));
+  return removed;
+}
+
 // The caller may hold a lock that the listener takes, so a loss is told of later, by Check.
 Result<std::shared_ptr<const Mapping>> Disk::Map(const Digest& digest) {
   const std::scoped_lock lock(names_mutex_);

@@ -37,6 +37,8 @@ class Disk {
 
   Status Write(const FileName& name, std::string_view bytes);
   Status Retag(const Digest& digest, std::uint64_t change);
+  // Deletes the file, durably. False if it has another name by now, as when it was retagged.
+  Result<bool> Remove(const FileName& name);
   Result<std::shared_ptr<const Mapping>> Map(const Digest& digest);
   // Returns the bytes read.
   std::uint64_t Scrub(const Digest& digest);

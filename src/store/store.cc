@@ -13,6 +13,7 @@
 #include "base/paging.h"
 #include "base/random_id.h"
 #include "store/disk.h"
+#include "store/evening.h"
 
 namespace shellcube::store {
 namespace {
@@ -46,6 +47,12 @@ class Store::Impl {
   }
 
   Result<OpenFile> Open(const Digest& digest) const {
+    Result<OpenFile> file = Steadily([&] { return OpenFirst(digest); });
+    // It may have left the disk on which it was just found.
+    return file || !file.error().Is(code::kNotFound) ? file : OpenFirst(digest);
+  }
+
+  Result<OpenFile> OpenFirst(const Digest& digest) const {
     for (std::size_t disk = 0; disk < disks.size(); ++disk) {
       if (disks[disk]->Find(digest)) {
         return OpenFile{.mapping = SC_TRY(disks[disk]->Map(digest)), .disk = disk};
@@ -81,6 +88,40 @@ class Store::Impl {
     return status;
   }
 
+  // The file is synced on `to` before it leaves `from`. If a writer raises its tag there meanwhile,
+  // the tag follows it.
+  Status Move(const Digest& digest, Disk& from, Disk& to) {
+    ++move_steps;
+    const absl::Cleanup ended = [this] { ++move_steps; };
+    std::optional<FileName> name = from.Find(digest);
+    if (!name) return {};
+    const std::shared_ptr<const Mapping> mapping = SC_TRY(from.Map(digest));
+    const std::string bytes(mapping->view());
+    if (DigestOf(bytes) != digest) {
+      from.SetAside(digest);
+      return Fail(code::kCorrupt, "the file is damaged");
+    }
+    SC_TRY(to.Write(*name, bytes));
+    move_steps += 2;
+    while (!SC_TRY(from.Remove(*name)) && (name = from.Find(digest))) {
+      SC_TRY(to.Retag(digest, name->change));
+    }
+    return {};
+  }
+
+  // A search of the disks in turn can miss a file that moves, so it is then repeated.
+  template <class Search>
+  auto Steadily(const Search& search) const {
+    while (true) {
+      const std::uint64_t before = move_steps;
+      auto found = search();
+      if (move_steps == before) return found;
+    }
+  }
+
+  // Odd during a move. It also grows when the file is on both disks. Nothing waits for a move,
+  // since its disk may hang.
+  std::atomic<std::uint64_t> move_steps = 0;
   std::vector<std::unique_ptr<Disk>> disks;
   std::vector<std::function<void(const Digest&)>> listeners;
   std::atomic<std::uint64_t> incarnation = RandomId();
@@ -175,6 +216,10 @@ Status Store::Retag(std::uint64_t change, const Digest& digest) {
 }
 
 pb::Inventory Store::List(const pb::InventoryRequest& request) const {
+  return impl_->Steadily([&] { return ListOnce(request); });
+}
+
+pb::Inventory Store::ListOnce(const pb::InventoryRequest& request) const {
   pb::Inventory inventory;
   // Read first, so that a file lost during the listing also makes this incarnation an old one.
   inventory.set_incarnation(impl_->incarnation);
@@ -198,8 +243,25 @@ pb::CleanResponse Store::Clean(const pb::CleanRequest& request) {
   for (const pb::File& file : request.keep()) keep.insert(DigestOf(file));
   pb::CleanResponse response;
   response.set_complete(true);
+  const std::uint64_t steps = impl_->move_steps;
   for (const auto& disk : impl_->disks) disk->Clean(keep, request.horizon(), response);
+  // A move may have carried a file past it.
+  if (steps % 2 == 1 || impl_->move_steps != steps) response.set_complete(false);
   return response;
+}
+
+bool Store::EvenDisks() {
+  std::vector<Disk*> disks;
+  std::vector<DiskContents> contents;
+  for (const auto& disk : impl_->disks) {
+    if (!disk->healthy()) continue;
+    disks.push_back(disk.get());
+    contents.push_back({.files = disk->Files(), .free_bytes = disk->free_bytes()});
+  }
+  const std::optional<DiskMove> move = PlanDiskMove(contents);
+  return move && std::ranges::all_of(move->files, [&](const FileName& name) {
+           return impl_->Move(name.digest, *disks[move->from], *disks[move->to]).has_value();
+         });
 }
 
 pb::NodeStatus Store::Describe() const {

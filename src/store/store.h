@@ -70,6 +70,10 @@ class Store {
   [[nodiscard]] pb::Inventory List(const pb::InventoryRequest& request = {}) const;
   pb::CleanResponse Clean(const pb::CleanRequest& request);
 
+  // Moves one slice's files to another disk, if that evens out its table. Returns whether it did.
+  // Touches the disks. Thread-safety: one thread at a time.
+  bool EvenDisks();
+
   // The incarnation, the disks and the store's counters.
   [[nodiscard]] pb::NodeStatus Describe() const;
 
@@ -84,6 +88,8 @@ class Store {
   Result<Bytes> Spill(std::string_view bytes);
 
  private:
+  [[nodiscard]] pb::Inventory ListOnce(const pb::InventoryRequest& request) const;
+
   class Impl;
   std::unique_ptr<Impl> impl_;
 };

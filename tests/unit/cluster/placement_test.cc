@@ -94,6 +94,19 @@ TEST(Slices, AnEmptyTableGetsEnoughForItsFirstBatch) {
   EXPECT_EQ(Replicas(state).size(), 3 * 128);
 }
 
+TEST(Cubes, FragmentsAreSpreadRoundALargeRing) {
+  pb::State state = ClusterOf(400);
+  pb::Table& table = *state.mutable_tables(0);
+  for (std::uint32_t id = 0; id < 8; ++id) table.mutable_layout()->add_groups()->set_fragment(id);
+  PlaceCubeFragments(state, table);
+  std::set<std::uint32_t> stretches;
+  for (const pb::Shard& shard : table.shards()) {
+    if (shard.key().kind() == pb::SHARD_KIND_CUBE) stretches.insert(shard.homes(0) / 50);
+  }
+  EXPECT_EQ(stretches.size(), 8);
+  EXPECT_FALSE(AssignHomes(state));
+}
+
 TEST(Racks, NoShardHasTwoHomesInOneRack) {
   for (const auto& [nodes, racks] : {std::pair{6U, 3U}, {12, 3}, {16, 4}, {17, 5}, {400, 10}}) {
     const pb::State state = ClusterOf(nodes, racks);

@@ -3,7 +3,9 @@
 #include <gtest/gtest.h>
 #include <spdlog/spdlog.h>
 
+#include <atomic>
 #include <format>
+#include <set>
 #include <thread>
 
 #include "base/file_digest.h"
@@ -53,6 +55,53 @@ class StoreTest : public testing::Test {
   std::unique_ptr<ForgetfulFileSystem> file_system_ = std::make_unique<ForgetfulFileSystem>();
   std::unique_ptr<Store> store_;
 };
+
+TEST_F(StoreTest, SlicesMoveToTheDisksThatOthersHaveLeft) {
+  std::vector<std::string> kept;
+  for (std::uint32_t slice = 0; slice < 6 * disks_.size(); ++slice) {
+    const std::vector texts = {std::format("old {}", slice), std::format("new {}", slice)};
+    for (const std::string& text : texts) ASSERT_TRUE(Put(text, slice, 5));
+    if (DiskOf(texts[0]) == 0) kept.insert(kept.end(), texts.begin(), texts.end());
+  }
+  EXPECT_FALSE(store_->EvenDisks());
+  store_->Clean(Keeping(kept, 6));
+  const std::uint64_t incarnation = Incarnation();
+  for (int moves = 0; store_->EvenDisks(); ++moves) ASSERT_LT(moves, 6);
+  EXPECT_EQ(Incarnation(), incarnation);
+
+  file_system_->LosePower(0);
+  Restart();
+  const pb::NodeStatus status = store_->Describe();
+  for (const pb::DiskStatus& disk : status.disks()) EXPECT_EQ(disk.files(), 12 / disks_.size());
+  for (std::size_t i = 0; i < kept.size(); ++i) {
+    EXPECT_TRUE(Has(kept[i]));
+    EXPECT_EQ(TagOf(kept[i]), 5);
+    EXPECT_EQ(DiskOf(kept[i]), DiskOf(kept[i ^ 1]));
+  }
+}
+
+TEST_F(StoreTest, ATagThatIsRaisedDuringAMoveIsKept) {
+  std::vector<std::string> kept;
+  for (std::uint32_t slice = 0; slice < 60 * disks_.size(); ++slice) {
+    const std::string text = std::to_string(slice);
+    ASSERT_TRUE(Put(text, slice));
+    if (DiskOf(text) == 0) kept.push_back(text);
+  }
+  store_->Clean(Keeping(kept, 2));
+  std::atomic<bool> is_even = false;
+  const std::jthread mover([&] {
+    while (store_->EvenDisks()) continue;
+    is_even = true;
+  });
+  for (std::uint64_t change = 2; !is_even; ++change) {
+    for (const std::string& text : kept) ASSERT_TRUE(Put(text, std::stoi(text), change));
+    store_->Clean(Keeping({}, change));
+    const pb::Inventory inventory = store_->List();
+    std::set<Digest> present;
+    for (const pb::StoredFile& file : inventory.files()) present.insert(DigestOf(file.file()));
+    ASSERT_EQ(present.size(), kept.size());
+  }
+}
 
 TEST_F(StoreTest, ShardsStayOnOneDiskAndSpreadEvenly) {
   {

@@ -1,0 +1,29 @@
+// Decides when a slice should move between a node's own disks. No I/O.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "store/file_name.h"
+
+namespace shellcube::store {
+
+struct DiskContents {
+  std::vector<FileName> files;
+  std::uint64_t free_bytes = 0;
+};
+
+struct DiskMove {
+  std::size_t from = 0;
+  std::size_t to = 0;
+  std::vector<FileName> files;  // All that `from` has of one slice.
+};
+
+// New slices are spread evenly, but those that leave a node may be mostly on one disk. This gives
+// a move if a disk has two more of some table's slices than another that has ample room.
+std::optional<DiskMove> PlanDiskMove(std::span<const DiskContents> disks);
+
+}  // namespace shellcube::store
