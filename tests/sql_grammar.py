@@ -129,12 +129,109 @@ RULES = {
     ],
 }
 
+# Every "rows" has the columns pid, day, dx and m, so that they nest freely. Orders are total.
+STRUCTURES = {
+    "facts": [
+        "SELECT pid, day, dx, minutes m FROM visits WHERE dx < 'A4'",
+        "SELECT pid, day, dx, age m FROM visits WHERE clinic = 'c1' OR dx IS NULL AND smoker",
+        "SELECT pid, day, clinic dx, minutes m FROM visits WHERE cost > 780",
+    ],
+    "rows": [
+        "{facts}",
+        None,
+        "SELECT * FROM ({rows}) a WHERE {test}",
+        "SELECT * FROM ({rows}) a WHERE {test}",
+        "SELECT DISTINCT pid, {day_or_none} AS day, {dx_or_none} dx, 1 m FROM ({rows}) a",
+        "SELECT pid, min(day) AS day, max(dx) dx, {total}::int m FROM ({rows}) a "
+        "GROUP BY pid {having}",
+        "SELECT pid, max(day) AS day, dx, {total}::int m FROM ({rows}) a GROUP BY pid, dx {having}",
+        "SELECT DISTINCT ON (pid) * FROM ({rows}) a ORDER BY pid, {order}",
+        "SELECT pid, day, dx, m FROM (SELECT *, {rank} OVER (PARTITION BY pid ORDER BY {order}) n "
+        "FROM ({rows}) a) w WHERE n = 1",
+        "SELECT pid, day, first_value(dx) OVER w dx, first_value(m) OVER w m FROM ({rows}) a "
+        "WINDOW w AS (PARTITION BY pid ORDER BY {order})",
+        "SELECT a.pid, a.day, a.dx, a.m FROM ({rows}) a {join} ({rows}) b ON {tie} AND {pair}",
+        "SELECT {side}.pid, {side}.day, {side}.dx, {side}.m "
+        "FROM ({rows}) a {join} ({rows}) b ON {tie}",
+        "SELECT a.* FROM ({rows}) a LEFT JOIN ({rows}) b ON {tie} AND {pair} WHERE b.pid IS NULL",
+        "SELECT pid, day, {side_or_code} dx, m FROM ({rows}) a {join} {list} ON {listed}",
+        "SELECT a.pid, l.day, a.dx, l.m FROM ({rows}) a LEFT JOIN LATERAL ({one}) l ON true",
+        "({rows}) {set_operator} ({rows})",
+    ],
+    "others": ["visits", "visits", "(SELECT * FROM visits WHERE dx < 'B')"],
+    "other": ["(SELECT pid, day, dx, minutes m FROM {others} o) b WHERE a.pid = b.pid AND {pair}"],
+    "one": [
+        "SELECT max(day) AS day, count(*)::int m FROM {other}",
+        "SELECT day, m FROM {other} ORDER BY {order} LIMIT 1",
+    ],
+    "test": [
+        *["a.m > 40", "a.day IS NOT NULL", "a.dx <> 'A1'"],
+        *["{not} EXISTS (SELECT FROM {other})", "{not} EXISTS (SELECT FROM {other})"],
+        *["(SELECT count(*) FROM {other}) > 1", "a.day > (SELECT day FROM ({one}) l)"],
+        *["a.pid {not} IN (SELECT pid FROM ({rows}) b)", "a.dx {not} IN (SELECT dx FROM {other})"],
+        *["(a.pid, a.day) {not} IN (SELECT pid, day FROM ({rows}) b)"],
+        *[
+            "a.m >= {quantifier} (SELECT m FROM {other})",
+            "{not} EXISTS (SELECT FROM {list} WHERE {listed})",
+        ],
+        *["(SELECT weight FROM keyed WHERE code = a.dx) > 1"],
+        *["(a.dx, a.m > 50) {not} IN (SELECT code, weight > 1 FROM {list})"],
+    ],
+    "pair": [
+        *[
+            "true",
+            "b.m > 60",
+            "b.m > 60",
+            "a.m > 30",
+            "b.day > a.day",
+            "b.dx <> a.dx",
+            "b.dx = a.dx",
+        ],
+        *["b.day BETWEEN a.day AND a.day + 90", "abs(a.day - b.day) < 40", "a.day - b.day >= 200"],
+        *["b.day > a.day AND b.day < a.day + interval '2 months'", "b.m < a.m AND b.dx >= a.dx"],
+        *["b.dx > a.dx AND b.dx <= 'B3' AND a.m < 90", "b.m = a.m"],
+    ],
+    "listed": [
+        *["a.dx = code", "a.dx = code", "code = a.dx AND weight > 1", "a.dx = code AND a.m > 50"],
+        *["a.dx IS NOT DISTINCT FROM code", "a.dx = code AND a.m > 30 * weight", "a.dx < code"],
+    ],
+    "list": ["codes", "keyed"],
+    "tie": ["a.pid = b.pid", "b.pid = a.pid"],
+    "join": ["JOIN", "JOIN", "JOIN", "LEFT JOIN", "LEFT JOIN", "RIGHT JOIN"],
+    "side": ["a", "b"],
+    "side_or_code": ["dx", "category"],
+    "day_or_none": ["day", "NULL::date"],
+    "dx_or_none": ["dx", "'A1'"],
+    "total": [
+        "count(*)",
+        "sum(m)",
+        "count(DISTINCT m)",
+        "max(m)",
+        "count(*) FILTER (WHERE m > 50)",
+    ],
+    "having": ["", "", "HAVING count(*) > 1", "HAVING bool_or(m > 60)"],
+    "rank": ["row_number()", "row_number()", "rank()"],
+    "order": ["day {way}, dx {way}, m {way}", "m {way}, day {way}, dx {way}"],
+    "way": ["", "DESC", "DESC NULLS LAST", "NULLS FIRST"],
+    "not": ["", "NOT"],
+    "quantifier": ["ANY", "ALL"],
+    "set_operator": ["UNION ALL", "UNION ALL", "UNION", "EXCEPT"],
+    "statement": [
+        "SELECT count(*), count(pid), sum(m), avg(m), min(day), max(dx) FROM ({rows}) a",
+        "SELECT dx, count(*), count(DISTINCT pid), sum(m) FILTER (WHERE day > '2024-01-01') "
+        "FROM ({rows}) a GROUP BY ROLLUP (1)",
+        "SELECT count(DISTINCT pid) FROM ({rows}) a",
+        "SELECT dx, count(DISTINCT pid), max(m), min(day) FROM ({rows}) a GROUP BY 1",
+        "SELECT * FROM ({rows}) a ORDER BY {order}, pid LIMIT 7 OFFSET 1",
+    ],
+}
 
-def random_statement(seed):
+
+def random_statement(seed, grammar=RULES):
     chooser = random.Random(seed)
 
     def expand(name, depth):
-        rules = RULES[name]
+        rules = grammar[name]
         if None in rules:
             split = rules.index(None)
             rules = rules[:split] if chooser.random() < depth / 4 else rules[split + 1 :]

@@ -14,10 +14,10 @@ List* Conjuncts(void* condition) {
 
 Node* Conjunction(List* conditions) { return AsNode(make_ands_explicit(conditions)); }
 
-Node* IsTrueTest(Node* condition) {
+Node* BooleanTestOf(Node* condition, BoolTestType type) {
   BooleanTest* test = makeNode(BooleanTest);
   test->arg = AsExpr(condition);
-  test->booltesttype = IS_TRUE;
+  test->booltesttype = type;
   test->location = -1;
   return AsNode(test);
 }
@@ -79,8 +79,15 @@ Aggref* AggregateCall(Oid function, const List* arguments) {
   for (AttrNumber number = 1; Node* argument : Each(arguments)) {
     call->args = lappend(call->args, makeTargetEntry(AsExpr(argument), number++, nullptr, false));
     call->aggargtypes = lappend_oid(call->aggargtypes, exprType(argument));
-    call->aggcollid = call->inputcollid = exprCollation(argument);
+    call->inputcollid = exprCollation(argument);
   }
+  if (call->aggtype != INT8OID) call->aggcollid = call->inputcollid;
+  return call;
+}
+
+Aggref* AnyValueOf(Node* argument) {
+  Aggref* call = AggregateCall(F_ANY_VALUE, ListOf(argument));
+  call->aggtype = exprType(argument);
   return call;
 }
 
@@ -96,6 +103,63 @@ Var* WithVarno(const Var& var, int varno) {
 const OpExpr* BinaryOperation(Node* node) {
   const auto* operation = As<OpExpr>(node);
   return operation != nullptr && list_length(operation->args) == 2 ? operation : nullptr;
+}
+
+const OpExpr* Commuted(const OpExpr& test) {
+  OpExpr* commuted = Shallow(&test);
+  commuted->opno = get_commutator(test.opno);
+  if (!OidIsValid(commuted->opno)) return nullptr;
+  commuted->opfuncid = get_opcode(commuted->opno);
+  commuted->args = ListOf(Nth(test.args, 1), Nth(test.args, 0));
+  return commuted;
+}
+
+std::optional<Equality> AsEquality(Node* condition) {
+  Equality equality{.test = BinaryOperation(condition), .matches_null = false};
+  const auto* logic = As<BoolExpr>(condition);
+  if (is_notclause(condition) && IsA(Nth(logic->args, 0), DistinctExpr)) {
+    equality = {.test = Nth<DistinctExpr>(logic->args, 0), .matches_null = true};
+  } else if (is_orclause(condition) && list_length(logic->args) == 2) {
+    equality = {.test = BinaryOperation(Nth(logic->args, 0)), .matches_null = true};
+    List* nulls = NIL;
+    for (Node* part : Each(Conjuncts(Nth(logic->args, 1)))) {
+      const auto* test = As<NullTest>(part);
+      if (test == nullptr || test->nulltesttype != IS_NULL) return std::nullopt;
+      nulls = lappend(nulls, test->arg);
+    }
+    if (equality.test == nullptr || list_difference(nulls, equality.test->args) != NIL ||
+        list_difference(equality.test->args, nulls) != NIL) {
+      return std::nullopt;
+    }
+  }
+  if (equality.test == nullptr || BuiltinOperatorName(equality.test->opno) != "=")
+    return std::nullopt;
+  return equality;
+}
+
+bool MayFail(Node* expression) {
+  static constexpr auto kSafe = std::to_array<std::string_view>(
+      {"lower",      "upper",      "left",       "right",       "substr",      "substring",
+       "split_part", "btrim",      "textcat",    "textlike",    "date_trunc",  "extract",
+       "date_part",  "date",       "timestamp",  "timestamptz", "numeric",     "float8",
+       "floor",      "ceil",       "round",      "numeric_add", "numeric_sub", "numeric_mul",
+       "numeric_eq", "numeric_ne", "numeric_lt", "numeric_le",  "numeric_gt",  "numeric_ge"});
+  const auto is_risky = [](Oid function, void* /*context*/) {
+    return function >= FirstGenbkiObjectId || function == F_NUMERIC_NUMERIC_INT4 ||
+           (!get_func_leakproof(function) &&
+            !std::ranges::contains(kSafe, get_func_name(function)));
+  };
+  if (IsA(expression, SubLink)) return true;
+  if (IsA(expression, Aggref) || !contain_var_clause(expression)) return false;
+  if (IsA(expression, CoerceViaIO) && exprType(expression) == TEXTOID)
+    return AnyChild(expression, MayFail);
+  return IsA(expression, CoerceToDomain) ||
+         check_functions_in_node(expression, is_risky, nullptr) || AnyChild(expression, MayFail);
+}
+
+const WindowClause& WindowOf(const WindowFunc& call, const Query& query) {
+  const auto windows = Each<WindowClause>(query.windowClause);
+  return **std::ranges::find(windows, call.winref, &WindowClause::winref);
 }
 
 bool HasVarno(Node* expression, int varno) {

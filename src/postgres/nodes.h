@@ -130,7 +130,9 @@ Node* MapChildren(void* node, Change change) {
 // The operands of AND, however nested, in a new list.
 List* Conjuncts(void* condition);
 Node* Conjunction(List* conditions);
-Node* IsTrueTest(Node* condition);
+Node* BooleanTestOf(Node* condition, BoolTestType type);
+inline Node* IsTrueTest(Node* condition) { return BooleanTestOf(condition, IS_TRUE); }
+inline Node* Negation(Node* condition) { return AsNode(make_notclause(AsExpr(condition))); }
 Node* IsNotNullTest(Node* value);
 Node* Choice(Node* when, Node* then, Node* otherwise);
 Node* NullLike(Node* expression);
@@ -139,12 +141,24 @@ Node* BigintConstant(std::int64_t value);
 Node* Operator(const char* name, Node* left, Node* right);
 Node* CastTo(Oid type, Node* expression);
 Aggref* AggregateCall(Oid function, const List* arguments);
+Aggref* AnyValueOf(Node* argument);
 Node* WithoutRelabel(Node* node);
 // The same column of another entry in the current query.
 Var* WithVarno(const Var& var, int varno);
 
 // The node, if it applies an operator to two operands.
 const OpExpr* BinaryOperation(Node* node);
+// The same test with its operands swapped. Null if the operator has no commutator.
+const OpExpr* Commuted(const OpExpr& test);
+struct Equality {
+  const OpExpr* test;  // Only its operator and operands count.
+  bool matches_null;
+};
+// Recognises a = b, a IS NOT DISTINCT FROM b, and a = b OR a IS NULL AND b IS NULL.
+std::optional<Equality> AsEquality(Node* condition);
+// False only if no row can make it raise an error.
+bool MayFail(Node* expression);
+const WindowClause& WindowOf(const WindowFunc& call, const Query& query);
 // Whether its value follows from the columns of the current query alone.
 bool IsSelfContained(Node* test);
 bool HasVarno(Node* expression, int varno);

@@ -3,28 +3,72 @@
 namespace shellcube::postgres {
 namespace {
 
-// Joined Vars aren't in the table, so they are shown as literals.
-Node* Printable(Node* node) {
-  auto* var = As<Var>(node);
-  if (var == nullptr) return MapChildren(node, Printable);
+// The bits of a RangeCount's flags, for the lower bound. The upper bound's are the next two.
+constexpr int kHasBound = 1;
+constexpr int kIsOpen = 2;
+
+Node* Literal(const char* text) {
+  return AsNode(makeConst(UNKNOWNOID, -1, InvalidOid, -2, CStringGetDatum(text), false, false));
+}
+
+const char* DescribeRange(Oid table, const Aggref& call, const RangeCount& range) {
+  Aggref* count = Shallow(&call);
+  count->aggdirectargs = NIL;
+  const auto end = [&](const RangeCount::Bound& bound) {
+    return bound.value != nullptr ? Describe(table, bound.value) : "";
+  };
+  return psprintf("%s within %c%s, %s%c", Describe(table, AsNode(count)),
+                  range.low.is_open ? '(' : '[', end(range.low), end(range.high),
+                  range.high.is_open ? ')' : ']');
+}
+
+// What SQL has no way to write is shown as a literal.
+Node* Printable(Oid table, Node* node) {
+  const auto* call = As<Aggref>(node);
+  if (const std::optional<RangeCount> range = call != nullptr ? RangeOf(*call) : std::nullopt) {
+    return Literal(DescribeRange(table, *call, *range));
+  }
+  const auto* var = As<Var>(node);
+  if (var == nullptr)
+    return MapChildren(node, [&](Node* child) { return Printable(table, child); });
   if (!IsJoined(var->varno)) return AsNode(WithVarno(*var, kFactsVarno));
-  return AsNode(makeConst(UNKNOWNOID, -1, InvalidOid, -2,
-                          CStringGetDatum(psprintf("column %d of joined table %d", var->varattno,
-                                                   var->varno - kFirstJoinedVarno + 1)),
-                          false, false));
+  return Literal(
+      psprintf("column %d of joined table %d", var->varattno, var->varno - kFirstJoinedVarno + 1));
 }
 
 }  // namespace
 
+void SetRange(Aggref& count, const RangeCount& range) {
+  int flags = 0;
+  for (int shift = 0; const RangeCount::Bound& bound : {range.low, range.high}) {
+    flags |= ((bound.value != nullptr ? kHasBound : 0) | (bound.is_open ? kIsOpen : 0)) << shift;
+    count.aggdirectargs =
+        lappend(count.aggdirectargs, bound.value != nullptr ? bound.value : BigintConstant(0));
+    shift += 2;
+  }
+  count.aggdirectargs = lappend(count.aggdirectargs, BigintConstant(flags));
+}
+
+std::optional<RangeCount> RangeOf(const Aggref& call) {
+  if (call.aggfnoid != F_COUNT_ANY || call.aggdirectargs == NIL) return std::nullopt;
+  const auto bound = [&](int side) -> RangeCount::Bound {
+    const int flags = DatumGetInt32(Nth<Const>(call.aggdirectargs, 2)->constvalue) >> (2 * side);
+    return {.value = (flags & kHasBound) != 0 ? Nth(call.aggdirectargs, side) : nullptr,
+            .is_open = (flags & kIsOpen) != 0};
+  };
+  return RangeCount{.low = bound(0), .high = bound(1)};
+}
+
 List* Pack(const Request& request) {
   List* numbers = NIL;
-  for (const int number :
-       {static_cast<int>(request.table), int{request.entity}, int{request.per_entity}, int{request.drops_ties}}) {
+  for (const int number : {static_cast<int>(request.table), int{request.entity},
+                           int{request.per_entity}, int{request.drops_ties}}) {
     numbers = lappend_int(numbers, number);
   }
   String* obstacle = request.obstacle != nullptr ? makeString(pstrdup(request.obstacle)) : nullptr;
-  return ListOf(numbers, request.filter, request.keys, request.sets, request.outputs,
-                request.having, request.order, request.limit, request.joins, obstacle);
+  return ListOf(numbers, request.part_keys, request.part_filter, request.filter, request.keys,
+                request.sets, request.outputs, request.having, request.order, request.limit,
+                request.joins, obstacle);
 }
 
 Request Unpack(const List* packed) {
@@ -34,6 +78,8 @@ Request Unpack(const List* packed) {
   Request request{.table = static_cast<Oid>(list_nth_int(numbers, 0)),
                   .entity = static_cast<AttrNumber>(list_nth_int(numbers, 1)),
                   .per_entity = list_nth_int(numbers, 2) != 0,
+                  .part_keys = AsList(next()),
+                  .part_filter = AsList(next()),
                   .filter = AsList(next()),
                   .keys = AsList(next()),
                   .sets = AsList(next()),
@@ -41,7 +87,7 @@ Request Unpack(const List* packed) {
                   .having = AsList(next()),
                   .order = AsList(next()),
                   .limit = AsList(next()),
- .drops_ties = list_nth_int(numbers, 3) != 0,
+                  .drops_ties = list_nth_int(numbers, 3) != 0,
                   .joins = AsList(next())};
   if (void* obstacle = next()) request.obstacle = strVal(obstacle);
   return request;
@@ -60,17 +106,33 @@ Node* ArgumentFor(Node* argument, List*& arguments) {
 
 List* Pack(const JoinedTable& table) {
   return ListOf(BigintConstant(table.varno), makeBoolConst(table.is_outer, false),
-                makeBoolConst(table.must_be_unique, false), table.rows, table.equalities,
-                table.conditions);
+                makeBoolConst(table.is_lookup, false), makeBoolConst(table.must_be_unique, false),
+                table.rows, table.keys, table.conditions);
 }
 
 JoinedTable UnpackJoin(const List* packed) {
   return {.varno = DatumGetInt32(Nth<Const>(packed, 0)->constvalue),
           .is_outer = DatumGetBool(Nth<Const>(packed, 1)->constvalue),
-          .must_be_unique = DatumGetBool(Nth<Const>(packed, 2)->constvalue),
-          .rows = Nth(packed, 3),
-          .equalities = Nth<List>(packed, 4),
-          .conditions = Nth<List>(packed, 5)};
+          .is_lookup = DatumGetBool(Nth<Const>(packed, 2)->constvalue),
+          .must_be_unique = DatumGetBool(Nth<Const>(packed, 3)->constvalue),
+          .rows = Nth(packed, 4),
+          .keys = Nth<List>(packed, 5),
+          .conditions = Nth<List>(packed, 6)};
+}
+
+List* Pack(const JoinKey& key) {
+  return ListOf(key.facts, key.joined, makeBoolConst(key.matches_null, false));
+}
+
+JoinKey UnpackKey(const List* packed) {
+  return {.facts = Nth(packed, 0),
+          .joined = Nth(packed, 1),
+          .matches_null = DatumGetBool(Nth<Const>(packed, 2)->constvalue)};
+}
+
+List* RowExpressions(const Request& request) {
+  return ListOf(request.part_keys, request.part_filter, request.filter, request.keys,
+                request.outputs);
 }
 
 bool ReadsJoinedTable(Node* expression) {
@@ -89,15 +151,14 @@ int OnlyJoinedTable(Node* expression) {
   return reads_other(expression) ? 0 : only;
 }
 
-List* JoinedVars(const Request& request, const JoinedTable& table) {
+List* JoinedVars(Node* expressions, int varno) {
   List* vars = NIL;
   const auto collect = [&](this auto self, Node* node) -> void {
     const auto* var = As<Var>(node);
-    if (var != nullptr && var->varno == table.varno) Intern(vars, node);
+    if (var != nullptr && var->varno == varno) Intern(vars, node);
     ForEachChild(node, self);
   };
-  collect(AsNode(
-      ListOf(request.filter, request.keys, request.outputs, table.equalities, table.conditions)));
+  collect(expressions);
   return vars;
 }
 
@@ -107,8 +168,8 @@ bool DependsOnFacts(Node* expression) {
 }
 
 const char* Describe(Oid table, Node* expression) {
-  return deparse_expression(Printable(expression), deparse_context_for(get_rel_name(table), table),
-                            false, false);
+  return deparse_expression(Printable(table, expression),
+                            deparse_context_for(get_rel_name(table), table), false, false);
 }
 
 }  // namespace shellcube::postgres

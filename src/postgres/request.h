@@ -8,21 +8,46 @@ namespace shellcube::postgres {
 // Every Var in a request is a column of its table, or of one that is joined to it.
 inline constexpr int kFactsVarno = 1;
 inline constexpr int kFirstJoinedVarno = 2;
-inline constexpr int kMaxJoinedTables = 4;
+inline constexpr int kMaxJoinedTables = 8;
 
 constexpr bool IsJoined(int varno) {
   return varno >= kFirstJoinedVarno && varno < kFirstJoinedVarno + kMaxJoinedTables;
 }
 
+// One equality of a join.
+struct JoinKey {
+  Node* facts;   // It may also read look-ups.
+  Node* joined;  // Over the joined table alone.
+  bool matches_null;
+};
+
 // Rows that PostgreSQL supplies: see compile/join.h.
 struct JoinedTable {
   int varno = 0;
-  bool is_outer = false;        // Of a LEFT JOIN.
+  bool is_outer = false;  // Of a LEFT JOIN.
+  // An outer join that neither drops nor repeats a fact, so an entity's aggregates may read it too.
+  bool is_lookup = false;
   bool must_be_unique = false;  // The request is exact only if no fact matches two rows.
   Node* rows = nullptr;         // An array of records, whose fields are the table's columns.
-  List* equalities = NIL;       // Each of an expression over the facts and one over this table.
-  List* conditions = NIL;       // The rest of a LEFT JOIN's ON, over this table alone.
+  List* keys = NIL;             // Packed JoinKeys.
+  List* conditions = NIL;       // The rest of an outer join's ON, over this table alone.
 };
+
+// Makes an entity's count(x) one of only the values between bounds, which may differ for each fact.
+struct RangeCount {
+  struct Bound {
+    Node* value = nullptr;  // Null if there is none.
+    bool is_open = false;
+  };
+  Bound low;
+  Bound high;
+};
+void SetRange(Aggref& count, const RangeCount& range);
+std::optional<RangeCount> RangeOf(const Aggref& call);
+
+// Positive if the aggregate is taken over one part of an entity. The flattener keeps a varno there.
+inline int& PartScanOf(Aggref& call) { return call.aggtransno; }
+inline bool IsOfPart(const Aggref& call) { return call.aggtransno > 0; }
 
 // Its expressions have no subqueries and no volatile functions. Param n is the scan's nth argument.
 // An Aggref anywhere but at the top of an output is taken over the facts of one entity.
@@ -32,7 +57,11 @@ struct Request {
   Oid table = InvalidOid;
   AttrNumber entity = InvalidAttrNumber;  // Set if the plan relies on it.
   bool per_entity = false;                // The input has a row for each entity, not each fact.
-  List* filter = NIL;                     // All must be true.
+  // With these, it has a row for each value that they have in an entity's facts that pass the
+  // filter.
+  List* part_keys = NIL;
+  List* part_filter = NIL;
+  List* filter = NIL;  // All must be true.
   List* keys = NIL;
   List* sets = NIL;     // Integer lists of positions in `keys`. With none, rows are not grouped.
   List* outputs = NIL;  // Aggrefs, and GroupingFuncs whose refs are positions in `keys`.
@@ -41,7 +70,8 @@ struct Request {
   List* having = NIL;  // Over the scan's row, as Vars. Null where it needs more than that.
   List* order = NIL;   // SortGroupClauses whose refs are positions in the scan's row.
   List* limit = NIL;   // The count, and any offset.
-  bool drops_ties = false;  // Whether any of the rows that `order` leaves tied at the limit will do.
+  bool drops_ties =
+      false;  // Whether any of the rows that `order` leaves tied at the limit will do.
 
   List* joins = NIL;  // Packed JoinedTables.
 
@@ -54,14 +84,19 @@ Request Unpack(const List* packed);
 // This one is also an expression, so that Params in it can be replaced.
 List* Pack(const JoinedTable& table);
 JoinedTable UnpackJoin(const List* packed);
+List* Pack(const JoinKey& key);
+JoinKey UnpackKey(const List* packed);
+
+// All that it computes from rows, apart from its joins' keys, in a new list.
+List* RowExpressions(const Request& request);
 
 // The Param that stands for `argument`, which is added to `arguments` if it is new.
 Node* ArgumentFor(Node* argument, List*& arguments);
 bool ReadsJoinedTable(Node* expression);
 // The varno of the joined table, if the expression reads one and nothing else. Otherwise 0.
 int OnlyJoinedTable(Node* expression);
-// The table's columns that the request reads.
-List* JoinedVars(const Request& request, const JoinedTable& table);
+// The columns of the joined table `varno` that are read.
+List* JoinedVars(Node* expressions, int varno);
 // Whether a request's expression varies from row to row.
 bool DependsOnFacts(Node* expression);
 // The expression as SQL.

@@ -6,12 +6,14 @@
 
 // These come first because PostgreSQL's headers define macros such as printf, ERROR and Min.
 #include <absl/container/flat_hash_map.h>
+#include <absl/functional/function_ref.h>
 
 #include <algorithm>
 #include <array>
 #include <chrono>
 #include <cmath>
 #include <exception>
+#include <functional>
 #include <memory>
 #include <numeric>
 #include <optional>
@@ -72,8 +74,11 @@ extern "C" {
 #include <optimizer/paths.h>
 #include <optimizer/planmain.h>
 #include <optimizer/planner.h>
+#include <optimizer/prep.h>
 #include <optimizer/restrictinfo.h>
+#include <optimizer/tlist.h>
 #include <parser/parse_agg.h>
+#include <parser/parse_clause.h>
 #include <parser/parse_coerce.h>
 #include <parser/parse_oper.h>
 #include <parser/parse_relation.h>

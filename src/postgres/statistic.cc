@@ -12,6 +12,7 @@ constexpr auto kByName = std::to_array<std::pair<std::string_view, Statistic>>({
     {"sum", kSum},
     {"avg", kAverage},
     {"min", kMin},
+    {"any_value", kMin},
     {"max", kMax},
     {"bool_and", kBoolAnd},
     {"every", kBoolAnd},
@@ -66,6 +67,14 @@ std::optional<Statistic> StatisticOf(const Aggref& call) {
     }
   }
   return std::nullopt;
+}
+
+bool IgnoresRepeats(const Aggref& call) {
+  if (call.aggdistinct != NIL) return true;
+  const std::optional<Statistic> statistic = StatisticOf(call);
+  if (statistic) return statistic >= kMin && statistic <= kBoolOr;
+  const std::string_view name = get_func_name(call.aggfnoid);
+  return call.aggfnoid < FirstGenbkiObjectId && (name == "bit_and" || name == "bit_or");
 }
 
 std::optional<Filtered> AsFiltered(Node* argument) {

@@ -33,6 +33,8 @@ enum class Statistic : std::uint8_t {
 
 // Nothing if the cluster can't compute this call.
 std::optional<Statistic> StatisticOf(const Aggref& call);
+// Whether its result is the same however often each row comes.
+bool IgnoresRepeats(const Aggref& call);
 
 inline Node* ArgumentOf(const Aggref& call, int index = 0) {
   return AsNode(Nth<TargetEntry>(call.args, index)->expr);

@@ -145,6 +145,8 @@ class Formula::Chunk {
     const Operand arg = SC_TRY(Evaluate(part.args[0], active, room));
     Operand result{{room}};
     SC_TRY(active.ForEach([&](std::size_t row) {
+      if (part.listed && arg.present.Has(row) && !part.listed->MayHave(arg.rows[row]))
+        return Status();
       const Value value = LookUp(part.expr->map(), arg.present.Has(row) ? arg.rows[row] : Value());
       room[row] = value.value_or(0);
       result.present.words[row / 64] |= Word{value.has_value()} << (row % 64);
@@ -266,6 +268,10 @@ Formula::Part Formula::Prepare(const Expr& expr, std::size_t rows, IsLeaf is_lea
   }
   if (expr.op() == Expr::CONSTANT) part.constant.fill(expr.value());
   if (expr.op() == Expr::IN_SET) part.set.emplace(expr.set(), rows);
+  if (const auto& from = expr.map().from(); !from.empty() && std::cmp_less(from.size(), rows)) {
+    scan::ValueScreen& listed = part.listed.emplace(from.size());
+    for (const std::int64_t value : from) listed.Add(value);
+  }
   for (const Expr& arg : expr.args()) part.args.push_back(Prepare(arg, rows, is_leaf));
   return part;
 }

@@ -65,6 +65,7 @@ class Formula {
     std::vector<Part> args;
     std::optional<std::size_t> leaf;
     std::optional<scan::ValueFilter> set;
+    std::optional<scan::ValueScreen> listed;  // The values that a sparse map lists.
     std::array<std::int64_t, Input::kConstantRows> constant{};
   };
   class Chunk;

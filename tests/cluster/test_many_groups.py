@@ -72,7 +72,9 @@ class Top:
     @property
     def sql(self):
         ties = "WITH TIES" if self.with_ties else "ONLY"
-        return f"{self.groups} {self.order} OFFSET {self.offset} FETCH FIRST {self.limit} ROWS {ties}"
+        return (
+            f"{self.groups} {self.order} OFFSET {self.offset} FETCH FIRST {self.limit} ROWS {ties}"
+        )
 
 
 def any_aggregate(draw):

@@ -8,10 +8,11 @@ import psycopg
 import pytest
 
 import sql_table
-from sql_grammar import random_statement
+from sql_grammar import STRUCTURES, random_statement
 
 SHAPES = Path(__file__).parent / "shapes"
 FLOAT8 = 701
+FEW_ROWS = 60
 
 
 def statements(path):
@@ -57,27 +58,53 @@ def is_close(ours, theirs):
     )
 
 
-def check(sessions, sql, streams):
+def compare(sessions, sql):
+    """Returns whether there is an answer, and not an error."""
     ours, expected = (outcome(session, sql) for session in sessions)
     if isinstance(expected, str) or isinstance(ours, str):
         assert ours == expected, sql
-        return
+        return False
     (columns, rows), (expected_columns, expected_rows) = ours, expected
     assert (columns, len(rows)) == (expected_columns, len(expected_rows)), sql
     for row, expected_row in zip(rows, expected_rows, strict=True):
         for (name, oid, _), value, wanted in zip(columns, row, expected_row, strict=True):
             assert value == wanted or (oid == FLOAT8 and is_close(value, wanted)), (name, sql)
+    return True
 
-    plan = "\n".join(line for (line,) in sessions[0].execute(f"EXPLAIN VERBOSE {sql}"))
-    assert ("Path: streamed rows" in plan) == streams, plan
+
+def scans_of(plan):
+    if "Path" in plan:
+        yield plan
+    for child in plan.get("Plans", []):
+        yield from scans_of(child)
+
+
+def check(sessions, sql, kind):
+    """Only "streamed" streams facts, and "spellings" send hardly more than their answers."""
+    if not compare(sessions, sql):
+        return
+    [[[explained]]] = sessions[0].execute(f"EXPLAIN (ANALYZE, VERBOSE, FORMAT JSON) {sql}")
+    plan = explained["Plan"]
+    scans = list(scans_of(plan))
+    assert any(scan["Path"] == "streamed rows" for scan in scans) == (kind == "streamed"), plan
+    if kind == "spellings":
+        sent = sum(scan["Actual Rows"] * scan["Actual Loops"] for scan in scans)
+        assert sent <= max(FEW_ROWS, 3 * plan["Actual Rows"]), plan
 
 
 @pytest.mark.parametrize(("kind", "sql"), CASES)
 def test_matches_an_ordinary_table(sessions, kind, sql):
-    check(sessions, sql, streams=kind == "streamed")
+    check(sessions, sql, kind)
 
 
 @pytest.mark.parametrize("hundred", range(3))
 def test_random_expressions_match_an_ordinary_table(sessions, hundred):
     for seed in range(100 * hundred, 100 * (hundred + 1)):
-        check(sessions, random_statement(seed), streams=False)
+        check(sessions, random_statement(seed), "random")
+
+
+def test_random_joins_and_subqueries_match_an_ordinary_table(sessions):
+    """The longest statements take PostgreSQL seconds on the ordinary table."""
+    for sql in (random_statement(seed, STRUCTURES) for seed in range(150)):
+        if len(sql) < 600:
+            compare(sessions, sql)

@@ -134,6 +134,33 @@ WIDER = {
         "(SELECT count(*) FROM {table} WHERE {entity} IN (SELECT {entity} FROM cases)), "
         "(SELECT count(*) FROM {table} WHERE {entity} NOT IN (SELECT {entity} FROM cases))",
     ],
+    "cohort_joins": [
+        "SELECT {coarse}, count(DISTINCT {entity}) FROM {table} JOIN ({people}) AS c "
+        "USING ({entity}) {where} GROUP BY 1",
+        "SELECT {coarse}, count(*), sum({exact}) FROM {table} LEFT JOIN ({people}) AS c (id) "
+        "ON id = {entity} WHERE id IS NULL AND {condition} GROUP BY 1",
+        _with_codes(
+            "SELECT count(*) FROM (SELECT {entity} FROM {table} JOIN codes ON {text} = code "
+            "GROUP BY 1 HAVING max({exact}) > {n}) AS chosen"
+        ),
+    ],
+    "cohort_within_days": [
+        "SELECT {coarse}, count(*) FROM {table} v WHERE {condition} AND {maybe_not}"
+        + _EXISTS
+        + "{condition2} AND o.{date} > v.{date} AND o.{date} <= v.{date} + {n}0) GROUP BY 1"
+    ],
+    "participant_parts": [
+        "SELECT k, count(*), avg(n), max(total) FROM (SELECT {entity}, {coarse} AS k, "
+        "count(*) AS n, sum({exact}) AS total FROM {table} {where} GROUP BY 1, 2) AS p GROUP BY 1",
+        "SELECT count(*) FROM (SELECT DISTINCT {entity}, {key} FROM {table} {where}) AS pairs",
+    ],
+    "participant_first_fact": [
+        "SELECT k, count(*) FROM (SELECT {coarse} AS k, row_number() OVER (PARTITION BY {entity} "
+        "ORDER BY {date} {direction}, {coarse}) AS n FROM {table} {where}) AS w WHERE n = 1 "
+        "GROUP BY 1",
+        "SELECT sum(x) FROM (SELECT DISTINCT ON ({entity}) {exact} AS x FROM {table} {where} "
+        "ORDER BY {entity}, {date} {direction}, 1 {direction2}) AS firsts",
+    ],
     "participant_having": [
         *_people_having("count(*) >= {n}", "sum({exact}) > {n}00", "count(DISTINCT {key}) >= 2"),
         *_filtered_by(
@@ -331,7 +358,17 @@ WIDER = {
             "GROUP BY 1, 2"
         ),
     ],
+    "own_table_outer": [
+        _with_codes(
+            "SELECT category, count({exact}), sum({exact}) FROM codes LEFT JOIN {table} "
+            "ON {text} = code AND {condition} GROUP BY 1"
+        ),
+    ],
     "top_n": [
+        _ordered(
+            "SELECT * FROM (SELECT {key} AS a, {key2} AS b, sum({exact}) AS total FROM {table} "
+            "{where} GROUP BY 1, 2) AS q ORDER BY 3 {direction}, 1, 2 LIMIT {n}"
+        ),
         _ordered(
             "SELECT {key}, {key2}, {key3}, count(*), {aggregates} FROM {table} {where} "
             "GROUP BY 1, 2, 3 ORDER BY 4 DESC, 1, 2, 3 LIMIT {n}0"

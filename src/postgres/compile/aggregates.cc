@@ -138,11 +138,15 @@ Output Aggregates::Percentile(const Call& call) {
   if (!given || exprType(direct) == FLOAT8OID) return at(given);
 
   Vector<const Reader*> elements;
-  for (const SqlValue& fraction : ElementsOf(*given)) elements.push_back(at(fraction).reader);
-  const int count = AddInputCount(operand.term, call.filter);
-  return {.reader = NewReader([elements, count, shape = DatumGetArrayTypeP(*given),
+  const Reader* witness = nullptr;  // NULL exactly where there is no input.
+  for (const SqlValue& fraction : ElementsOf(*given)) {
+    elements.push_back(at(fraction).reader);
+    if (fraction) witness = elements.back();
+  }
+  if (witness == nullptr) witness = Pick(pb::Aggregate::MIN, operand, call.filter).reader;
+  return {.reader = NewReader([elements, witness, shape = DatumGetArrayTypeP(*given),
                                type = exprType(call.argument)](const Row& row) -> SqlValue {
-            if (row.IntegerAt(count) == 0) return std::nullopt;
+            if (!witness->Read(row)) return std::nullopt;
             ArrayBuildState* array = initArrayResult(type, CurrentMemoryContext, false);
             for (const Reader* element : elements) {
               const SqlValue value = element->Read(row);

@@ -46,6 +46,8 @@ class Aggregates {
   // sums.cc
   Output Sum(const Call& call);
   Output SumOf(const Call& call, const Operand& operand);
+  // The sum of a product that has overflowed 64 bits, and which rows have one.
+  std::optional<std::pair<Output, Term>> ProductTotal(const Call& call);
   Output WithSignedZero(Output sum, int position, Term argument, Term filter);
   Output SumWithZeros(const Call& call, const Filtered& parts);
   Output Total(const Operand& operand, Term filter, bool distinct, Oid type);

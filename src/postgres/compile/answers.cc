@@ -7,8 +7,8 @@ namespace shellcube::postgres {
 namespace {
 
 Request Bound(Request request, ParamListInfo arguments) {
-  for (List** list : {&request.filter, &request.keys, &request.outputs, &request.having,
-                      &request.limit, &request.joins}) {
+  for (List** list : {&request.part_keys, &request.part_filter, &request.filter, &request.keys,
+                      &request.outputs, &request.having, &request.limit, &request.joins}) {
     *list = AsList(Folded(AsNode(*list), arguments));
   }
 
@@ -49,12 +49,31 @@ Batch Compile(Compiler& compiler, Request request, std::span<const JoinPass* con
   });
 }
 
+// What the filter says of the facts alone, if a join's key may fail on the facts that it excludes.
+List* GuardOfKeys(const Request& request) {
+  const auto has_risky_key = [](const List* join) {
+    return std::ranges::any_of(Each<List>(UnpackJoin(join).keys),
+                               [](const List* key) { return MayFail(UnpackKey(key).facts); });
+  };
+  List* guard = NIL;
+  for (Node* condition :
+       Each(std::ranges::any_of(Each<List>(request.joins), has_risky_key) ? request.filter : NIL)) {
+    if (!ReadsJoinedTable(condition)) guard = lappend(guard, condition);
+  }
+  return guard;
+}
+
 // Calls `use` with the cuboid of each combination of passes, until it returns false.
 template <class Use>
 void ForEachBatch(Compiler& compiler, Request request, Use use) {
+  const auto joins = Each<List>(request.joins) | std::views::transform(UnpackJoin);
+  for (const JoinedTable& table : joins) {
+    if (!table.is_lookup) continue;
+    compiler.SetLookup(*compiler.OverFacts(
+        [&] { return New<JoinPass>(PlanJoin(compiler, table, request).front()); }));
+  }
+  compiler.Split(request);
   Vector<Vector<JoinPass>> tables;
-  for (const List* join : Each<List>(request.joins))
-    tables.push_back(PlanJoin(compiler, UnpackJoin(join), request));
   Vector<const JoinPass*> chosen;
   const auto choose = [&](this auto self) -> bool {
     if (chosen.size() == tables.size()) return use(Compile(compiler, request, chosen));
@@ -65,7 +84,13 @@ void ForEachBatch(Compiler& compiler, Request request, Use use) {
     }
     return true;
   };
-  choose();
+  const auto plan_and_choose = [&] {
+    for (const JoinedTable& table : joins) {
+      if (!table.is_lookup) tables.push_back(PlanJoin(compiler, table, request));
+    }
+    return choose();
+  };
+  compiler.Assuming(compiler.Condition(Conjunction(GuardOfKeys(request))), plan_and_choose);
 }
 
 }  // namespace

@@ -319,8 +319,10 @@ std::optional<Operand> Compiler::Bucket(const List* args) {
   if (x->is_double())
     return DoubleBucket(terms_, x, DecodeDouble(low->value()), DecodeDouble(high->value()),
                         count->value());
-  const Term offset = terms_.Times(terms_.Apply(Op::SUBTRACT, {x, low}), count->value());
-  const Term below = terms_.Apply(Op::FLOOR_DIVIDE, {offset, terms_.Constant(width)});
+  const std::int64_t common = std::gcd(width, count->value());
+  const Term above = low->value() == 0 ? x : terms_.Apply(Op::SUBTRACT, {x, low});
+  const Term below = Divided(terms_, terms_.Times(above, count->value() / common),
+                             terms_.Constant(width / common), Rounding::kDown);
   return Bucketed(terms_, x, low->value(), high->value(), kHighest, count->value(), below);
 }
 

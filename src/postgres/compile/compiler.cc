@@ -11,7 +11,8 @@ Compiler::Compiler(const Snapshot& snapshot, const Request& request, CompileOpti
       arena_(NewArena()),
       terms_(arena_),
       options_(options),
-      per_entity_(request.per_entity) {
+      grain_(request.per_entity ? pb::Cuboid::ENTITIES : pb::Cuboid::FACTS) {
+  if (request.part_keys != NIL) grain_ = pb::Cuboid::ENTITY_PARTS;
   if (request.entity != InvalidAttrNumber && table_.description().schema().entity().name() !=
                                                  get_attname(relation_, request.entity, false)) {
     Raise(ERRCODE_T_R_SERIALIZATION_FAILURE,
@@ -21,10 +22,14 @@ Compiler::Compiler(const Snapshot& snapshot, const Request& request, CompileOpti
   }
 }
 
+void Compiler::SetLookup(const JoinPass& pass) {
+  passes_[static_cast<std::size_t>(pass.varno - kFirstJoinedVarno)] = &pass;
+}
+
 void Compiler::SetPasses(std::span<const JoinPass* const> passes) {
-  passes_ = passes;
   weight_ = nullptr;
   for (const JoinPass* pass : passes) {
+    SetLookup(*pass);
     if (pass->weight == nullptr) continue;
     weight_ = weight_ == nullptr ? pass->weight
                                  : terms_.Apply(pb::Expr::MULTIPLY, {weight_, pass->weight});
@@ -33,7 +38,7 @@ void Compiler::SetPasses(std::span<const JoinPass* const> passes) {
 
 pb::Cuboid& Compiler::NewCuboid() {
   auto& cuboid = NewMessage<pb::Cuboid>(arena_);
-  cuboid.set_grain(per_entity_ ? pb::Cuboid::ENTITIES : pb::Cuboid::FACTS);
+  cuboid.set_grain(grain_);
   const Term filter = terms_.All(guards_);
   if (!IsTrue(filter)) cuboid.unsafe_arena_set_allocated_filter(Shared(filter));
   return cuboid;
@@ -42,6 +47,8 @@ pb::Cuboid& Compiler::NewCuboid() {
 Outcome Compiler::Send(pb::Cuboid& cuboid, bool plan_only) {
   CheckLimits(cuboid);
   AddEntityAggregates(cuboid);
+  if (largest_probed_ != nullptr && cuboid.ByteSizeLong() > kMaxRequestBytes)
+    RefuseInputs(largest_probed_, most_probed_);
   const Outcome outcome = snapshot_.Run(table_, cuboid, plan_only);
   for (const auto& [number, entry] : std::views::enumerate(entity_aggregates_)) {
     Shared(entry.leaf)->set_value(number);

@@ -39,6 +39,7 @@ struct CompileOptions {
 
 // The rows of a joined table that one request covers. Each has its own value of `index`.
 struct JoinPass {
+  int varno = 0;
   Term index = nullptr;
   Vector<Value> codes;
   Vector<Input> fields;
@@ -64,6 +65,21 @@ class Compiler {
     return result;
   }
 
+  // `body` compiles for all the facts, whatever is assumed and whatever the request's rows are.
+  template <class Body>
+  auto OverFacts(Body body) {
+    Vector<Term> guards = std::exchange(guards_, {});
+    const pb::Cuboid::Grain grain = std::exchange(grain_, pb::Cuboid::FACTS);
+    const Stage stage = std::exchange(stage_, Stage::kEntity);
+    auto result = body();
+    guards_ = std::move(guards);
+    grain_ = grain;
+    stage_ = stage;
+    return result;
+  }
+  // Divides entities into the request's parts, if it has any. Call it once the look-ups are set.
+  void Split(const Request& request);
+
   // A cuboid over the rows that are assumed.
   pb::Cuboid& NewCuboid();
   // Adds the entity aggregates, and runs it. Only a failure is left to the caller.
@@ -77,10 +93,12 @@ class Compiler {
   const query::AnswerTable& Probe(std::span<const Term> keys, const pb::TopN* top = nullptr);
   [[nodiscard]] std::span<const pb::RunReply* const> reports() const { return reports_; }
 
-  // One for each joined table.
+  // Every joined table needs a pass, by one or the other, before its columns are read.
+  void SetLookup(const JoinPass& pass);
   void SetPasses(std::span<const JoinPass* const> passes);
   [[nodiscard]] Term weight() const { return weight_; }
   [[nodiscard]] bool may_probe() const { return options_.may_probe; }
+  [[nodiscard]] bool is_cautious() const { return options_.cautious; }
   [[nodiscard]] bool signs_zeros() const { return options_.signs_zeros; }
   [[nodiscard]] bool blocked() const { return blocked_; }
   Terms& terms() { return terms_; }
@@ -90,7 +108,10 @@ class Compiler {
     Term numerator;
     Term denominator;
   };
+  // The order in which the engine wants entity aggregates.
+  enum class Stage : std::uint8_t { kEntity, kSplit, kPart };
   struct EntityLeaf {
+    Stage stage;
     pb::Aggregate* aggregate;
     Term leaf;
   };
@@ -122,8 +143,11 @@ class Compiler {
 
   // entity_aggregates.cc
   Operand EntityValue(const Aggref& call);
+  Operand CountWithin(const Aggref& call, const RangeCount& range);
+  Term FilterOf(const Aggref& call);
   Operand NewEntityValue(const Aggref& call, Term filter);
   Term EntityAggregate(pb::Aggregate::Function function, Term argument, Term filter);
+  Term AddEntityLeaf(Stage stage, pb::Aggregate* aggregate, bool is_double);
   Term EntityHas(Term filter);
   Operand WideEntitySum(const Aggref& call, const Limbs& limbs, Term filter);
   std::optional<Operand> EntityFlag(Statistic statistic, const Filtered& parts, Term filter);
@@ -148,6 +172,7 @@ class Compiler {
   Operand Tabulate(Node* node);
   const Tabulation* OverMembers(Node* node, Var& level);
   const Tabulation& OverProbedRows(Node* node);
+  [[noreturn]] void RefuseInputs(Node* node, std::size_t inputs) const;
   const query::AnswerTable& ProbeInputs(Node* node, std::span<const Term> keys);
   void CollectInputs(Node* node, bool is_lazy, List*& inputs, Vector<Operand>& operands);
 
@@ -172,10 +197,14 @@ class Compiler {
   google::protobuf::Arena* arena_;
   Terms terms_;
   CompileOptions options_;
-  bool per_entity_;
+  pb::Cuboid::Grain grain_;
+  Stage stage_ = Stage::kEntity;  // Of the entity aggregates that are being added.
+  Term part_filter_ = nullptr;
+  Node* largest_probed_ = nullptr;  // The expression with the most inputs, and their number.
+  std::size_t most_probed_ = 0;
   bool blocked_ = false;
   bool overflowed_ = false;
-  std::span<const JoinPass* const> passes_;
+  std::array<const JoinPass*, kMaxJoinedTables> passes_{};
   Term weight_ = nullptr;
   Vector<Term> guards_;
   Vector<EntityLeaf> entity_aggregates_;

@@ -58,14 +58,6 @@ pb::ValueSet Matching(const Operand& operand, Comparison comparison, Datum const
   return RangeSet(from, to - 1);
 }
 
-// A date as the timestamp of its midnight.
-Operand AsTimestamp(Terms& terms, const Operand& operand) {
-  if (operand.form != Form::kDate) return operand;
-  const Term days =
-      terms.Apply(pb::Expr::SUBTRACT, {operand.term, terms.Constant(kDaysBefore2000)});
-  return {.term = terms.Times(days, USECS_PER_DAY), .type = TIMESTAMPOID};
-}
-
 // What a LIKE pattern requires at the start, if it allows anything after that.
 std::optional<std::string_view> PrefixOf(std::string_view pattern) {
   const std::size_t wildcard = pattern.find_first_of("%_\\");
@@ -193,7 +185,11 @@ std::optional<pb::ValueSet> Satisfying(const OpExpr& test, const Operand& operan
 
 Term Compiler::CompareOperands(Comparison comparison, Operand left, Operand right, Oid collation) {
   std::array sides{left, right};
-  if ((options_.cautious && left.scale != right.scale) || !Unify(terms_, sides, collation))
+  const bool shares_labels = (comparison == kEqual || comparison == kUnequal) &&
+                             left.labels != nullptr && left.labels == right.labels &&
+                             left.form == right.form;
+  if ((options_.cautious && left.scale != right.scale) ||
+      (!shares_labels && !Unify(terms_, sides, collation)))
     return nullptr;
   const Term a = sides[0].term;
   const Term b = sides[1].term;

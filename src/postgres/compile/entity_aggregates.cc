@@ -5,21 +5,63 @@
 
 namespace shellcube::postgres {
 
+void Compiler::Split(const Request& request) {
+  if (request.part_keys == NIL) return;
+  pb::Aggregate* parts = OverFacts([&] {
+    part_filter_ = Condition(Conjunction(request.part_filter));
+    pb::Aggregate* aggregate = NewAggregate(arena_, pb::Aggregate::PARTS, {}, part_filter_);
+    for (Node* key : Each(request.part_keys)) {
+      const Operand operand = Assuming(part_filter_, [&] { return ValueOf(key); });
+      aggregate->mutable_args()->UnsafeArenaAddAllocated(Shared(GroupingTerm(terms_, operand)));
+    }
+    return aggregate;
+  });
+  AddEntityLeaf(Stage::kSplit, parts, false);
+}
+
+Term Compiler::FilterOf(const Aggref& call) {
+  return call.aggfilter != nullptr ? Condition(AsNode(call.aggfilter)) : terms_.Truth(true);
+}
+
 Operand Compiler::EntityValue(const Aggref& call) {
+  if (const std::optional<RangeCount> range = RangeOf(call)) return CountWithin(call, *range);
   for (const auto& [known, operand] : known_aggregates_) {
     if (equal(known, &call)) return operand;
   }
-  // It ranges over all of the entity's facts, whatever is assumed of the row that uses it.
-  Vector<Term> guards = std::exchange(guards_, {});
-  const bool per_entity = std::exchange(per_entity_, false);
-  const Term filter =
-      call.aggfilter != nullptr ? Condition(AsNode(call.aggfilter)) : terms_.Truth(true);
-  Operand operand = Assuming(filter, [&] { return NewEntityValue(call, filter); });
-  guards_ = std::move(guards);
-  per_entity_ = per_entity;
+  Operand operand = OverFacts([&] {
+    if (IsOfPart(call)) {
+      stage_ = Stage::kPart;
+      guards_.push_back(part_filter_);
+    }
+    const Term filter = FilterOf(call);
+    return Assuming(filter, [&] { return NewEntityValue(call, filter); });
+  });
   operand.type = call.aggtype;
   known_aggregates_.push_back({.call = &call, .operand = operand});
   return operand;
+}
+
+// The planner allows only types that Unify can't fail on.
+Operand Compiler::CountWithin(const Aggref& call, const RangeCount& range) {
+  Term filter = nullptr;
+  Vector<Operand> sides{OverFacts([&] {
+    filter = FilterOf(call);
+    return Assuming(filter, [&] { return ValueOf(ArgumentOf(call)); });
+  })};
+  for (Node* bound : {range.low.value, range.high.value}) {
+    if (bound != nullptr) sides.push_back(ValueOf(bound));
+  }
+  if (std::ranges::contains(sides, TIMESTAMPOID, &Operand::type)) {
+    for (Operand& side : sides) side = AsTimestamp(terms_, side);
+  }
+  Unify(terms_, sides, call.inputcollid);
+  const Term count = terms_.Apply(
+      pb::Expr::COUNT_WITHIN,
+      {OverFacts([&] { return EntityAggregate(pb::Aggregate::LIST, sides[0].term, filter); }),
+       range.low.value != nullptr ? sides[1].term : terms_.Constant(kLowest),
+       range.high.value != nullptr ? sides.back().term : terms_.Constant(kHighest)});
+  Shared(count)->set_value((range.low.is_open ? 1 : 0) | (range.high.is_open ? 2 : 0));
+  return {.term = count, .type = INT8OID};
 }
 
 Operand Compiler::NewEntityValue(const Aggref& call, Term filter) {
@@ -49,6 +91,10 @@ Operand Compiler::NewEntityValue(const Aggref& call, Term filter) {
     return WideEntitySum(call, *limbs, filter);
   }
   Operand operand = ValueOf(argument);
+  if (call.aggfnoid == F_ANY_VALUE && operand.form == Form::kLabel) {
+    operand.term = EntityAggregate(pb::Aggregate::MIN, operand.term, filter);
+    return operand;
+  }
   if (statistic == Statistic::kMin) return EntityExtreme(pb::Aggregate::MIN, operand, filter);
   if (statistic == Statistic::kMax) return EntityExtreme(pb::Aggregate::MAX, operand, filter);
   if (statistic == Statistic::kCount) {
@@ -105,11 +151,11 @@ Operand Compiler::WideEntitySum(const Aggref& call, const Limbs& limbs, Term fil
   }
   if (limbs.special != nullptr)
     keys.push_back(EntityAggregate(pb::Aggregate::SUM, limbs.special, filter));
-  Vector<Term> guards = std::exchange(guards_, {});
-  per_entity_ = true;
-  const query::AnswerTable& found = ProbeInputs(AsNode(Shallow(&call)), keys);
-  per_entity_ = false;
-  guards_ = std::move(guards);
+  const auto grain = stage_ == Stage::kPart ? pb::Cuboid::ENTITY_PARTS : pb::Cuboid::ENTITIES;
+  const query::AnswerTable& found = *OverFacts([&] {
+    grain_ = grain;
+    return &ProbeInputs(AsNode(Shallow(&call)), keys);
+  });
 
   table.from.resize(found.rows);
   table.index = terms_.Combination(keys, found.keys, table.from);
@@ -151,19 +197,24 @@ std::optional<Operand> Compiler::EntityFlag(Statistic statistic, const Filtered&
 
 Term Compiler::EntityAggregate(pb::Aggregate::Function function, Term argument, Term filter) {
   pb::Aggregate* aggregate = NewAggregate(arena_, function, {argument}, filter);
+  const bool counts = function == pb::Aggregate::COUNT || function == pb::Aggregate::COUNT_DISTINCT;
+  return AddEntityLeaf(stage_, aggregate, !counts && argument->is_double());
+}
+
+Term Compiler::AddEntityLeaf(Stage stage, pb::Aggregate* aggregate, bool is_double) {
   auto& alone = NewMessage<pb::Cuboid>(arena_);
   alone.mutable_entity_aggregates()->UnsafeArenaAddAllocated(aggregate);
   CheckLimits(alone);
-  for (const auto& [known, leaf] : entity_aggregates_) {
-    if (known->function() == function && query::SameExpr(known->filter(), aggregate->filter()) &&
-        std::ranges::equal(known->args(), aggregate->args(), query::SameExpr)) {
-      return leaf;
+  for (const EntityLeaf& known : entity_aggregates_) {
+    if (known.stage == stage && known.aggregate->function() == aggregate->function() &&
+        query::SameExpr(known.aggregate->filter(), aggregate->filter()) &&
+        std::ranges::equal(known.aggregate->args(), aggregate->args(), query::SameExpr)) {
+      return known.leaf;
     }
   }
-  const bool counts = function == pb::Aggregate::COUNT || function == pb::Aggregate::COUNT_DISTINCT;
-  const Term leaf = terms_.Leaf(pb::Expr::ENTITY_AGGREGATE, std::ssize(entity_aggregates_),
-                                !counts && argument->is_double());
-  entity_aggregates_.push_back({.aggregate = aggregate, .leaf = leaf});
+  const Term leaf =
+      terms_.Leaf(pb::Expr::ENTITY_AGGREGATE, std::ssize(entity_aggregates_), is_double);
+  entity_aggregates_.push_back({.stage = stage, .aggregate = aggregate, .leaf = leaf});
   return leaf;
 }
 
@@ -188,12 +239,16 @@ void Compiler::AddEntityAggregates(pb::Cuboid& cuboid) {
   std::ranges::for_each(cuboid.keys(), mark);
   std::ranges::for_each(cuboid.aggregates(), mark_inputs);
   for (std::size_t i = used.size(); i-- > 0;) {
+    if (entity_aggregates_[i].stage == Stage::kSplit)
+      used[i] = cuboid.grain() == pb::Cuboid::ENTITY_PARTS ? 1 : 0;
     if (used[i] != 0) mark_inputs(*entity_aggregates_[i].aggregate);
   }
-  for (const auto& [is_used, entry] : std::views::zip(used, entity_aggregates_)) {
-    if (is_used == 0) continue;
-    Shared(entry.leaf)->set_value(cuboid.entity_aggregates_size());
-    cuboid.mutable_entity_aggregates()->UnsafeArenaAddAllocated(entry.aggregate);
+  for (const Stage stage : {Stage::kEntity, Stage::kSplit, Stage::kPart}) {
+    for (const auto& [is_used, entry] : std::views::zip(used, entity_aggregates_)) {
+      if (is_used == 0 || entry.stage != stage) continue;
+      Shared(entry.leaf)->set_value(cuboid.entity_aggregates_size());
+      cuboid.mutable_entity_aggregates()->UnsafeArenaAddAllocated(entry.aggregate);
+    }
   }
 }
 

@@ -95,7 +95,8 @@ class Groups {
   }
 
   // Ranks let the cluster cut an answer that is ordered by a label, or whose ties a label settles.
-  // They cost a pass over its dictionary, which is as much as the whole answer if it is the only key.
+  // They cost a pass over its dictionary, which is as much as the whole answer if it is the only
+  // key.
   [[nodiscard]] bool DeservesRanks(int key) const {
     const int keys = list_length(request_.keys);
     if (request_.limit == NIL || keys < 2) return false;
@@ -116,11 +117,18 @@ class Groups {
 
   bool AddHaving(Node* condition) {
     const OpExpr* test = BinaryOperation(condition);
-    const auto* column = test != nullptr ? As<Var>(Nth(test->args, 0)) : nullptr;
+    if (test != nullptr && IsA(Nth(test->args, 0), Const)) test = Commuted(*test);
+    if (test == nullptr) return false;
+    // Some tools write count(*) > 2.0.
+    const auto* cast = As<FuncExpr>(Nth(test->args, 0));
+    const bool is_cast =
+        cast != nullptr && (cast->funcid == F_NUMERIC_INT8 || cast->funcid == F_NUMERIC_INT4);
+    const auto* column = As<Var>(Nth(is_cast ? cast->args : test->args, 0));
     if (column == nullptr) return false;
     const Output& output = outputs_[static_cast<std::size_t>(column->varattno - 1)];
     if (!output.aggregate || output.divisor) return false;
-    const std::optional<pb::ValueSet> set = Satisfying(*test, output.operand);
+    const std::optional<pb::ValueSet> set = Satisfying(
+        *test, is_cast ? Operand{.type = NUMERICOID, .form = Form::kNumeric} : output.operand);
     if (!set || !IsAlikeBeyondEnds(*set)) return false;
     pb::Having& having = *cuboid_.add_having();
     having.set_aggregate(static_cast<std::uint32_t>(*output.aggregate));
@@ -157,7 +165,8 @@ class Groups {
     });
     SortGroupClause newest_first{};
     newest_first.reverse_sort = true;
-    for (const int key : keys) AddOrder(*cuboid_.mutable_top(), wanted, newest_first).set_index(key);
+    for (const int key : keys)
+      AddOrder(*cuboid_.mutable_top(), wanted, newest_first).set_index(key);
   }
 
   Compiler& compiler_;

@@ -24,7 +24,8 @@ struct JoinedRows {
 JoinedRows ReadRows(const Request& request, const JoinedTable& table) {
   const Vector<SqlValue> records = ElementsOf(ConstantValue(table.rows).value_or(0));
   JoinedRows rows{.count = records.size()};
-  for (auto* var : Each<Var>(JoinedVars(request, table))) {
+  for (auto* var : Each<Var>(
+           JoinedVars(AsNode(lappend(RowExpressions(request), request.joins)), table.varno))) {
     Input& field = rows.fields.emplace_back(AsNode(var));
     for (const SqlValue& record : records) {
       bool is_null = false;
@@ -63,20 +64,26 @@ Term AddNullRow(Terms& terms, Term index, JoinedRows& rows, Vector<Value>& codes
 Term Match(Compiler& compiler, const JoinedTable& table, JoinedRows& rows, Vector<Value>& codes) {
   Vector<Term> keys;
   Vector<Vector<Value>> found;
-  for (const auto* test : Each<OpExpr>(table.equalities)) {
-    const Operand operand = compiler.ValueOf(Nth(test->args, 0));
-    Node* joined = Nth(test->args, 1);
+  Vector<std::uint8_t> matches(rows.count, 1);
+  for (const JoinKey key : Each<List>(table.keys) | std::views::transform(UnpackKey)) {
+    const Operand operand = compiler.ValueOf(key.facts);
     keys.push_back(operand.term);
     found.emplace_back();
-    for (const SqlValue& value : rows.Evaluate(joined)) {
-      found.back().push_back(value ? Find(operand, *value, exprType(joined)) : Value());
+    for (std::size_t row = 0; const SqlValue& value : rows.Evaluate(key.joined)) {
+      found.back().push_back(value ? Find(operand, *value, exprType(key.joined)) : Value());
+      if (!found.back().back() && (value || !key.matches_null)) matches[row] = 0;
+      ++row;
+    }
+    // A NULL code stands for no match, and a combination of two keys has none.
+    if (key.matches_null && list_length(table.keys) == 1) {
+      keys.push_back(compiler.terms().Constant(0));
+      found.emplace_back(rows.count, 0);
     }
   }
   Vector<std::size_t> matching;
   auto& columns = *Own<std::vector<Column>>(keys.size());
   for (std::size_t row = 0; row < rows.count; ++row) {
-    if (!std::ranges::all_of(found, [&](const auto& key) { return key[row].has_value(); }))
-      continue;
+    if (matches[row] == 0) continue;
     matching.push_back(row);
     for (const auto& [column, key] : std::views::zip(columns, found)) column.push_back(key[row]);
   }
@@ -106,7 +113,8 @@ Vector<JoinPass> PlanJoin(Compiler& compiler, const JoinedTable& table, Request&
   JoinedRows rows = ReadRows(request, table);
   List* own = NIL;
   for (Node* condition : Each(std::exchange(request.filter, NIL))) {
-    List*& list = OnlyJoinedTable(condition) == table.varno ? own : request.filter;
+    List*& list =
+        !table.is_lookup && OnlyJoinedTable(condition) == table.varno ? own : request.filter;
     list = lappend(list, condition);
   }
   Vector<Value> codes;
@@ -120,7 +128,8 @@ Vector<JoinPass> PlanJoin(Compiler& compiler, const JoinedTable& table, Request&
 
   Vector<JoinPass> passes;
   for (const Pass& pass : *Own<std::vector<Pass>>(SplitIntoPasses(codes, groups))) {
-    JoinPass& planned = passes.emplace_back(index, Vector<Value>(), rows.Only(pass.rows).fields);
+    JoinPass& planned =
+        passes.emplace_back(table.varno, index, Vector<Value>(), rows.Only(pass.rows).fields);
     Vector<Entry> weights;
     for (const auto& [row, weight] : std::views::zip(pass.rows, pass.weights)) {
       planned.codes.push_back(codes[row]);

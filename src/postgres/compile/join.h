@@ -9,7 +9,8 @@
 
 namespace shellcube::postgres {
 
-// At least one. Takes the conditions on the joined table alone out of `request.filter`.
+// At least one, and for a look-up just one. For any other table, takes the conditions on it alone
+// out of `request.filter`.
 Vector<JoinPass> PlanJoin(Compiler& compiler, const JoinedTable& table, Request& request);
 
 }  // namespace shellcube::postgres

@@ -295,6 +295,13 @@ bool Unify(Terms& terms, std::span<Operand> operands, Oid collation) {
   return FixedForm(operands.front().type) || UnifyListed(terms, operands, collation);
 }
 
+Operand AsTimestamp(Terms& terms, const Operand& operand) {
+  if (operand.form != Form::kDate) return operand;
+  const Term days =
+      terms.Apply(pb::Expr::SUBTRACT, {operand.term, terms.Constant(kDaysBefore2000)});
+  return {.term = terms.Times(days, USECS_PER_DAY), .type = TIMESTAMPOID};
+}
+
 Operand Ordered(Terms& terms, Operand operand) {
   if (operand.form != Form::kLabel) return operand;
   Vector<Entry> entries;

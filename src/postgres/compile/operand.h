@@ -79,6 +79,8 @@ Value Find(const Operand& operand, Datum constant, Oid type);
 
 // Brings operands of one family to one form. Fails for numerics that can't share a scale.
 bool Unify(Terms& terms, std::span<Operand> operands, Oid collation);
+// A date as the timestamp of its midnight. Anything else stays as it is.
+Operand AsTimestamp(Terms& terms, const Operand& operand);
 // The same values in a form that sorts.
 Operand Ordered(Terms& terms, Operand operand);
 // The same values in a form that one term fully describes.

@@ -18,6 +18,39 @@ Chosen AllRows(Compiler& compiler) {
           .rows = total.rows == 0 ? 0 : total.aggregates.front().column.values.front()};
 }
 
+// Whether the value comes before the other, in the order of the engine's values.
+bool Precedes(Value a, Value b, const SortGroupClause& clause) {
+  if (!a || !b) return a != b && !a == clause.nulls_first;
+  return clause.reverse_sort ? a > b : a < b;
+}
+
+// No row that sorts after the `wanted`th of any sample is among the first.
+Term AsGoodAsSample(Compiler& compiler, const Request& request, std::int64_t wanted,
+                    const query::AnswerTable& sample) {
+  Terms& terms = compiler.terms();
+  const auto& clause = *Nth<SortGroupClause>(request.order, 0);
+  const auto position = static_cast<int>(clause.tleSortGroupRef);
+  Node* key = Nth(request.keys, position);
+  if (!IsA(key, Var) || exprType(key) == TEXTOID || ReadsJoinedTable(key) ||
+      std::cmp_greater(wanted, sample.rows))
+    return terms.Truth(true);
+  const auto is_sent = [](Node* earlier) { return !IsA(earlier, Const); };
+  const Column& column = sample.keys[static_cast<std::size_t>(
+      std::ranges::count_if(Each(list_copy_head(request.keys, position)), is_sent))];
+  Vector<Value> values;
+  for (std::size_t row = 0; row < sample.rows; ++row) values.push_back(column[row]);
+  const auto bar = values.begin() + (wanted - 1);
+  std::ranges::nth_element(values, bar, [&](Value a, Value b) { return Precedes(a, b, clause); });
+  const Term term = compiler.ValueOf(key).term;
+  const Value last = *bar;
+  if (!last) return clause.nulls_first ? terms.IsNull(term) : terms.Truth(true);
+  // One more, since -0 and 0 are neighbours that sort as equals.
+  pb::ValueSet set = clause.reverse_sort ? RangeSet(Int128{*last} - 1, kHighest)
+                                         : RangeSet(kLowest, Int128{*last} + 1);
+  set.set_has_null(clause.nulls_first);
+  return terms.InSet(term, set);
+}
+
 // The first rows have one of the first values of the first sort key.
 Chosen LeadingRows(Compiler& compiler, const Request& request, std::int64_t wanted) {
   Terms& terms = compiler.terms();
@@ -34,10 +67,8 @@ Chosen LeadingRows(Compiler& compiler, const Request& request, std::int64_t want
   for (std::size_t row = 0; row < first.rows; ++row) {
     counts.emplace_back(first.keys.front()[row], first.aggregates.front().column.values[row]);
   }
-  std::ranges::sort(counts, [&](const auto& a, const auto& b) {
-    if (!a.first || !b.first) return a.first != b.first && !a.first == clause.nulls_first;
-    return clause.reverse_sort ? a.first > b.first : a.first < b.first;
-  });
+  std::ranges::sort(
+      counts, [&](const auto& a, const auto& b) { return Precedes(a.first, b.first, clause); });
   Vector<Value> values;
   std::int64_t rows = 0;
   for (const auto& [value, count] : counts) {
@@ -96,10 +127,16 @@ Batch CompileRows(Compiler& compiler, const Request& request) {
     return first;
 
   // Counting is quick, and fetching rows only to refuse them is not.
-  const Chosen chosen =
-      wanted && request.order != NIL ? LeadingRows(compiler, request, *wanted) : AllRows(compiler);
-  if (chosen.rows > limit) Refuse(request, chosen.rows, limit);
-  return compiler.Assuming(chosen.condition, [&] { return Columns(compiler, request, limit + 1); });
+  const bool is_top = wanted && request.order != NIL;
+  const Term bar =
+      is_top ? AsGoodAsSample(compiler, request, *wanted, first.outcome.answer->tables.front())
+             : compiler.terms().Truth(true);
+  return compiler.Assuming(bar, [&] {
+    const Chosen chosen = is_top ? LeadingRows(compiler, request, *wanted) : AllRows(compiler);
+    if (chosen.rows > limit) Refuse(request, chosen.rows, limit);
+    return compiler.Assuming(chosen.condition,
+                             [&] { return Columns(compiler, request, limit + 1); });
+  });
 }
 
 }  // namespace shellcube::postgres

@@ -24,10 +24,32 @@ Output Aggregates::Sum(const Call& call) {
   if (const auto parts = call.distinct() ? std::nullopt : compiler_.QuotientOf(call.argument)) {
     return LimbTotal(*parts, call.filter);
   }
+  if (const auto product = ProductTotal(call)) return product->first;
   const Operand operand = compiler_.ValueOf(call.argument);
   const Output sum = SumOf(call, operand);
   if (operand.form != Form::kDouble) return sum;
   return WithSignedZero(sum, cuboid_.aggregates_size() - 1, operand.term, call.filter);
+}
+
+std::optional<std::pair<Output, Term>> Aggregates::ProductTotal(const Call& call) {
+  const OpExpr* product = BinaryOperation(call.argument);
+  if (!compiler_.is_cautious() || product == nullptr || product->opfuncid != F_NUMERIC_MUL ||
+      call.distinct() || compiler_.weight() != nullptr) {
+    return std::nullopt;
+  }
+  const Operand a = compiler_.ValueOf(Nth(product->args, 0));
+  const Operand b = compiler_.ValueOf(Nth(product->args, 1));
+  const auto is_plain = [](const Operand& side) {
+    return side.form == Form::kNumeric && side.shown_scale == nullptr;
+  };
+  if (!is_plain(a) || !is_plain(b)) return std::nullopt;
+  const Reader* reader =
+      NewReader([sum = Add(pb::Aggregate::SUM_OF_PRODUCTS, {a.term, b.term}, call.filter),
+                 scale = a.scale + b.scale](const Row& row) {
+        return row.IsNull(sum) ? SqlValue() : row.NumericAt(sum, scale);
+      });
+  return std::pair(Output{.reader = reader},
+                   terms_.All({{call.filter, terms_.IsNotNull(a.term), terms_.IsNotNull(b.term)}}));
 }
 
 // An exact sum has one zero. PostgreSQL's is -0 if all its inputs are, and then so is their
@@ -184,6 +206,9 @@ Output Aggregates::Average(const Call& call) {
   if (const auto parts = call.distinct() ? std::nullopt : compiler_.QuotientOf(call.argument)) {
     output = LimbTotal(*parts, call.filter);
     count = AddInputCount(parts->shown, call.filter);
+  } else if (const auto product = ProductTotal(call)) {
+    output = product->first;
+    count = AddCount(nullptr, product->second, false);
   } else {
     const Operand operand = compiler_.ValueOf(call.argument);
     output = SumOf(call, operand);

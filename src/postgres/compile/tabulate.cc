@@ -107,6 +107,17 @@ void Compiler::CollectInputs(Node* node, bool is_lazy, List*& inputs, Vector<Ope
   });
 }
 
+void Compiler::RefuseInputs(Node* node, std::size_t inputs) const {
+  Raise(ERRCODE_PROGRAM_LIMIT_EXCEEDED,
+        psprintf("%s would have to be evaluated for %zu different inputs, which is too many to "
+                 "send to the nodes",
+                 Describe(relation_, node), inputs),
+        options_.cautious
+            ? "Some of its numbers need more than 64 bits. Cast them to double precision, or "
+              "narrow the filter."
+            : "Narrow the filter, round the inputs, or cast them to double precision.");
+}
+
 const query::AnswerTable& Compiler::ProbeInputs(Node* node, std::span<const Term> keys) {
   ProbeContext probe{.relation = relation_, .expression = node};
   ErrorContextCallback naming{
@@ -114,11 +125,11 @@ const query::AnswerTable& Compiler::ProbeInputs(Node* node, std::span<const Term
   error_context_stack = &naming;
   const query::AnswerTable& found = Probe(keys);
   error_context_stack = naming.previous;
-  if (found.rows > kMaxProbedRows) {
-    Raise(ERRCODE_PROGRAM_LIMIT_EXCEEDED,
-          psprintf("%s would have to be evaluated for %zu different inputs, and the limit is %zu",
-                   Describe(relation_, node), found.rows, kMaxProbedRows),
-          "Narrow the filter, or round the inputs.");
+  if (found.rows > kMaxProbedRows) RefuseInputs(node, found.rows);
+  // Fewer can't be what makes a request too large.
+  if (found.rows > std::max<std::size_t>(most_probed_, kMaxProbedRows / 100)) {
+    largest_probed_ = node;
+    most_probed_ = found.rows;
   }
   return found;
 }

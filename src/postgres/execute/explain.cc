@@ -51,10 +51,16 @@ void ShowRequest(ExplainState& state, const Request& request) {
   };
   ExplainPropertyText("Table", get_rel_name(request.table), &state);
   if (request.per_entity) ExplainPropertyText("Pushed Input", "one for each entity", &state);
+  show("Split By", request.part_keys);
+  if (request.part_filter != NIL) show("Split Facts", ListOf(Conjunction(request.part_filter)));
   List* equalities = NIL;
-  for (const List* join : Each<List>(request.joins))
-    equalities = list_concat(equalities, UnpackJoin(join).equalities);
-  show("Pushed Join", equalities);
+  for (const List* join : Each<List>(request.joins)) {
+    for (const JoinKey key : Each<List>(UnpackJoin(join).keys) | std::views::transform(UnpackKey)) {
+      equalities = lappend(equalities, psprintf("(%s = %s)", Describe(request.table, key.facts),
+                                                Describe(request.table, key.joined)));
+    }
+  }
+  ShowList(state, "Pushed Join", equalities);
   List* filter = list_difference(request.filter, ListOf(makeBoolConst(true, false)));
   if (filter != NIL) show("Pushed Filter", ListOf(Conjunction(filter)));
   if (request.sets != NIL) {
@@ -83,6 +89,7 @@ void ShowWork(ExplainState& state, const pb::RunReply& sum) {
   count("Bytes Read", work.bytes_read());
   count("Hedges", work.hedges());
   count("Retries", work.retries());
+  if (sum.shares() != 0) count("Shares", sum.shares());
 }
 
 void ShowTimes(ExplainState& state, const pb::RunReply& sum, std::chrono::nanoseconds elapsed) {

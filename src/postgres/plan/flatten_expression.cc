@@ -50,13 +50,15 @@ Node* Flattener::Translate(Node* node, Scope& scope) {
   if (node == nullptr || IsA(node, Const)) return node;
   if (const auto* var = As<Var>(node)) return Column(*var, scope);
   if (IsA(node, Param)) return Lift(node);
-  if (auto* link = As<SubLink>(node)) return Sublink(*link, scope);
+  if (auto* link = As<SubLink>(node)) return Sublink(*link, scope, /*only_truth=*/false);
   if (const auto* choice = As<CaseExpr>(node); choice != nullptr && choice->arg != nullptr) {
     return SearchedCase(*choice, scope);
   }
   if (const auto* call = As<Aggref>(node)) {
     if (!scope.aggregated || call->agglevelsup != 0) return Refuse("an outer aggregate", node);
-    return EntityAggregate(TranslateParts(*call, scope), *scope.aggregated);
+    Aggref* translated = TranslateParts(*call, scope);
+    PartScanOf(*translated) = scope.split_scan;
+    return EntityAggregate(translated, *scope.aggregated);
   }
   if (const auto* call = As<WindowFunc>(node)) return EntityWindow(*call, scope);
   if (IsA(node, GroupingFunc)) return Refuse("GROUPING in a subquery", node);
@@ -64,7 +66,14 @@ Node* Flattener::Translate(Node* node, Scope& scope) {
 }
 
 List* Flattener::TranslateConjuncts(Node* condition, Scope& scope) {
-  return Conjuncts(Translate(condition, scope));
+  List* translated = NIL;
+  for (Node* part : Each(Conjuncts(condition))) {
+    auto* link = As<SubLink>(part);
+    translated = list_concat(translated,
+                             Conjuncts(link != nullptr ? Sublink(*link, scope, /*only_truth=*/true)
+                                                       : Translate(part, scope)));
+  }
+  return translated;
 }
 
 Node* Flattener::Column(const Var& var, Scope& scope) {
@@ -79,18 +88,28 @@ Node* Flattener::Column(const Var& var, Scope& scope) {
   const RangeTblEntry& entry = *rt_fetch(var.varno, owner->query->rtable);
   const int position = var.varattno - 1;
   if (entry.rtekind == RTE_JOIN) return Translate(Nth(entry.joinaliasvars, position), *owner);
-  if (entry.rtekind == RTE_GROUP) return Translate(Nth(entry.groupexprs, position), *owner);
+  if (entry.rtekind == RTE_GROUP)
+    return PartKey(*owner, Translate(Nth(entry.groupexprs, position), *owner));
 
   const Binding& binding = owner->bindings[var.varno];
   Node* value = binding.entity;
   if (binding.varno != 0) {
     value = AsNode(WithVarno(var, binding.varno));
   } else if (binding.inner != nullptr) {
-    const TargetEntry* target = get_tle_by_resno(binding.inner->query->targetList, var.varattno);
-    value = Translate(AsNode(target->expr), *binding.inner);
+    value = OutputColumn(*binding.inner, var.varattno);
   }
   if (value == nullptr) return Refuse("a column of another table", AsNode(column));
-  return binding.present != nullptr ? Choice(binding.present, value, NullLike(value)) : value;
+  if (IsJoined(binding.varno)) {
+    JoinedEntry& joined = Joined(binding.varno);
+    if (joined.is_resolved && joined.table.is_lookup)
+      RequireUnique(joined, joined.table.conditions);
+  }
+  if (binding.present != nullptr) value = Choice(binding.present, value, NullLike(value));
+  const auto is_only_tested = [&](int varno) {
+    return std::ranges::contains(tested_scans_, varno);
+  };
+  if (tested_scans_.empty() || !ReadsScan(value, is_only_tested)) return value;
+  return Refuse("a join of facts to facts", value);
 }
 
 Node* Flattener::SearchedCase(const CaseExpr& choice, Scope& scope) {
@@ -124,7 +143,12 @@ Node* Flattener::EntityAggregate(Aggref* call, const Rows& rows) {
   List* filter = list_concat_copy(rows.filter, Conjuncts(call->aggfilter));
   call->aggfilter = filter == NIL ? nullptr : AsExpr(Conjunction(filter));
   if (failed()) return AsNode(call);
-  if (rows.per_entity) return Refuse("an aggregate of aggregates for each entity", AsNode(call));
+  if (rows.per_entity || rows.part_keys != NIL)
+    return Refuse("an aggregate of aggregates for each entity", AsNode(call));
+  if (call->aggfnoid == F_COUNT_ && !IsOfPart(*call) &&
+      ReadsOtherFacts(AsNode(filter), rows.varno)) {
+    return CorrelatedCount({.filter = filter, .varno = rows.varno});
+  }
   const std::optional<Statistic> statistic = StatisticOf(*call);
   const bool is_additive = statistic == Statistic::kSum || statistic == Statistic::kAverage;
   if (!statistic || statistic > Statistic::kAverage || (is_additive && call->aggdistinct != NIL) ||
@@ -134,27 +158,6 @@ Node* Flattener::EntityAggregate(Aggref* call, const Rows& rows) {
   return statistic == Statistic::kAverage ? SumOverCount(*call) : AsNode(call);
 }
 
-// An aggregate OVER (PARTITION BY entity) is that entity's aggregate.
-Node* Flattener::EntityWindow(const WindowFunc& call, Scope& scope) {
-  const Query& query = *scope.query;
-  const auto windows = Each<WindowClause>(query.windowClause);
-  const WindowClause& window = **std::ranges::find(windows, call.winref, &WindowClause::winref);
-  if (!scope.aggregated || !call.winagg || window.orderClause != NIL ||
-      (window.frameOptions & FRAMEOPTION_NONDEFAULT) != 0 ||
-      list_length(window.partitionClause) != 1 ||
-      !IsEntity(Translate(get_sortgroupclause_expr(Nth<SortGroupClause>(window.partitionClause, 0),
-                                                   query.targetList),
-                          scope))) {
-    return Refuse(psprintf("%s over a window of facts", get_func_name(call.winfnoid)),
-                  AsNode(Shallow(&call)));
-  }
-  Aggref* aggregate = AggregateCall(call.winfnoid, call.args);
-  aggregate->aggtype = call.wintype;
-  aggregate->aggcollid = call.wincollid;
-  aggregate->aggfilter = call.aggfilter;
-  return EntityAggregate(TranslateParts(*aggregate, scope), *scope.aggregated);
-}
-
 bool Flattener::IsEntity(Node* translated) {
   const auto* var = As<Var>(translated);
   if (var == nullptr || IsJoined(var->varno)) return false;
@@ -162,31 +165,52 @@ bool Flattener::IsEntity(Node* translated) {
   return var->varattno == entity_;
 }
 
+// An entity is never NULL, so every kind of equality will do.
 std::optional<std::pair<int, int>> Flattener::Tie(Node* condition) {
-  const OpExpr* test = BinaryOperation(condition);
-  if (test == nullptr || !IsEntity(Nth(test->args, 1)) || !IsEntity(Nth(test->args, 0)) ||
-      BuiltinOperatorName(test->opno) != "=") {
-    return std::nullopt;
+  if (const auto* test = As<BooleanTest>(condition);
+      test != nullptr && test->booltesttype == IS_NOT_FALSE) {
+    return Tie(AsNode(test->arg));
   }
-  return std::pair(Nth<Var>(test->args, 0)->varno, Nth<Var>(test->args, 1)->varno);
+  const std::optional<Equality> equality = AsEquality(condition);
+  const List* sides = equality ? equality->test->args : NIL;
+  if (sides == NIL || !IsEntity(Nth(sides, 1)) || !IsEntity(Nth(sides, 0))) return std::nullopt;
+  return std::pair(Nth<Var>(sides, 0)->varno, Nth<Var>(sides, 1)->varno);
 }
 
-List* Flattener::WithoutTies(const List* conditions, int first_varno, const char* obstacle) {
-  List* rest = NIL;
-  for (Node* condition : Each(conditions)) {
+Node* Flattener::TakeTie(List*& conditions, int first_varno) {
+  Node* taken = nullptr;
+  for (Node* condition : Each(std::exchange(conditions, NIL))) {
     const auto tie = Tie(condition);
-    if (!tie || (tie->first < first_varno) == (tie->second < first_varno)) {
-      rest = lappend(rest, condition);
+    if (tie && (tie->first < first_varno) != (tie->second < first_varno)) {
+      taken = condition;
+    } else {
+      conditions = lappend(conditions, condition);
     }
   }
-  if (list_length(rest) == list_length(conditions)) Refuse(obstacle);
-  return rest;
+  return taken;
+}
+
+bool Flattener::ReadsScan(Node* translated, absl::FunctionRef<bool(int)> test) {
+  const auto reads = [&](Node* part) { return ReadsScan(part, test); };
+  if (translated == nullptr) return false;
+  if (auto* call = As<Aggref>(translated)) {
+    return (IsOfPart(*call) && test(PartScanOf(*call))) || reads(AsNode(call->aggdirectargs));
+  }
+  const auto* var = As<Var>(translated);
+  if (var == nullptr) return AnyChild(translated, reads);
+  if (!IsJoined(var->varno)) return test(var->varno) && !IsEntity(translated);
+  const JoinedEntry& joined = Joined(var->varno);
+  if (!joined.is_resolved || !joined.table.is_lookup) return test(var->varno);
+  return std::ranges::any_of(Each<List>(joined.table.keys),
+                             [&](const List* key) { return reads(UnpackKey(key).facts); });
+}
+
+bool Flattener::ReadsFactsOf(Node* translated, int varno) {
+  return ReadsScan(translated, [=](int scan) { return scan == varno; });
 }
 
 bool Flattener::ReadsOtherFacts(Node* translated, int varno) {
-  if (const auto* var = As<Var>(translated)) return var->varno != varno && !IsEntity(translated);
-  return !IsA(translated, Aggref) &&
-         AnyChild(translated, [&](Node* child) { return ReadsOtherFacts(child, varno); });
+  return ReadsScan(translated, [=](int scan) { return scan != varno; });
 }
 
 Node* Flattener::Unify(Node* expression) {

@@ -1,5 +1,6 @@
 // Subqueries in expressions. One that is tied to the entity becomes a test of that entity's
-// aggregates. Any other is left for PostgreSQL to run once, and its result is an argument.
+// aggregates. Any other is left for PostgreSQL to run once, and its result is an argument or a
+// table to look facts up in.
 #include "postgres/plan/flattener.h"
 #include "postgres/plan/tables.h"
 
@@ -7,11 +8,6 @@ namespace shellcube::postgres {
 namespace {
 
 constexpr const char* kCorrelated = "a subquery that is correlated by more than the entity";
-
-bool IsLiftable(Node* subquery, const Scope& scope) {
-  if (scope.outer != nullptr) return !ReachesOut(subquery);
-  return !contain_vars_of_level(subquery, 1);
-}
 
 // EXISTS ignores any positive constant LIMIT.
 Query* WithoutIdleLimit(Query* query) {
@@ -24,108 +20,104 @@ Query* WithoutIdleLimit(Query* query) {
   return unlimited;
 }
 
+// For x op ANY (subquery): SELECT FROM (subquery) WHERE x op its columns. ALL looks for the
+// opposite.
+Query* RowsThatDecide(const SubLink& link, BoolTestType truth) {
+  Query* subquery = As<Query>(Copy(link.subselect));
+  IncrementVarSublevelsUp(AsNode(subquery), 1, 1);
+  Query* query = SelectFromSubquery(subquery);
+  const auto with_columns = [&](this auto self, Node* node) -> Node* {
+    const auto* parameter = As<Param>(node);
+    if (parameter == nullptr || parameter->paramkind != PARAM_SUBLINK) {
+      return IsA(node, SubLink) ? node : MapChildren(node, self);
+    }
+    return AsNode(
+        makeVarFromTargetEntry(1, Nth<TargetEntry>(subquery->targetList, parameter->paramid - 1)));
+  };
+  Node* test = Copy(link.testexpr);
+  IncrementVarSublevelsUp(test, 1, 0);
+  test = with_columns(test);
+  List* conditions = NIL;
+  for (Node* part :
+       Each(Conjuncts(link.subLinkType == ALL_SUBLINK ? AsNode(negate_clause(test)) : test))) {
+    conditions = lappend(conditions, truth == IS_TRUE ? part : BooleanTestOf(part, truth));
+  }
+  query->jointree->quals = Conjunction(conditions);
+  return query;
+}
+
 }  // namespace
 
-Node* Flattener::Sublink(SubLink& link, Scope& scope) {
+Node* Flattener::Sublink(SubLink& link, Scope& scope, bool only_truth) {
   const char* obstacle = "a correlated subquery";
+  const bool reads_facts = ReadsFacts(link.subselect);
+  const auto as_cohort = [&] { return Cohort(link, scope, only_truth); };
   std::optional<Node*> result;
-  if (ReadsFacts(link.subselect)) {
-    result = Try([&] { return Cohort(link, scope); });
+  if (reads_facts) {
+    result = Try(as_cohort);
     obstacle = last_refusal_;
   }
-  if (!result && IsLiftable(link.subselect, scope)) {
-    if (link.testexpr == nullptr) return Lift(AsNode(&link));
-    result = ListTest(link, scope);
+  if (Query* lifted = result ? nullptr : AtRoot(*As<Query>(link.subselect), scope.depth)) {
+    SubLink* uncorrelated = Shallow(&link);
+    uncorrelated->subselect = AsNode(lifted);
+    if (link.testexpr == nullptr) return Lift(AsNode(uncorrelated));
+    result = Try([&] { return ListTest(*uncorrelated, scope); });
+    obstacle = last_refusal_;
   }
   if (!result && link.subLinkType == EXISTS_SUBLINK) {
     result = Try([&] { return DecorrelatedExists(link, scope); });
   }
+  if (!result && !reads_facts) result = Try(as_cohort);
   used_subqueries_ = true;
   return result ? *result : Refuse(obstacle, AsNode(&link));
 }
 
-Node* Flattener::Membership(const Rows& rows) {
-  used_subqueries_ = true;
-  if (rows.filter == NIL) return makeBoolConst(true, false);
-  if (rows.per_entity) return IsTrueTest(Conjunction(rows.filter));
-  return Operator(">", EntityAggregate(AggregateCall(F_COUNT_, NIL), rows), BigintConstant(0));
-}
-
-Node* Flattener::Cohort(SubLink& link, Scope& scope) {
+Node* Flattener::Cohort(SubLink& link, Scope& scope, bool only_truth) {
   auto* query = As<Query>(link.subselect);
-  if (link.subLinkType == EXISTS_SUBLINK || link.subLinkType == EXPR_SUBLINK) {
-    if (!ReachesOut(AsNode(query))) return Refuse(kCorrelated);
-    if (link.subLinkType == EXISTS_SUBLINK) query = WithoutIdleLimit(query);
-    return CorrelatedCohort(link.subLinkType, *NewScope(query, &scope));
+  const bool is_correlated = ReachesOut(AsNode(query));
+  if (link.subLinkType == EXISTS_SUBLINK && is_correlated) {
+    return CorrelatedCohort(WithoutIdleLimit(query), scope, Use::kExistence);
   }
+  if (link.subLinkType == EXPR_SUBLINK && is_correlated)
+    return CorrelatedCohort(query, scope, Use::kRows);
+  const bool is_any = link.subLinkType == ANY_SUBLINK;
+  if (!is_any && link.subLinkType != ALL_SUBLINK) return Refuse(kCorrelated);
+
   const OpExpr* test = BinaryOperation(link.testexpr);
-  const bool is_in = link.subLinkType == ANY_SUBLINK;
-  if (test == nullptr || BuiltinOperatorName(test->opno) != (is_in ? "=" : "<>") ||
-      !IsA(Nth(test->args, 1), Param) || !IsEntity(Translate(Nth(test->args, 0), scope))) {
+  Node* found = nullptr;
+  if (test != nullptr && BuiltinOperatorName(test->opno) == (is_any ? "=" : "<>") &&
+      IsA(Nth(test->args, 1), Param) && IsEntity(Translate(Nth(test->args, 0), scope))) {
+    found = Membership(Subquery(*NewScope(query, &scope), Use::kEntities));
+  } else if (test != nullptr && !is_correlated) {
     return Refuse(kCorrelated);
-  }
-  Node* member = Membership(Subquery(*NewScope(query, &scope), /*as_set=*/true));
-  return is_in ? member : AsNode(make_notclause(AsExpr(member)));
-}
-
-Node* Flattener::CorrelatedCohort(SubLinkType type, Scope& inner) {
-  const Query& query = *inner.query;
-  if (!IsPlainSelect(query) || query.setOperations != nullptr) return Refuse(kCorrelated);
-  const int first_varno = next_varno_;
-  Rows rows = From(inner);
-  rows.filter = WithoutTies(rows.filter, first_varno, kCorrelated);
-  if (failed()) return Refuse(kCorrelated);
-
-  Node* exists = nullptr;
-  if (query.groupClause != NIL) {
-    exists = Membership(GroupByEntity(inner, rows));
-  } else if (IsGrouped(query)) {
-    inner.aggregated = rows;
-    exists = IsTrueTest(Conjunction(TranslateConjuncts(query.havingQual, inner)));
-  } else if (rows.per_entity) {
-    exists = Membership(rows);
-  } else if (type == EXISTS_SUBLINK) {
-    return ReadsOtherFacts(Conjunction(rows.filter), rows.varno) ? HasLaterFact(rows)
-                                                                 : Membership(rows);
   } else {
-    return Refuse("a subquery that may return several facts");
+    found = CorrelatedCohort(RowsThatDecide(link, IS_TRUE), scope, Use::kExistence);
+    if (!is_any || !only_truth) {
+      Node* may_be = CorrelatedCohort(RowsThatDecide(link, IS_NOT_FALSE), scope, Use::kExistence);
+      found = Choice(found, found, Choice(may_be, NullLike(found), makeBoolConst(false, false)));
+    }
   }
-  if (type == EXISTS_SUBLINK || failed()) return exists;
-  Node* value = Translate(AsNode(Nth<TargetEntry>(query.targetList, 0)->expr), inner);
-  return Choice(exists, value, NullLike(value));
+  return is_any ? found : Negation(found);
 }
 
-// Some fact has x > y, for an outer y, exactly when the greatest x does.
-Node* Flattener::HasLaterFact(Rows rows) {
-  List* outer = NIL;
-  for (Node* condition : Each(std::exchange(rows.filter, NIL))) {
-    List*& list = ReadsOtherFacts(condition, rows.varno) ? outer : rows.filter;
-    list = lappend(list, condition);
-  }
-  const OpExpr* test = list_length(outer) == 1 ? BinaryOperation(Nth(outer, 0)) : nullptr;
-  if (test == nullptr) return Refuse(kCorrelated);
-  const int side = ReadsOtherFacts(Nth(test->args, 0), rows.varno) ? 1 : 0;
-  Node* own = Nth(test->args, side);
-  const std::string_view name = BuiltinOperatorName(test->opno);
-  const bool is_greater = name == ">" || name == ">=";
-  const Oid function = BuiltinFunction(is_greater == (side == 0) ? "max" : "min", exprType(own));
-  if ((!is_greater && name != "<" && name != "<=") || !OidIsValid(function) ||
-      test->inputcollid != exprCollation(own) || HasVarno(Nth(test->args, 1 - side), rows.varno)) {
-    return Refuse(kCorrelated);
-  }
-  OpExpr* extreme = Shallow(test);
-  extreme->args = list_copy(test->args);
-  list_nth_cell(extreme->args, side)->ptr_value =
-      EntityAggregate(AggregateCall(function, ListOf(own)), rows);
-  return IsTrueTest(AsNode(extreme));
+Node* Flattener::CorrelatedCohort(Query* query, Scope& scope, Use use) {
+  Scope& inner = *NewScope(query, &scope);
+  inner.may_lack_facts = true;
+  const Rows rows = Subquery(inner, use);
+  if (!failed() && rows.tie == nullptr && rows.varno != 0) Refuse(kCorrelated);
+  if (failed()) return Refuse(kCorrelated);
+  if (use == Use::kExistence) return Membership(rows);
+  if (!rows.per_entity) return Refuse("a subquery that may return several facts");
+  Node* value = OutputColumn(inner, 1);
+  return Choice(Membership(rows), value, NullLike(value));
 }
 
 // x IN (SELECT ...) is x = ANY (ARRAY(SELECT ...)), NULLs included.
-Node* Flattener::ListTest(SubLink& link, Scope& scope) {
+Node* Flattener::ListTest(const SubLink& link, Scope& scope) {
   const OpExpr* test = BinaryOperation(link.testexpr);
   const bool any = link.subLinkType == ANY_SUBLINK;
   Node* array = test != nullptr && (any || link.subLinkType == ALL_SUBLINK)
-                    ? ListFrom(As<Query>(Copy(link.subselect)), exprType(Nth(test->args, 1)))
+                    ? ListFrom(As<Query>(link.subselect), exprType(Nth(test->args, 1)))
                     : nullptr;
   if (array == nullptr) return Refuse("a comparison of rows with a subquery");
   return ArrayTest(test->opno, test->inputcollid, any, Translate(Nth(test->args, 0), scope),
@@ -142,21 +134,19 @@ Node* Flattener::DecorrelatedExists(const SubLink& link, Scope& scope) {
   for (Node* condition : Each(conditions)) {
     const OpExpr* test = BinaryOperation(condition);
     if (test == nullptr || !contain_vars_of_level(condition, 1)) continue;
-    const int side = contain_vars_of_level(Nth(test->args, 0), 1) ? 0 : 1;
-    Node* subject = Nth(test->args, side);
-    Node* element = Nth(test->args, 1 - side);
-    const Oid op = side == 0 ? test->opno : get_commutator(test->opno);
+    if (!contain_vars_of_level(Nth(test->args, 0), 1)) test = Commuted(*test);
+    if (test == nullptr || contain_vars_of_level(Nth(test->args, 0), 0)) break;
+    Node* subject = Nth(test->args, 0);
+    Node* element = Nth(test->args, 1);
     query->jointree->quals = Conjunction(list_delete_ptr(list_copy(conditions), condition));
     query->targetList = ListOf(makeTargetEntry(AsExpr(element), 1, pstrdup("element"), false));
     query->sortClause = query->distinctClause = NIL;
-    if (!OidIsValid(op) || contain_vars_of_level(subject, 0) || !IsLiftable(AsNode(query), scope)) {
-      break;
-    }
-    Node* array = ListFrom(query, exprType(element));
+    Query* lifted = AtRoot(*query, scope.depth);
+    Node* array = lifted != nullptr ? ListFrom(lifted, exprType(element)) : nullptr;
     if (array == nullptr) break;
     IncrementVarSublevelsUp(subject, -1, 1);
     return IsTrueTest(
-        ArrayTest(op, test->inputcollid, true, Translate(subject, scope), Lift(array)));
+        ArrayTest(test->opno, test->inputcollid, true, Translate(subject, scope), Lift(array)));
   }
   return Refuse(kCorrelated);
 }

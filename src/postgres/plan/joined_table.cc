@@ -10,46 +10,31 @@ namespace {
 
 bool relies_on_data = false;
 
-// The condition with its joined side second, if the join can be made by looking values up.
-Node* AsEquality(Node* condition, int varno) {
-  const OpExpr* test = BinaryOperation(condition);
-  if (test == nullptr || BuiltinOperatorName(test->opno) != "=") return nullptr;
-  Node* facts = Nth(test->args, 0);
-  Node* joined = Nth(test->args, 1);
-  if (OnlyJoinedTable(facts) == varno) std::swap(facts, joined);
-  const Oid family = ComparisonFamily(exprType(facts));
-  if (OnlyJoinedTable(joined) != varno || ReadsJoinedTable(facts) || !DependsOnFacts(facts) ||
-      !OidIsValid(family) || family == FLOAT8OID || family != ComparisonFamily(exprType(joined)) ||
-      (family == TEXTOID && !SortsBytewise(test->inputcollid))) {
-    return nullptr;
-  }
-  OpExpr* ordered = Shallow(test);
-  ordered->opno = facts == Nth(test->args, 0) ? test->opno : get_commutator(test->opno);
-  ordered->opfuncid = get_opcode(ordered->opno);
-  ordered->args = ListOf(facts, joined);
-  return AsNode(ordered);
+// The same expression in a query of the joined table alone.
+Node* OverSource(Node* node) {
+  const auto* var = As<Var>(node);
+  return var != nullptr ? AsNode(WithVarno(*var, 1)) : MapChildren(node, OverSource);
 }
 
-// The columns that are themselves one side of an equality, as Vars of a query of their table alone.
-List* KeyColumns(const JoinedTable& table, List*& operators) {
-  List* columns = NIL;
-  for (const auto* test : Each<OpExpr>(table.equalities)) {
-    const auto* column = As<Var>(WithoutRelabel(Nth(test->args, 1)));
-    if (column == nullptr) continue;
-    columns = lappend(columns, WithVarno(*column, 1));
-    operators = lappend_oid(operators, test->opno);
-  }
-  return columns;
+Query* Selecting(const JoinedEntry& joined, List* fields) {
+  Query* query = Copy(joined.source);
+  Nth<TargetEntry>(query->targetList, 0)->expr = AsExpr(RowOf(fields));
+  return query;
 }
 
-bool IsProvablyUnique(const RangeTblEntry& entry, const JoinedTable& table) {
+bool IsProvablyUnique(const JoinedEntry& joined) {
   List* operators = NIL;
   List* numbers = NIL;
   Bitmapset* attributes = nullptr;
-  for (const auto* column : Each<Var>(KeyColumns(table, operators))) {
+  for (const List* key : Each<List>(joined.table.keys)) {
+    const auto* column = As<Var>(WithoutRelabel(UnpackKey(key).joined));
+    if (column == nullptr) continue;
+    operators =
+        lappend_oid(operators, lookup_type_cache(column->vartype, TYPECACHE_EQ_OPR)->eq_opr);
     numbers = lappend_int(numbers, column->varattno);
     attributes = bms_add_member(attributes, column->varattno - FirstLowInvalidHeapAttributeNumber);
   }
+  const auto& entry = *Nth<RangeTblEntry>(joined.source->rtable, 0);
   if (entry.rtekind == RTE_SUBQUERY)
     return query_is_distinct_for(entry.subquery, numbers, operators);
   if (entry.rtekind != RTE_RELATION) return false;
@@ -61,72 +46,23 @@ bool IsProvablyUnique(const RangeTblEntry& entry, const JoinedTable& table) {
   return is_keyed && bms_is_subset(key, attributes);
 }
 
-// Analysts seldom declare keys, so this looks at the rows. The executor checks them again.
-bool IsUniqueNow(const Query& query, RangeTblEntry* entry, const JoinedTable& table) {
-  List* operators = NIL;
-  List* columns = KeyColumns(table, operators);
-  Query* keys = SelectFrom(query, entry, RowOf(columns));
+bool IsUniqueNow(const JoinedEntry& joined, const List* conditions) {
+  List* fields = NIL;
+  List* filter = NIL;
+  for (Node* condition : Each(conditions)) {
+    if (IsSelfContained(condition)) filter = lappend(filter, OverSource(condition));
+  }
+  for (const JoinKey key : Each<List>(joined.table.keys) | std::views::transform(UnpackKey)) {
+    fields = lappend(fields, OverSource(key.joined));
+    if (!key.matches_null) filter = lappend(filter, IsNotNullTest(OverSource(key.joined)));
+  }
+  Query* keys = Selecting(joined, fields);
+  keys->jointree->quals = Conjunction(filter);
   if (!CanRunAlone(*keys) || ReadsFacts(AsNode(keys))) return false;
-  List* complete = NIL;
-  for (Node* column : Each(columns)) complete = lappend(complete, IsNotNullTest(column));
-  keys->jointree->quals = Conjunction(complete);
   Query* distinct = Copy(keys);
   MakeDistinct(*distinct);
   relies_on_data = true;
   return CountRows(keys) == CountRows(distinct);
-}
-
-// Whether a fact that matches several of the table's rows can be counted by passes and weights.
-bool ToleratesRepeats(const Request& request, int varno) {
-  const auto is_mixed = [&](Node* node) {
-    return HasVarno(node, varno) && OnlyJoinedTable(node) != varno;
-  };
-  if (std::ranges::any_of(Each(request.filter), is_mixed)) return false;
-  for (int position = 0; position < list_length(request.keys); ++position) {
-    Node* key = Nth(request.keys, position);
-    const auto has_key = [&](const List* set) { return list_member_int(set, position); };
-    if (is_mixed(key) ||
-        (HasVarno(key, varno) && !std::ranges::all_of(Each<List>(request.sets), has_key))) {
-      return false;
-    }
-  }
-  return std::ranges::all_of(Each(request.outputs), [&](Node* output) {
-    const auto* call = As<Aggref>(output);
-    return call == nullptr ||
-           (!HasVarno(output, varno) && StatisticOf(*call) <= Statistic::kAverage);
-  });
-}
-
-// The table's columns by attribute number, with NULLs for those that aren't read.
-List* FieldsRead(const Request& request, const JoinedTable& table) {
-  List* fields = NIL;
-  for (const auto* var : Each<Var>(JoinedVars(request, table))) {
-    while (list_length(fields) < var->varattno)
-      fields = lappend(fields, makeBoolConst(false, true));
-    list_nth_cell(fields, var->varattno - 1)->ptr_value = WithVarno(*var, 1);
-  }
-  return fields;
-}
-
-// Whether PostgreSQL can gather its rows without fetching raw facts.
-bool IsGatherable(const RangeTblEntry& entry) {
-  if (entry.rtekind == RTE_SUBQUERY && ReadsFacts(AsNode(entry.subquery))) {
-    const Query& query = *entry.subquery;
-    return IsGrouped(query) || query.distinctClause != NIL || query.limitCount != nullptr;
-  }
-  return !IsFactTable(entry) && entry.securityQuals == NIL && !entry.self_reference &&
-         !entry.lateral;
-}
-
-// Moves the equalities out of `conditions`.
-List* TakeEqualities(List*& conditions, int varno) {
-  List* equalities = NIL;
-  for (Node* condition : Each(std::exchange(conditions, NIL))) {
-    Node* equality = AsEquality(condition, varno);
-    List*& list = equality != nullptr ? equalities : conditions;
-    list = lappend(list, equality != nullptr ? equality : condition);
-  }
-  return equalities;
 }
 
 // x = other.y implies x = ANY (ARRAY(SELECT y FROM other)). Null if that is no use, or not safe.
@@ -175,34 +111,72 @@ void Narrow(Query& query, Node* item) {
 
 }  // namespace
 
-void AddJoinedTables(const Query& query, Flattener& flattener, Request& request) {
-  Vector<JoinedTable> tables;
-  for (const JoinedEntry& joined : flattener.joined()) {
-    JoinedTable& table =
-        tables.emplace_back(kFirstJoinedVarno + static_cast<int>(tables.size()), joined.is_outer);
-    table.conditions = AsList(Flattener::Unify(AsNode(joined.conditions)));
-    table.equalities =
-        TakeEqualities(table.is_outer ? table.conditions : request.filter, table.varno);
+bool IsGatherable(const RangeTblEntry& entry) {
+  if (entry.rtekind == RTE_SUBQUERY && ReadsFacts(AsNode(entry.subquery))) {
+    const Query& query = *entry.subquery;
+    return IsGrouped(query) || query.distinctClause != NIL || query.limitCount != nullptr;
   }
-  for (const auto& [joined, table] : std::views::zip(flattener.joined(), tables)) {
-    RangeTblEntry* entry = rt_fetch(joined.index, query.rtable);
-    const char* name = quote_identifier(entry->eref->aliasname);
-    const auto is_own = [&](Node* condition) { return OnlyJoinedTable(condition) == table.varno; };
-    if (!IsGatherable(*entry) || !std::ranges::all_of(Each(table.conditions), is_own) ||
-        contain_volatile_functions(AsNode(joined.conditions))) {
-      flattener.Refuse(psprintf("the join with %s", name));
-      return;
-    }
-    table.must_be_unique = !ToleratesRepeats(request, table.varno);
-    if (table.must_be_unique && !IsProvablyUnique(*entry, table) &&
-        !IsUniqueNow(query, entry, table)) {
-      flattener.Refuse(psprintf("this use of %s, where a fact may match several rows", name));
-      return;
-    }
-    table.rows =
-        flattener.Lift(ArraySubquery(SelectFrom(query, entry, RowOf(FieldsRead(request, table)))));
-    request.joins = lappend(request.joins, Pack(table));
+  return !IsFactTable(entry) && entry.securityQuals == NIL && !entry.self_reference &&
+         !entry.lateral;
+}
+
+std::optional<JoinKey> AsJoinKey(Node* condition, int varno) {
+  const std::optional<Equality> equality = AsEquality(condition);
+  if (!equality) return std::nullopt;
+  const OpExpr& test = *equality->test;
+  JoinKey key{.facts = Nth(test.args, 0),
+              .joined = Nth(test.args, 1),
+              .matches_null = equality->matches_null};
+  if (OnlyJoinedTable(key.facts) == varno) std::swap(key.facts, key.joined);
+  const Oid family = ComparisonFamily(exprType(key.facts));
+  if (OnlyJoinedTable(key.joined) != varno || !DependsOnFacts(key.facts) || !OidIsValid(family) ||
+      family == FLOAT8OID || family != ComparisonFamily(exprType(key.joined)) ||
+      (family == TEXTOID && !SortsBytewise(test.inputcollid))) {
+    return std::nullopt;
   }
+  return key;
+}
+
+Var* MatchColumn(const JoinedEntry& joined) {
+  const int columns = list_length(Nth<RangeTblEntry>(joined.source->rtable, 0)->eref->colnames);
+  return makeVar(joined.table.varno, static_cast<AttrNumber>(columns + 1), BOOLOID, -1, InvalidOid,
+                 0);
+}
+
+// A field's place is its attribute number, so those that aren't read are NULLs.
+Node* RowsOf(const JoinedEntry& joined, const List* columns) {
+  List* fields = NIL;
+  for (auto* var : Each<Var>(columns)) {
+    while (list_length(fields) < var->varattno)
+      fields = lappend(fields, makeBoolConst(false, true));
+    list_nth_cell(fields, var->varattno - 1)->ptr_value =
+        equal(var, MatchColumn(joined)) ? makeBoolConst(true, false) : OverSource(AsNode(var));
+  }
+  return ArraySubquery(Selecting(joined, fields));
+}
+
+bool HasUniqueKeys(const JoinedEntry& joined, const List* conditions) {
+  return IsProvablyUnique(joined) || IsUniqueNow(joined, conditions);
+}
+
+bool ToleratesRepeats(const Request& request, int varno) {
+  const auto is_mixed = [&](Node* node) {
+    return HasVarno(node, varno) && OnlyJoinedTable(node) != varno;
+  };
+  if (std::ranges::any_of(Each(request.filter), is_mixed)) return false;
+  for (int position = 0; position < list_length(request.keys); ++position) {
+    Node* key = Nth(request.keys, position);
+    const auto has_key = [&](const List* set) { return list_member_int(set, position); };
+    if (is_mixed(key) ||
+        (HasVarno(key, varno) && !std::ranges::all_of(Each<List>(request.sets), has_key))) {
+      return false;
+    }
+  }
+  return std::ranges::all_of(Each(request.outputs), [&](Node* output) {
+    const auto* call = As<Aggref>(output);
+    return call == nullptr ||
+           (!HasVarno(output, varno) && StatisticOf(*call) <= Statistic::kAverage);
+  });
 }
 
 bool TakeRelianceOnData() { return std::exchange(relies_on_data, false); }

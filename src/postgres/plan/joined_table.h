@@ -1,18 +1,40 @@
+// What the planner needs to know of a table that PostgreSQL reads, to join it to the facts.
 #pragma once
 
-#include "postgres/plan/flattener.h"
+#include "postgres/request.h"
 
 namespace shellcube::postgres {
 
-// Completes a grouped request whose query joins the facts to other tables, such as an analyst's
-// list of codes. Refuses unless compile/join.h can give the exact answer.
-void AddJoinedTables(const Query& query, Flattener& flattener, Request& request);
+struct JoinedEntry {
+  JoinedTable table;
+  Query* source = nullptr;  // Selects from it alone, as a subquery of the root query.
+  const char* name = nullptr;
+  bool ignores_repeats = false;  // As its Scope does.
+  bool is_resolved = false;      // Whether its keys have been found.
+};
 
+// Whether PostgreSQL can gather its rows without fetching raw facts.
+bool IsGatherable(const RangeTblEntry& entry);
+
+// If the condition lets facts look up the rows of the table `varno`.
+std::optional<JoinKey> AsJoinKey(Node* condition, int varno);
+
+// One more column than the table has, which is true in all of its own rows.
+Var* MatchColumn(const JoinedEntry& joined);
+// An array of records that have those `columns`, for JoinedTable::rows.
+Node* RowsOf(const JoinedEntry& joined, const List* columns);
+
+// Among the rows that pass `conditions`. Analysts seldom declare keys, so it may look at the rows.
+// The executor checks them again.
+bool HasUniqueKeys(const JoinedEntry& joined, const List* conditions);
 // Whether a join planned since the last call relies on what a table holds now.
 bool TakeRelianceOnData();
 
-// For a query that must join raw facts: adds conditions, implied by its joins, that let the nodes
-// send only the facts that can match.
+// Whether a fact that matches several of the table's rows can be counted by passes and weights.
+bool ToleratesRepeats(const Request& request, int varno);
+
+// For a query that PostgreSQL must join: adds conditions, implied by its joins, that let the nodes
+// use only the facts that can match.
 void NarrowJoinedFacts(Query& query);
 
 }  // namespace shellcube::postgres

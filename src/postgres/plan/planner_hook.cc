@@ -4,7 +4,10 @@
 #include "postgres/plan/foreign_paths.h"
 #include "postgres/plan/inlining.h"
 #include "postgres/plan/joined_table.h"
+#include "postgres/plan/limits.h"
+#include "postgres/plan/partial_groups.h"
 #include "postgres/plan/rewrite.h"
+#include "postgres/plan/subqueries.h"
 #include "postgres/plan/tables.h"
 
 namespace shellcube::postgres {
@@ -12,73 +15,140 @@ namespace {
 
 planner_hook_type next_planner = nullptr;
 
+// A query that has been rewritten names the table only for its permissions, and not in FROM.
 bool SelectsFromFacts(const Query& query) {
   return std::ranges::any_of(Each<RangeTblEntry>(query.rtable), [](const RangeTblEntry* entry) {
-    return IsFactTable(*entry) ||
+    return (entry->inFromCl && IsFactTable(*entry)) ||
            (entry->rtekind == RTE_SUBQUERY && SelectsFromFacts(*entry->subquery));
   });
 }
 
-// Makes a set operation the only table of a plain SELECT, as the other rewrites expect.
-void PushSetOperation(Query& query) {
-  Query* operation = Copy(&query);
-  operation->sortClause = NIL;
-  operation->limitCount = operation->limitOffset = nullptr;
-  IncrementVarSublevelsUp(AsNode(operation), 1, 1);
-  RangeTblEntry* entry = makeNode(RangeTblEntry);
-  entry->rtekind = RTE_SUBQUERY;
-  entry->subquery = operation;
-  entry->eref = makeAlias("cohort", NIL);
-  RangeTblRef* reference = makeNode(RangeTblRef);
-  reference->rtindex = 1;
-  TargetEntry* target = Copy(Nth<TargetEntry>(query.targetList, 0));
-  target->expr = AsExpr(makeVarFromTargetEntry(1, target));
+// The same rows, selected from a subquery that has the query's set operation, windows or DISTINCT
+// ON. The other rewrites know these only there.
+Query& Wrapped(const Query& query) {
+  Query* inner = Copy(Shallow(&query));
+  inner->limitCount = inner->limitOffset = nullptr;
+  if (!query.hasDistinctOn) inner->sortClause = inner->distinctClause = NIL;
+  IncrementVarSublevelsUp(AsNode(inner), 1, 1);
 
-  Query select = query;
-  select.setOperations = nullptr;
-  select.rtable = ListOf(entry);
-  select.jointree = makeFromExpr(ListOf(reference), nullptr);
-  select.targetList = ListOf(target);
-  if (PushSelection(select, nullptr)) query = select;
+  Query& outer = *Shallow(&query);
+  outer.targetList = NIL;
+  for (auto* target : Each<TargetEntry>(inner->targetList)) {
+    TargetEntry* column = Shallow(target);
+    column->expr = AsExpr(makeVarFromTargetEntry(1, target));
+    outer.targetList = lappend(outer.targetList, column);
+    target->resjunk = false;
+  }
+  const Query& select = *SelectFromSubquery(inner);
+  outer.rtable = select.rtable;
+  outer.jointree = select.jointree;
+  outer.rteperminfos = outer.windowClause = NIL;
+  outer.setOperations = nullptr;
+  if (query.hasDistinctOn) outer.distinctClause = NIL;
+  outer.hasWindowFuncs = outer.hasDistinctOn = false;
+  return outer;
 }
 
-// Tools wrap the analyst's query in SELECT * FROM (...) LIMIT n. The inner one can stop early too.
-void ShareLimit(const Query& query) {
-  const List* from = query.jointree->fromlist;
-  const auto* reference = list_length(from) == 1 ? As<RangeTblRef>(Nth(from, 0)) : nullptr;
-  if (reference == nullptr || query.limitCount == nullptr || query.limitOffset != nullptr ||
-      query.jointree->quals != nullptr || query.sortClause != NIL || query.distinctClause != NIL ||
-      query.hasWindowFuncs || query.hasTargetSRFs || IsGrouped(query) ||
-      !IsSelfContained(query.limitCount)) {
+bool PushWrapped(Query& query) {
+  if (query.cteList != NIL || query.hasTargetSRFs || IsGrouped(query)) return false;
+  Query& outer = Wrapped(query);
+  const bool is_pushed =
+      outer.distinctClause != NIL ? PushGrouping(outer) == nullptr : PushSelection(outer, nullptr);
+  if (is_pushed) query = outer;
+  return is_pushed;
+}
+
+// Only which rows a branch has matters to an operation without ALL.
+void GroupBranches(const Query& query, Node* operation, bool ignores_repeats) {
+  if (const auto* node = As<SetOperationStmt>(operation)) {
+    ignores_repeats = !node->all || (ignores_repeats && node->op != SETOP_EXCEPT);
+    GroupBranches(query, node->larg, ignores_repeats);
+    GroupBranches(query, node->rarg, ignores_repeats);
     return;
   }
-  Query* inner = rt_fetch(reference->rtindex, query.rtable)->subquery;
-  if (inner == nullptr || inner->limitCount != nullptr) return;
-  inner->limitCount = Copy(query.limitCount);
-  inner->limitOption = LIMIT_OPTION_COUNT;
+  Query& branch = *rt_fetch(As<RangeTblRef>(operation)->rtindex, query.rtable)->subquery;
+  if (ignores_repeats && IsPlainSelect(branch) && !IsGrouped(branch) &&
+      branch.distinctClause == NIL && branch.setOperations == nullptr) {
+    GroupFactsFirst(branch, true, nullptr);
+  }
 }
 
-void Push(Query& query) {
+void Push(Query& query, bool ignores_repeats) {
   if (query.commandType != CMD_SELECT || query.rowMarks != NIL || !SelectsFromFacts(query)) return;
   if (query.setOperations != nullptr) {
-    if (list_length(query.targetList) == 1 && query.cteList == NIL) PushSetOperation(query);
-    return;
+    if (list_length(query.targetList) == 1 && PushWrapped(query)) return;
+    return GroupBranches(query, query.setOperations, ignores_repeats && IsPlainSelect(query));
   }
+  if (SelectsFromGroups(query)) ShareLimit(query);
   const char* obstacle = nullptr;
   if (IsGrouped(query) || query.distinctClause != NIL || query.hasWindowFuncs) {
     CountEntitiesInstead(query);
     obstacle = PushGrouping(query);
     if (obstacle == nullptr) return;
+    if ((query.hasDistinctOn || (query.hasWindowFuncs && query.distinctClause != NIL)) &&
+        PushWrapped(query))
+      return;
   }
-  if (PushSelection(query, obstacle)) return;
+  if (!GroupFactsFirst(query, ignores_repeats, obstacle)) {
+    if (PushSelection(query, obstacle)) return;
+    ShareLimit(query);
+    NarrowJoinedFacts(query);
+  }
   if (obstacle != nullptr) BlameScans(query, obstacle);
-  ShareLimit(query);
-  NarrowJoinedFacts(query);
 }
 
-void PushEverywhere(Node* node) {
-  if (auto* query = As<Query>(node)) Push(*query);
-  ForEachChild(node, PushEverywhere, QTW_IGNORE_JOINALIASES);
+// Nothing reads the columns of an EXISTS.
+void PushTest(const SubLink& link) {
+  auto& query = *As<Query>(link.subselect);
+  if (link.subLinkType == EXISTS_SUBLINK && IsPlainSelect(query) && !IsGrouped(query) &&
+      query.setOperations == nullptr && query.distinctClause == NIL && query.sortClause == NIL) {
+    query.targetList = NIL;
+  }
+  Push(query, /*ignores_repeats=*/true);
+}
+
+// The [NOT] EXISTS in WHERE, which PostgreSQL makes joins of.
+List* JoinedTests(const Query& query) {
+  List* tests = NIL;
+  for (Node* condition :
+       Each(Conjuncts(query.jointree != nullptr ? query.jointree->quals : nullptr))) {
+    const bool is_negated = is_notclause(condition);
+    tests = lappend(tests, is_negated ? AsNode(get_notclausearg(condition)) : condition);
+  }
+  return tests;
+}
+
+// Any other correlated subquery runs for each outer row, and is best left to fetch that row's
+// facts.
+void PushEverywhere(Node* node, const List* joined_tests) {
+  auto* link = As<SubLink>(node);
+  if (link != nullptr && link->subLinkType <= ANY_SUBLINK &&
+      (list_member_ptr(joined_tests, link) || !ReachesOut(link->subselect))) {
+    PushTest(*link);
+    if (link->testexpr != nullptr) PushEverywhere(link->testexpr, NIL);
+    node = link->subselect;
+  } else if (auto* query = As<Query>(node)) {
+    Push(*query, /*ignores_repeats=*/false);
+  }
+  if (const auto* query = As<Query>(node)) joined_tests = JoinedTests(*query);
+  ForEachChild(
+      node, [&](Node* child) { PushEverywhere(child, joined_tests); }, QTW_IGNORE_JOINALIASES);
+}
+
+bool HasWindows(Node* node) {
+  const auto* query = As<Query>(node);
+  return (query != nullptr && query->hasWindowFuncs) ||
+         AnyChild(node, HasWindows, QTW_IGNORE_JOINALIASES);
+}
+
+// Drivers send the 1 of "rank = 1" as a parameter. A plan that is made for its value may use it.
+Query* WithBoundParameters(Query* query, ParamListInfo parameters) {
+  PlannerGlobal statement{.type = T_PlannerGlobal, .boundParams = parameters};
+  PlannerInfo root{.type = T_PlannerInfo, .glob = &statement};
+  const auto bind = [&](this auto self, Node* node) -> Node* {
+    return IsA(node, Param) ? eval_const_expressions(&root, node) : MapChildren(node, self);
+  };
+  return As<Query>(bind(AsNode(query)));
 }
 
 PlannedStmt* PlanQuery(Query* query, const char* source, int options, ParamListInfo parameters) {
@@ -86,8 +156,10 @@ PlannedStmt* PlanQuery(Query* query, const char* source, int options, ParamListI
   Entered([&] {
     InlineFunctions(AsNode(query), dependencies);
     if (!ReadsFacts(AsNode(query))) return;
+    if (parameters != nullptr && HasWindows(AsNode(query)))
+      query = WithBoundParameters(query, parameters);
     InlineWithQueries(AsNode(query));
-    PushEverywhere(AsNode(query));
+    PushEverywhere(AsNode(query), NIL);
     options &= ~CURSOR_OPT_PARALLEL_OK;  // A worker would read an epoch of its own.
   });
   const bool is_transient = TakeRelianceOnData();

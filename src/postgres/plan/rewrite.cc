@@ -1,7 +1,7 @@
 #include "postgres/plan/rewrite.h"
 
 #include "postgres/plan/flattener.h"
-#include "postgres/plan/joined_table.h"
+#include "postgres/plan/limits.h"
 #include "postgres/plan/scan_entry.h"
 #include "postgres/statistic.h"
 
@@ -28,17 +28,17 @@ Node* ReplaceOwn(Node* node, Index depth, const Replace& replace) {
 void OfferLimit(const Query& query, List* targets, Flattener& flattener, Request& request) {
   List* limit = ListOf(query.limitCount);
   if (query.limitOffset != nullptr) limit = lappend(limit, query.limitOffset);
-  if (query.limitCount == nullptr || query.hasWindowFuncs || query.hasTargetSRFs ||
+  if (query.limitCount == nullptr || !WindowsIgnoreLaterRows(query) || query.hasTargetSRFs ||
       checkExprHasSubLink(AsNode(limit))) {
     return;
   }
   for (auto* clause : Each<SortGroupClause>(query.sortClause)) {
-    const auto* column = As<Var>(get_sortgroupclause_expr(clause, targets));
-    if (column == nullptr || column->varlevelsup != 0 ||
-        !IsDefaultOrder(*clause, column->vartype)) {
-      break;
-    }
+    // Rows that only rounding has tied mustn't matter to a later key.
+    const bool may_tie =
+        clause == llast(query.sortClause) && query.limitOption != LIMIT_OPTION_WITH_TIES;
     SortGroupClause* order = Shallow(clause);
+    const Var* column = ColumnSortedBy(get_sortgroupclause_expr(clause, targets), *order, may_tie);
+    if (column == nullptr) break;
     order->tleSortGroupRef = column->varattno - 1;
     request.order = lappend(request.order, order);
   }
@@ -49,12 +49,23 @@ void OfferLimit(const Query& query, List* targets, Flattener& flattener, Request
   }
 }
 
+// Has the nodes compute the expression that rows are first sorted by, so that they can stop early.
+void SortByKey(const Query& query, List* targets, Flattener& flattener, List*& keys) {
+  auto* clause = Nth<SortGroupClause>(query.sortClause, 0);
+  Node* expression = get_sortgroupclause_expr(clause, query.targetList);
+  Node* key = IsA(expression, Var) ? nullptr : flattener.TryTranslate(expression);
+  if (!DependsOnFacts(key)) return;
+  get_sortgroupclause_tle(clause, targets)->expr =
+      AsExpr(ScanColumn(Intern(keys, Flattener::Unify(key)), expression, 0));
+}
+
 class Grouping {
  public:
-  explicit Grouping(Query& query) : query_(query), flattener_(&query) {}
+  Grouping(Query& query, Joining joining)
+      : query_(query), flattener_(&query, joining, /*is_grouping=*/true) {}
 
-  const char* Push() {
-    Rows rows = flattener_.From(/*may_join=*/true);
+  const char* Push(const char* obstacle_above) {
+    Rows rows = flattener_.From();
     if (flattener_.failed()) return flattener_.obstacle();
     AddKeys();
     List* targets = Targets();
@@ -69,7 +80,8 @@ class Grouping {
     request.sets = Sets();
     request.outputs = outputs_;
     request.having = Conjuncts(having);
-    AddJoinedTables(query_, flattener_, request);
+    request.obstacle = obstacle_above;
+    flattener_.AddJoinedTables(request);
     if (flattener_.failed()) return flattener_.obstacle();
     if (!is_grouped_ || query_.distinctClause == NIL) {
       OfferLimit(query_, targets, flattener_, request);
@@ -180,26 +192,38 @@ class Grouping {
 
 }  // namespace
 
-const char* PushGrouping(Query& query) {
+const char* PushGrouping(Query& query, const char* obstacle_above) {
   if (!IsGrouped(query) && query.hasDistinctOn) return "DISTINCT ON";
   if (!IsGrouped(query) && query.hasWindowFuncs) return "a window over facts";
-  return Grouping(query).Push();
+  const char* obstacle = Grouping(query, Joining::kFlat).Push(obstacle_above);
+  for (const Joining joining : {Joining::kLookups, Joining::kGathered}) {
+    if (obstacle != nullptr && Grouping(query, joining).Push(obstacle_above) == nullptr)
+      return nullptr;
+  }
+  return obstacle;
 }
 
 bool PushSelection(Query& query, const char* obstacle) {
-  Query* unfiltered = Shallow(&query);
-  unfiltered->jointree = makeFromExpr(query.jointree->fromlist, nullptr);
-  Flattener flattener(unfiltered);
-  Rows rows = flattener.From(/*may_join=*/false);
-  if (flattener.failed() || flattener.ignored_order()) return false;
+  Flattener flattener(&query, Joining::kLookups, /*is_grouping=*/false);
+  Rows rows = flattener.From();
   List* local = NIL;
-  for (Node* condition : Each(Conjuncts(query.jointree->quals))) {
-    Node* translated = flattener.TryTranslate(condition);
-    List*& list = translated != nullptr ? rows.filter : local;
-    list = lappend(list, translated != nullptr ? translated : condition);
+  if (flattener.failed()) {
+    // PostgreSQL can test what the nodes can't.
+    Query* unfiltered = Shallow(&query);
+    unfiltered->jointree = makeFromExpr(query.jointree->fromlist, nullptr);
+    flattener = Flattener(unfiltered, Joining::kLookups, /*is_grouping=*/false);
+    rows = flattener.From();
+    if (flattener.failed()) return false;
+    for (Node* condition : Each(Conjuncts(query.jointree->quals))) {
+      Node* translated = flattener.TryTranslate(condition);
+      List*& list = translated != nullptr ? rows.filter : local;
+      list = lappend(list, translated != nullptr ? translated : condition);
+    }
   }
-  const bool can_stop = query.limitCount != nullptr && local == NIL && !IsGrouped(query) &&
-                        query.distinctClause == NIL;
+  const bool keeps_rows = !IsGrouped(query) && query.distinctClause == NIL;
+  if (flattener.ignored_order() && (!keeps_rows || query.hasWindowFuncs || query.sortClause == NIL))
+    return false;
+  const bool can_stop = query.limitCount != nullptr && local == NIL && keeps_rows;
   if (!can_stop && !flattener.used_subqueries()) return false;
 
   List* keys = NIL;
@@ -223,11 +247,15 @@ bool PushSelection(Query& query, const char* obstacle) {
   List* targets = AsList(ReplaceOwn(AsNode(query.targetList), 0, above_scan));
   Node* having = ReplaceOwn(query.havingQual, 0, above_scan);
   Node* condition = local == NIL ? nullptr : ReplaceOwn(Conjunction(local), 0, above_scan);
+  if (can_stop && query.sortClause != NIL && !query.hasWindowFuncs)
+    SortByKey(query, targets, flattener, keys);
   if (flattener.failed()) return false;
 
   Request request = flattener.RequestFor(rows);
   request.keys = keys;
   request.obstacle = obstacle;
+  flattener.AddJoinedTables(request);
+  if (flattener.failed()) return false;
   if (can_stop) OfferLimit(query, targets, flattener, request);
   ScanInstead(query, request, flattener.arguments(), condition, group);
   query.targetList = targets;

@@ -1,6 +1,7 @@
 #include "postgres/plan/subqueries.h"
 
 #include "postgres/plan/tables.h"
+#include "postgres/statistic.h"
 
 namespace shellcube::postgres {
 namespace {
@@ -22,6 +23,25 @@ bool HasParameters(Node* node) {
          AnyChild(node, HasParameters);
 }
 
+// `depth` counts the Queries between `node` and the one whose aggregates matter.
+bool CountsRepeats(Node* node, Index depth) {
+  const auto* call = As<Aggref>(node);
+  if (call != nullptr && call->agglevelsup == depth) return !IgnoresRepeats(*call);
+  const Index inner = IsA(node, Query) ? depth + 1 : depth;
+  return AnyChild(node, [&](Node* child) { return CountsRepeats(child, inner); });
+}
+
+Query* SelectFromEntry(RangeTblEntry* entry) {
+  Query* query = makeNode(Query);
+  query->commandType = CMD_SELECT;
+  query->canSetTag = true;
+  query->rtable = ListOf(entry);
+  RangeTblRef* reference = makeNode(RangeTblRef);
+  reference->rtindex = 1;
+  query->jointree = makeFromExpr(ListOf(reference), nullptr);
+  return query;
+}
+
 }  // namespace
 
 bool IsPlainSelect(const Query& query) {
@@ -37,20 +57,48 @@ bool IsGrouped(const Query& query) {
 
 bool ReachesOut(Node* subquery) { return ReachesOut(subquery, 0); }
 
+bool IgnoresRepeats(const Query& query, bool reader_does) {
+  if (IsGrouped(query))
+    return !CountsRepeats(AsNode(ListOf(query.targetList, query.havingQual)), 0);
+  return !query.hasWindowFuncs && (reader_does || query.distinctClause != NIL);
+}
+
+Query* AtRoot(const Query& subquery, int depth) {
+  Node* node = AsNode(Shallow(&subquery));
+  for (int level = 1; level <= depth + 1; ++level) {
+    if (contain_vars_of_level(node, level) || contain_aggs_of_level(node, level)) return nullptr;
+  }
+  node = Copy(node);
+  IncrementVarSublevelsUp(node, -depth, 1);
+  return As<Query>(node);
+}
+
+List* ColumnNames(const Query& query) {
+  List* names = NIL;
+  for (const auto* target : Each<TargetEntry>(query.targetList)) {
+    if (target->resjunk) continue;
+    names =
+        lappend(names, makeString(pstrdup(target->resname != nullptr ? target->resname : "key")));
+  }
+  return names;
+}
+
+Query* SelectFromSubquery(Query* subquery) {
+  RangeTblEntry* entry = makeNode(RangeTblEntry);
+  entry->rtekind = RTE_SUBQUERY;
+  entry->subquery = subquery;
+  entry->eref = makeAlias("subquery", ColumnNames(*subquery));
+  return SelectFromEntry(entry);
+}
+
 Query* SelectFrom(const Query& outer, RangeTblEntry* entry, Node* target) {
-  Query* query = makeNode(Query);
-  query->commandType = CMD_SELECT;
-  query->canSetTag = true;
+  Query* query = SelectFromEntry(Copy(entry));
   query->hasSubLinks = outer.hasSubLinks;
-  query->rtable = ListOf(Copy(entry));
   IncrementVarSublevelsUp_rtable(query->rtable, 1, 0);
   if (entry->perminfoindex != 0) {
     query->rteperminfos = ListOf(Copy(getRTEPermissionInfo(outer.rteperminfos, entry)));
     Nth<RangeTblEntry>(query->rtable, 0)->perminfoindex = 1;
   }
-  RangeTblRef* reference = makeNode(RangeTblRef);
-  reference->rtindex = 1;
-  query->jointree = makeFromExpr(ListOf(reference), nullptr);
   query->targetList = ListOf(makeTargetEntry(AsExpr(target), 1, pstrdup("element"), false));
   return query;
 }
@@ -74,18 +122,22 @@ Node* ArraySubquery(Query* query) {
   return AsNode(array);
 }
 
+SortGroupClause* DefaultOrder(TargetEntry& target, Index reference) {
+  SortGroupClause* clause = makeNode(SortGroupClause);
+  get_sort_group_operators(exprType(AsNode(target.expr)), false, false, false, &clause->sortop,
+                           &clause->eqop, nullptr, &clause->hashable);
+  if (!OidIsValid(clause->sortop)) return nullptr;
+  clause->tleSortGroupRef = target.ressortgroupref = reference;
+  return clause;
+}
+
 void MakeDistinct(Query& query) {
   if (!IsPlainSelect(query) || IsGrouped(query) || query.setOperations != nullptr ||
       query.distinctClause != NIL || query.sortClause != NIL) {
     return;
   }
-  auto* target = Nth<TargetEntry>(query.targetList, 0);
-  SortGroupClause* clause = makeNode(SortGroupClause);
-  get_sort_group_operators(exprType(AsNode(target->expr)), false, false, false, &clause->sortop,
-                           &clause->eqop, nullptr, &clause->hashable);
-  if (!OidIsValid(clause->sortop)) return;
-  clause->tleSortGroupRef = target->ressortgroupref = 1;
-  query.distinctClause = ListOf(clause);
+  SortGroupClause* clause = DefaultOrder(*Nth<TargetEntry>(query.targetList, 0), 1);
+  if (clause != nullptr) query.distinctClause = ListOf(clause);
 }
 
 Node* ListFrom(Query* query, Oid element_type) {

@@ -10,10 +10,21 @@ bool IsPlainSelect(const Query& query);
 bool IsGrouped(const Query& query);
 // Whether a subquery mentions a column or a WITH query from outside it.
 bool ReachesOut(Node* subquery);
+// Whether its result is the same however often FROM gives each row. `reader_does` says that only
+// which rows it has matters to what reads it. Any LIMIT is the caller's to consider.
+bool IgnoresRepeats(const Query& query, bool reader_does);
+// A copy of a subquery, for the query that is `depth` levels further out than its own. Null if it
+// reads a column of that query or of one between.
+Query* AtRoot(const Query& subquery, int depth);
 
+List* ColumnNames(const Query& query);
+// SELECT FROM (subquery).
+Query* SelectFromSubquery(Query* subquery);
 // SELECT `target` FROM `entry`, as a subquery of `outer`. The target's Vars have varno 1.
 Query* SelectFrom(const Query& outer, RangeTblEntry* entry, Node* target);
 Node* RowOf(List* fields);
+// Marks the target with `reference`. Null if its type has no order.
+SortGroupClause* DefaultOrder(TargetEntry& target, Index reference);
 // Does nothing unless the query has one plain column, with an order.
 void MakeDistinct(Query& query);
 // ARRAY(query).

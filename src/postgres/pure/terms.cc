@@ -214,7 +214,8 @@ Term Terms::CaseInSet(const pb::Expr& choice, const pb::ValueSet& set) {
 Term Terms::IsNull(Term arg) { return InSet(arg, NullSet()); }
 
 Term Terms::HasValue(Term arg) {
-  if (arg->args().empty() || arg->op() == pb::Expr::LOOKUP || arg->op() == pb::Expr::CASE)
+  if (arg->args().empty() || arg->op() == pb::Expr::LOOKUP || arg->op() == pb::Expr::CASE ||
+      arg->op() == pb::Expr::COUNT_WITHIN)
     return IsNotNull(arg);
   TermList tests;
   for (const pb::Expr& part : arg->args()) tests.push_back(HasValue(&part));

@@ -25,6 +25,7 @@ ValueFilter::ValueFilter(const pb::ValueSet& set, std::size_t rows) : set_(&set)
   const std::int64_t high = open_above ? bounds[bounds.size() - 2] : *bounds.rbegin() + 1;
   if (static_cast<std::uint64_t>(high) - static_cast<std::uint64_t>(low) >=
       std::min(kMostFlags, kFlagsPerSearch * rows)) {
+    Screen(open_below && open_above);
     return;
   }
   low_ = low;
@@ -33,6 +34,23 @@ ValueFilter::ValueFilter(const pb::ValueSet& set, std::size_t rows) : set_(&set)
     std::fill(flags_.begin() + (std::max(bounds[i], low) - low),
               flags_.begin() + (std::min(bounds[i + 1], high) - low) + 1, 1);
   }
+}
+
+void ValueFilter::Screen(bool are_gaps) {
+  const auto& bounds = set_->bounds();
+  const int skip = are_gaps ? 1 : 0;
+  auto room = static_cast<std::uint64_t>(bounds.size()) * 2;
+  ValueScreen screen(room / 2);
+  for (int i = skip; i + 1 < bounds.size(); i += 2) {
+    const std::int64_t low = bounds[i] + skip;
+    const std::uint64_t values =
+        static_cast<std::uint64_t>(bounds[i + 1]) - static_cast<std::uint64_t>(low);
+    if (values >= room) return;
+    room -= values + 1;
+    for (std::uint64_t k = 0; k <= values; ++k) screen.Add(low + static_cast<std::int64_t>(k));
+  }
+  screen_ = std::move(screen);
+  has_unscreened_ = are_gaps;
 }
 
 void ValueFilter::Mark(std::span<const std::int64_t> values, Word* bits) const {
@@ -47,7 +65,9 @@ void ValueFilter::Mark(std::span<const std::int64_t> values, Word* bits) const {
   const ScratchFrame frame;
   auto* found = Take<std::uint8_t>(values.size());
   if (flags_.empty()) {
-    for (std::size_t i = 0; i < values.size(); ++i) found[i] = Contains(*set_, values[i]) ? 1 : 0;
+    std::ranges::transform(values, found, [this](std::int64_t value) {
+      return screen_ && !screen_->MayHave(value) ? has_unscreened_ : Contains(*set_, value);
+    });
   } else {
     const std::uint8_t* flags = flags_.data();
     const std::int64_t low = low_;

@@ -2,11 +2,13 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <span>
 #include <vector>
 
 #include "proto/cuboid.pb.h"
 #include "query/scan/kernels.h"
+#include "query/scan/value_screen.h"
 
 namespace shellcube::query::scan {
 
@@ -24,11 +26,16 @@ class ValueFilter {
   void Mark(std::span<const std::int64_t> values, Word* bits) const;
 
  private:
+  void Screen(bool are_gaps);
+
   const pb::ValueSet* set_;
   // For a set of many ranges close together: a flag for each value from `low_` on. The first and
   // the last stand for all values beyond them.
   std::int64_t low_ = 0;
   std::vector<std::uint8_t> flags_;
+  // For a set of scattered values, or of all but some: those values.
+  std::optional<ValueScreen> screen_;
+  bool has_unscreened_ = false;
 };
 
 }  // namespace shellcube::query::scan

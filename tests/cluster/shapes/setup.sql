@@ -13,3 +13,5 @@ PREPARE filtered (text[], date, numeric, int) AS SELECT sex, count(*) FROM visit
   WHERE dx = ANY ($1) AND day >= $2 AND cost > $3 GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT $4;
 CREATE FUNCTION pg_temp.with_dx(code text) RETURNS TABLE (pid bigint, cost numeric) STABLE LANGUAGE sql
   AS $$ SELECT pid, cost FROM visits WHERE dx = code $$;
+PREPARE ranked (int) AS SELECT count(*) FROM (SELECT dx, rank() OVER (ORDER BY count(*) DESC) n FROM visits
+  GROUP BY 1) w WHERE n <= $1;

@@ -9,12 +9,8 @@ SELECT pid, dx FROM visits WHERE pid IN (SELECT pid FROM visits WHERE cost > 895
 SELECT sex, string_agg(dx, ',' ORDER BY dx) FROM visits WHERE pid IN (SELECT id FROM people) GROUP BY 1;
 SELECT count(*) FROM visits WHERE random() < 2;
 SELECT count(*) FROM guarded WHERE smoker;
-SELECT DISTINCT ON (pid) pid, day FROM visits ORDER BY pid, day;
 SELECT pid, day, count(*) OVER (PARTITION BY pid) FROM visits WHERE dx = 'A1';
-SELECT sex a, sex b, count(*) FROM visits GROUP BY CUBE (1, 2);
-SELECT count(*) FROM visits a JOIN visits b ON a.day = b.day AND a.dx = 'A1' AND b.dx = 'B1';
 SELECT pid, arm, cost FROM visits JOIN people ON pid = id;
-SELECT code, count(pid) FROM codes LEFT JOIN visits ON dx = code GROUP BY 1;
 SELECT count(*) FROM (SELECT pid FROM visits WHERE smoker EXCEPT ALL SELECT pid FROM visits WHERE age > 9) p;
 SELECT category, sum(cost * weight), stddev(cost) FROM visits JOIN codes ON dx = code GROUP BY ROLLUP (1);
 SELECT f::text FROM keyed, pg_temp.with_dx(code) f;
@@ -24,3 +20,55 @@ SELECT pid, (SELECT max(cost) FROM visits o WHERE o.dx = v.dx) FROM visits v WHE
 SELECT array_agg(day) FROM (SELECT day FROM visits WHERE pid IN (SELECT pid FROM visits WHERE cost > 898)
   ORDER BY day) sorted;
 SELECT * FROM (SELECT cost, pid FROM visits ORDER BY 1 DESC NULLS LAST, 2) sorted LIMIT 5;
+SELECT count(*) FROM visits WHERE pid = ANY (ARRAY(SELECT pid FROM visits WHERE dx = 'A1'));
+SELECT count(*) FROM visits v WHERE cost > (SELECT avg(cost) FROM visits o WHERE o.region = v.region);
+SELECT count(*) FROM (SELECT cost, avg(cost) OVER (PARTITION BY region) m FROM visits) w WHERE cost > m;
+SELECT count(*) FROM (SELECT pid FROM visits GROUP BY pid HAVING array_agg(dx) @> ARRAY['A1', 'B2']) p;
+SELECT count(*) FROM (SELECT pid FROM visits GROUP BY pid HAVING 'A1' = ANY (array_agg(dx))) p;
+SELECT d, count(*) FROM (SELECT (array_agg(dx ORDER BY day, cost))[1] d FROM visits GROUP BY pid) p GROUP BY 1;
+SELECT DISTINCT ON (region) region, cost FROM visits ORDER BY region, cost DESC NULLS LAST;
+SELECT count(*) FROM (SELECT *, row_number() OVER (PARTITION BY pid ORDER BY day) rn FROM visits) w WHERE rn =
+  3;
+SELECT avg(day - before) FROM (SELECT day, lag(day) OVER (PARTITION BY pid ORDER BY day) before FROM visits) w;
+SELECT DISTINCT region, count(*) OVER (PARTITION BY region), avg(cost) OVER () FROM visits;
+SELECT sex, sum(cost / total) FROM (SELECT sex, cost, sum(cost) OVER () total FROM visits) w GROUP BY 1;
+SELECT q, min(cost) FROM (SELECT ntile(4) OVER (ORDER BY cost) q, cost FROM visits) p GROUP BY 1;
+SELECT regr_avgx(cost, age), regr_avgy(cost, age), regr_sxx(cost, age), regr_sxy(cost, age), regr_syy(cost,
+  age) FROM visits;
+SELECT rank(50) WITHIN GROUP (ORDER BY age), percent_rank(50) WITHIN GROUP (ORDER BY age), cume_dist(50)
+  WITHIN GROUP (ORDER BY age) FROM visits;
+SELECT sum(minutes * interval '1 minute'), avg(make_interval(mins => minutes)) FROM visits;
+SELECT avg(age(date '2026-01-01', day)), avg(timestamp '2026-01-01' - day) FROM visits;
+SELECT percentile_cont(0.5) WITHIN GROUP (ORDER BY timestamp '2026-01-01' - day) FROM visits;
+SELECT sum(lab::real), avg(lab::real) FROM visits;
+SELECT sum(cost::money) FROM visits;
+SELECT p, percentile_cont(p) WITHIN GROUP (ORDER BY cost) FROM visits, (VALUES (0.25), (0.5)) f (p) GROUP BY p;
+SELECT k, percentile_disc(k) WITHIN GROUP (ORDER BY cost) FROM visits, generate_series(0.1, 0.9, 0.2) k GROUP
+  BY k;
+SELECT label, count(*), count(DISTINCT pid) FROM visits JOIN (VALUES ('low', 0, 100), ('high', 100, 1000)) b
+  (label, lo, hi) ON cost >= lo AND cost < hi GROUP BY 1;
+SELECT category, sum(cost * weight) FROM visits JOIN codes ON dx = code GROUP BY 1;
+SELECT category, percentile_cont(0.5) WITHIN GROUP (ORDER BY cost), stddev(cost) FROM visits JOIN (SELECT
+  DISTINCT code, category FROM codes) c ON dx = code GROUP BY 1;
+SELECT name, avg(value) FROM visits, LATERAL (VALUES ('lab', lab), ('minutes', minutes)) m (name, value) GROUP
+  BY 1;
+SELECT count(v.*), count(v) FROM visits v;
+SELECT count(*) FROM visits v WHERE v IS NOT NULL;
+SELECT count(*) FROM (SELECT region FROM visits LIMIT 1001) d;
+SELECT region, (SELECT count(*) + 0 FROM keyed WHERE weight * 300 < count(v.cost)) FROM visits v GROUP BY 1;
+SELECT * FROM (SELECT * FROM visits WHERE dx = 'A1') q ORDER BY big LIMIT 5;
+SELECT * FROM (SELECT * FROM visits ORDER BY big) q LIMIT 5 OFFSET 5;
+SELECT * FROM (SELECT * FROM visits ORDER BY day) q ORDER BY big LIMIT 5;
+SELECT * FROM (SELECT * FROM visits ORDER BY big) q WHERE sex = 'F' LIMIT 5;
+SELECT pid, cost FROM visits ORDER BY cost * minutes DESC NULLS LAST LIMIT 5;
+SELECT pid, abs(big) a FROM visits ORDER BY a LIMIT 5;
+SELECT pid, cost, category FROM visits JOIN keyed ON dx = code ORDER BY big LIMIT 5;
+SELECT pid, cost, category FROM visits LEFT JOIN keyed ON dx = code ORDER BY big LIMIT 5;
+SELECT count(*) FROM (SELECT pid, arm FROM visits JOIN people ON pid = id LIMIT 5) q;
+SELECT count(*) FROM (SELECT * FROM visits WHERE dx = 'A1' UNION ALL SELECT * FROM visits WHERE smoker LIMIT
+  5) q;
+SELECT count(*) FROM (SELECT * FROM visits ORDER BY random() LIMIT 5) q;
+SELECT * FROM visits LIMIT 0;
+SELECT * FROM (SELECT *, row_number() OVER (ORDER BY big) rn FROM visits) q WHERE rn <= 5;
+SELECT * FROM visits WHERE cost = (SELECT max(cost) FROM visits);
+SELECT pid, big, count(*) OVER () FROM visits ORDER BY big LIMIT 5;

@@ -1,0 +1,211 @@
+#include "postgres/plan/limits.h"
+
+#include "postgres/numerics.h"
+#include "postgres/plan/subqueries.h"
+#include "postgres/statistic.h"
+
+namespace shellcube::postgres {
+namespace {
+
+bool IsRank(const WindowFunc& call) {
+  return call.winfnoid == F_ROW_NUMBER || call.winfnoid == F_RANK_ ||
+         call.winfnoid == F_DENSE_RANK_;
+}
+
+// The greatest integer that passes, for a comparison whose constant is second.
+std::optional<std::int64_t> MostAllowed(const OpExpr& test) {
+  const std::string_view name = BuiltinOperatorName(test.opno);
+  Node* bound = Nth(test.args, 1);
+  const Oid type = exprType(bound);
+  if ((name != "<" && name != "<=" && name != "=") ||
+      (type != INT2OID && type != INT4OID && type != INT8OID && type != NUMERICOID)) {
+    return std::nullopt;
+  }
+  const auto* constant = As<Const>(eval_const_expressions(nullptr, CastTo(NUMERICOID, bound)));
+  if (constant == nullptr || constant->constisnull) return std::nullopt;
+  const Value whole = ScaledInteger(
+      DirectFunctionCall1(name == "<" ? numeric_ceil : numeric_floor, constant->constvalue), 0);
+  if (!whole || *whole <= 0) return std::nullopt;
+  return *whole - (name == "<" ? 1 : 0);
+}
+
+// Null unless FROM is one subquery, which the query may rearrange.
+Query* OnlySubquery(const Query& query) {
+  const List* from = query.jointree->fromlist;
+  const auto* reference = list_length(from) == 1 ? As<RangeTblRef>(Nth(from, 0)) : nullptr;
+  const RangeTblEntry* entry =
+      reference != nullptr ? rt_fetch(reference->rtindex, query.rtable) : nullptr;
+  return entry != nullptr && entry->rtekind == RTE_SUBQUERY && !entry->security_barrier
+             ? entry->subquery
+             : nullptr;
+}
+
+bool IsFreeOfRows(Node* clause) {
+  return clause == nullptr || (!IsA(clause, Var) && !IsA(clause, SubLink) &&
+                               !AnyChild(clause, std::not_fn(IsFreeOfRows)));
+}
+
+// LIMIT plus OFFSET. NULL counts as very many, and the sum can't overflow.
+Node* RowsNeeded(const Query& query) {
+  const auto capped = [](Node* clause) {
+    MinMaxExpr* least = makeNode(MinMaxExpr);
+    least->minmaxtype = INT8OID;
+    least->op = IS_LEAST;
+    least->args = ListOf(Copy(clause), BigintConstant(PG_INT64_MAX / 2));
+    return AsNode(least);
+  };
+  if (query.limitOffset == nullptr) return Copy(query.limitCount);
+  return Operator("+", capped(query.limitCount), capped(query.limitOffset));
+}
+
+// The expression of the subquery's columns, as one of the subquery's own. Null if it reads more.
+Node* Inside(Node* expression, const Query& subquery) {
+  bool reads_more = false;
+  const auto inside = [&](this auto self, Node* node) -> Node* {
+    const auto* var = As<Var>(node);
+    if (var == nullptr && !IsA(node, SubLink) && !IsA(node, WindowFunc))
+      return MapChildren(node, self);
+    reads_more = reads_more || var == nullptr || var->varlevelsup != 0 || var->varattno <= 0;
+    return reads_more ? node
+                      : AsNode(Copy(get_tle_by_resno(subquery.targetList, var->varattno)->expr));
+  };
+  Node* result = inside(expression);
+  return reads_more ? nullptr : result;
+}
+
+// Gives the subquery the query's filter and order. Returns false, changing nothing, if it can't.
+bool ShareOrder(const Query& query, Query& inner) {
+  Node* filter = query.jointree->quals;
+  if (filter == nullptr && query.sortClause == NIL) return true;
+  if (inner.setOperations != nullptr || inner.distinctClause != NIL || inner.hasTargetSRFs ||
+      inner.hasWindowFuncs || inner.limitOffset != nullptr ||
+      contain_volatile_functions(AsNode(Shallow(&query)))) {
+    return false;
+  }
+  List* keys = NIL;
+  for (auto* clause : Each<SortGroupClause>(query.sortClause)) {
+    keys = lappend(keys, Inside(get_sortgroupclause_expr(clause, query.targetList), inner));
+  }
+  if (filter != nullptr && (filter = Inside(filter, inner)) == nullptr) return false;
+  if (list_member_ptr(keys, nullptr)) return false;
+
+  Node*& condition = IsGrouped(inner) ? inner.havingQual : inner.jointree->quals;
+  condition = make_and_qual(condition, filter);
+  if (keys != NIL) inner.sortClause = NIL;
+  for (const auto& [clause, key] :
+       std::views::zip(Each<SortGroupClause>(query.sortClause), Each(keys))) {
+    TargetEntry* target = tlist_member(AsExpr(key), inner.targetList);
+    if (target == nullptr) {
+      target = makeTargetEntry(
+          AsExpr(key), static_cast<AttrNumber>(list_length(inner.targetList) + 1), nullptr, true);
+      inner.targetList = lappend(inner.targetList, target);
+    }
+    SortGroupClause* own = Shallow(clause);
+    own->tleSortGroupRef = assignSortGroupRef(target, inner.targetList);
+    inner.sortClause = lappend(inner.sortClause, own);
+  }
+  return true;
+}
+
+// The rows whose rank is at most n are the first n, with any ties.
+void LimitByRank(const Query& query, Query& inner) {
+  const int index = Nth<RangeTblRef>(query.jointree->fromlist, 0)->rtindex;
+  const std::optional<RankTest> test = FindRankTest(Conjuncts(query.jointree->quals), index, inner);
+  if (!test || test->call->winfnoid == F_DENSE_RANK_ || inner.sortClause != NIL ||
+      inner.distinctClause != NIL || inner.hasTargetSRFs || inner.limitOffset != nullptr) {
+    return;
+  }
+  Query limited = inner;
+  limited.sortClause = Copy(WindowOf(*test->call, inner).orderClause);
+  limited.limitCount = BigintConstant(test->most);
+  limited.limitOption = LIMIT_OPTION_WITH_TIES;
+  if (limited.sortClause != NIL && WindowsIgnoreLaterRows(limited)) inner = limited;
+}
+
+}  // namespace
+
+std::optional<RankTest> FindRankTest(const List* conditions, int index, const Query& subquery) {
+  for (Node* condition : Each(conditions)) {
+    const OpExpr* test = BinaryOperation(condition);
+    if (test != nullptr && !contain_var_clause(Nth(test->args, 0))) test = Commuted(*test);
+    const auto* column =
+        test != nullptr ? As<Var>(strip_implicit_coercions(Nth(test->args, 0))) : nullptr;
+    if (column == nullptr || column->varno != index || column->varlevelsup != 0 ||
+        column->varattno <= 0) {
+      continue;
+    }
+    const auto* call =
+        As<WindowFunc>(get_tle_by_resno(subquery.targetList, column->varattno)->expr);
+    if (call == nullptr || !IsRank(*call)) continue;
+    if (const std::optional<std::int64_t> most = MostAllowed(*test)) return RankTest{call, *most};
+  }
+  return std::nullopt;
+}
+
+bool WindowsIgnoreLaterRows(const Query& query) {
+  const auto needs_later_rows = [&](this auto self, Node* node) -> bool {
+    const auto* call = As<WindowFunc>(node);
+    if (call == nullptr) return !IsA(node, Query) && AnyChild(node, self);
+    const WindowClause& window = WindowOf(*call, query);
+    return !IsRank(*call) || window.partitionClause != NIL ||
+           !equal(window.orderClause, query.sortClause);
+  };
+  return !query.hasWindowFuncs || !needs_later_rows(AsNode(query.targetList));
+}
+
+const Var* ColumnSortedBy(Node* key, SortGroupClause& clause, bool may_tie) {
+  if (!IsDefaultOrder(clause, exprType(key))) return nullptr;
+  if (const auto* column = As<Var>(key)) return column->varlevelsup == 0 ? column : nullptr;
+  const auto* call = As<FuncExpr>(key);
+  const auto* operation = As<OpExpr>(key);
+  const List* args = call != nullptr ? call->args : (operation != nullptr ? operation->args : NIL);
+  if (args == NIL || contain_var_clause(AsNode(list_copy_tail(args, 1)))) return nullptr;
+  switch (call != nullptr ? call->funcid : operation->opfuncid) {
+    case F_INT4UM:
+    case F_INT8UM:
+      clause.reverse_sort = !clause.reverse_sort;
+      break;
+    case F_INT4_INT8:
+    case F_INT8_INT4:
+    case F_NUMERIC_INT4:
+    case F_NUMERIC_INT8:
+      break;
+    case F_ROUND_NUMERIC:
+    case F_ROUND_NUMERIC_INT4:
+    case F_ROUND_FLOAT8:
+    case F_NUMERIC_NUMERIC_INT4:
+    case F_NUMERIC_FLOAT8:
+    case F_FLOAT8_INT8:
+    case F_FLOAT8_NUMERIC:
+      if (may_tie) break;
+      [[fallthrough]];
+    default:
+      return nullptr;
+  }
+  const TypeCacheEntry* type =
+      lookup_type_cache(exprType(Nth(args, 0)), TYPECACHE_LT_OPR | TYPECACHE_GT_OPR);
+  clause.sortop = clause.reverse_sort ? type->gt_opr : type->lt_opr;
+  return ColumnSortedBy(Nth(args, 0), clause, may_tie);
+}
+
+bool SelectsFromGroups(const Query& query) {
+  const Query* inner = IsGrouped(query) ? nullptr : OnlySubquery(query);
+  return inner != nullptr && (IsGrouped(*inner) || SelectsFromGroups(*inner));
+}
+
+void ShareLimit(const Query& query) {
+  Query* inner = OnlySubquery(query);
+  if (inner == nullptr || inner->limitCount != nullptr) return;
+  if (inner->hasWindowFuncs) LimitByRank(query, *inner);
+  List* limit = ListOf(query.limitCount, query.limitOffset);
+  if (query.limitCount == nullptr || inner->limitCount != nullptr || query.distinctClause != NIL ||
+      query.hasTargetSRFs || IsGrouped(query) || !WindowsIgnoreLaterRows(query) ||
+      !IsFreeOfRows(AsNode(limit)) || contain_volatile_functions(AsNode(limit)) ||
+      !ShareOrder(query, *inner)) {
+    return;
+  }
+  inner->limitCount = RowsNeeded(query);
+  inner->limitOption = query.limitOption;
+}
+
+}  // namespace shellcube::postgres

@@ -1,0 +1,29 @@
+// Brings a LIMIT, or a test of a rank that does its work, to the subquery that can act on it.
+#pragma once
+
+#include "postgres/nodes.h"
+
+namespace shellcube::postgres {
+
+struct RankTest {
+  const WindowFunc* call;  // Of row_number, rank or dense_rank.
+  std::int64_t most;
+};
+// If one of the conditions holds such a column of `subquery`, entry `index`, to a constant or less.
+std::optional<RankTest> FindRankTest(const List* conditions, int index, const Query& subquery);
+
+// Whether dropping the rows past the query's LIMIT leaves its windows' results as they were.
+bool WindowsIgnoreLaterRows(const Query& query);
+
+// The column that sorts as `key` does, which may be a cast of it or its negation. With `may_tie`,
+// it may be its rounding too. `clause` becomes that column's. Null if there is none.
+const Var* ColumnSortedBy(Node* key, SortGroupClause& clause, bool may_tie);
+
+// Whether the query only passes on the rows of subqueries, of which the innermost is grouped.
+bool SelectsFromGroups(const Query& query);
+
+// Tools wrap the analyst's query in SELECT * FROM (...) ORDER BY ... LIMIT n, or filter it by rank.
+// This copies the order and the limit into it. The query itself keeps them.
+void ShareLimit(const Query& query);
+
+}  // namespace shellcube::postgres
