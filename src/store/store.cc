@@ -111,7 +111,7 @@ class Store::Impl {
 
   // A search of the disks in turn can miss a file that moves, so it is then repeated.
   template <class Search>
-  auto Steadily(const Search& search) const {
+  std::invoke_result_t<Search> Steadily(const Search& search) const {
     while (true) {
       const std::uint64_t before = move_steps;
       auto found = search();
