@@ -78,6 +78,26 @@ At saturation the busiest node differs from run to run. Every node has a queue, 
 as its core allows, and the cores of that busy machine weren't equal. Simulated equal nodes stay
 within 1.1. Evening out the rows there would only idle the faster nodes.
 
+On 400 nodes the busiest scanned 1.56 times the mean, so the causes were counted apart: facts by slice,
+where each query counts once whoever scans it, and scans and seconds by node. These are 16 one-thread nodes,
+each pinned to a core, on 10 million facts, for 5 s each. Other programs used those cores, so they weren't
+equal. The "35%" rows add that region or compound to the mixed workload's filters. Busiest against the mean:
+
+| Load | Rows selected, by slice | Rows scanned, by node | CPU | Rows a second of scanning |
+|---|---|---|---|---|
+| Mixed, 250 clients, two runs | 1.07 | 1.18, 1.29 | 1.06, 1.04 | 1.17, 1.30 |
+| Mixed, at 60% of that | 1.07 | 1.14, 1.22 | 1.09, 1.17 | 1.19, 1.15 |
+| 35%, 250 clients | 1.07 | 1.21, 1.16 | 1.05, 1.06 | 1.19, 1.16 |
+| 35%, at 60% | 1.07 | 1.51, 1.16 | 1.51, 1.11 | 1.46, 1.12 |
+
+In the run with 1.51 the other programs took so much that the cluster fell behind. Sixteen nodes sharing two
+or eight such cores gave 1.10 to 1.78 in rows, again about the spread of their speeds.
+
+So the facts add 7% for a slice, and less for a node's two dozen, whatever the member. A node's rows follow its
+speed. The simulation of 400 equal nodes gives 1.11 to 1.16 in rows and 1.01 to 1.13 in CPU. With speeds of
+sigma 20% it gives 1.5 to 1.7 in rows, as the machines did, and in CPU 1.1 at saturation and 1.3 at a fixed rate.
+Nothing was changed: on unequal machines, equal rows would make every query wait for the slowest.
+
 ## Two faults of the merge tree
 
 The simulation above has one level. `experiments/query_path/tree_simulation.cc` runs the same code at

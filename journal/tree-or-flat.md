@@ -23,7 +23,7 @@ The last two rows had fixed favourites, described below.
 | A merger probes its quiet neighbours | 4 to 9 probes for 180 requests. Allowing ten times the quiet changed nothing |
 | Choice is confined to a branch | A little. Four branches in place of twelve saved 10 of 176 requests, and gained under 1% |
 | The messages' CPU moves from the gateways to the nodes | About half the loss. A flat gather borrows 16 cores that the nodes don't have |
-| A merger has old news of its neighbours' queues | The rest, and most of the tail. It hears from each about twice a second, and a gateway about twenty times |
+| A merger has old news of its neighbours' queues | Probably the rest, and the tail. It hears from each about twice a second, and a gateway about twenty times |
 
 ## Options
 

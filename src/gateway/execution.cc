@@ -128,13 +128,14 @@ Result<std::vector<query::Answer>> Execution::ScanInShares(const pb::Cuboid& req
   piece.mutable_keys()->Assign(keys.begin(), keys.end());
 
   Result<cluster::Gathered> gathered;
-  for (auto waited = 0s; waited < kPatience; waited += kFirstPatience) {
+  for (auto give_up = Clock::time_point::max(); Clock::now() < give_up;) {
     const Source& slices = table_->slices;
     errand.routes = std::make_shared<cluster::Routes>(
         cluster::ShareRoutes(view_->state(), slices.parcels, slices.tree != nullptr));
     const auto next_try = Clock::now() + kFirstPatience;
     gathered = Gather(slices, errand);
     if (!FailedWith(gathered, {code::kUnavailable})) break;
+    give_up = std::min(give_up, Clock::now() + kPatience);
     while (Clock::now() < next_try) SC_TRY(waiter_.Wait(next_try));
     FollowRepairs();
   }

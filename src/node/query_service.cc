@@ -17,6 +17,7 @@ using Clock = QueryScheduler::Clock;
 
 // Longer waits are the coordinator's, which can say what is missing.
 constexpr auto kBranchPatience = 300ms;
+constexpr auto kPiecePatience = 2s;  // Giving up wastes every node's work.
 // Long enough for a silent node to be replaced.
 constexpr auto kPiecesWait = 5s;
 
@@ -150,11 +151,12 @@ void QueryService::Gather(cluster::Routes from, pb::ScanRequest request, const A
   const auto routes = std::make_shared<const cluster::Routes>(std::move(from));
   const auto arrival = ArrivalOf(request);
   const auto unprepared = std::make_shared<Unprepared>();
+  const bool is_branch = routes->kind == cluster::Gather::Kind::kParcels;
   cluster::Errand errand{.routes = routes,
                          .request = std::move(request),
                          .cuboid = asker->cuboid(),
-                         .patience = kBranchPatience,
-                         .is_branch = routes->kind == cluster::Gather::Kind::kParcels,
+                         .patience = is_branch ? kBranchPatience : kPiecePatience,
+                         .is_branch = is_branch,
                          .on_unprepared = [unprepared](NodeId node) {
                            const std::scoped_lock lock(unprepared->mutex);
                            unprepared->reply.add_unprepared_nodes(std::to_underlying(node));
