@@ -142,12 +142,15 @@ std::optional<pb::Sample> SampleFor(const Lowered& bagged, const pb::Layout& lay
   if (windows == 0 || kSmallGroupRows * groups > rows) return std::nullopt;
 
   pb::Sample sample;
-  // Windows from a sample keep a share of the rows that falls as the root of this. Keeping a row
-  // costs as much as scanning ten, so below the least it is better to sample them all.
-  const double rows_each = rows / (windows * windows * groups);
-  constexpr double kLeastRowsEach = 15'000;
-  constexpr double kManyRows = 128e6;
-  if (rows_each >= kLeastRowsEach) sample.set_halvings(rows >= kManyRows ? 4 : 2);
+  // Keeping a value costs as much as scanning a dozen rows, and all that are kept meet in one
+  // process. Where a sample would keep too many, the bins of all the slices are counted.
+  const double most_kept = std::min(rows / 16, 3e6);
+  constexpr double kManyRows = 128e6;  // Fewer rows may well have too few slices for a sixteenth.
+  for (int halvings = rows >= kManyRows ? 4 : 2; halvings > 0; halvings -= 2) {
+    if (3.6 * windows * std::sqrt(std::ldexp(groups * rows, halvings)) > most_kept) continue;
+    sample.set_halvings(halvings);
+    break;
+  }
   // Finer bins leave fewer values to keep, but every thread clears and merges them for each group.
   // A sample's own error hides the finest.
   const double bins =

@@ -5,6 +5,9 @@
 #include <cstring>
 #include <limits>
 #include <string>
+#include <utility>
+
+#include "fragment/packed.h"
 
 #undef HWY_TARGET_INCLUDE
 #define HWY_TARGET_INCLUDE "query/tally.cc"
@@ -32,10 +35,11 @@ HWY_INLINE Word CellsWith(const std::uint8_t* cells, std::uint8_t bits) {
 }
 
 void AddCells(const Tally& from, std::uint8_t* into, std::vector<std::int64_t>& carried) {
-  const std::uint8_t* cells = from.cells.data();
-  for (std::size_t at = 0, end = from.cells.size(); at < end; at += kCellLanes) {
+  const std::uint8_t* cells = from.bytes.data();
+  for (std::size_t at = 0, end = from.bytes.size(); at < end; at += kCellLanes) {
     const auto more = hn::LoadU(kCells, cells + at);
-    const auto sum = hn::Add(hn::LoadU(kCells, into + at), more);
+    const auto old = hn::LoadU(kCells, into + at);
+    const auto sum = from.of_bits ? hn::Or(old, more) : hn::Add(old, more);
     hn::StoreU(sum, kCells, into + at);
     for (Word word = WordFromMask(kCells, hn::Lt(sum, more)); word != 0; word &= word - 1) {
       carried.push_back(from.first + static_cast<std::int64_t>(at + std::countr_zero(word)));
@@ -43,28 +47,33 @@ void AddCells(const Tally& from, std::uint8_t* into, std::vector<std::int64_t>& 
   }
 }
 
-std::size_t CountUsed(std::span<const std::uint8_t> cells) {
+// A bit for each of the 64 cells from `place` on, which is set unless the cell is 0.
+HWY_INLINE Word UsedCells(const Tally& tally, std::size_t place) {
+  return tally.of_bits ? fragment::LoadWord(&tally.bytes[place / 8])
+                       : CellsWith(&tally.bytes[place], 255);
+}
+
+std::size_t CountUsed(const Tally& tally) {
   std::size_t used = 0;
-  for (std::size_t at = 0; at < cells.size(); at += 64) {
-    used += hwy::PopCount(CellsWith(&cells[at], 255));
-  }
+  for (std::size_t at = 0; at < tally.cells(); at += 64)
+    used += hwy::PopCount(UsedCells(tally, at));
   return used;
 }
 
 std::int64_t SumCells(std::span<const std::uint8_t> cells) {
   auto sums = hn::Zero(hn::RebindToUnsigned<decltype(kInts)>());
   for (std::size_t at = 0; at < cells.size(); at += kCellLanes) {
-    sums = hn::Add(sums, hn::SumsOf8(hn::LoadN(kCells, &cells[at], cells.size() - at)));
+    sums = hn::Add(sums, hn::SumsOf8(hn::LoadU(kCells, &cells[at])));
   }
   return hn::ReduceSum(kInts, hn::BitCast(kInts, sums));
 }
 
 void ListCells(const Tally& tally, std::int64_t* integers, std::int64_t* counts) {
-  for (std::size_t step = 0; step < tally.cells.size(); step += 64) {
-    for (Word word = CellsWith(&tally.cells[step], 255); word != 0; word &= word - 1) {
+  for (std::size_t step = 0; step < tally.cells(); step += 64) {
+    for (Word word = UsedCells(tally, step); word != 0; word &= word - 1) {
       const std::size_t at = step + std::countr_zero(word);
       *integers++ = tally.first + static_cast<std::int64_t>(at);
-      *counts++ = tally.cells[at];
+      *counts++ = tally.of_bits ? 1 : tally.bytes[at];
     }
   }
 }
@@ -121,40 +130,46 @@ HWY_EXPORT(UnpackPlanes);
 }  // namespace
 
 void Tally::Cover(std::int64_t low, std::int64_t high) {
-  if (empty()) {
-    first = low & -kStep;
-  } else if (low >= first && high <= last()) {
-    return;
-  }
-  Tally wider{.first = std::min(first, low & -kStep)};
-  const std::size_t size = wider.PlaceOf((empty() ? high : std::max(high, last())) | (kStep - 1));
-  wider.cells.reserve(size + 1);
-  wider.cells.resize(wider.PlaceOf(first));
-  wider.cells.insert(wider.cells.end(), cells.begin(), cells.end());
-  wider.cells.resize(size + 1);
+  if (Covers(low) && Covers(high)) return;
+  const std::int64_t step = kStepBytes * cells_in_a_byte();
+  if (empty()) first = low & -step;
+  Tally wider{.of_bits = of_bits, .first = std::min(first, low & -step)};
+  const auto byte_of = [&](std::int64_t value) { return wider.PlaceOf(value) / cells_in_a_byte(); };
+  const std::size_t size = byte_of((empty() ? high : std::max(high, last())) | (step - 1)) + 1;
+  wider.bytes.reserve(size);
+  wider.bytes.resize(byte_of(first));
+  wider.bytes.insert(wider.bytes.end(), bytes.begin(), bytes.end());
+  wider.bytes.resize(size);
   *this = std::move(wider);
 }
 
-std::vector<std::int64_t> Tally::Add(const Tally& other) {
-  std::vector<std::int64_t> carried;
-  HWY_DYNAMIC_DISPATCH(AddCells)(other, &cells[PlaceOf(other.first)], carried);
-  return carried;
+void Tally::Add(std::span<const std::int64_t> integers, std::vector<std::int64_t>& carried) {
+  std::uint8_t* own = bytes.data();
+  for (const std::uint64_t base = first; const std::int64_t integer : integers) {
+    const std::uint64_t at = integer - base;
+    if (of_bits) {
+      own[at / 8] |= 1U << (at % 8);
+    } else if (++own[at] == 0) {
+      carried.push_back(integer);
+    }
+  }
 }
 
-void Tally::ForgetRepeats() {
-  for (std::uint8_t& cell : cells) cell = cell != 0 ? 1 : 0;
+void Tally::Add(const Tally& other, std::vector<std::int64_t>& carried) {
+  HWY_DYNAMIC_DISPATCH(AddCells)(other, &bytes[PlaceOf(other.first) / cells_in_a_byte()], carried);
 }
 
-std::size_t Tally::Used() const { return HWY_DYNAMIC_DISPATCH(CountUsed)(cells); }
-
-std::uint8_t Tally::Greatest() const {
-  std::uint8_t greatest = 0;
-  for (const std::uint8_t cell : cells) greatest = std::max(greatest, cell);
-  return greatest;
+std::int64_t Tally::Take(std::int64_t integer) {
+  if (!Covers(integer)) return 0;
+  const std::uint64_t at = PlaceOf(integer);
+  if (!of_bits) return std::exchange(bytes[at], 0);
+  return (std::exchange(bytes[at / 8], bytes[at / 8] & ~(1U << (at % 8))) >> (at % 8)) & 1;
 }
 
-std::int64_t Tally::Sum(std::size_t count) const {
-  return HWY_DYNAMIC_DISPATCH(SumCells)(std::span(cells).first(count));
+std::size_t Tally::Used() const { return HWY_DYNAMIC_DISPATCH(CountUsed)(*this); }
+
+std::int64_t Tally::Sum() const {
+  return of_bits ? static_cast<std::int64_t>(Used()) : HWY_DYNAMIC_DISPATCH(SumCells)(bytes);
 }
 
 void Tally::List(std::span<std::int64_t> integers, std::span<std::int64_t> counts) const {
@@ -162,13 +177,14 @@ void Tally::List(std::span<std::int64_t> integers, std::span<std::int64_t> count
 }
 
 void PackTally(const Tally& tally, Packer& out) {
-  std::string widths(tally.cells.size() / Tally::kStep, 0);
+  std::string widths(tally.bytes.size() / Tally::kStepBytes, 0);
   std::string planes;
-  planes.resize_and_overwrite(tally.cells.size(), [&](char* room, std::size_t) {
-    return 8 * HWY_DYNAMIC_DISPATCH(PackPlanes)(tally.cells.data(), widths, room);
+  planes.resize_and_overwrite(tally.bytes.size(), [&](char* room, std::size_t) {
+    return 8 * HWY_DYNAMIC_DISPATCH(PackPlanes)(tally.bytes.data(), widths, room);
   });
   out.Text(widths);
   if (tally.empty()) return;
+  out.Number(tally.of_bits ? 1 : 0);
   out.Signed(tally.first);
   out.Text(planes);
 }
@@ -176,17 +192,19 @@ void PackTally(const Tally& tally, Packer& out) {
 Tally UnpackTally(Unpacker& in) {
   const std::string_view widths = in.Text();
   if (widths.empty()) return {};
-  Tally tally{.first = in.Signed()};
+  Tally tally{.of_bits = in.Number() != 0, .first = in.Signed()};
   const std::string_view planes = in.Text();
-  const std::size_t size = Tally::kStep * widths.size();
+  const std::size_t size = Tally::kStepBytes * widths.size();
   std::size_t words = 0;
   for (const unsigned char width : widths) words += width <= 8 ? width : planes.size() + 1;
-  if (!in.Require(planes.size() == 8 * words && tally.first % Tally::kStep == 0 &&
-                  size - 1 <= tally.PlaceOf(std::numeric_limits<std::int64_t>::max()))) {
+  if (!in.Require(planes.size() == 8 * words &&
+                  tally.first % (Tally::kStepBytes * tally.cells_in_a_byte()) == 0 &&
+                  (size * tally.cells_in_a_byte()) - 1 <=
+                      tally.PlaceOf(std::numeric_limits<std::int64_t>::max()))) {
     return {};
   }
-  tally.cells.resize(size);
-  HWY_DYNAMIC_DISPATCH(UnpackPlanes)(widths, planes.data(), tally.cells.data());
+  tally.bytes.resize(size);
+  HWY_DYNAMIC_DISPATCH(UnpackPlanes)(widths, planes.data(), tally.bytes.data());
   return tally;
 }
 

@@ -1,4 +1,5 @@
-// A byte for each integer of a range, which counts how often that integer occurs.
+// A cell for each integer of a range: a byte that counts how often it occurs, or a bit that only
+// says whether it does.
 //
 // A thread sees about as many rows as a wide column has values, so anything larger than a byte
 // would take longer to clear and merge than to fill. Whoever adds to a cell keeps its carries.
@@ -14,37 +15,40 @@
 namespace shellcube::query {
 
 struct Tally {
-  // `first` and the number of cells are multiples of this.
-  static constexpr std::int64_t kStep = 64;
+  static constexpr std::int64_t kStepBytes = 64;
   static constexpr std::int64_t kCarry = 256;
 
-  [[nodiscard]] bool empty() const { return cells.empty(); }
-  [[nodiscard]] std::int64_t last() const { return first + (std::ssize(cells) - 1); }
-  // It is at least the number of cells if `value` has none.
+  [[nodiscard]] bool empty() const { return bytes.empty(); }
+  [[nodiscard]] std::int64_t cells_in_a_byte() const { return of_bits ? 8 : 1; }
+  [[nodiscard]] std::size_t cells() const { return bytes.size() * cells_in_a_byte(); }
+  [[nodiscard]] std::int64_t last() const { return first + static_cast<std::int64_t>(cells() - 1); }
+  // It is at least cells() if `value` has none.
   [[nodiscard]] std::uint64_t PlaceOf(std::int64_t value) const {
     return static_cast<std::uint64_t>(value) - static_cast<std::uint64_t>(first);
   }
+  [[nodiscard]] bool Covers(std::int64_t value) const { return PlaceOf(value) < cells(); }
 
   // Makes sure that there are cells from `low` to `high`.
   void Cover(std::int64_t low, std::int64_t high);
-  // Returns the integers whose cells carried, ascending. Requires: it covers the other's range.
-  std::vector<std::int64_t> Add(const Tally& other);
-  // Leaves 1 in each cell that isn't 0.
-  void ForgetRepeats();
+  // Each adds to `carried` the integers whose cells carried.
+  // Requires: it covers the integers, and the other tally has the same kind of cells.
+  void Add(std::span<const std::int64_t> integers, std::vector<std::int64_t>& carried);
+  void Add(const Tally& other, std::vector<std::int64_t>& carried);
+  // Empties the integer's cell, if it has one, and returns what that held.
+  std::int64_t Take(std::int64_t integer);
 
   // How many cells aren't 0.
   [[nodiscard]] std::size_t Used() const;
-  [[nodiscard]] std::uint8_t Greatest() const;
-  // Of the first `count` cells.
-  [[nodiscard]] std::int64_t Sum(std::size_t count) const;
+  [[nodiscard]] std::int64_t Sum() const;
   // Writes the integer and the count of each used cell.
   void List(std::span<std::int64_t> integers, std::span<std::int64_t> counts) const;
 
-  std::int64_t first = 0;
-  std::vector<std::uint8_t> cells;
+  bool of_bits = false;
+  std::int64_t first = 0;           // A multiple of the cells in a step.
+  std::vector<std::uint8_t> bytes;  // Whole steps.
 };
 
-// Each kStep cells take as many bit planes as the greatest of them needs.
+// Each step takes as many bit planes as the greatest of its bytes needs.
 void PackTally(const Tally& tally, Packer& out);
 // If `in` fails, the tally is unusable.
 Tally UnpackTally(Unpacker& in);

@@ -19,10 +19,7 @@ using pb::Aggregate;
 // apart, since a percentile may read it too.
 std::optional<ValueBag> WithOneZero(ValueBag& bag) {
   const std::int64_t negative = EncodeDouble(-0.0);
-  if (bag.tally.PlaceOf(negative) < bag.tally.cells.size() ||
-      bag.tally.PlaceOf(0) < bag.tally.cells.size()) {
-    bag.Sort();
-  }
+  if (bag.tally.Covers(negative) || bag.tally.Covers(0)) bag.Sort();
   const auto at = std::ranges::lower_bound(bag.values, negative) - bag.values.begin();
   if (at + 1 >= std::ssize(bag.values) || bag.values[at] != negative || bag.values[at + 1] != 0) {
     return std::nullopt;
@@ -52,7 +49,9 @@ States SumDistinct(std::span<ValueBag> bags, bool is_double) {
 
 // Of a separated bag.
 std::int64_t ModeFrequency(const ValueBag& bag) {
-  return std::ranges::fold_left(bag.counts, std::int64_t{bag.tally.Greatest()}, std::ranges::max);
+  std::uint8_t greatest = 0;
+  for (const std::uint8_t count : bag.tally.bytes) greatest = std::max(greatest, count);
+  return std::ranges::fold_left(bag.counts, std::int64_t{greatest}, std::ranges::max);
 }
 
 // Of equally frequent values, the first in the sort order wins.
@@ -68,7 +67,7 @@ Value Mode(const ValueBag& bag, bool descending) {
     if (!best || (descending ? value > *best : value < *best)) best = value;
   };
   consider(bag.counts, [&](std::ptrdiff_t at) { return bag.values[at]; });
-  consider(bag.tally.cells, [&](std::ptrdiff_t at) { return bag.tally.first + at; });
+  consider(bag.tally.bytes, [&](std::ptrdiff_t at) { return bag.tally.first + at; });
   return best;
 }
 
@@ -175,8 +174,8 @@ void CompactBags(const Aggregate& values, std::span<ValueBag> bags, std::size_t 
   threads = std::clamp<std::size_t>(loose / kLooseForAThread, 1, threads);
   std::ignore = ParallelFor(bags.size(), threads, [&](std::size_t group) {
     ValueBag& bag = bags[group];
+    if (bag.tally.empty()) bag.tally.of_bits = values.ignores_repeats();
     threads == 1 ? bag.Compact() : bag.Separate();
-    if (values.ignores_repeats()) bag.tally.ForgetRepeats();
     return Status();
   });
 }

@@ -13,8 +13,8 @@ namespace {
 
 using Values = std::vector<std::int64_t>;
 
-// A loose value takes as long to keep, send and sort as this many cells of a tally do.
-constexpr double kCellsPerValue = 32;
+// A loose value takes as long to keep, send and sort as this many bytes of a tally do.
+constexpr double kBytesPerValue = 32;
 
 std::int64_t Sum(std::span<const std::int64_t> counts) {
   return std::reduce(counts.begin(), counts.end());
@@ -89,12 +89,13 @@ void AddTally(const ValueBag& from, ValueBag& into) {
   }
   const double span =
       Distance(std::min(tally.first, more.first), std::max(tally.last(), more.last()));
-  if (from.divisor != into.divisor ||
-      span > kSlackCells + (2.0 * static_cast<double>(tally.cells.size() + more.cells.size()))) {
+  if (from.divisor != into.divisor || more.of_bits != tally.of_bits ||
+      span > kSlackCells + (2.0 * static_cast<double>(tally.cells() + more.cells()))) {
     return ListTally(more, from.divisor, into);
   }
   tally.Cover(more.first, more.last());
-  Values carried = tally.Add(more);
+  Values carried;
+  tally.Add(more, carried);
   DivideAll(carried, into.divisor);
   into.AddEach(std::move(carried), Tally::kCarry);
 }
@@ -140,7 +141,8 @@ void WidenTally(ValueBag& bag) {
   for (std::size_t i = 0; i < kSample; ++i) sample[i] = bag.loose[i * bag.loose.size() / kSample];
   SortValues(sample);
   Tally& tally = bag.tally;
-  const double worth = kCellsPerValue * static_cast<double>(bag.loose.size()) / kSample;
+  const double worth =
+      kBytesPerValue * static_cast<double>(bag.loose.size() * tally.cells_in_a_byte()) / kSample;
   const auto below = [&](std::int64_t value) {
     return std::span(sample.begin(), std::ranges::lower_bound(sample, value));
   };
@@ -163,9 +165,8 @@ void FillTally(ValueBag& bag) {
   std::array<std::int64_t, 1024> within;  // NOLINT(*-member-init)
   Values carried;
   std::int64_t* kept = bag.loose.data();
-  std::uint8_t* cells = tally.cells.data();
   const auto first = static_cast<std::uint64_t>(tally.first);
-  const std::size_t size = tally.cells.size();
+  const std::size_t size = tally.cells();
   for (const auto chunk : bag.loose | std::views::chunk(within.size())) {
     std::size_t count = 0;
     for (const std::int64_t value : chunk) {
@@ -174,9 +175,7 @@ void FillTally(ValueBag& bag) {
       count += has_cell;
       kept += 1 - has_cell;
     }
-    for (const std::int64_t value : std::span(within).first(count)) {
-      if (++cells[value - first] == 0) carried.push_back(value);
-    }
+    tally.Add(std::span(within).first(count), carried);
   }
   bag.loose.resize(kept - bag.loose.data());
   bag.AddEach(std::move(carried), Tally::kCarry);
@@ -278,11 +277,7 @@ void ValueBag::Separate() {
   FillTally(*this);
   AddEach(std::exchange(loose, {}), 1);
   if (tally.empty()) return;
-  for (auto [value, count] : std::views::zip(values, counts)) {
-    if (const std::uint64_t at = tally.PlaceOf(value); at < tally.cells.size()) {
-      count += std::exchange(tally.cells[at], 0);
-    }
-  }
+  for (auto [value, count] : std::views::zip(values, counts)) count += tally.Take(value);
 }
 
 void ValueBag::Sort() {
@@ -293,7 +288,7 @@ void ValueBag::Sort() {
 }
 
 std::int64_t ValueBag::total() const {
-  std::int64_t total = std::ssize(loose) + Sum(counts) + tally.Sum(tally.cells.size());
+  std::int64_t total = std::ssize(loose) + Sum(counts) + tally.Sum();
   for (const Gap& gap : gaps) total += gap.count;
   return total;
 }

@@ -16,7 +16,8 @@
 namespace shellcube::query {
 
 // Each occurrence of a value is in one of four parts, whichever is cheapest. Any of them may have
-// more occurrences of the same value.
+// more occurrences of the same value. Once it has had a tally of bits, its counts mean only that
+// values occur.
 struct ValueBag {
   // Values from `low` to `high` that were only counted, since no percentile should be among them.
   struct Gap {
@@ -42,7 +43,7 @@ struct ValueBag {
   // The value that `rank` others come before, unless that is in a gap. Requires: it is sorted.
   [[nodiscard]] Value AtRank(std::int64_t rank) const;
   [[nodiscard]] std::size_t memory_bytes() const {
-    return sizeof(ValueBag) + (16 * values.size()) + (8 * loose.size()) + tally.cells.size() +
+    return sizeof(ValueBag) + (16 * values.size()) + (8 * loose.size()) + tally.bytes.size() +
            (sizeof(Gap) * gaps.size());
   }
 

@@ -20,13 +20,22 @@
 HWY_BEFORE_NAMESPACE();
 namespace shellcube::query::HWY_NAMESPACE {
 
+// Returns whether it carried.
+template <bool kOfBits>
+HWY_INLINE bool CountIn(std::uint64_t cell) {
+  if constexpr (!kOfBits) return ++*std::bit_cast<std::uint8_t*>(cell) == 0;
+  *std::bit_cast<std::uint8_t*>(cell / 8) |= 1U << (cell % 8);
+  return false;
+}
+
 // Writes the address of each row's cell, or else that of a spare byte, and marks the latter rows.
 template <std::size_t kPairs>
 HWY_INLINE void FindCells(const scan::TallyPlaces& places, const scan::Groups& groups,
                           const std::int64_t* values, const std::uint8_t* spare,
                           std::int64_t* HWY_RESTRICT cells, Word* HWY_RESTRICT others) {
   constexpr hn::RebindToUnsigned<decltype(kInts)> kBits;
-  const Ints spares = hn::Iota(kInts, std::bit_cast<std::int64_t>(spare));
+  const Ints spares = hn::ShiftLeftSame(hn::Iota(kInts, std::bit_cast<std::int64_t>(spare)),
+                                        places.of_bits ? 3 : 0);
   const std::uint32_t* ids = groups.ids;
   const std::int64_t* firsts = places.firsts.data();
   const std::int64_t* sizes = places.sizes.data();
@@ -43,7 +52,7 @@ HWY_INLINE void FindCells(const scan::TallyPlaces& places, const scan::Groups& g
 }
 
 // No row waits for a branch on the one before, so the reads of distant cells overlap.
-template <std::size_t kPairs>
+template <bool kOfBits, std::size_t kPairs>
 HWY_INLINE void CountFewGroups(const scan::TallyPlaces& places, const scan::Groups& groups,
                                const std::int64_t* values, Word* others, Word* carried) {
   std::array<std::uint8_t, kLanes> spare{};
@@ -51,20 +60,19 @@ HWY_INLINE void CountFewGroups(const scan::TallyPlaces& places, const scan::Grou
   FindCells<kPairs>(places, groups, values, spare.data(), cells, others);
 #pragma GCC unroll 8
   for (std::size_t row = 0, rows = groups.rows; row < rows; ++row) {
-    if (++*std::bit_cast<std::uint8_t*>(cells[row]) == 0) [[unlikely]] {
+    if (CountIn<kOfBits>(cells[row])) [[unlikely]] {
       if (!fragment::TestBit(others, row)) fragment::SetBit(carried, row);
     }
   }
 }
 
-// Counts the rows that have a cell. It marks the others, and those whose cell carried.
-// Requires: both bitmaps are clear.
-void CountInCells(const scan::TallyPlaces& places, const scan::Groups& groups,
-                  const std::int64_t* values, Word* others, Word* carried) {
+template <bool kOfBits>
+HWY_INLINE void CountAnyGroups(const scan::TallyPlaces& places, const scan::Groups& groups,
+                               const std::int64_t* values, Word* others, Word* carried) {
   if (groups.count <= kGroupsInAPair)
-    return CountFewGroups<1>(places, groups, values, others, carried);
+    return CountFewGroups<kOfBits, 1>(places, groups, values, others, carried);
   if (groups.count <= 2 * kGroupsInAPair) {
-    return CountFewGroups<2>(places, groups, values, others, carried);
+    return CountFewGroups<kOfBits, 2>(places, groups, values, others, carried);
   }
   const std::uint32_t* ids = groups.ids;
   const std::int64_t* firsts = places.firsts.data();
@@ -76,10 +84,18 @@ void CountInCells(const scan::TallyPlaces& places, const scan::Groups& groups,
     const std::uint64_t at = static_cast<std::uint64_t>(values[row]) - firsts[group];
     if (at >= static_cast<std::uint64_t>(sizes[group])) [[unlikely]] {
       fragment::SetBit(others, row);
-    } else if (++std::bit_cast<std::uint8_t*>(addresses[group])[at] == 0) [[unlikely]] {
+    } else if (CountIn<kOfBits>(addresses[group] + at)) [[unlikely]] {
       fragment::SetBit(carried, row);
     }
   }
+}
+
+// Counts the rows that have a cell. It marks the others, and those whose cell carried.
+// Requires: both bitmaps are clear.
+void CountInCells(const scan::TallyPlaces& places, const scan::Groups& groups,
+                  const std::int64_t* values, Word* others, Word* carried) {
+  if (places.of_bits) return CountAnyGroups<true>(places, groups, values, others, carried);
+  CountAnyGroups<false>(places, groups, values, others, carried);
 }
 
 }  // namespace shellcube::query::HWY_NAMESPACE
@@ -147,9 +163,12 @@ void ValueCollector::Grow(std::size_t groups) {
   for (auto* list : {&places_.firsts, &places_.sizes, &places_.addresses}) {
     list->resize(std::max(groups, TallyPlaces::kFewGroups));
   }
-  for (std::size_t group = first; usual_ && group < std::min(groups, kMostEagerGroups); ++group) {
-    bags_[group].tally.Cover(usual_->low, usual_->high);
-    bytes_ += bags_[group].tally.cells.size();
+  for (std::size_t group = first; group < groups; ++group) {
+    Tally& tally = bags_[group].tally;
+    tally.of_bits = places_.of_bits;
+    if (!usual_ || group >= kMostEagerGroups) continue;
+    tally.Cover(usual_->low, usual_->high);
+    bytes_ += tally.bytes.size();
     NoteTally(group);
   }
 }
@@ -157,8 +176,9 @@ void ValueCollector::Grow(std::size_t groups) {
 void ValueCollector::NoteTally(std::size_t group) {
   Tally& tally = bags_[group].tally;
   places_.firsts[group] = tally.first;
-  places_.sizes[group] = std::ssize(tally.cells);
-  places_.addresses[group] = std::bit_cast<std::int64_t>(tally.cells.data());
+  places_.sizes[group] = static_cast<std::int64_t>(tally.cells());
+  places_.addresses[group] =
+      std::bit_cast<std::int64_t>(tally.bytes.data()) * tally.cells_in_a_byte();
   has_tallies_ = has_tallies_ || !tally.empty();
 }
 
@@ -204,7 +224,7 @@ inline void ValueCollector::Keep(std::uint32_t group, std::int64_t value) {
   // again, or for more if it gained nothing.
   const std::size_t left = bag.loose.size();
   bag.loose.reserve(
-      std::max({kFirstRoom, (left == before ? 4 : 2) * left, tally.cells.size() / 64}));
+      std::max({kFirstRoom, (left == before ? 4 : 2) * left, tally.bytes.size() / 64}));
   bytes_ += BytesOf(bag);
   NoteTally(group);
 }
@@ -231,7 +251,7 @@ void ValueCollector::Flush() {
     all.Compact();
   }
   std::vector<ValueBag> finished = std::move(finished_);
-  *this = {};
+  *this = ValueCollector(places_.of_bits);
   finished_ = std::move(finished);
   for (const ValueBag& bag : finished_) bytes_ += BytesOf(bag);
 }

@@ -15,13 +15,16 @@ namespace shellcube::query::scan {
 struct TallyPlaces {
   static constexpr std::size_t kFewGroups = 32;
 
+  bool of_bits = false;
   std::vector<std::int64_t> firsts;
   std::vector<std::int64_t> sizes;
-  std::vector<std::int64_t> addresses;
+  std::vector<std::int64_t> addresses;  // In cells, so 8 times the address for bits.
 };
 
 class ValueCollector {
  public:
+  explicit ValueCollector(bool ignores_repeats = false) : places_{.of_bits = ignores_repeats} {}
+
   // One value for each row, in scratch memory. They are doubles' multiples of `divisor`, unless
   // that is 0.
   void Add(const Groups& groups, const std::int64_t* values, double divisor);

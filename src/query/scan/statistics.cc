@@ -174,8 +174,11 @@ Statistics::Statistics(const StatisticsPlan& plan, const Grouper& grouper)
   for (const StatisticsPlan::Subset& subset : plan.subsets()) {
     for (const Input& input : subset.inputs) {
       for (const Use& use : input.uses) {
-        totals_.push_back(input.collects ? Totals(Bags{.sieve = std::optional<Sieve>(use.sieve)})
-                                         : Totals(SumsFor(input, use)));
+        totals_.push_back(
+            input.collects
+                ? Totals(Bags{.sieve = std::optional<Sieve>(use.sieve),
+                              .collector = ValueCollector(use.aggregates[0]->ignores_repeats())})
+                : Totals(SumsFor(input, use)));
       }
     }
   }

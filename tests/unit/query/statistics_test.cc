@@ -4,6 +4,7 @@
 #include <cmath>
 #include <random>
 #include <ranges>
+#include <set>
 
 #include "fragment/every_target.h"
 #include "query/bins.h"
@@ -135,7 +136,7 @@ TEST_P(Statistics, BagsHoldEveryValueInWhicheverPart) {
   std::array<std::size_t, 4> with_part{};
   for (std::uint64_t seed = 0; seed < 30; ++seed) {
     Blocks blocks(seed, false);
-    std::array<ValueCollector, 2> collectors;
+    std::vector<ValueCollector> collectors(2);
     std::vector<std::vector<std::int64_t>> all;
     for (int block = 0; block < 24; ++block) {
       const ScratchFrame frame;
@@ -171,6 +172,41 @@ TEST_P(Statistics, BagsHoldEveryValueInWhicheverPart) {
   EXPECT_GT(std::ranges::min(with_part), 10);
 }
 
+TEST_P(Statistics, BagsThatIgnoreRepeatsHoldEachDifferentValue) {
+  std::size_t with_bits = 0;
+  for (std::uint64_t seed = 0; seed < 20; ++seed) {
+    Blocks blocks(seed, false);
+    std::vector collectors(2, ValueCollector(true));
+    std::vector<std::set<std::int64_t>> all;
+    for (int block = 0; block < 12; ++block) {
+      const ScratchFrame frame;
+      const Groups groups = blocks.NextGroups();
+      const std::span<std::int64_t> values = blocks.NextValues(groups.rows, 0);
+      all.resize(groups.count);
+      for (auto [row, value] : std::views::enumerate(values)) {
+        all[blocks.ids[row]].insert(value >>= seed % 12);
+      }
+      collectors[block % 2].Add(groups, values.data(), 0);
+    }
+    Packer packer;
+    PackBags(std::move(collectors[0]).Finish(all.size()), packer);
+    const std::string bytes = std::move(packer).Finish();
+    Unpacker unpacker(bytes);
+    auto bags = UnpackBags(all.size(), unpacker);
+    ASSERT_TRUE(unpacker.finished());
+    const auto others = std::move(collectors[1]).Finish(all.size());
+    for (auto [bag, other, values] : std::views::zip(bags, others, all)) {
+      bag.Add(other);
+      bag.Separate();
+      with_bits += bag.tally.of_bits && !bag.tally.empty() ? 1 : 0;
+      ASSERT_EQ(bag.values.size() + bag.tally.Used(), values.size()) << seed;
+      bag.Sort();
+      ASSERT_TRUE(std::ranges::equal(bag.values, values)) << seed;
+    }
+  }
+  EXPECT_GT(with_bits, 100);
+}
+
 TEST_P(Statistics, SievesKeepEveryValueInTheirWindowsAndCountTheRest) {
   std::size_t gaps = 0;
   for (std::uint64_t seed = 0; seed < 20; ++seed) {
@@ -189,7 +225,7 @@ TEST_P(Statistics, SievesKeepEveryValueInTheirWindowsAndCountTheRest) {
     }
     const std::array plans{SievePlan(guides[0]), SievePlan(guides[seed % 2])};
     std::array sieves{Sieve(plans[0]), Sieve(plans[1])};
-    std::array<ValueCollector, 2> collectors;
+    std::vector<ValueCollector> collectors(2);
     std::vector<std::vector<std::int64_t>> all;
     for (int block = 0; block < 12; ++block) {
       const ScratchFrame frame;
