@@ -82,3 +82,17 @@ just been set a day ahead and back. conda-forge's C++ headers are configured wit
 `pthread_cond_clockwait`, so `wait_for` becomes a calendar deadline, and the thread that records pins slept
 for a day. Leases and heartbeats used the same wait. The local fault runs never showed it, since `faketime`
 leaves the kernel's clock alone. One compile definition fixes it, and the build now fails without it.
+
+## A node's disks drifted apart
+
+On 400 machines the fullest disk had 1.05 times the mean, until 108 shards went home from substitutes. It then stayed
+at 1.30, though the fullest node had 1.08. I had assumed that placing each new slice on the emptiest disk was enough.
+But the slices that later leave may be mostly on one disk.
+
+Telling a node which files are only visiting would mend substitutes, but not a change of the ring or a replaced
+disk. So a node now moves a slice between its disks when their counts differ by two. The first version kept clean-up
+and a move apart with a lock. A hung disk would then have taken every writing thread, one order at a time. Instead a
+clean-up that overlaps a move reports itself incomplete, and is sent again.
+
+The same run had its busiest nodes in unbroken stretches of the ring. A table has few cube fragments, and each
+was placed just clear of the one before. They now go evenly round it, so that queries have idle neighbours to turn to.

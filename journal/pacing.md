@@ -103,6 +103,8 @@ costs 8 ns a byte, which stands in for a costly network. Six pinned nodes, of wh
 | Three copies after | 16.6 s | 12.2 s |
 
 These are single runs on a busy machine. Six nodes understate the change, since few shards get three new homes there.
+On 400 machines in a closed loop, three copies then took 84 s, and p99 was 8 s for 20 s. That is shorter but no
+lower, and still misses the aim. Every query needs the two survivors until their last shard is committed elsewhere.
 
 ## New nodes
 
@@ -115,4 +117,5 @@ streams, each slowed only by its source. That needs the old holders to keep thei
 the order of a file's holders would have hidden the heirs of old versions, so the state lists the nodes that are filling.
 
 On pinned cores at 520 queries a second, a seventh node was filled in 7.0 s, against 14.4. Meanwhile p99 was 100 ms
-against 120, with 111 and 76 just before, so that run says nothing about latency.
+against 120, with 111 and 76 just before, so that run says nothing about latency. On 400 machines, adding four
+while another crashed still took 87 s in all, and the worst ten seconds had a p99 of 3.8 s.
