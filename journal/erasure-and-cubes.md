@@ -14,3 +14,8 @@ So the pass was made cheaper. Sparse dimensions are expanded in vectors, a lone 
 and the cubes read rows in the run's order. Withdrawing one participant from 10 million rows fell from 30
 CPU seconds on the nodes to 20 and 22, on a machine at a load of 50 to 80. That is 2 µs a row, spread over
 all the nodes, however long the list is.
+
+Repairing only the cells that lose an extreme, with a scan for each, would read far less of a large table. It was
+not built. It needs exact subtraction, which an infinity in a sum doesn't allow, a second round over every slice, and
+another way to learn which labels are still in use. A mistake in any of those is a wrong answer or a missed purge,
+to save a weekly job that at 1.5 billion rows would take each of 400 nodes about 8 s.

@@ -130,3 +130,18 @@ anyway, so it now permutes the facts themselves, and the cubes get that order fr
 
 I had expected one pass to win, since a year's cells are 3 MB in all. On a busy machine nothing outside a
 core's own cache stays anywhere. Turning rows into records 32 or 64 at a time gained nothing either.
+
+## Keeping within a small limit
+
+A run was built whole, so with `memory_mib = 409` a load of 10 million rows peaked at 538 to 600 MiB. Building a
+dimension at a time was worked out on paper: measures, order and the file itself would still take about half, so it
+bounds nothing. Nodes now cut runs to fit, and tell the controller, which would otherwise join them again at once.
+Compaction and erasure also free each dimension as they copy it, where they held the facts twice.
+
+| The five nodes' peaks, MiB | Load | Withdrawal |
+|---|---|---|
+| Runs cut to fit | 441 to 500 | 495 to 537 |
+| And freed memory returned at once, always | 311 to 384 | 289 to 302 |
+| And freed memory returned after each large build (chosen) | 377 to 418 | 337 to 407 |
+
+So what was in use already fitted, and the rest was the allocator's reserve. The price of small runs on scans was not measured.

@@ -1,7 +1,6 @@
 #include "load/piece_pool.h"
 
 #include <arrow/memory_pool.h>
-#include <mimalloc.h>
 
 #include <algorithm>
 #include <atomic>
@@ -10,12 +9,10 @@
 #include <mutex>
 #include <thread>
 
+#include "base/free_memory.h"
 #include "base/pace.h"
 #include "base/parallel.h"
 #include "cluster/process.h"
-
-// Tests, and builds with a sanitizer, don't have this allocator.
-#pragma weak mi_collect
 
 namespace shellcube::load {
 namespace {
@@ -27,10 +24,8 @@ std::size_t ThreadCount() {
 }
 
 void ReleaseMemory() {
-  // Under a sanitizer there is no mimalloc, and Arrow would trim a glibc heap that isn't in use.
-  if (mi_collect == nullptr) return;
-  arrow::default_memory_pool()->ReleaseUnused();
-  mi_collect(true);
+  // Under a sanitizer, Arrow would trim a glibc heap that isn't in use.
+  if (ReturnFreedMemory()) arrow::default_memory_pool()->ReleaseUnused();
 }
 
 // Cutting a file is serial, and slow if it is compressed. A thread that finds one file being cut

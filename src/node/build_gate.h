@@ -6,6 +6,8 @@
 #include <memory>
 #include <mutex>
 
+#include "base/free_memory.h"
+
 namespace shellcube::node {
 
 // Admits work in order of arrival. Work larger than the budget runs alone. More work at once than
@@ -38,6 +40,8 @@ class BuildGate {
 
  private:
   void Leave(std::uint64_t bytes, std::size_t cores) {
+    // Where one piece of work fills the budget, the allocator's reserve would double it.
+    if (bytes > budget_ / 2) ReturnFreedMemory();
     const std::scoped_lock lock(mutex_);
     busy_ -= cores;
     used_ -= bytes;
