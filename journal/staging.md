@@ -80,3 +80,19 @@ On 400 machines, two had broken links to a few nodes. Each time that one of thei
 a new plan and all 400 fed again, for ever, although the plan came out the same. The writer now probes the nodes
 first, and keeps its plan and the others' receipts unless one of them has become unfit. Routing that part's rows
 through another node was not built: the operator is told which machine to mend.
+
+## Two funnels, found on 400 machines
+
+**Cube pieces.** With 1,000 nodes and 100 million rows, a dozen neighbours each received gigabytes of pieces, stopped
+answering probes, and failed every attempt. More fragments would only have moved that limit. Now each district of 32
+nodes merges its own pieces, and the fragment's builder merges the districts' files as it would in a compaction. A
+district could have staged its result instead of storing three copies, but that needs a new request. This way the nodes
+are unchanged, so it works during an upgrade too.
+
+**The dictionary.** For the first 25 s of a load in 400 parts, three neighbours were fully busy moving bytes, and every
+query waited for them. That looked like feeders choosing the same builders, but feeders already start at random. Every
+part does begin by fetching the dictionary, several megabytes, from its three homes, which are neighbours. That cause was
+found by reading. The writer now copies it to enough scattered nodes that each sends about 64 MB. Starting the parts
+one after another would have needed no copies, but a minute more.
+
+Both were checked for right answers with 66 nodes on one machine, where neither funnel can be timed.

@@ -3,9 +3,11 @@
 #include <algorithm>
 #include <format>
 #include <map>
+#include <ranges>
 #include <set>
 #include <tuple>
 
+#include "base/parallel.h"
 #include "cluster/stager.h"
 
 namespace shellcube::cluster {
@@ -86,7 +88,7 @@ Status CheckCubes(const pb::BuildPlan& plan) {
 
 struct Outcome {
   std::vector<pb::Shard> shards;  // One for each target of each task, in order.
-  std::vector<pb::FeedReceipt> cube_feeds;
+  std::map<std::size_t, std::vector<pb::FeedReceipt>> cube_feeds;  // By district.
   std::uint64_t dropped_rows = 0;
   fragment::UsedValues used;
 };
@@ -94,8 +96,11 @@ struct Outcome {
 // Gives each task to its first target's builders in turn, until one succeeds.
 class Dispatcher {
  public:
-  Dispatcher(Peers& peers, pb::BuildRequest common, std::vector<pb::BuildTask> tasks)
-      : common_(std::move(common)),
+  // With `districts`, each builder feeds the cubes of its own.
+  Dispatcher(Peers& peers, pb::BuildRequest common, std::vector<pb::BuildTask> tasks,
+             const CubeDistricts* districts = nullptr)
+      : districts_(districts),
+        common_(std::move(common)),
         tasks_(std::move(tasks)),
         replies_(peers),
         tries_(tasks_.size()) {
@@ -111,8 +116,8 @@ class Dispatcher {
     }
     SC_TRY(Dispatch(all, Fail(code::kUnavailable, "no node has all the staged data").error()));
     while (auto arrival = replies_.Next()) {
-      const std::vector<std::size_t> tasks = std::move(sent_[arrival->index]);
-      SC_TRY(arrival->reply ? Record(tasks, arrival->reply->message)
+      const auto [node, tasks] = std::move(sent_[arrival->index]);
+      SC_TRY(arrival->reply ? Record(node, tasks, arrival->reply->message)
                             : Dispatch(tasks, arrival->reply.error()));
     }
     return std::move(outcome_);
@@ -129,13 +134,17 @@ class Dispatcher {
     for (auto& [node, its_tasks] : by_node) {
       common_.clear_tasks();
       for (const std::size_t task : its_tasks) *common_.add_tasks() = tasks_[task];
+      if (districts_ != nullptr) {
+        *common_.mutable_plan()->mutable_cubes() = districts_->targets(districts_->Of(node));
+      }
       replies_.Send(node, common_, {}, kBuildTimeout);
-      sent_.push_back(std::move(its_tasks));
+      sent_.emplace_back(node, std::move(its_tasks));
     }
     return {};
   }
 
-  Status Record(std::span<const std::size_t> tasks, pb::BuildResponse& response) {
+  Status Record(std::uint32_t node, std::span<const std::size_t> tasks,
+                pb::BuildResponse& response) {
     int next = 0;
     for (const std::size_t task : tasks) {
       for (int target = 0; target < tasks_[task].targets_size(); ++target) {
@@ -151,22 +160,27 @@ class Dispatcher {
     }
     outcome_.used.Add(response.used());
     outcome_.dropped_rows += response.dropped_rows();
-    if (response.has_cube_feed()) outcome_.cube_feeds.push_back(response.cube_feed());
+    if (districts_ != nullptr && response.has_cube_feed()) {
+      outcome_.cube_feeds[districts_->Of(node)].push_back(response.cube_feed());
+    }
     return {};
   }
 
+  const CubeDistricts* districts_;
   pb::BuildRequest common_;
   const std::vector<pb::BuildTask> tasks_;
   Replies<pb::BuildResponse> replies_;
   std::vector<int> tries_;
   std::vector<std::size_t> first_shard_;
-  std::vector<std::vector<std::size_t>> sent_;  // The tasks of each request.
+  // The node and the tasks of each request.
+  std::vector<std::pair<std::uint32_t, std::vector<std::size_t>>> sent_;
   Outcome outcome_;
 };
 
 // Builds those of `targets` for which the receipts count anything.
 Result<Outcome> BuildStaged(Peers& peers, const pb::BuildPlan& plan, const Targets& targets,
-                            std::span<const pb::FeedReceipt> receipts) {
+                            std::span<const pb::FeedReceipt> receipts,
+                            const CubeDistricts* districts = nullptr) {
   pb::BuildRequest common;
   *common.mutable_plan() = plan;
   std::set<std::uint32_t> missed;
@@ -189,15 +203,38 @@ Result<Outcome> BuildStaged(Peers& peers, const pb::BuildPlan& plan, const Targe
     std::ranges::stable_partition(*(*task.add_targets() = targets[index]).mutable_builders(),
                                   [&](std::uint32_t node) { return !missed.contains(node); });
   }
-  return Dispatcher(peers, std::move(common), std::move(tasks)).Run();
+  return Dispatcher(peers, std::move(common), std::move(tasks), districts).Run();
 }
 
+// The districts' files are in no state, so clean-up deletes them once the change has ended.
 Result<std::vector<pb::Shard>> BuildCubes(Peers& peers, pb::BuildPlan plan,
-                                          std::span<const pb::FeedReceipt> feeds) {
+                                          const CubeDistricts& districts, const Outcome& slices) {
   const Targets cubes = std::move(*plan.mutable_cubes());
   plan.clear_cubes();
   plan.clear_schema();
-  return SC_TRY(BuildStaged(peers, plan, cubes, feeds)).shards;
+  plan.clear_slices();
+  std::vector<std::vector<pb::Shard>> merged(districts.size());
+  SC_TRY(ParallelFor(merged.size(), merged.size(), [&](std::size_t district) -> Status {
+    const auto feeds = slices.cube_feeds.find(district);
+    if (feeds == slices.cube_feeds.end()) return {};
+    merged[district] =
+        SC_TRY(BuildStaged(peers, plan, districts.targets(district), feeds->second)).shards;
+    return {};
+  }));
+  if (merged.size() == 1) return std::move(merged.front());
+
+  std::vector<pb::BuildTask> tasks;
+  for (const pb::BuildTarget& cube : cubes) {
+    pb::BuildTask task;
+    *task.add_targets() = cube;
+    for (const pb::Shard& part : merged | std::views::join) {
+      if (part.key().id() == cube.key().id()) task.mutable_inputs()->MergeFrom(part.files());
+    }
+    if (!task.inputs().empty()) tasks.push_back(std::move(task));
+  }
+  pb::BuildRequest common;
+  *common.mutable_plan() = std::move(plan);
+  return SC_TRY(Dispatcher(peers, std::move(common), std::move(tasks)).Run()).shards;
 }
 
 void Unstage(Peers& peers, std::uint64_t change) {
@@ -229,11 +266,13 @@ void SetLayout(pb::BuildPlan& plan, const pb::Table& table) {
 }
 
 Result<std::vector<pb::Shard>> Build(net::Network& network, const pb::BuildPlan& plan,
-                                     std::span<const pb::FeedReceipt> receipts) {
+                                     std::span<const pb::FeedReceipt> receipts,
+                                     std::size_t district_nodes) {
   SC_TRY(CheckCubes(plan));
+  const CubeDistricts districts(plan, district_nodes);
   Peers peers(network, plan.nodes());
-  Outcome outcome = SC_TRY(BuildStaged(peers, plan, plan.slices(), receipts));
-  std::ranges::move(SC_TRY(BuildCubes(peers, plan, outcome.cube_feeds)),
+  Outcome outcome = SC_TRY(BuildStaged(peers, plan, plan.slices(), receipts, &districts));
+  std::ranges::move(SC_TRY(BuildCubes(peers, plan, districts, outcome)),
                     std::back_inserter(outcome.shards));
   Unstage(peers, plan.change());
   return std::move(outcome.shards);
@@ -279,8 +318,10 @@ Result<Rebuilt> Rebuild(net::Network& network, std::uint64_t change, const Nodes
     choice.Assign(*task.add_targets() = TargetFor(shard), kCopies);
   }
   Peers peers(network, plan.nodes());
-  Outcome outcome = SC_TRY(Dispatcher(peers, std::move(common), std::move(tasks)).Run());
-  const std::vector<pb::Shard> built = SC_TRY(BuildCubes(peers, plan, outcome.cube_feeds));
+  const CubeDistricts districts(plan, kDistrictNodes);
+  Outcome outcome =
+      SC_TRY(Dispatcher(peers, std::move(common), std::move(tasks), &districts).Run());
+  const std::vector<pb::Shard> built = SC_TRY(BuildCubes(peers, plan, districts, outcome));
   Unstage(peers, change);
 
   for (const pb::BuildTarget& cube : plan.cubes()) {

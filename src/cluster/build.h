@@ -3,7 +3,8 @@
 //
 // A load is PlanBuild, a Feeder on each machine that has facts, and then one Build. Feeders stage
 // each slice's rows on its builders. Those make the runs, and stage their pieces of each cube
-// fragment on that fragment's builders, so no process sees every row or every cell.
+// fragment on that fragment's builders or their district's, so no process sees every row or every
+// cell.
 //
 // Every call blocks. After code::kUnavailable, make a new plan and feed again.
 #pragma once
@@ -14,6 +15,7 @@
 #include <vector>
 
 #include "base/error.h"
+#include "cluster/cube_districts.h"
 #include "cluster/files.h"
 #include "fragment/facts.h"
 #include "fragment/used_values.h"
@@ -56,7 +58,8 @@ class Feeder {
 // Builds exactly the rows that the receipts count, or fails. Returns the slices and cube fragments
 // that gained files, with only the new files. Frees what was staged, if it succeeds.
 Result<std::vector<pb::Shard>> Build(net::Network& network, const pb::BuildPlan& plan,
-                                     std::span<const pb::FeedReceipt> receipts);
+                                     std::span<const pb::FeedReceipt> receipts,
+                                     std::size_t district_nodes = kDistrictNodes);
 
 // Frees what was staged for a build that is given up. Clean-up does so too, later.
 void Unstage(net::Network& network, const pb::BuildPlan& plan);

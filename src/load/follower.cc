@@ -14,8 +14,6 @@ namespace {
 // Hundreds of parts may be queued at a writer with one core.
 constexpr std::chrono::seconds kWriterTimeout{60};
 constexpr std::size_t kMostRequestBytes = 256 << 10;
-// A larger dictionary is mostly a text entity's, of which one part uses little.
-constexpr std::uint64_t kMostFetchedBytes = 32 << 20;
 constexpr std::chrono::milliseconds kLongestPoll{2000};
 
 // Keeps the labels' order. No request holds up the other parts for long.
@@ -112,11 +110,9 @@ class Follower {
 
   Result<pb::PartReport> Feed(const pb::Assignment& assignment) {
     cluster::Files files(session_.cluster.network(), assignment.plan().nodes());
-    std::uint64_t stored_bytes = 0;
-    for (const pb::File& file : assignment.dictionary().files()) stored_bytes += file.bytes();
     pb::DictionaryDelta stored;
     // It only saves asking the writer, so a part can do without it.
-    if (stored_bytes <= kMostFetchedBytes) {
+    if (BytesOf(assignment.dictionary()) <= kMostFetchedBytes) {
       stored = FetchDeltas(files, assignment.dictionary()).value_or(stored);
     }
     LabelBook labels(assignment.plan().schema(), std::move(stored),

@@ -81,7 +81,11 @@ class Attempt {
 
  private:
   Status InviteParts() {
-    server_->Open(assignment_, labels_);
+    pb::Assignment theirs = assignment_;
+    *theirs.mutable_dictionary() =
+        CopiedForReaders(files_, change_.id(), assignment_.dictionary(), assignment_.plan().nodes(),
+                         part_.request.parts);
+    server_->Open(std::move(theirs), labels_);
     pb::WriterRecord record;
     record.set_batch(part_.request.batch);
     record.set_parts(part_.request.parts);

@@ -85,7 +85,8 @@ class BuildTest : public ::testing::TestWithParam<int> {
   }
 
   Status Build(const pb::BuildPlan& plan, const std::vector<pb::FeedReceipt>& receipts) {
-    for (const pb::Shard& added : SC_TRY(cluster::Build(*cluster_.admin, plan, receipts))) {
+    for (const pb::Shard& added :
+         SC_TRY(cluster::Build(*cluster_.admin, plan, receipts, district_nodes_))) {
       ShardLike(added).mutable_files()->MergeFrom(added.files());
     }
     return {};
@@ -132,6 +133,7 @@ class BuildTest : public ::testing::TestWithParam<int> {
   StorageNodes cluster_{5, 20'000};
   pb::Table table_;
   std::vector<Facts> expected_;
+  std::size_t district_nodes_ = cluster::kDistrictNodes;
 };
 
 TEST_P(BuildTest, OnlyFeedsWithReceiptsCount) {
@@ -161,6 +163,24 @@ TEST_P(BuildTest, AReserveTakesOverFromADeadBuilder) {
   cluster_[plan.slices(0).builders(0)].Kill();
   Build(plan, {first, FeedNewBatch(plan)}).value();
   ExpectTableHoldsExpectedFacts();
+}
+
+TEST_P(BuildTest, DistrictsMergeTheSameCubesThoughOneOfTheirBuildersDies) {
+  district_nodes_ = 2;
+  Load();
+  ExpectTableHoldsExpectedFacts();
+  const pb::BuildPlan plan = Plan(2);
+  const cluster::CubeDistricts districts(plan, district_nodes_);
+  ASSERT_EQ(districts.size(), 2);
+  const pb::FeedReceipt receipt = FeedNewBatch(plan);
+  cluster_[districts.targets(GetParam() % 2)[0].builders(0)].Kill();
+  Build(plan, {receipt}).value();
+  ExpectTableHoldsExpectedFacts();
+  for (const pb::Shard& shard : table_.shards()) {
+    if (shard.key().kind() == pb::SHARD_KIND_CUBE) {
+      EXPECT_EQ(shard.files_size(), 2);
+    }
+  }
 }
 
 TEST_P(BuildTest, LoadsGoOnWithTwoNodesDownButNotThree) {
