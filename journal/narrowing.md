@@ -49,6 +49,50 @@ The second scan looked too generous, since it chose 25 to 45% of the rows. Under
 hundred fullest buckets really do hold that many. What remains is mostly decoding both keys twice. A round on a
 sample could name the buckets first and save one decoding, and is untried.
 
+### The other orders
+
+That left a cliff wherever an analyst didn't write `DESC NULLS LAST`. These are seed 7, with 24 of the
+dimensions, the top 100 pairs of diagnosis and site, and 32 clients, at a load of 75. A plain `GROUP BY` cost
+11. The earlier column made every group, except in its first three rows.
+
+| Order | Before | After | Plan |
+|---|---|---|---|
+| `count(*) DESC` | 79 | 81 | buckets |
+| `sum DESC NULLS LAST` | 101 | 98 | buckets |
+| `avg DESC NULLS LAST` | 469 | 135 | buckets |
+| `sum` | 847 | 182 | buckets |
+| None, with `HAVING count(*) >= 2000` | 721 | 79 | buckets |
+| `sum DESC` | 896 | 55 | first values |
+| `count(*)` | 940 | 16 | first values |
+| The two keys | 974 | 20 | first values |
+| `avg DESC NULLS LAST`, with `HAVING count(*) >= 20` | 1,108 | 548 | [every group](many-groups.md) |
+
+**Ties for first.** With NULLs first, 23,729 groups tie, and with a count ascending, 1.2 million. The first idea
+was to group one hash partition and take any that tie there. That can't serve `ORDER BY 3 DESC, 1, 2`, and
+needs a flag that old nodes and every merge would have to respect. Taking the first values of the next key
+serves both, once the backend adds the keys to an order that leaves ties open. It also serves an order of keys
+alone, and its filter is on the planes, where a hash would decode both keys of every row.
+
+A label settles ties only by its rank, which makes the key a look-up. Buckets now hash those by code as well,
+and the filter undoes the look-up. Ranks cost a pass over the dictionary, so they aren't made after a term
+that seldom ties.
+
+**Averages** had guessed 4 buckets for each group wanted. But only an eighth of the rows are in groups of one,
+so most of the highest values are diluted. The guess failed, and the bar that it had reached let in nearly
+every bucket. The guess is now 16, and a bar that would take 16 times the buckets is passed over for 4 times.
+
+**An average under `HAVING count(*) >= 20`** has a bound on paper. A group of *n* values that averages *t* has
+at least *n*(*t* − *u*) above any lower *u*. Worked out in DuckDB on seed 1, with the true bar and six values of
+*u* at once, it leaves too much:
+
+| Buckets | Kept by the count alone | Kept with the bound | Their rows |
+|---|---|---|---|
+| 32,768 | 100% | 99% | 100% |
+| 65,536 | 100% | 71% | 90% |
+| 1,048,576 | 8% | 3% | 53% |
+
+A million buckets would be as dear to send as the groups, so it wasn't built.
+
 ## Percentiles
 
 [value-bags.md](value-bags.md) tells how one scan replaced these two.

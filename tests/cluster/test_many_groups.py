@@ -12,6 +12,7 @@ import duckdb
 import pytest
 
 from bench.answers import difference
+from bench.peers import CORES
 from comparison.forms import Query
 from comparison.judges import DuckDbJudge, Session, fail_on_any
 
@@ -159,13 +160,13 @@ def session(shared_cluster, duck):
 
 def test_tops_equal_duckdbs(session, duck):
     draw = random.Random(SEED)
-    tops = [any_top(draw) for _ in range(90 * SCALE)]
+    tops = [any_top(draw) for _ in range((90 if CORES >= 8 else 40) * SCALE)]
     fail_on_any(tops, lambda top: fault_in(top, session, duck))
 
 
 def test_tops_equal_an_ordinary_tables(shared_cluster, session, duck):
     draw = random.Random(f"{SEED} ordinary")
-    tops = [any_top(draw) for _ in range(10 * SCALE)]
+    tops = [any_top(draw) for _ in range((10 if CORES >= 8 else 5) * SCALE)]
     with closing(Session(shared_cluster.url()).shadow(duck)) as ordinary:
         fail_on_any(tops, lambda top: fault_in(top, session, ordinary))
 

@@ -18,6 +18,18 @@ constexpr std::size_t kRowsPerGroup = 4;
 constexpr std::size_t kQueueShare = 32;
 constexpr std::size_t kMostQueueBytes = 96 << 20;
 
+// The next page is fetched a few lines at a time, since a core waits for a longer burst.
+constexpr std::size_t kRowsAtOnce = 64;
+static_assert(kPageRows % kRowsAtOnce == 0);
+
+void Fetch(const std::uint64_t* rows, std::size_t words) {
+  for (std::size_t word = 0; word < words; ++word) {
+    for (std::size_t row = 0; row < kRowsAtOnce; row += 8) {
+      __builtin_prefetch(rows + (word * kPageRows) + row);
+    }
+  }
+}
+
 }  // namespace
 
 ManyGroups::ManyGroups(const ManyGroupsPlan& plan, std::span<const int> widths,
@@ -200,28 +212,40 @@ void ManyGroups::Recode(std::span<const std::uint64_t> codes, bool is_shared,
   }
 }
 
+void ManyGroups::Drain(std::size_t index, bool is_shared, const Partition& following,
+                       QueueTotals& totals) {
+  std::size_t rows_left = RowsWaiting(index);
+  auto [pages, rows_before_slice, groups] = std::exchange(partitions_[index], {});
+  ends_[index] = {};
+  pages_ -= pages.size();
+  groups_ -= groups.codes.size();
+
+  std::vector<std::uint64_t> codes(groups.codes.size());
+  Recode(groups.codes, is_shared, codes.data());
+  groups.codes.swap(codes);
+  totals.Add(groups);
+  totals.BeginQueue(rows_left);
+  const std::uint64_t* after_all = following.pages.empty() ? nullptr : following.pages[0].get();
+  for (std::size_t at = 0; at < pages.size(); ++at) {
+    const std::uint64_t* next = at + 1 < pages.size() ? pages[at + 1].get() : after_all;
+    for (std::size_t row = 0; row < kPageRows && rows_left != 0; row += kRowsAtOnce) {
+      if (next != nullptr) Fetch(next + row, plan_.words);
+      codes.resize(std::min(rows_left, kRowsAtOnce));
+      rows_left -= codes.size();
+      Recode({&pages[at][row], codes.size()}, is_shared, codes.data());
+      totals.Add(codes, &pages[at][row]);
+    }
+  }
+}
+
 CodedGroups ManyGroups::Total(std::span<ManyGroups* const> all, std::size_t index,
                               std::size_t groups_of_last) {
   QueueTotals totals(all[0]->plan_, groups_of_last * 9 / 8);
-  std::vector<std::uint64_t> codes;
-  for (ManyGroups* one : all) {
-    std::size_t rows_left = one->RowsWaiting(index);
-    Partition partition = std::exchange(one->partitions_[index], {});
-    one->ends_[index] = {};
-    one->pages_ -= partition.pages.size();
-    one->groups_ -= partition.groups.codes.size();
-
-    codes.resize(partition.groups.codes.size());
-    one->Recode(partition.groups.codes, all.size() > 1, codes.data());
-    partition.groups.codes.swap(codes);
-    totals.Add(partition.groups);
-    totals.BeginQueue(rows_left);
-    for (const auto& page : partition.pages) {
-      codes.resize(std::min(rows_left, kPageRows));
-      rows_left -= codes.size();
-      one->Recode({page.get(), codes.size()}, all.size() > 1, codes.data());
-      totals.Add(codes, page.get());
-    }
+  for (std::size_t i = 0; i < all.size(); ++i) {
+    const Partition& following = i + 1 < all.size()
+                                     ? all[i + 1]->partitions_[index]
+                                     : all[0]->partitions_[(index + 1) % kPartitions];
+    all[i]->Drain(index, all.size() > 1, following, totals);
   }
   return std::move(totals).Finish();
 }

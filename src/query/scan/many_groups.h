@@ -33,9 +33,9 @@ class ManyGroups {
   [[nodiscard]] std::vector<std::size_t> KeyValues() const;
   [[nodiscard]] std::size_t memory_bytes() const;
 
-  // Totals the queues of all at once, which spares a merge. Gives one table, or one for each if their
-  // keys together have too many values. Groups are in order of partition.
-  // Requires: they have one plan, and have had different slices.
+  // Totals the queues of all at once, which spares a merge. Gives one table, or one for each if
+  // their keys together have too many values. Groups are in order of partition. Requires: they have
+  // one plan, and have had different slices.
   static std::vector<GroupTable> Finish(std::span<ManyGroups* const> all);
 
  private:
@@ -82,6 +82,8 @@ class ManyGroups {
   void Recode(std::span<const std::uint64_t> codes, bool is_shared, std::uint64_t* out) const;
   // One alone keeps its own numbers and fields.
   static std::vector<CommonKey> NumberInCommon(std::span<ManyGroups* const> all);
+  // Moves one partition into `totals`, and begins to fetch the one that will follow it.
+  void Drain(std::size_t index, bool is_shared, const Partition& following, QueueTotals& totals);
   // Takes all that they have of one partition.
   static CodedGroups Total(std::span<ManyGroups* const> all, std::size_t index,
                            std::size_t groups_of_last);

@@ -14,7 +14,7 @@ using Limits = std::numeric_limits<std::int64_t>;
 // Of a code that joins a group with an entity.
 constexpr int kEntityBits = 36;
 
-// One page of one input. A row that lacks the flag has a value of 0.
+// Some rows of one input. A row that lacks the flag has a value of 0.
 struct Rows {
   std::span<const std::uint32_t> groups;
   const std::uint64_t* codes;

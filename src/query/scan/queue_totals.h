@@ -24,7 +24,7 @@ class QueueTotals {
   void Add(const CodedGroups& groups);
   // The pages that follow have that many rows, and none of the entities of earlier ones.
   void BeginQueue(std::size_t rows);
-  // `codes` are those of the page's rows, without flags.
+  // Takes some rows of a page, from the one at `page` on. `codes` are theirs, without flags.
   void Add(std::span<const std::uint64_t> codes, const std::uint64_t* page);
 
   CodedGroups Finish() &&;

@@ -28,10 +28,13 @@ std::vector<Partial> FinishAll(std::deque<Scanner>& scanners) {
   return parts;
 }
 
+// Its third measure is different in every row.
 struct Sample {
   Sample(std::uint64_t seed, std::initializer_list<std::size_t> slice_rows) : table(seed) {
     for (const std::size_t count : slice_rows) {
-      const fragment::Facts facts = table.Make(count, 1 + (count / 9), std::ssize(slices) << 20);
+      fragment::Facts facts = table.Make(count, 1 + (count / 9), std::ssize(slices) << 20);
+      Column& serials = facts.measures[2].column = {};
+      for (std::size_t row = 0; row < count; ++row) serials.push_back(rows.size() + row);
       std::ranges::move(testing::RowsOf(facts), std::back_inserter(rows));
       slices.push_back(testing::SliceOf(table, facts));
     }
@@ -52,18 +55,16 @@ struct Sample {
     return request;
   }
 
-  // Expects the right answer from a few scanners of the slices, and says whether that left more than
-  // a few groups in order of partition.
+  // Expects the right answer from a few scanners of the slices, and says whether that left more
+  // than a few groups in order of partition.
   bool IsPartitioned(const pb::Cuboid& request, std::size_t most_hashed_groups,
-                     std::size_t memory_bytes) {
+                     std::size_t memory_bytes, std::size_t threads = 1) {
     const auto expected = testing::NaiveAnswer(request, rows);
     if (!expected) return false;
     const Lowered lowered = Lower(request).value();
     const auto plan = PlanScan(lowered.cuboid, most_hashed_groups).value();
     std::deque<Scanner> scanners;
-    for (std::size_t count = 1 + random->Below(3); count > 0; --count) {
-      scanners.emplace_back(plan, memory_bytes);
-    }
+    while (scanners.size() < threads) scanners.emplace_back(plan, memory_bytes);
     for (std::size_t i = 0; i < slices.size(); ++i) {
       const auto stats = scanners[i % scanners.size()].Scan(*slices[i], std::atomic(false));
       EXPECT_LE(stats.value().rows_scanned, slices[i]->rows());
@@ -92,7 +93,8 @@ TEST(ManyGroups, EqualRowByRowEvaluation) {
     for (int i = 0; i < (seed % 4 == 0 ? 4 : 16); ++i) {
       SCOPED_TRACE(seed);
       // With the smaller limit, queues are totalled between slices.
-      partitioned += sample.IsPartitioned(sample.Request(2), 0, i % 2 == 0 ? 1 << 30 : 24 << 20);
+      partitioned +=
+          sample.IsPartitioned(sample.Request(2), 0, i % 2 == 0 ? 1 << 30 : 24 << 20, 1 + (i % 3));
     }
   }
   EXPECT_GT(partitioned, 80);
@@ -104,9 +106,25 @@ TEST(ManyGroups, StartASliceAgainWhenTheyOutgrowTheirTableOrTheirCodes) {
     Sample sample(seed, {3, 40, 2500, 1000});
     for (int i = 0; i < 10; ++i) {
       SCOPED_TRACE(seed);
-      sample.IsPartitioned(sample.Request(3 + i), i % 3 == 0 ? 500 : 0, 1 << 30);
+      sample.IsPartitioned(sample.Request(3 + i), i % 3 == 0 ? 500 : 0, 1 << 30, 1 + (i % 2));
     }
   }
+}
+
+// Each key gets 15 bits. One scanner outgrows them in the second block of the last slice. Two
+// don't, but their keys together need 16 each.
+TEST(ManyGroups, ForgetPartOfASliceAndFinishApartWhenCodesRunOut) {
+  Sample sample(5, {3, 3, 12000, 25000});
+  pb::Cuboid request;
+  request.add_aggregates()->set_function(Aggregate::COUNT);
+  request.add_sets()->add_aggregates(0);
+  for (std::uint32_t key = 0; key < 4; ++key) {
+    request.mutable_sets(0)->add_keys(key);
+    const Expr offset = testing::RandomCuboids::Node(Expr::CONSTANT, false, {}, key);
+    *request.add_keys() =
+        testing::RandomCuboids::Node(Expr::ADD, false, {sample.random->measures[2], offset});
+  }
+  for (const std::size_t threads : {1, 2}) sample.IsPartitioned(request, 0, 1 << 30, threads);
 }
 
 TEST(ManyGroups, FillSeveralPagesOfAQueue) {
@@ -127,7 +145,7 @@ TEST(ManyGroups, FillSeveralPagesOfAQueue) {
   }
   *request.mutable_aggregates()->rbegin()->add_args() = sample.random->measures[4];
   EXPECT_TRUE(sample.IsPartitioned(request, 0, 1 << 30));
-  EXPECT_TRUE(sample.IsPartitioned(request, 0, 16 << 20));
+  EXPECT_TRUE(sample.IsPartitioned(request, 0, 16 << 20, 2));
 }
 
 }  // namespace
