@@ -105,6 +105,8 @@ costs 8 ns a byte, which stands in for a costly network. Six pinned nodes, of wh
 These are single runs on a busy machine. Six nodes understate the change, since few shards get three new homes there.
 On 400 machines in a closed loop, three copies then took 84 s, and p99 was 8 s for 20 s. That is shorter but no
 lower, and still misses the aim. Every query needs the two survivors until their last shard is committed elsewhere.
+The slow stretch was the ten seconds of the rescue, at a quarter of the usual throughput. Resting half the time would
+leave queries about 60%, by arithmetic and not by trial, and add ten seconds with one copy. I kept the shorter exposure.
 
 ## New nodes
 
