@@ -98,6 +98,15 @@ speed. The simulation of 400 equal nodes gives 1.11 to 1.16 in rows and 1.01 to 
 sigma 20% it gives 1.5 to 1.7 in rows, as the machines did, and in CPU 1.1 at saturation and 1.3 at a fixed rate.
 Nothing was changed: on unequal machines, equal rows would make every query wait for the slowest.
 
+One client alone was another matter: on 400 machines the busiest scanned 1.9 times the mean, and one 0.08. An
+idle cluster gives each node one parcel, but dealt them in order, and passed one to the next holder if that was
+a quarter cheaper and still free. That holder's own parcel then moved on too, until some node had two. So a node
+1.4 times slower was spared by making another take twice as long. All parcels now start at their first
+holders, and one moves only if that shortens the longer of the two nodes' times.
+
+On the same machines a query that sent the gateway gigabytes failed with "no holder answers", though all were
+up. The likely cause is that answers to probes queued behind the replies. Any bytes from a node now count as hearing it.
+
 ## Two faults of the merge tree
 
 The simulation above has one level. `experiments/query_path/tree_simulation.cc` runs the same code at

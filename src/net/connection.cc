@@ -136,6 +136,7 @@ Status Connection::Receive(std::string_view ciphertext) {
 Status Connection::Decrypt(std::string_view ciphertext) {
   Lock lock(mutex_);
   const Status received = tls_.Receive(ciphertext, [this](std::string_view plaintext) {
+    last_heard_ = Clock::now();
     return inbox_.Feed(plaintext,
                        [this](Incoming message) { arrived_.push_back(std::move(message)); });
   });

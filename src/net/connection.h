@@ -88,6 +88,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void Abandon(std::uint64_t id, const Error& why);
 
   void Close(const Error& why);
+  [[nodiscard]] Clock::time_point last_heard() const { return last_heard_; }  // From any thread.
 
  private:
   using Lock = std::unique_lock<std::mutex>;
@@ -117,6 +118,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   const Methods* methods_ = nullptr;  // Set in a server.
   const Clock::time_point created_ = Clock::now();
   asio::steady_timer timer_;
+  std::atomic<Clock::time_point> last_heard_ = Clock::time_point::min();
   std::string received_;
   Inbox inbox_;
   std::vector<Incoming> arrived_;

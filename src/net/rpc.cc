@@ -59,6 +59,9 @@ void Call::Finish(bool failed, std::string message, Bytes attachment) {
 struct Network::Impl {
   explicit Impl(const Credentials& credentials) : tls(credentials) {}
 
+  [[nodiscard]] const std::shared_ptr<Loop>& LoopOf(const Peer& peer) const {
+    return loops[absl::HashOf(peer.address) % loops.size()];
+  }
   void Accept();
   Result<std::shared_ptr<Connection>> Dial(const std::shared_ptr<Loop>& loop, const Peer& peer);
 
@@ -173,7 +176,7 @@ std::function<void()> Network::SendRaw(const Peer& peer, const google::protobuf:
                                        Bytes attachment, std::chrono::milliseconds timeout,
                                        RawCallback done) {
   const std::uint64_t id = impl_->next_id++;
-  const auto& loop = impl_->loops[absl::HashOf(peer.address) % impl_->loops.size()];
+  const auto& loop = impl_->LoopOf(peer);
   Outgoing message{.id = id,
                    .method = request.GetDescriptor()->name(),
                    .message = request.SerializeAsString(),
@@ -197,6 +200,11 @@ std::function<void()> Network::SendRaw(const Peer& peer, const google::protobuf:
       if (open) open->Abandon(id, Fail(code::kCancelled, "the request was cancelled").error());
     });
   };
+}
+
+Clock::time_point Network::LastHeardFrom(const Peer& peer) const {
+  const auto open = impl_->LoopOf(peer)->FindClient(peer);
+  return open ? open->last_heard() : Clock::time_point::min();
 }
 
 std::function<void()> Network::After(std::chrono::microseconds delay, std::function<void()> task) {

@@ -152,6 +152,10 @@ class Network {
     return future.get();
   }
 
+  // When a part of any reply last came from the peer, or the earliest time if none has on the
+  // connection that is open now.
+  [[nodiscard]] std::chrono::steady_clock::time_point LastHeardFrom(const Peer& peer) const;
+
   // Runs `task` on a network thread after `delay`, unless the returned function is called first.
   std::function<void()> After(std::chrono::microseconds delay, std::function<void()> task);
 

@@ -104,8 +104,8 @@ struct Dispatcher::Run {
                 .seed = seed}) {}
 
   [[nodiscard]] std::optional<Result<Gathered>> TakeOutcome();
-  [[nodiscard]] pb::ScanRequest RequestFor(const Gather::Send& send, std::size_t sent_at_once, std::span<const NodeId> silent,
-                                           Time now) const;
+  [[nodiscard]] pb::ScanRequest RequestFor(const Gather::Send& send, std::size_t sent_at_once,
+                                           std::span<const NodeId> silent, Time now) const;
 
   const Errand errand;
   const Time started = Now();
@@ -149,7 +149,8 @@ pb::ScanRequest Dispatcher::Run::RequestFor(const Gather::Send& send, std::size_
   request.set_age_us(request.age_us() + ((now - started) / 1us));
   // Where every part has most of the groups, a reply for one part is as large as any other.
   const std::uint64_t most = request.most_merge_bytes();
-  request.set_most_reply_bytes(std::max(most * send.parts.size() / routes.holders.size(), most / sent_at_once));
+  request.set_most_reply_bytes(
+      std::max(most * send.parts.size() / routes.holders.size(), most / sent_at_once));
   request.MergeFrom(routes.common);
   for (const std::uint32_t part : send.parts) request.MergeFrom(routes.requests[part]);
   if (routes.kind != Gather::Kind::kParcels) {
@@ -265,7 +266,8 @@ void Dispatcher::Accept(Run& run, net::Reply<pb::ScanReply> reply) {
   run.gathered.memory.emplace_back(nullptr, [this, bytes](const void*) { memory_bytes_ -= bytes; });
   run.memory_bytes += bytes;
   if ((memory_bytes_ += bytes) > memory_budget_bytes_) {
-    const bool fits_elsewhere = run.errand.is_branch && run.memory_bytes <= memory_budget_bytes_ / 2;
+    const bool fits_elsewhere =
+        run.errand.is_branch && run.memory_bytes <= memory_budget_bytes_ / 2;
     run.error = Fail(fits_elsewhere ? code::kOverloaded : code::kOutOfMemory,
                      std::format("the groups being merged need more than the {} MiB allowed",
                                  memory_budget_bytes_ >> 20),
@@ -291,6 +293,9 @@ void Dispatcher::Tick() {
   Lock lock(mutex_);
   std::vector<std::pair<NodeId, std::string>> probes;
   const Time now = Now();
+  for (const NodeId node : tracker_.probed()) {
+    tracker_.OnBytes(node, network_.LastHeardFrom(addresses_[node]));
+  }
   for (const NodeId node : tracker_.Tick(now)) probes.emplace_back(node, addresses_[node]);
   const bool changed = std::exchange(changes_seen_, tracker_.changes()) != tracker_.changes();
   if (changed) NoteSilentNodes();

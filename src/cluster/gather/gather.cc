@@ -129,7 +129,8 @@ void Gather::ReplaceLost(Time now) {
         })) {
       continue;
     }
-    if (now < part.next_round) {
+    const auto is_given_up = [&](std::uint32_t open) { return Avoids(attempts_[open].node, now); };
+    if (now < part.next_round || !std::ranges::all_of(part.attempts, is_given_up)) {
       due_ = now;
     } else if (OffersFor(index, now).empty()) {
       due_ = now;
@@ -197,13 +198,19 @@ Duration Gather::LateAfter() const {
   return is_telling ? late : std::max(kSoonestBlindHedge, 10 * late);
 }
 
+// Pieces fill the links, which delays probes, and a false alarm would add a scan to the load.
+bool Gather::Avoids(NodeId node, Time now) const {
+  return options_.kind == Kind::kPieces ? tracker_.IsLongSilent(node, now)
+                                        : tracker_.IsSilent(node);
+}
+
 Offers Gather::OffersFor(std::uint32_t index, Time now) const {
   const Part& part = parts_[index];
   Offers offers;
   for (const NodeId node : holders_[index]) {
     const bool asked = std::ranges::any_of(
         part.attempts, [&](std::uint32_t attempt) { return attempts_[attempt].node == node; });
-    if (asked || tracker_.IsSilent(node) || std::ranges::contains(part.failed, node)) continue;
+    if (asked || Avoids(node, now) || std::ranges::contains(part.failed, node)) continue;
     offers.push_back({node, PriceOf(index, node, now)});
   }
   return offers;
@@ -212,7 +219,8 @@ Offers Gather::OffersFor(std::uint32_t index, Time now) const {
 double Gather::PriceOf(std::uint32_t index, NodeId node, Time now) const {
   const double noise = Noise(options_.seed, node);
   if (options_.kind == Kind::kBranches) {
-    return tracker_.FavoursMergers() ? tracker_.MergerPrice(node, now) : noise * tracker_.Price(node, now);
+    return tracker_.FavoursMergers() ? tracker_.MergerPrice(node, now)
+                                     : noise * tracker_.Price(node, now);
   }
   if (!tracker_.short_of_memory()) return noise * tracker_.Price(node, now);
   // Sharing a part among its holders keeps every copy of it in memory. Where they don't all fit,

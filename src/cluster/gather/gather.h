@@ -98,6 +98,7 @@ class Gather {
   static void ForgiveLater(Part& part, Time now);
   void Ask(std::vector<std::uint32_t> parts, Time now);
   [[nodiscard]] std::vector<NodeId> Choose(std::span<const std::uint32_t> parts, Time now) const;
+  [[nodiscard]] bool Avoids(NodeId node, Time now) const;
   [[nodiscard]] Offers OffersFor(std::uint32_t part, Time now) const;
   [[nodiscard]] double PriceOf(std::uint32_t part, NodeId node, Time now) const;
   [[nodiscard]] Duration LateAfter() const;

@@ -112,6 +112,7 @@ std::vector<NodeId> NodeTracker::Tick(Time now) {
                    ? now >= node.next_probe
                    : node.unanswered_since && now - *node.unanswered_since > QuietAllowed(node)) {
       node.probed = now;
+      probed_.insert(id);
       probes.push_back(id);
     }
   }
@@ -122,6 +123,7 @@ std::vector<NodeId> NodeTracker::Tick(Time now) {
 void NodeTracker::OnProbe(NodeId node, bool answered, Time now) {
   Node& known = nodes_[node];
   const Duration took = now - std::exchange(known.probed, std::nullopt).value_or(now);
+  probed_.erase(node);
   known.next_probe = now + kProbeAgainAfter;
   if (!answered) return SetSilent(known, true, now);
   Hear(known, now);
@@ -137,6 +139,11 @@ void NodeTracker::OnProbe(NodeId node, bool answered, Time now) {
     false_alarm_s_ = Seconds(took);
     false_alarm_at_ = now;
   }
+}
+
+void NodeTracker::OnBytes(NodeId node, Time when) {
+  Node& known = nodes_[node];
+  if (known.probed && when > *known.probed && when > known.heard) Hear(known, when);
 }
 
 bool NodeTracker::IsSilent(NodeId node) const {

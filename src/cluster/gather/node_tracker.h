@@ -3,6 +3,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 
 #include <chrono>
 #include <cstddef>
@@ -52,6 +53,10 @@ class NodeTracker {
   // which needs one OnProbe.
   std::vector<NodeId> Tick(Time now);
   void OnProbe(NodeId node, bool answered, Time now);
+  // A probe's answer may be stuck behind long replies, so before each Tick, say when bytes last
+  // came from each of the nodes that have a probe open.
+  [[nodiscard]] const absl::flat_hash_set<NodeId>& probed() const { return probed_; }
+  void OnBytes(NodeId node, Time when);
 
   // Grows whenever a node falls silent or is heard again.
   [[nodiscard]] std::uint64_t changes() const { return changes_; }
@@ -104,6 +109,7 @@ class NodeTracker {
 
   std::uint64_t seed_;
   absl::flat_hash_map<NodeId, Node> nodes_;
+  absl::flat_hash_set<NodeId> probed_;
   std::uint64_t changes_ = 0;
   double answers_ = 0;
   double latency_s_ = 0.005;

@@ -44,13 +44,18 @@ std::vector<NodeId> ChooseFewNodes(std::span<const Offers> parcels) {
   return chosen;
 }
 
+// First holders all differ, and every node is the first of some parcel, here or in another branch.
+// So a parcel that moves doubles its new holder's work, and only a far slower node gives one up.
 std::vector<NodeId> ChooseManyNodes(std::span<const Offers> parcels) {
   absl::flat_hash_map<NodeId, int> taken;
+  for (const Offers& offers : parcels) ++taken[offers.front().node];
   std::vector<NodeId> chosen;
   for (Offers offers : parcels) {
-    // First holders all differ, so leaning to them leaves no node with two parcels.
-    double lean = 0.75;
-    for (Offer& offer : offers) offer.price *= std::exchange(lean, 1) * (1 + taken[offer.node]);
+    const NodeId first = offers.front().node;
+    for (Offer& offer : offers) {
+      offer.price *= offer.node == first ? taken[first] : std::max(taken[offer.node], 1) + 1;
+    }
+    --taken[first];
     ++taken[chosen.emplace_back(Cheapest(offers).node)];
   }
   return chosen;

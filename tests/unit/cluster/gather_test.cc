@@ -140,13 +140,39 @@ TEST(Gather, AskersOfPiecesAllChooseTheFirstHolderThatAnswers) {
   for (std::uint64_t seed = 0; seed < 20; ++seed) {
     NodeTracker tracker(seed);
     tracker.OnSent(NodeId{1}, seed, now);
-    tracker.OnUnreachable(NodeId{0}, now);
+    tracker.OnUnreachable(NodeId{0}, now - 1s);
     Gather gather(parts, tracker, {.kind = Gather::Kind::kPieces, .seed = seed});
     const auto to_node_1 = testing::Field(&Gather::Send::node, NodeId{1});
     EXPECT_THAT(gather.Advance(now).sends, testing::ElementsAre(to_node_1, to_node_1));
     EXPECT_THAT(gather.Advance(now + 10s).sends, testing::IsEmpty());
     EXPECT_THAT(gather.Advance(now + 1min).sends, testing::SizeIs(1));
   }
+}
+
+TEST(Gather, APieceIsAskedForElsewhereOnlyAfterALongSilence) {
+  const std::vector<Holders> parts = {{NodeId{0}, NodeId{1}}};
+  const Time now = Time() + 1h;
+  NodeTracker tracker;
+  Gather gather(parts, tracker, {.kind = Gather::Kind::kPieces});
+  ASSERT_THAT(gather.Advance(now).sends, testing::SizeIs(1));
+  tracker.OnUnreachable(NodeId{0}, now);
+  EXPECT_THAT(gather.Advance(now + 100ms).sends, testing::IsEmpty());
+  ASSERT_LE(gather.due(), now + 1s);
+  EXPECT_THAT(gather.Advance(now + 1s).sends, testing::SizeIs(1));
+}
+
+TEST(GatherSimulation, AnIdleClusterDoublesANodesWorkOnlyToSpareAFarSlowerOne) {
+  Simulation simulation(40, 1);
+  for (std::size_t node = 0; node < 40; node += 5) simulation.nodes[node].slowdown = 1.6;
+  simulation.nodes[12].slowdown = 10;
+  for (int query = 0; query < 200; ++query) {
+    simulation.StartQuery(2ms, true);
+    simulation.RunFor(50ms);
+  }
+  for (std::size_t node = 0; node < 40; ++node) {
+    EXPECT_EQ(simulation.nodes[node].parts_scanned >= 200, node != 12) << node;
+  }
+  EXPECT_LT(simulation.nodes[12].parts_scanned, 40);
 }
 
 TEST(Gather, FewMergersAreAskedAtOnceAndAllInTurn) {
@@ -237,6 +263,22 @@ TEST(NodeTracker, OneDelayCausesOnlyOneFalseAlarm) {
     EXPECT_FALSE(tracker.IsLongSilent(NodeId{0}, now));
     tracker.OnProbe(NodeId{0}, true, now);
   }
+}
+
+TEST(NodeTracker, ANodeIsNotSilentWhileItsBytesArrive) {
+  NodeTracker tracker;
+  Time now = Time() + 1h;
+  tracker.OnSent(NodeId{0}, 1, now);
+  ASSERT_THAT(tracker.Tick(now += 1s), testing::ElementsAre(NodeId{0}));
+  ASSERT_THAT(tracker.probed(), testing::ElementsAre(NodeId{0}));
+  for (int tick = 0; tick < 400; ++tick) {
+    tracker.OnBytes(NodeId{0}, now += 5ms);
+    tracker.Tick(now);
+  }
+  EXPECT_EQ(tracker.changes(), 0);
+  tracker.OnBytes(NodeId{0}, now);
+  tracker.Tick(now + 2s);
+  EXPECT_TRUE(tracker.IsSilent(NodeId{0}));
 }
 
 TEST(NodeTracker, ANodeThatIsOnlyBusyIsProbedLessAndLess) {

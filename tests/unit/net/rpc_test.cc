@@ -130,6 +130,13 @@ TEST_F(RpcTest, LongMessagesPastALimitFailAndCancelledOnesLeaveRoom) {
   EXPECT_THAT(outcomes_of_many(0us), testing::IsSupersetOf({"", "53000"}));
 }
 
+TEST_F(RpcTest, AReplyCountsAsHearingFromThePeer) {
+  const auto before = std::chrono::steady_clock::now();
+  EXPECT_LT(client_->LastHeardFrom(address_), before);
+  ASSERT_EQ(ErrorOf(*client_, pb::Node()).cause, "");
+  EXPECT_GE(client_->LastHeardFrom(address_), before);
+}
+
 TEST_F(RpcTest, HostNamesAreResolved) {
   const std::string address = std::format("localhost:{}", server_->port());
   EXPECT_TRUE(client_->Ask<pb::Node>(address, pb::Node(), {}, 30s));
