@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <array>
-#include <format>
 #include <limits>
 #include <optional>
 
@@ -143,10 +142,7 @@ class Scanner::Impl {
     const auto take = [this](Selection& selection) -> Result<bool> {
       SC_TRY(cuboid_.has_row_limit() ? List(selection) : Group(selection));
       if (memory_bytes() > memory_limit_bytes_) {
-        return Fail(code::kOutOfMemory,
-                    std::format("the query needs more than its {} MiB of memory on a node",
-                                memory_limit_bytes_ >> 20),
-                    "Filter more, or group by fewer or coarser levels.");
+        return scan::OutOfMemory(memory_limit_bytes_);
       }
       return !is_full() && !lost_slice_;
     };
@@ -242,7 +238,8 @@ Result<ScanStats> Scanner::Scan(const Slice& slice, const std::atomic<bool>& can
   if (plan_->needs_entity && std::ranges::any_of(slice.parts(), has_no_entity)) {
     return Fail(code::kProtocol, "a cuboid asks for the entity of a table that has none");
   }
-  scan::Entities entities = SC_TRY(plan_->entity_passes.Run(slice, cancelled, stats));
+  scan::Entities entities =
+      SC_TRY(plan_->entity_passes.Run(slice, memory_limit_bytes_, cancelled, stats));
   SC_TRY(plan_->entity_top ? ScanBestEntities(*plan_->entity_top, entities, cancelled, stats)
                            : ScanRows(entities, cancelled, stats));
   return stats;

@@ -25,6 +25,23 @@ show(visits |>
   anti_join(filter(visits, dx == "B2"), by = "pid") |>
   summarise(people = n_distinct(pid), middle = median(minutes, na.rm = TRUE)))
 
+groups <- copy_to(connection, data.frame(dx = c("A1", "A2", "B3"), kind = c("a", "a", "b")), "groups")
+show(visits |> inner_join(groups, by = "dx") |> filter(smoker) |> count(kind, sex) |> arrange(kind, sex))
+
+show(visits |>
+  group_by(pid) |>
+  slice_min(day, n = 1) |>
+  ungroup() |>
+  count(region) |>
+  arrange(region))
+
+show(visits |>
+  group_by(pid, sex) |>
+  summarise(spent = sum(cost, na.rm = TRUE), .groups = "drop") |>
+  group_by(sex) |>
+  summarise(spent = mean(spent, na.rm = TRUE)) |>
+  arrange(sex))
+
 show(visits |> count(pid) |> count(n, name = "people") |> arrange(n))
 show(visits |> distinct(region) |> arrange(region))
 stopifnot(nrow(collect(head(visits, 3))) == 3)

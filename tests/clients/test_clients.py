@@ -74,6 +74,23 @@ def test_pandas_reads_a_reflected_sqlalchemy_query(facts):
     assert len(frames[0]) > 20
 
 
+def test_sqlalchemy_binds_the_rank_of_a_first_visit(facts):
+    engine = sa.create_engine(facts.url().replace("postgresql:", "postgresql+psycopg:"))
+    answers = []
+    with engine.connect() as connection:
+        for schema in ("public", "plain"):
+            visits = sa.Table("visits", sa.MetaData(), schema=schema, autoload_with=connection)
+            order = (visits.c.day, visits.c.dx)
+            place = sa.func.row_number().over(partition_by=visits.c.pid, order_by=order)
+            ranked = sa.select(visits.c.dx, place.label("place")).subquery()
+            query = sa.select(ranked.c.dx, sa.func.count()).where(ranked.c.place == 1)
+            # The driver prepares it from the fifth run, and PostgreSQL then tries a generic plan.
+            for _ in range(12):
+                answers.append(set(connection.execute(query.group_by(ranked.c.dx))))
+    engine.dispose()
+    assert all(answer == answers[-1] for answer in answers) and len(answers[0]) > 20
+
+
 def has_dbplyr():
     command = ["Rscript", "-e", "library(dbplyr)"]
     return shutil.which("Rscript") and subprocess.run(command, capture_output=True).returncode == 0

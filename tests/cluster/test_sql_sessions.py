@@ -252,6 +252,9 @@ def analyst(facts):
         "WITH c AS (SELECT max({}) m FROM visits GROUP BY pid) SELECT count(m) FROM c",
         "SELECT count(*) FROM visits JOIN codes ON {} = code",
         "SELECT count(*) FROM (SELECT DISTINCT pid, {0} FROM visits) p GROUP BY {0}",
+        "SELECT count(pid) FROM codes LEFT JOIN visits ON {} = code",
+        "SELECT count(*) FROM (SELECT sex FROM visits UNION ALL SELECT {} FROM visits) both_ways",
+        "SELECT DISTINCT ON (pid) sex FROM visits ORDER BY pid, {}",
         "SELECT sex FROM visits ORDER BY {} LIMIT 1",
         "SELECT (SELECT count(*) FROM visits WHERE {} = code) FROM codes WHERE false",
         "EXPLAIN SELECT count(*) FROM visits WHERE {}::int > 0",
@@ -275,6 +278,13 @@ def test_a_view_is_checked_as_itself_and_its_table_as_its_owner(session, analyst
     session.execute("REVOKE SELECT (cost) ON costs FROM ana")
     with pytest.raises(errors.InsufficientPrivilege):
         analyst.execute("EXECUTE total")
+
+
+def test_planning_reads_no_table_through_a_view_that_is_not_granted(session, analyst):
+    session.execute("CREATE TABLE public.secret AS SELECT 'A1' AS code, 'classified' AS note")
+    session.execute("CREATE VIEW public.noted AS SELECT * FROM visits JOIN secret ON dx = code")
+    with pytest.raises(errors.InsufficientPrivilege):
+        analyst.execute("SELECT stddev(cost) FROM noted WHERE date_trunc(note, now()) < now()")
 
 
 def test_views_show_an_analyst_only_what_is_granted(analyst):

@@ -2,12 +2,24 @@
 #include "postgres/plan/flattener.h"
 
 namespace shellcube::postgres {
+namespace {
+
+// Planning may run the user's conditions on a table in a view, before the executor checks the view.
+bool MayReadAround(const Scope* scope) {
+  return scope == nullptr ||
+         (std::ranges::all_of(Each<RTEPermissionInfo>(scope->query->rteperminfos),
+                              ExecCheckOneRelPerms) &&
+          MayReadAround(scope->outer));
+}
+
+}  // namespace
 
 void Flattener::AddJoinedEntry(int index, Scope& scope) {
   RangeTblEntry* entry = rt_fetch(index, scope.query->rtable);
-  Query* source = joined_.size() < kMaxJoinedTables && IsGatherable(*entry)
-                      ? AtRoot(*SelectFrom(*scope.query, entry, nullptr), scope.depth)
-                      : nullptr;
+  Query* source =
+      joined_.size() < kMaxJoinedTables && IsGatherable(*entry) && MayReadAround(scope.outer)
+          ? AtRoot(*SelectFrom(*scope.query, entry, nullptr), scope.depth)
+          : nullptr;
   if (source == nullptr) {
     Refuse(last_refusal_);
     return;

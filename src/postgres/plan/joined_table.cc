@@ -50,9 +50,11 @@ bool IsUniqueNow(const JoinedEntry& joined, const List* conditions) {
   List* fields = NIL;
   List* filter = NIL;
   for (Node* condition : Each(conditions)) {
-    if (IsSelfContained(condition)) filter = lappend(filter, OverSource(condition));
+    if (IsSelfContained(condition) && !MayFail(condition))
+      filter = lappend(filter, OverSource(condition));
   }
   for (const JoinKey key : Each<List>(joined.table.keys) | std::views::transform(UnpackKey)) {
+    if (MayFail(key.joined)) continue;
     fields = lappend(fields, OverSource(key.joined));
     if (!key.matches_null) filter = lappend(filter, IsNotNullTest(OverSource(key.joined)));
   }

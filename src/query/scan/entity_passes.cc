@@ -134,8 +134,8 @@ EntityPasses::EntityPasses(const pb::Cuboid& cuboid) {
   for (pb::Cuboid& pass : passes) passes_.emplace_back(std::move(pass));
 }
 
-Result<Entities> EntityPasses::Run(const Slice& slice, const std::atomic<bool>& cancelled,
-                                   ScanStats& stats) const {
+Result<Entities> EntityPasses::Run(const Slice& slice, std::size_t memory_limit_bytes,
+                                   const std::atomic<bool>& cancelled, ScanStats& stats) const {
   Entities entities{.slice = slice};
   entities.aggregates.resize(whole_aggregates_);
   for (const auto& [pass, positions] : std::views::zip(passes_, positions_)) {
@@ -143,12 +143,12 @@ Result<Entities> EntityPasses::Run(const Slice& slice, const std::atomic<bool>& 
         EntityCells::Handles(pass.cuboid.aggregates(0)) ? RunWithCells : RunWithAggregator;
     SC_TRY(run(pass, positions, entities, cancelled, stats));
   }
-  if (parts_) return Split(std::move(entities), cancelled, stats);
+  if (parts_) return Split(std::move(entities), memory_limit_bytes, cancelled, stats);
   return entities;
 }
 
-Result<Entities> EntityPasses::Split(Entities whole, const std::atomic<bool>& cancelled,
-                                     ScanStats& stats) const {
+Result<Entities> EntityPasses::Split(Entities whole, std::size_t memory_limit_bytes,
+                                     const std::atomic<bool>& cancelled, ScanStats& stats) const {
   Column& numbers = whole.aggregates.emplace_back();
   numbers.resize(whole.size());
   std::ranges::iota(numbers.values, 0);
@@ -161,6 +161,8 @@ Result<Entities> EntityPasses::Split(Entities whole, const std::atomic<bool>& ca
   };
   const auto take = [&](Selection& selection) -> Result<bool> {
     SC_TRY(aggregator.Add(selection, SC_TRY(grouper.Read(selection))));
+    if (grouper.memory_bytes() + aggregator.memory_bytes() > memory_limit_bytes)
+      return OutOfMemory(memory_limit_bytes);
     return true;
   };
   SC_TRY(RunPass(*parts_, whole, cancelled, {.bind = bind, .take = take}, stats));

@@ -17,13 +17,14 @@ class EntityPasses {
   // Requires: `cuboid` passed Validate.
   explicit EntityPasses(const pb::Cuboid& cuboid);
 
-  // At the grain ENTITY_PARTS, each of the result's entities is a part of one.
-  Result<Entities> Run(const Slice& slice, const std::atomic<bool>& cancelled,
-                       ScanStats& stats) const;
+  // At the grain ENTITY_PARTS, each of the result's entities is a part of one. It fails once those
+  // need more than the limit.
+  Result<Entities> Run(const Slice& slice, std::size_t memory_limit_bytes,
+                       const std::atomic<bool>& cancelled, ScanStats& stats) const;
 
  private:
-  Result<Entities> Split(Entities whole, const std::atomic<bool>& cancelled,
-                         ScanStats& stats) const;
+  Result<Entities> Split(Entities whole, std::size_t memory_limit_bytes,
+                         const std::atomic<bool>& cancelled, ScanStats& stats) const;
 
   std::size_t whole_aggregates_ = 0;  // Those before any PARTS.
   std::deque<PassPlan> passes_;

@@ -1,6 +1,7 @@
 #include "query/scan/pass.h"
 
 #include <algorithm>
+#include <format>
 
 #include "query/scan/read_ahead.h"
 
@@ -33,8 +34,8 @@ class SourceScan {
   SourceScan(const PassPlan& plan, Source& source, const std::atomic<bool>& cancelled,
              const Consumer& consumer)
       : source_(source), filter_(plan.filter, source), cancelled_(cancelled), consumer_(consumer) {
- filter_.Confine(source);
-}
+    filter_.Confine(source);
+  }
 
   // Returns whether the consumer wants more.
   Result<bool> Scan(std::span<const std::uint32_t> ends) {
@@ -121,6 +122,13 @@ PassPlan::PassPlan(pb::Cuboid request)
     FindColumns(aggregate.filter(), columns);
     for (const pb::Expr& arg : aggregate.args()) FindColumns(arg, columns);
   }
+}
+
+std::unexpected<Error> OutOfMemory(std::size_t limit_bytes) {
+  return Fail(
+      code::kOutOfMemory,
+      std::format("the query needs more than its {} MiB of memory on a node", limit_bytes >> 20),
+      "Filter more, or group by fewer or coarser levels.");
 }
 
 Status RunPass(const PassPlan& plan, const Entities& entities, const std::atomic<bool>& cancelled,

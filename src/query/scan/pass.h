@@ -32,6 +32,8 @@ struct Consumer {
   std::function<Result<bool>(Selection&)> take;
 };
 
+std::unexpected<Error> OutOfMemory(std::size_t limit_bytes);
+
 Status RunPass(const PassPlan& plan, const Entities& entities, const std::atomic<bool>& cancelled,
                const Consumer& consumer, ScanStats& stats);
 

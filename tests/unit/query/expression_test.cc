@@ -54,6 +54,38 @@ TEST_P(Operators, GiveWhatEachRowGivesAloneAndFailOnlyIfOneDoes) {
   EXPECT_GT(failures, 300);
 }
 
+TEST_P(Operators, DivideDecimalsAsOneRowDoes) {
+  std::mt19937_64 random(1);
+  // Round numbers and those just under them make the carries.
+  const auto draw = [&](int most_digits) {
+    const auto power = static_cast<std::int64_t>(std::pow(10, random() % most_digits));
+    const auto magnitude = static_cast<std::int64_t>(
+        random() % 2 == 0 ? random() % (10 * power) : power * (1 + random() % 4) - random() % 2);
+    return random() % 4 == 0 ? -magnitude : magnitude;
+  };
+  for (int round = 0; round < 400; ++round) {
+    const auto value =
+        static_cast<std::int64_t>(round % 4 | random() % 7 << 8 | random() % 5 << 16);
+    std::array<Column, 2> sides;
+    std::vector<std::int64_t> expected;
+    while (expected.size() < 500) {
+      const std::int64_t a = draw(14);
+      const std::int64_t b = draw(10);
+      const Value part = b == 0 ? Value() : QuotientPart(QuotientForm(value), a, b);
+      if (!part) continue;
+      sides[0].push_back(a);
+      sides[1].push_back(b);
+      expected.push_back(*part);
+    }
+    const auto leaf = [](int id) { return RandomCuboids::Node(Expr::COLUMN, false, {}, id); };
+    const Result<Column> found = Evaluate(
+        RandomCuboids::Node(Expr::QUOTIENT, false, {leaf(0), leaf(1)}, value), expected.size(),
+        [&](const Expr& side) -> const Column& { return sides[side.value()]; });
+    ASSERT_TRUE(found);
+    ASSERT_TRUE(std::ranges::equal(found->values, expected)) << round;
+  }
+}
+
 // The expected quotients are PostgreSQL's.
 TEST(Quotient, HasTheDigitsAndScaleOfNumericDivision) {
   const auto parts = [](std::int64_t x, int x_scale, std::int64_t y, int y_scale) {
