@@ -107,7 +107,7 @@ Node* ArgumentFor(Node* argument, List*& arguments) {
 List* Pack(const JoinedTable& table) {
   return ListOf(BigintConstant(table.varno), makeBoolConst(table.is_outer, false),
                 makeBoolConst(table.is_lookup, false), makeBoolConst(table.must_be_unique, false),
-                table.rows, table.keys, table.conditions);
+                makeBoolConst(table.must_differ, false), table.rows, table.keys, table.conditions);
 }
 
 JoinedTable UnpackJoin(const List* packed) {
@@ -115,9 +115,10 @@ JoinedTable UnpackJoin(const List* packed) {
           .is_outer = DatumGetBool(Nth<Const>(packed, 1)->constvalue),
           .is_lookup = DatumGetBool(Nth<Const>(packed, 2)->constvalue),
           .must_be_unique = DatumGetBool(Nth<Const>(packed, 3)->constvalue),
-          .rows = Nth(packed, 4),
-          .keys = Nth<List>(packed, 5),
-          .conditions = Nth<List>(packed, 6)};
+          .must_differ = DatumGetBool(Nth<Const>(packed, 4)->constvalue),
+          .rows = Nth(packed, 5),
+          .keys = Nth<List>(packed, 6),
+          .conditions = Nth<List>(packed, 7)};
 }
 
 List* Pack(const JoinKey& key) {
@@ -128,6 +129,11 @@ JoinKey UnpackKey(const List* packed) {
   return {.facts = Nth(packed, 0),
           .joined = Nth(packed, 1),
           .matches_null = DatumGetBool(Nth<Const>(packed, 2)->constvalue)};
+}
+
+bool IsInEverySet(const Request& request, int key) {
+  return std::ranges::all_of(Each<List>(request.sets),
+                             [&](const List* set) { return list_member_int(set, key); });
 }
 
 List* RowExpressions(const Request& request) {

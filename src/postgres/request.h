@@ -28,6 +28,7 @@ struct JoinedTable {
   // An outer join that neither drops nor repeats a fact, so an entity's aggregates may read it too.
   bool is_lookup = false;
   bool must_be_unique = false;  // The request is exact only if no fact matches two rows.
+  bool must_differ = false;     // It is exact only if no two rows fall in the same groups.
   Node* rows = nullptr;         // An array of records, whose fields are the table's columns.
   List* keys = NIL;             // Packed JoinKeys.
   List* conditions = NIL;       // The rest of an outer join's ON, over this table alone.
@@ -87,6 +88,7 @@ JoinedTable UnpackJoin(const List* packed);
 List* Pack(const JoinKey& key);
 JoinKey UnpackKey(const List* packed);
 
+bool IsInEverySet(const Request& request, int key);
 // All that it computes from rows, apart from its joins' keys, in a new list.
 List* RowExpressions(const Request& request);
 

@@ -25,8 +25,11 @@ show(visits |>
   anti_join(filter(visits, dx == "B2"), by = "pid") |>
   summarise(people = n_distinct(pid), middle = median(minutes, na.rm = TRUE)))
 
-groups <- copy_to(connection, data.frame(dx = c("A1", "A2", "B3"), kind = c("a", "a", "b")), "groups")
-show(visits |> inner_join(groups, by = "dx") |> filter(smoker) |> count(kind, sex) |> arrange(kind, sex))
+invisible(dbExecute(
+  connection, "CREATE TEMPORARY TABLE kinds (dx, kind) AS VALUES ('A1', 'a'), ('A2', 'a'), ('B3', 'b')"
+))
+kinds <- tbl(connection, "kinds")
+show(visits |> inner_join(kinds, by = "dx") |> filter(smoker) |> count(kind, sex) |> arrange(kind, sex))
 
 show(visits |>
   group_by(pid) |>

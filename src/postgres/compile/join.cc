@@ -139,7 +139,10 @@ Vector<JoinPass> PlanJoin(Compiler& compiler, const JoinedTable& table, Request&
       planned.weight = compiler.terms().Lookup(index, weights);
     }
   }
-  if (table.must_be_unique && (passes.size() > 1 || passes.front().weight != nullptr)) {
+  const bool has_weights =
+      std::ranges::any_of(passes, [](const JoinPass& pass) { return pass.weight != nullptr; });
+  if ((table.must_be_unique && passes.size() > 1) ||
+      ((table.must_be_unique || table.must_differ) && has_weights)) {
     ResetPlanCache();
     Raise(ERRCODE_T_R_SERIALIZATION_FAILURE,
           "a joined table has gained repeated keys since the query was planned",

@@ -101,7 +101,8 @@ void Flattener::AddJoinedTables(Request& request) {
       for (Node* condition : Each(table.is_outer ? NIL : request.filter)) {
         if (OnlyJoinedTable(condition) == table.varno) own = lappend(list_copy(own), condition);
       }
-      RequireUnique(joined, own);
+      table.must_differ = SuitsPassForEachRow(request, joined, own);
+      if (!table.must_differ) RequireUnique(joined, own);
     }
     if (failed()) return;
     read = list_concat_unique(

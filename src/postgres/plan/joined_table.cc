@@ -8,7 +8,27 @@
 namespace shellcube::postgres {
 namespace {
 
+constexpr std::uint64_t kMostRowPasses = 64;
+
 bool relies_on_data = false;
+
+// Whether PostgreSQL would need about as many rows as there are facts, to make the join itself.
+bool DefeatsPartialGroups(const Request& request, int varno) {
+  const auto reads_measure = [](this auto self, Node* node) -> bool {
+    const auto* var = As<Var>(node);
+    return var == nullptr ? AnyChild(node, self)
+                          : var->varno == kFactsVarno &&
+                                (var->vartype == NUMERICOID || var->vartype == FLOAT8OID);
+  };
+  return std::ranges::any_of(Each(RowExpressions(request)), [&](Node* list) {
+    return std::ranges::any_of(Each(AsList(list)), [&](Node* node) {
+      const auto* call = As<Aggref>(node);
+      return (call != nullptr &&
+              (call->aggdistinct != NIL || StatisticOf(*call) > Statistic::kAverage)) ||
+             (HasVarno(node, varno) && reads_measure(node));
+    });
+  });
+}
 
 // The same expression in a query of the joined table alone.
 Node* OverSource(Node* node) {
@@ -168,9 +188,7 @@ bool ToleratesRepeats(const Request& request, int varno) {
   if (std::ranges::any_of(Each(request.filter), is_mixed)) return false;
   for (int position = 0; position < list_length(request.keys); ++position) {
     Node* key = Nth(request.keys, position);
-    const auto has_key = [&](const List* set) { return list_member_int(set, position); };
-    if (is_mixed(key) ||
-        (HasVarno(key, varno) && !std::ranges::all_of(Each<List>(request.sets), has_key))) {
+    if (is_mixed(key) || (HasVarno(key, varno) && !IsInEverySet(request, position))) {
       return false;
     }
   }
@@ -179,6 +197,25 @@ bool ToleratesRepeats(const Request& request, int varno) {
     return call == nullptr ||
            (!HasVarno(output, varno) && StatisticOf(*call) <= Statistic::kAverage);
   });
+}
+
+bool SuitsPassForEachRow(const Request& request, const JoinedEntry& joined,
+                         const List* conditions) {
+  const int varno = joined.table.varno;
+  if (joined.table.is_outer || joined.table.keys != NIL || !DefeatsPartialGroups(request, varno))
+    return false;
+  JoinedEntry by_groups = joined;
+  for (int position = 0; position < list_length(request.keys); ++position) {
+    Node* key = Nth(request.keys, position);
+    if (OnlyJoinedTable(key) != varno || !IsInEverySet(request, position)) continue;
+    by_groups.table.keys = lappend(
+        by_groups.table.keys, Pack(JoinKey{.facts = key, .joined = key, .matches_null = true}));
+  }
+  Query* first_rows = Selecting(joined, NIL);
+  first_rows->limitCount = BigintConstant(kMostRowPasses + 1);
+  return by_groups.table.keys != NIL && CanRunAlone(*first_rows) &&
+         !ReadsFacts(AsNode(first_rows)) && CountRows(first_rows) <= kMostRowPasses &&
+         HasUniqueKeys(by_groups, conditions);
 }
 
 bool TakeRelianceOnData() { return std::exchange(relies_on_data, false); }

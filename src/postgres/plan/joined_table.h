@@ -33,6 +33,10 @@ bool TakeRelianceOnData();
 // Whether a fact that matches several of the table's rows can be counted by passes and weights.
 bool ToleratesRepeats(const Request& request, int varno);
 
+// Whether to make a pass for each row of a table that has no keys, such as one of age bands. That
+// allows any condition and aggregate, if the rows fall in different groups.
+bool SuitsPassForEachRow(const Request& request, const JoinedEntry& joined, const List* conditions);
+
 // For a query that PostgreSQL must join: adds conditions, implied by its joins, that let the nodes
 // use only the facts that can match.
 void NarrowJoinedFacts(Query& query);

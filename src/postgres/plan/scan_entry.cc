@@ -87,17 +87,13 @@ const Request& CarriedRequest(const List* arguments) {
 
 // A condition on the keys of a grouped view also holds for the facts behind them.
 void FilterByKeys(Request& request, const List* conditions, Index relation) {
-  const auto is_in_every_set = [&](int key) {
-    return std::ranges::all_of(Each<List>(request.sets),
-                               [&](const List* set) { return list_member_int(set, key); });
-  };
   for (Node* condition : Each(request.sets != NIL && request.joins == NIL ? conditions : NIL)) {
     bool is_over_keys = IsSelfContained(condition) && contain_var_clause(condition);
     const auto over_facts = [&](this auto self, Node* node) -> Node* {
       const auto* var = As<Var>(node);
       if (var == nullptr) return MapChildren(node, self);
       is_over_keys = is_over_keys && std::cmp_equal(var->varno, relation) &&
-                     is_in_every_set(var->varattno - 1);
+                     IsInEverySet(request, var->varattno - 1);
       return is_over_keys ? Nth(request.keys, var->varattno - 1) : node;
     };
     Node* filter = is_over_keys ? over_facts(condition) : nullptr;

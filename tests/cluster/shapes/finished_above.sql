@@ -45,8 +45,6 @@ SELECT category, count(*) FROM visits JOIN keyed ON dx = code OR clinic = code G
 SELECT count(*) FROM visits JOIN (SELECT id::float8 id FROM people) p ON pid = id;
 SELECT m, count(pid), sum(cost) FROM generate_series(date '2022-11-01', '2023-06-01', '1 month') m LEFT JOIN
   visits ON date_trunc('month', day) = m GROUP BY 1 ORDER BY 1;
-SELECT m, count(DISTINCT pid) FROM generate_series(date '2023-01-01', '2023-06-01', '1 month') m JOIN visits
-  ON day >= m AND day < m + interval '3 months' GROUP BY 1;
 SELECT code, count(*) FROM visits, unnest(ARRAY[dx, clinic]) code GROUP BY 1;
 SELECT * FROM (SELECT region, dx, row_number() OVER (PARTITION BY region ORDER BY count(*) DESC, dx) r FROM
   visits GROUP BY 1, 2) t WHERE r <= 3;
@@ -60,3 +58,4 @@ SELECT dx, day, count(*) FROM visits GROUP BY 1, 2 HAVING 2 <= count(*) AND coun
 SELECT sex, count(*) FROM visits JOIN (SELECT pid, year, count(*) n FROM visits WHERE dx = 'A1' GROUP BY 1, 2)
   p USING (pid, year) GROUP BY 1;
 SELECT count(*) FROM visits a JOIN visits b ON a.day = b.day AND a.dx = 'A1' AND b.dx = 'B1';
+SELECT category, count(DISTINCT pid), count(*) FROM visits JOIN keyed ON dx >= code GROUP BY 1;

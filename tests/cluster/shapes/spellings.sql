@@ -288,3 +288,10 @@ WITH list AS (SELECT code FROM codes WHERE weight > 1) SELECT count(*) FROM visi
   AND pid IN (SELECT pid FROM visits JOIN list ON dx = code WHERE smoker);
 EXECUTE ranked (1);
 SELECT sex a, sex b, count(*) FROM visits GROUP BY CUBE (1, 2);
+SELECT label, count(*), count(DISTINCT pid) FROM visits JOIN (VALUES ('low', 0, 100), ('high', 100, 1000)) b
+  (label, lo, hi) ON cost >= lo AND cost < hi GROUP BY 1;
+SELECT m, count(DISTINCT pid) FROM generate_series(date '2023-01-01', '2023-06-01', '1 month') m JOIN visits
+  ON day >= m AND day < m + interval '3 months' GROUP BY 1;
+SELECT code, sex, count(DISTINCT pid), stddev(cost * weight) FROM visits JOIN keyed ON dx >= code AND weight > 1
+  GROUP BY code, ROLLUP (sex) ORDER BY 3 DESC, 1, 2 LIMIT 4;
+SELECT code, count(DISTINCT pid) FROM visits JOIN keyed ON dx >= code AND weight > 100 GROUP BY 1;

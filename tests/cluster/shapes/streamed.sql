@@ -45,8 +45,6 @@ SELECT sum(cost::money) FROM visits;
 SELECT p, percentile_cont(p) WITHIN GROUP (ORDER BY cost) FROM visits, (VALUES (0.25), (0.5)) f (p) GROUP BY p;
 SELECT k, percentile_disc(k) WITHIN GROUP (ORDER BY cost) FROM visits, generate_series(0.1, 0.9, 0.2) k GROUP
   BY k;
-SELECT label, count(*), count(DISTINCT pid) FROM visits JOIN (VALUES ('low', 0, 100), ('high', 100, 1000)) b
-  (label, lo, hi) ON cost >= lo AND cost < hi GROUP BY 1;
 SELECT category, sum(cost * weight) FROM visits JOIN codes ON dx = code GROUP BY 1;
 SELECT category, percentile_cont(0.5) WITHIN GROUP (ORDER BY cost), stddev(cost) FROM visits JOIN (SELECT
   DISTINCT code, category FROM codes) c ON dx = code GROUP BY 1;
