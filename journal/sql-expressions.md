@@ -40,6 +40,10 @@ wrong. `sum(cost / duration_min)` has 778,311 different inputs in a million rows
 So the arithmetic that people apply to measures has operators of its own. What remains on the slow
 path is rarer, such as `max` of a numeric quotient, and is limited to 2 million inputs.
 
+Those parts still cost 1,257 ms of CPU on 10 million rows, or 73 plain queries. We guessed that 128-bit division was the
+cost, but dividing in 64 bits where possible left 1,140. Long division in vectors of doubles, six digits at a step, takes 212.
+It is exact while the divisor is below 2^32, and other rows go the old way. Each of the four parts still starts from the operands.
+
 ## Sixty-four bits
 
 `big * 1.5` is a numeric that may not fit. Bounding the digits from the column types would send every

@@ -63,12 +63,48 @@ That is exact only for some queries unless the keys are unique, and analysts don
 keys on temporary tables. The first version streamed a median by study arm for that reason. Now the
 planner counts the table's distinct keys, marks the plan transient, and the executor checks again.
 
+## What analysts really write
+
+The tests had been written from the features. We wrote 261 statements the other way round, as people, dbplyr,
+SQLAlchemy and BI tools spell the same questions, and tried hard to vary them. None gave a wrong answer, but 144
+streamed more than 25 of the table's 3,000 facts, and 40 more sent most of their groups or participants to the gateway. On a
+real table most of those are refusals. Four general changes took the first figure to 35, of which 6 are
+drill-through that stops early on a larger table. They are in `tests/cluster/shapes`.
+
+**Repeats often don't matter.** Under `count(DISTINCT id)`, `min` or `IN`, a join of facts to facts is a test that
+the other side exists. Each scope now knows whether its reader ignores repeats. The side that is only tested can't
+be read, and that is checked when a column is translated, so `SELECT *` in between does no harm.
+
+**A joined table can be a look-up.** A join at the top multiplies facts, which a participant's aggregate can't
+use. A table with unique keys is instead an outer join that drops and repeats nothing, and "it matched" is one more
+condition. So it can sit inside a cohort, or stand for a correlated subquery.
+
+**The first fact is a chain of minima.** It has the least date, then among those the least of the next key, and
+each other column that is read breaks ties further. That needed nothing new on the nodes. It takes a pass for each
+column, and the expression doubles with each, hence the limit of eight.
+
+**The nodes group, and PostgreSQL joins.** This is the textbook answer that was rejected above, kept as the last
+resort. The groups have the table's columns in the same places, so no reference in the query has to change.
+
+Two forms did need the nodes. "B within 90 days of A" sorts each participant's dates once and searches them for each
+fact. `GROUP BY participant_id, sex` divides participants into parts, which the last pass treats as participants.
+For the second we first meant to probe whether the key is the same for all of a participant's facts, but that
+needs two plans, and fails for a year.
+
+Random nestings of all these (`STRUCTURES` in `tests/sql_grammar.py`) gave no difference from an ordinary table in 1,502
+statements, of which 605 still streamed in some part. Statements written to break them found one fault, and it was
+older than they were: an expression of a joined table's columns raised its error for a row that the filter excluded.
+
 ## Drill-through
 
 Refusing too many rows needs a count, and `ORDER BY ... LIMIT` needs the leading values of the sort
 key, so each took two requests. The first benchmark run showed the class at only 1.1 to 1.4 times the
 better peer for one client. Most cells are small, so the backend now asks for up to 20,000 values
 first, and does the rest only if there are more.
+
+Finding the leading values of a measure made the nodes hash every different one. The rows of that first request are
+a sample, though, and no row that sorts after its nth can be among the first n. With that filter the 100 dearest of 10
+million facts went from 164 ms of CPU to 32.
 
 ## What went wrong
 

@@ -42,7 +42,7 @@ def outcome(session, sql):
     """The types and the rows as PostgreSQL prints them, or else the SQLSTATE."""
     try:
         result = session.execute(sql, prepare=False).pgresult
-    except psycopg.DataError as error:
+    except (psycopg.DataError, psycopg.errors.CardinalityViolation) as error:
         return error.sqlstate
     columns = range(result.nfields)
     rows = [[result.get_value(row, i) for i in columns] for row in range(result.ntuples)]
@@ -81,7 +81,7 @@ def scans_of(plan):
 
 def check(sessions, sql, kind):
     """Only "streamed" streams facts, and "spellings" send hardly more than their answers."""
-    if not compare(sessions, sql):
+    if not compare(sessions, sql) or kind == "any_plan":
         return
     [[[explained]]] = sessions[0].execute(f"EXPLAIN (ANALYZE, VERBOSE, FORMAT JSON) {sql}")
     plan = explained["Plan"]

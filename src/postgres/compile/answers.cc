@@ -15,8 +15,9 @@ Request Bound(Request request, ParamListInfo arguments) {
   return request;
 }
 
-// With only one joined row, its fields are constants.
-Request WithJoinedRow(Request request, const JoinPass& pass) {
+// With only one joined row, its fields are constants, unless they raise an error that no fact may
+// reach.
+Request WithJoinedRow(const Request& request, const JoinPass& pass) {
   const auto substitute = [&](this auto self, Node* node) -> Node* {
     for (const auto& [var, values] : pass.fields) {
       if (!equal(node, var)) continue;
@@ -27,10 +28,13 @@ Request WithJoinedRow(Request request, const JoinPass& pass) {
     }
     return MapChildren(node, self);
   };
-  for (List** list : {&request.filter, &request.keys, &request.outputs}) {
-    *list = AsList(Folded(substitute(AsNode(*list)), nullptr));
-  }
-  return request;
+  Request folded = request;
+  const bool is_safe = Succeeds([&] {
+    for (List** list : {&folded.filter, &folded.keys, &folded.outputs}) {
+      *list = AsList(Folded(substitute(AsNode(*list)), nullptr));
+    }
+  });
+  return is_safe ? folded : request;
 }
 
 Batch Compile(Compiler& compiler, Request request, std::span<const JoinPass* const> passes) {

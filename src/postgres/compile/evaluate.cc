@@ -63,18 +63,15 @@ Vector<SqlValue> EvaluateRows(Node* expression, std::span<const Input> inputs, s
   return results;
 }
 
-Vector<SqlValue>* TryEvaluateRows(Node* expression, std::span<const Input> inputs,
-                                  std::size_t rows) {
+bool Succeeds(absl::FunctionRef<void()> body) {
   MemoryContext context = CurrentMemoryContext;
   ResourceOwner owner = CurrentResourceOwner;
-  Vector<SqlValue>* volatile results = nullptr;
   ErrorData* volatile error = nullptr;
   BeginInternalSubTransaction(nullptr);
   MemoryContextSwitchTo(context);
   PG_TRY();
   {
-    results =
-        Entered([&] { return New<Vector<SqlValue>>(EvaluateRows(expression, inputs, rows)); });
+    Entered(body);
     ReleaseCurrentSubTransaction();
   }
   PG_CATCH();
@@ -90,7 +87,13 @@ Vector<SqlValue>* TryEvaluateRows(Node* expression, std::span<const Input> input
   if (error != nullptr && ERRCODE_TO_CATEGORY(error->sqlerrcode) == ERRCODE_OPERATOR_INTERVENTION) {
     ReThrowError(error);
   }
-  return results;
+  return error == nullptr;
+}
+
+Vector<SqlValue>* TryEvaluateRows(Node* expression, std::span<const Input> inputs,
+                                  std::size_t rows) {
+  auto* results = New<Vector<SqlValue>>();
+  return Succeeds([&] { *results = EvaluateRows(expression, inputs, rows); }) ? results : nullptr;
 }
 
 Vector<SqlValue> ElementsOf(Datum array) {

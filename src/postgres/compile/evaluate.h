@@ -18,7 +18,9 @@ SqlValue ConstantValue(Node* expression);
 
 // Requires: every Var and Aggref of `expression` is within one of the inputs.
 Vector<SqlValue> EvaluateRows(Node* expression, std::span<const Input> inputs, std::size_t rows);
-// Gives null, and undoes the error, if a row raises one.
+// Returns false, and undoes the error, if `body` raises one. A cancel is still raised.
+bool Succeeds(absl::FunctionRef<void()> body);
+// Null if a row raises an error.
 Vector<SqlValue>* TryEvaluateRows(Node* expression, std::span<const Input> inputs,
                                   std::size_t rows);
 

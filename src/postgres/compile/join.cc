@@ -11,6 +11,16 @@ struct JoinedRows {
     return EvaluateRows(expression, fields, count);
   }
 
+  // NULL for a row that raises an error, which comes again if a chosen fact matches that row.
+  [[nodiscard]] Vector<SqlValue> EvaluateOrNull(Node* expression) const {
+    if (const Vector<SqlValue>* all = TryEvaluateRows(expression, fields, count)) return *all;
+    Vector<SqlValue> values(count);
+    for (std::size_t row = 0; row < count; ++row) {
+      Succeeds([&] { values[row] = Only({&row, 1}).Evaluate(expression).front(); });
+    }
+    return values;
+  }
+
   [[nodiscard]] JoinedRows Only(std::span<const std::size_t> rows) const {
     JoinedRows kept{.count = rows.size()};
     for (const Input& field : fields) {
@@ -98,7 +108,7 @@ Vector<Value> GroupsOf(Terms& terms, const Request& request, int varno, const Jo
   Vector<Value> codes;
   for (Node* key : Each(request.keys)) {
     if (OnlyJoinedTable(key) != varno) continue;
-    EncodeListed(exprType(key), exprCollation(key), rows.Evaluate(key), codes);
+    EncodeListed(exprType(key), exprCollation(key), rows.EvaluateOrNull(key), codes);
     Column& column = columns.emplace_back();
     for (const Value code : codes) column.push_back(code);
   }

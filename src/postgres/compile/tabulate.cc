@@ -56,8 +56,9 @@ Operand Compiler::Tabulate(Node* node) {
   const Tabulation* table = nullptr;
   if (const int varno = OnlyJoinedTable(node)) {
     const JoinPass& pass = *passes_[static_cast<std::size_t>(varno - kFirstJoinedVarno)];
-    table =
-        New<Tabulation>(pass.index, pass.codes, EvaluateRows(node, pass.fields, pass.codes.size()));
+    if (const Vector<SqlValue>* values = TryEvaluateRows(node, pass.fields, pass.codes.size())) {
+      table = New<Tabulation>(pass.index, pass.codes, *values);
+    }
   } else if (Var* level = OnlyLevel(node)) {
     table = OverMembers(node, *level);
   }

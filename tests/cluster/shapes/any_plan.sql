@@ -1,0 +1,101 @@
+SELECT code, (SELECT count(*) FROM visits v JOIN keyed k ON dx >= k.code WHERE k.code > c.code) FROM codes c;
+SELECT code, (SELECT count(DISTINCT pid) FROM (SELECT * FROM visits JOIN keyed k ON dx = k.code WHERE k.weight
+  <= c.weight) q) FROM codes c;
+SELECT code, (SELECT count(*) FROM visits WHERE pid IN (SELECT pid FROM visits JOIN (SELECT code FROM keyed
+  WHERE weight <= c.weight) k ON dx = k.code GROUP BY 1 HAVING count(*) > 1)) FROM codes c;
+SELECT code, (SELECT avg(n) FROM (SELECT count(*) n FROM visits WHERE dx <> c.code GROUP BY pid, year) p) FROM
+  codes c;
+SELECT code, s.* FROM codes c, LATERAL (SELECT category, count(pid) FROM keyed LEFT JOIN visits ON dx =
+  keyed.code AND minutes > c.weight * 30 GROUP BY 1) s;
+WITH l AS MATERIALIZED (SELECT * FROM keyed) SELECT l.category, count(pid), (SELECT count(*) FROM l) FROM l
+  LEFT JOIN visits ON dx = code AND pid IN (SELECT pid FROM visits JOIN l ON dx = code) GROUP BY 1;
+WITH l AS (SELECT * FROM keyed) SELECT (SELECT count(*) FROM visits WHERE pid IN (SELECT pid FROM visits WHERE
+  dx IN (SELECT code FROM l))), (SELECT count(*) FROM (SELECT * FROM visits JOIN l ON dx = code) q);
+SELECT category, count(*), count(pid), sum(coalesce(cost, 5)), avg(lab), sum(weight), avg(weight),
+  count(weight), min(dx), max(coalesce(age, 999)), bool_or(smoker) FILTER (WHERE sex = 'F') FROM codes FULL JOIN
+  visits ON dx = code GROUP BY ROLLUP (1);
+SELECT category, count(*), count(pid), sum(coalesce(age, 5)), avg(lab), sum(weight), avg(weight),
+  count(weight), min(dx), max(coalesce(age, 999)), sum(cost) FILTER (WHERE sex = 'F'), count(*) FILTER (WHERE
+  sex IS NULL) FROM codes FULL JOIN visits ON dx = code GROUP BY ROLLUP (1);
+SELECT dx, count(*), sum(big), avg(minutes) FROM (SELECT code dx FROM codes) c FULL JOIN visits USING (dx)
+  GROUP BY 1;
+SELECT category, sum(100 / age), avg(age * weight) FILTER (WHERE smoker) FROM visits JOIN codes ON dx > code
+  AND age > weight GROUP BY 1;
+SELECT count(*), sum(cost), max(day) FROM codes LEFT JOIN visits ON false;
+SELECT count(*), sum(cost) FROM codes LEFT JOIN visits ON weight > 1 AND dx = 'nothing';
+SELECT count(*), count(a.pid), sum(b.cost), avg(a.minutes) FROM keyed LEFT JOIN visits a ON a.dx = code LEFT
+  JOIN visits b ON b.day = a.day AND b.smoker;
+SELECT k, count(*), max(c) FROM (SELECT dx::varchar(5) k, cost c FROM visits UNION ALL SELECT code, weight
+  FROM keyed) u GROUP BY 1;
+SELECT k, count(*), max(c) FROM (SELECT dx::varchar(5) k, cost c FROM visits UNION ALL SELECT
+  clinic::varchar(5), cost FROM women UNION ALL SELECT 'x'::varchar(5), cost FROM visits WHERE false) u WHERE c
+  > 5 GROUP BY 1;
+SELECT y, count(*) FROM (SELECT year y FROM visits UNION ALL SELECT pid FROM visits WHERE dx = 'A1') u GROUP
+  BY 1;
+SELECT r, count(*), string_agg(DISTINCT sex, ',') FROM (SELECT region COLLATE "und-x-icu" r, sex FROM women) q
+  GROUP BY 1 ORDER BY 1;
+SELECT region, string_agg(DISTINCT dx, ','), sum(doubled), rank() OVER (ORDER BY count(*)), GROUPING(region)
+  FROM women GROUP BY ROLLUP (1) HAVING count(*) > (SELECT count(*) FROM codes) ORDER BY 3 LIMIT 4;
+SELECT string_agg(DISTINCT dx, ','), count(*) FROM guarded;
+SELECT count(*) FROM (SELECT dx FROM visits INTERSECT ALL SELECT dx FROM women) q;
+SELECT count(*) FROM ((SELECT dx FROM visits UNION ALL SELECT clinic FROM visits) EXCEPT ALL (SELECT dx FROM
+  women UNION SELECT dose FROM women)) q;
+SELECT code FROM codes WHERE code IN (SELECT dx FROM visits EXCEPT ALL SELECT dx FROM women);
+SELECT code FROM codes WHERE code IN (SELECT dx FROM visits ORDER BY big LIMIT 20);
+SELECT code FROM codes WHERE EXISTS (SELECT FROM visits WHERE dx = code OFFSET 85);
+SELECT code FROM codes WHERE code IN (SELECT dx FROM visits OFFSET 3000);
+SELECT count(*) FROM visits v WHERE EXISTS (SELECT FROM visits o WHERE o.pid = v.pid OFFSET 5);
+SELECT count(*) FROM visits v WHERE EXISTS (SELECT count(*) FROM visits o WHERE o.pid = v.pid AND dx = 'A1');
+SELECT count(*) FROM visits v WHERE EXISTS (SELECT FROM visits o WHERE o.pid = v.pid AND dx = 'A1' LIMIT 0);
+SELECT count(*) FROM visits v WHERE (SELECT DISTINCT sex FROM visits o WHERE o.pid = v.pid) = 'F' AND dx =
+  'A1';
+SELECT count(*) FROM visits v WHERE (SELECT count(*) FROM visits o WHERE o.pid = v.pid GROUP BY o.sex) > 3 AND
+  dx = 'A1';
+SELECT count(*) FROM visits v WHERE (SELECT day FROM visits o WHERE o.pid = v.pid) > day;
+SELECT (SELECT weight FROM codes WHERE code = dx), count(*) FROM visits GROUP BY 1;
+SELECT (SELECT weight FROM codes WHERE code = dx), count(*) FROM visits WHERE dx >= 'B' GROUP BY 1;
+SELECT (SELECT max(weight) FROM codes WHERE code = dx), (SELECT count(*) FROM codes WHERE code = dx), count(*)
+  FROM visits GROUP BY 1, 2;
+SELECT (SELECT 1 / (weight - 2) FROM keyed WHERE code = dx), count(*) FROM visits WHERE dx <> 'A2' GROUP BY 1;
+SELECT 1 / (weight - 2), count(*) FROM (SELECT * FROM visits JOIN keyed ON dx = code) q WHERE dx <> 'A2' GROUP
+  BY 1;
+SELECT count(*) FROM (SELECT pid FROM visits JOIN keyed ON dx = code WHERE weight <> 2 GROUP BY 1 HAVING sum(1
+  / (weight - 2)) < 0) q;
+SELECT pid, 1 / (weight - 2) FROM visits JOIN keyed ON dx = code WHERE dx <> 'A2' ORDER BY big LIMIT 3;
+SELECT o, count(*), sum(n) FROM (SELECT pid, odd + 0 o, count(*) n FROM visits GROUP BY pid, odd) p GROUP BY 1;
+SELECT q, count(*) FROM (SELECT DISTINCT pid, dose::int q FROM visits WHERE dose <> 'none') p GROUP BY 1;
+SELECT s, count(*), count(DISTINCT pid), max(m) FROM (SELECT pid, smoker s, lower(region) r,
+  date_trunc('year', day) y, max(dx) m FROM visits GROUP BY 1, 2, 3, 4 HAVING count(*) > 1) p WHERE r <> 'north'
+  GROUP BY CUBE (1);
+SELECT pid, year, sum(n) FROM (SELECT pid, year, sex, count(*) n FROM visits GROUP BY 1, 2, 3) p GROUP BY 1, 2
+  ORDER BY 3 DESC, 1, 2 LIMIT 5;
+SELECT percentile_cont(0.5) WITHIN GROUP (ORDER BY t), mode() WITHIN GROUP (ORDER BY n), count(DISTINCT n),
+  stddev(t), count(DISTINCT pid) FROM (SELECT pid, year, count(*) n, sum(cost) t FROM visits GROUP BY 1, 2) p;
+SELECT avg(c), count(s) FROM (SELECT DISTINCT ON (pid) pid, cost c, smoker s FROM visits ORDER BY pid, smoker
+  DESC, lab, cost) p;
+SELECT * FROM (SELECT DISTINCT ON (pid) pid, big FROM visits ORDER BY pid, big) p ORDER BY 2 LIMIT 3;
+SELECT DISTINCT ON (pid) big FROM visits ORDER BY pid DESC, big LIMIT 4 OFFSET 1;
+SELECT count(*) FROM (SELECT pid, row_number() OVER (PARTITION BY pid) n FROM visits) w WHERE n = 1.0;
+SELECT count(*), count(w.pid) FROM visits v LEFT JOIN (SELECT pid, day, row_number() OVER (PARTITION BY pid
+  ORDER BY day) n FROM visits WHERE dx = 'A1') w ON w.pid = v.pid AND n = 1 AND v.day >= w.day;
+SELECT count(*), count(v.pid) FROM (SELECT pid, day, row_number() OVER (PARTITION BY pid ORDER BY day) n FROM
+  visits WHERE dx = 'A1') w LEFT JOIN (SELECT DISTINCT pid FROM visits WHERE smoker) v ON w.pid = v.pid AND n =
+  1;
+SELECT n, count(*) FROM (SELECT pid, count(*) OVER (PARTITION BY pid) n, rank() OVER (PARTITION BY pid ORDER
+  BY year) r FROM visits) w WHERE 2 > r GROUP BY 1;
+SELECT * FROM (SELECT dx, count(*) n, rank() OVER (ORDER BY count(*) DESC) r, sum(count(*)) OVER () t FROM
+  visits GROUP BY 1) q WHERE r <= 2;
+SELECT * FROM (SELECT day, count(*) n, dense_rank() OVER (ORDER BY count(*) DESC) r FROM visits GROUP BY 1) q
+  WHERE r <= 3;
+SELECT * FROM (SELECT region, sex, count(*) n FROM visits GROUP BY ROLLUP (1, 2)) q WHERE sex IS NULL ORDER BY
+  n DESC, 1 LIMIT 3;
+SELECT n + 1 FROM (SELECT count(*) n FROM visits GROUP BY day) q ORDER BY n + 1 DESC FETCH FIRST 3 ROWS WITH
+  TIES;
+SELECT * FROM cells ORDER BY total LIMIT 9223372036854775807 OFFSET 2;
+SELECT * FROM cells ORDER BY total LIMIT NULL OFFSET 2;
+SELECT n, count(*) OVER () FROM cells ORDER BY total LIMIT 2;
+SELECT 1 / (weight - 2), count(*) FROM visits JOIN codes ON dx = code WHERE dx <> 'A2' GROUP BY 1;
+SELECT 1 / (weight - 2), count(*) FROM visits JOIN codes ON dx = code GROUP BY 1;
+SELECT sum(cost / n) FROM visits JOIN (VALUES ('A1', 0)) c (code, n) ON dx = code WHERE age > 999;
+SELECT 1 / n, count(*) FROM visits JOIN (VALUES ('A1', 0), ('Z9', 1)) c (code, n) ON dx = code JOIN people ON pid = id
+  WHERE age > 999 GROUP BY 1;
