@@ -3,6 +3,16 @@
 #include "postgres/session/coordinator.h"
 
 namespace shellcube::postgres {
+namespace {
+
+bool NeedsNewNodes(const pb::Cuboid& cuboid) {
+  return std::ranges::any_of(cuboid.entity_aggregates(), [](const pb::Aggregate& aggregate) {
+    return aggregate.function() == pb::Aggregate::LIST ||
+           aggregate.function() == pb::Aggregate::PARTS;
+  });
+}
+
+}  // namespace
 
 Compiler::Compiler(const Snapshot& snapshot, const Request& request, CompileOptions options)
     : snapshot_(snapshot),
@@ -52,6 +62,12 @@ Outcome Compiler::Send(pb::Cuboid& cuboid, bool plan_only) {
   const Outcome outcome = snapshot_.Run(table_, cuboid, plan_only);
   for (const auto& [number, entry] : std::views::enumerate(entity_aggregates_)) {
     Shared(entry.leaf)->set_value(number);
+  }
+  if (outcome.reply->failure().sqlstate() == code::kProtocol && NeedsNewNodes(cuboid)) {
+    Raise(ERRCODE_FEATURE_NOT_SUPPORTED,
+          psprintf("a node refused this query, which needs version 0.2.0: %s",
+                   outcome.reply->failure().cause().c_str()),
+          "Finish upgrading the nodes, or use a gateway that hasn't been upgraded.");
   }
   if (outcome.reply->has_run()) reports_.push_back(&outcome.reply->run());
   return outcome;
