@@ -1,67 +1,121 @@
-# Percentiles in one scan
+# Percentiles, the mode and DISTINCT
 
-Figures are ms of CPU a statement, over all processes, from 32 clients on 10 million generated rows.
-The machine was at a load of 30 to 100, and repeats differ by a fifth. A plain `GROUP BY region` with a
-count and a sum took 12 to 19 in the same sittings. The filters choose about two thirds of the rows.
+The aim is twice the CPU of a plain `GROUP BY` with the same keys, sets and filter. Figures are ms of CPU a
+statement, over all processes, from 32 clients, with cubes and the result cache off. The machine was at a
+load of 20 to 140, and repeats differ by a fifth. The filters choose about three quarters of the rows.
 
-## The problem
+There have been four designs for percentiles. The first two are under `experiments/`.
 
-`statistics` was the one class below five times the better peer. Its medians took two scans
-([narrowing.md](narrowing.md)), and both went through the general path: a `BIN` column, a hashed key and
-a hashed pair for each row. The profile was flat, with 13% in its largest entry, so tuning had little to
-work on. `mode` and `count(DISTINCT)` of a wide measure hashed a group for nearly every row, and lost to DuckDB.
+| By region, 10 million rows | Bins as keys (0.1.0) | Each thread's own window | A sample of values | A sample of bins |
+|---|---|---|---|---|
+| Plain | 12 to 19 | 16 | 16 | 13 |
+| Median of `cost` | 61 | 41 | 32 | 21 |
+| Median of `lab_value` | | 33 | 37 | 27 |
+| Quartiles of `cost` | 72 | 77 | 40 | 27 |
+| Quartiles of `lab_value` | | 70 | 59 | 32 |
+| Deciles of `cost` | | 252 | 70 | 40 |
+| Median under `ROLLUP` of two keys | 71 | 95 | 40 | 25 |
+| Median by `site`, 1,464 groups (plain: 22 to 27) | 667 | 231 | 215 | 80 |
 
-## Options
+The first column is from another sitting, in which the second design's median took 25.
+
+## Bins as keys
+
+It counted by bin and then collected the wanted bins ([narrowing.md](narrowing.md)). Both scans went through
+the general path: a `BIN` column, a hashed key and a hashed pair for each row. The profile was flat, with 13%
+in its largest entry, so tuning had little to work on. Kernels for it were estimated at 1.7 plain queries at
+best, and passed over. Today's design is close to that one.
+
+## Each thread's own window
+
+Slices are fair samples, so each thread can be its own sampler. After its first slice it kept a window of
+ranks around the wanted one and counted the rest, and merges intersected the windows. That is one scan, with
+about 16√n values a group in any message. It did well for one percentile of a few groups, and only then:
+
+- A thread sees one to eight slices, and had to keep the whole of the first.
+- Each percentile of each grouping set had its own window, and so its own comparison of every row.
+- A participant's rows are alike, so the margin was 16 deviations where independent rows need 5. For a
+  site, that is most of its values. Of 32 percentiles of a value fixed for each participant, 22 still missed.
+
+Its steps took the median of `cost` from 46 to 25: selecting rather than sorting, sorting rows into runs
+of one group, and sending windows unsorted.
+
+## A guide from a sample
+
+All threads get the same windows, from a first round. A finest group gets its own and those of every coarser
+group that it is part of. One comparison of a row with a vector of edges then serves every percentile and
+set, and bags roll up by addition. A bag lists the gaps that it only counted, so whether a rank is known is
+checked on the bag alone. A wrong guide, or two groups with one hash, can cost a scan but not an answer.
 
 | Option | Why not |
 |---|---|
-| Keep two scans, with kernels for the bins | The second still reads the filter, the keys and the measure. Estimated at 1.7 plain queries at best |
-| A round on a sample, which gives each group's window to the real scan | Nodes need a window for each group, so groups need names that all agree on. And a round trip |
-| Send every value | Fine at 10 million rows, impossible at 1.5 billion |
+| Sample rows of every slice, so that no margin need be measured | A filter that chose one row in 80 still cost 6.4 against 12.3. Every cache line is read |
+| Keep the values on the nodes between rounds | State that hedges and retries would have to follow. Not built |
 | A sketch | Not exact |
+| Filter the second scan by the union of all windows | Estimated at a fifth of the time by site, and only while groups share a distribution. Not built |
 
-None of those was built. Slices are fair samples, so each thread can be its own sampler. After its first
-slice it keeps a window of ranks around the wanted one, and counts the rest. What it knows is exact, and
-merges by intersecting windows. The only risk is that the true rank falls outside, which the coordinator
-can see, and mends with a wider window. A message is about 16√n values a group at any level of the merge
-tree. The two-scan plan is in `experiments/percentile-bins`.
+**The first version sampled values**, an eighth of the rows of a quarter of the slices. I had priced a value
+at 10 ns from thread to answer. It took 30 to 40, in about ten passes that were each bound by memory, so the
+sample and the windows were half of the time. Counting bins costs about what a sum does, so the sample became
+eight times as large, and the windows a third as wide. By site, the bins of all the slices beat a sample, 85 to 135.
 
-Without a window the same bag serves `mode` and `DISTINCT`: append, sort with Highway's VQSort, and merge
-sorted lists. A narrow range of values is counted in a histogram instead, one addition a row.
+**Bins** are the top bits of a double, or of an integer read as one, so they need no round of their own. They
+fail for values with a large offset, which is seen from how few are used, and mended by one more round.
 
-## Steps
+**The margin is measured.** The sample is two halves, and how far their quartiles differ gives the variance.
+With few groups that estimate is itself rough, so the margin grows as Student's t does, to at most four times.
+Of 100 percentiles each, by five keys, none of `cost` or `lab_value` needed another scan. Of a value fixed for
+each participant 4 did, all by one key.
 
-| By region | Two scans | First version | Select, don't sort | Runs of one group | Ship unsorted |
-|---|---|---|---|---|---|
-| Median of `cost` | 61 | 46 | 48 | 29 | 25 |
-| Its quartiles | 72 | 131 | 137 | 64 | 59 |
-| Its median under `ROLLUP` of two keys | 71 | 233 | 128 | 85 | 70 |
-| Its median by `site`, thousands of groups | 667 | 407 | 415 | 383 | 208 |
+**The formulas**, for N rows, G groups and K percentiles. A window spans about 4.2 deviations to each
+side, so from one slice in s, windows keep about 3.6·K·√(s·G·N) values. Past N/16, or 3 million, all slices are
+counted. With B bins to a doubling, a window of one bin keeps about N/4B values, at 30 ns. Each thread pays 0.3
+ns for each of 12·B·G cells. The sum is least at B = √(2·K·R/G) for R rows a thread, and R is taken as
+150·√N. Half or twice that B took 103 and 90 by site, against 85.
 
-**The first version made quartiles twice as slow.** Comparing a row with its group's window was
-estimated at 3 cycles, and took about 2 ns, once for each window. Sorting the rows into runs of one group
-first costs one such step in all, and each window is then a vector comparison.
+**Kernels.** Comparing one row with a vector of its group's edges took 1.1 ns, against an estimate of 0.6. The cost
+followed the count of instructions. With up to 32 groups, an edge of every group fits four AVX-512 registers,
+and eight rows are compared at once.
 
-**Its histogram was too eager.** With one or two groups, a million cells of `cost` fitted the budget, and
-were read and cleared after every slice. That was a quarter of the `ROLLUP`.
+## The mode and DISTINCT
 
-**Sorted windows were the wrong thing to send.** With one client, 40 threads each sorted a window, and
-the merges walked them one value at a time while the client waited. Unsorted, a merge is a filter and a
-selection. The benchmark's medians went from 22 ms to 11 with one client, though the load differed too.
+Sorted lists of values and counts took 14 plain queries for `cost`. A bound on heavy hitters can't help: its
+most frequent value is hardly more frequent than thousands of its neighbours. So every value must be counted.
 
-## The margin
+A thread sees about as many rows as `cost` has values, so the cost is in clearing, listing and merging
+counters, and not in filling them. They are now bytes, which stay bytes through merges and go as bit planes in
+messages. What they carry goes to the sorted list. Each group's range grows for as far as its values are dense.
 
-Independent rows would need about 5 standard deviations. A participant's rows are alike and share a
-slice, so 16 was chosen. Of 48 percentiles of `cost`, `lab_value` and `weight_kg`, by eight keys and with
-one client, which is the worst case, none missed. Of 32 of a value that is fixed, or nearly, for each participant, 22
-did, and all were settled by a second scan. Growing the margin by 4 rather than 8 settled them as well,
-with less to merge where groups were few.
+| | Sorted lists | Bytes | Addresses by vector | Bits |
+|---|---|---|---|---|
+| `mode` of `cost` by region | 241 | 48 | 37 | |
+| `count(DISTINCT cost)` by year | 195 | 49 | 33 | 19 |
 
-The margin could be measured instead, from how far the slices' own percentiles differ. That would save
-the second scan for heights and birth weights, and is untried.
+Prefetching the cells gained nothing, nor did storing 1 rather than adding, nor making ranges 4 or 16 times as
+eager. It is the megabyte or two that each thread touches, which is why bits helped, and why the mode stays at
+nearly three plain queries. Roaring bitmaps weren't tried: they hold no counts, and adding to one searches for
+a container.
 
-## What is left
+## Why ROLLUP of bags was once quadratic
 
-`count(DISTINCT lab_value)`, where every value differs, went from 1,950 to 350 and `count(DISTINCT cost)`
-from 820 to 200. They are still 10 to 25 plain queries, and every value reaches the gateway. At 1.5 billion rows
-that needs the values split among the nodes by hash, which nothing in the gather does today.
+Adding one bag to another merges two sorted lists into a new one, which takes as long as both. Rolling up
+went through the fold that serves sums, which adds each finest group to its parent in turn. So the total's list
+was rewritten once for every group: G merges of up to all its values. Merges of threads and nodes work the
+same way, but have a few dozen parts, where a `ROLLUP` by site has 1,464. Bags are now added by halves, so a value is
+copied log G times. Loose values are appended and tallies added in place, so only sorted lists need it.
+
+## Where it stands
+
+Seed 5, 9 million rows, which nothing was tuned on. "Before" is each thread's own window, with sorted lists.
+Every answer was the same in both builds.
+
+@TABLE@
+
+Plain is `count(*)` and the sum of the same column, or the maximum of `diagnosis_code`. What misses:
+
+- **Many groups, or many percentiles,** take two whole scans, which is already twice. Each thread also makes
+  and merges a bag for each group, twice. At 14,000 groups that is most of the time, and nothing was gained. One
+  array for all groups would mend it, but `States` is a list of bags.
+- **The mode of a wide column,** by the size of its counters. By site they are too sparse, and stay loose.
+- **Doubles that all differ** must each be sent and sorted. [Shares](shares.md) keep that off the gateway when
+  it is large.

@@ -46,8 +46,9 @@ Wants WantsOf(const Lowered& bagged, const pb::Layout& layout) {
       const pb::Aggregate& aggregate = bagged.request.aggregates(static_cast<int>(index));
       if (!NeedsValues(aggregate)) continue;
       const Place place{static_cast<int>(recipe.table), static_cast<int>(recipe.states[0])};
-      if (!IsPercentile(aggregate) || HasFewValues(aggregate.args(0), layout))
+      if (!IsPercentile(aggregate) || HasFewValues(aggregate.args(0), layout)) {
         whole.push_back(place);
+      }
       fractions[place].push_back(aggregate.descending() ? 1 - aggregate.fraction()
                                                         : aggregate.fraction());
     }

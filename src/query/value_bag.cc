@@ -134,28 +134,25 @@ std::int64_t Reach(std::int64_t start, std::ranges::range auto sample, double wo
 
 // Grows the tally, or starts one around the median, for as far as the loose values are dense.
 void WidenTally(ValueBag& bag) {
-  constexpr std::size_t kSample = 64;
-  constexpr std::size_t kFewestCovered = kSample / 8;
-  if (bag.loose.size() < kSample) return;
-  std::array<std::int64_t, kSample> sample{};
-  for (std::size_t i = 0; i < kSample; ++i) sample[i] = bag.loose[i * bag.loose.size() / kSample];
-  SortValues(sample);
+  constexpr std::size_t kFewestLoose = 64;
+  if (bag.loose.size() < kFewestLoose) return;
+  const auto sample = SortedSample(bag.loose);
   Tally& tally = bag.tally;
-  const double worth =
-      kBytesPerValue * static_cast<double>(bag.loose.size() * tally.cells_in_a_byte()) / kSample;
+  const double worth = kBytesPerValue *
+                       static_cast<double>(bag.loose.size() * tally.cells_in_a_byte()) /
+                       sample.size();
   const auto below = [&](std::int64_t value) {
     return std::span(sample.begin(), std::ranges::lower_bound(sample, value));
   };
   const auto above = [&](std::int64_t value) {
     return std::span(std::ranges::upper_bound(sample, value), sample.end());
   };
-  std::int64_t low = tally.empty() ? sample[kSample / 2] : tally.first;
+  std::int64_t low = tally.empty() ? sample[sample.size() / 2] : tally.first;
   std::int64_t high = tally.empty() ? low : tally.last();
   low = Reach(low, below(low) | std::views::reverse, worth);
   high = Reach(high, above(high), worth);
-  if (!tally.empty() || below(low).size() + above(high).size() + kFewestCovered <= kSample) {
-    tally.Cover(low, high);
-  }
+  const std::size_t covered = sample.size() - below(low).size() - above(high).size();
+  if (!tally.empty() || covered >= sample.size() / 8) tally.Cover(low, high);
 }
 
 // Counts the loose values that have a cell.
@@ -305,6 +302,14 @@ Value ValueBag::AtRank(std::int64_t rank) const {
   }
   at += Skip(std::span(counts).subspan(at), rank);
   return at < values.size() ? Value(values[at]) : std::nullopt;
+}
+
+std::array<std::int64_t, 64> SortedSample(std::span<const std::int64_t> values) {
+  std::array<std::int64_t, 64> sample{};
+  for (std::size_t i = 0; i < sample.size(); ++i)
+    sample[i] = values[i * values.size() / sample.size()];
+  SortValues(sample);
+  return sample;
 }
 
 std::vector<ValueBag> CutBag(const ValueBag& bag, std::size_t pieces,

@@ -4,6 +4,7 @@
 #include <absl/container/inlined_vector.h>
 #include <absl/functional/function_ref.h>
 
+#include <array>
 #include <cstddef>
 #include <cstdint>
 #include <span>
@@ -54,6 +55,9 @@ struct ValueBag {
   double divisor = 0;  // If not 0, the tally's integers are doubles' multiples of this.
   absl::InlinedVector<Gap, 2> gaps;  // Ascending and disjoint.
 };
+
+// Evenly spaced ones of the values, sorted. Requires: there are some.
+std::array<std::int64_t, 64> SortedSample(std::span<const std::int64_t> values);
 
 // Deals the values out into `pieces` bags. Requires: it has no gaps.
 std::vector<ValueBag> CutBag(const ValueBag& bag, std::size_t pieces,

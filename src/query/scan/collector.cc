@@ -1,11 +1,10 @@
 #include "query/scan/collector.h"
 
-#include <hwy/contrib/sort/vqsort.h>
-
 #include <algorithm>
 #include <array>
 #include <bit>
 #include <ranges>
+#include <type_traits>
 
 #include "fragment/fetch_queue.h"
 
@@ -69,8 +68,9 @@ HWY_INLINE void CountFewGroups(const scan::TallyPlaces& places, const scan::Grou
 template <bool kOfBits>
 HWY_INLINE void CountAnyGroups(const scan::TallyPlaces& places, const scan::Groups& groups,
                                const std::int64_t* values, Word* others, Word* carried) {
-  if (groups.count <= kGroupsInAPair)
+  if (groups.count <= kGroupsInAPair) {
     return CountFewGroups<kOfBits, 1>(places, groups, values, others, carried);
+  }
   if (groups.count <= 2 * kGroupsInAPair) {
     return CountFewGroups<kOfBits, 2>(places, groups, values, others, carried);
   }
@@ -107,6 +107,8 @@ namespace {
 
 HWY_EXPORT(CountInCells);
 
+static_assert(std::is_nothrow_move_constructible_v<ValueBag>, "tallies must stay where they are");
+
 // A tally that grows serves the rows from the next step on.
 constexpr std::size_t kStepRows = 1024;
 constexpr std::size_t kMostCarries = 1024;
@@ -117,13 +119,11 @@ std::size_t BytesOf(const ValueBag& bag) {
 
 // The range of nearly all the values, if a tally of it costs no more than a few loose ones do.
 std::optional<scan::Bounds> UsualRange(std::span<const std::int64_t> values) {
-  constexpr std::size_t kSample = 64;
+  constexpr std::size_t kFewestRows = 64;
   constexpr std::uint64_t kWidestMiddle = 192;
-  if (values.size() < kSample) return std::nullopt;
-  std::array<std::int64_t, kSample> sample{};
-  for (std::size_t i = 0; i < kSample; ++i) sample[i] = values[i * values.size() / kSample];
-  hwy::VQSort(sample.data(), kSample, hwy::SortAscending());
-  scan::Bounds range{.low = sample[kSample / 8], .high = sample[kSample * 7 / 8]};
+  if (values.size() < kFewestRows) return std::nullopt;
+  const auto sample = SortedSample(values);
+  scan::Bounds range{.low = sample[sample.size() / 8], .high = sample[sample.size() * 7 / 8]};
   const std::uint64_t middle = static_cast<std::uint64_t>(range.high) - range.low;
   if (middle > kWidestMiddle || __builtin_sub_overflow(range.low, middle, &range.low) ||
       __builtin_add_overflow(range.high, middle, &range.high)) {
@@ -187,8 +187,9 @@ void ValueCollector::AddSome(const Groups& groups, const std::int64_t* values) {
     return ids == nullptr ? 0 : ids[row];
   };
   if (!has_tallies_) {
-    for (std::size_t row = 0, rows = groups.rows; row < rows; ++row)
+    for (std::size_t row = 0, rows = groups.rows; row < rows; ++row) {
       Keep(group_of(row), values[row]);
+    }
     return;
   }
   const ScratchFrame frame;
@@ -196,10 +197,12 @@ void ValueCollector::AddSome(const Groups& groups, const std::int64_t* values) {
   std::array<Word, kStepRows / 64> carried{};
   HWY_DYNAMIC_DISPATCH(CountInCells)(places_, groups, values, others.data(), carried.data());
   others[(groups.rows - 1) / 64] &= ~Word{0} >> (-groups.rows % 64);
-  for (const std::size_t row : ListBits(others.data(), groups.rows))
+  for (const std::size_t row : ListBits(others.data(), groups.rows)) {
     Keep(group_of(row), values[row]);
-  for (const std::size_t row : ListBits(carried.data(), groups.rows))
+  }
+  for (const std::size_t row : ListBits(carried.data(), groups.rows)) {
     Carry(group_of(row), values[row]);
+  }
 }
 
 inline void ValueCollector::Keep(std::uint32_t group, std::int64_t value) {

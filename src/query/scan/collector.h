@@ -24,6 +24,9 @@ struct TallyPlaces {
 class ValueCollector {
  public:
   explicit ValueCollector(bool ignores_repeats = false) : places_{.of_bits = ignores_repeats} {}
+  // A copy would point into the original's tallies.
+  ValueCollector(ValueCollector&&) = default;
+  ValueCollector& operator=(ValueCollector&&) = default;
 
   // One value for each row, in scratch memory. They are doubles' multiples of `divisor`, unless
   // that is 0.
@@ -46,7 +49,7 @@ class ValueCollector {
   TallyPlaces places_;
   std::vector<std::vector<std::int64_t>> carried_;
   bool has_tallies_ = false;
-  // If the latest rows' values are close together, the range that any group's tally starts with.
+  // If the first rows' values are close together, the range that any group's tally starts with.
   std::optional<Bounds> usual_;
   std::vector<ValueBag> finished_;
   std::size_t bytes_ = 0;

@@ -176,7 +176,7 @@ TEST_P(Statistics, BagsThatIgnoreRepeatsHoldEachDifferentValue) {
   std::size_t with_bits = 0;
   for (std::uint64_t seed = 0; seed < 20; ++seed) {
     Blocks blocks(seed, false);
-    std::vector collectors(2, ValueCollector(true));
+    std::array collectors{ValueCollector(true), ValueCollector(true)};
     std::vector<std::set<std::int64_t>> all;
     for (int block = 0; block < 12; ++block) {
       const ScratchFrame frame;
