@@ -109,12 +109,33 @@ copied log G times. Loose values are appended and tallies added in place, so onl
 Seed 5, 9 million rows, which nothing was tuned on. "Before" is each thread's own window, with sorted lists.
 Every answer was the same in both builds.
 
-@TABLE@
+| Times the plain query in the same sitting | Before | Now, in two sittings | Now, one client | ms now | Plain ms |
+|---|---|---|---|---|---|
+| Median of `cost` by region | 2.4 | 1.5, 1.6 | 1.8 | 21 | 14 |
+| Median of `lab_value` | 1.5 | 1.1, 1.0 | 1.2 | 25 | 23 |
+| Median of a value fixed for each participant | 3.1 | 1.3, 1.5 | 1.7 | 43 | 34 |
+| Quartiles of `cost` | 5.7 | 2.0, 2.1 | 2.1 | 27 | 14 |
+| Quartiles of `lab_value` | 2.6 | 1.5, 1.4 | 1.5 | 34 | 23 |
+| Deciles of `cost` | 16.5 | 3.3, 3.4 | 3.3 | 45 | 14 |
+| Median under `ROLLUP (region, sex)` | 4.5 | 1.5, 1.6 | 1.7 | 27 | 18 |
+| Median under `ROLLUP (region, clinic, site)` | 11.4 | 2.8, 3.3 | 3.9 | 139 | 49 |
+| Median by `site` | 9.0 | 3.4, 3.3 | 4.9 | 88 | 26 |
+| Median by `diagnosis_code` | 9.4 | 6.9, 9.4 | 10.4 | 393 | 57 |
+| `mode` of `diagnosis_code` | 2.0 | 1.2, 1.3 | 1.5 | 44 | 38 |
+| `mode` of `cost` | 13.5 | 3.1, 2.8 | 4.5 | 42 | 14 |
+| `mode` of `cost` by `site` | 19.9 | 12.5, 12.8 | 13.6 | 321 | 26 |
+| `mode` of `lab_value` | 21.7 | 10.0, 9.0 | 8.9 | 229 | 23 |
+| `count(DISTINCT diagnosis_code)` | 1.5 | 0.8, 0.8 | 1.0 | 29 | 38 |
+| `count(DISTINCT cost)` by year | 12.3 | 1.6, 1.7 | 2.5 | 22 | 14 |
+| `count(DISTINCT lab_value)` by year | 14.7 | 8.5, 6.7 | 8.2 | 195 | 23 |
 
-Plain is `count(*)` and the sum of the same column, or the maximum of `diagnosis_code`. What misses:
+The benchmark's own medians went from 20 ms to 15, and from 31 to 20 with one client.
+
+Plain is `count(*)` and the sum of the same column, or the maximum of `diagnosis_code`. That of `lab_value`
+is by region throughout. What misses:
 
 - **Many groups, or many percentiles,** take two whole scans, which is already twice. Each thread also makes
-  and merges a bag for each group, twice. At 14,000 groups that is most of the time, and nothing was gained. One
+  and merges a bag for each group, twice. At 14,000 groups that is most of the time, and little or nothing was gained. One
   array for all groups would mend it, but `States` is a list of bags.
 - **The mode of a wide column,** by the size of its counters. By site they are too sparse, and stay loose.
 - **Doubles that all differ** must each be sent and sorted. [Shares](shares.md) keep that off the gateway when
