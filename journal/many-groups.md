@@ -55,7 +55,7 @@ of the top by average went from 484 to 336, and one client's wait from 234 ms to
 [scan-kernels.md](scan-kernels.md) would have predicted. Eight lines at a time took those steps from 20% of the
 profile to 15%.
 
-**A table with a cell for every pair** was cleared again whenever a key gained values, which was 8% of a
+**A table with a cell for every pair** was cleared again whenever a key gained values, and clearing was 8% of a
 selective scan's profile. It now hashes until there is a row for every 16 cells. The mixed workload didn't
 change: 12.1 to 14.0 s of CPU for 1,200 statements before, and 11.9 to 12.3 after.
 

@@ -52,7 +52,7 @@ sample could name the buckets first and save one decoding, and is untried.
 ### The other orders
 
 That left a cliff wherever an analyst didn't write `DESC NULLS LAST`. These are seed 7, with 24 of the
-dimensions, the top 100 pairs of diagnosis and site, and 32 clients, at a load of 75. A plain `GROUP BY` cost
+dimensions, the top 100 pairs of diagnosis and site, and 32 clients, at a load of 75. They include the backends. A plain `GROUP BY` cost
 11. The earlier column made every group, except in its first three rows.
 
 | Order | Before | After | Plan |

@@ -29,13 +29,14 @@ place = ["ward integer"]
 time = ["day date"]
 """
 
-# Keys are skewed, and labels arrive out of order. Quarters add exactly in any engine.
+# Six people have so many facts that their slices are grouped a partition at a time. Keys are
+# skewed, and labels arrive out of order. Quarters add exactly in any engine.
 FACTS = f"""
 CREATE MACRO draw(i, salt, n) AS (hash(i * 16 + salt) % n)::bigint;
 CREATE MACRO skewed(i, salt, n) AS floor(n * (draw(i, salt, 1000000) / 1e6) ^ 3)::integer;
 CREATE MACRO mostly(i, salt, n, x) AS CASE WHEN draw(i, salt, n) > 0 THEN x END;
 CREATE TABLE facts AS SELECT
-  draw(i, 0, 30000) AS person,
+  CASE WHEN i % 10 < 6 THEN i % 10 ELSE draw(i, 0, 30000) END AS person,
   mostly(i, 1, 30, 'c' || skewed(i, 2, 1500) * 7919 % 1500) AS code,
   mostly(i, 3, 50, skewed(i, 4, 900) - 40) AS ward,
   DATE '2020-01-01' + skewed(i, 5, 700) AS day,
