@@ -129,7 +129,9 @@ Every answer was the same in both builds.
 | `count(DISTINCT cost)` by year | 12.3 | 1.6, 1.7 | 2.5 | 22 | 14 |
 | `count(DISTINCT lab_value)` by year | 14.7 | 8.5, 6.7 | 8.2 | 195 | 23 |
 
-The benchmark's own medians went from 20 ms to 15, and from 31 to 20 with one client.
+The benchmark's own medians went from 20 ms to 15, and from 31 to 20 with one client. Its percentiles of
+`duration_min`, which one array of wide counters had served, went from 10.2 to 11.2, and from 16.5 to 13.3.
+Held to AVX2, the median of `cost` was 1.8 plain queries, its quartiles 2.2, its mode 3.5 and its distinct count 1.7.
 
 Plain is `count(*)` and the sum of the same column, or the maximum of `diagnosis_code`. That of `lab_value`
 is by region throughout. What misses:
