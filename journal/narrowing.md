@@ -95,7 +95,7 @@ A million buckets would be as dear to send as the groups, so it wasn't built.
 
 ## Percentiles
 
-[value-bags.md](value-bags.md) tells how one scan replaced these two.
+[value-bags.md](value-bags.md) tells what replaced this plan.
 
 The median of a measure whose values are all different made a group for every row. Four such
 statements averaged 770 ms. Counting by bin first, and then collecting only the wanted bins, took 89.
