@@ -16,7 +16,11 @@ namespace {
 using std::chrono::nanoseconds;
 
 constexpr int kBackgroundNiceness = 10;
-constexpr int kSamplesRemembered = 8;
+// A second or two. When queries wait for one busy node the others fall idle, and must not take that
+// as leave to send it more.
+constexpr int kSamplesRemembered = 48;
+// On virtual machines, whose networks are tunnels, each end spends about half of this.
+constexpr nanoseconds kWorkOfAByteAtBothEnds{20};
 constexpr timespec kStint{.tv_nsec = 5'000'000};
 // After a long system call, or a machine's suspension, a thread doesn't repay all that it took.
 constexpr nanoseconds kLongestRest = std::chrono::milliseconds(500);
@@ -84,7 +88,7 @@ void SetBackgroundShare(double share) { background_share = share; }
 double BackgroundShare() { return background_share; }
 
 void RestAfterMoving(std::size_t bytes) {
-  std::this_thread::sleep_for(RestAfter(WorkOfMoving(bytes), background_share));
+  std::this_thread::sleep_for(RestAfter(kWorkOfAByteAtBothEnds * bytes, background_share));
 }
 
 PacedThread::PacedThread() {

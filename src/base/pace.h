@@ -41,7 +41,8 @@ constexpr std::chrono::nanoseconds WorkOfMoving(std::size_t bytes) {
 void SetBackgroundShare(double share);
 double BackgroundShare();
 
-// Sleeps for as long as the process's share asks. Requires: the caller holds no lock.
+// Sleeps for as long as the process's share asks. It pays for the other end's work too, since in a
+// load every machine receives as much as it sends. Requires: the caller holds no lock.
 void RestAfterMoving(std::size_t bytes);
 
 // While this lives, its thread is interrupted every few milliseconds of CPU time, and sleeps for as

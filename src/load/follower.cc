@@ -6,6 +6,7 @@
 
 #include "load/part_server.h"
 #include "load/stored.h"
+#include "load/turns.h"
 #include "schema/labels.h"
 
 namespace shellcube::load {
@@ -123,6 +124,9 @@ class Follower {
   }
 
   Status FeedAndReport() {
+    if (std::exchange(awaited_change_, writer_.change()) != writer_.change()) {
+      AwaitTurnToFeed(part_.request.part, part_.request.parts);
+    }
     has_lost_writer_ = false;
     pb::JoinBatchRequest join;
     join.set_part(part_.request.part);
@@ -149,6 +153,7 @@ class Follower {
   Part& part_;
   const Session& session_;
   pb::WriterRecord writer_;
+  std::uint64_t awaited_change_ = 0;
   std::uint64_t reported_change_ = 0;
   std::uint64_t troubled_change_ = 0;
   std::atomic<bool> has_lost_writer_ = false;

@@ -2,11 +2,13 @@
 
 #include <algorithm>
 #include <format>
+#include <thread>
 
 #include "cluster/query_watch.h"
 #include "load/follower.h"
 #include "load/part.h"
 #include "load/stored.h"
+#include "load/turns.h"
 #include "load/writer.h"
 
 namespace shellcube::load {
@@ -27,6 +29,7 @@ Result<Loaded> UnlessRepeat(const Session& session, const LoadRequest& request,
                             const std::function<Result<pb::Batch>(Part&, const pb::Table&)>& work) {
   SC_TRY(CheckBatchName(request.batch));
   std::vector<std::filesystem::path> files = SC_TRY(ListFiles(request.paths));
+  std::this_thread::sleep_for(DelayToStart(request.part, request.parts));
   const pb::Table table = SC_TRY(session.FindTable(request.table));
   const std::jthread watch =
       cluster::WatchQueries(session.cluster.network(), SC_TRY(session.Reach())->state.nodes());

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/file_digest.h"
+#include "base/pace.h"
 #include "cluster/stager.h"
 #include "fragment/simd.h"
 
@@ -48,11 +49,13 @@ Result<Bytes> BuildJob::Fetch(const pb::File& file) {
     if (DigestOf(copy.view) == digest) return copy;
     resources_.store.ReportCorrupt(digest);
   }
+  RestAfterMoving(file.bytes() / resources_.threads);
   return files_.Get(file);
 }
 
 std::future<Result<pb::File>> BuildJob::Store(const pb::BuildTarget& target, std::string bytes,
                                               std::uint64_t rows) {
+  RestAfterMoving((cluster::kCopies - 1) * bytes.size() / resources_.threads);
   store_slots_.acquire();
   const auto store = [this, &target, rows](std::string contents) {
     Result<pb::File> file = files_.Put(request_.plan().change(), cluster::ShardFor(target),
