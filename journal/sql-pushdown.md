@@ -68,7 +68,7 @@ planner counts the table's distinct keys, marks the plan transient, and the exec
 The tests had been written from the features. We wrote 261 statements the other way round, as people, dbplyr,
 SQLAlchemy and BI tools spell the same questions, and tried hard to vary them. None gave a wrong answer, but 144
 streamed more than 25 of the table's 3,000 facts, and 40 more sent most of their groups or participants to the gateway. On a
-real table most of those are refusals. Four general changes took the first figure to 35, of which 6 are
+real table most of those are refusals. Four general changes took the first figure to 34, of which 6 are
 drill-through that stops early on a larger table. They are in `tests/cluster/shapes`.
 
 **Repeats often don't matter.** Under `count(DISTINCT id)`, `min` or `IN`, a join of facts to facts is a test that
@@ -91,8 +91,8 @@ fact. `GROUP BY participant_id, sex` divides participants into parts, which the 
 For the second we first meant to probe whether the key is the same for all of a participant's facts, but that
 needs two plans, and fails for a year.
 
-Random nestings of all these (`STRUCTURES` in `tests/sql_grammar.py`) gave no difference from an ordinary table in 1,502
-statements, of which 605 still streamed in some part. Statements written to break them found one fault, and it was
+Random nestings of all these (`STRUCTURES` in `tests/sql_grammar.py`) gave no difference from an ordinary table in 3,531
+statements, of which 1,482 still streamed in some part. Statements written to break them found one fault, and it was
 older than they were: an expression of a joined table's columns raised its error for a row that the filter excluded.
 
 ## Drill-through

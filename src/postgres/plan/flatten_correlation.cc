@@ -125,9 +125,24 @@ Node* Flattener::CorrelatedCount(const Rows& rows) {
   return Choice(Conjunction(correlation.outer), count, BigintConstant(0));
 }
 
+// NULL makes a part too.
+Node* Flattener::CountOfParts(const Rows& parts) {
+  Node* key = Nth(parts.part_keys, 0);
+  Aggref* values = AggregateCall(F_COUNT_ANY, ListOf(key));
+  values->aggdistinct = ListOf(DefaultOrder(*Nth<TargetEntry>(values->args, 0), 1));
+  Node* has_null =
+      Membership({.filter = lappend(list_copy(parts.part_filter), Negation(IsNotNullTest(key))),
+                  .varno = parts.varno});
+  return Operator("+", EntityAggregate(values, {.filter = parts.part_filter, .varno = parts.varno}),
+                  Choice(has_null, BigintConstant(1), BigintConstant(0)));
+}
+
 Node* Flattener::Membership(const Rows& rows) {
   used_subqueries_ = true;
-  if (rows.part_keys != NIL) return Refuse("a subquery grouped by more than the entity");
+  if (rows.part_keys != NIL) {
+    return rows.filter == NIL ? Membership({.filter = rows.part_filter, .varno = rows.varno})
+                              : Refuse("a subquery grouped by more than the entity");
+  }
   if (rows.filter == NIL) return makeBoolConst(true, false);
   if (rows.per_entity) return IsTrueTest(Conjunction(rows.filter));
   if (Node* test = ExtremeTest(Correlate(rows))) return test;

@@ -51,6 +51,9 @@ Node* Flattener::Translate(Node* node, Scope& scope) {
   if (const auto* var = As<Var>(node)) return Column(*var, scope);
   if (IsA(node, Param)) return Lift(node);
   if (auto* link = As<SubLink>(node)) return Sublink(*link, scope, /*only_truth=*/false);
+  if (const auto* test = As<ScalarArrayOpExpr>(node)) {
+    if (Node* member = TryArrayCohort(*test, scope)) return member;
+  }
   if (const auto* choice = As<CaseExpr>(node); choice != nullptr && choice->arg != nullptr) {
     return SearchedCase(*choice, scope);
   }
@@ -143,6 +146,8 @@ Node* Flattener::EntityAggregate(Aggref* call, const Rows& rows) {
   List* filter = list_concat_copy(rows.filter, Conjuncts(call->aggfilter));
   call->aggfilter = filter == NIL ? nullptr : AsExpr(Conjunction(filter));
   if (failed()) return AsNode(call);
+  if (list_length(rows.part_keys) == 1 && call->aggfnoid == F_COUNT_ && filter == NIL)
+    return CountOfParts(rows);
   if (rows.per_entity || rows.part_keys != NIL)
     return Refuse("an aggregate of aggregates for each entity", AsNode(call));
   if (call->aggfnoid == F_COUNT_ && !IsOfPart(*call) &&

@@ -112,6 +112,19 @@ Node* Flattener::CorrelatedCohort(Query* query, Scope& scope, Use use) {
   return Choice(Membership(rows), value, NullLike(value));
 }
 
+Node* Flattener::TryArrayCohort(const ScalarArrayOpExpr& test, Scope& scope) {
+  const auto* link = As<SubLink>(Nth(test.args, 1));
+  if (link == nullptr || link->subLinkType != ARRAY_SUBLINK || !test.useOr ||
+      BuiltinOperatorName(test.opno) != "=") {
+    return nullptr;
+  }
+  const std::optional<Node*> member = Try([&] {
+    if (!IsEntity(Translate(Nth(test.args, 0), scope))) return Refuse(kCorrelated);
+    return Membership(Subquery(*NewScope(As<Query>(link->subselect), &scope), Use::kEntities));
+  });
+  return member.value_or(nullptr);
+}
+
 // x IN (SELECT ...) is x = ANY (ARRAY(SELECT ...)), NULLs included.
 Node* Flattener::ListTest(const SubLink& link, Scope& scope) {
   const OpExpr* test = BinaryOperation(link.testexpr);

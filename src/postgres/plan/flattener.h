@@ -182,6 +182,8 @@ class Flattener {
   Node* Sublink(SubLink& link, Scope& scope, bool only_truth);
   Node* Cohort(SubLink& link, Scope& scope, bool only_truth);
   Node* CorrelatedCohort(Query* query, Scope& scope, Use use);
+  // Null unless it is entity = ANY (ARRAY(a cohort)).
+  Node* TryArrayCohort(const ScalarArrayOpExpr& test, Scope& scope);
   Node* ListTest(const SubLink& link, Scope& scope);
   Node* DecorrelatedExists(const SubLink& link, Scope& scope);
 
@@ -189,6 +191,8 @@ class Flattener {
   // Whether the entity has any of the rows.
   Node* Membership(const Rows& rows);
   Node* CorrelatedCount(const Rows& rows);
+  // Requires: they have one key, and no filter of their own.
+  Node* CountOfParts(const Rows& parts);
   Node* ExtremeTest(const Correlation& correlation);
   Correlation Correlate(const Rows& rows);
   List* AsComparisons(Node* condition, int varno);

@@ -22,10 +22,6 @@ SELECT kind, count(*), count(DISTINCT pid) FROM (SELECT pid, 'a' kind FROM visit
   SELECT pid, 'b' FROM visits WHERE smoker) c GROUP BY 1;
 SELECT count(*) FROM visits v WHERE day >= ALL (SELECT day FROM visits o WHERE o.pid = v.pid AND day IS NOT
   NULL);
-SELECT n, count(*) FROM (SELECT pid, count(*) n FROM (SELECT DISTINCT pid, dx FROM visits) d GROUP BY 1) p
-  GROUP BY 1;
-SELECT n, count(*) FROM (SELECT pid, count(*) n FROM (SELECT pid, year FROM visits GROUP BY 1, 2) d GROUP BY
-  1) p GROUP BY 1;
 SELECT avg(s) FROM (SELECT stddev(lab) s FROM visits GROUP BY pid) p;
 SELECT count(*) FROM (SELECT pid FROM visits GROUP BY pid HAVING stddev(cost) > 200) p;
 SELECT avg(s) FROM (SELECT percentile_cont(0.5) WITHIN GROUP (ORDER BY lab) s FROM visits GROUP BY pid) p;

@@ -295,3 +295,8 @@ SELECT m, count(DISTINCT pid) FROM generate_series(date '2023-01-01', '2023-06-0
 SELECT code, sex, count(DISTINCT pid), stddev(cost * weight) FROM visits JOIN keyed ON dx >= code AND weight > 1
   GROUP BY code, ROLLUP (sex) ORDER BY 3 DESC, 1, 2 LIMIT 4;
 SELECT code, count(DISTINCT pid) FROM visits JOIN keyed ON dx >= code AND weight > 100 GROUP BY 1;
+SELECT count(*) FROM visits WHERE pid = ANY (ARRAY(SELECT pid FROM visits WHERE dx = 'A1'));
+SELECT n, count(*) FROM (SELECT pid, count(*) n FROM (SELECT DISTINCT pid, dx FROM visits) d GROUP BY 1) p
+  GROUP BY 1;
+SELECT n, count(*) FROM (SELECT pid, count(*) n FROM (SELECT pid, year FROM visits GROUP BY 1, 2) d GROUP BY
+  1) p GROUP BY 1;

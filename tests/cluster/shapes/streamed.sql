@@ -20,7 +20,6 @@ SELECT pid, (SELECT max(cost) FROM visits o WHERE o.dx = v.dx) FROM visits v WHE
 SELECT array_agg(day) FROM (SELECT day FROM visits WHERE pid IN (SELECT pid FROM visits WHERE cost > 898)
   ORDER BY day) sorted;
 SELECT * FROM (SELECT cost, pid FROM visits ORDER BY 1 DESC NULLS LAST, 2) sorted LIMIT 5;
-SELECT count(*) FROM visits WHERE pid = ANY (ARRAY(SELECT pid FROM visits WHERE dx = 'A1'));
 SELECT count(*) FROM visits v WHERE cost > (SELECT avg(cost) FROM visits o WHERE o.region = v.region);
 SELECT count(*) FROM (SELECT cost, avg(cost) OVER (PARTITION BY region) m FROM visits) w WHERE cost > m;
 SELECT count(*) FROM (SELECT pid FROM visits GROUP BY pid HAVING array_agg(dx) @> ARRAY['A1', 'B2']) p;
