@@ -92,6 +92,21 @@ The AVX2 kernels had had one look, and Highway was emulating much of them:
 
 Gathering a long list's bits only for rows still chosen made no difference, and ruling rows out first by eight bits cost 1%. These were timed with AVX2 forced on the tuning machine, where it now takes 1.3 times as long as AVX-512, down from 1.55.
 
+Later steps were timed on that machine itself, with all 32 threads, where a statement takes 16 ms. Giving every slice the same file
+saved 25% for statements that choose under 3% of the rows, 13% up to 30%, and 3% above. So it is bound by instructions.
+
+| On Zen 3 | Time against the build without | Kept |
+|---|---|---|
+| [Row lists](row-sets.md) | 0.93 | yes |
+| Both limbs of a double and its count, cut in one pass and added as one vector | 0.99; 0.98 on AVX-512 | yes, since it serves every sum of doubles |
+| Load a vector of narrow values as two halves, with no permutation | 0.99 | yes |
+| Unpack and compress wide values in vectors, as AVX-512 does | 1.00 | no |
+| Compress codes and entities as bytes or pairs, with tables that need no widening | 1.02 | no |
+| Blocks of 8,192 rows, for its smaller second-level cache | 1.01 | no |
+| Other prefetch hints, and other thresholds for taking values by position | 0.99 to 1.00 | no |
+
+The fifth was expected to gain 4%, as that processor's permutations across halves are slow. Its second pass, to widen what was kept, is the likely cause.
+
 ## Other shapes of data
 
 A table unlike the generator's found what the workload hid: 30 independent dimensions, and 4 million participants in 10 million rows. A slice then has 115,000 of them. Sorting a distinct count's pairs by participant visited them all, even for a few hundred pairs, and took 31% of scan time. While pairs are fewer than participants they are now counted in rounds, each of which takes every participant's first group. That is 19%, and the cluster went from 476 to 536 queries a second on eight cores. Using rounds for up to three pairs a participant was worse, at 24%.

@@ -70,12 +70,24 @@ class VectorReader {
 
   // Requires: `first` is a multiple of 8.
   [[nodiscard]] HWY_INLINE hn::Vec<D> Distances(std::size_t first) const {
-    const auto loaded = hn::LoadU(Lanes<std::uint8_t>(), data_ + first / 8 * width_);
-    const auto near = hn::TableLookupLanes(hn::BitCast(Lanes<Unit>(), loaded), units_);
-    return hn::And(hn::Shr(hn::TableLookupBytes(hn::BitCast(D(), near), bytes_), shifts_), mask_);
+    const auto near = Near(Lanes<std::uint8_t>(), data_ + first / 8 * width_);
+    return hn::And(hn::Shr(hn::TableLookupBytes(near, bytes_), shifts_), mask_);
   }
 
  private:
+  // AVX2 loads two halves more quickly than it permutes them.
+  template <class Bytes>
+  HWY_INLINE hn::Vec<D> Near(Bytes d, const std::uint8_t* at) const {
+    if constexpr (HWY_TARGET == HWY_AVX2 && sizeof(T) == 4) {
+      const hn::Half<Bytes> half;
+      return hn::BitCast(D(), hn::Combine(d, hn::LoadU(half, at + width_ / 8 * sizeof(Unit)),
+                                          hn::LoadU(half, at)));
+    } else {
+      return hn::BitCast(
+          D(), hn::TableLookupLanes(hn::BitCast(Lanes<Unit>(), hn::LoadU(d, at)), units_));
+    }
+  }
+
   const std::uint8_t* data_;
   std::size_t width_;
   hn::Vec<D> mask_;

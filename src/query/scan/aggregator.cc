@@ -187,9 +187,8 @@ void Aggregator::AddValues(const AggregatePlan::Wanted& use, const pb::Expr& arg
   const Groups groups = all.Where(read.present, all.rows - read.dropped);
   if (groups.rows == 0) return;
 
-  const bool sums_integers = use.Has(Aggregate::SUM) && !arg.is_double();
   if (use.Has(Aggregate::COUNT) || use.Has(Aggregate::SUM) || ReachesLimits(read)) {
-    if (!sums_integers) cell.values.Count(groups, 1);
+    if (!use.Has(Aggregate::SUM)) cell.values.Count(groups, 1);
     cell.values.Count(blanks, -1);
   }
 
@@ -208,12 +207,12 @@ void Aggregator::AddValues(const AggregatePlan::Wanted& use, const pb::Expr& arg
   if (use.Has(Aggregate::COUNT_DISTINCT)) {
     AddDistinctValues(groups, values, arg.is_double(), cell.distinct_values, cell.distinct);
   }
-  if (values.empty()) return;
+  if (!use.Has(Aggregate::SUM)) return;
   blank_with(0);
-  if (sums_integers) {
+  if (arg.is_double()) {
+    cell.doubles.Add(groups, values.data(), cell.values);
+  } else {
     cell.values.Add(groups, values.data(), read.bounds);
-  } else if (use.Has(Aggregate::SUM)) {
-    cell.doubles.Add(groups, values.data());
   }
 }
 

@@ -4,6 +4,7 @@
 #include <array>
 #include <cmath>
 #include <limits>
+#include <memory>
 
 #include "base/column.h"
 
@@ -263,6 +264,69 @@ bool TakeLimbs(double* rest, std::size_t n, int exponent, std::int64_t* limbs) {
   return !hn::AllBits0(kInts, hn::BitCast(kInts, left));
 }
 
+// Adds a row's two limbs, and one to the count, as one vector if there are such.
+HWY_INLINE void AddLimbs(const std::int64_t* limbs, LimbSums& sums) {
+  const hn::FixedTag<std::int64_t, 2> two;
+#if HWY_MAX_BYTES > 16
+  const hn::FixedTag<std::int64_t, 4> four;
+  const auto row = hn::Combine(four, hn::Set(two, 1), hn::Load(two, limbs));
+  hn::StoreU(hn::Add(hn::LoadU(four, &sums.high), row), four, &sums.high);
+#else
+  hn::StoreU(hn::Add(hn::LoadU(two, &sums.high), hn::Load(two, limbs)), two, &sums.high);
+  ++sums.count;
+#endif
+}
+
+bool SumTwoLimbs(const std::int64_t* values, const std::uint32_t* ids, std::size_t n, int exponent,
+                 int bits, std::span<LimbSums> sums) {
+  // Adding one of these rounds to a whole number of units, which shows in the low bits.
+  const auto high_units = hn::Set(kDoubles, std::ldexp(0x1.8p52, exponent));
+  const auto low_units = hn::Set(kDoubles, std::ldexp(0x1.8p52, exponent - bits));
+  const auto too_large = hn::Set(kDoubles, std::ldexp(1.0, exponent + bits));
+  // Neighbouring rows add to different copies, so that they don't wait for each other.
+  constexpr std::size_t kCopies = 4;
+  constexpr std::size_t kStep = 256;
+  alignas(64) std::array<std::byte, sizeof(LimbSums) * kCopies * kMostLimbSums>
+      room;  // NOLINT(*-member-init)
+  auto* copies = reinterpret_cast<LimbSums*>(room.data());
+  std::uninitialized_value_construct_n(copies, kCopies * sums.size());
+  HWY_ALIGN std::array<std::int64_t, 2 * kStep> limbs;  // NOLINT(*-member-init)
+  for (std::size_t first = 0; first < n; first += kStep) {
+    fragment::FetchSome();
+    const std::size_t some = std::min(kStep, n - first);
+    auto unfit = hn::MaskFalse(kDoubles);
+    ForEachVector(values + first, some, 0, [&](Ints encoded, std::size_t at) HWY_ATTR {
+      const auto whole = Decode(encoded);
+      const auto high = hn::Add(whole, high_units);
+      const auto rest = hn::Sub(whole, hn::Sub(high, high_units));
+      const auto low = hn::Add(rest, low_units);
+      unfit = hn::Or(unfit, hn::Or(hn::Not(hn::Eq(hn::Sub(low, low_units), rest)),
+                                   hn::Ge(hn::Abs(whole), too_large)));
+      hn::StoreInterleaved2(hn::Sub(hn::BitCast(kInts, high), hn::BitCast(kInts, high_units)),
+                            hn::Sub(hn::BitCast(kInts, low), hn::BitCast(kInts, low_units)), kInts,
+                            &limbs[2 * at]);
+    });
+    if (!hn::AllFalse(kDoubles, unfit)) return false;
+    const std::uint32_t* of_rows = ids + first;
+    std::size_t row = 0;
+    for (; row + kCopies <= some; row += kCopies) {
+      for (std::size_t copy = 0; copy < kCopies; ++copy) {
+        AddLimbs(&limbs[2 * (row + copy)], copies[kCopies * of_rows[row + copy] + copy]);
+      }
+    }
+    for (; row < some; ++row) AddLimbs(&limbs[2 * row], copies[kCopies * of_rows[row]]);
+  }
+  for (std::size_t id = 0; id < sums.size(); ++id) {
+    sums[id] = {};
+    for (const LimbSums& copy : std::span(copies + (kCopies * id), kCopies)) {
+      sums[id].high += copy.high;
+      sums[id].low += copy.low;
+      sums[id].count += copy.count;
+    }
+  }
+  return true;
+}
+
 }  // namespace shellcube::query::scan::HWY_NAMESPACE
 HWY_AFTER_NAMESPACE();
 
@@ -281,6 +345,7 @@ HWY_EXPORT(SumOf);
 HWY_EXPORT(DivideToDoubles);
 HWY_EXPORT(DecodeDoubles);
 HWY_EXPORT(TakeLimbs);
+HWY_EXPORT(SumTwoLimbs);
 }  // namespace
 
 void MarkWithin(const std::int64_t* values, std::size_t n, Bounds bounds, Word* bits) {
@@ -331,6 +396,11 @@ double DecodeDoubles(const std::int64_t* values, std::size_t n, double* out) {
 
 bool TakeLimbs(double* rest, std::size_t n, int exponent, std::int64_t* limbs) {
   return HWY_DYNAMIC_DISPATCH(TakeLimbs)(rest, n, exponent, limbs);
+}
+
+bool SumTwoLimbs(const std::int64_t* values, const std::uint32_t* ids, std::size_t n, int exponent,
+                 int bits, std::span<LimbSums> sums) {
+  return HWY_DYNAMIC_DISPATCH(SumTwoLimbs)(values, ids, n, exponent, bits, sums);
 }
 
 }  // namespace shellcube::query::scan

@@ -71,4 +71,20 @@ double DecodeDoubles(const std::int64_t* values, std::size_t n, double* out);
 // whether anything is left. Requires: the multiples are below 2^51.
 bool TakeLimbs(double* rest, std::size_t n, int exponent, std::int64_t* limbs);
 
+// Two limbs' sums, and how many doubles they are of.
+struct LimbSums {
+  std::int64_t high = 0;
+  std::int64_t low = 0;
+  std::int64_t count = 0;
+  std::int64_t unused = 0;
+};
+
+inline constexpr std::size_t kMostLimbSums = 256;
+
+// Sums each group's doubles as multiples of 2^exponent and of 2^(exponent - bits), in one pass.
+// Returns false, and leaves nonsense, if some value needs other limbs or is not finite.
+// Requires: `sums` has one for each id, up to kMostLimbSums, and n * 2^bits is below 2^63.
+bool SumTwoLimbs(const std::int64_t* values, const std::uint32_t* ids, std::size_t n, int exponent,
+                 int bits, std::span<LimbSums> sums);
+
 }  // namespace shellcube::query::scan

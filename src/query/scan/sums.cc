@@ -172,7 +172,31 @@ Int128 CountedSums::SumOf(std::size_t group) const {
   return sums_.Of(group) + SumIn(both_.Of(group));
 }
 
-void DoubleSums::Add(const Groups& groups, const std::int64_t* encoded) {
+// It goes by the limbs that earlier rows needed.
+bool DoubleSums::AddTwoLimbs(const Groups& groups, const std::int64_t* encoded,
+                             CountedSums& counts) {
+  constexpr std::size_t kRowsAGroup = 16;  // Clearing and reading the sums cost as much as fewer.
+  constexpr int kFarthest = 900;           // Units stay well within a double's range.
+  if (limbs_.size() != 2 || groups.ids == nullptr || groups.count > kMostLimbSums ||
+      groups.rows < kRowsAGroup * groups.count) {
+    return false;
+  }
+  auto& [exponent, high] = *limbs_.rbegin();
+  auto& [low_exponent, low] = *limbs_.begin();
+  if (exponent - low_exponent != kLimbBits || std::abs(exponent) > kFarthest) return false;
+  std::vector<LimbSums> sums(groups.count);
+  if (!SumTwoLimbs(encoded, groups.ids, groups.rows, exponent, kLimbBits, sums)) return false;
+  for (std::size_t group = groups.count; group-- > 0;) {
+    high.AddTo(group, sums[group].high);
+    low.AddTo(group, sums[group].low);
+    counts.CountTo(group, sums[group].count);
+  }
+  return true;
+}
+
+void DoubleSums::Add(const Groups& groups, const std::int64_t* encoded, CountedSums& counts) {
+  if (AddTwoLimbs(groups, encoded, counts)) return;
+  counts.Count(groups, 1);
   const ScratchFrame frame;
   auto* values = Take<double>(groups.rows);
   const double greatest_magnitude = DecodeDoubles(encoded, groups.rows, values);

@@ -64,6 +64,7 @@ class CountedSums {
   void Add(const Groups& groups, const std::int64_t* values, std::optional<Bounds> bounds);
   // Changes only the counts. Requires: `step` is 1 or -1.
   void Count(const Groups& groups, int step) { counts_.AddEach(groups, step); }
+  void CountTo(std::size_t group, std::int64_t count) { counts_.AddTo(group, count); }
 
   [[nodiscard]] std::int64_t CountOf(std::size_t group) const;
   [[nodiscard]] Int128 SumOf(std::size_t group) const;
@@ -86,12 +87,15 @@ class CountedSums {
 // columns need two limbs.
 class DoubleSums {
  public:
-  void Add(const Groups& groups, const std::int64_t* encoded);
+  // It also counts the rows.
+  void Add(const Groups& groups, const std::int64_t* encoded, CountedSums& counts);
 
   [[nodiscard]] ExactSum Of(std::size_t group) const;
   [[nodiscard]] std::size_t memory_bytes() const;
 
  private:
+  bool AddTwoLimbs(const Groups& groups, const std::int64_t* encoded, CountedSums& counts);
+
   std::map<int, IntegerSums> limbs_;  // By exponent.
   std::vector<ExactSum> rest_;        // What limbs can't hold, such as NaN.
 };
