@@ -32,6 +32,15 @@ TEST(PaceTest, OnlyQueriesCauseRests) {
   EXPECT_EQ(BackgroundShareBeside(1), kLeastBackgroundShare);
 }
 
+TEST(PaceTest, AShortLullInQueriesIsNoLeaveToHurry) {
+  constexpr double kLeast = kLeastBackgroundShare / 2;
+  BusyGauge gauge(kLeast);
+  for (int sample = 0; sample < 100; ++sample) gauge.Add(true);
+  for (int sample = 0; sample < 25; ++sample) EXPECT_EQ(gauge.Add(false), kLeast);
+  for (int sample = 0; sample < 200; ++sample) gauge.Add(false);
+  EXPECT_GT(gauge.Add(false), 0.95);
+}
+
 TEST(PaceTest, APacedThreadRestsInTheMidstOfItsWork) {
   SetBackgroundShare(0.1);
   const auto began = Clock::now();
