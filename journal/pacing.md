@@ -77,6 +77,52 @@ average of 50 to 100, so differences under about 20 ms in p99 are noise.
 Keeping runs open removed the queue after the commit, but not its p99. I didn't find what is left. Gateways fetch
 the new dictionary only then, which is the first suspect. Feeding is at 1.1 to 1.9 times quiet, and wasn't changed.
 
+## Four hundred parts
+
+On 400 one-core machines, 150 million rows in 400 parts were acknowledged in 160 s, of 900 allowed. But p99 was
+6.9 s, against about 2 when quiet and an aim of 3. Each machine's CPU samples showed four different causes.
+
+| Seconds | Queries a second | p99, s | What the samples showed |
+|---|---|---|---|
+| 0 to 12 | 42 to 68 | 7.2 to 7.8 | Three neighbours spent 70% of their time in the kernel, and the median machine was mostly idle |
+| 12 to 54 | 66 to 145 | 3.4 to 8.1 | Scattered machines spent half their time there, as the feeders all sent their rows |
+| 90 to 108 | 117 to 147 | 2.6 to 3.3 | Building. Seven neighbours were full |
+| 150 to 162 | 131 | 4.5 to 5.0 | The commit. Kernel time rose on the nodes sampled, and the gateways were idle |
+
+I took the full neighbours of the last two rows for funnels, and counted the bytes of each step to find them. They
+weren't: most of the same machines were full before the load. They were the slowest stretches of the ring, and every query
+waits for those. So work that is spread evenly matters too. That build also still opened every old run again at a commit,
+which fits the last row and had been mended since.
+
+These bytes are by arithmetic, for the busiest machine:
+
+| Step | Bytes | Change |
+|---|---|---|
+| Each part reads the state | about 70 MB from each of three holders, at once, and more if reads are hedged | Starts are spread over 8 s |
+| Parts fetch the dictionary | 64 MB from each of about 54 temporary copies, for which part 1 sends 500 MB | Parts take turns over 100 s, so 12 copies do. Part 1 rests between them |
+| Plans, labels and receipts | about 80 MB from part 1, and the new labels | The same turns |
+| Staged rows | 160 MB out and 160 in | The same turns, and rests for 20 ns a byte instead of 4 |
+| Copies of new runs | 60 MB each way | Builders now rest for them |
+| Cube pieces and districts' files | tens of MB | Rests, for fetches too |
+
+The price of 4 ns was wrong twice over. These machines spend about 10, and a feeder's machine also receives as much
+as it sends, which nobody rested for. Repair keeps the old price, since it met the aim and its time is a risk.
+
+The gauge of queries remembered only 160 to 400 ms. When queries wait for one node, the others fall idle, so their
+feeders would speed up just then. It now remembers six times as long. Builds on 64 nodes or more also get half their
+former share, since the slowest machines lost a third of their throughput to a nominal twelfth.
+
+| Option | Verdict |
+|---|---|
+| The writer admits a few parts at a time | It adapts to any size of part, but a dead part holds a place, and it needs a new message. Not built |
+| Builders delay their replies | The bytes have arrived by then, and 400 feeders each have a batch to send. Not built |
+| Build in waves, one of any three neighbours at a time | The same trade as a smaller share, with more code. Not built |
+| Each part works out its own turn | Chosen. It needs no message, and a turn can only delay |
+
+With 64 nodes and 64 parts on one busy machine, a load under 250 clients took 22 s and no query failed. p99 was
+1.02 s during it, 0.66 before and 0.94 long after. Loopback can't show these funnels, so that checks only that it works.
+The changes went together into one run on separate machines, in [scale.md](scale.md), so their effects can't be told apart.
+
 ## Two lost neighbours
 
 With 344 nodes, p99 was 7 to 9 s for 45 s. I had put that down to sending last copies at full speed, and thought

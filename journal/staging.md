@@ -93,6 +93,7 @@ are unchanged, so it works during an upgrade too.
 query waited for them. That looked like feeders choosing the same builders, but feeders already start at random. Every
 part does begin by fetching the dictionary, several megabytes, from its three homes, which are neighbours. That cause was
 found by reading. The writer now copies it to enough scattered nodes that each sends about 64 MB. Starting the parts
-one after another would have needed no copies, but a minute more.
+one after another would have needed no copies, but a minute more. Beside queries they now
+[take turns](pacing.md#four-hundred-parts) as well.
 
 Both were checked for right answers with 66 nodes on one machine, where neither funnel can be timed.
