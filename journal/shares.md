@@ -44,3 +44,8 @@ would list them one by one.
 its parcel in a field of its own, and they see a request for nothing, which they refuse. With one node of
 the earlier release among 16, two queries fell back and were right, and two that didn't fit the gateway failed
 with 53200.
+
+**A hang of my own.** Bulk delays probes, so a piece is asked for elsewhere only after half a second of
+silence. But a gather looked for lost parts only when a node's state changed, and a node that was asked
+just after it fell silent never changed again. The test with a paused node hung three times running,
+having passed once. A gather now keeps looking while any node that it has asked is silent.

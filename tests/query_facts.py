@@ -66,7 +66,7 @@ def metric(cluster, member, name):
     role, _, number = member.partition("-")
     members = tomllib.loads((cluster.folder / "cluster.toml").read_text())["member"]
     [port] = [m["metrics_port"] for m in members if (m["role"], m["id"]) == (role, int(number))]
-    with urllib.request.urlopen(f"http://127.0.0.1:{port}/metrics") as page:
+    with urllib.request.urlopen(f"http://127.0.0.1:{port}/metrics", timeout=60) as page:
         lines = page.read().decode().splitlines()
     return sum(float(line.split()[-1]) for line in lines if line.startswith(f"shellcube_{name}"))
 

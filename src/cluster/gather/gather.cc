@@ -267,6 +267,10 @@ void Gather::Ask(std::vector<std::uint32_t> parts, Time now) {
     tracker_.OnSent(attempts_[i].node, attempts_[i].parts.size(), now);
     if (options_.kind == Kind::kBranches)
       tracker_.OnMerging(attempts_[i].node, kBranchMessages, now);
+    if (tracker_.IsSilent(attempts_[i].node)) {  // No change will tell when that has lasted long.
+      may_have_lost_ = true;
+      due_ = now;
+    }
     actions_.sends.push_back({i, attempts_[i].node, attempts_[i].parts});
   }
 }

@@ -152,13 +152,16 @@ TEST(Gather, AskersOfPiecesAllChooseTheFirstHolderThatAnswers) {
 TEST(Gather, APieceIsAskedForElsewhereOnlyAfterALongSilence) {
   const std::vector<Holders> parts = {{NodeId{0}, NodeId{1}}};
   const Time now = Time() + 1h;
-  NodeTracker tracker;
-  Gather gather(parts, tracker, {.kind = Gather::Kind::kPieces});
-  ASSERT_THAT(gather.Advance(now).sends, testing::SizeIs(1));
-  tracker.OnUnreachable(NodeId{0}, now);
-  EXPECT_THAT(gather.Advance(now + 100ms).sends, testing::IsEmpty());
-  ASSERT_LE(gather.due(), now + 1s);
-  EXPECT_THAT(gather.Advance(now + 1s).sends, testing::SizeIs(1));
+  for (const bool silent_before_asked : {false, true}) {
+    NodeTracker tracker;
+    Gather gather(parts, tracker, {.kind = Gather::Kind::kPieces});
+    if (silent_before_asked) tracker.OnUnreachable(NodeId{0}, now);
+    ASSERT_THAT(gather.Advance(now).sends, testing::SizeIs(1));
+    tracker.OnUnreachable(NodeId{0}, now);
+    EXPECT_THAT(gather.Advance(now + 100ms).sends, testing::IsEmpty());
+    ASSERT_LE(gather.due(), now + 1s);
+    EXPECT_THAT(gather.Advance(now + 1s).sends, testing::SizeIs(1));
+  }
 }
 
 TEST(GatherSimulation, AnIdleClusterDoublesANodesWorkOnlyToSpareAFarSlowerOne) {
