@@ -64,17 +64,17 @@ class Meter:
 
 def main(cluster: str, chosen: str = "") -> None:
     meter = Meter(cluster)
-    print("| Item | Form | ms | Plain, ms | Ratio |\n|---|---|---|---|---|")
-    for item, name, *pair in PLAN["forms"]:
-        if not re.search(chosen, f"{item} {name}"):
+    print("| Class | Form | ms | Plain, ms | Ratio |\n|---|---|---|---|---|")
+    for kind, name, *pair in PLAN["forms"]:
+        if not re.search(chosen, f"{kind} {name}"):
             continue
         try:
             rounds = [[meter.cost_ms(pattern) for pattern in pair] for _ in range(ROUNDS)]
         except psycopg.errors.ProgramLimitExceeded:
-            print(f"| {item} | {name} | refused | | |", flush=True)
+            print(f"| {kind} | {name} | refused | | |", flush=True)
             continue
         form, plain = map(statistics.median, zip(*rounds, strict=True))
-        print(f"| {item} | {name} | {form:.1f} | {plain:.1f} | {form / plain:.1f} |", flush=True)
+        print(f"| {kind} | {name} | {form:.1f} | {plain:.1f} | {form / plain:.1f} |", flush=True)
 
 
 if __name__ == "__main__":
