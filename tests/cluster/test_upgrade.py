@@ -5,6 +5,7 @@ SHELLCUBE_EARLIER names the PREFIX of each earlier release's `make install`, sep
 
 import operator
 import os
+import re
 import shutil
 import subprocess
 import sys
@@ -21,6 +22,7 @@ from harness import BIN, ROOT, generate
 from small_table import querying
 
 EARLIER = [prefix for prefix in os.environ.get("SHELLCUBE_EARLIER", "").split(":") if prefix]
+TOO_NEW = re.compile("0A000 a node refused this query, which needs version")
 ROWS = 200_000
 QUERIES_PER_FORM = 12
 NODES = [f"node-{number}" for number in range(5)]
@@ -36,10 +38,14 @@ def ask_all(cluster, gateway, queries):
         return {query: session.ask(query) for query in queries}
 
 
-def check(cluster, expected):
+def check(cluster, expected, ahead_of_nodes=None):
+    """A gateway that was upgraded before the nodes may say so, instead of answering."""
     for gateway in (0, 1):
         found = ask_all(cluster, gateway, expected)
         faults = {query: disagreement(query, found[query], expected[query]) for query in expected}
+        for query, answer in found.items():
+            if gateway == ahead_of_nodes and TOO_NEW.match(answer.error or ""):
+                del faults[query]
         fail_on_any(expected, faults.get)
 
 
@@ -84,7 +90,8 @@ def test_no_query_fails_or_errs(make_cluster, tmp_path, earlier, order):
         subprocess.run(install, check=True)
         for names in ORDERS[order]:
             cluster.run("restart", "--name", *names)
-            check(cluster, expected)
+            is_early = order == "gateway first" and NODES[-1] not in names
+            check(cluster, expected, ahead_of_nodes=1 if is_early else None)
             load_regardless(cluster, names[0], night)
     cluster.run("restart", "--name", "gateway-0")
 
