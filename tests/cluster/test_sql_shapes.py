@@ -97,6 +97,15 @@ def test_matches_an_ordinary_table(sessions, kind, sql):
     check(sessions, sql, kind)
 
 
+@pytest.mark.parametrize("call", ["stddev(mean)", "sum(ratio)", "max(pid || ':' || year)"])
+def test_no_look_up_table_is_made_of_each_participants_parts(sessions, call):
+    """It would be refused on a large table, where fetching the groups is not."""
+    sql = f"""SELECT {call} FROM (SELECT pid, year, avg(cost) mean, sum(cost / 7) ratio
+              FROM visits GROUP BY 1, 2) p"""
+    assert compare(sessions, sql)
+    assert "Split By" not in str(sessions[0].execute(f"EXPLAIN {sql}").fetchall())
+
+
 @pytest.mark.parametrize("hundred", range(3))
 def test_random_expressions_match_an_ordinary_table(sessions, hundred):
     for seed in range(100 * hundred, 100 * (hundred + 1)):

@@ -21,6 +21,14 @@ bool SuitsRangeCount(const OpExpr& test) {
                            (left == TEXTOID && SortsBytewise(test.inputcollid)));
 }
 
+// Whether any date that a table can hold may be moved by so many days.
+bool IsModestDays(Node* node) {
+  constexpr std::int64_t kMostDays = 1'000'000;
+  const auto* days = As<Const>(node);
+  return days != nullptr && days->consttype == INT4OID &&
+         std::abs(std::int64_t{DatumGetInt32(days->constvalue)}) <= kMostDays;
+}
+
 const OpExpr* DateDifference(Node* node) {
   const OpExpr* difference = BinaryOperation(node);
   return difference != nullptr && difference->opfuncid == F_DATE_MI ? difference : nullptr;
@@ -38,7 +46,7 @@ List* Flattener::AsComparisons(Node* condition, int varno) {
   Node* right = Nth(test->args, 1);
   if (!IsUpperBound(name) && !IsLowerBound(name) && name != "=" && name != "<>") return NIL;
   if (!ReadsOtherFacts(left, varno)) return ListOf(Shallow(test));
-  if (exprType(right) != INT4OID) return NIL;
+  if (!IsModestDays(right)) return NIL;
 
   // a - b < days is a < b + days, and abs(a - b) < days is that both ways round.
   const auto shifted = [&](const OpExpr& difference, int a) {
@@ -71,6 +79,11 @@ Flattener::Correlation Flattener::Correlate(const Rows& rows) {
     } else {
       Refuse(kCorrelated);
     }
+  }
+  // A bound isn't computed for an entity that has no fact to compare with it.
+  if (std::ranges::any_of(Each<OpExpr>(correlation.comparisons),
+                          [](const OpExpr* test) { return MayFail(Nth(test->args, 1)); })) {
+    correlation.outer = lappend(correlation.outer, Membership(correlation.own));
   }
   return correlation;
 }

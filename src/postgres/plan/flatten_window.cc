@@ -123,7 +123,13 @@ Node* Flattener::Pick(const FirstFact& first, Scope& scope, Node* expression) {
   if (failed() || !ReadsFactsOf(expression, first.rows.varno)) return expression;
   const Rows tied = TiedWithFirst(first, scope);
   for (const Picked& picked : picked_) {
-    if (picked.first == &first && equal(picked.expression, expression)) return picked.value;
+    if (picked.first != &first || !equal(picked.expression, expression)) continue;
+    // The least of a sort key may only equal the first fact's, as -0 equals 0.
+    const auto* call = As<Aggref>(picked.value);
+    const Oid type = exprType(expression);
+    if ((call != nullptr && call->aggfnoid == F_ANY_VALUE) ||
+        (type != FLOAT8OID && type != NUMERICOID))
+      return picked.value;
   }
   if (std::ranges::count(picked_, &first, &Picked::first) >= kMaxPickedColumns ||
       !OidIsValid(lookup_type_cache(exprType(expression), TYPECACHE_LT_OPR)->lt_opr)) {

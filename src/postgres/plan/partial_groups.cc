@@ -178,7 +178,10 @@ class PartialGroups {
     Node* each = is_partial ? partial(BuiltinFunction("sum", exprType(argument)), argument)
                             : Operator("*", CastTo(type, argument), CastTo(type, weight()));
     Node* sum = CastTo(call.aggtype, Aggregated("sum", each, filter));
-    return statistic == Statistic::kSum ? sum : Operator("/", sum, CastTo(type, count()));
+    if (statistic == Statistic::kSum) return sum;
+    // An average starts from 0, so it is never -0.
+    return Operator("/", Operator("+", sum, CastTo(type, BigintConstant(0))),
+                    CastTo(type, count()));
   }
 
   // `depth` counts the Queries between `node` and the one that is rewritten.

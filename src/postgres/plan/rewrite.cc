@@ -59,6 +59,45 @@ void SortByKey(const Query& query, List* targets, Flattener& flattener, List*& k
       AsExpr(ScanColumn(Intern(keys, Flattener::Unify(key)), expression, 0));
 }
 
+// Whether the nodes compute a function themselves. It errs towards no.
+bool IsNative(Node* node) {
+  static constexpr auto kOperators =
+      std::to_array<std::string_view>({"+", "-", "*", "/", "=", "<>", "<", "<=", ">", ">="});
+  static constexpr auto kFunctions = std::to_array<std::string_view>(
+      {"numeric", "float8", "int4", "int8", "abs", "floor", "ceil", "round"});
+  if (const auto* call = As<FuncExpr>(node)) {
+    return call->funcid < FirstGenbkiObjectId && call->funcid != F_NUMERIC_FLOAT8 &&
+           call->funcid != F_NUMERIC_NUMERIC_INT4 &&
+           std::ranges::contains(kFunctions, get_func_name(call->funcid));
+  }
+  if (const auto* operation = As<OpExpr>(node)) {
+    return operation->opfuncid != F_NUMERIC_DIV && exprType(node) != INTERVALOID &&
+           std::ranges::contains(kOperators, BuiltinOperatorName(operation->opno));
+  }
+  return !IsA(node, RowExpr) && !IsA(node, ArrayExpr) && !IsA(node, CoerceViaIO);
+}
+
+// Whether PostgreSQL might evaluate an expression for each of the entities' parts. They are too
+// many to send back as a look-up table, so such a query is better off fetching them as groups.
+bool MayTabulateParts(Node* node, bool is_in_part = false) {
+  if (const auto* call = As<Aggref>(node)) {
+    if (call->aggfnoid == F_ANY_VALUE) return false;
+    // The nodes can add up quotients, but can't keep such a sum for each part.
+    const OpExpr* division = call->aggstar ? nullptr : BinaryOperation(ArgumentOf(*call));
+    const bool adds =
+        StatisticOf(*call) == Statistic::kSum || StatisticOf(*call) == Statistic::kAverage;
+    if (!IsOfPart(*call) && adds && call->aggdistinct == NIL && division != nullptr &&
+        division->opfuncid == F_NUMERIC_DIV) {
+      return MayTabulateParts(AsNode(ListOf(division->args, call->aggfilter)));
+    }
+    if (IsOfPart(*call)) is_in_part = adds;
+  } else if (!IsNative(node) &&
+             (is_in_part ? exprType(node) == NUMERICOID : contain_aggs_of_level(node, 0))) {
+    return true;
+  }
+  return AnyChild(node, [&](Node* child) { return MayTabulateParts(child, is_in_part); });
+}
+
 class Grouping {
  public:
   Grouping(Query& query, Joining joining)
@@ -81,6 +120,10 @@ class Grouping {
     request.outputs = outputs_;
     request.having = Conjuncts(having);
     request.obstacle = obstacle_above;
+    if (request.part_keys != NIL &&
+        MayTabulateParts(AsNode(ListOf(request.filter, keys_, outputs_)))) {
+      return "such an expression for each part of an entity";
+    }
     flattener_.AddJoinedTables(request);
     if (flattener_.failed()) return flattener_.obstacle();
     if (!is_grouped_ || query_.distinctClause == NIL) {

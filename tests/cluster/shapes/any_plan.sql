@@ -99,3 +99,9 @@ SELECT 1 / (weight - 2), count(*) FROM visits JOIN codes ON dx = code GROUP BY 1
 SELECT sum(cost / n) FROM visits JOIN (VALUES ('A1', 0)) c (code, n) ON dx = code WHERE age > 999;
 SELECT 1 / n, count(*) FROM visits JOIN (VALUES ('A1', 0), ('Z9', 1)) c (code, n) ON dx = code JOIN people ON pid = id
   WHERE age > 999 GROUP BY 1;
+SELECT count(*) FROM visits a WHERE dx = 'A1' AND EXISTS (SELECT FROM visits b WHERE b.pid = a.pid
+  AND b.day - a.day <= 2147483647 AND abs(b.day - a.day) <= 9999999);
+SELECT count(*) FROM visits a WHERE EXISTS (SELECT FROM visits b WHERE b.pid = a.pid AND b.dx = 'nope'
+  AND b.minutes BETWEEN 100 / a.minutes AND 50);
+SELECT DISTINCT ON (pid) pid, odd FROM visits WHERE odd = 0 AND big IS NOT NULL ORDER BY pid, odd DESC, big;
+SELECT code, avg(odd) FROM keyed LEFT JOIN visits ON dx = code AND odd::text = '-0' GROUP BY 1;

@@ -55,3 +55,6 @@ SELECT sex, count(*) FROM visits JOIN (SELECT pid, year, count(*) n FROM visits 
   p USING (pid, year) GROUP BY 1;
 SELECT count(*) FROM visits a JOIN visits b ON a.day = b.day AND a.dx = 'A1' AND b.dx = 'B1';
 SELECT category, count(DISTINCT pid), count(*) FROM visits JOIN keyed ON dx >= code GROUP BY 1;
+SELECT year, count(DISTINCT pid), avg(mean), sum(ratio), sum(labs), max(huge) FROM (SELECT pid, year,
+  avg(cost) mean, sum(cost / nullif(minutes, 0)) ratio, sum(lab) labs, sum(big) huge FROM visits WHERE pid IN
+  (SELECT pid FROM visits WHERE smoker) GROUP BY 1, 2) p GROUP BY 1;

@@ -277,9 +277,6 @@ SELECT count(*) FROM visits JOIN (VALUES (1), (10)) d (n) ON dose::int = n WHERE
 SELECT count(*) FROM visits JOIN codes ON dx || NULL = code;
 SELECT count(*) FROM visits WHERE big IN (SELECT big FROM visits WHERE dx = 'A1' AND smoker) OR -big NOT IN
   (SELECT -big FROM visits WHERE dx = 'B1' AND big < 0 AND smoker);
-SELECT year, count(DISTINCT pid), avg(mean), sum(ratio), sum(labs), max(huge) FROM (SELECT pid, year,
-  avg(cost) mean, sum(cost / nullif(minutes, 0)) ratio, sum(lab) labs, sum(big) huge FROM visits WHERE pid IN
-  (SELECT pid FROM visits WHERE smoker) GROUP BY 1, 2) p GROUP BY 1;
 SELECT category, avg(n) FROM (SELECT pid, category, count(*) n FROM visits JOIN keyed ON dx = code GROUP BY 1,
   2) p GROUP BY 1;
 SELECT category, sum(n) FROM (SELECT pid, dx, count(*) n FROM visits GROUP BY 1, 2) p JOIN codes ON dx = code
@@ -300,3 +297,5 @@ SELECT n, count(*) FROM (SELECT pid, count(*) n FROM (SELECT DISTINCT pid, dx FR
   GROUP BY 1;
 SELECT n, count(*) FROM (SELECT pid, count(*) n FROM (SELECT pid, year FROM visits GROUP BY 1, 2) d GROUP BY
   1) p GROUP BY 1;
+SELECT year, count(DISTINCT pid), avg(mean), sum(labs), max(huge) FROM (SELECT pid, year, avg(cost) mean,
+  sum(lab) labs, sum(big) huge FROM visits WHERE pid IN (SELECT pid FROM visits WHERE smoker) GROUP BY 1, 2) p GROUP BY 1;
