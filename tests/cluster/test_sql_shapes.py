@@ -106,6 +106,14 @@ def test_no_look_up_table_is_made_of_each_participants_parts(sessions, call):
     assert "Split By" not in str(sessions[0].execute(f"EXPLAIN {sql}").fetchall())
 
 
+@pytest.mark.parametrize("test", ["cost > mean", "mean >= cost", "cost >= mean", "mean > minutes"])
+def test_a_fact_is_compared_with_its_participants_average_in_one_request(sessions, test):
+    sql = f"""SELECT count(*) FROM (SELECT *, avg(cost) OVER (PARTITION BY pid) mean FROM visits) w
+              WHERE {test}"""
+    assert compare(sessions, sql)
+    assert "Requests: 1'" in str(sessions[0].execute(f"EXPLAIN ANALYZE {sql}").fetchall())
+
+
 @pytest.mark.parametrize("hundred", range(3))
 def test_random_expressions_match_an_ordinary_table(sessions, hundred):
     for seed in range(100 * hundred, 100 * (hundred + 1)):

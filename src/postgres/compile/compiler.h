@@ -125,6 +125,7 @@ class Compiler {
   Term TruthTest(const BooleanTest& test);
   Term OperatorTest(const OpExpr& test, bool wanted);
   Term Compare(Comparison comparison, Node* left, Node* right, Oid collation);
+  std::optional<Operand> QuotientToCompare(Node* quotient, Comparison comparison, int scale);
   Term CompareWithConstant(Comparison comparison, Node* subject, Node* constant);
   Term CompareOperands(Comparison comparison, Operand left, Operand right, Oid collation);
   Term DistinctTest(const OpExpr& test, bool wanted);

@@ -27,6 +27,11 @@ bool AreComparable(Oid left, Oid right, Oid collation) {
          (family != TEXTOID || SortsBytewise(collation));
 }
 
+bool IsQuotient(Node* node) {
+  const OpExpr* division = BinaryOperation(node);
+  return division != nullptr && division->opfuncid == F_NUMERIC_DIV;
+}
+
 bool IsSearchable(const Operand& operand) {
   return operand.form != Form::kListed || operand.type == NUMERICOID ||
          SortsBytewise(operand.collation);
@@ -146,6 +151,16 @@ Term Compiler::Compare(Comparison comparison, Node* left, Node* right, Oid colla
   if (!DependsOnFacts(right))
     return comparable ? CompareWithConstant(comparison, left, right) : nullptr;
   if (OnlyLevel(AsNode(ListOf(left, right))) != nullptr) return nullptr;
+  if (comparable && IsQuotient(right) && !IsQuotient(left)) {
+    return Compare(kMirrors[std::to_underlying(comparison)], right, left, collation);
+  }
+  if (comparable && IsQuotient(left) && !IsQuotient(right)) {
+    const Operand other = ValueOf(right);
+    const std::optional<Operand> rounded = other.form == Form::kNumeric
+                                               ? QuotientToCompare(left, comparison, other.scale)
+                                               : std::nullopt;
+    return CompareOperands(comparison, rounded ? *rounded : ValueOf(left), other, collation);
+  }
   if (comparable) return CompareOperands(comparison, ValueOf(left), ValueOf(right), collation);
   const auto is_time = [](Node* side) {
     return exprType(side) == DATEOID || exprType(side) == TIMESTAMPOID;
@@ -155,18 +170,23 @@ Term Compiler::Compare(Comparison comparison, Node* left, Node* right, Oid colla
                          AsTimestamp(terms_, ValueOf(right)), collation);
 }
 
+// A quotient is below a number exactly when it is so after rounding down to that number's scale.
+std::optional<Operand> Compiler::QuotientToCompare(Node* quotient, Comparison comparison,
+                                                   int scale) {
+  if (OnlyLevel(quotient) != nullptr || comparison == kEqual || comparison == kUnequal ||
+      scale > kMaxQuotientScale) {
+    return std::nullopt;
+  }
+  const bool down = comparison == kLess || comparison == kGreaterOrEqual;
+  return Round(quotient, down ? Rounding::kDown : Rounding::kUp, scale);
+}
+
 Term Compiler::CompareWithConstant(Comparison comparison, Node* subject, Node* constant) {
   const SqlValue value = ConstantValue(constant);
   if (!value) return terms_.Truth(false);
   std::optional<Operand> operand;
-  // A quotient is below a constant exactly when it is so after rounding down to the same scale.
-  const OpExpr* division = BinaryOperation(subject);
-  if (division != nullptr && division->opfuncid == F_NUMERIC_DIV && OnlyLevel(subject) == nullptr &&
-      comparison != kEqual && comparison != kUnequal && IsFinite(*value) &&
-      ScaleOf(*value) <= kMaxQuotientScale) {
-    const bool down = comparison == kLess || comparison == kGreaterOrEqual;
-    operand = Round(subject, down ? Rounding::kDown : Rounding::kUp, ScaleOf(*value));
-  }
+  if (IsQuotient(subject) && IsFinite(*value))
+    operand = QuotientToCompare(subject, comparison, ScaleOf(*value));
   if (!operand) operand = ValueOf(subject);
   if (!IsSearchable(*operand)) return nullptr;
   return terms_.InSet(operand->term, Matching(*operand, comparison, *value, exprType(constant)));
