@@ -36,7 +36,9 @@ Query& Wrapped(const Query& query) {
   for (auto* target : Each<TargetEntry>(inner->targetList)) {
     TargetEntry* column = Shallow(target);
     column->expr = AsExpr(makeVarFromTargetEntry(1, target));
-    outer.targetList = lappend(outer.targetList, column);
+    // A window's hidden keys come last, and would be neither keys nor outputs of a DISTINCT.
+    if (!target->resjunk || query.hasDistinctOn)
+      outer.targetList = lappend(outer.targetList, column);
     target->resjunk = false;
   }
   const Query& select = *SelectFromSubquery(inner);

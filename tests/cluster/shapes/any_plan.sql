@@ -105,3 +105,5 @@ SELECT count(*) FROM visits a WHERE EXISTS (SELECT FROM visits b WHERE b.pid = a
   AND b.minutes BETWEEN 100 / a.minutes AND 50);
 SELECT DISTINCT ON (pid) pid, odd FROM visits WHERE odd = 0 AND big IS NOT NULL ORDER BY pid, odd DESC, big;
 SELECT code, avg(odd) FROM keyed LEFT JOIN visits ON dx = code AND odd::text = '-0' GROUP BY 1;
+SELECT DISTINCT ON (pid) count(*) OVER (PARTITION BY pid), first_value(dx) OVER (PARTITION BY pid ORDER BY day, dx)
+  FROM visits ORDER BY pid, big;

@@ -299,3 +299,5 @@ SELECT n, count(*) FROM (SELECT pid, count(*) n FROM (SELECT pid, year FROM visi
   1) p GROUP BY 1;
 SELECT year, count(DISTINCT pid), avg(mean), sum(labs), max(huge) FROM (SELECT pid, year, avg(cost) mean,
   sum(lab) labs, sum(big) huge FROM visits WHERE pid IN (SELECT pid FROM visits WHERE smoker) GROUP BY 1, 2) p GROUP BY 1;
+SELECT DISTINCT count(*) OVER (PARTITION BY pid) FROM visits ORDER BY 1 LIMIT 5;
+SELECT DISTINCT first_value(dx) OVER (PARTITION BY pid ORDER BY day, dx) FROM visits;
