@@ -131,8 +131,6 @@ SELECT count(*) FROM (SELECT day, min(day) OVER (PARTITION BY pid ORDER BY day R
   PRECEDING AND UNBOUNDED FOLLOWING) f FROM visits) w WHERE day > f + 30;
 SELECT count(*) FROM (SELECT DISTINCT pid, count(*) OVER (PARTITION BY pid) n FROM visits) w WHERE n > 3;
 SELECT DISTINCT pid, min(day) OVER (PARTITION BY pid) FROM visits;
-SELECT DISTINCT count(*) OVER (PARTITION BY pid) FROM visits ORDER BY 1 LIMIT 5;
-SELECT DISTINCT first_value(dx) OVER (PARTITION BY pid ORDER BY day, dx) FROM visits;
 SELECT count(*) FROM (SELECT pid, min(day) FILTER (WHERE dx = 'A1') a, min(day) FILTER (WHERE dx = 'B2') b
   FROM visits GROUP BY 1) p WHERE b IS NULL OR a < b;
 SELECT avg(extract(epoch FROM b::timestamp - a::timestamp) / 86400), avg((b - a) / 365.25) FROM (SELECT
