@@ -97,3 +97,15 @@ one after another would have needed no copies, but a minute more. Beside queries
 [take turns](pacing.md#four-hundred-parts) as well.
 
 Both were checked for right answers with 66 nodes on one machine, where neither funnel can be timed.
+
+## A disk that answers, slowly
+
+The history checker stalled loads for 90 s with one node's syncs taking 2 s, beside another whose syncs failed. Its faults
+depend on timing, and earlier runs had not made that pair last through a load. The slow node answered every probe, so each of its
+files was waited for, at 4 s each.
+
+A late copy now races a substitute. It is judged against the file's other copies, since when all are slow more copies only add to the load.
+That alone changed nothing: a load of 600 rows had still not ended after 100 s. The commit copies new files to the nodes that have
+the rest of their shards, so it handed the slow node the very files that had just avoided it, one at a time.
+It now gives up on such a node unless a shard would have no other. Those loads took 5 to 10 s, and 13 to 18 with two slow nodes,
+against 0.3 s with none. Each process learns anew which nodes are slow, which is most of that.

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <format>
 #include <map>
+#include <ranges>
+#include <set>
 #include <thread>
 #include <tuple>
 #include <utility>
@@ -12,6 +14,7 @@
 #include "cluster/ask_all.h"
 #include "cluster/commit_rules.h"
 #include "cluster/files.h"
+#include "cluster/holders.h"
 #include "cluster/lease.h"
 #include "cluster/records.h"
 #include "cluster/snapshots.h"
@@ -209,33 +212,47 @@ class Change::Impl {
   }
 
   // Copies new files to the nodes that have the rest of their shards. If that fails, repair does
-  // it.
+  // it. So only a shard that no node could answer for waits for a slow one.
   void Unstrand(Files& files, const pb::State& state, std::vector<pb::Shard>& added) {
+    struct Want {
+      const pb::Shard* shard;
+      pb::File* file;
+      bool is_vital;
+    };
     const ShardIndex<const pb::Shard> shards = IndexShards(state);
     // The threads below only read: even a message's mutable accessor writes to it.
-    std::map<std::uint32_t, std::vector<std::pair<const pb::Shard*, pb::File*>>> wants;
+    std::map<std::uint32_t, std::vector<Want>> wants;
     for (pb::Shard& shard : added) {
-      for (const std::uint32_t node : Stranded(*shards.at(IdOf(shard.key())), shard)) {
+      const pb::Shard& whole = *shards.at(IdOf(shard.key()));
+      const bool is_vital = CompleteHolders(whole).empty();
+      for (const std::uint32_t node : Stranded(whole, shard)) {
+        if (!is_vital && laggards_.contains(node)) continue;
         for (pb::File& file : *shard.mutable_files()) {
-          if (!std::ranges::contains(file.holders(), node)) wants[node].emplace_back(&shard, &file);
+          if (!std::ranges::contains(file.holders(), node)) {
+            wants[node].emplace_back(&shard, &file, is_vital);
+          }
         }
       }
     }
     std::vector<pb::Node> nodes;
     std::ranges::copy_if(state.nodes(), std::back_inserter(nodes),
                          [&](const pb::Node& node) { return wants.contains(node.id()); });
+    for (auto& [node, list] : wants) std::ranges::stable_partition(list, &Want::is_vital);
     const auto statuses = Probe(cluster_.network(), nodes, kProbeTimeout);
-    std::vector<std::vector<pb::File*>> copied(nodes.size());
+    std::vector<std::size_t> copied(nodes.size());
     std::ignore = ParallelFor(nodes.size(), kCopyThreads, [&](std::size_t i) -> Status {
       if (!statuses[i]) return {};
-      for (const auto& [shard, file] : wants.at(nodes[i].id())) {
-        if (!files.Copy(id(), shard->key(), *file, NodeId{nodes[i].id()})) return {};
-        copied[i].push_back(file);
+      for (const auto& [shard, file, is_vital] : wants.at(nodes[i].id())) {
+        const auto copy = is_vital ? &Files::Copy : &Files::CopyQuickly;
+        if (!(files.*copy)(id(), shard->key(), *file, NodeId{nodes[i].id()})) break;
+        ++copied[i];
       }
       return {};
     });
-    for (std::size_t i = 0; i < nodes.size(); ++i) {
-      for (pb::File* file : copied[i]) file->add_holders(nodes[i].id());
+    for (const auto& [node, count] : std::views::zip(nodes, copied)) {
+      const std::span<const Want> wanted = wants.at(node.id());
+      for (const Want& want : wanted.first(count)) want.file->add_holders(node.id());
+      if (count < wanted.size()) laggards_.insert(node.id());
     }
   }
 
@@ -266,6 +283,7 @@ class Change::Impl {
   std::optional<Proposal> proposal_;
   std::vector<pb::Shard> confirmed_;
   Clock::time_point confirmed_until_;
+  std::set<std::uint32_t> laggards_;  // Each has failed to take a stranded file in time.
 };
 
 Change::Change(std::unique_ptr<Impl> impl) : impl_(std::move(impl)) {}

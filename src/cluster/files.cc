@@ -19,6 +19,7 @@ namespace shellcube::cluster {
 namespace {
 
 using namespace std::chrono_literals;
+using Clock = std::chrono::steady_clock;
 
 // With this many failures it is the writer that is cut off, and more tries only take time.
 constexpr std::size_t kMaxFailures = 12;
@@ -38,6 +39,12 @@ std::chrono::milliseconds TimeoutFor(const pb::File& file) {
 // How long a holder has before the next is asked as well.
 std::chrono::milliseconds HedgeFor(const pb::File& file) {
   return 100ms + 100ms * (file.bytes() >> 20);
+}
+
+// How long a copy may take before a substitute is tried as well, if another has taken `usual`.
+std::chrono::milliseconds PatienceFor(const pb::File& file, Clock::duration usual) {
+  return std::max<std::chrono::milliseconds>(
+      1500ms + 1s * (file.bytes() >> 20), std::chrono::ceil<std::chrono::milliseconds>(4 * usual));
 }
 
 void Rest(std::chrono::microseconds time) {
@@ -61,7 +68,9 @@ bool Share(const std::string& a, const std::string& b) { return !a.empty() && a 
 // same substitutes, so that its files stay together.
 const pb::Node* NextHolder(const Peers& peers, const pb::Shard& shard,
                            std::span<const std::uint32_t> others,
-                           const absl::flat_hash_set<std::uint32_t>& tried) {
+                           const absl::flat_hash_set<std::uint32_t>& tried,
+                           const std::set<std::uint32_t>& slow) {
+  if (tried.size() >= others.size() + kMaxFailures) return nullptr;
   const std::uint64_t salt =
       Mix(Mix(Mix(shard.key().table()) + shard.key().kind()) + shard.key().id());
   const auto rank = [&](const pb::Node& node) {
@@ -72,8 +81,9 @@ const pb::Node* NextHolder(const Peers& peers, const pb::Shard& shard,
       machine |= other != nullptr && Share(other->machine(), node.machine());
       rack |= other != nullptr && Share(other->rack(), node.rack());
     }
-    return std::tuple(peers.Suspect(node.id()), !std::ranges::contains(shard.homes(), node.id()),
-                      node.draining(), machine, rack, Mix(salt + node.id()));
+    return std::tuple(peers.Suspect(node.id()), slow.contains(node.id()),
+                      !std::ranges::contains(shard.homes(), node.id()), node.draining(), machine,
+                      rack, Mix(salt + node.id()));
   };
   auto untried = peers.nodes() | std::views::filter([&](const pb::Node& node) {
                    return !tried.contains(node.id());
@@ -107,35 +117,64 @@ Holdings AskHolders(Peers& peers, std::span<const pb::Shard> shards) {
 
 }  // namespace
 
-// Adds holders until `file` has three.
-Status Files::Spread(const pb::Shard& shard, pb::File& file, const Sender& send) {
+// Adds holders until `file` has three. Once some node has shown how long a copy takes, one that
+// takes far longer races a substitute. `own` is the write of a holder that is listed in advance.
+Status Files::Spread(const pb::Shard& shard, pb::File& file, const Sender& send,
+                     const std::future<Status>* own) {
   std::vector<std::uint32_t> chosen(file.holders().begin(), file.holders().end());
   absl::flat_hash_set<std::uint32_t> tried(chosen.begin(), chosen.end());
+  std::vector<std::uint32_t> late;
   Replies<pb::Done> replies(peers_);
   Error last = Fail(code::kUnavailable, "too few nodes are up").error();
+  const Clock::time_point began = Clock::now();
+  Clock::duration usual = 0s;
   while (file.holders_size() < kCopies) {
     while (chosen.size() < kCopies) {
-      const pb::Node* node = NextHolder(peers_, shard, chosen, tried);
-      if (node == nullptr || tried.size() >= chosen.size() + kMaxFailures) {
-        return Fail(last.Is(code::kDiskFull) ? code::kDiskFull : code::kUnavailable,
-                    std::format("can't store a file on three nodes ({})", last.cause),
-                    last.remedy.empty() ? "See 'shellcube status'." : last.remedy);
-      }
+      const pb::Node* node = NextHolder(peers_, shard, chosen, tried, Slow());
+      if (node == nullptr) break;
       chosen.push_back(node->id());
       tried.insert(node->id());
       send(replies, node->id());
     }
-    const auto arrival = replies.Next();
-    SC_CHECK(arrival.has_value());
+    if (chosen.size() + late.size() < kCopies) {
+      return Fail(last.Is(code::kDiskFull) ? code::kDiskFull : code::kUnavailable,
+                  std::format("can't store a file on three nodes ({})", last.cause),
+                  last.remedy.empty() ? "See 'shellcube status'." : last.remedy);
+    }
+    const auto arrival = replies.Next(PatienceFor(file, usual));
+    if (!arrival) {
+      const bool is_writing = own != nullptr && own->wait_for(0s) != std::future_status::ready;
+      // If none has finished, or substitutes are late too, more copies would only add to the load.
+      if (file.holders_size() == (is_writing ? 1 : 0) || !late.empty()) continue;
+      std::ranges::copy_if(chosen, std::back_inserter(late), [&](std::uint32_t node) {
+        return !std::ranges::contains(file.holders(), node);
+      });
+      chosen.assign(file.holders().begin(), file.holders().end());
+      continue;
+    }
+    std::erase(late, arrival->node);
+    std::erase(chosen, arrival->node);
     if (arrival->reply) {
       file.add_holders(arrival->node);
-    } else {
-      std::erase(chosen, arrival->node);
-      if (!last.Is(code::kDiskFull)) last = arrival->reply.error();
+      chosen.push_back(arrival->node);
+      if (usual == 0s) usual = Clock::now() - began;
+    } else if (!last.Is(code::kDiskFull)) {
+      last = arrival->reply.error();
     }
   }
+  for (const std::uint32_t node : late) NoteSlow(node);
   std::ranges::sort(*file.mutable_holders());
   return {};
+}
+
+std::set<std::uint32_t> Files::Slow() {
+  const std::scoped_lock lock(mutex_);
+  return slow_;
+}
+
+void Files::NoteSlow(std::uint32_t node) {
+  const std::scoped_lock lock(mutex_);
+  slow_.insert(node);
 }
 
 Result<pb::File> Files::Put(std::uint64_t change, const pb::Shard& shard, const Bytes& bytes,
@@ -155,12 +194,20 @@ Result<pb::File> Files::Put(std::uint64_t change, const pb::Shard& shard, const 
   const Sender send = [&](Replies<pb::Done>& replies, std::uint32_t node) {
     replies.Send(node, request, owned, TimeoutFor(file));
   };
-  if (local_ && std::ranges::contains(shard.homes(), local_->first)) {
+  if (local_ && std::ranges::contains(shard.homes(), local_->first) &&
+      !Slow().contains(local_->first)) {
+    const Clock::time_point began = Clock::now();
     std::future<Status> written = local_->second(request, owned);
     file.add_holders(local_->first);
-    SC_TRY(Spread(shard, file, send));
-    if (written.wait_for(TimeoutFor(file)) == std::future_status::ready && written.get())
+    SC_TRY(Spread(shard, file, send, &written));
+    const bool has_substitute = peers_.nodes().size() > kCopies;
+    const auto patience =
+        has_substitute ? PatienceFor(file, Clock::now() - began) : TimeoutFor(file);
+    if (written.wait_for(patience) != std::future_status::ready) {
+      NoteSlow(local_->first);
+    } else if (written.get()) {
       return file;
+    }
     file.mutable_holders()->erase(std::ranges::find(file.holders(), local_->first));
   }
   SC_TRY(Spread(shard, file, send));
@@ -265,6 +312,12 @@ Status Files::Copy(std::uint64_t change, const pb::ShardKey& shard, const pb::Fi
   const std::scoped_lock lock(mutex_);
   relayed_.insert(node);
   return {};
+}
+
+Status Files::CopyQuickly(std::uint64_t change, const pb::ShardKey& shard, const pb::File& file,
+                          NodeId to) {
+  return Ask<pb::Done>(peers_, std::to_underlying(to), CopyRequest(change, shard, file), {},
+                       PatienceFor(file, 0s));
 }
 
 bool Files::IsRelayed(std::uint32_t node) {

@@ -39,6 +39,24 @@ TEST_F(FilesTest, SubstitutesStandInForADeadAndAPausedHome) {
   EXPECT_TRUE(Put().error().Is(code::kUnavailable));
 }
 
+TEST_F(FilesTest, SubstitutesOvertakeHomesThatAnswerButNeverSync) {
+  const auto stall = [&](bool is_stalled) {
+    for (const int node : {0, 2}) {
+      cluster_[node].disks.is_stalled = is_stalled;
+      cluster_[node].disks.is_stalled.notify_all();
+    }
+  };
+  stall(true);
+  EXPECT_THAT(Put().value().holders(), ElementsAre(1, 3, 4));
+  // The writer remembers them, but comes back to them when it has no others.
+  stall(false);
+  bytes_ = Bytes::Own(std::string(1000, 'y'));
+  EXPECT_THAT(Put().value().holders(), ElementsAre(1, 3, 4));
+  cluster_[3].Kill();
+  cluster_[4].Kill();
+  EXPECT_THAT(Put().value().holders(), ElementsAre(0, 1, 2));
+}
+
 TEST_F(FilesTest, FullDisksAreNamed) {
   for (int node = 0; node < 3; ++node) {
     for (const char* disk : {"a", "b"}) cluster_[node].disks.Break(disk, code::kDiskFull);

@@ -88,6 +88,7 @@ class ForgetfulFileSystem : public FileSystem {
   }
 
   Status SyncFolder(const Path& folder) override {
+    is_stalled.wait(true);
     const auto lock = SC_TRY(Begin(folder));
     std::erase_if(unsynced_, [&](const Edit& edit) {
       const bool here = edit.from.parent_path() == folder || edit.to.parent_path() == folder;
@@ -112,6 +113,7 @@ class ForgetfulFileSystem : public FileSystem {
     return Bytes::Own(std::string(bytes));
   }
 
+  std::atomic<bool> is_stalled = false;  // Syncs wait until it is cleared, and notified.
   std::atomic<std::size_t> spilled_bytes = 0;
 
  private:
