@@ -207,14 +207,17 @@ Status Run(const Options& options) {
     const std::atomic<bool> cancelled = false;
     for (std::size_t i = 0; i < 2000; ++i) {
       const pb::Cuboid& cuboid = cuboids[i % cuboids.size()];
-      SC_TRY(query::Scanner(SC_TRY(query::PlanScan(cuboid)), 1 << 30).Scan(*slices[slice], cancelled));
+      SC_TRY(
+          query::Scanner(SC_TRY(query::PlanScan(cuboid)), 1 << 30).Scan(*slices[slice], cancelled));
     }
     return {};
   }));
-  std::println("{} queries, {} MB of lists", cuboids.size(), fragment::KeptLists::total_bytes() >> 20);
+  std::println("{} queries, {} MB of lists", cuboids.size(),
+               fragment::KeptLists::total_bytes() >> 20);
   if (options.itemise) return Itemise(slices, cuboids);
   pthread_setname_np(pthread_self(), "replay");  // So that a profile can leave out the above.
-  const std::size_t step = options.in_step ? std::min<std::size_t>(64, cuboids.size()) : cuboids.size();
+  const std::size_t step =
+      options.in_step ? std::min<std::size_t>(64, cuboids.size()) : cuboids.size();
   for (int i = 0; i < options.repeats; ++i) {
     for (std::size_t first = 0; first + step <= cuboids.size(); first += step) {
       std::fflush(stdout);

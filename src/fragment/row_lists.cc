@@ -95,8 +95,8 @@ bool KeptLists::MakeRoom(std::size_t bytes, Clock::time_point unused_since) {
   Pool& pool = ThePool();
   if (bytes > pool.limit) return false;
   while (pool.bytes > pool.limit - bytes) {
-    KeptLists* oldest = std::ranges::min(pool.members, {},
-                                         [](KeptLists* kept) { return kept->last_used_.load(); });
+    KeptLists* oldest =
+        std::ranges::min(pool.members, {}, [](KeptLists* kept) { return kept->last_used_.load(); });
     if (oldest->last_used_.load() >= unused_since) return false;
     oldest->Drop();
   }

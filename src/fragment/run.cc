@@ -166,7 +166,7 @@ Result<LevelView> Run::LevelAt(LevelPlace place) const {
     return Damaged("a code is too long");
   }
   LevelView view{.dimension = place.dimension,
-.storage = dimension.storage(),
+                 .storage = dimension.storage(),
                  .planes = {.stride = PlaneStride(dimension.stored())},
                  .common_code = dimension.common_code() >> (code_bits - level.bits()),
                  .labels = SC_TRY(Packed(level.labels())),
@@ -207,7 +207,8 @@ std::shared_ptr<const RowLists> Run::Lists(int dimension, std::size_t saving_ns)
   const pb::RunDimension& stored = directory_.dimensions(dimension);
   const std::size_t listed =
       stored.storage() == pb::RunDimension::UNCOMMON_ROWS ? stored.stored() : rows();
-  const std::size_t codes = std::size_t{1} << std::min(stored.levels().rbegin()->bits(), kMaxCodeBits);
+  const std::size_t codes = std::size_t{1}
+                            << std::min(stored.levels().rbegin()->bits(), kMaxCodeBits);
   if (kept.Reserve(saving_ns, kMakingNsARow * (rows() + codes),
                    sizeof(std::uint32_t) * (listed + codes))) {
     // Damage is reported by whoever reads those planes next.

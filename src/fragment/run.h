@@ -88,7 +88,8 @@ class Run {
   [[nodiscard]] Result<std::optional<SegmentsView>> Segments() const;
 
   // A dimension's lists by whole code, or null. They are made once the nanoseconds that callers
-  // hoped to save add up to what making them takes. They omit a code that has no bits in the planes.
+  // hoped to save add up to what making them takes. They omit a code that has no bits in the
+  // planes.
   [[nodiscard]] std::shared_ptr<const RowLists> Lists(int dimension, std::size_t saving_ns) const;
 
   [[nodiscard]] Result<Facts> Decode(std::size_t threads = 1) const;

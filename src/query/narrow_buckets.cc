@@ -43,7 +43,8 @@ std::vector<Question> QuestionsOfHaving(const pb::Cuboid& request, double rows_i
     const auto& ends = having.set().bounds();
     if (ends.empty() || having.set().has_null()) continue;
     for (const bool is_upper : {true, false}) {
-      const auto bound = BoundOn(request.aggregates(static_cast<int>(having.aggregate())), is_upper);
+      const auto bound =
+          BoundOn(request.aggregates(static_cast<int>(having.aggregate())), is_upper);
       const std::int64_t end = is_upper ? *ends.begin() : *ends.rbegin();
       using Limits = std::numeric_limits<std::int64_t>;
       if (!bound || end == (is_upper ? Limits::min() : Limits::max())) continue;
@@ -117,9 +118,9 @@ double BestScore(const Question& question, const Places& places, bool has_negati
     return kInfinity;
   }
   const Bound& bound = question.bound;
-  const States& states = table.aggregates[places.negatives && column(*places.negatives)[row]
-                                              ? *places.negatives
-                                              : places.total];
+  const States& states =
+      table.aggregates[places.negatives && column(*places.negatives)[row] ? *places.negatives
+                                                                          : places.total];
   if (states.column.nulls[row] != 0) {
     const bool may_be_negative = has_negatives && bound.total.function() == Aggregate::SUM;
     return may_be_negative && bound.is_upper ? 0 : -kInfinity;

@@ -55,8 +55,8 @@ Expr Where(const Aggregate& aggregate, Expr test) {
 }
 
 Expr GivesNoInput(const Aggregate& aggregate) {
-  const Expr gives = Where(aggregate, aggregate.args().empty() ? Node(Expr::AND, false)
-                                                               : IsNotNull(aggregate.args(0)));
+  const Expr gives = Where(
+      aggregate, aggregate.args().empty() ? Node(Expr::AND, false) : IsNotNull(aggregate.args(0)));
   return Node(Expr::NOT, false, {&gives});
 }
 
@@ -146,7 +146,8 @@ Result<std::vector<KeyValue>> ListValues(const Lowered& lowered, int halvings, c
     return std::pair(one.value.has_value() == order.nulls_first(),
                      order.descending() ? ~value : value);
   });
-  for (std::size_t i = 1; i < values.size(); ++i) values[i].rows_so_far += values[i - 1].rows_so_far;
+  for (std::size_t i = 1; i < values.size(); ++i)
+    values[i].rows_so_far += values[i - 1].rows_so_far;
   return values;
 }
 
@@ -196,7 +197,8 @@ Result<std::optional<Answer>> TryFirstValues(const Lowered& lowered, const pb::L
   const std::int64_t all_rows = values.empty() ? 0 : values.back().rows_so_far;
   if (all_rows < 2 * limit) return std::nullopt;
   const auto values_for = [&](std::int64_t rows) {
-    return 1 + (std::ranges::lower_bound(values, rows, {}, &KeyValue::rows_so_far) - values.begin());
+    return 1 +
+           (std::ranges::lower_bound(values, rows, {}, &KeyValue::rows_so_far) - values.begin());
   };
 
   std::int64_t count = values_for(std::max(limit, std::min(likely_rows, all_rows / 4)));

@@ -21,7 +21,8 @@ void AddHashesOf(Column column, int position, std::span<std::uint32_t> sums) {
 }
 
 // Buckets need only 16 bits of a hash, and the smaller table misses the cache less.
-std::vector<std::uint16_t> HashesByCode(const pb::Expr& arg, const fragment::LevelView& level, int position) {
+std::vector<std::uint16_t> HashesByCode(const pb::Expr& arg, const fragment::LevelView& level,
+                                        int position) {
   Column labels = level.labels.ToColumn();
   for (std::size_t member = 0; arg.op() == pb::Expr::LOOKUP && member < labels.size(); ++member) {
     const Value value = LookUp(arg.map(), labels[member]);

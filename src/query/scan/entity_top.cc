@@ -56,7 +56,8 @@ void CombineValues(const std::uint32_t* cell_of, std::span<const std::int64_t> v
 
 bool EntityTopPlan::Suits(const pb::Cuboid& cuboid) {
   const std::optional<Bound> bound = BoundOnTop(cuboid);
-  return bound && bound->is_upper && !bound->total.has_filter() && cuboid.grain() == pb::Cuboid::FACTS &&
+  return bound && bound->is_upper && !bound->total.has_filter() &&
+         cuboid.grain() == pb::Cuboid::FACTS &&
          std::ranges::any_of(cuboid.sets(0).keys(),
                              [&](int key) { return IsEntity(cuboid.keys(key)); });
 }

@@ -31,8 +31,8 @@ bool LevelKey::Bind(Source& source) {
   const RunColumn* column = source.Find(*leaf_);
   level_ = column != nullptr && column->level ? &*column->level : nullptr;
   if (level_ != nullptr) {
-    chosen_codes_ = column->chosen_codes.value_or(
-        fragment::CodeRange{.high = (1U << level_->planes.bits) - 1});
+    chosen_codes_ =
+        column->chosen_codes.value_or(fragment::CodeRange{.high = (1U << level_->planes.bits) - 1});
   }
   of_code_.clear();
   return level_ != nullptr;

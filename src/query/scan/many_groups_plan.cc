@@ -49,8 +49,7 @@ std::optional<ManyGroupsPlan> ManyGroupsPlan::For(const pb::Cuboid& cuboid,
     if (aggregate.function() != Aggregate::COUNT && plan.inputs[at].word == 0) {
       plan.inputs[at].word = plan.words++;
     }
-    plan.outputs.push_back(
-        {.kind = KindOf(aggregate), .input = at});
+    plan.outputs.push_back({.kind = KindOf(aggregate), .input = at});
   }
   if (plan.words > kMostWords) return std::nullopt;
   return plan;

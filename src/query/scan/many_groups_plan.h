@@ -17,7 +17,8 @@ namespace shellcube::query::scan {
 struct ManyGroupsPlan {
   // A whole slice may wait, however few its groups turn out to be.
   static constexpr std::size_t kMostWords = 8;
-  // A page has an array for each word. With a power of two, the queues' ends would share cache sets.
+  // A page has an array for each word. With a power of two, the queues' ends would share cache
+  // sets.
   static constexpr std::size_t kPageRows = 640;
 
   // What some aggregates read: the rows that pass a filter, and have a value if there is an `arg`.

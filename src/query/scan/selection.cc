@@ -85,8 +85,8 @@ Choice Selection::OwnersOf(const fragment::RankedBits& marks,
       return marks.OwnerOf((64 * block_.first_word) + row) - (64 * window.first_word);
     });
   } else {
-  fragment::Ranks(marks.words + block_.first_word, block_.words, rows.data(), rows.size(),
-                  window.skip - 1, owners);
+    fragment::Ranks(marks.words + block_.first_word, block_.words, rows.data(), rows.size(),
+                    window.skip - 1, owners);
   }
   block_.source.stats.bytes_read += 8 * block_.words;
   return {

@@ -86,7 +86,9 @@ class Selection {
   [[nodiscard]] Choice OwnersOf(const fragment::RankedBits& marks,
                                 std::span<const std::uint16_t> rows) const;
   // Whether a chosen row has an element in about every cache line of such an array.
-  [[nodiscard]] bool IsDense(std::size_t bits_each) const { return 8 * size() >= bits_each * block_.words; }
+  [[nodiscard]] bool IsDense(std::size_t bits_each) const {
+    return 8 * size() >= bits_each * block_.words;
+  }
   [[nodiscard]] bool IsWhole() const { return size() == 64 * block_.words; }
   [[nodiscard]] std::span<const std::uint16_t> Lacking(const Word* bits) const;
   void Decode(fragment::Planes planes, const Choice& choice, std::uint32_t* out) const;

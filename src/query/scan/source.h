@@ -40,7 +40,7 @@ struct RunColumn {
   std::optional<fragment::LevelView> level;
   std::optional<fragment::MeasureView> measure;
   std::optional<fragment::CodeRange> chosen_codes;  // Where the filter bounds the level's codes.
-  std::size_t rows_read = 0;  // As values rather than codes.
+  std::size_t rows_read = 0;                        // As values rather than codes.
   // For the level itself (null) and each look-up of it, the value of every code.
   std::map<const pb::Expr*, Column> by_code;
 };
