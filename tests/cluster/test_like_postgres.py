@@ -1,6 +1,7 @@
 """Random queries give the values, types and errors that an ordinary PostgreSQL table gives."""
 
 import os
+from contextlib import closing
 
 import pytest
 
@@ -21,6 +22,16 @@ AWKWARD_TABLES = {
 }
 
 
+def load(cluster, name, schema, files):
+    """Makes each file a batch. Gives a judge that holds the same rows."""
+    cluster.create(schema)
+    rows = DuckDbJudge(name, schema)
+    for file in sorted(files):
+        cluster.load(name, file.stem, file)
+        rows.add(file.stem, [file])
+    return rows
+
+
 @pytest.fixture(scope="module", params=["visits", *AWKWARD_TABLES])
 def table(shared_cluster, tmp_path_factory, request):
     """Its profile, a session on it, and a session on an ordinary table of the same rows."""
@@ -29,11 +40,7 @@ def table(shared_cluster, tmp_path_factory, request):
         schema, files = folder / "schema.toml", generate(folder, 4000, "--file-rows", 3000)
     else:
         schema, files = awkward.write(folder, name, *AWKWARD_TABLES[name])
-    shared_cluster.create(schema)
-    rows = DuckDbJudge(name, schema)
-    for file in sorted(files):
-        shared_cluster.load(name, file.stem, file)
-        rows.add(file.stem, [file])
+    rows = load(shared_cluster, name, schema, files)
     ours, ordinary = Session(shared_cluster.url()), Session(shared_cluster.url()).shadow(rows)
     yield Profile(schema, rows.database), ours, ordinary
     ours.close()
@@ -47,6 +54,34 @@ def test_answers_equal_an_ordinary_tables(table, form):
     queries = make_queries(profile, form, count, f"{SEED} {profile.name}", for_duckdb=False)
     assert queries or not profile.entity
     fail_on_any(queries, lambda query: fault_in(query, ours, ordinary))
+
+
+def test_answers_equal_an_ordinary_tables_as_facts_change(shared_cluster, tmp_path):
+    schema, files = awkward.write(tmp_path, "changing", "bigint", extreme=False)
+    rows = load(shared_cluster, "changing", schema, files)
+    profile = Profile(schema, rows.database)  # Filters also name members that have gone.
+
+    def compare(stage):
+        queries = [
+            query
+            for form, patterns in FORMS.items()
+            for query in make_queries(
+                profile, form, max(4, len(patterns)) * SCALE, f"{SEED} {stage}", for_duckdb=False
+            )
+        ]
+        with (
+            closing(Session(shared_cluster.url())) as ours,
+            closing(Session(shared_cluster.url()).shadow(rows)) as ordinary,
+        ):
+            fail_on_any(queries, lambda query: fault_in(query, ours, ordinary))
+
+    rows.withdraw("who", "who % 7 = 0", tmp_path / "withdrawn.txt")
+    shared_cluster.run("withdraw", "--table", "changing", "--file", tmp_path / "withdrawn.txt")
+    compare("withdrawal")
+
+    rows.retract(files[1].stem)
+    shared_cluster.run("retract", "--table", "changing", "--batch", files[1].stem)
+    compare("retraction")
 
 
 def test_the_comparison_notices_streaming_and_wrong_answers(table):

@@ -18,6 +18,7 @@ ROWS = 400_000 if CORES >= 8 else 150_000  # Enough for several fragments in a s
 SEED = os.environ.get("SHELLCUBE_QUERY_SEED", "1")
 SCALE = int(os.environ.get("SHELLCUBE_QUERY_SCALE", "1"))
 QUERIES_PER_FORM = {"history": 30, "nights": 24, "withdrawal": 9, "retraction": 9}
+QUERIES_PER_SLOW_FORM = {"long_numerics": 3}
 
 
 class Biobank:
@@ -51,16 +52,12 @@ class Biobank:
 
     def withdrawal(self):
         listing = self.folder / "withdrawn.txt"
-        chosen = "participant_id % 7 = 0"
-        self.judge.database.execute(
-            f"COPY (SELECT DISTINCT participant_id FROM visits WHERE {chosen}) TO '{listing}' "
-            f"(FORMAT csv, HEADER false); DELETE FROM visits WHERE {chosen}"
-        )
+        self.judge.withdraw("participant_id", "participant_id % 7 = 0", listing)
         self.cluster.run("withdraw", "--table", "visits", "--file", listing)
 
     def retraction(self):
         self.cluster.run("retract", "--table", "visits", "--batch", "night-3")
-        self.judge.database.execute("DELETE FROM visits WHERE batch = 'night-3'")
+        self.judge.retract("night-3")
 
 
 @pytest.fixture(scope="module")
@@ -80,9 +77,9 @@ def biobank(changing, request):
     return changing
 
 
-@pytest.mark.parametrize("form", [form for form in FORMS if form not in ("mode", "long_numerics")])
+@pytest.mark.parametrize("form", FORMS)
 def test_answers_equal_duckdbs(biobank, session, form):
-    count = QUERIES_PER_FORM[biobank.stage] * SCALE
+    count = QUERIES_PER_SLOW_FORM.get(form, QUERIES_PER_FORM[biobank.stage]) * SCALE
     queries = make_queries(biobank.profile, form, count, f"{SEED} {biobank.stage}")
     assert len(queries) == count
     fail_on_any(queries, lambda query: fault_in(query, session, biobank.judge))

@@ -12,6 +12,7 @@ class Query:
     setup: tuple[str, ...] = ()  # Makes temporary objects, in a transaction that is rolled back.
     ordered: bool = False  # Its ORDER BY leaves no ties.
     postgres_only: bool = False  # DuckDB lacks it, or means something else by it.
+    duckdb: str = ""  # The same question for DuckDB, where the text differs.
     streams: bool = False  # It asks for raw rows.
     arguments: str = ""  # If given, it is prepared, then executed with these.
     in_plan: str = ""
@@ -38,6 +39,16 @@ def _with_people(sql):
 
 def _by_key(*aggregates):
     return [f"SELECT {{coarse}}, {call} FROM {{table}} {{where}} GROUP BY 1" for call in aggregates]
+
+
+def _mode_of(column):
+    """Of equally common values, PostgreSQL gives the least and DuckDB's mode() the first read."""
+    (sql,) = _by_key(f"mode() WITHIN GROUP (ORDER BY {column})")
+    counts = (
+        f"SELECT {{coarse}} AS k, {column} AS v, count({column}) AS n "
+        "FROM {table} {where} GROUP BY 1, 2"
+    )
+    return Query(sql, duckdb=f"SELECT k, first(v ORDER BY n DESC, v) FROM ({counts}) GROUP BY 1")
 
 
 def _keyed_by(*keys):
@@ -236,18 +247,13 @@ WIDER = {
         *_filtered_by("{exact} - {exact2} > {n}", "{real} * {n} < {measure}"),
     ],
     "long_numerics": [
-        *map(
-            _postgres,
-            [
-                *_by_key(
-                    "round(sum(DISTINCT {exact}::numeric / 7), 9)",
-                    "sum(DISTINCT {exact} * 100000000000000000000), avg(DISTINCT {whole} * 1e19)",
-                ),
-                "SELECT sum(total), max(mean) FROM (SELECT sum({exact} * 1e19) AS total, "
-                "avg({exact}::numeric / nullif({whole}, 0)) AS mean FROM {table} {where} "
-                "GROUP BY {entity}) AS persons",
-            ],
-        )
+        *_by_key(
+            "round(sum(DISTINCT {exact}::numeric / 7), 9)",
+            "sum(DISTINCT {exact} * 100000000000000000000), avg(DISTINCT {whole} * 1e19)",
+        ),
+        "SELECT sum(total), max(mean) FROM (SELECT sum({exact} * 1e19) AS total, "
+        "avg({exact}::numeric / nullif({whole}, 0)) AS mean FROM {table} {where} "
+        "GROUP BY {entity}) AS persons",
     ],
     "measure_case": _by_key(
         "sum(CASE WHEN {condition} THEN {measure} ELSE 0 END)",
@@ -283,15 +289,7 @@ WIDER = {
             ),
         ),
     ],
-    "mode": [
-        *map(
-            _postgres,
-            _by_key(
-                "mode() WITHIN GROUP (ORDER BY {key})",
-                "mode() WITHIN GROUP (ORDER BY {measure})",
-            ),
-        )
-    ],
+    "mode": [_mode_of("{key}"), _mode_of("{measure}")],
     "moments": [
         *_by_key(
             "stddev({measure}), variance({measure2})",
@@ -432,7 +430,8 @@ def make_queries(profile, form, count, seed, for_duckdb=True):
             sql = pattern.sql.format_map(fields)
             setup = tuple(step.format_map(fields) for step in pattern.setup)
             arguments = pattern.arguments.format_map(fields)
+            duckdb = pattern.duckdb.format_map(fields)
         except UnsuitableError:
             continue
-        queries.append(replace(pattern, sql=sql, setup=setup, arguments=arguments))
+        queries.append(replace(pattern, sql=sql, setup=setup, arguments=arguments, duckdb=duckdb))
     return queries

@@ -42,11 +42,21 @@ class DuckDbJudge:
             [batch],
         )
 
+    def withdraw(self, entity, condition, listing):
+        """Drops the entities that meet the condition, and lists them in a file."""
+        self.database.execute(
+            f"COPY (SELECT DISTINCT {entity} FROM {self.table} WHERE {condition}) TO '{listing}' "
+            f"(FORMAT csv, HEADER false); DELETE FROM {self.table} WHERE {condition}"
+        )
+
+    def retract(self, batch):
+        self.database.execute(f"DELETE FROM {self.table} WHERE batch = ?", [batch])
+
     def ask(self, query):
         with self.database.cursor() as cursor:
             for step in query.setup:
                 cursor.execute(step)
-            return Answer(cursor.execute(_prepare(cursor, query)).fetchall())
+            return Answer(cursor.execute(query.duckdb or _prepare(cursor, query)).fetchall())
 
 
 def declaration(columns):

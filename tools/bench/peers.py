@@ -50,6 +50,10 @@ def sql_list(files: Sequence[Path]) -> str:
     return "[" + ", ".join("'" + str(file).replace("'", "''") + "'" for file in files) + "]"
 
 
+def duckdb_sql(statement: dict[str, Any]) -> str:
+    return str(statement["duckdb"] or statement["sql"])
+
+
 def open_duckdb(path: Path | str = ":memory:") -> duckdb.DuckDBPyConnection:
     """A database that reads SQL as PostgreSQL does, where a setting or macro can make it."""
     database = duckdb.connect(path, config={"storage_compatibility_version": "latest"})
@@ -115,7 +119,7 @@ class DuckDb:
     @contextmanager
     def connect(self, concurrency: int) -> Iterator[Execute]:
         with self.database.cursor() as cursor:
-            yield lambda statement: cursor.execute(statement["sql"]).to_arrow_table()
+            yield lambda statement: cursor.execute(duckdb_sql(statement)).to_arrow_table()
 
     def close(self) -> None:
         self.database.close()

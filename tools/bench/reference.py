@@ -11,7 +11,7 @@ from typing import Any
 import duckdb
 
 from bench.answers import Row, difference
-from bench.peers import DuckDb, open_duckdb, sql_list
+from bench.peers import DuckDb, duckdb_sql, open_duckdb, sql_list
 from bench.system import Observed
 
 SHOWN_FAULTS = 5
@@ -24,7 +24,7 @@ def _ask(
         with database.cursor() as cursor:
             for steps in workload["setup"].values():
                 for step in steps:
-                    cursor.execute(step["sql"])
+                    cursor.execute(duckdb_sql(step))
             share = questions[first :: DuckDb.concurrency]
             return {sql: list(cursor.execute(sql).fetchall()) for sql in share}
 
@@ -62,12 +62,12 @@ def check(
     `loaded`, if given, already holds the rows of `files`.
     """
     statements = workload["statements"]
-    questions = {statements[number]["sql"] for number, _ in observed.answers}
+    questions = {duckdb_sql(statements[number]) for number, _ in observed.answers}
     expected = _expected(workload, files, questions, loaded)
     wrong = {}
     for (number, digest), rows in observed.answers.items():
         statement = statements[number]
-        if fault := difference(rows, expected[statement["sql"]], statement["ordered"]):
+        if fault := difference(rows, expected[duckdb_sql(statement)], statement["ordered"]):
             wrong[number, digest] = fault
     faults = [(number, fault) for (number, _), fault in wrong.items()][:SHOWN_FAULTS]
     for number, fault in faults + list(observed.errors)[:SHOWN_FAULTS]:

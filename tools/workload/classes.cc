@@ -14,6 +14,7 @@ struct QueryClass {
   std::string_view name;
   Statements (*make)(Analyst&);
   double mixed_share = 0;  // Of the mixed workload's statements.
+  Statements (*setup)(Analyst&) = nullptr;
 };
 
 constexpr std::array kClasses = {
@@ -28,9 +29,14 @@ constexpr std::array kClasses = {
     QueryClass{"measure_expr", MeasureExpression},
     QueryClass{"statistics", Statistics},
     QueryClass{"window", Window},
-    QueryClass{"own_table", OwnTable},
+    QueryClass{.name = "own_table", .make = OwnTable, .setup = OwnTableSetup},
     QueryClass{"top_n", TopN},
     QueryClass{"drill_through", DrillThrough},
+    QueryClass{"nested_cohort", NestedCohort},
+    QueryClass{"mode", Mode},
+    QueryClass{.name = "view", .make = View, .setup = ViewSetup},
+    QueryClass{.name = "prepared", .make = Prepared, .setup = PreparedSetup},
+    QueryClass{"first_rows", FirstRows},
 };
 
 void AddClass(const QueryClass& query_class, Analyst& analyst, std::size_t statements,
@@ -71,8 +77,8 @@ Workload MakeWorkload(const generate::Batch& history, std::size_t mixed_statemen
     AddClass(query_class, analyst,
              1 + static_cast<std::size_t>(share * static_cast<double>(mixed_statements)), workload);
     if (query_class.mixed_share > 0) workload.mixed.emplace_back(query_class.name);
-    if (query_class.make == OwnTable) {
-      workload.setup[std::string(query_class.name)] = OwnTableSetup(analyst);
+    if (query_class.setup != nullptr) {
+      workload.setup[std::string(query_class.name)] = query_class.setup(analyst);
     }
   }
   return workload;

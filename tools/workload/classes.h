@@ -29,9 +29,16 @@ Statements Window(Analyst& analyst);
 Statements OwnTable(Analyst& analyst);
 Statements TopN(Analyst& analyst);
 Statements DrillThrough(Analyst& analyst);
+Statements NestedCohort(Analyst& analyst);
+Statements Mode(Analyst& analyst);
+Statements View(Analyst& analyst);
+Statements Prepared(Analyst& analyst);
+Statements FirstRows(Analyst& analyst);
 
-// Makes the temporary tables that OwnTable's statements read.
+// Each makes the temporary tables, views or prepared statements that its class uses.
 Statements OwnTableSetup(Analyst& analyst);
+Statements ViewSetup(Analyst& analyst);
+Statements PreparedSetup(Analyst& analyst);
 
 // Has about `mixed_statements` statements in the mixed workload, and a fiftieth as many in each
 // other class. Needs none of the table's files.

@@ -3,6 +3,7 @@
 #include <absl/strings/str_join.h>
 #include <absl/strings/str_replace.h>
 
+#include <array>
 #include <format>
 #include <set>
 
@@ -15,7 +16,7 @@ namespace {
 struct Pattern {
   std::string_view sql;
   std::string_view clickhouse = {};
-  bool ordered = false;
+  std::string_view duckdb = {};
 };
 
 // $key and $series are levels to group by, $fine a text level with many labels, $weak and $also
@@ -38,9 +39,28 @@ Statements Fill(Analyst& analyst, const std::vector<Pattern>& patterns) {
       {"$n", std::to_string(random.Between(2, 9))},
       {"$letter", std::string(1, "abcdefgh"[random.Below(8)])}};
   return {{.sql = absl::StrReplaceAll(pattern.sql, names),
-           .ordered = pattern.ordered,
-           .clickhouse = absl::StrReplaceAll(pattern.clickhouse, names)}};
+           .clickhouse = absl::StrReplaceAll(pattern.clickhouse, names),
+           .duckdb = absl::StrReplaceAll(pattern.duckdb, names)}};
 }
+
+// $1 is a member of one level, and $2 is a date.
+struct PreparedQuestion {
+  std::string_view name;
+  std::string_view dimension;
+  std::size_t depth = 0;
+  std::string_view sql;
+};
+
+constexpr std::array kPrepared = {
+    PreparedQuestion{"by_region", "diagnosis", 1,
+                     "SELECT region, count(*), count(DISTINCT participant_id) FROM visits "
+                     "WHERE diagnosis_block = $1 AND visit_date >= $2 GROUP BY 1"},
+    PreparedQuestion{"by_age", "drug", 0,
+                     "SELECT age_band, sex, count(DISTINCT participant_id), avg(duration_min) "
+                     "FROM visits WHERE drug_class = $1 AND visit_date < $2 GROUP BY 1, 2"},
+    PreparedQuestion{"by_month", "geography", 1,
+                     "SELECT visit_month, count(*), sum(cost) FROM visits "
+                     "WHERE clinic = $1 AND visit_date >= $2 GROUP BY 1"}};
 
 }  // namespace
 
@@ -188,6 +208,85 @@ Statements DrillThrough(Analyst& analyst) {
                   "duration_min FROM visits" +
                   Where(analyst.NarrowCell()) + " ORDER BY 1, 2, 3, 4, 5, 6, 7 LIMIT 100",
            .ordered = true}};
+}
+
+Statements NestedCohort(Analyst& analyst) {
+  return Fill(
+      analyst,
+      {{"SELECT count(*) FROM (SELECT participant_id FROM visits WHERE $a UNION DISTINCT "
+        "SELECT participant_id FROM visits WHERE $b AND $weak) AS cohort"},
+       {"WITH cohort AS (SELECT participant_id FROM visits WHERE $a UNION DISTINCT "
+        "SELECT participant_id FROM visits WHERE $b) SELECT $key, count(DISTINCT participant_id), "
+        "avg($x) FROM visits WHERE $weak AND participant_id IN (SELECT participant_id FROM cohort) "
+        "GROUP BY 1"},
+       {"SELECT $key, count(DISTINCT participant_id), count(*) FROM visits WHERE $weak AND "
+        "participant_id IN (SELECT participant_id FROM visits WHERE $a AND "
+        "participant_id IN (SELECT participant_id FROM visits WHERE $b)) GROUP BY 1"},
+       {"SELECT $series, count(DISTINCT participant_id) FROM visits WHERE $weak AND "
+        "participant_id IN (SELECT participant_id FROM visits GROUP BY participant_id "
+        "HAVING max(CASE WHEN $a THEN 1 ELSE 0 END) = 1 AND "
+        "max(CASE WHEN $b THEN 1 ELSE 0 END) = 0) GROUP BY 1"}});
+}
+
+// The peers count each value and keep the least of the commonest. ClickHouse has no exact mode.
+// DuckDB's breaks ties by row order, and is no faster than this.
+Statements Mode(Analyst& analyst) {
+  static const std::vector<std::string> kColumns = {"$fine", "diagnosis_code", "duration_min",
+                                                    "$x"};
+  const std::string& column = analyst.random().Pick(kColumns);
+  const std::string counts = std::format(
+      "FROM (SELECT $key AS k, {0} AS v, count({0}) AS n FROM visits WHERE $weak GROUP BY 1, 2) "
+      "AS counts GROUP BY 1",
+      column);
+  return Fill(
+      analyst,
+      {{std::format("SELECT $key, mode() WITHIN GROUP (ORDER BY {}) FROM visits WHERE $weak "
+                    "GROUP BY 1",
+                    column),
+        "SELECT k, argMin(v, (-n, v)) " + counts, "SELECT k, arg_min(v, (-n, v)) " + counts}});
+}
+
+Statements View(Analyst& analyst) {
+  return Fill(analyst,
+              {{"SELECT $key, count(DISTINCT participant_id), avg($x) FROM over_forty WHERE $weak "
+                "GROUP BY 1"},
+               {"SELECT $key, count(*), sum(unpaid) FROM billed WHERE $weak GROUP BY 1"},
+               {"SELECT $series, count(DISTINCT participant_id) FROM over_forty WHERE $weak AND "
+                "participant_id IN (SELECT participant_id FROM billed WHERE $a) GROUP BY 1"}});
+}
+
+Statements ViewSetup(Analyst& /*analyst*/) {
+  return {{"CREATE TEMPORARY VIEW over_forty AS SELECT * FROM visits WHERE age_years > 40"},
+          {"CREATE TEMPORARY VIEW billed AS SELECT *, cost - reimbursed AS unpaid FROM over_forty "
+           "WHERE cost > 0"}};
+}
+
+// ClickHouse can't prepare a statement, so it gets the text with the arguments in place.
+Statements Prepared(Analyst& analyst) {
+  const PreparedQuestion& question = kPrepared[analyst.random().Below(kPrepared.size())];
+  const std::string member =
+      analyst.Codes(Analyst::Named(question.dimension), question.depth, 1)[0];
+  const std::string date = analyst.Codes(Analyst::Named("time"), 2, 1)[0];
+  return {{.sql = std::format("EXECUTE {}({}, {})", question.name, member, date),
+           .clickhouse = absl::StrReplaceAll(question.sql, {{"$1", member}, {"$2", date}})}};
+}
+
+Statements PreparedSetup(Analyst& /*analyst*/) {
+  Statements steps;
+  for (const PreparedQuestion& question : kPrepared) {
+    steps.push_back({.sql = std::format("PREPARE {} AS {}", question.name, question.sql),
+                     .clickhouse = "SELECT 1"});
+  }
+  return steps;
+}
+
+// Any rows would be a right answer, so they are counted to give one that can be checked.
+Statements FirstRows(Analyst& analyst) {
+  return Fill(
+      analyst,
+      {{"SELECT count(participant_id), count(visit_date), count($x) FROM (SELECT participant_id, "
+        "visit_date, $x FROM visits WHERE $weak AND $also AND $x IS NOT NULL LIMIT $n00) AS "
+        "shown"}});
 }
 
 }  // namespace shellcube::workload

@@ -12,9 +12,10 @@ namespace shellcube::workload {
 inline constexpr int kFormat = 1;
 
 struct Statement {
-  std::string sql;         // For PostgreSQL and DuckDB.
+  std::string sql;         // For PostgreSQL, and for a peer that has no text of its own.
   bool ordered = false;    // Its ORDER BY leaves no ties, so the order of its rows can be checked.
   std::string clickhouse;  // The same question for ClickHouse, where the text differs.
+  std::string duckdb;      // Likewise.
   // If not empty: `partial` runs on each part of a table that is cut by participant, and `merge`
   // makes the answer from the table `partials` of their rows.
   std::string partial;
@@ -36,7 +37,8 @@ struct Workload {
   std::map<std::string, std::vector<Statement>> setup;  // By class; run once on each connection.
 };
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Statement, sql, ordered, clickhouse, partial, merge)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Statement, sql, ordered, clickhouse, duckdb,
+                                                partial, merge)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Session, query_class, weight, statements)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Workload, format, mixed, statements, sessions, setup)
 
