@@ -1,5 +1,6 @@
 """What each epoch should hold, from the acknowledgements, and its answers, from DuckDB."""
 
+import re
 from collections.abc import Iterator
 from dataclasses import dataclass, field
 
@@ -9,6 +10,9 @@ from history import workload
 from history.record import Attempt, Record, Rows
 
 NEVER = 2**62
+# PostgreSQL's mode is the least of the commonest values, and DuckDB's is any of them.
+_MODE = re.compile(r"mode\(\) WITHIN GROUP \(ORDER BY (\w+)\)")
+_LEAST_MODE = r"list_min([(-e.value::int8, e.key) FOR e IN map_entries(histogram(\1))])[2]"
 
 
 @dataclass
@@ -95,7 +99,8 @@ class Oracle:
             f"{table} AS (FROM all_{table} WHERE born <= {epoch} AND {epoch} < died)"
             for table in workload.TABLES
         )
-        rows = self._database.cursor().execute(f"WITH {tables} {question}").fetchall()
+        sql = f"WITH {tables} {_MODE.sub(_LEAST_MODE, question)}"
+        rows = self._database.cursor().execute(sql).fetchall()
         return sorted(([_spell(cell) for cell in row] for row in rows), key=str)
 
 

@@ -30,6 +30,13 @@ _FORMS = [
     "SELECT count(DISTINCT site) AS a, min(site) AS b, max(site) AS c FROM {}",
     "SELECT site, count(*) AS a FROM {} GROUP BY 1 ORDER BY 1 DESC LIMIT 4",
     "SELECT person, n FROM {} WHERE n < 10000 ORDER BY n DESC, person LIMIT 3",
+    "SELECT region, percentile_disc(0.5) WITHIN GROUP (ORDER BY cost) AS a, "
+    "percentile_cont(0.25) WITHIN GROUP (ORDER BY reading) AS b FROM {} GROUP BY 1",
+    "SELECT sex, mode() WITHIN GROUP (ORDER BY reading) AS a, count(DISTINCT cost) AS b, "
+    "sum(DISTINCT n) AS c FROM {} GROUP BY 1",
+    "SELECT person, sum(n) AS a FROM {} GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT 4",
+    "SELECT site, compound, sum(n) AS a FROM {} GROUP BY 1, 2 "
+    "HAVING count(*) > 1 ORDER BY 3, 1, 2 LIMIT 4",
 ]
 QUESTIONS = [form.format(table) for table in TABLES for form in _FORMS] + [
     "SELECT (SELECT sum(n) FROM {}) AS a, (SELECT count(DISTINCT person) FROM {}) AS b".format(
