@@ -45,7 +45,7 @@ looked at had 104 and 171 descriptors in the cluster of 1,000.
 
 ### On separate machines
 
-250 closed-loop clients, four gateways of four cores, and the machines of `docs/scale.md`:
+250 closed-loop clients, four gateways of four cores, and the 106 machines of [scale.md](scale.md):
 
 | Nodes | Facts | Queries a second: flat | Tree | p99, ms: flat | Tree | Coordinator's CPU a query, ms: flat | Tree |
 |---|---|---|---|---|---|---|---|
@@ -58,7 +58,9 @@ Where scans fill the nodes, flat wins if the gateways have cores to spare. My fi
 tree's hedges, 0.3 a query against none. But that is 0.3 of some 150 requests, and a simulation
 gave the same loss from uneven queues alone. The prices were retuned for that before the row for 400, where flat still wins by 7%.
 Where scans are short, the gateways are the limit and the tree wins outright: flat kept them 73% busy
-and the nodes 29%. So the tree stays the default from 100 nodes.
+and the nodes 29%. So no number of nodes makes the right default, and
+gateways now choose by the queues ([tree-or-flat.md](tree-or-flat.md)). On 400 separate machines they chose flat, for 306 queries a second against the
+tree's 276, and at 1,000 nodes the tree, for 425 against 308.
 
 ## Merging in partitions
 
