@@ -41,9 +41,30 @@ paging trials, which were off.
 | | a165605 | 1,465; 1,593; 1,539 | 246; 234; 230 | 4.4; 3.9; 3.8 |
 | Seed 127 | ac27bf8 | 1,572; 1,636; 1,451 | 234; 231; 246 | 4.5; 4.2; 4.5 |
 | | b6b3160 | 1,791; 1,919; 1,750 | 205; 192; 209 | 4.7; 3.6; 4.1 |
+| | ClickHouse | 85.5; 76.9 | 3,856; 4,369 | 10.1; 9.9 |
 
 On 30 million rows, version 0.1.0 served 556 a second (18.7 times ClickHouse), and `statistics` 150
 (3.3x). In another sitting on the same seed, ac27bf8 served 721 and 341, with ClickHouse unchanged.
+
+Setting the worst run against ClickHouse's best, ac27bf8 was 17.4x on seed 113, and b6b3160 20.5x on seed 127.
+
+## With row lists
+
+On a Zen 3 with seed 137, in three rounds:
+
+| Commit | Queries a second | p99, ms | Load, s |
+|---|---|---|---|
+| 46a3c7a | 1,575; 1,722; 1,946 | 225; 201; 177 | 4.0; 4.0; 3.9 |
+| 198edff | 1,669; 2,123; 1,993 | 213; 169; 180 | 4.4; 3.6; 3.6 |
+| ClickHouse | 68.9; 86.8; 81.3 | 5,099; 4,008; 4,267 | 10.8; 10.3; 10.4 |
+
+198edff was ahead in each round, by 6%, 23% and 2%, but the medians differ by less than 46a3c7a's range.
+The headline fell from 20.5x to 19.2x, while the gain by medians was 24.5x. The first round was about a
+fifth slower than the second for both 198edff and ClickHouse, and the headline sets our first against its second.
+
+The classes ran in that first round only. With 250 clients, `ad_hoc` served 1,323 a second, where ac27bf8
+had served 1,586 to 2,068 on another seed. No other class fell below its range of then. ClickHouse's
+`ad_hoc` was slow too, and we didn't separate the seed, the host and the code.
 
 ## The machine had no AVX-512
 
