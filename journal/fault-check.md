@@ -88,3 +88,27 @@ Again no answer was wrong, partial or stale, and no batch was lost. What one mac
 | In 304, no change was acknowledged for 112 s, and then for 107 | A full disk aimed at a gateway had stopped the catalog member beside it, which refused connections from then on, and the injector restarted only its own target. With two more under faults there was rarely a quorum. So that stretch tested little of the loads. The injector now restarts both, which has been tried only on one machine |
 
 Seed 301 was not repeated on the fixed build. Seed 304 has the same kinds of fault, with a gateway's clock a day ahead.
+
+## The check of 0.2.0
+
+Percentiles, `mode`, `DISTINCT` and top-N had new paths through the nodes, and the checker asked for almost none of them. It has four more forms now.
+DuckDB's `mode` may be any of the commonest values, so the oracle works out the least from a histogram. Choosing a column with no ties
+would have been simpler, but a mode that wins by far survives a slice counted twice.
+
+| Seed | Build | Machines | Faults | Answers checked | Violations |
+|---|---|---|---|---|---|
+| 711 | 6b19ffd | 1 | 76 | 38,208 | none |
+| 712 | 6b19ffd | 13 | 260 | 306,277 | none |
+| 707 | 6b19ffd | 412, with 1,000 nodes | 101 | 29,436 | none |
+| 713 | 198edff | 13 | 434 | 599,681 | none |
+| 714 | 198edff | 1 | 126 | 111,978 | none |
+
+Each seed ran once.
+
+- **These runs missed a defect that the one-minute run in CI caught.** Loads stalled behind a node whose syncs took 2 s, in the code of 6b19ffd.
+  On separate machines a fault lasts 20 s at most, and a stall counts from 90 s, so `disturb` can never show one. `run` holds a fault until
+  three batches commit. Seed 713 therefore had two disks throttled for 108 s from outside, on the fixed build, and ten batches committed.
+- **A client of a gateway that loses power hears nothing.** 96 statements of seed 713 waited out their 120 s. The cuts drop connections without
+  closing them, and this client sends no keepalives, so those are taken to be such waits. All fell outside the times in which their gateway had to answer.
+- **What it still can't see.** The tables are too small for merging in shares, for sampled percentiles or for a top-N of several scans. It takes `status`'s word for a purge.
+  It never upgrades a member.
