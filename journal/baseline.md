@@ -76,6 +76,6 @@ Zen 3, those two runs gave 1,462 and 1,690. The kernels had been tuned on AVX-51
 Tuning the AVX2 ones gave the step from ac27bf8 to b6b3160. Record the processor's flags with every figure.
 
 On Zen 5, commit 7897263 served 2,845, 2,965 and 2,930 a second on seed 211, and 2,278 to 2,690 when held to AVX2. Commit 198edff
-served 2,712 to 2,791 on seed 227, in a later sitting, where ClickHouse had also fallen from 111 or more to 106 or less. The two were
+served 2,667 to 2,791 on seed 227, in a later sitting, where ClickHouse had also fallen from 111 or more to 106 or less. The two were
 alternated there only beside a fault test, where they were level: 2,205, 2,430 and 2,227 for 46a3c7a against 2,110, 2,474 and 2,259. So the 7% that
 row lists and their kin gain in a replay on AVX-512 has not been shown through SQL.

@@ -44,7 +44,8 @@ Two other changes came with it. A drill-down names a member at each level, and t
 the same dimension needs only the last few bits of its codes: codes within a range of 2^k differ in their last k.
 Without that, the key would read the planes that the lists had just avoided.
 
-`experiments/scan_replay`, in step, on a machine at a load of 80 to 120. Times are against the build before:
+`experiments/scan_replay`, in step, on a machine at a load of 80 to 120. The statements were recorded against an earlier load of the
+same facts. Times are against the build before:
 
 | Share of rows chosen | Joined conditions, short keys | And lists | The same on AVX2, against AVX2 |
 |---|---|---|---|
