@@ -2,21 +2,15 @@
 partitions need, and runs in a process of its own, since it has its own network.
 """
 
-import os
-import subprocess
-import sys
-from pathlib import Path
 from types import SimpleNamespace
 
-import pytest
 from test_controller import assert_right, wait_until_settled
 from test_query_path import loaded
 
 from harness import BIN, Cluster
 from history.faults import _cut, mark_connections
-from history.lab import Lab, enter_namespaces
-
-NOT_ISOLATED = 77
+from history.lab import Lab
+from own_network import run_scenario, run_script
 
 
 def load_beside_two_cut_off_nodes(folder):
@@ -40,17 +34,8 @@ def load_beside_two_cut_off_nodes(folder):
 
 
 def test_loads_go_on_beside_two_nodes_that_are_cut_off_from_the_others(tmp_path):
-    done = subprocess.run(
-        [sys.executable, __file__, tmp_path],
-        env=os.environ | {"PYTHONPATH": os.pathsep.join(sys.path)},
-        check=False,
-    )
-    if done.returncode == NOT_ISOLATED:
-        pytest.skip("partitions need root, nftables and iproute2")
-    assert done.returncode == 0
+    assert run_script(__file__, tmp_path) == 0
 
 
 if __name__ == "__main__":
-    if not enter_namespaces():
-        sys.exit(NOT_ISOLATED)
-    load_beside_two_cut_off_nodes(Path(sys.argv[1]))
+    run_scenario(load_beside_two_cut_off_nodes)

@@ -2,18 +2,14 @@
 a process of its own, since it has its own network.
 """
 
-import os
 import subprocess
-import sys
-from pathlib import Path
 
-import pytest
-from test_half_connected import NOT_ISOLATED
 from test_load_faults import acknowledged, start_part, write_parts
 
 from harness import BIN, Cluster
 from history.faults import _add_rules, _nft
-from history.lab import Lab, enter_namespaces, group_of
+from history.lab import Lab, group_of
+from own_network import run_scenario, run_script
 from typed_table import TypedTable
 
 
@@ -39,14 +35,8 @@ def load_with_a_part_cut_off(folder):
 
 
 def test_a_part_with_bad_links_tries_again_alone(tmp_path):
-    environment = os.environ | {"PYTHONPATH": os.pathsep.join(sys.path)}
-    done = subprocess.run([sys.executable, __file__, tmp_path], env=environment, check=False)
-    if done.returncode == NOT_ISOLATED:
-        pytest.skip("partitions need root, nftables and iproute2")
-    assert done.returncode == 0
+    assert run_script(__file__, tmp_path) == 0
 
 
 if __name__ == "__main__":
-    if not enter_namespaces():
-        sys.exit(NOT_ISOLATED)
-    load_with_a_part_cut_off(Path(sys.argv[1]))
+    run_scenario(load_with_a_part_cut_off)

@@ -1,0 +1,30 @@
+"""Runs a scenario in a process of its own, with a network that it may cut.
+
+A test calls `run_script` on its own file, which as a script calls `run_scenario`.
+"""
+
+import os
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+from history.lab import enter_namespaces
+
+NOT_ISOLATED = 77
+
+
+def run_script(script, folder):
+    """Gives the exit code, or skips the test on a machine that can't partition."""
+    environment = os.environ | {"PYTHONPATH": os.pathsep.join(sys.path)}
+    done = subprocess.run([sys.executable, script, folder], env=environment, check=False)
+    if done.returncode == NOT_ISOLATED:
+        pytest.skip("partitions need root, nftables and iproute2")
+    return done.returncode
+
+
+def run_scenario(scenario):
+    if not enter_namespaces():
+        sys.exit(NOT_ISOLATED)
+    scenario(Path(sys.argv[1]))
