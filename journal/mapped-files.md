@@ -32,7 +32,7 @@ every disk remove all three copies, so it is set aside only if its hash is wrong
 
 A lease does not cover a device that returns other bytes, with no error, for a page that was evicted.
 For that, sections are verified again once a scan of their shard has read from a disk
-(`src/node/reread_guard.h`). The scrub uses `O_DIRECT`, since one through the cache would only verify
+(`src/node/storage/reread_guard.h`). The scrub uses `O_DIRECT`, since one through the cache would only verify
 the cache.
 
 ## Data larger than memory

@@ -80,7 +80,7 @@ exchange by hierarchy; real disks; and any placement but ours on real machines.
 about as much as scanning many slices, so few nodes should be able to cover a table. But when a node is
 down its work must spread, since every query waits for the busiest node.
 
-All three are built: chained in `src/cluster/placement.cc`, the others in `experiments/placement/`.
+All three are built: chained in `src/cluster/placement/placement.cc`, the others in `experiments/placement/`.
 `experiments/placement/compare.cc` feeds each to the real repair planner and the gateway's real choice of
 replicas (a greedy cover for scattered, whose neighbours share nothing). The nodes are *simulated*: one
 core each, first come first served, 250 closed-loop clients. Throughput is the share of all cores spent

@@ -1,12 +1,12 @@
-#include "query/partitioned_merge.h"
+#include "query/merge/partitioned_merge.h"
 
 #include <algorithm>
 #include <iterator>
 
 #include "base/bytes.h"
 #include "base/parallel.h"
-#include "query/grouping.h"
-#include "query/states.h"
+#include "query/aggregate/states.h"
+#include "query/merge/grouping.h"
 
 namespace shellcube::query {
 namespace {

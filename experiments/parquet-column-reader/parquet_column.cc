@@ -1,4 +1,4 @@
-#include "load/parquet_column.h"
+#include "load/parquet/parquet_column.h"
 
 #include <absl/container/flat_hash_map.h>
 #include <parquet/column_page.h>

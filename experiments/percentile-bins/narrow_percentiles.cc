@@ -2,14 +2,14 @@
 // in the bins that it falls in. Any value of another bin can stand for all of that bin's.
 #include <algorithm>
 
-#include "query/building.h"
-#include "query/expression.h"
-#include "query/finish.h"
-#include "query/grouping.h"
-#include "query/narrowing.h"
-#include "query/scalar_operators.h"
-#include "query/states.h"
-#include "query/value_aggregates.h"
+#include "query/aggregate/states.h"
+#include "query/aggregate/value_aggregates.h"
+#include "query/cuboid/building.h"
+#include "query/expression/expression.h"
+#include "query/expression/scalar_operators.h"
+#include "query/merge/finish.h"
+#include "query/merge/grouping.h"
+#include "query/plan/narrowing.h"
 
 namespace shellcube::query {
 namespace {

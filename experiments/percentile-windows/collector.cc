@@ -1,4 +1,4 @@
-#include "query/scan/collector.h"
+#include "query/scan/accumulate/collector.h"
 
 #include <algorithm>
 #include <functional>
@@ -6,7 +6,7 @@
 #include <numeric>
 #include <ranges>
 
-#include "query/vector_kernels.h"
+#include "query/expression/vector_kernels.h"
 
 namespace shellcube::query::scan {
 namespace {

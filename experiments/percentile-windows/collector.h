@@ -6,9 +6,9 @@
 #include <vector>
 
 #include "proto/cuboid.pb.h"
-#include "query/scan/group_queues.h"
-#include "query/scan/grouper.h"
-#include "query/value_bag.h"
+#include "query/aggregate/value_bag.h"
+#include "query/scan/group/group_queues.h"
+#include "query/scan/group/grouper.h"
 
 namespace shellcube::query::scan {
 

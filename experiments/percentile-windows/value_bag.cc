@@ -1,4 +1,4 @@
-#include "query/value_bag.h"
+#include "query/aggregate/value_bag.h"
 
 #include <hwy/contrib/sort/vqsort.h>
 

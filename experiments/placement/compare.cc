@@ -7,10 +7,10 @@
 #include <set>
 
 #include "base/file_digest.h"
-#include "cluster/bootstrap.h"
+#include "cluster/catalog/bootstrap.h"
 #include "cluster/gather/replica_choice.h"
 #include "cluster/gather/routes.h"
-#include "cluster/placement.h"
+#include "cluster/placement/placement.h"
 #include "controller/copy_plan.h"
 #include "placements.h"
 

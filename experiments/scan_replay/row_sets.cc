@@ -9,7 +9,7 @@
 #include <print>
 #include <roaring/roaring.hh>
 
-#include "query/expression.h"
+#include "query/expression/expression.h"
 #include "query/scanner.h"
 #include "recorded.h"
 

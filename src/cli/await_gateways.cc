@@ -6,8 +6,8 @@
 #include <thread>
 
 #include "base/parallel.h"
-#include "cluster/health_endpoint.h"
-#include "cluster/users.h"
+#include "cluster/catalog/users.h"
+#include "cluster/runtime/health_endpoint.h"
 #include "proto/access.pb.h"
 #include "proto/node.pb.h"
 

@@ -6,7 +6,7 @@
 
 #include "base/error.h"
 #include "cluster/cluster.h"
-#include "cluster/config.h"
+#include "cluster/runtime/config.h"
 
 namespace shellcube::cli {
 

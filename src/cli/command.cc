@@ -11,7 +11,7 @@
 
 #include "base/file.h"
 #include "cli/audit.h"
-#include "cluster/process.h"
+#include "cluster/runtime/process.h"
 
 namespace shellcube::cli {
 namespace {

@@ -16,7 +16,7 @@
 #include <vector>
 
 #include "base/error.h"
-#include "cluster/config.h"
+#include "cluster/runtime/config.h"
 
 namespace shellcube::cli {
 

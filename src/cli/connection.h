@@ -4,7 +4,7 @@
 
 #include "base/error.h"
 #include "cluster/cluster.h"
-#include "cluster/config.h"
+#include "cluster/runtime/config.h"
 
 namespace shellcube::cli {
 

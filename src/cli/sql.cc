@@ -4,8 +4,8 @@
 #include <format>
 
 #include "cli/command.h"
-#include "cli/members.h"
-#include "cluster/process.h"
+#include "cli/members/members.h"
+#include "cluster/runtime/process.h"
 
 namespace shellcube::cli {
 namespace {

@@ -13,7 +13,7 @@
 #include "cli/await_gateways.h"
 #include "cli/command.h"
 #include "cli/connection.h"
-#include "cluster/users.h"
+#include "cluster/catalog/users.h"
 #include "net/certificates.h"
 #include "schema/schema.h"
 

@@ -1,6 +1,6 @@
 shellcube_library(cluster sc_net sc_cube CURL::libcurl nlohmann_json::nlohmann_json prometheus-cpp::core CLI11::CLI11
                   absl::failure_signal_handler absl::symbolize)
 cmake_path(GET OPENSSL_INCLUDE_DIR PARENT_PATH environment)
-set_source_files_properties(process.cc PROPERTIES
+set_source_files_properties(runtime/process.cc PROPERTIES
                             COMPILE_DEFINITIONS SHELLCUBE_BUILD_ENVIRONMENT="${environment}")
 target_compile_definitions(sc_cluster PUBLIC SHELLCUBE_VERSION="${PROJECT_VERSION}")

@@ -9,14 +9,14 @@
 #include <utility>
 #include <vector>
 
-#include "cluster/bootstrap.h"
-#include "cluster/bystanders.h"
-#include "cluster/commit_rules.h"
-#include "cluster/etcd.h"
-#include "cluster/records.h"
+#include "cluster/catalog/bootstrap.h"
+#include "cluster/catalog/commit_rules.h"
+#include "cluster/catalog/etcd.h"
+#include "cluster/catalog/records.h"
 #include "cluster/snapshots.h"
 #include "cluster/waiting.h"
-#include "cluster/witness_client.h"
+#include "cluster/witness/bystanders.h"
+#include "cluster/witness/witness_client.h"
 
 namespace shellcube::cluster {
 namespace {

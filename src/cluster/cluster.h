@@ -6,8 +6,8 @@
 #include <memory>
 
 #include "base/error.h"
-#include "cluster/catalog.h"
-#include "cluster/config.h"
+#include "cluster/catalog/catalog.h"
+#include "cluster/runtime/config.h"
 #include "cluster/snapshot.h"
 #include "net/rpc.h"
 #include "proto/control.pb.h"
@@ -47,7 +47,7 @@ class Cluster {
   // Returns once a majority of witnesses have `root` or a later one. Change::Commit does this. A
   // command that finds its work already committed must do so too, before it reports success.
   // code::kConflict if the catalog has lost `root` meanwhile. Requires: `root` was committed.
-  // With `announce`, it then tells the other nodes too: see cluster/bystanders.h.
+  // With `announce`, it then tells the other nodes too: see cluster/witness/bystanders.h.
   Status Publish(const pb::Root& root, bool announce = true);
 
   // From the elected controller or, without one, from any. It works while the catalog is down.

@@ -2,7 +2,7 @@
 
 #include <utility>
 
-#include "cluster/records.h"
+#include "cluster/catalog/records.h"
 
 namespace shellcube::cluster {
 namespace {

@@ -8,8 +8,8 @@
 #include <string>
 
 #include "base/error.h"
-#include "cluster/catalog.h"
-#include "cluster/lease.h"
+#include "cluster/catalog/catalog.h"
+#include "cluster/catalog/lease.h"
 #include "cluster/snapshot.h"
 #include "net/rpc.h"
 

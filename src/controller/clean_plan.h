@@ -4,7 +4,7 @@
 #include <cstdint>
 #include <span>
 
-#include "cluster/records.h"
+#include "cluster/catalog/records.h"
 #include "controller/liveness.h"
 #include "proto/node.pb.h"
 

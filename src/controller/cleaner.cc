@@ -5,7 +5,7 @@
 #include <string>
 #include <vector>
 
-#include "cluster/ask_all.h"
+#include "cluster/transfer/ask_all.h"
 #include "cluster/waiting.h"
 #include "controller/clean_plan.h"
 #include "controller/duty.h"

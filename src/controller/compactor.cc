@@ -3,8 +3,8 @@
 #include <algorithm>
 #include <vector>
 
-#include "cluster/build.h"
-#include "cluster/relayout.h"
+#include "cluster/transfer/build.h"
+#include "cluster/transfer/relayout.h"
 #include "cluster/waiting.h"
 #include "controller/copy_plan.h"
 #include "controller/duty.h"

@@ -9,9 +9,9 @@
 #include <utility>
 #include <vector>
 
-#include "cluster/metrics.h"
+#include "cluster/runtime/metrics.h"
 #include "cluster/waiting.h"
-#include "cluster/witness_client.h"
+#include "cluster/witness/witness_client.h"
 #include "controller/duty.h"
 #include "controller/health.h"
 

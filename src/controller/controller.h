@@ -4,7 +4,7 @@
 #include <memory>
 #include <string>
 
-#include "cluster/config.h"
+#include "cluster/runtime/config.h"
 #include "net/rpc.h"
 
 namespace shellcube::controller {

@@ -7,9 +7,9 @@
 #include <tuple>
 
 #include "base/file_digest.h"
-#include "cluster/files.h"
-#include "cluster/holders.h"
+#include "cluster/placement/holders.h"
 #include "cluster/snapshot.h"
+#include "cluster/transfer/files.h"
 
 namespace shellcube::controller {
 namespace {

@@ -1,4 +1,4 @@
-#include "cluster/daemon.h"
+#include "cluster/runtime/daemon.h"
 #include "controller/controller.h"
 
 namespace shellcube {

@@ -6,9 +6,9 @@
 #include <optional>
 
 #include "base/file_digest.h"
-#include "cluster/placement.h"
-#include "cluster/relayout.h"
+#include "cluster/placement/placement.h"
 #include "cluster/snapshot.h"
+#include "cluster/transfer/relayout.h"
 #include "controller/copy_plan.h"
 #include "fragment/run_builder.h"
 

@@ -5,7 +5,7 @@
 #include <span>
 #include <vector>
 
-#include "cluster/build.h"
+#include "cluster/transfer/build.h"
 #include "controller/liveness.h"
 #include "proto/state.pb.h"
 

@@ -7,8 +7,8 @@
 #include <vector>
 
 #include "base/parallel.h"
-#include "cluster/files.h"
-#include "cluster/metrics.h"
+#include "cluster/runtime/metrics.h"
+#include "cluster/transfer/files.h"
 #include "cluster/waiting.h"
 #include "controller/copy_plan.h"
 #include "controller/duty.h"

@@ -5,8 +5,8 @@
 
 #include <utility>
 
-#include "cluster/bootstrap.h"
-#include "cluster/witness_client.h"
+#include "cluster/catalog/bootstrap.h"
+#include "cluster/witness/witness_client.h"
 
 namespace shellcube::controller {
 namespace {

@@ -9,9 +9,9 @@
 #include <string>
 #include <vector>
 
-#include "cluster/change.h"
-#include "cluster/lease.h"
-#include "cluster/records.h"
+#include "cluster/catalog/change.h"
+#include "cluster/catalog/lease.h"
+#include "cluster/catalog/records.h"
 
 namespace shellcube::controller {
 

@@ -6,8 +6,8 @@
 #include <vector>
 
 #include "base/file_digest.h"
-#include "cluster/files.h"
-#include "cluster/placement.h"
+#include "cluster/placement/placement.h"
+#include "cluster/transfer/files.h"
 
 namespace shellcube::controller {
 namespace {

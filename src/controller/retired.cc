@@ -5,7 +5,7 @@
 #include <utility>
 
 #include "base/file_digest.h"
-#include "cluster/heirs.h"
+#include "cluster/placement/heirs.h"
 
 namespace shellcube::controller {
 

@@ -8,7 +8,7 @@
 namespace shellcube::controller {
 
 // Lists them as a state, never to be committed, so that PlanRefills can repair them. Each is in a
-// shard whose homes are its heirs (cluster/heirs.h), and those count among its holders.
+// shard whose homes are its heirs (cluster/placement/heirs.h), and those count among its holders.
 pb::State RetiredFiles(const pb::State& latest, std::span<const cluster::Snapshot> pinned);
 
 }  // namespace shellcube::controller

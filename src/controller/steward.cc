@@ -3,8 +3,8 @@
 
 #include <utility>
 
-#include "cluster/bystanders.h"
-#include "cluster/quorum.h"
+#include "cluster/witness/bystanders.h"
+#include "cluster/witness/quorum.h"
 #include "controller/duty.h"
 #include "controller/reshape.h"
 

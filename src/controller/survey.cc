@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "base/file_digest.h"
-#include "cluster/ask_all.h"
+#include "cluster/transfer/ask_all.h"
 
 namespace shellcube::controller {
 namespace {

@@ -6,9 +6,9 @@
 
 #include "cube/cells.h"
 #include "cube/needs.h"
-#include "query/expression.h"
-#include "query/grouping.h"
-#include "query/states.h"
+#include "query/aggregate/states.h"
+#include "query/expression/expression.h"
+#include "query/merge/grouping.h"
 
 namespace shellcube::cube {
 namespace {

@@ -8,7 +8,7 @@
 #include "base/error.h"
 #include "cube/file.h"
 #include "proto/cuboid.pb.h"
-#include "query/partial.h"
+#include "query/merge/partial.h"
 
 namespace shellcube::cube {
 

@@ -8,7 +8,7 @@
 
 #include "fragment/facts.h"
 #include "proto/layout.pb.h"
-#include "query/grouping.h"
+#include "query/merge/grouping.h"
 
 namespace shellcube::cube {
 

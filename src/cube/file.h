@@ -13,8 +13,8 @@
 #include "base/bytes.h"
 #include "base/error.h"
 #include "proto/cube_file.pb.h"
-#include "query/partial.h"
-#include "query/states.h"
+#include "query/aggregate/states.h"
+#include "query/merge/partial.h"
 
 namespace shellcube::cube {
 

@@ -10,7 +10,7 @@
 #include "cube/file.h"
 #include "cube/lanes.h"
 #include "fragment/facts.h"
-#include "query/partial.h"
+#include "query/merge/partial.h"
 
 namespace shellcube::cube {
 

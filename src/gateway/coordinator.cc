@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <format>
 
-#include "cluster/metrics.h"
+#include "cluster/runtime/metrics.h"
 
 namespace shellcube::gateway {
 namespace {

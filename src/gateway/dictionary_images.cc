@@ -8,9 +8,9 @@
 #include "base/file_digest.h"
 #include "base/parallel.h"
 #include "base/random_id.h"
-#include "cluster/files.h"
-#include "cluster/metrics.h"
+#include "cluster/runtime/metrics.h"
 #include "cluster/snapshot.h"
+#include "cluster/transfer/files.h"
 #include "schema/dictionary.h"
 
 namespace shellcube::gateway {

@@ -4,10 +4,10 @@
 #include <format>
 
 #include "base/random_id.h"
-#include "cluster/metrics.h"
-#include "query/finish.h"
-#include "query/solve.h"
-#include "query/split.h"
+#include "cluster/runtime/metrics.h"
+#include "query/cuboid/split.h"
+#include "query/merge/finish.h"
+#include "query/plan/solve.h"
 
 namespace shellcube::gateway {
 namespace {

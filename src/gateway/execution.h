@@ -13,7 +13,7 @@
 #include "gateway/query_log.h"
 #include "gateway/view_keeper.h"
 #include "proto/gateway.pb.h"
-#include "query/shares.h"
+#include "query/merge/shares.h"
 
 namespace shellcube::gateway {
 

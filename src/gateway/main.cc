@@ -5,10 +5,10 @@
 #include <algorithm>
 #include <cstdlib>
 
-#include "cluster/daemon.h"
+#include "cluster/runtime/daemon.h"
 #include "gateway/backend_server.h"
 #include "gateway/coordinator.h"
-#include "gateway/postgres_server.h"
+#include "gateway/postgres/postgres_server.h"
 
 namespace shellcube::gateway {
 namespace {

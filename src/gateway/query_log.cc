@@ -4,7 +4,7 @@
 
 #include <array>
 
-#include "cluster/metrics.h"
+#include "cluster/runtime/metrics.h"
 
 namespace shellcube::gateway {
 namespace {

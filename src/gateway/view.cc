@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-#include "cluster/heirs.h"
+#include "cluster/placement/heirs.h"
 #include "proto/node.pb.h"
 
 namespace shellcube::gateway {

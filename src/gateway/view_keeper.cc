@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-#include "cluster/metrics.h"
+#include "cluster/runtime/metrics.h"
 #include "proto/node.pb.h"
 
 namespace shellcube::gateway {

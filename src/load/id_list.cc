@@ -7,9 +7,9 @@
 #include <algorithm>
 #include <format>
 
-#include "load/csv_dialect.h"
+#include "load/csv/csv_dialect.h"
+#include "load/csv/text_stream.h"
 #include "load/source.h"
-#include "load/text_stream.h"
 
 namespace shellcube::load {
 namespace {

@@ -4,12 +4,12 @@
 #include <format>
 #include <thread>
 
-#include "cluster/query_watch.h"
-#include "load/follower.h"
-#include "load/part.h"
-#include "load/stored.h"
-#include "load/turns.h"
-#include "load/writer.h"
+#include "cluster/runtime/query_watch.h"
+#include "load/commit/follower.h"
+#include "load/commit/part.h"
+#include "load/commit/stored.h"
+#include "load/commit/turns.h"
+#include "load/commit/writer.h"
 
 namespace shellcube::load {
 namespace {

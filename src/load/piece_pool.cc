@@ -12,7 +12,7 @@
 #include "base/free_memory.h"
 #include "base/pace.h"
 #include "base/parallel.h"
-#include "cluster/process.h"
+#include "cluster/runtime/process.h"
 
 namespace shellcube::load {
 namespace {

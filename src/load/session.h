@@ -8,7 +8,7 @@
 #include <string_view>
 #include <thread>
 
-#include "cluster/change.h"
+#include "cluster/catalog/change.h"
 #include "cluster/cluster.h"
 
 namespace shellcube::load {

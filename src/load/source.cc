@@ -13,8 +13,8 @@
 #include "fragment/simd.h"
 #include "load/arrow_result.h"
 #include "load/column_names.h"
-#include "load/csv_source.h"
-#include "load/parquet_source.h"
+#include "load/csv/csv_source.h"
+#include "load/parquet/parquet_source.h"
 #include "load/partition_folders.h"
 
 namespace shellcube::load {

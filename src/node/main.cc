@@ -6,13 +6,13 @@
 #include <format>
 #include <vector>
 
-#include "cluster/daemon.h"
-#include "cluster/metrics.h"
-#include "cluster/witness.h"
-#include "node/query_service.h"
-#include "node/storage_metrics.h"
-#include "node/storage_service.h"
-#include "node/upkeep.h"
+#include "cluster/runtime/daemon.h"
+#include "cluster/runtime/metrics.h"
+#include "cluster/witness/witness.h"
+#include "node/query/query_service.h"
+#include "node/storage/storage_metrics.h"
+#include "node/storage/storage_service.h"
+#include "node/storage/upkeep.h"
 
 namespace shellcube::node {
 namespace {

@@ -7,7 +7,7 @@
 
 #include "base/file.h"
 #include "base/paging.h"
-#include "cluster/control_group.h"
+#include "cluster/runtime/control_group.h"
 #include "fragment/ranked_bits.h"
 #include "fragment/row_lists.h"
 

@@ -33,8 +33,8 @@
 #include "postgres/pure/terms.h"
 #include "postgres/pure/value_set.h"
 #include "proto/gateway.pb.h"
-#include "query/answer.h"
-#include "query/expression.h"
+#include "query/cuboid/answer.h"
+#include "query/expression/expression.h"
 #include "schema/dictionary.h"
 #include "schema/schema.h"
 

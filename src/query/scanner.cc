@@ -5,18 +5,18 @@
 #include <limits>
 #include <optional>
 
-#include "query/building.h"
-#include "query/expression.h"
-#include "query/scan/aggregator.h"
-#include "query/scan/entity_passes.h"
-#include "query/scan/entity_top.h"
-#include "query/scan/grouper.h"
-#include "query/scan/many_groups.h"
+#include "query/cuboid/building.h"
+#include "query/expression/expression.h"
+#include "query/merge/top.h"
+#include "query/scan/accumulate/aggregator.h"
+#include "query/scan/accumulate/statistics.h"
+#include "query/scan/entity/entity_passes.h"
+#include "query/scan/entity/entity_top.h"
+#include "query/scan/group/grouper.h"
+#include "query/scan/group/many_groups.h"
 #include "query/scan/pass.h"
 #include "query/scan/sample.h"
-#include "query/scan/statistics.h"
 #include "query/scan/values.h"
-#include "query/top.h"
 
 namespace shellcube::query {
 namespace {

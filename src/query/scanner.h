@@ -9,7 +9,7 @@
 
 #include "base/error.h"
 #include "proto/cuboid.pb.h"
-#include "query/partial.h"
+#include "query/merge/partial.h"
 #include "query/slice.h"
 
 namespace shellcube::query {

@@ -12,7 +12,7 @@
 
 #include "cluster/gather/routes.h"
 #include "net/rpc.h"
-#include "query/partial.h"
+#include "query/merge/partial.h"
 
 namespace shellcube::cluster {
 

@@ -5,8 +5,8 @@
 #include <map>
 #include <set>
 
-#include "cluster/files.h"
-#include "cluster/holders.h"
+#include "cluster/placement/holders.h"
+#include "cluster/transfer/files.h"
 
 namespace shellcube::cluster {
 namespace {

@@ -7,7 +7,7 @@
 
 #include "base/column.h"
 #include "proto/cuboid.pb.h"
-#include "query/expression.h"
+#include "query/expression/expression.h"
 
 namespace shellcube::postgres {
 

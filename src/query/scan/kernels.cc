@@ -16,7 +16,7 @@
 
 #include "fragment/fetch_queue.h"
 #include "fragment/mask-inl.h"
-#include "query/lanes-inl.h"
+#include "query/expression/lanes-inl.h"
 
 HWY_BEFORE_NAMESPACE();
 namespace shellcube::query::scan::HWY_NAMESPACE {

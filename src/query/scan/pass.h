@@ -7,8 +7,8 @@
 #include <vector>
 
 #include "proto/cuboid.pb.h"
-#include "query/scan/aggregator.h"
-#include "query/scan/condition.h"
+#include "query/scan/accumulate/aggregator.h"
+#include "query/scan/filter/condition.h"
 #include "query/scan/selection.h"
 
 namespace shellcube::query::scan {

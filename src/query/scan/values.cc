@@ -5,8 +5,8 @@
 #include <numeric>
 
 #include "fragment/members.h"
-#include "query/expression.h"
-#include "query/vector_kernels.h"
+#include "query/expression/expression.h"
+#include "query/expression/vector_kernels.h"
 
 namespace shellcube::query::scan {
 namespace {

@@ -4,7 +4,7 @@
 #include "base/column.h"
 #include "base/error.h"
 #include "proto/cuboid.pb.h"
-#include "query/formula.h"
+#include "query/expression/formula.h"
 #include "query/scan/selection.h"
 
 namespace shellcube::query::scan {

@@ -1,4 +1,4 @@
-#include "cli/new_cluster.h"
+#include "cli/members/new_cluster.h"
 
 #include <gmock/gmock.h>
 #include <rapidcheck/gtest.h>
@@ -7,7 +7,7 @@
 #include <fstream>
 #include <set>
 
-#include "cli/cluster_folder.h"
+#include "cli/members/cluster_folder.h"
 #include "net/certificates.h"
 #include "node/fuzz.h"
 

@@ -1,4 +1,4 @@
-#include "cli/status_report.h"
+#include "cli/status/status_report.h"
 
 #include <gmock/gmock.h>
 
@@ -6,7 +6,7 @@
 #include <format>
 #include <nlohmann/json.hpp>
 
-#include "cli/new_cluster.h"
+#include "cli/members/new_cluster.h"
 
 namespace shellcube::cli {
 namespace {

@@ -1,9 +1,9 @@
-#include "cluster/commit_rules.h"
+#include "cluster/catalog/commit_rules.h"
 
 #include <gmock/gmock.h>
 #include <google/protobuf/text_format.h>
 
-#include "cluster/holders.h"
+#include "cluster/placement/holders.h"
 
 namespace shellcube::cluster {
 namespace {

@@ -1,4 +1,4 @@
-#include "cluster/control_group.h"
+#include "cluster/runtime/control_group.h"
 
 #include <gtest/gtest.h>
 #include <unistd.h>

@@ -6,7 +6,7 @@
 #include <map>
 #include <mutex>
 
-#include "cluster/catalog.h"
+#include "cluster/catalog/catalog.h"
 
 namespace shellcube::cluster {
 

@@ -1,4 +1,4 @@
-#include "cluster/placement.h"
+#include "cluster/placement/placement.h"
 
 #include <gmock/gmock.h>
 
@@ -7,7 +7,7 @@
 #include <numeric>
 #include <set>
 
-#include "cluster/bootstrap.h"
+#include "cluster/catalog/bootstrap.h"
 #include "cluster/snapshot.h"
 
 namespace shellcube::cluster {

@@ -1,4 +1,4 @@
-#include "cluster/reach.h"
+#include "cluster/placement/reach.h"
 
 #include <gmock/gmock.h>
 #include <rapidcheck/gtest.h>

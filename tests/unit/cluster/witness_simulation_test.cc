@@ -6,8 +6,8 @@
 #include <optional>
 #include <vector>
 
-#include "cluster/quorum.h"
 #include "cluster/simulation.h"
+#include "cluster/witness/quorum.h"
 
 namespace shellcube::cluster {
 namespace {

@@ -1,7 +1,7 @@
 #include <algorithm>
 
 #include "base/file_digest.h"
-#include "cluster/placement.h"
+#include "cluster/placement/placement.h"
 #include "controller/clean_plan.h"
 #include "controller/copy_plan.h"
 #include "controller/layout_world.h"

@@ -5,8 +5,8 @@
 #include <bit>
 
 #include "base/file_digest.h"
-#include "cluster/bootstrap.h"
-#include "cluster/placement.h"
+#include "cluster/catalog/bootstrap.h"
+#include "cluster/placement/placement.h"
 #include "controller/health.h"
 
 namespace shellcube::controller {

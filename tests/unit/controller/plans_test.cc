@@ -4,9 +4,9 @@
 #include <set>
 
 #include "base/file_digest.h"
-#include "cluster/bootstrap.h"
-#include "cluster/holders.h"
-#include "cluster/placement.h"
+#include "cluster/catalog/bootstrap.h"
+#include "cluster/placement/holders.h"
+#include "cluster/placement/placement.h"
 #include "controller/copy_plan.h"
 #include "controller/merge_plan.h"
 #include "controller/reshape.h"

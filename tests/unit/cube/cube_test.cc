@@ -6,7 +6,7 @@
 #include "cube/layout.h"
 #include "cube/route.h"
 #include "fragment/every_target.h"
-#include "query/finish.h"
+#include "query/merge/finish.h"
 #include "query/random_cuboid.h"
 #include "query/scanned.h"
 

@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-#include "load/csv_dialect.h"
+#include "load/csv/csv_dialect.h"
 #include "schema/schema.h"
 
 namespace shellcube::load {

@@ -1,12 +1,12 @@
-#include "load/csv_cut.h"
+#include "load/csv/csv_cut.h"
 
 #include <arrow/csv/parser.h>
 #include <gtest/gtest.h>
 #include <rapidcheck/gtest.h>
 
 #include "fragment/every_target.h"
-#include "load/csv_columns.h"
-#include "load/csv_dialect.h"
+#include "load/csv/csv_columns.h"
+#include "load/csv/csv_dialect.h"
 
 namespace shellcube::load {
 namespace {

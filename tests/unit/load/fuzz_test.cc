@@ -10,7 +10,7 @@
 
 #include "load/facts_reader.h"
 #include "load/id_list.h"
-#include "load/infer.h"
+#include "load/infer/infer.h"
 #include "schema/schema.h"
 
 namespace shellcube::load {

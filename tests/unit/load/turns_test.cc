@@ -1,4 +1,4 @@
-#include "load/turns.h"
+#include "load/commit/turns.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "cluster/build.h"
+#include "cluster/transfer/build.h"
 
 #include <gtest/gtest.h>
 

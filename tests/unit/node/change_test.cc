@@ -1,16 +1,16 @@
 // Races between commits, made to happen at an exact step, on real nodes.
-#include "cluster/change.h"
+#include "cluster/catalog/change.h"
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
 #include "base/file_digest.h"
-#include "cluster/bootstrap.h"
-#include "cluster/commit_rules.h"
-#include "cluster/holders.h"
+#include "cluster/catalog/bootstrap.h"
+#include "cluster/catalog/commit_rules.h"
+#include "cluster/catalog/records.h"
 #include "cluster/memory_catalog.h"
-#include "cluster/placement.h"
-#include "cluster/records.h"
+#include "cluster/placement/holders.h"
+#include "cluster/placement/placement.h"
 #include "node/storage_nodes.h"
 
 namespace shellcube::node {

@@ -1,4 +1,4 @@
-#include "node/disk_keeper.h"
+#include "node/storage/disk_keeper.h"
 
 #include <absl/cleanup/cleanup.h>
 #include <gtest/gtest.h>

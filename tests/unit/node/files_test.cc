@@ -1,4 +1,4 @@
-#include "cluster/files.h"
+#include "cluster/transfer/files.h"
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>

@@ -10,7 +10,7 @@
 #include "fragment/run.h"
 #include "fragment/run_builder.h"
 #include "net/frames.h"
-#include "query/finish.h"
+#include "query/merge/finish.h"
 #include "query/scanner.h"
 #include "schema/dictionary.h"
 #include "schema/labels.h"

@@ -8,8 +8,8 @@
 #include "base/file_digest.h"
 #include "base/pace.h"
 #include "base/parallel.h"
-#include "cluster/query_watch.h"
-#include "node/copy_throttle.h"
+#include "cluster/runtime/query_watch.h"
+#include "node/storage/copy_throttle.h"
 #include "node/storage_nodes.h"
 
 namespace shellcube::node {

@@ -1,4 +1,4 @@
-#include "node/query_parcels.h"
+#include "node/query/query_parcels.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "node/query_scheduler.h"
+#include "node/query/query_scheduler.h"
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>

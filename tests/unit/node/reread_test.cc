@@ -13,7 +13,7 @@
 #include "fragment/random_facts.h"
 #include "fragment/run.h"
 #include "fragment/run_builder.h"
-#include "node/reread_guard.h"
+#include "node/storage/reread_guard.h"
 
 namespace shellcube::node {
 namespace {

@@ -1,4 +1,4 @@
-#include "node/staging.h"
+#include "node/build/staging.h"
 
 #include <gtest/gtest.h>
 

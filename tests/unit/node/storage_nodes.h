@@ -9,10 +9,10 @@
 #include <memory>
 #include <vector>
 
-#include "cluster/files.h"
-#include "cluster/quorum.h"
+#include "cluster/transfer/files.h"
+#include "cluster/witness/quorum.h"
 #include "net/test_authority.h"
-#include "node/storage_service.h"
+#include "node/storage/storage_service.h"
 #include "store/forgetful_file_system.h"
 
 namespace shellcube::node {

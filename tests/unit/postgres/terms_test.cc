@@ -10,7 +10,7 @@
 #include <set>
 
 #include "postgres/pure/value_set.h"
-#include "query/expression.h"
+#include "query/expression/expression.h"
 
 namespace shellcube::postgres {
 namespace {

@@ -1,5 +1,5 @@
 // Distinct counts, in each of their forms and across the changes between them.
-#include "query/scan/distinct.h"
+#include "query/scan/accumulate/distinct.h"
 
 #include <gtest/gtest.h>
 

@@ -1,9 +1,9 @@
-#include "query/expression.h"
+#include "query/expression/expression.h"
 
 #include <gtest/gtest.h>
 
 #include "fragment/every_target.h"
-#include "query/quotient.h"
+#include "query/expression/quotient.h"
 #include "query/random_cuboid.h"
 
 namespace shellcube::query {

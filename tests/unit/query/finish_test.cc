@@ -1,12 +1,12 @@
-#include "query/finish.h"
+#include "query/merge/finish.h"
 
 #include <gtest/gtest.h>
 
 #include <random>
 
-#include "query/grouping.h"
+#include "query/aggregate/states.h"
+#include "query/merge/grouping.h"
 #include "query/random_cuboid.h"
-#include "query/states.h"
 
 namespace shellcube::query {
 namespace {

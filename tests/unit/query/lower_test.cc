@@ -1,4 +1,4 @@
-#include "query/lower.h"
+#include "query/cuboid/lower.h"
 
 #include <gtest/gtest.h>
 

@@ -4,7 +4,7 @@
 #include <deque>
 
 #include "fragment/random_facts.h"
-#include "query/partitioned_merge.h"
+#include "query/merge/partitioned_merge.h"
 #include "query/random_cuboid.h"
 #include "query/scanned.h"
 

@@ -3,7 +3,7 @@
 
 #include <array>
 
-#include "query/states.h"
+#include "query/aggregate/states.h"
 
 namespace shellcube::query {
 namespace {

@@ -15,7 +15,7 @@
 #include "base/exact_sum.h"
 #include "fragment/random_facts.h"
 #include "proto/cuboid.pb.h"
-#include "query/answer.h"
+#include "query/cuboid/answer.h"
 
 namespace shellcube::testing {
 

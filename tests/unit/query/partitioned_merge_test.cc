@@ -1,4 +1,4 @@
-#include "query/partitioned_merge.h"
+#include "query/merge/partitioned_merge.h"
 
 #include <gtest/gtest.h>
 #include <rapidcheck.h>
@@ -7,7 +7,7 @@
 #include <set>
 #include <tuple>
 
-#include "query/states.h"
+#include "query/aggregate/states.h"
 
 namespace shellcube::query {
 namespace {

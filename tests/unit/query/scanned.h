@@ -4,10 +4,10 @@
 #include <vector>
 
 #include "fragment/run_builder.h"
-#include "query/finish.h"
+#include "query/merge/finish.h"
 #include "query/naive.h"
+#include "query/plan/solve.h"
 #include "query/scanner.h"
-#include "query/solve.h"
 
 namespace shellcube::testing {
 

@@ -7,7 +7,7 @@
 #include "fragment/every_target.h"
 #include "fragment/random_facts.h"
 #include "fragment/run_builder.h"
-#include "query/finish.h"
+#include "query/merge/finish.h"
 #include "query/naive.h"
 #include "query/random_cuboid.h"
 

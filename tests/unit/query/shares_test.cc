@@ -1,8 +1,8 @@
-#include "query/shares.h"
+#include "query/merge/shares.h"
 
 #include <gtest/gtest.h>
 
-#include "query/building.h"
+#include "query/cuboid/building.h"
 #include "query/random_cuboid.h"
 #include "query/scanned.h"
 

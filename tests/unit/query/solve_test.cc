@@ -1,12 +1,12 @@
-#include "query/solve.h"
+#include "query/plan/solve.h"
 
 #include <gtest/gtest.h>
 
-#include "query/narrowing.h"
+#include "query/cuboid/split.h"
+#include "query/merge/top.h"
+#include "query/plan/narrowing.h"
 #include "query/random_cuboid.h"
 #include "query/scanned.h"
-#include "query/split.h"
-#include "query/top.h"
 
 namespace shellcube::query {
 namespace {

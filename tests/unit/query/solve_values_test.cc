@@ -1,13 +1,13 @@
-#include "query/solve_values.h"
+#include "query/plan/solve_values.h"
 
 #include <gtest/gtest.h>
 
 #include <cmath>
 #include <map>
 
+#include "query/aggregate/value_aggregates.h"
 #include "query/random_cuboid.h"
 #include "query/scanned.h"
-#include "query/value_aggregates.h"
 
 namespace shellcube::query {
 namespace {

@@ -7,10 +7,10 @@
 #include <set>
 
 #include "fragment/every_target.h"
-#include "query/bins.h"
-#include "query/scan/collector.h"
-#include "query/scan/moments.h"
-#include "query/scan/sieve.h"
+#include "query/expression/bins.h"
+#include "query/scan/accumulate/collector.h"
+#include "query/scan/accumulate/moments.h"
+#include "query/scan/accumulate/sieve.h"
 
 namespace shellcube::query::scan {
 namespace {

@@ -1,5 +1,5 @@
 // Sums of doubles, over blocks that take the quick way and blocks that can't.
-#include "query/scan/sums.h"
+#include "query/scan/accumulate/sums.h"
 
 #include <gtest/gtest.h>
 

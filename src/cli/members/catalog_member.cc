@@ -1,0 +1,302 @@
+#include "cli/members/catalog_member.h"
+
+#include <absl/strings/str_join.h>
+#include <fcntl.h>
+#include <spdlog/spdlog.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <csignal>
+#include <format>
+#include <mutex>
+#include <nlohmann/json.hpp>
+#include <optional>
+#include <thread>
+
+#include "base/file.h"
+#include "base/parallel.h"
+#include "cluster/runtime/http.h"
+#include "cluster/runtime/process.h"
+#include "net/certificates.h"
+
+namespace shellcube::cli {
+namespace {
+
+namespace fs = std::filesystem;
+using namespace std::chrono_literals;
+using cluster::Config;
+using cluster::Member;
+using nlohmann::json;
+
+constexpr std::chrono::milliseconds kPatience = 2s;
+
+Result<json> Call(const Config& config, const Member& member, std::string_view path,
+                  const json& request = json::object(),
+                  std::chrono::milliseconds patience = kPatience) {
+  const auto response =
+      SC_TRY(cluster::Fetch({.url = std::format("https://{}/v3/{}", member.Address(), path),
+                             .body = request.dump(),
+                             .credentials = config.CredentialsFor(net::Role::kCatalog),
+                             .timeout = patience}));
+  json reply = json::parse(response.body, nullptr, false);
+  if (response.ok && reply.is_object()) return reply;
+  return Fail(code::kConflict, std::format("{} says: {}", member.name, response.body));
+}
+
+std::string IdIn(const json& status) { return status.value("/header/member_id"_json_pointer, ""); }
+std::string PeerUrl(const Member& member) { return "https://" + member.At(member.peer_port); }
+fs::path DataOf(const Member& member) { return member.folder / "etcd"; }
+
+// Kept apart from the member's disk. It says that an empty disk is a loss, not a first start.
+fs::path StartedMarkOf(const Config& config, const Member& member) {
+  return config.LockOf(member).replace_extension("started");
+}
+
+struct Seat {
+  std::string id;
+  std::string peer_url;
+  bool learner = false;
+};
+
+std::vector<Seat> SeatsIn(const json& reply) {
+  std::vector<Seat> seats;
+  for (const json& member : reply.value("members", json::array())) {
+    seats.push_back({.id = member.value("ID", ""),
+                     .peer_url = member.value("/peerURLs/0"_json_pointer, ""),
+                     .learner = member.value("isLearner", false)});
+  }
+  return seats;
+}
+
+struct Others {
+  std::optional<Member> leader;  // Its list of seats is the current one.
+  bool majority = false;         // Enough voters answer to elect one.
+};
+
+Others AskOthers(const Config& config, const Member& self,
+                 std::chrono::milliseconds patience = kPatience) {
+  const std::vector<Member> all = config.WithRole(net::Role::kCatalog);
+  std::mutex mutex;
+  Others others;
+  std::size_t voters = 0;
+  std::ignore = ParallelFor(all.size(), all.size(), [&](std::size_t index) -> Status {
+    if (all[index] == self) return {};
+    const auto status = Call(config, all[index], "maintenance/status", json::object(), patience);
+    if (!status || status->value("isLearner", false)) return {};
+    const std::scoped_lock lock(mutex);
+    others.majority = 2 * ++voters > all.size();
+    if (status->value("leader", "none") == IdIn(*status)) others.leader = all[index];
+    return {};
+  });
+  return others;
+}
+
+// Gives up the member's seat and data, and takes a learner's seat. Returns all the seats.
+Result<std::vector<Seat>> Rejoin(const Config& config, const Member& self, const Member& leader) {
+  const std::vector<Seat> seats = SeatsIn(SC_TRY(Call(config, leader, "cluster/member/list")));
+  const auto own = std::ranges::find(seats, PeerUrl(self), &Seat::peer_url);
+  if (own != seats.end()) {
+    // With two seats empty, two machines would be a quorum, and losing both would lose commits.
+    const auto voters = std::ranges::count(seats, false, &Seat::learner);
+    if (!own->learner && voters < std::ssize(config.WithRole(net::Role::kCatalog))) {
+      return Fail(code::kConflict, "another member is joining");
+    }
+    SC_TRY(Call(config, leader, "cluster/member/remove", {{"ID", own->id}}));
+  }
+  fs::remove_all(DataOf(self));
+  return SeatsIn(SC_TRY(Call(config, leader, "cluster/member/add",
+                             {{"peerURLs", {PeerUrl(self)}}, {"isLearner", true}})));
+}
+
+// Held by the one member that may give up its seat. It ends with its lease.
+Result<std::string> TakeTurn(const Config& config, const Member& leader) {
+  constexpr std::string_view kKey = "am9pbmluZw==";  // "joining", in base 64.
+  const std::string lease =
+      SC_TRY(Call(config, leader, "lease/grant", {{"TTL", 10}})).value("ID", "");
+  const json take = {{"compare", {{{"key", kKey}, {"target", "CREATE"}, {"create_revision", 0}}}},
+                     {"success", {{{"request_put", {{"key", kKey}, {"lease", lease}}}}}}};
+  if (SC_TRY(Call(config, leader, "kv/txn", take)).value("succeeded", false)) return lease;
+  return Fail(code::kConflict, "another member is joining");
+}
+
+struct Entrance {
+  enum class Way : std::uint8_t { kFounding, kOnOwnData, kAsLearner };
+
+  Way way = Way::kAsLearner;
+  std::vector<std::string> peers;  // NAME=URL
+};
+
+Result<Entrance> Enter(const Config& config, const Member& self, bool await_election) {
+  const std::vector<Member> all = config.WithRole(net::Role::kCatalog);
+  Entrance entrance;
+  const bool never_started = !fs::exists(StartedMarkOf(config, self));
+  // Members without a quorum listen but don't answer. A first start needn't wait long for them,
+  // since etcd itself refuses to found a cluster that its peers have founded.
+  const auto [leader, majority] =
+      AskOthers(config, self, never_started ? kPatience / 4 : kPatience);
+  if (!leader && majority && await_election)
+    return Fail(code::kConflict, "the others are electing a leader");
+  if (leader) {
+    const std::string lease = SC_TRY(TakeTurn(config, *leader));
+    const auto seats = Rejoin(config, self, *leader);
+    std::ignore = Call(config, *leader, "lease/revoke", {{"ID", lease}});
+    for (const Seat& seat : SC_TRY(seats)) {
+      const auto member = std::ranges::find(all, seat.peer_url, PeerUrl);
+      entrance.peers.push_back((member != all.end() ? member->name : seat.id) + "=" +
+                               seat.peer_url);
+    }
+    return entrance;
+  }
+  entrance.way = never_started ? Entrance::Way::kFounding : Entrance::Way::kOnOwnData;
+  if (HasLostCatalogData(config, self)) {
+    return Fail(code::kUnavailable, "its data is gone, and the other members have no quorum",
+                "Start them. If most have lost their data, run 'shellcube reset-catalog' on each "
+                "one's host.");
+  }
+  for (const Member& member : all) entrance.peers.push_back(member.name + "=" + PeerUrl(member));
+  return entrance;
+}
+
+bool AnswersPeers(const Config& config, const Member& member) {
+  return cluster::Fetch({.url = PeerUrl(member) + "/version",
+                         .credentials = config.CredentialsFor(member.role)})
+      .has_value();
+}
+
+// A founding member opens its peer port, and asks each peer a question before it answers any. Those
+// that start together therefore wait a second for each other, so they start in turn.
+void AwaitPredecessor(const Config& config, const Member& self) {
+  const std::vector<Member> all = config.WithRole(net::Role::kCatalog);
+  const auto own = std::ranges::find(all, self);
+  if (own == all.begin()) return;
+  const auto deadline = std::chrono::steady_clock::now() + kPatience;
+  while (!AnswersPeers(config, *std::prev(own)) && std::chrono::steady_clock::now() < deadline) {
+    std::this_thread::sleep_for(10ms);
+  }
+}
+
+// After a whole stop, a member may have commits that the others' older disks lack. If they elect a
+// leader without it, it can never follow. Ending it lets its next start rejoin them.
+void EndIfLeftBehind(const Config& config, const Member& self, pid_t etcd) {
+  constexpr auto kLongestSilence = 8s;  // etcd itself tries again after 7.
+  auto led_since = std::chrono::steady_clock::now();
+  while (cluster::PidOf(config, self) == etcd && !Call(config, self, "maintenance/status")) {
+    const auto now = std::chrono::steady_clock::now();
+    // One that is merely paused doesn't answer its peers either.
+    if (!AskOthers(config, self).leader || !AnswersPeers(config, self)) led_since = now;
+    if (now - led_since > kLongestSilence && cluster::PidOf(config, self) == etcd) {
+      spdlog::warn("ending, since the other members have gone on without this one's data");
+      kill(etcd, SIGKILL);
+      return;
+    }
+    std::this_thread::sleep_for(200ms);
+  }
+}
+
+// Promotes the member once it has caught up, for as long as its process lives.
+void Promote(const Config& config, const Member& self, pid_t etcd) {
+  while (cluster::PidOf(config, self) == etcd) {
+    std::this_thread::sleep_for(50ms);
+    const auto status = Call(config, self, "maintenance/status");
+    if (!status) continue;
+    std::ignore = ReplaceFile(StartedMarkOf(config, self), "");
+    if (!status->value("isLearner", false)) return;
+    if (const std::optional<Member> leader = AskOthers(config, self).leader) {
+      std::ignore = Call(config, *leader, "cluster/member/promote", {{"ID", IdIn(*status)}});
+    }
+  }
+}
+
+// In a grandchild, since etcd would never reap a child.
+void WatchInBackground(const Config& config, const Member& self, Entrance::Way way) {
+  const pid_t etcd = getpid();
+  const pid_t child = fork();
+  if (child == 0) {
+    if (fork() == 0) {
+      if (way == Entrance::Way::kOnOwnData) EndIfLeftBehind(config, self, etcd);
+      Promote(config, self, etcd);
+    }
+    _exit(0);
+  }
+  waitpid(child, nullptr, 0);
+}
+
+std::vector<std::string> EtcdArguments(const Config& config, const Member& self,
+                                       const Entrance& entrance) {
+  const net::Credentials files = config.CredentialsFor(net::Role::kCatalog);
+  const std::string trusted =
+      net::CredentialsIn(config.credentials_folder(), net::kControlAuthority).certificate;
+  std::vector<std::string> arguments = {
+      cluster::RuntimeFile("bin/etcd"), "--name=" + self.name,
+      "--data-dir=" + DataOf(self).string(), "--listen-client-urls=https://" + self.ListenAddress(),
+      "--advertise-client-urls=https://" + self.Address(),
+      "--listen-peer-urls=https://" + self.ListenAt(self.peer_port),
+      "--initial-advertise-peer-urls=" + PeerUrl(self),
+      "--listen-metrics-urls=http://" + self.ListenAt(self.metrics_port),
+      "--initial-cluster=" + absl::StrJoin(entrance.peers, ","),
+      std::format("--initial-cluster-state={}",
+                  entrance.way == Entrance::Way::kFounding ? "new" : "existing"),
+      "--initial-cluster-token=" + config.id,
+
+      "--peer-cert-allowed-cn=catalog",
+      // A peer is known by its role, whichever address it calls from.
+      "--experimental-peer-skip-client-san-verification",
+      // It would refuse a learner while any member is down. Rejoin guards the quorum instead.
+      "--strict-reconfig-check=false", "--pre-vote", "--auto-compaction-retention=10m",
+      "--snapshot-count=10000", "--logger=zap",
+      // Its warnings include one for every request that comes as JSON.
+      "--log-level=error"};
+  for (const std::string_view side : {"--", "--peer-"}) {
+    arguments.push_back(std::format("{}client-cert-auth", side));
+    arguments.push_back(std::format("{}trusted-ca-file={}", side, trusted));
+    arguments.push_back(std::format("{}cert-file={}", side, files.certificate.string()));
+    arguments.push_back(std::format("{}key-file={}", side, files.key.string()));
+  }
+  return arguments;
+}
+
+// etcd would take settings and a proxy for its peers from these.
+void ClearEnvironment() {
+  clearenv();
+  setenv("GOMAXPROCS", "4", 1);
+}
+
+}  // namespace
+
+Status RunCatalogMember(const Config& config, const Member& self) {
+  const Descriptor lock = SC_TRY(cluster::LockMember(config, self));
+  fcntl(lock.get(), F_SETFD, 0);
+  SC_TRY(MakeFolder(self.folder));
+  std::string last_problem;
+  Result<Entrance> entrance;
+  const auto election_deadline = std::chrono::steady_clock::now() + 10s;
+  while (!(entrance = Enter(config, self, std::chrono::steady_clock::now() < election_deadline))) {
+    const std::string problem = entrance.error().Text();
+    if (problem != std::exchange(last_problem, problem)) spdlog::warn("waiting: {}", problem);
+    std::this_thread::sleep_for(200ms);
+  }
+  if (entrance->way == Entrance::Way::kFounding) AwaitPredecessor(config, self);
+  WatchInBackground(config, self, entrance->way);
+  ClearEnvironment();
+  return cluster::Execute(EtcdArguments(config, self, *entrance));
+}
+
+bool HasLostCatalogData(const Config& config, const Member& member) {
+  return fs::exists(StartedMarkOf(config, member)) &&
+         !fs::exists(DataOf(member) / "member" / "wal");
+}
+
+void ForgetCatalogData(const Config& config, const Member& member) {
+  fs::remove_all(DataOf(member));
+  fs::remove(StartedMarkOf(config, member));
+}
+
+Status CheckCatalogMember(const Config& config, const Member& member) {
+  const auto status = Call(config, member, "maintenance/status");
+  if (!status) return Fail(status.error().sqlstate, "it does not answer");
+  if (!status->contains("leader")) return Fail(code::kConflict, "it has no leader");
+  if (status->value("isLearner", false)) return Fail(code::kConflict, "it is catching up");
+  return {};
+}
+
+}  // namespace shellcube::cli

@@ -1,0 +1,212 @@
+// The commands that renew the certificates, and replace every key.
+//
+// etcd reads its authority only when it starts, and a renewal leaves earlier certificates for the
+// same key valid. So a leaked key is shut out by replacing the authorities, not by a list.
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_join.h>
+#include <spdlog/spdlog.h>
+
+#include <array>
+#include <format>
+#include <print>
+
+#include "base/file.h"
+#include "base/parallel.h"
+#include "cli/command.h"
+#include "cli/file_owner.h"
+#include "cli/members/cluster_folder.h"
+#include "cli/members/members.h"
+#include "cluster/runtime/health_endpoint.h"
+#include "cluster/runtime/http.h"
+#include "net/certificates.h"
+#include "proto/node.pb.h"
+
+namespace shellcube::cli {
+namespace {
+
+namespace fs = std::filesystem;
+using namespace std::chrono_literals;
+using cluster::Config;
+using cluster::Member;
+
+constexpr std::size_t kCheckingThreads = 64;
+
+// Which generation's authority a caller trusts, and which one's certificate it shows.
+struct Caller {
+  std::string_view trusts;
+  std::string_view shows;
+};
+
+struct Step {
+  // What every member must do once the step has reached it.
+  Caller caller;
+  bool admitted;
+  std::string_view shortfall;
+  std::string_view done;
+  std::string_view next;
+};
+
+constexpr std::array<Step, 3> kSteps = {
+    {{.caller = {.trusts = "old", .shows = "new"},
+      .admitted = true,
+      .shortfall = "the new authorities are not trusted by",
+      .done = "the new authorities are trusted beside the old",
+      .next = "Copy credentials/ to each host, and restart the catalog's members one at a time."},
+     {.caller = {.trusts = "new", .shows = "new"},
+      .admitted = true,
+      .shortfall = "an old certificate is still shown by",
+      .done = "every role has a new key and certificate",
+      .next = "Copy credentials/ to each host."},
+     {.caller = {.trusts = "new", .shows = "old"},
+      .admitted = false,
+      .shortfall = "the old certificates are still accepted by",
+      .done = "the old authorities are no longer trusted, and the administrator has a new password",
+      .next = "Copy credentials/ to each host, and restart every member one at a time, which ends "
+              "the connections made with old keys."}}};
+
+// It holds both generations, and the number of steps done.
+fs::path WorkFolder(const Config& config) { return config.folder / "rekey"; }
+
+std::size_t StepsDone(const Config& config) {
+  std::size_t done = 0;
+  return absl::SimpleAtoi(ReadFile(WorkFolder(config) / "step").value_or(""), &done) ? done : 0;
+}
+
+// Issuing without them would make new authorities, which no other host trusts.
+Status CheckAuthorityKeys(const Config& config) {
+  for (const std::string_view name : {net::kControlAuthority, std::string_view("data-authority")}) {
+    if (fs::exists(net::CredentialsIn(config.credentials_folder(), name).key)) continue;
+    return Fail(code::kNotFound, "this copy of the cluster folder lacks the authorities' keys",
+                "Run this on the machine that has them. If they are lost, run 'shellcube rekey "
+                "--at-once'.");
+  }
+  return {};
+}
+
+Status Prepare(const Config& config) {
+  const fs::path work = WorkFolder(config);
+  SC_TRY(MakeFolder(work));
+  // An interrupted first step may have altered the credentials, so what it saved stays.
+  if (!fs::exists(work / "old")) {
+    fs::copy(config.credentials_folder(), work / "saved",
+             fs::copy_options::recursive | fs::copy_options::overwrite_existing);
+    fs::rename(work / "saved", work / "old");
+  }
+  return MakeCredentials(config, work / "new");
+}
+
+// Makes credentials/ what it should be after `done` steps.
+Status Install(const Config& config, std::size_t done) {
+  const fs::path work = WorkFolder(config);
+  for (const fs::directory_entry& entry : fs::directory_iterator(work / "new")) {
+    const std::string name = entry.path().filename();
+    const bool is_role = !name.contains("authority") && name != "password";
+    const bool is_trusted =
+        name == "authority.crt" || name == std::format("{}.crt", net::kControlAuthority);
+    std::string contents = SC_TRY(ReadFile(entry.path()));
+    if (done < (is_role ? 2 : 3)) {
+      if (!is_trusted) continue;
+      contents.insert(0, SC_TRY(ReadFile(work / "old" / name)));
+    }
+    SC_TRY(ReplaceFile(config.credentials_folder() / name, contents,
+                       static_cast<mode_t>(entry.status().permissions())));
+  }
+  return ReplaceFile(work / "step", std::to_string(done));
+}
+
+// The live members, and those of a site's etcd, that the step has not reached.
+Result<std::vector<std::string>> Laggards(const Config& config, const Step& step) {
+  net::Credentials credentials =
+      net::CredentialsIn(WorkFolder(config) / step.caller.shows, "admin");
+  credentials.authority = net::CredentialsIn(WorkFolder(config) / step.caller.trusts, {}).authority;
+  const auto network = SC_TRY(net::Network::Create(credentials, 1));
+  const auto etcd_admits = [&](const std::string& url, const net::Credentials& shown) {
+    return cluster::Fetch({.url = url + "/version", .credentials = shown, .timeout = 5s})
+        .has_value();
+  };
+  const auto admits = [&](const Member& member) {
+    if (member.role == net::Role::kCatalog) {
+      return etcd_admits("https://" + member.Address(), credentials);
+    }
+    // Only a node knows this request, but even a refusal shows that the connection was made.
+    const auto reply = network->Ask<pb::NodeStatus>({member.Address(), member.role},
+                                                    pb::NodeStatusRequest(), {}, 5s);
+    return reply || !reply.error().Is(code::kUnavailable);
+  };
+  std::vector<std::string> names(config.members.size());
+  SC_TRY(ParallelFor(names.size(), kCheckingThreads, [&](std::size_t index) -> Status {
+    const Member& member = config.members[index];
+    if (const Status health = cluster::CheckHealth(member, 5s);
+        !health && health.error().Is(code::kUnavailable)) {
+      spdlog::warn("{} does not answer; copy credentials/ there before it starts", member.name);
+    } else if (admits(member) != step.admitted) {
+      names[index] = member.name;
+    }
+    return {};
+  }));
+  std::erase(names, "");
+  for (const std::string& url : config.external_catalog) {
+    if (etcd_admits(url, config.ForCatalog(credentials)) != step.admitted) names.push_back(url);
+  }
+  return names;
+}
+
+Status Rekey(const Config& config, bool at_once) {
+  const AsOwnerOf owner(config.credentials_folder());
+  const Descriptor lock = SC_TRY(LockFolder(config.folder));
+  const std::size_t done = std::min(StepsDone(config), kSteps.size());
+  if (done == 0 && !at_once) SC_TRY(CheckAuthorityKeys(config));
+  if (done == 0) SC_TRY(Prepare(config));
+  if (at_once) {
+    SC_TRY(Install(config, kSteps.size()));
+    fs::remove_all(WorkFolder(config));
+    std::println(
+        "Replaced every key, and the administrator's password. Stop every member, copy "
+        "credentials/ to each host, and start them.");
+    return {};
+  }
+  if (done > 0) {
+    const Step& last = kSteps.at(done - 1);
+    if (const auto names = SC_TRY(Laggards(config, last)); !names.empty()) {
+      return Fail(code::kConflict, std::format("{} {}", last.shortfall, absl::StrJoin(names, ", ")),
+                  std::string(last.next));
+    }
+  }
+  if (done == kSteps.size()) {
+    fs::remove_all(WorkFolder(config));
+    std::println("Finished: every live member refuses the old certificates.");
+    return {};
+  }
+  SC_TRY(Install(config, done + 1));
+  std::println("Step {} of {}: {}.\n{} Then run this again.", done + 1, kSteps.size(),
+               kSteps.at(done).done, kSteps.at(done).next);
+  return {};
+}
+
+const Command kRekey("rekey",
+                     "Replaces every key and authority, a step at a time, to shut out a leaked one",
+                     [](CLI::App& app) -> ClusterAction {
+                       auto at_once = std::make_shared<bool>();
+                       app.add_flag("--at-once", *at_once,
+                                    "In one step, after which the whole cluster must restart");
+                       return [at_once](const Config& config) { return Rekey(config, *at_once); };
+                     });
+
+Status Renew(const Config& config) {
+  if (fs::exists(WorkFolder(config))) {
+    return Fail(code::kConflict, "the keys are being replaced", "Finish with 'shellcube rekey'.");
+  }
+  const AsOwnerOf owner(config.credentials_folder());
+  if (fs::exists(config.CredentialsFor(net::Role::kAdmin).authority))
+    SC_TRY(CheckAuthorityKeys(config));
+  SC_TRY(RenewCertificates(config, config.credentials_folder()));
+  std::println("Renewed the certificates for two years.{}",
+               IsLocal(config) ? "" : " Copy credentials/*.crt to each host.");
+  return {};
+}
+
+const Command kRenew("renew", "Renews the certificates, which running members then take up",
+                     [](CLI::App& /*app*/) -> ClusterAction { return Renew; });
+
+}  // namespace
+}  // namespace shellcube::cli

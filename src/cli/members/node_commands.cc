@@ -1,0 +1,206 @@
+// The commands that add, drain and remove nodes. The controller does the moving, so each can be
+// interrupted while it waits.
+#include <algorithm>
+#include <format>
+#include <print>
+#include <thread>
+
+#include "base/file.h"
+#include "cli/command.h"
+#include "cli/connection.h"
+#include "cli/members/cluster_folder.h"
+#include "cli/members/members.h"
+#include "cli/members/new_cluster.h"
+#include "cli/members/shape_options.h"
+#include "cli/quantities.h"
+#include "cluster/placement/membership.h"
+
+namespace shellcube::cli {
+namespace {
+
+using namespace std::chrono_literals;
+using cluster::Cluster;
+using cluster::Config;
+using cluster::Member;
+
+struct NodeOptions {
+  std::vector<std::string> names;
+  std::filesystem::path hosts;
+  ClusterShape shape{.nodes = 1, .disks = 0};
+  bool no_wait = false;
+  bool lost = false;
+};
+
+Result<Members> NamedNodes(const Config& config, const std::vector<std::string>& names) {
+  Members nodes = SC_TRY(Named(config, names));
+  for (const Member& node : nodes) {
+    if (node.role == net::Role::kNode) continue;
+    return Fail(code::kInvalid, node.name + " is not a node",
+                "'shellcube status' lists the nodes.");
+  }
+  return nodes;
+}
+
+// Repeats `step` for as long as it fails with code::kUnavailable, and says now and then why.
+Status Persist(const std::function<Status()>& step) {
+  auto next_notice = std::chrono::steady_clock::now() + 2s;
+  while (true) {
+    Status outcome = step();
+    if (outcome || !outcome.error().Is(code::kUnavailable)) return outcome;
+    if (std::chrono::steady_clock::now() > next_notice) {
+      std::println(stderr, "waiting: {}", outcome.error().cause);
+      next_notice = std::chrono::steady_clock::now() + 10s;
+    }
+    std::this_thread::sleep_for(300ms);
+  }
+}
+
+// Succeeds once the named nodes have their shares, or none if they are draining.
+Status CheckMoved(Cluster& cluster, const std::vector<std::string>& names) {
+  const pb::Health health = SC_TRY(cluster.Health(true));
+  for (const std::string& name : names) {
+    const auto node = std::ranges::find_if(
+        health.nodes(), [&](const pb::NodeHealth& one) { return one.node().name() == name; });
+    if (node != health.nodes().end() && node->node().draining()) {
+      if (node->files() == 0 && !node->witness()) continue;
+      return Fail(code::kUnavailable, std::format("{} still holds {} files", name, node->files()));
+    }
+    if (node == health.nodes().end() || !node->in_ring()) {
+      return Fail(code::kUnavailable, name + " has not joined yet");
+    }
+    if (health.misplaced_shards() + health.slices_to_split() > 0) {
+      return Fail(code::kUnavailable,
+                  std::format("{} shards ({}) are still to move, and {} slices to split",
+                              health.misplaced_shards(), Size(health.misplaced_bytes()),
+                              health.slices_to_split()));
+    }
+  }
+  return {};
+}
+
+Result<Members> PlanNewNodes(Config& config, NodeOptions options) {
+  if (options.shape.disks == 0) {
+    options.shape.disks = static_cast<int>(config.WithRole(net::Role::kNode).back().disks.size());
+  }
+  if (!options.hosts.empty())
+    return PlanNodes(config, SC_TRY(ReadFile(options.hosts)), options.shape);
+  if (IsLocal(config)) return PlanLocalNodes(config, options.shape);
+  return Fail(code::kInvalid, "this cluster's members are on several machines",
+              "List the new nodes' hosts in a file, and give it with --hosts.");
+}
+
+Status Add(Cluster& cluster, Config config, const NodeOptions& options) {
+  Members nodes = SC_TRY(NamedNodes(config, options.names));
+  if (nodes.empty()) {
+    // Another copy of the folder may have added nodes that this one has never heard of.
+    for (const auto latest = SC_TRY(cluster.Latest());
+         const pb::Node& node : latest->state.nodes()) {
+      if (node.id() < config.next_node_id) continue;
+      return Fail(code::kConflict, std::format("this cluster.toml is older than {}", node.name()),
+                  "Copy the current one here first.");
+    }
+    SC_TRY(EditConfig(config, [&](Config& current) -> Status {
+      nodes = SC_TRY(PlanNewNodes(current, options));
+      return {};
+    }));
+  }
+  SC_TRY(cluster::AddNodes(cluster, nodes));
+  std::vector<std::string> names;
+  for (const Member& node : nodes) {
+    std::println("Added {} at {}.", node.name, node.Address());
+    names.push_back(node.name);
+  }
+  if (!options.hosts.empty()) {
+    std::println("Copy the cluster folder to each new host, and run 'shellcube start' there.");
+  }
+  if (!IsLocal(config)) return {};
+  SC_TRY(StartMembers(config, nodes));
+  return options.no_wait ? Status() : Persist([&] { return CheckMoved(cluster, names); });
+}
+
+Status Drain(Cluster& cluster, const Config& /*config*/, const NodeOptions& options) {
+  SC_TRY(cluster::DrainNodes(cluster, options.names));
+  return options.no_wait ? Status() : Persist([&] { return CheckMoved(cluster, options.names); });
+}
+
+// A removed node's copies would escape the purge of withdrawn facts, so they must not stay.
+Status Retire(Config& config, const Member& node) {
+  const bool supervised = RunsUnderSystemd(config, node);
+  if (!supervised) SC_TRY(StopMembers(config, {node}));
+  const bool ours =
+      !supervised && IsLocal(config) && node.folder.parent_path() == config.folder / "data" &&
+      std::ranges::all_of(node.disks,
+                          [&](const auto& disk) { return disk.parent_path() == node.folder; });
+  if (ours) std::filesystem::remove_all(node.folder);
+  std::println("Removed {}.{}", node.name,
+               ours ? "" : " Stop it if it runs, disable any unit of its, and erase its disks.");
+  return EditConfig(config, [&](Config& current) -> Status {
+    std::erase_if(current.members, [&](const Member& member) { return member.name == node.name; });
+    return {};
+  });
+}
+
+Status Remove(Cluster& cluster, Config config, const NodeOptions& options) {
+  const Members nodes = SC_TRY(NamedNodes(config, options.names));
+  // An interrupted run may have had some of them forgotten already.
+  std::vector<std::string> known;
+  for (const auto latest = SC_TRY(cluster.Latest()); const Member& node : nodes) {
+    if (cluster::FindNode(latest->state, NodeId{node.id}) != nullptr) known.push_back(node.name);
+  }
+  SC_TRY(options.lost ? cluster::AbandonWitnesses(cluster, known)
+                      : cluster::DrainNodes(cluster, known));
+  for (const Member& node : nodes) {
+    SC_TRY(Persist([&] { return cluster::RemoveNode(cluster, node.name); }));
+    SC_TRY(Retire(config, node));
+  }
+  return {};
+}
+
+template <class Work>
+ClusterAction Connected(std::shared_ptr<NodeOptions> options, Work work) {
+  return [options = std::move(options), work](const Config& config) {
+    return WithCluster(config, [&](Cluster& cluster) { return work(cluster, config, *options); });
+  };
+}
+
+const Command kAdd("node add", "Adds nodes, which then get their share of the data",
+                   [](CLI::App& app) {
+                     auto options = std::make_shared<NodeOptions>();
+                     CLI::Option* count = app.add_option("--count", options->shape.nodes,
+                                                         "How many, in a local cluster")
+                                              ->check(CLI::Range(1, kMaxNodes))
+                                              ->capture_default_str();
+                     CLI::Option* hosts = app.add_option("--hosts", options->hosts,
+                                                         "A file with a line for each new host")
+                                              ->excludes(count);
+                     app.add_option("--name", options->names,
+                                    "Nodes that cluster.toml has already: ends draining, and takes "
+                                    "up a new address or labels")
+                         ->excludes(count)
+                         ->excludes(hosts);
+                     AddNodeOptions(app, options->shape);
+                     app.get_option("--disks")->default_str("as the last node");
+                     AddPortOption(app, options->shape);
+                     app.add_flag("--no-wait", options->no_wait,
+                                  "Returns while the data is still moving");
+                     return Connected(options, Add);
+                   });
+
+const Command kDrain("node drain", "Moves all the data off nodes", [](CLI::App& app) {
+  auto options = std::make_shared<NodeOptions>();
+  app.add_option("names", options->names, "The nodes")->required();
+  app.add_flag("--no-wait", options->no_wait, "Returns while the data is still moving");
+  return Connected(options, Drain);
+});
+
+const Command kRemove(
+    "node remove", "Drains nodes, alive or dead, and forgets them", [](CLI::App& app) {
+      auto options = std::make_shared<NodeOptions>();
+      app.add_option("names", options->names, "The nodes")->required();
+      app.add_flag("--lost-witnesses", options->lost,
+                   "For when too many witnesses are destroyed. These nodes must never run again");
+      return Connected(options, Remove);
+    });
+
+}  // namespace
+}  // namespace shellcube::cli

@@ -1,0 +1,164 @@
+#include "cli/status/findings.h"
+
+#include <absl/strings/str_join.h>
+
+#include <algorithm>
+#include <format>
+#include <ranges>
+
+#include "cli/quantities.h"
+
+namespace shellcube::cli {
+namespace {
+
+using cluster::Member;
+using net::Role;
+
+constexpr std::chrono::days kRenewalNotice{60};
+constexpr double kFullShare = 0.9;
+constexpr std::string_view kStartRemedy =
+    "Read each one's log on its host, and start it there: by systemctl, 'shellcube start' or "
+    "'shellcube up'.";
+
+std::string StateOfNode(const pb::NodeHealth& node) {
+  if (node.state() == pb::NodeHealth::UP) return "up";
+  return node.state() == pb::NodeHealth::DOWN ? "down" : "catching_up";
+}
+
+// Such as "2 nodes are down: node-3, node-7".
+void Report(std::vector<Error>& problems, const std::vector<std::string>& names,
+            std::string_view noun, std::string_view what, std::string_view remedy) {
+  if (names.empty()) return;
+  const std::size_t shown = std::min(names.size(), kNamesShown);
+  std::string list = absl::StrJoin(std::span(names).first(shown), ", ");
+  if (shown < names.size()) list += std::format(" and {} more", names.size() - shown);
+  problems.push_back({.cause = std::format("{} {} {}: {}", Counted(names.size(), noun),
+                                           names.size() == 1 ? "is" : "are", what, list),
+                      .remedy = std::string(remedy)});
+}
+
+void ReportOutages(const Findings& findings, std::vector<Error>& problems) {
+  const auto add = [&](std::string cause, std::string_view remedy) {
+    problems.push_back({.cause = std::move(cause), .remedy = std::string(remedy)});
+  };
+  if (InState(findings, Role::kGateway, "up").empty()) {
+    add("no gateway is serving, so nobody can query", "Start one.");
+  }
+  if (!findings.health) return add(findings.health.error().cause, findings.health.error().remedy);
+  const pb::Health& health = *findings.health;
+  if (!health.unavailable().empty()) {
+    add(std::format("queries fail, since at least {} no live copy",
+                    Counted(health.unavailable_size(), "shard") +
+                        (health.unavailable_size() == 1 ? " has" : " have")),
+        "Bring back the nodes that are down, or restore a backup.");
+  }
+  if (2 * health.witnesses_up() <= health.witnesses()) {
+    add(std::format("queries wait, since only {} of {} witnesses are up", health.witnesses_up(),
+                    health.witnesses()),
+        "Bring back the nodes that are down.");
+  }
+  if (!health.catalog_up()) {
+    add("loads and repairs wait, since the catalog has no quorum", "Start its members.");
+  }
+  if (health.under_replicated() > 0) {
+    add(std::format("fewer than three copies are live of {}",
+                    Counted(health.under_replicated(), "shard")),
+        "Repair is automatic while three nodes are up. Take no other node down meanwhile.");
+  }
+}
+
+void ReportNodes(const std::vector<NodeView>& nodes, std::vector<Error>& problems) {
+  std::map<std::string, std::vector<std::string>> by_state;
+  std::vector<std::string> failed;
+  std::vector<std::string> full;
+  for (const NodeView& node : nodes) {
+    by_state[node.state].push_back(node.name);
+    if (node.state == "down") continue;
+    for (const pb::DiskStatus& disk : node.health.status().disks()) {
+      const auto room = static_cast<double>(disk.bytes() + disk.free_bytes());
+      if (!disk.failure().empty()) {
+        failed.push_back(std::format("{} on {} ({})", disk.path(), node.name, disk.failure()));
+      } else if (static_cast<double>(disk.bytes()) > kFullShare * room) {
+        full.push_back(std::format("{} on {}", disk.path(), node.name));
+      }
+    }
+  }
+  Report(problems, by_state["down"], "node", "down", kStartRemedy);
+  Report(problems, failed, "disk", "out of use", "Replace or mount each, then restart its node.");
+  Report(problems, full, "disk", "over 90% full", "Add nodes with 'shellcube node add'.");
+  Report(problems, by_state["catching_up"], "node", "catching up", "That needs no action.");
+}
+
+}  // namespace
+
+std::string StateOf(const Status& health) {
+  if (health) return "up";
+  return health.error().Is(code::kUnavailable) ? "down" : "catching_up";
+}
+
+std::vector<NodeView> Nodes(const Findings& findings) {
+  std::map<std::uint32_t, NodeView> by_id;
+  for (const Member& member : findings.config.WithRole(Role::kNode)) {
+    const MemberFinding& found = findings.members.at(member.name);
+    NodeView& view =
+        by_id[member.id] = {member.name, member.Address(), StateOf(found.health), found.pid};
+    for (const auto& disk : member.disks) view.health.mutable_status()->add_disks()->set_path(disk);
+  }
+  const pb::Health& health = findings.health ? *findings.health : pb::Health::default_instance();
+  for (const pb::NodeHealth& node : health.nodes()) {
+    NodeView& view = by_id[node.node().id()];
+    const pb::NodeStatus configured = view.health.status();
+    view = {node.node().name(), node.node().address(), StateOfNode(node), view.pid, node};
+    if (node.status().disks().empty())
+      *view.health.mutable_status()->mutable_disks() = configured.disks();
+  }
+  const auto views = std::views::values(by_id);
+  return {views.begin(), views.end()};
+}
+
+std::vector<std::string> InState(const Findings& findings, Role role, std::string_view state) {
+  std::vector<std::string> names;
+  for (const Member& member : findings.config.WithRole(role)) {
+    if (StateOf(findings.members.at(member.name).health) == state) names.push_back(member.name);
+  }
+  return names;
+}
+
+std::vector<Error> Problems(const Findings& findings) {
+  const auto is_down = [](const MemberFinding& member) { return StateOf(member.health) == "down"; };
+  if (std::ranges::all_of(std::views::values(findings.members), is_down)) {
+    return {{.cause = "the cluster is stopped",
+             .remedy = "Run 'shellcube up', or on each host 'shellcube start' or 'systemctl start "
+                       "shellcube.target'."}};
+  }
+  std::vector<Error> problems;
+  ReportOutages(findings, problems);
+  const std::vector<NodeView> nodes = Nodes(findings);
+  ReportNodes(nodes, problems);
+  std::vector<std::string> strangers;
+  for (const NodeView& node : nodes) {
+    if (findings.health && !node.health.has_node()) strangers.push_back(node.name);
+  }
+  Report(problems, strangers, "node", "in cluster.toml but not in the cluster",
+         "Finish with 'shellcube node add --name' or 'shellcube node remove'.");
+  for (const auto& [role, noun] : {std::pair{Role::kGateway, "gateway"},
+                                   {Role::kCatalog, "catalog member"},
+                                   {Role::kController, "controller"}}) {
+    Report(problems, InState(findings, role, "down"), noun, "down", kStartRemedy);
+    Report(problems, InState(findings, role, "catching_up"), noun, "not ready",
+           "If that lasts, read each one's log on its host.");
+  }
+  for (const auto& [gateway, subjects] : findings.out_of_step) {
+    Report(problems, subjects, "name", "out of step on " + gateway,
+           "Correct the file, drop or rename the namesake that was made there in SQL, or end the "
+           "transaction that is in the way. The gateway's log says which.");
+  }
+  if (findings.certificate_days && *findings.certificate_days < kRenewalNotice) {
+    problems.push_back({.cause = std::format("the certificates have {} days left",
+                                             findings.certificate_days->count()),
+                        .remedy = "Run 'shellcube renew'."});
+  }
+  return problems;
+}
+
+}  // namespace shellcube::cli

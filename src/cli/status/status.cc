@@ -1,0 +1,133 @@
+// The commands that report a cluster's health, and where to watch it.
+#include <unistd.h>
+
+#include <future>
+#include <nlohmann/json.hpp>
+#include <print>
+#include <set>
+
+#include "base/parallel.h"
+#include "cli/command.h"
+#include "cli/connection.h"
+#include "cli/members/members.h"
+#include "cli/status/status_report.h"
+#include "cluster/cluster.h"
+#include "cluster/runtime/process.h"
+#include "net/certificates.h"
+
+namespace shellcube::cli {
+namespace {
+
+using cluster::Config;
+using cluster::Member;
+
+constexpr std::size_t kCheckingThreads = 128;
+
+struct StatusOptions {
+  bool json = false;
+  bool nodes = false;
+  bool check = false;
+};
+
+Result<pb::Health> AskController(const Config& config) {
+  const net::Credentials credentials = config.CredentialsFor(net::Role::kAdmin);
+  if (access(credentials.key.c_str(), R_OK) != 0) {
+    return Fail(code::kDenied, "the epoch and the copies are unknown without the credentials",
+                "Run this as a user who can read " + credentials.key.string() + ".");
+  }
+  pb::Health health;
+  SC_TRY(WithCluster(config, [&](cluster::Cluster& cluster) -> Status {
+    health = SC_TRY(cluster.Health(true));
+    return {};
+  }));
+  return health;
+}
+
+Status CheckAll(const Members& members, Findings& findings) {
+  return ParallelFor(members.size(), kCheckingThreads, [&](std::size_t index) -> Status {
+    findings.members.at(members[index].name).health = CheckMember(findings.config, members[index]);
+    return {};
+  });
+}
+
+Status AskGateways(Findings& findings) {
+  const auto network =
+      SC_TRY(net::Network::Create(findings.config.CredentialsFor(net::Role::kAdmin), 1));
+  for (const Member& gateway : findings.config.WithRole(net::Role::kGateway)) {
+    if (!findings.members.at(gateway.name).health) continue;
+    const auto reply = network->Ask<pb::Subjects>(
+        {gateway.Address(), gateway.role}, pb::OutOfStepRequest(), {}, std::chrono::seconds(2));
+    if (!reply) continue;
+    const auto& names = reply->message.names();
+    findings.out_of_step[gateway.name].assign(names.begin(), names.end());
+  }
+  return {};
+}
+
+Result<Findings> Inspect(const Config& config) {
+  Findings findings{.config = config};
+  for (const Member& member : config.members) {
+    findings.members[member.name] = {.pid = cluster::PidOf(config, member),
+                                     .health = Fail(code::kUnavailable, "not asked")};
+  }
+  auto account = std::async(std::launch::async, AskController, config);
+  Members others = config.members;
+  std::erase_if(others, [](const Member& member) { return member.role == net::Role::kNode; });
+  SC_TRY(CheckAll(others, findings));
+  // It fails without the credentials, which the account says.
+  std::ignore = AskGateways(findings);
+  findings.health = account.get();
+
+  // The controller has just asked the nodes that it knows.
+  std::set<std::string> known;
+  if (findings.health) {
+    for (const pb::NodeHealth& node : findings.health->nodes()) known.insert(node.node().name());
+  }
+  Members nodes = config.WithRole(net::Role::kNode);
+  std::erase_if(nodes, [&](const Member& node) { return known.contains(node.name); });
+  SC_TRY(CheckAll(nodes, findings));
+
+  if (const auto password = config.AdministratorPassword()) findings.password = *password;
+  if (const auto days = net::DaysLeft(config.CredentialsFor(net::Role::kAdmin).certificate)) {
+    findings.certificate_days = *days;
+  }
+  return findings;
+}
+
+// In the form of Prometheus's file_sd_configs.
+Status PrintTargets(const Config& config) {
+  nlohmann::json targets = nlohmann::json::array();
+  for (const Member& member : config.members) {
+    targets.push_back(
+        {{"targets", {member.At(member.metrics_port)}},
+         {"labels", {{"instance", member.name}, {"role", cluster::NameOfRole(member.role)}}}});
+  }
+  std::println("{}", targets.dump(2));
+  return {};
+}
+
+Status PrintStatus(const Config& config, const StatusOptions& options) {
+  const Findings findings = SC_TRY(Inspect(config));
+  std::print("{}", options.json ? StatusJson(findings) : StatusText(findings, options.nodes));
+  const std::vector<Error> problems = Problems(findings);
+  if (options.check && !problems.empty()) return std::unexpected(problems.front());
+  return {};
+}
+
+const Command kStatus(
+    "status", "Says what is wrong, then the epoch and the balance",
+    [](CLI::App& app) -> ClusterAction {
+      auto options = std::make_shared<StatusOptions>();
+      app.add_flag("--json", options->json, "For programs");
+      app.add_flag("--nodes", options->nodes, "Lists every node, however many");
+      app.add_flag("--check", options->check, "Fails unless the cluster is healthy");
+      return [options](const Config& config) { return PrintStatus(config, *options); };
+    },
+    Audit::kNo);
+
+const Command kTargets(
+    "targets", "Lists the members' metrics addresses, for Prometheus",
+    [](CLI::App& /*app*/) -> ClusterAction { return PrintTargets; }, Audit::kNo);
+
+}  // namespace
+}  // namespace shellcube::cli

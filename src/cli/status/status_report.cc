@@ -1,0 +1,184 @@
+#include "cli/status/status_report.h"
+
+#include <absl/strings/str_join.h>
+
+#include <algorithm>
+#include <format>
+#include <nlohmann/json.hpp>
+
+#include "cli/quantities.h"
+#include "cluster/runtime/http.h"
+
+namespace shellcube::cli {
+namespace {
+
+using cluster::Member;
+using net::Role;
+using Json = nlohmann::ordered_json;
+
+constexpr std::size_t kNodesShown = 20;
+
+std::string Url(const Findings& findings, const Member& gateway, bool with_password) {
+  const std::string password =
+      with_password && findings.password ? ":" + cluster::EscapedForUrl(*findings.password) : "";
+  return std::format("postgresql://{}{}@{}/{}", cluster::kAdministrator, password,
+                     gateway.At(gateway.sql_port), cluster::kDatabase);
+}
+
+std::string Activity(const pb::Health& health) {
+  std::vector<std::string> tasks(health.changes().begin(), health.changes().end());
+  if (tasks.size() > kNamesShown) tasks = {Counted(tasks.size(), "change")};
+  if (health.misplaced_shards() > 0) {
+    tasks.push_back(std::format("moving {} ({})", Counted(health.misplaced_shards(), "shard"),
+                                Size(health.misplaced_bytes())));
+  }
+  if (health.slices_to_split() > 0)
+    tasks.push_back("splitting " + Counted(health.slices_to_split(), "slice"));
+  if (health.shards_to_compact() > 0)
+    tasks.push_back("compacting " + Counted(health.shards_to_compact(), "shard"));
+  if (!health.purged()) tasks.emplace_back("purging removed facts from the disks");
+  return tasks.empty() ? "none, and no removed fact is left on any disk"
+                       : absl::StrJoin(tasks, "; ");
+}
+
+std::string Storage(const std::vector<NodeView>& nodes) {
+  std::uint64_t total = 0;
+  for (const NodeView& node : nodes) total += node.Bytes();
+  if (total == 0) return "nothing";
+  const NodeView& fullest = *std::ranges::max_element(nodes, {}, &NodeView::Bytes);
+  return std::format(
+      "{} in all copies; the fullest node, {}, has {:.2f} times the mean", Size(total),
+      fullest.name,
+      static_cast<double>(fullest.Bytes() * nodes.size()) / static_cast<double>(total));
+}
+
+std::string NodeTable(const std::vector<NodeView>& nodes) {
+  constexpr std::string_view kRow = "{:<10} {:<12} {:<22} {:>5} {:>9} {:>14}  {}";
+  std::string table =
+      "\n" +
+      std::format(kRow, "NODE", "STATE", "ADDRESS", "DISKS", "STORED", "ROWS SCANNED", "NOTES") +
+      "\n";
+  for (const NodeView& node : nodes) {
+    const bool heard = !node.health.status().name().empty();
+    std::vector<std::string_view> notes;
+    if (node.health.witness()) notes.emplace_back("witness");
+    if (node.health.node().draining()) notes.emplace_back("draining");
+    table += std::format(kRow, node.name, node.state, node.address,
+                         node.health.status().disks_size(), heard ? Size(node.Bytes()) : "-",
+                         heard ? std::to_string(node.health.status().rows_scanned()) : "-",
+                         absl::StrJoin(notes, ", ")) +
+             "\n";
+  }
+  return table;
+}
+
+Json MemberJson(const std::string& name, const std::optional<pid_t>& pid, const std::string& state,
+                const std::string& address) {
+  return {
+      {"name", name}, {"pid", pid ? Json(*pid) : Json()}, {"state", state}, {"address", address}};
+}
+
+Json NodeJson(const NodeView& node) {
+  Json json = MemberJson(node.name, node.pid, node.state, node.address);
+  json.update({{"rows_scanned", node.health.status().rows_scanned()},
+               {"witness", node.health.witness()},
+               {"in_ring", node.health.in_ring()},
+               {"draining", node.health.node().draining()},
+               {"files", node.health.files()},
+               {"missing_files", node.health.missing_files()},
+               {"damaged_files", node.health.status().damaged_files()},
+               {"disks", Json::array()}});
+  for (const pb::DiskStatus& disk : node.health.status().disks()) {
+    json["disks"].push_back({{"path", disk.path()},
+                             {"bytes", disk.bytes()},
+                             {"bytes_read", disk.bytes_read()},
+                             {"free_bytes", disk.free_bytes()},
+                             {"failure", disk.failure().empty() ? Json() : Json(disk.failure())}});
+  }
+  return json;
+}
+
+// Each figure is null if no controller gave an account.
+Json HealthJson(const Result<pb::Health>& account) {
+  const pb::Health& health = account ? *account : pb::Health::default_instance();
+  Json json = {
+      {"epoch", health.epoch()},
+      {"version", health.version()},
+      {"under_replicated", health.under_replicated()},
+      {"unavailable", health.unavailable_size()},
+      {"misplaced_shards", health.misplaced_shards()},
+      {"misplaced_bytes", health.misplaced_bytes()},
+      {"slices_to_split", health.slices_to_split()},
+      {"shards_to_compact", health.shards_to_compact()},
+      {"purged", health.purged()},
+      {"leader", health.leader() ? Json(health.controller()) : Json()},
+      {"changes", std::vector<std::string>(health.changes().begin(), health.changes().end())}};
+  if (account) return json;
+  for (Json& figure : json) figure = nullptr;
+  return json;
+}
+
+}  // namespace
+
+std::string StatusText(const Findings& findings, bool all_nodes) {
+  const std::vector<Error> problems = Problems(findings);
+  std::string text = problems.empty() ? "Healthy.\n" : Counted(problems.size(), "problem") + ":\n";
+  for (const Error& problem : problems) {
+    text += std::format("  ! {}\n", problem.cause);
+    if (!problem.remedy.empty()) text += std::format("    {}\n", problem.remedy);
+  }
+  text += "\n";
+  const auto line = [&](std::string_view label, const std::string& value) {
+    text += std::format("{:<12} {}\n", label, value);
+  };
+  const auto share_up = [&](Role role) {
+    return std::format("{} of {} up", InState(findings, role, "up").size(),
+                       findings.config.WithRole(role).size());
+  };
+  const std::vector<NodeView> nodes = Nodes(findings);
+  if (findings.health) {
+    line("Epoch", std::to_string(findings.health->epoch()));
+    line("Stored", Storage(nodes));
+    line("Work", Activity(*findings.health));
+  }
+  line("Nodes",
+       std::format("{} of {} up", std::ranges::count(nodes, "up", &NodeView::state), nodes.size()));
+  line("Catalog",
+       findings.config.external_catalog.empty() ? share_up(Role::kCatalog) : "the site's own etcd");
+  line("Controllers", share_up(Role::kController));
+  line("Gateways", share_up(Role::kGateway));
+  for (const Member& gateway : findings.config.WithRole(Role::kGateway))
+    line("", Url(findings, gateway, false));
+  return text + (all_nodes || nodes.size() <= kNodesShown ? NodeTable(nodes)
+                                                          : "\nAdd --nodes to list the nodes.\n");
+}
+
+std::string StatusJson(const Findings& findings) {
+  const std::vector<Error> problems = Problems(findings);
+  Json json = {{"healthy", problems.empty()}, {"problems", Json::array()}};
+  for (const Error& problem : problems) json["problems"].push_back(problem.Text());
+  json.update(HealthJson(findings.health));
+  for (const auto& [role, key] : {std::pair{Role::kGateway, "gateways"},
+                                  {Role::kCatalog, "catalog"},
+                                  {Role::kController, "controllers"}}) {
+    json[key] = Json::array();
+    for (const Member& member : findings.config.WithRole(role)) {
+      const MemberFinding& found = findings.members.at(member.name);
+      Json entry = MemberJson(member.name, found.pid, StateOf(found.health), member.Address());
+      entry["path"] = member.folder;
+      entry["metrics"] = member.At(member.metrics_port);
+      if (role == Role::kGateway) entry["url"] = Url(findings, member, true);
+      json[key].push_back(std::move(entry));
+    }
+  }
+  json["nodes"] = Json::array();
+  for (const NodeView& node : Nodes(findings)) {
+    Json entry = NodeJson(node);
+    const auto member = findings.config.Find(node.name);
+    entry["metrics"] = member ? Json(member->At(member->metrics_port)) : Json();
+    json["nodes"].push_back(std::move(entry));
+  }
+  return json.dump(2, ' ', false, Json::error_handler_t::replace) + "\n";
+}
+
+}  // namespace shellcube::cli

@@ -1,0 +1,83 @@
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
+
+#include <print>
+
+#include "cli/tables/load_bar.h"
+#include "cli/tables/table_session.h"
+#include "load/load.h"
+
+namespace shellcube::cli {
+namespace {
+
+struct Options {
+  load::LoadRequest request;
+  bool dry_run = false;
+};
+
+void ParsePart(const std::string& text, load::LoadRequest& request) {
+  const std::pair<std::string, std::string> halves = absl::StrSplit(text, absl::MaxSplits('/', 1));
+  if (!absl::SimpleAtoi(halves.first, &request.part) ||
+      !absl::SimpleAtoi(halves.second, &request.parts) || request.part < 1 ||
+      request.part > request.parts || request.parts > load::kMaxParts) {
+    throw CLI::ValidationError(
+        "--part", std::format("write I/N, with I from 1 to N, and N at most {}", load::kMaxParts));
+  }
+}
+
+Status RunLoad(const load::Session& session, const Options& options) {
+  load::LoadProgress progress;
+  const Result<load::Loaded> outcome = [&] {
+    const LoadBar bar(progress);
+    return (options.dry_run ? load::DryRun : load::Load)(session, options.request, progress);
+  }();
+  const auto [batch, is_repeat] = SC_TRY(outcome);
+
+  if (progress.skipped_rows > 0) {
+    std::println(stderr, "left out {} of withdrawn entities",
+                 Counted(progress.skipped_rows, "row"));
+  }
+  if (progress.has_padded_labels) {
+    std::println(
+        stderr,
+        "warning: some text begins or ends with a space, which is kept; --trim drops such spaces");
+  }
+  const std::string rows = Counted(batch.rows(), "row");
+  if (is_repeat) {
+    std::println("epoch {}: batch {} was already loaded, with {}", batch.epoch(), batch.name(),
+                 rows);
+  } else if (options.dry_run) {
+    std::println("batch {} would load {}; nothing was changed", batch.name(), rows);
+  } else {
+    std::println("epoch {}: loaded batch {}, with {}", batch.epoch(), batch.name(), rows);
+  }
+  return {};
+}
+
+const Command kLoad(
+    "load", "Loads Parquet or CSV files as one batch", [](CLI::App& app) -> ClusterAction {
+      auto options = std::make_shared<Options>();
+      load::LoadRequest& request = options->request;
+      AddTableOption(app, request.table);
+      app.add_option("--batch", request.batch, "The batch's name: a repeat adds nothing")
+          ->type_name("NAME")
+          ->required();
+      app.add_option("FILE", request.paths, "Files, or folders of them")->required();
+      app.add_option_function<std::string>(
+             "--part", [&request](const std::string& text) { ParsePart(text, request); },
+             "Feed part I of a batch of N parts, and wait for the others")
+          ->type_name("I/N");
+      app.add_option("--listen", request.listen,
+                     std::format("Where part 1 serves the others; by default, port {}",
+                                 load::kFirstWriterPort))
+          ->type_name("[HOST][:PORT]");
+      app.add_flag("--dry-run", options->dry_run, "Check every row, and change nothing");
+      app.add_flag("--skip-withdrawn", request.skip_withdrawn,
+                   "Leave out the rows of withdrawn entities, instead of refusing the batch");
+      AddReadOptions(app, request.read);
+      return WithSession(app,
+                         [options](const auto& session) { return RunLoad(session, *options); });
+    });
+
+}  // namespace
+}  // namespace shellcube::cli

@@ -1,0 +1,74 @@
+// create, alter, schema and drop.
+#include <absl/strings/ascii.h>
+#include <absl/strings/str_join.h>
+
+#include <print>
+
+#include "base/file.h"
+#include "cli/await_gateways.h"
+#include "cli/tables/table_session.h"
+#include "cluster/catalog/users.h"
+#include "load/commit/tables.h"
+#include "schema/schema.h"
+
+namespace shellcube::cli {
+namespace {
+
+// A command whose argument is a schema's file.
+auto OnSchema(Status (*work)(const load::Session&, const pb::TableSchema&)) {
+  return [work](CLI::App& app) -> ClusterAction {
+    auto path = std::make_shared<std::filesystem::path>();
+    app.add_option("SCHEMA", *path, "A TOML file, such as `shellcube infer` writes")->required();
+    return WithSession(app, [path, work](const load::Session& session) -> Status {
+      const std::string text = SC_TRY(ReadFile(*path));
+      return work(session, SC_TRY(schema::ParseSchema(text, path->string())));
+    });
+  };
+}
+
+auto OnTable(Status (*work)(const load::Session&, const std::string&)) {
+  return [work](CLI::App& app) -> ClusterAction {
+    auto table = std::make_shared<std::string>();
+    AddTableOption(app, *table);
+    return WithSession(app, [table, work](const auto& session) { return work(session, *table); });
+  };
+}
+
+Status Create(const load::Session& session, const pb::TableSchema& schema) {
+  const std::string subject = cluster::TableSubject(schema.name());
+  SC_TRY(CheckNamesAreFree(session.config, session.cluster, {subject}));
+  const bool is_new = SC_TRY(load::CreateTable(session, schema));
+  SC_TRY(AwaitGateways(session.config, session.cluster, {subject}));
+  std::println("table {} {}, with {}", schema.name(), is_new ? "created" : "already exists",
+               Counted(schema::Columns(schema).size(), "column"));
+  return {};
+}
+
+Status Alter(const load::Session& session, const pb::TableSchema& schema) {
+  const std::vector<std::string> added = SC_TRY(load::AlterTable(session, schema));
+  SC_TRY(AwaitGateways(session.config, session.cluster, {cluster::TableSubject(schema.name())}));
+  std::println("table {} gained {}", schema.name(),
+               added.empty() ? "no column" : absl::StrJoin(added, ", "));
+  return {};
+}
+
+Status Show(const load::Session& session, const std::string& table) {
+  std::print("{}", schema::PrintSchema(SC_TRY(session.FindTable(table)).schema()));
+  return {};
+}
+
+Status Drop(const load::Session& session, const std::string& table) {
+  const Epoch epoch = SC_TRY(load::DropTable(session, table));
+  SC_TRY(AwaitGateways(session.config, session.cluster,
+                       {cluster::TableSubject(absl::AsciiStrToLower(table))}));
+  std::println("epoch {}: dropped table {}", std::to_underlying(epoch), table);
+  return {};
+}
+
+const Command kCreate("create", "Declares a table", OnSchema(Create));
+const Command kAlter("alter", "Adds dimensions, levels or measures to a table", OnSchema(Alter));
+const Command kSchema("schema", "Prints a table's schema", OnTable(Show));
+const Command kDrop("drop", "Removes a table and all its facts, for good", OnTable(Drop));
+
+}  // namespace
+}  // namespace shellcube::cli

@@ -1,0 +1,94 @@
+#include "cluster/catalog/bootstrap.h"
+
+#include <algorithm>
+#include <format>
+
+#include "cluster/catalog/records.h"
+#include "cluster/placement/placement.h"
+#include "cluster/transfer/ask_all.h"
+#include "cluster/transfer/files.h"
+#include "cluster/witness/witness_client.h"
+
+namespace shellcube::cluster {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr auto kNodeTimeout = 5s;
+constexpr std::uint64_t kFirstChange = 1;  // Nothing is cleaned up before there is a root.
+
+// A catalog with no root may be new, or may have lost every disk. A new first version would make
+// clean-up delete all the facts, so the nodes are asked whether they remember one.
+Result<pb::Root> RememberedRoot(Cluster& cluster, const std::vector<pb::Node>& nodes) {
+  const auto replies = AskAll<pb::WitnessReply>(
+      cluster.network(), nodes, kNodeTimeout, [](const pb::Node&) { return pb::WitnessRequest(); });
+  bool remembered = false;
+  for (const auto& reply : replies) {
+    if (reply && reply->has_root()) {
+      cluster.witnesses().Learn(reply->root());
+      remembered = true;
+    }
+  }
+  if (remembered) return *SC_TRY(cluster.witnesses().Run(Inquiry::Kind::kRead, kNodeTimeout));
+  const auto silent = std::ranges::count(replies, false, &Result<pb::WitnessReply>::has_value);
+  if (silent >= kCopies) {
+    return Fail(code::kUnavailable,
+                std::format("{} of the {} nodes don't answer", silent, nodes.size()),
+                "A new cluster needs all but two of its nodes. Start them.");
+  }
+  return pb::Root();
+}
+
+Result<pb::Root> StoreFirstState(Cluster& cluster, std::vector<pb::Node> nodes) {
+  const auto statuses = Probe(cluster.network(), nodes, kNodeTimeout);
+  for (std::size_t i = 0; i < nodes.size(); ++i) {
+    if (statuses[i]) nodes[i].set_cores(statuses[i]->cores());
+  }
+  return StoreState(cluster.network(), kFirstChange, FirstState(nodes), {});
+}
+
+}  // namespace
+
+pb::Node NodeOf(const Member& member) {
+  pb::Node node;
+  node.set_id(member.id);
+  node.set_name(member.name);
+  node.set_address(member.Address());
+  node.set_machine(member.machine);
+  node.set_rack(member.rack);
+  node.set_disks(static_cast<std::uint32_t>(member.disks.size()));
+  return node;
+}
+
+pb::State FirstState(std::span<const pb::Node> nodes) {
+  pb::State state;
+  state.set_version(1);
+  std::vector<std::uint32_t> ids;
+  for (const pb::Node& node : nodes) {
+    *state.add_nodes() = node;
+    ids.push_back(node.id());
+  }
+  ArrangeRing(state, ids);
+  for (const std::uint32_t id : ChooseWitnesses(state)) state.add_witnesses(id);
+  return state;
+}
+
+Status TryBootstrap(Cluster& cluster, const Config& config) {
+  StoredRoot stored = SC_TRY(ReadRoot(cluster.catalog()));
+  if (stored.root.version() == 0) {
+    std::vector<pb::Node> nodes;
+    std::ranges::transform(config.WithRole(net::Role::kNode), std::back_inserter(nodes), NodeOf);
+    if (nodes.size() < kCopies) {
+      return Fail(code::kInvalid, "a cluster needs at least three nodes, to keep three copies");
+    }
+    const pb::Root remembered = SC_TRY(RememberedRoot(cluster, nodes));
+    const pb::Root root =
+        remembered.version() > 0 ? remembered : SC_TRY(StoreFirstState(cluster, std::move(nodes)));
+    SC_TRY(cluster.catalog().Apply(remembered.version() > 0 ? RestoreRoot(root, 0)
+                                                            : ReplaceRoot(root, 0)));
+    stored = SC_TRY(ReadRoot(cluster.catalog()));
+  }
+  return cluster.Publish(stored.root, /*announce=*/false);
+}
+
+}  // namespace shellcube::cluster

@@ -1,0 +1,326 @@
+#include "cluster/catalog/change.h"
+
+#include <algorithm>
+#include <format>
+#include <map>
+#include <ranges>
+#include <set>
+#include <thread>
+#include <tuple>
+#include <utility>
+#include <vector>
+
+#include "base/parallel.h"
+#include "cluster/catalog/commit_rules.h"
+#include "cluster/catalog/lease.h"
+#include "cluster/catalog/records.h"
+#include "cluster/placement/holders.h"
+#include "cluster/snapshots.h"
+#include "cluster/transfer/ask_all.h"
+#include "cluster/transfer/files.h"
+#include "cluster/waiting.h"
+#include "cluster/witness/witness_client.h"
+
+namespace shellcube::cluster {
+namespace {
+
+using namespace std::chrono_literals;
+using Clock = std::chrono::steady_clock;
+
+constexpr auto kWitnessPatience = 5s;
+constexpr auto kProbeTimeout = 1s;
+constexpr std::size_t kCopyThreads = 64;
+constexpr auto kLockPollInterval = 100ms;
+// Losing a race to commit needn't mean asking every holder again, unless it took long.
+constexpr auto kConfirmationLife = 3s;
+
+std::unexpected<Error> Ended() {
+  return Fail(code::kConflict,
+              "the change has expired, since this process was paused or cut off from the catalog",
+              "Run the same command again.");
+}
+
+}  // namespace
+
+class Change::Impl {
+ public:
+  Impl(Cluster& cluster, ChangeOptions options) : cluster_(cluster), options_(std::move(options)) {}
+
+  Status Begin() {
+    change_.record.set_purpose(options_.purpose);
+    change_.record.set_table(std::to_underlying(options_.table));
+    change_.record.set_lock(options_.lock);
+    change_.record.set_lifetime_s(static_cast<std::uint32_t>(options_.lifetime.count()));
+    SC_TRY(Patiently([&] { return Stage(); }));
+    SC_TRY(AwaitLock());
+    return ReadBase();
+  }
+
+  Status Join(std::uint64_t id) {
+    const auto changes = SC_TRY(Patiently([&] { return ReadChanges(); }));
+    SC_TRY(ReadBase());
+    const auto found = std::ranges::find(changes, id - id_base_, &OpenChange::revision);
+    if (found == changes.end()) return Ended();
+    change_ = *found;
+    Hold(change_.lease);
+    lease_->SetShared(true);
+    return {};
+  }
+
+  Result<SnapshotPtr> Commit(const Mutation& mutation) {
+    SnapshotPtr committed;
+    while (!committed) committed = SC_TRY(Patiently([&] { return TryCommit(mutation); }));
+    // The controller acknowledges nothing, and announces every version anyway.
+    const bool announce = !options_.fence;
+    SC_TRY(Patiently([&] { return cluster_.Publish(committed->root, announce); }));
+    return committed;
+  }
+
+  [[nodiscard]] std::uint64_t id() const { return id_base_ + change_.revision; }
+  [[nodiscard]] const SnapshotPtr& base() const { return base_; }
+  Lease& lease() { return *lease_; }
+
+ private:
+  struct Proposal {
+    Snapshot snapshot;
+    Transaction transaction;
+    bool only_skips = false;
+  };
+
+  template <class Attempt>
+  std::invoke_result_t<Attempt> Patiently(const Attempt& attempt) {
+    return Persist(options_.patience, attempt, options_.on_wait);
+  }
+
+  void Hold(LeaseId id) {
+    change_.lease = id;
+    lease_ = std::make_unique<Lease>(cluster_.catalog(), id,
+                                     std::chrono::seconds(change_.record.lifetime_s()));
+  }
+
+  Status Stage() {
+    if (!lease_) Hold(SC_TRY(cluster_.catalog().Grant(options_.lifetime)));
+    const std::string key = KeyUnder(kChangesPrefix, change_.lease);
+    const auto staged = cluster_.catalog().Apply(
+        {.guards = {{key, Transaction::Guard::kCreated, 0}},
+         .puts = {{key, change_.record.SerializeAsString(), change_.lease}}});
+    if (staged) return {};
+    if (!staged.error().Is(code::kNotFound)) return std::unexpected(staged.error());
+    lease_.reset();
+    return Fail(code::kUnavailable, "the catalog is too slow to keep a lease");
+  }
+
+  Result<std::vector<OpenChange>> ReadChanges() {
+    return ChangesIn(SC_TRY(cluster_.catalog().List(kChangesPrefix)));
+  }
+
+  Result<OpenChange> FindOwn(std::span<const OpenChange> changes) const {
+    const auto found = std::ranges::find(changes, change_.lease, &OpenChange::lease);
+    if (found == changes.end()) return Ended();
+    return *found;
+  }
+
+  Status AwaitLock() {
+    const auto deadline = Clock::now() + options_.lock_patience;
+    for (std::uint64_t announced = 0;; std::this_thread::sleep_for(kLockPollInterval)) {
+      const auto changes = SC_TRY(Patiently([&] { return ReadChanges(); }));
+      change_ = SC_TRY(FindOwn(changes));
+      const OpenChange* blocker = Blocker(changes, change_);
+      if (blocker == nullptr) return {};
+      const std::string reason =
+          std::format("the table is busy with the {}", blocker->record.purpose());
+      if (Clock::now() >= deadline || options_.stop.stop_requested())
+        return Fail(code::kConflict, reason, "Try again later.");
+      if (std::exchange(announced, blocker->revision) != blocker->revision && options_.on_wait) {
+        options_.on_wait(reason);
+      }
+    }
+  }
+
+  Status ReadBase() {
+    // In this order: if a lost root is put back in between, the change can't commit on a stale
+    // base.
+    id_base_ = SC_TRY(Patiently([&] { return ReadRoot(cluster_.catalog()); })).root.id_base();
+    base_ = SC_TRY(Patiently([&] { return cluster_.Latest(); }));
+    return {};
+  }
+
+  // Null means that another commit got in first, or that this one only skipped a version.
+  Result<SnapshotPtr> TryCommit(const Mutation& mutation) {
+    if (!proposal_) {
+      const std::optional<StoredRoot> stored = SC_TRY(ReadPublishedRoot());
+      if (!stored) return nullptr;
+      const SnapshotPtr parent = SC_TRY(cluster_.Open(stored->root));
+      pb::State state = parent->state;
+      if (stored->MayHaveLostChild()) {
+        SkipVersion(state);
+      } else {
+        const Effect effect = SC_TRY(mutation(state));
+        if (effect == Effect::kNone) return parent;
+        Advance(state, effect);
+        if (!options_.moves_files) KeepHolders(parent->state, state);
+        SC_TRY(SecureNewFiles(parent->state, state));
+      }
+      SC_TRY(Propose(*stored, std::move(state)));
+    }
+    return Settle();
+  }
+
+  // The catalog's root, once it is published: no version commits before its parent is, so a change
+  // of witnesses always reaches the old ones. Nothing, if the witnesses have a later version.
+  Result<std::optional<StoredRoot>> ReadPublishedRoot() {
+    Transaction read{.read_prefixes = {kRootKey, kChangesPrefix}};
+    if (options_.fence) read.guards.push_back(*options_.fence);
+    const Outcome outcome = SC_TRY(cluster_.catalog().Apply(read));
+    if (!outcome.applied) return Ended();
+    SC_TRY(FindOwn(SC_TRY(ChangesIn(outcome.reads[1]))));
+    StoredRoot stored = SC_TRY(RootIn(outcome));
+    if (stored.root.id_base() != id_base_) return Ended();
+    if (options_.witnesses_are_lost) return stored;
+    if (!SC_TRY(Reconcile(cluster_, stored, kWitnessPatience))) return std::nullopt;
+    return stored;
+  }
+
+  // Gives the new files in `state` holders that have just been seen to have them.
+  Status SecureNewFiles(const pb::State& parent, pb::State& state) {
+    std::vector<pb::Shard> added = NewFiles(parent, state);
+    if (added.empty()) return {};
+    Files files(cluster_.network(), state.nodes());
+    if (Clock::now() > confirmed_until_ || !ApplyHolders(confirmed_, added, state)) {
+      SC_TRY(files.Confirm(id(), added));
+      confirmed_until_ = Clock::now() + kConfirmationLife;
+      if (!ApplyHolders(added, added, state)) {
+        return Fail(code::kConflict, "a node that held the change's files has left the cluster",
+                    "Run the same command again.");
+      }
+    }
+    // Against every parent, since the commit that got in first may have been a move.
+    confirmed_ = NewFiles(parent, state);
+    Unstrand(files, state, confirmed_);
+    ApplyHolders(confirmed_, confirmed_, state);
+    return CheckAnswerable(state, confirmed_);
+  }
+
+  Status Propose(const StoredRoot& parent, pb::State state) {
+    pb::Root root =
+        SC_TRY(StoreState(cluster_.network(), id(), state, cluster_.witnesses().Responsive()));
+    Descend(parent.root, parent.term, root);
+    Transaction commit = CommitOf(root, parent.revision, change_);
+    if (options_.fence) commit.guards.push_back(*options_.fence);
+    proposal_ = {{std::move(root), std::move(state)}, std::move(commit), parent.MayHaveLostChild()};
+    return {};
+  }
+
+  // Copies new files to the nodes that have the rest of their shards. If that fails, repair does
+  // it. So only a shard that no node could answer for waits for a slow one.
+  void Unstrand(Files& files, const pb::State& state, std::vector<pb::Shard>& added) {
+    struct Want {
+      const pb::Shard* shard;
+      pb::File* file;
+      bool is_vital;
+    };
+    const ShardIndex<const pb::Shard> shards = IndexShards(state);
+    // The threads below only read: even a message's mutable accessor writes to it.
+    std::map<std::uint32_t, std::vector<Want>> wants;
+    for (pb::Shard& shard : added) {
+      const pb::Shard& whole = *shards.at(IdOf(shard.key()));
+      const bool is_vital = CompleteHolders(whole).empty();
+      for (const std::uint32_t node : Stranded(whole, shard)) {
+        if (!is_vital && laggards_.contains(node)) continue;
+        for (pb::File& file : *shard.mutable_files()) {
+          if (!std::ranges::contains(file.holders(), node)) {
+            wants[node].emplace_back(&shard, &file, is_vital);
+          }
+        }
+      }
+    }
+    std::vector<pb::Node> nodes;
+    std::ranges::copy_if(state.nodes(), std::back_inserter(nodes),
+                         [&](const pb::Node& node) { return wants.contains(node.id()); });
+    for (auto& [node, list] : wants) std::ranges::stable_partition(list, &Want::is_vital);
+    const auto statuses = Probe(cluster_.network(), nodes, kProbeTimeout);
+    std::vector<std::size_t> copied(nodes.size());
+    std::ignore = ParallelFor(nodes.size(), kCopyThreads, [&](std::size_t i) -> Status {
+      if (!statuses[i]) return {};
+      for (const auto& [shard, file, is_vital] : wants.at(nodes[i].id())) {
+        const auto copy = is_vital ? &Files::Copy : &Files::CopyQuickly;
+        if (!(files.*copy)(id(), shard->key(), *file, NodeId{nodes[i].id()})) break;
+        ++copied[i];
+      }
+      return {};
+    });
+    for (const auto& [node, count] : std::views::zip(nodes, copied)) {
+      const std::span<const Want> wanted = wants.at(node.id());
+      for (const Want& want : wanted.first(count)) want.file->add_holders(node.id());
+      if (count < wanted.size()) laggards_.insert(node.id());
+    }
+  }
+
+  // A proposal is kept until its outcome is known. Once its guards have failed they fail for good,
+  // so no copy of it that is still on its way can commit later.
+  Result<SnapshotPtr> Settle() {
+    bool committed = SC_TRY(cluster_.catalog().Apply(proposal_->transaction)).applied;
+    if (!committed) {
+      const Result<OpenChange> own = FindOwn(SC_TRY(ReadChanges()));
+      if (!own) {
+        proposal_.reset();
+        return Ended();
+      }
+      committed = own->record.committed_version() == proposal_->snapshot.root.version();
+    }
+    Proposal settled = *std::exchange(proposal_, std::nullopt);
+    if (!committed || settled.only_skips) return nullptr;
+    return cluster_.snapshots().Adopt(std::move(settled.snapshot));
+  }
+
+  Cluster& cluster_;
+  const ChangeOptions options_;
+  OpenChange change_;
+  std::uint64_t id_base_ = 0;
+  std::unique_ptr<Lease> lease_;
+  SnapshotPtr base_;
+
+  std::optional<Proposal> proposal_;
+  std::vector<pb::Shard> confirmed_;
+  Clock::time_point confirmed_until_;
+  std::set<std::uint32_t> laggards_;  // Each has failed to take a stranded file in time.
+};
+
+Change::Change(std::unique_ptr<Impl> impl) : impl_(std::move(impl)) {}
+Change::~Change() = default;
+
+Result<std::unique_ptr<Change>> Change::Begin(Cluster& cluster, ChangeOptions options) {
+  auto impl = std::make_unique<Impl>(cluster, std::move(options));
+  SC_TRY(impl->Begin());
+  return std::unique_ptr<Change>(new Change(std::move(impl)));
+}
+
+Result<std::unique_ptr<Change>> Change::Join(Cluster& cluster, std::uint64_t id,
+                                             ChangeOptions options) {
+  auto impl = std::make_unique<Impl>(cluster, std::move(options));
+  SC_TRY(impl->Join(id));
+  return std::unique_ptr<Change>(new Change(std::move(impl)));
+}
+
+std::uint64_t Change::id() const { return impl_->id(); }
+LeaseId Change::lease() const { return impl_->lease().id(); }
+const SnapshotPtr& Change::base() const { return impl_->base(); }
+void Change::SetShared(bool shared) { impl_->lease().SetShared(shared); }
+Result<SnapshotPtr> Change::Commit(const Mutation& mutation) { return impl_->Commit(mutation); }
+
+Result<SnapshotPtr> CommitChange(Cluster& cluster, ChangeOptions options,
+                                 const Mutation& mutation) {
+  return SC_TRY(Change::Begin(cluster, std::move(options)))->Commit(mutation);
+}
+
+Result<bool> Reconcile(Cluster& cluster, const StoredRoot& stored,
+                       std::chrono::milliseconds patience) {
+  cluster.witnesses().Learn(stored.root);
+  const RootPtr published = SC_TRY(cluster.witnesses().Run(Inquiry::Kind::kRead, patience));
+  if (published->version() == stored.root.version()) return true;
+  // Nearly always there has just been another commit, and this write's guard fails.
+  SC_TRY(cluster.catalog().Apply(RestoreRoot(*published, stored.revision)));
+  return false;
+}
+
+}  // namespace shellcube::cluster

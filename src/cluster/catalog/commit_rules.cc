@@ -1,0 +1,162 @@
+#include "cluster/catalog/commit_rules.h"
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "base/file_digest.h"
+#include "cluster/placement/holders.h"
+
+namespace shellcube::cluster {
+namespace {
+
+constexpr int kSkipsRemembered = 8;
+
+// Two shards may each have a file with the same bytes, on different nodes.
+using FileInShard = std::pair<ShardId, Digest>;
+
+FileInShard Identify(const pb::Shard& shard, const pb::File& file) {
+  return {IdOf(shard.key()), DigestOf(file)};
+}
+
+using FileIndex = absl::flat_hash_map<FileInShard, const pb::File*>;
+
+void CopyHolders(const FileIndex& from, pb::State& state) {
+  for (pb::Shard& shard : MutableShardsOf(state)) {
+    for (pb::File& file : *shard.mutable_files()) {
+      const auto found = from.find(Identify(shard, file));
+      if (found != from.end()) *file.mutable_holders() = found->second->holders();
+    }
+  }
+}
+
+bool Excludes(const pb::StagingRecord& a, const pb::StagingRecord& b) {
+  if (a.table() != b.table() || a.lock() == pb::TABLE_LOCK_NONE ||
+      b.lock() == pb::TABLE_LOCK_NONE) {
+    return false;
+  }
+  return a.lock() == b.lock() || a.lock() == pb::TABLE_LOCK_REWRITE ||
+         b.lock() == pb::TABLE_LOCK_REWRITE;
+}
+
+}  // namespace
+
+const OpenChange* Blocker(std::span<const OpenChange> changes, const OpenChange& mine) {
+  const auto found = std::ranges::find_if(changes, [&](const OpenChange& other) {
+    return other.revision < mine.revision && Excludes(other.record, mine.record);
+  });
+  return found == changes.end() ? nullptr : &*found;
+}
+
+void Advance(pb::State& state, Effect effect) {
+  state.set_version(state.version() + 1);
+  if (effect == Effect::kNewEpoch || effect == Effect::kErasure) state.set_epoch(state.epoch() + 1);
+  if (effect == Effect::kErasure) state.set_erasure_version(state.version());
+}
+
+void SkipVersion(pb::State& state) { state.set_version(state.version() + 2); }
+
+void Descend(const pb::Root& parent, std::uint64_t term, pb::Root& root) {
+  root.set_id_base(parent.id_base());
+  root.set_catalog_term(term);
+  auto& skipped = *root.mutable_skipped_versions() = parent.skipped_versions();
+  if (root.version() > parent.version() + 1) skipped.Add(parent.version() + 1);
+  if (skipped.size() > kSkipsRemembered) skipped.erase(skipped.begin());
+}
+
+bool MayHaveSkipped(const pb::Root& later, std::uint64_t version) {
+  const auto& skipped = later.skipped_versions();
+  return std::ranges::contains(skipped, version) ||
+         (skipped.size() == kSkipsRemembered && version < skipped[0]);
+}
+
+std::vector<pb::Shard> NewFiles(const pb::State& parent, const pb::State& state) {
+  absl::flat_hash_set<FileInShard> old_files;
+  for (const pb::Shard& shard : ShardsOf(parent)) {
+    for (const pb::File& file : shard.files()) old_files.insert(Identify(shard, file));
+  }
+  std::vector<pb::Shard> added;
+  const auto is_old = [&](const pb::Shard& shard) {
+    return [&](const pb::File& file) { return old_files.contains(Identify(shard, file)); };
+  };
+  for (const pb::Shard& shard : ShardsOf(state)) {
+    if (std::ranges::all_of(shard.files(), is_old(shard))) continue;
+    auto& files = *added.emplace_back(shard).mutable_files();
+    files.erase(std::remove_if(files.begin(), files.end(), is_old(shard)), files.end());
+  }
+  return added;
+}
+
+void KeepHolders(const pb::State& parent, pb::State& state) {
+  FileIndex old_files;
+  for (const pb::Shard& shard : ShardsOf(parent)) {
+    for (const pb::File& file : shard.files()) old_files[Identify(shard, file)] = &file;
+  }
+  CopyHolders(old_files, state);
+}
+
+std::vector<std::uint32_t> Stranded(const pb::Shard& whole, const pb::Shard& added) {
+  if (CompleteHolders(whole).size() >= kCopies) return {};
+  pb::Shard old = whole;
+  auto& files = *old.mutable_files();
+  files.erase(std::remove_if(files.begin(), files.end(),
+                             [&](const pb::File& file) {
+                               return std::ranges::contains(
+                                   added.files(), DigestOf(file),
+                                   [](const pb::File& one) { return DigestOf(one); });
+                             }),
+              files.end());
+  std::vector<std::uint32_t> nodes = CompleteHolders(old);
+  const std::vector<std::uint32_t> served = CompleteHolders(added);
+  std::erase_if(nodes, [&](std::uint32_t node) { return std::ranges::contains(served, node); });
+  return nodes;
+}
+
+Status CheckAnswerable(const pb::State& state, std::span<const pb::Shard> added) {
+  const auto shards = IndexShards(state);
+  for (const pb::Shard& addition : added) {
+    const pb::Shard& whole = *shards.at(IdOf(addition.key()));
+    if (CompleteHolders(whole).empty() && !Stranded(whole, addition).empty()) {
+      return Fail(code::kUnavailable,
+                  "no node that holds " + Describe(state, whole.key()) + " can take its new file",
+                  "See `shellcube status`.");
+    }
+  }
+  return {};
+}
+
+bool ApplyHolders(std::span<const pb::Shard> confirmed, std::span<const pb::Shard> added,
+                  pb::State& state) {
+  absl::flat_hash_set<std::uint32_t> members;
+  for (const pb::Node& node : state.nodes()) members.insert(node.id());
+  const auto is_member = [&](std::uint32_t node) { return members.contains(node); };
+
+  FileIndex sound;
+  for (const pb::Shard& shard : confirmed) {
+    for (const pb::File& file : shard.files()) {
+      if (std::ranges::all_of(file.holders(), is_member)) sound[Identify(shard, file)] = &file;
+    }
+  }
+  for (const pb::Shard& shard : added) {
+    for (const pb::File& file : shard.files()) {
+      if (!sound.contains(Identify(shard, file))) return false;
+    }
+  }
+  CopyHolders(sound, state);
+  return true;
+}
+
+Transaction CommitOf(const pb::Root& root, std::uint64_t parent_revision,
+                     const OpenChange& change) {
+  const std::string key = KeyUnder(kChangesPrefix, change.lease);
+  pb::StagingRecord record = change.record;
+  record.set_committed_version(root.version());
+  Transaction commit = ReplaceRoot(root, parent_revision);
+  commit.guards.push_back({key, Transaction::Guard::kCreated, change.revision});
+  commit.puts.push_back({key, record.SerializeAsString(), change.lease});
+  return commit;
+}
+
+}  // namespace shellcube::cluster

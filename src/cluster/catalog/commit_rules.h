@@ -1,0 +1,53 @@
+// What a change may do, and when. No I/O.
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <vector>
+
+#include "cluster/catalog/change.h"
+#include "cluster/catalog/records.h"
+
+namespace shellcube::cluster {
+
+// The earliest change that `mine` must wait for, or null. Only later ones can appear, so a change
+// that has its lock keeps it for as long as its staging record lasts.
+const OpenChange* Blocker(std::span<const OpenChange> changes, const OpenChange& mine);
+
+// Gives an edited copy of the parent's state its own version and epoch.
+void Advance(pb::State& state, Effect effect);
+
+// A catalog that has had an election may have restarted from old disks, and lost a version that
+// only a minority of witnesses have. Its number must never be given to another. So the first commit
+// of each term changes nothing, but skips a number, and thereby outranks any such version.
+void SkipVersion(pb::State& state);
+// Completes the root of a version committed in the catalog's `term`.
+void Descend(const pb::Root& parent, std::uint64_t term, pb::Root& root);
+// Whether `version` was, or may have been, skipped on the way to `later`.
+bool MayHaveSkipped(const pb::Root& later, std::uint64_t version);
+
+// The shards of `state` with only the files that `parent` lacks.
+std::vector<pb::Shard> NewFiles(const pb::State& parent, const pb::State& state);
+
+// Gives the files that `parent` has too the holders that they have there. An earlier version's
+// holders may have been told to delete them.
+void KeepHolders(const pb::State& parent, pb::State& state);
+
+// The nodes that could answer for a shard until it gained `added`, unless three still can. That
+// happens when a shard moves during a load, which then has written to the wrong nodes.
+std::vector<std::uint32_t> Stranded(const pb::Shard& whole, const pb::Shard& added);
+
+// code::kUnavailable if `added` leaves a shard with no node that can answer for it, where one
+// could.
+Status CheckAnswerable(const pb::State& state, std::span<const pb::Shard> added);
+
+// Gives each file in `state` the holders that it has in `confirmed`. Returns false if one of
+// `added` isn't there, or is held by a node that has left.
+bool ApplyHolders(std::span<const pb::Shard> confirmed, std::span<const pb::Shard> added,
+                  pb::State& state);
+
+// Commits `root` if its parent, written at `parent_revision`, is the latest and the change lasts.
+// The staging record notes the version, which settles the outcome if the answer is lost.
+Transaction CommitOf(const pb::Root& root, std::uint64_t parent_revision, const OpenChange& change);
+
+}  // namespace shellcube::cluster

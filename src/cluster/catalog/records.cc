@@ -1,0 +1,156 @@
+#include "cluster/catalog/records.h"
+
+#include <algorithm>
+#include <cstring>
+#include <format>
+
+#include "base/bytes.h"
+#include "cluster/transfer/peers.h"
+#include "cluster/witness/quorum.h"
+
+namespace shellcube::cluster {
+namespace {
+
+// A record is its kind, its format's number, a checksum of the message, and the message.
+constexpr std::string_view kRootKind = "SCROOT";
+constexpr std::string_view kStateKind = "SCSTAT";
+constexpr std::string_view kFormat = "01";
+constexpr std::size_t kHeaderBytes = 16;
+
+constexpr std::chrono::seconds kProbeTimeout{1};
+
+std::string Encode(std::string_view kind, const google::protobuf::Message& message) {
+  const std::string body = message.SerializeAsString();
+  const std::uint64_t checksum = Checksum(body);
+  std::string bytes = std::format("{}{}", kind, kFormat);
+  bytes.append(reinterpret_cast<const char*>(&checksum), sizeof checksum);
+  return bytes + body;
+}
+
+template <class Message>
+Result<Message> Decode(std::string_view kind, std::string_view bytes) {
+  const std::string_view name = Message::descriptor()->name();
+  if (bytes.size() >= kHeaderBytes && bytes.starts_with(kind)) {
+    const std::string_view format = bytes.substr(kind.size(), kFormat.size());
+    if (format != kFormat) {
+      return Fail(code::kUnsupported, std::format("the cluster's {} has format {}", name, format),
+                  "Use the version of Shellcube that wrote it, or a later one.");
+    }
+    std::uint64_t checksum = 0;
+    std::memcpy(&checksum, bytes.substr(kHeaderBytes - sizeof checksum).data(), sizeof checksum);
+    const std::string_view body = bytes.substr(kHeaderBytes);
+    if (Message message; Checksum(body) == checksum && message.ParseFromString(body))
+      return message;
+  }
+  return Fail(code::kCorrupt, std::format("the cluster's {} record is damaged", name));
+}
+
+// Of the next few nodes in the ring that aren't witnesses, the first to answer.
+std::optional<std::uint32_t> QuickOutsider(net::Network& network, const pb::State& state,
+                                           std::uint32_t after) {
+  const auto& ring = state.ring();
+  const auto start = std::ranges::find(ring, after) - ring.begin();
+  Peers peers(network, state.nodes());
+  Replies<pb::NodeStatus> replies(peers);
+  for (int step = 0; step < ring.size() && replies.open() < kCopies; ++step) {
+    const std::uint32_t node = ring[static_cast<int>((start + step) % ring.size())];
+    if (!std::ranges::contains(state.witnesses(), node))
+      replies.Send(node, pb::NodeStatusRequest(), {}, kProbeTimeout);
+  }
+  while (const auto arrival = replies.Next()) {
+    if (arrival->reply) return arrival->node;
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+std::string KeyUnder(std::string_view prefix, LeaseId lease) {
+  return std::format("{}{:x}", prefix, std::to_underlying(lease));
+}
+
+std::string EncodeRoot(const pb::Root& root) { return Encode(kRootKind, root); }
+Result<pb::Root> DecodeRoot(std::string_view bytes) { return Decode<pb::Root>(kRootKind, bytes); }
+std::string EncodeState(const pb::State& state) { return Encode(kStateKind, state); }
+Result<pb::State> DecodeState(std::string_view bytes) {
+  return Decode<pb::State>(kStateKind, bytes);
+}
+
+pb::Root RootOf(const pb::State& state, const pb::File& file) {
+  pb::Root root;
+  root.set_version(state.version());
+  root.set_epoch(state.epoch());
+  *root.mutable_state() = file;
+  *root.mutable_witnesses() = state.witnesses();
+  *root.mutable_outgoing_witnesses() = state.outgoing_witnesses();
+  const std::vector<std::uint32_t> witnesses = WitnessesOf(root);
+  for (const pb::Node& node : state.nodes()) {
+    if (std::ranges::contains(witnesses, node.id()) ||
+        std::ranges::contains(file.holders(), node.id())) {
+      *root.add_contacts() = node;
+    }
+  }
+  return root;
+}
+
+Result<pb::Root> StoreState(net::Network& network, std::uint64_t change, const pb::State& state,
+                            std::span<const std::uint32_t> preferred) {
+  // The witnesses are already spread over racks and machines, and are in every gateway's reach.
+  std::vector<std::uint32_t> homes(state.witnesses().begin(), state.witnesses().end());
+  std::ranges::stable_sort(homes, {}, [&](std::uint32_t node) {
+    return std::ranges::find(preferred, node) - preferred.begin();
+  });
+  SC_CHECK(homes.size() >= kCopies);
+  // The state must outlast the loss of most witnesses.
+  homes[kCopies - 1] = QuickOutsider(network, state, homes.front()).value_or(homes[kCopies - 1]);
+  pb::Shard shard;
+  shard.mutable_key()->set_kind(pb::SHARD_KIND_STATE);
+  shard.mutable_homes()->Assign(homes.begin(), homes.begin() + kCopies);
+  return RootOf(
+      state,
+      SC_TRY(Files(network, state.nodes()).Put(change, shard, Bytes::Own(EncodeState(state)))));
+}
+
+Result<pb::State> ReadState(net::Network& network, const pb::Root& root) {
+  const Result<Bytes> bytes = Files(network, root.contacts()).Get(root.state());
+  if (!bytes) {
+    return Fail(code::kUnavailable, "the cluster's state can't be read: " + bytes.error().cause,
+                "Start the nodes that are down.");
+  }
+  return DecodeState(bytes->view);
+}
+
+Result<StoredRoot> RootIn(const Outcome& outcome) {
+  if (outcome.reads[0].empty()) return StoredRoot();
+  const Entry& entry = outcome.reads[0].front();
+  return StoredRoot{SC_TRY(DecodeRoot(entry.value)), entry.modified, outcome.term};
+}
+
+Result<StoredRoot> ReadRoot(Catalog& catalog) {
+  return RootIn(SC_TRY(catalog.Apply({.read_prefixes = {kRootKey}})));
+}
+
+Transaction ReplaceRoot(const pb::Root& root, std::uint64_t revision) {
+  return {.guards = {{.key = kRootKey, .revision = revision}},
+          .puts = {{.key = kRootKey, .value = EncodeRoot(root)}}};
+}
+
+Transaction RestoreRoot(pb::Root root, std::uint64_t revision) {
+  root.set_id_base(root.version() << 32);
+  root.clear_catalog_term();
+  return ReplaceRoot(root, revision);
+}
+
+Result<std::vector<OpenChange>> ChangesIn(std::span<const Entry> entries) {
+  std::vector<OpenChange> changes;
+  for (const Entry& entry : entries) {
+    OpenChange& change = changes.emplace_back(entry.created, entry.lease);
+    if (!change.record.ParseFromString(entry.value)) {
+      return Fail(code::kCorrupt, std::format("the catalog's record {} is damaged", entry.key));
+    }
+  }
+  std::ranges::sort(changes, {}, &OpenChange::revision);
+  return changes;
+}
+
+}  // namespace shellcube::cluster

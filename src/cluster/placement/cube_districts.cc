@@ -1,0 +1,30 @@
+#include "cluster/placement/cube_districts.h"
+
+#include <algorithm>
+
+#include "cluster/transfer/files.h"
+
+namespace shellcube::cluster {
+
+CubeDistricts::CubeDistricts(const pb::BuildPlan& plan, std::size_t least_nodes) {
+  const std::size_t nodes = plan.nodes_size();
+  const auto node_at = [&](std::size_t place) {
+    return plan.nodes(static_cast<int>(place % nodes)).id();
+  };
+  targets_.assign(std::max<std::size_t>(nodes / least_nodes, 1), plan.cubes());
+  for (std::size_t district = 0; district < size(); ++district) {
+    const std::size_t first = district * nodes / size();
+    const std::size_t end = (district + 1) * nodes / size();
+    for (std::size_t place = first; place < end; ++place) district_of_[node_at(place)] = district;
+    if (size() == 1) return;
+
+    for (std::size_t turn = 0; pb::BuildTarget& target : targets_[district]) {
+      const std::size_t place = first + (turn++ * (end - first) / plan.cubes_size());
+      target.clear_homes();
+      for (std::size_t copy = 0; copy < kCopies; ++copy) target.add_homes(node_at(place + copy));
+      target.mutable_builders()->Assign(target.homes().begin(), target.homes().begin() + 2);
+    }
+  }
+}
+
+}  // namespace shellcube::cluster

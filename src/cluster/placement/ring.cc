@@ -1,0 +1,164 @@
+// The order of the ring, and the choice of witnesses from it. Declared in placement.h.
+#include <algorithm>
+#include <map>
+#include <ranges>
+#include <string>
+#include <tuple>
+#include <vector>
+
+#include "cluster/placement/placement.h"
+#include "cluster/snapshot.h"
+
+namespace shellcube::cluster {
+namespace {
+
+// Labels as numbers. A node without a label shares it with nobody.
+struct Seat {
+  std::uint32_t node = 0;
+  std::size_t machine = 0;
+  std::size_t rack = 0;
+};
+using Ring = std::vector<Seat>;
+
+std::map<std::uint32_t, Seat> SeatsOf(const pb::State& state) {
+  std::map<std::string, std::size_t> numbers;
+  std::size_t next = 0;
+  const auto number = [&](const std::string& label) {
+    ++next;
+    return label.empty() ? next : numbers.try_emplace(label, next).first->second;
+  };
+  std::map<std::uint32_t, Seat> seats;
+  for (const pb::Node& node : state.nodes()) {
+    seats[node.id()] = {node.id(), number(node.machine()), number(node.rack())};
+  }
+  return seats;
+}
+
+int Clash(const Seat& a, const Seat& b) {
+  return (a.machine == b.machine ? 8 : 0) + (a.rack == b.rack ? 1 : 0);
+}
+
+// With the nodes that share a shard with the one at `at`.
+int ClashAround(const Ring& ring, std::size_t at) {
+  int clash = 0;
+  for (const std::size_t step :
+       {std::size_t{1}, std::size_t{2}, ring.size() - 1, ring.size() - 2}) {
+    clash += Clash(ring[at], ring[(at + step) % ring.size()]);
+  }
+  return clash;
+}
+
+// Takes next the node that clashes least with the last two, from the labels with most left.
+Ring Interleave(Ring waiting) {
+  std::map<std::size_t, int> left;
+  for (const Seat& seat : waiting) ++left[seat.machine], ++left[seat.rack];
+  Ring ring;
+  while (!waiting.empty()) {
+    const auto next = std::ranges::min_element(waiting, {}, [&](const Seat& seat) {
+      int clash = 0;
+      for (const Seat& last : ring | std::views::reverse | std::views::take(2)) {
+        clash += Clash(seat, last);
+      }
+      return std::tuple(clash, -left[seat.rack], -left[seat.machine]);
+    });
+    --left[next->machine], --left[next->rack];
+    ring.push_back(*next);
+    waiting.erase(next);
+  }
+  return ring;
+}
+
+void Insert(Ring& ring, const Seat& seat) {
+  const std::size_t size = ring.size();
+  const auto gaps = std::views::iota(std::size_t{1}, size + 1) | std::views::reverse;
+  const std::size_t best = std::ranges::min(gaps, {}, [&](std::size_t gap) {
+    const auto near = [&](std::size_t i) { return ring[(gap + size - 2 + i) % size]; };
+    int added = -Clash(near(0), near(2)) - Clash(near(1), near(3));
+    for (std::size_t i = 0; i < 4; ++i) added += Clash(seat, near(i));
+    return added;
+  });
+  ring.insert(ring.begin() + static_cast<std::ptrdiff_t>(best), seat);
+}
+
+// Swaps nodes for as long as that parts some that clash.
+void Untangle(Ring& ring) {
+  for (bool improved = true; improved;) {
+    improved = false;
+    for (std::size_t a = 0; a < ring.size(); ++a) {
+      for (std::size_t b = 0; b < ring.size() && ClashAround(ring, a) > 0; ++b) {
+        const int before = ClashAround(ring, a) + ClashAround(ring, b);
+        std::swap(ring[a], ring[b]);
+        if (ClashAround(ring, a) + ClashAround(ring, b) < before) {
+          improved = true;
+        } else {
+          std::swap(ring[a], ring[b]);
+        }
+      }
+    }
+  }
+}
+
+}  // namespace
+
+void ArrangeRing(pb::State& state, std::span<const std::uint32_t> members) {
+  const auto seats = SeatsOf(state);
+  Ring ring;
+  for (const std::uint32_t node : state.ring()) {
+    if (std::ranges::contains(members, node)) ring.push_back(seats.at(node));
+  }
+  Ring newcomers;
+  for (const std::uint32_t node : members) {
+    if (ring.size() <= 3 || !std::ranges::contains(state.ring(), node)) {
+      newcomers.push_back(seats.at(node));
+    }
+  }
+  if (ring.size() <= 3) {
+    ring = Interleave(std::move(newcomers));
+  } else {
+    for (const Seat& seat : Interleave(std::move(newcomers))) Insert(ring, seat);
+  }
+  if (ring.size() > 5) Untangle(ring);  // In a smaller ring, all are neighbours.
+  state.clear_ring();
+  for (const Seat& seat : ring) state.add_ring(seat.node);
+}
+
+std::vector<std::uint32_t> ChooseWitnesses(const pb::State& state) {
+  const auto seats = SeatsOf(state);
+  const auto& ring = state.ring();
+  const std::size_t wanted =
+      std::ranges::count(state.nodes(), false, &pb::Node::draining) >= 5 ? 5 : 3;
+  std::vector<std::uint32_t> chosen;
+  std::vector<int> places;
+  const auto choose = [&](std::uint32_t node) {
+    if (chosen.size() == wanted || std::ranges::contains(chosen, node)) return;
+    chosen.push_back(node);
+    places.push_back(static_cast<int>(std::ranges::find(ring, node) - ring.begin()));
+  };
+
+  for (const std::uint32_t node : state.witnesses()) {
+    if (std::ranges::contains(ring, node)) choose(node);
+  }
+  while (chosen.size() < std::min<std::size_t>(wanted, ring.size())) {
+    choose(ring[std::ranges::min(std::views::iota(0, ring.size()), {}, [&](int place) {
+      int clash = 0;
+      int distance = ring.size();
+      for (const int other : places) {
+        clash += Clash(seats.at(ring[place]), seats.at(ring[other]));
+        distance =
+            std::min({distance, std::abs(place - other), ring.size() - std::abs(place - other)});
+      }
+      return std::tuple(distance == 0, clash, -distance);
+    })]);
+  }
+  // With nobody to take its place, a lost node stays: it may come back.
+  const auto choose_lost = [&](std::uint32_t id) {
+    const pb::Node* node = FindNode(state, NodeId{id});
+    if (node != nullptr && !node->draining()) choose(id);
+  };
+  std::ranges::for_each(state.witnesses(), choose_lost);
+  std::ranges::for_each(state.nodes(), choose_lost, &pb::Node::id);
+  std::ranges::sort(chosen);
+  return chosen;
+}
+
+}  // namespace shellcube::cluster

@@ -1,0 +1,23 @@
+// Plain HTTP for monitoring: /metrics and /health. Neither reveals facts, labels or secrets.
+#pragma once
+
+#include <chrono>
+#include <cstdint>
+#include <functional>
+#include <string>
+
+#include "base/error.h"
+#include "base/file.h"
+#include "cluster/runtime/config.h"
+
+namespace shellcube::cluster {
+
+// Serves on the calling thread until `stop` is readable. /health is 200 if `health` is empty or
+// succeeds, and otherwise 503 with the error's text.
+Status ServeHealth(const std::string& host, std::uint16_t port,
+                   const std::function<Status()>& health, const Descriptor& stop);
+
+// Asks a member's /health. No answer is code::kUnavailable, and a bad one code::kOverloaded.
+Status CheckHealth(const Member& member, std::chrono::milliseconds timeout);
+
+}  // namespace shellcube::cluster

@@ -1,0 +1,60 @@
+#include "cluster/runtime/query_watch.h"
+
+#include <asio/io_context.hpp>
+#include <asio/ip/udp.hpp>
+#include <string>
+#include <vector>
+
+#include "base/pace.h"
+#include "cluster/waiting.h"
+#include "net/connection.h"
+#include "proto/node.pb.h"
+
+namespace shellcube::cluster {
+namespace {
+
+using namespace std::chrono_literals;
+using asio::ip::udp;
+
+constexpr auto kSampleInterval = 50ms;
+constexpr auto kSampleTimeout = 500ms;
+constexpr std::size_t kMostWatched = 3;
+
+// Only this machine's own addresses can be bound.
+bool IsHere(const pb::Node& node) {
+  asio::io_context io;
+  std::error_code error;
+  const std::string host = net::SplitAddress(node.address()).first;
+  for (const auto& entry : udp::resolver(io).resolve(host, "0", error)) {
+    udp::socket socket(io);
+    if (!socket.open(entry.endpoint().protocol(), error) && !socket.bind(entry.endpoint(), error))
+      return true;
+  }
+  return false;
+}
+
+void Watch(const std::stop_token& stop, net::Network& network, const Nodes& nodes) {
+  std::vector<std::string> addresses;
+  for (const pb::Node& node : nodes) {
+    if (stop.stop_requested() || addresses.size() == kMostWatched) break;
+    if (IsHere(node)) addresses.push_back(node.address());
+  }
+  if (addresses.empty()) return;
+
+  BusyGauge gauge;
+  for (std::size_t turn = 0; !stop.stop_requested(); ++turn) {
+    const auto reply = network.Ask<pb::NodeStatus>(addresses[turn % addresses.size()],
+                                                   pb::NodeStatusRequest(), {}, kSampleTimeout);
+    SetBackgroundShare(gauge.Add(reply && reply->message.has_queries()));
+    Sleep(stop, kSampleInterval);
+  }
+  SetBackgroundShare(1);
+}
+
+}  // namespace
+
+std::jthread WatchQueries(net::Network& network, Nodes nodes) {
+  return std::jthread(Watch, std::ref(network), std::move(nodes));
+}
+
+}  // namespace shellcube::cluster

@@ -1,0 +1,337 @@
+#include "cluster/transfer/build.h"
+
+#include <algorithm>
+#include <format>
+#include <map>
+#include <ranges>
+#include <set>
+#include <tuple>
+
+#include "base/parallel.h"
+#include "cluster/transfer/stager.h"
+
+namespace shellcube::cluster {
+namespace {
+
+constexpr std::chrono::hours kBuildTimeout{12};
+constexpr std::chrono::milliseconds kUnstageTimeout{500};
+
+// Among this many nodes, one is likely enough to fail during a build to stage everything twice.
+constexpr int kManyNodes = 32;
+
+pb::BuildTarget TargetFor(const pb::Shard& shard) {
+  pb::BuildTarget target;
+  *target.mutable_key() = shard.key();
+  *target.mutable_homes() = shard.homes();
+  return target;
+}
+
+// Spreads first builders evenly over the nodes, and likewise each rank of reserves. Homes come
+// first, since a home has the inputs and keeps an output.
+class BuilderChoice {
+ public:
+  explicit BuilderChoice(const Nodes& nodes) {
+    for (const pb::Node& node : nodes) nodes_.insert(node.id());
+  }
+
+  void Assign(pb::BuildTarget& target, std::size_t count) {
+    for (std::size_t rank = 0; rank < std::min(count, nodes_.size()); ++rank) {
+      const auto free = [&](std::uint32_t node) {
+        return nodes_.contains(node) && !std::ranges::contains(target.builders(), node);
+      };
+      std::vector<std::uint32_t> candidates;
+      std::ranges::copy_if(target.homes(), std::back_inserter(candidates), free);
+      if (candidates.empty()) std::ranges::copy_if(nodes_, std::back_inserter(candidates), free);
+      const std::uint32_t best = std::ranges::min(
+          candidates, {}, [&](std::uint32_t node) { return tasks_[{rank, node}]; });
+      ++tasks_[{rank, best}];
+      target.add_builders(best);
+    }
+  }
+
+ private:
+  std::set<std::uint32_t> nodes_;
+  std::map<std::pair<std::size_t, std::uint32_t>, std::size_t> tasks_;
+};
+
+Targets TargetsOf(const pb::Table& table, pb::ShardKind kind, const Nodes& nodes,
+                  std::size_t builders) {
+  Targets targets;
+  BuilderChoice choice(nodes);
+  for (const pb::Shard& shard : table.shards()) {
+    if (shard.key().kind() == kind) choice.Assign(*targets.Add() = TargetFor(shard), builders);
+  }
+  return targets;
+}
+
+Result<pb::BuildPlan> PlanWithoutTargets(net::Network& network, std::uint64_t change,
+                                         const Nodes& nodes, const pb::Table& table) {
+  pb::BuildPlan plan;
+  plan.set_change(change);
+  *plan.mutable_schema() = table.schema();
+  *plan.mutable_layout() = table.layout();
+  *plan.mutable_nodes() = Peers(network, nodes).Answering();
+  if (plan.nodes_size() < kCopies) {
+    return Fail(code::kUnavailable,
+                std::format("only {} of {} nodes answer, and writing needs three",
+                            plan.nodes_size(), nodes.size()),
+                "See 'shellcube status'.");
+  }
+  return plan;
+}
+
+// A cube that missed a batch would give wrong answers.
+Status CheckCubes(const pb::BuildPlan& plan) {
+  if (std::cmp_equal(plan.cubes_size(), plan.layout().cube_fragments())) return {};
+  return Fail(code::kInvalid, "the table's cube fragments are not those of its layout");
+}
+
+struct Outcome {
+  std::vector<pb::Shard> shards;  // One for each target of each task, in order.
+  std::map<std::size_t, std::vector<pb::FeedReceipt>> cube_feeds;  // By district.
+  std::uint64_t dropped_rows = 0;
+  fragment::UsedValues used;
+};
+
+// Gives each task to its first target's builders in turn, until one succeeds.
+class Dispatcher {
+ public:
+  // With `districts`, each builder feeds the cubes of its own.
+  Dispatcher(Peers& peers, pb::BuildRequest common, std::vector<pb::BuildTask> tasks,
+             const CubeDistricts* districts = nullptr)
+      : districts_(districts),
+        common_(std::move(common)),
+        tasks_(std::move(tasks)),
+        replies_(peers),
+        tries_(tasks_.size()) {
+    common_.mutable_plan()->clear_slices();
+  }
+
+  Result<Outcome> Run() {
+    std::vector<std::size_t> all;
+    for (const pb::BuildTask& task : tasks_) {
+      all.push_back(all.size());
+      first_shard_.push_back(outcome_.shards.size());
+      outcome_.shards.resize(outcome_.shards.size() + task.targets_size());
+    }
+    SC_TRY(Dispatch(all, Fail(code::kUnavailable, "no node has all the staged data").error()));
+    while (auto arrival = replies_.Next()) {
+      const auto [node, tasks] = std::move(sent_[arrival->index]);
+      SC_TRY(arrival->reply ? Record(node, tasks, arrival->reply->message)
+                            : Dispatch(tasks, arrival->reply.error()));
+    }
+    return std::move(outcome_);
+  }
+
+ private:
+  Status Dispatch(std::span<const std::size_t> tasks, const Error& why) {
+    std::map<std::uint32_t, std::vector<std::size_t>> by_node;
+    for (const std::size_t task : tasks) {
+      const auto& builders = tasks_[task].targets(0).builders();
+      if (tries_[task] == builders.size()) return std::unexpected(why);
+      by_node[builders[tries_[task]++]].push_back(task);
+    }
+    for (auto& [node, its_tasks] : by_node) {
+      common_.clear_tasks();
+      for (const std::size_t task : its_tasks) *common_.add_tasks() = tasks_[task];
+      if (districts_ != nullptr) {
+        *common_.mutable_plan()->mutable_cubes() = districts_->targets(districts_->Of(node));
+      }
+      replies_.Send(node, common_, {}, kBuildTimeout);
+      sent_.emplace_back(node, std::move(its_tasks));
+    }
+    return {};
+  }
+
+  Status Record(std::uint32_t node, std::span<const std::size_t> tasks,
+                pb::BuildResponse& response) {
+    int next = 0;
+    for (const std::size_t task : tasks) {
+      for (int target = 0; target < tasks_[task].targets_size(); ++target) {
+        if (next == response.shards_size())
+          return Fail(code::kProtocol, "a build's reply is short");
+        outcome_.shards[first_shard_[task] + target] = std::move(*response.mutable_shards(next++));
+      }
+    }
+    // A value missing here would lose its label.
+    if (DropsRows(common_) && !response.has_used()) {
+      return Fail(code::kProtocol, "a build's reply doesn't list the values in use",
+                  "Run the same release on every member.");
+    }
+    outcome_.used.Add(response.used());
+    outcome_.dropped_rows += response.dropped_rows();
+    if (districts_ != nullptr && response.has_cube_feed()) {
+      outcome_.cube_feeds[districts_->Of(node)].push_back(response.cube_feed());
+    }
+    return {};
+  }
+
+  const CubeDistricts* districts_;
+  pb::BuildRequest common_;
+  const std::vector<pb::BuildTask> tasks_;
+  Replies<pb::BuildResponse> replies_;
+  std::vector<int> tries_;
+  std::vector<std::size_t> first_shard_;
+  // The node and the tasks of each request.
+  std::vector<std::pair<std::uint32_t, std::vector<std::size_t>>> sent_;
+  Outcome outcome_;
+};
+
+// Builds those of `targets` for which the receipts count anything.
+Result<Outcome> BuildStaged(Peers& peers, const pb::BuildPlan& plan, const Targets& targets,
+                            std::span<const pb::FeedReceipt> receipts,
+                            const CubeDistricts* districts = nullptr) {
+  pb::BuildRequest common;
+  *common.mutable_plan() = plan;
+  std::set<std::uint32_t> missed;
+  for (const pb::FeedReceipt& receipt : receipts) {
+    if (receipt.rows_size() != targets.size() ||
+        std::ranges::contains(common.feeds(), receipt.feed())) {
+      return Fail(code::kInvalid, "a feed's receipt is repeated, or is for another plan");
+    }
+    common.add_feeds(receipt.feed());
+    missed.insert(receipt.missed().begin(), receipt.missed().end());
+  }
+  std::vector<pb::BuildTask> tasks;
+  for (int index = 0; index < targets.size(); ++index) {
+    std::uint64_t rows = 0;
+    for (const pb::FeedReceipt& receipt : receipts) rows += receipt.rows(index);
+    if (rows == 0) continue;
+    pb::BuildTask& task = tasks.emplace_back();
+    task.set_staged_rows(rows);
+    // A builder that missed something may still have all of this target's chunks, and it checks.
+    std::ranges::stable_partition(*(*task.add_targets() = targets[index]).mutable_builders(),
+                                  [&](std::uint32_t node) { return !missed.contains(node); });
+  }
+  return Dispatcher(peers, std::move(common), std::move(tasks), districts).Run();
+}
+
+// The districts' files are in no state, so clean-up deletes them once the change has ended.
+Result<std::vector<pb::Shard>> BuildCubes(Peers& peers, pb::BuildPlan plan,
+                                          const CubeDistricts& districts, const Outcome& slices) {
+  const Targets cubes = std::move(*plan.mutable_cubes());
+  plan.clear_cubes();
+  plan.clear_schema();
+  plan.clear_slices();
+  std::vector<std::vector<pb::Shard>> merged(districts.size());
+  SC_TRY(ParallelFor(merged.size(), merged.size(), [&](std::size_t district) -> Status {
+    const auto feeds = slices.cube_feeds.find(district);
+    if (feeds == slices.cube_feeds.end()) return {};
+    merged[district] =
+        SC_TRY(BuildStaged(peers, plan, districts.targets(district), feeds->second)).shards;
+    return {};
+  }));
+  if (merged.size() == 1) return std::move(merged.front());
+
+  std::vector<pb::BuildTask> tasks;
+  for (const pb::BuildTarget& cube : cubes) {
+    pb::BuildTask task;
+    *task.add_targets() = cube;
+    for (const pb::Shard& part : merged | std::views::join) {
+      if (part.key().id() == cube.key().id()) task.mutable_inputs()->MergeFrom(part.files());
+    }
+    if (!task.inputs().empty()) tasks.push_back(std::move(task));
+  }
+  pb::BuildRequest common;
+  *common.mutable_plan() = std::move(plan);
+  return SC_TRY(Dispatcher(peers, std::move(common), std::move(tasks)).Run()).shards;
+}
+
+void Unstage(Peers& peers, std::uint64_t change) {
+  pb::UnstageRequest request;
+  request.set_change(change);
+  Replies<pb::Done> replies(peers);
+  for (const pb::Node& node : peers.nodes()) {
+    if (!peers.Suspect(node.id())) replies.Send(node.id(), request, {}, kUnstageTimeout);
+  }
+  while (replies.Next()) {
+  }
+}
+
+}  // namespace
+
+Result<pb::BuildPlan> PlanBuild(net::Network& network, std::uint64_t change, const Nodes& nodes,
+                                const pb::Table& table, std::size_t parts) {
+  pb::BuildPlan plan = SC_TRY(PlanWithoutTargets(network, change, nodes, table));
+  const std::size_t builders = parts > 1 || nodes.size() >= kManyNodes ? 2 : 1;
+  *plan.mutable_slices() = TargetsOf(table, pb::SHARD_KIND_SLICE, plan.nodes(), builders);
+  SetLayout(plan, table);
+  return plan;
+}
+
+void SetLayout(pb::BuildPlan& plan, const pb::Table& table) {
+  *plan.mutable_layout() = table.layout();
+  // Pieces are small beside the facts, so they always have a reserve.
+  *plan.mutable_cubes() = TargetsOf(table, pb::SHARD_KIND_CUBE, plan.nodes(), 2);
+}
+
+Result<std::vector<pb::Shard>> Build(net::Network& network, const pb::BuildPlan& plan,
+                                     std::span<const pb::FeedReceipt> receipts,
+                                     std::size_t district_nodes) {
+  SC_TRY(CheckCubes(plan));
+  const CubeDistricts districts(plan, district_nodes);
+  Peers peers(network, plan.nodes());
+  Outcome outcome = SC_TRY(BuildStaged(peers, plan, plan.slices(), receipts, &districts));
+  std::ranges::move(SC_TRY(BuildCubes(peers, plan, districts, outcome)),
+                    std::back_inserter(outcome.shards));
+  Unstage(peers, plan.change());
+  return std::move(outcome.shards);
+}
+
+void Unstage(net::Network& network, const pb::BuildPlan& plan) {
+  Peers peers(network, plan.nodes());
+  Unstage(peers, plan.change());
+}
+
+Result<std::vector<pb::Shard>> MergeFiles(net::Network& network, std::uint64_t change,
+                                          const Nodes& nodes, const pb::Table& table,
+                                          std::span<const Merge> merges) {
+  pb::BuildRequest common;
+  *common.mutable_plan() = SC_TRY(PlanWithoutTargets(network, change, nodes, table));
+  BuilderChoice choice(common.plan().nodes());
+  std::vector<pb::BuildTask> tasks;
+  for (const Merge& merge : merges) {
+    pb::BuildTask& task = tasks.emplace_back();
+    *task.mutable_inputs() = merge.input.files();
+    for (const pb::Shard& output : merge.outputs) *task.add_targets() = TargetFor(output);
+    if (merge.outputs.empty()) *task.add_targets() = TargetFor(merge.input);
+    choice.Assign(*task.mutable_targets(0), kCopies);
+  }
+  Peers peers(network, common.plan().nodes());
+  return SC_TRY(Dispatcher(peers, std::move(common), std::move(tasks)).Run()).shards;
+}
+
+Result<Rebuilt> Rebuild(net::Network& network, std::uint64_t change, const Nodes& nodes,
+                        const pb::Table& table, const pb::RowDrop& drop, bool rewrite_all) {
+  const pb::BuildPlan plan = SC_TRY(PlanBuild(network, change, nodes, table));
+  SC_TRY(CheckCubes(plan));
+  pb::BuildRequest common;
+  *common.mutable_plan() = plan;
+  *common.mutable_drop() = drop;
+  common.set_keep_unchanged(!rewrite_all);
+  BuilderChoice choice(plan.nodes());
+  std::vector<pb::BuildTask> tasks;
+  for (const pb::Shard& shard : table.shards()) {
+    if (shard.key().kind() != pb::SHARD_KIND_SLICE) continue;
+    pb::BuildTask& task = tasks.emplace_back();
+    *task.mutable_inputs() = shard.files();
+    choice.Assign(*task.add_targets() = TargetFor(shard), kCopies);
+  }
+  Peers peers(network, plan.nodes());
+  const CubeDistricts districts(plan, kDistrictNodes);
+  Outcome outcome =
+      SC_TRY(Dispatcher(peers, std::move(common), std::move(tasks), &districts).Run());
+  const std::vector<pb::Shard> built = SC_TRY(BuildCubes(peers, plan, districts, outcome));
+  Unstage(peers, change);
+
+  for (const pb::BuildTarget& cube : plan.cubes()) {
+    const auto found =
+        std::ranges::find(built, cube.key().id(), [](const pb::Shard& s) { return s.key().id(); });
+    outcome.shards.push_back(found == built.end() ? ShardFor(cube) : *found);
+  }
+  return Rebuilt{.shards = std::move(outcome.shards),
+                 .dropped_rows = outcome.dropped_rows,
+                 .used = std::move(outcome.used)};
+}
+
+}  // namespace shellcube::cluster

@@ -1,0 +1,92 @@
+// Has the nodes build a table's files. Nothing here commits: each result is a list of shards whose
+// new files are synced on three nodes, tagged with the change, for the caller to put in a State.
+//
+// A load is PlanBuild, a Feeder on each machine that has facts, and then one Build. Feeders stage
+// each slice's rows on its builders. Those make the runs, and stage their pieces of each cube
+// fragment on that fragment's builders or their district's, so no process sees every row or every
+// cell.
+//
+// Every call blocks. After code::kUnavailable, make a new plan and feed again.
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <span>
+#include <vector>
+
+#include "base/error.h"
+#include "cluster/placement/cube_districts.h"
+#include "cluster/transfer/files.h"
+#include "fragment/facts.h"
+#include "fragment/used_values.h"
+#include "net/rpc.h"
+#include "proto/build.pb.h"
+
+namespace shellcube::cluster {
+
+// Chooses builders among the nodes that answer. With more than one part, facts are staged twice, so
+// that losing a node doesn't make every machine feed again. Ask for that after a failed try too: a
+// builder that answers here may yet be cut off from the other nodes, or have full disks.
+// Requires: `table` has a shard with homes for each slice and each cube fragment.
+Result<pb::BuildPlan> PlanBuild(net::Network& network, std::uint64_t change, const Nodes& nodes,
+                                const pb::Table& table, std::size_t parts = 1);
+
+// Gives the plan `table`'s layout and cube fragments. Feeders need neither, so a table's first
+// load may choose them while it feeds.
+void SetLayout(pb::BuildPlan& plan, const pb::Table& table);
+
+// Sends facts to their slices' builders, in bounded memory. To feed a part again, use a new
+// Feeder: only feeds whose receipts are given to Build count.
+class Feeder {
+ public:
+  Feeder(net::Network& network, pb::BuildPlan plan);
+  ~Feeder();
+
+  // Partitions and encodes on the caller's thread, and waits while too much is in flight. Any
+  // size works, and tens of thousands of rows are best. Thread-safety: any number of threads.
+  // Requires: the facts have kBatchColumn.
+  Status Add(fragment::Facts facts);
+
+  // Requires: every Add has returned.
+  Result<pb::FeedReceipt> Finish();
+
+ private:
+  class Impl;
+  std::unique_ptr<Impl> impl_;
+};
+
+// Builds exactly the rows that the receipts count, or fails. Returns the slices and cube fragments
+// that gained files, with only the new files. Frees what was staged, if it succeeds.
+Result<std::vector<pb::Shard>> Build(net::Network& network, const pb::BuildPlan& plan,
+                                     std::span<const pb::FeedReceipt> receipts,
+                                     std::size_t district_nodes = kDistrictNodes);
+
+// Frees what was staged for a build that is given up. Clean-up does so too, later.
+void Unstage(net::Network& network, const pb::BuildPlan& plan);
+
+// Replaces `input`'s files, which may be some of a shard's, with as few as possible.
+struct Merge {
+  pb::Shard input;
+  // Keys and homes. Empty means the input's own. Otherwise, the slices into which it splits.
+  std::vector<pb::Shard> outputs;
+};
+
+// Compacts slices or cube fragments, and splits slices. Returns one shard for each output, in
+// order, with only the new files. Uses the table's schema and layout.
+Result<std::vector<pb::Shard>> MergeFiles(net::Network& network, std::uint64_t change,
+                                          const Nodes& nodes, const pb::Table& table,
+                                          std::span<const Merge> merges);
+
+struct Rebuilt {
+  std::vector<pb::Shard> shards;  // Every slice and cube fragment, with its whole list of files.
+  std::uint64_t dropped_rows = 0;
+  fragment::UsedValues used;  // Of the facts that remain. Empty if the drop was.
+};
+
+// Drops rows from every slice, and builds every cube fragment anew for the table's layout. Runs
+// that lose no row are kept, unless `rewrite_all`, which a change of fragment_by needs.
+// Requires: as PlanBuild. The cube fragments' files are ignored.
+Result<Rebuilt> Rebuild(net::Network& network, std::uint64_t change, const Nodes& nodes,
+                        const pb::Table& table, const pb::RowDrop& drop, bool rewrite_all = false);
+
+}  // namespace shellcube::cluster

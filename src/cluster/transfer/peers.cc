@@ -1,0 +1,178 @@
+#include "cluster/transfer/peers.h"
+
+#include <algorithm>
+#include <format>
+#include <set>
+
+#include "cluster/placement/reach.h"
+#include "cluster/transfer/files.h"
+#include "proto/node.pb.h"
+
+namespace shellcube::cluster {
+namespace {
+
+using namespace std::chrono_literals;
+
+// A probe goes out after this fraction of the time that it then has to be answered in.
+constexpr int kProbesPerSilence = 3;
+
+// First contacts are slow when hundreds of machines all make them at once.
+std::chrono::milliseconds SilenceAmong(int nodes) {
+  return std::min(3000ms + 30ms * nodes, 20000ms);
+}
+
+// What a builder spills at a time.
+constexpr std::uint64_t kLeastRoomBytes = 32 << 20;
+
+bool Works(const pb::DiskStatus& disk) { return disk.failure().empty(); }
+bool HasRoom(const pb::DiskStatus& disk) {
+  return Works(disk) && disk.free_bytes() >= kLeastRoomBytes;
+}
+
+}  // namespace
+
+struct Peers::Watch : std::enable_shared_from_this<Watch> {
+  Watch(net::Network& network, pb::Node node, std::chrono::milliseconds silence)
+      : network(network), node(std::move(node)), silence(silence) {}
+
+  void Schedule() {
+    network.After(silence / kProbesPerSilence, [self = shared_from_this()] { self->Probe(); });
+  }
+
+  void Probe() {
+    {
+      const std::scoped_lock lock(mutex);
+      probing = !open.empty();
+      if (!probing) return;
+    }
+    network.Send<pb::NodeStatus>(node.address(), pb::NodeStatusRequest(), {}, silence,
+                                 [self = shared_from_this()](const auto& reply) {
+                                   if (!reply) self->GiveUp();
+                                   self->Schedule();
+                                 });
+  }
+
+  void GiveUp() {
+    std::unique_lock lock(mutex);
+    const auto abandoned = std::exchange(open, {});
+    lock.unlock();
+    for (const auto& [ticket, cancel] : abandoned) {
+      if (cancel) cancel();
+    }
+  }
+
+  net::Network& network;
+  const pb::Node node;
+  const std::chrono::milliseconds silence;
+  std::atomic<bool> suspect = false;
+
+  std::mutex mutex;
+  absl::flat_hash_map<std::uint64_t, std::function<void()>> open;
+  std::uint64_t tickets = 0;
+  bool probing = false;
+};
+
+Peers::Peers(net::Network& network, Nodes nodes)
+    : network_(network), nodes_(std::move(nodes)), silence_(SilenceAmong(nodes_.size())) {
+  for (const pb::Node& node : nodes_) by_id_[node.id()] = &node;
+}
+
+Peers::~Peers() = default;
+
+const pb::Node* Peers::Find(std::uint32_t node) const {
+  const auto found = by_id_.find(node);
+  return found == by_id_.end() ? nullptr : found->second;
+}
+
+bool Peers::Suspect(std::uint32_t node) const {
+  const std::scoped_lock lock(mutex_);
+  const auto found = watches_.find(node);
+  return found != watches_.end() && found->second->suspect;
+}
+
+std::shared_ptr<Peers::Watch> Peers::WatchOf(std::uint32_t node) {
+  const pb::Node* known = Find(node);
+  if (known == nullptr) return nullptr;
+  const std::scoped_lock lock(mutex_);
+  auto& watch = watches_[node];
+  if (!watch) watch = std::make_shared<Watch>(network_, *known, silence_);
+  return watch;
+}
+
+Error Peers::Unknown(std::uint32_t node) {
+  return Fail(code::kUnavailable, std::format("node {} is not available", node)).error();
+}
+
+std::uint64_t Peers::Open(const std::shared_ptr<Watch>& watch) {
+  const std::scoped_lock lock(watch->mutex);
+  if (!std::exchange(watch->probing, true)) watch->Schedule();
+  watch->open[++watch->tickets];
+  return watch->tickets;
+}
+
+void Peers::Attach(Watch& watch, std::uint64_t ticket, std::function<void()> cancel) {
+  std::unique_lock lock(watch.mutex);
+  if (const auto found = watch.open.find(ticket); found != watch.open.end()) {
+    found->second = std::move(cancel);
+    return;
+  }
+  lock.unlock();
+  cancel();  // The node was given up meanwhile, or else it has answered and this does nothing.
+}
+
+void Peers::Close(Watch& watch, std::uint64_t ticket, Error* error) {
+  std::unique_lock lock(watch.mutex);
+  const bool given_up = watch.open.erase(ticket) == 0;
+  lock.unlock();
+  if (error != nullptr) {
+    if (given_up) *error = Fail(code::kUnavailable, "it stopped answering").error();
+    if (error->Is(code::kCancelled)) return;
+    error->cause = std::format("{}: {}", watch.node.name(), error->cause);
+  }
+  watch.suspect = error != nullptr && error->Is(code::kUnavailable);
+}
+
+std::set<std::uint32_t> Peers::CutOffAmong(const std::vector<std::uint32_t>& nodes) {
+  if (nodes.size() <= kCopies) return {};
+  Replies<pb::Reach> replies(*this);
+  for (std::size_t index = 0; index < nodes.size(); ++index) {
+    pb::ReachRequest request;
+    request.set_timeout_ms(silence_.count() / 2);
+    for (const std::uint32_t other : NodesToCall(nodes, index)) *request.add_nodes() = *Find(other);
+    replies.Send(nodes[index], request, {}, silence_);
+  }
+  std::vector<Link> broken;
+  while (const auto arrival = replies.Next()) {
+    if (!arrival->reply) continue;
+    for (const std::uint32_t to : arrival->reply->message.silent())
+      broken.emplace_back(arrival->node, to);
+  }
+  return CutOffNodes(std::move(broken), nodes.size() - kCopies);
+}
+
+Nodes Peers::Answering() {
+  Replies<pb::NodeStatus> replies(*this);
+  for (const pb::Node& node : nodes_)
+    replies.Send(node.id(), pb::NodeStatusRequest(), {}, silence_);
+  std::set<std::uint32_t> chosen;
+  std::vector<std::uint32_t> full;
+  while (const auto arrival = replies.Next()) {
+    if (!arrival->reply) continue;
+    const auto& disks = arrival->reply->message.disks();
+    if (std::ranges::none_of(disks, Works)) continue;
+    chosen.insert(arrival->node);
+    if (std::ranges::none_of(disks, HasRoom)) full.push_back(arrival->node);
+  }
+  for (const std::uint32_t node : CutOffAmong({chosen.begin(), chosen.end()})) chosen.erase(node);
+  // A full node can still be read, and with three left out a build's input might have no holder.
+  for (const std::uint32_t node : full) {
+    if (chosen.size() > kCopies && nodes_.size() - chosen.size() < kCopies - 1) chosen.erase(node);
+  }
+  Nodes answering;
+  for (const pb::Node& node : nodes_) {
+    if (chosen.contains(node.id())) *answering.Add() = node;
+  }
+  return answering;
+}
+
+}  // namespace shellcube::cluster

@@ -1,0 +1,31 @@
+// Chooses a loaded table's layout again, and rebuilds its files to match.
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <span>
+
+#include "cluster/catalog/change.h"
+#include "cluster/transfer/files.h"
+
+namespace shellcube::cluster {
+
+std::uint64_t RowsOf(const pb::Table& table);
+
+// Whether `rows` is so far past what the layout was chosen for that it should be chosen again.
+bool Outgrows(const pb::Table& table, std::uint64_t rows);
+
+using LayoutChooser = std::function<Result<pb::Layout>(const pb::Table&, Files&)>;
+
+// From a sample of the stored facts.
+Result<pb::Layout> LayoutFromRuns(const pb::Table& table, Files& files);
+
+// A whole change, which commits a new layout of the same epoch. Runs are rewritten only if the
+// fragmentation dimensions differ. Requires: `options` has a table and TABLE_LOCK_REWRITE.
+Status Relayout(Cluster& cluster, ChangeOptions options,
+                const LayoutChooser& choose = LayoutFromRuns);
+
+// Gives each of the table's shards that is in `rebuilt` exactly the files listed there.
+void ReplaceFiles(pb::Table& table, std::span<const pb::Shard> rebuilt);
+
+}  // namespace shellcube::cluster

@@ -1,0 +1,230 @@
+#include "cluster/transfer/stager.h"
+
+#include <algorithm>
+#include <format>
+#include <map>
+#include <random>
+#include <thread>
+
+#include "base/pace.h"
+#include "base/parallel.h"
+#include "base/random_id.h"
+#include "proto/node.pb.h"
+
+namespace shellcube::cluster {
+namespace {
+
+constexpr std::size_t kBufferedBytes = std::size_t{128} << 20;  // For all the nodes together.
+constexpr std::size_t kMaxBatchBytes = std::size_t{2} << 20;
+// A loader's threads tend to finish their pieces together. With room for about a piece from each,
+// they read the next while those are sent.
+constexpr std::size_t kFlyingBytesEachCore = std::size_t{16} << 20;
+constexpr std::size_t kFlyingRequestsEachCore = 16;
+constexpr std::size_t kLeastCores = 4;
+constexpr int kTries = 2;  // A connection may break although its node is well.
+constexpr std::chrono::minutes kTimeout{5};
+// Before asking an overloaded builder again. It receives a whole batch in order to refuse it, so
+// hundreds of eager feeders would leave it no time to stage any.
+constexpr std::chrono::milliseconds kFirstPause{20};
+constexpr std::chrono::milliseconds kLongestPause{4000};
+
+struct Batch {
+  std::uint32_t node = 0;
+  pb::StageChunksRequest request;
+  std::string bytes;
+  int tries = 0;
+  std::chrono::steady_clock::time_point failed_at;
+  std::chrono::milliseconds pause = kFirstPause;
+  std::chrono::milliseconds paused{};
+};
+
+struct Outbox {
+  std::mutex mutex;
+  std::shared_ptr<Batch> batch;
+  std::atomic<bool> missed = false;
+};
+
+}  // namespace
+
+// Callbacks only record what happened. All sending is done by the callers' threads, so nothing
+// uses `peers_` once the Stager has gone.
+class Stager::Impl : public std::enable_shared_from_this<Impl> {
+ public:
+  Impl(Peers& peers, std::uint64_t change, const Targets& targets)
+      : peers_(peers), change_(change), targets_(targets), rows_(targets.size()) {
+    for (const pb::BuildTarget& target : targets) {
+      for (const std::uint32_t node : target.builders()) outboxes_[node];
+    }
+    batch_bytes_ = std::min(kMaxBatchBytes, kBufferedBytes / (outboxes_.size() + 1));
+  }
+
+  Status Add(std::size_t index, std::uint64_t rows, std::string_view bytes) {
+    const pb::BuildTarget& target = targets_[static_cast<int>(index)];
+    rows_[index] += rows;
+    for (const std::uint32_t node : target.builders()) {
+      if (auto full = Append(node, target.key(), rows, bytes)) SC_TRY(Send(std::move(full)));
+    }
+    return {};
+  }
+
+  Result<pb::FeedReceipt> Finish() {
+    std::vector<std::shared_ptr<Batch>> rest;
+    for (auto& [node, outbox] : outboxes_) {
+      if (outbox.batch) rest.push_back(std::move(outbox.batch));
+    }
+    // Feeders finish together, and mustn't all turn to the same node first.
+    std::ranges::shuffle(rest, std::minstd_rand(feed_));
+    for (auto& batch : rest) SC_TRY(Send(std::move(batch)));
+    std::unique_lock lock(mutex_);
+    SC_TRY(Await(lock, [this] { return flying_.empty(); }));
+
+    pb::FeedReceipt receipt;
+    receipt.set_feed(feed_);
+    for (const auto& rows : rows_) receipt.add_rows(rows);
+    for (const auto& [node, outbox] : outboxes_) {
+      if (outbox.missed) receipt.add_missed(node);
+    }
+    return receipt;
+  }
+
+  void CancelAll() {
+    std::unique_lock lock(mutex_);
+    const auto flying = flying_;
+    lock.unlock();
+    for (const auto& [batch, cancel] : flying) {
+      if (cancel) cancel();
+    }
+  }
+
+ private:
+  // Returns the node's batch if that has filled it.
+  std::shared_ptr<Batch> Append(std::uint32_t node, const pb::ShardKey& shard, std::uint64_t rows,
+                                std::string_view bytes) {
+    Outbox& outbox = outboxes_.at(node);
+    if (outbox.missed) return nullptr;
+    const std::scoped_lock lock(outbox.mutex);
+    if (!outbox.batch) {
+      outbox.batch = std::make_shared<Batch>(node);
+      outbox.batch->request.set_change(change_);
+      outbox.batch->request.set_feed(feed_);
+      outbox.batch->request.set_sequence(++sequence_);
+      outbox.batch->bytes.reserve(batch_bytes_ + PaddedSize(2 * bytes.size()));
+    }
+    Batch& batch = *outbox.batch;
+    pb::StageChunksRequest::Chunk& chunk = *batch.request.add_chunks();
+    *chunk.mutable_shard() = shard;
+    chunk.set_rows(rows);
+    chunk.set_bytes(bytes.size());
+    batch.bytes.append(bytes).append(PaddedSize(bytes.size()) - bytes.size(), '\0');
+    return batch.bytes.size() >= batch_bytes_ ? std::move(outbox.batch) : nullptr;
+  }
+
+  Status Send(std::shared_ptr<Batch> batch) {
+    RestAfterMoving(batch->bytes.size());
+    std::unique_lock lock(mutex_);
+    SC_TRY(Await(lock, [this] {
+      return flying_bytes_ < cores_ * kFlyingBytesEachCore &&
+             flying_.size() < cores_ * kFlyingRequestsEachCore;
+    }));
+    Launch(lock, std::move(batch));
+    return {};
+  }
+
+  // Waits for `ready`, and meanwhile repeats requests and gives up on builders.
+  Status Await(std::unique_lock<std::mutex>& lock, const std::function<bool()>& ready) {
+    while (status_) {
+      if (failed_.empty()) {
+        if (ready()) break;
+        landed_.wait(lock);
+        continue;
+      }
+      auto [batch, error] = std::move(failed_.back());
+      failed_.pop_back();
+      if (error.Is(code::kOverloaded) && batch->paused < kTimeout) {
+        --batch->tries;
+        const auto pause = batch->pause * static_cast<int>(8 + (RandomId() % 8)) / 8;
+        batch->paused += pause;
+        batch->pause = std::min(2 * batch->pause, kLongestPause);
+        lock.unlock();
+        std::this_thread::sleep_until(batch->failed_at + pause);
+        lock.lock();
+        Launch(lock, std::move(batch));
+      } else if (batch->tries < kTries && error.Is(code::kUnavailable)) {
+        Launch(lock, std::move(batch));
+      } else {
+        GiveUp(batch->node, error);
+      }
+    }
+    return status_;
+  }
+
+  void GiveUp(std::uint32_t node, const Error& error) {
+    if (outboxes_.at(node).missed.exchange(true)) return;
+    const auto missed = [this](std::uint32_t builder) {
+      return outboxes_.at(builder).missed.load();
+    };
+    for (const pb::BuildTarget& target : targets_) {
+      if (!std::ranges::all_of(target.builders(), missed)) continue;
+      // A node of an earlier release doesn't know the request, until an upgrade reaches it. And a
+      // retry has a reserve builder, whose disks may have room.
+      const bool may_pass = error.Is(code::kIo) || error.Is(code::kUnsupported) ||
+                            (error.Is(code::kDiskFull) && target.builders_size() == 1);
+      status_ = Fail(may_pass ? code::kUnavailable : error.sqlstate,
+                     std::format("can't stage data ({})", error.cause), error.remedy);
+      landed_.notify_all();
+      return;
+    }
+  }
+
+  void Launch(std::unique_lock<std::mutex>& lock, std::shared_ptr<Batch> batch) {
+    if (outboxes_.at(batch->node).missed) return;
+    ++batch->tries;
+    flying_bytes_ += batch->bytes.size();
+    const std::uint64_t ticket = ++tickets_;
+    flying_[ticket];
+    lock.unlock();
+    auto cancel = peers_.Send<pb::Done>(
+        batch->node, batch->request, {.view = batch->bytes, .owner = batch}, kTimeout,
+        [self = shared_from_this(), batch, ticket](Result<net::Reply<pb::Done>> reply) {
+          const std::scoped_lock relock(self->mutex_);
+          self->flying_bytes_ -= batch->bytes.size();
+          self->flying_.erase(ticket);
+          batch->failed_at = std::chrono::steady_clock::now();
+          if (!reply) self->failed_.emplace_back(batch, std::move(reply).error());
+          self->landed_.notify_all();
+        });
+    lock.lock();
+    if (const auto open = flying_.find(ticket); open != flying_.end()) open->second = cancel;
+  }
+
+  Peers& peers_;
+  const std::uint64_t change_;
+  const Targets& targets_;
+  const std::uint64_t feed_ = RandomId();
+  const std::size_t cores_ = std::max(CoreCount(), kLeastCores);
+  std::size_t batch_bytes_ = 0;
+  std::vector<std::atomic<std::uint64_t>> rows_;
+  std::atomic<std::uint64_t> sequence_ = 0;
+  std::map<std::uint32_t, Outbox> outboxes_;
+
+  std::mutex mutex_;
+  std::condition_variable landed_;
+  std::map<std::uint64_t, std::function<void()>> flying_;
+  std::size_t flying_bytes_ = 0;
+  std::uint64_t tickets_ = 0;
+  std::vector<std::pair<std::shared_ptr<Batch>, Error>> failed_;
+  Status status_;
+};
+
+Stager::Stager(Peers& peers, std::uint64_t change, const Targets& targets)
+    : impl_(std::make_shared<Impl>(peers, change, targets)) {}
+
+Stager::~Stager() { impl_->CancelAll(); }
+
+Status Stager::Add(std::size_t target, std::uint64_t rows, std::string_view bytes) {
+  return impl_->Add(target, rows, bytes);
+}
+
+Result<pb::FeedReceipt> Stager::Finish() { return impl_->Finish(); }
+
+}  // namespace shellcube::cluster

@@ -1,0 +1,226 @@
+#include "cluster/witness/witness.h"
+
+#include <fcntl.h>
+#include <spdlog/spdlog.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <condition_variable>
+#include <mutex>
+#include <thread>
+#include <utility>
+
+#include "base/file.h"
+#include "base/random_id.h"
+#include "cluster/catalog/records.h"
+#include "cluster/waiting.h"
+#include "cluster/witness/bystanders.h"
+#include "cluster/witness/quorum.h"
+#include "cluster/witness/witness_client.h"
+
+namespace shellcube::cluster {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr std::string_view kFileName = "witness";
+constexpr auto kControllerTimeout = 3s;
+constexpr auto kPause = 100ms;
+constexpr std::size_t kNodesPerPause = 20;
+constexpr std::size_t kMostAttemptsPerInquiry = 8;
+constexpr auto kPeerPatience = 500ms;
+
+pb::Root ReadHighest(const std::vector<std::filesystem::path>& disks) {
+  pb::Root highest;
+  for (const auto& disk : disks) {
+    const auto root = ReadFile(disk / kFileName).and_then(DecodeRoot);
+    if (root && root->version() > highest.version()) highest = *root;
+  }
+  return highest;
+}
+
+// A full disk has no room for a second file, and clean-up can't make any until a version is
+// published. So the old file is then overwritten. If that tears, it reads as an empty disk.
+bool Keep(const std::filesystem::path& path, std::string_view bytes) {
+  const Status replaced = ReplaceFile(path, bytes);
+  if (replaced || !replaced.error().Is(code::kDiskFull)) return replaced.has_value();
+  const auto file = Descriptor::Open(path, O_WRONLY);
+  return file && write(file->get(), bytes.data(), bytes.size()) == std::ssize(bytes) &&
+         ftruncate(file->get(), std::ssize(bytes)) == 0 && fsync(file->get()) == 0;
+}
+
+}  // namespace
+
+class Witness::Impl {
+ public:
+  Impl(const Config& config, net::Network& network, std::string name, Disks disks)
+      : network_(network),
+        controllers_(config.WithRole(net::Role::kController)),
+        most_pauses_(1 + (config.WithRole(net::Role::kNode).size() / kNodesPerPause)),
+        id_(config.Find(name).value().id),
+        name_(std::move(name)),
+        disks_(std::move(disks)),
+        peers_(std::make_shared<WitnessClient>(config, network)),
+        canvass_(config, network),
+        memory_(ReadHighest(disks_()), boot_) {
+    network.Handle<pb::WitnessRequest>(
+        {net::Role::kAdmin, net::Role::kNode, net::Role::kGateway, net::Role::kController},
+        [this](pb::WitnessRequest request, std::shared_ptr<net::Call> call) {
+          Serve(std::move(request), std::move(call));
+        });
+  }
+
+  bool caught_up() {
+    const std::lock_guard lock(mutex_);
+    return memory_.caught_up();
+  }
+
+ private:
+  struct Waiting {
+    pb::WitnessRequest request;
+    std::shared_ptr<net::Call> call;
+  };
+
+  void Serve(pb::WitnessRequest request, std::shared_ptr<net::Call> call) {
+    std::unique_lock lock(mutex_);
+    if (memory_.IsNews(request.root())) {
+      std::erase_if(waiting_, [](const Waiting& old) { return old.call->cancelled().load(); });
+      waiting_.push_back({std::move(request), std::move(call)});
+      news_.notify_one();
+      return;
+    }
+    const pb::WitnessReply reply = memory_.Answer(request);
+    lock.unlock();
+    call->Respond(reply);
+  }
+
+  void SyncNews(const std::stop_token& stop) {
+    std::unique_lock lock(mutex_);
+    while (news_.wait(lock, stop, [&] { return !waiting_.empty(); })) {
+      const std::vector<Waiting> batch = std::exchange(waiting_, {});
+      lock.unlock();
+      const auto newest = std::ranges::max_element(
+          batch, {}, [](const Waiting& one) { return one.request.root().version(); });
+      // If this fails, the answers show the old version, and so acknowledge nothing.
+      Sync(newest->request.root());
+      for (const Waiting& one : batch) {
+        lock.lock();
+        const pb::WitnessReply reply = memory_.Answer(one.request);
+        lock.unlock();
+        one.call->Respond(reply);
+      }
+      lock.lock();
+    }
+  }
+
+  bool Sync(const pb::Root& root) {
+    const std::lock_guard writing(disk_mutex_);
+    if (root.version() <= Remembered().version()) return true;
+    const std::string bytes = EncodeRoot(root);
+    if (std::ranges::none_of(disks_(),
+                             [&](const auto& disk) { return Keep(disk / kFileName, bytes); })) {
+      spdlog::warn("no disk can keep the witness's record of version {}", root.version());
+      return false;
+    }
+    const std::lock_guard lock(mutex_);
+    memory_.OnSynced(root);
+    return true;
+  }
+
+  pb::Root Remembered() {
+    const std::lock_guard lock(mutex_);
+    return memory_.root();
+  }
+
+  void CatchUp(const std::stop_token& stop) {
+    for (std::size_t attempt = 0; !stop.stop_requested(); ++attempt) {
+      const Result<pb::Root> root = TryToCatchUp(attempt);
+      if (root && Sync(*root)) {
+        spdlog::info("the witness has caught up, at version {}", root->version());
+        const std::lock_guard lock(mutex_);
+        return memory_.OnCaughtUp();
+      }
+      // A thousand nodes may be starting, and they mustn't crowd out the five that all wait for.
+      for (auto pauses = 1 + (RandomId() % most_pauses_); pauses > 0; --pauses) {
+        if (!Sleep(stop, kPause) || IsWitness()) break;
+      }
+    }
+  }
+
+  bool IsWitness() {
+    peers_->Learn(Remembered());
+    return std::ranges::contains(WitnessesOf(*peers_->Highest()), id_);
+  }
+
+  Result<pb::Root> TryToCatchUp(std::size_t attempt) {
+    const Result<pb::Root> catalogs = AskController(attempt, pb::LatestRootRequest());
+    if (catalogs) peers_->Learn(*catalogs);
+    if (IsWitness()) return FromPeers(catalogs && catalogs->version() > 0);
+    if (catalogs && catalogs->version() > 0) {
+      const auto confirmed = AskController(attempt, pb::ConfirmedRootRequest());
+      if (confirmed) return *confirmed;
+    }
+    // The catalog may be down, or this node's idea of who the witnesses are may be old.
+    const bool is_new_cluster = catalogs && peers_->Highest()->version() == 0;
+    if (!is_new_cluster && (attempt + 1) % std::min(most_pauses_, kMostAttemptsPerInquiry) == 0) {
+      return FromPeers(/*has_heard_catalog=*/false);
+    }
+    return Fail(code::kUnavailable, "the witnesses have yet to catch up");
+  }
+
+  Result<pb::Root> AskController(std::size_t attempt, const google::protobuf::Message& request) {
+    if (controllers_.empty()) return Fail(code::kUnavailable, "there is no controller");
+    const net::Peer controller(controllers_[(boot_ + attempt) % controllers_.size()].Address(),
+                               net::Role::kController);
+    return SC_TRY(network_.Ask<pb::Root>(controller, request, {}, kControllerTimeout)).message;
+  }
+
+  // The witnesses alone get the first chance, since the catalog may have lost commits.
+  Result<pb::Root> FromPeers(bool has_heard_catalog) {
+    auto found = peers_->Recover(Inquiry::Kind::kRecover, name_, boot_, kPeerPatience);
+    if (!found && has_heard_catalog) {
+      found = peers_->Recover(Inquiry::Kind::kRecoverWithCatalog, name_, boot_, kPeerPatience);
+    }
+    const auto [root, rests_on_disks] = SC_TRY(std::move(found));
+    if (rests_on_disks) SC_TRY(ConfirmWithOthers(*root));
+    return *root;
+  }
+
+  Status ConfirmWithOthers(const pb::Root& root) {
+    if (!IsWitness()) return Fail(code::kUnavailable, "the witnesses have yet to catch up");
+    const pb::Root highest = SC_TRY(canvass_.Continue(root));
+    if (highest.version() == root.version()) return {};
+    spdlog::warn("the witnesses' disks have version {}, but another node has {}", root.version(),
+                 highest.version());
+    peers_->Learn(highest);
+    return Fail(code::kUnavailable, "that version's witnesses must be asked");
+  }
+
+  net::Network& network_;
+  const std::vector<Member> controllers_;
+  const std::size_t most_pauses_;
+  const std::uint32_t id_;
+  const std::string name_;
+  const Disks disks_;
+  const std::uint64_t boot_ = RandomId();
+  const std::shared_ptr<WitnessClient> peers_;
+  Canvass canvass_;
+
+  std::mutex disk_mutex_;  // Taken before mutex_.
+  std::mutex mutex_;
+  std::condition_variable_any news_;
+  WitnessMemory memory_;
+  std::vector<Waiting> waiting_;
+
+  std::jthread syncer_{[this](const std::stop_token& stop) { SyncNews(stop); }};
+  std::jthread catcher_{[this](const std::stop_token& stop) { CatchUp(stop); }};
+};
+
+Witness::Witness(const Config& config, net::Network& network, std::string name, Disks disks)
+    : impl_(std::make_unique<Impl>(config, network, std::move(name), std::move(disks))) {}
+
+Witness::~Witness() = default;
+
+bool Witness::caught_up() const { return impl_->caught_up(); }
+
+}  // namespace shellcube::cluster

@@ -1,0 +1,237 @@
+#include "cluster/witness/witness_client.h"
+
+#include <absl/strings/str_join.h>
+
+#include <algorithm>
+#include <format>
+#include <set>
+#include <utility>
+
+#include "base/random_id.h"
+#include "cluster/waiting.h"
+
+namespace shellcube::cluster {
+namespace {
+
+using namespace std::chrono_literals;
+using Clock = std::chrono::steady_clock;
+
+constexpr std::chrono::microseconds kLeastHedgeDelay = 2ms;
+constexpr std::chrono::microseconds kMostHedgeDelay = 50ms;
+constexpr auto kRetryInterval = 100ms;
+constexpr auto kRequestTimeout = 4s;
+constexpr std::size_t kSeedsAtOnce = 5;
+constexpr std::size_t kMostOpenRequests = 40;
+constexpr std::size_t kMostResponsive = 10;
+
+const pb::Node* FindContact(const pb::Root& root, std::uint32_t id) {
+  const auto found = std::ranges::find(root.contacts(), id, &pb::Node::id);
+  return found == root.contacts().end() ? nullptr : &*found;
+}
+
+std::unexpected<Error> NoQuorum(const Inquiry& inquiry) {
+  if (inquiry.root().version() == 0) {
+    return Fail(code::kUnavailable, "neither the nodes nor the catalog said what the epoch is",
+                "Start the cluster, or see `shellcube status`.");
+  }
+  std::vector<std::string> names;
+  for (const std::uint32_t id : inquiry.Unanswered()) {
+    if (const pb::Node* node = FindContact(inquiry.root(), id)) names.push_back(node->name());
+  }
+  return Fail(code::kUnavailable,
+              std::format("the epoch can't be confirmed: the witnesses {} are down or catching up",
+                          absl::StrJoin(names, ", ")),
+              "Start those nodes. A majority of the witnesses must answer. If most have restarted, "
+              "all but one must, with half of all the nodes. For nodes that are gone for good, see "
+              "`shellcube node remove --lost-witnesses`.");
+}
+
+}  // namespace
+
+struct WitnessClient::Errand {
+  Inquiry inquiry;
+  Clock::time_point began;
+  Clock::time_point deadline;
+  Callback done;  // Empty once finished.
+  std::function<void()> cancel_timer;
+  std::set<std::uint32_t> open;    // Asked in this round, with no reply yet.
+  std::set<std::uint32_t> rested;  // Not to be asked again before the next tick.
+  bool has_moved_on = false;       // To other seeds.
+};
+
+WitnessClient::WitnessClient(const Config& config, net::Network& network)
+    : network_(network), next_seed_(RandomId()) {
+  for (const Member& node : config.WithRole(net::Role::kNode)) {
+    seeds_.push_back({node.id, node.Address()});
+  }
+}
+
+void WitnessClient::Learn(const pb::Root& root) {
+  const Lock lock(mutex_);
+  hearsay_.Learn(root);
+}
+
+RootPtr WitnessClient::Highest() {
+  const Lock lock(mutex_);
+  return hearsay_.highest;
+}
+
+bool WitnessClient::TakeWishForNews() {
+  const Lock lock(mutex_);
+  return std::exchange(wishes_for_news_, false);
+}
+
+std::vector<std::uint32_t> WitnessClient::Responsive() {
+  const Lock lock(mutex_);
+  return responsive_;
+}
+
+void WitnessClient::Start(Inquiry::Kind kind, std::chrono::milliseconds patience, Callback done) {
+  Start(kind, {}, 0, patience, std::move(done));
+}
+
+Result<RootPtr> WitnessClient::Run(Inquiry::Kind kind, std::chrono::milliseconds patience) {
+  return Await<RootPtr>(patience, [&](Callback done) { Start(kind, patience, std::move(done)); });
+}
+
+Result<WitnessClient::Recovery> WitnessClient::Recover(Inquiry::Kind kind, std::string name,
+                                                       std::uint64_t boot,
+                                                       std::chrono::milliseconds patience) {
+  ErrandPtr errand;
+  RootPtr highest = SC_TRY(Await<RootPtr>(patience, [&](Callback done) {
+    errand = Start(kind, std::move(name), boot, patience, std::move(done));
+  }));
+  const Lock lock(mutex_);
+  return Recovery{std::move(highest), errand->inquiry.rests_on_disks()};
+}
+
+WitnessClient::ErrandPtr WitnessClient::Start(Inquiry::Kind kind, std::string name,
+                                              std::uint64_t boot,
+                                              std::chrono::milliseconds patience, Callback done) {
+  const auto now = Clock::now();
+  Lock lock(mutex_);
+  auto errand = std::make_shared<Errand>(Inquiry(hearsay_, kind, std::move(name), boot), now,
+                                         now + patience, std::move(done));
+  const auto hedge_delay = std::clamp(3 * usual_time_, kLeastHedgeDelay, kMostHedgeDelay);
+  const Reach reach = errand->inquiry.root().version() == 0  ? Reach::kOtherNodesToo
+                      : errand->inquiry.request().has_root() ? Reach::kAllWitnesses
+                                                             : Reach::kQuorum;
+  Advance(errand, errand->inquiry.Decide(), reach, lock);
+  Arm(errand, hedge_delay);
+  return errand;
+}
+
+void WitnessClient::Arm(const ErrandPtr& errand, std::chrono::microseconds delay) {
+  auto cancel =
+      network_.After(delay, [self = shared_from_this(), errand] { self->OnTick(errand); });
+  Lock lock(mutex_);
+  if (errand->done) {
+    errand->cancel_timer = std::move(cancel);
+    return;
+  }
+  lock.unlock();
+  cancel();
+}
+
+void WitnessClient::OnTick(const ErrandPtr& errand) {
+  const auto now = Clock::now();
+  Lock lock(mutex_);
+  if (!errand->done) return;
+  if (now >= errand->deadline) return Finish(errand, NoQuorum(errand->inquiry), lock);
+  errand->rested.clear();
+  const bool slow = now - errand->began > 2 * kRetryInterval;
+  Advance(
+      errand, errand->inquiry.Decide(),
+      slow || errand->inquiry.root().version() == 0 ? Reach::kOtherNodesToo : Reach::kAllWitnesses,
+      lock);
+  Arm(errand, kRetryInterval);
+}
+
+void WitnessClient::OnReply(const ErrandPtr& errand, int round, std::uint32_t node,
+                            const Result<net::Reply<pb::WitnessReply>>& reply) {
+  Lock lock(mutex_);
+  if (!errand->done) return;
+  const bool useful = reply && reply->message.caught_up();
+  std::erase(responsive_, node);
+  if (useful) {
+    responsive_.insert(responsive_.begin(), node);
+    if (responsive_.size() > kMostResponsive) responsive_.pop_back();
+  }
+  if (round == errand->inquiry.round()) {
+    errand->open.erase(node);
+    errand->rested.insert(node);
+  }
+  Advance(errand,
+          reply ? errand->inquiry.OnReply(round, node, reply->message) : Inquiry::Step::kWait,
+          useful ? Reach::kNobody : Reach::kAllWitnesses, lock);
+}
+
+void WitnessClient::Advance(const ErrandPtr& errand, Inquiry::Step step, Reach reach, Lock& lock) {
+  if (step == Inquiry::Step::kDone) {
+    const auto took =
+        std::chrono::duration_cast<std::chrono::microseconds>(Clock::now() - errand->began);
+    usual_time_ += (std::min(took, kMostHedgeDelay) - usual_time_) / 8;
+    return Finish(errand, errand->inquiry.is_recovery() ? hearsay_.highest : hearsay_.published,
+                  lock);
+  }
+  if (step == Inquiry::Step::kNewRound) {
+    errand->open.clear();
+    errand->rested.clear();
+    reach = Reach::kAllWitnesses;
+  }
+  if (reach == Reach::kNobody) return lock.unlock();
+
+  const std::vector<Target> targets = ChooseTargets(*errand, reach);
+  const pb::WitnessRequest request = errand->inquiry.request();
+  const int round = errand->inquiry.round();
+  lock.unlock();
+  for (const Target& target : targets) {
+    network_.Send<pb::WitnessReply>(
+        target.address, request, {}, kRequestTimeout,
+        [self = shared_from_this(), errand, round, node = target.node](const auto& reply) {
+          self->OnReply(errand, round, node, reply);
+        });
+  }
+}
+
+void WitnessClient::Finish(const ErrandPtr& errand, Result<RootPtr> result, Lock& lock) {
+  const Callback done = std::exchange(errand->done, nullptr);
+  const auto cancel_timer = std::exchange(errand->cancel_timer, nullptr);
+  lock.unlock();
+  if (cancel_timer) cancel_timer();
+  done(std::move(result));
+}
+
+std::vector<WitnessClient::Target> WitnessClient::ChooseTargets(Errand& errand, Reach reach) {
+  const pb::Root& root = errand.inquiry.root();
+  std::vector<std::uint32_t> nodes = errand.inquiry.Unanswered();
+  if (reach == Reach::kQuorum && root.outgoing_witnesses().empty()) {
+    std::ranges::stable_sort(nodes, {}, [&](std::uint32_t node) {
+      return std::ranges::find(responsive_, node) - responsive_.begin();
+    });
+    nodes.resize(nodes.size() / 2 + 1);
+  }
+
+  std::vector<Target> targets;
+  const auto add = [&](Target target) {
+    if (!errand.rested.contains(target.node) && errand.open.insert(target.node).second) {
+      targets.push_back(std::move(target));
+    }
+  };
+  for (const std::uint32_t id : nodes) {
+    if (const pb::Node* node = FindContact(root, id)) add({id, node->address()});
+  }
+  if (reach != Reach::kOtherNodesToo) return targets;
+  wishes_for_news_ = true;
+  for (std::size_t i = 0; i < std::min(kSeedsAtOnce, seeds_.size()); ++i) {
+    if (errand.open.size() < kMostOpenRequests) add(seeds_[(next_seed_ + i) % seeds_.size()]);
+  }
+  // Every node may be recovering at once, and each would soon be connected to all the others.
+  if (!errand.inquiry.is_recovery() ||
+      (root.version() == 0 && !std::exchange(errand.has_moved_on, true))) {
+    next_seed_ += kSeedsAtOnce;
+  }
+  return targets;
+}
+
+}  // namespace shellcube::cluster

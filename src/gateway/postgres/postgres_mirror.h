@@ -1,0 +1,61 @@
+// Makes PostgreSQL's catalogs show the cluster's tables, users and grants.
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <optional>
+#include <string>
+
+#include "base/error.h"
+#include "gateway/postgres/postgres_session.h"
+#include "proto/access.pb.h"
+#include "proto/state.pb.h"
+
+namespace shellcube::gateway {
+
+// Makes the database with the extension in it, if need be, and connects to it.
+Result<PostgresSession> OpenDatabase(std::uint16_t port, const std::string& administrator_password);
+
+// Why each table, user or file of settings is out of step, by its name in a pb::Subjects.
+using Obstacles = std::map<std::string, Error>;
+
+// It compares what is there with what is wanted, so it works on a new PostgreSQL too. Roles and
+// tables that an administrator made in SQL are left alone. A table or user that can't be made holds
+// up no other, and is tried again by the next call. Thread-safety: one thread at a time.
+class Mirror {
+ public:
+  // Columns stand in the order in which they were added, so that all gateways agree on `SELECT *`.
+  // Dropping a table drops the views on it.
+  Status ShowTables(PostgresSession& session, const pb::State& state);
+
+  // Each user gets a schema of the same name for views. Removing a user ends the user's sessions
+  // and drops that schema. Requires: ShowTables has had `state`.
+  Status ShowUsers(PostgresSession& session, const pb::Access& access, const pb::State& state);
+
+  // For when the catalog is unreachable: shows the state's copy of the users, if that is known to
+  // be no older than what PostgreSQL was last shown. A new PostgreSQL gets none, since the copy may
+  // lack a removal.
+  Status ShowCopyOfUsers(PostgresSession& session, const pb::State& state);
+
+  // Notes whether PostgreSQL refuses its files of settings. It then goes on with the earlier ones,
+  // and would fail at its next start.
+  Status CheckSettings(PostgresSession& session);
+
+  [[nodiscard]] Obstacles obstacles() const;
+
+ private:
+  // What was last asked for, and what of it failed.
+  struct Progress {
+    std::string wanted;
+    Obstacles obstacles;
+  };
+  Progress tables_;
+  Progress users_;
+  std::optional<std::uint64_t> serial_;  // Of the users, once read from PostgreSQL. 0 is unknown.
+  Obstacles settings_;
+};
+
+// code::kDuplicate if an object that was made in SQL has the subject's name.
+Status CheckNameIsFree(PostgresSession& session, const std::string& subject);
+
+}  // namespace shellcube::gateway

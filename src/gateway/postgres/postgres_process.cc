@@ -1,0 +1,230 @@
+#include "gateway/postgres/postgres_process.h"
+
+#include <absl/strings/str_replace.h>
+#include <absl/strings/strip.h>
+#include <spdlog/spdlog.h>
+#include <sys/prctl.h>
+#include <sys/stat.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <csignal>
+#include <format>
+
+#include "base/file.h"
+#include "cluster/runtime/process.h"
+#include "net/certificates.h"
+
+namespace shellcube::gateway {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr std::string_view kFixedSettings = R"(max_connections = 1000
+unix_socket_directories = '.'
+unix_socket_permissions = 0700
+ssl = on
+ssl_cert_file = 'server.crt'
+ssl_key_file = 'server.key'
+password_encryption = scram-sha-256
+client_connection_check_interval = 1s
+tcp_keepalives_idle = 60
+
+shared_preload_libraries = shellcube
+jit = off
+max_parallel_workers_per_gather = 0
+work_mem = 64MB
+temp_file_limit = 16GB
+
+# PostgreSQL stores little but its own catalogs.
+shared_buffers = 64MB
+dynamic_shared_memory_type = mmap
+io_method = sync
+wal_level = minimal
+max_wal_senders = 0
+max_logical_replication_workers = 0
+min_wal_size = 4MB
+max_wal_size = 256MB
+
+timezone = UTC
+log_timezone = UTC
+datestyle = 'iso, ymd'
+
+logging_collector = on
+log_destination = jsonlog
+log_filename = 'postgres-%a.log'
+log_truncate_on_rotation = on
+log_rotation_size = 0
+log_checkpoints = off
+log_min_duration_statement = 3s
+)";
+
+// Audit records outlive the gateway's own folder, which can be deleted and rebuilt.
+fs::path LogFolder(const cluster::Config& config, const cluster::Member& self) {
+  return config.LogOf(self).replace_extension();
+}
+
+std::string Setting(std::string_view name, const std::string& value) {
+  return std::format("{} = '{}'\n", name,
+                     absl::StrReplaceAll(value, {{"'", "''"}, {"\\", "\\\\"}}));
+}
+
+// PostgreSQL inherits only the gateway's SHELLCUBE_POSTGRES_NAME=VALUE, as NAME=VALUE. The first
+// of two settings counts.
+std::vector<std::string> EnvironmentFor(const fs::path& data) {
+  std::vector<std::string> environment;
+  for (const std::string& own : cluster::OwnEnvironment()) {
+    if (std::string_view rest = own; absl::ConsumePrefix(&rest, "SHELLCUBE_POSTGRES_")) {
+      environment.emplace_back(rest);
+    }
+  }
+  environment.insert(environment.end(), {"TZ=UTC", "LC_ALL=C", "KRB5_CONFIG=/etc/krb5.conf",
+                                         "LDAPCONF=" + (data / "ldap.conf").string()});
+  return environment;
+}
+
+}  // namespace
+
+PostgresProcess::PostgresProcess(cluster::Config config, cluster::Member self,
+                                 PostgresAccount account)
+    : config_(std::move(config)), self_(std::move(self)), account_(account) {}
+
+Result<PostgresAccount> PostgresProcess::PrepareFolders(const cluster::Config& config,
+                                                        const cluster::Member& self) {
+  const fs::path logs = LogFolder(config, self);
+  SC_TRY(MakeFolder(logs));
+  const PostgresAccount account = SC_TRY(PostgresAccount::Choose(
+      {fs::canonical(self.folder).parent_path(), self.folder.parent_path(), logs.parent_path(),
+       cluster::OwnPrefix() / "lib", cluster::RuntimeFile("bin/postgres")}));
+  SC_TRY(account.Admit(self.folder));
+  SC_TRY(account.Give(logs));
+
+  // An installed PostgreSQL looks for time zones beside its data folder: see packaging/bundle.py.
+  std::error_code ignored;
+  fs::remove(self.folder / "zoneinfo", ignored);
+  fs::create_directory_symlink(cluster::RuntimeFile("share/zoneinfo"), self.folder / "zoneinfo",
+                               ignored);
+  return account;
+}
+
+Result<pid_t> PostgresProcess::Run(const std::string& program, std::vector<std::string> arguments,
+                                   const fs::path& folder, const fs::path& log) const {
+  arguments.insert(arguments.begin(), cluster::RuntimeFile("bin/" + program));
+  const pid_t parent = getpid();
+  return cluster::Spawn({.arguments = std::move(arguments),
+                         .environment = EnvironmentFor(data_),
+                         .log = log,
+                         .prepare = [&] {
+                           // Changing accounts clears the signal, so it is asked for afterwards.
+                           return chdir(folder.c_str()) == 0 && account_.Become() &&
+                                  prctl(PR_SET_PDEATHSIG, SIGQUIT) == 0 && getppid() == parent;
+                         }});
+}
+
+Status PostgresProcess::Initialize() {
+  const fs::path fresh = self_.folder / "postgres.new";
+  const fs::path log = self_.folder / "initdb.log";
+  std::error_code ignored;
+  fs::remove_all(fresh, ignored);
+  fs::remove(log, ignored);
+  SC_TRY(MakeFolder(fresh));
+  SC_TRY(account_.Give(fresh));
+  const pid_t child = SC_TRY(
+      Run("initdb",
+          {"--pgdata=.", std::format("--username={}", cluster::kAdministrator), "--auth=reject",
+           "--encoding=UTF8", "--locale-provider=builtin", "--builtin-locale=C.UTF-8", "--locale=C",
+           "--wal-segsize=1", "--set=dynamic_shared_memory_type=mmap"},
+          fresh, log));
+  int status = 0;
+  if (waitpid(child, &status, 0) != child || status != 0) {
+    return Fail(code::kIo, "initdb failed", ReadFile(log).value_or(""));
+  }
+  // An interrupted deletion leaves a folder with no version.
+  const fs::path remains = self_.folder / "postgres.old";
+  fs::remove_all(remains, ignored);
+  fs::rename(data_, remains, ignored);
+  if (rename(fresh.c_str(), data_.c_str()) != 0) return FailFromErrno("rename", fresh);
+  return {};
+}
+
+void PostgresProcess::Stop() {
+  if (!Running()) return;
+  kill(pid_, SIGINT);
+  waitpid(std::exchange(pid_, 0), nullptr, 0);
+}
+
+Status PostgresProcess::Start(bool open) {
+  open_ = open;
+  if (access((data_ / "PG_VERSION").c_str(), F_OK) != 0) SC_TRY(Initialize());
+  SC_TRY(account_.Give(data_));
+  written_.clear();
+  SC_TRY(Configure());
+  pid_ = SC_TRY(Run("postgres", {"-D", data_}, data_));
+  spdlog::info("started PostgreSQL as process {}", pid_);
+  return {};
+}
+
+bool PostgresProcess::Running() {
+  if (pid_ != 0 && waitpid(pid_, nullptr, WNOHANG) != 0) {
+    spdlog::error("PostgreSQL has stopped; its log is in {}", LogFolder(config_, self_).string());
+    pid_ = 0;
+  }
+  return pid_ != 0;
+}
+
+std::string PostgresProcess::SiteFile(const std::string& name) const {
+  return ReadFile(config_.folder / "site" / name).value_or("") + "\n";
+}
+
+std::string PostgresProcess::Settings() const {
+  const std::string prefix = cluster::OwnPrefix();
+  const std::string logs = LogFolder(config_, self_);
+  return "# Written by the gateway. Put changes in the cluster folder's site/postgresql.conf.\n" +
+         Setting("port", std::to_string(self_.sql_port)) + Setting("cluster_name", self_.name) +
+         Setting("dynamic_library_path", prefix + "/lib:$libdir") +
+         Setting("extension_control_path", prefix + "/share:$system") +
+         Setting("shellcube.socket", std::format("../{}", cluster::kCoordinatorSocket)) +
+         Setting("shellcube.audit_directory", logs) + Setting("log_directory", logs) +
+         std::string(kFixedSettings) + SiteFile("postgresql.conf") +
+         Setting("listen_addresses", open_ ? self_.listen_host : "");
+}
+
+std::string PostgresProcess::AccessRules() const {
+  // Only the gateway can reach the Unix socket, which lies in the data folder.
+  return std::format("local all {0} trust\nhostssl all {0} all scram-sha-256\n",
+                     cluster::kAdministrator) +
+         SiteFile("pg_hba.conf") +
+         "hostssl all all all scram-sha-256\n"
+         "host all all 127.0.0.1/32 scram-sha-256\n"
+         "host all all ::1/128 scram-sha-256\n";
+}
+
+Result<bool> PostgresProcess::Configure() {
+  net::Credentials server = net::CredentialsIn(config_.folder / "site", "server");
+  if (access(server.key.c_str(), F_OK) != 0) {
+    server = net::CredentialsIn(config_.credentials_folder(), net::kSqlSubject);
+  }
+  const std::map<std::string, std::string> files = {
+      {"postgresql.conf", Settings()},
+      {"pg_hba.conf", AccessRules()},
+      {"pg_ident.conf", SiteFile("pg_ident.conf")},
+      {"ldap.conf", SiteFile("ldap.conf")},
+      {"server.crt", SC_TRY(ReadFile(server.certificate))},
+      {"server.key", SC_TRY(ReadFile(server.key))}};
+  if (files == written_) return false;
+  // Each is made in our own folder, where PostgreSQL's account can't plant a link.
+  const fs::path staged = self_.folder / "staged";
+  for (const auto& [name, contents] : files) {
+    if (written_.contains(name) && written_[name] == contents) continue;
+    SC_TRY(ReplaceFile(staged, contents));
+    SC_TRY(account_.Give(staged));
+    if (rename(staged.c_str(), (data_ / name).c_str()) != 0) {
+      return FailFromErrno("write", data_ / name);
+    }
+  }
+  written_ = files;
+  if (pid_ != 0) kill(pid_, SIGHUP);
+  return true;
+}
+
+}  // namespace shellcube::gateway

@@ -1,0 +1,57 @@
+// A gateway's PostgreSQL as files and a process. docs/cluster-folder.md gives its settings.
+#pragma once
+
+#include <sys/types.h>
+
+#include <filesystem>
+#include <map>
+#include <string>
+#include <vector>
+
+#include "base/error.h"
+#include "cluster/runtime/config.h"
+#include "gateway/postgres/postgres_account.h"
+
+namespace shellcube::gateway {
+
+// PostgreSQL ends with the thread that started it, so killing the gateway kills all of it.
+// Thread-safety: one thread, which also destroys it.
+class PostgresProcess {
+ public:
+  PostgresProcess(cluster::Config config, cluster::Member self, PostgresAccount account);
+  PostgresProcess(const PostgresProcess&) = delete;
+  PostgresProcess& operator=(const PostgresProcess&) = delete;
+  ~PostgresProcess() { Stop(); }
+
+  // Makes the gateway's folders, and chooses the account that can use them.
+  static Result<PostgresAccount> PrepareFolders(const cluster::Config& config,
+                                                const cluster::Member& self);
+
+  // Makes the data folder if there is none, and starts PostgreSQL, with its port open or not.
+  Status Start(bool open);
+  void Stop();
+  bool Running();
+  [[nodiscard]] bool open() const { return open_; }
+
+  // Passes on renewed certificates and the site's settings. Returns whether any had changed.
+  Result<bool> Configure();
+
+ private:
+  Status Initialize();
+  Result<pid_t> Run(const std::string& program, std::vector<std::string> arguments,
+                    const std::filesystem::path& folder,
+                    const std::filesystem::path& log = {}) const;
+  [[nodiscard]] std::string Settings() const;
+  [[nodiscard]] std::string AccessRules() const;
+  [[nodiscard]] std::string SiteFile(const std::string& name) const;
+
+  const cluster::Config config_;
+  const cluster::Member self_;
+  const PostgresAccount account_;
+  const std::filesystem::path data_ = self_.folder / "postgres";
+  std::map<std::string, std::string> written_;
+  pid_t pid_ = 0;
+  bool open_ = false;
+};
+
+}  // namespace shellcube::gateway

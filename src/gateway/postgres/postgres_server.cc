@@ -1,0 +1,225 @@
+#include "gateway/postgres/postgres_server.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <condition_variable>
+#include <format>
+#include <mutex>
+#include <optional>
+
+#include "cluster/catalog/users.h"
+#include "cluster/runtime/metrics.h"
+#include "gateway/postgres/postgres_mirror.h"
+#include "gateway/postgres/postgres_process.h"
+#include "proto/node.pb.h"
+
+namespace shellcube::gateway {
+namespace {
+
+using Calls = std::vector<std::pair<pb::RefreshGatewayRequest, std::shared_ptr<net::Call>>>;
+using Clock = std::chrono::steady_clock;
+using std::chrono::milliseconds;
+
+constexpr milliseconds kStartingPause{50};
+constexpr milliseconds kPause{1000};
+// In a row. The gateway then stops, so that whoever started it hears.
+constexpr int kMaxFailedStarts = 5;
+
+// One PostgreSQL, and how far it is in step.
+class Supervisor {
+ public:
+  Supervisor(const cluster::Daemon& daemon, cluster::Cluster& cluster, PostgresAccount account)
+      : daemon_(daemon), cluster_(cluster), process_(daemon.config(), daemon.self(), account) {}
+
+  // Whether PostgreSQL still runs, with its port open.
+  bool Serving() { return open_ = open_ && process_.Running(); }
+
+  Status Refresh() {
+    SC_TRY(Connect());
+    const cluster::SnapshotPtr snapshot = SC_TRY(cluster_.Published());
+    const Status tables = mirror_.ShowTables(*session_, snapshot->state);
+    // With the catalog down, the users that PostgreSQL already knows can still query.
+    const Status users = RefreshUsers(snapshot->state);
+    if (session_->broken()) return Fail(code::kUnavailable, "PostgreSQL has ended the session");
+    if (SC_TRY(process_.Configure())) settings_checked_ = false;
+    if (!process_.open()) SC_TRY(OpenPort());
+    if (!settings_checked_) settings_checked_ = mirror_.CheckSettings(*session_).has_value();
+    open_ = true;
+    failed_starts_ = 0;
+    return tables ? users : tables;
+  }
+
+  // Requires: Refresh has just succeeded.
+  Status Answer(const pb::RefreshGatewayRequest& request) {
+    for (const std::string& subject : request.proposed().names()) {
+      SC_TRY(CheckNameIsFree(*session_, subject));
+    }
+    for (const auto& [subject, error] : obstacles()) {
+      if (!request.has_awaited() || std::ranges::contains(request.awaited().names(), subject)) {
+        return std::unexpected(error);
+      }
+    }
+    return {};
+  }
+
+  [[nodiscard]] bool open() const { return open_; }
+  [[nodiscard]] Obstacles obstacles() const { return mirror_.obstacles(); }
+
+ private:
+  Status Connect() {
+    if (!process_.Running()) {
+      open_ = false;
+      session_.reset();
+      if (failed_starts_++ == kMaxFailedStarts) cluster::Daemon::RequestStop();
+      std::this_thread::sleep_until(next_start_);
+      next_start_ = Clock::now() + kPause;
+      SC_TRY(process_.Start(false));
+    }
+    const std::string password = SC_TRY(daemon_.config().AdministratorPassword());
+    if (session_ && !session_->broken() && password == password_) return {};
+    session_.reset();
+    mirror_ = {};
+    settings_checked_ = false;
+    session_ = SC_TRY(OpenDatabase(daemon_.self().sql_port, password));
+    password_ = password;
+    return {};
+  }
+
+  // Until PostgreSQL is in step its port is closed, which clients take as a reason to try again or
+  // elsewhere. Opening it takes a restart.
+  Status OpenPort() {
+    session_.reset();
+    process_.Stop();
+    SC_TRY(process_.Start(true));
+    const auto deadline = Clock::now() + 30 * kPause;
+    while (true) {
+      auto session = PostgresSession::Connect(daemon_.self().sql_port, cluster::kDatabase);
+      if (session || !process_.Running() || Clock::now() > deadline) {
+        session_ = SC_TRY(std::move(session));
+        return {};
+      }
+      std::this_thread::sleep_for(milliseconds(10));
+    }
+  }
+
+  Status RefreshUsers(const pb::State& state) {
+    const Result<pb::Access> access = cluster::ReadUsers(cluster_.catalog(), state);
+    if (access) return mirror_.ShowUsers(*session_, *access, state);
+    SC_TRY(mirror_.ShowCopyOfUsers(*session_, state));
+    return std::unexpected(access.error());
+  }
+
+  const cluster::Daemon& daemon_;
+  cluster::Cluster& cluster_;
+  PostgresProcess process_;
+  std::optional<PostgresSession> session_;
+  Clock::time_point next_start_;
+  bool open_ = false;
+  bool settings_checked_ = false;
+  int failed_starts_ = 0;
+  std::string password_;  // The administrator's, as PostgreSQL has it.
+  Mirror mirror_;
+};
+
+}  // namespace
+
+// What the supervising thread shares with the others.
+class Postgres::Mailbox {
+ public:
+  void Post(pb::RefreshGatewayRequest request, std::shared_ptr<net::Call> call) {
+    const std::scoped_lock lock(mutex_);
+    calls_.emplace_back(std::move(request), std::move(call));
+    posted_.notify_one();
+  }
+
+  Status health() {
+    const std::scoped_lock lock(mutex_);
+    return health_;
+  }
+
+  pb::Subjects out_of_step() {
+    const std::scoped_lock lock(mutex_);
+    return out_of_step_;
+  }
+
+  void Supervise(const std::stop_token& stop, Supervisor& supervisor) {
+    std::string last_problem;
+    Calls calls;
+    while (!stop.stop_requested()) {
+      if (!supervisor.Serving()) {
+        const std::scoped_lock lock(mutex_);
+        if (health_) health_ = Fail(code::kUnavailable, "PostgreSQL is starting again");
+      }
+      const Status outcome = supervisor.Refresh();
+      std::string problem = Report(supervisor.obstacles());
+      for (const auto& [request, call] : calls) {
+        const Status answer = outcome ? supervisor.Answer(request) : outcome;
+        answer ? call->Respond(pb::Done()) : call->Fail(answer.error());
+      }
+      if (!outcome) problem = outcome.error().Text();
+      if (!problem.empty() && problem != last_problem) {
+        spdlog::log(supervisor.open() ? spdlog::level::warn : spdlog::level::info,
+                    "PostgreSQL is not in step: {}", problem);
+      }
+      last_problem = problem;
+
+      std::unique_lock lock(mutex_);
+      health_ = supervisor.open() ? Status() : outcome;
+      posted_.wait_for(lock, stop, supervisor.open() ? kPause : kStartingPause,
+                       [this] { return !calls_.empty(); });
+      calls = std::exchange(calls_, {});
+    }
+  }
+
+ private:
+  // Returns what to log.
+  std::string Report(const Obstacles& obstacles) {
+    static auto& gauge =
+        metrics::Gauge("gateway_out_of_step", "Tables, users and site files not yet taken up");
+    gauge.Set(static_cast<double>(obstacles.size()));
+    const std::scoped_lock lock(mutex_);
+    out_of_step_.Clear();
+    std::string text;
+    for (const auto& [subject, error] : obstacles) {
+      out_of_step_.add_names(subject);
+      text += std::format("{}: {} ", subject, error.Text());
+    }
+    return text;
+  }
+
+  std::mutex mutex_;
+  std::condition_variable_any posted_;
+  Calls calls_;
+  pb::Subjects out_of_step_;
+  Status health_ = Fail(code::kUnavailable, "PostgreSQL is starting");
+};
+
+Result<std::unique_ptr<Postgres>> Postgres::Start(const cluster::Daemon& daemon,
+                                                  cluster::Cluster& cluster) {
+  const PostgresAccount account =
+      SC_TRY(PostgresProcess::PrepareFolders(daemon.config(), daemon.self()));
+  auto postgres = std::make_unique<Postgres>();
+  const auto mailbox = postgres->mailbox_ = std::make_shared<Mailbox>();
+  cluster.network().Handle<pb::RefreshGatewayRequest>(
+      {net::Role::kAdmin},
+      [mailbox](pb::RefreshGatewayRequest request, std::shared_ptr<net::Call> call) {
+        mailbox->Post(std::move(request), std::move(call));
+      });
+  cluster.network().Handle<pb::OutOfStepRequest>(
+      {net::Role::kAdmin},
+      [mailbox](const pb::OutOfStepRequest& /*request*/, const std::shared_ptr<net::Call>& call) {
+        call->Respond(mailbox->out_of_step());
+      });
+  SC_TRY(cluster.network().Listen(daemon.self().ListenAddress()));
+  postgres->supervisor_ =
+      std::jthread([&daemon, &cluster, account, mailbox](const std::stop_token& stop) {
+        Supervisor supervisor(daemon, cluster, account);
+        mailbox->Supervise(stop, supervisor);
+      });
+  return postgres;
+}
+
+Status Postgres::Health() const { return mailbox_->health(); }
+
+}  // namespace shellcube::gateway

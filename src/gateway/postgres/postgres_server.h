@@ -1,0 +1,31 @@
+// The PostgreSQL half of a gateway: started, restarted if it stops, and kept in step with the
+// cluster's tables, users and grants.
+#pragma once
+
+#include <memory>
+#include <thread>
+
+#include "base/error.h"
+#include "cluster/cluster.h"
+#include "cluster/runtime/daemon.h"
+
+namespace shellcube::gateway {
+
+// Destroying it stops PostgreSQL.
+class Postgres {
+ public:
+  // Returns at once. It makes the cluster's network listen, for access.proto's requests.
+  // Requires: `cluster` outlives the result.
+  static Result<std::unique_ptr<Postgres>> Start(const cluster::Daemon& daemon,
+                                                 cluster::Cluster& cluster);
+
+  // Why clients can't connect yet, if they can't. Thread-safety: any thread.
+  [[nodiscard]] Status Health() const;
+
+ private:
+  class Mailbox;
+  std::shared_ptr<Mailbox> mailbox_;
+  std::jthread supervisor_;
+};
+
+}  // namespace shellcube::gateway

@@ -1,0 +1,21 @@
+#include "load/commit/coming_dictionary.h"
+
+#include "proto/node.pb.h"
+#include "proto/query.pb.h"
+
+namespace shellcube::load {
+
+void AnnounceDictionary(const Session& session, const pb::Shard& stored,
+                        std::span<const pb::Shard> additions) {
+  constexpr std::chrono::seconds kTimeout{10};
+  if (additions.empty()) return;
+  pb::ComingDictionaryRequest request;
+  pb::Shard& coming = *request.mutable_dictionary() = stored;
+  for (const pb::Shard& added : additions) coming.mutable_files()->MergeFrom(added.files());
+  for (const cluster::Member& gateway : session.config.WithRole(net::Role::kGateway)) {
+    session.cluster.network().Send<pb::Done>({gateway.Address(), net::Role::kGateway}, request, {},
+                                             kTimeout, [](const auto&) {});
+  }
+}
+
+}  // namespace shellcube::load

@@ -1,0 +1,106 @@
+#include "load/commit/fingerprint.h"
+
+#include <fcntl.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <format>
+#include <numeric>
+
+#include "base/file.h"
+#include "base/parallel.h"
+
+namespace shellcube::load {
+namespace {
+
+// A file's digest is that of its blocks' digests, so that all cores can hash one file. The size is
+// part of the stored format.
+constexpr std::uint64_t kBlockBytes = 1 << 20;
+constexpr std::size_t kPartBytes = 4;
+
+template <class T>
+std::string_view BytesOf(std::span<const T> items) {
+  return {reinterpret_cast<const char*>(items.data()), items.size_bytes()};
+}
+
+Digest Sum(Digest a, Digest b) { return {.high = a.high + b.high, .low = a.low + b.low}; }
+
+std::string_view BytesOf(const Digest& digest) { return BytesOf(std::span(&digest, 1)); }
+
+Result<Digest> HashBlock(const std::filesystem::path& path, std::uint64_t block) {
+  thread_local std::string buffer(kBlockBytes, '\0');
+  const Descriptor file = SC_TRY(Descriptor::Open(path, O_RDONLY));
+  std::size_t filled = 0;
+  while (filled < kBlockBytes) {
+    const ssize_t got = pread(file.get(), &buffer[filled], kBlockBytes - filled,
+                              static_cast<off_t>((block * kBlockBytes) + filled));
+    if (got < 0) return FailFromErrno("read", path);
+    if (got == 0) break;
+    filled += got;
+  }
+  return DigestOf(std::string_view(buffer).substr(0, filled));
+}
+
+}  // namespace
+
+Result<HashedFiles::Stamp> HashedFiles::StampOf(const std::filesystem::path& path) {
+  std::error_code error;
+  Stamp stamp{.bytes = std::filesystem::file_size(path, error)};
+  if (!error) stamp.modified = std::filesystem::last_write_time(path, error);
+  if (!error) return stamp;
+  return Fail(code::kIo, std::format("cannot read {}: {}", path.string(), error.message()));
+}
+
+Result<HashedFiles> HashedFiles::Hash(std::vector<std::filesystem::path> paths) {
+  HashedFiles files;
+  files.paths_ = std::move(paths);
+  std::vector<std::size_t> first_blocks = {0};
+  for (const auto& path : files.paths_) {
+    files.stamps_.push_back(SC_TRY(StampOf(path)));
+    first_blocks.push_back(first_blocks.back() + (files.stamps_.back().bytes / kBlockBytes) + 1);
+  }
+  std::vector<Digest> blocks(first_blocks.back());
+  SC_TRY(ParallelFor(blocks.size(), CoreCount(), [&](std::size_t i) -> Status {
+    const std::size_t file = std::ranges::upper_bound(first_blocks, i) - first_blocks.begin() - 1;
+    blocks[i] = SC_TRY(HashBlock(files.paths_[file], i - first_blocks[file]));
+    return {};
+  }));
+  for (std::size_t file = 0; file < files.paths_.size(); ++file) {
+    const std::span<const Digest> own(&blocks[first_blocks[file]],
+                                      first_blocks[file + 1] - first_blocks[file]);
+    files.digest_ = Sum(files.digest_, DigestOf(BytesOf(own)));
+  }
+  return files;
+}
+
+std::uint64_t HashedFiles::bytes() const {
+  return std::transform_reduce(stamps_.begin(), stamps_.end(), std::uint64_t{0}, std::plus(),
+                               [](const Stamp& stamp) { return stamp.bytes; });
+}
+
+Status HashedFiles::CheckUnchanged() const {
+  for (std::size_t i = 0; i < paths_.size(); ++i) {
+    if (SC_TRY(StampOf(paths_[i])) != stamps_[i]) {
+      return Fail(code::kBadData, std::format("{} changed while it was read", paths_[i].string()),
+                  "Run the command again once the file is complete.");
+    }
+  }
+  return {};
+}
+
+std::string Fingerprint(std::span<const Digest> parts) {
+  std::string fingerprint(BytesOf(std::accumulate(parts.begin(), parts.end(), Digest(), Sum)));
+  if (parts.size() == 1) return fingerprint;
+  for (const Digest& part : parts) fingerprint += BytesOf(part).substr(0, kPartBytes);
+  return fingerprint;
+}
+
+bool FingerprintHas(std::string_view fingerprint, std::size_t part, std::size_t parts,
+                    Digest digest) {
+  if (parts == 1) return fingerprint.starts_with(BytesOf(digest));
+  return fingerprint.size() == sizeof digest + (parts * kPartBytes) &&
+         fingerprint.substr(sizeof digest + ((part - 1) * kPartBytes), kPartBytes) ==
+             BytesOf(digest).substr(0, kPartBytes);
+}
+
+}  // namespace shellcube::load

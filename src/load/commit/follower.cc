@@ -1,0 +1,169 @@
+#include "load/commit/follower.h"
+
+#include <algorithm>
+#include <atomic>
+#include <format>
+
+#include "load/commit/part_server.h"
+#include "load/commit/stored.h"
+#include "load/commit/turns.h"
+#include "schema/labels.h"
+
+namespace shellcube::load {
+namespace {
+
+// Hundreds of parts may be queued at a writer with one core.
+constexpr std::chrono::seconds kWriterTimeout{60};
+constexpr std::size_t kMostRequestBytes = 256 << 10;
+constexpr std::chrono::milliseconds kLongestPoll{2000};
+
+// Keeps the labels' order. No request holds up the other parts for long.
+std::vector<pb::NumberColumnsRequest> InRequests(const pb::DictionaryDelta& labels) {
+  std::vector<pb::NumberColumnsRequest> requests;
+  std::size_t bytes = kMostRequestBytes;
+  for (const pb::ColumnDelta& column : labels.columns()) {
+    pb::ColumnDelta* asked = nullptr;
+    for (const std::string_view label : schema::SplitLabels(column.labels())) {
+      if (bytes >= kMostRequestBytes) {
+        requests.emplace_back();
+        asked = nullptr;
+        bytes = 0;
+      }
+      if (asked == nullptr) {
+        asked = requests.back().mutable_labels()->add_columns();
+        asked->set_id(column.id());
+      }
+      schema::AddLabel(*asked->mutable_labels(), label);
+      bytes += label.size() + 1;
+    }
+  }
+  return requests;
+}
+
+class Follower {
+ public:
+  explicit Follower(Part& part) : part_(part), session_(part.session) {}
+
+  Result<pb::Batch> Try() {
+    if (auto committed = SC_TRY(AwaitWriter())) return *committed;
+    if (reported_change_ != writer_.change()) SC_TRY(FeedAndReport());
+    pb::AwaitBatchRequest request;
+    while (true) {
+      const auto status = SC_TRY(Ask<pb::BatchStatus>(request, 4 * kAwaitInterval));
+      if (status.has_batch()) return part_.Recognise(status.batch());
+      if (!status.waiting().empty()) session_.tell("waiting for " + status.waiting());
+    }
+  }
+
+ private:
+  template <class Response, class Request>
+  Result<Response> Ask(Request& request, std::chrono::seconds timeout = kWriterTimeout) {
+    request.set_change(writer_.change());
+    auto reply = session_.cluster.network().Ask<Response>({writer_.address(), net::Role::kAdmin},
+                                                          request, {}, timeout);
+    if (reply) return std::move(reply->message);
+    has_lost_writer_ = true;
+    if (reply.error().Is(code::kUnavailable)) {
+      reply.error().cause = "part 1 doesn't answer: " + reply.error().cause;
+    }
+    return std::unexpected(reply.error());
+  }
+
+  // Returns the batch if it turns out to be committed. Otherwise `writer_` is this batch's.
+  Result<std::optional<pb::Batch>> AwaitWriter() {
+    const auto start = Session::Clock::now();
+    for (std::chrono::milliseconds pause{50};; pause = std::min(2 * pause, kLongestPoll)) {
+      const auto entry = SC_TRY(session_.cluster.catalog().Get(part_.WriterKey()));
+      if (entry && writer_.ParseFromString(entry->value) &&
+          writer_.batch() == part_.request.batch) {
+        break;
+      }
+      if (auto committed = SC_TRY(part_.FindCommitted())) return committed;
+      if (Session::Clock::now() - start >= session_.timeout) {
+        return Fail(code::kCancelled, "timed out waiting for part 1",
+                    "Run this part again, together with part 1.");
+      }
+      if (pause == kLongestPoll) session_.tell("waiting for part 1");
+      std::this_thread::sleep_for(pause);
+    }
+    if (writer_.parts() != part_.request.parts) {
+      return Fail(code::kInvalid,
+                  std::format("part 1 says that batch '{}' has {} parts, not {}", writer_.batch(),
+                              writer_.parts(), part_.request.parts),
+                  "Give every part the same N in --part I/N.");
+    }
+    return std::nullopt;
+  }
+
+  Result<LabelBook::Numbers> NumberLabels(const pb::DictionaryDelta& labels) {
+    LabelBook::Numbers numbers;
+    for (pb::NumberColumnsRequest& request : InRequests(labels)) {
+      int count = 0;
+      for (const auto& column : request.labels().columns()) count += column.labels().lengths_size();
+      const auto response = SC_TRY(Ask<pb::LabelNumbers>(request));
+      if (response.numbers_size() != count) {
+        return Fail(code::kProtocol, "part 1 numbered too few or too many labels");
+      }
+      numbers.insert(numbers.end(), response.numbers().begin(), response.numbers().end());
+    }
+    return numbers;
+  }
+
+  Result<pb::PartReport> Feed(const pb::Assignment& assignment) {
+    cluster::Files files(session_.cluster.network(), assignment.plan().nodes());
+    pb::DictionaryDelta stored;
+    // It only saves asking the writer, so a part can do without it.
+    if (BytesOf(assignment.dictionary()) <= kMostFetchedBytes) {
+      stored = FetchDeltas(files, assignment.dictionary()).value_or(stored);
+    }
+    LabelBook labels(assignment.plan().schema(), std::move(stored),
+                     std::bind_front(&Follower::NumberLabels, this));
+    pb::PartReport report = SC_TRY(part_.Feed(assignment, files, labels));
+    *report.mutable_values() = labels.Additions();
+    return report;
+  }
+
+  Status FeedAndReport() {
+    if (std::exchange(awaited_change_, writer_.change()) != writer_.change()) {
+      AwaitTurnToFeed(part_.request.part, part_.request.parts);
+    }
+    has_lost_writer_ = false;
+    pb::JoinBatchRequest join;
+    join.set_part(part_.request.part);
+    Result<pb::PartReport> report = Feed(SC_TRY(Ask<pb::Assignment>(join)));
+    if (!report) {
+      if (IsPassing(report.error()) && !has_lost_writer_) AskForNewPlan(report.error());
+      return std::unexpected(report.error());
+    }
+    SC_TRY(Ask<pb::BatchStatus>(*report));
+    reported_change_ = writer_.change();
+    return {};
+  }
+
+  // A new plan makes every part feed again, so a part first tries the old one twice. The writer
+  // makes one only if it too finds fault with a node.
+  void AskForNewPlan(const Error& error) {
+    if (std::exchange(troubled_change_, writer_.change()) != writer_.change()) return;
+    pb::PartReport report;
+    report.set_part(part_.request.part);
+    report.set_trouble(error.cause);
+    std::ignore = Ask<pb::BatchStatus>(report);
+  }
+
+  Part& part_;
+  const Session& session_;
+  pb::WriterRecord writer_;
+  std::uint64_t awaited_change_ = 0;
+  std::uint64_t reported_change_ = 0;
+  std::uint64_t troubled_change_ = 0;
+  std::atomic<bool> has_lost_writer_ = false;
+};
+
+}  // namespace
+
+Result<pb::Batch> FollowWriter(Part& part) {
+  Follower follower(part);
+  return part.session.Persist<pb::Batch>([&] { return follower.Try(); });
+}
+
+}  // namespace shellcube::load

@@ -1,0 +1,76 @@
+#include "load/commit/part.h"
+
+#include <format>
+
+#include "cluster/transfer/build.h"
+#include "load/commit/stored.h"
+
+namespace shellcube::load {
+
+Result<const Sources*> Part::Open(const pb::TableSchema& schema) {
+  if (!unread_) unread_ = SC_TRY(OpenSources(files_.paths(), request.read, &schema));
+  SC_TRY(CheckColumns(schema, *unread_));
+  return &*unread_;
+}
+
+Status Part::Read(const pb::Assignment& assignment, cluster::Files& files, LabelBook& labels,
+                  const std::function<Status(fragment::Facts)>& sink) {
+  const pb::TableSchema& schema = assignment.plan().schema();
+  ReadRules rules{.batch = assignment.batch_number(), .skip_withdrawn = request.skip_withdrawn};
+  rules.withdrawn = SC_TRY(FetchWithdrawn(files, assignment.withdrawn()));
+  SC_TRY(Open(schema));
+  const Sources sources = *std::exchange(unread_, std::nullopt);
+
+  progress.bytes = progress.rows = progress.skipped_rows = 0;
+  progress.total_bytes = files_.bytes();
+  progress.stage = LoadProgress::Stage::kReading;
+  SC_TRY(ReadFacts(schema, sources, rules, labels, progress, sink));
+  return files_.CheckUnchanged();
+}
+
+Result<pb::PartReport> Part::Feed(const pb::Assignment& assignment, cluster::Files& files,
+                                  LabelBook& labels) {
+  cluster::Feeder feeder(session.cluster.network(), assignment.plan());
+  SC_TRY(Read(assignment, files, labels,
+              [&](fragment::Facts facts) { return feeder.Add(std::move(facts)); }));
+  pb::PartReport report;
+  *report.mutable_receipt() = SC_TRY(feeder.Finish());
+  report.set_change(assignment.plan().change());
+  report.set_part(request.part);
+  report.set_digest_high(files_.digest().high);
+  report.set_digest_low(files_.digest().low);
+  report.set_rows(progress.rows);
+  progress.stage = LoadProgress::Stage::kWaiting;
+  return report;
+}
+
+Result<pb::Batch> Part::Recognise(const pb::Batch& batch) const {
+  if (!FingerprintHas(batch.fingerprint(), request.part, request.parts, files_.digest())) {
+    return Fail(
+        code::kDuplicate,
+        std::format("batch '{}' was already loaded from other files{}, at epoch {}", batch.name(),
+                    request.parts > 1 ? " or in other parts" : "", batch.epoch()),
+        "Give these files another batch name.");
+  }
+  if (batch.retracted_epoch() != 0) {
+    return Fail(
+        code::kDuplicate,
+        std::format("batch '{}' was retracted at epoch {}", batch.name(), batch.retracted_epoch()),
+        "To load its files again, give them another batch name.");
+  }
+  return batch;
+}
+
+Result<std::optional<pb::Batch>> Part::FindCommitted() const {
+  const cluster::SnapshotPtr latest = SC_TRY(session.cluster.Latest());
+  const pb::Batch* batch = FindBatch(*SC_TRY(TableIn(latest->state, table)), request.batch);
+  if (batch == nullptr) return std::nullopt;
+  SC_TRY(session.cluster.Publish(latest->root));
+  return Recognise(*batch);
+}
+
+std::string Part::WriterKey() const {
+  return std::format("load/writers/{}", std::to_underlying(table));
+}
+
+}  // namespace shellcube::load

@@ -1,0 +1,55 @@
+// This process's share of a batch, which may be all of it.
+#pragma once
+
+#include <optional>
+
+#include "cluster/transfer/files.h"
+#include "load/commit/fingerprint.h"
+#include "load/load.h"
+#include "proto/load.pb.h"
+
+namespace shellcube::load {
+
+class Part {
+ public:
+  Part(const Session& session, const LoadRequest& request, LoadProgress& progress, TableId table,
+       HashedFiles files)
+      : session(session),
+        request(request),
+        progress(progress),
+        table(table),
+        files_(std::move(files)) {}
+
+  const Session& session;
+  const LoadRequest& request;
+  LoadProgress& progress;
+  const TableId table;
+
+  [[nodiscard]] const std::vector<std::filesystem::path>& paths() const { return files_.paths(); }
+
+  // Opens the files and checks their columns. They stay open for the next Read.
+  Result<const Sources*> Open(const pb::TableSchema& schema);
+
+  // Reads every row into `sink`. It may be called again after a failure.
+  Status Read(const pb::Assignment& assignment, cluster::Files& files, LabelBook& labels,
+              const std::function<Status(fragment::Facts)>& sink);
+
+  // Reads, and stages the rows on the plan's builders. The report has no `values`.
+  Result<pb::PartReport> Feed(const pb::Assignment& assignment, cluster::Files& files,
+                              LabelBook& labels);
+
+  // `batch`, unless it was made of other files than this part's, or has been retracted.
+  [[nodiscard]] Result<pb::Batch> Recognise(const pb::Batch& batch) const;
+
+  // If the batch is committed, makes sure that it is published, and recognises it.
+  [[nodiscard]] Result<std::optional<pb::Batch>> FindCommitted() const;
+
+  // Where the writer's pb::WriterRecord is in the catalog.
+  [[nodiscard]] std::string WriterKey() const;
+
+ private:
+  HashedFiles files_;
+  std::optional<Sources> unread_;
+};
+
+}  // namespace shellcube::load

@@ -1,0 +1,228 @@
+#include "load/commit/part_server.h"
+
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_join.h>
+
+#include <asio/io_context.hpp>
+#include <asio/ip/udp.hpp>
+#include <format>
+
+#include "base/parallel.h"
+#include "schema/labels.h"
+
+namespace shellcube::load {
+namespace {
+
+// This machine's address on its route to the nodes. Connecting a UDP socket sends nothing.
+Result<std::string> OwnHost(const cluster::Config& config) {
+  asio::io_context context;
+  std::error_code error;
+  for (const cluster::Member& node : config.WithRole(net::Role::kNode)) {
+    for (const auto& route :
+         asio::ip::udp::resolver(context).resolve(node.host, std::to_string(node.port), error)) {
+      asio::ip::udp::socket socket(context);
+      if (socket.connect(route, error); error) continue;
+      const asio::ip::address own = socket.local_endpoint(error).address();
+      if (!error) return own.is_v6() ? std::format("[{}]", own.to_string()) : own.to_string();
+    }
+  }
+  return Fail(code::kInvalid, "cannot tell this machine's address",
+              "Pass --listen with a name or address at which the other parts can reach it.");
+}
+
+std::string DescribeMissing(const std::map<std::uint32_t, pb::PartReport>& reports,
+                            std::uint32_t parts) {
+  constexpr std::size_t kMostNamed = 10;
+  std::vector<std::uint32_t> missing;
+  for (std::uint32_t part = 2; part <= parts; ++part) {
+    if (!reports.contains(part)) missing.push_back(part);
+  }
+  const std::size_t named = std::min(missing.size(), kMostNamed);
+  return std::format(
+      "part{} {}{}", missing.size() == 1 ? "" : "s",
+      absl::StrJoin(std::span(missing).first(named), ", "),
+      named < missing.size() ? std::format(" and {} more", missing.size() - named) : "");
+}
+
+std::unexpected<Error> Malformed() {
+  return Fail(code::kProtocol, "a part's request is malformed");
+}
+
+}  // namespace
+
+Result<std::unique_ptr<PartServer>> PartServer::Start(const Session& session,
+                                                      const LoadRequest& request) {
+  std::unique_ptr<PartServer> server(new PartServer(session, request.parts));
+  // It has threads of its own, so numbering labels holds up nothing but other parts' requests.
+  server->network_ = SC_TRY(net::Network::Create(session.config.CredentialsFor(net::Role::kAdmin),
+                                                 static_cast<int>(CoreCount())));
+  server->Serve(&PartServer::Join);
+  server->Serve(&PartServer::NumberLabels);
+  server->Serve(&PartServer::Report);
+  server->network_->Handle<pb::AwaitBatchRequest>(
+      {net::Role::kAdmin}, std::bind_front(&PartServer::Await, server.get()));
+  SC_TRY(server->Listen(request.listen));
+  return server;
+}
+
+PartServer::~PartServer() {
+  if (network_) network_->Stop();
+}
+
+Status PartServer::Listen(const std::string& wanted) {
+  const std::size_t colon = wanted.ends_with(']') ? std::string::npos : wanted.rfind(':');
+  std::string host = wanted.substr(0, colon);
+  if (host.empty()) host = SC_TRY(OwnHost(session_.config));
+  Status status;
+  if (colon != std::string::npos) {
+    status = network_->Listen(host + wanted.substr(colon));
+  } else {
+    for (int port = kFirstWriterPort; port < kFirstWriterPort + kWriterPorts; ++port) {
+      status = network_->Listen(std::format("{}:{}", host, port));
+      if (status) break;
+    }
+  }
+  if (!status) {
+    return Fail(code::kInvalid, status.error().cause, "Pass --listen with another HOST:PORT.");
+  }
+  address_ = std::format("{}:{}", host, network_->port());
+  return {};
+}
+
+template <class Request, class Response>
+void PartServer::Serve(Result<Response> (PartServer::*handler)(Round&, Request)) {
+  network_->Handle<Request>({net::Role::kAdmin}, [this, handler](Request request,
+                                                                 const Call& call) {
+    const Result<Response> response = RoundOf(request.change()).and_then([&](const auto& round) {
+      return (this->*handler)(*round, std::move(request));
+    });
+    response ? call->Respond(*response) : call->Fail(response.error());
+  });
+}
+
+Result<std::shared_ptr<PartServer::Round>> PartServer::RoundOf(std::uint64_t change) {
+  const std::scoped_lock lock(mutex_);
+  if (round_ && round_->assignment.plan().change() == change) return round_;
+  return Fail(code::kConflict, "part 1 has given up its attempt");
+}
+
+Result<pb::Assignment> PartServer::Join(Round& round, pb::JoinBatchRequest request) {
+  {
+    const std::scoped_lock lock(mutex_);
+    if (round.is_complete) return Fail(code::kConflict, "the batch already has all its parts");
+    round.reports.erase(request.part());
+  }
+  return round.assignment;
+}
+
+Result<pb::LabelNumbers> PartServer::NumberLabels(Round& round, pb::NumberColumnsRequest request) {
+  for (const pb::ColumnDelta& column : request.labels().columns()) {
+    if (!round.labels->Has(column.id()) || !schema::IsWellFormed(column.labels())) {
+      return Malformed();
+    }
+  }
+  const auto numbers = SC_TRY(round.labels->Add(request.labels()));
+  pb::LabelNumbers response;
+  response.mutable_numbers()->Assign(numbers.begin(), numbers.end());
+  return response;
+}
+
+Result<pb::BatchStatus> PartServer::Report(Round& round, pb::PartReport report) {
+  if (report.part() < 2 || report.part() > parts_) return Malformed();
+  for (const pb::ColumnDelta& column : report.values().columns()) {
+    if (!round.labels->Has(column.id())) return Malformed();
+    SC_TRY(round.labels->Note(column.id(), column.values()));
+  }
+  report.clear_values();
+
+  const std::scoped_lock lock(mutex_);
+  if (round.is_complete) return round.status;
+  if (report.trouble().empty()) {
+    round.reports[report.part()] = std::move(report);
+  } else {
+    round.trouble = Fail(code::kUnavailable,
+                         std::format("part {} couldn't feed: {}", report.part(), report.trouble()))
+                        .error();
+  }
+  reported_.notify_all();
+  return round.status;
+}
+
+void PartServer::Await(const pb::AwaitBatchRequest& request, Call call) {
+  const auto round = RoundOf(request.change());
+  if (!round) return call->Fail(round.error());
+  const std::scoped_lock lock(mutex_);
+  waiting_.push_back(std::move(call));
+  if (round_ != *round || round_->status.has_batch()) return AnswerWaiting();
+  if (waiting_.size() > 1) return;
+  network_->After(kAwaitInterval, [this] {
+    const std::scoped_lock later(mutex_);
+    AnswerWaiting();
+  });
+}
+
+// Requires: the mutex is held.
+void PartServer::AnswerWaiting() {
+  pb::BatchStatus status;
+  if (round_) status = round_->status;
+  if (round_ && round_->reports.size() + 1 < parts_) {
+    status.set_waiting(DescribeMissing(round_->reports, parts_));
+  }
+  for (const Call& call : std::exchange(waiting_, {})) call->Respond(status);
+}
+
+void PartServer::Open(pb::Assignment assignment, std::shared_ptr<LabelBook> labels) {
+  const std::scoped_lock lock(mutex_);
+  round_ = std::make_shared<Round>(std::move(assignment), std::move(labels));
+}
+
+Result<std::vector<pb::PartReport>> PartServer::AwaitReports(
+    const std::function<Status()>& check, const std::function<bool()>& has_better_plan) {
+  std::unique_lock lock(mutex_);
+  Round& round = *round_;
+  auto last_report = Session::Clock::now();
+  while (round.reports.size() + 1 < parts_) {
+    if (const std::optional<Error> trouble = std::exchange(round.trouble, std::nullopt)) {
+      lock.unlock();
+      if (has_better_plan()) return std::unexpected(*trouble);
+      session_.tell(std::format("{}; the nodes are well, so check that part's machine and links",
+                                trouble->cause));
+      lock.lock();
+      continue;
+    }
+    const auto deadline = last_report + session_.timeout;
+    const std::size_t before = round.reports.size();
+    reported_.wait_until(lock, std::min(deadline, Session::Clock::now() + kAwaitInterval),
+                         [&] { return round.trouble || round.reports.size() != before; });
+    if (round.reports.size() != before) {
+      last_report = Session::Clock::now();
+      continue;
+    }
+    const std::string missing = DescribeMissing(round.reports, parts_);
+    if (Session::Clock::now() >= deadline) {
+      return Fail(code::kCancelled, std::format("timed out waiting for {}", missing),
+                  "Nothing was loaded. Run this part again, together with those.");
+    }
+    const bool is_troubled = round.trouble.has_value();
+    lock.unlock();
+    if (!is_troubled) session_.tell("waiting for " + missing);
+    SC_TRY(check());
+    lock.lock();
+  }
+  round.is_complete = true;
+  std::vector<pb::PartReport> reports;
+  for (auto& [part, report] : round.reports) reports.push_back(std::move(report));
+  return reports;
+}
+
+void PartServer::Close(const pb::Batch* batch) {
+  const std::scoped_lock lock(mutex_);
+  if (batch != nullptr) {
+    *round_->status.mutable_batch() = *batch;
+  } else {
+    round_.reset();
+  }
+  AnswerWaiting();
+}
+
+}  // namespace shellcube::load

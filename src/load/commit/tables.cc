@@ -1,0 +1,91 @@
+#include "load/commit/tables.h"
+
+#include <format>
+
+#include "cluster/placement/placement.h"
+#include "cluster/transfer/relayout.h"
+#include "schema/schema.h"
+
+namespace shellcube::load {
+namespace {
+
+using cluster::Effect;
+
+Result<cluster::SnapshotPtr> Commit(const Session& session, const cluster::ChangeOptions& options,
+                                    const cluster::Mutation& mutation) {
+  return session.Persist<cluster::SnapshotPtr>(
+      [&] { return cluster::CommitChange(session.cluster, options, mutation); });
+}
+
+// Whether the layout does what the schema's overrides ask.
+bool FollowsOverrides(const pb::Table& table) {
+  const pb::TableSchema& schema = table.schema();
+  const auto is_built = [&](const pb::TableSchema::Group& wanted) {
+    return std::ranges::any_of(table.layout().groups(), [&](const pb::CubeGroup& group) {
+      return std::ranges::is_permutation(group.dimensions(), wanted.dimensions());
+    });
+  };
+  return std::ranges::all_of(schema.groups(), is_built) &&
+         (schema.fragment_by().empty() ||
+          std::ranges::equal(schema.fragment_by(), table.layout().fragment_by()));
+}
+
+}  // namespace
+
+Result<bool> CreateTable(const Session& session, const pb::TableSchema& schema) {
+  SC_TRY(session.Reach());
+  bool is_new = false;
+  const auto options =
+      session.Options("creation of table " + schema.name(), {}, pb::TABLE_LOCK_NONE);
+  SC_TRY(Commit(session, options, [&](pb::State& state) -> Result<Effect> {
+    const pb::Table* existing = cluster::FindTable(state, schema.name());
+    is_new = existing == nullptr;
+    if (is_new) {
+      cluster::AddTable(state, schema);
+      return Effect::kNewLayout;
+    }
+    if (schema::PrintSchema(existing->schema()) == schema::PrintSchema(schema))
+      return Effect::kNone;
+    return Fail(code::kDuplicate,
+                std::format("table '{}' already exists, with another schema", schema.name()),
+                "Add columns with `shellcube alter`, or choose another name.");
+  }));
+  return is_new;
+}
+
+Result<std::vector<std::string>> AlterTable(const Session& session, const pb::TableSchema& wanted) {
+  const TableId id{SC_TRY(session.FindTable(wanted.name())).id()};
+  const auto options = session.Options("change of schema", id, pb::TABLE_LOCK_REWRITE);
+  std::vector<std::string> added;
+  bool needs_layout = false;
+  SC_TRY(Commit(session, options, [&](pb::State& state) -> Result<Effect> {
+    pb::Table& table = *SC_TRY(TableIn(state, id));
+    const pb::TableSchema old = table.schema();
+    *table.mutable_schema() = SC_TRY(schema::Extend(old, wanted));
+    added.clear();
+    for (const schema::ColumnRef& column : schema::Columns(wanted)) {
+      if (!schema::FindColumn(old, column.name())) added.push_back(column.name());
+    }
+    needs_layout = table.has_layout() && !FollowsOverrides(table);
+    return schema::PrintSchema(old) == schema::PrintSchema(wanted) ? Effect::kNone
+                                                                   : Effect::kNewLayout;
+  }));
+  if (needs_layout) {
+    SC_TRY(session.Persist<void>([&] { return cluster::Relayout(session.cluster, options); }));
+  }
+  return added;
+}
+
+Result<Epoch> DropTable(const Session& session, std::string_view name) {
+  const pb::Table table = SC_TRY(session.FindTable(name));
+  const auto options = session.Options("drop", TableId{table.id()}, pb::TABLE_LOCK_REWRITE);
+  const auto dropped = SC_TRY(Commit(session, options, [&](pb::State& state) -> Result<Effect> {
+    const auto found = std::ranges::find(state.tables(), table.id(), &pb::Table::id);
+    if (found == state.tables().end()) return Effect::kNone;
+    state.mutable_tables()->erase(found);
+    return Effect::kErasure;
+  }));
+  return Epoch{dropped->state.epoch()};
+}
+
+}  // namespace shellcube::load

@@ -1,0 +1,228 @@
+#include "load/commit/writer.h"
+
+#include <spdlog/spdlog.h>
+#include <spdlog/stopwatch.h>
+
+#include <format>
+#include <future>
+
+#include "cluster/placement/placement.h"
+#include "cluster/transfer/build.h"
+#include "cluster/transfer/relayout.h"
+#include "cube/layout.h"
+#include "load/commit/coming_dictionary.h"
+#include "load/commit/part_server.h"
+#include "load/commit/stored.h"
+
+namespace shellcube::load {
+namespace {
+
+using Stage = LoadProgress::Stage;
+
+std::uint64_t EstimatedRows(const Part& part, const Sources& sources) {
+  std::uint64_t rows = 0;
+  for (const auto& source : sources) rows += source->estimated_rows;
+  return rows * part.request.parts;
+}
+
+// It opens the files for itself, so it can run while they are being fed.
+Result<pb::Layout> LayoutFromFiles(const Part& part, const pb::Table& table) {
+  const Sources sources = SC_TRY(OpenSources(part.paths(), part.request.read, &table.schema()));
+  const auto sample = SC_TRY(SampleFacts(table.schema(), sources, cube::kLayoutSampleRows));
+  return cube::ChooseLayout(table.schema(), sample,
+                            cluster::RowsOf(table) + EstimatedRows(part, sources));
+}
+
+// A batch that dwarfs its table shouldn't be cut to a layout chosen from a trial file, and redoing
+// the rows already there costs less than the batch will. Steadier growth is the controller's job.
+Status RelayoutIfDwarfed(Part& part, const pb::Table& table) {
+  const std::uint64_t stored = cluster::RowsOf(table);
+  const std::uint64_t coming = EstimatedRows(part, *SC_TRY(part.Open(table.schema())));
+  if (!table.has_layout() || coming < stored || !cluster::Outgrows(table, stored + coming)) {
+    return {};
+  }
+  return cluster::Relayout(
+      part.session.cluster, part.session.Options("new layout", part.table, pb::TABLE_LOCK_REWRITE),
+      [&](const pb::Table& locked, cluster::Files&) { return LayoutFromFiles(part, locked); });
+}
+
+// One try at the batch, inside one change.
+class Attempt {
+ public:
+  Attempt(Part& part, PartServer* server, cluster::Change& change, pb::Table table)
+      : part_(part),
+        server_(server),
+        change_(change),
+        network_(part.session.cluster.network()),
+        files_(network_, change.base()->state.nodes()),
+        table_(std::move(table)) {}
+
+  Result<pb::Batch> Run(bool is_retry) {
+    const pb::State& state = change_.base()->state;
+    if (!table_.has_layout()) {
+      expected_rows_ = EstimatedRows(part_, *SC_TRY(part_.Open(table_.schema())));
+      cluster::SliceEmptyTable(state, table_, expected_rows_);
+      first_layout_ = std::async(std::launch::async, LayoutFromFiles, std::cref(part_), table_);
+    }
+    assignment_ = AssignmentFor(table_);
+    labels_ = std::make_shared<LabelBook>(table_.schema(),
+                                          SC_TRY(FetchDeltas(files_, assignment_.dictionary())));
+    // A builder that answers may still be unable to build, so a retry gives each slice a reserve.
+    const std::size_t parts = std::max(part_.request.parts, is_retry ? 2U : 1U);
+    *assignment_.mutable_plan() =
+        SC_TRY(cluster::PlanBuild(network_, change_.id(), state.nodes(), table_, parts));
+
+    Result<pb::Batch> batch = FeedAndCommit();
+    spdlog::info("ended after {:.2f} s", stopwatch_);
+    if (server_ != nullptr) server_->Close(batch ? &*batch : nullptr);
+    if (!batch) cluster::Unstage(network_, assignment_.plan());
+    return batch;
+  }
+
+ private:
+  Status InviteParts() {
+    pb::Assignment theirs = assignment_;
+    *theirs.mutable_dictionary() =
+        CopiedForReaders(files_, change_.id(), assignment_.dictionary(), assignment_.plan().nodes(),
+                         part_.request.parts);
+    server_->Open(std::move(theirs), labels_);
+    pb::WriterRecord record;
+    record.set_batch(part_.request.batch);
+    record.set_parts(part_.request.parts);
+    record.set_address(server_->address());
+    record.set_change(change_.id());
+    return part_.session.cluster.catalog().Put(part_.WriterKey(), record.SerializeAsString(),
+                                               change_.lease());
+  }
+
+  // After a long pause the change has ended, and no part can find this process.
+  [[nodiscard]] Status CheckInvitation() const {
+    const auto entry = part_.session.cluster.catalog().Get(part_.WriterKey());
+    if (!entry || (*entry && (*entry)->lease == change_.lease())) return {};
+    return Fail(code::kConflict, "the load lost its lock on the table");
+  }
+
+  // Only the choice of nodes makes a plan differ, and a node that has come since changes nothing
+  // for a part that can't reach the others.
+  [[nodiscard]] bool HasBetterPlan() const {
+    const cluster::Nodes fit = cluster::Peers(network_, change_.base()->state.nodes()).Answering();
+    return std::ranges::any_of(assignment_.plan().nodes(), [&](const pb::Node& node) {
+      return !std::ranges::contains(fit, node.id(), &pb::Node::id);
+    });
+  }
+
+  Result<pb::Batch> FeedAndCommit() {
+    if (server_ != nullptr) SC_TRY(InviteParts());
+    spdlog::info("planned after {:.2f} s", stopwatch_);
+    std::vector<pb::PartReport> reports;
+    reports.push_back(SC_TRY(part_.Feed(assignment_, files_, *labels_)));
+    if (server_ != nullptr) {
+      std::ranges::move(SC_TRY(server_->AwaitReports([&] { return CheckInvitation(); },
+                                                     [&] { return HasBetterPlan(); })),
+                        std::back_inserter(reports));
+    }
+
+    pb::Batch batch;
+    std::vector<pb::FeedReceipt> receipts;
+    std::vector<Digest> digests;
+    for (pb::PartReport& report : reports) {
+      batch.set_rows(batch.rows() + report.rows());
+      receipts.push_back(std::move(*report.mutable_receipt()));
+      digests.push_back({.high = report.digest_high(), .low = report.digest_low()});
+    }
+    batch.set_name(part_.request.batch);
+    batch.set_number(assignment_.batch_number());
+    batch.set_fingerprint(Fingerprint(digests));
+
+    spdlog::info("staged after {:.2f} s", stopwatch_);
+    part_.progress.stage = Stage::kBuilding;
+    if (first_layout_.valid()) {
+      *table_.mutable_layout() = SC_TRY(first_layout_.get());
+      cluster::PlaceCubeFragments(change_.base()->state, table_);
+      cluster::SetLayout(*assignment_.mutable_plan(), table_);
+    }
+    spdlog::info("building after {:.2f} s", stopwatch_);
+    std::vector<pb::Shard> additions;
+    SC_TRY(StoreDelta(files_, change_.id(), assignment_.dictionary(), labels_->Additions(),
+                      additions));
+    AnnounceDictionary(part_.session, assignment_.dictionary(), additions);
+    std::ranges::move(SC_TRY(cluster::Build(network_, assignment_.plan(), receipts)),
+                      std::back_inserter(additions));
+    spdlog::info("built after {:.2f} s", stopwatch_);
+    part_.progress.stage = Stage::kCommitting;
+    return Commit(std::move(batch), additions);
+  }
+
+  Result<pb::Batch> Commit(pb::Batch batch, std::span<const pb::Shard> additions) {
+    SC_TRY(change_.Commit([&](pb::State& state) -> Result<cluster::Effect> {
+      pb::Table& table = *SC_TRY(TableIn(state, part_.table));
+      // The lock rules this out. Label numbers and the batch's number would be wrong if it didn't.
+      if (table.batches() != table_.batches()) {
+        return Fail(code::kConflict, "another batch was committed meanwhile");
+      }
+      if (!table.has_layout()) {
+        *table.mutable_layout() = table_.layout();
+        cluster::SliceEmptyTable(state, table, expected_rows_);
+        cluster::PlaceCubeFragments(state, table);
+      }
+      cluster::AppendFiles(table, additions);
+      batch.set_epoch(state.epoch() + 1);
+      batch.set_committed_unix_s(std::time(nullptr));
+      table.set_batches(batch.number());
+      *table.add_batch_log() = batch;
+      return cluster::Effect::kNewEpoch;
+    }));
+    return batch;
+  }
+
+  Part& part_;
+  PartServer* server_;  // Null if there are no other parts.
+  cluster::Change& change_;
+  net::Network& network_;
+  cluster::Files files_;
+  pb::Table table_;
+  spdlog::stopwatch stopwatch_;
+  std::uint64_t expected_rows_ = 0;  // Of a first batch.
+  pb::Assignment assignment_;
+  std::future<Result<pb::Layout>> first_layout_;  // Chosen while the first batch is fed.
+  std::shared_ptr<LabelBook> labels_;
+};
+
+Result<pb::Batch> TryBatch(Part& part, PartServer* server, bool is_retry) {
+  const Session& session = part.session;
+  cluster::ChangeOptions options = session.Options(
+      std::format("load of batch {}", part.request.batch), part.table, pb::TABLE_LOCK_APPEND);
+  // More parts keep the writer busier, and make the loss of its change dearer.
+  options.lifetime += std::chrono::seconds(std::min(part.request.parts / 20, 50U));
+  const auto change = SC_TRY(cluster::Change::Begin(session.cluster, std::move(options)));
+  const pb::Table& table = *SC_TRY(TableIn(change->base()->state, part.table));
+  if (const pb::Batch* committed = FindBatch(table, part.request.batch)) {
+    SC_TRY(session.cluster.Publish(change->base()->root));
+    return part.Recognise(*committed);
+  }
+  return Attempt(part, server, *change, table).Run(is_retry);
+}
+
+}  // namespace
+
+Result<pb::Batch> WriteBatch(Part& part, const pb::Table& table) {
+  std::unique_ptr<PartServer> server;
+  if (part.request.parts > 1) server = SC_TRY(PartServer::Start(part.session, part.request));
+  // The batch can go in without the better layout, which the controller will then choose.
+  if (const Status status = RelayoutIfDwarfed(part, table); !status && !IsPassing(status.error())) {
+    return std::unexpected(status.error());
+  }
+  int tries = 0;
+  return part.session.Persist<pb::Batch>([&] { return TryBatch(part, server.get(), tries++ > 0); });
+}
+
+pb::Assignment AssignmentFor(const pb::Table& table) {
+  pb::Assignment assignment;
+  *assignment.mutable_plan()->mutable_schema() = table.schema();
+  assignment.set_batch_number(table.batches() + 1);
+  *assignment.mutable_dictionary() = SoleShard(table, pb::SHARD_KIND_DICTIONARY);
+  *assignment.mutable_withdrawn() = SoleShard(table, pb::SHARD_KIND_WITHDRAWN);
+  return assignment;
+}
+
+}  // namespace shellcube::load

@@ -1,0 +1,14 @@
+// Part 1 of a batch: the table's one fenced writer, which numbers labels, builds and commits.
+#pragma once
+
+#include "load/commit/part.h"
+
+namespace shellcube::load {
+
+// Starts again in a new change after each passing failure. `table` is a recent version of it.
+Result<pb::Batch> WriteBatch(Part& part, const pb::Table& table);
+
+// For the table's next batch. Its plan has only the schema.
+pb::Assignment AssignmentFor(const pb::Table& table);
+
+}  // namespace shellcube::load

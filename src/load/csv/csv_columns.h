@@ -1,0 +1,90 @@
+// Turns the rows of a CSV piece into dictionary-coded columns, while their text is still in cache.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <array>
+#include <cstdint>
+#include <memory>
+#include <memory_resource>
+#include <string_view>
+#include <vector>
+
+#include "load/cells.h"
+#include "load/csv/csv_cut.h"
+#include "load/csv/csv_dialect.h"
+
+namespace arrow::csv {
+class BlockParser;
+}
+
+namespace shellcube::load {
+
+// Quotes, spaces and words for NULL are dealt with once for each distinct field, and not in each
+// row. Thread-safety: one thread adds rows, and then any may take a column.
+class CsvColumns {
+ public:
+  // Requires: `options` outlives this.
+  CsvColumns(const CsvDialect& dialect, const ReadOptions& options);
+
+  // Requires: kKeyBytes may be read past the last field.
+  void Add(const char* text, const FieldList& list);
+  void Add(const arrow::csv::BlockParser& parsed);
+
+  [[nodiscard]] std::size_t rows() const { return rows_; }
+
+  // Requires: each column is taken at most once.
+  Cells Take(std::size_t column);
+
+  static constexpr std::size_t kKeyBytes = 24;
+
+ private:
+  // A field as it is written, if it is short enough, followed by zeros.
+  struct alignas(32) Slot {
+    std::array<std::uint64_t, kKeyBytes / 8> words{};
+    std::uint32_t size = 0;  // 0 if the slot is free.
+    std::uint32_t code = 0;
+  };
+  // All that the look-up of a known field touches.
+  struct Table {
+    Slot* slots = nullptr;
+    std::uint32_t mask = 0;
+    std::uint32_t used = 0;
+  };
+  struct Column {
+    std::vector<std::string_view> entries = {{}};
+    absl::flat_hash_map<std::string_view, std::uint32_t> by_value;  // For what no slot can hold.
+  };
+
+  static Slot KeyOf(std::string_view field);
+  static std::uint32_t HashOf(const Slot& key);
+  static Slot* SlotFor(const Table& table, const Slot& key, std::uint32_t hash);
+  std::uint32_t CodeOfUnknown(std::size_t column, std::string_view field);
+  void Grow(std::size_t column);
+  std::uint32_t CodeOfValue(std::size_t column, std::string_view value);
+  std::uint32_t AddEntry(std::size_t column, std::string_view value);
+  // These two give what is empty for NULL. The first's lasts until its next call.
+  std::string_view ValueOf(std::string_view field);
+  [[nodiscard]] std::string_view Cleaned(std::string_view value, bool was_quoted) const;
+  template <class T>
+  T* Zeros(std::size_t count);
+  // Where a row's code in column 0 is. Each further column's is kTileRows on.
+  std::uint32_t* CodesOf(std::size_t row);
+
+  // Codes are kept in tiles that fit in cache, since rows arrive across all the columns. An odd
+  // number of cache lines keeps the columns from competing for the same sets.
+  static constexpr std::size_t kTileRows = 15 * std::size_t{16};
+
+  const bool trims_;
+  const bool is_bare_na_null_;
+  const std::vector<std::string>& nulls_;
+  std::shared_ptr<std::pmr::memory_resource> memory_;  // Of slots, tiles and values.
+  std::vector<Table> tables_;
+  std::vector<Column> columns_;
+  std::vector<Slot> keys_;  // Of one row, each with its hash in place of a code.
+  std::vector<std::uint32_t*> tiles_;
+  std::size_t rows_ = 0;
+  std::string unquoted_;
+};
+
+}  // namespace shellcube::load

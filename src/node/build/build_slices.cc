@@ -1,0 +1,215 @@
+// Makes runs from staged chunks or from other runs: loading, compaction, splitting and erasure.
+#include <algorithm>
+#include <format>
+#include <optional>
+
+#include "base/paging.h"
+#include "base/parallel.h"
+#include "fragment/run.h"
+#include "fragment/run_builder.h"
+#include "fragment/used_values.h"
+#include "node/build/build_job.h"
+#include "node/build/cube_feed.h"
+
+namespace shellcube::node {
+namespace {
+
+using fragment::Facts;
+
+// Large runs are built a few at a time by many threads, and not all at once by one each. So the
+// disks have the first of them early, and each reuses the memory of the one before.
+constexpr std::uint64_t kRowsForAThread = 1 << 15;
+
+// Inputs that are decoded together, and give at most one run for each of their task's targets.
+struct Unit {
+  int task = 0;
+  std::vector<Chunk> chunks;
+  std::vector<const pb::File*> files;
+  std::uint64_t rows = 0;
+  std::size_t threads = 1;
+
+  std::vector<std::pair<int, std::shared_future<Result<pb::File>>>> outputs;  // With their targets.
+  std::uint64_t dropped_rows = 0;
+};
+
+Status Validate(const pb::BuildPlan& plan) {
+  absl::flat_hash_set<std::uint32_t> fragments;
+  for (const pb::BuildTarget& cube : plan.cubes()) {
+    if (cube.key().id() < plan.layout().cube_fragments()) fragments.insert(cube.key().id());
+  }
+  if (plan.cubes().empty() || (std::cmp_equal(fragments.size(), plan.cubes_size()) &&
+                               fragments.size() == plan.layout().cube_fragments())) {
+    return {};
+  }
+  return Fail(code::kInvalid, "a build's cube fragments are not those of its layout");
+}
+
+class SliceBuilder {
+ public:
+  explicit SliceBuilder(BuildJob& job)
+      : job_(job),
+        request_(job.request()),
+        schema_(request_.plan().schema()),
+        entities_(request_.drop().entities().begin(), request_.drop().entities().end()),
+        batches_(request_.drop().batches().begin(), request_.drop().batches().end()) {
+    if (!request_.plan().cubes().empty()) cubes_.emplace(job);
+  }
+
+  Result<pb::BuildResponse> Run() {
+    for (int task = 0; task < request_.tasks_size(); ++task) SC_TRY(Divide(task));
+    SC_TRY(ParallelFor(units_.size(), job_.threads(),
+                       [this](std::size_t index) { return Build(units_[index]); }));
+    pb::BuildResponse response;
+    if (cluster::DropsRows(request_)) *response.mutable_used() = used_.ToMessage();
+    if (cubes_) *response.mutable_cube_feed() = SC_TRY(cubes_->Finish());
+
+    std::vector<int> first_shard;
+    for (const pb::BuildTask& task : request_.tasks()) {
+      first_shard.push_back(response.shards_size());
+      for (const auto& target : task.targets()) *response.add_shards() = cluster::ShardFor(target);
+    }
+    for (const Unit& unit : units_) {
+      response.set_dropped_rows(response.dropped_rows() + unit.dropped_rows);
+      for (const auto& [target, file] : unit.outputs) {
+        *response.mutable_shards(first_shard[unit.task] + target)->add_files() = SC_TRY(file.get());
+      }
+    }
+    return response;
+  }
+
+ private:
+  Status Divide(int index) {
+    const pb::BuildTask& task = request_.tasks(index);
+    const std::uint64_t most_rows = fragment::MostRunRows(schema_, job_.gate().most_bytes());
+    const auto unit_for = [&](std::uint64_t rows) -> Result<Unit*> {
+      if (rows > fragment::kMaxRunRows) return Fail(code::kLimit, "an input has too many rows");
+      const bool is_open =
+          !units_.empty() && units_.back().task == index && !request_.keep_unchanged();
+      // Two runs are joined whatever memory that takes, or the controller would ask for ever.
+      const bool is_lone_run =
+          is_open && units_.back().files.size() == 1 && task.targets_size() == 1;
+      if (!is_open ||
+          units_.back().rows + rows > (is_lone_run ? fragment::kMaxRunRows : most_rows)) {
+        units_.push_back({.task = index});
+      }
+      units_.back().rows += rows;
+      return &units_.back();
+    };
+    for (const pb::File& file : task.inputs()) {
+      SC_TRY(unit_for(file.rows()))->files.push_back(&file);
+    }
+    for (const Chunk& chunk : SC_TRY(job_.Staged(task))) {
+      SC_TRY(unit_for(chunk.rows))->chunks.push_back(chunk);
+    }
+    return {};
+  }
+
+  // The run comes first, so that it is sent and synced while the cubes are built.
+  Status Build(Unit& unit) {
+    unit.threads = std::clamp<std::size_t>(unit.rows / kRowsForAThread, 1, job_.threads());
+    // Parts of the work are serial, so it keeps about half of its threads busy.
+    const BuildGate::Pass pass =
+        job_.gate().Enter(unit.rows * fragment::BuildBytesPerRow(schema_), (unit.threads + 1) / 2);
+    SC_TRY(job_.Continue());
+    Facts facts = SC_TRY(Read(unit));
+    DropRows(facts);
+    unit.dropped_rows = unit.rows - facts.rows;
+    if (facts.rows == 0) return {};
+
+    if (request_.tasks(unit.task).targets_size() > 1) {
+      SC_TRY(Split(unit, facts));
+    } else if (request_.keep_unchanged() && unit.dropped_rows == 0 && !unit.files.empty()) {
+      const auto keep = [file = *unit.files.front()] { return Result<pb::File>(file); };
+      unit.outputs.emplace_back(0, std::async(std::launch::deferred, keep));
+    } else {
+      Write(unit, 0, facts);
+    }
+    if (cluster::DropsRows(request_)) {
+      const std::scoped_lock lock(used_mutex_);
+      used_.Add(schema_, facts);
+    }
+    return cubes_ ? cubes_->Add(std::move(facts), unit.threads) : Status();
+  }
+
+  Result<Facts> Read(Unit& unit) {
+    std::vector<Facts> parts;
+    for (const pb::File* file : unit.files) {
+      const auto run = SC_TRY(fragment::Run::Open(SC_TRY(job_.Fetch(*file))));
+      parts.push_back(SC_TRY(run->Decode(unit.threads)));
+    }
+    if (const std::vector<Chunk> chunks = std::exchange(unit.chunks, {}); !chunks.empty()) {
+      std::vector<std::string_view> encoded;
+      for (const Chunk& chunk : chunks) WillRead(encoded.emplace_back(chunk.bytes.view));
+      parts.push_back(SC_TRY(fragment::DecodeFacts(encoded, unit.threads)));
+    }
+    // A lone run lists each of its members once already, but may be from before a column was added.
+    const bool is_whole =
+        unit.files.empty() || (parts.size() == 1 && fragment::FollowsSchema(schema_, parts[0]));
+    Facts facts = is_whole ? std::move(parts[0])
+                           : fragment::ConcatenateAndFree(schema_, std::move(parts), unit.threads);
+    if (facts.rows != unit.rows || !fragment::FollowsSchema(schema_, facts)) {
+      return Fail(code::kCorrupt, "a build's inputs don't have the rows and columns expected");
+    }
+    return facts;
+  }
+
+  void DropRows(Facts& facts) const {
+    if (!cluster::DropsRows(request_)) return;
+    const Column& batch = facts.measures.back().column;
+    std::vector<std::uint32_t> kept;
+    for (std::uint32_t row = 0; row < facts.rows; ++row) {
+      const bool withdrawn = !facts.entities.empty() && entities_.contains(facts.entities[row]);
+      if (!withdrawn && !batches_.contains(batch.values[row])) kept.push_back(row);
+    }
+    if (kept.size() < facts.rows) facts = fragment::Take(std::move(facts), kept);
+  }
+
+  Status Split(Unit& unit, const Facts& facts) {
+    std::vector<SliceId> slices;
+    for (const pb::BuildTarget& target : request_.tasks(unit.task).targets()) {
+      slices.push_back(SliceId{target.key().id()});
+    }
+    std::vector<std::vector<std::uint32_t>> by_slice(slices.size());
+    if (schema_.has_entity()) {
+      by_slice = fragment::RowsBySlice(facts, slices, 0);
+    } else {
+      for (std::uint32_t row = 0; row < facts.rows; ++row) {
+        by_slice[row % slices.size()].push_back(row);
+      }
+    }
+    std::size_t placed = 0;
+    for (int target = 0; const auto& rows : by_slice) {
+      if (Facts half = fragment::Take(facts, rows); half.rows > 0) Write(unit, target, half);
+      placed += rows.size();
+      ++target;
+    }
+    if (placed == facts.rows) return {};
+    return Fail(code::kInvalid, std::format("a split takes {} of {} rows", placed, facts.rows));
+  }
+
+  void Write(Unit& unit, int target, Facts& facts) {
+    std::string run =
+        fragment::SortAndBuildRun(schema_, request_.plan().layout(), facts, unit.threads);
+    const pb::BuildTarget& where = request_.tasks(unit.task).targets(target);
+    unit.outputs.emplace_back(target, job_.Store(where, std::move(run), facts.rows));
+  }
+
+  BuildJob& job_;
+  const pb::BuildRequest& request_;
+  const pb::TableSchema& schema_;
+  const absl::flat_hash_set<std::int64_t> entities_;
+  const absl::flat_hash_set<std::int64_t> batches_;
+  std::optional<CubeFeed> cubes_;
+  std::vector<Unit> units_;
+  std::mutex used_mutex_;
+  fragment::UsedValues used_;
+};
+
+}  // namespace
+
+Result<pb::BuildResponse> BuildSlices(BuildJob& job) {
+  SC_TRY(Validate(job.request().plan()));
+  return SliceBuilder(job).Run();
+}
+
+}  // namespace shellcube::node

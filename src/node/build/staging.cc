@@ -1,0 +1,118 @@
+#include "node/build/staging.h"
+
+#include <format>
+
+#include "cluster/transfer/stager.h"
+
+namespace shellcube::node {
+namespace {
+
+// Each spill holds a descriptor, so it takes many messages.
+constexpr std::uint64_t kSpillBytes = 32 << 20;
+
+Status Validate(const pb::StageChunksRequest& request, std::uint64_t attached) {
+  for (const pb::StageChunksRequest::Chunk& chunk : request.chunks()) {
+    if (chunk.rows() == 0 || chunk.bytes() > attached ||
+        cluster::PaddedSize(chunk.bytes()) > attached) {
+      return Fail(code::kProtocol, "a staged chunk is empty or cut short");
+    }
+    attached -= cluster::PaddedSize(chunk.bytes());
+  }
+  if (attached != 0) return Fail(code::kProtocol, "staged chunks are followed by stray bytes");
+  return {};
+}
+
+}  // namespace
+
+Status Staging::Add(const pb::StageChunksRequest& request, const Bytes& attachment) {
+  SC_TRY(Validate(request, attachment.view.size()));
+  SC_TRY(MakeRoom());
+  const auto message = std::make_shared<Message>(attachment);
+  const std::scoped_lock lock(mutex_);
+  Staged& staged = changes_[request.change()];
+  if (!staged.messages.try_emplace({request.feed(), request.sequence()}, message).second) return {};
+  std::uint64_t offset = 0;
+  for (const pb::StageChunksRequest::Chunk& chunk : request.chunks()) {
+    staged.shards[store::ShardName::Of(chunk.shard())].push_back({.message = message,
+                                                                  .feed = request.feed(),
+                                                                  .offset = offset,
+                                                                  .bytes = chunk.bytes(),
+                                                                  .rows = chunk.rows()});
+    offset += cluster::PaddedSize(chunk.bytes());
+  }
+  staged.bytes += offset;
+  in_memory_.push_back(message);
+  bytes_in_memory_ += offset;
+  return {};
+}
+
+Status Staging::MakeRoom() {
+  const std::scoped_lock spilling(spill_mutex_);
+  std::unique_lock lock(mutex_);
+  while (bytes_in_memory_ > memory_bytes_) {
+    std::vector<std::shared_ptr<Message>> chosen;
+    std::uint64_t size = 0;
+    for (auto next = in_memory_.rbegin(); next != in_memory_.rend() && size < kSpillBytes; ++next) {
+      size += chosen.emplace_back(*next)->bytes.view.size();
+    }
+    lock.unlock();
+    std::string joined;
+    joined.reserve(size);
+    for (const auto& message : chosen) joined += message->bytes.view;
+    Bytes spilled = SC_TRY(store_.Spill(joined));
+    lock.lock();
+    for (const auto& message : chosen) {
+      const std::size_t length = message->bytes.view.size();
+      message->bytes = {.view = spilled.view.substr(0, length), .owner = spilled.owner};
+      spilled.view.remove_prefix(length);
+      if (std::exchange(message->in_memory, false)) bytes_in_memory_ -= length;
+    }
+    std::erase_if(in_memory_, [](const auto& message) { return !message->in_memory; });
+  }
+  return {};
+}
+
+Result<std::vector<Chunk>> Staging::Get(std::uint64_t change, const pb::ShardKey& shard,
+                                        const absl::flat_hash_set<std::uint64_t>& feeds,
+                                        std::uint64_t rows) const {
+  std::vector<Chunk> chunks;
+  std::uint64_t found = 0;
+  const std::scoped_lock lock(mutex_);
+  const auto name = store::ShardName::Of(shard);
+  if (const auto staged = changes_.find(change);
+      staged != changes_.end() && staged->second.shards.contains(name)) {
+    for (const Piece& piece : staged->second.shards.at(name)) {
+      if (!feeds.contains(piece.feed)) continue;
+      const Bytes& whole = piece.message->bytes;
+      chunks.push_back(
+          {.bytes = {.view = whole.view.substr(piece.offset, piece.bytes), .owner = whole.owner},
+           .rows = piece.rows});
+      found += piece.rows;
+    }
+  }
+  if (found == rows) return chunks;
+  return Fail(
+      code::kUnavailable,
+      std::format("only {} of {} staged rows are here; it may have restarted", found, rows));
+}
+
+void Staging::Drop(std::uint64_t first, std::uint64_t end) {
+  std::vector<Staged> dropped;  // Freed once the lock is released.
+  const std::scoped_lock lock(mutex_);
+  for (auto next = changes_.lower_bound(first); next != changes_.end() && next->first < end;
+       next = changes_.erase(next)) {
+    for (const auto& [key, message] : dropped.emplace_back(std::move(next->second)).messages) {
+      if (std::exchange(message->in_memory, false)) bytes_in_memory_ -= message->bytes.view.size();
+    }
+  }
+  std::erase_if(in_memory_, [](const auto& message) { return !message->in_memory; });
+}
+
+std::uint64_t Staging::bytes() const {
+  const std::scoped_lock lock(mutex_);
+  std::uint64_t total = 0;
+  for (const auto& [change, staged] : changes_) total += staged.bytes;
+  return total;
+}
+
+}  // namespace shellcube::node

@@ -1,0 +1,35 @@
+// The work that a node does for one request.
+#pragma once
+
+#include <memory>
+
+#include "cluster/gather/dispatcher.h"
+#include "node/query/query_asker.h"
+#include "node/query/query_parcels.h"
+#include "node/query/query_scheduler.h"
+
+namespace shellcube::node {
+
+// Each job answers or declines.
+struct QueryCall {
+  AskerPtr asker;
+  const QueryScheduler& scheduler;
+  QueryScheduler::Clock::time_point received = QueryScheduler::Clock::now();
+};
+
+struct ScanLimits {
+  std::size_t lanes = 1;
+  std::size_t memory_bytes = 0;  // For all the lanes together.
+};
+
+// A step for each slice. Requires: there is at least one.
+std::shared_ptr<QueryJob> MakeScanJob(QueryCall call, store::Store& store, CachedShards slices,
+                                      const ScanLimits& limits);
+
+// These have one step.
+std::shared_ptr<QueryJob> MakeCubeJob(QueryCall call, std::shared_ptr<CachedShard> fragment,
+                                      std::uint32_t group);
+std::shared_ptr<QueryJob> MakeMergeJob(QueryCall call, cluster::Gathered gathered,
+                                       pb::ScanReply reply);
+
+}  // namespace shellcube::node

@@ -1,0 +1,178 @@
+#include "node/query/query_parcels.h"
+
+#include <algorithm>
+
+#include "base/file_digest.h"
+#include "cluster/gather/routes.h"
+
+namespace shellcube::node {
+namespace {
+
+constexpr std::chrono::seconds kKeepReplaced{3};
+constexpr std::chrono::hours kKeepUnused{24};
+
+Status CheckRereads(const OpenShard& open) {
+  if (open.rereads->Check()) return {};
+  return Fail(code::kCorrupt, "a disk gave other bytes than before");
+}
+
+}  // namespace
+
+CachedShard::CachedShard(store::Store& store, const pb::Shard& shard,
+                         std::shared_ptr<LastOpened> last)
+    : store_(store),
+      key_(shard.key()),
+      is_cube_(shard.key().kind() == pb::SHARD_KIND_CUBE),
+      last_(std::move(last)) {
+  for (const pb::File& file : shard.files()) files_.push_back(DigestOf(file));
+}
+
+Result<ShardReading> CachedShard::Open() {
+  if (auto open = open_.load()) {
+    SC_TRY(VouchForFiles(*open, {}));  // The kernels trust bytes that they have verified once.
+    return ShardReading(std::move(open));
+  }
+  std::unique_lock lock(opening_);
+  if (auto open = open_.load()) return ShardReading(std::move(open));
+  auto open = std::make_shared<OpenShard>();
+  SC_TRY(MapFiles(*open));
+  const Status read = Read(*open);
+  if (read) {
+    open_.store(open);
+    last_->store(open);
+  }
+  lock.unlock();
+  SC_TRY(VouchForFiles(*open, read));
+  return ShardReading(std::move(open));
+}
+
+// Leaves a null run or cube for each file that has yet to be read.
+Status CachedShard::MapFiles(OpenShard& open) const {
+  const std::shared_ptr<const OpenShard> last = last_->load().lock();
+  open.digests = files_;
+  open.runs.resize(is_cube_ ? 0 : files_.size());
+  open.cubes.resize(is_cube_ ? files_.size() : 0);
+  for (std::size_t i = 0; i < files_.size(); ++i) {
+    const std::size_t at =
+        last ? std::ranges::find(last->digests, files_[i]) - last->digests.begin() : 0;
+    if (last && at < last->files.size() && last->files[at].intact()) {
+      open.files.push_back(last->files[at]);
+      open.rereads = last->rereads;
+      if (is_cube_) {
+        open.cubes[i] = last->cubes[at];
+      } else {
+        open.runs[i] = last->runs[at];
+      }
+    } else {
+      open.files.push_back(SC_TRY(store_.Open(files_[i])));
+    }
+    open.sparse.emplace_back(open.files[i].mapping->view());
+  }
+  if (!open.rereads) open.rereads = std::make_shared<RereadGuard>();
+  return {};
+}
+
+Status CachedShard::Read(OpenShard& open) const {
+  for (std::size_t i = 0; i < files_.size(); ++i) {
+    const Bytes bytes = open.files[i].bytes();
+    if (is_cube_ && !open.cubes[i]) {
+      open.cubes[i] = SC_TRY(cube::CubeFile::Open(bytes));
+      open.rereads->Add(bytes.view, open.cubes[i]);
+    } else if (!is_cube_ && !open.runs[i]) {
+      open.runs[i] = SC_TRY(fragment::Run::Open(bytes));
+      open.rereads->Add(bytes.view, open.runs[i]);
+    }
+  }
+  if (is_cube_) return {};
+  // This reads sections that may have been verified long ago.
+  const RereadGuard::Reader reader(*open.rereads);
+  open.slice = SC_TRY(query::Slice::Open(open.runs));
+  return CheckRereads(open);
+}
+
+Status CachedShard::Vouch(const OpenShard& open, Status outcome) {
+  if (Status reread = CheckRereads(open); !reread) outcome = std::move(reread);
+  return VouchForFiles(open, std::move(outcome));
+}
+
+Status CachedShard::VouchForFiles(const OpenShard& open, Status outcome) {
+  const bool corrupt = !outcome && outcome.error().Is(code::kCorrupt);
+  if (!corrupt && std::ranges::all_of(open.files, &store::OpenFile::intact)) return outcome;
+  // Verifying reads whole files, so one thread does it while the others fail at once.
+  if (!verifying_.exchange(true)) {
+    for (std::size_t i = 0; i < files_.size(); ++i) {
+      if (corrupt || !open.files[i].intact()) store_.ReportCorrupt(files_[i]);
+    }
+    Close();
+    verifying_ = false;
+  }
+  return corrupt ? outcome : Fail(code::kCorrupt, "a file changed or failed while it was read");
+}
+
+// It takes no lock, since the store may call it from inside Open.
+void CachedShard::Close() {
+  last_->store({});
+  open_ = nullptr;
+}
+
+void ParcelCache::Prepare(const pb::PrepareRequest& request) {
+  const std::scoped_lock lock(mutex_);
+  for (const pb::Parcel& parcel : request.parcels()) {
+    Add(parcel, request.version());
+    for (const pb::Parcel& single : cluster::SplitParcel(parcel)) Add(single, request.version());
+  }
+}
+
+void ParcelCache::Add(const pb::Parcel& parcel, std::uint64_t version) {
+  const auto [found, is_new] = parcels_.try_emplace(cluster::DigestOf(parcel));
+  Entry& entry = found->second;
+  entry.used = Clock::now();
+  entry.version = std::max(entry.version, version);
+  for (const pb::Shard& shard : parcel.shards()) {
+    const Key key(shard.key().table(), shard.key().kind(), shard.key().id());
+    History& history = histories_[key];
+    history.newest_version = std::max(history.newest_version, entry.version);
+    if (!is_new) continue;
+    auto cached = std::make_shared<CachedShard>(store_, shard, history.last);
+    std::weak_ptr<CachedShard>& earlier = shards_[cached->files()];
+    if (auto same = earlier.lock()) cached = std::move(same);
+    earlier = cached;
+    entry.shards.push_back(std::move(cached));
+    entry.keys.push_back(key);
+  }
+}
+
+bool ParcelCache::Find(const Digest& parcel, CachedShards& shards) {
+  const std::scoped_lock lock(mutex_);
+  const auto found = parcels_.find(parcel);
+  if (found == parcels_.end()) return false;
+  found->second.used = Clock::now();
+  shards.insert(shards.end(), found->second.shards.begin(), found->second.shards.end());
+  return true;
+}
+
+void ParcelCache::OnDrop(const Digest& file) {
+  CachedShards users;
+  {
+    const std::scoped_lock lock(mutex_);
+    for (const auto& [files, weak] : shards_) {
+      if (!std::ranges::contains(files, file)) continue;
+      if (auto shard = weak.lock()) users.push_back(std::move(shard));
+    }
+  }
+  for (const auto& shard : users) shard->Close();
+}
+
+void ParcelCache::Sweep() {
+  const std::scoped_lock lock(mutex_);
+  const auto now = Clock::now();
+  absl::erase_if(parcels_, [&](const auto& named) {
+    const Entry& entry = named.second;
+    const bool replaced = std::ranges::any_of(
+        entry.keys, [&](const Key& key) { return histories_[key].newest_version > entry.version; });
+    return now - entry.used > (replaced ? kKeepReplaced : kKeepUnused);
+  });
+  absl::erase_if(shards_, [](const auto& named) { return named.second.expired(); });
+}
+
+}  // namespace shellcube::node

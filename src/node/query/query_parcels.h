@@ -1,0 +1,126 @@
+// The parcels that coordinators have named to this node, with their shards kept open.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <atomic>
+#include <chrono>
+#include <list>
+#include <memory>
+#include <mutex>
+#include <tuple>
+#include <vector>
+
+#include "base/paging.h"
+#include "cube/file.h"
+#include "node/storage/reread_guard.h"
+#include "proto/query.pb.h"
+#include "query/slice.h"
+#include "store/store.h"
+
+namespace shellcube::node {
+
+struct OpenShard {
+  std::vector<Digest> digests;  // This and the next three are in the order of the shard's files.
+  std::vector<store::OpenFile> files;
+  std::vector<std::shared_ptr<const fragment::Run>> runs;    // Of a slice.
+  std::vector<std::shared_ptr<const cube::CubeFile>> cubes;  // Of a cube fragment.
+  std::list<SparselyRead> sparse;
+  std::shared_ptr<const query::Slice> slice;
+  std::shared_ptr<RereadGuard> rereads;  // The same for all that share a mapping.
+};
+
+// Whichever of a shard's lists of files was opened last. The next takes over the files that they
+// have in common, so a load doesn't undo the verifying and indexing of a slice's older runs.
+using LastOpened = std::atomic<std::weak_ptr<const OpenShard>>;
+
+// One thread's use of an open shard, from CachedShard::Open to Vouch.
+class ShardReading {
+ public:
+  explicit ShardReading(std::shared_ptr<const OpenShard> shard)
+      : shard_(std::move(shard)),
+        reader_(std::make_unique<RereadGuard::Reader>(*shard_->rereads)) {}
+
+  const OpenShard& operator*() const { return *shard_; }
+  const OpenShard* operator->() const { return shard_.get(); }
+
+ private:
+  std::shared_ptr<const OpenShard> shard_;
+  std::unique_ptr<RereadGuard::Reader> reader_;
+};
+
+// One exact list of files, opened on first use. Thread-safety: any thread.
+class CachedShard {
+ public:
+  CachedShard(store::Store& store, const pb::Shard& shard, std::shared_ptr<LastOpened> last);
+
+  // Fails unless every file is here. Touches the disk.
+  Result<ShardReading> Open();
+
+  // Passes on the outcome of reading `open`, unless the bytes may have been wrong. Then the store
+  // is told, and the outcome is code::kCorrupt. Requires: this thread holds its ShardReading.
+  Status Vouch(const OpenShard& open, Status outcome);
+
+  void Close();
+  [[nodiscard]] const std::vector<Digest>& files() const { return files_; }
+  [[nodiscard]] const pb::ShardKey& key() const { return key_; }
+
+ private:
+  Status MapFiles(OpenShard& open) const;
+  Status Read(OpenShard& open) const;
+  Status VouchForFiles(const OpenShard& open, Status outcome);
+
+  store::Store& store_;
+  const pb::ShardKey key_;
+  const bool is_cube_;
+  std::vector<Digest> files_;
+  const std::shared_ptr<LastOpened> last_;
+  std::mutex opening_;
+  std::atomic<std::shared_ptr<const OpenShard>> open_;
+  std::atomic<bool> verifying_ = false;
+};
+
+using CachedShards = std::vector<std::shared_ptr<CachedShard>>;
+
+// Thread-safety: any thread. Nothing here waits for a disk.
+class ParcelCache {
+ public:
+  explicit ParcelCache(store::Store& store) : store_(store) {}
+
+  void Prepare(const pb::PrepareRequest& request);
+
+  // Appends the parcel's shards. False if it is unknown.
+  [[nodiscard]] bool Find(const Digest& parcel, CachedShards& shards);
+
+  // Lets go of a file that the store no longer has.
+  void OnDrop(const Digest& file);
+
+  // Forgets the parcels that later versions replaced, once no query has used them for a while.
+  void Sweep();
+
+ private:
+  using Clock = std::chrono::steady_clock;
+  using Key = std::tuple<std::uint32_t, int, std::uint32_t>;
+
+  struct Entry {
+    CachedShards shards;
+    std::vector<Key> keys;
+    std::uint64_t version = 0;
+    Clock::time_point used;
+  };
+
+  struct History {
+    std::uint64_t newest_version = 0;
+    std::shared_ptr<LastOpened> last = std::make_shared<LastOpened>();
+  };
+
+  void Add(const pb::Parcel& parcel, std::uint64_t version);
+
+  store::Store& store_;
+  std::mutex mutex_;
+  absl::flat_hash_map<Digest, Entry> parcels_;
+  absl::flat_hash_map<std::vector<Digest>, std::weak_ptr<CachedShard>> shards_;  // By their files.
+  absl::flat_hash_map<Key, History> histories_;
+};
+
+}  // namespace shellcube::node

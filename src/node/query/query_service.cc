@@ -1,0 +1,201 @@
+#include "node/query/query_service.h"
+
+#include <algorithm>
+
+#include "cluster/runtime/metrics.h"
+#include "node/memory_watch.h"
+#include "node/query/query_jobs.h"
+#include "proto/node.pb.h"
+#include "query/merge/shares.h"
+
+namespace shellcube::node {
+namespace {
+
+using namespace std::chrono_literals;
+using net::Role;
+using Clock = QueryScheduler::Clock;
+
+// Longer waits are the coordinator's, which can say what is missing.
+constexpr auto kBranchPatience = 300ms;
+constexpr auto kPiecePatience = 2s;  // Giving up wastes every node's work.
+// Long enough for a silent node to be replaced.
+constexpr auto kPiecesWait = 5s;
+
+// A load's files arrive several at a time, however small the node.
+constexpr std::uint64_t kLeastReceivingBytes = std::uint64_t{128} << 20;
+
+Clock::time_point ArrivalOf(const pb::ScanRequest& request) {
+  return Clock::now() - std::chrono::microseconds(std::min<std::uint64_t>(request.age_us(), 1e9));
+}
+
+// The nodes under a branch that didn't know their parcels.
+struct Unprepared {
+  std::mutex mutex;
+  pb::ScanReply reply;
+};
+
+}  // namespace
+
+QueryService::QueryService(net::Network& network, store::Store& store, int threads,
+                           std::uint64_t memory_bytes)
+    : network_(network),
+      store_(store),
+      threads_(static_cast<std::size_t>(threads)),
+      query_memory_bytes_(memory_bytes / 4),
+      parcels_(std::make_shared<ParcelCache>(store)),
+      shelf_(memory_bytes / 8),
+      dispatcher_(network, memory_bytes / 4),
+      scheduler_({.threads = threads_, .memory_bytes = memory_bytes / 8}) {
+  network.LimitReceiving(std::max(memory_bytes / 4, kLeastReceivingBytes));
+  store.OnDrop([parcels = parcels_](const Digest& file) { parcels->OnDrop(file); });
+  network.Handle<pb::ProbeRequest>(
+      {Role::kGateway, Role::kNode},
+      [](const auto&, const auto& call) { call->Respond(pb::Done()); });
+  network.Handle<pb::PrepareRequest>({Role::kGateway},
+                                     [this](const auto& request, const auto& call) {
+                                       parcels_->Prepare(request);
+                                       call->Respond(pb::Done());
+                                     });
+  network.Handle<pb::ScanRequest>(
+      {Role::kGateway, Role::kNode},
+      [this](pb::ScanRequest request, const auto& call) { Serve(std::move(request), call); });
+  metrics::BeforeScrape([this] {
+    metrics::Gauge("node_query_queue_parcels", "Parcels queued or being scanned")
+        .Set(static_cast<double>(scheduler_.backlog()));
+    metrics::Gauge("node_query_memory_bytes", "Memory held by the groups of running scans")
+        .Set(static_cast<double>(scheduler_.memory_bytes()));
+    metrics::Gauge("node_query_pieces_bytes", "Pieces of large answers that wait to be asked for")
+        .Set(static_cast<double>(shelf_.bytes()));
+    metrics::Gauge("node_short_of_memory", "1 while the machine can't cache all its nodes' files")
+        .Set(IsShortOfMemory() ? 1 : 0);
+  });
+  Housekeep();
+}
+
+void QueryService::Serve(pb::ScanRequest request, const std::shared_ptr<net::Call>& call) {
+  static auto& branches =
+      metrics::Counter("node_query_branches_total", "Branches of merge trees gathered here");
+  if (request.has_piece()) return ServePiece(std::move(request), call);
+  if (request.has_share()) {
+    if (const Status begun = ServeShare(std::move(request), call); !begun)
+      call->Fail(begun.error());
+    return;
+  }
+  const AskerPtr asker = AskerOf(call, request.most_reply_bytes());
+  if (!request.has_branch()) return Scan(request, asker);
+  branches.Increment();
+  cluster::Routes routes = cluster::BranchRoutes(request.branch());
+  request.clear_branch();
+  Gather(std::move(routes), std::move(request), asker);
+}
+
+void QueryService::ServePiece(pb::ScanRequest request, const std::shared_ptr<net::Call>& call) {
+  const AskerPtr asker = shelf_.Take(request.piece(), call);
+  if (!asker) return;
+  pb::Piece piece = std::move(*request.mutable_piece());
+  request.clear_piece();
+  if (!piece.has_branch()) {
+    *request.mutable_parcels() = piece.parcel();
+    return Scan(request, asker);
+  }
+  google::protobuf::RepeatedPtrField<pb::Branch> branch;
+  branch.Add()->Swap(piece.mutable_branch());
+  piece.clear_branch();
+  piece.mutable_cuts()->RemoveLast();
+  Gather(cluster::PieceRoutes(piece, branch), std::move(request), asker);
+}
+
+Status QueryService::ServeShare(pb::ScanRequest request, const std::shared_ptr<net::Call>& call) {
+  static auto& shares =
+      metrics::Counter("node_query_shares_total", "Shares of large answers finished here");
+  shares.Increment();
+  pb::Piece piece = request.share().piece();
+  auto plan = SC_TRY(query::PlanShare(SC_TRY(ParseCuboid(call->attachment())), piece.keys()));
+  piece.mutable_keys()->Assign(plan.keys.begin(), plan.keys.end());
+  cluster::Routes routes = cluster::PieceRoutes(piece, request.share().branches());
+  request.clear_share();
+  Gather(std::move(routes), std::move(request), AskerOf(call, std::move(plan.lowered)));
+  return {};
+}
+
+void QueryService::Scan(const pb::ScanRequest& request, const AskerPtr& asker) {
+  CachedShards shards;
+  for (int i = 0; i + 1 < request.parcels_size(); i += 2) {
+    if (parcels_->Find({.high = request.parcels(i), .low = request.parcels(i + 1)}, shards)) {
+      continue;
+    }
+    pb::ScanReply reply;
+    reply.set_outcome(pb::ScanReply::UNPREPARED);
+    return asker->Decline(reply);
+  }
+  if (shards.empty() || (request.has_cube_group() && shards.size() > 1)) {
+    return asker->Decline(Fail(code::kProtocol, "a scan names the wrong number of shards"));
+  }
+  const QueryCall query{.asker = asker, .scheduler = scheduler_};
+  if (request.has_cube_group()) {
+    // It costs less than the step that it may have to wait for, so it goes first.
+    return Submit(MakeCubeJob(query, shards.front(), request.cube_group()),
+                  {.arrival = ArrivalOf(request) - 1s}, *asker);
+  }
+  const QueryScheduler::Ticket ticket{
+      .steps = shards.size(),
+      .parcels = static_cast<std::size_t>(request.parcels_size() / 2),
+      .arrival = ArrivalOf(request),
+      .spread = request.spread()};
+  Submit(MakeScanJob(query, store_, std::move(shards),
+                     {.lanes = threads_, .memory_bytes = query_memory_bytes_}),
+         ticket, *asker);
+}
+
+void QueryService::Gather(cluster::Routes from, pb::ScanRequest request, const AskerPtr& asker) {
+  const auto routes = std::make_shared<const cluster::Routes>(std::move(from));
+  const auto arrival = ArrivalOf(request);
+  const auto unprepared = std::make_shared<Unprepared>();
+  const bool is_branch = routes->kind == cluster::Gather::Kind::kParcels;
+  cluster::Errand errand{.routes = routes,
+                         .request = std::move(request),
+                         .cuboid = asker->cuboid(),
+                         .patience = is_branch ? kBranchPatience : kPiecePatience,
+                         .is_branch = is_branch,
+                         .on_unprepared = [unprepared](NodeId node) {
+                           const std::scoped_lock lock(unprepared->mutex);
+                           unprepared->reply.add_unprepared_nodes(std::to_underlying(node));
+                         }};
+  auto done = [this, asker, routes, arrival, unprepared](Result<cluster::Gathered> gathered) {
+    if (!gathered && !gathered.error().Is(code::kUnavailable)) {
+      return asker->Decline(std::unexpected(gathered.error()));
+    }
+    std::unique_lock lock(unprepared->mutex);
+    pb::ScanReply reply = unprepared->reply;
+    lock.unlock();
+    for (const NodeId node : dispatcher_.Rumours(*routes)) {
+      reply.add_silent_nodes(std::to_underlying(node));
+    }
+    if (!gathered) {
+      reply.set_outcome(pb::ScanReply::STUCK);
+      return asker->Decline(reply);
+    }
+    // The query has already queued once, for its scans.
+    Submit(MakeMergeJob({.asker = asker, .scheduler = scheduler_}, *std::move(gathered), reply),
+           {.arrival = arrival - 1s}, *asker);
+  };
+  asker->OnCancel(dispatcher_.Start(std::move(errand), std::move(done)));
+}
+
+void QueryService::Submit(std::shared_ptr<QueryJob> job, const QueryScheduler::Ticket& ticket,
+                          Asker& asker) {
+  static auto& requests = metrics::Counter("node_query_requests_total", "Query requests queued");
+  static auto& refusals =
+      metrics::Counter("node_query_refusals_total", "Query requests that found the queue full");
+  if (scheduler_.Submit(std::move(job), ticket)) return requests.Increment();
+  refusals.Increment();
+  asker.Decline(Fail(code::kOverloaded, "a node's query queue is full", "Try again later."));
+}
+
+void QueryService::Housekeep() {
+  parcels_->Sweep();
+  shelf_.DropOlderThan(Clock::now() - kPiecesWait);
+  network_.After(2s, [this] { Housekeep(); });
+}
+
+}  // namespace shellcube::node

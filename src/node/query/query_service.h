@@ -1,0 +1,48 @@
+// A node's side of queries: it scans slices, answers from cube fragments, and merges a branch of
+// the merge tree or a share of a large answer. docs/queries.md describes the whole path.
+#pragma once
+
+#include <cstdint>
+#include <memory>
+
+#include "cluster/gather/dispatcher.h"
+#include "net/rpc.h"
+#include "node/query/query_parcels.h"
+#include "node/query/query_scheduler.h"
+#include "node/query/query_shelf.h"
+#include "store/store.h"
+
+namespace shellcube::node {
+
+class QueryService {
+ public:
+  // Registers its handlers, and a listener with the store, and limits what the network may be
+  // receiving. Queries take at most about 5/8 of
+  // `memory_bytes`.
+  // Requires: `network` isn't listening yet, and stops before this goes.
+  QueryService(net::Network& network, store::Store& store, int threads, std::uint64_t memory_bytes);
+
+  // Above 0 while any query is queued or running.
+  [[nodiscard]] std::size_t backlog() const { return scheduler_.backlog(); }
+
+ private:
+  void Serve(pb::ScanRequest request, const std::shared_ptr<net::Call>& call);
+  void ServePiece(pb::ScanRequest request, const std::shared_ptr<net::Call>& call);
+  Status ServeShare(pb::ScanRequest request, const std::shared_ptr<net::Call>& call);
+  void Scan(const pb::ScanRequest& request, const AskerPtr& asker);
+  // `request` has only what is passed on.
+  void Gather(cluster::Routes from, pb::ScanRequest request, const AskerPtr& asker);
+  void Submit(std::shared_ptr<QueryJob> job, const QueryScheduler::Ticket& ticket, Asker& asker);
+  void Housekeep();
+
+  net::Network& network_;
+  store::Store& store_;
+  const std::size_t threads_;
+  const std::uint64_t query_memory_bytes_;
+  const std::shared_ptr<ParcelCache> parcels_;
+  PieceShelf shelf_;
+  cluster::Dispatcher dispatcher_;
+  QueryScheduler scheduler_;
+};
+
+}  // namespace shellcube::node

@@ -1,0 +1,61 @@
+#include "node/storage/disk_keeper.h"
+
+#include <algorithm>
+#include <random>
+
+#include "base/random_id.h"
+
+namespace shellcube::node {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr std::int64_t kScrubBytesPerTick = 4 << 20;  // For each disk: 180 GB a day.
+constexpr auto kShortestPass = 30s;
+// Disks that answer within this take turns on one thread, which keeps an idle node small.
+constexpr auto kTurn = 100ms;
+
+}  // namespace
+
+DiskKeeper::DiskKeeper(store::Store& store)
+    : store_(store),
+      rounds_(store.Describe().disks_size()),
+      workers_("disks", rounds_.size() + 1, Priority::kBackground) {}
+
+void DiskKeeper::Tick() {
+  for (std::size_t disk = 0; disk < rounds_.size(); ++disk) {
+    Rounds& rounds = rounds_[disk];
+    if (rounds.current.valid() && rounds.current.wait_for(0s) != std::future_status::ready) {
+      if (++rounds.late_ticks == kTicksUntilHung) store_.GiveUpDisk(disk);
+      continue;
+    }
+    rounds.late_ticks = 0;
+    std::packaged_task<void()> round([this, disk, &rounds] {
+      store_.CheckDisk(disk);
+      Scrub(disk, rounds);
+    });
+    rounds.current = round.get_future();
+    workers_.Post(std::move(round));
+    rounds.current.wait_for(kTurn);
+  }
+  if (evening_.valid() && evening_.wait_for(0s) != std::future_status::ready) return;
+  std::packaged_task<void()> evening([this] { store_.EvenDisks(); });
+  evening_ = evening.get_future();
+  workers_.Post(std::move(evening));
+}
+
+void DiskKeeper::Scrub(std::size_t disk, Rounds& rounds) {
+  if (rounds.to_scrub.empty() && Clock::now() >= rounds.next_pass) {
+    rounds.next_pass = Clock::now() + kShortestPass;
+    rounds.to_scrub = store_.FilesOn(disk);
+    // Otherwise a node that restarts often would never reach the last files.
+    std::ranges::shuffle(rounds.to_scrub, std::minstd_rand(RandomId()));
+  }
+  std::int64_t& credit = rounds.scrub_credit_bytes;
+  credit = std::min<std::int64_t>(credit, 0) + kScrubBytesPerTick;
+  for (; credit > 0 && !rounds.to_scrub.empty(); rounds.to_scrub.pop_back()) {
+    credit -= static_cast<std::int64_t>(store_.Scrub(disk, rounds.to_scrub.back()));
+  }
+}
+
+}  // namespace shellcube::node

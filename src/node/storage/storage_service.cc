@@ -1,0 +1,192 @@
+#include "node/storage/storage_service.h"
+
+#include <algorithm>
+
+#include "base/file_digest.h"
+#include "base/pace.h"
+#include "base/parallel.h"
+#include "cluster/transfer/files.h"
+
+namespace shellcube::node {
+namespace {
+
+using net::Role;
+
+constexpr std::size_t kReadThreads = 8;
+constexpr std::size_t kWriteThreads = 24;  // They mostly wait for fsync.
+constexpr std::size_t kCopyThreads = 4;
+constexpr std::size_t kBuildsAtOnce = 4;
+
+constexpr std::size_t kMaxSendingThreads = 4;
+constexpr std::chrono::milliseconds kSampleInterval{20};
+
+// Every query waits for the slowest three neighbours. Among many nodes some three are much slower
+// than the rest, and have no time to spare for the writes and page faults that builds also cause.
+double LeastBuildShare(const pb::BuildPlan& plan) {
+  constexpr int kManyNodes = 64;
+  return kLeastBackgroundShare / (plan.nodes_size() >= kManyNodes ? 2 : 1);
+}
+
+std::vector<Role> Writers() { return {Role::kAdmin, Role::kController, Role::kNode}; }
+std::vector<Role> Readers() {
+  return {Role::kAdmin, Role::kController, Role::kNode, Role::kGateway};
+}
+std::vector<Role> Directors() { return {Role::kAdmin, Role::kController}; }
+
+void ReportReach(net::Network& network, const pb::ReachRequest& request,
+                 const std::shared_ptr<net::Call>& call) {
+  struct Tally {
+    std::mutex mutex;
+    pb::Reach reach;
+    int open = 0;
+  };
+  const auto tally = std::make_shared<Tally>();
+  tally->open = request.nodes_size();
+  if (tally->open == 0) return call->Respond(tally->reach);
+  for (const pb::Node& node : request.nodes()) {
+    network.Send<pb::NodeStatus>(node.address(), pb::NodeStatusRequest(), {},
+                                 std::chrono::milliseconds(request.timeout_ms()),
+                                 [tally, call, id = node.id()](const auto& reply) {
+                                   const std::scoped_lock lock(tally->mutex);
+                                   if (!reply) tally->reach.add_silent(id);
+                                   if (--tally->open == 0) call->Respond(tally->reach);
+                                 });
+  }
+}
+
+}  // namespace
+
+StorageService::StorageService(net::Network& network, store::Store& store, StorageOptions options)
+    : network_(network),
+      store_(store),
+      options_(std::move(options)),
+      staging_(store, options_.memory_bytes / 4),
+      gate_(options_.threads, options_.memory_bytes / 2),
+      throttle_(options_.threads),
+      resources_{.node = options_.name,
+                 .store = store,
+                 .writes = writes_,
+                 .staging = staging_,
+                 .gate = gate_,
+                 .threads = options_.threads},
+      reads_("read", kReadThreads, Priority::kNormal),
+      writes_("write", kWriteThreads, Priority::kBackground),
+      stages_("stage", 1, Priority::kBackground, options_.memory_bytes / 8),
+      copies_("copy", kCopyThreads, Priority::kBackground),
+      builds_("build", kBuildsAtOnce, Priority::kBackground) {
+  network_.Handle<pb::NodeStatusRequest>(
+      Readers(), [this](const auto& /*request*/, const auto& call) { call->Respond(Describe()); });
+  network_.Handle<pb::ReachRequest>(Directors(), [this](const auto& request, const auto& call) {
+    ReportReach(network_, request, call);
+  });
+  ServeFiles();
+  ServeBuilds();
+}
+
+pb::NodeStatus StorageService::Describe() const {
+  pb::NodeStatus status = store_.Describe();
+  status.set_name(options_.name);
+  status.set_state(options_.caught_up() ? pb::NodeStatus::UP : pb::NodeStatus::CATCHING_UP);
+  status.set_staged_bytes(staging_.bytes());
+  status.set_cores(CoreCount());
+  status.set_threads(options_.threads);
+  status.set_build_bytes(gate_.most_bytes());
+  status.set_has_queries(options_.has_queries());
+  return status;
+}
+
+void StorageService::ServeFiles() {
+  reads_.Serve<pb::GetFileRequest>(network_, Readers(), [this](const auto& request, auto&) {
+    return store_.Read(DigestOf(request.file()));
+  });
+  reads_.Serve<pb::GetPartRequest>(
+      network_, {Role::kNode}, [this](const auto& request, auto&) { return ReadPart(request); });
+  reads_.Serve<pb::InventoryRequest>(network_, Writers(), [this](const auto& request, auto&) {
+    return Result<pb::Inventory>(store_.List(request));
+  });
+  writes_.Serve<pb::PutFileRequest>(network_, Writers(), [this](const auto& request, auto& call) {
+    return Put(request, call.attachment());
+  });
+  writes_.Serve<pb::CleanRequest>(network_, Directors(), [this](const auto& request, auto&) {
+    staging_.Drop(0, request.horizon());
+    return Result<pb::CleanResponse>(store_.Clean(request));
+  });
+  copies_.Serve<pb::CopyFileRequest>(network_, Directors(),
+                                     [this](const auto& request, auto&) { return Copy(request); });
+}
+
+void StorageService::ServeBuilds() {
+  stages_.Serve<pb::StageChunksRequest>(
+      network_, Writers(),
+      [this](const auto& request, auto& call) { return staging_.Add(request, call.attachment()); });
+  stages_.Serve<pb::UnstageRequest>(network_, Directors(), [this](const auto& request, auto&) {
+    staging_.Drop(request.change(), request.change() + 1);
+    return Status();
+  });
+  builds_.Serve<pb::BuildRequest>(network_, Directors(), [this](const auto& request, auto& call) {
+    return Build(request, call);
+  });
+}
+
+Status StorageService::Put(const pb::PutFileRequest& request, const Bytes& bytes) {
+  const Digest digest = DigestOf(request.file());
+  if (DigestOf(bytes.view) != digest) return Fail(code::kCorrupt, "a file arrived damaged");
+  return store_.Put(request.change(), request.shard(), digest, bytes.view);
+}
+
+Status StorageService::Copy(const pb::CopyFileRequest& request) {
+  const Digest digest = DigestOf(request.file());
+  if (store_.Retag(request.change(), digest)) return {};
+  cluster::Files files(network_, request.sources());
+  // A file's last copy is in too much danger to wait for queries.
+  const Bytes bytes = SC_TRY(
+      request.sources_size() == 1
+          ? files.Get(request.file())
+          : files.GetGently(request.file(), std::bind_front(&StorageService::RestAfterPart, this)));
+  return store_.Put(request.change(), request.shard(), digest, bytes.view);
+}
+
+Result<net::Reply<pb::FilePart>> StorageService::ReadPart(const pb::GetPartRequest& request) {
+  net::Reply<pb::FilePart> part{.attachment =
+                                    SC_TRY(store_.Open(DigestOf(request.file()))).bytes()};
+  std::string_view& view = part.attachment.view;
+  if (request.offset() > view.size()) return Fail(code::kInvalid, "a part lies outside its file");
+  // Copied here, since a network thread mustn't wait for the disk.
+  part.attachment = Bytes::Own(std::string(view.substr(request.offset(), request.bytes())));
+  part.message.set_rest_us(RestAfterPart(view.size()).count());
+  return part;
+}
+
+std::chrono::microseconds StorageService::RestAfterPart(std::size_t bytes) {
+  return std::chrono::ceil<std::chrono::microseconds>(
+      throttle_.Charge(bytes, options_.has_queries(), CopyThrottle::Clock::now()));
+}
+
+// It samples on a network thread, since a thread of low priority wakes when the node is idle.
+void StorageService::FollowQueries(const std::weak_ptr<BusyGauge>& gauge) {
+  const std::shared_ptr<BusyGauge> held = gauge.lock();
+  if (!held) return;
+  SetBackgroundShare(held->Add(options_.has_queries()));
+  network_.After(kSampleInterval, [this, gauge] { FollowQueries(gauge); });
+}
+
+Result<pb::BuildResponse> StorageService::Build(const pb::BuildRequest& request,
+                                                const net::Call& call) {
+  const auto all_of_kind = [&](pb::ShardKind kind) {
+    return std::ranges::all_of(request.tasks(), [&](const pb::BuildTask& task) {
+      return !task.targets().empty() && task.targets(0).key().kind() == kind;
+    });
+  };
+  // Its threads inherit this one's low priority, so encrypting files doesn't hold up queries.
+  const auto network = SC_TRY(net::Network::Create(
+      network_.credentials(), static_cast<int>(std::min(options_.threads, kMaxSendingThreads))));
+  const auto gauge = std::make_shared<BusyGauge>(LeastBuildShare(request.plan()));
+  FollowQueries(gauge);
+  const PacedThread paced;
+  BuildJob job(resources_, *network, request, call.cancelled());
+  if (all_of_kind(pb::SHARD_KIND_SLICE)) return BuildSlices(job);
+  if (all_of_kind(pb::SHARD_KIND_CUBE)) return BuildCubeFragments(job);
+  return Fail(code::kInvalid, "one build must be of slices only, or of cube fragments only");
+}
+
+}  // namespace shellcube::node

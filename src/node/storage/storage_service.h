@@ -1,0 +1,62 @@
+// The requests of node.proto and build.proto: all that a node serves but queries and witnessing.
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <string>
+
+#include "base/pace.h"
+#include "net/rpc.h"
+#include "node/build/build_gate.h"
+#include "node/build/build_job.h"
+#include "node/build/staging.h"
+#include "node/storage/copy_throttle.h"
+#include "node/workers.h"
+#include "store/store.h"
+
+namespace shellcube::node {
+
+struct StorageOptions {
+  std::string name;
+  std::size_t threads = 1;         // The node's share of its machine's cores.
+  std::uint64_t memory_bytes = 0;  // For staging and building.
+  std::function<bool()> caught_up = [] { return true; };
+  std::function<bool()> has_queries = [] { return false; };
+};
+
+class StorageService {
+ public:
+  // Requires: `network` isn't listening yet, and stops before this goes.
+  StorageService(net::Network& network, store::Store& store, StorageOptions options);
+
+  // Never waits for a disk. Thread-safety: any thread.
+  [[nodiscard]] pb::NodeStatus Describe() const;
+
+ private:
+  void ServeFiles();
+  void ServeBuilds();
+  Status Put(const pb::PutFileRequest& request, const Bytes& bytes);
+  Status Copy(const pb::CopyFileRequest& request);
+  Result<net::Reply<pb::FilePart>> ReadPart(const pb::GetPartRequest& request);
+  std::chrono::microseconds RestAfterPart(std::size_t bytes);
+  // Keeps the process's background share in step with its queries, while `gauge` lasts.
+  void FollowQueries(const std::weak_ptr<BusyGauge>& gauge);
+  Result<pb::BuildResponse> Build(const pb::BuildRequest& request, const net::Call& call);
+
+  net::Network& network_;
+  store::Store& store_;
+  const StorageOptions options_;
+  Staging staging_;
+  BuildGate gate_;
+  CopyThrottle throttle_;
+  const BuildResources resources_;
+
+  // Work on one pool may wait for a pool above it, here or on another node, but never for its own.
+  Workers reads_;
+  Workers writes_;
+  Workers stages_;
+  Workers copies_;
+  Workers builds_;
+};
+
+}  // namespace shellcube::node

@@ -1,0 +1,68 @@
+#include "query/cuboid/split.h"
+
+#include <algorithm>
+
+#include "query/aggregate/states.h"
+
+namespace shellcube::query {
+namespace {
+
+bool CountsEntities(const pb::Aggregate& aggregate) {
+  return aggregate.function() == pb::Aggregate::COUNT_ENTITIES;
+}
+
+pb::Cuboid PartOf(const pb::Cuboid& whole, bool of_entities) {
+  pb::Cuboid part = whole;
+  part.clear_aggregates();
+  std::vector<int> moved_to;
+  for (const pb::Aggregate& aggregate : whole.aggregates()) {
+    const bool stays = CountsEntities(aggregate) == of_entities;
+    moved_to.push_back(stays ? part.aggregates_size() : -1);
+    if (stays) *part.add_aggregates() = aggregate;
+  }
+  for (int set = 0; set < whole.sets_size(); ++set) {
+    part.mutable_sets(set)->clear_aggregates();
+    for (const std::uint32_t index : whole.sets(set).aggregates()) {
+      if (moved_to[index] >= 0) part.mutable_sets(set)->add_aggregates(moved_to[index]);
+    }
+  }
+  return part;
+}
+
+// Gives a part's groups no input for the aggregates of the other part.
+Partial Widened(const pb::Cuboid& whole, Partial part, bool of_entities) {
+  for (int set = 0; set < whole.sets_size(); ++set) {
+    GroupTable& table = part.tables[set];
+    std::vector<States> own = std::exchange(table.aggregates, {});
+    auto next = own.begin();
+    for (const std::uint32_t index : whole.sets(set).aggregates()) {
+      const pb::Aggregate& aggregate = whole.aggregates(static_cast<int>(index));
+      table.aggregates.push_back(CountsEntities(aggregate) == of_entities
+                                     ? std::move(*next++)
+                                     : EmptyStates(KindOf(aggregate), table.rows));
+    }
+  }
+  return part;
+}
+
+}  // namespace
+
+std::optional<SplitCuboid> SplitOffEntities(const pb::Cuboid& whole) {
+  const auto reads_values = [](const pb::Aggregate& aggregate) {
+    return !aggregate.args().empty();
+  };
+  if (DropsGroups(whole) || std::ranges::none_of(whole.aggregates(), CountsEntities) ||
+      std::ranges::none_of(whole.aggregates(), reads_values)) {
+    return std::nullopt;
+  }
+  return SplitCuboid{.entities = PartOf(whole, true), .others = PartOf(whole, false)};
+}
+
+Partial Rejoin(const pb::Cuboid& whole, Partial entities, Partial others) {
+  std::vector<Partial> parts;
+  parts.push_back(Widened(whole, std::move(entities), true));
+  parts.push_back(Widened(whole, std::move(others), false));
+  return Merge(whole, std::move(parts));
+}
+
+}  // namespace shellcube::query

@@ -1,0 +1,283 @@
+#include <absl/strings/str_cat.h>
+
+#include <algorithm>
+#include <bit>
+#include <functional>
+#include <limits>
+#include <optional>
+#include <span>
+
+#include "base/ids.h"
+#include "query/aggregate/guide.h"
+#include "query/expression/expression.h"
+#include "query/expression/quotient.h"
+
+namespace shellcube::query {
+namespace {
+
+using pb::Aggregate;
+using pb::Expr;
+
+constexpr int kMaxSets = 8192;
+constexpr int kMaxOutputs = 8192;
+constexpr int kMaxScale = 38;
+
+Status Check(bool holds, std::string_view what) {
+  if (holds) return {};
+  return Fail(code::kProtocol, absl::StrCat("a cuboid request has ", what),
+              "Report this, with the query: it is a bug in Shellcube.");
+}
+
+template <class Range>
+bool IsStrictlyAscending(const Range& values) {
+  return std::ranges::adjacent_find(values, std::greater_equal()) == values.end();
+}
+
+template <class Range>
+bool AllBelow(const Range& indexes, int count) {
+  return std::ranges::all_of(indexes,
+                             [&](std::uint32_t index) { return std::cmp_less(index, count); });
+}
+
+Status CheckSet(const pb::ValueSet& set) {
+  const auto& bounds = set.bounds();
+  bool ordered = bounds.size() % 2 == 0;
+  for (int i = 1; i < bounds.size(); ++i) {
+    ordered &= i % 2 == 1 ? bounds[i - 1] <= bounds[i] : bounds[i - 1] < bounds[i];
+  }
+  return Check(ordered, "a set whose ranges are out of order");
+}
+
+Status CheckMap(const pb::ValueMap& map) {
+  return Check((map.from().empty() || map.from_size() == map.to_size()) &&
+                   IsStrictlyAscending(map.from()) && IsStrictlyAscending(map.null_at()) &&
+                   AllBelow(map.null_at(), map.to_size()),
+               "a malformed map");
+}
+
+bool HasRightArguments(const Expr& expr) {
+  const auto are = [&](int count, bool is_double) {
+    return expr.args_size() == count && std::ranges::all_of(expr.args(), [&](const Expr& arg) {
+             return arg.is_double() == is_double || arg.op() == Expr::NULL_VALUE;
+           });
+  };
+  switch (expr.op()) {
+    case Expr::COLUMN:
+    case Expr::ENTITY_AGGREGATE:
+    case Expr::CONSTANT:
+    case Expr::NULL_VALUE:
+      return expr.args().empty();
+    case Expr::LOOKUP:
+    case Expr::IN_SET:
+    case Expr::NOT:
+    case Expr::BIN:
+    case Expr::CHECK_RANGE:
+      return expr.args_size() == 1;
+    case Expr::CASE:
+      return expr.args_size() % 2 == 1;
+    case Expr::AND:
+    case Expr::OR:
+      return true;
+    case Expr::EQUAL:
+    case Expr::LESS:
+    case Expr::LESS_OR_EQUAL:
+      return are(2, false) || are(2, true);
+    case Expr::ADD:
+    case Expr::SUBTRACT:
+    case Expr::MULTIPLY:
+    case Expr::DIVIDE:
+      return are(2, expr.is_double());
+    case Expr::MODULO:
+    case Expr::FLOOR_DIVIDE:
+      return are(2, false) && !expr.is_double();
+    case Expr::ABS:
+      return are(1, expr.is_double());
+    case Expr::TO_DOUBLE:
+      return are(1, false) && expr.is_double() && expr.value() >= 0 && expr.value() <= kMaxScale;
+    case Expr::BUCKET:
+      return expr.value() > 1 && expr.value() <= kMaxBuckets &&
+             std::has_single_bit(static_cast<std::uint64_t>(expr.value()));
+    case Expr::TO_INTEGER:
+      return are(1, true) && !expr.is_double();
+    case Expr::QUOTIENT:
+      return are(2, false) && !expr.is_double() && QuotientForm(expr.value()).IsValid();
+    case Expr::COUNT_WITHIN:
+      return expr.args_size() == 3 && expr.args(0).op() == Expr::ENTITY_AGGREGATE &&
+             !expr.is_double();
+    case Expr::POWER:
+      return are(2, true) && expr.is_double();
+    case Expr::LN:
+    case Expr::LOG10:
+    case Expr::SQRT:
+    case Expr::EXP:
+    case Expr::FLOOR:
+    case Expr::CEILING:
+    case Expr::ROUND:
+      return are(1, true) && expr.is_double();
+    default:
+      return false;
+  }
+}
+
+// What an expression may refer to.
+struct Scope {
+  std::span<const Aggregate* const> entity_aggregates;
+  bool has_facts = true;
+  int depth = 0;  // How many more levels it may have.
+};
+
+Status CheckExpr(const Expr& expr, Scope scope) {
+  if (scope.depth-- == 0) {
+    return Fail(code::kLimit, "an expression is nested too deeply",
+                "Simplify it, for instance by writing nested CASEs as one.");
+  }
+  if (!HasRightArguments(expr)) {
+    return Check(false, absl::StrCat("wrong arguments for operator ", Expr::Op_Name(expr.op())));
+  }
+  if (expr.op() == Expr::COLUMN) {
+    SC_TRY(Check(scope.has_facts ? std::in_range<std::uint32_t>(expr.value())
+                                 : expr.value() == std::to_underlying(kEntityColumn),
+                 "a column that its rows lack"));
+  } else if (expr.op() == Expr::ENTITY_AGGREGATE) {
+    SC_TRY(Check(expr.value() >= 0 && expr.value() < std::ssize(scope.entity_aggregates),
+                 "an unknown entity aggregate"));
+  }
+  if (expr.has_set()) SC_TRY(CheckSet(expr.set()));
+  if (expr.has_map()) SC_TRY(CheckMap(expr.map()));
+  for (const Expr& arg : expr.args()) SC_TRY(CheckExpr(arg, scope));
+  return Check(expr.op() != Expr::COUNT_WITHIN ||
+                   scope.entity_aggregates[expr.args(0).value()]->function() == Aggregate::LIST,
+               "a count within what is not a list");
+}
+
+bool HasRightArguments(const Aggregate& aggregate) {
+  const int count = aggregate.args_size();
+  const bool has_fraction = aggregate.fraction() >= 0 && aggregate.fraction() <= 1;
+  switch (aggregate.function()) {
+    case Aggregate::COUNT:
+      return count <= 1;
+    case Aggregate::COUNT_ENTITIES:
+      return count == 0;
+    case Aggregate::SUM:
+    case Aggregate::MIN:
+    case Aggregate::MAX:
+    case Aggregate::COUNT_DISTINCT:
+    case Aggregate::SUM_DISTINCT:
+    case Aggregate::MODE:
+    case Aggregate::MODE_FREQUENCY:
+    case Aggregate::LIST:
+      return count == 1;
+    case Aggregate::PARTS:
+      return count >= 1;
+    case Aggregate::VALUES:
+      return count == 1;
+    case Aggregate::PERCENTILE_DISC:
+      return count == 1 && has_fraction;
+    case Aggregate::PERCENTILE_CONT:
+      return count == 1 && has_fraction && aggregate.args(0).is_double();
+    case Aggregate::SUM_OF_PRODUCTS:
+    case Aggregate::COMOMENT:
+      return count == 2 && aggregate.args(0).is_double() == aggregate.args(1).is_double();
+    default:
+      return false;
+  }
+}
+
+Status CheckAggregate(const Aggregate& aggregate, Scope scope) {
+  SC_TRY(Check(HasRightArguments(aggregate), "wrong arguments for an aggregate"));
+  for (const Expr& arg : aggregate.args()) SC_TRY(CheckExpr(arg, scope));
+  if (aggregate.has_filter()) SC_TRY(CheckExpr(aggregate.filter(), scope));
+  return {};
+}
+
+std::span<const Aggregate* const> EntityAggregates(const pb::Cuboid& cuboid) {
+  return {cuboid.entity_aggregates().data(),
+          static_cast<std::size_t>(cuboid.entity_aggregates_size())};
+}
+
+Status CheckEntityAggregates(const pb::Cuboid& cuboid, int max_depth) {
+  std::size_t usable = 0;
+  bool is_split = false;
+  for (const Aggregate& aggregate : cuboid.entity_aggregates()) {
+    SC_TRY(CheckAggregate(aggregate, {.entity_aggregates = EntityAggregates(cuboid).first(usable),
+                                      .depth = max_depth}));
+    const Aggregate::Function function = aggregate.function();
+    SC_TRY(Check(function == Aggregate::COUNT || function == Aggregate::COUNT_DISTINCT ||
+                     function == Aggregate::MIN || function == Aggregate::MAX ||
+                     function == Aggregate::SUM || (function >= Aggregate::LIST && !is_split),
+                 "an entity aggregate of an unsupported kind"));
+    is_split = is_split || function == Aggregate::PARTS;
+    if (!is_split) ++usable;
+  }
+  return Check(is_split == (cuboid.grain() == pb::Cuboid::ENTITY_PARTS),
+               "parts that don't suit its grain");
+}
+
+// Whether every set has the aggregate, and it has a value that can be compared.
+bool IsComparable(const pb::Cuboid& cuboid, std::uint32_t index) {
+  if (std::cmp_greater_equal(index, cuboid.aggregates_size())) return false;
+  const Aggregate::Function function = cuboid.aggregates(static_cast<int>(index)).function();
+  return function != Aggregate::SUM_OF_PRODUCTS && function != Aggregate::COMOMENT &&
+         function != Aggregate::VALUES &&
+         std::ranges::all_of(cuboid.sets(), [&](const pb::GroupingSet& set) {
+           return std::ranges::contains(set.aggregates(), index);
+         });
+}
+
+bool IsWellFormed(const pb::Guide& guide) {
+  std::span<const std::int64_t> rest = guide.edges();
+  for (const std::size_t size : guide.sizes()) {
+    if (size > std::min(rest.size(), kMostGroupEdges)) return false;
+    if (!std::ranges::is_sorted(rest.first(size))) return false;
+    rest = rest.subspan(size);
+  }
+  return guide.sizes_size() == guide.groups_size();
+}
+
+Status CheckOutputs(const pb::Cuboid& cuboid) {
+  for (const pb::GroupingSet& set : cuboid.sets()) {
+    SC_TRY(Check(AllBelow(set.keys(), cuboid.keys_size()) &&
+                     AllBelow(set.aggregates(), cuboid.aggregates_size()),
+                 "a grouping set with an unknown key or aggregate"));
+    SC_TRY(Check(std::ranges::all_of(set.guides(), IsWellFormed), "a malformed guide"));
+  }
+  SC_TRY(Check(cuboid.sample().halvings() < 63 && cuboid.sample().bin_bits() <= Bins::kMostBits,
+               "a malformed sample"));
+  for (const pb::Having& having : cuboid.having()) {
+    SC_TRY(Check(IsComparable(cuboid, having.aggregate()), "a HAVING that it can't test"));
+    SC_TRY(CheckSet(having.set()));
+  }
+  for (const pb::TopN::Order& order : cuboid.top().order()) {
+    SC_TRY(Check((order.is_aggregate() ? IsComparable(cuboid, order.index())
+                                       : std::cmp_less(order.index(), cuboid.keys_size())) &&
+                     (!order.has_divisor() || IsComparable(cuboid, order.divisor())),
+                 "an order that it can't follow"));
+  }
+  return {};
+}
+
+}  // namespace
+
+Status Validate(const pb::Cuboid& cuboid, int max_depth) {
+  if (cuboid.sets_size() > kMaxSets || cuboid.keys_size() > kMaxOutputs ||
+      cuboid.aggregates_size() > kMaxOutputs || cuboid.entity_aggregates_size() > kMaxOutputs) {
+    return Fail(
+        code::kLimit,
+        absl::StrCat("a query needs more than ", kMaxOutputs, " keys, aggregates or grouping sets"),
+        "Split it into several queries.");
+  }
+  SC_TRY(Check(pb::Cuboid::Grain_IsValid(cuboid.grain()), "an unknown grain"));
+  SC_TRY(CheckEntityAggregates(cuboid, max_depth));
+  const Scope scope{.entity_aggregates = EntityAggregates(cuboid),
+                    .has_facts = cuboid.grain() == pb::Cuboid::FACTS,
+                    .depth = max_depth};
+  if (cuboid.has_filter()) SC_TRY(CheckExpr(cuboid.filter(), scope));
+  for (const Expr& key : cuboid.keys()) SC_TRY(CheckExpr(key, scope));
+  for (const Aggregate& aggregate : cuboid.aggregates()) {
+    SC_TRY(Check(aggregate.function() < Aggregate::LIST, "an aggregate that is only for entities"));
+    SC_TRY(CheckAggregate(aggregate, scope));
+  }
+  return CheckOutputs(cuboid);
+}
+
+}  // namespace shellcube::query

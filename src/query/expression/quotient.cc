@@ -1,0 +1,88 @@
+#include "query/expression/quotient.h"
+
+#include <algorithm>
+#include <array>
+#include <limits>
+
+namespace shellcube::query {
+namespace {
+
+using Wide = unsigned __int128;
+
+constexpr std::int64_t kDigits = QuotientForm::kPartDigits;
+
+constexpr auto kPowers = [] {
+  std::array<Wide, 25> powers{1};
+  for (std::size_t i = 1; i < powers.size(); ++i) powers[i] = powers[i - 1] * 10;
+  return powers;
+}();
+
+Wide Power(std::int64_t exponent) { return kPowers[static_cast<std::size_t>(exponent)]; }
+
+std::uint64_t Magnitude(std::int64_t value) {
+  return value < 0 ? -static_cast<std::uint64_t>(value) : static_cast<std::uint64_t>(value);
+}
+
+// A processor divides 64 bits in one instruction.
+Wide Divide(Wide dividend, Wide divisor) {
+  if (((dividend | divisor) >> 64) != 0) return dividend / divisor;
+  return static_cast<std::uint64_t>(dividend) / static_cast<std::uint64_t>(divisor);
+}
+
+// A number's first digit in base 10,000, and that digit's power.
+struct Leading {
+  std::int64_t weight = 0;
+  Wide digit = 0;
+};
+
+Leading LeadingOf(Wide magnitude, std::int64_t scale) {
+  if (magnitude == 0) return {};
+  const std::int64_t padding = -scale & 3;
+  magnitude *= Power(padding);
+  std::int64_t place = 0;
+  for (std::int64_t next = 1; next <= 5; ++next) place += magnitude >= Power(4 * next) ? 1 : 0;
+  return {.weight = place - ((scale + padding) / 4), .digit = Divide(magnitude, Power(4 * place))};
+}
+
+// PostgreSQL keeps at least 16 significant digits, and as many decimals as either operand has.
+std::int64_t ScaleOf(const QuotientForm& form, Wide dividend, Wide divisor) {
+  const Leading a = LeadingOf(dividend, form.dividend_scale);
+  const Leading b = LeadingOf(divisor, form.divisor_scale);
+  const std::int64_t weight = a.weight - b.weight - (a.digit <= b.digit ? 1 : 0);
+  return std::max({16 - (4 * weight), form.dividend_scale, form.divisor_scale});
+}
+
+}  // namespace
+
+std::optional<std::int64_t> QuotientPart(const QuotientForm& form, std::int64_t dividend,
+                                         std::int64_t divisor) {
+  const std::int64_t scale = ScaleOf(form, Magnitude(dividend), Magnitude(divisor));
+  const Wide below = Magnitude(divisor) * Power(form.dividend_scale);
+  if (scale > 2 * kDigits || below > Power(20)) return std::nullopt;
+  if (form.part == QuotientForm::kScale) return scale;
+
+  const std::array<std::int64_t, 3> digits = {0, std::min(scale, kDigits),
+                                              std::max(scale, kDigits) - kDigits};
+  const auto index = static_cast<std::size_t>(form.part);
+  std::array<Wide, 3> parts{};
+  Wide rest = Magnitude(dividend) * Power(form.divisor_scale);
+  std::int64_t digits_left = scale;
+  for (std::size_t i = 0; i <= index; ++i) {
+    rest *= Power(digits[i]);
+    parts[i] = Divide(rest, below);
+    rest -= parts[i] * below;
+    digits_left -= digits[i];
+  }
+  // Rounding reaches this part if what is left is within half a last digit of 1.
+  const bool carries = digits_left <= kDigits
+                           ? 2 * (below - rest) * Power(digits_left) <= below
+                           : digits_left <= 20 && below - rest <= below / (2 * Power(digits_left));
+  Wide part = parts[index] + (carries ? 1 : 0);
+  if (index > 0 && part == Power(digits[index])) part = 0;
+  if (part > std::numeric_limits<std::int64_t>::max()) return std::nullopt;
+  const auto result =
+      static_cast<std::int64_t>(part * Power(index == 0 ? 0 : kDigits - digits[index]));
+  return (dividend < 0) == (divisor < 0) ? result : -result;
+}
+
+}  // namespace shellcube::query

@@ -1,0 +1,213 @@
+#include "query/expression/scalar_operators.h"
+
+#include <absl/strings/str_cat.h>
+
+#include <algorithm>
+#include <array>
+#include <charconv>
+#include <cmath>
+#include <limits>
+
+#include "query/expression/expression.h"
+#include "query/expression/quotient.h"
+
+namespace shellcube::query {
+namespace {
+
+using pb::Expr;
+
+enum class Fault : std::uint8_t {
+  kNone,
+  kZeroDivisor,
+  kOutsideType,
+  kInteger,
+  kOverflow,
+  kUnderflow
+};
+
+struct Outcome {
+  std::int64_t value = 0;
+  Fault fault = Fault::kNone;
+};
+
+std::unexpected<Error> Report(Fault fault) {
+  switch (fault) {
+    case Fault::kZeroDivisor:
+      return Fail(code::kDivisionByZero, "division by zero");
+    case Fault::kOutsideType:
+      return Fail(code::kOverflow, "integer out of range");
+    case Fault::kOverflow:
+      return Fail(code::kOverflow, "value out of range: overflow");
+    case Fault::kUnderflow:
+      return Fail(code::kOverflow, "value out of range: underflow");
+    default:
+      return Fail(code::kOverflow, "bigint out of range",
+                  "Each row's arithmetic, with its decimal places, must fit in 64 bits. Cast an "
+                  "operand to double precision.");
+  }
+}
+
+// How many of `sorted` are below `value`, found without branches that depend on it.
+template <class T>
+std::size_t CountBelow(std::span<const T> sorted, T value) {
+  if (sorted.empty()) return 0;
+  std::size_t low = 0;
+  for (std::size_t count = sorted.size(); count > 1; count -= count / 2) {
+    low += (count / 2) * static_cast<std::size_t>(sorted[low + (count / 2) - 1] < value);
+  }
+  return low + static_cast<std::size_t>(sorted[low] < value);
+}
+
+Outcome Checked(double result, bool overflows, bool may_be_zero = true) {
+  if (overflows) return {.fault = Fault::kOverflow};
+  if (result == 0 && !may_be_zero) return {.fault = Fault::kUnderflow};
+  return {.value = EncodeDouble(result)};
+}
+
+Outcome OfDoubles(Expr::Op op, double a, double b) {
+  const auto arithmetic = [&](double result, bool may_be_zero) {
+    return Checked(result, std::isinf(result) && !std::isinf(a) && !std::isinf(b), may_be_zero);
+  };
+  const auto function = [](double result, bool may_be_zero = true) {
+    return Checked(result, !std::isfinite(result), may_be_zero);
+  };
+  switch (op) {
+    case Expr::ADD:
+      return arithmetic(a + b, true);
+    case Expr::SUBTRACT:
+      return arithmetic(a - b, true);
+    case Expr::MULTIPLY:
+      return arithmetic(a * b, a == 0 || b == 0);
+    case Expr::DIVIDE:
+      if (b == 0 && !std::isnan(a)) return {.fault = Fault::kZeroDivisor};
+      return arithmetic(a / b, a == 0 || std::isinf(b));
+    case Expr::LN:
+      return function(std::log(a));
+    case Expr::LOG10:
+      return function(std::log10(a));
+    case Expr::SQRT:
+      return function(std::sqrt(a));
+    case Expr::EXP:
+      return function(std::exp(a), false);
+    case Expr::POWER:
+      return function(std::pow(a, b), a == 0);
+    case Expr::ABS:
+      return {.value = EncodeDouble(std::fabs(a))};
+    case Expr::FLOOR:
+      return {.value = EncodeDouble(std::floor(a))};
+    case Expr::CEILING:
+      return {.value = EncodeDouble(std::ceil(a))};
+    default:
+      return {.value = EncodeDouble(std::nearbyint(a))};
+  }
+}
+
+Outcome Narrowed(Int128 wide) {
+  const auto value = static_cast<std::int64_t>(wide);
+  return {.value = value, .fault = value == wide ? Fault::kNone : Fault::kInteger};
+}
+
+Outcome Divided(const Expr& expr, std::int64_t a, std::int64_t b) {
+  if (b == 0) return {.fault = Fault::kZeroDivisor};
+  if (expr.op() == Expr::QUOTIENT) {
+    const Value part = QuotientPart(QuotientForm(expr.value()), a, b);
+    return {.value = part.value_or(0), .fault = part ? Fault::kNone : Fault::kInteger};
+  }
+  if (b == -1) return Narrowed(expr.op() == Expr::MODULO ? 0 : -Int128{a});
+  if (expr.op() == Expr::MODULO) return {.value = a % b};
+  const bool rounds_down = expr.op() == Expr::FLOOR_DIVIDE && a % b != 0 && (a ^ b) < 0;
+  return {.value = (a / b) - (rounds_down ? 1 : 0)};
+}
+
+// A BIN is a double's sign, 10 bits of its exponent and 5 of its mantissa.
+std::int64_t BinOf(std::int64_t encoded) {
+  constexpr std::int64_t kBinsOfEachSign = 1 << 15;
+  constexpr int kBinShift = 47;
+  constexpr std::int64_t kLeastBinned = (1023 - 512) << 5;  // After that shift.
+  const std::int64_t sign = encoded >> 63;
+  const std::int64_t size = ((encoded ^ sign) >> kBinShift) - kLeastBinned;
+  return kBinsOfEachSign + (std::clamp<std::int64_t>(size, 0, kBinsOfEachSign - 1) ^ sign);
+}
+
+// For the operators that give NULL for NULL.
+Outcome Strict(const Expr& expr, std::int64_t a, std::int64_t b) {
+  if (expr.op() == Expr::BIN) {
+    return {.value = BinOf(expr.args(0).is_double() ? a : EncodeDouble(static_cast<double>(a)))};
+  }
+  if (expr.op() == Expr::CHECK_RANGE) {
+    return {.value = a, .fault = Contains(expr.set(), a) ? Fault::kNone : Fault::kOutsideType};
+  }
+  if (expr.op() == Expr::TO_DOUBLE) {
+    return {.value = EncodeDouble(ScaledToDouble(a, static_cast<int>(expr.value())))};
+  }
+  if (expr.is_double()) return OfDoubles(expr.op(), DecodeDouble(a), DecodeDouble(b));
+  switch (expr.op()) {
+    case Expr::ADD:
+      return Narrowed(Int128{a} + b);
+    case Expr::SUBTRACT:
+      return Narrowed(Int128{a} - b);
+    case Expr::MULTIPLY:
+      return Narrowed(Int128{a} * b);
+    case Expr::ABS:
+      return Narrowed(a < 0 ? -Int128{a} : a);
+    case Expr::TO_INTEGER: {
+      const double whole = std::nearbyint(DecodeDouble(a));
+      if (whole >= -0x1p63 && whole < 0x1p63) return {.value = static_cast<std::int64_t>(whole)};
+      return {.fault = Fault::kInteger};
+    }
+    default:
+      return Divided(expr, a, b);
+  }
+}
+
+}  // namespace
+
+bool Contains(const pb::ValueSet& set, Value value) {
+  if (!value) return set.has_null();
+  const std::span<const std::int64_t> bounds = set.bounds();
+  const std::size_t below = CountBelow(bounds, *value);
+  return below < bounds.size() && ((below % 2 == 1) | (bounds[below] == *value));
+}
+
+Value LookUp(const pb::ValueMap& map, Value value) {
+  if (!value) return map.has_null_to() ? Value(map.null_to()) : Value();
+  const std::span<const std::int64_t> from = map.from();
+  const auto first = static_cast<std::uint64_t>(from.empty() ? 0 : from.front());
+  const bool has_gaps =
+      !from.empty() && static_cast<std::uint64_t>(from.back()) - first >= from.size();
+  const std::size_t at =
+      has_gaps ? CountBelow(from, *value) : static_cast<std::uint64_t>(*value) - first;
+  if (std::cmp_greater_equal(at, map.to_size()) || (has_gaps && from[at] != *value) ||
+      std::ranges::binary_search(map.null_at(), at)) {
+    return {};
+  }
+  return map.to(static_cast<int>(at));
+}
+
+double PowerOfTen(int exponent) {
+  static constexpr auto kPowers = [] {
+    std::array<double, kMaxExactPower + 1> powers{1};
+    for (std::size_t i = 1; i < powers.size(); ++i) powers[i] = powers[i - 1] * 10;
+    return powers;
+  }();
+  return kPowers[static_cast<std::size_t>(exponent)];
+}
+
+double ScaledToDouble(std::int64_t value, int scale) {
+  constexpr std::int64_t kMaxExact = std::int64_t{1} << 53;
+  if (scale == 0 || (value <= kMaxExact && value >= -kMaxExact && scale <= kMaxExactPower)) {
+    return static_cast<double>(value) / PowerOfTen(scale);
+  }
+  const std::string text = absl::StrCat(value, "e-", scale);
+  double result = 0;
+  std::from_chars(text.data(), text.data() + text.size(), result);
+  return result;
+}
+
+Result<std::int64_t> ApplyToOne(const Expr& expr, std::int64_t a, std::int64_t b) {
+  const Outcome outcome = Strict(expr, a, b);
+  if (outcome.fault != Fault::kNone) return Report(outcome.fault);
+  return outcome.value;
+}
+
+}  // namespace shellcube::query

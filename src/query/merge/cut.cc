@@ -1,0 +1,114 @@
+#include <algorithm>
+#include <ranges>
+
+#include "base/bytes.h"
+#include "query/aggregate/states.h"
+#include "query/merge/grouping.h"
+#include "query/merge/shares.h"
+
+namespace shellcube::query {
+namespace {
+
+using Rows = std::vector<std::uint32_t>;
+
+GroupTable Gather(const GroupTable& table, const Rows& rows) {
+  GroupTable taken{.rows = rows.size()};
+  for (const Column& key : table.keys) taken.keys.push_back(query::Gather(key, rows));
+  for (const States& states : table.aggregates) {
+    taken.aggregates.push_back(query::Gather(states, rows));
+  }
+  return taken;
+}
+
+class Dealer {
+ public:
+  Dealer(std::size_t level, std::size_t pieces) : seed_(Mix(~level)), pieces_(pieces) {}
+
+  [[nodiscard]] std::vector<GroupTable> ByGroups(const GroupTable& table,
+                                                 std::span<const std::size_t> keys) const {
+    std::vector<std::uint64_t> hashes(table.rows, seed_);
+    for (const std::size_t key : keys) {
+      const Column& column = table.keys[key];
+      for (std::size_t row = 0; row < table.rows; ++row) {
+        hashes[row] = Mix(hashes[row] + static_cast<std::uint64_t>(column[row].value_or(0)));
+      }
+    }
+    std::vector<Rows> rows(pieces_);
+    for (std::uint32_t row = 0; row < table.rows; ++row) rows[PieceOf(hashes[row])].push_back(row);
+    std::vector<GroupTable> cut;
+    for (const Rows& some : rows) cut.push_back(Gather(table, some));
+    return cut;
+  }
+
+  // The first piece has every group, and the others only those with values.
+  [[nodiscard]] std::vector<GroupTable> ByValues(const GroupTable& table) const {
+    const std::size_t aggregates = table.aggregates.size();
+    std::vector<GroupTable> cut(pieces_, {.aggregates = std::vector<States>(aggregates)});
+    std::vector<Rows> rows(pieces_);
+    std::vector<std::vector<ValueBag>> bags(aggregates);
+    for (std::uint32_t row = 0; row < table.rows; ++row) {
+      for (std::size_t i = 0; i < aggregates; ++i) bags[i] = Deal(table.aggregates[i].bags[row]);
+      for (std::size_t piece = 0; piece < pieces_; ++piece) {
+        const auto has_values = [&](const auto& dealt) { return dealt[piece].total() > 0; };
+        if (piece > 0 && std::ranges::none_of(bags, has_values)) continue;
+        rows[piece].push_back(row);
+        for (auto [states, dealt] : std::views::zip(cut[piece].aggregates, bags)) {
+          states.column.push_back(0);
+          states.bags.push_back(std::move(dealt[piece]));
+        }
+      }
+    }
+    for (auto [piece, some] : std::views::zip(cut, rows)) {
+      piece.rows = some.size();
+      for (const Column& key : table.keys) piece.keys.push_back(query::Gather(key, some));
+    }
+    return cut;
+  }
+
+ private:
+  [[nodiscard]] std::size_t PieceOf(std::uint64_t hash) const {
+    return ((hash >> 32) * pieces_) >> 32;
+  }
+
+  // A double's two zeros are one value, so they must meet.
+  [[nodiscard]] std::vector<ValueBag> Deal(const ValueBag& bag) const {
+    return CutBag(bag, pieces_, [this, negative_zero = EncodeDouble(-0.0)](std::int64_t value) {
+      return PieceOf(Mix(seed_ + static_cast<std::uint64_t>(value == negative_zero ? 0 : value)));
+    });
+  }
+
+  std::uint64_t seed_;
+  std::size_t pieces_;
+};
+
+bool HasWholeBags(const pb::Cuboid& cuboid, const pb::GroupingSet& set) {
+  return set.guides().empty() && std::ranges::all_of(KindsOf(cuboid, set), [](StateKind kind) {
+           return kind == StateKind::kValues;
+         });
+}
+
+}  // namespace
+
+Result<std::vector<Partial>> Cut(const pb::Cuboid& cuboid, const Partial& partial,
+                                 std::span<const std::uint32_t> keys, std::size_t level,
+                                 std::size_t pieces) {
+  const auto refusal = Fail(code::kProtocol, "a partial result can't be cut as asked");
+  if (cuboid.has_row_limit() || pieces == 0) return refusal;
+  const Dealer dealer(level, pieces);
+  std::vector<Partial> cut(pieces);
+  for (const auto& [set, table] : std::views::zip(cuboid.sets(), partial.tables)) {
+    std::vector<std::size_t> positions;
+    for (const std::uint32_t key : keys) {
+      if (!std::ranges::contains(set.keys(), key)) return refusal;
+      positions.push_back(std::ranges::find(set.keys(), key) - set.keys().begin());
+    }
+    if (keys.empty() && !HasWholeBags(cuboid, set)) return refusal;
+    std::vector<GroupTable> tables = table.rows == 0 ? std::vector(pieces, table)
+                                     : keys.empty()  ? dealer.ByValues(table)
+                                                     : dealer.ByGroups(table, positions);
+    for (auto [piece, part] : std::views::zip(cut, tables)) piece.tables.push_back(std::move(part));
+  }
+  return cut;
+}
+
+}  // namespace shellcube::query

@@ -1,0 +1,46 @@
+// Aggregates over some of the facts, which merge exactly in any order.
+#pragma once
+
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/column.h"
+#include "base/error.h"
+#include "base/exact_sum.h"
+#include "proto/cuboid.pb.h"
+#include "query/aggregate/value_bag.h"
+
+namespace shellcube::query {
+
+// One aggregate's state for each group. `column.nulls` marks the groups that had no input.
+struct States {
+  Column column;                // Holds counts, MIN and MAX. Sums leave its values 0.
+  std::vector<Int128> sums;     // SUM of integers.
+  std::vector<ExactSum> exact;  // SUM of doubles, and SUM_OF_PRODUCTS.
+  std::vector<ValueBag> bags;   // VALUES. Its groups are never NULL.
+};
+
+// Groups are distinct and in any order. A set with no keys may have no row.
+struct GroupTable {
+  std::size_t rows = 0;
+  std::vector<Column> keys;        // In the order of GroupingSet.keys.
+  std::vector<States> aggregates;  // In the order of GroupingSet.aggregates.
+};
+
+// One table for each grouping set of a lowered cuboid, or one of ungrouped rows.
+struct Partial {
+  std::vector<GroupTable> tables;
+};
+
+// Whether Merge drops the groups of each part that can't be in the answer. Then it pays to scan
+// each slice into a part of its own.
+bool DropsGroups(const pb::Cuboid& cuboid);
+
+// Requires: the parts answer `cuboid` for disjoint sets of slices. Small ones start no thread.
+Partial Merge(const pb::Cuboid& cuboid, std::vector<Partial> parts, std::size_t threads = 1);
+
+std::string Encode(const Partial& partial);
+Result<Partial> DecodePartial(const pb::Cuboid& cuboid, std::string_view bytes);
+
+}  // namespace shellcube::query

@@ -1,0 +1,56 @@
+// A set of labels, translated into one run's codes for one level.
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <vector>
+
+#include "fragment/run.h"
+#include "query/scan/filter/value_filter.h"
+#include "query/scan/source.h"
+
+namespace shellcube::query::scan {
+
+// Which rows of a fragment pass. In this order, AND is the least and OR the greatest.
+enum class Verdict : std::uint8_t { kNone, kSome, kAll };
+
+class LevelFilter {
+ public:
+  // `level` must outlive this.
+  LevelFilter(const fragment::LevelView& level, const ValueFilter& labels, std::size_t fragments);
+
+  // Also requires what `other` does, if that is of this level or of one above. Returns whether so.
+  bool Absorb(const LevelFilter& other);
+
+  [[nodiscard]] Verdict On(std::size_t fragment) const { return verdicts_[fragment]; }
+
+  // Finds the rows through the run's lists, if that beats reading the planes, and returns whether
+  // it did. `scanned` has each fragment's rows, or 0 for one that will be skipped.
+  bool TryLists(const Source& source, std::span<const std::uint32_t> scanned);
+
+  // Tells the columns of its dimension between which codes the passing rows are.
+  void Confine(Source& source) const;
+
+  // Clears the bits of the rows that don't pass.
+  void Apply(const Block& block, Word* mask) const;
+
+ private:
+  void FindCodes(const ValueFilter& labels);
+  void FindRanges();
+  void JudgeFragments();
+  [[nodiscard]] std::size_t bounds() const;
+  [[nodiscard]] bool PassesOmitted() const;  // The rows that have no bits in the planes.
+  [[nodiscard]] std::vector<fragment::CodeRange> Gaps() const;
+  [[nodiscard]] double PlanesNs(std::size_t rows, std::span<const std::uint32_t> scanned) const;
+  void Match(const Block& block, std::size_t first_word, std::size_t words, Word* mask) const;
+
+  const fragment::LevelView& level_;
+  std::vector<Word> codes_;
+  std::vector<fragment::CodeRange> ranges_;  // The same codes.
+  std::vector<Verdict> verdicts_;
+  bool compares_ranges_ = false;
+  std::vector<Word> listed_;  // With lists, the run's rows that pass, or else those that don't.
+  bool lists_failures_ = false;
+};
+
+}  // namespace shellcube::query::scan

@@ -1,0 +1,43 @@
+// Totals the rows of one hash partition, whose groups fit the cache.
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <vector>
+
+#include "query/merge/code_numbering.h"
+#include "query/scan/group/many_groups_plan.h"
+
+namespace shellcube::query::scan {
+
+// Groups that are known by their codes, without flags.
+struct CodedGroups {
+  std::vector<std::uint64_t> codes;
+  std::vector<States> states;  // One for each of the plan's outputs, unless there are no groups.
+};
+
+class QueueTotals {
+ public:
+  // `plan` must outlive this.
+  QueueTotals(const ManyGroupsPlan& plan, std::size_t expected_groups);
+
+  void Add(const CodedGroups& groups);
+  // The pages that follow have that many rows, and none of the entities of earlier ones.
+  void BeginQueue(std::size_t rows);
+  // Takes some rows of a page, from the one at `page` on. `codes` are theirs, without flags.
+  void Add(std::span<const std::uint64_t> codes, const std::uint64_t* page);
+
+  CodedGroups Finish() &&;
+
+ private:
+  std::span<const std::uint32_t> Number(std::span<const std::uint64_t> codes);
+
+  const ManyGroupsPlan& plan_;
+  std::size_t room_;  // The groups that have states.
+  CodeNumbering numbering_;
+  std::vector<std::uint32_t> groups_;
+  std::vector<States> states_;
+  std::vector<CodeNumbering> pairs_;  // Of a group and an entity, for each count of entities.
+};
+
+}  // namespace shellcube::query::scan
