@@ -9,7 +9,7 @@
 
 #include "cube/cells.h"
 #include "generated.h"
-#include "workload/classes.h"
+#include "workload/mixes.h"
 
 namespace shellcube::experiment {
 
@@ -36,7 +36,7 @@ struct Need {
 inline std::vector<Need> Needs(const generate::Batch& batch) {
   std::map<std::string, schema::ColumnRef, std::less<>> columns;
   for (const auto& column : schema::Columns(Schema())) columns[column.name()] = column;
-  const workload::Workload workload = workload::MakeWorkload(batch, 20000);
+  const workload::Workload workload = workload::MakeWorkload({.history = batch}, 20000);
   std::vector<Need> needs;
   for (const auto& session : workload.sessions) {
     if (!std::ranges::contains(workload.mixed, session.query_class) &&

@@ -84,7 +84,8 @@ ArrayResult MeasureArray(const Measure& measure, std::span<const double> values)
   return build(arrow::Int32Builder(), whole);
 }
 
-arrow::Result<std::shared_ptr<arrow::Table>> ToTable(const Shape& shape, const Rows& rows) {
+arrow::Result<std::shared_ptr<arrow::Table>> ToTable(const Rows& rows) {
+  const Shape& shape = *rows.shape;
   arrow::FieldVector fields;
   arrow::ArrayVector arrays;
   const auto add = [&](std::string_view name, ArrayResult array) {
@@ -96,7 +97,7 @@ arrow::Result<std::shared_ptr<arrow::Table>> ToTable(const Shape& shape, const R
   ARROW_RETURN_NOT_OK(add(kEntity, BuildArray(arrow::Int64Builder(), rows.Size(), [&](auto row) {
                             return std::optional(rows.participant_ids[row]);
                           })));
-  for (std::size_t index = 0; index < shape.dimensions.size(); ++index) {
+  for (const std::size_t index : shape.declared) {
     for (const Level& level : shape.dimensions[index].levels) {
       ARROW_RETURN_NOT_OK(add(level.column, LevelArray(level, rows.leaves[index])));
     }
@@ -113,7 +114,7 @@ arrow::Status ForEachRowGroup(const Batch& batch, std::span<const std::uint64_t>
   while (!row_numbers.empty()) {
     const auto group = row_numbers.first(std::min(kRowGroupRows, row_numbers.size()));
     row_numbers = row_numbers.subspan(group.size());
-    ARROW_ASSIGN_OR_RAISE(auto table, ToTable(Biobank(), MakeRows(Biobank(), batch, group)));
+    ARROW_ASSIGN_OR_RAISE(auto table, ToTable(MakeRows(Biobank(batch.shape), batch, group)));
     ARROW_RETURN_NOT_OK(write(*table));
   }
   return arrow::Status::OK();
@@ -121,7 +122,7 @@ arrow::Status ForEachRowGroup(const Batch& batch, std::span<const std::uint64_t>
 
 arrow::Status Write(const std::filesystem::path& path, const Batch& batch,
                     std::span<const std::uint64_t> row_numbers) {
-  ARROW_ASSIGN_OR_RAISE(auto empty, ToTable(Biobank(), MakeRows(Biobank(), batch, {})));
+  ARROW_ASSIGN_OR_RAISE(auto empty, ToTable(MakeRows(Biobank(batch.shape), batch, {})));
   ARROW_ASSIGN_OR_RAISE(auto file, arrow::io::FileOutputStream::Open(path));
   const auto fill = [&](auto& writer) {
     ARROW_RETURN_NOT_OK(ForEachRowGroup(

@@ -7,6 +7,7 @@
 
 #include "base/parallel.h"
 #include "generate/fact_file.h"
+#include "generate/options.h"
 
 namespace shellcube::generate {
 namespace {
@@ -37,7 +38,8 @@ Status Generate(const Options& options) {
   }
   std::error_code ignored;  // Writing the schema reports it.
   std::filesystem::create_directories(options.out, ignored);
-  if (!(std::ofstream(options.out / "schema.toml") << SchemaToml(Biobank()) << std::flush)) {
+  if (!(std::ofstream(options.out / "schema.toml")
+        << SchemaToml(Biobank(batch.shape)) << std::flush)) {
     return Fail(code::kIo, std::format("cannot write in {}", options.out.string()));
   }
 
@@ -74,9 +76,7 @@ int main(int argc, char** argv) {
       "of the fact files.");
   app.option_defaults()->always_capture_default();
   app.add_option("--out", options.out, "The folder to write in")->required();
-  app.add_option("--rows", options.batch.history_rows,
-                 "Rows in the whole history, also for a night");
-  app.add_option("--seed", options.batch.seed, "The same seed gives the same rows");
+  shellcube::generate::AddTableOptions(app, options.batch);
   app.add_option("--night", options.batch.night, "Write this nightly batch instead of the history")
       ->check(CLI::Range(0, shellcube::generate::kMaxNights));
   app.add_option("--night-rows", options.night_rows,

@@ -111,7 +111,7 @@ std::uint64_t ParticipantOf(const Batch& batch, std::uint64_t row_number) {
 }
 
 Rows MakeRows(const Shape& shape, const Batch& batch, std::span<const std::uint64_t> row_numbers) {
-  Rows rows;
+  Rows rows{.shape = &shape};
   Keys keys;
   for (const std::uint64_t row_number : row_numbers) {
     const std::int64_t id = SparseId(ParticipantOf(batch, row_number), batch.seed);

@@ -13,9 +13,11 @@ struct Batch {
   std::uint64_t seed = 1;
   std::uint64_t history_rows = 0;  // Fixes how many participants there are, on every night too.
   std::int32_t night = 0;          // 0 is the history.
+  ShapeName shape = ShapeName::kOrdered;
 };
 
 struct Rows {
+  const Shape* shape = nullptr;
   std::vector<std::int64_t> participant_ids;
   std::vector<std::vector<std::int32_t>> leaves;  // By dimension, then row; kAbsent for NULL.
   std::vector<std::vector<double>> measures;      // By measure, then row; NaN for NULL.

@@ -22,6 +22,21 @@ namespace {
 constexpr double kHeavyShare = 0.35;
 constexpr double kRaggedShare = 0.03;
 
+// What the shapes differ in.
+struct Traits {
+  bool shuffled = false;
+  double least_skew = 0;  // Each dimension's Zipf exponent is drawn from this range.
+  double skew_range = 0;
+  std::array<std::pair<std::string_view, std::size_t>, 2> heavy;  // A dimension, and a depth.
+};
+
+constexpr Traits kOrderedTraits = {
+    .least_skew = 0.8, .skew_range = 0.4, .heavy = {{{"geography", 0}, {"drug", 1}}}};
+constexpr Traits kShuffledTraits = {.shuffled = true,
+                                    .least_skew = 0.4,
+                                    .skew_range = 1,
+                                    .heavy = {{{"diagnosis", 0}, {"geography", 1}}}};
+
 // One level's members, before equal labels are merged.
 struct Tier {
   Level level;
@@ -60,9 +75,14 @@ std::vector<std::size_t> UnevenParents(std::size_t count, std::size_t parents, R
   return result;
 }
 
-void InventLabels(Tier& tier, std::string_view recipe, std::size_t parents, Random& random) {
+void InventLabels(Tier& tier, std::string_view recipe, std::size_t parents, const Traits& traits,
+                  Random& random) {
   const std::vector<std::string> fields = absl::StrSplit(recipe, absl::ByAnyChar(":*"));
-  const std::size_t count = std::stoul(fields[0]);
+  std::size_t count = std::stoul(fields[0]);
+  if (traits.shuffled) {  // From half as many to twice as many.
+    const double scaled = static_cast<double>(count) * std::exp2(2 * random.Uniform() - 1);
+    count = std::max(2 * parents, static_cast<std::size_t>(scaled));
+  }
   const std::uint64_t stream = random.Next();
   tier.invented = true;
   tier.parents = UnevenParents(count, parents, random);
@@ -81,12 +101,12 @@ void InventLabels(Tier& tier, std::string_view recipe, std::size_t parents, Rand
   }
 }
 
-Tier ParseTier(std::string_view text, std::size_t parents, Random& random) {
+Tier ParseTier(std::string_view text, std::size_t parents, const Traits& traits, Random& random) {
   const std::size_t mark = text.find_first_of(":=#?");
   const std::string_view recipe = text.substr(mark + 1);
   Tier tier{.level = {.column = std::string(text.substr(0, mark))}};
   if (text[mark] == ':') {
-    InventLabels(tier, recipe, parents, random);
+    InventLabels(tier, recipe, parents, traits, random);
     return tier;
   }
   if (text[mark] == '=') {
@@ -145,7 +165,8 @@ std::vector<Level> Flatten(std::vector<Tier> tiers) {
   return levels;
 }
 
-std::vector<double> LeafWeights(const Dimension& dimension, bool invented, Random& random) {
+std::vector<double> LeafWeights(const Dimension& dimension, bool invented, const Traits& traits,
+                                Random& random) {
   const Level& finest = dimension.levels.back();
   const std::size_t count = finest.label_of_leaf.size();
   std::vector<double> weights(count);
@@ -160,7 +181,9 @@ std::vector<double> LeafWeights(const Dimension& dimension, bool invented, Rando
       weights[leaf] = std::exp(-10 * distance * distance);
     }
   } else {
-    weights = ZipfWeights(count, dimension.name == "sex" ? 0.25 : 0.8 + 0.4 * random.Uniform());
+    weights = ZipfWeights(count, dimension.name == "sex"
+                                     ? 0.25
+                                     : traits.least_skew + traits.skew_range * random.Uniform());
     if (invented) random.Shuffle(weights);
   }
   return weights;
@@ -178,7 +201,8 @@ void MakeHeavy(const Level& level, double share, std::vector<double>& weights) {
   }
 }
 
-Dimension ParseDimension(std::string_view line, const std::vector<Dimension>& earlier) {
+Dimension ParseDimension(std::string_view line, const std::vector<Dimension>& earlier,
+                         const Traits& traits) {
   const std::vector<std::string> fields = absl::StrSplit(line, ' ');
   Dimension dimension{.name = fields[0],
                       .per_participant = fields[1] == "person",
@@ -194,19 +218,23 @@ Dimension ParseDimension(std::string_view line, const std::vector<Dimension>& ea
     }
   }
 
-  Random random(StreamNamed(dimension.name));
+  Random random(StreamNamed(dimension.name) + (traits.shuffled ? 1 : 0));
+  if (traits.shuffled) {
+    dimension.null_share = std::pow(dimension.null_share, 0.7 + 0.9 * random.Uniform());
+  }
   std::vector<Tier> tiers = dimension.is_calendar ? CalendarTiers() : std::vector<Tier>();
   for (std::size_t field = 4; field < fields.size() && !dimension.is_calendar; ++field) {
     tiers.push_back(
-        ParseTier(fields[field], tiers.empty() ? 1 : tiers.back().labels.size(), random));
+        ParseTier(fields[field], tiers.empty() ? 1 : tiers.back().labels.size(), traits, random));
   }
   const bool invented = tiers.back().invented;
   dimension.levels = Flatten(std::move(tiers));
 
-  std::vector<double> weights = LeafWeights(dimension, invented, random);
+  std::vector<double> weights = LeafWeights(dimension, invented, traits, random);
   const double heavy_share = kHeavyShare / (1 - dimension.null_share);
-  if (dimension.name == "geography") MakeHeavy(dimension.levels[0], heavy_share, weights);
-  if (dimension.name == "drug") MakeHeavy(dimension.levels[1], heavy_share, weights);
+  for (const auto& [name, depth] : traits.heavy) {
+    if (dimension.name == name) MakeHeavy(dimension.levels[depth], heavy_share, weights);
+  }
   dimension.leaves = WeightedChoice(weights);
 
   if (invented && dimension.levels.size() > 1) {
@@ -217,11 +245,13 @@ Dimension ParseDimension(std::string_view line, const std::vector<Dimension>& ea
   return dimension;
 }
 
-Shape BuildShape() {
+Shape BuildShape(const Traits& traits) {
   Shape shape;
   for (const std::string_view line : absl::StrSplit(DimensionCatalog(), '\n', absl::SkipEmpty())) {
-    shape.dimensions.push_back(ParseDimension(line, shape.dimensions));
+    shape.declared.push_back(shape.dimensions.size());
+    shape.dimensions.push_back(ParseDimension(line, shape.dimensions, traits));
   }
+  if (traits.shuffled) Random(StreamNamed("declared")).Shuffle(shape.declared);
   const auto led_by = [&](std::string_view name) -> std::size_t {
     return std::ranges::find(shape.dimensions, name, &Dimension::name) - shape.dimensions.begin();
   };
@@ -246,9 +276,13 @@ std::string Declare(std::string_view column, Type type) {
 
 }  // namespace
 
-const Shape& Biobank() {
-  static const Shape shape = BuildShape();
-  return shape;
+const Shape& Biobank(ShapeName name) {
+  if (name == ShapeName::kShuffled) {
+    static const Shape shuffled = BuildShape(kShuffledTraits);
+    return shuffled;
+  }
+  static const Shape ordered = BuildShape(kOrderedTraits);
+  return ordered;
 }
 
 std::string SchemaToml(const Shape& shape) {
@@ -258,7 +292,8 @@ std::string SchemaToml(const Shape& shape) {
     toml += std::format("  {},\n", Declare(measure.column, measure.type));
   }
   toml += "]\n\n[dimensions]\n";
-  for (const Dimension& dimension : shape.dimensions) {
+  for (const std::size_t index : shape.declared) {
+    const Dimension& dimension = shape.dimensions[index];
     std::vector<std::string> levels;
     for (const Level& level : dimension.levels) levels.push_back(Declare(level.column, level.type));
     toml += std::format("{} = [{}]\n", dimension.name, absl::StrJoin(levels, ", "));

@@ -53,13 +53,18 @@ struct Measure {
   std::size_t leader;     // The dimension whose member shifts the median.
 };
 
+// Both have the same columns. kShuffled declares its dimensions in an order that says nothing about
+// their popularity, and has other numbers of members, skews, heavy members and shares of NULLs.
+enum class ShapeName : std::uint8_t { kOrdered, kShuffled };
+
 struct Shape {
-  std::vector<Dimension> dimensions;
+  std::vector<Dimension> dimensions;  // The most popular first.
+  std::vector<std::size_t> declared;  // Their order in the schema and the files.
   std::vector<Measure> measures;
 };
 
 // Built at the first call. Thread-safe.
-const Shape& Biobank();
+const Shape& Biobank(ShapeName name = ShapeName::kOrdered);
 
 // The schema file that `shellcube create` takes.
 std::string SchemaToml(const Shape& shape);

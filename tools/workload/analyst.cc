@@ -7,6 +7,7 @@
 #include <cmath>
 #include <format>
 #include <set>
+#include <utility>
 
 namespace shellcube::workload {
 namespace {
@@ -25,12 +26,20 @@ std::string Literal(const Level& level, std::size_t label) {
 
 }  // namespace
 
+std::size_t GroupsOf(const Dimension& dimension, std::size_t depth) {
+  const bool has_nulls = dimension.null_share > 0 || depth > 0;
+  return dimension.levels[depth].labels.size() + (has_nulls ? 1 : 0);
+}
+
 Analyst::Analyst(const generate::Rows& sample, std::uint64_t seed)
-    : sample_(sample),
+    : shape_(*sample.shape),
+      sample_(sample),
       random_(seed),
       popular_(ZipfWeights(shape_.dimensions.size(), 0.9)),
       obscure_(ZipfWeights(shape_.dimensions.size(), 0.3)),
-      measures_(ZipfWeights(shape_.measures.size(), 1)) {
+      measures_(ZipfWeights(shape_.measures.size(), 1)),
+      // The first 40 dimensions get a little over half of the draws.
+      key_weights_(ZipfWeights(shape_.dimensions.size(), 0.6)) {
   ChooseVisit();
 }
 
@@ -60,7 +69,7 @@ const Dimension& Analyst::ChooseBy(const WeightedChoice& popularity, std::size_t
     const std::size_t index = popularity.Pick(random_.Next());
     const Dimension& dimension = shape_.dimensions[index];
     if (dimension.levels.size() < levels || (used_[index] && tries < kTriesBeforeRepeats) ||
-        LabelAt(dimension, dimension.levels.size() - 1, visit_) == kAbsent) {
+        !VisitHas(dimension)) {
       continue;
     }
     used_[index] = true;
@@ -79,8 +88,37 @@ const Dimension& Analyst::ChooseTextDimension(std::size_t levels) {
   }
 }
 
-const Dimension& Analyst::Named(std::string_view name) {
-  return *std::ranges::find(generate::Biobank().dimensions, name, &Dimension::name);
+const Dimension& Analyst::Named(std::string_view name) const {
+  return *std::ranges::find(shape_.dimensions, name, &Dimension::name);
+}
+
+const Dimension* Analyst::ChooseAnyDimension(const std::function<bool(const Dimension&)>& wanted) {
+  const Dimension* chosen = nullptr;
+  double total = 0;
+  for (std::size_t index = 0; index < used_.size(); ++index) {
+    if (used_[index] || !wanted(shape_.dimensions[index])) continue;
+    total += key_weights_[index];
+    if (random_.Chance(key_weights_[index] / total)) chosen = &shape_.dimensions[index];
+  }
+  if (chosen != nullptr) used_[chosen - shape_.dimensions.data()] = true;
+  return chosen;
+}
+
+bool Analyst::VisitHas(const Dimension& dimension) const {
+  return LabelAt(dimension, dimension.levels.size() - 1, visit_) != kAbsent;
+}
+
+std::size_t Analyst::GroupsUnder(const Dimension& dimension, std::size_t depth) const {
+  if (depth == 0) return GroupsOf(dimension, 0);
+  const std::int32_t parent = LabelAt(dimension, depth - 1, visit_);
+  const std::vector<std::int32_t>& parents = dimension.levels[depth - 1].label_of_leaf;
+  const std::vector<std::int32_t>& labels = dimension.levels[depth].label_of_leaf;
+  std::size_t groups = 1;
+  std::int32_t last = kAbsent;
+  for (std::size_t leaf = 0; leaf < labels.size(); ++leaf) {  // A member's leaves are together.
+    if (parents[leaf] == parent && std::exchange(last, labels[leaf]) != labels[leaf]) ++groups;
+  }
+  return groups;
 }
 
 const Level& Analyst::ChooseKey(std::size_t max_labels) {

@@ -2,6 +2,7 @@
 // and members in proportion to their rows.
 #pragma once
 
+#include <functional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -18,6 +19,9 @@ struct Aggregate {
   std::string argument;
   std::string filter;  // May be empty.
 };
+
+// In a table of any size, a level has no more groups than this, with NULL's.
+std::size_t GroupsOf(const Dimension& dimension, std::size_t depth);
 
 class Analyst {
  public:
@@ -37,10 +41,18 @@ class Analyst {
   const Dimension& ChooseObscureDimension();
   // As ChooseDimension, among those with text at every level.
   const Dimension& ChooseTextDimension(std::size_t levels);
-  static const Dimension& Named(std::string_view name);
+  [[nodiscard]] const Dimension& Named(std::string_view name) const;
+  // Any dimension that `wanted` accepts and that is still unused, whether or not the visit has it.
+  // Null if there is none.
+  const Dimension* ChooseAnyDimension(const std::function<bool(const Dimension&)>& wanted);
+  [[nodiscard]] bool VisitHas(const Dimension& dimension) const;
 
   // A level with at most this many labels, to group by.
   const Level& ChooseKey(std::size_t max_labels);
+
+  // In a table of any size, there are no more groups than this at `depth` under the visit's member
+  // of the level above.
+  [[nodiscard]] std::size_t GroupsUnder(const Dimension& dimension, std::size_t depth) const;
 
   // Conditions, as SQL.
   std::string Equals(const Dimension& dimension, std::size_t depth);
@@ -70,12 +82,13 @@ class Analyst {
                                      std::size_t row) const;
   std::int32_t CommonLabel(const Dimension& dimension, std::size_t depth);
 
-  const generate::Shape& shape_ = generate::Biobank();
+  const generate::Shape& shape_;
   const generate::Rows& sample_;
   generate::Random random_;
   generate::WeightedChoice popular_;
   generate::WeightedChoice obscure_;
   generate::WeightedChoice measures_;
+  std::vector<double> key_weights_;
   std::size_t visit_ = 0;
   std::vector<bool> used_;
 };

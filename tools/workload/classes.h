@@ -40,8 +40,17 @@ Statements OwnTableSetup(Analyst& analyst);
 Statements ViewSetup(Analyst& analyst);
 Statements PreparedSetup(Analyst& analyst);
 
-// Has about `mixed_statements` statements in the mixed workload, and a fiftieth as many in each
-// other class. Needs none of the table's files.
-Workload MakeWorkload(const generate::Batch& history, std::size_t mixed_statements);
+// The hard mix has these too. No answer has more than kMostRows rows, in a table of any size.
+inline constexpr std::size_t kMostRows = 50'000;
+Statements DeepDrillDown(Analyst& analyst);
+Statements CohortAcrossVisits(Analyst& analyst);
+Statements OpenQuestion(Analyst& analyst);
+Statements WideGroups(Analyst& analyst);
+Statements WideTop(Analyst& analyst);
+Statements HierarchyTop(Analyst& analyst);
+
+// Beside the hard mix: tops in which no group stands out.
+Statements UniqueTop(Analyst& analyst);
+Statements AscendingTop(Analyst& analyst);
 
 }  // namespace shellcube::workload

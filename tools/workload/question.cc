@@ -21,8 +21,10 @@ std::string Call(std::string_view function, const Aggregate& aggregate) {
 
 std::string Ending(const Question& question) {
   Texts order;
-  if (question.top > 0)
-    order.push_back(std::format("{} DESC NULLS LAST", question.keys.size() + 1));
+  if (question.top > 0) {
+    order.push_back(std::format("{} {} NULLS LAST", question.keys.size() + 1,
+                                question.ascending ? "ASC" : "DESC"));
+  }
   if (question.top > 0 || question.sort_by_keys) {
     for (std::size_t key = 1; key <= question.keys.size(); ++key) {
       order.push_back(std::to_string(key));

@@ -15,7 +15,8 @@ struct Question {
   std::vector<Aggregate> aggregates;
   bool rollup = false;
   bool sort_by_keys = false;
-  std::size_t top = 0;  // Keeps this many groups, by the first aggregate, which must be exact.
+  std::size_t top = 0;     // Keeps this many groups, by the first aggregate, which must be exact.
+  bool ascending = false;  // The top has the least values.
 };
 
 // " WHERE a AND b", or nothing.

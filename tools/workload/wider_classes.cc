@@ -189,7 +189,7 @@ Statements OwnTable(Analyst& analyst) {
 
 Statements OwnTableSetup(Analyst& analyst) {
   std::vector<std::string> codes;
-  for (const std::string& code : analyst.Codes(Analyst::Named("diagnosis"), 2, 300)) {
+  for (const std::string& code : analyst.Codes(analyst.Named("diagnosis"), 2, 300)) {
     codes.push_back(std::format("({}, 'list {}')", code, analyst.random().Below(6)));
   }
   std::set<std::string> people;
@@ -264,9 +264,8 @@ Statements ViewSetup(Analyst& /*analyst*/) {
 // ClickHouse can't prepare a statement, so it gets the text with the arguments in place.
 Statements Prepared(Analyst& analyst) {
   const PreparedQuestion& question = kPrepared[analyst.random().Below(kPrepared.size())];
-  const std::string member =
-      analyst.Codes(Analyst::Named(question.dimension), question.depth, 1)[0];
-  const std::string date = analyst.Codes(Analyst::Named("time"), 2, 1)[0];
+  const std::string member = analyst.Codes(analyst.Named(question.dimension), question.depth, 1)[0];
+  const std::string date = analyst.Codes(analyst.Named("time"), 2, 1)[0];
   return {{.sql = std::format("EXECUTE {}({}, {})", question.name, member, date),
            .clickhouse = absl::StrReplaceAll(question.sql, {{"$1", member}, {"$2", date}})}};
 }

@@ -22,7 +22,7 @@ struct Statement {
   std::string merge;
 };
 
-// A client picks a session in proportion to its weight, and runs its statements in order.
+// A client takes a session, and runs its statements in order.
 struct Session {
   std::string query_class;
   double weight = 0;
@@ -31,7 +31,10 @@ struct Session {
 
 struct Workload {
   int format = kFormat;
-  std::vector<std::string> mixed;  // The classes of the mixed workload.
+  std::vector<std::string> mixed;  // The classes of the mix. The others run only when named.
+  // Clients take the sessions in turn, so none repeats before all have run. Otherwise they pick
+  // them in proportion to their weights.
+  bool in_turn = false;
   std::vector<Statement> statements;
   std::vector<Session> sessions;
   std::map<std::string, std::vector<Statement>> setup;  // By class; run once on each connection.
@@ -40,6 +43,7 @@ struct Workload {
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Statement, sql, ordered, clickhouse, duckdb,
                                                 partial, merge)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Session, query_class, weight, statements)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Workload, format, mixed, statements, sessions, setup)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Workload, format, mixed, in_turn, statements,
+                                                sessions, setup)
 
 }  // namespace shellcube::workload

@@ -1,8 +1,12 @@
-#include "workload/classes.h"
+#include "workload/mixes.h"
 
 #include <algorithm>
 #include <array>
 #include <numeric>
+
+#include "generate/options.h"
+#include "workload/classes.h"
+#include "workload/hard_mix.h"
 
 namespace shellcube::workload {
 namespace {
@@ -39,17 +43,22 @@ constexpr std::array kClasses = {
     QueryClass{"first_rows", FirstRows},
 };
 
+Session AddStatements(std::string_view query_class, Statements statements, Workload& workload) {
+  Session session{.query_class = std::string(query_class)};
+  for (Statement& statement : statements) {
+    session.statements.push_back(workload.statements.size());
+    workload.statements.push_back(std::move(statement));
+  }
+  return session;
+}
+
 void AddClass(const QueryClass& query_class, Analyst& analyst, std::size_t statements,
               Workload& workload) {
   std::vector<Session> sessions;
   const std::size_t end = workload.statements.size() + statements;
   while (workload.statements.size() < end) {
     analyst.ChooseVisit();
-    Session& session = sessions.emplace_back(std::string(query_class.name));
-    for (Statement& statement : query_class.make(analyst)) {
-      session.statements.push_back(workload.statements.size());
-      workload.statements.push_back(std::move(statement));
-    }
+    sessions.push_back(AddStatements(query_class.name, query_class.make(analyst), workload));
   }
   const std::vector<double> weights = generate::ZipfWeights(sessions.size(), kSessionSkew);
   double total = 0;
@@ -63,16 +72,10 @@ void AddClass(const QueryClass& query_class, Analyst& analyst, std::size_t state
   }
 }
 
-}  // namespace
-
-Workload MakeWorkload(const generate::Batch& history, std::size_t mixed_statements) {
-  std::vector<std::uint64_t> row_numbers(std::min(kSampleRows, history.history_rows));
-  std::ranges::iota(row_numbers, 0);
-  const generate::Rows sample = MakeRows(generate::Biobank(), history, row_numbers);
-
+Workload MakeMixed(const generate::Rows& sample, std::uint64_t seed, std::size_t mixed_statements) {
   Workload workload;
   for (const QueryClass& query_class : kClasses) {
-    Analyst analyst(sample, generate::Draw(generate::StreamNamed(query_class.name), history.seed));
+    Analyst analyst(sample, generate::Draw(generate::StreamNamed(query_class.name), seed));
     const double share = query_class.mixed_share > 0 ? query_class.mixed_share : 0.02;
     AddClass(query_class, analyst,
              1 + static_cast<std::size_t>(share * static_cast<double>(mixed_statements)), workload);
@@ -82,6 +85,44 @@ Workload MakeWorkload(const generate::Batch& history, std::size_t mixed_statemen
     }
   }
   return workload;
+}
+
+Workload MakeHard(const generate::Rows& sample, std::uint64_t seed, std::size_t statements) {
+  Workload workload{.in_turn = true};
+  const auto add = [&](const std::vector<std::string>& classes, std::size_t count) {
+    HardMix mix = HardMix::Of(sample, seed, classes).value();
+    for (const std::size_t end = workload.statements.size() + count;
+         workload.statements.size() < end;) {
+      auto [query_class, drawn] = mix.Next();
+      workload.sessions.push_back(AddStatements(query_class, std::move(drawn), workload));
+      workload.sessions.back().weight = 1 / static_cast<double>(count);
+    }
+  };
+  workload.mixed = HardMix::Classes(true);
+  add(workload.mixed, std::max<std::size_t>(statements, 1));
+  for (const std::string& name : HardMix::Classes(false)) add({name}, 1 + statements / 50);
+  return workload;
+}
+
+}  // namespace
+
+void AddRecipeOptions(CLI::App& app, Recipe& recipe) {
+  generate::AddTableOptions(app, recipe.history);
+  app.get_option("--rows")->check(CLI::PositiveNumber);
+  app.add_option("--mix", recipe.mix)->check(CLI::IsMember({"hard", "mixed"}));
+  app.add_option("--statement-seed", recipe.statement_seed,
+                 "For other statements about the same table; --seed if absent");
+}
+
+generate::Rows SampleRows(const generate::Batch& history) {
+  std::vector<std::uint64_t> row_numbers(std::min(kSampleRows, history.history_rows));
+  std::ranges::iota(row_numbers, 0);
+  return MakeRows(generate::Biobank(history.shape), history, row_numbers);
+}
+
+Workload MakeWorkload(const Recipe& recipe, std::size_t statements) {
+  const auto make = recipe.mix == "hard" ? MakeHard : MakeMixed;
+  return make(SampleRows(recipe.history), recipe.Seed(), statements);
 }
 
 }  // namespace shellcube::workload
