@@ -51,7 +51,7 @@ dist: build ## Makes a bundle in dist/ that runs wherever it is unpacked
 	@env python packaging/bundle.py dist "$(BUILD)" dist
 
 bench: build ## Runs the benchmark beside DuckDB and ClickHouse; ARGS=--help lists its options
-	@PYTHONPATH=tools python -m bench --bin "$(BUILD)/bin" $(ARGS)
+	@PYTHONPATH=tools python -m bench --tools "$(BUILD)/bin" $(ARGS)
 
 clean: ## Removes what was built, but not .env or the demo's cluster
 	rm -rf build build-* dist

@@ -75,7 +75,7 @@ def main() -> None:
     data = Dataset(Path("build/bin").resolve(), Path("build/bench"), int(sys.argv[1]), seed=1)
     files = data.history()
     observed = Observed()
-    with fresh_cluster(data.programs, data.schema, observed) as cluster:
+    with fresh_cluster(data.programs, data, observed) as cluster:
         cluster.load("history", files)
         os.sync()
         for trial in sys.argv[3:]:

@@ -6,6 +6,7 @@ import os
 import signal
 import subprocess
 import sys
+from dataclasses import replace
 from pathlib import Path
 
 import duckdb
@@ -21,7 +22,7 @@ ROWS = 20_000
 
 
 def run_benchmark(work, *options):
-    options += ("--rows", ROWS, "--clients", 8, "--bin", BIN, "--work", work)
+    options += ("--rows", ROWS, "--clients", 8, "--tools", BIN, "--work", work)
     command = [sys.executable, "-m", "bench", *map(str, options)]
     done = subprocess.run(command, cwd=ROOT / "tools", capture_output=True, text=True)
     assert done.returncode == 0, done.stdout + done.stderr
@@ -30,16 +31,31 @@ def run_benchmark(work, *options):
 
 def test_benchmark_checks_every_class(tmp_path):
     options = ["--duration=1", "--engines=shellcube,duckdb", "--sections=mixed,one_client,sweep"]
-    results, _ = run_benchmark(tmp_path, *options)
+    results, _ = run_benchmark(tmp_path, "--mix=mixed", "--warm-up=0.2", *options)
     assert results["answers"]["checked"] > 25 * len(results["classes"])
     assert set(results["engines"]["shellcube"]["one_client"]) == {"all", *results["classes"]}
     assert (tmp_path / "latency.svg").read_text().count("<polyline") == 4
+
+
+def test_two_builds_take_turns_on_the_hard_mix(tmp_path):
+    options = ["--duration=0.5", "--engines=shellcube,duckdb", "--shape=shuffled"]
+    options += ["--statements=200", "--classes=wide_top,unique_top", f"--baseline={BIN}"]
+    results, printed = run_benchmark(tmp_path, *options)
+    for key in "answers", "baseline_answers":
+        assert results[key]["different"] > 50
+    assert list(results["engines"]) == ["shellcube", "baseline", "duckdb"]
+    for engine in results["engines"].values():
+        assert engine["cost"]["unique_top"]["cpu_ns"] > 0
+    # A peer is asked each statement exactly once.
+    assert 200 <= results["engines"]["duckdb"]["mixed"]["all"]["count"] < 210
+    assert "CPU ns a fact" in printed
 
 
 def test_growth_and_tight_memory_are_measured(tmp_path):
     # More than the machine has, so that none is held back from the tests beside this one.
     gib = 2 * machine.available_bytes() // 2**30 + 4
     options = ["--duration=0.2", "--engines=shellcube,duckdb", "--sections=growth,tight"]
+    options += ["--mix=mixed"]
     results, printed = run_benchmark(tmp_path, *options, f"--tight-gib={gib}")
     tenth, whole = results["growth"]["tenth"], results["growth"]["whole"]
     assert 0 < tenth["bytes"] < whole["bytes"]
@@ -89,6 +105,25 @@ def test_log_has_each_statements_epoch(driven):
     _, epoch, run = driven
     with (run / "log.csv").open() as lines:
         assert [line["epoch"] for line in csv.DictReader(lines)] == [str(epoch)] * 40
+
+
+@pytest.mark.parametrize("rate", [0, 100])
+def test_an_endless_run_starts_as_the_file_does(driven, shared_cluster, tmp_path, rate):
+    data = replace(driven[0], mix="hard", statement_seed=5, statements=30)
+    command = [BIN / "shellcube-drive", *data.recipe, "--url", shared_cluster.url(), "--rate", rate]
+    command += ["--clients=2", "--warm-up=0", "--duration=1", "--interval=0.25", "--answers=30"]
+    subprocess.run([*map(str, command), "--out", tmp_path], check=True)
+    observed = Observed()
+    observed.add(tmp_path, 30)
+    counts = check(observed, data.workload, data.history())
+    assert (counts["wrong"], counts["failed"]) == (0, 0)
+    assert counts["checked"] == counts["different"] > 0
+
+    with (tmp_path / "intervals.csv").open() as lines:
+        intervals = [line for line in csv.DictReader(lines) if line["class"] == "all"]
+    assert [line["from_s"] for line in intervals] == ["0", "0.25", "0.5", "0.75"]
+    summary = json.loads((tmp_path / "summary.json").read_text())
+    assert sum(int(line["count"]) for line in intervals) == summary["classes"]["all"]["count"]
 
 
 def test_a_planted_wrong_answer_is_caught(driven):

@@ -7,7 +7,8 @@ import random
 import subprocess
 import tempfile
 import tomllib
-from dataclasses import dataclass
+from collections.abc import Sequence
+from dataclasses import dataclass, replace
 from functools import cached_property
 from pathlib import Path
 from typing import Any
@@ -19,19 +20,41 @@ class Dataset:
     root: Path  # Files made here are kept for later runs.
     rows: int
     seed: int
+    shape: str = "ordered"
+    mix: str = "mixed"
+    statement_seed: int | None = None  # The table's seed if None.
+    statements: int = 2500
+
+    @property
+    def _table(self) -> list[object]:
+        return ["--rows", self.rows, "--seed", self.seed, "--shape", self.shape]
+
+    @property
+    def _seed_of_statements(self) -> int:
+        return self.seed if self.statement_seed is None else self.statement_seed
+
+    @property
+    def recipe(self) -> list[object]:
+        """The options that name this workload to shellcube-workload or shellcube-drive."""
+        return [*self._table, "--mix", self.mix, "--statement-seed", self._seed_of_statements]
+
+    def for_warming_up(self) -> "Dataset":
+        """The same table, with other statements."""
+        return replace(self, statement_seed=self._seed_of_statements ^ (1 << 62))
 
     def _run(self, program: str, *arguments: object) -> str:
-        command = [self.programs / program, "--rows", self.rows, "--seed", self.seed, *arguments]
+        command = [self.programs / program, *arguments]
         return subprocess.check_output([str(word) for word in command], text=True)
+
+    def _write(self, folder: Path | str, *arguments: object) -> str:
+        return self._run("shellcube-generate", *self._table, "--out", folder, *arguments)
 
     @cached_property
     def folder(self) -> Path:
         """Named after a sample of the rows, so that a changed generator never meets old files."""
         with tempfile.TemporaryDirectory() as scratch:
             part = f"1/{self.rows // 500 + 1}"
-            sample = self._run(
-                "shellcube-generate", "--out", scratch, "--format=csv", "--part", part
-            )
+            sample = self._write(scratch, "--format=csv", "--part", part)
             fingerprint = hashlib.sha256(Path(sample.strip()).read_bytes()).hexdigest()[:8]
         folder = self.root.resolve() / f"{self.rows}-{self.seed}-{fingerprint}"
         folder.mkdir(parents=True, exist_ok=True)
@@ -40,7 +63,7 @@ class Dataset:
     def _generate(self, name: str, *arguments: object) -> list[Path]:
         listing = self.folder / f"{name}.txt"
         if not listing.exists():
-            listing.write_text(self._run("shellcube-generate", "--out", self.folder, *arguments))
+            listing.write_text(self._write(self.folder, *arguments))
         return sorted(Path(line) for line in listing.read_text().splitlines())
 
     def history(self) -> list[Path]:
@@ -54,32 +77,29 @@ class Dataset:
         return self.folder / "schema.toml"
 
     @cached_property
-    def workload_file(self) -> Path:
-        path = self.folder / "workload.json"
-        path.write_text(self._run("shellcube-workload"))
-        return path
-
-    @cached_property
     def workload(self) -> dict[str, Any]:
-        return dict(json.loads(self.workload_file.read_text()))
+        text = self._run("shellcube-workload", *self.recipe, "--statements", self.statements)
+        return dict(json.loads(text))
 
     @property
     def classes(self) -> list[str]:
         return list(dict.fromkeys(session["query_class"] for session in self.workload["sessions"]))
 
-    def sample(self, size: int) -> dict[str, Any]:
+    def sample(self, size: int, classes: Sequence[str] | None = None) -> dict[str, Any]:
         """The workload with only `size` statements of each class, each a session of its own."""
         sessions = []
-        for name in self.classes:
-            own = [
-                session for session in self.workload["sessions"] if session["query_class"] == name
-            ]
+        for name in classes or self.classes:
+            own = sessions_of(self.workload, [name])
             statements = [statement for session in own for statement in session["statements"]]
             for statement in random.Random(self.seed).sample(
                 statements, min(size, len(statements))
             ):
                 sessions.append({"query_class": name, "weight": 1, "statements": [statement]})
         return self.workload | {"sessions": sessions}
+
+
+def sessions_of(workload: dict[str, Any], classes: Sequence[str]) -> list[dict[str, Any]]:
+    return [session for session in workload["sessions"] if session["query_class"] in classes]
 
 
 def evict(folder: Path) -> None:

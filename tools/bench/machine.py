@@ -4,8 +4,9 @@ import os
 import subprocess
 import sys
 import threading
+from collections import defaultdict
 from collections.abc import Callable, Iterator, Mapping
-from contextlib import ExitStack, contextmanager
+from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 
 HOLDERS = 32
@@ -44,6 +45,22 @@ def busy_seconds() -> float:
     ticks = Path("/proc/stat").read_text().split()[1:8]
     user, nice, system, _idle, _waiting, interrupts, soft_interrupts = map(int, ticks)
     return (user + nice + system + interrupts + soft_interrupts) / os.sysconf("SC_CLK_TCK")
+
+
+def cpu_seconds(pids: Mapping[str, int]) -> dict[str, float]:
+    """What each process has used, together with its living and ended descendants."""
+    ticks: dict[int, int] = {}
+    children = defaultdict(list)
+    for path in Path("/proc").glob("[0-9]*/stat"):
+        with suppress(FileNotFoundError, ProcessLookupError):
+            fields = path.read_bytes().rpartition(b")")[2].split()
+            ticks[int(path.parent.name)] = sum(map(int, fields[11:15]))
+            children[int(fields[1])].append(int(path.parent.name))
+
+    def total(pid: int) -> int:
+        return ticks[pid] + sum(map(total, children[pid]))
+
+    return {name: total(pid) / os.sysconf("SC_CLK_TCK") for name, pid in pids.items()}
 
 
 @contextmanager

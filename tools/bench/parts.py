@@ -14,18 +14,20 @@ from pathlib import Path
 from typing import Any
 
 from bench.answers import difference
+from bench.dataset import sessions_of
 from bench.peers import open_duckdb, sql_list
 from bench.system import Observed
 
 
 def script(workload: dict[str, Any], size: int) -> str:
-    """Asks `size` statements of the mixed workload, popular ones more likely."""
-    sessions = [one for one in workload["sessions"] if one["query_class"] in workload["mixed"]]
+    """Asks `size` statements of the mix, popular ones more likely."""
+    sessions = sessions_of(workload, workload["mixed"])
     chooser = random.Random(0)
     ranked = sorted(
         (chooser.expovariate(session["weight"]), number)
         for session in sessions
         for number in session["statements"]
+        if workload["statements"][number]["partial"]
     )
     lines = ["CREATE VIEW visits AS FROM read_parquet('facts/*.parquet');"]
     lines.append("SET parquet_metadata_cache = true;")

@@ -7,21 +7,26 @@ import time
 from collections import defaultdict, deque
 from collections.abc import Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
-from itertools import accumulate
+from itertools import accumulate, islice
 from typing import Any
 
 import duckdb
 
+from bench.dataset import sessions_of
 from bench.peers import Peer
 
 Figures = dict[str, dict[str, float]]  # By class and "all", as in shellcube-drive's summary.
 
 
-def _client(sessions: list[dict[str, Any]], seed: int) -> Iterator[tuple[str, int]]:
+def _at_random(sessions: list[dict[str, Any]], seed: int) -> Iterator[dict[str, Any]]:
     chooser = random.Random(seed)
     weights = list(accumulate(session["weight"] for session in sessions))
     while True:
-        (session,) = chooser.choices(sessions, cum_weights=weights)
+        yield chooser.choices(sessions, cum_weights=weights)[0]
+
+
+def _client(sessions: Iterator[dict[str, Any]]) -> Iterator[tuple[str, int]]:
+    for session in sessions:
         for statement in session["statements"]:
             yield session["query_class"], statement
 
@@ -41,7 +46,7 @@ def run(
     classes: Sequence[str],
     clients: int,
     warm_up_s: float,
-    duration_s: float,
+    duration_s: float | None,
     at_once: int | None = None,
 ) -> Figures:
     """Latency includes the wait in the queue, for statements that end after the warm-up.
@@ -49,8 +54,10 @@ def run(
     A statement that runs across either end of the period counts in proportion, so that short
     periods give a fair throughput. Those still queued at the end are dropped, in the peer's favour.
     One that runs out of memory counts as failed, and its client goes on.
+
+    With no duration, each session runs once, and the period ends when the queue first runs dry.
     """
-    sessions = [session for session in workload["sessions"] if session["query_class"] in classes]
+    sessions = sessions_of(workload, classes)
     setup = [step for name in classes for step in workload["setup"].get(name, [])]
     concurrency = min(clients, at_once or peer.concurrency)
     waiting: deque[tuple[Iterator[tuple[str, int]], float]] = deque()
@@ -60,11 +67,12 @@ def run(
 
     def begin() -> None:
         now = time.monotonic()
-        period.extend([now + warm_up_s, now + warm_up_s + duration_s])
+        period.extend([now + warm_up_s, now + warm_up_s + (duration_s or math.inf)])
+        in_turn = iter(sessions)
         for number in range(clients):
-            client = _client(sessions, number)
-            for _ in range(number % 7):  # Clients start at different points of their sessions.
-                next(client)
+            client = _client(_at_random(sessions, number) if duration_s else in_turn)
+            if duration_s:  # Clients start at different points of their sessions.
+                client = islice(client, number % 7, None)
             waiting.append((client, now))
 
     ready = threading.Barrier(concurrency, action=begin, timeout=120)
@@ -74,9 +82,15 @@ def run(
             for step in setup:
                 execute(step)
             ready.wait()
-            while (started := time.monotonic()) < period[1]:
-                client, due = waiting.popleft()
-                name, statement = next(client)
+            while (started := time.monotonic()) < period[1] or not duration_s:
+                try:
+                    client, due = waiting.popleft()
+                except IndexError:
+                    period[1] = min(period[1], time.monotonic())
+                    return
+                if (asked := next(client, None)) is None:
+                    continue
+                name, statement = asked
                 try:
                     execute(workload["statements"][statement])
                     finished.append((name, due, started, time.monotonic()))
@@ -94,9 +108,11 @@ def run(
         if done > period[0]:
             for key in "all", name:
                 latencies[key].append(done - due)
-                answered[key] += (min(done, period[1]) - max(started, period[0])) / (done - started)
+                within_s = max(0, min(done, period[1]) - max(started, period[0]))
+                answered[key] += within_s / (done - started)
     figures = {
-        key: _describe(latencies[key], answered[key], duration_s) for key in ("all", *latencies)
+        key: _describe(latencies[key], answered[key], period[1] - period[0])
+        for key in ("all", *latencies)
     }
     figures["all"]["failed"] = len(failed)
     return figures

@@ -88,6 +88,7 @@ class DuckDb:
     def __init__(self, folder: Path) -> None:
         self.path = folder / "visits.duckdb"
         self.database = open_duckdb(self.path)
+        self.answers: dict[str, Any] = {}  # Arrow tables, so that checking need not ask again.
 
     def version(self) -> str:
         return str(duckdb.__version__)
@@ -119,7 +120,12 @@ class DuckDb:
     @contextmanager
     def connect(self, concurrency: int) -> Iterator[Execute]:
         with self.database.cursor() as cursor:
-            yield lambda statement: cursor.execute(duckdb_sql(statement)).to_arrow_table()
+
+            def execute(statement: dict[str, Any]) -> None:
+                sql = duckdb_sql(statement)
+                self.answers[sql] = cursor.execute(sql).to_arrow_table()
+
+            yield execute
 
     def close(self) -> None:
         self.database.close()

@@ -4,7 +4,12 @@ import math
 from collections.abc import Iterable
 
 WIDTH, HEIGHT, MARGIN = 720, 440, 64
-COLOURS = {"shellcube": "#0072b2", "duckdb": "#e69f00", "clickhouse": "#cc79a7"}
+COLOURS = {
+    "shellcube": "#0072b2",
+    "baseline": "#56b4e9",
+    "duckdb": "#e69f00",
+    "clickhouse": "#cc79a7",
+}
 
 
 class _Axis:
@@ -24,6 +29,8 @@ def _text(x: int, y: int, words: str, anchor: str = "middle", colour: str = "#33
 
 
 def latency_against_load(sweeps: dict[str, list[dict[str, float]]]) -> str:
+    # A p99 that fell on a failure has no place on the axis.
+    sweeps = {name: [one for one in sweep if one.get("p99_ms")] for name, sweep in sweeps.items()}
     points = [point for sweep in sweeps.values() for point in sweep]
     x = _Axis((point["per_second"] for point in points), MARGIN, WIDTH - MARGIN)
     y = _Axis(

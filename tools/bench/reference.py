@@ -15,6 +15,7 @@ from bench.peers import DuckDb, duckdb_sql, open_duckdb, sql_list
 from bench.system import Observed
 
 SHOWN_FAULTS = 5
+ASKED_AT_ONCE = 8  # Each uses every core, and the widest need 250 bytes for each fact.
 
 
 def _ask(
@@ -25,11 +26,11 @@ def _ask(
             for steps in workload["setup"].values():
                 for step in steps:
                     cursor.execute(duckdb_sql(step))
-            share = questions[first :: DuckDb.concurrency]
+            share = questions[first::ASKED_AT_ONCE]
             return {sql: list(cursor.execute(sql).fetchall()) for sql in share}
 
-    with ThreadPoolExecutor(DuckDb.concurrency) as pool:
-        shares = pool.map(ask_share, range(DuckDb.concurrency))
+    with ThreadPoolExecutor(ASKED_AT_ONCE) as pool:
+        shares = pool.map(ask_share, range(ASKED_AT_ONCE))
         return {sql: rows for share in shares for sql, rows in share.items()}
 
 
@@ -40,13 +41,20 @@ def _expected(
     inputs = repr((files, workload["setup"])).encode()
     kept = files[0].parent / f"answers-{hashlib.sha256(inputs).hexdigest()[:12]}.pickle"
     answers: dict[str, list[Row]] = pickle.loads(kept.read_bytes()) if kept.exists() else {}
+    known = len(answers)
+    if loaded:
+        for sql in (questions - answers.keys()) & loaded.answers.keys():
+            columns = (column.to_pylist() for column in loaded.answers[sql].columns)
+            answers[sql] = list(zip(*columns, strict=True))
     if missing := sorted(questions - answers.keys()):
         print(f"asking DuckDB {len(missing)} questions", file=sys.stderr)
         database = loaded.database if loaded else open_duckdb()
         if not loaded:  # The files are read in place, since they need not fit in memory.
             database.execute("SET GLOBAL parquet_metadata_cache = true")
+            database.execute("SET temp_directory = ?", [str(kept.parent / "spilled")])
             database.execute(f"CREATE VIEW visits AS FROM read_parquet({sql_list(files)})")
         answers |= _ask(database, workload, missing)
+    if len(answers) > known:
         kept.write_bytes(pickle.dumps(answers))
     return answers
 
@@ -70,12 +78,12 @@ def check(
         if fault := difference(rows, expected[duckdb_sql(statement)], statement["ordered"]):
             wrong[number, digest] = fault
     faults = [(number, fault) for (number, _), fault in wrong.items()][:SHOWN_FAULTS]
-    for number, fault in faults + list(observed.errors)[:SHOWN_FAULTS]:
-        print(
-            f"statement {number}: {statements[number]['sql']:.600}\n  {fault:.600}", file=sys.stderr
-        )
+    for place, fault in [*faults, *list(observed.errors)[:SHOWN_FAULTS]]:
+        sql = "not in the file" if place is None else statements[place]["sql"]
+        print(f"statement {place}: {sql:.600}\n  {fault:.600}", file=sys.stderr)
     return {
         "checked": observed.times.total(),
+        "unchecked": observed.unchecked,
         "different": len(questions),
         "wrong": sum(observed.times[key] for key in wrong),
         "failed": observed.errors.total(),

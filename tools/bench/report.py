@@ -1,10 +1,16 @@
 """Results as text."""
 
-from collections.abc import Callable, Iterator
+import math
+from collections.abc import Callable, Iterator, Sequence
 from typing import Any
 
 PEERS = ("duckdb", "clickhouse")
-TITLES = {"mixed": "Mixed workload", "alone": "Each class alone", "one_client": "One client"}
+TITLES = {
+    "unrepeated": "The mix, unrepeated",
+    "mixed": "The mix",
+    "alone": "Each class alone",
+    "one_client": "One client",
+}
 HEADINGS = {"per_second": "a sec.", "p50_ms": "p50 ms", "p99_ms": "p99 ms"}
 
 Results = dict[str, Any]
@@ -13,19 +19,26 @@ Results = dict[str, Any]
 def _figure(results: Results, engine: str, *path: str) -> float | None:
     found = results["engines"].get(engine)
     for key in path:
+        if found and found.get(key, 0) is None:
+            return math.inf  # The percentile fell on a failure.
         found = found and found.get(key)
     return found or None
 
 
 def _number(value: float | None) -> str:
-    return "-" if value is None else f"{value:.0f}" if value >= 100 else f"{value:.3g}"
+    if value is None or math.isinf(value):
+        return "miss" if value else "-"
+    return f"{value:.0f}" if value >= 100 else f"{value:.3g}"
 
 
-def gain(results: Results, *path: str) -> float | None:
-    """How many times better Shellcube is than the peer that is better at this figure."""
+def gain(results: Results, *path: str, over: Sequence[str] = PEERS) -> float | None:
+    """How many times better Shellcube is than the one of `over` that is better at this figure."""
     ours = _figure(results, "shellcube", *path)
-    theirs = [figure for peer in PEERS if (figure := _figure(results, peer, *path))]
-    if not ours or not theirs:
+    # A peer never repeats a statement of the hard mix, so its one run serves for both sections.
+    if over == PEERS and path[0] == "unrepeated":
+        path = ("mixed", *path[1:])
+    theirs = [figure for other in over if (figure := _figure(results, other, *path))]
+    if not ours or not theirs or math.inf in (ours, min(theirs)):
         return None
     return ours / max(theirs) if path[-1] == "per_second" else min(theirs) / ours
 
@@ -46,8 +59,8 @@ def tables(results: Results) -> Iterator[str]:
             continue
         figures = list(HEADINGS)[section == "one_client" :]
         headings = "".join(f"{HEADINGS[figure]:>8}" for figure in figures)
-        yield f"{title:<18}" + "".join(name.rjust(len(headings)) for name in (*engines, "gain"))
-        yield " " * 18 + headings * (len(engines) + 1)
+        yield f"{title:<20}" + "".join(name.rjust(len(headings)) for name in (*engines, "gain"))
+        yield " " * 20 + headings * (len(engines) + 1)
         for name in names:
             cells = [
                 _number(_figure(results, engine, section, name, figure))
@@ -55,24 +68,48 @@ def tables(results: Results) -> Iterator[str]:
                 for figure in figures
             ]
             cells += [_times(gain(results, section, name, figure)) for figure in figures]
-            yield f"{name:<18}" + "".join(f"{cell:>8}" for cell in cells)
+            yield f"{name:<20}" + "".join(f"{cell:>8}" for cell in cells)
+        yield ""
+    yield from _costs(results)
+
+
+def _headings(results: Results, title: str) -> str:
+    names = [*results["engines"], "x peer", "x baseline"]
+    return f"{title:<20}" + "".join(f"{name:>11}" for name in names)
+
+
+def _line(results: Results, label: str, scale: float, *path: str) -> str:
+    values = [_figure(results, engine, *path) for engine in results["engines"]]
+    cells = [_number(value and value * scale) for value in values]
+    cells += [_times(gain(results, *path, over=over)) for over in (PEERS, ["baseline"])]
+    return f"{label:<20}" + "".join(f"{cell:>11}" for cell in cells)
+
+
+def _costs(results: Results) -> Iterator[str]:
+    for figure, title in ("cpu_ns", "CPU ns a fact"), ("node_cpu_ns", "The nodes' part"):
+        if not (names := _classes(results, "cost")):
+            return
+        yield _headings(results, title)
+        for name in names:
+            failures = [
+                f"  {engine} failed {cost['failed']} of {cost['count']}"
+                for engine, sections in results["engines"].items()
+                if (cost := sections.get("cost", {}).get(name)) and cost["failed"]
+            ]
+            yield _line(results, name, 1, "cost", name, figure) + "".join(failures)
         yield ""
 
 
-def _line(results: Results, label: str, scale: float, bar: str, *path: str) -> str:
-    values = [_figure(results, engine, *path) for engine in results["engines"]]
-    cells = "".join(f"{_number(value and value * scale):>11}" for value in values)
-    return f"{label:<13}{cells}{_times(gain(results, *path)):>7} (aim {bar})"
-
-
 def _speed(figures: dict[str, float]) -> str:
-    return f"{_number(figures['per_second'])}/s, p99 {_number(figures.get('p99_ms'))} ms"
+    p99_ms = figures.get("p99_ms") or (math.inf if figures["failed"] else None)
+    return f"{_number(figures['per_second'])}/s, p99 {_number(p99_ms)} ms"
 
 
 def _answers(counts: dict[str, int]) -> str:
     return (
         f"{counts['checked']} answers to {counts['different']} statements checked against DuckDB: "
         f"{counts['wrong']} wrong; {counts['failed']} more failed"
+        + (f"; {counts['unchecked']} unrepeated not checked" if counts["unchecked"] else "")
     )
 
 
@@ -99,9 +136,7 @@ def _growth(sizes: Results) -> Iterator[str]:
 
 
 def _tight(results: Results) -> Iterator[str]:
-    yield _line(
-        results, f"in {results['tight_gib']:g} GiB/s", 1, "1x", "tight", "all", "per_second"
-    )
+    yield _line(results, f"in {results['tight_gib']:g} GiB/s", 1, "tight", "all", "per_second")
     for engine, sections in results["engines"].items():
         if not (tight := sections.get("tight")):
             continue
@@ -117,25 +152,34 @@ def _tight(results: Results) -> Iterator[str]:
 
 
 def summary(results: Results) -> Iterator[str]:
-    yield "{rows:,} rows, seed {seed}, {clients} clients, {cores} cores".format(**results)
+    yield (
+        "{rows:,} rows, {shape}, seed {seed}; {mix} mix, statement seed {statement_seed}; "
+        "{clients} clients, {cores} cores"
+    ).format(**results)
     if "growth" in results:
         yield from _growth(results["growth"])
     if not results["engines"]:
         return
-    yield (" " * 13 + "".join(f"{engine:>11}" for engine in results["engines"]) + "   gain")
-    yield _line(results, "mixed/s", 1, "20x", "mixed", "all", "per_second")
-    yield _line(results, "mixed p99 ms", 1, "10x", "mixed", "all", "p99_ms")
-    yield _line(results, "load s", 1, "2x", "load_s")
-    yield _line(results, "one copy MB", 1e-6, "1x", "bytes")
-    if any("cold" in engine for engine in results["engines"].values()):
-        yield _line(results, "cold start/s", 1, "1x", "cold", "all", "per_second")
+    yield _headings(results, "")
+    for section in "mixed", "unrepeated", "cold":
+        if any(section in engine for engine in results["engines"].values()):
+            label = results["mix"] if section == "mixed" else section
+            yield _line(results, f"{label}/s", 1, section, "all", "per_second")
+            yield _line(results, f"{label} p99 ms", 1, section, "all", "p99_ms")
+    yield _line(results, "load s", 1, "load_s")
+    yield _line(results, "one copy MB", 1e-6, "bytes")
+    for name, engine in results["engines"].items():
+        if len(engine.get("rounds", [])) > 1 and "mixed" in engine:
+            yield f"{name}: " + "; ".join(_speed(run["mixed"]["all"]) for run in engine["rounds"])
+        if engine.get("optimize_s"):
+            yield f"{name}: optimized in {_number(engine['optimize_s'])} s"
     if any("tight" in engine for engine in results["engines"].values()):
         yield from _tight(results)
     if "shellcube" not in results["engines"]:
         return
     ours = results["engines"]["shellcube"]
     if "alone" in ours or "one_client" in ours:
-        yield "class: alone/s, gain (aim 5x); one client ms, gain (aim 2x)"
+        yield "class: alone/s, gain; one client ms, gain"
         for name in results["classes"]:
             line = f"{name:<15}"
             for path in ("alone", name, "per_second"), ("one_client", name, "p50_ms"):
@@ -146,6 +190,8 @@ def summary(results: Results) -> Iterator[str]:
         if section in ours:
             yield f"{section}: {_speed(ours[section]['all'])}"
     yield _answers(results["answers"])
+    if "baseline_answers" in results:
+        yield "baseline: " + _answers(results["baseline_answers"])
     if nightly := results.get("nightly"):
         yield f"after 100 nights: {_speed(nightly['nightly']['all'])}"
         yield f"the same at once: {_speed(nightly['at_once']['all'])}"

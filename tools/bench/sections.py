@@ -1,5 +1,6 @@
 """The measurements. Each engine has the machine to itself while it is measured."""
 
+import math
 import os
 import statistics
 import sys
@@ -12,7 +13,7 @@ from pathlib import Path
 from typing import Any
 
 from bench import machine, peer_queue
-from bench.dataset import Dataset
+from bench.dataset import Dataset, sessions_of
 from bench.peer_queue import Figures
 from bench.peers import CORES, Peer
 from bench.reference import check
@@ -20,6 +21,9 @@ from bench.system import Observed, Shellcube, fresh_cluster
 
 ONE_CLIENT_STATEMENTS = 25
 GROWTH_STATEMENTS = 50
+COST_STATEMENTS = 20
+COST_CLIENTS = 4  # Few, so that a peer has the memory for as many groups as facts.
+LEAST_COST_S = 3  # Of CPU. The kernel counts it in hundredths of a second for each process.
 NIGHTS = 100
 SWEEP_SHARES = (0.1, 0.3, 0.5, 0.7, 0.8, 0.9, 0.95)
 
@@ -28,11 +32,13 @@ Results = dict[str, Any]
 
 @dataclass(frozen=True)
 class Settings:
+    programs: Path  # The build that is measured.
     data: Dataset
     sections: list[str]
     classes: list[str]
     clients: int
     duration_s: float
+    warm_up_s: float
     tight_bytes: int
 
 
@@ -40,18 +46,56 @@ def _announce(engine: str, step: str) -> None:
     print(f"{time.strftime('%T')} {engine}: {step}", file=sys.stderr, flush=True)
 
 
-def _drive(cluster: Shellcube, settings: Settings, share: float, *arguments: object) -> Figures:
+def _timing(settings: Settings, share: float) -> list[object]:
     duration_s = settings.duration_s * share
-    timing = ["--warm-up", duration_s / 5, "--duration", duration_s]
-    return cluster.drive(settings.data.workload, "--clients", settings.clients, *timing, *arguments)
+    return ["--clients", settings.clients, "--warm-up", duration_s / 5, "--duration", duration_s]
+
+
+def _drive(cluster: Shellcube, settings: Settings, share: float, *arguments: object) -> Figures:
+    return cluster.drive(settings.data.workload, *_timing(settings, share), *arguments)
 
 
 def _one_client_workload(settings: Settings) -> dict[str, Any]:
-    workload = settings.data.sample(ONE_CLIENT_STATEMENTS)
-    chosen = [
-        session for session in workload["sessions"] if session["query_class"] in settings.classes
-    ]
-    return workload | {"sessions": chosen}
+    return settings.data.sample(ONE_CLIENT_STATEMENTS, settings.classes)
+
+
+def _warm_up(cluster: Shellcube, settings: Settings) -> float | None:
+    """Lets the cluster learn from other statements of the mix. Gives the seconds to optimize."""
+    other = settings.data.for_warming_up()
+    unobserved = Shellcube(cluster.programs, cluster.folder, Observed(), cluster.tools)
+    timing = ["--clients", settings.clients, "--warm-up=0", "--duration", settings.warm_up_s]
+    if settings.data.workload["in_turn"]:
+        unobserved.drive_endless(other, 0, *timing)
+    else:
+        unobserved.drive(other.workload, "--answers=0", *timing)
+    return cluster.optimize()
+
+
+def _class_cost(cluster: Shellcube, data: Dataset, name: str) -> dict[str, float]:
+    """CPU for each fact in the table: of the nodes, and of them and the gateway."""
+    sample, pids = data.sample(COST_STATEMENTS, [name]), cluster.pids()
+
+    def spend(passes: int) -> tuple[dict[str, float], dict[str, float]]:
+        workload = sample | {"sessions": sample["sessions"] * passes}
+        before = machine.cpu_seconds(pids)
+        figures = cluster.drive(workload, "--once", "--clients", COST_CLIENTS, "--class", name)
+        after = machine.cpu_seconds(pids)
+        return figures["all"], {member: after[member] - before[member] for member in pids}
+
+    figures, spent_s = spend(1)
+    if (total_s := sum(spent_s.values())) < LEAST_COST_S:
+        figures, spent_s = spend(math.ceil(LEAST_COST_S / max(total_s, 0.1)))
+    scale = 1e9 / (figures["count"] * data.rows)
+    nodes_s = sum(seconds for member, seconds in spent_s.items() if member.startswith("node"))
+    return figures | {"cpu_ns": scale * sum(spent_s.values()), "node_cpu_ns": scale * nodes_s}
+
+
+def _peer_class_cost(peer: Peer, data: Dataset, name: str) -> dict[str, float]:
+    sample = data.sample(COST_STATEMENTS, [name])
+    before_s = time.process_time()
+    figures = peer_queue.run(peer, sample, [name], COST_CLIENTS, 0, None)["all"]
+    spent_s = time.process_time() - before_s
+    return figures | {"cpu_ns": 1e9 * spent_s / (len(sample["sessions"]) * data.rows)}
 
 
 def _cost(cluster: Shellcube, settings: Settings, workload: dict[str, Any]) -> Results:
@@ -82,7 +126,7 @@ def _cost(cluster: Shellcube, settings: Settings, workload: dict[str, Any]) -> R
 
 def measure_growth(settings: Settings) -> Results:
     """The same statements on a tenth of the rows, and on all of them."""
-    workload = settings.data.sample(GROWTH_STATEMENTS)
+    workload = replace(settings.data, mix="mixed").sample(GROWTH_STATEMENTS)  # It has mini_cube.
     results: Results = {}
     for size, rows in ("tenth", settings.data.rows // 10), ("whole", settings.data.rows):
         data = replace(settings.data, rows=rows)
@@ -90,7 +134,7 @@ def measure_growth(settings: Settings) -> Results:
         os.sync()
         observed = Observed()
         _announce("shellcube", f"growth, at {rows:,} rows")
-        with fresh_cluster(data.programs, data.schema, observed) as cluster:
+        with fresh_cluster(settings.programs, data, observed) as cluster:
             with machine.peak_memory(cluster.pids()) as peaks:
                 found: Results = {"load_s": cluster.load("history", files), "load_peaks": peaks}
             found |= _cost(cluster, settings, workload) | {"bytes": cluster.stored_bytes()}
@@ -145,13 +189,21 @@ def _tight_peer(peer: Peer, settings: Settings) -> Results:
     return best | {"trials": trials}
 
 
-def measure_shellcube(settings: Settings, observed: Observed) -> Results:
+def measure_shellcube(settings: Settings, engine: str, observed: Observed) -> Results:
     data = settings.data
     files = data.history()
     os.sync()  # Otherwise the load's own syncs would wait for the generated files.
-    with fresh_cluster(data.programs, data.schema, observed) as cluster:
-        _announce("shellcube", "load")
+    with fresh_cluster(settings.programs, data, observed) as cluster:
+        _announce(engine, "load")
         results: Results = {"load_s": cluster.load("history", files)}
+        if settings.warm_up_s > 0:
+            _announce(engine, "warm-up")
+            results["optimize_s"] = _warm_up(cluster, settings)
+
+        def unrepeated() -> Figures:
+            sessions = sessions_of(data.workload, data.workload["mixed"])
+            listed = sum(len(session["statements"]) for session in sessions)
+            return cluster.drive_endless(data, listed, *_timing(settings, 1))
 
         def mixed(*arguments: object) -> Figures:
             return _drive(cluster, settings, 1, *arguments)
@@ -187,7 +239,9 @@ def measure_shellcube(settings: Settings, observed: Observed) -> Results:
             return mixed()
 
         steps: dict[str, Callable[[], object]] = {
+            "unrepeated": unrepeated,  # First, while the cluster has seen none of its statements.
             "mixed": mixed,
+            "cost": lambda: {name: _class_cost(cluster, data, name) for name in settings.classes},
             "alone": alone,
             "one_client": one_client,
             "sweep": sweep,
@@ -198,7 +252,7 @@ def measure_shellcube(settings: Settings, observed: Observed) -> Results:
         }
         for section, measure in steps.items():
             if section in settings.sections:
-                _announce("shellcube", section)
+                _announce(engine, section)
                 results[section] = measure()
         results["bytes"] = cluster.stored_bytes()
     return results
@@ -213,12 +267,12 @@ def measure_nightly(settings: Settings) -> Results:
     files: list[Path] = data.history() + [file for night in nights for file in night]
     observed = Observed()
     _announce("shellcube", f"{NIGHTS} nightly batches")
-    with fresh_cluster(data.programs, data.schema, observed) as cluster:
+    with fresh_cluster(settings.programs, data, observed) as cluster:
         cluster.load("history", data.history())
         loads_s = [cluster.load(f"night-{number}", night) for number, night in enumerate(nights, 1)]
         nightly = _drive(cluster, settings, 1)
     _announce("shellcube", "the same rows at once")
-    with fresh_cluster(data.programs, data.schema, observed) as cluster:
+    with fresh_cluster(settings.programs, data, observed) as cluster:
         cluster.load("everything", files)
         at_once = _drive(cluster, settings, 1)
     return {
@@ -249,9 +303,15 @@ def measure_peer(settings: Settings, peer: Peer) -> Results:
         peer.start()
         return peer_queue.run(peer, data.workload, mixed, settings.clients, 0, settings.duration_s)
 
+    def in_turn() -> Figures:
+        other = data.for_warming_up().workload
+        peer_queue.run(peer, other, mixed, settings.clients, 0, settings.duration_s / 2)
+        return peer_queue.run(peer, data.workload, mixed, settings.clients, 0, None)
+
     mixed = data.workload["mixed"]
     steps: dict[str, Callable[[], object]] = {
-        "mixed": lambda: run(mixed, 2),
+        "mixed": in_turn if data.workload["in_turn"] else lambda: run(mixed, 2),
+        "cost": lambda: {name: _peer_class_cost(peer, data, name) for name in settings.classes},
         "alone": lambda: {name: run([name], 0.25)["all"] for name in settings.classes},
         "one_client": lambda: peer_queue.run_once(peer, _one_client_workload(settings)),
         "sweep": lambda: [run(mixed, 0.5, clients)["all"] for clients in (1, 4, 16, 64)],

@@ -2,7 +2,9 @@
 
 import csv
 import json
+import math
 import os
+import re
 import subprocess
 import time
 from collections import Counter
@@ -10,11 +12,11 @@ from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
 from dataclasses import dataclass, field
 from pathlib import Path
-from tempfile import TemporaryDirectory
+from tempfile import NamedTemporaryFile, TemporaryDirectory
 from typing import Any
 
 from bench.answers import Row, from_text
-from bench.dataset import evict
+from bench.dataset import Dataset, evict
 from bench.peer_queue import Figures
 
 NODES = 5
@@ -27,24 +29,34 @@ class Observed:
 
     answers: dict[tuple[int, str], list[Row]] = field(default_factory=dict)
     times: Counter[tuple[int, str]] = field(default_factory=Counter)
-    errors: Counter[tuple[int, str]] = field(default_factory=Counter)
+    errors: Counter[tuple[int | None, str]] = field(default_factory=Counter)
+    unchecked: int = 0
 
-    def add(self, folder: Path) -> None:
-        """Takes in a folder that shellcube-drive wrote."""
+    def add(self, folder: Path, listed: float = math.inf) -> None:
+        """Takes in a folder that shellcube-drive wrote.
+
+        Only the first `listed` statements of an endless run are in the workload's file.
+        """
         with (folder / "answers.jsonl").open() as lines:
             for answer in map(json.loads, lines):
                 key = answer["statement"], answer["digest"]
-                if key not in self.answers:
+                if key[0] < listed and key not in self.answers:
                     self.answers[key] = from_text(answer["types"], answer["rows"])
         with (folder / "log.csv").open(newline="") as lines:
             for run in csv.DictReader(lines):
-                tally = self.errors if run["error"] else self.times
-                tally[int(run["statement"]), run["error"] or run["digest"]] += 1
+                number = int(run["statement"])
+                if run["error"]:
+                    self.errors[number if number < listed else None, run["error"]] += 1
+                elif (number, run["digest"]) in self.answers:
+                    self.times[number, run["digest"]] += 1
+                else:
+                    self.unchecked += 1
 
 
 class Shellcube:
-    def __init__(self, programs: Path, folder: Path, observed: Observed) -> None:
+    def __init__(self, programs: Path, folder: Path, observed: Observed, tools: Path) -> None:
         self.programs = programs
+        self.tools = tools  # Holds shellcube-drive, which may be of another build.
         self.folder = folder
         self.observed = observed
 
@@ -64,6 +76,15 @@ class Shellcube:
         """Gives the seconds until the batch was acknowledged."""
         started = time.monotonic()
         self.command("load", "--table", "visits", "--batch", batch, *files)
+        return time.monotonic() - started
+
+    def optimize(self) -> float | None:
+        """Gives the seconds taken, or None for a build that has no such command."""
+        usage = subprocess.check_output([self.programs / "shellcube", "--help"], text=True)
+        if not re.search(r"^ +optimize ", usage, re.MULTILINE):
+            return None
+        started = time.monotonic()
+        self.command("optimize", "--table", "visits")
         return time.monotonic() - started
 
     def disks(self) -> list[dict[str, Any]]:
@@ -91,34 +112,42 @@ class Shellcube:
         config.write_text(text)
 
     def drive(self, workload: dict[str, Any], *arguments: object) -> Figures:
+        with NamedTemporaryFile("w") as file:
+            json.dump(workload, file)
+            file.flush()
+            return self._drive(math.inf, "--workload", file.name, *arguments)
+
+    def drive_endless(self, data: Dataset, listed: int, *arguments: object) -> Figures:
+        """No statement repeats. The answers to the first `listed` are kept."""
+        return self._drive(listed, *data.recipe, "--answers", listed, *arguments)
+
+    def _drive(self, listed: float, *arguments: object) -> Figures:
         urls = " ".join(gateway["url"] for gateway in self.status()["gateways"])
-        with TemporaryDirectory() as scratch:
-            out = Path(scratch)
-            (out / "workload.json").write_text(json.dumps(workload))
-            words = [self.programs / "shellcube-drive", "--workload", out / "workload.json"]
+        with TemporaryDirectory(dir=self.folder.parent) as out:
+            words = [self.tools / "shellcube-drive", "--out", out, *arguments]
             subprocess.run(
-                [str(word) for word in (*words, "--out", out, *arguments)],
+                [str(word) for word in words],
                 check=True,
                 stdout=subprocess.DEVNULL,
                 env=os.environ | {"SHELLCUBE_URLS": urls},
             )
-            self.observed.add(out)
-            summary = json.loads((out / "summary.json").read_text())
+            self.observed.add(Path(out), listed)
+            summary = json.loads(Path(out, "summary.json").read_text())
         # A period only a few statements long is measured from the first send to the last answer.
         period_ms = (summary["end_us"] - summary["start_us"]) / 1000
-        brief = summary["whole_run"]["all"]["p50_ms"] > period_ms / 5
+        brief = (summary["whole_run"]["all"].get("p50_ms") or 0) > period_ms / 5
         return dict(summary["whole_run" if brief else "classes"])
 
 
 @contextmanager
-def fresh_cluster(programs: Path, schema: Path, observed: Observed) -> Iterator[Shellcube]:
-    """An empty table on a new cluster beside the schema file, so on the same disk as the peers."""
-    with TemporaryDirectory(dir=schema.parent) as scratch:
+def fresh_cluster(programs: Path, data: Dataset, observed: Observed) -> Iterator[Shellcube]:
+    """An empty table on a new cluster beside the generated files, so on the peers' disk."""
+    with TemporaryDirectory(dir=data.folder) as scratch:
         Path(scratch).chmod(0o755)  # PostgreSQL may run as another user.
-        cluster = Shellcube(programs, Path(scratch) / "cluster", observed)
+        cluster = Shellcube(programs, Path(scratch) / "cluster", observed, data.programs)
         try:
             cluster.up()
-            cluster.command("create", schema)
+            cluster.command("create", data.schema)
             yield cluster
         finally:
             cluster.command("down")

@@ -81,15 +81,16 @@ std::uint64_t Digest(const PGresult* rows, bool ordered) {
   return digest;
 }
 
-Answer ToAnswer(const PGresult* rows) {
-  Answer answer;
+nlohmann::json ToJson(const PGresult* rows) {
+  nlohmann::json answer = {{"types", nlohmann::json::array()}, {"rows", nlohmann::json::array()}};
   for (int column = 0; column < PQnfields(rows); ++column) {
-    answer.types.push_back(PQftype(rows, column));
+    answer["types"].push_back(PQftype(rows, column));
   }
   for (int row = 0; row < PQntuples(rows); ++row) {
-    auto& cells = answer.rows.emplace_back(answer.types.size());
+    nlohmann::json& cells = answer["rows"].emplace_back(nlohmann::json::array());
     for (int column = 0; column < PQnfields(rows); ++column) {
-      if (PQgetisnull(rows, row, column) == 0) cells[column] = PQgetvalue(rows, row, column);
+      nlohmann::json& cell = cells.emplace_back();
+      if (PQgetisnull(rows, row, column) == 0) cell = PQgetvalue(rows, row, column);
     }
   }
   return answer;

@@ -4,11 +4,12 @@
 #include <libpq-fe.h>
 
 #include <memory>
+#include <nlohmann/json.hpp>
+#include <optional>
 #include <string>
 #include <vector>
 
 #include "base/error.h"
-#include "drive/outcome.h"
 
 namespace shellcube::drive {
 
@@ -49,6 +50,7 @@ class Client {
 };
 
 std::uint64_t Digest(const PGresult* rows, bool ordered);
-Answer ToAnswer(const PGresult* rows);
+// "types" has the columns' OIDs, and "rows" the cells as text.
+nlohmann::json ToJson(const PGresult* rows);
 
 }  // namespace shellcube::drive

@@ -1,7 +1,6 @@
 // shellcube-drive: runs a workload against gateways, and prints throughput and latency.
 #include <CLI/CLI.hpp>
 #include <format>
-#include <fstream>
 #include <print>
 
 #include "base/file.h"
@@ -10,11 +9,16 @@
 namespace shellcube::drive {
 namespace {
 
+// Enough to check a sample of an endless run, in some hundreds of MB.
+constexpr std::uint64_t kEndlessAnswers = 10'000;
+
 struct Options {
   Plan plan;
+  Reporting reporting;
   std::filesystem::path workload;
-  std::filesystem::path out;
-  std::vector<std::pair<double, double>> windows;
+  workload::Recipe recipe;           // If there is no workload file.
+  std::vector<std::string> classes;  // Empty means the mix.
+  bool once = false;
 };
 
 Result<workload::Workload> ReadWorkload(const std::filesystem::path& path) {
@@ -26,57 +30,21 @@ Result<workload::Workload> ReadWorkload(const std::filesystem::path& path) {
   return json.get<workload::Workload>();
 }
 
-void PrintTable(std::string_view title, const nlohmann::json& classes) {
-  std::println("{:<16}{:>9}{:>7}{:>10}{:>9}{:>9}{:>9}{:>9}", title, "count", "failed", "a second",
-               "p50 ms", "p99", "p99.9", "max");
-  for (const auto& [name, row] : classes.items()) {
-    std::println("{:<16}{:>9}{:>7}{:>10.1f}{:>9.2f}{:>9.2f}{:>9.2f}{:>9.2f}", name,
-                 row.value("count", 0), row.value("failed", 0), row.value("per_second", 0.0),
-                 row.value("p50_ms", 0.0), row.value("p99_ms", 0.0), row.value("p999_ms", 0.0),
-                 row.value("max_ms", 0.0));
+Status Run(Options options) {
+  Reporting& reporting = options.reporting;
+  workload::Workload workload;
+  Sessions sessions;
+  if (options.workload.empty()) {
+    sessions = SC_TRY(EndlessSessions(options.recipe, options.classes));
+    reporting.answers_below = reporting.answers_below.value_or(kEndlessAnswers);
+  } else {
+    workload = SC_TRY(ReadWorkload(options.workload));
+    sessions = SC_TRY(SessionsOf(workload, options.classes, options.once, options.plan.seed));
   }
-}
-
-Status Save(const std::filesystem::path& path, const std::function<void(std::ostream&)>& write) {
-  std::ofstream file(path);
-  write(file);
-  if (!file.flush()) return FailFromErrno("write", path);
-  return {};
-}
-
-Status Run(const Options& options) {
-  const workload::Workload workload = SC_TRY(ReadWorkload(options.workload));
-  if (!options.out.empty()) SC_TRY(MakeFolder(options.out));
-  const Outcome outcome = SC_TRY(Drive(workload, options.plan));
-
-  nlohmann::json summary = {
-      {"start_us", outcome.start_us},
-      {"end_us", outcome.end_us},
-      {"classes", Summarise(workload, outcome.executions, outcome.start_us, outcome.end_us)}};
-  if (!outcome.executions.empty()) {
-    const std::int64_t last_us =
-        std::ranges::max(outcome.executions, {}, &Execution::done_us).done_us;
-    summary["whole_run"] =
-        Summarise(workload, outcome.executions, outcome.executions[0].due_us, last_us + 1);
-  }
+  if (!reporting.out.empty()) SC_TRY(MakeFolder(reporting.out));
+  nlohmann::json summary = SC_TRY(Drive(std::move(sessions), options.plan, reporting));
   PrintTable("class", summary["classes"]);
-  for (const auto& [from_s, to_s] : options.windows) {
-    const std::string name = std::format("{}-{} s", from_s, to_s);
-    summary["windows"][name] =
-        Summarise(workload, outcome.executions, outcome.start_us + std::llround(from_s * 1e6),
-                  outcome.start_us + std::llround(to_s * 1e6));
-    PrintTable(name, summary["windows"][name]);
-  }
-  if (!options.out.empty()) {
-    SC_TRY(Save(options.out / "summary.json", [&](auto& out) { out << summary.dump(1); }));
-    SC_TRY(Save(options.out / "log.csv", [&](auto& out) { WriteLog(out, workload, outcome); }));
-    SC_TRY(Save(options.out / "answers.jsonl", [&](auto& out) { WriteAnswers(out, outcome); }));
-  }
-  const auto failed = std::ranges::find_if(outcome.executions,
-                                           [](const Execution& run) { return !run.error.empty(); });
-  if (failed != outcome.executions.end()) {
-    std::println(stderr, "first failure, in statement {}: {}", failed->statement, failed->error);
-  }
+  for (const auto& [name, classes] : summary["windows"].items()) PrintTable(name, classes);
   return {};
 }
 
@@ -88,27 +56,40 @@ int main(int argc, char** argv) {
   shellcube::drive::Plan& plan = options.plan;
   CLI::App app("Runs a workload through the PostgreSQL protocol.");
   app.option_defaults()->always_capture_default();
-  app.add_option("--workload", options.workload, "A file from shellcube-workload")->required();
+  auto* file = app.add_option("--workload", options.workload, "A file from shellcube-workload");
+  auto* endless = app.add_option_group(
+      "Without a file", "--mix hard makes new statements for as long as the run lasts");
+  AddRecipeOptions(*endless, options.recipe);
   app.add_option("--url", plan.urls, "Gateways' URLs, parted by spaces")
       ->envname("SHELLCUBE_URLS")
       ->delimiter(' ')
       ->required();
-  app.add_option("--class", plan.classes, "Classes to run; the mixed workload if absent")
-      ->delimiter(',');
+  app.add_option("--class", options.classes, "Classes to run; the mix if absent")->delimiter(',');
   app.add_option("--clients", plan.clients)->check(CLI::PositiveNumber);
   app.add_option("--threads", plan.threads)->check(CLI::PositiveNumber);
   app.add_option("--warm-up", plan.warm_up_s, "Seconds that are logged but not summarised");
   app.add_option("--duration", plan.duration_s, "Seconds")->check(CLI::PositiveNumber);
   app.add_option("--patience", plan.patience_s, "Seconds to wait for answers after the end");
   auto* rate = app.add_option("--rate", plan.rate, "Arrivals a second; a closed loop if 0");
-  app.add_flag("--once", plan.once, "Run each statement once")->excludes(rate);
+  app.add_flag("--once", options.once, "Run each statement once")->excludes(rate)->needs(file);
   app.add_flag("--cache", plan.cache, "Leave the result cache on");
   app.add_flag("--epochs", plan.epochs, "Log the epoch of each answer");
-  app.add_option("--seed", plan.seed, "For the order of sessions and the times of arrivals");
-  app.add_option("--window", options.windows, "Also summarise FROM:TO, in seconds after warm-up")
+  app.add_option("--window", options.reporting.windows,
+                 "Also summarise FROM:TO, in seconds after warm-up")
       ->delimiter(':');
-  app.add_option("--out", options.out, "A folder for summary.json, log.csv and answers.jsonl");
+  app.add_option("--interval", options.reporting.interval_s, "Seconds between running reports")
+      ->check(CLI::Range(0.01, 1e6));
+  app.add_option("--answers", options.reporting.answers_below,
+                 "Keep the rows of this many first statements; all of a file's, or 10000");
+  app.add_option("--out", options.reporting.out,
+                 "A folder for summary.json, intervals.csv, log.csv and answers.jsonl");
+  for (const char* name : {"--mix", "--rows", "--shape", "--statement-seed"}) {
+    endless->get_option(name)->excludes(file);
+  }
+  endless->get_option("--seed")->description(
+      "The table's. With or without a file, it also sets the order of sessions and arrivals");
   CLI11_PARSE(app, argc, argv);
+  plan.seed = options.recipe.history.seed;
 
   const shellcube::Status done = shellcube::drive::Run(options);
   if (!done) std::println(stderr, "shellcube-drive: {}", done.error().Text());
