@@ -2,7 +2,6 @@
 
 #include <absl/strings/escaping.h>
 #include <absl/strings/str_replace.h>
-#include <arrow/util/decimal.h>
 #include <arrow/util/float16.h>
 #include <arrow/util/utf8.h>
 
@@ -54,18 +53,32 @@ std::string RenderDay(std::int64_t day) {
   return std::format("{}", std::chrono::sys_days(std::chrono::days(day)));
 }
 
-std::string RenderTimestamp(std::string_view cell, int scale) {
-  constexpr std::int64_t kJulianDayOf1970 = 2'440'588;
-  const auto per_second = static_cast<std::int64_t>(std::pow(10, scale));
+std::int64_t TicksPerSecond(const CellType& type) {
+  return static_cast<std::int64_t>(std::pow(10, type.scale));
+}
+
+std::string RenderDecimal(Int128 value, int scale) {
+  const auto bits = static_cast<unsigned __int128>(value);
+  std::string digits = std::format("{:0{}}", value < 0 ? -bits : bits, scale + 1);
+  if (scale > 0) digits.insert(digits.size() - scale, ".");
+  return value < 0 ? "-" + digits : digits;
+}
+
+std::string RenderUuid(std::string_view cell) {
+  std::string text = absl::BytesToHexString(cell);
+  for (const std::size_t dash : {8, 13, 18, 23}) text.insert(std::min(dash, text.size()), "-");
+  return text;
+}
+
+std::string RenderTimestamp(std::string_view cell, const CellType& type) {
+  const std::int64_t per_second = TicksPerSecond(type);
   const std::int64_t per_day = 86'400 * per_second;
-  const auto ticks = Load<std::int64_t>(cell);
-  const std::int64_t in_day = ((ticks % per_day) + per_day) % per_day;
-  std::int64_t day = (ticks / per_day) - (ticks % per_day < 0 ? 1 : 0);
-  if (cell.size() == 12) day += Load<std::int32_t>(cell.substr(8)) - kJulianDayOf1970;
+  const std::int64_t in_day = ((Load<std::int64_t>(cell) % per_day) + per_day) % per_day;
+  const std::int64_t day = DayOf(cell, type);
   if (in_day == 0) return RenderDay(day);
   std::string text =
       std::format("{} {:%T}", RenderDay(day), std::chrono::seconds(in_day / per_second));
-  if (in_day % per_second != 0) text += std::format(".{:0{}}", in_day % per_second, scale);
+  if (in_day % per_second != 0) text += std::format(".{:0{}}", in_day % per_second, type.scale);
   return text;
 }
 
@@ -76,24 +89,31 @@ bool IsUtf8(std::string_view text) {
   return kReady && arrow::util::ValidateUTF8(text);
 }
 
+std::int64_t DayOf(std::string_view cell, const CellType& type) {
+  constexpr std::int64_t kJulianDayOf1970 = 2'440'588;
+  if (type.kind == CellType::kDate) return Load<std::int32_t>(cell);
+  const std::int64_t per_day = 86'400 * TicksPerSecond(type);
+  const auto ticks = Load<std::int64_t>(cell);
+  const std::int64_t day = (ticks / per_day) - (ticks % per_day < 0 ? 1 : 0);
+  return cell.size() == 12 ? day + Load<std::int32_t>(cell.substr(8)) - kJulianDayOf1970 : day;
+}
+
 std::string Render(std::string_view cell, const CellType& type) {
   switch (type.kind) {
     case CellType::kBoolean:
       return cell.front() != 0 ? "true" : "false";
     case CellType::kSigned:
     case CellType::kUnsigned:
-    case CellType::kBigEndianDecimal: {
-      const Int128 value = IntegerOf(cell, type.kind);
-      return arrow::Decimal128(static_cast<std::int64_t>(value >> 64),
-                               static_cast<std::uint64_t>(value))
-          .ToString(type.scale);
-    }
+    case CellType::kBigEndianDecimal:
+      return RenderDecimal(IntegerOf(cell, type.kind), type.scale);
     case CellType::kFloat:
       return RenderFloat(cell);
     case CellType::kDate:
       return RenderDay(Load<std::int32_t>(cell));
     case CellType::kTimestamp:
-      return RenderTimestamp(cell, type.scale);
+      return RenderTimestamp(cell, type);
+    case CellType::kUuid:
+      return RenderUuid(cell);
     default:
       return std::string(cell);
   }

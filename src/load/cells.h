@@ -22,7 +22,8 @@ struct CellType {
     kFloat,
     kDate,
     kTimestamp,  // In units of 10^-scale seconds since 1970, or Parquet's 96-bit form.
-    kOther,      // Such as a time of day. Only its NULLs can be loaded.
+    kUuid,
+    kOther,  // Such as a time of day. Only its NULLs can be loaded.
   };
   Kind kind = kText;
   int scale = 0;
@@ -33,13 +34,23 @@ struct CellType {
 struct Cells {
   static constexpr std::uint32_t kNull = 0;
 
+  // An entry that may not mean what it seems to. A row that uses it refuses the batch.
+  struct Doubt {
+    std::uint32_t code = 0;
+    Problem problem;
+  };
+
   std::vector<std::uint32_t> codes;              // Into `entries`, for each row.
   std::vector<std::string_view> entries = {{}};  // They may be unused or repeated.
   std::shared_ptr<const void> owner;             // Of the entries' bytes.
+  std::vector<Doubt> doubts;
 };
 
 // The cell as a CSV file would have it.
 std::string Render(std::string_view cell, const CellType& type);
+
+// Days since 1970. Requires: the cell is a date or a timestamp.
+std::int64_t DayOf(std::string_view cell, const CellType& type);
 
 // Requires: the column isn't text.
 Parsed<Value> Convert(std::string_view cell, const CellType& type, const pb::ColumnSchema& column);

@@ -37,11 +37,15 @@ Status ReadFacts(const pb::TableSchema& schema, const Sources& sources, const Re
                  const std::function<Status(fragment::Facts)>& sink) {
   const std::vector<ColumnPositions> positions = SC_TRY(MatchAll(schema, sources));
   std::size_t pieces = 0;
-  for (const auto& source : sources) pieces += source->estimated_pieces;
+  for (const auto& source : sources) {
+    pieces += source->estimated_pieces;
+    for (const std::string& note : source->notes) progress.notes.Add(note);
+  }
   std::atomic<std::size_t> started = 0;
   return ForEachPiece(sources, [&](std::size_t file, std::unique_ptr<Piece> piece) -> Status {
-    Converted converted = SC_TRY(ConvertPiece(schema, *sources[file], positions[file], *piece,
-                                              rules, labels, ShareOf(started++, pieces)));
+    Converted converted =
+        SC_TRY(ConvertPiece(schema, *sources[file], positions[file], *piece, rules, labels,
+                            progress.notes, ShareOf(started++, pieces)));
     const std::uint64_t bytes = piece->bytes();
     const std::size_t rows = converted.facts.rows;
     piece.reset();
@@ -49,7 +53,6 @@ Status ReadFacts(const pb::TableSchema& schema, const Sources& sources, const Re
     progress.bytes += bytes;
     progress.rows += rows;
     progress.skipped_rows += converted.skipped_rows;
-    if (converted.has_padded_labels) progress.has_padded_labels = true;
     return {};
   });
 }
@@ -59,11 +62,13 @@ Result<fragment::Facts> SampleFacts(const pb::TableSchema& schema, const Sources
   const std::vector<ColumnPositions> positions = SC_TRY(MatchAll(schema, sources));
   const std::vector<FilePiece> pieces = SC_TRY(SamplePieces(sources, rows));
   LabelBook labels(schema, {});
+  Notes unheard;
   std::vector<fragment::Facts> parts(pieces.size());
   SC_TRY(ParallelFor(pieces.size(), CoreCount(), [&](std::size_t i) -> Status {
     const auto& [file, piece] = pieces[i];
-    parts[i] =
-        SC_TRY(ConvertPiece(schema, *sources[file], positions[file], *piece, {}, labels)).facts;
+    parts[i] = SC_TRY(ConvertPiece(schema, *sources[file], positions[file], *piece,
+                                   {.keeps_marks = true}, labels, unheard))
+                   .facts;
     return {};
   }));
   std::erase_if(parts, [](const fragment::Facts& part) { return part.rows == 0; });

@@ -10,6 +10,7 @@
 #include "base/bytes.h"
 #include "fragment/facts.h"
 #include "load/label_book.h"
+#include "load/notes.h"
 #include "load/source.h"
 
 namespace shellcube::load {
@@ -22,6 +23,7 @@ struct ReadRules {
   std::uint32_t batch = 0;                      // The number that each fact carries.
   absl::flat_hash_set<std::int64_t> withdrawn;  // Entities that refuse the batch,
   bool skip_withdrawn = false;                  // unless their rows are to be left out.
+  bool keeps_marks = false;                     // Takes NA for a label, as a sample may.
 };
 
 // Any thread may read it while files are being read.
@@ -29,7 +31,7 @@ struct ReadProgress {
   std::atomic<std::uint64_t> bytes = 0;
   std::atomic<std::uint64_t> rows = 0;
   std::atomic<std::uint64_t> skipped_rows = 0;
-  std::atomic<bool> has_padded_labels = false;  // New ones, in CSV, with a space at an end.
+  Notes notes;
 };
 
 // Refuses a file that lacks one of the table's columns, or has another.

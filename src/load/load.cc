@@ -10,6 +10,7 @@
 #include "load/commit/stored.h"
 #include "load/commit/turns.h"
 #include "load/commit/writer.h"
+#include "load/file_list.h"
 
 namespace shellcube::load {
 namespace {
@@ -28,7 +29,7 @@ Result<Loaded> UnlessRepeat(const Session& session, const LoadRequest& request,
                             LoadProgress& progress,
                             const std::function<Result<pb::Batch>(Part&, const pb::Table&)>& work) {
   SC_TRY(CheckBatchName(request.batch));
-  std::vector<std::filesystem::path> files = SC_TRY(ListFiles(request.paths));
+  std::vector<std::filesystem::path> files = SC_TRY(ListFiles(request.paths, progress.notes));
   std::this_thread::sleep_for(DelayToStart(request.part, request.parts));
   const pb::Table table = SC_TRY(session.FindTable(request.table));
   const std::jthread watch =

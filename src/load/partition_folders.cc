@@ -6,13 +6,26 @@
 #include <ranges>
 
 #include "load/column_names.h"
+#include "load/missing.h"
 
 namespace shellcube::load {
 namespace {
 
-using Constants = std::vector<std::optional<std::string>>;
+struct Constant {
+  std::optional<std::string> value;
+  bool may_be_null = false;
+};
 
-constexpr std::string_view kNullFolders[] = {"", "__HIVE_DEFAULT_PARTITION__", "NULL"};
+using Constants = std::vector<Constant>;
+
+// DuckDB has named the folder of NULLs "NULL", which for pyarrow and Spark is a label's.
+Constant ConstantOf(std::string_view written, const ReadOptions& options) {
+  std::string value = arrow::util::UriUnescape(written);
+  if (value == "__HIVE_DEFAULT_PARTITION__" || std::ranges::contains(options.nulls, value))
+    return {};
+  const bool may_be_null = value == "NULL" && !std::ranges::contains(options.labels, value);
+  return {.value = std::move(value), .may_be_null = may_be_null};
+}
 
 class PartitionPiece : public Piece {
  public:
@@ -24,7 +37,9 @@ class PartitionPiece : public Piece {
   Result<Cells> Read(std::size_t column, bool repeats) override {
     if (column < own_columns_) return own_->Read(column, repeats);
     Cells cells;
-    if (const auto& value = constants_[column - own_columns_]) cells.entries.emplace_back(*value);
+    const auto& [value, may_be_null] = constants_[column - own_columns_];
+    if (value) cells.entries.emplace_back(*value);
+    if (may_be_null) cells.doubts.push_back({.code = 1, .problem = kNullOrLabel});
     cells.codes.assign(rows_, cells.entries.size() - 1);
     return cells;
   }
@@ -87,9 +102,7 @@ std::unique_ptr<Source> WithPartitionColumns(std::unique_ptr<Source> file,
     }
     columns.push_back({.name = name, .is_spelled = true});
     columns.back().type.spelling.date_order = options.spelling.date_order;
-    const std::string value = folder.substr(equals + 1);
-    auto& constant = constants.emplace_back();
-    if (!std::ranges::contains(kNullFolders, value)) constant = arrow::util::UriUnescape(value);
+    constants.push_back(ConstantOf(folder.substr(equals + 1), options));
   }
   if (constants.empty()) return file;
   return std::make_unique<PartitionSource>(std::move(file), std::move(columns),

@@ -10,6 +10,7 @@
 
 #include "base/parallel.h"
 #include "load/members.h"
+#include "load/missing.h"
 #include "schema/labels.h"
 #include "schema/schema.h"
 
@@ -32,14 +33,21 @@ Column Gather(const Column& from, Positions&& positions) {
 class PieceConverter {
  public:
   PieceConverter(const pb::TableSchema& schema, const Source& source,
-                 const ColumnPositions& positions, Piece& piece, LabelBook& labels)
-      : schema_(schema), source_(source), positions_(positions), piece_(piece), labels_(labels) {}
+                 const ColumnPositions& positions, Piece& piece, const ReadRules& rules,
+                 LabelBook& labels, Notes& notes)
+      : schema_(schema),
+        source_(source),
+        positions_(positions),
+        piece_(piece),
+        rules_(rules),
+        labels_(labels),
+        notes_(notes) {}
 
-  Result<Converted> Run(const ReadRules& rules, Share share) {
+  Result<Converted> Run(Share share) {
     facts_.rows = SC_TRY(piece_.Open());
     if (facts_.rows == 0) return Converted();
     SC_TRY(CheckUnnamedColumns());
-    Column entities = schema_.has_entity() ? SC_TRY(ReadEntities(rules)) : Column();
+    Column entities = schema_.has_entity() ? SC_TRY(ReadEntities()) : Column();
     facts_.dimensions.resize(schema_.dimensions_size());
     SC_TRY(ParallelFor(facts_.dimensions.size(), share.threads, [&](std::size_t step) -> Status {
       const std::size_t i = (step + (5 * share.turn)) % facts_.dimensions.size();
@@ -56,11 +64,9 @@ class PieceConverter {
     if (schema_.has_entity()) SC_TRY(KeepRowsWith(entities));
     facts_.measures.push_back(
         {.id = kBatchColumn,
-         .column = {.values = std::vector<std::int64_t>(facts_.rows, rules.batch),
+         .column = {.values = std::vector<std::int64_t>(facts_.rows, rules_.batch),
                     .nulls = std::vector<std::uint8_t>(facts_.rows)}});
-    return Converted{.facts = std::move(facts_),
-                     .skipped_rows = skipped_.size(),
-                     .has_padded_labels = has_padded_labels_};
+    return Converted{.facts = std::move(facts_), .skipped_rows = skipped_.size()};
   }
 
  private:
@@ -121,6 +127,13 @@ class PieceConverter {
                     {.what = "has a Parquet type that can't be loaded",
                      .remedy = "Export it as text, a number or a date."});
     }
+    for (const auto& [code, problem] : cells.doubts) {
+      const bool is_settled =
+          IsNullOrLabel(problem) && (column.type() != pb::TYPE_TEXT || rules_.keeps_marks);
+      if (values.nulls[code] == 0 && !is_settled) {
+        return Refuse(column, cells, code, problem);
+      }
+    }
     SC_TRY(column.type() == pb::TYPE_TEXT ? NumberLabels(column, cells, used, values)
                                           : ConvertEntries(column, cells, used, values));
     return values;
@@ -130,13 +143,22 @@ class PieceConverter {
     return Gather(SC_TRY(ValuesByCode(column, cells, cells.codes)), cells.codes);
   }
 
+  // Whether the cell marks a missing value. If so, the user hears how it is read.
+  bool NoteMark(const pb::ColumnSchema& column, std::string_view cell) {
+    if (MissingMarkOf(cell) == MissingMark::kNone) return false;
+    notes_.Add(std::format("In {}, {}", column.name(), MarkRemark(cell, column.type())));
+    return true;
+  }
+
   Status ConvertEntries(const pb::ColumnSchema& column, const Cells& cells,
                         std::span<const std::uint32_t> used, Column& values) {
     const CellType& type = TypeOf(column);
     const bool is_level = labels_.Has(column.id()) && ColumnId{column.id()} != kEntityColumn;
+    const bool is_spelled = source_.columns[positions_[column.id()]].is_spelled;
     std::vector<std::int64_t> distinct;
     for (const std::uint32_t code : used) {
-      const Parsed<Value> value = Convert(cells.entries[code], type, column);
+      Parsed<Value> value = Convert(cells.entries[code], type, column);
+      if (is_spelled && NoteMark(column, cells.entries[code]) && !value) value = Value();
       if (!value) return Refuse(column, cells, code, value.error());
       values.values[code] = value->value_or(0);
       values.nulls[code] = value->has_value() ? 0 : 1;
@@ -158,16 +180,22 @@ class PieceConverter {
 
     const LabelBook::Numbers known = labels_.Find(column.id(), labels);
     pb::ColumnDelta unknown;
+    bool has_padding = false;
     for (std::size_t i = 0; i < used.size(); ++i) {
       values.values[used[i]] = known[i];
       if (known[i] != LabelBook::kUnknown) continue;
       if (const auto checked = CheckLabel(labels[i]); !checked) {
         return Refuse(column, cells, used[i], checked.error());
       }
-      if (source_.is_csv && (labels[i].starts_with(' ') || labels[i].ends_with(' ')))
-        has_padded_labels_ = true;
+      if (source_.is_csv && MissingMarkOf(labels[i]) == MissingMark::kLikelyLabel) {
+        NoteMark(column, labels[i]);
+      }
+      has_padding |= source_.is_csv && (labels[i].starts_with(' ') || labels[i].ends_with(' '));
       values.values[used[i]] = ~std::int64_t{unknown.labels().lengths_size()};
       schema::AddLabel(*unknown.mutable_labels(), labels[i]);
+    }
+    if (has_padding) {
+      notes_.Add("Some text begins or ends with a space, which is kept; --trim drops such spaces.");
     }
     if (!unknown.has_labels()) return {};
     unknown.set_id(column.id());
@@ -225,21 +253,21 @@ class PieceConverter {
            });
   }
 
-  [[nodiscard]] bool IsWithdrawn(std::string_view cell, const ReadRules& rules) const {
+  [[nodiscard]] bool IsWithdrawn(std::string_view cell) const {
     const pb::ColumnSchema& entity = schema_.entity();
     const Parsed<Value> key = entity.type() == pb::TYPE_TEXT
                                   ? WithdrawalKey(Render(cell, TypeOf(entity)))
                                   : Convert(cell, TypeOf(entity), entity);
-    return key && *key && rules.withdrawn.contains(key->value_or(0));
+    return key && *key && rules_.withdrawn.contains(key->value_or(0));
   }
 
-  Result<Column> ReadEntities(const ReadRules& rules) {
+  Result<Column> ReadEntities() {
     const pb::ColumnSchema& entity = schema_.entity();
     Cells cells = SC_TRY(Read(entity, entity.type() == pb::TYPE_TEXT));
-    for (std::uint32_t row = 0; row < facts_.rows && !rules.withdrawn.empty(); ++row) {
+    for (std::uint32_t row = 0; row < facts_.rows && !rules_.withdrawn.empty(); ++row) {
       const std::uint32_t code = cells.codes[row];
-      if (code == Cells::kNull || !IsWithdrawn(cells.entries[code], rules)) continue;
-      if (!rules.skip_withdrawn) {
+      if (code == Cells::kNull || !IsWithdrawn(cells.entries[code])) continue;
+      if (!rules_.skip_withdrawn) {
         return Refuse(entity, cells, code,
                       {.what = "has been withdrawn",
                        .remedy = "Remove their rows, or pass --skip-withdrawn to leave them out."});
@@ -273,12 +301,13 @@ class PieceConverter {
   const Source& source_;
   const ColumnPositions& positions_;
   Piece& piece_;
+  const ReadRules& rules_;
   LabelBook& labels_;
+  Notes& notes_;
   fragment::Facts facts_;
   std::vector<std::uint32_t> skipped_;  // Rows of withdrawn entities.
   std::mutex new_labels_mutex_;
   pb::DictionaryDelta new_labels_;
-  std::atomic<bool> has_padded_labels_ = false;
 };
 
 }  // namespace
@@ -324,8 +353,9 @@ Result<ColumnPositions> MatchColumns(const pb::TableSchema& schema, const Source
 
 Result<Converted> ConvertPiece(const pb::TableSchema& schema, const Source& source,
                                const ColumnPositions& positions, Piece& piece,
-                               const ReadRules& rules, LabelBook& labels, Share share) {
-  return PieceConverter(schema, source, positions, piece, labels).Run(rules, share);
+                               const ReadRules& rules, LabelBook& labels, Notes& notes,
+                               Share share) {
+  return PieceConverter(schema, source, positions, piece, rules, labels, notes).Run(share);
 }
 
 }  // namespace shellcube::load

@@ -16,7 +16,6 @@ Result<ColumnPositions> MatchColumns(const pb::TableSchema& schema, const Source
 struct Converted {
   fragment::Facts facts;
   std::size_t skipped_rows = 0;  // Of withdrawn entities.
-  bool has_padded_labels = false;
 };
 
 struct Share {
@@ -30,6 +29,7 @@ struct Share {
 // value.
 Result<Converted> ConvertPiece(const pb::TableSchema& schema, const Source& source,
                                const ColumnPositions& positions, Piece& piece,
-                               const ReadRules& rules, LabelBook& labels, Share share = {});
+                               const ReadRules& rules, LabelBook& labels, Notes& notes,
+                               Share share = {});
 
 }  // namespace shellcube::load

@@ -1,67 +1,34 @@
 #include "load/source.h"
 
 #include <absl/strings/ascii.h>
-#include <absl/strings/match.h>
+#include <absl/strings/str_replace.h>
 #include <arrow/buffer.h>
 #include <arrow/io/file.h>
 
 #include <algorithm>
 #include <format>
 
+#include "base/bytes.h"
 #include "base/parallel.h"
 #include "fragment/facts.h"
 #include "fragment/simd.h"
 #include "load/arrow_result.h"
-#include "load/column_names.h"
 #include "load/csv/csv_source.h"
 #include "load/parquet/parquet_source.h"
 #include "load/partition_folders.h"
+#include "schema/schema.h"
 
 namespace shellcube::load {
 namespace {
 
 namespace fs = std::filesystem;
 
-bool IsData(const fs::path& path) {
-  const std::string name = path.filename();
-  return !name.starts_with('.') && !name.starts_with('_') && !name.ends_with(".toml") &&
-         !name.ends_with(".md") && !absl::StartsWithIgnoreCase(name, "readme");
-}
-
-Status AddFiles(const fs::path& path, std::vector<fs::path>& files) {
-  std::error_code error;
-  const fs::file_status status = fs::status(path, error);
-  if (fs::is_regular_file(status)) {
-    files.push_back(path);
-    return {};
-  }
-  std::vector<fs::path> children;
-  if (fs::is_directory(status)) {
-    for (fs::directory_iterator entry(path, error), end; !error && entry != end;
-         entry.increment(error)) {
-      if (IsData(entry->path())) children.push_back(entry->path());
-    }
-  } else if (!error) {
-    return Fail(code::kInvalid, std::format("{} is not a regular file", path.string()),
-                "Save it to a file first: a batch is known by its files' bytes.");
-  }
-  if (error) {
-    return Fail(code::kIo, std::format("cannot read {}: {}", path.string(), error.message()));
-  }
-  std::ranges::sort(children);
-  for (const fs::path& child : children) SC_TRY(AddFiles(child, files));
-  return {};
-}
-
 Result<std::unique_ptr<Source>> OpenSource(const fs::path& path, const ReadOptions& options,
                                            const pb::TableSchema* schema) {
   const auto file = SC_TRY(FromArrow(arrow::io::ReadableFile::Open(path), path));
   const std::string head = SC_TRY(FromArrow(file->Read(10), path))->ToString();
   if (head.starts_with("PAR1") || path.extension() == ".parquet") {
-    std::unique_ptr<Source> source = SC_TRY(OpenParquet(path, options));
-    const ColumnNames names(schema);
-    for (SourceColumn& column : source->columns) column.name = names.Resolve(column.name);
-    return source;
+    return OpenParquet(path, options, schema);
   }
   if (head.starts_with("PK\3\4") || head.starts_with("\xd0\xcf\x11\xe0") ||
       head.starts_with("\xfd"
@@ -78,28 +45,6 @@ Result<std::unique_ptr<Source>> OpenSource(const fs::path& path, const ReadOptio
 }
 
 }  // namespace
-
-Result<std::vector<fs::path>> ListFiles(std::span<const fs::path> paths) {
-  std::vector<fs::path> files;
-  for (const fs::path& path : paths) {
-    const std::size_t before = files.size();
-    SC_TRY(AddFiles(path, files));
-    if (files.size() == before) {
-      return Fail(code::kNotFound, std::format("the folder {} has no data files", path.string()));
-    }
-  }
-  std::vector<fs::path> real(files.size());
-  std::ranges::transform(files, real.begin(), [](const fs::path& file) {
-    std::error_code ignored;
-    return fs::weakly_canonical(file, ignored);
-  });
-  std::ranges::sort(real);
-  if (const auto twice = std::ranges::adjacent_find(real); twice != real.end()) {
-    return Fail(code::kInvalid, std::format("{} is named twice", twice->string()),
-                "Name it once, or its facts would count double.");
-  }
-  return files;
-}
 
 Result<Sources> OpenSources(std::span<const fs::path> files, const ReadOptions& options,
                             const pb::TableSchema* schema) {
@@ -118,7 +63,14 @@ Result<Sources> OpenSources(std::span<const fs::path> files, const ReadOptions& 
 }
 
 std::string FoldName(std::string_view name) {
-  return absl::AsciiStrToLower(absl::StripAsciiWhitespace(name));
+  std::string folded = absl::AsciiStrToLower(absl::StripAsciiWhitespace(name));
+  absl::StrReplaceAll({{"\r\n", " "}, {"\n", " "}, {"\r", " "}, {"\t", " "}}, &folded);
+  if (folded.size() <= schema::kMaxNameBytes) return folded;
+  // Tables keep these names, so the rule can never change.
+  const std::string hash = std::format("_{:08x}", static_cast<std::uint32_t>(Checksum(folded)));
+  std::size_t kept = schema::kMaxNameBytes - hash.size();
+  while (kept > 0 && (folded[kept] & 0xc0) == 0x80) --kept;
+  return folded.substr(0, kept) + hash;
 }
 
 }  // namespace shellcube::load

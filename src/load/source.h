@@ -23,9 +23,15 @@ struct ReadOptions {
   std::string encoding;  // Of CSV, as TextStream takes it.
   std::optional<char> delimiter;
   Spelling spelling;
-  std::vector<std::string> nulls;  // CSV fields that mean NULL, as an empty one does.
-  bool trim = false;               // Whether spaces around CSV text are dropped.
+  std::vector<std::string> nulls;   // CSV fields that mean NULL, as an empty one does.
+  bool trim = false;                // Whether spaces around CSV text are dropped.
+  std::vector<std::string> labels;  // Text that is neither a missing value nor the mark of a total.
+  std::size_t header_line = 0;      // From 1.
+  std::optional<bool> has_quotes;
+  std::optional<bool> has_escapes;  // As in PostgreSQL's text format, which has no quotes.
   std::size_t piece_rows = 1 << 17;
+
+  [[nodiscard]] bool MayHaveQuotes() const { return has_quotes.value_or(has_escapes != true); }
 };
 
 // Some consecutive rows. It must not outlive its Source. Thread-safety: any thread, once opened.
@@ -49,7 +55,8 @@ class Piece {
 };
 
 struct SourceColumn {
-  std::string name;  // See ColumnNames. Spreadsheets write empty columns with no name.
+  std::string name;    // See ColumnNames. Spreadsheets write empty columns with no name.
+  std::string header;  // As it is written.
   CellType type;
   int precision = 0;        // Of a decimal, or the bits of an integer.
   bool is_spelled = false;  // Its text may stand for any type, as in CSV.
@@ -69,6 +76,7 @@ class Source {
 
   std::filesystem::path path;
   std::vector<SourceColumn> columns;
+  std::vector<std::string> notes;  // Sentences about what is passed over.
   std::uint64_t bytes = 0;
   std::uint64_t estimated_rows = 0;
   std::size_t estimated_pieces = 0;
@@ -77,16 +85,13 @@ class Source {
 
 using Sources = std::vector<std::unique_ptr<Source>>;
 
-// Replaces each folder by the files anywhere under it, in order of name. Those whose names begin
-// with '.' or '_' are passed over, as are schemas (*.toml) and notes (*.md, README*).
-Result<std::vector<std::filesystem::path>> ListFiles(std::span<const std::filesystem::path> paths);
-
 // Tells each file's format from its first bytes. A `schema` helps to find a CSV file's header and
 // spellings. It must outlive the sources.
 Result<Sources> OpenSources(std::span<const std::filesystem::path> files,
                             const ReadOptions& options, const pb::TableSchema* schema);
 
-// A header's cell as a SourceColumn's name.
+// A header's cell as a SourceColumn's name: in lower case, and on one line. One that is too long
+// for a column keeps its start, and ends in a hash of the whole.
 std::string FoldName(std::string_view name);
 
 // Whether spreadsheets or data frames add a column of this name of their own accord.

@@ -4,6 +4,7 @@
 #include <absl/strings/match.h>
 #include <absl/strings/str_replace.h>
 #include <absl/strings/str_split.h>
+#include <absl/strings/strip.h>
 
 #include <algorithm>
 #include <array>
@@ -79,6 +80,22 @@ Parsed<Int128> Scaled(std::string_view plain, int scale) {
   return plain.starts_with('-') ? -value : value;
 }
 
+// Spreadsheets round to 1.2E+11, and printf to six digits. R and Java lose nothing by an exponent,
+// and R writes one only where that is shorter, as in 1.2e+07.
+bool MayBeRounded(std::string_view plain, Int128 value) {
+  constexpr std::ptrdiff_t kPrintedDigits = 6;
+  constexpr Int128 kPastExactDoubles = Int128{1} << 53;
+  const std::size_t e = plain.find_first_of("eE");
+  if (e == kNone) return false;
+  const std::ptrdiff_t given = std::ranges::count_if(plain.substr(0, e), absl::ascii_isdigit);
+  const bool is_spreadsheets = plain.contains("E+");
+  if (!plain.contains('.') && !is_spreadsheets) return false;
+  if (value >= kPastExactDoubles || value <= -kPastExactDoubles) return true;
+  const std::string whole = std::to_string(static_cast<std::int64_t>(value));
+  if (given >= std::ssize(Unsigned(whole))) return false;
+  return is_spreadsheets || given >= kPrintedDigits || plain.size() > whole.size();
+}
+
 Parsed<Value> ParseNumber(std::string_view text, const pb::ColumnSchema& column, DecimalMark mark) {
   const Parsed<std::string> plain = PlainNumber(text, mark);
   if (!plain) return std::unexpected(plain.error());
@@ -89,12 +106,11 @@ Parsed<Value> ParseNumber(std::string_view text, const pb::ColumnSchema& column,
   }
   const Parsed<Int128> scaled = Scaled(*plain, static_cast<int>(column.scale()));
   if (!scaled) return std::unexpected(scaled.error());
-  if (column.type() != pb::TYPE_NUMERIC && plain->contains('.') &&
-      plain->find_first_of("eE") != kNone) {
-    return std::unexpected(Problem{.what = "may have been rounded by a spreadsheet",
-                                   .remedy = "Export the column with all its digits."});
+  const Parsed<Value> value = CheckRange(*scaled, column);
+  if (value && column.type() != pb::TYPE_NUMERIC && MayBeRounded(*plain, *scaled)) {
+    return std::unexpected(kMayBeRounded);
   }
-  return CheckRange(*scaled, column);
+  return value;
 }
 
 Parsed<Value> ParseBoolean(std::string_view text) {
@@ -114,6 +130,18 @@ struct DateText {
 
 DateText SplitDate(std::string_view text) {
   DateText date;
+  // SAS writes 31OCT2023, and 31OCT2023:00:00:00.
+  if (const std::size_t month = text.find_first_not_of(kDigits);
+      (month == 1 || month == 2) && text.size() >= month + 5 && absl::ascii_isalpha(text[month]) &&
+      absl::ascii_isdigit(text[month + 3])) {
+    const std::size_t end = std::min(text.find_first_of(": ", month + 3), text.size());
+    date.fields = {text.substr(0, month), text.substr(month, 3),
+                   text.substr(month + 3, end - month - 3)};
+    date.time = text.substr(std::min(end + 1, text.size()));
+    return date;
+  }
+  // pandas writes 19700101 so, in a column that has gaps.
+  if (text.size() == 10 && text.find_first_not_of(kDigits) == 8) absl::ConsumeSuffix(&text, ".0");
   if (const std::size_t colon = text.find(':'); colon != kNone) {
     const std::size_t start = text.find_last_of("T ", colon);
     if (start == kNone) return date;
@@ -128,11 +156,17 @@ DateText SplitDate(std::string_view text) {
   return date;
 }
 
+// In its own zone, whose date is the one that the writer meant.
 bool IsMidnight(std::string_view time) {
+  if (!absl::ConsumeSuffix(&time, "UTC")) absl::ConsumeSuffix(&time, "GMT");
+  if (const std::size_t sign = time.find_first_of("+-");
+      sign != kNone && time.find_first_not_of("0123456789: ", sign + 1) == kNone) {
+    time = time.substr(0, sign);
+  }
   if (time.starts_with("12:") && absl::EndsWithIgnoreCase(time, "AM")) {
     time = time.substr(2, time.size() - 4);
   }
-  return time.find_first_not_of("0:.+Z ") == kNone;
+  return time.find_first_not_of("0:.Z ") == kNone;
 }
 
 std::optional<unsigned> MonthNamed(std::string_view name) {

@@ -31,6 +31,9 @@ struct Problem {
   std::string_view remedy = "Correct the file.";
 };
 
+inline constexpr Problem kMayBeRounded{.what = "may have been rounded by a spreadsheet",
+                                       .remedy = "Export the column with all its digits."};
+
 template <class T>
 using Parsed = std::expected<T, Problem>;
 

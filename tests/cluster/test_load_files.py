@@ -137,7 +137,7 @@ def test_big_files_are_cut_into_pieces(table, tmp_path):
     ("row", "expected"),
     [
         (GOOD.replace("7,", ",", 1), "column person: the entity is NULL"),
-        (GOOD.replace(",3,", ",NA,"), "column minutes (integer): 'NA' is not a number"),
+        (GOOD.replace(",3,", ",few,"), "column minutes (integer): 'few' is not a number"),
         (GOOD.replace(",3,", ",3000000000,"), "column minutes (integer): '3000000000' is out of"),
         (GOOD.replace("1.50", "1.505"), "column cost (numeric(12,2)): '1.505' has too many"),
         (GOOD.replace("2024-01-31", "01/02/2024"), "--date-order"),
@@ -196,7 +196,8 @@ def test_options_settle_what_is_ambiguous(table, tmp_path):
 def test_na_is_null_only_where_text_would_have_quotes(table, tmp_path):
     table.load("r", as_r_writes(tmp_path / "r.csv", [(7, "NA", None, *ROWS[0][3:])]))
     (tmp_path / "a.csv").write_text(f"{HEADER}\n{GOOD.replace('Nord', 'NA')}\n")
-    table.load("plain", tmp_path / "a.csv")
+    assert "--null" in table.refusal("load", "--batch", "plain", tmp_path / "a.csv")
+    table.load("plain", "--label", "NA", tmp_path / "a.csv")
     assert set(table.query("SELECT region, clinic FROM {}")) == {("NA", None), ("NA", "a")}
 
 

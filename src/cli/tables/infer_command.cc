@@ -1,6 +1,6 @@
 #include <print>
 
-#include "cli/tables/table_session.h"
+#include "cli/tables/load_options.h"
 #include "load/infer/infer.h"
 #include "schema/schema.h"
 
@@ -31,6 +31,9 @@ const Command kInfer(
       app.add_option("--entity", options->infer.entity, "The column that says whom a fact is about")
           ->type_name("COLUMN");
       app.add_option("--measure", options->infer.measures, "A column to make a measure; repeatable")
+          ->type_name("COLUMN")
+          ->allow_extra_args(false);
+      app.add_option("--level", options->infer.levels, "A column to make a level; repeatable")
           ->type_name("COLUMN")
           ->allow_extra_args(false);
       AddReadOptions(app, options->infer.read);

@@ -4,6 +4,7 @@
 #include <print>
 
 #include "cli/tables/load_bar.h"
+#include "cli/tables/load_options.h"
 #include "cli/tables/table_session.h"
 #include "load/load.h"
 
@@ -37,11 +38,7 @@ Status RunLoad(const load::Session& session, const Options& options) {
     std::println(stderr, "left out {} of withdrawn entities",
                  Counted(progress.skipped_rows, "row"));
   }
-  if (progress.has_padded_labels) {
-    std::println(
-        stderr,
-        "warning: some text begins or ends with a space, which is kept; --trim drops such spaces");
-  }
+  for (const std::string& note : progress.notes.Sorted()) std::println(stderr, "note: {}", note);
   const std::string rows = Counted(batch.rows(), "row");
   if (is_repeat) {
     std::println("epoch {}: batch {} was already loaded, with {}", batch.epoch(), batch.name(),

@@ -3,7 +3,6 @@
 #include <unistd.h>
 
 #include <algorithm>
-#include <map>
 #include <mutex>
 #include <print>
 
@@ -22,14 +21,6 @@ void Tell(const std::string& reason) {
   const std::scoped_lock lock(mutex);
   if (std::exchange(last, reason) == reason) return;
   std::println(stderr, "{}{}", isatty(STDERR_FILENO) != 0 ? "\r\x1b[K" : "", reason);
-}
-
-template <class T>
-void AddChoice(CLI::App& app, const std::string& name, T& chosen,
-               const std::map<std::string, T>& choices, const std::string& help) {
-  app.add_option_function<std::string>(
-         name, [&chosen, choices](const std::string& word) { chosen = choices.at(word); }, help)
-      ->check(CLI::IsMember(choices));
 }
 
 }  // namespace
@@ -59,30 +50,6 @@ void AddTableOption(CLI::App& app, std::string& table) {
 void AddEncodingOption(CLI::App& app, std::string& encoding) {
   app.add_option("--encoding", encoding, "Of text that isn't UTF-8, such as windows-1252")
       ->type_name("NAME");
-}
-
-void AddReadOptions(CLI::App& app, load::ReadOptions& options) {
-  AddEncodingOption(app, options.encoding);
-  app.add_option_function<std::string>(
-         "--delimiter",
-         [&options](const std::string& word) {
-           const bool is_tab = word == "tab" || word == "\\t";
-           if (!is_tab && word.size() != 1) {
-             throw CLI::ValidationError("--delimiter", "give one character, or 'tab'");
-           }
-           options.delimiter = is_tab ? '\t' : word.front();
-         },
-         "What separates CSV fields, if not a comma, semicolon, tab or bar")
-      ->type_name("CHARACTER");
-  AddChoice(app, "--decimal", options.spelling.decimal_mark,
-            {{"point", load::DecimalMark::kPoint}, {"comma", load::DecimalMark::kComma}},
-            "The decimal mark, where a file doesn't show it");
-  AddChoice(app, "--date-order", options.spelling.date_order,
-            {{"dmy", load::DateOrder::kDayFirst}, {"mdy", load::DateOrder::kMonthFirst}},
-            "Whether day or month comes first, where a file doesn't show it");
-  app.add_flag("--trim", options.trim, "Drop the spaces around CSV text, which are otherwise kept");
-  app.add_option("--null", options.nulls, "A CSV field that means NULL, such as NA; repeatable")
-      ->allow_extra_args(false);
 }
 
 }  // namespace shellcube::cli

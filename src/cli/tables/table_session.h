@@ -19,7 +19,4 @@ void AddTableOption(CLI::App& app, std::string& table);
 
 void AddEncodingOption(CLI::App& app, std::string& encoding);
 
-// --encoding, --delimiter, --decimal, --date-order, --trim and --null.
-void AddReadOptions(CLI::App& app, load::ReadOptions& options);
-
 }  // namespace shellcube::cli

@@ -1,7 +1,5 @@
 #include "load/csv/csv_columns.h"
 
-#include <absl/strings/ascii.h>
-#include <absl/strings/str_replace.h>
 #include <arrow/csv/parser.h>
 
 #include <algorithm>
@@ -35,9 +33,7 @@ std::uint64_t FoldedProduct(std::uint64_t a, std::uint64_t b) {
 }  // namespace
 
 CsvColumns::CsvColumns(const CsvDialect& dialect, const ReadOptions& options)
-    : trims_(dialect.is_padded || options.trim),
-      is_bare_na_null_(dialect.quotes_all_text),
-      nulls_(options.nulls),
+    : reader_(dialect, options),
       memory_(std::make_shared<std::pmr::monotonic_buffer_resource>()),
       tables_(dialect.columns.size()),
       columns_(tables_.size()),
@@ -107,7 +103,8 @@ void CsvColumns::Add(const arrow::csv::BlockParser& parsed) {
     std::ignore = parsed.VisitColumn(
         static_cast<int>(column), [&](const std::uint8_t* data, std::uint32_t size, bool quoted) {
           const std::string_view value(reinterpret_cast<const char*>(data), size);
-          CodesOf(row++)[column * kTileRows] = CodeOfValue(column, Cleaned(value, quoted));
+          CodesOf(row++)[column * kTileRows] =
+              CodeOfValue(column, reader_.Unquoted(column, value, quoted));
           return arrow::Status::OK();
         });
   }
@@ -115,7 +112,9 @@ void CsvColumns::Add(const arrow::csv::BlockParser& parsed) {
 }
 
 Cells CsvColumns::Take(std::size_t column) {
-  Cells cells{.entries = std::move(columns_[column].entries), .owner = memory_};
+  Cells cells{.entries = std::move(columns_[column].entries),
+              .owner = memory_,
+              .doubts = std::move(columns_[column].doubts)};
   cells.codes.reserve(tiles_.size() * kTileRows);
   for (const std::uint32_t* tile : tiles_) {
     const std::span codes(tile + (column * kTileRows), kTileRows);
@@ -134,12 +133,12 @@ std::uint32_t* CsvColumns::CodesOf(std::size_t row) {
 
 [[gnu::noinline]] std::uint32_t CsvColumns::CodeOfUnknown(std::size_t column,
                                                           std::string_view field) {
-  const std::string_view value = ValueOf(field);
+  const FieldReader::Field value = reader_.Written(column, field);
   if (field.size() > kKeyBytes) return CodeOfValue(column, value);
   Table& table = tables_[column];
   if (++table.used * (table.mask < kFewSlots ? 8 : 2) > table.mask) Grow(column);
   Slot key = KeyOf(field);
-  key.code = value.empty() ? Cells::kNull : AddEntry(column, value);
+  key.code = value.text.empty() ? Cells::kNull : AddEntry(column, value);
   return (*SlotFor(table, key, HashOf(key)) = key).code;
 }
 
@@ -155,36 +154,27 @@ void CsvColumns::Grow(std::size_t column) {
 }
 
 [[gnu::noinline]] std::uint32_t CsvColumns::CodeOfValue(std::size_t column,
-                                                        std::string_view value) {
-  if (value.empty()) return Cells::kNull;
+                                                        FieldReader::Field field) {
+  if (field.text.empty()) return Cells::kNull;
+  // The same text may be beyond doubt elsewhere, inside quotes.
+  if (field.doubt != nullptr) return AddEntry(column, field);
   Column& own = columns_[column];
-  if (const auto known = own.by_value.find(value); known != own.by_value.end()) {
+  if (const auto known = own.by_value.find(field.text); known != own.by_value.end()) {
     return known->second;
   }
-  const std::uint32_t code = AddEntry(column, value);
+  const std::uint32_t code = AddEntry(column, field);
   own.by_value.emplace(own.entries[code], code);
   return code;
 }
 
-std::uint32_t CsvColumns::AddEntry(std::size_t column, std::string_view value) {
-  auto* copy = static_cast<char*>(memory_->allocate(value.size(), 1));
-  std::ranges::copy(value, copy);
-  std::vector<std::string_view>& entries = columns_[column].entries;
-  entries.emplace_back(copy, value.size());
-  return entries.size() - 1;
-}
-
-std::string_view CsvColumns::ValueOf(std::string_view field) {
-  if (!field.starts_with('"')) return Cleaned(field, false);
-  field = field.substr(1, field.size() - 2);
-  if (field.contains('"')) field = unquoted_ = absl::StrReplaceAll(field, {{"\"\"", "\""}});
-  return Cleaned(field, true);
-}
-
-std::string_view CsvColumns::Cleaned(std::string_view value, bool was_quoted) const {
-  if (trims_) value = was_quoted ? absl::StripAsciiWhitespace(value) : Unpadded(value);
-  if (is_bare_na_null_ && !was_quoted && value == "NA") return {};
-  return std::ranges::contains(nulls_, value) ? std::string_view() : value;
+std::uint32_t CsvColumns::AddEntry(std::size_t column, FieldReader::Field field) {
+  auto* copy = static_cast<char*>(memory_->allocate(field.text.size(), 1));
+  std::ranges::copy(field.text, copy);
+  Column& own = columns_[column];
+  const auto code = static_cast<std::uint32_t>(own.entries.size());
+  own.entries.emplace_back(copy, field.text.size());
+  if (field.doubt != nullptr) own.doubts.push_back({.code = code, .problem = *field.doubt});
+  return code;
 }
 
 }  // namespace shellcube::load

@@ -7,12 +7,14 @@
 #include <cstdint>
 #include <memory>
 #include <memory_resource>
+#include <span>
 #include <string_view>
 #include <vector>
 
 #include "load/cells.h"
 #include "load/csv/csv_cut.h"
 #include "load/csv/csv_dialect.h"
+#include "load/csv/field_reader.h"
 
 namespace arrow::csv {
 class BlockParser;
@@ -24,7 +26,7 @@ namespace shellcube::load {
 // row. Thread-safety: one thread adds rows, and then any may take a column.
 class CsvColumns {
  public:
-  // Requires: `options` outlives this.
+  // Requires: both outlive this.
   CsvColumns(const CsvDialect& dialect, const ReadOptions& options);
 
   // Requires: kKeyBytes may be read past the last field.
@@ -32,6 +34,17 @@ class CsvColumns {
   void Add(const arrow::csv::BlockParser& parsed);
 
   [[nodiscard]] std::size_t rows() const { return rows_; }
+
+  // These three are for a column that hasn't been taken.
+  [[nodiscard]] std::span<const std::string_view> EntriesOf(std::size_t column) const {
+    return columns_[column].entries;
+  }
+  [[nodiscard]] std::uint32_t CodeAt(std::size_t row, std::size_t column) const {
+    return tiles_[row / kTileRows][(column * kTileRows) + (row % kTileRows)];
+  }
+  [[nodiscard]] std::string_view At(std::size_t row, std::size_t column) const {
+    return columns_[column].entries[CodeAt(row, column)];
+  }
 
   // Requires: each column is taken at most once.
   Cells Take(std::size_t column);
@@ -54,6 +67,7 @@ class CsvColumns {
   struct Column {
     std::vector<std::string_view> entries = {{}};
     absl::flat_hash_map<std::string_view, std::uint32_t> by_value;  // For what no slot can hold.
+    std::vector<Cells::Doubt> doubts;
   };
 
   static Slot KeyOf(std::string_view field);
@@ -61,11 +75,8 @@ class CsvColumns {
   static Slot* SlotFor(const Table& table, const Slot& key, std::uint32_t hash);
   std::uint32_t CodeOfUnknown(std::size_t column, std::string_view field);
   void Grow(std::size_t column);
-  std::uint32_t CodeOfValue(std::size_t column, std::string_view value);
-  std::uint32_t AddEntry(std::size_t column, std::string_view value);
-  // These two give what is empty for NULL. The first's lasts until its next call.
-  std::string_view ValueOf(std::string_view field);
-  [[nodiscard]] std::string_view Cleaned(std::string_view value, bool was_quoted) const;
+  std::uint32_t CodeOfValue(std::size_t column, FieldReader::Field field);
+  std::uint32_t AddEntry(std::size_t column, FieldReader::Field field);
   template <class T>
   T* Zeros(std::size_t count);
   // Where a row's code in column 0 is. Each further column's is kTileRows on.
@@ -75,16 +86,13 @@ class CsvColumns {
   // number of cache lines keeps the columns from competing for the same sets.
   static constexpr std::size_t kTileRows = 15 * std::size_t{16};
 
-  const bool trims_;
-  const bool is_bare_na_null_;
-  const std::vector<std::string>& nulls_;
+  FieldReader reader_;
   std::shared_ptr<std::pmr::memory_resource> memory_;  // Of slots, tiles and values.
   std::vector<Table> tables_;
   std::vector<Column> columns_;
   std::vector<Slot> keys_;  // Of one row, each with its hash in place of a code.
   std::vector<std::uint32_t*> tiles_;
   std::size_t rows_ = 0;
-  std::string unquoted_;
 };
 
 }  // namespace shellcube::load

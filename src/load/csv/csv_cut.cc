@@ -30,21 +30,21 @@ HWY_INLINE std::uint64_t Where(const char* block, char wanted) {
 // before it, as long as each quote that opens follows a separator or the quote that it doubles.
 class Marks {
  public:
-  HWY_INLINE void Read(std::string_view text, std::size_t at, char delimiter) {
+  HWY_INLINE void Read(std::string_view text, std::size_t at, CsvSyntax syntax) {
     const char* block = &text[at];
     std::uint64_t in_text = ~std::uint64_t{0};
     if (text.size() - at < 64) {
       in_text >>= 64 - text.copy(tail_.data(), 64, at);
       block = tail_.data();
     }
-    const std::uint64_t quotes = Where(block, '"') & in_text;
+    const std::uint64_t quotes = syntax.has_quotes ? Where(block, '"') & in_text : 0;
     std::uint64_t inside = quotes;
     for (int shift = 1; shift < 64; shift *= 2) inside ^= inside << shift;
     inside ^= was_inside_;
     const std::uint64_t closing = quotes & ~inside;
     const std::uint64_t outside = in_text & ~inside;
     breaks = (Where(block, '\n') | Where(block, '\r')) & outside;
-    separators = breaks | (Where(block, delimiter) & outside);
+    separators = breaks | (Where(block, syntax.delimiter) & outside);
 
     const std::uint64_t after_separators = (separators << 1) | ended_in_separator_;
     const std::uint64_t after_closing = (closing << 1) | ended_in_closing_;
@@ -69,11 +69,11 @@ class Marks {
   std::array<char, 64> tail_{};
 };
 
-std::optional<std::size_t> ScanRows(std::string_view text, char delimiter) {
+std::optional<std::size_t> ScanRows(std::string_view text, CsvSyntax syntax) {
   std::size_t end = 0;
   Marks marks;
   for (std::size_t at = 0; at < text.size(); at += 64) {
-    marks.Read(text, at, delimiter);
+    marks.Read(text, at, syntax);
     if (marks.stray_quotes != 0) return std::nullopt;
     if (marks.breaks != 0) end = at + std::bit_width(marks.breaks);
   }
@@ -83,7 +83,7 @@ std::optional<std::size_t> ScanRows(std::string_view text, char delimiter) {
 // The bits below the lowest that is set, or all of them.
 HWY_INLINE std::uint64_t BelowLowest(std::uint64_t bits) { return ~bits & (bits - 1); }
 
-void ScanFields(std::string_view text, char delimiter, std::size_t width, FieldList& list) {
+void ScanFields(std::string_view text, CsvSyntax syntax, std::size_t width, FieldList& list) {
   // Fields are written this many at a time, whether or not the block has them, to spare a branch.
   constexpr std::size_t kStep = 10;
   list.fields.resize(std::max(list.fields.size(), (text.size() / 2) + kStep + 2));
@@ -96,7 +96,7 @@ void ScanFields(std::string_view text, char delimiter, std::size_t width, FieldL
   std::uint32_t row_start = 0;  // Its first separator.
   Marks marks;
   for (std::uint32_t at = 0; at < text.size(); at += 64) {
-    marks.Read(text, at, delimiter);
+    marks.Read(text, at, syntax);
     if ((marks.stray_quotes | marks.stray_text) != 0) return;
     const auto number_of = [&](std::uint64_t bits) -> std::uint32_t {
       return separators + hwy::PopCount(marks.separators & BelowLowest(bits));
@@ -133,12 +133,13 @@ namespace shellcube::load {
 HWY_EXPORT(ScanRows);
 HWY_EXPORT(ScanFields);
 
-std::optional<std::size_t> EndOfWholeRows(std::string_view text, char delimiter) {
-  return HWY_DYNAMIC_DISPATCH(ScanRows)(text, delimiter);
+std::optional<std::size_t> EndOfWholeRows(std::string_view text, CsvSyntax syntax) {
+  return HWY_DYNAMIC_DISPATCH(ScanRows)(text, syntax);
 }
 
-std::optional<std::size_t> FindTextAfterQuote(std::string_view text, char delimiter) {
-  const auto separates = [&](char c) { return c == delimiter || c == '\n' || c == '\r'; };
+std::optional<std::size_t> FindTextAfterQuote(std::string_view text, CsvSyntax syntax) {
+  if (!syntax.has_quotes) return std::nullopt;
+  const auto separates = [&](char c) { return c == syntax.delimiter || c == '\n' || c == '\r'; };
   for (std::size_t at = text.find('"'); at < text.size(); at = text.find('"', at)) {
     if (at > 0 && !separates(text[at - 1])) {
       ++at;
@@ -147,14 +148,14 @@ std::optional<std::size_t> FindTextAfterQuote(std::string_view text, char delimi
     while (at < text.size() && text[at] == '"') {
       at = std::min(text.find('"', at + 1), text.size()) + 1;
     }
-    while (at < text.size() && text[at] == ' ' && delimiter != ' ') ++at;
+    while (at < text.size() && text[at] == ' ' && syntax.delimiter != ' ') ++at;
     if (at < text.size() && !separates(text[at])) return at;
   }
   return std::nullopt;
 }
 
-void ListFields(std::string_view text, char delimiter, std::size_t width, FieldList& list) {
-  HWY_DYNAMIC_DISPATCH(ScanFields)(text, delimiter, width, list);
+void ListFields(std::string_view text, CsvSyntax syntax, std::size_t width, FieldList& list) {
+  HWY_DYNAMIC_DISPATCH(ScanFields)(text, syntax, width, list);
 }
 
 }  // namespace shellcube::load

@@ -10,13 +10,18 @@
 
 namespace shellcube::load {
 
+struct CsvSyntax {
+  char delimiter = ',';
+  bool has_quotes = true;  // If not, a double quote is a character like any other.
+};
+
 // The offset just past the last line break that is outside quotes, or 0. Nothing if a quote stands
 // inside an unquoted value: then only a lexer can tell. Requires: a row starts at `text`'s start.
-std::optional<std::size_t> EndOfWholeRows(std::string_view text, char delimiter);
+std::optional<std::size_t> EndOfWholeRows(std::string_view text, CsvSyntax syntax);
 
 // The offset of the first text that follows a value's closing quote, other than spaces. Lexers
 // join it to the value and lose the quotes. Requires: `text` is whole rows.
-std::optional<std::size_t> FindTextAfterQuote(std::string_view text, char delimiter);
+std::optional<std::size_t> FindTextAfterQuote(std::string_view text, CsvSyntax syntax);
 
 // The fields of some rows, apart from the empty ones. Each ends at a *separator*: a delimiter or a
 // line break outside quotes. Separators are numbered from 0.
@@ -46,6 +51,6 @@ struct FieldList {
 // Stops at or a little before the first row that is cut short, that hasn't `width` fields, or that
 // has a quote other than around a field or doubled inside those.
 // Requires: a row starts at `text`'s start, and `width` is over 1.
-void ListFields(std::string_view text, char delimiter, std::size_t width, FieldList& list);
+void ListFields(std::string_view text, CsvSyntax syntax, std::size_t width, FieldList& list);
 
 }  // namespace shellcube::load

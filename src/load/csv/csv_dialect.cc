@@ -2,84 +2,21 @@
 
 #include <absl/container/flat_hash_map.h>
 #include <absl/strings/ascii.h>
+#include <absl/strings/str_split.h>
 #include <arrow/csv/parser.h>
 
 #include <algorithm>
 #include <format>
-#include <map>
+#include <limits>
 #include <set>
 
-#include "load/column_names.h"
-#include "load/csv/text_stream.h"
+#include "load/csv/csv_header.h"
 #include "schema/schema.h"
 
 namespace shellcube::load {
 namespace {
 
-constexpr std::size_t kMostTitleLines = 50;
-constexpr std::string_view kEscapedNull = "\\N";
-
 using Types = absl::flat_hash_map<std::string, pb::Type>;
-
-struct Line {
-  std::vector<std::string> fields;
-  std::size_t end = 0;
-  bool is_all_quoted = true;
-
-  [[nodiscard]] std::size_t filled() const {
-    return std::ranges::count_if(fields,
-                                 [](const auto& field) { return !FoldName(field).empty(); });
-  }
-};
-
-// The first lines that aren't empty, whatever their widths.
-std::vector<Line> SplitLines(std::string_view head, std::size_t start, char delimiter) {
-  std::vector<Line> lines;
-  while (lines.size() < kMostTitleLines) {
-    arrow::csv::BlockParser parser(CsvDialect{.delimiter = delimiter}.ParseOptions(), -1, -1, 1);
-    start = std::min(head.find_first_not_of("\r\n", start), head.size());
-    std::uint32_t used = 0;
-    if (!parser.Parse(head.substr(start), &used).ok() || parser.num_rows() == 0) break;
-    start += used;
-    Line& line = lines.emplace_back(Line{.end = start});
-    std::ignore =
-        parser.VisitLastRow([&](const std::uint8_t* data, std::uint32_t size, bool quoted) {
-          line.is_all_quoted &= quoted;
-          line.fields.emplace_back(reinterpret_cast<const char*>(data), size);
-          return arrow::Status::OK();
-        });
-  }
-  return lines;
-}
-
-struct Candidate {
-  char delimiter = ',';
-  std::vector<Line> lines;
-  std::size_t header = 0;
-  std::pair<std::size_t, std::size_t> score;  // Names that the table has, then fields.
-};
-
-// The header is the line with the most known names or, with none, the first that fills more than
-// half of the commonest width.
-Candidate FindHeader(std::vector<Line> lines, char delimiter, const ColumnNames& names) {
-  Candidate best{.delimiter = delimiter};
-  std::map<std::size_t, std::size_t, std::greater<>> widths;
-  for (const Line& line : lines) ++widths[line.fields.size()];
-  const auto commonest =
-      std::ranges::max_element(widths, {}, [](auto pair) { return pair.second; });
-  for (std::size_t i = 0; i < lines.size(); ++i) {
-    const std::size_t width = lines[i].fields.size();
-    const std::size_t known = std::ranges::count_if(
-        lines[i].fields, [&](const std::string& field) { return names.Has(field); });
-    const bool is_plausible = width == commonest->first && 2 * lines[i].filled() > width;
-    if (known > best.score.first || (is_plausible && best.score.second == 0)) {
-      best.header = i;
-      best.score = {known, width};
-    }
-  }
-  best.lines = std::move(lines);
-  return best;
-}
 
 // Collects what values prove about one habit. Values that disagree prove nothing.
 template <class Habit>
@@ -136,6 +73,27 @@ bool HasBareField(const arrow::csv::BlockParser& parser, const auto& test) {
   return is_found;
 }
 
+// Whether the header and rows make sense only if their double quotes are plain characters: each
+// line is a whole row, no field is enclosed, and CSV's rules fail.
+bool NeverQuotes(std::string_view lines, const CsvDialect& dialect) {
+  lines = lines.substr(0, lines.find_last_of("\r\n") + 1);
+  if (!lines.contains('"')) return false;
+  for (const std::string_view line :
+       absl::StrSplit(lines, absl::ByAnyChar("\r\n"), absl::SkipEmpty())) {
+    std::size_t width = 0;
+    for (const std::string_view field : absl::StrSplit(line, dialect.syntax.delimiter)) {
+      if (field.size() > 1 && field.starts_with('"') && field.ends_with('"')) return false;
+      ++width;
+    }
+    if (width != dialect.columns.size()) return false;
+  }
+  std::uint32_t used = 0;
+  const arrow::Status parsed = arrow::csv::BlockParser(dialect.ParseOptions(), -1, -1,
+                                                       std::numeric_limits<std::int32_t>::max())
+                                   .Parse(lines, &used);
+  return !parsed.ok() || used < lines.size() || FindTextAfterQuote(lines, dialect.syntax);
+}
+
 bool IsWord(std::string_view field) {
   constexpr std::string_view kValues[] = {"na", "nan", "inf", "true", "false"};
   return !field.empty() && field[0] != '-' && !absl::ascii_isdigit(field[0]) &&
@@ -160,7 +118,7 @@ void FindSpellings(const arrow::csv::BlockParser& parser, const ReadOptions& opt
     });
   }
   const DecimalMark usual =
-      dialect.delimiter == ';' ? DecimalMark::kUnknown : DecimalMark::kLikelyPoint;
+      dialect.syntax.delimiter == ';' ? DecimalMark::kUnknown : DecimalMark::kLikelyPoint;
   for (int i = 0; i < width; ++i) {
     Spelling& spelling = dialect.columns[i].type.spelling = options.spelling;
     if (spelling.decimal_mark == DecimalMark::kUnknown) {
@@ -176,7 +134,8 @@ void FindSpellings(const arrow::csv::BlockParser& parser, const ReadOptions& opt
 
 arrow::csv::ParseOptions CsvDialect::ParseOptions() const {
   arrow::csv::ParseOptions options;
-  options.delimiter = delimiter;
+  options.delimiter = syntax.delimiter;
+  options.quoting = syntax.has_quotes;
   options.newlines_in_values = true;
   // In a file of one column, an empty line is a NULL.
   options.ignore_empty_lines = columns.size() != 1;
@@ -199,44 +158,28 @@ Result<CsvDialect> FindDialect(std::string_view head, const ReadOptions& options
   if (schema != nullptr) {
     for (const auto& column : schema::Columns(*schema)) types[column.name()] = column.type();
   }
-  const ColumnNames names(schema);
-  const std::size_t start = head.starts_with(kByteOrderMark) ? kByteOrderMark.size() : 0;
-  Candidate best;
-  for (const char delimiter : options.delimiter ? std::string(1, *options.delimiter) : ",;\t|") {
-    Candidate candidate = FindHeader(SplitLines(head, start, delimiter), delimiter, names);
-    if (candidate.score > best.score) best = std::move(candidate);
-  }
-  if (best.lines.empty()) {
-    return Fail(code::kBadData, "it has no header", "Begin it with a line that names the columns.");
-  }
-
-  const Line& header = best.lines[best.header];
-  for (const Line& title : std::span(best.lines).first(best.header)) {
-    if (header.filled() > 1 && title.filled() >= header.filled()) {
-      return Fail(code::kBadData,
-                  std::format("line {} is above the header, but looks like data",
-                              CountLines(head.substr(0, title.end))),
-                  "Remove it, or move it below the header.");
-    }
-  }
-  CsvDialect dialect{.delimiter = best.delimiter, .body_offset = header.end};
+  const CsvHeader header = SC_TRY(FindHeader(head, options, schema));
+  CsvDialect dialect{
+      .syntax = {.delimiter = header.delimiter, .has_quotes = options.MayHaveQuotes()},
+      .body_offset = header.end,
+      .has_titles = header.titles > 0,
+      .names = ColumnNames(schema)};
   for (const std::string& name : header.fields) {
     if (!IsUtf8(name)) {
       return Fail(code::kBadData, std::format("the column name {} is not UTF-8", Excerpt(name)),
                   std::string(kNotUtf8.remedy));
     }
-    dialect.columns.push_back({.name = names.Resolve(name), .is_spelled = true});
+    dialect.columns.push_back(
+        {.name = dialect.names.Resolve(name), .header = name, .is_spelled = true});
   }
   dialect.is_padded = header.fields.size() > 1 &&
                       std::all_of(header.fields.begin() + 1, header.fields.end(),
                                   [](const std::string& name) { return name.starts_with(' '); });
-  const auto body = ParseBody(head.substr(header.end), dialect);
-  if (dialect.delimiter == '\t' && !std::ranges::contains(options.nulls, kEscapedNull) &&
-      HasBareField(*body, [](std::string_view field) { return field == kEscapedNull; })) {
-    return Fail(code::kBadData,
-                "it has \\N for NULL, so it is a database's text format and not CSV",
-                "Export it as CSV or, if no other value has a backslash, pass --null '\\N'.");
+  if (!options.has_quotes && !dialect.IsSurelyCsv() &&
+      NeverQuotes(head.substr(header.start), dialect)) {
+    dialect.syntax.has_quotes = false;
   }
+  const auto body = ParseBody(head.substr(header.end), dialect);
   dialect.quotes_all_text = header.is_all_quoted && !HasBareField(*body, IsWord);
   FindSpellings(*body, options, types, dialect);
   return dialect;

@@ -6,16 +6,25 @@
 #include <string_view>
 #include <vector>
 
+#include "load/column_names.h"
+#include "load/csv/csv_cut.h"
 #include "load/source.h"
 
 namespace shellcube::load {
 
 struct CsvDialect {
-  char delimiter = ',';
+  CsvSyntax syntax;
   std::size_t body_offset = 0;   // Past any byte-order mark, titles and the header.
   bool is_padded = false;        // A space follows each delimiter.
   bool quotes_all_text = false;  // As R does, so NA with no quotes is no text.
+  bool has_titles = false;
   std::vector<SourceColumn> columns;
+  ColumnNames names{nullptr};
+
+  // Databases write tabs and bars by rules of their own, but commas and semicolons by CSV's.
+  [[nodiscard]] bool IsSurelyCsv() const {
+    return syntax.delimiter == ',' || syntax.delimiter == ';';
+  }
 
   [[nodiscard]] arrow::csv::ParseOptions ParseOptions() const;
   [[nodiscard]] arrow::csv::ParseOptions SkippingRaggedRows() const;

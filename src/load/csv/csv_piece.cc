@@ -12,6 +12,7 @@
 #include "load/arrow_result.h"
 #include "load/csv/csv_columns.h"
 #include "load/csv/csv_cut.h"
+#include "load/csv/stray_rows.h"
 
 namespace shellcube::load {
 namespace {
@@ -39,6 +40,7 @@ class CsvPiece : public Piece {
            CsvBlock block, EarlierPieces& earlier)
       : source_(source),
         dialect_(dialect),
+        options_(options),
         block_(std::move(block)),
         earlier_(earlier),
         columns_(dialect, options) {
@@ -51,7 +53,12 @@ class CsvPiece : public Piece {
     unfinished_row_.set_value(rest.value_or(""));
     const Status parsed = rest.and_then([&](const auto&) { return Parse(); });
     extent_.set_value({.rows = columns_.rows(), .lines = lines_});
-    return parsed.transform([&] { return columns_.rows(); });
+    SC_TRY(parsed);
+    if (const auto stray = FindStrayRow(columns_, dialect_, options_, block_.is_last)) {
+      return Fail(code::kBadData, std::format("{}: {}", Locate(stray->row), stray->what),
+                  stray->remedy);
+    }
+    return columns_.rows();
   }
 
   Result<Cells> Read(std::size_t column, bool /*repeats*/) override {
@@ -90,7 +97,7 @@ class CsvPiece : public Piece {
   }
 
   Result<std::size_t> EndOfRows(std::string_view some) const {
-    if (const auto end = EndOfWholeRows(some, dialect_.delimiter)) return *end;
+    if (const auto end = EndOfWholeRows(some, dialect_.syntax)) return *end;
     std::shared_ptr<arrow::Buffer> whole;
     std::shared_ptr<arrow::Buffer> rest;
     SC_TRY(FromArrow(arrow::csv::MakeChunker(dialect_.ParseOptions())
@@ -104,7 +111,7 @@ class CsvPiece : public Piece {
     for (std::string_view rest = text(); !rest.empty();) {
       if (width() > 1) {
         ListFields(rest.substr(0, kWindowBytes + (kWindowBytesEachColumn * width())),
-                   dialect_.delimiter, width(), list);
+                   dialect_.syntax, width(), list);
         columns_.Add(rest.data(), list);
       }
       std::size_t used = list.bytes > 0 ? list.bytes : SC_TRY(Lex(rest));
@@ -126,7 +133,8 @@ class CsvPiece : public Piece {
     return Fail(code::kBadData,
                 std::format("{}: a double quote opens a value, and none closes it within 1 MiB",
                             Place(columns_.rows(), start)),
-                "Write a quote that is part of a value twice, inside quotes.");
+                "Write a quote that is part of a value twice, inside quotes. If the file never "
+                "quotes, pass --no-quotes.");
   }
 
   // Returns how many bytes the whole rows took.
@@ -148,7 +156,7 @@ class CsvPiece : public Piece {
                                     ragged->text.data() - text().data()),
                               ragged->actual_columns, width()),
                   "Put double quotes around any value that has the delimiter in it, and give every "
-                  "column a name.");
+                  "column a name. If the file never quotes, pass --no-quotes.");
     }
     SC_TRY(FromArrow(status, source_.path));
     SC_TRY(CheckQuotes(window.substr(0, used)));
@@ -157,7 +165,7 @@ class CsvPiece : public Piece {
   }
 
   Status CheckQuotes(std::string_view rows) const {
-    const std::optional<std::size_t> stray = FindTextAfterQuote(rows, dialect_.delimiter);
+    const std::optional<std::size_t> stray = FindTextAfterQuote(rows, dialect_.syntax);
     if (!stray) return {};
     arrow::csv::BlockParser before(dialect_.SkippingRaggedRows(), width(), -1, kAnyRows);
     std::uint32_t used = 0;
@@ -167,7 +175,7 @@ class CsvPiece : public Piece {
                             Place(columns_.rows() + before.num_rows(),
                                   rows.data() - text().data() + *stray)),
                 "Write a quote that is part of a value twice, and not after a backslash. In R, use "
-                "write.csv or qmethod = \"double\".");
+                "write.csv or qmethod = \"double\". If the file never quotes, pass --no-quotes.");
   }
 
   [[nodiscard]] std::string_view text() const { return text_.text(); }
@@ -175,7 +183,7 @@ class CsvPiece : public Piece {
 
   [[nodiscard]] bool IsBlank(std::string_view row) const {
     return std::ranges::all_of(
-        row, [&](char c) { return c == dialect_.delimiter || absl::ascii_isspace(c); });
+        row, [&](char c) { return c == dialect_.syntax.delimiter || absl::ascii_isspace(c); });
   }
 
   [[nodiscard]] std::string Place(std::size_t row, std::size_t offset) const {
@@ -190,6 +198,7 @@ class CsvPiece : public Piece {
 
   const Source& source_;
   const CsvDialect& dialect_;
+  const ReadOptions& options_;
   CsvBlock block_;
   const EarlierPieces earlier_;
   std::promise<std::string> unfinished_row_;

@@ -1,5 +1,7 @@
 #include "load/csv/csv_source.h"
 
+#include <absl/strings/escaping.h>
+
 #include <algorithm>
 #include <format>
 
@@ -31,6 +33,10 @@ class CsvSource : public Source {
     }));
     columns = dialect_.columns;
     header_lines_ = CountLines(head.substr(0, dialect_.body_offset));
+    if (dialect_.has_titles) {
+      notes.push_back(std::format("Skipped the title of {}, above the header on line {}.",
+                                  absl::Utf8SafeCEscape(path.string()), header_lines_));
+    }
     const std::size_t rows = CountLines(head.substr(dialect_.body_offset));
     row_bytes_ = (head.size() - dialect_.body_offset + 1) / (rows + 1) + 1;
     estimated_rows = rows * bytes / std::max<std::uint64_t>(stream->file_position(), 1);

@@ -22,6 +22,10 @@ constexpr std::int64_t kMagicBytes = 10;
 arrow::Compression::type CompressionOf(std::string_view head) {
   if (head.starts_with("\x1f\x8b")) return arrow::Compression::GZIP;
   if (head.starts_with("\x28\xb5\x2f\xfd")) return arrow::Compression::ZSTD;
+  // pzstd begins with a skippable frame, whose first byte is any of sixteen.
+  if (head.size() >= 4 && (head[0] & 0xf0) == 0x50 && head.substr(1, 3) == "\x2a\x4d\x18") {
+    return arrow::Compression::ZSTD;
+  }
   if (head.starts_with("\x04\x22\x4d\x18")) return arrow::Compression::LZ4_FRAME;
   if (head.starts_with("BZh") && head.ends_with("1AY&SY")) return arrow::Compression::BZ2;
   return arrow::Compression::UNCOMPRESSED;
@@ -44,8 +48,9 @@ class Decoder {
 
   arrow::Result<Buffer> operator()(const Buffer& next) {
     constexpr std::size_t kMostGrowth = 4;
+    constexpr std::size_t kMostHeldBack = 4;
     pending_.append(std::string_view(*next));
-    std::string text((kMostGrowth * pending_.size()) + kMostGrowth, '\0');
+    std::string text(kMostGrowth * (pending_.size() + kMostHeldBack), '\0');
     char* in = pending_.data();
     char* out = text.data();
     std::size_t left = pending_.size();
@@ -56,6 +61,8 @@ class Decoder {
       return arrow::Status::Invalid("byte ", decoded_ + (in - pending_.data()), " is not valid ",
                                     encoding_);
     }
+    // Some encodings hold a letter back, to see whether an accent follows.
+    if (next->size() == 0) iconv(converter_.get(), nullptr, nullptr, &out, &room);
     decoded_ += pending_.size() - left;
     pending_.erase(0, pending_.size() - left);
     text.resize(text.size() - room);

@@ -1,10 +1,15 @@
 #include "load/infer/column_profile.h"
 
+#include <absl/container/flat_hash_set.h>
 #include <absl/strings/ascii.h>
+#include <absl/strings/str_join.h>
 
 #include <algorithm>
+#include <chrono>
+#include <cmath>
 #include <format>
 
+#include "load/missing.h"
 #include "schema/schema.h"
 
 namespace shellcube::load {
@@ -13,6 +18,9 @@ namespace {
 constexpr int kStoredDigits = 18;
 // Text with more decimal places than this is a measurement, not an amount.
 constexpr int kMostScale = 6;
+// Surveys have about this many kinds of non-answer, such as "refused". More words mean text.
+constexpr std::size_t kMostStrayWords = 4;
+constexpr std::string_view kDigits = "0123456789";
 
 pb::ColumnSchema Typed(pb::Type type) {
   pb::ColumnSchema column;
@@ -25,13 +33,31 @@ const pb::ColumnSchema kAsDate = Typed(pb::TYPE_DATE);
 const pb::ColumnSchema kAsBigint = Typed(pb::TYPE_BIGINT);
 const pb::ColumnSchema kAsDouble = Typed(pb::TYPE_DOUBLE);
 
+void KeepFirst(std::string& remark, std::string_view value, Problem problem) {
+  if (remark.empty())
+    remark = std::format("{} {}. {}", Excerpt(value), problem.what, problem.remedy);
+}
+
+// Of the years in which people live, or the last day of all, which stands for "not yet".
+bool SpellsADate(double whole) {
+  if (whole < 1800'00'00 || whole >= 2200'00'00) return whole == 9999'12'31;
+  const auto digits = static_cast<unsigned>(whole);
+  return (std::chrono::year(static_cast<int>(digits / 10'000)) /
+          std::chrono::month(digits / 100 % 100) / std::chrono::day(digits % 100))
+      .ok();
+}
+
 }  // namespace
 
 void ColumnProfile::Observe(const Cells& cells, const SourceColumn& column) {
   std::vector<bool> is_used(cells.entries.size());
   for (const std::uint32_t code : cells.codes) is_used[code] = true;
   has_nulls_ |= is_used[Cells::kNull];
-  for (std::size_t code = 1; code < is_used.size() && (seen_ & kText) == 0; ++code) {
+  for (const auto& [code, problem] : cells.doubts) {
+    if (is_used[code] && IsNullOrLabel(problem))
+      KeepFirst(text_doubt_, cells.entries[code], problem);
+  }
+  for (std::size_t code = 1; code < is_used.size() && !IsPlainlyText(); ++code) {
     if (!is_used[code]) continue;
     if (column.is_spelled) {
       ObserveText(absl::StripAsciiWhitespace(cells.entries[code]), column.type.spelling);
@@ -39,20 +65,33 @@ void ColumnProfile::Observe(const Cells& cells, const SourceColumn& column) {
       ObserveTyped(cells.entries[code], column);
     }
   }
+  if (column.is_spelled && (seen_ & (kDecimal | kText)) == kDecimal) FindTwins(cells.entries);
+}
+
+bool ColumnProfile::IsPlainlyText() const {
+  return (seen_ & kText) != 0 && (words_.empty() || words_.size() > kMostStrayWords);
 }
 
 void ColumnProfile::ObserveText(std::string_view text, Spelling spelling) {
-  if (text.empty() || ObserveNumber(text, spelling.decimal_mark)) return;
+  if (text.empty()) return;
+  if (MissingMarkOf(text) != MissingMark::kNone) {
+    if (mark_.empty()) mark_ = text;
+    has_nulls_ = true;
+    return;
+  }
+  if (ObserveNumber(text, spelling.decimal_mark)) return;
   // A single letter is more often a code, such as F for female.
   if (text.size() > 1 && ParseValue(text, kAsBoolean, spelling)) {
     seen_ |= kBoolean;
   } else if (const auto date = ParseValue(text, kAsDate, spelling);
              text.size() >= 8 && !std::ranges::all_of(text, absl::ascii_isdigit) &&
-             (date || ParseValue(text, kAsDate, {.date_order = DateOrder::kDayFirst}))) {
+             (date || ParseValue(text, kAsDate, {.date_order = DateOrder::kDayFirst}) ||
+              ParseValue(text, kAsDate, {.date_order = DateOrder::kMonthFirst}))) {
     seen_ |= kDate;
-    if (!date) Doubt(text, date.error());
+    if (!date) KeepFirst(doubt_, text, date.error());
   } else {
     seen_ |= kText;
+    words_.emplace(text);
   }
 }
 
@@ -64,34 +103,59 @@ bool ColumnProfile::ObserveNumber(std::string_view text, DecimalMark mark) {
   const Parsed<std::string> plain = PlainNumber(text, mark);
   const std::string number = plain ? *plain : PlainNumber(text, DecimalMark::kPoint).value_or("");
   const Spelling point{.decimal_mark = DecimalMark::kPoint};
-  if (number.empty() || !ParseValue(number, kAsDouble, point)) return false;
-  if (!plain) Doubt(text, plain.error());
+  const Parsed<Value> real = ParseValue(number, kAsDouble, point);
+  if (number.empty() || !real) return false;
+  if (!plain) KeepFirst(doubt_, text, plain.error());
 
+  const double value = DecodeDouble(real->value_or(0));
+  const Parsed<Value> integer = ParseValue(number, kAsBigint, point);
   const std::size_t point_at = number.find('.');
-  if (number.find_first_not_of("-.0123456789") != std::string::npos) {
-    seen_ |= kDouble;
+  Kind kind = kInteger;
+  if (const std::size_t e = number.find_first_not_of("-.0123456789"); e != std::string::npos) {
+    traits_ |= kRespelled;
+    if (!integer) kind = kDouble;
+    if (number.find_first_not_of(kDigits) == e && (e > 1 || number[e] == 'E') &&
+        number.find_first_not_of(kDigits, e + 1) == std::string::npos) {
+      traits_ |= kCodeLike;
+    }
+    if (integer) {
+      whole_digits_ =
+          std::max<int>(whole_digits_, std::ssize(std::to_string(integer->value_or(0))));
+    }
   } else if (point_at != std::string::npos) {
-    seen_ |= kDecimal;
+    traits_ |= kRespelled;
+    kind = kDecimal;
     scale_ = std::max(scale_, static_cast<int>(number.size() - point_at - 1));
     whole_digits_ = std::max(whole_digits_, static_cast<int>(point_at));
-  } else if (const Parsed<Value> integer = ParseValue(number, kAsBigint, point)) {
-    ObserveInteger(integer->value_or(0));
+  } else if (integer) {
     whole_digits_ = std::max(whole_digits_, static_cast<int>(number.size()));
   } else {
     return false;
   }
+  if (!integer && integer.error().what == kMayBeRounded.what) {
+    KeepFirst(integer_doubt_, text, kMayBeRounded);
+  } else if (!integer) {
+    traits_ |= kFraction;
+  }
+  ObserveValue(value, kind);
   return true;
 }
 
-void ColumnProfile::ObserveInteger(std::int64_t value) {
-  seen_ |= std::in_range<std::int32_t>(value) ? kInteger : kBigint;
+void ColumnProfile::ObserveValue(double value, Kind kind) {
+  if (value < -0x1p31 || value >= 0x1p31) traits_ |= kWide;
+  seen_ |= kind;
+  if (!SpellsADate(value)) traits_ |= kNoDate;
 }
 
 void ColumnProfile::ObserveTyped(std::string_view cell, const SourceColumn& column) {
   const CellType& type = column.type;
   if (type.scale > 0 && type.kind != CellType::kTimestamp) {
     seen_ |= kDecimal;
-    has_declared_scale_ = true;
+    traits_ |= kDeclaredScale | kRespelled | kNoDate;
+    if ((traits_ & kFraction) == 0) {
+      const Parsed<Value> integer = Convert(cell, type, kAsBigint);
+      traits_ |= integer ? kWide : kFraction;
+    }
     scale_ = std::max(scale_, type.scale);
     whole_digits_ = std::max(whole_digits_, column.precision - type.scale);
     return;
@@ -100,9 +164,14 @@ void ColumnProfile::ObserveTyped(std::string_view cell, const SourceColumn& colu
     case CellType::kBoolean:
       seen_ |= kBoolean;
       break;
-    case CellType::kFloat:
-      seen_ |= kDouble;
+    case CellType::kFloat: {
+      // pandas turns integers into floats as soon as one is missing.
+      const double value = DecodeDouble(Convert(cell, type, kAsDouble)->value_or(0));
+      if (value != std::trunc(value) || std::isinf(value)) traits_ |= kFraction;
+      if (std::abs(value) >= 0x1p53) KeepFirst(integer_doubt_, Render(cell, type), kMayBeRounded);
+      ObserveValue(value, kDouble);
       break;
+    }
     case CellType::kDate:
     case CellType::kTimestamp:
       seen_ |= Convert(cell, type, kAsDate) ? kDate : kText;
@@ -111,8 +180,8 @@ void ColumnProfile::ObserveTyped(std::string_view cell, const SourceColumn& colu
     case CellType::kUnsigned:
     case CellType::kBigEndianDecimal:
       if (const Parsed<Value> integer = Convert(cell, type, kAsBigint)) {
-        ObserveInteger(integer->value_or(0));
-        if (column.precision > 32) seen_ |= kBigint;
+        ObserveValue(static_cast<double>(integer->value_or(0)), kInteger);
+        if (column.precision > 32) traits_ |= kWide;
       } else {
         seen_ |= kText;
       }
@@ -122,36 +191,89 @@ void ColumnProfile::ObserveTyped(std::string_view cell, const SourceColumn& colu
   }
 }
 
-void ColumnProfile::Doubt(std::string_view text, Problem problem) {
-  if (doubt_.empty())
-    doubt_ = std::format("{} {}. {}", Excerpt(text), problem.what, problem.remedy);
+void ColumnProfile::FindTwins(std::span<const std::string_view> entries) {
+  absl::flat_hash_set<std::string_view> all;
+  for (const std::string_view entry : entries) {
+    if (!entry.ends_with('0') || !entry.contains('.')) continue;
+    if (all.empty()) all.insert(entries.begin(), entries.end());
+    std::string_view shorter = entry.substr(0, entry.size() - 1);
+    if (shorter.ends_with('.')) shorter.remove_suffix(1);
+    if (shorter.empty() || !all.contains(shorter)) continue;
+    twins_ = std::format(
+        "{} and {} are read as one number. If they are codes, name the column with --level.",
+        Excerpt(shorter), Excerpt(entry));
+    return;
+  }
 }
 
 void ColumnProfile::Merge(const ColumnProfile& other) {
   seen_ |= other.seen_;
+  traits_ |= other.traits_;
   has_nulls_ |= other.has_nulls_;
-  has_declared_scale_ |= other.has_declared_scale_;
   scale_ = std::max(scale_, other.scale_);
   whole_digits_ = std::max(whole_digits_, other.whole_digits_);
-  if (doubt_.empty()) doubt_ = other.doubt_;
+  if (words_.size() <= kMostStrayWords) words_.insert(other.words_.begin(), other.words_.end());
+  for (const auto remark :
+       {&ColumnProfile::doubt_, &ColumnProfile::text_doubt_, &ColumnProfile::integer_doubt_,
+        &ColumnProfile::mark_, &ColumnProfile::twins_}) {
+    if ((this->*remark).empty()) this->*remark = other.*remark;
+  }
 }
 
-pb::ColumnSchema ColumnProfile::Type() const {
+pb::ColumnSchema ColumnProfile::Type(Hint hint) const {
   if (seen_ == kBoolean) return kAsBoolean;
-  if (seen_ == kDate) return kAsDate;
-  if (seen_ == kInteger) return Typed(pb::TYPE_INTEGER);
-  if (seen_ == 0 || (seen_ & (kText | kBoolean | kDate)) != 0) return Typed(pb::TYPE_TEXT);
-  if ((seen_ & kDouble) != 0) return kAsDouble;
-  if ((seen_ & kDecimal) == 0) return kAsBigint;
-  if (!has_declared_scale_ && (scale_ > kMostScale || whole_digits_ + scale_ > kStoredDigits)) {
+  if (seen_ == 0 || (seen_ & (kText | kBoolean)) != 0) return Typed(pb::TYPE_TEXT);
+  const bool may_be_dates =
+      (seen_ & kDate) != 0 || hint == Hint::kNone || hint == Hint::kDate || hint == Hint::kCategory;
+  if (may_be_dates && (traits_ & (kNoDate | kFraction)) == 0) return kAsDate;
+  return (seen_ & kDate) != 0 ? Typed(pb::TYPE_TEXT) : NumberType(hint);
+}
+
+pb::ColumnSchema ColumnProfile::NumberType(Hint hint) const {
+  const bool is_whole = (traits_ & kFraction) == 0;
+  if (((traits_ & kCodeLike) != 0 && hint != Hint::kAmount) ||
+      (hint == Hint::kKey && (!is_whole || !twins_.empty())) ||
+      (hint == Hint::kCode && (!is_whole || (traits_ & kRespelled) != 0))) {
+    return Typed(pb::TYPE_TEXT);
+  }
+  if (seen_ == kInteger || (is_whole && hint != Hint::kNone && hint != Hint::kAmount)) {
+    return Typed((traits_ & kWide) != 0 ? pb::TYPE_BIGINT : pb::TYPE_INTEGER);
+  }
+  const bool is_declared = (traits_ & kDeclaredScale) != 0;
+  if ((seen_ & kDouble) != 0 ||
+      (!is_declared && (scale_ > kMostScale || whole_digits_ + scale_ > kStoredDigits))) {
     return kAsDouble;
   }
   pb::ColumnSchema numeric = Typed(pb::TYPE_NUMERIC);
   numeric.set_scale(scale_);
-  numeric.set_precision(has_declared_scale_
+  numeric.set_precision(is_declared
                             ? std::min<std::uint32_t>(whole_digits_ + scale_, schema::kMaxPrecision)
                             : kStoredDigits);
   return numeric;
+}
+
+std::set<std::string> ColumnProfile::StrayWords() const {
+  if (IsPlainlyText() || (seen_ & ~(kText | kBoolean)) == 0) return {};
+  return words_;
+}
+
+std::vector<std::string> ColumnProfile::Remarks(pb::Type type) const {
+  std::vector<std::string> remarks;
+  if (type == pb::TYPE_TEXT) {
+    remarks.push_back(text_doubt_);
+    if (const std::set<std::string> words = StrayWords(); !words.empty()) {
+      const auto quote = [](std::string* out, const auto& word) { *out += Excerpt(word); };
+      remarks.push_back(std::format("only {} makes the type text. Pass to --null what means NULL.",
+                                    absl::StrJoin(words, " or ", quote)));
+    }
+  } else {
+    remarks.push_back(doubt_);
+    if (!mark_.empty()) remarks.push_back(MarkRemark(mark_, type));
+    remarks.push_back(type == pb::TYPE_INTEGER || type == pb::TYPE_BIGINT ? integer_doubt_
+                                                                          : twins_);
+  }
+  std::erase(remarks, "");
+  return remarks;
 }
 
 }  // namespace shellcube::load

@@ -1,10 +1,12 @@
-// Finds the narrowest type that holds every value of a column.
+// Finds the narrowest type that holds every value of a column, and keeps different values apart.
 #pragma once
 
 #include <cstdint>
-#include <optional>
+#include <set>
 #include <string>
+#include <vector>
 
+#include "load/name_hints.h"
 #include "load/source.h"
 
 namespace shellcube::load {
@@ -15,36 +17,56 @@ class ColumnProfile {
   void Merge(const ColumnProfile& other);
 
   // With no name or id.
-  [[nodiscard]] pb::ColumnSchema Type() const;
+  [[nodiscard]] pb::ColumnSchema Type(Hint hint) const;
+
+  // What the user should know if the column is given `type`. Each follows "In COLUMN, ".
+  [[nodiscard]] std::vector<std::string> Remarks(pb::Type type) const;
+
+  // The few values, if any, that alone keep the column from being numbers or dates.
+  [[nodiscard]] std::set<std::string> StrayWords() const;
 
   [[nodiscard]] bool has_nulls() const { return has_nulls_; }
   [[nodiscard]] bool has_values() const { return seen_ != 0; }
-  // Why loading the column will need an option, if it will.
-  [[nodiscard]] const std::string& doubt() const { return doubt_; }
 
  private:
   enum Kind : std::uint8_t {
-    kText = 1,
-    kBoolean = 2,
-    kDate = 4,
-    kInteger = 8,
-    kBigint = 16,
-    kDecimal = 32,
-    kDouble = 64,
+    kText = 1 << 0,
+    kBoolean = 1 << 1,
+    kDate = 1 << 2,
+    kInteger = 1 << 3,
+    kDecimal = 1 << 4,
+    kDouble = 1 << 5,
+  };
+  // What some of the numbers are like.
+  enum Trait : std::uint8_t {
+    kWide = 1 << 0,       // Past 32 bits.
+    kFraction = 1 << 1,   // Or anything else that a bigint can't hold.
+    kRespelled = 1 << 2,  // Not bare digits: 2001.0, 1e+05.
+    kCodeLike = 1 << 3,   // 12E3, which no program writes for a number.
+    kNoDate = 1 << 4,     // Unlike 19700101.
+    kDeclaredScale = 1 << 5,
   };
 
   void ObserveText(std::string_view text, Spelling spelling);
   void ObserveTyped(std::string_view cell, const SourceColumn& column);
   bool ObserveNumber(std::string_view text, DecimalMark mark);
-  void ObserveInteger(std::int64_t value);
-  void Doubt(std::string_view text, Problem problem);
+  void ObserveValue(double value, Kind kind);
+  void FindTwins(std::span<const std::string_view> entries);
+  [[nodiscard]] pb::ColumnSchema NumberType(Hint hint) const;
+  [[nodiscard]] bool IsPlainlyText() const;
 
-  unsigned seen_ = 0;  // Of Kind.
+  unsigned seen_ = 0;    // Of Kind.
+  unsigned traits_ = 0;  // Of Trait.
   bool has_nulls_ = false;
-  bool has_declared_scale_ = false;
   int scale_ = 0;
   int whole_digits_ = 0;
-  std::string doubt_;
+  std::set<std::string> words_;  // The first few that are of no other type.
+  // An example of each, as a remark.
+  std::string doubt_;          // Why loading will need an option, as a number or a date,
+  std::string text_doubt_;     // as text,
+  std::string integer_doubt_;  // and as an integer.
+  std::string mark_;           // A missing value.
+  std::string twins_;          // Two spellings of one number.
 };
 
 }  // namespace shellcube::load

@@ -1,13 +1,12 @@
 #include "load/infer/hierarchies.h"
 
-#include <absl/strings/str_split.h>
-
 #include <algorithm>
 #include <cmath>
 #include <limits>
 #include <numeric>
 
 #include "base/parallel.h"
+#include "load/name_hints.h"
 #include "schema/schema.h"
 
 namespace shellcube::load {
@@ -144,12 +143,6 @@ std::vector<std::vector<std::size_t>> FindHierarchies(std::span<const SampledCol
   }
   std::erase(chains, std::vector<std::size_t>());
   return chains;
-}
-
-std::vector<std::string> WordsOf(std::string_view name) {
-  std::vector<std::string> words = absl::StrSplit(name, absl::ByAnyChar("_ .-"), absl::SkipEmpty());
-  if (words.empty()) words.emplace_back(name);
-  return words;
 }
 
 }  // namespace shellcube::load

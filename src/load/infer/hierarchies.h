@@ -22,7 +22,4 @@ struct SampledColumn {
 std::vector<std::vector<std::size_t>> FindHierarchies(std::span<const SampledColumn> columns,
                                                       std::span<const std::uint32_t> entities);
 
-// The lower-case words of a column's name.
-std::vector<std::string> WordsOf(std::string_view name);
-
 }  // namespace shellcube::load

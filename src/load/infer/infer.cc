@@ -1,6 +1,7 @@
 #include "load/infer/infer.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/escaping.h>
 
 #include <algorithm>
 #include <format>
@@ -8,8 +9,10 @@
 #include <set>
 
 #include "load/facts_reader.h"
+#include "load/file_list.h"
 #include "load/infer/column_profile.h"
 #include "load/infer/hierarchies.h"
+#include "load/missing.h"
 #include "load/piece_converter.h"
 #include "load/piece_pool.h"
 #include "schema/schema.h"
@@ -21,41 +24,8 @@ constexpr std::size_t kSampleRows = 100'000;
 // A hierarchy of plain integers with more members than this at its top is measures that agree.
 constexpr std::size_t kMostBands = 100;
 
-// What the words of a name say about an integer or text column.
-constexpr std::string_view kPeople[] = {"participant", "patient", "person", "subject",
-                                        "subj",        "usubj",   "eid",    "donor",
-                                        "customer",    "cust",    "user",   "individual"};
-constexpr std::string_view kKeys[] = {"id", "key", "no", "number", "nr"};
-constexpr std::string_view kCategories[] = {
-    "year",  "quarter", "month", "week",  "weekday", "day",   "hour", "code",     "type",
-    "class", "group",   "band",  "stage", "grade",   "level", "flag", "category", "status"};
-constexpr std::string_view kAmounts[] = {"price",  "cost",  "revenue", "profit",
-                                         "amount", "total", "quantity"};
-
-// Names run words together, as in "custkey". Two letters at the end say too little, as in "paid".
-bool HasWord(std::string_view name, std::span<const std::string_view> words) {
-  const std::vector<std::string> own = WordsOf(name);
-  const auto matches = [](const std::string& mine, std::string_view word) {
-    return word.size() > 2 ? mine.ends_with(word) : mine == word;
-  };
-  return std::ranges::find_first_of(own, words, matches) != own.end();
-}
-
-// Such as "subject", "patient_no" or "PatientID".
-bool NamesAPerson(std::string_view name) {
-  const std::vector<std::string> own = WordsOf(name);
-  const auto is_among = [&](const std::string& word) { return std::ranges::contains(own, word); };
-  return std::ranges::any_of(kPeople, [&](std::string_view view) {
-    const std::string person(view);
-    if (is_among(person)) return own.size() == 1 || HasWord(name, kKeys);
-    return std::ranges::any_of(
-        kKeys, [&](std::string_view key) { return is_among(person + std::string(key)); });
-  });
-}
-
-bool NamesALevel(std::string_view name) {
-  return HasWord(name, kKeys) || HasWord(name, kCategories);
-}
+// In a file of only numbers, integers with no more values than this are taken for coded answers.
+constexpr std::size_t kMostAnswers = 20;
 
 bool IsInteger(const pb::ColumnSchema& column) {
   return column.type() == pb::TYPE_INTEGER || column.type() == pb::TYPE_BIGINT;
@@ -68,6 +38,21 @@ std::string TableNameOf(const std::filesystem::path& path) {
   std::ranges::replace_if(name, [](char c) { return !absl::ascii_isalnum(c); }, '_');
   name.erase(name.find_last_not_of("0123456789_") + 1);
   return name.empty() ? "facts" : name.substr(0, schema::kMaxNameBytes);
+}
+
+// Refuses what a load would, whatever type the column is given.
+Status CheckDoubts(Piece& piece, const SourceColumn& column, const Cells& cells) {
+  for (const auto& [code, problem] : cells.doubts) {
+    if (IsNullOrLabel(problem)) continue;
+    const auto use = std::ranges::find(cells.codes, code);
+    if (use == cells.codes.end()) continue;
+    return Fail(
+        code::kBadData,
+        std::format("{}, column {}: {} {}", piece.Locate(use - cells.codes.begin()), column.name,
+                    Excerpt(Render(cells.entries[code], column.type)), problem.what),
+        std::string(problem.remedy));
+  }
+  return {};
 }
 
 class Inference {
@@ -84,6 +69,11 @@ class Inference {
       level.set_name(column.name);
       level.set_type(pb::TYPE_TEXT);
       names_.push_back(column.name);
+      hints_.push_back(HintOf(column.name));
+      if (absl::StripAsciiWhitespace(column.header).size() > schema::kMaxNameBytes) {
+        result_.notes.push_back(std::format("{} stands for the longer header \"{}\".", column.name,
+                                            absl::Utf8SafeCEscape(column.header)));
+      }
     }
     SC_TRY(schema::Validate(flat_));
     schema::AssignIds(flat_);
@@ -91,9 +81,17 @@ class Inference {
     SC_TRY(Profile());
 
     result_.schema.set_name(flat_.name());
+    for (const std::string& name : options_.measures) {
+      const std::size_t i = SC_TRY(Find(name));
+      measures_.insert(i);
+      hints_[i] = Hint::kAmount;
+    }
+    for (const std::string& name : options_.levels) hints_[SC_TRY(Find(name))] = Hint::kCode;
     SC_TRY(ChooseEntity());
-    for (const std::string& name : options_.measures) measures_.insert(SC_TRY(Find(name)));
     Arrange();
+    if (result_.schema.dimensions().empty()) SC_TRY(MakeLevelsOfNumbers());
+    for (const std::size_t i : measures_) *result_.schema.add_measures() = Column(i);
+    for (std::size_t i = 0; i < names_.size(); ++i) AddNotes(i);
     SC_TRY(schema::Validate(result_.schema));
     return std::move(result_);
   }
@@ -122,8 +120,11 @@ class Inference {
       SC_TRY(piece->Open());
       for (std::size_t i = 0; i < names_.size(); ++i) {
         const std::size_t position = positions[file][std::to_underlying(kFirstUserColumn) + i];
+        const SourceColumn& column = sources_[file]->columns[position];
+        const Cells cells = SC_TRY(piece->Read(position, true));
+        SC_TRY(CheckDoubts(*piece, column, cells));
         ColumnProfile profile;
-        profile.Observe(SC_TRY(piece->Read(position, true)), sources_[file]->columns[position]);
+        profile.Observe(cells, column);
         const std::scoped_lock lock(mutex);
         profiles_[i].Merge(profile);
       }
@@ -139,7 +140,7 @@ class Inference {
   }
 
   [[nodiscard]] pb::ColumnSchema Column(std::size_t i) const {
-    pb::ColumnSchema column = profiles_[i].Type();
+    pb::ColumnSchema column = profiles_[i].Type(hints_[i]);
     column.set_name(names_[i]);
     return column;
   }
@@ -147,7 +148,8 @@ class Inference {
   // Of the columns named for a person, the one with the most values.
   Status ChooseEntity() {
     for (std::size_t i = 0; i < names_.size(); ++i) {
-      if (NamesAPerson(names_[i]) && (IsInteger(Column(i)) || Column(i).type() == pb::TYPE_TEXT) &&
+      if (NamesAPerson(names_[i]) && !measures_.contains(i) &&
+          (IsInteger(Column(i)) || Column(i).type() == pb::TYPE_TEXT) &&
           (!entity_ || sample_[i].distinct > sample_[*entity_].distinct)) {
         entity_ = i;
       }
@@ -157,6 +159,20 @@ class Inference {
       result_.notes.emplace_back(
           "No column looks like an entity. If one says whom each fact is about, pass --entity.");
       return {};
+    }
+    hints_[*entity_] = Hint::kKey;
+    for (const std::string& word : profiles_[*entity_].StrayWords()) {
+      if (std::ranges::any_of(word, absl::ascii_isdigit) ||
+          std::ranges::contains(options_.read.labels, word)) {
+        continue;
+      }
+      return Fail(
+          code::kBadData,
+          std::format("column {} has {} among ids that are numbers", names_[*entity_],
+                      Excerpt(word)),
+          std::format(
+              "If its row is a total or a note, remove it. If it is an id, pass --label {}.",
+              Excerpt(word)));
     }
     pb::ColumnSchema& entity = *result_.schema.mutable_entity() = Column(*entity_);
     if (entity.type() == pb::TYPE_INTEGER) entity.set_type(pb::TYPE_BIGINT);
@@ -170,11 +186,9 @@ class Inference {
     std::vector<std::size_t> levels;
     std::vector<SampledColumn> columns;
     for (std::size_t i = 0; i < names_.size(); ++i) {
-      AddNotes(i);
       const pb::Type type = Column(i).type();
       // One amount often follows from another, which would make them look like levels.
-      const bool is_amount =
-          IsInteger(Column(i)) && HasWord(names_[i], kAmounts) && !NamesALevel(names_[i]);
+      const bool is_amount = IsInteger(Column(i)) && hints_[i] == Hint::kAmount;
       if (type == pb::TYPE_NUMERIC || type == pb::TYPE_DOUBLE || is_amount) measures_.insert(i);
       if (i == entity_ || measures_.contains(i)) continue;
       levels.push_back(i);
@@ -183,7 +197,7 @@ class Inference {
     const auto entities = entity_ ? std::span(sample_[*entity_].codes) : std::span<std::uint32_t>();
     for (const std::vector<std::size_t>& chain : FindHierarchies(columns, entities)) {
       const auto is_number = [&](std::size_t level) {
-        return IsInteger(Column(levels[level])) && !NamesALevel(names_[levels[level]]);
+        return IsInteger(Column(levels[level])) && hints_[levels[level]] == Hint::kNone;
       };
       if ((chain.size() == 1 || columns[chain.front()].distinct > kMostBands) &&
           std::ranges::all_of(chain, is_number)) {
@@ -194,14 +208,40 @@ class Inference {
       for (const std::size_t level : chain) *dimension.add_levels() = Column(levels[level]);
       dimension.set_name(NameOf(dimension));
     }
-    for (const std::size_t i : measures_) *result_.schema.add_measures() = Column(i);
+  }
+
+  // A table needs a dimension, and surveys code their answers as small integers.
+  Status MakeLevelsOfNumbers() {
+    std::vector<std::size_t> integers;
+    std::ranges::copy_if(measures_, std::back_inserter(integers), [&](std::size_t i) {
+      return IsInteger(Column(i)) && hints_[i] == Hint::kNone;
+    });
+    if (integers.empty()) {
+      return Fail(code::kInvalid, "no column looks like a level, and a table needs one",
+                  "Name one with --level.");
+    }
+    const auto distinct = [&](std::size_t i) { return sample_[i].distinct; };
+    const std::size_t most =
+        std::max(kMostAnswers, distinct(std::ranges::min(integers, {}, distinct)));
+    for (const std::size_t i : integers) {
+      if (distinct(i) > most) continue;
+      measures_.erase(i);
+      pb::DimensionSchema& dimension = *result_.schema.add_dimensions();
+      dimension.set_name(names_[i]);
+      *dimension.add_levels() = Column(i);
+    }
+    result_.notes.emplace_back(
+        "Every column is a number, so the integers with the fewest values were made levels. "
+        "Overrule that with --level or --measure.");
+    return {};
   }
 
   void AddNotes(std::size_t i) {
     if (!profiles_[i].has_values()) {
       result_.notes.push_back(std::format("{} is always NULL, so its type is a guess.", names_[i]));
-    } else if (!profiles_[i].doubt().empty() && Column(i).type() != pb::TYPE_TEXT) {
-      result_.notes.push_back(std::format("In {}, {}", names_[i], profiles_[i].doubt()));
+    }
+    for (const std::string& remark : profiles_[i].Remarks(Column(i).type())) {
+      result_.notes.push_back(std::format("In {}, {}", names_[i], remark));
     }
   }
 
@@ -222,6 +262,7 @@ class Inference {
   const InferOptions& options_;
   pb::TableSchema flat_;  // Each column is a text dimension.
   std::vector<std::string> names_;
+  std::vector<Hint> hints_;
   std::vector<SampledColumn> sample_;
   std::vector<ColumnProfile> profiles_;
   std::optional<std::size_t> entity_;
@@ -234,10 +275,17 @@ class Inference {
 
 Result<Inferred> InferSchema(std::span<const std::filesystem::path> paths,
                              const InferOptions& options) {
-  const std::vector<std::filesystem::path> files = SC_TRY(ListFiles(paths));
+  Notes notes;
+  const std::vector<std::filesystem::path> files = SC_TRY(ListFiles(paths, notes));
   const Sources sources = SC_TRY(OpenSources(files, options.read, nullptr));
-  return Inference(sources, options)
-      .Run(options.table.empty() ? TableNameOf(paths.front()) : FoldName(options.table));
+  Inferred inferred = SC_TRY(
+      Inference(sources, options)
+          .Run(options.table.empty() ? TableNameOf(paths.front()) : FoldName(options.table)));
+  for (const auto& source : sources) {
+    for (const std::string& note : source->notes) notes.Add(note);
+  }
+  std::ranges::move(notes.Sorted(), std::back_inserter(inferred.notes));
+  return inferred;
 }
 
 }  // namespace shellcube::load

@@ -15,6 +15,7 @@ struct InferOptions {
   std::string table;                  // By default, after the first file or folder.
   std::string entity;                 // By default, a column whose name suggests one.
   std::vector<std::string> measures;  // Beside those that look like measures.
+  std::vector<std::string> levels;    // Beside those that look like levels.
 };
 
 struct Inferred {

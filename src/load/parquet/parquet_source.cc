@@ -3,10 +3,13 @@
 #include <parquet/file_reader.h>
 
 #include <algorithm>
+#include <chrono>
 #include <format>
 
 #include "load/arrow_result.h"
+#include "load/column_names.h"
 #include "load/parquet/parquet_column.h"
+#include "load/parquet/writer_metadata.h"
 
 namespace shellcube::load {
 namespace {
@@ -55,7 +58,7 @@ CellType::Kind PlainKind(parquet::Type::type physical) {
 
 SourceColumn Describe(const parquet::ColumnDescriptor& descriptor) {
   const parquet::LogicalType& logical = *descriptor.logical_type();
-  SourceColumn column{.name = FoldName(descriptor.name())};
+  SourceColumn column{.header = descriptor.name()};
   CellType& type = column.type;
   type.kind = PlainKind(descriptor.physical_type());
   column.precision = descriptor.physical_type() == parquet::Type::INT32 ? 32 : 64;
@@ -76,6 +79,8 @@ SourceColumn Describe(const parquet::ColumnDescriptor& descriptor) {
     const auto unit = static_cast<const parquet::TimestampLogicalType&>(logical).time_unit();
     type.kind = CellType::kTimestamp;
     type.scale = unit == Unit::MILLIS ? 3 : (unit == Unit::MICROS ? 6 : 9);
+  } else if (logical.is_UUID()) {
+    type.kind = CellType::kUuid;
   } else if (logical.is_float16()) {
     type.kind = CellType::kFloat;
   } else if (!logical.is_none() && !logical.is_string() && !logical.is_enum() &&
@@ -85,11 +90,39 @@ SourceColumn Describe(const parquet::ColumnDescriptor& descriptor) {
   return column;
 }
 
+// The two calendars agree on dates from 15 October 1582, and on each zone's times from 1900.
+void DoubtEarlyDays(Cells& cells, const CellType& type) {
+  using std::chrono::sys_days;
+  using std::chrono::year;
+  constexpr Problem kLegacy{
+      .what = "is in the legacy calendar of Spark or Hive, and may stand for another day",
+      .remedy =
+          "Write the file again with spark.sql.parquet.datetimeRebaseModeInWrite and "
+          "int96RebaseModeInWrite set to CORRECTED."};
+  const sys_days first = type.kind == CellType::kDate ? year(1582) / 10 / 15 : year(1900) / 1 / 1;
+  for (std::uint32_t code = 1; code < cells.entries.size(); ++code) {
+    if (DayOf(cells.entries[code], type) < first.time_since_epoch().count()) {
+      cells.doubts.push_back({.code = code, .problem = kLegacy});
+    }
+  }
+}
+
+Cells CellsOf(const RangeIndex& index, const Stretch& stretch) {
+  const auto values = std::make_shared<std::vector<std::int64_t>>(stretch.rows);
+  Cells cells{.owner = values};
+  for (std::int64_t row = stretch.first_in_file; std::int64_t& value : *values) {
+    value = static_cast<std::int64_t>(index.start + (Int128{index.step} * row++));
+    cells.codes.push_back(cells.entries.size());
+    cells.entries.emplace_back(reinterpret_cast<const char*>(&value), sizeof value);
+  }
+  return cells;
+}
+
 class ParquetPiece : public Piece {
  public:
   ParquetPiece(const Source& source, std::shared_ptr<parquet::FileMetaData> metadata,
-               Stretch stretch)
-      : source_(source), metadata_(std::move(metadata)), stretch_(stretch) {}
+               const std::optional<RangeIndex>& index, Stretch stretch)
+      : source_(source), metadata_(std::move(metadata)), index_(index), stretch_(stretch) {}
 
   Result<std::size_t> Open() override {
     return Guarded(source_.path, [&] {
@@ -102,9 +135,16 @@ class ParquetPiece : public Piece {
   Result<Cells> Read(std::size_t column, bool repeats) override {
     const int index = static_cast<int>(column);
     return Guarded(source_.path, [&] {
-      return ReadParquetColumn(*metadata_->schema()->Column(index),
-                               group_->GetColumnPageReader(index), stretch_.first, stretch_.rows,
-                               repeats);
+      if (index_ && index == metadata_->num_columns()) return CellsOf(*index_, stretch_);
+      Cells cells =
+          ReadParquetColumn(*metadata_->schema()->Column(index), group_->GetColumnPageReader(index),
+                            stretch_.first, stretch_.rows, repeats);
+      const CellType& type = source_.columns[column].type;
+      if ((type.kind == CellType::kDate || type.kind == CellType::kTimestamp) &&
+          HasLegacyCalendar(*metadata_, index)) {
+        DoubtEarlyDays(cells, type);
+      }
+      return cells;
     });
   }
 
@@ -120,6 +160,7 @@ class ParquetPiece : public Piece {
  private:
   const Source& source_;
   std::shared_ptr<parquet::FileMetaData> metadata_;
+  const std::optional<RangeIndex>& index_;
   Stretch stretch_;
   std::unique_ptr<parquet::ParquetFileReader> file_;
   std::shared_ptr<parquet::RowGroupReader> group_;
@@ -127,10 +168,12 @@ class ParquetPiece : public Piece {
 
 class ParquetSource : public Source {
  public:
-  ParquetSource(const std::filesystem::path& file, const ReadOptions& options)
+  ParquetSource(const std::filesystem::path& file, const ReadOptions& options,
+                const pb::TableSchema* schema)
       : metadata_(OpenReader(file, nullptr)->metadata()) {
     path = file;
     bytes = std::filesystem::file_size(file);
+    const ColumnNames names(schema);
     for (int i = 0; i < metadata_->num_columns(); ++i) {
       const parquet::ColumnDescriptor& descriptor = *metadata_->schema()->Column(i);
       const parquet::schema::Node& root = *metadata_->schema()->GetColumnRoot(i);
@@ -138,6 +181,7 @@ class ParquetSource : public Source {
         throw parquet::ParquetException("column '", root.name(), "' is nested, and must be flat");
       }
       columns.push_back(Describe(descriptor));
+      columns.back().name = names.Resolve(descriptor.name());
       if (options.spelling.decimal_mark != DecimalMark::kUnknown) {
         columns.back().type.spelling.decimal_mark = options.spelling.decimal_mark;
       }
@@ -147,6 +191,10 @@ class ParquetSource : public Source {
       Cut(group, static_cast<std::int64_t>(options.piece_rows));
     }
     estimated_pieces = stretches_.size();
+    if (const auto index = NamedRangeIndex(*metadata_);
+        index && (schema == nullptr || names.Has(index->name))) {
+      AddIndex(*index, names.Resolve(index->name));
+    }
   }
 
   Result<std::unique_ptr<Piece>> Next() override {
@@ -165,6 +213,18 @@ class ParquetSource : public Source {
   }
 
  private:
+  void AddIndex(const RangeIndex& index, const std::string& name) {
+    if (std::ranges::contains(columns, name, &SourceColumn::name)) return;
+    if (!index.HasLength(static_cast<std::int64_t>(estimated_rows))) {
+      throw parquet::ParquetException(
+          "pandas kept ", Excerpt(name),
+          " as a range that no longer fits the rows; write the frame again after reset_index()");
+    }
+    index_ = index;
+    columns.push_back(
+        {.name = name, .header = index.name, .type = {.kind = CellType::kSigned}, .precision = 64});
+  }
+
   void Cut(int group, std::int64_t most_rows) {
     constexpr std::int64_t kMostGroupRows = std::int64_t{1} << 36;
     const std::int64_t rows = metadata_->RowGroup(group)->num_rows();
@@ -181,10 +241,11 @@ class ParquetSource : public Source {
   }
 
   [[nodiscard]] std::unique_ptr<Piece> PieceOf(Stretch stretch) const {
-    return std::make_unique<ParquetPiece>(*this, metadata_, stretch);
+    return std::make_unique<ParquetPiece>(*this, metadata_, index_, stretch);
   }
 
   std::shared_ptr<parquet::FileMetaData> metadata_;
+  std::optional<RangeIndex> index_;  // The last column, if there is one.
   std::vector<Stretch> stretches_;
   std::size_t next_ = 0;
 };
@@ -192,9 +253,10 @@ class ParquetSource : public Source {
 }  // namespace
 
 Result<std::unique_ptr<Source>> OpenParquet(const std::filesystem::path& path,
-                                            const ReadOptions& options) {
+                                            const ReadOptions& options,
+                                            const pb::TableSchema* schema) {
   return Guarded(path, [&]() -> std::unique_ptr<Source> {
-    return std::make_unique<ParquetSource>(path, options);
+    return std::make_unique<ParquetSource>(path, options, schema);
   });
 }
 

@@ -6,6 +6,7 @@
 namespace shellcube::load {
 
 Result<std::unique_ptr<Source>> OpenParquet(const std::filesystem::path& path,
-                                            const ReadOptions& options);
+                                            const ReadOptions& options,
+                                            const pb::TableSchema* schema);
 
 }  // namespace shellcube::load

@@ -27,14 +27,14 @@ RC_GTEST_PROP(EndOfWholeRows, AgreesWithTheParser, ()) {
   options.invalid_row_handler = [](const auto&) { return arrow::csv::InvalidRowResult::Skip; };
   std::uint32_t parsed = 0;
   RC_ASSERT(arrow::csv::BlockParser(options, 3).Parse(text, &parsed).ok());
-  const std::optional<std::size_t> end = EndOfWholeRows(text, ',');
+  const std::optional<std::size_t> end = EndOfWholeRows(text, {});
   RC_ASSERT(end.has_value() || has_stray);
   RC_ASSERT(end.value_or(parsed) == parsed);
 }
 
 TEST(FindTextAfterQuote, PassesOverQuotesInsideBareValues) {
-  EXPECT_EQ(FindTextAfterQuote("5\" needle,\"a\"\"b\" ,\"\"\n", ','), std::nullopt);
-  EXPECT_EQ(FindTextAfterQuote("5\",\"a\\\"b\\\"\"\n", ','), 7);
+  EXPECT_EQ(FindTextAfterQuote("5\" needle,\"a\"\"b\" ,\"\"\n", {}), std::nullopt);
+  EXPECT_EQ(FindTextAfterQuote("5\",\"a\\\"b\\\"\"\n", {}), 7);
 }
 
 using Table = std::vector<std::vector<std::string>>;
@@ -61,7 +61,7 @@ std::string RandomRows(std::size_t width) {
                                            "\"x,\"\"\r\n\"",
                                            std::string(24, 'y'),
                                            std::string(25, 'y'),
-                                           '"' + std::string(70, ',') + '"'};
+                                           '"' + std::string(70, {}) + '"'};
   std::string text;
   for (int rows = *rc::gen::inRange(0, 600); rows > 0; --rows) {
     for (std::size_t column = 0; column < width; ++column) {
@@ -86,7 +86,7 @@ TEST_P(ListedFields, AreWhatTheParserFinds) {
     const std::size_t size = text.size();
     text.append(CsvColumns::kKeyBytes, '"');
     FieldList list;
-    ListFields({text.data(), size}, ',', width, list);
+    ListFields({text.data(), size}, {}, width, list);
     RC_ASSERT(is_damaged || list.bytes == size);
 
     const CsvDialect dialect{.columns = std::vector<SourceColumn>(width)};
@@ -97,7 +97,7 @@ TEST_P(ListedFields, AreWhatTheParserFinds) {
     std::uint32_t used = 0;
     RC_ASSERT(parser.Parse(std::string_view(text).substr(0, list.bytes), &used).ok());
     RC_ASSERT(used == list.bytes);
-    RC_ASSERT(!FindTextAfterQuote({text.data(), used}, ','));
+    RC_ASSERT(!FindTextAfterQuote({text.data(), used}, {}));
     CsvColumns parsed(dialect, options);
     parsed.Add(parser);
     RC_ASSERT(TableOf(listed, width) == TableOf(parsed, width));

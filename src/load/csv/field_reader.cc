@@ -1,0 +1,86 @@
+#include "load/csv/field_reader.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/escaping.h>
+#include <absl/strings/str_replace.h>
+#include <absl/strings/str_split.h>
+
+#include <algorithm>
+
+#include "load/missing.h"
+
+namespace shellcube::load {
+namespace {
+
+constexpr Problem kRowsOrValue{
+    .what = "could be one value in quotes, or several rows that have quotes in them",
+    .remedy = "Pass --no-quotes if the file never quotes its values, or else --quotes."};
+constexpr Problem kEscapesOrNot{
+    .what = "has backslashes that could be escapes",
+    .remedy = "Pass --escapes if the file is in PostgreSQL's text format, or else --no-escapes."};
+constexpr Problem kBadEscape{.what = "has a backslash that begins no escape",
+                             .remedy = "Export the file as CSV, or pass --no-escapes."};
+
+// As databases write them, so that C:\data is beyond doubt.
+bool HasOnlyEscapes(std::string_view value) {
+  for (std::size_t at = value.find('\\'); at < value.size(); at = value.find('\\', at + 2)) {
+    if (at + 1 == value.size() || !std::string_view("\\tnrbfv'").contains(value[at + 1])) {
+      return false;
+    }
+  }
+  return true;
+}
+
+}  // namespace
+
+FieldReader::Field FieldReader::Written(std::size_t column, std::string_view field) {
+  if (!dialect_.syntax.has_quotes || !field.starts_with('"')) return Unquoted(column, field, false);
+  field = field.substr(1, field.size() - 2);
+  if (field.contains('"')) field = rewritten_ = absl::StrReplaceAll(field, {{"\"\"", "\""}});
+  return Unquoted(column, field, true);
+}
+
+FieldReader::Field FieldReader::Unquoted(std::size_t column, std::string_view value,
+                                         bool was_quoted) {
+  if (was_quoted && !options_.has_quotes && HoldsRows(column, value)) return {value, &kRowsOrValue};
+  if (dialect_.is_padded || options_.trim) {
+    const bool may_have_quotes = !was_quoted && dialect_.syntax.has_quotes;
+    was_quoted |= may_have_quotes && absl::StripLeadingAsciiWhitespace(value).starts_with('"');
+    value = may_have_quotes ? Unpadded(value) : absl::StripAsciiWhitespace(value);
+  }
+  if (std::ranges::contains(options_.nulls, value)) return {};
+  if (was_quoted) return {value};
+  if (MissingMarkOf(value) == MissingMark::kLikelyNull) {
+    if (std::ranges::contains(options_.labels, value)) return {value};
+    const bool is_null = (dialect_.quotes_all_text && value == "NA") ||
+                         (options_.has_escapes == true && value == "\\N");
+    return is_null ? Field() : Field{value, &kNullOrLabel};
+  }
+  const bool may_have_escapes = options_.has_escapes.value_or(!dialect_.IsSurelyCsv());
+  return may_have_escapes && value.contains('\\') ? WithBackslashes(value) : Field{value};
+}
+
+FieldReader::Field FieldReader::WithBackslashes(std::string_view value) {
+  if (!options_.has_escapes) return {value, HasOnlyEscapes(value) ? &kEscapesOrNot : nullptr};
+  return absl::CUnescape(value, &rewritten_) ? Field{rewritten_} : Field{value, &kBadEscape};
+}
+
+// Whether each of the value's lines would complete a row, were its quotes plain characters. Among
+// commas, two lines of prose can do that by chance, so it takes three.
+bool FieldReader::HoldsRows(std::size_t column, std::string_view value) const {
+  const char delimiter = dialect_.syntax.delimiter;
+  if (!value.contains(delimiter) || !(value.contains('\n') || value.contains('\r'))) return false;
+  const std::vector<std::string_view> lines = absl::StrSplit(value, absl::ByAnyChar("\r\n"));
+  const std::size_t each = dialect_.columns.size() - 1;
+  std::size_t rows = 0;
+  for (std::size_t i = 0; i < lines.size(); ++i) {
+    const bool is_last = i + 1 == lines.size();
+    if (i > 0 && !is_last && lines[i].empty()) continue;
+    const std::size_t outside = (i == 0 ? column : 0) + (is_last ? each - column : 0);
+    if (std::ranges::count(lines[i], delimiter) + outside != each) return false;
+    ++rows;
+  }
+  return rows > (dialect_.IsSurelyCsv() ? 2 : 1);
+}
+
+}  // namespace shellcube::load

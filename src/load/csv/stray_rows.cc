@@ -1,0 +1,174 @@
+#include "load/csv/stray_rows.h"
+
+#include <absl/container/flat_hash_set.h>
+#include <absl/strings/ascii.h>
+#include <absl/strings/match.h>
+#include <absl/strings/strip.h>
+
+#include <algorithm>
+#include <bitset>
+#include <format>
+#include <ranges>
+
+#include "load/csv/text_stream.h"
+#include "load/missing.h"
+#include "load/name_hints.h"
+
+namespace shellcube::load {
+namespace {
+
+// A row that begins with one of these is a total, wherever it stands.
+constexpr std::string_view kTotals[] = {
+    "total",  "totals", "grand total", "subtotal",       "sub-total",     "sub total", "sum",
+    "gesamt", "summe",  "totaal",      "gesamtergebnis", "total général", "totale",    "totalt",
+    "tổng",   "Итого",  "tổng cộng",   "合计",           "合計",          "总计",      "総計"};
+// A name with one of these may well be a label, so it counts only in a last row of another shape.
+constexpr std::string_view kSummaries[] = {"total", "totals",  "all", "overall", "sum",
+                                           "mean",  "average", "avg", "median",  "count"};
+// A subtotal's word stands under one of the levels that the rows are sorted by, which come first.
+constexpr std::size_t kLeadingColumns = 4;
+
+// Passes over most values by their first byte, since a column of ids has as many values as rows.
+class Initials {
+ public:
+  explicit Initials(const auto& words) {
+    for (const std::string_view word : words) {
+      if (word.empty()) continue;
+      bytes_.set(static_cast<unsigned char>(absl::ascii_tolower(word[0])));
+      bytes_.set(static_cast<unsigned char>(absl::ascii_toupper(word[0])));
+    }
+    bytes_.set(' ');
+  }
+  [[nodiscard]] bool Begin(std::string_view value) const {
+    return bytes_[static_cast<unsigned char>(value[0])];
+  }
+
+ private:
+  std::bitset<256> bytes_;
+};
+
+bool IsTotal(std::string_view value) {
+  static const Initials kInitials(kTotals);
+  if (!kInitials.Begin(value)) return false;
+  value = absl::StripAsciiWhitespace(value.substr(0, value.find(':')));
+  return std::ranges::any_of(kTotals,
+                             [&](auto word) { return absl::EqualsIgnoreCase(word, value); });
+}
+
+class Search {
+ public:
+  Search(const CsvColumns& rows, const CsvDialect& dialect, const ReadOptions& options)
+      : rows_(rows), dialect_(dialect), options_(options) {
+    for (std::size_t i = 0; i < dialect.columns.size(); ++i) {
+      if (!dialect.columns[i].name.empty()) named_.push_back(i);
+    }
+  }
+
+  // Its columns may be in another order. The first may follow a byte-order mark.
+  [[nodiscard]] std::optional<StrayRow> Header() const {
+    if (named_.empty()) return std::nullopt;
+    absl::flat_hash_set<std::string> names;
+    for (const std::size_t i : named_) names.insert(dialect_.columns[i].name);
+    const auto is_name = [&](std::string_view value) {
+      return names.contains(
+          dialect_.names.Resolve(Unpadded(absl::StripPrefix(value, kByteOrderMark))));
+    };
+    const Initials initials(names);
+    const auto may_be_name = [&](std::string_view value) {
+      return (initials.Begin(value) || !absl::ascii_isascii(value[0])) && is_name(value);
+    };
+    for (const std::size_t row : RowsWith(named_.back(), may_be_name)) {
+      if (std::ranges::all_of(named_, [&](std::size_t i) { return is_name(rows_.At(row, i)); })) {
+        return StrayRow{
+            .row = row,
+            .what = "the header is repeated, as when files are joined",
+            .remedy = "Remove the line, or give the files apart: a batch may have many."};
+      }
+    }
+    return std::nullopt;
+  }
+
+  [[nodiscard]] std::optional<StrayRow> Total() const {
+    for (const std::size_t column : named_ | std::views::take(kLeadingColumns)) {
+      for (const std::size_t row : RowsWith(column, IsTotal)) {
+        if (FilledIn(row).front() == column || NamesAPerson(dialect_.columns[column].name)) {
+          return Summary(row, column, "a total");
+        }
+      }
+    }
+    return std::nullopt;
+  }
+
+  [[nodiscard]] std::optional<StrayRow> Footer() const {
+    std::size_t row = rows_.rows();
+    std::vector<std::size_t> filled;
+    while (row > 0 && filled.empty()) filled = FilledIn(--row);
+    if (filled.empty() || named_.size() < 2) return std::nullopt;
+    const std::size_t column = filled.front();
+    const std::string_view value = rows_.At(row, column);
+    if (RowsWith(column, [&](std::string_view other) { return other == value; }).size() != 1) {
+      return std::nullopt;
+    }
+    const std::vector<std::string> words = WordsOf(FoldName(value.substr(0, value.find(':'))));
+    const bool is_summary = std::ranges::contains(kSummaries, words.front()) ||
+                            std::ranges::contains(kSummaries, words.back());
+    const bool has_gaps = filled.size() < named_.size() || rows_.At(row, filled[1]) == value;
+    const bool is_person = NamesAPerson(dialect_.columns[column].name);
+    if (is_summary && (has_gaps || is_person)) return Summary(row, column, "a total");
+    const bool is_sentence = value.contains(": ") || (is_person && words.size() > 2);
+    if (filled.size() == 1 && column == named_.front() && is_sentence) {
+      return Summary(row, column, "a footnote");
+    }
+    return std::nullopt;
+  }
+
+ private:
+  // Each distinct value is tested once. Those that the user has called labels never pass.
+  [[nodiscard]] std::vector<std::size_t> RowsWith(std::size_t column, const auto& test) const {
+    const std::span<const std::string_view> entries = rows_.EntriesOf(column);
+    absl::flat_hash_set<std::uint32_t> codes;
+    for (std::uint32_t code = 1; code < entries.size(); ++code) {
+      if (test(entries[code]) && !std::ranges::contains(options_.labels, entries[code])) {
+        codes.insert(code);
+      }
+    }
+    std::vector<std::size_t> found;
+    for (std::size_t row = 0; row < rows_.rows() && !codes.empty(); ++row) {
+      if (codes.contains(rows_.CodeAt(row, column))) found.push_back(row);
+    }
+    return found;
+  }
+
+  [[nodiscard]] std::vector<std::size_t> FilledIn(std::size_t row) const {
+    std::vector<std::size_t> filled;
+    std::ranges::copy_if(named_, std::back_inserter(filled), [&](std::size_t column) {
+      const std::string_view value = absl::StripAsciiWhitespace(rows_.At(row, column));
+      return !value.empty() && MissingMarkOf(value) == MissingMark::kNone;
+    });
+    return filled;
+  }
+
+  [[nodiscard]] StrayRow Summary(std::size_t row, std::size_t column, std::string_view kind) const {
+    const std::string value = Excerpt(rows_.At(row, column));
+    return {.row = row,
+            .what = std::format("the row {} looks like {}, and not a fact", value, kind),
+            .remedy = std::format("Remove it or, if it is a fact, pass --label {}.", value)};
+  }
+
+  const CsvColumns& rows_;
+  const CsvDialect& dialect_;
+  const ReadOptions& options_;
+  std::vector<std::size_t> named_;  // Positions of the columns that have names.
+};
+
+}  // namespace
+
+std::optional<StrayRow> FindStrayRow(const CsvColumns& rows, const CsvDialect& dialect,
+                                     const ReadOptions& options, bool ends_file) {
+  const Search search(rows, dialect, options);
+  return search.Header().or_else([&] { return search.Total(); }).or_else([&] {
+    return ends_file ? search.Footer() : std::nullopt;
+  });
+}
+
+}  // namespace shellcube::load

@@ -1,0 +1,144 @@
+#include "load/file_list.h"
+
+#include <absl/strings/escaping.h>
+#include <absl/strings/match.h>
+#include <fnmatch.h>
+
+#include <algorithm>
+#include <format>
+#include <set>
+
+namespace shellcube::load {
+namespace {
+
+namespace fs = std::filesystem;
+
+// A table's root has `folder`, with an entry that matches `pattern` if there is one.
+struct TableFormat {
+  std::string_view name;
+  const char* folder = nullptr;
+  const char* pattern = nullptr;
+};
+
+constexpr TableFormat kTableFormats[] = {
+    {.name = "a Delta Lake table", .folder = "_delta_log"},
+    {.name = "an Apache Hudi table", .folder = ".hoodie"},
+    {.name = "an Apache Iceberg table", .folder = "metadata", .pattern = "*.metadata.json*"},
+    {.name = "an Apache Paimon table", .folder = "snapshot", .pattern = "snapshot-+([0-9])"},
+    {.name = "a Lance table", .folder = "_versions", .pattern = "*.manifest"},
+    {.name = "a Spark streaming table", .folder = "_spark_metadata"},
+};
+
+// These keep their logs elsewhere, so only the names of their own files and folders tell.
+constexpr std::pair<std::string_view, const char*> kTableEntries[] = {
+    {"a Hive ACID table", "?(delete_)delta_[0-9][0-9][0-9][0-9][0-9][0-9][0-9]_+([0-9_v])"},
+    {"a DuckLake table", "ducklake-*-*-*-*-*.parquet"},
+};
+
+bool Matches(const fs::path& path, const char* pattern) {
+  return fnmatch(pattern, path.filename().c_str(), FNM_EXTMATCH) == 0;
+}
+
+std::vector<fs::path> Children(const fs::path& folder, std::error_code& error) {
+  std::vector<fs::path> children;
+  for (fs::directory_iterator entry(folder, error), end; !error && entry != end;
+       entry.increment(error)) {
+    children.push_back(entry->path());
+  }
+  std::ranges::sort(children);
+  return children;
+}
+
+bool IsRootOf(const TableFormat& format, const fs::path& root) {
+  std::error_code ignored;
+  if (!fs::is_directory(root / format.folder, ignored)) return false;
+  return format.pattern == nullptr ||
+         std::ranges::any_of(Children(root / format.folder, ignored),
+                             [&](const fs::path& entry) { return Matches(entry, format.pattern); });
+}
+
+std::unexpected<Error> RefuseTable(const fs::path& folder, std::string_view format) {
+  return Fail(
+      code::kUnsupported,
+      std::format("{} holds {}, whose files may have rows that were deleted or never committed",
+                  folder.string(), format),
+      "Export its current rows to another folder as plain Parquet, and give that.");
+}
+
+// A file may have been named alone or by its partition, so every folder above it counts.
+Status CheckOutsideTables(const fs::path& real, std::set<fs::path>& checked) {
+  for (fs::path path = real; checked.insert(path).second; path = path.parent_path()) {
+    for (const auto& [name, pattern] : kTableEntries) {
+      if (Matches(path, pattern)) return RefuseTable(path.parent_path(), name);
+    }
+    for (const TableFormat& format : kTableFormats) {
+      if (path != real && IsRootOf(format, path)) return RefuseTable(path, format.name);
+    }
+  }
+  return {};
+}
+
+bool IsData(const fs::path& path) {
+  const std::string name = path.filename();
+  const bool is_hidden = name.starts_with('.') || name.starts_with('_');
+  if (std::error_code ignored; fs::is_directory(path, ignored)) {
+    return !is_hidden || name.contains('=');
+  }
+  return !is_hidden && !name.ends_with(".toml") && !name.ends_with(".md") &&
+         !absl::StartsWithIgnoreCase(name, "readme");
+}
+
+Status AddFiles(const fs::path& path, std::vector<fs::path>& files, Notes& notes) {
+  std::error_code error;
+  const fs::file_status status = fs::status(path, error);
+  if (fs::is_regular_file(status)) {
+    files.push_back(path);
+    return {};
+  }
+  std::vector<fs::path> children;
+  if (fs::is_directory(status)) {
+    children = Children(path, error);
+  } else if (!error) {
+    return Fail(code::kInvalid, std::format("{} is not a regular file", path.string()),
+                "Save it to a file first: a batch is known by its files' bytes.");
+  }
+  if (error) {
+    return Fail(code::kIo, std::format("cannot read {}: {}", path.string(), error.message()));
+  }
+  for (const fs::path& child : children) {
+    if (IsData(child)) {
+      SC_TRY(AddFiles(child, files, notes));
+    } else {
+      notes.Add(std::format("Skipped {}. If it holds facts, name it as an argument.",
+                            absl::Utf8SafeCEscape(child.string())));
+    }
+  }
+  return {};
+}
+
+}  // namespace
+
+Result<std::vector<fs::path>> ListFiles(std::span<const fs::path> paths, Notes& notes) {
+  std::vector<fs::path> files;
+  for (const fs::path& path : paths) {
+    const std::size_t before = files.size();
+    SC_TRY(AddFiles(path, files, notes));
+    if (files.size() == before) {
+      return Fail(code::kNotFound, std::format("the folder {} has no data files", path.string()));
+    }
+  }
+  std::vector<fs::path> real;
+  std::set<fs::path> checked;
+  for (const fs::path& file : files) {
+    std::error_code ignored;
+    SC_TRY(CheckOutsideTables(real.emplace_back(fs::weakly_canonical(file, ignored)), checked));
+  }
+  std::ranges::sort(real);
+  if (const auto twice = std::ranges::adjacent_find(real); twice != real.end()) {
+    return Fail(code::kInvalid, std::format("{} is named twice", twice->string()),
+                "Name it once, or its facts would count double.");
+  }
+  return files;
+}
+
+}  // namespace shellcube::load

@@ -1,0 +1,19 @@
+// Finds the data files that a command's arguments stand for.
+#pragma once
+
+#include <filesystem>
+#include <span>
+#include <vector>
+
+#include "base/error.h"
+#include "load/notes.h"
+
+namespace shellcube::load {
+
+// Replaces each folder by the files anywhere under it, in order of name. Hidden names, schemas and
+// documents are passed over, each with a note. Refuses what belongs to a table format such as Delta
+// Lake, whose files include rows that were deleted or never committed.
+Result<std::vector<std::filesystem::path>> ListFiles(std::span<const std::filesystem::path> paths,
+                                                     Notes& notes);
+
+}  // namespace shellcube::load

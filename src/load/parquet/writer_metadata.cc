@@ -1,0 +1,64 @@
+#include "load/parquet/writer_metadata.h"
+
+#include <arrow/util/key_value_metadata.h>
+#include <parquet/schema.h>
+
+#include <nlohmann/json.hpp>
+#include <sstream>
+
+#include "base/column.h"
+
+namespace shellcube::load {
+namespace {
+
+std::optional<std::string> Entry(const parquet::FileMetaData& file, std::string_view key) {
+  const auto& entries = file.key_value_metadata();
+  const int position = entries ? entries->FindKey(key) : -1;
+  return position < 0 ? std::nullopt : std::optional(entries->value(position));
+}
+
+}  // namespace
+
+bool RangeIndex::HasLength(std::int64_t rows) const {
+  if (step == 0) return false;
+  const Int128 length = (Int128{stop} - start + step - (step > 0 ? 1 : -1)) / step;
+  return std::max<Int128>(length, 0) == rows;
+}
+
+std::optional<RangeIndex> NamedRangeIndex(const parquet::FileMetaData& file) {
+  const std::optional<std::string> text = Entry(file, "pandas");
+  if (!text) return std::nullopt;
+  // Python writes NaN into a frame's attributes, which is not JSON, so only this list is parsed.
+  constexpr std::string_view kKey = "\"index_columns\":";
+  const std::size_t at = text->find(kKey);
+  if (at == std::string::npos) return std::nullopt;
+  nlohmann::json indexes;
+  std::istringstream(text->substr(at + kKey.size())) >> indexes;
+  for (const nlohmann::json& index : indexes) {
+    if (index.is_object() && index.at("kind") == "range" && index.at("name").is_string()) {
+      return RangeIndex{.name = index.at("name"),
+                        .start = index.at("start"),
+                        .stop = index.at("stop"),
+                        .step = index.at("step")};
+    }
+  }
+  return std::nullopt;
+}
+
+// Spark left that calendar in 3.0, and in 3.1 for 96-bit times, but can be told to keep it. Its
+// oldest files don't give their version. Hive has a key of its own.
+bool HasLegacyCalendar(const parquet::FileMetaData& file, int column) {
+  const bool is_int96 = file.schema()->Column(column)->physical_type() == parquet::Type::INT96;
+  if (Entry(file, is_int96 ? "org.apache.spark.legacyINT96" : "org.apache.spark.legacyDateTime") ||
+      Entry(file, "writer.date.proleptic") == "false") {
+    return true;
+  }
+  if (const auto version = Entry(file, "org.apache.spark.version")) {
+    return version->starts_with("1.") || version->starts_with("2.") ||
+           (is_int96 && version->starts_with("3.0."));
+  }
+  return Entry(file, "org.apache.spark.sql.parquet.row.metadata") ||
+         Entry(file, "org.apache.spark.legacyDateTime");
+}
+
+}  // namespace shellcube::load

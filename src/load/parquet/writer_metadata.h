@@ -1,0 +1,29 @@
+// What pandas and Spark say in a Parquet file's footer that changes the meaning of its rows.
+#pragma once
+
+#include <parquet/metadata.h>
+
+#include <cstdint>
+#include <optional>
+#include <string>
+
+namespace shellcube::load {
+
+// pandas stores an index of evenly spaced integers as these numbers, and not as a column.
+struct RangeIndex {
+  std::string name;
+  std::int64_t start = 0;
+  std::int64_t stop = 0;
+  std::int64_t step = 1;
+
+  // Tools that filter or split a file copy its footer, and the range then says nothing of its rows.
+  [[nodiscard]] bool HasLength(std::int64_t rows) const;
+};
+
+// Nothing unless the index has a name. Throws if pandas' entry is damaged.
+std::optional<RangeIndex> NamedRangeIndex(const parquet::FileMetaData& file);
+
+// Whether the column's early dates and times are in the Julian calendar, which Parquet's are not.
+bool HasLegacyCalendar(const parquet::FileMetaData& file, int column);
+
+}  // namespace shellcube::load
