@@ -126,6 +126,17 @@ def test_an_endless_run_starts_as_the_file_does(driven, shared_cluster, tmp_path
     assert sum(int(line["count"]) for line in intervals) == summary["classes"]["all"]["count"]
 
 
+@pytest.mark.parametrize(("options", "setting"), [([], "off"), (["--cache"], "on")])
+def test_the_result_cache_is_off_unless_asked_for(shared_cluster, tmp_path, options, setting):
+    workload = {"format": 1, "mixed": ["a"], "statements": [{"sql": "SHOW shellcube.result_cache"}]}
+    workload["sessions"] = [{"query_class": "a", "weight": 1, "statements": [0]}]
+    (tmp_path / "workload.json").write_text(json.dumps(workload))
+    command = [BIN / "shellcube-drive", "--workload", tmp_path / "workload.json", "--out", tmp_path]
+    command += ["--url", shared_cluster.url(), "--once", "--clients=1", *options]
+    subprocess.run(command, check=True)
+    assert list(observe(tmp_path).answers.values()) == [[(setting,)]]
+
+
 def test_a_planted_wrong_answer_is_caught(driven):
     data, _, run = driven
     observed = observe(run)

@@ -218,6 +218,8 @@ class Loop {
 }  // namespace
 
 Result<nlohmann::json> Drive(Sessions sessions, const Plan& plan, const Reporting& reporting) {
+  sessions.setup.push_back(
+      std::format("SET shellcube.result_cache = {}", plan.cache ? "on" : "off"));
   Script script{.plan = plan, .sessions = std::move(sessions)};
   std::vector<Seat> seats(plan.clients);
   SC_TRY(ParallelFor(seats.size(), 16, [&](std::size_t number) -> Status {
