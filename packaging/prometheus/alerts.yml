@@ -61,6 +61,10 @@ groups:
         for: 5m
         annotations:
           summary: "{{ $labels.instance }} fails to show a table, user or setting. See `shellcube status`."
+      - alert: ShellcubeLogDiskFilling
+        expr: shellcube_log_free_bytes < 0.25 * shellcube_log_bytes + 1e8
+        annotations:
+          summary: "{{ $labels.instance }} has little room for its audit log. Analysts need it to query."
       - alert: ShellcubeCertificateExpiring
         expr: min(shellcube_certificate_days_left) < 30
         annotations:

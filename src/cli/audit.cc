@@ -40,6 +40,7 @@ Status Append(const std::filesystem::path& path, const Json& event) {
   const AsOwnerOf owner(path);
   SC_TRY(MakeFolder(path.parent_path(), 0755));
   const Descriptor file = SC_TRY(Descriptor::Open(path, O_WRONLY | O_CREAT | O_APPEND));
+  errno = ENOSPC;  // A short write sets none.
   if (write(file.get(), line.data(), line.size()) != std::ssize(line) ||
       fdatasync(file.get()) != 0) {
     return FailFromErrno("write", path);

@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "base/parallel.h"
+#include "cluster/catalog/rights_lease.h"
 #include "cluster/catalog/users.h"
 #include "cluster/runtime/health_endpoint.h"
 #include "proto/access.pb.h"
@@ -16,10 +17,55 @@ namespace {
 
 using namespace std::chrono_literals;
 
-Result<net::Reply<pb::Done>> Ask(net::Network& network, const cluster::Member& gateway,
-                                 const pb::RefreshGatewayRequest& request) {
-  return network.Ask<pb::Done>({gateway.Address(), net::Role::kGateway}, request, {}, 5s);
+pb::RefreshGatewayRequest RequestFor(const std::vector<std::string>& subjects) {
+  pb::RefreshGatewayRequest request;
+  request.mutable_awaited()->mutable_names()->Assign(subjects.begin(), subjects.end());
+  return request;
 }
+
+// False if the gateway is down or silent.
+Result<bool> Await(net::Network& network, const cluster::Member& gateway,
+                   const pb::RefreshGatewayRequest& request) {
+  const auto deadline = std::chrono::steady_clock::now() + 1min;
+  while (true) {
+    const auto reply = AskGateway<pb::Done>(network, gateway, request);
+    if (reply) return true;
+    if (const Status health = cluster::CheckHealth(gateway, 3s);
+        !health && health.error().Is(code::kUnavailable)) {
+      return false;
+    }
+    if (reply.error().Is(code::kDuplicate) || std::chrono::steady_clock::now() > deadline) {
+      return Fail(reply.error().sqlstate,
+                  std::format("the change is committed, but {} does not show it yet: {}",
+                              gateway.name, reply.error().cause),
+                  "It keeps trying. Its log says what is in the way.");
+    }
+    std::this_thread::sleep_for(200ms);
+  }
+}
+
+// `on_nodes` says whether the change is in the cluster's state, where a gateway that can't be told
+// must find it before it lets an analyst read.
+Status AwaitAll(const cluster::Config& config, cluster::Cluster& cluster,
+                const std::vector<std::string>& subjects, const Status& on_nodes) {
+  const auto leases_end = std::chrono::steady_clock::now() + 2 * cluster::kRightsLease;
+  return OnEachGateway(config, [&](const cluster::Member& gateway) -> Status {
+    if (SC_TRY(Await(cluster.network(), gateway, RequestFor(subjects)))) return {};
+    if (!on_nodes) {
+      return Fail(code::kUnavailable,
+                  std::format("the change may not hold on {}, which does not answer, and the nodes "
+                              "can't pass it on, since {}",
+                              gateway.name, on_nodes.error().cause),
+                  "Run the same command again once that gateway or three nodes are up.");
+    }
+    std::this_thread::sleep_until(leases_end);  // Twice their length allows for unlike clocks.
+    spdlog::warn("{} does not answer; it will take up the change before it reads again",
+                 gateway.name);
+    return {};
+  });
+}
+
+}  // namespace
 
 Status OnEachGateway(const cluster::Config& config,
                      const std::function<Status(const cluster::Member&)>& work) {
@@ -28,36 +74,13 @@ Status OnEachGateway(const cluster::Config& config,
                      [&](std::size_t index) { return work(gateways[index]); });
 }
 
-Status Await(net::Network& network, const cluster::Member& gateway,
-             const pb::RefreshGatewayRequest& request) {
-  const auto deadline = std::chrono::steady_clock::now() + 1min;
-  while (true) {
-    const auto reply = Ask(network, gateway, request);
-    if (reply) return {};
-    if (const Status health = cluster::CheckHealth(gateway, 3s);
-        !health && health.error().Is(code::kUnavailable)) {
-      spdlog::warn("{} does not answer; it will show the change when it is back", gateway.name);
-      return {};
-    }
-    if (reply.error().Is(code::kDuplicate) || std::chrono::steady_clock::now() > deadline) {
-      return Fail(reply.error().sqlstate,
-                  std::format("the change is committed, but {} does not show it yet: {}",
-                              gateway.name, reply.error().cause),
-                  "It keeps trying. End any open transaction or object there that is in the way.");
-    }
-    std::this_thread::sleep_for(200ms);
-  }
-}
-
-}  // namespace
-
 Status CheckNamesAreFree(const cluster::Config& config, cluster::Cluster& cluster,
                          const std::vector<std::string>& subjects) {
   pb::RefreshGatewayRequest request;
   request.mutable_awaited();
   request.mutable_proposed()->mutable_names()->Assign(subjects.begin(), subjects.end());
   return OnEachGateway(config, [&](const cluster::Member& gateway) -> Status {
-    const auto reply = Ask(cluster.network(), gateway, request);
+    const auto reply = AskGateway<pb::Done>(cluster.network(), gateway, request);
     if (reply || !reply.error().Is(code::kDuplicate)) return {};
     return Fail(code::kDuplicate, std::format("on {}, {}", gateway.name, reply.error().cause),
                 "Drop or rename that object, or choose another name.");
@@ -66,21 +89,24 @@ Status CheckNamesAreFree(const cluster::Config& config, cluster::Cluster& cluste
 
 Status AwaitGateways(const cluster::Config& config, cluster::Cluster& cluster,
                      const std::vector<std::string>& subjects) {
-  pb::RefreshGatewayRequest request;
-  request.mutable_awaited()->mutable_names()->Assign(subjects.begin(), subjects.end());
-  return OnEachGateway(config, [&](const cluster::Member& gateway) {
-    return Await(cluster.network(), gateway, request);
-  });
+  return AwaitAll(config, cluster, subjects, {});
 }
 
 Status AwaitUsers(const cluster::Config& config, cluster::Cluster& cluster,
-                  const std::vector<std::string>& subjects) {
-  if (const Status copied = cluster::CopyUsersToNodes(cluster); !copied) {
+                  const std::vector<std::string>& subjects, Rights rights) {
+  // Analysts wait on a gateway that is behind the nodes' copy, so the gateways get a head start.
+  SC_TRY(OnEachGateway(config, [&](const cluster::Member& gateway) {
+    std::ignore = AskGateway<pb::Done>(cluster.network(), gateway, RequestFor(subjects));
+    return Status();
+  }));
+  const Status copied = cluster::CopyUsersToNodes(cluster);
+  SC_TRY(AwaitAll(config, cluster, subjects, rights == Rights::kTaken ? copied : Status()));
+  if (!copied) {
     spdlog::warn(
         "the change holds, but only the catalog has it until the next change of users, since {}",
         copied.error().cause);
   }
-  return AwaitGateways(config, cluster, subjects);
+  return {};
 }
 
 }  // namespace shellcube::cli

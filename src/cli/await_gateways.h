@@ -1,6 +1,7 @@
 // Keeping a command in step with the gateways. A subject is named as in a pb::Subjects.
 #pragma once
 
+#include <functional>
 #include <string>
 #include <vector>
 
@@ -10,17 +11,32 @@
 
 namespace shellcube::cli {
 
+template <class Answer>
+Result<net::Reply<Answer>> AskGateway(net::Network& network, const cluster::Member& gateway,
+                                      const google::protobuf::Message& request) {
+  // Long enough for a gateway to end a transaction that is in its way.
+  constexpr std::chrono::seconds kPatience{5};
+  return network.Ask<Answer>({gateway.Address(), net::Role::kGateway}, request, {}, kPatience);
+}
+
+// Calls `work` for all of them at once, each on a thread of its own.
+Status OnEachGateway(const cluster::Config& config,
+                     const std::function<Status(const cluster::Member&)>& work);
+
 // Fails if a live gateway has an object, made in SQL, with the name of one of these new subjects.
 Status CheckNamesAreFree(const cluster::Config& config, cluster::Cluster& cluster,
                          const std::vector<std::string>& subjects);
 
 // Returns once every live gateway shows the subjects as they are committed. One that is down or
-// silent gets a warning, and catches up by itself.
+// silent gets a warning, and lets no analyst read until it has caught up.
 Status AwaitGateways(const cluster::Config& config, cluster::Cluster& cluster,
                      const std::vector<std::string>& subjects);
 
-// Copies the users to the nodes, and then does the same.
+enum class Rights : std::uint8_t { kGiven, kTaken };
+
+// Copies the users to the nodes, and does the same. If rights were taken, it fails unless each
+// gateway can learn of that from this process or from the nodes.
 Status AwaitUsers(const cluster::Config& config, cluster::Cluster& cluster,
-                  const std::vector<std::string>& subjects);
+                  const std::vector<std::string>& subjects, Rights rights = Rights::kGiven);
 
 }  // namespace shellcube::cli

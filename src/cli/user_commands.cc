@@ -3,6 +3,7 @@
 #include <absl/strings/str_join.h>
 #include <absl/strings/strip.h>
 #include <libpq-fe.h>
+#include <spdlog/spdlog.h>
 
 #include <algorithm>
 #include <format>
@@ -15,6 +16,7 @@
 #include "cli/connection.h"
 #include "cluster/catalog/users.h"
 #include "net/certificates.h"
+#include "proto/sessions.pb.h"
 #include "schema/schema.h"
 
 namespace shellcube::cli {
@@ -67,7 +69,8 @@ Result<std::string> ChoosePassword(const UserOptions& options) {
   return Fail(code::kInvalid, "standard input has no password", "Give it as the first line.");
 }
 
-Status Apply(const Config& config, const std::string& name, const Edit& edit, bool adding = false) {
+Status Apply(const Config& config, const std::string& name, Rights rights, const Edit& edit,
+             bool adding = false) {
   SC_TRY(CheckName(name));
   return WithCluster(config, [&](Cluster& cluster) -> Status {
     const cluster::SnapshotPtr snapshot = SC_TRY(cluster.Published());
@@ -76,7 +79,7 @@ Status Apply(const Config& config, const std::string& name, const Edit& edit, bo
     SC_TRY(cluster::EditUser(
         cluster.catalog(), snapshot->state, name,
         [&](std::optional<pb::User>& user) { return edit(user, snapshot->state); }));
-    return AwaitUsers(config, cluster, {subject});
+    return AwaitUsers(config, cluster, {subject}, rights);
   });
 }
 
@@ -100,18 +103,43 @@ Status SetPassword(const Config& config, const UserOptions& options, bool adding
     user->set_verifier(password.empty() ? "" : VerifierOf(password));
     return {};
   };
-  SC_TRY(Apply(config, options.name, edit, adding));
+  SC_TRY(Apply(config, options.name, adding ? Rights::kGiven : Rights::kTaken, edit, adding));
   if (!options.external && !options.password_from_input) std::println("{}", password);
   return {};
 }
 
+void ReportLeftovers(net::Network& network, const cluster::Member& gateway, const pb::User& user) {
+  pb::LeftoversRequest request;
+  request.set_token(user.token());
+  const auto reply = AskGateway<pb::Leftovers>(network, gateway, request);
+  if (!reply) return spdlog::warn("{} keeps whatever {} made there", gateway.name, user.name());
+  const pb::Leftovers& left = reply->message;
+  if (left.objects().empty()) return;
+  std::println(
+      "{0} keeps what {1} made there: {2}\nTo drop it all, with other people's views on it, run "
+      "there: DROP OWNED BY {3} CASCADE; DROP ROLE {3}",
+      gateway.name, user.name(), absl::StrJoin(left.objects(), ", "), left.owner());
+}
+
 Status Remove(const Config& config, const UserOptions& options) {
-  return Apply(config, options.name,
-               [&](std::optional<pb::User>& user, const pb::State&) -> Status {
-                 if (!user) return NoSuchUser(options.name);
+  pb::User removed;
+  SC_TRY(Apply(config, options.name, Rights::kTaken,
+               [&](std::optional<pb::User>& user, const pb::State& state) -> Status {
+                 // A removal that the nodes' copy lacks may have failed half way, so it can be
+                 // repeated.
+                 const auto& copied = state.access().users();
+                 const auto copy = std::ranges::find(copied, options.name, &pb::User::name);
+                 if (!user && copy == copied.end()) return NoSuchUser(options.name);
+                 removed = user ? *user : *copy;
                  user.reset();
                  return {};
-               });
+               }));
+  return WithCluster(config, [&](Cluster& cluster) {
+    return OnEachGateway(config, [&](const cluster::Member& gateway) {
+      ReportLeftovers(cluster.network(), gateway, removed);
+      return Status();
+    });
+  });
 }
 
 // A dimension's name stands for all its levels, unless a column has that name.
@@ -153,7 +181,8 @@ void EditGrant(pb::Grant& grant, const pb::TableSchema& table, const std::set<st
 
 Status ChangeGrant(const Config& config, const UserOptions& options, bool granting) {
   return Apply(
-      config, options.name, [&](std::optional<pb::User>& user, const pb::State& state) -> Status {
+      config, options.name, granting ? Rights::kGiven : Rights::kTaken,
+      [&](std::optional<pb::User>& user, const pb::State& state) -> Status {
         if (!user) return NoSuchUser(options.name);
         const pb::Table* table = cluster::FindTable(state, absl::AsciiStrToLower(options.table));
         if (table == nullptr) {
@@ -225,7 +254,8 @@ const Command kGrant("grant", "Lets an analyst read a table, or some of its colu
 const Command kRevoke("revoke", "Takes back a table, or some of its columns",
                       [](CLI::App& app) { return DeclareGrant(app, false); });
 
-const Command kRemove("user remove", "Removes an analyst, with the analyst's sessions and views",
+const Command kRemove("user remove",
+                      "Shuts an analyst out, and lists the tables and views left behind",
                       [](CLI::App& app) -> ClusterAction {
                         auto options = std::make_shared<UserOptions>();
                         app.add_option("name", options->name, "The user's name")->required();

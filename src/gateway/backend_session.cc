@@ -16,6 +16,7 @@ namespace {
 struct PendingPin {
   std::mutex mutex;
   std::optional<Result<ViewPtr>> view;
+  std::unique_ptr<QueryLog::Hold> hold;
   bool replied = false;
 };
 
@@ -108,9 +109,11 @@ void BackendSession::Handle(pb::BackendRequest& request) {
 // until the backend's next request.
 void BackendSession::HandlePin(std::uint64_t known_version) {
   const auto pending = std::make_shared<PendingPin>();
-  coordinator_.Pin([pending, known_version, socket = socket_, wake = Waker()](auto view) {
+  coordinator_.Pin([pending, known_version, socket = socket_, wake = Waker(),
+                    &log = coordinator_.log()](auto view) {
     const std::scoped_lock lock(pending->mutex);
     if (pending->view) return;  // The session gave up, and its socket may be gone.
+    if (view) pending->hold = std::make_unique<QueryLog::Hold>(log, socket, (*view)->state());
     pending->replied = view && (*view)->state().version() == known_version &&
                        SendAtOnce(socket, ReplyToPin(**view, known_version));
     pending->view = std::move(view);
@@ -129,7 +132,7 @@ void BackendSession::HandlePin(std::uint64_t known_version) {
 
   if (!view) return SendFailure(view.error());
   Pin& pin = pins_[(*view)->state().version()];
-  pin = {.view = *view, .count = pin.count + 1};
+  pin = {.view = *view, .count = pin.count + 1, .hold = std::move(pending->hold)};
   if (!replied) Send(ReplyToPin(**view, known_version), {});
 }
 

@@ -27,6 +27,7 @@ class BackendSession final : public Waiter {
   struct Pin {
     ViewPtr view;
     int count = 0;
+    std::unique_ptr<QueryLog::Hold> hold;
   };
 
   void Listen(Clock::time_point deadline);

@@ -35,6 +35,8 @@ class Coordinator {
 
   Result<pb::DescribeReply> Describe(pb::DescribeRequest::Subject subject, Waiter& waiter);
 
+  QueryLog& log() { return log_; }
+
  private:
   void DescribeNodes(const pb::State& state, pb::DescribeReply& reply) const;
 

@@ -35,7 +35,7 @@ Status Serve(cluster::Daemon& daemon) {
   const absl::Cleanup stop_network = [&] { network->Stop(); };
   const auto backends =
       SC_TRY(BackendServer::Start(coordinator, std::string(cluster::kCoordinatorSocket)));
-  const auto postgres = SC_TRY(Postgres::Start(daemon, cluster));
+  const auto postgres = SC_TRY(Postgres::Start(daemon, cluster, coordinator.log()));
   return daemon.WaitForStop([&] { return postgres->Health(); });
 }
 

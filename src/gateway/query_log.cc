@@ -1,6 +1,7 @@
 #include "gateway/query_log.h"
 
 #include <spdlog/spdlog.h>
+#include <sys/socket.h>
 
 #include <array>
 
@@ -65,6 +66,30 @@ void QueryLog::Entry::Record(const pb::RunReply& reply, const Status& outcome) c
       kPathNames.at(reply.path()), reply.admission_us() / 1000, reply.gather_us() / 1000,
       reply.finish_us() / 1000, work.queue_us() / 1000, work.scan_us() / 1000, work.rows_scanned(),
       work.nodes_asked(), work.hedges(), work.retries());
+}
+
+QueryLog::Hold::Hold(QueryLog& log, int socket, const pb::State& state)
+    : log_(log), socket_(socket), version_(state.version()), epoch_(state.epoch()) {
+  const std::scoped_lock lock(log_.mutex_);
+  position_ = log_.holds_.insert(log_.holds_.end(), this);
+}
+
+QueryLog::Hold::~Hold() {
+  const std::scoped_lock lock(log_.mutex_);
+  log_.holds_.erase(position_);
+}
+
+std::map<std::uint32_t, QueryLog::Held> QueryLog::Holds(std::uint64_t erasure_version) const {
+  std::map<std::uint32_t, Held> oldest;
+  const std::scoped_lock lock(mutex_);
+  // A backend's versions only grow, so its first is its oldest.
+  for (const Hold* hold : holds_) {
+    ucred peer{};
+    socklen_t size = sizeof peer;
+    if (getsockopt(hold->socket_, SOL_SOCKET, SO_PEERCRED, &peer, &size) != 0) continue;
+    oldest.try_emplace(peer.pid, hold->epoch_, hold->version_ < erasure_version);
+  }
+  return oldest;
 }
 
 void QueryLog::Describe(pb::DescribeReply& reply) const {

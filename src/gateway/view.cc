@@ -98,6 +98,7 @@ pb::PinReply View::Describe(bool with_tables) const {
   pb::PinReply reply;
   reply.set_version(state().version());
   reply.set_epoch(state().epoch());
+  reply.set_access_serial(state().access().serial());
   if (!with_tables) return reply;
   for (const pb::Table& table : state().tables()) {
     const TableView& view = tables_.at(table.id());

@@ -4,6 +4,8 @@
 #include "postgres/plan/scan_entry.h"
 #include "postgres/session/audit.h"
 #include "postgres/session/copy.h"
+#include "postgres/session/new_columns.h"
+#include "postgres/session/rights.h"
 #include "postgres/session/statement.h"
 #include "postgres/session/views.h"
 #include "postgres/settings.h"
@@ -23,7 +25,9 @@ void _PG_init() {
   InstallPlannerHook();
   InstallScanPaths();
   InstallStatementHooks();
+  InstallNewColumnsHooks();
   InstallCopyHook();
+  InstallFetchHook();
   InstallAuditHooks();
 }
 

@@ -23,6 +23,7 @@ BOUNDS = {
     "ManyHedges": ("> 0.2 *", "> -1 *"),
     "LongQueue": ("> 500", "> -1"),
     "DiskFilling": ("> 0.8", "> -1"),
+    "LogDiskFilling": ("+ 1e8", "+ 1e18"),
     "LateBatch": ("> 30 * 3600", "> -1"),
     "CertificateExpiring": ("< 30", "< 800"),
 }
@@ -89,10 +90,11 @@ def test_every_alert_fires(watched):
     with cluster.connect(autocommit=False) as connection:
         connection.execute("SET TRANSACTION ISOLATION LEVEL REPEATABLE READ")
         connection.execute("SELECT count(*) FROM trial")
-        with cluster.spawn("drop", "--table", "trial"):
-            expect("ShellcubeGatewayOutOfStep", "gateway-0 fails to show")
-            expect("ShellcubeSlowPurge")
-            connection.rollback()
+        cluster.run("drop", "--table", "trial")
+        expect("ShellcubeSlowPurge")
+    (cluster.folder / "site").mkdir()
+    (cluster.folder / "site/postgresql.conf").write_text("wrok = 1")
+    expect("ShellcubeGatewayOutOfStep", "gateway-0 fails to show")
     wait_until(lambda: "trial" not in firing()["CopyLateBatch"])
 
     for path in cluster.paths("node-1")[0].glob("files-v1/*"):

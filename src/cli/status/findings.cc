@@ -133,6 +133,7 @@ std::vector<Error> Problems(const Findings& findings) {
   }
   std::vector<Error> problems;
   ReportOutages(findings, problems);
+  std::ranges::move(LogDiskProblems(findings.gateways), std::back_inserter(problems));
   const std::vector<NodeView> nodes = Nodes(findings);
   ReportNodes(nodes, problems);
   std::vector<std::string> strangers;
@@ -148,10 +149,10 @@ std::vector<Error> Problems(const Findings& findings) {
     Report(problems, InState(findings, role, "catching_up"), noun, "not ready",
            "If that lasts, read each one's log on its host.");
   }
-  for (const auto& [gateway, subjects] : findings.out_of_step) {
+  for (const auto& [gateway, subjects] : findings.gateways.out_of_step) {
     Report(problems, subjects, "name", "out of step on " + gateway,
-           "Correct the file, drop or rename the namesake that was made there in SQL, or end the "
-           "transaction that is in the way. The gateway's log says which.");
+           "Correct the file, or drop or rename the namesake that was made there in SQL. The "
+           "gateway's log says which.");
   }
   if (findings.certificate_days && *findings.certificate_days < kRenewalNotice) {
     problems.push_back({.cause = std::format("the certificates have {} days left",

@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "base/error.h"
+#include "cli/gateway_reports.h"
 #include "cluster/runtime/config.h"
 #include "proto/control.pb.h"
 
@@ -27,8 +28,7 @@ struct Findings {
   Result<pb::Health> health;  // The controller's account.
   // By name. A node's health is taken from the controller's account, if that has the node.
   std::map<std::string, MemberFinding> members;
-  // By a gateway's name, the tables, users and site files that it fails to take up.
-  std::map<std::string, std::vector<std::string>> out_of_step;
+  GatewayReports gateways;
   std::optional<std::string> password;
   std::optional<std::chrono::days> certificate_days;
 };

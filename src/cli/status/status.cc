@@ -50,20 +50,6 @@ Status CheckAll(const Members& members, Findings& findings) {
   });
 }
 
-Status AskGateways(Findings& findings) {
-  const auto network =
-      SC_TRY(net::Network::Create(findings.config.CredentialsFor(net::Role::kAdmin), 1));
-  for (const Member& gateway : findings.config.WithRole(net::Role::kGateway)) {
-    if (!findings.members.at(gateway.name).health) continue;
-    const auto reply = network->Ask<pb::Subjects>(
-        {gateway.Address(), gateway.role}, pb::OutOfStepRequest(), {}, std::chrono::seconds(2));
-    if (!reply) continue;
-    const auto& names = reply->message.names();
-    findings.out_of_step[gateway.name].assign(names.begin(), names.end());
-  }
-  return {};
-}
-
 Result<Findings> Inspect(const Config& config) {
   Findings findings{.config = config};
   for (const Member& member : config.members) {
@@ -74,8 +60,10 @@ Result<Findings> Inspect(const Config& config) {
   Members others = config.members;
   std::erase_if(others, [](const Member& member) { return member.role == net::Role::kNode; });
   SC_TRY(CheckAll(others, findings));
-  // It fails without the credentials, which the account says.
-  std::ignore = AskGateways(findings);
+  std::vector<std::string> running = InState(findings, net::Role::kGateway, "up");
+  std::ranges::copy(InState(findings, net::Role::kGateway, "catching_up"),
+                    std::back_inserter(running));
+  findings.gateways = AskGateways(config, running);
   findings.health = account.get();
 
   // The controller has just asked the nodes that it knows.

@@ -141,6 +141,7 @@ std::string StatusText(const Findings& findings, bool all_nodes) {
     line("Stored", Storage(nodes));
     line("Work", Activity(*findings.health));
   }
+  if (!findings.gateways.holding_up_purge.empty()) line("Held up", PurgeHolders(findings.gateways));
   line("Nodes",
        std::format("{} of {} up", std::ranges::count(nodes, "up", &NodeView::state), nodes.size()));
   line("Catalog",
@@ -158,6 +159,8 @@ std::string StatusJson(const Findings& findings) {
   Json json = {{"healthy", problems.empty()}, {"problems", Json::array()}};
   for (const Error& problem : problems) json["problems"].push_back(problem.Text());
   json.update(HealthJson(findings.health));
+  json["holding_up_purge"] = Json::array();
+  for (const auto& one : findings.gateways.holding_up_purge) json["holding_up_purge"] += one.Json();
   for (const auto& [role, key] : {std::pair{Role::kGateway, "gateways"},
                                   {Role::kCatalog, "catalog"},
                                   {Role::kController, "controllers"}}) {

@@ -8,11 +8,11 @@
 #include <format>
 #include <functional>
 #include <map>
-#include <set>
 
 #include "cluster/catalog/users.h"
 #include "cluster/runtime/config.h"
-#include "schema/schema.h"
+#include "gateway/postgres/foreign_tables.h"
+#include "gateway/postgres/removed_users.h"
 
 namespace shellcube::gateway {
 namespace {
@@ -20,11 +20,7 @@ namespace {
 using Labels = std::map<std::string, std::string>;
 using Tables = std::vector<std::reference_wrapper<const pb::Table>>;
 
-// What is ours carries a comment that says which table or user it stands for.
-constexpr const char* kTableLabels = R"(
-  SELECT relname, obj_description(pg_class.oid, 'pg_class') FROM pg_class
-  JOIN pg_foreign_table ON ftrelid = pg_class.oid JOIN pg_foreign_server s ON s.oid = ftserver
-  WHERE srvname = 'shellcube' AND relnamespace = 'public'::regnamespace)";
+// An analyst's role carries a comment that says which user it stands for.
 constexpr const char* kUserLabels = R"(
   SELECT rolname, shobj_description(oid, 'pg_authid') FROM pg_authid
   WHERE shobj_description(oid, 'pg_authid') LIKE 'Shellcube user %')";
@@ -41,65 +37,13 @@ constexpr const char* kRefusedFiles = R"(
                     WHERE (f.name IS NULL AND f.error LIKE '%without restarting%')
                        OR (lower(f.name) = lower(s.name) AND context = 'postmaster')))";
 
-std::string LabelOf(const pb::Table& table) {
-  return std::format("Shellcube table {}", table.id());
-}
-std::string LabelOf(const pb::User& user) { return "Shellcube user " + user.token(); }
+constexpr std::string_view kUserLabel = "Shellcube user ";
+std::string LabelOf(const pb::User& user) { return std::string(kUserLabel) + user.token(); }
 
 Result<Labels> ReadLabels(PostgresSession& session, const char* query) {
   Labels labels;
   for (const auto& row : SC_TRY(session.Run(query))) labels[row[0]] = row[1];
   return labels;
-}
-
-std::string TableName(const PostgresSession& session, std::string_view name) {
-  return "public." + session.Name(name);
-}
-
-// The definitions of the columns that the foreign table lacks.
-Result<std::vector<std::string>> MissingColumns(PostgresSession& session, const pb::Table& table) {
-  std::set<std::string> present;
-  for (const auto& row : SC_TRY(session.Run(
-           std::format("SELECT attname FROM pg_attribute WHERE attrelid = to_regclass({})",
-                       session.Literal(TableName(session, table.schema().name())))))) {
-    present.insert(row[0]);
-  }
-  std::vector<schema::ColumnRef> columns = schema::Columns(table.schema());
-  std::ranges::sort(columns, {}, &schema::ColumnRef::id);
-  std::vector<std::string> definitions;
-  for (const schema::ColumnRef& column : columns) {
-    if (present.contains(column.name())) continue;
-    definitions.push_back(session.Name(column.name()) + " " + schema::SqlTypeName(*column.column));
-  }
-  return definitions;
-}
-
-Status MirrorTable(PostgresSession& session, const pb::Table& table, bool exists) {
-  const std::string name = TableName(session, table.schema().name());
-  const std::vector<std::string> missing = SC_TRY(MissingColumns(session, table));
-  if (!exists) {
-    SC_TRY(session.Run(std::format(
-        "CREATE FOREIGN TABLE {0} ({1}) SERVER shellcube; COMMENT ON FOREIGN TABLE {0} IS {2}",
-        name, absl::StrJoin(missing, ", "), session.Literal(LabelOf(table)))));
-  } else if (!missing.empty()) {
-    SC_TRY(session.Run(
-        std::format("ALTER FOREIGN TABLE {} ADD {}", name, absl::StrJoin(missing, ", ADD "))));
-  }
-  return {};
-}
-
-// The user is shut out first, since dropping may have to wait for other analysts' transactions.
-// Shutting out would itself wait for a session that is changing its own password.
-Status RemoveUser(PostgresSession& session, const std::string& user) {
-  const std::string name = session.Name(user);
-  const std::string end_sessions =
-      std::format("SELECT pg_terminate_backend(pid, 2000) FROM pg_stat_activity WHERE usename = {}",
-                  session.Literal(user));
-  SC_TRY(session.Run(end_sessions));
-  SC_TRY(session.Run(std::format("ALTER ROLE {} NOLOGIN", name)));
-  SC_TRY(session.Run(end_sessions));
-  SC_TRY(session.Run(std::format("DROP OWNED BY {0} CASCADE; DROP ROLE {0}", name)));
-  return {};
 }
 
 std::string GrantStatement(const PostgresSession& session, const pb::Table& table,
@@ -112,38 +56,34 @@ std::string GrantStatement(const PostgresSession& session, const pb::Table& tabl
                      TableName(session, table.schema().name()), grantee);
 }
 
-// Grants change apart from the password, which an open transaction of the user's own can hold up.
 Status MirrorUser(PostgresSession& session, const pb::User& user, bool exists,
                   const Tables& tables) {
   const std::string name = session.Name(user.name());
   std::string sql;
   if (!exists) {
+    SC_TRY(VacateSchema(session, user.name()));
     sql =
         std::format("CREATE ROLE {0}; CREATE SCHEMA AUTHORIZATION {0}; COMMENT ON ROLE {0} IS {1};",
                     name, session.Literal(LabelOf(user)));
   }
   for (const pb::Table& table : tables) {
-    sql +=
-        std::format("REVOKE ALL ON {} FROM {};", TableName(session, table.schema().name()), name);
+    sql += std::format("REVOKE ALL ON {} FROM {} CASCADE;",
+                       TableName(session, table.schema().name()), name);
     const auto grant = std::ranges::find(user.grants(), table.id(), &pb::Grant::table);
     if (grant != user.grants().end()) sql += GrantStatement(session, table, *grant, name);
   }
-  const auto granted = session.Run(sql);
-  if (granted || exists) {
-    SC_TRY(session.Run(
-        std::format("ALTER ROLE {} LOGIN PASSWORD {}", name,
-                    user.verifier().empty() ? "NULL" : session.Literal(user.verifier()))));
-  }
-  SC_TRY(granted);
+  sql += std::format("ALTER ROLE {} LOGIN PASSWORD {}", name,
+                     user.verifier().empty() ? "NULL" : session.Literal(user.verifier()));
+  SC_TRY(session.Insist(sql));
   return {};
 }
 
 // A namesake that was made in SQL must not get the table's grants.
 Result<Tables> ShownTables(PostgresSession& session, const pb::State& state) {
-  Labels present = SC_TRY(ReadLabels(session, kTableLabels));
+  const std::vector<ForeignTable> present = SC_TRY(ListForeignTables(session));
   Tables shown;
   for (const pb::Table& table : state.tables()) {
-    if (present[table.schema().name()] == LabelOf(table)) shown.emplace_back(table);
+    if (std::ranges::contains(present, ForeignTable::For(table))) shown.emplace_back(table);
   }
   return shown;
 }
@@ -170,8 +110,10 @@ Result<T> WithClashNamed(Result<T> outcome, const std::string& subject) {
 }
 
 template <class T>
-void Note(Obstacles& obstacles, const std::string& subject, Result<T> outcome) {
-  if (!outcome) obstacles.emplace(subject, WithClashNamed(std::move(outcome), subject).error());
+bool Note(Obstacles& obstacles, const std::string& subject, Result<T> outcome) {
+  if (outcome) return true;
+  obstacles.emplace(subject, WithClashNamed(std::move(outcome), subject).error());
+  return false;
 }
 
 }  // namespace
@@ -192,33 +134,34 @@ Result<PostgresSession> OpenDatabase(std::uint16_t port,
                   "REVOKE CONNECT ON DATABASE postgres, template1 FROM PUBLIC",
                   session.Name(cluster::kAdministrator),
                   session.Literal(session.Verifier(administrator_password)))));
+  SC_TRY(UpgradeForeignTables(session));
   return session;
 }
 
 Status Mirror::ShowTables(PostgresSession& session, const pb::State& state) {
   Progress next{.wanted = SchemasOf(state)};
-  if (next.wanted == tables_.wanted && tables_.obstacles.empty()) return {};
-  Labels wanted;
-  for (const pb::Table& table : state.tables()) wanted[table.schema().name()] = LabelOf(table);
-  Labels present = SC_TRY(ReadLabels(session, kTableLabels));
-  for (const auto& [name, label] : present) {
-    if (wanted.contains(name) && wanted[name] == label) continue;
-    Note(next.obstacles, cluster::TableSubject(name),
-         session.Run(std::format("DROP FOREIGN TABLE {} CASCADE", TableName(session, name))));
+  if (next.wanted != tables_.wanted || !tables_.obstacles.empty()) {
+    const std::vector<ForeignTable> present = SC_TRY(ListForeignTables(session));
+    for (const ForeignTable& table : present) {
+      if (std::ranges::contains(state.tables(), table, ForeignTable::For)) continue;
+      Note(next.obstacles, cluster::TableSubject(table.name), SetAside(session, table));
+      any_set_aside_ = true;
+    }
+    for (const pb::Table& table : state.tables()) {
+      const bool exists = std::ranges::contains(present, ForeignTable::For(table));
+      Note(next.obstacles, cluster::TableSubject(table.schema().name()),
+           exists ? AddMissingColumns(session, table) : CreateForeignTable(session, table));
+    }
+    tables_ = std::move(next);
   }
-  for (const pb::Table& table : state.tables()) {
-    const std::string& name = table.schema().name();
-    Note(next.obstacles, cluster::TableSubject(name),
-         MirrorTable(session, table, present[name] == LabelOf(table)));
-  }
-  tables_ = std::move(next);
+  if (any_set_aside_) any_set_aside_ = SC_TRY(DropThoseSetAside(session));
   return {};
 }
 
 Status Mirror::ShowUsers(PostgresSession& session, const pb::Access& access,
                          const pb::State& state) {
   if (serial_ != access.serial()) {
-    SC_TRY(session.Run(std::format("COMMENT ON SERVER shellcube IS '{}'", access.serial())));
+    SC_TRY(session.Insist(std::format("COMMENT ON SERVER shellcube IS '{}'", access.serial())));
     serial_ = access.serial();
   }
   const auto& users = access.users();
@@ -226,23 +169,33 @@ Status Mirror::ShowUsers(PostgresSession& session, const pb::Access& access,
   for (const auto& [subject, error] : tables_.obstacles) next.wanted += subject;
   for (const pb::User& user : users) next.wanted += user.SerializeAsString();
   const bool changed = next.wanted != users_.wanted;
-  if (!changed && users_.obstacles.empty()) return {};
+  if (!changed && users_.obstacles.empty()) return Admit(session, access.serial());
 
   Labels wanted;
   for (const pb::User& user : users) wanted[user.name()] = LabelOf(user);
   Labels present = SC_TRY(ReadLabels(session, kUserLabels));
+  const Tables tables = SC_TRY(ShownTables(session, state));
+  bool none_has_too_much = true;
   for (const auto& [name, label] : present) {
     if (wanted.contains(name) && wanted[name] == label) continue;
-    Note(next.obstacles, cluster::UserSubject(name), RemoveUser(session, name));
+    none_has_too_much &= Note(next.obstacles, cluster::UserSubject(name),
+                              RemoveUser(session, name, absl::StripPrefix(label, kUserLabel)));
   }
-  const Tables tables = SC_TRY(ShownTables(session, state));
   for (const pb::User& user : users) {
     const std::string subject = cluster::UserSubject(user.name());
     if (!changed && !users_.obstacles.contains(subject)) continue;
     const bool exists = present[user.name()] == LabelOf(user);
-    Note(next.obstacles, subject, MirrorUser(session, user, exists, tables));
+    const bool shown = Note(next.obstacles, subject, MirrorUser(session, user, exists, tables));
+    none_has_too_much &= shown || !exists;
   }
   users_ = std::move(next);
+  return none_has_too_much ? Admit(session, access.serial()) : Status();
+}
+
+Status Mirror::Admit(PostgresSession& session, std::uint64_t serial) {
+  if (admitted_ == serial) return {};
+  SC_TRY(session.Insist(std::format("ALTER SERVER shellcube VERSION '{}'", serial)));
+  admitted_ = serial;
   return {};
 }
 
@@ -252,7 +205,9 @@ Status Mirror::ShowCopyOfUsers(PostgresSession& session, const pb::State& state)
     std::uint64_t serial = 0;
     serial_ = !rows.empty() && absl::SimpleAtoi(rows[0][0], &serial) ? serial : 0;
   }
-  if (serial_ == 0 || state.access().serial() < serial_) return {};
+  // With no analyst, none has a right that the copy lacks.
+  if (serial_ == 0) return Admit(session, state.access().serial());
+  if (state.access().serial() < serial_) return {};
   return ShowUsers(session, state.access(), state);
 }
 
@@ -279,13 +234,18 @@ Status CheckNameIsFree(PostgresSession& session, const std::string& subject) {
   std::string_view name = subject;
   const bool is_table = absl::ConsumePrefix(&name, cluster::TableSubject(""));
   if (!is_table) absl::ConsumePrefix(&name, cluster::UserSubject(""));
-  const Labels ours = SC_TRY(ReadLabels(session, is_table ? kTableLabels : kUserLabels));
-  if (ours.contains(std::string(name))) return {};
+  const bool is_ours =
+      is_table
+          ? std::ranges::contains(SC_TRY(ListForeignTables(session)), name, &ForeignTable::name)
+          : SC_TRY(ReadLabels(session, kUserLabels)).contains(std::string(name));
+  if (is_ours) return {};
   const std::string trial =
       is_table
           ? std::format("CREATE FOREIGN TABLE {} () SERVER shellcube", TableName(session, name))
           : std::format("CREATE ROLE {0}; CREATE SCHEMA AUTHORIZATION {0}", session.Name(name));
-  auto made = WithClashNamed(session.Run("BEGIN; " + trial), subject);
+  SC_TRY(session.Run("BEGIN"));
+  const Status vacated = is_table ? Status() : VacateSchema(session, std::string(name));
+  auto made = WithClashNamed(vacated.and_then([&] { return session.Run(trial); }), subject);
   SC_TRY(session.Run("ROLLBACK"));
   SC_TRY(std::move(made));
   return {};

@@ -25,14 +25,15 @@ using Obstacles = std::map<std::string, Error>;
 class Mirror {
  public:
   // Columns stand in the order in which they were added, so that all gateways agree on `SELECT *`.
-  // Dropping a table drops the views on it.
+  // Dropping a table drops the views on it. No reader's transaction holds this up.
   Status ShowTables(PostgresSession& session, const pb::State& state);
 
-  // Each user gets a schema of the same name for views. Removing a user ends the user's sessions
-  // and drops that schema. Requires: ShowTables has had `state`.
+  // Each user gets a schema of the same name for views. Once no role has a right that `access`
+  // lacks, its serial becomes the foreign server's version, for which analysts' statements wait:
+  // see postgres/session/rights.h. Requires: ShowTables has had `state`.
   Status ShowUsers(PostgresSession& session, const pb::Access& access, const pb::State& state);
 
-  // For when the catalog is unreachable: shows the state's copy of the users, if that is known to
+  // Shows the state's copy of the users, if that is known to
   // be no older than what PostgreSQL was last shown. A new PostgreSQL gets none, since the copy may
   // lack a removal.
   Status ShowCopyOfUsers(PostgresSession& session, const pb::State& state);
@@ -49,9 +50,14 @@ class Mirror {
     std::string wanted;
     Obstacles obstacles;
   };
+
+  Status Admit(PostgresSession& session, std::uint64_t serial);
+
   Progress tables_;
+  bool any_set_aside_ = false;
   Progress users_;
   std::optional<std::uint64_t> serial_;  // Of the users, once read from PostgreSQL. 0 is unknown.
+  std::optional<std::uint64_t> admitted_;
   Obstacles settings_;
 };
 

@@ -30,6 +30,11 @@ password_encryption = scram-sha-256
 client_connection_check_interval = 1s
 tcp_keepalives_idle = 60
 
+# Far above any interactive query, yet a forgotten one ends.
+statement_timeout = 10min
+# An open transaction can pin an epoch, and so keep withdrawn facts on the disks.
+idle_in_transaction_session_timeout = 30min
+
 shared_preload_libraries = shellcube
 jit = off
 max_parallel_workers_per_gather = 0
@@ -59,11 +64,6 @@ log_checkpoints = off
 log_min_duration_statement = 3s
 )";
 
-// Audit records outlive the gateway's own folder, which can be deleted and rebuilt.
-fs::path LogFolder(const cluster::Config& config, const cluster::Member& self) {
-  return config.LogOf(self).replace_extension();
-}
-
 std::string Setting(std::string_view name, const std::string& value) {
   return std::format("{} = '{}'\n", name,
                      absl::StrReplaceAll(value, {{"'", "''"}, {"\\", "\\\\"}}));
@@ -84,6 +84,10 @@ std::vector<std::string> EnvironmentFor(const fs::path& data) {
 }
 
 }  // namespace
+
+fs::path LogFolder(const cluster::Config& config, const cluster::Member& self) {
+  return config.LogOf(self).replace_extension();
+}
 
 PostgresProcess::PostgresProcess(cluster::Config config, cluster::Member self,
                                  PostgresAccount account)

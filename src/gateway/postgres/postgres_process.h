@@ -14,6 +14,9 @@
 
 namespace shellcube::gateway {
 
+// For the audit log and PostgreSQL's own. They outlive the gateway's folder, which can be rebuilt.
+std::filesystem::path LogFolder(const cluster::Config& config, const cluster::Member& self);
+
 // PostgreSQL ends with the thread that started it, so killing the gateway kills all of it.
 // Thread-safety: one thread, which also destroys it.
 class PostgresProcess {

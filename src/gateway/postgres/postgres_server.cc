@@ -12,6 +12,7 @@
 #include "cluster/runtime/metrics.h"
 #include "gateway/postgres/postgres_mirror.h"
 #include "gateway/postgres/postgres_process.h"
+#include "gateway/postgres/session_desk.h"
 #include "proto/node.pb.h"
 
 namespace shellcube::gateway {
@@ -38,6 +39,7 @@ class Supervisor {
   Status Refresh() {
     SC_TRY(Connect());
     const cluster::SnapshotPtr snapshot = SC_TRY(cluster_.Published());
+    erasure_version_ = snapshot->state.erasure_version();
     const Status tables = mirror_.ShowTables(*session_, snapshot->state);
     // With the catalog down, the users that PostgreSQL already knows can still query.
     const Status users = RefreshUsers(snapshot->state);
@@ -64,6 +66,7 @@ class Supervisor {
   }
 
   [[nodiscard]] bool open() const { return open_; }
+  [[nodiscard]] std::uint64_t erasure_version() const { return erasure_version_; }
   [[nodiscard]] Obstacles obstacles() const { return mirror_.obstacles(); }
 
  private:
@@ -104,10 +107,10 @@ class Supervisor {
   }
 
   Status RefreshUsers(const pb::State& state) {
-    const Result<pb::Access> access = cluster::ReadUsers(cluster_.catalog(), state);
-    if (access) return mirror_.ShowUsers(*session_, *access, state);
+    // The copy goes first, since statements wait for it, and the catalog may be slow to fail.
     SC_TRY(mirror_.ShowCopyOfUsers(*session_, state));
-    return std::unexpected(access.error());
+    return mirror_.ShowUsers(*session_, SC_TRY(cluster::ReadUsers(cluster_.catalog(), state)),
+                             state);
   }
 
   const cluster::Daemon& daemon_;
@@ -118,6 +121,7 @@ class Supervisor {
   bool open_ = false;
   bool settings_checked_ = false;
   int failed_starts_ = 0;
+  std::uint64_t erasure_version_ = 0;
   std::string password_;  // The administrator's, as PostgreSQL has it.
   Mirror mirror_;
 };
@@ -143,6 +147,8 @@ class Postgres::Mailbox {
     return out_of_step_;
   }
 
+  std::uint64_t erasure_version() const { return erasure_version_; }
+
   void Supervise(const std::stop_token& stop, Supervisor& supervisor) {
     std::string last_problem;
     Calls calls;
@@ -152,6 +158,7 @@ class Postgres::Mailbox {
         if (health_) health_ = Fail(code::kUnavailable, "PostgreSQL is starting again");
       }
       const Status outcome = supervisor.Refresh();
+      erasure_version_ = supervisor.erasure_version();
       std::string problem = Report(supervisor.obstacles());
       for (const auto& [request, call] : calls) {
         const Status answer = outcome ? supervisor.Answer(request) : outcome;
@@ -192,11 +199,12 @@ class Postgres::Mailbox {
   std::condition_variable_any posted_;
   Calls calls_;
   pb::Subjects out_of_step_;
+  std::atomic<std::uint64_t> erasure_version_ = 0;
   Status health_ = Fail(code::kUnavailable, "PostgreSQL is starting");
 };
 
 Result<std::unique_ptr<Postgres>> Postgres::Start(const cluster::Daemon& daemon,
-                                                  cluster::Cluster& cluster) {
+                                                  cluster::Cluster& cluster, const QueryLog& log) {
   const PostgresAccount account =
       SC_TRY(PostgresProcess::PrepareFolders(daemon.config(), daemon.self()));
   auto postgres = std::make_unique<Postgres>();
@@ -211,6 +219,8 @@ Result<std::unique_ptr<Postgres>> Postgres::Start(const cluster::Daemon& daemon,
       [mailbox](const pb::OutOfStepRequest& /*request*/, const std::shared_ptr<net::Call>& call) {
         call->Respond(mailbox->out_of_step());
       });
+  postgres->desk_ = ServeSessionDesk(daemon, cluster.network(), log,
+                                     [mailbox] { return mailbox->erasure_version(); });
   SC_TRY(cluster.network().Listen(daemon.self().ListenAddress()));
   postgres->supervisor_ =
       std::jthread([&daemon, &cluster, account, mailbox](const std::stop_token& stop) {

@@ -8,16 +8,17 @@
 #include "base/error.h"
 #include "cluster/cluster.h"
 #include "cluster/runtime/daemon.h"
+#include "gateway/query_log.h"
 
 namespace shellcube::gateway {
 
 // Destroying it stops PostgreSQL.
 class Postgres {
  public:
-  // Returns at once. It makes the cluster's network listen, for access.proto's requests.
-  // Requires: `cluster` outlives the result.
+  // Returns at once. It makes the cluster's network listen, for the requests of access.proto and
+  // sessions.proto. Requires: `cluster` and `log` outlive the result.
   static Result<std::unique_ptr<Postgres>> Start(const cluster::Daemon& daemon,
-                                                 cluster::Cluster& cluster);
+                                                 cluster::Cluster& cluster, const QueryLog& log);
 
   // Why clients can't connect yet, if they can't. Thread-safety: any thread.
   [[nodiscard]] Status Health() const;
@@ -26,6 +27,7 @@ class Postgres {
   class Mailbox;
   std::shared_ptr<Mailbox> mailbox_;
   std::jthread supervisor_;
+  std::jthread desk_;
 };
 
 }  // namespace shellcube::gateway

@@ -1,6 +1,9 @@
 #include "gateway/postgres/postgres_session.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/numbers.h>
+#include <poll.h>
+#include <spdlog/spdlog.h>
 
 #include <format>
 
@@ -8,6 +11,9 @@
 
 namespace shellcube::gateway {
 namespace {
+
+// Time for a transaction that has changed a catalog to commit, if it is going to.
+constexpr int kGraceMs = 1000;
 
 std::string Take(char* text) {
   SC_CHECK(text != nullptr);
@@ -23,12 +29,12 @@ std::string Complaint(const char* message) {
 }  // namespace
 
 Result<PostgresSession> PostgresSession::Connect(std::uint16_t port, std::string_view database) {
-  // A change that waits for an analyst's transaction holds up every query behind it, so it gives
-  // up soon and is tried again. Statements stay out of the log, since some carry verifiers.
+  // Statements stay out of the log, since some carry verifiers.
   const std::string parameters = std::format(
       "host=/proc/self/cwd/postgres hostaddr='' port={} dbname={} user={} sslmode=disable "
       "connect_timeout=10 client_encoding=UTF8 application_name=shellcube-gateway "
       "options='-c lock_timeout=500ms -c statement_timeout=0 -c idle_session_timeout=0 "
+      "-c transaction_timeout=0 -c default_transaction_isolation=read\\\\ committed "
       "-c search_path=pg_catalog -c client_min_messages=error -c log_min_error_statement=panic "
       "-c log_min_duration_statement=-1 -c log_statement=none'",
       port, database, cluster::kAdministrator);
@@ -38,8 +44,41 @@ Result<PostgresSession> PostgresSession::Connect(std::uint16_t port, std::string
 }
 
 Result<PostgresSession::Rows> PostgresSession::Run(const std::string& sql) {
-  const std::unique_ptr<PGresult, decltype(&PQclear)> result(PQexec(connection_.get(), sql.c_str()),
-                                                             PQclear);
+  return RowsOf(PQexec(connection_.get(), sql.c_str()));
+}
+
+Result<PostgresSession::Rows> PostgresSession::Insist(const std::string& sql) {
+  PGconn* connection = connection_.get();
+  const std::string patient = std::format("SET LOCAL lock_timeout = {}; {}", 5 * kGraceMs, sql);
+  Result<Rows> last;
+  if (PQsendQuery(connection, patient.c_str()) == 0) return RowsOf(nullptr);
+  while (true) {
+    pollfd socket{.fd = PQsocket(connection), .events = POLLIN};
+    while (PQconsumeInput(connection) == 1 && PQisBusy(connection) == 1) {
+      if (poll(&socket, 1, kGraceMs) != 0) continue;
+      if (const Status ended = EndBlockers(); !ended) spdlog::warn("{}", ended.error().Text());
+    }
+    PGresult* result = PQgetResult(connection);
+    if (result == nullptr) return last;
+    last = RowsOf(result);
+  }
+}
+
+Status PostgresSession::EndBlockers() const {
+  std::uint32_t port = 0;
+  SC_CHECK(absl::SimpleAtoi(PQport(connection_.get()), &port));
+  PostgresSession other = SC_TRY(Connect(port, PQdb(connection_.get())));
+  for (const auto& row : SC_TRY(other.Run(
+           std::format("SELECT pid, usename, pg_terminate_backend(pid) FROM pg_stat_activity "
+                       "WHERE pid = ANY (pg_blocking_pids({}))",
+                       PQbackendPID(connection_.get()))))) {
+    spdlog::warn("ended session {} of {}, whose transaction held up a change", row[0], row[1]);
+  }
+  return {};
+}
+
+Result<PostgresSession::Rows> PostgresSession::RowsOf(PGresult* owned) const {
+  const std::unique_ptr<PGresult, decltype(&PQclear)> result(owned, PQclear);
   if (const char* state = PQresultErrorField(result.get(), PG_DIAG_SQLSTATE)) {
     return Fail(state, Complaint(PQresultErrorField(result.get(), PG_DIAG_MESSAGE_PRIMARY)));
   }

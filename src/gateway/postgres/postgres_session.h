@@ -24,6 +24,10 @@ class PostgresSession {
   // Several statements run as one transaction, and the last one's rows are returned.
   Result<Rows> Run(const std::string& sql);
 
+  // The same, but it ends any session whose transaction keeps it waiting for over a second.
+  // Requires: `sql` takes no lock that a mere reader holds.
+  Result<Rows> Insist(const std::string& sql);
+
   [[nodiscard]] bool broken() const { return PQstatus(connection_.get()) != CONNECTION_OK; }
 
   // Quoted for SQL.
@@ -35,6 +39,9 @@ class PostgresSession {
 
  private:
   explicit PostgresSession(PGconn* connection) : connection_(connection, PQfinish) {}
+
+  Result<Rows> RowsOf(PGresult* owned) const;
+  Status EndBlockers() const;
 
   std::unique_ptr<PGconn, decltype(&PQfinish)> connection_;
 };

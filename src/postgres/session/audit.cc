@@ -5,7 +5,14 @@
 
 #include <ctime>
 
+#include "postgres/nodes.h"
+#include "postgres/session/log_allowance.h"
+#include "postgres/session/snapshot.h"
 #include "postgres/settings.h"
+
+extern "C" {
+#include <mb/pg_wchar.h>
+}
 
 namespace shellcube::postgres {
 namespace {
@@ -15,9 +22,13 @@ struct Record {
   const char* parameters = nullptr;
   std::optional<std::uint64_t> epoch;
   const char* sqlstate = nullptr;
+  const PlannedStmt* plan = nullptr;
+  bool is_callers_text = false;
 };
 
 constexpr int kDateLength = 10;
+// What is kept of a text that is cut. Hand-written statements are shorter.
+constexpr std::size_t kCutBytes = 8 << 10;
 
 Descriptor log_file;
 std::string log_date;
@@ -42,43 +53,102 @@ void AppendField(StringInfo line, const char* name, std::string_view value) {
   escape_json_with_len(line, value.data(), static_cast<int>(value.size()));
 }
 
-// Backends append whole lines to one file, each with a single write.
-bool Write(const Record& record) {
+// Returns whether it was cut.
+bool AppendText(StringInfo line, const char* name, std::string_view text, bool whole) {
+  const bool cut = !whole && text.size() > kCutBytes;
+  if (cut) {
+    appendStringInfo(line, ",\"%s_bytes\":%zu", name, text.size());
+    text = text.substr(0, pg_mbcliplen(text.data(), static_cast<int>(text.size()), kCutBytes));
+  }
+  AppendField(line, name, text);
+  return cut;
+}
+
+// Such as "visits (sex, cost)", for each fact table.
+void AppendReads(StringInfo line, const PlannedStmt& plan) {
+  StringInfo reads = makeStringInfo();
+  for (const auto* read : Each<RTEPermissionInfo>(plan.permInfos)) {
+    if (!TableIdOf(read->relid)) continue;
+    appendStringInfo(reads, "%s%s (", reads->len > 0 ? ", " : "", get_rel_name(read->relid));
+    const char* comma = "";
+    for (int bit = -1; (bit = bms_next_member(read->selectedCols, bit)) >= 0; comma = ", ") {
+      const auto column = static_cast<AttrNumber>(bit + FirstLowInvalidHeapAttributeNumber);
+      appendStringInfo(reads, "%s%s", comma,
+                       column == InvalidAttrNumber ? "*" : get_attname(read->relid, column, false));
+    }
+    appendStringInfoChar(reads, ')');
+  }
+  if (reads->len > 0) AppendField(line, "reads", reads->data);
+}
+
+std::string_view LineOf(const Record& record, bool whole) {
   timespec now{};
   clock_gettime(CLOCK_REALTIME, &now);
   std::tm parts{};
   std::array<char, 32> time{};
-  if (std::strftime(time.data(), time.size(), "%FT%T", gmtime_r(&now.tv_sec, &parts)) == 0) {
-    return false;
-  }
-  if (const std::string_view date(time.data(), kDateLength); date != log_date) {
+  std::ignore = std::strftime(time.data(), time.size(), "%FT%T", gmtime_r(&now.tv_sec, &parts));
+  StringInfo line = makeStringInfo();
+  appendStringInfo(line, R"({"time":"%s.%06ldZ","pid":%d)", time.data(), now.tv_nsec / 1000,
+                   MyProcPid);
+  AppendField(line, "user", MyProcPort->user_name);
+  AppendField(line, "client", MyProcPort->remote_host);
+  if (record.epoch) appendStringInfo(line, ",\"epoch\":" UINT64_FORMAT, *record.epoch);
+  if (record.sqlstate != nullptr) AppendField(line, "error", record.sqlstate);
+  const bool cut = AppendText(line, "statement", record.statement, whole);
+  if (record.parameters != nullptr) AppendText(line, "parameters", record.parameters, whole);
+  if (record.plan != nullptr && (cut || record.is_callers_text)) AppendReads(line, *record.plan);
+  appendStringInfoString(line, "}\n");
+  return {line->data, static_cast<std::size_t>(line->len)};
+}
+
+// Backends append whole lines to one file, each with a single write. False sets errno.
+bool Append(std::string_view line) {
+  const std::string_view date = line.substr(line.find(':') + 2, kDateLength);
+  if (date != log_date) {
     const char* path = psprintf("%s/audit-%.*s.jsonl", CurrentSettings().audit_directory,
-                                kDateLength, time.data());
-    log_file = Descriptor(open(path, O_WRONLY | O_APPEND | O_CREAT | O_CLOEXEC, S_IRUSR | S_IWUSR));
-    if (log_file.get() < 0) return false;
+                                kDateLength, date.data());
+    const int file = open(path, O_WRONLY | O_APPEND | O_CREAT | O_CLOEXEC, S_IRUSR | S_IWUSR);
+    if (file < 0) return false;
+    log_file = Descriptor(file);
     log_date = date;
   }
+  if (AuditLogIsTorn().exchange(false) && write(log_file.get(), "\n", 1) != 1) {
+    AuditLogIsTorn() = true;
+    return false;
+  }
+  const ssize_t written = write(log_file.get(), line.data(), line.size());
+  if (written > 0) ChargeLog(written);
+  if (written == std::ssize(line) || written < 0) return written >= 0;
+  AuditLogIsTorn() = true;
+  errno = ENOSPC;  // A short write sets none.
+  return false;
+}
 
-  StringInfoData line;
-  initStringInfo(&line);
-  appendStringInfo(&line, R"({"time":"%s.%06ldZ","pid":%d)", time.data(), now.tv_nsec / 1000,
-                   MyProcPid);
-  AppendField(&line, "user", MyProcPort->user_name);
-  AppendField(&line, "client", MyProcPort->remote_host);
-  if (record.epoch) appendStringInfo(&line, ",\"epoch\":" UINT64_FORMAT, *record.epoch);
-  if (record.sqlstate != nullptr) AppendField(&line, "error", record.sqlstate);
-  AppendField(&line, "statement", record.statement);
-  if (record.parameters != nullptr) AppendField(&line, "parameters", record.parameters);
-  appendStringInfoString(&line, "}\n");
-  return write(log_file.get(), line.data, line.len) == line.len;
+enum class Written : std::uint8_t { kYes, kOverAllowance, kFailed };
+
+Written Write(const Record& record) {
+  std::string_view line = LineOf(record, /*whole=*/true);
+  if (AllowanceAfter(line.size()) != Allowance::kAmple) line = LineOf(record, /*whole=*/false);
+  if (AllowanceAfter(line.size()) == Allowance::kSpent) return Written::kOverAllowance;
+  return Append(line) ? Written::kYes : Written::kFailed;
 }
 
 // An administrator must still be able to work on a gateway whose log is full.
 void WriteOrRaise(const Record& record) {
-  if (!Write(record) && !current_role_is_superuser) {
-    Raise(ERRCODE_IO_ERROR, psprintf("cannot write the audit log: %s", strerror(errno)),
-          "Ask an administrator to make room on this gateway's disk, or use another gateway.");
+  const Written written = Write(record);
+  const int reason = errno;
+  if (written == Written::kYes || current_role_is_superuser) return;
+  const char* remedy =
+      "Ask an administrator to make room on this gateway's log disk, or use another gateway.";
+  if (written == Written::kOverAllowance) {
+    Raise(ERRCODE_DISK_FULL,
+          psprintf("cannot write the audit log: its disk is too full, with less space left than "
+                   "user %s has logged today",
+                   MyProcPort->user_name),
+          remedy);
   }
+  Raise(reason == ENOSPC || reason == EDQUOT ? ERRCODE_DISK_FULL : ERRCODE_IO_ERROR,
+        psprintf("cannot write the audit log: %s", strerror(reason)), remedy);
 }
 
 ProcessUtility_hook_type next_utility = nullptr;
@@ -97,11 +167,30 @@ void RunUtility(PlannedStmt* plan, const char* source, bool read_only,
   next_utility(plan, source, read_only, context, parameters, environment, receiver, completion);
 }
 
-void RecordFailure(ErrorData* error) {
-  if (error->elevel == ERROR && debug_query_string != nullptr && IsAudited() &&
-      !in_error_recursion_trouble()) {
-    Write({.statement = WithoutPassword(debug_query_string),
-           .sqlstate = unpack_sql_state(error->sqlerrcode)});
+// PostgreSQL's own log is on the same disk, and quotes statements and values at any length.
+void LimitServerLog(ErrorData& error) {
+  constexpr std::uint64_t kFixedFieldsBytes = 500;
+  std::uint64_t bytes = kFixedFieldsBytes;
+  for (const char* text : std::initializer_list<const char*>{
+           error.message, error.detail, error.detail_log, error.hint, error.context,
+           error.internalquery, error.hide_stmt ? nullptr : debug_query_string}) {
+    if (text != nullptr) bytes += strlen(text);
+  }
+  const Allowance allowance = AllowanceAfter(bytes);
+  if (allowance == Allowance::kAmple || (allowance == Allowance::kTight && bytes <= kCutBytes)) {
+    ChargeLog(bytes);
+  } else {
+    error.output_to_server = false;
+  }
+}
+
+void RecordMessage(ErrorData* error) {
+  if (IsAudited() && IsNormalProcessingMode() && !in_error_recursion_trouble()) {
+    if (error->elevel == ERROR && debug_query_string != nullptr) {
+      Write({.statement = WithoutPassword(debug_query_string),
+             .sqlstate = unpack_sql_state(error->sqlerrcode)});
+    }
+    LimitServerLog(*error);
   }
   if (next_log != nullptr) next_log(error);
 }
@@ -109,15 +198,26 @@ void RecordFailure(ErrorData* error) {
 }  // namespace
 
 void InstallAuditHooks() {
+  ShareLogAllowances();
   next_utility = ReplaceHook(ProcessUtility_hook, RunUtility, standard_ProcessUtility);
-  next_log = std::exchange(emit_log_hook, RecordFailure);
+  next_log = std::exchange(emit_log_hook, RecordMessage);
 }
 
-void AuditQuery(const QueryDesc* query, std::optional<std::uint64_t> epoch) {
+std::string_view TextOf(const QueryDesc* query) {
+  return query != nullptr ? TextOfStatement(query->sourceText, query->plannedstmt) : "";
+}
+
+void AuditQuery(const QueryDesc* query, const QueryDesc* caller,
+                std::optional<std::uint64_t> epoch) {
   if (!IsAudited()) return;
-  Record record{.statement = TextOfStatement(debug_query_string, nullptr), .epoch = epoch};
+  Record record{.statement = TextOf(query), .epoch = epoch};
+  record.is_callers_text = record.statement.empty();
+  if (record.statement.empty()) record.statement = TextOf(caller);
+  if (record.statement.empty()) {
+    record.statement = WithoutPassword(TextOfStatement(debug_query_string, nullptr));
+  }
   if (query != nullptr) {
-    record.statement = TextOfStatement(query->sourceText, query->plannedstmt);
+    record.plan = query->plannedstmt;
     if (query->params != nullptr && query->params->numParams > 0) {
       record.parameters = BuildParamLogString(query->params, nullptr, -1);
     }

@@ -4,6 +4,7 @@
 #include <sys/mman.h>
 #include <sys/stat.h>
 
+#include "postgres/nodes.h"
 #include "postgres/session/coordinator.h"
 #include "postgres/settings.h"
 
@@ -11,12 +12,7 @@ namespace shellcube::postgres {
 namespace {
 
 // The coordinator describes each version to a connection only once.
-struct Known {
-  std::uint64_t connection = 0;
-  std::uint64_t version = 0;
-  std::shared_ptr<const FactTables> tables;
-};
-Known known;
+Snapshot::News known;
 
 Result<schema::Dictionary> MapDictionary(const std::string& path) {
   const Descriptor file = SC_TRY(Descriptor::Open(path, O_RDONLY));
@@ -58,6 +54,37 @@ const schema::ColumnDictionary& FactTable::Members(const schema::ColumnRef& colu
   return dictionary_->column(column.id());
 }
 
+std::optional<std::uint32_t> TableIdOf(Oid relation) {
+  if (get_rel_relkind(relation) != RELKIND_FOREIGN_TABLE) return std::nullopt;
+  for (const auto* option : Each<DefElem>(GetForeignTable(relation)->options)) {
+    if (strcmp(option->defname, "shellcube_id") == 0) return atooid(strVal(option->arg));
+  }
+  return std::nullopt;
+}
+
+const FactTable* FindTable(const FactTables& tables, Oid relation) {
+  const std::optional<std::uint32_t> id = TableIdOf(relation);
+  const char* name = get_rel_name(relation);
+  for (const auto& table : tables) {
+    if (table->description().id() == id && name != nullptr && table->name() == name) {
+      return table.get();
+    }
+  }
+  return nullptr;
+}
+
+const Snapshot::News& Snapshot::Latest() { return known; }
+
+void Snapshot::Look() {
+  MemoryContext scratch =
+      AllocSetContextCreate(CurrentMemoryContext, "shellcube look", ALLOCSET_SMALL_SIZES);
+  InContext(scratch, [] {
+    Own<Snapshot>()->Pin();
+    return true;
+  });
+  MemoryContextDelete(scratch);
+}
+
 Snapshot::~Snapshot() {
   if (tables_) Release(connection_, version_);
 }
@@ -65,6 +92,7 @@ Snapshot::~Snapshot() {
 void Snapshot::Pin() {
   if (tables_) return;
   auto& request = NewMessage<pb::BackendRequest>(NewArena());
+  const Clock::time_point asked = Clock::now();
   std::optional<Reply> reply;
   // An idle connection may date from before the coordinator last started.
   for (int attempt = 0; attempt < 2 && !reply; ++attempt) {
@@ -80,18 +108,18 @@ void Snapshot::Pin() {
     known.tables = TablesOf(pin);
     known.version = pin.version();
   }
+  known.access_serial = pin.access_serial();
+  known.asked = asked;
   version_ = pin.version();
   epoch_ = pin.epoch();
   tables_ = known.tables;
 }
 
 const FactTable& Snapshot::Table(Oid relation) const {
-  const char* name = get_rel_name(relation);
-  for (const auto& table : *tables_) {
-    if (table->name() == name) return *table;
-  }
+  if (const FactTable* table = FindTable(*tables_, relation)) return *table;
   Raise(ERRCODE_UNDEFINED_TABLE,
-        psprintf("the cluster has no table \"%s\" at epoch " UINT64_FORMAT, name, epoch_),
+        psprintf("the cluster has no table \"%s\" at epoch " UINT64_FORMAT, get_rel_name(relation),
+                 epoch_),
         "It has been dropped, or was created after this transaction began.");
 }
 

@@ -25,6 +25,11 @@ class FactTable {
 
 using FactTables = std::vector<std::unique_ptr<FactTable>>;
 
+// The id of the table that a foreign table was made for. A later namesake has another.
+std::optional<std::uint32_t> TableIdOf(Oid relation);
+// Null if it is not among them, or if the gateway has set that foreign table aside.
+const FactTable* FindTable(const FactTables& tables, Oid relation);
+
 struct Outcome {
   const pb::BackendReply* reply;
   const query::Answer* answer;  // In the current memory context. Null if failed or only planned.
@@ -33,6 +38,19 @@ struct Outcome {
 // Empty until first used. From then on it holds one version for as long as it lives.
 class Snapshot {
  public:
+  using Clock = std::chrono::steady_clock;
+
+  // The newest version that this backend has been told of. It may no longer be pinned.
+  struct News {
+    std::uint64_t connection = 0;
+    std::uint64_t version = 0;
+    std::shared_ptr<const FactTables> tables;  // Null before the first.
+    std::uint64_t access_serial = 0;
+    Clock::time_point asked;
+  };
+  static const News& Latest();
+  static void Look();  // Brings that up to date.
+
   Snapshot() = default;
   Snapshot(const Snapshot&) = delete;
   Snapshot& operator=(const Snapshot&) = delete;

@@ -1,13 +1,15 @@
 #include "postgres/session/statement.h"
 
 #include "postgres/session/audit.h"
+#include "postgres/session/rights.h"
 
 namespace shellcube::postgres {
 namespace {
 
 struct Statement;
 Statement* running = nullptr;
-std::vector<Statement*> statements;  // Started and not yet freed.
+const QueryDesc* running_with_text = nullptr;  // The innermost.
+std::vector<Statement*> statements;            // Started and not yet freed.
 std::shared_ptr<Snapshot> transaction_snapshot;
 bool pin_when_started = false;
 
@@ -26,6 +28,7 @@ struct Statement {
   const QueryDesc* query;  // Null for an expression evaluated outside any executor.
   std::shared_ptr<Snapshot> snapshot;
   bool is_nested;
+  const Oid user = GetUserId();  // A cursor may be fetched from as another.
   bool audited = false;
 };
 
@@ -36,9 +39,17 @@ std::shared_ptr<Snapshot> SnapshotForNewStatement() {
   return transaction_snapshot;
 }
 
+void ConfirmRights(const Statement& statement, Snapshot::Clock::time_point since) {
+  CatchUpWithRights(since);
+  if (statement.query != nullptr) CheckRights(*statement.query->plannedstmt, statement.user);
+}
+
 const Snapshot& Read(Statement& statement) {
+  if (statement.audited) return *statement.snapshot;
+  const auto since = Snapshot::Clock::now();
   statement.snapshot->Pin();
-  if (!statement.audited) AuditQuery(statement.query, statement.snapshot->epoch());
+  ConfirmRights(statement, since);
+  AuditQuery(statement.query, running_with_text, statement.snapshot->epoch());
   statement.audited = true;
   return *statement.snapshot;
 }
@@ -51,7 +62,9 @@ Statement* Find(const QueryDesc* query) {
 template <class Body>
 void RunAs(const QueryDesc* query, Body body) {
   Statement* const outer = running;
+  const QueryDesc* const outer_with_text = running_with_text;
   running = Find(query);
+  if (!TextOf(query).empty()) running_with_text = query;
   PG_TRY();
   {
     body();
@@ -59,6 +72,7 @@ void RunAs(const QueryDesc* query, Body body) {
   PG_FINALLY();
   {
     running = outer;
+    running_with_text = outer_with_text;
   }
   PG_END_TRY();
 }
@@ -80,6 +94,10 @@ void Start(QueryDesc* query, int flags) {
 }
 
 void Run(QueryDesc* query, ScanDirection direction, uint64 count) {
+  // A cursor, or a statement that the client has bound, may have started long ago.
+  if (const Statement* statement = Find(query); statement != nullptr && statement->audited) {
+    Entered([&] { ConfirmRights(*statement, Snapshot::Clock::now()); });
+  }
   RunAs(query, [&] { next_run(query, direction, count); });
 }
 
@@ -87,7 +105,7 @@ void Finish(QueryDesc* query) {
   RunAs(query, [&] { next_finish(query); });
   const Statement* statement = Find(query);
   if (statement != nullptr && !statement->audited && !statement->is_nested) {
-    AuditQuery(query, std::nullopt);
+    AuditQuery(query, nullptr, std::nullopt);
   }
 }
 

@@ -8,7 +8,8 @@ namespace shellcube::postgres {
 
 void InstallStatementHooks();
 
-// Pins it on first use, and records the statement in the audit log before it reads anything.
+// Pins it on first use, and before the statement reads anything checks its rights once more and
+// records it in the audit log.
 const Snapshot& StatementSnapshot();
 
 // For a scan that is starting: a cursor reads the epoch of its DECLARE, not of its first FETCH.

@@ -1,24 +1,30 @@
 #include "postgres/session/views.h"
 
 #include "postgres/session/coordinator.h"
+#include "postgres/session/rights.h"
 #include "postgres/session/statement.h"
 
 namespace shellcube::postgres {
 namespace {
 
-Oid RelationOf(const std::string& table) {
-  return get_relname_relid(table.c_str(), PG_PUBLIC_NAMESPACE);
-}
-
 bool MayReadAll(Oid relation) {
   return pg_class_aclcheck(relation, GetUserId(), ACL_SELECT) == ACLCHECK_OK;
 }
 
-bool MaySee(const std::string& table) {
+bool MaySee(const FactTable& table) {
   const Oid relation = RelationOf(table);
   return OidIsValid(relation) &&
          (MayReadAll(relation) ||
           pg_attribute_aclcheck_all(relation, GetUserId(), ACL_SELECT, ACLMASK_ANY) == ACLCHECK_OK);
+}
+
+// For what the coordinator has just described, which is no part of the statement's snapshot.
+Vector<std::string_view> VisibleNames() {
+  Vector<std::string_view> names;
+  for (const auto& table : *Snapshot::Latest().tables) {
+    if (MaySee(*table)) names.emplace_back(CString(table->name()));
+  }
+  return names;
 }
 
 bool MayRead(Oid relation, const std::string& column) {
@@ -31,7 +37,7 @@ bool MayRead(Oid relation, const std::string& column) {
 Vector<const FactTable*> VisibleTables() {
   Vector<const FactTable*> visible;
   for (const auto& table : StatementSnapshot().tables()) {
-    if (MaySee(table->name())) visible.push_back(table.get());
+    if (MaySee(*table)) visible.push_back(table.get());
   }
   return visible;
 }
@@ -73,7 +79,7 @@ void ListColumns(const Listing& listing) {
   for (const FactTable* table : VisibleTables()) {
     const pb::TableSchema& schema = table->description().schema();
     const auto& fragment_by = table->description().layout().fragment_by();
-    const Oid relation = RelationOf(table->name());
+    const Oid relation = RelationOf(*table);
     for (const schema::ColumnRef& column :
          *Own<std::vector<schema::ColumnRef>>(schema::Columns(schema))) {
       if (!MayRead(relation, column.name())) continue;
@@ -104,8 +110,11 @@ void ListGroups(const Listing& listing) {
 void ListBatches(const Listing& listing) {
   constexpr std::int64_t kUnixMsAt2000 =
       std::int64_t{POSTGRES_EPOCH_JDATE - UNIX_EPOCH_JDATE} * SECS_PER_DAY * 1000;
-  for (const auto& batch : Describe(pb::DescribeRequest::BATCHES).batches()) {
-    if (!MaySee(batch.table())) continue;
+  const pb::DescribeReply& described = Describe(pb::DescribeRequest::BATCHES);
+  Snapshot::Look();  // A name may have passed to another table since the last look.
+  const Vector<std::string_view> visible = VisibleNames();
+  for (const auto& batch : described.batches()) {
+    if (!std::ranges::contains(visible, batch.table())) continue;
     listing.Add({TextDatum(batch.table()), TextDatum(batch.name()), UInt64GetDatum(batch.epoch()),
                  UInt64GetDatum(batch.rows()),
                  TimestampTzGetDatum((batch.committed_unix_ms() - kUnixMsAt2000) * 1000),
@@ -122,8 +131,10 @@ void ListNodes(const Listing& listing) {
 }
 
 void ListQueries(const Listing& listing) {
-  for (const auto& query : Describe(pb::DescribeRequest::QUERIES).queries()) {
-    if (!MaySee(query.table())) continue;
+  const pb::DescribeReply& described = Describe(pb::DescribeRequest::QUERIES);
+  const Vector<std::string_view> visible = VisibleNames();
+  for (const auto& query : described.queries()) {
+    if (!std::ranges::contains(visible, query.table())) continue;
     listing.Add({UInt32GetDatum(query.backend_pid()), TextDatum(query.table()),
                  UInt64GetDatum(query.epoch()), TextDatum(query.stage()),
                  Float8GetDatum(static_cast<double>(query.elapsed_us()) / 1000)});

@@ -1,0 +1,126 @@
+#include "gateway/postgres/foreign_tables.h"
+
+#include <absl/strings/str_join.h>
+
+#include <algorithm>
+#include <format>
+#include <set>
+
+#include "schema/schema.h"
+
+namespace shellcube::gateway {
+namespace {
+
+// No fact table can have such a name.
+constexpr std::string_view kSetAside = "dropped table ";
+constexpr std::string_view kLockTimedOut = "55P03";
+
+constexpr const char* kList = R"(
+  SELECT relname, option_value
+  FROM pg_foreign_table JOIN pg_class ON pg_class.oid = ftrelid, pg_options_to_table(ftoptions)
+  WHERE option_name = 'shellcube_id' AND relnamespace = 'public'::regnamespace)";
+
+constexpr const char* kIdsInComments = R"(
+  SELECT ftrelid::regclass, id
+  FROM pg_foreign_table, substring(obj_description(ftrelid, 'pg_class'), '^Shellcube table (\d+)$') id
+  WHERE id IS NOT NULL AND ftoptions IS NULL)";
+
+// PostgreSQL defines the columns in a scratch table, from which their rows are moved. The rows and
+// their counts must change in one statement.
+constexpr std::string_view kAddColumns = R"(
+  CREATE FOREIGN TABLE shellcube.scratch ({1}) SERVER shellcube;
+  WITH moved AS (
+    UPDATE pg_attribute SET attrelid = target.oid, attnum = attnum + target.relnatts
+    FROM pg_class target
+    WHERE target.oid = {0}::regclass AND attrelid = 'shellcube.scratch'::regclass AND attnum > 0)
+  UPDATE pg_class SET relnatts = CASE WHEN oid = {0}::regclass THEN relnatts + {2} ELSE 0 END
+    WHERE oid IN ({0}::regclass, 'shellcube.scratch'::regclass);
+  DROP FOREIGN TABLE shellcube.scratch)";
+
+// Its row type has its name too.
+constexpr std::string_view kRename = R"(
+  UPDATE pg_type SET typname = {1} || typrelid WHERE typrelid = {0}::regclass;
+  UPDATE pg_class SET relname = {1} || oid WHERE oid = {0}::regclass)";
+
+// In the order in which they were added, so that all gateways agree on `SELECT *`.
+std::vector<std::string> Definitions(const PostgresSession& session, const pb::Table& table,
+                                     const std::set<std::string>& except) {
+  std::vector<schema::ColumnRef> columns = schema::Columns(table.schema());
+  std::ranges::sort(columns, {}, &schema::ColumnRef::id);
+  std::vector<std::string> definitions;
+  for (const schema::ColumnRef& column : columns) {
+    if (except.contains(column.name())) continue;
+    definitions.push_back(session.Name(column.name()) + " " + schema::SqlTypeName(*column.column));
+  }
+  return definitions;
+}
+
+}  // namespace
+
+ForeignTable ForeignTable::For(const pb::Table& table) {
+  return {.name = table.schema().name(), .id = std::to_string(table.id())};
+}
+
+std::string TableName(const PostgresSession& session, std::string_view name) {
+  return "public." + session.Name(name);
+}
+
+Status UpgradeForeignTables(PostgresSession& session) {
+  for (const auto& row : SC_TRY(session.Run(kIdsInComments))) {
+    SC_TRY(
+        session.Run(std::format("ALTER FOREIGN TABLE {0} OPTIONS (shellcube_id '{1}'); COMMENT ON "
+                                "FOREIGN TABLE {0} IS NULL",
+                                row[0], row[1])));
+  }
+  return {};
+}
+
+Result<std::vector<ForeignTable>> ListForeignTables(PostgresSession& session) {
+  std::vector<ForeignTable> tables;
+  for (const auto& row : SC_TRY(session.Run(kList))) tables.emplace_back(row[0], row[1]);
+  return tables;
+}
+
+Status CreateForeignTable(PostgresSession& session, const pb::Table& table) {
+  SC_TRY(session.Run(
+      std::format("CREATE FOREIGN TABLE {} ({}) SERVER shellcube OPTIONS (shellcube_id '{}')",
+                  TableName(session, table.schema().name()),
+                  absl::StrJoin(Definitions(session, table, {}), ", "), table.id())));
+  return {};
+}
+
+Status AddMissingColumns(PostgresSession& session, const pb::Table& table) {
+  const std::string name = session.Literal(TableName(session, table.schema().name()));
+  std::set<std::string> present;
+  for (const auto& row : SC_TRY(session.Run(
+           std::format("SELECT attname FROM pg_attribute WHERE attrelid = {}::regclass", name)))) {
+    present.insert(row[0]);
+  }
+  const std::vector<std::string> missing = Definitions(session, table, present);
+  if (missing.empty()) return {};
+  SC_TRY(
+      session.Insist(std::format(kAddColumns, name, absl::StrJoin(missing, ", "), missing.size())));
+  return {};
+}
+
+Status SetAside(PostgresSession& session, const ForeignTable& table) {
+  if (table.name.starts_with(kSetAside)) return {};
+  SC_TRY(session.Insist(std::format(kRename, session.Literal(TableName(session, table.name)),
+                                    session.Literal(kSetAside))));
+  return {};
+}
+
+Result<bool> DropThoseSetAside(PostgresSession& session) {
+  bool any_left = false;
+  for (const ForeignTable& table : SC_TRY(ListForeignTables(session))) {
+    if (!table.name.starts_with(kSetAside)) continue;
+    const auto dropped =
+        session.Run(std::format("SET LOCAL lock_timeout = '10ms'; DROP FOREIGN TABLE {} CASCADE",
+                                TableName(session, table.name)));
+    if (!dropped && !dropped.error().Is(kLockTimedOut)) return std::unexpected(dropped.error());
+    any_left |= !dropped;
+  }
+  return any_left;
+}
+
+}  // namespace shellcube::gateway

@@ -1,0 +1,157 @@
+#include "gateway/postgres/session_desk.h"
+
+#include <absl/strings/numbers.h>
+
+#include <condition_variable>
+#include <deque>
+#include <format>
+#include <mutex>
+#include <optional>
+
+#include "cluster/runtime/metrics.h"
+#include "gateway/postgres/log_disk.h"
+#include "gateway/postgres/postgres_process.h"
+#include "gateway/postgres/removed_users.h"
+
+namespace shellcube::gateway {
+namespace {
+
+// The gateway's own connections, over the Unix socket, have no address.
+constexpr const char* kSessions = R"(
+  SELECT pid, usename, host(client_addr), state,
+    extract(epoch FROM clock_timestamp() - state_change),
+    coalesce(extract(epoch FROM clock_timestamp() - xact_start), 0), query
+  FROM pg_stat_activity
+  WHERE backend_type = 'client backend' AND client_addr IS NOT NULL
+    AND state NOT IN ('idle', 'starting')
+  ORDER BY xact_start)";
+
+// Thread-safety: Post from any thread, and the rest from one.
+class Desk {
+ public:
+  Desk(const cluster::Daemon& daemon, const QueryLog& log,
+       std::function<std::uint64_t()> erasure_version)
+      : port_(daemon.self().sql_port),
+        log_folder_(LogFolder(daemon.config(), daemon.self())),
+        log_(log),
+        erasure_version_(std::move(erasure_version)) {}
+
+  void Post(std::function<void()> task) {
+    const std::scoped_lock lock(mutex_);
+    tasks_.push_back(std::move(task));
+    posted_.notify_one();
+  }
+
+  void Serve(const std::stop_token& stop) {
+    std::unique_lock lock(mutex_);
+    while (posted_.wait(lock, stop, [this] { return !tasks_.empty(); })) {
+      const auto tasks = std::exchange(tasks_, {});
+      lock.unlock();
+      for (const auto& task : tasks) task();
+      lock.lock();
+    }
+  }
+
+  Result<pb::SqlSessions> Answer(const pb::ListSessionsRequest& /*request*/) {
+    PostgresSession session = SC_TRY(Connect());
+    return List(session);
+  }
+
+  Result<pb::SqlSessions> Answer(const pb::CancelSessionsRequest& request) {
+    PostgresSession session = SC_TRY(Connect());
+    const pb::SqlSessions all = SC_TRY(List(session));
+    pb::SqlSessions stopped;
+    for (const pb::SqlSession& one : all.sessions()) {
+      if (request.has_pid() && request.pid() != one.pid()) continue;
+      if (request.has_user() && request.user() != one.user()) continue;
+      const bool ends = request.disconnect() || one.state() != "active";
+      SC_TRY(session.Run(
+          std::format("SELECT pg_{}_backend({})", ends ? "terminate" : "cancel", one.pid())));
+      pb::SqlSession& told = *stopped.add_sessions() = one;
+      told.set_state(ends ? "disconnected" : "cancelled");
+    }
+    return stopped;
+  }
+
+  Result<pb::Leftovers> Answer(const pb::LeftoversRequest& request) {
+    PostgresSession session = SC_TRY(Connect());
+    return LeftoversOf(session, request.token());
+  }
+
+  Result<pb::LogDisk> Answer(const pb::LogDiskRequest& /*request*/) {
+    return InspectLogDisk(log_folder_);
+  }
+
+ private:
+  // It takes one of the connections that PostgreSQL keeps for superusers.
+  [[nodiscard]] Result<PostgresSession> Connect() const {
+    return PostgresSession::Connect(port_, cluster::kDatabase);
+  }
+
+  Result<pb::SqlSessions> List(PostgresSession& session) {
+    const auto holds = log_.Holds(erasure_version_());
+    pb::SqlSessions list;
+    for (const auto& row : SC_TRY(session.Run(kSessions))) {
+      std::uint32_t pid = 0;
+      double state_s = 0;
+      double transaction_s = 0;
+      if (!absl::SimpleAtoi(row[0], &pid) || !absl::SimpleAtod(row[4], &state_s) ||
+          !absl::SimpleAtod(row[5], &transaction_s)) {
+        continue;
+      }
+      pb::SqlSession& one = *list.add_sessions();
+      one.set_pid(pid);
+      one.set_user(row[1]);
+      one.set_client(row[2]);
+      one.set_state(row[3]);
+      one.set_state_s(state_s);
+      one.set_transaction_s(transaction_s);
+      one.set_statement(row[6]);
+      if (const auto held = holds.find(pid); held != holds.end()) {
+        one.set_epoch(held->second.epoch);
+        one.set_holds_up_purge(held->second.has_erased_facts);
+      }
+    }
+    return list;
+  }
+
+  const std::uint16_t port_;
+  const std::filesystem::path log_folder_;
+  const QueryLog& log_;
+  const std::function<std::uint64_t()> erasure_version_;
+
+  std::mutex mutex_;
+  std::condition_variable_any posted_;
+  std::deque<std::function<void()>> tasks_;
+};
+
+template <class Request>
+void Offer(net::Network& network, const std::shared_ptr<Desk>& desk) {
+  network.Handle<Request>({net::Role::kAdmin}, [desk](const Request& request, const auto& call) {
+    desk->Post([desk = desk.get(), request, call] {
+      const auto answer = desk->Answer(request);
+      answer ? call->Respond(*answer) : call->Fail(answer.error());
+    });
+  });
+}
+
+}  // namespace
+
+std::jthread ServeSessionDesk(const cluster::Daemon& daemon, net::Network& network,
+                              const QueryLog& log, std::function<std::uint64_t()> erasure_version) {
+  const auto desk = std::make_shared<Desk>(daemon, log, std::move(erasure_version));
+  Offer<pb::ListSessionsRequest>(network, desk);
+  Offer<pb::CancelSessionsRequest>(network, desk);
+  Offer<pb::LeftoversRequest>(network, desk);
+  Offer<pb::LogDiskRequest>(network, desk);
+  metrics::BeforeScrape([folder = LogFolder(daemon.config(), daemon.self())] {
+    const pb::LogDisk disk = InspectLogDisk(folder);
+    metrics::Gauge("log_bytes", "Size of the audit log and PostgreSQL's log")
+        .Set(static_cast<double>(disk.bytes()));
+    metrics::Gauge("log_free_bytes", "Room left for them, or 0 if they can't be written")
+        .Set(disk.failure().empty() ? static_cast<double>(disk.free_bytes()) : 0);
+  });
+  return std::jthread([desk](const std::stop_token& stop) { desk->Serve(stop); });
+}
+
+}  // namespace shellcube::gateway

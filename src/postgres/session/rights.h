@@ -1,0 +1,26 @@
+// Makes a `revoke` or `drop` hold for every statement and fetch that starts after it returns.
+//
+// PostgreSQL checks grants against this gateway's catalogs, which may lag the cluster's users, and
+// does so only as a statement starts, from caches that an open transaction need never refresh.
+// See journal/rights.md.
+#pragma once
+
+#include "postgres/session/snapshot.h"
+
+namespace shellcube::postgres {
+
+// Returns once this backend's catalogs show every change of users that had returned by `since`, or
+// raises. The administrator doesn't wait for the cluster, having no right that could be withdrawn.
+void CatchUpWithRights(Snapshot::Clock::time_point since);
+
+// Raises unless every fact table in the plan still exists, and `user` may still read what the plan
+// reads of it. Requires: CatchUpWithRights has been called.
+void CheckRights(const PlannedStmt& plan, Oid user);
+
+// The foreign table by which a table that still exists is shown, or InvalidOid.
+Oid RelationOf(const FactTable& table);
+
+// Checks each FETCH from a cursor that has outlived its transaction, and so has no executor.
+void InstallFetchHook();
+
+}  // namespace shellcube::postgres
