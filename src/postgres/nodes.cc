@@ -44,9 +44,39 @@ Node* Choice(Node* when, Node* then, Node* otherwise) {
   return AsNode(choice);
 }
 
+CaseExpr* Searched(const CaseExpr& choice) {
+  const auto with_subject = [&](this auto self, Node* node) -> Node* {
+    if (IsA(node, CaseTestExpr)) return AsNode(choice.arg);
+    // These bind a CaseTestExpr of their own.
+    if (IsA(node, CaseExpr) || IsA(node, JsonConstructorExpr) || IsA(node, SubLink)) return node;
+    if (!IsA(node, ArrayCoerceExpr)) return MapChildren(node, self);
+    ArrayCoerceExpr* cast = Shallow(castNode(ArrayCoerceExpr, node));
+    cast->arg = AsExpr(self(AsNode(cast->arg)));
+    return AsNode(cast);
+  };
+  CaseExpr* searched = Shallow(&choice);
+  searched->arg = nullptr;
+  searched->args = NIL;
+  for (const auto* branch : Each<CaseWhen>(choice.args)) {
+    CaseWhen* test = Shallow(branch);
+    if (choice.arg != nullptr) test->expr = AsExpr(with_subject(AsNode(branch->expr)));
+    searched->args = lappend(searched->args, test);
+  }
+  return searched;
+}
+
 Node* NullLike(Node* expression) {
   return AsNode(
       makeNullConst(exprType(expression), exprTypmod(expression), exprCollation(expression)));
+}
+
+Node* ConstantLike(Node* expression, SqlValue value) {
+  auto* constant = As<Const>(NullLike(expression));
+  constant->constisnull = !value;
+  constant->constvalue = value.value_or(0);
+  if (value && constant->constlen == -1)
+    constant->constvalue = PointerGetDatum(PG_DETOAST_DATUM(*value));
+  return AsNode(constant);
 }
 
 Node* BigintConstant(std::int64_t value) {
@@ -135,26 +165,6 @@ std::optional<Equality> AsEquality(Node* condition) {
   if (equality.test == nullptr || BuiltinOperatorName(equality.test->opno) != "=")
     return std::nullopt;
   return equality;
-}
-
-bool MayFail(Node* expression) {
-  static constexpr auto kSafe = std::to_array<std::string_view>(
-      {"lower",      "upper",      "left",       "right",       "substr",      "substring",
-       "split_part", "btrim",      "textcat",    "textlike",    "date_trunc",  "extract",
-       "date_part",  "date",       "timestamp",  "timestamptz", "numeric",     "float8",
-       "floor",      "ceil",       "round",      "numeric_add", "numeric_sub", "numeric_mul",
-       "numeric_eq", "numeric_ne", "numeric_lt", "numeric_le",  "numeric_gt",  "numeric_ge"});
-  const auto is_risky = [](Oid function, void* /*context*/) {
-    return function >= FirstGenbkiObjectId || function == F_NUMERIC_NUMERIC_INT4 ||
-           (!get_func_leakproof(function) &&
-            !std::ranges::contains(kSafe, get_func_name(function)));
-  };
-  if (IsA(expression, SubLink)) return true;
-  if (IsA(expression, Aggref) || !contain_var_clause(expression)) return false;
-  if (IsA(expression, CoerceViaIO) && exprType(expression) == TEXTOID)
-    return AnyChild(expression, MayFail);
-  return IsA(expression, CoerceToDomain) ||
-         check_functions_in_node(expression, is_risky, nullptr) || AnyChild(expression, MayFail);
 }
 
 const WindowClause& WindowOf(const WindowFunc& call, const Query& query) {

@@ -135,7 +135,10 @@ inline Node* IsTrueTest(Node* condition) { return BooleanTestOf(condition, IS_TR
 inline Node* Negation(Node* condition) { return AsNode(make_notclause(AsExpr(condition))); }
 Node* IsNotNullTest(Node* value);
 Node* Choice(Node* when, Node* then, Node* otherwise);
+// The same CASE with a whole condition in each WHEN, and branches of its own.
+CaseExpr* Searched(const CaseExpr& choice);
 Node* NullLike(Node* expression);
+Node* ConstantLike(Node* expression, SqlValue value);
 Node* BigintConstant(std::int64_t value);
 // Requires: pg_catalog has the operator for exactly these types.
 Node* Operator(const char* name, Node* left, Node* right);
@@ -156,8 +159,6 @@ struct Equality {
 };
 // Recognises a = b, a IS NOT DISTINCT FROM b, and a = b OR a IS NULL AND b IS NULL.
 std::optional<Equality> AsEquality(Node* condition);
-// False only if no row can make it raise an error.
-bool MayFail(Node* expression);
 const WindowClause& WindowOf(const WindowFunc& call, const Query& query);
 // Whether its value follows from the columns of the current query alone.
 bool IsSelfContained(Node* test);

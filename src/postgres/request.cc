@@ -68,7 +68,7 @@ List* Pack(const Request& request) {
   String* obstacle = request.obstacle != nullptr ? makeString(pstrdup(request.obstacle)) : nullptr;
   return ListOf(numbers, request.part_keys, request.part_filter, request.filter, request.keys,
                 request.sets, request.outputs, request.having, request.order, request.limit,
-                request.joins, obstacle);
+                request.joins, request.safe_arguments, obstacle);
 }
 
 Request Unpack(const List* packed) {
@@ -88,7 +88,8 @@ Request Unpack(const List* packed) {
                   .order = AsList(next()),
                   .limit = AsList(next()),
                   .drops_ties = list_nth_int(numbers, 3) != 0,
-                  .joins = AsList(next())};
+                  .joins = AsList(next()),
+                  .safe_arguments = AsList(next())};
   if (void* obstacle = next()) request.obstacle = strVal(obstacle);
   return request;
 }
@@ -96,7 +97,9 @@ Request Unpack(const List* packed) {
 Node* ArgumentFor(Node* argument, List*& arguments) {
   Param* parameter = makeNode(Param);
   parameter->paramkind = PARAM_EXTERN;
-  parameter->paramid = Intern(arguments, argument) + 1;
+  const bool may_share = !checkExprHasSubLink(argument) || IsRepeatable(argument);
+  if (!may_share) arguments = lappend(arguments, argument);
+  parameter->paramid = may_share ? Intern(arguments, argument) + 1 : list_length(arguments);
   parameter->paramtype = exprType(argument);
   parameter->paramtypmod = exprTypmod(argument);
   parameter->paramcollid = exprCollation(argument);

@@ -1,7 +1,7 @@
 // What the planner asks of the cluster. It names no epoch and no member, so a plan can be kept.
 #pragma once
 
-#include "postgres/nodes.h"
+#include "postgres/properties.h"
 
 namespace shellcube::postgres {
 
@@ -75,6 +75,9 @@ struct Request {
       false;  // Whether any of the rows that `order` leaves tied at the limit will do.
 
   List* joins = NIL;  // Packed JoinedTables.
+  // The numbers of the Params that can't raise an error, and so may be evaluated though no row
+  // needs them.
+  List* safe_arguments = NIL;
 
   const char* obstacle = nullptr;  // What keeps the work above the scan from being pushed down.
 };
@@ -92,7 +95,7 @@ bool IsInEverySet(const Request& request, int key);
 // All that it computes from rows, apart from its joins' keys, in a new list.
 List* RowExpressions(const Request& request);
 
-// The Param that stands for `argument`, which is added to `arguments` if it is new.
+// The Param that stands for `argument`, which is added to `arguments` unless it repeats one.
 Node* ArgumentFor(Node* argument, List*& arguments);
 bool ReadsJoinedTable(Node* expression);
 // The varno of the joined table, if the expression reads one and nothing else. Otherwise 0.

@@ -1,6 +1,7 @@
 #include "postgres/statistic.h"
 
 #include "postgres/numerics.h"
+#include "postgres/properties.h"
 
 namespace shellcube::postgres {
 namespace {
@@ -46,6 +47,21 @@ bool SuitsArguments(Statistic statistic, const Aggref& call) {
          type == FLOAT8OID;
 }
 
+// ORDER BY may be dropped only if it can neither change the result nor raise an error.
+bool SuitsClauses(const Aggref& call) {
+  if (call.aggvariadic || call.aggsplit != AGGSPLIT_SIMPLE) return false;
+  if (call.aggkind != AGGKIND_NORMAL) return call.aggkind == AGGKIND_ORDERED_SET;
+  for (auto* clause : Each<SortGroupClause>(call.aggdistinct)) {
+    if (!IsDefaultOrder(*clause, exprType(get_sortgroupclause_expr(clause, call.args))))
+      return false;
+  }
+  return call.aggorder == NIL ||
+         (!HeedsOrder(call) &&
+          std::ranges::none_of(Each<TargetEntry>(call.args), [](TargetEntry* argument) {
+            return argument->resjunk && MayFail(AsNode(argument->expr));
+          }));
+}
+
 bool IsZero(const Const& constant) {
   if (constant.consttype == NUMERICOID) {
     return IsFinite(constant.constvalue) && ScaleOf(constant.constvalue) == 0 &&
@@ -57,8 +73,8 @@ bool IsZero(const Const& constant) {
 }  // namespace
 
 std::optional<Statistic> StatisticOf(const Aggref& call) {
+  if (call.aggfnoid >= FirstGenbkiObjectId || !SuitsClauses(call)) return std::nullopt;
   if (call.aggfnoid == F_COUNT_ || call.aggfnoid == F_COUNT_ANY) return kCount;
-  if (call.aggfnoid >= FirstGenbkiObjectId) return std::nullopt;
   const std::string_view name = get_func_name(call.aggfnoid);
   for (const auto& [known, statistic] : kByName) {
     if (known == name && (call.aggdistinct == NIL || statistic <= kAverage) &&
@@ -67,6 +83,15 @@ std::optional<Statistic> StatisticOf(const Aggref& call) {
     }
   }
   return std::nullopt;
+}
+
+bool HeedsOrder(const Aggref& call) {
+  if (call.aggfnoid == F_ANY_VALUE) return true;
+  const std::string_view name = get_func_name(call.aggfnoid);
+  if (name != "min" && name != "max") return false;
+  // They keep the first or last of equal values. A column of numerics has one scale.
+  Node* argument = ArgumentOf(call);
+  return !HasOneImage(argument) && (call.aggtype != NUMERICOID || exprTypmod(argument) < 0);
 }
 
 bool IgnoresRepeats(const Aggref& call) {
@@ -88,7 +113,8 @@ std::optional<Filtered> AsFiltered(Node* argument) {
     Node* value = Nth(coalesce->args, 0);
     filtered = {IsNotNullTest(value), value, As<Const>(Nth(coalesce->args, 1))};
   }
-  if (filtered.zero == nullptr) return std::nullopt;
+  if (filtered.zero == nullptr || exprCollation(filtered.value) != exprCollation(argument))
+    return std::nullopt;
   if (filtered.zero->constisnull) filtered.zero = nullptr;
   return filtered.zero == nullptr || IsZero(*filtered.zero) ? std::optional(filtered)
                                                             : std::nullopt;

@@ -33,6 +33,9 @@ enum class Statistic : std::uint8_t {
 
 // Nothing if the cluster can't compute this call.
 std::optional<Statistic> StatisticOf(const Aggref& call);
+// Whether the order of rows may change the result of a function that has a Statistic, beyond
+// rounding.
+bool HeedsOrder(const Aggref& call);
 // Whether its result is the same however often each row comes.
 bool IgnoresRepeats(const Aggref& call);
 

@@ -75,7 +75,8 @@ int Aggregates::AddInputCount(Term argument, Term filter) {
 }
 
 Output Aggregates::Count(const Call& call) {
-  const Term argument = call.argument != nullptr ? compiler_.ValueOf(call.argument).term : nullptr;
+  const Term argument =
+      call.argument != nullptr ? ComparedTerm(terms_, compiler_.ValueOf(call.argument)) : nullptr;
   const int count = AddCount(argument, call.filter, call.distinct());
   const Reader* reader = NewReader([count](const Row& row) {
     return Int64GetDatum(static_cast<std::int64_t>(row.IntegerAt(count)));
@@ -105,7 +106,8 @@ Output Aggregates::Pick(pb::Aggregate::Function function, const Operand& operand
     return row.ValueAt(position).transform(
         [&](std::int64_t value) { return Decode(ordered, value); });
   });
-  if (ordered.form != Form::kPackedNumeric) output.aggregate = position;
+  if (ordered.form != Form::kPackedNumeric && ordered.first_equal.empty())
+    output.aggregate = position;
   return output;
 }
 
@@ -119,8 +121,21 @@ Output Aggregates::Percentile(const Call& call) {
     return output;
   };
   if (call.statistic == kMode) {
-    operand.shown_scale = nullptr;  // 1.0 and 1.00 must be counted together.
-    return pick(pb::Aggregate::MODE, 0);
+    const Output shown = pick(pb::Aggregate::MODE, 0);
+    if (shown.aggregate) return shown;
+    // 1.0 and 1.00 count together. Unless the group has both, the two modes are equal.
+    const Operand own = shown.operand;
+    const int own_position = cuboid_.aggregates_size() - 1;
+    operand.term = ComparedTerm(terms_, operand);
+    operand.shown_scale = nullptr;
+    const Reader* common = pick(pb::Aggregate::MODE, 0).reader;
+    return {.reader = NewReader([own, own_position, common, shown = shown.reader](const Row& row) {
+              const Value code = row.ValueAt(own_position);
+              const Value value = code && own.form == Form::kPackedNumeric
+                                      ? (*code - (*code & (kScaleRoom - 1))) / kScaleRoom
+                                      : ComparedCode(own, code);
+              return (value == row.ValueAt(own_position + 1) ? shown : common)->Read(row);
+            })};
   }
   const auto at = [&](SqlValue given) -> Output {
     if (!given) return {.reader = ConstantReader(std::nullopt)};

@@ -6,32 +6,19 @@
 namespace shellcube::postgres {
 namespace {
 
-Request Bound(Request request, ParamListInfo arguments) {
-  for (List** list : {&request.part_keys, &request.part_filter, &request.filter, &request.keys,
-                      &request.outputs, &request.having, &request.limit, &request.joins}) {
-    *list = AsList(Folded(AsNode(*list), arguments));
-  }
-
-  return request;
-}
-
 // With only one joined row, its fields are constants, unless they raise an error that no fact may
 // reach.
 Request WithJoinedRow(const Request& request, const JoinPass& pass) {
   const auto substitute = [&](this auto self, Node* node) -> Node* {
     for (const auto& [var, values] : pass.fields) {
-      if (!equal(node, var)) continue;
-      auto* constant = As<Const>(NullLike(var));
-      constant->constisnull = !values.front();
-      constant->constvalue = values.front().value_or(0);
-      return AsNode(constant);
+      if (equal(node, var)) return ConstantLike(var, values.front());
     }
     return MapChildren(node, self);
   };
   Request folded = request;
   const bool is_safe = Succeeds([&] {
     for (List** list : {&folded.filter, &folded.keys, &folded.outputs}) {
-      *list = AsList(Folded(substitute(AsNode(*list)), nullptr));
+      *list = AsList(Folded(substitute(AsNode(*list))));
     }
   });
   return is_safe ? folded : request;
@@ -99,20 +86,19 @@ void ForEachBatch(Compiler& compiler, Request request, Use use) {
 
 }  // namespace
 
-Answers Answer(const Snapshot& snapshot, const Request& request, ParamListInfo arguments) {
-  const Request bound = Bound(request, arguments);
+Answers Answer(const Snapshot& snapshot, const Request& request) {
   for (CompileOptions options;;) {
-    Compiler compiler(snapshot, bound, options);
+    Compiler compiler(snapshot, request, options);
     Answers answers;
-    ForEachBatch(compiler, bound, [&](Batch batch) {
-      if (compiler.overflowed()) return false;
+    ForEachBatch(compiler, request, [&](Batch batch) {
+      if (compiler.retry()) return false;
       if (batch.outcome.reply == nullptr) batch.outcome = compiler.Send(*batch.cuboid);
       answers.batches.push_back(std::move(batch));
       return compiler.Accept(answers.batches.back().outcome);
     });
     answers.reports.assign(compiler.reports().begin(), compiler.reports().end());
-    if (compiler.overflowed()) {
-      options.cautious = true;
+    if (const std::optional<CompileOptions> retry = compiler.retry()) {
+      options = *retry;
     } else if (std::ranges::any_of(answers.batches, &Batch::MayMisplaceZero)) {
       options.signs_zeros = true;
     } else {
@@ -121,12 +107,22 @@ Answers Answer(const Snapshot& snapshot, const Request& request, ParamListInfo a
   }
 }
 
-const pb::RunReply* Predict(const Snapshot& snapshot, const Request& request,
-                            ParamListInfo arguments) {
-  const Request bound = Bound(request, arguments);
-  Compiler compiler(snapshot, bound, {.may_probe = false});
+bool HasRows(const Snapshot& snapshot, const Request& request) {
+  if (request.filter == NIL && request.part_filter == NIL && request.joins == NIL)
+    return snapshot.Table(request.table).description().rows() > 0;
+  return std::ranges::any_of(Answer(snapshot, request).batches, [](const Batch& batch) {
+    for (Row row{.table = &batch.outcome.answer->tables.front()}; row.index < row.table->rows;
+         ++row.index) {
+      if (batch.readers.back()->Read(row).value_or(0) != 0) return true;
+    }
+    return false;
+  });
+}
+
+const pb::RunReply* Predict(const Snapshot& snapshot, const Request& request) {
+  Compiler compiler(snapshot, request, {.may_probe = false});
   const pb::RunReply* report = nullptr;
-  ForEachBatch(compiler, bound, [&](const Batch& batch) {
+  ForEachBatch(compiler, request, [&](const Batch& batch) {
     if (compiler.blocked()) return false;
     const Outcome outcome = compiler.Send(*batch.cuboid, /*plan_only=*/true);
     RaiseAnyFailure(*outcome.reply);

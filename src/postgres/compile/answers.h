@@ -10,12 +10,13 @@ struct Answers {
   Vector<const pb::RunReply*> reports;  // Of every request that was sent, probes included.
 };
 
-// All that it returns is in the current memory context.
-Answers Answer(const Snapshot& snapshot, const Request& request, ParamListInfo arguments);
+// All that it returns is in the current memory context. These all require a request that Bind gave.
+Answers Answer(const Snapshot& snapshot, const Request& request);
+// Whether any count is above 0, for a request whose only output is count(*).
+bool HasRows(const Snapshot& snapshot, const Request& request);
 
 // How the cluster would answer a grouped request, or null if that can't be known without running
 // something.
-const pb::RunReply* Predict(const Snapshot& snapshot, const Request& request,
-                            ParamListInfo arguments);
+const pb::RunReply* Predict(const Snapshot& snapshot, const Request& request);
 
 }  // namespace shellcube::postgres

@@ -141,6 +141,11 @@ Operand Compiler::Integer(Term term, Oid type) {
           .form = Form::kDate};
 }
 
+Term Compiler::Finite(Node* node) {
+  const Operand operand = ValueOf(node);
+  return operand.may_be_infinite ? Integer(operand.term, DATEOID).term : operand.term;
+}
+
 std::optional<Operand> Compiler::Arithmetic(Node* node) {
   if (const auto* call = As<FuncExpr>(node)) return Function(*call);
   const auto* operation = As<OpExpr>(node);
@@ -172,7 +177,7 @@ std::optional<Operand> Compiler::Operation(std::string_view name, const List* ar
   const std::optional<Op::Op> op = OpNamed(name);
   if (!op) return std::nullopt;
   if (family == NUMERICOID) return NumericOperation(name, args);
-  const Term term = terms_.Apply(*op, {ValueOf(Nth(args, 0)).term, ValueOf(Nth(args, 1)).term});
+  const Term term = terms_.Apply(*op, {Finite(Nth(args, 0)), Finite(Nth(args, 1))});
   return is_integral ? Integer(term, type) : DoubleOperand(term);
 }
 

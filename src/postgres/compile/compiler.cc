@@ -5,6 +5,8 @@
 namespace shellcube::postgres {
 namespace {
 
+constexpr std::string_view kDataErrors = "22";  // Their class of SQLSTATE.
+
 bool NeedsNewNodes(const pb::Cuboid& cuboid) {
   return std::ranges::any_of(cuboid.entity_aggregates(), [](const pb::Aggregate& aggregate) {
     return aggregate.function() == pb::Aggregate::LIST ||
@@ -83,7 +85,7 @@ const query::AnswerTable& Compiler::Probe(std::span<const Term> keys, const pb::
   cuboid.add_aggregates()->set_function(pb::Aggregate::COUNT);
   set.add_aggregates(0);
   if (top != nullptr) *cuboid.mutable_top() = *top;
-  if (!overflowed_) {
+  if (!retry_) {
     const Outcome outcome = Send(cuboid);
     if (Accept(outcome)) return outcome.answer->tables.front();
   }
@@ -93,9 +95,16 @@ const query::AnswerTable& Compiler::Probe(std::span<const Term> keys, const pb::
 }
 
 bool Compiler::Accept(const Outcome& outcome) {
-  overflowed_ |= !options_.cautious && outcome.reply->failure().sqlstate() == code::kOverflow;
-  if (!overflowed_) RaiseAnyFailure(*outcome.reply);
-  return !overflowed_;
+  if (retry_) return false;
+  const std::string_view state = outcome.reply->failure().sqlstate();
+  if (state == code::kOverflow && !options_.cautious) {
+    retry_.emplace(options_).cautious = true;
+  } else if (state.starts_with(kDataErrors) && !options_.guards_errors) {
+    retry_.emplace(options_).guards_errors = true;
+  } else {
+    RaiseAnyFailure(*outcome.reply);
+  }
+  return !retry_;
 }
 
 void CheckLimits(const pb::Cuboid& cuboid) {

@@ -33,6 +33,10 @@ struct CompileOptions {
   bool may_probe = true;
   // Leaves all arithmetic to PostgreSQL, whose numerics don't end at 64 bits.
   bool cautious = false;
+  // Evaluates what may fail only for the rows that PostgreSQL would: conditions in their order, and
+  // an entity's aggregates only if one of its rows needs them. That costs more, so it follows an
+  // error.
+  bool guards_errors = false;
   // Spends aggregates on telling -0 from 0. Without it, see Batch::MayMisplaceZero.
   bool signs_zeros = false;
 };
@@ -84,12 +88,13 @@ class Compiler {
   pb::Cuboid& NewCuboid();
   // Adds the entity aggregates, and runs it. Only a failure is left to the caller.
   Outcome Send(pb::Cuboid& cuboid, bool plan_only = false);
-  // Raises any failure, except an overflow that cautious options may avoid. From then on it returns
-  // false, and all that this compiler has made is to be thrown away.
+  // Raises any failure, except one that other options may avoid. From then on it returns false, and
+  // all that this compiler has made is to be thrown away.
   bool Accept(const Outcome& outcome);
-  [[nodiscard]] bool overflowed() const { return overflowed_; }
-  // Counts the assumed rows by `keys`. With `top`, it keeps only the first groups. Once overflowed,
-  // it finds no groups at all.
+  // Those options.
+  [[nodiscard]] std::optional<CompileOptions> retry() const { return retry_; }
+  // Counts the assumed rows by `keys`. With `top`, it keeps only the first groups. Once a retry is
+  // due, it finds no groups at all.
   const query::AnswerTable& Probe(std::span<const Term> keys, const pb::TopN* top = nullptr);
   [[nodiscard]] std::span<const pb::RunReply* const> reports() const { return reports_; }
 
@@ -117,11 +122,13 @@ class Compiler {
   };
   struct KnownAggregate {
     const Aggref* call;
+    Term reached;
     Operand operand;
   };
 
   // conditions.cc. Those that return a Term give null for what they can't translate.
   Term Junction(const BoolExpr& junction, bool wanted);
+  Term JunctionInOrder(const BoolExpr& junction, bool wanted);
   Term TruthTest(const BooleanTest& test);
   Term OperatorTest(const OpExpr& test, bool wanted);
   Term Compare(Comparison comparison, Node* left, Node* right, Oid collation);
@@ -145,7 +152,9 @@ class Compiler {
   // entity_aggregates.cc
   Operand EntityValue(const Aggref& call);
   Operand CountWithin(const Aggref& call, const RangeCount& range);
-  Term FilterOf(const Aggref& call);
+  // Whether the entity has a row that is assumed. Simply true, unless errors are guarded.
+  Term IsEntityReached();
+  Term FilterOf(const Aggref& call, Term reached);
   Operand NewEntityValue(const Aggref& call, Term filter);
   Term EntityAggregate(pb::Aggregate::Function function, Term argument, Term filter);
   Term AddEntityLeaf(Stage stage, pb::Aggregate* aggregate, bool is_double);
@@ -166,6 +175,8 @@ class Compiler {
   std::optional<Operand> Round(Node* numeric, Rounding rounding, int scale);
   std::optional<Fraction> FractionOf(Node* numeric, int scale);
   Operand Integer(Term term, Oid type);
+  // Its value, with an overflow for an infinite date.
+  Term Finite(Node* node);
 
   // tabulate.cc
   // The level, if it is all that the expression reads of the facts.
@@ -204,7 +215,7 @@ class Compiler {
   Node* largest_probed_ = nullptr;  // The expression with the most inputs, and their number.
   std::size_t most_probed_ = 0;
   bool blocked_ = false;
-  bool overflowed_ = false;
+  std::optional<CompileOptions> retry_;
   std::array<const JoinPass*, kMaxJoinedTables> passes_{};
   Term weight_ = nullptr;
   Vector<Term> guards_;

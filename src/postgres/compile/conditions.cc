@@ -101,8 +101,26 @@ Term Compiler::Condition(Node* node, bool wanted) {
   return terms_.InSet((direct ? *direct : Tabulate(node)).term, RangeSet(int{wanted}, int{wanted}));
 }
 
+// Each part that may fail is evaluated only where the safe ones, and those before it, leave it
+// open.
+Term Compiler::JunctionInOrder(const BoolExpr& junction, bool wanted) {
+  const bool is_all = (junction.boolop == AND_EXPR) == wanted;
+  Vector<Term> parts;
+  for (const bool may_fail : {false, true}) {
+    for (Node* arg : Each(junction.args)) {
+      if (MayFailAtAnyDepth(arg) != may_fail) continue;
+      const Term undecided = !may_fail
+                                 ? terms_.Truth(true)
+                                 : (is_all ? terms_.All(parts) : terms_.Not(terms_.Any(parts)));
+      parts.push_back(Assuming(undecided, [&] { return Condition(arg, wanted); }));
+    }
+  }
+  return is_all ? terms_.All(parts) : terms_.Any(parts);
+}
+
 // Parts that need a probe go last, so that the others narrow it.
 Term Compiler::Junction(const BoolExpr& junction, bool wanted) {
+  if (options_.guards_errors) return JunctionInOrder(junction, wanted);
   const bool is_all = (junction.boolop == AND_EXPR) == wanted;
   Vector<Term> parts;
   Vector<Node*> deferred;
@@ -165,9 +183,9 @@ Term Compiler::Compare(Comparison comparison, Node* left, Node* right, Oid colla
   const auto is_time = [](Node* side) {
     return exprType(side) == DATEOID || exprType(side) == TIMESTAMPOID;
   };
-  if (!is_time(left) || !is_time(right) || options_.cautious) return nullptr;
-  return CompareOperands(comparison, AsTimestamp(terms_, ValueOf(left)),
-                         AsTimestamp(terms_, ValueOf(right)), collation);
+  if (!is_time(left) || !is_time(right)) return nullptr;
+  return CompareOperands(comparison, AsTimestamp(terms_, ValueOf(left), options_.cautious),
+                         AsTimestamp(terms_, ValueOf(right), options_.cautious), collation);
 }
 
 // A quotient is below a number exactly when it is so after rounding down to that number's scale.
@@ -211,8 +229,8 @@ Term Compiler::CompareOperands(Comparison comparison, Operand left, Operand righ
   if ((options_.cautious && left.scale != right.scale) ||
       (!shares_labels && !Unify(terms_, sides, collation)))
     return nullptr;
-  const Term a = sides[0].term;
-  const Term b = sides[1].term;
+  const Term a = ComparedTerm(terms_, sides[0]);
+  const Term b = ComparedTerm(terms_, sides[1]);
   switch (comparison) {
     case kLess:
       return terms_.Apply(pb::Expr::LESS, {a, b});
@@ -264,7 +282,8 @@ Term Compiler::ListTest(const ScalarArrayOpExpr& test, bool wanted) {
     if (operand.form == Form::kDouble && *member == EncodeDouble(-0.0))
       members.push_back(EncodeDouble(0));
   }
-  return terms_.InSet(operand.term, wants_members ? SetOf(members) : AllBut(SetOf(members)));
+  return terms_.InSet(ComparedTerm(terms_, operand),
+                      wants_members ? SetOf(members) : AllBut(SetOf(members)));
 }
 
 Term Compiler::PatternTest(const OpExpr& test, bool wanted) {

@@ -19,40 +19,52 @@ void Compiler::Split(const Request& request) {
   AddEntityLeaf(Stage::kSplit, parts, false);
 }
 
-Term Compiler::FilterOf(const Aggref& call) {
-  return call.aggfilter != nullptr ? Condition(AsNode(call.aggfilter)) : terms_.Truth(true);
+// An aggregate can't read those of parts, so for these the request filters the facts instead.
+Term Compiler::IsEntityReached() {
+  if (!options_.guards_errors || grain_ == pb::Cuboid::ENTITY_PARTS) return terms_.Truth(true);
+  const Term assumed = terms_.All(guards_);
+  return grain_ == pb::Cuboid::ENTITIES ? assumed : OverFacts([&] { return EntityHas(assumed); });
+}
+
+Term Compiler::FilterOf(const Aggref& call, Term reached) {
+  if (call.aggfilter == nullptr) return reached;
+  return terms_.Both(reached, Assuming(reached, [&] { return Condition(AsNode(call.aggfilter)); }));
 }
 
 Operand Compiler::EntityValue(const Aggref& call) {
   if (const std::optional<RangeCount> range = RangeOf(call)) return CountWithin(call, *range);
-  for (const auto& [known, operand] : known_aggregates_) {
-    if (equal(known, &call)) return operand;
+  const Term reached = options_.guards_errors && MayFailAtAnyDepth(AsNode(Shallow(&call)))
+                           ? IsEntityReached()
+                           : terms_.Truth(true);
+  for (const auto& [known, where, operand] : known_aggregates_) {
+    if (equal(known, &call) && query::SameExpr(*where, *reached)) return operand;
   }
   Operand operand = OverFacts([&] {
     if (IsOfPart(call)) {
       stage_ = Stage::kPart;
       guards_.push_back(part_filter_);
     }
-    const Term filter = FilterOf(call);
+    const Term filter = FilterOf(call, reached);
     return Assuming(filter, [&] { return NewEntityValue(call, filter); });
   });
   operand.type = call.aggtype;
-  known_aggregates_.push_back({.call = &call, .operand = operand});
+  known_aggregates_.push_back({.call = &call, .reached = reached, .operand = operand});
   return operand;
 }
 
 // The planner allows only types that Unify can't fail on.
 Operand Compiler::CountWithin(const Aggref& call, const RangeCount& range) {
+  const Term reached = IsEntityReached();
   Term filter = nullptr;
   Vector<Operand> sides{OverFacts([&] {
-    filter = FilterOf(call);
+    filter = FilterOf(call, reached);
     return Assuming(filter, [&] { return ValueOf(ArgumentOf(call)); });
   })};
   for (Node* bound : {range.low.value, range.high.value}) {
     if (bound != nullptr) sides.push_back(ValueOf(bound));
   }
   if (std::ranges::contains(sides, TIMESTAMPOID, &Operand::type)) {
-    for (Operand& side : sides) side = AsTimestamp(terms_, side);
+    for (Operand& side : sides) side = AsTimestamp(terms_, side, options_.cautious);
   }
   Unify(terms_, sides, call.inputcollid);
   const Term count = terms_.Apply(
@@ -91,7 +103,7 @@ Operand Compiler::NewEntityValue(const Aggref& call, Term filter) {
     return WideEntitySum(call, *limbs, filter);
   }
   Operand operand = ValueOf(argument);
-  if (call.aggfnoid == F_ANY_VALUE && operand.form == Form::kLabel) {
+  if (call.aggfnoid == F_ANY_VALUE && call.aggdistinct == NIL && operand.form == Form::kLabel) {
     operand.term = EntityAggregate(pb::Aggregate::MIN, operand.term, filter);
     return operand;
   }

@@ -3,6 +3,28 @@
 namespace shellcube::postgres {
 namespace {
 
+// The others are parts of a node, or must keep their form for the one above them.
+bool HasValue(Node* node) {
+  static constexpr std::array kTags{
+      T_FuncExpr,        T_OpExpr,          T_DistinctExpr, T_NullIfExpr,      T_ScalarArrayOpExpr,
+      T_BoolExpr,        T_BooleanTest,     T_NullTest,     T_CaseExpr,        T_CoalesceExpr,
+      T_MinMaxExpr,      T_RelabelType,     T_CoerceViaIO,  T_CoerceToDomain,  T_ArrayExpr,
+      T_ArrayCoerceExpr, T_SubscriptingRef, T_FieldSelect,  T_SQLValueFunction};
+  return std::ranges::contains(kTags, nodeTag(node));
+}
+
+// `has_subject` says that a node above has given CaseTestExpr a value.
+bool NeedsInput(Node* node, bool has_subject = false) {
+  if (IsA(node, CaseTestExpr)) return !has_subject;
+  if (IsA(node, Var) || IsA(node, Aggref) || IsA(node, Param)) return true;
+  Expr* subject = nullptr;
+  if (const auto* choice = As<CaseExpr>(node)) subject = choice->arg;
+  if (IsA(node, ArrayCoerceExpr)) subject = castNode(ArrayCoerceExpr, node)->arg;
+  return AnyChild(node, [&](Node* child) {
+    return NeedsInput(child, has_subject || (subject != nullptr && child != AsNode(subject)));
+  });
+}
+
 Node* OverSlot(Node* node, std::span<const Input> inputs) {
   for (const auto& [position, input] : std::views::enumerate(inputs)) {
     if (!equal(node, input.expression)) continue;
@@ -23,11 +45,23 @@ TupleTableSlot* SlotFor(std::span<const Input> inputs) {
 
 }  // namespace
 
-Node* Folded(Node* expression, ParamListInfo arguments) {
-  // At execution the planner's estimate, which also evaluates stable functions, is exact.
-  PlannerGlobal statement{.type = T_PlannerGlobal, .boundParams = arguments};
+Node* Simplified(Node* expression) {
+  PlannerGlobal statement{.type = T_PlannerGlobal};
   PlannerInfo root{.type = T_PlannerInfo, .glob = &statement};
-  return estimate_expression_value(&root, expression);
+  return eval_const_expressions(&root, expression);
+}
+
+bool IsFoldable(Node* node) { return HasValue(node) && !IsA(node, Const) && !NeedsInput(node); }
+
+bool HasFoldablePart(Node* expression) {
+  return IsFoldable(expression) || AnyChild(expression, HasFoldablePart);
+}
+
+Node* Folded(Node* expression) {
+  const auto fold = [](this auto self, Node* node) -> Node* {
+    return IsFoldable(node) ? ConstantLike(node, ConstantValue(node)) : MapChildren(node, self);
+  };
+  return expression != nullptr ? Simplified(fold(expression)) : nullptr;
 }
 
 SqlValue ConstantValue(Node* expression) {

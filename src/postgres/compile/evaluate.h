@@ -11,8 +11,13 @@ struct Input {
   Vector<SqlValue> values;
 };
 
-// Puts the arguments in place of Params, and evaluates all that doesn't depend on the facts.
-Node* Folded(Node* expression, ParamListInfo arguments);
+// As the planner would leave it: with immutable functions of constants evaluated.
+Node* Simplified(Node* expression);
+// Whether it is more than a constant, and has a value that needs no fact and no Param.
+bool IsFoldable(Node* node);
+bool HasFoldablePart(Node* expression);
+// Evaluates every such part, and simplifies the rest.
+Node* Folded(Node* expression);
 // Requires: it doesn't depend on the facts.
 SqlValue ConstantValue(Node* expression);
 

@@ -77,7 +77,7 @@ Term Match(Compiler& compiler, const JoinedTable& table, JoinedRows& rows, Vecto
   Vector<std::uint8_t> matches(rows.count, 1);
   for (const JoinKey key : Each<List>(table.keys) | std::views::transform(UnpackKey)) {
     const Operand operand = compiler.ValueOf(key.facts);
-    keys.push_back(operand.term);
+    keys.push_back(ComparedTerm(compiler.terms(), operand));
     found.emplace_back();
     for (std::size_t row = 0; const SqlValue& value : rows.Evaluate(key.joined)) {
       found.back().push_back(value ? Find(operand, *value, exprType(key.joined)) : Value());
@@ -108,9 +108,10 @@ Vector<Value> GroupsOf(Terms& terms, const Request& request, int varno, const Jo
   Vector<Value> codes;
   for (Node* key : Each(request.keys)) {
     if (OnlyJoinedTable(key) != varno) continue;
-    EncodeListed(exprType(key), exprCollation(key), rows.EvaluateOrNull(key), codes);
+    const Operand listed =
+        EncodeListed(exprType(key), exprCollation(key), rows.EvaluateOrNull(key), codes);
     Column& column = columns.emplace_back();
-    for (const Value code : codes) column.push_back(code);
+    for (const Value code : codes) column.push_back(ComparedCode(listed, code));
   }
   codes.resize(rows.count);
   terms.Combination(Vector<Term>(columns.size(), terms.Constant(0)), columns, codes);

@@ -200,9 +200,12 @@ Operand EncodeListed(Oid type, Oid collation, std::span<const SqlValue> values,
   Vector<std::pair<Datum, std::size_t>> distinct;
   for (const auto& [value, code] : std::views::zip(values, codes)) {
     if (!value) continue;
-    const std::string_view bytes =
-        by_value ? std::string_view(reinterpret_cast<const char*>(&*value), sizeof(Datum))
-                 : std::string_view(DatumGetPointer(*value), datumGetSize(*value, false, length));
+    std::string_view bytes(reinterpret_cast<const char*>(&*value), sizeof(Datum));
+    if (length == -1) {
+      bytes = TextOf(*value);  // Whatever its header is.
+    } else if (!by_value) {
+      bytes = {DatumGetPointer(*value), datumGetSize(*value, false, length)};
+    }
     code = seen.try_emplace(bytes, std::ssize(distinct)).first->second;
     if (code == std::ssize(distinct)) distinct.emplace_back(*value, distinct.size());
   }
@@ -212,26 +215,37 @@ Operand EncodeListed(Oid type, Oid collation, std::span<const SqlValue> values,
   };
   if (order != nullptr) std::ranges::sort(distinct, less);
   auto& listed = *New<Vector<Datum>>();
+  auto& first_equal = *New<Vector<std::int64_t>>();
   Vector<std::int64_t> ranks(distinct.size());
+  bool has_equals = false;
   for (std::size_t i = 0; i < distinct.size(); ++i) {
-    if (i == 0 || order == nullptr || less(distinct[i - 1], distinct[i])) {
-      listed.push_back(distinct[i].first);
-    }
-    ranks[distinct[i].second] = std::ssize(listed) - 1;
+    const bool repeats = i > 0 && order != nullptr && !less(distinct[i - 1], distinct[i]);
+    has_equals = has_equals || repeats;
+    ranks[distinct[i].second] = std::ssize(listed);
+    first_equal.push_back(repeats ? first_equal.back() : std::ssize(listed));
+    listed.push_back(distinct[i].first);
   }
+  if (!has_equals) first_equal.clear();
   for (Value& code : codes) {
     if (code) code = ranks[static_cast<std::size_t>(*code)];
   }
-  return {.type = type, .form = Form::kListed, .listed = listed, .collation = collation};
+  return {.type = type,
+          .form = Form::kListed,
+          .listed = listed,
+          .first_equal = first_equal,
+          .collation = collation};
 }
 
 Operand Encode(Oid type, Oid collation, std::span<const SqlValue> values, Vector<Value>& codes) {
   codes.assign(values.size(), std::nullopt);
   if (const std::optional<Form> form = FixedForm(type)) {
+    bool may_be_infinite = false;
     for (const auto& [value, code] : std::views::zip(values, codes)) {
-      if (value) code = EncodeFixed(*value, type);
+      if (!value) continue;
+      code = EncodeFixed(*value, type);
+      may_be_infinite |= type == DATEOID && DATE_NOT_FINITE(DatumGetDateADT(*value));
     }
-    return {.type = type, .form = *form};
+    return {.type = type, .form = *form, .may_be_infinite = may_be_infinite};
   }
   if (const std::optional<int> scale =
           type == NUMERICOID ? EncodeNumerics(values, codes) : std::nullopt) {
@@ -295,11 +309,23 @@ bool Unify(Terms& terms, std::span<Operand> operands, Oid collation) {
   return FixedForm(operands.front().type) || UnifyListed(terms, operands, collation);
 }
 
-Operand AsTimestamp(Terms& terms, const Operand& operand) {
+Operand AsTimestamp(Terms& terms, const Operand& operand, bool is_cautious) {
   if (operand.form != Form::kDate) return operand;
   const Term days =
       terms.Apply(pb::Expr::SUBTRACT, {operand.term, terms.Constant(kDaysBefore2000)});
-  return {.term = terms.Times(days, USECS_PER_DAY), .type = TIMESTAMPOID};
+  const Term midnight = terms.Times(days, USECS_PER_DAY);
+  if (!is_cautious && !operand.may_be_infinite) return {.term = midnight, .type = TIMESTAMPOID};
+  const auto from = [&](std::int64_t day) {
+    return terms.InSet(operand.term, RangeSet(day + kDaysBefore2000, kHighest));
+  };
+  const std::array branches{
+      Branch{from(DATEVAL_NOEND), terms.Constant(DT_NOEND)},
+      Branch{from(TIMESTAMP_END_JULIAN - POSTGRES_EPOCH_JDATE),
+             terms.Apply(pb::Expr::ADD, {days, terms.Constant(END_TIMESTAMP)})},
+      Branch{terms.InSet(operand.term,
+                         RangeSet(kLowest, std::int64_t{DATEVAL_NOBEGIN} + kDaysBefore2000)),
+             terms.Constant(DT_NOBEGIN)}};
+  return {.term = terms.Case(branches, midnight), .type = TIMESTAMPOID};
 }
 
 Operand Ordered(Terms& terms, Operand operand) {
@@ -322,8 +348,22 @@ Operand Packed(Terms& terms, Operand operand) {
   return operand;
 }
 
+Term ComparedTerm(Terms& terms, const Operand& operand) {
+  if (operand.first_equal.empty()) return operand.term;
+  Vector<Entry> entries;
+  entries.reserve(operand.first_equal.size());
+  for (const std::int64_t first : operand.first_equal)
+    entries.emplace_back(std::ssize(entries), first);
+  return terms.Lookup(operand.term, entries);
+}
+
+Value ComparedCode(const Operand& operand, Value code) {
+  return code && !operand.first_equal.empty() ? operand.first_equal[static_cast<std::size_t>(*code)]
+                                              : code;
+}
+
 Term GroupingTerm(Terms& terms, const Operand& operand) {
-  if (operand.form != Form::kDouble) return operand.term;
+  if (operand.form != Form::kDouble) return ComparedTerm(terms, operand);
   return terms.Apply(pb::Expr::ADD, {operand.term, terms.Double(0)});  // -0 + 0 is +0.
 }
 

@@ -36,9 +36,13 @@ struct Operand {
   int scale = 0;
   Term shown_scale = nullptr;  // The decimals that a numeric shows, if rows differ in that.
   const schema::ColumnDictionary* labels = nullptr;
-  std::span<const Datum> listed;       // Distinct and ascending, if the type has an order.
-  Oid collation = InvalidOid;          // Of that order.
-  const Tabulation* source = nullptr;  // Unlike `listed`, it keeps 1.0 apart from 1.00.
+  // Ascending, if the type has an order. No two are alike, but some may be equal, as 1.0 and 1.00
+  // are.
+  std::span<const Datum> listed;
+  std::span<const std::int64_t> first_equal;  // For each of those. Empty if none are equal.
+  Oid collation = InvalidOid;                 // Of that order.
+  const Tabulation* source = nullptr;         // What `term` looks up, if that is known.
+  bool may_be_infinite = false;               // Of a date.
 };
 
 // Types compare directly if they have the same family. InvalidOid for one that the engine lacks.
@@ -48,7 +52,7 @@ Datum Decode(const Operand& operand, std::int64_t value);
 
 // Gives the values one form, and fills `codes` with them. The caller supplies the term.
 Operand Encode(Oid type, Oid collation, std::span<const SqlValue> values, Vector<Value>& codes);
-// The same, always as kListed, so that equal values have equal codes.
+// The same, always as kListed.
 Operand EncodeListed(Oid type, Oid collation, std::span<const SqlValue> values,
                      Vector<Value>& codes);
 Operand EncodeTabulation(Terms& terms, Oid type, Oid collation, const Tabulation& table);
@@ -74,17 +78,22 @@ struct Place {
 // Requires: `constant` has a type of the operand's family, and text is compared bytewise.
 // For kLabel the place is among ranks.
 Place Locate(const Operand& operand, Datum constant, Oid type);
-// The operand's value that equals `constant`, if any. The first, of two zeros. Requires: as Locate.
+// The operand's value that equals `constant`, if any. The first, of several. Requires: as Locate.
 Value Find(const Operand& operand, Datum constant, Oid type);
 
 // Brings operands of one family to one form. Fails for numerics that can't share a scale.
 bool Unify(Terms& terms, std::span<Operand> operands, Oid collation);
-// A date as the timestamp of its midnight. Anything else stays as it is.
-Operand AsTimestamp(Terms& terms, const Operand& operand);
+// A date as what compares like it among timestamps. Anything else stays as it is. Unless
+// `is_cautious`, one that is too late for a timestamp may overflow.
+Operand AsTimestamp(Terms& terms, const Operand& operand, bool is_cautious);
 // The same values in a form that sorts.
 Operand Ordered(Terms& terms, Operand operand);
 // The same values in a form that one term fully describes.
 Operand Packed(Terms& terms, Operand operand);
+// A term that the engine compares, and counts as distinct, as SQL does the values.
+Term ComparedTerm(Terms& terms, const Operand& operand);
+// The code that ComparedTerm gives in place of `code`.
+Value ComparedCode(const Operand& operand, Value code);
 // A term that is equal where the SQL values are.
 Term GroupingTerm(Terms& terms, const Operand& operand);
 Term IsAmong(Terms& terms, Term term, std::span<const Value> values);

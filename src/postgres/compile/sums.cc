@@ -160,7 +160,10 @@ Output Aggregates::ListedTotal(const Tabulation& table, Term filter) {
 Output Aggregates::DistinctListedTotal(Operand operand, Term filter) {
   constexpr int kDigits = 9;  // Leaves room for any position.
   operand.source = nullptr;
-  const Limbs limbs = LimbsOf(terms_, TabulationOf(operand), kDigits);
+  const Term shown = LimbsOf(terms_, TabulationOf(operand), kDigits).shown;
+  operand.term = ComparedTerm(terms_, operand);
+  Limbs limbs = LimbsOf(terms_, TabulationOf(operand), kDigits);
+  limbs.shown = shown;
   const std::int64_t room = std::ssize(operand.listed);
   const int positions = Add(pb::Aggregate::SUM_DISTINCT, {operand.term}, filter);
   Vector<const Reader*> sums;
@@ -213,7 +216,7 @@ Output Aggregates::Average(const Call& call) {
     const Operand operand = compiler_.ValueOf(call.argument);
     output = SumOf(call, operand);
     if (call.distinct()) {
-      count = AddCount(operand.term, call.filter, true);
+      count = AddCount(ComparedTerm(terms_, operand), call.filter, true);
     } else if (output.aggregate) {
       // A scan counts the inputs of a sum anyway.
       count = Add(pb::Aggregate::COUNT, {operand.term}, call.filter);

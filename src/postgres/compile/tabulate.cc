@@ -10,24 +10,6 @@ bool IsLazy(Node* node) {
          !IsA(node, CoerceViaIO) && !IsA(node, ScalarArrayOpExpr) && !IsA(node, List);
 }
 
-// Whether equal values are alike in every way.
-bool IsFaithful(const Operand& operand) {
-  return operand.form != Form::kListed ||
-         (operand.type == TEXTOID && SortsBytewise(operand.collation));
-}
-
-// Lists each row of the operand's table apart, so that 1.0 and 1.00 stay as they are.
-Operand Unmerged(Terms& terms, Operand operand) {
-  if (IsFaithful(operand) || operand.source == nullptr) return operand;
-  auto& listed = *New<Vector<Datum>>();
-  operand.term = LookupIn(terms, *operand.source, false, [&](Datum value) {
-    listed.push_back(value);
-    return std::ssize(listed) - 1;
-  });
-  operand.listed = listed;
-  return operand;
-}
-
 struct ProbeContext {
   Oid relation;
   Node* expression;
@@ -97,10 +79,9 @@ void Compiler::CollectInputs(Node* node, bool is_lazy, List*& inputs, Vector<Ope
     if (!DependsOnFacts(child) || list_member(inputs, child)) return;
     std::optional<Operand> operand;
     if (IsA(child, Var) || IsA(child, Aggref)) {
-      operand = Unmerged(terms_, ValueOf(child));
+      operand = ValueOf(child);
     } else if (!is_lazy && !IsLazy(node) && !IsA(child, List)) {
       operand = WithoutProbes([&] { return ValueOf(child); });
-      if (operand && !IsFaithful(*operand)) operand.reset();
     }
     if (!operand) return CollectInputs(child, is_lazy || IsLazy(node), inputs, operands);
     inputs = lappend(inputs, child);
@@ -151,8 +132,13 @@ const Tabulation& Compiler::OverProbedRows(Node* node) {
       if (const Value value = column[row]) input.values[row] = Decode(operand, *value);
     }
   }
-  auto& table =
-      *New<Tabulation>(nullptr, Vector<Value>(found.rows), EvaluateRows(node, inputs, found.rows));
+  auto& table = *New<Tabulation>(nullptr, Vector<Value>(found.rows), Vector<SqlValue>(found.rows));
+  const auto evaluate = [&] { table.values = EvaluateRows(node, inputs, found.rows); };
+  if (options_.guards_errors) {
+    evaluate();
+  } else if (!Succeeds(evaluate)) {
+    retry_.emplace(options_).guards_errors = true;
+  }
   table.index = terms_.Combination(keys, found.keys, table.from);
   return table;
 }

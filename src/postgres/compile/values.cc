@@ -133,6 +133,7 @@ Operand Compiler::Merge(std::span<const Term> conditions, std::span<const Operan
     return terms_.Case(branches, part(results.back()));
   };
   Operand merged = results.back();
+  merged.may_be_infinite = std::ranges::any_of(results, &Operand::may_be_infinite);
   merged.term = choose([](const Operand& result) { return result.term; });
   if (std::ranges::any_of(results,
                           [](const Operand& result) { return result.shown_scale != nullptr; })) {
@@ -158,8 +159,8 @@ std::optional<Operand> Compiler::Extreme(const MinMaxExpr& extreme) {
   if (!Unify(terms_, args, extreme.inputcollid)) return std::nullopt;
   Operand best = args.front();
   for (const Operand& next : std::span(args).subspan(1)) {
-    const Term a = (extreme.op == IS_GREATEST ? best : next).term;
-    const Term b = (extreme.op == IS_GREATEST ? next : best).term;
+    const Term a = ComparedTerm(terms_, extreme.op == IS_GREATEST ? best : next);
+    const Term b = ComparedTerm(terms_, extreme.op == IS_GREATEST ? next : best);
     const Term better =
         terms_.Either(terms_.IsNull(best.term), terms_.Apply(pb::Expr::LESS, {a, b}));
     best = Merge({{better}}, {{next, best}});

@@ -113,7 +113,8 @@ void ShowTimes(ExplainState& state, const pb::RunReply& sum, std::chrono::nanose
 const char* Scan::PredictedPath() const {
   const pb::RunReply* report = nullptr;
   if (std::ranges::all_of(Each(arguments_), [](Node* argument) { return IsA(argument, Const); })) {
-    report = Predict(StatementSnapshot(), request_, EvaluateArguments());
+    const Snapshot& snapshot = StatementSnapshot();
+    report = Predict(snapshot, Bound([](const Request& /*count*/) { return false; }));
   }
   return report != nullptr ? NameOf(report->path()) : "chosen at execution";
 }

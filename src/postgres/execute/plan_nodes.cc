@@ -24,10 +24,36 @@ void BeginCustom(CustomScanState* node, EState* /*state*/, int flags) {
       New<Scan>(node->ss, plan->custom_private, plan->custom_exprs, /*by_attribute=*/false, flags);
 }
 
+int EntryOf(const CustomScanState& node) {
+  return bms_singleton_member(castNode(CustomScan, node.ss.ps.plan)->custom_relids);
+}
+
+// When another transaction has changed a row that the statement changes or locks, PostgreSQL runs
+// the plan again, and each scan must then give only the row that it gave before.
+bool IsMarked(const CustomScanState& node) {
+  const EPQState* recheck = node.ss.ps.state->es_epq_active;
+  return recheck != nullptr && recheck->relsubs_rowmark[EntryOf(node) - 1] != nullptr;
+}
+
+TupleTableSlot* MarkedRow(CustomScanState& node) {
+  EPQState* recheck = node.ss.ps.state->es_epq_active;
+  const int entry = EntryOf(node);
+  TupleTableSlot* slot = ExecClearTuple(node.ss.ss_ScanTupleSlot);
+  if (!std::exchange(recheck->relsubs_done[entry - 1], true))
+    EvalPlanQualFetchRowMark(recheck, static_cast<Index>(entry), slot);
+  return slot;
+}
+
+TupleTableSlot* NextCustom(ScanState* state) {
+  auto* node = castNode(CustomScanState, state);
+  return IsMarked(*node) ? MarkedRow(*node) : Next(node);
+}
+
+// A scan of no relation must fill its own slot when it is asked to recheck.
 TupleTableSlot* ExecuteCustom(CustomScanState* node) {
-  return ExecScan(
-      &node->ss, [](ScanState* state) { return Next(castNode(CustomScanState, state)); },
-      [](ScanState*, TupleTableSlot*) { return true; });
+  return ExecScan(&node->ss, NextCustom, [](ScanState* state, TupleTableSlot* /*row*/) {
+    return !TTS_EMPTY(NextCustom(state));
+  });
 }
 
 constexpr CustomExecMethods kCustomMethods{
@@ -35,7 +61,11 @@ constexpr CustomExecMethods kCustomMethods{
     .BeginCustomScan = BeginCustom,
     .ExecCustomScan = ExecuteCustom,
     .EndCustomScan = [](CustomScanState*) {},
-    .ReScanCustomScan = [](CustomScanState* node) { ScanOf(node).Rewind(); },
+    .ReScanCustomScan =
+        [](CustomScanState* node) {
+          ScanOf(node).Rewind();
+          ExecScanReScan(&node->ss);
+        },
     .ExplainCustomScan =
         [](CustomScanState* node, List* ancestors, ExplainState* state) {
           Entered([&] { ScanOf(node).Explain(*state, ancestors, /*shows_arguments=*/true); });

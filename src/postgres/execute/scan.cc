@@ -1,5 +1,6 @@
 #include "postgres/execute/scan.h"
 
+#include "postgres/compile/arguments.h"
 #include "postgres/session/statement.h"
 
 namespace shellcube::postgres {
@@ -34,29 +35,46 @@ Scan::Scan(ScanState& node, const List* packed, List* arguments, bool by_attribu
   for (int i = 0; i < list_length(request_.keys) + list_length(request_.outputs); ++i) {
     slot_positions_.push_back(by_attribute ? Nth<Var>(request_.keys, i)->varattno - 1 : i);
   }
-  ExecStoreAllNullTuple(node.ss_ScanTupleSlot);
+  TupleDesc columns = ExecStoreAllNullTuple(node.ss_ScanTupleSlot)->tts_tupleDescriptor;
+  if (!by_attribute && std::cmp_greater(columns->natts, slot_positions_.size())) {
+    whole_row_ = BlessTupleDesc(ExecTypeFromTL(
+        list_copy_head(castNode(CustomScan, node.ps.plan)->custom_scan_tlist, columns->natts - 1)));
+  }
   if (node.ps.state->es_instrument != 0) totals_ = Own<Totals>();
   if ((flags & EXEC_FLAG_EXPLAIN_ONLY) == 0) PinWhenStarted();
 }
 
-ParamListInfo Scan::EvaluateArguments() const {
-  ParamListInfo values = makeParamList(list_length(arguments_));
-  for (int i = 0; i < values->numParams; ++i) {
-    ParamExternData& value = values->params[i];
-    value.pflags = PARAM_FLAG_CONST;
-    value.ptype = exprType(Nth(arguments_, i));
-    value.value =
-        ExecEvalExpr(Nth<ExprState>(argument_states_, i), node_.ps.ps_ExprContext, &value.isnull);
-  }
-  return values;
+Request Scan::Bound(absl::FunctionRef<bool(const Request&)> has_rows) const {
+  ExprContext* context = node_.ps.ps_ExprContext;
+  const auto has_pending = [&](this auto self, Node* node) -> bool {
+    const auto* parameter = As<Param>(node);
+    if (parameter == nullptr) return IsA(node, SubPlan) || AnyChild(node, self);
+    return parameter->paramkind == PARAM_EXEC &&
+           context->ecxt_param_exec_vals[parameter->paramid].execPlan != nullptr;
+  };
+  Vector<std::optional<SqlValue>> values(static_cast<std::size_t>(list_length(arguments_)) + 1);
+  const auto is_pending = [&](int number) {
+    return !values[static_cast<std::size_t>(number)] && has_pending(Nth(arguments_, number - 1));
+  };
+  const auto evaluate = [&](int number) {
+    std::optional<SqlValue>& known = values[static_cast<std::size_t>(number)];
+    if (known) return *known;
+    bool is_null = false;
+    const Datum value =
+        ExecEvalExpr(Nth<ExprState>(argument_states_, number - 1), context, &is_null);
+    return known.emplace(is_null ? SqlValue() : value);
+  };
+  return Bind(request_,
+              {.count = list_length(arguments_), .is_pending = is_pending, .evaluate = evaluate},
+              has_rows);
 }
 
 void Scan::Fetch() {
   answers_ = InContext(answer_memory_, [&] {
-    ParamListInfo arguments = EvaluateArguments();
     const Snapshot& snapshot = StatementSnapshot();
+    const Request request = Bound([&](const Request& count) { return HasRows(snapshot, count); });
     const auto start = std::chrono::steady_clock::now();
-    const Answers* answers = New<Answers>(Answer(snapshot, request_, arguments));
+    const Answers* answers = New<Answers>(Answer(snapshot, request));
     if (totals_ == nullptr) return answers;
     totals_->elapsed += std::chrono::steady_clock::now() - start;
     totals_->epoch = snapshot.epoch();
@@ -98,6 +116,11 @@ TupleTableSlot* Scan::Next() {
       const SqlValue value = reader->Read(row_);
       slot->tts_values[position] = value.value_or(0);
       slot->tts_isnull[position] = !value;
+    }
+    if (whole_row_ != nullptr) {
+      slot->tts_values[whole_row_->natts] =
+          HeapTupleGetDatum(heap_form_tuple(whole_row_, slot->tts_values, slot->tts_isnull));
+      slot->tts_isnull[whole_row_->natts] = false;
     }
     ++row_.index;
     return ExecStoreVirtualTuple(slot);

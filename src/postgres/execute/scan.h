@@ -18,7 +18,7 @@ class Scan {
 
  private:
   void Fetch();
-  [[nodiscard]] ParamListInfo EvaluateArguments() const;
+  [[nodiscard]] Request Bound(absl::FunctionRef<bool(const Request&)> has_rows) const;
   bool NextTable();
   [[nodiscard]] const char* PredictedPath() const;
 
@@ -27,6 +27,7 @@ class Scan {
   List* arguments_;
   List* argument_states_;
   Vector<int> slot_positions_;
+  TupleDesc whole_row_ = nullptr;  // Set if the slot ends with a record of its other columns.
   MemoryContext answer_memory_;
 
   const Answers* answers_ = nullptr;

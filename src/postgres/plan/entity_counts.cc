@@ -1,5 +1,6 @@
 #include "postgres/plan/entity_counts.h"
 
+#include "postgres/plan/inlining.h"
 #include "postgres/plan/subqueries.h"
 #include "postgres/plan/tables.h"
 
@@ -51,7 +52,7 @@ void CountEntitiesInstead(Query& query) {
   const auto* reference = list_length(from) == 1 ? As<RangeTblRef>(Nth(from, 0)) : nullptr;
   if (reference == nullptr || !query.hasAggs || query.groupingSets != NIL) return;
   const RangeTblEntry& entry = *rt_fetch(reference->rtindex, query.rtable);
-  if (entry.rtekind != RTE_SUBQUERY || entry.security_barrier) return;
+  if (entry.rtekind != RTE_SUBQUERY || HidesRows(entry)) return;
   Query& inner = *entry.subquery;
   if (inner.distinctClause == NIL || !IsPlainSelect(inner) || IsGrouped(inner) ||
       contain_volatile_functions(AsNode(&query))) {

@@ -34,6 +34,12 @@ const OpExpr* DateDifference(Node* node) {
   return difference != nullptr && difference->opfuncid == F_DATE_MI ? difference : nullptr;
 }
 
+// The same date, with the error that subtracting an infinite one raises.
+Node* Subtractable(Node* date) {
+  if (IsFiniteDate(date, [](const Var& var) { return !IsJoined(var.varno); })) return date;
+  return Operator("+", date, Operator("-", date, date));
+}
+
 }  // namespace
 
 // The condition as comparisons that have the scan's facts on the left only. NIL if it isn't such.
@@ -50,8 +56,8 @@ List* Flattener::AsComparisons(Node* condition, int varno) {
 
   // a - b < days is a < b + days, and abs(a - b) < days is that both ways round.
   const auto shifted = [&](const OpExpr& difference, int a) {
-    Node* later = Nth(difference.args, a);
-    Node* earlier = Nth(difference.args, 1 - a);
+    Node* later = Subtractable(Nth(difference.args, a));
+    Node* earlier = Subtractable(Nth(difference.args, 1 - a));
     return AsComparisons(ReadsFactsOf(later, varno)
                              ? Operator(CString(name), later, Operator("+", earlier, right))
                              : Operator(CString(name), Operator("-", later, right), earlier),

@@ -6,15 +6,6 @@
 namespace shellcube::postgres {
 namespace {
 
-Node* WithSubject(Node* node, Node* subject) {
-  if (IsA(node, CaseTestExpr)) return subject;
-  // These bind a CaseTestExpr of their own.
-  if (IsA(node, CaseExpr) || IsA(node, ArrayCoerceExpr) || IsA(node, JsonConstructorExpr)) {
-    return node;
-  }
-  return MapChildren(node, [&](Node* child) { return WithSubject(child, subject); });
-}
-
 Node* Renamed(const Aggref& call, Oid function) {
   Aggref* renamed = Shallow(&call);
   renamed->aggfnoid = function;
@@ -24,6 +15,8 @@ Node* Renamed(const Aggref& call, Oid function) {
 
 Node* SumOverCount(const Aggref& average) {
   Node* sum = Renamed(average, BuiltinFunction("sum", exprType(ArgumentOf(average))));
+  // An average starts from 0, so it is never -0.
+  if (average.aggtype == FLOAT8OID) sum = Operator("+", sum, CastTo(FLOAT8OID, BigintConstant(0)));
   return Operator("/", CastTo(average.aggtype, sum),
                   CastTo(average.aggtype, Renamed(average, F_COUNT_ANY)));
 }
@@ -55,16 +48,19 @@ Node* Flattener::Translate(Node* node, Scope& scope) {
     if (Node* member = TryArrayCohort(*test, scope)) return member;
   }
   if (const auto* choice = As<CaseExpr>(node); choice != nullptr && choice->arg != nullptr) {
-    return SearchedCase(*choice, scope);
+    return Translate(AsNode(Searched(*choice)), scope);
   }
   if (const auto* call = As<Aggref>(node)) {
     if (!scope.aggregated || call->agglevelsup != 0) return Refuse("an outer aggregate", node);
     Aggref* translated = TranslateParts(*call, scope);
+    if (ignored_order_ && HeedsOrder(*call)) Refuse("an aggregate that follows a subquery's order");
     PartScanOf(*translated) = scope.split_scan;
     return EntityAggregate(translated, *scope.aggregated);
   }
   if (const auto* call = As<WindowFunc>(node)) return EntityWindow(*call, scope);
   if (IsA(node, GroupingFunc)) return Refuse("GROUPING in a subquery", node);
+  if (!IsScalarStep(node) && !IsA(node, FuncExpr) && !IsA(node, OpExpr))
+    return Refuse("such an expression", node);
   return MapChildren(node, [&](Node* child) { return Translate(child, scope); });
 }
 
@@ -115,18 +111,6 @@ Node* Flattener::Column(const Var& var, Scope& scope) {
   return Refuse("a join of facts to facts", value);
 }
 
-Node* Flattener::SearchedCase(const CaseExpr& choice, Scope& scope) {
-  CaseExpr* searched = Shallow(&choice);
-  searched->arg = nullptr;
-  searched->args = NIL;
-  for (const auto* branch : Each<CaseWhen>(choice.args)) {
-    CaseWhen* test = Shallow(branch);
-    test->expr = AsExpr(WithSubject(AsNode(branch->expr), AsNode(choice.arg)));
-    searched->args = lappend(searched->args, test);
-  }
-  return Translate(AsNode(searched), scope);
-}
-
 Aggref* Flattener::TranslateParts(const Aggref& call, Scope& scope) {
   return As<Aggref>(
       MapChildren(Shallow(&call), [&](Node* child) { return Translate(child, scope); }));
@@ -134,6 +118,7 @@ Aggref* Flattener::TranslateParts(const Aggref& call, Scope& scope) {
 
 Aggref* Flattener::TranslateAggregate(const Aggref& call) {
   Aggref* translated = TranslateParts(call, *root_);
+  if (ignored_order_ && HeedsOrder(call)) Refuse("an aggregate that follows a subquery's order");
   if (!failed() &&
       (!StatisticOf(*translated) || DependsOnFacts(AsNode(translated->aggdirectargs)))) {
     Refuse(Describe(table_, AsNode(translated)));
@@ -168,6 +153,16 @@ bool Flattener::IsEntity(Node* translated) {
   if (var == nullptr || IsJoined(var->varno)) return false;
   if (entity_ == InvalidAttrNumber) entity_ = EntityColumn(table_);
   return var->varattno == entity_;
+}
+
+bool Flattener::IsOwnEntity(Node* translated, const Scope& scope) {
+  return IsEntity(translated) && As<Var>(translated)->varno >= scope.first_varno;
+}
+
+Node* Flattener::LiftOnce(Node* argument, const SubLink& origin) {
+  const auto known = std::ranges::find(lifted_, &origin, &Lifted::first);
+  return known != lifted_.end() ? known->second
+                                : lifted_.emplace_back(&origin, Lift(argument)).second;
 }
 
 // An entity is never NULL, so every kind of equality will do.

@@ -1,7 +1,9 @@
 // FROM lists: tables, and joins on the entity.
 #include "postgres/plan/flattener.h"
+#include "postgres/plan/inlining.h"
 #include "postgres/plan/limits.h"
 #include "postgres/plan/tables.h"
+#include "postgres/statistic.h"
 
 namespace shellcube::postgres {
 namespace {
@@ -174,7 +176,7 @@ std::optional<Rows> Flattener::Entry(int index, Scope& scope, const List* condit
     if (entry.rtekind != RTE_SUBQUERY ||
         (joining_ == Joining::kGathered && &scope == root_ && IsGatherable(entry))) {
       Refuse(psprintf("the join with %s", name));
-    } else if (entry.security_barrier) {
+    } else if (HidesRows(entry)) {
       Refuse(psprintf("the security barrier of %s", name));
     } else {
       Scope& inner = *(binding.inner = NewScope(entry.subquery, &scope));
@@ -266,11 +268,26 @@ Rows Flattener::Join(Scope& scope, const Vector<Rows>& parts, const List* condit
 }
 
 Request Flattener::RequestFor(const Rows& rows) {
+  // A condition on the keys of parts holds for their facts, which then can't raise an error.
+  List* part_filter = list_copy(rows.part_filter);
+  for (Node* condition : Each(rows.part_keys != NIL ? rows.filter : NIL)) {
+    bool is_over_keys = !MayFailAtAnyDepth(condition) && !ReadsJoinedTable(condition);
+    const auto over_facts = [&](this auto self, Node* node) -> Node* {
+      auto* call = As<Aggref>(node);
+      if (call == nullptr) return MapChildren(node, self);
+      if (!IsOfPart(*call)) return node;
+      is_over_keys = is_over_keys && call->aggfnoid == F_ANY_VALUE && call->aggfilter == nullptr &&
+                     list_member(rows.part_keys, ArgumentOf(*call)) && HasOneImage(node);
+      return is_over_keys ? ArgumentOf(*call) : node;
+    };
+    Node* filter = over_facts(condition);
+    if (is_over_keys) part_filter = lappend(part_filter, filter);
+  }
   return {.table = table_,
           .entity = entity_,
           .per_entity = rows.per_entity || rows.part_keys != NIL,
           .part_keys = AsList(Unify(AsNode(rows.part_keys))),
-          .part_filter = AsList(Unify(AsNode(rows.part_filter))),
+          .part_filter = AsList(Unify(AsNode(part_filter))),
           .filter = AsList(Unify(AsNode(rows.filter)))};
 }
 

@@ -60,8 +60,8 @@ Node* Flattener::Sublink(SubLink& link, Scope& scope, bool only_truth) {
   if (Query* lifted = result ? nullptr : AtRoot(*As<Query>(link.subselect), scope.depth)) {
     SubLink* uncorrelated = Shallow(&link);
     uncorrelated->subselect = AsNode(lifted);
-    if (link.testexpr == nullptr) return Lift(AsNode(uncorrelated));
-    result = Try([&] { return ListTest(*uncorrelated, scope); });
+    if (link.testexpr == nullptr) return LiftOnce(AsNode(uncorrelated), link);
+    result = Try([&] { return ListTest(*uncorrelated, link, scope); });
     obstacle = last_refusal_;
   }
   if (!result && link.subLinkType == EXISTS_SUBLINK) {
@@ -88,7 +88,7 @@ Node* Flattener::Cohort(SubLink& link, Scope& scope, bool only_truth) {
   if (test != nullptr && BuiltinOperatorName(test->opno) == (is_any ? "=" : "<>") &&
       IsA(Nth(test->args, 1), Param) && IsEntity(Translate(Nth(test->args, 0), scope))) {
     found = Membership(Subquery(*NewScope(query, &scope), Use::kEntities));
-  } else if (test != nullptr && !is_correlated) {
+  } else if ((test != nullptr && !is_correlated) || !IsRepeatable(AsNode(&link))) {
     return Refuse(kCorrelated);
   } else {
     found = CorrelatedCohort(RowsThatDecide(link, IS_TRUE), scope, Use::kExistence);
@@ -126,7 +126,7 @@ Node* Flattener::TryArrayCohort(const ScalarArrayOpExpr& test, Scope& scope) {
 }
 
 // x IN (SELECT ...) is x = ANY (ARRAY(SELECT ...)), NULLs included.
-Node* Flattener::ListTest(const SubLink& link, Scope& scope) {
+Node* Flattener::ListTest(const SubLink& link, const SubLink& origin, Scope& scope) {
   const OpExpr* test = BinaryOperation(link.testexpr);
   const bool any = link.subLinkType == ANY_SUBLINK;
   Node* array = test != nullptr && (any || link.subLinkType == ALL_SUBLINK)
@@ -134,13 +134,14 @@ Node* Flattener::ListTest(const SubLink& link, Scope& scope) {
                     : nullptr;
   if (array == nullptr) return Refuse("a comparison of rows with a subquery");
   return ArrayTest(test->opno, test->inputcollid, any, Translate(Nth(test->args, 0), scope),
-                   Lift(array));
+                   LiftOnce(array, origin));
 }
 
 // EXISTS (SELECT ... WHERE y = outer.x) is (x = ANY (ARRAY(SELECT y ...))) IS TRUE.
 Node* Flattener::DecorrelatedExists(const SubLink& link, Scope& scope) {
   Query* query = Copy(WithoutIdleLimit(As<Query>(link.subselect)));
-  if (!IsPlainSelect(*query) || IsGrouped(*query) || query->setOperations != nullptr) {
+  if (!IsPlainSelect(*query) || IsGrouped(*query) || query->setOperations != nullptr ||
+      !IsRepeatable(AsNode(query))) {
     return Refuse(kCorrelated);
   }
   List* conditions = Conjuncts(query->jointree->quals);

@@ -33,7 +33,8 @@ Rows Flattener::Subquery(Scope& scope, Use use) {
     return {};
   }
   const bool has_limit = HasLimit(query);
-  ignored_order_ = ignored_order_ || (query.sortClause != NIL && use == Use::kRows && !has_limit);
+  ignored_order_ =
+      ignored_order_ || (query.sortClause != NIL && use <= Use::kDistinctRows && !has_limit);
   if (query.setOperations != nullptr) return SetOperation(query.setOperations, scope, use);
   const bool keeps_rows =
       !IsGrouped(query) && !query.hasWindowFuncs && !has_limit && query.distinctClause == NIL;
@@ -41,7 +42,7 @@ Rows Flattener::Subquery(Scope& scope, Use use) {
   scope.may_lack_facts = scope.may_lack_facts && keeps_rows;
   scope.ignores_repeats = IgnoresRepeats(query, use != Use::kRows || has_limit);
 
-  const int first_varno = next_varno_;
+  const int first_varno = scope.first_varno = next_varno_;
   Rows rows = From(scope);
   Node* tie = TakeTie(rows.filter, first_varno);
   if (has_limit && tie == nullptr) Refuse("a subquery with LIMIT");
@@ -52,7 +53,8 @@ Rows Flattener::Subquery(Scope& scope, Use use) {
   if (!failed() && query.distinctClause != NIL) rows = Distinct(scope, rows, tie != nullptr, use);
   if (!failed() && has_limit) rows = OnlyFirstFacts(scope, rows, query.sortClause);
   if (!failed() && use == Use::kEntities &&
-      (query.targetList == NIL || !IsEntity(OutputColumn(scope, 1)))) {
+      (query.targetList == NIL || !(tie != nullptr ? IsEntity(OutputColumn(scope, 1))
+                                                   : IsOwnEntity(OutputColumn(scope, 1), scope)))) {
     Refuse("a subquery that doesn't select the entity");
   }
   rows.tie = tie;
@@ -65,7 +67,7 @@ List* Flattener::KeysBesideEntity(Scope& scope, const List* clauses, bool is_tie
   List* keys = NIL;
   for (auto* clause : Each<SortGroupClause>(clauses)) {
     Node* key = Translate(get_sortgroupclause_expr(clause, scope.query->targetList), scope);
-    is_tied = is_tied || IsEntity(key);
+    is_tied = is_tied || IsOwnEntity(key, scope);
     if (!ReadsOtherFacts(key, 0)) continue;
     if (!IsDefaultOrder(*clause, exprType(key))) Refuse("a key that has no default order");
     Intern(keys, key);
@@ -132,7 +134,7 @@ Node* Flattener::PartKey(const Scope& scope, Node* value) {
 Node* Flattener::TryEntityHaving(const Rows& rows) {
   const Query& query = *root_->query;
   if (query.havingQual == nullptr || list_length(query.groupClause) != 1 ||
-      query.groupingSets != NIL || !joined_.empty()) {
+      query.groupingSets != NIL || !joined_.empty() || !IsRepeatable(query.havingQual)) {
     return nullptr;
   }
   const std::optional<Node*> test = Try([&] {

@@ -63,6 +63,8 @@ Node* Flattener::EntityWindow(const WindowFunc& call, Scope& scope) {
   aggregate->aggtype = call.wintype;
   aggregate->aggcollid = call.wincollid;
   aggregate->aggfilter = call.aggfilter;
+  if (window->orderClause != NIL && HeedsOrder(*aggregate))
+    Refuse("an aggregate that follows a window's order");
   return EntityAggregate(TranslateParts(*aggregate, scope), rows);
 }
 
@@ -126,9 +128,7 @@ Node* Flattener::Pick(const FirstFact& first, Scope& scope, Node* expression) {
     if (picked.first != &first || !equal(picked.expression, expression)) continue;
     // The least of a sort key may only equal the first fact's, as -0 equals 0.
     const auto* call = As<Aggref>(picked.value);
-    const Oid type = exprType(expression);
-    if ((call != nullptr && call->aggfnoid == F_ANY_VALUE) ||
-        (type != FLOAT8OID && type != NUMERICOID))
+    if ((call != nullptr && call->aggfnoid == F_ANY_VALUE) || HasOneImage(expression))
       return picked.value;
   }
   if (std::ranges::count(picked_, &first, &Picked::first) >= kMaxPickedColumns ||

@@ -54,6 +54,7 @@ struct Scope {
   Scope* outer = nullptr;       // Null for the query that is being rewritten.
   Binding* bindings = nullptr;  // By position in the range table, from 1.
   int depth = 0;
+  int first_varno = 0;           // Earlier scans are those of outer queries.
   bool is_flat = false;          // Whether each of the root's rows has exactly one of its rows.
   bool ignores_repeats = false;  // Whether the result is the same if FROM repeats a row.
   bool may_lack_facts = false;
@@ -162,12 +163,14 @@ class Flattener {
   Node* Translate(Node* node, Scope& scope);
   List* TranslateConjuncts(Node* condition, Scope& scope);
   Node* Column(const Var& var, Scope& scope);
-  Node* SearchedCase(const CaseExpr& choice, Scope& scope);
   Aggref* TranslateParts(const Aggref& call, Scope& scope);
   Node* EntityAggregate(Aggref* call, const Rows& rows);
   Node* Lift(Node* argument) { return ArgumentFor(argument, arguments_); }
   Node* Checked(Node* translated);
+  // However often the subquery's column is read.
+  Node* LiftOnce(Node* argument, const SubLink& origin);
   bool IsEntity(Node* translated);
+  bool IsOwnEntity(Node* translated, const Scope& scope);
   // The two scans whose entities a condition equates.
   std::optional<std::pair<int, int>> Tie(Node* condition);
   // Drops the conditions that tie a scan from `first_varno` on to an earlier one, and returns one.
@@ -184,7 +187,7 @@ class Flattener {
   Node* CorrelatedCohort(Query* query, Scope& scope, Use use);
   // Null unless it is entity = ANY (ARRAY(a cohort)).
   Node* TryArrayCohort(const ScalarArrayOpExpr& test, Scope& scope);
-  Node* ListTest(const SubLink& link, Scope& scope);
+  Node* ListTest(const SubLink& link, const SubLink& origin, Scope& scope);
   Node* DecorrelatedExists(const SubLink& link, Scope& scope);
 
   // flatten_correlation.cc
@@ -223,6 +226,8 @@ class Flattener {
   Vector<JoinedEntry> joined_;  // The first has kFirstJoinedVarno.
   Vector<int> tested_scans_;    // Those that a join only tests, so that their facts can't be read.
   Vector<Picked> picked_;
+  using Lifted = std::pair<const SubLink*, Node*>;
+  Vector<Lifted> lifted_;
   bool used_subqueries_ = false;
   bool ignored_order_ = false;
   List* arguments_ = NIL;

@@ -1,12 +1,13 @@
 #include "postgres/plan/inlining.h"
 
 #include "postgres/plan/tables.h"
+#include "postgres/properties.h"
 
 namespace shellcube::postgres {
 namespace {
 
 // `depth` counts the Queries between `node` and the one that defines `with`.
-void Substitute(Node* node, const CommonTableExpr& with, int depth) {
+void Substitute(Node* node, const CommonTableExpr& with, bool is_fence, int depth) {
   if (auto* entry = As<RangeTblEntry>(node)) {
     if (entry->rtekind != RTE_CTE || std::cmp_not_equal(entry->ctelevelsup, depth) ||
         strcmp(entry->ctename, with.ctename) != 0) {
@@ -16,31 +17,41 @@ void Substitute(Node* node, const CommonTableExpr& with, int depth) {
     entry->rtekind = RTE_SUBQUERY;
     entry->subquery = As<Query>(Copy(with.ctequery));
     IncrementVarSublevelsUp(AsNode(entry->subquery), depth, 1);
+    entry->security_barrier = is_fence;
     entry->ctename = nullptr;
     entry->ctelevelsup = 0;
     entry->coltypes = entry->coltypmods = entry->colcollations = NIL;
     return;
   }
   const int inner = IsA(node, Query) ? depth + 1 : depth;
-  ForEachChild(node, [&](Node* child) { Substitute(child, with, inner); }, QTW_EXAMINE_RTES_AFTER);
+  ForEachChild(
+      node, [&](Node* child) { Substitute(child, with, is_fence, inner); }, QTW_EXAMINE_RTES_AFTER);
 }
 
-bool DependsOnOrder(Node* node) {
-  const auto* query = As<Query>(node);
-  return (query != nullptr && (query->limitCount != nullptr || query->limitOffset != nullptr ||
-                               query->hasDistinctOn || query->hasWindowFuncs)) ||
-         AnyChild(node, DependsOnOrder);
+// Whether PostgreSQL would compute it once, in full, before anything reads it.
+bool IsStored(const CommonTableExpr& with) {
+  return with.ctematerialized == CTEMaterializeAlways ||
+         (with.ctematerialized == CTEMaterializeDefault && with.cterefcount > 1);
 }
 
 bool ShouldInline(const CommonTableExpr& with) {
   const Query& query = *As<Query>(with.ctequery);
+  if (with.cterecursive || query.commandType != CMD_SELECT || query.rowMarks != NIL) return false;
+  if (with.cterefcount <= 1 && !IsStored(with)) return !contain_volatile_functions(with.ctequery);
   const bool is_cheap =
       query.rtable == NIL || Nth<RangeTblEntry>(query.rtable, 0)->rtekind == RTE_VALUES;
-  return query.commandType == CMD_SELECT && query.rowMarks == NIL &&
-         (with.cterefcount <= 1 || is_cheap || ReadsFacts(with.ctequery)) &&
-         // Two runs of a query that depends on the order of rows may break ties differently.
-         (with.cterefcount <= 1 || !DependsOnOrder(with.ctequery)) &&
-         !contain_volatile_functions(with.ctequery);
+  return IsRepeatable(with.ctequery) &&
+         (with.cterefcount <= 1 ||
+          ((is_cheap || ReadsFacts(with.ctequery)) && !DependsOnOrder(with.ctequery)));
+}
+
+bool HasRiskyCondition(Node* node) {
+  Node* condition = nullptr;
+  if (const auto* list = As<FromExpr>(node)) condition = list->quals;
+  if (const auto* join = As<JoinExpr>(node)) condition = join->quals;
+  if (const auto* query = As<Query>(node)) condition = query->havingQual;
+  return (condition != nullptr && MayFail(condition)) ||
+         AnyChild(node, HasRiskyCondition, QTW_IGNORE_JOINALIASES);
 }
 
 }  // namespace
@@ -65,12 +76,16 @@ void InlineFunctions(Node* node, PlannerGlobal& dependencies) {
   entry->subquery = body;
 }
 
+bool HidesRows(const RangeTblEntry& entry) {
+  return entry.security_barrier && OidIsValid(entry.relid);
+}
+
 void InlineWithQueries(Node* node) {
-  if (auto* query = As<Query>(node); query != nullptr && !query->hasRecursive) {
+  if (auto* query = As<Query>(node); query != nullptr) {
     for (auto* with : Each<CommonTableExpr>(list_copy(query->cteList))) {
       if (!ShouldInline(*with)) continue;
       query->cteList = list_delete_ptr(query->cteList, with);
-      Substitute(node, *with, -1);
+      Substitute(node, *with, IsStored(*with) && HasRiskyCondition(node), -1);
     }
   }
   ForEachChild(node, InlineWithQueries, QTW_IGNORE_JOINALIASES);

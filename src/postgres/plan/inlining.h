@@ -6,8 +6,12 @@
 namespace shellcube::postgres {
 
 // Turns WITH queries into subqueries, throughout the tree, wherever that can't change the result.
-// PostgreSQL would store one that is used twice, and its rows may be all the facts.
+// PostgreSQL would store one that is used twice, and its rows may be all the facts. Such a one
+// becomes a barrier, so that PostgreSQL moves no condition that may fail into it.
 void InlineWithQueries(Node* node);
+// Whether it is a security_barrier view. The other barriers only keep conditions in order, as a
+// request does too.
+bool HidesRows(const RangeTblEntry& entry);
 
 // Does the same to the SQL functions in FROM that read facts, as the planner would after the
 // rewrites. Notes in `dependencies` what the plan then depends on.

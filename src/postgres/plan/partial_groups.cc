@@ -1,6 +1,7 @@
 #include "postgres/plan/partial_groups.h"
 
 #include "postgres/compile/operand.h"
+#include "postgres/plan/inlining.h"
 #include "postgres/plan/joined_table.h"
 #include "postgres/plan/rewrite.h"
 #include "postgres/plan/subqueries.h"
@@ -211,7 +212,7 @@ class PartialGroups {
     const Query* source = Nth<RangeTblEntry>(query->rtable, 0)->subquery;
     if (source == nullptr || source->setOperations == nullptr) return GroupsOf(query, conditions);
     if (!IsPlainSelect(*source) || source->sortClause != NIL || source->targetList == NIL ||
-        entry_.security_barrier)
+        HidesRows(entry_))
       return nullptr;
 
     // The groups of a UNION ALL are those of its branches. PostgreSQL adds them up anyway.

@@ -109,6 +109,8 @@ class Grouping {
     AddKeys();
     List* targets = Targets();
     Node* having = AboveScan(query_.havingQual);
+    if (RereadsOuterKey(AsNode(ListOf(targets, having))))
+      return "an outer query's column as a key of grouping sets";
     if (flattener_.failed()) return flattener_.obstacle();
 
     // Then the nodes send only the entities that pass.
@@ -191,14 +193,27 @@ class Grouping {
   }
 
   List* Targets() {
-    if (is_grouped_) return AsList(AboveScan(AsNode(query_.targetList)));
     List* targets = NIL;
     for (const auto* target : Each<TargetEntry>(query_.targetList)) {
-      TargetEntry* key = Shallow(target);
-      key->expr = AsExpr(ScanColumn(KeyPosition(target->ressortgroupref), AsNode(target->expr), 0));
-      targets = lappend(targets, key);
+      const int key = KeyPosition(target->ressortgroupref);
+      TargetEntry* above = Shallow(target);
+      above->expr = AsExpr(key < list_length(keys_) ? ScanColumn(key, AsNode(target->expr), 0)
+                                                    : AboveScan(AsNode(target->expr)));
+      targets = lappend(targets, above);
     }
     return targets;
+  }
+
+  // The parser leaves a key that is an outer query's column unmarked where it is read again.
+  // Whether subtotals make it NULL there depends on PostgreSQL's plan.
+  [[nodiscard]] bool RereadsOuterKey(Node* above) const {
+    if (query_.groupingSets == NIL || !query_.hasGroupRTE) return false;
+    const List* keys = rt_fetch(GroupIndex(), query_.rtable)->groupexprs;
+    const auto is_key = [&](this auto self, Node* node) -> bool {
+      return IsA(node, Var) ? As<Var>(node)->varlevelsup > 0 && list_member(keys, node)
+                            : AnyChild(node, self);
+    };
+    return is_key(above);
   }
 
   Node* AboveScan(Node* expression) {

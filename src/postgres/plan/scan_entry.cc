@@ -26,8 +26,13 @@ char* ColumnName(Oid table, Node* expression) {
 }
 
 RangeTblEntry* ScanEntry(const Request& request, List* arguments) {
-  Const* carrier = makeConst(INTERNALOID, -1, InvalidOid, sizeof(Datum),
-                             PointerGetDatum(Shallow(&request)), false, true);
+  Request* carried = Shallow(&request);
+  for (int number = 1; number <= list_length(arguments); ++number) {
+    if (!ArgumentMayFail(Nth(arguments, number - 1)))
+      carried->safe_arguments = lappend_int(carried->safe_arguments, number);
+  }
+  Const* carrier =
+      makeConst(INTERNALOID, -1, InvalidOid, sizeof(Datum), PointerGetDatum(carried), false, true);
   FuncExpr* call = makeFuncExpr(ScanFunction(), RECORDOID, lcons(carrier, arguments), InvalidOid,
                                 InvalidOid, COERCE_EXPLICIT_CALL);
   call->funcretset = true;
@@ -85,19 +90,27 @@ const Request& CarriedRequest(const List* arguments) {
   return *reinterpret_cast<const Request*>(DatumGetPointer(Nth<Const>(arguments, 0)->constvalue));
 }
 
-// A condition on the keys of a grouped view also holds for the facts behind them.
-void FilterByKeys(Request& request, const List* conditions, Index relation) {
-  for (Node* condition : Each(request.sets != NIL && request.joins == NIL ? conditions : NIL)) {
-    bool is_over_keys = IsSelfContained(condition) && contain_var_clause(condition);
+// A condition on the keys of a grouped view also holds for the facts behind them. One that has
+// parameters may cost a request for each outer row, so it is used only to keep facts from failing.
+void FilterByKeys(Request& request, const List* conditions, Index relation, List*& arguments) {
+  for (Node* condition : Each(request.sets != NIL ? conditions : NIL)) {
+    bool is_over_keys = contain_var_clause(condition);
+    List* needed = list_copy(arguments);
     const auto over_facts = [&](this auto self, Node* node) -> Node* {
+      if (IsA(node, Param) && MayFailAtAnyDepth(AsNode(RowExpressions(request))))
+        return ArgumentFor(node, needed);
       const auto* var = As<Var>(node);
-      if (var == nullptr) return MapChildren(node, self);
-      is_over_keys = is_over_keys && std::cmp_equal(var->varno, relation) &&
-                     IsInEverySet(request, var->varattno - 1);
-      return is_over_keys ? Nth(request.keys, var->varattno - 1) : node;
+      is_over_keys =
+          is_over_keys && (var == nullptr ? IsScalarStep(node)
+                                          : std::cmp_equal(var->varno, relation) &&
+                                                IsInEverySet(request, var->varattno - 1));
+      if (!is_over_keys) return node;
+      return var != nullptr ? Nth(request.keys, var->varattno - 1) : MapChildren(node, self);
     };
-    Node* filter = is_over_keys ? over_facts(condition) : nullptr;
-    if (is_over_keys) request.filter = lappend(list_copy(request.filter), filter);
+    Node* filter = over_facts(condition);
+    if (!is_over_keys || (ReadsJoinedTable(filter) && OnlyJoinedTable(filter) == 0)) continue;
+    request.filter = lappend(list_copy(request.filter), filter);
+    arguments = needed;
   }
 }
 
@@ -112,11 +125,17 @@ Plan* PlanScan(PlannerInfo* root, RelOptInfo* relation, CustomPath* /*path*/, Li
   scan->scan.plan.qual = extract_actual_clauses(clauses, false);
   scan->custom_exprs = list_copy_tail(arguments, 1);
 
-  FilterByKeys(request, scan->scan.plan.qual, relation->relid);
+  FilterByKeys(request, scan->scan.plan.qual, relation->relid, scan->custom_exprs);
 
   Bitmapset* used = nullptr;
   pull_varattnos(AsNode(ListOf(relation->reltarget->exprs, scan->scan.plan.qual)), relation->relid,
                  &used);
+  const auto is_used = [&](int attribute) {
+    return bms_is_member(attribute - FirstLowInvalidHeapAttributeNumber, used) ||
+           std::ranges::contains(
+               Each<SortGroupClause>(request.order), attribute - 1,
+               [](const auto* clause) { return static_cast<int>(clause->tleSortGroupRef); });
+  };
   int position = 0;
   for (List** part : {&request.keys, &request.outputs}) {
     *part = list_copy(*part);
@@ -128,11 +147,16 @@ Plan* PlanScan(PlannerInfo* root, RelOptInfo* relation, CustomPath* /*path*/, Li
                   makeTargetEntry(AsExpr(column), column->varattno, nullptr, false));
       // A view or a subquery may offer more than is read. Keys still make the groups.
       const bool groups = part == &request.keys && request.sets != NIL;
-      if (!groups && request.having == NIL && request.order == NIL &&
-          !bms_is_member(position - FirstLowInvalidHeapAttributeNumber, used)) {
-        cell.ptr_value = NullLike(AsNode(cell.ptr_value));
-      }
+      if (!groups && !is_used(position)) cell.ptr_value = NullLike(AsNode(cell.ptr_value));
     }
+  }
+  // A statement that changes or locks rows keeps each whole, in case it must test them again.
+  if (is_used(InvalidAttrNumber)) {
+    Var* row =
+        makeVar(static_cast<int>(relation->relid), InvalidAttrNumber, RECORDOID, -1, InvalidOid, 0);
+    scan->custom_scan_tlist = lappend(
+        scan->custom_scan_tlist,
+        makeTargetEntry(AsExpr(row), static_cast<AttrNumber>(position + 1), nullptr, false));
   }
   scan->custom_private = Pack(request);
   return &scan->scan.plan;

@@ -1,6 +1,7 @@
 #include "postgres/plan/subqueries.h"
 
 #include "postgres/plan/tables.h"
+#include "postgres/properties.h"
 #include "postgres/statistic.h"
 
 namespace shellcube::postgres {
@@ -141,10 +142,14 @@ void MakeDistinct(Query& query) {
 }
 
 Node* ListFrom(Query* query, Oid element_type) {
-  const Oid type = exprType(AsNode(Nth<TargetEntry>(query->targetList, 0)->expr));
+  Node* element = AsNode(Nth<TargetEntry>(query->targetList, 0)->expr);
+  const Oid type = exprType(element);
   if (!OidIsValid(get_array_type(type)) || !OidIsValid(get_array_type(element_type)))
     return nullptr;
-  if (ReadsFacts(AsNode(query))) MakeDistinct(*query);
+  // No comparison tells equal numbers apart, but a pattern may tell equal texts.
+  if (ReadsFacts(AsNode(query)) &&
+      (HasOneImage(element) || type == NUMERICOID || type == FLOAT8OID))
+    MakeDistinct(*query);
   return CastTo(get_array_type(element_type), ArraySubquery(query));
 }
 
@@ -161,8 +166,7 @@ Node* ArrayTest(Oid op, Oid collation, bool any, Node* subject, Node* array) {
 
 bool CanRunAlone(Query& query) {
   Node* node = AsNode(&query);
-  return ActiveSnapshotSet() && !ReachesOut(node) && !HasParameters(node) &&
-         !contain_volatile_functions(node) &&
+  return ActiveSnapshotSet() && !ReachesOut(node) && !HasParameters(node) && IsRepeatable(node) &&
          Nth<RangeTblEntry>(query.rtable, 0)->rtekind != RTE_NAMEDTUPLESTORE;
 }
 

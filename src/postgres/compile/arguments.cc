@@ -1,0 +1,190 @@
+#include "postgres/compile/arguments.h"
+
+#include "postgres/compile/evaluate.h"
+
+namespace shellcube::postgres {
+namespace {
+
+// Whether a row passes all of the conditions, at the place where an expression stands.
+using Reaches = absl::FunctionRef<bool(List*)>;
+
+List* With(const List* conditions, Node* condition) {
+  return lappend(list_copy(conditions), condition);
+}
+
+auto ExpressionsOf(Request& request) {
+  return std::array{&request.part_keys, &request.part_filter, &request.filter, &request.keys,
+                    &request.outputs,   &request.having,      &request.limit,  &request.joins};
+}
+
+// Visits a request's expressions in the order in which PostgreSQL would evaluate them.
+class LazyBinder {
+ public:
+  LazyBinder(const Arguments& arguments, absl::FunctionRef<bool(const Request&)> has_rows)
+      : arguments_(arguments), has_rows_(has_rows) {}
+
+  Request Bind(Request request) {
+    const auto always = [](List* /*conditions*/) { return true; };
+    for (List** list : {&request.joins, &request.limit, &request.having})
+      *list = AsList(Value(AsNode(*list), NIL, always));
+
+    Request rows{.table = request.table, .entity = request.entity};
+    for (const List* join : Each<List>(request.joins)) {
+      if (UnpackJoin(join).is_lookup) rows.joins = lappend(rows.joins, list_copy(join));
+    }
+    const auto reaches = [&](List* conditions) { return HasRows(rows, conditions); };
+    request.part_filter = Conditions(request.part_filter, reaches);
+    request.part_keys = AsList(Value(AsNode(request.part_keys), request.part_filter, reaches));
+
+    rows.per_entity = request.per_entity;
+    rows.part_keys = request.part_keys;
+    rows.part_filter = request.part_filter;
+    rows.joins = request.joins;
+    request.filter = Conditions(request.filter, reaches);
+    request.keys = AsList(Value(AsNode(request.keys), request.filter, reaches));
+    for (Node* output : Each(std::exchange(request.outputs, NIL))) {
+      auto* call = As<Aggref>(output);
+      request.outputs =
+          lappend(request.outputs, call != nullptr ? Aggregate(*call, request.filter, reaches)
+                                                   : Value(output, request.filter, reaches));
+    }
+    return request;
+  }
+
+ private:
+  bool HasRows(Request request, List* conditions) {
+    request.filter = conditions;
+    request.outputs = ListOf(AggregateCall(F_COUNT_, NIL));
+    // Grouping by a joined table's columns keeps apart the rows that one fact matches.
+    for (const List* join : Each<List>(std::exchange(request.joins, NIL))) {
+      JoinedTable table = UnpackJoin(join);
+      table.must_differ = false;
+      request.joins = lappend(request.joins, Pack(table));
+      if (!table.is_lookup)
+        request.keys = list_concat(request.keys, JoinedVars(AsNode(conditions), table.varno));
+    }
+    List* set = NIL;
+    for (int key = 0; key < list_length(request.keys); ++key) set = lappend_int(set, key);
+    request.sets = ListOf(set);
+    return has_rows_(request);
+  }
+
+  List* Conditions(const List* conditions, Reaches reaches) {
+    List* bound = NIL;
+    for (Node* condition : Each(conditions))
+      bound = lappend(bound, Value(condition, bound, reaches));
+    return bound;
+  }
+
+  Node* Aggregate(const Aggref& call, List* given, Reaches reaches) {
+    Aggref* bound = Shallow(&call);
+    bound->aggdirectargs = AsList(Value(AsNode(call.aggdirectargs), given, reaches));
+    bound->aggfilter = AsExpr(Value(AsNode(call.aggfilter), given, reaches));
+    if (call.aggfilter != nullptr) given = With(given, AsNode(bound->aggfilter));
+    bound->args = AsList(Value(AsNode(call.args), given, reaches));
+    return AsNode(bound);
+  }
+
+  Node* EntityAggregate(const Aggref& call, List* given, Reaches reaches) {
+    Aggref* own = Shallow(&call);
+    own->aggdirectargs = NIL;
+    Node* bound = Aggregate(*own, NIL, [&](List* inside) {
+      Aggref* count = AggregateCall(F_COUNT_, NIL);
+      count->aggfilter = AsExpr(Conjunction(inside));
+      PartScanOf(*count) = PartScanOf(*own);
+      return reaches(With(given, Operator(">", AsNode(count), BigintConstant(0))));
+    });
+    As<Aggref>(bound)->aggdirectargs = AsList(Value(AsNode(call.aggdirectargs), given, reaches));
+    return bound;
+  }
+
+  // The node with its children bound, each given what must hold for it to be evaluated.
+  Node* Children(Node* node, List* given, Reaches reaches) {
+    const auto in_turn = [&](const List* operands, auto goes_on) {
+      List* bound = NIL;
+      for (Node* operand : Each(operands)) {
+        bound = lappend(bound, Value(operand, given, reaches));
+        given = With(given, goes_on(AsNode(llast(bound))));
+      }
+      return bound;
+    };
+    if (const auto* logic = As<BoolExpr>(node)) {
+      const BoolTestType open = logic->boolop == AND_EXPR ? IS_NOT_FALSE : IS_NOT_TRUE;
+      return AsNode(makeBoolExpr(
+          logic->boolop,
+          in_turn(logic->args, [&](Node* operand) { return BooleanTestOf(operand, open); }), -1));
+    }
+    if (const auto* coalesce = As<CoalesceExpr>(node)) {
+      CoalesceExpr* bound = Shallow(coalesce);
+      bound->args =
+          in_turn(coalesce->args, [](Node* operand) { return Negation(IsNotNullTest(operand)); });
+      return AsNode(bound);
+    }
+    const auto* choice = As<CaseExpr>(node);
+    if (choice == nullptr)
+      return MapChildren(node, [&](Node* child) { return Value(child, given, reaches); });
+    CaseExpr* bound = Searched(*choice);
+    for (CaseWhen* branch : Each<CaseWhen>(bound->args)) {
+      Node* when = Value(AsNode(branch->expr), given, reaches);
+      branch->expr = AsExpr(when);
+      branch->result = AsExpr(Value(AsNode(branch->result), With(given, when), reaches));
+      given = With(given, BooleanTestOf(when, IS_NOT_TRUE));
+    }
+    bound->defresult = AsExpr(Value(AsNode(bound->defresult), given, reaches));
+    return AsNode(bound);
+  }
+
+  Node* Value(Node* node, List* given, Reaches reaches) {
+    check_stack_depth();
+    if (node == nullptr) return nullptr;
+    if (const auto* call = As<Aggref>(node)) return EntityAggregate(*call, given, reaches);
+    if (const auto* parameter = As<Param>(node)) {
+      if (arguments_.is_pending(parameter->paramid) && !reaches(given)) return NullLike(node);
+      return ConstantLike(node, arguments_.evaluate(parameter->paramid));
+    }
+    Node* bound = Children(node, given, reaches);
+    if (!IsFoldable(bound) || Succeeds([&] { bound = Folded(bound); })) return bound;
+    return reaches(given) ? Folded(bound) : NullLike(bound);
+  }
+
+  const Arguments& arguments_;
+  absl::FunctionRef<bool(const Request&)> has_rows_;
+};
+
+}  // namespace
+
+Request Bind(const Request& request, const Arguments& arguments,
+             absl::FunctionRef<bool(const Request&)> has_rows) {
+  bool waits = false;
+  const auto substitute = [&](this auto self, Node* node) -> Node* {
+    const auto* parameter = As<Param>(node);
+    if (parameter == nullptr) return MapChildren(node, self);
+    const int number = parameter->paramid;
+    if (arguments.is_pending(number) && !list_member_int(request.safe_arguments, number)) {
+      waits = true;
+      return node;
+    }
+    return ConstantLike(node, arguments.evaluate(number));
+  };
+  Request bound = request;
+  bool has_work = false;
+  for (List** list : ExpressionsOf(bound)) {
+    if (*list == NIL) continue;
+    *list = AsList(Simplified(AsNode(*list)));
+    if (arguments.count > 0) *list = AsList(substitute(AsNode(*list)));
+    has_work = has_work || HasFoldablePart(AsNode(*list));
+  }
+  if (!has_work && arguments.count == 0) return bound;
+
+  const auto fold = [](Request& target) {
+    for (List** list : ExpressionsOf(target)) *list = AsList(Folded(AsNode(*list)));
+  };
+  Request folded = bound;
+  if (!waits && !has_work) fold(folded);
+  if (!waits && (!has_work || Succeeds([&] { fold(folded); }))) return folded;
+  folded = LazyBinder(arguments, has_rows).Bind(bound);
+  fold(folded);
+  return folded;
+}
+
+}  // namespace shellcube::postgres

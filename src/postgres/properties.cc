@@ -1,0 +1,216 @@
+#include "postgres/properties.h"
+
+#include "postgres/statistic.h"
+
+namespace shellcube::postgres {
+namespace {
+
+// These only hold a part of the node above them.
+bool IsPart(Node* node) {
+  return IsA(node, List) || IsA(node, CaseWhen) || IsA(node, TargetEntry) ||
+         IsA(node, SortGroupClause) || IsA(node, NamedArgExpr);
+}
+
+// They aren't marked leakproof, but only a constant argument or an absurd size makes them fail.
+bool IsSafeFunction(Oid function) {
+  static constexpr auto kSafe = std::to_array<std::string_view>(
+      {"lower",      "upper",      "left",       "right",       "substr",      "substring",
+       "split_part", "btrim",      "textcat",    "textlike",    "date_trunc",  "extract",
+       "date_part",  "date",       "timestamp",  "timestamptz", "numeric",     "float8",
+       "floor",      "ceil",       "round",      "numeric_add", "numeric_sub", "numeric_mul",
+       "numeric_eq", "numeric_ne", "numeric_lt", "numeric_le",  "numeric_gt",  "numeric_ge"});
+  return function < FirstGenbkiObjectId && function != F_NUMERIC_NUMERIC_INT4 &&
+         (get_func_leakproof(function) || std::ranges::contains(kSafe, get_func_name(function)));
+}
+
+// Of the node alone, whatever its children do.
+bool StepMayFail(Node* node) {
+  switch (nodeTag(node)) {
+    case T_Var:
+    case T_Const:
+    case T_Param:
+    case T_CaseTestExpr:
+    case T_BoolExpr:
+    case T_BooleanTest:
+    case T_NullTest:
+    case T_CaseExpr:
+    case T_CoalesceExpr:
+    case T_MinMaxExpr:
+    case T_RelabelType:
+    case T_CollateExpr:
+    case T_RowExpr:
+    case T_FieldSelect:
+    case T_ArrayExpr:
+    case T_ArrayCoerceExpr:
+    case T_SQLValueFunction:
+    case T_GroupingFunc:
+      return false;
+    case T_CoerceViaIO:
+      return exprType(node) != TEXTOID;
+    case T_FuncExpr:
+    case T_OpExpr:
+    case T_DistinctExpr:
+    case T_NullIfExpr:
+    case T_ScalarArrayOpExpr:
+    case T_RowCompareExpr:
+      return check_functions_in_node(
+          node, [](Oid function, void* /*context*/) { return !IsSafeFunction(function); }, nullptr);
+    default:
+      return !IsPart(node);
+  }
+}
+
+bool Varies(Node* node) { return IsA(node, Var) || IsA(node, Aggref) || AnyChild(node, Varies); }
+
+bool HasAtMostOneRow(const Query& query) {
+  const auto* limit = As<Const>(eval_const_expressions(nullptr, query.limitCount));
+  if (limit != nullptr && !limit->constisnull && query.limitOption == LIMIT_OPTION_COUNT &&
+      DatumGetInt64(limit->constvalue) <= 1) {
+    return true;
+  }
+  return !query.hasTargetSRFs && query.setOperations == nullptr && query.groupClause == NIL &&
+         query.groupingSets == NIL && (query.hasAggs || query.rtable == NIL);
+}
+
+// Any other node in a query may only arrange the rows of its children.
+bool IsClause(Node* node) {
+  return IsA(node, Query) || IsA(node, FromExpr) || IsA(node, JoinExpr) || IsA(node, RangeTblRef) ||
+         IsA(node, SetOperationStmt) || IsA(node, WindowClause) || IsA(node, CommonTableExpr);
+}
+
+// `depth` counts the Queries entered.
+bool MayDiffer(Node* node, Index depth) {
+  if (const auto* entry = As<RangeTblEntry>(node)) {
+    // A recursive query's own rows change from one step to the next.
+    return entry->tablesample != nullptr || (entry->self_reference && entry->ctelevelsup >= depth);
+  }
+  const auto* query = As<Query>(node);
+  if (query != nullptr && (query->commandType != CMD_SELECT || query->rowMarks != NIL)) return true;
+  const Index inner = query != nullptr ? depth + 1 : depth;
+  return AnyChild(
+      node, [&](Node* child) { return MayDiffer(child, inner); }, QTW_EXAMINE_RTES_BEFORE);
+}
+
+}  // namespace
+
+bool IsScalarStep(Node* node) {
+  switch (nodeTag(node)) {
+    case T_FuncExpr:
+    case T_OpExpr:
+    case T_DistinctExpr:
+    case T_NullIfExpr:
+    case T_ScalarArrayOpExpr:
+    case T_RowCompareExpr:
+    case T_CoerceViaIO:
+      return !(IsA(node, FuncExpr) && As<FuncExpr>(node)->funcretset) &&
+             !(IsA(node, OpExpr) && As<OpExpr>(node)->opretset) &&
+             !check_functions_in_node(
+                 node,
+                 [](Oid function, void* /*context*/) {
+                   return func_volatile(function) == PROVOLATILE_VOLATILE;
+                 },
+                 nullptr);
+    case T_Const:
+    case T_CaseTestExpr:
+    case T_BoolExpr:
+    case T_BooleanTest:
+    case T_NullTest:
+    case T_CaseExpr:
+    case T_CoalesceExpr:
+    case T_MinMaxExpr:
+    case T_RelabelType:
+    case T_CollateExpr:
+    case T_CoerceToDomain:
+    case T_RowExpr:
+    case T_FieldSelect:
+    case T_ConvertRowtypeExpr:
+    case T_ArrayExpr:
+    case T_ArrayCoerceExpr:
+    case T_SubscriptingRef:
+    case T_SQLValueFunction:
+    case T_XmlExpr:
+    case T_JsonValueExpr:
+    case T_JsonConstructorExpr:
+    case T_JsonIsPredicate:
+    case T_JsonExpr:
+    case T_JsonBehavior:
+    case T_JsonFormat:
+    case T_JsonReturning:
+      return true;
+    default:
+      return IsPart(node);
+  }
+}
+
+bool MayFail(Node* expression) {
+  if (IsA(expression, SubLink)) return true;
+  if (IsA(expression, Aggref)) return false;
+  return (StepMayFail(expression) && Varies(expression)) || AnyChild(expression, MayFail);
+}
+
+bool MayFailAtAnyDepth(Node* expression) {
+  return IsA(expression, SubLink) ||
+         (!IsA(expression, Aggref) && StepMayFail(expression) && Varies(expression)) ||
+         AnyChild(expression, MayFailAtAnyDepth);
+}
+
+bool ArgumentMayFail(Node* argument) {
+  bool is_safe = false;
+  if (const auto* link = As<SubLink>(argument)) {
+    is_safe = link->subLinkType != ROWCOMPARE_SUBLINK &&
+              (link->subLinkType != EXPR_SUBLINK || HasAtMostOneRow(*As<Query>(link->subselect)));
+  } else if (const auto* call = As<Aggref>(argument)) {
+    is_safe = StatisticOf(*call).has_value();
+  } else if (const auto* entry = As<RangeTblEntry>(argument)) {
+    return entry->rtekind == RTE_CTE || entry->rtekind == RTE_TABLEFUNC;
+  } else {
+    is_safe = IsClause(argument) || !StepMayFail(argument);
+  }
+  return !is_safe ||
+         AnyChild(argument, ArgumentMayFail, QTW_EXAMINE_RTES_BEFORE | QTW_IGNORE_JOINALIASES);
+}
+
+bool HasOneImage(Oid type, Oid collation) {
+  switch (type) {
+    case BOOLOID:
+    case INT2OID:
+    case INT4OID:
+    case INT8OID:
+    case DATEOID:
+    case TIMEOID:
+    case TIMESTAMPOID:
+    case TIMESTAMPTZOID:
+    case UUIDOID:
+      return true;
+    case TEXTOID:
+    case VARCHAROID:
+      return OidIsValid(collation) && pg_newlocale_from_collation(collation)->deterministic;
+    default:
+      return false;
+  }
+}
+
+bool IsFiniteDate(Node* date, absl::FunctionRef<bool(const Var&)> is_stored) {
+  const auto is_finite = [&](Node* part) { return IsFiniteDate(part, is_stored); };
+  if (const auto* var = As<Var>(date)) return is_stored(*var);
+  if (const auto* constant = As<Const>(date))
+    return constant->constisnull || !DATE_NOT_FINITE(DatumGetDateADT(constant->constvalue));
+  if (const auto* call = As<Aggref>(date)) return is_finite(ArgumentOf(*call));
+  const OpExpr* shift = BinaryOperation(date);
+  return shift != nullptr && (shift->opfuncid == F_DATE_PLI || shift->opfuncid == F_DATE_MII) &&
+         is_finite(Nth(shift->args, 0));
+}
+
+bool IsRepeatable(Node* node) { return !MayDiffer(node, 0) && !contain_volatile_functions(node); }
+
+bool DependsOnOrder(Node* node) {
+  const auto* query = As<Query>(node);
+  const auto* call = As<Aggref>(node);
+  return (query != nullptr && (query->limitCount != nullptr || query->limitOffset != nullptr ||
+                               query->hasDistinctOn || query->hasWindowFuncs)) ||
+         (call != nullptr && call->aggorder == NIL && call->aggdistinct == NIL &&
+          (!StatisticOf(*call) || call->aggfnoid == F_ANY_VALUE)) ||
+         AnyChild(node, DependsOnOrder);
+}
+
+}  // namespace shellcube::postgres
