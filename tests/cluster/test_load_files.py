@@ -6,6 +6,7 @@ import os
 import pty
 import subprocess
 from decimal import Decimal
+from pathlib import Path
 
 import pyarrow as pa
 import pyarrow.compute as pc
@@ -131,6 +132,23 @@ def test_big_files_are_cut_into_pieces(table, tmp_path):
     assert f"a.csv, row 299999 (line {lines}), column person" in message
     message = table.refusal("load", "--batch", "bad", write_parquet(tmp_path / "a.parquet", rows))
     assert "a.parquet, row 299999, column person" in message
+
+
+@pytest.mark.parametrize("page_rows", [20_000, 3_000_000])
+def test_a_large_row_group_is_read_once(shared_cluster, tmp_path, page_rows):
+    name, path, rows = f"group_{page_rows}", tmp_path / "a.parquet", 3_000_000
+    shared_cluster.create(
+        f"table = '{name}'\nmeasures = ['m float8']\n[dimensions]\nd = ['d integer']"
+    )
+    facts = pa.table({"d": pa.repeat(1, rows), "m": pc.random(rows, initializer=1)})
+    sizes = {"row_group_size": rows, "max_rows_per_page": page_rows, "data_page_size": 1 << 30}
+    pq.write_table(facts, path, **sizes)
+    loader = shared_cluster.spawn("load", "--table", name, "--batch", "a", "--dry-run", path)
+    os.waitid(os.P_PID, loader.pid, os.WEXITED | os.WNOWAIT)
+    read = int(Path(f"/proc/{loader.pid}/io").read_text().split()[1])
+    assert "3,000,000 rows" in loader.communicate()[0]
+    # Once for the batch's identity, and once for its rows.
+    assert read < 2.5 * path.stat().st_size
 
 
 @pytest.mark.parametrize(

@@ -4,6 +4,7 @@
 #include <parquet/column_page.h>
 #include <parquet/encoding.h>
 #include <parquet/exception.h>
+#include <parquet/schema.h>
 
 #include <algorithm>
 #include <array>
@@ -59,20 +60,13 @@ class ColumnDecoder {
     cells_.owner = bytes_;
   }
 
-  Cells Read(parquet::PageReader& pages, std::int64_t first_row, std::size_t rows) {
-    // Whole pages before the first row are passed over without being decompressed.
-    std::int64_t skip = first_row;
-    if (skip > 0) {
-      pages.set_data_page_filter([&](const parquet::DataPageStats& page) {
-        const bool is_before = page.num_values >= 0 && page.num_values <= skip;
-        if (is_before) skip -= page.num_values;
-        return is_before;
-      });
-    }
+  Cells Read(const ColumnPages& from, std::size_t rows) {
+    std::int64_t skip = from.skip;
+    auto next = from.pages.begin();
     cells_.codes.resize(rows + fragment::kWriteAhead);
     for (std::span unread(cells_.codes.data(), rows); !unread.empty();) {
-      const std::shared_ptr<parquet::Page> page = pages.NextPage();
-      Require(page != nullptr, "a column ends early");
+      Require(next != from.pages.end(), "a column ends early");
+      const std::shared_ptr<parquet::Page>& page = *next++;
       if (page->type() == parquet::PageType::DICTIONARY_PAGE) {
         ReadDictionary(static_cast<const parquet::DictionaryPage&>(*page));
         continue;
@@ -141,8 +135,7 @@ class ColumnDecoder {
     // Expanding reads to the end of a word of the bitmap, and a vector more.
     values_.resize(std::max(values_.size(), count + (2 * fragment::kWriteAhead)));
     if (count == first) return;
-    if (page.encoding() == parquet::Encoding::RLE_DICTIONARY ||
-        page.encoding() == parquet::Encoding::PLAIN_DICTIONARY) {
+    if (UsesDictionary(page)) {
       if (!indices_) indices_ = parquet::MakeDictDecoder<parquet::Int32Type>();
       Feed(*indices_, page.num_values(), bytes);
       const int wanted = static_cast<int>(count);
@@ -201,11 +194,15 @@ class ColumnDecoder {
 
 }  // namespace
 
-Cells ReadParquetColumn(const parquet::ColumnDescriptor& column,
-                        std::unique_ptr<parquet::PageReader> pages, std::int64_t first_row,
+bool UsesDictionary(const parquet::DataPage& page) {
+  return page.encoding() == parquet::Encoding::RLE_DICTIONARY ||
+         page.encoding() == parquet::Encoding::PLAIN_DICTIONARY;
+}
+
+Cells ReadParquetColumn(const parquet::ColumnDescriptor& column, const ColumnPages& pages,
                         std::size_t rows, bool repeats) {
   const auto read = [&]<class Physical> {
-    return ColumnDecoder<Physical>(column, repeats).Read(*pages, first_row, rows);
+    return ColumnDecoder<Physical>(column, repeats).Read(pages, rows);
   };
   switch (column.physical_type()) {
     case parquet::Type::BOOLEAN:

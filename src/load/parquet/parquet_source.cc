@@ -1,5 +1,6 @@
 #include "load/parquet/parquet_source.h"
 
+#include <arrow/io/file.h>
 #include <parquet/file_reader.h>
 
 #include <algorithm>
@@ -9,6 +10,7 @@
 #include "load/arrow_result.h"
 #include "load/column_names.h"
 #include "load/parquet/parquet_column.h"
+#include "load/parquet/shared_group.h"
 #include "load/parquet/writer_metadata.h"
 
 namespace shellcube::load {
@@ -30,13 +32,6 @@ auto Guarded(const std::filesystem::path& path, Work work) -> Result<decltype(wo
   } catch (const std::exception& error) {
     return Unreadable(path, error.what());
   }
-}
-
-std::unique_ptr<parquet::ParquetFileReader> OpenReader(
-    const std::filesystem::path& path, std::shared_ptr<parquet::FileMetaData> metadata) {
-  parquet::ReaderProperties properties;
-  properties.set_page_checksum_verification(true);
-  return parquet::ParquetFileReader::OpenFile(path, false, properties, std::move(metadata));
 }
 
 CellType::Kind PlainKind(parquet::Type::type physical) {
@@ -121,24 +116,27 @@ Cells CellsOf(const RangeIndex& index, const Stretch& stretch) {
 class ParquetPiece : public Piece {
  public:
   ParquetPiece(const Source& source, std::shared_ptr<parquet::FileMetaData> metadata,
-               const std::optional<RangeIndex>& index, Stretch stretch)
-      : source_(source), metadata_(std::move(metadata)), index_(index), stretch_(stretch) {}
+               const std::optional<RangeIndex>& index, std::shared_ptr<SharedGroup> group,
+               Stretch stretch)
+      : source_(source),
+        metadata_(std::move(metadata)),
+        index_(index),
+        stretch_(stretch),
+        group_(std::move(group)) {}
 
   Result<std::size_t> Open() override {
-    return Guarded(source_.path, [&] {
-      file_ = OpenReader(source_.path, metadata_);
-      group_ = file_->RowGroup(stretch_.group);
-      return stretch_.rows;
-    });
+    file_ = SC_TRY(FromArrow(arrow::io::ReadableFile::Open(source_.path), source_.path));
+    return stretch_.rows;
   }
 
   Result<Cells> Read(std::size_t column, bool repeats) override {
     const int index = static_cast<int>(column);
     return Guarded(source_.path, [&] {
       if (index_ && index == metadata_->num_columns()) return CellsOf(*index_, stretch_);
-      Cells cells =
-          ReadParquetColumn(*metadata_->schema()->Column(index), group_->GetColumnPageReader(index),
-                            stretch_.first, stretch_.rows, repeats);
+      Cells cells = ReadParquetColumn(
+          *metadata_->schema()->Column(index),
+          group_->Take(*file_, index, stretch_.first, static_cast<std::int64_t>(stretch_.rows)),
+          stretch_.rows, repeats);
       const CellType& type = source_.columns[column].type;
       if ((type.kind == CellType::kDate || type.kind == CellType::kTimestamp) &&
           HasLegacyCalendar(*metadata_, index)) {
@@ -162,15 +160,15 @@ class ParquetPiece : public Piece {
   std::shared_ptr<parquet::FileMetaData> metadata_;
   const std::optional<RangeIndex>& index_;
   Stretch stretch_;
-  std::unique_ptr<parquet::ParquetFileReader> file_;
-  std::shared_ptr<parquet::RowGroupReader> group_;
+  std::shared_ptr<SharedGroup> group_;
+  std::shared_ptr<arrow::io::ReadableFile> file_;
 };
 
 class ParquetSource : public Source {
  public:
   ParquetSource(const std::filesystem::path& file, const ReadOptions& options,
                 const pb::TableSchema* schema)
-      : metadata_(OpenReader(file, nullptr)->metadata()) {
+      : metadata_(parquet::ParquetFileReader::OpenFile(file)->metadata()) {
     path = file;
     bytes = std::filesystem::file_size(file);
     const ColumnNames names(schema);
@@ -198,16 +196,21 @@ class ParquetSource : public Source {
   }
 
   Result<std::unique_ptr<Piece>> Next() override {
-    return next_ < stretches_.size() ? PieceOf(stretches_[next_++]) : nullptr;
+    if (next_ == stretches_.size()) {
+      group_.reset();
+      return nullptr;
+    }
+    return PieceOf(stretches_[next_++], group_);
   }
 
   Result<std::vector<std::unique_ptr<Piece>>> Sample(std::size_t count, std::size_t rows) override {
     std::vector<std::unique_ptr<Piece>> pieces;
+    std::shared_ptr<SharedGroup> group;
     const std::size_t taken = std::min(count, stretches_.size());
     for (std::size_t i = 0; i < taken; ++i) {
       Stretch stretch = stretches_[i * stretches_.size() / taken];
       stretch.rows = std::min(stretch.rows, rows * count / taken);
-      pieces.push_back(PieceOf(stretch));
+      pieces.push_back(PieceOf(stretch, group));
     }
     return pieces;
   }
@@ -240,14 +243,18 @@ class ParquetSource : public Source {
     estimated_rows += rows;
   }
 
-  [[nodiscard]] std::unique_ptr<Piece> PieceOf(Stretch stretch) const {
-    return std::make_unique<ParquetPiece>(*this, metadata_, index_, stretch);
+  // `group` is that of the piece before, if any, and becomes this one's.
+  std::unique_ptr<Piece> PieceOf(Stretch stretch, std::shared_ptr<SharedGroup>& group) const {
+    if (!group || group->number() != stretch.group)
+      group = std::make_shared<SharedGroup>(metadata_, stretch.group);
+    return std::make_unique<ParquetPiece>(*this, metadata_, index_, group, stretch);
   }
 
   std::shared_ptr<parquet::FileMetaData> metadata_;
   std::optional<RangeIndex> index_;  // The last column, if there is one.
   std::vector<Stretch> stretches_;
   std::size_t next_ = 0;
+  std::shared_ptr<SharedGroup> group_;
 };
 
 }  // namespace
