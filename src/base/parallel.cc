@@ -10,13 +10,15 @@
 #include <vector>
 
 #include "base/pace.h"
+#include "base/resource_limits.h"
 
 namespace shellcube {
 
 std::size_t CoreCount() {
   cpu_set_t allowed;
   SC_CHECK(sched_getaffinity(0, sizeof allowed, &allowed) == 0);
-  return CPU_COUNT(&allowed);
+  static const std::size_t quota = LowestCpuQuota(ControlGroups::Own()).value_or(CPU_SETSIZE);
+  return std::min<std::size_t>(CPU_COUNT(&allowed), quota);
 }
 
 Status ParallelFor(std::size_t count, std::size_t threads,

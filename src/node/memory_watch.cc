@@ -7,7 +7,7 @@
 
 #include "base/file.h"
 #include "base/paging.h"
-#include "cluster/runtime/control_group.h"
+#include "base/resource_limits.h"
 #include "fragment/ranked_bits.h"
 #include "fragment/row_lists.h"
 
@@ -29,9 +29,8 @@ std::uint64_t HeldBytes() { return ReadFigure("/proc/self/status", "RssAnon:").v
 
 // What programs have left for files, whether or not it holds any yet.
 std::uint64_t CacheableBytes() {
-  const auto [usable, group] = cluster::OwnMemoryLimit();
-  const std::uint64_t taken = ReadFigure(group / "memory.stat", "anon").value_or(0);
-  const std::uint64_t in_container = usable - std::min(usable, taken);
+  const MemoryLimit limit = OwnMemoryLimit();
+  const std::uint64_t in_container = limit.bytes - std::min(limit.bytes, limit.HeldBytes());
   const auto available_kib = ReadFigure("/proc/meminfo", "MemAvailable:");
   return available_kib ? std::min(in_container, *available_kib << 10) : in_container;
 }

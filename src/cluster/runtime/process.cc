@@ -11,7 +11,7 @@
 #include <csignal>
 #include <format>
 
-#include "cluster/runtime/control_group.h"
+#include "base/resource_limits.h"
 
 namespace shellcube::cluster {
 namespace {
