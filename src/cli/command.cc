@@ -3,6 +3,7 @@
 #include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
 #include <cstdio>
 #include <cstdlib>
 #include <map>
@@ -12,6 +13,7 @@
 #include "base/file.h"
 #include "cli/audit.h"
 #include "cluster/runtime/process.h"
+#include "load/cells.h"
 
 namespace shellcube::cli {
 namespace {
@@ -46,7 +48,24 @@ void LogPlainly() {
   spdlog::set_level(spdlog::level::from_str(level != nullptr ? level : "warning"));
 }
 
-Status Perform(const Action& action) {
+// Paths are bytes, and psql takes statements in its client's encoding. All other text is UTF-8.
+Status CheckText(const CLI::App& app) {
+  constexpr std::string_view kOfAnyBytes[] = {"FILE",   "SCHEMA",  "hosts", "--file",
+                                              "--from", "--hosts", "--to"};
+  for (const CLI::Option* option : app.get_options()) {
+    if (std::ranges::contains(kOfAnyBytes, option->get_name())) continue;
+    for (const std::string& text : option->results()) {
+      if (load::IsUtf8(text)) continue;
+      return Fail(code::kInvalid,
+                  std::format("{} {} is not valid UTF-8", option->get_name(), load::Excerpt(text)),
+                  "Set the terminal or the script to UTF-8.");
+    }
+  }
+  return {};
+}
+
+Status Perform(const CLI::App& app, const Action& action) {
+  SC_TRY(CheckText(app));
   try {
     SC_TRY(action());
     if (std::fflush(stdout) != 0) return FailFromErrno("write", "the output");
@@ -94,7 +113,7 @@ int Command::Main(int argc, char** argv) {
   cluster::PrepareProcess();
   for (const auto& [app, action] : actions) {
     if (!app->parsed()) continue;
-    const Status outcome = Perform(action);
+    const Status outcome = Perform(*app, action);
     if (!outcome) std::println(stderr, "error: {}", outcome.error().Text());
     return outcome ? 0 : 1;
   }
