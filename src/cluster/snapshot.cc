@@ -67,6 +67,8 @@ std::string Describe(const pb::State& state, const pb::ShardKey& key) {
       return "the dictionary of table " + name;
     case pb::SHARD_KIND_WITHDRAWN:
       return "the withdrawal list of table " + name;
+    case pb::SHARD_KIND_SOURCES:
+      return "the list of loaded files of table " + name;
     default:
       return "the cluster's state";
   }

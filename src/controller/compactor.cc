@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "cluster/transfer/build.h"
+#include "cluster/transfer/erasure.h"
 #include "cluster/transfer/relayout.h"
 #include "cluster/waiting.h"
 #include "controller/copy_plan.h"
@@ -57,8 +58,13 @@ class TableRound {
              const std::stop_token& stop)
       : cluster_(cluster), office_(office), view_(view), liveness_(liveness), stop_(stop) {}
 
-  Result<bool> Run(const pb::Table& seen) {
+  Result<bool> Run(const pb::Table& seen, cluster::ErasureRounds& erasure) {
     if (HoldsLock(view_, seen, pb::TABLE_LOCK_REWRITE)) return false;
+    if (seen.has_erasing()) {
+      SC_TRY(erasure.Run(cluster_, OptionsFor("erasure", seen, pb::TABLE_LOCK_REWRITE)));
+      office_.Observe(SC_TRY(cluster_.Latest()));
+      return true;
+    }
     const bool split = !PlanSplits(view_.snapshot->state, seen, liveness_).empty();
     const bool loading = HoldsLock(view_, seen, pb::TABLE_LOCK_APPEND);
     if (!split && PlanCompaction(seen, liveness_, loading).empty())
@@ -131,12 +137,14 @@ class TableRound {
 }  // namespace
 
 Duty Compactor(cluster::Cluster& cluster, Office& office, Survey& survey) {
-  return [&](const View& view, const std::stop_token& stop) -> Result<bool> {
+  return [&, erasure = cluster::ErasureRounds()](
+             const View& view, const std::stop_token& stop) mutable -> Result<bool> {
     const auto began = Clock::now();
     const Liveness liveness = survey.liveness();
     bool worked = false;
     for (const pb::Table& table : view.snapshot->state.tables()) {
-      const Result<bool> round = TableRound(cluster, office, view, liveness, stop).Run(table);
+      const Result<bool> round =
+          TableRound(cluster, office, view, liveness, stop).Run(table, erasure);
       if (!round)
         spdlog::warn("merging in {} failed: {}", table.schema().name(), round.error().cause);
       worked |= round.value_or(false);

@@ -163,7 +163,8 @@ class Controller::Impl {
     health.set_controller(name_);
     health.set_leader(view.term.has_value());
     health.set_catalog_up(view.catalog_up);
-    health.set_purged(view.purged_version >= view.snapshot->state.erasure_version());
+    health.set_purged(view.purged_version >= view.snapshot->state.erasure_version() &&
+                      std::ranges::none_of(view.snapshot->state.tables(), &pb::Table::has_erasing));
     for (const cluster::OpenChange& change : view.changes)
       health.add_changes(change.record.purpose());
     return health;

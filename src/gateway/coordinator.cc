@@ -4,6 +4,7 @@
 #include <format>
 
 #include "cluster/runtime/metrics.h"
+#include "gateway/erased_rows.h"
 
 namespace shellcube::gateway {
 namespace {
@@ -68,6 +69,10 @@ Result<Bytes> Coordinator::Run(const ViewPtr& view, pb::RunRequest request, Wait
     return Fail(code::kNotFound, std::format("the table does not exist at epoch {}", epoch));
   }
   QueryLog::Entry entry(log_, request.backend_pid(), table->table->schema().name(), epoch);
+  if (table->table->has_erasing()) {
+    LeaveOutErased(*table->table, *request.mutable_cuboid());
+    request.set_avoid_cubes(true);
+  }
   Execution execution(commons_, view, *table, waiter, entry, reply);
   const auto compute = [&] { return execution.Run(std::move(request)); };
   if (request.plan_only()) return compute();

@@ -49,6 +49,7 @@ Result<pb::Batch> Rehearse(Part& part) {
   const cluster::SnapshotPtr latest = SC_TRY(part.session.cluster.Latest());
   const pb::Table& table = *SC_TRY(TableIn(latest->state, part.table));
   cluster::Files files(part.session.cluster.network(), latest->state.nodes());
+  SC_TRY(part.CheckNew(table, files));
   const pb::Assignment assignment = AssignmentFor(table);
   LabelBook labels(table.schema(), SC_TRY(FetchDeltas(files, assignment.dictionary())));
   SC_TRY(part.Read(assignment, files, labels, [](const fragment::Facts&) { return Status(); }));

@@ -25,6 +25,7 @@ struct LoadRequest {
   std::vector<std::filesystem::path> paths;  // Files or folders.
   ReadOptions read;
   bool skip_withdrawn = false;
+  bool again = false;      // Files that the table has already loaded are new facts.
   std::uint32_t part = 1;  // From 1.
   std::uint32_t parts = 1;
   // Where part 1 serves the others, as host:port. Either half may be empty.

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <ranges>
+#include <set>
 
 #include "load/column_names.h"
 #include "load/missing.h"
@@ -59,6 +60,12 @@ class PartitionSource : public Source {
   PartitionSource(std::unique_ptr<Source> file, std::vector<SourceColumn> all, Constants constants)
       : Source(*file), file_(std::move(file)), constants_(std::move(constants)) {
     columns = std::move(all);
+    std::set<std::string> pairs;
+    for (const auto& [column, constant] :
+         std::views::zip(columns | std::views::drop(file_->columns.size()), constants_)) {
+      pairs.insert(column.name + (constant.value ? "=" + *constant.value : "") + '\0');
+    }
+    for (const std::string& pair : pairs) partition += pair;
   }
 
   Result<std::unique_ptr<Piece>> Next() override {

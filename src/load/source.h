@@ -75,6 +75,7 @@ class Source {
                                                              std::size_t rows) = 0;
 
   std::filesystem::path path;
+  std::string partition;  // Tells apart the values that its folders' names give it, if any.
   std::vector<SourceColumn> columns;
   std::vector<std::string> notes;  // Sentences about what is passed over.
   std::uint64_t bytes = 0;

@@ -25,7 +25,8 @@ Disk::Disk(std::filesystem::path root, std::string_view owner, FileSystem& file_
       folder_(root_ / kFolder),
       mark_(std::format("{}{}", kMark, owner)),
       file_system_(file_system),
-      listener_(std::move(listener)) {}
+      listener_(std::move(listener)),
+      reserve_(root_, file_system) {}
 
 Status Disk::Exclusively(const std::function<Status()>& work) {
   std::unique_lock lock(names_mutex_);
@@ -58,11 +59,19 @@ void Disk::Check() {
   (void)Observe(Exclusively([&]() -> Status {
     if (!healthy()) SC_TRY(Revive());
     SC_TRY(Reconcile());
-    free_bytes_ = SC_TRY(file_system_.FreeBytes(folder_));
+    const FileSystem::Space space = SC_TRY(file_system_.Measure(folder_));
+    free_bytes_ = space.free_bytes;
+    device_ = space.device;
     const std::scoped_lock lock(mutex_);
     failure_.clear();
     return {};
   }));
+  if (!healthy()) return;
+  std::uint64_t state_bytes = 0;
+  for (const FileName& name : Files()) {
+    if (name.shard.kind == pb::SHARD_KIND_STATE) state_bytes = std::max(state_bytes, name.bytes);
+  }
+  reserve_.Restore(state_bytes, free_bytes_);
 }
 
 void Disk::GiveUp() {
@@ -127,7 +136,27 @@ Status Disk::Reconcile() {
   return {};
 }
 
+Status Disk::CheckRoom(std::uint64_t bytes) const {
+  const std::uint64_t shortfall = reserve_.shortfall();
+  if (shortfall == 0 || SC_TRY(file_system_.Measure(folder_)).free_bytes >= shortfall + bytes)
+    return {};
+  return Fail(code::kDiskFull, std::format("disk {} is full", root_.string()),
+              "Free some space, or add nodes.");
+}
+
 Status Disk::Write(const FileName& name, std::string_view bytes) {
+  if (name.shard.kind != pb::SHARD_KIND_STATE && name.shard.kind != pb::SHARD_KIND_WITHDRAWN) {
+    SC_TRY(Observe(CheckRoom(bytes.size())));
+  } else if (Status status = WriteOnce(name, bytes);
+             status || !status.error().Is(code::kDiskFull)) {
+    return status;
+  } else {
+    reserve_.Release();
+  }
+  return WriteOnce(name, bytes);
+}
+
+Status Disk::WriteOnce(const FileName& name, std::string_view bytes) {
   const auto temporary = folder_ / std::format("{}{}", ++temporaries_, kTemporary);
   Status status = file_system_.Write(temporary, bytes);
   if (status) status = Exclusively([&] { return Install(temporary, name); });
@@ -211,7 +240,10 @@ Status Disk::Quarantine(FileName name) {
   return file_system_.Rename(from, PathOf(name));
 }
 
-Result<Bytes> Disk::Spill(std::string_view bytes) { return file_system_.Spill(folder_, bytes); }
+Result<Bytes> Disk::Spill(std::string_view bytes) {
+  SC_TRY(CheckRoom(bytes.size()));
+  return file_system_.Spill(folder_, bytes);
+}
 
 Result<std::vector<FileName>> Disk::ListFolder() {
   std::vector<FileName> names;
@@ -276,6 +308,7 @@ pb::DiskStatus Disk::Describe() const {
   status.set_path(root_.string());
   status.set_bytes_read(bytes_read_);
   status.set_free_bytes(free_bytes_);
+  status.set_device(device_);
   const std::scoped_lock lock(mutex_);
   for (const auto& [digest, name] : files_) status.set_bytes(status.bytes() + name.bytes);
   status.set_files(files_.size());

@@ -14,6 +14,7 @@
 #include "proto/node.pb.h"
 #include "store/file_name.h"
 #include "store/file_system.h"
+#include "store/reserve.h"
 
 namespace shellcube::store {
 
@@ -35,6 +36,7 @@ class Disk {
   // As after an I/O error, but without waiting for whatever is stuck on the disk.
   void GiveUp();
 
+  // A state or a list of the withdrawn may use the reserve.
   Status Write(const FileName& name, std::string_view bytes);
   Status Retag(const Digest& digest, std::uint64_t change);
   // Deletes the file, durably. False if it has another name by now, as when it was retagged.
@@ -64,6 +66,8 @@ class Disk {
   Status Revive();
   Status Claim();
   Status Reconcile();
+  Status WriteOnce(const FileName& name, std::string_view bytes);
+  [[nodiscard]] Status CheckRoom(std::uint64_t bytes) const;
   Status Install(const std::filesystem::path& temporary, const FileName& name);
   Status RaiseTag(FileName name, std::uint64_t change);
   Status Quarantine(FileName name);
@@ -79,6 +83,8 @@ class Disk {
   const std::string mark_;
   FileSystem& file_system_;
   const Listener listener_;
+  Reserve reserve_;
+  std::atomic<std::uint64_t> device_ = 0;
   std::atomic<std::uint64_t> bytes_read_ = 0;
   std::atomic<std::uint64_t> free_bytes_ = 0;
   std::atomic<std::uint64_t> temporaries_ = 0;

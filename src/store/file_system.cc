@@ -2,6 +2,7 @@
 
 #include <absl/cleanup/cleanup.h>
 #include <fcntl.h>
+#include <sys/stat.h>
 #include <unistd.h>
 #include <xxhash.h>
 
@@ -77,11 +78,13 @@ class PosixFileSystem final : public FileSystem {
     return entries;
   }
 
-  Result<std::uint64_t> FreeBytes(const Path& folder) override {
+  Result<Space> Measure(const Path& folder) override {
     std::error_code error;
     const fs::space_info space = fs::space(folder, error);
     if (error) return Failure("measure", folder, error.value());
-    return space.available;
+    struct stat status = {};
+    if (stat(folder.c_str(), &status) != 0) return Failure("measure", folder);
+    return Space{.free_bytes = space.available, .device = status.st_dev};
   }
 
   Status Write(const Path& file, std::string_view bytes) override {

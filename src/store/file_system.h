@@ -21,15 +21,20 @@ class Mapping {
 
   [[nodiscard]] std::string_view view() const { return view_; }
 
-  // False, for good, after a read error or once another program opens the file for writing.
+  // False, for good, after a read error or once another program may have written to the file.
   [[nodiscard]] bool intact() const {
     std::atomic_thread_fence(std::memory_order_acquire);  // The reads it vouches for come first.
+    if (is_polled_ && HasChanged()) intact_ = false;
     return intact_.load();
   }
 
  protected:
+  // Asked at every call of intact() if `is_polled_`, for a file whose writers give no notice.
+  [[nodiscard]] virtual bool HasChanged() const { return false; }
+
   std::string_view view_;
-  std::atomic<bool> intact_ = true;
+  bool is_polled_ = false;
+  mutable std::atomic<bool> intact_ = true;
 };
 
 // Failures are code::kDiskFull, code::kNotFound, code::kIo or, when the process is out of
@@ -42,12 +47,17 @@ class FileSystem {
     std::uint64_t bytes = 0;
   };
 
+  struct Space {
+    std::uint64_t free_bytes = 0;
+    std::uint64_t device = 0;
+  };
+
   virtual ~FileSystem() = default;
 
   // Creates the folder and its parents, durably, unless they exist.
   virtual Status MakeFolder(const Path& folder) = 0;
   virtual Result<std::vector<Entry>> List(const Path& folder) = 0;
-  virtual Result<std::uint64_t> FreeBytes(const Path& folder) = 0;
+  virtual Result<Space> Measure(const Path& folder) = 0;
 
   // Creates a file and syncs its bytes. Like Rename and Remove, it survives a power loss only
   // after SyncFolder.

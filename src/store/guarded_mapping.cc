@@ -46,6 +46,12 @@ class GuardedMapping final : public Mapping {
 
   void Spoil() { intact_ = false; }
 
+  // Requires: no other thread has the mapping yet.
+  void PollAgainst(const struct stat& original) {
+    original_ = original;
+    is_polled_ = true;
+  }
+
   // Swaps the file for a private copy. Scans in progress trust what they have verified, and could
   // crash if it changed. Safe in a signal handler.
   void Detach() {
@@ -65,7 +71,16 @@ class GuardedMapping final : public Mapping {
   }
 
  private:
+  // The kernel sets the time before it changes a byte. Renaming and deleting don't set it.
+  [[nodiscard]] bool HasChanged() const override {
+    struct stat now = {};
+    return fstat(descriptor_, &now) != 0 || now.st_size != original_.st_size ||
+           now.st_mtim.tv_sec != original_.st_mtim.tv_sec ||
+           now.st_mtim.tv_nsec != original_.st_mtim.tv_nsec;
+  }
+
   int descriptor_;
+  struct stat original_ = {};
   std::atomic<bool> copied_ = false;
 };
 
@@ -142,8 +157,8 @@ std::shared_ptr<const Mapping> MapGuarded(int descriptor, bool lease) {
   auto mapping = std::make_shared<GuardedMapping>(descriptor, view);
   if (lease) {
     fcntl(descriptor, F_SETSIG, SIGRTMIN);
-    // EAGAIN means that a writer has the file open. Any other failure means no leases here.
-    if (fcntl(descriptor, F_SETLEASE, F_RDLCK) != 0 && errno == EAGAIN) mapping->Spoil();
+    // EAGAIN may mean that a writer has the file open, but also that NFS has no delegation.
+    if (fcntl(descriptor, F_SETLEASE, F_RDLCK) != 0) mapping->PollAgainst(status);
   }
   return mapping;
 }

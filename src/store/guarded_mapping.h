@@ -4,7 +4,8 @@
 // after checksums were verified. The first is caught and the page replaced with zeros. The second
 // is seen coming: a read lease holds the writer up until this process has been told, and has
 // swapped in a private copy. Either way Mapping::intact turns false before a wrong byte can be
-// read.
+// read. Where no lease is granted, it compares the file's size and time of modification instead,
+// and so turns false before a wrong byte can be used.
 #pragma once
 
 #include <memory>

@@ -22,8 +22,9 @@ struct OpenFile {
   // Page aligned. They stay readable while they are held, even if the file is deleted.
   [[nodiscard]] Bytes bytes() const { return {.view = mapping->view(), .owner = mapping}; }
 
-  // Ask after reading and before using the result: it costs one atomic load. Once it is false, a
-  // read may have seen wrong bytes, so drop whatever came from the file and call ReportCorrupt.
+  // Ask after reading and before using the result: it costs one atomic load, or an fstat where the
+  // file has no lease. Once it is false, a read may have seen wrong bytes, so drop whatever came
+  // from the file and call ReportCorrupt.
   [[nodiscard]] bool intact() const { return mapping->intact(); }
 };
 

@@ -1,5 +1,6 @@
 """withdraw, retract, drop and alter."""
 
+import os
 import subprocess
 from collections import Counter
 
@@ -18,6 +19,13 @@ def table(shared_cluster, tmp_path):
     table.load("first", write_parquet(tmp_path / "first", FIRST))
     table.load("second", write_parquet(tmp_path / "second", SECOND))
     return table
+
+
+@pytest.fixture(autouse=True)
+def no_other_tables(shared_cluster):
+    """A withdrawal would reach them too."""
+    for (name,) in shared_cluster.query("SELECT table_name FROM shellcube.tables"):
+        shared_cluster.run("drop", "--table", name)
 
 
 def epoch_of(table):
@@ -57,6 +65,50 @@ def test_the_withdrawn_cannot_return_unnoticed(shared_cluster, tmp_path, entity,
     table.assert_holds(without(rows, {first, later}))
 
 
+@pytest.mark.parametrize(("entity", "spell"), [("bigint", int), ("text", "P-{}".format)])
+def test_a_withdrawal_reaches_every_table_about_those_people(
+    shared_cluster, tmp_path, entity, spell
+):
+    visits, labs, empty = (TypedTable(shared_cluster, entity) for _ in range(3))
+    rows = [(spell(row[0]), *row[1:]) for row in SECOND]
+    path = write_csv(tmp_path / "a.csv", rows)
+    visits.load("a", path)
+    labs.load("a", write_csv(tmp_path / "b.csv", rows[::-1]))
+    shared_cluster.create(
+        f"table = 'pumps'\nentity = 'pump {entity}'\n[dimensions]\nd = ['d text']"
+    )
+    (tmp_path / "pumps.csv").write_text(f"pump,d\n{spell(7)},x\n")
+    shared_cluster.load("pumps", "a", tmp_path / "pumps.csv")
+
+    assert f"1 id from {labs.name}, removing" in visits.run("withdraw", spell(7))
+    told = shared_cluster.run("withdraw", "--table", visits.name, "--only", spell(14)).stderr
+    assert f"table {labs.name} also has a person" in told
+    visits.assert_holds(without(rows, {spell(7), spell(14)}))
+    labs.assert_holds(without(rows, {spell(7)}))
+    assert "has been withdrawn" in empty.refusal("load", "--batch", "a", path)
+    assert shared_cluster.query("SELECT count(*) FROM pumps") == [(1,)]
+
+    visits.run("withdraw", spell(14))
+    labs.assert_holds(without(rows, {spell(7), spell(14)}))
+
+
+def test_names_that_are_not_utf_8_are_refused(table, tmp_path):
+    bad, cluster = os.fsdecode(b"caf\xe9"), table.cluster
+    for command, *arguments in (
+        ("retract", "--table", table.name, "--batch", bad),
+        ("load", "--table", table.name, "--batch", bad, tmp_path / "first"),
+        ("withdraw", "--table", table.name, bad),
+        ("drop", "--table", bad),
+        ("user add", bad),
+        ("grant", "--user", "ana", "--table", table.name, "--columns", bad),
+        ("node drain", bad),
+    ):
+        assert r"'caf\351' is not valid UTF-8" in cluster.refusal(command, *arguments)
+    third = make_rows(10, seed=3)
+    table.load("third", write_csv(tmp_path / bad, third))
+    table.assert_holds(FIRST + SECOND + third)
+
+
 def test_labels_of_removed_rows_leave_every_disk(shared_cluster, tmp_path):
     def traces(text):
         files = [path for path in (shared_cluster.folder / "data").rglob("*") if path.is_file()]
@@ -73,7 +125,7 @@ def test_labels_of_removed_rows_leave_every_disk(shared_cluster, tmp_path):
     assert traces("secret")
     table.run("withdraw", leaver[0])
     table.run("retract", "--batch", "bad")
-    table.load("b", "--skip-withdrawn", tmp_path / "a")
+    table.load("b", "--again", "--skip-withdrawn", tmp_path / "a")
     wait_until(lambda: shared_cluster.status()["purged"])
     assert not traces("secret")
     assert table.query("SELECT clinic::integer, count(*) FROM {} GROUP BY 1") == [(12, 2)]

@@ -4,7 +4,7 @@ import os
 import shutil
 import threading
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager
+from contextlib import ExitStack, contextmanager
 
 import pytest
 
@@ -99,6 +99,22 @@ def test_files_damaged_after_they_were_verified(loaded, damage):
         wait_until(lambda: contents(loaded, "node-0") == contents(loaded, "node-1") == sound, 120)
     loaded.wait_until_healthy()
     assert [node["pid"] for node in loaded.status()["nodes"]] == pids
+
+
+def test_files_that_get_no_lease_are_read_and_still_guarded(loaded):
+    """Linux refuses a lease on a file that is open for writing with EAGAIN, as NFS always does."""
+    nodes, sound = ["node-0", "node-1", "node-2"], contents(loaded, "node-2")
+    with ExitStack() as files:
+        loaded.kill(*nodes)
+        for node in nodes:
+            for path in runs_of(loaded, node).values():
+                files.enter_context(path.open("r+b"))
+        loaded.start(*nodes)
+        with asking(loaded):
+            for path in list(runs_of(loaded, "node-0").values())[::4]:
+                flip(path)
+            wait_until(lambda: contents(loaded, "node-0") == sound, 120)
+    loaded.wait_until_healthy()
 
 
 def test_the_scrub_finds_what_no_query_reads(loaded):

@@ -131,7 +131,7 @@ def test_loads_go_on_as_two_nodes_die(cluster, tmp_path):
     await_message(writer, "waiting for part 3")
     cluster.kill("node-1", "node-2")
     acknowledged(start_part(table, files, 3), writer, second)
-    table.load("later", files[0])
+    table.load("later", "--again", files[0])
 
     # Both batches are on all three nodes that were left.
     cluster.start("node-1", "node-2")

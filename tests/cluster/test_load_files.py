@@ -241,7 +241,7 @@ def test_spaces_are_part_of_text_unless_trimmed(table, tmp_path):
     path = tmp_path / "a.csv"
     path.write_text(f"{HEADER}\n{GOOD.replace(',', ' , ')}\n")
     assert "--trim" in table.cluster.run("load", "--table", table.name, "--batch", "a", path).stderr
-    table.load("b", "--trim", path)
+    table.load("b", "--again", "--trim", path)
     assert table.query("SELECT region FROM {} ORDER BY 1") == [(" Nord ",), ("Nord",)]
 
 

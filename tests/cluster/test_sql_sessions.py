@@ -35,7 +35,7 @@ def load_row(cluster, label="x"):
     path = cluster.folder / f"{name}.csv"
     values = ["1", label] + [""] * (len(sql_table.COLUMNS) - 2)
     path.write_text(f"{sql_table.HEADER}\n{','.join(values)}\n")
-    return cluster.load("visits", name, path)
+    return cluster.load("visits", name, "--again", path)
 
 
 def scan_of(session, sql, options="COSTS false"):

@@ -97,6 +97,8 @@ def test_a_stored_cluster_opens(archive, sole_use, make_cluster):
 
     assert cluster.load("visits", "night", top / "night.csv") == 3
     again = ["--table", "visits", "--batch", "again", top / "history.csv"]
+    assert "already loaded, as batch 'history'" in cluster.refusal("load", *again)
+    again.append("--again")
     assert "withdrawn" in cluster.refusal("load", *again)
     cluster.run("load", *again, "--skip-withdrawn")
     check_answers(cluster, top, ["history", "night", "history"])

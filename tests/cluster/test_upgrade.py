@@ -53,7 +53,7 @@ def load_regardless(cluster, batch, files):
     """The docs say to hold loads back. One that is tried anyway commits whole, or not at all."""
     totals = "SELECT count(*), count(compound), sum(cost) FROM trial"
     (before,) = cluster.query(totals)
-    options = ["--table", "trial", "--batch", batch, "--timeout", 5]
+    options = ["--table", "trial", "--batch", batch, "--again", "--timeout", 5]
     done = cluster.run("load", *options, *files, check=False)
     (added,) = duckdb.sql(totals.replace("trial", f"read_parquet({sql_list(files)})")).fetchall()
     after = tuple(map(operator.add, before, added))

@@ -27,7 +27,7 @@ none_runs() { ! pgrep --uid shellcube; }
 
 TOTALS='SELECT count(*), count(DISTINCT participant_id), sum(cost) FROM visits'
 answers() { [ "$(shellcube sql -Atc "$TOTALS")" = "$(($1 * 3000))|1000|$(($1 * 3750)).00" ]; }
-load() { shellcube load --table visits --batch "$1" facts.csv 2>&1 | cat; }
+load() { shellcube load --table visits --batch "$1" --again facts.csv 2>&1 | cat; }
 
 # Every query on gateway-0 must get the right answer while the command runs.
 under_queries() {

@@ -11,6 +11,7 @@
 #include "base/file_digest.h"
 #include "base/parallel.h"
 #include "cli/backup/backup_folder.h"
+#include "cli/backup/later_erasures.h"
 #include "cli/command.h"
 #include "cli/connection.h"
 #include "cluster/catalog/users.h"
@@ -37,6 +38,16 @@ Status CheckOwner(const BackupFolder& folder, const cluster::Config& config) {
   return {};
 }
 
+// A restore takes the highest epoch for the last word on withdrawals and grants.
+Status CheckIsLatest(const BackupFolder& folder, std::uint64_t epoch) {
+  const std::vector<std::uint64_t> epochs = SC_TRY(folder.Epochs());
+  if (epochs.empty() || epochs.back() <= epoch) return {};
+  return Fail(code::kInvalid,
+              std::format("the folder has epoch {}, but the cluster has gone back to {}",
+                          epochs.back(), epoch),
+              "Keep that folder for what the cluster has lost, and use a new one.");
+}
+
 // Takes the files' holders out of `backup`, and returns each distinct file with them.
 std::vector<pb::File> DetachFiles(pb::Backup& backup) {
   std::map<Digest, pb::File> files;
@@ -52,24 +63,22 @@ std::vector<pb::File> DetachFiles(pb::Backup& backup) {
   return files | std::views::values | std::ranges::to<std::vector>();
 }
 
-std::size_t WithdrawnCount(const BackupFolder& folder, const pb::Backup& backup, std::uint32_t id) {
-  const auto keys = WithdrawnIn(folder, backup, id);
-  return keys ? keys->size() : 0;
-}
-
-// The withdrawn only grow, so the oldest epoch that has a table tells for all.
+// Names the first backup that holds facts which have since been withdrawn, for each table.
 Status WarnOfWithdrawn(const BackupFolder& folder, const pb::Backup& latest) {
-  std::set<std::uint32_t> seen;
+  std::set<std::string> named;
   for (const std::uint64_t epoch : SC_TRY(folder.Epochs())) {
-    const pb::Backup earlier = folder.ReadManifest(epoch).value_or(pb::Backup());
-    for (const pb::Table& table : earlier.tables()) {
-      if (!seen.insert(table.id()).second || WithdrawnCount(folder, earlier, table.id()) >=
-                                                 WithdrawnCount(folder, latest, table.id())) {
-        continue;
-      }
+    const auto earlier = folder.ReadManifest(epoch);
+    if (!earlier) continue;
+    auto erasures = LaterErasures::After(folder, *earlier);
+    if (!erasures || !erasures->Add(latest)) continue;
+    for (const auto& [index, table] : std::views::enumerate(earlier->tables())) {
+      const bool holds_withdrawn = !erasures->withdrawn(static_cast<int>(index)).empty() ||
+                                   !table.erasing().rows().entities().empty();
+      if (!holds_withdrawn || !named.insert(table.schema().name()).second) continue;
       std::println(
           stderr,
-          "warning: the backup of epoch {} predates a withdrawal from {}. A restore repeats "
+          "warning: the backup of epoch {} predates a withdrawal from {}, or its purge. A restore "
+          "repeats "
           "the withdrawal, but the folder holds the facts until --keep deletes that epoch.",
           epoch, table.schema().name());
     }
@@ -84,11 +93,14 @@ Status Backup(const cluster::Config& config, cluster::Cluster& cluster,
   const std::time_t began = std::time(nullptr);
   const cluster::SnapshotPtr pinned = SC_TRY(cluster.Published());
 
+  SC_TRY(CheckIsLatest(folder, pinned->state.epoch()));
+
   pb::Backup backup;
   backup.set_cluster(config.id);
   backup.set_taken_unix_s(began);
   backup.set_epoch(pinned->state.epoch());
   *backup.mutable_tables() = pinned->state.tables();
+  *backup.mutable_dropped_tables() = pinned->state.dropped_tables();
   *backup.mutable_users() = SC_TRY(cluster::ReadUsers(cluster.catalog(), pinned->state)).users();
   const std::vector<pb::File> wanted = DetachFiles(backup);
   cluster::Files files(cluster.network(), pinned->state.nodes());

@@ -9,7 +9,8 @@
 #include <set>
 
 #include "base/file_digest.h"
-#include "load/commit/stored.h"
+#include "cluster/transfer/deltas.h"
+#include "load/commit/erase.h"
 #include "schema/dictionary.h"
 #include "store/file_system.h"
 
@@ -17,6 +18,8 @@ namespace shellcube::cli {
 namespace {
 
 constexpr std::string_view kMagic = "SCBACK01";
+// With a pending erasure, which a reader that knows only the first would ignore.
+constexpr std::string_view kErasingMagic = "SCBACK02";
 constexpr std::size_t kDigestDigits = 32;
 constexpr std::string_view kEpochs = "epochs";
 constexpr std::string_view kFiles = "files";
@@ -30,13 +33,14 @@ std::unexpected<Error> Damaged(const std::filesystem::path& path) {
 
 std::string EncodeManifest(const pb::Backup& backup) {
   const std::string body = backup.SerializeAsString();
-  return std::format("{}{}{}", kMagic, DigestOf(body).Hex(), body);
+  const bool is_erasing = std::ranges::any_of(backup.tables(), &pb::Table::has_erasing);
+  return std::format("{}{}{}", is_erasing ? kErasingMagic : kMagic, DigestOf(body).Hex(), body);
 }
 
 Result<pb::Backup> DecodeManifest(std::string_view bytes) {
   const std::string_view body = bytes.substr(std::min(bytes.size(), kMagic.size() + kDigestDigits));
   pb::Backup backup;
-  if (!bytes.starts_with(kMagic) ||
+  if (!(bytes.starts_with(kMagic) || bytes.starts_with(kErasingMagic)) ||
       bytes.substr(kMagic.size(), kDigestDigits) != DigestOf(body).Hex() ||
       !backup.ParseFromString(body)) {
     return Fail(code::kCorrupt, "not a backup's manifest");
@@ -130,18 +134,12 @@ Status BackupFolder::Prune(std::size_t keep) const {
   return Disk().SyncFolder(path_ / kFiles);
 }
 
-Result<std::vector<std::int64_t>> WithdrawnIn(const BackupFolder& folder, const pb::Backup& backup,
-                                              std::uint32_t table_id) {
-  std::vector<std::int64_t> keys;
-  const auto table = std::ranges::find(backup.tables(), table_id, &pb::Table::id);
-  if (table == backup.tables().end()) return keys;
-  for (const pb::File& file : load::SoleShard(*table, pb::SHARD_KIND_WITHDRAWN).files()) {
-    const pb::DictionaryDelta list = SC_TRY(schema::DecodeDelta(SC_TRY(folder.Read(file)).view));
-    for (const pb::ColumnDelta& column : list.columns()) {
-      keys.insert(keys.end(), column.values().begin(), column.values().end());
-    }
+Result<pb::ErasureRecord> BackupFolder::RecordOf(const pb::Table& table) const {
+  std::vector<Bytes> lists;
+  for (const pb::File& file : cluster::SoleShard(table, pb::SHARD_KIND_WITHDRAWN).files()) {
+    lists.push_back(SC_TRY(Read(file)));
   }
-  return keys;
+  return load::RecordOf(table, SC_TRY(schema::JoinDeltas(lists)));
 }
 
 }  // namespace shellcube::cli

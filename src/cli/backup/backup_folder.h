@@ -36,6 +36,9 @@ class BackupFolder {
   [[nodiscard]] Result<Bytes> Read(const pb::File& file) const;
   [[nodiscard]] Status Write(const pb::File& file, std::string_view bytes) const;
 
+  // Requires: the table is of one of its manifests.
+  [[nodiscard]] Result<pb::ErasureRecord> RecordOf(const pb::Table& table) const;
+
   // Deletes all but the latest `keep` epochs, and the files that those don't need.
   [[nodiscard]] Status Prune(std::size_t keep) const;
 
@@ -49,9 +52,5 @@ class BackupFolder {
   std::filesystem::path path_;
   Descriptor lock_;
 };
-
-// The keys of the table's withdrawn entities, or none if the backup has no such table.
-Result<std::vector<std::int64_t>> WithdrawnIn(const BackupFolder& folder, const pb::Backup& backup,
-                                              std::uint32_t table_id);
 
 }  // namespace shellcube::cli

@@ -4,13 +4,15 @@
 
 #include <algorithm>
 #include <format>
-#include <map>
 #include <optional>
 #include <print>
+#include <ranges>
 
 #include "base/parallel.h"
 #include "cli/await_gateways.h"
 #include "cli/backup/backup_folder.h"
+#include "cli/backup/later_erasures.h"
+#include "cli/backup/restore_users.h"
 #include "cli/command.h"
 #include "cli/tables/table_session.h"
 #include "cluster/catalog/change.h"
@@ -18,7 +20,6 @@
 #include "cluster/placement/placement.h"
 #include "cluster/transfer/files.h"
 #include "load/commit/erase.h"
-#include "schema/schema.h"
 
 namespace shellcube::cli {
 namespace {
@@ -44,12 +45,9 @@ Result<pb::Backup> Choose(const BackupFolder& folder, const RestoreOptions& opti
 
 // Whether an earlier try committed.
 bool IsRestored(const pb::State& state, const pb::Backup& backup) {
-  using google::protobuf::util::MessageDifferencer;
   return std::ranges::equal(state.tables(), backup.tables(), [](const auto& a, const auto& b) {
-    return MessageDifferencer::Equals(a.schema(), b.schema()) &&
-           std::ranges::equal(a.batch_log(), b.batch_log(), [](const auto& x, const auto& y) {
-             return MessageDifferencer::Equals(x, y);
-           });
+    return google::protobuf::util::MessageDifferencer::Equals(a.schema(), b.schema()) &&
+           std::ranges::equal(a.batch_log(), b.batch_log(), IsSameCommit);
   });
 }
 
@@ -87,8 +85,63 @@ Status StoreFiles(const BackupFolder& folder, cluster::Files& files, std::uint64
   });
 }
 
+// What the folder and the cluster know of the time after the chosen backup.
+struct Sequel {
+  pb::Backup latest;
+  LaterErasures erasures;
+  bool cluster_had_tables = false;  // Then its users are more recent than the folder's.
+};
+
+Result<Sequel> ReadSequel(const BackupFolder& folder, const pb::Backup& chosen,
+                          const pb::State& state) {
+  Sequel sequel{.latest = chosen, .erasures = SC_TRY(LaterErasures::After(folder, chosen))};
+  const auto take = [&](std::uint64_t epoch) -> Status {
+    sequel.latest = SC_TRY(folder.ReadManifest(epoch));
+    return sequel.erasures.Add(sequel.latest);
+  };
+  for (const std::uint64_t epoch : SC_TRY(folder.Epochs())) {
+    if (epoch <= chosen.epoch()) continue;
+    if (const Status taken = take(epoch); !taken) {
+      return Fail(
+          taken.error().sqlstate,
+          std::format(
+              "what was withdrawn, retracted or revoked up to epoch {} is unknown, since {}", epoch,
+              taken.error().cause),
+          "Nothing was restored. Use another copy of the folder, or see \"A damaged folder\" in "
+          "docs/backup.md.");
+    }
+  }
+  for (const pb::ErasureRecord& dropped : state.dropped_tables()) {
+    const bool was_saved = std::ranges::any_of(chosen.tables(), [&](const pb::Table& table) {
+      return !table.batch_log().empty() && IsSameCommit(table.batch_log(0), dropped.first_batch());
+    });
+    sequel.cluster_had_tables |= was_saved;
+    // The backup lists the tables that were dropped before it.
+    const bool is_older = std::ranges::any_of(chosen.dropped_tables(), [&](const auto& known) {
+      return google::protobuf::util::MessageDifferencer::Equals(known, dropped);
+    });
+    if (!is_older) sequel.erasures.AddDropped(dropped);
+  }
+  return sequel;
+}
+
+// Returns whether anything had to go.
+Result<bool> EraseAgain(const LaterErasures& erasures, cluster::Files& files, std::uint64_t change,
+                        Epoch epoch, pb::State& restored) {
+  bool has_erased = false;
+  for (int index = 0; index < restored.tables_size(); ++index) {
+    const std::vector keys = erasures.withdrawn(index) | std::ranges::to<std::vector>();
+    const std::vector batches = erasures.retracted(index) | std::ranges::to<std::vector>();
+    has_erased |= !SC_TRY(load::EraseInAdvance(files, change, epoch, keys, batches,
+                                               *restored.mutable_tables(index)))
+                       .is_repeat;
+  }
+  return has_erased;
+}
+
+// What has since been erased is marked in the same commit, so that no query ever sees it.
 Status RestoreTables(cluster::Cluster& cluster, const BackupFolder& folder,
-                     const pb::Backup& backup) {
+                     const pb::Backup& backup, const LaterErasures& erasures) {
   const auto change = SC_TRY(cluster::Change::Begin(
       cluster, {.purpose = std::format("restore of epoch {}", backup.epoch())}));
   const pb::State& base = change->base()->state;
@@ -97,90 +150,42 @@ Status RestoreTables(cluster::Cluster& cluster, const BackupFolder& folder,
   pb::State restored = WithTables(base, backup);
   cluster::Files files(cluster.network(), base.nodes());
   SC_TRY(StoreFiles(folder, files, change->id(), restored));
+  const Epoch next{std::max(base.epoch(), backup.epoch()) + 1};
+  const bool has_erased = SC_TRY(EraseAgain(erasures, files, change->id(), next, restored));
   SC_TRY(change->Commit([&](pb::State& state) -> Result<cluster::Effect> {
     if (state.last_table_id() != base.last_table_id()) return NotEmpty();
     *state.mutable_tables() = restored.tables();
     state.set_last_table_id(restored.last_table_id());
     cluster::AssignHomes(state);
-    // Committing adds one, which gives the backup's own epoch unless the cluster is past it.
-    if (backup.epoch() > state.epoch()) state.set_epoch(backup.epoch() - 1);
-    return backup.epoch() == 0 ? cluster::Effect::kNewLayout : cluster::Effect::kNewEpoch;
+    // Committing adds one. The same facts get the backup's own epoch, unless the cluster is past
+    // it.
+    const std::uint64_t wanted = backup.epoch() + (has_erased ? 1 : 0);
+    if (wanted > state.epoch()) state.set_epoch(wanted - 1);
+    return wanted == 0 ? cluster::Effect::kNewLayout : cluster::Effect::kNewEpoch;
   }));
   return {};
 }
 
-// What the folder knows of the time after the chosen backup.
-struct Sequel {
-  pb::Backup latest;
-  std::map<std::uint32_t, std::vector<std::int64_t>> withdrawn;  // By the backup's table ids.
-};
-
-Result<Sequel> ReadSequel(const BackupFolder& folder, const pb::Backup& chosen) {
-  Sequel sequel{.latest = chosen};
-  const auto take = [&](std::uint64_t epoch) -> Status {
-    pb::Backup later = SC_TRY(folder.ReadManifest(epoch));
-    for (const pb::Table& table : chosen.tables()) {
-      auto keys = SC_TRY(WithdrawnIn(folder, later, table.id()));
-      if (!keys.empty()) sequel.withdrawn[table.id()] = std::move(keys);
+// For tables that an earlier run restored from a folder that knew less. Otherwise it only reports.
+Status EnsureErased(const load::Session& session, const pb::Backup& backup,
+                    const LaterErasures& erasures) {
+  for (const auto& [index, saved] : std::views::enumerate(backup.tables())) {
+    const std::string& name = saved.schema().name();
+    const TableId table{SC_TRY(session.FindTable(name)).id()};
+    const std::vector keys =
+        erasures.withdrawn(static_cast<int>(index)) | std::ranges::to<std::vector>();
+    if (!keys.empty()) {
+      SC_TRY(load::Withdraw(session, table, keys));
+      std::println("withdrew {} from {}, as was done after the backup", Counted(keys.size(), "id"),
+                   name);
     }
-    sequel.latest = std::move(later);
-    return {};
-  };
-  for (const std::uint64_t epoch : SC_TRY(folder.Epochs())) {
-    if (epoch <= chosen.epoch()) continue;
-    if (const Status taken = take(epoch); !taken) {
-      std::println(stderr, "warning: the withdrawals up to epoch {} are unknown, since {}", epoch,
-                   taken.error().cause);
+    for (const pb::Batch& batch : saved.batch_log()) {
+      if (!erasures.retracted(static_cast<int>(index)).contains(batch.number())) continue;
+      SC_TRY(load::Retract(session, table, batch.name()));
+      std::println("retracted batch {} of {}, as was done after the backup", batch.name(), name);
     }
-  }
-  return sequel;
-}
-
-Status WithdrawAgain(const load::Session& session, const pb::Backup& backup, const Sequel& sequel) {
-  for (const pb::Table& saved : backup.tables()) {
-    const auto keys = sequel.withdrawn.find(saved.id());
-    if (keys == sequel.withdrawn.end()) continue;
-    const pb::Table table = SC_TRY(session.FindTable(saved.schema().name()));
-    const load::Erased erased =
-        SC_TRY(load::WithdrawKeys(session, TableId{table.id()}, keys->second));
-    if (erased.is_repeat) continue;
-    std::println("withdrew {} from {}, as later backups have, removing {}",
-                 Counted(erased.entities, "id"), saved.schema().name(),
-                 Counted(erased.rows, "row"));
   }
   return {};
-}
-
-// The grants are on the restored tables, and name no column that those lack.
-pb::User WithRestoredGrants(const pb::User& saved, const pb::Backup& backup,
-                            const pb::State& state) {
-  pb::User user = saved;
-  user.clear_grants();
-  for (const pb::Grant& old : saved.grants()) {
-    const auto table = std::ranges::find(backup.tables(), old.table(), &pb::Table::id);
-    if (table == backup.tables().end()) continue;
-    const pb::Table* restored = cluster::FindTable(state, table->schema().name());
-    if (restored == nullptr) continue;
-    pb::Grant& grant = *user.add_grants();
-    grant.set_table(restored->id());
-    grant.set_all_columns(old.all_columns());
-    for (const schema::ColumnRef& column : schema::Columns(table->schema())) {
-      const std::uint32_t id = column.column->id();
-      if (std::ranges::contains(old.columns(), id)) grant.add_columns(id);
-    }
-  }
-  return user;
-}
-
-// A user whom the cluster already has is left as it is.
-Status RestoreUser(cluster::Catalog& catalog, const pb::State& state, const pb::User& user) {
-  return cluster::EditUser(catalog, state, user.name(), [&](std::optional<pb::User>& present) {
-    if (present && present->SerializeAsString() != user.SerializeAsString()) {
-      std::println(stderr, "warning: user {} exists already, and gets no grant", user.name());
-    }
-    if (!present) present = user;
-    return Status();
-  });
 }
 
 std::vector<std::string> SubjectsOf(const pb::Backup& backup, const Sequel& sequel) {
@@ -188,42 +193,44 @@ std::vector<std::string> SubjectsOf(const pb::Backup& backup, const Sequel& sequ
   for (const pb::Table& table : backup.tables()) {
     subjects.push_back(cluster::TableSubject(table.schema().name()));
   }
+  if (sequel.cluster_had_tables) return subjects;
   for (const pb::User& user : sequel.latest.users()) {
     subjects.push_back(cluster::UserSubject(user.name()));
   }
   return subjects;
 }
 
-void WarnOfWhatCameBack(const pb::Backup& backup, const pb::Backup& latest) {
+void WarnOfWhatCameBack(const pb::Backup& latest) {
   const std::chrono::sys_seconds taken(std::chrono::seconds(latest.taken_unix_s()));
   std::println(stderr,
-               "warning: whoever was withdrawn after epoch {}{} is back, as is any user removed "
-               "since. So is any batch retracted after epoch {}. Repeat those commands, which "
+               "warning: whoever was withdrawn after epoch {}{} is back, as is whatever was "
+               "retracted, revoked or removed since. Repeat those commands, which "
                "logs/changes.jsonl lists where they ran.",
                latest.epoch(),
-               latest.taken_unix_s() == 0 ? "" : std::format(" (backed up {:%F %R} UTC)", taken),
-               backup.epoch());
+               latest.taken_unix_s() == 0 ? "" : std::format(" (backed up {:%F %R} UTC)", taken));
 }
 
 Status Restore(const load::Session& session, const RestoreOptions& options) {
   const auto folder = SC_TRY(BackupFolder::Open(options.folder, BackupFolder::Access::kRead));
   const pb::Backup backup = SC_TRY(Choose(folder, options));
-  const Sequel sequel = SC_TRY(ReadSequel(folder, backup));
+  const Sequel sequel = SC_TRY(ReadSequel(folder, backup, SC_TRY(session.Reach())->state));
   const std::vector<std::string> subjects = SubjectsOf(backup, sequel);
   cluster::Cluster& cluster = session.cluster;
   SC_TRY(CheckNamesAreFree(session.config, cluster, subjects));
-  SC_TRY(RestoreTables(cluster, folder, backup));
-  // No analyst has a grant until the withdrawn are gone.
-  SC_TRY(WithdrawAgain(session, backup, sequel));
+  SC_TRY(RestoreTables(cluster, folder, backup, sequel.erasures));
+  SC_TRY(EnsureErased(session, backup, sequel.erasures));
   const cluster::SnapshotPtr restored = SC_TRY(cluster.Published());
-  for (const pb::User& user : sequel.latest.users()) {
-    SC_TRY(RestoreUser(cluster.catalog(), restored->state,
-                       WithRestoredGrants(user, backup, restored->state)));
+  if (sequel.cluster_had_tables) {
+    std::println(stderr,
+                 "note: the cluster has had these tables, so its users are left as they "
+                 "are, with no grant on them");
+  } else {
+    SC_TRY(RestoreUsers(cluster.catalog(), restored->state, backup, sequel.latest));
+    WarnOfWhatCameBack(sequel.latest);
   }
   SC_TRY(AwaitUsers(session.config, cluster, subjects));
   std::println("restored epoch {} of the backup; the cluster is at epoch {}", backup.epoch(),
                restored->state.epoch());
-  WarnOfWhatCameBack(backup, sequel.latest);
   return {};
 }
 

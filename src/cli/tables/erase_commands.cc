@@ -1,4 +1,6 @@
 // withdraw and retract.
+#include <absl/container/flat_hash_map.h>
+
 #include <print>
 
 #include "cli/tables/table_session.h"
@@ -10,28 +12,31 @@ namespace {
 
 struct Options {
   std::string table;
+  bool only = false;
   std::string batch;
   std::vector<std::string> ids;
   std::vector<std::filesystem::path> files;
   std::string encoding;  // Of those.
 };
 
-void Report(const load::Erased& erased, const std::string& done, std::string_view repeated) {
+void Report(const load::Erased& erased, const std::string& done, const std::string& repeated) {
   const auto epoch = std::to_underlying(erased.epoch);
   if (erased.is_repeat) return std::println("epoch {}: {}", epoch, repeated);
-  std::println("epoch {}: {}, removing {}", epoch, done, Counted(erased.rows, "row"));
+  if (erased.rows)
+    return std::println("epoch {}: {}, removing {}", epoch, done, Counted(*erased.rows, "row"));
+  std::println("epoch {}: {}", epoch, done);
+  std::println(stderr,
+               "No query sees those facts now. The disks are short of room, so their runs are "
+               "rewritten a few slices at a time, and until then queries do without cubes.");
+}
+
+void TellOfPurge() {
   std::println(stderr,
                "`shellcube status` says when they are purged from every disk. Earlier backups "
                "still hold them, until `shellcube backup --keep 1`.");
 }
 
-Status Withdraw(const load::Session& session, const Options& options) {
-  const pb::Table table = SC_TRY(session.FindTable(options.table));
-  const pb::TableSchema& schema = table.schema();
-  if (!schema.has_entity()) {
-    return Fail(code::kUnsupported, std::format("table '{}' has no entity", schema.name()),
-                "Remove facts from it with `shellcube retract`.");
-  }
+Result<std::vector<std::string>> IdsIn(const Options& options, const pb::TableSchema& schema) {
   std::vector<std::string> ids = options.ids;
   // For a text entity, a file's name would otherwise be taken for an id, and nobody withdrawn.
   for (const std::string& id : ids) {
@@ -45,26 +50,85 @@ Status Withdraw(const load::Session& session, const Options& options) {
     std::ranges::move(SC_TRY(load::ReadIds(file, schema, options.encoding)),
                       std::back_inserter(ids));
   }
-  if (ids.empty()) {
-    return Fail(code::kInvalid, "there is nobody to withdraw", "Give ids, or a list with --file.");
+  if (!ids.empty()) return ids;
+  return Fail(code::kInvalid, "there is nobody to withdraw", "Give ids, or a list with --file.");
+}
+
+struct Target {
+  TableId id{};
+  std::string name;
+};
+
+// The named table, and then the others that are about the same people.
+Result<std::vector<Target>> TargetsOf(const load::Session& session, const pb::Table& named,
+                                      bool only) {
+  std::vector<Target> targets = {{TableId{named.id()}, named.schema().name()}};
+  const pb::ColumnSchema& entity = named.schema().entity();
+  const cluster::SnapshotPtr latest = SC_TRY(session.Reach());
+  for (const pb::Table& other : latest->state.tables()) {
+    const pb::ColumnSchema& theirs = other.schema().entity();
+    if (other.id() == named.id() || theirs.name() != entity.name()) continue;
+    if (!only && load::IsSameEntity(entity, theirs)) {
+      targets.push_back({TableId{other.id()}, other.schema().name()});
+    } else {
+      std::println(stderr, "note: table {} also has a {}{}, and is left as it is",
+                   other.schema().name(), entity.name(), only ? "" : " of another type");
+    }
   }
-  const load::Erased erased = SC_TRY(load::Withdraw(session, TableId{table.id()}, ids));
-  Report(erased, "withdrew " + Counted(erased.entities, "id"), "all were already withdrawn");
+  return targets;
+}
+
+Status Withdraw(const load::Session& session, const Options& options) {
+  const pb::Table table = SC_TRY(session.FindTable(options.table));
+  const pb::TableSchema& schema = table.schema();
+  if (!schema.has_entity()) {
+    return Fail(code::kUnsupported, std::format("table '{}' has no entity", schema.name()),
+                "Remove facts from it with `shellcube retract`.");
+  }
+  const std::vector<std::string> ids = SC_TRY(IdsIn(options, schema));
+  std::vector<std::int64_t> keys;
+  for (const std::string& id : ids) keys.push_back(SC_TRY(load::KeyOf(schema.entity(), id)));
+
+  const std::vector<Target> targets = SC_TRY(TargetsOf(session, table, options.only));
+  absl::flat_hash_map<std::int64_t, std::size_t> tables_without;
+  bool is_news = false;
+  for (const Target& target : targets) {
+    const auto erased =
+        SC_TRY(load::Withdraw(session, target.id, keys).transform_error([&](Error error) {
+          error.cause = std::format("cannot withdraw from {}: {}", target.name, error.cause);
+          return error;
+        }));
+    const std::string from = &target == &targets.front() ? "" : " from " + target.name;
+    Report(erased, "withdrew " + Counted(erased.entities, "id") + from,
+           "all were already withdrawn" + from);
+    is_news |= !erased.is_repeat;
+    for (const std::int64_t key : erased.strangers) ++tables_without[key];
+  }
+  const auto is_unknown = [&](std::int64_t key) { return tables_without[key] == targets.size(); };
+  if (const auto unknown = std::ranges::find_if(keys, is_unknown); unknown != keys.end()) {
+    std::println(stderr, "note: {} of the ids have no facts, such as {}",
+                 std::ranges::count_if(keys, is_unknown),
+                 load::Excerpt(ids[unknown - keys.begin()]));
+  }
+  if (is_news) TellOfPurge();
   return {};
 }
 
 Status Retract(const load::Session& session, const Options& options) {
   const TableId table{SC_TRY(session.FindTable(options.table)).id()};
-  Report(SC_TRY(load::Retract(session, table, options.batch)), "retracted batch " + options.batch,
-         "the batch was already retracted");
+  const load::Erased erased = SC_TRY(load::Retract(session, table, options.batch));
+  Report(erased, "retracted batch " + options.batch, "the batch was already retracted");
+  if (!erased.is_repeat) TellOfPurge();
   return {};
 }
 
 const Command kWithdraw(
-    "withdraw", "Removes participants' facts for good, and bars their return",
+    "withdraw", "Removes participants from every table about them, and bars their return",
     [](CLI::App& app) -> ClusterAction {
       auto options = std::make_shared<Options>();
       AddTableOption(app, options->table);
+      app.add_flag("--only", options->only,
+                   "Leave their facts in other tables with the same entity");
       app.add_option("ID", options->ids, "Values of the table's entity");
       app.add_option(
           "--file", options->files,

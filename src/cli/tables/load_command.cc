@@ -71,6 +71,7 @@ const Command kLoad(
       app.add_flag("--dry-run", options->dry_run, "Check every row, and change nothing");
       app.add_flag("--skip-withdrawn", request.skip_withdrawn,
                    "Leave out the rows of withdrawn entities, instead of refusing the batch");
+      app.add_flag("--again", request.again, "Count files that are already loaded once more");
       AddReadOptions(app, request.read);
       return WithSession(app,
                          [options](const auto& session) { return RunLoad(session, *options); });

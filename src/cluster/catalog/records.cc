@@ -15,14 +15,17 @@ namespace {
 constexpr std::string_view kRootKind = "SCROOT";
 constexpr std::string_view kStateKind = "SCSTAT";
 constexpr std::string_view kFormat = "01";
+// Of a state with a pending erasure, which a reader that knows only the first would ignore.
+constexpr std::string_view kErasingFormat = "02";
 constexpr std::size_t kHeaderBytes = 16;
 
 constexpr std::chrono::seconds kProbeTimeout{1};
 
-std::string Encode(std::string_view kind, const google::protobuf::Message& message) {
+std::string Encode(std::string_view kind, const google::protobuf::Message& message,
+                   std::string_view format = kFormat) {
   const std::string body = message.SerializeAsString();
   const std::uint64_t checksum = Checksum(body);
-  std::string bytes = std::format("{}{}", kind, kFormat);
+  std::string bytes = std::format("{}{}", kind, format);
   bytes.append(reinterpret_cast<const char*>(&checksum), sizeof checksum);
   return bytes + body;
 }
@@ -32,7 +35,7 @@ Result<Message> Decode(std::string_view kind, std::string_view bytes) {
   const std::string_view name = Message::descriptor()->name();
   if (bytes.size() >= kHeaderBytes && bytes.starts_with(kind)) {
     const std::string_view format = bytes.substr(kind.size(), kFormat.size());
-    if (format != kFormat) {
+    if (format != kFormat && format != kErasingFormat) {
       return Fail(code::kUnsupported, std::format("the cluster's {} has format {}", name, format),
                   "Use the version of Shellcube that wrote it, or a later one.");
     }
@@ -71,7 +74,10 @@ std::string KeyUnder(std::string_view prefix, LeaseId lease) {
 
 std::string EncodeRoot(const pb::Root& root) { return Encode(kRootKind, root); }
 Result<pb::Root> DecodeRoot(std::string_view bytes) { return Decode<pb::Root>(kRootKind, bytes); }
-std::string EncodeState(const pb::State& state) { return Encode(kStateKind, state); }
+std::string EncodeState(const pb::State& state) {
+  const bool is_erasing = std::ranges::any_of(state.tables(), &pb::Table::has_erasing);
+  return Encode(kStateKind, state, is_erasing ? kErasingFormat : kFormat);
+}
 Result<pb::State> DecodeState(std::string_view bytes) {
   return Decode<pb::State>(kStateKind, bytes);
 }

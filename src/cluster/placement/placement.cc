@@ -127,7 +127,7 @@ bool AssignHomes(const pb::State& state, pb::Table& table, pb::ShardKind kind) {
 bool AssignHomes(const pb::State& state, pb::Table& table) {
   bool changed = false;
   for (const auto kind : {pb::SHARD_KIND_SLICE, pb::SHARD_KIND_CUBE, pb::SHARD_KIND_DICTIONARY,
-                          pb::SHARD_KIND_WITHDRAWN}) {
+                          pb::SHARD_KIND_WITHDRAWN, pb::SHARD_KIND_SOURCES}) {
     changed |= AssignHomes(state, table, kind);
   }
   return changed;

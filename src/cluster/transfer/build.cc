@@ -237,6 +237,19 @@ Result<std::vector<pb::Shard>> BuildCubes(Peers& peers, pb::BuildPlan plan,
   return SC_TRY(Dispatcher(peers, std::move(common), std::move(tasks)).Run()).shards;
 }
 
+// A task for each of the shards that is a slice.
+std::vector<pb::BuildTask> RewritesOf(const auto& shards, const Nodes& nodes) {
+  BuilderChoice choice(nodes);
+  std::vector<pb::BuildTask> tasks;
+  for (const pb::Shard& shard : shards) {
+    if (shard.key().kind() != pb::SHARD_KIND_SLICE) continue;
+    pb::BuildTask& task = tasks.emplace_back();
+    *task.mutable_inputs() = shard.files();
+    choice.Assign(*task.add_targets() = TargetFor(shard), kCopies);
+  }
+  return tasks;
+}
+
 void Unstage(Peers& peers, std::uint64_t change) {
   pb::UnstageRequest request;
   request.set_change(change);
@@ -301,6 +314,19 @@ Result<std::vector<pb::Shard>> MergeFiles(net::Network& network, std::uint64_t c
   return SC_TRY(Dispatcher(peers, std::move(common), std::move(tasks)).Run()).shards;
 }
 
+Result<std::vector<pb::Shard>> DropRows(net::Network& network, std::uint64_t change,
+                                        const Nodes& nodes, const pb::Table& table,
+                                        std::span<const pb::Shard> slices,
+                                        const pb::RowDrop& drop) {
+  pb::BuildRequest common;
+  *common.mutable_plan() = SC_TRY(PlanWithoutTargets(network, change, nodes, table));
+  *common.mutable_drop() = drop;
+  common.set_keep_unchanged(true);
+  Peers peers(network, common.plan().nodes());
+  std::vector<pb::BuildTask> tasks = RewritesOf(slices, peers.nodes());
+  return SC_TRY(Dispatcher(peers, std::move(common), std::move(tasks)).Run()).shards;
+}
+
 Result<Rebuilt> Rebuild(net::Network& network, std::uint64_t change, const Nodes& nodes,
                         const pb::Table& table, const pb::RowDrop& drop, bool rewrite_all) {
   const pb::BuildPlan plan = SC_TRY(PlanBuild(network, change, nodes, table));
@@ -309,14 +335,7 @@ Result<Rebuilt> Rebuild(net::Network& network, std::uint64_t change, const Nodes
   *common.mutable_plan() = plan;
   *common.mutable_drop() = drop;
   common.set_keep_unchanged(!rewrite_all);
-  BuilderChoice choice(plan.nodes());
-  std::vector<pb::BuildTask> tasks;
-  for (const pb::Shard& shard : table.shards()) {
-    if (shard.key().kind() != pb::SHARD_KIND_SLICE) continue;
-    pb::BuildTask& task = tasks.emplace_back();
-    *task.mutable_inputs() = shard.files();
-    choice.Assign(*task.add_targets() = TargetFor(shard), kCopies);
-  }
+  std::vector<pb::BuildTask> tasks = RewritesOf(table.shards(), plan.nodes());
   Peers peers(network, plan.nodes());
   const CubeDistricts districts(plan, kDistrictNodes);
   Outcome outcome =

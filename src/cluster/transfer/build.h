@@ -77,6 +77,11 @@ Result<std::vector<pb::Shard>> MergeFiles(net::Network& network, std::uint64_t c
                                           const Nodes& nodes, const pb::Table& table,
                                           std::span<const Merge> merges);
 
+// Returns each of `slices` with its whole list of files, less the dropped rows. Cubes are left out.
+Result<std::vector<pb::Shard>> DropRows(net::Network& network, std::uint64_t change,
+                                        const Nodes& nodes, const pb::Table& table,
+                                        std::span<const pb::Shard> slices, const pb::RowDrop& drop);
+
 struct Rebuilt {
   std::vector<pb::Shard> shards;  // Every slice and cube fragment, with its whole list of files.
   std::uint64_t dropped_rows = 0;

@@ -1,41 +1,80 @@
 #include "load/commit/erase.h"
 
+#include <algorithm>
 #include <format>
 
 #include "cluster/placement/placement.h"
-#include "cluster/transfer/build.h"
+#include "cluster/transfer/erasure.h"
 #include "cluster/transfer/relayout.h"
 #include "load/commit/stored.h"
 #include "load/facts_reader.h"
-#include "schema/dictionary.h"
 #include "schema/labels.h"
 #include "schema/schema.h"
 
 namespace shellcube::load {
 namespace {
 
-// Both are empty if the work is already done.
 struct Erasure {
   pb::RowDrop drop;
-  std::vector<std::int64_t> barred;  // To join the list of the withdrawn.
+  std::vector<pb::Shard> additions;  // To the list of the withdrawn. They are stored.
+  Erased outcome;
+
+  [[nodiscard]] bool IsDone() const { return additions.empty() && drop.batches().empty(); }
 };
 
-using Planner = std::function<Result<Erasure>(const pb::Table&, cluster::Files&)>;
+using Planner =
+    std::function<Result<Erasure>(const pb::Table&, cluster::Files&, std::uint64_t change)>;
 
-// Every slice and cube fragment without the rows, and the dictionary without what only they had.
-Result<cluster::Rebuilt> RebuildWithout(const pb::RowDrop& drop, const pb::Table& table,
-                                        const cluster::Change& change, net::Network& network,
-                                        cluster::Files& files) {
-  if (!table.has_layout() || drop.ByteSizeLong() == 0) return {};
-  cluster::Rebuilt rebuilt =
-      SC_TRY(cluster::Rebuild(network, change.id(), change.base()->state.nodes(), table, drop));
-  if (rebuilt.dropped_rows == 0) return rebuilt;
-  const pb::Shard& shard = SoleShard(table, pb::SHARD_KIND_DICTIONARY);
-  pb::DictionaryDelta dictionary = SC_TRY(FetchDeltas(files, shard));
-  if (schema::Purge(dictionary, std::bind_front(&fragment::UsedValues::Has, &rebuilt.used))) {
-    SC_TRY(StoreDelta(files, change.id(), shard, dictionary, rebuilt.shards));
+// The numbers of the text ids that have these keys. It takes their keys out of `keys`.
+Result<std::vector<std::int64_t>> NumbersOf(absl::flat_hash_set<std::int64_t>& keys,
+                                            const pb::Table& table, cluster::Files& files) {
+  std::vector<std::int64_t> numbers;
+  const auto dictionary = SC_TRY(FetchDeltas(files, SoleShard(table, pb::SHARD_KIND_DICTIONARY)));
+  const auto column =
+      std::ranges::find(dictionary.columns(), table.schema().entity().id(), &pb::ColumnDelta::id);
+  if (column == dictionary.columns().end()) return numbers;
+  for (std::int64_t number = 0; const std::string_view id : schema::SplitLabels(column->labels())) {
+    if (keys.erase(WithdrawalKey(id).value_or(0)) > 0) numbers.push_back(number);
+    ++number;
   }
-  return rebuilt;
+  return numbers;
+}
+
+Result<Erasure> PlanWithdrawal(std::span<const std::int64_t> keys, const pb::Table& table,
+                               cluster::Files& files, std::uint64_t change) {
+  const pb::Shard& list = SoleShard(table, pb::SHARD_KIND_WITHDRAWN);
+  auto withdrawn = SC_TRY(FetchWithdrawn(files, list));
+  std::vector<std::int64_t> barred;
+  std::ranges::copy_if(keys, std::back_inserter(barred),
+                       [&](std::int64_t key) { return withdrawn.insert(key).second; });
+  Erasure erasure{.outcome = {.entities = barred.size()}};
+  if (barred.empty()) return erasure;
+  pb::DictionaryDelta delta;
+  delta.add_columns()->mutable_values()->Assign(barred.begin(), barred.end());
+  SC_TRY(StoreDelta(files, change, list, delta, erasure.additions));
+  if (table.schema().entity().type() == pb::TYPE_TEXT) {
+    absl::flat_hash_set<std::int64_t> unfound(barred.begin(), barred.end());
+    barred = SC_TRY(NumbersOf(unfound, table, files));
+    erasure.outcome.strangers.assign(unfound.begin(), unfound.end());
+  }
+  erasure.drop.mutable_entities()->Assign(barred.begin(), barred.end());
+  return erasure;
+}
+
+// With no `rebuilt` files, the rows are only marked.
+void Apply(const Erasure& erasure, const std::optional<cluster::Rebuilt>& rebuilt, Epoch epoch,
+           pb::Table& table) {
+  if (rebuilt) {
+    cluster::ReplaceFiles(table, rebuilt->shards);
+  } else {
+    cluster::MarkErased(table, erasure.drop);
+  }
+  cluster::AppendFiles(table, erasure.additions);
+  for (pb::Batch& batch : *table.mutable_batch_log()) {
+    if (std::ranges::contains(erasure.drop.batches(), batch.number())) {
+      batch.set_retracted_epoch(std::to_underlying(epoch));
+    }
+  }
 }
 
 Result<Erased> TryErase(const Session& session, const cluster::ChangeOptions& options,
@@ -44,32 +83,19 @@ Result<Erased> TryErase(const Session& session, const cluster::ChangeOptions& op
   const pb::State& base = change->base()->state;
   const pb::Table& locked = *SC_TRY(TableIn(base, options.table));
   cluster::Files files(session.cluster.network(), base.nodes());
-  const Erasure erasure = SC_TRY(plan(locked, files));
-  if (erasure.barred.empty() && erasure.drop.batches().empty()) {
+  const Erasure erasure = SC_TRY(plan(locked, files, change->id()));
+  if (erasure.IsDone()) {
     SC_TRY(session.cluster.Publish(change->base()->root));
     return Erased{.epoch = Epoch{base.epoch()}, .is_repeat = true};
   }
 
-  std::vector<pb::Shard> additions;
-  if (!erasure.barred.empty()) {
-    pb::DictionaryDelta list;
-    list.add_columns()->mutable_values()->Assign(erasure.barred.begin(), erasure.barred.end());
-    SC_TRY(StoreDelta(files, change->id(), SoleShard(locked, pb::SHARD_KIND_WITHDRAWN), list,
-                      additions));
-  }
-  const cluster::Rebuilt rebuilt =
-      SC_TRY(RebuildWithout(erasure.drop, locked, *change, session.cluster.network(), files));
-  Erased erased{.rows = rebuilt.dropped_rows, .entities = erasure.barred.size()};
+  const std::optional<cluster::Rebuilt> rebuilt =
+      SC_TRY(cluster::EraseAtOnce(session.cluster.network(), *change, locked, erasure.drop));
+  Erased erased = erasure.outcome;
+  if (rebuilt) erased.rows = rebuilt->dropped_rows;
   SC_TRY(change->Commit([&](pb::State& state) -> Result<cluster::Effect> {
-    pb::Table& table = *SC_TRY(TableIn(state, options.table));
     erased.epoch = Epoch{state.epoch() + 1};
-    cluster::ReplaceFiles(table, rebuilt.shards);
-    cluster::AppendFiles(table, additions);
-    for (pb::Batch& batch : *table.mutable_batch_log()) {
-      if (std::ranges::contains(erasure.drop.batches(), batch.number())) {
-        batch.set_retracted_epoch(std::to_underlying(erased.epoch));
-      }
-    }
+    Apply(erasure, rebuilt, erased.epoch, *SC_TRY(TableIn(state, options.table)));
     return cluster::Effect::kErasure;
   }));
   return erased;
@@ -79,6 +105,14 @@ Result<Erased> Erase(const Session& session, std::string purpose, TableId table,
                      const Planner& plan) {
   const auto options = session.Options(std::move(purpose), table, pb::TABLE_LOCK_REWRITE);
   return session.Persist<Erased>([&] { return TryErase(session, options, plan); });
+}
+
+}  // namespace
+
+bool IsSameEntity(const pb::ColumnSchema& a, const pb::ColumnSchema& b) {
+  // An integer and a bigint with one name are the same ids, whatever a schema's author chose.
+  return !a.name().empty() && a.name() == b.name() &&
+         (a.type() == pb::TYPE_TEXT) == (b.type() == pb::TYPE_TEXT);
 }
 
 Result<std::int64_t> KeyOf(const pb::ColumnSchema& entity, std::string_view id) {
@@ -96,68 +130,13 @@ Result<std::int64_t> KeyOf(const pb::ColumnSchema& entity, std::string_view id) 
               "Correct the list. Nobody has been withdrawn.");
 }
 
-Result<Erasure> PlanWithdrawal(const Session& session, std::span<const std::string> ids,
-                               const pb::Table& table, cluster::Files& files) {
-  const pb::ColumnSchema& entity = table.schema().entity();
-  auto withdrawn = SC_TRY(FetchWithdrawn(files, SoleShard(table, pb::SHARD_KIND_WITHDRAWN)));
-  Erasure erasure;
-  for (const std::string& id : ids) {
-    const std::int64_t key = SC_TRY(KeyOf(entity, id));
-    if (withdrawn.insert(key).second) erasure.barred.push_back(key);
-  }
-  std::vector<std::int64_t> entities = erasure.barred;
-  if (entity.type() == pb::TYPE_TEXT) {
-    LabelBook labels(table.schema(),
-                     SC_TRY(FetchDeltas(files, SoleShard(table, pb::SHARD_KIND_DICTIONARY))));
-    entities = labels.Find(entity.id(), std::vector<std::string_view>(ids.begin(), ids.end()));
-    if (const auto unknown = std::ranges::find(entities, LabelBook::kUnknown);
-        unknown != entities.end()) {
-      session.tell(std::format("note: {} of the ids have no facts, such as {}",
-                               std::ranges::count(entities, LabelBook::kUnknown),
-                               Excerpt(ids[unknown - entities.begin()])));
-    }
-    std::erase(entities, LabelBook::kUnknown);
-  }
-  erasure.drop.mutable_entities()->Assign(entities.begin(), entities.end());
-  return erasure;
-}
-
-Result<Erasure> PlanByKeys(std::span<const std::int64_t> keys, const pb::Table& table,
-                           cluster::Files& files) {
-  auto withdrawn = SC_TRY(FetchWithdrawn(files, SoleShard(table, pb::SHARD_KIND_WITHDRAWN)));
-  Erasure erasure;
-  for (const std::int64_t key : keys) {
-    if (withdrawn.insert(key).second) erasure.barred.push_back(key);
-  }
-  const pb::ColumnSchema& entity = table.schema().entity();
-  if (entity.type() != pb::TYPE_TEXT) {
-    erasure.drop.mutable_entities()->Assign(erasure.barred.begin(), erasure.barred.end());
-    return erasure;
-  }
-  const auto dictionary = SC_TRY(FetchDeltas(files, SoleShard(table, pb::SHARD_KIND_DICTIONARY)));
-  const auto column = std::ranges::find(dictionary.columns(), entity.id(), &pb::ColumnDelta::id);
-  if (column == dictionary.columns().end()) return erasure;
-  for (std::int64_t number = 0; const std::string_view id : schema::SplitLabels(column->labels())) {
-    if (withdrawn.contains(WithdrawalKey(id).value_or(0))) erasure.drop.add_entities(number);
-    ++number;
-  }
-  return erasure;
-}
-
-}  // namespace
-
-Result<Erased> WithdrawKeys(const Session& session, TableId table,
-                            std::span<const std::int64_t> keys) {
-  return Erase(session, "withdrawal", table, std::bind_front(PlanByKeys, keys));
-}
-
-Result<Erased> Withdraw(const Session& session, TableId table, std::span<const std::string> ids) {
-  return Erase(session, "withdrawal", table,
-               std::bind_front(PlanWithdrawal, std::cref(session), ids));
+Result<Erased> Withdraw(const Session& session, TableId table, std::span<const std::int64_t> keys) {
+  return Erase(session, "withdrawal", table, std::bind_front(PlanWithdrawal, keys));
 }
 
 Result<Erased> Retract(const Session& session, TableId table, const std::string& batch) {
-  const auto plan = [&](const pb::Table& locked, cluster::Files&) -> Result<Erasure> {
+  const auto plan = [&](const pb::Table& locked, cluster::Files&,
+                        std::uint64_t) -> Result<Erasure> {
     const pb::Batch* found = FindBatch(locked, batch);
     if (found == nullptr) {
       return Fail(code::kNotFound,
@@ -169,6 +148,32 @@ Result<Erased> Retract(const Session& session, TableId table, const std::string&
     return erasure;
   };
   return Erase(session, "retraction of batch " + batch, table, plan);
+}
+
+Result<Erased> EraseInAdvance(cluster::Files& files, std::uint64_t change, Epoch epoch,
+                              std::span<const std::int64_t> keys,
+                              std::span<const std::uint32_t> batches, pb::Table& table) {
+  Erasure erasure = SC_TRY(PlanWithdrawal(keys, table, files, change));
+  erasure.drop.mutable_batches()->Assign(batches.begin(), batches.end());
+  Apply(erasure, std::nullopt, epoch, table);
+  erasure.outcome.epoch = epoch;
+  erasure.outcome.is_repeat = erasure.IsDone();
+  return erasure.outcome;
+}
+
+pb::ErasureRecord RecordOf(const pb::Table& table, const pb::DictionaryDelta& withdrawn) {
+  pb::ErasureRecord record;
+  record.set_table(table.schema().name());
+  *record.mutable_entity() = table.schema().entity();
+  if (!table.batch_log().empty()) *record.mutable_first_batch() = table.batch_log(0);
+  for (const pb::ColumnDelta& column : withdrawn.columns()) {
+    record.mutable_withdrawn()->MergeFrom(column.values());
+  }
+  std::ranges::sort(*record.mutable_withdrawn());
+  for (const pb::Batch& batch : table.batch_log()) {
+    if (batch.retracted_epoch() != 0) *record.add_retracted() = batch;
+  }
+  return record;
 }
 
 }  // namespace shellcube::load

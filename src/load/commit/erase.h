@@ -1,31 +1,47 @@
-// Removes facts for good. Each call commits one epoch, with runs and cubes rebuilt, or none if its
-// work was already done, so it may be repeated after a failure.
+// Removes facts for good. Each call commits one epoch, or none if its work was already done, so it
+// may be repeated after a failure.
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <span>
 #include <string>
+#include <vector>
 
+#include "cluster/transfer/deltas.h"
 #include "load/session.h"
 
 namespace shellcube::load {
 
 struct Erased {
   Epoch epoch{};
-  std::uint64_t rows = 0;
-  std::uint64_t entities = 0;  // Newly withdrawn.
+  // Unknown if the disks lacked room, so that the controller rewrites the runs afterwards.
+  std::optional<std::uint64_t> rows;
+  std::uint64_t entities = 0;           // Newly withdrawn.
+  std::vector<std::int64_t> strangers;  // Of their keys, those of text ids that no fact has.
   bool is_repeat = false;
 };
 
+// Whether two tables are about the same people: their entities have the same name and type.
+bool IsSameEntity(const pb::ColumnSchema& a, const pb::ColumnSchema& b);
+
+// The id as the list of the withdrawn has it: see WithdrawalKey.
+Result<std::int64_t> KeyOf(const pb::ColumnSchema& entity, std::string_view id);
+
 // Also bars the entities from later batches, whether or not they have facts yet.
 // Requires: the table has an entity.
-Result<Erased> Withdraw(const Session& session, TableId table, std::span<const std::string> ids);
-
-// The same, for entities as the list of the withdrawn has them: see WithdrawalKey.
-Result<Erased> WithdrawKeys(const Session& session, TableId table,
-                            std::span<const std::int64_t> keys);
+Result<Erased> Withdraw(const Session& session, TableId table, std::span<const std::int64_t> keys);
 
 // The batch's name stays taken.
 Result<Erased> Retract(const Session& session, TableId table, const std::string& batch);
+
+// Withdraws and retracts from a table that is not committed yet, and will be at `epoch`.
+// Requires: its files are stored, and it has the batches with these numbers.
+Result<Erased> EraseInAdvance(cluster::Files& files, std::uint64_t change, Epoch epoch,
+                              std::span<const std::int64_t> keys,
+                              std::span<const std::uint32_t> batches, pb::Table& table);
+
+// `withdrawn` is the table's list, joined.
+pb::ErasureRecord RecordOf(const pb::Table& table, const pb::DictionaryDelta& withdrawn);
 
 }  // namespace shellcube::load

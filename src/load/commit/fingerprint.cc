@@ -68,7 +68,7 @@ Result<HashedFiles> HashedFiles::Hash(std::vector<std::filesystem::path> paths) 
   for (std::size_t file = 0; file < files.paths_.size(); ++file) {
     const std::span<const Digest> own(&blocks[first_blocks[file]],
                                       first_blocks[file + 1] - first_blocks[file]);
-    files.digest_ = Sum(files.digest_, DigestOf(BytesOf(own)));
+    files.digest_ = Sum(files.digest_, files.digests_.emplace_back(DigestOf(BytesOf(own))));
   }
   return files;
 }
@@ -93,6 +93,12 @@ std::string Fingerprint(std::span<const Digest> parts) {
   if (parts.size() == 1) return fingerprint;
   for (const Digest& part : parts) fingerprint += BytesOf(part).substr(0, kPartBytes);
   return fingerprint;
+}
+
+Digest SumIn(std::string_view fingerprint) {
+  Digest sum;
+  fingerprint.copy(reinterpret_cast<char*>(&sum), sizeof sum);
+  return sum;
 }
 
 bool FingerprintHas(std::string_view fingerprint, std::size_t part, std::size_t parts,

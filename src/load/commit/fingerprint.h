@@ -18,6 +18,7 @@ class HashedFiles {
 
   // The sum of the files' digests, so that the parts of a batch add up to the whole.
   [[nodiscard]] Digest digest() const { return digest_; }
+  [[nodiscard]] const std::vector<Digest>& digests() const { return digests_; }
   [[nodiscard]] std::uint64_t bytes() const;
   [[nodiscard]] const std::vector<std::filesystem::path>& paths() const { return paths_; }
 
@@ -34,12 +35,15 @@ class HashedFiles {
 
   std::vector<std::filesystem::path> paths_;
   std::vector<Stamp> stamps_;
+  std::vector<Digest> digests_;
   Digest digest_;
 };
 
 // A pb::Batch's fingerprint: the 16-byte sum of the parts' digests and, if there are several
 // parts, 4 bytes of each, by which a part that is run again alone is recognised.
 std::string Fingerprint(std::span<const Digest> parts);
+
+Digest SumIn(std::string_view fingerprint);
 
 // `part` counts from 1.
 bool FingerprintHas(std::string_view fingerprint, std::size_t part, std::size_t parts,

@@ -1,6 +1,7 @@
 #include "load/commit/part.h"
 
 #include <format>
+#include <ranges>
 
 #include "cluster/transfer/build.h"
 #include "load/commit/stored.h"
@@ -10,7 +11,24 @@ namespace shellcube::load {
 Result<const Sources*> Part::Open(const pb::TableSchema& schema) {
   if (!unread_) unread_ = SC_TRY(OpenSources(files_.paths(), request.read, &schema));
   SC_TRY(CheckColumns(schema, *unread_));
+  sources_.Clear();
+  for (const auto& [source, bytes] : std::views::zip(*unread_, files_.digests())) {
+    if (source->estimated_rows == 0) continue;
+    const Digest digest =
+        source->partition.empty() ? bytes : DigestOf(bytes.Hex() + source->partition);
+    pb::SourceFile& file = *sources_.add_files();
+    file.set_digest_high(digest.high);
+    file.set_digest_low(digest.low);
+    file.set_path(source->path.string());
+  }
   return &*unread_;
+}
+
+Result<LoadedFiles> Part::CheckNew(const pb::Table& locked, cluster::Files& files) const {
+  LoadedFiles loaded = SC_TRY(LoadedFiles::Fetch(files, locked, request.again));
+  SC_TRY(loaded.Add(sources_.files()));
+  SC_TRY(loaded.CheckUnlisted(files_.digest()));
+  return loaded;
 }
 
 Status Part::Read(const pb::Assignment& assignment, cluster::Files& files, LabelBook& labels,
@@ -40,6 +58,7 @@ Result<pb::PartReport> Part::Feed(const pb::Assignment& assignment, cluster::Fil
   report.set_digest_high(files_.digest().high);
   report.set_digest_low(files_.digest().low);
   report.set_rows(progress.rows);
+  *report.mutable_files() = sources_.files();
   progress.stage = LoadProgress::Stage::kWaiting;
   return report;
 }

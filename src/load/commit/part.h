@@ -5,6 +5,7 @@
 
 #include "cluster/transfer/files.h"
 #include "load/commit/fingerprint.h"
+#include "load/commit/loaded_files.h"
 #include "load/load.h"
 #include "proto/load.pb.h"
 
@@ -30,6 +31,10 @@ class Part {
   // Opens the files and checks their columns. They stay open for the next Read.
   Result<const Sources*> Open(const pb::TableSchema& schema);
 
+  // What the table has loaded, with this part's files added. code::kDuplicate if it has one
+  // already. Requires: Open has succeeded, and `locked` outlives the result.
+  [[nodiscard]] Result<LoadedFiles> CheckNew(const pb::Table& locked, cluster::Files& files) const;
+
   // Reads every row into `sink`. It may be called again after a failure.
   Status Read(const pb::Assignment& assignment, cluster::Files& files, LabelBook& labels,
               const std::function<Status(fragment::Facts)>& sink);
@@ -50,6 +55,7 @@ class Part {
  private:
   HashedFiles files_;
   std::optional<Sources> unread_;
+  pb::SourceList sources_;
 };
 
 }  // namespace shellcube::load

@@ -3,7 +3,9 @@
 #include <format>
 
 #include "cluster/placement/placement.h"
+#include "cluster/transfer/deltas.h"
 #include "cluster/transfer/relayout.h"
+#include "load/commit/erase.h"
 #include "schema/schema.h"
 
 namespace shellcube::load {
@@ -28,6 +30,47 @@ bool FollowsOverrides(const pb::Table& table) {
   return std::ranges::all_of(schema.groups(), is_built) &&
          (schema.fragment_by().empty() ||
           std::ranges::equal(schema.fragment_by(), table.layout().fragment_by()));
+}
+
+// A table whose files are lost can still be dropped.
+pb::ErasureRecord LastRecordOf(const Session& session, const pb::State& state,
+                               const pb::Table& table) {
+  cluster::Files files(session.cluster.network(), state.nodes());
+  const auto withdrawn = FetchDeltas(files, cluster::SoleShard(table, pb::SHARD_KIND_WITHDRAWN));
+  if (!withdrawn) {
+    session.tell(
+        "warning: a restore will know only of the withdrawals that backups record, since " +
+        withdrawn.error().cause);
+  }
+  return RecordOf(table, withdrawn.value_or(pb::DictionaryDelta()));
+}
+
+// Whether a restore learns from `later` all that it would from `earlier`.
+bool Supersedes(const pb::ErasureRecord& later, const pb::ErasureRecord& earlier) {
+  return later.table() == earlier.table() && earlier.retracted().empty() &&
+         later.first_batch().epoch() == earlier.first_batch().epoch() &&
+         std::ranges::includes(later.withdrawn(), earlier.withdrawn());
+}
+
+Result<Epoch> TryDrop(const Session& session, TableId id) {
+  const auto change = SC_TRY(
+      cluster::Change::Begin(session.cluster, session.Options("drop", id, pb::TABLE_LOCK_REWRITE)));
+  const pb::State& base = change->base()->state;
+  const auto locked = TableIn(base, id);
+  pb::ErasureRecord record = locked ? LastRecordOf(session, base, **locked) : pb::ErasureRecord();
+  const auto dropped = SC_TRY(change->Commit([&](pb::State& state) -> Result<Effect> {
+    const auto found = std::ranges::find(state.tables(), std::to_underlying(id), &pb::Table::id);
+    if (found == state.tables().end()) return Effect::kNone;
+    state.mutable_tables()->erase(found);
+    auto& records = *state.mutable_dropped_tables();
+    records.erase(std::remove_if(records.begin(), records.end(),
+                                 std::bind_front(Supersedes, std::cref(record))),
+                  records.end());
+    record.set_dropped_epoch(state.epoch() + 1);
+    *records.Add() = record;
+    return Effect::kErasure;
+  }));
+  return Epoch{dropped->state.epoch()};
 }
 
 }  // namespace
@@ -77,15 +120,8 @@ Result<std::vector<std::string>> AlterTable(const Session& session, const pb::Ta
 }
 
 Result<Epoch> DropTable(const Session& session, std::string_view name) {
-  const pb::Table table = SC_TRY(session.FindTable(name));
-  const auto options = session.Options("drop", TableId{table.id()}, pb::TABLE_LOCK_REWRITE);
-  const auto dropped = SC_TRY(Commit(session, options, [&](pb::State& state) -> Result<Effect> {
-    const auto found = std::ranges::find(state.tables(), table.id(), &pb::Table::id);
-    if (found == state.tables().end()) return Effect::kNone;
-    state.mutable_tables()->erase(found);
-    return Effect::kErasure;
-  }));
-  return Epoch{dropped->state.epoch()};
+  const TableId id{SC_TRY(session.FindTable(name)).id()};
+  return session.Persist<Epoch>([&] { return TryDrop(session, id); });
 }
 
 }  // namespace shellcube::load

@@ -12,6 +12,7 @@ Result<bool> CreateTable(const Session& session, const pb::TableSchema& schema);
 // columns, and no file is rewritten unless the overrides differ. Returns the new columns' names.
 Result<std::vector<std::string>> AlterTable(const Session& session, const pb::TableSchema& wanted);
 
+// The state keeps a record of what the table had withdrawn and retracted, for a later restore.
 Result<Epoch> DropTable(const Session& session, std::string_view name);
 
 }  // namespace shellcube::load

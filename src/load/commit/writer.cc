@@ -59,6 +59,7 @@ class Attempt {
 
   Result<pb::Batch> Run(bool is_retry) {
     const pb::State& state = change_.base()->state;
+    LoadedFiles loaded = SC_TRY(part_.CheckNew(table_, files_));
     if (!table_.has_layout()) {
       expected_rows_ = EstimatedRows(part_, *SC_TRY(part_.Open(table_.schema())));
       cluster::SliceEmptyTable(state, table_, expected_rows_);
@@ -72,7 +73,7 @@ class Attempt {
     *assignment_.mutable_plan() =
         SC_TRY(cluster::PlanBuild(network_, change_.id(), state.nodes(), table_, parts));
 
-    Result<pb::Batch> batch = FeedAndCommit();
+    Result<pb::Batch> batch = FeedAndCommit(loaded);
     spdlog::info("ended after {:.2f} s", stopwatch_);
     if (server_ != nullptr) server_->Close(batch ? &*batch : nullptr);
     if (!batch) cluster::Unstage(network_, assignment_.plan());
@@ -111,7 +112,7 @@ class Attempt {
     });
   }
 
-  Result<pb::Batch> FeedAndCommit() {
+  Result<pb::Batch> FeedAndCommit(LoadedFiles& loaded) {
     if (server_ != nullptr) SC_TRY(InviteParts());
     spdlog::info("planned after {:.2f} s", stopwatch_);
     std::vector<pb::PartReport> reports;
@@ -126,6 +127,7 @@ class Attempt {
     std::vector<pb::FeedReceipt> receipts;
     std::vector<Digest> digests;
     for (pb::PartReport& report : reports) {
+      if (report.part() > 1) SC_TRY(loaded.Add(report.files()));
       batch.set_rows(batch.rows() + report.rows());
       receipts.push_back(std::move(*report.mutable_receipt()));
       digests.push_back({.high = report.digest_high(), .low = report.digest_low()});
@@ -133,6 +135,7 @@ class Attempt {
     batch.set_name(part_.request.batch);
     batch.set_number(assignment_.batch_number());
     batch.set_fingerprint(Fingerprint(digests));
+    SC_TRY(loaded.CheckUnlisted(SumIn(batch.fingerprint())));
 
     spdlog::info("staged after {:.2f} s", stopwatch_);
     part_.progress.stage = Stage::kBuilding;
@@ -146,8 +149,10 @@ class Attempt {
     SC_TRY(StoreDelta(files_, change_.id(), assignment_.dictionary(), labels_->Additions(),
                       additions));
     AnnounceDictionary(part_.session, assignment_.dictionary(), additions);
+    auto list = std::async(std::launch::async, [&] { return loaded.Store(files_, change_.id()); });
     std::ranges::move(SC_TRY(cluster::Build(network_, assignment_.plan(), receipts)),
                       std::back_inserter(additions));
+    additions.push_back(SC_TRY(list.get()));
     spdlog::info("built after {:.2f} s", stopwatch_);
     part_.progress.stage = Stage::kCommitting;
     return Commit(std::move(batch), additions);
@@ -164,6 +169,9 @@ class Attempt {
         *table.mutable_layout() = table_.layout();
         cluster::SliceEmptyTable(state, table, expected_rows_);
         cluster::PlaceCubeFragments(state, table);
+      }
+      for (pb::Shard& shard : *table.mutable_shards()) {
+        if (shard.key().kind() == pb::SHARD_KIND_SOURCES) shard.clear_files();  // Replaced whole.
       }
       cluster::AppendFiles(table, additions);
       batch.set_epoch(state.epoch() + 1);

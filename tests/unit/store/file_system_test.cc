@@ -42,12 +42,23 @@ TEST_F(LocalFiles, AWriterSpoilsAMappingBeforeItWrites) {
   ASSERT_EQ(open(path_.c_str(), O_WRONLY | O_NONBLOCK), -1) << "a writer must be held up";
   while (mapping->intact()) std::this_thread::sleep_for(std::chrono::milliseconds(1));
   std::fstream writer(path_, std::ios::in | std::ios::out);
-  EXPECT_FALSE(LocalFileSystem().Map(path_).value()->intact());
   writer << "changed";
   writer.close();
   std::filesystem::resize_file(path_, 4096);
   EXPECT_EQ(mapping->view(), text_);
   EXPECT_TRUE(LocalFileSystem().Map(path_).value()->intact());
+}
+
+// A lease is refused with EAGAIN while a writer has the file open, just as NFS refuses it.
+TEST_F(LocalFiles, WithoutALeaseAMappingIsIntactUntilAWrite) {
+  std::filesystem::last_write_time(
+      path_, std::filesystem::last_write_time(path_) - std::chrono::seconds(1));
+  std::fstream writer(path_, std::ios::in | std::ios::out);
+  const auto mapping = LocalFileSystem().Map(path_).value();
+  LocalFileSystem().Rename(path_, folder_ / "other").value();
+  EXPECT_TRUE(mapping->intact());
+  writer << "changed" << std::flush;
+  EXPECT_FALSE(mapping->intact());
 }
 
 // Reading past a truncated file's end faults just as reading a bad sector does.

@@ -48,7 +48,9 @@ class ForgetfulFileSystem : public FileSystem {
 
   [[nodiscard]] std::size_t FileCount() {
     const std::scoped_lock lock(mutex_);
-    return std::ranges::count_if(files_, [](const auto& file) { return !file.second.empty(); });
+    return std::ranges::count_if(files_, [](const auto& file) {
+      return !file.second.empty() && file.first.filename() != "reserve";
+    });
   }
 
   Status MakeFolder(const Path& folder) override {
@@ -64,9 +66,9 @@ class ForgetfulFileSystem : public FileSystem {
     return entries;
   }
 
-  Result<std::uint64_t> FreeBytes(const Path& folder) override {
+  Result<Space> Measure(const Path& folder) override {
     const std::scoped_lock lock(mutex_);
-    return faults_[DiskOf(folder)] == code::kDiskFull ? 0 : 1 << 30;
+    return Space{.free_bytes = faults_[DiskOf(folder)] == code::kDiskFull ? 0U : 1U << 30};
   }
 
   Status Write(const Path& file, std::string_view bytes) override {

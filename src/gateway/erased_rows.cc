@@ -1,0 +1,52 @@
+#include "gateway/erased_rows.h"
+
+#include <set>
+
+#include "query/cuboid/building.h"
+
+namespace shellcube::gateway {
+namespace {
+
+using pb::Expr;
+
+Expr IsRemaining(const pb::RowDrop& erased) {
+  Expr all = query::Node(Expr::AND, false);
+  const auto exclude = [&](ColumnId id, const auto& values) {
+    if (values.empty()) return;
+    Expr column = query::Node(Expr::COLUMN, false);
+    column.set_value(std::to_underlying(id));
+    const std::set<std::int64_t> distinct(values.begin(), values.end());
+    const Expr is_erased = query::IsAmong(column, {distinct.begin(), distinct.end()});
+    *all.add_args() = query::Node(Expr::NOT, false, {&is_erased});
+  };
+  exclude(kEntityColumn, erased.entities());
+  exclude(kBatchColumn, erased.batches());
+  return all;
+}
+
+// `condition` goes first, so that the rest can't fail on a row that it rejects.
+template <class Filtered>
+void Guard(Filtered& filtered, const Expr& condition) {
+  *filtered.mutable_filter() = filtered.has_filter()
+                                   ? query::Node(Expr::AND, false, {&condition, &filtered.filter()})
+                                   : condition;
+}
+
+}  // namespace
+
+void LeaveOutErased(const pb::Table& table, pb::Cuboid& cuboid) {
+  const Expr is_remaining = IsRemaining(table.erasing().rows());
+  for (pb::Aggregate& aggregate : *cuboid.mutable_entity_aggregates())
+    Guard(aggregate, is_remaining);
+  if (cuboid.grain() == pb::Cuboid::FACTS) Guard(cuboid, is_remaining);
+  if (cuboid.grain() != pb::Cuboid::ENTITIES) return;
+  // An entity with no remaining fact has no row.
+  Expr facts = query::Node(Expr::ENTITY_AGGREGATE, false);
+  facts.set_value(cuboid.entity_aggregates_size());
+  pb::Aggregate& count = *cuboid.add_entity_aggregates();
+  count.set_function(pb::Aggregate::COUNT);
+  Guard(count, is_remaining);
+  Guard(cuboid, query::IsAtLeast(facts, 1));
+}
+
+}  // namespace shellcube::gateway

@@ -1,0 +1,13 @@
+// Keeps withdrawn and retracted facts out of answers while runs still hold them.
+#pragma once
+
+#include "proto/cuboid.pb.h"
+#include "proto/state.pb.h"
+
+namespace shellcube::gateway {
+
+// Makes `cuboid` mean what it would if the rows of the table's pending erasure were gone: nothing
+// is counted or even computed for them. Requires: table.has_erasing(), and cubes are then avoided.
+void LeaveOutErased(const pb::Table& table, pb::Cuboid& cuboid);
+
+}  // namespace shellcube::gateway

@@ -1,0 +1,49 @@
+#include "store/reserve.h"
+
+#include <algorithm>
+#include <bit>
+#include <random>
+#include <string>
+#include <tuple>
+
+namespace shellcube::store {
+namespace {
+
+constexpr std::string_view kName = "reserve";
+
+// A commit may take several tries, each of which stores a state until the next clean-up.
+constexpr std::uint64_t kStates = 8;
+// Room for small states, which each take a block, and for a list of 20,000 withdrawn ids.
+constexpr std::uint64_t kLeastBytes = 256 << 10;
+
+// No file system can compress it.
+std::string Noise(std::uint64_t bytes) {
+  std::string noise(bytes, '\0');
+  std::ranges::generate(
+      noise, std::independent_bits_engine<std::minstd_rand, 8, unsigned>(std::random_device()()));
+  return noise;
+}
+
+}  // namespace
+
+void Reserve::Restore(std::uint64_t state_bytes, std::uint64_t free_bytes) {
+  const std::scoped_lock lock(mutex_);
+  wanted_ = std::max(kLeastBytes, std::bit_ceil(kStates * state_bytes));
+  const auto entries = file_system_.List(root_).value_or(std::vector<FileSystem::Entry>());
+  const auto file = std::ranges::find(entries, kName, &FileSystem::Entry::name);
+  std::uint64_t held = file == entries.end() ? 0 : file->bytes;
+  if (held < wanted_ && held + free_bytes >= wanted_) {
+    held = file_system_.Write(root_ / kName, Noise(wanted_)) ? wanted_ : 0;
+  }
+  shortfall_ = wanted_ - std::min(held, wanted_);
+}
+
+void Reserve::Release() {
+  const std::scoped_lock lock(mutex_);
+  shortfall_ = wanted_;
+  // A journalling file system may reuse the blocks only once the deletion is committed.
+  std::ignore =
+      file_system_.Remove(root_ / kName).and_then([&] { return file_system_.SyncFolder(root_); });
+}
+
+}  // namespace shellcube::store

@@ -1,0 +1,36 @@
+// A file that only takes up room, so that a full disk can still record a drop or a withdrawal.
+#pragma once
+
+#include <atomic>
+#include <cstdint>
+#include <filesystem>
+#include <mutex>
+
+#include "store/file_system.h"
+
+namespace shellcube::store {
+
+// Thread-safety: any thread.
+class Reserve {
+ public:
+  Reserve(std::filesystem::path root, FileSystem& file_system)
+      : root_(std::move(root)), file_system_(file_system) {}
+
+  // Makes the file, or grows it to suit the largest state that the disk holds, if there is room.
+  void Restore(std::uint64_t state_bytes, std::uint64_t free_bytes);
+
+  // Deletes the file.
+  void Release();
+
+  // How much of the free space other files must leave alone, since the file doesn't hold it.
+  [[nodiscard]] std::uint64_t shortfall() const { return shortfall_; }
+
+ private:
+  const std::filesystem::path root_;
+  FileSystem& file_system_;
+  std::mutex mutex_;
+  std::uint64_t wanted_ = 0;
+  std::atomic<std::uint64_t> shortfall_ = 0;
+};
+
+}  // namespace shellcube::store
