@@ -10,7 +10,6 @@
 #include <vector>
 
 #include "cluster/catalog/bootstrap.h"
-#include "cluster/catalog/commit_rules.h"
 #include "cluster/catalog/etcd.h"
 #include "cluster/catalog/records.h"
 #include "cluster/snapshots.h"
@@ -74,7 +73,7 @@ class ReaderQueue : public std::enable_shared_from_this<ReaderQueue> {
     const Result<SnapshotPtr> snapshot =
         root.and_then([&](const RootPtr& read) -> Result<SnapshotPtr> {
           if (snapshots_ == nullptr) return Fail(code::kUnavailable, "the process is stopping");
-          return snapshots_->Find(read->version());
+          return snapshots_->Find(*read);
         });
     if (snapshot && *snapshot == nullptr) {
       unloaded_root_ = *root;
@@ -176,10 +175,9 @@ Result<SnapshotPtr> Cluster::Open(const pb::Root& root) { return snapshots().Ope
 
 Status Cluster::Publish(const pb::Root& root, bool announce) {
   witnesses().Learn(root);
-  SC_TRY(witnesses().Run(Inquiry::Kind::kPublish, kWitnessPatience));
-  if (MayHaveSkipped(*witnesses().Highest(), root.version())) {
-    return Fail(code::kConflict,
-                "the catalog went back to an old copy before the change was published",
+  const RootPtr published = SC_TRY(witnesses().Run(Inquiry::Kind::kPublish, kWitnessPatience));
+  if (!Includes(*published, root)) {
+    return Fail(code::kConflict, "the change is not among the versions that were last published",
                 "Run the same command again.");
   }
   if (announce) Announce(network(), *SC_TRY(Open(root)), kAnnouncementPatience);

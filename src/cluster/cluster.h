@@ -34,7 +34,7 @@ class Cluster {
   // or than any version that an earlier call gave in any process. One round trip to the witnesses
   // serves all the calls waiting, and the catalog is never waited for. The same version gives a
   // pointer to the same Snapshot. `done` is called once, on another thread, and must not block.
-  // code::kUnavailable after some seconds without a majority of witnesses, or without the state.
+  // code::kUnavailable after some seconds without a quorum of witnesses, or without the state.
   void Published(std::function<void(Result<SnapshotPtr>)> done);
   Result<SnapshotPtr> Published();
 
@@ -44,9 +44,9 @@ class Cluster {
   // The version that `root` names, if its state is still stored.
   Result<SnapshotPtr> Open(const pb::Root& root);
 
-  // Returns once a majority of witnesses have `root` or a later one. Change::Commit does this. A
+  // Returns once `root`, or a descendant, is published. Change::Commit does this. A
   // command that finds its work already committed must do so too, before it reports success.
-  // code::kConflict if the catalog has lost `root` meanwhile. Requires: `root` was committed.
+  // code::kConflict if another history was published instead. Requires: `root` was committed.
   // With `announce`, it then tells the other nodes too: see cluster/witness/bystanders.h.
   Status Publish(const pb::Root& root, bool announce = true);
 

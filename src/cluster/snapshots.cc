@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "cluster/catalog/records.h"
+#include "cluster/witness/lineage.h"
 
 namespace shellcube::cluster {
 namespace {
@@ -17,25 +18,26 @@ SnapshotPtr Snapshots::Pin(Held& held) {
   return pin;
 }
 
-SnapshotPtr Snapshots::Find(std::uint64_t version) {
+SnapshotPtr Snapshots::Find(const pb::Root& root) {
   const std::lock_guard lock(mutex_);
-  const auto found = held_.find(version);
+  const auto found = held_.find({root.version(), IdOf(root)});
   return found == held_.end() ? nullptr : Pin(found->second);
 }
 
 Result<SnapshotPtr> Snapshots::Open(const pb::Root& root) {
-  if (SnapshotPtr found = Find(root.version())) return found;
+  if (SnapshotPtr found = Find(root)) return found;
   return Adopt({.root = root, .state = SC_TRY(ReadState(network_, root))});
 }
 
 SnapshotPtr Snapshots::Adopt(Snapshot snapshot) {
   const std::lock_guard lock(mutex_);
-  Held& held = held_[snapshot.root.version()];
+  Held& held = held_[{snapshot.root.version(), IdOf(snapshot.root)}];
   if (!held.snapshot) held.snapshot = std::make_shared<const Snapshot>(std::move(snapshot));
   SnapshotPtr pin = Pin(held);
-  const std::uint64_t newest = held_.rbegin()->first;
-  std::erase_if(
-      held_, [&](const auto& one) { return one.first + 1 < newest && one.second.pin.expired(); });
+  const std::uint64_t newest = held_.rbegin()->first.first;
+  std::erase_if(held_, [&](const auto& one) {
+    return one.first.first + 1 < newest && one.second.pin.expired();
+  });
   return pin;
 }
 
@@ -43,7 +45,10 @@ std::string Snapshots::PinRecord() {
   pb::PinRecord record;
   const std::lock_guard lock(mutex_);
   for (const auto& [version, held] : held_) {
-    if (!held.pin.expired()) *record.add_roots() = held.snapshot->root;
+    if (held.pin.expired()) continue;
+    pb::Root& root = *record.add_roots() = held.snapshot->root;
+    if (root.lineage_size() > 1)
+      root.mutable_lineage()->Truncate(1);  // The record must stay small.
   }
   return record.SerializeAsString();
 }

@@ -6,6 +6,7 @@
 #include <memory>
 #include <mutex>
 #include <string>
+#include <utility>
 
 #include "base/error.h"
 #include "cluster/catalog/catalog.h"
@@ -20,7 +21,7 @@ class Snapshots {
  public:
   Snapshots(Catalog& catalog, net::Network& network) : catalog_(catalog), network_(network) {}
 
-  SnapshotPtr Find(std::uint64_t version);  // Null unless it is in memory.
+  SnapshotPtr Find(const pb::Root& root);  // Null unless it is in memory.
   Result<SnapshotPtr> Open(const pb::Root& root);
   SnapshotPtr Adopt(Snapshot snapshot);  // Requires: it is committed.
 
@@ -41,7 +42,8 @@ class Snapshots {
   net::Network& network_;
 
   std::mutex mutex_;
-  std::map<std::uint64_t, Held> held_;  // The two newest, and any that is pinned.
+  // By number and id. The two newest, and any that is pinned.
+  std::map<std::pair<std::uint64_t, std::uint32_t>, Held> held_;
 
   std::unique_ptr<Lease> lease_;
   std::string recorded_;

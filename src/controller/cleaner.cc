@@ -24,20 +24,18 @@ constexpr auto kCleanTimeout = 15s;
 // A write of an abandoned change may arrive after the order that would have deleted it.
 constexpr auto kRepeatInterval = 10min;
 
-std::uint64_t VersionOf(const cluster::Snapshot& snapshot) { return snapshot.root.version(); }
-
 class Cleaning {
  public:
-  Cleaning(cluster::Cluster& cluster, Survey& survey) : cluster_(cluster), survey_(survey) {}
+  Cleaning(cluster::Cluster& cluster, Survey& survey, PinnedVersions& pins)
+      : cluster_(cluster), survey_(survey), pins_(pins) {}
 
   Result<bool> operator()(const View& view, const std::stop_token& stop) {
     const cluster::Outcome read = SC_TRY(
         cluster_.catalog().Apply({.read_prefixes = {cluster::kRootKey, cluster::kChangesPrefix}}));
     const cluster::StoredRoot stored = SC_TRY(cluster::RootIn(read));
     if (stored.root.version() == 0) return false;
-    // A lost version could yet be published, and would need its files. Skipping it ends that, but
-    // on full disks no commit is possible until there has been a clean-up.
-    if (stored.MayHaveLostChild() && !NoWitnessIsAheadOf(stored.root)) return false;
+    // A lost version could yet be published, and would need its files. The steward ends that.
+    if (stored.MayHaveLostChild()) return false;
     const std::uint64_t horizon =
         Horizon(stored.root, SC_TRY(cluster::ChangesIn(read.reads[1])), read.revision);
     // Until it is published, new statements still read its parent.
@@ -48,10 +46,12 @@ class Cleaning {
     const Liveness liveness = survey_.liveness();
     Holdings kept;
     AddHoldings(latest->root, latest->state, kept);
-    SC_TRY(ReadPinned(stored.root.version(), liveness));
-    for (const cluster::Snapshot& version : pinned_) AddHoldings(version.root, version.state, kept);
-    survey_.SetRetired(RetiredFiles(latest->state, pinned_));
-    AddHoldings({}, *survey_.retired(), kept);
+    // Only older versions matter. A later version's files are the latest's, or above the horizon.
+    const auto pinned = SC_TRY(pins_.Read(stored.root.version(), liveness));
+    for (const cluster::Snapshot& version : pinned) AddHoldings(version.root, version.state, kept);
+    const pb::State retired = RetiredFiles(latest->state, pinned);
+    survey_.SetRetired(retired);
+    AddHoldings({}, retired, kept);
     const bool complete = Clean(latest->state, kept, horizon, liveness);
 
     const std::uint64_t erasure = latest->state.erasure_version();
@@ -59,15 +59,15 @@ class Cleaning {
       erasure_ = erasure;
       erasure_horizon_ = stored.root.id_base() + stored.revision;
     }
-    const std::uint64_t oldest = (pinned_.empty() ? stored.root : pinned_.front().root).version();
+    const std::uint64_t oldest = (pinned.empty() ? stored.root : pinned.front().root).version();
     if (erasure > view.purged_version && complete && oldest >= erasure &&
         horizon > erasure_horizon_) {
       SC_TRY(cluster_.catalog().Put(cluster::kPurgedKey, std::to_string(erasure)));
       spdlog::info("the facts that version {} removed are purged", erasure);
     }
-    if (!pinned_.empty()) {
+    if (!pinned.empty()) {
       survey_.Audit(*latest);
-      Refill(cluster_.network(), *survey_.retired(), survey_, stop);
+      Refill(cluster_.network(), retired, survey_, stop);
     }
     return true;
   }
@@ -78,39 +78,6 @@ class Cleaning {
     std::uint64_t incarnation = 0;
     Clock::time_point repeat_at;
   };
-
-  bool NoWitnessIsAheadOf(const pb::Root& root) {
-    const auto replies =
-        cluster::AskAll<pb::WitnessReply>(cluster_.network(), root.contacts(), kWitnessPatience,
-                                          [](const pb::Node&) { return pb::WitnessRequest(); });
-    return std::ranges::all_of(
-        replies, [&](const auto& reply) { return reply && reply->version() <= root.version(); });
-  }
-
-  // Only older versions matter. A later version's files are the latest's, or above the horizon.
-  Status ReadPinned(std::uint64_t latest, const Liveness& liveness) {
-    std::map<std::uint64_t, pb::Root> pinned;
-    for (const cluster::Entry& entry : SC_TRY(cluster_.catalog().List(cluster::kPinsPrefix))) {
-      pb::PinRecord record;
-      if (!record.ParseFromString(entry.value)) return Fail(code::kCorrupt, "a pin is damaged");
-      for (const pb::Root& root : record.roots()) {
-        if (root.version() < latest) pinned[root.version()] = root;
-      }
-    }
-    std::erase_if(pinned_, [&](const auto& known) { return pinned.erase(VersionOf(known)) == 0; });
-    for (const auto& [version, root] : pinned) {
-      // Read apart from Cluster::Open, which would pin it in turn.
-      if (auto state = cluster::ReadState(cluster_.network(), root)) {
-        pinned_.push_back({.root = root, .state = *std::move(state)});
-      } else if (std::ranges::none_of(root.state().holders(), [&](std::uint32_t node) {
-                   return liveness[node].alive || liveness[node].IsLost();
-                 })) {
-        return std::unexpected(state.error());
-      }  // Otherwise the pin came too late, and the version is gone.
-    }
-    std::ranges::sort(pinned_, {}, VersionOf);
-    return {};
-  }
 
   // Returns whether every node has now obeyed in full.
   bool Clean(const pb::State& state, const Holdings& kept, std::uint64_t horizon,
@@ -127,7 +94,9 @@ class Cleaning {
           Clock::now() < last.repeat_at) {
         continue;
       }
-      if (liveness[node.id()].alive) {
+      // Until a node has caught up, its files may be all that is left of a later or another
+      // history.
+      if (liveness[node.id()].alive && liveness[node.id()].status.state() == pb::NodeStatus::UP) {
         nodes.push_back(node);
         receipts.push_back(receipt);
       } else {
@@ -149,7 +118,7 @@ class Cleaning {
 
   cluster::Cluster& cluster_;
   Survey& survey_;
-  std::vector<cluster::Snapshot> pinned_;  // Oldest first.
+  PinnedVersions& pins_;
   std::map<std::uint32_t, Obeyed> obeyed_;
   std::uint64_t erasure_ = 0;
   // Every change that could have read the erased facts is below it.
@@ -158,6 +127,8 @@ class Cleaning {
 
 }  // namespace
 
-Duty Cleaner(cluster::Cluster& cluster, Survey& survey) { return Cleaning(cluster, survey); }
+Duty Cleaner(cluster::Cluster& cluster, Survey& survey, PinnedVersions& pins) {
+  return Cleaning(cluster, survey, pins);
+}
 
 }  // namespace shellcube::controller

@@ -9,11 +9,13 @@
 #include <utility>
 #include <vector>
 
+#include "base/random_id.h"
 #include "cluster/runtime/metrics.h"
 #include "cluster/waiting.h"
 #include "cluster/witness/witness_client.h"
 #include "controller/duty.h"
 #include "controller/health.h"
+#include "controller/retired.h"
 
 namespace shellcube::controller {
 namespace {
@@ -114,7 +116,7 @@ class Controller::Impl {
              return view.catalog_up ? false : refill(view, stop);
            });
     Lead("compaction", Compactor(cluster_, office_, survey_));
-    Lead("clean-up", Cleaner(cluster_, survey_));
+    Lead("clean-up", Cleaner(cluster_, survey_, pins_));
   }
 
   ~Impl() {
@@ -155,11 +157,12 @@ class Controller::Impl {
     }
   }
 
-  pb::Health Report() {
+  // Only the leader's clean-up keeps the retired files up to date, unless they were `just_read`.
+  pb::Health Report(bool just_read = false) {
     const View view = office_.view();
     const Liveness liveness = survey_.liveness();
     pb::Health health = HealthOf(*view.snapshot, liveness);
-    if (view.term) CountRetired(*survey_.retired(), liveness, health);
+    if (view.term || just_read) CountRetired(*survey_.retired(), liveness, health);
     health.set_controller(name_);
     health.set_leader(view.term.has_value());
     health.set_catalog_up(view.catalog_up);
@@ -171,20 +174,35 @@ class Controller::Impl {
   }
 
   pb::Health FreshReport() {
-    office_.AskWitnesses();
-    survey_.Refresh(*office_.view().snapshot);
-    return Report();
+    Status confirmed = office_.AskWitnesses();
+    const View view = office_.view();
+    bool has_read_pins = false;
+    if (confirmed && view.catalog_up) {
+      const auto pinned = pins_.Read(view.snapshot->root.version(), survey_.liveness());
+      if (pinned) survey_.SetRetired(RetiredFiles(view.snapshot->state, *pinned));
+      has_read_pins = pinned.has_value();
+    }
+    survey_.Refresh(*view.snapshot);
+    pb::Health health = Report(has_read_pins);
+    if (!confirmed) {
+      health.set_doubt(confirmed.error().cause);
+      health.set_doubt_remedy(confirmed.error().remedy);
+    }
+    return health;
   }
 
+  // One recovery on behalf of all the nodes that wait, any of which may just have become a witness.
   Result<pb::Root> ConfirmedRoot() {
-    cluster_.witnesses().Learn(SC_TRY(cluster::ReadRoot(cluster_.catalog())).root);
-    return *SC_TRY(cluster_.witnesses().Run(cluster::Inquiry::Kind::kRead, kWitnessPatience));
+    return *SC_TRY(cluster_.witnesses().Recover(cluster::Inquiry::Kind::kCatchUp, name_, RandomId(),
+                                                kWitnessPatience))
+                .highest;
   }
 
   const std::string name_;
   cluster::Cluster cluster_;
   Office office_;
   Survey survey_;
+  PinnedVersions pins_{cluster_};
   SharedAnswer<pb::Root> root_{[this] {
     return cluster::ReadRoot(cluster_.catalog()).transform([](auto stored) { return stored.root; });
   }};

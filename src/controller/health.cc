@@ -63,6 +63,7 @@ pb::Health HealthOf(const cluster::Snapshot& snapshot, const Liveness& liveness)
   pb::Health health;
   health.set_version(snapshot.root.version());
   health.set_epoch(snapshot.root.epoch());
+  health.set_lineage(snapshot.state.lineage());
   health.set_witnesses(snapshot.state.witnesses_size());
   ReportNodes(snapshot, liveness, health);
   if (snapshot.root.has_state())

@@ -3,6 +3,7 @@
 #include <absl/strings/numbers.h>
 #include <spdlog/spdlog.h>
 
+#include <tuple>
 #include <utility>
 
 #include "cluster/catalog/bootstrap.h"
@@ -15,7 +16,7 @@ using namespace std::chrono_literals;
 using cluster::Transaction;
 
 constexpr auto kTermLifetime = 5s;
-constexpr auto kWitnessPatience = 500ms;
+constexpr auto kWitnessPatience = 1s;
 constexpr auto kChangePatience = 3s;
 
 }  // namespace
@@ -23,15 +24,13 @@ constexpr auto kChangePatience = 3s;
 Office::Office(cluster::Cluster& cluster, const cluster::Config& config, std::string name)
     : cluster_(cluster), name_(std::move(name)) {
   cluster::Snapshot unknown;
-  for (const cluster::Member& node : config.WithRole(net::Role::kNode)) {
-    *unknown.state.add_nodes() = cluster::NodeOf(node);
-  }
+  for (const pb::Node& node : cluster::NodesOf(config)) *unknown.state.add_nodes() = node;
   view_.snapshot = std::make_shared<cluster::Snapshot>(std::move(unknown));
 }
 
 Status Office::Attend() {
   if (Status read = ReadCatalog(); !read) {
-    AskWitnesses();
+    std::ignore = AskWitnesses();
     return read;
   }
   return {};
@@ -74,12 +73,11 @@ Status Office::Bid() {
   return {};
 }
 
-void Office::AskWitnesses() {
-  const auto snapshot =
-      cluster_.witnesses()
-          .Run(cluster::Inquiry::Kind::kRead, kWitnessPatience)
-          .and_then([&](const cluster::RootPtr& root) { return cluster_.Open(*root); });
-  if (snapshot) Observe(*snapshot);
+Status Office::AskWitnesses() {
+  const auto root =
+      SC_TRY(cluster_.witnesses().Run(cluster::Inquiry::Kind::kRead, kWitnessPatience));
+  Observe(SC_TRY(cluster_.Open(*root)));
+  return {};
 }
 
 void Office::Observe(const cluster::SnapshotPtr& snapshot) {

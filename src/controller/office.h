@@ -33,7 +33,7 @@ class Office {
   // Reads the catalog, and takes the lead if nobody has it.
   Status Attend();
   // Catches up with the witnesses, which needs no catalog.
-  void AskWitnesses();
+  Status AskWitnesses();
   void Observe(const cluster::SnapshotPtr& snapshot);
 
   [[nodiscard]] View view();

@@ -8,6 +8,7 @@
 #include "base/file_digest.h"
 #include "cluster/placement/placement.h"
 #include "cluster/transfer/files.h"
+#include "cluster/witness/quorum.h"
 
 namespace shellcube::controller {
 namespace {
@@ -51,13 +52,14 @@ bool ReshapeWitnesses(pb::State& state, const Liveness& liveness) {
   const auto ready = [&](std::uint32_t node) {
     return liveness[node].CanStore() && liveness[node].status.state() == pb::NodeStatus::UP;
   };
-  // Until the step is complete, queries need a majority of the new witnesses too.
+  // Until the step is complete, queries need a quorum of the new witnesses too.
   if (std::ranges::equal(chosen, state.witnesses()) || chosen.size() < cluster::kCopies ||
       !std::ranges::all_of(chosen,
                            [&](std::uint32_t node) {
                              return ready(node) || std::ranges::contains(state.witnesses(), node);
                            }) ||
-      2 * std::ranges::count_if(chosen, ready) <= std::ssize(chosen)) {
+      std::ranges::count_if(chosen, ready) <
+          cluster::WriteQuorum(static_cast<int>(chosen.size()))) {
     return false;
   }
   *state.mutable_outgoing_witnesses() = state.witnesses();

@@ -2,9 +2,12 @@
 #include <spdlog/spdlog.h>
 
 #include <utility>
+#include <vector>
 
+#include "base/random_id.h"
+#include "cluster/catalog/commit_rules.h"
 #include "cluster/witness/bystanders.h"
-#include "cluster/witness/quorum.h"
+#include "cluster/witness/witness_client.h"
 #include "controller/duty.h"
 #include "controller/reshape.h"
 
@@ -16,6 +19,20 @@ using cluster::Effect;
 
 constexpr auto kWitnessPatience = 2s;
 
+// Clean-up knows nothing of a lost child's files, so it waits for this.
+Result<bool> RuleOutLostChild(cluster::Cluster& cluster, const cluster::StoredRoot& stored) {
+  // One that a witness has is published instead, since a rival could split the witnesses.
+  const std::vector<pb::Node> nodes(stored.root.contacts().begin(), stored.root.contacts().end());
+  for (const auto& reply : cluster::AskForRoots(cluster.network(), nodes)) {
+    if (reply) cluster.witnesses().Learn(reply->root());
+  }
+  if (SC_TRY(cluster::Reconcile(cluster, stored, kWitnessPatience))) {
+    SC_TRY(cluster.catalog().Apply(
+        cluster::ReplaceRoot(cluster::EmptyChild(stored, RandomId()), stored.revision)));
+  }
+  return true;
+}
+
 }  // namespace
 
 Duty Steward(cluster::Cluster& cluster, Office& office, Survey& survey) {
@@ -24,6 +41,7 @@ Duty Steward(cluster::Cluster& cluster, Office& office, Survey& survey) {
     const cluster::StoredRoot stored = SC_TRY(cluster::ReadRoot(cluster.catalog()));
     if (stored.root.version() == 0) return cluster.Bootstrap({}).transform([] { return true; });
     if (!SC_TRY(cluster::Reconcile(cluster, stored, kWitnessPatience))) return true;
+    if (stored.MayHaveLostChild()) return RuleOutLostChild(cluster, stored);
 
     const cluster::SnapshotPtr latest = SC_TRY(cluster.Open(stored.root));
     // Well before clean-up can leave earlier versions without their files.
@@ -36,10 +54,7 @@ Duty Steward(cluster::Cluster& cluster, Office& office, Survey& survey) {
       const bool store = must_store && state.version() == latest->root.version();
       return Reshape(state, liveness) || store ? Effect::kNewLayout : Effect::kNone;
     };
-    // Any commit first skips a version that may be lost, even one that then changes nothing.
-    if (pb::State trial = latest->state;
-        reshape(trial) == Effect::kNone && !stored.MayHaveLostChild())
-      return false;
+    if (pb::State trial = latest->state; reshape(trial) == Effect::kNone) return false;
 
     const cluster::SnapshotPtr done = SC_TRY(
         cluster::CommitChange(cluster, Office::OptionsFor(view, "change of layout"), reshape));

@@ -83,7 +83,9 @@ Result<Bytes> Coordinator::Run(const ViewPtr& view, pb::RunRequest request, Wait
     request.clear_version();
     request.clear_backend_pid();
     reply.set_path(pb::QUERY_PATH_RESULT_CACHE);
-    answer = cache_.Get(epoch, request.SerializeAsString(), waiter, compute);
+    answer = cache_.Get(
+        epoch, std::format("{:016x}{}", view->state().lineage(), request.SerializeAsString()),
+        waiter, compute);
   } else {
     answer = compute();
   }

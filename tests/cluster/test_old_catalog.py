@@ -1,5 +1,7 @@
 """A catalog that restarts from old disks, together with the rest of the cluster."""
 
+import subprocess
+import sys
 from pathlib import Path
 
 import psycopg
@@ -10,6 +12,14 @@ from test_query_path import loaded
 from harness import has_ended, wait_until
 
 CONTROLLERS = [f"controller-{i}" for i in range(3)]
+PUBLISHED = bytes([11 << 3, 1])  # The last field of a Root, when it is set.
+
+
+def framed(root):
+    """A witness's record, as docs/epochs.md gives its format."""
+    printed = subprocess.check_output(Path(sys.executable).with_name("xxh3sum"), input=root)
+    checksum = bytes.fromhex(printed.split()[0].removeprefix(b"XXH3_").decode())
+    return b"SCROOT01" + checksum[::-1] + root
 
 
 def assert_no_answer(cluster):
@@ -17,7 +27,7 @@ def assert_no_answer(cluster):
         cluster.query("SET statement_timeout = '3s'; SELECT shellcube.epoch()")
 
 
-def test_stale_majorities_of_catalog_and_witnesses_wait_for_a_fourth_witness(cluster, tmp_path):
+def test_stale_majorities_of_catalog_and_witnesses_wait_for_every_witness(cluster, tmp_path):
     facts = loaded(cluster, 3000)
     wait_until_settled(cluster)
     restores = [copy_disks(cluster, name, tmp_path) for name in [*CATALOG[:3], "node-2"]]
@@ -35,6 +45,8 @@ def test_stale_majorities_of_catalog_and_witnesses_wait_for_a_fourth_witness(clu
     assert [node["state"] for node in cluster.status()["nodes"][2:]] == ["catching_up"] * 3
 
     cluster.start("node-0")
+    assert_no_answer(cluster)
+    cluster.start("node-1")
     assert starting.wait(60) == 0
     assert_right(facts)
     facts.load("third", 1000)
@@ -42,7 +54,7 @@ def test_stale_majorities_of_catalog_and_witnesses_wait_for_a_fourth_witness(clu
 
 
 def test_other_nodes_overrule_a_catalog_and_witnesses_that_are_all_old(make_cluster, tmp_path):
-    facts = loaded(cluster := make_cluster(nodes=13, disks=1), 3000)
+    facts = loaded(cluster := make_cluster(nodes=16, disks=1), 3000)
     nodes = [node["name"] for node in wait_until_settled(cluster)["nodes"]]
     old = witnesses(cluster)
     cluster.kill(*CONTROLLERS)  # So only the load itself tells the other nodes.
@@ -59,7 +71,7 @@ def test_other_nodes_overrule_a_catalog_and_witnesses_that_are_all_old(make_clus
     wait_until(lambda: cluster.status()["leader"])
     assert_no_answer(cluster)
     states = {node["name"]: node["state"] for node in cluster.status()["nodes"]}
-    assert [states[name] for name in old] == ["catching_up"] * 5
+    assert [states[name] for name in old] == ["catching_up"] * len(old)
 
     cluster.start(*set(nodes) - set(old))
     assert starting.wait(60) == 0
@@ -98,24 +110,24 @@ def test_a_catalog_member_that_the_others_left_behind_rejoins(cluster, tmp_path)
     assert_right(facts)
 
 
-def test_a_version_that_the_catalog_lost_half_published_never_returns(cluster, tmp_path):
-    facts = loaded(cluster, 3000)
-    wait_until_settled(cluster)
+def test_a_version_that_the_catalog_lost_half_published_never_returns(make_cluster, tmp_path):
+    facts = loaded(cluster := make_cluster(nodes=7, disks=1), 3000)
+    nodes = [node["name"] for node in wait_until_settled(cluster)["nodes"]]
     cluster.kill(*CONTROLLERS)
-    restores = [copy_disks(cluster, name, tmp_path) for name in [*CATALOG, *NODES[1:]]]
+    restores = [copy_disks(cluster, name, tmp_path) for name in [*CATALOG, *nodes[1:]]]
     kept = list(facts.rows)
     facts.load("lost", 1000)
     facts.rows = kept
     # As if the power had failed when only node-0 had heard of that commit.
-    cluster.kill(*CATALOG, *NODES, "gateway-0")
     record = cluster.paths("node-0")[0] / "witness"
-    lost_root = record.read_bytes()
+    wait_until(lambda: record.read_bytes().endswith(PUBLISHED))
+    cluster.kill(*CATALOG, *nodes, "gateway-0")
+    lost_root = framed(record.read_bytes()[16:].removesuffix(PUBLISHED))
+    record.write_bytes(lost_root)
     for restore in restores:
         restore()
 
-    cluster.start(*CATALOG, *NODES[1:], CONTROLLERS[0])
-    wait_until(lambda: [node["state"] for node in cluster.status()["nodes"]].count("up") == 4)
-    cluster.kill(CONTROLLERS[0])
+    cluster.start(*CATALOG, *nodes[1:])
     facts.load("second", 2000)
     assert record.read_bytes() == lost_root
     cluster.start("node-0")

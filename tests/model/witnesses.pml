@@ -4,13 +4,23 @@
  * it began. A visit to a witness stands for a request and its reply. Visits come in any order and
  * any may never come, which covers delay, loss and the death of whoever makes them.
  *
- * -DWITHOUT_X removes guard X. With -DREPLACE, version 2 begins to replace node 0 by node 3, and
- * version 3 completes that. With -DOLD_DISK, a witness restarts with an old disk. With
- * -DMASS_RESTART, the others restart with it. With -DALL_OLD, the whole cluster stops, and the catalog
- * and every witness come back with old disks. Node 3 then stands for the other nodes: any one that is
- * both among those told of a version and among those heard at the restart.
+ * It is the protocol for one fault, not two: three witnesses stand for five, and with -DSPARE four
+ * stand for seven. -DWITHOUT_X removes guard X. With -DREPLACE, version 2 begins to replace node 0 by
+ * node 3, and version 3 completes that. With -DOLD_DISK, a witness restarts with an old or empty disk.
+ * With -DMASS_RESTART, the others restart with it, and the catalog goes back. With -DTWO_EMPTY, two
+ * of them have empty disks. With -DALL_OLD, every witness comes back with an old disk. Node 3 then
+ * stands for the other nodes: any one that is both among those told of a version and among those
+ * heard at the restart.
  */
-#define OLD 7  /* Sets of nodes, as bits. */
+#ifdef SPARE
+#define OLD 15 /* Sets of nodes, as bits. */
+#define WRITE_QUORUM 3
+#else
+#define OLD 7
+#define WRITE_QUORUM 2
+#endif
+#define READ_QUORUM 2
+#define DISK_QUORUM 3
 #define NEW 14
 #define WRITER 0
 #define READER 1
@@ -34,8 +44,8 @@
 #define same_witnesses(a, b) (incoming(a) == incoming(b) && outgoing(a) == outgoing(b))
 #define bit(n) (1 << n)
 #define has(set, n) ((set) & bit(n))
-#define majority(set) (((set) & ((set) - 1)) != 0) /* Two of three. */
-#define quorum(set, v) (majority(set & incoming(v)) && majority(set & outgoing(v)))
+#define size(set) (((set) & 1) + ((set) >> 1 & 1) + ((set) >> 2 & 1) + ((set) >> 3 & 1))
+#define quorum(set, v, n) (size(set & incoming(v)) >= n && size(set & outgoing(v)) >= n)
 #define larger(a, b) (a > b -> a : b)
 
 byte catalog = 1;
@@ -44,6 +54,15 @@ byte caught_up = 15;
 byte disturbed[2] = 15; /* The witnesses whose stamps have changed during each client's round. */
 bool recovering;     /* They recover one at a time, to keep the search small. */
 byte seen = 1;      /* The highest version that anyone has been given. */
+/* To keep the largest search small, its writer dies in the restart, and reads begin afterwards. */
+#ifdef SPARE
+bool restarted;
+#define WHILE_WRITING provided (!restarted)
+#define WHILE_READING provided (restarted)
+#else
+#define WHILE_WRITING
+#define WHILE_READING
+#endif
 #ifdef ALL_OLD
 byte acknowledged = 1;
 bool reading, stopped;
@@ -75,7 +94,7 @@ inline hear(n) {
 inline read() {
   atomic { root = known; counted = 0 }
   do
-  :: atomic { quorum(counted, root) -> root = 0; counted = 0; break }
+  :: atomic { quorum(counted, root, READ_QUORUM) -> root = 0; counted = 0; break }
   :: atomic {
 #ifdef WITHOUT_CATCH_UP
        pick(n, members(root) & ~counted);
@@ -92,9 +111,9 @@ inline read() {
 inline publish(client) {
   atomic { root = known; counted = 0; disturbed[client] = 0 }
   do
-  :: atomic { quorum(counted, root) -> root = 0; counted = 0; disturbed[client] = 15; break }
+  :: atomic { quorum(counted, root, WRITE_QUORUM) -> root = 0; counted = 0; disturbed[client] = 15; break }
   :: atomic {
-       pick(n, members(root) & ~counted);
+       pick(n, members(root) & ~counted & caught_up);
        disk[n] = larger(disk[n], root);
 #ifndef WITHOUT_STAMPS
        if
@@ -110,7 +129,7 @@ inline publish(client) {
 }
 
 /* Stands for each writer in turn. One may die after its commit, and then publishes nothing. */
-active proctype Writer() {
+active proctype Writer() WHILE_WRITING {
   byte known = 1, root, counted, n;
   do
   :: known < LAST_VERSION ->
@@ -137,7 +156,7 @@ active proctype Writer() {
 }
 
 /* Stands for every gateway: each read may start from any root that was ever committed. */
-active proctype Reader() {
+active proctype Reader() WHILE_READING {
   byte known, root, counted, n, floor;
   do
   :: atomic {
@@ -163,62 +182,77 @@ active proctype Reader() {
 
 #define self (_pid - 2)
 active [4] proctype Recover() {
-  byte known, root, counted, answered, n;
+  byte known, root, counted, answered, blank, n;
 again:
-  if
-  :: atomic { !has(caught_up, self) && !recovering -> recovering = true; known = catalog }
-  :: atomic { !has(caught_up, self) && !recovering -> recovering = true; known = larger(disk[self], 1); root = known }
-     do
-     :: quorum(counted, root) -> break
-#ifdef WITHOUT_ALL_AFTER_MASS_RESTART
-     :: quorum(answered, root) -> break
+  atomic {
+    !has(caught_up, self) && !recovering ->
+    recovering = true;
+    known = larger(disk[self], 1); /* A catalog that has gone back gives it no more than this. */
+    root = known
+  }
+  do
+  :: quorum(counted, root, READ_QUORUM) -> break
+#if defined(WITHOUT_DISK_QUORUM) /* The catalog stands in for one witness. */
+  :: quorum(answered, root, DISK_QUORUM - 1) -> break
+#elif defined(WITHOUT_LIMIT_ON_EMPTY)
+  :: quorum(answered, root, DISK_QUORUM) -> break
 #else
-     :: (answered & members(root)) == members(root) -> break
+  :: quorum(answered, root, DISK_QUORUM) && size(blank) <= 1 -> break
 #endif
-     :: atomic {
-          pick(n, members(root) & ~counted & (caught_up | ~answered));
-          if
-          :: !has(answered, n) -> disturb(n)
-          :: else
-          fi;
-          answered = answered | bit(n);
-          counted = counted | (bit(n) & caught_up);
-          known = larger(known, disk[n]);
-          if
-          :: !same_witnesses(known, root) -> root = known; counted = 0; answered = 0
-          :: else
-          fi;
-          n = 0
-        }
-     od
-  fi;
+  :: atomic {
+       pick(n, members(root) & ~counted & (caught_up | ~answered));
+       if
+       :: !has(answered, n) -> disturb(n)
+       :: else
+       fi;
+       answered = answered | bit(n);
+       blank = (disk[n] == 0 -> blank | bit(n) : blank & ~bit(n));
+       counted = counted | (bit(n) & caught_up);
+       known = larger(known, disk[n]);
+       if
+       :: !same_witnesses(known, root) -> root = known; counted = 0; answered = 0; blank = 0
+       :: else
+       fi;
+       n = 0
+     }
+  od;
   atomic {
 #if defined(ALL_OLD) && !defined(WITHOUT_CANVASS)
-    known = (quorum(counted, root) -> known : larger(known, disk[3]));
+    known = (quorum(counted, root, READ_QUORUM) -> known : larger(known, disk[3]));
 #endif
     disk[self] = larger(disk[self], known);
     caught_up = caught_up | bit(self);
-    known = 0; root = 0; counted = 0; answered = 0;
+    known = 0; root = 0; counted = 0; answered = 0; blank = 0;
     recovering = false;
     goto again
   }
 }
 
-/* One witness of three comes back with the oldest disk. */
-#if defined(OLD_DISK) || defined(MASS_RESTART)
+#if defined(OLD_DISK) || defined(MASS_RESTART) || defined(TWO_EMPTY)
 active proctype Faults() {
-  byte n;
   atomic {
-    disk[n] = 1;
-#ifdef MASS_RESTART
-    caught_up = 8;
-    disturb(1);
-    disturb(2);
+#if defined(TWO_EMPTY)
+    disk[0] = 0; disk[1] = 0;
+#else
+    if
+    :: disk[0] = 0
+    :: disk[0] = 1
+    fi;
 #endif
-    caught_up = caught_up & ~bit(n);
-    disturb(n);
-    n = 0
+#ifdef SPARE
+    restarted = true;
+#endif
+#ifdef OLD_DISK
+    caught_up = caught_up & ~1;
+    disturb(0)
+#else
+    caught_up = 15 & ~OLD;
+    disturbed[WRITER] = 15; disturbed[READER] = 15
+#endif
   }
+#ifdef WITHOUT_REFUSAL /* A gateway writes back the stale root that it has heard of. */
+  disk[0] = larger(disk[0], 1)
+#endif
 }
 #endif
 

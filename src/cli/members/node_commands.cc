@@ -11,6 +11,7 @@
 #include "cli/members/cluster_folder.h"
 #include "cli/members/members.h"
 #include "cli/members/new_cluster.h"
+#include "cli/members/recover_command.h"
 #include "cli/members/shape_options.h"
 #include "cli/quantities.h"
 #include "cluster/placement/membership.h"
@@ -147,7 +148,7 @@ Status Remove(Cluster& cluster, Config config, const NodeOptions& options) {
   for (const auto latest = SC_TRY(cluster.Latest()); const Member& node : nodes) {
     if (cluster::FindNode(latest->state, NodeId{node.id}) != nullptr) known.push_back(node.name);
   }
-  SC_TRY(options.lost ? cluster::AbandonWitnesses(cluster, known)
+  SC_TRY(options.lost ? AbandonWitnesses(cluster, config, known)
                       : cluster::DrainNodes(cluster, known));
   for (const Member& node : nodes) {
     SC_TRY(Persist([&] { return cluster::RemoveNode(cluster, node.name); }));
@@ -198,7 +199,7 @@ const Command kRemove(
       auto options = std::make_shared<NodeOptions>();
       app.add_option("names", options->names, "The nodes")->required();
       app.add_flag("--lost-witnesses", options->lost,
-                   "For when too many witnesses are destroyed. These nodes must never run again");
+                   "First runs 'recover --accept-loss', for witnesses that are gone for good");
       return Connected(options, Remove);
     });
 

@@ -5,8 +5,10 @@
 #include <algorithm>
 #include <format>
 #include <ranges>
+#include <utility>
 
 #include "cli/quantities.h"
+#include "cluster/witness/quorum.h"
 
 namespace shellcube::cli {
 namespace {
@@ -41,6 +43,9 @@ void ReportOutages(const Findings& findings, std::vector<Error>& problems) {
   const auto add = [&](std::string cause, std::string_view remedy) {
     problems.push_back({.cause = std::move(cause), .remedy = std::string(remedy)});
   };
+  if (const Status& epoch = findings.epoch; !epoch) {
+    add("queries wait, since " + epoch.error().cause, epoch.error().remedy);
+  }
   if (InState(findings, Role::kGateway, "up").empty()) {
     add("no gateway is serving, so nobody can query", "Start one.");
   }
@@ -52,10 +57,11 @@ void ReportOutages(const Findings& findings, std::vector<Error>& problems) {
                         (health.unavailable_size() == 1 ? " has" : " have")),
         "Bring back the nodes that are down, or restore a backup.");
   }
-  if (2 * health.witnesses_up() <= health.witnesses()) {
-    add(std::format("queries wait, since only {} of {} witnesses are up", health.witnesses_up(),
-                    health.witnesses()),
-        "Bring back the nodes that are down.");
+  if (const int needed = cluster::WriteQuorum(static_cast<int>(health.witnesses()));
+      findings.epoch && std::cmp_less(health.witnesses_up(), needed)) {
+    add(std::format("loads and repairs wait, since only {} of {} witnesses are up, and {} must be",
+                    health.witnesses_up(), health.witnesses(), needed),
+        "Bring back the nodes that are down. If they are gone for good, run 'shellcube recover'.");
   }
   if (!health.catalog_up()) {
     add("loads and repairs wait, since the catalog has no quorum", "Start its members.");
@@ -67,7 +73,8 @@ void ReportOutages(const Findings& findings, std::vector<Error>& problems) {
   }
 }
 
-void ReportNodes(const std::vector<NodeView>& nodes, std::vector<Error>& problems) {
+void ReportNodes(const std::vector<NodeView>& nodes, bool epoch_is_known,
+                 std::vector<Error>& problems) {
   std::map<std::string, std::vector<std::string>> by_state;
   std::vector<std::string> failed;
   std::vector<std::string> full;
@@ -86,7 +93,8 @@ void ReportNodes(const std::vector<NodeView>& nodes, std::vector<Error>& problem
   Report(problems, by_state["down"], "node", "down", kStartRemedy);
   Report(problems, failed, "disk", "out of use", "Replace or mount each, then restart its node.");
   Report(problems, full, "disk", "over 90% full", "Add nodes with 'shellcube node add'.");
-  Report(problems, by_state["catching_up"], "node", "catching up", "That needs no action.");
+  Report(problems, by_state["catching_up"], "node", "catching up",
+         epoch_is_known ? "That needs no action." : "They wait for the epoch too.");
 }
 
 }  // namespace
@@ -135,7 +143,7 @@ std::vector<Error> Problems(const Findings& findings) {
   ReportOutages(findings, problems);
   std::ranges::move(LogDiskProblems(findings.gateways), std::back_inserter(problems));
   const std::vector<NodeView> nodes = Nodes(findings);
-  ReportNodes(nodes, problems);
+  ReportNodes(nodes, findings.epoch.has_value(), problems);
   std::vector<std::string> strangers;
   for (const NodeView& node : nodes) {
     if (findings.health && !node.health.has_node()) strangers.push_back(node.name);

@@ -26,6 +26,7 @@ struct MemberFinding {
 struct Findings {
   cluster::Config config;
   Result<pb::Health> health;  // The controller's account.
+  Status epoch;               // Fails if no statement can learn it, and says who is needed.
   // By name. A node's health is taken from the controller's account, if that has the node.
   std::map<std::string, MemberFinding> members;
   GatewayReports gateways;

@@ -13,6 +13,7 @@
 #include "cli/status/status_report.h"
 #include "cluster/cluster.h"
 #include "cluster/runtime/process.h"
+#include "cluster/witness/witness_client.h"
 #include "net/certificates.h"
 
 namespace shellcube::cli {
@@ -22,6 +23,8 @@ using cluster::Config;
 using cluster::Member;
 
 constexpr std::size_t kCheckingThreads = 128;
+// Enough for new connections to each, and all that a stopped cluster adds to the command.
+constexpr std::chrono::seconds kWitnessPatience{1};
 
 struct StatusOptions {
   bool json = false;
@@ -29,7 +32,8 @@ struct StatusOptions {
   bool check = false;
 };
 
-Result<pb::Health> AskController(const Config& config) {
+// Without a controller, it asks the witnesses itself, for `epoch`.
+Result<pb::Health> AskController(const Config& config, Status& epoch) {
   const net::Credentials credentials = config.CredentialsFor(net::Role::kAdmin);
   if (access(credentials.key.c_str(), R_OK) != 0) {
     return Fail(code::kDenied, "the epoch and the copies are unknown without the credentials",
@@ -37,7 +41,16 @@ Result<pb::Health> AskController(const Config& config) {
   }
   pb::Health health;
   SC_TRY(WithCluster(config, [&](cluster::Cluster& cluster) -> Status {
-    health = SC_TRY(cluster.Health(true));
+    const Result<pb::Health> account = cluster.Health(true);
+    if (!account) {
+      const auto read = cluster.witnesses().Run(cluster::Inquiry::Kind::kRead, kWitnessPatience);
+      if (!read) epoch = std::unexpected(read.error());
+      return std::unexpected(account.error());
+    }
+    health = *account;
+    if (!health.doubt().empty()) {
+      epoch = Fail(code::kUnavailable, health.doubt(), health.doubt_remedy());
+    }
     return {};
   }));
   return health;
@@ -56,7 +69,7 @@ Result<Findings> Inspect(const Config& config) {
     findings.members[member.name] = {.pid = cluster::PidOf(config, member),
                                      .health = Fail(code::kUnavailable, "not asked")};
   }
-  auto account = std::async(std::launch::async, AskController, config);
+  auto account = std::async(std::launch::async, AskController, config, std::ref(findings.epoch));
   Members others = config.members;
   std::erase_if(others, [](const Member& member) { return member.role == net::Role::kNode; });
   SC_TRY(CheckAll(others, findings));

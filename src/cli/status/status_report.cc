@@ -103,6 +103,7 @@ Json HealthJson(const Result<pb::Health>& account) {
   const pb::Health& health = account ? *account : pb::Health::default_instance();
   Json json = {
       {"epoch", health.epoch()},
+      {"lineage", std::format("{:016x}", health.lineage())},
       {"version", health.version()},
       {"under_replicated", health.under_replicated()},
       {"unavailable", health.unavailable_size()},
@@ -137,7 +138,7 @@ std::string StatusText(const Findings& findings, bool all_nodes) {
   };
   const std::vector<NodeView> nodes = Nodes(findings);
   if (findings.health) {
-    line("Epoch", std::to_string(findings.health->epoch()));
+    line("Epoch", findings.epoch ? std::to_string(findings.health->epoch()) : "not confirmed");
     line("Stored", Storage(nodes));
     line("Work", Activity(*findings.health));
   }
@@ -161,6 +162,7 @@ std::string StatusJson(const Findings& findings) {
   json.update(HealthJson(findings.health));
   json["holding_up_purge"] = Json::array();
   for (const auto& one : findings.gateways.holding_up_purge) json["holding_up_purge"] += one.Json();
+  if (!findings.epoch) json["epoch"] = json["lineage"] = json["version"] = nullptr;
   for (const auto& [role, key] : {std::pair{Role::kGateway, "gateways"},
                                   {Role::kCatalog, "catalog"},
                                   {Role::kController, "controllers"}}) {

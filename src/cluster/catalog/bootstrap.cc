@@ -2,11 +2,14 @@
 
 #include <algorithm>
 #include <format>
+#include <ranges>
 
+#include "base/random_id.h"
 #include "cluster/catalog/records.h"
 #include "cluster/placement/placement.h"
 #include "cluster/transfer/ask_all.h"
 #include "cluster/transfer/files.h"
+#include "cluster/witness/bystanders.h"
 #include "cluster/witness/witness_client.h"
 
 namespace shellcube::cluster {
@@ -20,8 +23,7 @@ constexpr std::uint64_t kFirstChange = 1;  // Nothing is cleaned up before there
 // A catalog with no root may be new, or may have lost every disk. A new first version would make
 // clean-up delete all the facts, so the nodes are asked whether they remember one.
 Result<pb::Root> RememberedRoot(Cluster& cluster, const std::vector<pb::Node>& nodes) {
-  const auto replies = AskAll<pb::WitnessReply>(
-      cluster.network(), nodes, kNodeTimeout, [](const pb::Node&) { return pb::WitnessRequest(); });
+  const auto replies = AskForRoots(cluster.network(), nodes);
   bool remembered = false;
   for (const auto& reply : replies) {
     if (reply && reply->has_root()) {
@@ -44,7 +46,9 @@ Result<pb::Root> StoreFirstState(Cluster& cluster, std::vector<pb::Node> nodes) 
   for (std::size_t i = 0; i < nodes.size(); ++i) {
     if (statuses[i]) nodes[i].set_cores(statuses[i]->cores());
   }
-  return StoreState(cluster.network(), kFirstChange, FirstState(nodes), {});
+  pb::Root root = SC_TRY(StoreState(cluster.network(), kFirstChange, FirstState(nodes), {}));
+  SetLineage(root, {}, RandomId());
+  return root;
 }
 
 }  // namespace
@@ -58,6 +62,11 @@ pb::Node NodeOf(const Member& member) {
   node.set_rack(member.rack);
   node.set_disks(static_cast<std::uint32_t>(member.disks.size()));
   return node;
+}
+
+std::vector<pb::Node> NodesOf(const Config& config) {
+  return config.WithRole(net::Role::kNode) | std::views::transform(NodeOf) |
+         std::ranges::to<std::vector>();
 }
 
 pb::State FirstState(std::span<const pb::Node> nodes) {
@@ -76,8 +85,7 @@ pb::State FirstState(std::span<const pb::Node> nodes) {
 Status TryBootstrap(Cluster& cluster, const Config& config) {
   StoredRoot stored = SC_TRY(ReadRoot(cluster.catalog()));
   if (stored.root.version() == 0) {
-    std::vector<pb::Node> nodes;
-    std::ranges::transform(config.WithRole(net::Role::kNode), std::back_inserter(nodes), NodeOf);
+    std::vector<pb::Node> nodes = NodesOf(config);
     if (nodes.size() < kCopies) {
       return Fail(code::kInvalid, "a cluster needs at least three nodes, to keep three copies");
     }

@@ -10,6 +10,7 @@
 namespace shellcube::cluster {
 
 pb::Node NodeOf(const Member& member);
+std::vector<pb::Node> NodesOf(const Config& config);
 
 // With a ring and witnesses, and no table.
 pb::State FirstState(std::span<const pb::Node> nodes);

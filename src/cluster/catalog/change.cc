@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "base/parallel.h"
+#include "base/random_id.h"
 #include "cluster/catalog/commit_rules.h"
 #include "cluster/catalog/lease.h"
 #include "cluster/catalog/records.h"
@@ -84,7 +85,6 @@ class Change::Impl {
   struct Proposal {
     Snapshot snapshot;
     Transaction transaction;
-    bool only_skips = false;
   };
 
   template <class Attempt>
@@ -145,22 +145,19 @@ class Change::Impl {
     return {};
   }
 
-  // Null means that another commit got in first, or that this one only skipped a version.
+  // Null means that another commit got in first.
   Result<SnapshotPtr> TryCommit(const Mutation& mutation) {
     if (!proposal_) {
       const std::optional<StoredRoot> stored = SC_TRY(ReadPublishedRoot());
       if (!stored) return nullptr;
       const SnapshotPtr parent = SC_TRY(cluster_.Open(stored->root));
       pb::State state = parent->state;
-      if (stored->MayHaveLostChild()) {
-        SkipVersion(state);
-      } else {
-        const Effect effect = SC_TRY(mutation(state));
-        if (effect == Effect::kNone) return parent;
-        Advance(state, effect);
-        if (!options_.moves_files) KeepHolders(parent->state, state);
-        SC_TRY(SecureNewFiles(parent->state, state));
-      }
+      const Effect effect = SC_TRY(mutation(state));
+      if (effect == Effect::kNone) return parent;
+      Advance(state, effect);
+      if (state.epoch() != parent->state.epoch()) state.set_lineage(RandomId());
+      if (!options_.moves_files) KeepHolders(parent->state, state);
+      SC_TRY(SecureNewFiles(parent->state, state));
       SC_TRY(Propose(*stored, std::move(state)));
     }
     return Settle();
@@ -176,7 +173,6 @@ class Change::Impl {
     SC_TRY(FindOwn(SC_TRY(ChangesIn(outcome.reads[1]))));
     StoredRoot stored = SC_TRY(RootIn(outcome));
     if (stored.root.id_base() != id_base_) return Ended();
-    if (options_.witnesses_are_lost) return stored;
     if (!SC_TRY(Reconcile(cluster_, stored, kWitnessPatience))) return std::nullopt;
     return stored;
   }
@@ -204,10 +200,10 @@ class Change::Impl {
   Status Propose(const StoredRoot& parent, pb::State state) {
     pb::Root root =
         SC_TRY(StoreState(cluster_.network(), id(), state, cluster_.witnesses().Responsive()));
-    Descend(parent.root, parent.term, root);
+    Descend(parent, RandomId(), root);
     Transaction commit = CommitOf(root, parent.revision, change_);
     if (options_.fence) commit.guards.push_back(*options_.fence);
-    proposal_ = {{std::move(root), std::move(state)}, std::move(commit), parent.MayHaveLostChild()};
+    proposal_ = {{std::move(root), std::move(state)}, std::move(commit)};
     return {};
   }
 
@@ -269,7 +265,7 @@ class Change::Impl {
       committed = own->record.committed_version() == proposal_->snapshot.root.version();
     }
     Proposal settled = *std::exchange(proposal_, std::nullopt);
-    if (!committed || settled.only_skips) return nullptr;
+    if (!committed) return nullptr;
     return cluster_.snapshots().Adopt(std::move(settled.snapshot));
   }
 
@@ -317,7 +313,7 @@ Result<bool> Reconcile(Cluster& cluster, const StoredRoot& stored,
                        std::chrono::milliseconds patience) {
   cluster.witnesses().Learn(stored.root);
   const RootPtr published = SC_TRY(cluster.witnesses().Run(Inquiry::Kind::kRead, patience));
-  if (published->version() == stored.root.version()) return true;
+  if (SameVersion(*published, stored.root)) return true;
   // Nearly always there has just been another commit, and this write's guard fails.
   SC_TRY(cluster.catalog().Apply(RestoreRoot(*published, stored.revision)));
   return false;

@@ -28,8 +28,6 @@ struct ChangeOptions {
   std::optional<Transaction::Guard> fence;                 // A further condition of each commit.
   std::stop_token stop;                                    // Ends the wait for the lock.
   bool moves_files = false;  // Otherwise, files that the parent has keep their holders.
-  // Commits without the present witnesses. Safe only if a majority of them will never run again.
-  bool witnesses_are_lost = false;
 };
 
 enum class Effect : std::uint8_t {
@@ -82,8 +80,8 @@ Result<SnapshotPtr> CommitChange(Cluster& cluster, ChangeOptions options, const 
 
 struct StoredRoot;
 
-// Publishes the catalog's root, and says whether it is the witnesses' latest. If they have a later
-// one that the catalog has lost, it is put back there.
+// Publishes the catalog's root, and says whether it is the witnesses' latest. If they have
+// published one that the catalog has lost, it is put back there.
 Result<bool> Reconcile(Cluster& cluster, const StoredRoot& stored,
                        std::chrono::milliseconds patience);
 

@@ -8,11 +8,10 @@
 
 #include "base/file_digest.h"
 #include "cluster/placement/holders.h"
+#include "cluster/witness/lineage.h"
 
 namespace shellcube::cluster {
 namespace {
-
-constexpr int kSkipsRemembered = 8;
 
 // Two shards may each have a file with the same bytes, on different nodes.
 using FileInShard = std::pair<ShardId, Digest>;
@@ -56,20 +55,18 @@ void Advance(pb::State& state, Effect effect) {
   if (effect == Effect::kErasure) state.set_erasure_version(state.version());
 }
 
-void SkipVersion(pb::State& state) { state.set_version(state.version() + 2); }
-
-void Descend(const pb::Root& parent, std::uint64_t term, pb::Root& root) {
-  root.set_id_base(parent.id_base());
-  root.set_catalog_term(term);
-  auto& skipped = *root.mutable_skipped_versions() = parent.skipped_versions();
-  if (root.version() > parent.version() + 1) skipped.Add(parent.version() + 1);
-  if (skipped.size() > kSkipsRemembered) skipped.erase(skipped.begin());
+void Descend(const StoredRoot& parent, std::uint64_t random, pb::Root& root) {
+  root.set_id_base(parent.root.id_base());
+  root.set_catalog_term(parent.term);
+  SetLineage(root, parent.root, random);
 }
 
-bool MayHaveSkipped(const pb::Root& later, std::uint64_t version) {
-  const auto& skipped = later.skipped_versions();
-  return std::ranges::contains(skipped, version) ||
-         (skipped.size() == kSkipsRemembered && version < skipped[0]);
+pb::Root EmptyChild(const StoredRoot& parent, std::uint64_t random) {
+  pb::Root child = parent.root;
+  child.set_version(child.version() + 1);
+  child.clear_published();
+  Descend(parent, random, child);
+  return child;
 }
 
 std::vector<pb::Shard> NewFiles(const pb::State& parent, const pb::State& state) {

@@ -17,14 +17,12 @@ const OpenChange* Blocker(std::span<const OpenChange> changes, const OpenChange&
 // Gives an edited copy of the parent's state its own version and epoch.
 void Advance(pb::State& state, Effect effect);
 
-// A catalog that has had an election may have restarted from old disks, and lost a version that
-// only a minority of witnesses have. Its number must never be given to another. So the first commit
-// of each term changes nothing, but skips a number, and thereby outranks any such version.
-void SkipVersion(pb::State& state);
-// Completes the root of a version committed in the catalog's `term`.
-void Descend(const pb::Root& parent, std::uint64_t term, pb::Root& root);
-// Whether `version` was, or may have been, skipped on the way to `later`.
-bool MayHaveSkipped(const pb::Root& later, std::uint64_t version);
+// Completes the root of a child of `parent`, with an id made from `random`.
+void Descend(const StoredRoot& parent, std::uint64_t random, pb::Root& root);
+
+// A child that changes nothing, and shares its parent's state file, so full disks can't stop it.
+// Once it is published, no child that the catalog has lost ever can be.
+pb::Root EmptyChild(const StoredRoot& parent, std::uint64_t random);
 
 // The shards of `state` with only the files that `parent` lacks.
 std::vector<pb::Shard> NewFiles(const pb::State& parent, const pb::State& state);

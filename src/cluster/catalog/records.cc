@@ -123,7 +123,9 @@ Result<pb::State> ReadState(net::Network& network, const pb::Root& root) {
     return Fail(code::kUnavailable, "the cluster's state can't be read: " + bytes.error().cause,
                 "Start the nodes that are down.");
   }
-  return DecodeState(bytes->view);
+  pb::State state = SC_TRY(DecodeState(bytes->view));
+  state.set_version(root.version());  // A version that changes nothing has its parent's file.
+  return state;
 }
 
 Result<StoredRoot> RootIn(const Outcome& outcome) {
@@ -142,7 +144,7 @@ Transaction ReplaceRoot(const pb::Root& root, std::uint64_t revision) {
 }
 
 Transaction RestoreRoot(pb::Root root, std::uint64_t revision) {
-  root.set_id_base(root.version() << 32);
+  root.set_id_base(IdBaseAt(root.version()));
   root.clear_catalog_term();
   return ReplaceRoot(root, revision);
 }

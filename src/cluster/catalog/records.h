@@ -44,7 +44,8 @@ struct StoredRoot {
   std::uint64_t revision = 0;  // At which it was written.
   std::uint64_t term = 0;      // In which it was read.
 
-  // Whether the catalog may have lost the next version: see SkipVersion.
+  // Whether the catalog may have lost the next version, which could yet be published. It can lose a
+  // commit only in an election among members with old disks, and every election raises the term.
   [[nodiscard]] bool MayHaveLostChild() const { return root.catalog_term() != term; }
 };
 
@@ -55,8 +56,11 @@ Result<StoredRoot> ReadRoot(Catalog& catalog);
 // Writes `root` unless the catalog's root has changed since `revision`.
 Transaction ReplaceRoot(const pb::Root& root, std::uint64_t revision);
 
-// The same, for a root that the catalog has lost. Its revisions have gone back too, so changes get
-// a new base that keeps their ids above every tag on the nodes.
+// Above the id of every change that an earlier version could know.
+constexpr std::uint64_t IdBaseAt(std::uint64_t version) { return version << 32U; }
+
+// As ReplaceRoot, for a root that the catalog has lost. Its revisions have gone back too, so
+// changes get a new base that keeps their ids above every tag on the nodes.
 Transaction RestoreRoot(pb::Root root, std::uint64_t revision);
 
 struct OpenChange {

@@ -21,9 +21,7 @@ Status DrainNodes(Cluster& cluster, std::span<const std::string> names);
 // holds a file or is a witness, this fails with code::kUnavailable and says what is left.
 Status RemoveNode(Cluster& cluster, const std::string& name);
 
-// The last resort, when so many witnesses are lost for good that the rest can't confirm the epoch:
-// drains `lost`, and chooses new witnesses. Were one of `lost` to run again, a query could go back
-// an epoch. Refused if one of them answers.
-Status AbandonWitnesses(Cluster& cluster, std::span<const std::string> lost);
+// What DrainNodes does to the state.
+Status MarkDraining(pb::State& state, std::span<const std::string> names);
 
 }  // namespace shellcube::cluster

@@ -39,8 +39,9 @@ void ArrangeRing(pb::State& state, std::span<const std::uint32_t> members);
 // whether any changed.
 bool AssignHomes(pb::State& state);
 
-// Five witnesses, or three if fewer than five nodes are in service. Those that are still in the
-// ring stay, and the rest are taken from it, as far apart as can be.
+// Up to seven witnesses: every node in service if there are five or fewer, and then as many as the
+// ring has. Those that are still in it stay, and the rest are taken from it, as far apart as can
+// be.
 std::vector<std::uint32_t> ChooseWitnesses(const pb::State& state);
 
 }  // namespace shellcube::cluster

@@ -8,9 +8,14 @@
 
 #include "cluster/placement/placement.h"
 #include "cluster/snapshot.h"
+#include "cluster/witness/quorum.h"
 
 namespace shellcube::cluster {
 namespace {
+
+// Five can publish with two down. Seven can also recover from a whole stop with two down.
+constexpr int kFewestWitnesses = (2 * kMostFaults) + 1;
+constexpr int kMostWitnesses = (3 * kMostFaults) + 1;
 
 // Labels as numbers. A node without a label shares it with nobody.
 struct Seat {
@@ -98,35 +103,9 @@ void Untangle(Ring& ring) {
   }
 }
 
-}  // namespace
-
-void ArrangeRing(pb::State& state, std::span<const std::uint32_t> members) {
-  const auto seats = SeatsOf(state);
-  Ring ring;
-  for (const std::uint32_t node : state.ring()) {
-    if (std::ranges::contains(members, node)) ring.push_back(seats.at(node));
-  }
-  Ring newcomers;
-  for (const std::uint32_t node : members) {
-    if (ring.size() <= 3 || !std::ranges::contains(state.ring(), node)) {
-      newcomers.push_back(seats.at(node));
-    }
-  }
-  if (ring.size() <= 3) {
-    ring = Interleave(std::move(newcomers));
-  } else {
-    for (const Seat& seat : Interleave(std::move(newcomers))) Insert(ring, seat);
-  }
-  if (ring.size() > 5) Untangle(ring);  // In a smaller ring, all are neighbours.
-  state.clear_ring();
-  for (const Seat& seat : ring) state.add_ring(seat.node);
-}
-
-std::vector<std::uint32_t> ChooseWitnesses(const pb::State& state) {
+std::vector<std::uint32_t> SpreadOverRing(const pb::State& state, std::size_t wanted) {
   const auto seats = SeatsOf(state);
   const auto& ring = state.ring();
-  const std::size_t wanted =
-      std::ranges::count(state.nodes(), false, &pb::Node::draining) >= 5 ? 5 : 3;
   std::vector<std::uint32_t> chosen;
   std::vector<int> places;
   const auto choose = [&](std::uint32_t node) {
@@ -159,6 +138,51 @@ std::vector<std::uint32_t> ChooseWitnesses(const pb::State& state) {
   std::ranges::for_each(state.nodes(), choose_lost, &pb::Node::id);
   std::ranges::sort(chosen);
   return chosen;
+}
+
+// Of machines and racks, how many kinds have one whose failure would take too many of `witnesses`.
+int WeakPoints(const pb::State& state, const std::vector<std::uint32_t>& witnesses) {
+  const auto seats = SeatsOf(state);
+  const auto is_weak = [&](std::size_t Seat::* label) {
+    std::map<std::size_t, int> counts;
+    return std::ranges::any_of(witnesses, [&](std::uint32_t node) {
+      return ++counts[seats.at(node).*label] > kMostFaults;
+    });
+  };
+  return int{is_weak(&Seat::machine)} + int{is_weak(&Seat::rack)};
+}
+
+}  // namespace
+
+void ArrangeRing(pb::State& state, std::span<const std::uint32_t> members) {
+  const auto seats = SeatsOf(state);
+  Ring ring;
+  for (const std::uint32_t node : state.ring()) {
+    if (std::ranges::contains(members, node)) ring.push_back(seats.at(node));
+  }
+  Ring newcomers;
+  for (const std::uint32_t node : members) {
+    if (ring.size() <= 3 || !std::ranges::contains(state.ring(), node)) {
+      newcomers.push_back(seats.at(node));
+    }
+  }
+  if (ring.size() <= 3) {
+    ring = Interleave(std::move(newcomers));
+  } else {
+    for (const Seat& seat : Interleave(std::move(newcomers))) Insert(ring, seat);
+  }
+  if (ring.size() > 5) Untangle(ring);  // In a smaller ring, all are neighbours.
+  state.clear_ring();
+  for (const Seat& seat : ring) state.add_ring(seat.node);
+}
+
+std::vector<std::uint32_t> ChooseWitnesses(const pb::State& state) {
+  std::vector<std::uint32_t> fewest = SpreadOverRing(state, kFewestWitnesses);
+  for (int n = std::min(kMostWitnesses, state.ring_size()); n > kFewestWitnesses; --n) {
+    std::vector<std::uint32_t> more = SpreadOverRing(state, n);
+    if (WeakPoints(state, more) <= WeakPoints(state, fewest)) return more;
+  }
+  return fewest;
 }
 
 }  // namespace shellcube::cluster

@@ -12,7 +12,7 @@
 #include "cluster/catalog/bootstrap.h"
 #include "cluster/catalog/records.h"
 #include "cluster/transfer/ask_all.h"
-#include "cluster/transfer/files.h"
+#include "cluster/witness/quorum.h"
 
 namespace shellcube::cluster {
 namespace {
@@ -20,11 +20,18 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr auto kAnnouncementTimeout = 10s;
-constexpr auto kCanvassTimeout = 2s;
+constexpr auto kAskingTimeout = 2s;
 // A thousand nodes may be starting, and a witness has no time to connect to them all.
 constexpr std::size_t kMostAskedAtOnce = 2 * Canvass::kMostNeeded;
 
 }  // namespace
+
+std::vector<Result<pb::WitnessReply>> AskForRoots(net::Network& network,
+                                                  std::span<const pb::Node> nodes,
+                                                  const pb::WitnessRequest& request) {
+  return AskAll<pb::WitnessReply>(network, nodes, kAskingTimeout,
+                                  [&](const pb::Node&) { return request; });
+}
 
 void Announce(net::Network& network, const Snapshot& snapshot, std::chrono::milliseconds patience) {
   struct Tally {
@@ -38,6 +45,7 @@ void Announce(net::Network& network, const Snapshot& snapshot, std::chrono::mill
   tally->open = ring.size();
   pb::WitnessRequest request;
   *request.mutable_root() = snapshot.root;
+  request.mutable_root()->set_published(true);
   request.set_known_version(snapshot.root.version());
   for (const pb::Node& node : snapshot.state.nodes()) {
     network.Send<pb::WitnessReply>(node.address(), request, {}, kAnnouncementTimeout,
@@ -53,23 +61,22 @@ void Announce(net::Network& network, const Snapshot& snapshot, std::chrono::mill
   }
   std::unique_lock lock(tally->mutex);
   tally->changed.wait_for(lock, patience, [&] {
-    return tally->open == 0 || tally->synced + (kCopies - 1) >= ring.size();
+    return tally->open == 0 || tally->synced >= WriteQuorum(ring.size());
   });
 }
 
-Canvass::Canvass(const Config& config, net::Network& network) : network_(network) {
-  std::ranges::transform(config.WithRole(net::Role::kNode), std::back_inserter(configured_),
-                         NodeOf);
-}
+Canvass::Canvass(const Config& config, net::Network& network)
+    : network_(network), configured_(NodesOf(config)) {}
 
 void Canvass::ChooseNodes(const pb::Root& root) {
   if (nodes_version_ == root.version()) return;
   const Result<pb::State> state = ReadState(network_, root);
   nodes_version_ = state ? root.version() : 0;
-  nodes_ = state ? std::vector<pb::Node>() : configured_;
-  if (!state) return;
-  std::ranges::copy_if(state->nodes(), std::back_inserter(nodes_), [&](const pb::Node& node) {
-    return std::ranges::contains(state->ring(), node.id());
+  nodes_ = state ? std::vector(state->nodes().begin(), state->nodes().end()) : configured_;
+  const std::vector<std::uint32_t> witnesses = WitnessesOf(root);
+  std::erase_if(nodes_, [&](const pb::Node& node) {
+    return std::ranges::contains(witnesses, node.id()) ||
+           (state && !std::ranges::contains(state->ring(), node.id()));
   });
 }
 
@@ -81,17 +88,16 @@ Result<pb::Root> Canvass::Continue(const pb::Root& root) {
                       kMostAskedAtOnce, std::minstd_rand(RandomId()));
   pb::WitnessRequest request;
   request.set_known_version(root.version());
-  const auto replies = AskAll<pb::WitnessReply>(network_, asked, kCanvassTimeout,
-                                                [&](const pb::Node&) { return request; });
-  for (const auto& [node, reply] : std::views::zip(asked, replies)) {
-    if (!reply) continue;
+  for (const auto& [node, reply] : std::views::zip(asked, AskForRoots(network_, asked, request))) {
+    if (!reply || reply->version() == 0) continue;
     heard_.insert(node.id());
     if (reply->root().version() > highest_.version()) highest_ = reply->root();
   }
   if (highest_.version() > root.version()) return highest_;
 
-  const std::size_t heard = std::ranges::count_if(nodes_, is_heard);
-  const std::size_t needed = std::min((nodes_.size() + 1) / 2, kMostNeeded);
+  const auto heard = std::ranges::count_if(nodes_, is_heard);
+  const auto others = std::ssize(nodes_);
+  const auto needed = std::min({(others + 1) / 2, others - kMostFaults, kMostNeeded});
   if (heard >= needed) return root;
   return Fail(code::kUnavailable,
               std::format("only {} nodes answer, and {} must confirm the epoch", heard, needed));

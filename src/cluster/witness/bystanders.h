@@ -1,36 +1,43 @@
 // Every node keeps the latest published root, though only the witnesses' answers count in a read.
-// The others' copies matter after a mass restart, when the witnesses and the catalog may all have
-// come back on old disks and agree with each other. docs/epochs.md has the reasoning.
+// The others' copies are a second line of defence, for a mass restart in which more witnesses have
+// old disks than the quorums allow for. docs/epochs.md has the reasoning.
 #pragma once
 
 #include <chrono>
 #include <cstdint>
 #include <set>
+#include <span>
 #include <vector>
 
 #include "base/error.h"
 #include "cluster/runtime/config.h"
 #include "cluster/snapshot.h"
 #include "net/rpc.h"
+#include "proto/control.pb.h"
 
 namespace shellcube::cluster {
 
-// Sends every node the root. Returns once all but two of the ring have synced it, or all have
-// answered, or after `patience`. Requires: the root is published, and this is no network thread.
+// Each node's answer, in order, within two seconds. Requires: this is no network thread.
+std::vector<Result<pb::WitnessReply>> AskForRoots(net::Network& network,
+                                                  std::span<const pb::Node> nodes,
+                                                  const pb::WitnessRequest& request = {});
+
+// Tells every node that the root is published. Returns once a write quorum of the ring have synced
+// that, or all have answered, or after `patience`. Requires: it is, and this is no network thread.
 void Announce(net::Network& network, const Snapshot& snapshot, std::chrono::milliseconds patience);
 
 // A restarted witness's search of the other nodes for a later root than the witnesses' disks have.
 // Thread-safety: one owner at a time, never a network thread.
 class Canvass {
  public:
-  static constexpr std::size_t kMostNeeded = 32;
+  static constexpr std::ptrdiff_t kMostNeeded = 32;
 
   // The configuration's nodes stand in for the ring of a version whose state can't be read.
   Canvass(const Config& config, net::Network& network);
 
   // Asks more nodes, and gives the highest root that any has had, or `root`. Fails with
-  // code::kUnavailable, unless it has found a later one, until it has heard from half of the nodes
-  // in the ring of `root`, or from kMostNeeded.
+  // code::kUnavailable, unless it has found a later one, until it has heard from half of the ring's
+  // other nodes, or from all but two, or from kMostNeeded. Empty disks don't count.
   Result<pb::Root> Continue(const pb::Root& root);
 
  private:

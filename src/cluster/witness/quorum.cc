@@ -1,9 +1,28 @@
 #include "cluster/witness/quorum.h"
 
 #include <algorithm>
+#include <ranges>
 #include <utility>
 
 namespace shellcube::cluster {
+namespace {
+
+// Keeps the later fork. Nothing commits during one, so only a takeover's leap leaves it far behind.
+void NoteFork(pb::Fork& fork, const pb::Fork& news, const pb::Root& highest) {
+  const auto rank = [](const pb::Fork& one) {
+    return std::pair(one.version(), !one.found_by().empty());
+  };
+  if (rank(news) > rank(fork)) fork = news;
+  if (fork.version() > 0 && fork.version() + kLineageLength < highest.version()) fork.Clear();
+}
+
+pb::Fork ForkOf(const pb::Root& a, const pb::Root& b) {
+  pb::Fork fork;
+  fork.set_version(std::max(a.version(), b.version()));
+  return fork;
+}
+
+}  // namespace
 
 std::vector<std::uint32_t> WitnessesOf(const pb::Root& root) {
   std::vector<std::uint32_t> all(root.witnesses().begin(), root.witnesses().end());
@@ -18,8 +37,14 @@ bool SameWitnesses(const pb::Root& a, const pb::Root& b) {
          std::ranges::equal(a.outgoing_witnesses(), b.outgoing_witnesses());
 }
 
+bool WitnessMemory::Takes(const pb::WitnessRequest& request) const {
+  return Outranks(request.root(), root_) &&
+         (request.takeover() ||
+          (caught_up_ && fork_.version() == 0 && !Diverge(request.root(), root_)));
+}
+
 void WitnessMemory::OnSynced(const pb::Root& root) {
-  if (IsNews(root)) root_ = root;
+  if (Outranks(root, root_)) root_ = root;
 }
 
 pb::WitnessReply WitnessMemory::Answer(const pb::WitnessRequest& request) {
@@ -27,16 +52,40 @@ pb::WitnessReply WitnessMemory::Answer(const pb::WitnessRequest& request) {
       std::exchange(boots_[request.recovering()], request.boot()) != request.boot()) {
     ++stamp_;
   }
+  NoteFork(fork_, request.fork(), root_);
+  if (Diverge(request.root(), root_)) NoteFork(fork_, ForkOf(request.root(), root_), root_);
+
   pb::WitnessReply reply;
   reply.set_version(root_.version());
-  if (root_.version() > request.known_version()) *reply.mutable_root() = root_;
+  reply.set_id(IdOf(root_));
+  reply.set_published(root_.published());
+  if (root_.version() >= request.known_version() &&
+      !IsVersion(root_, request.known_version(), request.known_id())) {
+    *reply.mutable_root() = root_;
+  }
   reply.set_caught_up(caught_up_);
   reply.set_stamp(stamp_);
+  if (fork_.version() > 0) *reply.mutable_fork() = fork_;
   return reply;
 }
 
 void Hearsay::Learn(const pb::Root& root) {
-  if (root.version() > highest->version()) highest = std::make_shared<pb::Root>(root);
+  if (Diverge(root, *highest)) return NoteFork(fork, ForkOf(root, *highest), *highest);
+  if (Outranks(root, *highest)) {
+    highest = std::make_shared<pb::Root>(root);
+    rival = nullptr;
+    if (root.published()) published = highest;
+    NoteFork(fork, {}, *highest);
+  } else if (root.published()) {
+    if (root.version() > published->version()) published = std::make_shared<pb::Root>(root);
+  } else if (!Outranks(*highest, root) && !SameVersion(*highest, root)) {
+    rival = std::make_shared<pb::Root>(root);
+  }
+}
+
+void Hearsay::LearnPublished(pb::Root root) {
+  root.set_published(true);
+  Learn(root);
 }
 
 Inquiry::Inquiry(Hearsay& hearsay, Kind kind, std::string recovering, std::uint64_t boot)
@@ -50,10 +99,17 @@ Inquiry::Inquiry(Hearsay& hearsay, Kind kind, std::string recovering, std::uint6
 Inquiry::Step Inquiry::NewRound() {
   ++round_;
   root_ = hearsay_.highest;
-  request_.set_known_version(root_->version());
+  // A recovery asks for every root, since an earlier one too may be of another history.
+  request_.set_known_version(is_recovery() ? 0 : root_->version());
+  request_.set_known_id(IdOf(*root_));
   request_.clear_root();
-  if (!is_recovery() && root_->version() > hearsay_.published->version()) {
+  if (reminds_ || (!is_recovery() && root_->version() > hearsay_.published->version())) {
     *request_.mutable_root() = *root_;
+  }
+  request_.clear_fork();
+  if (hearsay_.fork.version() > 0) {
+    if (hearsay_.fork.found_by().empty()) hearsay_.fork.set_found_by(request_.recovering());
+    *request_.mutable_fork() = hearsay_.fork;
   }
   stamps_before_ = hearsay_.stamps;
   answers_.clear();
@@ -62,21 +118,41 @@ Inquiry::Step Inquiry::NewRound() {
 
 std::vector<std::uint32_t> Inquiry::Unanswered() const {
   std::vector<std::uint32_t> nodes = WitnessesOf(*root_);
+  // Any witness may yet bring word of a publication, or of a takeover.
+  if (needed_version_ || request_.has_fork()) return nodes;
   std::erase_if(nodes, [&](std::uint32_t node) {
     const auto found = answers_.find(node);
-    return found != answers_.end() && (needed_version_ || found->second.caught_up) &&
-           found->second.version >= request_.root().version();
+    return found != answers_.end() && found->second.caught_up;
   });
   return nodes;
 }
 
+Inquiry::Roll Inquiry::CallRoll() const {
+  Roll roll{.has_disk_quorum = HasReadDisks()};
+  for (const std::uint32_t node : WitnessesOf(*root_)) {
+    const auto found = answers_.find(node);
+    if (found == answers_.end()) {
+      roll.silent.push_back(node);
+    } else if (!found->second.caught_up) {
+      (found->second.version == 0 ? roll.empty : roll.restarted).push_back(node);
+    }
+  }
+  return roll;
+}
+
 Inquiry::Step Inquiry::OnReply(int round, std::uint32_t node, const pb::WitnessReply& reply) {
-  hearsay_.Learn(reply.root());
+  if (reply.has_root()) hearsay_.Learn(reply.root());
+  if (reply.published() && reply.version() > hearsay_.published->version() &&
+      IsVersion(*root_, reply.version(), reply.id())) {
+    hearsay_.LearnPublished(*root_);
+  }
+  if (reply.has_fork()) NoteFork(hearsay_.fork, reply.fork(), *hearsay_.highest);
   hearsay_.stamps[node] = reply.stamp();
   if (round == round_) {
     const auto before = stamps_before_.find(node);
     answers_[node] = {
         .version = reply.version(),
+        .id = reply.id(),
         .caught_up = reply.caught_up(),
         .undisturbed = before != stamps_before_.end() && before->second == reply.stamp(),
     };
@@ -85,57 +161,84 @@ Inquiry::Step Inquiry::OnReply(int round, std::uint32_t node, const pb::WitnessR
 }
 
 template <class Predicate>
-bool Inquiry::IsQuorum(Predicate counts) const {
-  const auto majority = [&](const auto& nodes) {
-    return 2 * std::ranges::count_if(nodes,
-                                     [&](std::uint32_t node) {
-                                       const auto found = answers_.find(node);
-                                       return found != answers_.end() && counts(found->second);
-                                     }) >
-           nodes.size();
+bool Inquiry::IsQuorum(const pb::Root& root, int (*size)(int), Predicate counts) const {
+  const auto has_quorum = [&](const auto& nodes) {
+    return std::ranges::count_if(nodes, [&](std::uint32_t node) {
+             const auto found = answers_.find(node);
+             return found != answers_.end() && counts(found->second);
+           }) >= size(nodes.size());
   };
-  return majority(root_->witnesses()) &&
-         (root_->outgoing_witnesses().empty() || majority(root_->outgoing_witnesses()));
+  return has_quorum(root.witnesses()) &&
+         (root.outgoing_witnesses().empty() || has_quorum(root.outgoing_witnesses()));
 }
 
 bool Inquiry::HasReadCaughtUp() const {
-  return IsQuorum([](const Answer& answer) { return answer.caught_up; });
+  return IsQuorum(*root_, ReadQuorum, [](const Answer& answer) { return answer.caught_up; });
 }
 
+// An empty disk says nothing of the past. It only shows where one of the allowed faults lies, and
+// with more of them than are allowed nothing is proved.
 bool Inquiry::HasReadDisks() const {
-  const auto answered = [&](std::uint32_t node) { return answers_.contains(node); };
-  // The catalog may have restarted from old disks too, so it stands in for only one witness.
-  if (kind_ == Kind::kRecoverWithCatalog) {
-    return root_->version() > 0 &&
-           std::ranges::count_if(root_->witnesses(), answered) + 1 >= root_->witnesses_size();
-  }
-  // After all have restarted, only their disks are left, and a minority of those may be old. Every
-  // majority that acknowledged a version has a member outside that minority, so all must answer.
-  return kind_ == Kind::kRecover && std::ranges::all_of(WitnessesOf(*root_), answered) &&
-         IsQuorum([](const Answer& answer) { return answer.version > 0; });
+  const auto is_empty = [&](std::uint32_t node) {
+    const auto found = answers_.find(node);
+    return found != answers_.end() && found->second.version == 0;
+  };
+  const bool is_new = kind_ == Kind::kFound && hearsay_.highest->version() == 1;
+  return IsQuorum(*root_, DiskQuorum, [](const Answer&) { return true; }) &&
+         (is_new || std::ranges::count_if(WitnessesOf(*root_), is_empty) <= kMostFaults);
+}
+
+// Only after more faults than are allowed does a read quorum lack a root that was published.
+bool Inquiry::IsForgotten(std::uint64_t version) const {
+  return IsQuorum(*root_, ReadQuorum, [&](const Answer& answer) {
+    return answer.caught_up && answer.version < version;
+  });
+}
+
+bool Inquiry::IsHeld(const RootPtr& root, bool undisturbed) const {
+  return root && IsQuorum(*root, WriteQuorum, [&](const Answer& answer) {
+           return answer.caught_up && IsVersion(*root, answer.version, answer.id) &&
+                  (answer.undisturbed || !undisturbed);
+         });
 }
 
 Inquiry::Step Inquiry::Decide() {
-  const auto holds = [&](const Answer& answer) { return answer.version >= root_->version(); };
+  if ((hearsay_.fork.version() > 0) != request_.has_fork()) return NewRound();
+  if (request_.has_fork()) return Step::kWait;
+
   // A witness that acknowledged, lost its disk and recovered from the others before they had the
   // version has disturbed one of them. Such a round proves nothing.
-  if (root_->version() > hearsay_.published->version() &&
-      IsQuorum([&](const Answer& answer) { return holds(answer) && answer.undisturbed; })) {
-    hearsay_.published = root_;
+  for (const RootPtr& root : {root_, hearsay_.rival}) {
+    if (!root || root->version() <= hearsay_.published->version()) continue;
+    const bool has_child =
+        hearsay_.highest->version() > root->version() && Includes(*hearsay_.highest, *root);
+    if (has_child || IsHeld(root, /*undisturbed=*/true)) hearsay_.LearnPublished(*root);
   }
 
   const bool same_witnesses = SameWitnesses(*root_, *hearsay_.highest);
-  if (!needed_version_ && same_witnesses && (HasReadCaughtUp() || HasReadDisks())) {
+  if (!needed_version_) {
+    if (!same_witnesses) return NewRound();
+    const bool may_use_disks = kind_ == Kind::kRecover || kind_ == Kind::kFound;
+    if (!HasReadCaughtUp() && !(may_use_disks && HasReadDisks())) return Step::kWait;
     rests_on_disks_ = !HasReadCaughtUp();
     needed_version_ = hearsay_.highest->version();
-  }
-  if (needed_version_) {
-    if (is_recovery() || hearsay_.published->version() >= *needed_version_) {
-      return Step::kDone;
+    const std::uint64_t last = LastPublished(*root_);
+    reminds_ = IsForgotten(last);
+    // Nothing shows that a root so far ahead of theirs descends from it.
+    if (last >= kLineageLength && IsForgotten(last - kLineageLength + 2)) {
+      NoteFork(hearsay_.fork, ForkOf(*root_, {}), *hearsay_.highest);
     }
-    if (*needed_version_ > root_->version() || IsQuorum(holds)) return NewRound();
+    if (reminds_) return NewRound();
   }
-  return same_witnesses ? Step::kWait : NewRound();
+  reminds_ = reminds_ && !IsHeld(root_, /*undisturbed=*/false);
+  if (!reminds_ &&
+      (hearsay_.published->version() >= *needed_version_ || (is_recovery() && !hearsay_.rival))) {
+    return Step::kDone;
+  }
+  const bool must_repeat = !SameVersion(*root_, *hearsay_.highest) ||
+                           IsHeld(root_, /*undisturbed=*/false) ||
+                           IsHeld(hearsay_.rival, /*undisturbed=*/false);
+  return must_repeat ? NewRound() : Step::kWait;
 }
 
 }  // namespace shellcube::cluster

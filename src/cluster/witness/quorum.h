@@ -1,7 +1,8 @@
-// The witness protocol's decisions, with no clock, socket or disk. docs/epochs.md gives the
-// reasoning, and tests/model/witnesses.pml checks it. Thread-safety: one owner at a time.
+// The witness protocol's decisions, with no clock, socket or disk. docs/epochs.md gives the proof,
+// and tests/model/witnesses.pml checks it. Thread-safety: one owner at a time.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <map>
 #include <memory>
@@ -9,9 +10,21 @@
 #include <string>
 #include <vector>
 
+#include "cluster/witness/lineage.h"
 #include "proto/control.pb.h"
 
 namespace shellcube::cluster {
+
+// So many nodes may be down, or have an empty or old disk, at no cost but time.
+inline constexpr int kMostFaults = 2;
+
+// How many of `n` witnesses sync a root before it counts as published: all that are sure to be up,
+// and always more than can lose it.
+constexpr int WriteQuorum(int n) { return std::max(n - kMostFaults, kMostFaults + 1); }
+// So many include a member of every write quorum.
+constexpr int ReadQuorum(int n) { return std::max(n - WriteQuorum(n) + 1, 1); }
+// So many include a member of every write quorum whose disk is sound.
+constexpr int DiskQuorum(int n) { return ReadQuorum(n) + kMostFaults; }
 
 // The current and the outgoing witnesses, each once.
 std::vector<std::uint32_t> WitnessesOf(const pb::Root& root);
@@ -25,10 +38,13 @@ class WitnessMemory {
 
   [[nodiscard]] const pb::Root& root() const { return root_; }
   [[nodiscard]] bool caught_up() const { return caught_up_; }
-  [[nodiscard]] bool IsNews(const pb::Root& root) const { return root.version() > root_.version(); }
+  // Whether to sync the request's root before answering. Until it has caught up it takes none, so
+  // an empty disk stays empty, whoever writes to it. Of two roots with one number it keeps the
+  // first.
+  [[nodiscard]] bool Takes(const pb::WitnessRequest& request) const;
 
   void OnSynced(const pb::Root& root);
-  // Requires: it has synced what a recovery gave since it started.
+  // Requires: it has synced what a recovery gave since it started, or a takeover's root.
   void OnCaughtUp() { caught_up_ = true; }
   pb::WitnessReply Answer(const pb::WitnessRequest& request);
 
@@ -37,6 +53,7 @@ class WitnessMemory {
   bool caught_up_ = false;
   std::uint64_t stamp_;
   std::map<std::string, std::uint64_t> boots_;  // Of the others that it has helped to recover.
+  pb::Fork fork_;
 };
 
 using RootPtr = std::shared_ptr<const pb::Root>;
@@ -45,39 +62,53 @@ using RootPtr = std::shared_ptr<const pb::Root>;
 struct Hearsay {
   RootPtr highest = std::make_shared<pb::Root>();  // Committed, but perhaps not published.
   RootPtr published = highest;
+  RootPtr rival;  // Another root with the number of `highest`, while neither is known as published.
+  pb::Fork fork;  // Of version 0 unless there is one.
   std::map<std::uint32_t, std::uint64_t> stamps;  // The last heard from each node.
 
   // Any committed root may be learnt, from any source.
   void Learn(const pb::Root& root);
+  void LearnPublished(pb::Root root);
 };
 
 // One read, publication or recovery. It goes in rounds: send request() to the witnesses of root(),
-// again and again if need be, and give it the replies, late or repeated, until it is done.
+// again and again if need be, and give it the replies, late or repeated, until it is done. None
+// ends while there is a fork.
 class Inquiry {
  public:
   enum class Kind : std::uint8_t {
     kRead,     // Ends with `published` no older than anything published before it began.
     kPublish,  // Ends with `published` no older than `highest` was when it began.
-    kRecover,  // Ends with `highest` no older than anything that this witness has acknowledged.
-    // The same, but one witness may be silent after all have restarted.
-    // Requires: the hearsay has a root read from the catalog since this witness started.
-    kRecoverWithCatalog,
+    // The recoveries end with `highest` no older than anything published before they began, and
+    // spoil any publication that counts on what the recovering node acknowledged before it started.
+    kCatchUp,  // From a read quorum that has caught up.
+    kRecover,  // The same, or else from a disk quorum.
+    // The same, but at version 1 any number of the disks may be empty. Requires: that version was
+    // the catalog's latest since this witness started.
+    kFound,
   };
   enum class Step : std::uint8_t { kWait, kNewRound, kDone };
+
+  // What an unfinished inquiry has heard of the witnesses.
+  struct Roll {
+    std::vector<std::uint32_t> silent;
+    std::vector<std::uint32_t> empty;
+    std::vector<std::uint32_t> restarted;  // Not yet caught up, though their disks aren't empty.
+    bool has_disk_quorum = false;
+  };
 
   // A recovery names the witness and its boot number.
   Inquiry(Hearsay& hearsay, Kind kind, std::string recovering = {}, std::uint64_t boot = 0);
 
-  [[nodiscard]] bool is_recovery() const {
-    return kind_ == Kind::kRecover || kind_ == Kind::kRecoverWithCatalog;
-  }
-  // Whether it ended without a majority that had caught up, on the word of disks that may be old.
+  [[nodiscard]] bool is_recovery() const { return kind_ != Kind::kRead && kind_ != Kind::kPublish; }
+  // Whether it ended without a read quorum that had caught up, on the word of disks.
   [[nodiscard]] bool rests_on_disks() const { return rests_on_disks_; }
   [[nodiscard]] int round() const { return round_; }
   [[nodiscard]] const pb::Root& root() const { return *root_; }
   [[nodiscard]] const pb::WitnessRequest& request() const { return request_; }
   // The witnesses whose answer in this round is missing, or of no use yet.
   [[nodiscard]] std::vector<std::uint32_t> Unanswered() const;
+  [[nodiscard]] Roll CallRoll() const;
 
   // `node` need not be a witness: any node may know of a later root.
   Step OnReply(int round, std::uint32_t node, const pb::WitnessReply& reply);
@@ -87,20 +118,24 @@ class Inquiry {
  private:
   struct Answer {
     std::uint64_t version = 0;
+    std::uint32_t id = 0;
     bool caught_up = false;
     bool undisturbed = false;  // Its stamp is the one heard before the round began.
   };
 
   Step NewRound();
+  template <class Predicate>
+  [[nodiscard]] bool IsQuorum(const pb::Root& root, int (*size)(int), Predicate counts) const;
   [[nodiscard]] bool HasReadCaughtUp() const;
   [[nodiscard]] bool HasReadDisks() const;
-  template <class Predicate>
-  [[nodiscard]] bool IsQuorum(Predicate counts) const;
+  [[nodiscard]] bool IsForgotten(std::uint64_t version) const;
+  [[nodiscard]] bool IsHeld(const RootPtr& root, bool undisturbed) const;
 
   Hearsay& hearsay_;
   Kind kind_;
   std::optional<std::uint64_t> needed_version_;  // Unknown until a quorum has been read.
   bool rests_on_disks_ = false;
+  bool reminds_ = false;  // The witnesses have lost a published root, and are being given it back.
 
   int round_ = 0;
   RootPtr root_;

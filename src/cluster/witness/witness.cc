@@ -5,6 +5,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <atomic>
 #include <condition_variable>
 #include <mutex>
 #include <thread>
@@ -29,12 +30,14 @@ constexpr auto kPause = 100ms;
 constexpr std::size_t kNodesPerPause = 20;
 constexpr std::size_t kMostAttemptsPerInquiry = 8;
 constexpr auto kPeerPatience = 500ms;
+// Below the controller's heartbeat, so that `status` never long outlives a record that is gone.
+constexpr auto kRecordCheckInterval = 500ms;
 
 pb::Root ReadHighest(const std::vector<std::filesystem::path>& disks) {
   pb::Root highest;
   for (const auto& disk : disks) {
     const auto root = ReadFile(disk / kFileName).and_then(DecodeRoot);
-    if (root && root->version() > highest.version()) highest = *root;
+    if (root && Outranks(*root, highest)) highest = *root;
   }
   return highest;
 }
@@ -72,7 +75,7 @@ class Witness::Impl {
 
   bool caught_up() {
     const std::lock_guard lock(mutex_);
-    return memory_.caught_up();
+    return memory_.caught_up() && has_record_;
   }
 
  private:
@@ -83,7 +86,7 @@ class Witness::Impl {
 
   void Serve(pb::WitnessRequest request, std::shared_ptr<net::Call> call) {
     std::unique_lock lock(mutex_);
-    if (memory_.IsNews(request.root())) {
+    if (memory_.Takes(request)) {
       std::erase_if(waiting_, [](const Waiting& old) { return old.call->cancelled().load(); });
       waiting_.push_back({std::move(request), std::move(call)});
       news_.notify_one();
@@ -97,28 +100,30 @@ class Witness::Impl {
   void SyncNews(const std::stop_token& stop) {
     std::unique_lock lock(mutex_);
     while (news_.wait(lock, stop, [&] { return !waiting_.empty(); })) {
-      const std::vector<Waiting> batch = std::exchange(waiting_, {});
-      lock.unlock();
-      const auto newest = std::ranges::max_element(
-          batch, {}, [](const Waiting& one) { return one.request.root().version(); });
-      // If this fails, the answers show the old version, and so acknowledge nothing.
-      Sync(newest->request.root());
+      std::vector<Waiting> batch = std::exchange(waiting_, {});
+      // The highest goes first, so that one sync serves them all.
+      std::ranges::stable_sort(batch, Outranks, [](const Waiting& one) -> const pb::Root& {
+        return one.request.root();
+      });
       for (const Waiting& one : batch) {
+        const bool takes = memory_.Takes(one.request);
+        lock.unlock();
+        // If this fails, the answer shows the old version, and so acknowledges nothing.
+        const bool synced = takes && Sync(one.request.root());
         lock.lock();
+        if (synced && one.request.takeover()) memory_.OnCaughtUp();
         const pb::WitnessReply reply = memory_.Answer(one.request);
         lock.unlock();
         one.call->Respond(reply);
+        lock.lock();
       }
-      lock.lock();
     }
   }
 
   bool Sync(const pb::Root& root) {
     const std::lock_guard writing(disk_mutex_);
-    if (root.version() <= Remembered().version()) return true;
-    const std::string bytes = EncodeRoot(root);
-    if (std::ranges::none_of(disks_(),
-                             [&](const auto& disk) { return Keep(disk / kFileName, bytes); })) {
+    if (!Outranks(root, Remembered())) return true;
+    if (!Write(root)) {
       spdlog::warn("no disk can keep the witness's record of version {}", root.version());
       return false;
     }
@@ -127,20 +132,40 @@ class Witness::Impl {
     return true;
   }
 
+  bool Write(const pb::Root& root) {
+    const std::string bytes = EncodeRoot(root);
+    return std::ranges::any_of(disks_(),
+                               [&](const auto& disk) { return Keep(disk / kFileName, bytes); });
+  }
+
+  // A disk may be emptied, damaged or swapped under a running node.
+  void GuardRecord(const std::stop_token& stop) {
+    while (Sleep(stop, kRecordCheckInterval)) {
+      const std::lock_guard writing(disk_mutex_);
+      const pb::Root root = Remembered();
+      has_record_ = !Outranks(root, ReadHighest(disks_())) || Write(root);
+    }
+  }
+
   pb::Root Remembered() {
     const std::lock_guard lock(mutex_);
     return memory_.root();
   }
 
+  bool HasCaughtUp() {
+    const std::lock_guard lock(mutex_);
+    return memory_.caught_up();
+  }
+
   void CatchUp(const std::stop_token& stop) {
-    for (std::size_t attempt = 0; !stop.stop_requested(); ++attempt) {
+    for (std::size_t attempt = 0; !stop.stop_requested() && !HasCaughtUp(); ++attempt) {
       const Result<pb::Root> root = TryToCatchUp(attempt);
       if (root && Sync(*root)) {
         spdlog::info("the witness has caught up, at version {}", root->version());
         const std::lock_guard lock(mutex_);
         return memory_.OnCaughtUp();
       }
-      // A thousand nodes may be starting, and they mustn't crowd out the five that all wait for.
+      // A thousand nodes may be starting, and they mustn't crowd out the few that all wait for.
       for (auto pauses = 1 + (RandomId() % most_pauses_); pauses > 0; --pauses) {
         if (!Sleep(stop, kPause) || IsWitness()) break;
       }
@@ -152,18 +177,29 @@ class Witness::Impl {
     return std::ranges::contains(WitnessesOf(*peers_->Highest()), id_);
   }
 
+  // The catalog only says who the witnesses are, or that the cluster is new. It is never a vote.
   Result<pb::Root> TryToCatchUp(std::size_t attempt) {
+    if (IsWitness() && peers_->Highest()->version() > 1) {
+      if (auto root = FromPeers(Inquiry::Kind::kRecover)) return root;
+    }
     const Result<pb::Root> catalogs = AskController(attempt, pb::LatestRootRequest());
     if (catalogs) peers_->Learn(*catalogs);
-    if (IsWitness()) return FromPeers(catalogs && catalogs->version() > 0);
+    if (IsWitness()) {
+      const bool is_new = catalogs && catalogs->version() == 1;
+      return FromPeers(is_new ? Inquiry::Kind::kFound : Inquiry::Kind::kRecover);
+    }
     if (catalogs && catalogs->version() > 0) {
-      const auto confirmed = AskController(attempt, pb::ConfirmedRootRequest());
-      if (confirmed) return *confirmed;
+      if (const auto confirmed = AskController(attempt, pb::ConfirmedRootRequest())) {
+        const pb::Root own = Remembered();
+        const bool follows = Outranks(*confirmed, own) || SameVersion(*confirmed, own);
+        if (follows && !Diverge(*confirmed, own)) return *confirmed;
+        return FromPeers(Inquiry::Kind::kCatchUp);  // They must hear of this node's root.
+      }
     }
     // The catalog may be down, or this node's idea of who the witnesses are may be old.
     const bool is_new_cluster = catalogs && peers_->Highest()->version() == 0;
     if (!is_new_cluster && (attempt + 1) % std::min(most_pauses_, kMostAttemptsPerInquiry) == 0) {
-      return FromPeers(/*has_heard_catalog=*/false);
+      return FromPeers(Inquiry::Kind::kCatchUp);
     }
     return Fail(code::kUnavailable, "the witnesses have yet to catch up");
   }
@@ -175,19 +211,14 @@ class Witness::Impl {
     return SC_TRY(network_.Ask<pb::Root>(controller, request, {}, kControllerTimeout)).message;
   }
 
-  // The witnesses alone get the first chance, since the catalog may have lost commits.
-  Result<pb::Root> FromPeers(bool has_heard_catalog) {
-    auto found = peers_->Recover(Inquiry::Kind::kRecover, name_, boot_, kPeerPatience);
-    if (!found && has_heard_catalog) {
-      found = peers_->Recover(Inquiry::Kind::kRecoverWithCatalog, name_, boot_, kPeerPatience);
-    }
-    const auto [root, rests_on_disks] = SC_TRY(std::move(found));
-    if (rests_on_disks) SC_TRY(ConfirmWithOthers(*root));
+  Result<pb::Root> FromPeers(Inquiry::Kind kind) {
+    const auto [root, rests_on_disks] = SC_TRY(peers_->Recover(kind, name_, boot_, kPeerPatience));
+    const bool is_new = kind == Inquiry::Kind::kFound && root->version() == 1;
+    if (rests_on_disks && !is_new) SC_TRY(ConfirmWithOthers(*root));
     return *root;
   }
 
   Status ConfirmWithOthers(const pb::Root& root) {
-    if (!IsWitness()) return Fail(code::kUnavailable, "the witnesses have yet to catch up");
     const pb::Root highest = SC_TRY(canvass_.Continue(root));
     if (highest.version() == root.version()) return {};
     spdlog::warn("the witnesses' disks have version {}, but another node has {}", root.version(),
@@ -211,9 +242,13 @@ class Witness::Impl {
   std::condition_variable_any news_;
   WitnessMemory memory_;
   std::vector<Waiting> waiting_;
+  std::atomic<bool> has_record_ = true;
 
   std::jthread syncer_{[this](const std::stop_token& stop) { SyncNews(stop); }};
-  std::jthread catcher_{[this](const std::stop_token& stop) { CatchUp(stop); }};
+  std::jthread catcher_{[this](const std::stop_token& stop) {
+    CatchUp(stop);
+    GuardRecord(stop);
+  }};
 };
 
 Witness::Witness(const Config& config, net::Network& network, std::string name, Disks disks)

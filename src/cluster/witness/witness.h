@@ -13,8 +13,8 @@
 
 namespace shellcube::cluster {
 
-// Keeps the file "witness" at the top of the first of `disks` that can be written. After a start
-// it catches up, from the other nodes and the catalog, before its answers count.
+// Keeps the file "witness" at the top of the first of `disks` that can be written, and writes it
+// again if it vanishes. After a start it catches up from other nodes, before its answers count.
 class Witness {
  public:
   // The disks that are in use now. Another cluster's must not be among them, or its root would pass
@@ -25,6 +25,7 @@ class Witness {
   Witness(const Config& config, net::Network& network, std::string name, Disks disks);
   ~Witness();
 
+  // Whether it has caught up, and a disk has its root.
   [[nodiscard]] bool caught_up() const;
 
  private:

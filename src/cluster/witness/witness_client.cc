@@ -29,21 +29,52 @@ const pb::Node* FindContact(const pb::Root& root, std::uint32_t id) {
   return found == root.contacts().end() ? nullptr : &*found;
 }
 
-std::unexpected<Error> NoQuorum(const Inquiry& inquiry) {
-  if (inquiry.root().version() == 0) {
+std::string NamesOf(const pb::Root& root, const std::vector<std::uint32_t>& ids) {
+  std::vector<std::string> names;
+  for (const std::uint32_t id : ids) {
+    if (const pb::Node* node = FindContact(root, id)) names.push_back(node->name());
+  }
+  return absl::StrJoin(names, ", ");
+}
+
+// Why an inquiry hasn't ended, and who is needed.
+std::unexpected<Error> NoQuorum(const Inquiry& inquiry, const Hearsay& hearsay) {
+  const pb::Root& root = inquiry.root();
+  if (root.version() == 0) {
     return Fail(code::kUnavailable, "neither the nodes nor the catalog said what the epoch is",
                 "Start the cluster, or see `shellcube status`.");
   }
-  std::vector<std::string> names;
-  for (const std::uint32_t id : inquiry.Unanswered()) {
-    if (const pb::Node* node = FindContact(inquiry.root(), id)) names.push_back(node->name());
+  const auto fail = [](const std::string& why, const std::string& remedy) {
+    return Fail(code::kUnavailable, "the epoch can't be confirmed: " + why,
+                remedy + " `shellcube recover` says what going on regardless may lose.");
+  };
+  if (const pb::Fork& fork = hearsay.fork; fork.version() > 0) {
+    return fail(std::format("{} has another history than the witnesses",
+                            fork.found_by().empty() ? "a member" : fork.found_by()),
+                "One of the two must be given up.");
   }
-  return Fail(code::kUnavailable,
-              std::format("the epoch can't be confirmed: the witnesses {} are down or catching up",
-                          absl::StrJoin(names, ", ")),
-              "Start those nodes. A majority of the witnesses must answer. If most have restarted, "
-              "all but one must, with half of all the nodes. For nodes that are gone for good, see "
-              "`shellcube node remove --lost-witnesses`.");
+  const Inquiry::Roll roll = inquiry.CallRoll();
+  if (std::ssize(roll.empty) > kMostFaults) {
+    return fail(std::format("the witnesses {} have empty disks", NamesOf(root, roll.empty)),
+                "Put their disks back, and start any other witness that is down.");
+  }
+  const bool is_restarting = !roll.restarted.empty() || !roll.empty.empty();
+  if (is_restarting && roll.has_disk_quorum) {
+    return fail("the witnesses have restarted, and are asking the other nodes",
+                "Start the nodes that are down: half of those, or 32, must answer.");
+  }
+  if (!roll.silent.empty()) {
+    const int all = root.witnesses_size();
+    return fail(
+        std::format("it needs the witnesses {}, which don't answer", NamesOf(root, roll.silent)),
+        std::format("Start them: {} of the {} must answer.",
+                    is_restarting ? DiskQuorum(all) : WriteQuorum(all), all));
+  }
+  if (hearsay.rival) {
+    return fail("the witnesses are split between two versions of one number",
+                "The catalog lost a commit that was being published.");
+  }
+  return fail("too few witnesses have synced it", "See their logs, and check their disks.");
 }
 
 }  // namespace
@@ -113,9 +144,10 @@ WitnessClient::ErrandPtr WitnessClient::Start(Inquiry::Kind kind, std::string na
   auto errand = std::make_shared<Errand>(Inquiry(hearsay_, kind, std::move(name), boot), now,
                                          now + patience, std::move(done));
   const auto hedge_delay = std::clamp(3 * usual_time_, kLeastHedgeDelay, kMostHedgeDelay);
-  const Reach reach = errand->inquiry.root().version() == 0  ? Reach::kOtherNodesToo
-                      : errand->inquiry.request().has_root() ? Reach::kAllWitnesses
-                                                             : Reach::kQuorum;
+  const pb::WitnessRequest& request = errand->inquiry.request();
+  const Reach reach = errand->inquiry.root().version() == 0      ? Reach::kOtherNodesToo
+                      : request.has_root() || request.has_fork() ? Reach::kAllWitnesses
+                                                                 : Reach::kQuorum;
   Advance(errand, errand->inquiry.Decide(), reach, lock);
   Arm(errand, hedge_delay);
   return errand;
@@ -137,7 +169,7 @@ void WitnessClient::OnTick(const ErrandPtr& errand) {
   const auto now = Clock::now();
   Lock lock(mutex_);
   if (!errand->done) return;
-  if (now >= errand->deadline) return Finish(errand, NoQuorum(errand->inquiry), lock);
+  if (now >= errand->deadline) return Finish(errand, NoQuorum(errand->inquiry, hearsay_), lock);
   errand->rested.clear();
   const bool slow = now - errand->began > 2 * kRetryInterval;
   Advance(
@@ -209,7 +241,7 @@ std::vector<WitnessClient::Target> WitnessClient::ChooseTargets(Errand& errand, 
     std::ranges::stable_sort(nodes, {}, [&](std::uint32_t node) {
       return std::ranges::find(responsive_, node) - responsive_.begin();
     });
-    nodes.resize(nodes.size() / 2 + 1);
+    nodes.resize(std::min<std::size_t>(nodes.size(), ReadQuorum(root.witnesses_size())));
   }
 
   std::vector<Target> targets;

@@ -4,6 +4,7 @@
 #include <google/protobuf/text_format.h>
 
 #include "cluster/placement/holders.h"
+#include "cluster/witness/lineage.h"
 
 namespace shellcube::cluster {
 namespace {
@@ -70,23 +71,32 @@ TEST(Records, AnyFlippedByteIsNoticed) {
   }
 }
 
-TEST(SkipVersion, OnlySkippedVersionsAreDisowned) {
-  pb::State state;
-  pb::Root root;
-  const auto commit = [&](bool skips) {
-    skips ? SkipVersion(state) : Advance(state, Effect::kNewEpoch);
-    const pb::Root parent = std::exchange(root, RootOf(state, {}));
-    Descend(parent, 7, root);
+TEST(Lineage, TellsAncestorsFromRivalsAndForks) {
+  const auto child = [](const pb::Root& parent, std::uint64_t id) {
+    return EmptyChild({.root = parent}, id);
   };
-  for (const bool skips : {false, true, false, false}) commit(skips);
-  EXPECT_EQ(root.epoch(), 3);
-  for (std::uint64_t version = 1; version <= root.version(); ++version) {
-    EXPECT_EQ(MayHaveSkipped(root, version), version == 2);
-  }
-  for (int election = 0; election < 100; ++election) commit(true);
-  EXPECT_TRUE(MayHaveSkipped(root, 2));
-  EXPECT_FALSE(MayHaveSkipped(root, root.version() - 2));
-  EXPECT_LT(root.skipped_versions_size(), 10);
+  const auto published = [](pb::Root root) {
+    root.set_published(true);
+    return root;
+  };
+  const pb::Root parent = child({}, 1);
+  const pb::Root ours = child(parent, 2);
+  const pb::Root lost = child(parent, 3);
+  EXPECT_TRUE(Includes(child(ours, 4), parent));
+  EXPECT_FALSE(Includes(child(ours, 4), lost));
+  EXPECT_FALSE(Includes(parent, ours));
+  EXPECT_FALSE(Outranks(lost, ours));
+  EXPECT_TRUE(Outranks(published(ours), lost));
+
+  EXPECT_FALSE(Diverge(child(ours, 4), lost));
+  EXPECT_FALSE(Diverge(published(ours), lost));
+  EXPECT_TRUE(Diverge(published(ours), published(lost)));
+  EXPECT_TRUE(Diverge(published(ours), child(lost, 5)));
+
+  pb::Root late = ours;
+  for (int id = 10; late.lineage_size() < kLineageLength; ++id) late = child(late, id);
+  EXPECT_TRUE(Diverge(late, published(lost)));
+  EXPECT_EQ(child(late, 6).lineage_size(), kLineageLength);
 }
 
 }  // namespace

@@ -74,7 +74,7 @@ TEST_P(Placement, ANewNodeMovesLittleMoreThanItsShare) {
 TEST_P(Placement, WitnessesAreDistinctAndStay) {
   const pb::State state = ClusterOf(GetParam());
   const std::set witnesses(state.witnesses().begin(), state.witnesses().end());
-  EXPECT_EQ(witnesses.size(), GetParam() < 5 ? 3 : 5);
+  EXPECT_EQ(witnesses.size(), std::min<std::size_t>(GetParam(), 7));
   EXPECT_THAT(ChooseWitnesses(state), testing::ElementsAreArray(witnesses));
 }
 

@@ -1,9 +1,10 @@
 // Drives the real witnesses and inquiries through lost, repeated and reordered messages, crashes,
-// old disks, a catalog that is down or old, and replacements. No read may go back in time.
+// old and empty disks, a catalog that goes back, and replacements. No read may go back in time.
 #include <algorithm>
 #include <array>
 #include <map>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "cluster/simulation.h"
@@ -17,19 +18,20 @@ using simulation::Actor;
 using simulation::Millis;
 using std::ranges::elements_of;
 
-constexpr std::uint32_t kNodes = 7;
+constexpr std::uint32_t kNodes = 8;
 
 class WitnessWorld : public simulation::World {
  public:
   explicit WitnessWorld(std::uint64_t seed) : World(seed) {
     catalog_.set_version(1);
+    SetLineage(catalog_, {}, Random());
     for (std::uint32_t node = 0; node < witness_count_; ++node) catalog_.add_witnesses(node);
-    first_root_ = catalog_;
+    catalog_disks_ = {catalog_};
     for (std::uint32_t node = 0; node < kNodes; ++node) {
       nodes_[node].disks = {pb::Root(), catalog_};
       Start(node);
     }
-    Spawn(Write());
+    for (int writer = 0; writer < 2; ++writer) Spawn(Write());
     for (int gateway = 0; gateway < 3; ++gateway) Spawn(Read());
     Spawn(Disturb());
   }
@@ -38,6 +40,7 @@ class WitnessWorld : public simulation::World {
     RunFor(3s);
     calm_ = true;
     RunFor(1s);
+    if (has_lost_too_much_ || IsSplit()) return;  // Only an operator can end these.
     const auto before = std::pair(reads_, seen_);
     RunFor(500ms);
     EXPECT_GT(reads_, before.first) << "reads are stuck";
@@ -68,22 +71,23 @@ class WitnessWorld : public simulation::World {
   }
 
   void Sync(std::uint32_t node, const pb::Root& root) {
-    if (nodes_[node].memory->IsNews(root)) nodes_[node].disks.push_back(root);
+    if (Outranks(root, nodes_[node].memory->root())) nodes_[node].disks.push_back(root);
     nodes_[node].memory->OnSynced(root);
   }
 
   void Ask(const std::shared_ptr<Errand>& errand, std::uint32_t node) {
     const int round = errand->inquiry.round();
     const auto answer = [=, this](const pb::WitnessRequest& request) {
-      Sync(node, request.root());
+      if (nodes_[node].memory->Takes(request)) Sync(node, request.root());
       Transmit(node, [=, this, reply = nodes_[node].memory->Answer(request)] {
+        EXPECT_FALSE(reply.has_fork());
         if (!errand->done) Follow(errand, errand->inquiry.OnReply(round, node, reply));
       });
     };
     Transmit(node, [=, this, request = errand->inquiry.request()] {
       if (!nodes_[node].memory) return;
       if (request.has_root() && !calm_ && now() < nodes_[node].deaf_until) return;
-      if (!nodes_[node].memory->IsNews(request.root())) return answer(request);
+      if (!nodes_[node].memory->Takes(request)) return answer(request);
       After(UpTo(5ms), [=, this, boot = nodes_[node].boot] {
         if (nodes_[node].boot == boot) answer(request);  // A crash loses what isn't synced yet.
       });
@@ -118,8 +122,10 @@ class WitnessWorld : public simulation::World {
     for (bool done = false; !done;) {
       hearsay->Learn(nodes_[node].memory->root());
       const bool with_catalog = (calm_ || catalog_up_) && OneIn(3);
-      if (with_catalog) hearsay->Learn(catalog_lies_ ? first_root_ : catalog_);
-      const auto kind = with_catalog ? Inquiry::Kind::kRecoverWithCatalog : Inquiry::Kind::kRecover;
+      if (with_catalog) hearsay->Learn(catalog_);
+      // With more than two empty disks too, nothing tells such a cluster from a new one.
+      const bool is_new = with_catalog && catalog_.version() == 1 && !empties_many_;
+      const auto kind = is_new ? Inquiry::Kind::kFound : Inquiry::Kind::kRecover;
       co_yield elements_of(Inquire(hearsay, kind, done, std::to_string(node), boot));
       co_yield UpTo(5ms);
       if (nodes_[node].boot != boot) co_return;
@@ -127,31 +133,48 @@ class WitnessWorld : public simulation::World {
     Sync(node, *hearsay->highest);
     nodes_[node].memory->OnCaughtUp();
     nodes_[node].behind = false;
-    CheckMajorities();
+    CheckQuorums();
   }
 
   void See(const pb::Root& root) {
+    for (std::uint64_t version = root.version(); const std::uint32_t id : root.lineage()) {
+      const auto [known, is_news] = history_.try_emplace(version--, id);
+      EXPECT_EQ(known->second, id) << "two versions were published as " << known->first;
+      if (!is_news) break;
+    }
     seen_ = std::max(seen_, root.version());
     for (const auto* nodes : {&root.witnesses(), &root.outgoing_witnesses()}) {
       std::uint64_t& told = told_[{nodes->begin(), nodes->end()}];
       told = std::max(told, root.version());
     }
-    CheckMajorities();
+    CheckQuorums();
   }
 
-  // Stricter than watching reads: no read could go back, whichever majority it happened to ask.
-  void CheckMajorities() {
+  // Stricter than watching reads: no read could go back, whichever quorum it happened to ask.
+  void CheckQuorums() {
     for (const auto& [witnesses, version] : told_) {
       const auto stale = std::ranges::count_if(witnesses, [&](std::uint32_t node) {
         const auto& memory = nodes_[node].memory;
         return memory && memory->caught_up() && memory->root().version() < version;
       });
-      EXPECT_LE(2 * stale, std::ssize(witnesses)) << "a majority lacks version " << version;
+      EXPECT_LT(stale, ReadQuorum(static_cast<int>(witnesses.size())))
+          << "a quorum lacks " << version;
     }
   }
 
+  // Whether two roots of the highest number each have too many witnesses for the other to win.
+  [[nodiscard]] bool IsSplit() const {
+    std::map<std::uint64_t, std::set<std::uint32_t>> ids;
+    for (const Node& node : nodes_)
+      ids[node.disks.back().version()].insert(IdOf(node.disks.back()));
+    return ids.rbegin()->second.size() > 1 && ids.rbegin()->first > seen_;
+  }
+
   void Commit() {
+    catalog_disks_.push_back(catalog_);
     catalog_.set_version(catalog_.version() + 1);
+    catalog_.clear_published();
+    SetLineage(catalog_, catalog_disks_.back(), Random());
     if (!catalog_.outgoing_witnesses().empty()) {
       if (OneIn(2)) catalog_.clear_outgoing_witnesses();
     } else if (OneIn(5)) {
@@ -167,15 +190,34 @@ class WitnessWorld : public simulation::World {
       co_yield UpTo(20ms);
       if (!catalog_up_ && !calm_) continue;
       const auto hearsay = std::make_shared<Hearsay>();
-      hearsay->Learn(catalog_);
+      const pb::Root parent = catalog_;
+      hearsay->Learn(parent);
       bool done = false;
       co_yield elements_of(Inquire(hearsay, Inquiry::Kind::kRead, done));
-      if (!done) continue;
+      if (!done || !SameVersion(catalog_, parent)) continue;
+      if (!SameVersion(*hearsay->published, parent)) {
+        catalog_ = *hearsay->published;
+        continue;
+      }
       Commit();
       if (OneIn(4)) continue;  // The writer dies.
-      hearsay->Learn(catalog_);
+      const pb::Root own = catalog_;
+      hearsay->Learn(own);
       co_yield elements_of(Inquire(hearsay, Inquiry::Kind::kPublish, done));
-      if (done) See(catalog_);
+      if (!done || !Includes(*hearsay->published, own)) continue;
+      See(own);
+      if (OneIn(2)) Announce(own);
+    }
+  }
+
+  void Announce(const pb::Root& root) {
+    pb::WitnessRequest request;
+    *request.mutable_root() = root;
+    request.mutable_root()->set_published(true);
+    for (std::uint32_t node = 0; node < kNodes; ++node) {
+      Transmit(node, [=, this] {
+        if (nodes_[node].memory && nodes_[node].memory->Takes(request)) Sync(node, request.root());
+      });
     }
   }
 
@@ -202,10 +244,11 @@ class WitnessWorld : public simulation::World {
     if (!node.memory) return;
     node.memory.reset();
     node.boot = 0;
-    const std::uint32_t most_behind = (witness_count_ / 2) - (catalog_lies_ ? 1 : 0);
-    if (loses_disk && std::ranges::count(nodes_, true, &Node::behind) < most_behind) {
-      node.disks.resize(1 + Below(node.disks.size()));
+    const auto behind = std::ranges::count(nodes_, true, &Node::behind);
+    if (loses_disk && (behind < kMostFaults || (empties_many_ && now() > 1s))) {
+      node.disks.resize(empties_many_ ? 1 : 1 + Below(node.disks.size()));
       node.behind = true;
+      has_lost_too_much_ |= behind >= kMostFaults;
     }
     After(UpTo(OneIn(4) ? 200ms : 5ms), [this, id] { Start(id); });
   }
@@ -213,6 +256,9 @@ class WitnessWorld : public simulation::World {
   Actor Disturb() {
     while (!calm_) {
       if (OneIn(4)) catalog_up_ = !catalog_up_;
+      if (catalog_goes_back_ && OneIn(3)) {
+        catalog_ = OneIn(2) ? catalog_disks_.back() : catalog_disks_[Below(catalog_disks_.size())];
+      }
       if (OneIn(2)) nodes_[Below(kNodes)].slow_until = now() + UpTo(300ms);
       if (OneIn(2)) nodes_[Below(kNodes)].deaf_until = now() + UpTo(300ms);
       if (OneIn(20)) {
@@ -224,17 +270,20 @@ class WitnessWorld : public simulation::World {
     }
   }
 
-  const std::uint32_t witness_count_ = OneIn(2) ? 3 : 5;
-  // It tells restarting witnesses of its first root only, which counts as one old disk.
-  const bool catalog_lies_ = OneIn(4);
+  const std::uint32_t witness_count_ = 3 + Below(5);
+  const bool catalog_goes_back_ = OneIn(2);
+  // Any number of disks may be emptied, though none goes back to an old copy.
+  const bool empties_many_ = OneIn(5);
+  bool has_lost_too_much_ = false;
   std::array<Node, kNodes> nodes_;
-  pb::Root first_root_;
+  std::vector<pb::Root> catalog_disks_;  // What it held before each commit.
   pb::Root catalog_;
   bool catalog_up_ = true;
   bool calm_ = false;
   std::uint64_t seen_ = 1;
   std::map<std::vector<std::uint32_t>, std::uint64_t>
-      told_;  // The last version seen under each set.
+      told_;                                        // The last version seen under each set.
+  std::map<std::uint64_t, std::uint32_t> history_;  // The id of each published version.
   std::uint64_t reads_ = 0;
 };
 

@@ -85,11 +85,10 @@ TEST_F(ChangeTest, ALoadThatLosesItsRaceToAMoveCopiesItsFileAfterTheOthers) {
 }
 
 TEST_F(ChangeTest, ACommitThatTheCatalogLostBeforeItsPublicationIsNotAcknowledged) {
-  pb::Root lost = Load("first")->root;
-  lost.set_version(lost.version() + 1);
+  const pb::Root lost = cluster::EmptyChild({.root = Load("first")->root}, 7);
   catalog_->RestartFrom(catalog_->Copy());
   const pb::Root second = Load("second")->root;
-  EXPECT_GT(second.version(), lost.version());
+  EXPECT_EQ(second.version(), lost.version());
   EXPECT_TRUE(cluster_.Publish(lost).error().Is(code::kConflict));
   EXPECT_TRUE(cluster_.Publish(second));
 }

@@ -1,0 +1,101 @@
+#include "cli/members/recover_command.h"
+
+#include <absl/strings/str_join.h>
+
+#include <algorithm>
+#include <format>
+#include <memory>
+#include <print>
+
+#include "cli/command.h"
+#include "cli/connection.h"
+#include "cluster/witness/takeover.h"
+
+namespace shellcube::cli {
+namespace {
+
+using cluster::Cluster;
+using cluster::Config;
+using cluster::TakeoverPlan;
+
+struct RecoverOptions {
+  std::string keep;
+  bool accept_loss = false;
+};
+
+void PrintPlan(const TakeoverPlan& plan) {
+  const pb::State& state = plan.base.state;
+  std::println("The cluster can go on from epoch {}.", state.epoch());
+  for (const pb::Table& table : state.tables()) {
+    if (table.batch_log().empty()) continue;
+    std::println("  The last batch of {} is then '{}'.", table.schema().name(),
+                 table.batch_log().rbegin()->name());
+  }
+  if (!plan.silent.empty()) {
+    std::println("These witnesses don't answer: {}.", absl::StrJoin(plan.silent, ", "));
+  }
+  if (!plan.empty.empty()) {
+    std::println("These witnesses have empty disks: {}.", absl::StrJoin(plan.empty, ", "));
+  }
+  if (plan.is_confirmed) {
+    return std::println("The other witnesses confirm that epoch, so no later one is lost.");
+  }
+  if (plan.last_epoch > state.epoch()) {
+    std::println("Epoch {} is known to have existed, and is lost.", plan.last_epoch);
+  }
+  std::println(
+      "Any load, withdrawal, retraction or drop that epoch {} lacks may be lost for good, even if "
+      "it was acknowledged. Repeat those afterwards.",
+      state.epoch());
+}
+
+Status CarryOut(Cluster& cluster, const TakeoverPlan& plan, std::span<const std::string> lost) {
+  const pb::Root root = SC_TRY(cluster::TakeOver(cluster, plan, lost));
+  std::println("The facts of epoch {} are now epoch {}.", plan.base.root.epoch(), root.epoch());
+  return {};
+}
+
+Status Recover(Cluster& cluster, const Config& config, const RecoverOptions& options) {
+  const TakeoverPlan plan = SC_TRY(cluster::PlanTakeover(cluster, config, options.keep));
+  if (!plan.is_needed) {
+    std::println("The witnesses confirm epoch {}, so there is nothing to recover.",
+                 plan.base.root.epoch());
+    return {};
+  }
+  PrintPlan(plan);
+  if (options.accept_loss) return CarryOut(cluster, plan, {});
+  return Fail(code::kInvalid, "nothing was changed",
+              "Start the nodes that 'shellcube status' asks for, if you can. Otherwise run this "
+              "again with --accept-loss.");
+}
+
+const Command kRecover(
+    "recover", "Goes on without the nodes that the epoch waits for, and says what may be lost",
+    [](CLI::App& app) -> ClusterAction {
+      auto options = std::make_shared<RecoverOptions>();
+      app.add_option("--keep", options->keep, "Goes on from the version that this node has")
+          ->type_name("NODE");
+      app.add_flag("--accept-loss", options->accept_loss,
+                   "Does it. Nodes that don't answer must be stopped, not merely cut off");
+      return [options](const Config& config) {
+        return WithCluster(config,
+                           [&](Cluster& cluster) { return Recover(cluster, config, *options); });
+      };
+    });
+
+}  // namespace
+
+Status AbandonWitnesses(Cluster& cluster, const Config& config, std::span<const std::string> lost) {
+  const TakeoverPlan plan = SC_TRY(cluster::PlanTakeover(cluster, config, ""));
+  for (const pb::Node& node : plan.answering) {
+    if (!std::ranges::contains(lost, node.name())) continue;
+    return Fail(code::kInvalid, std::format("{} is running", node.name()), "Drain it instead.");
+  }
+  if (!plan.is_needed) {
+    return Fail(code::kInvalid, "the witnesses can do without those nodes", "Drain them instead.");
+  }
+  PrintPlan(plan);
+  return CarryOut(cluster, plan, lost);
+}
+
+}  // namespace shellcube::cli

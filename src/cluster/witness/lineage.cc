@@ -1,0 +1,48 @@
+#include "cluster/witness/lineage.h"
+
+#include <algorithm>
+#include <ranges>
+#include <utility>
+
+namespace shellcube::cluster {
+namespace {
+
+// 0 if the root doesn't say.
+std::uint32_t IdAt(const pb::Root& root, std::uint64_t version) {
+  const std::uint64_t back = root.version() - version;
+  const bool listed = version <= root.version() && std::cmp_less(back, root.lineage_size());
+  return listed ? root.lineage(static_cast<int>(back)) : 0;
+}
+
+}  // namespace
+
+void SetLineage(pb::Root& root, const pb::Root& parent, std::uint64_t random) {
+  root.clear_lineage();
+  root.add_lineage(std::max(static_cast<std::uint32_t>(random), 1U));
+  for (const std::uint32_t id : parent.lineage() | std::views::take(kLineageLength - 1)) {
+    root.add_lineage(id);
+  }
+}
+
+std::uint64_t LastPublished(const pb::Root& root) {
+  if (root.published()) return root.version();
+  return root.lineage_size() > 1 ? root.version() - 1 : 0;
+}
+
+bool Includes(const pb::Root& later, const pb::Root& earlier) {
+  if (later.version() < earlier.version()) return false;
+  return IdOf(earlier) == 0 || IdOf(later) == 0 || IdAt(later, earlier.version()) == IdOf(earlier);
+}
+
+bool Outranks(const pb::Root& a, const pb::Root& b) {
+  return std::pair(a.version(), a.published()) > std::pair(b.version(), b.published());
+}
+
+bool Diverge(const pb::Root& a, const pb::Root& b) {
+  const std::uint64_t version = std::min(LastPublished(a), LastPublished(b));
+  const std::uint32_t in_a = IdAt(a, version);
+  const std::uint32_t in_b = IdAt(b, version);
+  return in_a != 0 && in_b != 0 && in_a != in_b;
+}
+
+}  // namespace shellcube::cluster

@@ -1,0 +1,43 @@
+// How two roots are related. A version's number alone doesn't name it: a catalog that has lost a
+// commit gives the number out again. So each root also has a random id, and those of its ancestors.
+// No version commits before its parent is published, so every ancestor was published. No I/O.
+#pragma once
+
+#include <cstdint>
+
+#include "proto/state.pb.h"
+
+namespace shellcube::cluster {
+
+// How many ids a root keeps. It then still fits in one 4 KiB block, which a full disk can rewrite.
+inline constexpr int kLineageLength = 512;
+
+// 0 for a root that was written without one, which is then known by its number alone.
+inline std::uint32_t IdOf(const pb::Root& root) {
+  return root.lineage().empty() ? 0 : root.lineage(0);
+}
+
+inline bool IsVersion(const pb::Root& root, std::uint64_t version, std::uint32_t id) {
+  return root.version() == version && (IdOf(root) == id || IdOf(root) == 0 || id == 0);
+}
+
+inline bool SameVersion(const pb::Root& a, const pb::Root& b) {
+  return IsVersion(a, b.version(), IdOf(b));
+}
+
+// Gives `root` an id made from `random`, and `parent` for its parent.
+void SetLineage(pb::Root& root, const pb::Root& parent, std::uint64_t random);
+
+// The highest version that the root shows to have been published, or 0.
+std::uint64_t LastPublished(const pb::Root& root);
+
+// Whether `earlier` is `later`, or is among the ancestors that it still lists.
+bool Includes(const pb::Root& later, const pb::Root& earlier);
+
+// Whether `a` replaces `b`: it is later, or has the same number and is the one that was published.
+bool Outranks(const pb::Root& a, const pb::Root& b);
+
+// Whether they show that two different versions were published under one number.
+bool Diverge(const pb::Root& a, const pb::Root& b);
+
+}  // namespace shellcube::cluster

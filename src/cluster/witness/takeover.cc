@@ -1,0 +1,155 @@
+#include "cluster/witness/takeover.h"
+
+#include <absl/strings/str_join.h>
+
+#include <algorithm>
+#include <format>
+#include <map>
+#include <ranges>
+#include <tuple>
+
+#include "base/random_id.h"
+#include "cluster/catalog/bootstrap.h"
+#include "cluster/catalog/change.h"
+#include "cluster/catalog/records.h"
+#include "cluster/placement/membership.h"
+#include "cluster/placement/placement.h"
+#include "cluster/witness/bystanders.h"
+#include "cluster/witness/witness_client.h"
+
+namespace shellcube::cluster {
+namespace {
+
+// Long enough for a witness that has just started to catch up, if it can.
+constexpr std::chrono::seconds kPatience{3};
+
+using Census = std::map<std::string, pb::WitnessReply>;  // By the node's name.
+
+Status CheckOneHistory(const Census& replies) {
+  std::map<std::pair<std::uint64_t, std::uint32_t>, std::vector<std::string>> holders;
+  for (const auto& [name, reply] : replies) holders[{reply.version(), reply.id()}].push_back(name);
+  for (const std::vector<std::string>& some : std::views::values(holders)) {
+    for (const std::vector<std::string>& others : std::views::values(holders)) {
+      const pb::Root& a = replies.at(some.front()).root();
+      const pb::Root& b = replies.at(others.front()).root();
+      if (!Diverge(a, b)) continue;
+      return Fail(
+          code::kConflict,
+          std::format("there are two histories: one up to epoch {} on {}, and another up "
+                      "to epoch {} on {}",
+                      a.epoch(), absl::StrJoin(some, ", "), b.epoch(), absl::StrJoin(others, ", ")),
+          "Choose one with 'shellcube recover --keep NODE'.");
+    }
+  }
+  return {};
+}
+
+Result<Snapshot> LatestReadable(net::Network& network, std::vector<pb::Root> roots) {
+  std::ranges::sort(roots, Outranks);
+  roots.erase(std::ranges::unique(roots, SameVersion).begin(), roots.end());
+  for (pb::Root& root : roots) {
+    if (root.version() == 0) break;
+    if (auto state = ReadState(network, root)) return Snapshot{std::move(root), *std::move(state)};
+  }
+  return Fail(code::kUnavailable, "no version is left whose state can be read",
+              "Start the nodes that are down, or restore a backup into a new cluster.");
+}
+
+void CallRoll(const Census& replies, TakeoverPlan& plan) {
+  const pb::Root& root = plan.base.root;
+  for (const pb::Node& node : root.contacts()) {
+    if (!std::ranges::contains(WitnessesOf(root), node.id())) continue;
+    const auto found = replies.find(node.name());
+    if (found == replies.end()) {
+      plan.silent.push_back(node.name());
+    } else if (found->second.version() == 0) {
+      plan.empty.push_back(node.name());
+    }
+  }
+  const auto can_write = [&](const auto& ids) {
+    const auto votes = std::ranges::count_if(plan.answering, [&](const pb::Node& node) {
+      return std::ranges::contains(ids, node.id()) && replies.at(node.name()).caught_up();
+    });
+    return ids.empty() || votes >= WriteQuorum(ids.size());
+  };
+  plan.is_needed =
+      !plan.is_confirmed || !can_write(root.witnesses()) || !can_write(root.outgoing_witnesses());
+}
+
+}  // namespace
+
+Result<TakeoverPlan> PlanTakeover(Cluster& cluster, const Config& config, const std::string& keep) {
+  std::vector<pb::Root> roots;
+  if (const auto stored = ReadRoot(cluster.catalog())) roots.push_back(stored->root);
+  const auto confirmed = cluster.witnesses().Run(Inquiry::Kind::kRead, kPatience);
+
+  TakeoverPlan plan;
+  Census replies;
+  const auto nodes = NodesOf(config);
+  for (const auto& [node, reply] : std::views::zip(nodes, AskForRoots(cluster.network(), nodes))) {
+    if (!reply) continue;
+    replies[node.name()] = *reply;
+    roots.push_back(reply->root());
+    plan.answering.push_back(node);
+    plan.last_version = std::max(plan.last_version, reply->fork().version());
+  }
+  for (const pb::Root& root : roots) {
+    plan.last_version = std::max(plan.last_version, root.version());
+    plan.last_epoch = std::max(plan.last_epoch, root.epoch());
+  }
+  if (keep.empty()) {
+    SC_TRY(CheckOneHistory(replies));
+    // The catalog's root may be of a history that no node has any longer.
+    std::erase_if(roots, [&](const pb::Root& root) {
+      return std::ranges::any_of(std::views::values(replies),
+                                 [&](const auto& reply) { return Diverge(root, reply.root()); });
+    });
+  } else if (replies.contains(keep)) {
+    roots = {replies.at(keep).root()};
+  } else {
+    return Fail(code::kUnavailable, std::format("no node named {} answers", keep), "Start it.");
+  }
+  plan.base = SC_TRY(LatestReadable(cluster.network(), std::move(roots)));
+  plan.is_confirmed = confirmed && Includes(plan.base.root, **confirmed);
+  CallRoll(replies, plan);
+  return plan;
+}
+
+Result<pb::Root> TakeOver(Cluster& cluster, const TakeoverPlan& plan,
+                          std::span<const std::string> lost) {
+  pb::State state = plan.base.state;
+  SC_TRY(MarkDraining(state, lost));
+  std::vector<std::uint32_t> members;
+  for (const pb::Node& node : plan.answering) {
+    const pb::Node* known = FindNode(state, NodeId{node.id()});
+    if (known != nullptr && !known->draining()) members.push_back(node.id());
+  }
+  if (members.size() < kCopies) {
+    return Fail(code::kInvalid, "fewer than three nodes in service answer",
+                "Start them first. An empty disk will do.");
+  }
+  ArrangeRing(state, members);
+  AssignHomes(state);
+  const std::vector<std::uint32_t> witnesses = ChooseWitnesses(state);
+  state.mutable_witnesses()->Assign(witnesses.begin(), witnesses.end());
+  state.clear_outgoing_witnesses();
+  state.set_version(plan.last_version + kTakeoverLeap);
+  state.set_epoch(plan.last_epoch + kTakeoverLeap);
+  state.set_lineage(RandomId());
+
+  pb::WitnessRequest order;
+  order.set_takeover(true);
+  pb::Root& root = *order.mutable_root() =
+      SC_TRY(StoreState(cluster.network(), IdBaseAt(state.version()), state, members));
+  root.set_id_base(IdBaseAt(state.version()));
+  SetLineage(root, {}, RandomId());
+  AskForRoots(cluster.network(), plan.answering, order);
+  SC_TRY(cluster.Publish(root));
+  // If the catalog is down, the controller does this once it is back.
+  if (const auto stored = ReadRoot(cluster.catalog())) {
+    std::ignore = Reconcile(cluster, *stored, kPatience);
+  }
+  return root;
+}
+
+}  // namespace shellcube::cluster

@@ -1,0 +1,39 @@
+// An operator's order to go on without witnesses that are needed. It is the one step that can give
+// up an acknowledged change. It needs three nodes, and no catalog.
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "base/error.h"
+#include "cluster/cluster.h"
+
+namespace shellcube::cluster {
+
+// Versions and epochs leap by this, so that no history that was left behind has the new numbers.
+inline constexpr std::uint64_t kTakeoverLeap = 1'000'000;
+
+struct TakeoverPlan {
+  Snapshot base;  // The version to go on from.
+  // The highest of any history that was heard of.
+  std::uint64_t last_version = 0;
+  std::uint64_t last_epoch = 0;
+  bool is_confirmed = false;  // A read quorum vouches for `base`, so nothing is given up.
+  bool is_needed = true;      // Otherwise the cluster can go on by itself.
+  std::vector<pb::Node> answering;
+  std::vector<std::string> silent;  // Of the base's witnesses.
+  std::vector<std::string> empty;
+};
+
+// Asks every node for its root. The base is the latest whose state can be read, or else the root of
+// the node named `keep`, which must be given if the nodes have different histories.
+Result<TakeoverPlan> PlanTakeover(Cluster& cluster, const Config& config, const std::string& keep);
+
+// Publishes the base's facts as a new epoch, with the nodes `lost` draining, and with witnesses of
+// which a write quorum answer. If it fails it can be planned and tried again.
+Result<pb::Root> TakeOver(Cluster& cluster, const TakeoverPlan& plan,
+                          std::span<const std::string> lost);
+
+}  // namespace shellcube::cluster

@@ -1,0 +1,28 @@
+// The older versions that processes still use.
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <mutex>
+#include <vector>
+
+#include "cluster/cluster.h"
+#include "controller/liveness.h"
+
+namespace shellcube::controller {
+
+// Thread-safety: any thread but a network thread.
+class PinnedVersions {
+ public:
+  explicit PinnedVersions(cluster::Cluster& cluster) : cluster_(cluster) {}
+
+  // Those below `latest` that the catalog lists now, oldest first. This pins none of them.
+  Result<std::vector<cluster::Snapshot>> Read(std::uint64_t latest, const Liveness& liveness);
+
+ private:
+  cluster::Cluster& cluster_;
+  std::mutex mutex_;
+  std::vector<cluster::Snapshot> known_;
+};
+
+}  // namespace shellcube::controller

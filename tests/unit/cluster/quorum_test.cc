@@ -1,0 +1,91 @@
+// The quorums' sizes, and what happens once there have been more faults than they allow for.
+#include "cluster/witness/quorum.h"
+
+#include <gtest/gtest.h>
+
+#include <vector>
+
+namespace shellcube::cluster {
+namespace {
+
+TEST(Quorums, IntersectAsTheProofNeeds) {
+  for (int n = 3; n <= 7; ++n) {
+    EXPECT_GT(2 * WriteQuorum(n), n);
+    EXPECT_GT(WriteQuorum(n) + ReadQuorum(n), n);
+    EXPECT_GT(WriteQuorum(n) + DiskQuorum(n) - n, kMostFaults);
+    EXPECT_LE(DiskQuorum(n), n);
+    EXPECT_LE(ReadQuorum(n), 3);
+  }
+}
+
+pb::Root After(pb::Root root, int versions, std::uint64_t first_id) {
+  for (int i = 0; i < versions; ++i) {
+    const pb::Root parent = root;
+    root.set_version(root.version() + 1);
+    SetLineage(root, parent, first_id + i);
+  }
+  root.set_published(true);
+  return root;
+}
+
+// Five witnesses that all went back to one version, and a gateway that didn't.
+class Rollback : public testing::Test {
+ protected:
+  Rollback() {
+    for (std::uint32_t node = 0; node < 5; ++node) base_.add_witnesses(node);
+    base_ = After(base_, 1, 1);
+    witnesses_.assign(5, WitnessMemory(base_, 1));
+    for (WitnessMemory& witness : witnesses_) witness.OnCaughtUp();
+  }
+
+  void GoOn(const pb::Root& root) {
+    for (WitnessMemory& witness : witnesses_) witness.OnSynced(root);
+  }
+
+  // The version that a gateway which knows `known` reads, or 0 if it must wait.
+  std::uint64_t Read(const pb::Root& known) {
+    Hearsay hearsay;
+    hearsay.Learn(known);
+    Inquiry inquiry(hearsay, Inquiry::Kind::kRead);
+    for (std::uint32_t visit = 0; visit < 30; ++visit) {
+      WitnessMemory& witness = witnesses_[visit % 5];
+      if (witness.Takes(inquiry.request())) witness.OnSynced(inquiry.request().root());
+      const pb::WitnessReply reply = witness.Answer(inquiry.request());
+      if (inquiry.OnReply(inquiry.round(), visit % 5, reply) == Inquiry::Step::kDone) {
+        return hearsay.published->version();
+      }
+    }
+    return 0;
+  }
+
+  pb::Root base_;
+  std::vector<WitnessMemory> witnesses_;
+};
+
+TEST_F(Rollback, ALaterVersionOfTheSameHistoryIsGivenBack) {
+  EXPECT_EQ(Read(After(base_, 3, 100)), 4);
+  EXPECT_EQ(Read(base_), 4);
+}
+
+class Fork : public Rollback, public testing::WithParamInterface<std::pair<int, int>> {};
+
+TEST_P(Fork, StopsEveryReaderUntilATakeover) {
+  const auto [gateways, witnesses] = GetParam();
+  const pb::Root other = After(base_, gateways, 10'000);
+  GoOn(After(base_, witnesses, 20'000));
+  EXPECT_EQ(Read(other), 0);
+  EXPECT_EQ(Read(base_), 0);
+
+  pb::Root leap = base_;
+  leap.set_version(1'000'000);
+  SetLineage(leap, {}, 7);
+  GoOn(leap);
+  EXPECT_EQ(Read(other), leap.version());
+}
+
+INSTANTIATE_TEST_SUITE_P(VersionsSince, Fork,
+                         testing::Values(std::pair(1, 1), std::pair(1, 400), std::pair(400, 1),
+                                         std::pair(kLineageLength + 1, 1), std::pair(2000, 1)));
+
+}  // namespace
+}  // namespace shellcube::cluster
