@@ -18,7 +18,13 @@ Result<std::vector<std::string>> ReadColumn(Source& source, std::size_t column) 
   std::vector<std::string> ids;
   while (const std::unique_ptr<Piece> piece = SC_TRY(source.Next())) {
     SC_TRY(piece->Open());
+    // A stray quote in another column could hide rows.
+    for (std::size_t other = 0; source.is_csv && other < source.columns.size(); ++other) {
+      if (other != column)
+        SC_TRY(CheckDoubts(*piece, source.columns[other], SC_TRY(piece->Read(other, false))));
+    }
     const Cells cells = SC_TRY(piece->Read(column, false));
+    SC_TRY(CheckDoubts(*piece, source.columns[column], cells));
     for (const std::uint32_t code : cells.codes) {
       if (code != Cells::kNull)
         ids.push_back(Render(cells.entries[code], source.columns[column].type));

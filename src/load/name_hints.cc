@@ -16,29 +16,36 @@ constexpr std::string_view kPeople[] = {
 constexpr std::string_view kPersonIds[] = {"eid", "seqn", "mrn", "pid", "iid"};
 constexpr std::string_view kKeys[] = {"id", "key", "uuid", "guid", "identifier"};
 constexpr std::string_view kCounters[] = {"no", "number", "nr", "nbr"};
-constexpr std::string_view kCodes[] = {
-    "code",      "codes",  "cd",    "icd", "icdcm", "dx",     "diag",  "diagnosis", "dgns",
-    "procedure", "cpt",    "hcpcs", "drg", "ndc",   "snomed", "loinc", "opcs",      "atc",
-    "zip",       "postal", "fips",  "sku", "npi",   "ssn",    "phone", "isbn",      "version"};
+// These count only as a name's last word, and may be numbered: "dx2", "icd9".
+constexpr std::string_view kCodes[] = {"code",   "codes",     "icd",  "dx",    "diag", "diagnosis",
+                                       "dgns",   "procedure", "cpt",  "hcpcs", "drg",  "ndc",
+                                       "snomed", "loinc",     "opcs", "atc",   "zip",  "postal",
+                                       "fips",   "sku",       "ssn",  "phone", "isbn", "version"};
 constexpr std::string_view kDates[] = {"date", "dob", "dod", "dt"};
 constexpr std::string_view kCategories[] = {
-    "year",  "quarter", "month", "week",  "weekday", "day",  "hour",     "type",  "class",
-    "group", "band",    "stage", "grade", "level",   "flag", "category", "status"};
+    "year",  "quarter", "month", "week",  "weekday", "day",  "hour",     "type",   "class",
+    "group", "band",    "stage", "grade", "level",   "flag", "category", "status", "code"};
 constexpr std::string_view kAmounts[] = {"price",  "cost",  "revenue", "profit",
                                          "amount", "total", "quantity"};
-// With one of these, as in "age_at_diagnosis", a name is about a code but doesn't hold it.
-constexpr std::string_view kQuantities[] = {"age",     "count", "score",   "rate",   "days",
-                                            "years",   "time",  "minutes", "weight", "duration",
-                                            "percent", "n",     "num",     "charge", "fee"};
+// With one of these, as in "bmi_at_diagnosis", a name is about a code or a date but doesn't hold
+// it.
+constexpr std::string_view kQuantities[] = {
+    "age",    "count", "score", "rate",     "days",    "years", "time",   "minutes", "weight",
+    "height", "bmi",   "dose",  "duration", "percent", "value", "result", "n",       "num",
+    "charge", "fee",   "at",    "to",       "since",   "per",   "before", "after"};
 
-// Names run words together, as in "custkey", and number them, as in "dx2". Two letters at the end
-// say too little, as in "paid".
+// Names run words together, as in "custkey". Two letters at the end say too little, as in "paid".
 bool HasWord(std::span<const std::string> own, std::span<const std::string_view> words) {
   const auto matches = [](std::string_view mine, std::string_view word) {
-    mine = mine.substr(0, mine.find_last_not_of("0123456789") + 1);
     return word.size() > 2 ? mine.ends_with(word) : mine == word;
   };
   return std::ranges::find_first_of(own, words, matches) != own.end();
+}
+
+std::vector<std::string> Unnumbered(std::vector<std::string> words) {
+  for (std::string& word : words) word.erase(word.find_last_not_of("0123456789") + 1);
+  std::erase(words, "");
+  return words;
 }
 
 }  // namespace
@@ -68,12 +75,23 @@ bool NamesAPerson(std::string_view name) {
 Hint HintOf(std::string_view name) {
   const std::vector<std::string> own = WordsOf(name);
   if (NamesAPerson(name) || HasWord(own, kKeys)) return Hint::kKey;
-  if (HasWord(std::span(own).last(1), std::span(kCodes).first(1))) return Hint::kCode;
-  const bool is_quantity = HasWord(own, kAmounts) || HasWord(own, kQuantities);
-  if (HasWord(own, kDates) && !is_quantity) return Hint::kDate;
+  const std::vector<std::string> stems = Unnumbered(own);
+  if (stems.empty()) return Hint::kNone;
+  // OMOP keeps each source system's own code in a column of the second kind.
+  if (stems.back().ends_with("code") || name.ends_with("_source_value")) return Hint::kCode;
+  const bool is_amount = HasWord(own, kAmounts);
+  const bool is_quantity = is_amount || std::ranges::find_first_of(own, kQuantities) != own.end();
+  if (!is_quantity) {
+    if (HasWord(own, kDates)) return Hint::kDate;
+    const auto is_icd = [](const std::string& word) { return word.starts_with("icd"); };
+    if (std::ranges::contains(kCodes, stems.back()) || stems.front() == "code" ||
+        std::ranges::any_of(stems, is_icd)) {
+      return Hint::kCode;
+    }
+  }
   if (HasWord(own, kCategories) || HasWord(own, kCounters)) return Hint::kCategory;
-  if (HasWord(own, kCodes) && !is_quantity) return Hint::kCode;
-  return HasWord(own, kAmounts) ? Hint::kAmount : Hint::kNone;
+  if (is_amount) return Hint::kAmount;
+  return is_quantity ? Hint::kQuantity : Hint::kNone;
 }
 
 }  // namespace shellcube::load

@@ -15,6 +15,7 @@ bool NamesAPerson(std::string_view name);
 
 enum class Hint : unsigned char {
   kNone,
+  kQuantity,  // "age": no code, though it may be a level.
   kAmount,    // "cost": to be added up.
   kCategory,  // "year", "stage": a level, if its numbers are whole.
   kDate,      // "dob"
@@ -23,5 +24,7 @@ enum class Hint : unsigned char {
 };
 
 Hint HintOf(std::string_view name);
+
+inline bool SaysNoRole(Hint hint) { return hint == Hint::kNone || hint == Hint::kQuantity; }
 
 }  // namespace shellcube::load

@@ -14,6 +14,7 @@
 #include "fragment/simd.h"
 #include "load/arrow_result.h"
 #include "load/csv/csv_source.h"
+#include "load/missing.h"
 #include "load/parquet/parquet_source.h"
 #include "load/partition_folders.h"
 #include "schema/schema.h"
@@ -60,6 +61,20 @@ Result<Sources> OpenSources(std::span<const fs::path> files, const ReadOptions& 
     return {};
   }));
   return sources;
+}
+
+Status CheckDoubts(Piece& piece, const SourceColumn& column, const Cells& cells) {
+  for (const auto& [code, problem] : cells.doubts) {
+    if (IsNullOrLabel(problem)) continue;
+    const auto use = std::ranges::find(cells.codes, code);
+    if (use == cells.codes.end()) continue;
+    return Fail(
+        code::kBadData,
+        std::format("{}, column {}: {} {}", piece.Locate(use - cells.codes.begin()), column.name,
+                    Excerpt(Render(cells.entries[code], column.type)), problem.what),
+        std::string(problem.remedy));
+  }
+  return {};
 }
 
 std::string FoldName(std::string_view name) {

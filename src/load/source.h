@@ -91,6 +91,9 @@ using Sources = std::vector<std::unique_ptr<Source>>;
 Result<Sources> OpenSources(std::span<const std::filesystem::path> files,
                             const ReadOptions& options, const pb::TableSchema* schema);
 
+// Refuses what a load would, whatever type the column is given. `cells` are from `piece`.
+Status CheckDoubts(Piece& piece, const SourceColumn& column, const Cells& cells);
+
 // A header's cell as a SourceColumn's name: in lower case, and on one line. One that is too long
 // for a column keeps its start, and ends in a hash of the whole.
 std::string FoldName(std::string_view name);

@@ -142,12 +142,14 @@ def test_the_last_letter_of_a_file_is_kept(table, file, encoding, city):
 
 
 @pytest.mark.parametrize("delimiter", "\t|,")
-def test_quotes_never_swallow_rows(table, file, delimiter):
+def test_quotes_never_swallow_rows(shared_cluster, table, file, delimiter):
     text = 'id\titem\tdose\n1\t"Stiff neck\t1\n2\tgauze\t2\n3\tneedle 2"\t3\n'
     path = file(text.replace("\t", delimiter))
     columns = "id bigint", "item text", "dose integer"
     assert "--no-quotes" in table(*columns).refusal(path)
     assert "--no-quotes" in infer_refusal(path)
+    withdrawal = "withdraw", "--table", table(*columns).name, "--file", path
+    assert "several rows" in shared_cluster.refusal(*withdrawal)
     rows = [(1, '"Stiff neck', 1), (2, "gauze", 2), (3, 'needle 2"', 3)]
     assert table(*columns).load(path, "--no-quotes") == rows
     assert len(table(*columns).load(path, "--quotes")) == 1
@@ -265,6 +267,20 @@ def test_codes_stay_text(inferred, file, name, codes):
     assert found["age_at_diagnosis"][0] == "measure numeric(18,1)"
 
 
+def test_two_spellings_of_a_number_need_an_option(file):
+    path = file("person_id,city,section\n1,a,2.1\n2,b,2.10\n")
+    assert "'2.1' and '2.10'" in infer_refusal(path)
+    assert "section text" in infer(path, "--level", "section").stdout
+    assert "section numeric(18,2)" in infer(path, "--measure", "section").stdout
+
+
+def test_names_near_codes_are_measures_and_signs_are_noted(file):
+    names = ["cd4", "no2", "extraversion", "psa_at_diagnosis", "procedure_length"]
+    done = infer(file(f"person_id,cost,{','.join(names)}\n1,$5.50{',1.5' * len(names)}\n"))
+    assert tomllib.loads(done.stdout)["measures"] == [f"{name} numeric(18,1)" for name in names]
+    assert "'$5.50' makes the type text" in done.stderr
+
+
 def test_whole_numbers_are_integers_however_they_are_written(inferred, file):
     text = "person_id,visit_year\n99999,2001.0\n1e+05,\n1.2e+07,2002.0\n"
     floats = {"person_id": [99999.0, 1e5, 1.2e7], "visit_year": [2001.0, None, 2002.0]}
@@ -345,8 +361,9 @@ def test_a_word_among_numbered_ids_needs_an_option(inferred, file):
         assert inferred(path, "--label", word)["person_id"] == ("entity text", ["1", "2", word])
 
 
-def test_a_file_of_only_numbers_has_a_schema(inferred, file):
-    rows = "".join(f"{100 + i},{1 + i % 2},{1 + i % 5},{140 + i},2{i}.8\n" for i in range(40))
+@pytest.mark.parametrize("row", ["{},{},{},{},2{}.8\n", "{}.0,{}.0,{}.0,{}.0,2{}.8\n"])
+def test_a_file_of_only_numbers_has_a_schema(inferred, file, row):
+    rows = "".join(row.format(100 + i, 1 + i % 2, 1 + i % 5, 140 + i, i) for i in range(40))
     found = inferred(file(f"SEQN,RIAGENDR,RIDRETH1,BPXSY1,BMXBMI\n{rows}"))
     roles = {name: kind.split()[0] for name, (kind, _) in found.items()}
     assert roles == {

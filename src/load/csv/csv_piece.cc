@@ -150,13 +150,16 @@ class CsvPiece : public Piece {
     std::uint32_t used = 0;
     const arrow::Status status = parser.Parse(window, &used);
     if (ragged) {
-      return Fail(code::kBadData,
-                  std::format("{}: the row has {} fields, but the header has {}",
-                              Place(columns_.rows() + parser.num_rows(),
-                                    ragged->text.data() - text().data()),
-                              ragged->actual_columns, width()),
-                  "Put double quotes around any value that has the delimiter in it, and give every "
-                  "column a name. If the file never quotes, pass --no-quotes.");
+      return Fail(
+          code::kBadData,
+          std::format(
+              "{}: the row has {} fields, but the header has {}",
+              Place(columns_.rows() + parser.num_rows(), ragged->text.data() - text().data()),
+              ragged->actual_columns, width()),
+          ragged->actual_columns < width()
+              ? "If the line is a note, remove it. If the file never quotes, pass --no-quotes."
+              : "Put double quotes around any value that has the delimiter in it, and give every "
+                "column a name.");
     }
     SC_TRY(FromArrow(status, source_.path));
     SC_TRY(CheckQuotes(window.substr(0, used)));

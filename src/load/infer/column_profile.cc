@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_set.h>
 #include <absl/strings/ascii.h>
 #include <absl/strings/str_join.h>
+#include <absl/strings/str_replace.h>
 
 #include <algorithm>
 #include <chrono>
@@ -36,6 +37,21 @@ const pb::ColumnSchema kAsDouble = Typed(pb::TYPE_DOUBLE);
 void KeepFirst(std::string& remark, std::string_view value, Problem problem) {
   if (remark.empty())
     remark = std::format("{} {}. {}", Excerpt(value), problem.what, problem.remedy);
+}
+
+// Such as $12.50, 7% or <0.5.
+bool IsNumberWithSign(std::string_view text) {
+  const std::string bare = absl::StrReplaceAll(text, {{"$", ""},
+                                                      {"€", ""},
+                                                      {"£", ""},
+                                                      {"¥", ""},
+                                                      {"%", ""},
+                                                      {"<", ""},
+                                                      {">", ""},
+                                                      {"(", ""},
+                                                      {")", ""}});
+  return bare.size() < text.size() && std::ranges::any_of(bare, absl::ascii_isdigit) &&
+         bare.find_first_not_of("0123456789.,-= ") == std::string::npos;
 }
 
 // Of the years in which people live, or the last day of all, which stands for "not yet".
@@ -92,6 +108,7 @@ void ColumnProfile::ObserveText(std::string_view text, Spelling spelling) {
   } else {
     seen_ |= kText;
     words_.emplace(text);
+    if (signed_.empty() && IsNumberWithSign(text)) signed_ = text;
   }
 }
 
@@ -199,9 +216,7 @@ void ColumnProfile::FindTwins(std::span<const std::string_view> entries) {
     std::string_view shorter = entry.substr(0, entry.size() - 1);
     if (shorter.ends_with('.')) shorter.remove_suffix(1);
     if (shorter.empty() || !all.contains(shorter)) continue;
-    twins_ = std::format(
-        "{} and {} are read as one number. If they are codes, name the column with --level.",
-        Excerpt(shorter), Excerpt(entry));
+    twins_ = std::format("{} and {}", Excerpt(shorter), Excerpt(entry));
     return;
   }
 }
@@ -215,7 +230,7 @@ void ColumnProfile::Merge(const ColumnProfile& other) {
   if (words_.size() <= kMostStrayWords) words_.insert(other.words_.begin(), other.words_.end());
   for (const auto remark :
        {&ColumnProfile::doubt_, &ColumnProfile::text_doubt_, &ColumnProfile::integer_doubt_,
-        &ColumnProfile::mark_, &ColumnProfile::twins_}) {
+        &ColumnProfile::mark_, &ColumnProfile::signed_, &ColumnProfile::twins_}) {
     if ((this->*remark).empty()) this->*remark = other.*remark;
   }
 }
@@ -231,12 +246,12 @@ pb::ColumnSchema ColumnProfile::Type(Hint hint) const {
 
 pb::ColumnSchema ColumnProfile::NumberType(Hint hint) const {
   const bool is_whole = (traits_ & kFraction) == 0;
-  if (((traits_ & kCodeLike) != 0 && hint != Hint::kAmount) ||
+  if (((traits_ & kCodeLike) != 0 && hint != Hint::kAmount && hint != Hint::kQuantity) ||
       (hint == Hint::kKey && (!is_whole || !twins_.empty())) ||
       (hint == Hint::kCode && (!is_whole || (traits_ & kRespelled) != 0))) {
     return Typed(pb::TYPE_TEXT);
   }
-  if (seen_ == kInteger || (is_whole && hint != Hint::kNone && hint != Hint::kAmount)) {
+  if (seen_ == kInteger || (is_whole && !SaysNoRole(hint) && hint != Hint::kAmount)) {
     return Typed((traits_ & kWide) != 0 ? pb::TYPE_BIGINT : pb::TYPE_INTEGER);
   }
   const bool is_declared = (traits_ & kDeclaredScale) != 0;
@@ -257,7 +272,8 @@ std::set<std::string> ColumnProfile::StrayWords() const {
   return words_;
 }
 
-std::vector<std::string> ColumnProfile::Remarks(pb::Type type) const {
+std::vector<std::string> ColumnProfile::Remarks(Hint hint) const {
+  const pb::Type type = Type(hint).type();
   std::vector<std::string> remarks;
   if (type == pb::TYPE_TEXT) {
     remarks.push_back(text_doubt_);
@@ -265,12 +281,24 @@ std::vector<std::string> ColumnProfile::Remarks(pb::Type type) const {
       const auto quote = [](std::string* out, const auto& word) { *out += Excerpt(word); };
       remarks.push_back(std::format("only {} makes the type text. Pass to --null what means NULL.",
                                     absl::StrJoin(words, " or ", quote)));
+    } else if (!signed_.empty()) {
+      remarks.push_back(std::format("{} makes the type text. For a measure, export bare numbers.",
+                                    Excerpt(signed_)));
+    } else if (seen_ != 0 && (seen_ & (kText | kBoolean | kDate)) == 0) {
+      remarks.emplace_back(
+          "the numbers are taken for codes, and kept as text. If they are amounts, pass "
+          "--measure.");
     }
   } else {
     remarks.push_back(doubt_);
     if (!mark_.empty()) remarks.push_back(MarkRemark(mark_, type));
-    remarks.push_back(type == pb::TYPE_INTEGER || type == pb::TYPE_BIGINT ? integer_doubt_
-                                                                          : twins_);
+    if (type == pb::TYPE_INTEGER || type == pb::TYPE_BIGINT) {
+      remarks.push_back(integer_doubt_);
+      if (hint == Hint::kDate) {
+        remarks.emplace_back(
+            "the values stay integers. If they are dates, write them as 2026-01-31.");
+      }
+    }
   }
   std::erase(remarks, "");
   return remarks;

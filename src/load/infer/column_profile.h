@@ -19,12 +19,14 @@ class ColumnProfile {
   // With no name or id.
   [[nodiscard]] pb::ColumnSchema Type(Hint hint) const;
 
-  // What the user should know if the column is given `type`. Each follows "In COLUMN, ".
-  [[nodiscard]] std::vector<std::string> Remarks(pb::Type type) const;
+  // What the user should know of that type. Each follows "In COLUMN, ".
+  [[nodiscard]] std::vector<std::string> Remarks(Hint hint) const;
 
   // The few values, if any, that alone keep the column from being numbers or dates.
   [[nodiscard]] std::set<std::string> StrayWords() const;
 
+  // Two spellings of one number, such as "'250.1' and '250.10'", if there are any.
+  [[nodiscard]] const std::string& twins() const { return twins_; }
   [[nodiscard]] bool has_nulls() const { return has_nulls_; }
   [[nodiscard]] bool has_values() const { return seen_ != 0; }
 
@@ -61,12 +63,13 @@ class ColumnProfile {
   int scale_ = 0;
   int whole_digits_ = 0;
   std::set<std::string> words_;  // The first few that are of no other type.
-  // An example of each, as a remark.
+  // An example of each.
   std::string doubt_;          // Why loading will need an option, as a number or a date,
   std::string text_doubt_;     // as text,
   std::string integer_doubt_;  // and as an integer.
   std::string mark_;           // A missing value.
-  std::string twins_;          // Two spellings of one number.
+  std::string signed_;         // A number with a sign such as $ or %.
+  std::string twins_;
 };
 
 }  // namespace shellcube::load

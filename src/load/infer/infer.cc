@@ -2,6 +2,7 @@
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/escaping.h>
+#include <absl/strings/str_join.h>
 
 #include <algorithm>
 #include <format>
@@ -12,7 +13,6 @@
 #include "load/file_list.h"
 #include "load/infer/column_profile.h"
 #include "load/infer/hierarchies.h"
-#include "load/missing.h"
 #include "load/piece_converter.h"
 #include "load/piece_pool.h"
 #include "schema/schema.h"
@@ -38,21 +38,6 @@ std::string TableNameOf(const std::filesystem::path& path) {
   std::ranges::replace_if(name, [](char c) { return !absl::ascii_isalnum(c); }, '_');
   name.erase(name.find_last_not_of("0123456789_") + 1);
   return name.empty() ? "facts" : name.substr(0, schema::kMaxNameBytes);
-}
-
-// Refuses what a load would, whatever type the column is given.
-Status CheckDoubts(Piece& piece, const SourceColumn& column, const Cells& cells) {
-  for (const auto& [code, problem] : cells.doubts) {
-    if (IsNullOrLabel(problem)) continue;
-    const auto use = std::ranges::find(cells.codes, code);
-    if (use == cells.codes.end()) continue;
-    return Fail(
-        code::kBadData,
-        std::format("{}, column {}: {} {}", piece.Locate(use - cells.codes.begin()), column.name,
-                    Excerpt(Render(cells.entries[code], column.type)), problem.what),
-        std::string(problem.remedy));
-  }
-  return {};
 }
 
 class Inference {
@@ -88,6 +73,7 @@ class Inference {
     }
     for (const std::string& name : options_.levels) hints_[SC_TRY(Find(name))] = Hint::kCode;
     SC_TRY(ChooseEntity());
+    SC_TRY(CheckTwins());
     Arrange();
     if (result_.schema.dimensions().empty()) SC_TRY(MakeLevelsOfNumbers());
     for (const std::size_t i : measures_) *result_.schema.add_measures() = Column(i);
@@ -182,6 +168,22 @@ class Inference {
     return {};
   }
 
+  // Programs spell each number in one way, so two ways suggest codes that a number would merge.
+  [[nodiscard]] Status CheckTwins() const {
+    std::vector<std::string> doubtful;
+    for (std::size_t i = 0; i < names_.size(); ++i) {
+      if (hints_[i] == Hint::kNone && !profiles_[i].twins().empty() &&
+          Column(i).type() != pb::TYPE_TEXT) {
+        doubtful.push_back(std::format("column {} has both {}", names_[i], profiles_[i].twins()));
+      }
+    }
+    if (doubtful.empty()) return {};
+    return Fail(
+        code::kBadData,
+        std::format("{}, which could be two codes or one number", absl::StrJoin(doubtful, "; ")),
+        "Name each such column with --level if it has codes, or else with --measure.");
+  }
+
   void Arrange() {
     std::vector<std::size_t> levels;
     std::vector<SampledColumn> columns;
@@ -197,7 +199,7 @@ class Inference {
     const auto entities = entity_ ? std::span(sample_[*entity_].codes) : std::span<std::uint32_t>();
     for (const std::vector<std::size_t>& chain : FindHierarchies(columns, entities)) {
       const auto is_number = [&](std::size_t level) {
-        return IsInteger(Column(levels[level])) && hints_[levels[level]] == Hint::kNone;
+        return IsInteger(Column(levels[level])) && SaysNoRole(hints_[levels[level]]);
       };
       if ((chain.size() == 1 || columns[chain.front()].distinct > kMostBands) &&
           std::ranges::all_of(chain, is_number)) {
@@ -214,7 +216,7 @@ class Inference {
   Status MakeLevelsOfNumbers() {
     std::vector<std::size_t> integers;
     std::ranges::copy_if(measures_, std::back_inserter(integers), [&](std::size_t i) {
-      return IsInteger(Column(i)) && hints_[i] == Hint::kNone;
+      return SaysNoRole(hints_[i]) && IsInteger(profiles_[i].Type(Hint::kCategory));
     });
     if (integers.empty()) {
       return Fail(code::kInvalid, "no column looks like a level, and a table needs one",
@@ -226,6 +228,7 @@ class Inference {
     for (const std::size_t i : integers) {
       if (distinct(i) > most) continue;
       measures_.erase(i);
+      hints_[i] = Hint::kCategory;
       pb::DimensionSchema& dimension = *result_.schema.add_dimensions();
       dimension.set_name(names_[i]);
       *dimension.add_levels() = Column(i);
@@ -240,7 +243,7 @@ class Inference {
     if (!profiles_[i].has_values()) {
       result_.notes.push_back(std::format("{} is always NULL, so its type is a guess.", names_[i]));
     }
-    for (const std::string& remark : profiles_[i].Remarks(Column(i).type())) {
+    for (const std::string& remark : profiles_[i].Remarks(hints_[i])) {
       result_.notes.push_back(std::format("In {}, {}", names_[i], remark));
     }
   }
