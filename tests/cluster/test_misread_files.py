@@ -321,9 +321,19 @@ def test_a_narrower_start_is_no_title(file, row):
     assert "line 4" in infer_refusal(file(f"person_id,item\n1,a\n2,b\n{wide}"))
 
 
-@pytest.mark.parametrize("text", ["1,a,5\n2,b,6\n", "P01,a,x\nP02,b,x\n", "x,2024-01-31,a\n"])
+@pytest.mark.parametrize(
+    "text", ["1,a,5\n2,b,6\n", "P01,a,x\nP02,b,x\n", "x,2024-01-31,a\n", "a,F,true\n"]
+)
 def test_data_is_no_header(file, text):
     assert "--header 1" in infer_refusal(file(text))
+
+
+def test_a_first_table_is_no_title(file):
+    assert "--header 5" in infer_refusal(file("id,s\n1,a\n2,b\n\nq,r,t\n" + "x,3,4\n" * 4))
+
+
+def test_an_unnamed_index_is_noted(file):
+    assert "first column with no name" in infer(file(",city\n1001,a\n1005,b\n")).stdout
 
 
 def test_a_doubtful_header_can_be_named(file):

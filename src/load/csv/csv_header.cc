@@ -67,8 +67,11 @@ Candidate Choose(std::vector<Line> lines, const ColumnNames& names, bool is_firs
     const std::size_t width = lines[i].fields.size();
     const std::size_t known = std::ranges::count_if(
         lines[i].fields, [&](const std::string& field) { return names.Has(field); });
-    const bool is_plausible =
-        is_first || (width == commonest->first && 2 * Filled(lines[i]) > width);
+    // A column of row numbers has no name.
+    const std::size_t filled =
+        Filled(lines[i]) +
+        (width == 2 && lines[i].fields[0].empty() && Filled(lines[i]) == 1 ? 1 : 0);
+    const bool is_plausible = is_first || (width == commonest->first && 2 * filled > width);
     if (known > best.score.first || (is_plausible && best.score.second == 0)) {
       best.header = i;
       best.score = {known, width};
@@ -78,7 +81,10 @@ Candidate Choose(std::vector<Line> lines, const ColumnNames& names, bool is_firs
   return best;
 }
 
-bool IsNumberOrDate(std::string_view field) {
+// "No" heads many a column of numbers.
+bool IsValue(std::string_view field) {
+  constexpr std::string_view kBooleans[] = {"true", "false", "yes"};
+  if (std::ranges::contains(kBooleans, FoldName(field))) return true;
   if (std::ranges::none_of(field, absl::ascii_isdigit)) return false;
   pb::ColumnSchema column;
   return std::ranges::any_of(std::array{pb::TYPE_DOUBLE, pb::TYPE_DATE}, [&](pb::Type type) {
@@ -94,7 +100,8 @@ bool AreAlike(std::string_view a, std::string_view b) {
   return !a.empty() && std::ranges::equal(a, b, {}, shape, shape);
 }
 
-// Whether the first of `lines` has a number or a date, or is like those below in half its columns.
+// Whether the first of `lines` has a number, date or boolean, or is like those below in half its
+// columns.
 bool LooksLikeData(std::span<const Line> lines) {
   const std::vector<std::string>& fields = lines.front().fields;
   std::size_t alike = 0;
@@ -109,7 +116,7 @@ bool LooksLikeData(std::span<const Line> lines) {
       return false;
     }
   }
-  return 2 * alike >= fields.size() || std::ranges::any_of(fields, IsNumberOrDate);
+  return 2 * alike >= fields.size() || std::ranges::any_of(fields, IsValue);
 }
 
 // Such as "# a, b" or "Visits, by region", as against the start of a narrower table.
@@ -123,8 +130,9 @@ Status CheckLooks(const Candidate& best, std::string_view head) {
   const std::size_t number = NumberOf(header, head);
   if (best.header > 0) {
     const Line& above = best.lines[best.header - 1];
-    const bool is_joined = above.end == header.start && above.fields.size() != header.fields.size();
-    if (is_joined && !IsProse(above) && (is_data || 2 * Filled(above) > header.fields.size())) {
+    const bool is_row =
+        (is_data && above.end == header.start) || 2 * Filled(above) > header.fields.size();
+    if (is_row && above.fields.size() != header.fields.size() && !IsProse(above)) {
       return Fail(code::kBadData,
                   std::format("line {} has {} fields, but the line above it has {}", number,
                               header.fields.size(), above.fields.size()),

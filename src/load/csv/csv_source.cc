@@ -33,6 +33,9 @@ class CsvSource : public Source {
     }));
     columns = dialect_.columns;
     header_lines_ = CountLines(head.substr(0, dialect_.body_offset));
+    if (columns.front().name.empty()) {
+      notes.emplace_back("Skipped a first column with no name. If it holds ids, give it one.");
+    }
     if (dialect_.has_titles) {
       notes.push_back(std::format("Skipped the title of {}, above the header on line {}.",
                                   absl::Utf8SafeCEscape(path.string()), header_lines_));
