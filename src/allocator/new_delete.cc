@@ -1,10 +1,16 @@
-// The packaged mimalloc replaces nothing by itself. With this file in a program, it serves every
-// `new`, in the shared libraries too.
-#include <mimalloc-new-delete.h>
+// With this file in a program, mimalloc serves every `new`, in the shared libraries too, and each
+// is entered in the process's account of memory.
+#include <mimalloc.h>
 
+#include <cstdint>
 #include <cstdlib>
+#include <new>
+
+#include "base/memory_account.h"
 
 namespace {
+
+namespace memory = shellcube::memory;
 
 // Memory that is given back to the kernel between two queries costs the second its page faults.
 // MIMALLOC_PURGE_DELAY overrides this.
@@ -14,4 +20,60 @@ namespace {
     mi_option_set(mi_option_purge_delay, kDelayMs);
 }
 
+void* TryAllocate(std::size_t bytes) noexcept {
+  std::size_t block_bytes = 0;
+  void* block = mi_umalloc(bytes, &block_bytes);
+  memory::Count(static_cast<std::int64_t>(block_bytes));
+  return block;
+}
+
+void* TryAllocate(std::size_t bytes, std::align_val_t alignment) noexcept {
+  std::size_t block_bytes = 0;
+  void* block = mi_umalloc_aligned(bytes, static_cast<std::size_t>(alignment), &block_bytes);
+  memory::Count(static_cast<std::int64_t>(block_bytes));
+  return block;
+}
+
+void* Allocate(std::size_t bytes, auto... alignment) {
+  if (bytes >= memory::least_drawn_bytes) [[unlikely]] {
+    memory::Draw(bytes);
+  }
+  void* block = TryAllocate(bytes, alignment...);
+  if (block == nullptr) throw std::bad_alloc();
+  return block;
+}
+
+void Free(void* block) noexcept {
+  std::size_t block_bytes = 0;
+  mi_ufree(block, &block_bytes);
+  memory::Count(-static_cast<std::int64_t>(block_bytes));
+}
+
+using Alignment = std::align_val_t;
+using NoThrow = const std::nothrow_t&;
+
 }  // namespace
+
+// NOLINTBEGIN(readability-named-parameter, readability-inconsistent-declaration-parameter-name)
+void* operator new(std::size_t n) { return Allocate(n); }
+void* operator new[](std::size_t n) { return Allocate(n); }
+void* operator new(std::size_t n, Alignment a) { return Allocate(n, a); }
+void* operator new[](std::size_t n, Alignment a) { return Allocate(n, a); }
+void* operator new(std::size_t n, NoThrow) noexcept { return TryAllocate(n); }
+void* operator new[](std::size_t n, NoThrow) noexcept { return TryAllocate(n); }
+void* operator new(std::size_t n, Alignment a, NoThrow) noexcept { return TryAllocate(n, a); }
+void* operator new[](std::size_t n, Alignment a, NoThrow) noexcept { return TryAllocate(n, a); }
+
+void operator delete(void* p) noexcept { Free(p); }
+void operator delete[](void* p) noexcept { Free(p); }
+void operator delete(void* p, std::size_t) noexcept { Free(p); }
+void operator delete[](void* p, std::size_t) noexcept { Free(p); }
+void operator delete(void* p, Alignment) noexcept { Free(p); }
+void operator delete[](void* p, Alignment) noexcept { Free(p); }
+void operator delete(void* p, std::size_t, Alignment) noexcept { Free(p); }
+void operator delete[](void* p, std::size_t, Alignment) noexcept { Free(p); }
+void operator delete(void* p, NoThrow) noexcept { Free(p); }
+void operator delete[](void* p, NoThrow) noexcept { Free(p); }
+void operator delete(void* p, Alignment, NoThrow) noexcept { Free(p); }
+void operator delete[](void* p, Alignment, NoThrow) noexcept { Free(p); }
+// NOLINTEND(readability-named-parameter, readability-inconsistent-declaration-parameter-name)

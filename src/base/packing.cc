@@ -5,6 +5,8 @@
 #include <bit>
 #include <cstring>
 
+#include "base/work.h"
+
 namespace shellcube {
 namespace {
 
@@ -34,6 +36,7 @@ void Packer::Text(std::string_view text) {
 }
 
 void Packer::Block(std::span<const std::int64_t> values) {
+  CheckpointNowAndThen();
   std::int64_t low = values[0];
   std::int64_t high = values[0];
   for (const std::int64_t value : values) {
@@ -136,6 +139,7 @@ std::int64_t Unpacker::Signed() {
 std::string_view Unpacker::Text() { return Take(Number()); }
 
 void Unpacker::Block(std::span<std::int64_t> values) {
+  CheckpointNowAndThen();
   const auto base = static_cast<std::uint64_t>(Signed());
   const std::uint64_t width = Number();
   if (!Require(width <= kMaxNarrowWidth || width == 64)) return;

@@ -11,6 +11,7 @@
 
 #include "base/pace.h"
 #include "base/resource_limits.h"
+#include "base/work.h"
 
 namespace shellcube {
 
@@ -27,12 +28,20 @@ Status ParallelFor(std::size_t count, std::size_t threads,
   std::mutex mutex;
   std::size_t failed_at = count;
   Status outcome;
-  const auto drain = [&] {
+  std::optional<Error> stopped;
+  const auto drain = [&, own = Work::Current()] {
+    const Work::Inside inside(own);
     for (std::size_t index = next++; index < count; index = next++) {
-      Status status = work(index);
-      if (status) continue;
+      Status status;
+      const Status ran = Attempt([&] {
+        Checkpoint();
+        status = work(index);
+        return Status();
+      });
+      if (ran && status) continue;
       next = count;
       const std::scoped_lock lock(mutex);
+      if (!ran) stopped = ran.error();
       if (index < failed_at) {
         failed_at = index;
         outcome = std::move(status);
@@ -48,7 +57,12 @@ Status ParallelFor(std::size_t count, std::size_t threads,
     std::vector<std::jthread> helpers;
     for (std::size_t i = 1; i < std::min(threads, count); ++i) helpers.emplace_back(help);
     drain();
+    if (!helpers.empty()) {
+      const Work::Outside waiting;
+      helpers.clear();
+    }
   }
+  if (stopped) throw Work::Stopped(*std::move(stopped));
   return outcome;
 }
 

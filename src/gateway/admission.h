@@ -1,5 +1,8 @@
-// Limits how many of a gateway's queries scan at once. The rest wait in order of arrival.
+// Limits how many of a gateway's queries do something at once. A place that comes free goes to the
+// user who has fewest, and among her queries to the first that came.
 #pragma once
+
+#include <absl/container/flat_hash_map.h>
 
 #include <chrono>
 #include <list>
@@ -14,27 +17,36 @@ namespace shellcube::gateway {
 class Admission {
  public:
   struct Release {
-    void operator()(Admission* admission) const { admission->Leave(); }
+    void operator()(Admission* admission) const { admission->Leave(user); }
+    std::uint64_t user;
   };
   using Place = std::unique_ptr<Admission, Release>;
 
   Admission(std::size_t places, std::chrono::milliseconds patience)
       : places_(places), patience_(patience) {}
 
-  // code::kOverloaded if no place comes free within the patience.
+  // For the user of the thread's Work. code::kOverloaded if no place comes free within the
+  // patience.
   Result<Place> Enter(Waiter& waiter);
 
   [[nodiscard]] std::size_t running() const { return running_; }
   [[nodiscard]] std::size_t waiting() const;
 
  private:
-  void Leave();
+  struct Waiting {
+    std::uint64_t user = 0;
+    Waiter::Slot<void>* turn = nullptr;
+    bool operator==(const Waiting&) const = default;
+  };
+
+  void Leave(std::uint64_t user);
 
   const std::size_t places_;
   const std::chrono::milliseconds patience_;
   mutable std::mutex mutex_;
   std::atomic<std::size_t> running_ = 0;
-  std::list<Waiter::Slot<void>*> queue_;
+  absl::flat_hash_map<std::uint64_t, std::size_t> places_of_users_;
+  std::list<Waiting> queue_;
 };
 
 }  // namespace shellcube::gateway

@@ -10,6 +10,8 @@
 #include <cerrno>
 #include <mutex>
 
+#include "base/work.h"
+
 namespace shellcube::gateway {
 namespace {
 
@@ -57,11 +59,21 @@ std::function<void()> BackendSession::Waker() const {
 }
 
 Status BackendSession::Wait(Clock::time_point deadline) {
-  if (closed_ || std::ranges::any_of(requests_, &pb::BackendRequest::has_cancel)) {
-    return Fail(code::kCancelled, "the query was cancelled");
-  }
+  if (const Work* work = Work::Current()) SC_TRY(work->status());
+  if (IsCancelled()) return Fail(code::kCancelled, "the query was cancelled");
+  const Work::Outside waiting;
   Listen(deadline);
   return {};
+}
+
+bool BackendSession::HasGivenUp() {
+  const std::scoped_lock lock(looking_);
+  if (pollfd watched{socket_, POLLIN, 0}; poll(&watched, 1, 0) > 0) Receive();
+  return IsCancelled();
+}
+
+bool BackendSession::IsCancelled() const {
+  return closed_ || std::ranges::any_of(requests_, &pb::BackendRequest::has_cancel);
 }
 
 // A thread that waited in recv would also be woken whenever the backend read a reply.

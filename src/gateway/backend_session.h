@@ -4,6 +4,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <deque>
+#include <mutex>
 
 #include "base/file.h"
 #include "gateway/backend_wire.h"
@@ -22,6 +23,7 @@ class BackendSession final : public Waiter {
 
   [[nodiscard]] std::function<void()> Waker() const override;
   Status Wait(Clock::time_point deadline) override;
+  bool HasGivenUp() override;
 
  private:
   struct Pin {
@@ -30,6 +32,7 @@ class BackendSession final : public Waiter {
     std::unique_ptr<QueryLog::Hold> hold;
   };
 
+  [[nodiscard]] bool IsCancelled() const;
   void Listen(Clock::time_point deadline);
   void Receive();
   void Handle(pb::BackendRequest& request);
@@ -41,6 +44,7 @@ class BackendSession final : public Waiter {
   Coordinator& coordinator_;
   const int socket_;
   const std::shared_ptr<const Descriptor> alarm_;
+  std::mutex looking_;  // For the threads of one merge.
   FrameReader reader_;
   std::deque<pb::BackendRequest> requests_;
   absl::flat_hash_map<std::uint64_t, Pin> pins_;

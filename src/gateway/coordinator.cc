@@ -48,6 +48,7 @@ Coordinator::Coordinator(cluster::Cluster& cluster, const Options& options)
     };
     set("queries_scanning", "Queries admitted to the nodes", commons_.scans.running());
     set("queries_waiting", "Queries waiting to be admitted", commons_.scans.waiting());
+    set("queries_waiting_for_memory", "Queries that others have crowded out", large_.waiting());
     set("result_cache_bytes", "Memory held by the result cache", cache_.bytes());
     set("silent_nodes", "Nodes that queries are avoiding",
         commons_.dispatcher.SilentNodes().size());
@@ -73,15 +74,27 @@ Result<Bytes> Coordinator::Run(const ViewPtr& view, pb::RunRequest request, Wait
     LeaveOutErased(*table->table, *request.mutable_cuboid());
     request.set_avoid_cubes(true);
   }
-  Execution execution(commons_, view, *table, waiter, entry, reply);
-  const auto compute = [&] { return execution.Run(std::move(request)); };
-  if (request.plan_only()) return compute();
+  const auto execute = [&](const pb::Cuboid& cuboid) {
+    pb::RunRequest part = request;
+    *part.mutable_cuboid() = cuboid;
+    return Execution(commons_, view, *table, waiter, entry, reply).Run(std::move(part));
+  };
+  if (request.plan_only()) return execute(request.cuboid());
+  const Owner owner{.user = request.user(),
+                    .session = session_seed_ + request.backend_pid(),
+                    .statement = request.statement()};
+  const auto compute = [&] {
+    const pb::Cuboid whole = std::move(*request.mutable_cuboid());
+    return large_.Run(owner, whole, waiter, execute);
+  };
 
   Result<Bytes> answer;
   if (request.use_result_cache()) {
     // Every layout of an epoch gives the same answer.
     request.clear_version();
     request.clear_backend_pid();
+    request.clear_user();
+    request.clear_statement();
     reply.set_path(pb::QUERY_PATH_RESULT_CACHE);
     answer = cache_.Get(
         epoch, std::format("{:016x}{}", view->state().lineage(), request.SerializeAsString()),

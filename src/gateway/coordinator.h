@@ -3,8 +3,10 @@
 
 #include <filesystem>
 
+#include "base/random_id.h"
 #include "cluster/cluster.h"
 #include "gateway/execution.h"
+#include "gateway/large_statements.h"
 #include "gateway/query_log.h"
 #include "gateway/result_cache.h"
 #include "gateway/view_keeper.h"
@@ -42,6 +44,8 @@ class Coordinator {
 
   ViewKeeper views_;
   Execution::Commons commons_;
+  LargeStatements large_;
+  const std::uint64_t session_seed_ = RandomId();  // Other gateways have the same process ids.
   ResultCache cache_;
   QueryLog log_;
 };

@@ -4,6 +4,7 @@
 #include <format>
 
 #include "base/random_id.h"
+#include "base/work.h"
 #include "cluster/runtime/metrics.h"
 #include "query/cuboid/split.h"
 #include "query/merge/finish.h"
@@ -79,17 +80,15 @@ Result<query::Answer> Execution::Assemble(const query::Lowered& lowered, bool av
   const std::size_t about_as_many = std::max(table_->slices.parcels.size(), cluster::kLeastShares);
   const auto keys = query::ChooseShareKeys(lowered, layout, about_as_many);
   most_merge_bytes_ = keys ? kMostUnsharedBytes : 0;
-  Result<query::Answer> whole = query::Solve(lowered, layout, scan);
+  Result<query::Answer> whole = Attempt([&] { return query::Solve(lowered, layout, scan); });
   if (!keys || !FailedWith(whole, {cluster::kTooLargeToMerge, code::kOutOfMemory})) return whole;
 
   most_merge_bytes_ = 0;
-  memory_.clear();
   Result<query::Answer> shared = query::SolveInShares(
       lowered, layout, *keys,
       [&](const pb::Cuboid& request) { return ScanInShares(request, *keys); }, scan);
   // During an upgrade some nodes know no shares. And one share may have most of the groups.
   if (!FailedWith(shared, {code::kProtocol, code::kOutOfMemory})) return shared;
-  memory_.clear();
   return FailedWith(whole, {code::kOutOfMemory}) ? whole : query::Solve(lowered, layout, scan);
 }
 
@@ -221,7 +220,10 @@ Status Execution::Account(Result<cluster::Gathered>& gathered) {
   reply_.set_gather_us(reply_.gather_us() + entry_.Enter("merging"));
   if (!gathered) return std::unexpected(gathered.error());
   cluster::AddWork(*reply_.mutable_work(), gathered->work);
-  memory_ = std::move(gathered->memory);
+  // A network thread allocated them, and this one will free them.
+  for (const Bytes& partial : gathered->partials) {
+    Work::Current()->CountMemory(std::ssize(partial.view));
+  }
   return {};
 }
 
@@ -230,13 +232,16 @@ Result<query::Partial> Execution::Merge(const pb::Cuboid& cuboid,
   SC_TRY(Account(gathered));
   // The cores are shared among the queries that are running.
   const std::size_t sharers = ++commons_.merging + commons_.scans.running();
-  auto merged = gathered->Merge(cuboid, std::max<std::size_t>(commons_.threads / sharers, 1));
+  auto merged = Attempt([&] {
+    return gathered->Merge(cuboid, std::max<std::size_t>(commons_.threads / sharers, 1));
+  });
   --commons_.merging;
   return merged;
 }
 
 // Repair or a move may have put the epoch's facts on other nodes since it was pinned.
 void Execution::FollowRepairs() {
+  const Work::Outside sharing;
   reply_.set_gather_us(reply_.gather_us() + entry_.Enter("waiting for a replica"));
   const std::uint32_t id = table_->table->id();
   const ViewPtr newest = commons_.views.Current();

@@ -47,6 +47,7 @@ class Execution {
         reply_(reply) {}
 
   // Gives the encoded answer, and describes in the reply how it was found.
+  // Requires: the thread is inside a Work, unless the request is `plan_only`.
   Result<Bytes> Run(pb::RunRequest request);
 
  private:
@@ -72,8 +73,7 @@ class Execution {
   Waiter& waiter_;
   QueryLog::Entry& entry_;
   pb::RunReply& reply_;
-  std::uint64_t most_merge_bytes_ = 0;               // As in ScanRequest.
-  std::vector<std::shared_ptr<const void>> memory_;  // Reserved until the answer is encoded.
+  std::uint64_t most_merge_bytes_ = 0;  // As in ScanRequest.
 };
 
 }  // namespace shellcube::gateway

@@ -20,8 +20,12 @@ class Waiter {
 
   [[nodiscard]] virtual std::function<void()> Waker() const = 0;
 
-  // Returns when woken, at the deadline, or for no reason. code::kCancelled if the backend gave up.
+  // Returns when woken, at the deadline, or for no reason. code::kCancelled if the backend gave up,
+  // and the error of the thread's Work if that is stopped.
   virtual Status Wait(Clock::time_point deadline) = 0;
+
+  // Doesn't wait. Any thread may call it while the waiter's own isn't in Wait.
+  virtual bool HasGivenUp() { return false; }
 
   // Where to put a value that another thread will provide.
   template <class T>

@@ -5,9 +5,13 @@
 #include <algorithm>
 #include <format>
 
+#include "base/memory_shares.h"
+#include "base/pace.h"
 #include "base/parallel.h"
 #include "base/random_id.h"
+#include "base/work.h"
 #include "proto/node.pb.h"
+#include "query/cuboid/answer.h"
 
 namespace shellcube::cluster {
 namespace {
@@ -78,7 +82,7 @@ void AddWork(pb::WorkStats& total, const pb::WorkStats& part) {
 std::uint64_t DecodedBytes(const query::Partial& partial) {
   std::uint64_t bytes = 0;
   for (const query::GroupTable& table : partial.tables) {
-    bytes += table.rows * kValueBytes * (table.keys.size() + table.aggregates.size());
+    bytes += table.rows * query::kValueBytes * (table.keys.size() + table.aggregates.size());
     for (const query::States& states : table.aggregates) {
       bytes += (states.sums.size() * sizeof(Int128)) + (states.exact.size() * sizeof(ExactSum));
       for (const query::ValueBag& bag : states.bags) bytes += bag.memory_bytes();
@@ -90,7 +94,9 @@ std::uint64_t DecodedBytes(const query::Partial& partial) {
 Bytes EncodeForReply(const query::Partial& partial, pb::ScanReply& reply) {
   for (const query::GroupTable& table : partial.tables) reply.set_rows(reply.rows() + table.rows);
   reply.set_decoded_bytes(DecodedBytes(partial));
-  return Bytes::Own(query::Encode(partial));
+  Bytes encoded = Bytes::Own(query::Encode(partial));
+  if (Work* work = Work::Current()) work->CountCpu(WorkOfMoving(encoded.view.size()));
+  return encoded;
 }
 
 // `errand` is constant. The dispatcher's mutex guards the rest.
@@ -113,7 +119,8 @@ struct Dispatcher::Run {
   std::function<void(Result<Gathered>)> done;  // Empty once called.
   Gathered gathered;
   std::uint64_t rows = 0;
-  std::uint64_t memory_bytes = 0;
+  std::uint64_t received_bytes = 0;
+  std::uint64_t decoded_bytes = 0;
   std::optional<Error> error;
   std::string last_failure = "no holder answers";
 
@@ -166,6 +173,13 @@ Dispatcher::Dispatcher(net::Network& network, std::uint64_t memory_budget_bytes)
       seed_(RandomId()) {}
 
 std::function<void()> Dispatcher::Start(Errand errand, std::function<void(Result<Gathered>)> done) {
+  if (const Work* work = Work::Current()) {
+    errand.request.set_user(work->owner().user);
+    errand.request.set_session(work->owner().session);
+    errand.request.set_statement(work->owner().statement);
+    errand.request.set_age_us((Now() - work->began()) / 1us);
+  }
+  const Work::Outside sharing;
   Lock lock(mutex_);
   HearRumours(*errand.routes, errand.request.silent_nodes());
   errand.request.clear_silent_nodes();
@@ -176,6 +190,7 @@ std::function<void()> Dispatcher::Start(Errand errand, std::function<void(Result
   if (!std::exchange(ticking_, true)) network_.After(kTick, [this] { Tick(); });
   Advance(run, std::move(lock));
   return [this, weak = std::weak_ptr(run)] {
+    const Work::Outside cancelling;
     const RunPtr cancelled = weak.lock();
     if (!cancelled) return;
     Lock held(mutex_);
@@ -261,18 +276,22 @@ void Dispatcher::OnReply(const RunPtr& run, std::uint32_t attempt, NodeId node,
   Advance(run, std::move(lock));
 }
 
-void Dispatcher::Accept(Run& run, net::Reply<pb::ScanReply> reply) {
-  const std::uint64_t bytes = kCopiesWhileMerging * reply.message.decoded_bytes();
-  run.gathered.memory.emplace_back(nullptr, [this, bytes](const void*) { memory_bytes_ -= bytes; });
-  run.memory_bytes += bytes;
-  if ((memory_bytes_ += bytes) > memory_budget_bytes_) {
-    const bool fits_elsewhere =
-        run.errand.is_branch && run.memory_bytes <= memory_budget_bytes_ / 2;
-    run.error = Fail(fits_elsewhere ? code::kOverloaded : code::kOutOfMemory,
-                     std::format("the groups being merged need more than the {} MiB allowed",
-                                 memory_budget_bytes_ >> 20),
-                     "Ask for fewer groups, or try again when fewer large queries are running.")
-                    .error();
+void Dispatcher::Accept(Run& run, net::Reply<pb::ScanReply> reply) const {
+  run.received_bytes += reply.attachment.view.size();
+  run.decoded_bytes += reply.message.decoded_bytes();
+  // Ungrouped rows, and finished shares, are only joined.
+  const bool is_merged = !run.errand.enough_rows && !run.errand.request.has_share();
+  if ((is_merged ? kCopiesWhileMerging : 1) * run.decoded_bytes > memory_budget_bytes_) {
+    run.error =
+        Fail(code::kOutOfMemory,
+             std::format("the {} need more than the {} MiB that they can have on one member",
+                         run.errand.enough_rows ? "rows" : "groups being merged",
+                         memory_budget_bytes_ >> 20),
+             "Ask for fewer, or raise the member's memory_mib.")
+            .error();
+  } else if (!MemoryShares::MayHold(run.received_bytes)) {
+    run.error = MemoryShares::Crowded();
+    if (run.errand.is_branch) run.error->sqlstate = code::kOverloaded;
   }
   run.rows += reply.message.rows();
   AddWork(run.gathered.work, reply.message.work());

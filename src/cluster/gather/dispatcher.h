@@ -34,14 +34,12 @@ struct Errand {
 struct Gathered {
   std::vector<Bytes> partials;
   pb::WorkStats work;
-  std::vector<std::shared_ptr<const void>> memory;  // Its share of the budget, while it lives.
 
   [[nodiscard]] Result<query::Partial> Merge(const pb::Cuboid& cuboid, std::size_t threads) const;
 };
 
 void AddWork(pb::WorkStats& total, const pb::WorkStats& part);
 
-inline constexpr std::size_t kValueBytes = sizeof(std::int64_t) + 1;  // In a Column.
 std::uint64_t DecodedBytes(const query::Partial& partial);
 // The attachment of a reply with that partial, whose sizes it puts in `reply`.
 Bytes EncodeForReply(const query::Partial& partial, pb::ScanReply& reply);
@@ -49,13 +47,14 @@ Bytes EncodeForReply(const query::Partial& partial, pb::ScanReply& reply);
 // Thread-safety: all methods, from any thread.
 class Dispatcher {
  public:
-  // Errands fail with code::kOutOfMemory when what they would merge needs more than the budget,
-  // all together. One's `most_merge_bytes` is held to half of it. Requires: `network` stops before
-  // this goes.
+  // An errand fails with code::kOutOfMemory when merging what it has gathered would take more than
+  // the budget, and with kCrowded when the process has no room for it now. Its `most_merge_bytes`
+  // is held to half of the budget. Requires: `network` stops before this goes.
   Dispatcher(net::Network& network, std::uint64_t memory_budget_bytes);
 
   // Calls `done` once, on any thread, and it must not block. code::kUnavailable means that a part
-  // was unreachable for longer than the patience. The returned function cancels.
+  // was unreachable for longer than the patience. The returned function cancels. If the
+  // thread is inside a Work, the requests are its owner's, and queue as of when that began.
   std::function<void()> Start(Errand errand, std::function<void(Result<Gathered>)> done);
 
   [[nodiscard]] std::vector<NodeId> SilentNodes() const;
@@ -73,7 +72,7 @@ class Dispatcher {
   void Send(const RunPtr& run, const Gather::Send& send, const pb::ScanRequest& request);
   void OnReply(const RunPtr& run, std::uint32_t attempt, NodeId node,
                Result<net::Reply<pb::ScanReply>> reply);
-  void Accept(Run& run, net::Reply<pb::ScanReply> reply);
+  void Accept(Run& run, net::Reply<pb::ScanReply> reply) const;
   void HearRumours(const Routes& routes, const google::protobuf::RepeatedField<std::uint32_t>& ids);
   void Tick();
   void NoteSilentNodes();
@@ -81,7 +80,6 @@ class Dispatcher {
 
   net::Network& network_;
   const std::uint64_t memory_budget_bytes_;
-  std::atomic<std::uint64_t> memory_bytes_ = 0;
 
   mutable std::mutex mutex_;
   NodeTracker tracker_;

@@ -14,7 +14,9 @@
 #include <csignal>
 #include <nlohmann/json.hpp>
 
+#include "base/cpu_shares.h"
 #include "base/file.h"
+#include "base/memory_account.h"
 #include "base/parallel.h"
 #include "cluster/runtime/health_endpoint.h"
 #include "cluster/runtime/metrics.h"
@@ -75,6 +77,8 @@ Status Run(const std::string& folder, const std::string& name, net::Role role,
   // A gateway shares files with PostgreSQL's account, and guards its folder instead.
   if (role != net::Role::kGateway) umask(077);
   Daemon daemon(config, self);
+  memory::SetLimit(daemon.memory_bytes());
+  CpuShares::OfProcess().SetCores(daemon.threads());
   spdlog::info("starting version {} as process {}, with {} threads and {} MiB", SHELLCUBE_VERSION,
                getpid(), daemon.threads(), daemon.memory_bytes() >> 20);
   return serve(daemon);
@@ -103,6 +107,10 @@ Status Daemon::WaitForStop(const std::function<Status()>& health) const {
   metrics::BeforeScrape([certificate = credentials().certificate] {
     metrics::Gauge("certificate_days_left", "Until this host's certificate for the role expires")
         .Set(static_cast<double>(net::DaysLeft(certificate).value_or(std::chrono::days()).count()));
+  });
+  metrics::BeforeScrape([] {
+    metrics::Gauge("memory_held_bytes", "What the member has drawn on its memory_mib")
+        .Set(static_cast<double>(memory::Held()));
   });
   SC_TRY(ServeHealth(self_.listen_host, self_.metrics_port, health, stop));
   spdlog::info("stopping");

@@ -1,5 +1,6 @@
 #include "node/query/query_asker.h"
 
+#include "base/work.h"
 #include "cluster/gather/dispatcher.h"
 #include "query/merge/finish.h"
 
@@ -9,6 +10,15 @@ namespace {
 // Hash tables and counters take more than the groups that are made from them.
 constexpr std::uint64_t kWorkingCopies = 2;
 constexpr std::uint64_t kWorkingBytes = std::uint64_t{32} << 20;
+
+Status Send(net::Call& call, const pb::ScanReply& reply, Bytes attachment) {
+  if (attachment.view.size() > net::kMaxAttachmentBytes) {
+    return Fail(code::kOutOfMemory, "a node's part of the answer is too large to send");
+  }
+  const Work::Outside sending;
+  call.Respond(reply, std::move(attachment));
+  return {};
+}
 
 class Caller : public Asker {
  public:
@@ -23,12 +33,11 @@ class Caller : public Asker {
     return CheckSize((std::max(memory_bytes, kWorkingBytes) - kWorkingBytes) / kWorkingCopies);
   }
 
-  void Answer(pb::ScanReply reply, const pb::Cuboid& /*cuboid*/, query::Partial partial) override {
-    if (const Status fits = CheckSize(cluster::DecodedBytes(partial)); !fits) {
-      return call_->Fail(fits.error());
-    }
-    const Bytes encoded = cluster::EncodeForReply(partial, reply);
-    call_->Respond(reply, encoded);
+  Status Answer(pb::ScanReply reply, const pb::Cuboid& /*cuboid*/,
+                query::Partial partial) override {
+    SC_TRY(CheckSize(cluster::DecodedBytes(partial)));
+    Bytes encoded = cluster::EncodeForReply(std::exchange(partial, {}), reply);
+    return Send(*call_, reply, std::move(encoded));
   }
 
   void Decline(const Result<pb::ScanReply>& why) override { node::Decline(*call_, why); }
@@ -46,18 +55,6 @@ class Caller : public Asker {
   const std::uint64_t most_reply_bytes_;
 };
 
-std::uint64_t DecodedBytes(const query::Answer& answer) {
-  std::uint64_t bytes = 0;
-  for (const query::AnswerTable& table : answer.tables) {
-    bytes += table.rows * cluster::kValueBytes * (table.keys.size() + table.aggregates.size());
-    for (const query::AnswerColumn& column : table.aggregates) {
-      bytes +=
-          (column.wide.size() * sizeof(Int128)) + (column.decimals.size() * sizeof(std::string));
-    }
-  }
-  return bytes;
-}
-
 class ShareCaller final : public Caller {
  public:
   ShareCaller(std::shared_ptr<net::Call> call, query::Lowered lowered)
@@ -67,11 +64,13 @@ class ShareCaller final : public Caller {
 
   [[nodiscard]] const Bytes& cuboid() const override { return cuboid_; }
 
-  void Answer(pb::ScanReply reply, const pb::Cuboid& /*cuboid*/, query::Partial partial) override {
-    const Result<query::Answer> answer = query::Finish(lowered_, std::move(partial));
-    if (!answer) return call().Fail(answer.error());
-    reply.set_decoded_bytes(DecodedBytes(*answer));
-    call().Respond(reply, Bytes::Own(query::Encode(*answer)));
+  Status Answer(pb::ScanReply reply, const pb::Cuboid& /*cuboid*/,
+                query::Partial partial) override {
+    const query::Answer answer = SC_TRY(query::Finish(lowered_, std::move(partial)));
+    for (const query::AnswerTable& table : answer.tables) {
+      reply.set_decoded_bytes(reply.decoded_bytes() + query::MemoryBytes(table));
+    }
+    return Send(call(), reply, Bytes::Own(query::Encode(answer)));
   }
 
  private:

@@ -13,7 +13,8 @@
 
 namespace shellcube::node {
 
-// Call one of Answer and Decline, once. Thread-safety: any thread.
+// Call Answer or Decline once, and Decline if Answer fails or is stopped. Thread-safety: any
+// thread.
 class Asker {
  public:
   virtual ~Asker() = default;
@@ -26,7 +27,7 @@ class Asker {
   [[nodiscard]] virtual Status CheckProgress(std::uint64_t /*memory_bytes*/) const { return {}; }
 
   // It takes time in proportion to the partial, so not on a network thread.
-  virtual void Answer(pb::ScanReply reply, const pb::Cuboid& cuboid, query::Partial partial) = 0;
+  virtual Status Answer(pb::ScanReply reply, const pb::Cuboid& cuboid, query::Partial partial) = 0;
   // With an error, or a reply whose outcome isn't ANSWERED.
   virtual void Decline(const Result<pb::ScanReply>& why) = 0;
 };

@@ -1,7 +1,8 @@
 #include "node/query/query_jobs.h"
 
+#include <absl/functional/function_ref.h>
+
 #include <algorithm>
-#include <format>
 #include <optional>
 
 #include "cube/answer.h"
@@ -16,12 +17,15 @@ namespace {
 using namespace std::chrono_literals;
 using Clock = QueryScheduler::Clock;
 
-void Respond(const QueryCall& query, pb::ScanReply reply, const pb::Cuboid& cuboid,
-             Result<query::Partial> partial) {
-  if (!partial) return query.asker->Decline(std::unexpected(partial.error()));
-  reply.set_backlog(query.scheduler.backlog());
-  reply.set_short_of_memory(IsShortOfMemory());
-  query.asker->Answer(std::move(reply), cuboid, *std::move(partial));
+// Answers with what `compute` gives, unless it fails.
+Status Respond(const QueryCall& query, pb::ScanReply reply, const pb::Cuboid& cuboid, Work& work,
+               absl::FunctionRef<Result<query::Partial>()> compute) {
+  return work.Run([&]() -> Status {
+    query::Partial partial = SC_TRY(compute());
+    reply.set_backlog(query.scheduler.backlog());
+    reply.set_short_of_memory(IsShortOfMemory());
+    return query.asker->Answer(std::move(reply), cuboid, std::move(partial));
+  });
 }
 
 Status Unless(const std::atomic<bool>& cancelled) {
@@ -39,74 +43,99 @@ class ScanJob final : public QueryJob {
 
   [[nodiscard]] bool cancelled() const override { return query_.asker->cancelled(); }
 
-  Progress Step(std::size_t step, std::size_t lane_index) override {
+  bool Step(std::size_t step, std::size_t lane_index, Work& work) override {
     Lane& lane = lanes_.at(lane_index);
     const auto started = Clock::now();
     if (step == 0) lane.work.set_queue_us((started - query_.received) / 1us);
-    lane.outcome = Scan(*slices_[step], lane);
+    Note(Scan(*slices_[step], lane, work));
     lane.spent += Clock::now() - started;
-    return {.go_on = lane.outcome.has_value(), .memory_bytes = memory_bytes_};
+    return !has_failed_;
   }
 
-  void CloseLane(std::size_t lane_index) override {
-    Lane& lane = lanes_.at(lane_index);
-    if (lane.scanner && lane.scanner->prefers_company()) return;
-    if (lane.scanner && lane.outcome) lane.partial = std::move(*lane.scanner).Finish();
-    lane.scanner.reset();
+  void CloseLane(std::size_t lane_index, Work& work) override {
+    if (!has_failed_) Note(work.Run([&] { return Close(lanes_.at(lane_index)); }));
+    const Work::Inside freeing(&work);
+    if (has_failed_) lanes_.at(lane_index).scanner.reset();
   }
 
-  void Finish() override {
+  bool Finish(Work& work) override {
     pb::ScanReply reply;
-    std::vector<query::Scanner*> company;
-    std::vector<query::Partial> parts;
-    for (std::size_t i = 0; i < lanes_.size(); ++i) {
-      Lane& lane = lanes_[i];
-      if (!lane.outcome) return query_.asker->Decline(std::unexpected(lane.outcome.error()));
-      CloseLane(i);
-      if (lane.scanner) company.push_back(&*lane.scanner);
-      if (lane.partial) parts.push_back(*std::move(lane.partial));
+    for (Lane& lane : lanes_) {
       lane.work.set_scan_us(lane.spent / 1us);
       cluster::AddWork(*reply.mutable_work(), lane.work);
     }
-    std::ranges::move(query::Scanner::FinishTogether(company), std::back_inserter(parts));
-    Respond(query_, std::move(reply), cuboid_, query::Merge(cuboid_, std::move(parts)));
+    const bool had_lanes = lanes_.size() > 1 && lanes_[1].spent > 0s;
+    if (!has_failed_) Note(Respond(query_, reply, cuboid_, work, [this] { return Merge(); }));
+    if (!has_failed_) return true;
+    {
+      const Work::Inside freeing(&work);
+      lanes_.clear();
+    }
+    if (!had_lanes || !failure_.Is(code::kOutOfMemory)) {
+      query_.asker->Decline(std::unexpected(failure_));
+      return true;
+    }
+    lanes_ = std::vector<Lane>(1);
+    has_failed_ = false;
+    return false;
   }
 
  private:
   struct Lane {
     std::optional<query::Scanner> scanner;
     std::optional<query::Partial> partial;
-    Status outcome;
-    std::size_t memory_bytes = 0;
     Clock::duration spent{};
     pb::WorkStats work;
   };
+
+  void Note(const Status& outcome) {
+    if (!outcome && !has_failed_.exchange(true)) failure_ = outcome.error();
+  }
+
+  static Status Close(Lane& lane) {
+    if (!lane.scanner || lane.scanner->prefers_company()) return {};
+    lane.partial = std::move(*lane.scanner).Finish();
+    lane.scanner.reset();
+    return {};
+  }
+
+  Result<query::Partial> Merge() {
+    std::vector<query::Scanner*> company;
+    std::vector<query::Partial> parts;
+    for (Lane& lane : lanes_) {
+      SC_TRY(Close(lane));
+      if (lane.scanner) company.push_back(&*lane.scanner);
+      if (lane.partial) parts.push_back(*std::move(lane.partial));
+    }
+    std::ranges::move(query::Scanner::FinishTogether(company), std::back_inserter(parts));
+    lanes_.clear();
+    return query::Merge(cuboid_, std::move(parts));
+  }
 
   Result<std::shared_ptr<const query::ScanPlan>> Plan() {
     cuboid_ = SC_TRY(ParseCuboid(query_.asker->cuboid()));
     return query::PlanScan(cuboid_);
   }
 
-  Status Scan(CachedShard& shard, Lane& lane) {
+  Status Scan(CachedShard& shard, Lane& lane, Work& work) {
+    std::call_once(planned_, [&] {
+      plan_ = Unless(query_.asker->cancelled()).and_then([&] {
+        return work.Run([this] { return Plan(); });
+      });
+    });
+    if (!plan_) return std::unexpected(plan_.error());
     SC_TRY(Unless(query_.asker->cancelled()));
-    std::call_once(planned_, [this] { plan_ = Plan(); });
-    if (!lane.scanner) lane.scanner.emplace(SC_TRY(plan_), memory_limit_bytes_);
     const auto open = SC_TRY(shard.Open());
     if (!open->slice) return Fail(code::kProtocol, "a cube fragment was named as a slice");
     const auto started = Clock::now();
-    const auto stats = lane.scanner->Scan(*open->slice, query_.asker->cancelled());
+    const auto stats = work.Run([&] {
+      if (!lane.scanner) lane.scanner.emplace(*plan_, memory_limit_bytes_);
+      return lane.scanner->Scan(*open->slice, query_.asker->cancelled());
+    });
     SC_TRY(shard.Vouch(*open, stats.transform([](const query::ScanStats&) {})));
     Count(*open, *stats, lane);
     CountSliceScan(shard.key(), *stats, Clock::now() - started);
-
-    const std::size_t held = lane.scanner->memory_bytes();
-    if ((memory_bytes_ += held - std::exchange(lane.memory_bytes, held)) <= memory_limit_bytes_) {
-      return query_.asker->CheckProgress(held);
-    }
-    return Fail(code::kOutOfMemory,
-                std::format("the query's groups need more than {} MiB on one node",
-                            memory_limit_bytes_ >> 20),
-                "Group by fewer or coarser columns, or add a filter.");
+    return query_.asker->CheckProgress(lane.scanner->memory_bytes());
   }
 
   void Count(const OpenShard& open, const query::ScanStats& stats, Lane& lane) {
@@ -130,36 +159,41 @@ class ScanJob final : public QueryJob {
   pb::Cuboid cuboid_;
   Result<std::shared_ptr<const query::ScanPlan>> plan_;
   std::vector<Lane> lanes_;
-  std::atomic<std::size_t> memory_bytes_ = 0;
+  std::atomic<bool> has_failed_ = false;
+  Error failure_;  // The first.
 };
 
 class OneStepJob final : public QueryJob {
  public:
-  using Compute = std::move_only_function<Result<query::Partial>(const pb::Cuboid&)>;
+  using Compute = std::move_only_function<Result<query::Partial>(const pb::Cuboid&, Work&)>;
 
   OneStepJob(QueryCall query, pb::ScanReply reply, Compute compute)
       : query_(std::move(query)), reply_(std::move(reply)), compute_(std::move(compute)) {}
 
   [[nodiscard]] bool cancelled() const override { return query_.asker->cancelled(); }
 
-  Progress Step(std::size_t /*step*/, std::size_t /*lane*/) override {
+  bool Step(std::size_t /*step*/, std::size_t /*lane*/, Work& work) override {
     const auto started = Clock::now();
-    partial_ = Work();
-    pb::WorkStats work;
-    work.set_queue_us((started - query_.received) / 1us);
-    work.set_scan_us((Clock::now() - started) / 1us);
-    cluster::AddWork(*reply_.mutable_work(), work);
-    reply_.set_step_us(work.scan_us());
-    return {};
+    partial_ = Solve(work);
+    pb::WorkStats stats;
+    stats.set_queue_us((started - query_.received) / 1us);
+    stats.set_scan_us((Clock::now() - started) / 1us);
+    cluster::AddWork(*reply_.mutable_work(), stats);
+    reply_.set_step_us(stats.scan_us());
+    return true;
   }
 
-  void Finish() override { Respond(query_, reply_, cuboid_, std::move(partial_)); }
+  bool Finish(Work& work) override {
+    const Status sent = Respond(query_, reply_, cuboid_, work, [&] { return std::move(partial_); });
+    if (!sent) query_.asker->Decline(std::unexpected(sent.error()));
+    return true;
+  }
 
  private:
-  Result<query::Partial> Work() {
+  Result<query::Partial> Solve(Work& work) {
     SC_TRY(Unless(query_.asker->cancelled()));
-    cuboid_ = SC_TRY(ParseCuboid(query_.asker->cuboid()));
-    return std::exchange(compute_, nullptr)(cuboid_);  // Its inputs aren't needed after this.
+    cuboid_ = SC_TRY(work.Run([this] { return ParseCuboid(query_.asker->cuboid()); }));
+    return std::exchange(compute_, nullptr)(cuboid_, work);  // Its inputs aren't needed after this.
   }
 
   const QueryCall query_;
@@ -180,9 +214,10 @@ std::shared_ptr<QueryJob> MakeCubeJob(QueryCall call, std::shared_ptr<CachedShar
                                       std::uint32_t group) {
   return std::make_shared<OneStepJob>(
       std::move(call), pb::ScanReply(),
-      [fragment = std::move(fragment), group](const pb::Cuboid& cuboid) -> Result<query::Partial> {
+      [fragment = std::move(fragment), group](const pb::Cuboid& cuboid,
+                                              Work& work) -> Result<query::Partial> {
         const auto open = SC_TRY(fragment->Open());
-        auto partial = cube::Answer(open->cubes, group, cuboid);
+        auto partial = work.Run([&] { return cube::Answer(open->cubes, group, cuboid); });
         SC_TRY(fragment->Vouch(*open, partial.transform([](const query::Partial&) {})));
         return partial;
       });
@@ -193,8 +228,10 @@ std::shared_ptr<QueryJob> MakeMergeJob(QueryCall call, cluster::Gathered gathere
   *reply.mutable_work() = gathered.work;
   return std::make_shared<OneStepJob>(
       std::move(call), std::move(reply),
-      [gathered = std::move(gathered)](const pb::Cuboid& cuboid) {
-        return query::Validate(cuboid).and_then([&] { return gathered.Merge(cuboid, 1); });
+      [gathered = std::move(gathered)](const pb::Cuboid& cuboid, Work& work) {
+        return work.Run([&] {
+          return query::Validate(cuboid).and_then([&] { return gathered.Merge(cuboid, 1); });
+        });
       });
 }
 

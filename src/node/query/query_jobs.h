@@ -19,7 +19,7 @@ struct QueryCall {
 
 struct ScanLimits {
   std::size_t lanes = 1;
-  std::size_t memory_bytes = 0;  // For all the lanes together.
+  std::size_t memory_bytes = 0;  // What a lane's scanner should keep within.
 };
 
 // A step for each slice. Requires: there is at least one.

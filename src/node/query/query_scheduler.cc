@@ -4,6 +4,8 @@
 #include <sched.h>
 
 #include <algorithm>
+#include <ranges>
+#include <thread>
 #include <utility>
 
 #include "net/rpc.h"
@@ -13,15 +15,21 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// A further lane costs a scanner and a merge, so it must have this much to do.
-constexpr std::chrono::microseconds kLeastShareWhenBusy = 10ms;
+// A further lane learns every label again, clears tables of its own and needs a merge, which can
+// double the cost of a scan with many groups. So it must have this much to do.
+constexpr std::chrono::microseconds kLeastShareWhenBusy = 200ms;
 constexpr auto kLeastShareWhenIdle = 300us;
 
 // A thread stays with a job for this long before it looks at the others.
 constexpr auto kQuantum = 500us;
 
 // Scans leave nothing of the queue in the cache, so the whole of it is seldom read.
-constexpr auto kBetweenLooksForCancelled = 50ms;
+constexpr auto kBetweenLooksForStopped = 50ms;
+
+// Longer than jobs wait in a queue that anyone would put up with.
+constexpr auto kHeadStartOfFirst = 1s;
+
+constexpr int kWaitsRemembered = 16;
 
 }  // namespace
 
@@ -29,8 +37,12 @@ QueryScheduler::Clock::duration QueryScheduler::Entry::StepCost() const {
   return spent / std::max<std::int64_t>(static_cast<std::int64_t>(steps_timed), 1);
 }
 
+bool QueryScheduler::Entry::CanTakeThread() const {
+  return next_step < ticket.steps && (running == 0 || !has_one_lane);
+}
+
 bool QueryScheduler::Entry::WantsThread(bool has_idle_core) const {
-  if (next_step >= ticket.steps) return false;
+  if (!CanTakeThread()) return false;
   if (running == 0 || (has_idle_core && (ticket.spread || !resting_lanes.empty()))) return true;
   const Clock::duration least_share = has_idle_core ? kLeastShareWhenIdle : kLeastShareWhenBusy;
   const auto left = static_cast<std::int64_t>(ticket.steps - next_step);
@@ -38,18 +50,28 @@ bool QueryScheduler::Entry::WantsThread(bool has_idle_core) const {
 }
 
 QueryScheduler::~QueryScheduler() {
-  const std::scoped_lock lock(mutex_);
+  Lock lock(mutex_);
   stopping_ = true;
   wake_.notify_all();
+  ended_.wait(lock, [this] { return threads_ == 0; });
 }
 
 bool QueryScheduler::Submit(std::shared_ptr<QueryJob> job, const Ticket& ticket) {
+  Entries made;
+  const auto entry = made.insert(made.end(), {.job = std::move(job), .ticket = ticket});
+  entry->work = std::make_unique<Work>(
+      ticket.owner, Work::Hooks{.is_cancelled = [entry] { return entry->job->cancelled(); },
+                                .on_heavy = [this, entry] { MakeHeavy(entry); }});
   Lock lock(mutex_);
-  if (entries_.size() >= options_.max_jobs) return false;
-  entries_.push_back({.job = std::move(job), .ticket = ticket});
-  SetTurn(std::prev(entries_.end()), ticket.arrival);
+  if (entries_.size() + heavy_.size() >= options_.max_jobs) return false;
+  const Clock::duration head_start = HeadStartOf(ticket.owner.user);
+  entry->queued = Clock::now() - head_start;
+  entry->first_turn = ticket.arrival - (ticket.goes_first ? kHeadStartOfFirst : head_start);
+  entries_.splice(entries_.end(), made);
+  SetTurn(entry, entry->first_turn);
   backlog_ += ticket.parcels;
-  while (threads_.size() < options_.threads) threads_.emplace_back([this] { Work(); });
+  while (threads_ < options_.threads) StartThread();
+  if (idle_threads_ == 0) WakeIfWanted();
   const std::size_t wanted = std::min(idle_threads_, ticket.spread ? ticket.steps : 1);
   const bool wants_all = wanted > 1 && wanted == idle_threads_;
   lock.unlock();
@@ -58,7 +80,42 @@ bool QueryScheduler::Submit(std::shared_ptr<QueryJob> job, const Ticket& ticket)
   return true;
 }
 
-void QueryScheduler::Work() {
+std::size_t QueryScheduler::heavy_jobs() const {
+  const std::scoped_lock lock(mutex_);
+  return heavy_.size();
+}
+
+std::size_t QueryScheduler::memory_bytes() const {
+  const std::scoped_lock lock(mutex_);
+  std::size_t bytes = 0;
+  for (const Entries* some : {&entries_, &heavy_}) {
+    for (const Entry& entry : *some) bytes += entry.work->memory_bytes();
+  }
+  return bytes;
+}
+
+// Each user waits in proportion to the jobs that she has here, so all are served at the same rate.
+QueryScheduler::Clock::duration QueryScheduler::HeadStartOf(std::uint64_t user) {
+  const auto own = static_cast<std::int64_t>(++jobs_of_users_[user]);
+  const auto most = static_cast<std::int64_t>(std::ranges::max(std::views::values(jobs_of_users_)));
+  return usual_wait_ * (most - own) / most;
+}
+
+void QueryScheduler::EndUsersJob(std::uint64_t user) {
+  if (--jobs_of_users_[user] == 0) jobs_of_users_.erase(user);
+}
+
+void QueryScheduler::StartThread() {
+  ++threads_;
+  ++idle_threads_;
+  std::thread([this] { Serve(); }).detach();
+}
+
+void QueryScheduler::WakeIfWanted() {
+  if (Pick()) idle_threads_ > 0 ? wake_.notify_one() : StartThread();
+}
+
+void QueryScheduler::Serve() {
   pthread_setname_np(pthread_self(), "query");
   // Waking this thread must not push aside the network thread that has more requests to read.
   const sched_param parameters{};
@@ -66,43 +123,48 @@ void QueryScheduler::Work() {
   net::SendFromThisThread();
 
   Lock lock(mutex_);
+  --idle_threads_;
   while (!stopping_) {
-    HurryCancelled();
-    if (const auto entry = Pick(); entry != entries_.end()) {
+    HurryStopped();
+    if (const auto entry = Pick()) {
       const auto until = Clock::now() + kQuantum;
-      while (RunStep(entry, lock) && Clock::now() < until) continue;
+      while (RunStep(*entry, lock) && Clock::now() < until) continue;
+    } else if (threads_ - running_heavy_ > options_.threads) {
+      break;  // It was started for a heavy job.
     } else {
       ++idle_threads_;
       wake_.wait(lock);
       --idle_threads_;
     }
   }
+  --threads_;
+  ended_.notify_all();
 }
 
-QueryScheduler::Entries::iterator QueryScheduler::Pick() {
-  const auto end = entries_.end();
-  if (memory_bytes_ > options_.memory_bytes) {
-    const auto largest = std::ranges::max_element(entries_, {}, &Entry::memory_bytes);
-    const bool has_lane = largest->running == 0 || !largest->resting_lanes.empty();
-    return has_lane && largest->next_step < largest->ticket.steps ? largest : end;
-  }
+std::optional<QueryScheduler::Entries::iterator> QueryScheduler::Pick() {
+  // Their Works decide when heavy jobs run. Lanes beyond the cores would only take memory.
+  const auto heavy = std::ranges::find_if(heavy_, [&](const Entry& entry) {
+    return entry.CanTakeThread() && (entry.running == 0 || running_heavy_ < options_.threads);
+  });
   // It passes over only jobs that have a thread, so it never goes far.
   for (const bool has_idle_core : {false, true}) {
+    if (running_ >= options_.threads) break;
     const auto first = std::ranges::find_if(
         entries_, [&](const Entry& entry) { return entry.WantsThread(has_idle_core); });
-    if (first != end) return first;
+    if (first != entries_.end()) return first;
   }
-  return end;
+  return heavy == heavy_.end() ? std::nullopt : std::optional(heavy);
 }
 
 // They end at their next step, which frees their memory and their place.
-void QueryScheduler::HurryCancelled() {
+void QueryScheduler::HurryStopped() {
   const auto now = Clock::now();
-  if (now < next_look_for_cancelled_) return;
-  next_look_for_cancelled_ = now + kBetweenLooksForCancelled;
+  if (now < next_look_for_stopped_) return;
+  next_look_for_stopped_ = now + kBetweenLooksForStopped;
   for (auto next = entries_.begin(); next != entries_.end();) {
     const auto entry = next++;
-    if (entry->next_step < entry->ticket.steps && entry->job->cancelled()) {
+    if (entry->next_step < entry->ticket.steps &&
+        (entry->job->cancelled() || entry->work->is_stopped())) {
       entry->turn = Clock::time_point::min();
       entries_.splice(entries_.begin(), entries_, entry);
     }
@@ -120,51 +182,88 @@ void QueryScheduler::SetTurn(Entries::iterator entry, Clock::time_point turn) {
   entries_.splice(place, held, entry);
 }
 
-QueryScheduler::Clock::time_point QueryScheduler::TurnOf(const Entry& entry) const {
-  const auto excess = std::max(entry.spent - options_.allowance, Clock::duration());
-  return entry.ticket.arrival +
-         (options_.yield_factor * excess / static_cast<std::int64_t>(options_.threads));
+void QueryScheduler::Recede(Entries::iterator entry) {
+  const Clock::duration excess = (entry->spent / static_cast<std::int64_t>(options_.threads)) -
+                                 std::max(options_.allowance, usual_wait_ / 2);
+  if (excess > 0s) SetTurn(entry, entry->first_turn + (options_.yield_factor * excess));
+}
+
+void QueryScheduler::MakeHeavy(Entries::iterator entry) {
+  const std::scoped_lock lock(mutex_);
+  running_ -= entry->running;
+  running_heavy_ += entry->running;
+  entry->is_heavy = true;
+  heavy_.splice(heavy_.end(), entries_, entry);
+  EndUsersJob(entry->ticket.owner.user);
+  while (threads_ < options_.threads + running_heavy_) StartThread();
+  WakeIfWanted();
+}
+
+std::size_t& QueryScheduler::RunningLike(const Entry& entry) {
+  return entry.is_heavy ? running_heavy_ : running_;
 }
 
 // Returns whether the job has steps that haven't begun.
 bool QueryScheduler::RunStep(Entries::iterator entry, Lock& lock) {
+  const auto started = Clock::now();
   const std::size_t step = entry->next_step++;
+  if (step == 0 && !entry->ticket.goes_first) {
+    usual_wait_ += (started - entry->queued - usual_wait_) / kWaitsRemembered;
+  }
   ++entry->running;
+  ++RunningLike(*entry);
   if (entry->resting_lanes.empty()) entry->resting_lanes.push_back(entry->lanes++);
   const std::size_t lane = entry->resting_lanes.back();
   entry->resting_lanes.pop_back();
-  if (idle_threads_ > 0 && Pick() != entries_.end()) wake_.notify_one();
+  WakeIfWanted();
   lock.unlock();
 
-  const auto started = Clock::now();
-  const QueryJob::Progress progress = entry->job->Step(step, lane);
+  const bool goes_on = entry->job->Step(step, lane, *entry->work);
   const auto took = Clock::now() - started;
 
   lock.lock();
   entry->spent += took;
   ++entry->steps_timed;
-  if (entry->spent > options_.allowance) SetTurn(entry, TurnOf(*entry));
-  memory_bytes_ +=
-      progress.memory_bytes - std::exchange(entry->memory_bytes, progress.memory_bytes);
-  if (!progress.go_on) entry->next_step = entry->ticket.steps;
+  if (!entry->is_heavy) Recede(entry);
+  if (!goes_on) entry->next_step = entry->ticket.steps;
   if (entry->next_step < entry->ticket.steps) {
     entry->resting_lanes.push_back(lane);
   } else if (entry->running > 1) {
     lock.unlock();
-    entry->job->CloseLane(lane);
+    entry->job->CloseLane(lane, *entry->work);
     lock.lock();
   }
   const bool has_more = entry->next_step < entry->ticket.steps;
-  if (--entry->running > 0 || has_more) return has_more;
+  if (entry->running == 1 && !has_more) return !Finish(entry, lock);
+  --entry->running;
+  --RunningLike(*entry);
+  return has_more;
+}
 
+// Returns whether the job has ended.
+bool QueryScheduler::Finish(Entries::iterator entry, Lock& lock) {
   backlog_ -= entry->ticket.parcels;
   lock.unlock();
-  entry->job->Finish();
+  if (!entry->job->Finish(*entry->work)) {
+    lock.lock();
+    backlog_ += entry->ticket.parcels;
+    --RunningLike(*entry);
+    entry->has_one_lane = true;
+    entry->next_step = entry->running = entry->lanes = 0;
+    entry->resting_lanes.clear();
+    return false;
+  }
+  if (entry->job->cancelled()) entry->work->Cancel();
   entry->job.reset();
   lock.lock();
-  memory_bytes_ -= entry->memory_bytes;
-  entries_.erase(entry);
-  return false;
+  --RunningLike(*entry);
+  if (!entry->is_heavy) EndUsersJob(entry->ticket.owner.user);
+  Entries ended;
+  ended.splice(ended.end(), entry->is_heavy ? heavy_ : entries_, entry);
+  lock.unlock();
+  ended.clear();  // A stopped Work gives its memory back to the system, which takes a while.
+  lock.lock();
+  return true;
 }
 
 }  // namespace shellcube::node

@@ -1,5 +1,7 @@
-// Shares a node's cores and its query memory between requests.
+// Shares a node's cores between requests: see docs/fairness.md.
 #pragma once
+
+#include <absl/container/flat_hash_map.h>
 
 #include <atomic>
 #include <chrono>
@@ -9,32 +11,33 @@
 #include <list>
 #include <memory>
 #include <mutex>
-#include <thread>
+#include <optional>
 #include <vector>
+
+#include "base/work.h"
 
 namespace shellcube::node {
 
 // Work in steps of about equal cost, such as slices. Steps run in lanes, numbered from 0, each of
-// which is on one thread at a time and may keep what its steps have found.
+// which is on one thread at a time and may keep what its steps have found. Whatever takes time or
+// memory runs inside the job's Work.
 class QueryJob {
  public:
-  struct Progress {
-    bool go_on = true;             // False skips the steps that haven't begun.
-    std::size_t memory_bytes = 0;  // Held by the whole job.
-  };
-
   virtual ~QueryJob() = default;
 
   [[nodiscard]] virtual bool cancelled() const = 0;
-  virtual Progress Step(std::size_t step, std::size_t lane) = 0;
+  // False skips the steps that haven't begun.
+  virtual bool Step(std::size_t step, std::size_t lane, Work& work) = 0;
   // The lane will get no more steps. It isn't called for a lane that was resting at the end.
-  virtual void CloseLane(std::size_t /*lane*/) {}
-  // Called once, after every step that began has ended.
-  virtual void Finish() = 0;
+  virtual void CloseLane(std::size_t /*lane*/, Work& /*work*/) {}
+  // Called after every step that began has ended. False asks to start again in one lane, which
+  // takes less memory.
+  virtual bool Finish(Work& work) = 0;
 };
 
-// First come, first served, until a job has used its allowance. From then on its turn recedes as it
-// runs, so that others overtake it, and it keeps 1/yield_factor of a busy node.
+// Each user's jobs are served in order of arrival, and users get about equally many turns. Past its
+// allowance a job's turn recedes as it runs, so that others overtake it. A job whose Work becomes
+// heavy leaves the queue for threads of its own, even in the middle of a step.
 // Thread-safety: all methods, from any thread.
 class QueryScheduler {
  public:
@@ -43,64 +46,84 @@ class QueryScheduler {
   struct Options {
     std::size_t threads = 1;
     std::size_t max_jobs = 4096;
-    // Above this, only the job with the most memory advances, until it ends and frees it.
-    std::size_t memory_bytes = SIZE_MAX;
-    Clock::duration allowance = std::chrono::milliseconds(50);  // Summed over threads.
-    int yield_factor = 8;
+    // Of the whole node's time. It grows with the wait in the queue, beside which it hardly shows.
+    Clock::duration allowance = std::chrono::milliseconds(4);
+    int yield_factor = 2;  // A job past its allowance keeps one part in so many of a busy node.
   };
   struct Ticket {
+    Owner owner;
     std::size_t steps = 1;
     std::size_t parcels = 0;  // Its weight in backlog().
     Clock::time_point arrival;
-    bool spread = false;  // Use every idle thread from the start.
+    bool spread = false;      // Use every idle thread from the start.
+    bool goes_first = false;  // It is short, or its query has queued already.
   };
 
   // Its threads start with the first job.
   explicit QueryScheduler(const Options& options) : options_(options) {}
+  // Drops the jobs that wait, and waits for the steps that run.
   ~QueryScheduler();
 
   // False if the queue is full. A job has at most as many lanes as there are threads.
   [[nodiscard]] bool Submit(std::shared_ptr<QueryJob> job, const Ticket& ticket);
 
   [[nodiscard]] std::size_t backlog() const { return backlog_; }
-  [[nodiscard]] std::size_t memory_bytes() const { return memory_bytes_; }
+  [[nodiscard]] std::size_t heavy_jobs() const;
+  [[nodiscard]] std::size_t memory_bytes() const;
 
  private:
   struct Entry {
     std::shared_ptr<QueryJob> job;
     Ticket ticket;
+    std::unique_ptr<Work> work;
+    Clock::time_point queued;  // When it came, less its user's head start.
+    Clock::time_point first_turn;
     Clock::time_point turn;
+    bool is_heavy = false;
+    bool has_one_lane = false;
     std::size_t next_step = 0;
     std::size_t steps_timed = 0;
     Clock::duration spent{};
     std::size_t running = 0;
     std::size_t lanes = 0;
     std::vector<std::size_t> resting_lanes;
-    std::size_t memory_bytes = 0;
 
     [[nodiscard]] Clock::duration StepCost() const;
+    [[nodiscard]] bool CanTakeThread() const;
     [[nodiscard]] bool WantsThread(bool has_idle_core) const;
   };
-  using Entries = std::list<Entry>;  // In order of turn.
+  using Entries = std::list<Entry>;
   using Lock = std::unique_lock<std::mutex>;
 
-  void Work();
-  Entries::iterator Pick();
-  void HurryCancelled();
-  [[nodiscard]] Clock::time_point TurnOf(const Entry& entry) const;
+  void Serve();
+  void StartThread();
+  void WakeIfWanted();
+  std::optional<Entries::iterator> Pick();
+  void HurryStopped();
+  Clock::duration HeadStartOf(std::uint64_t user);
+  void EndUsersJob(std::uint64_t user);
+  void Recede(Entries::iterator entry);
   void SetTurn(Entries::iterator entry, Clock::time_point turn);
+  void MakeHeavy(Entries::iterator entry);
   bool RunStep(Entries::iterator entry, Lock& lock);
+  bool Finish(Entries::iterator entry, Lock& lock);
+  std::size_t& RunningLike(const Entry& entry);
 
   const Options options_;
-  std::mutex mutex_;
+  mutable std::mutex mutex_;
   std::condition_variable wake_;
-  Entries entries_;
+  std::condition_variable ended_;
+  Entries entries_;  // In order of turn.
+  Entries heavy_;
+  absl::flat_hash_map<std::uint64_t, std::size_t> jobs_of_users_;  // In `entries_`.
+  Clock::duration usual_wait_{};                                   // Of the user with the most.
+  std::size_t threads_ = 0;
   std::size_t idle_threads_ = 0;
-  Clock::time_point next_look_for_cancelled_;
+  std::size_t running_ = 0;  // Threads at work for `entries_`.
+  std::size_t running_heavy_ = 0;
+  Clock::time_point next_look_for_stopped_;
   bool stopping_ = false;
   std::atomic<std::size_t> backlog_ = 0;
-  std::atomic<std::size_t> memory_bytes_ = 0;
-  std::vector<std::jthread> threads_;
 };
 
 }  // namespace shellcube::node

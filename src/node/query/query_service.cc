@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/memory_shares.h"
 #include "cluster/runtime/metrics.h"
 #include "node/memory_watch.h"
 #include "node/query/query_jobs.h"
@@ -28,6 +29,10 @@ Clock::time_point ArrivalOf(const pb::ScanRequest& request) {
   return Clock::now() - std::chrono::microseconds(std::min<std::uint64_t>(request.age_us(), 1e9));
 }
 
+Owner OwnerOf(const pb::ScanRequest& request) {
+  return {.user = request.user(), .session = request.session(), .statement = request.statement()};
+}
+
 // The nodes under a branch that didn't know their parcels.
 struct Unprepared {
   std::mutex mutex;
@@ -45,7 +50,7 @@ QueryService::QueryService(net::Network& network, store::Store& store, int threa
       parcels_(std::make_shared<ParcelCache>(store)),
       shelf_(memory_bytes / 8),
       dispatcher_(network, memory_bytes / 4),
-      scheduler_({.threads = threads_, .memory_bytes = memory_bytes / 8}) {
+      scheduler_({.threads = threads_}) {
   network.LimitReceiving(std::max(memory_bytes / 4, kLeastReceivingBytes));
   store.OnDrop([parcels = parcels_](const Digest& file) { parcels->OnDrop(file); });
   network.Handle<pb::ProbeRequest>(
@@ -62,8 +67,10 @@ QueryService::QueryService(net::Network& network, store::Store& store, int threa
   metrics::BeforeScrape([this] {
     metrics::Gauge("node_query_queue_parcels", "Parcels queued or being scanned")
         .Set(static_cast<double>(scheduler_.backlog()));
-    metrics::Gauge("node_query_memory_bytes", "Memory held by the groups of running scans")
+    metrics::Gauge("node_query_memory_bytes", "Memory held by running queries")
         .Set(static_cast<double>(scheduler_.memory_bytes()));
+    metrics::Gauge("node_heavy_queries", "Requests that give way to the others")
+        .Set(static_cast<double>(scheduler_.heavy_jobs()));
     metrics::Gauge("node_query_pieces_bytes", "Pieces of large answers that wait to be asked for")
         .Set(static_cast<double>(shelf_.bytes()));
     metrics::Gauge("node_short_of_memory", "1 while the machine can't cache all its nodes' files")
@@ -75,6 +82,9 @@ QueryService::QueryService(net::Network& network, store::Store& store, int threa
 void QueryService::Serve(pb::ScanRequest request, const std::shared_ptr<net::Call>& call) {
   static auto& branches =
       metrics::Counter("node_query_branches_total", "Branches of merge trees gathered here");
+  if (!MemoryShares::MayHold(call->attachment().view.size())) {
+    return call->Fail(MemoryShares::Crowded());
+  }
   if (request.has_piece()) return ServePiece(std::move(request), call);
   if (request.has_share()) {
     if (const Status begun = ServeShare(std::move(request), call); !begun)
@@ -135,9 +145,11 @@ void QueryService::Scan(const pb::ScanRequest& request, const AskerPtr& asker) {
   if (request.has_cube_group()) {
     // It costs less than the step that it may have to wait for, so it goes first.
     return Submit(MakeCubeJob(query, shards.front(), request.cube_group()),
-                  {.arrival = ArrivalOf(request) - 1s}, *asker);
+                  {.owner = OwnerOf(request), .arrival = ArrivalOf(request), .goes_first = true},
+                  *asker);
   }
   const QueryScheduler::Ticket ticket{
+      .owner = OwnerOf(request),
       .steps = shards.size(),
       .parcels = static_cast<std::size_t>(request.parcels_size() / 2),
       .arrival = ArrivalOf(request),
@@ -149,7 +161,9 @@ void QueryService::Scan(const pb::ScanRequest& request, const AskerPtr& asker) {
 
 void QueryService::Gather(cluster::Routes from, pb::ScanRequest request, const AskerPtr& asker) {
   const auto routes = std::make_shared<const cluster::Routes>(std::move(from));
-  const auto arrival = ArrivalOf(request);
+  // The query will have queued once already, for its scans.
+  const QueryScheduler::Ticket ticket{
+      .owner = OwnerOf(request), .arrival = ArrivalOf(request), .goes_first = true};
   const auto unprepared = std::make_shared<Unprepared>();
   const bool is_branch = routes->kind == cluster::Gather::Kind::kParcels;
   cluster::Errand errand{.routes = routes,
@@ -161,7 +175,7 @@ void QueryService::Gather(cluster::Routes from, pb::ScanRequest request, const A
                            const std::scoped_lock lock(unprepared->mutex);
                            unprepared->reply.add_unprepared_nodes(std::to_underlying(node));
                          }};
-  auto done = [this, asker, routes, arrival, unprepared](Result<cluster::Gathered> gathered) {
+  auto done = [this, asker, routes, ticket, unprepared](Result<cluster::Gathered> gathered) {
     if (!gathered && !gathered.error().Is(code::kUnavailable)) {
       return asker->Decline(std::unexpected(gathered.error()));
     }
@@ -175,9 +189,8 @@ void QueryService::Gather(cluster::Routes from, pb::ScanRequest request, const A
       reply.set_outcome(pb::ScanReply::STUCK);
       return asker->Decline(reply);
     }
-    // The query has already queued once, for its scans.
     Submit(MakeMergeJob({.asker = asker, .scheduler = scheduler_}, *std::move(gathered), reply),
-           {.arrival = arrival - 1s}, *asker);
+           ticket, *asker);
   };
   asker->OnCancel(dispatcher_.Start(std::move(errand), std::move(done)));
 }

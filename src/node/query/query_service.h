@@ -17,8 +17,7 @@ namespace shellcube::node {
 class QueryService {
  public:
   // Registers its handlers, and a listener with the store, and limits what the network may be
-  // receiving. Queries take at most about 5/8 of
-  // `memory_bytes`.
+  // receiving.
   // Requires: `network` isn't listening yet, and stops before this goes.
   QueryService(net::Network& network, store::Store& store, int threads, std::uint64_t memory_bytes);
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "base/work.h"
 #include "cluster/gather/dispatcher.h"
 #include "query/merge/shares.h"
 
@@ -35,18 +36,19 @@ class PieceShelf::Whole final : public Asker {
   [[nodiscard]] const std::atomic<bool>& cancelled() const override { return cancellation.flag(); }
   void OnCancel(std::function<void()> task) override { cancellation.Then(std::move(task)); }
 
-  void Answer(pb::ScanReply reply, const pb::Cuboid& cuboid, query::Partial partial) override {
-    auto cut = query::Cut(cuboid, std::exchange(partial, {}), keys_, level_, count_);
-    if (!cut) return Decline(std::unexpected(cut.error()));
+  Status Answer(pb::ScanReply reply, const pb::Cuboid& cuboid, query::Partial partial) override {
+    auto cut = SC_TRY(query::Cut(cuboid, std::exchange(partial, {}), keys_, level_, count_));
     std::vector<net::Reply<pb::ScanReply>> pieces;
-    for (query::Partial& part : *cut) {
+    for (query::Partial& part : cut) {
       auto& piece = pieces.emplace_back(reply);
       piece.attachment = cluster::EncodeForReply(std::exchange(part, {}), piece.message);
       reply.clear_work();  // It was done once.
     }
+    const Work::Outside sending;
     for (const Waiting& waiting : shelf_.Settle(key_, this, pieces)) {
       waiting.call->Respond(pieces[waiting.index].message, pieces[waiting.index].attachment);
     }
+    return {};
   }
 
   void Decline(const Result<pb::ScanReply>& why) override {

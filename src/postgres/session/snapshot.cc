@@ -134,6 +134,8 @@ Outcome Snapshot::Run(const FactTable& table, pb::Cuboid& cuboid, bool plan_only
   run.set_avoid_cubes(!CurrentSettings().use_cubes);
   run.set_plan_only(plan_only);
   run.set_backend_pid(static_cast<std::uint32_t>(MyProcPid));
+  run.set_user(Checksum(GetUserNameFromId(GetSessionUserId(), false)));
+  run.set_statement(static_cast<std::uint64_t>(GetCurrentStatementStartTimestamp()));
   const Reply reply = Call(request);
   if (plan_only || reply.message->has_failure()) return {.reply = reply.message};
   return {.reply = reply.message,

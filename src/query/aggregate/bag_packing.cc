@@ -4,6 +4,7 @@
 #include <bit>
 #include <numeric>
 
+#include "base/work.h"
 #include "query/aggregate/value_bag.h"
 
 namespace shellcube::query {
@@ -38,6 +39,7 @@ void UnpackSorted(ValueBag& bag, Unpacker& in) {
 }
 
 void PackBag(const ValueBag& bag, Packer& out) {
+  CheckpointNowAndThen();
   out.Number(bag.loose.size());
   out.Ints(bag.loose);
   PackSorted(bag, out);
@@ -50,6 +52,7 @@ void PackBag(const ValueBag& bag, Packer& out) {
 }
 
 ValueBag UnpackBag(Unpacker& in) {
+  CheckpointNowAndThen();
   ValueBag bag{.loose = in.Ints(in.Number())};
   UnpackSorted(bag, in);
   bag.tally = UnpackTally(in);

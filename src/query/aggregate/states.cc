@@ -4,6 +4,7 @@
 #include <functional>
 #include <ranges>
 
+#include "base/work.h"
 #include "query/merge/grouping.h"
 
 namespace shellcube::query {
@@ -28,7 +29,7 @@ void FoldEach(const std::vector<T>& from, std::size_t first, std::span<const std
               std::vector<T>& into, Add add) {
   const T* in = from.data() + first;
   T* out = into.data();
-  for (std::size_t row = 0; row < ids.size(); ++row) add(out[ids[row]], in[row]);
+  InStretches(ids.size(), [&](std::size_t row) { add(out[ids[row]], in[row]); });
 }
 
 void PackExact(std::span<const ExactSum> sums, Packer& out) {

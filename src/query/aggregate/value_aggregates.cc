@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/parallel.h"
+#include "base/work.h"
 #include "query/aggregate/states.h"
 #include "query/expression/expression.h"
 
@@ -34,6 +35,7 @@ std::optional<ValueBag> WithOneZero(ValueBag& bag) {
 States SumDistinct(std::span<ValueBag> bags, bool is_double) {
   States states = EmptyStates(is_double ? StateKind::kExact : StateKind::kSum, bags.size());
   for (std::size_t group = 0; group < bags.size(); ++group) {
+    CheckpointNowAndThen();
     bags[group].Sort();
     states.column.nulls[group] = bags[group].values.empty() ? 1 : 0;
     for (const std::int64_t value : bags[group].values) {
@@ -98,6 +100,7 @@ Result<Value> Percentile(const Aggregate& aggregate, const ValueBag& bag) {
 }
 
 Result<Value> AggregateBag(const Aggregate& aggregate, ValueBag& bag) {
+  CheckpointNowAndThen();
   if (IsPercentile(aggregate)) {
     bag.Sort();
     return Percentile(aggregate, bag);
@@ -113,6 +116,7 @@ Result<Value> AggregateBag(const Aggregate& aggregate, ValueBag& bag) {
 
 // Each Add rewrites the whole of `into`, so many bags are added by halves.
 void AddBags(std::span<const ValueBag> bags, std::span<const std::uint32_t> rows, ValueBag& into) {
+  CheckpointNowAndThen();
   if (rows.size() <= 2) {
     for (const std::uint32_t row : rows) into.Add(bags[row]);
     return;
@@ -155,6 +159,7 @@ std::vector<ValueBag> FillBags(std::size_t groups, std::span<const std::uint32_t
   std::ranges::sort(rows, {}, [&](std::uint32_t row) { return values.values[row]; });
   std::vector<ValueBag> bags(groups);
   for (const std::uint32_t row : rows) {
+    CheckpointNowAndThen();
     const std::int64_t count = counts.empty() ? 1 : counts[row];
     if (values.nulls[row] != 0 || count == 0) continue;
     ValueBag& bag = bags[ids[row]];
@@ -183,7 +188,7 @@ void CompactBags(const Aggregate& values, std::span<ValueBag> bags, std::size_t 
 std::vector<ValueBag> RollUpBags(std::span<const ValueBag> bags, std::span<const std::uint32_t> ids,
                                  std::size_t groups) {
   std::vector<std::vector<std::uint32_t>> rows_of(groups);
-  for (std::uint32_t row = 0; row < ids.size(); ++row) rows_of[ids[row]].push_back(row);
+  InStretches(ids.size(), [&](std::uint32_t row) { rows_of[ids[row]].push_back(row); });
   std::vector<ValueBag> rolled_up(groups);
   for (std::size_t group = 0; group < groups; ++group) {
     AddBags(bags, rows_of[group], rolled_up[group]);

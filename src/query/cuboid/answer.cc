@@ -31,6 +31,14 @@ AnswerColumn UnpackColumn(std::size_t rows, Unpacker& in) {
 
 }  // namespace
 
+std::uint64_t MemoryBytes(const AnswerTable& table) {
+  std::uint64_t bytes = table.rows * kValueBytes * (table.keys.size() + table.aggregates.size());
+  for (const AnswerColumn& column : table.aggregates) {
+    bytes += (column.wide.size() * sizeof(Int128)) + (column.decimals.size() * sizeof(std::string));
+  }
+  return bytes;
+}
+
 std::string Encode(const Answer& answer) {
   Packer out;
   out.Number(kVersion);

@@ -45,6 +45,9 @@ struct Answer {
   bool operator==(const Answer&) const = default;
 };
 
+inline constexpr std::size_t kValueBytes = sizeof(std::int64_t) + 1;  // In a Column.
+std::uint64_t MemoryBytes(const AnswerTable& table);
+
 // The encoding is versioned and describes itself.
 std::string Encode(const Answer& answer);
 Result<Answer> DecodeAnswer(std::string_view bytes);

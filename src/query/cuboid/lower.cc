@@ -1,10 +1,10 @@
 #include "query/cuboid/lower.h"
 
-#include <absl/container/flat_hash_map.h>
-
 #include <algorithm>
+#include <map>
 #include <optional>
 
+#include "base/work.h"
 #include "query/aggregate/value_aggregates.h"
 #include "query/cuboid/building.h"
 #include "query/expression/expression.h"
@@ -118,6 +118,7 @@ class Lowering {
  private:
   template <class T, class List, class Same>
   static std::uint32_t Intern(T item, List& list, Same same) {
+    Checkpoint();
     const auto position = std::ranges::find_if(list, [&](const T& old) { return same(old, item); });
     const auto index = static_cast<std::uint32_t>(position - list.begin());
     if (position == list.end()) list.Add(std::move(item));
@@ -174,7 +175,7 @@ class Lowering {
 
   pb::Cuboid* out_;
   ValuesIn values_in_;
-  absl::flat_hash_map<Keys, std::uint32_t> tables_;
+  std::map<Keys, std::uint32_t> tables_;
 };
 
 std::vector<Keys> KeysOfSets(const Lowered& lowered) {

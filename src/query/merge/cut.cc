@@ -2,6 +2,7 @@
 #include <ranges>
 
 #include "base/bytes.h"
+#include "base/work.h"
 #include "query/aggregate/states.h"
 #include "query/merge/grouping.h"
 #include "query/merge/shares.h"
@@ -28,6 +29,7 @@ class Dealer {
                                                  std::span<const std::size_t> keys) const {
     std::vector<std::uint64_t> hashes(table.rows, seed_);
     for (const std::size_t key : keys) {
+      Checkpoint();
       const Column& column = table.keys[key];
       for (std::size_t row = 0; row < table.rows; ++row) {
         hashes[row] = Mix(hashes[row] + static_cast<std::uint64_t>(column[row].value_or(0)));
@@ -47,6 +49,7 @@ class Dealer {
     std::vector<Rows> rows(pieces_);
     std::vector<std::vector<ValueBag>> bags(aggregates);
     for (std::uint32_t row = 0; row < table.rows; ++row) {
+      CheckpointNowAndThen();
       for (std::size_t i = 0; i < aggregates; ++i) bags[i] = Deal(table.aggregates[i].bags[row]);
       for (std::size_t piece = 0; piece < pieces_; ++piece) {
         const auto has_values = [&](const auto& dealt) { return dealt[piece].total() > 0; };

@@ -7,6 +7,7 @@
 #include <numeric>
 #include <ranges>
 
+#include "base/work.h"
 #include "query/aggregate/states.h"
 #include "query/aggregate/value_aggregates.h"
 #include "query/merge/grouping.h"
@@ -22,6 +23,7 @@ using pb::Aggregate;
 Result<AnswerColumn> FinishExact(const States& states, bool is_double) {
   AnswerColumn out{.kind = is_double ? Kind::kValue : Kind::kDecimal, .column = states.column};
   for (std::size_t row = 0; row < states.exact.size(); ++row) {
+    CheckpointNowAndThen();
     const ExactSum& sum = states.exact[row];
     if (!is_double) {
       out.decimals.push_back(sum.Decimal());
@@ -65,6 +67,7 @@ ExactSum SumAt(const States& states, std::size_t row) {
 
 States Comoments(const States& counts, States products, const States& x, const States& y) {
   for (std::size_t row = 0; row < products.exact.size(); ++row) {
+    CheckpointNowAndThen();
     const std::int64_t count = counts.column.values[row];
     products.exact[row] =
         ExactSum::Comoment(count, products.exact[row], SumAt(x, row), SumAt(y, row));
@@ -76,11 +79,12 @@ States Comoments(const States& counts, States products, const States& x, const S
 // Gathers one of the request's sets from the lowered tables that it draws on.
 class SetFinisher {
  public:
-  SetFinisher(const Lowered& lowered, Partial& partial, int set)
+  SetFinisher(const Lowered& lowered, Partial& partial, int set, bool is_last)
       : lowered_(&lowered),
         partial_(&partial),
         set_(&lowered.request.sets(set)),
-        recipe_(&lowered.sets[static_cast<std::size_t>(set)]) {
+        recipe_(&lowered.sets[static_cast<std::size_t>(set)]),
+        is_last_(is_last) {
     for (const std::uint32_t key : set_->keys()) keys_.push_back(lowered.key_of[key]);
     for (const Recipe& recipe : recipe_->aggregates) {
       for (const std::uint32_t position : recipe.states) ++uses_[position];
@@ -145,13 +149,10 @@ class SetFinisher {
     return answer;
   }
 
-  // The last set may have what it needs only once, rather than a copy.
-  [[nodiscard]] bool IsLast() const { return recipe_ == &lowered_->sets.back(); }
-
   void TakeKeys(AnswerTable& answer) {
     for (const std::uint32_t key : keys_) {
       Column& column = KeyOf(recipe_->table, key);
-      const bool may_take = IsLast() && std::ranges::count(keys_, key) == 1;
+      const bool may_take = is_last_ && std::ranges::count(keys_, key) == 1;
       answer.keys.push_back(may_take ? std::move(column) : Column(column));
     }
   }
@@ -161,7 +162,7 @@ class SetFinisher {
     GroupTable& table = partial_->tables[recipe.table];
     if (is_one_table_) {
       States& states = table.aggregates[position];
-      return IsLast() && uses_[position] == 1 ? std::move(states) : States(states);
+      return is_last_ && uses_[position] == 1 ? std::move(states) : States(states);
     }
     const StateKind kind = KindOf(lowered_->cuboid.aggregates(
         static_cast<int>(SetOf(recipe.table).aggregates(static_cast<int>(position)))));
@@ -210,6 +211,7 @@ class SetFinisher {
   Partial* partial_;
   const pb::GroupingSet* set_;
   const SetRecipe* recipe_;
+  bool is_last_;  // The last set may have what it needs only once, rather than a copy.
   std::vector<std::uint32_t> keys_;                          // Into the lowered keys.
   std::map<std::uint32_t, std::vector<std::uint32_t>> ids_;  // By lowered table.
   std::map<std::uint32_t, int> uses_;  // Of each position, by the set's aggregates.
@@ -223,11 +225,7 @@ void KeepRows(std::span<const std::uint32_t> rows, AnswerTable& table) {
   if (rows.size() == table.rows) return;
   table.rows = rows.size();
   for (Column& key : table.keys) key = Gather(key, rows);
-  for (AnswerColumn& values : table.aggregates) {
-    values.column = Gather(values.column, rows);
-    if (values.kind == Kind::kWide) values.wide = Gather(values.wide, rows);
-    if (values.kind == Kind::kDecimal) values.decimals = Gather(values.decimals, rows);
-  }
+  for (AnswerColumn& values : table.aggregates) values = Gather(values, rows);
 }
 
 // `rows` counts those of the sets so far.
@@ -236,12 +234,31 @@ Status TrimSet(const pb::Cuboid& request, const pb::GroupingSet& set, AnswerTabl
   if (request.has_top() || !request.having().empty())
     KeepRows(KeptRows(request, set, table), table);
   rows += table.rows;
+  return CheckAnswerRows(rows);
+}
+
+}  // namespace
+
+Status CheckAnswerRows(std::size_t rows) {
   if (rows <= kMaxAnswerRows) return {};
   return Fail(code::kLimit, absl::StrCat("the result has more than ", kMaxAnswerRows, " groups"),
               "Add a filter, group by coarser levels, or use ORDER BY with LIMIT.");
 }
 
-}  // namespace
+std::vector<int> FinestFirst(const pb::Cuboid& request) {
+  std::vector<int> order(request.sets().size());
+  std::ranges::iota(order, 0);
+  std::ranges::stable_sort(order, std::greater(),
+                           [&](int set) { return request.sets(set).keys_size(); });
+  return order;
+}
+
+AnswerColumn Gather(const AnswerColumn& values, std::span<const std::uint32_t> rows) {
+  AnswerColumn taken{.kind = values.kind, .column = Gather(values.column, rows)};
+  if (values.kind == Kind::kWide) taken.wide = Gather(values.wide, rows);
+  if (values.kind == Kind::kDecimal) taken.decimals = Gather(values.decimals, rows);
+  return taken;
+}
 
 Result<Answer> Trim(const pb::Cuboid& request, Answer answer) {
   std::size_t rows = 0;
@@ -261,9 +278,11 @@ Result<Answer> Finish(const Lowered& lowered, Partial partial) {
   }
   const pb::Cuboid& request = lowered.request;
   std::size_t rows = 0;
-  for (int set = 0; set < request.sets_size(); ++set) {
-    answer.tables.push_back(SC_TRY(SetFinisher(lowered, partial, set).Finish()));
-    SC_TRY(TrimSet(request, request.sets(set), answer.tables.back(), rows));
+  answer.tables.resize(request.sets().size());
+  for (const std::vector<int> order = FinestFirst(request); const int set : order) {
+    Checkpoint();
+    answer.tables[set] = SC_TRY(SetFinisher(lowered, partial, set, set == order.back()).Finish());
+    SC_TRY(TrimSet(request, request.sets(set), answer.tables[set], rows));
   }
   return answer;
 }

@@ -2,6 +2,8 @@
 #pragma once
 
 #include <cstddef>
+#include <span>
+#include <vector>
 
 #include "base/error.h"
 #include "query/cuboid/answer.h"
@@ -12,6 +14,11 @@ namespace shellcube::query {
 
 // In all the tables of an answer, after `having` and `top`.
 inline constexpr std::size_t kMaxAnswerRows = 10'000'000;
+Status CheckAnswerRows(std::size_t rows);
+// The order of grouping sets that soonest shows that there are too many groups.
+std::vector<int> FinestFirst(const pb::Cuboid& request);
+
+AnswerColumn Gather(const AnswerColumn& values, std::span<const std::uint32_t> rows);
 
 // Fails with code::kLimit past kMaxAnswerRows, with code::kOverflow if finite doubles add up to
 // more than a double holds, and with kRankInGap if a guide missed a percentile. Requires: `partial`

@@ -18,14 +18,14 @@ Grouping GroupDensely(std::span<const std::uint64_t> codes, std::size_t slot_cou
   Grouping grouping{.ids = std::vector<std::uint32_t>(codes.size())};
   grouping.firsts.reserve(std::min(codes.size(), slot_count));
   std::vector<std::uint32_t> slots(slot_count);
-  for (std::uint32_t row = 0; row < codes.size(); ++row) {
+  InStretches(codes.size(), [&](std::uint32_t row) {
     std::uint32_t& slot = slots[codes[row]];
     if (slot == 0) {
       grouping.firsts.push_back(row);
       slot = static_cast<std::uint32_t>(grouping.groups());
     }
     grouping.ids[row] = slot - 1;
-  }
+  });
   return grouping;
 }
 
@@ -42,12 +42,20 @@ Grouping GroupByHash(std::span<const std::uint64_t> codes) {
     grouping.firsts.push_back(static_cast<std::uint32_t>(row));
     return static_cast<std::uint32_t>(grouping.groups() - 1);
   };
-  CodeTable().NumberAll(
-      codes.size(), [codes](std::size_t row) { return codes[row]; }, add, grouping.ids.data());
+  CodeTable table;
+  constexpr std::size_t kRowsAtOnce = 1 << 15;
+  for (std::size_t first = 0; first < codes.size(); first += kRowsAtOnce) {
+    Checkpoint();
+    table.NumberAll(
+        std::min(kRowsAtOnce, codes.size() - first),
+        [some = codes.subspan(first)](std::size_t row) { return some[row]; },
+        [&](std::size_t row) { return add(first + row); }, &grouping.ids[first]);
+  }
   return grouping;
 }
 
 void AddKey(const Column& key, RowCodes& codes) {
+  Checkpoint();
   const std::int64_t* values = key.values.data();
   const std::uint8_t* nulls = key.nulls.data();
   std::int64_t low = values[0];

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/column.h"
+#include "base/work.h"
 
 namespace shellcube::query {
 
@@ -53,7 +54,7 @@ class RowCodes {
 template <class T>
 std::vector<T> Gather(const std::vector<T>& values, std::span<const std::uint32_t> rows) {
   std::vector<T> gathered(rows.size());
-  for (std::size_t i = 0; i < rows.size(); ++i) gathered[i] = values[rows[i]];
+  InStretches(rows.size(), [&](std::size_t i) { gathered[i] = values[rows[i]]; });
   return gathered;
 }
 

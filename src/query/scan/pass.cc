@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <format>
 
+#include "base/work.h"
 #include "query/scan/read_ahead.h"
 
 namespace shellcube::query::scan {
@@ -91,6 +92,7 @@ class SourceScan {
   }
 
   Result<bool> ScanBlock(const Block& block, std::size_t begin, std::size_t end) {
+    Checkpoint();
     BeginBlock(block);
     const ScratchFrame frame;
     Word* mask = MaskOf(block, begin, end);

@@ -10,6 +10,7 @@ namespace shellcube::query::scan {
 namespace {
 
 constexpr std::size_t kChunkBytes = 1 << 20;
+constexpr std::size_t kChunksKept = 8;  // Only hundreds of keys or grouping sets need more.
 constexpr std::size_t kLineBytes = 64;
 
 struct alignas(kLineBytes) Chunk {
@@ -34,6 +35,9 @@ ScratchFrame::ScratchFrame() : chunk_(ThreadStack().chunk), used_(ThreadStack().
 ScratchFrame::~ScratchFrame() {
   ThreadStack().chunk = chunk_;
   ThreadStack().used = used_;
+  if (chunk_ == 0 && used_ == 0 && ThreadStack().chunks.size() > kChunksKept) {
+    ThreadStack().chunks.resize(kChunksKept);
+  }
 }
 
 void* TakeBytes(std::size_t bytes) {

@@ -5,6 +5,7 @@
 #include <array>
 #include <vector>
 
+#include "base/work.h"
 #include "gateway/fake_waiter.h"
 
 namespace shellcube::gateway {
@@ -32,6 +33,28 @@ TEST(Admission, PlacesGoInOrderOfArrivalPastThoseWhoLeft) {
   threads.clear();
   EXPECT_EQ(order, "02");
   EXPECT_EQ(admission.running(), 0);
+}
+
+TEST(Admission, AUserWithNoPlaceGoesAheadOfOneWhoHasSome) {
+  Admission admission(2, 1h);
+  const auto enter = [&](std::uint64_t user, FakeWaiter& waiter) {
+    return Work({.user = user}).Run([&] { return admission.Enter(waiter); }).value();
+  };
+  std::array<FakeWaiter, 4> waiters;
+  const Admission::Place kept = enter(1, waiters[0]);
+  Admission::Place freed = enter(1, waiters[3]);
+  std::string order;
+  std::vector<std::jthread> threads;
+  for (const std::uint64_t user : {1, 2}) {
+    threads.emplace_back([&, user] {
+      const Admission::Place place = enter(user, waiters.at(user));
+      order += std::to_string(user);
+    });
+    waiters.at(user).waiting.wait();
+  }
+  freed.reset();
+  threads.clear();
+  EXPECT_EQ(order, "21");
 }
 
 TEST(Admission, TooLongAWaitIsAClearError) {

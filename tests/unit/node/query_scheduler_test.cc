@@ -12,21 +12,25 @@ namespace {
 
 using namespace std::chrono_literals;
 using Clock = QueryScheduler::Clock;
-using Progress = QueryJob::Progress;
 
 class FakeJob final : public QueryJob {
  public:
-  FakeJob(std::function<Progress(std::size_t, std::size_t)> step, std::function<void()> finish)
+  FakeJob(std::function<bool(std::size_t, std::size_t)> step, std::function<void()> finish)
       : step_(std::move(step)), finish_(std::move(finish)) {}
 
   [[nodiscard]] bool cancelled() const override { return is_cancelled; }
-  Progress Step(std::size_t step, std::size_t lane) override { return step_(step, lane); }
-  void Finish() override { finish_(); }
+  bool Step(std::size_t step, std::size_t lane, Work& work) override {
+    return work.Run([&] { return Result<bool>(step_(step, lane)); }).value_or(false);
+  }
+  bool Finish(Work& /*work*/) override {
+    finish_();
+    return true;
+  }
 
   bool is_cancelled = false;
 
  private:
-  std::function<Progress(std::size_t, std::size_t)> step_;
+  std::function<bool(std::size_t, std::size_t)> step_;
   std::function<void()> finish_;
 };
 
@@ -38,17 +42,17 @@ TEST(QueryScheduler, EveryStepRunsOnceAndNoLaneIsShared) {
     std::array<std::atomic<bool>, kThreads> busy{};
   };
   std::latch finished(kJobs);
-  QueryScheduler scheduler({.threads = kThreads, .memory_bytes = 1000});
+  QueryScheduler scheduler({.threads = kThreads});
   std::mt19937 random(3);
   for (std::size_t i = 0; i < kJobs; ++i) {
     const auto record = std::make_shared<Record>();
     const std::size_t steps = 1 + (random() % record->runs.size());
-    const auto step = [record, bytes = random() % 100](std::size_t index, std::size_t lane) {
+    const auto step = [record](std::size_t index, std::size_t lane) {
       EXPECT_FALSE(record->busy.at(lane).exchange(true));
       ++record->runs.at(index);
       std::this_thread::yield();
       record->busy.at(lane) = false;
-      return Progress{.memory_bytes = bytes * index};
+      return true;
     };
     const auto finish = [record, steps, &finished] {
       for (std::size_t at = 0; at < record->runs.size(); ++at) {
@@ -69,7 +73,7 @@ TEST(QueryScheduler, ASpreadJobHasEveryThreadAtOnce) {
   QueryScheduler scheduler({.threads = 3});
   const auto step = [&](std::size_t, std::size_t) {
     together.arrive_and_wait();
-    return Progress();
+    return true;
   };
   ASSERT_TRUE(scheduler.Submit(std::make_shared<FakeJob>(step, [&] { finished.count_down(); }),
                                {.steps = 3, .spread = true}));
@@ -78,7 +82,7 @@ TEST(QueryScheduler, ASpreadJobHasEveryThreadAtOnce) {
 
 // The order of steps on one thread, when job S arrives `later` than the slow job L.
 std::string OrderOfSteps(QueryScheduler::Options options, Clock::duration later,
-                         Progress slow_progress = {}) {
+                         bool goes_on = true) {
   std::string order;
   std::latch submitted(1);
   std::latch finished(2);
@@ -88,11 +92,11 @@ std::string OrderOfSteps(QueryScheduler::Options options, Clock::duration later,
     submitted.wait();
     std::this_thread::sleep_for(2ms);
     order += 'L';
-    return slow_progress;
+    return goes_on;
   };
   const auto quick = [&](std::size_t, std::size_t) {
     order += 'S';
-    return Progress();
+    return true;
   };
   EXPECT_TRUE(scheduler.Submit(std::make_shared<FakeJob>(slow, finish), {.steps = 3}));
   EXPECT_TRUE(scheduler.Submit(std::make_shared<FakeJob>(quick, finish),
@@ -108,13 +112,29 @@ TEST(QueryScheduler, AJobIsOvertakenOnlyPastItsAllowanceAndByABoundedTime) {
   EXPECT_EQ(OrderOfSteps({.allowance = 1ms}, 1h), "LLLS");
 }
 
-TEST(QueryScheduler, WithoutMemoryOnlyTheLargestJobAdvances) {
-  EXPECT_EQ(OrderOfSteps({.memory_bytes = 10, .allowance = 1ms}, 1ms, {.memory_bytes = 11}),
-            "LLLS");
+TEST(QueryScheduler, AHeavyJobGivesUpTheOnlyThreadInTheMiddleOfAStep) {
+  std::atomic<bool> is_overtaken = false;
+  std::latch started(1);
+  std::latch finished(2);
+  QueryScheduler scheduler({.threads = 1});
+  const auto finish = [&] { finished.count_down(); };
+  const auto endless = [&](std::size_t, std::size_t) {
+    started.count_down();
+    while (!is_overtaken) Checkpoint();
+    return true;
+  };
+  ASSERT_TRUE(scheduler.Submit(std::make_shared<FakeJob>(endless, finish), {}));
+  started.wait();
+  const auto quick = [&](std::size_t, std::size_t) {
+    EXPECT_EQ(scheduler.heavy_jobs(), 1);
+    return is_overtaken = true;
+  };
+  ASSERT_TRUE(scheduler.Submit(std::make_shared<FakeJob>(quick, finish), {}));
+  finished.wait();
 }
 
 TEST(QueryScheduler, AFailedJobSkipsItsOtherSteps) {
-  EXPECT_EQ(OrderOfSteps({}, 1ms, {.go_on = false}), "LS");
+  EXPECT_EQ(OrderOfSteps({}, 1ms, false), "LS");
 }
 
 TEST(QueryScheduler, JobsRunInOrderOfArrivalButCancelledOnesEndFirst) {
@@ -128,14 +148,14 @@ TEST(QueryScheduler, JobsRunInOrderOfArrivalButCancelledOnesEndFirst) {
     started.count_down();
     submitted.wait();
     std::this_thread::sleep_for(60ms);  // Longer than between two looks for cancelled jobs.
-    return Progress();
+    return true;
   };
   ASSERT_TRUE(scheduler.Submit(std::make_shared<FakeJob>(block, finish), {}));
   started.wait();
   for (const char name : std::string("cxadb")) {
     const auto step = [&order, name](std::size_t, std::size_t) {
       order += name;
-      return Progress();
+      return true;
     };
     const auto job = std::make_shared<FakeJob>(step, finish);
     job->is_cancelled = name == 'x';

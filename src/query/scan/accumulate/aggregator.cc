@@ -4,6 +4,7 @@
 #include <limits>
 #include <ranges>
 
+#include "base/work.h"
 #include "query/expression/expression.h"
 #include "query/scan/values.h"
 
@@ -83,6 +84,7 @@ void AddDistinctValues(const Groups& groups, std::span<const std::int64_t> value
 AggregatePlan::AggregatePlan(const pb::Cuboid& cuboid) : sets(cuboid.sets_size()) {
   for (std::size_t set = 0; set < sets.size(); ++set) {
     for (const std::uint32_t index : cuboid.sets(static_cast<int>(set)).aggregates()) {
+      Checkpoint();
       const Aggregate& aggregate = cuboid.aggregates(static_cast<int>(index));
       const pb::Expr* filter = aggregate.has_filter() ? &aggregate.filter() : nullptr;
       const pb::Expr* arg = aggregate.args().empty() ? nullptr : &aggregate.args(0);
@@ -127,6 +129,7 @@ void AggregatePlan::HandOverRowCounts(std::vector<Place>& places) {
 
 Aggregator::Aggregator(const AggregatePlan& plan) : plan_(plan) {
   for (const AggregatePlan::Subset& subset : plan.subsets) {
+    Checkpoint();
     SubsetCells& cells = cells_.emplace_back();
     for (const AggregatePlan::Input& input : subset.inputs) cells.emplace_back(input.uses.size());
   }
@@ -162,6 +165,7 @@ Status Aggregator::Add(Selection& selection, std::span<const Groups> sets) {
 Status Aggregator::AddSubset(const AggregatePlan::Subset& subset, Selection& selection,
                              std::span<const Groups> sets, SubsetCells& cells) {
   for (auto [use, cell] : std::views::zip(subset.inputs[0].uses, cells[0])) {
+    Checkpoint();
     if (use.Has(Aggregate::COUNT)) cell.values.Count(sets[use.set], 1);
     if (use.Has(Aggregate::COUNT_ENTITIES)) AddEntities(selection, sets[use.set], cell.distinct);
   }
@@ -169,6 +173,7 @@ Status Aggregator::AddSubset(const AggregatePlan::Subset& subset, Selection& sel
     const AggregatePlan::Input& input = subset.inputs[index];
     const Values read = SC_TRY(ReadValues(*input.arg, selection, input.nulls));
     for (auto [use, cell] : std::views::zip(input.uses, cells[index])) {
+      Checkpoint();
       AddValues(use, *input.arg, read, sets[use.set], cell);
     }
   }
@@ -220,6 +225,7 @@ void Aggregator::EndSlice(std::size_t entities) {
   for (SubsetCells& cells : cells_) {
     for (std::size_t input = 0; input < cells.size(); ++input) {
       for (Cells& cell : cells[input]) {
+        Checkpoint();
         cell.distinct.EndSlice(input == 0 ? entities : cell.distinct_values.values().size());
       }
     }
@@ -227,6 +233,7 @@ void Aggregator::EndSlice(std::size_t entities) {
 }
 
 States Aggregator::StatesOf(const AggregatePlan::Place& place, std::size_t groups) const {
+  Checkpoint();
   const Cells& cell = cells_[place.subset][place.input][place.use];
   const auto has_input = [&](std::size_t group) {
     return cell.values.CountOf(group) != 0 ||

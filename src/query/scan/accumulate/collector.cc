@@ -6,6 +6,7 @@
 #include <ranges>
 #include <type_traits>
 
+#include "base/work.h"
 #include "fragment/fetch_queue.h"
 
 #undef HWY_TARGET_INCLUDE
@@ -144,6 +145,7 @@ void ValueCollector::Add(const Groups& groups, const std::int64_t* values, doubl
     Grow(groups.count);
   }
   for (std::size_t first = 0; first < groups.rows; first += kStepRows) {
+    Checkpoint();
     fragment::FetchSome();
     AddSome({.ids = groups.ids == nullptr ? nullptr : groups.ids + first,
              .rows = std::min(kStepRows, groups.rows - first),

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "base/work.h"
 #include "query/aggregate/guide.h"
 #include "query/aggregate/states.h"
 #include "query/cuboid/building.h"
@@ -257,6 +258,7 @@ Status Statistics::AddMoments(const Input& input, Selection& selection,
     KeepPairs(x, y, selection.size());
   }
   for (auto [use, sums] : std::views::zip(input.uses, totals)) {
+    Checkpoint();
     const ScratchFrame frame;
     std::get<MomentSums>(sums).Add(sets[use.set].Where(x.present, selection.size() - x.dropped),
                                    x.values.data(), y.values.data());

@@ -4,6 +4,7 @@
 #include <limits>
 #include <numeric>
 
+#include "base/work.h"
 #include "query/scan/read_ahead.h"
 #include "query/scan/values.h"
 
@@ -56,6 +57,7 @@ Kind KindOf(const pb::Expr& expr) {
 
 Condition::Condition(const pb::Expr* expr) : expr(expr) {
   if (expr == nullptr) return;
+  Checkpoint();
   kind = KindOf(*expr);
   if (kind == Kind::kColumnInSet) set.emplace(expr->set());
   if (kind == Kind::kAnd || kind == Kind::kOr || kind == Kind::kNot) {
@@ -79,6 +81,7 @@ Filter::Filter(const Condition& condition, Source& source) : Filter(condition, s
 
 Filter::Filter(const Condition& condition, Source& source, AsPart /*tag*/)
     : condition_(&condition) {
+  Checkpoint();
   parts_.reserve(condition.parts.size());
   for (const Condition& part : condition.parts) parts_.push_back(Filter(part, source, AsPart()));
   if (condition.kind == Kind::kAnd) JoinLevels();
@@ -102,6 +105,7 @@ void Filter::JoinLevels() {
 }
 
 void Filter::Arrange(const Source& source, std::span<const std::uint32_t> scanned) {
+  Checkpoint();
   if (level_ && level_->TryLists(source, scanned)) cost_ = kListCost;
   for (Filter& part : parts_) {
     part.Arrange(source, scanned);
@@ -140,6 +144,7 @@ void Filter::BindEntities(const Entities& entities) {
 }
 
 Verdict Filter::On(std::size_t fragment) const {
+  CheckpointNowAndThen();
   switch (condition_->kind) {
     case Kind::kAnd: {
       Verdict least = Verdict::kAll;
@@ -159,6 +164,7 @@ Verdict Filter::On(std::size_t fragment) const {
 }
 
 Status Filter::Apply(const Block& block, Word* mask) const {
+  Checkpoint();
   if (verdict_ == Verdict::kNone) std::fill_n(mask, block.words, 0);
   if (verdict_ != Verdict::kSome) return {};
   const ScratchFrame frame;

@@ -4,6 +4,7 @@
 #include <map>
 #include <numeric>
 
+#include "base/work.h"
 #include "fragment/members.h"
 #include "query/scan/values.h"
 
@@ -98,6 +99,7 @@ Result<std::span<const Groups>> Grouper::Read(Selection& selection) {
     key_numbers_[key] = SC_TRY(keys_[key].Read(selection));
   }
   for (Prefix& prefix : prefixes_) {
+    Checkpoint();
     prefix.ids = key_numbers_[prefix.key];
     prefix.follows_segments = keys_[prefix.key].follows_segments();
     if (prefix.shorter == kNoPrefix) continue;

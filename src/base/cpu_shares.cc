@@ -1,0 +1,171 @@
+#include "base/cpu_shares.h"
+
+#include <algorithm>
+#include <tuple>
+
+namespace shellcube {
+namespace {
+
+using namespace std::chrono_literals;
+using Clock = CpuShares::Clock;
+
+// Work is heavy past this many times the mean. A wide question that costs 20 times the others must
+// stay ordinary, or it would set the p99, and that holds on a table of any size.
+constexpr int kMeansAllowed = 64;
+constexpr Clock::duration kLeastAllowance = 50ms;
+constexpr int kWorksRemembered = 128;
+
+// Long enough for a client to send its next statement, and for other members to finish this one.
+constexpr auto kProbationLasts = 5s;
+constexpr auto kRemembered = 60s;
+
+// What all heavy work together keeps of the cores while there is ordinary work.
+constexpr double kShareInCompany = 1.0 / 8;
+// A statement's stages on other members, which may be on this machine, follow its stage here.
+constexpr auto kCompanyLingers = 20ms;
+
+// Rests are repaid in full only up to this, so that nothing stands still for long.
+constexpr auto kLongestRest = 250ms;
+constexpr auto kRestSaved = 2ms;  // Makes up for waking late.
+// Whoever has a turn may be waiting for a disk, or for a lock that a waiter holds.
+constexpr auto kLongestTurn = 100ms;
+constexpr auto kBetweenLooksForCancel = 20ms;
+
+// Changing work empties the caches, so a newcomer or a waiter may be this far behind.
+constexpr auto kSlack = 10ms;
+
+}  // namespace
+
+CpuShares& CpuShares::OfProcess() {
+  static auto* const shares = new CpuShares;
+  return *shares;
+}
+
+Clock::duration CpuShares::UsualAllowance() const {
+  return std::max(kLeastAllowance, kMeansAllowed * mean_cpu_);
+}
+
+Clock::duration CpuShares::AllowanceOf(const Owner& owner) {
+  const Clock::time_point now = Clock::now();
+  const std::scoped_lock lock(sessions_mutex_);
+  if (now >= next_sweep_) {
+    next_sweep_ = now + kRemembered;
+    absl::erase_if(sessions_,
+                   [&](const auto& named) { return named.second.last_seen + kRemembered < now; });
+  }
+  if (owner.session == 0) return UsualAllowance();
+  Session& session = sessions_[owner.session];
+  if (session.statement != owner.statement) {
+    const bool was_heavy = session.cpu > UsualAllowance();
+    session = {.statement = owner.statement,
+               .is_on_probation = was_heavy && now < session.last_seen + kProbationLasts};
+  }
+  session.last_seen = now;
+  return session.is_on_probation ? kProbation
+                                 : std::max(UsualAllowance() - session.cpu, kProbation);
+}
+
+void CpuShares::AddToStatement(const Owner& owner, Clock::duration cpu) {
+  const auto found = sessions_.find(owner.session);
+  if (found == sessions_.end() || found->second.statement != owner.statement) return;
+  found->second.cpu += cpu;
+  found->second.last_seen = Clock::now();
+}
+
+void CpuShares::Record(const Owner& owner, Clock::duration cpu, Clock::duration allowance) {
+  const std::scoped_lock lock(sessions_mutex_);
+  if (allowance > kProbation) mean_cpu_ += (cpu - mean_cpu_) / kWorksRemembered;
+  AddToStatement(owner, cpu);
+}
+
+void CpuShares::LeaveOrdinary(Clock::time_point now) {
+  if (now > last_ordinary_.load(std::memory_order_relaxed) + (kCompanyLingers / 16)) {
+    last_ordinary_ = now;
+  }
+  --ordinary_threads_;
+}
+
+bool CpuShares::HasCompany(Clock::time_point now) const {
+  return ordinary_threads_ > 0 || now < last_ordinary_.load() + kCompanyLingers;
+}
+
+bool CpuShares::HasCore(Clock::time_point now) const {
+  const double cores = static_cast<double>(cores_) * (HasCompany(now) ? kShareInCompany : 1);
+  return static_cast<double>(turns_) < cores || now > last_turn_ + kLongestTurn;
+}
+
+Clock::duration& CpuShares::Ledger::operator[](std::uint64_t key) {
+  Clock::duration& served = served_[key];
+  return served = std::max<Clock::duration>(served, level_ - kSlack);
+}
+
+void CpuShares::Ledger::OnTurn(std::uint64_t key) {
+  level_ = std::max(level_, (*this)[key]);
+  absl::erase_if(served_, [&](const auto& named) { return named.second <= level_ - kSlack; });
+}
+
+CpuShares::Waiter* CpuShares::Next() {
+  const auto next = std::ranges::min_element(waiters_, {}, [&](const Waiter* waiter) {
+    const auto [user, session, statement] = waiter->owner;
+    const auto of_user = served_[user] / kSlack;
+    return std::tuple(of_user, user, users_[user].sessions[session] / kSlack, session);
+  });
+  return next == waiters_.end() ? nullptr : *next;
+}
+
+void CpuShares::AwaitTurn(const Owner& owner, bool has_turn, absl::FunctionRef<bool()> gives_up) {
+  std::unique_lock lock(turns_mutex_);
+  if (has_turn) --turns_;
+  Waiter self{.owner = owner};
+  waiters_.insert(waiters_.begin(), &self);
+  for (Clock::time_point look_for_cancel = Clock::now() + kBetweenLooksForCancel;;) {
+    if (Clock::now() >= look_for_cancel) {
+      lock.unlock();
+      const bool has_given_up = gives_up();
+      lock.lock();
+      if (has_given_up) break;
+      look_for_cancel = Clock::now() + kBetweenLooksForCancel;
+    }
+    const Clock::time_point now = Clock::now();
+    Clock::time_point look_again = look_for_cancel;
+    if (Waiter* next = HasCore(now) ? Next() : nullptr; next == &self) {
+      if (!HasCompany(now) || now >= rest_ends_) break;
+      look_again = std::min(look_again, rest_ends_);
+    } else if (next != nullptr) {
+      next->wake.notify_one();
+    }
+    self.wake.wait_until(lock, look_again);
+  }
+  std::erase(waiters_, &self);
+  ++turns_;
+  last_turn_ = Clock::now();
+  served_.OnTurn(owner.user);
+  users_[owner.user].sessions.OnTurn(owner.session);
+  users_[owner.user].last_turn = last_turn_;
+  absl::erase_if(
+      users_, [&](const auto& named) { return named.second.last_turn + kRemembered < last_turn_; });
+  if (Waiter* next = HasCore(last_turn_) ? Next() : nullptr) next->wake.notify_one();
+}
+
+void CpuShares::EndTurn() {
+  const std::scoped_lock lock(turns_mutex_);
+  --turns_;
+  if (Waiter* next = Next()) next->wake.notify_one();
+}
+
+void CpuShares::Charge(const Owner& owner, Clock::duration cpu) {
+  {
+    const std::scoped_lock lock(sessions_mutex_);
+    AddToStatement(owner, cpu);
+  }
+  const Clock::time_point now = Clock::now();
+  const std::scoped_lock lock(turns_mutex_);
+  served_[owner.user] += cpu;
+  users_[owner.user].sessions[owner.session] += cpu;
+  if (!HasCompany(now)) return;
+  const auto owed = std::chrono::duration_cast<Clock::duration>(
+      cpu / (kShareInCompany * static_cast<double>(cores_)));
+  rest_ends_ = std::min(std::max(rest_ends_, now - cpu - kRestSaved) + owed, now + kLongestRest);
+}
+
+}  // namespace shellcube

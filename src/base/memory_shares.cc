@@ -1,0 +1,145 @@
+#include "base/memory_shares.h"
+
+#include <algorithm>
+#include <format>
+#include <map>
+#include <thread>
+
+#include "base/free_memory.h"
+#include "base/memory_account.h"
+
+namespace shellcube {
+namespace {
+
+using namespace std::chrono_literals;
+
+// Large works leave a quarter of the limit, so that small ones and messages needn't wait for them
+// to be stopped. Small ones leave what can't be refused.
+std::uint64_t CeilingOfLarge() { return memory::Limit() / 4 * 3; }
+std::uint64_t CeilingOfSmall() { return memory::Limit() / 16 * 15; }
+
+// What any scan needs. It is granted even where the process is past its limit with no query at all.
+constexpr std::uint64_t kTinyBytes = 4 << 20;
+
+// A stopped work frees its memory within tens of milliseconds, unless it is waiting for a thread.
+constexpr auto kLongestWait = 500ms;
+constexpr auto kBetweenLooks = 1ms;
+
+bool Fits(std::uint64_t ceiling, std::uint64_t bytes) { return memory::Held() + bytes <= ceiling; }
+
+std::unexpected<Error> TooLarge(std::uint64_t most_bytes) {
+  return Fail(code::kOutOfMemory,
+              std::format("the statement needs more than the {} MiB that it can have on one member",
+                          most_bytes >> 20),
+              "Ask for fewer groups or aggregates, or raise the member's memory_mib.");
+}
+
+}  // namespace
+
+Error MemoryShares::Crowded() {
+  return Fail(kCrowded, "other statements and loads have the memory that this one needs").error();
+}
+
+MemoryShares& MemoryShares::OfProcess() {
+  static auto* const shares = new MemoryShares;
+  return *shares;
+}
+
+std::uint64_t MemoryShares::MostBytes() { return memory::Limit() / 2; }
+
+// Those of 256 sessions fit the limit twice over, but they don't all peak at once.
+std::uint64_t MemoryShares::SmallBytes() { return std::max(memory::Limit() / 128, kTinyBytes); }
+
+bool MemoryShares::MayHold(std::uint64_t bytes) {
+  return bytes <= SmallBytes() || Fits(CeilingOfLarge(), 0);
+}
+
+bool MemoryShares::IsTight(const Work& work, std::uint64_t bytes) {
+  const std::uint64_t wanted = work.memory_bytes() + bytes;
+  if (wanted <= SmallBytes()) return !Fits(CeilingOfSmall(), bytes);
+  return !work.is_large_ || wanted > MostBytes() || !Fits(CeilingOfLarge(), bytes);
+}
+
+bool MemoryShares::IsOverdrawn(const Work& work) {
+  const std::uint64_t held = work.memory_bytes();
+  return held > SmallBytes() && (held > MostBytes() / 8 * 9 || !Fits(CeilingOfSmall(), 0));
+}
+
+Status MemoryShares::Grant(Work& work, std::uint64_t bytes) {
+  const std::uint64_t wanted = work.memory_bytes() + bytes;
+  if (wanted > MostBytes()) return TooLarge(MostBytes());
+  const bool is_small = wanted <= SmallBytes();
+  if (!is_small && !work.is_large_.exchange(true)) {
+    const std::scoped_lock lock(mutex_);
+    large_.push_back(&work);
+  }
+  const std::uint64_t ceiling = is_small ? CeilingOfSmall() : CeilingOfLarge();
+  for (const auto give_up = Work::Clock::now() + kLongestWait; !Fits(ceiling, bytes);) {
+    const bool is_coming = StopEnoughFor(ceiling, bytes, &work);
+    SC_TRY(work.status());
+    if (is_coming && Work::Clock::now() < give_up) {
+      std::this_thread::sleep_for(kBetweenLooks);
+      continue;
+    }
+    if (wanted <= kTinyBytes) break;
+    // Caches, builds and messages have the rest. The waste that Held counts may be out of date.
+    memory::KeepResidentWithinLimit(memory::Limit());
+    if (Fits(is_small ? memory::Limit() : ceiling, bytes)) break;
+    if (!is_small && !is_coming) return TooLarge(wanted - bytes);
+    work.Stop(Crowded());
+    return work.status();
+  }
+  return {};
+}
+
+bool MemoryShares::MakeRoom(std::uint64_t bytes) {
+  const auto give_up = Work::Clock::now() + kLongestWait;
+  while (!Fits(CeilingOfSmall(), bytes) && StopEnoughFor(CeilingOfSmall(), bytes, nullptr) &&
+         Work::Clock::now() < give_up) {
+    std::this_thread::sleep_for(kBetweenLooks);
+  }
+  return Fits(CeilingOfSmall(), bytes);
+}
+
+// The largest work of the user who has the most goes first.
+bool MemoryShares::StopEnoughFor(std::uint64_t ceiling, std::uint64_t bytes, const Work* asker) {
+  const std::scoped_lock lock(mutex_);
+  std::uint64_t coming = 0;
+  std::map<std::uint64_t, std::uint64_t> of_users;
+  std::vector<Work*> candidates;
+  for (Work* work : large_) {
+    const std::uint64_t held = work->memory_bytes();
+    if (work->is_stopped()) {
+      coming += held;
+    } else if (held + (work == asker ? bytes : 0) > SmallBytes()) {
+      of_users[work->owner().user] += held;
+      candidates.push_back(work);
+    }
+  }
+  const bool is_alone = candidates.size() == 1 && candidates[0] == asker;
+  while (!Fits(ceiling + coming, bytes) && !candidates.empty() && !is_alone) {
+    const auto chosen = std::ranges::max_element(candidates, {}, [&](const Work* work) {
+      return std::pair(of_users[work->owner().user], work->memory_bytes());
+    });
+    Work& victim = **chosen;
+    candidates.erase(chosen);
+    const std::uint64_t held = victim.memory_bytes();
+    victim.Stop(Crowded());
+    if (victim.hooks_.on_stop) victim.hooks_.on_stop();
+    if (&victim == asker) break;
+    coming += held;
+    of_users[victim.owner().user] -= std::min(held, of_users[victim.owner().user]);
+  }
+  return coming > 0;
+}
+
+void MemoryShares::Remove(Work& work) {
+  {
+    const std::scoped_lock lock(mutex_);
+    std::erase(large_, &work);
+  }
+  // No next query is waiting to use what a stopped one had.
+  if (work.is_stopped() && work.is_heavy()) ReturnFreedMemory();
+}
+
+}  // namespace shellcube

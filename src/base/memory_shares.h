@@ -1,0 +1,45 @@
+// Decides which Work gets memory when a process runs short: see docs/fairness.md.
+#pragma once
+
+#include <cstdint>
+#include <mutex>
+#include <vector>
+
+#include "base/error.h"
+#include "base/work.h"
+
+namespace shellcube {
+
+// Thread-safety: any thread, which for the methods of the object must be outside any work.
+class MemoryShares {
+ public:
+  static MemoryShares& OfProcess();
+
+  // What one work may have.
+  static std::uint64_t MostBytes();
+  // A work of up to this much is small: it is never stopped for the sake of others.
+  static std::uint64_t SmallBytes();
+
+  // Whether something that holds so much outside any work, such as messages, may keep it.
+  static bool MayHold(std::uint64_t bytes);
+  static Error Crowded();
+
+  // Whether `work` must ask Grant before it allocates `bytes` more.
+  static bool IsTight(const Work& work, std::uint64_t bytes);
+  // Whether it has gone well past that without asking.
+  static bool IsOverdrawn(const Work& work);
+
+  // Stops other works, and waits for their memory, or else fails as Work::Run describes.
+  Status Grant(Work& work, std::uint64_t bytes);
+  bool MakeRoom(std::uint64_t bytes);
+  void Remove(Work& work);
+
+ private:
+  // Returns whether stopped works are about to free memory. It may stop `asker`, if there is one.
+  bool StopEnoughFor(std::uint64_t ceiling, std::uint64_t bytes, const Work* asker);
+
+  std::mutex mutex_;
+  std::vector<Work*> large_;
+};
+
+}  // namespace shellcube

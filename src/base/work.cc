@@ -1,0 +1,143 @@
+#include "base/work.h"
+
+#include <algorithm>
+#include <ctime>
+#include <exception>
+
+#include "base/cpu_shares.h"
+#include "base/memory_account.h"
+#include "base/memory_shares.h"
+
+namespace shellcube {
+namespace {
+
+using namespace std::chrono_literals;
+using Clock = Work::Clock;
+
+// How long a thread runs before it looks for a cancel, and for work that should go first. Looking
+// takes two system calls.
+constexpr auto kStint = 1ms;
+// A shorter stay in a work is timed by the wall clock, which needs no system call. The thread can
+// hardly have waited for a core in it.
+constexpr auto kShortStay = 200us;
+
+// The thread's present stay in its work.
+struct Stint {
+  Clock::time_point began;
+  bool has_turn = false;          // Of heavy work.
+  bool is_ordinary = false;       // CpuShares counts it as running ordinary work.
+  Clock::duration cpu_counted{};  // The thread's CPU time that works have been charged or spared.
+};
+constinit thread_local Stint stint;
+
+// No more than the thread can have used since the stint began.
+Clock::duration CpuOfStint(Clock::time_point now) {
+  const Clock::duration wall = now - std::exchange(stint.began, now);
+  if (wall < kShortStay) {
+    stint.cpu_counted += wall;
+    return wall;
+  }
+  timespec used{};
+  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &used);
+  const Clock::duration total = std::chrono::seconds(used.tv_sec) + (used.tv_nsec * 1ns);
+  return std::clamp<Clock::duration>(total - std::exchange(stint.cpu_counted, total), 0ns, wall);
+}
+
+}  // namespace
+
+Work::Inside::Inside(Work* work) : before_(current_) { Switch(work); }
+
+Work::Inside::~Inside() { Switch(before_); }
+
+void Work::Switch(Work* to) {
+  Work* const from = current_;
+  if (from == to) return;
+  memory::Settle();
+  current_ = nullptr;
+  const Clock::time_point now = Clock::now();
+  if (from != nullptr) from->EndStint(now);
+  if (std::exchange(stint.has_turn, false)) CpuShares::OfProcess().EndTurn();
+  if (std::exchange(stint.is_ordinary, false)) CpuShares::OfProcess().LeaveOrdinary(now);
+  stint.began = now;
+  // What follows heavy work in its session is seldom light, so others don't give way to it.
+  if (to != nullptr && !to->is_heavy() && to->allowance_ > CpuShares::kProbation) {
+    stint.is_ordinary = true;
+    CpuShares::OfProcess().EnterOrdinary();
+  }
+  current_ = to;
+}
+
+Work::Work(const Owner& owner, Hooks hooks)
+    : owner_(owner),
+      hooks_(std::move(hooks)),
+      allowance_(CpuShares::OfProcess().AllowanceOf(owner)) {}
+
+Work::~Work() {
+  if (!is_heavy_) CpuShares::OfProcess().Record(owner_, Clock::duration(cpu_), allowance_);
+  if (is_large_) MemoryShares::OfProcess().Remove(*this);
+}
+
+Status Work::status() const { return is_stopped_ ? std::unexpected(why_stopped_) : Status(); }
+
+std::uint64_t Work::memory_bytes() const {
+  return std::max<std::int64_t>(memory_bytes_.load(std::memory_order_relaxed), 0);
+}
+
+void Work::CountMemory(std::int64_t bytes) {
+  memory_bytes_.fetch_add(bytes, std::memory_order_relaxed);
+}
+
+void Work::CountCpu(Clock::duration time) {
+  cpu_ += time.count();
+  if (is_heavy_) CpuShares::OfProcess().Charge(owner_, time);
+}
+
+void Work::Stop(Error why) {
+  std::call_once(stopping_, [&] {
+    why_stopped_ = std::move(why);
+    is_stopped_ = true;
+  });
+}
+
+void Work::Cancel() { Stop(Fail(code::kCancelled, "the query was cancelled").error()); }
+
+void Work::EndStint(Clock::time_point now) { CountCpu(CpuOfStint(now)); }
+
+void Work::AwaitTurn() {
+  CpuShares& shares = CpuShares::OfProcess();
+  if (std::exchange(stint.is_ordinary, false)) shares.LeaveOrdinary({});
+  shares.AwaitTurn(owner_, std::exchange(stint.has_turn, true), [this] {
+    return is_stopped_ || (hooks_.is_cancelled && hooks_.is_cancelled());
+  });
+  stint.began = Clock::now();
+}
+
+void Work::Check(std::size_t bytes) {
+  const Clock::time_point now = Clock::now();
+  const bool is_due = now - stint.began >= kStint ||
+                      (is_heavy_ ? !stint.has_turn : Clock::duration(cpu_) > allowance_);
+  const bool is_tight = MemoryShares::IsTight(*this, bytes);
+  if ((!is_due && !is_tight && !is_stopped_) || std::uncaught_exceptions() > 0) return;
+
+  // What follows may allocate, and must not come back here.
+  current_ = nullptr;
+  if (is_due) {
+    EndStint(now);
+    if (Clock::duration(cpu_) > allowance_ && !is_heavy_.exchange(true)) {
+      CpuShares::OfProcess().Record(owner_, Clock::duration(cpu_), allowance_);
+      if (hooks_.on_heavy) hooks_.on_heavy();
+    }
+    if (is_heavy_) AwaitTurn();
+    if (hooks_.is_cancelled && hooks_.is_cancelled()) Cancel();
+  }
+  Status outcome = status();
+  if (outcome && MemoryShares::IsTight(*this, bytes)) {
+    outcome = MemoryShares::OfProcess().Grant(*this, bytes);
+  }
+  current_ = this;
+  if (!outcome) throw Stopped(std::move(outcome).error());
+}
+
+bool MakeRoom(std::uint64_t bytes) { return MemoryShares::OfProcess().MakeRoom(bytes); }
+
+}  // namespace shellcube

@@ -1,0 +1,98 @@
+#include "gateway/large_statements.h"
+
+#include <algorithm>
+
+#include "base/memory_shares.h"
+#include "cluster/runtime/metrics.h"
+#include "query/cuboid/parts.h"
+
+namespace shellcube::gateway {
+namespace {
+
+using namespace std::chrono_literals;
+using Clock = Waiter::Clock;
+
+// The pause before another try doubles, so that those who crowd each other soon take turns.
+constexpr Clock::duration kFirstPause = 10ms;
+constexpr Clock::duration kLongestPause = 2s;
+
+// Something that isn't about to end has the memory, such as a load, so smaller parts are tried.
+constexpr int kMostTriesOfAPart = 4;
+
+template <class T>
+bool FailedWith(const Result<T>& result, std::string_view sqlstate) {
+  return !result && result.error().Is(sqlstate);
+}
+
+class Statement {
+ public:
+  Statement(Admission& crowded, Waiter& waiter, const LargeStatements::Execute& execute)
+      : crowded_(crowded), waiter_(waiter), execute_(execute) {}
+
+  // Requires: the thread is inside a Work. kCrowded means that this was stopped.
+  Result<Bytes> Run(const pb::Cuboid& request) {
+    static auto& cut = metrics::Counter("queries_in_parts_total", "Queries that ran in parts");
+    if (std::exchange(has_begun_, true)) SC_TRY(AwaitRoom());
+    if (!query::HasTooManySets(request)) {
+      Result<Bytes> whole = RunPart(request);
+      if (!FailedWith(whole, code::kOutOfMemory) || !query::CanBeCut(request)) return whole;
+    }
+    cut.Increment();
+    const auto solve = [this](const pb::Cuboid& part) -> Result<query::Answer> {
+      const Bytes encoded = SC_TRY(RunPart(part));
+      return Attempt([&] { return query::DecodeAnswer(encoded.view); });
+    };
+    // The rest of the Work's memory is for the part at hand, and for encoding.
+    const std::uint64_t most_answer_bytes = MemoryShares::MostBytes() / 3 * 2;
+    return Bytes::Own(
+        query::Encode(SC_TRY(query::SolveInParts(request, most_answer_bytes, solve))));
+  }
+
+ private:
+  Result<Bytes> RunPart(const pb::Cuboid& part) {
+    for (int tries = 1;; ++tries) {
+      Result<Bytes> answer = Attempt([&] { return execute_(part); });
+      if (!FailedWith(answer, kCrowded) || Work::Current()->is_stopped()) return answer;
+      if (tries >= kMostTriesOfAPart && query::CanBeCut(part)) {
+        return Fail(code::kOutOfMemory, answer.error().cause,
+                    "Try again later, or raise the members' memory_mib.");
+      }
+      SC_TRY(AwaitRoom());
+    }
+  }
+
+  Status AwaitRoom() {
+    static auto& waits =
+        metrics::Counter("query_memory_waits_total", "Times that a query waited for memory");
+    waits.Increment();
+    // The first tries are free, since whoever had the memory has mostly been stopped for it.
+    if (pause_ > 2 * kFirstPause && !place_) place_ = SC_TRY(crowded_.Enter(waiter_));
+    const Clock::time_point until = Clock::now() + pause_;
+    pause_ = std::min(2 * pause_, kLongestPause);
+    while (Clock::now() < until) SC_TRY(waiter_.Wait(until));
+    return {};
+  }
+
+  Admission& crowded_;
+  Waiter& waiter_;
+  const LargeStatements::Execute& execute_;
+  Admission::Place place_;
+  Clock::duration pause_ = kFirstPause;
+  bool has_begun_ = false;
+};
+
+}  // namespace
+
+Result<Bytes> LargeStatements::Run(const Owner& owner, const pb::Cuboid& request, Waiter& waiter,
+                                   const Execute& execute) {
+  Statement statement(crowded_, waiter, execute);
+  while (true) {
+    Work work(owner, {.is_cancelled = [&waiter] { return waiter.HasGivenUp(); },
+                      .on_stop = waiter.Waker()});
+    Result<Bytes> answer = work.Run([&] { return statement.Run(request); });
+    if (FailedWith(answer, code::kCancelled)) work.Cancel();
+    if (!FailedWith(answer, kCrowded)) return answer;
+  }
+}
+
+}  // namespace shellcube::gateway

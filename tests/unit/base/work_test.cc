@@ -1,0 +1,165 @@
+#include "base/work.h"
+
+#include <gtest/gtest.h>
+
+#include <latch>
+#include <list>
+#include <memory>
+#include <thread>
+#include <vector>
+
+#include "base/cpu_shares.h"
+#include "base/free_memory.h"
+#include "base/memory_account.h"
+#include "base/parallel.h"
+
+namespace shellcube {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr std::size_t kMib = 1 << 20;
+
+std::string SqlstateOf(const Status& status) { return status ? "" : status.error().sqlstate; }
+
+class WorkMemory : public ::testing::Test {
+ protected:
+  void SetUp() override {
+    if (!ReturnFreedMemory()) GTEST_SKIP() << "a sanitizer's allocator keeps no account";
+    memory::SetLimit(1024 * kMib);
+  }
+  void TearDown() override { memory::SetLimit(limit_); }
+
+  // Untouched, so it costs the test nothing.
+  static std::vector<char> Block(std::size_t mib) {
+    std::vector<char> block;
+    block.reserve(mib * kMib);
+    escaped = block.data();
+    return block;
+  }
+
+  static Status Allocate(Work& work, std::size_t mib) {
+    return work.Run([&] {
+      Block(mib);
+      return Status();
+    });
+  }
+
+  // Has its memory until its work is stopped.
+  struct Holder {
+    Holder(std::uint64_t user, std::size_t mib) : work({.user = user}) {
+      thread = std::jthread([this, mib] {
+        outcome = work.Run([&]() -> Status {
+          const std::vector<char> block = Block(mib);
+          holding.count_down();
+          while (true) Checkpoint();
+        });
+      });
+      holding.wait();
+    }
+    std::string End() {
+      work.Cancel();
+      thread.join();
+      return SqlstateOf(outcome);
+    }
+
+    Work work;
+    Status outcome;
+    std::latch holding{1};
+    std::jthread thread;
+  };
+
+ private:
+  static inline std::atomic<char*> escaped;
+  const std::uint64_t limit_ = memory::Limit();
+};
+
+TEST_F(WorkMemory, TheAccountComesBackWhicheverThreadFrees) {
+  const std::uint64_t before = memory::Held();
+  for (int round = 0; round < 300; ++round) {
+    std::list<std::string> made;
+    std::jthread([&] { made.resize(100 + round, std::string(100, 'x')); }).join();
+    std::jthread([&] { made.clear(); }).join();
+  }
+  EXPECT_NEAR(memory::Held(), before, 2 * memory::kSizeableBytes);
+}
+
+TEST_F(WorkMemory, WhatCanNeverFitIsRefusedBeforeItIsAllocatedAndLessMayFollow) {
+  Work work({});
+  EXPECT_EQ(SqlstateOf(Allocate(work, 1 << 30)), code::kOutOfMemory);
+  EXPECT_EQ(SqlstateOf(Allocate(work, 513)), code::kOutOfMemory);
+  EXPECT_EQ(SqlstateOf(Allocate(work, 400)), "");
+}
+
+TEST_F(WorkMemory, SmallAllocationsAloneCannotRunAway) {
+  memory::SetLimit(128 * kMib);
+  const Status grown = Work({}).Run([]() -> Status {
+    std::list<std::array<char, 1000>> blocks;
+    while (blocks.size() < 128 * kMib / 1000) blocks.emplace_back();
+    return {};
+  });
+  EXPECT_EQ(SqlstateOf(grown), code::kOutOfMemory);
+}
+
+TEST_F(WorkMemory, TheLargestWorkOfTheUserWhoHasMostGivesWay) {
+  Holder largest(1, 280);
+  Holder larger(2, 220);
+  Holder smaller(2, 180);
+  Work newcomer({.user = 3});
+  EXPECT_EQ(SqlstateOf(Allocate(newcomer, 150)), "");
+  EXPECT_EQ(largest.End(), code::kCancelled);
+  EXPECT_EQ(larger.End(), kCrowded);
+  EXPECT_EQ(smaller.End(), code::kCancelled);
+}
+
+TEST_F(WorkMemory, ASmallWorkFitsWhereALargeOneNoLongerDoes) {
+  const std::vector<char> of_a_build = Block(800);
+  Work work({});
+  EXPECT_EQ(SqlstateOf(Allocate(work, 6)), "");
+  EXPECT_EQ(SqlstateOf(Allocate(work, 60)), code::kOutOfMemory);
+}
+
+TEST_F(WorkMemory, ABuildTakesItsRoomFromLargeWorks) {
+  Holder query(1, 480);
+  MakeRoom(600 * kMib);
+  EXPECT_EQ(query.End(), kCrowded);
+}
+
+TEST(Work, ACancelUnwindsEveryThreadOfAParallelLoopWhoseStatusIsIgnored) {
+  std::atomic<bool> cancelled = false;
+  Work work({}, {.is_cancelled = [&] { return cancelled.load(); }});
+  const Status outcome = work.Run([&] {
+    std::ignore = ParallelFor(4, 4, [&](std::size_t index) -> Status {
+      if (index == 3) cancelled = true;
+      while (true) Checkpoint();
+    });
+    return Status();
+  });
+  EXPECT_EQ(SqlstateOf(outcome), code::kCancelled);
+}
+
+TEST(CpuShares, AHeavyStatementEarnsNoNewAllowanceForItsPartsOrItsSuccessor) {
+  CpuShares shares;
+  const auto allowance = [&](std::uint64_t session, std::uint64_t statement) {
+    return shares.AllowanceOf({.session = session, .statement = statement});
+  };
+  shares.Charge({.session = 1, .statement = 1}, allowance(1, 1) + 1s);
+  EXPECT_EQ(allowance(1, 1), CpuShares::kProbation);
+  EXPECT_EQ(allowance(1, 2), CpuShares::kProbation);
+  EXPECT_GT(allowance(2, 2), CpuShares::kProbation);
+  EXPECT_GT(allowance(1, 3), CpuShares::kProbation);
+}
+
+TEST(CpuShares, AQuestionOfTwentyTimesTheOthersCostIsOrdinaryOnAnyTable) {
+  for (const auto cost : {1ms, 100ms, 10'000ms}) {
+    CpuShares shares;
+    for (int i = 0; i < 500; ++i) {
+      const auto allowance = shares.AllowanceOf({});
+      shares.Record({}, std::min<CpuShares::Clock::duration>(cost, allowance), allowance);
+    }
+    EXPECT_GT(shares.AllowanceOf({}), 40 * cost);
+  }
+}
+
+}  // namespace
+}  // namespace shellcube

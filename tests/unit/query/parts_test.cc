@@ -1,0 +1,74 @@
+#include "query/cuboid/parts.h"
+
+#include <gtest/gtest.h>
+
+#include "query/cuboid/building.h"
+#include "query/random_cuboid.h"
+#include "query/scanned.h"
+
+namespace shellcube::query {
+namespace {
+
+int CellsOf(const pb::Cuboid& request) {
+  int cells = 0;
+  for (const pb::GroupingSet& set : request.sets()) cells += std::max(set.aggregates_size(), 1);
+  return cells;
+}
+
+// Orders by the first aggregate and tests it, if every set has it.
+void AddTop(pb::Cuboid& request) {
+  pb::Cuboid topped = request;
+  topped.mutable_top()->set_limit(3);
+  topped.mutable_top()->add_order()->set_is_aggregate(true);
+  *topped.add_having()->mutable_set() = IsAtLeast({}, 2).set();
+  if (Validate(topped)) request = topped;
+}
+
+TEST(Parts, GiveWhatTheWholeWouldHoweverFewFit) {
+  int compared = 0;
+  for (std::uint64_t seed = 0; seed < 12; ++seed) {
+    testing::RandomTable table(seed);
+    const fragment::Facts facts = table.Make(400, 50, 0);
+    const testing::Slices slices = {testing::SliceOf(table, facts),
+                                    testing::SliceOf(table, table.Make(400, 50, 50))};
+    const std::vector<testing::Row> rows = testing::RowsOf(facts);
+    testing::RandomCuboids random(seed, table.schema, rows);
+    for (int i = 0; i < 60; ++i) {
+      pb::Cuboid request = random.Request();
+      if (i % 2 == 0) AddTop(request);
+      const auto expected = testing::ScanAnswer(request, slices);
+      if (!expected || !CanBeCut(request)) continue;
+      const SolvePart solve = [&](const pb::Cuboid& part) -> Result<Answer> {
+        if (CellsOf(part) > 1 + (i % 4)) return Fail(code::kOutOfMemory, "too large");
+        const Lowered lowered = SC_TRY(Lower(part));
+        return Finish(lowered, SC_TRY(testing::ScanSlices(lowered.cuboid, slices)));
+      };
+      const auto actual = SolveInParts(request, UINT64_MAX, solve);
+      ASSERT_TRUE(actual.transform(testing::CanonicalOf) == *expected)
+          << seed << actual.error_or(Error{}).cause << request.DebugString();
+      ++compared;
+    }
+  }
+  EXPECT_GT(compared, 300);
+}
+
+TEST(Parts, StopAtTheFirstSetsThatShowTheAnswerToBeTooLarge) {
+  pb::Cuboid request;
+  for (int set = 0; set < 4096; ++set) request.add_sets()->mutable_keys()->resize(set % 13, 0);
+  int sets_solved = 0;
+  const SolvePart solve = [&](const pb::Cuboid& part) {
+    Answer answer;
+    for (const pb::GroupingSet& set : part.sets()) {
+      answer.tables.push_back({.rows = std::size_t{1} << (10 + set.keys_size()), .keys = {{}}});
+      ++sets_solved;
+    }
+    return answer;
+  };
+  EXPECT_TRUE(SolveInParts(request, UINT64_MAX, solve).error().Is(code::kLimit));
+  EXPECT_EQ(sets_solved, 3);
+  EXPECT_TRUE(SolveInParts(request, 1 << 20, solve).error().Is(code::kOutOfMemory));
+  EXPECT_EQ(sets_solved, 4);
+}
+
+}  // namespace
+}  // namespace shellcube::query
