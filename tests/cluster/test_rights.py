@@ -110,6 +110,20 @@ def test_a_grant_of_a_dropped_table_does_not_open_its_new_namesake(cluster):
     wait_until(lambda: not cluster.query("SELECT FROM pg_class WHERE relname LIKE 'dropped %'"))
 
 
+def test_revoking_one_column_stops_only_what_reads_it(cluster):
+    add_table(cluster, "bound")
+    with add_analyst(cluster, "binder", "bound")() as session:
+        session.execute(
+            "CREATE FUNCTION opened() RETURNS refcursor LANGUAGE plpgsql AS "
+            "$$ DECLARE c refcursor = 'c'; BEGIN OPEN c FOR SELECT * FROM bound; RETURN c; END $$"
+        )
+        session.execute("BEGIN; SELECT opened(); FETCH c")
+        cluster.run("revoke", "--user", "binder", "--table", "bound", "--columns", "cost")
+        assert session.execute("SELECT count(sex) FROM bound").fetchall() == [(2,)]
+        with pytest.raises(errors.InsufficientPrivilege):
+            session.execute("FETCH c")
+
+
 def test_a_comment_on_a_table_costs_nobody_a_view(cluster):
     add_table(cluster, "noted")
     with cluster.connect() as session:
@@ -193,6 +207,22 @@ def test_a_removed_users_tables_and_the_views_on_them_stay(cluster):
         with cluster.connect(1) as administrator:
             administrator.execute(said.partition("run there: ")[2])
         assert session.execute("SELECT to_regclass('mine')").fetchall() == [(None,)]
+
+
+def test_a_removed_users_views_lose_what_was_granted_in_sql(cluster):
+    add_table(cluster, "lent")
+    lender, heir = add_analyst(cluster, "lender"), add_analyst(cluster, "heir")
+    with cluster.connect() as session:
+        session.execute("CREATE VIEW public.excerpt AS TABLE lent")
+        session.execute("GRANT SELECT (sex) ON excerpt TO lender; GRANT pg_read_all_data TO lender")
+    with lender() as session:
+        session.execute("CREATE VIEW passed AS SELECT sex FROM excerpt")
+        session.execute("GRANT USAGE ON SCHEMA lender TO heir; GRANT SELECT ON passed TO heir")
+    with heir() as session:
+        assert session.execute("TABLE lender.passed").rowcount == 2
+        cluster.run("user remove", "lender")
+        with pytest.raises(errors.InsufficientPrivilege):
+            session.execute("TABLE lender.passed")
 
 
 def test_a_removed_user_who_made_nothing_leaves_nothing(cluster):

@@ -13,7 +13,6 @@ namespace {
 
 // No fact table can have such a name.
 constexpr std::string_view kSetAside = "dropped table ";
-constexpr std::string_view kLockTimedOut = "55P03";
 
 constexpr const char* kList = R"(
   SELECT relname, option_value
@@ -114,11 +113,12 @@ Result<bool> DropThoseSetAside(PostgresSession& session) {
   bool any_left = false;
   for (const ForeignTable& table : SC_TRY(ListForeignTables(session))) {
     if (!table.name.starts_with(kSetAside)) continue;
-    const auto dropped =
-        session.Run(std::format("SET LOCAL lock_timeout = '10ms'; DROP FOREIGN TABLE {} CASCADE",
-                                TableName(session, table.name)));
-    if (!dropped && !dropped.error().Is(kLockTimedOut)) return std::unexpected(dropped.error());
-    any_left |= !dropped;
+    const std::string name = TableName(session, table.name);
+    const std::string holders =
+        std::format("SELECT FROM pg_locks WHERE relation = {}::regclass", session.Literal(name));
+    // A view on it may still be held, so the wait is bounded too.
+    any_left |= !SC_TRY(session.Run(holders)).empty() ||
+                !session.Run("SET LOCAL lock_timeout = 10; DROP FOREIGN TABLE " + name + " CASCADE");
   }
   return any_left;
 }

@@ -2,8 +2,6 @@
 
 #include <format>
 
-#include "gateway/postgres/foreign_tables.h"
-
 namespace shellcube::gateway {
 namespace {
 
@@ -23,6 +21,16 @@ constexpr std::string_view kObjects = R"(
       AND nspowner = role.oid AND classid <> 'pg_default_acl'::regclass
   ORDER BY 1)";
 
+// Statements that take back what the role was given of others' tables, views and roles. Its views
+// would otherwise go on reading them.
+constexpr std::string_view kRevocations = R"(
+  SELECT format('REVOKE ALL ON %s FROM %s CASCADE;', objid::regclass, refobjid::regrole)
+    FROM pg_shdepend JOIN pg_database d ON d.oid = dbid AND datname = current_database()
+    WHERE refobjid = {0}::regrole AND deptype = 'a' AND classid = 'pg_class'::regclass
+  UNION SELECT format('REVOKE %s FROM %s GRANTED BY %s CASCADE;', roleid::regrole, member::regrole,
+                      grantor::regrole)
+    FROM pg_auth_members WHERE member = {0}::regrole)";
+
 Result<PostgresSession::Rows> ObjectsOf(PostgresSession& session, std::string_view role) {
   return session.Run(std::format(kObjects, session.Literal(role)));
 }
@@ -30,14 +38,8 @@ Result<PostgresSession::Rows> ObjectsOf(PostgresSession& session, std::string_vi
 Status ShutOut(PostgresSession& session, const std::string& user) {
   const std::string name = session.Name(user);
   std::string sql = std::format("ALTER ROLE {} NOLOGIN PASSWORD NULL;", name);
-  for (const ForeignTable& table : SC_TRY(ListForeignTables(session))) {
-    sql += std::format("REVOKE ALL ON {} FROM {} CASCADE;", TableName(session, table.name), name);
-  }
-  for (const auto& row :
-       SC_TRY(session.Run(std::format("SELECT roleid::regrole, grantor::regrole FROM "
-                                      "pg_auth_members WHERE member = {}::regrole",
-                                      session.Literal(name))))) {
-    sql += std::format("REVOKE {} FROM {} GRANTED BY {} CASCADE;", row[0], name, row[1]);
+  for (const auto& row : SC_TRY(session.Run(std::format(kRevocations, session.Literal(name))))) {
+    sql += row[0];
   }
   SC_TRY(session.Insist(sql));
   SC_TRY(session.Run(
