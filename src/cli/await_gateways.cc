@@ -52,11 +52,12 @@ Status AwaitAll(const cluster::Config& config, cluster::Cluster& cluster,
   return OnEachGateway(config, [&](const cluster::Member& gateway) -> Status {
     if (SC_TRY(Await(cluster.network(), gateway, RequestFor(subjects)))) return {};
     if (!on_nodes) {
-      return Fail(code::kUnavailable,
-                  std::format("the change may not hold on {}, which does not answer, and the nodes "
-                              "can't pass it on, since {}",
-                              gateway.name, on_nodes.error().cause),
-                  "Run the same command again once that gateway or three nodes are up.");
+      return Fail(
+          code::kUnavailable,
+          std::format("the change may not hold on {}, which does not answer, and the nodes "
+                      "can't pass it on, since {}",
+                      gateway.name, on_nodes.error().cause),
+          "Stop that gateway, or bring up three nodes, which are then told within seconds.");
     }
     std::this_thread::sleep_until(leases_end);  // Twice their length allows for unlike clocks.
     spdlog::warn("{} does not answer; it will take up the change before it reads again",
@@ -102,9 +103,8 @@ Status AwaitUsers(const cluster::Config& config, cluster::Cluster& cluster,
   const Status copied = cluster::CopyUsersToNodes(cluster);
   SC_TRY(AwaitAll(config, cluster, subjects, rights == Rights::kTaken ? copied : Status()));
   if (!copied) {
-    spdlog::warn(
-        "the change holds, but only the catalog has it until the next change of users, since {}",
-        copied.error().cause);
+    spdlog::warn("the change holds, but only the catalog has it until three nodes are up, since {}",
+                 copied.error().cause);
   }
   return {};
 }

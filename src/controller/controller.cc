@@ -16,6 +16,7 @@
 #include "controller/duty.h"
 #include "controller/health.h"
 #include "controller/retired.h"
+#include "controller/user_copier.h"
 
 namespace shellcube::controller {
 namespace {
@@ -117,6 +118,7 @@ class Controller::Impl {
            });
     Lead("compaction", Compactor(cluster_, office_, survey_));
     Lead("clean-up", Cleaner(cluster_, survey_, pins_));
+    Lead("copying the users", UserCopier(cluster_));
   }
 
   ~Impl() {

@@ -117,8 +117,9 @@ Result<bool> DropThoseSetAside(PostgresSession& session) {
     const std::string holders =
         std::format("SELECT FROM pg_locks WHERE relation = {}::regclass", session.Literal(name));
     // A view on it may still be held, so the wait is bounded too.
-    any_left |= !SC_TRY(session.Run(holders)).empty() ||
-                !session.Run("SET LOCAL lock_timeout = 10; DROP FOREIGN TABLE " + name + " CASCADE");
+    any_left |=
+        !SC_TRY(session.Run(holders)).empty() ||
+        !session.Run("SET LOCAL lock_timeout = 10; DROP FOREIGN TABLE " + name + " CASCADE");
   }
   return any_left;
 }
