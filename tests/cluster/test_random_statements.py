@@ -1,0 +1,112 @@
+"""Random statements of the whole grammar give what an ordinary table gives.
+
+`python -m random_sql` runs more of them, and replays a seed: see CONTRIBUTING.md.
+"""
+
+import os
+from contextlib import closing
+
+import pytest
+
+from random_sql.judge import (
+    ILL_FORMED,
+    NEEDLESS_ERROR,
+    OTHER_CHOICE,
+    POSSIBLE_ERROR,
+    SAME_ANSWER,
+    Judge,
+)
+from random_sql.lenient import lenient_form
+from random_sql.search import Options, Tally, prepare, search
+from random_sql.shrink import shrink
+from random_sql.statements import random_statement
+from random_sql.tree import Node, node, phrase
+
+SEEDS = range(3000)
+OPTIONS = Options(connections=min(4, len(os.sched_getaffinity(0))), timeout_s=300)
+
+# Faults that aren't mended yet. Each seed is run, and may differ in this way only.
+STILL_DIFFER = {}
+
+
+@pytest.fixture(scope="module")
+def prepared(make_module_cluster):
+    cluster = make_module_cluster(nodes=3, disks=1)
+    prepare(cluster, SEEDS[0], OPTIONS)
+    return cluster
+
+
+@pytest.fixture(scope="module")
+def judge(prepared):
+    with closing(Judge(prepared.url(), OPTIONS.timeout_s)) as judge:
+        yield judge
+
+
+def test_random_statements_equal_an_ordinary_tables(prepared):
+    tally = Tally()
+    for trial in search(prepared, SEEDS, OPTIONS):
+        tally.add(trial)
+    print(tally)
+    new = [t for t in tally.differences if STILL_DIFFER.get(t.seed) != t.verdict.kind]
+    assert not new, "\n".join(map(str, new))
+    assert tally.verdicts[SAME_ANSWER.kind] > 0.8 * len(SEEDS)
+    assert tally.verdicts[ILL_FORMED.kind] < 0.02 * len(SEEDS)
+    assert tally.share_unstreamed() > 0.7
+
+
+def quotient(before, after):
+    rule = "(100 / {int})"
+    failing = Node("int", ("(100 / ", node("int", "days"), ")"), lenient=lenient_form(rule, "int"))
+    return phrase(before, failing, after)
+
+
+TIES = "SELECT DISTINCT ON (year) year, clinic FROM facts"
+COUNT = "SELECT count(*) FROM facts"
+
+# A statement, one whose outcome poses as the fact table's, and what the judge must say.
+POSED = [
+    (f"{COUNT} WHERE smoker", COUNT, "wrong answer"),
+    ("SELECT 1.0", "SELECT 1.00", "wrong answer"),
+    ("SELECT 0::float8", "SELECT '-0'::float8", "wrong answer"),
+    ("SELECT 0.3::float8 x", "SELECT 0.1::float8 + 0.2 x", SAME_ANSWER.kind),
+    ("SELECT 0.3::float8 x", "SELECT 0.300001::float8 x", "wrong answer"),
+    ("SELECT 1e-12::float8 x", "SELECT 2e-12::float8 x", "wrong answer"),
+    ("SELECT 1 x", "SELECT 1::bigint x", "other columns"),
+    ("SELECT dx FROM facts ORDER BY 1", "SELECT dx FROM facts ORDER BY 1 DESC", "wrong answer"),
+    ("SELECT dx FROM facts", "SELECT dx FROM facts ORDER BY 1 DESC", SAME_ANSWER.kind),
+    ("SELECT dx FROM facts", "SELECT DISTINCT dx FROM facts", "wrong answer"),
+    (TIES, f"{TIES} ORDER BY 1, 2 DESC", OTHER_CHOICE.kind),
+    (TIES, f"{TIES} WHERE year > 2017", "wrong answer"),
+    ("UPDATE mine SET n = 1", "UPDATE mine SET n = 2", "wrong answer"),
+    (quotient(f"{COUNT} WHERE days <> 0 AND ", " > 3"), "SELECT 1 / 0", "false error 22012"),
+    (quotient("SELECT sum(", ") FROM facts"), "SELECT 'x'::text::int", "other error 22P02"),
+    (
+        quotient("SELECT sum(", ") FROM facts"),
+        "SELECT sum(100 / nullif(days, 0)) FROM facts",
+        "missed error 22012",
+    ),
+    (
+        quotient(f"{COUNT} WHERE ", " > 3 AND days + 0 + 0 + 0 <> 0"),
+        f"{COUNT} WHERE 100 / nullif(days, 0) > 3",
+        NEEDLESS_ERROR.kind,
+    ),
+    (quotient("SELECT ", " FROM facts LIMIT 1"), "SELECT 1 / 0", POSSIBLE_ERROR.kind),
+]
+
+
+@pytest.mark.parametrize(("statement", "poser", "kind"), POSED)
+def test_the_judge_excuses_only_what_postgres_leaves_open(judge, statement, poser, kind):
+    statement = phrase(statement)
+    got, right = judge.ordinary.run(poser), judge.ordinary.run(statement.sql())
+    assert judge.compare(statement, got, right).kind == kind
+
+
+def test_shrinking_keeps_only_what_matters(judge):
+    def holds(statement):
+        return "ROLLUP" in statement.sql() and not judge.ordinary.run(statement.sql()).error
+
+    long = (s for s in map(random_statement, SEEDS) if len(s.sql()) > 900 and holds(s))
+    for statement in (next(long) for _ in range(5)):
+        small = shrink(statement, holds)
+        assert holds(small)
+        assert len(small.sql()) < len(statement.sql()) / 3, small.sql()

@@ -1,0 +1,231 @@
+"""Decides whether the fact table's outcome is one that PostgreSQL could have given.
+
+An outcome that differs from the ordinary table's is excused only by PostgreSQL's own behaviour:
+
+- An answer must have every property that PostgreSQL's answers share over other plans and other
+  orders of the stored rows. That excuses ties, and which of several equal values is shown.
+- An error must be one that PostgreSQL raises under some plan or order. If PostgreSQL fails too,
+  it may be any error that the statement holds.
+- An error may be missing only if no value that fails is needed: the answer must be PostgreSQL's
+  both with NULL and with a constant in place of each such value.
+
+Doubles may also differ by rounding, since PostgreSQL rounds a sum at every row.
+"""
+
+import itertools
+import math
+import re
+from collections import Counter
+from typing import NamedTuple
+
+from . import tables
+from .session import FLOAT8, Session, show
+from .shrink import simpler
+
+TIMED_OUT = "57014"
+# Any other error means that the statement is ill-formed. Casting NaN to an integer is 0A000.
+ERRORS_OF_DATA = ("21", "22", "23", "0A000")
+MOST_ORDERS = 128  # So that, in a table of the default size, each fact comes first and last once.
+PLANS = [
+    "",
+    "enable_hashagg enable_presorted_aggregate",
+    "enable_sort enable_incremental_sort enable_presorted_aggregate",
+    "enable_hashjoin enable_mergejoin",
+    "enable_nestloop enable_mergejoin",
+    "enable_nestloop enable_hashjoin",
+    "enable_hashjoin enable_mergejoin enable_material enable_memoize",
+]
+REORDER = """
+WITH old AS (DELETE FROM {table} RETURNING ctid AS place, {table} AS whole)
+INSERT INTO {table} SELECT (whole).* FROM (
+  SELECT whole, row_number() OVER (ORDER BY hashtextextended(place::text, {shuffle})) n,
+    count(*) OVER () total FROM old) o
+ORDER BY (n + {turn}) % total;
+"""
+
+
+class Verdict(NamedTuple):
+    kind: str
+    differs: bool = False
+    got: str = ""
+    right: str = ""
+
+
+SAME_ANSWER, SAME_ERROR = Verdict("same answer"), Verdict("same error")
+ILL_FORMED, TOO_SLOW = Verdict("ill-formed"), Verdict("timed out")
+OTHER_CHOICE = Verdict("excused: PostgreSQL's answer varies")
+POSSIBLE_ERROR = Verdict("excused: PostgreSQL can raise that error")
+NEEDLESS_ERROR = Verdict("excused: the value that fails isn't needed")
+
+
+def is_ordered(sql):
+    sql = sql.partition("; EXECUTE")[0]
+    while (flatter := re.sub(r"\([^()]*\)", "", sql)) != sql:
+        sql = flatter
+    return "ORDER BY" in sql
+
+
+def properties(outcome, ordered):
+    """What can be said of an answer. Two answers with the same properties are the same."""
+    found = set()
+    for at, result in enumerate(outcome.results):
+        found.add((at, "tag", result.tag))
+        for row, count in Counter(result.rows).items():
+            found.update((at, "row", row, n) for n in range(count))
+        for column, cells in enumerate(zip(*result.rows, strict=True)):
+            for cell, count in Counter(cells).items():
+                found.update((at, "cell", column, cell, n) for n in range(count))
+        if ordered and at == 0:
+            found.update((at, "place", row, n) for n, row in enumerate(result.rows))
+    return found
+
+
+def is_rounding(one, other):
+    """Where PostgreSQL's roundings cancel badly, it has a trace of noise in place of 0."""
+    a, b = float(one), float(other)
+    if a == 0 and b == 0:
+        return one == other
+    return math.isclose(a, b, rel_tol=1e-11, abs_tol=1e-9 if 0 in (a, b) else 0)
+
+
+def rounded_like(outcome, model):
+    """Gives each double the text of one in the model that it differs from only by rounding."""
+
+    def doubles(result):
+        return [at for at, (_, oid, _) in enumerate(result.columns) if oid == FLOAT8]
+
+    known = {
+        row[at] for result in model.results for at in doubles(result) for row in result.rows
+    } - {None}
+    known = sorted(known)
+
+    def snap(cell):
+        return cell and next((other for other in known if is_rounding(cell, other)), cell)
+
+    results = []
+    for result in outcome.results:
+        if columns := doubles(result):
+            rows = [
+                tuple(snap(cell) if at in columns else cell for at, cell in enumerate(row))
+                for row in result.rows
+            ]
+            result = result._replace(rows=rows)
+        results.append(result)
+    return outcome._replace(results=tuple(results))
+
+
+class Judge:
+    """One thread's."""
+
+    def __init__(self, url, timeout_s):
+        self.ours = Session(url, timeout_s, ordinary=False)
+        self.ordinary = Session(url, timeout_s, ordinary=True)
+
+    def close(self):
+        self.ours.close()
+        self.ordinary.close()
+
+    def verdict(self, statement, settings=""):
+        """`settings` is SQL that comes first on the fact table's side."""
+        sql = statement.sql()
+        right = self.ordinary.run(sql)
+        if right.error == TIMED_OUT:
+            return TOO_SLOW
+        if right.error and not right.error.startswith(ERRORS_OF_DATA):
+            return ILL_FORMED._replace(right=str(right))
+        return self.compare(statement, self.ours.run(sql, settings), right)
+
+    def compare(self, statement, got, right):
+        sql, ordered = statement.sql(), is_ordered(statement.sql())
+
+        def difference(kind):
+            return Verdict(kind, True, *contrast(got, right))
+
+        if got.error == TIMED_OUT:
+            return TOO_SLOW
+        if got.error and got.error == right.error:
+            return SAME_ERROR
+        if got.error:
+            if self._can_raise(statement, got.error, fails=bool(right.error)):
+                return POSSIBLE_ERROR
+            return difference(f"{'other' if right.error else 'false'} error {got.error}")
+        if right.error:
+            for stand_in in "null", "value":
+                runs = self._runs(statement.sql(lenient=True), _leniency(stand_in))
+                if not _is_among(got, runs, ordered):
+                    return difference(f"missed error {right.error}")
+            return NEEDLESS_ERROR
+        if [result.columns for result in got.results] != [r.columns for r in right.results]:
+            return Verdict(
+                "other columns", True, *(str(o.results[0].columns) for o in (got, right))
+            )
+        if _is_among(got, [right], ordered):
+            return SAME_ANSWER
+        if _is_among(got, itertools.chain([right], self._runs(sql)), ordered):
+            return OTHER_CHOICE
+        return difference("wrong answer")
+
+    def _can_raise(self, statement, error, fails):
+        if not error.startswith(ERRORS_OF_DATA):
+            return False
+        runs = self._runs(statement.sql())
+        if fails:
+            lenient = statement.sql(lenient=True)
+            others = (
+                self._runs(lenient, _leniency(s, error), len(PLANS)) for s in ("null", "value")
+            )
+            # A stand-in can settle a test before its other operand is reached.
+            setup = _leniency("null", error)
+            parts = (
+                self.ordinary.run(part.sql(lenient=True), setup) for part in simpler(statement)
+            )
+            runs = itertools.chain(*others, parts, runs)
+        return any(run.error == error for run in runs)
+
+    def _runs(self, sql, before="", orders=MOST_ORDERS):
+        """PostgreSQL's outcomes under each plan, and then with the rows in other orders too."""
+        for turn in range(-len(PLANS), orders):
+            switches = PLANS[turn % len(PLANS)].split()
+            setup = before + "".join(f"SET LOCAL {switch} = off;" for switch in switches)
+            if turn >= 0:
+                own = [name for name in tables.OWN if re.search(rf"\b{name}\b", sql)]
+                setup += REORDER.format(table="facts", shuffle=0, turn=turn)
+                setup += "".join(REORDER.format(table=name, shuffle=turn, turn=0) for name in own)
+            outcome = self.ordinary.run(sql, setup)
+            yield outcome
+            if outcome.error == TIMED_OUT:
+                return
+
+
+def _leniency(stand_in, raised=""):
+    return f"SET LOCAL lenient.stand_in = '{stand_in}'; SET LOCAL lenient.raise = '{raised}';"
+
+
+def _is_among(got, runs, ordered):
+    """Whether `got` has each property that all the answers among the runs share."""
+    lacking = None
+    for run in runs:
+        if run.error:
+            continue
+        if run.results == got.results:
+            return True
+        if lacking is None:
+            ours = properties(rounded_like(got, got), ordered)
+        theirs = properties(rounded_like(run, got), ordered)
+        lacking = theirs - ours if lacking is None else lacking & theirs
+        if not lacking:
+            return True
+    return False
+
+
+def contrast(got, right):
+    """The two outcomes as text, without the rows that they share."""
+    for ours, theirs in zip(got.results, right.results, strict=False):
+        a, b = Counter(ours.rows), Counter(theirs.rows)
+        if a != b:
+            shared = f", and {(a & b).total()} rows that both have" if a & b else ""
+            return (
+                f"{ours.tag}: {show(list((a - b).elements()))}{shared}",
+                f"{theirs.tag}: {show(list((b - a).elements()))}",
+            )
+    return str(got), str(right)

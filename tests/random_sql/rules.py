@@ -1,0 +1,261 @@
+"""The grammar of expressions, by feature and by the type of the result.
+
+| Hole | Is filled with |
+|---|---|
+| {int}, {text}, ... | an expression of that type |
+| {T} | one of the result's type under "any", or else of one type for the whole rule |
+| {column:T}, {literal:T} | a leaf |
+| {rows:A,B}, {one:A} | a subquery of these types, with any number of rows or at most one |
+| {scalar:A} | a subquery as a value, which fails if it has several rows |
+| {again} | the same as the rule's first hole |
+| {compare}, ... | one of WORDS |
+
+Three types are not PostgreSQL's. "id" is a participant, "blind" is text in a case-blind collation,
+and "noise" is a random double, which is never shown or sorted. Other doubles stay exact in binary,
+so that the order of a sum can't matter.
+"""
+
+
+def _rules(text):
+    return [rule.strip() for line in text.splitlines() for rule in line.split(";") if rule.strip()]
+
+
+def _by_type(**texts):
+    return {kind: _rules(text) for kind, text in texts.items()}
+
+
+# The share of statements that may use each. A statement with few features uses them densely.
+FEATURES = {
+    "any_shape": 0.08,  # The others mostly keep to shapes that docs/sql.md says run on the nodes.
+    "subqueries": 0.3,
+    "outer_anywhere": 0.15,  # Subqueries that read outer columns in any position, tied or not.
+    "joins": 0.35,
+    "lateral": 0.12,
+    "with": 0.2,
+    "recursion": 0.03,
+    "set_operations": 0.15,
+    "grouping_sets": 0.25,
+    "windows": 0.15,
+    "aggregate_clauses": 0.4,
+    "statistics": 0.25,
+    "intervals": 0.15,
+    "collations": 0.12,
+    "domains": 0.1,
+    "infinities": 0.12,
+    "odd_floats": 0.15,
+    "scales": 0.25,
+    "volatile": 0.05,
+    "errors": 0.15,
+    "parameters": 0.06,
+    "writes": 0.08,
+}
+
+SQL_TYPES = {
+    "id": "bigint",
+    "int": "integer",
+    "bigint": "bigint",
+    "numeric": "numeric",
+    "float": "float8",
+    "text": "text",
+    "date": "date",
+    "bool": "boolean",
+    "timestamp": "timestamp",
+    "interval": "interval",
+    "blind": "text",
+    "noise": "float8",
+}
+TYPES_OF_FEATURE = _by_type(
+    intervals="interval",
+    collations="blind",
+    scales="numeric",
+    infinities="date; int",
+    odd_floats="float",
+    errors="int; numeric",
+)
+
+WORDS = _by_type(
+    compare="<; <=; =; <>; <>; >=; >; >; IS DISTINCT FROM; IS NOT DISTINCT FROM",
+    order="<; <=; =; <>; >=; >",
+    between="BETWEEN SYMMETRIC; NOT BETWEEN",
+    quantifier="ANY; ALL",
+    within="IN; IN; NOT IN",
+    exists="EXISTS; EXISTS; NOT EXISTS",
+    truth="IS TRUE; IS NOT TRUE; IS NOT FALSE; IS UNKNOWN",
+    null="IS NULL; IS NOT NULL; IS NOT NULL",
+)
+
+# The first of each is the simplest.
+LITERALS = _by_type(
+    id="1::bigint; (-20)::bigint; (-13)::bigint; 15::bigint; 50::bigint",
+    int="1; 0; 2; 3; 5; 18; 30; (-7); 2018; NULL::int",
+    bigint="1::bigint; 2::bigint; 3::bigint; 0::bigint; 30::bigint; 3000000000",
+    numeric="1.0; 2.5; 0.125; 10::numeric; 0.00; 7.50; (-1.5); 1000::numeric; NULL::numeric",
+    float="1::float8; 0.5::float8; 2.5::float8; 0::float8; 64::float8; NULL::float8",
+    text="text 'A1'; text 'north'; text 'B1'; text 'c2'; text 'heart'; text '2'; text ''",
+    date="date '2018-01-01'; date '2018-02-28'; date '2019-01-01'; date '2020-02-29'; NULL::date",
+    timestamp="timestamp '2018-02-01 12:00'; timestamp '2019-01-01'",
+    bool="true; true; false; NULL::boolean",
+    interval="interval '1 mon'; interval '30 days'; interval '18 years'; interval '24 hours'",
+    blind="(text 'NORTH' COLLATE blind); (text 'a1' COLLATE blind)",
+    noise="(SELECT random()); (SELECT random()); random()",
+)
+
+TESTS = _rules("""
+    ({column:T} {compare} {literal:T}); ({column:T} {compare} {literal:T}); ({column:T} {null})
+    ({column:T} {compare} {column:T}); ({column:T} {within} ({literal:T}, {literal:T}))
+    ({column:T} {compare} {literal:T}); ({column:T} IS DISTINCT FROM {literal:T})
+    ({column:T} {compare} {literal:T}); ({column:T} {between} {literal:T} AND {literal:T})
+""")
+
+EXPRESSIONS = {
+    "": _by_type(
+        any="""coalesce({T}, {T}); CASE WHEN {bool} THEN {T} ELSE {T} END; nullif({T}, {T})
+            CASE WHEN {bool} THEN {T} END; least({T}, {T}); greatest({T}, {T})
+            CASE {int} WHEN 5 THEN {T} WHEN {int} THEN {T} END""",
+        int="""({int} + {int}); ({int} - {int}); ({int} % 5 * {int}); abs({int}); (- {int})
+            ({int} / nullif({int}, 0)); ({int} % nullif({int}, 0)); length({text})
+            ({date} - {date}); ({bool})::int; ({numeric} % 1000)::int; ({bigint} % 100)::int
+            width_bucket({numeric}, -5, 300.5, 6); width_bucket({float}, 0, 64, 8)
+            ({float})::int; ({int} & 6); ({int} % 100)::smallint::int""",
+        bigint="""({int})::bigint; ({bigint} / 2); ({bigint} % 7); ({bigint} / 4 + {int})
+            ({id} + 0); ({id} % 3); ({bigint} / nullif({int}, 0))""",
+        numeric="""({numeric} + {numeric}); ({numeric} - {int}); ({numeric} * {numeric})
+            (- {numeric}); abs({numeric}); round({numeric}, 1); floor({numeric} / 7)
+            ceil({numeric}); trunc({numeric}, -1); ({int})::numeric; ({bigint})::numeric
+            extract(month FROM {date}); round({numeric} / nullif({int}, 0), 2); twice({numeric})""",
+        float="""({float} + {float}); ({float} - {float}); ({float} / 4); floor({float} / 8)
+            round({float}); abs({float}); ({int})::float8; round({numeric} % 1000)::float8""",
+        text="""lower({text}); upper({text}); left({text}, 1); ({text} || {text}); ({int})::text
+            ({numeric})::text; concat({text}, {int}); band({int}); ({text})::varchar(2)::text
+            to_char({date}, 'YYYY-MM'); ({bool})::text""",
+        date="""({date} + {int} % 400); date_trunc('month', {date})::date
+            ({date} + interval '1 month')::date; ({date} - 1)""",
+        bool="""({bool} AND {bool}); ({bool} OR {bool}); ({bool} OR {bool}); (NOT {bool})
+            ({bool} {truth}); ({T} {compare} {T}); ({T} {compare} {T}); ({T} {null})
+            ({T} {compare} {literal:T}); ({T} {compare} {literal:T}); ({T} BETWEEN {T} AND {T})
+            ({T} {within} ({literal:T}, {T})); ({text} LIKE 'A%'); ({text} ~ '[1h]')
+            ({T} {order} {quantifier} (ARRAY[{literal:T}, {literal:T}])); ({text} ILIKE '%TH')
+            (({T}, {int}) {order} ({T}, {int})); ({numeric} {compare} {int})
+            ({float} {compare} {int}); ({bigint} {compare} {numeric})
+            ({date} {order} {timestamp}); (abs({date} - {date}) <= 31)""",
+        timestamp="({date} + interval '1 month'); ({date} - interval '36 hours')",
+    ),
+    "subqueries": _by_type(
+        any="({one:T})",
+        bool="""({id} {within} ({rows:id})); ({id} {within} ({rows:id})); ({exists} ({rows:id}))
+            ({id} {within} ({rows:id})); ({exists} ({rows:id})); ({T} {within} ({rows:T}))
+            ({T} {order} {quantifier} ({rows:T})); (({id}, {T}) {within} ({rows:id,T}))
+            ({T} {order} ({one:T})); ({T} = ANY (ARRAY({rows:T})))""",
+    ),
+    "intervals": _by_type(
+        interval="""age({date}, {date}); age({date}, {date}); ({int} * interval '1 day')
+            make_interval(months => {int} % 3, days => {int}); make_interval(hours => {int})
+            (({date})::timestamp - {date}); ({interval} + {interval}); justify_days({interval})""",
+        numeric="extract(year FROM {interval}); extract(day FROM {interval})",
+        text="({interval})::text",
+        date="({date} + {interval})::date",
+        bool="({interval} {compare} {interval})",
+    ),
+    "collations": _by_type(
+        blind="({text} COLLATE blind)",
+        text='({blind} COLLATE "default"); (upper({text} COLLATE english) COLLATE "default")',
+        bool="""({blind} {compare} {blind}); ({blind} LIKE 'nor%')
+            (({text} COLLATE english) {order} ({text} COLLATE english))""",
+    ),
+    "domains": _by_type(
+        int="({int})::known; ({int})::counted",
+        numeric="({numeric})::above_zero; ({numeric})::tenths",
+        text="({text})::short",
+        date="({date})::past",
+    ),
+    "infinities": _by_type(
+        date="""coalesce({date}, 'infinity'); coalesce({date}, '-infinity')
+            CASE WHEN {bool} THEN date 'infinity' ELSE {date} END""",
+        int="({date} - {date})",
+        numeric="coalesce({numeric}, 'NaN'); coalesce({numeric}, 'Infinity')",
+        float="coalesce({float}, '-Infinity')",
+        bool="""isfinite({date}); ({date} {order} {date}); ({date} {order} date 'infinity')
+            ({date} BETWEEN {date} AND {date} + 31); ({date} {order} {timestamp})""",
+        timestamp="({date})::timestamp",
+    ),
+    "odd_floats": _by_type(
+        float="""(- {float}); ({float} * 0); ({float} * -1); ceil({float} / -64); sign({float})
+            coalesce({float}, 'NaN'); coalesce({float}, '-0')""",
+        text="({float})::text",
+        numeric="({float})::numeric",
+    ),
+    "scales": _by_type(
+        numeric="""({numeric} / nullif({numeric}, 0)); ({numeric} / nullif({int}, 0))
+            ({numeric} / 3); ({numeric} % nullif({numeric}, 0)); round({numeric}, {int} % 4)
+            trim_scale({numeric}); ({numeric})::numeric(30,3); coalesce({numeric}, 0)
+            CASE WHEN {bool} THEN {numeric} ELSE 0 END; ({numeric} * 1.000); sign({numeric})
+            ({numeric} * 1e15); div({numeric}, 2.5); sqrt(abs({numeric}))""",
+        int="scale({numeric})",
+        text="({numeric})::text",
+    ),
+    "volatile": _by_type(
+        noise="({int} % 9 + {noise})",
+        bool="({noise} = {again}); ({noise} = {noise}); ({noise} <> {noise}); ({noise} < 99)",
+    ),
+    "errors": _by_type(
+        any="{scalar:T}; CASE WHEN {bool} THEN {scalar:T} ELSE {T} END",
+        int="""({int} / {int}); (100 / {int}); ({int} % {int}); ({text})::int; ({bigint})::int
+            ({int} * 70000000); ({int} * 1100)::smallint::int""",
+        bigint="({bigint} + {bigint}); ({bigint} * {int}); (- {bigint}); abs({bigint})",
+        numeric="""({numeric} / {int}); ({numeric} / {numeric}); ({numeric})::numeric(4,2)
+            round(ln({numeric}), 3); ({text})::numeric
+            CASE WHEN {int} <> 0 THEN {numeric} / {again} END""",
+        float="floor({float} / {float}); floor(sqrt({float})); floor(ln({float}))",
+        text="substr({text}, 1, {int})",
+        date="make_date(2019, 4, {int}); ({date} + {int} * 70000000)",
+    ),
+}
+
+AGGREGATES = {
+    "": _by_type(
+        any="min({T}); max({T})",
+        bigint="count(*); count(*); count({T}); count({id}); count(DISTINCT {id}); sum({int})",
+        numeric="sum({numeric}); sum({numeric}); avg({numeric}); avg({int}); sum({bigint})",
+        float="sum({float}); sum({float}); avg({float})",
+        bool="bool_or({bool}); bool_and({bool}); every({bool})",
+    ),
+    "aggregate_clauses": _by_type(any="min({T}); max({T}); any_value({T})"),
+    "statistics": _by_type(
+        any="""percentile_disc(0.3) WITHIN GROUP (ORDER BY {T}); mode() WITHIN GROUP (ORDER BY {T})
+            percentile_disc(0.5) WITHIN GROUP (ORDER BY {T} DESC)""",
+        bigint="regr_count({float}, {float})",
+        numeric="stddev({numeric}); var_pop({int}); var_samp({numeric}); stddev_pop({bigint})",
+        float="""percentile_cont(0.5) WITHIN GROUP (ORDER BY {float})
+            percentile_cont(0.25) WITHIN GROUP (ORDER BY {int} DESC)""",
+    ),
+    "any_shape": _by_type(
+        int="bit_or({int})",
+        bigint="rank(3) WITHIN GROUP (ORDER BY {int})",
+        text="string_agg({text}, ',')",
+        interval="sum({interval})",
+    ),
+    "volatile": _by_type(bigint="count(DISTINCT {noise})"),
+}
+ORDER_MATTERS = ("any_value", "string_agg")
+PLAIN_AGGREGATES = ("count", "sum", "avg", "min", "max", "any_value", "bool_", "every")
+
+# Rounded, or arrays. They are shown, and nothing is computed from them.
+FINAL_AGGREGATES = _rules("""
+    stddev({float}); var_pop({float}); corr({float}, {int}); covar_pop({float}, {float})
+    regr_slope({float}, {int}); avg(sqrt(abs({float}))); sum(({numeric})::float8); sum({float} / 3)
+    percentile_disc(ARRAY[0, 0.5, NULL, 1]) WITHIN GROUP (ORDER BY {T})
+""")
+
+# Ties in the window's order can't change the first two, and must be broken for the others.
+RANKS = _rules("rank(); dense_rank()")
+FRAMES_OF_PEERS = _rules("""
+    RANGE UNBOUNDED PRECEDING; GROUPS BETWEEN 1 PRECEDING AND 1 FOLLOWING
+    RANGE BETWEEN UNBOUNDED PRECEDING AND UNBOUNDED FOLLOWING
+    RANGE BETWEEN UNBOUNDED PRECEDING AND UNBOUNDED FOLLOWING EXCLUDE GROUP
+    ROWS BETWEEN UNBOUNDED PRECEDING AND UNBOUNDED FOLLOWING EXCLUDE CURRENT ROW
+""")
+POSITIONS = _rules("""
+    first_value({T}); last_value({T}); lag({T}); lead({T}, 2); nth_value({T}, 2)
+""")
+FRAMES_OF_ROWS = _rules("ROWS 1 PRECEDING; ROWS BETWEEN 1 FOLLOWING AND UNBOUNDED FOLLOWING")
+DIRECTIONS = ["", "", " DESC", " DESC", " DESC NULLS LAST", " NULLS FIRST"]

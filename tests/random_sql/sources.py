@@ -1,0 +1,175 @@
+"""Makes FROM and WHERE: tables, subqueries, joins, and ties to an outer query."""
+
+from abc import abstractmethod
+from dataclasses import replace
+from typing import NamedTuple
+
+from . import rules, tables
+from .expressions import Expressions, Scope
+from .tree import Node, listed, node, phrase
+
+JOINS = ["JOIN", "LEFT JOIN", "RIGHT JOIN", "FULL JOIN"]
+
+
+class Query(NamedTuple):
+    tree: Node
+    columns: dict[str, str]  # The type of each.
+    is_total: bool = False  # Whether it aggregates without keys.
+
+
+class Source(NamedTuple):
+    tree: Node
+    columns: tuple[Node, ...]
+    many: bool
+
+
+class Sources(Expressions):
+    @abstractmethod
+    def nested(self, scope, types=None) -> Query:
+        """Any query. Without `types`, it chooses its own columns."""
+
+    @abstractmethod
+    def one_row(self, scope, types=None) -> Query:
+        """A query of at most one row."""
+
+    @abstractmethod
+    def grouped(self, scope, types=None, key_types=None, simple_keys=False) -> Query:
+        """With `key_types`, it has one row for each value of its first columns."""
+
+    def aliased(self, what, columns, many, after=""):
+        alias = self.name("t")
+        references = tuple(node(kind, f"{alias}.{name}") for name, kind in columns.items())
+        return Source(node("from", what, f" {alias}", after), references, many)
+
+    def facts(self):
+        columns = dict(tables.FACTS)
+        del columns["lab" if self.uses("odd_floats", 0.7) else "odd"]
+        if not self.uses("errors") and self.chance(0.7):
+            del columns["big"]
+        name = self.pick(tables.FACT_SOURCES) if self.chance(0.08) else "facts"
+        if self.strays() and self.chance(0.1):
+            name = "guarded"
+        return self.aliased(node("table", name), columns, many=True)
+
+    def own_table(self, scope):
+        if self.chance(0.75):
+            name = self.pick(list(tables.OWN))
+            return self.aliased(name, tables.OWN[name], many=False)
+        columns = {self.name("c"): self.some_type(scope) for _ in range(self.pick([1, 2, 3]))}
+        rows = (
+            self.optional("(", listed(map(self.literal, columns.values())), ")")
+            for _ in range(self.pick([1, 2, 3]))
+        )
+        values = phrase("(VALUES ", listed(rows), ")")
+        return self.aliased(values, columns, many=False, after=f"({', '.join(columns)})")
+
+    def derived(self, scope, prefix="", query=None):
+        query = query or self.nested(scope)
+        return self.aliased(phrase(prefix, "(", query.tree, ")"), query.columns, many=True)
+
+    def relation(self, scope):
+        if scope.common and self.chance(0.85):
+            common = self.pick(scope.common)
+            return self.aliased(common.name, common.columns, many=not common.small)
+        if self.queries_left > 0 and self.chance(0.3):
+            by_person = scope.by_person or self.chance(0.7)
+            return self.derived(replace(scope, nesting=scope.nesting + 1, by_person=by_person))
+        return self.facts()
+
+    def one_row_each(self, scope):
+        """A source with at most one row for a participant."""
+        self.queries_left -= 1
+        inner = replace(scope, nesting=scope.nesting + 1, by_person=True)
+        return self.derived(scope, query=self.grouped(inner, key_types=["id"]))
+
+    def source(self, scope):
+        lateral = self.queries_left > 0 and self.uses("lateral", 0.7)
+        # Outer rows that aren't facts, around subqueries that are.
+        around = lateral or (self.queries_left > 0 and self.uses("subqueries", 0.25))
+        if (around and not scope.nesting and self.chance(0.4)) or (
+            scope.outer and self.chance(0.06)
+        ):
+            left = self.own_table(scope)
+        else:
+            left = self.relation(scope)
+        if lateral:
+            inside = replace(scope, columns=left.columns, many=left.many).inside()
+            query = self.one_row(inside) if left.many and not self.strays() else None
+            right = self.derived(inside, "LATERAL ", query)
+            how = self.pick([(", ", ""), (" JOIN ", " ON true"), (" LEFT JOIN ", " ON true")])
+            tree = node("from", left.tree, how[0], right.tree, how[1])
+            return Source(tree, left.columns + right.columns, many=True)
+        while self.uses("joins", 0.6 / (1 + scope.nesting)) and len(left.tree.children()) < 3:
+            if left.many and (self.queries_left <= 0 or scope.rescanned or self.chance(0.45)):
+                right = self.own_table(scope)
+            elif left.many and self.chance(0.75) and not self.strays():
+                right = self.one_row_each(scope)
+            else:
+                right = self.relation(scope)
+                self.queries_left -= 1
+            left = self.join(scope, left, right)
+            if self.chance(0.75):
+                break
+        return left
+
+    def tie(self, left, right):
+        """An equality between the sides, on the participant if it can be."""
+        pairs = [(a, b) for a in left for b in right if a.kind == b.kind and a.kind != "rank"]
+        ids = [pair for pair in pairs if pair[0].kind == "id"]
+        if not pairs:
+            return None
+        a, b = self.pick(ids if ids and not (self.strays() and self.chance(0.5)) else pairs)
+        return node("bool", a, " = ", b) if self.chance(0.5) else node("bool", b, " = ", a)
+
+    def join(self, scope, left, right):
+        columns = left.columns + right.columns
+        both = replace(scope, columns=columns, many=True)
+        tie = self.tie(left.columns, right.columns)
+        if not (left.many and right.many) and self.chance(0.1):
+            tie = None
+        tests = [tie] if tie else []
+        if not tie or self.chance(0.3):
+            tests.append(self.comparison(left.columns, right.columns, both))
+        how = self.pick(["JOIN", "JOIN", "LEFT JOIN" if left.many else "RIGHT JOIN"])
+        if self.strays():
+            how = self.pick(JOINS if tie else JOINS[:-1])
+        condition = listed(map(self.optional, tests), " AND ")
+        tree = node("from", left.tree, f" {how} ", right.tree, " ON ", condition)
+        return Source(tree, columns, left.many or right.many)
+
+    def comparison(self, left, right, both):
+        """A test that most often has one operand from each side."""
+        kinds = [column.kind for column in left]
+        kind = "date" if "date" in kinds and self.chance(0.4) else self.pick(kinds)
+        if kind not in rules.SQL_TYPES or kind == "noise" or self.chance(0.2):
+            return self.expression(both, "bool")
+        a, b, c = (self.expression(Scope(tuple(side)), kind) for side in (left, right, left))
+        if kind == "date" and self.chance(0.6):
+            later = self.pick(["date", "timestamp"])
+            c = self.fill(self.pick(rules.EXPRESSIONS[""][later]), Scope((a,)), later, -2)
+        elif self.chance(0.7):
+            return node("bool", "(", a, f" {self.pick(rules.WORDS['order'])} ", b, ")")
+        return node("bool", "(", b, " BETWEEN ", a, " AND ", c, ")")
+
+    def where(self, scope, correlated):
+        tests = []
+        if correlated and (self.chance(0.3) or not self.uses("outer_anywhere")):
+            tests.append(self.tie(scope.columns, scope.outer))
+        if correlated and self.chance(0.3) and not self.uses("outer_anywhere", 0.5):
+            tests.append(self.comparison(scope.outer, scope.columns, scope))
+        for rank in scope.of_type("rank"):
+            tests.append(phrase(rank, self.pick([" = 1", " = 1", " = 1", " = 1", " <= 3"])))
+        if self.queries_left > 0 and self.uses("subqueries", 0.2 if scope.nesting else 0.75):
+            rule = self.pick(self.rules_for(rules.EXPRESSIONS, ["subqueries"], "bool"))
+            tests.append(self.fill(rule, scope, "bool", 0))
+        tests += [self.expression(scope, "bool") for _ in range(self.pick([0, 0, 0, 1, 1, 1, 2]))]
+        tests = [self.optional(test) for test in tests if test]
+        self.random.shuffle(tests)
+        return self.optional(" WHERE ", listed(tests, " AND ")) if tests else ""
+
+    def rows(self, scope):
+        """FROM and WHERE, and the scope that they give."""
+        source = self.source(scope)
+        scope = replace(scope, columns=source.columns, many=source.many)
+        where = self.where(scope, correlated=bool(scope.outer))
+        return phrase(" FROM ", source.tree, where), scope
