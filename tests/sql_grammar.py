@@ -1,5 +1,6 @@
 """Random, deeply nested statements over sql_table's facts and the tables of shapes/setup.sql.
 
+They keep to forms that must run on the nodes. The package random_sql covers the rest of SQL.
 Each {name} is replaced by one of that name's rules. The rules before `None` end the recursion.
 """
 

@@ -26,7 +26,22 @@ SEEDS = range(3000)
 OPTIONS = Options(connections=min(4, len(os.sched_getaffinity(0))), timeout_s=300)
 
 # Faults that aren't mended yet. Each seed is run, and may differ in this way only.
-STILL_DIFFER = {}
+STILL_DIFFER = {
+    295: "false error XX000",  # Grouping sets above a flattened cohort.
+    477: "false error XX000",  # The same.
+    852: "wrong answer",  # 0 and -0 as one of several keys.
+    # The nodes evaluate a part that PostgreSQL never reaches.
+    27: "false error 22008",
+    839: "false error 23514",
+    907: "false error 22008",
+    1086: "false error 22008",
+    1150: "other error 22008",
+    1455: "false error 22008",
+    1706: "false error 22003",
+    1712: "false error 2201E",
+    2013: "false error 23514",
+    2595: "false error 22003",
+}
 
 
 @pytest.fixture(scope="module")
