@@ -10,6 +10,7 @@ from .tree import Node, labelled, listed, node, phrase
 
 MINE = tables.OWN["mine"]
 LOCKS = ["UPDATE", "SHARE", "NO KEY UPDATE", "KEY SHARE"]
+MAY_FAIL = ("errors", "domains", "infinities", "odd_floats")
 COLUMNS = tables.OWN | {"facts": tables.FACTS}
 SAMPLES = [
     ("people", "TABLESAMPLE BERNOULLI (50)"),
@@ -69,7 +70,8 @@ class Statements(Queries):
         """A random sample that WITH names is the same wherever it is read."""
         name, sample = self.pick(SAMPLES)
         how = self.pick(["", "MATERIALIZED "])
-        self.features.remove("volatile")
+        # Whether a failing value is in the sample would be chance.
+        self.features = [name for name in self.features if name not in MAY_FAIL + ("volatile",)]
         rows = self.grouped(Scope(common=(Relation("sample", COLUMNS[name]),)), ["bigint"])
         start = f"WITH sample AS {how}(SELECT {name}.* FROM {name} {sample}) "
         return phrase(start, "(", rows.tree, ") EXCEPT ALL (", rows.tree, ")")
