@@ -39,7 +39,8 @@ Status Serve(cluster::Daemon& daemon) {
   const int threads = daemon.threads();
   const auto network = SC_TRY(net::Network::Create(
       daemon.credentials(), std::clamp(threads / kCoresPerNetworkThread, 1, kMaxNetworkThreads)));
-  store::Store store(self.disks, std::format("{}-of-{}", self.name, daemon.config().id));
+  store::Store store(self.disks, std::format("{}-of-{}", self.name, daemon.config().id),
+                     store::LocalFileSystem(), daemon.config().folder / "run");
   cluster::Witness witness(daemon.config(), *network, self.name,
                            [&store] { return WorkingDisks(store); });
   QueryService queries(*network, store, threads, daemon.memory_bytes());

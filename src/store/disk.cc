@@ -20,12 +20,13 @@ std::unexpected<Error> NotHere(const Digest& digest) {
 }
 
 Disk::Disk(std::filesystem::path root, std::string_view owner, FileSystem& file_system,
-           Listener listener)
+           Listener listener, std::filesystem::path mount_record)
     : root_(std::move(root)),
       folder_(root_ / kFolder),
       mark_(std::format("{}{}", kMark, owner)),
       file_system_(file_system),
       listener_(std::move(listener)),
+      mount_(root_, std::move(mount_record)),
       reserve_(root_, file_system) {}
 
 Status Disk::Exclusively(const std::function<Status()>& work) {
@@ -84,8 +85,10 @@ void Disk::GiveUp() {
 }
 
 Status Disk::Revive() {
+  SC_TRY(mount_.Check(mark_));
   SC_TRY(file_system_.MakeFolder(folder_));
   SC_TRY(Claim());
+  mount_.Update();
   const auto probe = folder_ / std::format("probe{}", kTemporary);
   // A full disk can still be read.
   if (Status wrote = file_system_.Write(probe, "probe");

@@ -14,6 +14,7 @@
 #include "proto/node.pb.h"
 #include "store/file_name.h"
 #include "store/file_system.h"
+#include "store/mount_record.h"
 #include "store/reserve.h"
 
 namespace shellcube::store {
@@ -29,7 +30,7 @@ class Disk {
   using Listener = std::function<void(const Digest&, Drop)>;
 
   Disk(std::filesystem::path root, std::string_view owner, FileSystem& file_system,
-       Listener listener);
+       Listener listener, std::filesystem::path mount_record = {});
 
   // Makes the list of files agree with the folder.
   void Check();
@@ -83,6 +84,7 @@ class Disk {
   const std::string mark_;
   FileSystem& file_system_;
   const Listener listener_;
+  const MountRecord mount_;
   Reserve reserve_;
   std::atomic<std::uint64_t> device_ = 0;
   std::atomic<std::uint64_t> bytes_read_ = 0;

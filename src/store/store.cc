@@ -29,10 +29,12 @@ std::unexpected<Error> NoDisk() {
 class Store::Impl {
  public:
   Impl(const std::vector<std::filesystem::path>& roots, std::string_view owner,
-       FileSystem& file_system) {
+       FileSystem& file_system, const std::filesystem::path& records) {
     for (const auto& root : roots) {
-      disks.push_back(
-          std::make_unique<Disk>(root, owner, file_system, std::bind_front(&Impl::Dropped, this)));
+      const auto record = records / std::format("{:016x}.mount", Checksum(root.native()));
+      disks.push_back(std::make_unique<Disk>(root, owner, file_system,
+                                             std::bind_front(&Impl::Dropped, this),
+                                             records.empty() ? records : record));
     }
   }
 
@@ -158,8 +160,8 @@ class Store::Impl {
 };
 
 Store::Store(const std::vector<std::filesystem::path>& disks, std::string_view owner,
-             FileSystem& file_system)
-    : impl_(std::make_unique<Impl>(disks, owner, file_system)) {
+             FileSystem& file_system, const std::filesystem::path& records)
+    : impl_(std::make_unique<Impl>(disks, owner, file_system, records)) {
   CheckDisks();
 }
 

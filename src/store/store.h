@@ -33,8 +33,9 @@ class Store {
  public:
   // Creates missing folders. A disk that can't be used is reported by Describe, and is no error.
   // Each disk is marked with `owner`, and one that bears another mark is left untouched.
+  // With `records`, a folder on none of them, it notices a disk that is no longer mounted.
   Store(const std::vector<std::filesystem::path>& disks, std::string_view owner,
-        FileSystem& file_system = LocalFileSystem());
+        FileSystem& file_system = LocalFileSystem(), const std::filesystem::path& records = {});
   ~Store();
 
   // Maps a file, without verifying it. code::kNotFound if it isn't here. Touches the disk.

@@ -129,6 +129,19 @@ def erase_on_full_disks(cluster, folder, disks):
     cluster.wait_until_healthy()
 
 
+def start_without_a_mount(cluster, disk):
+    cluster.kill("node-0")
+    subprocess.run(["umount", disk], check=True)
+    shutil.rmtree(disk)
+    disk.mkdir()
+    starting = cluster.spawn("start", "--name", "node-0")
+    wait_until(lambda: f"nothing is mounted at {disk}" in cluster.log("node-0"))
+    assert not list(disk.iterdir())
+    subprocess.run(["mount", "-t", "tmpfs", "new", disk], check=True)
+    starting.communicate()
+    cluster.wait_until_healthy()
+
+
 def on_small_disks(folder):
     cluster = Cluster(folder / "cluster")
     try:
@@ -142,6 +155,7 @@ def on_small_disks(folder):
         shutil.rmtree(folder / "kept")
         cluster.up()
         erase_on_full_disks(cluster, folder, disks)
+        start_without_a_mount(cluster, disks[0])
     finally:
         cluster.down()
 
