@@ -19,3 +19,9 @@ Repairing only the cells that lose an extreme, with a scan for each, would read 
 not built. It needs exact subtraction, which an infinity in a sum doesn't allow, a second round over every slice, and
 another way to learn which labels are still in use. A mistake in any of those is a wrong answer or a missed purge,
 to save a weekly job that at 1.5 billion rows would take each of 400 nodes about 8 s.
+
+## Ids with no facts
+
+Since a withdrawal goes to every table about the same people, most of them often have nothing to remove. So the participants' own slices are now
+rewritten first, and the pass is made only if they lost a row. On 3 million full-width rows, an id with no facts fell from 8.5 CPU seconds on the nodes to 0.15.
+One with 55 facts went from 8.8 to 9.4, in single runs. Its slice is now read twice.

@@ -4,13 +4,13 @@
 #include <vector>
 
 #include "cluster/transfer/build.h"
+#include "cluster/transfer/deltas.h"
 #include "cluster/transfer/erasure.h"
 #include "cluster/transfer/relayout.h"
 #include "cluster/waiting.h"
 #include "controller/copy_plan.h"
 #include "controller/duty.h"
 #include "controller/merge_plan.h"
-#include "schema/dictionary.h"
 
 namespace shellcube::controller {
 namespace {
@@ -26,14 +26,7 @@ constexpr Millis kLongestRest = 10s;
 Result<pb::Shard> MergeDictionary(net::Network& network, const cluster::Change& change,
                                   const pb::Shard& input) {
   cluster::Files files(network, change.base()->state.nodes());
-  std::vector<Bytes> deltas;
-  for (const pb::File& file : input.files()) deltas.push_back(SC_TRY(files.Get(file)));
-  const Bytes merged = Bytes::Own(SC_TRY(schema::MergeDeltas(deltas)));
-  pb::File file = SC_TRY(files.Put(change.id(), input, merged));
-  pb::Shard output = input;
-  output.clear_files();
-  *output.add_files() = std::move(file);
-  return output;
+  return StoreDeltas(files, change.id(), input, SC_TRY(FetchDeltas(files, input)));
 }
 
 // Requires: the merges are all of one kind of shard.

@@ -11,6 +11,7 @@
 #include "cluster/transfer/relayout.h"
 #include "controller/copy_plan.h"
 #include "fragment/run_builder.h"
+#include "schema/delta_cutter.h"
 
 namespace shellcube::controller {
 namespace {
@@ -39,12 +40,23 @@ std::uint64_t MostRunRows(const pb::TableSchema& schema, const pb::Shard& shard,
   return rows;
 }
 
+// Merging stops at a delta that is half full, and takes no more than the controller can hold.
+std::vector<pb::File>::const_iterator EndOfSmallDeltas(const std::vector<pb::File>& files) {
+  std::uint64_t bytes = 0;
+  return std::ranges::find_if(files, [&](const pb::File& file) {
+    bytes += file.bytes();
+    return file.bytes() >= schema::kMostDeltaBytes / 2 ||
+           bytes > kManyFiles * schema::kMostDeltaBytes;
+  });
+}
+
 // The files that may be merged, in the order in which they join in.
 std::vector<pb::File> Candidates(const pb::Shard& shard, std::uint64_t most_run_rows) {
   std::vector<pb::File> files(shard.files().rbegin(), shard.files().rend());
   switch (shard.key().kind()) {
     case pb::SHARD_KIND_WITHDRAWN:
     case pb::SHARD_KIND_DICTIONARY:  // Only neighbours merge, and many deltas cost a query nothing.
+      files.erase(EndOfSmallDeltas(files), files.end());
       return files.size() > kManyFiles ? files : std::vector<pb::File>();
     case pb::SHARD_KIND_SLICE:
       std::erase_if(files, [&](const pb::File& run) { return 2 * run.rows() >= most_run_rows; });

@@ -92,7 +92,9 @@ class Run {
   // planes.
   [[nodiscard]] std::shared_ptr<const RowLists> Lists(int dimension, std::size_t saving_ns) const;
 
-  [[nodiscard]] Result<Facts> Decode(std::size_t threads = 1) const;
+  // Only `some` rows, unless that is empty. It then holds just one whole dimension for each thread.
+  [[nodiscard]] Result<Facts> Decode(std::size_t threads = 1,
+                                     std::span<const std::uint32_t> some = {}) const;
 
  private:
   struct SectionState {

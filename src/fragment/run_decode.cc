@@ -72,7 +72,7 @@ std::vector<std::uint32_t> DecodeCodes(const LevelView& level, std::size_t rows)
   return codes;
 }
 
-Result<Facts> Run::Decode(std::size_t threads) const {
+Result<Facts> Run::Decode(std::size_t threads, std::span<const std::uint32_t> some) const {
   Facts facts{.rows = rows()};
   if (const auto segments = SC_TRY(Segments())) {
     facts.entities.resize(facts.rows);
@@ -80,8 +80,8 @@ Result<Facts> Run::Decode(std::size_t threads) const {
       facts.entities[row] = segments->ids[segments->entities[owner]];
     });
   }
-  facts.dimensions.resize(directory_.dimensions_size());
-  SC_TRY(ParallelFor(facts.dimensions.size(), threads, [&](std::size_t index) -> Status {
+  std::vector<DimensionFacts> dimensions(directory_.dimensions_size());
+  SC_TRY(ParallelFor(dimensions.size(), threads, [&](std::size_t index) -> Status {
     const auto dimension = static_cast<int>(index);
     std::vector<LevelView> levels;
     std::vector<ColumnId> columns;
@@ -90,8 +90,10 @@ Result<Facts> Run::Decode(std::size_t threads) const {
           SC_TRY(LevelAt({.dimension = dimension, .level = static_cast<int>(levels.size())})));
       columns.push_back(ColumnId{level.column()});
     }
-    facts.dimensions[index] = DecodeDimension(levels, facts.rows);
-    facts.dimensions[index].levels = std::move(columns);
+    Facts one{.rows = facts.rows};
+    one.dimensions.emplace_back(DecodeDimension(levels, facts.rows)).levels = std::move(columns);
+    if (!some.empty()) one = Take(one, some);
+    dimensions[index] = std::move(one.dimensions.front());
     return {};
   }));
   for (const pb::RunMeasure& measure : directory_.measures()) {
@@ -100,6 +102,8 @@ Result<Facts> Run::Decode(std::size_t threads) const {
       facts.measures.emplace_back(column, measure.is_double(), DecodeMeasure(*view, facts.rows));
     }
   }
+  if (!some.empty()) facts = Take(facts, some);
+  facts.dimensions = std::move(dimensions);
   return facts;
 }
 

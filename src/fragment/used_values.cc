@@ -1,18 +1,20 @@
 #include "fragment/used_values.h"
 
+#include <bit>
+
 namespace shellcube::fragment {
 
 void UsedValues::Add(const pb::TableSchema& schema, const Facts& facts) {
   if (schema.entity().type() == pb::TYPE_TEXT) {
     auto& used = columns_[std::to_underlying(kEntityColumn)];
-    used.insert(facts.entities.begin(), facts.entities.end());
+    for (const std::int64_t entity : facts.entities) used.Set(entity);
   }
   for (const DimensionFacts& dimension : facts.dimensions) {
     for (std::size_t level = 0; level < dimension.levels.size(); ++level) {
       auto& used = columns_[std::to_underlying(dimension.levels[level])];
       const Column& path = dimension.paths[level];
       for (std::size_t member = 0; member < path.size(); ++member) {
-        if (path.nulls[member] == 0) used.insert(path.values[member]);
+        if (path.nulls[member] == 0) used.Set(path.values[member]);
       }
     }
   }
@@ -20,23 +22,28 @@ void UsedValues::Add(const pb::TableSchema& schema, const Facts& facts) {
 
 void UsedValues::Add(const pb::DictionaryDelta& message) {
   for (const pb::ColumnDelta& column : message.columns()) {
-    columns_[column.id()].insert(column.values().begin(), column.values().end());
+    Bits& used = columns_[column.id()];
+    for (const std::int64_t value : column.values()) used.Set(value);
   }
 }
 
 pb::DictionaryDelta UsedValues::ToMessage() const {
   pb::DictionaryDelta message;
-  for (const auto& [id, values] : columns_) {
+  for (const auto& [id, used] : columns_) {
     pb::ColumnDelta& column = *message.add_columns();
     column.set_id(id);
-    column.mutable_values()->Assign(values.begin(), values.end());
+    for (auto [high, word] : used.words) {
+      for (; word != 0; word &= word - 1) column.add_values((high << 6) | std::countr_zero(word));
+    }
   }
   return message;
 }
 
 bool UsedValues::Has(std::uint32_t column, std::int64_t value) const {
   const auto found = columns_.find(column);
-  return found != columns_.end() && found->second.contains(value);
+  if (found == columns_.end()) return false;
+  const auto word = found->second.words.find(value >> 6);
+  return word != found->second.words.end() && ((word->second >> (value & 63)) & 1) != 0;
 }
 
 }  // namespace shellcube::fragment

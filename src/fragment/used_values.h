@@ -2,7 +2,6 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
-#include <absl/container/flat_hash_set.h>
 
 #include <cstdint>
 
@@ -24,7 +23,14 @@ class UsedValues {
   [[nodiscard]] bool Has(std::uint32_t column, std::int64_t value) const;
 
  private:
-  absl::flat_hash_map<std::uint32_t, absl::flat_hash_set<std::int64_t>> columns_;
+  // Labels are numbered densely, so 50 million text ids take 17 MB.
+  struct Bits {
+    absl::flat_hash_map<std::int64_t, std::uint64_t> words;  // By a value's high 58 bits.
+
+    void Set(std::int64_t value) { words[value >> 6] |= std::uint64_t{1} << (value & 63); }
+  };
+
+  absl::flat_hash_map<std::uint32_t, Bits> columns_;
 };
 
 }  // namespace shellcube::fragment

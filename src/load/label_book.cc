@@ -28,7 +28,8 @@ struct LabelBook::Page {
   // A label's number is its position, except for those after the stored ones that an assigner gave.
   Numbers assigned;
   absl::flat_hash_set<std::int64_t> values;
-  pb::ColumnDelta added;
+  std::size_t stored_labels = 0;
+  std::vector<std::int64_t> added_values;
 
   [[nodiscard]] schema::LabelList list() const { return {.text = text.data(), .offsets = offsets}; }
 
@@ -54,13 +55,12 @@ LabelBook::LabelBook(const pb::TableSchema& schema, pb::DictionaryDelta stored, 
     Page& page = *(pages_[ref.column->id()] = std::make_unique<Page>());
     page.name = ref.name();
     page.is_level = ref.role == schema::Role::kLevel;
-    page.added.set_id(ref.column->id());
   }
   for (pb::ColumnDelta& column : *stored.mutable_columns()) {
     if (!Has(column.id())) continue;
     Page& page = *pages_[column.id()];
     label_bytes_ += column.labels().text().size();
-    page.added.set_first(column.labels().lengths_size());
+    page.stored_labels = column.labels().lengths_size();
     page.stored = std::move(column);
   }
 }
@@ -82,7 +82,7 @@ LabelBook::Numbers LabelBook::Find(std::uint32_t column, std::span<const std::st
   Page& page = PageOf(column);
   const std::shared_lock lock(page.mutex);
   Numbers numbers = schema::FindLabels(page.list(), page.slots, labels);
-  const auto stored = static_cast<std::int64_t>(page.added.first());
+  const auto stored = static_cast<std::int64_t>(page.stored_labels);
   for (std::int64_t& number : numbers) {
     if (assigner_ && number >= stored) number = page.assigned[number - stored];
   }
@@ -143,7 +143,6 @@ Result<LabelBook::Numbers> LabelBook::Assign(std::uint32_t column,
                 "Use shorter labels, or integers.");
   }
   page.Append(fresh);
-  for (const std::string_view label : fresh) schema::AddLabel(*page.added.mutable_labels(), label);
   return numbers;
 }
 
@@ -160,20 +159,31 @@ Status LabelBook::Note(std::uint32_t column, std::span<const std::int64_t> value
     if (page.values.contains(value)) continue;
     SC_TRY(page.CheckRoom(1));
     page.values.insert(value);
-    page.added.add_values(value);
+    page.added_values.push_back(value);
+  }
+  return {};
+}
+
+Status LabelBook::WriteAdditions(schema::DeltaCutter& out) const {
+  for (const auto& [id, page] : pages_) {
+    const std::shared_lock lock(page->mutex);
+    const schema::LabelList labels = page->list();
+    for (std::size_t number = page->stored_labels; !assigner_ && number < labels.size(); ++number) {
+      SC_TRY(out.AddLabel(id, number, labels[number]));
+    }
+    for (const std::int64_t value : page->added_values) SC_TRY(out.AddValue(id, value));
   }
   return {};
 }
 
 pb::DictionaryDelta LabelBook::Additions() const {
-  pb::DictionaryDelta delta;
-  for (const auto& [id, page] : pages_) {
-    const std::shared_lock lock(page->mutex);
-    if (page->added.has_labels() || !page->added.values().empty()) {
-      *delta.add_columns() = page->added;
-    }
-  }
-  return delta;
+  std::vector<Bytes> deltas;
+  schema::DeltaCutter cutter([&](const pb::DictionaryDelta& delta) {
+    deltas.push_back(Bytes::Own(schema::EncodeDelta(delta)));
+    return Status();
+  });
+  SC_CHECK(WriteAdditions(cutter) && cutter.Flush());
+  return schema::JoinDeltas(deltas).value();
 }
 
 }  // namespace shellcube::load

@@ -13,6 +13,7 @@
 #include "base/error.h"
 #include "proto/dictionary.pb.h"
 #include "proto/table.pb.h"
+#include "schema/delta_cutter.h"
 
 namespace shellcube::load {
 
@@ -43,6 +44,8 @@ class LabelBook {
   [[nodiscard]] bool Has(std::uint32_t column) const { return pages_.contains(column); }
 
   // What `stored` lacks. With an assigner, only the values.
+  Status WriteAdditions(schema::DeltaCutter& out) const;
+  // The same, as one delta, for when it is known to be small.
   [[nodiscard]] pb::DictionaryDelta Additions() const;
 
  private:

@@ -31,15 +31,8 @@ inline constexpr std::size_t kMaxDictionaryBytes = std::size_t{1} << 30;  // Of 
 std::string EncodeDelta(const pb::DictionaryDelta& delta);
 Result<pb::DictionaryDelta> DecodeDelta(std::string_view file);
 
-// One delta that stands for several, and its file. They must be consecutive, oldest first.
+// One delta that stands for several. They must be consecutive, oldest first.
 Result<pb::DictionaryDelta> JoinDeltas(std::span<const Bytes> files);
-Result<std::string> MergeDeltas(std::span<const Bytes> files);
-
-// Forgets what no fact has any more, and returns whether there was any. Numbers can't change, so
-// such a label gives way to a placeholder: a control character and its number.
-// Requires: `whole` is all of a table's deltas, joined.
-bool Purge(pb::DictionaryDelta& whole,
-           const std::function<bool(std::uint32_t column, std::int64_t value)>& is_used);
 
 // One column of an image, valid while its Dictionary lives.
 class ColumnDictionary {

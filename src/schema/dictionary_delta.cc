@@ -1,5 +1,3 @@
-#include <absl/container/flat_hash_set.h>
-
 #include <algorithm>
 #include <cstring>
 #include <format>
@@ -29,25 +27,6 @@ Status Append(pb::ColumnDelta& column, const pb::ColumnDelta& next) {
   column.mutable_labels()->mutable_lengths()->MergeFrom(next.labels().lengths());
   column.mutable_values()->MergeFrom(next.values());
   return {};
-}
-
-pb::Labels WithPlaceholders(std::span<const std::string_view> labels, const auto& is_gone) {
-  // Labels stay distinct even if a live one looks like a placeholder.
-  absl::flat_hash_set<std::string_view> lookalikes;
-  for (std::int64_t number = 0; number < std::ssize(labels); ++number) {
-    if (labels[number].starts_with('\1') && !is_gone(number)) lookalikes.insert(labels[number]);
-  }
-  pb::Labels kept;
-  for (std::int64_t number = 0; number < std::ssize(labels); ++number) {
-    if (!is_gone(number)) {
-      AddLabel(kept, labels[number]);
-      continue;
-    }
-    std::string placeholder = std::format("\1{}", number);
-    while (lookalikes.contains(placeholder)) placeholder += '\1';
-    AddLabel(kept, placeholder);
-  }
-  return kept;
 }
 
 }  // namespace
@@ -92,25 +71,6 @@ Result<pb::DictionaryDelta> JoinDeltas(std::span<const Bytes> files) {
   pb::DictionaryDelta joined;
   for (auto& [id, column] : columns) *joined.add_columns() = std::move(column);
   return joined;
-}
-
-bool Purge(pb::DictionaryDelta& whole,
-           const std::function<bool(std::uint32_t column, std::int64_t value)>& is_used) {
-  bool has_changed = false;
-  for (pb::ColumnDelta& column : *whole.mutable_columns()) {
-    const auto is_gone = [&](std::int64_t value) { return !is_used(column.id(), value); };
-    const auto gone = std::ranges::remove_if(*column.mutable_values(), is_gone);
-    has_changed |= !gone.empty();
-    column.mutable_values()->erase(gone.begin(), gone.end());
-    pb::Labels kept = WithPlaceholders(SplitLabels(column.labels()), is_gone);
-    has_changed |= kept.text() != column.labels().text();
-    *column.mutable_labels() = std::move(kept);
-  }
-  return has_changed;
-}
-
-Result<std::string> MergeDeltas(std::span<const Bytes> files) {
-  return JoinDeltas(files).transform(EncodeDelta);
 }
 
 }  // namespace shellcube::schema

@@ -11,6 +11,7 @@ from typed_table import COLUMNS, TypedTable, make_rows, write_csv, write_parquet
 
 FIRST = make_rows(6000, seed=1)
 SECOND = make_rows(2000, seed=2)
+RUNS, CUBES, DICTIONARIES = 1, 2, 3  # As in the names of stored files.
 
 
 @pytest.fixture
@@ -90,6 +91,37 @@ def test_a_withdrawal_reaches_every_table_about_those_people(
 
     visits.run("withdraw", spell(14))
     labs.assert_holds(without(rows, {spell(7), spell(14)}))
+
+
+def test_a_new_table_can_take_over_the_withdrawn(make_cluster, tmp_path):
+    dropped, other = (
+        TypedTable(cluster := make_cluster(nodes=3, disks=1), "text"),
+        TypedTable(cluster, "text"),
+    )
+    dropped.run("withdraw", "--only", "P-7")
+    other.run("withdraw", "--only", "P-14")
+    dropped.run("drop")
+    assert "would accept 2 ids" in alter(dropped, tmp_path, dropped.schema, "create").stderr
+    assert cluster.run("create", "--bar-withdrawn", tmp_path / "new.toml").stderr == ""
+    rows = [(f"P-{row[0]}", *row[1:]) for row in SECOND]
+    dropped.load("a", "--skip-withdrawn", write_csv(tmp_path / "a.csv", rows))
+    dropped.assert_holds(without(rows, {"P-7", "P-14"}))
+
+
+def test_a_withdrawal_rewrites_only_what_holds_its_participants(table):
+    def stored(kind):
+        paths = table.cluster.folder.glob(f"data/*/*/files-v1/*-{kind}-*-*-*-*")
+        return {tuple(path.name.split("-")[:4]) for path in paths}
+
+    wait_until(lambda: table.cluster.status()["shards_to_compact"] == 0)
+    before = [stored(kind) for kind in (RUNS, CUBES, DICTIONARIES)]
+    assert all(before)
+    table.run("withdraw", 8)
+    assert all(
+        stored(kind) <= old for kind, old in zip((RUNS, CUBES, DICTIONARIES), before, strict=True)
+    )
+    table.run("withdraw", 7)
+    assert len({slice for _, _, slice, _ in stored(RUNS) - before[0]}) == 1
 
 
 def test_names_that_are_not_utf_8_are_refused(table, tmp_path):

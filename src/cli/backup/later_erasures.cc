@@ -14,8 +14,9 @@ bool IsSameCommit(const pb::Batch& a, const pb::Batch& b) {
 
 const pb::Table* Successor(const pb::Table& table, const pb::Backup& backup) {
   const auto found = std::ranges::find_if(backup.tables(), [&](const pb::Table& other) {
-    return other.id() == table.id() || (!table.batch_log().empty() && !other.batch_log().empty() &&
-                                        IsSameCommit(table.batch_log(0), other.batch_log(0)));
+    if (other.schema().name() != table.schema().name()) return false;
+    if (table.batch_log().empty()) return other.id() == table.id();
+    return !other.batch_log().empty() && IsSameCommit(table.batch_log(0), other.batch_log(0));
   });
   return found == backup.tables().end() ? nullptr : &*found;
 }

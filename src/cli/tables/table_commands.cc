@@ -8,6 +8,7 @@
 #include "cli/await_gateways.h"
 #include "cli/tables/table_session.h"
 #include "cluster/catalog/users.h"
+#include "load/commit/erase.h"
 #include "load/commit/tables.h"
 #include "schema/schema.h"
 
@@ -15,7 +16,7 @@ namespace shellcube::cli {
 namespace {
 
 // A command whose argument is a schema's file.
-auto OnSchema(Status (*work)(const load::Session&, const pb::TableSchema&)) {
+auto OnSchema(const std::function<Status(const load::Session&, const pb::TableSchema&)>& work) {
   return [work](CLI::App& app) -> ClusterAction {
     auto path = std::make_shared<std::filesystem::path>();
     app.add_option("SCHEMA", *path, "A TOML file, such as `shellcube infer` writes")->required();
@@ -34,14 +35,44 @@ auto OnTable(Status (*work)(const load::Session&, const std::string&)) {
   };
 }
 
-Status Create(const load::Session& session, const pb::TableSchema& schema) {
+// Only the operator knows whether they left those tables' studies, or every study.
+Status ConsiderWithdrawn(const load::Session& session, const pb::TableSchema& schema, bool bar) {
+  const TableId table{SC_TRY(session.FindTable(schema.name())).id()};
+  const std::vector<std::int64_t> keys = SC_TRY(load::WithdrawnElsewhere(session, table));
+  if (keys.empty()) return {};
+  if (bar) {
+    SC_TRY(load::Withdraw(session, table, keys));
+    std::println("withdrew {}, as other tables have", Counted(keys.size(), "id"));
+  } else {
+    std::println(stderr,
+                 "warning: {} would accept {} that other or dropped tables have withdrawn. To bar "
+                 "them, repeat this command with --bar-withdrawn.",
+                 schema.name(), Counted(keys.size(), "id"));
+  }
+  return {};
+}
+
+Status Create(const load::Session& session, const pb::TableSchema& schema, bool bar_withdrawn) {
   const std::string subject = cluster::TableSubject(schema.name());
   SC_TRY(CheckNamesAreFree(session.config, session.cluster, {subject}));
   const bool is_new = SC_TRY(load::CreateTable(session, schema));
   SC_TRY(AwaitGateways(session.config, session.cluster, {subject}));
   std::println("table {} {}, with {}", schema.name(), is_new ? "created" : "already exists",
                Counted(schema::Columns(schema).size(), "column"));
+  const Status considered = ConsiderWithdrawn(session, schema, bar_withdrawn);
+  if (considered || bar_withdrawn) return considered;
+  std::println(stderr, "warning: who is withdrawn from other tables is unknown, since {}",
+               considered.error().cause);
   return {};
+}
+
+ClusterAction DeclareCreate(CLI::App& app) {
+  auto bar = std::make_shared<bool>();
+  app.add_flag("--bar-withdrawn", *bar,
+               "Withdraw whoever is withdrawn from other tables with the same entity");
+  return OnSchema([bar](const auto& session, const auto& schema) {
+    return Create(session, schema, *bar);
+  })(app);
 }
 
 Status Alter(const load::Session& session, const pb::TableSchema& schema) {
@@ -65,7 +96,7 @@ Status Drop(const load::Session& session, const std::string& table) {
   return {};
 }
 
-const Command kCreate("create", "Declares a table", OnSchema(Create));
+const Command kCreate("create", "Declares a table", DeclareCreate);
 const Command kAlter("alter", "Adds dimensions, levels or measures to a table", OnSchema(Alter));
 const Command kSchema("schema", "Prints a table's schema", OnTable(Show));
 const Command kDrop("drop", "Removes a table and all its facts, for good", OnTable(Drop));

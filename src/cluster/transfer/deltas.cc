@@ -1,5 +1,9 @@
 #include "cluster/transfer/deltas.h"
 
+#include <deque>
+#include <future>
+#include <ranges>
+
 #include "base/parallel.h"
 #include "cluster/snapshot.h"
 #include "schema/dictionary.h"
@@ -7,7 +11,16 @@
 namespace shellcube::cluster {
 namespace {
 
-constexpr std::size_t kAtOnce = 8;  // A shard is merged once it has more deltas than this.
+constexpr std::size_t kAtOnce = 8;  // See schema::kMostDeltaBytes.
+
+Result<std::vector<Bytes>> FetchAll(Files& files, const auto& wanted) {
+  std::vector<Bytes> fetched(wanted.size());
+  SC_TRY(ParallelFor(fetched.size(), kAtOnce, [&](std::size_t i) -> Status {
+    fetched[i] = SC_TRY(files.Get(wanted[static_cast<int>(i)]));
+    return {};
+  }));
+  return fetched;
+}
 
 }  // namespace
 
@@ -24,22 +37,70 @@ std::uint64_t BytesOf(const pb::Shard& shard) {
 }
 
 Result<pb::DictionaryDelta> FetchDeltas(Files& files, const pb::Shard& shard) {
-  std::vector<Bytes> deltas(shard.files_size());
-  SC_TRY(ParallelFor(deltas.size(), kAtOnce, [&](std::size_t i) -> Status {
-    deltas[i] = SC_TRY(files.Get(shard.files(static_cast<int>(i))));
-    return {};
-  }));
-  return schema::JoinDeltas(deltas);
+  return schema::JoinDeltas(SC_TRY(FetchAll(files, shard.files())));
 }
 
-Status StoreDelta(Files& files, std::uint64_t change, const pb::Shard& shard,
-                  const pb::DictionaryDelta& delta, std::vector<pb::Shard>& additions) {
-  if (delta.columns().empty()) return {};
-  pb::Shard added = shard;
-  added.clear_files();
-  *added.add_files() = SC_TRY(files.Put(change, shard, Bytes::Own(schema::EncodeDelta(delta))));
-  additions.push_back(std::move(added));
+Status ForEachDelta(Files& files, const pb::Shard& shard,
+                    const std::function<Status(const pb::File&, pb::DictionaryDelta&)>& use) {
+  for (const auto some : std::views::chunk(shard.files(), kAtOnce)) {
+    const std::vector<Bytes> fetched = SC_TRY(FetchAll(files, some));
+    for (const auto& [file, bytes] : std::views::zip(some, fetched)) {
+      pb::DictionaryDelta delta = SC_TRY(schema::DecodeDelta(bytes.view));
+      SC_TRY(use(file, delta));
+    }
+  }
   return {};
+}
+
+Result<pb::Shard> StoreDeltas(Files& files, std::uint64_t change, const pb::Shard& shard,
+                              const std::function<Status(schema::DeltaCutter&)>& fill) {
+  pb::Shard stored = shard;
+  stored.clear_files();
+  std::deque<std::future<Result<pb::File>>> writes;
+  const auto await_all_but = [&](std::size_t count) -> Status {
+    for (; writes.size() > count; writes.pop_front())
+      *stored.add_files() = SC_TRY(writes.front().get());
+    return {};
+  };
+  schema::DeltaCutter cutter([&](const pb::DictionaryDelta& delta) {
+    writes.push_back(
+        std::async(std::launch::async, [&, bytes = Bytes::Own(schema::EncodeDelta(delta))] {
+          return files.Put(change, shard, bytes);
+        }));
+    return await_all_but(kAtOnce / 2);
+  });
+  SC_TRY(fill(cutter));
+  SC_TRY(cutter.Flush());
+  SC_TRY(await_all_but(0));
+  return stored;
+}
+
+Result<pb::Shard> StoreDeltas(Files& files, std::uint64_t change, const pb::Shard& shard,
+                              const pb::DictionaryDelta& delta) {
+  return StoreDeltas(files, change, shard,
+                     [&](schema::DeltaCutter& cutter) { return cutter.Add(delta); });
+}
+
+Result<pb::Shard> PurgeDictionary(Files& files, std::uint64_t change, const pb::Shard& shard,
+                                  schema::Purge::IsUsed is_used) {
+  schema::Purge purge(std::move(is_used));
+  SC_TRY(ForEachDelta(files, shard, [&](const pb::File&, const pb::DictionaryDelta& delta) {
+    purge.Survey(delta);
+    return Status();
+  }));
+  pb::Shard purged = shard;
+  purged.clear_files();
+  SC_TRY(
+      ForEachDelta(files, shard, [&](const pb::File& file, pb::DictionaryDelta& delta) -> Status {
+        if (purge.Apply(delta)) {
+          purged.mutable_files()->MergeFrom(
+              SC_TRY(StoreDeltas(files, change, shard, delta)).files());
+        } else {
+          *purged.add_files() = file;
+        }
+        return {};
+      }));
+  return purged;
 }
 
 }  // namespace shellcube::cluster

@@ -3,10 +3,11 @@
 #pragma once
 
 #include <cstdint>
-#include <vector>
+#include <functional>
 
 #include "cluster/transfer/files.h"
-#include "proto/dictionary.pb.h"
+#include "schema/delta_cutter.h"
+#include "schema/purge.h"
 
 namespace shellcube::cluster {
 
@@ -18,8 +19,18 @@ std::uint64_t BytesOf(const pb::Shard& shard);
 // All of the shard's, joined.
 Result<pb::DictionaryDelta> FetchDeltas(Files& files, const pb::Shard& shard);
 
-// Stores the delta unless it is empty, and adds to `additions` a shard with only that file.
-Status StoreDelta(Files& files, std::uint64_t change, const pb::Shard& shard,
-                  const pb::DictionaryDelta& delta, std::vector<pb::Shard>& additions);
+// Each of the shard's in turn, with its file. Only a few are in memory at once.
+Status ForEachDelta(Files& files, const pb::Shard& shard,
+                    const std::function<Status(const pb::File&, pb::DictionaryDelta&)>& use);
+
+// Stores what `fill` adds. Returns the shard with only those files, which may be none.
+Result<pb::Shard> StoreDeltas(Files& files, std::uint64_t change, const pb::Shard& shard,
+                              const std::function<Status(schema::DeltaCutter&)>& fill);
+Result<pb::Shard> StoreDeltas(Files& files, std::uint64_t change, const pb::Shard& shard,
+                              const pb::DictionaryDelta& delta);
+
+// Returns the dictionary with its whole list of files. Only those that change are written.
+Result<pb::Shard> PurgeDictionary(Files& files, std::uint64_t change, const pb::Shard& shard,
+                                  schema::Purge::IsUsed is_used);
 
 }  // namespace shellcube::cluster

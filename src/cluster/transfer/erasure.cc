@@ -7,7 +7,6 @@
 #include "cluster/transfer/deltas.h"
 #include "cluster/transfer/relayout.h"
 #include "cluster/transfer/room.h"
-#include "schema/dictionary.h"
 
 namespace shellcube::cluster {
 namespace {
@@ -50,13 +49,22 @@ Result<Rebuilt> RebuildWithout(net::Network& network, const Change& change, cons
                                const pb::RowDrop& rows) {
   const Nodes& nodes = change.base()->state.nodes();
   Rebuilt rebuilt = SC_TRY(Rebuild(network, change.id(), nodes, table, rows));
-  if (rebuilt.dropped_rows == 0 && !table.has_erasing()) return rebuilt;
   Files files(network, nodes);
-  const pb::Shard& shard = SoleShard(table, pb::SHARD_KIND_DICTIONARY);
-  pb::DictionaryDelta dictionary = SC_TRY(FetchDeltas(files, shard));
-  if (schema::Purge(dictionary, std::bind_front(&fragment::UsedValues::Has, &rebuilt.used))) {
-    SC_TRY(StoreDelta(files, change.id(), shard, dictionary, rebuilt.shards));
-  }
+  rebuilt.shards.push_back(
+      SC_TRY(PurgeDictionary(files, change.id(), SoleShard(table, pb::SHARD_KIND_DICTIONARY),
+                             std::bind_front(&fragment::UsedValues::Has, &rebuilt.used))));
+  return rebuilt;
+}
+
+// Only their own slices are read, unless those turn out to have facts of theirs.
+Result<Rebuilt> RebuildWithoutEntities(net::Network& network, const Change& change, pb::Table table,
+                                       std::span<const pb::Shard> slices, const pb::RowDrop& rows) {
+  const std::uint64_t before = RowsOf(table);
+  ReplaceFiles(table, SC_TRY(DropRows(network, change.id(), change.base()->state.nodes(), table,
+                                      slices, rows)));
+  if (RowsOf(table) == before) return Rebuilt();
+  Rebuilt rebuilt = SC_TRY(RebuildWithout(network, change, table, rows));
+  rebuilt.dropped_rows = before - RowsOf(table);
   return rebuilt;
 }
 
@@ -86,14 +94,19 @@ Result<std::optional<Rebuilt>> EraseAtOnce(net::Network& network, const Change& 
   if (slices.empty()) return Rebuilt();
   if (table.has_erasing()) return std::nullopt;
   Room room = Room::Measure(network, change.base()->state.nodes());
+  std::vector<pb::Shard> holding;
   for (const pb::Shard& shard : table.shards()) {
     const pb::ShardKind kind = shard.key().kind();
-    const bool is_rewritten = kind == pb::SHARD_KIND_SLICE ? slices.contains(shard.key().id())
-                                                           : kind == pb::SHARD_KIND_CUBE ||
-                                                                 kind == pb::SHARD_KIND_DICTIONARY;
-    if (is_rewritten && !room.Take(shard)) return std::nullopt;
+    if (kind == pb::SHARD_KIND_SLICE && slices.contains(shard.key().id())) {
+      holding.push_back(shard);
+    } else if (kind != pb::SHARD_KIND_CUBE && kind != pb::SHARD_KIND_DICTIONARY) {
+      continue;
+    }
+    if (!room.Take(shard)) return std::nullopt;
   }
-  Result<Rebuilt> rebuilt = RebuildWithout(network, change, table, rows);
+  Result<Rebuilt> rebuilt = rows.batches().empty()
+                                ? RebuildWithoutEntities(network, change, table, holding, rows)
+                                : RebuildWithout(network, change, table, rows);
   if (!rebuilt && rebuilt.error().Is(code::kDiskFull)) return std::nullopt;
   return rebuilt;
 }

@@ -5,13 +5,12 @@
 
 namespace shellcube::load {
 
-void AnnounceDictionary(const Session& session, const pb::Shard& stored,
-                        std::span<const pb::Shard> additions) {
+void AnnounceDictionary(const Session& session, const pb::Shard& stored, const pb::Shard& added) {
   constexpr std::chrono::seconds kTimeout{10};
-  if (additions.empty()) return;
+  if (added.files().empty()) return;
   pb::ComingDictionaryRequest request;
   pb::Shard& coming = *request.mutable_dictionary() = stored;
-  for (const pb::Shard& added : additions) coming.mutable_files()->MergeFrom(added.files());
+  coming.mutable_files()->MergeFrom(added.files());
   for (const cluster::Member& gateway : session.config.WithRole(net::Role::kGateway)) {
     session.cluster.network().Send<pb::Done>({gateway.Address(), net::Role::kGateway}, request, {},
                                              kTimeout, [](const auto&) {});

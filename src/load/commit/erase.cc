@@ -29,14 +29,18 @@ using Planner =
 Result<std::vector<std::int64_t>> NumbersOf(absl::flat_hash_set<std::int64_t>& keys,
                                             const pb::Table& table, cluster::Files& files) {
   std::vector<std::int64_t> numbers;
-  const auto dictionary = SC_TRY(FetchDeltas(files, SoleShard(table, pb::SHARD_KIND_DICTIONARY)));
-  const auto column =
-      std::ranges::find(dictionary.columns(), table.schema().entity().id(), &pb::ColumnDelta::id);
-  if (column == dictionary.columns().end()) return numbers;
-  for (std::int64_t number = 0; const std::string_view id : schema::SplitLabels(column->labels())) {
-    if (keys.erase(WithdrawalKey(id).value_or(0)) > 0) numbers.push_back(number);
-    ++number;
-  }
+  const auto search = [&](const pb::File&, const pb::DictionaryDelta& delta) {
+    for (const pb::ColumnDelta& column : delta.columns()) {
+      if (column.id() != table.schema().entity().id()) continue;
+      auto number = static_cast<std::int64_t>(column.first());
+      for (const std::string_view id : schema::SplitLabels(column.labels())) {
+        if (keys.erase(WithdrawalKey(id).value_or(0)) > 0) numbers.push_back(number);
+        ++number;
+      }
+    }
+    return Status();
+  };
+  SC_TRY(ForEachDelta(files, SoleShard(table, pb::SHARD_KIND_DICTIONARY), search));
   return numbers;
 }
 
@@ -51,7 +55,7 @@ Result<Erasure> PlanWithdrawal(std::span<const std::int64_t> keys, const pb::Tab
   if (barred.empty()) return erasure;
   pb::DictionaryDelta delta;
   delta.add_columns()->mutable_values()->Assign(barred.begin(), barred.end());
-  SC_TRY(StoreDelta(files, change, list, delta, erasure.additions));
+  erasure.additions.push_back(SC_TRY(StoreDeltas(files, change, list, delta)));
   if (table.schema().entity().type() == pb::TYPE_TEXT) {
     absl::flat_hash_set<std::int64_t> unfound(barred.begin(), barred.end());
     barred = SC_TRY(NumbersOf(unfound, table, files));
@@ -159,6 +163,25 @@ Result<Erased> EraseInAdvance(cluster::Files& files, std::uint64_t change, Epoch
   erasure.outcome.epoch = epoch;
   erasure.outcome.is_repeat = erasure.IsDone();
   return erasure.outcome;
+}
+
+Result<std::vector<std::int64_t>> WithdrawnElsewhere(const Session& session, TableId table) {
+  const cluster::SnapshotPtr latest = SC_TRY(session.Reach());
+  const pb::Table& own = *SC_TRY(TableIn(latest->state, table));
+  cluster::Files files(session.cluster.network(), latest->state.nodes());
+  absl::flat_hash_set<std::int64_t> keys;
+  for (const pb::Table& other : latest->state.tables()) {
+    if (!IsSameEntity(own.schema().entity(), other.schema().entity())) continue;
+    keys.merge(SC_TRY(FetchWithdrawn(files, SoleShard(other, pb::SHARD_KIND_WITHDRAWN))));
+  }
+  for (const pb::ErasureRecord& dropped : latest->state.dropped_tables()) {
+    if (!IsSameEntity(own.schema().entity(), dropped.entity())) continue;
+    keys.insert(dropped.withdrawn().begin(), dropped.withdrawn().end());
+  }
+  for (const std::int64_t key :
+       SC_TRY(FetchWithdrawn(files, SoleShard(own, pb::SHARD_KIND_WITHDRAWN))))
+    keys.erase(key);
+  return std::vector(keys.begin(), keys.end());
 }
 
 pb::ErasureRecord RecordOf(const pb::Table& table, const pb::DictionaryDelta& withdrawn) {

@@ -41,6 +41,10 @@ Result<Erased> EraseInAdvance(cluster::Files& files, std::uint64_t change, Epoch
                               std::span<const std::int64_t> keys,
                               std::span<const std::uint32_t> batches, pb::Table& table);
 
+// The keys of those who are withdrawn from other tables about the same people, dropped ones too,
+// but not from this one.
+Result<std::vector<std::int64_t>> WithdrawnElsewhere(const Session& session, TableId table);
+
 // `withdrawn` is the table's list, joined.
 pb::ErasureRecord RecordOf(const pb::Table& table, const pb::DictionaryDelta& withdrawn);
 

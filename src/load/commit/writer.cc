@@ -145,10 +145,10 @@ class Attempt {
       cluster::SetLayout(*assignment_.mutable_plan(), table_);
     }
     spdlog::info("building after {:.2f} s", stopwatch_);
-    std::vector<pb::Shard> additions;
-    SC_TRY(StoreDelta(files_, change_.id(), assignment_.dictionary(), labels_->Additions(),
-                      additions));
-    AnnounceDictionary(part_.session, assignment_.dictionary(), additions);
+    std::vector additions = {
+        SC_TRY(StoreDeltas(files_, change_.id(), assignment_.dictionary(),
+                           std::bind_front(&LabelBook::WriteAdditions, labels_)))};
+    AnnounceDictionary(part_.session, assignment_.dictionary(), additions.front());
     auto list = std::async(std::launch::async, [&] { return loaded.Store(files_, change_.id()); });
     std::ranges::move(SC_TRY(cluster::Build(network_, assignment_.plan(), receipts)),
                       std::back_inserter(additions));

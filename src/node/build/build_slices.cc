@@ -2,6 +2,7 @@
 #include <algorithm>
 #include <format>
 #include <optional>
+#include <ranges>
 
 #include "base/paging.h"
 #include "base/parallel.h"
@@ -20,7 +21,8 @@ using fragment::Facts;
 // disks have the first of them early, and each reuses the memory of the one before.
 constexpr std::uint64_t kRowsForAThread = 1 << 15;
 
-// Inputs that are decoded together, and give at most one run for each of their task's targets.
+// Inputs that are decoded together, and give at most one run for each of their task's targets. Only
+// a run that was built with more memory than this node has is decoded in parts, and gives several.
 struct Unit {
   int task = 0;
   std::vector<Chunk> chunks;
@@ -50,6 +52,7 @@ class SliceBuilder {
       : job_(job),
         request_(job.request()),
         schema_(request_.plan().schema()),
+        most_rows_(fragment::MostRunRows(schema_, job.gate().most_bytes())),
         entities_(request_.drop().entities().begin(), request_.drop().entities().end()),
         batches_(request_.drop().batches().begin(), request_.drop().batches().end()) {
     if (!request_.plan().cubes().empty()) cubes_.emplace(job);
@@ -78,18 +81,20 @@ class SliceBuilder {
   }
 
  private:
+  [[nodiscard]] bool IsCompaction(const pb::BuildTask& task) const {
+    return task.targets_size() == 1 && !cubes_ && !cluster::DropsRows(request_);
+  }
+
   Status Divide(int index) {
     const pb::BuildTask& task = request_.tasks(index);
-    const std::uint64_t most_rows = fragment::MostRunRows(schema_, job_.gate().most_bytes());
     const auto unit_for = [&](std::uint64_t rows) -> Result<Unit*> {
       if (rows > fragment::kMaxRunRows) return Fail(code::kLimit, "an input has too many rows");
       const bool is_open =
           !units_.empty() && units_.back().task == index && !request_.keep_unchanged();
       // Two runs are joined whatever memory that takes, or the controller would ask for ever.
-      const bool is_lone_run =
-          is_open && units_.back().files.size() == 1 && task.targets_size() == 1;
+      const bool is_lone_run = is_open && units_.back().files.size() == 1 && IsCompaction(task);
       if (!is_open ||
-          units_.back().rows + rows > (is_lone_run ? fragment::kMaxRunRows : most_rows)) {
+          units_.back().rows + rows > (is_lone_run ? fragment::kMaxRunRows : most_rows_)) {
         units_.push_back({.task = index});
       }
       units_.back().rows += rows;
@@ -104,24 +109,62 @@ class SliceBuilder {
     return {};
   }
 
-  // The run comes first, so that it is sent and synced while the cubes are built.
   Status Build(Unit& unit) {
-    unit.threads = std::clamp<std::size_t>(unit.rows / kRowsForAThread, 1, job_.threads());
+    const bool is_too_large = unit.rows > most_rows_ && unit.files.size() == 1 &&
+                              !IsCompaction(request_.tasks(unit.task));
+    const std::uint64_t rows = is_too_large ? most_rows_ : unit.rows;
+    unit.threads = std::clamp<std::size_t>(rows / kRowsForAThread, 1, job_.threads());
     // Parts of the work are serial, so it keeps about half of its threads busy.
     const BuildGate::Pass pass =
-        job_.gate().Enter(unit.rows * fragment::BuildBytesPerRow(schema_), (unit.threads + 1) / 2);
+        job_.gate().Enter(rows * fragment::BuildBytesPerRow(schema_), (unit.threads + 1) / 2);
     SC_TRY(job_.Continue());
+    if (is_too_large) return BuildInParts(unit);
     Facts facts = SC_TRY(Read(unit));
-    DropRows(facts);
-    unit.dropped_rows = unit.rows - facts.rows;
-    if (facts.rows == 0) return {};
+    unit.dropped_rows = DropRows(facts);
+    const bool is_kept = KeepIfUnchanged(unit);
+    return Emit(unit, std::move(facts), is_kept);
+  }
 
+  Status BuildInParts(Unit& unit) {
+    const auto run = SC_TRY(fragment::Run::Open(SC_TRY(job_.Fetch(*unit.files.front()))));
+    const auto read = [&](const auto& rows) -> Result<Facts> {
+      SC_TRY(job_.Continue());
+      std::vector<Facts> part;
+      part.push_back(SC_TRY(run->Decode(1, rows | std::ranges::to<std::vector>())));
+      return fragment::ConcatenateAndFree(schema_, std::move(part), unit.threads);
+    };
+    const auto parts = std::views::iota(0U, static_cast<std::uint32_t>(run->rows())) |
+                       std::views::chunk(static_cast<std::ptrdiff_t>(most_rows_));
+    for (const auto rows : parts) {
+      if (!cluster::DropsRows(request_)) break;
+      Facts facts = SC_TRY(read(rows));
+      unit.dropped_rows += DropRows(facts);
+    }
+    const bool is_kept = KeepIfUnchanged(unit);
+    for (const auto rows : parts) {
+      Facts facts = SC_TRY(read(rows));
+      DropRows(facts);
+      SC_TRY(Emit(unit, std::move(facts), is_kept));
+    }
+    return {};
+  }
+
+  bool KeepIfUnchanged(Unit& unit) const {
+    if (!request_.keep_unchanged() || unit.dropped_rows > 0 || unit.files.empty() ||
+        request_.tasks(unit.task).targets_size() > 1) {
+      return false;
+    }
+    const auto keep = [file = *unit.files.front()] { return Result<pb::File>(file); };
+    unit.outputs.emplace_back(0, std::async(std::launch::deferred, keep));
+    return true;
+  }
+
+  // The run comes first, so that it is sent and synced while the cubes are built.
+  Status Emit(Unit& unit, Facts facts, bool is_kept) {
+    if (facts.rows == 0) return {};
     if (request_.tasks(unit.task).targets_size() > 1) {
       SC_TRY(Split(unit, facts));
-    } else if (request_.keep_unchanged() && unit.dropped_rows == 0 && !unit.files.empty()) {
-      const auto keep = [file = *unit.files.front()] { return Result<pb::File>(file); };
-      unit.outputs.emplace_back(0, std::async(std::launch::deferred, keep));
-    } else {
+    } else if (!is_kept) {
       Write(unit, 0, facts);
     }
     if (cluster::DropsRows(request_)) {
@@ -153,15 +196,18 @@ class SliceBuilder {
     return facts;
   }
 
-  void DropRows(Facts& facts) const {
-    if (!cluster::DropsRows(request_)) return;
+  // Returns how many.
+  std::size_t DropRows(Facts& facts) const {
+    if (!cluster::DropsRows(request_)) return 0;
     const Column& batch = facts.measures.back().column;
     std::vector<std::uint32_t> kept;
     for (std::uint32_t row = 0; row < facts.rows; ++row) {
       const bool withdrawn = !facts.entities.empty() && entities_.contains(facts.entities[row]);
       if (!withdrawn && !batches_.contains(batch.values[row])) kept.push_back(row);
     }
-    if (kept.size() < facts.rows) facts = fragment::Take(std::move(facts), kept);
+    const std::size_t dropped = facts.rows - kept.size();
+    if (dropped > 0) facts = fragment::Take(std::move(facts), kept);
+    return dropped;
   }
 
   Status Split(Unit& unit, const Facts& facts) {
@@ -197,6 +243,7 @@ class SliceBuilder {
   BuildJob& job_;
   const pb::BuildRequest& request_;
   const pb::TableSchema& schema_;
+  const std::uint64_t most_rows_;
   const absl::flat_hash_set<std::int64_t> entities_;
   const absl::flat_hash_set<std::int64_t> batches_;
   std::optional<CubeFeed> cubes_;

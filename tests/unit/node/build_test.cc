@@ -297,6 +297,36 @@ TEST_P(LargeBuildTest, RunsAreCutToFitMemoryYetAnyTwoMerge) {
   EXPECT_EQ(merged[0].files(0).rows(), rows);
 }
 
+TEST_P(LargeBuildTest, ARunTooLargeForMemoryIsRewrittenInPartsAndOnlyIfItLosesRows) {
+  expected_ = {NewBatch(1, 100'000), NewBatch(2, 100)};
+  const pb::BuildPlan plan = Plan();
+  Build(plan, {Feed(plan, expected_[0]).value(), Feed(plan, expected_[1]).value()}).value();
+  const cluster::Merge merge{.input = table_.shards(0)};
+  const pb::Shard large =
+      cluster::MergeFiles(*cluster_.admin, kChange, cluster_.nodes, table_, {&merge, 1})
+          .value()
+          .at(0);
+  *table_.mutable_shards(0) = large;
+  const std::uint64_t most_rows = fragment::MostRunRows(random_.schema, 0);
+  ASSERT_GT(large.files(0).rows(), most_rows);
+
+  const auto retract = [&](std::uint32_t batch) {
+    pb::RowDrop drop;
+    drop.add_batches(batch);
+    const auto rebuilt =
+        cluster::Rebuild(*cluster_.admin, kChange, cluster_.nodes, table_, drop).value();
+    table_.mutable_shards()->Assign(rebuilt.shards.begin(), rebuilt.shards.end());
+    return rebuilt.dropped_rows;
+  };
+  EXPECT_EQ(retract(3), 0);
+  EXPECT_EQ(table_.shards(0).SerializeAsString(), large.SerializeAsString());
+  ExpectTableHoldsExpectedFacts();
+  EXPECT_EQ(retract(2), 100);
+  for (const pb::File& run : table_.shards(0).files()) EXPECT_LE(run.rows(), most_rows);
+  expected_.pop_back();
+  ExpectTableHoldsExpectedFacts();
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, LargeBuildTest, ::testing::Values(1));
 INSTANTIATE_TEST_SUITE_P(Seeds, BuildTest, ::testing::Range(0, 6));
 

@@ -31,7 +31,7 @@ RC_GTEST_PROP(Dictionary, FindsAndOrdersEveryLabel, (const std::string& probe)) 
   const auto cut = *rc::gen::inRange<std::size_t>(0, labels.size() + 1);
   const std::vector files = {DeltaOf(0, std::span(labels).first(cut)),
                              DeltaOf(cut, std::span(labels).subspan(cut))};
-  const std::vector merged = {Bytes::Own(MergeDeltas(files).value())};
+  const std::vector merged = {Bytes::Own(EncodeDelta(JoinDeltas(files).value()))};
   RC_ASSERT(BuildImage(merged).value() == BuildImage(files).value());
 
   // An earlier version, or an unrelated dictionary.
@@ -60,18 +60,6 @@ TEST(Dictionary, ListsOtherLevelsValuesInOrder) {
   EXPECT_EQ(dictionary.column(ColumnId{99}).Find("x"), std::nullopt);
 }
 
-TEST(Dictionary, PurgeKeepsNumbersAndDistinctLabels) {
-  const std::vector<std::string> labels = {"secret", "\0010", "kept"};
-  pb::DictionaryDelta whole = DecodeDelta(DeltaOf(0, labels).view).value();
-  for (const int value : {0, 2}) whole.mutable_columns(0)->add_values(value);
-  const auto is_used = [](std::uint32_t, std::int64_t value) { return value != 0; };
-  EXPECT_TRUE(Purge(whole, is_used));
-  EXPECT_THAT(SplitLabels(whole.columns(0).labels()),
-              testing::ElementsAre("\0010\1", "\0010", "kept"));
-  EXPECT_THAT(whole.columns(0).values(), testing::ElementsAre(2));
-  EXPECT_FALSE(Purge(whole, is_used));
-}
-
 TEST(Dictionary, RefusesDamageAndGaps) {
   const std::vector<std::string> labels = {"a", "b"};
   const std::string file(DeltaOf(0, labels).view);
@@ -81,7 +69,7 @@ TEST(Dictionary, RefusesDamageAndGaps) {
     EXPECT_EQ(DecodeDelta(flipped).error().sqlstate, code::kCorrupt);
   }
   EXPECT_EQ(BuildImage({{DeltaOf(2, labels)}}).error().sqlstate, code::kCorrupt);
-  EXPECT_EQ(MergeDeltas({{DeltaOf(0, labels), DeltaOf(3, labels)}}).error().sqlstate,
+  EXPECT_EQ(JoinDeltas({{DeltaOf(0, labels), DeltaOf(3, labels)}}).error().sqlstate,
             code::kCorrupt);
 }
 
