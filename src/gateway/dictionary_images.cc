@@ -2,15 +2,17 @@
 
 #include <algorithm>
 #include <format>
-#include <fstream>
 
 #include "base/file.h"
 #include "base/file_digest.h"
+#include "base/memory_shares.h"
 #include "base/parallel.h"
 #include "base/random_id.h"
+#include "base/work.h"
 #include "cluster/runtime/metrics.h"
 #include "cluster/snapshot.h"
 #include "cluster/transfer/files.h"
+#include "gateway/mapped_file.h"
 #include "schema/dictionary.h"
 
 namespace shellcube::gateway {
@@ -25,25 +27,15 @@ std::vector<Digest> SourcesOf(const pb::Shard& shard) {
   return sources;
 }
 
-// Not synced, since no image outlives the process. PostgreSQL may run as another user.
-Status WriteReadable(const std::filesystem::path& path, std::string_view bytes) {
-  using std::filesystem::perms;
-  std::ofstream file(path, std::ios::binary);
-  file << bytes;
-  file.close();
-  if (!file) return FailFromErrno("write", path);
-  std::error_code ignored;  // The backend's error would name the file.
-  permissions(path, perms::owner_read | perms::group_read | perms::others_read, ignored);
-  return {};
-}
-
-// It only saves work, so an image that can't be read is as good as none.
-schema::Dictionary Reopen(const DictionaryImagePtr& image) {
-  if (!image) return {};
-  return ReadFile(image->path)
-      .transform(Bytes::Own)
-      .and_then(schema::Dictionary::Open)
-      .value_or(schema::Dictionary());
+// Moves the bytes to a file with no name.
+Result<Bytes> Spill(const std::filesystem::path& folder, const Bytes& bytes) {
+  const std::filesystem::path path = folder / std::format("delta-{:016x}", RandomId());
+  const Result<MappedFile> file = MakeMappedFile(path, bytes.view.size());
+  std::error_code ignored;
+  remove(path, ignored);
+  if (!file) return std::unexpected(file.error());
+  std::ranges::copy(bytes.view, file->writable.begin());
+  return file->bytes;
 }
 
 }  // namespace
@@ -104,22 +96,37 @@ Result<DictionaryImagePtr> DictionaryImages::Build(const pb::State& state, const
   }
   cluster::Files files(network_, state.nodes());
   image->deltas.resize(image->sources.size());
-  SC_TRY(ParallelFor(image->sources.size(), kFetchThreads, [&](std::size_t i) -> Status {
-    const auto same = held.find(image->sources[i]);
-    auto delta = same != held.end() ? same->second : files.Get(shard.files(static_cast<int>(i)));
+  std::uint64_t largest = 1;
+  for (const pb::File& file : shard.files()) largest = std::max(largest, file.bytes());
+  const std::size_t threads =
+      std::clamp<std::uint64_t>(MemoryShares::MostBytes() / 4 / largest, 1, kFetchThreads);
+  MakeRoom(threads * largest);
+  SC_TRY(MakeFolder(folder_, 0755));
+  SC_TRY(ParallelFor(image->sources.size(), threads, [&](std::size_t i) -> Status {
+    if (const auto same = held.find(image->sources[i]); same != held.end()) {
+      image->deltas[i] = same->second;
+      return {};
+    }
+    const Result<Bytes> delta = files.Get(shard.files(static_cast<int>(i)));
     if (!delta) {
       return Fail(code::kUnavailable,
                   std::format("{} is unreachable: {}", cluster::Describe(state, shard.key()),
                               delta.error().cause),
                   "Run 'shellcube status' to see which nodes are down, and start them.");
     }
-    image->deltas[i] = *std::move(delta);
+    image->deltas[i] = SC_TRY(Spill(folder_, *delta));
     return {};
   }));
 
-  SC_TRY(MakeFolder(folder_, 0755));
   image->path = folder_ / std::format("table-{}-{:016x}", shard.key().table(), RandomId());
-  SC_TRY(WriteReadable(image->path, SC_TRY(schema::BuildImage(image->deltas, Reopen(earlier)))));
+  Bytes written;
+  SC_TRY(schema::WriteImage(image->deltas, earlier ? earlier->dictionary : schema::Dictionary(),
+                            [&](std::size_t size) -> Result<std::span<char>> {
+                              const MappedFile file = SC_TRY(MakeMappedFile(image->path, size));
+                              written = file.bytes;
+                              return file.writable;
+                            }));
+  image->dictionary = SC_TRY(schema::Dictionary::Open(written));
   return image;
 }
 

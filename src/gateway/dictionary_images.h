@@ -12,6 +12,7 @@
 #include "base/error.h"
 #include "net/rpc.h"
 #include "proto/state.pb.h"
+#include "schema/dictionary.h"
 
 namespace shellcube::gateway {
 
@@ -24,7 +25,9 @@ struct DictionaryImage {
 
   std::filesystem::path path;
   std::vector<Digest> sources;
-  std::vector<Bytes> deltas;  // Kept so that the next image fetches only what is new.
+  // Both are mapped files, kept so that the next image fetches and sorts only what is new.
+  std::vector<Bytes> deltas;
+  schema::Dictionary dictionary;
 };
 using DictionaryImagePtr = std::shared_ptr<const DictionaryImage>;
 

@@ -82,9 +82,11 @@ class Dictionary {
   std::vector<ColumnDictionary> columns_;  // By id.
 };
 
-// The image of all of a table's delta files, oldest first, or of none. It is meant for mmap on the
-// machine that built it, and is not a stored format. Any `earlier` dictionary gives the same
+// Writes the image of all of a table's delta files, oldest first, or of none, into the zeros that
+// `make_room` gives. It allocates little more than the largest file takes. An image is meant for mmap
+// on the machine that built it, and is not a stored format. Any `earlier` dictionary gives the same
 // answers, and the table's last one saves sorting and hashing its labels again.
-Result<std::string> BuildImage(std::span<const Bytes> files, const Dictionary& earlier = {});
+Status WriteImage(std::span<const Bytes> files, const Dictionary& earlier,
+                  const std::function<Result<std::span<char>>(std::size_t bytes)>& make_room);
 
 }  // namespace shellcube::schema

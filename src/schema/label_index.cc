@@ -21,26 +21,41 @@ void WithSlotsFetched(std::span<const LabelSlot> slots, std::size_t count, const
   }
 }
 
-void Place(std::vector<LabelSlot>& slots, LabelSlot slot) {
+void Place(std::span<LabelSlot> slots, LabelSlot slot) {
   const std::size_t mask = slots.size() - 1;
   std::size_t at = (slot >> 32) & mask;
   while (slots[at] != 0) at = (at + 1) & mask;
   slots[at] = slot;
 }
 
-}  // namespace
-
-void IndexLabels(LabelList labels, std::size_t first, std::vector<LabelSlot>& slots) {
-  // At most three quarters full.
-  const std::size_t needed = std::bit_ceil((labels.size() * 4 / 3) + 1);
-  if (slots.size() < needed) {
-    for (const LabelSlot slot : std::exchange(slots, std::vector<LabelSlot>(needed))) {
-      if (slot != 0) Place(slots, slot);
-    }
-  }
+void PlaceLabels(LabelList labels, std::size_t first, std::span<LabelSlot> slots) {
   WithSlotsFetched(
       slots, labels.size() - first, [&](std::size_t i) { return labels[first + i]; },
       [&](std::size_t i, std::uint64_t hash) { Place(slots, (hash << 32) | (first + i + 1)); });
+}
+
+}  // namespace
+
+// At most three quarters full.
+std::size_t SlotsFor(std::size_t labels) { return std::bit_ceil((labels * 4 / 3) + 1); }
+
+void IndexLabels(LabelList labels, std::size_t first, std::vector<LabelSlot>& slots) {
+  const std::size_t needed = SlotsFor(labels.size());
+  if (slots.size() >= needed) return PlaceLabels(labels, first, slots);
+  const std::vector<LabelSlot> before = std::exchange(slots, std::vector<LabelSlot>(needed));
+  IndexLabels(labels, first, before, slots);
+}
+
+void IndexLabels(LabelList labels, std::size_t first, std::span<const LabelSlot> before,
+                 std::span<LabelSlot> slots) {
+  if (before.size() == slots.size()) {
+    std::ranges::copy(before, slots.begin());
+  } else {
+    for (const LabelSlot slot : before) {
+      if (slot != 0) Place(slots, slot);
+    }
+  }
+  PlaceLabels(labels, first, slots);
 }
 
 std::vector<std::int64_t> FindLabels(LabelList labels, std::span<const LabelSlot> slots,

@@ -33,6 +33,11 @@ inline std::uint32_t HashLabel(std::string_view label) { return Checksum(label) 
 // Requires: `slots` has exactly the labels before `first`.
 void IndexLabels(LabelList labels, std::size_t first, std::vector<LabelSlot>& slots);
 
+// The same, from `before` into `slots`, which are as many zeros as SlotsFor asks for.
+void IndexLabels(LabelList labels, std::size_t first, std::span<const LabelSlot> before,
+                 std::span<LabelSlot> slots);
+std::size_t SlotsFor(std::size_t labels);
+
 // Requires: `hash` is HashLabel(label).
 inline std::optional<std::uint32_t> FindLabel(LabelList labels, std::span<const LabelSlot> slots,
                                               std::string_view label, std::uint32_t hash) {

@@ -4,6 +4,7 @@
 #include <gtest/gtest.h>
 
 #include "base/parallel.h"
+#include "schema/built_image.h"
 #include "schema/dictionary.h"
 #include "schema/labels.h"
 #include "schema/schema.h"

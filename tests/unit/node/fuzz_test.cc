@@ -12,6 +12,7 @@
 #include "net/frames.h"
 #include "query/merge/finish.h"
 #include "query/scanner.h"
+#include "schema/built_image.h"
 #include "schema/dictionary.h"
 #include "schema/labels.h"
 #include "schema/schema.h"

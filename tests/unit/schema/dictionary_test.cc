@@ -6,6 +6,7 @@
 
 #include <algorithm>
 
+#include "schema/built_image.h"
 #include "schema/labels.h"
 
 namespace shellcube::schema {
