@@ -9,14 +9,18 @@ namespace {
 using namespace std::chrono_literals;
 using Clock = CpuShares::Clock;
 
-// Work is heavy past this many times the mean. A wide question that costs 20 times the others must
-// stay ordinary, or it would set the p99, and that holds on a table of any size.
-constexpr int kMeansAllowed = 64;
+// A statement is heavy past this many times the mean. Wide questions must stay ordinary, or they
+// would set the p99. If they are 4% of all, their mean is under 25 times that of all, however large
+// the table, so this allows five times their mean.
+constexpr int kMeansAllowed = 128;
 constexpr Clock::duration kLeastAllowance = 50ms;
-constexpr int kWorksRemembered = 128;
+constexpr int kWorksRemembered = 1024;  // Forty wide ones.
 
-// Long enough for a client to send its next statement, and for other members to finish this one.
-constexpr auto kProbationLasts = 5s;
+// What a statement uses beyond this part of the allowance is taken from its session's next. So a
+// session that sends only costly statements becomes heavy, though none of them would be alone.
+constexpr int kStatementsPerAllowance = 16;
+// Longer than a client takes to send its next statement, and other members to finish this one.
+constexpr auto kDebtLasts = 5s;
 constexpr auto kRemembered = 60s;
 
 // What all heavy work together keeps of the cores while there is ordinary work.
@@ -56,13 +60,17 @@ Clock::duration CpuShares::AllowanceOf(const Owner& owner) {
   if (owner.session == 0) return UsualAllowance();
   Session& session = sessions_[owner.session];
   if (session.statement != owner.statement) {
-    const bool was_heavy = session.cpu > UsualAllowance();
+    const Clock::duration owed =
+        session.debt + session.cpu - (UsualAllowance() / kStatementsPerAllowance);
+    // One cheap statement brings it below the allowance again.
+    const Clock::duration most =
+        UsualAllowance() + (UsualAllowance() / kStatementsPerAllowance / 2);
+    const bool is_forgiven = now > session.last_seen + kDebtLasts;
     session = {.statement = owner.statement,
-               .is_on_probation = was_heavy && now < session.last_seen + kProbationLasts};
+               .debt = is_forgiven ? 0s : std::clamp<Clock::duration>(owed, 0s, most)};
   }
   session.last_seen = now;
-  return session.is_on_probation ? kProbation
-                                 : std::max(UsualAllowance() - session.cpu, kProbation);
+  return std::max(UsualAllowance() - session.debt - session.cpu, kProbation);
 }
 
 void CpuShares::AddToStatement(const Owner& owner, Clock::duration cpu) {
@@ -74,7 +82,10 @@ void CpuShares::AddToStatement(const Owner& owner, Clock::duration cpu) {
 
 void CpuShares::Record(const Owner& owner, Clock::duration cpu, Clock::duration allowance) {
   const std::scoped_lock lock(sessions_mutex_);
-  if (allowance > kProbation) mean_cpu_ += (cpu - mean_cpu_) / kWorksRemembered;
+  if (allowance > kProbation) {
+    works_ = std::min(works_ + 1, kWorksRemembered);
+    mean_cpu_ += (cpu - mean_cpu_) / works_;
+  }
   AddToStatement(owner, cpu);
 }
 

@@ -50,8 +50,8 @@ class CpuShares {
  private:
   struct Session {
     std::uint64_t statement = 0;
-    Clock::duration cpu{};  // Of that statement.
-    bool is_on_probation = false;
+    Clock::duration cpu{};   // Of that statement.
+    Clock::duration debt{};  // From those before it.
     Clock::time_point last_seen;
   };
   struct Waiter {
@@ -87,6 +87,7 @@ class CpuShares {
   std::mutex sessions_mutex_;
   absl::flat_hash_map<std::uint64_t, Session> sessions_;
   Clock::time_point next_sweep_;
+  int works_ = 0;
   Clock::duration mean_cpu_{};  // Of a work, as far as its allowance.
 
   std::mutex turns_mutex_;

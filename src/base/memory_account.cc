@@ -28,6 +28,8 @@ constinit std::atomic<std::uint64_t> limit_bytes = std::uint64_t{1} << 56;
 alignas(64) constinit std::atomic<std::int64_t> allocated_bytes = 0;
 constinit std::atomic<std::uint64_t> bytes_since_look = 0;
 alignas(64) constinit std::atomic<std::uint64_t> other_resident_bytes = 0;
+// The allocator lets one thread at a time give memory back, and would let the others run on.
+constinit std::mutex giving_back;
 
 // Apart from mapped files. It allocates nothing.
 std::uint64_t ResidentBytes() {
@@ -44,6 +46,18 @@ std::uint64_t ResidentBytes() {
 
 std::uint64_t Allocated() {
   return std::max<std::int64_t>(allocated_bytes.load(std::memory_order_relaxed), 0);
+}
+
+std::uint64_t BeyondAllocated(std::uint64_t resident) {
+  return resident - std::min(resident, Allocated());
+}
+
+// What is freed meanwhile is resident too, but is no waste.
+void GiveBackLocked() {
+  const std::uint64_t before = Allocated();
+  if (!ReturnFreedMemory()) return;
+  const std::uint64_t resident = ResidentBytes();
+  other_resident_bytes = std::min(BeyondAllocated(resident), resident - std::min(resident, before));
 }
 
 // Unlike a thread_local's destructor, a key's runs again if another destructor frees more.
@@ -74,20 +88,18 @@ void KeepResidentWithinLimit(std::uint64_t coming_bytes) {
     return static_cast<double>(resident + coming_bytes) >
            kResidentShare * static_cast<double>(Limit());
   };
-  const auto beyond_allocated = [](std::uint64_t resident) {
-    return resident - std::min(resident, Allocated());
-  };
-  std::uint64_t resident = ResidentBytes();
+  const std::uint64_t resident = ResidentBytes();
   if (!is_near(resident)) {
-    other_resident_bytes = std::min(other_resident_bytes.load(), beyond_allocated(resident));
+    other_resident_bytes = std::min(other_resident_bytes.load(), BeyondAllocated(resident));
     return;
   }
-  // The allocator lets one thread at a time do this, and the others mustn't run on meanwhile.
-  static constinit std::mutex mutex;
-  const std::scoped_lock lock(mutex);
-  if (!is_near(ResidentBytes()) || !ReturnFreedMemory()) return;
-  resident = ResidentBytes();
-  other_resident_bytes = beyond_allocated(resident);
+  const std::scoped_lock lock(giving_back);
+  if (is_near(ResidentBytes())) GiveBackLocked();
+}
+
+void GiveBack() {
+  const std::scoped_lock lock(giving_back);
+  GiveBackLocked();
 }
 
 void Settle() {

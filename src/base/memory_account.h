@@ -26,6 +26,9 @@ std::uint64_t Held();
 // touching `coming_bytes` more. It mostly returns at once.
 void KeepResidentWithinLimit(std::uint64_t coming_bytes);
 
+// Gives it back now, and finds what else is resident. It takes milliseconds.
+void GiveBack();
+
 // The rest is for the allocator and for Work.
 
 // What the thread has allocated and not yet told the account, plus kSizeableBytes. It starts out of

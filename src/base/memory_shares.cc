@@ -4,8 +4,8 @@
 #include <format>
 #include <map>
 #include <thread>
+#include <utility>
 
-#include "base/free_memory.h"
 #include "base/memory_account.h"
 
 namespace shellcube {
@@ -74,17 +74,19 @@ Status MemoryShares::Grant(Work& work, std::uint64_t bytes) {
     large_.push_back(&work);
   }
   const std::uint64_t ceiling = is_small ? CeilingOfSmall() : CeilingOfLarge();
-  for (const auto give_up = Work::Clock::now() + kLongestWait; !Fits(ceiling, bytes);) {
+  const auto give_up = Work::Clock::now() + kLongestWait;
+  for (bool is_first_look = true; !Fits(ceiling, bytes); is_first_look = false) {
     const bool is_coming = StopEnoughFor(ceiling, bytes, &work);
     SC_TRY(work.status());
-    if (is_coming && Work::Clock::now() < give_up) {
+    if (!is_coming && wanted <= kTinyBytes) break;
+    // Caches, builds and messages have the rest, or else waste that may be gone by now.
+    if (!is_coming && is_first_look) memory::GiveBack();
+    if (!is_coming && is_small && Fits(memory::Limit(), bytes)) break;
+    if (Work::Clock::now() < give_up) {
       std::this_thread::sleep_for(kBetweenLooks);
       continue;
     }
     if (wanted <= kTinyBytes) break;
-    // Caches, builds and messages have the rest. The waste that Held counts may be out of date.
-    memory::KeepResidentWithinLimit(memory::Limit());
-    if (Fits(is_small ? memory::Limit() : ceiling, bytes)) break;
     if (!is_small && !is_coming) return TooLarge(wanted - bytes);
     work.Stop(Crowded());
     return work.status();
@@ -138,8 +140,11 @@ void MemoryShares::Remove(Work& work) {
     const std::scoped_lock lock(mutex_);
     std::erase(large_, &work);
   }
-  // No next query is waiting to use what a stopped one had.
-  if (work.is_stopped() && work.is_heavy()) ReturnFreedMemory();
+  // No next query is waiting to use what a stopped one had. Everyone's freed memory goes with it,
+  // which isn't worth it for the loser of a hedge.
+  const bool had_much =
+      work.is_heavy() || std::cmp_greater(work.peak_bytes_.load(), MostBytes() / 8);
+  if (work.is_stopped() && had_much) memory::GiveBack();
 }
 
 }  // namespace shellcube

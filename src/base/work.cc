@@ -84,7 +84,8 @@ std::uint64_t Work::memory_bytes() const {
 }
 
 void Work::CountMemory(std::int64_t bytes) {
-  memory_bytes_.fetch_add(bytes, std::memory_order_relaxed);
+  const std::int64_t held = memory_bytes_.fetch_add(bytes, std::memory_order_relaxed) + bytes;
+  if (held > peak_bytes_.load(std::memory_order_relaxed)) peak_bytes_ = held;
 }
 
 void Work::CountCpu(Clock::duration time) {

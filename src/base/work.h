@@ -114,6 +114,7 @@ class Work {
   const Clock::duration allowance_;  // The CPU time that makes it heavy.
   std::atomic<Clock::duration::rep> cpu_ = 0;
   std::atomic<std::int64_t> memory_bytes_ = 0;
+  std::atomic<std::int64_t> peak_bytes_ = 0;
   std::atomic<bool> is_large_ = false;  // MemoryShares knows of it.
   std::atomic<bool> is_heavy_ = false;
   std::atomic<bool> is_stopped_ = false;

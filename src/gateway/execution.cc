@@ -156,7 +156,8 @@ Result<Admission::Place> Execution::Admit(Admission& admission) {
 
 Result<cluster::Gathered> Execution::GatherSlices(cluster::Errand errand) {
   const Admission::Place place = SC_TRY(Admit(commons_.scans));
-  errand.request.set_spread(commons_.scans.running() <= kFewScans);
+  errand.request.set_spread(commons_.scans.running() <=
+                            kFewScans + commons_.dispatcher.long_errands());
   errand.request.set_most_merge_bytes(most_merge_bytes_);
 
   if (table_->slices.tree) {

@@ -83,9 +83,9 @@ class Dictionary {
 };
 
 // Writes the image of all of a table's delta files, oldest first, or of none, into the zeros that
-// `make_room` gives. It allocates little more than the largest file takes. An image is meant for mmap
-// on the machine that built it, and is not a stored format. Any `earlier` dictionary gives the same
-// answers, and the table's last one saves sorting and hashing its labels again.
+// `make_room` gives. It allocates little more than the largest file takes. An image is meant for
+// mmap on the machine that built it, and is not a stored format. Any `earlier` dictionary gives the
+// same answers, and the table's last one saves sorting and hashing its labels again.
 Status WriteImage(std::span<const Bytes> files, const Dictionary& earlier,
                   const std::function<Result<std::span<char>>(std::size_t bytes)>& make_room);
 

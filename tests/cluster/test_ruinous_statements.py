@@ -99,3 +99,24 @@ def test_many_distinct_counts_run_in_parts(watched):
     for i in (0, 77, 199):
         alone = watched.query(statements.grouped([counts[i]], ["sex"], tail="ORDER BY 1"))
         assert [(row[0], row[1 + i]) for row in rows] == alone
+
+
+def test_a_dictionary_may_be_larger_than_the_gateways_memory(make_cluster, tmp_path):
+    memory_mib = 96
+    cluster = make_cluster(nodes=3, disks=1)
+    limit_gateway(cluster.folder, memory_mib)
+    cluster.restart("gateway-0")
+    cluster.create('table = "notes"\nmeasures = ["n bigint"]\n[dimensions]\nnote = ["note text"]')
+    labels = [f"{i * 7919 % 40_000:05}".ljust(3000, "x") for i in range(40_000)]
+    with peaks({"gateway": cluster.pid("gateway-0")}) as most:
+        for batch, first in enumerate([0, 30_000]):
+            path = tmp_path / f"{batch}.csv"
+            rows = [f"{label},{first + i}" for i, label in enumerate(labels[first:][:30_000])]
+            path.write_text("\n".join(["note,n", *rows]))
+            cluster.load("notes", str(batch), path)
+            assert cluster.query("SELECT n FROM notes WHERE note = %s", [labels[first + 5]]) == [
+                (first + 5,)
+            ]
+        assert cluster.query("SELECT max(note) FROM notes") == [(max(labels),)]
+    if metric(cluster, "gateway-0", "memory_held_bytes") > 0:
+        assert most["gateway"] <= 1.1 * memory_mib

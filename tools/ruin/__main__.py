@@ -78,8 +78,15 @@ def classes(lab: Lab, options: argparse.Namespace) -> None:
         kind, _, amount = load.partition("=")
         summary = lab.drive(options.mix, f"--{kind}", amount, "--duration", options.seconds)
         figures = summary["classes"]
-        each = " ".join(f"{k} {v['p50_ms']:.0f}/{v['p99_ms']:.0f}" for k, v in figures.items())
-        print(f"{load}: {figures['all']['per_second']:.0f}/s {each}", flush=True)
+        each = " ".join(
+            f"{name} {of['p50_ms']:.0f}/{of['p99_ms']:.0f}"
+            for name, of in figures.items()
+            if of["count"]
+        )
+        print(
+            f"{load}: {figures['all']['per_second']:.0f}/s, {figures['all']['failed']} failed, {each}",
+            flush=True,
+        )
 
 
 def main() -> None:

@@ -22,6 +22,10 @@ constexpr auto kTick = 5ms;
 constexpr auto kProbeTimeout = 5s;
 constexpr auto kScanTimeout = 24h;  // Probes find dead nodes, and users limit their own queries.
 
+// A wide question takes less, and so does any query in a queue that all are waiting in.
+constexpr auto kLeastLong = 50ms;
+constexpr int kLatenciesOfLong = 16;
+
 // The decoded partials, the merged one, and what is made from it.
 constexpr std::uint64_t kCopiesWhileMerging = 3;
 
@@ -212,7 +216,10 @@ void Dispatcher::Advance(const RunPtr& run, Lock lock) {
   }
   const Time now = Now();
   const Gather::Actions actions = run->gather.Advance(now);
-  if (!outcome) runs_[run] = run->gather.due();
+  if (!outcome) {
+    runs_[run] = {.asked = run->started - (run->errand.request.age_us() * 1us),
+                  .due = run->gather.due()};
+  }
   run->requests.resize(run->requests.size() + actions.sends.size());
   std::vector<std::function<void()>> cancels;
   for (const std::uint32_t attempt : actions.cancels) {
@@ -319,9 +326,14 @@ void Dispatcher::Tick() {
   const bool changed = std::exchange(changes_seen_, tracker_.changes()) != tracker_.changes();
   if (changed) NoteSilentNodes();
   std::vector<RunPtr> runs;
-  for (const auto& [run, due] : runs_) {
-    if (changed || due <= now) runs.push_back(run);
+  const Time long_ago =
+      now - std::max<Duration>(kLeastLong, kLatenciesOfLong * tracker_.typical_latency());
+  std::size_t long_errands = 0;
+  for (const auto& [run, times] : runs_) {
+    if (changed || times.due <= now) runs.push_back(run);
+    if (times.asked < long_ago) ++long_errands;
   }
+  long_errands_ = long_errands;
   ticking_ = !runs_.empty();
   if (ticking_) network_.After(kTick, [this] { Tick(); });
   lock.unlock();

@@ -61,10 +61,16 @@ class Dispatcher {
   // Those of the routes' nodes that others should be told are silent.
   [[nodiscard]] std::vector<NodeId> Rumours(const Routes& routes) const;
   [[nodiscard]] std::size_t ParcelsInFlight(NodeId node) const;
+  // Errands that have taken many times as long as is typical. Nodes fit them in around the others.
+  [[nodiscard]] std::size_t long_errands() const { return long_errands_; }
   [[nodiscard]] Duration typical_latency() const;  // Of a request to a node.
 
  private:
   struct Run;
+  struct Times {
+    Time asked;  // When its statement began.
+    Time due;
+  };
   using RunPtr = std::shared_ptr<Run>;
   using Lock = std::unique_lock<std::mutex>;
 
@@ -80,13 +86,14 @@ class Dispatcher {
 
   net::Network& network_;
   const std::uint64_t memory_budget_bytes_;
+  std::atomic<std::size_t> long_errands_ = 0;  // As of the last tick.
 
   mutable std::mutex mutex_;
   NodeTracker tracker_;
   std::vector<NodeId> silent_;  // As of the last tick.
   absl::flat_hash_map<NodeId, std::string> addresses_;
   std::uint64_t changes_seen_ = 0;
-  absl::flat_hash_map<RunPtr, Time> runs_;  // With when each is due.
+  absl::flat_hash_map<RunPtr, Times> runs_;
   std::uint64_t seed_;
   bool ticking_ = false;
 };

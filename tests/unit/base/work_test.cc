@@ -150,6 +150,23 @@ TEST(CpuShares, AHeavyStatementEarnsNoNewAllowanceForItsPartsOrItsSuccessor) {
   EXPECT_GT(allowance(1, 3), CpuShares::kProbation);
 }
 
+TEST(CpuShares, ASessionWithOnlyWideQuestionsBecomesHeavyAndOneWithAFewDoesNot) {
+  CpuShares shares;
+  CpuShares::Clock::duration of_wide{};
+  for (std::uint64_t statement = 1; statement <= 3000; ++statement) {
+    const auto run = [&](std::uint64_t session, CpuShares::Clock::duration cost) {
+      const Owner owner{.session = session, .statement = statement};
+      const auto allowance = shares.AllowanceOf(owner);
+      shares.Record(owner, cost, allowance);
+      return allowance;
+    };
+    const auto cost = statement % 25 == 0 ? 20ms : 1ms;
+    ASSERT_GT(run(1, cost), cost);
+    if (statement > 1000 && statement % 20 == 0) of_wide = run(2, 60ms);
+  }
+  EXPECT_EQ(of_wide, CpuShares::kProbation);
+}
+
 TEST(CpuShares, AQuestionOfTwentyTimesTheOthersCostIsOrdinaryOnAnyTable) {
   for (const auto cost : {1ms, 100ms, 10'000ms}) {
     CpuShares shares;
