@@ -31,6 +31,7 @@ struct Options {
   std::size_t threads = CoreCount();
   std::size_t queries = 2000;
   std::size_t slices_per_scanner = 8;
+  std::size_t turn = 64;  // Queries, with --in-step.
   std::size_t together = 1;
   int split_bits = 0;  // Cuts each slice into smaller ones, down to a block that fits the cache.
   int repeats = 2;
@@ -61,7 +62,8 @@ Result<Slices> Map(const Options& options) {
     const auto* bytes =
         static_cast<char*>(mmap(nullptr, size, PROT_READ, MAP_SHARED, file.get(), 0));
     slices.push_back(
-        SC_TRY(query::Slice::Open({SC_TRY(fragment::Run::Open({.view = {bytes, size}}))})));
+        SC_TRY(query::Slice::Open({SC_TRY(fragment::Run::Open({.view = {bytes, size}}))},
+                                  static_cast<SliceId>(slices.size()))));
   }
   std::println("{} runs as stored", slices.size());
   return slices;
@@ -205,7 +207,7 @@ Status Run(const Options& options) {
   // A node that has been running has the row lists that pay.
   SC_TRY(ParallelFor(slices.size(), options.threads, [&](std::size_t slice) -> Status {
     const std::atomic<bool> cancelled = false;
-    for (std::size_t i = 0; i < 2000; ++i) {
+    for (std::size_t i = 0; i < std::min<std::size_t>(2000, 2 * cuboids.size()); ++i) {
       const pb::Cuboid& cuboid = cuboids[i % cuboids.size()];
       SC_TRY(
           query::Scanner(SC_TRY(query::PlanScan(cuboid)), 1 << 30).Scan(*slices[slice], cancelled));
@@ -217,7 +219,7 @@ Status Run(const Options& options) {
   if (options.itemise) return Itemise(slices, cuboids);
   pthread_setname_np(pthread_self(), "replay");  // So that a profile can leave out the above.
   const std::size_t step =
-      options.in_step ? std::min<std::size_t>(64, cuboids.size()) : cuboids.size();
+      options.in_step ? std::min(options.turn, cuboids.size()) : cuboids.size();
   for (int i = 0; i < options.repeats; ++i) {
     for (std::size_t first = 0; first + step <= cuboids.size(); first += step) {
       std::fflush(stdout);
@@ -240,6 +242,7 @@ int main(int argc, char** argv) {
   app.add_option("--threads", options.threads);
   app.add_option("--queries", options.queries);
   app.add_option("--slices-per-scanner", options.slices_per_scanner);
+  app.add_option("--turn", options.turn);
   app.add_option("--together", options.together);
   app.add_option("--repeats", options.repeats);
   app.add_flag("--huge-pages", options.huge_pages);

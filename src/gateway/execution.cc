@@ -8,7 +8,6 @@
 #include "cluster/runtime/metrics.h"
 #include "query/cuboid/split.h"
 #include "query/merge/finish.h"
-#include "query/plan/solve.h"
 
 namespace shellcube::gateway {
 namespace {
@@ -52,6 +51,10 @@ Result<Bytes> Execution::Run(pb::RunRequest request) {
       request.avoid_cubes() ? std::nullopt : cube::Route(*table_->table, lowered.cuboid);
   reply_.set_path(route ? pb::QUERY_PATH_CUBE : pb::QUERY_PATH_ASSEMBLY);
   reply_.set_shards(route ? 1 : table_->slices.shards);
+  const query::TableEstimates table{.layout = table_->table->layout(),
+                                    .schema = table_->table->schema(),
+                                    .slices = table_->slices.shards};
+  if (!route) reply_.set_strategy(query::ChooseStrategy(lowered, table, request.strategy()));
   if (request.plan_only()) return Bytes();
 
   reply_.set_plan_us(entry_.Enter("gathering"));
@@ -64,32 +67,34 @@ Result<Bytes> Execution::Run(pb::RunRequest request) {
   if (FailedWith(answer, {code::kUnavailable})) {
     reply_.set_path(pb::QUERY_PATH_ASSEMBLY);
     reply_.set_shards(table_->slices.shards);
-    answer = Assemble(lowered, request.avoid_cubes());
+    answer = Assemble(lowered, table, request);
   }
   Bytes encoded = Bytes::Own(query::Encode(SC_TRY(std::move(answer))));
   reply_.set_finish_us(reply_.finish_us() + entry_.Enter("replying"));
   return encoded;
 }
 
-// No estimate knows what the filter leaves, so it is the scan that finds an answer too large.
-Result<query::Answer> Execution::Assemble(const query::Lowered& lowered, bool avoid_cubes) {
-  const pb::Layout& layout = table_->table->layout();
-  const query::ScanAll scan = [&](const pb::Cuboid& cuboid) {
-    return avoid_cubes ? Scan(cuboid) : ScanWhatCubesLack(cuboid);
+Result<query::Answer> Execution::Assemble(const query::Lowered& lowered,
+                                          const query::TableEstimates& table,
+                                          const pb::RunRequest& request) {
+  const auto scan_within = [&](std::uint64_t most_merge_bytes) {
+    return [&, most_merge_bytes](const pb::Cuboid& cuboid) {
+      most_merge_bytes_ = most_merge_bytes;
+      const bool only_facts = request.avoid_cubes() || cuboid.has_screen();
+      Result<query::Partial> partial = only_facts ? Scan(cuboid) : ScanWhatCubesLack(cuboid);
+      if (!FailedWith(partial, {cluster::kTooLargeToMerge})) return partial;
+      return Result<query::Partial>(Fail(code::kOutOfMemory, partial.error().cause));
+    };
   };
-  const std::size_t about_as_many = std::max(table_->slices.parcels.size(), cluster::kLeastShares);
-  const auto keys = query::ChooseShareKeys(lowered, layout, about_as_many);
-  most_merge_bytes_ = keys ? kMostUnsharedBytes : 0;
-  Result<query::Answer> whole = Attempt([&] { return query::Solve(lowered, layout, scan); });
-  if (!keys || !FailedWith(whole, {cluster::kTooLargeToMerge, code::kOutOfMemory})) return whole;
-
-  most_merge_bytes_ = 0;
-  Result<query::Answer> shared = query::SolveInShares(
-      lowered, layout, *keys,
-      [&](const pb::Cuboid& request) { return ScanInShares(request, *keys); }, scan);
-  // During an upgrade some nodes know no shares. And one share may have most of the groups.
-  if (!FailedWith(shared, {code::kProtocol, code::kOutOfMemory})) return shared;
-  return FailedWith(whole, {code::kOutOfMemory}) ? whole : query::Solve(lowered, layout, scan);
+  const query::Nodes nodes{
+      .scan = scan_within(0),
+      .scan_if_small = scan_within(kMostUnsharedBytes),
+      .shares = std::bind_front(&Execution::ScanInShares, this),
+      .share_count = std::max(table_->slices.parcels.size(), cluster::kLeastShares)};
+  std::vector<std::string> steps;
+  Result<query::Answer> answer = query::Solve(lowered, table, nodes, request.strategy(), steps);
+  reply_.mutable_steps()->Add(steps.begin(), steps.end());
+  return answer;
 }
 
 Result<query::Partial> Execution::AskCube(const cube::CubeRoute& route, const pb::Cuboid& cuboid) {

@@ -13,7 +13,7 @@
 #include "gateway/query_log.h"
 #include "gateway/view_keeper.h"
 #include "proto/gateway.pb.h"
-#include "query/merge/shares.h"
+#include "query/plan/solve.h"
 
 namespace shellcube::gateway {
 
@@ -51,7 +51,8 @@ class Execution {
   Result<Bytes> Run(pb::RunRequest request);
 
  private:
-  Result<query::Answer> Assemble(const query::Lowered& lowered, bool avoid_cubes);
+  Result<query::Answer> Assemble(const query::Lowered& lowered, const query::TableEstimates& table,
+                                 const pb::RunRequest& request);
   Result<query::Partial> AskCube(const cube::CubeRoute& route, const pb::Cuboid& cuboid);
   Result<query::Partial> ScanWhatCubesLack(const pb::Cuboid& cuboid);
   Result<query::Partial> Scan(const pb::Cuboid& cuboid);

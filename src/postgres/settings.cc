@@ -1,6 +1,9 @@
 #include "postgres/settings.h"
 
+#include <array>
+
 #include "postgres/server.h"
+#include "proto/cuboid.pb.h"
 
 namespace shellcube::postgres {
 namespace {
@@ -8,11 +11,24 @@ namespace {
 constexpr int kDefaultStreamedRows = 5'000'000;
 constexpr int kMostStreamedRows = 9'000'000;  // With one to spare, they fit an answer.
 
+// In the order of pb::Strategy.
+constexpr auto kStrategies = std::to_array<config_enum_entry>({
+    {.name = "auto", .val = pb::STRATEGY_AUTO},
+    {.name = "all_groups", .val = pb::STRATEGY_ALL_GROUPS},
+    {.name = "first_values", .val = pb::STRATEGY_FIRST_VALUES},
+    {.name = "prune", .val = pb::STRATEGY_PRUNE},
+    {.name = "exchange", .val = pb::STRATEGY_EXCHANGE},
+    {.name = "passes", .val = pb::STRATEGY_PASSES},
+    {},
+});
+
 Settings settings{.result_cache = true, .use_cubes = true};
 
 }  // namespace
 
 const Settings& CurrentSettings() { return settings; }
+
+const char* NameOfStrategy(int strategy) { return kStrategies.at(strategy).name; }
 
 void DefineSettings() {
   DefineCustomStringVariable("shellcube.socket", "The coordinator's Unix socket.", nullptr,
@@ -27,6 +43,9 @@ void DefineSettings() {
   DefineCustomBoolVariable("shellcube.use_cubes", "Answers from a mini-cube when one suffices.",
                            nullptr, &settings.use_cubes, true, PGC_USERSET, 0, nullptr, nullptr,
                            nullptr);
+  DefineCustomEnumVariable("shellcube.strategy", "How a scan's groups become its answer.", nullptr,
+                           &settings.strategy, pb::STRATEGY_AUTO, kStrategies.data(), PGC_USERSET,
+                           0, nullptr, nullptr, nullptr);
   DefineCustomIntVariable("shellcube.max_streamed_rows",
                           "The most facts that one scan may bring to PostgreSQL.", nullptr,
                           &settings.max_streamed_rows, kDefaultStreamedRows, 0, kMostStreamedRows,

@@ -8,10 +8,14 @@ struct Settings {
   char* audit_directory;
   bool result_cache;
   bool use_cubes;
+  int strategy;  // A pb::Strategy.
   int max_streamed_rows;
 };
 
 const Settings& CurrentSettings();
 void DefineSettings();
+
+// As `shellcube.strategy` spells it.
+const char* NameOfStrategy(int strategy);
 
 }  // namespace shellcube::postgres

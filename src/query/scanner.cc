@@ -5,15 +5,19 @@
 #include <limits>
 #include <optional>
 
+#include "query/aggregate/states.h"
 #include "query/cuboid/building.h"
+#include "query/cuboid/screen.h"
 #include "query/expression/expression.h"
 #include "query/merge/top.h"
 #include "query/scan/accumulate/aggregator.h"
 #include "query/scan/accumulate/statistics.h"
+#include "query/scan/census.h"
 #include "query/scan/entity/entity_passes.h"
 #include "query/scan/entity/entity_top.h"
 #include "query/scan/group/grouper.h"
 #include "query/scan/group/many_groups.h"
+#include "query/scan/group/slots.h"
 #include "query/scan/pass.h"
 #include "query/scan/sample.h"
 #include "query/scan/values.h"
@@ -56,6 +60,7 @@ bool NeedsEntity(const pb::Cuboid& cuboid) {
   };
   return !cuboid.entity_aggregates().empty() || in_expr(cuboid.filter()) ||
          std::ranges::any_of(cuboid.keys(), in_expr) ||
+         std::ranges::any_of(cuboid.screen().keys(), in_expr, &pb::Screen::Key::expr) ||
          std::ranges::any_of(cuboid.aggregates(), in_aggregate);
 }
 
@@ -74,6 +79,8 @@ class ScanPlan {
         most_hashed_groups(most_hashed_groups),
         needs_entity(NeedsEntity(cuboid)) {
     if (scan::EntityTopPlan::Suits(cuboid)) entity_top.emplace(cuboid);
+    if (cuboid.has_screen()) slots.emplace(main.cuboid.screen());
+    if (IsCensus(cuboid)) census.emplace(main.cuboid);
   }
 
   pb::Cuboid outputs;
@@ -81,6 +88,8 @@ class ScanPlan {
   scan::PassPlan main;
   scan::EntityPasses entity_passes;
   std::optional<scan::EntityTopPlan> entity_top;
+  std::optional<scan::SlotPlan> slots;
+  std::optional<scan::CensusPlan> census;
   std::optional<scan::ManyGroupsPlan> many_groups;
   std::size_t most_hashed_groups;
   bool needs_entity;
@@ -90,7 +99,7 @@ Result<std::shared_ptr<const ScanPlan>> PlanScan(const pb::Cuboid& cuboid,
                                                  std::size_t most_hashed_groups) {
   SC_TRY(Validate(cuboid));
   for (const pb::Aggregate& aggregate : cuboid.aggregates()) {
-    if (aggregate.function() > pb::Aggregate::VALUES) {
+    if (aggregate.function() > pb::Aggregate::BUCKET_ROWS) {
       return Fail(code::kProtocol, "a node was sent a cuboid that wasn't lowered");
     }
   }
@@ -110,6 +119,8 @@ class Scanner::Impl {
         statistics_(plan_->statistics, grouper_),
         may_outgrow_(plan_->many_groups && key_values.empty()) {
     if (cuboid_.has_row_limit()) listed_.keys.resize(cuboid_.keys_size());
+    if (plan_->slots) slots_.emplace(*plan_->slots);
+    if (plan_->census) census_.emplace(*plan_->census);
     if (key_values.empty() || !plan_->many_groups) return;
     if (const auto widths = plan_->many_groups->WidthsFor(key_values)) {
       many_ = std::make_unique<scan::ManyGroups>(*plan_->many_groups, *widths, memory_limit_bytes);
@@ -134,13 +145,15 @@ class Scanner::Impl {
   Result<bool> Scan(const scan::Entities& entities, const std::atomic<bool>& cancelled,
                     ScanStats& stats) {
     const auto bind = [this](scan::Source& source) {
+      if (slots_) slots_->Bind(source);
+      if (census_) return census_->Bind(source);
       if (many_) return many_->Bind(source);
       grouper_.Bind(source);
       aggregator_.Bind(source);
       statistics_.Bind(source);
     };
     const auto take = [this](Selection& selection) -> Result<bool> {
-      SC_TRY(cuboid_.has_row_limit() ? List(selection) : Group(selection));
+      SC_TRY(slots_ ? Screen(selection) : Take(selection));
       if (memory_bytes() > memory_limit_bytes_) {
         return scan::OutOfMemory(memory_limit_bytes_);
       }
@@ -149,18 +162,21 @@ class Scanner::Impl {
     SC_TRY(RunPass(plan_->main, entities, cancelled, {.bind = bind, .take = take}, stats));
     if (lost_slice_) return false;
     if (many_) many_->EndSlice(entities.size());
+    if (census_) census_->EndSlice(entities.size());
     aggregator_.EndSlice(entities.size());
     has_slices_ = true;
     return true;
   }
 
   [[nodiscard]] std::size_t memory_bytes() const {
+    if (census_) return census_->memory_bytes();
     if (many_) return many_->memory_bytes();
     return grouper_.memory_bytes() + aggregator_.memory_bytes() + statistics_.memory_bytes() +
            9 * listed_.rows * listed_.keys.size();
   }
 
   Partial Finish() {
+    if (census_) return census_->Finish();
     Partial partial;
     if (many_) return {.tables = scan::ManyGroups::Finish(std::array{many_.get()})};
     if (cuboid_.has_row_limit()) {
@@ -169,15 +185,39 @@ class Scanner::Impl {
     }
     for (std::size_t set = 0; std::cmp_less(set, cuboid_.sets_size()); ++set) {
       const std::size_t groups = grouper_.GroupCount(set);
-      partial.tables.push_back(
-          {.rows = groups,
-           .keys = grouper_.Keys(set),
-           .aggregates = statistics_.Finish(set, groups, aggregator_.Finish(set, groups))});
+      GroupTable& table = partial.tables.emplace_back(groups);
+      table.aggregates = statistics_.Finish(set, groups, aggregator_.Finish(set, groups));
+      if (set == 0 && cuboid_.sample().most_groups() != 0) {
+        KeepLargest(table);
+      } else {
+        table.keys = grouper_.Keys(set);
+      }
     }
     return partial;
   }
 
  private:
+  Status Screen(Selection& selection) {
+    if (census_) return census_->Add(selection, SC_TRY(slots_->Read(selection)));
+    Selection wanted(selection.block(), SC_TRY(slots_->Wanted(selection)));
+    return wanted.size() == 0 ? Status() : Take(wanted);
+  }
+
+  Status Take(Selection& selection) {
+    return cuboid_.has_row_limit() ? List(selection) : Group(selection);
+  }
+
+  // Most of a sample's groups have one row, and their keys are never looked up.
+  void KeepLargest(GroupTable& table) const {
+    const std::vector<std::int64_t>& counts = table.aggregates[0].column.values;
+    const std::size_t repeated = std::ranges::count_if(counts, [](auto rows) { return rows > 1; });
+    const std::vector<std::uint32_t> largest =
+        RowsWithMost(counts, std::min<std::size_t>(repeated, cuboid_.sample().most_groups()));
+    table.rows = largest.size();
+    table.keys = grouper_.Keys(0, largest);
+    for (States& states : table.aggregates) states = Gather(states, largest);
+  }
+
   Status Group(Selection& selection) {
     if (many_) {
       lost_slice_ = !SC_TRY(many_->Add(selection));
@@ -216,6 +256,8 @@ class Scanner::Impl {
   scan::Aggregator aggregator_;
   scan::Statistics statistics_;
   GroupTable listed_;
+  std::optional<scan::SlotReader> slots_;
+  std::optional<scan::Census> census_;
   std::unique_ptr<scan::ManyGroups> many_;  // It does the work of the three above.
   bool may_outgrow_;
   bool has_slices_ = false;

@@ -28,7 +28,7 @@ struct ScanStats {
 };
 
 // A hash table of more groups misses the cache, so they are found a partition at a time.
-inline constexpr std::size_t kMostHashedGroups = 1 << 14;
+inline constexpr std::size_t kMostHashedGroups = 1 << 17;
 
 // A lowered cuboid, validated and prepared once for all the threads that scan for it.
 class ScanPlan;

@@ -3,13 +3,37 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <algorithm>
+#include <bit>
 #include <functional>
+#include <numeric>
 
 namespace shellcube::query {
+namespace {
+
+// Adds the part's rows of each entity.
+void CountRows(const Slice::Part& part, std::span<std::uint32_t> counts) {
+  const std::size_t rows = part.run->rows();
+  std::size_t segments = 0;
+  std::size_t begin = 0;
+  const auto end_segment = [&](std::size_t end) {
+    if (segments != 0) counts[part.EntityOf(segments - 1)] += end - begin;
+    begin = end;
+    ++segments;
+  };
+  for (std::size_t w = 0; w < fragment::WordsFor(rows); ++w) {
+    for (fragment::Word word = part.segment_starts.words[w]; word != 0; word &= word - 1) {
+      end_segment(std::min((64 * w) + std::countr_zero(word), rows));
+    }
+  }
+  end_segment(rows);
+}
+
+}  // namespace
 
 Result<std::shared_ptr<const Slice>> Slice::Open(
-    std::vector<std::shared_ptr<const fragment::Run>> runs) {
+    std::vector<std::shared_ptr<const fragment::Run>> runs, SliceId id) {
   auto slice = std::make_shared<Slice>();
+  slice->id_ = id;
   // Entities are numbered as the largest run meets them, so that its scan visits them in order.
   std::ranges::stable_sort(runs, std::greater(), &fragment::Run::rows);
   absl::flat_hash_map<std::int64_t, std::uint32_t> numbers;
@@ -35,7 +59,11 @@ Result<std::shared_ptr<const Slice>> Slice::Open(
         part.high_halves[segment] = high;
       }
     }
+    slice->entity_starts_.resize(numbers.size() + 1);
+    CountRows(part, std::span(slice->entity_starts_).subspan(1));
   }
+  std::partial_sum(slice->entity_starts_.begin(), slice->entity_starts_.end(),
+                   slice->entity_starts_.begin());
   return slice;
 }
 

@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <memory>
+#include <span>
 #include <vector>
 
 #include "base/column.h"
@@ -29,17 +30,22 @@ class Slice {
   };
 
   static Result<std::shared_ptr<const Slice>> Open(
-      std::vector<std::shared_ptr<const fragment::Run>> runs);
+      std::vector<std::shared_ptr<const fragment::Run>> runs, SliceId id = SliceId{1});
 
+  [[nodiscard]] SliceId id() const { return id_; }
   [[nodiscard]] std::size_t rows() const { return rows_; }
   [[nodiscard]] const std::vector<Part>& parts() const { return parts_; }
   // The id of each entity, by its number.
   [[nodiscard]] const Column& entities() const { return entities_; }
+  // How many rows the entities before each have, and then how many all have.
+  [[nodiscard]] std::span<const std::uint32_t> entity_starts() const { return entity_starts_; }
 
  private:
+  SliceId id_{};
   std::size_t rows_ = 0;
   std::vector<Part> parts_;
   Column entities_;
+  std::vector<std::uint32_t> entity_starts_{0};
 };
 
 }  // namespace shellcube::query

@@ -18,7 +18,7 @@ from comparison.judges import DuckDbJudge, Session, fail_on_any
 
 SEED = os.environ.get("SHELLCUBE_QUERY_SEED", "1")
 SCALE = int(os.environ.get("SHELLCUBE_QUERY_SCALE", "1"))
-ROWS = 240_000  # The coordinator narrows a scan only if it expects 200,000 groups.
+ROWS = 240_000  # The coordinator narrows a scan only if it expects 100,000 groups.
 
 SCHEMA = """table = "wide"
 entity = "person bigint"
@@ -165,6 +165,29 @@ def test_tops_equal_duckdbs(session, duck):
     fail_on_any(tops, lambda top: fault_in(top, session, duck))
 
 
+@pytest.mark.parametrize("strategy", ["all_groups", "first_values", "prune", "exchange", "passes"])
+def test_each_strategy_gives_duckdbs_tops(session, duck, strategy):
+    session.connection.execute(f"SET shellcube.strategy = {strategy}")
+    draw = random.Random(f"{SEED} {strategy}")
+    tops = [any_top(draw) for _ in range((20 if CORES >= 8 else 10) * SCALE)]
+    fail_on_any(tops, lambda top: fault_in(top, session, duck))
+    taken = {scan_of(session, top.sql, "FORMAT json").get("Strategy") for top in tops}
+    assert strategy in taken
+
+
+def scan_of(session, sql, options="ANALYZE, FORMAT json"):
+    plan = session.connection.execute(f"EXPLAIN ({options}) {sql}").fetchone()[0][0]["Plan"]
+    while "Path" not in plan:
+        plan = plan["Plans"][0]
+    return plan
+
+
+def test_labels_settle_ties_in_the_cluster(session):
+    sql = "SELECT ward, code FROM wide GROUP BY 1, 2 ORDER BY count(*) DESC, 2, 1 LIMIT 5000"
+    scan = scan_of(session, sql)
+    assert (scan["Strategy"], scan["Steps"][0], scan["Actual Rows"]) == ("prune", "sample", 5000)
+
+
 def test_tops_equal_an_ordinary_tables(shared_cluster, session, duck):
     draw = random.Random(f"{SEED} ordinary")
     tops = [any_top(draw) for _ in range((10 if CORES >= 8 else 5) * SCALE)]
@@ -184,9 +207,6 @@ def test_tops_equal_an_ordinary_tables(shared_cluster, session, duck):
     ],
 )
 def test_few_groups_leave_the_cluster_however_many_tie(session, ending):
-    sql = f"EXPLAIN (ANALYZE, FORMAT json) SELECT code, ward FROM wide GROUP BY 1, 2 {ending}"
-    plan = session.connection.execute(sql).fetchone()[0][0]["Plan"]
-    while "Facts Scanned" not in plan:
-        plan = plan["Plans"][0]
+    plan = scan_of(session, f"SELECT code, ward FROM wide GROUP BY 1, 2 {ending}")
     assert plan["Actual Rows"] < 900
     assert plan["Facts Selected"] != ROWS, "it took one scan, of every row"

@@ -86,7 +86,7 @@ Status CachedShard::Read(OpenShard& open) const {
   if (is_cube_) return {};
   // This reads sections that may have been verified long ago.
   const RereadGuard::Reader reader(*open.rereads);
-  open.slice = SC_TRY(query::Slice::Open(open.runs));
+  open.slice = SC_TRY(query::Slice::Open(open.runs, SliceId{key().id()}));
   return CheckRereads(open);
 }
 

@@ -22,13 +22,9 @@ bool IsAlikeBeyondEnds(const pb::ValueSet& set) {
 
 bool CutsGroups(const Request& request) { return request.having != NIL || request.limit != NIL; }
 
-// Few groups share the highest total, whereas very many may be NULL, or have a count of 1.
-bool SeldomTies(const SortGroupClause& clause, Node* output) {
-  const auto* call = As<Aggref>(output);
-  if (call == nullptr) return true;
-  const bool counts = call->aggfnoid == F_COUNT_ || call->aggfnoid == F_COUNT_ANY;
-  return clause.reverse_sort && (counts || !clause.nulls_first);
-}
+// Ranks let the cluster settle ties by labels, at four bytes for each label. Past so many, the
+// first key's will do.
+constexpr std::size_t kMostRanks = 1 << 20;
 
 class Groups {
  public:
@@ -62,7 +58,6 @@ class Groups {
   Output AddKey(Operand operand) {
     Terms& terms = compiler_.terms();
     const int key = cuboid_.keys_size();
-    if (DeservesRanks(key)) operand = Ordered(terms, operand);
     const Term source =
         operand.form == Form::kDouble ? SourceOfNegativeZero(operand.term) : nullptr;
     // Facts seldom hold a -0. If no group is cut, the answer shows whether these do.
@@ -95,20 +90,6 @@ class Groups {
             .operand = operand};
   }
 
-  // Ranks let the cluster cut an answer that is ordered by a label, or whose ties a label settles.
-  // They cost a pass over its dictionary, which is as much as the whole answer if it is the only
-  // key.
-  [[nodiscard]] bool DeservesRanks(int key) const {
-    const int keys = list_length(request_.keys);
-    if (request_.limit == NIL || keys < 2) return false;
-    for (const auto* clause : Each<SortGroupClause>(request_.order)) {
-      const auto column = static_cast<int>(clause->tleSortGroupRef);
-      if (column < keys) return column == key;
-      if (SeldomTies(*clause, Nth(request_.outputs, column - keys))) return false;
-    }
-    return false;
-  }
-
   Output AddOutput(Node* output) {
     if (const auto* call = As<Aggref>(output)) return aggregates_.Compile(*call);
     const auto* grouping = As<GroupingFunc>(output);
@@ -139,15 +120,19 @@ class Groups {
 
   // The cluster keeps ties, so it may be given any prefix of the order.
   void AddTop(std::int64_t wanted) {
+    std::size_t ranked = 0;
     for (const auto* clause : Each<SortGroupClause>(request_.order)) {
       const Index column = clause->tleSortGroupRef;
       const Output& output = outputs_[column];
       const bool is_key = std::cmp_less(column, list_length(request_.keys));
-      const bool sorts =
-          is_key ? output.operand.form != Form::kLabel && list_length(request_.sets) == 1
-                 : output.aggregate.has_value();
-      if (!sorts) return;
+      if (is_key ? list_length(request_.sets) != 1 : !output.aggregate) return;
+      std::span<const std::uint32_t> ranks;
+      if (is_key && output.operand.form == Form::kLabel) ranks = output.operand.labels->ranks();
+      if (ranked != 0 && ranked + ranks.size() > kMostRanks) return;
+      ranked += ranks.size();
       pb::TopN::Order& order = AddOrder(*cuboid_.mutable_top(), wanted, *clause);
+      order.set_ranks(
+          std::string_view(reinterpret_cast<const char*>(ranks.data()), ranks.size_bytes()));
       order.set_is_aggregate(!is_key);
       order.set_index(is_key ? column : static_cast<std::uint32_t>(output.aggregate.value_or(0)));
       if (output.divisor) order.set_divisor(static_cast<std::uint32_t>(*output.divisor));

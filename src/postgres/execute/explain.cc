@@ -1,6 +1,7 @@
 // What EXPLAIN says of a scan. It shows only the query's own expressions, and counts.
 #include "postgres/execute/scan.h"
 #include "postgres/session/statement.h"
+#include "postgres/settings.h"
 
 namespace shellcube::postgres {
 namespace {
@@ -76,6 +77,16 @@ void ShowRequest(ExplainState& state, const Request& request) {
   if (request.obstacle != nullptr) ExplainPropertyText("Not Pushed", request.obstacle, &state);
 }
 
+void ShowPath(ExplainState& state, const pb::RunReply* report) {
+  ExplainPropertyText("Path", report != nullptr ? NameOf(report->path()) : "chosen at execution",
+                      &state);
+  if (report == nullptr || report->strategy() == pb::STRATEGY_AUTO) return;
+  ExplainPropertyText("Strategy", NameOfStrategy(report->strategy()), &state);
+  List* steps = NIL;
+  for (const std::string& step : report->steps()) steps = lappend(steps, pstrdup(step.c_str()));
+  if (list_length(steps) > 1) ShowList(state, "Steps", steps);
+}
+
 void ShowWork(ExplainState& state, const pb::RunReply& sum) {
   const pb::WorkStats& work = sum.work();
   const auto count = [&](const char* label, std::uint64_t value) {
@@ -110,13 +121,12 @@ void ShowTimes(ExplainState& state, const pb::RunReply& sum, std::chrono::nanose
 
 }  // namespace
 
-const char* Scan::PredictedPath() const {
-  const pb::RunReply* report = nullptr;
-  if (std::ranges::all_of(Each(arguments_), [](Node* argument) { return IsA(argument, Const); })) {
-    const Snapshot& snapshot = StatementSnapshot();
-    report = Predict(snapshot, Bound([](const Request& /*count*/) { return false; }));
+const pb::RunReply* Scan::Prediction() const {
+  if (!std::ranges::all_of(Each(arguments_), [](Node* argument) { return IsA(argument, Const); })) {
+    return nullptr;
   }
-  return report != nullptr ? NameOf(report->path()) : "chosen at execution";
+  const Snapshot& snapshot = StatementSnapshot();
+  return Predict(snapshot, Bound([](const Request& /*count*/) { return false; }));
 }
 
 void Scan::Explain(ExplainState& state, List* ancestors, bool shows_arguments) const {
@@ -134,7 +144,7 @@ void Scan::Explain(ExplainState& state, List* ancestors, bool shows_arguments) c
   if (request_.sets == NIL) {
     ExplainPropertyText("Path", request_.per_entity ? "assembly" : "streamed rows", &state);
   } else {
-    ExplainPropertyText("Path", has_run ? NameOf(totals_->sum.path()) : PredictedPath(), &state);
+    ShowPath(state, has_run ? &totals_->sum : Prediction());
   }
   if (!has_run) return;
   ExplainPropertyUInteger("Epoch", nullptr, totals_->epoch, &state);

@@ -80,7 +80,10 @@ void Scan::Fetch() {
     totals_->epoch = snapshot.epoch();
     totals_->requests += std::ssize(answers->reports);
     for (const pb::RunReply* report : answers->reports) Accumulate(*report, totals_->sum);
-    totals_->sum.set_path(answers->reports.back()->path());
+    const pb::RunReply& last = *answers->reports.back();
+    totals_->sum.set_path(last.path());
+    totals_->sum.set_strategy(last.strategy());
+    *totals_->sum.mutable_steps() = last.steps();
     return answers;
   });
 }

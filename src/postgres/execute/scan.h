@@ -20,7 +20,7 @@ class Scan {
   void Fetch();
   [[nodiscard]] Request Bound(absl::FunctionRef<bool(const Request&)> has_rows) const;
   bool NextTable();
-  [[nodiscard]] const char* PredictedPath() const;
+  [[nodiscard]] const pb::RunReply* Prediction() const;
 
   ScanState& node_;
   Request request_;

@@ -131,6 +131,7 @@ Outcome Snapshot::Run(const FactTable& table, pb::Cuboid& cuboid, bool plan_only
   run.set_table(table.description().id());
   run.unsafe_arena_set_allocated_cuboid(&cuboid);
   run.set_use_result_cache(CurrentSettings().result_cache);
+  run.set_strategy(static_cast<pb::Strategy>(CurrentSettings().strategy));
   run.set_avoid_cubes(!CurrentSettings().use_cubes);
   run.set_plan_only(plan_only);
   run.set_backend_pid(static_cast<std::uint32_t>(MyProcPid));

@@ -83,6 +83,7 @@ StateKind KindOf(const pb::Aggregate& aggregate) {
     case pb::Aggregate::SUM_OF_PRODUCTS:
       return StateKind::kExact;
     case pb::Aggregate::VALUES:
+    case pb::Aggregate::BUCKET_ROWS:
       return StateKind::kValues;
     default:
       return StateKind::kCount;

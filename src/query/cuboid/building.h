@@ -36,14 +36,20 @@ inline pb::Expr IsAtLeast(const pb::Expr& arg, std::int64_t least) {
 }
 
 // The values are distinct, and in any order.
-inline pb::Expr IsAmong(const pb::Expr& arg, std::vector<std::int64_t> values) {
+inline pb::ValueSet SetOf(std::vector<std::int64_t> values) {
   std::ranges::sort(values);
-  pb::Expr test = Node(pb::Expr::IN_SET, false, {&arg});
-  auto& bounds = *test.mutable_set()->mutable_bounds();
+  pb::ValueSet set;
+  auto& bounds = *set.mutable_bounds();
   for (const std::int64_t value : values) {
     if (bounds.empty() || *bounds.rbegin() + 1 < value) bounds.resize(bounds.size() + 2, value);
     *bounds.rbegin() = value;
   }
+  return set;
+}
+
+inline pb::Expr IsAmong(const pb::Expr& arg, std::vector<std::int64_t> values) {
+  pb::Expr test = Node(pb::Expr::IN_SET, false, {&arg});
+  *test.mutable_set() = SetOf(std::move(values));
   return test;
 }
 

@@ -7,6 +7,7 @@
 #include "base/work.h"
 #include "query/aggregate/value_aggregates.h"
 #include "query/cuboid/building.h"
+#include "query/cuboid/screen.h"
 #include "query/expression/expression.h"
 
 namespace shellcube::query {
@@ -269,6 +270,8 @@ Result<Lowered> Lower(pb::Cuboid request) {
   out.set_grain(request.grain());
   if (request.has_filter()) *out.mutable_filter() = std::move(*request.mutable_filter());
   request.clear_filter();
+  if (IsCensus(request)) return Fail(code::kProtocol, "a request can't be a census");
+  out.set_allocated_screen(request.release_screen());
   out.mutable_entity_aggregates()->Swap(request.mutable_entity_aggregates());
   if (request.has_row_limit()) {
     out.set_row_limit(request.row_limit());

@@ -33,7 +33,7 @@ struct Lowered {
   pb::Cuboid cuboid;
 
   // The rest is for Finish.
-  pb::Cuboid request;                 // Without its filter, keys and entity aggregates.
+  pb::Cuboid request;                 // Without its filter, screen, keys and entity aggregates.
   std::vector<std::uint32_t> key_of;  // For each of the request's keys, the lowered one.
   std::vector<SetRecipe> sets;        // For each of the request's sets.
 };

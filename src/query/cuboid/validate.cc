@@ -1,7 +1,6 @@
 #include <absl/strings/str_cat.h>
 
 #include <algorithm>
-#include <bit>
 #include <functional>
 #include <limits>
 #include <optional>
@@ -9,6 +8,7 @@
 
 #include "base/ids.h"
 #include "query/aggregate/guide.h"
+#include "query/cuboid/screen.h"
 #include "query/expression/expression.h"
 #include "query/expression/quotient.h"
 
@@ -70,7 +70,6 @@ bool HasRightArguments(const Expr& expr) {
     case Expr::LOOKUP:
     case Expr::IN_SET:
     case Expr::NOT:
-    case Expr::BIN:
     case Expr::CHECK_RANGE:
       return expr.args_size() == 1;
     case Expr::CASE:
@@ -94,9 +93,6 @@ bool HasRightArguments(const Expr& expr) {
       return are(1, expr.is_double());
     case Expr::TO_DOUBLE:
       return are(1, false) && expr.is_double() && expr.value() >= 0 && expr.value() <= kMaxScale;
-    case Expr::BUCKET:
-      return expr.value() > 1 && expr.value() <= kMaxBuckets &&
-             std::has_single_bit(static_cast<std::uint64_t>(expr.value()));
     case Expr::TO_INTEGER:
       return are(1, true) && !expr.is_double();
     case Expr::QUOTIENT:
@@ -157,6 +153,7 @@ bool HasRightArguments(const Aggregate& aggregate) {
     case Aggregate::COUNT:
       return count <= 1;
     case Aggregate::COUNT_ENTITIES:
+    case Aggregate::BUCKET_ROWS:
       return count == 0;
     case Aggregate::SUM:
     case Aggregate::MIN:
@@ -218,7 +215,7 @@ bool IsComparable(const pb::Cuboid& cuboid, std::uint32_t index) {
   if (std::cmp_greater_equal(index, cuboid.aggregates_size())) return false;
   const Aggregate::Function function = cuboid.aggregates(static_cast<int>(index)).function();
   return function != Aggregate::SUM_OF_PRODUCTS && function != Aggregate::COMOMENT &&
-         function != Aggregate::VALUES &&
+         function != Aggregate::VALUES && function != Aggregate::BUCKET_ROWS &&
          std::ranges::all_of(cuboid.sets(), [&](const pb::GroupingSet& set) {
            return std::ranges::contains(set.aggregates(), index);
          });
@@ -253,7 +250,10 @@ Status CheckOutputs(const pb::Cuboid& cuboid) {
                      (!order.has_divisor() || IsComparable(cuboid, order.divisor())),
                  "an order that it can't follow"));
   }
-  return {};
+  if (cuboid.sample().most_groups() == 0) return {};
+  return Check(
+      !cuboid.sets().empty() && !cuboid.sets(0).aggregates().empty() && !cuboid.has_screen(),
+      "a sample with no count of its groups' rows");
 }
 
 }  // namespace
@@ -275,9 +275,15 @@ Status Validate(const pb::Cuboid& cuboid, int max_depth) {
   for (const Expr& key : cuboid.keys()) SC_TRY(CheckExpr(key, scope));
   for (const Aggregate& aggregate : cuboid.aggregates()) {
     SC_TRY(Check(aggregate.function() < Aggregate::LIST, "an aggregate that is only for entities"));
+    SC_TRY(Check(aggregate.function() != Aggregate::BUCKET_ROWS || IsCensus(cuboid),
+                 "an aggregate that is only for a census"));
     SC_TRY(CheckAggregate(aggregate, scope));
   }
-  return CheckOutputs(cuboid);
+  SC_TRY(CheckOutputs(cuboid));
+  if (!cuboid.has_screen()) return {};
+  for (const pb::Screen::Key& key : cuboid.screen().keys()) SC_TRY(CheckExpr(key.expr(), scope));
+  SC_TRY(CheckSet(cuboid.screen().wanted()));
+  return Check(HasSoundScreen(cuboid), "a malformed screen");
 }
 
 }  // namespace shellcube::query

@@ -13,8 +13,6 @@ namespace shellcube::query {
 // Protobuf refuses messages nested 100 deep, and lowering adds a few levels.
 inline constexpr int kMaxExprDepth = 88;
 
-inline constexpr std::int64_t kMaxBuckets = 1 << 16;
-
 // Gives the rows' values for a COLUMN or ENTITY_AGGREGATE. They must outlive the evaluation.
 using LeafReader = std::function<const Column&(const pb::Expr& leaf)>;
 

@@ -96,8 +96,6 @@ class Formula::Chunk {
         return Case(part, active, room);
       case Expr::LOOKUP:
         return Lookup(part, active, room);
-      case Expr::BUCKET:
-        return Bucket(part, active, room);
       case Expr::COUNT_WITHIN:
         return CountWithin(part, active, room);
       default:
@@ -170,20 +168,6 @@ class Formula::Chunk {
       result.present = result.present | (taken & value.present);
     }
     return result;
-  }
-
-  Result<Operand> Bucket(const Part& part, const Bits& active, std::int64_t* room) const {
-    const scan::ScratchFrame frame;
-    const std::span sums(scan::Take<std::uint32_t>(rows()), rows());
-    std::ranges::fill(sums, 0);
-    for (int position = 0; const Part& arg : part.args) {
-      const Operand value = SC_TRY(Evaluate(arg, active, room));
-      Store(value.rows, room);
-      CopyRows(Constant<kHashedNull>(), (~value.present).words.data(), words_, room);
-      AddHashes(room, position++, sums);
-    }
-    std::ranges::transform(sums, room, [&](auto sum) { return sum & (part.expr->value() - 1); });
-    return Operand{{room}, Bits::All()};
   }
 
   Result<Operand> CountWithin(const Part& part, const Bits& active, std::int64_t* room) const {

@@ -37,9 +37,7 @@ void Compare(pb::Expr::Op op, bool of_doubles, Input left, Input right, std::siz
 // Overwrites the chosen rows of `into`.
 void CopyRows(Input from, const Word* chosen, std::size_t words, std::int64_t* into);
 
-// A BUCKET is the low bits of the sum of its arguments' hashes. This adds one argument's, for any
-// number of rows. Requires: NULL rows hold kHashedNull.
-inline constexpr std::int64_t kHashedNull = std::int64_t{1} << 62;
+// Adds the hash of each value, as the key at `position`, to its sum, for any number of rows.
 void AddHashes(const std::int64_t* values, int position, std::span<std::uint32_t> sums);
 
 }  // namespace shellcube::query

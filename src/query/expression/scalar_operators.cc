@@ -119,21 +119,8 @@ Outcome Divided(const Expr& expr, std::int64_t a, std::int64_t b) {
   return {.value = (a / b) - (rounds_down ? 1 : 0)};
 }
 
-// A BIN is a double's sign, 10 bits of its exponent and 5 of its mantissa.
-std::int64_t BinOf(std::int64_t encoded) {
-  constexpr std::int64_t kBinsOfEachSign = 1 << 15;
-  constexpr int kBinShift = 47;
-  constexpr std::int64_t kLeastBinned = (1023 - 512) << 5;  // After that shift.
-  const std::int64_t sign = encoded >> 63;
-  const std::int64_t size = ((encoded ^ sign) >> kBinShift) - kLeastBinned;
-  return kBinsOfEachSign + (std::clamp<std::int64_t>(size, 0, kBinsOfEachSign - 1) ^ sign);
-}
-
 // For the operators that give NULL for NULL.
 Outcome Strict(const Expr& expr, std::int64_t a, std::int64_t b) {
-  if (expr.op() == Expr::BIN) {
-    return {.value = BinOf(expr.args(0).is_double() ? a : EncodeDouble(static_cast<double>(a)))};
-  }
   if (expr.op() == Expr::CHECK_RANGE) {
     return {.value = a, .fault = Contains(expr.set(), a) ? Fault::kNone : Fault::kOutsideType};
   }

@@ -5,6 +5,7 @@
 #include <bit>
 #include <cstddef>
 #include <cstdint>
+#include <optional>
 #include <utility>
 #include <vector>
 
@@ -18,12 +19,17 @@ class CodeTable {
     if (2 * size_ >= slots_.size()) [[unlikely]] {
       Grow();
     }
-    Slot& slot = Find(code);
+    Slot& slot = slots_[PlaceOf(code)];
     if (slot.number_plus_one == 0) {
       slot = {.code = code, .number_plus_one = make() + 1};
       ++size_;
     }
     return slot.number_plus_one - 1;
+  }
+
+  [[nodiscard]] std::optional<std::uint32_t> Find(std::uint64_t code) const {
+    const std::uint32_t found = slots_.empty() ? 0 : slots_[PlaceOf(code)].number_plus_one;
+    return found == 0 ? std::nullopt : std::optional(found - 1);
   }
 
   // out[i] = Number(code_of(i), [] { return make(i); }), with the cache misses overlapped.
@@ -54,12 +60,12 @@ class CodeTable {
   }
 
   // The slot with that code, or else the empty one where it belongs.
-  Slot& Find(std::uint64_t code) {
+  [[nodiscard]] std::size_t PlaceOf(std::uint64_t code) const {
     std::size_t at = Home(code);
     while (slots_[at].number_plus_one != 0 && slots_[at].code != code) {
       at = (at + 1) & (slots_.size() - 1);
     }
-    return slots_[at];
+    return at;
   }
 
   // Slots are in order of the hash's top bits, so this writes the new ones in order too.
@@ -69,7 +75,7 @@ class CodeTable {
     const std::size_t count = std::max(kFewest, slots_.size() * (slots_.size() < kLarge ? 4 : 2));
     shift_ = std::countl_zero(count) + 1;
     for (const Slot& slot : std::exchange(slots_, std::vector<Slot>(count))) {
-      if (slot.number_plus_one != 0) Find(slot.code) = slot;
+      if (slot.number_plus_one != 0) slots_[PlaceOf(slot.code)] = slot;
     }
   }
 

@@ -7,6 +7,7 @@
 #include "base/packing.h"
 #include "query/aggregate/states.h"
 #include "query/aggregate/value_aggregates.h"
+#include "query/cuboid/screen.h"
 #include "query/merge/grouping.h"
 #include "query/merge/partitioned_merge.h"
 #include "query/merge/top.h"
@@ -29,7 +30,7 @@ GroupTable ConcatenateRows(const pb::Cuboid& cuboid, const std::vector<Partial>&
   return all;
 }
 
-// Whether the tables have the same keys in the same order, as those of a BUCKET do.
+// Whether the tables have the same keys in the same order, as those of a census do.
 bool AreAligned(std::span<const GroupTable> tables) {
   return !tables.empty() && std::ranges::all_of(tables.subspan(1), [&](const GroupTable& table) {
     return table.rows == tables[0].rows && table.keys == tables[0].keys;
@@ -68,6 +69,12 @@ void CompactSet(const pb::Cuboid& cuboid, int set, GroupTable& table, std::size_
   for (auto [index, states] : std::views::zip(cuboid.sets(set).aggregates(), table.aggregates)) {
     CompactBags(cuboid.aggregates(static_cast<int>(index)), states.bags, threads);
   }
+}
+
+std::size_t RowsWithoutKeys(const pb::Cuboid& cuboid, std::size_t set) {
+  if (!IsCensus(cuboid) || set == kRestSet) return 1;
+  const pb::Screen& screen = cuboid.screen();
+  return set == kCandidatesSet ? screen.candidates_size() : 1U << screen.bucket_bits();
 }
 
 GroupTable UnpackTable(std::size_t keys, std::span<const StateKind> kinds, Unpacker& in) {
@@ -122,7 +129,9 @@ Result<Partial> DecodePartial(const pb::Cuboid& cuboid, std::string_view bytes) 
   } else {
     for (const pb::GroupingSet& set : cuboid.sets()) {
       partial.tables.push_back(UnpackTable(set.keys().size(), KindsOf(cuboid, set), in));
-      in.Require(!set.keys().empty() || partial.tables.back().rows <= 1);
+      const std::size_t rows = partial.tables.back().rows;
+      in.Require(!set.keys().empty() || rows == 0 ||
+                 rows == RowsWithoutKeys(cuboid, partial.tables.size() - 1));
     }
   }
   if (!in.finished()) {

@@ -21,7 +21,8 @@ struct States {
   std::vector<ValueBag> bags;   // VALUES. Its groups are never NULL.
 };
 
-// Groups are distinct and in any order. A set with no keys may have no row.
+// Groups are distinct and in any order. A set with no keys may have no row. In a census,
+// each row is a slot.
 struct GroupTable {
   std::size_t rows = 0;
   std::vector<Column> keys;        // In the order of GroupingSet.keys.

@@ -58,7 +58,6 @@ Starts PutInOrder(GroupTable& table) {
 
 }  // namespace
 
-// A BUCKET has the hash's low bits, so rows that were chosen by one still fill every partition.
 void AddToPartitions(const Column& key, std::size_t position, std::size_t first,
                      std::span<std::uint8_t> partitions) {
   constexpr std::size_t kRowsAtOnce = 1024;

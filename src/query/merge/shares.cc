@@ -6,7 +6,6 @@
 #include "query/aggregate/value_aggregates.h"
 #include "query/merge/finish.h"
 #include "query/merge/grouping.h"
-#include "query/plan/narrowing.h"
 
 namespace shellcube::query {
 namespace {
@@ -27,18 +26,10 @@ bool IsCutByValues(const Aggregate& aggregate) {
          (aggregate.function() == Aggregate::SUM_DISTINCT && !aggregate.args(0).is_double());
 }
 
-double GroupsOf(const Lowered& lowered, const pb::Layout& layout,
-                std::span<const std::uint32_t> keys) {
-  double groups = 1;
-  for (const std::uint32_t key : keys) {
-    groups *= ValuesOf(lowered.cuboid.keys(static_cast<int>(lowered.key_of[key])), layout);
-  }
-  return groups;
-}
-
 pb::Cuboid WholeRequest(const Lowered& lowered) {
   pb::Cuboid request = lowered.request;
   if (lowered.cuboid.has_filter()) *request.mutable_filter() = lowered.cuboid.filter();
+  if (lowered.cuboid.has_screen()) *request.mutable_screen() = lowered.cuboid.screen();
   *request.mutable_entity_aggregates() = lowered.cuboid.entity_aggregates();
   for (const std::uint32_t key : lowered.key_of) {
     *request.add_keys() = lowered.cuboid.keys(static_cast<int>(key));
@@ -91,7 +82,7 @@ Result<Answer> Concatenate(const pb::Cuboid& request, std::vector<Answer> answer
       to.rows += from.rows;
       for (auto [key, more] : std::views::zip(to.keys, from.keys)) Append(key, more);
       for (auto [values, more] : std::views::zip(to.aggregates, from.aggregates)) {
-        values.kind = more.kind;
+        if (from.rows != 0 || to.rows == 0) values.kind = more.kind;
         Append(values.column, more.column);
         values.wide.insert(values.wide.end(), more.wide.begin(), more.wide.end());
         values.decimals.insert(values.decimals.end(), more.decimals.begin(), more.decimals.end());
@@ -162,10 +153,10 @@ AnswerTable JoinSet(const pb::Cuboid& request, const pb::GroupingSet& set, const
 Result<Answer> SolveByValues(const pb::Cuboid& request, const pb::Layout& layout,
                              const FinishShares& shares, const ScanAll& scan) {
   const pb::Cuboid of_values = PartOf(request, true);
-  const Answer cut = SC_TRY(Concatenate(of_values, SC_TRY(shares(of_values))));
+  const Answer cut = SC_TRY(Concatenate(of_values, SC_TRY(shares(of_values, {}))));
   Answer others{.tables = std::vector<AnswerTable>(cut.tables.size())};
   if (!std::ranges::all_of(request.aggregates(), IsCutByValues)) {
-    others = SC_TRY(Solve(SC_TRY(Lower(PartOf(request, false))), layout, scan));
+    others = SC_TRY(SolveAll(SC_TRY(Lower(PartOf(request, false))), layout, scan));
   }
   Answer joined;
   for (auto [set, values, rest] : std::views::zip(request.sets(), cut.tables, others.tables)) {
@@ -176,33 +167,45 @@ Result<Answer> SolveByValues(const pb::Cuboid& request, const pb::Layout& layout
 
 }  // namespace
 
-std::optional<ShareKeys> ChooseShareKeys(const Lowered& lowered, const pb::Layout& layout,
-                                         std::size_t shares) {
+ShareKeys CommonKeys(const Lowered& lowered) {
   const pb::Cuboid& request = lowered.request;
-  if (request.sets().empty() || DropsGroups(lowered.cuboid)) return std::nullopt;
+  if (request.sets().empty() || DropsGroups(lowered.cuboid)) return {};
   ShareKeys common(request.sets(0).keys().begin(), request.sets(0).keys().end());
-  double all_groups = 0;
   for (const pb::GroupingSet& set : request.sets()) {
     std::erase_if(common,
                   [&](std::uint32_t key) { return !std::ranges::contains(set.keys(), key); });
-    all_groups += GroupsOf(lowered, layout, set.keys());
   }
+  return common;
+}
+
+std::optional<ShareKeys> ChooseShareKeys(const Lowered& lowered, const TableEstimates& table,
+                                         std::size_t shares) {
+  const pb::Cuboid& request = lowered.request;
+  if (request.sets().empty() || DropsGroups(lowered.cuboid)) return std::nullopt;
+  const ShareKeys common = CommonKeys(lowered);
+  double all_groups = 0;
+  for (const pb::GroupingSet& set : request.sets())
+    all_groups += GroupsOf(lowered, set.keys(), table);
   const bool can_cut_values = std::ranges::any_of(request.aggregates(), IsCutByValues);
   const auto count = static_cast<double>(shares);
   if (can_cut_values && all_groups * count <= kMostGroupsOfValueShares) return ShareKeys();
   const double least = std::ranges::any_of(request.aggregates(), IsPercentile)
                            ? kLeastGroupsOfPercentiles
                            : kLeastGroupsPerShare * count;
-  if (GroupsOf(lowered, layout, common) >= least) return common;
+  if (GroupsOf(lowered, common, table) >= least) return common;
   return can_cut_values ? std::optional(ShareKeys()) : std::nullopt;
+}
+
+Result<Answer> JoinAnswers(const pb::Cuboid& request, std::vector<Answer> answers) {
+  return Trim(request, SC_TRY(Concatenate(request, std::move(answers))));
 }
 
 Result<Answer> SolveInShares(const Lowered& lowered, const pb::Layout& layout,
                              const ShareKeys& keys, const FinishShares& shares,
                              const ScanAll& scan) {
   const pb::Cuboid request = WholeRequest(lowered);
-  return Trim(request, SC_TRY(keys.empty() ? SolveByValues(request, layout, shares, scan)
-                                           : Concatenate(request, SC_TRY(shares(request)))));
+  if (keys.empty()) return Trim(request, SC_TRY(SolveByValues(request, layout, shares, scan)));
+  return JoinAnswers(request, SC_TRY(shares(request, keys)));
 }
 
 Result<SharePlan> PlanShare(pb::Cuboid request, std::span<const std::uint32_t> keys) {

@@ -15,7 +15,8 @@
 #include "query/cuboid/answer.h"
 #include "query/cuboid/lower.h"
 #include "query/merge/partial.h"
-#include "query/plan/solve.h"
+#include "query/plan/estimates.h"
+#include "query/plan/scans.h"
 
 namespace shellcube::query {
 
@@ -23,14 +24,21 @@ namespace shellcube::query {
 // of their distinct counts and modes that are cut.
 using ShareKeys = std::vector<std::uint32_t>;
 
+// Those of the request's keys that every set has, unless its groups are complete within a slice.
+ShareKeys CommonKeys(const Lowered& lowered);
+
 // Among the request's keys. Nothing if shares wouldn't spread its work.
-std::optional<ShareKeys> ChooseShareKeys(const Lowered& lowered, const pb::Layout& layout,
+std::optional<ShareKeys> ChooseShareKeys(const Lowered& lowered, const TableEstimates& table,
                                          std::size_t shares);
 
 // Gives every share of the answer to a request that hasn't been lowered, always of the same facts.
-using FinishShares = std::function<Result<std::vector<Answer>>(const pb::Cuboid& request)>;
+using FinishShares =
+    std::function<Result<std::vector<Answer>>(const pb::Cuboid& request, const ShareKeys& keys)>;
 
-// Gives what Solve would. Aggregates that can't be cut by their values are left to `scan`.
+// The request's answer, given those for disjoint sets of its groups.
+Result<Answer> JoinAnswers(const pb::Cuboid& request, std::vector<Answer> answers);
+
+// Gives what SolveAll would. Aggregates that can't be cut by their values are left to `scan`.
 // Requires: without keys, some can.
 Result<Answer> SolveInShares(const Lowered& lowered, const pb::Layout& layout,
                              const ShareKeys& keys, const FinishShares& shares,

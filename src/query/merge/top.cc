@@ -1,7 +1,9 @@
 #include "query/merge/top.h"
 
 #include <algorithm>
+#include <array>
 #include <cmath>
+#include <cstring>
 #include <limits>
 #include <numeric>
 #include <span>
@@ -52,6 +54,8 @@ std::vector<Int128> Ranks(const pb::TopN::Order& order, const FinalValues& value
       ranks[i] = null_rank;
     } else if (divisors) {
       ranks[i] = EncodeDouble(values.AsDouble(row) / divisors->AsDouble(row)) ^ flip;
+    } else if (!order.ranks().empty()) {
+      ranks[i] = RankOfLabel(order, values.At(row)) ^ flip;
     } else {
       ranks[i] = values.At(row) ^ flip;
     }
@@ -240,6 +244,31 @@ void KeepLocalTop(const pb::Cuboid& cuboid, GroupTable& table) {
     states.sums = std::move(view.aggregates[i].wide);
     states = Gather(states, kept);
   }
+}
+
+// Most counts are small, and those are sorted by counting.
+Rows RowsWithMost(std::span<const std::int64_t> counts, std::size_t most) {
+  static constexpr std::int64_t kLarge = 255;
+  const auto class_of = [](std::int64_t count) {
+    return kLarge - std::clamp<std::int64_t>(count, 0, kLarge);
+  };
+  std::array<std::uint32_t, kLarge + 2> next{};
+  for (const std::int64_t count : counts) ++next[class_of(count) + 1];
+  std::partial_sum(next.begin(), next.end(), next.begin());
+  Rows rows(counts.size());
+  for (std::uint32_t row = 0; row < counts.size(); ++row) rows[next[class_of(counts[row])]++] = row;
+  std::ranges::stable_sort(std::span(rows).first(next[0]), std::greater(),
+                           [counts](std::uint32_t row) { return counts[row]; });
+  rows.resize(std::min(rows.size(), most));
+  return rows;
+}
+
+std::int64_t RankOfLabel(const pb::TopN::Order& order, Int128 label) {
+  std::uint32_t rank = 0;
+  if (label >= 0 && label < order.ranks().size() / sizeof rank) {
+    std::memcpy(&rank, &order.ranks()[label * sizeof rank], sizeof rank);
+  }
+  return rank;
 }
 
 Rows KeptRows(const pb::Cuboid& request, const pb::GroupingSet& set, const AnswerTable& table) {

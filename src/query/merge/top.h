@@ -62,6 +62,12 @@ double BarOf(const pb::Cuboid& cuboid, GroupTable table);
 // Requires: it has one set, and `table` answers it and has rows.
 void KeepLocalTop(const pb::Cuboid& cuboid, GroupTable& table);
 
+// Its place among the order's `ranks`.
+std::int64_t RankOfLabel(const pb::TopN::Order& order, Int128 label);
+
+// Up to `most` rows, with the highest counts first. Of equal counts, the earlier.
+std::vector<std::uint32_t> RowsWithMost(std::span<const std::int64_t> counts, std::size_t most);
+
 // The rows of `table` to keep, ascending. Requires: `table` answers `set`, one of the request's.
 std::vector<std::uint32_t> KeptRows(const pb::Cuboid& request, const pb::GroupingSet& set,
                                     const AnswerTable& table);

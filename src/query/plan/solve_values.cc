@@ -10,7 +10,7 @@
 #include "query/aggregate/guide.h"
 #include "query/aggregate/value_aggregates.h"
 #include "query/merge/finish.h"
-#include "query/plan/narrowing.h"
+#include "query/plan/estimates.h"
 
 namespace shellcube::query {
 namespace {
@@ -186,12 +186,8 @@ Result<Answer> SolveWithSample(Lowered bagged, const pb::Layout& layout, const p
 Result<Answer> SolveValues(const Lowered& lowered, const pb::Layout& layout, const ScanAll& scan) {
   const Lowered bagged = WithBags(lowered);
   const std::optional<pb::Sample> sample = SampleFor(bagged, layout);
-  Result<Answer> answer =
-      sample ? SolveWithSample(bagged, layout, *sample, 1, scan)
-             : scan(bagged.cuboid).and_then(std::bind_front(Finish, std::cref(bagged)));
-  // During an upgrade, some nodes may not know of these bags.
-  if (answer || !answer.error().Is(code::kProtocol)) return answer;
-  return Finish(lowered, SC_TRY(scan(lowered.cuboid)));
+  return sample ? SolveWithSample(bagged, layout, *sample, 1, scan)
+                : Finish(bagged, SC_TRY(scan(bagged.cuboid)));
 }
 
 }  // namespace shellcube::query

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "proto/layout.pb.h"
-#include "query/plan/solve.h"
+#include "query/plan/scans.h"
 
 namespace shellcube::query {
 

@@ -43,6 +43,18 @@ void MarkWithin(const std::int64_t* values, std::size_t n, Bounds bounds, Word* 
   }
 }
 
+void MarkBelow(const std::uint32_t* numbers, std::size_t n, std::uint32_t end, Word* bits) {
+  const Lanes<std::uint32_t> d;
+  for (std::size_t first = 0; first < n; first += 64) {
+    Word word = 0;
+    for (std::size_t lane = 0; lane < 64; lane += hn::Lanes(d)) {
+      word |= WordFromMask(d, hn::Lt(hn::LoadU(d, numbers + first + lane), hn::Set(d, end)))
+              << lane;
+    }
+    bits[first / 64] = word;
+  }
+}
+
 void FlagsToBits(const std::uint8_t* flags, std::size_t n, Word* bits) {
   const Lanes<std::uint8_t> d;
   for (std::size_t first = 0; first < n; first += 64) {
@@ -334,6 +346,7 @@ HWY_AFTER_NAMESPACE();
 namespace shellcube::query::scan {
 namespace {
 HWY_EXPORT(MarkWithin);
+HWY_EXPORT(MarkBelow);
 HWY_EXPORT(FlagsToBits);
 HWY_EXPORT(LookUpInRegisters);
 HWY_EXPORT(JoinIndexes);
@@ -350,6 +363,10 @@ HWY_EXPORT(SumTwoLimbs);
 
 void MarkWithin(const std::int64_t* values, std::size_t n, Bounds bounds, Word* bits) {
   HWY_DYNAMIC_DISPATCH(MarkWithin)(values, n, bounds, bits);
+}
+
+void MarkBelow(const std::uint32_t* numbers, std::size_t n, std::uint32_t end, Word* bits) {
+  HWY_DYNAMIC_DISPATCH(MarkBelow)(numbers, n, end, bits);
 }
 
 void FlagsToBits(const std::uint8_t* flags, std::size_t n, Word* bits) {

@@ -120,6 +120,7 @@ PassPlan::PassPlan(pb::Cuboid request)
       aggregates(cuboid) {
   FindColumns(cuboid.filter(), columns);
   for (const pb::Expr& key : cuboid.keys()) FindColumns(key, columns);
+  for (const pb::Screen::Key& key : cuboid.screen().keys()) FindColumns(key.expr(), columns);
   for (const pb::Aggregate& aggregate : cuboid.aggregates()) {
     FindColumns(aggregate.filter(), columns);
     for (const pb::Expr& arg : aggregate.args()) FindColumns(arg, columns);

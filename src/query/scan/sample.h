@@ -9,14 +9,14 @@
 
 namespace shellcube::query::scan {
 
-// Gives 1 or 2, or 0 for a slice that isn't in the sample. Requires: the slice has rows.
+// Gives 1 or 2, or 0 for a slice that isn't in the sample. Guides judge their error by slices that
+// are drawn independently. A sample of groups may be a single slice, so it draws one from each
+// stretch of consecutive ids.
 inline std::uint32_t HalfOf(const pb::Sample& sample, const Slice& slice) {
-  std::uint64_t draw = sample.seed();
-  const auto& checksums = slice.parts().front().run->directory().section_checksums();
-  // Any few of them tell the slice from others.
-  for (int i = 0; i < checksums.size(); i += 1 + i) draw += checksums[i];
-  const std::uint64_t lot = Mix(draw + slice.rows()) % (std::uint64_t{2} << sample.halvings());
-  return lot < 2 ? lot + 1 : 0;
+  const std::uint64_t id = std::to_underlying(slice.id());
+  const std::uint64_t draw =
+      Mix(Mix(sample.seed()) + (sample.most_groups() == 0 ? id : id >> sample.halvings()));
+  return (draw ^ id) % (std::uint64_t{1} << sample.halvings()) == 0 ? 1 + (draw >> 63) : 0;
 }
 
 }  // namespace shellcube::query::scan

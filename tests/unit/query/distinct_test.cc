@@ -4,6 +4,7 @@
 #include <gtest/gtest.h>
 
 #include <map>
+#include <numeric>
 #include <random>
 #include <set>
 
@@ -31,19 +32,24 @@ TEST_P(DistinctTest, EqualsTheSizesOfSets) {
       const std::size_t items = any_size(17);
       const std::size_t busy_items = 1 + below(below(2) == 0 ? items : std::min(items, 3UZ));
       std::set<std::pair<std::uint32_t, std::uint32_t>> pairs;
+      std::vector<std::pair<scan::Groups, const std::uint32_t*>> added;
+      std::vector<std::uint32_t> starts(items + 1);
+      const scan::ScratchFrame frame;
       for (std::size_t blocks = below(5); blocks > 0; --blocks) {
         groups += seed % 7 == 0 ? 20000 : any_size(11);
-        const scan::ScratchFrame frame;
         const std::size_t rows = any_size(12);
         auto* ids = scan::Take<std::uint32_t>(rows);
         auto* of_rows = scan::Take<std::uint32_t>(rows);
         for (std::size_t row = 0; row < rows; ++row) {
           pairs.emplace(ids[row] = below(1 + below(groups)),
                         of_rows[row] = items - 1 - below(busy_items));
+          ++starts[of_rows[row] + 1];
         }
-        distinct.Add({.ids = ids, .rows = rows, .count = groups}, of_rows,
-                     seed % 8 == 0 ? std::nullopt : std::optional(items));
+        added.emplace_back(scan::Groups{.ids = ids, .rows = rows, .count = groups}, of_rows);
       }
+      std::partial_sum(starts.begin(), starts.end(), starts.begin());
+      if (seed % 8 == 0) starts.clear();
+      for (const auto& [block, of_rows] : added) distinct.Add(block, of_rows, starts);
       distinct.EndSlice(items);
       for (const auto& [group, item] : pairs) ++expected[group];
     }

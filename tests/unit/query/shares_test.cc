@@ -11,39 +11,6 @@ namespace {
 
 using pb::Aggregate;
 
-// What the nodes do, where each slice is a leaf, and the first two are one branch.
-Result<std::vector<Answer>> FinishOnNodes(const pb::Cuboid& request, const ShareKeys& keys,
-                                          const testing::Slices& slices, std::size_t columns,
-                                          std::size_t rows) {
-  const SharePlan plan = SC_TRY(PlanShare(request, keys));
-  const pb::Cuboid& cuboid = plan.lowered.cuboid;
-  const auto deal = [&](const Partial& whole, std::size_t level,
-                        std::span<std::vector<Partial>> to) -> Status {
-    const auto pieces = SC_TRY(Cut(cuboid, whole, plan.keys, level, to.size()));
-    for (std::size_t i = 0; i < to.size(); ++i) {
-      to[i].push_back(SC_TRY(DecodePartial(cuboid, Encode(pieces[i]))));
-    }
-    return {};
-  };
-  std::vector<std::vector<Partial>> shares(columns * rows);
-  for (const auto branch : {std::span(slices).first(2), std::span(slices).subspan(2)}) {
-    std::vector<std::vector<Partial>> at_mergers(columns);
-    for (const auto& slice : branch) {
-      SC_TRY(deal(SC_TRY(testing::ScanSlices(cuboid, {slice})), 0, at_mergers));
-    }
-    for (std::size_t column = 0; column < columns; ++column) {
-      SC_TRY(deal(Merge(cuboid, std::move(at_mergers[column])), 1,
-                  std::span(shares).subspan(column * rows, rows)));
-    }
-  }
-  std::vector<Answer> answers;
-  for (std::vector<Partial>& share : shares) {
-    const Answer answer = SC_TRY(Finish(plan.lowered, Merge(cuboid, std::move(share))));
-    answers.push_back(SC_TRY(DecodeAnswer(Encode(answer))));
-  }
-  return answers;
-}
-
 // Keeps a top by the first aggregate, and perhaps a HAVING of it.
 void AddTop(testing::RandomCuboids& random, pb::Cuboid& request) {
   const auto has_it = [](const auto& set) { return std::ranges::contains(set.aggregates(), 0); };
@@ -83,8 +50,8 @@ TEST(Shares, GiveWhatOneMergerWould) {
         keys = ShareKeys{request.sets(0).keys(0)};
       }
       if (!expected || !keys) continue;
-      const FinishShares shares = [&](const pb::Cuboid& asked) {
-        return FinishOnNodes(asked, *keys, slices, 1 + (i % 5), 1 + (i % 3));
+      const FinishShares shares = [&](const pb::Cuboid& asked, const ShareKeys& by) {
+        return testing::FinishOnNodes(asked, by, slices, 1 + (i % 5), 1 + (i % 3));
       };
       const auto actual = SolveInShares(lowered, {}, *keys, shares, scan);
       ASSERT_TRUE(actual.transform(testing::CanonicalOf) == *expected)
@@ -108,7 +75,7 @@ TEST(Shares, AreOfValuesForFewGroupsAndOfGroupsForMany) {
     request.mutable_aggregates(0)->mutable_args(0)->set_value(2);
     request.add_sets()->add_keys(0);
     request.mutable_sets(0)->add_aggregates(0);
-    return ChooseShareKeys(Lower(request).value(), layout, 400);
+    return ChooseShareKeys(Lower(request).value(), {.layout = layout}, 400);
   };
   EXPECT_EQ(choose(Aggregate::MODE, 1), ShareKeys());
   EXPECT_EQ(choose(Aggregate::MODE, 2), ShareKeys{0});

@@ -4,7 +4,7 @@
 
 #include "query/cuboid/split.h"
 #include "query/merge/top.h"
-#include "query/plan/narrowing.h"
+#include "query/plan/solver.h"
 #include "query/random_cuboid.h"
 #include "query/scanned.h"
 
@@ -20,7 +20,7 @@ class Facts {
     for (std::int64_t slice = 0; slice < 3; ++slice) {
       const fragment::Facts facts = table_.Make(1000, 100, 100 * slice);
       if (slice == 0) rows_ = testing::RowsOf(facts);
-      slices_.push_back(testing::SliceOf(table_, facts));
+      slices_.push_back(testing::SliceOf(table_, facts, slice));
     }
     random.emplace(seed, table_.schema, rows_);
   }
@@ -118,6 +118,21 @@ class Facts {
     return partial;
   };
 
+  // Shares refuse to be more than `most_rows` in all, as nodes that are short of memory do.
+  Result<testing::Canonical> Solved(const Lowered& lowered, const TableEstimates& table,
+                                    pb::Strategy strategy, std::size_t most_rows = SIZE_MAX) {
+    const auto shares = [&](const pb::Cuboid& request,
+                            const ShareKeys& keys) -> Result<std::vector<Answer>> {
+      const Partial all = SC_TRY(scan(SC_TRY(PlanShare(request, keys)).lowered.cuboid));
+      if (all.tables[0].rows > most_rows) return Fail(code::kOutOfMemory, "too many groups");
+      return testing::FinishOnNodes(request, keys, slices_, 2, 1);
+    };
+    steps.clear();
+    return Solve(lowered, table, {.scan = scan, .shares = shares}, strategy, steps)
+        .transform(testing::CanonicalOf);
+  }
+  std::vector<std::string> steps;
+
  private:
   testing::RandomTable table_;
   std::vector<testing::Row> rows_;
@@ -138,7 +153,7 @@ std::string KindOfTop(const pb::Cuboid& request) {
          (order.descending() ? " DESC" : "");
 }
 
-TEST(Solve, FindsTheTopGroupsFromTheirBuckets) {
+TEST(Solve, PrunesTheGroupsThatCantBeInTheAnswer) {
   std::map<std::string, int> answered;
   std::map<std::size_t, int> by_scans;
   for (std::uint64_t seed = 0; seed < 30; ++seed) {
@@ -150,13 +165,16 @@ TEST(Solve, FindsTheTopGroupsFromTheirBuckets) {
       if (!request.having().empty() && i % 2 == 0) request.clear_top();
       const Lowered lowered = Lower(request).value();
       const auto expected = facts.Plainly(lowered);
-      if (!expected || DropsGroups(lowered.cuboid)) continue;
+      // The sample has all the slices, some, or most likely none.
+      const TableEstimates table{.slices = std::size_t{1} << (i % 5)};
+      if (!expected || ChooseStrategy(lowered, table, pb::STRATEGY_PRUNE) != pb::STRATEGY_PRUNE) {
+        continue;
+      }
       facts.groups_scanned.clear();
-      const auto actual = SolveByBuckets(lowered, {}, 32 << (i % 7), facts.scan);
+      const auto actual = facts.Solved(lowered, table, pb::STRATEGY_PRUNE);
       ASSERT_TRUE(actual) << seed << actual.error().Text() << request.DebugString();
-      if (!*actual) continue;
-      ASSERT_TRUE(testing::CanonicalOf(**actual) == *expected) << seed << request.DebugString();
-      if ((*expected)[0].empty() || request.keys().empty()) continue;
+      ASSERT_TRUE(*actual == *expected) << seed << request.DebugString();
+      if ((*expected)[0].empty()) continue;
       ++by_scans[facts.groups_scanned.size()];
       ++answered[KindOfTop(request)];
     }
@@ -165,7 +183,49 @@ TEST(Solve, FindsTheTopGroupsFromTheirBuckets) {
                            "AVG", "AVG DESC", "MIN", "MIN DESC", "MAX", "MAX DESC"}) {
     EXPECT_GT(answered[kind], 5) << kind;
   }
-  EXPECT_GT(by_scans[3], 10) << "some first guesses should be too bold, and some values negative";
+  EXPECT_GT(by_scans[2], 10) << "a sample and a census should settle some";
+  EXPECT_GT(by_scans[4], 10) << "some first guesses should be too bold, and some values negative";
+}
+
+TEST(Solve, TakesMorePassesUntilTheGroupsFit) {
+  std::map<bool, int> by_retries;
+  for (std::uint64_t seed = 0; seed < 6; ++seed) {
+    Facts facts(seed);
+    facts.random->functions = kComparable;
+    facts.random->functions.push_back(Aggregate::MODE);
+    for (int i = 0; i < 30; ++i) {
+      const pb::Cuboid request = i % 2 == 0 ? facts.TopRequest() : facts.random->Request();
+      const Lowered lowered = Lower(request).value();
+      const auto expected = facts.Plainly(lowered);
+      if (!expected || CommonKeys(lowered).empty()) continue;
+      const std::size_t most_rows = request.sets_size() == 1 ? 100 : SIZE_MAX;
+      const auto strategy = i % 3 == 0 ? pb::STRATEGY_PASSES : pb::STRATEGY_EXCHANGE;
+      const auto actual = facts.Solved(lowered, {}, strategy, most_rows);
+      ASSERT_TRUE(actual) << seed << actual.error().Text() << request.DebugString();
+      ASSERT_TRUE(*actual == *expected) << seed << request.DebugString();
+      if (facts.steps.size() > 1) ++by_retries[facts.steps.size() > 5];
+    }
+  }
+  EXPECT_GT(by_retries[false], 5);
+  EXPECT_GT(by_retries[true], 5);
+}
+
+TEST(Solve, SettlesTiesByTheRanksOfLabels) {
+  Facts facts(1);
+  pb::Cuboid request;
+  *request.add_keys() = facts.Ranks();
+  request.mutable_keys(0)->mutable_map()->set_null_to(0);
+  for (std::int64_t& label : *request.mutable_keys(0)->mutable_map()->mutable_to()) label &= 1;
+  request.add_sets()->add_keys(0);
+  request.mutable_top()->set_limit(1);
+  request.mutable_top()->add_order()->set_ranks(std::string("\1\0\0\0\0\0\0\0", 8));
+  pb::Cuboid last = request;
+  last.mutable_top()->mutable_order(0)->clear_ranks();
+  last.mutable_top()->mutable_order(0)->set_descending(true);
+  const auto expected = facts.Plainly(Lower(last).value()).value();
+  for (const auto strategy : {pb::STRATEGY_AUTO, pb::STRATEGY_FIRST_VALUES, pb::STRATEGY_PASSES}) {
+    EXPECT_TRUE(facts.Solved(Lower(request).value(), {}, strategy) == expected) << strategy;
+  }
 }
 
 TEST(Solve, FindsTiedGroupsAmongTheFirstValuesOfAKey) {
@@ -184,7 +244,10 @@ TEST(Solve, FindsTiedGroupsAmongTheFirstValuesOfAKey) {
       const Lowered lowered = Lower(request).value();
       const auto expected = facts.Plainly(lowered);
       if (!expected || DropsGroups(lowered.cuboid)) continue;
-      const auto actual = SolveByFirstValues(lowered, layout, facts.scan);
+      const TableEstimates table{.layout = layout};
+      if (!SuitsFirstValues(lowered, table, true)) continue;
+      const auto actual = SolveByFirstValues(
+          lowered, {.table = table, .nodes = {.scan = facts.scan}, .steps = facts.steps});
       ASSERT_TRUE(actual) << seed << actual.error().Text() << request.DebugString();
       if (!*actual) continue;
       ASSERT_TRUE(testing::CanonicalOf(**actual) == *expected) << seed << request.DebugString();
@@ -211,7 +274,7 @@ TEST(Solve, DropsGroupsOfEntitiesInEachSlice) {
       const Lowered lowered = Lower(request).value();
       const auto expected = facts.Plainly(lowered);
       if (!expected) continue;
-      ASSERT_TRUE(Solve(lowered, {}, facts.scan).transform(testing::CanonicalOf) == *expected)
+      ASSERT_TRUE(facts.Solved(lowered, {}, pb::STRATEGY_AUTO) == *expected)
           << seed << request.DebugString();
       dropped += !(*expected)[0].empty() && facts.groups_scanned.back() < 20;
     }
@@ -244,7 +307,7 @@ TEST(Split, CountsOfEntitiesRejoinTheOtherAggregates) {
   EXPECT_GT(rejoined, 50);
 }
 
-TEST(Solve, ScansTwiceOnlyWhereTheLayoutExpectsManyGroups) {
+TEST(Solve, PrunesOnlyWhereTheLayoutExpectsManyGroups) {
   Facts facts(1);
   pb::Cuboid request;
   *request.add_keys() = facts.random->leaves[0];
@@ -254,13 +317,12 @@ TEST(Solve, ScansTwiceOnlyWhereTheLayoutExpectsManyGroups) {
   request.mutable_top()->set_limit(1);
   request.mutable_top()->add_order()->set_is_aggregate(true);
   request.mutable_top()->mutable_order(0)->set_descending(true);
-  for (const auto& [values, scans] : {std::pair{1000, 1}, {1'000'000, 2}}) {
+  for (const auto& [values, strategy] :
+       {std::pair{1000, pb::STRATEGY_ALL_GROUPS}, {1'000'000, pb::STRATEGY_PRUNE}}) {
     pb::Layout layout;
     layout.set_planned_rows(10'000'000);
     layout.mutable_values()->resize(100, values);
-    facts.groups_scanned.clear();
-    ASSERT_TRUE(Solve(Lower(request).value(), layout, facts.scan));
-    EXPECT_EQ(facts.groups_scanned.size(), scans);
+    EXPECT_EQ(ChooseStrategy(Lower(request).value(), {.layout = layout}), strategy);
   }
 }
 

@@ -35,7 +35,7 @@ class Facts {
         }
       }
       if (slice == 0) rows_ = testing::RowsOf(facts);
-      slices_.push_back(testing::SliceOf(table_, facts));
+      slices_.push_back(testing::SliceOf(table_, facts, std::ssize(slices_)));
     }
     random.emplace(seed, table_.schema, rows_);
   }
@@ -189,19 +189,6 @@ TEST(SolveValues, TakesNoSampleOfAColumnWithFewValues) {
     facts.scans = 0;
     ASSERT_TRUE(SolveValues(lowered, layout, facts.scan));
     EXPECT_EQ(facts.scans, scans);
-  }
-}
-
-TEST(SolveValues, MakesValuesKeysForNodesThatKnowNoBags) {
-  Facts facts(1, 2, 500);
-  const ScanAll old_node = [&](const pb::Cuboid& cuboid) -> Result<Partial> {
-    if (cuboid.aggregates(0).function() == Aggregate::VALUES) return Fail(code::kProtocol, "");
-    return facts.scan(cuboid);
-  };
-  for (const Aggregate::Function function : {Aggregate::MODE, Aggregate::PERCENTILE_DISC}) {
-    const Lowered lowered = Lower(RequestFor(function, facts.random->leaves[0])).value();
-    EXPECT_TRUE(SolveValues(lowered, {}, old_node).transform(testing::CanonicalOf).value() ==
-                facts.Plainly(lowered).value());
   }
 }
 

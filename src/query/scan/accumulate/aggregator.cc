@@ -59,15 +59,15 @@ void KeepBest(const Groups& groups, std::span<const std::int64_t> values, std::i
 void AddEntities(Selection& selection, const Groups& groups, DistinctCounts& distinct) {
   const Selection::Segments& segments = selection.segments();
   const std::uint32_t* of_segments = selection.segment_entities();
-  const std::size_t entities = selection.block().source.entities.size();
+  const auto starts = selection.block().source.entities.slice.entity_starts();
   const ScratchFrame frame;
   if (groups.follow_segments) {
-    distinct.Add(groups.Where(segments.heads, segments.count), of_segments, entities);
+    distinct.Add(groups.Where(segments.heads, segments.count), of_segments, starts);
     return;
   }
   auto* owners = Take<std::uint32_t>(selection.size());
   selection.ReadEntities(owners);
-  distinct.Add(groups, owners, entities);
+  distinct.Add(groups, owners, starts);
 }
 
 void AddDistinctValues(const Groups& groups, std::span<const std::int64_t> values, bool are_doubles,
@@ -76,7 +76,7 @@ void AddDistinctValues(const Groups& groups, std::span<const std::int64_t> value
   std::ranges::transform(values, items, [&](std::int64_t value) {
     return numbering.Number(are_doubles && value == EncodeDouble(-0.0) ? 0 : value);
   });
-  distinct.Add(groups, items, std::nullopt);
+  distinct.Add(groups, items);
 }
 
 }  // namespace

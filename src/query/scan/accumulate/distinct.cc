@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <bit>
-#include <limits>
 #include <numeric>
 #include <ranges>
 #include <span>
@@ -14,10 +13,11 @@ namespace {
 // for each item added. Flags should also stay in the second-level cache.
 constexpr std::size_t kFlagBytesAnItem = 16;
 constexpr std::size_t kMostFlagBytes = 384 << 10;
-constexpr std::size_t kBitBytesAnItem = 48;
+constexpr std::size_t kBitBytesAnItem = 16;
 constexpr std::size_t kFewBitBytes = 32 << 10;
-constexpr std::size_t kMostBitBytes = 8 << 20;
+constexpr std::size_t kMostBitBytes = 2 << 20;
 constexpr std::size_t kBlocksInASlice = 16;
+constexpr std::size_t kRowsOfASettledGroup = 32;
 
 // An odd number of cache lines keeps the groups' flags for one item in different cache sets.
 std::size_t StrideFor(std::size_t items) { return 64 * (fragment::WordsFor(items) | 1); }
@@ -32,16 +32,19 @@ DistinctCounts::Form DistinctCounts::FormFor(std::size_t cells) const {
 }
 
 void DistinctCounts::Add(const Groups& groups, const std::uint32_t* items,
-                         std::optional<std::size_t> limit) {
+                         std::span<const std::uint32_t> starts) {
   // In the first slice, the first block is the only guide.
   if (added_before_ == 0) added_before_ = kBlocksInASlice * groups.rows;
   added_ += groups.rows;
-  stride_ = StrideFor(limit.value_or(0));
+  stride_ = StrideFor(starts.empty() ? 0 : starts.size() - 1);
   const std::size_t cells = groups.count * stride_;
-  MoveOnTo(std::max(form_, limit ? FormFor(cells) : Form::kPairs));
+  // Changing form is dear, so a first block that is short of its groups allows for more.
+  const bool are_growing = counts_.empty() && groups.count > groups.rows / kRowsOfASettledGroup;
+  MoveOnTo(
+      std::max(form_, !starts.empty() ? FormFor(are_growing ? 4 * cells : cells) : Form::kPairs));
   counts_.resize(groups.count);
   if (form_ == Form::kPairs) {
-    AddPairs(groups, items);
+    AddPairs(groups, items, starts);
     return;
   }
   const std::size_t rows = groups.rows;
@@ -80,16 +83,25 @@ void DistinctCounts::MoveOnTo(Form form) {
   form_ = form;
 }
 
-void DistinctCounts::AddPairs(const Groups& groups, const std::uint32_t* items) {
+void DistinctCounts::AddPairs(const Groups& groups, const std::uint32_t* items,
+                              std::span<const std::uint32_t> starts) {
+  if (lists_.is_open() && groups.ids != nullptr) return lists_.Add(groups.ids, items, groups.rows);
   items_.insert(items_.end(), items, items + groups.rows);
   if (groups.ids != nullptr) groups_.insert(groups_.end(), groups.ids, groups.ids + groups.rows);
   groups_.resize(items_.size());
+  if (!lists_.is_open()) {
+    if (starts.empty() || items_.size() < starts.size()) return;
+    lists_.Open(starts);
+  }
+  lists_.Add(groups_.data(), items_.data(), items_.size());
+  groups_.clear();
+  items_.clear();
 }
 
 void DistinctCounts::EndSlice(std::size_t items) {
   const Form form = std::exchange(form_, Form::kNothing);
   added_before_ = std::exchange(added_, 0);
-  if (form == Form::kPairs) CountPairs(items);
+  if (form == Form::kPairs) lists_.is_open() ? lists_.Count(counts_) : CountPairs(items);
   if (form == Form::kBits) CountBits();
   for (std::size_t group = 0; form == Form::kFlags && group < counts_.size(); ++group) {
     counts_[group] += static_cast<std::int64_t>(TakeFlags(&flags_[group * stride_], stride_));
@@ -113,12 +125,7 @@ void DistinctCounts::CountPairs(std::size_t items) {
     first_group_.resize(std::max(first_group_.size(), items), kUnnumbered);
     CountFirstPairs();
   }
-  if (items_.empty()) return;
-  if (counts_.size() <= std::numeric_limits<std::int16_t>::max()) {
-    CountSortedPairs<std::uint16_t>(items);
-  } else {
-    CountSortedPairs<std::uint32_t>(items);
-  }
+  if (!items_.empty()) CountSortedPairs(items);
 }
 
 // Counts each item's first pair, and drops it with its repeats.
@@ -144,21 +151,19 @@ void DistinctCounts::CountFirstPairs() {
 }
 
 // Sorts the groups by item. A group then meets an item anew whenever its last item was another.
-// `Group` is as narrow as it can be, so that they stay in the cache.
-template <class Group>
 void DistinctCounts::CountSortedPairs(std::size_t items) {
-  constexpr int kNextItemBit = std::numeric_limits<Group>::digits - 1;
+  constexpr int kNextItemBit = 31;
   const std::size_t pairs = items_.size();
   std::vector<std::uint32_t> next(items + 1);
   for (const std::uint32_t item : items_) ++next[item + 1];
   std::partial_sum(next.begin(), next.end(), next.begin());
-  std::vector<Group> sorted(pairs + 1);
+  std::vector<std::uint32_t> sorted(pairs + 1);
   for (const auto [group, item] : std::views::zip(groups_, items_)) sorted[next[item]++] = group;
-  for (const std::uint32_t end : next) sorted[end] |= Group{1} << kNextItemBit;
+  for (const std::uint32_t end : next) sorted[end] |= 1U << kNextItemBit;
 
   std::vector<std::uint32_t> last_item(counts_.size(), kUnnumbered);
   std::uint32_t item = 0;
-  for (const Group marked : std::span(sorted).first(pairs)) {
+  for (const std::uint32_t marked : std::span(sorted).first(pairs)) {
     item += marked >> kNextItemBit;
     const std::uint32_t group = marked & ~(1U << kNextItemBit);
     counts_[group] += std::exchange(last_item[group], item) != item ? 1 : 0;

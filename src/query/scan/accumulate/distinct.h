@@ -3,9 +3,10 @@
 #pragma once
 
 #include <cstdint>
-#include <optional>
+#include <span>
 #include <vector>
 
+#include "query/scan/accumulate/entity_lists.h"
 #include "query/scan/group/grouper.h"
 
 namespace shellcube::query::scan {
@@ -14,8 +15,9 @@ namespace shellcube::query::scan {
 // pairs that occur. Bytes are quickest, since setting one never waits for the last.
 class DistinctCounts {
  public:
-  // `limit` is what EndSlice will be given, if that is known.
-  void Add(const Groups& groups, const std::uint32_t* items, std::optional<std::size_t> limit);
+  // If the items are a slice's entities, `starts` is its entity_starts().
+  void Add(const Groups& groups, const std::uint32_t* items,
+           std::span<const std::uint32_t> starts = {});
 
   // Counts what was added since the last call. Requires: every item was below `items`.
   void EndSlice(std::size_t items);
@@ -25,7 +27,7 @@ class DistinctCounts {
   }
   [[nodiscard]] std::size_t memory_bytes() const {
     return 8 * (counts_.size() + bits_.size() + items_.capacity()) + 4 * first_group_.size() +
-           flags_.size();
+           flags_.size() + lists_.memory_bytes();
   }
 
  private:
@@ -33,10 +35,10 @@ class DistinctCounts {
 
   [[nodiscard]] Form FormFor(std::size_t cells) const;
   void MoveOnTo(Form form);
-  void AddPairs(const Groups& groups, const std::uint32_t* items);
+  void AddPairs(const Groups& groups, const std::uint32_t* items,
+                std::span<const std::uint32_t> starts);
   void CountPairs(std::size_t items);
   void CountFirstPairs();
-  template <class Group>
   void CountSortedPairs(std::size_t items);
   void CountBits();
 
@@ -47,6 +49,7 @@ class DistinctCounts {
   std::vector<Word> bits_;
   std::vector<std::uint32_t> groups_;  // With `items_`, the pairs.
   std::vector<std::uint32_t> items_;
+  EntityLists lists_;                       // Takes the pairs once they are more than the entities.
   std::vector<std::uint32_t> first_group_;  // Of each item. All kUnnumbered between uses.
   std::size_t added_ = 0;
   std::size_t added_before_ = 0;  // In the last slice, which this one will be like.

@@ -20,13 +20,10 @@ constexpr double kInfinity = std::numeric_limits<double>::infinity();
 pb::Cuboid BoundingPass(const pb::Cuboid& cuboid) {
   pb::Cuboid pass;
   if (cuboid.has_filter()) *pass.mutable_filter() = cuboid.filter();
-  pb::Expr others = Node(pb::Expr::BUCKET, false);
-  others.set_value(kCellsPerEntity);
   for (const std::uint32_t index : cuboid.sets(0).keys()) {
     const pb::Expr& key = cuboid.keys(static_cast<int>(index));
-    if (!IsEntity(key)) *others.add_args() = key;
+    if (!IsEntity(key)) *pass.add_keys() = key;
   }
-  if (!others.args().empty()) *pass.add_keys() = others.args_size() == 1 ? others.args(0) : others;
   Aggregate& bound = *pass.add_aggregates() = BoundOnTop(cuboid).value_or(Bound()).total;
   if (bound.function() != Aggregate::SUM && bound.function() != Aggregate::MAX) bound.Clear();
   return pass;
@@ -68,26 +65,28 @@ EntityTopPlan::EntityTopPlan(const pb::Cuboid& cuboid)
 Result<std::vector<double>> EntityTopPlan::BoundsOf(const Entities& entities,
                                                     const std::atomic<bool>& cancelled,
                                                     ScanStats& stats) const {
-  std::optional<KeyReader> key;
-  if (!pass_.cuboid.keys().empty()) key.emplace(pass_.cuboid.keys(0));
-  const std::size_t width = key ? kCellsPerEntity : 1;
+  std::vector<KeyReader> keys(pass_.cuboid.keys().begin(), pass_.cuboid.keys().end());
+  const std::size_t width = keys.empty() ? 1 : kCellsPerEntity;
   std::vector<double> cells(entities.size() * width);
   const auto take = [&](Selection& selection) -> Result<bool> {
     auto* cell_of = Take<std::uint32_t>(selection.size());
     selection.ReadEntities(cell_of);
-    if (key) {
-      // Each of the key's values has a stretch of cells, since neighbouring rows often share one.
-      const std::uint32_t* numbers = SC_TRY(key->Read(selection));
-      const auto stride = static_cast<std::uint32_t>(entities.size());
-      for (std::size_t row = 0, rows = selection.size(); row < rows; ++row) {
-        cell_of[row] += numbers[row] % kCellsPerEntity * stride;
-      }
+    // The keys choose a stretch of cells, since neighbouring rows often share their values.
+    const auto stride = static_cast<std::uint32_t>(entities.size());
+    const std::size_t rows = selection.size();
+    auto* mixed = Take<std::uint32_t>(rows);
+    std::fill_n(mixed, rows, 0);
+    for (KeyReader& key : keys) {
+      JoinIndexes({.low = SC_TRY(key.Read(selection)), .high = mixed, .stride = 5}, rows, mixed);
+    }
+    for (std::size_t row = 0; !keys.empty() && row < rows; ++row) {
+      cell_of[row] += mixed[row] % kCellsPerEntity * stride;
     }
     SC_TRY(Add(selection, cell_of, cells.data()));
     return true;
   };
   const auto bind = [&](Source& source) {
-    if (key) key->Bind(source);
+    for (KeyReader& key : keys) key.Bind(source);
   };
   SC_TRY(RunPass(pass_, entities, cancelled, {.bind = bind, .take = take}, stats));
 

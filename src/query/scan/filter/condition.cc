@@ -87,11 +87,7 @@ Filter::Filter(const Condition& condition, Source& source, AsPart /*tag*/)
   if (condition.kind == Kind::kAnd) JoinLevels();
   if (condition.kind == Kind::kColumnInSet) BindColumn(source);
   if (condition.kind == Kind::kOfEntity) BindEntities(source.entities);
-  if (condition.kind != Kind::kAny) return;
-  cost_ = kAnyCost;
-  if (BucketFilter::Handles(*condition.expr)) {
-    buckets_ = std::make_unique<BucketFilter>(*condition.expr, source);
-  }
+  if (condition.kind == Kind::kAny) cost_ = kAnyCost;
 }
 
 // A drill-down names a member at each level, and the finest can test for them all.
@@ -186,7 +182,7 @@ Status Filter::Apply(const Block& block, Word* mask) const {
       ApplyEntities(block, mask);
       return {};
     case Kind::kAny:
-      return buckets_ ? buckets_->Apply(block, mask) : ApplyAny(block, mask);
+      return ApplyAny(block, mask);
   }
   std::unreachable();
 }

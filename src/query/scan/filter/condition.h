@@ -9,7 +9,6 @@
 #include "proto/cuboid.pb.h"
 #include "query/scan/filter/level_filter.h"
 #include "query/scan/filter/value_filter.h"
-#include "query/scan/group/buckets.h"
 #include "query/scan/selection.h"
 #include "query/scan/source.h"
 
@@ -62,7 +61,6 @@ class Filter {
   int cost_ = 0;  // Cheap parts go first, since they leave fewer rows for the others.
   Verdict verdict_ = Verdict::kSome;
   std::unique_ptr<LevelFilter> level_;
-  std::unique_ptr<BucketFilter> buckets_;
   const fragment::MeasureView* measure_ = nullptr;
   std::vector<std::uint8_t> entities_;  // Whether each passes.
 };

@@ -1,7 +1,9 @@
 #include "query/scan/group/level_key.h"
 
 #include <algorithm>
+#include <array>
 #include <bit>
+#include <memory>
 #include <utility>
 
 #include "query/expression/expression.h"
@@ -21,6 +23,9 @@ std::size_t SlotOf(Value label) {
   return label ? std::min(static_cast<std::size_t>(*label), kMostSlots) + 1 : 0;
 }
 
+constexpr std::size_t kManyMembers = 1024;
+constexpr std::size_t kBlocksInARun = 8;  // A guess, for the first.
+
 }  // namespace
 
 LevelKey::LevelKey(const pb::Expr& expr) : expr_(expr) {
@@ -39,7 +44,7 @@ bool LevelKey::Bind(Source& source) {
 }
 
 void LevelKey::Read(Selection& selection, ValueNumbering& numbering, std::uint32_t* out) {
-  if (of_code_.empty()) BeginRun(selection.size());
+  if (of_code_.empty()) BeginRun(selection.size(), numbering);
   rows_read_ += selection.size();
   selection.ReadCodes(digits_, out, [&](std::span<std::uint32_t> codes) {
     Translate(of_code_, codes, [&](std::uint32_t digits) {
@@ -50,7 +55,7 @@ void LevelKey::Read(Selection& selection, ValueNumbering& numbering, std::uint32
   });
 }
 
-void LevelKey::BeginRun(std::size_t first_rows) {
+void LevelKey::BeginRun(std::size_t first_rows, ValueNumbering& numbering) {
   const std::size_t members = level_->labels.count;
   const bool may_spare = leaf_ != &expr_ && members <= 4 * first_rows;
   spare_bits_ =
@@ -62,29 +67,48 @@ void LevelKey::BeginRun(std::size_t first_rows) {
   digits_.planes.bits = bits;
   of_code_.assign(std::size_t{1} << bits, kUnnumbered);
   digits_.common_code = (level_->common_code >> spare_bits_) & (of_code_.size() - 1);
-  const std::size_t expected = std::min(labels_learnt_, std::exchange(rows_read_, 0));
-  if (spare_bits_ == 0) RecallLabels(expected);
+  const std::size_t rows_before = std::exchange(rows_read_, 0);
+  if (spare_bits_ == 0) {
+    RecallLabels(rows_before != 0 ? rows_before : kBlocksInARun * first_rows, numbering);
+  }
 }
 
-void LevelKey::RecallLabels(std::size_t expected) {
+void LevelKey::RecallLabels(std::size_t rows, ValueNumbering& numbering) {
   // It begins on a whole word of the codes.
   const std::size_t skip = codes_.low % 64;
   const std::size_t first = level_->starts.OwnerOf(codes_.low - skip);
   const std::size_t members = level_->starts.OwnerOf(codes_.high) + 1 - first;
-  // Learning a code costs as much as recalling eight members.
-  if (members > 8 * expected) return;
+  // Learning a code when a row has it costs as much as recalling eight members, or learning three
+  // in order. A few needless numbers would multiply the cells of few groups.
+  const bool learns_all =
+      numbering.may_be_needless() && members >= kManyMembers && 3 * rows >= members;
+  if (!learns_all && members > 8 * std::min(labels_learnt_, rows)) return;
+
   std::vector<std::uint32_t> of_member(members + fragment::kWriteAhead);
-  for (std::size_t member = 0; member < members; ++member) {
-    const std::size_t slot = SlotOf(level_->labels.Nullable(first + member));
-    of_member[member] = slot < of_label_.size() ? of_label_[slot] : kUnnumbered;
+  const Value null = level_->labels.packing.null_value;
+  constexpr std::size_t kStep = 1024;
+  for (std::size_t done = 0; done < members; done += kStep) {
+    std::array<std::int64_t, kStep> labels;  // NOLINT(*-member-init)
+    const std::size_t some = std::min(kStep, members - done);
+    level_->labels.Unpack(first + done, some, labels.data());
+    for (std::size_t i = 0; i < some; ++i) {
+      const Value label = labels[i] == null ? Value() : labels[i];
+      const std::size_t slot = SlotOf(label);
+      const std::uint32_t known = slot < of_label_.size() ? of_label_[slot] : kUnnumbered;
+      of_member[done + i] = known == kUnnumbered && learns_all ? Learn(label, numbering) : known;
+    }
   }
   const std::size_t codes = codes_.high + 1 - codes_.low;
   const Word* starts = level_->starts.words + (codes_.low / 64);
-  std::vector<std::uint32_t> in_order(skip + codes + fragment::kWriteAhead);
+  const auto in_order =  // NOLINTNEXTLINE(*-avoid-c-arrays)
+      std::make_unique_for_overwrite<std::uint32_t[]>(skip + codes + fragment::kWriteAhead);
   fragment::Expand(of_member.data() + (fragment::TestBit(starts, 0) ? 0 : 1), starts, skip + codes,
-                   std::nullopt, in_order.data());
-  const std::size_t mask = of_code_.size() - 1;
-  for (std::size_t i = 0; i < codes; ++i) of_code_[(codes_.low + i) & mask] = in_order[skip + i];
+                   std::nullopt, in_order.get());
+  // The codes may wrap round the table's end.
+  const std::size_t place = codes_.low & (of_code_.size() - 1);
+  const std::size_t before_end = std::min(codes, of_code_.size() - place);
+  std::copy_n(&in_order[skip], before_end, &of_code_[place]);
+  std::copy_n(&in_order[skip + before_end], codes - before_end, of_code_.data());
 }
 
 std::uint32_t LevelKey::Learn(Value label, ValueNumbering& numbering) {

@@ -24,10 +24,10 @@ class LevelKey {
   }
 
  private:
-  void BeginRun(std::size_t first_rows);
-  // Gives the run's codes the numbers that their labels got in earlier runs, if that is quicker
-  // than learning the `expected` ones.
-  void RecallLabels(std::size_t expected);
+  void BeginRun(std::size_t first_rows, ValueNumbering& numbering);
+  // Numbers the run's codes in one pass, if that is quicker than learning them as about `rows` rows
+  // have them.
+  void RecallLabels(std::size_t rows, ValueNumbering& numbering);
   [[gnu::noinline]] std::uint32_t Learn(Value label, ValueNumbering& numbering);
 
   const pb::Expr& expr_;

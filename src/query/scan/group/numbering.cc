@@ -2,19 +2,16 @@
 
 #include <algorithm>
 #include <bit>
+#include <utility>
 
 namespace shellcube::query::scan {
-namespace {
 
-// Past these, clearing the table and missing the cache in it cost more than hashing.
-constexpr std::size_t kMostCells = 1 << 19;
-
-constexpr std::size_t kFewCells = 1 << 14;
-constexpr std::size_t kCellsPerRow = 16;
-
-std::uint64_t Join(std::uint64_t left, std::uint32_t right) { return left << 32 | right; }
-
-}  // namespace
+ValueNumbering::ValueNumbering(const pb::Screen::Key& key) : may_be_needless_(true) {
+  for (int at = 0; at < key.listed_size(); ++at) {
+    Number(key.has_null_at() && std::cmp_equal(key.null_at(), at) ? Value() : key.listed(at));
+  }
+  spare_ = key.spare();
+}
 
 std::uint32_t& ValueNumbering::SlotOf(Value value) {
   const auto index = static_cast<std::size_t>(value.value_or(-1) + 1);
@@ -23,13 +20,18 @@ std::uint32_t& ValueNumbering::SlotOf(Value value) {
 }
 
 std::uint32_t ValueNumbering::Add(Value value) {
+  if (spare_ != 0) {
+    return values_.size() + ((static_cast<std::uint64_t>(value.value_or(-1)) + 1) % spare_);
+  }
   values_.push_back(value);
   return values_.size() - 1;
 }
 
 std::uint32_t ValueNumbering::Number(Value value) {
   if (value && static_cast<std::uint64_t>(*value) >= kWindowValues) {
-    return others_.Number(static_cast<std::uint64_t>(*value), [&] { return Add(value); });
+    const auto code = static_cast<std::uint64_t>(*value);
+    if (spare_ != 0) return others_.Find(code).value_or(Add(value));
+    return others_.Number(code, [&] { return Add(value); });
   }
   std::uint32_t& number = SlotOf(value);
   if (number == kUnnumbered) number = Add(value);
@@ -57,48 +59,6 @@ void ValueNumbering::NumberLarge(const Column& values, std::uint32_t* out) {
     others_.Prefetch(static_cast<std::uint64_t>(values.values[later]));
     out[i] = Number(values[i]);
   }
-}
-
-void PairNumbering::Fit(std::size_t lefts, std::size_t rights) {
-  const std::size_t stride = rights <= stride_ ? stride_ : rights + rights / 16;
-  if (lefts * stride > std::min(kMostCells, kFewCells + (kCellsPerRow * rows_))) {
-    if (std::exchange(hashes_, true)) return;
-    cells_ = {};
-    stride_ = 0;
-    for (std::uint32_t pair = 0; pair < size(); ++pair) {
-      hashed_.Number(Join(lefts_[pair], rights_[pair]), [pair] { return pair; });
-    }
-  } else if (stride != stride_) {
-    hashes_ = false;
-    hashed_ = {};
-    stride_ = stride;
-    cells_.assign(lefts * stride, kUnnumbered);
-    for (std::uint32_t pair = 0; pair < size(); ++pair) {
-      cells_[lefts_[pair] * stride + rights_[pair]] = pair;
-    }
-  } else {
-    cells_.resize(lefts * stride, kUnnumbered);
-  }
-}
-
-std::uint32_t PairNumbering::Add(std::uint32_t left, std::uint32_t right) {
-  lefts_.push_back(left);
-  rights_.push_back(right);
-  return size() - 1;
-}
-
-void PairNumbering::NumberAll(Side left, Side right, std::size_t n, std::uint32_t* out) {
-  rows_ += n;
-  Fit(left.distinct, right.distinct);
-  if (hashes_) {
-    hashed_.NumberAll(
-        n, [=](std::size_t i) { return Join(left.numbers[i], right.numbers[i]); },
-        [&](std::size_t i) { return Add(left.numbers[i], right.numbers[i]); }, out);
-    return;
-  }
-  const auto stride = static_cast<std::uint32_t>(stride_);
-  Translate(cells_, {.low = right.numbers, .high = left.numbers, .stride = stride}, {out, n},
-            [this](std::uint32_t cell) { return Add(cell / stride_, cell % stride_); });
 }
 
 }  // namespace shellcube::query::scan

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "base/column.h"
+#include "proto/cuboid.pb.h"
 #include "query/merge/code_table.h"
 #include "query/scan/kernels.h"
 
@@ -44,9 +45,20 @@ void Translate(std::span<std::uint32_t> known, std::span<std::uint32_t> indexes,
 
 class ValueNumbering {
  public:
+  ValueNumbering() = default;
+  // For a key that only tells groups apart along with others, so that a number need have no rows.
+  static ValueNumbering OfDigits() {
+    ValueNumbering numbering;
+    numbering.may_be_needless_ = true;
+    return numbering;
+  }
+  // Its numbers are that key's digits, and values() has only those that it lists.
+  explicit ValueNumbering(const pb::Screen::Key& key);
+
   std::uint32_t Number(Value value);
   void NumberAll(const Column& values, std::uint32_t* out);
 
+  [[nodiscard]] bool may_be_needless() const { return may_be_needless_; }
   [[nodiscard]] const Column& values() const { return values_; }
   [[nodiscard]] std::size_t memory_bytes() const {
     return (9 * values_.size()) + (4 * small_.size()) + others_.memory_bytes();
@@ -64,38 +76,8 @@ class ValueNumbering {
   // Small values that aren't negative, as labels and dates are, need no hashing. NULL comes first.
   std::vector<std::uint32_t> small_;
   CodeTable others_;
-};
-
-// Uses a table with a cell for every possible pair while that is small, and its rows repay clearing
-// it. Otherwise it hashes.
-class PairNumbering {
- public:
-  struct Side {
-    const std::uint32_t* numbers;
-    std::size_t distinct;  // More than any of them, and no less than last time.
-  };
-
-  void NumberAll(Side left, Side right, std::size_t n, std::uint32_t* out);
-
-  [[nodiscard]] bool hashes() const { return hashes_; }
-  [[nodiscard]] std::size_t size() const { return lefts_.size(); }
-  [[nodiscard]] std::span<const std::uint32_t> lefts() const { return lefts_; }
-  [[nodiscard]] std::span<const std::uint32_t> rights() const { return rights_; }
-  [[nodiscard]] std::size_t memory_bytes() const {
-    return 4 * cells_.size() + 8 * size() + hashed_.memory_bytes();
-  }
-
- private:
-  void Fit(std::size_t lefts, std::size_t rights);
-  std::uint32_t Add(std::uint32_t left, std::uint32_t right);
-
-  std::vector<std::uint32_t> lefts_;
-  std::vector<std::uint32_t> rights_;
-  std::size_t stride_ = 0;
-  std::vector<std::uint32_t> cells_;
-  std::size_t rows_ = 0;
-  bool hashes_ = false;
-  CodeTable hashed_;
+  bool may_be_needless_ = false;
+  std::uint32_t spare_ = 0;  // Unless 0, new values share this many numbers.
 };
 
 }  // namespace shellcube::query::scan

@@ -2,6 +2,7 @@
 // or the lowest of all values for a minimum. If many groups do that well, the key that comes next
 // in the order settles which are first, so only the rows with its first few values are grouped.
 #include <algorithm>
+#include <array>
 #include <functional>
 #include <limits>
 #include <numeric>
@@ -10,7 +11,7 @@
 #include "query/cuboid/building.h"
 #include "query/merge/finish.h"
 #include "query/merge/top.h"
-#include "query/plan/narrowing.h"
+#include "query/plan/solver.h"
 
 namespace shellcube::query {
 namespace {
@@ -178,9 +179,9 @@ Expr ComesBefore(const Expr& key, const Order& order, Value end) {
   return Node(Expr::AND, false, {&before, &is_value});
 }
 
-Result<std::optional<Answer>> TryFirstValues(const Lowered& lowered, const pb::Layout& layout,
-                                             std::span<const Ideal> ideals, const Expr& key,
-                                             const ScanAll& scan) {
+Result<std::optional<Answer>> TryFirstValues(const Lowered& lowered, std::span<const Ideal> ideals,
+                                             const Expr& key, const Solver& solver) {
+  const ScanAll& scan = solver.nodes.scan;
   const Order& order = lowered.request.top().order(static_cast<int>(ideals.size()));
   const auto signed_ideal =
       std::ranges::find_if(ideals, [](const Ideal& one) { return one.sign.has_value(); });
@@ -188,7 +189,7 @@ Result<std::optional<Answer>> TryFirstValues(const Lowered& lowered, const pb::L
   const auto limit = static_cast<std::int64_t>(lowered.request.top().limit());
   const std::int64_t likely_rows = kRowsForAGroup * (limit + kSpareGroups);
   std::vector<KeyValue> values;
-  if (layout.planned_rows() >= kFewestSampledRows) {
+  if (solver.table.layout.planned_rows() >= kFewestSampledRows) {
     values = SC_TRY(ListValues(lowered, kSampleHalvings, key, order, sign, scan));
   }
   if (values.empty() || values.back().rows_so_far < 4 * likely_rows) {
@@ -205,7 +206,7 @@ Result<std::optional<Answer>> TryFirstValues(const Lowered& lowered, const pb::L
   while (count < std::ssize(values) && values[count - 1].rows_so_far <= all_rows * 2 / 3) {
     Lowered narrowed = lowered;
     AddFilter(narrowed.cuboid, ComesBefore(key, order, values[count].value));
-    Answer answer = SC_TRY(SolveAll(narrowed, layout, scan));
+    Answer answer = SC_TRY(SolveExactly(narrowed, solver));
     const std::int64_t found = CountIdeal(lowered.request, ideals, answer.tables[0]);
     if (found >= limit) return answer;
     // One value may have had most of those rows.
@@ -215,32 +216,50 @@ Result<std::optional<Answer>> TryFirstValues(const Lowered& lowered, const pb::L
   return std::nullopt;
 }
 
+// The order's terms before its first key.
+auto AggregatesFirst(const pb::Cuboid& request) {
+  const auto& orders = request.top().order();
+  return std::ranges::subrange(orders.begin(),
+                               std::ranges::find_if_not(orders, &Order::is_aggregate));
+}
+
+// The key, as values that sort as the order does.
+Expr SortedKey(const Lowered& lowered, const Order& order) {
+  const Expr& key = lowered.cuboid.keys(static_cast<int>(lowered.key_of[order.index()]));
+  if (order.ranks().empty()) return key;
+  Expr ranks = Node(Expr::LOOKUP, false, {&key});
+  for (std::size_t label = 0; label < order.ranks().size() / sizeof(std::uint32_t); ++label) {
+    ranks.mutable_map()->add_to(RankOfLabel(order, label));
+  }
+  return ranks;
+}
+
 }  // namespace
 
-Result<std::optional<Answer>> SolveByFirstValues(const Lowered& lowered, const pb::Layout& layout,
-                                                 const ScanAll& scan) {
+bool SuitsFirstValues(const Lowered& lowered, const TableEstimates& table, bool is_forced) {
   const pb::Cuboid& request = lowered.request;
-  const auto& orders = request.top().order();
-  const auto by_key = std::ranges::find_if_not(orders, &Order::is_aggregate);
-  if (by_key == orders.end() || !std::ranges::contains(request.sets(0).keys(), by_key->index())) {
-    return std::nullopt;
-  }
-  const Expr& key = lowered.cuboid.keys(static_cast<int>(lowered.key_of[by_key->index()]));
-  const std::ranges::subrange earlier(orders.begin(), by_key);
+  const auto earlier = AggregatesFirst(request);
+  if (earlier.end() == request.top().order().end()) return false;
+  const std::array key{earlier.end()->index()};
   const auto may_have_ideal = [&](const Order& order) {
     return MayHaveIdeal(request.aggregates(static_cast<int>(order.index())), order);
   };
-  if (kFewestGroupsOfAValue * ValuesOf(key, layout) > GroupsOf(lowered, layout) ||
-      request.top().limit() > kMaxAnswerRows || !std::ranges::all_of(earlier, may_have_ideal)) {
-    return std::nullopt;
-  }
+  return std::ranges::contains(request.sets(0).keys(), key[0]) &&
+         request.top().limit() <= kMaxAnswerRows && std::ranges::all_of(earlier, may_have_ideal) &&
+         (is_forced ||
+          kFewestGroupsOfAValue * GroupsOf(lowered, key, table) <= GroupsOf(lowered, table));
+}
+
+Result<std::optional<Answer>> SolveByFirstValues(const Lowered& lowered, const Solver& solver) {
+  solver.steps.emplace_back("first values");
+  const auto earlier = AggregatesFirst(lowered.request);
   std::vector<Ideal> ideals;
   for (const Order& order : earlier) {
-    std::optional<Ideal> ideal = SC_TRY(IdealOf(lowered, order, scan));
+    std::optional<Ideal> ideal = SC_TRY(IdealOf(lowered, order, solver.nodes.scan));
     if (!ideal) return std::nullopt;
     ideals.push_back(*std::move(ideal));
   }
-  return TryFirstValues(lowered, layout, ideals, key, scan);
+  return TryFirstValues(lowered, ideals, SortedKey(lowered, *earlier.end()), solver);
 }
 
 }  // namespace shellcube::query

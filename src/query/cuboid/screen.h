@@ -1,0 +1,46 @@
+// Makes and checks a pb::Screen.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <span>
+#include <vector>
+
+#include "base/column.h"
+#include "proto/cuboid.pb.h"
+
+namespace shellcube::query {
+
+// A node keeps a byte for each bucket of a census, and a merger one for each reply.
+inline constexpr std::uint32_t kMostBucketBits = 23;
+// A census with aggregates for each bucket has ten to fifty times those bytes.
+inline constexpr std::uint32_t kMostTotalledBucketBits = 18;
+
+// A census's sets.
+inline constexpr int kCandidatesSet = 0;
+inline constexpr int kBucketsSet = 1;
+inline constexpr int kRestSet = 2;
+
+struct ScreenKey {
+  const pb::Expr* expr = nullptr;
+  double values = 1;  // An estimate of how many it has.
+};
+
+// `candidates` has a column for each key, or none, and its rows are distinct. The screen takes as
+// many of the first as its codes can tell apart.
+pb::Screen MakeScreen(std::span<const ScreenKey> keys, std::span<const Column> candidates,
+                      std::uint32_t bucket_bits);
+
+std::vector<std::uint64_t> RadicesOf(const pb::Screen& screen);
+inline std::int64_t SlotsOf(const pb::Screen& screen) {
+  return screen.candidates_size() + (std::int64_t{1} << screen.bucket_bits());
+}
+inline bool IsCensus(const pb::Cuboid& cuboid) {
+  return cuboid.has_screen() && !cuboid.screen().has_wanted();
+}
+
+// Whether the screen's numbers, and a census's sets, are as pb::Screen says.
+// Requires: the cuboid is valid otherwise, and `wanted` is in order.
+bool HasSoundScreen(const pb::Cuboid& cuboid);
+
+}  // namespace shellcube::query

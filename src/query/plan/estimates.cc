@@ -1,0 +1,64 @@
+#include "query/plan/estimates.h"
+
+#include <algorithm>
+#include <map>
+#include <optional>
+#include <ranges>
+
+#include "query/cuboid/building.h"
+
+namespace shellcube::query {
+namespace {
+
+// If the key is a level, or look-ups of one.
+std::optional<int> DimensionOf(const pb::Expr& key, const pb::TableSchema& schema) {
+  if (key.op() == pb::Expr::LOOKUP) return DimensionOf(key.args(0), schema);
+  for (int at = 0; key.op() == pb::Expr::COLUMN && at < schema.dimensions_size(); ++at) {
+    if (std::ranges::contains(schema.dimensions(at).levels(), key.value(), &pb::ColumnSchema::id)) {
+      return at;
+    }
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+double ValuesOf(const pb::Expr& expr, const pb::Layout& layout) {
+  if (IsEntity(expr)) return static_cast<double>(layout.planned_rows());
+  if (expr.op() == pb::Expr::COLUMN && expr.value() < layout.values_size()) {
+    return std::max(1U, layout.values(static_cast<int>(expr.value())));
+  }
+  if (expr.op() >= pb::Expr::IN_SET && expr.op() <= pb::Expr::LESS_OR_EQUAL) return 2;
+  double values = 1;
+  for (const pb::Expr& arg : expr.args()) values *= ValuesOf(arg, layout);
+  // Rounding and dividing are how analysts make a few bins.
+  constexpr double kBins = 100;
+  const bool bins = expr.op() == pb::Expr::FLOOR || expr.op() == pb::Expr::CEILING ||
+                    expr.op() == pb::Expr::ROUND || expr.op() == pb::Expr::FLOOR_DIVIDE;
+  return bins ? std::min(values, kBins) : values;
+}
+
+// A level's estimate counts its whole paths, so a dimension's finest key speaks for the others.
+double GroupsOf(const Lowered& lowered, std::span<const std::uint32_t> keys,
+                const TableEstimates& table) {
+  double groups = 1;
+  std::map<int, double> members;
+  for (const std::uint32_t index : keys) {
+    const pb::Expr& key = lowered.cuboid.keys(static_cast<int>(lowered.key_of[index]));
+    const double values = ValuesOf(key, table.layout);
+    if (const std::optional<int> dimension = DimensionOf(key, table.schema)) {
+      members[*dimension] = std::max(members[*dimension], values);
+    } else {
+      groups *= values;
+    }
+  }
+  for (const double count : members | std::views::values) groups *= count;
+  return groups;
+}
+
+double GroupsOf(const Lowered& lowered, const TableEstimates& table) {
+  return std::min(GroupsOf(lowered, lowered.request.sets(0).keys(), table),
+                  static_cast<double>(table.layout.planned_rows()));
+}
+
+}  // namespace shellcube::query

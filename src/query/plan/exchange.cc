@@ -1,0 +1,113 @@
+// Makes every group in bounded memory: in one process, in shares on the nodes, or in passes.
+#include <algorithm>
+
+#include "base/work.h"
+#include "query/plan/solver.h"
+
+namespace shellcube::query {
+namespace {
+
+// A pass can be as little as one of so many buckets.
+constexpr std::uint32_t kPassBucketBits = 16;
+// Each try that doesn't fit wastes part of a scan, and each pass reads every row's keys.
+constexpr std::int64_t kCuts = 4;
+
+bool DidNotFit(const Result<Answer>& answer) {
+  return !answer && answer.error().Is(code::kOutOfMemory);
+}
+
+std::int64_t SizeOf(const pb::ValueSet& slots) {
+  std::int64_t size = 0;
+  for (int i = 0; i < slots.bounds_size(); i += 2)
+    size += slots.bounds(i + 1) - slots.bounds(i) + 1;
+  return size;
+}
+
+// Those at the places from `first` up to `end`, counting in order from 0.
+pb::ValueSet Stretch(const pb::ValueSet& slots, std::int64_t first, std::int64_t end) {
+  pb::ValueSet some;
+  std::int64_t before = 0;
+  for (int i = 0; i < slots.bounds_size(); i += 2) {
+    const std::int64_t low = slots.bounds(i);
+    const std::int64_t size = slots.bounds(i + 1) - low + 1;
+    if (std::max(first, before) < std::min(end, before + size)) {
+      some.add_bounds(low + std::max(first, before) - before);
+      some.add_bounds(low + std::min(end, before + size) - before - 1);
+    }
+    before += size;
+  }
+  return some;
+}
+
+Result<Answer> InShares(const Lowered& lowered, const ShareKeys& keys, const Solver& solver) {
+  return Attempt([&] {
+    return SolveInShares(lowered, solver.table.layout, keys, solver.nodes.shares,
+                         solver.nodes.scan);
+  });
+}
+
+// Passes take ever fewer of the screen's slots, until they fit.
+Result<Answer> InPasses(Lowered lowered, const ShareKeys& keys, const Solver& solver) {
+  if (!lowered.cuboid.has_screen()) {
+    pb::Screen& screen = *lowered.cuboid.mutable_screen() =
+        MakeScreen(ScreenKeysOf(lowered, keys, solver.table), {}, kPassBucketBits);
+    screen.mutable_wanted()->add_bounds(0);
+    screen.mutable_wanted()->add_bounds(SlotsOf(screen) - 1);
+  }
+  const pb::ValueSet all = lowered.cuboid.screen().wanted();
+  const std::int64_t slots = SizeOf(all);
+  std::vector<Answer> so_far;
+  for (std::int64_t done = 0, step = (slots + kCuts - 1) / kCuts; done < slots;) {
+    solver.steps.emplace_back("pass");
+    *lowered.cuboid.mutable_screen()->mutable_wanted() = Stretch(all, done, done + step);
+    Result<Answer> more = InShares(lowered, keys, solver);
+    if (DidNotFit(more) && step > 1) {
+      step = (step + kCuts - 1) / kCuts;
+      continue;
+    }
+    so_far.push_back(SC_TRY(std::move(more)));
+    Answer joined = SC_TRY(JoinAnswers(lowered.request, std::exchange(so_far, {})));
+    so_far.push_back(std::move(joined));
+    done += step;
+  }
+  return std::move(so_far.front());
+}
+
+}  // namespace
+
+std::vector<ScreenKey> ScreenKeysOf(const Lowered& lowered, std::span<const std::uint32_t> keys,
+                                    const TableEstimates& table) {
+  std::vector<ScreenKey> screened;
+  for (const std::uint32_t key : keys) {
+    const pb::Expr& expr = lowered.cuboid.keys(static_cast<int>(lowered.key_of[key]));
+    screened.push_back({.expr = &expr, .values = std::max(ValuesOf(expr, table.layout), 1.0)});
+  }
+  return screened;
+}
+
+// No estimate knows what the filter leaves, so it is the scan that finds the groups too many.
+Result<Answer> SolveExactly(const Lowered& lowered, const Solver& solver, pb::Strategy first) {
+  const auto& [table, nodes, is_forced, steps] = solver;
+  const ShareKeys common = CommonKeys(lowered);
+  const std::optional<ShareKeys> keys = first == pb::STRATEGY_ALL_GROUPS
+                                            ? ChooseShareKeys(lowered, table, nodes.share_count)
+                                            : common;
+  const bool may_share = keys && nodes.shares;
+  if (first == pb::STRATEGY_ALL_GROUPS || !may_share) {
+    steps.emplace_back("all groups");
+    Result<Answer> answer = Attempt([&] {
+      return SolveAll(lowered, table.layout, may_share ? nodes.scan_if_small : nodes.scan);
+    });
+    if (!DidNotFit(answer) || !may_share) return answer;
+  }
+  if (first != pb::STRATEGY_PASSES) {
+    steps.emplace_back("exchange");
+    if (Result<Answer> answer = InShares(lowered, *keys, solver); !DidNotFit(answer)) return answer;
+  }
+  if (!common.empty()) return InPasses(lowered, keys->empty() ? common : *keys, solver);
+  // A gateway may have room for values that the nodes' shares lack it for.
+  steps.emplace_back("all groups");
+  return SolveAll(lowered, table.layout, nodes.scan);
+}
+
+}  // namespace shellcube::query

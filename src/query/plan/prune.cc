@@ -1,0 +1,301 @@
+// journal/top-n.md has the measurements behind these constants.
+#include <algorithm>
+#include <bit>
+#include <cmath>
+#include <format>
+#include <limits>
+#include <numeric>
+#include <ranges>
+
+#include "query/cuboid/building.h"
+#include "query/merge/finish.h"
+#include "query/merge/grouping.h"
+#include "query/plan/bucket_bounds.h"
+#include "query/plan/solver.h"
+
+namespace shellcube::query {
+namespace {
+
+using pb::Aggregate;
+
+constexpr double kInfinity = std::numeric_limits<double>::infinity();
+
+// Under Zipf's law the nth group has about 1 / 8n of the rows, and 32 of them tell it from noise.
+constexpr double kSampledRowsForAGroup = 256;
+// Grouping a sampled row costs about five of a census, so a larger sample than one in 2^this
+// costs more than the scan that it might save.
+constexpr int kFewestHalvings = 4;
+// With these, a group that isn't a candidate is well below the answer's last, and it takes several
+// in one bucket to reach that.
+constexpr std::size_t kCandidatesForAGroup = 6;
+constexpr std::size_t kSpareCandidates = 1500;
+constexpr std::size_t kMostCandidates = 100'000;  // Every node is sent eight bytes for each.
+// An ordinary bucket should have this much less than the answer's last group.
+constexpr double kMarginOverNoise = 16;
+constexpr double kBucketsForAGroup = 32;
+// So few are merged sooner than a census is planned.
+constexpr double kFewGroups = 20'000;
+constexpr std::size_t kGroupsOfAHaving = 2000;  // A guess, for want of a limit.
+
+// The largest groups of some slices.
+struct Sampled {
+  double scale = 1;  // The table's rows for each of theirs.
+  double rows = 0;
+  std::vector<Column> keys;          // With the most rows first.
+  std::vector<std::int64_t> counts;  // Of those groups, or a little less.
+
+  [[nodiscard]] double RowsAfter(std::size_t groups) const {
+    const auto first = std::span(counts).first(std::min(groups, counts.size()));
+    return scale * (rows - static_cast<double>(std::reduce(first.begin(), first.end())));
+  }
+
+  // The table's rows in its nth largest group. Small counts are mostly luck, so past them it
+  // assumes Zipf's law.
+  [[nodiscard]] double RowsOfNth(std::size_t n) const {
+    constexpr std::int64_t kTelling = 8;
+    const std::size_t telling =
+        std::ranges::upper_bound(counts, kTelling, std::greater()) - counts.begin();
+    if (n <= telling) return scale * static_cast<double>(counts[n - 1]);
+    return scale * kTelling * static_cast<double>(telling) / static_cast<double>(n);
+  }
+};
+
+// One of the request's keys for each different one of the lowered, in their order.
+std::vector<std::uint32_t> DistinctKeys(const Lowered& lowered) {
+  const auto lowered_key = [&](std::uint32_t key) { return lowered.key_of[key]; };
+  std::vector<std::uint32_t> keys(lowered.request.sets(0).keys().begin(),
+                                  lowered.request.sets(0).keys().end());
+  std::ranges::sort(keys, {}, lowered_key);
+  keys.erase(std::ranges::unique(keys, {}, lowered_key).begin(), keys.end());
+  return keys;
+}
+
+class Pruning {
+ public:
+  Pruning(const Lowered& lowered, const Solver& solver)
+      : lowered_(lowered),
+        request_(lowered.request),
+        solver_(solver),
+        keys_(ScreenKeysOf(lowered, DistinctKeys(lowered), solver.table)),
+        bounds_(request_, static_cast<double>(solver.table.layout.planned_rows())),
+        limit_(bounds_.on_top() ? std::clamp<std::size_t>(request_.top().limit(), 1, kMaxAnswerRows)
+                                : kGroupsOfAHaving) {}
+
+  Result<Answer> Solve() && {
+    const Sampled sampled = SC_TRY(Sample());
+    const double most_groups =
+        static_cast<double>(sampled.counts.size()) + sampled.RowsAfter(sampled.counts.size());
+    if (!solver_.is_forced && sampled.rows > 0 &&
+        most_groups <= std::max(kFewGroups, 2.0 * static_cast<double>(limit_))) {
+      return SolveExactly(lowered_, solver_);
+    }
+    screen_ = MakeScreen(keys_, sampled.keys, 1);
+    screen_.set_bucket_bits(BucketBits(sampled));
+    Partial counted = SC_TRY(TakeCensus());
+    std::vector<std::int64_t> slots;
+    if (TotalsCandidates()) {
+      SC_TRY(Keep(Finish(lowered_, WithKeys(std::move(counted.tables[kCandidatesSet]), sampled))));
+    } else {
+      SC_TRY(Keep(Finish(lowered_, Merge(lowered_.cuboid, {}))));
+      slots.resize(screen_.candidates().size());
+      std::ranges::iota(slots, 0);
+    }
+    return Refine(std::move(slots));
+  }
+
+ private:
+  // Whether a census can give the candidates all that the request needs.
+  [[nodiscard]] bool TotalsCandidates() const {
+    const pb::Cuboid& cuboid = lowered_.cuboid;
+    return cuboid.sets_size() == 1 && std::cmp_equal(cuboid.sets(0).keys_size(), keys_.size()) &&
+           std::ranges::all_of(cuboid.aggregates(),
+                               [](auto& one) { return one.function() <= Aggregate::MAX; }) &&
+           std::ranges::none_of(request_.aggregates(), [](const Aggregate& one) {
+             return one.function() > Aggregate::MAX;
+           });
+  }
+
+  Result<Sampled> Sample() {
+    const std::size_t wanted =
+        std::min(kMostCandidates, (kCandidatesForAGroup * limit_) + kSpareCandidates);
+    pb::Cuboid cuboid = SameRows(lowered_, nullptr);
+    for (const ScreenKey& key : keys_) {
+      cuboid.mutable_sets(0)->add_keys(cuboid.keys_size());
+      *cuboid.add_keys() = *key.expr;
+    }
+    cuboid.add_sets();
+    for (const int set : {0, 1}) AddAggregate(WithFunction({}, Aggregate::COUNT), cuboid, set);
+    pb::Sample& sample = *cuboid.mutable_sample();
+    sample.set_most_groups(2 * wanted);
+    // Different statements take different slices, and so spread over the nodes.
+    sample.set_seed(std::hash<std::string>()(cuboid.SerializeAsString()));
+
+    const int most_halvings = std::bit_width(std::max<std::size_t>(solver_.table.slices, 1)) - 1;
+    const auto halvings_for = [&](double rows) {
+      const double share = rows / (kSampledRowsForAGroup * static_cast<double>(limit_));
+      return std::min(std::max(std::ilogb(std::max(share, 1.0)), kFewestHalvings), most_halvings);
+    };
+    int halvings = halvings_for(static_cast<double>(solver_.table.layout.planned_rows()));
+    while (true) {
+      solver_.steps.emplace_back("sample");
+      sample.set_halvings(halvings);
+      const Partial partial = SC_TRY(solver_.nodes.scan(cuboid));
+      const GroupTable& all = partial.tables[1];
+      Sampled sampled{
+          .scale = std::ldexp(1, halvings),
+          .rows = all.rows == 0 ? 0 : static_cast<double>(all.aggregates[0].column.values[0])};
+      // The filter may have left far fewer rows than the table has.
+      if (const int fewer = halvings_for(sampled.scale * sampled.rows); fewer + 1 < halvings) {
+        halvings = fewer;
+        continue;
+      }
+      const GroupTable& groups = partial.tables[0];
+      if (groups.rows == 0) return sampled;
+      const std::vector<std::int64_t>& counts = groups.aggregates[0].column.values;
+      const std::vector<std::uint32_t> largest = RowsWithMost(counts, wanted);
+      for (const Column& key : groups.keys) sampled.keys.push_back(Gather(key, largest));
+      sampled.counts = Gather(counts, largest);
+      return sampled;
+    }
+  }
+
+  [[nodiscard]] std::uint32_t BucketBits(const Sampled& sampled) const {
+    const double rest = sampled.RowsAfter(screen_.candidates().size());
+    const double bar =
+        std::max(bounds_.least_rows(), bounds_.on_top() ? sampled.RowsOfNth(limit_) : 0);
+    const double buckets =
+        std::max(kBucketsForAGroup * static_cast<double>(limit_ + screen_.candidates().size() / 4),
+                 std::min(rest, kMarginOverNoise * rest / bar));
+    return std::clamp<std::uint32_t>(
+        std::ilogb(buckets) + 1, 1,
+        bounds_.need_only_rows() ? kMostBucketBits : kMostTotalledBucketBits);
+  }
+
+  Result<Partial> TakeCensus() {
+    while (true) {
+      solver_.steps.push_back(std::format("census of {} candidates and {} buckets",
+                                          screen_.candidates_size(), 1U << screen_.bucket_bits()));
+      pb::Cuboid census = SameRows(lowered_, nullptr);
+      *census.mutable_screen() = screen_;
+      if (TotalsCandidates()) {
+        *census.mutable_aggregates() = lowered_.cuboid.aggregates();
+        *census.mutable_sets(0)->mutable_aggregates() = lowered_.cuboid.sets(0).aggregates();
+      }
+      bounds_.Ask(census);
+      Partial counted = SC_TRY(solver_.nodes.scan(census));
+      if (counted.tables[kRestSet].rows == 0) return counted;  // The table has no slices.
+      if (bounds_.Read(counted)) return counted;
+    }
+  }
+
+  // Every candidate has rows, since it came from a sample of the same facts.
+  static Partial WithKeys(GroupTable candidates, const Sampled& sampled) {
+    for (const Column& key : sampled.keys)
+      Append(candidates.keys.emplace_back(), key, 0, candidates.rows);
+    Partial partial;
+    partial.tables.push_back(std::move(candidates));
+    return partial;
+  }
+
+  Status Keep(Result<Answer> more) {
+    best_.push_back(SC_TRY(std::move(more)));
+    if (best_.size() == 1) return {};
+    Answer joined = SC_TRY(JoinAnswers(request_, std::exchange(best_, {})));
+    best_.push_back(std::move(joined));
+    return {};
+  }
+
+  [[nodiscard]] double Bar() const {
+    return bounds_.on_top() ? BarOf(request_, best_[0].tables[0]) : -kInfinity;
+  }
+
+  // A guess at the least that a group in the answer scores, on the low side.
+  [[nodiscard]] double GuessBar(Suspects& suspects) const {
+    const std::optional<Bound>& bound = bounds_.on_top();
+    if (!bound) return -kInfinity;
+    // Most extreme values are in large groups, which dilute them.
+    if (bound->favours_small_groups) return suspects.NthScore(16 * limit_);
+    const double bar = suspects.NthScore(2 * limit_);
+    const Aggregate::Function function = bound->total.function();
+    if (bar == -kInfinity || function == Aggregate::MIN || function == Aggregate::MAX) return bar;
+    // The fullest buckets have what a typical one has, and a group of the answer besides.
+    constexpr double kCaution = 0.8;
+    return std::min(bar, kCaution * (suspects.NthScore(limit_) - suspects.typical));
+  }
+
+  Status Group(pb::ValueSet slots, std::string what) {
+    solver_.steps.push_back(std::move(what));
+    Lowered narrowed = lowered_;
+    *narrowed.cuboid.mutable_screen() = screen_;
+    *narrowed.cuboid.mutable_screen()->mutable_wanted() = std::move(slots);
+    return Keep(SolveExactly(narrowed, solver_));
+  }
+
+  // Groups `slots` and the likeliest buckets, and then any others that could still beat the last.
+  Result<Answer> Refine(std::vector<std::int64_t> slots) {
+    constexpr std::size_t kGrowth = 4;
+    const std::int64_t first_bucket = screen_.candidates_size();
+    Suspects suspects = bounds_.Find(Bar(), (32 * limit_) + 4096, first_bucket);
+    std::vector<std::int64_t> grouped;
+    for (double least = std::max(Bar(), GuessBar(suspects));;) {
+      std::erase_if(suspects.listed, [&](const Suspects::Bucket& bucket) {
+        if (bucket.score >= least) slots.push_back(bucket.slot);
+        return bucket.score >= least;
+      });
+      const std::size_t count = slots.size();
+      grouped.insert(grouped.end(), slots.begin(), slots.end());
+      if (count != 0) {
+        SC_TRY(Group(SetOf(std::exchange(slots, {})), std::format("{} slots again", count)));
+      }
+      const double bar = Bar();
+      std::erase_if(suspects.listed, [bar](const auto& bucket) { return bucket.score < bar; });
+      if (!suspects.listed.empty()) {
+        // The answer is known to reach that bar, but a few more buckets may raise it a long way.
+        const bool are_few = suspects.listed.size() <= kGrowth * kGrowth * grouped.size();
+        least = are_few ? bar : suspects.NthScore(kGrowth * grouped.size());
+        continue;
+      }
+      if (suspects.unlisted && *suspects.unlisted >= bar) {
+        SC_TRY(Group(AllBut(SetOf(std::move(grouped)), first_bucket), "all other slots"));
+      }
+      return std::move(best_[0]);
+    }
+  }
+
+  // The slots from `first` on that aren't in `taken`.
+  [[nodiscard]] pb::ValueSet AllBut(const pb::ValueSet& taken, std::int64_t first) const {
+    pb::ValueSet rest;
+    const auto add_up_to = [&](std::int64_t end) {
+      if (first >= end) return;
+      rest.add_bounds(first);
+      rest.add_bounds(end - 1);
+    };
+    for (int i = 0; i < taken.bounds_size(); i += 2) {
+      add_up_to(taken.bounds(i));
+      first = std::max(first, taken.bounds(i + 1) + 1);
+    }
+    add_up_to(SlotsOf(screen_));
+    return rest;
+  }
+
+  const Lowered& lowered_;
+  const pb::Cuboid& request_;
+  const Solver& solver_;
+  const std::vector<ScreenKey> keys_;
+  BucketBounds bounds_;
+  const std::size_t limit_;
+  pb::Screen screen_;
+  std::vector<Answer> best_;  // One, of the groups that have been made so far.
+};
+
+}  // namespace
+
+bool SuitsPruning(const Lowered& lowered, const TableEstimates& table) {
+  return BucketBounds(lowered.request, static_cast<double>(table.layout.planned_rows())).prune();
+}
+
+Result<Answer> SolveByPruning(const Lowered& lowered, const Solver& solver) {
+  return Pruning(lowered, solver).Solve();
+}
+
+}  // namespace shellcube::query

@@ -1,0 +1,48 @@
+// Totals each candidate of a screen exactly, and all other groups by their buckets.
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "proto/cuboid.pb.h"
+#include "query/merge/partial.h"
+#include "query/scan/accumulate/aggregator.h"
+
+namespace shellcube::query::scan {
+
+// Immutable, and shared by all threads. It points into itself, so it can't move.
+struct CensusPlan {
+  // Requires: IsCensus(census).
+  explicit CensusPlan(const pb::Cuboid& census);
+  CensusPlan(const CensusPlan&) = delete;
+  CensusPlan& operator=(const CensusPlan&) = delete;
+
+  std::uint32_t candidates;
+  std::uint32_t buckets;
+  pb::Cuboid candidates_cuboid;
+  pb::Cuboid rest_cuboid;  // The other two sets, without BUCKET_ROWS.
+  AggregatePlan of_candidates{candidates_cuboid};
+  AggregatePlan of_rest{rest_cuboid};
+};
+
+class Census {
+ public:
+  // `plan` must outlive this.
+  explicit Census(const CensusPlan& plan);
+
+  void Bind(Source& source);
+  Status Add(Selection& selection, const std::uint32_t* slots);
+  void EndSlice(std::size_t entities);
+
+  Partial Finish();
+  [[nodiscard]] std::size_t memory_bytes() const;
+
+ private:
+  const CensusPlan& plan_;
+  Aggregator candidates_;
+  Aggregator rest_;
+  ValueBag rows_;
+  std::vector<std::int64_t> carried_;  // A bucket for each time that its byte wrapped round.
+};
+
+}  // namespace shellcube::query::scan

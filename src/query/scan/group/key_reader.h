@@ -1,0 +1,42 @@
+// Numbers the values of one expression, for each chosen row.
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <vector>
+
+#include "base/error.h"
+#include "proto/cuboid.pb.h"
+#include "query/scan/group/formula_key.h"
+#include "query/scan/group/level_key.h"
+#include "query/scan/group/numbering.h"
+#include "query/scan/selection.h"
+
+namespace shellcube::query::scan {
+
+class KeyReader {
+ public:
+  // `expr` must outlive this.
+  explicit KeyReader(const pb::Expr& expr, ValueNumbering numbering = {});
+
+  void Bind(Source& source);
+  Result<const std::uint32_t*> Read(Selection& selection);
+
+  [[nodiscard]] bool follows_segments() const { return is_of_entity_ || level_.follows_segments(); }
+  // More than any number so far.
+  [[nodiscard]] std::size_t count() const { return numbering_.values().size(); }
+  [[nodiscard]] Column ValuesOf(std::span<const std::uint32_t> numbers) const;
+  [[nodiscard]] std::size_t memory_bytes() const { return numbering_.memory_bytes(); }
+
+ private:
+  const pb::Expr& expr_;
+  bool is_of_entity_;
+  bool is_of_level_ = false;
+  ValueNumbering numbering_;
+  LevelKey level_;
+  Column entity_values_;
+  std::vector<std::uint32_t> of_entity_;
+  FormulaKey formula_;
+};
+
+}  // namespace shellcube::query::scan

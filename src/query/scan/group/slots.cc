@@ -1,0 +1,64 @@
+#include "query/scan/group/slots.h"
+
+#include <algorithm>
+#include <ranges>
+
+#include "query/cuboid/screen.h"
+
+namespace shellcube::query::scan {
+
+SlotPlan::SlotPlan(const pb::Screen& screen)
+    : screen(screen), radix(RadicesOf(screen)), candidates(screen.candidates().size()) {
+  for (const std::uint64_t code : screen.candidates()) candidates.Add(code * kHashFactor);
+  if (!screen.has_wanted()) return;
+  wanted.resize(fragment::WordsFor(SlotsOf(screen)));
+  const auto& bounds = screen.wanted().bounds();
+  for (int i = 0; i < bounds.size(); i += 2) {
+    for (std::int64_t slot = bounds[i]; slot <= bounds[i + 1]; ++slot) {
+      fragment::SetBit(wanted.data(), slot);
+    }
+  }
+}
+
+SlotReader::SlotReader(const SlotPlan& plan) : plan_(plan), digits_(plan.screen.keys().size()) {
+  for (const pb::Screen::Key& key : plan.screen.keys()) {
+    keys_.emplace_back(key.expr(), ValueNumbering(key));
+  }
+}
+
+void SlotReader::Bind(Source& source) {
+  for (KeyReader& key : keys_) key.Bind(source);
+}
+
+Result<const std::uint32_t*> SlotReader::Read(Selection& selection) {
+  const std::size_t rows = selection.size();
+  for (auto [key, digits] : std::views::zip(keys_, digits_)) {
+    digits.numbers = SC_TRY(key.Read(selection));
+  }
+  auto* slots = Take<std::uint32_t>(rows);
+  auto* hashes = Take<std::uint64_t>(MixedRadix::kMostRows);
+  const auto bucket_bits = static_cast<int>(plan_.screen.bucket_bits());
+  for (std::size_t first = 0; first < rows; first += MixedRadix::kMostRows) {
+    const std::size_t some = std::min(MixedRadix::kMostRows, rows - first);
+    plan_.radix.Hash(digits_, first, some, hashes);
+    plan_.candidates.FindAll({hashes, some}, bucket_bits, slots + first);
+  }
+  return slots;
+}
+
+Result<const Word*> SlotReader::Wanted(Selection& selection) {
+  const std::size_t rows = selection.size();
+  const std::uint32_t* slots = SC_TRY(Read(selection));
+  auto* flags = Take<std::uint8_t>(rows);
+  const Word* wanted = plan_.wanted.data();
+#pragma GCC unroll 4
+  for (std::size_t row = 0; row < rows; ++row) flags[row] = fragment::TestBit(wanted, slots[row]);
+  Word* bits = Take<Word>(fragment::WordsFor(rows));
+  FlagsToBits(flags, rows, bits);
+  const std::size_t words = selection.block().words;
+  Word* mask = Take<Word>(words);
+  fragment::Deposit(bits, 0, selection.mask(), words, mask);
+  return mask;
+}
+
+}  // namespace shellcube::query::scan

@@ -1,0 +1,42 @@
+// Finds each row's slot in a pb::Screen.
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "base/error.h"
+#include "proto/cuboid.pb.h"
+#include "query/scan/group/key_reader.h"
+#include "query/scan/group/key_table.h"
+#include "query/scan/group/mixed_radix.h"
+
+namespace shellcube::query::scan {
+
+// Immutable, and shared by all threads.
+struct SlotPlan {
+  // `screen` has passed Validate, and must outlive this.
+  explicit SlotPlan(const pb::Screen& screen);
+
+  const pb::Screen& screen;
+  MixedRadix radix;
+  KeyTable candidates;
+  std::vector<Word> wanted;  // A bit for each slot, if the screen is a filter.
+};
+
+class SlotReader {
+ public:
+  // `plan` must outlive this.
+  explicit SlotReader(const SlotPlan& plan);
+
+  void Bind(Source& source);
+  // These give scratch memory: a slot for each chosen row, and the block's rows that are wanted.
+  Result<const std::uint32_t*> Read(Selection& selection);
+  Result<const Word*> Wanted(Selection& selection);
+
+ private:
+  const SlotPlan& plan_;
+  std::vector<KeyReader> keys_;
+  std::vector<Digits> digits_;
+};
+
+}  // namespace shellcube::query::scan
