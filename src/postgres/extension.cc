@@ -1,4 +1,5 @@
 // What PostgreSQL loads by name.
+#include "postgres/execute/direct_output.h"
 #include "postgres/plan/foreign_paths.h"
 #include "postgres/plan/planner_hook.h"
 #include "postgres/plan/scan_entry.h"
@@ -24,6 +25,7 @@ void _PG_init() {
   DefineSettings();
   InstallPlannerHook();
   InstallScanPaths();
+  InstallDirectOutput();
   InstallStatementHooks();
   InstallNewColumnsHooks();
   InstallCopyHook();

@@ -78,9 +78,11 @@ Output Aggregates::Count(const Call& call) {
   const Term argument =
       call.argument != nullptr ? ComparedTerm(terms_, compiler_.ValueOf(call.argument)) : nullptr;
   const int count = AddCount(argument, call.filter, call.distinct());
-  const Reader* reader = NewReader([count](const Row& row) {
-    return Int64GetDatum(static_cast<std::int64_t>(row.IntegerAt(count)));
-  });
+  const Reader* reader = NewReader(
+      [count](const Row& row) {
+        return Int64GetDatum(static_cast<std::int64_t>(row.IntegerAt(count)));
+      },
+      Stored{.kind = Stored::Kind::kCount, .position = count});
   if (compiler_.weight() != nullptr) return {.reader = reader};  // A sum gives NULL for 0.
   return {.reader = reader, .aggregate = count, .operand = {.type = INT8OID}};
 }
@@ -102,10 +104,12 @@ Output Aggregates::Pick(pb::Aggregate::Function function, const Operand& operand
   const Operand ordered = Packed(terms_, Ordered(terms_, operand));
   const int position = Add(function, {ordered.term}, filter);
   Output output{.operand = ordered};
-  output.reader = NewReader([position, ordered](const Row& row) {
-    return row.ValueAt(position).transform(
-        [&](std::int64_t value) { return Decode(ordered, value); });
-  });
+  output.reader = NewReader(
+      [position, ordered](const Row& row) {
+        return row.ValueAt(position).transform(
+            [&](std::int64_t value) { return Decode(ordered, value); });
+      },
+      Stored{.position = position, .operand = ordered});
   if (ordered.form != Form::kPackedNumeric && ordered.first_equal.empty())
     output.aggregate = position;
   return output;

@@ -41,12 +41,12 @@ pb::TopN::Order& AddOrder(pb::TopN& top, std::int64_t limit, const SortGroupClau
 }
 
 const Reader* KeyReader(int key, const Operand& operand) {
-  return NewReader([key, operand](const Row& row) -> SqlValue {
-    const int column = row.key_columns[static_cast<std::size_t>(key)];
-    const Value value =
-        column < 0 ? Value() : row.table->keys[static_cast<std::size_t>(column)][row.index];
-    return value ? Decode(operand, *value) : SqlValue();
-  });
+  return NewReader(
+      [key, operand](const Row& row) -> SqlValue {
+        const Value value = row.HasKey(key) ? row.key(key)[row.index] : Value();
+        return value ? Decode(operand, *value) : SqlValue();
+      },
+      Stored{.kind = Stored::Kind::kKey, .position = key, .operand = operand});
 }
 
 const Reader* ConstantReader(SqlValue value) {

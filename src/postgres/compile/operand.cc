@@ -179,14 +179,8 @@ Datum Decode(const Operand& operand, std::int64_t value) {
     case Form::kListed:
       break;
   }
-  const auto position = static_cast<std::size_t>(value);
-  const bool is_listed = operand.form == Form::kListed;
-  if (position >= (is_listed ? operand.listed.size() : operand.labels->size())) {
-    Raise(ERRCODE_DATA_CORRUPTED, "the answer names a member that the dictionary lacks");
-  }
-  if (is_listed) return operand.listed[position];
-  return TextDatum(operand.labels->Label(
-      operand.form == Form::kRank ? operand.labels->order()[position] : value));
+  return operand.form == Form::kListed ? operand.listed[PositionOf(operand, value)]
+                                       : TextDatum(LabelOf(operand, value));
 }
 
 Operand EncodeListed(Oid type, Oid collation, std::span<const SqlValue> values,

@@ -48,6 +48,21 @@ struct Operand {
 // Types compare directly if they have the same family. InvalidOid for one that the engine lacks.
 Oid ComparisonFamily(Oid type);
 
+// Checks a value of the form kLabel, kRank or kListed.
+inline std::size_t PositionOf(const Operand& operand, std::int64_t value) {
+  const auto position = static_cast<std::size_t>(value);
+  if (position >=
+      (operand.form == Form::kListed ? operand.listed.size() : operand.labels->size())) {
+    Raise(ERRCODE_DATA_CORRUPTED, "the answer names a member that the dictionary lacks");
+  }
+  return position;
+}
+// Requires: the form is kLabel or kRank.
+inline std::string_view LabelOf(const Operand& operand, std::int64_t value) {
+  const std::size_t position = PositionOf(operand, value);
+  return operand.labels->Label(operand.form == Form::kRank ? operand.labels->order()[position]
+                                                           : value);
+}
 Datum Decode(const Operand& operand, std::int64_t value);
 
 // Gives the values one form, and fills `codes` with them. The caller supplies the term.

@@ -14,6 +14,13 @@ struct Row {
   [[nodiscard]] bool HasKey(int key) const {
     return key_columns[static_cast<std::size_t>(key)] >= 0;
   }
+  [[nodiscard]] Row At(std::size_t other) const {
+    return {.table = table, .key_columns = key_columns, .index = other};
+  }
+  // Requires: HasKey(position).
+  [[nodiscard]] const Column& key(int position) const {
+    return table->keys[static_cast<std::size_t>(key_columns[static_cast<std::size_t>(position)])];
+  }
   [[nodiscard]] const query::AnswerColumn& aggregate(int position) const {
     return table->aggregates[static_cast<std::size_t>(position)];
   }
@@ -37,11 +44,23 @@ struct Row {
   }
 };
 
+// A column of the answer whose values need only decoding.
+struct Stored {
+  enum class Kind : std::uint8_t { kKey, kAggregate, kCount };  // A count has 0 for NULL.
+
+  Kind kind = Kind::kAggregate;
+  int position = 0;
+  Operand operand;
+  std::optional<int> divisor;  // The count that a numeric is first divided by.
+};
+
 // Lives in a memory context, and is never destroyed.
 class Reader {
  public:
   // Allocates in the current memory context.
   [[nodiscard]] virtual SqlValue Read(const Row& row) const = 0;
+
+  std::optional<Stored> stored;  // Set if that describes what Read gives.
 
  protected:
   Reader() = default;
@@ -49,13 +68,15 @@ class Reader {
 };
 
 template <class Function>
-const Reader* NewReader(Function function) {
+const Reader* NewReader(Function function, const std::optional<Stored>& stored = std::nullopt) {
   struct Closure final : Reader {
     explicit Closure(Function captured) : read(std::move(captured)) {}
     [[nodiscard]] SqlValue Read(const Row& row) const override { return read(row); }
     Function read;
   };
-  return New<Closure>(std::move(function));
+  Reader* reader = New<Closure>(std::move(function));
+  reader->stored = stored;
+  return reader;
 }
 
 // One column of a scan.

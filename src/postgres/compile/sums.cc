@@ -82,9 +82,11 @@ Output Aggregates::Total(const Operand& operand, Term filter, bool distinct, Oid
     const int sum = weight == nullptr ? Add(function, {operand.term}, filter)
                                       : Add(pb::Aggregate::SUM_OF_PRODUCTS,
                                             {operand.term, terms_.ToDouble(weight, 0)}, filter);
-    return {.reader = NewReader([sum](const Row& row) {
-              return row.IsNull(sum) ? SqlValue() : Float8GetDatum(row.DoubleAt(sum));
-            }),
+    return {.reader = NewReader(
+                [sum](const Row& row) {
+                  return row.IsNull(sum) ? SqlValue() : Float8GetDatum(row.DoubleAt(sum));
+                },
+                Stored{.position = sum, .operand = {.form = Form::kDouble}}),
             .aggregate = weight == nullptr ? std::optional(sum) : std::nullopt,
             .operand = operand};
   }
@@ -97,24 +99,26 @@ Output Aggregates::Total(const Operand& operand, Term filter, bool distinct, Oid
   const int sum = weight == nullptr
                       ? Add(function, {operand.term}, filter)
                       : Add(pb::Aggregate::SUM_OF_PRODUCTS, {operand.term, weight}, filter);
-  const Reader* reader =
-      NewReader([sum, type, scale = operand.scale,
-                 decimals = MostDecimals(operand, filter)](const Row& row) -> SqlValue {
+  const Operand total{.type = type,
+                      .form = type == INT8OID ? Form::kInteger : Form::kNumeric,
+                      .scale = operand.scale};
+  const Reader* decimals = MostDecimals(operand, filter);
+  std::optional<Stored> stored;
+  if (decimals == nullptr) stored = {.position = sum, .operand = total};
+  const Reader* reader = NewReader(
+      [sum, type, decimals, scale = operand.scale](const Row& row) -> SqlValue {
         if (row.IsNull(sum)) return std::nullopt;
         const bool is_long = row.aggregate(sum).kind == query::AnswerColumn::Kind::kDecimal;
         if (type == INT8OID)
           return is_long ? DirectFunctionCall1(numeric_int8, row.NumericAt(sum, 0))
                          : Bigint(row.IntegerAt(sum));
-        const Datum total = row.NumericAt(sum, scale);
-        return decimals == nullptr ? total
-                                   : Rounded(total, DatumGetInt32(decimals->Read(row).value_or(0)));
-      });
+        const Datum whole = row.NumericAt(sum, scale);
+        return decimals == nullptr ? whole
+                                   : Rounded(whole, DatumGetInt32(decimals->Read(row).value_or(0)));
+      },
+      stored);
   if (weight != nullptr) return {.reader = reader};
-  return {.reader = reader,
-          .aggregate = sum,
-          .operand = {.type = type,
-                      .form = type == INT8OID ? Form::kInteger : Form::kNumeric,
-                      .scale = operand.scale}};
+  return {.reader = reader, .aggregate = sum, .operand = total};
 }
 
 // Requires: `filter` passes only the rows that have all the columns.
@@ -225,6 +229,11 @@ Output Aggregates::Average(const Call& call) {
     }
   }
   output.divisor = count;
+  std::optional<Stored> stored;
+  if (output.reader->stored && output.reader->stored->operand.form == Form::kNumeric) {
+    stored = output.reader->stored;
+    stored->divisor = count;
+  }
   output.reader = NewReader(
       [count, sum = output.reader, is_double = call.node.aggtype == FLOAT8OID](const Row& row) {
         return sum->Read(row).transform([&](Datum total) {
@@ -233,8 +242,8 @@ Output Aggregates::Average(const Call& call) {
                                   static_cast<double>(row.IntegerAt(count)));
           return Quotient(total, NumericOf(row.IntegerAt(count)));
         });
-      });
-
+      },
+      stored);
   return output;
 }
 

@@ -83,6 +83,12 @@ Node* NewCustomState(CustomScan* /*plan*/) {
 const CustomScanMethods kCustomScanMethods{.CustomName = "Shellcube",
                                            .CreateCustomScanState = NewCustomState};
 
+Scan* ScanIn(PlanState* node) {
+  if (!IsA(node, CustomScanState)) return nullptr;
+  auto* custom = castNode(CustomScanState, node);
+  return custom->methods == &kCustomMethods ? &ScanOf(custom) : nullptr;
+}
+
 void AddForeignScanMethods(FdwRoutine& routine) {
   routine.BeginForeignScan = [](ForeignScanState* node, int flags) {
     const auto* plan = castNode(ForeignScan, node->ss.ps.plan);

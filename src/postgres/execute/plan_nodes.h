@@ -10,6 +10,10 @@ inline constexpr Cost kRequestCost = 1000;
 
 extern const CustomScanMethods kCustomScanMethods;
 
+class Scan;
+// Null unless the node is one of those custom scans.
+Scan* ScanIn(PlanState* node);
+
 void AddForeignScanMethods(FdwRoutine& routine);
 
 }  // namespace shellcube::postgres

@@ -88,20 +88,37 @@ void Scan::Fetch() {
   });
 }
 
+Row Scan::FirstRow(const Batch& batch, std::size_t table, std::span<int> key_columns) const {
+  if (request_.sets == NIL) {
+    std::ranges::iota(key_columns, 0);
+  } else {
+    std::ranges::fill(key_columns, -1);
+    for (int column = 0;
+         const std::uint32_t key : batch.cuboid->sets(static_cast<int>(table)).keys()) {
+      key_columns[key] = column++;
+    }
+  }
+  return {.table = &batch.outcome.answer->tables[table], .key_columns = key_columns};
+}
+
+Vector<Scan::Table> Scan::Tables() {
+  if (answers_ == nullptr) Fetch();
+  Vector<Table> tables;
+  for (const Batch& batch : answers_->batches) {
+    for (const auto& [index, table] : std::views::enumerate(batch.outcome.answer->tables)) {
+      if (table.rows == 0) continue;
+      tables.push_back({.readers = batch.readers,
+                        .row = FirstRow(batch, index, *New<Vector<int>>(key_columns_.size()))});
+    }
+  }
+  return tables;
+}
+
 bool Scan::NextTable() {
   for (; batch_ < answers_->batches.size(); ++batch_, next_table_ = 0) {
     const Batch& batch = answers_->batches[batch_];
     if (next_table_ == batch.outcome.answer->tables.size()) continue;
-    if (request_.sets == NIL) {
-      std::ranges::iota(key_columns_, 0);
-    } else {
-      std::ranges::fill(key_columns_, -1);
-      for (int column = 0;
-           const std::uint32_t key : batch.cuboid->sets(static_cast<int>(next_table_)).keys()) {
-        key_columns_[key] = column++;
-      }
-    }
-    row_ = {.table = &batch.outcome.answer->tables[next_table_++], .key_columns = key_columns_};
+    row_ = FirstRow(batch, next_table_++, key_columns_);
     return true;
   }
   return false;

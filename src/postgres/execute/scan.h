@@ -13,6 +13,16 @@ class Scan {
 
   // The request is sent for the first row, when InitPlans can run. An empty slot is the end.
   TupleTableSlot* Next();
+  // The same rows, a table at a time, without moving on.
+  struct Table {
+    std::span<const Reader* const> readers;
+    Row row;  // The first.
+  };
+  Vector<Table> Tables();
+  // Whether a reader gives that attribute of a custom scan's slot.
+  [[nodiscard]] bool IsColumn(AttrNumber attribute) const {
+    return attribute > 0 && std::cmp_less_equal(attribute, slot_positions_.size());
+  }
   void Rewind();
   void Explain(ExplainState& state, List* ancestors, bool shows_arguments) const;
 
@@ -21,6 +31,8 @@ class Scan {
   [[nodiscard]] Request Bound(absl::FunctionRef<bool(const Request&)> has_rows) const;
   bool NextTable();
   [[nodiscard]] const pb::RunReply* Prediction() const;
+  [[nodiscard]] Row FirstRow(const Batch& batch, std::size_t table,
+                             std::span<int> key_columns) const;
 
   ScanState& node_;
   Request request_;
