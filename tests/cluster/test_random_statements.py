@@ -98,6 +98,11 @@ POSED = [
     ("SELECT dx FROM facts", "SELECT DISTINCT dx FROM facts", "wrong answer"),
     (TIES, f"{TIES} ORDER BY 1, 2 DESC", OTHER_CHOICE.kind),
     (TIES, f"{TIES} WHERE year > 2017", "wrong answer"),
+    (
+        "VALUES (interval '1 mon', 1.0), ('29 days 24:00', 1.00) ORDER BY 1, 2",
+        "VALUES (interval '29 days 24:00', 1.00), ('1 mon', 1.0)",
+        SAME_ANSWER.kind,
+    ),
     ("UPDATE mine SET n = 1", "UPDATE mine SET n = 2", "wrong answer"),
     (quotient(f"{COUNT} WHERE days <> 0 AND ", " > 3"), "SELECT 1 / 0", "false error 22012"),
     (quotient("SELECT sum(", ") FROM facts"), "SELECT 'x'::text::int", "other error 22P02"),

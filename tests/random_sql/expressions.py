@@ -50,12 +50,17 @@ class Expressions(ABC):
         drawn = [name for name, share in rules.FEATURES.items() if self.chance(share)]
         if "outer_anywhere" in drawn and "subqueries" not in drawn:
             drawn.append(self.pick(["subqueries", "subqueries", "lateral"]))
+        chooser = random.Random(f"meeting {seed}")
+        if is_meeting := chooser.random() < rules.SHARE_OF_MEETINGS:
+            drawn = chooser.choice(rules.MEETINGS)
         self.features = [name for name in drawn if name not in without]
         self.special_types = [
             kind for name in self.features for kind in rules.TYPES_OF_FEATURE.get(name, [])
         ]
         self.depth = self.pick([0, 1, 1, 1, 2, 2, 3])
         self.queries_left = self.pick([1, 2, 2, 3, 3, 4])
+        if is_meeting:  # More would often hide what the features do to each other.
+            self.depth, self.queries_left = chooser.choice([0, 0, 1]), chooser.choice([1, 1, 2])
         self.names = 0
 
     @abstractmethod

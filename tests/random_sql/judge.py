@@ -16,12 +16,15 @@ import itertools
 import math
 import re
 from collections import Counter
+from decimal import Decimal
 from typing import NamedTuple
 
 from . import tables
-from .session import FLOAT8, Session, show
+from .session import Session, show
 from .shrink import simpler
 
+FLOAT8, INTERVAL, NUMERIC = 701, 1186, 1700
+DAYS_IN = {b"y": 360, b"m": 30, b"d": 1}  # As PostgreSQL compares intervals.
 TIMED_OUT = "57014"
 # Any other error means that the statement is ill-formed. Casting NaN to an integer is 0A000.
 ERRORS_OF_DATA = ("21", "22", "23", "0A000")
@@ -65,6 +68,18 @@ def is_ordered(sql):
     return "ORDER BY" in sql
 
 
+def sort_value(cell, oid):
+    """The same for values that print differently and may come in either order."""
+    if cell and oid in (NUMERIC, FLOAT8) and cell != b"NaN":
+        return Decimal(cell.decode())
+    if cell and oid == INTERVAL and b"infinity" not in cell:
+        days = sum(int(n) * DAYS_IN[unit] for n, unit in re.findall(rb"(-?\d+) ([ymd])", cell))
+        time = re.search(rb"(-?)(\d+):(\d+):([\d.]+)", cell)
+        seconds = time and (int(time[2]) * 60 + int(time[3])) * 60 + float(time[4])
+        return days * 86400 + ((-seconds if time[1] else seconds) if time else 0)
+    return cell
+
+
 def properties(outcome, ordered):
     """What can be said of an answer. Two answers with the same properties are the same."""
     found = set()
@@ -76,7 +91,9 @@ def properties(outcome, ordered):
             for cell, count in Counter(cells).items():
                 found.update((at, "cell", column, cell, n) for n in range(count))
         if ordered and at == 0:
-            found.update((at, "place", row, n) for n, row in enumerate(result.rows))
+            types = [oid for _, oid, _ in result.columns]
+            keys = (tuple(map(sort_value, row, types)) for row in result.rows)
+            found.update((at, "place", key, n) for n, key in enumerate(keys))
     return found
 
 

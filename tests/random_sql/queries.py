@@ -106,6 +106,9 @@ class Queries(Sources):
         make = self.column if simple_keys or by_person else self.varying
         keys = [make(rows, kind) for kind in key_types]
         keys = [self.varying(rows, key.kind) if key.sql().isdigit() else key for key in keys]
+        outer = [column for column in rows.outer if column.kind not in ("noise", "rank", "")]
+        if outer and not (unique or types) and self.uses("outer_anywhere", 0.5):
+            keys.insert(self.random.randint(0, len(keys)), self.pick(outer))
         scope = replace(rows, columns=tuple(keys), ungrouped=rows, many=rows.many and bool(keys))
         if types is None:
             kinds = ["bigint", "numeric", self.some_type(rows), self.some_type(rows)]
@@ -231,7 +234,8 @@ class Queries(Sources):
         if scope.by_person:
             groups = self.chance(0.45) and (not scope.outer or self.strays())
         else:
-            groups = self.chance(0.93)
+            # A plain select shows all that a lateral subquery gives.
+            groups = self.chance(0.6 if "lateral" in self.features and not scope.nesting else 0.93)
         query = self.grouped(scope, types) if groups else self.plain(scope, types)
         return self.limited(query) if self.may_limit(scope) else query
 

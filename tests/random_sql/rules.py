@@ -50,6 +50,16 @@ FEATURES = {
     "writes": 0.08,
 }
 
+# Features that act on each other, and that independent draws would seldom bring together alone.
+MEETINGS = [
+    ["lateral", "outer_anywhere", "grouping_sets"],
+    ["subqueries", "outer_anywhere"],
+    ["subqueries", "infinities"],
+    ["errors", "with"],
+    ["errors", "with", "joins"],
+]
+SHARE_OF_MEETINGS = 0.15
+
 SQL_TYPES = {
     "id": "bigint",
     "int": "integer",

@@ -9,7 +9,6 @@ from harness import wait_until
 
 from . import tables
 
-FLOAT8 = 701
 LOST = "lost connection"
 WRITES = re.compile(r"\b(INSERT|UPDATE|DELETE|MERGE)\b")
 SETTINGS = """

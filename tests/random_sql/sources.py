@@ -98,7 +98,9 @@ class Sources(Expressions):
             right = self.derived(inside, "LATERAL ", query)
             how = self.pick([(", ", ""), (" JOIN ", " ON true"), (" LEFT JOIN ", " ON true")])
             tree = node("from", left.tree, how[0], right.tree, how[1])
-            return Source(tree, left.columns + right.columns, many=True)
+            # Repeats make the subquery's few columns as likely to be read as the other side's.
+            repeats = len(left.columns) // len(right.columns) if self.uses("outer_anywhere") else 0
+            return Source(tree, left.columns + right.columns * (1 + repeats), many=True)
         while self.uses("joins", 0.6 / (1 + scope.nesting)) and len(left.tree.children()) < 3:
             if left.many and (self.queries_left <= 0 or scope.rescanned or self.chance(0.45)):
                 right = self.own_table(scope)
