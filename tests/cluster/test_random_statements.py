@@ -33,13 +33,13 @@ STILL_DIFFER = {
     # The nodes evaluate a part that PostgreSQL never reaches. If several such parts fail,
     # any may be first.
     27: "false error 2",
-    839: "false error 2",
+    323: "false error 2",
     907: "false error 2",
     1086: "false error 2",
-    1150: "other error 2",
+    1244: "false error 2",
     1455: "false error 2",
     1706: "false error 2",
-    1712: "false error 2",
+    1999: "false error 2",
     2013: "false error 2",
     2595: "false error 2",
 }
