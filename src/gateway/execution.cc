@@ -252,7 +252,10 @@ void Execution::FollowRepairs() {
   const std::uint32_t id = table_->table->id();
   const ViewPtr newest = commons_.views.Current();
   if (newest == pinned_ || newest->FindTable(id) == nullptr) return;
-  if (newest->state().epoch() == pinned_->state().epoch()) pinned_ = newest;
+  if (newest->state().epoch() == pinned_->state().epoch() &&
+      newest->state().lineage() == pinned_->state().lineage()) {
+    pinned_ = newest;
+  }
   view_ = newest == pinned_ ? newest : pinned_->WithHoldersFrom(*newest);
   table_ = view_->FindTable(id);
 }
