@@ -1,7 +1,7 @@
 """A table of a few facts, for tests that are about the cluster and not about answers."""
 
-import random
 import contextlib
+import random
 import threading
 from concurrent.futures import ThreadPoolExecutor
 from decimal import Decimal

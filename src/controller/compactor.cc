@@ -7,6 +7,7 @@
 #include "cluster/transfer/deltas.h"
 #include "cluster/transfer/erasure.h"
 #include "cluster/transfer/relayout.h"
+#include "cluster/transfer/room.h"
 #include "cluster/waiting.h"
 #include "controller/copy_plan.h"
 #include "controller/duty.h"
@@ -24,9 +25,10 @@ constexpr auto kRewritePatience = 1min;
 constexpr Millis kLongestRest = 10s;
 
 Result<pb::Shard> MergeDictionary(net::Network& network, const cluster::Change& change,
-                                  const pb::Shard& input) {
+                                  const pb::Table& table, const pb::Shard& input) {
   cluster::Files files(network, change.base()->state.nodes());
-  return StoreDeltas(files, change.id(), input, SC_TRY(FetchDeltas(files, input)));
+  return StoreDeltas(files, change.id(), cluster::SoleShard(table, input.key().kind()),
+                     SC_TRY(FetchDeltas(files, input)));
 }
 
 // Requires: the merges are all of one kind of shard.
@@ -34,7 +36,7 @@ Result<std::vector<pb::Shard>> RunMerges(net::Network& network, const cluster::C
                                          const pb::Table& table, std::span<const Merge> merges) {
   if (const pb::ShardKind kind = merges.front().input.key().kind();
       kind == pb::SHARD_KIND_DICTIONARY || kind == pb::SHARD_KIND_WITHDRAWN) {
-    return std::vector{SC_TRY(MergeDictionary(network, change, merges.front().input))};
+    return std::vector{SC_TRY(MergeDictionary(network, change, table, merges.front().input))};
   }
   return cluster::MergeFiles(network, change.id(), change.base()->state.nodes(), table, merges);
 }
@@ -54,7 +56,8 @@ class TableRound {
   Result<bool> Run(const pb::Table& seen, cluster::ErasureRounds& erasure) {
     if (HoldsLock(view_, seen, pb::TABLE_LOCK_REWRITE)) return false;
     if (seen.has_erasing()) {
-      SC_TRY(erasure.Run(cluster_, OptionsFor("erasure", seen, pb::TABLE_LOCK_REWRITE)));
+      if (!SC_TRY(erasure.Run(cluster_, OptionsFor("erasure", seen, pb::TABLE_LOCK_REWRITE))))
+        return false;
       office_.Observe(SC_TRY(cluster_.Latest()));
       return true;
     }
@@ -100,6 +103,9 @@ class TableRound {
 
   Result<bool> MergeAndCommit(cluster::Change& change, const pb::Table& table,
                               std::vector<Merge> merges) {
+    cluster::Room room = cluster::Room::Measure(cluster_.network(), change.base()->state.nodes());
+    std::erase_if(merges, [&](const Merge& merge) { return !room.Take(merge.input); });
+    if (merges.empty()) return false;
     const auto kind = [](const Merge& merge) { return merge.input.key().kind(); };
     std::ranges::stable_sort(merges, {}, kind);
     std::vector<pb::Shard> outputs;
@@ -140,6 +146,8 @@ Duty Compactor(cluster::Cluster& cluster, Office& office, Survey& survey) {
           TableRound(cluster, office, view, liveness, stop).Run(table, erasure);
       if (!round)
         spdlog::warn("merging in {} failed: {}", table.schema().name(), round.error().cause);
+      // Trying again would tag what it wrote as new, and so keep it from clean-up for ever.
+      if (!round && round.error().Is(code::kDiskFull)) cluster::Sleep(stop, cluster::kCleanUpTime);
       worked |= round.value_or(false);
     }
     // It works at most half the time, and leaves the rest to queries.

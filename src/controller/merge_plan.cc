@@ -8,6 +8,7 @@
 #include "base/file_digest.h"
 #include "cluster/placement/placement.h"
 #include "cluster/snapshot.h"
+#include "cluster/transfer/deltas.h"
 #include "cluster/transfer/relayout.h"
 #include "controller/copy_plan.h"
 #include "fragment/run_builder.h"
@@ -41,12 +42,12 @@ std::uint64_t MostRunRows(const pb::TableSchema& schema, const pb::Shard& shard,
 }
 
 // Merging stops at a delta that is half full, and takes no more than the controller can hold.
-std::vector<pb::File>::const_iterator EndOfSmallDeltas(const std::vector<pb::File>& files) {
+std::vector<pb::File>::const_iterator EndOfSmallDeltas(const std::vector<pb::File>& files,
+                                                       std::uint64_t full_bytes) {
   std::uint64_t bytes = 0;
   return std::ranges::find_if(files, [&](const pb::File& file) {
     bytes += file.bytes();
-    return file.bytes() >= schema::kMostDeltaBytes / 2 ||
-           bytes > kManyFiles * schema::kMostDeltaBytes;
+    return file.bytes() >= full_bytes / 2 || bytes > kManyFiles * full_bytes;
   });
 }
 
@@ -56,7 +57,8 @@ std::vector<pb::File> Candidates(const pb::Shard& shard, std::uint64_t most_run_
   switch (shard.key().kind()) {
     case pb::SHARD_KIND_WITHDRAWN:
     case pb::SHARD_KIND_DICTIONARY:  // Only neighbours merge, and many deltas cost a query nothing.
-      files.erase(EndOfSmallDeltas(files), files.end());
+      files.erase(EndOfSmallDeltas(files, schema::FullDeltaBytes(cluster::BytesOf(shard))),
+                  files.end());
       return files.size() > kManyFiles ? files : std::vector<pb::File>();
     case pb::SHARD_KIND_SLICE:
       std::erase_if(files, [&](const pb::File& run) { return 2 * run.rows() >= most_run_rows; });

@@ -74,7 +74,7 @@ def test_an_interrupted_loader_leaves_all_or_none(shared_cluster, tmp_path):
 
 def test_parts_commit_as_one_epoch(table, tmp_path):
     files, rows = write_parts(tmp_path, 6)
-    before = table.load("first", files[0])
+    before = table.load("first", write_parquet(tmp_path / "first", rows[:1500][::-1]))
     assert acknowledged(*[start_part(table, files, part) for part in range(6, 0, -1)]) == {
         before + 1
     }

@@ -316,14 +316,15 @@ Result<std::vector<pb::Shard>> MergeFiles(net::Network& network, std::uint64_t c
 
 Result<std::vector<pb::Shard>> DropRows(net::Network& network, std::uint64_t change,
                                         const Nodes& nodes, const pb::Table& table,
-                                        std::span<const pb::Shard> slices,
-                                        const pb::RowDrop& drop) {
+                                        std::span<const pb::Shard> slices, const pb::RowDrop& drop,
+                                        std::uint32_t pieces) {
   pb::BuildRequest common;
   *common.mutable_plan() = SC_TRY(PlanWithoutTargets(network, change, nodes, table));
   *common.mutable_drop() = drop;
   common.set_keep_unchanged(true);
   Peers peers(network, common.plan().nodes());
   std::vector<pb::BuildTask> tasks = RewritesOf(slices, peers.nodes());
+  for (pb::BuildTask& task : tasks) task.set_pieces(pieces);
   return SC_TRY(Dispatcher(peers, std::move(common), std::move(tasks)).Run()).shards;
 }
 

@@ -78,9 +78,11 @@ Result<std::vector<pb::Shard>> MergeFiles(net::Network& network, std::uint64_t c
                                           std::span<const Merge> merges);
 
 // Returns each of `slices` with its whole list of files, less the dropped rows. Cubes are left out.
+// Each run that loses rows becomes about `pieces` runs.
 Result<std::vector<pb::Shard>> DropRows(net::Network& network, std::uint64_t change,
                                         const Nodes& nodes, const pb::Table& table,
-                                        std::span<const pb::Shard> slices, const pb::RowDrop& drop);
+                                        std::span<const pb::Shard> slices, const pb::RowDrop& drop,
+                                        std::uint32_t pieces = 1);
 
 struct Rebuilt {
   std::vector<pb::Shard> shards;  // Every slice and cube fragment, with its whole list of files.

@@ -62,13 +62,15 @@ Result<pb::Shard> StoreDeltas(Files& files, std::uint64_t change, const pb::Shar
       *stored.add_files() = SC_TRY(writes.front().get());
     return {};
   };
-  schema::DeltaCutter cutter([&](const pb::DictionaryDelta& delta) {
-    writes.push_back(
-        std::async(std::launch::async, [&, bytes = Bytes::Own(schema::EncodeDelta(delta))] {
-          return files.Put(change, shard, bytes);
-        }));
-    return await_all_but(kAtOnce / 2);
-  });
+  schema::DeltaCutter cutter(
+      [&](const pb::DictionaryDelta& delta) {
+        writes.push_back(
+            std::async(std::launch::async, [&, bytes = Bytes::Own(schema::EncodeDelta(delta))] {
+              return files.Put(change, shard, bytes);
+            }));
+        return await_all_but(kAtOnce / 2);
+      },
+      BytesOf(shard));
   SC_TRY(fill(cutter));
   SC_TRY(cutter.Flush());
   SC_TRY(await_all_but(0));
@@ -82,7 +84,8 @@ Result<pb::Shard> StoreDeltas(Files& files, std::uint64_t change, const pb::Shar
 }
 
 Result<pb::Shard> PurgeDictionary(Files& files, std::uint64_t change, const pb::Shard& shard,
-                                  schema::Purge::IsUsed is_used) {
+                                  schema::Purge::IsUsed is_used,
+                                  const std::function<bool(const pb::File&)>& may_rewrite) {
   schema::Purge purge(std::move(is_used));
   SC_TRY(ForEachDelta(files, shard, [&](const pb::File&, const pb::DictionaryDelta& delta) {
     purge.Survey(delta);
@@ -92,7 +95,7 @@ Result<pb::Shard> PurgeDictionary(Files& files, std::uint64_t change, const pb::
   purged.clear_files();
   SC_TRY(
       ForEachDelta(files, shard, [&](const pb::File& file, pb::DictionaryDelta& delta) -> Status {
-        if (purge.Apply(delta)) {
+        if (purge.Apply(delta) && (!may_rewrite || may_rewrite(file))) {
           purged.mutable_files()->MergeFrom(
               SC_TRY(StoreDeltas(files, change, shard, delta)).files());
         } else {

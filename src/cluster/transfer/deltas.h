@@ -23,14 +23,17 @@ Result<pb::DictionaryDelta> FetchDeltas(Files& files, const pb::Shard& shard);
 Status ForEachDelta(Files& files, const pb::Shard& shard,
                     const std::function<Status(const pb::File&, pb::DictionaryDelta&)>& use);
 
-// Stores what `fill` adds. Returns the shard with only those files, which may be none.
+// Stores what `fill` adds, in files that suit the shard's size. Returns the shard with only those
+// files, which may be none.
 Result<pb::Shard> StoreDeltas(Files& files, std::uint64_t change, const pb::Shard& shard,
                               const std::function<Status(schema::DeltaCutter&)>& fill);
 Result<pb::Shard> StoreDeltas(Files& files, std::uint64_t change, const pb::Shard& shard,
                               const pb::DictionaryDelta& delta);
 
-// Returns the dictionary with its whole list of files. Only those that change are written.
+// Returns the dictionary with its whole list of files. Only those that change are written,
+// and each only if `may_rewrite` says so.
 Result<pb::Shard> PurgeDictionary(Files& files, std::uint64_t change, const pb::Shard& shard,
-                                  schema::Purge::IsUsed is_used);
+                                  schema::Purge::IsUsed is_used,
+                                  const std::function<bool(const pb::File&)>& may_rewrite = {});
 
 }  // namespace shellcube::cluster

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <ranges>
 #include <set>
+#include <tuple>
 
 #include "cluster/transfer/deltas.h"
 #include "cluster/transfer/relayout.h"
@@ -12,6 +13,9 @@ namespace shellcube::cluster {
 namespace {
 
 using SliceIds = std::set<std::uint32_t>;
+
+// A disk has six slices or more, so an eighth of one is about a fiftieth of the disk.
+constexpr std::uint32_t kMostPieces = 8;
 
 bool IsFilledSlice(const pb::Shard& shard) {
   return shard.key().kind() == pb::SHARD_KIND_SLICE && !shard.files().empty();
@@ -86,6 +90,47 @@ Status CommitRound(Change& change, TableId id, std::span<const pb::Shard> rebuil
   return {};
 }
 
+// A dictionary that doesn't fit at once is purged over several tries, which each read the table.
+Status LastRound(net::Network& network, Change& change, const pb::Table& table) {
+  const Nodes& nodes = change.base()->state.nodes();
+  Room room = Room::Measure(network, nodes);
+  Rebuilt rebuilt = SC_TRY(Rebuild(network, change.id(), nodes, table, table.erasing().rows()));
+  for (const pb::Shard& shard : rebuilt.shards) {
+    if (shard.key().kind() == pb::SHARD_KIND_CUBE) std::ignore = room.Take(shard);
+  }
+  const pb::Shard& dictionary = SoleShard(table, pb::SHARD_KIND_DICTIONARY);
+  pb::Shard one = dictionary;
+  bool is_first = true;
+  bool is_whole = true;
+  const auto fits = [&](const pb::File& file) {
+    one.mutable_files()->Assign(&file, &file + 1);
+    const bool is_taken = room.Take(one) || is_first;  // Substitutes may have room for it.
+    is_first = false;
+    is_whole &= is_taken;
+    return is_taken;
+  };
+  Files files(network, nodes);
+  rebuilt.shards.push_back(
+      SC_TRY(PurgeDictionary(files, change.id(), dictionary,
+                             std::bind_front(&fragment::UsedValues::Has, &rebuilt.used), fits)));
+  const TableId id{table.id()};
+  if (is_whole) return CommitRound(change, id, rebuilt.shards, std::nullopt);
+  SC_TRY(CommitRound(change, id, std::span(rebuilt.shards).last(1), SliceIds()));
+  return Fail(code::kDiskFull, "the rest of the dictionary has to wait for room");
+}
+
+// Up to `most` of the pending slices, which fit if their runs are cut into so many pieces.
+std::vector<pb::Shard> Choose(const pb::Table& table, const SliceIds& pending, Room& room,
+                              std::size_t most, std::uint32_t pieces) {
+  std::vector<pb::Shard> chosen;
+  for (const pb::Shard& shard : table.shards() | std::views::filter(IsFilledSlice)) {
+    if (chosen.size() < most && pending.contains(shard.key().id()) && room.Take(shard, pieces)) {
+      chosen.push_back(shard);
+    }
+  }
+  return chosen;
+}
+
 }  // namespace
 
 Result<std::optional<Rebuilt>> EraseAtOnce(net::Network& network, const Change& change,
@@ -129,33 +174,36 @@ Result<bool> ErasureRounds::Run(Cluster& cluster, ChangeOptions options) {
   const pb::State& base = change->base()->state;
   const auto table = std::ranges::find(base.tables(), std::to_underlying(id), &pb::Table::id);
   if (table == base.tables().end() || !table->has_erasing()) return false;
-  const pb::RowDrop& rows = table->erasing().rows();
   SliceIds pending = PendingSlices(*table);
   if (pending.empty()) {
-    const Rebuilt rebuilt = SC_TRY(RebuildWithout(cluster.network(), *change, *table, rows));
-    SC_TRY(CommitRound(*change, id, rebuilt.shards, std::nullopt));
+    SC_TRY(LastRound(cluster.network(), *change, *table));
     *this = {};
     return true;
   }
 
   Room room = Room::Measure(cluster.network(), base.nodes());
-  std::vector<pb::Shard> chosen;
-  for (const pb::Shard& shard : table->shards() | std::views::filter(IsFilledSlice)) {
-    if (chosen.size() < most_slices_ && pending.contains(shard.key().id()) && room.Take(shard)) {
-      pending.erase(chosen.emplace_back(shard).key().id());
-    }
+  std::uint32_t pieces = 1;
+  std::vector<pb::Shard> chosen = Choose(*table, pending, room, most_slices_, pieces);
+  if (chosen.empty() && Clock::now() < last_round_ + kCleanUpTime) return false;
+  // Waiting has not helped. With few slices on each disk, a run can be larger than any disk's room.
+  room.DropSlack();
+  for (std::uint32_t more = 1; chosen.empty() && more <= kMostPieces; more *= 2) {
+    pieces = more;
+    chosen = Choose(*table, pending, room, most_slices_, pieces);
   }
   if (chosen.empty()) {
-    return Fail(code::kDiskFull, "no slice's new runs fit beside its old ones yet",
-                "If this lasts, end old transactions, free some space, or add nodes.");
+    return Fail(code::kDiskFull, "no slice's new runs fit beside its old ones",
+                "End old transactions, free some space, or add nodes.");
   }
-  const auto rewritten =
-      DropRows(cluster.network(), change->id(), base.nodes(), *table, chosen, rows);
+  const auto rewritten = DropRows(cluster.network(), change->id(), base.nodes(), *table, chosen,
+                                  table->erasing().rows(), pieces);
+  for (const pb::Shard& shard : chosen) pending.erase(shard.key().id());
   if (!rewritten) {
     if (rewritten.error().Is(code::kDiskFull)) most_slices_ = (chosen.size() + 1) / 2;
     return std::unexpected(rewritten.error());
   }
   SC_TRY(CommitRound(*change, id, *rewritten, pending));
+  last_round_ = Clock::now();
   return true;
 }
 

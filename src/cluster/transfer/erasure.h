@@ -5,6 +5,7 @@
 // round in the room that the last one freed. Those are new layouts of the same facts.
 #pragma once
 
+#include <chrono>
 #include <cstddef>
 #include <limits>
 #include <optional>
@@ -13,6 +14,9 @@
 #include "cluster/transfer/build.h"
 
 namespace shellcube::cluster {
+
+// Within this time, clean-up has deleted what no version needs, and the nodes report the room.
+inline constexpr std::chrono::seconds kCleanUpTime{12};
 
 // Builds the table's slices, cubes and dictionary without `rows`, for ReplaceFiles. Gives nothing
 // if they don't fit. Requires: `change` has the table's TABLE_LOCK_REWRITE.
@@ -26,11 +30,14 @@ void MarkErased(pb::Table& table, const pb::RowDrop& rows);
 class ErasureRounds {
  public:
   // A whole change. The last one builds the cubes again, and clears the mark. False if nothing is
-  // pending, and code::kDiskFull while not one slice fits.
+  // pending, or nothing fits until clean-up has run. After code::kDiskFull, wait for clean-up.
   // Requires: `options` has a table and TABLE_LOCK_REWRITE.
   Result<bool> Run(Cluster& cluster, ChangeOptions options);
 
  private:
+  using Clock = std::chrono::steady_clock;
+
+  Clock::time_point last_round_ = Clock::now();
   // Halved whenever a disk had less room than it reported, as under a quota, until an erasure ends.
   std::size_t most_slices_ = std::numeric_limits<std::size_t>::max();
 };

@@ -11,9 +11,6 @@ namespace {
 // As long as a node may be silent before a write gives it up.
 constexpr std::chrono::seconds kProbeTimeout{3};
 
-// One part in this many of the free space is left for loads, and for files that come out larger.
-constexpr std::uint64_t kSlackShare = 5;
-
 }  // namespace
 
 Room::Room(const Nodes& nodes, std::span<const Result<pb::NodeStatus>> statuses) {
@@ -27,7 +24,7 @@ Room::Room(const Nodes& nodes, std::span<const Result<pb::NodeStatus>> statuses)
       if (disk.device() != 0)
         place = by_device.try_emplace({host, disk.device()}, place).first->second;
       if (place == free_bytes_.size()) {
-        free_bytes_.push_back(disk.free_bytes() - (disk.free_bytes() / kSlackShare));
+        free_bytes_.push_back(disk.free_bytes());
       }
       places_[node.id()].push_back(place);
     }
@@ -38,20 +35,22 @@ Room Room::Measure(net::Network& network, const Nodes& nodes) {
   return {nodes, Probe(network, nodes, kProbeTimeout)};
 }
 
-bool Room::Take(const pb::Shard& shard) {
+bool Room::Take(const pb::Shard& shard, std::uint32_t pieces) {
   std::vector<std::pair<std::size_t, std::uint64_t>> taken;
   for (const std::uint32_t home : shard.homes()) {
     const auto places = places_.find(home);
     if (places == places_.end()) continue;
-    for (const pb::File& file : shard.files()) {
+    for (std::uint32_t piece = 0; piece < pieces * shard.files_size(); ++piece) {
+      const std::uint64_t own = shard.files(static_cast<int>(piece / pieces)).bytes() / pieces;
+      const std::uint64_t wanted = has_slack_ ? own + (own / 4) : own;
       const std::size_t roomiest = std::ranges::max(
           places->second, {}, [&](std::size_t place) { return free_bytes_[place]; });
-      if (free_bytes_[roomiest] < file.bytes()) {
+      if (free_bytes_[roomiest] < wanted) {
         for (const auto& [place, bytes] : taken) free_bytes_[place] += bytes;
         return false;
       }
-      free_bytes_[roomiest] -= file.bytes();
-      taken.emplace_back(roomiest, file.bytes());
+      free_bytes_[roomiest] -= wanted;
+      taken.emplace_back(roomiest, wanted);
     }
   }
   return true;

@@ -7,6 +7,7 @@
 #include <mutex>
 
 #include "base/free_memory.h"
+#include "base/work.h"
 
 namespace shellcube::node {
 
@@ -35,6 +36,9 @@ class BuildGate {
     busy_ += cores;
     used_ += bytes;
     changed_.notify_all();
+    lock.unlock();
+    // Large queries give way. The build goes ahead regardless, since it is within its own share.
+    MakeRoom(bytes);
     return {this, [bytes, cores](BuildGate* gate) { gate->Leave(bytes, cores); }};
   }
 

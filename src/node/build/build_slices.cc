@@ -22,7 +22,7 @@ using fragment::Facts;
 constexpr std::uint64_t kRowsForAThread = 1 << 15;
 
 // Inputs that are decoded together, and give at most one run for each of their task's targets. Only
-// a run that was built with more memory than this node has is decoded in parts, and gives several.
+// a run that is too large for this node's memory, or for its disks' room, gives several.
 struct Unit {
   int task = 0;
   std::vector<Chunk> chunks;
@@ -110,22 +110,24 @@ class SliceBuilder {
   }
 
   Status Build(Unit& unit) {
-    const bool is_too_large = unit.rows > most_rows_ && unit.files.size() == 1 &&
-                              !IsCompaction(request_.tasks(unit.task));
-    const std::uint64_t rows = is_too_large ? most_rows_ : unit.rows;
+    const pb::BuildTask& task = request_.tasks(unit.task);
+    const std::uint64_t rows =
+        unit.files.size() == 1 && !IsCompaction(task)
+            ? std::min({most_rows_, unit.rows, (unit.rows / std::max(task.pieces(), 1U)) + 1})
+            : unit.rows;
     unit.threads = std::clamp<std::size_t>(rows / kRowsForAThread, 1, job_.threads());
     // Parts of the work are serial, so it keeps about half of its threads busy.
     const BuildGate::Pass pass =
         job_.gate().Enter(rows * fragment::BuildBytesPerRow(schema_), (unit.threads + 1) / 2);
     SC_TRY(job_.Continue());
-    if (is_too_large) return BuildInParts(unit);
+    if (rows < unit.rows) return BuildInParts(unit, rows);
     Facts facts = SC_TRY(Read(unit));
     unit.dropped_rows = DropRows(facts);
     const bool is_kept = KeepIfUnchanged(unit);
     return Emit(unit, std::move(facts), is_kept);
   }
 
-  Status BuildInParts(Unit& unit) {
+  Status BuildInParts(Unit& unit, std::uint64_t part_rows) {
     const auto run = SC_TRY(fragment::Run::Open(SC_TRY(job_.Fetch(*unit.files.front()))));
     const auto read = [&](const auto& rows) -> Result<Facts> {
       SC_TRY(job_.Continue());
@@ -134,7 +136,7 @@ class SliceBuilder {
       return fragment::ConcatenateAndFree(schema_, std::move(part), unit.threads);
     };
     const auto parts = std::views::iota(0U, static_cast<std::uint32_t>(run->rows())) |
-                       std::views::chunk(static_cast<std::ptrdiff_t>(most_rows_));
+                       std::views::chunk(static_cast<std::ptrdiff_t>(part_rows));
     for (const auto rows : parts) {
       if (!cluster::DropsRows(request_)) break;
       Facts facts = SC_TRY(read(rows));

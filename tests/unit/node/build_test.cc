@@ -277,6 +277,25 @@ TEST_P(BuildTest, DroppedRowsLeaveRunsAndCubes) {
   ExpectTableHoldsExpectedFacts();
 }
 
+TEST_P(BuildTest, ARunCanBeRewrittenInPiecesThatFitOnDifferentDisks) {
+  Load();
+  Load();
+  const cluster::Merge merge{.input = table_.shards(0)};
+  const auto merged =
+      cluster::MergeFiles(*cluster_.admin, kChange, cluster_.nodes, table_, {&merge, 1}).value();
+  pb::RowDrop drop;
+  drop.add_batches(2);
+  const auto cut =
+      cluster::DropRows(*cluster_.admin, kChange, cluster_.nodes, table_, merged, drop, 4).value();
+  EXPECT_GT(cut.at(0).files_size(), 1);
+  std::uint64_t rows = 0;
+  for (const pb::File& run : cut[0].files()) {
+    EXPECT_LE(run.rows(), (merged[0].files(0).rows() / 4) + 1);
+    rows += run.rows();
+  }
+  EXPECT_EQ(rows, merge.input.files(0).rows());
+}
+
 using LargeBuildTest = BuildTest;
 
 TEST_P(LargeBuildTest, RunsAreCutToFitMemoryYetAnyTwoMerge) {

@@ -43,12 +43,18 @@ TEST(DeltaCutter, ItsDeltasAreSmallAndJoinToWhatWasAdded) {
   for (int i = 0; i < 700'000; ++i) numbers.add_values(i);
 
   std::vector<Bytes> files;
+  std::size_t total = 0;
   DeltaCutter cutter([&](const pb::DictionaryDelta& delta) {
-    EXPECT_LE(files.emplace_back(Bytes::Own(EncodeDelta(delta))).view.size(), kMostDeltaBytes);
+    const std::size_t bytes = files.emplace_back(Bytes::Own(EncodeDelta(delta))).view.size();
+    EXPECT_LE(bytes, FullDeltaBytes(total) + 64);  // With its header.
+    total += bytes;
     return Status();
   });
   ASSERT_TRUE(cutter.Add(whole) && cutter.Flush() && cutter.Flush());
-  EXPECT_EQ(files.size(), 3);
+  // The controller would merge smaller ones again.
+  for (const Bytes& file : std::span(files).first(files.size() - 1)) {
+    EXPECT_GT(file.view.size(), FullDeltaBytes(0) / 2);
+  }
   pb::DictionaryDelta joined = JoinDeltas(files).value();
   joined.mutable_columns(1)->clear_labels();
   EXPECT_TRUE(joined.SerializeAsString() == whole.SerializeAsString());
