@@ -170,8 +170,11 @@ bool ArgumentMayFail(Node* argument) {
          AnyChild(argument, ArgumentMayFail, QTW_EXAMINE_RTES_BEFORE | QTW_IGNORE_JOINALIASES);
 }
 
-bool HasOneImage(Oid type, Oid collation) {
-  switch (type) {
+bool HasOneImage(Node* expression) {
+  const Oid collation = exprCollation(expression);
+  switch (exprType(expression)) {
+    case NUMERICOID:
+      return exprTypmod(expression) >= 0;  // They all have one scale.
     case BOOLOID:
     case INT2OID:
     case INT4OID:
@@ -195,10 +198,30 @@ bool IsFiniteDate(Node* date, absl::FunctionRef<bool(const Var&)> is_stored) {
   if (const auto* var = As<Var>(date)) return is_stored(*var);
   if (const auto* constant = As<Const>(date))
     return constant->constisnull || !DATE_NOT_FINITE(DatumGetDateADT(constant->constvalue));
-  if (const auto* call = As<Aggref>(date)) return is_finite(ArgumentOf(*call));
+  if (const auto* choice = As<CaseExpr>(date)) {
+    return is_finite(AsNode(choice->defresult)) &&
+           std::ranges::all_of(Each<CaseWhen>(choice->args),
+                               [&](CaseWhen* branch) { return is_finite(AsNode(branch->result)); });
+  }
   const OpExpr* shift = BinaryOperation(date);
   return shift != nullptr && (shift->opfuncid == F_DATE_PLI || shift->opfuncid == F_DATE_MII) &&
          is_finite(Nth(shift->args, 0));
+}
+
+bool HasEffects(const List* targets) {
+  static constexpr auto kHarmless = std::to_array<std::string_view>(
+      {"random", "random_normal", "gen_random_uuid", "clock_timestamp"});
+  const auto has_effects = [](Oid function, void* /*context*/) {
+    return func_volatile(function) == PROVOLATILE_VOLATILE &&
+           (function >= FirstGenbkiObjectId ||
+            !std::ranges::contains(kHarmless, get_func_name(function)));
+  };
+  const auto calls = [&](this auto self, Node* node) -> bool {
+    return !IsA(node, Var) && !IsA(node, SubLink) &&
+           (check_functions_in_node(node, has_effects, nullptr) || AnyChild(node, self));
+  };
+  return std::ranges::any_of(Each<TargetEntry>(targets),
+                             [&](TargetEntry* target) { return calls(AsNode(target->expr)); });
 }
 
 bool IsRepeatable(Node* node) { return !MayDiffer(node, 0) && !contain_volatile_functions(node); }

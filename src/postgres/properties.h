@@ -18,13 +18,14 @@ bool MayFailAtAnyDepth(Node* expression);
 bool ArgumentMayFail(Node* argument);
 
 // Whether values that compare equal are alike in every way, as 0 and -0 or 1.0 and 1.00 are not.
-bool HasOneImage(Oid type, Oid collation);
-inline bool HasOneImage(Node* expression) {
-  return HasOneImage(exprType(expression), exprCollation(expression));
-}
+bool HasOneImage(Node* expression);
 
-// Whether a date is known not to be infinite. Only the columns of `is_stored` scans are.
+// Whether a date is known not to be infinite. `is_stored` says which columns are so.
 bool IsFiniteDate(Node* date, absl::FunctionRef<bool(const Var&)> is_stored);
+
+// Whether a select list calls a function that may do more than give a value, even if that is
+// unread.
+bool HasEffects(const List* targets);
 
 // Whether two runs of a query or expression in one statement give the same rows, if they meet their
 // input in the same order.

@@ -3,60 +3,87 @@
 namespace shellcube::postgres {
 namespace {
 
-// The bits of a RangeCount's flags, for the lower bound. The upper bound's are the next two.
-constexpr int kHasBound = 1;
-constexpr int kIsOpen = 2;
-
 Node* Literal(const char* text) {
   return AsNode(makeConst(UNKNOWNOID, -1, InvalidOid, -2, CStringGetDatum(text), false, false));
 }
 
-const char* DescribeRange(Oid table, const Aggref& call, const RangeCount& range) {
-  Aggref* count = Shallow(&call);
-  count->aggdirectargs = NIL;
-  const auto end = [&](const RangeCount::Bound& bound) {
-    return bound.value != nullptr ? Describe(table, bound.value) : "";
+const char* DescribeRange(const Request& request, const EntityAggregate& count) {
+  const auto end = [&](const EntityAggregate::Bound& bound) {
+    return bound.value != nullptr ? Describe(request, bound.value) : "";
   };
-  return psprintf("%s within %c%s, %s%c", Describe(table, AsNode(count)),
-                  range.low.is_open ? '(' : '[', end(range.low), end(range.high),
-                  range.high.is_open ? ')' : ']');
+  return psprintf("%s within %c%s, %s%c", Describe(request, AsNode(count.call)),
+                  count.low.is_open ? '(' : '[', end(count.low), end(count.high),
+                  count.high.is_open ? ')' : ']');
 }
 
 // What SQL has no way to write is shown as a literal.
-Node* Printable(Oid table, Node* node) {
-  const auto* call = As<Aggref>(node);
-  if (const std::optional<RangeCount> range = call != nullptr ? RangeOf(*call) : std::nullopt) {
-    return Literal(DescribeRange(table, *call, *range));
+Node* Printable(const Request& request, Node* node) {
+  CHECK_FOR_INTERRUPTS();
+  if (const std::optional<EntityAggregate> aggregate = EntityAggregateOf(request, node)) {
+    return aggregate->has_range() ? Literal(DescribeRange(request, *aggregate))
+                                  : Printable(request, AsNode(aggregate->call));
   }
   const auto* var = As<Var>(node);
   if (var == nullptr)
-    return MapChildren(node, [&](Node* child) { return Printable(table, child); });
+    return MapChildren(node, [&](Node* child) { return Printable(request, child); });
   if (!IsJoined(var->varno)) return AsNode(WithVarno(*var, kFactsVarno));
   return Literal(
       psprintf("column %d of joined table %d", var->varattno, var->varno - kFirstJoinedVarno + 1));
 }
 
-}  // namespace
-
-void SetRange(Aggref& count, const RangeCount& range) {
-  int flags = 0;
-  for (int shift = 0; const RangeCount::Bound& bound : {range.low, range.high}) {
-    flags |= ((bound.value != nullptr ? kHasBound : 0) | (bound.is_open ? kIsOpen : 0)) << shift;
-    count.aggdirectargs =
-        lappend(count.aggdirectargs, bound.value != nullptr ? bound.value : BigintConstant(0));
-    shift += 2;
+Node* ReferenceTo(int position, const Aggref& call) {
+  if (position >= PG_INT16_MAX) {
+    Raise(ERRCODE_PROGRAM_LIMIT_EXCEEDED, "the query has too many aggregates for each entity",
+          "Split it.");
   }
-  count.aggdirectargs = lappend(count.aggdirectargs, BigintConstant(flags));
+  return AsNode(makeVar(kEntityVarno, static_cast<AttrNumber>(position + 1), call.aggtype, -1,
+                        call.aggcollid, 0));
 }
 
-std::optional<RangeCount> RangeOf(const Aggref& call) {
-  if (call.aggfnoid != F_COUNT_ANY || call.aggdirectargs == NIL) return std::nullopt;
-  const auto bound = [&](int side) -> RangeCount::Bound {
-    const int flags = DatumGetInt32(Nth<Const>(call.aggdirectargs, 2)->constvalue) >> (2 * side);
-    return {.value = (flags & kHasBound) != 0 ? Nth(call.aggdirectargs, side) : nullptr,
-            .is_open = (flags & kIsOpen) != 0};
+}  // namespace
+
+List* Pack(const EntityAggregate& aggregate) {
+  return ListOf(aggregate.call, makeBoolConst(aggregate.is_of_part, false), aggregate.low.value,
+                makeBoolConst(aggregate.low.is_open, false), aggregate.high.value,
+                makeBoolConst(aggregate.high.is_open, false));
+}
+
+EntityAggregate UnpackAggregate(const List* packed) {
+  const auto flag = [&](int field) { return DatumGetBool(Nth<Const>(packed, field)->constvalue); };
+  return {.call = Nth<Aggref>(packed, 0),
+          .is_of_part = flag(1),
+          .low = {.value = Nth(packed, 2), .is_open = flag(3)},
+          .high = {.value = Nth(packed, 4), .is_open = flag(5)}};
+}
+
+std::optional<EntityAggregate> EntityAggregateOf(const Request& request, Node* node) {
+  const auto* var = As<Var>(node);
+  if (var == nullptr || var->varno != kEntityVarno) return std::nullopt;
+  return UnpackAggregate(Nth<List>(request.entity_aggregates, var->varattno - 1));
+}
+
+Node* AddEntityAggregate(Request& request, const EntityAggregate& aggregate) {
+  return ReferenceTo(Intern(request.entity_aggregates, Pack(aggregate)), *aggregate.call);
+}
+
+Node* AppendEntityAggregate(Request& request, const EntityAggregate& aggregate) {
+  request.entity_aggregates = lappend(request.entity_aggregates, Pack(aggregate));
+  return ReferenceTo(list_length(request.entity_aggregates) - 1, *aggregate.call);
+}
+
+Node* WithInputs(const Request& request, Node* expression) {
+  List* all = ListOf(expression);
+  Bitmapset* seen = nullptr;
+  const auto collect = [&](this auto self, Node* node) -> void {
+    const auto* var = As<Var>(node);
+    if (var == nullptr) return ForEachChild(node, self);
+    if (var->varno != kEntityVarno || bms_is_member(var->varattno, seen)) return;
+    seen = bms_add_member(seen, var->varattno);
+    all = lappend(all, Nth(request.entity_aggregates, var->varattno - 1));
+    self(AsNode(llast(all)));
   };
-  return RangeCount{.low = bound(0), .high = bound(1)};
+  if (request.entity_aggregates != NIL) collect(expression);
+  return AsNode(all);
 }
 
 List* Pack(const Request& request) {
@@ -68,7 +95,7 @@ List* Pack(const Request& request) {
   String* obstacle = request.obstacle != nullptr ? makeString(pstrdup(request.obstacle)) : nullptr;
   return ListOf(numbers, request.part_keys, request.part_filter, request.filter, request.keys,
                 request.sets, request.outputs, request.having, request.order, request.limit,
-                request.joins, request.safe_arguments, obstacle);
+                request.entity_aggregates, request.joins, request.safe_arguments, obstacle);
 }
 
 Request Unpack(const List* packed) {
@@ -88,6 +115,7 @@ Request Unpack(const List* packed) {
                   .order = AsList(next()),
                   .limit = AsList(next()),
                   .drops_ties = list_nth_int(numbers, 3) != 0,
+                  .entity_aggregates = AsList(next()),
                   .joins = AsList(next()),
                   .safe_arguments = AsList(next())};
   if (void* obstacle = next()) request.obstacle = strVal(obstacle);
@@ -141,7 +169,7 @@ bool IsInEverySet(const Request& request, int key) {
 
 List* RowExpressions(const Request& request) {
   return ListOf(request.part_keys, request.part_filter, request.filter, request.keys,
-                request.outputs);
+                request.outputs, request.entity_aggregates);
 }
 
 bool ReadsJoinedTable(Node* expression) {
@@ -176,9 +204,10 @@ bool DependsOnFacts(Node* expression) {
          (IsA(expression, Var) || IsA(expression, Aggref) || AnyChild(expression, DependsOnFacts));
 }
 
-const char* Describe(Oid table, Node* expression) {
-  return deparse_expression(Printable(table, expression),
-                            deparse_context_for(get_rel_name(table), table), false, false);
+const char* Describe(const Request& request, Node* expression) {
+  return deparse_expression(Printable(request, expression),
+                            deparse_context_for(get_rel_name(request.table), request.table), false,
+                            false);
 }
 
 }  // namespace shellcube::postgres

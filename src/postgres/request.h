@@ -5,10 +5,14 @@
 
 namespace shellcube::postgres {
 
-// Every Var in a request is a column of its table, or of one that is joined to it.
+// A Var in a request is a column of its table, a column of one that is joined to it, or the entity
+// aggregate that its attribute number counts to.
 inline constexpr int kFactsVarno = 1;
 inline constexpr int kFirstJoinedVarno = 2;
 inline constexpr int kMaxJoinedTables = 8;
+inline constexpr int kEntityVarno = kFirstJoinedVarno + kMaxJoinedTables;
+// Half of what an attribute number holds, which leaves room for those that Bind adds.
+inline constexpr std::size_t kMaxEntityAggregates = 16'000;
 
 constexpr bool IsJoined(int varno) {
   return varno >= kFirstJoinedVarno && varno < kFirstJoinedVarno + kMaxJoinedTables;
@@ -34,24 +38,24 @@ struct JoinedTable {
   List* conditions = NIL;       // The rest of an outer join's ON, over this table alone.
 };
 
-// Makes an entity's count(x) one of only the values between bounds, which may differ for each fact.
-struct RangeCount {
+// An aggregate over the facts of one entity that pass its own FILTER. It may read earlier ones.
+struct EntityAggregate {
   struct Bound {
     Node* value = nullptr;  // Null if there is none.
     bool is_open = false;
   };
+  Aggref* call;
+  bool is_of_part = false;  // Whether it takes only the facts of the row's part.
+  // With either, it is a count(x) of only the values between them. They are read from the row that
+  // reads the count.
   Bound low;
   Bound high;
-};
-void SetRange(Aggref& count, const RangeCount& range);
-std::optional<RangeCount> RangeOf(const Aggref& call);
 
-// Positive if the aggregate is taken over one part of an entity. The flattener keeps a varno there.
-inline int& PartScanOf(Aggref& call) { return call.aggtransno; }
-inline bool IsOfPart(const Aggref& call) { return call.aggtransno > 0; }
+  [[nodiscard]] bool has_range() const { return low.value != nullptr || high.value != nullptr; }
+};
 
 // Its expressions have no subqueries and no volatile functions. Param n is the scan's nth argument.
-// An Aggref anywhere but at the top of an output is taken over the facts of one entity.
+// An Aggref stands only at the top of an output or of an entity aggregate.
 //
 // A row of the scan is the keys, then the outputs.
 struct Request {
@@ -74,7 +78,8 @@ struct Request {
   bool drops_ties =
       false;  // Whether any of the rows that `order` leaves tied at the limit will do.
 
-  List* joins = NIL;  // Packed JoinedTables.
+  List* entity_aggregates = NIL;  // Packed.
+  List* joins = NIL;              // Packed JoinedTables.
   // The numbers of the Params that can't raise an error, and so may be evaluated though no row
   // needs them.
   List* safe_arguments = NIL;
@@ -85,11 +90,21 @@ struct Request {
 // A form that copyObject can copy.
 List* Pack(const Request& request);
 Request Unpack(const List* packed);
-// This one is also an expression, so that Params in it can be replaced.
+// These are also expressions, so that Params in them can be replaced.
+List* Pack(const EntityAggregate& aggregate);
+EntityAggregate UnpackAggregate(const List* packed);
 List* Pack(const JoinedTable& table);
 JoinedTable UnpackJoin(const List* packed);
 List* Pack(const JoinKey& key);
 JoinKey UnpackKey(const List* packed);
+
+// If the node is a Var that stands for one.
+std::optional<EntityAggregate> EntityAggregateOf(const Request& request, Node* node);
+// These return that Var. The first reuses an equal aggregate.
+Node* AddEntityAggregate(Request& request, const EntityAggregate& aggregate);
+Node* AppendEntityAggregate(Request& request, const EntityAggregate& aggregate);
+// A list of the expression and all the entity aggregates behind it, for asking what it reads.
+Node* WithInputs(const Request& request, Node* expression);
 
 bool IsInEverySet(const Request& request, int key);
 // All that it computes from rows, apart from its joins' keys, in a new list.
@@ -105,6 +120,6 @@ List* JoinedVars(Node* expressions, int varno);
 // Whether a request's expression varies from row to row.
 bool DependsOnFacts(Node* expression);
 // The expression as SQL.
-const char* Describe(Oid table, Node* expression);
+const char* Describe(const Request& request, Node* expression);
 
 }  // namespace shellcube::postgres

@@ -110,6 +110,7 @@ extern "C" {
 #include <utils/syscache.h>
 #include <utils/timestamp.h>
 #include <utils/typcache.h>
+#include <utils/varlena.h>
 #include <utils/wait_event.h>
 }
 // IWYU pragma: end_exports

@@ -89,9 +89,7 @@ bool HeedsOrder(const Aggref& call) {
   if (call.aggfnoid == F_ANY_VALUE) return true;
   const std::string_view name = get_func_name(call.aggfnoid);
   if (name != "min" && name != "max") return false;
-  // They keep the first or last of equal values. A column of numerics has one scale.
-  Node* argument = ArgumentOf(call);
-  return !HasOneImage(argument) && (call.aggtype != NUMERICOID || exprTypmod(argument) < 0);
+  return !HasOneImage(ArgumentOf(call));  // They keep the first or last of equal values.
 }
 
 bool IgnoresRepeats(const Aggref& call) {

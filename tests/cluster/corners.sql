@@ -109,3 +109,13 @@ MERGE INTO mine USING (SELECT region, count(*) n FROM t GROUP BY 1) g ON g.regio
   WHEN MATCHED THEN UPDATE SET n = g.n WHEN NOT MATCHED THEN INSERT VALUES (g.region, g.n) RETURNING mine.*;
 SELECT * FROM mine WHERE region IN (SELECT region FROM t WHERE cost < 0) FOR UPDATE;
 SELECT * FROM mine LEFT JOIN (SELECT region, sum(cost) FROM t WHERE cost < 0 GROUP BY 1) g USING (region) FOR SHARE OF mine;
+-- found at random
+SELECT DISTINCT cost - days::pg_temp.counted, days::pg_temp.counted::bigint FROM t;
+SELECT max(DISTINCT CASE WHEN days > 1 THEN region END) FROM t GROUP BY pid HAVING count(DISTINCT CASE WHEN days > 1 THEN seen END) > 0;
+SELECT FROM t JOIN mine m ON (NULL::numeric <> 1.0) <> (m.n = 1) GROUP BY GROUPING SETS ((), (m.region));
+SELECT count(*) FROM t WHERE 10 / days > 0 AND days > (SELECT n FROM mine WHERE region = 'west');
+SELECT count(*) FROM t a WHERE region NOT IN (SELECT (-1)::pg_temp.above_zero::text FROM t b WHERE b.pid = a.pid AND days > 9);
+-- streams found at random
+SELECT string_agg('x', '') FROM t JOIN (SELECT pid FROM t GROUP BY pid) p USING (pid) GROUP BY ROLLUP (cost);
+SELECT pid FROM (SELECT DISTINCT ON (pid) * FROM (SELECT * FROM t ORDER BY pid, seen DESC) s) f WHERE cost = 20;
+SELECT count(*), currval('pg_temp.counter') FROM (SELECT nextval('pg_temp.counter') FROM t) s;

@@ -27,8 +27,6 @@ OPTIONS = Options(connections=min(4, len(os.sched_getaffinity(0))), timeout_s=30
 
 # Faults that aren't mended yet. Each seed is run, and may differ in this way only.
 STILL_DIFFER = {
-    295: "false error XX000",  # Grouping sets above a flattened cohort.
-    477: "false error XX000",  # The same.
     852: "wrong answer",  # 0 and -0 as one of several keys.
     # The nodes evaluate a part that PostgreSQL never reaches. If several such parts fail,
     # any may be first.
@@ -37,10 +35,7 @@ STILL_DIFFER = {
     907: "false error 2",
     1086: "false error 2",
     1244: "false error 2",
-    1455: "false error 2",
-    1706: "false error 2",
     1999: "false error 2",
-    2013: "false error 2",
     2595: "false error 2",
 }
 

@@ -32,6 +32,8 @@ FACTS = """pid,region,seen,born,ended,cost,days
 """
 SETUP = """
 CREATE DOMAIN pg_temp.above_zero AS numeric CHECK (VALUE > 0);
+CREATE DOMAIN pg_temp.counted AS integer CHECK (VALUE >= 0);
+CREATE TEMPORARY SEQUENCE counter;
 CREATE COLLATION pg_temp.blind (provider = icu, locale = 'und-u-ks-level2', deterministic = false);
 CREATE TEMPORARY TABLE mine AS SELECT unnest(ARRAY['south', 'east']) region, 0 n;
 CREATE TEMPORARY TABLE many AS SELECT generate_series(1, 2000) i;

@@ -49,7 +49,7 @@ List* GuardOfKeys(const Request& request) {
   List* guard = NIL;
   for (Node* condition :
        Each(std::ranges::any_of(Each<List>(request.joins), has_risky_key) ? request.filter : NIL)) {
-    if (!ReadsJoinedTable(condition)) guard = lappend(guard, condition);
+    if (!ReadsJoinedTable(WithInputs(request, condition))) guard = lappend(guard, condition);
   }
   return guard;
 }

@@ -13,17 +13,20 @@ List* With(const List* conditions, Node* condition) {
 }
 
 auto ExpressionsOf(Request& request) {
-  return std::array{&request.part_keys, &request.part_filter, &request.filter, &request.keys,
-                    &request.outputs,   &request.having,      &request.limit,  &request.joins};
+  return std::array{&request.part_keys, &request.part_filter,       &request.filter,
+                    &request.keys,      &request.outputs,           &request.having,
+                    &request.limit,     &request.entity_aggregates, &request.joins};
 }
 
 // Visits a request's expressions in the order in which PostgreSQL would evaluate them.
 class LazyBinder {
  public:
-  LazyBinder(const Arguments& arguments, absl::FunctionRef<bool(const Request&)> has_rows)
-      : arguments_(arguments), has_rows_(has_rows) {}
+  LazyBinder(const Request& request, const Arguments& arguments,
+             absl::FunctionRef<bool(const Request&)> has_rows)
+      : unbound_(request), arguments_(arguments), has_rows_(has_rows) {}
 
-  Request Bind(Request request) {
+  Request Bind() {
+    Request request = unbound_;
     const auto always = [](List* /*conditions*/) { return true; };
     for (List** list : {&request.joins, &request.limit, &request.having})
       *list = AsList(Value(AsNode(*list), NIL, always));
@@ -44,16 +47,18 @@ class LazyBinder {
     request.keys = AsList(Value(AsNode(request.keys), request.filter, reaches));
     for (Node* output : Each(std::exchange(request.outputs, NIL))) {
       auto* call = As<Aggref>(output);
-      request.outputs =
-          lappend(request.outputs, call != nullptr ? Aggregate(*call, request.filter, reaches)
-                                                   : Value(output, request.filter, reaches));
+      request.outputs = lappend(request.outputs,
+                                call != nullptr ? AsNode(Aggregate(*call, request.filter, reaches))
+                                                : Value(output, request.filter, reaches));
     }
+    request.entity_aggregates = bound_.entity_aggregates;
     return request;
   }
 
  private:
   bool HasRows(Request request, List* conditions) {
     request.filter = conditions;
+    request.entity_aggregates = bound_.entity_aggregates;
     request.outputs = ListOf(AggregateCall(F_COUNT_, NIL));
     // Grouping by a joined table's columns keeps apart the rows that one fact matches.
     for (const List* join : Each<List>(std::exchange(request.joins, NIL))) {
@@ -61,7 +66,8 @@ class LazyBinder {
       table.must_differ = false;
       request.joins = lappend(request.joins, Pack(table));
       if (!table.is_lookup)
-        request.keys = list_concat(request.keys, JoinedVars(AsNode(conditions), table.varno));
+        request.keys = list_concat(
+            request.keys, JoinedVars(WithInputs(request, AsNode(conditions)), table.varno));
     }
     List* set = NIL;
     for (int key = 0; key < list_length(request.keys); ++key) set = lappend_int(set, key);
@@ -69,33 +75,51 @@ class LazyBinder {
     return has_rows_(request);
   }
 
+  // PostgreSQL tests the cheapest first, and to it a constant or a subquery's result costs nothing.
   List* Conditions(const List* conditions, Reaches reaches) {
+    const auto needs_binding = [](this auto self, Node* node) -> bool {
+      return IsA(node, Param) || IsFoldable(node) || AnyChild(node, self);
+    };
+    Vector<std::pair<int, Node*>> ranked;
+    for (Node* condition : Each(conditions)) {
+      Node* whole = WithInputs(unbound_, condition);
+      ranked.emplace_back(MayFailAtAnyDepth(whole) ? 2 : int{needs_binding(whole)}, condition);
+    }
     List* bound = NIL;
-    for (Node* condition : Each(conditions))
-      bound = lappend(bound, Value(condition, bound, reaches));
+    for (const int turn : {0, 1, 2}) {
+      for (const auto& [rank, condition] : ranked) {
+        if (rank == turn) bound = lappend(bound, Value(condition, bound, reaches));
+      }
+    }
     return bound;
   }
 
-  Node* Aggregate(const Aggref& call, List* given, Reaches reaches) {
+  Aggref* Aggregate(const Aggref& call, List* given, Reaches reaches) {
     Aggref* bound = Shallow(&call);
     bound->aggdirectargs = AsList(Value(AsNode(call.aggdirectargs), given, reaches));
-    bound->aggfilter = AsExpr(Value(AsNode(call.aggfilter), given, reaches));
-    if (call.aggfilter != nullptr) given = With(given, AsNode(bound->aggfilter));
+    if (call.aggfilter != nullptr) {
+      const auto within = [&](List* conditions) {
+        return reaches(list_concat_copy(given, conditions));
+      };
+      bound->aggfilter = AsExpr(Conjunction(Conditions(Conjuncts(call.aggfilter), within)));
+      given = With(given, AsNode(bound->aggfilter));
+    }
     bound->args = AsList(Value(AsNode(call.args), given, reaches));
-    return AsNode(bound);
+    return bound;
   }
 
-  Node* EntityAggregate(const Aggref& call, List* given, Reaches reaches) {
-    Aggref* own = Shallow(&call);
-    own->aggdirectargs = NIL;
-    Node* bound = Aggregate(*own, NIL, [&](List* inside) {
+  // Each place that reads it is another way to reach its parts, so it is bound for each.
+  Node* EntityValue(EntityAggregate aggregate, List* given, Reaches reaches) {
+    aggregate.call = Aggregate(*aggregate.call, NIL, [&](List* inside) {
       Aggref* count = AggregateCall(F_COUNT_, NIL);
       count->aggfilter = AsExpr(Conjunction(inside));
-      PartScanOf(*count) = PartScanOf(*own);
-      return reaches(With(given, Operator(">", AsNode(count), BigintConstant(0))));
+      Node* reference =
+          AddEntityAggregate(bound_, {.call = count, .is_of_part = aggregate.is_of_part});
+      return reaches(With(given, Operator(">", reference, BigintConstant(0))));
     });
-    As<Aggref>(bound)->aggdirectargs = AsList(Value(AsNode(call.aggdirectargs), given, reaches));
-    return bound;
+    for (Node** bound : {&aggregate.low.value, &aggregate.high.value})
+      *bound = Value(*bound, given, reaches);
+    return AddEntityAggregate(bound_, aggregate);
   }
 
   // The node with its children bound, each given what must hold for it to be evaluated.
@@ -137,7 +161,9 @@ class LazyBinder {
   Node* Value(Node* node, List* given, Reaches reaches) {
     check_stack_depth();
     if (node == nullptr) return nullptr;
-    if (const auto* call = As<Aggref>(node)) return EntityAggregate(*call, given, reaches);
+    CHECK_FOR_INTERRUPTS();
+    if (const auto aggregate = EntityAggregateOf(unbound_, node))
+      return EntityValue(*aggregate, given, reaches);
     if (const auto* parameter = As<Param>(node)) {
       if (arguments_.is_pending(parameter->paramid) && !reaches(given)) return NullLike(node);
       return ConstantLike(node, arguments_.evaluate(parameter->paramid));
@@ -147,6 +173,8 @@ class LazyBinder {
     return reaches(given) ? Folded(bound) : NullLike(bound);
   }
 
+  const Request& unbound_;
+  Request bound_;  // Has the entity aggregates so far.
   const Arguments& arguments_;
   absl::FunctionRef<bool(const Request&)> has_rows_;
 };
@@ -182,7 +210,7 @@ Request Bind(const Request& request, const Arguments& arguments,
   Request folded = bound;
   if (!waits && !has_work) fold(folded);
   if (!waits && (!has_work || Succeeds([&] { fold(folded); }))) return folded;
-  folded = LazyBinder(arguments, has_rows).Bind(bound);
+  folded = LazyBinder(bound, arguments, has_rows).Bind();
   fold(folded);
   return folded;
 }

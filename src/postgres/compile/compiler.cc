@@ -19,14 +19,15 @@ bool NeedsNewNodes(const pb::Cuboid& cuboid) {
 Compiler::Compiler(const Snapshot& snapshot, const Request& request, CompileOptions options)
     : snapshot_(snapshot),
       table_(snapshot.Table(request.table)),
-      relation_(request.table),
+      request_(request),
       arena_(NewArena()),
       terms_(arena_),
       options_(options),
       grain_(request.per_entity ? pb::Cuboid::ENTITIES : pb::Cuboid::FACTS) {
   if (request.part_keys != NIL) grain_ = pb::Cuboid::ENTITY_PARTS;
-  if (request.entity != InvalidAttrNumber && table_.description().schema().entity().name() !=
-                                                 get_attname(relation_, request.entity, false)) {
+  if (request.entity != InvalidAttrNumber &&
+      table_.description().schema().entity().name() !=
+          get_attname(request.table, request.entity, false)) {
     Raise(ERRCODE_T_R_SERIALIZATION_FAILURE,
           psprintf("table \"%s\" has been replaced by one with another entity",
                    table_.name().c_str()),

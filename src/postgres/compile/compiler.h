@@ -52,6 +52,7 @@ struct JoinPass {
 
 class Compiler {
  public:
+  // The request must outlive it.
   Compiler(const Snapshot& snapshot, const Request& request, CompileOptions options);
 
   // Whether the condition is `wanted`, as opposed to the opposite or NULL.
@@ -150,13 +151,13 @@ class Compiler {
   Operand Merge(std::span<const Term> conditions, std::span<const Operand> results);
 
   // entity_aggregates.cc
-  Operand EntityValue(const Aggref& call);
-  Operand CountWithin(const Aggref& call, const RangeCount& range);
+  Operand EntityValue(Node* reference, const EntityAggregate& aggregate);
+  Operand CountWithin(const EntityAggregate& range);
   // Whether the entity has a row that is assumed. Simply true, unless errors are guarded.
   Term IsEntityReached();
   Term FilterOf(const Aggref& call, Term reached);
   Operand NewEntityValue(const Aggref& call, Term filter);
-  Term EntityAggregate(pb::Aggregate::Function function, Term argument, Term filter);
+  Term EntityTerm(pb::Aggregate::Function function, Term argument, Term filter);
   Term AddEntityLeaf(Stage stage, pb::Aggregate* aggregate, bool is_double);
   Term EntityHas(Term filter);
   Operand WideEntitySum(const Aggref& call, const Limbs& limbs, Term filter);
@@ -205,7 +206,7 @@ class Compiler {
 
   const Snapshot& snapshot_;
   const FactTable& table_;
-  Oid relation_;
+  const Request& request_;
   google::protobuf::Arena* arena_;
   Terms terms_;
   CompileOptions options_;

@@ -106,9 +106,21 @@ Term Compiler::Condition(Node* node, bool wanted) {
 Term Compiler::JunctionInOrder(const BoolExpr& junction, bool wanted) {
   const bool is_all = (junction.boolop == AND_EXPR) == wanted;
   Vector<Term> parts;
+  // (a AND b) IS TRUE may have a safe part beside one that isn't.
+  const auto spread = [&](this auto self, const List* args) -> List* {
+    List* all = NIL;
+    for (Node* arg : Each(args)) {
+      const auto* test = is_all && wanted ? As<BooleanTest>(arg) : nullptr;
+      all = list_concat(all, test != nullptr && test->booltesttype == IS_TRUE
+                                 ? self(Conjuncts(test->arg))
+                                 : ListOf(arg));
+    }
+    return all;
+  };
+  const List* args = spread(junction.args);
   for (const bool may_fail : {false, true}) {
-    for (Node* arg : Each(junction.args)) {
-      if (MayFailAtAnyDepth(arg) != may_fail) continue;
+    for (Node* arg : Each(args)) {
+      if (MayFailAtAnyDepth(WithInputs(request_, arg)) != may_fail) continue;
       const Term undecided = !may_fail
                                  ? terms_.Truth(true)
                                  : (is_all ? terms_.All(parts) : terms_.Not(terms_.Any(parts)));

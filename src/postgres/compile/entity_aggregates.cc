@@ -31,16 +31,17 @@ Term Compiler::FilterOf(const Aggref& call, Term reached) {
   return terms_.Both(reached, Assuming(reached, [&] { return Condition(AsNode(call.aggfilter)); }));
 }
 
-Operand Compiler::EntityValue(const Aggref& call) {
-  if (const std::optional<RangeCount> range = RangeOf(call)) return CountWithin(call, *range);
-  const Term reached = options_.guards_errors && MayFailAtAnyDepth(AsNode(Shallow(&call)))
-                           ? IsEntityReached()
-                           : terms_.Truth(true);
+Operand Compiler::EntityValue(Node* reference, const EntityAggregate& aggregate) {
+  if (aggregate.has_range()) return CountWithin(aggregate);
+  const Aggref& call = *aggregate.call;
+  const bool needs_guard =
+      options_.guards_errors && MayFailAtAnyDepth(WithInputs(request_, reference));
+  const Term reached = needs_guard ? IsEntityReached() : terms_.Truth(true);
   for (const auto& [known, where, operand] : known_aggregates_) {
-    if (equal(known, &call) && query::SameExpr(*where, *reached)) return operand;
+    if (known == &call && query::SameExpr(*where, *reached)) return operand;
   }
   Operand operand = OverFacts([&] {
-    if (IsOfPart(call)) {
+    if (aggregate.is_of_part) {
       stage_ = Stage::kPart;
       guards_.push_back(part_filter_);
     }
@@ -53,7 +54,8 @@ Operand Compiler::EntityValue(const Aggref& call) {
 }
 
 // The planner allows only types that Unify can't fail on.
-Operand Compiler::CountWithin(const Aggref& call, const RangeCount& range) {
+Operand Compiler::CountWithin(const EntityAggregate& range) {
+  const Aggref& call = *range.call;
   const Term reached = IsEntityReached();
   Term filter = nullptr;
   Vector<Operand> sides{OverFacts([&] {
@@ -69,7 +71,7 @@ Operand Compiler::CountWithin(const Aggref& call, const RangeCount& range) {
   Unify(terms_, sides, call.inputcollid);
   const Term count = terms_.Apply(
       pb::Expr::COUNT_WITHIN,
-      {OverFacts([&] { return EntityAggregate(pb::Aggregate::LIST, sides[0].term, filter); }),
+      {OverFacts([&] { return EntityTerm(pb::Aggregate::LIST, sides[0].term, filter); }),
        range.low.value != nullptr ? sides[1].term : terms_.Constant(kLowest),
        range.high.value != nullptr ? sides.back().term : terms_.Constant(kHighest)});
   Shared(count)->set_value((range.low.is_open ? 1 : 0) | (range.high.is_open ? 2 : 0));
@@ -77,7 +79,7 @@ Operand Compiler::CountWithin(const Aggref& call, const RangeCount& range) {
 }
 
 Operand Compiler::NewEntityValue(const Aggref& call, Term filter) {
-  if (call.aggstar) return {.term = EntityAggregate(pb::Aggregate::COUNT, nullptr, filter)};
+  if (call.aggstar) return {.term = EntityTerm(pb::Aggregate::COUNT, nullptr, filter)};
   Node* argument = ArgumentOf(call);
   const Statistic statistic = StatisticOf(call).value_or(Statistic::kCount);
   if (statistic == Statistic::kBoolAnd || statistic == Statistic::kBoolOr) {
@@ -94,7 +96,10 @@ Operand Compiler::NewEntityValue(const Aggref& call, Term filter) {
   }
   if (filtered && filtered->zero == nullptr) {
     Aggref* narrowed = Shallow(&call);
-    narrowed->args = ListOf(makeTargetEntry(AsExpr(filtered->value), 1, nullptr, false));
+    TargetEntry* value = Shallow(Nth<TargetEntry>(call.args, 0));
+    value->expr = AsExpr(filtered->value);
+    narrowed->args = ListOf(value);
+    narrowed->aggorder = NIL;
     const Term when = Condition(filtered->condition);
     return Assuming(when, [&] { return NewEntityValue(*narrowed, terms_.Both(filter, when)); });
   }
@@ -104,18 +109,18 @@ Operand Compiler::NewEntityValue(const Aggref& call, Term filter) {
   }
   Operand operand = ValueOf(argument);
   if (call.aggfnoid == F_ANY_VALUE && call.aggdistinct == NIL && operand.form == Form::kLabel) {
-    operand.term = EntityAggregate(pb::Aggregate::MIN, operand.term, filter);
+    operand.term = EntityTerm(pb::Aggregate::MIN, operand.term, filter);
     return operand;
   }
   if (statistic == Statistic::kMin) return EntityExtreme(pb::Aggregate::MIN, operand, filter);
   if (statistic == Statistic::kMax) return EntityExtreme(pb::Aggregate::MAX, operand, filter);
   if (statistic == Statistic::kCount) {
     if (call.aggdistinct != NIL) {
-      return {.term = EntityAggregate(pb::Aggregate::COUNT_DISTINCT, GroupingTerm(terms_, operand),
-                                      filter)};
+      return {.term =
+                  EntityTerm(pb::Aggregate::COUNT_DISTINCT, GroupingTerm(terms_, operand), filter)};
     }
-    return {.term = EntityAggregate(pb::Aggregate::COUNT, nullptr,
-                                    terms_.Both(filter, terms_.IsNotNull(operand.term)))};
+    return {.term = EntityTerm(pb::Aggregate::COUNT, nullptr,
+                               terms_.Both(filter, terms_.IsNotNull(operand.term)))};
   }
   if (operand.form == Form::kListed) {
     return WideEntitySum(call, LimbsOf(terms_, TabulationOf(operand)), filter);
@@ -127,17 +132,17 @@ Operand Compiler::NewEntityValue(const Aggref& call, Term filter) {
                          filter);
   }
   if (operand.shown_scale != nullptr) {
-    operand.shown_scale = EntityAggregate(pb::Aggregate::MAX, operand.shown_scale,
-                                          terms_.Both(filter, terms_.IsNotNull(operand.term)));
+    operand.shown_scale = EntityTerm(pb::Aggregate::MAX, operand.shown_scale,
+                                     terms_.Both(filter, terms_.IsNotNull(operand.term)));
   }
   const Term argument_term = operand.term;
-  operand.term = EntityAggregate(pb::Aggregate::SUM, argument_term, filter);
+  operand.term = EntityTerm(pb::Aggregate::SUM, argument_term, filter);
   if (operand.form == Form::kDouble) {
     // As in Aggregates::WithSignedZero.
     const auto is = [&](Term term, double zero) {
       return terms_.InSet(term, RangeSet(EncodeDouble(zero), EncodeDouble(zero)));
     };
-    const Term most = EntityAggregate(pb::Aggregate::MAX, argument_term, filter);
+    const Term most = EntityTerm(pb::Aggregate::MAX, argument_term, filter);
     operand.term =
         terms_.If(terms_.Both(is(operand.term, 0.0), is(most, -0.0)), most, operand.term);
   }
@@ -154,15 +159,15 @@ Operand Compiler::WideEntitySum(const Aggref& call, const Limbs& limbs, Term fil
     return EncodeTabulation(terms_, NUMERICOID, InvalidOid, table);
   }
   constexpr std::int64_t kHalf = std::int64_t{1} << 32;
-  Vector<Term> keys{EntityAggregate(pb::Aggregate::MAX, limbs.shown, filter)};
+  Vector<Term> keys{EntityTerm(pb::Aggregate::MAX, limbs.shown, filter)};
   for (const Term limb : limbs.terms) {
     for (const pb::Expr::Op op : {pb::Expr::DIVIDE, pb::Expr::MODULO}) {
-      keys.push_back(EntityAggregate(pb::Aggregate::SUM,
-                                     terms_.Apply(op, {limb, terms_.Constant(kHalf)}), filter));
+      keys.push_back(
+          EntityTerm(pb::Aggregate::SUM, terms_.Apply(op, {limb, terms_.Constant(kHalf)}), filter));
     }
   }
   if (limbs.special != nullptr)
-    keys.push_back(EntityAggregate(pb::Aggregate::SUM, limbs.special, filter));
+    keys.push_back(EntityTerm(pb::Aggregate::SUM, limbs.special, filter));
   const auto grain = stage_ == Stage::kPart ? pb::Cuboid::ENTITY_PARTS : pb::Cuboid::ENTITIES;
   const query::AnswerTable& found = *OverFacts([&] {
     grain_ = grain;
@@ -197,7 +202,7 @@ std::optional<Operand> Compiler::EntityFlag(Statistic statistic, const Filtered&
   const Term zero = terms_.Constant(0);
   Term term = nullptr;
   if (statistic == Statistic::kSum) {
-    term = terms_.Times(EntityAggregate(pb::Aggregate::COUNT, nullptr, terms_.Both(filter, when)),
+    term = terms_.Times(EntityTerm(pb::Aggregate::COUNT, nullptr, terms_.Both(filter, when)),
                         flag->value());
   } else if (statistic == Statistic::kMax) {
     term = terms_.If(EntityHas(terms_.Both(filter, when)), flag, zero);
@@ -207,7 +212,7 @@ std::optional<Operand> Compiler::EntityFlag(Statistic statistic, const Filtered&
   return Operand{.term = terms_.If(EntityHas(filter), term, terms_.Constant(std::nullopt))};
 }
 
-Term Compiler::EntityAggregate(pb::Aggregate::Function function, Term argument, Term filter) {
+Term Compiler::EntityTerm(pb::Aggregate::Function function, Term argument, Term filter) {
   pb::Aggregate* aggregate = NewAggregate(arena_, function, {argument}, filter);
   const bool counts = function == pb::Aggregate::COUNT || function == pb::Aggregate::COUNT_DISTINCT;
   return AddEntityLeaf(stage_, aggregate, !counts && argument->is_double());
@@ -232,8 +237,7 @@ Term Compiler::AddEntityLeaf(Stage stage, pb::Aggregate* aggregate, bool is_doub
 
 Term Compiler::EntityHas(Term filter) {
   if (IsTrue(filter) || IsFalse(filter)) return filter;  // Every entity has a fact.
-  return terms_.InSet(EntityAggregate(pb::Aggregate::COUNT, nullptr, filter),
-                      RangeSet(1, kHighest));
+  return terms_.InSet(EntityTerm(pb::Aggregate::COUNT, nullptr, filter), RangeSet(1, kHighest));
 }
 
 void Compiler::AddEntityAggregates(pb::Cuboid& cuboid) {
@@ -269,12 +273,12 @@ Operand Compiler::EntityExtreme(pb::Aggregate::Function function, const Operand&
   Operand result = Ordered(terms_, argument);
   result.source = nullptr;
   if (result.shown_scale != nullptr) {
-    const Term packed = EntityAggregate(function, Packed(terms_, result).term, filter);
+    const Term packed = EntityTerm(function, Packed(terms_, result).term, filter);
     result.term = terms_.Apply(pb::Expr::FLOOR_DIVIDE, {packed, terms_.Constant(kScaleRoom)});
     result.shown_scale =
         terms_.Apply(pb::Expr::SUBTRACT, {packed, terms_.Times(result.term, kScaleRoom)});
   } else {
-    result.term = EntityAggregate(function, result.term, filter);
+    result.term = EntityTerm(function, result.term, filter);
   }
   return result;
 }

@@ -124,8 +124,9 @@ Vector<JoinPass> PlanJoin(Compiler& compiler, const JoinedTable& table, Request&
   JoinedRows rows = ReadRows(request, table);
   List* own = NIL;
   for (Node* condition : Each(std::exchange(request.filter, NIL))) {
-    List*& list =
-        !table.is_lookup && OnlyJoinedTable(condition) == table.varno ? own : request.filter;
+    // A constant may be what is left of a condition that the planner relied on to make keys unique.
+    const bool is_own = OnlyJoinedTable(condition) == table.varno || !DependsOnFacts(condition);
+    List*& list = is_own && !table.is_lookup ? own : request.filter;
     list = lappend(list, condition);
   }
   Vector<Value> codes;

@@ -232,6 +232,8 @@ Operand EncodeListed(Oid type, Oid collation, std::span<const SqlValue> values,
 
 Operand Encode(Oid type, Oid collation, std::span<const SqlValue> values, Vector<Value>& codes) {
   codes.assign(values.size(), std::nullopt);
+  // A function may be given a domain's value for one of its base type, with no cast between them.
+  if (type >= FirstGenbkiObjectId) type = getBaseType(type);
   if (const std::optional<Form> form = FixedForm(type)) {
     bool may_be_infinite = false;
     for (const auto& [value, code] : std::views::zip(values, codes)) {
@@ -251,7 +253,7 @@ Operand Encode(Oid type, Oid collation, std::span<const SqlValue> values, Vector
 Operand EncodeTabulation(Terms& terms, Oid type, Oid collation, const Tabulation& table) {
   Vector<Value> codes;
   Operand operand = Encode(type, collation, table.values, codes);
-  if (operand.form == Form::kListed && type == NUMERICOID) {
+  if (operand.form == Form::kListed && operand.type == NUMERICOID) {
     if (const std::optional<Operand> mixed = EncodeMixedScales(terms, table)) return *mixed;
   }
   operand.term = LookupCodes(terms, table, codes, operand.form == Form::kDouble);

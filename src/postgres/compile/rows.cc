@@ -31,7 +31,7 @@ Term AsGoodAsSample(Compiler& compiler, const Request& request, std::int64_t wan
   const auto& clause = *Nth<SortGroupClause>(request.order, 0);
   const auto position = static_cast<int>(clause.tleSortGroupRef);
   Node* key = Nth(request.keys, position);
-  if (!IsA(key, Var) || exprType(key) == TEXTOID || ReadsJoinedTable(key) ||
+  if (!IsA(key, Var) || As<Var>(key)->varno != kFactsVarno || exprType(key) == TEXTOID ||
       std::cmp_greater(wanted, sample.rows))
     return terms.Truth(true);
   const auto is_sent = [](Node* earlier) { return !IsA(earlier, Const); };

@@ -11,13 +11,13 @@ bool IsLazy(Node* node) {
 }
 
 struct ProbeContext {
-  Oid relation;
+  const Request* request;
   Node* expression;
 };
 
 void NameProbe(void* context) {
   const auto& probe = *static_cast<ProbeContext*>(context);
-  errcontext("finding the values that reach %s", Describe(probe.relation, probe.expression));
+  errcontext("finding the values that reach %s", Describe(*probe.request, probe.expression));
 }
 
 }  // namespace
@@ -26,7 +26,7 @@ Var* Compiler::OnlyLevel(Node* node) const {
   Var* only = nullptr;
   const auto reads_other = [&](this auto self, Node* part) -> bool {
     auto* var = As<Var>(part);
-    if (var == nullptr) return IsA(part, Aggref) || AnyChild(part, self);
+    if (var == nullptr) return AnyChild(part, self);
     if (only == nullptr) only = var;
     return var->varno != kFactsVarno || var->varattno != only->varattno;
   };
@@ -78,7 +78,7 @@ void Compiler::CollectInputs(Node* node, bool is_lazy, List*& inputs, Vector<Ope
   ForEachChild(node, [&](Node* child) {
     if (!DependsOnFacts(child) || list_member(inputs, child)) return;
     std::optional<Operand> operand;
-    if (IsA(child, Var) || IsA(child, Aggref)) {
+    if (IsA(child, Var)) {
       operand = ValueOf(child);
     } else if (!is_lazy && !IsLazy(node) && !IsA(child, List)) {
       operand = WithoutProbes([&] { return ValueOf(child); });
@@ -93,7 +93,7 @@ void Compiler::RefuseInputs(Node* node, std::size_t inputs) const {
   Raise(ERRCODE_PROGRAM_LIMIT_EXCEEDED,
         psprintf("%s would have to be evaluated for %zu different inputs, which is too many to "
                  "send to the nodes",
-                 Describe(relation_, node), inputs),
+                 Describe(request_, node), inputs),
         options_.cautious
             ? "Some of its numbers need more than 64 bits. Cast them to double precision, or "
               "narrow the filter."
@@ -101,7 +101,7 @@ void Compiler::RefuseInputs(Node* node, std::size_t inputs) const {
 }
 
 const query::AnswerTable& Compiler::ProbeInputs(Node* node, std::span<const Term> keys) {
-  ProbeContext probe{.relation = relation_, .expression = node};
+  ProbeContext probe{.request = &request_, .expression = node};
   ErrorContextCallback naming{
       .previous = error_context_stack, .callback = NameProbe, .arg = &probe};
   error_context_stack = &naming;

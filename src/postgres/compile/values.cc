@@ -33,7 +33,7 @@ bool IsCondition(Node* node) {
 }  // namespace
 
 const schema::ColumnRef& Compiler::ColumnOf(const Var& var) const {
-  const char* name = get_attname(relation_, var.varattno, false);
+  const char* name = get_attname(request_.table, var.varattno, false);
   const schema::ColumnRef* column = table_.Find(name);
   if (column == nullptr || OperandFor(*column->column).type != var.vartype) {
     Raise(ERRCODE_UNDEFINED_COLUMN,
@@ -72,8 +72,9 @@ Operand Compiler::ValueOf(Node* node) {
 
 std::optional<Operand> Compiler::Direct(Node* node) {
   if (OnlyJoinedTable(node) != 0) return std::nullopt;
+  if (const auto aggregate = EntityAggregateOf(request_, node))
+    return EntityValue(node, *aggregate);
   if (const auto* var = As<Var>(node)) return ColumnValue(*var);
-  if (const auto* call = As<Aggref>(node)) return EntityValue(*call);
   if (const auto* relabel = As<RelabelType>(node)) {
     Node* arg = AsNode(relabel->arg);
     const bool is_idle = ComparisonFamily(exprType(arg)) == TEXTOID &&

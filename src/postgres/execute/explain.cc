@@ -17,10 +17,10 @@ const char* NameOf(pb::QueryPath path) {
   }
 }
 
-List* Described(Oid table, const List* expressions) {
+List* Described(const Request& request, const List* expressions) {
   List* texts = NIL;
   for (Node* expression : Each(expressions))
-    texts = lappend(texts, pstrdup(Describe(table, expression)));
+    texts = lappend(texts, pstrdup(Describe(request, expression)));
   return texts;
 }
 
@@ -34,7 +34,7 @@ List* DescribedSets(const Request& request) {
     StringInfo text = makeStringInfo();
     for (const int key : EachInt(set)) {
       appendStringInfo(text, "%s%s", text->len > 0 ? ", " : "",
-                       Describe(request.table, Nth(request.keys, key)));
+                       Describe(request, Nth(request.keys, key)));
     }
     texts = lappend(texts, psprintf("(%s)", text->data));
   }
@@ -43,7 +43,7 @@ List* DescribedSets(const Request& request) {
 
 void ShowRequest(ExplainState& state, const Request& request) {
   const auto show = [&](const char* label, List* expressions) {
-    ShowList(state, label, Described(request.table, expressions));
+    ShowList(state, label, Described(request, expressions));
   };
   const auto that_are_read = [](List* columns) {
     List* read = NIL;
@@ -57,8 +57,8 @@ void ShowRequest(ExplainState& state, const Request& request) {
   List* equalities = NIL;
   for (const List* join : Each<List>(request.joins)) {
     for (const JoinKey key : Each<List>(UnpackJoin(join).keys) | std::views::transform(UnpackKey)) {
-      equalities = lappend(equalities, psprintf("(%s = %s)", Describe(request.table, key.facts),
-                                                Describe(request.table, key.joined)));
+      equalities = lappend(equalities, psprintf("(%s = %s)", Describe(request, key.facts),
+                                                Describe(request, key.joined)));
     }
   }
   ShowList(state, "Pushed Join", equalities);

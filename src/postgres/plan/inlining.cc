@@ -74,6 +74,7 @@ void InlineFunctions(Node* node, PlannerGlobal& dependencies) {
   if (body == nullptr || !ReadsFacts(AsNode(body))) return;
   entry->rtekind = RTE_SUBQUERY;
   entry->subquery = body;
+  entry->functions = NIL;
 }
 
 bool HidesRows(const RangeTblEntry& entry) {

@@ -2,6 +2,7 @@
 
 #include "postgres/compile/operand.h"
 #include "postgres/plan/subqueries.h"
+#include "postgres/plan/switches.h"
 #include "postgres/plan/tables.h"
 #include "postgres/statistic.h"
 
@@ -23,9 +24,10 @@ bool DefeatsPartialGroups(const Request& request, int varno) {
   return std::ranges::any_of(Each(RowExpressions(request)), [&](Node* list) {
     return std::ranges::any_of(Each(AsList(list)), [&](Node* node) {
       const auto* call = As<Aggref>(node);
+      Node* whole = WithInputs(request, node);
       return (call != nullptr &&
               (call->aggdistinct != NIL || StatisticOf(*call) > Statistic::kAverage)) ||
-             (HasVarno(node, varno) && reads_measure(node));
+             (HasVarno(whole, varno) && reads_measure(whole));
     });
   });
 }
@@ -38,7 +40,7 @@ Node* OverSource(Node* node) {
 
 Query* Selecting(const JoinedEntry& joined, List* fields) {
   Query* query = Copy(joined.source);
-  Nth<TargetEntry>(query->targetList, 0)->expr = AsExpr(RowOf(fields));
+  query->targetList = ListOf(makeTargetEntry(AsExpr(RowOf(fields)), 1, pstrdup("element"), false));
   return query;
 }
 
@@ -182,20 +184,20 @@ bool HasUniqueKeys(const JoinedEntry& joined, const List* conditions) {
 }
 
 bool ToleratesRepeats(const Request& request, int varno) {
+  const auto reads_table = [&](Node* node) { return HasVarno(WithInputs(request, node), varno); };
   const auto is_mixed = [&](Node* node) {
-    return HasVarno(node, varno) && OnlyJoinedTable(node) != varno;
+    return reads_table(node) && OnlyJoinedTable(node) != varno;
   };
   if (std::ranges::any_of(Each(request.filter), is_mixed)) return false;
   for (int position = 0; position < list_length(request.keys); ++position) {
     Node* key = Nth(request.keys, position);
-    if (is_mixed(key) || (HasVarno(key, varno) && !IsInEverySet(request, position))) {
+    if (is_mixed(key) || (reads_table(key) && !IsInEverySet(request, position))) {
       return false;
     }
   }
   return std::ranges::all_of(Each(request.outputs), [&](Node* output) {
     const auto* call = As<Aggref>(output);
-    return call == nullptr ||
-           (!HasVarno(output, varno) && StatisticOf(*call) <= Statistic::kAverage);
+    return call == nullptr || (!reads_table(output) && StatisticOf(*call) <= Statistic::kAverage);
   });
 }
 
@@ -220,6 +222,8 @@ bool SuitsPassForEachRow(const Request& request, const JoinedEntry& joined,
 
 bool TakeRelianceOnData() { return std::exchange(relies_on_data, false); }
 
-void NarrowJoinedFacts(Query& query) { Narrow(query, AsNode(query.jointree)); }
+void NarrowJoinedFacts(Query& query) {
+  if (IsEnabled(PlannerPass::kNarrowJoins)) Narrow(query, AsNode(query.jointree));
+}
 
 }  // namespace shellcube::postgres

@@ -9,8 +9,7 @@ struct JoinedEntry {
   JoinedTable table;
   Query* source = nullptr;  // Selects from it alone, as a subquery of the root query.
   const char* name = nullptr;
-  bool ignores_repeats = false;  // As its Scope does.
-  bool is_resolved = false;      // Whether its keys have been found.
+  bool is_resolved = false;  // Whether its keys have been found.
 };
 
 // Whether PostgreSQL can gather its rows without fetching raw facts.

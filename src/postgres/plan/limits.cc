@@ -2,15 +2,11 @@
 
 #include "postgres/numerics.h"
 #include "postgres/plan/subqueries.h"
+#include "postgres/plan/switches.h"
 #include "postgres/statistic.h"
 
 namespace shellcube::postgres {
 namespace {
-
-bool IsRank(const WindowFunc& call) {
-  return call.winfnoid == F_ROW_NUMBER || call.winfnoid == F_RANK_ ||
-         call.winfnoid == F_DENSE_RANK_;
-}
 
 // The greatest integer that passes, for a comparison whose constant is second.
 std::optional<std::int64_t> MostAllowed(const OpExpr& test) {
@@ -107,6 +103,26 @@ bool ShareOrder(const Query& query, Query& inner) {
   return true;
 }
 
+struct RankTest {
+  const WindowFunc* call;
+  std::int64_t most;
+};
+
+// If one of the conditions limits a rank of `subquery`, which is entry `index`.
+std::optional<RankTest> FindRankTest(const List* conditions, int index, const Query& subquery) {
+  for (Node* condition : Each(conditions)) {
+    const std::optional<UpperLimit> limit = AsUpperLimit(condition);
+    const Var* column = limit ? limit->column : nullptr;
+    if (column == nullptr || column->varno != index || column->varlevelsup != 0 ||
+        column->varattno <= 0)
+      continue;
+    const auto* call =
+        As<WindowFunc>(get_tle_by_resno(subquery.targetList, column->varattno)->expr);
+    if (call != nullptr && IsRank(*call)) return RankTest{call, limit->most};
+  }
+  return std::nullopt;
+}
+
 // The rows whose rank is at most n are the first n, with any ties.
 void LimitByRank(const Query& query, Query& inner) {
   const int index = Nth<RangeTblRef>(query.jointree->fromlist, 0)->rtindex;
@@ -124,22 +140,17 @@ void LimitByRank(const Query& query, Query& inner) {
 
 }  // namespace
 
-std::optional<RankTest> FindRankTest(const List* conditions, int index, const Query& subquery) {
-  for (Node* condition : Each(conditions)) {
-    const OpExpr* test = BinaryOperation(condition);
-    if (test != nullptr && !contain_var_clause(Nth(test->args, 0))) test = Commuted(*test);
-    const auto* column =
-        test != nullptr ? As<Var>(strip_implicit_coercions(Nth(test->args, 0))) : nullptr;
-    if (column == nullptr || column->varno != index || column->varlevelsup != 0 ||
-        column->varattno <= 0) {
-      continue;
-    }
-    const auto* call =
-        As<WindowFunc>(get_tle_by_resno(subquery.targetList, column->varattno)->expr);
-    if (call == nullptr || !IsRank(*call)) continue;
-    if (const std::optional<std::int64_t> most = MostAllowed(*test)) return RankTest{call, *most};
-  }
-  return std::nullopt;
+bool IsRank(const WindowFunc& call) {
+  return call.winfnoid == F_ROW_NUMBER || call.winfnoid == F_RANK_ ||
+         call.winfnoid == F_DENSE_RANK_;
+}
+
+std::optional<UpperLimit> AsUpperLimit(Node* condition) {
+  const OpExpr* test = BinaryOperation(condition);
+  if (test != nullptr && !contain_var_clause(Nth(test->args, 0))) test = Commuted(*test);
+  auto* column = test != nullptr ? As<Var>(strip_implicit_coercions(Nth(test->args, 0))) : nullptr;
+  const std::optional<std::int64_t> most = column != nullptr ? MostAllowed(*test) : std::nullopt;
+  return most ? std::optional(UpperLimit{column, *most}) : std::nullopt;
 }
 
 bool WindowsIgnoreLaterRows(const Query& query) {
@@ -195,7 +206,8 @@ bool SelectsFromGroups(const Query& query) {
 
 void ShareLimit(const Query& query) {
   Query* inner = OnlySubquery(query);
-  if (inner == nullptr || inner->limitCount != nullptr) return;
+  if (inner == nullptr || inner->limitCount != nullptr || !IsEnabled(PlannerPass::kShareLimit))
+    return;
   if (inner->hasWindowFuncs) LimitByRank(query, *inner);
   List* limit = ListOf(query.limitCount, query.limitOffset);
   if (query.limitCount == nullptr || inner->limitCount != nullptr || query.distinctClause != NIL ||

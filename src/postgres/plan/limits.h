@@ -5,12 +5,15 @@
 
 namespace shellcube::postgres {
 
-struct RankTest {
-  const WindowFunc* call;  // Of row_number, rank or dense_rank.
+// Whether it is row_number, rank or dense_rank.
+bool IsRank(const WindowFunc& call);
+
+struct UpperLimit {
+  Var* column;
   std::int64_t most;
 };
-// If one of the conditions holds such a column of `subquery`, entry `index`, to a constant or less.
-std::optional<RankTest> FindRankTest(const List* conditions, int index, const Query& subquery);
+// If the condition holds a column of integers to a positive constant or less.
+std::optional<UpperLimit> AsUpperLimit(Node* condition);
 
 // Whether dropping the rows past the query's LIMIT leaves its windows' results as they were.
 bool WindowsIgnoreLaterRows(const Query& query);

@@ -3,8 +3,9 @@
 #include "postgres/compile/operand.h"
 #include "postgres/plan/inlining.h"
 #include "postgres/plan/joined_table.h"
-#include "postgres/plan/rewrite.h"
+#include "postgres/plan/push.h"
 #include "postgres/plan/subqueries.h"
+#include "postgres/plan/switches.h"
 #include "postgres/plan/tables.h"
 #include "postgres/statistic.h"
 
@@ -297,7 +298,8 @@ class PartialGroups {
 
 bool GroupFactsFirst(Query& query, bool ignores_repeats, const char* obstacle) {
   const bool has_limit = query.limitCount != nullptr || query.limitOffset != nullptr;
-  if ((!IsGrouped(query) && !IgnoresRepeats(query, ignores_repeats && !has_limit)) ||
+  if (!IsEnabled(PlannerPass::kPartialGroups) ||
+      (!IsGrouped(query) && !IgnoresRepeats(query, ignores_repeats && !has_limit)) ||
       contain_volatile_functions(AsNode(&query))) {
     return false;
   }

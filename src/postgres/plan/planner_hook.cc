@@ -1,27 +1,21 @@
 #include "postgres/plan/planner_hook.h"
 
+#include "postgres/bind/known_fields.h"
 #include "postgres/plan/entity_counts.h"
 #include "postgres/plan/foreign_paths.h"
 #include "postgres/plan/inlining.h"
 #include "postgres/plan/joined_table.h"
 #include "postgres/plan/limits.h"
 #include "postgres/plan/partial_groups.h"
-#include "postgres/plan/rewrite.h"
+#include "postgres/plan/push.h"
 #include "postgres/plan/subqueries.h"
+#include "postgres/plan/switches.h"
 #include "postgres/plan/tables.h"
 
 namespace shellcube::postgres {
 namespace {
 
 planner_hook_type next_planner = nullptr;
-
-// A query that has been rewritten names the table only for its permissions, and not in FROM.
-bool SelectsFromFacts(const Query& query) {
-  return std::ranges::any_of(Each<RangeTblEntry>(query.rtable), [](const RangeTblEntry* entry) {
-    return (entry->inFromCl && IsFactTable(*entry)) ||
-           (entry->rtekind == RTE_SUBQUERY && SelectsFromFacts(*entry->subquery));
-  });
-}
 
 // The same rows, selected from a subquery that has the query's set operation, windows or DISTINCT
 // ON. The other rewrites know these only there.
@@ -76,7 +70,9 @@ void GroupBranches(const Query& query, Node* operation, bool ignores_repeats) {
 }
 
 void Push(Query& query, bool ignores_repeats) {
-  if (query.commandType != CMD_SELECT || query.rowMarks != NIL || !SelectsFromFacts(query)) return;
+  if (!SelectsFromFacts(query) || !IsKnownRoot(query)) return;
+  // With neither keys nor aggregates, PostgreSQL doesn't read the rows at all.
+  if (IsGrouped(query) && !query.hasAggs && query.groupClause == NIL) return;
   if (query.setOperations != nullptr) {
     if (list_length(query.targetList) == 1 && PushWrapped(query)) return;
     return GroupBranches(query, query.setOperations, ignores_repeats && IsPlainSelect(query));
@@ -84,7 +80,7 @@ void Push(Query& query, bool ignores_repeats) {
   if (SelectsFromGroups(query)) ShareLimit(query);
   const char* obstacle = nullptr;
   if (IsGrouped(query) || query.distinctClause != NIL || query.hasWindowFuncs) {
-    CountEntitiesInstead(query);
+    if (IsEnabled(PlannerPass::kCountEntities)) CountEntitiesInstead(query);
     obstacle = PushGrouping(query);
     if (obstacle == nullptr) return;
     if ((query.hasDistinctOn || (query.hasWindowFuncs && query.distinctClause != NIL)) &&
@@ -156,11 +152,11 @@ Query* WithBoundParameters(Query* query, ParamListInfo parameters) {
 PlannedStmt* PlanQuery(Query* query, const char* source, int options, ParamListInfo parameters) {
   PlannerGlobal dependencies{.type = T_PlannerGlobal};
   Entered([&] {
-    InlineFunctions(AsNode(query), dependencies);
+    if (IsEnabled(PlannerPass::kInlineFunctions)) InlineFunctions(AsNode(query), dependencies);
     if (!ReadsFacts(AsNode(query))) return;
     if (parameters != nullptr && HasWindows(AsNode(query)))
       query = WithBoundParameters(query, parameters);
-    InlineWithQueries(AsNode(query));
+    if (IsEnabled(PlannerPass::kInlineWith)) InlineWithQueries(AsNode(query));
     PushEverywhere(AsNode(query), NIL);
     options &= ~CURSOR_OPT_PARALLEL_OK;  // A worker would read an epoch of its own.
   });
@@ -174,6 +170,9 @@ PlannedStmt* PlanQuery(Query* query, const char* source, int options, ParamListI
 
 }  // namespace
 
-void InstallPlannerHook() { next_planner = ReplaceHook(planner_hook, PlanQuery, standard_planner); }
+void InstallPlannerHook() {
+  DefinePassSetting();
+  next_planner = ReplaceHook(planner_hook, PlanQuery, standard_planner);
+}
 
 }  // namespace shellcube::postgres

@@ -108,7 +108,9 @@ void FilterByKeys(Request& request, const List* conditions, Index relation, List
       return var != nullptr ? Nth(request.keys, var->varattno - 1) : MapChildren(node, self);
     };
     Node* filter = over_facts(condition);
-    if (!is_over_keys || (ReadsJoinedTable(filter) && OnlyJoinedTable(filter) == 0)) continue;
+    if (!is_over_keys ||
+        (ReadsJoinedTable(WithInputs(request, filter)) && OnlyJoinedTable(filter) == 0))
+      continue;
     request.filter = lappend(list_copy(request.filter), filter);
     arguments = needed;
   }

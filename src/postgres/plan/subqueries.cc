@@ -64,12 +64,17 @@ bool IgnoresRepeats(const Query& query, bool reader_does) {
   return !query.hasWindowFuncs && (reader_does || query.distinctClause != NIL);
 }
 
-Query* AtRoot(const Query& subquery, int depth) {
+bool ReadsPlan(const Query& subquery, int depth) {
   Node* node = AsNode(Shallow(&subquery));
   for (int level = 1; level <= depth + 1; ++level) {
-    if (contain_vars_of_level(node, level) || contain_aggs_of_level(node, level)) return nullptr;
+    if (contain_vars_of_level(node, level) || contain_aggs_of_level(node, level)) return true;
   }
-  node = Copy(node);
+  return false;
+}
+
+Query* AtRoot(const Query& subquery, int depth) {
+  if (ReadsPlan(subquery, depth)) return nullptr;
+  Node* node = AsNode(Copy(Shallow(&subquery)));
   IncrementVarSublevelsUp(node, -depth, 1);
   return As<Query>(node);
 }

@@ -13,6 +13,9 @@ bool ReachesOut(Node* subquery);
 // Whether its result is the same however often FROM gives each row. `reader_does` says that only
 // which rows it has matters to what reads it. Any LIMIT is the caller's to consider.
 bool IgnoresRepeats(const Query& query, bool reader_does);
+// Whether a subquery reads a column of the query that is `depth` levels further out than its own,
+// or of one between.
+bool ReadsPlan(const Query& subquery, int depth);
 // A copy of a subquery, for the query that is `depth` levels further out than its own. Null if it
 // reads a column of that query or of one between.
 Query* AtRoot(const Query& subquery, int depth);

@@ -18,6 +18,14 @@ bool ReadsFacts(Node* node) {
   return AnyChild(node, ReadsFacts, QTW_EXAMINE_RTES_BEFORE | QTW_IGNORE_JOINALIASES);
 }
 
+// A query that has been rewritten names the table only for its permissions, and not in FROM.
+bool SelectsFromFacts(const Query& query) {
+  return std::ranges::any_of(Each<RangeTblEntry>(query.rtable), [](const RangeTblEntry* entry) {
+    return (entry->inFromCl && IsFactTable(*entry)) ||
+           (entry->rtekind == RTE_SUBQUERY && SelectsFromFacts(*entry->subquery));
+  });
+}
+
 AttrNumber EntityColumn(Oid table) {
   static absl::flat_hash_map<Oid, AttrNumber> entities;
   if (const auto found = entities.find(table); found != entities.end()) return found->second;

@@ -8,6 +8,8 @@ namespace shellcube::postgres {
 bool IsFactTable(const RangeTblEntry& entry);
 // Whether a query or expression mentions a fact table, at any depth.
 bool ReadsFacts(Node* node);
+// Whether one is in its FROM, or in that of a subquery there.
+bool SelectsFromFacts(const Query& query);
 // InvalidAttrNumber if the table has no entity. The first call for a table asks the coordinator.
 AttrNumber EntityColumn(Oid table);
 

@@ -1,12 +1,19 @@
-#include "postgres/plan/rewrite.h"
+#include "postgres/plan/push.h"
 
-#include "postgres/plan/flattener.h"
+#include "postgres/bind/binder.h"
+#include "postgres/logical/passes.h"
+#include "postgres/lower/lower.h"
 #include "postgres/plan/limits.h"
 #include "postgres/plan/scan_entry.h"
+#include "postgres/plan/subqueries.h"
+#include "postgres/plan/switches.h"
 #include "postgres/statistic.h"
 
 namespace shellcube::postgres {
 namespace {
+
+using logical::Binder;
+using logical::BindOptions;
 
 constexpr int kMaxGroupingSets = 4096;  // PostgreSQL's own limit.
 
@@ -25,11 +32,12 @@ Node* ReplaceOwn(Node* node, Index depth, const Replace& replace) {
 }
 
 // Lets the cluster drop rows that LIMIT would. `targets` are in terms of the scan.
-void OfferLimit(const Query& query, List* targets, Flattener& flattener, Request& request) {
+void OfferLimit(const Query& query, List* targets, Binder& binder, Request& request) {
   List* limit = ListOf(query.limitCount);
   if (query.limitOffset != nullptr) limit = lappend(limit, query.limitOffset);
   if (query.limitCount == nullptr || !WindowsIgnoreLaterRows(query) || query.hasTargetSRFs ||
-      checkExprHasSubLink(AsNode(limit))) {
+      checkExprHasSubLink(AsNode(limit)) || contain_volatile_functions(AsNode(limit)) ||
+      !IsEnabled(PlannerPass::kOfferLimit)) {
     return;
   }
   for (auto* clause : Each<SortGroupClause>(query.sortClause)) {
@@ -43,126 +51,102 @@ void OfferLimit(const Query& query, List* targets, Flattener& flattener, Request
     request.order = lappend(request.order, order);
   }
   if (query.sortClause == NIL || request.order != NIL) {
-    request.limit = AsList(flattener.TryTranslate(AsNode(limit)));
+    request.limit = AsList(binder.Value(AsNode(limit)));
     request.drops_ties = query.limitOption != LIMIT_OPTION_WITH_TIES &&
                          list_length(request.order) == list_length(query.sortClause);
   }
 }
 
 // Has the nodes compute the expression that rows are first sorted by, so that they can stop early.
-void SortByKey(const Query& query, List* targets, Flattener& flattener, List*& keys) {
+void SortByKey(const Query& query, List* targets, Binder& binder, List*& keys) {
   auto* clause = Nth<SortGroupClause>(query.sortClause, 0);
   Node* expression = get_sortgroupclause_expr(clause, query.targetList);
-  Node* key = IsA(expression, Var) ? nullptr : flattener.TryTranslate(expression);
+  Node* key = IsA(expression, Var) ? nullptr : binder.OptionalValue(expression);
   if (!DependsOnFacts(key)) return;
   get_sortgroupclause_tle(clause, targets)->expr =
-      AsExpr(ScanColumn(Intern(keys, Flattener::Unify(key)), expression, 0));
+      AsExpr(ScanColumn(Intern(keys, key), expression, 0));
 }
 
-// Whether the nodes compute a function themselves. It errs towards no.
-bool IsNative(Node* node) {
-  static constexpr auto kOperators =
-      std::to_array<std::string_view>({"+", "-", "*", "/", "=", "<>", "<", "<=", ">", ">="});
-  static constexpr auto kFunctions = std::to_array<std::string_view>(
-      {"numeric", "float8", "int4", "int8", "abs", "floor", "ceil", "round"});
-  if (const auto* call = As<FuncExpr>(node)) {
-    return call->funcid < FirstGenbkiObjectId && call->funcid != F_NUMERIC_FLOAT8 &&
-           call->funcid != F_NUMERIC_NUMERIC_INT4 &&
-           std::ranges::contains(kFunctions, get_func_name(call->funcid));
+// Makes plans until `use` accepts one. Each that is refused names a part of the query, which the
+// next leaves to PostgreSQL. Returns the obstacle once there is no such part, and otherwise null.
+const char* Settle(BindOptions options,
+                   absl::FunctionRef<void(logical::Plan&, const BindOptions&)> use) {
+  for (;;) {
+    CHECK_FOR_INTERRUPTS();
+    logical::Plan plan;
+    use(plan, options);
+    const logical::Refusal& refusal = plan.refusal();
+    if (!plan.failed()) return nullptr;
+    elog(DEBUG1, "refused: %s", refusal.obstacle);
+    if (refusal.part == logical::Part() ||
+        std::ranges::contains(options.left_out, refusal.part, &logical::Refusal::part))
+      return refusal.obstacle;
+    options.left_out.push_back(refusal);
   }
-  if (const auto* operation = As<OpExpr>(node)) {
-    return operation->opfuncid != F_NUMERIC_DIV && exprType(node) != INTERVALOID &&
-           std::ranges::contains(kOperators, BuiltinOperatorName(operation->opno));
-  }
-  return !IsA(node, RowExpr) && !IsA(node, ArrayExpr) && !IsA(node, CoerceViaIO);
-}
-
-// Whether PostgreSQL might evaluate an expression for each of the entities' parts. They are too
-// many to send back as a look-up table, so such a query is better off fetching them as groups.
-bool MayTabulateParts(Node* node, bool is_in_part = false) {
-  if (const auto* call = As<Aggref>(node)) {
-    if (call->aggfnoid == F_ANY_VALUE) return false;
-    // The nodes can add up quotients, but can't keep such a sum for each part.
-    const OpExpr* division = call->aggstar ? nullptr : BinaryOperation(ArgumentOf(*call));
-    const bool adds =
-        StatisticOf(*call) == Statistic::kSum || StatisticOf(*call) == Statistic::kAverage;
-    if (!IsOfPart(*call) && adds && call->aggdistinct == NIL && division != nullptr &&
-        division->opfuncid == F_NUMERIC_DIV) {
-      return MayTabulateParts(AsNode(ListOf(division->args, call->aggfilter)));
-    }
-    if (IsOfPart(*call)) is_in_part = adds;
-  } else if (!IsNative(node) &&
-             (is_in_part ? exprType(node) == NUMERICOID : contain_aggs_of_level(node, 0))) {
-    return true;
-  }
-  return AnyChild(node, [&](Node* child) { return MayTabulateParts(child, is_in_part); });
 }
 
 class Grouping {
  public:
-  Grouping(Query& query, Joining joining)
-      : query_(query), flattener_(&query, joining, /*is_grouping=*/true) {}
+  Grouping(Query& query, logical::Plan& plan, const BindOptions& options)
+      : query_(query), plan_(plan), binder_(plan, query, options) {}
 
-  const char* Push(const char* obstacle_above) {
-    Rows rows = flattener_.From();
-    if (flattener_.failed()) return flattener_.obstacle();
+  // Changes the query, unless the plan is refused.
+  void Push(bool allows_flat_joins, const char* obstacle_above) {
+    if (plan_.failed()) return;
     AddKeys();
     List* targets = Targets();
     Node* having = AboveScan(query_.havingQual);
     if (RereadsOuterKey(AsNode(ListOf(targets, having))))
-      return "an outer query's column as a key of grouping sets";
-    if (flattener_.failed()) return flattener_.obstacle();
-
-    // Then the nodes send only the entities that pass.
-    if (Node* test = flattener_.TryEntityHaving(rows))
-      rows.filter = lappend(list_copy(rows.filter), test);
-    Request request = flattener_.RequestFor(rows);
-    request.keys = keys_;
-    request.sets = Sets();
-    request.outputs = outputs_;
-    request.having = Conjuncts(having);
-    request.obstacle = obstacle_above;
-    if (request.part_keys != NIL &&
-        MayTabulateParts(AsNode(ListOf(request.filter, keys_, outputs_)))) {
-      return "such an expression for each part of an entity";
-    }
-    flattener_.AddJoinedTables(request);
-    if (flattener_.failed()) return flattener_.obstacle();
-    if (!is_grouped_ || query_.distinctClause == NIL) {
-      OfferLimit(query_, targets, flattener_, request);
-    }
+      Refuse("an outer query's column as a key of grouping sets");
+    if (plan_.failed()) return;
+    binder_.FilterByHaving();
+    Request results{.keys = keys_, .sets = Sets(), .outputs = outputs_, .obstacle = obstacle_above};
     // What the cluster can't test is kept as a NULL, since it still comes before the LIMIT.
-    for (ListCell& cell : Cells(request.having)) {
-      Node* test = IsSelfContained(AsNode(cell.ptr_value)) ? AsNode(cell.ptr_value) : nullptr;
-      cell.ptr_value = Copy(test);
-    }
+    for (Node* test : Each(Conjuncts(having)))
+      results.having = lappend(results.having, IsSelfContained(test) ? Copy(test) : nullptr);
+    if (!is_grouped_ || query_.distinctClause == NIL) OfferLimit(query_, targets, binder_, results);
 
-    ScanInstead(query_, request, flattener_.arguments(), having, nullptr);
+    plan_.reader = {
+        .groups = true,
+        .ignores_repeats = !AnyAggregate([](const Aggref& call) { return !IgnoresRepeats(call); }),
+        .heeds_order = AnyAggregate(HeedsOrder),
+        .allows_flat_joins = allows_flat_joins};
+    RunPasses(plan_);
+    const std::optional<Request> request = Lower(plan_, results);
+    if (!request) return;
+    ScanInstead(query_, *request, plan_.arguments, having, nullptr);
     query_.targetList = targets;
     if (!is_grouped_) query_.distinctClause = NIL;
     query_.hasAggs = query_.groupDistinct = false;
     query_.groupClause = query_.groupingSets = NIL;
     query_.havingQual = nullptr;
-    return nullptr;
   }
 
  private:
+  Node* Refuse(const char* obstacle, Node* expression = nullptr) {
+    plan_.Refuse(obstacle, {});
+    return expression;
+  }
+
+  [[nodiscard]] bool AnyAggregate(absl::FunctionRef<bool(const Aggref&)> test) const {
+    return std::ranges::any_of(Each(outputs_), [&](Node* output) {
+      return IsA(output, Aggref) && test(*As<Aggref>(output));
+    });
+  }
+
   void AddKeys() {
     for (auto* clause :
          Each<SortGroupClause>(is_grouped_ ? query_.groupClause : query_.distinctClause)) {
-      Node* key = Flattener::Unify(
-          flattener_.Translate(get_sortgroupclause_expr(clause, query_.targetList)));
-      if (!IsDefaultOrder(*clause, exprType(key))) {
-        flattener_.Refuse("grouping by a type or an operator that has no default order");
-      }
+      Node* key = binder_.Value(get_sortgroupclause_expr(clause, query_.targetList));
+      if (!IsDefaultOrder(*clause, exprType(key)))
+        Refuse("grouping by a type or an operator that has no default order");
       references_.push_back(clause->tleSortGroupRef);
       keys_ = lappend(keys_, key);
     }
     if (query_.groupingSets == NIL || !query_.hasGroupRTE) return;
     const List* grouped = Nth<RangeTblEntry>(query_.rtable, GroupIndex() - 1)->groupexprs;
-    if (list_length(list_union(NIL, grouped)) != list_length(grouped)) {
-      flattener_.Refuse("one expression listed as two keys of grouping sets");
-    }
+    if (list_length(list_union(NIL, grouped)) != list_length(grouped))
+      Refuse("one expression listed as two keys of grouping sets");
   }
 
   [[nodiscard]] int GroupIndex() const {
@@ -222,16 +206,16 @@ class Grouping {
         if (rt_fetch(var->varno, query_.rtable)->rtekind == RTE_GROUP) {
           return ScanColumn(var->varattno - 1, node, depth);
         }
-        return flattener_.Refuse("a column that is not a key", node);
+        return Refuse("a column that is not a key", node);
       }
-      if (depth != 0) return flattener_.Refuse("an aggregate inside a subquery", node);
-      const int output = Intern(outputs_, Flattener::Unify(Output(node)));
+      if (depth != 0) return Refuse("an aggregate inside a subquery", node);
+      const int output = Intern(outputs_, Output(node));
       return ScanColumn(list_length(keys_) + output, node, 0);
     });
   }
 
   Node* Output(Node* node) {
-    if (const auto* call = As<Aggref>(node)) return AsNode(flattener_.TranslateAggregate(*call));
+    if (const auto* call = As<Aggref>(node)) return AsNode(binder_.Aggregate(*call));
     GroupingFunc* grouping = makeNode(GroupingFunc);
     for (const int reference : EachInt(As<GroupingFunc>(node)->refs)) {
       grouping->refs = lappend_int(grouping->refs, KeyPosition(reference));
@@ -241,61 +225,42 @@ class Grouping {
   }
 
   Query& query_;
-  Flattener flattener_;
+  logical::Plan& plan_;
+  Binder binder_;
   bool is_grouped_ = IsGrouped(query_);  // Otherwise it is DISTINCT.
   Vector<Index> references_;             // The sortgroupref of each key.
   List* keys_ = NIL;
   List* outputs_ = NIL;
 };
 
-}  // namespace
-
-const char* PushGrouping(Query& query, const char* obstacle_above) {
-  if (!IsGrouped(query) && query.hasDistinctOn) return "DISTINCT ON";
-  if (!IsGrouped(query) && query.hasWindowFuncs) return "a window over facts";
-  const char* obstacle = Grouping(query, Joining::kFlat).Push(obstacle_above);
-  for (const Joining joining : {Joining::kLookups, Joining::kGathered}) {
-    if (obstacle != nullptr && Grouping(query, joining).Push(obstacle_above) == nullptr)
-      return nullptr;
-  }
-  return obstacle;
-}
-
-bool PushSelection(Query& query, const char* obstacle) {
-  Flattener flattener(&query, Joining::kLookups, /*is_grouping=*/false);
-  Rows rows = flattener.From();
-  List* local = NIL;
-  if (flattener.failed()) {
-    // PostgreSQL can test what the nodes can't.
-    Query* unfiltered = Shallow(&query);
-    unfiltered->jointree = makeFromExpr(query.jointree->fromlist, nullptr);
-    flattener = Flattener(unfiltered, Joining::kLookups, /*is_grouping=*/false);
-    rows = flattener.From();
-    if (flattener.failed()) return false;
-    for (Node* condition : Each(Conjuncts(query.jointree->quals))) {
-      Node* translated = flattener.TryTranslate(condition);
-      List*& list = translated != nullptr ? rows.filter : local;
-      list = lappend(list, translated != nullptr ? translated : condition);
-    }
-  }
+// Returns whether it changed the query.
+bool PushRows(Query& query, logical::Plan& plan, const BindOptions& options, const char* obstacle) {
+  Binder binder(plan, query, options);
+  List* local = binder.left_conditions();
   const bool keeps_rows = !IsGrouped(query) && query.distinctClause == NIL;
-  if (flattener.ignored_order() && (!keeps_rows || query.hasWindowFuncs || query.sortClause == NIL))
-    return false;
   const bool can_stop = query.limitCount != nullptr && local == NIL && keeps_rows;
-  if (!can_stop && !flattener.used_subqueries()) return false;
+  const auto only_joins = [](logical::Rel* rel) {
+    return rel->As<logical::Facts>() != nullptr || rel->As<logical::Gathered>() != nullptr ||
+           rel->As<logical::Derived>() != nullptr || rel->As<logical::Join>() != nullptr;
+  };
+  const auto is_facts = [](logical::Rel* rel) { return rel->As<logical::Facts>() != nullptr; };
+  const bool has_lists = plan.has_subqueries;
+  const bool is_plain = std::ranges::all_of(plan.rels(), only_joins) &&
+                        std::ranges::count_if(plan.rels(), is_facts) == 1;
+  if (plan.failed() || (!can_stop && !has_lists && is_plain)) return false;
 
-  List* keys = NIL;
+  Request results{.obstacle = obstacle};
   RangeTblEntry* group = nullptr;
   const auto above_scan = [&](Node* node, Index depth) -> Node* {
     if (!IsA(node, Var)) return nullptr;
     Var* var = Shallow(As<Var>(node));
     if (rt_fetch(var->varno, query.rtable)->rtekind == RTE_GROUP) {
       var->varno = static_cast<int>(var->varnosyn = kScanIndex + 1);
+      if (var->varnullingrels != nullptr) var->varnullingrels = bms_make_singleton(var->varno);
       return AsNode(var);
     }
     var->varlevelsup = 0;
-    return ScanColumn(Intern(keys, Flattener::Unify(flattener.Translate(AsNode(var)))), node,
-                      depth);
+    return ScanColumn(Intern(results.keys, binder.Value(AsNode(var))), node, depth);
   };
   for (const auto* entry : Each<RangeTblEntry>(query.rtable)) {
     if (entry->rtekind != RTE_GROUP) continue;
@@ -306,19 +271,49 @@ bool PushSelection(Query& query, const char* obstacle) {
   Node* having = ReplaceOwn(query.havingQual, 0, above_scan);
   Node* condition = local == NIL ? nullptr : ReplaceOwn(Conjunction(local), 0, above_scan);
   if (can_stop && query.sortClause != NIL && !query.hasWindowFuncs)
-    SortByKey(query, targets, flattener, keys);
-  if (flattener.failed()) return false;
+    SortByKey(query, targets, binder, results.keys);
+  if (can_stop) OfferLimit(query, targets, binder, results);
 
-  Request request = flattener.RequestFor(rows);
-  request.keys = keys;
-  request.obstacle = obstacle;
-  flattener.AddJoinedTables(request);
-  if (flattener.failed()) return false;
-  if (can_stop) OfferLimit(query, targets, flattener, request);
-  ScanInstead(query, request, flattener.arguments(), condition, group);
+  plan.reader = {.heeds_order = !keeps_rows || query.hasWindowFuncs || query.sortClause == NIL};
+  RunPasses(plan);
+  const std::optional<Request> request = Lower(plan, results);
+  if (!request ||
+      (!can_stop && !has_lists && !request->per_entity && request->entity_aggregates == NIL))
+    return false;
+  ScanInstead(query, *request, plan.arguments, condition, group);
   query.targetList = targets;
   query.havingQual = having;
   return true;
+}
+
+}  // namespace
+
+const char* PushGrouping(Query& query, const char* obstacle_above) {
+  if (!IsGrouped(query) && query.hasDistinctOn) return "DISTINCT ON";
+  if (!IsGrouped(query) && query.hasWindowFuncs) return "a window over facts";
+  bool has_gathered = false;
+  const auto push = [&](bool allows_flat_joins, bool gathers_groups) {
+    return Settle(
+        {.gathers_groups = gathers_groups}, [&](logical::Plan& plan, const BindOptions& options) {
+          Grouping(query, plan, options).Push(allows_flat_joins, obstacle_above);
+          has_gathered |= std::ranges::any_of(plan.rels(), &logical::Rel::As<logical::Gathered>);
+        });
+  };
+  // A flat join allows repeated keys, and a look-up allows its columns to be read anywhere. The
+  // last way is for a grouped subquery that is joined to the facts on more than the entity.
+  const char* obstacle = push(/*allows_flat_joins=*/true, /*gathers_groups=*/false);
+  if (obstacle == nullptr || (has_gathered && push(false, false) == nullptr)) return nullptr;
+  const bool has_subquery = std::ranges::contains(Each<RangeTblEntry>(query.rtable), RTE_SUBQUERY,
+                                                  &RangeTblEntry::rtekind);
+  return has_subquery && push(true, true) == nullptr ? nullptr : obstacle;
+}
+
+bool PushSelection(Query& query, const char* obstacle) {
+  bool is_pushed = false;
+  Settle({.may_leave_conditions = true}, [&](logical::Plan& plan, const BindOptions& options) {
+    is_pushed = PushRows(query, plan, options, obstacle);
+  });
+  return is_pushed;
 }
 
 }  // namespace shellcube::postgres

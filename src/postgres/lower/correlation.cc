@@ -1,11 +1,11 @@
 // Tests and counts of an entity's facts, which may compare them with one of its facts outside.
 #include "postgres/compile/operand.h"
-#include "postgres/plan/flattener.h"
+#include "postgres/lower/lowering.h"
+#include "postgres/plan/subqueries.h"
+#include "postgres/statistic.h"
 
-namespace shellcube::postgres {
+namespace shellcube::postgres::logical {
 namespace {
-
-constexpr const char* kCorrelated = "a subquery that is correlated by more than the entity";
 
 bool IsUpperBound(std::string_view name) { return name == "<" || name == "<="; }
 bool IsLowerBound(std::string_view name) { return name == ">" || name == ">="; }
@@ -34,34 +34,42 @@ const OpExpr* DateDifference(Node* node) {
   return difference != nullptr && difference->opfuncid == F_DATE_MI ? difference : nullptr;
 }
 
-// The same date, with the error that subtracting an infinite one raises.
-Node* Subtractable(Node* date) {
-  if (IsFiniteDate(date, [](const Var& var) { return !IsJoined(var.varno); })) return date;
-  return Operator("+", date, Operator("-", date, date));
+// Facts hold no infinite date, but an analyst's own table may.
+bool IsFinite(const Request& request, Node* date) {
+  return IsFiniteDate(date, [&](const Var& var) {
+    const std::optional<EntityAggregate> aggregate =
+        EntityAggregateOf(request, AsNode(Shallow(&var)));
+    return aggregate ? IsFinite(request, ArgumentOf(*aggregate->call)) : !IsJoined(var.varno);
+  });
 }
 
 }  // namespace
 
+// The same date, with the error that subtracting an infinite one raises.
+Node* Lowering::Subtractable(Node* date) {
+  return IsFinite(draft_, date) ? date : Operator("+", date, Operator("-", date, date));
+}
+
 // The condition as comparisons that have the scan's facts on the left only. NIL if it isn't such.
-List* Flattener::AsComparisons(Node* condition, int varno) {
+List* Lowering::AsComparisons(Node* condition, int scan) {
   const OpExpr* test = BinaryOperation(condition);
-  if (test != nullptr && ReadsFactsOf(Nth(test->args, 1), varno)) test = Commuted(*test);
-  if (test == nullptr || ReadsFactsOf(Nth(test->args, 1), varno)) return NIL;
+  if (test != nullptr && ReadsFactsOf(Nth(test->args, 1), scan)) test = Commuted(*test);
+  if (test == nullptr || ReadsFactsOf(Nth(test->args, 1), scan)) return NIL;
   const std::string_view name = BuiltinOperatorName(test->opno);
   Node* left = Nth(test->args, 0);
   Node* right = Nth(test->args, 1);
   if (!IsUpperBound(name) && !IsLowerBound(name) && name != "=" && name != "<>") return NIL;
-  if (!ReadsOtherFacts(left, varno)) return ListOf(Shallow(test));
+  if (!ReadsOtherFacts(left, scan)) return ListOf(Shallow(test));
   if (!IsModestDays(right)) return NIL;
 
   // a - b < days is a < b + days, and abs(a - b) < days is that both ways round.
   const auto shifted = [&](const OpExpr& difference, int a) {
     Node* later = Subtractable(Nth(difference.args, a));
     Node* earlier = Subtractable(Nth(difference.args, 1 - a));
-    return AsComparisons(ReadsFactsOf(later, varno)
+    return AsComparisons(ReadsFactsOf(later, scan)
                              ? Operator(CString(name), later, Operator("+", earlier, right))
                              : Operator(CString(name), Operator("-", later, right), earlier),
-                         varno);
+                         scan);
   };
   if (const OpExpr* difference = DateDifference(left)) return shifted(*difference, 0);
   const auto* call = As<FuncExpr>(left);
@@ -72,30 +80,31 @@ List* Flattener::AsComparisons(Node* condition, int varno) {
   return other_way != NIL ? list_concat(one_way, other_way) : NIL;
 }
 
-Flattener::Correlation Flattener::Correlate(const Rows& rows) {
+Lowering::Correlation Lowering::Correlate(const Rows& rows) {
   Correlation correlation{.own = rows};
   correlation.own.filter = NIL;
   for (Node* condition : Each(rows.filter)) {
-    if (!ReadsOtherFacts(condition, rows.varno)) {
+    if (!ReadsOtherFacts(condition, rows.scan)) {
       correlation.own.filter = lappend(correlation.own.filter, condition);
-    } else if (!ReadsFactsOf(condition, rows.varno)) {
+    } else if (!ReadsFactsOf(condition, rows.scan)) {
       correlation.outer = lappend(correlation.outer, condition);
-    } else if (List* comparisons = AsComparisons(condition, rows.varno)) {
+    } else if (List* comparisons = AsComparisons(condition, rows.scan)) {
       correlation.comparisons = list_concat(correlation.comparisons, comparisons);
     } else {
       Refuse(kCorrelated);
     }
   }
-  // A bound isn't computed for an entity that has no fact to compare with it.
-  if (std::ranges::any_of(Each<OpExpr>(correlation.comparisons),
-                          [](const OpExpr* test) { return MayFail(Nth(test->args, 1)); })) {
-    correlation.outer = lappend(correlation.outer, Membership(correlation.own));
-  }
+  // What reads only the outer fact isn't computed for an entity that has no fact to go with it.
+  List* of_outer = list_copy(correlation.outer);
+  for (const auto* test : Each<OpExpr>(correlation.comparisons))
+    of_outer = lappend(of_outer, Nth(test->args, 1));
+  if (of_outer != NIL && ArgumentMayFail(AsNode(of_outer)))
+    correlation.outer = lcons(Membership(correlation.own), correlation.outer);
   return correlation;
 }
 
 // Some fact has x > y exactly when the greatest x does. Null if the test is of another kind.
-Node* Flattener::ExtremeTest(const Correlation& correlation) {
+Node* Lowering::ExtremeTest(const Correlation& correlation) {
   if (list_length(correlation.comparisons) != 1) return nullptr;
   const auto& test = *Nth<OpExpr>(correlation.comparisons, 0);
   const std::string_view name = BuiltinOperatorName(test.opno);
@@ -109,7 +118,7 @@ Node* Flattener::ExtremeTest(const Correlation& correlation) {
     if (greatest ? IsUpperBound(name) : IsLowerBound(name)) continue;
     const Oid function = BuiltinFunction(greatest ? "max" : "min", exprType(own));
     OpExpr* extreme = Shallow(&test);
-    extreme->args = ListOf(EntityAggregate(AggregateCall(function, ListOf(own)), correlation.own),
+    extreme->args = ListOf(AggregateOver(*AggregateCall(function, ListOf(own)), correlation.own),
                            Nth(test.args, 1));
     either = lappend(either, extreme);
   }
@@ -117,9 +126,8 @@ Node* Flattener::ExtremeTest(const Correlation& correlation) {
   return IsTrueTest(Conjunction(lappend(list_copy(correlation.outer), any)));
 }
 
-Node* Flattener::CorrelatedCount(const Rows& rows) {
-  const Correlation correlation = Correlate(rows);
-  RangeCount range;
+Node* Lowering::CorrelatedCount(const Correlation& correlation) {
+  EntityAggregate range{};
   Node* subject = nullptr;
   for (const auto* test : Each<OpExpr>(correlation.comparisons)) {
     const std::string_view name = BuiltinOperatorName(test->opno);
@@ -130,42 +138,44 @@ Node* Flattener::CorrelatedCount(const Rows& rows) {
         (sets_low && range.low.value != nullptr) || (sets_high && range.high.value != nullptr)) {
       Refuse(kCorrelated);
     }
-    const RangeCount::Bound bound{.value = Nth(test->args, 1),
-                                  .is_open = name == "<" || name == ">"};
+    const EntityAggregate::Bound bound{.value = Nth(test->args, 1),
+                                       .is_open = name == "<" || name == ">"};
     if (sets_low) range.low = bound;
     if (sets_high) range.high = bound;
   }
-  Node* count = EntityAggregate(subject != nullptr ? AggregateCall(F_COUNT_ANY, ListOf(subject))
-                                                   : AggregateCall(F_COUNT_, NIL),
-                                correlation.own);
-  if (failed()) return BigintConstant(0);
-  if (subject != nullptr) SetRange(*As<Aggref>(count), range);
+  if (plan_.failed()) return BigintConstant(0);
+  range.call = subject != nullptr ? AggregateCall(F_COUNT_ANY, ListOf(subject))
+                                  : AggregateCall(F_COUNT_, NIL);
+  if (correlation.own.filter != NIL)
+    range.call->aggfilter = AsExpr(Conjunction(correlation.own.filter));
+  Node* count = Add(range);
   if (correlation.outer == NIL) return count;
   return Choice(Conjunction(correlation.outer), count, BigintConstant(0));
 }
 
 // NULL makes a part too.
-Node* Flattener::CountOfParts(const Rows& parts) {
+Node* Lowering::CountOfParts(const Rows& parts) {
   Node* key = Nth(parts.part_keys, 0);
   Aggref* values = AggregateCall(F_COUNT_ANY, ListOf(key));
   values->aggdistinct = ListOf(DefaultOrder(*Nth<TargetEntry>(values->args, 0), 1));
   Node* has_null =
       Membership({.filter = lappend(list_copy(parts.part_filter), Negation(IsNotNullTest(key))),
-                  .varno = parts.varno});
-  return Operator("+", EntityAggregate(values, {.filter = parts.part_filter, .varno = parts.varno}),
+                  .scan = parts.scan});
+  return Operator("+", AggregateOver(*values, {.filter = parts.part_filter, .scan = parts.scan}),
                   Choice(has_null, BigintConstant(1), BigintConstant(0)));
 }
 
-Node* Flattener::Membership(const Rows& rows) {
-  used_subqueries_ = true;
+Node* Lowering::Membership(const Rows& rows) {
+  if (plan_.failed()) return makeBoolConst(false, true);
   if (rows.part_keys != NIL) {
-    return rows.filter == NIL ? Membership({.filter = rows.part_filter, .varno = rows.varno})
+    return rows.filter == NIL ? Membership({.filter = rows.part_filter, .scan = rows.scan})
                               : Refuse("a subquery grouped by more than the entity");
   }
   if (rows.filter == NIL) return makeBoolConst(true, false);
   if (rows.per_entity) return IsTrueTest(Conjunction(rows.filter));
-  if (Node* test = ExtremeTest(Correlate(rows))) return test;
-  return Operator(">", CorrelatedCount(rows), BigintConstant(0));
+  const Correlation correlation = Correlate(rows);
+  if (Node* test = ExtremeTest(correlation)) return test;
+  return Operator(">", CorrelatedCount(correlation), BigintConstant(0));
 }
 
-}  // namespace shellcube::postgres
+}  // namespace shellcube::postgres::logical

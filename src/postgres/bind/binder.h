@@ -1,0 +1,140 @@
+// Makes the logical plan for one level of a query: its FROM and WHERE, with the views, subqueries
+// and cohorts in them, and those of its expressions that the caller asks for.
+//
+// It never changes the query. It accepts only the fields and nodes that it lists, and refuses the
+// rest. A subquery's column is bound when it is first read, so an unread one costs nothing and is
+// no obstacle.
+#pragma once
+
+#include "postgres/logical/plan.h"
+
+namespace shellcube::postgres::logical {
+
+struct BindOptions {
+  // The parts that earlier plans refused. PostgreSQL evaluates these, where that is possible.
+  Vector<Refusal> left_out;
+  // Whether PostgreSQL also computes each grouped subquery in the root's FROM.
+  bool gathers_groups = false;
+  // Whether it can test conditions of the root's WHERE, as it can if it gets the facts.
+  bool may_leave_conditions = false;
+};
+
+class Binder {
+ public:
+  // Binds FROM and WHERE, and sets the plan's root.
+  Binder(Plan& plan, const Query& root, const BindOptions& options);
+
+  // An expression of the root query that has none of its aggregates.
+  Node* Value(Node* expression) { return Value(expression, *root_); }
+  // The same for one that the plan can do without. Null if it has been left out.
+  Node* OptionalValue(Node* expression);
+  Aggref* Aggregate(const Aggref& call) { return Aggregate(call, *root_); }
+  // If the root is grouped by the entity alone, filters its rows by its HAVING too.
+  void FilterByHaving();
+  // Those of the root's WHERE that have been left out.
+  [[nodiscard]] List* left_conditions() const { return left_conditions_; }
+
+ private:
+  struct Scope;
+  // How to read one entry of a range table.
+  struct Entry {
+    Rel* rel = nullptr;
+    Scope* inner = nullptr;    // Of a Derived.
+    Rel* nulled_by = nullptr;  // The join that makes it optional.
+  };
+  // One Query that is being bound.
+  struct Scope {
+    const Query* query = nullptr;
+    Scope* outer = nullptr;
+    int depth = 0;
+    Part part;
+    Vector<Entry> entries;  // By position in the range table, from 1.
+    bool has_bound_from = false;
+
+    // Its operators, from the bottom up. All but the first and the last may be null.
+    Rel* from = nullptr;
+    Rel* group = nullptr;
+    Rel* window = nullptr;
+    Rel* chooser = nullptr;  // A Group for DISTINCT, or a First.
+    Rel* rows = nullptr;
+
+    const WindowSpec* having_window = nullptr;  // Set while the root's HAVING is being bound.
+    Vector<const WindowSpec*> windows;          // By winref.
+    Vector<Node*> targets;                      // By resno, as they are below `chooser`.
+  };
+
+  // from.cc
+  Scope& NewScope(const Query& query, Scope* outer);
+  void From(Scope& scope);
+  void AddItem(Node* item, Scope& scope);
+  void AddOuterJoin(const JoinExpr& join, Scope& scope);
+  void AddRootConditions(Scope& scope);
+  Rel* FromEntry(int index, Scope& scope);
+  // Null if PostgreSQL can't supply the entry's rows. `source` is as SelectFrom gives it, in
+  // `scope`.
+  Rel* Gather(const RangeTblEntry& entry, const Query& source, const Scope& scope,
+              const Scope* around);
+
+  // select.cc
+  // With `only_existence`, nothing reads its columns, nor more than whether it has a row.
+  Scope& Select(const Query& query, Scope& outer, bool only_existence = false);
+  void SetOperations(Scope& scope);
+  std::pair<Rel*, Node*> Branch(Node* operation, Scope& scope);
+  void ChooseRows(Scope& scope, bool has_limit);
+  List* Keys(const List* clauses, Scope& scope);
+  Vector<SortKey> Order(const List* clauses, Scope& scope);
+  const WindowSpec& WindowOf(Index reference, Scope& scope);
+  Node* Target(AttrNumber number, Scope& scope);
+  Node* Output(AttrNumber number, Scope& scope);
+
+  // expressions.cc
+  Node* Value(Node* node, Scope& scope);
+  List* Conditions(Node* condition, Scope& scope);
+  Node* ColumnValue(const Var& var, Scope& scope);
+  // The same value as a subquery sees it. `except` are columns that are its own.
+  Node* OuterValue(Node* reference, const List* except = NIL);
+  Node* EntryValue(const Var& var, const Entry& entry);
+  Aggref* Aggregate(const Aggref& call, Scope& scope);
+  Node* AggregateValue(const Aggref& call, Scope& scope);
+  Node* WindowValue(const WindowFunc& call, Scope& scope);
+  // The column of `owner` at `position`, which `define` makes if it is new.
+  Node* ColumnAt(Rel& owner, int position, Node* like,
+                 absl::FunctionRef<Column::Definition()> define);
+
+  // subqueries.cc
+  // With `only_truth`, NULL and false needn't be told apart.
+  Node* SubqueryValue(const SubLink& link, Scope& scope, bool only_truth);
+  // Null unless it is entity = ANY (ARRAY(a cohort)).
+  Node* ArrayCohort(const ScalarArrayOpExpr& test, Scope& scope);
+  Node* Planned(const SubLink& link, Scope& scope, bool only_truth);
+  Node* Quantified(const SubLink& link, Scope& scope, bool only_truth);
+  Node* DecidingRows(const SubLink& link, Scope& scope, BoolTestType truth, bool& is_of_entities);
+  // These give null if PostgreSQL can't evaluate the subquery once, for all the facts.
+  Node* Evaluated(const SubLink& link, const Query& uncorrelated, Scope& scope);
+  Node* ExistsAsList(const SubLink& link, Scope& scope);
+  bool IsEntity(Node* expression, Scope& scope);
+
+  // Why the part has been left out, or else null.
+  [[nodiscard]] const char* ObstacleIn(Part part) const;
+  // Returns a placeholder for `expression`, or else for a condition.
+  Node* Refuse(const char* obstacle, Node* expression = nullptr);
+  Node* Argument(Node* expression);
+  // What `body` binds lies in `part`.
+  template <class Body>
+  auto Within(Part part, Body body) {
+    const Part around = std::exchange(part_, part);
+    auto result = body();
+    part_ = around;
+    return result;
+  }
+
+  Plan& plan_;
+  const BindOptions& options_;
+  Part part_;
+  Scope* root_;
+  List* compared_ = NIL;  // The columns of the subquery whose test is being bound.
+  List* left_conditions_ = NIL;
+  Vector<Node*> outer_values_;  // By the varno of the column that each stands for.
+};
+
+}  // namespace shellcube::postgres::logical

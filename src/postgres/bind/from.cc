@@ -1,0 +1,151 @@
+// FROM and WHERE.
+#include "postgres/bind/binder.h"
+#include "postgres/bind/known_fields.h"
+#include "postgres/plan/inlining.h"
+#include "postgres/plan/joined_table.h"
+#include "postgres/plan/subqueries.h"
+#include "postgres/plan/tables.h"
+
+namespace shellcube::postgres::logical {
+
+Binder::Binder(Plan& plan, const Query& root, const BindOptions& options)
+    : plan_(plan), options_(options), root_(&NewScope(root, nullptr)) {
+  From(*root_);
+  plan_.root = root_->rows;
+  if (!HasFacts(*plan_.root))
+    Refuse(options.left_out.empty() ? "a query of no facts" : options.left_out.back().obstacle);
+}
+
+const char* Binder::ObstacleIn(Part part) const {
+  const auto found = std::ranges::find(options_.left_out, part, &Refusal::part);
+  return found != options_.left_out.end() ? found->obstacle : nullptr;
+}
+
+Node* Binder::Refuse(const char* obstacle, Node* expression) {
+  plan_.Refuse(obstacle, part_);
+  return expression != nullptr ? NullLike(expression) : makeBoolConst(false, true);
+}
+
+Binder::Scope& Binder::NewScope(const Query& query, Scope* outer) {
+  Scope& scope = *New<Scope>(&query, outer, outer != nullptr ? outer->depth + 1 : 0, part_);
+  scope.entries.resize(static_cast<std::size_t>(list_length(query.rtable)) + 1);
+  scope.from = scope.rows = plan_.Add(Join{}, part_);
+  return scope;
+}
+
+void Binder::From(Scope& scope) {
+  const FromExpr& from = *scope.query->jointree;
+  for (Node* item : Each(from.fromlist)) AddItem(item, scope);
+  if (plan_.failed()) return;
+  List*& conditions = scope.from->As<Join>()->conditions;
+  if (scope.outer == nullptr && options_.may_leave_conditions) {
+    AddRootConditions(scope);
+  } else {
+    conditions = list_concat(conditions, Conditions(from.quals, scope));
+  }
+  scope.has_bound_from = true;
+}
+
+void Binder::AddRootConditions(Scope& scope) {
+  List*& conditions = scope.from->As<Join>()->conditions;
+  for (Node* condition : Each(Conjuncts(scope.query->jointree->quals))) {
+    const Part part = Part::Extra(condition);
+    if (ObstacleIn(part) != nullptr) {
+      left_conditions_ = lappend(left_conditions_, condition);
+    } else {
+      conditions =
+          list_concat(conditions, Within(part, [&] { return Conditions(condition, scope); }));
+    }
+  }
+}
+
+void Binder::AddItem(Node* item, Scope& scope) {
+  check_stack_depth();
+  Join& from = *scope.from->As<Join>();
+  const auto* join = As<JoinExpr>(item);
+  if (plan_.failed()) return;
+  if (const auto* reference = As<RangeTblRef>(item)) {
+    from.members.push_back({.rows = FromEntry(reference->rtindex, scope)});
+  } else if (join == nullptr) {
+    Refuse("such a FROM");
+  } else if (join->jointype != JOIN_INNER) {
+    AddOuterJoin(*join, scope);
+  } else {
+    AddItem(join->larg, scope);
+    AddItem(join->rarg, scope);
+    from.conditions = list_concat(from.conditions, Conditions(join->quals, scope));
+  }
+}
+
+// An optional side must be a single entry. Its ON reads it before it is made nullable.
+void Binder::AddOuterJoin(const JoinExpr& join, Scope& scope) {
+  const auto* left = As<RangeTblRef>(join.larg);
+  const auto* right = As<RangeTblRef>(join.rarg);
+  const auto make_nullable = [&](const RangeTblRef* side, Rel* by) {
+    scope.entries[static_cast<std::size_t>(side->rtindex)].nulled_by = by;
+  };
+  Join& from = *scope.from->As<Join>();
+  if (join.jointype == JOIN_FULL && left != nullptr && right != nullptr) {
+    const std::array sides{FromEntry(left->rtindex, scope), FromEntry(right->rtindex, scope)};
+    Rel* full = plan_.Add(FullJoin{.sides = sides, .on = Conditions(join.quals, scope)}, part_);
+    for (const RangeTblRef* side : {left, right}) make_nullable(side, full);
+    from.members.push_back({.rows = full});
+    return;
+  }
+  const bool is_left = join.jointype == JOIN_LEFT;
+  const RangeTblRef* optional = is_left ? right : left;
+  if (optional == nullptr || (!is_left && join.jointype != JOIN_RIGHT)) {
+    Refuse("an outer join");
+    return;
+  }
+  AddItem(is_left ? join.larg : join.rarg, scope);
+  Rel* rows = FromEntry(optional->rtindex, scope);
+  from.members.push_back({.rows = rows, .is_optional = true, .on = Conditions(join.quals, scope)});
+  make_nullable(optional, scope.from);
+}
+
+Rel* Binder::FromEntry(int index, Scope& scope) {
+  RangeTblEntry& source = *rt_fetch(index, scope.query->rtable);
+  Entry& entry = scope.entries[static_cast<std::size_t>(index)];
+  if (IsFactTable(source) && IsKnown(source) &&
+      (!OidIsValid(plan_.table) || plan_.table == source.relid)) {
+    plan_.table = source.relid;
+    return entry.rel = plan_.Add(Facts{source.relid}, part_);
+  }
+  const char* name = quote_identifier(source.eref->aliasname);
+  const Part part = Part::Table(&source);
+  const char* obstacle = ObstacleIn(part);
+  if (source.rtekind != RTE_SUBQUERY || !IsKnown(source))
+    obstacle = psprintf("the join with %s", name);
+  if (HidesRows(source)) obstacle = psprintf("the security barrier of %s", name);
+  if ((obstacle != nullptr || !SelectsFromFacts(*source.subquery) ||
+       (options_.gathers_groups && scope.outer == nullptr)) &&
+      IsGatherable(source)) {
+    entry.rel = Gather(source, *SelectFrom(*scope.query, &source, nullptr), scope, scope.outer);
+    if (entry.rel != nullptr) return entry.rel;
+  }
+  if (obstacle != nullptr) {
+    Refuse(obstacle);
+    return entry.rel = plan_.Add(Join{}, part_);
+  }
+  entry.inner = Within(part, [&] { return &Select(*source.subquery, scope); });
+  return entry.rel =
+             plan_.Add(Derived{.input = entry.inner->rows, .is_lateral = source.lateral}, part);
+}
+
+Rel* Binder::Gather(const RangeTblEntry& entry, const Query& source, const Scope& scope,
+                    const Scope* around) {
+  // Planning may run the user's conditions on a table in a view, before the executor checks the
+  // view.
+  for (; around != nullptr; around = around->outer) {
+    if (!std::ranges::all_of(Each<RTEPermissionInfo>(around->query->rteperminfos),
+                             ExecCheckOneRelPerms))
+      return nullptr;
+  }
+  Query* lifted = AtRoot(source, scope.depth);
+  if (lifted == nullptr) return nullptr;
+  return plan_.Add(Gathered{.source = lifted, .name = quote_identifier(entry.eref->aliasname)},
+                   part_);
+}
+
+}  // namespace shellcube::postgres::logical

@@ -1,0 +1,188 @@
+// Subqueries in expressions. One that may be tied to the entity, or that looks a row up, joins the
+// plan. PostgreSQL runs any other once, and its result is an argument.
+#include "postgres/plan/subqueries.h"
+
+#include "postgres/bind/binder.h"
+#include "postgres/plan/joined_table.h"
+#include "postgres/plan/tables.h"
+
+namespace shellcube::postgres::logical {
+namespace {
+
+bool IsQuantified(const SubLink& link) {
+  return link.subLinkType == ANY_SUBLINK || link.subLinkType == ALL_SUBLINK;
+}
+
+// EXISTS ignores any positive constant LIMIT.
+Query* WithoutIdleLimit(Query* query) {
+  const auto* limit = As<Const>(eval_const_expressions(nullptr, query->limitCount));
+  if (limit != nullptr && (limit->constisnull || DatumGetInt64(limit->constvalue) > 0))
+    query->limitCount = nullptr;
+  return query;
+}
+
+}  // namespace
+
+bool Binder::IsEntity(Node* expression, Scope& scope) {
+  return IsA(expression, Var) && plan_.EntityOf(Value(expression, scope)) != nullptr;
+}
+
+Node* Binder::SubqueryValue(const SubLink& link, Scope& scope, bool only_truth) {
+  Node* like = AsNode(Shallow(&link));
+  if (plan_.failed()) return NullLike(like);
+  plan_.has_subqueries = true;
+  const auto& query = *As<Query>(link.subselect);
+  const char* obstacle = ObstacleIn(Part::Argument(&link));
+  const bool is_correlated = ReadsPlan(query, scope.depth);
+  const OpExpr* test = BinaryOperation(link.testexpr);
+  const bool may_be_tied =
+      obstacle == nullptr && ReadsFacts(link.subselect) &&
+      (is_correlated ||
+       (IsQuantified(link) && (test == nullptr || IsEntity(Nth(test->args, 0), scope))));
+  if (!may_be_tied) {
+    Node* value = is_correlated ? ExistsAsList(link, scope)
+                                : Evaluated(link, *AtRoot(query, scope.depth), scope);
+    if (value != nullptr) return value;
+  }
+  if (obstacle != nullptr) return Refuse(obstacle, like);
+  return Within(Part::Argument(&link), [&] { return Planned(link, scope, only_truth); });
+}
+
+Node* Binder::Planned(const SubLink& link, Scope& scope, bool only_truth) {
+  Node* like = AsNode(Shallow(&link));
+  // PostgreSQL would run it again for each row, and the plan runs it once or twice.
+  if (!IsRepeatable(like) && (ReadsPlan(*As<Query>(link.subselect), scope.depth) ||
+                              BinaryOperation(link.testexpr) == nullptr))
+    return Refuse("a volatile subquery", like);
+  if (IsQuantified(link)) return Quantified(link, scope, only_truth);
+  const bool is_test = link.subLinkType == EXISTS_SUBLINK;
+  if (!is_test && link.subLinkType != EXPR_SUBLINK) return Refuse(kCorrelated, like);
+  Scope& inner = Select(*As<Query>(link.subselect), scope, is_test);
+  return plan_.Add(
+      {.definition = Subquery{.rows = inner.rows, .value = is_test ? nullptr : Output(1, inner)},
+       .part = part_},
+      like);
+}
+
+// ANY is true if some row passes its test, and otherwise NULL if some row leaves that open. ALL is
+// the opposite, for the opposite test.
+Node* Binder::Quantified(const SubLink& link, Scope& scope, bool only_truth) {
+  const bool is_any = link.subLinkType == ANY_SUBLINK;
+  bool is_of_entities = false;
+  Node* found = DecidingRows(link, scope, IS_TRUE, is_of_entities);
+  if (!is_of_entities && BinaryOperation(link.testexpr) != nullptr &&
+      !ReadsPlan(*As<Query>(link.subselect), scope.depth))
+    return Refuse("a subquery that doesn't select the entity");
+  if (!is_of_entities && (!is_any || !only_truth) && !plan_.failed()) {
+    Node* may_be = DecidingRows(link, scope, IS_NOT_FALSE, is_of_entities);
+    found = Choice(found, found, Choice(may_be, NullLike(found), makeBoolConst(false, false)));
+  }
+  return is_any ? found : Negation(found);
+}
+
+// Whether the subquery has a row for which each part of the test has that truth.
+Node* Binder::DecidingRows(const SubLink& link, Scope& scope, BoolTestType truth,
+                           bool& is_of_entities) {
+  const auto& query = *As<Query>(link.subselect);
+  // A list can stand for a single column. For several, PostgreSQL must supply a table.
+  const bool is_of_rows = BinaryOperation(link.testexpr) == nullptr;
+  const Part part = is_of_rows ? Part::Table(&query) : part_;
+  const char* obstacle = ObstacleIn(Part::Table(&query));
+  Entry entry;
+  if (is_of_rows && (obstacle != nullptr || !SelectsFromFacts(query))) {
+    Query* inner = As<Query>(Copy(link.subselect));
+    IncrementVarSublevelsUp(AsNode(inner), 1, 1);
+    const Query& source = *SelectFromSubquery(inner);
+    const auto& table = *Nth<RangeTblEntry>(source.rtable, 0);
+    if (IsGatherable(table)) entry.rel = Gather(table, source, scope, &scope);
+  }
+  if (entry.rel == nullptr) {
+    if (obstacle != nullptr) return Refuse(obstacle);
+    entry.inner = Within(part, [&] { return &Select(query, scope); });
+    entry.rel = plan_.Add(Derived{.input = entry.inner->rows, .is_lateral = true}, part);
+  }
+  List* columns = NIL;
+  for (auto* target : Each<TargetEntry>(query.targetList)) {
+    if (!target->resjunk)
+      columns = lappend(columns, EntryValue(*makeVarFromTargetEntry(1, target), entry));
+  }
+  List* around = std::exchange(compared_, columns);
+  Node* test = OuterValue(Value(link.testexpr, scope), columns);
+  compared_ = around;
+  if (link.subLinkType == ALL_SUBLINK) test = negate_clause(test);
+  is_of_entities = plan_.TieOf(test).has_value();
+
+  Join deciding{.members = {{entry.rel}}};
+  for (Node* condition : Each(Conjuncts(test)))
+    deciding.conditions = lappend(deciding.conditions,
+                                  truth == IS_TRUE ? condition : BooleanTestOf(condition, truth));
+  return plan_.Add({.definition = Subquery{.rows = plan_.Add(deciding, part_)}, .part = part_},
+                   makeBoolConst(true, false));
+}
+
+Node* Binder::ArrayCohort(const ScalarArrayOpExpr& test, Scope& scope) {
+  const auto* link = As<SubLink>(Nth(test.args, 1));
+  Node* subject = Nth(test.args, 0);
+  if (link == nullptr || link->subLinkType != ARRAY_SUBLINK || !test.useOr ||
+      BuiltinOperatorName(test.opno) != "=" || ObstacleIn(Part::Argument(&test)) != nullptr ||
+      !ReadsFacts(link->subselect) || !IsEntity(subject, scope)) {
+    return nullptr;
+  }
+  Node* element = AsNode(Nth<TargetEntry>(As<Query>(link->subselect)->targetList, 0)->expr);
+  if (exprType(element) != exprType(subject)) return nullptr;
+  List* none = NIL;
+  auto* column = As<Param>(ArgumentFor(NullLike(element), none));
+  column->paramkind = PARAM_SUBLINK;
+  SubLink* any = Shallow(link);
+  any->subLinkType = ANY_SUBLINK;
+  any->testexpr = Operator("=", subject, AsNode(column));
+  plan_.has_subqueries = true;
+  return Within(Part::Argument(&test), [&] { return Planned(*any, scope, /*only_truth=*/false); });
+}
+
+// x IN (SELECT ...) is x = ANY (ARRAY(SELECT ...)), NULLs included.
+Node* Binder::Evaluated(const SubLink& link, const Query& uncorrelated, Scope& scope) {
+  SubLink* lifted = Shallow(&link);
+  lifted->subselect = AsNode(Shallow(&uncorrelated));
+  if (link.subLinkType == EXISTS_SUBLINK || link.subLinkType == EXPR_SUBLINK ||
+      link.subLinkType == ARRAY_SUBLINK)
+    return Argument(AsNode(lifted));
+  const OpExpr* test = IsQuantified(link) ? BinaryOperation(link.testexpr) : nullptr;
+  Node* array = test != nullptr
+                    ? ListFrom(As<Query>(lifted->subselect), exprType(Nth(test->args, 1)))
+                    : nullptr;
+  if (array == nullptr) return nullptr;
+  return ArrayTest(test->opno, test->inputcollid, link.subLinkType == ANY_SUBLINK,
+                   Value(Nth(test->args, 0), scope), Argument(array));
+}
+
+// EXISTS (SELECT ... WHERE y = outer.x) is (x = ANY (ARRAY(SELECT y ...))) IS TRUE.
+Node* Binder::ExistsAsList(const SubLink& link, Scope& scope) {
+  if (link.subLinkType != EXISTS_SUBLINK || !IsRepeatable(link.subselect)) return nullptr;
+  Query* query = WithoutIdleLimit(As<Query>(Copy(link.subselect)));
+  if (!IsPlainSelect(*query) || IsGrouped(*query) || query->setOperations != nullptr)
+    return nullptr;
+  List* conditions = Conjuncts(query->jointree->quals);
+  for (Node* condition : Each(conditions)) {
+    const OpExpr* test = BinaryOperation(condition);
+    if (test == nullptr || !contain_vars_of_level(condition, 1)) continue;
+    if (!contain_vars_of_level(Nth(test->args, 0), 1)) test = Commuted(*test);
+    if (test == nullptr) break;
+    Node* subject = Nth(test->args, 0);
+    Node* element = Nth(test->args, 1);
+    // A subquery in this copy would be another part for each plan, and could never be left out.
+    if (contain_vars_of_level(subject, 0) || checkExprHasSubLink(subject)) break;
+    query->jointree->quals = Conjunction(list_delete_ptr(list_copy(conditions), condition));
+    query->targetList = ListOf(makeTargetEntry(AsExpr(element), 1, pstrdup("element"), false));
+    query->sortClause = query->distinctClause = NIL;
+    Query* lifted = AtRoot(*query, scope.depth);
+    Node* array = lifted != nullptr ? ListFrom(lifted, exprType(element)) : nullptr;
+    if (array == nullptr) break;
+    IncrementVarSublevelsUp(subject, -1, 1);
+    return IsTrueTest(
+        ArrayTest(test->opno, test->inputcollid, true, Value(subject, scope), Argument(array)));
+  }
+  return nullptr;
+}
+
+}  // namespace shellcube::postgres::logical

@@ -1,0 +1,21 @@
+#include "postgres/logical/passes.h"
+
+#include "postgres/plan/switches.h"
+
+namespace shellcube::postgres::logical {
+
+void RunPasses(Plan& plan) {
+  using enum PlannerPass;
+  static constexpr std::array kPasses{
+      std::pair(kFirstRows, FindFirstRows), std::pair(kTieEntities, TieEntities),
+      std::pair(kIdleSorts, DropIdleSorts), std::pair(kIdleRepeats, DropIdleRepeats),
+      std::pair(kFlatJoins, FlattenJoins)};
+  if (!plan.failed()) elog(DEBUG1, "bind: %s", Outline(plan));
+  for (const auto& [pass, run] : kPasses) {
+    if (plan.failed() || !IsEnabled(pass)) continue;
+    run(plan);
+    elog(DEBUG1, "%s: %s", NameOf(pass), Outline(plan));
+  }
+}
+
+}  // namespace shellcube::postgres::logical

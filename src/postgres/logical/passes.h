@@ -1,0 +1,29 @@
+// The passes over the logical plan. Each keeps its meaning, and any may be skipped.
+#pragma once
+
+#include "postgres/logical/plan.h"
+
+namespace shellcube::postgres::logical {
+
+// Turns a test that a rank is at most 1 into a First.
+void FindFirstRows(Plan& plan);
+
+// Proves that the whole plan is about one entity at a time, or else refuses the part that isn't.
+// Marks what it has proved as local, and drops the equalities of entities, which then always hold.
+void TieEntities(Plan& plan);
+
+// Drops each Sort whose order can't change a result.
+void DropIdleSorts(Plan& plan);
+
+// Marks the operators whose repeated rows can't change a result, and drops each local Group that
+// only removes such rows.
+void DropIdleRepeats(Plan& plan);
+
+// Lets Gathered rows multiply the facts, where nothing but filters and joins lie between them and
+// the root.
+void FlattenJoins(Plan& plan);
+
+// Runs those that are enabled, in that order, until one refuses. At DEBUG1, logs what each leaves.
+void RunPasses(Plan& plan);
+
+}  // namespace shellcube::postgres::logical

@@ -1,0 +1,252 @@
+// The logical plan: what one level of a query reads, as a tree of relational operators.
+//
+// bind/ makes it from PostgreSQL's tree, the passes in this folder rewrite it, and lower/ turns it
+// into a Request. It says nothing of how the nodes run an operator.
+//
+// Its expressions are PostgreSQL's scalar nodes, since PostgreSQL may have to evaluate them. Their
+// only leaves are constants, Params for what comes from outside the plan, and references to
+// Columns. An operator's expressions read the columns of its inputs. A Join, a FullJoin, a Window
+// and a Sort pass those on, and any other operator shows only its own. A column exists only if
+// something reads it.
+#pragma once
+
+#include <variant>
+
+#include "postgres/properties.h"
+
+namespace shellcube::postgres::logical {
+
+struct Rel;
+
+// A part of the statement that PostgreSQL could evaluate instead.
+struct Part {
+  enum class Kind : std::uint8_t {
+    kWhole,
+    kTable,     // A subquery whose rows it would gather.
+    kArgument,  // A subquery in an expression, which it would run once.
+    kExtra,     // A condition or a value that it can compute above the scan.
+  };
+  Kind kind = Kind::kWhole;
+  const void* node = nullptr;  // In PostgreSQL's tree.
+
+  static Part Table(const void* node) { return {Kind::kTable, node}; }
+  static Part Argument(const void* node) { return {Kind::kArgument, node}; }
+  static Part Extra(const void* node) { return {Kind::kExtra, node}; }
+  bool operator==(const Part&) const = default;
+};
+
+inline constexpr const char* kCorrelated = "a subquery that is correlated by more than the entity";
+
+struct Refusal {
+  const char* obstacle = nullptr;  // It follows "the nodes cannot compute".
+  Part part;                       // The smallest that holds the obstacle.
+};
+
+struct SortKey {
+  Node* value;
+  const SortGroupClause* clause;  // Only its operator and its direction count.
+};
+
+// Operators.
+
+struct Facts {
+  Oid table;
+};
+
+// Rows that PostgreSQL computes, such as an analyst's list of codes.
+struct Gathered {
+  Query* source;  // Selects from them alone, as a subquery of the root query.
+  const char* name;
+  bool is_flat = false;  // Whether it may multiply the root's rows. Otherwise it is a look-up.
+};
+
+// A subquery in FROM: the input's rows, with columns of its own.
+struct Derived {
+  Rel* input;
+  bool is_lateral = false;
+};
+
+// Inner joins and left joins, from left to right. With one member it is a filter, and with none
+// it has one row.
+struct Join {
+  struct Member {
+    Rel* rows;
+    bool is_optional = false;
+    List* on = NIL;  // Of an optional one.
+  };
+  Vector<Member> members;
+  List* conditions = NIL;
+  List* read_above = NIL;  // The columns that the operators above read, if it has several members.
+};
+
+struct FullJoin {
+  std::array<Rel*, 2> sides;
+  List* on;
+};
+
+// GROUP BY or DISTINCT. With no keys it has exactly one row.
+struct Group {
+  Rel* input;
+  List* keys;
+};
+
+struct Window {
+  Rel* input;
+};
+
+// The first row of each partition: DISTINCT ON, LIMIT 1, or a rank that must be 1.
+struct First {
+  Rel* input;
+  List* partition = NIL;
+  Vector<SortKey> order;
+  bool keeps_ties = false;
+};
+
+// An ORDER BY with no LIMIT. Its keys aren't bound, since nothing can run it yet.
+struct Sort {
+  Rel* input;
+};
+
+// Of one column, which is `values` on each side.
+struct SetOperation {
+  ::SetOperation kind;
+  bool keeps_repeats;
+  std::array<Rel*, 2> sides;
+  std::array<Node*, 2> values;
+};
+
+// Columns.
+
+// Of Facts or of Gathered rows.
+struct Stored {
+  AttrNumber attribute;
+};
+
+// An expression over the owner's input: an output of a Derived or a SetOperation, a key of a Group,
+// or a value of the row that a First keeps.
+struct Passed {
+  Node* value;
+};
+
+// Of a Group.
+struct Aggregated {
+  Aggref* call;
+};
+
+struct WindowSpec {
+  enum class Frame : std::uint8_t { kWholePartition, kUpToPeers, kOther };
+  List* partition = NIL;
+  Vector<SortKey> order;
+  Frame frame = Frame::kWholePartition;
+};
+
+struct Windowed {
+  Node* call;  // An Aggref, or else a WindowFunc.
+  const WindowSpec* window;
+};
+
+// A column of the optional side of a join, as it is above that join.
+struct Nullable {
+  Rel* side;
+  Node* value;
+};
+
+// A subquery in an expression: `value` in its only row, or with none whether it has a row.
+struct Subquery {
+  Rel* rows;
+  Node* value;
+};
+
+// A column of an enclosing query in the plan. It is constant for each run of the one that reads it.
+struct Outer {
+  Node* value;
+};
+
+struct Column {
+  using Definition = std::variant<Stored, Passed, Aggregated, Windowed, Nullable, Subquery, Outer>;
+  Definition definition;
+  Rel* owner = nullptr;  // Null for a Subquery and an Outer.
+  Part part;
+  int position = 0;  // Tells it from the owner's others, unless it is 0.
+  Var* reference = nullptr;
+
+  template <class Kind>
+  Kind* As() {
+    return std::get_if<Kind>(&definition);
+  }
+};
+
+struct Rel {
+  using Op = std::variant<Facts, Gathered, Derived, Join, FullJoin, Group, Window, First, Sort,
+                          SetOperation>;
+  Op op;
+  int id = 0;  // Its position in Plan::rels.
+  Part part;
+  Vector<Column*> columns;
+
+  // The passes find these. Each starts with the value that assumes nothing.
+  bool is_local = false;         // Each of its rows comes from the facts of one entity.
+  bool ignores_repeats = false;  // What reads it gives the same however often a row comes.
+
+  template <class Operator>
+  Operator* As() {
+    return std::get_if<Operator>(&op);
+  }
+};
+
+// What the root query does with the plan's rows.
+struct Reader {
+  bool groups = false;
+  bool ignores_repeats = false;
+  bool heeds_order = false;
+  bool allows_flat_joins = false;
+};
+
+// Lives in the planner's memory context.
+class Plan {
+ public:
+  Rel* Add(Rel::Op op, Part part);
+  // Returns a reference to it, which has the type of `like`.
+  Node* Add(Column column, Node* like);
+  // Null unless the node is a reference.
+  [[nodiscard]] Column* ColumnOf(Node* node) const;
+  [[nodiscard]] std::span<Rel* const> rels() const { return rels_; }
+  [[nodiscard]] std::span<Column* const> columns() const { return columns_; }
+
+  // The Facts whose entity the expression is, in every row. Null if that can't be proved.
+  Rel* EntityOf(Node* expression);
+  // The two Facts whose entities a condition equates.
+  std::optional<std::pair<Rel*, Rel*>> TieOf(Node* condition);
+  // The table's. It is looked up only when needed, since that may ask the coordinator.
+  AttrNumber Entity();
+  [[nodiscard]] AttrNumber entity_if_used() const { return entity_; }
+
+  // Only the first counts. Whoever refuses may go on with placeholders, so that callers need check
+  // only once, at the end.
+  void Refuse(const char* obstacle, Part part);
+  [[nodiscard]] bool failed() const { return refusal_.obstacle != nullptr; }
+  [[nodiscard]] const Refusal& refusal() const { return refusal_; }
+
+  Rel* root = nullptr;
+  Reader reader;
+  Oid table = InvalidOid;  // Of all its Facts.
+  List* arguments =
+      NIL;  // What PostgreSQL evaluates for its Params, as the root query's expressions.
+  bool has_subqueries = false;  // In its expressions, whoever evaluates them.
+
+ private:
+  Vector<Rel*> rels_;
+  Vector<Column*> columns_;
+  AttrNumber entity_ = InvalidAttrNumber;
+  Refusal refusal_;
+};
+
+const char* WindowObstacle(const Windowed& windowed);
+Vector<Rel*> InputsOf(const Rel& rel);
+// Whether `inner` is `rel` or lies under it. Subqueries in expressions don't count.
+bool Holds(const Rel& rel, const Rel* inner);
+bool HasFacts(const Rel& rel);
+// Its operators, such as "Join(Facts) with Group(Join(Facts))", and then those of each Subquery.
+const char* Outline(const Plan& plan);
+
+}  // namespace shellcube::postgres::logical

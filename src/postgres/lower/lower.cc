@@ -1,0 +1,79 @@
+#include "postgres/lower/lowering.h"
+#include "postgres/lower/parts.h"
+#include "postgres/statistic.h"
+
+namespace shellcube::postgres::logical {
+
+Lowering::Lowering(Plan& plan)
+    : plan_(plan),
+      lowered_(plan.rels().size()),
+      values_(plan.columns().size()),
+      draft_{.table = plan.table} {
+  tables_.reserve(kMaxJoinedTables + 1);  // References to them are kept.
+}
+
+Node* Lowering::Refuse(const char* obstacle, Node* expression) {
+  plan_.Refuse(obstacle, part_);
+  return expression != nullptr ? NullLike(expression) : makeBoolConst(false, true);
+}
+
+Request Lowering::Finish(Request results) {
+  const Rows rows = RowsOf(*plan_.root);
+  for (List** list : {&results.keys, &results.outputs, &results.limit})
+    *list = AsList(Value(AsNode(*list)));
+  for (Node* output : Each(plan_.failed() ? NIL : results.outputs)) {
+    const auto* call = As<Aggref>(output);
+    if (call != nullptr && (!StatisticOf(*call) || DependsOnFacts(AsNode(call->aggdirectargs))))
+      Refuse(Describe(draft_, output));
+  }
+  if (plan_.failed()) return results;
+  results.table = plan_.table;
+  results.per_entity = rows.per_entity || rows.part_keys != NIL;
+  results.part_keys = rows.part_keys;
+  results.part_filter = rows.part_filter;
+  results.filter = rows.filter;
+  for (auto& [joined, rel] : tables_) {
+    if (!joined.is_resolved) Resolve(joined, results.filter);
+  }
+  if (scans_ > 1 || draft_.entity_aggregates != NIL) {
+    unified_.resize(part_scans_.size());
+    for (List** list : {&results.part_keys, &results.part_filter, &results.filter, &results.keys,
+                        &results.outputs})
+      *list = AsList(Unified(AsNode(*list), results));
+    for (auto& [joined, rel] : tables_)
+      joined.table.keys = AsList(Unified(AsNode(joined.table.keys), results));
+  }
+  if (results.part_keys != NIL) {
+    if (MayTabulateParts(results)) Refuse("such an expression for each part of an entity");
+    FilterPartsByKeys(results);
+  }
+  AddTables(results);
+  results.entity = plan_.entity_if_used();
+  return results;
+}
+
+Node* Lowering::Unified(Node* lowered, Request& request) {
+  const auto* var = As<Var>(lowered);
+  if (var == nullptr)
+    return MapChildren(lowered, [&](Node* child) { return Unified(child, request); });
+  const auto position = static_cast<std::size_t>(var->varattno - 1);
+  if (var->varno == kUnreadableVarno) {
+    plan_.Refuse(kJoinOfFacts, unreadable_[position]);
+    return NullLike(lowered);
+  }
+  if (var->varno != kEntityVarno)
+    return IsJoined(var->varno) ? lowered : AsNode(WithVarno(*var, kFactsVarno));
+  if (unified_[position] == nullptr) {
+    const List* packed = AsList(Unified(Nth(draft_.entity_aggregates, var->varattno - 1), request));
+    unified_[position] = AddEntityAggregate(request, UnpackAggregate(packed));
+  }
+  return unified_[position];
+}
+
+std::optional<Request> Lower(Plan& plan, const Request& results) {
+  if (plan.failed()) return std::nullopt;
+  const Request request = Lowering(plan).Finish(results);
+  return plan.failed() ? std::nullopt : std::optional(request);
+}
+
+}  // namespace shellcube::postgres::logical

@@ -1,0 +1,143 @@
+// The work of Lower. Each operator and each column is lowered once, in terms of those below it.
+//
+// A lowered expression is as in a Request, except that each Facts operator is a scan with a varno
+// of its own. All the scans are of one entity at a time, which TieEntities has proved.
+#pragma once
+
+#include "postgres/lower/lower.h"
+#include "postgres/plan/joined_table.h"
+
+namespace shellcube::postgres::logical {
+
+// Stands for a column of facts that a join only tests. It is an obstacle if the request reads it.
+inline constexpr int kUnreadableVarno = kEntityVarno + 1;
+inline constexpr const char* kJoinOfFacts = "a join of facts to facts";
+
+// Rows that pass a filter: facts, entities, or parts of entities.
+struct Rows {
+  bool per_entity = false;
+  List* filter = NIL;
+  int scan = 0;  // The varno of the facts behind them. With none, there is at most one row.
+  List* part_keys = NIL;  // As in Request.
+  List* part_filter = NIL;
+};
+
+class Lowering {
+ public:
+  explicit Lowering(Plan& plan);
+  Request Finish(Request results);
+
+ private:
+  // The first of each entity's facts, in some order.
+  struct FirstFact {
+    // A value that has been read from it, which narrows the facts that it may be.
+    struct Picked {
+      Node* expression;
+      Node* value;
+    };
+    Rows rows;
+    std::span<const SortKey> order;
+    Vector<Picked> picked;
+    bool has_picked_keys = false;
+  };
+  // What an operator's columns are lowered from.
+  struct Lowered {
+    Rows input;     // What its aggregates or windows range over, for each entity.
+    int varno = 0;  // Of Facts or of Gathered rows, or the scan that a Group splits into parts.
+    Node* present = nullptr;  // Of an optional side: when its columns aren't NULL.
+    int tested_scan = 0;      // Likewise: the facts that only decide that, and so can't be read.
+    FirstFact* first = nullptr;
+  };
+  // The conditions on a subquery's facts, by what they read.
+  struct Correlation {
+    Rows own;
+    List* outer = NIL;        // Read none of its facts.
+    List* comparisons = NIL;  // OpExprs of one expression of its facts, and one of outer facts.
+  };
+
+  // operators.cc
+  Rows RowsOf(Rel& rel);
+  Rows RowsOf(Rel& rel, const Facts& facts);
+  Rows RowsOf(Rel& rel, const Derived& derived);
+  Rows RowsOf(Rel& rel, const Group& group);
+  Rows RowsOf(Rel& rel, const Window& window);
+  Rows RowsOf(Rel& rel, const Sort& sort);
+  Rows RowsOf(Rel& rel, const SetOperation& operation);
+  // Those that change from one of the rows to the next.
+  List* VaryingKeys(const List* keys, const Rows& rows);
+  void RequireLocal(const Rel& rel);
+
+  // joins.cc
+  Rows RowsOf(Rel& rel, const Join& join);
+  Rows RowsOf(Rel& rel, const FullJoin& join);
+  void AddOptional(const Join::Member& member);
+  Rows Joined(Rel& rel, const Vector<Rows>& members, List* conditions);
+
+  // gathered.cc
+  Rows RowsOf(Rel& rel, const Gathered& gathered);
+  JoinedEntry& TableOf(int varno) {
+    return tables_[static_cast<std::size_t>(varno - kFirstJoinedVarno)].first;
+  }
+  // Takes the table's keys out of `conditions`, and for an outer join its own conditions too.
+  void Resolve(JoinedEntry& joined, List*& conditions);
+  bool MayBeKey(Node* facts, const JoinedTable& table);
+  // Refuses unless compile/join.h would be exact. Requires: the request has all else.
+  void AddTables(Request& request);
+
+  // first_facts.cc
+  Rows RowsOf(Rel& rel, const First& first);
+  Node* WindowValue(const Windowed& windowed, const Rows& rows);
+  Rows TiedWithFirst(FirstFact& first);
+  Node* FirstValue(Node* key, const SortGroupClause& clause, const Rows& rows);
+  Node* Pick(FirstFact& first, Node* expression);
+
+  // values.cc
+  Node* Value(Node* expression);
+  List* Conditions(const List* conditions);
+  Node* ValueOf(Column& column, const Stored& stored);
+  Node* ValueOf(Column& column, const Passed& passed);
+  Node* ValueOf(Column& column, const Aggregated& aggregated);
+  Node* ValueOf(Column& column, const Windowed& windowed);
+  Node* ValueOf(Column& column, const Nullable& nullable);
+  Node* ValueOf(Column& column, const Subquery& subquery);
+  Node* ValueOf(Column& column, const Outer& outer);
+  // With `part_scan`, it is taken over one part of that scan's facts.
+  Node* AggregateOver(const Aggref& call, const Rows& rows, int part_scan = 0);
+  Node* Add(const EntityAggregate& aggregate, int part_scan = 0);
+  // Whether it changes from one row to the next of a scan, or a flat table, that passes `test`.
+  bool ReadsScan(Node* lowered, absl::FunctionRef<bool(int)> test);
+  bool ReadsFactsOf(Node* lowered, int scan);
+  bool ReadsOtherFacts(Node* lowered, int scan);
+
+  // correlation.cc
+  // Whether the entity has any of the rows.
+  Node* Membership(const Rows& rows);
+  Node* CorrelatedCount(const Correlation& correlation);
+  // Requires: they have one key, and no filter of their own.
+  Node* CountOfParts(const Rows& parts);
+  Node* ExtremeTest(const Correlation& correlation);
+  Correlation Correlate(const Rows& rows);
+  List* AsComparisons(Node* condition, int scan);
+  Node* Subtractable(Node* date);
+
+  // lower.cc
+  // Makes all scans one, and keeps in `request` only the entity aggregates that are read.
+  Node* Unified(Node* lowered, Request& request);
+  // Returns a placeholder for `expression`, or else for a condition.
+  Node* Refuse(const char* obstacle, Node* expression = nullptr);
+  Lowered& StateOf(const Rel& rel) { return lowered_[static_cast<std::size_t>(rel.id)]; }
+
+  Plan& plan_;
+  Part part_;  // Of what is being lowered.
+  Vector<Lowered> lowered_;
+  Vector<Node*> values_;     // Of each column, once it is lowered.
+  Vector<Part> unreadable_;  // The join that each Var of kUnreadableVarno comes from.
+  int scans_ = 0;
+  Request draft_;                                // Has the table, and the entity aggregates so far.
+  Vector<int> part_scans_;                       // For each of those.
+  Vector<Node*> unified_;                        // Likewise, once the request has it.
+  Vector<std::pair<JoinedEntry, Rel*>> tables_;  // The first has kFirstJoinedVarno.
+  Vector<std::pair<const WindowSpec*, FirstFact*>> first_values_;
+};
+
+}  // namespace shellcube::postgres::logical

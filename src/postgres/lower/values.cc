@@ -1,0 +1,145 @@
+// Columns, and the entity aggregates that most of them become.
+#include "postgres/lower/lowering.h"
+#include "postgres/statistic.h"
+
+namespace shellcube::postgres::logical {
+namespace {
+
+Aggref* Renamed(const Aggref& call, Oid function) {
+  Aggref* renamed = Shallow(&call);
+  renamed->aggfnoid = function;
+  renamed->aggtype = get_func_rettype(function);
+  return renamed;
+}
+
+}  // namespace
+
+Node* Lowering::Value(Node* expression) {
+  if (expression == nullptr || IsA(expression, Const)) return expression;
+  Column* column = plan_.ColumnOf(expression);
+  if (column == nullptr) return MapChildren(expression, [&](Node* child) { return Value(child); });
+
+  if (plan_.failed()) return NullLike(expression);
+  Node*& value = values_[static_cast<std::size_t>(column->reference->varno - 1)];
+  if (value == nullptr) {
+    const Part around = std::exchange(part_, column->part);
+    value = std::visit([&](const auto& definition) { return ValueOf(*column, definition); },
+                       column->definition);
+    part_ = around;
+  }
+  return plan_.failed() ? NullLike(expression) : value;
+}
+
+List* Lowering::Conditions(const List* conditions) {
+  List* lowered = NIL;
+  for (Node* condition : Each(conditions))
+    lowered = list_concat(lowered, Conjuncts(Value(condition)));
+  return lowered;
+}
+
+Node* Lowering::ValueOf(Column& column, const Stored& stored) {
+  Var* var = WithVarno(*column.reference, StateOf(*column.owner).varno);
+  var->varattno = var->varattnosyn = stored.attribute;
+  return AsNode(var);
+}
+
+Node* Lowering::ValueOf(Column& column, const Passed& passed) {
+  Node* value = Value(passed.value);
+  const Lowered& owner = StateOf(*column.owner);
+  if (owner.first != nullptr) return Pick(*owner.first, value);
+  if (owner.varno == 0 || !ReadsFactsOf(value, owner.varno)) return value;
+  // All of a part's facts have the same key.
+  return Add({.call = AnyValueOf(value), .is_of_part = true}, owner.varno);
+}
+
+Node* Lowering::ValueOf(Column& column, const Aggregated& aggregated) {
+  const Lowered& group = StateOf(*column.owner);
+  return AggregateOver(*As<Aggref>(Value(AsNode(aggregated.call))), group.input, group.varno);
+}
+
+Node* Lowering::ValueOf(Column& column, const Windowed& windowed) {
+  RequireLocal(*column.owner);
+  return WindowValue(windowed, StateOf(*column.owner).input);
+}
+
+Node* Lowering::ValueOf(Column& /*column*/, const Nullable& nullable) {
+  const Lowered& side = StateOf(*nullable.side);
+  Node* value = Value(nullable.value);
+  if (side.tested_scan != 0 && ReadsFactsOf(value, side.tested_scan)) Refuse(kJoinOfFacts);
+  return side.present != nullptr ? Choice(side.present, value, NullLike(value)) : value;
+}
+
+Node* Lowering::ValueOf(Column& /*column*/, const Subquery& subquery) {
+  RequireLocal(*subquery.rows);
+  const Rows rows = RowsOf(*subquery.rows);
+  if (subquery.value == nullptr) return Membership(rows);
+  if (!rows.per_entity) return Refuse("a subquery that may return several facts");
+  Node* value = Value(subquery.value);
+  return Choice(Membership(rows), value, NullLike(value));
+}
+
+Node* Lowering::ValueOf(Column& /*column*/, const Outer& outer) { return Value(outer.value); }
+
+Node* Lowering::Add(const EntityAggregate& aggregate, int part_scan) {
+  if (part_scans_.size() == kMaxEntityAggregates)
+    return Refuse("so many aggregates for each entity", AsNode(aggregate.call));
+  part_scans_.push_back(part_scan);
+  return AppendEntityAggregate(draft_, aggregate);
+}
+
+Node* Lowering::AggregateOver(const Aggref& call, const Rows& rows, int part_scan) {
+  Aggref* filtered = Shallow(&call);
+  List* filter = list_concat_copy(rows.filter, Conjuncts(call.aggfilter));
+  filtered->aggfilter = filter == NIL ? nullptr : AsExpr(Conjunction(filter));
+  Node* like = AsNode(filtered);
+  if (plan_.failed()) return NullLike(like);
+  if (list_length(rows.part_keys) == 1 && call.aggfnoid == F_COUNT_ && filter == NIL)
+    return CountOfParts(rows);
+  if (rows.per_entity || rows.part_keys != NIL)
+    return Refuse("an aggregate of aggregates for each entity", like);
+  if (call.aggfnoid == F_COUNT_ && part_scan == 0 && ReadsOtherFacts(AsNode(filter), rows.scan))
+    return CorrelatedCount(Correlate({.filter = filter, .scan = rows.scan}));
+  const std::optional<Statistic> statistic = StatisticOf(call);
+  const bool is_additive = statistic == Statistic::kSum || statistic == Statistic::kAverage;
+  if (!statistic || statistic > Statistic::kAverage || (is_additive && call.aggdistinct != NIL) ||
+      ReadsOtherFacts(like, rows.scan)) {
+    return Refuse(psprintf("%s for each entity", Describe(draft_, like)), like);
+  }
+  const auto add = [&](Aggref* each) {
+    return Add({.call = each, .is_of_part = part_scan != 0}, part_scan);
+  };
+  if (statistic != Statistic::kAverage) return add(filtered);
+  Node* sum = add(Renamed(*filtered, BuiltinFunction("sum", exprType(ArgumentOf(call)))));
+  // An average starts from 0, so it is never -0.
+  if (call.aggtype == FLOAT8OID) sum = Operator("+", sum, CastTo(FLOAT8OID, BigintConstant(0)));
+  return Operator("/", CastTo(call.aggtype, sum),
+                  CastTo(call.aggtype, add(Renamed(*filtered, F_COUNT_ANY))));
+}
+
+bool Lowering::ReadsScan(Node* lowered, absl::FunctionRef<bool(int)> test) {
+  const auto reads = [&](Node* part) { return ReadsScan(part, test); };
+  if (lowered == nullptr) return false;
+  const auto* var = As<Var>(lowered);
+  if (var == nullptr) return AnyChild(lowered, reads);
+  if (const std::optional<EntityAggregate> aggregate = EntityAggregateOf(draft_, lowered)) {
+    return (aggregate->is_of_part &&
+            test(part_scans_[static_cast<std::size_t>(var->varattno - 1)])) ||
+           reads(aggregate->low.value) || reads(aggregate->high.value);
+  }
+  if (var->varno == kUnreadableVarno) return false;
+  if (!IsJoined(var->varno)) return test(var->varno) && var->varattno != plan_.Entity();
+  const JoinedEntry& joined = TableOf(var->varno);
+  if (!joined.is_resolved || !joined.table.is_lookup) return test(var->varno);
+  return std::ranges::any_of(Each<List>(joined.table.keys),
+                             [&](const List* key) { return reads(UnpackKey(key).facts); });
+}
+
+bool Lowering::ReadsFactsOf(Node* lowered, int scan) {
+  return ReadsScan(lowered, [=](int read) { return read == scan; });
+}
+
+bool Lowering::ReadsOtherFacts(Node* lowered, int scan) {
+  return ReadsScan(lowered, [=](int read) { return read != scan; });
+}
+
+}  // namespace shellcube::postgres::logical

@@ -1,0 +1,35 @@
+// The planner's named passes, which `shellcube.disabled_passes` can turn off.
+//
+// Turning one off never changes an answer. It leaves more to PostgreSQL, which tests and bug
+// reports can use to find the pass at fault.
+#pragma once
+
+#include <cstdint>
+
+namespace shellcube::postgres {
+
+// In the order in which they run.
+enum class PlannerPass : std::uint8_t {
+  // On PostgreSQL's tree.
+  kInlineFunctions,
+  kInlineWith,
+  kShareLimit,
+  kCountEntities,
+  kPartialGroups,
+  kNarrowJoins,
+  // On the logical plan.
+  kEntityHaving,
+  kFirstRows,
+  kTieEntities,
+  kIdleSorts,
+  kIdleRepeats,
+  kFlatJoins,
+  // On the request.
+  kOfferLimit,
+};
+
+bool IsEnabled(PlannerPass pass);
+const char* NameOf(PlannerPass pass);
+void DefinePassSetting();
+
+}  // namespace shellcube::postgres
