@@ -17,13 +17,18 @@ from random_sql.judge import (
     Judge,
 )
 from random_sql.lenient import lenient_form
-from random_sql.search import Options, Tally, prepare, search
+from random_sql.search import SETTINGS, Options, Tally, prepare, search
 from random_sql.shrink import shrink
 from random_sql.statements import random_statement
 from random_sql.tree import Node, node, phrase
 
 SEEDS = range(3000)
-OPTIONS = Options(connections=min(4, len(os.sched_getaffinity(0))), timeout_s=300)
+STRATEGIES = ["auto", "all_groups", "first_values", "prune", "exchange", "passes"]
+OPTIONS = Options(
+    connections=min(4, len(os.sched_getaffinity(0))),
+    settings=SETTINGS | {"shellcube.strategy": STRATEGIES},
+    timeout_s=300,
+)
 
 # Faults that aren't mended yet. Each seed is run, and may differ in this way only.
 STILL_DIFFER = {

@@ -1,0 +1,89 @@
+# Random statements against an ordinary table
+
+## The problem
+
+0.2.0 passed its random comparisons, and directed tests then found eleven kinds of difference from
+PostgreSQL. Its grammars were string patterns without scope, so no subquery read an outer column in an
+unplanned place. They had no WITH, collations, domains or writes, and they guarded every division,
+because there was no way to judge an error or a tie. `tests/random_sql` is the answer.
+
+## The judge
+
+A table has 72 facts, so PostgreSQL can be asked a disputed statement again 135 times: under seven
+planner settings, and with each fact stored first and last once. An answer must have every property (a
+row, a cell, a count, a place in the order) on which all those runs agree. An error of ours must appear
+in one of them. A missing error is excused only if a second spelling, in which each failing operation
+gives a stand-in, has our answer with two different stand-ins.
+
+Of 12,000 statements at `bb346fe`, 2.4% needed an excuse: 159 errors that PostgreSQL can raise too, 70
+failing values that weren't needed, and 61 answers that vary. 0.6% were ill-formed.
+
+What the first versions reported wrongly:
+
+| Report | Cause | Mend |
+|---|---|---|
+| Another SQLSTATE, when both sides fail | A stand-in settled a test before our error's operand was reached | Also try each statement that is one shrinking step smaller |
+| A false error under `LIMIT 1` | Turning sorts off left incremental sorts on | More planner switches, and all orders for errors too |
+| Another order of `1 mon -65 days` and an equal interval | Ties between groups don't move with the facts' order | Places compare numbers and intervals by value |
+| A missing 21000 | PostgreSQL 18 itself raises it for `SELECT max(c) ... FETCH FIRST 30 ROWS WITH TIES` | Not generated |
+
+One weakness remains. Where a hash table of an earlier step decides which of several equal values is
+shown, all of PostgreSQL's runs can agree on a choice that is still open. One report in those 12,000
+looked like that.
+
+## The generator
+
+Each statement draws a few of 22 features and uses them densely. Share of statements that stream no facts,
+of those that read any:
+
+| Version | On | Share |
+|---|---|---|
+| Any shape, drawn freely | 0.2.0 | 50% |
+| Shapes mostly from `docs/sql.md`, and 10 to 15% of statements free to stray | 0.2.0 | 68% |
+| Fewer subqueries as values, and more of them uncorrelated | 0.2.0 | 78% |
+| Final | `bb346fe`, which streams aggregates with `ORDER BY` | 76% |
+
+I guessed that independent features would meet often enough. They didn't. An outer column taken for the
+subquery's own was not found in 10,000 and then 15,000 statements, and once in 20,000. An outer key
+under `ROLLUP` was found in early versions and then lost. Giving 15% of statements one of five fixed
+sets of features did not bring it back: in the statements that I read, nesting and outer aggregates hid
+the wrong value. Making those statements shallow, and selecting a lateral subquery's columns plainly, did.
+
+## What it finds in 0.2.0
+
+Seeds count from 0, so a seed is also the number of statements before the find. Each is the lowest that I
+saw and replayed. The searches skipped statements that couldn't be of the kind, and an earlier one may exist.
+
+```sh
+SHELLCUBE_BIN=PREFIX/bin PYTHONPATH=tests python -m random_sql --seeds 21 30 92 266 285 494 4537
+```
+
+| Kind | Seed | Shrunk to |
+|---|---|---|
+| An aggregate's `ORDER BY` is dropped | 21 | `any_value(big ORDER BY big DESC NULLS LAST)` |
+| Writing one's own table gives XX000 | 30 | `DELETE FROM mine USING (... GROUP BY pid)` |
+| A domain's check is dropped | 92 | `count(region::short)` |
+| Equal intervals are merged | 266 | `min(make_interval(...)) ... GROUP BY seen` |
+| An infinite date in `EXISTS` gives 22003 | 285 | `'infinity' BETWEEN born AND born + interval '1 month'` |
+| A recursive query's inner `WITH` is inlined | 462 | that `WITH`, joined to itself |
+| An outer key isn't NULL in subtotals | 494 | `LATERAL (SELECT low FROM facts GROUP BY ROLLUP (low))` |
+| Two volatile subqueries become one | 539 | `(SELECT random()) = (SELECT random())` |
+| Infinite dates are subtracted | 612 | `sum(CASE ... 'infinity' ... END - ended)` |
+| A materialized sample is drawn twice | 1,732 | `sample EXCEPT ALL sample` |
+| A `CASE` arm that no fact takes is evaluated | 1,894 | `CASE WHEN ... THEN (SELECT lab FROM facts)` |
+| A quotient's zero shows another scale | 2,196 | `SELECT DISTINCT cost / nullif(rate, 0), born` |
+| Case-blind labels are merged | 2,258 | `SELECT DISTINCT born, dx COLLATE blind` |
+| An outer column is taken for the subquery's own | 4,537 | `a.pid IN (SELECT a.pid FROM ... WHERE smoker)` |
+| Facts that an outer filter excludes raise an error | 49,578 | `(SELECT pid, sum(...) ... GROUP BY pid) WHERE pid IS NULL` |
+
+Two were not found. `MATERIALIZED` as a fence against a failing cast didn't come up in 40,000 seeds,
+though the judge reports it when given such a statement. And I couldn't make 0.2.0 give 0 for a `sum` of
+only -0, by seed or by writing statements.
+
+It also found kinds that no directed test had: 0 shown for -0 in a key, "wrong varnullingrels" for grouping sets
+above a cohort, a false 40001 for a joined table, and errors from parts that PostgreSQL never runs.
+
+## Speed
+
+With four connections on a 32-core machine whose load was 70, 12,000 statements ran at 75 a second,
+including the shrinking of 53. The 3,000 of the test took 29 to 52 s.
