@@ -18,13 +18,14 @@ gives a stand-in, has our answer with two different stand-ins.
 Of 12,000 statements at `bb346fe`, 2.4% needed an excuse: 159 errors that PostgreSQL can raise too, 70
 failing values that weren't needed, and 61 answers that vary. 0.6% were ill-formed.
 
-What the first versions reported wrongly:
+What earlier versions reported wrongly. The counts above were taken before the fourth was mended.
 
 | Report | Cause | Mend |
 |---|---|---|
 | Another SQLSTATE, when both sides fail | A stand-in settled a test before our error's operand was reached | Also try each statement that is one shrinking step smaller |
 | A false error under `LIMIT 1` | Turning sorts off left incremental sorts on | More planner switches, and all orders for errors too |
 | Another order of `1 mon -65 days` and an equal interval | Ties between groups don't move with the facts' order | Places compare numbers and intervals by value |
+| 0 for -0, or `a1` for `A1`, in groups that hold both | The judge asked for each value at least as often as in every run. But groups choose by themselves, and 72 orders don't try every combination | Only a count that is the same in every run binds |
 | A missing 21000 | PostgreSQL 18 itself raises it for `SELECT max(c) ... FETCH FIRST 30 ROWS WITH TIES` | Not generated |
 
 One weakness remains. Where a hash table of an earlier step decides which of several equal values is
@@ -80,8 +81,8 @@ Two were not found. `MATERIALIZED` as a fence against a failing cast didn't come
 though the judge reports it when given such a statement. And I couldn't make 0.2.0 give 0 for a `sum` of
 only -0, by seed or by writing statements.
 
-It also found kinds that no directed test had: 0 shown for -0 in a key, "wrong varnullingrels" for grouping sets
-above a cohort, a false 40001 for a joined table, and errors from parts that PostgreSQL never runs.
+It also found kinds that no directed test had: "wrong varnullingrels" for grouping sets above a cohort, a false
+40001 for a joined table, and errors from parts that PostgreSQL never runs. Seed 1,732 differs only when its two samples do.
 
 ## Speed
 

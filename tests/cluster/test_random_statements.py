@@ -32,7 +32,6 @@ OPTIONS = Options(
 
 # Faults that aren't mended yet. Each seed is run, and may differ in this way only.
 STILL_DIFFER = {
-    852: "wrong answer",  # 0 and -0 as one of several keys.
     # The nodes evaluate a part that PostgreSQL never reaches. If several such parts fail,
     # any may be first.
     27: "false error 2",
@@ -97,6 +96,11 @@ POSED = [
     ("SELECT dx FROM facts", "SELECT dx FROM facts ORDER BY 1 DESC", SAME_ANSWER.kind),
     ("SELECT dx FROM facts", "SELECT DISTINCT dx FROM facts", "wrong answer"),
     (TIES, f"{TIES} ORDER BY 1, 2 DESC", OTHER_CHOICE.kind),
+    (
+        "SELECT odd FROM facts GROUP BY pid, odd",
+        "SELECT (min(odd::text))::float8 odd FROM facts GROUP BY pid, facts.odd",
+        OTHER_CHOICE.kind,
+    ),
     (TIES, f"{TIES} WHERE year > 2017", "wrong answer"),
     (
         "VALUES (interval '1 mon', 1.0), ('29 days 24:00', 1.00) ORDER BY 1, 2",

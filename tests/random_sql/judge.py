@@ -85,11 +85,11 @@ def properties(outcome, ordered):
     found = set()
     for at, result in enumerate(outcome.results):
         found.add((at, "tag", result.tag))
-        for row, count in Counter(result.rows).items():
-            found.update((at, "row", row, n) for n in range(count))
+        # Exact counts, not least ones: each group may choose among equal values by itself,
+        # so ours may show a value less often than any one order of the facts does.
+        found.update((at, "row", row, count) for row, count in Counter(result.rows).items())
         for column, cells in enumerate(zip(*result.rows, strict=True)):
-            for cell, count in Counter(cells).items():
-                found.update((at, "cell", column, cell, n) for n in range(count))
+            found.update((at, "cell", column, *counted) for counted in Counter(cells).items())
         if ordered and at == 0:
             types = [oid for _, oid, _ in result.columns]
             keys = (tuple(map(sort_value, row, types)) for row in result.rows)
