@@ -30,7 +30,7 @@ What earlier versions reported wrongly. The counts above were taken before the f
 
 One weakness remains. Where a hash table of an earlier step decides which of several equal values is
 shown, all of PostgreSQL's runs can agree on a choice that is still open. One report in those 12,000
-looked like that.
+looked like that, and two in 5,000 at `33bf13f`. Such a report's rows differ only in how equal values print.
 
 ## The generator
 
