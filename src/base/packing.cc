@@ -4,6 +4,8 @@
 #include <array>
 #include <bit>
 #include <cstring>
+#include <limits>
+#include <ranges>
 
 #include "base/work.h"
 
@@ -12,7 +14,7 @@ namespace {
 
 static_assert(std::endian::native == std::endian::little);
 
-constexpr std::size_t kBlock = 128;
+constexpr std::size_t kBlock = kPackedBlock;
 // Up to this width, one unaligned word holds an integer wherever in a byte it starts.
 constexpr unsigned kMaxNarrowWidth = 56;
 using BlockBuffer = std::array<char, (kBlock + 1) * sizeof(std::uint64_t)>;
@@ -138,39 +140,69 @@ std::int64_t Unpacker::Signed() {
 
 std::string_view Unpacker::Text() { return Take(Number()); }
 
-void Unpacker::Block(std::span<std::int64_t> values) {
-  CheckpointNowAndThen();
-  const auto base = static_cast<std::uint64_t>(Signed());
-  const std::uint64_t width = Number();
-  if (!Require(width <= kMaxNarrowWidth || width == 64)) return;
-  const std::string_view packed = Take(BytesFor(values.size() * width));
-  if (!ok_) return;
+struct Unpacker::Block {
+  std::uint64_t base = 0;
+  std::uint64_t width = 0;
+  std::string_view packed;
 
-  // Words are read past the end of the block, which is safe only if the input goes on.
-  BlockBuffer padded;
-  const char* in = packed.data();
-  if (rest_.size() < sizeof(std::uint64_t)) {
-    std::fill_n(std::ranges::copy(packed, padded.begin()).out, sizeof(std::uint64_t), 0);
-    in = padded.data();
+  [[nodiscard]] std::uint64_t mask() const {
+    return width == 64 ? ~std::uint64_t{0} : (std::uint64_t{1} << width) - 1;
   }
-  const std::uint64_t mask = width == 64 ? ~std::uint64_t{0} : (std::uint64_t{1} << width) - 1;
-  std::size_t bit = 0;
-  for (std::int64_t& value : values) {
-    std::uint64_t word = 0;
-    std::memcpy(&word, in + (bit / 8), sizeof word);
-    value = static_cast<std::int64_t>(base + ((word >> (bit % 8)) & mask));
-    bit += width;
-  }
+};
+
+Unpacker::Block Unpacker::NextBlock(std::size_t count) {
+  CheckpointNowAndThen();
+  Block block{.base = static_cast<std::uint64_t>(Signed()), .width = Number()};
+  if (!Require(block.width <= kMaxNarrowWidth || block.width == 64)) return {};
+  block.packed = Take(BytesFor(count * block.width));
+  return block;
 }
 
 std::vector<std::int64_t> Unpacker::Ints(std::size_t count) {
   if (!Require(count <= max_count_)) return {};
-  std::vector<std::int64_t> values(count);
+  std::vector<std::int64_t> values(selected_ ? selected_->size() : count);
+  std::size_t done = 0;
+  BlockBuffer padded;
   for (std::size_t start = 0; start < count; start += kBlock) {
-    Block(std::span(values).subspan(start, std::min(kBlock, count - start)));
+    const std::size_t end = std::min(start + kBlock, count);
+    const Block block = NextBlock(end - start);
     if (!ok_) return {};
+    // Words are read past the end of the block, which is safe only if the input goes on.
+    const char* in = block.packed.data();
+    if (rest_.size() < sizeof(std::uint64_t)) {
+      std::fill_n(std::ranges::copy(block.packed, padded.begin()).out, sizeof(std::uint64_t), 0);
+      in = padded.data();
+    }
+    const auto at = [in, base = block.base, mask = block.mask()](std::size_t bit) {
+      std::uint64_t word = 0;
+      std::memcpy(&word, in + (bit / 8), sizeof word);
+      return static_cast<std::int64_t>(base + ((word >> (bit % 8)) & mask));
+    };
+    std::int64_t* const out = values.data();
+    const std::size_t width = block.width;
+    if (!selected_) {
+      for (std::size_t bit = 0; done < end; bit += width) out[done++] = at(bit);
+      continue;
+    }
+    const std::span<const std::uint32_t> positions = *selected_;
+    for (; done < positions.size() && positions[done] < end; ++done) {
+      out[done] = at((positions[done] - start) * width);
+    }
   }
   return values;
+}
+
+std::vector<std::pair<std::int64_t, std::int64_t>> Unpacker::Bounds(std::size_t count) {
+  std::vector<std::pair<std::int64_t, std::int64_t>> bounds;
+  for (std::size_t start = 0; start < count; start += kBlock) {
+    const Block block = NextBlock(std::min(kBlock, count - start));
+    if (!ok_) return {};
+    const auto low = static_cast<std::int64_t>(block.base);
+    bounds.emplace_back(
+        low, static_cast<std::int64_t>(std::min<Int128>(Int128{low} + block.mask(),
+                                                        std::numeric_limits<std::int64_t>::max())));
+  }
+  return bounds;
 }
 
 std::vector<Int128> Unpacker::WideInts(std::size_t count) {
@@ -190,10 +222,15 @@ std::vector<std::uint8_t> Unpacker::Flags(std::size_t count) {
   const bool any = Number() != 0;
   const std::string_view bits = Take(any ? BytesFor(count) : 0);
   if (!Require(count <= max_count_)) return {};
-  std::vector<std::uint8_t> flags(count);
+  std::vector<std::uint8_t> flags(selected_ ? selected_->size() : count);
   if (!any) return flags;
-  for (std::size_t i = 0; i < count; ++i) {
-    flags[i] = (static_cast<std::uint8_t>(bits[i / 8]) >> (i % 8)) & 1U;
+  const auto at = [in = bits.data()](std::size_t i) -> std::uint8_t {
+    return (static_cast<std::uint8_t>(in[i / 8]) >> (i % 8)) & 1U;
+  };
+  if (selected_) {
+    std::ranges::transform(*selected_, flags.begin(), at);
+  } else {
+    std::ranges::transform(std::views::iota(std::size_t{0}, count), flags.begin(), at);
   }
   return flags;
 }

@@ -7,6 +7,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <optional>
 #include <span>
 #include <string>
 #include <string_view>
@@ -16,6 +17,8 @@
 #include "base/column.h"
 
 namespace shellcube {
+
+inline constexpr std::size_t kPackedBlock = 128;
 
 class Packer {
  public:
@@ -52,6 +55,12 @@ class Unpacker {
   std::vector<std::uint8_t> Flags(std::size_t count);
   Column Values(std::size_t count);
 
+  // From now on, each array gives only its elements at these positions, and skips the others.
+  // Requires: they ascend, are below every later `count`, and outlive this.
+  void Select(std::span<const std::uint32_t> positions) { selected_ = positions; }
+  // Passes over Ints, and gives a least and a greatest value that each block could hold.
+  std::vector<std::pair<std::int64_t, std::int64_t>> Bounds(std::size_t count);
+
   // Fails unless `condition` holds, and returns ok().
   bool Require(bool condition);
   [[nodiscard]] bool ok() const { return ok_; }
@@ -59,8 +68,10 @@ class Unpacker {
 
  private:
   std::string_view Take(std::size_t bytes);
-  void Block(std::span<std::int64_t> values);
+  struct Block;
+  Block NextBlock(std::size_t count);
 
+  std::optional<std::span<const std::uint32_t>> selected_;
   std::string_view rest_;
   std::size_t max_count_;
   bool ok_ = true;

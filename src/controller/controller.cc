@@ -15,6 +15,7 @@
 #include "cluster/witness/witness_client.h"
 #include "controller/duty.h"
 #include "controller/health.h"
+#include "controller/learner.h"
 #include "controller/retired.h"
 #include "controller/user_copier.h"
 
@@ -117,6 +118,7 @@ class Controller::Impl {
              return view.catalog_up ? false : refill(view, stop);
            });
     Lead("compaction", Compactor(cluster_, office_, survey_));
+    Lead("learning cuboids", Learner(cluster_, config));
     Lead("clean-up", Cleaner(cluster_, survey_, pins_));
     Lead("copying the users", UserCopier(cluster_));
   }

@@ -1,10 +1,12 @@
 #include "cube/answer.h"
 
 #include <algorithm>
+#include <format>
 #include <map>
 #include <numeric>
 
 #include "cube/cells.h"
+#include "cube/learned.h"
 #include "cube/needs.h"
 #include "query/aggregate/states.h"
 #include "query/expression/expression.h"
@@ -42,34 +44,38 @@ States Repeated(StateKind kind, Column values, const Column& counts) {
   return states;
 }
 
-// The cells of one stored cuboid that pass a query's filter.
+// The cells of one stored cuboid that pass a query's filter. Each test is given only the cells that
+// passed those before it, and only those are ever unpacked.
 class Selection {
  public:
-  static Result<Selection> Make(CuboidReader reader, std::span<const std::uint32_t> keys,
-                                const pb::Cuboid& cuboid) {
+  static Result<Selection> Make(CuboidReader reader, const pb::Cuboid& cuboid) {
     Selection selection(std::move(reader));
-    for (const std::uint32_t key : keys) selection.keys_[key] = SC_TRY(selection.reader_.Key(key));
-    if (cuboid.has_filter()) selection.Keep(SC_TRY(selection.Evaluate(cuboid.filter())));
+    std::vector<const pb::Expr*> tests = TestsOf(cuboid);
+    if (!query::CanFail(cuboid.filter())) selection.SkipBlocks(tests);
+    for (const pb::Expr* test : tests) {
+      if (selection.rows() > 0) selection.Keep(SC_TRY(selection.Evaluate(*test)));
+    }
     return selection;
   }
 
   [[nodiscard]] std::size_t rows() const { return rows_ ? rows_->size() : reader_.cells(); }
 
-  [[nodiscard]] Result<Column> Evaluate(const pb::Expr& expr) const {
-    return query::Evaluate(expr, rows(), Leaves());
+  Result<Column> Evaluate(const pb::Expr& expr) {
+    if (expr.op() == pb::Expr::COLUMN) return reader_.Key(expr.value(), rows_);
+    return query::Evaluate(expr, rows(), SC_TRY(LeavesOf(expr)));
   }
 
-  [[nodiscard]] Result<States> StatesOf(const pb::Aggregate& aggregate,
-                                        const IsMeasure& is_measure) const {
+  Result<States> StatesOf(const pb::Aggregate& aggregate, const IsMeasure& is_measure) {
     const StateKind kind = query::KindOf(aggregate);
     std::optional<Column> passes;
     if (aggregate.has_filter()) passes = SC_TRY(Evaluate(aggregate.filter()));
     const std::optional<std::uint32_t> measure = StoredMeasure(aggregate, is_measure);
-    States states = SC_TRY(Stored(measure ? StateId{*measure, kind} : kRowCount));
+    States states = SC_TRY(reader_.State(measure ? StateId{*measure, kind} : kRowCount, rows_));
     if (!measure && !aggregate.args().empty()) {
+      const pb::Expr& arg = aggregate.args(0);
+      const query::LeafReader leaves = SC_TRY(LeavesOf(arg));
       return Repeated(kind,
-                      SC_TRY(passes ? query::EvaluateWhere(aggregate.args(0), *passes, Leaves())
-                                    : Evaluate(aggregate.args(0))),
+                      SC_TRY(passes ? query::EvaluateWhere(arg, *passes, leaves) : Evaluate(arg)),
                       states.column);
     }
     for (std::size_t row = 0; passes && row < rows(); ++row) {
@@ -81,29 +87,54 @@ class Selection {
  private:
   explicit Selection(CuboidReader reader) : reader_(std::move(reader)) {}
 
-  void Keep(const Column& passes) {
-    std::vector<std::uint32_t> rows;
-    for (std::uint32_t row = 0; row < passes.size(); ++row) {
-      if (passes.values[row] != 0) rows.push_back(row);
+  // Starts with only the blocks of cells whose labels could pass.
+  void SkipBlocks(std::span<const pb::Expr* const> tests) {
+    std::vector<bool> is_skipped((reader_.cells() + kPackedBlock - 1) / kPackedBlock);
+    for (const pb::Expr* test : tests) {
+      if (!TestsColumn(*test) || test->set().has_null()) continue;
+      for (std::size_t block = 0;
+           const auto [low, high] : reader_.KeyBounds(test->args(0).value())) {
+        if (!Overlaps(test->set(), low, high)) is_skipped[block] = true;
+        ++block;
+      }
     }
-    for (auto& [id, key] : keys_) key = query::Gather(key, rows);
-    rows_ = std::move(rows);
+    if (!std::ranges::contains(is_skipped, true)) return;
+    std::vector<std::uint32_t>& rows = rows_.emplace();
+    rows.reserve(kPackedBlock * std::ranges::count(is_skipped, false));
+    for (std::size_t first = 0; first < reader_.cells(); first += kPackedBlock) {
+      if (is_skipped[first / kPackedBlock]) continue;
+      const std::size_t count = std::min(kPackedBlock, reader_.cells() - first);
+      rows.resize(rows.size() + count);
+      std::ranges::iota(std::span(rows).last(count), first);
+    }
   }
 
-  [[nodiscard]] query::LeafReader Leaves() const {
+  void Keep(const Column& passes) {
+    if (!std::ranges::contains(passes.values, 0)) return;
+    if (!rows_) std::ranges::iota(rows_.emplace(passes.size()), 0);
+    std::uint32_t* const rows = rows_->data();
+    std::size_t kept = 0;
+    for (std::size_t i = 0; i < passes.size(); ++i) {
+      rows[kept] = rows[i];
+      kept += passes.values[i] != 0 ? 1 : 0;
+    }
+    rows_->resize(kept);
+    keys_.clear();
+  }
+
+  Result<query::LeafReader> LeavesOf(const pb::Expr& expr) {
+    std::vector<std::uint32_t> columns;
+    AddColumns(expr, columns);
+    for (const std::uint32_t column : columns) {
+      if (!keys_.contains(column)) keys_[column] = SC_TRY(reader_.Key(column, rows_));
+    }
     return [this](const pb::Expr& leaf) -> const Column& {
       return keys_.at(static_cast<std::uint32_t>(leaf.value()));
     };
   }
 
-  [[nodiscard]] Result<States> Stored(StateId id) const {
-    States states = SC_TRY(reader_.State(id));
-    if (rows_) return query::Gather(states, *rows_);
-    return states;
-  }
-
   CuboidReader reader_;
-  std::map<std::uint32_t, Column> keys_;            // By column id.
+  std::map<std::uint32_t, Column> keys_;            // Of the cells that pass so far, by column id.
   std::optional<std::vector<std::uint32_t>> rows_;  // Unless all pass.
 };
 
@@ -114,7 +145,7 @@ Result<query::GroupTable> ReadCells(const CubeFile& file, std::uint32_t group,
   const IsMeasure is_measure = [&](std::uint32_t id) { return !std::ranges::contains(levels, id); };
   std::vector<std::uint32_t> keys;
   AddKeyColumns(cuboid, set, is_measure, keys);
-  const Selection cells = SC_TRY(Selection::Make(SC_TRY(file.Read(group, keys)), keys, cuboid));
+  Selection cells = SC_TRY(Selection::Make(SC_TRY(file.Read(group, keys)), cuboid));
 
   query::GroupTable table{.rows = cells.rows()};
   if (table.rows == 0) return table;
@@ -131,13 +162,23 @@ Result<query::GroupTable> ReadCells(const CubeFile& file, std::uint32_t group,
 }  // namespace
 
 Result<query::Partial> Answer(std::span<const std::shared_ptr<const CubeFile>> files,
-                              std::uint32_t group, const pb::Cuboid& cuboid) {
+                              std::uint32_t group, std::uint64_t facts, const pb::Cuboid& cuboid) {
   SC_TRY(query::Validate(cuboid));
   if (!IsOfCells(cuboid)) return Fail(code::kProtocol, "a mini-cube can't answer this request");
+  std::vector<const CubeFile*> holders;
+  std::int64_t counted = 0;
+  for (const auto& file : files) {
+    if (group >= kFirstLearnedId && !file->Has(group)) continue;
+    counted += SC_TRY(holders.emplace_back(file.get())->Group(group))->facts();
+  }
+  if (group >= kFirstLearnedId && std::cmp_not_equal(counted, facts)) {
+    return Fail(kLacking, std::format("a cuboid counts {} of {} facts", counted, facts));
+  }
   query::Partial partial;
   for (const pb::GroupingSet& set : cuboid.sets()) {
     std::vector<query::GroupTable> tables;
-    for (const auto& file : files) tables.push_back(SC_TRY(ReadCells(*file, group, cuboid, set)));
+    for (const CubeFile* file : holders)
+      tables.push_back(SC_TRY(ReadCells(*file, group, cuboid, set)));
     partial.tables.push_back(
         query::MergeTables(set.keys().size(), query::KindsOf(cuboid, set), tables));
   }

@@ -13,8 +13,9 @@
 namespace shellcube::cube {
 
 // Gives what scanning every slice and merging would, ready for query::Finish. It validates the
-// cuboid. Requires: `files` are all the files of the fragment, and Route chose `group`.
+// cuboid. A learned cuboid that doesn't count the table's `facts` is kLacking.
+// Requires: `files` are all the files of the fragment, and a Router chose `group`.
 Result<query::Partial> Answer(std::span<const std::shared_ptr<const CubeFile>> files,
-                              std::uint32_t group, const pb::Cuboid& cuboid);
+                              std::uint32_t group, std::uint64_t facts, const pb::Cuboid& cuboid);
 
 }  // namespace shellcube::cube

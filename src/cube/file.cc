@@ -7,12 +7,32 @@
 
 #include "base/packing.h"
 #include "base/paging.h"
+#include "query/merge/grouping.h"
 
 namespace shellcube::cube {
 namespace {
 
-// The last byte is the format's version.
+// The last byte is the format's version. In the second, each group lists its own states.
 constexpr std::string_view kMagic = "SC-CUBE1";
+constexpr std::string_view kLearnedMagic = "SC-CUBE2";
+
+using StoredStates = google::protobuf::RepeatedPtrField<pb::CubeState>;
+
+std::vector<StateId> ReadStates(const StoredStates& stored) {
+  std::vector<StateId> states;
+  for (const pb::CubeState& state : stored) {
+    states.push_back({state.column(), static_cast<query::StateKind>(state.kind())});
+  }
+  return states;
+}
+
+void WriteStates(std::span<const StateId> states, StoredStates& stored) {
+  for (const StateId id : states) {
+    pb::CubeState& state = *stored.Add();
+    state.set_column(id.column);
+    state.set_kind(std::to_underlying(id.kind));
+  }
+}
 
 struct Footer {
   std::uint64_t directory_bytes = 0;
@@ -29,40 +49,88 @@ bool IsSound(const pb::CubeDirectory& directory, std::uint64_t body_end) {
     return cuboid.offset() <= body_end && cuboid.bytes() <= body_end - cuboid.offset() &&
            cuboid.cells() <= cuboid.bytes() * 64;
   };
-  return std::ranges::all_of(directory.states(),
-                             [](const pb::CubeState& state) {
-                               return state.kind() <= std::to_underlying(query::StateKind::kExact);
-                             }) &&
+  const auto is_known = [](const pb::CubeState& state) {
+    return state.kind() <= std::to_underlying(query::StateKind::kExact);
+  };
+  return std::ranges::all_of(directory.states(), is_known) &&
          std::ranges::all_of(directory.groups(), [&](const pb::StoredGroup& group) {
-           return !group.cuboids().empty() && std::ranges::all_of(group.cuboids(), fits);
+           return !group.cuboids().empty() && std::ranges::all_of(group.cuboids(), fits) &&
+                  std::ranges::all_of(group.states(), is_known);
          });
 }
 
 }  // namespace
 
-Result<Column> CuboidReader::Key(std::uint32_t column) const {
+Unpacker CuboidReader::KeyColumn(std::uint32_t column) const {
   const auto position = std::ranges::find(stored_->keys(), column);
   SC_CHECK(position != stored_->keys().end());
-  Unpacker in(columns_[static_cast<std::size_t>(position - stored_->keys().begin())]);
-  Column values = in.Values(cells());
+  return Unpacker(columns_[static_cast<std::size_t>(position - stored_->keys().begin())]);
+}
+
+Result<Column> CuboidReader::Key(std::uint32_t column, Cells cells) const {
+  Unpacker in = KeyColumn(column);
+  if (cells) in.Select(*cells);
+  Column values = in.Values(stored_->cells());
   if (!in.finished()) return Damaged(absl::StrCat("column ", column, " is malformed"));
   return values;
 }
 
-Result<query::States> CuboidReader::State(StateId id) const {
+std::vector<std::pair<std::int64_t, std::int64_t>> CuboidReader::KeyBounds(
+    std::uint32_t column) const {
+  return KeyColumn(column).Bounds(cells());
+}
+
+bool CuboidReader::Holds(StateId id) const {
+  return group_->states().empty() || std::ranges::contains(states_, id);
+}
+
+Result<query::States> CuboidReader::State(StateId id, Cells cells) const {
+  if (!Holds(id)) return Fail(kLacking, absl::StrCat("a cuboid lacks column ", id.column));
   const auto position = std::ranges::find(states_, id);
-  if (position == states_.end()) return query::EmptyStates(id.kind, cells());
+  if (position == states_.end()) {
+    return query::EmptyStates(id.kind, cells ? cells->size() : stored_->cells());
+  }
   Unpacker in(
       columns_[static_cast<std::size_t>(stored_->keys_size() + (position - states_.begin()))]);
-  query::States states = query::UnpackStates(id.kind, cells(), in);
-  if (!in.finished()) return Damaged(absl::StrCat("column ", id.column, " is malformed"));
-  return states;
+  if (cells) in.Select(*cells);
+  query::States states = query::UnpackStates(id.kind, stored_->cells(), in);
+  if (in.finished()) return states;
+  // The tails of exact sums can be told apart only by reading them all.
+  if (cells) return query::Gather(SC_TRY(State(id)), *cells);
+  return Damaged(absl::StrCat("column ", id.column, " is malformed"));
+}
+
+Result<query::GroupTable> MergeCells(std::span<const CuboidReader> readers,
+                                     std::span<const std::uint32_t> keys,
+                                     std::span<const StateId> states) {
+  std::size_t rows = 0;
+  for (const CuboidReader& reader : readers) rows += reader.cells();
+  query::GroupTable table{.keys = std::vector<Column>(keys.size())};
+  for (std::size_t i = 0; i < keys.size(); ++i) {
+    table.keys[i].values.reserve(rows);
+    table.keys[i].nulls.reserve(rows);
+    for (const CuboidReader& reader : readers) {
+      query::Append(table.keys[i], SC_TRY(reader.Key(keys[i])));
+    }
+  }
+  const query::Grouping cells = query::KeepDistinctRows(table.keys, rows);
+  table.rows = cells.groups();
+  for (const StateId id : states) {
+    query::States& into = table.aggregates.emplace_back(query::EmptyStates(id.kind, table.rows));
+    std::span<const std::uint32_t> ids = cells.ids;
+    for (const CuboidReader& reader : readers) {
+      query::Fold(id.kind, SC_TRY(reader.State(id)), ids.first(reader.cells()), into);
+      ids = ids.subspan(reader.cells());
+    }
+  }
+  return table;
 }
 
 Result<std::shared_ptr<const CubeFile>> CubeFile::Open(Bytes file) {
   std::string_view bytes = file.view;
   Footer footer;
-  if (bytes.size() < kMagic.size() + sizeof footer || !bytes.starts_with(kMagic)) {
+  if (bytes.size() < kMagic.size() + sizeof footer ||
+      !(bytes.starts_with(kMagic) || bytes.starts_with(kLearnedMagic))) {
     return Damaged("it doesn't start as this version's do");
   }
   std::memcpy(&footer, &bytes[bytes.size() - sizeof footer], sizeof footer);
@@ -76,14 +144,17 @@ Result<std::shared_ptr<const CubeFile>> CubeFile::Open(Bytes file) {
       !IsSound(opened->directory_, body_end)) {
     return Damaged(absl::StrCat("its directory, at byte ", body_end, ", fails its checks"));
   }
-  for (const pb::CubeState& state : opened->directory_.states()) {
-    opened->states_.push_back({state.column(), static_cast<query::StateKind>(state.kind())});
-  }
+  opened->states_ = ReadStates(opened->directory_.states());
   for (const pb::StoredGroup& group : opened->directory_.groups()) {
+    opened->own_states_.push_back(ReadStates(group.states()));
     opened->verified_.emplace_back(group.cuboids().size());
   }
   opened->file_ = std::move(file);
   return opened;
+}
+
+bool CubeFile::Has(std::uint32_t group) const {
+  return std::ranges::contains(directory_.groups(), group, &pb::StoredGroup::group);
 }
 
 Result<const pb::StoredGroup*> CubeFile::Group(std::uint32_t group) const {
@@ -103,12 +174,14 @@ Result<CuboidReader> CubeFile::Read(std::uint32_t group,
   }
   CuboidReader reader;
   reader.stored_ = &stored.cuboids(*cuboid);
-  reader.states_ = states_;
+  reader.group_ = &stored;
   const std::string_view bytes =
       file_.view.substr(reader.stored_->offset(), reader.stored_->bytes());
 
   const auto position = std::ranges::find(directory_.groups(), group, &pb::StoredGroup::group) -
                         directory_.groups().begin();
+  reader.states_ =
+      stored.states().empty() ? states_ : own_states_[static_cast<std::size_t>(position)];
   std::atomic<bool>& verified =
       verified_[static_cast<std::size_t>(position)][static_cast<std::size_t>(*cuboid)];
   WillRead(bytes);
@@ -119,7 +192,7 @@ Result<CuboidReader> CubeFile::Read(std::uint32_t group,
     verified = true;
   }
   Unpacker in(bytes);
-  reader.columns_.resize(reader.stored_->keys().size() + states_.size());
+  reader.columns_.resize(reader.stored_->keys().size() + reader.states_.size());
   for (std::string_view& column : reader.columns_) column = in.Text();
   if (!in.finished()) return Damaged("a cuboid's columns are malformed");
   return reader;
@@ -139,12 +212,19 @@ std::optional<int> SmallestCovering(const pb::StoredGroup& group,
   return best;
 }
 
+CubeWriter::CubeWriter() : piece_{.bytes = std::string(kLearnedMagic)} {}
+
 CubeWriter::CubeWriter(std::span<const StateId> states) : piece_{.bytes = std::string(kMagic)} {
-  for (const StateId id : states) {
-    pb::CubeState& state = *directory_.add_states();
-    state.set_column(id.column);
-    state.set_kind(std::to_underlying(id.kind));
-  }
+  WriteStates(states, *directory_.mutable_states());
+}
+
+void CubeWriter::StartLearned(const pb::LearnedCuboid& cuboid, std::span<const StateId> states,
+                              std::int64_t facts) {
+  pb::StoredGroup& stored = *directory_.add_groups();
+  stored.set_group(cuboid.id());
+  *stored.add_axes()->mutable_columns() = cuboid.levels();
+  WriteStates(states, *stored.mutable_states());
+  stored.set_facts(facts);
 }
 
 const pb::StoredGroup& CubeWriter::StartGroup(std::uint32_t group,

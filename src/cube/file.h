@@ -12,36 +12,50 @@
 
 #include "base/bytes.h"
 #include "base/error.h"
+#include "base/packing.h"
+#include "cube/state_id.h"
 #include "proto/cube_file.pb.h"
 #include "query/aggregate/states.h"
 #include "query/merge/partial.h"
 
 namespace shellcube::cube {
 
-struct StateId {
-  std::uint32_t column = 0;
-  query::StateKind kind = query::StateKind::kCount;
-
-  bool operator==(const StateId&) const = default;
-};
-
-inline constexpr StateId kRowCount{};
+// The error of a learned cuboid whose files lack some facts or a state. A scan must answer instead.
+inline constexpr std::string_view kLacking = "55001";
 
 // The still packed columns of one stored cuboid. It lives as long as its file.
 class CuboidReader {
  public:
   [[nodiscard]] std::size_t cells() const { return stored_->cells(); }
-  [[nodiscard]] Result<Column> Key(std::uint32_t column) const;
-  // A measure that is newer than the file has had no input.
-  [[nodiscard]] Result<query::States> State(StateId id) const;
+  // Only a learned cuboid says how many facts it counts.
+  [[nodiscard]] std::int64_t facts() const { return group_->facts(); }
+  // A group holds every state: a measure that is newer than the file has had no input.
+  [[nodiscard]] bool Holds(StateId id) const;
+
+  // Of the given cells, which ascend, or of all. A state that it doesn't hold is kLacking.
+  using Cells = std::optional<std::span<const std::uint32_t>>;
+  [[nodiscard]] Result<Column> Key(std::uint32_t column, Cells cells = {}) const;
+  [[nodiscard]] Result<query::States> State(StateId id, Cells cells = {}) const;
+  // As Unpacker::Bounds. NULL counts as 0.
+  [[nodiscard]] std::vector<std::pair<std::int64_t, std::int64_t>> KeyBounds(
+      std::uint32_t column) const;
 
  private:
   friend class CubeFile;
 
+  [[nodiscard]] Unpacker KeyColumn(std::uint32_t column) const;
+
+  const pb::StoredGroup* group_ = nullptr;
   const pb::StoredCuboid* stored_ = nullptr;
   std::span<const StateId> states_;
   std::vector<std::string_view> columns_;  // Keys, then states.
 };
+
+// The cells of them all, each once. It unpacks one column of one reader at a time, since there may
+// be hundreds.
+Result<query::GroupTable> MergeCells(std::span<const CuboidReader> readers,
+                                     std::span<const std::uint32_t> keys,
+                                     std::span<const StateId> states);
 
 // Opening checks only the directory. Each cuboid's checksum is verified on its first use, and a
 // mismatch is a code::kCorrupt error. Thread-safety: any number of threads may use one at once.
@@ -52,7 +66,8 @@ class CubeFile {
   [[nodiscard]] const pb::CubeDirectory& directory() const { return directory_; }
   [[nodiscard]] std::span<const StateId> states() const { return states_; }
 
-  // `group` indexes Layout.groups.
+  // `group` indexes Layout.groups, or is a learned cuboid's id.
+  [[nodiscard]] bool Has(std::uint32_t group) const;
   [[nodiscard]] Result<const pb::StoredGroup*> Group(std::uint32_t group) const;
   // The smallest of the group's cuboids that has all these key columns.
   [[nodiscard]] Result<CuboidReader> Read(std::uint32_t group,
@@ -62,6 +77,7 @@ class CubeFile {
   Bytes file_;
   pb::CubeDirectory directory_;
   std::vector<StateId> states_;
+  std::vector<std::vector<StateId>> own_states_;  // For each stored group.
   // For each stored group and cuboid.
   mutable std::vector<std::vector<std::atomic<bool>>> verified_;
 };
@@ -77,11 +93,15 @@ struct Piece {
 
 class CubeWriter {
  public:
-  explicit CubeWriter(std::span<const StateId> states);
+  CubeWriter();                                          // For learned cuboids.
+  explicit CubeWriter(std::span<const StateId> states);  // For groups.
 
   // The result is valid until the next group starts.
   const pb::StoredGroup& StartGroup(std::uint32_t group, std::span<const pb::CubeAxis> axes);
-  // Requires: `table` has these keys, and the writer's states. A group's first is its finest.
+  // Requires: the states begin with kRowCount.
+  void StartLearned(const pb::LearnedCuboid& cuboid, std::span<const StateId> states,
+                    std::int64_t facts);
+  // Requires: `table` has these keys, and the group's states. A group's first is its finest.
   void AddCuboid(std::span<const std::uint32_t> keys, const query::GroupTable& table);
   Piece Finish() &&;
 

@@ -18,33 +18,6 @@ constexpr std::size_t kFewCells = 512;
 // All of a group's coarser cuboids together have at most this share of the cells of its finest.
 constexpr double kCoarserShare = 0.6;
 
-// Unpacks one column of one file at a time, since there may be hundreds of files.
-Result<GroupTable> MergeFinest(const Files& files, std::uint32_t group, const Keys& keys,
-                               std::span<const StateId> states) {
-  std::vector<CuboidReader> readers;
-  std::size_t rows = 0;
-  for (const auto& file : files) {
-    rows += readers.emplace_back(SC_TRY(file->Read(group, keys))).cells();
-  }
-  GroupTable table{.keys = std::vector<Column>(keys.size())};
-  for (std::size_t i = 0; i < keys.size(); ++i) {
-    for (const CuboidReader& reader : readers) {
-      query::Append(table.keys[i], SC_TRY(reader.Key(keys[i])));
-    }
-  }
-  const query::Grouping cells = query::KeepDistinctRows(table.keys, rows);
-  table.rows = cells.groups();
-  for (const StateId id : states) {
-    query::States& into = table.aggregates.emplace_back(query::EmptyStates(id.kind, table.rows));
-    std::span<const std::uint32_t> ids = cells.ids;
-    for (const CuboidReader& reader : readers) {
-      query::Fold(id.kind, SC_TRY(reader.State(id)), ids.first(reader.cells()), into);
-      ids = ids.subspan(reader.cells());
-    }
-  }
-  return table;
-}
-
 // The keys of every combination of levels, with the finest first.
 std::vector<Keys> Lattice(std::span<const pb::CubeAxis> axes) {
   std::vector<Keys> lattice(1);
@@ -86,7 +59,9 @@ Status MergeGroup(const Files& files, const pb::StoredGroup& group, std::span<co
   const std::vector<pb::CubeAxis> axes(group.axes().begin(), group.axes().end());
   const Keys finest = ColumnsOf(axes);
   std::vector<GroupTable> tables;
-  tables.push_back(SC_TRY(MergeFinest(files, group.group(), finest, states)));
+  std::vector<CuboidReader> readers;
+  for (const auto& file : files) readers.push_back(SC_TRY(file->Read(group.group(), finest)));
+  tables.push_back(SC_TRY(MergeCells(readers, finest, states)));
   const pb::StoredGroup& written = writer.StartGroup(group.group(), axes);
   writer.AddCuboid(finest, tables[0]);
   if (form == Form::kPiece || tables[0].rows <= kFewCells) return {};

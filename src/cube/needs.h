@@ -7,10 +7,22 @@
 #include <vector>
 
 #include "proto/cuboid.pb.h"
+#include "proto/shapes.pb.h"
+#include "proto/table.pb.h"
 
 namespace shellcube::cube {
 
 using IsMeasure = std::function<bool(std::uint32_t column)>;
+
+// Adds to `columns` those of `expr`, unless they are there.
+void AddColumns(const pb::Expr& expr, std::vector<std::uint32_t>& columns);
+
+// The conditions that the cuboid's filter joins with AND, in order.
+std::vector<const pb::Expr*> TestsOf(const pb::Cuboid& cuboid);
+// Whether the condition is that a plain column is in a set.
+bool TestsColumn(const pb::Expr& test);
+// Whether the set has any value from `low` to `high`.
+bool Overlaps(const pb::ValueSet& set, std::int64_t low, std::int64_t high);
 
 // Whether cells could answer it at all: it asks nothing about entities, raw rows or products.
 bool IsOfCells(const pb::Cuboid& cuboid);
@@ -22,5 +34,9 @@ std::optional<std::uint32_t> StoredMeasure(const pb::Aggregate& aggregate,
 // Adds to `columns` those that cells must be keyed by to answer `set`, unless they are there.
 void AddKeyColumns(const pb::Cuboid& cuboid, const pb::GroupingSet& set,
                    const IsMeasure& is_measure, std::vector<std::uint32_t>& columns);
+
+// Gives nothing unless cells could answer all but its counts of entities. It leaves `ranged` and
+// `weak` empty.
+std::optional<pb::Form> FormOf(const pb::TableSchema& schema, const pb::Cuboid& cuboid);
 
 }  // namespace shellcube::cube

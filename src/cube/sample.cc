@@ -27,6 +27,12 @@ MeasureShape ShapeOf(const Column& column) {
           .value_bytes = bits / 8.0};
 }
 
+std::vector<std::uint32_t> CountsOf(const query::Grouping& cells) {
+  std::vector<std::uint32_t> counts(cells.groups());
+  for (const std::uint32_t cell : cells.ids) ++counts[cell];
+  return counts;
+}
+
 }  // namespace
 
 Sample::Sample(const fragment::Facts& facts, std::uint64_t table_rows)
@@ -69,13 +75,17 @@ Sample::Profile Sample::Study(const fragment::DimensionFacts& dimension) const {
 // They are taken to go on appearing as that power of the rows, up to a few times Chao's lower bound
 // on the unseen ones, which is exact only when all are equally likely.
 double Sample::Extrapolate(const query::Grouping& cells) const {
-  std::vector<std::uint32_t> counts(cells.groups());
-  for (const std::uint32_t cell : cells.ids) ++counts[cell];
+  const std::vector<std::uint32_t> counts = CountsOf(cells);
   const auto seen = static_cast<double>(cells.groups());
   const auto once = static_cast<double>(std::ranges::count(counts, 1));
   const auto twice = static_cast<double>(std::ranges::count(counts, 2));
   return std::min(seen * std::pow(table_rows_ / static_cast<double>(facts_->rows), once / seen),
                   seen + (kSkewAllowance * once * once / (2 * (twice + 1))));
+}
+
+std::vector<std::uint32_t> Sample::Counts(Prefix prefix) const {
+  const AxisFacts* axis = &profiles_[prefix.dimension].axes[prefix.depth - 1];
+  return CountsOf(FindCells({&axis, 1}, facts_->rows));
 }
 
 double Sample::MaxCells(std::span<const Prefix> prefixes) const {
@@ -125,6 +135,12 @@ double Sample::BytesPerFact() const {
     bytes += shape.presence * shape.value_bytes;
   }
   return bytes;
+}
+
+double Sample::ValueBytes(ColumnId measure) const {
+  const auto found = std::ranges::find(facts_->measures, measure, &fragment::MeasureFacts::id);
+  SC_CHECK(found != facts_->measures.end());
+  return ShapeOf(found->column).value_bytes;
 }
 
 double Sample::BytesPerCell() const {

@@ -32,6 +32,8 @@ class Sample {
   [[nodiscard]] double Members(Prefix prefix) const {
     return profiles_[prefix.dimension].members[prefix.depth - 1];
   }
+  // The rows of each member that the sample has there.
+  [[nodiscard]] std::vector<std::uint32_t> Counts(Prefix prefix) const;
   // How many combinations of members the whole table has. It errs on the high side.
   [[nodiscard]] double Cells(std::span<const Prefix> prefixes) const;
   // The same if every combination occurs, which takes no time to work out.
@@ -52,6 +54,7 @@ class Sample {
   // Stored sizes, roughly.
   [[nodiscard]] double BytesPerFact() const;
   [[nodiscard]] double BytesPerCell() const;
+  [[nodiscard]] double ValueBytes(ColumnId measure) const;
 
  private:
   struct Profile {

@@ -4,6 +4,7 @@
 #include <format>
 
 #include "cluster/runtime/metrics.h"
+#include "cube/learned.h"
 #include "gateway/erased_rows.h"
 
 namespace shellcube::gateway {
@@ -37,9 +38,11 @@ void DescribeBatches(const pb::State& state, pb::DescribeReply& reply) {
 
 Coordinator::Coordinator(cluster::Cluster& cluster, const Options& options)
     : views_(cluster, options.dictionary_folder, options.tree_from_nodes, kPatience),
+      shapes_(cluster.network(), views_, options.shapes_file),
       commons_{.threads = options.threads,
                .always_tree = options.always_tree,
                .views = views_,
+               .shapes = shapes_,
                .dispatcher{cluster.network(), options.memory_bytes / 4 * 3}},
       cache_(std::min(kMaxCacheBytes, options.memory_bytes / 8)) {
   metrics::BeforeScrape([this] {
@@ -118,7 +121,22 @@ Result<pb::DescribeReply> Coordinator::Describe(pb::DescribeRequest::Subject sub
   const ViewPtr view = SC_TRY(waiter.Take(*slot));
   if (subject == pb::DescribeRequest::NODES) DescribeNodes(view->state(), reply);
   if (subject == pb::DescribeRequest::BATCHES) DescribeBatches(view->state(), reply);
+  if (subject == pb::DescribeRequest::CUBOIDS) DescribeCuboids(view->state(), reply);
   return reply;
+}
+
+// The layout has each cuboid's size as it was built. Since then it has grown as its fragment has.
+void Coordinator::DescribeCuboids(const pb::State& state, pb::DescribeReply& reply) {
+  for (const pb::Table& table : state.tables()) {
+    const auto growths = cube::GrowthOfFragments(table);
+    for (const pb::LearnedCuboid& cuboid : table.layout().learned()) {
+      pb::DescribeReply::Cuboid& row = *reply.add_cuboids();
+      row.set_table(table.id());
+      *row.mutable_cuboid() = cube::Grown(cuboid, growths.at(cuboid.fragment()));
+      shapes_.With(table.id(),
+                   [&](const cube::ShapeLog& log) { row.set_hits(log.hits(cuboid.id())); });
+    }
+  }
 }
 
 void Coordinator::DescribeNodes(const pb::State& state, pb::DescribeReply& reply) const {

@@ -19,6 +19,7 @@ class Coordinator {
  public:
   struct Options {
     std::filesystem::path dictionary_folder;
+    std::filesystem::path shapes_file;
     std::size_t threads = 1;
     std::uint64_t memory_bytes = 0;
     std::size_t tree_from_nodes = 100;
@@ -41,8 +42,10 @@ class Coordinator {
 
  private:
   void DescribeNodes(const pb::State& state, pb::DescribeReply& reply) const;
+  void DescribeCuboids(const pb::State& state, pb::DescribeReply& reply);
 
   ViewKeeper views_;
+  ShapeKeeper shapes_;
   Execution::Commons commons_;
   LargeStatements large_;
   const std::uint64_t session_seed_ = RandomId();  // Other gateways have the same process ids.

@@ -6,7 +6,6 @@
 #include "base/random_id.h"
 #include "base/work.h"
 #include "cluster/runtime/metrics.h"
-#include "query/cuboid/split.h"
 #include "query/merge/finish.h"
 
 namespace shellcube::gateway {
@@ -16,7 +15,6 @@ using namespace std::chrono_literals;
 using Clock = std::chrono::steady_clock;
 
 constexpr auto kFirstPatience = 1s;  // Before it looks for the same facts elsewhere.
-constexpr auto kCubePatience = 50ms;
 
 // With no more scans than this, cores are idle, so latency matters more than CPU.
 constexpr std::size_t kFewScans = 2;
@@ -47,8 +45,7 @@ std::string DescribeParcel(const pb::State& state, const pb::Parcel& parcel) {
 
 Result<Bytes> Execution::Run(pb::RunRequest request) {
   const query::Lowered lowered = SC_TRY(query::Lower(std::move(*request.mutable_cuboid())));
-  const auto route =
-      request.avoid_cubes() ? std::nullopt : cube::Route(*table_->table, lowered.cuboid);
+  const auto route = request.avoid_cubes() ? std::nullopt : table_->router->Route(lowered.cuboid);
   reply_.set_path(route ? pb::QUERY_PATH_CUBE : pb::QUERY_PATH_ASSEMBLY);
   reply_.set_shards(route ? 1 : table_->slices.shards);
   const query::TableEstimates table{.layout = table_->table->layout(),
@@ -58,6 +55,7 @@ Result<Bytes> Execution::Run(pb::RunRequest request) {
   if (request.plan_only()) return Bytes();
 
   reply_.set_plan_us(entry_.Enter("gathering"));
+  const pb::WorkStats before = reply_.work();
   Result<query::Answer> answer = Fail(code::kUnavailable, {});
   if (route) {
     answer = AskCube(*route, lowered.cuboid).and_then([&](query::Partial cells) {
@@ -70,6 +68,7 @@ Result<Bytes> Execution::Run(pb::RunRequest request) {
     answer = Assemble(lowered, table, request);
   }
   Bytes encoded = Bytes::Own(query::Encode(SC_TRY(std::move(answer))));
+  LogShape(lowered.cuboid, before);
   reply_.set_finish_us(reply_.finish_us() + entry_.Enter("replying"));
   return encoded;
 }
@@ -95,25 +94,6 @@ Result<query::Answer> Execution::Assemble(const query::Lowered& lowered,
   Result<query::Answer> answer = query::Solve(lowered, table, nodes, request.strategy(), steps);
   reply_.mutable_steps()->Add(steps.begin(), steps.end());
   return answer;
-}
-
-Result<query::Partial> Execution::AskCube(const cube::CubeRoute& route, const pb::Cuboid& cuboid) {
-  const Source& fragment = table_->cubes.at(route.fragment);
-  cluster::Errand errand = ErrandFor(cuboid);
-  errand.routes = fragment.flat;
-  errand.patience = kCubePatience;
-  errand.request.set_cube_group(route.group);
-  return Merge(cuboid, Gather(fragment, std::move(errand)));
-}
-
-// Cells can't count entities, but they can spare the scan that does from reading any measure.
-Result<query::Partial> Execution::ScanWhatCubesLack(const pb::Cuboid& cuboid) {
-  const auto split = query::SplitOffEntities(cuboid);
-  const auto route = split ? cube::Route(*table_->table, split->others) : std::nullopt;
-  if (!route) return Scan(cuboid);
-  Result<query::Partial> others = AskCube(*route, split->others);
-  if (!others) return others.error().Is(code::kUnavailable) ? Scan(cuboid) : others;
-  return query::Rejoin(cuboid, SC_TRY(Scan(split->entities)), *std::move(others));
 }
 
 Result<query::Partial> Execution::Scan(const pb::Cuboid& cuboid) {

@@ -11,6 +11,7 @@
 #include "gateway/admission.h"
 #include "gateway/fan_out.h"
 #include "gateway/query_log.h"
+#include "gateway/shape_keeper.h"
 #include "gateway/view_keeper.h"
 #include "proto/gateway.pb.h"
 #include "query/plan/solve.h"
@@ -28,6 +29,7 @@ class Execution {
     const std::size_t threads;
     const bool always_tree;
     const ViewKeeper& views;
+    ShapeKeeper& shapes;
     cluster::Dispatcher dispatcher;
     FanOut fan_out{threads};
     Admission scans{256, std::chrono::seconds(60)};
@@ -55,6 +57,7 @@ class Execution {
                                  const pb::RunRequest& request);
   Result<query::Partial> AskCube(const cube::CubeRoute& route, const pb::Cuboid& cuboid);
   Result<query::Partial> ScanWhatCubesLack(const pb::Cuboid& cuboid);
+  void LogShape(const pb::Cuboid& cuboid, const pb::WorkStats& before);
   Result<query::Partial> Scan(const pb::Cuboid& cuboid);
   Result<std::vector<query::Answer>> ScanInShares(const pb::Cuboid& request,
                                                   const query::ShareKeys& keys);

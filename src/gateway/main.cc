@@ -15,6 +15,7 @@ namespace {
 
 Result<Coordinator::Options> OptionsFor(const cluster::Daemon& daemon) {
   Coordinator::Options options{.dictionary_folder = "dictionaries",
+                               .shapes_file = "shapes",
                                .threads = static_cast<std::size_t>(daemon.threads()),
                                .memory_bytes = daemon.memory_bytes()};
   const char* nodes = std::getenv("SHELLCUBE_TREE_FROM_NODES");  // NOLINT(concurrency-mt-unsafe)

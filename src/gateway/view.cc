@@ -24,7 +24,10 @@ Source MakeSource(const pb::State& state, std::span<const pb::Shard* const> shar
 
 TableView MakeTableView(const pb::State& state, const pb::Table& table,
                         std::size_t tree_from_nodes) {
-  TableView view{.table = &table};
+  TableView view{
+      .table = &table, .layout = table.layout(), .router = std::make_unique<cube::Router>(table)};
+  view.layout.clear_learned();
+  view.assembler = std::make_unique<cube::Assembler>(*view.router);
   std::vector<const pb::Shard*> slices;
   for (const pb::Shard& shard : table.shards()) {
     if (shard.key().kind() == pb::SHARD_KIND_SLICE) slices.push_back(&shard);
@@ -105,7 +108,7 @@ pb::PinReply View::Describe(bool with_tables) const {
     pb::PinnedTable& pinned = *reply.add_tables();
     pinned.set_id(table.id());
     *pinned.mutable_schema() = table.schema();
-    *pinned.mutable_layout() = table.layout();
+    *pinned.mutable_layout() = view.layout;
     pinned.set_dictionary_path(view.dictionary->path.string());
     for (const auto& parcel : view.slices.parcels) pinned.set_rows(pinned.rows() + parcel.rows);
   }

@@ -10,6 +10,7 @@
 
 #include "cluster/gather/routes.h"
 #include "cluster/snapshot.h"
+#include "cube/assembly.h"
 #include "gateway/dictionary_images.h"
 #include "proto/gateway.pb.h"
 
@@ -28,9 +29,12 @@ Source OneByOne(const pb::State& state, const Source& source);
 
 struct TableView {
   const pb::Table* table = nullptr;
+  pb::Layout layout;  // For backends, which have no use for thousands of learned cuboids.
   DictionaryImagePtr dictionary;
   Source slices;
   absl::flat_hash_map<std::uint32_t, Source> cubes;  // By fragment.
+  std::unique_ptr<const cube::Router> router;
+  std::unique_ptr<cube::Assembler> assembler;
 };
 
 // It pins its version. Thread-safety: any thread.

@@ -59,4 +59,5 @@ SC_LISTING(shellcube_groups, ListGroups)
 SC_LISTING(shellcube_batches, ListBatches)
 SC_LISTING(shellcube_nodes, ListNodes)
 SC_LISTING(shellcube_queries, ListQueries)
+SC_LISTING(shellcube_cuboids, ListCuboids)
 }

@@ -1,4 +1,4 @@
-"""Loads, withdrawals and retractions, each repeated until it is acknowledged."""
+"""Loads, withdrawals and retractions, each repeated until it is acknowledged, and new cuboids."""
 
 import itertools
 import random
@@ -33,6 +33,7 @@ class Writers:
         self._stopping = threading.Event()
         self._abandoned = False
         self._threads = [threading.Thread(target=self._erase, daemon=True)]
+        self._threads.append(threading.Thread(target=self._optimize, daemon=True))
         for number in range(LOADERS):
             self._threads.append(threading.Thread(target=self._load, args=[number], daemon=True))
 
@@ -98,6 +99,16 @@ class Writers:
             else:
                 ids = [str(people.pop()) for _ in range(2)]
                 self._persist("withdraw", chance.choice(list(workload.TABLES)), " ".join(ids), *ids)
+
+    def _optimize(self) -> None:
+        """It changes no answer, so it is not recorded, and it may fail."""
+        chance = random.Random(f"optimizer {self._seed}")
+        while not self._stopping.wait(chance.uniform(0, 8 * self._pause_s)):
+            table = chance.choice(list(workload.TABLES))
+            process = self._commands.spawn("optimize", "--table", table, actor="loader")
+            self.running.add(process)
+            process.communicate()
+            self.running.remove(process)
 
     def _persist(self, kind: str, table: str, subject: str, *options: object) -> None:
         while not self._abandoned:

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "cluster/transfer/files.h"
+#include "cube/learned.h"
 
 namespace shellcube::cluster {
 
@@ -11,6 +12,9 @@ CubeDistricts::CubeDistricts(const pb::BuildPlan& plan, std::size_t least_nodes)
   const auto node_at = [&](std::size_t place) {
     return plan.nodes(static_cast<int>(place % nodes)).id();
   };
+  // With a fragment for every node, each builder has as much to merge as any other.
+  least_nodes = std::max<std::size_t>(
+      least_nodes, std::ranges::count_if(plan.cubes(), cube::IsLearned, &pb::BuildTarget::key));
   targets_.assign(std::max<std::size_t>(nodes / least_nodes, 1), plan.cubes());
   for (std::size_t district = 0; district < size(); ++district) {
     const std::size_t first = district * nodes / size();

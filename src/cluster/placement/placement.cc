@@ -11,6 +11,7 @@
 
 #include "cluster/snapshot.h"
 #include "cluster/transfer/files.h"
+#include "cube/learned.h"
 #include "fragment/run_builder.h"
 
 namespace shellcube::cluster {
@@ -160,7 +161,7 @@ pb::Table& AddTable(pb::State& state, const pb::TableSchema& schema) {
 }
 
 void PlaceCubeFragments(const pb::State& state, pb::Table& table) {
-  std::set<std::uint32_t> wanted;
+  std::set<std::uint32_t> wanted = cube::LearnedFragments(table.layout());
   for (const pb::CubeGroup& group : table.layout().groups()) wanted.insert(group.fragment());
   auto& shards = *table.mutable_shards();
   shards.erase(std::remove_if(shards.begin(), shards.end(),
@@ -171,6 +172,14 @@ void PlaceCubeFragments(const pb::State& state, pb::Table& table) {
                shards.end());
   for (const std::uint32_t id : wanted) AddShard(table, pb::SHARD_KIND_CUBE, id);
   AssignHomes(state, table, pb::SHARD_KIND_CUBE);
+}
+
+void ForgetLearned(pb::Table& table) {
+  table.mutable_layout()->clear_learned();
+  auto& shards = *table.mutable_shards();
+  shards.erase(std::remove_if(shards.begin(), shards.end(),
+                              [](const pb::Shard& shard) { return cube::IsLearned(shard.key()); }),
+               shards.end());
 }
 
 void AppendFiles(pb::Table& table, std::span<const pb::Shard> additions) {

@@ -18,6 +18,8 @@ pb::Table& AddTable(pb::State& state, const pb::TableSchema& schema);
 // Gives `table` an empty cube shard, with homes, for each fragment of its layout that has none, and
 // removes those that the layout doesn't name. `table` may be a copy of one in `state`.
 void PlaceCubeFragments(const pb::State& state, pb::Table& table);
+// Removes the learned cuboids, and their fragments.
+void ForgetLearned(pb::Table& table);
 
 // Appends each of `additions`' files to the shard with its key. A shard that the table lacks is
 // added as it is.

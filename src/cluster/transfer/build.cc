@@ -1,5 +1,7 @@
 #include "cluster/transfer/build.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
 #include <format>
 #include <map>
@@ -8,7 +10,9 @@
 #include <tuple>
 
 #include "base/parallel.h"
+#include "cluster/placement/placement.h"
 #include "cluster/transfer/stager.h"
+#include "cube/learned.h"
 
 namespace shellcube::cluster {
 namespace {
@@ -80,17 +84,12 @@ Result<pb::BuildPlan> PlanWithoutTargets(net::Network& network, std::uint64_t ch
   return plan;
 }
 
-// A cube that missed a batch would give wrong answers.
-Status CheckCubes(const pb::BuildPlan& plan) {
-  if (std::cmp_equal(plan.cubes_size(), plan.layout().cube_fragments())) return {};
-  return Fail(code::kInvalid, "the table's cube fragments are not those of its layout");
-}
-
 struct Outcome {
   std::vector<pb::Shard> shards;  // One for each target of each task, in order.
   std::map<std::size_t, std::vector<pb::FeedReceipt>> cube_feeds;  // By district.
   std::uint64_t dropped_rows = 0;
   fragment::UsedValues used;
+  std::map<std::uint32_t, pb::LearnedCuboid> sizes;
 };
 
 // Gives each task to its first target's builders in turn, until one succeeds.
@@ -158,6 +157,7 @@ class Dispatcher {
       return Fail(code::kProtocol, "a build's reply doesn't list the values in use",
                   "Run the same release on every member.");
     }
+    for (const pb::LearnedCuboid& size : response.cuboids()) outcome_.sizes[size.id()] = size;
     outcome_.used.Add(response.used());
     outcome_.dropped_rows += response.dropped_rows();
     if (districts_ != nullptr && response.has_cube_feed()) {
@@ -177,11 +177,23 @@ class Dispatcher {
   Outcome outcome_;
 };
 
-// Builds those of `targets` for which the receipts count anything.
+// What the last step of building whole fragments of learned cuboids needs.
+struct Whole {
+  std::map<std::uint32_t, const pb::Shard*> stored;  // By fragment. Their files are merged in.
+  std::uint64_t facts = 0;
+
+  void AddTo(pb::BuildTask& task) const {
+    task.mutable_inputs()->MergeFrom(stored.at(task.targets(0).key().id())->files());
+  }
+};
+
+// Builds those of `targets` for which the receipts count anything, or with `whole` all of them.
 Result<Outcome> BuildStaged(Peers& peers, const pb::BuildPlan& plan, const Targets& targets,
                             std::span<const pb::FeedReceipt> receipts,
-                            const CubeDistricts* districts = nullptr) {
+                            const CubeDistricts* districts = nullptr,
+                            const Whole* whole = nullptr) {
   pb::BuildRequest common;
+  if (whole != nullptr) common.set_whole_facts(whole->facts);
   *common.mutable_plan() = plan;
   std::set<std::uint32_t> missed;
   for (const pb::FeedReceipt& receipt : receipts) {
@@ -196,23 +208,26 @@ Result<Outcome> BuildStaged(Peers& peers, const pb::BuildPlan& plan, const Targe
   for (int index = 0; index < targets.size(); ++index) {
     std::uint64_t rows = 0;
     for (const pb::FeedReceipt& receipt : receipts) rows += receipt.rows(index);
-    if (rows == 0) continue;
+    if (rows == 0 && whole == nullptr) continue;
     pb::BuildTask& task = tasks.emplace_back();
     task.set_staged_rows(rows);
     // A builder that missed something may still have all of this target's chunks, and it checks.
     std::ranges::stable_partition(*(*task.add_targets() = targets[index]).mutable_builders(),
                                   [&](std::uint32_t node) { return !missed.contains(node); });
+    if (whole != nullptr) whole->AddTo(task);
   }
   return Dispatcher(peers, std::move(common), std::move(tasks), districts).Run();
 }
 
 // The districts' files are in no state, so clean-up deletes them once the change has ended.
-Result<std::vector<pb::Shard>> BuildCubes(Peers& peers, pb::BuildPlan plan,
-                                          const CubeDistricts& districts, const Outcome& slices) {
+Result<Outcome> BuildCubes(Peers& peers, pb::BuildPlan plan, const CubeDistricts& districts,
+                           Outcome& slices, const Whole* whole = nullptr) {
   const Targets cubes = std::move(*plan.mutable_cubes());
   plan.clear_cubes();
   plan.clear_schema();
   plan.clear_slices();
+  if (districts.size() == 1)
+    return BuildStaged(peers, plan, cubes, slices.cube_feeds[0], nullptr, whole);
   std::vector<std::vector<pb::Shard>> merged(districts.size());
   SC_TRY(ParallelFor(merged.size(), merged.size(), [&](std::size_t district) -> Status {
     const auto feeds = slices.cube_feeds.find(district);
@@ -221,7 +236,6 @@ Result<std::vector<pb::Shard>> BuildCubes(Peers& peers, pb::BuildPlan plan,
         SC_TRY(BuildStaged(peers, plan, districts.targets(district), feeds->second)).shards;
     return {};
   }));
-  if (merged.size() == 1) return std::move(merged.front());
 
   std::vector<pb::BuildTask> tasks;
   for (const pb::BuildTarget& cube : cubes) {
@@ -230,11 +244,13 @@ Result<std::vector<pb::Shard>> BuildCubes(Peers& peers, pb::BuildPlan plan,
     for (const pb::Shard& part : merged | std::views::join) {
       if (part.key().id() == cube.key().id()) task.mutable_inputs()->MergeFrom(part.files());
     }
+    if (whole != nullptr) whole->AddTo(task);
     if (!task.inputs().empty()) tasks.push_back(std::move(task));
   }
   pb::BuildRequest common;
   *common.mutable_plan() = std::move(plan);
-  return SC_TRY(Dispatcher(peers, std::move(common), std::move(tasks)).Run()).shards;
+  if (whole != nullptr) common.set_whole_facts(whole->facts);
+  return Dispatcher(peers, std::move(common), std::move(tasks)).Run();
 }
 
 // A task for each of the shards that is a slice.
@@ -261,7 +277,27 @@ void Unstage(Peers& peers, std::uint64_t change) {
   }
 }
 
+// One for each of the plan's cubes, with no file if none was built.
+void AddFragments(const pb::BuildPlan& plan, std::span<const pb::Shard> built,
+                  std::vector<pb::Shard>& shards) {
+  for (const pb::BuildTarget& cube : plan.cubes()) {
+    const auto found =
+        std::ranges::find(built, cube.key().id(), [](const pb::Shard& s) { return s.key().id(); });
+    shards.push_back(found == built.end() ? ShardFor(cube) : *found);
+  }
+}
+
 }  // namespace
+
+Status CheckCubes(const pb::BuildPlan& plan) {
+  std::multiset<std::uint32_t> wanted;
+  wanted.merge(cube::LearnedFragments(plan.layout()));
+  for (std::uint32_t id = 0; id < plan.layout().cube_fragments(); ++id) wanted.insert(id);
+  std::multiset<std::uint32_t> given;
+  for (const pb::BuildTarget& cube : plan.cubes()) given.insert(cube.key().id());
+  if (given == wanted) return {};
+  return Fail(code::kInvalid, "the table's cube fragments are not those of its layout");
+}
 
 Result<pb::BuildPlan> PlanBuild(net::Network& network, std::uint64_t change, const Nodes& nodes,
                                 const pb::Table& table, std::size_t parts) {
@@ -285,7 +321,7 @@ Result<std::vector<pb::Shard>> Build(net::Network& network, const pb::BuildPlan&
   const CubeDistricts districts(plan, district_nodes);
   Peers peers(network, plan.nodes());
   Outcome outcome = SC_TRY(BuildStaged(peers, plan, plan.slices(), receipts, &districts));
-  std::ranges::move(SC_TRY(BuildCubes(peers, plan, districts, outcome)),
+  std::ranges::move(SC_TRY(BuildCubes(peers, plan, districts, outcome)).shards,
                     std::back_inserter(outcome.shards));
   Unstage(peers, plan.change());
   return std::move(outcome.shards);
@@ -329,7 +365,8 @@ Result<std::vector<pb::Shard>> DropRows(net::Network& network, std::uint64_t cha
 }
 
 Result<Rebuilt> Rebuild(net::Network& network, std::uint64_t change, const Nodes& nodes,
-                        const pb::Table& table, const pb::RowDrop& drop, bool rewrite_all) {
+                        pb::Table table, const pb::RowDrop& drop, bool rewrite_all) {
+  ForgetLearned(table);
   const pb::BuildPlan plan = SC_TRY(PlanBuild(network, change, nodes, table));
   SC_TRY(CheckCubes(plan));
   pb::BuildRequest common;
@@ -341,17 +378,41 @@ Result<Rebuilt> Rebuild(net::Network& network, std::uint64_t change, const Nodes
   const CubeDistricts districts(plan, kDistrictNodes);
   Outcome outcome =
       SC_TRY(Dispatcher(peers, std::move(common), std::move(tasks), &districts).Run());
-  const std::vector<pb::Shard> built = SC_TRY(BuildCubes(peers, plan, districts, outcome));
+  const std::vector<pb::Shard> built = SC_TRY(BuildCubes(peers, plan, districts, outcome)).shards;
   Unstage(peers, change);
 
-  for (const pb::BuildTarget& cube : plan.cubes()) {
-    const auto found =
-        std::ranges::find(built, cube.key().id(), [](const pb::Shard& s) { return s.key().id(); });
-    outcome.shards.push_back(found == built.end() ? ShardFor(cube) : *found);
-  }
+  AddFragments(plan, built, outcome.shards);
   return Rebuilt{.shards = std::move(outcome.shards),
                  .dropped_rows = outcome.dropped_rows,
                  .used = std::move(outcome.used)};
+}
+
+Result<BuiltCuboids> BuildCuboids(net::Network& network, std::uint64_t change, const Nodes& nodes,
+                                  const pb::Table& table, const CuboidWork& work) {
+  if (work.fragments.empty()) return BuiltCuboids();
+  pb::BuildRequest common;
+  pb::BuildPlan plan = SC_TRY(PlanWithoutTargets(network, change, nodes, table));
+  Whole whole{.facts = work.facts};
+  BuilderChoice choice(plan.nodes());
+  for (const pb::Shard& shard : table.shards()) {
+    if (!cube::IsLearned(shard.key()) || !work.fragments.contains(shard.key().id())) continue;
+    whole.stored[shard.key().id()] = &shard;
+    // These pieces outweigh the facts, so they have no reserve: a failure starts the work again.
+    choice.Assign(*plan.add_cubes() = TargetFor(shard), 1);
+  }
+  *common.mutable_plan() = plan;
+  *common.mutable_drop() = work.drop;
+  common.set_first_new_cuboid(work.first_cuboid);
+  Peers peers(network, plan.nodes());
+  const absl::Cleanup unstage = [&] { Unstage(peers, change); };
+  const CubeDistricts districts(plan, kDistrictNodes);
+  Outcome scanned =
+      SC_TRY(Dispatcher(peers, std::move(common), RewritesOf(work.slices, plan.nodes()), &districts)
+                 .Run());
+  Outcome merged = SC_TRY(BuildCubes(peers, plan, districts, scanned, &whole));
+  BuiltCuboids built{.sizes = std::move(merged.sizes)};
+  AddFragments(plan, merged.shards, built.shards);
+  return built;
 }
 
 }  // namespace shellcube::cluster

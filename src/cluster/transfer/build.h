@@ -10,7 +10,9 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <memory>
+#include <set>
 #include <span>
 #include <vector>
 
@@ -34,6 +36,10 @@ Result<pb::BuildPlan> PlanBuild(net::Network& network, std::uint64_t change, con
 // Gives the plan `table`'s layout and cube fragments. Feeders need neither, so a table's first
 // load may choose them while it feeds.
 void SetLayout(pb::BuildPlan& plan, const pb::Table& table);
+
+// Fails unless the plan has each of its layout's fragments once. A cube that missed a batch would
+// give wrong answers.
+Status CheckCubes(const pb::BuildPlan& plan);
 
 // Sends facts to their slices' builders, in bounded memory. To feed a part again, use a new
 // Feeder: only feeds whose receipts are given to Build count.
@@ -92,8 +98,27 @@ struct Rebuilt {
 
 // Drops rows from every slice, and builds every cube fragment anew for the table's layout. Runs
 // that lose no row are kept, unless `rewrite_all`, which a change of fragment_by needs.
-// Requires: as PlanBuild. The cube fragments' files are ignored.
+// Requires: as PlanBuild. The cube fragments' files are ignored, and so are learned cuboids.
 Result<Rebuilt> Rebuild(net::Network& network, std::uint64_t change, const Nodes& nodes,
-                        const pb::Table& table, const pb::RowDrop& drop, bool rewrite_all = false);
+                        pb::Table table, const pb::RowDrop& drop, bool rewrite_all = false);
+
+struct CuboidWork {
+  std::set<std::uint32_t> fragments;  // Of learned cuboids. Each is written anew.
+  std::vector<pb::Shard> slices;      // Their runs are scanned, for the cuboids from this id on.
+  std::uint32_t first_cuboid = 0;
+  pb::RowDrop drop;         // Unless it is empty, only these rows are, and they are taken away.
+  std::uint64_t facts = 0;  // The table's, after that.
+};
+
+struct BuiltCuboids {
+  std::vector<pb::Shard> shards;  // The fragments, each with its whole list of files.
+  // The id, cells and bytes of each cuboid in them. One whose earlier files are lost is left out.
+  std::map<std::uint32_t, pb::LearnedCuboid> sizes;
+};
+
+// Adds to the fragments' files, or takes from them. It keeps only the cuboids of the table's
+// layout.
+Result<BuiltCuboids> BuildCuboids(net::Network& network, std::uint64_t change, const Nodes& nodes,
+                                  const pb::Table& table, const CuboidWork& work);
 
 }  // namespace shellcube::cluster

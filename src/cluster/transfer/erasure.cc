@@ -5,9 +5,11 @@
 #include <set>
 #include <tuple>
 
+#include "cluster/placement/placement.h"
 #include "cluster/transfer/deltas.h"
 #include "cluster/transfer/relayout.h"
 #include "cluster/transfer/room.h"
+#include "cube/learned.h"
 
 namespace shellcube::cluster {
 namespace {
@@ -152,6 +154,18 @@ Result<std::optional<Rebuilt>> EraseAtOnce(net::Network& network, const Change& 
   Result<Rebuilt> rebuilt = rows.batches().empty()
                                 ? RebuildWithoutEntities(network, change, table, holding, rows)
                                 : RebuildWithout(network, change, table, rows);
+  if (rebuilt && rebuilt->dropped_rows > 0) {
+    const auto cuboids = BuildCuboids(network, change.id(), change.base()->state.nodes(), table,
+                                      {.fragments = cube::LearnedFragments(table.layout()),
+                                       .slices = holding,
+                                       .drop = rows,
+                                       .facts = RowsOf(table) - rebuilt->dropped_rows});
+    if (cuboids) {
+      std::ranges::copy(cuboids->shards, std::back_inserter(rebuilt->shards));
+    } else {
+      rebuilt = std::unexpected(cuboids.error());
+    }
+  }
   if (!rebuilt && rebuilt.error().Is(code::kDiskFull)) return std::nullopt;
   return rebuilt;
 }
@@ -163,6 +177,7 @@ void MarkErased(pb::Table& table, const pb::RowDrop& rows) {
   pb::PendingErasure& erasing = *table.mutable_erasing();
   erasing.mutable_slices()->Assign(slices.begin(), slices.end());
   erasing.mutable_rows()->MergeFrom(rows);
+  ForgetLearned(table);
   for (pb::Shard& shard : *table.mutable_shards()) {
     if (shard.key().kind() == pb::SHARD_KIND_CUBE) shard.clear_files();
   }

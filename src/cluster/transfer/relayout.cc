@@ -47,12 +47,13 @@ bool Outgrows(const pb::Table& table, std::uint64_t rows) {
   return planned == 0 ? rows > 0 : rows >= std::max(kLeastRows, kGrowthFactor * planned);
 }
 
-Result<pb::Layout> LayoutFromRuns(const pb::Table& table, Files& files) {
-  // Each slice is a fair sample of the table, so the first few are enough.
+// Each slice is a fair sample of the table, so the first few are enough.
+Result<fragment::Facts> SampleRuns(const pb::Table& table, Files& files, std::size_t wanted_rows,
+                                   std::size_t from_rows) {
   std::vector<const pb::File*> runs;
   std::uint64_t rows = 0;
   for (const pb::Shard& shard : table.shards()) {
-    if (shard.key().kind() != pb::SHARD_KIND_SLICE || rows >= cube::kLayoutSampleRows) continue;
+    if (shard.key().kind() != pb::SHARD_KIND_SLICE || rows >= from_rows) continue;
     for (const pb::File& file : shard.files()) {
       runs.push_back(&file);
       rows += file.rows();
@@ -60,11 +61,18 @@ Result<pb::Layout> LayoutFromRuns(const pb::Table& table, Files& files) {
   }
   std::vector<fragment::Facts> parts;
   for (const pb::File* run : runs) {
-    const double share = std::min(1.0, double{cube::kLayoutSampleRows} / static_cast<double>(rows));
+    const double share =
+        std::min(1.0, static_cast<double>(wanted_rows) / static_cast<double>(rows));
     parts.push_back(SC_TRY(SampleRun(files, *run, share)));
   }
-  return cube::ChooseLayout(table.schema(), fragment::Concatenate(table.schema(), parts),
-                            RowsOf(table));
+  return fragment::Concatenate(table.schema(), parts);
+}
+
+Result<pb::Layout> LayoutFromRuns(const pb::Table& table, Files& files) {
+  return cube::ChooseLayout(
+      table.schema(),
+      SC_TRY(SampleRuns(table, files, cube::kLayoutSampleRows, cube::kLayoutSampleRows)),
+      RowsOf(table));
 }
 
 Status Relayout(Cluster& cluster, ChangeOptions options, const LayoutChooser& choose) {
@@ -77,6 +85,9 @@ Status Relayout(Cluster& cluster, ChangeOptions options, const LayoutChooser& ch
   Files files(cluster.network(), base.nodes());
   pb::Table planned = *old;
   *planned.mutable_layout() = SC_TRY(choose(*old, files));
+  // Learned cuboids hold the same facts under any layout.
+  *planned.mutable_layout()->mutable_learned() = old->layout().learned();
+  planned.mutable_layout()->set_last_cuboid_id(old->layout().last_cuboid_id());
   PlaceCubeFragments(base, planned);
   const bool rewrite_all =
       !std::ranges::equal(old->layout().fragment_by(), planned.layout().fragment_by());

@@ -7,6 +7,7 @@
 
 #include "cluster/catalog/change.h"
 #include "cluster/transfer/files.h"
+#include "fragment/facts.h"
 
 namespace shellcube::cluster {
 
@@ -14,6 +15,10 @@ std::uint64_t RowsOf(const pb::Table& table);
 
 // Whether `rows` is so far past what the layout was chosen for that it should be chosen again.
 bool Outgrows(const pb::Table& table, std::uint64_t rows);
+
+// About `wanted_rows` of the stored facts, at random from slices that have `from_rows` in all.
+Result<fragment::Facts> SampleRuns(const pb::Table& table, Files& files, std::size_t wanted_rows,
+                                   std::size_t from_rows);
 
 using LayoutChooser = std::function<Result<pb::Layout>(const pb::Table&, Files&)>;
 

@@ -129,7 +129,8 @@ Result<PostgresSession> OpenDatabase(std::uint16_t port,
   PostgresSession session = SC_TRY(PostgresSession::Connect(port, cluster::kDatabase));
   // The extension's schema has the administrator's name, and by default would hide fact tables.
   SC_TRY(session.Run(
-      std::format("CREATE EXTENSION IF NOT EXISTS shellcube; ALTER ROLE {0} PASSWORD {1};"
+      std::format("CREATE EXTENSION IF NOT EXISTS shellcube; ALTER EXTENSION shellcube UPDATE;"
+                  "ALTER ROLE {0} PASSWORD {1};"
                   "ALTER ROLE {0} SET search_path = public, shellcube;"
                   "REVOKE CONNECT ON DATABASE postgres, template1 FROM PUBLIC",
                   session.Name(cluster::kAdministrator),

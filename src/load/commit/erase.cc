@@ -6,6 +6,7 @@
 #include "cluster/placement/placement.h"
 #include "cluster/transfer/erasure.h"
 #include "cluster/transfer/relayout.h"
+#include "cube/learned.h"
 #include "load/commit/stored.h"
 #include "load/facts_reader.h"
 #include "schema/labels.h"
@@ -70,6 +71,7 @@ void Apply(const Erasure& erasure, const std::optional<cluster::Rebuilt>& rebuil
            pb::Table& table) {
   if (rebuilt) {
     cluster::ReplaceFiles(table, rebuilt->shards);
+    if (rebuilt->dropped_rows > 0) cube::ForgetExtremes(*table.mutable_layout());
   } else {
     cluster::MarkErased(table, erasure.drop);
   }

@@ -39,6 +39,7 @@ class BuildJob {
   [[nodiscard]] const pb::BuildRequest& request() const { return request_; }
   [[nodiscard]] BuildGate& gate() const { return resources_.gate; }
   [[nodiscard]] std::size_t threads() const { return resources_.threads; }
+  [[nodiscard]] const std::atomic<bool>& cancelled() const { return cancelled_; }
   cluster::Peers& peers() { return files_.peers(); }
 
   // An error once the caller has gone, or a file couldn't be stored.
@@ -67,6 +68,7 @@ class BuildJob {
 
 // Each requires a request whose tasks all have a target, of its kind.
 Result<pb::BuildResponse> BuildSlices(BuildJob& job);
+Result<pb::BuildResponse> ScanSlices(BuildJob& job);
 Result<pb::BuildResponse> BuildCubeFragments(BuildJob& job);
 
 }  // namespace shellcube::node

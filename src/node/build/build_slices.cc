@@ -6,11 +6,13 @@
 
 #include "base/paging.h"
 #include "base/parallel.h"
+#include "cluster/transfer/build.h"
 #include "fragment/run.h"
 #include "fragment/run_builder.h"
 #include "fragment/used_values.h"
 #include "node/build/build_job.h"
 #include "node/build/cube_feed.h"
+#include "node/build/dropped_rows.h"
 
 namespace shellcube::node {
 namespace {
@@ -34,18 +36,6 @@ struct Unit {
   std::uint64_t dropped_rows = 0;
 };
 
-Status Validate(const pb::BuildPlan& plan) {
-  absl::flat_hash_set<std::uint32_t> fragments;
-  for (const pb::BuildTarget& cube : plan.cubes()) {
-    if (cube.key().id() < plan.layout().cube_fragments()) fragments.insert(cube.key().id());
-  }
-  if (plan.cubes().empty() || (std::cmp_equal(fragments.size(), plan.cubes_size()) &&
-                               fragments.size() == plan.layout().cube_fragments())) {
-    return {};
-  }
-  return Fail(code::kInvalid, "a build's cube fragments are not those of its layout");
-}
-
 class SliceBuilder {
  public:
   explicit SliceBuilder(BuildJob& job)
@@ -53,8 +43,7 @@ class SliceBuilder {
         request_(job.request()),
         schema_(request_.plan().schema()),
         most_rows_(fragment::MostRunRows(schema_, job.gate().most_bytes())),
-        entities_(request_.drop().entities().begin(), request_.drop().entities().end()),
-        batches_(request_.drop().batches().begin(), request_.drop().batches().end()) {
+        drop_(request_.drop()) {
     if (!request_.plan().cubes().empty()) cubes_.emplace(job);
   }
 
@@ -167,7 +156,7 @@ class SliceBuilder {
     if (request_.tasks(unit.task).targets_size() > 1) {
       SC_TRY(Split(unit, facts));
     } else if (!is_kept) {
-      Write(unit, 0, facts);
+      SC_TRY(Write(unit, 0, facts));
     }
     if (cluster::DropsRows(request_)) {
       const std::scoped_lock lock(used_mutex_);
@@ -201,12 +190,7 @@ class SliceBuilder {
   // Returns how many.
   std::size_t DropRows(Facts& facts) const {
     if (!cluster::DropsRows(request_)) return 0;
-    const Column& batch = facts.measures.back().column;
-    std::vector<std::uint32_t> kept;
-    for (std::uint32_t row = 0; row < facts.rows; ++row) {
-      const bool withdrawn = !facts.entities.empty() && entities_.contains(facts.entities[row]);
-      if (!withdrawn && !batches_.contains(batch.values[row])) kept.push_back(row);
-    }
+    const std::vector<std::uint32_t> kept = drop_.Kept(facts);
     const std::size_t dropped = facts.rows - kept.size();
     if (dropped > 0) facts = fragment::Take(std::move(facts), kept);
     return dropped;
@@ -227,7 +211,8 @@ class SliceBuilder {
     }
     std::size_t placed = 0;
     for (int target = 0; const auto& rows : by_slice) {
-      if (Facts half = fragment::Take(facts, rows); half.rows > 0) Write(unit, target, half);
+      if (Facts half = fragment::Take(facts, rows); half.rows > 0)
+        SC_TRY(Write(unit, target, half));
       placed += rows.size();
       ++target;
     }
@@ -235,19 +220,21 @@ class SliceBuilder {
     return Fail(code::kInvalid, std::format("a split takes {} of {} rows", placed, facts.rows));
   }
 
-  void Write(Unit& unit, int target, Facts& facts) {
+  Status Write(Unit& unit, int target, Facts& facts) {
     std::string run =
         fragment::SortAndBuildRun(schema_, request_.plan().layout(), facts, unit.threads);
     const pb::BuildTarget& where = request_.tasks(unit.task).targets(target);
+    const bool is_scanned = cubes_ && cubes_->cuboids().has_cuboids();
+    Bytes copy = is_scanned ? Bytes::Own(run) : Bytes();
     unit.outputs.emplace_back(target, job_.Store(where, std::move(run), facts.rows));
+    return is_scanned ? cubes_->cuboids().Add(std::move(copy)) : Status();
   }
 
   BuildJob& job_;
   const pb::BuildRequest& request_;
   const pb::TableSchema& schema_;
   const std::uint64_t most_rows_;
-  const absl::flat_hash_set<std::int64_t> entities_;
-  const absl::flat_hash_set<std::int64_t> batches_;
+  const DroppedRows drop_;
   std::optional<CubeFeed> cubes_;
   std::vector<Unit> units_;
   std::mutex used_mutex_;
@@ -257,7 +244,7 @@ class SliceBuilder {
 }  // namespace
 
 Result<pb::BuildResponse> BuildSlices(BuildJob& job) {
-  SC_TRY(Validate(job.request().plan()));
+  if (!job.request().plan().cubes().empty()) SC_TRY(cluster::CheckCubes(job.request().plan()));
   return SliceBuilder(job).Run();
 }
 

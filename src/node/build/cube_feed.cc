@@ -18,6 +18,7 @@ CubeFeed::CubeFeed(BuildJob& job)
     : job_(job),
       plan_(job.request().plan()),
       stager_(job.peers(), plan_.change(), plan_.cubes()),
+      cuboids_(job, stager_),
       gatherer_(plan_.schema(), kWantedPieceRows),
       held_(plan_.cubes_size()) {}
 
@@ -27,9 +28,12 @@ Status CubeFeed::Add(fragment::Facts facts, std::size_t threads) {
 
 Status CubeFeed::Aggregate(std::size_t threads, const fragment::Facts& facts) {
   std::vector<cube::Piece> pieces = cube::BuildPieces(plan_.layout(), facts, threads);
-  const std::uint64_t limit = job_.gate().budget_bytes() / kHeldShare / held_.size();
+  const std::uint64_t limit =
+      job_.gate().budget_bytes() / kHeldShare / std::max<std::size_t>(pieces.size(), 1);
   for (std::size_t target = 0; target < held_.size(); ++target) {
-    cube::Piece& piece = pieces[plan_.cubes(static_cast<int>(target)).key().id()];
+    const std::uint32_t fragment = plan_.cubes(static_cast<int>(target)).key().id();
+    if (fragment >= pieces.size()) continue;
+    cube::Piece& piece = pieces[fragment];
     std::unique_lock lock(mutex_);
     Held& held = held_[target];
     held.bytes += held.pieces.emplace_back(Bytes::Own(std::move(piece.bytes))).view.size();
@@ -56,6 +60,7 @@ Result<pb::FeedReceipt> CubeFeed::Finish() {
     const std::size_t target = (first + turn) % held_.size();
     return Send(target, std::exchange(held_[target], {}));
   }));
+  SC_TRY(cuboids_.Flush());
   return stager_.Finish();
 }
 

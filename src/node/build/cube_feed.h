@@ -8,6 +8,7 @@
 #include "cluster/transfer/stager.h"
 #include "fragment/gatherer.h"
 #include "node/build/build_job.h"
+#include "node/build/cuboid_feed.h"
 
 namespace shellcube::node {
 
@@ -18,7 +19,9 @@ class CubeFeed {
   // Requires: the job's plan has one cube target for each fragment of its layout.
   explicit CubeFeed(BuildJob& job);
 
+  // For the layout's groups. Its learned cuboids take the same facts as runs.
   Status Add(fragment::Facts facts, std::size_t threads);
+  CuboidFeed& cuboids() { return cuboids_; }
 
   // Requires: every Add has returned.
   Result<pb::FeedReceipt> Finish();
@@ -35,6 +38,7 @@ class CubeFeed {
   BuildJob& job_;
   const pb::BuildPlan& plan_;
   cluster::Stager stager_;
+  CuboidFeed cuboids_;
   fragment::Gatherer gatherer_;
   std::mutex mutex_;
   std::vector<Held> held_;  // For each target.

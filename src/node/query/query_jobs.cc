@@ -211,13 +211,13 @@ std::shared_ptr<QueryJob> MakeScanJob(QueryCall call, store::Store& store, Cache
 }
 
 std::shared_ptr<QueryJob> MakeCubeJob(QueryCall call, std::shared_ptr<CachedShard> fragment,
-                                      std::uint32_t group) {
+                                      std::uint32_t group, std::uint64_t facts) {
   return std::make_shared<OneStepJob>(
       std::move(call), pb::ScanReply(),
-      [fragment = std::move(fragment), group](const pb::Cuboid& cuboid,
-                                              Work& work) -> Result<query::Partial> {
+      [fragment = std::move(fragment), group, facts](const pb::Cuboid& cuboid,
+                                                     Work& work) -> Result<query::Partial> {
         const auto open = SC_TRY(fragment->Open());
-        auto partial = work.Run([&] { return cube::Answer(open->cubes, group, cuboid); });
+        auto partial = work.Run([&] { return cube::Answer(open->cubes, group, facts, cuboid); });
         SC_TRY(fragment->Vouch(*open, partial.transform([](const query::Partial&) {})));
         return partial;
       });

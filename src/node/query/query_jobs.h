@@ -28,7 +28,7 @@ std::shared_ptr<QueryJob> MakeScanJob(QueryCall call, store::Store& store, Cache
 
 // These have one step.
 std::shared_ptr<QueryJob> MakeCubeJob(QueryCall call, std::shared_ptr<CachedShard> fragment,
-                                      std::uint32_t group);
+                                      std::uint32_t group, std::uint64_t facts);
 std::shared_ptr<QueryJob> MakeMergeJob(QueryCall call, cluster::Gathered gathered,
                                        pb::ScanReply reply);
 

@@ -144,7 +144,7 @@ void QueryService::Scan(const pb::ScanRequest& request, const AskerPtr& asker) {
   const QueryCall query{.asker = asker, .scheduler = scheduler_};
   if (request.has_cube_group()) {
     // It costs less than the step that it may have to wait for, so it goes first.
-    return Submit(MakeCubeJob(query, shards.front(), request.cube_group()),
+    return Submit(MakeCubeJob(query, shards.front(), request.cube_group(), request.cube_facts()),
                   {.owner = OwnerOf(request), .arrival = ArrivalOf(request), .goes_first = true},
                   *asker);
   }

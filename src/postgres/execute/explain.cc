@@ -100,6 +100,7 @@ void ShowWork(ExplainState& state, const pb::RunReply& sum) {
   count("Bytes Read", work.bytes_read());
   count("Hedges", work.hedges());
   count("Retries", work.retries());
+  if (sum.cubes_helped()) ExplainPropertyBool("Cubes Helped", true, &state);
   if (sum.shares() != 0) count("Shares", sum.shares());
 }
 

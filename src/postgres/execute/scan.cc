@@ -84,6 +84,7 @@ void Scan::Fetch() {
     totals_->sum.set_path(last.path());
     totals_->sum.set_strategy(last.strategy());
     *totals_->sum.mutable_steps() = last.steps();
+    totals_->sum.set_cubes_helped(last.cubes_helped());
     return answers;
   });
 }

@@ -1,5 +1,9 @@
 #include "postgres/session/views.h"
 
+#include <format>
+#include <map>
+
+#include "cube/state_id.h"
 #include "postgres/session/coordinator.h"
 #include "postgres/session/rights.h"
 #include "postgres/session/statement.h"
@@ -103,6 +107,41 @@ void ListGroups(const Listing& listing) {
         listing.Add({TextDatum(table->name()), Int32GetDatum(number), TextDatum(dimension)});
       }
       ++number;
+    }
+  }
+}
+
+void ListCuboids(const Listing& listing) {
+  constexpr std::array kFunctions{"count", "min", "max", "sum", "sum"};  // By query::StateKind.
+  const pb::DescribeReply& described = Describe(pb::DescribeRequest::CUBOIDS);
+  for (const FactTable* table : VisibleTables()) {
+    auto& readable = *Own<std::map<std::uint32_t, std::string>>();
+    for (const schema::ColumnRef& column :
+         *Own<std::vector<schema::ColumnRef>>(schema::Columns(table->description().schema()))) {
+      if (MayRead(RelationOf(*table), column.name())) readable[column.column->id()] = column.name();
+    }
+    for (const auto& row : described.cuboids()) {
+      const pb::LearnedCuboid& cuboid = row.cuboid();
+      const auto is_readable = [&](std::uint32_t column) { return readable.contains(column); };
+      const auto column_of = [](std::uint32_t state) { return cube::StateOf(state).column; };
+      if (row.table() != table->description().id() ||
+          !std::ranges::all_of(cuboid.levels(), is_readable) ||
+          !std::ranges::all_of(cuboid.states(), is_readable, column_of)) {
+        continue;
+      }
+      std::string& levels = *Own<std::string>();
+      for (const std::uint32_t level : cuboid.levels()) {
+        levels.append(levels.empty() ? "" : ", ").append(readable[level]);
+      }
+      std::string& aggregates = *Own<std::string>("count(*)");
+      for (const std::uint32_t state : cuboid.states()) {
+        aggregates +=
+            std::format(", {}({})", kFunctions.at(std::to_underlying(cube::StateOf(state).kind)),
+                        readable[column_of(state)]);
+      }
+      listing.Add({TextDatum(table->name()), UInt32GetDatum(cuboid.id()), TextDatum(levels),
+                   TextDatum(aggregates), UInt64GetDatum(cuboid.cells()),
+                   UInt64GetDatum(cuboid.bytes()), UInt64GetDatum(row.hits())});
     }
   }
 }

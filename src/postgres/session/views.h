@@ -19,6 +19,7 @@ class Listing {
 void ListTables(const Listing& listing);
 void ListColumns(const Listing& listing);
 void ListGroups(const Listing& listing);
+void ListCuboids(const Listing& listing);
 void ListBatches(const Listing& listing);
 void ListNodes(const Listing& listing);
 void ListQueries(const Listing& listing);

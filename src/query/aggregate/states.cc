@@ -58,8 +58,8 @@ std::vector<ExactSum> UnpackExact(std::size_t rows, Unpacker& in) {
   const std::vector<std::int64_t> exponents = in.Ints(rows);
   const std::vector<std::uint8_t> has_tail = in.Flags(rows);
   if (!in.ok()) return {};
-  std::vector<ExactSum> sums(rows);
-  for (std::size_t row = 0; row < rows; ++row) {
+  std::vector<ExactSum> sums(mantissas.size());
+  for (std::size_t row = 0; row < sums.size(); ++row) {
     if (exponents[row] < -ExactSum::kMaxExponent || exponents[row] > ExactSum::kMaxExponent ||
         (has_tail[row] != 0 && !sums[row].AddTail(in.Text()))) {
       in.Require(false);

@@ -65,7 +65,7 @@ class CubedTable {
   }
 
   [[nodiscard]] std::optional<CubeRoute> RouteOf(const pb::Cuboid& request) const {
-    return Route(table, query::Lower(request).value().cuboid);
+    return Router(table).Route(query::Lower(request).value().cuboid);
   }
 
   [[nodiscard]] Result<testing::Canonical> Ask(const pb::Cuboid& request, CubeRoute route) const {
@@ -73,7 +73,8 @@ class CubedTable {
     std::vector<std::shared_ptr<const CubeFile>> files;
     for (const Bytes& bytes : deltas[route.fragment])
       files.push_back(SC_TRY(CubeFile::Open(bytes)));
-    const std::string sent = query::Encode(SC_TRY(Answer(files, route.group, lowered.cuboid)));
+    const std::string sent =
+        query::Encode(SC_TRY(Answer(files, route.group, rows.size(), lowered.cuboid)));
     return testing::CanonicalOf(
         SC_TRY(query::Finish(lowered, SC_TRY(query::DecodePartial(lowered.cuboid, sent)))));
   }

@@ -1,0 +1,12 @@
+// The duty that keeps each table's learned cuboids in step with its queries.
+#pragma once
+
+#include "cluster/runtime/config.h"
+#include "controller/duty.h"
+
+namespace shellcube::controller {
+
+// Requires: `cluster` outlives the duty.
+Duty Learner(cluster::Cluster& cluster, const cluster::Config& config);
+
+}  // namespace shellcube::controller

@@ -1,0 +1,66 @@
+// Answers a query from cells and a few facts together, when no mini-cube has one of the levels that
+// it filters by. There are two ways:
+//   - A range of days is its whole months, from cells, plus a scan of the days at its edges.
+//   - A test that keeps nearly every fact is the cells' total, less a scan of those that it
+//   excludes.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <mutex>
+#include <optional>
+
+#include "base/error.h"
+#include "cube/route.h"
+#include "proto/shapes.pb.h"
+#include "query/merge/partial.h"
+
+namespace shellcube::cube {
+
+struct Assembly {
+  CubeRoute route;
+  pb::Cuboid of_cells;
+  std::optional<pb::Cuboid> of_facts;  // Absent if there are no such facts.
+  bool subtracts = false;
+};
+
+// What a scan for `whole` would give. Gives nothing if the facts' sums aren't finite, and so can't
+// be taken away. Requires: `facts` has no tables if the assembly has no `of_facts`.
+std::optional<query::Partial> Combine(const pb::Cuboid& whole, const Assembly& assembly,
+                                      query::Partial cells, query::Partial facts);
+
+// For one version of a table. It asks the cubes how the facts are spread over a level when it first
+// needs to know. Thread-safety: any number of threads may use one at once.
+class Assembler {
+ public:
+  using AskCube = std::function<Result<query::Partial>(const CubeRoute&, const pb::Cuboid&)>;
+
+  // Requires: `router` outlives it.
+  explicit Assembler(const Router& router) : router_(router) {}
+
+  // As FormOf, with `ranged` and `weak` too. Both require a cuboid that came from query::Lower.
+  std::optional<pb::Form> Describe(const pb::Cuboid& cuboid, const AskCube& ask);
+  // Gives nothing unless that is likely to cost well under a scan.
+  std::optional<Assembly> Plan(const pb::Cuboid& cuboid, const AskCube& ask);
+
+ private:
+  // For each label of one level: its facts, and those with a label in `level`, the least and the
+  // greatest of them.
+  using Census = std::shared_ptr<const query::GroupTable>;
+
+  Census CensusOf(std::uint32_t by, std::uint32_t level, const AskCube& ask);
+  // The share of the facts that fail the test, or nothing if that isn't known.
+  std::optional<double> Excluded(const pb::Expr& test, const AskCube& ask);
+  std::optional<Assembly> WithEdges(const pb::Cuboid& cuboid, const pb::Form& form,
+                                    std::uint32_t level, const AskCube& ask);
+  std::optional<Assembly> LessExcluded(const pb::Cuboid& cuboid, const pb::Form& form);
+
+  const Router& router_;
+  std::mutex mutex_;
+  absl::flat_hash_map<std::pair<std::uint32_t, std::uint32_t>, Census> censuses_;
+};
+
+}  // namespace shellcube::cube

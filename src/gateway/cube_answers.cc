@@ -1,0 +1,78 @@
+// The parts of an Execution that use mini-cubes, and that teach the table which ones it needs.
+#include <functional>
+
+#include "cube/learned.h"
+#include "gateway/execution.h"
+#include "query/cuboid/split.h"
+
+namespace shellcube::gateway {
+namespace {
+
+// Before it gives up on a fragment none of whose holders answers, and scans.
+constexpr std::chrono::milliseconds kCubePatience{50};
+// The CPU time that asking one node takes, at both ends, beyond the scan that the node reports.
+constexpr double kAskingNs = 50'000;
+
+bool IsMissing(const Result<query::Partial>& cells) {
+  return !cells && cells.error().Is(code::kUnavailable);
+}
+
+}  // namespace
+
+Result<query::Partial> Execution::AskCube(const cube::CubeRoute& route, const pb::Cuboid& cuboid) {
+  const Source& fragment = table_->cubes.at(route.fragment);
+  cluster::Errand errand{.routes = fragment.flat,
+                         .cuboid = Bytes::Own(cuboid.SerializeAsString()),
+                         .patience = kCubePatience};
+  errand.request.set_cube_group(route.group);
+  errand.request.set_cube_facts(table_->router->facts());
+  Result<query::Partial> cells = Merge(cuboid, Gather(fragment, std::move(errand)));
+  if (route.group < cube::kFirstLearnedId) return cells;
+  const bool is_lacking = !cells && cells.error().Is(cube::kLacking);
+  commons_.shapes.With(table_->table->id(), [&](cube::ShapeLog& log) {
+    if (cells) log.AddHit(route.group);
+    if (is_lacking) log.AddLacking(route.group);
+  });
+  return is_lacking ? Fail(code::kUnavailable, cells.error().cause) : std::move(cells);
+}
+
+Result<query::Partial> Execution::ScanWhatCubesLack(const pb::Cuboid& cuboid) {
+  // Cells can't count entities, but they can spare the scan that does from reading any measure.
+  if (const auto split = query::SplitOffEntities(cuboid)) {
+    const auto route = table_->router->Route(split->others);
+    if (!route) return Scan(cuboid);
+    Result<query::Partial> others = AskCube(*route, split->others);
+    if (!others) return IsMissing(others) ? Scan(cuboid) : others;
+    reply_.set_cubes_helped(true);
+    return query::Rejoin(cuboid, SC_TRY(Scan(split->entities)), *std::move(others));
+  }
+  const auto assembly = table_->assembler->Plan(cuboid, std::bind_front(&Execution::AskCube, this));
+  if (!assembly) return Scan(cuboid);
+  Result<query::Partial> cells = AskCube(assembly->route, assembly->of_cells);
+  if (!cells) return IsMissing(cells) ? Scan(cuboid) : cells;
+  query::Partial facts = assembly->of_facts ? SC_TRY(Scan(*assembly->of_facts)) : query::Partial();
+  auto whole = cube::Combine(cuboid, *assembly, *std::move(cells), std::move(facts));
+  if (!whole) return Scan(cuboid);
+  reply_.set_cubes_helped(true);
+  return *std::move(whole);
+}
+
+void Execution::LogShape(const pb::Cuboid& cuboid, const pb::WorkStats& before) {
+  const auto facts = static_cast<double>(table_->router->facts());
+  if (facts == 0 || table_->table->has_erasing()) return;
+  const pb::WorkStats& work = reply_.work();
+  std::optional<double> scan_ns;
+  if (reply_.path() == pb::QUERY_PATH_ASSEMBLY && !reply_.cubes_helped()) {
+    scan_ns = ((1000 * static_cast<double>(work.scan_us() - before.scan_us())) +
+               (kAskingNs * (work.nodes_asked() - before.nodes_asked()))) /
+              facts;
+  }
+  // What it asks in order to describe the request is no part of that request's work.
+  const pb::RunReply told = reply_;
+  const auto form = table_->assembler->Describe(cuboid, std::bind_front(&Execution::AskCube, this));
+  reply_ = told;
+  commons_.shapes.With(table_->table->id(),
+                       [&](cube::ShapeLog& log) { log.Add(form ? &*form : nullptr, scan_ns); });
+}
+
+}  // namespace shellcube::gateway

@@ -1,0 +1,190 @@
+"""Cuboids that are learned from queries give what scans do, whatever happens to the table."""
+
+import datetime
+import random
+
+import pytest
+
+from harness import wait_until
+
+SCHEMA = """
+table = "visits"
+entity = "person bigint"
+measures = ["cost numeric(12,2)", "reading double precision"{measure}]
+{overrides}
+[dimensions]
+time = ["year integer", "month date", "day date"]
+place = ["region text", "site text"]
+sex = ["sex text"]
+payer = ["payer text"]
+drug = ["class text", "drug text"]
+noise = ["noise bigint"]
+"""
+SUMS = ["count(*)", "sum(cost)", "avg(reading)", "count(cost)"]
+OTHERS = ["min(cost)", "max(reading)", "count(DISTINCT person)"]
+
+
+def schema(measure="", overrides=""):
+    return SCHEMA.format(measure=measure, overrides=overrides)
+
+
+def load(cluster, batch, rows, more_columns=()):
+    draw = random.Random(batch).randrange
+    lines = [
+        ",".join(
+            [
+                "person,cost,reading,year,month,day,region,site,sex,payer,class,drug,noise",
+                *more_columns,
+            ]
+        )
+    ]
+    for _ in range(rows):
+        person, site, drug = draw(2000), draw(9), draw(12)
+        day = datetime.date(2020, 1, 1) + datetime.timedelta(draw(1400))
+        cost = f"{draw(900)}.{draw(100)}" if draw(5) else ""
+        values = [person, cost, draw(10**6) / 7, day.year, day.replace(day=1), day]
+        values += [f"r{site % 3}", f"s{site}", "FM"[person % 2], f"p{min(draw(30), 3)}"]
+        values += [f"k{drug % 4}", f"d{drug}", draw(2**60), *(draw(9) for _ in more_columns)]
+        lines.append(",".join(map(str, values)))
+    path = cluster.folder / f"{batch}.csv"
+    path.write_text("\n".join(lines))
+    cluster.load("visits", batch, path)
+
+
+def questions(seed, count=120):
+    chance = random.Random(seed)
+    for _ in range(count):
+        first = datetime.date(2020, 1, 1) + datetime.timedelta(chance.randrange(500))
+        period = chance.choice(
+            [
+                f"year >= {2020 + chance.randrange(4)}",
+                f"day BETWEEN '{first}' AND '{first + datetime.timedelta(800)}'",
+            ]
+        )
+        other = chance.choice([f"payer <> 'p{chance.randrange(3)}'", "sex = 'F'", "true"])
+        keys = chance.choice(["region, class", "ROLLUP (site, sex)", "drug"])
+        aggregates = ", ".join(chance.sample(SUMS, 2) + chance.sample(OTHERS, chance.randrange(2)))
+        shown = keys.removeprefix("ROLLUP (").removesuffix(")")
+        yield f"SELECT {shown}, {aggregates} FROM visits WHERE {period} AND {other} GROUP BY {keys}"
+
+
+def check(cluster, seed, gateway=0):
+    """Compares the two paths, and returns how many answers learned cuboids took part in."""
+    with cluster.connect(gateway) as cubes, cluster.connect(gateway) as scans:
+        cubes.execute("SET shellcube.result_cache = off")
+        scans.execute("SET shellcube.result_cache = off; SET shellcube.use_cubes = off")
+
+        def hits():
+            return cubes.execute("SELECT coalesce(sum(hits), 0) FROM shellcube.cuboids").fetchone()[
+                0
+            ]
+
+        before = hits()
+        for sql in questions(seed):
+            found, expected = (sorted(one.execute(sql), key=repr) for one in (cubes, scans))
+            assert found == expected, sql
+        return hits() - before
+
+
+def ids(cluster):
+    return {row[0] for row in cluster.query("SELECT id FROM shellcube.cuboids")}
+
+
+def optimize(cluster):
+    return cluster.run("optimize", "--table", "visits")
+
+
+def filled(cluster):
+    cluster.create(schema())
+    load(cluster, "first", 60_000)
+    return cluster
+
+
+@pytest.fixture(scope="module")
+def learned(make_module_cluster):
+    """The queries went to one gateway, which has restarted since. The tests use the other."""
+    cluster = filled(make_module_cluster(gateways=2))
+    assert "has 0 learned cuboids" in optimize(cluster).stdout
+    assert check(cluster, "training", gateway=1) == 0
+    cluster.down()
+    cluster.up()
+    epoch = cluster.status()["epoch"]
+    optimize(cluster)
+    assert cluster.status()["epoch"] == epoch
+    return cluster
+
+
+def test_they_answer_other_queries_of_the_same_forms(learned):
+    assert check(learned, 1) > 50
+    sizes = learned.query("SELECT min(cells), min(bytes) FROM shellcube.cuboids")[0]
+    assert min(sizes) > 0
+    with learned.connect() as connection:
+        plans = [
+            str(connection.execute("EXPLAIN ANALYZE " + sql).fetchall()) for sql in questions(2)
+        ]
+    assert any("Path: cube" in plan for plan in plans)
+    assert any("Cubes Helped: true" in plan for plan in plans)
+
+
+def test_the_view_hides_columns_that_a_user_may_not_read(learned):
+    learned.run("user add", "ana", "--password-stdin", input="long enough password")
+    learned.run("grant", "--user", "ana", "--table", "visits", "--columns", "sex")
+    with learned.connect(user="ana", password="long enough password") as ana:
+        seen = ana.execute("SELECT levels, aggregates FROM shellcube.cuboids").fetchall()
+    assert set(seen) <= {("sex", "count(*)")}
+
+
+def test_batches_columns_and_layouts_keep_them(learned):
+    before = ids(learned)
+    load(learned, "second", 9000)
+    assert check(learned, 3) > 50
+    path = learned.folder / "altered.toml"
+    path.write_text(schema(', "extra integer"', 'fragment_by = ["drug"]'))
+    learned.run("alter", path)
+    load(learned, "third", 500, ["extra"])
+    assert check(learned, 4) > 50
+    assert ids(learned) == before
+
+
+def test_erasures_reach_them_and_optimize_brings_back_extremes(learned):
+    before = ids(learned)
+    learned.run("withdraw", "--table", "visits", *range(0, 2000, 9))
+    learned.run("retract", "--table", "visits", "--batch", "second")
+    assert ids(learned) == before
+    extremes = "SELECT count(*) FROM shellcube.cuboids WHERE aggregates LIKE '%min(%'"
+    assert learned.query(extremes) == [(0,)]
+    assert check(learned, 5) > 30
+    optimize(learned)
+    assert learned.query(extremes) != [(0,)]
+    assert check(learned, 6) > 50
+
+
+def test_a_backup_has_them(learned, make_cluster, tmp_path):
+    learned.run("backup", "--to", tmp_path / "saved")
+    other = make_cluster(nodes=3, disks=1)
+    other.run("restore", "--from", tmp_path / "saved")
+    assert ids(other) == ids(learned)
+    assert check(other, 7) > 50
+
+
+def test_lost_files_stop_neither_a_query_nor_a_withdrawal(make_cluster):
+    cluster = filled(make_cluster(nodes=3, disks=1))
+    check(cluster, "training")
+    optimize(cluster)
+    cluster.down()
+    lost = list(cluster.folder.glob("data/node-*/disk-0/files-v1/1-2-102[4-9]*"))
+    assert lost
+    for path in lost:
+        path.unlink()
+    cluster.up()
+    assert check(cluster, 1) == 0
+    cluster.run("withdraw", "--table", "visits", 5)
+    optimize(cluster)
+    assert check(cluster, 2) > 50
+
+
+def test_the_controller_learns_by_itself(make_cluster, monkeypatch):
+    monkeypatch.setenv("SHELLCUBE_LEARN_EVERY_S", "1")
+    cluster = filled(make_cluster(nodes=3, disks=1))
+    seeds = iter(range(1000))
+    wait_until(lambda: check(cluster, next(seeds)) > 50, what="learned cuboids to be used")
