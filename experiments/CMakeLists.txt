@@ -7,6 +7,7 @@ function(experiment name source)
 endfunction()
 
 experiment(cube_layouts cubes/layouts.cc sc_cube sc_workload)
+experiment(cube_choose cubes/choose.cc sc_cluster)
 experiment(cube_distinct cubes/distinct.cc sc_cube sc_workload)
 experiment(paging_policies paging/policies.cc)
 experiment(placement_replicas placement/compare.cc sc_controller)

@@ -14,10 +14,10 @@ namespace shellcube::cube {
 namespace {
 
 // The budgets, which both grow with the table. With the groups, cubes keep within a quarter of the
-// facts' bytes. A build takes a node with 3.75 million facts about a minute.
-constexpr double kBytesShare = 0.17;
+// facts' bytes. A build takes a node with 3.75 million facts under a minute.
+constexpr double kBytesShare = 0.2;
 constexpr double kLeastBytes = 64 << 10;
-constexpr double kBuildNs = 16'000;  // For each fact.
+constexpr double kBuildNs = 14'000;  // For each fact.
 
 // A scan for a cuboid, for each fact. One with many cells misses the cache.
 constexpr double kPassNs = 1.5;
@@ -27,8 +27,11 @@ constexpr double kCachedBytes = 1 << 20;
 // For each cell that a node has facts in: finishing it, sending it and merging it.
 constexpr double kCellNs = 60;
 constexpr double kCellNsPerByte = 25;
-// One core merges a cuboid's pieces from every node, and should take only seconds.
-constexpr double kMostMergedCells = 60e6;
+// One core merges a cuboid's pieces from the nodes of a district, and one those of the districts.
+// Each should take only seconds. One core reads it too, at about 5 ns a cell.
+constexpr double kMostMergedCells = 30e6;
+constexpr double kMostMergedPieces = 48;
+constexpr double kMostCells = 4e6;
 // A cuboid's entries in the layout and in a file's directory, and its columns' headers.
 constexpr double kFixedBytes = 200;
 
@@ -167,7 +170,9 @@ class Chooser {
     }
     for (Combination& levels : demand_.Candidates()) {
       Candidate candidate = Study(std::move(levels));
-      if (candidate.sent_cells <= kMostMergedCells && ReadShare(candidate.cells, facts_) < 1) {
+      const double merged_cells =
+          candidate.sent_cells * std::min(1.0, kMostMergedPieces / static_cast<double>(options_.nodes));
+      if (merged_cells <= kMostMergedCells && candidate.cells <= kMostCells && ReadShare(candidate.cells, facts_) < 1) {
         candidates_.push_back(std::move(candidate));
       }
     }

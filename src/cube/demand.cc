@@ -13,8 +13,8 @@ namespace {
 constexpr std::size_t kMostDimensions = 7;
 constexpr double kMostSubsets = 4096;
 
-// Of a scan that counts entities too, the share that goes to its measures.
-constexpr double kShareOfMeasures = 0.3;
+// Of a scan that counts entities too, the share that goes to its other aggregates.
+constexpr double kShareOfMeasures = 0.7;
 // Of a scan, what is left when it reads only the edges of a range, one level up and two levels up,
 // or only the facts that a weak test excludes.
 constexpr std::array kEdgeResidues = {0.3, 0.55};
@@ -114,16 +114,14 @@ void Demand::Add(const pb::Shape& shape) {
   const std::vector<std::uint32_t> codes = StoredFor(form);
   const std::optional<Combination> levels = CombinationOf(form.levels());
   const StateSet states = StatesOf(codes);
-  if (!levels || states.count() < codes.size() || shape.requests() <= 0 ||
-      (form.counts_entities() && codes.empty())) {
-    return;
-  }
+  if (!levels || states.count() < codes.size() || shape.requests() <= 0) return;
   const double share = form.counts_entities() ? kShareOfMeasures : 1;
   needs_.push_back(
       {.states = states,
        .requests = shape.requests(),
        .scan_ns = shape.scans() > 0 ? shape.scan_ns() / shape.scans() : 0,
-       .weight = share * shape.requests() * (shape.requests() > 1 ? 1 : kWeightOfOne)});
+       .spared = share,
+.weight = share * shape.requests() * (shape.requests() > 1 ? 1 : kWeightOfOne)});
   AddMatch(form, *levels, 0);
   for (const std::uint32_t level : form.levels()) {
     const Prefix prefix = prefixes_.at(level);

@@ -27,7 +27,8 @@ class Demand {
   struct Need {
     StateSet states;
     double requests = 0;
-    double scan_ns = 0;  // The part of one request's scan that cells could spare.
+    double scan_ns = 0;  // Of one request.
+    double spared = 1;   // The part of that which cells could spare.
     double weight = 0;   // That part of all those that are to be expected again.
     // It is no request's own, but what an Assembler must know before it can cut a range.
     bool is_census = false;

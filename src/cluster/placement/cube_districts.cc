@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "cluster/transfer/files.h"
-#include "cube/learned.h"
 
 namespace shellcube::cluster {
 
@@ -12,9 +11,6 @@ CubeDistricts::CubeDistricts(const pb::BuildPlan& plan, std::size_t least_nodes)
   const auto node_at = [&](std::size_t place) {
     return plan.nodes(static_cast<int>(place % nodes)).id();
   };
-  // With a fragment for every node, each builder has as much to merge as any other.
-  least_nodes = std::max<std::size_t>(
-      least_nodes, std::ranges::count_if(plan.cubes(), cube::IsLearned, &pb::BuildTarget::key));
   targets_.assign(std::max<std::size_t>(nodes / least_nodes, 1), plan.cubes());
   for (std::size_t district = 0; district < size(); ++district) {
     const std::size_t first = district * nodes / size();
@@ -22,11 +18,13 @@ CubeDistricts::CubeDistricts(const pb::BuildPlan& plan, std::size_t least_nodes)
     for (std::size_t place = first; place < end; ++place) district_of_[node_at(place)] = district;
     if (size() == 1) return;
 
+    // Neighbouring fragments are alike in size, so they go to different nodes.
+    const std::size_t stride = std::max<std::size_t>((end - first) / std::max(plan.cubes_size(), 1), 1);
     for (std::size_t turn = 0; pb::BuildTarget& target : targets_[district]) {
-      const std::size_t place = first + (turn++ * (end - first) / plan.cubes_size());
+      const std::size_t place = first + (turn++ * stride % (end - first));
       target.clear_homes();
       for (std::size_t copy = 0; copy < kCopies; ++copy) target.add_homes(node_at(place + copy));
-      target.mutable_builders()->Assign(target.homes().begin(), target.homes().begin() + 2);
+      target.mutable_builders()->Assign(target.homes().begin(), target.homes().begin() + std::min(target.builders_size(), 2));
     }
   }
 }

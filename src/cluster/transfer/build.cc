@@ -405,7 +405,7 @@ Result<BuiltCuboids> BuildCuboids(net::Network& network, std::uint64_t change, c
   common.set_first_new_cuboid(work.first_cuboid);
   Peers peers(network, plan.nodes());
   const absl::Cleanup unstage = [&] { Unstage(peers, change); };
-  const CubeDistricts districts(plan, kDistrictNodes);
+  const CubeDistricts districts(plan, work.district_nodes);
   Outcome scanned =
       SC_TRY(Dispatcher(peers, std::move(common), RewritesOf(work.slices, plan.nodes()), &districts)
                  .Run());

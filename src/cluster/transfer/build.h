@@ -108,6 +108,7 @@ struct CuboidWork {
   std::uint32_t first_cuboid = 0;
   pb::RowDrop drop;         // Unless it is empty, only these rows are, and they are taken away.
   std::uint64_t facts = 0;  // The table's, after that.
+  std::size_t district_nodes = kDistrictNodes;
 };
 
 struct BuiltCuboids {

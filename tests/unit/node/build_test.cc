@@ -4,7 +4,10 @@
 
 #include "base/file_digest.h"
 #include "base/parallel.h"
+#include "cluster/transfer/relayout.h"
 #include "cube/builder.h"
+#include "cube/chooser.h"
+#include "cube/learned.h"
 #include "cube/layout.h"
 #include "fragment/random_facts.h"
 #include "fragment/run.h"
@@ -181,6 +184,38 @@ TEST_P(BuildTest, DistrictsMergeTheSameCubesThoughOneOfTheirBuildersDies) {
       EXPECT_EQ(shard.files_size(), 2);
     }
   }
+}
+
+TEST_P(BuildTest, DistrictsBuildLearnedCuboidsAddToThemAndTakeAway) {
+  district_nodes_ = 2;
+  Load();
+  std::vector<cube::NewCuboid> added(5);
+  for (int i = 0; i < std::ssize(added); ++i) {
+    added[i].cuboid.add_levels(random_.schema.dimensions(i).levels(0).id());
+    added[i].merge_ns = 1;
+  }
+  cube::AddCuboids(added, 3, *table_.mutable_layout());
+  cluster::CuboidWork work{.fragments = cube::LearnedFragments(table_.layout()),
+                           .district_nodes = district_nodes_};
+  for (const std::uint32_t id : work.fragments) {
+    *table_.add_shards() = cluster_.NewShard(pb::SHARD_KIND_CUBE, id);
+  }
+  const auto build = [&] {
+    work.slices.assign(table_.shards().begin(), table_.shards().end());
+    work.facts = expected_.back().rows;
+    const auto built = cluster::BuildCuboids(*cluster_.admin, kChange, cluster_.nodes, table_, work).value();
+    cluster::ReplaceFiles(table_, built.shards);
+    ASSERT_EQ(built.sizes.size(), added.size());
+    for (const pb::LearnedCuboid& cuboid : table_.layout().learned()) {
+      std::set<Value> labels;
+      for (const Row& row : testing::RowsOf(expected_.back())) labels.insert(row.at(ColumnId{cuboid.levels(0)}));
+      EXPECT_EQ(built.sizes.at(cuboid.id()).cells(), labels.size());
+    }
+  };
+  build();
+  Load();
+  work.drop.add_batches(1);
+  build();
 }
 
 TEST_P(BuildTest, LoadsGoOnWithTwoNodesDownButNotThree) {
