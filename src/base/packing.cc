@@ -5,8 +5,8 @@
 #include <bit>
 #include <cstring>
 #include <limits>
-#include <ranges>
 
+#include "base/bit_packing.h"
 #include "base/work.h"
 
 namespace shellcube {
@@ -15,8 +15,6 @@ namespace {
 static_assert(std::endian::native == std::endian::little);
 
 constexpr std::size_t kBlock = kPackedBlock;
-// Up to this width, one unaligned word holds an integer wherever in a byte it starts.
-constexpr unsigned kMaxNarrowWidth = 56;
 using BlockBuffer = std::array<char, (kBlock + 1) * sizeof(std::uint64_t)>;
 
 std::size_t BytesFor(std::size_t bits) { return (bits + 7) / 8; }
@@ -53,17 +51,7 @@ void Packer::Block(std::span<const std::int64_t> values) {
   if (width == 0) return;
 
   BlockBuffer buffer;
-  char* out = buffer.data();
-  std::uint64_t word = 0;
-  unsigned filled = 0;
-  for (const std::int64_t value : values) {
-    word |= (static_cast<std::uint64_t>(value) - base) << filled;
-    std::memcpy(out, &word, sizeof word);
-    filled += width;
-    out += filled / 8;
-    word = width == 64 ? 0 : word >> (filled & ~7U);
-    filled &= 7;
-  }
+  PackBits(values, base, width, buffer.data());
   bytes_.append(buffer.data(), BytesFor(values.size() * width));
 }
 
@@ -93,13 +81,9 @@ void Packer::Flags(std::span<const std::uint8_t> flags) {
   const bool any = !flags.empty() && std::memchr(flags.data(), 1, flags.size()) != nullptr;
   Number(any ? 1 : 0);
   if (!any) return;
-  for (std::size_t start = 0; start < flags.size(); start += 8) {
-    unsigned byte = 0;
-    for (std::size_t i = start; i < std::min(start + 8, flags.size()); ++i) {
-      byte |= unsigned{flags[i]} << (i - start);
-    }
-    bytes_.push_back(static_cast<char>(byte));
-  }
+  const std::size_t start = bytes_.size();
+  bytes_.resize(start + BytesFor(flags.size()));
+  PackFlags(flags, &bytes_[start]);
 }
 
 void Packer::Values(const Column& column) {
@@ -181,7 +165,7 @@ std::vector<std::int64_t> Unpacker::Ints(std::size_t count) {
     std::int64_t* const out = values.data();
     const std::size_t width = block.width;
     if (!selected_) {
-      for (std::size_t bit = 0; done < end; bit += width) out[done++] = at(bit);
+      UnpackBits(in, block.base, width, std::span(values).subspan(start, end - start));
       continue;
     }
     const std::span<const std::uint32_t> positions = *selected_;
@@ -230,7 +214,7 @@ std::vector<std::uint8_t> Unpacker::Flags(std::size_t count) {
   if (selected_) {
     std::ranges::transform(*selected_, flags.begin(), at);
   } else {
-    std::ranges::transform(std::views::iota(std::size_t{0}, count), flags.begin(), at);
+    UnpackFlags(bits.data(), flags);
   }
   return flags;
 }

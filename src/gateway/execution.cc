@@ -19,8 +19,7 @@ constexpr auto kFirstPatience = 1s;  // Before it looks for the same facts elsew
 // With no more scans than this, cores are idle, so latency matters more than CPU.
 constexpr std::size_t kFewScans = 2;
 
-// Partial answers larger than these, all together, are better merged by the tree, and in shares.
-constexpr std::uint64_t kMostFlatBytes = std::uint64_t{128} << 20;
+// Partial answers larger than this, all together, are better merged in shares.
 constexpr std::uint64_t kMostUnsharedBytes = std::uint64_t{1} << 30;
 
 template <class T>
@@ -97,7 +96,7 @@ Result<query::Answer> Execution::Assemble(const query::Lowered& lowered,
 }
 
 Result<query::Partial> Execution::Scan(const pb::Cuboid& cuboid) {
-  return Merge(cuboid, GatherSlices(ErrandFor(cuboid)));
+  return Merge(cuboid, GatherSlices(cuboid));
 }
 
 Result<std::vector<query::Answer>> Execution::ScanInShares(const pb::Cuboid& request,
@@ -139,14 +138,19 @@ Result<Admission::Place> Execution::Admit(Admission& admission) {
   return place;
 }
 
-Result<cluster::Gathered> Execution::GatherSlices(cluster::Errand errand) {
+Result<cluster::Gathered> Execution::GatherSlices(const pb::Cuboid& cuboid) {
   const Admission::Place place = SC_TRY(Admit(commons_.scans));
+  cluster::Errand errand = ErrandFor(cuboid);
   errand.request.set_spread(commons_.scans.running() <=
                             kFewScans + commons_.dispatcher.long_errands());
   errand.request.set_most_merge_bytes(most_merge_bytes_);
 
-  if (table_->slices.tree) {
-    auto gathered = GatherWidely(errand);
+  if (const auto sample = FewOfSample(view_->state(), table_->slices, cuboid.sample())) {
+    errand.routes = sample->flat;
+    auto gathered = Gather(*sample, errand);
+    if (!FailedWith(gathered, {code::kUnavailable})) return gathered;
+  } else if (table_->slices.tree) {
+    auto gathered = GatherWidely(cuboid, errand);
     if (gathered) commons_.fan_out.OnScan(std::chrono::microseconds(gathered->work.queue_us()));
     if (!FailedWith(gathered, {code::kUnavailable})) return gathered;
   }
@@ -165,19 +169,19 @@ Result<cluster::Gathered> Execution::GatherSlices(cluster::Errand errand) {
 }
 
 // For a table that has a merge tree.
-Result<cluster::Gathered> Execution::GatherWidely(cluster::Errand errand) {
+Result<cluster::Gathered> Execution::GatherWidely(const pb::Cuboid& cuboid,
+                                                  cluster::Errand errand) {
   static auto& flat = metrics::Counter("query_flat_gathers_total", "Scans that skipped the tree");
   const Source& source = table_->slices;
+  const double reply_rows =
+      MostReplyRows(cuboid, {.layout = table_->table->layout(), .schema = table_->table->schema()});
   if (!commons_.always_tree &&
-      commons_.fan_out.PrefersFlat(source.parcels.size(), commons_.scans.running())) {
+      commons_.fan_out.PrefersFlat(source.parcels.size(), reply_rows, commons_.scans.running())) {
     flat.Increment();
-    const auto started = Clock::now();
-    cluster::Errand small = errand;
-    small.routes = source.flat;
-    small.request.set_most_merge_bytes(kMostFlatBytes);
-    auto gathered = Gather(source, std::move(small));
+    errand.routes = source.flat;
+    auto gathered = Gather(source, errand);
+    // The table may have outgrown its estimates.
     if (!FailedWith(gathered, {cluster::kTooLargeToMerge, code::kOutOfMemory})) return gathered;
-    errand.request.set_age_us((Clock::now() - started) / 1us);
   }
   errand.routes = source.tree;
   return Gather(source, std::move(errand));

@@ -63,8 +63,8 @@ class Execution {
                                                   const query::ShareKeys& keys);
 
   Result<Admission::Place> Admit(Admission& admission);
-  Result<cluster::Gathered> GatherSlices(cluster::Errand errand);
-  Result<cluster::Gathered> GatherWidely(cluster::Errand errand);
+  Result<cluster::Gathered> GatherSlices(const pb::Cuboid& cuboid);
+  Result<cluster::Gathered> GatherWidely(const pb::Cuboid& cuboid, cluster::Errand errand);
   Result<cluster::Gathered> Gather(const Source& source, cluster::Errand errand);
   Status Account(Result<cluster::Gathered>& gathered);
   Result<query::Partial> Merge(const pb::Cuboid& cuboid, Result<cluster::Gathered> gathered);

@@ -5,7 +5,12 @@
 #include <chrono>
 #include <cstddef>
 
+#include "query/plan/estimates.h"
+
 namespace shellcube::gateway {
+
+// About the most groups and values that one node could send for a lowered cuboid.
+double MostReplyRows(const pb::Cuboid& cuboid, const query::TableEstimates& table);
 
 // A tree moves the messages' work from the gateway to the nodes. That is a loss while queries queue
 // on the nodes and the gateway has cores to spare. If it takes on too much, the nodes' queues
@@ -17,7 +22,8 @@ class FanOut {
   // With each scan's longest wait in a node's queue.
   void OnScan(std::chrono::microseconds waited);
 
-  [[nodiscard]] bool PrefersFlat(std::size_t parcels, std::size_t running_scans) const;
+  [[nodiscard]] bool PrefersFlat(std::size_t parcels, double reply_rows,
+                                 std::size_t running_scans) const;
 
  private:
   const double cores_;

@@ -6,6 +6,7 @@
 
 #include "cluster/placement/heirs.h"
 #include "proto/node.pb.h"
+#include "query/scan/sample.h"
 
 namespace shellcube::gateway {
 namespace {
@@ -44,6 +45,26 @@ TableView MakeTableView(const pb::State& state, const pb::Table& table,
 }
 
 }  // namespace
+
+std::optional<Source> FewOfSample(const pb::State& state, const Source& source,
+                                  const pb::Sample& sample) {
+  constexpr std::size_t kMostParcels = 32;  // A branch of the tree has as many.
+  if (sample.halvings() == 0) return std::nullopt;
+  const auto is_sampled = [&](const pb::Shard& shard) {
+    return query::scan::HalfOf(sample, SliceId{shard.key().id()}) != 0;
+  };
+  Source few;
+  for (const cluster::PlacedParcel& placed : source.parcels) {
+    if (std::ranges::none_of(placed.parcel.shards(), is_sampled)) continue;
+    if (few.parcels.size() == kMostParcels) return std::nullopt;
+    // Its key is enough to name it in an error.
+    auto& part = few.parcels.emplace_back(pb::Parcel(), placed.digest, placed.rows, placed.holders);
+    *part.parcel.add_shards()->mutable_key() = placed.parcel.shards(0).key();
+  }
+  if (few.parcels.empty()) return std::nullopt;
+  few.flat = std::make_shared<cluster::Routes>(cluster::FlatRoutes(state, few.parcels));
+  return few;
+}
 
 Source OneByOne(const pb::State& state, const Source& source) {
   Source singles{.parcels = cluster::SplitParcels(source.parcels), .shards = source.shards};

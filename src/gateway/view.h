@@ -6,6 +6,7 @@
 #include <chrono>
 #include <memory>
 #include <mutex>
+#include <optional>
 #include <vector>
 
 #include "cluster/gather/routes.h"
@@ -26,6 +27,10 @@ struct Source {
 
 // The same shards, each of which may come from a different holder.
 Source OneByOne(const pb::State& state, const Source& source);
+
+// The parcels that have a slice of the sample, unless they are so many that a tree would pay.
+std::optional<Source> FewOfSample(const pb::State& state, const Source& source,
+                                  const pb::Sample& sample);
 
 struct TableView {
   const pb::Table* table = nullptr;

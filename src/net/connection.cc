@@ -26,6 +26,9 @@ constexpr std::size_t kFirstReadBytes = 4 << 10;
 // The most that a thread encrypts for itself. It holds the lock meanwhile.
 constexpr std::size_t kShortBytes = 16 << 10;
 
+// Lingering ends at a multiple of this, so that one wake-up serves many connections.
+constexpr auto kLingerGrain = 1ms;
+
 thread_local bool sends_for_itself = false;
 
 Error NoRoom(std::string_view sqlstate) {
@@ -70,7 +73,8 @@ Connection::Connection(std::shared_ptr<Loop> loop, tcp::socket socket, SSL_CTX& 
       received_(kFirstReadBytes, '\0'),
       inbox_(loop_->inbox_room),
       socket_(std::move(socket)),
-      tls_(context, !server_) {}
+      tls_(context, !server_),
+      linger_timer_(loop_->io) {}
 
 void Connection::Serve(const Methods& methods) {
   methods_ = &methods;
@@ -243,7 +247,10 @@ void Connection::Abandon(std::uint64_t id, const Error& why) {
 
 void Connection::Enqueue(Outgoing message, Lock lock) {
   const bool is_short = message.message.size() + message.attachment.view.size() <= kShortBytes;
+  const bool may_linger = is_short && role_ && !closed_ && message.linger > 0us;
+  const Clock::time_point until = last_flush_ + message.linger;
   outbox_.Push(std::move(message));
+  if (may_linger && until > Clock::now() + kLingerGrain) return FlushAt(until);
   const bool is_mine = role_ && !std::exchange(flushing_, true);
   lock.unlock();
   if (!is_mine) return;
@@ -252,6 +259,21 @@ void Connection::Enqueue(Outgoing message, Lock lock) {
   // A network thread waits for the end of its turn, so that one call takes all that the turn adds.
   Loop* const here = Loop::Current();
   if (!is_short || here == nullptr || !here->Post(flush)) loop_->Post(flush);
+}
+
+void Connection::FlushAt(Clock::time_point time) {
+  time -= time.time_since_epoch() % kLingerGrain;
+  if (time >= flush_at_) return;
+  flush_at_ = time;
+  linger_timer_.expires_at(time);
+  linger_timer_.async_wait([this, self = shared_from_this()](std::error_code error) {
+    if (error) return;
+    Lock lock(mutex_);
+    flush_at_ = Clock::time_point::max();
+    if (outbox_.empty() || std::exchange(flushing_, true)) return;
+    lock.unlock();
+    Flush();
+  });
 }
 
 void Connection::Flush() {
@@ -275,6 +297,7 @@ bool Connection::Seal() {
     plaintext.clear();
     outbox_.Drain(plaintext, kBatchBytes);
     tls_.Encrypt(plaintext);
+    last_flush_ = Clock::now();
   }
   tls_.TakeCiphertext(sending_);
   return flushing_ = !sending_.empty();
@@ -329,6 +352,7 @@ void Connection::Close(const Error& why) {
   const auto self = shared_from_this();
   Lock lock(mutex_);
   if (std::exchange(closed_, true)) return;
+  linger_timer_.cancel();
   const Outbox unsent = std::exchange(outbox_, {});
   const auto pending = std::exchange(pending_, {});
   const auto calls = std::exchange(calls_, {});

@@ -106,6 +106,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
   // These need the lock.
   void Enqueue(Outgoing message, Lock lock);
+  void FlushAt(Clock::time_point time);
   void WakeBy(Clock::time_point time);
 
   // For the one thread that has set `flushing_`, until Seal finds nothing to send.
@@ -135,6 +136,9 @@ class Connection : public std::enable_shared_from_this<Connection> {
   TlsSession tls_;
   Outbox outbox_;
   bool flushing_ = false;
+  Clock::time_point last_flush_;
+  asio::steady_timer linger_timer_;
+  Clock::time_point flush_at_ = Clock::time_point::max();  // When that timer expires.
   absl::flat_hash_map<std::uint64_t, Pending> pending_;
   Clock::time_point last_request_ = created_;
   absl::flat_hash_map<std::uint64_t, std::weak_ptr<Call>> calls_;

@@ -5,6 +5,7 @@
 #include <absl/functional/function_ref.h>
 
 #include <atomic>
+#include <chrono>
 #include <cstdint>
 #include <deque>
 #include <memory>
@@ -44,6 +45,7 @@ struct Outgoing {
   std::string_view method;  // Must be static.
   std::string message;
   Bytes attachment;
+  std::chrono::microseconds linger{};
 };
 
 Status CheckSize(std::size_t message_bytes, std::size_t attachment_bytes);

@@ -53,7 +53,8 @@ void Call::Finish(bool failed, std::string message, Bytes attachment) {
   connection_->Answer({.kind = failed ? Kind::kFailure : Kind::kReply,
                        .id = id_,
                        .message = std::move(message),
-                       .attachment = std::move(attachment)});
+                       .attachment = std::move(attachment),
+                       .linger = failed ? Linger() : linger_});
 }
 
 struct Network::Impl {
@@ -174,13 +175,14 @@ const Credentials& Network::credentials() const { return impl_->tls.credentials(
 
 std::function<void()> Network::SendRaw(const Peer& peer, const google::protobuf::Message& request,
                                        Bytes attachment, std::chrono::milliseconds timeout,
-                                       RawCallback done) {
+                                       Linger linger, RawCallback done) {
   const std::uint64_t id = impl_->next_id++;
   const auto& loop = impl_->LoopOf(peer);
   Outgoing message{.id = id,
                    .method = request.GetDescriptor()->name(),
                    .message = request.SerializeAsString(),
-                   .attachment = std::move(attachment)};
+                   .attachment = std::move(attachment),
+                   .linger = linger};
   Connection::Pending pending{.deadline = Clock::now() + timeout, .done = std::move(done)};
   const Status fits = CheckSize(message.message.size(), message.attachment.view.size());
   if (const auto open = loop->FindClient(peer);

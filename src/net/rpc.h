@@ -59,6 +59,11 @@ struct Reply {
   Bytes attachment;
 };
 
+// A short message may wait for others to share its packet, until this long after the last packet to
+// that peer. So it never waits on a connection that is seldom used, and any message that doesn't
+// wait takes it along.
+using Linger = std::chrono::microseconds;
+
 class Connection;
 
 // A request being served. Answer it once, from any thread. Dropping it unanswered fails it with
@@ -76,6 +81,7 @@ class Call {
   // Runs `task` when that happens, or now if it has, unless the call is answered first.
   void OnCancel(std::function<void()> task);
 
+  void AllowLinger(Linger linger) { linger_ = linger; }  // Of a reply. Requires: none is begun.
   void Respond(const google::protobuf::Message& message, Bytes attachment = {});
   void Fail(const Error& error);
 
@@ -86,6 +92,7 @@ class Call {
   const std::shared_ptr<Connection> connection_;
   const std::uint64_t id_;
   const Bytes attachment_;
+  Linger linger_{};
   std::atomic<bool> answered_ = false;
   Cancellation cancellation_;
 };
@@ -134,8 +141,9 @@ class Network {
   template <class Response>
   std::function<void()> Send(const Peer& peer, const google::protobuf::Message& request,
                              Bytes attachment, std::chrono::milliseconds timeout,
-                             std::function<void(Result<Reply<Response>>)> done) {
-    return SendRaw(peer, request, std::move(attachment), timeout,
+                             std::function<void(Result<Reply<Response>>)> done,
+                             Linger linger = {}) {
+    return SendRaw(peer, request, std::move(attachment), timeout, linger,
                    [done = std::move(done)](Result<Reply<std::string_view>> raw) {
                      done(Parse<Response>(std::move(raw)));
                    });
@@ -176,7 +184,7 @@ class Network {
 
   void HandleRaw(std::string_view method, std::vector<Role> allowed, RawHandler handler);
   std::function<void()> SendRaw(const Peer& peer, const google::protobuf::Message& request,
-                                Bytes attachment, std::chrono::milliseconds timeout,
+                                Bytes attachment, std::chrono::milliseconds timeout, Linger linger,
                                 RawCallback done);
 
   std::unique_ptr<Impl> impl_;

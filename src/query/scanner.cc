@@ -275,7 +275,7 @@ Result<ScanStats> Scanner::Scan(const Slice& slice, const std::atomic<bool>& can
   ScanStats stats;
   if (slice.rows() == 0 || impl_->is_full()) return stats;
   const pb::Sample& sample = plan_->outputs.sample();
-  if (sample.halvings() != 0 && scan::HalfOf(sample, slice) == 0) return stats;
+  if (sample.halvings() != 0 && scan::HalfOf(sample, slice.id()) == 0) return stats;
   const auto has_no_entity = [](const Slice::Part& part) { return part.low_halves.empty(); };
   if (plan_->needs_entity && std::ranges::any_of(slice.parts(), has_no_entity)) {
     return Fail(code::kProtocol, "a cuboid asks for the entity of a table that has none");

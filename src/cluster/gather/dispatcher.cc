@@ -7,7 +7,6 @@
 
 #include "base/memory_shares.h"
 #include "base/pace.h"
-#include "base/parallel.h"
 #include "base/random_id.h"
 #include "base/work.h"
 #include "proto/node.pb.h"
@@ -29,7 +28,17 @@ constexpr int kLatenciesOfLong = 16;
 // The decoded partials, the merged one, and what is made from it.
 constexpr std::uint64_t kCopiesWhileMerging = 3;
 
-constexpr std::size_t kBytesWorthAThread = 256 << 10;
+// Replies up to this size, decoded, are merged one at a time, so if they have much the same groups,
+// a merger can take any number of them. It is 50,000 groups of nine keys and a dozen states.
+constexpr std::uint64_t kFoldedReplyBytes = 16 << 20;
+constexpr std::uint64_t kLeastFoldedReplies = 5;  // That a merger has room for even if they differ.
+
+// Messages wait for company only where they would wait in a queue anyway, and nodes are many. A
+// twelfth of the latency each way lets each of 250 clients' gateways put two or three in a packet.
+constexpr std::size_t kLeastRunsToLinger = 16;
+constexpr std::size_t kLeastNodesToLinger = 12;
+constexpr int kLatenciesPerLinger = 12;
+constexpr Duration kLongestLinger = 30ms;  // Linux would send a packet just to acknowledge at 40.
 
 constexpr std::string_view kSeeStatus =
     "Run 'shellcube status' to see which nodes are down, and start them.";
@@ -59,15 +68,7 @@ Gather::Report ReportOf(const pb::ScanReply& reply) {
 }  // namespace
 
 Result<query::Partial> Gathered::Merge(const pb::Cuboid& cuboid, std::size_t threads) const {
-  std::size_t bytes = 0;
-  for (const Bytes& partial : partials) bytes += partial.view.size();
-  std::vector<query::Partial> parts(partials.size());
-  const auto decode = [&](std::size_t i) -> Status {
-    parts[i] = SC_TRY(query::DecodePartial(cuboid, partials[i].view));
-    return {};
-  };
-  SC_TRY(ParallelFor(parts.size(), std::min(threads, 1 + (bytes / kBytesWorthAThread)), decode));
-  return query::Merge(cuboid, std::move(parts), threads);
+  return query::MergeEncoded(cuboid, partials, threads);
 }
 
 void AddWork(pb::WorkStats& total, const pb::WorkStats& part) {
@@ -161,7 +162,8 @@ pb::ScanRequest Dispatcher::Run::RequestFor(const Gather::Send& send, std::size_
   // Where every part has most of the groups, a reply for one part is as large as any other.
   const std::uint64_t most = request.most_merge_bytes();
   request.set_most_reply_bytes(
-      std::max(most * send.parts.size() / routes.holders.size(), most / sent_at_once));
+      std::max({most * send.parts.size() / routes.holders.size(), most / sent_at_once,
+                std::min(kFoldedReplyBytes, most / kLeastFoldedReplies)}));
   request.MergeFrom(routes.common);
   for (const std::uint32_t part : send.parts) request.MergeFrom(routes.requests[part]);
   if (routes.kind != Gather::Kind::kParcels) {
@@ -189,6 +191,11 @@ std::function<void()> Dispatcher::Start(Errand errand, std::function<void(Result
   errand.request.clear_silent_nodes();
   errand.request.set_most_merge_bytes(
       std::min(errand.request.most_merge_bytes(), memory_budget_bytes_ / kCopiesWhileMerging / 2));
+  if (runs_.size() >= kLeastRunsToLinger && !errand.is_branch && !errand.request.spread() &&
+      errand.routes->addresses.size() >= kLeastNodesToLinger) {
+    errand.request.set_linger_us(
+        std::min(tracker_.typical_latency() / kLatenciesPerLinger, kLongestLinger) / 1us);
+  }
   const auto run = std::make_shared<Run>(std::move(errand), tracker_, Mix(++seed_));
   run->done = std::move(done);
   if (!std::exchange(ticking_, true)) network_.After(kTick, [this] { Tick(); });
@@ -244,11 +251,13 @@ void Dispatcher::Advance(const RunPtr& run, Lock lock) {
 void Dispatcher::Send(const RunPtr& run, const Gather::Send& send, const pb::ScanRequest& request) {
   const auto& addresses = run->errand.routes->addresses;
   const auto address = addresses.find(send.node);
+  const bool is_leaf = run->errand.routes->kind == Gather::Kind::kParcels;
   auto cancel = network_.Send<pb::ScanReply>(
       address == addresses.end() ? "" : address->second, request, run->errand.cuboid, kScanTimeout,
       [this, run, attempt = send.attempt, node = send.node](auto reply) {
         OnReply(run, attempt, node, std::move(reply));
-      });
+      },
+      net::Linger(is_leaf ? request.linger_us() : 0));
   Lock lock(mutex_);
   Run::Request& sent = run->requests[send.attempt];
   if (!sent.cancelled) return sent.cancel.swap(cancel);
@@ -285,9 +294,13 @@ void Dispatcher::OnReply(const RunPtr& run, std::uint32_t attempt, NodeId node,
 
 void Dispatcher::Accept(Run& run, net::Reply<pb::ScanReply> reply) const {
   run.received_bytes += reply.attachment.view.size();
-  run.decoded_bytes += reply.message.decoded_bytes();
   // Ungrouped rows, and finished shares, are only joined.
   const bool is_merged = !run.errand.enough_rows && !run.errand.request.has_share();
+  const std::uint64_t decoded = reply.message.decoded_bytes();
+  // If the groups of small replies turn out to differ, the merge's own account will stop it.
+  run.decoded_bytes = is_merged && decoded <= kFoldedReplyBytes
+                          ? std::max(run.decoded_bytes, decoded)
+                          : run.decoded_bytes + decoded;
   if ((is_merged ? kCopiesWhileMerging : 1) * run.decoded_bytes > memory_budget_bytes_) {
     run.error =
         Fail(code::kOutOfMemory,

@@ -92,7 +92,10 @@ void QueryService::Serve(pb::ScanRequest request, const std::shared_ptr<net::Cal
     return;
   }
   const AskerPtr asker = AskerOf(call, request.most_reply_bytes());
-  if (!request.has_branch()) return Scan(request, asker);
+  if (!request.has_branch()) {
+    call->AllowLinger(net::Linger(request.linger_us()));
+    return Scan(request, asker);
+  }
   branches.Increment();
   cluster::Routes routes = cluster::BranchRoutes(request.branch());
   request.clear_branch();

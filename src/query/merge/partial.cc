@@ -1,15 +1,17 @@
 #include "query/merge/partial.h"
 
 #include <algorithm>
-#include <numeric>
+#include <optional>
 #include <ranges>
 
 #include "base/packing.h"
+#include "base/parallel.h"
 #include "query/aggregate/states.h"
 #include "query/aggregate/value_aggregates.h"
 #include "query/cuboid/screen.h"
 #include "query/merge/grouping.h"
 #include "query/merge/partitioned_merge.h"
+#include "query/merge/running_totals.h"
 #include "query/merge/top.h"
 
 namespace shellcube::query {
@@ -17,52 +19,19 @@ namespace {
 
 constexpr std::uint64_t kVersion = 1;
 
-GroupTable ConcatenateRows(const pb::Cuboid& cuboid, const std::vector<Partial>& parts) {
+// Decoding these takes ten times as long as starting a thread.
+constexpr std::size_t kBytesWorthAThread = 256 << 10;
+
+GroupTable ConcatenateRows(const pb::Cuboid& cuboid, std::span<const GroupTable> tables) {
   GroupTable all{.keys = std::vector<Column>(cuboid.keys().size())};
-  for (const Partial& part : parts) {
-    const GroupTable& table = part.tables[0];
-    if (table.rows == 0 || all.rows >= cuboid.row_limit()) continue;
+  for (const GroupTable& table : tables) {
+    if (all.rows >= cuboid.row_limit()) break;
     for (std::size_t key = 0; key < all.keys.size(); ++key) Append(all.keys[key], table.keys[key]);
     all.rows += table.rows;
   }
   all.rows = std::min<std::size_t>(all.rows, cuboid.row_limit());
   for (Column& key : all.keys) key.resize(all.rows);
   return all;
-}
-
-// Whether the tables have the same keys in the same order, as those of a census do.
-bool AreAligned(std::span<const GroupTable> tables) {
-  return !tables.empty() && std::ranges::all_of(tables.subspan(1), [&](const GroupTable& table) {
-    return table.rows == tables[0].rows && table.keys == tables[0].keys;
-  });
-}
-
-// Requires: no table repeats a group.
-GroupTable MergeAligned(std::span<const StateKind> kinds, std::vector<GroupTable> tables) {
-  GroupTable merged{.rows = tables[0].rows, .keys = std::move(tables[0].keys)};
-  std::vector<std::uint32_t> ids(merged.rows);
-  std::ranges::iota(ids, 0U);
-  for (std::size_t i = 0; i < kinds.size(); ++i) {
-    States& into = merged.aggregates.emplace_back(EmptyStates(kinds[i], merged.rows));
-    for (const GroupTable& table : tables) Fold(kinds[i], table.aggregates[i], ids, into);
-  }
-  return merged;
-}
-
-GroupTable MergeSet(const pb::Cuboid& cuboid, int set, std::vector<Partial>& parts,
-                    std::size_t threads) {
-  std::vector<GroupTable> tables;
-  tables.reserve(parts.size());
-  for (Partial& part : parts) {
-    GroupTable& table = part.tables[static_cast<std::size_t>(set)];
-    if (table.rows > 0 && DropsGroups(cuboid)) KeepLocalTop(cuboid, table);
-    if (table.rows > 0) tables.push_back(std::move(table));
-  }
-  if (tables.size() == 1) return std::move(tables[0]);
-  const std::vector<StateKind> kinds = KindsOf(cuboid, cuboid.sets(set));
-  if (AreAligned(tables)) return MergeAligned(kinds, std::move(tables));
-  if (DeservePartitions(tables)) return MergePartitions(kinds, std::move(tables), threads);
-  return MergeTables(cuboid.sets(set).keys().size(), kinds, tables);
 }
 
 void CompactSet(const pb::Cuboid& cuboid, int set, GroupTable& table, std::size_t threads) {
@@ -89,6 +58,61 @@ GroupTable UnpackTable(std::size_t keys, std::span<const StateKind> kinds, Unpac
   return table;
 }
 
+// Takes parts one at a time, and keeps only the tables that running totals can't take.
+class Merger {
+ public:
+  explicit Merger(const pb::Cuboid& cuboid)
+      : cuboid_(cuboid), sets_(cuboid.has_row_limit() ? 1 : cuboid.sets_size()) {}
+
+  void Add(Partial part) {
+    for (int index = 0; std::cmp_less(index, sets_.size()); ++index) {
+      GroupTable& table = part.tables[index];
+      if (table.rows > 0 && DropsGroups(cuboid_)) KeepLocalTop(cuboid_, table);
+      if (table.rows == 0) continue;
+      auto& [kept, totals] = sets_[index];
+      kept.push_back(std::move(table));
+      // A lone table is its own total.
+      if (cuboid_.has_row_limit() || (!totals && kept.size() == 1)) continue;
+      const auto unseen = totals ? kept.end() - 1 : kept.begin();
+      if (!totals) totals.emplace(cuboid_.sets(index).keys().size(), KindsOfSet(index));
+      const auto is_added = [&](const GroupTable& some) { return totals->TryAdd(some); };
+      kept.erase(std::remove_if(unseen, kept.end(), is_added), kept.end());
+    }
+  }
+
+  Partial Finish(std::size_t threads) && {
+    Partial merged;
+    if (cuboid_.has_row_limit()) merged.tables.push_back(ConcatenateRows(cuboid_, sets_[0].kept));
+    for (int index = 0; !cuboid_.has_row_limit() && index < cuboid_.sets_size(); ++index) {
+      CompactSet(cuboid_, index, merged.tables.emplace_back(FinishSet(index, threads)), threads);
+    }
+    return merged;
+  }
+
+ private:
+  struct Set {
+    std::vector<GroupTable> kept;
+    std::optional<RunningTotals> totals;
+  };
+
+  [[nodiscard]] std::vector<StateKind> KindsOfSet(int index) const {
+    return KindsOf(cuboid_, cuboid_.sets(index));
+  }
+
+  GroupTable FinishSet(int index, std::size_t threads) {
+    auto [tables, totals] = std::exchange(sets_[index], {});
+    if (totals) tables.push_back(std::move(*totals).Finish());
+    if (totals && tables.back().rows == 0) tables.pop_back();
+    if (tables.size() == 1) return std::move(tables[0]);
+    const std::vector<StateKind> kinds = KindsOfSet(index);
+    if (DeservePartitions(tables)) return MergePartitions(kinds, std::move(tables), threads);
+    return MergeTables(cuboid_.sets(index).keys().size(), kinds, tables);
+  }
+
+  const pb::Cuboid& cuboid_;
+  std::vector<Set> sets_;
+};
+
 }  // namespace
 
 bool DropsGroups(const pb::Cuboid& cuboid) {
@@ -96,16 +120,25 @@ bool DropsGroups(const pb::Cuboid& cuboid) {
 }
 
 Partial Merge(const pb::Cuboid& cuboid, std::vector<Partial> parts, std::size_t threads) {
-  Partial merged;
-  if (cuboid.has_row_limit()) {
-    merged.tables.push_back(ConcatenateRows(cuboid, parts));
-    return merged;
+  Merger merger(cuboid);
+  for (Partial& part : parts) merger.Add(std::move(part));
+  return std::move(merger).Finish(threads);
+}
+
+Result<Partial> MergeEncoded(const pb::Cuboid& cuboid, std::span<const Bytes> parts,
+                             std::size_t threads) {
+  Merger merger(cuboid);
+  while (!parts.empty()) {
+    const std::size_t at_once = parts.front().view.size() < kBytesWorthAThread ? 1 : threads;
+    std::vector<Partial> decoded(std::min(at_once, parts.size()));
+    SC_TRY(ParallelFor(decoded.size(), at_once, [&](std::size_t i) -> Status {
+      decoded[i] = SC_TRY(DecodePartial(cuboid, parts[i].view));
+      return {};
+    }));
+    for (Partial& part : decoded) merger.Add(std::move(part));
+    parts = parts.subspan(decoded.size());
   }
-  for (int set = 0; set < cuboid.sets_size(); ++set) {
-    CompactSet(cuboid, set, merged.tables.emplace_back(MergeSet(cuboid, set, parts, threads)),
-               threads);
-  }
-  return merged;
+  return std::move(merger).Finish(threads);
 }
 
 std::string Encode(const Partial& partial) {

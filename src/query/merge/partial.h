@@ -1,10 +1,12 @@
 // Aggregates over some of the facts, which merge exactly in any order.
 #pragma once
 
+#include <span>
 #include <string>
 #include <string_view>
 #include <vector>
 
+#include "base/bytes.h"
 #include "base/column.h"
 #include "base/error.h"
 #include "base/exact_sum.h"
@@ -40,6 +42,9 @@ bool DropsGroups(const pb::Cuboid& cuboid);
 
 // Requires: the parts answer `cuboid` for disjoint sets of slices. Small ones start no thread.
 Partial Merge(const pb::Cuboid& cuboid, std::vector<Partial> parts, std::size_t threads = 1);
+// The same for what Encode gave. Unless the groups are very many, it decodes one part at a time.
+Result<Partial> MergeEncoded(const pb::Cuboid& cuboid, std::span<const Bytes> parts,
+                             std::size_t threads = 1);
 
 std::string Encode(const Partial& partial);
 Result<Partial> DecodePartial(const pb::Cuboid& cuboid, std::string_view bytes);

@@ -39,12 +39,12 @@ double ValuesOf(const pb::Expr& expr, const pb::Layout& layout) {
 }
 
 // A level's estimate counts its whole paths, so a dimension's finest key speaks for the others.
-double GroupsOf(const Lowered& lowered, std::span<const std::uint32_t> keys,
+double GroupsOf(const pb::Cuboid& cuboid, std::span<const std::uint32_t> keys,
                 const TableEstimates& table) {
   double groups = 1;
   std::map<int, double> members;
   for (const std::uint32_t index : keys) {
-    const pb::Expr& key = lowered.cuboid.keys(static_cast<int>(lowered.key_of[index]));
+    const pb::Expr& key = cuboid.keys(static_cast<int>(index));
     const double values = ValuesOf(key, table.layout);
     if (const std::optional<int> dimension = DimensionOf(key, table.schema)) {
       members[*dimension] = std::max(members[*dimension], values);
@@ -54,6 +54,13 @@ double GroupsOf(const Lowered& lowered, std::span<const std::uint32_t> keys,
   }
   for (const double count : members | std::views::values) groups *= count;
   return groups;
+}
+
+double GroupsOf(const Lowered& lowered, std::span<const std::uint32_t> keys,
+                const TableEstimates& table) {
+  std::vector<std::uint32_t> lowered_keys;
+  for (const std::uint32_t index : keys) lowered_keys.push_back(lowered.key_of[index]);
+  return GroupsOf(lowered.cuboid, lowered_keys, table);
 }
 
 double GroupsOf(const Lowered& lowered, const TableEstimates& table) {

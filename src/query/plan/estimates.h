@@ -23,6 +23,9 @@ struct TableEstimates {
 // How many different values it has.
 double ValuesOf(const pb::Expr& expr, const pb::Layout& layout);
 
+// How many combinations those of a cuboid's keys have.
+double GroupsOf(const pb::Cuboid& cuboid, std::span<const std::uint32_t> keys,
+                const TableEstimates& table);
 // How many combinations those of the request's keys have, and those of its first set.
 double GroupsOf(const Lowered& lowered, std::span<const std::uint32_t> keys,
                 const TableEstimates& table);

@@ -13,17 +13,18 @@ void Wait(FanOut& fan_out, std::chrono::microseconds waited) {
 
 TEST(FanOut, IsFlatOnlyWhileNodesQueueAndTheGatewayHasCoresToSpare) {
   FanOut fan_out(4);
-  EXPECT_FALSE(fan_out.PrefersFlat(400, 1));
+  EXPECT_FALSE(fan_out.PrefersFlat(400, 100, 1));
 
   Wait(fan_out, 900ms);
-  EXPECT_TRUE(fan_out.PrefersFlat(400, 62));
-  EXPECT_FALSE(fan_out.PrefersFlat(400, 250));
+  EXPECT_TRUE(fan_out.PrefersFlat(400, 100, 62));
+  EXPECT_FALSE(fan_out.PrefersFlat(400, 100, 250));
+  EXPECT_FALSE(fan_out.PrefersFlat(400, 50'000, 62));
 
   Wait(fan_out, 450ms);
-  EXPECT_FALSE(fan_out.PrefersFlat(1000, 62));
+  EXPECT_FALSE(fan_out.PrefersFlat(1000, 100, 62));
 
   Wait(fan_out, 20ms);
-  EXPECT_FALSE(fan_out.PrefersFlat(400, 2));
+  EXPECT_FALSE(fan_out.PrefersFlat(400, 100, 2));
 }
 
 }  // namespace

@@ -53,6 +53,25 @@ class RpcTest : public testing::Test {
   std::string address_;
 };
 
+TEST_F(RpcTest, ALingeringRequestLeavesWithTheNextOrInTheEnd) {
+  const auto send = [this](Linger linger) {
+    auto answered = std::make_shared<std::promise<bool>>();
+    client_->Send<pb::Node>(
+        address_, pb::Node(), {}, 30s,
+        [answered](const auto& reply) { answered->set_value(reply.has_value()); }, linger);
+    return answered->get_future();
+  };
+  ASSERT_TRUE(send(0s).get());
+  auto patient = send(1h);
+  EXPECT_EQ(patient.wait_for(50ms), std::future_status::timeout);
+  EXPECT_TRUE(send(0s).get());
+  EXPECT_TRUE(patient.get());
+
+  auto longer = send(1h);
+  EXPECT_TRUE(send(20ms).get());
+  EXPECT_TRUE(longer.get());
+}
+
 TEST_F(RpcTest, ConcurrentRequestsOfEverySizeGetTheirOwnReplies) {
   constexpr std::uint32_t kRequests = 200;
   std::latch done(kRequests);

@@ -186,7 +186,8 @@ Statistics::Statistics(const StatisticsPlan& plan, const Grouper& grouper)
 }
 
 void Statistics::Bind(Source& source) {
-  if (plan_.cuboid().has_sample()) half_ = HalfOf(plan_.cuboid().sample(), source.entities.slice);
+  if (plan_.cuboid().has_sample())
+    half_ = HalfOf(plan_.cuboid().sample(), source.entities.slice.id());
   filters_.clear();
   for (const auto& subset : plan_.subsets()) filters_.emplace_back(subset.filter, source);
 }
