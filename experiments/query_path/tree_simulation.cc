@@ -20,7 +20,7 @@ using namespace std::chrono_literals;
 
 constexpr Duration kSetUp = 300us, kWire = 1ms;
 
-int nodes = 400, gateways = 4, paused_node = -1, seconds = 8;
+int nodes = 400, gateways = 4, paused_node = -1, seconds = 8, third_holder = 2;
 double parcel_ms = 3.3, rate = 0, message_us = 140;
 double speed_sigma = 0.2, drift_sigma = 0.2, query_sigma = 1, request_sigma = 0.2;
 bool flat = false;
@@ -221,7 +221,7 @@ void MakeCluster() {
     Drift(id);
     const auto holder = [&](int i) { return static_cast<NodeId>((id + i) % nodes); };
     mergers[id * branches / nodes].push_back(holder(0));
-    leaves[id * branches / nodes].push_back({holder(0), holder(1), holder(2)});
+    leaves[id * branches / nodes].push_back({holder(0), holder(1), holder(third_holder)});
   }
 }
 
@@ -273,6 +273,7 @@ int main(int argc, char** argv) {
   app.add_option("--drift-sigma", drift_sigma, "Of one machine over time");
   app.add_option("--query-sigma", query_sigma);
   app.add_option("--request-sigma", request_sigma);
+  app.add_option("--third-holder", third_holder, "Its distance along the ring from the first");
   app.add_option("--pause", paused_node);
   app.add_option("--seconds", seconds);
   app.add_option("--seed", seed);
