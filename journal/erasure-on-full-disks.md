@@ -35,3 +35,19 @@ So each disk holds a file whose only use is to be deleted. It is small, 256 KiB 
 the people and then retracts a batch that shares their runs, kills the controllers, and checks seven kinds of query against their
 epoch all along. Then it fills the disks to the last block, withdraws and drops. The whole test took 66 and 73 s on a busy
 machine, and fails with 0.2.0.
+
+That test's table is narrow, and each node has one disk. With 330,000 full-width facts on five nodes of two disks, the first
+withdrawal was never purged. There were four causes:
+
+- A failed round was tried again at once. That tagged its files as new, so clean-up never took them. It now waits 12 s.
+- The dictionary was 2.7 MB, mostly one file, and a disk had 1 MB free. Files are now a sixteenth of it, and a round commits those that fitted.
+- A slice was a tenth of its disk, as it always is with the least number of slices. A run can now be rewritten in pieces.
+- Free space was reported every 2 s, so each round planned with the room that the last had just used.
+
+| Disks, all 90% full | One id | 499 ids | Retracting nine tenths |
+|---|---|---|---|
+| 5 nodes, 2 disks each, without the last of those changes | 29 s | 369 s | not timed |
+| The same, with it and with shorter waits | 19 s | 180 s | 32 s |
+| 3 nodes, 6 disks each, without it | 28 s | 180 s | 16 s |
+
+Those are times to `purged`, one run each. Every command returned in 0.2 s or less. Rounds still meet a full disk now and then, and are repeated.

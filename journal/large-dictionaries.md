@@ -14,7 +14,7 @@ was already a list of them. It also lets a purge rewrite only the files that los
 | Withdrawal of one: the command | 3,529, 15.0 s | 214, 3.7 s |
 | Backup: a node | 1,018 | 113 |
 
-Each is one run, on 32 cores shared with other work, so the times are rough. The loader no longer makes whole copies of its new labels, but it is still
+Files have since become smaller still, [for the sake of full disks](erasure-on-full-disks.md). Each figure is one run, on 32 cores shared with other work, so the times are rough. The loader no longer makes whole copies of its new labels, but it is still
 large. It reads a piece on every core, and a piece's bound counts rows, not the length of their labels.
 
 Three million full-width facts on the same nodes peaked at 317 MiB before and 326 after, so builds were already within their share.

@@ -56,3 +56,6 @@ earlier, and other scans then used the copy without looking at the section. The 
 The kernel folds each core's count of evictions into the total in batches, and at least once a second. So a
 fault that finds no sign is looked into again after 3 s. And both gaps at once, where another program reads the
 page back and then two scans overlap, escape until the first scan ends. Closing those would cost the 3.5%.
+
+A device that gives wrong bytes once, for a page that is evicted again within the scan, defeats any check that reads the mapping a second time.
+Only scanning a private copy that was itself verified would catch it. That is the "verify at every use" above, plus a copy, and has not been built.

@@ -141,18 +141,20 @@ Duty Compactor(cluster::Cluster& cluster, Office& office, Survey& survey) {
     const auto began = Clock::now();
     const Liveness liveness = survey.liveness();
     bool worked = false;
+    bool is_full = false;
     for (const pb::Table& table : view.snapshot->state.tables()) {
       const Result<bool> round =
           TableRound(cluster, office, view, liveness, stop).Run(table, erasure);
       if (!round)
         spdlog::warn("merging in {} failed: {}", table.schema().name(), round.error().cause);
-      // Trying again would tag what it wrote as new, and so keep it from clean-up for ever.
-      if (!round && round.error().Is(code::kDiskFull)) cluster::Sleep(stop, cluster::kCleanUpTime);
+      is_full |= !round && round.error().Is(code::kDiskFull);
       worked |= round.value_or(false);
     }
     // It works at most half the time, and leaves the rest to queries.
-    cluster::Sleep(
-        stop, std::min(std::chrono::duration_cast<Millis>(Clock::now() - began), kLongestRest));
+    const Millis rest =
+        std::min(std::chrono::duration_cast<Millis>(Clock::now() - began), kLongestRest);
+    // Trying again at once would tag what it wrote as new, and so keep that from clean-up for ever.
+    cluster::Sleep(stop, is_full ? cluster::kCleanUpTime : rest);
     return worked;
   };
 }

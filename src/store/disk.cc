@@ -165,6 +165,8 @@ Status Disk::WriteOnce(const FileName& name, std::string_view bytes) {
   if (status) status = Exclusively([&] { return Install(temporary, name); });
   if (status) status = file_system_.SyncFolder(folder_);
   if (!status) (void)file_system_.Remove(temporary);
+  // The next round of a rewrite is planned from this figure, well before the next check.
+  if (const auto space = file_system_.Measure(folder_)) free_bytes_ = space->free_bytes;
   return Observe(std::move(status));
 }
 

@@ -83,26 +83,29 @@ Result<pb::Shard> StoreDeltas(Files& files, std::uint64_t change, const pb::Shar
                      [&](schema::DeltaCutter& cutter) { return cutter.Add(delta); });
 }
 
-Result<pb::Shard> PurgeDictionary(Files& files, std::uint64_t change, const pb::Shard& shard,
-                                  schema::Purge::IsUsed is_used,
-                                  const std::function<bool(const pb::File&)>& may_rewrite) {
+Result<Purged> PurgeDictionary(Files& files, std::uint64_t change, const pb::Shard& shard,
+                               schema::Purge::IsUsed is_used) {
   schema::Purge purge(std::move(is_used));
   SC_TRY(ForEachDelta(files, shard, [&](const pb::File&, const pb::DictionaryDelta& delta) {
     purge.Survey(delta);
     return Status();
   }));
-  pb::Shard purged = shard;
-  purged.clear_files();
-  SC_TRY(
-      ForEachDelta(files, shard, [&](const pb::File& file, pb::DictionaryDelta& delta) -> Status {
-        if (purge.Apply(delta) && (!may_rewrite || may_rewrite(file))) {
-          purged.mutable_files()->MergeFrom(
-              SC_TRY(StoreDeltas(files, change, shard, delta)).files());
-        } else {
-          *purged.add_files() = file;
-        }
+  Purged purged{.dictionary = shard};
+  purged.dictionary.clear_files();
+  const auto rewrite = [&](const pb::File& file, pb::DictionaryDelta& delta) -> Status {
+    if (purged.outcome && purge.Apply(delta)) {
+      const Result<pb::Shard> stored = StoreDeltas(files, change, shard, delta);
+      if (stored) {
+        purged.dictionary.mutable_files()->MergeFrom(stored->files());
         return {};
-      }));
+      }
+      purged.outcome = std::unexpected(stored.error());
+      if (!stored.error().Is(code::kDiskFull)) return purged.outcome;
+    }
+    *purged.dictionary.add_files() = file;
+    return {};
+  };
+  SC_TRY(ForEachDelta(files, shard, rewrite));
   return purged;
 }
 

@@ -30,10 +30,13 @@ Result<pb::Shard> StoreDeltas(Files& files, std::uint64_t change, const pb::Shar
 Result<pb::Shard> StoreDeltas(Files& files, std::uint64_t change, const pb::Shard& shard,
                               const pb::DictionaryDelta& delta);
 
-// Returns the dictionary with its whole list of files. Only those that change are written,
-// and each only if `may_rewrite` says so.
-Result<pb::Shard> PurgeDictionary(Files& files, std::uint64_t change, const pb::Shard& shard,
-                                  schema::Purge::IsUsed is_used,
-                                  const std::function<bool(const pb::File&)>& may_rewrite = {});
+struct Purged {
+  pb::Shard dictionary;  // With its whole list of files.
+  Status outcome;        // code::kDiskFull if only some of them could be purged.
+};
+
+// Only the files that change are written.
+Result<Purged> PurgeDictionary(Files& files, std::uint64_t change, const pb::Shard& shard,
+                               schema::Purge::IsUsed is_used);
 
 }  // namespace shellcube::cluster

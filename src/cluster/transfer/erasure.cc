@@ -1,9 +1,10 @@
 #include "cluster/transfer/erasure.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 #include <ranges>
 #include <set>
-#include <tuple>
 
 #include "cluster/placement/placement.h"
 #include "cluster/transfer/deltas.h"
@@ -50,15 +51,21 @@ SliceIds PendingSlices(const pb::Table& table) {
   return pending;
 }
 
+Result<Purged> PurgeUnused(Files& files, const Change& change, const pb::Table& table,
+                           const fragment::UsedValues& used) {
+  return PurgeDictionary(files, change.id(), SoleShard(table, pb::SHARD_KIND_DICTIONARY),
+                         std::bind_front(&fragment::UsedValues::Has, &used));
+}
+
 // Every slice and cube fragment without the rows, and the dictionary without what only they had.
 Result<Rebuilt> RebuildWithout(net::Network& network, const Change& change, const pb::Table& table,
                                const pb::RowDrop& rows) {
   const Nodes& nodes = change.base()->state.nodes();
   Rebuilt rebuilt = SC_TRY(Rebuild(network, change.id(), nodes, table, rows));
   Files files(network, nodes);
-  rebuilt.shards.push_back(
-      SC_TRY(PurgeDictionary(files, change.id(), SoleShard(table, pb::SHARD_KIND_DICTIONARY),
-                             std::bind_front(&fragment::UsedValues::Has, &rebuilt.used))));
+  const Purged purged = SC_TRY(PurgeUnused(files, change, table, rebuilt.used));
+  SC_TRY(purged.outcome);
+  rebuilt.shards.push_back(purged.dictionary);
   return rebuilt;
 }
 
@@ -95,30 +102,16 @@ Status CommitRound(Change& change, TableId id, std::span<const pb::Shard> rebuil
 // A dictionary that doesn't fit at once is purged over several tries, which each read the table.
 Status LastRound(net::Network& network, Change& change, const pb::Table& table) {
   const Nodes& nodes = change.base()->state.nodes();
-  Room room = Room::Measure(network, nodes);
   Rebuilt rebuilt = SC_TRY(Rebuild(network, change.id(), nodes, table, table.erasing().rows()));
-  for (const pb::Shard& shard : rebuilt.shards) {
-    if (shard.key().kind() == pb::SHARD_KIND_CUBE) std::ignore = room.Take(shard);
-  }
-  const pb::Shard& dictionary = SoleShard(table, pb::SHARD_KIND_DICTIONARY);
-  pb::Shard one = dictionary;
-  bool is_first = true;
-  bool is_whole = true;
-  const auto fits = [&](const pb::File& file) {
-    one.mutable_files()->Assign(&file, &file + 1);
-    const bool is_taken = room.Take(one) || is_first;  // Substitutes may have room for it.
-    is_first = false;
-    is_whole &= is_taken;
-    return is_taken;
-  };
   Files files(network, nodes);
-  rebuilt.shards.push_back(
-      SC_TRY(PurgeDictionary(files, change.id(), dictionary,
-                             std::bind_front(&fragment::UsedValues::Has, &rebuilt.used), fits)));
+  const Purged purged = SC_TRY(PurgeUnused(files, change, table, rebuilt.used));
   const TableId id{table.id()};
-  if (is_whole) return CommitRound(change, id, rebuilt.shards, std::nullopt);
-  SC_TRY(CommitRound(change, id, std::span(rebuilt.shards).last(1), SliceIds()));
-  return Fail(code::kDiskFull, "the rest of the dictionary has to wait for room");
+  if (!purged.outcome) {
+    SC_TRY(CommitRound(change, id, {&purged.dictionary, 1}, SliceIds()));
+    return purged.outcome;
+  }
+  rebuilt.shards.push_back(purged.dictionary);
+  return CommitRound(change, id, rebuilt.shards, std::nullopt);
 }
 
 // Up to `most` of the pending slices, which fit if their runs are cut into so many pieces.
@@ -218,7 +211,10 @@ Result<bool> ErasureRounds::Run(Cluster& cluster, ChangeOptions options) {
     return std::unexpected(rewritten.error());
   }
   SC_TRY(CommitRound(*change, id, *rewritten, pending));
+  spdlog::info("erased from {} slices of {}; {} are left", chosen.size(), table->schema().name(),
+               pending.size());
   last_round_ = Clock::now();
+  if (chosen.size() == most_slices_) ++most_slices_;
   return true;
 }
 

@@ -38,7 +38,8 @@ class ErasureRounds {
   using Clock = std::chrono::steady_clock;
 
   Clock::time_point last_round_ = Clock::now();
-  // Halved whenever a disk had less room than it reported, as under a quota, until an erasure ends.
+  // Halved whenever a disk had less room than it reported, as under a quota. It then grows by one a
+  // round.
   std::size_t most_slices_ = std::numeric_limits<std::size_t>::max();
 };
 

@@ -23,9 +23,8 @@ Room::Room(const Nodes& nodes, std::span<const Result<pb::NodeStatus>> statuses)
       std::size_t place = free_bytes_.size();
       if (disk.device() != 0)
         place = by_device.try_emplace({host, disk.device()}, place).first->second;
-      if (place == free_bytes_.size()) {
-        free_bytes_.push_back(disk.free_bytes());
-      }
+      if (place == free_bytes_.size()) free_bytes_.push_back(disk.free_bytes());
+      free_bytes_[place] = std::min(free_bytes_[place], disk.free_bytes());  // The latest to write.
       places_[node.id()].push_back(place);
     }
   }
