@@ -1,7 +1,6 @@
 // Replays recorded cuboids against run files, with no SQL, network or cubes, to compare layouts
 // and kernels. README.md says how to record them.
 
-#include <fcntl.h>
 #include <sys/mman.h>
 
 #include <CLI/CLI.hpp>
@@ -57,13 +56,8 @@ Bytes InMemory(const std::string& file, bool huge_pages) {
 Result<Slices> Map(const Options& options) {
   Slices slices;
   for (const std::string& path : options.runs) {
-    const Descriptor file = SC_TRY(Descriptor::Open(path, O_RDONLY));
-    const std::size_t size = std::filesystem::file_size(path);
-    const auto* bytes =
-        static_cast<char*>(mmap(nullptr, size, PROT_READ, MAP_SHARED, file.get(), 0));
     slices.push_back(
-        SC_TRY(query::Slice::Open({SC_TRY(fragment::Run::Open({.view = {bytes, size}}))},
-                                  static_cast<SliceId>(slices.size()))));
+        SC_TRY(query::Slice::Open({SC_TRY(MapRun(path))}, static_cast<SliceId>(slices.size()))));
   }
   std::println("{} runs as stored", slices.size());
   return slices;
@@ -97,24 +91,6 @@ Result<Slices> Rebuild(const Options& options) {
   }));
   std::println("{} rows, {:.1f} bytes a row", rows.load(), 1.0 * bytes / rows);
   return slices;
-}
-
-// The same for any order of the groups, so two builds can be seen to agree.
-std::uint64_t Digest(const query::Partial& partial) {
-  std::uint64_t digest = 0;
-  for (const query::GroupTable& table : partial.tables) {
-    for (std::size_t row = 0; row < table.rows; ++row) {
-      std::uint64_t hash = 1;
-      for (const Column& key : table.keys) hash = Mix(hash + key[row].value_or(-7));
-      for (const query::States& states : table.aggregates) {
-        hash = Mix(hash + states.column[row].value_or(-7));
-        if (!states.sums.empty()) hash += static_cast<std::uint64_t>(states.sums[row]);
-        if (!states.exact.empty()) hash += EncodeDouble(states.exact[row].Round());
-      }
-      digest += Mix(hash);
-    }
-  }
-  return digest;
 }
 
 // Each task is a few queries on a few slices. With --together, they take turns on each slice.

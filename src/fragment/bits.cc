@@ -57,6 +57,64 @@ void Intersect(const Word* a, const Word* b, bool invert, std::size_t words, Wor
   for (std::size_t w = 0; w < words; ++w) out[w] = a[w] & (b[w] ^ flip);
 }
 
+void Unite(const Word* HWY_RESTRICT bits, std::size_t words, Word* HWY_RESTRICT out) {
+  for (std::size_t w = 0; w < words; ++w) out[w] |= bits[w];
+}
+
+#if HWY_ARCH_X86_64 && HWY_TARGET <= HWY_AVX3_DL
+// Two registers hold a page of the table. Up to so many, going through them all beats a gather.
+constexpr std::size_t kPageWords = 16;
+constexpr std::size_t kMostPages = 32;
+
+HWY_INLINE Word LookUpInPages(const Word* table, std::size_t pages, const std::uint16_t* places) {
+  const Lanes<std::uint8_t> d;
+  const auto first = hn::LoadU(Lanes<std::uint16_t>(), places);
+  const auto second = hn::LoadU(Lanes<std::uint16_t>(), places + 32);
+  const auto from_bit = [&](int bit) HWY_ATTR {
+    return hn::OrderedTruncate2To(d, hn::ShiftRightSame(first, bit),
+                                  hn::ShiftRightSame(second, bit));
+  };
+  const auto page_of = from_bit(10);
+  const auto byte_of = hn::IndicesFromVec(d, hn::And(from_bit(3), hn::Set(d, 127)));
+  auto found = hn::Zero(d);
+  for (std::size_t page = 0; page < pages; ++page) {
+    const auto* bytes = reinterpret_cast<const std::uint8_t*>(table + (kPageWords * page));
+    const auto own =
+        hn::TwoTablesLookupLanes(d, hn::LoadU(d, bytes), hn::LoadU(d, bytes + 64), byte_of);
+    found = hn::IfThenElse(hn::Eq(page_of, hn::Set(d, page)), own, found);
+  }
+  const auto powers = hn::BitCast(d, hn::Set(Lanes<Word>(), 0x8040201008040201));
+  const auto bit = hn::TableLookupBytes(powers, hn::And(from_bit(0), hn::Set(d, 7)));
+  return WordFromMask(d, hn::TestBit(found, bit));
+}
+#endif
+
+void LookUpBits(std::span<const Word> table, const std::uint16_t* places, std::size_t words,
+                Word* out) {
+#if HWY_ARCH_X86_64 && HWY_TARGET <= HWY_AVX3_DL
+  const std::size_t pages = (table.size() - kWriteAhead + kPageWords - 1) / kPageWords;
+  if (pages <= kMostPages) {
+    for (std::size_t w = 0; w < words; ++w) {
+      out[w] = LookUpInPages(table.data(), pages, places + (64 * w));
+    }
+    return;
+  }
+#endif
+  const Lanes<std::int32_t> d;
+  const auto* halves = reinterpret_cast<const std::int32_t*>(table.data());
+  for (std::size_t w = 0; w < words; ++w) {
+    Word hits = 0;
+    for (std::size_t lane = 0; lane < 64; lane += hn::Lanes(d)) {
+      const auto place =
+          hn::BitCast(d, LoadWidened(Lanes<std::uint32_t>(), places + (64 * w) + lane));
+      const auto found = hn::GatherIndex(d, halves, hn::ShiftRight<5>(place));
+      const auto bit = hn::Shl(hn::Set(d, 1), hn::And(place, hn::Set(d, 31)));
+      hits |= WordFromMask(d, hn::TestBit(found, bit)) << lane;
+    }
+    out[w] = hits;
+  }
+}
+
 bool HasBits(const Word* bits, std::size_t words) {
   const Lanes<Word> d;
   for (std::size_t w = 0; w < words; w += hn::Lanes(d)) {
@@ -273,6 +331,8 @@ namespace shellcube::fragment {
 namespace {
 HWY_EXPORT(CountBits);
 HWY_EXPORT(Intersect);
+HWY_EXPORT(Unite);
+HWY_EXPORT(LookUpBits);
 HWY_EXPORT(Extract);
 HWY_EXPORT(Deposit);
 HWY_EXPORT(Spread);
@@ -295,6 +355,16 @@ std::size_t CountBits(const Word* bits, std::size_t words) {
 
 void Intersect(const Word* a, const Word* b, bool invert, std::size_t words, Word* out) {
   HWY_DYNAMIC_DISPATCH(Intersect)(a, b, invert, words, out);
+}
+
+void Unite(const Word* bits, std::size_t words, Word* out) {
+  HWY_DYNAMIC_DISPATCH(Unite)(bits, words, out);
+}
+
+void LookUpBits(std::span<const Word> table, const std::uint16_t* places, std::size_t words,
+                Word* out) {
+  FetchSome();
+  HWY_DYNAMIC_DISPATCH(LookUpBits)(table, places, words, out);
 }
 
 std::size_t Extract(const Word* bits, const Word* where, std::size_t words, std::size_t skip,

@@ -5,6 +5,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <optional>
+#include <span>
 
 namespace shellcube::fragment {
 
@@ -24,6 +25,13 @@ bool HasBits(const Word* bits, std::size_t words);
 
 // `out` becomes `a` and `b`, or with `invert`, `a` and not `b`. It may be either.
 void Intersect(const Word* a, const Word* b, bool invert, std::size_t words, Word* out);
+
+// Adds `bits` to `out`.
+void Unite(const Word* bits, std::size_t words, Word* out);
+
+// Bit i of `out` becomes bit places[i] of `table`, whose last kWriteAhead words are spare.
+void LookUpBits(std::span<const Word> table, const std::uint16_t* places, std::size_t words,
+                Word* out);
 
 // Packs together the bits of `bits` where `where` is set, after `skip` zeros (fewer than 64).
 // Returns the length of the result, whose last word ends in zeros.

@@ -43,6 +43,7 @@ std::string DescribeParcel(const pb::State& state, const pb::Parcel& parcel) {
 }  // namespace
 
 Result<Bytes> Execution::Run(pb::RunRequest request) {
+  request.mutable_cuboid()->set_use_cells(!request.avoid_cubes());
   const query::Lowered lowered = SC_TRY(query::Lower(std::move(*request.mutable_cuboid())));
   const auto route = request.avoid_cubes() ? std::nullopt : table_->router->Route(lowered.cuboid);
   reply_.set_path(route ? pb::QUERY_PATH_CUBE : pb::QUERY_PATH_ASSEMBLY);

@@ -10,6 +10,7 @@
 #include "base/resource_limits.h"
 #include "fragment/ranked_bits.h"
 #include "fragment/row_lists.h"
+#include "query/cells/store.h"
 
 // Tests, and builds with a sanitizer, don't have this allocator.
 #pragma weak mi_collect
@@ -35,11 +36,14 @@ std::uint64_t CacheableBytes() {
   return available_kib ? std::min(in_container, *available_kib << 10) : in_container;
 }
 
-// Row lists only save time, so they get just half of what the files and the node leave.
-std::uint64_t ListLimit(std::int64_t spare_bytes, std::uint64_t limit_bytes) {
-  const std::int64_t without_lists =
-      spare_bytes + static_cast<std::int64_t>(fragment::KeptLists::total_bytes());
-  return std::min<std::uint64_t>(limit_bytes / 8, std::max<std::int64_t>(without_lists / 2, 0));
+// Row lists and participant sets only save time, so each gets just a third of what the files and
+// the node leave.
+void LimitDerived(std::int64_t spare_bytes, std::uint64_t limit_bytes) {
+  const std::size_t held = fragment::KeptLists::total_bytes() + query::cells::Store::total_bytes();
+  const std::uint64_t share =
+      std::max<std::int64_t>(spare_bytes + static_cast<std::int64_t>(held), 0) / 3;
+  fragment::KeptLists::SetLimit(std::min(limit_bytes / 8, share));
+  query::cells::Store::Review(std::min(limit_bytes / 6, share));
 }
 
 }  // namespace
@@ -48,7 +52,7 @@ bool IsShortOfMemory() { return IsPaging(); }
 
 MemoryWatch::MemoryWatch(const Options& options) : options_(options) {
   fragment::RankedCopy::SetLimit(options.limit_bytes / 8);
-  fragment::KeptLists::SetLimit(0);
+  LimitDerived(0, 0);
   if (mi_option_set == nullptr) return;
   mi_option_set(mi_option_minimal_purge_size, kSmallestReturnKib);
   usual_purge_delay_ms_ = mi_option_get(mi_option_purge_delay);
@@ -59,8 +63,7 @@ void MemoryWatch::Review(std::uint64_t stored_bytes) {
       static_cast<std::int64_t>((CacheableBytes() / options_.nodes_on_machine) - stored_bytes);
   const auto left_by_node = static_cast<std::int64_t>((options_.limit_bytes / 4 * 3) - HeldBytes());
   SetPaging(left_by_files < 0);
-  fragment::KeptLists::SetLimit(
-      ListLimit(std::min(left_by_files, left_by_node), options_.limit_bytes));
+  LimitDerived(std::min(left_by_files, left_by_node), options_.limit_bytes);
   if (mi_option_set == nullptr) return;
 
   const bool is_near_limit = left_by_node < 0;

@@ -6,6 +6,7 @@
 #include <optional>
 
 #include "query/aggregate/states.h"
+#include "query/cells/shortcut.h"
 #include "query/cuboid/building.h"
 #include "query/cuboid/screen.h"
 #include "query/expression/expression.h"
@@ -66,6 +67,16 @@ bool NeedsEntity(const pb::Cuboid& cuboid) {
 
 }  // namespace
 
+ScanStats& ScanStats::operator+=(const ScanStats& more) {
+  fragments_read += more.fragments_read;
+  fragments_skipped += more.fragments_skipped;
+  rows_scanned += more.rows_scanned;
+  rows_selected += more.rows_selected;
+  bytes_read += more.bytes_read;
+  cells_read += more.cells_read;
+  return *this;
+}
+
 class ScanPlan {
  public:
   ScanPlan(const pb::Cuboid& cuboid, std::size_t most_hashed_groups)
@@ -76,6 +87,7 @@ class ScanPlan {
         many_groups(cuboid.grain() != pb::Cuboid::ENTITY_PARTS
                         ? scan::ManyGroupsPlan::For(outputs, main.cuboid)
                         : std::nullopt),
+        shortcut(cells::ShortcutPlan::For(cuboid, main.filter)),
         most_hashed_groups(most_hashed_groups),
         needs_entity(NeedsEntity(cuboid)) {
     if (scan::EntityTopPlan::Suits(cuboid)) entity_top.emplace(cuboid);
@@ -91,6 +103,7 @@ class ScanPlan {
   std::optional<scan::SlotPlan> slots;
   std::optional<scan::CensusPlan> census;
   std::optional<scan::ManyGroupsPlan> many_groups;
+  std::unique_ptr<const cells::ShortcutPlan> shortcut;
   std::size_t most_hashed_groups;
   bool needs_entity;
 };
@@ -267,7 +280,12 @@ class Scanner::Impl {
 Scanner::Scanner(std::shared_ptr<const ScanPlan> plan, std::size_t memory_limit_bytes)
     : plan_(std::move(plan)),
       memory_limit_bytes_(memory_limit_bytes),
-      impl_(std::make_unique<Impl>(plan_, memory_limit_bytes)) {}
+      impl_(std::make_unique<Impl>(plan_, memory_limit_bytes)) {
+  if (plan_->main.cuboid.use_cells()) finder_ = std::make_unique<cells::Finder>();
+  if (plan_->shortcut) {
+    shortcut_ = std::make_unique<cells::Shortcut>(*plan_->shortcut, memory_limit_bytes);
+  }
+}
 
 Scanner::~Scanner() = default;
 
@@ -281,9 +299,12 @@ Result<ScanStats> Scanner::Scan(const Slice& slice, const std::atomic<bool>& can
     return Fail(code::kProtocol, "a cuboid asks for the entity of a table that has none");
   }
   scan::Entities entities =
-      SC_TRY(plan_->entity_passes.Run(slice, memory_limit_bytes_, cancelled, stats));
-  SC_TRY(plan_->entity_top ? ScanBestEntities(*plan_->entity_top, entities, cancelled, stats)
-                           : ScanRows(entities, cancelled, stats));
+      SC_TRY(plan_->entity_passes.Run(slice, memory_limit_bytes_, finder_.get(), cancelled, stats));
+  const auto scan = [&] {
+    return plan_->entity_top ? ScanBestEntities(*plan_->entity_top, entities, cancelled, stats)
+                             : ScanRows(entities, cancelled, stats);
+  };
+  SC_TRY(shortcut_ ? shortcut_->Scan(*finder_, entities, cancelled, stats, scan) : scan());
   return stats;
 }
 
@@ -339,7 +360,14 @@ Status Scanner::ScanBestEntities(const scan::EntityTopPlan& top, scan::Entities&
   return scan_between(-kInfinity, best.back());
 }
 
-std::size_t Scanner::memory_bytes() const { return impl_->memory_bytes() + kept_bytes_; }
+std::size_t Scanner::memory_bytes() const {
+  return impl_->memory_bytes() + kept_bytes_ + (shortcut_ ? shortcut_->memory_bytes() : 0);
+}
+
+void Scanner::KeepShortcut() {
+  if (shortcut_) std::ranges::move(std::move(*shortcut_).Finish(), std::back_inserter(kept_));
+  shortcut_.reset();
+}
 
 bool Scanner::prefers_company() const { return impl_->many() != nullptr && impl_->has_slices(); }
 
@@ -347,6 +375,7 @@ std::vector<Partial> Scanner::FinishTogether(std::span<Scanner* const> scanners)
   std::vector<Partial> parts;
   std::vector<scan::ManyGroups*> all;
   for (Scanner* scanner : scanners) {
+    scanner->KeepShortcut();
     std::ranges::move(scanner->kept_, std::back_inserter(parts));
     all.push_back(scanner->impl_->many());
   }
@@ -358,6 +387,7 @@ std::vector<Partial> Scanner::FinishTogether(std::span<Scanner* const> scanners)
 }
 
 Partial Scanner::Finish() && {
+  KeepShortcut();
   if (kept_.empty()) return impl_->Finish();
   if (impl_->has_slices()) kept_.push_back(impl_->Finish());
   impl_.reset();

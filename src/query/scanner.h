@@ -18,6 +18,10 @@ namespace scan {
 struct Entities;
 class EntityTopPlan;
 }  // namespace scan
+namespace cells {
+class Finder;
+class Shortcut;
+}  // namespace cells
 
 struct ScanStats {
   std::uint64_t fragments_read = 0;
@@ -25,6 +29,9 @@ struct ScanStats {
   std::uint64_t rows_scanned = 0;
   std::uint64_t rows_selected = 0;
   std::uint64_t bytes_read = 0;
+  std::uint64_t cells_read = 0;
+
+  ScanStats& operator+=(const ScanStats& more);
 };
 
 // A hash table of more groups misses the cache, so they are found a partition at a time.
@@ -61,6 +68,7 @@ class Scanner {
   Status ScanRows(const scan::Entities& entities, const std::atomic<bool>& cancelled,
                   ScanStats& stats);
   void Regroup();
+  void KeepShortcut();
   Status ScanBestEntities(const scan::EntityTopPlan& top, scan::Entities& entities,
                           const std::atomic<bool>& cancelled, ScanStats& stats);
 
@@ -70,6 +78,8 @@ class Scanner {
   std::vector<std::size_t> key_values_;  // The most that each key had when `impl_` was outgrown.
   std::vector<Partial> kept_;            // The groups of earlier slices that `impl_` lacks.
   std::size_t kept_bytes_ = 0;
+  std::unique_ptr<cells::Finder> finder_;  // Null unless the cuboid may use cells.
+  std::unique_ptr<cells::Shortcut> shortcut_;
 };
 
 }  // namespace shellcube::query

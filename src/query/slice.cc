@@ -7,6 +7,8 @@
 #include <functional>
 #include <numeric>
 
+#include "query/cells/store.h"
+
 namespace shellcube::query {
 namespace {
 
@@ -31,11 +33,15 @@ void CountRows(const Slice::Part& part, std::span<std::uint32_t> counts) {
 }  // namespace
 
 Result<std::shared_ptr<const Slice>> Slice::Open(
-    std::vector<std::shared_ptr<const fragment::Run>> runs, SliceId id) {
+    std::vector<std::shared_ptr<const fragment::Run>> runs, SliceId id,
+    std::shared_ptr<cells::Store> cell_store) {
   auto slice = std::make_shared<Slice>();
   slice->id_ = id;
+  slice->cell_store_ = cell_store ? std::move(cell_store) : std::make_shared<cells::Store>();
   // Entities are numbered as the largest run meets them, so that its scan visits them in order.
-  std::ranges::stable_sort(runs, std::greater(), &fragment::Run::rows);
+  // The others keep their order, so that a new batch changes no entity's number.
+  const auto largest = std::ranges::max_element(runs, {}, &fragment::Run::rows);
+  if (largest != runs.end()) std::rotate(runs.begin(), largest, largest + 1);
   absl::flat_hash_map<std::int64_t, std::uint32_t> numbers;
   for (std::shared_ptr<const fragment::Run>& run : runs) {
     slice->rows_ += run->rows();

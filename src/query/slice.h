@@ -12,6 +12,10 @@
 
 namespace shellcube::query {
 
+namespace cells {
+class Store;
+}  // namespace cells
+
 // Opening numbers the entities across the runs, so keep it for as long as the runs stay the same.
 // Thread-safety: any number of threads may scan one at once.
 class Slice {
@@ -29,8 +33,10 @@ class Slice {
     }
   };
 
+  // The runs are oldest first. Versions of a slice that share a `cell_store` keep up its cells.
   static Result<std::shared_ptr<const Slice>> Open(
-      std::vector<std::shared_ptr<const fragment::Run>> runs, SliceId id = SliceId{1});
+      std::vector<std::shared_ptr<const fragment::Run>> runs, SliceId id = SliceId{1},
+      std::shared_ptr<cells::Store> cell_store = nullptr);
 
   [[nodiscard]] SliceId id() const { return id_; }
   [[nodiscard]] std::size_t rows() const { return rows_; }
@@ -39,6 +45,7 @@ class Slice {
   [[nodiscard]] const Column& entities() const { return entities_; }
   // How many rows the entities before each have, and then how many all have.
   [[nodiscard]] std::span<const std::uint32_t> entity_starts() const { return entity_starts_; }
+  [[nodiscard]] cells::Store& cell_store() const { return *cell_store_; }
 
  private:
   SliceId id_{};
@@ -46,6 +53,7 @@ class Slice {
   std::vector<Part> parts_;
   Column entities_;
   std::vector<std::uint32_t> entity_starts_{0};
+  std::shared_ptr<cells::Store> cell_store_;
 };
 
 }  // namespace shellcube::query

@@ -75,6 +75,7 @@ void AddWork(pb::WorkStats& total, const pb::WorkStats& part) {
   total.set_fragments_read(total.fragments_read() + part.fragments_read());
   total.set_fragments_skipped(total.fragments_skipped() + part.fragments_skipped());
   total.set_rows_scanned(total.rows_scanned() + part.rows_scanned());
+  total.set_cells_read(total.cells_read() + part.cells_read());
   total.set_rows_selected(total.rows_selected() + part.rows_selected());
   total.set_bytes_read(total.bytes_read() + part.bytes_read());
   total.set_scan_us(total.scan_us() + part.scan_us());

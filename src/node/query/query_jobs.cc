@@ -148,6 +148,7 @@ class ScanJob final : public QueryJob {
     work.set_rows_scanned(stats.rows_scanned);
     work.set_rows_selected(stats.rows_selected);
     work.set_bytes_read(stats.bytes_read);
+    work.set_cells_read(stats.cells_read);
     cluster::AddWork(lane.work, work);
   }
 

@@ -35,6 +35,9 @@ void CountSliceScan(const pb::ShardKey& slice, const query::ScanStats& stats,
                     std::chrono::duration<double> took) {
   static auto& scans = metrics::Counter("node_slice_scans_total", "Slices scanned");
   static auto& seconds = metrics::Counter("node_scan_seconds_total", "Time spent scanning slices");
+  static auto& hits =
+      metrics::Counter("participant_set_hits_total", "Slices answered with participant sets");
+  if (stats.cells_read != 0) hits.Increment();
   scans.Increment();
   seconds.Increment(took.count());
   const SliceCounters counters = CountersOf(slice);

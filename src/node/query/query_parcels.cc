@@ -39,7 +39,7 @@ Result<ShardReading> CachedShard::Open() {
   const Status read = Read(*open);
   if (read) {
     open_.store(open);
-    last_->store(open);
+    last_->shard.store(open);
   }
   lock.unlock();
   SC_TRY(VouchForFiles(*open, read));
@@ -48,7 +48,7 @@ Result<ShardReading> CachedShard::Open() {
 
 // Leaves a null run or cube for each file that has yet to be read.
 Status CachedShard::MapFiles(OpenShard& open) const {
-  const std::shared_ptr<const OpenShard> last = last_->load().lock();
+  const std::shared_ptr<const OpenShard> last = last_->shard.load().lock();
   open.digests = files_;
   open.runs.resize(is_cube_ ? 0 : files_.size());
   open.cubes.resize(is_cube_ ? files_.size() : 0);
@@ -86,7 +86,7 @@ Status CachedShard::Read(OpenShard& open) const {
   if (is_cube_) return {};
   // This reads sections that may have been verified long ago.
   const RereadGuard::Reader reader(*open.rereads);
-  open.slice = SC_TRY(query::Slice::Open(open.runs, SliceId{key().id()}));
+  open.slice = SC_TRY(query::Slice::Open(open.runs, SliceId{key().id()}, last_->cells));
   return CheckRereads(open);
 }
 
@@ -111,7 +111,7 @@ Status CachedShard::VouchForFiles(const OpenShard& open, Status outcome) {
 
 // It takes no lock, since the store may call it from inside Open.
 void CachedShard::Close() {
-  last_->store({});
+  last_->shard.store({});
   open_ = nullptr;
 }
 

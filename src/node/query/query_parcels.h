@@ -15,6 +15,7 @@
 #include "cube/file.h"
 #include "node/storage/reread_guard.h"
 #include "proto/query.pb.h"
+#include "query/cells/store.h"
 #include "query/slice.h"
 #include "store/store.h"
 
@@ -32,7 +33,10 @@ struct OpenShard {
 
 // Whichever of a shard's lists of files was opened last. The next takes over the files that they
 // have in common, so a load doesn't undo the verifying and indexing of a slice's older runs.
-using LastOpened = std::atomic<std::weak_ptr<const OpenShard>>;
+struct LastOpened {
+  std::atomic<std::weak_ptr<const OpenShard>> shard;
+  const std::shared_ptr<query::cells::Store> cells = std::make_shared<query::cells::Store>();
+};
 
 // One thread's use of an open shard, from CachedShard::Open to Vouch.
 class ShardReading {

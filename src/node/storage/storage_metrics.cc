@@ -2,6 +2,7 @@
 
 #include "cluster/runtime/metrics.h"
 #include "fragment/row_lists.h"
+#include "query/cells/store.h"
 
 namespace shellcube::node {
 namespace {
@@ -30,6 +31,8 @@ void SetStorageMetrics(const pb::NodeStatus& status) {
   Set(Counter("scrubbed_bytes_total", "Bytes verified in the background"), status.scrubbed_bytes());
   Set(Gauge("row_list_bytes", "Memory of the row lists that are kept"),
       fragment::KeptLists::total_bytes());
+  Set(Gauge("participant_set_bytes", "Memory of the participant sets that are kept"),
+      query::cells::Store::total_bytes());
   Set(Gauge("staged_bytes", "Bytes waiting to be built into files"), status.staged_bytes());
 }
 

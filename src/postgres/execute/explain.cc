@@ -97,6 +97,7 @@ void ShowWork(ExplainState& state, const pb::RunReply& sum) {
   count("Fragments Skipped", work.fragments_skipped());
   count("Facts Scanned", work.rows_scanned());
   count("Facts Selected", work.rows_selected());
+  if (work.cells_read() != 0) count("Participant Sets Read", work.cells_read());
   count("Bytes Read", work.bytes_read());
   count("Hedges", work.hedges());
   count("Retries", work.retries());

@@ -55,7 +55,11 @@ std::optional<SplitCuboid> SplitOffEntities(const pb::Cuboid& whole) {
       std::ranges::none_of(whole.aggregates(), reads_values)) {
     return std::nullopt;
   }
-  return SplitCuboid{.entities = PartOf(whole, true), .others = PartOf(whole, false)};
+  return SplitEntities(whole);
+}
+
+SplitCuboid SplitEntities(const pb::Cuboid& whole) {
+  return {.entities = PartOf(whole, true), .others = PartOf(whole, false)};
 }
 
 Partial Rejoin(const pb::Cuboid& whole, Partial entities, Partial others) {

@@ -17,6 +17,9 @@ struct SplitCuboid {
 // Gives nothing unless the lowered cuboid both counts entities and reads a column's values.
 std::optional<SplitCuboid> SplitOffEntities(const pb::Cuboid& whole);
 
+// Whatever aggregates it has. Requires: none is named by a top, a having or a guide.
+SplitCuboid SplitEntities(const pb::Cuboid& whole);
+
 // The whole's partial, from those of its two parts over the same facts.
 Partial Rejoin(const pb::Cuboid& whole, Partial entities, Partial others);
 

@@ -12,6 +12,7 @@ namespace shellcube::query {
 pb::Cuboid SameRows(const Lowered& lowered, const pb::Expr* key) {
   pb::Cuboid cuboid;
   cuboid.set_grain(lowered.cuboid.grain());
+  cuboid.set_use_cells(lowered.cuboid.use_cells());
   if (lowered.cuboid.has_filter()) *cuboid.mutable_filter() = lowered.cuboid.filter();
   *cuboid.mutable_entity_aggregates() = lowered.cuboid.entity_aggregates();
   pb::GroupingSet& set = *cuboid.add_sets();

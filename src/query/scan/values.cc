@@ -3,10 +3,13 @@
 #include <algorithm>
 #include <bit>
 #include <numeric>
+#include <ranges>
 
 #include "fragment/members.h"
+#include "query/cuboid/building.h"
 #include "query/expression/expression.h"
 #include "query/expression/vector_kernels.h"
+#include "query/scan/filter/value_filter.h"
 
 namespace shellcube::query::scan {
 namespace {
@@ -162,6 +165,43 @@ Column EvaluateEntities(const pb::Expr& expr, const Entities& entities) {
                          [&](const pb::Expr& leaf) -> const Column& { return entities.Of(leaf); });
   SC_CHECK(values);
   return *std::move(values);
+}
+
+std::vector<Word> PassingEntities(const pb::Expr& condition, const Entities& entities) {
+  const std::size_t words = fragment::WordsFor(entities.size());
+  if (condition.op() == pb::Expr::AND && !condition.args().empty()) {
+    std::vector<Word> all = PassingEntities(condition.args(0), entities);
+    for (const pb::Expr& part : condition.args() | std::views::drop(1)) {
+      fragment::Intersect(all.data(), PassingEntities(part, entities).data(), false, words,
+                          all.data());
+    }
+    return all;
+  }
+  // Most compare an aggregate with constants, which takes no column of results.
+  const bool is_set = condition.op() == pb::Expr::IN_SET && IsEntityLeaf(condition.args(0));
+  const Column results = is_set ? Column() : EvaluateEntities(condition, entities);
+  const Column& column = is_set ? entities.Of(condition.args(0)) : results;
+  const pb::ValueSet truth = SetOf({1});
+  const ValueFilter set(is_set ? condition.set() : truth, column.size());
+  std::vector<Word> bits(words + fragment::kWriteAhead);
+  constexpr std::size_t kStep = 2048;
+  for (std::size_t first = 0; first < column.size(); first += kStep) {
+    const ScratchFrame frame;
+    const std::size_t count = std::min(kStep, column.size() - first);
+    auto* values = Take<std::int64_t>(count);
+    auto* flags = Take<std::uint8_t>(count);
+    Word* nulls = Take<Word>(kStep / 64);
+    std::copy_n(&column.values[first], count, values);
+    std::copy_n(&column.nulls[first], count, flags);
+    Word* out = &bits[first / 64];
+    set.Mark({values, count}, out);
+    FlagsToBits(flags, count, nulls);
+    for (std::size_t w = 0; w < fragment::WordsFor(count); ++w) {
+      out[w] = set.has_null() ? out[w] | nulls[w] : out[w] & ~nulls[w];
+    }
+  }
+  if (words != 0) bits[words - 1] &= ~Word{0} >> (-column.size() % 64);
+  return bits;
 }
 
 }  // namespace shellcube::query::scan

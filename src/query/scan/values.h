@@ -32,5 +32,7 @@ bool IsOfEntity(const pb::Expr& expr);
 
 // Its value for each entity. Requires: IsOfEntity(expr).
 Column EvaluateEntities(const pb::Expr& expr, const Entities& entities);
+// The same for a condition, as a bit for each, and fragment::kWriteAhead spare words.
+std::vector<Word> PassingEntities(const pb::Expr& condition, const Entities& entities);
 
 }  // namespace shellcube::query::scan

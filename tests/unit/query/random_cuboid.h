@@ -143,6 +143,34 @@ class RandomCuboids {
     return request;
   }
 
+  Expr WithSet(Expr::Op op, const Expr& arg) {
+    Expr expr = Node(op, false, {arg});
+    pb::ValueSet& set = *expr.mutable_set();
+    set.set_has_null(Below(4) == 0);
+    std::set<std::int64_t> values = ValuesOf(arg);
+    if (Below(3) == 0) values.insert(INT64_MIN);
+    if (Below(3) == 0) values.insert(INT64_MAX);
+    for (const std::int64_t value : values) {
+      set.add_bounds(value);
+      if (set.bounds_size() % 2 == 1 && Below(3) == 0) set.add_bounds(value);
+    }
+    if (set.bounds_size() % 2 == 1) set.add_bounds(*set.bounds().rbegin());
+    return expr;
+  }
+
+  Expr Lookup(const Expr& arg) {
+    Expr expr = Node(Expr::LOOKUP, false, {arg});
+    pb::ValueMap& map = *expr.mutable_map();
+    const bool is_dense = Below(2) == 0;
+    for (const std::int64_t from : ValuesOf(arg)) {
+      if (!is_dense) map.add_from(from);
+      if (Below(5) == 0) map.add_null_at(map.to_size());
+      map.add_to(static_cast<std::int64_t>(Below(6)) - 1);
+    }
+    if (Below(2) == 0) map.set_null_to(3);
+    return expr;
+  }
+
   // Narrow these to get requests of one kind.
   std::vector<Expr> leaves;    // For any expression. At least one is an integer.
   std::vector<Expr> measures;  // Also for an aggregate's bare argument.
@@ -209,34 +237,6 @@ class RandomCuboids {
       values.insert(Below(4) == 0 ? value ^ 1 : value);
     }
     return values;
-  }
-
-  Expr WithSet(Expr::Op op, const Expr& arg) {
-    Expr expr = Node(op, false, {arg});
-    pb::ValueSet& set = *expr.mutable_set();
-    set.set_has_null(Below(4) == 0);
-    std::set<std::int64_t> values = ValuesOf(arg);
-    if (Below(3) == 0) values.insert(INT64_MIN);
-    if (Below(3) == 0) values.insert(INT64_MAX);
-    for (const std::int64_t value : values) {
-      set.add_bounds(value);
-      if (set.bounds_size() % 2 == 1 && Below(3) == 0) set.add_bounds(value);
-    }
-    if (set.bounds_size() % 2 == 1) set.add_bounds(*set.bounds().rbegin());
-    return expr;
-  }
-
-  Expr Lookup(const Expr& arg) {
-    Expr expr = Node(Expr::LOOKUP, false, {arg});
-    pb::ValueMap& map = *expr.mutable_map();
-    const bool is_dense = Below(2) == 0;
-    for (const std::int64_t from : ValuesOf(arg)) {
-      if (!is_dense) map.add_from(from);
-      if (Below(5) == 0) map.add_null_at(map.to_size());
-      map.add_to(static_cast<std::int64_t>(Below(6)) - 1);
-    }
-    if (Below(2) == 0) map.set_null_to(3);
-    return expr;
   }
 
   std::mt19937_64 random_;

@@ -5,6 +5,7 @@
 #include <ranges>
 
 #include "fragment/members.h"
+#include "query/cells/cohort.h"
 #include "query/cuboid/building.h"
 #include "query/scan/entity/entity_cells.h"
 #include "query/scan/group/grouper.h"
@@ -131,17 +132,24 @@ EntityPasses::EntityPasses(const pb::Cuboid& cuboid) {
     positions_.resize(passes.size());
     positions_[pass_of.back()].push_back(whole_aggregates_++);
   }
-  for (pb::Cuboid& pass : passes) passes_.emplace_back(std::move(pass));
+  for (auto [pass, positions] : std::views::zip(passes, positions_)) {
+    const PassPlan& plan = passes_.emplace_back(std::move(pass));
+    questions_.push_back(cells::QuestionOfEach(plan, positions, cuboid));
+  }
 }
 
 Result<Entities> EntityPasses::Run(const Slice& slice, std::size_t memory_limit_bytes,
-                                   const std::atomic<bool>& cancelled, ScanStats& stats) const {
+                                   cells::Finder* finder, const std::atomic<bool>& cancelled,
+                                   ScanStats& stats) const {
   Entities entities{.slice = slice};
   entities.aggregates.resize(whole_aggregates_);
-  for (const auto& [pass, positions] : std::views::zip(passes_, positions_)) {
+  for (const auto& [pass, question, positions] : std::views::zip(passes_, questions_, positions_)) {
     const auto run =
         EntityCells::Handles(pass.cuboid.aggregates(0)) ? RunWithCells : RunWithAggregator;
-    SC_TRY(run(pass, positions, entities, cancelled, stats));
+    const auto scan = [&] { return run(pass, positions, entities, cancelled, stats); };
+    SC_TRY(question && finder != nullptr
+               ? cells::AnswerOfEach(pass, *question, positions, *finder, entities, stats, scan)
+               : scan());
   }
   if (parts_) return Split(std::move(entities), memory_limit_bytes, cancelled, stats);
   return entities;

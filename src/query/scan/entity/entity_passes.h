@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "proto/cuboid.pb.h"
+#include "query/cells/finder.h"
 #include "query/scan/pass.h"
 
 namespace shellcube::query::scan {
@@ -18,8 +19,8 @@ class EntityPasses {
   explicit EntityPasses(const pb::Cuboid& cuboid);
 
   // At the grain ENTITY_PARTS, each of the result's entities is a part of one. It fails once those
-  // need more than the limit.
-  Result<Entities> Run(const Slice& slice, std::size_t memory_limit_bytes,
+  // need more than the limit. Without a `finder`, it uses no cells.
+  Result<Entities> Run(const Slice& slice, std::size_t memory_limit_bytes, cells::Finder* finder,
                        const std::atomic<bool>& cancelled, ScanStats& stats) const;
 
  private:
@@ -28,6 +29,7 @@ class EntityPasses {
 
   std::size_t whole_aggregates_ = 0;  // Those before any PARTS.
   std::deque<PassPlan> passes_;
+  std::vector<std::optional<cells::Question>> questions_;  // Of each pass.
   std::vector<std::vector<std::size_t>> positions_;  // In the cuboid, of each pass's aggregates.
   std::optional<PassPlan> parts_;
   // For each aggregate after PARTS, its column among the keys and then the aggregates of `parts_`.

@@ -85,6 +85,7 @@ Filter::Filter(const Condition& condition, Source& source, AsPart /*tag*/)
   parts_.reserve(condition.parts.size());
   for (const Condition& part : condition.parts) parts_.push_back(Filter(part, source, AsPart()));
   if (condition.kind == Kind::kAnd) JoinLevels();
+  if (condition.kind == Kind::kAnd) JoinEntities();
   if (condition.kind == Kind::kColumnInSet) BindColumn(source);
   if (condition.kind == Kind::kOfEntity) BindEntities(source.entities);
   if (condition.kind == Kind::kAny) cost_ = kAnyCost;
@@ -97,6 +98,21 @@ void Filter::JoinLevels() {
       return &other != &*part && other.level_ && other.level_->Absorb(*part->level_);
     };
     part = part->level_ && std::ranges::any_of(parts_, absorbs) ? parts_.erase(part) : part + 1;
+  }
+}
+
+// A cohort's criteria are then looked up once for each segment.
+void Filter::JoinEntities() {
+  const auto is_of_entity = [](const Filter& part) { return !part.entities_.empty(); };
+  const auto first = std::ranges::find_if(parts_, is_of_entity);
+  if (first == parts_.end()) return;
+  std::vector<Word>& all = first->entities_;
+  for (auto part = first + 1; part != parts_.end();) {
+    if (is_of_entity(*part)) {
+      fragment::Intersect(all.data(), part->entities_.data(), false, all.size(), all.data());
+      first->verdict_ = std::min(first->verdict_, part->verdict_);
+    }
+    part = is_of_entity(*part) ? parts_.erase(part) : part + 1;
   }
 }
 
@@ -133,9 +149,8 @@ void Filter::BindColumn(Source& source) {
 }
 
 void Filter::BindEntities(const Entities& entities) {
-  const Column passes = EvaluateEntities(*condition_->expr, entities);
-  entities_.assign(passes.values.begin(), passes.values.end());
-  if (std::ranges::count(entities_, 0) == std::ssize(entities_)) verdict_ = Verdict::kNone;
+  entities_ = PassingEntities(*condition_->expr, entities);
+  if (!fragment::HasBits(entities_.data(), WordsFor(entities.size()))) verdict_ = Verdict::kNone;
   cost_ = kEntityCost;
 }
 
@@ -244,14 +259,13 @@ void Filter::ApplyMeasure(const Block& block, Word* mask) const {
 }
 
 void Filter::ApplyEntities(const Block& block, Word* mask) const {
-  const std::uint8_t* passes = entities_.data();
   Selection selection(block, mask);
   if (const Slice::Part* part = block.source.part) {
     const Window window = Window::Of(part->segment_starts, block);
     if (64 * window.words < 2 * selection.size() && part->high_halves.empty()) {
       const std::uint16_t* owners = part->low_halves.data() + 64 * window.first_word;
-      const Word* segments =
-          BitsWhere(64 * window.words, [=](std::size_t i) { return passes[owners[i]]; });
+      Word* segments = Take<Word>(window.words);
+      fragment::LookUpBits(entities_, owners, window.words, segments);
       Word* rows = Take<Word>(block.words);
       SpreadSegments(segments, window, part->segment_starts.words + block.first_word, block.words,
                      rows);
@@ -261,7 +275,9 @@ void Filter::ApplyEntities(const Block& block, Word* mask) const {
   }
   auto* owners = Take<std::uint32_t>(selection.size());
   selection.ReadEntities(owners);
-  const Word* rows = BitsWhere(selection.size(), [=](std::size_t i) { return passes[owners[i]]; });
+  const Word* rows = BitsWhere(selection.size(), [=, passes = entities_.data()](std::size_t i) {
+    return fragment::TestBit(passes, owners[i]);
+  });
   fragment::Deposit(rows, 0, mask, block.words, mask);
 }
 

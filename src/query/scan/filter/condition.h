@@ -46,6 +46,7 @@ class Filter {
   Filter(const Condition& condition, Source& source, AsPart /*tag*/);
 
   void JoinLevels();
+  void JoinEntities();
   void Arrange(const Source& source, std::span<const std::uint32_t> scanned);
   void BindColumn(Source& source);
   void BindEntities(const Entities& entities);
@@ -62,7 +63,7 @@ class Filter {
   Verdict verdict_ = Verdict::kSome;
   std::unique_ptr<LevelFilter> level_;
   const fragment::MeasureView* measure_ = nullptr;
-  std::vector<std::uint8_t> entities_;  // Whether each passes.
+  std::vector<Word> entities_;  // Whether each passes.
 };
 
 }  // namespace shellcube::query::scan

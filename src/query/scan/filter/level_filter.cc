@@ -37,6 +37,27 @@ void ClearBits(CodeRange range, Word* bits) {
 
 }  // namespace
 
+std::vector<Word> MarkLabels(const fragment::PackedInts& packed, const ValueFilter& labels) {
+  std::vector<Word> members(WordsFor(packed.count) + 2);
+  constexpr std::size_t kStep = 2048;
+  for (std::size_t first = 0; first < packed.count; first += kStep) {
+    const ScratchFrame frame;
+    const std::size_t count = std::min(kStep, packed.count - first);
+    auto* values = Take<std::int64_t>(count);
+    packed.Unpack(first, count, values);
+    Word* matches = &members[first / 64];
+    labels.Mark({values, count}, matches);
+    if (const Value null = packed.packing.null_value) {
+      std::array<Word, kStep / 64> nulls{};
+      MarkWithin(values, count, {.low = *null, .high = *null}, nulls.data());
+      for (std::size_t w = 0; w < WordsFor(count); ++w) {
+        matches[w] = labels.has_null() ? matches[w] | nulls[w] : matches[w] & ~nulls[w];
+      }
+    }
+  }
+  return members;
+}
+
 LevelFilter::LevelFilter(const fragment::LevelView& level, const ValueFilter& labels,
                          std::size_t fragments)
     : level_(level), verdicts_(fragments) {
@@ -148,24 +169,7 @@ void LevelFilter::Confine(Source& source) const {
 }
 
 void LevelFilter::FindCodes(const ValueFilter& labels) {
-  const fragment::PackedInts& packed = level_.labels;
-  std::vector<Word> members(WordsFor(packed.count) + 2);
-  constexpr std::size_t kStep = 2048;
-  for (std::size_t first = 0; first < packed.count; first += kStep) {
-    const ScratchFrame frame;
-    const std::size_t count = std::min(kStep, packed.count - first);
-    auto* values = Take<std::int64_t>(count);
-    packed.Unpack(first, count, values);
-    Word* matches = &members[first / 64];
-    labels.Mark({values, count}, matches);
-    if (const Value null = packed.packing.null_value) {
-      std::array<Word, kStep / 64> nulls{};
-      MarkWithin(values, count, {.low = *null, .high = *null}, nulls.data());
-      for (std::size_t w = 0; w < WordsFor(count); ++w) {
-        matches[w] = labels.has_null() ? matches[w] | nulls[w] : matches[w] & ~nulls[w];
-      }
-    }
-  }
+  const std::vector<Word> members = MarkLabels(level_.labels, labels);
   const std::size_t codes = std::size_t{1} << level_.planes.bits;
   codes_.resize(std::max<std::size_t>(WordsFor(codes) + 1, fragment::kLeastSetWords));
   fragment::Spread(members.data(), 0, false, level_.starts.words, WordsFor(codes), codes_.data());

@@ -14,6 +14,9 @@ namespace shellcube::query::scan {
 // Which rows of a fragment pass. In this order, AND is the least and OR the greatest.
 enum class Verdict : std::uint8_t { kNone, kSome, kAll };
 
+// Whether each of the packed labels is in the set. Bits past the last are arbitrary.
+std::vector<Word> MarkLabels(const fragment::PackedInts& packed, const ValueFilter& labels);
+
 class LevelFilter {
  public:
   // `level` must outlive this.

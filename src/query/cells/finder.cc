@@ -1,0 +1,57 @@
+#include "query/cells/finder.h"
+
+#include <ranges>
+
+namespace shellcube::query::cells {
+namespace {
+
+// Cells usually take about this share of the time of what they replace.
+constexpr double kCellsShare = 0.3;
+// Most questions never get their main cells, and then those of their constants save nothing.
+constexpr double kChanceOfMain = 0.1;
+
+}  // namespace
+
+Result<Found> Finder::Find(const Question& question, const Slice& slice) {
+  if (!SuitsCells(slice)) return Found();
+  Store& store = slice.cell_store();
+  auto entry = known_.find(&question);
+  bool has_changed = entry == known_.end();
+  if (has_changed) entry = known_.emplace(&question, Known{SC_TRY(UsesOf(question, slice))}).first;
+  Known& known = entry->second;
+  if (!known.uses) return Found();
+  for (Use& use : *known.uses) {
+    if (!use.is_by_segment || use.depth == 0) continue;
+    const bool seems_constant = !store.Varies(use.levels[use.depth - 1]);
+    has_changed |= std::exchange(use.seems_constant, seems_constant) != seems_constant;
+  }
+  if (has_changed) known.needs = NeedsOf(question, *known.uses, slice);
+  if (!known.needs) return Found();
+
+  Found found{.needs = &*known.needs};
+  found.main = SC_TRY(store.Get(known.needs->main, slice, may_make_));
+  for (const Need& need : known.needs->constants) {
+    found.constants.push_back(SC_TRY(store.Get(need, slice, may_make_)));
+  }
+  return found;
+}
+
+void Finder::Settle(const Found& found, const Slice& slice, double facts_ns,
+                    std::optional<double> cells_ns) {
+  if (found.needs == nullptr) return;
+  Store& store = slice.cell_store();
+  const double spent_ns = std::min(facts_ns, cells_ns.value_or(facts_ns));
+  const double saving_ns = facts_ns - (cells_ns ? spent_ns : kCellsShare * facts_ns);
+  const Shape& shape = found.needs->main.shape;
+  if (found.main) store.Credit(*found.main, saving_ns);
+  // Cells that are finer than need be are slower.
+  if (!found.main || (cells_ns && found.main->shape.axes != shape.axes)) {
+    store.Wish(shape, found.main ? spent_ns / 2 : saving_ns);
+  }
+  for (const auto& [need, cells] : std::views::zip(found.needs->constants, found.constants)) {
+    const double share_ns = found.main ? saving_ns : kChanceOfMain * saving_ns;
+    cells ? store.Credit(*cells, share_ns) : store.Wish(need.shape, share_ns);
+  }
+}
+
+}  // namespace shellcube::query::cells

@@ -1,0 +1,90 @@
+// Decides which cells a slice has. They are made once the scans that they would have spared are
+// worth the making, and stay while no others would save twice as much time for each byte.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <chrono>
+#include <cstdint>
+#include <memory>
+#include <mutex>
+#include <vector>
+
+#include "query/cells/cells.h"
+
+namespace shellcube::query::cells {
+
+// Cells that a scan could use.
+struct Need {
+  Shape shape;
+  std::size_t bytes = 0;     // About what they would take.
+  bool of_entities = false;  // Only cells that are is_of_entities() will do.
+};
+
+// For all the versions of one slice. All of a process's stores share one limit.
+// Thread-safety: any number of threads may use one at once.
+class Store {
+ public:
+  using Clock = std::chrono::steady_clock;
+
+  Store();
+  Store(const Store&) = delete;
+  Store& operator=(const Store&) = delete;
+  ~Store();
+
+  // Cells of exactly this slice's facts that serve the need, or null. While `may_make` isn't 0, it
+  // takes one from that to make cells that are due, or to bring an earlier version's up to date.
+  Result<std::shared_ptr<const Cells>> Get(const Need& need, const Slice& slice, int& may_make);
+
+  // Notes what these cells saved, or what cells of this shape would have.
+  void Credit(const Cells& cells, double saving_ns);
+  void Wish(const Shape& shape, double saving_ns);
+
+  // Whether an entity has been seen to have two members of the level.
+  [[nodiscard]] bool Varies(ColumnId level) const;
+
+  // Drops what is over the limit, out of date, or long out of use. At first there is no limit.
+  static void Review(std::size_t limit_bytes, Clock::time_point now = Clock::now());
+  [[nodiscard]] static std::size_t total_bytes();
+
+ private:
+  struct Kept {
+    Shape shape;
+    std::shared_ptr<const Cells> cells;  // Null from when their runs go until they are next needed.
+    std::size_t bytes = 0;
+    std::size_t cell_count = 0;
+    double worth_ns = 0;
+    bool is_of_entities = false;
+    bool is_being_made = false;
+  };
+  struct Wished {
+    float worth_ns = 0;
+    float unspent_ns = 0;  // Since the last attempt to make them.
+  };
+  // What Get is to do.
+  struct Task {
+    Kept wanted;
+    std::shared_ptr<const Cells> earlier;
+  };
+
+  // These require `mutex_`.
+  absl::InlinedVector<Kept*, 8> Serving(const Need& need);
+  std::shared_ptr<const Cells> Best(const Need& need, const Slice& slice);
+  std::optional<Task> TakeTask(const Need& need, const Slice& slice, bool is_served);
+  void Put(Kept kept);
+  template <class Test>
+  void DropWhere(Test test);
+
+  Status Do(Task task, const Slice& slice);
+  // Drops cells that are worth less than `most_worth` a byte. Returns whether `bytes` then fit.
+  // Requires: the pool's mutex, and no store's.
+  static bool MakeRoom(std::size_t bytes, double most_worth);
+
+  mutable std::mutex mutex_;
+  std::vector<Kept> kept_;
+  std::vector<std::uint64_t> signatures_;  // Of their shapes, so that most needn't be looked at.
+  absl::flat_hash_map<std::size_t, Wished> wished_;  // By the shape's hash.
+  std::vector<ColumnId> varying_;
+};
+
+}  // namespace shellcube::query::cells
