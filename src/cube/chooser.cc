@@ -5,35 +5,13 @@
 #include <queue>
 #include <ranges>
 
-#include "cube/cell_model.h"
+#include "cube/cuboid_cost.h"
 #include "cube/demand.h"
 #include "cube/learned.h"
 #include "cube/route.h"
 
 namespace shellcube::cube {
 namespace {
-
-// The budgets, which both grow with the table. With the groups, cubes keep within a quarter of the
-// facts' bytes. A build takes a node with 3.75 million facts under a minute.
-constexpr double kBytesShare = 0.2;
-constexpr double kLeastBytes = 64 << 10;
-constexpr double kBuildNs = 14'000;  // For each fact.
-
-// A scan for a cuboid, for each fact. One with many cells misses the cache.
-constexpr double kPassNs = 1.5;
-constexpr double kPassNsPerDimension = 0.6;
-constexpr double kPassNsPerState = 0.7;
-constexpr double kCachedBytes = 1 << 20;
-// For each cell that a node has facts in: finishing it, sending it and merging it.
-constexpr double kCellNs = 60;
-constexpr double kCellNsPerByte = 25;
-// One core merges a cuboid's pieces from the nodes of a district, and one those of the districts.
-// Each should take only seconds. One core reads it too, at about 5 ns a cell.
-constexpr double kMostMergedCells = 30e6;
-constexpr double kMostMergedPieces = 48;
-constexpr double kMostCells = 4e6;
-// A cuboid's entries in the layout and in a file's directory, and its columns' headers.
-constexpr double kFixedBytes = 200;
 
 // A new cuboid must be this much better than one that is built, or noise would swap them.
 constexpr double kLoyalty = 1.5;
@@ -44,19 +22,10 @@ constexpr double kWastedShare = 0.25;
 // A shorter log, as after a gateway has lost its file, doesn't show that a cuboid is unused.
 constexpr double kTellingRequests = 20'000;
 
-struct Cost {
-  double bytes = 0;
-  double build_ns = 0;
-
-  Cost operator+(Cost more) const { return {bytes + more.bytes, build_ns + more.build_ns}; }
-  Cost operator-(Cost less) const { return {bytes - less.bytes, build_ns - less.build_ns}; }
-};
-
 struct Candidate {
   Combination levels;
+  CuboidCost cost;
   double cells = 0;
-  double sent_cells = 0;  // By all the nodes together.
-  double key_bytes = 0;
   const pb::LearnedCuboid* built = nullptr;
 };
 
@@ -80,12 +49,6 @@ class Chooser {
         model_(sample_),
         demand_(table, shapes),
         without_learned_(demand_.needs().size(), 1) {
-    for (const pb::Shard& shard : table.shards()) {
-      if (shard.key().kind() != pb::SHARD_KIND_SLICE) continue;
-      for (const pb::File& file : shard.files()) {
-        budget_.bytes += kBytesShare * static_cast<double>(file.bytes());
-      }
-    }
     for (const StateId state : demand_.states()) state_bytes_.push_back(model_.StateBytes(state));
     CountGroups();
     ListCandidates(shapes);
@@ -146,13 +109,8 @@ class Chooser {
   }
 
   [[nodiscard]] Candidate Study(Combination levels) const {
-    const CellModel::Spectrum spectrum = model_.SpectrumOf(levels);
-    const auto nodes = static_cast<double>(options_.nodes);
-    const double key_bytes = model_.KeyBytes(levels);
-    return {.levels = std::move(levels),
-            .cells = CellModel::Cells(spectrum, facts_),
-            .sent_cells = nodes * CellModel::Cells(spectrum, facts_ / nodes),
-            .key_bytes = key_bytes};
+    const CuboidCost cost(model_, levels, facts_, options_.nodes);
+    return {.levels = std::move(levels), .cost = cost, .cells = cost.cells()};
   }
 
   void ListCandidates(const pb::Shapes& shapes) {
@@ -170,27 +128,8 @@ class Chooser {
     }
     for (Combination& levels : demand_.Candidates()) {
       Candidate candidate = Study(std::move(levels));
-      const double merged_cells =
-          candidate.sent_cells * std::min(1.0, kMostMergedPieces / static_cast<double>(options_.nodes));
-      if (merged_cells <= kMostMergedCells && candidate.cells <= kMostCells && ReadShare(candidate.cells, facts_) < 1) {
-        candidates_.push_back(std::move(candidate));
-      }
+      if (candidate.cost.IsFeasible()) candidates_.push_back(std::move(candidate));
     }
-  }
-
-  // Of `states` that take `bytes` in each cell.
-  [[nodiscard]] Cost CostOf(const Candidate& candidate, double states, double bytes) const {
-    const double cells_on_a_node = candidate.sent_cells / static_cast<double>(options_.nodes);
-    const double pass_ns = kPassNs + (kPassNsPerState * states) +
-                           (kPassNsPerDimension * static_cast<double>(candidate.levels.size()));
-    const double missing = std::min(1.0, cells_on_a_node * 16 * (states + 2) / kCachedBytes / 8);
-    return {.bytes = kFixedBytes + (candidate.cells * (candidate.key_bytes + bytes)),
-            .build_ns = (pass_ns * (1 + missing)) + MergeNs(candidate, bytes)};
-  }
-
-  [[nodiscard]] double MergeNs(const Candidate& candidate, double bytes) const {
-    return candidate.sent_cells * (kCellNs + (kCellNsPerByte * (candidate.key_bytes + bytes))) /
-           facts_;
   }
 
   [[nodiscard]] double BytesOf(const StateSet& states) const {
@@ -243,12 +182,12 @@ class Chooser {
     }
     if (least_worth_ == 0 || by_states.size() == 1) return asked;
     StateSet chosen;
-    const Cost bare = CostOf(candidate, 0, 0);
+    const Cost bare = candidate.cost.With(0, 0);
     for (std::size_t i = 0; i < seen.size(); ++i) {
       const double expected =
           (seen[i] * (1 - (novel / all / 2))) + (novel / 2 * demand_.Popularity(i));
       // A request needs several states, and each can claim only its part.
-      if (expected / 2 < least_worth_ * PriceOf(CostOf(candidate, 1, state_bytes_[i]) - bare))
+      if (expected / 2 < least_worth_ * PriceOf(candidate.cost.With(1, state_bytes_[i]) - bare))
         continue;
       const StateId state = demand_.states()[i];
       chosen.set(i);
@@ -264,8 +203,7 @@ class Chooser {
     ListGains(candidate);
     offer.states =
         candidate.built ? demand_.StatesOf(candidate.built->states()) : ChooseStates(candidate);
-    offer.cost =
-        CostOf(candidate, static_cast<double>(offer.states.count()), BytesOf(offer.states));
+    offer.cost = candidate.cost.With(offer.states.count(), BytesOf(offer.states));
     if (candidate.built != nullptr) {
       offer.cost.bytes = static_cast<double>(candidate.built->bytes()) * (candidate.cells + 1) /
                          static_cast<double>(candidate.built->cells() + 1);
@@ -379,7 +317,7 @@ class Chooser {
 
   NewCuboid Describe(const Offer& offer) {
     NewCuboid added{.build_ns = offer.cost.build_ns,
-                    .merge_ns = MergeNs(*offer.candidate, BytesOf(offer.states))};
+                    .merge_ns = offer.candidate->cost.MergeNs(BytesOf(offer.states))};
     pb::LearnedCuboid& cuboid = added.cuboid;
     const std::vector<std::uint32_t> levels = demand_.LevelsOf(offer.candidate->levels);
     cuboid.mutable_levels()->Assign(levels.begin(), levels.end());
@@ -407,7 +345,7 @@ class Chooser {
   const CellModel model_;
   Demand demand_;
   std::vector<double> state_bytes_;
-  Cost budget_{.bytes = kLeastBytes, .build_ns = kBuildNs};
+  const Cost budget_ = BudgetOf(table_);
   std::vector<Candidate> candidates_;
   std::vector<std::uint32_t> lacking_;   // Built cuboids that can't be used.
   std::vector<double> without_learned_;  // As `left_`, with only the groups.

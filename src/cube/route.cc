@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <bit>
 
+#include "cube/cells.h"
 #include "cube/needs.h"
 
 namespace shellcube::cube {
@@ -13,28 +14,24 @@ namespace {
 constexpr double kRowsPerCell = 10;
 constexpr double kRowsPerFanOut = 400'000;
 
+// About how many cells the group's smallest cuboid with these levels has.
+double CellsFor(const pb::CubeGroup& group, std::span<const std::uint32_t> levels) {
+  const bool is_split = std::ranges::find_first_of(levels, group.split_columns()) != levels.end();
+  double cells = is_split ? group.split_members() : 1;
+  for (const pb::CubeAxis& axis : group.axes()) {
+    std::uint32_t members = 1;
+    for (int level = 0; level < std::min(axis.columns_size(), axis.members_size()); ++level) {
+      if (std::ranges::contains(levels, axis.columns(level))) members = axis.members(level);
+    }
+    cells *= members;
+  }
+  return std::min(cells, static_cast<double>(group.cells()));
+}
+
 }  // namespace
 
 double ReadShare(double cells, double facts) {
   return cells * kRowsPerCell / (facts + kRowsPerFanOut);
-}
-
-std::optional<double> CellsFor(const pb::CubeGroup& group, std::span<const std::uint32_t> levels) {
-  std::size_t covered = 0;
-  for (const std::uint32_t level : levels)
-    covered += std::ranges::count(group.split_columns(), level);
-  double cells = covered > 0 ? group.split_members() : 1;
-  for (const pb::CubeAxis& axis : group.axes()) {
-    std::uint32_t members = 1;
-    for (int level = 0; level < std::min(axis.columns_size(), axis.members_size()); ++level) {
-      if (!std::ranges::contains(levels, axis.columns(level))) continue;
-      ++covered;
-      members = axis.members(level);
-    }
-    cells *= members;
-  }
-  if (covered < levels.size()) return std::nullopt;
-  return std::min(cells, static_cast<double>(group.cells()));
 }
 
 Router::Router(const pb::Table& table) : table_(table) {
@@ -50,32 +47,45 @@ Router::Router(const pb::Table& table) : table_(table) {
     if (files_.contains(cuboid.fragment())) by_size_.push_back(&cuboid);
   }
   std::ranges::stable_sort(by_size_, {}, &pb::LearnedCuboid::cells);
-  for (std::size_t rank = 0; rank < by_size_.size(); ++rank) {
-    const auto mark = [&](Bits& bits) {
-      bits.resize((by_size_.size() + 63) / 64);
-      bits[rank / 64] |= std::uint64_t{1} << (rank % 64);
-    };
-    for (const std::uint32_t level : by_size_[rank]->levels()) mark(with_level_[level]);
-    for (const std::uint32_t state : by_size_[rank]->states()) mark(with_state_[state]);
-  }
+  for (const pb::LearnedCuboid* cuboid : by_size_) learned_.Add(cuboid->levels(), cuboid->states());
+  for (const pb::CubeGroup& group : table.layout().groups())
+    groups_.Add(ColumnsOf(AxesOf(group)), {});
 }
 
-const pb::LearnedCuboid* Router::Smallest(std::span<const std::uint32_t> levels,
-                                          std::span<const std::uint32_t> states) const {
+void Router::Index::Add(std::span<const std::uint32_t> levels,
+                        std::span<const std::uint32_t> states) {
+  const auto mark = [&](Bits& bits) {
+    bits.resize((size_ / 64) + 1);
+    bits.back() |= std::uint64_t{1} << (size_ % 64);
+  };
+  for (const std::uint32_t level : levels) mark(with_level_[level]);
+  for (const std::uint32_t state : states) mark(with_state_[state]);
+  ++size_;
+}
+
+std::vector<std::size_t> Router::Index::Find(std::span<const std::uint32_t> levels,
+                                             std::span<const std::uint32_t> states,
+                                             std::size_t most) const {
   std::vector<const Bits*> needed;
+  std::size_t words = (size_ + 63) / 64;
   for (const auto& [ids, index] : {std::pair(levels, &with_level_), {states, &with_state_}}) {
     for (const std::uint32_t id : ids) {
       const auto found = index->find(id);
-      if (found == index->end()) return nullptr;
-      needed.push_back(&found->second);
+      if (found == index->end()) return {};
+      words = std::min(words, needed.emplace_back(&found->second)->size());
     }
   }
-  for (std::size_t word = 0; 64 * word < by_size_.size(); ++word) {
+  std::vector<std::size_t> places;
+  for (std::size_t word = 0; word < words; ++word) {
     std::uint64_t fit = ~std::uint64_t{0};
     for (const Bits* bits : needed) fit &= (*bits)[word];
-    if (fit != 0) return by_size_[(64 * word) + std::countr_zero(fit)];
+    for (; fit != 0; fit &= fit - 1) {
+      const std::size_t place = (64 * word) + std::countr_zero(fit);
+      if (place >= size_ || places.size() == most) return places;
+      places.push_back(place);
+    }
   }
-  return nullptr;
+  return places;
 }
 
 std::optional<CubeRoute> Router::Route(const pb::Cuboid& cuboid, double most_share) const {
@@ -85,15 +95,18 @@ std::optional<CubeRoute> Router::Route(const pb::Cuboid& cuboid, double most_sha
 
 std::optional<CubeRoute> Router::Route(const pb::Form& form, double most_share) const {
   std::optional<CubeRoute> best;
-  for (std::uint32_t index = 0; const pb::CubeGroup& group : table_.layout().groups()) {
-    CubeRoute route{.fragment = group.fragment(), .group = index++};
-    const std::optional<double> cells = CellsFor(group, form.levels());
-    const auto files = cells ? files_.find(group.fragment()) : files_.end();
+  const auto& groups = table_.layout().groups();
+  for (const std::size_t place : groups_.Find(form.levels(), {}, groups.size())) {
+    const pb::CubeGroup& group = groups[static_cast<int>(place)];
+    const auto files = files_.find(group.fragment());
     if (files == files_.end()) continue;
-    for (const double in_file : files->second) route.cells += std::min(in_file, *cells);
+    CubeRoute route{.fragment = group.fragment(), .group = static_cast<std::uint32_t>(place)};
+    const double cells = CellsFor(group, form.levels());
+    for (const double in_file : files->second) route.cells += std::min(in_file, cells);
     if (!best || route.cells < best->cells) best = route;
   }
-  if (const pb::LearnedCuboid* learned = Smallest(form.levels(), form.states())) {
+  for (const std::size_t place : learned_.Find(form.levels(), form.states(), 1)) {
+    const pb::LearnedCuboid* learned = by_size_[place];
     const std::vector<double>& files = files_.at(learned->fragment());
     const double cells = static_cast<double>(learned->cells()) *
                          std::ranges::fold_left(files, 0.0, std::plus()) / std::ranges::max(files);

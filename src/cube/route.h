@@ -23,9 +23,6 @@ struct CubeRoute {
 // Reading that many cells, as a share of scanning that many facts for the same request.
 double ReadShare(double cells, double facts);
 
-// About how many cells the group's smallest cuboid with these levels has, if it has them all.
-std::optional<double> CellsFor(const pb::CubeGroup& group, std::span<const std::uint32_t> levels);
-
 // For one version of a table. Thread-safety: any number of threads may use one at once.
 class Router {
  public:
@@ -44,18 +41,30 @@ class Router {
   [[nodiscard]] std::optional<CubeRoute> Route(const pb::Form& form, double most_share = 1) const;
 
  private:
-  using Bits = std::vector<std::uint64_t>;  // One for each of `by_size_`.
+  // Finds those of a list of mini-cubes that have all of some levels and states.
+  class Index {
+   public:
+    void Add(std::span<const std::uint32_t> levels, std::span<const std::uint32_t> states);
+    // Their places in the list, from the first, up to `most` of them.
+    [[nodiscard]] std::vector<std::size_t> Find(std::span<const std::uint32_t> levels,
+                                                std::span<const std::uint32_t> states,
+                                                std::size_t most) const;
 
-  [[nodiscard]] const pb::LearnedCuboid* Smallest(std::span<const std::uint32_t> levels,
-                                                  std::span<const std::uint32_t> states) const;
+   private:
+    using Bits = std::vector<std::uint64_t>;  // One for each in the list. The last 0s are left out.
+
+    std::size_t size_ = 0;
+    absl::flat_hash_map<std::uint32_t, Bits> with_level_;
+    absl::flat_hash_map<std::uint32_t, Bits> with_state_;
+  };
 
   const pb::Table& table_;
   std::uint64_t facts_ = 0;
   // For each fragment that has files, the cells of each.
   absl::flat_hash_map<std::uint32_t, std::vector<double>> files_;
   std::vector<const pb::LearnedCuboid*> by_size_;  // Those in such fragments, the smallest first.
-  absl::flat_hash_map<std::uint32_t, Bits> with_level_;
-  absl::flat_hash_map<std::uint32_t, Bits> with_state_;
+  Index learned_;                                  // Of those.
+  Index groups_;
 };
 
 }  // namespace shellcube::cube

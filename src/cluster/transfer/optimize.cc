@@ -10,6 +10,7 @@
 #include "cluster/placement/placement.h"
 #include "cluster/transfer/build.h"
 #include "cluster/transfer/relayout.h"
+#include "cluster/transfer/room.h"
 #include "cube/chooser.h"
 #include "cube/learned.h"
 #include "cube/shape_log.h"
@@ -23,8 +24,8 @@ constexpr std::size_t kSampleRows = 1 << 16;
 constexpr std::size_t kSampledRows = 1 << 19;
 // Of the log's scanning. Less isn't worth a change of layout, and is within a choice's noise.
 constexpr double kLeastGain = 0.02;
-// For each fact. It takes a node with 3.75 million facts about 8 s, when it has no queries.
-constexpr double kRoundBuildNs = 2000;
+// For each fact. It takes a node with 3.75 million facts about 4 s, when it has no queries.
+constexpr double kRoundBuildNs = 1000;
 // One core merges a fragment, and a compaction rewrites it whole.
 constexpr std::uint64_t kFragmentBytes = 4 << 20;
 constexpr std::size_t kMostFragments = 1024;
@@ -48,13 +49,31 @@ std::size_t FragmentsFor(const pb::State& state, const pb::Layout& layout,
       std::clamp<std::size_t>(disks, 64, kMostFragments));
 }
 
-// Commits one round. Returns the new layout.
-Result<pb::Layout> Apply(Cluster& cluster, const ChangeOptions& options, const pb::Layout& expected,
-                         std::span<const cube::NewCuboid> added,
+// Cuboids must never take the room that the next batch needs.
+Status CheckRoom(net::Network& network, const pb::State& state, const pb::Table& planned,
+                 const std::set<std::uint32_t>& fragments) {
+  constexpr std::uint64_t kTimesTheirBytes = 4;  // For pieces, old files, and some to spare.
+  std::map<std::uint32_t, std::uint64_t> bytes;
+  for (const auto& cuboid : planned.layout().learned()) bytes[cuboid.fragment()] += cuboid.bytes();
+  Room room = Room::Measure(network, state.nodes());
+  for (pb::Shard shard : planned.shards()) {
+    if (!cube::IsLearned(shard.key()) || !fragments.contains(shard.key().id())) continue;
+    shard.clear_files();
+    shard.add_files()->set_bytes(kTimesTheirBytes * bytes[shard.key().id()]);
+    if (!room.Take(shard)) {
+      return Fail(code::kDiskFull, "the disks are too full for new cuboids",
+                  "Free some space, or add nodes.");
+    }
+  }
+  return {};
+}
+
+// Commits one round, if the table still has the layout that was `expected`. Returns the new one.
+Result<pb::Layout> Apply(net::Network& network, Change& change, TableId id,
+                         const pb::Layout& expected, std::span<const cube::NewCuboid> added,
                          std::span<const std::uint32_t> dropped, std::size_t fragments) {
-  const auto change = SC_TRY(Change::Begin(cluster, options));
-  const pb::State& base = change->base()->state;
-  const pb::Table* old = TableIn(base, options.table);
+  const pb::State& base = change.base()->state;
+  const pb::Table* old = TableIn(base, id);
   if (old == nullptr || old->layout().SerializeAsString() != expected.SerializeAsString()) {
     return Fail(code::kConflict, "the table's layout changed while its cuboids were being chosen");
   }
@@ -76,10 +95,10 @@ Result<pb::Layout> Apply(Cluster& cluster, const ChangeOptions& options, const p
   }
   PlaceCubeFragments(base, planned);
 
+  if (!added.empty()) SC_TRY(CheckRoom(network, base, planned, changed));
   CuboidWork work{.fragments = changed, .first_cuboid = first_new, .facts = RowsOf(planned)};
   if (!added.empty()) work.slices.assign(old->shards().begin(), old->shards().end());
-  BuiltCuboids built =
-      SC_TRY(BuildCuboids(cluster.network(), change->id(), base.nodes(), planned, work));
+  BuiltCuboids built = SC_TRY(BuildCuboids(network, change.id(), base.nodes(), planned, work));
   // A changed fragment now holds exactly those that were built.
   for (const pb::LearnedCuboid& cuboid : std::exchange(*layout.mutable_learned(), {})) {
     const auto size = built.sizes.find(cuboid.id());
@@ -90,8 +109,8 @@ Result<pb::Layout> Apply(Cluster& cluster, const ChangeOptions& options, const p
   const std::set<std::uint32_t> filled = cube::LearnedFragments(layout);
   std::erase_if(built.shards,
                 [&](const pb::Shard& shard) { return !filled.contains(shard.key().id()); });
-  SC_TRY(change->Commit([&](pb::State& state) -> Result<Effect> {
-    pb::Table* table = FindTable(state, options.table);
+  SC_TRY(change.Commit([&](pb::State& state) -> Result<Effect> {
+    pb::Table* table = FindTable(state, id);
     if (table == nullptr) return Effect::kNone;
     *table->mutable_layout() = layout;
     PlaceCubeFragments(state, *table);
@@ -124,11 +143,14 @@ CollectedShapes CollectShapes(const Config& config, net::Network& network, Table
 Result<Optimized> Optimize(Cluster& cluster, const ChangeOptions& options, const pb::Shapes& shapes,
                            Urgency urgency) {
   const spdlog::stopwatch stopwatch;
-  SnapshotPtr seen = SC_TRY(cluster.Latest());
+  const bool is_background = urgency == Urgency::kBackground;
+  // Most choices in the background come to nothing, so they make no load wait.
+  std::unique_ptr<Change> change =
+      is_background ? nullptr : SC_TRY(Change::Begin(cluster, options));
+  SnapshotPtr seen = is_background ? SC_TRY(cluster.Latest()) : change->base();
   const pb::Table* table = TableIn(seen->state, options.table);
   if (table == nullptr || RowsOf(*table) == 0) return Optimized();
   Files files(cluster.network(), seen->state.nodes());
-  const bool is_background = urgency == Urgency::kBackground;
   const cube::Choice choice = cube::ChooseCuboids(
       *table, shapes, SC_TRY(SampleRuns(*table, files, kSampleRows, kSampledRows)),
       {.nodes = static_cast<std::size_t>(seen->state.ring_size()), .must_pay = is_background});
@@ -152,8 +174,10 @@ Result<Optimized> Optimize(Cluster& cluster, const ChangeOptions& options, const
     }
     const auto dropped =
         std::span(choice.dropped).first(count == rest.size() ? choice.dropped.size() : 0);
-    done.layout =
-        SC_TRY(Apply(cluster, options, done.layout, rest.first(count), dropped, fragments));
+    if (!change) change = SC_TRY(Change::Begin(cluster, options));
+    done.layout = SC_TRY(Apply(cluster.network(), *change, options.table, done.layout,
+                               rest.first(count), dropped, fragments));
+    change.reset();
     rest = rest.subspan(count);
   } while (!rest.empty());
   spdlog::info("built them after {:.2f} s", stopwatch);

@@ -1,0 +1,78 @@
+#include "cube/cuboid_cost.h"
+
+#include <algorithm>
+
+#include "cube/route.h"
+
+namespace shellcube::cube {
+namespace {
+
+// With the groups, cubes keep within a quarter of the facts' bytes.
+constexpr double kBytesShare = 0.2;
+constexpr double kLeastBytes = 64 << 10;
+// A node with 3.75 million facts builds them all in under a minute. At 1.5 billion facts, twice
+// this would save one more hundredth of the scanning: see journal/learned-cuboids.md.
+constexpr double kBuildNs = 14'000;
+
+// A scan for a cuboid, for each fact. It takes twice as long once the cells outgrow the caches.
+constexpr double kPassNs = 1.5;
+constexpr double kPassNsPerDimension = 0.6;
+constexpr double kPassNsPerState = 0.7;
+constexpr double kCachedBytes = 8 << 20;
+constexpr double kBytesOfAStateInMemory = 16;
+// For each cell that a node has facts in: finishing it, sending it and merging it.
+constexpr double kCellNs = 60;
+constexpr double kCellNsPerByte = 25;
+// A cuboid's entries in the layout and in a file's directory, and its columns' headers.
+constexpr double kFixedBytes = 200;
+
+// One core merges a cuboid's pieces from the nodes of a district, and one those of the districts.
+// Each should take only seconds. One core reads it too, in some tens of milliseconds.
+constexpr double kMostMergedCells = 30e6;
+constexpr double kDistrictNodes = 48;
+constexpr double kMostCells = 4e6;
+
+}  // namespace
+
+Cost BudgetOf(const pb::Table& table) {
+  Cost budget{.bytes = kLeastBytes, .build_ns = kBuildNs};
+  for (const pb::Shard& shard : table.shards()) {
+    if (shard.key().kind() != pb::SHARD_KIND_SLICE) continue;
+    for (const pb::File& file : shard.files()) {
+      budget.bytes += kBytesShare * static_cast<double>(file.bytes());
+    }
+  }
+  return budget;
+}
+
+CuboidCost::CuboidCost(const CellModel& model, const Combination& levels, double facts,
+                       std::size_t nodes)
+    : facts_(facts),
+      nodes_(static_cast<double>(nodes)),
+      dimensions_(static_cast<double>(levels.size())),
+      key_bytes_(model.KeyBytes(levels)) {
+  const CellModel::Spectrum spectrum = model.SpectrumOf(levels);
+  cells_ = CellModel::Cells(spectrum, facts_);
+  cells_on_a_node_ = CellModel::Cells(spectrum, facts_ / nodes_);
+}
+
+bool CuboidCost::IsFeasible() const {
+  return cells_on_a_node_ * std::min(nodes_, kDistrictNodes) <= kMostMergedCells &&
+         cells_ <= kMostCells && ReadShare(cells_, facts_) < 1;
+}
+
+Cost CuboidCost::With(std::size_t states, double state_bytes) const {
+  const auto count = static_cast<double>(states);
+  const double pass_ns = kPassNs + (kPassNsPerState * count) + (kPassNsPerDimension * dimensions_);
+  const double uncached =
+      std::min(1.0, cells_on_a_node_ * kBytesOfAStateInMemory * (count + 2) / kCachedBytes);
+  return {.bytes = kFixedBytes + (cells_ * (key_bytes_ + state_bytes)),
+          .build_ns = (pass_ns * (1 + uncached)) + MergeNs(state_bytes)};
+}
+
+double CuboidCost::MergeNs(double state_bytes) const {
+  return nodes_ * cells_on_a_node_ * (kCellNs + (kCellNsPerByte * (key_bytes_ + state_bytes))) /
+         facts_;
+}
+
+}  // namespace shellcube::cube
