@@ -57,7 +57,8 @@ void Score(const pb::Table& table, const pb::Shapes& test) {
   const auto facts = static_cast<double>(cube::Router(table).facts());
   std::vector<double> left(demand.needs().size(), 1);
   std::vector<double> left_by_cells = left;
-  const auto offer = [&](std::span<const std::uint32_t> levels, cube::StateSet states, std::uint64_t cells) {
+  const auto offer = [&](std::span<const std::uint32_t> levels, cube::StateSet states,
+                         std::uint64_t cells) {
     const double share = cube::ReadShare(static_cast<double>(cells), facts);
     for (const auto [need, residue] : demand.Matches(demand.CombinationOf(levels).value())) {
       if ((demand.needs()[need].states & ~states).any()) continue;
@@ -73,7 +74,8 @@ void Score(const pb::Table& table, const pb::Shapes& test) {
   }
   double requests = 0;
   for (const pb::Shape& shape : test.shapes()) requests += shape.requests();
-  for (const auto& [name, shares] : {std::pair("cells alone", &left_by_cells), {"assembled too", &left}}) {
+  for (const auto& [name, shares] :
+       {std::pair("cells alone", &left_by_cells), {"assembled too", &left}}) {
     double helped = 0;
     double saved = 0;
     for (const auto& [need, share] : std::views::zip(demand.needs(), *shares)) {
@@ -81,7 +83,8 @@ void Score(const pb::Table& table, const pb::Shapes& test) {
       helped += need.requests;
       saved += need.requests * need.scan_ns * need.spared * (1 - share);
     }
-    std::print("; {}: {:.1f}% helped, {:.1f}% saved", name, 100 * helped / requests, 100 * saved / demand.total_ns());
+    std::print("; {}: {:.1f}% helped, {:.1f}% saved", name, 100 * helped / requests,
+               100 * saved / demand.total_ns());
   }
   std::println();
 }
@@ -106,7 +109,8 @@ int Main(int argc, char** argv) {
   Scale(table, facts);
   const fragment::Facts sample = SampleOf(table.schema(), runs);
   const std::clock_t began = std::clock();
-  const cube::Choice choice = cube::ChooseCuboids(table, ReadShapes(train), sample, {.nodes = nodes});
+  const cube::Choice choice =
+      cube::ChooseCuboids(table, ReadShapes(train), sample, {.nodes = nodes});
   const double seconds = static_cast<double>(std::clock() - began) / CLOCKS_PER_SEC;
   cube::AddCuboids(choice.added, 1, *table.mutable_layout());
   std::vector<std::uint64_t> cells;
@@ -120,9 +124,11 @@ int Main(int argc, char** argv) {
     merge_ns += added.merge_ns;
   }
   std::ranges::sort(cells);
-  std::print("{} cuboids in {:.1f} s, cells {} to {} (median), {:.0f} MB, layout {} kB, build {:.0f} ns ({:.0f} merging), expects {:.1f}%",
-             cells.size(), seconds, cells.at(cells.size() - 1), cells.at(cells.size() / 2), bytes / 1e6,
-             table.layout().ByteSizeLong() / 1000, build_ns, merge_ns, 100 * choice.saved_after);
+  std::print(
+      "{} cuboids in {:.1f} s, cells {} to {} (median), {:.0f} MB, layout {} kB, build {:.0f} ns "
+      "({:.0f} merging), expects {:.1f}%",
+      cells.size(), seconds, cells.at(cells.size() - 1), cells.at(cells.size() / 2), bytes / 1e6,
+      table.layout().ByteSizeLong() / 1000, build_ns, merge_ns, 100 * choice.saved_after);
   Score(table, ReadShapes(test));
   return 0;
 }

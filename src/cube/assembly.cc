@@ -110,6 +110,7 @@ void AddCounts(pb::Cuboid& cuboid) {
 
 std::optional<query::Partial> Combine(const pb::Cuboid& whole, const Assembly& assembly,
                                       query::Partial cells, query::Partial facts) {
+  if (!assembly.of_facts) return cells;
   const pb::Cuboid& asked = assembly.of_cells;
   for (int set = 0; assembly.subtracts && std::cmp_less(set, facts.tables.size()); ++set) {
     for (auto&& [kind, states] :
@@ -119,7 +120,7 @@ std::optional<query::Partial> Combine(const pb::Cuboid& whole, const Assembly& a
   }
   std::vector<query::Partial> parts;
   parts.push_back(std::move(cells));
-  if (assembly.of_facts) parts.push_back(std::move(facts));
+  parts.push_back(std::move(facts));
   query::Partial merged = query::Merge(asked, std::move(parts));
   for (int index = 0; assembly.subtracts && index < asked.sets_size(); ++index) {
     const pb::GroupingSet& set = asked.sets(index);

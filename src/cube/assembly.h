@@ -28,7 +28,7 @@ struct Assembly {
 };
 
 // What a scan for `whole` would give. Gives nothing if the facts' sums aren't finite, and so can't
-// be taken away. Requires: `facts` has no tables if the assembly has no `of_facts`.
+// be taken away.
 std::optional<query::Partial> Combine(const pb::Cuboid& whole, const Assembly& assembly,
                                       query::Partial cells, query::Partial facts);
 

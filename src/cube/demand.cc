@@ -121,7 +121,7 @@ void Demand::Add(const pb::Shape& shape) {
        .requests = shape.requests(),
        .scan_ns = shape.scans() > 0 ? shape.scan_ns() / shape.scans() : 0,
        .spared = share,
-.weight = share * shape.requests() * (shape.requests() > 1 ? 1 : kWeightOfOne)});
+       .weight = share * shape.requests() * (shape.requests() > 1 ? 1 : kWeightOfOne)});
   AddMatch(form, *levels, 0);
   for (const std::uint32_t level : form.levels()) {
     const Prefix prefix = prefixes_.at(level);
@@ -129,7 +129,8 @@ void Demand::Add(const pb::Shape& shape) {
     filtered_[prefix.dimension][prefix.depth - 1] += shape.requests();
   }
 
-  if (form.counts_entities()) return;  // A second scan would cost more than it saves.
+  // A count of rows alone isn't worth a second scan.
+  if (form.counts_entities() && codes.empty()) return;
   const auto without = [&](std::span<const std::uint32_t> spared) {
     std::vector<std::uint32_t> rest(form.levels().begin(), form.levels().end());
     std::erase_if(rest, [&](std::uint32_t level) { return std::ranges::contains(spared, level); });

@@ -1,4 +1,5 @@
 // The parts of an Execution that use mini-cubes, and that teach the table which ones it needs.
+#include <algorithm>
 #include <functional>
 
 #include "cube/learned.h"
@@ -13,8 +14,9 @@ constexpr std::chrono::milliseconds kCubePatience{50};
 // The CPU time that asking one node takes, at both ends, beyond the scan that the node reports.
 constexpr double kAskingNs = 50'000;
 
-bool IsMissing(const Result<query::Partial>& cells) {
-  return !cells && cells.error().Is(code::kUnavailable);
+bool ReadsValues(const pb::Cuboid& cuboid) {
+  return std::ranges::any_of(cuboid.aggregates(),
+                             [](const pb::Aggregate& one) { return !one.args().empty(); });
 }
 
 }  // namespace
@@ -36,25 +38,33 @@ Result<query::Partial> Execution::AskCube(const cube::CubeRoute& route, const pb
   return is_lacking ? Fail(code::kUnavailable, cells.error().cause) : std::move(cells);
 }
 
-Result<query::Partial> Execution::ScanWhatCubesLack(const pb::Cuboid& cuboid) {
-  // Cells can't count entities, but they can spare the scan that does from reading any measure.
-  if (const auto split = query::SplitOffEntities(cuboid)) {
-    const auto route = table_->router->Route(split->others);
-    if (!route) return Scan(cuboid);
-    Result<query::Partial> others = AskCube(*route, split->others);
-    if (!others) return IsMissing(others) ? Scan(cuboid) : others;
-    reply_.set_cubes_helped(true);
-    return query::Rejoin(cuboid, SC_TRY(Scan(split->entities)), *std::move(others));
+// Gives nothing if no cube can help, or if the one that could doesn't answer.
+Result<std::optional<query::Partial>> Execution::FromCells(const pb::Cuboid& cuboid,
+                                                           bool may_scan) {
+  std::optional<cube::Assembly> assembly;
+  if (const auto route = table_->router->Route(cuboid)) {
+    assembly = {.route = *route, .of_cells = cuboid};
+  } else if (may_scan) {
+    assembly = table_->assembler->Plan(cuboid, std::bind_front(&Execution::AskCube, this));
   }
-  const auto assembly = table_->assembler->Plan(cuboid, std::bind_front(&Execution::AskCube, this));
-  if (!assembly) return Scan(cuboid);
+  if (!assembly) return std::nullopt;
   Result<query::Partial> cells = AskCube(assembly->route, assembly->of_cells);
-  if (!cells) return IsMissing(cells) ? Scan(cuboid) : cells;
+  if (!cells && cells.error().Is(code::kUnavailable)) return std::nullopt;
+  if (!cells) return std::unexpected(cells.error());
   query::Partial facts = assembly->of_facts ? SC_TRY(Scan(*assembly->of_facts)) : query::Partial();
-  auto whole = cube::Combine(cuboid, *assembly, *std::move(cells), std::move(facts));
-  if (!whole) return Scan(cuboid);
+  return cube::Combine(cuboid, *assembly, *std::move(cells), std::move(facts));
+}
+
+// Cells can't count entities, but without its other aggregates that count reads no measure, and
+// may read no fact at all. A count of rows alone isn't worth a second scan.
+Result<query::Partial> Execution::ScanWhatCubesLack(const pb::Cuboid& cuboid) {
+  const auto split = query::SplitOffEntities(cuboid);
+  std::optional<query::Partial> others =
+      SC_TRY(FromCells(split ? split->others : cuboid, !split || ReadsValues(cuboid)));
+  if (!others) return Scan(cuboid);
   reply_.set_cubes_helped(true);
-  return *std::move(whole);
+  if (!split) return *std::move(others);
+  return query::Rejoin(cuboid, SC_TRY(Scan(split->entities)), *std::move(others));
 }
 
 void Execution::LogShape(const pb::Cuboid& cuboid, const pb::WorkStats& before) {

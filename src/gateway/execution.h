@@ -57,6 +57,7 @@ class Execution {
                                  const pb::RunRequest& request);
   Result<query::Partial> AskCube(const cube::CubeRoute& route, const pb::Cuboid& cuboid);
   Result<query::Partial> ScanWhatCubesLack(const pb::Cuboid& cuboid);
+  Result<std::optional<query::Partial>> FromCells(const pb::Cuboid& cuboid, bool may_scan);
   void LogShape(const pb::Cuboid& cuboid, const pb::WorkStats& before);
   Result<query::Partial> Scan(const pb::Cuboid& cuboid);
   Result<std::vector<query::Answer>> ScanInShares(const pb::Cuboid& request,

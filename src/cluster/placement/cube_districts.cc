@@ -19,12 +19,14 @@ CubeDistricts::CubeDistricts(const pb::BuildPlan& plan, std::size_t least_nodes)
     if (size() == 1) return;
 
     // Neighbouring fragments are alike in size, so they go to different nodes.
-    const std::size_t stride = std::max<std::size_t>((end - first) / std::max(plan.cubes_size(), 1), 1);
+    const std::size_t stride =
+        std::max<std::size_t>((end - first) / std::max(plan.cubes_size(), 1), 1);
     for (std::size_t turn = 0; pb::BuildTarget& target : targets_[district]) {
       const std::size_t place = first + (turn++ * stride % (end - first));
       target.clear_homes();
       for (std::size_t copy = 0; copy < kCopies; ++copy) target.add_homes(node_at(place + copy));
-      target.mutable_builders()->Assign(target.homes().begin(), target.homes().begin() + std::min(target.builders_size(), 2));
+      target.mutable_builders()->Assign(
+          target.homes().begin(), target.homes().begin() + std::min(target.builders_size(), 2));
     }
   }
 }

@@ -7,8 +7,8 @@
 #include "cluster/transfer/relayout.h"
 #include "cube/builder.h"
 #include "cube/chooser.h"
-#include "cube/learned.h"
 #include "cube/layout.h"
+#include "cube/learned.h"
 #include "fragment/random_facts.h"
 #include "fragment/run.h"
 #include "fragment/run_builder.h"
@@ -203,12 +203,14 @@ TEST_P(BuildTest, DistrictsBuildLearnedCuboidsAddToThemAndTakeAway) {
   const auto build = [&] {
     work.slices.assign(table_.shards().begin(), table_.shards().end());
     work.facts = expected_.back().rows;
-    const auto built = cluster::BuildCuboids(*cluster_.admin, kChange, cluster_.nodes, table_, work).value();
+    const auto built =
+        cluster::BuildCuboids(*cluster_.admin, kChange, cluster_.nodes, table_, work).value();
     cluster::ReplaceFiles(table_, built.shards);
     ASSERT_EQ(built.sizes.size(), added.size());
     for (const pb::LearnedCuboid& cuboid : table_.layout().learned()) {
       std::set<Value> labels;
-      for (const Row& row : testing::RowsOf(expected_.back())) labels.insert(row.at(ColumnId{cuboid.levels(0)}));
+      for (const Row& row : testing::RowsOf(expected_.back()))
+        labels.insert(row.at(ColumnId{cuboid.levels(0)}));
       EXPECT_EQ(built.sizes.at(cuboid.id()).cells(), labels.size());
     }
   };
