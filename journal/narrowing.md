@@ -1,5 +1,7 @@
 # Top-N, percentiles and expressions
 
+[top-n.md](top-n.md) tells what replaced the buckets described here.
+
 Lowering everything to grouping sets made one scanner and one merge serve every aggregate, and the
 mini-cubes too. It was also slow wherever it made millions of groups. On 10 million rows the `top_n`
 and `statistics` classes ran at 12 and 20 statements a second beside the better peer's 5 and 20, in a

@@ -77,6 +77,13 @@ std::vector<std::uint64_t> RadicesOf(const pb::Screen& screen) {
   return radices;
 }
 
+std::int64_t SizeOf(const pb::ValueSet& slots) {
+  std::int64_t size = 0;
+  for (int i = 0; i < slots.bounds_size(); i += 2)
+    size += slots.bounds(i + 1) - slots.bounds(i) + 1;
+  return size;
+}
+
 bool HasSoundScreen(const pb::Cuboid& cuboid) {
   const pb::Screen& screen = cuboid.screen();
   std::uint64_t codes = 1;
@@ -92,7 +99,7 @@ bool HasSoundScreen(const pb::Cuboid& cuboid) {
   }
 
   if (cuboid.sets_size() != kRestSet + 1 || cuboid.has_row_limit() ||
-      cuboid.sets(kRestSet).aggregates().empty() ||
+      screen.window() >= WindowsOf(screen) || cuboid.sets(kRestSet).aggregates().empty() ||
       (screen.bucket_bits() > kMostTotalledBucketBits &&
        !cuboid.sets(kBucketsSet).aggregates().empty())) {
     return false;

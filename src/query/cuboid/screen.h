@@ -1,6 +1,7 @@
 // Makes and checks a pb::Screen.
 #pragma once
 
+#include <algorithm>
 #include <cstddef>
 #include <cstdint>
 #include <span>
@@ -11,8 +12,10 @@
 
 namespace shellcube::query {
 
-// A node keeps a byte for each bucket of a census, and a merger one for each reply.
-inline constexpr std::uint32_t kMostBucketBits = 23;
+// A node keeps a byte for each bucket of a census's window, and a merger one for each reply.
+inline constexpr std::uint32_t kWindowBits = 24;
+// Each window takes a scan, and sixteen cost about a quarter of exchanging every group.
+inline constexpr std::uint32_t kMostBucketBits = kWindowBits + 4;
 // A census with aggregates for each bucket has ten to fifty times those bytes.
 inline constexpr std::uint32_t kMostTotalledBucketBits = 18;
 
@@ -34,6 +37,10 @@ pb::Screen MakeScreen(std::span<const ScreenKey> keys, std::span<const Column> c
 std::vector<std::uint64_t> RadicesOf(const pb::Screen& screen);
 inline std::int64_t SlotsOf(const pb::Screen& screen) {
   return screen.candidates_size() + (std::int64_t{1} << screen.bucket_bits());
+}
+std::int64_t SizeOf(const pb::ValueSet& slots);
+inline std::uint32_t WindowsOf(const pb::Screen& screen) {
+  return 1U << (std::max(screen.bucket_bits(), kWindowBits) - kWindowBits);
 }
 inline bool IsCensus(const pb::Cuboid& cuboid) {
   return cuboid.has_screen() && !cuboid.screen().has_wanted();

@@ -49,6 +49,12 @@ double Suspects::NthScore(std::size_t n) {
   return listed[n].score;
 }
 
+void Suspects::Add(const Suspects& more) {
+  listed.insert(listed.end(), more.listed.begin(), more.listed.end());
+  unlisted = std::max(unlisted, more.unlisted);
+  typical = more.typical;
+}
+
 BucketBounds::BucketBounds(const pb::Cuboid& request, double rows) {
   AskOfHaving(request, rows);
   AskOfTop(request);
@@ -66,7 +72,7 @@ void BucketBounds::AskOfHaving(const pb::Cuboid& request, double rows) {
       if (!bound || end == (is_upper ? Limits::min() : Limits::max())) continue;
       const Aggregate& total = bound->total;
       const double least = ToDouble(end, total) * (is_upper ? 1 : -1);
-      const int bits = CountsRows(total) ? kMostBucketBits : kMostTotalledBucketBits;
+      const int bits = CountsRows(total) ? kWindowBits : kMostTotalledBucketBits;
       const double typical = IsCount(total) ? std::max(1.0, std::ldexp(rows, -bits) / 4)
                              : total.function() == Aggregate::SUM ? 1
                                                                   : -kInfinity;
@@ -199,6 +205,10 @@ Suspects BucketBounds::Find(double bar, std::size_t most, std::int64_t first_slo
       if (rows >= least) consider(bucket, rows);
       ++bucket;
     }
+  }
+  if (is_by_rows && found.listed.size() > 2 * most) {
+    found.unlisted = found.NthScore(most);
+    found.listed.resize(most);
   }
   if (is_by_rows) {
     found.typical = static_cast<double>(rows_.total()) / static_cast<double>(counts.size());

@@ -16,13 +16,6 @@ bool DidNotFit(const Result<Answer>& answer) {
   return !answer && answer.error().Is(code::kOutOfMemory);
 }
 
-std::int64_t SizeOf(const pb::ValueSet& slots) {
-  std::int64_t size = 0;
-  for (int i = 0; i < slots.bounds_size(); i += 2)
-    size += slots.bounds(i + 1) - slots.bounds(i) + 1;
-  return size;
-}
-
 // Those at the places from `first` up to `end`, counting in order from 0.
 pb::ValueSet Stretch(const pb::ValueSet& slots, std::int64_t first, std::int64_t end) {
   pb::ValueSet some;

@@ -52,7 +52,7 @@ struct Sampled {
   // The table's rows in its nth largest group. Small counts are mostly luck, so past them it
   // assumes Zipf's law.
   [[nodiscard]] double RowsOfNth(std::size_t n) const {
-    constexpr std::int64_t kTelling = 8;
+    constexpr std::int64_t kTelling = 6;
     const std::size_t telling =
         std::ranges::upper_bound(counts, kTelling, std::greater()) - counts.begin();
     if (n <= telling) return scale * static_cast<double>(counts[n - 1]);
@@ -90,17 +90,23 @@ class Pruning {
       return SolveExactly(lowered_, solver_);
     }
     screen_ = MakeScreen(keys_, sampled.keys, 1);
-    screen_.set_bucket_bits(BucketBits(sampled));
-    Partial counted = SC_TRY(TakeCensus());
-    std::vector<std::int64_t> slots;
-    if (TotalsCandidates()) {
-      SC_TRY(Keep(Finish(lowered_, WithKeys(std::move(counted.tables[kCandidatesSet]), sampled))));
-    } else {
-      SC_TRY(Keep(Finish(lowered_, Merge(lowered_.cuboid, {}))));
-      slots.resize(screen_.candidates().size());
-      std::ranges::iota(slots, 0);
+    rest_ = sampled.RowsAfter(screen_.candidates().size());
+    // A sample can't tell a large group from one participant's, so a first census has one window.
+    const double bar = bounds_.on_top() ? sampled.RowsOfNth(limit_) : 0;
+    screen_.set_bucket_bits(std::min(BucketBits(bar), kWindowBits - 1));
+    Partial counted = SC_TRY(TakeCensus(TotalsCandidates()));
+    const Answer of_candidates = SC_TRY(Finish(
+        lowered_, TotalsCandidates() ? WithKeys(std::move(counted.tables[kCandidatesSet]), sampled)
+                                     : Merge(lowered_.cuboid, {})));
+    best_ = of_candidates;
+    Suspects suspects = bounds_.Find(Bar(), MostSuspects(), screen_.candidates_size());
+    while (!SC_TRY(Refine(suspects))) {
+      least_bar_ = Bar();
+      best_ = of_candidates;
+      if (!HasFinerBuckets()) return GroupAll();
+      suspects = SC_TRY(CountAgain());
     }
-    return Refine(std::move(slots));
+    return std::move(best_);
   }
 
  private:
@@ -159,25 +165,34 @@ class Pruning {
     }
   }
 
-  [[nodiscard]] std::uint32_t BucketBits(const Sampled& sampled) const {
-    const double rest = sampled.RowsAfter(screen_.candidates().size());
-    const double bar =
-        std::max(bounds_.least_rows(), bounds_.on_top() ? sampled.RowsOfNth(limit_) : 0);
+  [[nodiscard]] std::size_t MostSuspects() const { return (32 * limit_) + 4096; }
+
+  // For a last group of about `bar` rows.
+  [[nodiscard]] std::uint32_t BucketBits(double bar) const {
+    const double for_noise =
+        rest_ * std::min(1.0, kMarginOverNoise / std::max(bar, bounds_.least_rows()));
+    const std::size_t large_groups = limit_ + (screen_.candidates().size() / 4);
     const double buckets =
-        std::max(kBucketsForAGroup * static_cast<double>(limit_ + screen_.candidates().size() / 4),
-                 std::min(rest, kMarginOverNoise * rest / bar));
-    return std::clamp<std::uint32_t>(
-        std::ilogb(buckets) + 1, 1,
-        bounds_.need_only_rows() ? kMostBucketBits : kMostTotalledBucketBits);
+        std::max(for_noise, kBucketsForAGroup * static_cast<double>(large_groups));
+    return std::min<std::uint32_t>(std::ilogb(buckets) + 1, bounds_.need_only_rows()
+                                                                ? kMostBucketBits
+                                                                : kMostTotalledBucketBits);
   }
 
-  Result<Partial> TakeCensus() {
+  // Where very many groups tie at a few rows, no buckets tell them apart.
+  [[nodiscard]] bool HasFinerBuckets() const {
+    constexpr double kFewestRowsInABucket = 0.5;
+    return bounds_.need_only_rows() && screen_.bucket_bits() < kMostBucketBits &&
+           std::ldexp(rest_, -static_cast<int>(screen_.bucket_bits())) > kFewestRowsInABucket;
+  }
+
+  Result<Partial> TakeCensus(bool totals_candidates) {
     while (true) {
-      solver_.steps.push_back(std::format("census of {} candidates and {} buckets",
-                                          screen_.candidates_size(), 1U << screen_.bucket_bits()));
+      solver_.steps.push_back(std::format("census of {} candidates and 2^{} buckets",
+                                          screen_.candidates_size(), screen_.bucket_bits()));
       pb::Cuboid census = SameRows(lowered_, nullptr);
       *census.mutable_screen() = screen_;
-      if (TotalsCandidates()) {
+      if (totals_candidates) {
         *census.mutable_aggregates() = lowered_.cuboid.aggregates();
         *census.mutable_sets(0)->mutable_aggregates() = lowered_.cuboid.sets(0).aggregates();
       }
@@ -186,6 +201,21 @@ class Pruning {
       if (counted.tables[kRestSet].rows == 0) return counted;  // The table has no slices.
       if (bounds_.Read(counted)) return counted;
     }
+  }
+
+  // With at least four times the buckets, a window of them at a time.
+  Result<Suspects> CountAgain() {
+    screen_.set_bucket_bits(
+        std::min(std::max(BucketBits(least_bar_), screen_.bucket_bits() + 2), kMostBucketBits));
+    Suspects all;
+    const std::uint32_t windows = WindowsOf(screen_);
+    for (std::uint32_t window = 0; window < windows; ++window) {
+      screen_.set_window(window);
+      SC_TRY(TakeCensus(false));
+      all.Add(bounds_.Find(Bar(), 4 * MostSuspects() / windows, screen_.candidates_size()));
+    }
+    screen_.clear_window();
+    return all;
   }
 
   // Every candidate has rows, since it came from a sample of the same facts.
@@ -197,16 +227,9 @@ class Pruning {
     return partial;
   }
 
-  Status Keep(Result<Answer> more) {
-    best_.push_back(SC_TRY(std::move(more)));
-    if (best_.size() == 1) return {};
-    Answer joined = SC_TRY(JoinAnswers(request_, std::exchange(best_, {})));
-    best_.push_back(std::move(joined));
-    return {};
-  }
-
+  // No group that scores less is in the answer.
   [[nodiscard]] double Bar() const {
-    return bounds_.on_top() ? BarOf(request_, best_[0].tables[0]) : -kInfinity;
+    return bounds_.on_top() ? std::max(least_bar_, BarOf(request_, best_.tables[0])) : -kInfinity;
   }
 
   // A guess at the least that a group in the answer scores, on the low side.
@@ -223,59 +246,51 @@ class Pruning {
     return std::min(bar, kCaution * (suspects.NthScore(limit_) - suspects.typical));
   }
 
-  Status Group(pb::ValueSet slots, std::string what) {
-    solver_.steps.push_back(std::move(what));
+  Status Group(pb::ValueSet slots) {
+    solver_.steps.push_back(std::format("{} slots again", SizeOf(slots)));
     Lowered narrowed = lowered_;
     *narrowed.cuboid.mutable_screen() = screen_;
     *narrowed.cuboid.mutable_screen()->mutable_wanted() = std::move(slots);
-    return Keep(SolveExactly(narrowed, solver_));
+    std::vector<Answer> both;
+    both.push_back(SC_TRY(SolveExactly(narrowed, solver_)));
+    both.push_back(std::move(best_));
+    best_ = SC_TRY(JoinAnswers(request_, std::move(both)));
+    return {};
   }
 
-  // Groups `slots` and the likeliest buckets, and then any others that could still beat the last.
-  Result<Answer> Refine(std::vector<std::int64_t> slots) {
+  // Groups the likeliest buckets, and then any others that could still beat the last group. Returns
+  // false if those are too many.
+  Result<bool> Refine(Suspects& suspects) {
     constexpr std::size_t kGrowth = 4;
-    const std::int64_t first_bucket = screen_.candidates_size();
-    Suspects suspects = bounds_.Find(Bar(), (32 * limit_) + 4096, first_bucket);
-    std::vector<std::int64_t> grouped;
-    for (double least = std::max(Bar(), GuessBar(suspects));;) {
+    std::vector<std::int64_t> slots(TotalsCandidates() ? 0 : screen_.candidates().size());
+    std::ranges::iota(slots, 0);
+    double least = std::max(Bar(), GuessBar(suspects));
+    if (suspects.unlisted >= least) {
+      if (suspects.unlisted >= suspects.NthScore(limit_ - 1) - suspects.typical) return false;
+      least = std::max(least, suspects.NthScore(kGrowth * limit_));
+    }
+    for (std::size_t grouped = 0;;) {
       std::erase_if(suspects.listed, [&](const Suspects::Bucket& bucket) {
         if (bucket.score >= least) slots.push_back(bucket.slot);
         return bucket.score >= least;
       });
-      const std::size_t count = slots.size();
-      grouped.insert(grouped.end(), slots.begin(), slots.end());
-      if (count != 0) {
-        SC_TRY(Group(SetOf(std::exchange(slots, {})), std::format("{} slots again", count)));
-      }
+      grouped += slots.size();
+      if (!slots.empty()) SC_TRY(Group(SetOf(std::exchange(slots, {}))));
       const double bar = Bar();
       std::erase_if(suspects.listed, [bar](const auto& bucket) { return bucket.score < bar; });
-      if (!suspects.listed.empty()) {
-        // The answer is known to reach that bar, but a few more buckets may raise it a long way.
-        const bool are_few = suspects.listed.size() <= kGrowth * kGrowth * grouped.size();
-        least = are_few ? bar : suspects.NthScore(kGrowth * grouped.size());
-        continue;
-      }
-      if (suspects.unlisted && *suspects.unlisted >= bar) {
-        SC_TRY(Group(AllBut(SetOf(std::move(grouped)), first_bucket), "all other slots"));
-      }
-      return std::move(best_[0]);
+      if (suspects.listed.empty()) return !suspects.unlisted || *suspects.unlisted < bar;
+      // The answer is known to reach that bar, but a few more buckets may raise it a long way.
+      const bool are_few = suspects.listed.size() <= kGrowth * kGrowth * grouped;
+      least = are_few ? bar : suspects.NthScore(kGrowth * grouped);
     }
   }
 
-  // The slots from `first` on that aren't in `taken`.
-  [[nodiscard]] pb::ValueSet AllBut(const pb::ValueSet& taken, std::int64_t first) const {
-    pb::ValueSet rest;
-    const auto add_up_to = [&](std::int64_t end) {
-      if (first >= end) return;
-      rest.add_bounds(first);
-      rest.add_bounds(end - 1);
-    };
-    for (int i = 0; i < taken.bounds_size(); i += 2) {
-      add_up_to(taken.bounds(i));
-      first = std::max(first, taken.bounds(i + 1) + 1);
-    }
-    add_up_to(SlotsOf(screen_));
-    return rest;
+  // No bound helps, so the groups are as many as the rows that aren't a candidate's.
+  Result<Answer> GroupAll() {
+    constexpr double kMostRowsOfOneMerger = 1e6;
+    return SolveExactly(
+        lowered_, solver_,
+        rest_ > kMostRowsOfOneMerger ? pb::STRATEGY_EXCHANGE : pb::STRATEGY_ALL_GROUPS);
   }
 
   const Lowered& lowered_;
@@ -285,7 +300,9 @@ class Pruning {
   BucketBounds bounds_;
   const std::size_t limit_;
   pb::Screen screen_;
-  std::vector<Answer> best_;  // One, of the groups that have been made so far.
+  double rest_ = 0;                // An estimate of the rows that aren't a candidate's.
+  Answer best_;                    // Of the groups that have been made with the present buckets.
+  double least_bar_ = -kInfinity;  // That earlier buckets reached.
 };
 
 }  // namespace

@@ -19,25 +19,18 @@ pb::Cuboid SetsOf(const pb::Cuboid& census, int first, int last) {
   return cuboid;
 }
 
-// The chosen rows whose bit is set.
-const Word* MaskWhere(const Selection& selection, const Word* bits) {
-  const std::size_t words = selection.block().words;
-  Word* mask = Take<Word>(words);
-  fragment::Deposit(bits, 0, selection.mask(), words, mask);
-  return mask;
-}
-
 }  // namespace
 
 CensusPlan::CensusPlan(const pb::Cuboid& census)
     : candidates(census.screen().candidates_size()),
-      buckets(1U << census.screen().bucket_bits()),
+      buckets(1U << std::min(census.screen().bucket_bits(), kWindowBits)),
+      first_bucket(census.screen().window() << kWindowBits),
       candidates_cuboid(SetsOf(census, kCandidatesSet, kCandidatesSet)),
       rest_cuboid(SetsOf(census, kBucketsSet, kRestSet)) {}
 
 Census::Census(const CensusPlan& plan)
     : plan_(plan), candidates_(plan.of_candidates), rest_(plan.of_rest) {
-  rows_.tally.Cover(0, plan.buckets - 1);
+  rows_.tally.Cover(plan.first_bucket, plan.first_bucket + plan.buckets - 1);
 }
 
 void Census::Bind(Source& source) {
@@ -46,33 +39,30 @@ void Census::Bind(Source& source) {
 }
 
 Status Census::Add(Selection& selection, const std::uint32_t* slots) {
-  const Block& block = selection.block();
   const std::size_t rows = selection.size();
-  Word* is_candidate = Take<Word>(fragment::WordsFor(rows));
-  MarkBelow(slots, rows, plan_.candidates, is_candidate);
-  Selection chosen(block, MaskWhere(selection, is_candidate));
   const Groups all{.ids = slots, .rows = rows, .count = plan_.candidates};
-  if (chosen.size() != 0) {
-    SC_TRY(candidates_.Add(chosen, std::array{all.Where(is_candidate, chosen.size())}));
+  Word* marks = Take<Word>(fragment::WordsFor(rows));
+  if (!plan_.of_candidates.subsets.empty()) {
+    MarkNumbers(slots, rows, 0, plan_.candidates, marks);
+    Selection chosen(selection.block(), selection.MaskWhere(marks));
+    if (chosen.size() != 0)
+      SC_TRY(candidates_.Add(chosen, std::array{all.Where(marks, chosen.size())}));
   }
 
+  const std::uint32_t first = plan_.candidates + plan_.first_bucket;
+  MarkNumbers(slots, rows, first, plan_.buckets, marks);
   auto* buckets = Take<std::uint32_t>(rows);
-  const std::size_t others = fragment::Keep(slots, rows, is_candidate, true, buckets);
+  const std::size_t others = fragment::Keep(slots, rows, marks, false, buckets);
+  for (std::uint32_t& slot : std::span(buckets, others)) slot -= first;
   std::uint8_t* counts = rows_.tally.bytes.data();
-  const std::uint32_t first = plan_.candidates;
 #pragma GCC unroll 4
-  for (std::size_t row = 0; row < others; ++row) {
-    const std::uint32_t bucket = buckets[row] - first;
+  for (const std::uint32_t bucket : std::span(buckets, others)) {
     if (++counts[bucket] == 0) [[unlikely]] {
-      carried_.push_back(bucket);
+      carried_.push_back(plan_.first_bucket + bucket);
     }
   }
   if (others == 0 || plan_.of_rest.subsets.empty()) return {};
-
-  for (std::uint32_t& slot : std::span(buckets, others)) slot -= first;
-  Word* mask = Take<Word>(block.words);
-  fragment::Intersect(selection.mask(), chosen.mask(), true, block.words, mask);
-  Selection rest(block, mask);
+  Selection rest(selection.block(), selection.MaskWhere(marks));
   return rest_.Add(rest, std::array{Groups{.ids = buckets, .rows = others, .count = plan_.buckets},
                                     Groups{.rows = others, .count = 1, .follow_segments = true}});
 }
@@ -83,11 +73,13 @@ void Census::EndSlice(std::size_t entities) {
 }
 
 Partial Census::Finish() {
-  const std::size_t totalled = plan_.of_rest.sets[0].empty() ? 0 : plan_.buckets;
+  const auto table_of = [](const Aggregator& totals, const AggregatePlan& plan, std::size_t slots) {
+    const std::size_t rows = plan.sets[0].empty() ? 0 : slots;
+    return GroupTable{.rows = rows, .aggregates = totals.Finish(0, rows)};
+  };
   Partial partial;
-  partial.tables.push_back(
-      {.rows = plan_.candidates, .aggregates = candidates_.Finish(0, plan_.candidates)});
-  partial.tables.push_back({.rows = totalled, .aggregates = rest_.Finish(0, totalled)});
+  partial.tables.push_back(table_of(candidates_, plan_.of_candidates, plan_.candidates));
+  partial.tables.push_back(table_of(rest_, plan_.of_rest, plan_.buckets));
   GroupTable& rest =
       partial.tables.emplace_back(GroupTable{.rows = 1, .aggregates = rest_.Finish(1, 1)});
   rows_.AddEach(std::move(carried_), Tally::kCarry);

@@ -18,7 +18,8 @@ struct CensusPlan {
   CensusPlan& operator=(const CensusPlan&) = delete;
 
   std::uint32_t candidates;
-  std::uint32_t buckets;
+  std::uint32_t buckets;  // Of the window.
+  std::uint32_t first_bucket;
   pb::Cuboid candidates_cuboid;
   pb::Cuboid rest_cuboid;  // The other two sets, without BUCKET_ROWS.
   AggregatePlan of_candidates{candidates_cuboid};

@@ -43,13 +43,14 @@ void MarkWithin(const std::int64_t* values, std::size_t n, Bounds bounds, Word* 
   }
 }
 
-void MarkBelow(const std::uint32_t* numbers, std::size_t n, std::uint32_t end, Word* bits) {
+void MarkNumbers(const std::uint32_t* numbers, std::size_t n, std::uint32_t low,
+                 std::uint32_t count, Word* bits) {
   const Lanes<std::uint32_t> d;
   for (std::size_t first = 0; first < n; first += 64) {
     Word word = 0;
     for (std::size_t lane = 0; lane < 64; lane += hn::Lanes(d)) {
-      word |= WordFromMask(d, hn::Lt(hn::LoadU(d, numbers + first + lane), hn::Set(d, end)))
-              << lane;
+      const auto past_low = hn::Sub(hn::LoadU(d, numbers + first + lane), hn::Set(d, low));
+      word |= WordFromMask(d, hn::Lt(past_low, hn::Set(d, count))) << lane;
     }
     bits[first / 64] = word;
   }
@@ -346,7 +347,7 @@ HWY_AFTER_NAMESPACE();
 namespace shellcube::query::scan {
 namespace {
 HWY_EXPORT(MarkWithin);
-HWY_EXPORT(MarkBelow);
+HWY_EXPORT(MarkNumbers);
 HWY_EXPORT(FlagsToBits);
 HWY_EXPORT(LookUpInRegisters);
 HWY_EXPORT(JoinIndexes);
@@ -365,8 +366,9 @@ void MarkWithin(const std::int64_t* values, std::size_t n, Bounds bounds, Word* 
   HWY_DYNAMIC_DISPATCH(MarkWithin)(values, n, bounds, bits);
 }
 
-void MarkBelow(const std::uint32_t* numbers, std::size_t n, std::uint32_t end, Word* bits) {
-  HWY_DYNAMIC_DISPATCH(MarkBelow)(numbers, n, end, bits);
+void MarkNumbers(const std::uint32_t* numbers, std::size_t n, std::uint32_t low,
+                 std::uint32_t count, Word* bits) {
+  HWY_DYNAMIC_DISPATCH(MarkNumbers)(numbers, n, low, count, bits);
 }
 
 void FlagsToBits(const std::uint8_t* flags, std::size_t n, Word* bits) {

@@ -20,8 +20,9 @@ struct Bounds {
 // Sets bit i where values[i] is within the bounds. Bits past `n` are arbitrary.
 void MarkWithin(const std::int64_t* values, std::size_t n, Bounds bounds, Word* bits);
 
-// Bit i becomes whether numbers[i] is below `end`. Bits past `n` are arbitrary.
-void MarkBelow(const std::uint32_t* numbers, std::size_t n, std::uint32_t end, Word* bits);
+// Bit i becomes whether numbers[i] is among the `count` from `low` on. Bits past `n` are arbitrary.
+void MarkNumbers(const std::uint32_t* numbers, std::size_t n, std::uint32_t low,
+                 std::uint32_t count, Word* bits);
 
 // Bit i becomes whether flags[i] isn't 0. Bits past `n` are arbitrary.
 void FlagsToBits(const std::uint8_t* flags, std::size_t n, Word* bits);

@@ -56,6 +56,12 @@ const Word* Selection::Among(const Word* bits) const {
   return among;
 }
 
+const Word* Selection::MaskWhere(const Word* bits) const {
+  Word* narrowed = Take<Word>(block_.words);
+  fragment::Deposit(bits, 0, mask(), block_.words, narrowed);
+  return narrowed;
+}
+
 // The few chosen rows whose bit is clear, as positions among the chosen.
 std::span<const std::uint16_t> Selection::Lacking(const Word* bits) const {
   if (rows_.list != nullptr) {

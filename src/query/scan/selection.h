@@ -70,6 +70,9 @@ class Selection {
   // Of `bits`, which has one for each row of the block, those of the chosen rows.
   [[nodiscard]] const Word* Among(const Word* bits) const;
 
+  // The inverse: the block's mask, with only the chosen rows whose bit is set.
+  [[nodiscard]] const Word* MaskWhere(const Word* bits) const;
+
   // Each writes one number for each chosen row. Requires: `out` came from Take.
   void ReadCodes(const fragment::LevelView& level, std::uint32_t* out,
                  Translator translate = Unchanged);

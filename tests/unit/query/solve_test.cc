@@ -187,6 +187,37 @@ TEST(Solve, PrunesTheGroupsThatCantBeInTheAnswer) {
   EXPECT_GT(by_scans[4], 10) << "some first guesses should be too bold, and some values negative";
 }
 
+// As if the table had far more facts than its buckets can tell apart.
+TEST(Solve, CountsAgainWithMoreBucketsWhileTooManyCouldHoldTheAnswer) {
+  Facts facts(1);
+  pb::Cuboid request;
+  *request.add_keys() = facts.Ranks();
+  request.add_aggregates()->set_function(Aggregate::COUNT);
+  request.add_sets()->add_keys(0);
+  request.mutable_sets(0)->add_aggregates(0);
+  request.mutable_top()->set_limit(5);
+  request.mutable_top()->add_order()->set_is_aggregate(true);
+  request.mutable_top()->mutable_order(0)->set_descending(true);
+  const Lowered lowered = Lower(request).value();
+  std::set<std::uint32_t> windows;
+  const ScanAll crowded = [&](const pb::Cuboid& cuboid) -> Result<Partial> {
+    Partial partial = SC_TRY(facts.scan(cuboid));
+    if (cuboid.has_sample()) {
+      partial.tables[0] = {};
+      partial.tables[1].aggregates[0].column.values[0] = 1 << 28;
+    } else if (IsCensus(cuboid) && WindowsOf(cuboid.screen()) == 1) {
+      std::ranges::fill(partial.tables[kRestSet].aggregates[0].bags[0].tally.bytes, 255);
+    } else if (IsCensus(cuboid)) {
+      windows.insert(cuboid.screen().window());
+    }
+    return partial;
+  };
+  const auto actual = Solve(lowered, {}, {.scan = crowded}, pb::STRATEGY_PRUNE, facts.steps);
+  EXPECT_TRUE(actual.transform(testing::CanonicalOf) == facts.Plainly(lowered).value());
+  EXPECT_EQ(windows.size(), 16);
+  EXPECT_TRUE(facts.steps.at(facts.steps.size() - 2).ends_with("slots again"));
+}
+
 TEST(Solve, TakesMorePassesUntilTheGroupsFit) {
   std::map<bool, int> by_retries;
   for (std::uint64_t seed = 0; seed < 6; ++seed) {

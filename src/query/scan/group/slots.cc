@@ -1,9 +1,11 @@
 #include "query/scan/group/slots.h"
 
 #include <algorithm>
+#include <bit>
 #include <ranges>
 
 #include "query/cuboid/screen.h"
+#include "query/expression/expression.h"
 
 namespace shellcube::query::scan {
 
@@ -11,11 +13,16 @@ SlotPlan::SlotPlan(const pb::Screen& screen)
     : screen(screen), radix(RadicesOf(screen)), candidates(screen.candidates().size()) {
   for (const std::uint64_t code : screen.candidates()) candidates.Add(code * kHashFactor);
   if (!screen.has_wanted()) return;
-  wanted.resize(fragment::WordsFor(SlotsOf(screen)));
+  // So few other rows then share a wanted bit that looking each up costs less than missing the
+  // cache.
+  constexpr std::uint64_t kBitsForASlot = 256;
+  const std::uint64_t bits = std::bit_ceil(
+      std::min<std::uint64_t>(SlotsOf(screen), kBitsForASlot * SizeOf(screen.wanted())) | 64);
+  wanted.resize(bits / 64);
   const auto& bounds = screen.wanted().bounds();
   for (int i = 0; i < bounds.size(); i += 2) {
     for (std::int64_t slot = bounds[i]; slot <= bounds[i + 1]; ++slot) {
-      fragment::SetBit(wanted.data(), slot);
+      fragment::SetBit(wanted.data(), slot & (bits - 1));
     }
   }
 }
@@ -51,14 +58,19 @@ Result<const Word*> SlotReader::Wanted(Selection& selection) {
   const std::uint32_t* slots = SC_TRY(Read(selection));
   auto* flags = Take<std::uint8_t>(rows);
   const Word* wanted = plan_.wanted.data();
+  const auto last_bit = static_cast<std::uint32_t>((64 * plan_.wanted.size()) - 1);
 #pragma GCC unroll 4
-  for (std::size_t row = 0; row < rows; ++row) flags[row] = fragment::TestBit(wanted, slots[row]);
+  for (std::size_t row = 0; row < rows; ++row)
+    flags[row] = fragment::TestBit(wanted, slots[row] & last_bit);
   Word* bits = Take<Word>(fragment::WordsFor(rows));
   FlagsToBits(flags, rows, bits);
-  const std::size_t words = selection.block().words;
-  Word* mask = Take<Word>(words);
-  fragment::Deposit(bits, 0, selection.mask(), words, mask);
-  return mask;
+  if (rows % 64 != 0) bits[rows / 64] &= (Word{1} << (rows % 64)) - 1;
+  if (last_bit < SlotsOf(plan_.screen) - 1) {
+    for (const std::size_t row : ListBits(bits, rows)) {
+      if (!Contains(plan_.screen.wanted(), slots[row])) bits[row / 64] &= ~(Word{1} << (row % 64));
+    }
+  }
+  return selection.MaskWhere(bits);
 }
 
 }  // namespace shellcube::query::scan

@@ -20,7 +20,8 @@ struct SlotPlan {
   const pb::Screen& screen;
   MixedRadix radix;
   KeyTable candidates;
-  std::vector<Word> wanted;  // A bit for each slot, if the screen is a filter.
+  // If the screen is a filter, the wanted slots' bits. With few among very many, slots share a bit.
+  std::vector<Word> wanted;
 };
 
 class SlotReader {

@@ -1,0 +1,85 @@
+# Exact tops of very many groups
+
+This replaced the buckets of [narrowing.md](narrowing.md). `docs/top.md` describes what was built.
+
+## The problem
+
+The `hard` mix asks for the top 100 to 10,000 of six to eight keys. On 10 million facts 0.2.0 spent 550 to 800 ms of the
+nodes' CPU on each, and 190 to 250 of the gateway's, against 10 for an ordinary statement. At 1.5 billion facts a third
+were refused. There were three causes:
+
+- Above a limit of 1,000 it made every group.
+- 65,536 buckets are too few. A bucket that must be looked at again also holds 1/65,536 of all the light groups, and at
+  full size a few thousand such buckets are tens of millions of groups.
+- Only the first label of an order had ranks, and only where ties were expected. Ties at the limit went to PostgreSQL.
+
+## Designs
+
+| Design | Verdict |
+|---|---|
+| More buckets, and always a second scan | Not built. It keeps the second cause, since the winners' own buckets are scanned again |
+| Each node's top and a threshold (TPUT) | Not built. It needs every local group, which is the cost that we wanted to lose, and a second round or a cache |
+| Candidates by a 64-bit hash | Not built. One statement in two million would be silently wrong at full size |
+| Candidates by a code of the dictionary's numbers | Not built. Keys may be expressions, dates or doubles, which have no such numbers |
+| Candidates by a code of *their own* values | Chosen |
+
+Only candidates need an exact code. So a key's digit is its place among the candidates' values, and all other values
+share some spare digits. That works for any expression, and needs nothing but the request. Two light groups may then
+share a code, which only loosens a bound.
+
+**What it takes from earlier work.** Sampling candidates, counting them exactly and validating them against counters of
+the rest is from "High Throughput Heavy Hitter Aggregation for Modern SIMD Processors", which we know by its abstract.
+Zippy (Siddiqui and others, VLDB 2024), also known by its abstract, partitions the rows that aren't candidates and
+prunes partitions by their statistics, in cache-sized passes on one machine. Ours never partitions or stores a row. It
+keeps one byte for each bucket, adds those bytes across nodes, and reads the facts again for the few buckets that matter.
+
+## Results
+
+Ten million facts, five nodes, ms of CPU a statement. The machine was at a load of 40 to 90, so only figures of one
+line are compared. Later lines are from `experiments/scan_replay`, with builds taking turns.
+
+| Change | Class | Before | After |
+|---|---|---|---|
+| Sample, census and one code for a group | `wide_top`, nodes and gateway | 738; 1,051 | 167; 253 |
+| One code for a group, in place of pairs | `wide_groups`, nodes | 83.5; 95.3 | 75.5; 95.7 |
+| The same | `hierarchy_top`, nodes | 85.3; 86.0 | **99.2; 146.7** |
+| Each participant's groups listed together, for distinct counts | `wide_groups`; `hierarchy_top`; ordinary | 1 | 0.91; 0.95; 1.01 |
+| A large level's labels numbered in one pass, for each run | `hierarchy_top`; `wide_top` | 1 | 0.86; 0.91 |
+
+**One code for a group gained far less than expected**, and at first lost on `hierarchy_top`. Numbering pairs was a third
+of these statements, but each pair's table was small. One table of all the keys misses the second-level cache. And a scan
+then spread over up to twelve lanes, each of which cleared a table of its own and learnt every label again. Lanes now need
+200 ms of work.
+
+## Wrong guesses
+
+- **That a block's scratch arrays push the tables out of the cache.** Eight keys of 16,384 rows are 512 kB. Blocks of 8,192,
+  4,096 and 2,048 rows took 1.02, 1.03 and 1.10 times as long for `wide_top`, and up to 1.38 for ordinary scans.
+- **That the commonest groups wait for one another's additions.** Four cells for each of the first 64 took 1.08 times as long for
+  `wide_groups`, and 1.02 for `hierarchy_top` (`experiments/scan_replay/hot_lanes.patch`).
+- **That a sample's counts scale.** A slice has all of a participant's facts. When most keys are the participant's own, a group
+  of 30 rows in a sixteenth of the table has 30 in all of it, not 480. On 60 million facts one statement in 376 chose too few
+  buckets for that reason, fell back on exchanging every group, and took 28 s of CPU. The census is now repeated with more
+  buckets, in windows.
+- **That one scan would usually do.** At 10 million facts, 10 of 16 statements needed the second: a sixteenth of the table shows a
+  group of 100 rows only six times.
+
+For groups too small for 16 million buckets, exchanging only the rows' hashes was weighed against windows. By arithmetic,
+at 1.5 billion facts it costs about 160 core-seconds whatever the data, and each window about 16. Most such statements
+need two to four. It wasn't built.
+
+Keeping each row's slot on the node between the two scans would save about a third. It needs both scans on the same
+replicas, and 45 MB for each statement on each node. It wasn't built.
+
+## Where the time is
+
+A census costs about 7.5 ns a row on that busy machine:
+
+| Work | Share | Why |
+|---|---|---|
+| Decoding and numbering seven keys | 45% | A large level's code becomes a digit by one load from a table of 128 kB, at 0.7 ns |
+| Finding the slot | 16% | One load from a table of 0.5 to 2 MB, at 1 ns |
+| Counting the bucket | 7% | One scattered addition |
+| The sample, the second scan's filter, and aggregates | the rest | |
+
+So the limit is dependent loads from the second-level cache, of which a row needs about four. The planes themselves are 7 bytes a row, or 1 ns.
