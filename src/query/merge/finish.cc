@@ -241,8 +241,7 @@ Status TrimSet(const pb::Cuboid& request, const pb::GroupingSet& set, AnswerTabl
 
 Status CheckAnswerRows(std::size_t rows) {
   if (rows <= kMaxAnswerRows) return {};
-  return Fail(code::kLimit, absl::StrCat("the result has more than ", kMaxAnswerRows, " groups"),
-              "Add a filter, group by coarser levels, or use ORDER BY with LIMIT.");
+  return TooManyGroups();
 }
 
 std::vector<int> FinestFirst(const pb::Cuboid& request) {
@@ -258,6 +257,11 @@ AnswerColumn Gather(const AnswerColumn& values, std::span<const std::uint32_t> r
   if (values.kind == Kind::kWide) taken.wide = Gather(values.wide, rows);
   if (values.kind == Kind::kDecimal) taken.decimals = Gather(values.decimals, rows);
   return taken;
+}
+
+std::unexpected<Error> TooManyGroups() {
+  return Fail(code::kLimit, absl::StrCat("the result has more than ", kMaxAnswerRows, " groups"),
+              "Add a filter, group by coarser levels, or use ORDER BY with LIMIT.");
 }
 
 Result<Answer> Trim(const pb::Cuboid& request, Answer answer) {

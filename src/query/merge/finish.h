@@ -14,6 +14,7 @@ namespace shellcube::query {
 
 // In all the tables of an answer, after `having` and `top`.
 inline constexpr std::size_t kMaxAnswerRows = 10'000'000;
+std::unexpected<Error> TooManyGroups();
 Status CheckAnswerRows(std::size_t rows);
 // The order of grouping sets that soonest shows that there are too many groups.
 std::vector<int> FinestFirst(const pb::Cuboid& request);

@@ -1,7 +1,10 @@
 // Makes every group in bounded memory: in one process, in shares on the nodes, or in passes.
 #include <algorithm>
+#include <format>
 
+#include "base/memory_shares.h"
 #include "base/work.h"
+#include "query/merge/finish.h"
 #include "query/plan/solver.h"
 
 namespace shellcube::query {
@@ -39,6 +42,30 @@ Result<Answer> InShares(const Lowered& lowered, const ShareKeys& keys, const Sol
   });
 }
 
+// A hash chose the `share` of the groups that are done, so they foretell the whole answer.
+Status CheckForecast(std::span<const Answer> so_far, double share) {
+  constexpr double kTellingRows = 1000;
+  double rows = 0;
+  double bytes = 0;
+  for (const Answer& answer : so_far) {
+    for (const AnswerTable& table : answer.tables) {
+      rows += static_cast<double>(table.rows);
+      bytes += static_cast<double>(MemoryBytes(table));
+    }
+  }
+  constexpr double kCaution = 0.8;
+  const double scale = rows < kTellingRows ? 1 : kCaution / share;
+  if (scale * rows > kMaxAnswerRows) return TooManyGroups();
+  // Joining the passes' answers takes as much again.
+  if (2 * scale * bytes <= static_cast<double>(MemoryShares::MostBytes())) return {};
+  return Fail(
+      code::kOutOfMemory,
+      std::format("the answer has about {:.0f} groups, which need more than the {} MiB that "
+                  "a statement can have on a gateway",
+                  rows / share, MemoryShares::MostBytes() >> 20),
+      "Add a filter or a LIMIT, group by coarser levels, or raise the gateway's memory_mib.");
+}
+
 // Passes take ever fewer of the screen's slots, until they fit.
 Result<Answer> InPasses(Lowered lowered, const ShareKeys& keys, const Solver& solver) {
   if (!lowered.cuboid.has_screen()) {
@@ -59,11 +86,15 @@ Result<Answer> InPasses(Lowered lowered, const ShareKeys& keys, const Solver& so
       continue;
     }
     so_far.push_back(SC_TRY(std::move(more)));
-    Answer joined = SC_TRY(JoinAnswers(lowered.request, std::exchange(so_far, {})));
-    so_far.push_back(std::move(joined));
     done += step;
+    if (lowered.request.has_top()) {
+      Answer joined = SC_TRY(JoinAnswers(lowered.request, std::exchange(so_far, {})));
+      so_far.push_back(std::move(joined));
+    } else if (done < slots) {
+      SC_TRY(CheckForecast(so_far, static_cast<double>(done) / static_cast<double>(slots)));
+    }
   }
-  return std::move(so_far.front());
+  return JoinAnswers(lowered.request, std::move(so_far));
 }
 
 }  // namespace
