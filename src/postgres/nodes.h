@@ -87,6 +87,7 @@ T* Nth(const List* list, int index) {
 
 // The position of an equal node, which is appended if there is none.
 inline int Intern(List*& list, void* node) {
+  CHECK_FOR_INTERRUPTS();
   for (int i = 0; i < list_length(list); ++i) {
     if (equal(list_nth(list, i), node)) return i;
   }
@@ -100,6 +101,7 @@ bool AnyChild(void* node, Visit visit, int query_flags = 0) {
   const auto call = [](Node* child, void* context) -> bool {
     return child != nullptr && (*static_cast<Visit*>(context))(child);
   };
+  CHECK_FOR_INTERRUPTS();
   if (auto* query = As<Query>(node))
     return query_tree_walker_impl(query, call, &visit, query_flags);
   return expression_tree_walker_impl(AsNode(node), call, &visit);

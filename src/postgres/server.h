@@ -27,6 +27,7 @@
 #include "base/error.h"
 #include "base/file.h"
 #include "gateway/backend_wire.h"
+#include "postgres/memory.h"
 #include "postgres/pure/numeric_image.h"
 #include "postgres/pure/passes.h"
 #include "postgres/pure/term_shapes.h"
@@ -120,7 +121,7 @@ namespace shellcube::postgres {
 // A Datum, or SQL's NULL.
 using SqlValue = std::optional<Datum>;
 
-// Takes from the current memory context, which frees it all at once.
+// Takes from the current memory context, which frees it all at once. It may raise or wait.
 template <class T>
 struct ContextAllocator {
   using value_type = T;
@@ -131,6 +132,7 @@ struct ContextAllocator {
 
   T* allocate(std::size_t count) {
     static_assert(alignof(T) <= MAXIMUM_ALIGNOF);
+    if (count * sizeof(T) >= kSizeableBytes) DrawMemory(count * sizeof(T));
     return static_cast<T*>(palloc_extended(count * sizeof(T), MCXT_ALLOC_HUGE));
   }
   void deallocate(T* /*memory*/, std::size_t /*count*/) {}

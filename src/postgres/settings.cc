@@ -50,6 +50,9 @@ void DefineSettings() {
                           "The most facts that one scan may bring to PostgreSQL.", nullptr,
                           &settings.max_streamed_rows, kDefaultStreamedRows, 0, kMostStreamedRows,
                           PGC_USERSET, 0, nullptr, nullptr, nullptr);
+  DefineCustomIntVariable(
+      "shellcube.backend_memory_mib", "What all backends together may hold for requests.", nullptr,
+      &settings.backend_memory_mib, INT_MAX, 1, INT_MAX, PGC_SIGHUP, 0, nullptr, nullptr, nullptr);
   MarkGUCPrefixReserved("shellcube");
 }
 

@@ -10,6 +10,7 @@ struct Settings {
   bool use_cubes;
   int strategy;  // A pb::Strategy.
   int max_streamed_rows;
+  int backend_memory_mib;
 };
 
 const Settings& CurrentSettings();

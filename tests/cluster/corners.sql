@@ -119,3 +119,4 @@ SELECT count(*) FROM t a WHERE region NOT IN (SELECT (-1)::pg_temp.above_zero::t
 SELECT string_agg('x', '') FROM t JOIN (SELECT pid FROM t GROUP BY pid) p USING (pid) GROUP BY ROLLUP (cost);
 SELECT pid FROM (SELECT DISTINCT ON (pid) * FROM (SELECT * FROM t ORDER BY pid, seen DESC) s) f WHERE cost = 20;
 SELECT count(*), currval('pg_temp.counter') FROM (SELECT nextval('pg_temp.counter') FROM t) s;
+SELECT 10::numeric / 3 FROM t GROUP BY ROLLUP (10::numeric);

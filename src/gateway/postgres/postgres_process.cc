@@ -12,6 +12,7 @@
 #include <format>
 
 #include "base/file.h"
+#include "base/memory_account.h"
 #include "cluster/runtime/process.h"
 #include "net/certificates.h"
 
@@ -188,6 +189,8 @@ std::string PostgresProcess::Settings() const {
          Setting("dynamic_library_path", prefix + "/lib:$libdir") +
          Setting("extension_control_path", prefix + "/share:$system") +
          Setting("shellcube.socket", std::format("../{}", cluster::kCoordinatorSocket)) +
+         Setting("shellcube.backend_memory_mib",
+                 std::to_string(std::clamp<std::uint64_t>(memory::Limit() / 2 >> 20, 1, INT_MAX))) +
          Setting("shellcube.audit_directory", logs) + Setting("log_directory", logs) +
          std::string(kFixedSettings) + SiteFile("postgresql.conf") +
          Setting("listen_addresses", open_ ? self_.listen_host : "");

@@ -10,8 +10,8 @@ namespace {
 // reach.
 Request WithJoinedRow(const Request& request, const JoinPass& pass) {
   const auto substitute = [&](this auto self, Node* node) -> Node* {
-    for (const auto& [var, values] : pass.fields) {
-      if (equal(node, var)) return ConstantLike(var, values.front());
+    for (const Input& field : pass.fields) {
+      if (equal(node, field.expression)) return ConstantLike(node, field.At(0));
     }
     return MapChildren(node, self);
   };

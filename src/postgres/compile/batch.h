@@ -14,6 +14,9 @@ struct Batch {
   pb::Cuboid* cuboid = nullptr;
   Vector<const Reader*> readers;
   Outcome outcome{};
+  // The rest of many rows. Each is run, and read in the same way, when the one before has been
+  // read.
+  Vector<pb::Cuboid*> later;
   // Unless the options sign zeros: the sums that give 0 for -0, and the keys that part the two.
   Vector<int> unsigned_sums;
   Vector<int> signed_keys;

@@ -57,15 +57,48 @@ pb::Cuboid& Compiler::NewCuboid() {
   return cuboid;
 }
 
+void Compiler::DrawForTerms() {
+  const std::size_t undrawn = arena_->SpaceAllocated() - drawn_for_terms_;
+  if (undrawn < kSizeableBytes) return;
+  DrawMemory(undrawn);
+  drawn_for_terms_ += undrawn;
+}
+
+Term Compiler::EntityColumn() {
+  const pb::TableSchema& schema = table_.description().schema();
+  return schema.has_entity() ? terms_.Leaf(pb::Expr::COLUMN, schema.entity().id(), false) : nullptr;
+}
+
+Vector<pb::Cuboid*> Compiler::Variants(pb::Cuboid& cuboid, std::span<const Term> conditions) {
+  CheckLimits(cuboid);
+  AddEntityAggregates(cuboid);
+  auto& numbered = NewMessage<pb::Cuboid>(arena_) = cuboid;
+  RestoreEntityNumbers();
+  Vector<pb::Cuboid*> variants;
+  for (const Term condition : conditions) {
+    pb::Cuboid& variant = *variants.emplace_back(&NewMessage<pb::Cuboid>(arena_));
+    for (pb::Expr& key : *numbered.mutable_keys())
+      variant.mutable_keys()->UnsafeArenaAddAllocated(&key);
+    for (pb::Aggregate& aggregate : *numbered.mutable_entity_aggregates())
+      variant.mutable_entity_aggregates()->UnsafeArenaAddAllocated(&aggregate);
+    variant.unsafe_arena_set_allocated_filter(
+        Shared(numbered.has_filter() ? terms_.Both(&numbered.filter(), condition) : condition));
+  }
+  return variants;
+}
+
+void Compiler::RestoreEntityNumbers() {
+  for (const auto& [number, entry] : std::views::enumerate(entity_aggregates_))
+    Shared(entry.leaf)->set_value(number);
+}
+
 Outcome Compiler::Send(pb::Cuboid& cuboid, bool plan_only) {
   CheckLimits(cuboid);
   AddEntityAggregates(cuboid);
   if (largest_probed_ != nullptr && cuboid.ByteSizeLong() > kMaxRequestBytes)
     RefuseInputs(largest_probed_, most_probed_);
   const Outcome outcome = snapshot_.Run(table_, cuboid, plan_only);
-  for (const auto& [number, entry] : std::views::enumerate(entity_aggregates_)) {
-    Shared(entry.leaf)->set_value(number);
-  }
+  RestoreEntityNumbers();
   if (outcome.reply->failure().sqlstate() == code::kProtocol && NeedsNewNodes(cuboid)) {
     Raise(ERRCODE_FEATURE_NOT_SUPPORTED,
           psprintf("a node refused this query, which needs version 0.2.0: %s",

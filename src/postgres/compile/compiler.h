@@ -87,6 +87,11 @@ class Compiler {
 
   // A cuboid over the rows that are assumed.
   pb::Cuboid& NewCuboid();
+  // The same rows under each further condition, for running once the compiler is gone. Requires:
+  // the conditions and the keys read only columns.
+  Vector<pb::Cuboid*> Variants(pb::Cuboid& cuboid, std::span<const Term> conditions);
+  // The entity, if the table has one.
+  Term EntityColumn();
   // Adds the entity aggregates, and runs it. Only a failure is left to the caller.
   Outcome Send(pb::Cuboid& cuboid, bool plan_only = false);
   // Raises any failure, except one that other options may avoid. From then on it returns false, and
@@ -127,6 +132,10 @@ class Compiler {
     Operand operand;
   };
 
+  // Draws what the terms have taken since the last call. Each step between calls adds at most a
+  // fraction of what it drew for its own Vectors.
+  void DrawForTerms();
+
   // conditions.cc. Those that return a Term give null for what they can't translate.
   Term Junction(const BoolExpr& junction, bool wanted);
   Term JunctionInOrder(const BoolExpr& junction, bool wanted);
@@ -164,6 +173,7 @@ class Compiler {
   std::optional<Operand> EntityFlag(Statistic statistic, const Filtered& parts, Term filter);
   // Adds those that the cuboid uses, and numbers their leaves to match.
   void AddEntityAggregates(pb::Cuboid& cuboid);
+  void RestoreEntityNumbers();
   Operand EntityExtreme(pb::Aggregate::Function function, const Operand& argument, Term filter);
 
   // arithmetic.cc
@@ -184,6 +194,8 @@ class Compiler {
   Var* OnlyLevel(Node* node) const;
   Operand Tabulate(Node* node);
   const Tabulation* OverMembers(Node* node, Var& level);
+  // Null unless it reads one level alone, and no member makes it fail.
+  Term MembersWhere(Node* condition, bool wanted);
   const Tabulation& OverProbedRows(Node* node);
   [[noreturn]] void RefuseInputs(Node* node, std::size_t inputs) const;
   const query::AnswerTable& ProbeInputs(Node* node, std::span<const Term> keys);
@@ -215,6 +227,7 @@ class Compiler {
   Term part_filter_ = nullptr;
   Node* largest_probed_ = nullptr;  // The expression with the most inputs, and their number.
   std::size_t most_probed_ = 0;
+  std::size_t drawn_for_terms_ = 0;
   bool blocked_ = false;
   std::optional<CompileOptions> retry_;
   std::array<const JoinPass*, kMaxJoinedTables> passes_{};

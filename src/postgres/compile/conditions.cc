@@ -77,6 +77,7 @@ std::optional<std::string_view> PrefixOf(std::string_view pattern) {
 
 Term Compiler::Condition(Node* node, bool wanted) {
   check_stack_depth();
+  DrawForTerms();
   if (!DependsOnFacts(node)) {
     const SqlValue value = ConstantValue(node);
     return terms_.Truth(value && DatumGetBool(*value) == wanted);
@@ -98,6 +99,7 @@ Term Compiler::Condition(Node* node, bool wanted) {
   if (IsA(node, DistinctExpr)) term = DistinctTest(*castNode(DistinctExpr, node), wanted);
   if (term != nullptr) return term;
   const std::optional<Operand> direct = Direct(node);
+  if (const Term members = direct ? nullptr : MembersWhere(node, wanted)) return members;
   return terms_.InSet((direct ? *direct : Tabulate(node)).term, RangeSet(int{wanted}, int{wanted}));
 }
 

@@ -70,30 +70,44 @@ SqlValue ConstantValue(Node* expression) {
   return constant->constisnull ? SqlValue() : constant->constvalue;
 }
 
-Vector<SqlValue> EvaluateRows(Node* expression, std::span<const Input> inputs, std::size_t rows) {
+void ForEachResult(Node* expression, std::span<const Input> inputs, std::size_t rows,
+                   absl::FunctionRef<void(std::size_t, SqlValue)> use) {
   Node* prepared = OverSlot(expression, inputs);
   fix_opfuncids(prepared);
   convert_saop_to_hashed_saop(prepared);
   ExprState* state = ExecInitExpr(AsExpr(prepared), nullptr);
   ExprContext* context = CreateStandaloneExprContext();
   TupleTableSlot* slot = context->ecxt_scantuple = SlotFor(inputs);
-  std::int16_t length = 0;
-  bool by_value = false;
-  get_typlenbyval(exprType(expression), &length, &by_value);
-
-  Vector<SqlValue> results(rows);
   for (std::size_t row = 0; row < rows; ++row) {
     CHECK_FOR_INTERRUPTS();
-    for (const auto& [position, input] : std::views::enumerate(inputs)) {
-      slot->tts_values[position] = input.values[row].value_or(0);
-      slot->tts_isnull[position] = !input.values[row];
-    }
-    bool is_null = false;
-    const Datum value = ExecEvalExprSwitchContext(state, context, &is_null);
-    if (!is_null) results[row] = datumCopy(value, by_value, length);
+    use(row, InContext(context->ecxt_per_tuple_memory, [&] {
+          for (const auto& [position, input] : std::views::enumerate(inputs)) {
+            const SqlValue value = input.At(row);
+            slot->tts_values[position] = value.value_or(0);
+            slot->tts_isnull[position] = !value;
+          }
+          bool is_null = false;
+          const Datum value = ExecEvalExpr(state, context, &is_null);
+          return is_null ? SqlValue() : value;
+        }));
     ResetExprContext(context);
   }
   FreeExprContext(context, true);
+}
+
+Vector<SqlValue> EvaluateRows(Node* expression, std::span<const Input> inputs, std::size_t rows) {
+  constexpr std::size_t kChunkBytes = 16;  // What palloc adds to a small value, on average.
+  std::int16_t length = 0;
+  bool by_value = false;
+  get_typlenbyval(exprType(expression), &length, &by_value);
+  Vector<SqlValue> results(rows);
+  std::size_t undrawn = 0;
+  ForEachResult(expression, inputs, rows, [&](std::size_t row, SqlValue value) {
+    if (!value) return;
+    if (!by_value) undrawn += datumGetSize(*value, by_value, length) + kChunkBytes;
+    if (undrawn >= kSizeableBytes) DrawMemory(std::exchange(undrawn, 0));
+    results[row] = datumCopy(*value, by_value, length);
+  });
   return results;
 }
 
@@ -118,7 +132,8 @@ bool Succeeds(absl::FunctionRef<void()> body) {
   PG_END_TRY();
   MemoryContextSwitchTo(context);
   CurrentResourceOwner = owner;
-  if (error != nullptr && ERRCODE_TO_CATEGORY(error->sqlerrcode) == ERRCODE_OPERATOR_INTERVENTION) {
+  const int category = error != nullptr ? ERRCODE_TO_CATEGORY(error->sqlerrcode) : 0;
+  if (category == ERRCODE_OPERATOR_INTERVENTION || category == ERRCODE_INSUFFICIENT_RESOURCES) {
     ReThrowError(error);
   }
   return error == nullptr;

@@ -9,6 +9,12 @@ namespace shellcube::postgres {
 struct Input {
   Node* expression;
   Vector<SqlValue> values;
+  // If set, it makes them in place of `values`, in memory that lasts for one row.
+  const std::function<SqlValue(std::size_t)>* make = nullptr;
+
+  [[nodiscard]] SqlValue At(std::size_t row) const {
+    return make != nullptr ? (*make)(row) : values[row];
+  }
 };
 
 // As the planner would leave it: with immutable functions of constants evaluated.
@@ -23,7 +29,12 @@ SqlValue ConstantValue(Node* expression);
 
 // Requires: every Var and Aggref of `expression` is within one of the inputs.
 Vector<SqlValue> EvaluateRows(Node* expression, std::span<const Input> inputs, std::size_t rows);
-// Returns false, and undoes the error, if `body` raises one. A cancel is still raised.
+// The same, keeping nothing. `use` gets each row's number and its result, which lasts for that
+// call.
+void ForEachResult(Node* expression, std::span<const Input> inputs, std::size_t rows,
+                   absl::FunctionRef<void(std::size_t, SqlValue)> use);
+// Returns false, and undoes the error, if `body` raises one. A cancel or a lack of memory is still
+// raised.
 bool Succeeds(absl::FunctionRef<void()> body);
 // Null if a row raises an error.
 Vector<SqlValue>* TryEvaluateRows(Node* expression, std::span<const Input> inputs,

@@ -10,6 +10,25 @@ bool IsLazy(Node* node) {
          !IsA(node, CoerceViaIO) && !IsA(node, ScalarArrayOpExpr) && !IsA(node, List);
 }
 
+// NULL, and then a level's members, ascending as the engine's values.
+struct Members {
+  Operand column;
+  const schema::ColumnDictionary& dictionary;
+
+  [[nodiscard]] std::size_t size() const { return dictionary.size() + 1; }
+  [[nodiscard]] Value At(std::size_t row) const {
+    if (row == 0) return std::nullopt;
+    return column.form == Form::kLabel ? static_cast<std::int64_t>(row - 1)
+                                       : dictionary.values()[row - 1];
+  }
+  [[nodiscard]] Input AsInput(Var& level) const {
+    return {.expression = AsNode(&level),
+            .make = Own<std::function<SqlValue(std::size_t)>>([*this](std::size_t row) {
+              return At(row).transform([&](std::int64_t member) { return Decode(column, member); });
+            })};
+  }
+};
+
 struct ProbeContext {
   const Request* request;
   Node* expression;
@@ -53,24 +72,34 @@ Operand Compiler::Tabulate(Node* node) {
 }
 
 const Tabulation* Compiler::OverMembers(Node* node, Var& level) {
-  const Operand column = ColumnValue(level);
-  const schema::ColumnDictionary& members = table_.Members(ColumnOf(level));
-  auto& table = *New<Tabulation>(column.term);
-  Input input{.expression = AsNode(&level)};
-  table.from.reserve(members.size() + 1);
-  input.values.reserve(members.size() + 1);
-  table.from.emplace_back();
-  input.values.emplace_back();
-  for (std::size_t i = 0; i < members.size(); ++i) {
-    const auto member =
-        column.form == Form::kLabel ? static_cast<std::int64_t>(i) : members.values()[i];
-    table.from.emplace_back(member);
-    input.values.emplace_back(Decode(column, member));
-  }
-  Vector<SqlValue>* values = TryEvaluateRows(node, {&input, 1}, table.from.size());
+  const Members members(ColumnValue(level), table_.Members(ColumnOf(level)));
+  Vector<SqlValue>* values = TryEvaluateRows(node, {{members.AsInput(level)}}, members.size());
   if (values == nullptr) return nullptr;
-  table.values = std::move(*values);
+  auto& table =
+      *New<Tabulation>(members.column.term, Vector<Value>(members.size()), std::move(*values));
+  for (std::size_t row = 0; row < members.size(); ++row) table.from[row] = members.At(row);
   return &table;
+}
+
+// It keeps a bit for each member, where a Tabulation would keep a hundred bytes.
+Term Compiler::MembersWhere(Node* condition, bool wanted) {
+  Var* level = OnlyLevel(condition);
+  if (level == nullptr) return nullptr;
+  const Members members(ColumnValue(*level), table_.Members(ColumnOf(*level)));
+  Vector<bool> passes(members.size());
+  const bool succeeds = Succeeds([&] {
+    ForEachResult(condition, {{members.AsInput(*level)}}, members.size(),
+                  [&](std::size_t row, SqlValue value) {
+                    passes[row] = value && DatumGetBool(*value) == wanted;
+                  });
+  });
+  if (!succeeds) return nullptr;
+  pb::ValueSet set;
+  set.set_has_null(passes[0]);
+  for (std::size_t row = 1; row < members.size(); ++row) {
+    if (const Value member = members.At(row); member && passes[row]) AppendRange(set, *member, *member);
+  }
+  return terms_.InSet(members.column.term, set);
 }
 
 // The largest parts that the engine can compute have the fewest combinations.
@@ -127,10 +156,11 @@ const Tabulation& Compiler::OverProbedRows(Node* node) {
   Vector<Input> inputs;
   for (const auto& [expression, operand, column] :
        std::views::zip(Each(expressions), operands, found.keys)) {
-    Input& input = inputs.emplace_back(expression, Vector<SqlValue>(found.rows));
-    for (std::size_t row = 0; row < found.rows; ++row) {
-      if (const Value value = column[row]) input.values[row] = Decode(operand, *value);
-    }
+    inputs.push_back({.expression = expression,
+                      .make = Own<std::function<SqlValue(std::size_t)>>([&](std::size_t row) {
+                        return column[row].transform(
+                            [&](std::int64_t value) { return Decode(operand, value); });
+                      })});
   }
   auto& table = *New<Tabulation>(nullptr, Vector<Value>(found.rows), Vector<SqlValue>(found.rows));
   const auto evaluate = [&] { table.values = EvaluateRows(node, inputs, found.rows); };

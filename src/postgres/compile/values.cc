@@ -61,7 +61,7 @@ Operand Compiler::Constant(Node* node) {
 
 Operand Compiler::ValueOf(Node* node) {
   check_stack_depth();
-  CHECK_FOR_INTERRUPTS();
+  DrawForTerms();
   if (!DependsOnFacts(node)) return Constant(node);
   if (IsCondition(node) && OnlyLevel(node) == nullptr) {
     return {.term = terms_.Boolean(Condition(node, true), Condition(node, false)), .type = BOOLOID};

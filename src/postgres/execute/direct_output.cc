@@ -100,7 +100,7 @@ class Output {
   bool Send() {
     const Vector<Scan::Table> tables = plan_.scan->Tables();
     for (const Scan::Table& table : tables) rows_ += table.row.table->rows;
-    if (rows_ > kMostRows) return false;
+    if (rows_ > kMostRows || plan_.scan->HasLaterPieces()) return false;
     std::size_t first_row = 0;
     for (const auto& [readers, row] : tables) {
       Table& table = tables_.emplace_back(std::exchange(first_row, first_row + row.table->rows));

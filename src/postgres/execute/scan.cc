@@ -1,6 +1,7 @@
 #include "postgres/execute/scan.h"
 
 #include "postgres/compile/arguments.h"
+#include "postgres/session/coordinator.h"
 #include "postgres/session/statement.h"
 
 namespace shellcube::postgres {
@@ -115,11 +116,36 @@ Vector<Scan::Table> Scan::Tables() {
   return tables;
 }
 
+bool Scan::HasLaterPieces() const {
+  return std::ranges::any_of(answers_->batches,
+                             [](const Batch& batch) { return !batch.later.empty(); });
+}
+
+const query::AnswerTable& Scan::FetchPiece(pb::Cuboid& piece) {
+  if (piece_memory_ == nullptr)
+    piece_memory_ = AllocSetContextCreate(MemoryContextGetParent(answer_memory_), "shellcube piece",
+                                          ALLOCSET_DEFAULT_SIZES);
+  MemoryContextReset(piece_memory_);
+  const Snapshot& snapshot = StatementSnapshot();
+  const Outcome outcome = InContext(piece_memory_, [&] {
+    return snapshot.Run(snapshot.Table(request_.table), piece, /*plan_only=*/false);
+  });
+  RaiseAnyFailure(*outcome.reply);
+  if (totals_ != nullptr) {
+    ++totals_->requests;
+    Accumulate(outcome.reply->run(), totals_->sum);
+  }
+  return outcome.answer->tables.front();
+}
+
 bool Scan::NextTable() {
   for (; batch_ < answers_->batches.size(); ++batch_, next_table_ = 0) {
     const Batch& batch = answers_->batches[batch_];
-    if (next_table_ == batch.outcome.answer->tables.size()) continue;
-    row_ = FirstRow(batch, next_table_++, key_columns_);
+    const std::size_t tables = batch.outcome.answer->tables.size();
+    if (next_table_ == tables + batch.later.size()) continue;
+    row_ = FirstRow(batch, std::min(next_table_, tables - 1), key_columns_);
+    if (next_table_ >= tables) row_.table = &FetchPiece(*batch.later[next_table_ - tables]);
+    ++next_table_;
     return true;
   }
   return false;

@@ -23,6 +23,8 @@ class Scan {
   [[nodiscard]] bool IsColumn(AttrNumber attribute) const {
     return attribute > 0 && std::cmp_less_equal(attribute, slot_positions_.size());
   }
+  // Whether there are rows that Tables lacks, since they are fetched as they are read.
+  [[nodiscard]] bool HasLaterPieces() const;
   void Rewind();
   void Explain(ExplainState& state, List* ancestors, bool shows_arguments) const;
 
@@ -30,6 +32,7 @@ class Scan {
   void Fetch();
   [[nodiscard]] Request Bound(absl::FunctionRef<bool(const Request&)> has_rows) const;
   bool NextTable();
+  const query::AnswerTable& FetchPiece(pb::Cuboid& piece);
   [[nodiscard]] const pb::RunReply* Prediction() const;
   [[nodiscard]] Row FirstRow(const Batch& batch, std::size_t table,
                              std::span<int> key_columns) const;
@@ -41,6 +44,7 @@ class Scan {
   Vector<int> slot_positions_;
   TupleDesc whole_row_ = nullptr;  // Set if the slot ends with a record of its other columns.
   MemoryContext answer_memory_;
+  MemoryContext piece_memory_ = nullptr;  // Made for the first piece.
 
   const Answers* answers_ = nullptr;
   std::size_t batch_ = 0;

@@ -203,10 +203,13 @@ class Grouping {
   Node* AboveScan(Node* expression) {
     return ReplaceOwn(expression, 0, [&](Node* node, Index depth) {
       if (const auto* var = As<Var>(node)) {
-        if (rt_fetch(var->varno, query_.rtable)->rtekind == RTE_GROUP) {
-          return ScanColumn(var->varattno - 1, node, depth);
-        }
-        return Refuse("a column that is not a key", node);
+        const RangeTblEntry& entry = *rt_fetch(var->varno, query_.rtable);
+        if (entry.rtekind != RTE_GROUP) return Refuse("a column that is not a key", node);
+        // PostgreSQL may fold such a key into the expression, and then no subtotal makes it NULL.
+        if (query_.groupingSets != NIL &&
+            !contain_vars_of_level(Nth(entry.groupexprs, var->varattno - 1), 0))
+          Refuse("an expression of a constant key of grouping sets");
+        return ScanColumn(var->varattno - 1, node, depth);
       }
       if (depth != 0) return Refuse("an aggregate inside a subquery", node);
       const int output = Intern(outputs_, Output(node));

@@ -241,19 +241,13 @@ Term Terms::Not(Term condition) {
 
 Term Terms::Junction(pb::Expr::Op op, std::span<const Term> conditions) {
   const bool is_and = op == pb::Expr::AND;
-  TermList tests;
+  absl::InlinedVector<TermList, 4> of_each_leaf;
   TermList others;
   const auto add = [&](Term term) {
     if (!TestsLeaf(term)) return others.push_back(term);
-    auto* same = std::ranges::find_if(tests, [&](Term test) { return TestSameLeaf(test, term); });
-    if (same == tests.end()) return tests.push_back(term);
-    const Term merged =
-        InSet(&term->args(0), (is_and ? Intersection : Union)((*same)->set(), term->set()));
-    if (TestsLeaf(merged)) {
-      *same = merged;
-    } else {
-      others.push_back(merged);
-    }
+    auto* same = std::ranges::find_if(
+        of_each_leaf, [&](const TermList& tests) { return TestSameLeaf(tests.front(), term); });
+    (same != of_each_leaf.end() ? *same : of_each_leaf.emplace_back()).push_back(term);
   };
   for (const Term condition : conditions) {
     if (condition->op() != op) {
@@ -263,6 +257,20 @@ Term Terms::Junction(pb::Expr::Op op, std::span<const Term> conditions) {
     }
   }
   if (std::ranges::any_of(others, is_and ? IsFalse : IsTrue)) return Truth(!is_and);
+  TermList tests;
+  for (const TermList& same : of_each_leaf) {
+    absl::InlinedVector<const pb::ValueSet*, 4> sets;
+    for (const Term test : same) sets.push_back(&test->set());
+    const Term merged = same.size() == 1 ? same.front()
+                                         : InSet(&same.front()->args(0),
+                                                 Combined(sets, is_and ? Intersection : Union));
+    if (!TestsLeaf(merged)) return merged;  // Only what settles the whole can come of merging.
+    tests.push_back(merged);
+  }
+  if (!is_and && others.size() >= kFewestTuples) {
+    const std::vector<Term> joined = WithTuplesJoined(others);
+    others.assign(joined.begin(), joined.end());
+  }
   tests.insert(tests.end(), others.begin(), others.end());
   return tests.size() == 1 ? tests.front() : Make(op, tests, false);
 }

@@ -6,6 +6,7 @@
 #include <cstdint>
 #include <initializer_list>
 #include <span>
+#include <vector>
 
 #include "base/column.h"
 #include "proto/cuboid.pb.h"
@@ -68,6 +69,11 @@ class Terms {
   // Numbers the distinct `values` from 0, in place. Returns a term that does the same to `arg`.
   Term Densify(Term arg, std::span<Value> values);
   Term CaseInSet(const pb::Expr& choice, const pb::ValueSet& set);
+  // tuples.cc
+  std::vector<Term> WithTuplesJoined(std::span<const Term> alternatives);
+  Term AnyTuple(std::span<const Term> tuples);
+  // A node tests each tuple by bitmaps, where a look-up decodes the columns: see journal/sql-plan.md.
+  static constexpr std::size_t kFewestTuples = 64;
 
   google::protobuf::Arena* arena_;
 };

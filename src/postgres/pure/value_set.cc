@@ -3,10 +3,8 @@
 #include <algorithm>
 
 namespace shellcube::postgres {
-namespace {
 
-// Requires: no range of `set` starts after `low`.
-void Append(pb::ValueSet& set, std::int64_t low, std::int64_t high) {
+void AppendRange(pb::ValueSet& set, std::int64_t low, std::int64_t high) {
   const int last = set.bounds_size() - 1;
   if (last > 0 && Int128{low} <= Int128{set.bounds(last)} + 1) {
     set.set_bounds(last, std::max(high, set.bounds(last)));
@@ -16,13 +14,11 @@ void Append(pb::ValueSet& set, std::int64_t low, std::int64_t high) {
   set.add_bounds(high);
 }
 
-}  // namespace
-
 pb::ValueSet RangeSet(Int128 low, Int128 high) {
   low = std::max<Int128>(low, kLowest);
   high = std::min<Int128>(high, kHighest);
   pb::ValueSet set;
-  if (low <= high) Append(set, static_cast<std::int64_t>(low), static_cast<std::int64_t>(high));
+  if (low <= high) AppendRange(set, static_cast<std::int64_t>(low), static_cast<std::int64_t>(high));
   return set;
 }
 
@@ -36,7 +32,7 @@ pb::ValueSet SetOf(std::span<std::int64_t> values) {
   std::ranges::sort(values);
   pb::ValueSet set;
   set.mutable_bounds()->Reserve(static_cast<int>(2 * values.size()));
-  for (const std::int64_t value : values) Append(set, value, value);
+  for (const std::int64_t value : values) AppendRange(set, value, value);
   return set;
 }
 
@@ -45,10 +41,10 @@ pb::ValueSet Complement(const pb::ValueSet& set) {
   rest.set_has_null(!set.has_null());
   Int128 next = kLowest;
   for (int i = 0; i < set.bounds_size(); i += 2) {
-    if (next < set.bounds(i)) Append(rest, static_cast<std::int64_t>(next), set.bounds(i) - 1);
+    if (next < set.bounds(i)) AppendRange(rest, static_cast<std::int64_t>(next), set.bounds(i) - 1);
     next = Int128{set.bounds(i + 1)} + 1;
   }
-  if (next <= kHighest) Append(rest, static_cast<std::int64_t>(next), kHighest);
+  if (next <= kHighest) AppendRange(rest, static_cast<std::int64_t>(next), kHighest);
   return rest;
 }
 
@@ -58,7 +54,7 @@ pb::ValueSet Intersection(const pb::ValueSet& a, const pb::ValueSet& b) {
   for (int i = 0, j = 0; i < a.bounds_size() && j < b.bounds_size();) {
     const std::int64_t low = std::max(a.bounds(i), b.bounds(j));
     const std::int64_t high = std::min(a.bounds(i + 1), b.bounds(j + 1));
-    if (low <= high) Append(both, low, high);
+    if (low <= high) AppendRange(both, low, high);
     (a.bounds(i + 1) == high ? i : j) += 2;
   }
   return both;
@@ -66,6 +62,12 @@ pb::ValueSet Intersection(const pb::ValueSet& a, const pb::ValueSet& b) {
 
 pb::ValueSet Union(const pb::ValueSet& a, const pb::ValueSet& b) {
   return Complement(Intersection(Complement(a), Complement(b)));
+}
+
+pb::ValueSet Combined(std::span<const pb::ValueSet* const> sets, SetOperator combine) {
+  if (sets.size() == 1) return *sets.front();
+  const std::size_t half = sets.size() / 2;
+  return combine(Combined(sets.first(half), combine), Combined(sets.subspan(half), combine));
 }
 
 pb::ValueSet Preimage(const pb::ValueMap& map, const pb::ValueSet& set) {
@@ -79,7 +81,7 @@ pb::ValueSet Preimage(const pb::ValueMap& map, const pb::ValueSet& set) {
       ++next_null;
     } else if (Contains(set, map.to(i))) {
       const std::int64_t from = map.from().empty() ? i : map.from(i);
-      Append(sources, from, from);
+      AppendRange(sources, from, from);
     }
   }
   return sources;

@@ -20,9 +20,16 @@ pb::ValueSet NullSet();
 // Sorts `values`, which may repeat.
 pb::ValueSet SetOf(std::span<std::int64_t> values);
 
+// Requires: no range of `set` starts after `low`.
+void AppendRange(pb::ValueSet& set, std::int64_t low, std::int64_t high);
+
 pb::ValueSet Complement(const pb::ValueSet& set);
 pb::ValueSet Intersection(const pb::ValueSet& a, const pb::ValueSet& b);
 pb::ValueSet Union(const pb::ValueSet& a, const pb::ValueSet& b);
+using SetOperator = pb::ValueSet (*)(const pb::ValueSet&, const pb::ValueSet&);
+// By halves, so that thousands of sets take little more time than their ranges. Requires: there is
+// one.
+pb::ValueSet Combined(std::span<const pb::ValueSet* const> sets, SetOperator combine);
 // The values that `map` sends into `set`.
 pb::ValueSet Preimage(const pb::ValueMap& map, const pb::ValueSet& set);
 

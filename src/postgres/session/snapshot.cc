@@ -139,8 +139,12 @@ Outcome Snapshot::Run(const FactTable& table, pb::Cuboid& cuboid, bool plan_only
   run.set_statement(static_cast<std::uint64_t>(GetCurrentStatementStartTimestamp()));
   const Reply reply = Call(request);
   if (plan_only || reply.message->has_failure()) return {.reply = reply.message};
-  return {.reply = reply.message,
-          .answer = &OwnOrRaise([&] { return query::DecodeAnswer(reply.attachment); })};
+  // The coordinator had room for it, and only decoding tells its size.
+  const query::Answer& answer = OwnOrRaise([&] { return query::DecodeAnswer(reply.attachment); });
+  std::size_t bytes = 0;
+  for (const query::AnswerTable& answered : answer.tables) bytes += query::MemoryBytes(answered);
+  if (bytes >= kSizeableBytes) DrawMemory(bytes);
+  return {.reply = reply.message, .answer = &answer};
 }
 
 }  // namespace shellcube::postgres
