@@ -118,6 +118,25 @@ void ForEachChild(void* node, Visit visit, int query_flags = 0) {
       query_flags);
 }
 
+// As AnyChild, for a search that wants only queries and range table entries. It skips the expressions
+// of a query that has no subqueries in them, which may be hundreds of columns.
+template <class Visit>
+bool AnyChildWithQueries(void* node, Visit visit, int query_flags = 0) {
+  query_flags |= QTW_IGNORE_JOINALIASES;
+  const auto* query = As<Query>(node);
+  if (query == nullptr || query->hasSubLinks) return AnyChild(node, visit, query_flags);
+  const auto call = [](Node* child, void* context) -> bool {
+    return child != nullptr && (*static_cast<Visit*>(context))(child);
+  };
+  return call(AsNode(query->cteList), &visit) ||
+         range_table_walker_impl(query->rtable, call, &visit, query_flags | QTW_IGNORE_GROUPEXPRS);
+}
+
+template <class Visit>
+void ForEachChildWithQueries(void* node, Visit visit, int query_flags = 0) {
+  AnyChildWithQueries(node, [&](Node* child) { visit(child); return false; }, query_flags);
+}
+
 // A copy of an expression or Query in which `change` has replaced each child.
 template <class Change>
 Node* MapChildren(void* node, Change change) {

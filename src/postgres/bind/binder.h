@@ -90,10 +90,10 @@ class Binder {
   // expressions.cc
   Node* Value(Node* node, Scope& scope);
   List* Conditions(Node* condition, Scope& scope);
-  Node* ColumnValue(const Var& var, Scope& scope);
+  Node* ColumnValue(Var& var, Scope& scope);
   // The same value as a subquery sees it. `except` are columns that are its own.
   Node* OuterValue(Node* reference, const List* except = NIL);
-  Node* EntryValue(const Var& var, const Entry& entry);
+  Node* EntryValue(Var& var, const Entry& entry);
   Aggref* Aggregate(const Aggref& call, Scope& scope);
   Node* AggregateValue(const Aggref& call, Scope& scope);
   Node* WindowValue(const WindowFunc& call, Scope& scope);

@@ -40,7 +40,7 @@ Node* Binder::OptionalValue(Node* expression) {
 
 Node* Binder::Value(Node* node, Scope& scope) {
   if (node == nullptr || IsA(node, Const)) return node;
-  if (const auto* var = As<Var>(node)) return ColumnValue(*var, scope);
+  if (auto* var = As<Var>(node)) return ColumnValue(*var, scope);
   if (const auto* parameter = As<Param>(node)) {
     if (parameter->paramkind == PARAM_EXTERN) return Argument(node);
     if (parameter->paramkind == PARAM_SUBLINK) return Nth(compared_, parameter->paramid - 1);
@@ -61,11 +61,13 @@ Node* Binder::Value(Node* node, Scope& scope) {
 List* Binder::Conditions(Node* condition, Scope& scope) {
   List* bound = NIL;
   for (Node* part : Each(plan_.failed() ? NIL : Conjuncts(condition))) {
-    if (const char* text = VolatileText(part, *scope.query)) Refuse(text);
+    
     const auto* link = As<SubLink>(part);
     bound = list_concat(bound,
-                        Conjuncts(link != nullptr ? SubqueryValue(*link, scope, /*only_truth=*/true)
-                                                  : Value(part, scope)));
+                        Conjuncts(link != nullptr ? SubqueryValue(*link, scope, /*only_truth=*/true) : Value(part, scope)));
+    if (!plan_.failed()) continue;
+    if (const char* text = VolatileText(part, *scope.query)) plan_.Reword(text);
+    break;
   }
   return bound;
 }
@@ -88,12 +90,13 @@ Node* Binder::OuterValue(Node* reference, const List* except) {
   return outer;
 }
 
-Node* Binder::ColumnValue(const Var& var, Scope& scope) {
-  Node* like = AsNode(Shallow(&var));
+Node* Binder::ColumnValue(Var& var, Scope& scope) {
+  Node* like = AsNode(&var);
   if (var.varlevelsup > 0) {
-    if (scope.outer == nullptr) return Argument(like);
-    --As<Var>(like)->varlevelsup;
-    return OuterValue(ColumnValue(*As<Var>(like), *scope.outer));
+    Var* outer = Shallow(&var);
+    if (scope.outer == nullptr) return Argument(AsNode(outer));
+    --outer->varlevelsup;
+    return OuterValue(ColumnValue(*outer, *scope.outer));
   }
   if (var.varattno <= 0 || var.varreturningtype != VAR_RETURNING_DEFAULT)
     return Refuse("a whole row or a system column", like);
@@ -117,8 +120,8 @@ Node* Binder::ColumnValue(const Var& var, Scope& scope) {
   return value;
 }
 
-Node* Binder::EntryValue(const Var& var, const Entry& entry) {
-  Node* like = AsNode(Shallow(&var));
+Node* Binder::EntryValue(Var& var, const Entry& entry) {
+  Node* like = AsNode(&var);
   Node* value = ColumnAt(*entry.rel, var.varattno, like, [&]() -> Column::Definition {
     if (entry.inner == nullptr) return Stored{var.varattno};
     return Passed{Output(var.varattno, *entry.inner)};

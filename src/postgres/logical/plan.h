@@ -224,6 +224,8 @@ class Plan {
   // Only the first counts. Whoever refuses may go on with placeholders, so that callers need check
   // only once, at the end.
   void Refuse(const char* obstacle, Part part);
+  // For a caller that can name the obstacle better.
+  void Reword(const char* obstacle) { refusal_.obstacle = obstacle; }
   [[nodiscard]] bool failed() const { return refusal_.obstacle != nullptr; }
   [[nodiscard]] const Refusal& refusal() const { return refusal_; }
 

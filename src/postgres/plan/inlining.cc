@@ -59,9 +59,7 @@ bool HasRiskyCondition(Node* node) {
 void InlineFunctions(Node* node, PlannerGlobal& dependencies) {
   auto* entry = As<RangeTblEntry>(node);
   if (entry == nullptr) {
-    return ForEachChild(
-        node, [&](Node* child) { InlineFunctions(child, dependencies); },
-        QTW_EXAMINE_RTES_BEFORE | QTW_IGNORE_JOINALIASES);
+    return ForEachChildWithQueries(node, [&](Node* child) { InlineFunctions(child, dependencies); }, QTW_EXAMINE_RTES_BEFORE);
   }
   const auto* call = entry->rtekind == RTE_FUNCTION
                          ? As<FuncExpr>(Nth<RangeTblFunction>(entry->functions, 0)->funcexpr)
@@ -89,7 +87,7 @@ void InlineWithQueries(Node* node) {
       Substitute(node, *with, IsStored(*with) && HasRiskyCondition(node), -1);
     }
   }
-  ForEachChild(node, InlineWithQueries, QTW_IGNORE_JOINALIASES);
+  ForEachChildWithQueries(node, InlineWithQueries);
 }
 
 }  // namespace shellcube::postgres

@@ -129,14 +129,13 @@ void PushEverywhere(Node* node, const List* joined_tests) {
     Push(*query, /*ignores_repeats=*/false);
   }
   if (const auto* query = As<Query>(node)) joined_tests = JoinedTests(*query);
-  ForEachChild(
-      node, [&](Node* child) { PushEverywhere(child, joined_tests); }, QTW_IGNORE_JOINALIASES);
+  ForEachChildWithQueries(node, [&](Node* child) { PushEverywhere(child, joined_tests); });
 }
 
 bool HasWindows(Node* node) {
   const auto* query = As<Query>(node);
   return (query != nullptr && query->hasWindowFuncs) ||
-         AnyChild(node, HasWindows, QTW_IGNORE_JOINALIASES);
+         AnyChildWithQueries(node, HasWindows);
 }
 
 // Drivers send the 1 of "rank = 1" as a parameter. A plan that is made for its value may use it.

@@ -9,6 +9,7 @@ constexpr double kGuessedGroups = 1000;
 constexpr double kGuessedFacts = 100'000;
 
 set_rel_pathlist_hook_type next_pathlist = nullptr;
+Oid scan_function = InvalidOid;  // As the last ScanEntry found it.
 
 // SQL can't call it, since it has no way to write an argument of type internal.
 Oid ScanFunction() {
@@ -33,7 +34,7 @@ RangeTblEntry* ScanEntry(const Request& request, List* arguments) {
   }
   Const* carrier =
       makeConst(INTERNALOID, -1, InvalidOid, sizeof(Datum), PointerGetDatum(carried), false, true);
-  FuncExpr* call = makeFuncExpr(ScanFunction(), RECORDOID, lcons(carrier, arguments), InvalidOid,
+  FuncExpr* call = makeFuncExpr(scan_function = ScanFunction(), RECORDOID, lcons(carrier, arguments), InvalidOid,
                                 InvalidOid, COERCE_EXPLICIT_CALL);
   call->funcretset = true;
   RangeTblFunction* function = makeNode(RangeTblFunction);
@@ -70,9 +71,7 @@ void CollectRelations(Node* node, List*& entries, List*& permissions) {
       entries = lappend(entries, check);
     }
   }
-  ForEachChild(
-      node, [&](Node* child) { CollectRelations(child, entries, permissions); },
-      QTW_IGNORE_JOINALIASES);
+  ForEachChildWithQueries(node, [&](Node* child) { CollectRelations(child, entries, permissions); });
 }
 
 // The arguments of the call that ScanEntry made, if the entry is one of those.
@@ -81,8 +80,8 @@ List* CarriedArguments(const RangeTblEntry& entry) {
   const auto* call = As<FuncExpr>(Nth<RangeTblFunction>(entry.functions, 0)->funcexpr);
   const auto* carrier =
       call != nullptr && call->args != NIL ? As<Const>(Nth(call->args, 0)) : nullptr;
-  const bool is_ours = carrier != nullptr && carrier->consttype == INTERNALOID &&
-                       !carrier->constisnull && call->funcid == ScanFunction();
+  
+  const bool is_ours = carrier != nullptr && carrier->consttype == INTERNALOID && !carrier->constisnull && call->funcid == scan_function;
   return is_ours ? call->args : NIL;
 }
 

@@ -65,11 +65,17 @@ bool IgnoresRepeats(const Query& query, bool reader_does) {
 }
 
 bool ReadsPlan(const Query& subquery, int depth) {
-  Node* node = AsNode(Shallow(&subquery));
-  for (int level = 1; level <= depth + 1; ++level) {
-    if (contain_vars_of_level(node, level) || contain_aggs_of_level(node, level)) return true;
-  }
-  return false;
+  // `entered` counts the Queries inside the subquery's own query.
+  const auto reads = [depth](this auto self, Node* node, Index entered) -> bool {
+    std::optional<Index> levels_up;
+    if (const auto* var = As<Var>(node)) levels_up = var->varlevelsup;
+    if (const auto* call = As<Aggref>(node)) levels_up = call->agglevelsup;
+    if (const auto* call = As<GroupingFunc>(node)) levels_up = call->agglevelsup;
+    if (levels_up >= entered && std::cmp_less_equal(*levels_up - entered, depth)) return true;
+    const Index inner = IsA(node, Query) ? entered + 1 : entered;
+    return !IsA(node, Var) && AnyChild(node, [&](Node* child) { return self(child, inner); });
+  };
+  return reads(AsNode(Shallow(&subquery)), 0);
 }
 
 Query* AtRoot(const Query& subquery, int depth) {

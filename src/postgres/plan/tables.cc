@@ -15,7 +15,7 @@ bool IsFactTable(const RangeTblEntry& entry) {
 
 bool ReadsFacts(Node* node) {
   if (const auto* entry = As<RangeTblEntry>(node)) return IsFactTable(*entry);
-  return AnyChild(node, ReadsFacts, QTW_EXAMINE_RTES_BEFORE | QTW_IGNORE_JOINALIASES);
+  return AnyChildWithQueries(node, ReadsFacts, QTW_EXAMINE_RTES_BEFORE);
 }
 
 // A query that has been rewritten names the table only for its permissions, and not in FROM.
