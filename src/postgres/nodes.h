@@ -118,8 +118,8 @@ void ForEachChild(void* node, Visit visit, int query_flags = 0) {
       query_flags);
 }
 
-// As AnyChild, for a search that wants only queries and range table entries. It skips the expressions
-// of a query that has no subqueries in them, which may be hundreds of columns.
+// As AnyChild, for a search that wants only queries and range table entries. It skips the
+// expressions of a query that has no subqueries in them, which may be hundreds of columns.
 template <class Visit>
 bool AnyChildWithQueries(void* node, Visit visit, int query_flags = 0) {
   query_flags |= QTW_IGNORE_JOINALIASES;
@@ -134,7 +134,13 @@ bool AnyChildWithQueries(void* node, Visit visit, int query_flags = 0) {
 
 template <class Visit>
 void ForEachChildWithQueries(void* node, Visit visit, int query_flags = 0) {
-  AnyChildWithQueries(node, [&](Node* child) { visit(child); return false; }, query_flags);
+  AnyChildWithQueries(
+      node,
+      [&](Node* child) {
+        visit(child);
+        return false;
+      },
+      query_flags);
 }
 
 // A copy of an expression or Query in which `change` has replaced each child.

@@ -117,3 +117,15 @@ def test_rows_that_another_transaction_changed_are_joined_again(filled, sql):
             wait_until(lambda: watcher.execute("SELECT 1 FROM pg_locks WHERE NOT granted").rowcount)
         waiter.join()
         assert sorted(rows) == [("east", 105), ("south", 103)]
+
+
+@pytest.mark.parametrize(
+    "key", ["region COLLATE pg_temp.blind", "age(seen, born)", "-(cost * 0)::float8 * cost"]
+)
+@pytest.mark.parametrize("other", ["pid", "ROLLUP (days)"])
+def test_a_group_shows_a_value_that_one_of_its_own_facts_has(sessions, key, other):
+    column = other.removeprefix("ROLLUP ")
+    text = f'({key})::text COLLATE "C"'
+    own = set(sessions[1].execute(f"SELECT {column}, {text} FROM t"))
+    shown = sessions[0].execute(f"SELECT {column}, {text} FROM t GROUP BY {key}, {other}")
+    assert {row for row in shown if row[0] is not None} <= own

@@ -61,10 +61,10 @@ Node* Binder::Value(Node* node, Scope& scope) {
 List* Binder::Conditions(Node* condition, Scope& scope) {
   List* bound = NIL;
   for (Node* part : Each(plan_.failed() ? NIL : Conjuncts(condition))) {
-    
     const auto* link = As<SubLink>(part);
     bound = list_concat(bound,
-                        Conjuncts(link != nullptr ? SubqueryValue(*link, scope, /*only_truth=*/true) : Value(part, scope)));
+                        Conjuncts(link != nullptr ? SubqueryValue(*link, scope, /*only_truth=*/true)
+                                                  : Value(part, scope)));
     if (!plan_.failed()) continue;
     if (const char* text = VolatileText(part, *scope.query)) plan_.Reword(text);
     break;

@@ -15,9 +15,10 @@ bool IsQuantified(const SubLink& link) {
 
 // In any other query, the binder meets whatever is volatile, and refuses it.
 bool MayHaveTables(const Query& query) {
-  return query.hasSubLinks || std::ranges::any_of(Each<RangeTblEntry>(query.rtable), [](const RangeTblEntry* entry) {
-    return entry->rtekind != RTE_GROUP && entry->rtekind != RTE_JOIN && !IsFactTable(*entry);
-  });
+  return query.hasSubLinks ||
+         std::ranges::any_of(Each<RangeTblEntry>(query.rtable), [](const RangeTblEntry* entry) {
+           return entry->rtekind != RTE_GROUP && entry->rtekind != RTE_JOIN && !IsFactTable(*entry);
+         });
 }
 
 // EXISTS ignores any positive constant LIMIT.
@@ -58,7 +59,9 @@ Node* Binder::SubqueryValue(const SubLink& link, Scope& scope, bool only_truth) 
 Node* Binder::Planned(const SubLink& link, Scope& scope, bool only_truth) {
   Node* like = AsNode(Shallow(&link));
   // PostgreSQL would run it again for each row, and the plan runs it once or twice.
-  if (MayHaveTables(*As<Query>(link.subselect)) && !IsRepeatable(like) && (ReadsPlan(*As<Query>(link.subselect), scope.depth) || BinaryOperation(link.testexpr) == nullptr))
+  if (MayHaveTables(*As<Query>(link.subselect)) && !IsRepeatable(like) &&
+      (ReadsPlan(*As<Query>(link.subselect), scope.depth) ||
+       BinaryOperation(link.testexpr) == nullptr))
     return Refuse("a volatile subquery", like);
   if (IsQuantified(link)) return Quantified(link, scope, only_truth);
   const bool is_test = link.subLinkType == EXISTS_SUBLINK;

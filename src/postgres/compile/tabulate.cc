@@ -97,7 +97,8 @@ Term Compiler::MembersWhere(Node* condition, bool wanted) {
   pb::ValueSet set;
   set.set_has_null(passes[0]);
   for (std::size_t row = 1; row < members.size(); ++row) {
-    if (const Value member = members.At(row); member && passes[row]) AppendRange(set, *member, *member);
+    if (const Value member = members.At(row); member && passes[row])
+      AppendRange(set, *member, *member);
   }
   return terms_.InSet(members.column.term, set);
 }

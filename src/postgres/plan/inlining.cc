@@ -59,7 +59,8 @@ bool HasRiskyCondition(Node* node) {
 void InlineFunctions(Node* node, PlannerGlobal& dependencies) {
   auto* entry = As<RangeTblEntry>(node);
   if (entry == nullptr) {
-    return ForEachChildWithQueries(node, [&](Node* child) { InlineFunctions(child, dependencies); }, QTW_EXAMINE_RTES_BEFORE);
+    return ForEachChildWithQueries(
+        node, [&](Node* child) { InlineFunctions(child, dependencies); }, QTW_EXAMINE_RTES_BEFORE);
   }
   const auto* call = entry->rtekind == RTE_FUNCTION
                          ? As<FuncExpr>(Nth<RangeTblFunction>(entry->functions, 0)->funcexpr)

@@ -134,8 +134,7 @@ void PushEverywhere(Node* node, const List* joined_tests) {
 
 bool HasWindows(Node* node) {
   const auto* query = As<Query>(node);
-  return (query != nullptr && query->hasWindowFuncs) ||
-         AnyChildWithQueries(node, HasWindows);
+  return (query != nullptr && query->hasWindowFuncs) || AnyChildWithQueries(node, HasWindows);
 }
 
 // Drivers send the 1 of "rank = 1" as a parameter. A plan that is made for its value may use it.

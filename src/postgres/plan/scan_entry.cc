@@ -34,8 +34,9 @@ RangeTblEntry* ScanEntry(const Request& request, List* arguments) {
   }
   Const* carrier =
       makeConst(INTERNALOID, -1, InvalidOid, sizeof(Datum), PointerGetDatum(carried), false, true);
-  FuncExpr* call = makeFuncExpr(scan_function = ScanFunction(), RECORDOID, lcons(carrier, arguments), InvalidOid,
-                                InvalidOid, COERCE_EXPLICIT_CALL);
+  FuncExpr* call =
+      makeFuncExpr(scan_function = ScanFunction(), RECORDOID, lcons(carrier, arguments), InvalidOid,
+                   InvalidOid, COERCE_EXPLICIT_CALL);
   call->funcretset = true;
   RangeTblFunction* function = makeNode(RangeTblFunction);
   function->funcexpr = AsNode(call);
@@ -71,7 +72,8 @@ void CollectRelations(Node* node, List*& entries, List*& permissions) {
       entries = lappend(entries, check);
     }
   }
-  ForEachChildWithQueries(node, [&](Node* child) { CollectRelations(child, entries, permissions); });
+  ForEachChildWithQueries(node,
+                          [&](Node* child) { CollectRelations(child, entries, permissions); });
 }
 
 // The arguments of the call that ScanEntry made, if the entry is one of those.
@@ -80,8 +82,9 @@ List* CarriedArguments(const RangeTblEntry& entry) {
   const auto* call = As<FuncExpr>(Nth<RangeTblFunction>(entry.functions, 0)->funcexpr);
   const auto* carrier =
       call != nullptr && call->args != NIL ? As<Const>(Nth(call->args, 0)) : nullptr;
-  
-  const bool is_ours = carrier != nullptr && carrier->consttype == INTERNALOID && !carrier->constisnull && call->funcid == scan_function;
+
+  const bool is_ours = carrier != nullptr && carrier->consttype == INTERNALOID &&
+                       !carrier->constisnull && call->funcid == scan_function;
   return is_ours ? call->args : NIL;
 }
 

@@ -72,7 +72,8 @@ class Terms {
   // tuples.cc
   std::vector<Term> WithTuplesJoined(std::span<const Term> alternatives);
   Term AnyTuple(std::span<const Term> tuples);
-  // A node tests each tuple by bitmaps, where a look-up decodes the columns: see journal/sql-plan.md.
+  // A node tests each tuple by bitmaps, where a look-up decodes the columns: see
+  // journal/sql-plan.md.
   static constexpr std::size_t kFewestTuples = 64;
 
   google::protobuf::Arena* arena_;

@@ -18,7 +18,8 @@ pb::ValueSet RangeSet(Int128 low, Int128 high) {
   low = std::max<Int128>(low, kLowest);
   high = std::min<Int128>(high, kHighest);
   pb::ValueSet set;
-  if (low <= high) AppendRange(set, static_cast<std::int64_t>(low), static_cast<std::int64_t>(high));
+  if (low <= high)
+    AppendRange(set, static_cast<std::int64_t>(low), static_cast<std::int64_t>(high));
   return set;
 }
 
