@@ -10,7 +10,7 @@ export PYTHONNOUSERSITE := 1
 export RC_PARAMS ?= seed=1
 export SHELLCUBE_BIN := $(abspath $(BUILD))/bin
 
-.PHONY: help environment build build-all demo test lint format sanitize test-systemd install dist bench clean
+.PHONY: help environment build build-all earlier demo test lint format sanitize test-systemd install dist bench clean
 .NOTPARALLEL:
 
 help: ## Lists the targets
@@ -31,6 +31,9 @@ demo: build ## Starts a local cluster, loads sample facts and answers a few quer
 test: build-all ## Runs the tests; ARGS go to pytest
 	@env ctest --test-dir "$(BUILD)" --output-on-failure --parallel $$(nproc) --timeout 900
 	@env pytest --numprocesses auto $(ARGS)
+
+earlier: environment ## Builds the last release, so that the tests can upgrade from it
+	@scripts/earlier.sh build-earlier
 
 lint: build ## Runs the formatters' checks and the linters
 	@scripts/lint.sh "$(BUILD)"

@@ -15,6 +15,7 @@ import pytest
 from hypothesis import settings
 
 from harness import Cluster
+from needs import require
 
 settings.register_profile("seeded", derandomize=True, deadline=None, database=None)
 settings.load_profile("seeded")
@@ -27,6 +28,11 @@ BUG = re.compile(r"^.*(?:check failed: |runtime error: |\*\*\* SIG).*", re.MULTI
 def pytest_xdist_auto_num_workers():
     """Each worker runs a cluster of over a dozen processes."""
     return max(2, min(8, len(os.sched_getaffinity(0)) // 4))
+
+
+def pytest_runtest_setup(item):
+    for mark in item.iter_markers("needs"):
+        require(*mark.args)
 
 
 @pytest.hookimpl(wrapper=True)

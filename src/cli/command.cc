@@ -11,7 +11,9 @@
 #include <print>
 
 #include "base/file.h"
+#include "base/version.h"
 #include "cli/audit.h"
+#include "cli/releases.h"
 #include "cluster/runtime/process.h"
 #include "load/cells.h"
 
@@ -64,6 +66,16 @@ Status CheckText(const CLI::App& app) {
   return {};
 }
 
+// Members that seem to be out of reach may run another release, which needs another remedy.
+Status RunOnCluster(const cluster::Config& config, const ClusterAction& action) {
+  Status outcome = action(config);
+  if (outcome || !outcome.error().Is(code::kUnavailable)) return outcome;
+  const Status alike = ReportOtherRelease(MembersOfOtherRelease(config));
+  if (alike) return outcome;
+  return Fail(code::kUnavailable, outcome.error().cause + "; and " + alike.error().cause,
+              alike.error().remedy);
+}
+
 Status Perform(const CLI::App& app, const Action& action) {
   SC_TRY(CheckText(app));
   try {
@@ -90,15 +102,18 @@ Command::Command(std::string name, std::string summary,
                 AddClusterOption(app, *folder);
                 return [folder, audit, action = declare(app)]() -> Status {
                   const cluster::Config config = SC_TRY(cluster::Config::Load(*folder));
-                  if (audit == Audit::kNo) return action(config);
-                  return RunAudited(config, Arguments(), [&] { return action(config); });
+                  if (audit == Audit::kNo) return RunOnCluster(config, action);
+                  return RunAudited(config, Arguments(), [&] {
+                    return CheckClusterRelease(config).and_then(
+                        [&] { return RunOnCluster(config, action); });
+                  });
                 };
               }) {}
 
 int Command::Main(int argc, char** argv) {
   CLI::App program("Shellcube: exact OLAP over hierarchical facts, on one machine or a thousand.",
                    "shellcube");
-  program.set_version_flag("--version", SHELLCUBE_VERSION);
+  program.set_version_flag("--version", Version());
   program.require_subcommand(0, 1);
   std::map<const CLI::App*, Action> actions;
   for (const auto& [name, command] : Commands()) {

@@ -3,4 +3,3 @@ shellcube_library(cluster sc_net sc_cube CURL::libcurl nlohmann_json::nlohmann_j
 cmake_path(GET OPENSSL_INCLUDE_DIR PARENT_PATH environment)
 set_source_files_properties(runtime/process.cc PROPERTIES
                             COMPILE_DEFINITIONS SHELLCUBE_BUILD_ENVIRONMENT="${environment}")
-target_compile_definitions(sc_cluster PUBLIC SHELLCUBE_VERSION="${PROJECT_VERSION}")

@@ -174,9 +174,8 @@ void Connection::OnRequest(Incoming request) {
   if (request.refused) return call->Fail(NoRoom(code::kOverloaded));
   const auto method = methods_->find(request.method);
   if (method == methods_->end()) {
-    return call->Fail(Fail(code::kUnsupported, std::format("unknown request {}", request.method),
-                           "Run the same release on every member.")
-                          .error());
+    return call->Fail(
+        Fail(code::kUnsupported, std::format("unknown request {}", request.method)).error());
   }
   const Role role = role_.value_or(Role{});
   if (!std::ranges::contains(method->second.allowed, role)) {

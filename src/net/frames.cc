@@ -113,10 +113,8 @@ Inbox::Assembly Inbox::Begin() const {
 
 Status Inbox::BeginChunk() {
   if (header_.version != kProtocolVersion) {
-    return Fail(code::kProtocol,
-                std::format("the peer speaks protocol {}, and this release speaks {}",
-                            header_.version, kProtocolVersion),
-                "Run the same release on every member.");
+    return Fail(code::kProtocol, std::format("the peer sent a frame of format {}, not {}",
+                                             header_.version, kProtocolVersion));
   }
   SC_TRY(CheckSize(header_.message_bytes, header_.attachment_bytes));
   auto earlier = unfinished_.extract(header_.id);

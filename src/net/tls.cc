@@ -6,6 +6,10 @@
 
 #include <algorithm>
 #include <format>
+#include <span>
+
+#include "base/version.h"
+#include "net/protocol.h"
 
 namespace shellcube::net {
 namespace {
@@ -19,12 +23,41 @@ std::string TakeOpenSslError() {
   return reason != nullptr ? reason : "closed";
 }
 
+// A list for ALPN, in which each name follows its length.
+std::span<const unsigned char> OwnProtocols() {
+  static const std::string list = static_cast<char>(kProtocol.size()) + std::string(kProtocol);
+  return {reinterpret_cast<const unsigned char*>(list.data()), list.size()};
+}
+
+// With none in common the handshake goes on, so that both ends learn why, from a proven peer.
+int ChooseProtocol(SSL* /*ssl*/, const unsigned char** chosen, unsigned char* chosen_bytes,
+                   const unsigned char* offered, unsigned offered_bytes, void* /*argument*/) {
+  // NOLINTNEXTLINE(*-const-cast): OpenSSL only points it into one of the lists.
+  const int found =
+      SSL_select_next_proto(const_cast<unsigned char**>(chosen), chosen_bytes,
+                            OwnProtocols().data(), OwnProtocols().size(), offered, offered_bytes);
+  return found == OPENSSL_NPN_NEGOTIATED ? SSL_TLSEXT_ERR_OK : SSL_TLSEXT_ERR_NOACK;
+}
+
+Status CheckProtocol(const SSL& ssl) {
+  const unsigned char* name = nullptr;
+  unsigned bytes = 0;
+  SSL_get0_alpn_selected(&ssl, &name, &bytes);
+  if (std::string_view(reinterpret_cast<const char*>(name), bytes) == kProtocol) return {};
+  return Fail(
+      code::kUnavailable,
+      std::format("it runs another release, without the protocol of {} ({})", Version(), kProtocol),
+      std::string(kOtherProtocolRemedy));
+}
+
 Result<std::shared_ptr<SSL_CTX>> Load(const Credentials& files) {
   const std::shared_ptr<SSL_CTX> context(SSL_CTX_new(TLS_method()), SSL_CTX_free);
   SSL_CTX* raw = context.get();
   SSL_CTX_set_min_proto_version(raw, TLS1_3_VERSION);
   SSL_CTX_set_ciphersuites(raw, "TLS_AES_128_GCM_SHA256:TLS_AES_256_GCM_SHA384");
   SSL_CTX_set_verify(raw, SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, nullptr);
+  SSL_CTX_set_alpn_protos(raw, OwnProtocols().data(), OwnProtocols().size());
+  SSL_CTX_set_alpn_select_cb(raw, ChooseProtocol, nullptr);
   SSL_CTX_set_num_tickets(raw, 0);
   SSL_CTX_set_mode(raw, SSL_MODE_RELEASE_BUFFERS);
   if (SSL_CTX_load_verify_file(raw, files.authority.c_str()) != 1 ||
@@ -77,6 +110,7 @@ Status TlsSession::Receive(std::string_view ciphertext,
   if (!peer_role_) {
     ERR_clear_error();
     if (const int done = SSL_do_handshake(ssl_.get()); done != 1) return Check(done);
+    SC_TRY(CheckProtocol(*ssl_));
     peer_role_ = SC_TRY(RoleOf(*SSL_get0_peer_certificate(ssl_.get())));
   }
   std::array<char, SSL3_RT_MAX_PLAIN_LENGTH> record;  // NOLINT(*-member-init)

@@ -1,104 +1,167 @@
-"""The rolling upgrade of docs/operations.md, with every form of query checked at each step.
+"""The upgrade of docs/operations.md, and every way of getting it wrong.
 
-SHELLCUBE_EARLIER names the PREFIX of each earlier release's `make install`, separated by colons.
+`make earlier` builds the release to start from. SHELLCUBE_EARLIER names the PREFIX of another.
 """
 
-import operator
 import os
-import re
 import shutil
 import subprocess
 import sys
 from contextlib import closing
+from pathlib import Path
 
-import duckdb
+import psycopg
 import pytest
 
-from bench.peers import sql_list
 from comparison.fields import Profile
 from comparison.forms import FORMS, make_queries
 from comparison.judges import DuckDbJudge, Session, disagreement, fail_on_any
-from harness import BIN, ROOT, generate
-from small_table import querying
+from harness import BIN, ROOT, Cluster, generate, wait_until
+from needs import needs
+from small_table import TOTALS, fill, load_small, querying, totals
 
-EARLIER = [prefix for prefix in os.environ.get("SHELLCUBE_EARLIER", "").split(":") if prefix]
-TOO_NEW = re.compile("0A000 a node refused this query, which needs version")
+EARLIER = Path(os.environ.get("SHELLCUBE_EARLIER", ROOT / "build-earlier/prefix"))
 ROWS = 200_000
 QUERIES_PER_FORM = 12
-NODES = [f"node-{number}" for number in range(5)]
-OTHERS = [f"controller-{number}" for number in range(3)] + [f"catalog-{n}" for n in range(5)]
-ORDERS = {
-    "as documented": [NODES[:1], NODES[1:4], NODES[4:], OTHERS, ["gateway-1"]],
-    "gateway first": [["gateway-1"], OTHERS, NODES[:1], NODES[1:4], NODES[4:]],
-}
+REMEDY = "Stop every member, install one release on every host"
+
+pytestmark = needs((EARLIER / "bin/shellcube").exists(), "an earlier release: run `make earlier`")
 
 
-def ask_all(cluster, gateway, queries):
-    with closing(Session(cluster.url(gateway))) as session:
-        return {query: session.ask(query) for query in queries}
-
-
-def check(cluster, expected, ahead_of_nodes=None):
-    """A gateway that was upgraded before the nodes may say so, instead of answering."""
+def check(cluster, judge, queries):
+    expected = {query: judge.ask(query) for query in queries}
     for gateway in (0, 1):
-        found = ask_all(cluster, gateway, expected)
-        faults = {query: disagreement(query, found[query], expected[query]) for query in expected}
-        for query, answer in found.items():
-            if gateway == ahead_of_nodes and TOO_NEW.match(answer.error or ""):
-                del faults[query]
-        fail_on_any(expected, faults.get)
+        with closing(Session(cluster.url(gateway))) as session:
+            faults = {one: disagreement(one, session.ask(one), expected[one]) for one in queries}
+        fail_on_any(queries, faults.get)
 
 
-def load_regardless(cluster, batch, files):
-    """The docs say to hold loads back. One that is tried anyway commits whole, or not at all."""
-    totals = "SELECT count(*), count(compound), sum(cost) FROM trial"
-    (before,) = cluster.query(totals)
-    options = ["--table", "trial", "--batch", batch, "--again", "--timeout", 5]
-    done = cluster.run("load", *options, *files, check=False)
-    (added,) = duckdb.sql(totals.replace("trial", f"read_parquet({sql_list(files)})")).fetchall()
-    after = tuple(map(operator.add, before, added))
-    allowed = [after] if done.returncode == 0 else [before, after]
-    for gateway in (0, 1):
-        assert cluster.query(totals, gateway=gateway)[0] in allowed, done.stderr
-
-
-@pytest.mark.parametrize("order", ORDERS)
-@pytest.mark.parametrize("earlier", EARLIER)
-def test_no_query_fails_or_errs(make_cluster, tmp_path, earlier, order):
+def test_everything_survives_the_upgrade(make_cluster, tmp_path):
     cluster = make_cluster(start=False)
-    prefix = shutil.copytree(earlier, cluster.folder.with_name("prefix"), symlinks=True)
+    prefix = shutil.copytree(EARLIER, cluster.folder.with_name("prefix"), symlinks=True)
     cluster.program = prefix / "bin/shellcube"
     cluster.up("--gateways", 2)
     history, night = generate(tmp_path, ROWS), generate(tmp_path, ROWS, "--night", 1)
     cluster.create(tmp_path / "schema.toml")
-    cluster.load("visits", "history", *history)
-    cluster.create((tmp_path / "schema.toml").read_text().replace('"visits"', '"trial"'))
-    cluster.load("trial", "first", *night)
+    epoch = cluster.load("visits", "history", *history)
     analyst = {"user": "analyst", "password": cluster.run("user add", "analyst").stdout.strip()}
+    cluster.run("grant", "--user", "analyst", "--table", "visits", "--columns", "sex")
+    cluster.run("sql", "-c", "CREATE VIEW total AS SELECT count(*) FROM visits")
+    cluster.run("backup", "--to", tmp_path / "backup")
+    users = cluster.run("user list").stdout
     judge = DuckDbJudge("visits", tmp_path / "schema.toml")
     judge.add("history", history)
     profile = Profile(tmp_path / "schema.toml", judge.database)
     forms = [form for form in FORMS if form not in ("mode", "long_numerics")]
     queries = [one for form in forms for one in make_queries(profile, form, QUERIES_PER_FORM, 1)]
-    # The earlier release may lack a form.
-    known = [query for query, answer in ask_all(cluster, 0, queries).items() if not answer.error]
-    assert len(known) > 0.9 * len(queries)
-    expected = {query: judge.ask(query) for query in known}
 
+    cluster.down()
     install = [sys.executable, ROOT / "packaging/bundle.py", "install", BIN.parent, prefix]
-    with querying(cluster):
-        subprocess.run(install, check=True)
-        for names in ORDERS[order]:
-            cluster.run("restart", "--name", *names)
-            is_early = order == "gateway first" and NODES[-1] not in names
-            check(cluster, expected, ahead_of_nodes=1 if is_early else None)
-            load_regardless(cluster, names[0], night)
-    cluster.run("restart", "--name", "gateway-0")
+    subprocess.run(install, check=True)
+    cluster.up()
 
-    cluster.run("grant", "--user", "analyst", "--table", "visits")
+    assert cluster.query("SELECT *, shellcube.epoch() FROM total") == [(ROWS, epoch)]
+    restored = make_cluster(nodes=3, gateways=2)
+    restored.run("restore", "--from", tmp_path / "backup")
+    for one in (cluster, restored):
+        check(one, judge, queries)
+        assert one.run("user list").stdout == users
+        with one.connect(**analyst) as connection:
+            assert connection.execute("SELECT count(*) FROM visits").fetchone() == (ROWS,)
+            with pytest.raises(psycopg.errors.InsufficientPrivilege):
+                connection.execute("SELECT sum(cost) FROM visits")
+
+    assert cluster.load("visits", "history", *history) == epoch
     cluster.load("visits", "night", *night)
     judge.add("night", night)
-    check(cluster, {query: judge.ask(query) for query in queries})
-    with cluster.connect(**analyst) as connection:
-        assert connection.execute("SELECT count(*) FROM visits").fetchone() == (ROWS * 11 // 10,)
+    check(cluster, judge, queries)
+    cluster.run("backup", "--to", tmp_path / "backup")
     cluster.wait_until_healthy()
+
+
+@pytest.fixture
+def releases(make_cluster):
+    """One cluster folder, as each release's program sees it. The earlier one runs it."""
+    new = make_cluster(start=False)
+    old = Cluster(new.folder, EARLIER / "bin/shellcube")
+    old.up("--gateways", 2)
+    fill(old).run("user add", "analyst")
+    return old, new
+
+
+def replace(program, *names):
+    program.run("down", "--name", *names)
+    program.run("start", "--wait", 0, "--name", *names)
+
+
+def assert_no_answer(cluster, gateway):
+    with pytest.raises(psycopg.OperationalError):
+        cluster.query(TOTALS, gateway=gateway)
+
+
+def assert_status_names(new, *names):
+    (problem,) = wait_until(lambda: [one for one in new.status()["problems"] if REMEDY in one])
+    assert problem.startswith(", ".join(names)) and "another release" in problem
+
+
+def test_new_commands_leave_a_running_earlier_release_alone(releases):
+    old, new = releases
+    facts = old.folder / "first.csv"
+    with querying(old):
+        assert REMEDY in new.refusal("status", "--check")
+        for command in (
+            ["restart"],
+            ["recover", "--accept-loss"],
+            ["load", "--table", "visits", "--batch", "second", "--again", facts],
+            ["user remove", "analyst"],
+            ["drop", "--table", "visits"],
+        ):
+            assert REMEDY in new.refusal(*command), command
+    assert old.status()["healthy"]
+    assert "analyst" in old.run("user list").stdout
+
+
+def test_an_upgrade_of_one_member_at_a_time_gives_no_wrong_answer(releases):
+    old, new = releases
+    replace(new, "gateway-1", "node-0", "node-1", "controller-0")
+    assert_status_names(new, "controller-1", "controller-2", "gateway-0", "node-2", "node-3")
+    assert REMEDY in new.refusal("wait", "--name", "gateway-1", "--wait", 1)
+    assert REMEDY in new.refusal("recover", "--accept-loss")
+
+    # The earlier release still has a majority, and commits what the others can't hear of.
+    load_small(old, "second")
+    assert old.query(TOTALS) == totals(2)
+    assert_no_answer(old, gateway=1)
+
+    # Now the new one has it, but two of those three lack the batch.
+    replace(new, "node-2")
+    for gateway in (0, 1):
+        assert_no_answer(old, gateway)
+
+    replace(new, "node-3", "node-4", "controller-1", "controller-2")
+    new.run("wait")
+    assert_status_names(new, "gateway-0")
+    assert new.query(TOTALS, gateway=1) == totals(2)
+    load_small(new, "third")
+    assert_no_answer(old, gateway=0)
+    old.refusal("user remove", "analyst")
+    old.refusal("drop", "--table", "visits")
+
+    new.run("restart", "--name", "gateway-0")
+    new.wait_until_healthy()
+    assert new.query(TOTALS) == totals(3)
+    assert "analyst" in new.run("user list").stdout
+
+
+def test_the_earlier_release_refuses_what_the_new_one_has_changed(releases):
+    old, new = releases
+    old.down()
+    new.up()
+    load_small(new, "second")
+    new.down()
+
+    old.refusal("start", "--wait", 10)
+    assert_no_answer(old, gateway=0)
+    old.down()
+    new.up()
+    assert new.query(TOTALS) == totals(2)

@@ -14,6 +14,7 @@
 #include "cli/members/members.h"
 #include "cli/members/new_cluster.h"
 #include "cli/members/shape_options.h"
+#include "cli/releases.h"
 #include "cluster/runtime/process.h"
 
 namespace shellcube::cli {
@@ -204,6 +205,7 @@ Status Restart(const Config& config, const std::vector<std::string>& names) {
     return Fail(code::kNotFound, "no such member is running on this machine",
                 "Use 'shellcube up' or 'shellcube start'.");
   }
+  SC_TRY(CheckClusterRelease(config));
   for (const Member& member : members) {
     SC_TRY(RestartMember(config, member));
     std::println("Restarted {}.", member.name);

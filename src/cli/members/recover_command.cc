@@ -9,6 +9,7 @@
 
 #include "cli/command.h"
 #include "cli/connection.h"
+#include "cli/releases.h"
 #include "cluster/witness/takeover.h"
 
 namespace shellcube::cli {
@@ -22,6 +23,12 @@ struct RecoverOptions {
   std::string keep;
   bool accept_loss = false;
 };
+
+Result<TakeoverPlan> Plan(Cluster& cluster, const Config& config, const std::string& keep) {
+  // Witnesses of another release would pass for stopped ones, and might go on committing.
+  SC_TRY(ReportOtherRelease(MembersOfOtherRelease(config)));
+  return cluster::PlanTakeover(cluster, config, keep);
+}
 
 void PrintPlan(const TakeoverPlan& plan) {
   const pb::State& state = plan.base.state;
@@ -56,7 +63,7 @@ Status CarryOut(Cluster& cluster, const TakeoverPlan& plan, std::span<const std:
 }
 
 Status Recover(Cluster& cluster, const Config& config, const RecoverOptions& options) {
-  const TakeoverPlan plan = SC_TRY(cluster::PlanTakeover(cluster, config, options.keep));
+  const TakeoverPlan plan = SC_TRY(Plan(cluster, config, options.keep));
   if (!plan.is_needed) {
     std::println("The witnesses confirm epoch {}, so there is nothing to recover.",
                  plan.base.root.epoch());
@@ -86,7 +93,7 @@ const Command kRecover(
 }  // namespace
 
 Status AbandonWitnesses(Cluster& cluster, const Config& config, std::span<const std::string> lost) {
-  const TakeoverPlan plan = SC_TRY(cluster::PlanTakeover(cluster, config, ""));
+  const TakeoverPlan plan = SC_TRY(Plan(cluster, config, ""));
   for (const pb::Node& node : plan.answering) {
     if (!std::ranges::contains(lost, node.name())) continue;
     return Fail(code::kInvalid, std::format("{} is running", node.name()), "Drain it instead.");

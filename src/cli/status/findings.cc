@@ -8,6 +8,7 @@
 #include <utility>
 
 #include "cli/quantities.h"
+#include "cli/releases.h"
 #include "cluster/witness/quorum.h"
 
 namespace shellcube::cli {
@@ -138,6 +139,10 @@ std::vector<Error> Problems(const Findings& findings) {
     return {{.cause = "the cluster is stopped",
              .remedy = "Run 'shellcube up', or on each host 'shellcube start' or 'systemctl start "
                        "shellcube.target'."}};
+  }
+  // It would make all else seem broken, and call for remedies that do harm.
+  if (const Status alike = ReportOtherRelease(findings.of_other_release); !alike) {
+    return {alike.error()};
   }
   std::vector<Error> problems;
   ReportOutages(findings, problems);

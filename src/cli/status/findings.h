@@ -29,6 +29,7 @@ struct Findings {
   Status epoch;               // Fails if no statement can learn it, and says who is needed.
   // By name. A node's health is taken from the controller's account, if that has the node.
   std::map<std::string, MemberFinding> members;
+  std::vector<std::string> of_other_release;
   GatewayReports gateways;
   std::optional<std::string> password;
   std::optional<std::chrono::days> certificate_days;

@@ -10,6 +10,7 @@
 #include "cli/command.h"
 #include "cli/connection.h"
 #include "cli/members/members.h"
+#include "cli/releases.h"
 #include "cli/status/status_report.h"
 #include "cluster/cluster.h"
 #include "cluster/runtime/process.h"
@@ -70,6 +71,7 @@ Result<Findings> Inspect(const Config& config) {
                                      .health = Fail(code::kUnavailable, "not asked")};
   }
   auto account = std::async(std::launch::async, AskController, config, std::ref(findings.epoch));
+  auto of_other_release = std::async(std::launch::async, MembersOfOtherRelease, config);
   Members others = config.members;
   std::erase_if(others, [](const Member& member) { return member.role == net::Role::kNode; });
   SC_TRY(CheckAll(others, findings));
@@ -78,6 +80,7 @@ Result<Findings> Inspect(const Config& config) {
                     std::back_inserter(running));
   findings.gateways = AskGateways(config, running);
   findings.health = account.get();
+  findings.of_other_release = of_other_release.get();
 
   // The controller has just asked the nodes that it knows.
   std::set<std::string> known;

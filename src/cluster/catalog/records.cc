@@ -14,18 +14,18 @@ namespace {
 // A record is its kind, its format's number, a checksum of the message, and the message.
 constexpr std::string_view kRootKind = "SCROOT";
 constexpr std::string_view kStateKind = "SCSTAT";
-constexpr std::string_view kFormat = "01";
-// Of a state with a pending erasure, which a reader that knows only the first would ignore.
-constexpr std::string_view kErasingFormat = "02";
+constexpr std::string_view kFormat = "02";
+// It only lacks fields. But its readers would skip them, such as a pending erasure, so it is never
+// written: an earlier release can't open what this one has changed.
+constexpr std::string_view kFirstFormat = "01";
 constexpr std::size_t kHeaderBytes = 16;
 
 constexpr std::chrono::seconds kProbeTimeout{1};
 
-std::string Encode(std::string_view kind, const google::protobuf::Message& message,
-                   std::string_view format = kFormat) {
+std::string Encode(std::string_view kind, const google::protobuf::Message& message) {
   const std::string body = message.SerializeAsString();
   const std::uint64_t checksum = Checksum(body);
-  std::string bytes = std::format("{}{}", kind, format);
+  std::string bytes = std::format("{}{}", kind, kFormat);
   bytes.append(reinterpret_cast<const char*>(&checksum), sizeof checksum);
   return bytes + body;
 }
@@ -35,7 +35,7 @@ Result<Message> Decode(std::string_view kind, std::string_view bytes) {
   const std::string_view name = Message::descriptor()->name();
   if (bytes.size() >= kHeaderBytes && bytes.starts_with(kind)) {
     const std::string_view format = bytes.substr(kind.size(), kFormat.size());
-    if (format != kFormat && format != kErasingFormat) {
+    if (format != kFormat && format != kFirstFormat) {
       return Fail(code::kUnsupported, std::format("the cluster's {} has format {}", name, format),
                   "Use the version of Shellcube that wrote it, or a later one.");
     }
@@ -74,10 +74,7 @@ std::string KeyUnder(std::string_view prefix, LeaseId lease) {
 
 std::string EncodeRoot(const pb::Root& root) { return Encode(kRootKind, root); }
 Result<pb::Root> DecodeRoot(std::string_view bytes) { return Decode<pb::Root>(kRootKind, bytes); }
-std::string EncodeState(const pb::State& state) {
-  const bool is_erasing = std::ranges::any_of(state.tables(), &pb::Table::has_erasing);
-  return Encode(kStateKind, state, is_erasing ? kErasingFormat : kFormat);
-}
+std::string EncodeState(const pb::State& state) { return Encode(kStateKind, state); }
 Result<pb::State> DecodeState(std::string_view bytes) {
   return Decode<pb::State>(kStateKind, bytes);
 }

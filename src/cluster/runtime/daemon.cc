@@ -18,6 +18,7 @@
 #include "base/file.h"
 #include "base/memory_account.h"
 #include "base/parallel.h"
+#include "base/version.h"
 #include "cluster/runtime/health_endpoint.h"
 #include "cluster/runtime/metrics.h"
 #include "cluster/runtime/process.h"
@@ -79,8 +80,8 @@ Status Run(const std::string& folder, const std::string& name, net::Role role,
   Daemon daemon(config, self);
   memory::SetLimit(daemon.memory_bytes());
   CpuShares::OfProcess().SetCores(daemon.threads());
-  spdlog::info("starting version {} as process {}, with {} threads and {} MiB", SHELLCUBE_VERSION,
-               getpid(), daemon.threads(), daemon.memory_bytes() >> 20);
+  spdlog::info("starting version {} as process {}, with {} threads and {} MiB", Version(), getpid(),
+               daemon.threads(), daemon.memory_bytes() >> 20);
   return serve(daemon);
 }
 
@@ -124,7 +125,7 @@ int RunDaemon(int argc, char** argv, net::Role role, const std::function<Status(
   std::string name;
   std::string level = "info";
   CLI::App app(std::format("Runs one {} of a Shellcube cluster.", NameOfRole(role)));
-  app.set_version_flag("--version", SHELLCUBE_VERSION);
+  app.set_version_flag("--version", Version());
   app.add_option("--cluster", folder, "The cluster folder")->required();
   app.add_option("--name", name, "The member to run")->required();
   app.add_option("--log-level", level, "The least severe lines to log")

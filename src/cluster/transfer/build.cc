@@ -154,8 +154,7 @@ class Dispatcher {
     }
     // A value missing here would lose its label.
     if (DropsRows(common_) && !response.has_used()) {
-      return Fail(code::kProtocol, "a build's reply doesn't list the values in use",
-                  "Run the same release on every member.");
+      return Fail(code::kProtocol, "a build's reply doesn't list the values in use");
     }
     for (const pb::LearnedCuboid& size : response.cuboids()) outcome_.sizes[size.id()] = size;
     outcome_.used.Add(response.used());

@@ -165,10 +165,9 @@ class Stager::Impl : public std::enable_shared_from_this<Impl> {
     };
     for (const pb::BuildTarget& target : targets_) {
       if (!std::ranges::all_of(target.builders(), missed)) continue;
-      // A node of an earlier release doesn't know the request, until an upgrade reaches it. And a
-      // retry has a reserve builder, whose disks may have room.
-      const bool may_pass = error.Is(code::kIo) || error.Is(code::kUnsupported) ||
-                            (error.Is(code::kDiskFull) && target.builders_size() == 1);
+      // A retry has a reserve builder, whose disks may have room.
+      const bool may_pass =
+          error.Is(code::kIo) || (error.Is(code::kDiskFull) && target.builders_size() == 1);
       status_ = Fail(may_pass ? code::kUnavailable : error.sqlstate,
                      std::format("can't stage data ({})", error.cause), error.remedy);
       landed_.notify_all();

@@ -7,13 +7,6 @@ namespace {
 
 constexpr std::string_view kDataErrors = "22";  // Their class of SQLSTATE.
 
-bool NeedsNewNodes(const pb::Cuboid& cuboid) {
-  return std::ranges::any_of(cuboid.entity_aggregates(), [](const pb::Aggregate& aggregate) {
-    return aggregate.function() == pb::Aggregate::LIST ||
-           aggregate.function() == pb::Aggregate::PARTS;
-  });
-}
-
 }  // namespace
 
 Compiler::Compiler(const Snapshot& snapshot, const Request& request, CompileOptions options)
@@ -99,12 +92,6 @@ Outcome Compiler::Send(pb::Cuboid& cuboid, bool plan_only) {
     RefuseInputs(largest_probed_, most_probed_);
   const Outcome outcome = snapshot_.Run(table_, cuboid, plan_only);
   RestoreEntityNumbers();
-  if (outcome.reply->failure().sqlstate() == code::kProtocol && NeedsNewNodes(cuboid)) {
-    Raise(ERRCODE_FEATURE_NOT_SUPPORTED,
-          psprintf("a node refused this query, which needs version 0.2.0: %s",
-                   outcome.reply->failure().cause().c_str()),
-          "Finish upgrading the nodes, or use a gateway that hasn't been upgraded.");
-  }
   if (outcome.reply->has_run()) reports_.push_back(&outcome.reply->run());
   return outcome;
 }

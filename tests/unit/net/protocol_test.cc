@@ -1,0 +1,69 @@
+#include "net/protocol.h"
+
+#include <gtest/gtest.h>
+#include <openssl/ssl.h>
+
+#include <array>
+
+#include "net/test_authority.h"
+#include "net/tls.h"
+
+namespace shellcube::net {
+namespace {
+
+class ProtocolTest : public testing::Test {
+ protected:
+  void Offer(std::string_view list) {
+    SSL_CTX_set_alpn_protos(client_.get(), reinterpret_cast<const unsigned char*>(list.data()),
+                            list.size());
+  }
+
+  // Gives what the client and the server make of their handshake.
+  std::array<Status, 2> Shake() {
+    std::array ends = {TlsSession(*client_, false), TlsSession(*server_, true)};
+    std::array<Status, 2> outcomes;
+    std::string sent;
+    for (int turn = 0; turn < 4; ++turn) {
+      outcomes.at(turn % 2) = ends.at(turn % 2).Receive(sent, [](auto) { return Status(); });
+      ends.at(turn % 2).TakeCiphertext(sent);
+    }
+    for (int end = 0; end < 2; ++end) {
+      EXPECT_EQ(ends.at(end).peer_role().has_value(), outcomes.at(end).has_value());
+    }
+    return outcomes;
+  }
+
+  void ExpectBothRefuse() {
+    for (const Status& outcome : Shake()) {
+      ASSERT_FALSE(outcome);
+      EXPECT_TRUE(IsOtherProtocol(outcome.error()));
+      EXPECT_TRUE(outcome.error().Is(code::kUnavailable));
+    }
+  }
+
+  TestAuthority authority_;
+  std::shared_ptr<SSL_CTX> client_ = *TlsContext(authority_.Issue("a", "gateway")).Current();
+  std::shared_ptr<SSL_CTX> server_ = *TlsContext(authority_.Issue("b", "node")).Current();
+};
+
+TEST_F(ProtocolTest, OneReleaseAgreesWithItself) {
+  for (const Status& outcome : Shake()) EXPECT_TRUE(outcome);
+}
+
+TEST_F(ProtocolTest, AClientOfAnotherProtocolIsRefused) {
+  Offer("\x0dshellcube/999");
+  ExpectBothRefuse();
+}
+
+TEST_F(ProtocolTest, AClientThatOffersNoneIsRefused) {
+  Offer({});
+  ExpectBothRefuse();
+}
+
+TEST_F(ProtocolTest, AServerThatChoosesNoneIsRefused) {
+  SSL_CTX_set_alpn_select_cb(server_.get(), nullptr, nullptr);
+  ExpectBothRefuse();
+}
+
+}  // namespace
+}  // namespace shellcube::net
