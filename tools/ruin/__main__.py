@@ -74,10 +74,13 @@ def beside(lab: Lab, options: argparse.Namespace) -> None:
 def classes(lab: Lab, options: argparse.Namespace) -> None:
     """Each class's p50/p99 in ms, with no ruinous statement."""
     lab.drive(options.mix, "--clients", 16, "--duration", options.seconds)
+    most = 0.0
     for load in options.loads:
-        kind, _, amount = load.partition("=")
-        summary = lab.drive(options.mix, f"--{kind}", amount, "--duration", options.seconds)
+        # A count of clients in a closed loop, or a share of the greatest rate that those reached.
+        how = ["--rate", most * float(load[:-1]) / 100] if "%" in load else ["--clients", load]
+        summary = lab.drive(options.mix, *how, "--warm-up", 3, "--duration", options.seconds)
         figures = summary["classes"]
+        most = max(most, figures["all"]["per_second"])
         each = " ".join(
             f"{name} {of['p50_ms']:.0f}/{of['p99_ms']:.0f}"
             for name, of in figures.items()
@@ -98,7 +101,7 @@ def main() -> None:
     parser.add_argument("--statements", nargs="+", choices=list(KNOWN), default=list(KNOWN))
     parser.add_argument("--mix", default="hard", help="the other clients' workload")
     parser.add_argument("--clients", type=int, default=8, help="beside the ruinous statements")
-    parser.add_argument("--loads", nargs="+", default=["clients=250", "clients=8", "rate=300"])
+    parser.add_argument("--loads", nargs="+", default=["250", "8", "80%"], help="clients or rates")
     parser.add_argument("--seconds", type=float, default=10, help="of each run of those clients")
     options = parser.parse_args()
     with closing(Lab(options.folder.resolve(), options.rows, options.memory_mib)) as lab:

@@ -61,6 +61,7 @@ class Lab:
         if not workload.exists():
             workload.write_text(run("shellcube-workload", "--rows", self.rows, "--mix", mix))
         out = self.folder / "run"
+        (out / "summary.json").unlink(missing_ok=True)
         with contextlib.suppress(subprocess.CalledProcessError):  # The summary counts failures.
             run(
                 "shellcube-drive", "--workload", workload, "--url", self.url, "--out", out, *options
