@@ -70,6 +70,7 @@ Clock::duration CpuShares::AllowanceOf(const Owner& owner) {
                .debt = is_forgiven ? 0s : std::clamp<Clock::duration>(owed, 0s, most)};
   }
   session.last_seen = now;
+  if (owner.is_heavy) return kProbation;
   return std::max(UsualAllowance() - session.debt - session.cpu, kProbation);
 }
 
@@ -117,9 +118,10 @@ void CpuShares::Ledger::OnTurn(std::uint64_t key) {
 
 CpuShares::Waiter* CpuShares::Next() {
   const auto next = std::ranges::min_element(waiters_, {}, [&](const Waiter* waiter) {
-    const auto [user, session, statement] = waiter->owner;
-    const auto of_user = served_[user] / kSlack;
-    return std::tuple(of_user, user, users_[user].sessions[session] / kSlack, session);
+    const Owner& owner = waiter->owner;
+    const auto of_user = served_[owner.user] / kSlack;
+    const auto of_session = users_[owner.user].sessions[owner.session] / kSlack;
+    return std::tuple(of_user, owner.user, of_session, owner.session);
   });
   return next == waiters_.end() ? nullptr : *next;
 }

@@ -21,12 +21,14 @@ namespace {
 // What is resident is read each time this part of the limit has been allocated, so it can't pass
 // the limit unseen from below kResidentShare.
 constexpr std::uint64_t kLooksPerLimit = 32;
-constexpr double kResidentShare = 0.85;
+constexpr double kResidentShare = 0.95;
+// Giving memory back takes up to tenths of a second, so large works see to it before others must.
+constexpr double kResidentShareOfLarge = 0.8;
 
 // No process has this much, and fractions of it don't overflow.
 constinit std::atomic<std::uint64_t> limit_bytes = std::uint64_t{1} << 56;
 alignas(64) constinit std::atomic<std::int64_t> allocated_bytes = 0;
-constinit std::atomic<std::uint64_t> bytes_since_look = 0;
+constinit std::array<std::atomic<std::uint64_t>, 2> bytes_since_look{};  // Of others, and of large.
 alignas(64) constinit std::atomic<std::uint64_t> other_resident_bytes = 0;
 // The allocator lets one thread at a time give memory back, and would let the others run on.
 constinit std::mutex giving_back;
@@ -82,11 +84,15 @@ std::uint64_t Limit() { return limit_bytes.load(std::memory_order_relaxed); }
 std::uint64_t Held() { return Allocated() + other_resident_bytes.load(std::memory_order_relaxed); }
 
 void KeepResidentWithinLimit(std::uint64_t coming_bytes) {
-  if ((bytes_since_look += coming_bytes) < Limit() / kLooksPerLimit) return;
-  bytes_since_look = 0;
+  const Work* work = Work::Current();
+  const bool is_large =
+      work != nullptr && work->memory_bytes() + coming_bytes > MemoryShares::SmallBytes();
+  std::atomic<std::uint64_t>& since_look = bytes_since_look.at(is_large ? 1 : 0);
+  if ((since_look += coming_bytes) < Limit() / kLooksPerLimit) return;
+  since_look = 0;
   const auto is_near = [&](std::uint64_t resident) {
     return static_cast<double>(resident + coming_bytes) >
-           kResidentShare * static_cast<double>(Limit());
+           (is_large ? kResidentShareOfLarge : kResidentShare) * static_cast<double>(Limit());
   };
   const std::uint64_t resident = ResidentBytes();
   if (!is_near(resident)) {

@@ -140,11 +140,11 @@ void MemoryShares::Remove(Work& work) {
     const std::scoped_lock lock(mutex_);
     std::erase(large_, &work);
   }
-  // No next query is waiting to use what a stopped one had. Everyone's freed memory goes with it,
-  // which isn't worth it for the loser of a hedge.
-  const bool had_much =
-      work.is_heavy() || std::cmp_greater(work.peak_bytes_.load(), MostBytes() / 8);
-  if (work.is_stopped() && had_much) memory::GiveBack();
+  // Everyone's freed memory goes with its own, so that is only worth it for much.
+  const bool had_much = std::cmp_greater(work.peak_bytes_.load(), MostBytes() / 8);
+  if (work.is_heavy() ? had_much || work.is_stopped() : had_much && work.is_stopped()) {
+    memory::GiveBack();
+  }
 }
 
 }  // namespace shellcube

@@ -88,6 +88,14 @@ void Work::CountMemory(std::int64_t bytes) {
   if (held > peak_bytes_.load(std::memory_order_relaxed)) peak_bytes_ = held;
 }
 
+void Work::SetProgress(double begun) {
+  // The first steps also set up tables, and fault their pages in.
+  constexpr double kMargin = 3;
+  constexpr double kLeastPart = 1.0 / 16;
+  const double part = std::clamp(kMargin * begun, kLeastPart, 1.0);
+  allowed_so_far_ = std::chrono::duration_cast<Clock::duration>(allowance_ * part);
+}
+
 void Work::CountCpu(Clock::duration time) {
   cpu_ += time.count();
   if (is_heavy_) CpuShares::OfProcess().Charge(owner_, time);
@@ -115,8 +123,9 @@ void Work::AwaitTurn() {
 
 void Work::Check(std::size_t bytes) {
   const Clock::time_point now = Clock::now();
-  const bool is_due = now - stint.began >= kStint ||
-                      (is_heavy_ ? !stint.has_turn : Clock::duration(cpu_) > allowance_);
+  const bool is_due =
+      now - stint.began >= kStint ||
+      (is_heavy_ ? !stint.has_turn : Clock::duration(cpu_) > allowed_so_far_.load());
   const bool is_tight = MemoryShares::IsTight(*this, bytes);
   if ((!is_due && !is_tight && !is_stopped_) || std::uncaught_exceptions() > 0) return;
 
@@ -124,7 +133,7 @@ void Work::Check(std::size_t bytes) {
   current_ = nullptr;
   if (is_due) {
     EndStint(now);
-    if (Clock::duration(cpu_) > allowance_ && !is_heavy_.exchange(true)) {
+    if (Clock::duration(cpu_) > allowed_so_far_.load() && !is_heavy_.exchange(true)) {
       CpuShares::OfProcess().Record(owner_, Clock::duration(cpu_), allowance_);
       if (hooks_.on_heavy) hooks_.on_heavy();
     }

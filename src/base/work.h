@@ -25,11 +25,12 @@ namespace shellcube {
 // Other work has the memory, so the same work may succeed later. It never reaches a user.
 inline constexpr std::string_view kCrowded = "53202";
 
-// The numbers mean nothing but sameness.
+// Whom work is for. The numbers mean nothing but sameness.
 struct Owner {
   std::uint64_t user = 0;
   std::uint64_t session = 0;
   std::uint64_t statement = 0;
+  bool is_heavy = false;  // The statement is known to be, so it has no allowance.
 };
 
 // Thread-safety: any thread, and several may be inside it at once.
@@ -92,6 +93,12 @@ class Work {
   // What its threads have allocated, less what they have freed.
   [[nodiscard]] std::uint64_t memory_bytes() const;
 
+  // For the works that this one asks of other members from now on.
+  // Requires: no other thread is inside it.
+  void DeclareHeavy() { owner_.is_heavy = true; }
+  // Says what part of it has begun, so that it is found to be heavy before it has done much harm.
+  void SetProgress(double begun);
+
   // A checkpoint, before allocating so much. Requires: the thread is inside the work.
   void Check(std::size_t bytes);
   void CountMemory(std::int64_t bytes);
@@ -108,10 +115,11 @@ class Work {
 
   static inline constinit thread_local Work* current_ = nullptr;
 
-  const Owner owner_;
+  Owner owner_;
   const Hooks hooks_;
   const Clock::time_point began_ = Clock::now();
   const Clock::duration allowance_;  // The CPU time that makes it heavy.
+  std::atomic<Clock::duration> allowed_so_far_ = allowance_;
   std::atomic<Clock::duration::rep> cpu_ = 0;
   std::atomic<std::int64_t> memory_bytes_ = 0;
   std::atomic<std::int64_t> peak_bytes_ = 0;

@@ -38,6 +38,7 @@ class Statement {
       if (!FailedWith(whole, code::kOutOfMemory) || !query::CanBeCut(request)) return whole;
     }
     cut.Increment();
+    Work::Current()->DeclareHeavy();
     const auto solve = [this](const pb::Cuboid& part) -> Result<query::Answer> {
       const Bytes encoded = SC_TRY(RunPart(part));
       return Attempt([&] { return query::DecodeAnswer(encoded.view); });

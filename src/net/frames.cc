@@ -74,7 +74,10 @@ void Outbox::Drain(std::string& out, std::size_t enough) {
 
 bool InboxRoom::Take(std::uint64_t bytes) {
   const std::uint64_t before = used_bytes.fetch_add(bytes);
-  if (before == 0 || before + bytes <= limit_bytes) return true;
+  // The longest can't take the room that ordinary answers need.
+  constexpr std::uint64_t kOrdinaryPart = 64;
+  const std::uint64_t spare = bytes <= limit_bytes / kOrdinaryPart ? limit_bytes / 4 : 0;
+  if (before == 0 || before + bytes - std::min(before, spare) <= limit_bytes) return true;
   used_bytes -= bytes;
   return false;
 }

@@ -184,6 +184,7 @@ std::function<void()> Dispatcher::Start(Errand errand, std::function<void(Result
     errand.request.set_user(work->owner().user);
     errand.request.set_session(work->owner().session);
     errand.request.set_statement(work->owner().statement);
+    errand.request.set_is_heavy(work->owner().is_heavy);
     errand.request.set_age_us((Now() - work->began()) / 1us);
   }
   const Work::Outside sharing;

@@ -210,6 +210,8 @@ bool QueryScheduler::RunStep(Entries::iterator entry, Lock& lock) {
   if (step == 0 && !entry->ticket.goes_first) {
     usual_wait_ += (started - entry->queued - usual_wait_) / kWaitsRemembered;
   }
+  entry->work->SetProgress(static_cast<double>(step + 1) /
+                           static_cast<double>(entry->ticket.steps));
   ++entry->running;
   ++RunningLike(*entry);
   if (entry->resting_lanes.empty()) entry->resting_lanes.push_back(entry->lanes++);

@@ -30,7 +30,10 @@ Clock::time_point ArrivalOf(const pb::ScanRequest& request) {
 }
 
 Owner OwnerOf(const pb::ScanRequest& request) {
-  return {.user = request.user(), .session = request.session(), .statement = request.statement()};
+  return {.user = request.user(),
+          .session = request.session(),
+          .statement = request.statement(),
+          .is_heavy = request.is_heavy()};
 }
 
 // The nodes under a branch that didn't know their parcels.
