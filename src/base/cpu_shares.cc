@@ -15,6 +15,7 @@ using Clock = CpuShares::Clock;
 constexpr int kMeansAllowed = 128;
 constexpr Clock::duration kLeastAllowance = 50ms;
 constexpr int kWorksRemembered = 1024;  // Forty wide ones.
+constexpr int kLivesRemembered = 128;   // Queues grow and shrink within a second.
 
 // What a statement uses beyond this part of the allowance is taken from its session's next. So a
 // session that sends only costly statements becomes heavy, though none of them would be alone.
@@ -23,8 +24,9 @@ constexpr int kStatementsPerAllowance = 16;
 constexpr auto kDebtLasts = 5s;
 constexpr auto kRemembered = 60s;
 
-// What all heavy work together keeps of the cores while there is ordinary work.
-constexpr double kShareInCompany = 1.0 / 8;
+// What all heavy work together keeps of the cores while there is ordinary work. On a saturated
+// member that makes the others wait a third longer.
+constexpr double kShareInCompany = 1.0 / 4;
 // A statement's stages on other members, which may be on this machine, follow its stage here.
 constexpr auto kCompanyLingers = 20ms;
 
@@ -45,8 +47,10 @@ CpuShares& CpuShares::OfProcess() {
   return *shares;
 }
 
+// Work that takes the member less time than everyone is waiting anyway does little harm.
 Clock::duration CpuShares::UsualAllowance() const {
-  return std::max(kLeastAllowance, kMeansAllowed * mean_cpu_);
+  return std::max(
+      {kLeastAllowance, kMeansAllowed * mean_cpu_, mean_life_ * static_cast<int>(cores_)});
 }
 
 Clock::duration CpuShares::AllowanceOf(const Owner& owner) {
@@ -81,11 +85,15 @@ void CpuShares::AddToStatement(const Owner& owner, Clock::duration cpu) {
   found->second.last_seen = Clock::now();
 }
 
-void CpuShares::Record(const Owner& owner, Clock::duration cpu, Clock::duration allowance) {
+void CpuShares::Record(const Owner& owner, Clock::duration cpu, Clock::duration allowance,
+                       Clock::duration life) {
   const std::scoped_lock lock(sessions_mutex_);
   if (allowance > kProbation) {
     works_ = std::min(works_ + 1, kWorksRemembered);
     mean_cpu_ += (cpu - mean_cpu_) / works_;
+    // One that waited for a lost node mustn't raise it much.
+    mean_life_ +=
+        (std::min<Clock::duration>(life, (4 * mean_life_) + 10ms) - mean_life_) / kLivesRemembered;
   }
   AddToStatement(owner, cpu);
 }

@@ -34,7 +34,8 @@ class CpuShares {
   // The CPU time after which a new work of this owner is heavy.
   [[nodiscard]] Clock::duration AllowanceOf(const Owner& owner);
   // Of a work that has ended or has just become heavy. Charge takes the rest of a heavy one's.
-  void Record(const Owner& owner, Clock::duration cpu, Clock::duration allowance);
+  void Record(const Owner& owner, Clock::duration cpu, Clock::duration allowance,
+              Clock::duration life = {});
 
   // A thread begins and ends ordinary work.
   void EnterOrdinary() { ++ordinary_threads_; }
@@ -88,7 +89,8 @@ class CpuShares {
   absl::flat_hash_map<std::uint64_t, Session> sessions_;
   Clock::time_point next_sweep_;
   int works_ = 0;
-  Clock::duration mean_cpu_{};  // Of a work, as far as its allowance.
+  Clock::duration mean_cpu_{};   // Of a work, as far as its allowance.
+  Clock::duration mean_life_{};  // From its arrival to its end.
 
   std::mutex turns_mutex_;
   std::vector<Waiter*> waiters_;

@@ -23,14 +23,17 @@ constexpr std::uint64_t kTinyBytes = 4 << 20;
 
 // A stopped work frees its memory within tens of milliseconds, unless it is waiting for a thread.
 constexpr auto kLongestWait = 500ms;
+// For messages that are passing through. A request that is cut ever smaller waits this long each
+// time.
+constexpr auto kWaitForOthers = 10ms;
 constexpr auto kBetweenLooks = 1ms;
 
 bool Fits(std::uint64_t ceiling, std::uint64_t bytes) { return memory::Held() + bytes <= ceiling; }
 
-std::unexpected<Error> TooLarge(std::uint64_t most_bytes) {
+std::unexpected<Error> TooLarge(std::uint64_t most_bytes, std::string_view which) {
   return Fail(code::kOutOfMemory,
-              std::format("the statement needs more than the {} MiB that it can have on one member",
-                          most_bytes >> 20),
+              std::format("the statement needs more than the {} MiB that {} on one member",
+                          most_bytes >> 20, which),
               "Ask for fewer groups or aggregates, or raise the member's memory_mib.");
 }
 
@@ -67,14 +70,14 @@ bool MemoryShares::IsOverdrawn(const Work& work) {
 
 Status MemoryShares::Grant(Work& work, std::uint64_t bytes) {
   const std::uint64_t wanted = work.memory_bytes() + bytes;
-  if (wanted > MostBytes()) return TooLarge(MostBytes());
+  if (wanted > MostBytes()) return TooLarge(MostBytes(), "it may have");
   const bool is_small = wanted <= SmallBytes();
   if (!is_small && !work.is_large_.exchange(true)) {
     const std::scoped_lock lock(mutex_);
     large_.push_back(&work);
   }
   const std::uint64_t ceiling = is_small ? CeilingOfSmall() : CeilingOfLarge();
-  const auto give_up = Work::Clock::now() + kLongestWait;
+  const auto began = Work::Clock::now();
   for (bool is_first_look = true; !Fits(ceiling, bytes); is_first_look = false) {
     const bool is_coming = StopEnoughFor(ceiling, bytes, &work);
     SC_TRY(work.status());
@@ -82,12 +85,12 @@ Status MemoryShares::Grant(Work& work, std::uint64_t bytes) {
     // Caches, builds and messages have the rest, or else waste that may be gone by now.
     if (!is_coming && is_first_look) memory::GiveBack();
     if (!is_coming && is_small && Fits(memory::Limit(), bytes)) break;
-    if (Work::Clock::now() < give_up) {
+    if (Work::Clock::now() < began + (is_coming ? kLongestWait : kWaitForOthers)) {
       std::this_thread::sleep_for(kBetweenLooks);
       continue;
     }
     if (wanted <= kTinyBytes) break;
-    if (!is_small && !is_coming) return TooLarge(wanted - bytes);
+    if (!is_small && !is_coming) return TooLarge(wanted - bytes, "caches and loads leave it");
     work.Stop(Crowded());
     return work.status();
   }

@@ -73,7 +73,7 @@ Work::Work(const Owner& owner, Hooks hooks)
       allowance_(CpuShares::OfProcess().AllowanceOf(owner)) {}
 
 Work::~Work() {
-  if (!is_heavy_) CpuShares::OfProcess().Record(owner_, Clock::duration(cpu_), allowance_);
+  if (!is_heavy_) Record();
   if (is_large_) MemoryShares::OfProcess().Remove(*this);
 }
 
@@ -110,6 +110,10 @@ void Work::Stop(Error why) {
 
 void Work::Cancel() { Stop(Fail(code::kCancelled, "the query was cancelled").error()); }
 
+void Work::Record() const {
+  CpuShares::OfProcess().Record(owner_, Clock::duration(cpu_), allowance_, Clock::now() - began_);
+}
+
 void Work::EndStint(Clock::time_point now) { CountCpu(CpuOfStint(now)); }
 
 void Work::AwaitTurn() {
@@ -134,7 +138,7 @@ void Work::Check(std::size_t bytes) {
   if (is_due) {
     EndStint(now);
     if (Clock::duration(cpu_) > allowed_so_far_.load() && !is_heavy_.exchange(true)) {
-      CpuShares::OfProcess().Record(owner_, Clock::duration(cpu_), allowance_);
+      Record();
       if (hooks_.on_heavy) hooks_.on_heavy();
     }
     if (is_heavy_) AwaitTurn();

@@ -110,6 +110,7 @@ class Work {
 
   static void Switch(Work* to);
   void Stop(Error why);
+  void Record() const;
   void EndStint(Clock::time_point now);
   void AwaitTurn();
 

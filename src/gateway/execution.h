@@ -33,7 +33,8 @@ class Execution {
     cluster::Dispatcher dispatcher;
     FanOut fan_out{threads};
     Admission scans{256, std::chrono::seconds(60)};
-    Admission scans_in_shares{2, std::chrono::seconds(60)};  // Each may take much of every node.
+    // Each may take much of every node, and for long, so only its own timeout ends a query's wait.
+    Admission scans_in_shares{2, std::chrono::hours(24)};
     std::atomic<std::size_t> merging = 0;
   };
 

@@ -167,6 +167,12 @@ TEST(CpuShares, ASessionWithOnlyWideQuestionsBecomesHeavyAndOneWithAFewDoesNot) 
   EXPECT_EQ(of_wide, CpuShares::kProbation);
 }
 
+TEST(CpuShares, WorkThatTakesLessThanEveryonesWaitIsOrdinary) {
+  CpuShares shares;
+  for (int i = 0; i < 1000; ++i) shares.Record({}, 1ms, shares.AllowanceOf({}), 1400ms);
+  EXPECT_GT(shares.AllowanceOf({}), 1s);
+}
+
 TEST(CpuShares, AQuestionOfTwentyTimesTheOthersCostIsOrdinaryOnAnyTable) {
   for (const auto cost : {1ms, 100ms, 10'000ms}) {
     CpuShares shares;
