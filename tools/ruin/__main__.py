@@ -86,10 +86,8 @@ def classes(lab: Lab, options: argparse.Namespace) -> None:
             for name, of in figures.items()
             if of["count"]
         )
-        print(
-            f"{load}: {figures['all']['per_second']:.0f}/s, {figures['all']['failed']} failed, {each}",
-            flush=True,
-        )
+        whole = figures["all"]
+        print(f"{load}: {whole['per_second']:.0f}/s, {whole['failed']} failed, {each}", flush=True)
 
 
 def main() -> None:
