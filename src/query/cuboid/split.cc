@@ -48,11 +48,8 @@ Partial Widened(const pb::Cuboid& whole, Partial part, bool of_entities) {
 }  // namespace
 
 std::optional<SplitCuboid> SplitOffEntities(const pb::Cuboid& whole) {
-  const auto reads_values = [](const pb::Aggregate& aggregate) {
-    return !aggregate.args().empty();
-  };
   if (DropsGroups(whole) || std::ranges::none_of(whole.aggregates(), CountsEntities) ||
-      std::ranges::none_of(whole.aggregates(), reads_values)) {
+      std::ranges::all_of(whole.aggregates(), CountsEntities)) {
     return std::nullopt;
   }
   return SplitEntities(whole);

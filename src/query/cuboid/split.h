@@ -14,7 +14,7 @@ struct SplitCuboid {
   pb::Cuboid others;
 };
 
-// Gives nothing unless the lowered cuboid both counts entities and reads a column's values.
+// Gives nothing unless the lowered cuboid both counts entities and has another aggregate.
 std::optional<SplitCuboid> SplitOffEntities(const pb::Cuboid& whole);
 
 // Whatever aggregates it has. Requires: none is named by a top, a having or a guide.
