@@ -57,5 +57,5 @@ and is paused while four old ones elect a leader and commit.
 ## Left open
 
 If the whole catalog stops, and three members that all lack the last commits start without the other two,
-they form a quorum. No local rule can tell. The witnesses still hold the latest root, and
-[witnesses.md](witnesses.md) says how they avoid being misled.
+they form a quorum. No local rule can tell. Nor can a member on a new machine, which has no mark in `run/`.
+So the catalog has [no vote](witnesses.md#quorum-intersection) on what has happened.

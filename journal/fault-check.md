@@ -112,3 +112,21 @@ Each seed ran once.
   closing them, and this client sends no keepalives, so those are taken to be such waits. All fell outside the times in which their gateway had to answer.
 - **What it still can't see.** The tables are too small for merging in shares, for sampled percentiles or for a top-N of several scans. It takes `status`'s word for a purge.
   It never upgrades a member.
+
+All had 250 clients. Seed 713, of 15 minutes and 509 epochs, in more detail:
+
+| The run of 198edff on 13 machines | Total |
+|---|---|
+| Changes | 391 loads, 71 retractions and 47 withdrawals. The longest time without one was 23 s |
+| Power cuts, which drop unsynced writes | 8. Four hit every member, and two all but the gateways. Each of those six came within 3 s of an acknowledgement |
+| Kills and pauses, of any member or the loader | 172 and 169 |
+| Disks | 20 full, 17 slow, 13 wiped, 11 failing, 4 with flipped bits, 1 old |
+| Two nodes' disks held to 10 and 20 operations a second, for 108 s | 10 batches committed, and no statement failed |
+| Jumps of a machine's clock, by up to a day | 14 |
+| Partitions | 2 two-way, 2 one-way, and a lossy link |
+| Time in which a gateway had to answer | 602 and 668 of 956 s |
+| Statements that failed, as allowed | 56,918, nearly all refused by a gateway that was down |
+
+With 1,000 nodes, the catalog and 398 of the nodes' 402 machines lost power together at the end. These runs have small
+tables, and those on separate machines neither add nor drain nodes. `run` adds and drains on one machine,
+and [scale](../docs/scale.md#faults-loads-and-moves) has repair and growth at full size.

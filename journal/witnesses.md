@@ -57,6 +57,9 @@ the check for a rolled-back catalog at no further cost.
 
 ## A catalog that restarts from old disks
 
+This section and the next give the rules of 0.2.0. [Quorum intersection](#quorum-intersection) replaced the
+catalog's vote and the skipped numbers.
+
 A witness used to catch up from the catalog alone. After a whole-cluster stop, three catalog members with
 old disks, one witness with an old disk, and two that had missed the last commit all agreed on the older
 epoch. A cluster test showed a query answered from it.
@@ -120,3 +123,79 @@ announcement or the canvass gives a counterexample. The simulation doesn't cover
 - **A change could keep a stale base.** It read its base and then the base of change ids. If a lost root was
   put back between the two, it had the old base and the new ids, so nothing stopped its commit, and a load
   would have numbered new members against an old dictionary. The ids are now read first.
+
+## Quorum intersection
+
+**Problem.** Directed restarts of 0.2.0 lost an acknowledged batch with two empty nodes and one empty catalog
+member. Two witnesses and two catalog members had missed the batch, and so four witnesses and a catalog quorum
+agreed on the older epoch. "Let the catalog stand in for one witness" had no proof, and the simulation hid that:
+whenever its catalog lied it allowed one lost disk fewer. A second run had three empty witnesses. They rightly
+waited, until a gateway wrote the stale root to them and their disks no longer looked empty.
+
+A write reaches *W* of *n* witnesses, and two disks may then go back. So *D* disks are sure to include a sound
+copy only if *W* + *D* > *n* + 2. Loads must go on with two down, so *W* is at most *n* - 2, and *D* at least 5.
+
+| Option | Verdict |
+|---|---|
+| Keep five witnesses, and hear all five | Sound. But one dead machine after a power cut would need an operator, where 0.2.0 did not |
+| Trust the catalog when all five members are up | Not sound. The three that are stale can elect a leader first, and the others then discard their data to rejoin |
+| Count the announcement to every node as the write | Sound only if a load waits for all but two of 400 nodes |
+| Seven witnesses: write 5, read 3, recover from 5 | Chosen. A read asks three, as before. A whole stop now survives two dead witnesses and a dead catalog |
+
+Only the last was built. Its price is that three of seven down stop commits, as three of five did, and three of
+seven are likelier. Seven on three racks would put three on one, so such a cluster takes six. Small clusters
+follow the same formula: two of three witnesses could both be lost, so there *W* is 3. A new gateway then couldn't
+publish with one node down, which is why a root now says when it is known to be published.
+
+A witness takes no root until it has caught up, so emptiness is never overwritten. Up to two empty disks count
+among the five that are heard, since each uses up one of the two faults. With a third the cluster waits.
+
+**The catalog no longer votes.** A member on a new machine can't tell a lost disk from a first start, and may
+join a stale quorum with an empty log. That was left: it does no more than an old disk does, which no local rule
+can detect, and the proof now assumes nothing of the catalog.
+
+**Lineage.** Skipping a number after each election left a window in which the lost version could still be
+acknowledged. It also missed a writer whose guard matches again after the catalog has gone back.
+
+| Option | Verdict |
+|---|---|
+| A round of promises, as in Paxos, before each commit | A promise blocks readers' write-back, so queries would stop if the catalog died just then |
+| Promises only after an election | Nothing ties a commit to the term in which it was prepared |
+| Random ids, and a witness keeps the first root of each number | Chosen. Safe with no assumption. Rivals can split the witnesses, which costs an operator's command but no answer |
+
+Only the last was built. The same ids expose a fork. A root has room for 512, and a node that has been away
+for longer checks its epoch's id against the state.
+
+**What the checks find in 0.2.0.**
+
+| Check | Two lost disks and a stale catalog | Three empty witnesses |
+|---|---|---|
+| Spin, with 0.2.0's rule in place of the guard | counterexample (`WITHOUT_DISK_QUORUM`) | counterexample (`WITHOUT_REFUSAL`) |
+| Simulation on 0.2.0's code, with [these faults](../experiments/recovery/faults-in-0.2.0.patch) | fails at seed 4 | fails at seed 454 |
+| History checker on 0.2.0's programs, seed 1, one stop | 2,523 stale reads, and one epoch given to two changes | 3,447 stale reads |
+
+All three pass now. All 15 of the first cases in `test_lost_disks.py` failed on 0.2.0: nine with an answer that
+should not have been given, one with a failed transaction, and five by waiting for something that never came.
+
+- **I expected the simulation to find both bugs once its limit on faults was lifted.** It passed 2,000 seeds.
+  Faults drawn singly don't keep two witnesses behind for long enough, so it now has a directed blackout. With
+  that it still passed the first case, since its writers outlived the stop and mended the witnesses at once.
+- **The history checker first emptied three whole disks,** and found nothing in 0.2.0. No statement got an answer
+  meanwhile, presumably for lack of the older epoch's files. It now removes only the witnesses' records.
+- **The canvass counted witnesses.** Seven of 13 nodes are half of the ring, so it asked nobody else. The test
+  with every witness old caught that. It now counts only the other nodes.
+- Taking one rule at a time out of the new code fails the simulation: the disk quorum at seed 10, the limit on
+  empty disks at 1, the refusal at 1,234, the ids at 400, and the wait for rivals at 1,995.
+
+## What no design can do
+
+| Caveat | Why it stays |
+|---|---|
+| Five nodes must all return from a whole stop | Take a batch synced on A, B and C, with A and B put back and C silent. The four that answer are exactly as if the batch had never come and C had died. The same holds of the catalog's five members |
+| More than two lost disks may go unnoticed | If all three holders of five go back, or every node that is heard, no byte that is read differs from a cluster that never had the batch. Waiting for every node would only move the limit, and would let one dead node of 400 stop the rest |
+| Witnesses given up by `recover` must be stopped | Three that are cut off with a gateway look the same to it whether the rest are dead or have gone on. It must answer in the first case. Leases could tell them apart, but only by trusting clocks |
+| Disks must honour `fsync` | If none does, a power cut leaves every disk old |
+| Two lost nodes *since the cluster was last healthy* | Three copies can't survive a third loss before repair |
+| An exit status other than 0 leaves the outcome open | The answer to a commit can be lost after the commit. Repeating the command settles it |
+| A transaction may fail once its gateway has lost the catalog for 20 s | A gateway that is cut off looks dead, and a dead one mustn't hold up a purge for ever. It fails, and is never wrong |
+| A purge doesn't reach removed nodes | Nothing can be deleted from a machine that doesn't answer |

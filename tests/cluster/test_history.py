@@ -4,16 +4,18 @@ import os
 import subprocess
 import sys
 
+import pytest
+
 from harness import BIN, ROOT
+from history import blackout
 from history.check import check, report
 from history.record import Record
 
 
-def test_the_promises_hold_under_faults(tmp_path):
-    folder = tmp_path / "record"
-    options = ["--seed", "1", "--seconds", "60", "--clients", "48", "--rate", "300"]
+def run_and_check(folder, *options):
+    command = [sys.executable, "-m", "history", "run", folder, "--program", BIN / "shellcube"]
     subprocess.run(
-        [sys.executable, "-m", "history", "run", folder, "--program", BIN / "shellcube", *options],
+        [*command, "--seed", "1", "--clients", "48", "--rate", "300", *options],
         env=os.environ | {"PYTHONPATH": str(ROOT / "tools")},
         check=True,
     )
@@ -22,3 +24,12 @@ def test_the_promises_hold_under_faults(tmp_path):
     assert record.faults
     assert record.windows
     assert len({statement.epoch for statement in record.statements}) > 3
+
+
+def test_the_promises_hold_under_faults(tmp_path):
+    run_and_check(tmp_path / "record", "--seconds", "60")
+
+
+@pytest.mark.parametrize("kind", blackout.KINDS)
+def test_the_promises_hold_through_a_blackout(tmp_path, kind):
+    run_and_check(tmp_path / "record", "--seconds", "20", "--faults", kind)

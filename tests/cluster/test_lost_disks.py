@@ -4,6 +4,7 @@ import random
 import shutil
 import socket
 import tomllib
+from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
 import pytest
@@ -224,8 +225,8 @@ def test_a_history_that_was_given_up_never_returns_or_shares_an_epoch(make_clust
         assert cluster.query(BY_REGION, gateway=gateway) == facts.by_region()
 
 
-@pytest.mark.parametrize("holder", ["gateway-0", "node-4"])
-def test_a_member_with_another_history_stops_all_answers(make_cluster, tmp_path, holder):
+@pytest.mark.parametrize(("holder", "commits"), [("gateway-0", 0), ("node-4", 0), ("node-4", 520)])
+def test_a_member_with_another_history_stops_all_answers(make_cluster, tmp_path, holder, commits):
     """Every disk that is heard is old, which nothing can show until `holder` returns."""
     facts = loaded(cluster := make_cluster(gateways=2), 3000)
     wait_until_settled(cluster)
@@ -244,6 +245,9 @@ def test_a_member_with_another_history_stops_all_answers(make_cluster, tmp_path,
     facts.rows = first
     facts.load("instead", 2000)
     [(epoch,)] = cluster.query(EPOCH, gateway=1)
+    with ThreadPoolExecutor(2) as pool:  # More than a root's lineage covers.
+        add = ("node add", "--name", "node-0", "--no-wait")
+        list(pool.map(lambda _: cluster.run(*add), range(commits)))
 
     if holder == "gateway-0":
         cluster.resume(holder)
@@ -256,7 +260,7 @@ def test_a_member_with_another_history_stops_all_answers(make_cluster, tmp_path,
     assert epoch_served(cluster, gateway=1) is None
     if holder == "node-4":
         assert "node-4 has another history" in problem
-        assert "two histories" in cluster.refusal("recover", "--accept-loss")
+        assert commits or "two histories" in cluster.refusal("recover", "--accept-loss")
 
     cluster.run("recover", "--accept-loss", "--keep", "node-0")
     cluster.up()

@@ -12,7 +12,7 @@ from test_query_path import loaded
 from harness import has_ended, wait_until
 
 CONTROLLERS = [f"controller-{i}" for i in range(3)]
-PUBLISHED = bytes([11 << 3, 1])  # The last field of a Root, when it is set.
+PUBLISHED = bytes([11 << 3, 1])  # That field of a Root, which nine more bytes follow.
 
 
 def framed(root):
@@ -120,9 +120,9 @@ def test_a_version_that_the_catalog_lost_half_published_never_returns(make_clust
     facts.rows = kept
     # As if the power had failed when only node-0 had heard of that commit.
     record = cluster.paths("node-0")[0] / "witness"
-    wait_until(lambda: record.read_bytes().endswith(PUBLISHED))
+    wait_until(lambda: record.read_bytes()[-11:-9] == PUBLISHED)
     cluster.kill(*CATALOG, *nodes, "gateway-0")
-    lost_root = framed(record.read_bytes()[16:].removesuffix(PUBLISHED))
+    lost_root = framed(record.read_bytes()[16:-11] + record.read_bytes()[-9:])
     record.write_bytes(lost_root)
     for restore in restores:
         restore()

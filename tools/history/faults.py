@@ -234,7 +234,7 @@ def wiped_disk(aim: Aim) -> Outcome:
 
 
 def copy_disks(aim: Aim) -> None:
-    """Keeps what old_disk will put back."""
+    """Keeps what put_back will restore."""
     shutil.rmtree(aim.old_copy, ignore_errors=True)
     aim.old_copy.mkdir(parents=True)
     aim.lab.signal(aim.target, signal.SIGSTOP)
@@ -244,6 +244,13 @@ def copy_disks(aim: Aim) -> None:
     aim.lab.signal(aim.target, signal.SIGCONT)
 
 
+def put_back(aim: Aim, disks: list[Path] | None = None) -> None:
+    """Gives a stopped member what copy_disks kept, on these disks or on all."""
+    for disk in disks or aim.lab.disks(aim.target):
+        empty(disk)
+        subprocess.run(["cp", "-a", f"{aim.old_copy / disk.name}/.", disk], check=True)
+
+
 @contextmanager
 def old_disk(aim: Aim) -> Outcome:
     if not aim.old_copy.exists():
@@ -251,9 +258,7 @@ def old_disk(aim: Aim) -> Outcome:
         return
     with _stopped(aim):
         time.sleep(0.2)
-        for disk in _some_disks(aim):
-            empty(disk)
-            subprocess.run(["cp", "-a", f"{aim.old_copy / disk.name}/.", disk], check=True)
+        put_back(aim, _some_disks(aim))
         yield f"{time.time() - aim.old_copy.stat().st_mtime:.0f} s old"
 
 

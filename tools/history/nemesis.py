@@ -15,7 +15,7 @@ from pathlib import Path
 from threading import Event
 from typing import Any
 
-from history import faults
+from history import blackout, faults
 from history.lab import NODES, Lab, role_of
 from history.record import Fault, Log, Stall, Window
 from history.recorder import RECOVERY_PATIENCE_S
@@ -42,6 +42,7 @@ class Nemesis:
         self._log = log
         self._seed = seed
         self._kinds = {n: kind for n, kind in faults.kinds(lab).items() if not only or n in only}
+        self._blackouts = [name for name in blackout.KINDS if not only or name in only]
         self._writers: Writers
         self._status: dict[str, Any] = {}
         self._flipped: list[tuple[Path, bytes]] = []
@@ -50,7 +51,7 @@ class Nemesis:
         self._touched: set[str] = set()
         self._damaged: set[str] = set()
         self._excused: set[str] = set()  # Members whose disks give them cause to exit.
-        print("faults:", *self._kinds, flush=True)
+        print("faults:", *self._kinds, *self._blackouts, flush=True)
         if lab.isolated:
             faults.mark_connections()
 
@@ -61,6 +62,10 @@ class Nemesis:
         while whole and running():
             number += 1
             chance = random.Random(f"round {number} {self._seed}")
+            if not self._kinds or (self._blackouts and number % 16 == 9):
+                self._black_out(chance)
+                whole = self._settle()
+                continue
             if not self._touched and number % 8 == 1:
                 self._copy_disks(chance)
             if not self._touched and chance.random() < REBALANCING_SHARE:
@@ -93,6 +98,18 @@ class Nemesis:
             released.set()
         for job in jobs:
             job.result()
+
+    def _black_out(self, chance: random.Random) -> None:
+        """Requires: the cluster is whole. The kinds take turns."""
+        self._blackouts.append(kind := self._blackouts.pop(0))
+        self._touched = self._damaged = set(self._lab.members())
+        self._close_windows(list(self._open_windows))
+        witnesses = [node["name"] for node in self._status["nodes"] if node["witness"]]
+        fault = Fault(kind, " ".join(self._lab.members()), self._log.now())
+        stop = blackout.Blackout(self._lab, witnesses, chance)
+        fault.detail = blackout.KINDS[kind](stop, lambda: self._await_loads([(kind, "")]))
+        fault.end = self._log.now()
+        self._log.write(fault)
 
     def _loads_must_go_on(self) -> bool:
         most = max(self._count(self._touched, role) for role in ("node", "catalog"))

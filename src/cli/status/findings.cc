@@ -62,7 +62,7 @@ void ReportOutages(const Findings& findings, std::vector<Error>& problems) {
       findings.epoch && std::cmp_less(health.witnesses_up(), needed)) {
     add(std::format("loads and repairs wait, since only {} of {} witnesses are up, and {} must be",
                     health.witnesses_up(), health.witnesses(), needed),
-        "Bring back the nodes that are down. If they are gone for good, run 'shellcube recover'.");
+        "Start the nodes that are down, on empty disks if need be, or see 'shellcube recover'.");
   }
   if (!health.catalog_up()) {
     add("loads and repairs wait, since the catalog has no quorum", "Start its members.");

@@ -155,7 +155,7 @@ class Change::Impl {
       const Effect effect = SC_TRY(mutation(state));
       if (effect == Effect::kNone) return parent;
       Advance(state, effect);
-      if (state.epoch() != parent->state.epoch()) state.set_lineage(RandomId());
+      if (state.epoch() != parent->state.epoch()) SetLineage(state, RandomId());
       if (!options_.moves_files) KeepHolders(parent->state, state);
       SC_TRY(SecureNewFiles(parent->state, state));
       SC_TRY(Propose(*stored, std::move(state)));

@@ -83,6 +83,7 @@ pb::Root RootOf(const pb::State& state, const pb::File& file) {
   pb::Root root;
   root.set_version(state.version());
   root.set_epoch(state.epoch());
+  root.set_epoch_lineage(state.lineage());
   *root.mutable_state() = file;
   *root.mutable_witnesses() = state.witnesses();
   *root.mutable_outgoing_witnesses() = state.outgoing_witnesses();

@@ -24,6 +24,11 @@ void SetLineage(pb::Root& root, const pb::Root& parent, std::uint64_t random) {
   }
 }
 
+void SetLineage(pb::State& state, std::uint64_t random) {
+  state.add_earlier_lineages(state.lineage());
+  state.set_lineage(random);
+}
+
 std::uint64_t LastPublished(const pb::Root& root) {
   if (root.published()) return root.version();
   return root.lineage_size() > 1 ? root.version() - 1 : 0;
@@ -43,6 +48,13 @@ bool Diverge(const pb::Root& a, const pb::Root& b) {
   const std::uint32_t in_a = IdAt(a, version);
   const std::uint32_t in_b = IdAt(b, version);
   return in_a != 0 && in_b != 0 && in_a != in_b;
+}
+
+bool Diverge(const pb::State& later, const pb::Root& root) {
+  if (!root.published() || root.epoch_lineage() == 0) return false;
+  const auto& earlier = later.earlier_lineages();
+  return root.epoch() + earlier.size() >= later.epoch() && root.epoch_lineage() != later.lineage() &&
+         !std::ranges::contains(earlier, root.epoch_lineage());
 }
 
 }  // namespace shellcube::cluster

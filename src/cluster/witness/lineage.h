@@ -28,6 +28,9 @@ inline bool SameVersion(const pb::Root& a, const pb::Root& b) {
 // Gives `root` an id made from `random`, and `parent` for its parent.
 void SetLineage(pb::Root& root, const pb::Root& parent, std::uint64_t random);
 
+// Gives a new epoch its own lineage, and lists that of the epoch before.
+void SetLineage(pb::State& state, std::uint64_t random);
+
 // The highest version that the root shows to have been published, or 0.
 std::uint64_t LastPublished(const pb::Root& root);
 
@@ -39,5 +42,7 @@ bool Outranks(const pb::Root& a, const pb::Root& b);
 
 // Whether they show that two different versions were published under one number.
 bool Diverge(const pb::Root& a, const pb::Root& b);
+// The same for epochs, however long before `later` the root was published.
+bool Diverge(const pb::State& later, const pb::Root& root);
 
 }  // namespace shellcube::cluster

@@ -88,6 +88,8 @@ void Hearsay::LearnPublished(pb::Root root) {
   Learn(root);
 }
 
+void Hearsay::Dispute() { NoteFork(fork, ForkOf(*highest, {}), *highest); }
+
 Inquiry::Inquiry(Hearsay& hearsay, Kind kind, std::string recovering, std::uint64_t boot)
     : hearsay_(hearsay), kind_(kind) {
   if (kind == Kind::kPublish) needed_version_ = hearsay.highest->version();
@@ -225,9 +227,7 @@ Inquiry::Step Inquiry::Decide() {
     const std::uint64_t last = LastPublished(*root_);
     reminds_ = IsForgotten(last);
     // Nothing shows that a root so far ahead of theirs descends from it.
-    if (last >= kLineageLength && IsForgotten(last - kLineageLength + 2)) {
-      NoteFork(hearsay_.fork, ForkOf(*root_, {}), *hearsay_.highest);
-    }
+    if (last >= kLineageLength && IsForgotten(last - kLineageLength + 2)) hearsay_.Dispute();
     if (reminds_) return NewRound();
   }
   reminds_ = reminds_ && !IsHeld(root_, /*undisturbed=*/false);

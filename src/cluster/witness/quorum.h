@@ -69,6 +69,8 @@ struct Hearsay {
   // Any committed root may be learnt, from any source.
   void Learn(const pb::Root& root);
   void LearnPublished(pb::Root root);
+  // For when something shows that `highest` contradicts a published version.
+  void Dispute();
 };
 
 // One read, publication or recovery. It goes in rounds: send request() to the witnesses of root(),

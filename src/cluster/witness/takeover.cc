@@ -136,6 +136,7 @@ Result<pb::Root> TakeOver(Cluster& cluster, const TakeoverPlan& plan,
   state.set_version(plan.last_version + kTakeoverLeap);
   state.set_epoch(plan.last_epoch + kTakeoverLeap);
   state.set_lineage(RandomId());
+  state.clear_earlier_lineages();
 
   pb::WitnessRequest order;
   order.set_takeover(true);

@@ -9,6 +9,7 @@
 #include <condition_variable>
 #include <mutex>
 #include <thread>
+#include <tuple>
 #include <utility>
 
 #include "base/file.h"
@@ -160,7 +161,7 @@ class Witness::Impl {
   void CatchUp(const std::stop_token& stop) {
     for (std::size_t attempt = 0; !stop.stop_requested() && !HasCaughtUp(); ++attempt) {
       const Result<pb::Root> root = TryToCatchUp(attempt);
-      if (root && Sync(*root)) {
+      if (root && CheckHistory(*root) && Sync(*root)) {
         spdlog::info("the witness has caught up, at version {}", root->version());
         const std::lock_guard lock(mutex_);
         return memory_.OnCaughtUp();
@@ -170,6 +171,16 @@ class Witness::Impl {
         if (!Sleep(stop, kPause) || IsWitness()) break;
       }
     }
+  }
+
+  // After a long absence, only the state reaches back to this node's own root.
+  Status CheckHistory(const pb::Root& root) {
+    const pb::Root own = Remembered();
+    if (own.epoch_lineage() == 0 || own.version() + kLineageLength > root.version()) return {};
+    if (!Diverge(SC_TRY(ReadState(network_, root)), own)) return {};
+    peers_->Dispute(root);
+    std::ignore = FromPeers(Inquiry::Kind::kCatchUp);  // That tells the witnesses.
+    return Fail(code::kConflict, "this node has another history");
   }
 
   bool IsWitness() {

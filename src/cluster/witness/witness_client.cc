@@ -102,6 +102,12 @@ void WitnessClient::Learn(const pb::Root& root) {
   hearsay_.Learn(root);
 }
 
+void WitnessClient::Dispute(const pb::Root& root) {
+  const Lock lock(mutex_);
+  hearsay_.Learn(root);
+  hearsay_.Dispute();
+}
+
 RootPtr WitnessClient::Highest() {
   const Lock lock(mutex_);
   return hearsay_.highest;

@@ -25,6 +25,7 @@ class WitnessClient : public std::enable_shared_from_this<WitnessClient> {
   WitnessClient(const Config& config, net::Network& network);
 
   void Learn(const pb::Root& root);
+  void Dispute(const pb::Root& root);  // Later inquiries report that it is of another history.
   RootPtr Highest();
   // Whether an inquiry has been slow since the last call, so that a later root might help it.
   bool TakeWishForNews();

@@ -5,6 +5,8 @@
 
 #include <vector>
 
+#include "cluster/catalog/records.h"
+
 namespace shellcube::cluster {
 namespace {
 
@@ -26,6 +28,28 @@ pb::Root After(pb::Root root, int versions, std::uint64_t first_id) {
   }
   root.set_published(true);
   return root;
+}
+
+TEST(Lineage, AStateKnowsEveryEpochOfItsHistorySinceATakeover) {
+  pb::State state;
+  const auto commit = [&](std::uint64_t lineage) {
+    state.set_epoch(state.epoch() + 1);
+    SetLineage(state, lineage);
+    pb::Root root = RootOf(state, {});
+    root.set_published(true);
+    return root;
+  };
+  const pb::Root shared = commit(1);
+  const pb::State before = state;
+  const pb::Root lost = commit(2);
+  state = before;
+  for (std::uint64_t epoch = 0; epoch < 2000; ++epoch) commit(100 + epoch);
+  EXPECT_FALSE(Diverge(state, shared));
+  const pb::Root latest = commit(3);
+  EXPECT_FALSE(Diverge(state, latest));
+  EXPECT_TRUE(Diverge(state, lost));
+  state.clear_earlier_lineages();
+  EXPECT_FALSE(Diverge(state, lost));
 }
 
 // Five witnesses that all went back to one version, and a gateway that didn't.

@@ -4,7 +4,7 @@
 #include <array>
 #include <map>
 #include <optional>
-#include <set>
+#include <ranges>
 #include <vector>
 
 #include "cluster/simulation.h"
@@ -40,9 +40,9 @@ class WitnessWorld : public simulation::World {
     RunFor(3s);
     calm_ = true;
     RunFor(1s);
-    if (has_lost_too_much_ || IsSplit()) return;  // Only an operator can end these.
     const auto before = std::pair(reads_, seen_);
     RunFor(500ms);
+    if (has_lost_too_much_ || IsSplit()) return;  // These may take an operator.
     EXPECT_GT(reads_, before.first) << "reads are stuck";
     EXPECT_GT(seen_, before.second) << "commits are stuck";
   }
@@ -162,12 +162,15 @@ class WitnessWorld : public simulation::World {
     }
   }
 
-  // Whether two roots of the highest number each have too many witnesses for the other to win.
+  // Whether there are rivals for the highest number, and no disk says which was published.
   [[nodiscard]] bool IsSplit() const {
-    std::map<std::uint64_t, std::set<std::uint32_t>> ids;
-    for (const Node& node : nodes_)
-      ids[node.disks.back().version()].insert(IdOf(node.disks.back()));
-    return ids.rbegin()->second.size() > 1 && ids.rbegin()->first > seen_;
+    const auto roots = nodes_ | std::views::transform([](const Node& node) -> const pb::Root& {
+                         return node.disks.back();
+                       });
+    const pb::Root& highest = *std::ranges::min_element(roots, Outranks);
+    return std::ranges::any_of(roots, [&](const pb::Root& root) {
+      return !highest.published() && !Outranks(highest, root) && !SameVersion(highest, root);
+    });
   }
 
   void Commit() {
@@ -239,7 +242,7 @@ class WitnessWorld : public simulation::World {
     }
   }
 
-  void Crash(std::uint32_t id, bool loses_disk) {
+  void Crash(std::uint32_t id, bool loses_disk, std::optional<Millis> downtime = {}) {
     Node& node = nodes_[id];
     if (!node.memory) return;
     node.memory.reset();
@@ -250,11 +253,32 @@ class WitnessWorld : public simulation::World {
       node.behind = true;
       has_lost_too_much_ |= behind >= kMostFaults;
     }
-    After(UpTo(OneIn(4) ? 200ms : 5ms), [this, id] { Start(id); });
+    After(downtime.value_or(UpTo(OneIn(4) ? 200ms : 5ms)), [this, id] { Start(id); });
+  }
+
+  // Two witnesses miss some commits. All stop, and those two return first, with those that have
+  // lost their disks. Faults drawn one by one hardly ever line up like that.
+  Actor Blackout() {
+    catalog_up_ = true;
+    co_yield 300ms;
+    std::vector<std::uint32_t> order = WitnessesOf(catalog_);
+    std::ranges::rotate(order, order.begin() + Below(order.size()));
+    const pb::Root before = catalog_;
+    for (const std::uint32_t node : order | std::views::take(2)) Crash(node, false, 700ms);
+    co_yield 695ms;
+    for (const std::uint32_t node :
+         order | std::views::drop(2) | std::views::take(empties_many_ ? 3 : 2)) {
+      Crash(node, true, 5ms);
+    }
+    for (std::uint32_t node = 0; node < kNodes; ++node) Crash(node, false, 500ms);
+    if (catalog_goes_back_) catalog_ = before;
+    catalog_up_ = !empties_many_;
+    co_yield 500ms;
   }
 
   Actor Disturb() {
     while (!calm_) {
+      if (now() < 1500ms && OneIn(60)) co_yield elements_of(Blackout());
       if (OneIn(4)) catalog_up_ = !catalog_up_;
       if (catalog_goes_back_ && OneIn(3)) {
         catalog_ = OneIn(2) ? catalog_disks_.back() : catalog_disks_[Below(catalog_disks_.size())];
