@@ -174,8 +174,8 @@ for longer checks its epoch's id against the state.
 | Simulation on 0.2.0's code, with [these faults](../experiments/recovery/faults-in-0.2.0.patch) | fails at seed 4 | fails at seed 454 |
 | History checker on 0.2.0's programs, seed 1, one stop | 2,523 stale reads, and one epoch given to two changes | 3,447 stale reads |
 
-All three pass now. All 15 of the first cases in `test_lost_disks.py` failed on 0.2.0: nine with an answer that
-should not have been given, one with a failed transaction, and five by waiting for something that never came.
+All three pass now. All 15 of the first cases in `test_lost_disks.py` failed on 0.2.0: eight with an answer that
+should not have been given, one with a failed transaction, and six by waiting for something that never came.
 
 - **I expected the simulation to find both bugs once its limit on faults was lifted.** It passed 2,000 seeds.
   Faults drawn singly don't keep two witnesses behind for long enough, so it now has a directed blackout. With

@@ -39,7 +39,8 @@ void PrintPlan(const TakeoverPlan& plan) {
                  table.batch_log().rbegin()->name());
   }
   if (!plan.silent.empty()) {
-    std::println("These witnesses don't answer: {}. Make sure that they are stopped, not cut off.", absl::StrJoin(plan.silent, ", "));
+    std::println("These witnesses don't answer: {}. Make sure that they are stopped, not cut off.",
+                 absl::StrJoin(plan.silent, ", "));
   }
   if (!plan.empty.empty()) {
     std::println("These witnesses have empty disks: {}.", absl::StrJoin(plan.empty, ", "));

@@ -53,7 +53,8 @@ bool Diverge(const pb::Root& a, const pb::Root& b) {
 bool Diverge(const pb::State& later, const pb::Root& root) {
   if (!root.published() || root.epoch_lineage() == 0) return false;
   const auto& earlier = later.earlier_lineages();
-  return root.epoch() + earlier.size() >= later.epoch() && root.epoch_lineage() != later.lineage() &&
+  return root.epoch() + earlier.size() >= later.epoch() &&
+         root.epoch_lineage() != later.lineage() &&
          !std::ranges::contains(earlier, root.epoch_lineage());
 }
 
