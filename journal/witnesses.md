@@ -166,6 +166,10 @@ acknowledged. It also missed a writer whose guard matches again after the catalo
 Only the last was built. The same ids expose a fork. A root has room for 512, and a node that has been away
 for longer checks its epoch's id against the state.
 
+A statement still sends three requests, and each message has gained 5 to 7 bytes. `SELECT shellcube.epoch()` on
+seven nodes had medians of 238 to 379 µs on 0.2.0 and 296 to 383 µs now, in four alternating runs of 4,000 on a
+machine with a load of 66 on 32 cores. That shows no difference, but couldn't show a small one.
+
 **What the checks find in 0.2.0.**
 
 | Check | Two lost disks and a stale catalog | Three empty witnesses |

@@ -81,7 +81,9 @@ def test_other_nodes_overrule_a_catalog_and_witnesses_that_are_all_old(make_clus
     assert_right(facts)
 
 
-def test_a_catalog_member_that_the_others_left_behind_rejoins(cluster, tmp_path):
+@pytest.mark.parametrize("commits", [0, 30])
+def test_a_catalog_member_that_the_others_left_behind_rejoins(cluster, tmp_path, commits):
+    """Once their log is longer than its own it follows them, but with other keys."""
     facts = loaded(cluster, 3000)
     cluster.kill(*CONTROLLERS)
     cluster.pause(*CATALOG[:4])  # So that their copies are all of one moment.
@@ -98,12 +100,13 @@ def test_a_catalog_member_that_the_others_left_behind_rejoins(cluster, tmp_path)
     cluster.pause("catalog-4")
     cluster.start(*CATALOG[:4], *CONTROLLERS)
     facts.load("third", 1000)
+    for _ in range(commits):
+        cluster.run("node add", "--name", "node-0", "--no-wait")
     cluster.resume("catalog-4")
 
     wait_until(lambda: has_ended(pid), what="the member to be ended")
     starting.communicate()
     assert "have gone on without" in cluster.log("catalog-4")
-    cluster.start("catalog-4")
     cluster.wait_until_healthy()
     cluster.kill(*CATALOG[:2])
     facts.load("fourth", 1000)

@@ -1,5 +1,6 @@
 #include "cli/members/catalog_member.h"
 
+#include <absl/strings/escaping.h>
 #include <absl/strings/str_join.h>
 #include <fcntl.h>
 #include <spdlog/spdlog.h>
@@ -8,6 +9,7 @@
 
 #include <csignal>
 #include <format>
+#include <map>
 #include <mutex>
 #include <nlohmann/json.hpp>
 #include <optional>
@@ -15,6 +17,7 @@
 
 #include "base/file.h"
 #include "base/parallel.h"
+#include "cli/members/members.h"
 #include "cluster/runtime/http.h"
 #include "cluster/runtime/process.h"
 #include "net/certificates.h"
@@ -175,8 +178,18 @@ void AwaitPredecessor(const Config& config, const Member& self) {
   }
 }
 
+// Its next start discards its data and rejoins. One that `start` launched has nobody else for that.
+void EndToRejoin(const Config& config, const Member& self, pid_t etcd) {
+  if (cluster::PidOf(config, self) != etcd) return;
+  spdlog::warn("ending, since the other members have gone on without this one's data");
+  const bool is_supervised = RunsUnderSystemd(config, self) || getsid(etcd) != etcd;
+  kill(etcd, SIGKILL);
+  while (cluster::PidOf(config, self) == etcd) std::this_thread::sleep_for(10ms);
+  if (!is_supervised) std::ignore = StartMembers(config, {self}, 0s);
+}
+
 // After a whole stop, a member may have commits that the others' older disks lack. If they elect a
-// leader without it, it can never follow. Ending it lets its next start rejoin them.
+// leader without it, it can't follow while its log is the longer.
 void EndIfLeftBehind(const Config& config, const Member& self, pid_t etcd) {
   constexpr auto kLongestSilence = 8s;  // etcd itself tries again after 7.
   auto led_since = std::chrono::steady_clock::now();
@@ -184,12 +197,45 @@ void EndIfLeftBehind(const Config& config, const Member& self, pid_t etcd) {
     const auto now = std::chrono::steady_clock::now();
     // One that is merely paused doesn't answer its peers either.
     if (!AskOthers(config, self).leader || !AnswersPeers(config, self)) led_since = now;
-    if (now - led_since > kLongestSilence && cluster::PidOf(config, self) == etcd) {
-      spdlog::warn("ending, since the other members have gone on without this one's data");
-      kill(etcd, SIGKILL);
-      return;
-    }
+    if (now - led_since > kLongestSilence) return EndToRejoin(config, self, etcd);
     std::this_thread::sleep_for(200ms);
+  }
+}
+
+// Every key that the member had just after `mark` was written.
+Result<json> KeysAt(const Config& config, const Member& member, const std::string& mark) {
+  constexpr std::string_view kLeastKey = "AA==";  // As both ends of a range, it means every key.
+  const std::string revision = SC_TRY(Call(config, member, "kv/range", {{"key", mark}}))
+                                   .value("/kvs/0/mod_revision"_json_pointer, "0");
+  const json all = {{"key", kLeastKey}, {"range_end", kLeastKey}, {"revision", revision}};
+  return SC_TRY(Call(config, member, "kv/range", all)).value("kvs", json());
+}
+
+// Whether a majority have the same keys as this member. It fails unless a majority agree on some.
+Result<bool> AgreesWithMajority(const Config& config, const Member& self) {
+  const std::string mark = absl::Base64Escape("comparing/" + self.name);
+  SC_TRY(Call(config, self, "kv/put", {{"key", mark}}));
+  const json own = SC_TRY(KeysAt(config, self, mark));
+  const std::vector<Member> all = config.WithRole(net::Role::kCatalog);
+  std::map<json, std::size_t> votes;
+  for (const Member& member : all) {
+    const Result<json> keys = member == self ? own : KeysAt(config, member, mark);
+    if (!keys || 2 * ++votes[*keys] <= all.size()) continue;
+    if (*keys == own) return true;
+    // An earlier attempt's write may have landed between the readings.
+    if (SC_TRY(KeysAt(config, self, mark)) == own) return false;
+  }
+  return Fail(code::kUnavailable, "no majority agrees");
+}
+
+// Once their log is the longer, it follows them but keeps its own commits. etcd doesn't notice, and
+// the member would give other answers than theirs for ever.
+void EndIfDiverged(const Config& config, const Member& self, pid_t etcd) {
+  for (; cluster::PidOf(config, self) == etcd; std::this_thread::sleep_for(200ms)) {
+    const Result<bool> agrees = AgreesWithMajority(config, self);
+    if (!agrees) continue;
+    if (!*agrees) EndToRejoin(config, self, etcd);
+    return;
   }
 }
 
@@ -215,6 +261,7 @@ void WatchInBackground(const Config& config, const Member& self, Entrance::Way w
     if (fork() == 0) {
       if (way == Entrance::Way::kOnOwnData) EndIfLeftBehind(config, self, etcd);
       Promote(config, self, etcd);
+      if (way == Entrance::Way::kOnOwnData) EndIfDiverged(config, self, etcd);
     }
     _exit(0);
   }
