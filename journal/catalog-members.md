@@ -57,9 +57,10 @@ and is paused while four old ones elect a leader and commit.
 **Or it followed, with other keys.** A test with 520 commits after such a restart failed once with "the change
 has expired". I suspected a race between writers, but 400 concurrent commits on a sound cluster passed. Repeating
 the restart failed in two of 14 rounds, and each time the members' revisions differed for good: 1,317 on three and
-1,214 on two, for one. My reading is that once the new leader's log is the longer, the member takes it up from its
-own commit index and keeps what it had applied. Of 350 commits, 62 and 122 then failed.
-Now a member that started on its own data writes a mark, and compares all
+1,214 on two, for one. Of 350 commits, 62 and 122 then failed. I guessed that a member follows once the new leader's log is
+the longer, but in that test it stayed silent, as above. It follows when it is ahead by a single entry, presumably
+because it had applied that before its log marked it as committed. In 0.2.0 such a member goes on serving a key
+that the others lack, and a test now arranges it. Now a member that started on its own data writes a mark, and compares all
 keys as of that mark with the others'. If a majority agree against it, it rejoins.
 
 ## Left open

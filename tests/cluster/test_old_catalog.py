@@ -1,7 +1,12 @@
 """A catalog that restarts from old disks, together with the rest of the cluster."""
 
+import base64
+import json
+import ssl
 import subprocess
 import sys
+import time
+import urllib.request
 from pathlib import Path
 
 import psycopg
@@ -12,7 +17,7 @@ from test_query_path import loaded
 from harness import has_ended, wait_until
 
 CONTROLLERS = [f"controller-{i}" for i in range(3)]
-PUBLISHED = bytes([11 << 3, 1])  # That field of a Root, which nine more bytes follow.
+PUBLISHED = bytes([11 << 3, 1])  # That field of a Root, which 18 more bytes follow.
 
 
 def framed(root):
@@ -81,9 +86,7 @@ def test_other_nodes_overrule_a_catalog_and_witnesses_that_are_all_old(make_clus
     assert_right(facts)
 
 
-@pytest.mark.parametrize("commits", [0, 30])
-def test_a_catalog_member_that_the_others_left_behind_rejoins(cluster, tmp_path, commits):
-    """Once their log is longer than its own it follows them, but with other keys."""
+def test_a_catalog_member_that_the_others_left_behind_rejoins(cluster, tmp_path):
     facts = loaded(cluster, 3000)
     cluster.kill(*CONTROLLERS)
     cluster.pause(*CATALOG[:4])  # So that their copies are all of one moment.
@@ -100,8 +103,6 @@ def test_a_catalog_member_that_the_others_left_behind_rejoins(cluster, tmp_path,
     cluster.pause("catalog-4")
     cluster.start(*CATALOG[:4], *CONTROLLERS)
     facts.load("third", 1000)
-    for _ in range(commits):
-        cluster.run("node add", "--name", "node-0", "--no-wait")
     cluster.resume("catalog-4")
 
     wait_until(lambda: has_ended(pid), what="the member to be ended")
@@ -110,6 +111,52 @@ def test_a_catalog_member_that_the_others_left_behind_rejoins(cluster, tmp_path,
     cluster.wait_until_healthy()
     cluster.kill(*CATALOG[:2])
     facts.load("fourth", 1000)
+    assert_right(facts)
+
+
+def ask_etcd(cluster, name, path, **request):
+    folder = cluster.folder / "credentials"
+    context = ssl.create_default_context(cafile=folder / "authority.crt")
+    context.check_hostname = False
+    context.verify_flags = ssl.VERIFY_DEFAULT
+    context.load_cert_chain(folder / "catalog.crt", folder / "catalog.key")
+    url = f"https://{cluster.member(name)['address']}/v3/{path}"
+    try:
+        with urllib.request.urlopen(url, json.dumps(request).encode(), 2, context=context) as reply:
+            return json.load(reply)
+    except OSError:
+        return None
+
+
+def test_a_catalog_member_that_kept_one_lost_commit_rejoins(cluster, tmp_path):
+    """It has applied an entry that its log doesn't mark as committed, so it can follow them."""
+    facts = loaded(cluster, 3000)
+    cluster.run("down", "--name", *CONTROLLERS, "gateway-0")
+    wait_until(lambda: "leases" not in ask_etcd(cluster, "catalog-4", "lease/leases"))
+    time.sleep(0.5)  # For the others to have applied as much.
+    restores = [copy_disks(cluster, name, tmp_path) for name in CATALOG[:4]]
+    key = base64.b64encode(b"lost").decode()
+    assert ask_etcd(cluster, "catalog-4", "kv/put", key=key)
+    time.sleep(0.5)  # etcd writes what it has applied every 100 ms.
+    cluster.kill(*CATALOG)
+    for restore in restores:
+        restore()
+
+    cluster.run("start", "--wait", 0, "--name", "catalog-4")
+    pid = wait_until(lambda: cluster.status()["catalog"][4]["pid"])
+    wait_until(lambda: Path(f"/proc/{pid}/comm").read_text() == "etcd\n")
+    cluster.pause("catalog-4")
+    cluster.start(*CATALOG[:4])
+    cluster.resume("catalog-4")
+    cluster.up()
+
+    def agrees():
+        reply = ask_etcd(cluster, "catalog-4", "kv/range", key=key)
+        return reply and "kvs" not in reply
+
+    wait_until(agrees, 30, "the member to forget the lost key")
+    cluster.wait_until_healthy()
+    facts.load("second", 1000)
     assert_right(facts)
 
 
@@ -123,9 +170,9 @@ def test_a_version_that_the_catalog_lost_half_published_never_returns(make_clust
     facts.rows = kept
     # As if the power had failed when only node-0 had heard of that commit.
     record = cluster.paths("node-0")[0] / "witness"
-    wait_until(lambda: record.read_bytes()[-11:-9] == PUBLISHED)
+    wait_until(lambda: record.read_bytes()[-20:-18] == PUBLISHED)
     cluster.kill(*CATALOG, *nodes, "gateway-0")
-    lost_root = framed(record.read_bytes()[16:-11] + record.read_bytes()[-9:])
+    lost_root = framed(record.read_bytes()[16:-20] + record.read_bytes()[-18:])
     record.write_bytes(lost_root)
     for restore in restores:
         restore()

@@ -189,7 +189,7 @@ void EndToRejoin(const Config& config, const Member& self, pid_t etcd) {
 }
 
 // After a whole stop, a member may have commits that the others' older disks lack. If they elect a
-// leader without it, it can't follow while its log is the longer.
+// leader without it, it can never follow.
 void EndIfLeftBehind(const Config& config, const Member& self, pid_t etcd) {
   constexpr auto kLongestSilence = 8s;  // etcd itself tries again after 7.
   auto led_since = std::chrono::steady_clock::now();
@@ -228,8 +228,8 @@ Result<bool> AgreesWithMajority(const Config& config, const Member& self) {
   return Fail(code::kUnavailable, "no majority agrees");
 }
 
-// Once their log is the longer, it follows them but keeps its own commits. etcd doesn't notice, and
-// the member would give other answers than theirs for ever.
+// Unless it had applied those commits before its log marked them as committed. It then follows, but
+// keeps their keys. etcd doesn't notice, and it would give other answers than the rest for ever.
 void EndIfDiverged(const Config& config, const Member& self, pid_t etcd) {
   for (; cluster::PidOf(config, self) == etcd; std::this_thread::sleep_for(200ms)) {
     const Result<bool> agrees = AgreesWithMajority(config, self);

@@ -17,6 +17,7 @@ std::uint32_t IdAt(const pb::Root& root, std::uint64_t version) {
 }  // namespace
 
 void SetLineage(pb::Root& root, const pb::Root& parent, std::uint64_t random) {
+  root.set_parent_epoch_lineage(parent.epoch_lineage());
   root.clear_lineage();
   root.add_lineage(std::max(static_cast<std::uint32_t>(random), 1U));
   for (const std::uint32_t id : parent.lineage() | std::views::take(kLineageLength - 1)) {
@@ -51,11 +52,12 @@ bool Diverge(const pb::Root& a, const pb::Root& b) {
 }
 
 bool Diverge(const pb::State& later, const pb::Root& root) {
-  if (!root.published() || root.epoch_lineage() == 0) return false;
+  const std::uint64_t lineage =
+      root.published() ? root.epoch_lineage() : root.parent_epoch_lineage();
+  const std::uint64_t epoch = lineage == root.epoch_lineage() ? root.epoch() : root.epoch() - 1;
   const auto& earlier = later.earlier_lineages();
-  return root.epoch() + earlier.size() >= later.epoch() &&
-         root.epoch_lineage() != later.lineage() &&
-         !std::ranges::contains(earlier, root.epoch_lineage());
+  return lineage != 0 && epoch + earlier.size() >= later.epoch() && lineage != later.lineage() &&
+         !std::ranges::contains(earlier, lineage);
 }
 
 }  // namespace shellcube::cluster

@@ -48,6 +48,12 @@ TEST(Lineage, AStateKnowsEveryEpochOfItsHistorySinceATakeover) {
   const pb::Root latest = commit(3);
   EXPECT_FALSE(Diverge(state, latest));
   EXPECT_TRUE(Diverge(state, lost));
+  pb::Root unpublished = lost;
+  unpublished.clear_published();
+  SetLineage(unpublished, shared, 1);
+  EXPECT_FALSE(Diverge(state, unpublished));
+  SetLineage(unpublished, lost, 1);
+  EXPECT_TRUE(Diverge(state, unpublished));
   state.clear_earlier_lineages();
   EXPECT_FALSE(Diverge(state, lost));
 }
