@@ -157,6 +157,17 @@ Result<std::optional<LevelView>> Run::Level(ColumnId column) const {
   return view;
 }
 
+Status Run::Warm(const Run* like) const {
+  for (std::uint32_t section = 0; const std::size_t bytes : directory_.section_bytes()) {
+    SC_TRY(Section(section++, bytes));
+  }
+  if (like == nullptr) return {};
+  for (const auto& [column, known] : like->levels_) {
+    if (known.view.load() != nullptr && RankedCopy::HasRoom()) SC_TRY(Level(column));
+  }
+  return {};
+}
+
 Result<LevelView> Run::LevelAt(LevelPlace place) const {
   const pb::RunDimension& dimension = directory_.dimensions(place.dimension);
   const pb::RunLevel& level = dimension.levels(place.level);

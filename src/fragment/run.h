@@ -92,6 +92,10 @@ class Run {
   // planes.
   [[nodiscard]] std::shared_ptr<const RowLists> Lists(int dimension, std::size_t saving_ns) const;
 
+  // Does now what first uses would: verifies every section, which maps its pages, and indexes the
+  // levels that have been used in `like`, unless that is null.
+  [[nodiscard]] Status Warm(const Run* like) const;
+
   // Only `some` rows, unless that is empty. It then holds just one whole dimension for each thread.
   [[nodiscard]] Result<Facts> Decode(std::size_t threads = 1,
                                      std::span<const std::uint32_t> some = {}) const;

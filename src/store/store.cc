@@ -126,6 +126,7 @@ class Store::Impl {
   std::atomic<std::uint64_t> move_steps = 0;
   std::vector<std::unique_ptr<Disk>> disks;
   std::vector<std::function<void(const Digest&)>> listeners;
+  std::vector<std::function<void(const pb::ShardKey&, const Digest&)>> put_listeners;
   std::atomic<std::uint64_t> incarnation = RandomId();
   std::atomic<std::uint64_t> damaged_files = 0;
   std::atomic<std::uint64_t> scrubbed_bytes = 0;
@@ -200,6 +201,10 @@ void Store::OnDrop(std::function<void(const Digest&)> listener) {
   impl_->listeners.push_back(std::move(listener));
 }
 
+void Store::OnPut(std::function<void(const pb::ShardKey&, const Digest&)> listener) {
+  impl_->put_listeners.push_back(std::move(listener));
+}
+
 void Store::CountScan(std::size_t disk, std::uint64_t bytes, std::uint64_t rows) {
   impl_->disks[disk]->CountRead(bytes);
   impl_->rows_scanned.fetch_add(rows, std::memory_order_relaxed);
@@ -208,9 +213,11 @@ void Store::CountScan(std::size_t disk, std::uint64_t bytes, std::uint64_t rows)
 Status Store::Put(std::uint64_t change, const pb::ShardKey& shard, const Digest& digest,
                   std::string_view bytes) {
   if (Retag(change, digest)) return {};
-  return impl_->Write(
+  SC_TRY(impl_->Write(
       {.shard = ShardName::Of(shard), .digest = digest, .bytes = bytes.size(), .change = change},
-      bytes);
+      bytes));
+  for (const auto& listener : impl_->put_listeners) listener(shard, digest);
+  return {};
 }
 
 Status Store::Retag(std::uint64_t change, const Digest& digest) {

@@ -57,6 +57,9 @@ class Store {
   // freed only once nothing holds its mapping. Requires: no other thread uses the store yet.
   void OnDrop(std::function<void(const Digest&)> listener);
 
+  // The same, after Put has written a file.
+  void OnPut(std::function<void(const pb::ShardKey&, const Digest&)> listener);
+
   // Adds to the counters in Describe.
   void CountScan(std::size_t disk, std::uint64_t bytes, std::uint64_t rows);
 

@@ -16,16 +16,17 @@ Status CheckRereads(const OpenShard& open) {
   return Fail(code::kCorrupt, "a disk gave other bytes than before");
 }
 
+auto KeyOf(const pb::ShardKey& key) { return std::tuple(key.table(), int{key.kind()}, key.id()); }
+
 }  // namespace
 
-CachedShard::CachedShard(store::Store& store, const pb::Shard& shard,
+CachedShard::CachedShard(store::Store& store, pb::ShardKey key, std::vector<Digest> files,
                          std::shared_ptr<LastOpened> last)
     : store_(store),
-      key_(shard.key()),
-      is_cube_(shard.key().kind() == pb::SHARD_KIND_CUBE),
-      last_(std::move(last)) {
-  for (const pb::File& file : shard.files()) files_.push_back(DigestOf(file));
-}
+      key_(std::move(key)),
+      is_cube_(key_.kind() == pb::SHARD_KIND_CUBE),
+      files_(std::move(files)),
+      last_(std::move(last)) {}
 
 Result<ShardReading> CachedShard::Open() {
   if (auto open = open_.load()) {
@@ -115,6 +116,11 @@ void CachedShard::Close() {
   open_ = nullptr;
 }
 
+bool CachedShard::IsLastOpened() const {
+  const auto open = open_.load();
+  return open && open == last_->shard.load().lock();
+}
+
 void ParcelCache::Prepare(const pb::PrepareRequest& request) {
   const std::scoped_lock lock(mutex_);
   for (const pb::Parcel& parcel : request.parcels()) {
@@ -129,17 +135,58 @@ void ParcelCache::Add(const pb::Parcel& parcel, std::uint64_t version) {
   entry.used = Clock::now();
   entry.version = std::max(entry.version, version);
   for (const pb::Shard& shard : parcel.shards()) {
-    const Key key(shard.key().table(), shard.key().kind(), shard.key().id());
+    const Key key = KeyOf(shard.key());
     History& history = histories_[key];
     history.newest_version = std::max(history.newest_version, entry.version);
     if (!is_new) continue;
-    auto cached = std::make_shared<CachedShard>(store_, shard, history.last);
-    std::weak_ptr<CachedShard>& earlier = shards_[cached->files()];
-    if (auto same = earlier.lock()) cached = std::move(same);
-    earlier = cached;
-    entry.shards.push_back(std::move(cached));
+    std::vector<Digest> files;
+    for (const pb::File& file : shard.files()) files.push_back(DigestOf(file));
+    entry.shards.push_back(ShardOf(shard.key(), std::move(files)));
     entry.keys.push_back(key);
   }
+}
+
+std::shared_ptr<CachedShard> ParcelCache::ShardOf(const pb::ShardKey& key,
+                                                  std::vector<Digest> files) {
+  std::weak_ptr<CachedShard>& known = shards_[files];
+  if (auto same = known.lock()) return same;
+  auto made =
+      std::make_shared<CachedShard>(store_, key, std::move(files), histories_[KeyOf(key)].last);
+  known = made;
+  return made;
+}
+
+std::shared_ptr<const fragment::Run> ParcelCache::ModelFor(const pb::ShardKey& slice) const {
+  std::shared_ptr<const OpenShard> model;
+  for (const auto& [key, history] : histories_) {
+    if (std::get<0>(key) != slice.table() || history.newest_version == 0) continue;
+    auto open = history.last->shard.load().lock();
+    if (open && !open->runs.empty() && (!model || key == KeyOf(slice))) model = std::move(open);
+  }
+  return model ? std::ranges::max(model->runs, {}, &fragment::Run::rows) : nullptr;
+}
+
+// A load appends its run, so this is mostly the very list that the next version has. Any other
+// takes over the files.
+void ParcelCache::Warm(const pb::ShardKey& slice, const Digest& run) {
+  if (IsPaging()) return;  // It would evict what queries are using.
+  std::unique_lock lock(mutex_);
+  const auto last = histories_[KeyOf(slice)].last->shard.load().lock();
+  std::vector<Digest> files = last ? last->digests : std::vector<Digest>();
+  if (std::ranges::contains(files, run)) return;
+  files.push_back(run);
+  const std::shared_ptr<CachedShard> shard = ShardOf(slice, files);
+  const auto model = ModelFor(slice);
+  lock.unlock();
+
+  const Result<ShardReading> open = shard->Open();
+  if (!open || !shard->Vouch(**open, (*open)->runs.back()->Warm(model.get()))) return;
+  // A file that was deleted while this opened it mustn't stay on the disk for its sake.
+  if (!std::ranges::all_of(files, [&](const Digest& file) { return bool{store_.Open(file)}; })) {
+    return shard->Close();
+  }
+  lock.lock();
+  histories_[KeyOf(slice)].warmed = shard;
 }
 
 bool ParcelCache::Find(const Digest& parcel, CachedShards& shards) {
@@ -172,6 +219,9 @@ void ParcelCache::Sweep() {
         entry.keys, [&](const Key& key) { return histories_[key].newest_version > entry.version; });
     return now - entry.used > (replaced ? kKeepReplaced : kKeepUnused);
   });
+  for (auto& [key, history] : histories_) {
+    if (history.warmed && !history.warmed->IsLastOpened()) history.warmed = nullptr;
+  }
   absl::erase_if(shards_, [](const auto& named) { return named.second.expired(); });
 }
 

@@ -56,7 +56,8 @@ class ShardReading {
 // One exact list of files, opened on first use. Thread-safety: any thread.
 class CachedShard {
  public:
-  CachedShard(store::Store& store, const pb::Shard& shard, std::shared_ptr<LastOpened> last);
+  CachedShard(store::Store& store, pb::ShardKey key, std::vector<Digest> files,
+              std::shared_ptr<LastOpened> last);
 
   // Fails unless every file is here. Touches the disk.
   Result<ShardReading> Open();
@@ -66,6 +67,8 @@ class CachedShard {
   Status Vouch(const OpenShard& open, Status outcome);
 
   void Close();
+  // Whether it is open, and the next list of the shard's files would take over from it.
+  [[nodiscard]] bool IsLastOpened() const;
   [[nodiscard]] const std::vector<Digest>& files() const { return files_; }
   [[nodiscard]] const pb::ShardKey& key() const { return key_; }
 
@@ -77,7 +80,7 @@ class CachedShard {
   store::Store& store_;
   const pb::ShardKey key_;
   const bool is_cube_;
-  std::vector<Digest> files_;
+  const std::vector<Digest> files_;
   const std::shared_ptr<LastOpened> last_;
   std::mutex opening_;
   std::atomic<std::shared_ptr<const OpenShard>> open_;
@@ -86,7 +89,7 @@ class CachedShard {
 
 using CachedShards = std::vector<std::shared_ptr<CachedShard>>;
 
-// Thread-safety: any thread. Nothing here waits for a disk.
+// Thread-safety: any thread. Only Warm waits for a disk.
 class ParcelCache {
  public:
   explicit ParcelCache(store::Store& store) : store_(store) {}
@@ -95,6 +98,10 @@ class ParcelCache {
 
   // Appends the parcel's shards. False if it is unknown.
   [[nodiscard]] bool Find(const Digest& parcel, CachedShards& shards);
+
+  // Opens a slice with a run that has just arrived, so that the first queries of the version that
+  // names it needn't map, verify and index it. It only saves time, and may never be used.
+  void Warm(const pb::ShardKey& slice, const Digest& run);
 
   // Lets go of a file that the store no longer has.
   void OnDrop(const Digest& file);
@@ -116,8 +123,13 @@ class ParcelCache {
   struct History {
     std::uint64_t newest_version = 0;
     std::shared_ptr<LastOpened> last = std::make_shared<LastOpened>();
+    std::shared_ptr<CachedShard> warmed;  // Held until another list has taken over from it.
   };
 
+  // These require that the mutex is held.
+  std::shared_ptr<CachedShard> ShardOf(const pb::ShardKey& key, std::vector<Digest> files);
+  // The largest run of a slice that queries have named: this one if possible, or one of its table.
+  std::shared_ptr<const fragment::Run> ModelFor(const pb::ShardKey& slice) const;
   void Add(const pb::Parcel& parcel, std::uint64_t version);
 
   store::Store& store_;

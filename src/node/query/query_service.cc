@@ -51,11 +51,17 @@ QueryService::QueryService(net::Network& network, store::Store& store, int threa
       threads_(static_cast<std::size_t>(threads)),
       query_memory_bytes_(memory_bytes / 4),
       parcels_(std::make_shared<ParcelCache>(store)),
+      warmer_(std::make_shared<Workers>("warm", 1, Priority::kBackground)),
       shelf_(memory_bytes / 8),
       dispatcher_(network, memory_bytes / 4),
       scheduler_({.threads = threads_}) {
   network.LimitReceiving(std::max(memory_bytes / 4, kLeastReceivingBytes));
   store.OnDrop([parcels = parcels_](const Digest& file) { parcels->OnDrop(file); });
+  store.OnPut([parcels = parcels_, weak = std::weak_ptr(warmer_)](const auto& key, auto file) {
+    const auto warmer = weak.lock();
+    if (!warmer || key.kind() != pb::SHARD_KIND_SLICE) return;
+    warmer->Post([parcels, key, file] { parcels->Warm(key, file); });
+  });
   network.Handle<pb::ProbeRequest>(
       {Role::kGateway, Role::kNode},
       [](const auto&, const auto& call) { call->Respond(pb::Done()); });

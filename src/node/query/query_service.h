@@ -10,13 +10,14 @@
 #include "node/query/query_parcels.h"
 #include "node/query/query_scheduler.h"
 #include "node/query/query_shelf.h"
+#include "node/workers.h"
 #include "store/store.h"
 
 namespace shellcube::node {
 
 class QueryService {
  public:
-  // Registers its handlers, and a listener with the store, and limits what the network may be
+  // Registers its handlers, and listeners with the store, and limits what the network may be
   // receiving.
   // Requires: `network` isn't listening yet, and stops before this goes.
   QueryService(net::Network& network, store::Store& store, int threads, std::uint64_t memory_bytes);
@@ -39,6 +40,7 @@ class QueryService {
   const std::size_t threads_;
   const std::uint64_t query_memory_bytes_;
   const std::shared_ptr<ParcelCache> parcels_;
+  const std::shared_ptr<Workers> warmer_;
   PieceShelf shelf_;
   cluster::Dispatcher dispatcher_;
   QueryScheduler scheduler_;

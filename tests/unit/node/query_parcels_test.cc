@@ -57,6 +57,31 @@ TEST_F(ParcelCacheTest, ASliceKeepsItsOpenRunsThroughLoadsAndCompaction) {
   }
 }
 
+TEST_F(ParcelCacheTest, TheNextVersionFindsAWarmedRunOpen) {
+  const pb::File large = StoreRun(1000);
+  cache_.Warm(key_, DigestOf(large));
+  cache_.Sweep();
+  EXPECT_TRUE(NextVersion({large})->IsLastOpened());
+
+  const pb::File night = StoreRun(20);
+  cache_.Warm(key_, DigestOf(night));
+  EXPECT_EQ(NextVersion({large})->Open().value()->slice->rows(), 1000);
+  const auto next = NextVersion({large, night});
+  EXPECT_TRUE(next->IsLastOpened());
+  EXPECT_EQ(next->Open().value()->slice->rows(), 1020);
+}
+
+TEST_F(ParcelCacheTest, AWarmedRunThatIsNeverCommittedIsLetGo) {
+  const pb::File abandoned = StoreRun(1000);
+  cache_.Warm(key_, DigestOf(abandoned));
+  const std::weak_ptr run = NextVersion({abandoned})->Open().value()->runs.at(0);
+  EXPECT_FALSE(run.expired());
+  pb::CleanRequest order;
+  order.set_horizon(2);
+  store_.Clean(order);
+  EXPECT_TRUE(run.expired());
+}
+
 TEST_F(ParcelCacheTest, ARunThatTheStoreHasDroppedIsNotHandedOn) {
   const pb::File gone = StoreRun(1000);
   const auto first = NextVersion({gone});
