@@ -157,6 +157,7 @@ std::shared_ptr<const Mapping> MapGuarded(int descriptor, bool lease) {
   auto mapping = std::make_shared<GuardedMapping>(descriptor, view);
   if (lease) {
     fcntl(descriptor, F_SETSIG, SIGRTMIN);
+    fcntl(descriptor, F_SETOWN, getpid());  // Otherwise the signal is lost once this thread ends.
     // EAGAIN may mean that a writer has the file open, but also that NFS has no delegation.
     if (fcntl(descriptor, F_SETLEASE, F_RDLCK) != 0) mapping->PollAgainst(status);
   }

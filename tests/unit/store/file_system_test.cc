@@ -49,6 +49,14 @@ TEST_F(LocalFiles, AWriterSpoilsAMappingBeforeItWrites) {
   EXPECT_TRUE(LocalFileSystem().Map(path_).value()->intact());
 }
 
+TEST_F(LocalFiles, AMappingIsGuardedAfterItsThreadHasEnded) {
+  std::shared_ptr<const Mapping> mapping;
+  std::jthread([&] { mapping = LocalFileSystem().Map(path_).value(); }).join();
+  std::fstream(path_, std::ios::in | std::ios::out) << "changed";
+  EXPECT_FALSE(mapping->intact());
+  EXPECT_TRUE(mapping->view() == text_);
+}
+
 // A lease is refused with EAGAIN while a writer has the file open, just as NFS refuses it.
 TEST_F(LocalFiles, WithoutALeaseAMappingIsIntactUntilAWrite) {
   std::filesystem::last_write_time(
