@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 #include <spdlog/stopwatch.h>
 
+#include <atomic>
 #include <format>
 #include <future>
 
@@ -18,6 +19,11 @@ namespace shellcube::load {
 namespace {
 
 using Stage = LoadProgress::Stage;
+
+// Fewer parts ask for their labels in less time than it takes to number them beforehand.
+constexpr std::uint32_t kLeastPartsToPrime = 32;
+// A few seconds of one core, in which all but the rarest labels occur.
+constexpr std::uint64_t kPrimingRows = 4'000'000;
 
 std::uint64_t EstimatedRows(const Part& part, const Sources& sources) {
   std::uint64_t rows = 0;
@@ -81,11 +87,33 @@ class Attempt {
   }
 
  private:
+  Result<pb::Shard> StoreNewLabels() {
+    return StoreDeltas(files_, change_.id(), assignment_.dictionary(),
+                       std::bind_front(&LabelBook::WriteAdditions, labels_));
+  }
+
+  // While the table is smaller than the batch, every part would ask for much the same labels. So
+  // those in this part's files are numbered first, and the others fetch them from the nodes.
+  Result<pb::Shard> DictionaryForParts() {
+    pb::Shard dictionary = assignment_.dictionary();
+    if (part_.request.parts < kLeastPartsToPrime ||
+        cluster::RowsOf(table_) >= EstimatedRows(part_, *SC_TRY(part_.Open(table_.schema())))) {
+      return dictionary;
+    }
+    std::atomic<std::uint64_t> rows = 0;
+    const Status read = part_.Read(assignment_, files_, *labels_, [&](const fragment::Facts& some) {
+      return (rows += some.rows) < kPrimingRows ? Status() : Fail(code::kCancelled, "enough rows");
+    });
+    if (rows < kPrimingRows) SC_TRY(read);
+    dictionary.mutable_files()->MergeFrom(SC_TRY(StoreNewLabels()).files());
+    return dictionary;
+  }
+
   Status InviteParts() {
     pb::Assignment theirs = assignment_;
     *theirs.mutable_dictionary() =
-        CopiedForReaders(files_, change_.id(), assignment_.dictionary(), assignment_.plan().nodes(),
-                         part_.request.parts);
+        CopiedForReaders(files_, change_.id(), SC_TRY(DictionaryForParts()),
+                         assignment_.plan().nodes(), part_.request.parts);
     server_->Open(std::move(theirs), labels_);
     pb::WriterRecord record;
     record.set_batch(part_.request.batch);
@@ -145,9 +173,7 @@ class Attempt {
       cluster::SetLayout(*assignment_.mutable_plan(), table_);
     }
     spdlog::info("building after {:.2f} s", stopwatch_);
-    std::vector additions = {
-        SC_TRY(StoreDeltas(files_, change_.id(), assignment_.dictionary(),
-                           std::bind_front(&LabelBook::WriteAdditions, labels_)))};
+    std::vector additions = {SC_TRY(StoreNewLabels())};
     AnnounceDictionary(part_.session, assignment_.dictionary(), additions.front());
     auto list = std::async(std::launch::async, [&] { return loaded.Store(files_, change_.id()); });
     std::ranges::move(SC_TRY(cluster::Build(network_, assignment_.plan(), receipts)),
