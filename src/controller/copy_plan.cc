@@ -28,34 +28,53 @@ bool ServesAll(std::uint32_t node, const pb::Shard& shard, const Liveness& liven
                              [&](const pb::File& file) { return Serves(node, file, liveness); });
 }
 
-// The node that has most of the shard already, or else the next in the ring after its homes.
+bool SharesPlace(const pb::State& state, std::uint32_t id, const Nodes& others) {
+  const pb::Node* node = cluster::FindNode(state, NodeId{id});
+  return std::ranges::any_of(others, [&](std::uint32_t other_id) {
+    const pb::Node* other = cluster::FindNode(state, NodeId{other_id});
+    return node != nullptr && other != nullptr &&
+           ((!node->machine().empty() && node->machine() == other->machine()) ||
+            (!node->rack().empty() && node->rack() == other->rack()));
+  });
+}
+
+// The node that has most of the shard already, or else one anywhere in the ring, since the homes'
+// neighbours have the missing one's queries to answer. Shards with the same homes get the same one,
+// and so stay one parcel.
 std::optional<std::uint32_t> StandIn(const pb::State& state, const pb::Shard& shard,
-                                     const Nodes& taken, const Liveness& liveness) {
-  const auto start = std::ranges::find(state.ring(), shard.homes(0)) - state.ring().begin();
+                                     std::uint32_t home, const Nodes& taken,
+                                     const Liveness& liveness) {
+  Nodes others = taken;
+  std::ranges::remove_copy(shard.homes(), std::back_inserter(others), home);
+  const std::uint64_t start = Mix(Mix(shard.homes(0)) + home) >> 1;
   std::optional<std::uint32_t> best;
-  std::uint64_t most = 0;
+  std::tuple<std::uint64_t, bool, bool> best_rank;
   for (int step = 0; step < state.ring_size(); ++step) {
     const std::uint32_t node = state.ring(static_cast<int>((start + step) % state.ring_size()));
-    if (std::ranges::contains(shard.homes(), node) || std::ranges::contains(taken, node) ||
+    if (node == home || std::ranges::contains(others, node) ||
         !(liveness[node].CanStore() || ServesAll(node, shard, liveness))) {
       continue;
     }
-    std::uint64_t bytes = 0;
+    std::tuple<std::uint64_t, bool, bool> rank(0, liveness[node].faltering <= Millis(), true);
+    auto& [bytes, is_steady, is_apart] = rank;
     for (const pb::File& file : shard.files())
       bytes += Serves(node, file, liveness) ? file.bytes() : 0;
-    if (!best || bytes > most) std::tie(best, most) = std::tuple(node, bytes);
+    if (best && rank <= best_rank) continue;
+    is_apart = !SharesPlace(state, node, others);
+    if (!best || rank > best_rank) std::tie(best, best_rank) = std::tuple(node, rank);
   }
   return best;
 }
 
-// The live nodes that should hold the whole shard. A full home has a stand-in. A silent one has
-// none: it will soon either answer or leave the ring.
+// The live nodes that should hold the whole shard. A home that is full, or has left the ring, has a
+// stand-in. One that is only silent has none: it will soon either answer or leave.
 Nodes Targets(const pb::State& state, const pb::Shard& shard, const Liveness& liveness) {
   Nodes targets;
   for (const std::uint32_t home : shard.homes()) {
-    if (!liveness[home].alive) continue;
-    const bool suits = liveness[home].CanStore() || ServesAll(home, shard, liveness);
-    if (const auto node = suits ? home : StandIn(state, shard, targets, liveness)) {
+    const Sighting& seen = liveness[home];
+    if (!seen.alive && std::ranges::contains(state.ring(), home)) continue;
+    const bool suits = seen.CanStore() || (seen.alive && ServesAll(home, shard, liveness));
+    if (const auto node = suits ? home : StandIn(state, shard, home, targets, liveness)) {
       targets.push_back(*node);
     }
   }
@@ -148,9 +167,10 @@ bool EndFilling(pb::State& state, const Liveness& liveness) {
 }
 
 bool DropSpareHolders(const pb::State& state, pb::Shard& shard, const Liveness& liveness) {
-  if (std::ranges::all_of(shard.files(), [](const pb::File& file) {
-        return file.holders_size() <= cluster::kCopies;
-      })) {
+  if (std::ranges::all_of(
+          shard.files(),
+          [](const pb::File& file) { return file.holders_size() <= cluster::kCopies; }) ||
+      cluster::AwaitsHome(state, shard)) {
     return false;
   }
   const Nodes targets = Targets(state, shard, liveness);

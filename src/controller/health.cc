@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "base/file_digest.h"
+#include "cluster/placement/holders.h"
 #include "controller/copy_plan.h"
 #include "controller/merge_plan.h"
 
@@ -43,18 +44,25 @@ void ReportCopies(const pb::ShardKey& key, int fewest, pb::Health& health) {
   if (fewest == 0 && health.unavailable_size() < kMostListed) *health.add_unavailable() = key;
 }
 
-void ReportShard(const pb::Shard& shard, const Liveness& liveness, pb::Health& health) {
+void ReportShard(const pb::State& state, const pb::Shard& shard, const Liveness& liveness,
+                 pb::Health& health) {
+  const std::uint64_t misplaced_before = health.misplaced_bytes();
   int fewest = cluster::kCopies;
   for (const pb::File& file : shard.files()) {
     fewest = std::min(fewest, LiveCopies(file, liveness));
     for (const std::uint32_t home : shard.homes()) {
-      if (!std::ranges::contains(file.holders(), home)) {
+      if (!std::ranges::contains(file.holders(), home) &&
+          std::ranges::contains(state.ring(), home)) {
         health.set_misplaced_bytes(health.misplaced_bytes() + file.bytes());
       }
     }
   }
   ReportCopies(shard.key(), fewest, health);
-  if (!IsHome(shard)) health.set_misplaced_shards(health.misplaced_shards() + 1);
+  if (IsHome(shard)) return;
+  // A stand-in for an awaited home is where it should be.
+  if (health.misplaced_bytes() > misplaced_before || !cluster::AwaitsHome(state, shard)) {
+    health.set_misplaced_shards(health.misplaced_shards() + 1);
+  }
 }
 
 }  // namespace
@@ -71,7 +79,7 @@ pb::Health HealthOf(const cluster::Snapshot& snapshot, const Liveness& liveness)
   for (const pb::Table& table : snapshot.state.tables()) {
     const std::uint32_t wanted_slices = WantedSlices(snapshot.state, table);
     for (const pb::Shard& shard : table.shards()) {
-      ReportShard(shard, liveness, health);
+      ReportShard(snapshot.state, shard, liveness, health);
       if (!FilesToMerge(table.schema(), shard, liveness).empty()) {
         health.set_shards_to_compact(health.shards_to_compact() + 1);
       }

@@ -17,9 +17,10 @@ namespace shellcube::controller {
 
 using Millis = std::chrono::milliseconds;
 
-// How long a node may be silent before its shards get other homes.
+// How long a node may be silent before it leaves the ring, and its shards are copied elsewhere.
 inline constexpr Millis kGrace = std::chrono::seconds(15);
 // The same, while many are silent. That is a restart or a cut cable, which copying won't mend.
+// It is also how long a large cluster awaits a lost node, before its shards get other homes.
 inline constexpr Millis kMassGrace = std::chrono::minutes(10);
 
 struct Sighting {

@@ -1,8 +1,14 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <atomic>
+#include <condition_variable>
+#include <functional>
+#include <list>
 #include <map>
-#include <ranges>
+#include <mutex>
+#include <set>
+#include <thread>
 #include <tuple>
 #include <vector>
 
@@ -22,63 +28,141 @@ using Clock = std::chrono::steady_clock;
 // A lane goes at no more than these rates, so that queries keep its node's disks.
 constexpr std::uint64_t kRepairBytesPerMs = 200'000;
 constexpr std::uint64_t kMoveBytesPerMs = 50'000;
-constexpr Millis kRoundTime =
-    4s;  // No copy starts later, so a slow node doesn't hold back the rest.
-// Until a rescued shard is committed, its last holder must scan it for every query.
-constexpr Millis kRescueRoundTime = 1500ms;
+// No copy starts later, and what has been made is committed at most the grace after that. Until
+// then a rescued shard's last holder must scan it for every query.
+constexpr Millis kRoundTime = 4s;
+constexpr Millis kRoundGrace = 3s;
 constexpr std::uint64_t kRoundBytesPerNode = kRepairBytesPerMs * kRoundTime.count();
 constexpr std::size_t kLanesAtOnce = 256;
 constexpr int kMostFailures = 3;  // For one receiver in one lane.
 
-// Leaves in `lane` the copies that succeeded.
-void RunLane(cluster::Files& files, std::uint64_t change, Survey& survey, Lane& lane,
-             Clock::time_point deadline, const std::stop_token& stop) {
-  static auto& copied_bytes =
-      metrics::Counter("copied_bytes_total", "Bytes copied for repair and rebalancing");
-  Lane done;
-  std::map<std::uint32_t, int> failures;
-  for (Copy& copy : lane) {
-    const auto began = Clock::now();
-    if (began > deadline || stop.stop_requested()) break;
-    if (failures[copy.to] >= kMostFailures) continue;
-    const Status copied = files.Copy(change, copy.shard, copy.file, NodeId{copy.to});
-    if (!copied) {
-      spdlog::warn("a copy to node {} failed: {}", copy.to, copied.error().cause);
-      const bool refused = copied.error().Is(code::kDiskFull) || copied.error().Is(code::kIo);
-      survey.OnFailedCopy(copy.to, refused);
-      failures[copy.to] += refused ? kMostFailures : 1;
-      continue;
-    }
-    copied_bytes.Increment(static_cast<double>(copy.file.bytes()));
-    const Millis due(copy.file.bytes() / (copy.is_repair ? kRepairBytesPerMs : kMoveBytesPerMs));
-    cluster::Sleep(stop, due - std::chrono::duration_cast<Millis>(Clock::now() - began));
-    done.push_back(std::move(copy));
-  }
-  lane = std::move(done);
-}
+// Copies that run in the background, so that a slow one can outlast its round.
+class Round {
+ public:
+  // `change` is null for refills. The versions that name their files keep those from clean-up.
+  Round(net::Network& network, const pb::State& state, Survey& survey,
+        std::shared_ptr<cluster::Change> change, std::vector<Lane> lanes, std::stop_token stop)
+      : files_(network, state.nodes()),
+        survey_(survey),
+        change_(change ? change->id() : 0),
+        stop_(std::move(stop)),
+        lanes_(std::move(lanes)),
+        thread_([this, change = std::move(change)](const std::stop_token& gone) mutable {
+          // A later round takes over what a late copy brought, and until then this change keeps it.
+          if (!RunLanes() && change) cluster::Sleep(gone, 2 * kRoundTime);
+          change.reset();
+          is_over_ = true;
+        }) {}
 
-// Returns the copies that were made.
-std::vector<Copy> MakeCopies(net::Network& network, std::uint64_t change, const pb::State& state,
-                             const std::vector<Copy>& plan, Survey& survey,
-                             const std::stop_token& stop) {
-  cluster::Files files(network, state.nodes());
-  const auto run = [&](std::vector<Copy> copies, Millis time) {
-    std::vector<Lane> lanes = IntoLanes(std::move(copies), state, survey.liveness());
-    const auto deadline = Clock::now() + time;
-    std::ignore = ParallelFor(lanes.size(), kLanesAtOnce, [&](std::size_t i) -> Status {
-      RunLane(files, change, survey, lanes[i], deadline, stop);
+  // The copies that were made in time.
+  std::vector<Copy> Await() {
+    std::unique_lock lock(mutex_);
+    is_late_ = !ended_.wait_until(lock, deadline_ + kRoundGrace, [this] { return has_ended_; });
+    return made_;
+  }
+
+  [[nodiscard]] bool IsCopyingTo(std::uint32_t node) const {
+    const std::scoped_lock lock(mutex_);
+    return receivers_.contains(node);
+  }
+  [[nodiscard]] bool is_over() const { return is_over_; }
+
+ private:
+  // Returns whether they ended in time.
+  bool RunLanes() {
+    std::ignore = ParallelFor(lanes_.size(), kLanesAtOnce, [this](std::size_t i) -> Status {
+      RunLane(lanes_[i]);
       return {};
     });
-    return lanes | std::views::join | std::ranges::to<std::vector>();
-  };
-  // Rescues have a round to themselves, unless none of them can be made.
-  std::vector<Copy> rescues;
-  std::vector<Copy> others;
-  std::ranges::partition_copy(plan, std::back_inserter(rescues), std::back_inserter(others),
-                              &Copy::is_rescue);
-  std::vector<Copy> rescued = run(std::move(rescues), kRescueRoundTime);
-  return rescued.empty() ? run(std::move(others), kRoundTime) : rescued;
-}
+    const std::scoped_lock lock(mutex_);
+    has_ended_ = true;
+    ended_.notify_all();
+    return !is_late_;
+  }
+
+  void RunLane(const Lane& lane) {
+    std::map<std::uint32_t, int> failures;
+    for (const Copy& copy : lane) {
+      const auto began = Clock::now();
+      if (began > deadline_ || stop_.stop_requested()) break;
+      if (failures[copy.to] >= kMostFailures) continue;
+      if (const Status copied = Make(copy); !copied) {
+        spdlog::warn("a copy to node {} failed: {}", copy.to, copied.error().cause);
+        const bool refused = copied.error().Is(code::kDiskFull) || copied.error().Is(code::kIo);
+        survey_.OnFailedCopy(copy.to, refused);
+        failures[copy.to] += refused ? kMostFailures : 1;
+        continue;
+      }
+      const Millis due(copy.file.bytes() / (copy.is_repair ? kRepairBytesPerMs : kMoveBytesPerMs));
+      cluster::Sleep(stop_, due - std::chrono::duration_cast<Millis>(Clock::now() - began));
+    }
+  }
+
+  Status Make(const Copy& copy) {
+    static auto& copied_bytes =
+        metrics::Counter("copied_bytes_total", "Bytes copied for repair and rebalancing");
+    std::unique_lock lock(mutex_);
+    const auto receiver = receivers_.insert(copy.to);
+    lock.unlock();
+    Status copied = files_.Copy(change_, copy.shard, copy.file, NodeId{copy.to});
+    lock.lock();
+    receivers_.erase(receiver);
+    if (!copied || is_late_) return copied;
+    copied_bytes.Increment(static_cast<double>(copy.file.bytes()));
+    made_.push_back(copy);
+    return {};
+  }
+
+  cluster::Files files_;
+  Survey& survey_;
+  const std::uint64_t change_;
+  const std::stop_token stop_;
+  const std::vector<Lane> lanes_;
+  const Clock::time_point deadline_ = Clock::now() + kRoundTime;
+
+  mutable std::mutex mutex_;
+  std::condition_variable ended_;
+  std::multiset<std::uint32_t> receivers_;
+  std::vector<Copy> made_;
+  bool has_ended_ = false;
+  bool is_late_ = false;
+  std::atomic<bool> is_over_ = false;
+  std::jthread thread_;
+};
+
+// It waits for the late copies when it is destroyed.
+class Copier {
+ public:
+  Copier(net::Network& network, Survey& survey) : network_(network), survey_(survey) {}
+
+  // Returns the copies that were made. A node that is still taking a late one gets no other.
+  std::vector<Copy> Run(std::vector<Copy> plan, const pb::State& state,
+                        const std::shared_ptr<cluster::Change>& change,
+                        const std::stop_token& stop) {
+    rounds_.remove_if(std::mem_fn(&Round::is_over));
+    std::erase_if(plan, [this](const Copy& copy) {
+      return std::ranges::any_of(rounds_,
+                                 [&](const Round& old) { return old.IsCopyingTo(copy.to); });
+    });
+    const auto run = [&](std::vector<Copy> copies) {
+      std::vector<Lane> lanes = IntoLanes(std::move(copies), state, survey_.liveness());
+      if (lanes.empty()) return std::vector<Copy>();
+      return rounds_.emplace_back(network_, state, survey_, change, std::move(lanes), stop).Await();
+    };
+    // Rescues have a round to themselves, unless none of them can be made.
+    std::vector<Copy> rescues;
+    std::vector<Copy> others;
+    std::ranges::partition_copy(plan, std::back_inserter(rescues), std::back_inserter(others),
+                                &Copy::is_rescue);
+    std::vector<Copy> rescued = run(std::move(rescues));
+    return rescued.empty() ? run(std::move(others)) : rescued;
+  }
+
+ private:
+  net::Network& network_;
+  Survey& survey_;
+  std::list<Round> rounds_;
+};
 
 bool HasWork(pb::State state, const Liveness& liveness) {
   return !PlanCopies(state, liveness, 1).empty() || CompleteMoves(state, liveness);
@@ -87,15 +171,15 @@ bool HasWork(pb::State state, const Liveness& liveness) {
 }  // namespace
 
 Duty Mover(cluster::Cluster& cluster, Office& office, Survey& survey) {
-  return [&](const View& view, const std::stop_token& stop) -> Result<bool> {
+  const auto copier = std::make_shared<Copier>(cluster.network(), survey);
+  return [&, copier](const View& view, const std::stop_token& stop) -> Result<bool> {
     if (!HasWork(view.snapshot->state, survey.liveness())) return false;
     cluster::ChangeOptions options = Office::OptionsFor(view, "repair or move of files");
     options.moves_files = true;
-    const auto change = SC_TRY(cluster::Change::Begin(cluster, std::move(options)));
+    const std::shared_ptr change = SC_TRY(cluster::Change::Begin(cluster, std::move(options)));
     const pb::State& base = change->base()->state;
     const std::vector<Copy> copied =
-        MakeCopies(cluster.network(), change->id(), base,
-                   PlanCopies(base, survey.liveness(), kRoundBytesPerNode), survey, stop);
+        copier->Run(PlanCopies(base, survey.liveness(), kRoundBytesPerNode), base, change, stop);
 
     const Liveness liveness = survey.liveness();
     const cluster::SnapshotPtr done = SC_TRY(change->Commit([&](pb::State& state) {
@@ -112,8 +196,8 @@ Duty Mover(cluster::Cluster& cluster, Office& office, Survey& survey) {
 
 bool Refill(net::Network& network, const pb::State& state, Survey& survey,
             const std::stop_token& stop) {
-  constexpr std::uint64_t kNoChange = 0;  // The versions that name a file keep it from clean-up.
-  return !MakeCopies(network, kNoChange, state, PlanRefills(state, survey.liveness()), survey, stop)
+  return !Copier(network, survey)
+              .Run(PlanRefills(state, survey.liveness()), state, nullptr, stop)
               .empty();
 }
 

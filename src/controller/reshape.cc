@@ -2,16 +2,43 @@
 
 #include <algorithm>
 #include <bit>
+#include <ranges>
 #include <set>
 #include <vector>
 
 #include "base/file_digest.h"
 #include "cluster/placement/placement.h"
+#include "cluster/snapshot.h"
 #include "cluster/transfer/files.h"
 #include "cluster/witness/quorum.h"
 
 namespace shellcube::controller {
 namespace {
+
+// Among fewer, a stand-in is as near as a new home, and would only add to the copying.
+constexpr int kLeastNodesToAwait = 32;
+
+// Puts a node that is still a home back after the neighbours that it had. Returns whether it did.
+bool Reseat(pb::State& state, std::uint32_t node) {
+  auto& ring = *state.mutable_ring();
+  if (std::ranges::contains(ring, node)) return false;
+  for (const pb::Shard& shard : cluster::ShardsOf(state)) {
+    if (shard.homes().empty() || *shard.homes().rbegin() != node) continue;
+    for (const std::uint32_t before : shard.homes() | std::views::reverse) {
+      const auto place = std::ranges::find(ring, before) - ring.begin();
+      if (place == ring.size()) continue;
+      ring.Add(node);
+      std::rotate(ring.begin() + place + 1, ring.end() - 1, ring.end());
+      return true;
+    }
+  }
+  return false;
+}
+
+void Reseat(pb::State& state, std::vector<std::uint32_t> nodes) {
+  while (std::erase_if(nodes, [&](std::uint32_t node) { return Reseat(state, node); }) > 0) {
+  }
+}
 
 bool ReshapeRing(pb::State& state, const Liveness& liveness) {
   const std::set<std::uint32_t> before(state.ring().begin(), state.ring().end());
@@ -30,7 +57,9 @@ bool ReshapeRing(pb::State& state, const Liveness& liveness) {
       state.add_filling(node);
     }
   }
-  cluster::ArrangeRing(state, std::vector(after.begin(), after.end()));
+  const std::vector members(after.begin(), after.end());
+  Reseat(state, members);
+  cluster::ArrangeRing(state, members);
   return true;
 }
 
@@ -41,6 +70,29 @@ bool IsSplitting(const pb::Table& table) {
     if (shard.key().kind() == pb::SHARD_KIND_SLICE) depths.insert(std::bit_width(shard.key().id()));
   }
   return depths.size() > 1;
+}
+
+bool HasHomeOutsideRing(const pb::State& state) {
+  const std::set<std::uint32_t> ring(state.ring().begin(), state.ring().end());
+  return std::ranges::any_of(cluster::ShardsOf(state), [&](const pb::Shard& shard) {
+    return std::ranges::any_of(shard.homes(), [&](auto home) { return !ring.contains(home); });
+  });
+}
+
+// A lost node stays a home while it is awaited, so that nothing must move if it returns.
+bool ReshapeHomes(pb::State& state, const Liveness& liveness, bool has_new_ring) {
+  const auto ring = state.ring();
+  std::vector<std::uint32_t> awaited;
+  for (const pb::Node& node : state.nodes()) {
+    const Sighting& seen = liveness[node.id()];
+    if (!seen.alive && seen.silent < kMassGrace && !node.draining()) awaited.push_back(node.id());
+  }
+  if (ring.size() >= kLeastNodesToAwait) Reseat(state, std::move(awaited));
+  const bool changed = (has_new_ring || std::ranges::none_of(state.tables(), IsSplitting) ||
+                        HasHomeOutsideRing(state)) &&
+                       cluster::AssignHomes(state);
+  *state.mutable_ring() = ring;
+  return changed;
 }
 
 bool ReshapeWitnesses(pb::State& state, const Liveness& liveness) {
@@ -71,9 +123,7 @@ bool ReshapeWitnesses(pb::State& state, const Liveness& liveness) {
 
 bool Reshape(pb::State& state, const Liveness& liveness) {
   bool changed = ReshapeRing(state, liveness);
-  if (changed || std::ranges::none_of(state.tables(), IsSplitting)) {
-    changed |= cluster::AssignHomes(state);
-  }
+  changed |= ReshapeHomes(state, liveness, changed);
   return ReshapeWitnesses(state, liveness) || changed;
 }
 

@@ -136,7 +136,9 @@ std::vector<PlacedParcel> MakeParcels(const pb::State& state,
   std::map<std::pair<std::size_t, Holders>, PlacedParcel> by_place;
   for (const pb::Shard* shard : shards) {
     if (shard->files().empty()) continue;
-    const std::size_t position = shard->homes().empty() ? 0 : positions[shard->homes(0)];
+    const auto seated =
+        std::ranges::find_if(shard->homes(), [&](auto home) { return positions.contains(home); });
+    const std::size_t position = seated == shard->homes().end() ? 0 : positions.at(*seated);
     AddShard(*shard, by_place[{position, HoldersOf(state, *shard)}]);
   }
   std::vector<PlacedParcel> parcels;

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/file_digest.h"
+#include "cluster/placement/holders.h"
 #include "cluster/snapshot.h"
 
 namespace shellcube::cluster {
@@ -37,11 +38,15 @@ void AddHeirs(const pb::State& newer, pb::State& older) {
   older.clear_filling();
   const auto shards = IndexShards(newer);
   for (pb::Shard& shard : MutableShardsOf(older)) {
-    if (const pb::Shard* successor = Successor(shards, shard.key()))
+    std::vector<std::uint32_t> stand_ins;
+    if (const pb::Shard* successor = Successor(shards, shard.key())) {
       *shard.mutable_homes() = successor->homes();
+      if (AwaitsHome(newer, *successor)) stand_ins = CompleteHolders(*successor);
+    }
     for (pb::File& file : *shard.mutable_files()) {
       AddHolders(file, holders[DigestOf(file)]);
       AddHolders(file, shard.homes());
+      AddHolders(file, stand_ins);
     }
   }
   absl::flat_hash_set<std::uint32_t> known;

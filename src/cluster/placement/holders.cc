@@ -30,4 +30,10 @@ std::vector<std::uint32_t> ServingHolders(const pb::State& state, const pb::Shar
   return nodes;
 }
 
+bool AwaitsHome(const pb::State& state, const pb::Shard& shard) {
+  return std::ranges::any_of(shard.homes(), [&](std::uint32_t home) {
+    return !std::ranges::contains(state.ring(), home);
+  });
+}
+
 }  // namespace shellcube::cluster

@@ -15,4 +15,7 @@ std::vector<std::uint32_t> CompleteHolders(const pb::Shard& shard);
 // in the ring can answer, so it can give all its time to copying and slow nobody.
 std::vector<std::uint32_t> ServingHolders(const pb::State& state, const pb::Shard& shard);
 
+// Whether one of its homes has left the ring, and may yet return. A stand-in holds the shard too.
+bool AwaitsHome(const pb::State& state, const pb::Shard& shard);
+
 }  // namespace shellcube::cluster

@@ -138,11 +138,8 @@ Status StorageService::Copy(const pb::CopyFileRequest& request) {
   const Digest digest = DigestOf(request.file());
   if (store_.Retag(request.change(), digest)) return {};
   cluster::Files files(network_, request.sources());
-  // A file's last copy is in too much danger to wait for queries.
   const Bytes bytes = SC_TRY(
-      request.sources_size() == 1
-          ? files.Get(request.file())
-          : files.GetGently(request.file(), std::bind_front(&StorageService::RestAfterPart, this)));
+      files.GetGently(request.file(), std::bind_front(&StorageService::RestAfterPart, this)));
   return store_.Put(request.change(), request.shard(), digest, bytes.view);
 }
 

@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include <map>
+#include <ranges>
 #include <set>
 
 #include "base/file_digest.h"
@@ -142,6 +143,74 @@ TEST(Repair, ALastHolderSendsEachShardOnceAndInOneLane) {
   for (const pb::Shard& shard : cluster::ShardsOf(cluster.state)) {
     for (const pb::File& file : shard.files()) ASSERT_GE(LiveCopies(file, cluster.liveness), 3);
   }
+}
+
+TEST(Repair, ALargeClusterMovesNothingBackToNodesThatReturn) {
+  for (const std::uint32_t lost : {1, 2}) {
+    Watched cluster(400);
+    const pb::State before = cluster.state;
+    ASSERT_TRUE(cluster.Pass(20s, lost));
+    EXPECT_EQ(cluster.state.ring_size(), 400 - lost);
+    std::size_t copies = 0;
+    std::set<std::uint32_t> receivers;
+    for (int round = 0; round < 4; ++round) {
+      for (const Copy& copy : cluster.Move(1 << 30)) {
+        receivers.insert(copy.to);
+        ++copies;
+      }
+    }
+    std::size_t lost_copies = 0;
+    for (const pb::Shard& shard : cluster::ShardsOf(cluster.state)) {
+      for (const pb::File& file : shard.files()) {
+        ASSERT_EQ(LiveCopies(file, cluster.liveness), 3);
+        lost_copies += file.holders_size() - 3;
+      }
+    }
+    EXPECT_EQ(copies, lost_copies);
+    EXPECT_EQ(receivers.size(), 3 * lost);
+    for (const std::uint32_t near : {398U, 399U, lost, lost + 1})
+      EXPECT_FALSE(receivers.contains(near));
+    EXPECT_FALSE(cluster.Pass(5min, lost));
+
+    ASSERT_TRUE(cluster.Pass(1s, 0));
+    for (int round = 0; round < 2; ++round) EXPECT_THAT(cluster.Move(1 << 30), testing::IsEmpty());
+    for (const auto [was, is] :
+         std::views::zip(before.tables(0).shards(), cluster.state.tables(0).shards())) {
+      ASSERT_EQ(was.SerializeAsString(), is.SerializeAsString());
+    }
+  }
+}
+
+TEST(Repair, AnAwaitedNodeIsGivenUpInTimeOrOnOrder) {
+  for (const bool is_drained : {false, true}) {
+    Watched cluster(64);
+    ASSERT_TRUE(cluster.Pass(20s, 1));
+    cluster.Move(1 << 30);
+    // Splits wait for their shards to be home, so this mustn't wait for them.
+    cluster.state.mutable_tables(0)->mutable_shards(9)->mutable_key()->set_id(1 << 20);
+    cluster.state.mutable_nodes(0)->set_draining(is_drained);
+    ASSERT_TRUE(cluster.Pass(is_drained ? 1s : 10min, 1));
+    for (int round = 0; round < 3; ++round) cluster.Move(1 << 30);
+    for (const pb::Shard& shard : cluster::ShardsOf(cluster.state)) {
+      ASSERT_TRUE(IsSettled(shard, cluster.liveness));
+      ASSERT_FALSE(cluster::AwaitsHome(cluster.state, shard));
+    }
+  }
+}
+
+TEST(Repair, ANodeJoinsWhileAnotherIsAwaited) {
+  Watched cluster(64);
+  ASSERT_TRUE(cluster.Pass(20s, 1));
+  cluster.state.add_nodes()->set_id(64);
+  ASSERT_TRUE(cluster.Pass(1s, 1));
+  EXPECT_FALSE(cluster.Pass(1s, 1));
+  for (int round = 0; round < 4; ++round) cluster.Move(1 << 30);
+  int held = 0;
+  for (const pb::Shard& shard : cluster::ShardsOf(cluster.state)) {
+    for (const pb::File& file : shard.files()) ASSERT_GE(LiveCopies(file, cluster.liveness), 3);
+    held += std::ranges::count(cluster::ServingHolders(cluster.state, shard), 64U);
+  }
+  EXPECT_GE(held, 21);
 }
 
 TEST(Repair, ANodeThatFailsToTakeALastCopyIsPassedOver) {
