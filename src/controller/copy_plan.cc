@@ -9,6 +9,7 @@
 #include "base/file_digest.h"
 #include "cluster/placement/holders.h"
 #include "cluster/snapshot.h"
+#include "cluster/transfer/deltas.h"
 #include "cluster/transfer/files.h"
 
 namespace shellcube::controller {
@@ -38,19 +39,22 @@ bool SharesPlace(const pb::State& state, std::uint32_t id, const Nodes& others) 
   });
 }
 
-// The node that has most of the shard already, or else one anywhere in the ring, since the homes'
-// neighbours have the missing one's queries to answer. Shards with the same homes get the same one,
-// and so stay one parcel.
+// The node that has most of the shard already, or else one in the far half of the ring, since the
+// homes' neighbours have the missing one's queries to answer. Shards with the same homes get the
+// same one, and so stay one parcel.
 std::optional<std::uint32_t> StandIn(const pb::State& state, const pb::Shard& shard,
                                      std::uint32_t home, const Nodes& taken,
                                      const Liveness& liveness) {
   Nodes others = taken;
   std::ranges::remove_copy(shard.homes(), std::back_inserter(others), home);
-  const std::uint64_t start = Mix(Mix(shard.homes(0)) + home) >> 1;
+  const auto& ring = state.ring();
+  const std::uint64_t start = (std::ranges::find_first_of(ring, shard.homes()) - ring.begin()) +
+                              (ring.size() / 4) +
+                              (Mix(Mix(shard.homes(0)) + home) % ((ring.size() / 2) + 1));
   std::optional<std::uint32_t> best;
   std::tuple<std::uint64_t, bool, bool> best_rank;
-  for (int step = 0; step < state.ring_size(); ++step) {
-    const std::uint32_t node = state.ring(static_cast<int>((start + step) % state.ring_size()));
+  for (int step = 0; step < ring.size(); ++step) {
+    const std::uint32_t node = ring[static_cast<int>((start + step) % ring.size())];
     if (node == home || std::ranges::contains(others, node) ||
         !(liveness[node].CanStore() || ServesAll(node, shard, liveness))) {
       continue;
@@ -139,9 +143,16 @@ std::vector<Need> NeedsOf(const pb::State& state, const Liveness& liveness) {
   return needs;
 }
 
-// A node has one budget for all that it sends and receives while it has queries.
-void OrderSources(std::vector<Copy>& plan) {
+// A node has one budget for all that it sends and receives while it has queries. One that answers
+// for a silent home is spared too.
+void OrderSources(std::vector<Copy>& plan, const pb::State& state, const Liveness& liveness) {
   absl::flat_hash_map<std::uint32_t, std::uint64_t> burdens;
+  for (const pb::Shard& shard : cluster::ShardsOf(state)) {
+    const auto silent =
+        std::ranges::count_if(shard.homes(), [&](auto home) { return !liveness[home].alive; });
+    for (const std::uint32_t home : shard.homes())
+      burdens[home] += silent * cluster::BytesOf(shard);
+  }
   for (const Copy& copy : plan) burdens[copy.to] += copy.file.bytes();
   for (Copy& copy : plan) {
     std::ranges::stable_sort(*copy.file.mutable_holders(), {},
@@ -219,7 +230,7 @@ std::vector<Copy> PlanCopies(const pb::State& state, const Liveness& liveness,
       plan.push_back(std::move(copy));
     }
   }
-  OrderSources(plan);
+  OrderSources(plan, state, liveness);
   return plan;
 }
 
@@ -228,7 +239,7 @@ std::vector<Copy> PlanRefills(const pb::State& state, const Liveness& liveness) 
   for (const Need& need : NeedsOf(state, liveness)) {
     std::ranges::copy_if(need.copies, std::back_inserter(plan), &Copy::is_refill);
   }
-  OrderSources(plan);
+  OrderSources(plan, state, liveness);
   return plan;
 }
 

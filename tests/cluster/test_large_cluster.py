@@ -25,10 +25,13 @@ def test_a_paused_node_has_stand_ins_and_keeps_its_shards(make_cluster, tmp_path
     def slices():
         return {name: {run.name.split("-")[2] for run in runs_on(cluster, name)} for name in names}
 
+    def is_in_ring(name):
+        return cluster.status()["nodes"][names.index(name)]["in_ring"]
+
     before = slices()
     away = max(names, key=lambda name: len(before[name]))
     cluster.pause(away)
-    wait_until(lambda: not cluster.member(away)["in_ring"])
+    wait_until(lambda: not is_in_ring(away))
     wait_until(lambda: cluster.status()["under_replicated"] == 0)
     assert cluster.status()["misplaced_shards"] == 0
     gained = [held - before[name] for name, held in slices().items()]
@@ -38,7 +41,7 @@ def test_a_paused_node_has_stand_ins_and_keeps_its_shards(make_cluster, tmp_path
     table.load("second", write_parquet(tmp_path / "second.parquet", second))
     table.assert_holds(first + second)
     cluster.resume(away)
-    wait_until(lambda: cluster.member(away)["in_ring"])
+    wait_until(lambda: is_in_ring(away))
     wait_until_settled(cluster)
     wait_until(lambda: all(before[name] <= held for name, held in slices().items()))
     table.assert_holds(first + second)
