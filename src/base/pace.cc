@@ -69,14 +69,14 @@ void InstallHandler() {
 }  // namespace
 
 // Queues grow quickly as a node nears saturation, so only half of the idle time is on offer.
-double BackgroundShareBeside(double busy, double least) {
-  return std::clamp(1 - (2 * busy), least, 1.0);
+double BackgroundShareBeside(double busy) {
+  return std::clamp(1 - (2 * busy), kLeastBackgroundShare, 1.0);
 }
 
 double BusyGauge::Add(bool has_queries) {
   samples_ = std::min(samples_ + 1, kSamplesRemembered);
   busy_ += ((has_queries ? 1 : 0) - busy_) / samples_;
-  return BackgroundShareBeside(busy_, least_share_);
+  return BackgroundShareBeside(busy_);
 }
 
 nanoseconds RestAfter(nanoseconds work, double share) {

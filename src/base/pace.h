@@ -16,18 +16,15 @@ namespace shellcube {
 inline constexpr double kLeastBackgroundShare = 1.0 / 12;
 
 // The share that leaves room for queries, when they keep a node busy for `busy` of the time.
-double BackgroundShareBeside(double busy, double least = kLeastBackgroundShare);
+double BackgroundShareBeside(double busy);
 
 // Follows the share of the time that a node has queries, from evenly spaced samples.
 class BusyGauge {
  public:
-  explicit BusyGauge(double least_share = kLeastBackgroundShare) : least_share_(least_share) {}
-
   // Returns the background share that now suits it.
   double Add(bool has_queries);
 
  private:
-  double least_share_;
   int samples_ = 0;
   double busy_ = 0;
 };

@@ -10,11 +10,14 @@
 #include "fragment/members.h"
 #include "fragment/numbers.h"
 #include "fragment/packed.h"
+#include "fragment/recode.h"
 
 namespace shellcube::fragment {
 namespace {
 
 using RowLists = std::span<const std::vector<std::uint32_t>>;
+using Shape =
+    std::array<std::size_t, 3>;  // Of a chunk: its entities (0 or 1), dimensions and measures.
 
 constexpr std::string_view kMagic = "SCFACT03";
 constexpr std::size_t kChecksumBytes = 8;
@@ -26,7 +29,8 @@ constexpr std::size_t BitmapBytes(std::size_t rows) { return (rows + 7) / 8; }
 // Goes a column at a time through all the lists, so that each column comes from memory only once.
 class Encoder {
  public:
-  Encoder(const Facts& facts, RowLists lists) : facts_(facts), lists_(lists) {
+  // More of the same rows' columns may be added.
+  Encoder(const Facts& facts, RowLists lists) : lists_(lists) {
     std::size_t listed = 0;
     std::size_t longest = 0;
     for (const auto& rows : lists) {
@@ -45,7 +49,15 @@ class Encoder {
     uncommon_.resize(longest + kWriteAhead);
     bitmap_.resize(WordsFor(longest));
 
-    if (!facts.entities.empty()) AddEntities();
+    Add(facts);
+  }
+
+  // Requires: over all the calls, entities come before dimensions, and those before measures.
+  void Add(const Facts& facts) {
+    shape_[0] += facts.entities.empty() ? 0 : 1;
+    shape_[1] += facts.dimensions.size();
+    shape_[2] += facts.measures.size();
+    if (!facts.entities.empty()) AddEntities(facts.entities);
     for (const DimensionFacts& dimension : facts.dimensions) AddDimension(dimension);
     for (const MeasureFacts& measure : facts.measures) AddMeasure(measure);
   }
@@ -53,9 +65,7 @@ class Encoder {
   [[nodiscard]] std::string Chunk(std::size_t list) const {
     Packer body;
     body.Number(lists_[list].size());
-    body.Number(facts_.entities.empty() ? 0 : 1);
-    body.Number(facts_.dimensions.size());
-    body.Number(facts_.measures.size());
+    for (const std::size_t count : shape_) body.Number(count);
     for (const auto& [bytes, offsets] : columns_) {
       body.Text(std::string_view(bytes).substr(offsets[list], offsets[list + 1] - offsets[list]));
     }
@@ -92,10 +102,10 @@ class Encoder {
     out.Text(packed_);
   }
 
-  void AddEntities() {
+  void AddEntities(std::span<const std::int64_t> entities) {
     AddColumn([&](std::span<const std::uint32_t> rows, Packer& out) {
       taken_.values.clear();
-      for (const std::uint32_t row : rows) taken_.values.push_back(facts_.entities[row]);
+      for (const std::uint32_t row : rows) taken_.values.push_back(entities[row]);
       PutPacked(taken_.values, out);
     });
   }
@@ -136,8 +146,8 @@ class Encoder {
     });
   }
 
-  const Facts& facts_;
   const RowLists lists_;
+  Shape shape_{};
   std::vector<std::uint32_t> places_;  // Of each row among all the lists' rows, or just past them.
   std::vector<EncodedColumn> columns_;
 
@@ -185,7 +195,7 @@ void UnpackInto(const PackedInts& packed, Column& column, std::size_t first = 0)
 // A chunk whose checksum is right, cut into its columns.
 struct OpenChunk {
   std::size_t rows = 0;
-  std::array<std::size_t, 3> shape{};  // Its entities (0 or 1), dimensions and measures.
+  Shape shape{};
   std::vector<std::string_view> columns;
 };
 
@@ -312,6 +322,35 @@ class ColumnDecoder {
   std::array<std::uint32_t, kStepRows> expanded_{};
 };
 
+struct OpenChunks {
+  std::vector<OpenChunk> chunks;
+  std::size_t rows = 0;
+};
+
+Result<OpenChunks> OpenAll(std::span<const std::string_view> parts, std::size_t threads = 1) {
+  OpenChunks all{.chunks = std::vector<OpenChunk>(parts.size())};
+  SC_TRY(ParallelFor(parts.size(), threads, [&](std::size_t part) -> Status {
+    all.chunks[part] = SC_TRY(Open(parts[part]));
+    return {};
+  }));
+  for (const OpenChunk& chunk : all.chunks) {
+    all.rows += chunk.rows;
+    if (chunk.shape != all.chunks.front().shape || all.rows > kMaxRows) return Damaged();
+  }
+  return all;
+}
+
+// Facts with only that column.
+Result<Facts> DecodeColumn(const OpenChunks& all, std::size_t column) {
+  const auto [entities, dimensions, measures] = all.chunks.front().shape;
+  Facts facts{.rows = all.rows};
+  ColumnDecoder decoder(all.chunks, column, all.rows);
+  SC_TRY(column < entities                ? decoder.ReadEntities(facts.entities)
+         : column < entities + dimensions ? decoder.ReadDimension(facts.dimensions.emplace_back())
+                                          : decoder.ReadMeasure(facts.measures.emplace_back()));
+  return facts;
+}
+
 }  // namespace
 
 std::vector<std::string> EncodeEach(const Facts& facts, RowLists row_lists) {
@@ -329,16 +368,8 @@ std::string Encode(const Facts& facts) {
 
 Result<Facts> DecodeFacts(std::span<const std::string_view> parts, std::size_t threads) {
   if (parts.empty()) return Facts();
-  std::vector<OpenChunk> chunks(parts.size());
-  SC_TRY(ParallelFor(parts.size(), threads, [&](std::size_t part) -> Status {
-    chunks[part] = SC_TRY(Open(parts[part]));
-    return {};
-  }));
-  Facts facts;
-  for (const OpenChunk& chunk : chunks) {
-    facts.rows += chunk.rows;
-    if (chunk.shape != chunks.front().shape || facts.rows > kMaxRows) return Damaged();
-  }
+  const auto [chunks, rows] = SC_TRY(OpenAll(parts, threads));
+  Facts facts{.rows = rows};
   const auto [entities, dimensions, measures] = chunks.front().shape;
   facts.dimensions.resize(dimensions);
   facts.measures.resize(measures);
@@ -353,5 +384,22 @@ Result<Facts> DecodeFacts(std::span<const std::string_view> parts, std::size_t t
 }
 
 Result<Facts> DecodeFacts(std::string_view bytes) { return DecodeFacts(std::span(&bytes, 1)); }
+
+Result<Facts> DecodeEntities(std::span<const std::string_view> parts) {
+  const OpenChunks all = SC_TRY(OpenAll(parts));
+  return all.chunks.front().shape[0] == 0 ? Facts{.rows = all.rows} : DecodeColumn(all, 0);
+}
+
+Status RecodeEach(std::span<const std::string_view> parts, RowLists row_lists,
+                  const std::function<Status(std::size_t, std::string_view)>& sink) {
+  const OpenChunks all = SC_TRY(OpenAll(parts));
+  Encoder encoder({.rows = all.rows}, row_lists);
+  for (std::size_t column = 0; column < all.chunks.front().columns.size(); ++column) {
+    encoder.Add(SC_TRY(DecodeColumn(all, column)));
+  }
+  for (std::size_t list = 0; list < row_lists.size(); ++list)
+    SC_TRY(sink(list, encoder.Chunk(list)));
+  return {};
+}
 
 }  // namespace shellcube::fragment

@@ -1,20 +1,29 @@
 #include <algorithm>
 #include <format>
+#include <functional>
+#include <mutex>
 
 #include "base/random_id.h"
 #include "cluster/transfer/build.h"
 #include "cluster/transfer/stager.h"
-#include "fragment/gatherer.h"
+#include "fragment/recode.h"
 #include "fragment/run_builder.h"
 
 namespace shellcube::cluster {
 namespace {
 
-// A chunk lists the members that it uses, which outweigh its rows when those are few. So facts are
-// gathered until each slice gets this many, as far as memory allows.
-constexpr std::size_t kWantedChunkRows = 128;
-constexpr std::size_t kMaxGatheredRows = 1 << 18;
+// A chunk lists the members that it uses, which outweigh its rows when those are few. So facts that
+// would give each slice fewer than the least are gathered, in their encoded form, until each gets
+// the wanted number or they take about 128 MB.
+constexpr std::size_t kLeastChunkRows = 128;
+constexpr std::size_t kWantedChunkRows = 256;
+constexpr std::size_t kMaxGatheredRows = 1 << 20;
 constexpr std::size_t kMaxChunkRows = fragment::kMaxRunRows / 8;
+
+struct Cut {
+  std::vector<std::vector<std::uint32_t>> chunks;  // The rows of each.
+  std::vector<std::size_t> targets;
+};
 
 }  // namespace
 
@@ -23,56 +32,94 @@ class Feeder::Impl {
   Impl(net::Network& network, pb::BuildPlan plan)
       : plan_(std::move(plan)),
         peers_(network, plan_.nodes()),
-        stager_(peers_, plan_.change(), plan_.slices()),
-        gatherer_(plan_.schema(),
-                  std::min(kMaxGatheredRows, kWantedChunkRows * plan_.slices_size())) {
-    for (const pb::BuildTarget& slice : plan_.slices())
+        stager_(peers_, plan_.change(), plan_.slices()) {
+    for (const pb::BuildTarget& slice : plan_.slices()) {
+      by_builders_.push_back(static_cast<int>(slices_.size()));
       slices_.push_back(SliceId{slice.key().id()});
+    }
+    std::ranges::sort(by_builders_, std::ranges::lexicographical_compare,
+                      [this](int slice) -> auto& { return plan_.slices(slice).builders(); });
   }
 
   Status Add(fragment::Facts facts) {
     if (facts.entities.size() != (plan_.schema().has_entity() ? facts.rows : 0)) {
       return Fail(code::kInvalid, "the facts' entities don't fit the table");
     }
-    return gatherer_.Add(std::move(facts), std::bind_front(&Impl::Send, this));
+    if (facts.rows == 0) return {};
+    if (!fragment::FollowsSchema(plan_.schema(), facts)) {
+      facts = fragment::Concatenate(plan_.schema(), {&facts, 1});
+    }
+    if (facts.rows >= kLeastChunkRows * slices_.size()) return Send(facts);
+    const std::size_t rows = facts.rows;
+    std::string encoded = fragment::Encode(std::exchange(facts, {}));
+    std::unique_lock lock(mutex_);
+    gathered_.push_back(std::move(encoded));
+    gathered_rows_ += rows;
+    if (gathered_rows_ < std::min(kMaxGatheredRows, kWantedChunkRows * slices_.size())) return {};
+    return SendGathered(std::move(lock));
   }
 
   Result<pb::FeedReceipt> Finish() {
-    SC_TRY(gatherer_.Flush(std::bind_front(&Impl::Send, this)));
+    SC_TRY(SendGathered(std::unique_lock(mutex_)));
     return stager_.Finish();
   }
 
  private:
-  Status Send(const fragment::Facts& facts) {
-    std::vector<std::vector<std::uint32_t>> chunks;
-    std::vector<std::size_t> targets;
-    for (std::size_t slice = 0; auto& rows : fragment::RowsBySlice(facts, slices_, RandomId())) {
+  // A builder's chunks come together, so that few batches are open at once. Each caller starts at
+  // another builder, so that all the nodes are kept busy.
+  [[nodiscard]] Result<Cut> CutBySlice(const fragment::Facts& facts) const {
+    auto by_slice = fragment::RowsBySlice(facts, slices_, RandomId());
+    Cut cut;
+    std::size_t taken = 0;
+    const std::size_t first = RandomId() >> 1;
+    for (std::size_t turn = 0; turn < slices_.size(); ++turn) {
+      const std::size_t slice = by_builders_[(first + turn) % slices_.size()];
+      std::vector<std::uint32_t>& rows = by_slice[slice];
+      taken += rows.size();
       while (rows.size() > kMaxChunkRows) {
-        chunks.emplace_back(rows.end() - kMaxChunkRows, rows.end());
+        cut.chunks.emplace_back(rows.end() - kMaxChunkRows, rows.end());
         rows.resize(rows.size() - kMaxChunkRows);
       }
-      if (!rows.empty()) chunks.push_back(std::move(rows));
-      targets.resize(chunks.size(), slice++);
+      if (!rows.empty()) cut.chunks.push_back(std::move(rows));
+      cut.targets.resize(cut.chunks.size(), slice);
     }
-    std::vector<std::string> encoded = fragment::EncodeEach(facts, chunks);
-    std::size_t sent = 0;
-    // Each caller starts at another slice, so that all the nodes are kept busy.
-    const std::size_t first = RandomId() >> 1;
-    for (std::size_t turn = 0; turn < chunks.size(); ++turn) {
-      const std::size_t chunk = (first + turn) % chunks.size();
-      SC_TRY(stager_.Add(targets[chunk], chunks[chunk].size(), std::exchange(encoded[chunk], {})));
-      sent += chunks[chunk].size();
-    }
-    if (sent == facts.rows) return {};
+    if (taken == facts.rows) return cut;
     return Fail(code::kCorrupt,
-                std::format("the table's slices take {} of {} rows", sent, facts.rows));
+                std::format("the table's slices take {} of {} rows", taken, facts.rows));
+  }
+
+  Status Stage(const Cut& cut, std::size_t chunk, std::string_view bytes) {
+    return stager_.Add(cut.targets[chunk], cut.chunks[chunk].size(), bytes);
+  }
+
+  Status Send(const fragment::Facts& facts) {
+    const Cut cut = SC_TRY(CutBySlice(facts));
+    for (std::size_t chunk = 0; std::string& bytes : fragment::EncodeEach(facts, cut.chunks)) {
+      SC_TRY(Stage(cut, chunk++, std::exchange(bytes, {})));
+    }
+    return {};
+  }
+
+  Status SendGathered(std::unique_lock<std::mutex> lock) {
+    const std::vector<std::string> owned = std::exchange(gathered_, {});
+    gathered_rows_ = 0;
+    lock.unlock();
+    if (owned.empty()) return {};
+    const std::vector<std::string_view> parts(owned.begin(), owned.end());
+    const Cut cut = SC_TRY(CutBySlice(SC_TRY(fragment::DecodeEntities(parts))));
+    return fragment::RecodeEach(parts, cut.chunks,
+                                std::bind_front(&Impl::Stage, this, std::cref(cut)));
   }
 
   const pb::BuildPlan plan_;
   Peers peers_;
   Stager stager_;
-  fragment::Gatherer gatherer_;
   std::vector<SliceId> slices_;
+  std::vector<int> by_builders_;  // Places in `slices_`.
+
+  std::mutex mutex_;
+  std::vector<std::string> gathered_;
+  std::size_t gathered_rows_ = 0;
 };
 
 Feeder::Feeder(net::Network& network, pb::BuildPlan plan)

@@ -1,6 +1,7 @@
 #include "cluster/transfer/stager.h"
 
 #include <algorithm>
+#include <deque>
 #include <format>
 #include <map>
 #include <random>
@@ -14,8 +15,10 @@
 namespace shellcube::cluster {
 namespace {
 
-constexpr std::size_t kBufferedBytes = std::size_t{128} << 20;  // For all the nodes together.
-constexpr std::size_t kMaxBatchBytes = std::size_t{2} << 20;
+constexpr std::size_t kBatchBytes = std::size_t{2} << 20;
+// Beyond this many the oldest is sent as it is, so that later batches reuse its memory. It covers a
+// district, whose cube pieces come in no order.
+constexpr std::size_t kMostOpenBatches = 64;
 // A loader's threads tend to finish their pieces together. With room for about a piece from each,
 // they read the next while those are sent.
 constexpr std::size_t kFlyingBytesEachCore = std::size_t{16} << 20;
@@ -55,7 +58,6 @@ class Stager::Impl : public std::enable_shared_from_this<Impl> {
     for (const pb::BuildTarget& target : targets) {
       for (const std::uint32_t node : target.builders()) outboxes_[node];
     }
-    batch_bytes_ = std::min(kMaxBatchBytes, kBufferedBytes / (outboxes_.size() + 1));
   }
 
   Status Add(std::size_t index, std::uint64_t rows, std::string_view bytes) {
@@ -63,6 +65,7 @@ class Stager::Impl : public std::enable_shared_from_this<Impl> {
     rows_[index] += rows;
     for (const std::uint32_t node : target.builders()) {
       if (auto full = Append(node, target.key(), rows, bytes)) SC_TRY(Send(std::move(full)));
+      if (auto oldest = TakeSurplus()) SC_TRY(Send(std::move(oldest)));
     }
     return {};
   }
@@ -108,7 +111,10 @@ class Stager::Impl : public std::enable_shared_from_this<Impl> {
       outbox.batch->request.set_change(change_);
       outbox.batch->request.set_feed(feed_);
       outbox.batch->request.set_sequence(++sequence_);
-      outbox.batch->bytes.reserve(batch_bytes_ + PaddedSize(2 * bytes.size()));
+      outbox.batch->bytes.reserve(kBatchBytes + PaddedSize(2 * bytes.size()));
+      const std::scoped_lock listing(mutex_);
+      std::erase(opened_, node);
+      opened_.push_back(node);
     }
     Batch& batch = *outbox.batch;
     pb::StageChunksRequest::Chunk& chunk = *batch.request.add_chunks();
@@ -116,7 +122,17 @@ class Stager::Impl : public std::enable_shared_from_this<Impl> {
     chunk.set_rows(rows);
     chunk.set_bytes(bytes.size());
     batch.bytes.append(bytes).append(PaddedSize(bytes.size()) - bytes.size(), '\0');
-    return batch.bytes.size() >= batch_bytes_ ? std::move(outbox.batch) : nullptr;
+    return batch.bytes.size() >= kBatchBytes ? std::move(outbox.batch) : nullptr;
+  }
+
+  std::shared_ptr<Batch> TakeSurplus() {
+    std::unique_lock lock(mutex_);
+    if (opened_.size() <= kMostOpenBatches) return nullptr;
+    Outbox& outbox = outboxes_.at(opened_.front());
+    opened_.pop_front();
+    lock.unlock();
+    const std::scoped_lock taking(outbox.mutex);
+    return std::move(outbox.batch);
   }
 
   Status Send(std::shared_ptr<Batch> batch) {
@@ -201,12 +217,12 @@ class Stager::Impl : public std::enable_shared_from_this<Impl> {
   const Targets& targets_;
   const std::uint64_t feed_ = RandomId();
   const std::size_t cores_ = std::max(CoreCount(), kLeastCores);
-  std::size_t batch_bytes_ = 0;
   std::vector<std::atomic<std::uint64_t>> rows_;
   std::atomic<std::uint64_t> sequence_ = 0;
   std::map<std::uint32_t, Outbox> outboxes_;
 
-  std::mutex mutex_;
+  std::mutex mutex_;                  // Taken after an outbox's.
+  std::deque<std::uint32_t> opened_;  // The nodes whose batches were begun last.
   std::condition_variable landed_;
   std::map<std::uint64_t, std::function<void()>> flying_;
   std::size_t flying_bytes_ = 0;

@@ -14,7 +14,7 @@ using namespace std::chrono_literals;
 using std::chrono::milliseconds;
 
 constexpr milliseconds kBetweenStarts = 20ms;
-constexpr milliseconds kBetweenFeeds = 250ms;
+constexpr milliseconds kBetweenFeeds = 125ms;
 constexpr milliseconds kLookEvery = 50ms;
 // Beyond this many, parts come closer together instead of later.
 constexpr std::uint32_t kMostTurns = 1000;

@@ -20,13 +20,6 @@ constexpr std::size_t kBuildsAtOnce = 4;
 constexpr std::size_t kMaxSendingThreads = 4;
 constexpr std::chrono::milliseconds kSampleInterval{20};
 
-// Every query waits for the slowest three neighbours. Among many nodes some three are much slower
-// than the rest, and have no time to spare for the writes and page faults that builds also cause.
-double LeastBuildShare(const pb::BuildPlan& plan) {
-  constexpr int kManyNodes = 64;
-  return kLeastBackgroundShare / (plan.nodes_size() >= kManyNodes ? 2 : 1);
-}
-
 std::vector<Role> Writers() { return {Role::kAdmin, Role::kController, Role::kNode}; }
 std::vector<Role> Readers() {
   return {Role::kAdmin, Role::kController, Role::kNode, Role::kGateway};
@@ -177,7 +170,7 @@ Result<pb::BuildResponse> StorageService::Build(const pb::BuildRequest& request,
   // Its threads inherit this one's low priority, so encrypting files doesn't hold up queries.
   const auto network = SC_TRY(net::Network::Create(
       network_.credentials(), static_cast<int>(std::min(options_.threads, kMaxSendingThreads))));
-  const auto gauge = std::make_shared<BusyGauge>(LeastBuildShare(request.plan()));
+  const auto gauge = std::make_shared<BusyGauge>();
   FollowQueries(gauge);
   const PacedThread paced;
   BuildJob job(resources_, *network, request, call.cancelled());

@@ -8,6 +8,7 @@
 #include "fragment/every_target.h"
 #include "fragment/hierarchy_codes.h"
 #include "fragment/random_facts.h"
+#include "fragment/recode.h"
 #include "fragment/run_builder.h"
 
 namespace shellcube::fragment {
@@ -129,6 +130,16 @@ TEST(Facts, SlicesPartitionTheRowsAndSurviveEncoding) {
     ASSERT_TRUE(SortedRows(Concatenate(table.schema, parts)) == SortedRows(facts));
     const std::vector<std::string_view> views(chunks.begin(), chunks.end());
     ASSERT_EQ(RowsOf(DecodeFacts(views, 3).value()), RowsOf(Concatenate(table.schema, parts)));
+
+    const Facts joined = DecodeFacts(views).value();
+    ASSERT_EQ(DecodeEntities(views).value().entities, joined.entities);
+    const auto halves = RowsBySlice(joined, std::vector{SliceId{3}, SliceId{2}}, seed);
+    std::vector<std::string> recoded(halves.size());
+    RecodeEach(views, halves, [&](std::size_t half, std::string_view chunk) {
+      recoded[half] = chunk;
+      return Status();
+    }).value();
+    ASSERT_TRUE(recoded == EncodeEach(joined, halves));
   }
 }
 

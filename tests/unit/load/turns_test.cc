@@ -23,9 +23,9 @@ TEST(TurnsTest, FewPartsBeginInAnySecondAndNeighboursAreFarApart) {
   };
   std::map<std::int64_t, int> in_second;
   for (std::uint32_t part = 1; part + 2 <= 400; ++part) {
-    EXPECT_LE(++in_second[delay(part) / 1s], 6);
-    EXPECT_GT(abs(delay(part) - delay(part + 1)), 20s);
-    EXPECT_GT(abs(delay(part) - delay(part + 2)), 20s);
+    EXPECT_LE(++in_second[delay(part) / 1s], 11);
+    EXPECT_GT(abs(delay(part) - delay(part + 1)), 10s);
+    EXPECT_GT(abs(delay(part) - delay(part + 2)), 10s);
   }
 }
 

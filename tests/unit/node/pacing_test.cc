@@ -33,10 +33,9 @@ TEST(PaceTest, OnlyQueriesCauseRests) {
 }
 
 TEST(PaceTest, AShortLullInQueriesIsNoLeaveToHurry) {
-  constexpr double kLeast = kLeastBackgroundShare / 2;
-  BusyGauge gauge(kLeast);
+  BusyGauge gauge;
   for (int sample = 0; sample < 100; ++sample) gauge.Add(true);
-  for (int sample = 0; sample < 25; ++sample) EXPECT_EQ(gauge.Add(false), kLeast);
+  for (int sample = 0; sample < 25; ++sample) EXPECT_EQ(gauge.Add(false), kLeastBackgroundShare);
   for (int sample = 0; sample < 200; ++sample) gauge.Add(false);
   EXPECT_GT(gauge.Add(false), 0.95);
 }
