@@ -166,15 +166,31 @@ def test_seven_nodes_recover_from_a_whole_stop_without_two_of_them_or_the_catalo
     assert_right(facts)
 
 
+def holders_of_newest(cluster, kind):
+    """The nodes that have the last file of that ShardKind to be written."""
+    tags = [
+        (int(path.name.rpartition("-")[2], 16), node["name"])
+        for node in cluster.status()["nodes"]
+        for disk in cluster.paths(node["name"])
+        for path in disk.glob("files-v1/*")
+        if not path.suffix and path.name.split("-")[1] == str(kind)
+    ]
+    return [name for tag, name in tags if tag == max(tags)[0]]
+
+
 def test_three_empty_witnesses_never_vote_until_an_operator_accepts_the_loss(cluster):
     facts = loaded(cluster, 3000)
     wait_until_settled(cluster)
-    epoch = load_unseen(facts, *nodes(3, 4))
-    cluster.wipe(*nodes(0, 1, 2))
+    # The two that are left must have the state and the dictionary, or only a backup could help.
+    with_state = holders_of_newest(cluster, 0)[0]
+    behind = {with_state, min(set(holders_of_newest(cluster, 3)) - {with_state})}
+    emptied = sorted(set(nodes(*range(5))) - behind)
+    epoch = load_unseen(facts, *behind)
+    cluster.wipe(*emptied)
 
     cluster.start(*nodes(*range(5)))
     launch(cluster, "gateway-0")
-    wait_for_problem(cluster, "node-0, node-1, node-2 have empty disks", epoch)
+    wait_for_problem(cluster, f"{', '.join(emptied)} have empty disks", epoch)
     cluster.start(*CATALOG, *CONTROLLERS)
     wait_until(lambda: cluster.status()["leader"])
     refused = cluster.run("recover", check=False)
@@ -184,10 +200,7 @@ def test_three_empty_witnesses_never_vote_until_an_operator_accepts_the_loss(clu
     assert f"Epoch {epoch} is known to have existed, and is lost" in refused.stdout
     assert epoch_served(cluster) is None
     assert not [
-        disk
-        for node in nodes(0, 1, 2)
-        for disk in cluster.paths(node)
-        if (disk / "witness").exists()
+        disk for node in emptied for disk in cluster.paths(node) if (disk / "witness").exists()
     ]
 
     cluster.run("recover", "--accept-loss")
