@@ -73,7 +73,7 @@ class SourceScan {
   std::vector<Piece> CutSurvivors(std::span<const std::uint32_t> ends) {
     std::vector<Piece> pieces;
     for (std::size_t fragment = 0; fragment < ends.size(); ++fragment) {
-      if (filter_.On(fragment) == Verdict::kNone) {
+      if (filter_.Skips(fragment)) {
         ++source_.stats.fragments_skipped;
         continue;
       }

@@ -66,15 +66,21 @@ Condition::Condition(const pb::Expr* expr) : expr(expr) {
 }
 
 Filter::Filter(const Condition& condition, Source& source) : Filter(condition, source, AsPart()) {
+  if (source.part == nullptr) {
+    skipped_ = {On(0) == Verdict::kNone};
+    Arrange(source, {});
+    return;
+  }
+  const std::span<const std::uint32_t> ends = source.part->run->fragment_ends();
+  skipped_.resize(ends.size());
   if (condition.expr == nullptr) return;
-  std::vector<std::uint32_t> scanned;
-  if (source.part != nullptr) {
-    scanned.resize(source.part->run->fragment_ends().size());
-    std::adjacent_difference(source.part->run->fragment_ends().begin(),
-                             source.part->run->fragment_ends().end(), scanned.begin());
-    for (std::size_t fragment = 0; fragment < scanned.size(); ++fragment) {
-      if (On(fragment) == Verdict::kNone) scanned[fragment] = 0;
-    }
+  JudgeLevels(ends.size());
+  std::vector<std::uint32_t> scanned(ends.size());
+  std::adjacent_difference(ends.begin(), ends.end(), scanned.begin());
+  for (std::size_t fragment = 0; fragment < ends.size(); ++fragment) {
+    if (On(fragment) != Verdict::kNone) continue;
+    skipped_[fragment] = true;
+    scanned[fragment] = 0;
   }
   Arrange(source, scanned);
 }
@@ -116,6 +122,12 @@ void Filter::JoinEntities() {
   }
 }
 
+void Filter::JudgeLevels(std::size_t fragments) {
+  Checkpoint();
+  if (level_) level_->JudgeFragments(fragments);
+  for (Filter& part : parts_) part.JudgeLevels(fragments);
+}
+
 void Filter::Arrange(const Source& source, std::span<const std::uint32_t> scanned) {
   Checkpoint();
   if (level_ && level_->TryLists(source, scanned)) cost_ = kListCost;
@@ -137,8 +149,7 @@ void Filter::Confine(Source& source) const {
 void Filter::BindColumn(Source& source) {
   const RunColumn& column = *source.Find(condition_->expr->args(0));
   if (column.level) {
-    level_ = std::make_unique<LevelFilter>(*column.level, *condition_->set,
-                                           source.part->run->fragment_ends().size());
+    level_ = std::make_unique<LevelFilter>(*column.level, *condition_->set);
     cost_ = kLevelCost;
   } else if (column.measure) {
     measure_ = &*column.measure;

@@ -32,8 +32,8 @@ class Filter {
  public:
   Filter(const Condition& condition, Source& source);
 
-  // What the fragment's zones alone can tell.
-  [[nodiscard]] Verdict On(std::size_t fragment) const;
+  // Whether the fragment's zones alone show that no row passes. A source of entities has one.
+  [[nodiscard]] bool Skips(std::size_t fragment) const { return skipped_[fragment]; }
 
   // Tells the source's columns what it knows of the rows that pass.
   void Confine(Source& source) const;
@@ -47,6 +47,8 @@ class Filter {
 
   void JoinLevels();
   void JoinEntities();
+  void JudgeLevels(std::size_t fragments);
+  [[nodiscard]] Verdict On(std::size_t fragment) const;
   void Arrange(const Source& source, std::span<const std::uint32_t> scanned);
   void BindColumn(Source& source);
   void BindEntities(const Entities& entities);
@@ -64,6 +66,7 @@ class Filter {
   std::unique_ptr<LevelFilter> level_;
   const fragment::MeasureView* measure_ = nullptr;
   std::vector<Word> entities_;  // Whether each passes.
+  std::vector<bool> skipped_;   // For each fragment. Parts have none.
 };
 
 }  // namespace shellcube::query::scan

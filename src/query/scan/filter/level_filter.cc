@@ -58,12 +58,10 @@ std::vector<Word> MarkLabels(const fragment::PackedInts& packed, const ValueFilt
   return members;
 }
 
-LevelFilter::LevelFilter(const fragment::LevelView& level, const ValueFilter& labels,
-                         std::size_t fragments)
-    : level_(level), verdicts_(fragments) {
+LevelFilter::LevelFilter(const fragment::LevelView& level, const ValueFilter& labels)
+    : level_(level) {
   FindCodes(labels);
   FindRanges();
-  JudgeFragments();
 }
 
 bool LevelFilter::Absorb(const LevelFilter& other) {
@@ -74,11 +72,11 @@ bool LevelFilter::Absorb(const LevelFilter& other) {
     ClearBits(level_.Prefixes(other.level_.Whole(gap)), codes_.data());
   }
   FindRanges();
-  JudgeFragments();
   return true;
 }
 
-void LevelFilter::JudgeFragments() {
+void LevelFilter::JudgeFragments(std::size_t fragments) {
+  verdicts_.resize(fragments);
   for (std::size_t fragment = 0; fragment < verdicts_.size(); ++fragment) {
     const CodeRange zone = level_.ZoneOf(fragment);
     const auto range = std::ranges::lower_bound(ranges_, zone.low, {}, &CodeRange::high);
@@ -95,6 +93,11 @@ std::size_t LevelFilter::bounds() const {
   std::size_t bounds = 0;
   for (const CodeRange range : ranges_) bounds += range.low == range.high ? 1 : 2;
   return bounds;
+}
+
+bool LevelFilter::ComparesRanges() const {
+  const std::size_t most = DecodingBounds(level_.planes.bits);
+  return ranges_.size() <= most && bounds() <= most;  // Each block asks, so many aren't counted.
 }
 
 bool LevelFilter::PassesOmitted() const {
@@ -190,14 +193,13 @@ void LevelFilter::FindRanges() {
     }
     before = codes_[w] >> 63;
   }
-  compares_ranges_ = bounds() <= DecodingBounds(level_.planes.bits);
 }
 
 void LevelFilter::Match(const Block& block, std::size_t first_word, std::size_t words,
                         Word* mask) const {
   const fragment::Planes planes = level_.planes.From(first_word);
   std::fill_n(mask + words, fragment::kMatchWords, 0);
-  if (compares_ranges_) {
+  if (ComparesRanges()) {
     MatchRanges(planes, words, ranges_, mask);
   } else {
     MatchSet(planes, words, codes_.data(), mask);

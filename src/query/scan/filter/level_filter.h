@@ -20,10 +20,13 @@ std::vector<Word> MarkLabels(const fragment::PackedInts& packed, const ValueFilt
 class LevelFilter {
  public:
   // `level` must outlive this.
-  LevelFilter(const fragment::LevelView& level, const ValueFilter& labels, std::size_t fragments);
+  LevelFilter(const fragment::LevelView& level, const ValueFilter& labels);
 
   // Also requires what `other` does, if that is of this level or of one above. Returns whether so.
   bool Absorb(const LevelFilter& other);
+
+  // Call it once, after the last Absorb and before any method below.
+  void JudgeFragments(std::size_t fragments);
 
   [[nodiscard]] Verdict On(std::size_t fragment) const { return verdicts_[fragment]; }
 
@@ -40,9 +43,9 @@ class LevelFilter {
  private:
   void FindCodes(const ValueFilter& labels);
   void FindRanges();
-  void JudgeFragments();
   [[nodiscard]] std::size_t bounds() const;
-  [[nodiscard]] bool PassesOmitted() const;  // The rows that have no bits in the planes.
+  [[nodiscard]] bool ComparesRanges() const;  // Or else it decodes the codes.
+  [[nodiscard]] bool PassesOmitted() const;   // The rows that have no bits in the planes.
   [[nodiscard]] std::vector<fragment::CodeRange> Gaps() const;
   [[nodiscard]] double PlanesNs(std::size_t rows, std::span<const std::uint32_t> scanned) const;
   void Match(const Block& block, std::size_t first_word, std::size_t words, Word* mask) const;
@@ -51,7 +54,6 @@ class LevelFilter {
   std::vector<Word> codes_;
   std::vector<fragment::CodeRange> ranges_;  // The same codes.
   std::vector<Verdict> verdicts_;
-  bool compares_ranges_ = false;
   std::vector<Word> listed_;  // With lists, the run's rows that pass, or else those that don't.
   bool lists_failures_ = false;
 };
