@@ -13,7 +13,8 @@ namespace {
 
 using Clock = std::chrono::steady_clock;
 
-// A choice reads a few runs and takes some seconds of one core. Tests shorten the wait.
+// A choice reads a few runs and takes some seconds of one core. SHELLCUBE_LEARN_EVERY_S
+// shortens the wait for tests. A site has `shellcube optimize` for that.
 constexpr int kBetweenLooksS = 600;
 // A log that has changed by less would give the same choice.
 constexpr double kLeastNews = 0.1;

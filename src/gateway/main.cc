@@ -18,6 +18,9 @@ Result<Coordinator::Options> OptionsFor(const cluster::Daemon& daemon) {
                                .shapes_file = "shapes",
                                .threads = static_cast<std::size_t>(daemon.threads()),
                                .memory_bytes = daemon.memory_bytes()};
+  // The tree spares a gateway about three quarters of its CPU at 400 nodes. It isn't forced by
+  // default, since where gateways have cores to spare it serves 7% fewer queries. Set this to test
+  // the tree on few nodes, or where gateways share their machines. See journal/tree-or-flat.md.
   const char* nodes = std::getenv("SHELLCUBE_TREE_FROM_NODES");  // NOLINT(concurrency-mt-unsafe)
   if (nodes != nullptr && !absl::SimpleAtoi(nodes, &options.tree_from_nodes)) {
     return Fail(code::kInvalid, "SHELLCUBE_TREE_FROM_NODES is not a number");

@@ -43,6 +43,8 @@ void DefineSettings() {
   DefineCustomBoolVariable("shellcube.use_cubes", "Answers from a mini-cube when one suffices.",
                            nullptr, &settings.use_cubes, true, PGC_USERSET, 0, nullptr, nullptr,
                            nullptr);
+  // Forcing one gains nothing in use, since `auto` chooses by the sizes at hand. Do it to test a
+  // strategy on a small table, or to time it against the choice. See journal/top-n.md.
   DefineCustomEnumVariable("shellcube.strategy", "How a scan's groups become its answer.", nullptr,
                            &settings.strategy, pb::STRATEGY_AUTO, kStrategies.data(), PGC_USERSET,
                            0, nullptr, nullptr, nullptr);

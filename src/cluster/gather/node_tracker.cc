@@ -10,26 +10,52 @@ namespace {
 
 using namespace std::chrono_literals;
 
+// Finding silent nodes. See journal/stragglers.md.
+
+// A node that owes an answer is probed after twice the typical latency, within these bounds. Sooner
+// than the first, probes would rival the queries' own messages. The second is what a paused node
+// can add to a query under full load, before its probe has even been sent.
 constexpr Duration kLeastQuiet = 10ms;
 constexpr Duration kMostQuiet = 300ms;
-constexpr int kMostQuietDoublings = 5;
+constexpr int kMostQuietDoublings = 5;  // Enough to get from the one to the other.
+// A probe may take its usual time and so many deviations, which is more than TCP's four since a
+// false alarm repeats whole scans. The floor is a few of the kernel's time slices, which a busy
+// node's network thread may have to wait for. The ceiling keeps a pause within a 3 s answer.
+constexpr double kProbeDeviations = 6;
 constexpr double kLeastProbePatienceSeconds = 0.025;
 constexpr double kMostProbePatienceSeconds = 1;
+// Delays come in bursts of seconds, as when many connections open at once.
 constexpr double kAlarmMemorySeconds = 5;
-constexpr double kProbeDeviations = 6;
+// Ten probes a second cost nothing, and a node that returns is used again within a query's time.
 constexpr Duration kProbeAgainAfter = 100ms;
+// A false alarm is mostly over by then, and so isn't passed along the merge tree.
 constexpr Duration kRumourAfter = 500ms;
-constexpr Duration kFirstHandFor = 1s;
+// Having heard a node outweighs a rumour for longer than the rumour took to arise.
+constexpr Duration kFirstHandFor = 2 * kRumourAfter;
 
+// Pricing nodes. Each memory is the time in which the figure fades to 1/e. Same entry.
+
+// At 400 nodes a merger hears from each neighbour about twice a second. With 0.5 s it chose
+// blindly.
 constexpr double kBacklogMemorySeconds = 3;
+// A refusal speaks of a queue, which drains in seconds. Pace is the machine's, and lasts longer.
 constexpr double kPenaltyMemorySeconds = 2;
 constexpr double kPaceMemorySeconds = 10;
+// A pace within this of the others' is taken for noise. With 1.5, the simulated p99 was 11% longer.
 constexpr double kPaceNoise = 1.1;
+// Enough to shun a node, and little enough to fade within seconds of its recovery.
 constexpr double kMostPenalty = 30;
+// In parcels. It keeps a queue of one from seeming infinitely worse than none, and gives an idle
+// node's slowness something to multiply.
 constexpr double kIdlePrice = 3;
 
-constexpr Duration kFavourLasts = 2s;  // So that all nodes get their turn.
+// Choosing mergers. See journal/tree-or-flat.md.
+
+// Fixed favourites used 1.22 times the mean CPU. With turns this long it was 1.13, as with none.
+constexpr Duration kFavourLasts = 2s;
+// Well within a turn, so that a favourite which has too much is relieved in that turn.
 constexpr double kMergingMemorySeconds = 0.5;
+// Of a core. Every scan waits for its slowest node, so none may lose much more to merging.
 constexpr double kFullMergingShare = 0.1;
 
 double Seconds(Duration duration) { return std::chrono::duration<double>(duration).count(); }

@@ -1,7 +1,8 @@
 // The planner's named passes, which `shellcube.disabled_passes` can turn off.
 //
 // Turning one off never changes an answer. It leaves more to PostgreSQL, which tests and bug
-// reports can use to find the pass at fault.
+// reports can use to find the pass at fault. None is off by default, since that gains no speed and
+// may stream facts. See journal/sql-pushdown.md.
 #pragma once
 
 #include <cstdint>
