@@ -4,9 +4,7 @@ Every machine works out the same schedule from the seed, so they need not talk. 
 the cluster has recovered, so the same two nodes and two catalog members take all loss of data.
 """
 
-import contextlib
 import json
-import os
 import random
 import subprocess
 import time
@@ -38,17 +36,8 @@ class Step:
 @contextmanager
 def full_disk(aim: faults.Aim) -> faults.Outcome:
     """Fills the whole file system that holds the member's first disk."""
-    ballast = aim.lab.disks(aim.target)[0] / "ballast"
-    try:
-        with contextlib.suppress(OSError), ballast.open("wb", buffering=0) as file:
-            space = os.statvfs(ballast)
-            os.posix_fallocate(file.fileno(), 0, max(1, space.f_bavail * space.f_frsize - 2**24))
-            file.seek(0, os.SEEK_END)
-            while file.write(bytes(2**16)):
-                pass
+    with faults.filled(aim.lab.disks(aim.target)[0]):
         yield ""
-    finally:
-        ballast.unlink(missing_ok=True)
 
 
 @contextmanager

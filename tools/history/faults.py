@@ -185,15 +185,29 @@ def _some_disks(aim: Aim) -> list[Path]:
 
 
 @contextmanager
-def full_disk(aim: Aim) -> Outcome:
-    ballasts = [disk / "ballast" for disk in _some_disks(aim) if disk.is_mount()]
-    for ballast in ballasts:
+def filled(folder: Path) -> Iterator[None]:
+    """Meanwhile, the whole file system that holds the folder is full."""
+    ballast = folder / "ballast"
+    try:
         with contextlib.suppress(OSError), ballast.open("wb", buffering=0) as file:
-            while file.write(bytes(2**20)):
+            space = os.statvfs(ballast)
+            with contextlib.suppress(OSError):  # It only saves the time of writing.
+                os.posix_fallocate(file.fileno(), 0, space.f_bavail * space.f_frsize - 2**24)
+            file.seek(0, os.SEEK_END)
+            while file.write(bytes(2**16)):
                 pass
-    yield f"{len(ballasts)} disks" if ballasts else None
-    for ballast in ballasts:
+        yield
+    finally:
         ballast.unlink(missing_ok=True)
+
+
+@contextmanager
+def full_disk(aim: Aim) -> Outcome:
+    disks = [disk for disk in _some_disks(aim) if disk.is_mount()]
+    with contextlib.ExitStack() as stack:
+        for disk in disks:
+            stack.enter_context(filled(disk))
+        yield f"{len(disks)} disks" if disks else None
 
 
 @contextmanager
