@@ -34,7 +34,7 @@ include(cmake/targets.cmake)
 enable_testing()
 
 # Each folder may use only those before it.
-foreach(folder allocator proto base schema fragment query cube store net cluster load
+foreach(folder proto base allocator schema fragment query cube store net cluster load
                node controller gateway postgres cli)
   add_subdirectory(src/${folder})
 endforeach()

@@ -1,7 +1,12 @@
-# A sanitizer brings its own allocator.
+add_library(sc_new_delete OBJECT new_delete.cc)
 add_library(sc_allocator INTERFACE)
-if(NOT SHELLCUBE_SANITIZER)
-  add_library(sc_new_delete OBJECT new_delete.cc)
-  target_link_libraries(sc_new_delete mimalloc sc_base)
-  target_link_libraries(sc_allocator INTERFACE mimalloc sc_base $<TARGET_OBJECTS:sc_new_delete>)
+target_link_libraries(sc_new_delete sc_base)
+target_link_libraries(sc_allocator INTERFACE sc_base $<TARGET_OBJECTS:sc_new_delete>)
+if(SHELLCUBE_SANITIZER)
+  # A sanitizer must hand out the blocks itself. An allocator may look past the end of a short one.
+  target_include_directories(sc_new_delete BEFORE PRIVATE sanitized)
+  target_compile_options(sc_new_delete PRIVATE -fno-sanitize=all)
+else()
+  target_link_libraries(sc_new_delete mimalloc)
+  target_link_libraries(sc_allocator INTERFACE mimalloc)
 endif()

@@ -25,7 +25,7 @@ std::string SqlstateOf(const Status& status) { return status ? "" : status.error
 class WorkMemory : public ::testing::Test {
  protected:
   void SetUp() override {
-    if (!ReturnFreedMemory()) GTEST_SKIP() << "a sanitizer's allocator keeps no account";
+    ReturnFreedMemory();
     memory::SetLimit(1024 * kMib);
   }
   void TearDown() override { memory::SetLimit(limit_); }
