@@ -10,7 +10,7 @@ export PYTHONNOUSERSITE := 1
 export RC_PARAMS ?= seed=1
 export SHELLCUBE_BIN := $(abspath $(BUILD))/bin
 
-.PHONY: help environment build build-all earlier demo test lint format sanitize test-systemd install dist bench clean
+.PHONY: help environment build build-all earlier demo test lint format sanitize test-install test-systemd install dist bench clean
 .NOTPARALLEL:
 
 help: ## Lists the targets
@@ -43,6 +43,9 @@ format: environment ## Formats the source
 
 sanitize: build ## Runs tests under SANITIZER: address,undefined or thread
 	@scripts/sanitize.sh "$(SANITIZER)" $(ARGS)
+
+test-install: environment ## Installs the last commit from a clone and a bundle, and runs each with the clone gone
+	@scripts/check-install.sh "file://$(CURDIR)"
 
 test-systemd: build ## Checks the systemd units in an emulated Debian; needs root
 	@tests/systemd/run.sh "$(BUILD)"

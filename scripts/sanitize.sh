@@ -6,8 +6,10 @@ set -eu
 sanitizer=$1
 shift
 if [ $# -eq 0 ]; then
-  set -- tests/cluster/test_lifecycle.py
-  [ "$sanitizer" = thread ] || set -- "$@" tests/cluster/test_sql_shapes.py
+  set -- tests/cluster/test_lifecycle.py tests/cluster/test_sql_shapes.py
+  # These have threads that share a slice's sets, a scan's queues and an exchange's pieces.
+  [ "$sanitizer" != thread ] || set -- "$@" tests/cluster/test_participant_sets.py \
+    tests/cluster/test_many_groups.py tests/cluster/test_shares.py
 fi
 folder="build-${sanitizer%%,*}"
 nice scripts/build.sh "$folder" all -DSHELLCUBE_SANITIZER="$sanitizer" \
@@ -43,9 +45,15 @@ export RC_PARAMS="max_success=15 $RC_PARAMS"
 skipped=Simulation
 [ "$sanitizer" != thread ] || skipped="Simulation|Fuzz|Targets/|^query|^fragment"
 
+unit_tests() {
+  ctest --test-dir "$folder" --output-on-failure --parallel "$(nproc)" --timeout 900 "$@"
+}
 status=0
-ctest --test-dir "$folder" --output-on-failure --parallel "$(nproc)" --timeout 900 \
-  --exclude-regex "$skipped" || status=1
+unit_tests --exclude-regex "$skipped" || status=1
+if [ "$sanitizer" = thread ]; then
+  # The query code's other unit tests have one thread.
+  unit_tests --no-tests=error --tests-regex '^query.*(Cells|ManyGroups|MergePartitions)' || status=1
+fi
 pytest --numprocesses auto "$@" || status=1
 for report in "$reports"/*; do
   [ -f "$report" ] || continue

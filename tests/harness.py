@@ -14,6 +14,8 @@ import psycopg
 
 ROOT = Path(__file__).resolve().parent.parent
 BIN = Path(os.environ.get("SHELLCUBE_BIN", ROOT / "build" / "bin"))
+# `make earlier` installs the last release here. The variable may name any other PREFIX.
+EARLIER = Path(os.environ.get("SHELLCUBE_EARLIER", ROOT / "build-earlier" / "prefix"))
 ROLES = ("nodes", "gateways", "catalog", "controllers")
 
 

@@ -4,6 +4,8 @@ import os
 
 import pytest
 
+from harness import EARLIER
+
 REQUIRED = bool(os.environ.get("SHELLCUBE_SKIP_NOTHING"))
 
 
@@ -16,3 +18,6 @@ def require(is_there, what):
     """The same, from inside a test or a fixture."""
     if not is_there:
         (pytest.fail if REQUIRED else pytest.skip)(f"needs {what}")
+
+
+needs_earlier = needs(EARLIER.exists(), "the last release, from `make earlier`")

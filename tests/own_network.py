@@ -8,9 +8,8 @@ import subprocess
 import sys
 from pathlib import Path
 
-import pytest
-
 from history.lab import enter_namespaces
+from needs import require
 
 NOT_ISOLATED = 77
 
@@ -19,8 +18,7 @@ def run_script(script, folder):
     """Gives the exit code, or skips the test on a machine that can't partition."""
     environment = os.environ | {"PYTHONPATH": os.pathsep.join(sys.path)}
     done = subprocess.run([sys.executable, script, folder], env=environment, check=False)
-    if done.returncode == NOT_ISOLATED:
-        pytest.skip("partitions need root, nftables and iproute2")
+    require(done.returncode != NOT_ISOLATED, "root, nftables and iproute2, for partitions")
     return done.returncode
 
 

@@ -15,6 +15,7 @@ import sqlalchemy as sa
 from psycopg.conninfo import conninfo_to_dict
 
 import sql_table
+from needs import needs
 
 HERE = Path(__file__).parent
 JDBC_DRIVER = Path(os.environ.get("JDBC_DRIVER", "/usr/share/java/postgresql.jar"))
@@ -96,18 +97,18 @@ def has_dbplyr():
     return shutil.which("Rscript") and subprocess.run(command, capture_output=True).returncode == 0
 
 
-@pytest.mark.skipif(not has_dbplyr(), reason="R with dbplyr is not installed")
+@needs(has_dbplyr(), "R with dbplyr")
 def test_dbplyr(facts):
     assert_prints_the_same(facts, lambda schema: ["Rscript", HERE / "analysis.R", schema])
 
 
-@pytest.mark.skipif(not JDBC_DRIVER.exists(), reason="the JDBC driver is not installed")
+@needs(JDBC_DRIVER.exists() and shutil.which("java"), "Java and the JDBC driver")
 def test_jdbc(facts):
     java = ["java", "-cp", JDBC_DRIVER, HERE / "Report.java"]
     assert_prints_the_same(facts, lambda schema: [*java, schema])
 
 
-@pytest.mark.skipif(not SUPERSET_PYTHON, reason="SUPERSET_PYTHON is not set")
+@needs(SUPERSET_PYTHON, "Superset, named by SUPERSET_PYTHON")
 def test_superset_charts_the_top_series(facts, tmp_path):
     config = tmp_path / "superset_config.py"
 

@@ -9,9 +9,10 @@ import urllib.request
 import pytest
 
 from harness import ROOT, free_port, serving, wait_until
+from needs import needs
 from small_table import SCHEMA, TOTALS, fill
 
-pytestmark = pytest.mark.skipif(not shutil.which("prometheus"), reason="needs Prometheus")
+pytestmark = needs(shutil.which("prometheus"), "Prometheus")
 
 EXAMPLES = ROOT / "packaging/prometheus"
 RULES = (EXAMPLES / "alerts.yml").read_text()

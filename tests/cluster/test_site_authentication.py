@@ -10,6 +10,7 @@ import psycopg
 import pytest
 
 from harness import free_port, serving, site_certificate, wait_until
+from needs import needs
 
 KERBEROS = """
 [libdefaults]
@@ -65,7 +66,7 @@ def admit(cluster, user, method):
     cluster.run("user password", user, "--external")
 
 
-@pytest.mark.skipif(not SLAPD.exists(), reason="needs Debian's slapd")
+@needs(SLAPD.exists(), "Debian's slapd")
 def test_ldap(shared_cluster):
     folder, port = shared_cluster.folder.with_name("directory"), free_port()
     folder.mkdir()

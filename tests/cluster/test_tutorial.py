@@ -4,7 +4,10 @@ import os
 import re
 import subprocess
 
-from harness import BIN, ROOT
+import pytest
+
+from harness import BIN, EARLIER, ROOT
+from needs import needs_earlier
 
 BLOCKS = re.compile(r"```sh\n(.*?)```(?:\n\n```text\n(.*?)```)?", re.DOTALL)
 DIVIDER = "=== next block ==="
@@ -14,8 +17,13 @@ def lines(text):
     return [line.rstrip() for line in text.splitlines() if line.strip()]
 
 
-def test_the_tutorial_gives_the_output_that_it_shows(make_cluster):
-    blocks = BLOCKS.findall((ROOT / "docs/tutorial.md").read_text())
+@pytest.mark.parametrize(
+    "top",
+    [ROOT, pytest.param(EARLIER / "lib/shellcube/share/shellcube", marks=needs_earlier)],
+    ids=["of today", "of the last release"],
+)
+def test_the_tutorial_gives_the_output_that_it_shows(make_cluster, top):
+    blocks = BLOCKS.findall((top / "docs/tutorial.md").read_text())
     assert sum(bool(shown) for _, shown in blocks) >= 5
     done = subprocess.run(
         ["sh", "-ec", f"echo '{DIVIDER}'\n".join(commands for commands, _ in blocks)],

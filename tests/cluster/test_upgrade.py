@@ -1,14 +1,9 @@
-"""The upgrade of docs/operations.md, and every way of getting it wrong.
+"""The upgrade of docs/operations.md from the last release, and ways of getting it wrong."""
 
-`make earlier` builds the release to start from. SHELLCUBE_EARLIER names the PREFIX of another.
-"""
-
-import os
 import shutil
 import subprocess
 import sys
 from contextlib import closing
-from pathlib import Path
 
 import psycopg
 import pytest
@@ -16,16 +11,15 @@ import pytest
 from comparison.fields import Profile
 from comparison.forms import FORMS, make_queries
 from comparison.judges import DuckDbJudge, Session, disagreement, fail_on_any
-from harness import BIN, ROOT, Cluster, generate, wait_until
-from needs import needs
+from harness import BIN, EARLIER, ROOT, Cluster, generate, wait_until
+from needs import needs_earlier
 from small_table import TOTALS, fill, load_small, querying, totals
 
-EARLIER = Path(os.environ.get("SHELLCUBE_EARLIER", ROOT / "build-earlier/prefix"))
 ROWS = 200_000
 QUERIES_PER_FORM = 12
 REMEDY = "Stop every member, install one release on every host"
 
-pytestmark = needs((EARLIER / "bin/shellcube").exists(), "an earlier release: run `make earlier`")
+pytestmark = needs_earlier
 
 
 def check(cluster, judge, queries):

@@ -6,8 +6,10 @@ from pathlib import Path
 
 import pytest
 
+from needs import needs
+
 HERE = Path(__file__).parent
-pytestmark = pytest.mark.skipif(not shutil.which("spin"), reason="needs Debian's spin package")
+pytestmark = needs(shutil.which("spin"), "Debian's spin package")
 
 
 def check(folder, model, *macros):

@@ -1,0 +1,21 @@
+#!/bin/sh
+# Usage: check-install.sh GIT_URL. Installs from a clone, and from the bundle that the clone makes.
+# Then it deletes the clone, its environment included, and runs the demo and the tutorial on each.
+set -eu
+
+top=$(mktemp -d)
+trap 'rm -rf "$top"' EXIT
+chmod 755 "$top"
+git clone --quiet "$1" "$top/checkout"
+CCACHE_BASEDIR="$top/checkout" MAKEFLAGS='' make -C "$top/checkout" install dist PREFIX="$top/installed"
+mkdir "$top/unpacked"
+tar -xf "$top"/checkout/dist/shellcube-*.tar.gz -C "$top/unpacked" --strip-components=1
+rm -rf "$top/checkout"
+
+status=0
+for prefix in "$top/installed" "$top/unpacked"; do
+  env -i PATH=/usr/bin:/bin scripts/demo.sh "$prefix/bin" "$prefix-demo" || status=1
+  "$prefix/bin/shellcube" down --cluster "$prefix-demo/cluster" || status=1
+  SHELLCUBE_BIN="$prefix/bin" pytest --quiet tests/cluster/test_tutorial.py || status=1
+done
+exit $status
