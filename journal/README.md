@@ -1,0 +1,87 @@
+# The journal
+
+Each entry records one design decision: the problem, what was tried, the numbers and the wrong guesses. Entries
+are left as they were written, so their figures are of the commit and the machine that they name. [`docs/`](../docs) describes the product as it is now, and
+[`experiments/`](../experiments) has designs that lost.
+
+The last column gives each conclusion that was **later withdrawn**, and where.
+
+## The whole
+
+| Entry | Asks | Withdrawn |
+|---|---|---|
+| [starting-design](starting-design.md) | Which decisions came before any code, and which held? | That placing by hierarchy hadn't been built: [placement](placement.md) compares it. The entry marks two more itself |
+| [protocols](protocols.md) | How do releases avoid misreading each other? | |
+
+## Storage and loads
+
+| Entry | Asks | Withdrawn |
+|---|---|---|
+| [placement](placement.md) | Slices by participant, or by hierarchy? | |
+| [slices-and-rows](slices-and-rows.md) | How many slices should a table have? | |
+| [row-order](row-order.md) | In what order are a slice's rows, and can queries share a pass? | |
+| [mapped-files](mapped-files.md) | How are mapped files read safely, and when they don't fit? | Its choices for data larger than memory: [short-memory](short-memory.md) |
+| [short-memory](short-memory.md) | Why did a real limit on memory collapse throughput? | |
+| [rereads](rereads.md) | What if an evicted page comes back different? | |
+| [reading-files](reading-files.md) | How are Parquet and CSV read quickly? | That a tokenizer of our own would gain little, further down the entry |
+| [misread-files](misread-files.md) | Which files loaded as other facts? | |
+| [batches-and-labels](batches-and-labels.md) | Who numbers labels, and what identifies a batch? | |
+| [large-dictionaries](large-dictionaries.md) | What if a dictionary outgrows a node? | |
+| [staging](staging.md) | How does each row reach its builder exactly once? | |
+| [load-speed-on-the-nodes](load-speed-on-the-nodes.md) | Where did a load's time go? | |
+| [pacing](pacing.md) | How do loads and repairs keep out of queries' way? | The price of 4 ns, further down the entry |
+
+## SQL
+
+| Entry | Asks | Withdrawn |
+|---|---|---|
+| [sql-pushdown](sql-pushdown.md) | How does a statement get out of PostgreSQL's planner? | |
+| [sql-expressions](sql-expressions.md) | How does any expression run on nodes that know only integers? | |
+| [forms](forms.md) | What does each form cost beside a plain `GROUP BY`? | Its figures for tops: [top-n](top-n.md) |
+| [running-postgres](running-postgres.md) | How does PostgreSQL run from anywhere, as anyone? | |
+
+## Queries
+
+| Entry | Asks | Withdrawn |
+|---|---|---|
+| [row-sets](row-sets.md) | Planes, or lists of rows? | |
+| [scan-kernels](scan-kernels.md) | Which kernels paid? | |
+| [moments](moments.md) | How can a variance be exact at the price of a sum? | |
+| [many-groups](many-groups.md) | How are millions of groups made and merged? | |
+| [narrowing](narrowing.md) | How do tops, percentiles and expressions avoid making every group? | Its buckets for tops: [top-n](top-n.md). Its plan for percentiles: [value-bags](value-bags.md) |
+| [top-n](top-n.md) | How is the exact top of a billion groups found? | |
+| [value-bags](value-bags.md) | How are percentiles, the mode and `DISTINCT` computed? | |
+| [shares](shares.md) | How do nodes merge an answer too large for a gateway? | |
+| [cube-groups](cube-groups.md) | Which mini-cubes are built? | That a log of queries isn't worth having, and that cubes can win only 7 to 10%: [learned cuboids](../docs/cubes.md#learned-cuboids) |
+| [query-path](query-path.md) | What does a query cost outside its scans? | |
+| [query-scheduling](query-scheduling.md) | First come, or short first? | Yielding after a fixed 50 ms, to an eighth of a node: [fair shares](../docs/fairness.md#heavy-work) |
+| [stragglers](stragglers.md) | How is a paused node told from a busy one? | |
+| [merge-tree](merge-tree.md) | How are slices named, and merged flat or through a tree? | That the number of nodes alone should choose: [tree-or-flat](tree-or-flat.md) |
+| [tree-or-flat](tree-or-flat.md) | Why did the tree lose at 400 nodes? | |
+
+## Faults, erasure and rights
+
+| Entry | Asks | Withdrawn |
+|---|---|---|
+| [witnesses](witnesses.md) | How does no query go back in time, with old or empty disks? | That the catalog may stand in for a witness, which lost a batch, and skipped version numbers: [its later section](witnesses.md#quorum-intersection) |
+| [catalog-members](catalog-members.md) | How does an etcd member return with an old disk? | That 8 s of silence finds every member that has diverged, further down the entry |
+| [controller](controller.md) | How are moves, repairs and clean-up planned? | |
+| [recovery](recovery.md) | What becomes of users, keys and backups after a loss? | That matching tables by id finds every later withdrawal: [what-stays-erased](what-stays-erased.md) |
+| [what-stays-erased](what-stays-erased.md) | How do withdrawn people stay gone, and files count once? | |
+| [erasure-and-cubes](erasure-and-cubes.md) | Why does a withdrawal read the whole table? | |
+| [erasure-on-full-disks](erasure-on-full-disks.md) | How are facts erased with no room for a second copy? | |
+| [rights](rights.md) | How does a `revoke` hold against open transactions? | |
+| [under-systemd](under-systemd.md) | What did running the units find? | |
+
+## Measuring and checking
+
+| Entry | Asks | Withdrawn |
+|---|---|---|
+| [benchmark-tools](benchmark-tools.md) | How are facts and statements generated, and answers checked? | |
+| [hard-mix](hard-mix.md) | What did the first workload hide? | |
+| [peers](peers.md) | How were DuckDB and ClickHouse tuned? | |
+| [baseline](baseline.md) | How do commits compare with the first that did the whole job? | That AVX2 kept 96% and so memory was the limit: [that machine had no AVX-512](baseline.md#the-machine-had-no-avx-512) |
+| [benchmark-runs](benchmark-runs.md) | What was measured up to 0.2.0? | `mixed` as the headline: [hard-mix](hard-mix.md) |
+| [scale](scale.md) | What happened on up to 400 machines? | |
+| [fault-check](fault-check.md) | What did recorded clients see under faults? | Its runs found no lost batch, but directed restarts later did: [witnesses](witnesses.md#quorum-intersection) |
+| [random-statements](random-statements.md) | What do random statements find, beside an ordinary table? | |
