@@ -23,10 +23,15 @@ namespace {
 using namespace std::chrono_literals;
 using Reader = std::function<void(Result<SnapshotPtr>)>;
 
+// A witness that restarts is back within this, so statements wait through it and don't fail.
 constexpr auto kWitnessPatience = 5s;
+// The most that paused nodes can delay an acknowledgement. The witnesses already have the root.
 constexpr auto kAnnouncementPatience = 3s;
+// A pin must be recorded well within the seconds that clean-up waits before it reads them.
 constexpr auto kChoreInterval = 250ms;
+// A fresh report waits for the nodes, the witnesses and the catalog, any of which may be silent.
 constexpr auto kHealthTimeout = 8s;
+// Only the leader knows of repairs in progress, so its report is worth a wait that no one notices.
 constexpr auto kLeaderHeadStart = 300ms;
 
 // Lets the readers that arrive during one inquiry share the next. It outlives the Cluster while an

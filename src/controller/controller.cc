@@ -26,8 +26,10 @@ using namespace std::chrono_literals;
 using Clock = std::chrono::steady_clock;
 using net::Role;
 
+// With three controllers a node gets three small requests a second: see journal/controller.md.
 constexpr Millis kHeartbeatInterval = 1s;
 constexpr Millis kWitnessPatience = 1s;
+// Planning from scratch takes a few ms at 1,000 nodes, so twice a second costs little.
 constexpr Millis kRestInterval = 500ms;
 
 // Answers all the calls that are waiting with one piece of blocking work, begun after they came.

@@ -15,6 +15,7 @@ namespace {
 using namespace std::chrono_literals;
 using cluster::Transaction;
 
+// How long repairs wait for a dead leader. It must outlast an election of the catalog's.
 constexpr auto kTermLifetime = 5s;
 constexpr auto kWitnessPatience = 1s;
 constexpr auto kChangePatience = 3s;

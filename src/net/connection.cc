@@ -15,8 +15,12 @@ namespace {
 using asio::ip::tcp;
 using namespace std::chrono_literals;
 
+// Leaves room for a few lost packets, and for a server at which a thousand clients arrive at once.
 constexpr auto kHandshakeTimeout = 10s;
+// Far longer than the gaps between heartbeats, so connections in steady use never lapse.
 constexpr auto kIdleTimeout = 60s;
+// This only frees sockets. Callers have shorter timeouts, and probes find a silent node long
+// before.
 constexpr int kSilentPeerSeconds = 20;
 
 // What a short message may find ahead of it, here and again in the kernel.

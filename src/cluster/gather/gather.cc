@@ -12,11 +12,18 @@ namespace {
 
 using namespace std::chrono_literals;
 
+// Below this, lateness is the kernel's scheduling, and a hedge would only double the work.
 constexpr Duration kSoonestHedge = 20ms;
+// Where lateness says little: a branch's replacement asks the same nodes, and a node that is short
+// of memory is late for its disk. See journal/stragglers.md.
 constexpr Duration kSoonestBlindHedge = 2s;
+// Another holder would have to scan the whole parcel again, for this one piece.
 constexpr Duration kSoonestHedgeOfPieces = 30s;
+// Once every holder has failed, the next round waits from 2 ms, which is about what teaching a node
+// a parcel takes, to half a second, at which waiting for a repair costs nothing.
 constexpr Duration kFirstPause = 2ms;
 constexpr int kMostDoublings = 8;
+// When memory is short only the first holder has a parcel cached, and the others read the disk.
 constexpr double kUncachedSlowness = 8;
 constexpr Duration kBranchMessages = 3ms;  // A merger's CPU for a dozen requests and replies.
 

@@ -26,10 +26,15 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr std::string_view kFileName = "witness";
+// A controller reads the catalog and the witnesses for this. Past it, another is asked.
 constexpr auto kControllerTimeout = 3s;
+// Between attempts to catch up. A bystander waits a random number of pauses, more in a larger
+// cluster, so that all together make about 400 attempts a second whatever their number.
 constexpr auto kPause = 100ms;
 constexpr std::size_t kNodesPerPause = 20;
+// Most attempts ask only a controller, which answers for many. The witnesses are asked this seldom.
 constexpr std::size_t kMostAttemptsPerInquiry = 8;
+// Short, since the attempt is repeated, and a silent peer mustn't delay asking a controller.
 constexpr auto kPeerPatience = 500ms;
 // Below the controller's heartbeat, so that `status` never long outlives a record that is gone.
 constexpr auto kRecordCheckInterval = 500ms;

@@ -16,12 +16,19 @@ namespace {
 using namespace std::chrono_literals;
 using Clock = std::chrono::steady_clock;
 
+// The other witnesses are asked after three times a round's usual time. Under the floor, ordinary
+// jitter would double the messages. The ceiling is what a paused witness can add to a statement.
 constexpr std::chrono::microseconds kLeastHedgeDelay = 2ms;
 constexpr std::chrono::microseconds kMostHedgeDelay = 50ms;
+// A witness that is catching up tries about this often, so asking sooner learns nothing.
 constexpr auto kRetryInterval = 100ms;
+// Long enough for a slow disk's sync, and short enough to try again within a caller's patience.
 constexpr auto kRequestTimeout = 4s;
+// A process that knows no witness asks nodes at large, a few more each retry. The cap keeps a
+// thousand such processes, starting together, from each connecting to every node.
 constexpr std::size_t kSeedsAtOnce = 5;
 constexpr std::size_t kMostOpenRequests = 40;
+// The nodes that answered last are remembered: all seven witnesses, and a few that replace them.
 constexpr std::size_t kMostResponsive = 10;
 
 const pb::Node* FindContact(const pb::Root& root, std::uint32_t id) {
