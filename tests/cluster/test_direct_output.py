@@ -1,4 +1,4 @@
-"""Rows that go straight from an answer to the client are those of an ordinary table, byte for byte."""
+"""Rows that go straight from an answer to the client have the bytes of an ordinary table's."""
 
 import csv
 import random
