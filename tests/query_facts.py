@@ -1,5 +1,6 @@
 """A small table whose answers are known, for tests of the path that a query takes."""
 
+import operator
 import random
 import threading
 import time
@@ -93,8 +94,9 @@ def check_under_faults(facts, faults, expected=None, clients=8, each=10):
             failures.append(failure)
 
     def await_answers():
-        wanted = max(answers) + each
-        wait_until(lambda: failures or min(answers) >= wanted)
+        # One of them may have been on its way before the fault.
+        wanted = [count + each + 1 for count in answers]
+        wait_until(lambda: failures or all(map(operator.ge, answers, wanted)))
         assert not failures
 
     threads = [threading.Thread(target=client, args=[i], daemon=True) for i in range(clients)]
