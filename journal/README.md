@@ -53,7 +53,8 @@ The last column gives each conclusion that was **later withdrawn**, and where.
 | [value-bags](value-bags.md) | How are percentiles, the mode and `DISTINCT` computed? | |
 | [shares](shares.md) | How do nodes merge an answer too large for a gateway? | |
 | [cube-groups](cube-groups.md) | Which mini-cubes are built? | That a log of queries isn't worth having, and that cubes can win only 7 to 10%: [learned cuboids](../docs/cubes.md#learned-cuboids) |
-| [query-path](query-path.md) | What does a query cost outside its scans? | |
+| [query-path](query-path.md) | What does a query cost outside its scans? | That messages gain nothing by waiting for one another: [around-the-scan](around-the-scan.md) |
+| [around-the-scan](around-the-scan.md) | How are large results sent, many replies merged, and packets shared? What grows with the nodes? | |
 | [query-scheduling](query-scheduling.md) | First come, or short first? | Yielding after a fixed 50 ms, to an eighth of a node: [fair shares](../docs/fairness.md#heavy-work) |
 | [stragglers](stragglers.md) | How is a paused node told from a busy one? | |
 | [merge-tree](merge-tree.md) | How are slices named, and merged flat or through a tree? | That the number of nodes alone should choose: [tree-or-flat](tree-or-flat.md) |
