@@ -14,8 +14,8 @@ using Clock = CpuShares::Clock;
 // the table, so this allows five times their mean.
 constexpr int kMeansAllowed = 128;
 constexpr Clock::duration kLeastAllowance = 50ms;
-constexpr int kWorksRemembered = 1024;  // Forty wide ones.
-constexpr int kLivesRemembered = 128;   // Queues grow and shrink within a second.
+constexpr int kStatementsRemembered = 1024;  // Forty wide ones.
+constexpr int kLivesRemembered = 128;        // Queues grow and shrink within a second.
 
 // What a statement uses beyond this part of the allowance is taken from its session's next. So a
 // session that sends only costly statements becomes heavy, though none of them would be alone.
@@ -89,8 +89,13 @@ void CpuShares::Record(const Owner& owner, Clock::duration cpu, Clock::duration 
                        Clock::duration life) {
   const std::scoped_lock lock(sessions_mutex_);
   if (allowance > kProbation) {
-    works_ = std::min(works_ + 1, kWorksRemembered);
-    mean_cpu_ += (cpu - mean_cpu_) / works_;
+    const auto session = sessions_.find(owner.session);
+    // An exchange gives a node dozens of works for one statement.
+    if (session == sessions_.end() || session->second.cpu == 0s || statements_ == 0) {
+      statements_ = std::min(statements_ + 1, kStatementsRemembered);
+      mean_cpu_ -= mean_cpu_ / statements_;
+    }
+    mean_cpu_ += cpu / statements_;
     // One that waited for a lost node mustn't raise it much.
     mean_life_ +=
         (std::min<Clock::duration>(life, (4 * mean_life_) + 10ms) - mean_life_) / kLivesRemembered;

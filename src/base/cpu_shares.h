@@ -88,9 +88,9 @@ class CpuShares {
   std::mutex sessions_mutex_;
   absl::flat_hash_map<std::uint64_t, Session> sessions_;
   Clock::time_point next_sweep_;
-  int works_ = 0;
-  Clock::duration mean_cpu_{};   // Of a work, as far as its allowance.
-  Clock::duration mean_life_{};  // From its arrival to its end.
+  int statements_ = 0;
+  Clock::duration mean_cpu_{};   // Of a statement, as far as its allowance.
+  Clock::duration mean_life_{};  // Of a work, from its arrival to its end.
 
   std::mutex turns_mutex_;
   std::vector<Waiter*> waiters_;

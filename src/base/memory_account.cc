@@ -25,6 +25,10 @@ constexpr double kResidentShare = 0.95;
 // Giving memory back takes up to tenths of a second, so large works see to it before others must.
 constexpr double kResidentShareOfLarge = 0.8;
 
+// What a member has resident before it allocates anything. Nothing can give it back, so counting it
+// would only leave the smallest members no room for any query.
+constexpr std::uint64_t kProgramBytes = 16 << 20;
+
 // No process has this much, and fractions of it don't overflow.
 constinit std::atomic<std::uint64_t> limit_bytes = std::uint64_t{1} << 56;
 alignas(64) constinit std::atomic<std::int64_t> allocated_bytes = 0;
@@ -33,7 +37,7 @@ alignas(64) constinit std::atomic<std::uint64_t> other_resident_bytes = 0;
 // The allocator lets one thread at a time give memory back, and would let the others run on.
 constinit std::mutex giving_back;
 
-// Apart from mapped files. It allocates nothing.
+// Apart from mapped files and kProgramBytes. It allocates nothing.
 std::uint64_t ResidentBytes() {
   static const int kFile = open("/proc/self/statm", O_RDONLY | O_CLOEXEC);
   std::array<char, 128> text{};
@@ -43,7 +47,8 @@ std::uint64_t ResidentBytes() {
   for (std::uint64_t& figure : pages) {
     if (next < end) next = std::from_chars(next, end, figure).ptr + 1;
   }
-  return (pages[1] - pages[2]) * static_cast<std::uint64_t>(getpagesize());
+  const std::uint64_t bytes = (pages[1] - pages[2]) * static_cast<std::uint64_t>(getpagesize());
+  return bytes - std::min(bytes, kProgramBytes);
 }
 
 std::uint64_t Allocated() {
