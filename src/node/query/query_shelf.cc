@@ -1,6 +1,7 @@
 #include "node/query/query_shelf.h"
 
 #include <algorithm>
+#include <format>
 #include <ranges>
 
 #include "base/work.h"
@@ -36,7 +37,18 @@ class PieceShelf::Whole final : public Asker {
   [[nodiscard]] const std::atomic<bool>& cancelled() const override { return cancellation.flag(); }
   void OnCancel(std::function<void()> task) override { cancellation.Then(std::move(task)); }
 
+  // A node holds its groups three times over while it cuts them, beside the shares that it merges.
+  // Refusing early has the exchange made in passes, where it would crowd itself out.
+  [[nodiscard]] Status CheckProgress(std::uint64_t memory_bytes) const override {
+    if (memory_bytes <= shelf_.most_bytes_ / 2) return {};
+    return Fail(code::kOutOfMemory,
+                std::format("the groups need more than the {} MiB that a node can exchange at once",
+                            shelf_.most_bytes_ >> 21),
+                "Ask for fewer groups or aggregates, or raise the nodes' memory_mib.");
+  }
+
   Status Answer(pb::ScanReply reply, const pb::Cuboid& cuboid, query::Partial partial) override {
+    SC_TRY(CheckProgress(cluster::DecodedBytes(partial)));
     auto cut = SC_TRY(query::Cut(cuboid, std::exchange(partial, {}), keys_, level_, count_));
     std::vector<net::Reply<pb::ScanReply>> pieces;
     for (query::Partial& part : cut) {

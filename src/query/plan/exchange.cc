@@ -14,9 +14,16 @@ namespace {
 constexpr std::uint32_t kPassBucketBits = 16;
 // Each try that doesn't fit wastes part of a scan, and each pass reads every row's keys.
 constexpr std::int64_t kCuts = 4;
+// After so many passes have fitted in a row, the next is twice as large, since a crowd may have left.
+constexpr int kPassesBeforeGrowing = 4;
 
 bool DidNotFit(const Result<Answer>& answer) {
   return !answer && answer.error().Is(code::kOutOfMemory);
+}
+
+// The shares of one exchange can crowd each other out, and then waiting would never help.
+bool SharesDidNotFit(const Result<Answer>& answer) {
+  return DidNotFit(answer) || (!answer && answer.error().Is(kCrowded));
 }
 
 // Those at the places from `first` up to `end`, counting in order from 0.
@@ -77,16 +84,19 @@ Result<Answer> InPasses(Lowered lowered, const ShareKeys& keys, const Solver& so
   const pb::ValueSet all = lowered.cuboid.screen().wanted();
   const std::int64_t slots = SizeOf(all);
   std::vector<Answer> so_far;
+  int fitted = 0;
   for (std::int64_t done = 0, step = (slots + kCuts - 1) / kCuts; done < slots;) {
     solver.steps.emplace_back("pass");
     *lowered.cuboid.mutable_screen()->mutable_wanted() = Stretch(all, done, done + step);
     Result<Answer> more = InShares(lowered, keys, solver);
-    if (DidNotFit(more) && step > 1) {
+    if (SharesDidNotFit(more) && step > 1) {
       step = (step + kCuts - 1) / kCuts;
+      fitted = 0;
       continue;
     }
     so_far.push_back(SC_TRY(std::move(more)));
     done += step;
+    if (++fitted % kPassesBeforeGrowing == 0) step *= 2;
     if (lowered.request.has_top()) {
       Answer joined = SC_TRY(JoinAnswers(lowered.request, std::exchange(so_far, {})));
       so_far.push_back(std::move(joined));
@@ -126,7 +136,8 @@ Result<Answer> SolveExactly(const Lowered& lowered, const Solver& solver, pb::St
   }
   if (first != pb::STRATEGY_PASSES) {
     steps.emplace_back("exchange");
-    if (Result<Answer> answer = InShares(lowered, *keys, solver); !DidNotFit(answer)) return answer;
+    Result<Answer> answer = InShares(lowered, *keys, solver);
+    if (common.empty() ? !DidNotFit(answer) : !SharesDidNotFit(answer)) return answer;
   }
   if (!common.empty()) return InPasses(lowered, keys->empty() ? common : *keys, solver);
   // A gateway may have room for values that the nodes' shares lack it for.
