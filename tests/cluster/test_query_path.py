@@ -90,12 +90,16 @@ def test_a_merge_tree_survives_faults_at_every_node(make_cluster, monkeypatch):
     assert metric(cluster, "node-0", "node_query_branches_total") > 0
 
 
-def test_too_many_groups_get_an_error_and_the_nodes_carry_on(make_cluster):
-    cluster = make_cluster(nodes=3, options=["--memory-mib", 16])
+def test_groups_too_many_for_the_nodes_come_in_passes(make_cluster):
+    cluster = make_cluster(nodes=3, options=["--memory-mib", 48])
     facts = loaded(cluster, 400_000)
     wide = "SELECT cost, person, site, sum(cost), min(year), max(year) FROM facts GROUP BY 1, 2, 3"
-    with pytest.raises(psycopg.errors.OutOfMemory, match="MiB"):
-        cluster.query(wide)
+    expected = [
+        (cost, person, site, cost, year, year) for person, cost, _, site, year in facts.rows
+    ]
+    with facts.connect() as connection:
+        assert sorted(connection.execute(wide).fetchall()) == sorted(expected)
+        assert "exchange, pass" in str(connection.execute(f"EXPLAIN ANALYZE {wide}").fetchall())
     assert cluster.query(BY_REGION) == facts.by_region()
 
 

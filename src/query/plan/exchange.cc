@@ -14,7 +14,8 @@ namespace {
 constexpr std::uint32_t kPassBucketBits = 16;
 // Each try that doesn't fit wastes part of a scan, and each pass reads every row's keys.
 constexpr std::int64_t kCuts = 4;
-// After so many passes have fitted in a row, the next is twice as large, since a crowd may have left.
+// After so many passes have fitted in a row, the next is twice as large, since a crowd may have
+// left.
 constexpr int kPassesBeforeGrowing = 4;
 
 bool DidNotFit(const Result<Answer>& answer) {
