@@ -34,8 +34,8 @@ std::vector<Copy> PlanRefills(const pb::State& state, const Liveness& liveness);
 // Copies that are made one after another. Lanes run at once.
 using Lane = std::vector<Copy>;
 
-// A rescue's source has a lane for each of its threads. Other copies
-// have a lane for each receiver, or several for one that is being filled.
+// A rescue's source has a lane for each of its threads. Other copies have a lane
+// for each receiver, or several for one that is being filled.
 std::vector<Lane> IntoLanes(std::vector<Copy> plan, const pb::State& state,
                             const Liveness& liveness);
 
