@@ -28,7 +28,7 @@ def schema(measure="", overrides=""):
     return SCHEMA.format(measure=measure, overrides=overrides)
 
 
-def load(cluster, batch, rows, more_columns=()):
+def write_batch(cluster, batch, rows, more_columns=()):
     draw = random.Random(batch).randrange
     lines = [
         ",".join(
@@ -48,7 +48,11 @@ def load(cluster, batch, rows, more_columns=()):
         lines.append(",".join(map(str, values)))
     path = cluster.folder / f"{batch}.csv"
     path.write_text("\n".join(lines))
-    cluster.load("visits", batch, path)
+    return path
+
+
+def load(cluster, batch, rows, more_columns=()):
+    cluster.load("visits", batch, write_batch(cluster, batch, rows, more_columns))
 
 
 def questions(seed, count=120):
@@ -181,6 +185,40 @@ def test_lost_files_stop_neither_a_query_nor_a_withdrawal(make_cluster):
     cluster.run("withdraw", "--table", "visits", 5)
     optimize(cluster)
     assert check(cluster, 2) > 50
+
+
+def test_a_batch_is_scanned_again_if_a_cuboids_builder_dies(make_cluster, monkeypatch):
+    cluster = filled(make_cluster(nodes=12, disks=1))
+    check(cluster, "training")
+    optimize(cluster)
+    monkeypatch.setenv("SHELLCUBE_LOG_LEVEL", "info")
+
+    def holders(pattern):
+        paths = cluster.folder.glob(f"data/node-*/disk-0/files-v1/1-2-{pattern}-*")
+        return {path.parts[-4] for path in paths}
+
+    def start_part(batch, part):
+        path = write_batch(cluster, f"{batch}-{part}", 1)
+        return cluster.spawn(
+            "load", "--table", "visits", "--batch", batch, "--part", f"{part}/2", path
+        )
+
+    def is_scanned_again_without(node, batch):
+        writer = start_part(batch, 1)
+        assert any("waiting for part 2" in line for line in writer.stderr)
+        cluster.kill(node)
+        assert start_part(batch, 2).wait(120) == 0
+        log = writer.communicate(timeout=120)[1]
+        assert writer.returncode == 0
+        assert "trying again" not in log
+        assert check(cluster, batch) > 50
+        cluster.start(node)
+        cluster.wait_until_healthy()
+        return "scanning for learned cuboids again" in log
+
+    # The loss of a node that has other work in the batch is noticed in time.
+    nodes = sorted(holders("1???") - holders("?"), key=lambda name: int(name[5:])) * 3
+    assert any(is_scanned_again_without(node, f"night-{i}") for i, node in enumerate(nodes))
 
 
 def test_the_controller_learns_by_itself(make_cluster, monkeypatch):

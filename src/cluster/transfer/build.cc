@@ -1,9 +1,11 @@
 #include "cluster/transfer/build.h"
 
 #include <absl/cleanup/cleanup.h>
+#include <spdlog/spdlog.h>
 
 #include <algorithm>
 #include <format>
+#include <future>
 #include <map>
 #include <ranges>
 #include <set>
@@ -11,13 +13,13 @@
 
 #include "base/parallel.h"
 #include "cluster/placement/placement.h"
+#include "cluster/transfer/build_tasks.h"
 #include "cluster/transfer/stager.h"
 #include "cube/learned.h"
 
 namespace shellcube::cluster {
 namespace {
 
-constexpr std::chrono::hours kBuildTimeout{12};
 constexpr std::chrono::milliseconds kUnstageTimeout{500};
 
 // Among this many nodes, one is likely enough to fail during a build to stage everything twice.
@@ -68,113 +70,24 @@ Targets TargetsOf(const pb::Table& table, pb::ShardKind kind, const Nodes& nodes
   return targets;
 }
 
+Result<Nodes> NodesToBuildOn(net::Network& network, const Nodes& nodes) {
+  Nodes answering = Peers(network, nodes).Answering();
+  if (answering.size() >= kCopies) return answering;
+  return Fail(code::kUnavailable,
+              std::format("only {} of {} nodes answer, and writing needs three", answering.size(),
+                          nodes.size()),
+              "See 'shellcube status'.");
+}
+
 Result<pb::BuildPlan> PlanWithoutTargets(net::Network& network, std::uint64_t change,
                                          const Nodes& nodes, const pb::Table& table) {
   pb::BuildPlan plan;
   plan.set_change(change);
   *plan.mutable_schema() = table.schema();
   *plan.mutable_layout() = table.layout();
-  *plan.mutable_nodes() = Peers(network, nodes).Answering();
-  if (plan.nodes_size() < kCopies) {
-    return Fail(code::kUnavailable,
-                std::format("only {} of {} nodes answer, and writing needs three",
-                            plan.nodes_size(), nodes.size()),
-                "See 'shellcube status'.");
-  }
+  *plan.mutable_nodes() = SC_TRY(NodesToBuildOn(network, nodes));
   return plan;
 }
-
-struct Outcome {
-  std::vector<pb::Shard> shards;  // One for each target of each task, in order.
-  std::map<std::size_t, std::vector<pb::FeedReceipt>> cube_feeds;  // By district.
-  std::uint64_t dropped_rows = 0;
-  fragment::UsedValues used;
-  std::map<std::uint32_t, pb::LearnedCuboid> sizes;
-};
-
-// Gives each task to its first target's builders in turn, until one succeeds.
-class Dispatcher {
- public:
-  // With `districts`, each builder feeds the cubes of its own.
-  Dispatcher(Peers& peers, pb::BuildRequest common, std::vector<pb::BuildTask> tasks,
-             const CubeDistricts* districts = nullptr)
-      : districts_(districts),
-        common_(std::move(common)),
-        tasks_(std::move(tasks)),
-        replies_(peers),
-        tries_(tasks_.size()) {
-    common_.mutable_plan()->clear_slices();
-  }
-
-  Result<Outcome> Run() {
-    std::vector<std::size_t> all;
-    for (const pb::BuildTask& task : tasks_) {
-      all.push_back(all.size());
-      first_shard_.push_back(outcome_.shards.size());
-      outcome_.shards.resize(outcome_.shards.size() + task.targets_size());
-    }
-    SC_TRY(Dispatch(all, Fail(code::kUnavailable, "no node has all the staged data").error()));
-    while (auto arrival = replies_.Next()) {
-      const auto [node, tasks] = std::move(sent_[arrival->index]);
-      SC_TRY(arrival->reply ? Record(node, tasks, arrival->reply->message)
-                            : Dispatch(tasks, arrival->reply.error()));
-    }
-    return std::move(outcome_);
-  }
-
- private:
-  Status Dispatch(std::span<const std::size_t> tasks, const Error& why) {
-    std::map<std::uint32_t, std::vector<std::size_t>> by_node;
-    for (const std::size_t task : tasks) {
-      const auto& builders = tasks_[task].targets(0).builders();
-      if (tries_[task] == builders.size()) return std::unexpected(why);
-      by_node[builders[tries_[task]++]].push_back(task);
-    }
-    for (auto& [node, its_tasks] : by_node) {
-      common_.clear_tasks();
-      for (const std::size_t task : its_tasks) *common_.add_tasks() = tasks_[task];
-      if (districts_ != nullptr) {
-        *common_.mutable_plan()->mutable_cubes() = districts_->targets(districts_->Of(node));
-      }
-      replies_.Send(node, common_, {}, kBuildTimeout);
-      sent_.emplace_back(node, std::move(its_tasks));
-    }
-    return {};
-  }
-
-  Status Record(std::uint32_t node, std::span<const std::size_t> tasks,
-                pb::BuildResponse& response) {
-    int next = 0;
-    for (const std::size_t task : tasks) {
-      for (int target = 0; target < tasks_[task].targets_size(); ++target) {
-        if (next == response.shards_size())
-          return Fail(code::kProtocol, "a build's reply is short");
-        outcome_.shards[first_shard_[task] + target] = std::move(*response.mutable_shards(next++));
-      }
-    }
-    // A value missing here would lose its label.
-    if (DropsRows(common_) && !response.has_used()) {
-      return Fail(code::kProtocol, "a build's reply doesn't list the values in use");
-    }
-    for (const pb::LearnedCuboid& size : response.cuboids()) outcome_.sizes[size.id()] = size;
-    outcome_.used.Add(response.used());
-    outcome_.dropped_rows += response.dropped_rows();
-    if (districts_ != nullptr && response.has_cube_feed()) {
-      outcome_.cube_feeds[districts_->Of(node)].push_back(response.cube_feed());
-    }
-    return {};
-  }
-
-  const CubeDistricts* districts_;
-  pb::BuildRequest common_;
-  const std::vector<pb::BuildTask> tasks_;
-  Replies<pb::BuildResponse> replies_;
-  std::vector<int> tries_;
-  std::vector<std::size_t> first_shard_;
-  // The node and the tasks of each request.
-  std::vector<std::pair<std::uint32_t, std::vector<std::size_t>>> sent_;
-  Outcome outcome_;
-};
 
 // What the last step of building whole fragments of learned cuboids needs.
 struct Whole {
@@ -187,10 +100,10 @@ struct Whole {
 };
 
 // Builds those of `targets` for which the receipts count anything, or with `whole` all of them.
-Result<Outcome> BuildStaged(Peers& peers, const pb::BuildPlan& plan, const Targets& targets,
-                            std::span<const pb::FeedReceipt> receipts,
-                            const CubeDistricts* districts = nullptr,
-                            const Whole* whole = nullptr) {
+Result<BuildOutcome> BuildStaged(Peers& peers, const pb::BuildPlan& plan, const Targets& targets,
+                                 std::span<const pb::FeedReceipt> receipts,
+                                 const CubeDistricts* districts = nullptr,
+                                 const Whole* whole = nullptr) {
   pb::BuildRequest common;
   if (whole != nullptr) common.set_whole_facts(whole->facts);
   *common.mutable_plan() = plan;
@@ -215,12 +128,12 @@ Result<Outcome> BuildStaged(Peers& peers, const pb::BuildPlan& plan, const Targe
                                   [&](std::uint32_t node) { return !missed.contains(node); });
     if (whole != nullptr) whole->AddTo(task);
   }
-  return Dispatcher(peers, std::move(common), std::move(tasks), districts).Run();
+  return RunTasks(peers, std::move(common), std::move(tasks), districts);
 }
 
 // The districts' files are in no state, so clean-up deletes them once the change has ended.
-Result<Outcome> BuildCubes(Peers& peers, pb::BuildPlan plan, const CubeDistricts& districts,
-                           Outcome& slices, const Whole* whole = nullptr) {
+Result<BuildOutcome> BuildCubes(Peers& peers, pb::BuildPlan plan, const CubeDistricts& districts,
+                                BuildOutcome& slices, const Whole* whole = nullptr) {
   const Targets cubes = std::move(*plan.mutable_cubes());
   plan.clear_cubes();
   plan.clear_schema();
@@ -249,7 +162,7 @@ Result<Outcome> BuildCubes(Peers& peers, pb::BuildPlan plan, const CubeDistricts
   pb::BuildRequest common;
   *common.mutable_plan() = std::move(plan);
   if (whole != nullptr) common.set_whole_facts(whole->facts);
-  return Dispatcher(peers, std::move(common), std::move(tasks)).Run();
+  return RunTasks(peers, std::move(common), std::move(tasks));
 }
 
 // A task for each of the shards that is a slice.
@@ -273,6 +186,62 @@ void Unstage(Peers& peers, std::uint64_t change) {
     if (!peers.Suspect(node.id())) replies.Send(node.id(), request, {}, kUnstageTimeout);
   }
   while (replies.Next()) {
+  }
+}
+
+// Scans the work's slices for the plan's cubes, which are fragments of learned cuboids.
+Result<BuildOutcome> ScanForCuboids(Peers& peers, const pb::BuildPlan& plan, const CuboidWork& work,
+                                    const Whole* whole = nullptr) {
+  pb::BuildRequest common;
+  *common.mutable_plan() = plan;
+  *common.mutable_drop() = work.drop;
+  common.set_first_new_cuboid(work.first_cuboid);
+  const CubeDistricts districts(plan, work.district_nodes);
+  BuildOutcome scanned =
+      SC_TRY(RunTasks(peers, std::move(common), RewritesOf(work.slices, plan.nodes()), &districts));
+  return BuildCubes(peers, plan, districts, scanned, whole);
+}
+
+// The nodes that the writer, a feeder or a builder has given up.
+std::set<std::uint32_t> Doubtful(const Peers& peers, std::span<const pb::FeedReceipt> receipts,
+                                 const BuildOutcome& slices) {
+  std::set<std::uint32_t> nodes;
+  const auto add = [&](const pb::FeedReceipt& feed) {
+    nodes.insert(feed.missed().begin(), feed.missed().end());
+  };
+  std::ranges::for_each(receipts, add);
+  std::ranges::for_each(slices.cube_feeds | std::views::values | std::views::join, add);
+  for (const pb::Node& node : peers.nodes()) {
+    if (peers.Suspect(node.id())) nodes.insert(node.id());
+  }
+  return nodes;
+}
+
+// The learned cuboids' deltas for a batch's new runs. Their pieces outweigh the facts and can be
+// made again from the runs, so only a later try stages them twice. The first avoids the `doubtful`.
+Result<BuildOutcome> BuildLearnedDeltas(net::Network& network, const pb::BuildPlan& whole_plan,
+                                        const CuboidWork& work,
+                                        const std::set<std::uint32_t>& doubtful) {
+  constexpr int kTries = 3;
+  if (whole_plan.layout().learned().empty() || work.slices.empty()) return BuildOutcome();
+  for (int tries = 1;; ++tries) {
+    pb::BuildPlan plan = whole_plan;
+    plan.clear_slices();
+    google::protobuf::erase_if(*plan.mutable_nodes(),
+                               [&](const pb::Node& node) { return doubtful.contains(node.id()); });
+    if (tries > 1 || plan.nodes_size() < kCopies) {
+      *plan.mutable_nodes() = SC_TRY(NodesToBuildOn(network, whole_plan.nodes()));
+    }
+    plan.clear_cubes();
+    BuilderChoice choice(plan.nodes());
+    for (const pb::BuildTarget& cube : whole_plan.cubes()) {
+      if (!cube::IsLearned(cube.key())) continue;
+      choice.Assign(*plan.add_cubes() = TargetFor(ShardFor(cube)), tries == 1 ? 1 : 2);
+    }
+    Peers peers(network, plan.nodes());
+    Result<BuildOutcome> built = ScanForCuboids(peers, plan, work);
+    if (built || !built.error().Is(code::kUnavailable) || tries == kTries) return built;
+    spdlog::info("scanning for learned cuboids again, since {}", built.error().cause);
   }
 }
 
@@ -317,11 +286,22 @@ Result<std::vector<pb::Shard>> Build(net::Network& network, const pb::BuildPlan&
                                      std::span<const pb::FeedReceipt> receipts,
                                      std::size_t district_nodes) {
   SC_TRY(CheckCubes(plan));
-  const CubeDistricts districts(plan, district_nodes);
+  pb::BuildPlan of_groups = plan;
+  of_groups.mutable_layout()->clear_learned();
+  google::protobuf::erase_if(*of_groups.mutable_cubes(), [](const pb::BuildTarget& cube) {
+    return cube::IsLearned(cube.key());
+  });
+  const CubeDistricts districts(of_groups, district_nodes);
   Peers peers(network, plan.nodes());
-  Outcome outcome = SC_TRY(BuildStaged(peers, plan, plan.slices(), receipts, &districts));
-  std::ranges::move(SC_TRY(BuildCubes(peers, plan, districts, outcome)).shards,
+  BuildOutcome outcome = SC_TRY(BuildStaged(peers, of_groups, plan.slices(), receipts, &districts));
+
+  auto learned =
+      std::async(std::launch::async, BuildLearnedDeltas, std::ref(network), std::cref(plan),
+                 CuboidWork{.slices = outcome.shards, .district_nodes = district_nodes},
+                 Doubtful(peers, receipts, outcome));
+  std::ranges::move(SC_TRY(BuildCubes(peers, of_groups, districts, outcome)).shards,
                     std::back_inserter(outcome.shards));
+  std::ranges::move(SC_TRY(learned.get()).shards, std::back_inserter(outcome.shards));
   Unstage(peers, plan.change());
   return std::move(outcome.shards);
 }
@@ -346,7 +326,7 @@ Result<std::vector<pb::Shard>> MergeFiles(net::Network& network, std::uint64_t c
     choice.Assign(*task.mutable_targets(0), kCopies);
   }
   Peers peers(network, common.plan().nodes());
-  return SC_TRY(Dispatcher(peers, std::move(common), std::move(tasks)).Run()).shards;
+  return SC_TRY(RunTasks(peers, std::move(common), std::move(tasks))).shards;
 }
 
 Result<std::vector<pb::Shard>> DropRows(net::Network& network, std::uint64_t change,
@@ -360,7 +340,7 @@ Result<std::vector<pb::Shard>> DropRows(net::Network& network, std::uint64_t cha
   Peers peers(network, common.plan().nodes());
   std::vector<pb::BuildTask> tasks = RewritesOf(slices, peers.nodes());
   for (pb::BuildTask& task : tasks) task.set_pieces(pieces);
-  return SC_TRY(Dispatcher(peers, std::move(common), std::move(tasks)).Run()).shards;
+  return SC_TRY(RunTasks(peers, std::move(common), std::move(tasks))).shards;
 }
 
 Result<Rebuilt> Rebuild(net::Network& network, std::uint64_t change, const Nodes& nodes,
@@ -375,8 +355,7 @@ Result<Rebuilt> Rebuild(net::Network& network, std::uint64_t change, const Nodes
   std::vector<pb::BuildTask> tasks = RewritesOf(table.shards(), plan.nodes());
   Peers peers(network, plan.nodes());
   const CubeDistricts districts(plan, kDistrictNodes);
-  Outcome outcome =
-      SC_TRY(Dispatcher(peers, std::move(common), std::move(tasks), &districts).Run());
+  BuildOutcome outcome = SC_TRY(RunTasks(peers, std::move(common), std::move(tasks), &districts));
   const std::vector<pb::Shard> built = SC_TRY(BuildCubes(peers, plan, districts, outcome)).shards;
   Unstage(peers, change);
 
@@ -389,7 +368,6 @@ Result<Rebuilt> Rebuild(net::Network& network, std::uint64_t change, const Nodes
 Result<BuiltCuboids> BuildCuboids(net::Network& network, std::uint64_t change, const Nodes& nodes,
                                   const pb::Table& table, const CuboidWork& work) {
   if (work.fragments.empty()) return BuiltCuboids();
-  pb::BuildRequest common;
   pb::BuildPlan plan = SC_TRY(PlanWithoutTargets(network, change, nodes, table));
   Whole whole{.facts = work.facts};
   BuilderChoice choice(plan.nodes());
@@ -399,16 +377,9 @@ Result<BuiltCuboids> BuildCuboids(net::Network& network, std::uint64_t change, c
     // These pieces outweigh the facts, so they have no reserve: a failure starts the work again.
     choice.Assign(*plan.add_cubes() = TargetFor(shard), 1);
   }
-  *common.mutable_plan() = plan;
-  *common.mutable_drop() = work.drop;
-  common.set_first_new_cuboid(work.first_cuboid);
   Peers peers(network, plan.nodes());
   const absl::Cleanup unstage = [&] { Unstage(peers, change); };
-  const CubeDistricts districts(plan, work.district_nodes);
-  Outcome scanned =
-      SC_TRY(Dispatcher(peers, std::move(common), RewritesOf(work.slices, plan.nodes()), &districts)
-                 .Run());
-  Outcome merged = SC_TRY(BuildCubes(peers, plan, districts, scanned, &whole));
+  BuildOutcome merged = SC_TRY(ScanForCuboids(peers, plan, work, &whole));
   BuiltCuboids built{.sizes = std::move(merged.sizes)};
   AddFragments(plan, merged.shards, built.shards);
   return built;

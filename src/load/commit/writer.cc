@@ -111,6 +111,8 @@ class Attempt {
 
   Status InviteParts() {
     pb::Assignment theirs = assignment_;
+    theirs.mutable_plan()->clear_layout();  // Feeders need neither.
+    theirs.mutable_plan()->clear_cubes();
     *theirs.mutable_dictionary() =
         CopiedForReaders(files_, change_.id(), SC_TRY(DictionaryForParts()),
                          assignment_.plan().nodes(), part_.request.parts);

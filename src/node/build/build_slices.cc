@@ -156,7 +156,7 @@ class SliceBuilder {
     if (request_.tasks(unit.task).targets_size() > 1) {
       SC_TRY(Split(unit, facts));
     } else if (!is_kept) {
-      SC_TRY(Write(unit, 0, facts));
+      Write(unit, 0, facts);
     }
     if (cluster::DropsRows(request_)) {
       const std::scoped_lock lock(used_mutex_);
@@ -211,8 +211,7 @@ class SliceBuilder {
     }
     std::size_t placed = 0;
     for (int target = 0; const auto& rows : by_slice) {
-      if (Facts half = fragment::Take(facts, rows); half.rows > 0)
-        SC_TRY(Write(unit, target, half));
+      if (Facts half = fragment::Take(facts, rows); half.rows > 0) Write(unit, target, half);
       placed += rows.size();
       ++target;
     }
@@ -220,14 +219,11 @@ class SliceBuilder {
     return Fail(code::kInvalid, std::format("a split takes {} of {} rows", placed, facts.rows));
   }
 
-  Status Write(Unit& unit, int target, Facts& facts) {
+  void Write(Unit& unit, int target, Facts& facts) {
     std::string run =
         fragment::SortAndBuildRun(schema_, request_.plan().layout(), facts, unit.threads);
     const pb::BuildTarget& where = request_.tasks(unit.task).targets(target);
-    const bool is_scanned = cubes_ && cubes_->cuboids().has_cuboids();
-    Bytes copy = is_scanned ? Bytes::Own(run) : Bytes();
     unit.outputs.emplace_back(target, job_.Store(where, std::move(run), facts.rows));
-    return is_scanned ? cubes_->cuboids().Add(std::move(copy)) : Status();
   }
 
   BuildJob& job_;

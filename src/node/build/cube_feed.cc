@@ -18,7 +18,6 @@ CubeFeed::CubeFeed(BuildJob& job)
     : job_(job),
       plan_(job.request().plan()),
       stager_(job.peers(), plan_.change(), plan_.cubes()),
-      cuboids_(job, stager_),
       gatherer_(plan_.schema(), kWantedPieceRows),
       held_(plan_.cubes_size()) {}
 
@@ -60,7 +59,6 @@ Result<pb::FeedReceipt> CubeFeed::Finish() {
     const std::size_t target = (first + turn) % held_.size();
     return Send(target, std::exchange(held_[target], {}));
   }));
-  SC_TRY(cuboids_.Flush());
   return stager_.Finish();
 }
 

@@ -8,7 +8,6 @@
 #include "cluster/transfer/stager.h"
 #include "fragment/gatherer.h"
 #include "node/build/build_job.h"
-#include "node/build/cuboid_feed.h"
 
 namespace shellcube::node {
 
@@ -16,12 +15,11 @@ namespace shellcube::node {
 // Thread-safety: any number of threads may Add at once.
 class CubeFeed {
  public:
-  // Requires: the job's plan has one cube target for each fragment of its layout.
+  // Requires: the job's plan has one cube target for each fragment of its layout, which has no
+  // learned cuboids.
   explicit CubeFeed(BuildJob& job);
 
-  // For the layout's groups. Its learned cuboids take the same facts as runs.
   Status Add(fragment::Facts facts, std::size_t threads);
-  CuboidFeed& cuboids() { return cuboids_; }
 
   // Requires: every Add has returned.
   Result<pb::FeedReceipt> Finish();
@@ -38,7 +36,6 @@ class CubeFeed {
   BuildJob& job_;
   const pb::BuildPlan& plan_;
   cluster::Stager stager_;
-  CuboidFeed cuboids_;
   fragment::Gatherer gatherer_;
   std::mutex mutex_;
   std::vector<Held> held_;  // For each target.

@@ -10,10 +10,8 @@
 namespace shellcube::node {
 namespace {
 
-// Held runs may take this fraction of the builds' memory. A build that only scans has no other use
-// for it.
-constexpr std::uint64_t kHeldShare = 4;
-constexpr std::uint64_t kHeldShareOfScans = 2;
+// Held runs may take this fraction of the builds' memory.
+constexpr std::uint64_t kHeldShare = 2;
 // A piece is in memory until it is sent, and threads share the work a piece at a time.
 constexpr std::size_t kCuboidsInAPiece = 8;
 
@@ -36,9 +34,7 @@ Status CuboidFeed::Add(Bytes run) {
   std::unique_lock lock(mutex_);
   held_.push_back(std::move(slice));
   held_bytes_ += bytes;
-  const bool only_scans = job_.request().has_first_new_cuboid();
-  if (held_bytes_ < job_.gate().budget_bytes() / (only_scans ? kHeldShareOfScans : kHeldShare))
-    return {};
+  if (held_bytes_ < job_.gate().budget_bytes() / kHeldShare) return {};
   // The lock is kept, so that other threads don't pile up more meanwhile.
   return Flush();
 }

@@ -22,8 +22,6 @@ class CuboidFeed {
   // Requires: `stager` is for the plan's cubes, and both arguments outlive it.
   CuboidFeed(BuildJob& job, cluster::Stager& stager);
 
-  [[nodiscard]] bool has_cuboids() const { return !by_target_.empty(); }
-
   Status Add(Bytes run);
   // Requires: every Add has returned.
   Status Flush();

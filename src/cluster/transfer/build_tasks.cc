@@ -1,0 +1,103 @@
+#include "cluster/transfer/build_tasks.h"
+
+#include <chrono>
+#include <span>
+#include <utility>
+
+#include "cluster/transfer/stager.h"
+
+namespace shellcube::cluster {
+namespace {
+
+constexpr std::chrono::hours kBuildTimeout{12};
+
+class TaskRunner {
+ public:
+  TaskRunner(Peers& peers, pb::BuildRequest common, std::vector<pb::BuildTask> tasks,
+             const CubeDistricts* districts)
+      : districts_(districts),
+        common_(std::move(common)),
+        tasks_(std::move(tasks)),
+        replies_(peers),
+        tries_(tasks_.size()) {
+    common_.mutable_plan()->clear_slices();
+  }
+
+  Result<BuildOutcome> Run() {
+    std::vector<std::size_t> all;
+    for (const pb::BuildTask& task : tasks_) {
+      all.push_back(all.size());
+      first_shard_.push_back(outcome_.shards.size());
+      outcome_.shards.resize(outcome_.shards.size() + task.targets_size());
+    }
+    SC_TRY(Dispatch(all, Fail(code::kUnavailable, "no node has all the staged data").error()));
+    while (auto arrival = replies_.Next()) {
+      const auto [node, tasks] = std::move(sent_[arrival->index]);
+      SC_TRY(arrival->reply ? Record(node, tasks, arrival->reply->message)
+                            : Dispatch(tasks, arrival->reply.error()));
+    }
+    return std::move(outcome_);
+  }
+
+ private:
+  Status Dispatch(std::span<const std::size_t> tasks, const Error& why) {
+    std::map<std::uint32_t, std::vector<std::size_t>> by_node;
+    for (const std::size_t task : tasks) {
+      const auto& builders = tasks_[task].targets(0).builders();
+      if (tries_[task] == builders.size()) return std::unexpected(why);
+      by_node[builders[tries_[task]++]].push_back(task);
+    }
+    for (auto& [node, its_tasks] : by_node) {
+      common_.clear_tasks();
+      for (const std::size_t task : its_tasks) *common_.add_tasks() = tasks_[task];
+      if (districts_ != nullptr) {
+        *common_.mutable_plan()->mutable_cubes() = districts_->targets(districts_->Of(node));
+      }
+      replies_.Send(node, common_, {}, kBuildTimeout);
+      sent_.emplace_back(node, std::move(its_tasks));
+    }
+    return {};
+  }
+
+  Status Record(std::uint32_t node, std::span<const std::size_t> tasks,
+                pb::BuildResponse& response) {
+    int next = 0;
+    for (const std::size_t task : tasks) {
+      for (int target = 0; target < tasks_[task].targets_size(); ++target) {
+        if (next == response.shards_size())
+          return Fail(code::kProtocol, "a build's reply is short");
+        outcome_.shards[first_shard_[task] + target] = std::move(*response.mutable_shards(next++));
+      }
+    }
+    // A value missing here would lose its label.
+    if (DropsRows(common_) && !response.has_used()) {
+      return Fail(code::kProtocol, "a build's reply doesn't list the values in use");
+    }
+    for (const pb::LearnedCuboid& size : response.cuboids()) outcome_.sizes[size.id()] = size;
+    outcome_.used.Add(response.used());
+    outcome_.dropped_rows += response.dropped_rows();
+    if (districts_ != nullptr && response.has_cube_feed()) {
+      outcome_.cube_feeds[districts_->Of(node)].push_back(response.cube_feed());
+    }
+    return {};
+  }
+
+  const CubeDistricts* districts_;
+  pb::BuildRequest common_;
+  const std::vector<pb::BuildTask> tasks_;
+  Replies<pb::BuildResponse> replies_;
+  std::vector<int> tries_;
+  std::vector<std::size_t> first_shard_;
+  // The node and the tasks of each request.
+  std::vector<std::pair<std::uint32_t, std::vector<std::size_t>>> sent_;
+  BuildOutcome outcome_;
+};
+
+}  // namespace
+
+Result<BuildOutcome> RunTasks(Peers& peers, pb::BuildRequest common,
+                              std::vector<pb::BuildTask> tasks, const CubeDistricts* districts) {
+  return TaskRunner(peers, std::move(common), std::move(tasks), districts).Run();
+}
+
+}  // namespace shellcube::cluster

@@ -1,0 +1,30 @@
+// One step of a build: hands its tasks to their builders, and collects what they made.
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <vector>
+
+#include "base/error.h"
+#include "cluster/placement/cube_districts.h"
+#include "cluster/transfer/peers.h"
+#include "fragment/used_values.h"
+#include "proto/build.pb.h"
+
+namespace shellcube::cluster {
+
+struct BuildOutcome {
+  std::vector<pb::Shard> shards;  // One for each target of each task, in order.
+  std::map<std::size_t, std::vector<pb::FeedReceipt>> cube_feeds;  // By district.
+  std::uint64_t dropped_rows = 0;
+  fragment::UsedValues used;
+  std::map<std::uint32_t, pb::LearnedCuboid> sizes;
+};
+
+// Gives each task to its first target's builders in turn, until one succeeds. Every request is
+// `common` with some tasks. With `districts`, each builder feeds the cubes of its own.
+Result<BuildOutcome> RunTasks(Peers& peers, pb::BuildRequest common,
+                              std::vector<pb::BuildTask> tasks,
+                              const CubeDistricts* districts = nullptr);
+
+}  // namespace shellcube::cluster
