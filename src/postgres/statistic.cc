@@ -47,7 +47,7 @@ bool SuitsArguments(Statistic statistic, const Aggref& call) {
          type == FLOAT8OID;
 }
 
-// ORDER BY may be dropped only if it can neither change the result nor raise an error.
+// ORDER BY may be dropped only if it can't change the result.
 bool SuitsClauses(const Aggref& call) {
   if (call.aggvariadic || call.aggsplit != AGGSPLIT_SIMPLE) return false;
   if (call.aggkind != AGGKIND_NORMAL) return call.aggkind == AGGKIND_ORDERED_SET;
@@ -55,11 +55,9 @@ bool SuitsClauses(const Aggref& call) {
     if (!IsDefaultOrder(*clause, exprType(get_sortgroupclause_expr(clause, call.args))))
       return false;
   }
-  return call.aggorder == NIL ||
-         (!HeedsOrder(call) &&
-          std::ranges::none_of(Each<TargetEntry>(call.args), [](TargetEntry* argument) {
-            return argument->resjunk && MayFail(AsNode(argument->expr));
-          }));
+  // DISTINCT leaves open which of equal values is kept.
+  return call.aggorder == NIL || !HeedsOrder(call) ||
+         (call.aggdistinct != NIL && call.aggfnoid != F_ANY_VALUE);
 }
 
 bool IsZero(const Const& constant) {
@@ -83,6 +81,14 @@ std::optional<Statistic> StatisticOf(const Aggref& call) {
     }
   }
   return std::nullopt;
+}
+
+List* RiskySortKeys(const Aggref& call) {
+  List* keys = NIL;
+  for (const auto* argument : Each<TargetEntry>(call.args)) {
+    if (argument->resjunk && MayFail(AsNode(argument->expr))) keys = lappend(keys, argument->expr);
+  }
+  return keys;
 }
 
 bool HeedsOrder(const Aggref& call) {

@@ -36,6 +36,9 @@ std::optional<Statistic> StatisticOf(const Aggref& call);
 // Whether the order of rows may change the result of a function that has a Statistic, beyond
 // rounding.
 bool HeedsOrder(const Aggref& call);
+// The keys of its ORDER BY that may raise an error, and so must be evaluated though they order
+// nothing.
+List* RiskySortKeys(const Aggref& call);
 // Whether its result is the same however often each row comes.
 bool IgnoresRepeats(const Aggref& call);
 

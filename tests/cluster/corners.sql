@@ -15,11 +15,14 @@ SELECT l.* FROM mine m, LATERAL (SELECT m.n, t.region, grouping(t.region), count
 SELECT pid, any_value(cost ORDER BY seen DESC) FROM t GROUP BY pid;
 SELECT any_value(DISTINCT region ORDER BY region DESC) FROM t;
 SELECT sum(c) FROM (SELECT any_value(cost ORDER BY seen DESC) c FROM t GROUP BY pid) p;
-SELECT sum(cost ORDER BY 1 / days) FROM t;
+SELECT sum(c) FROM (SELECT sum(cost ORDER BY 1 / days) c FROM t GROUP BY pid) p;
 SELECT any_value(cost) FROM (SELECT * FROM t ORDER BY seen DESC) s;
 SELECT sum(c) FROM (SELECT any_value(cost) OVER (PARTITION BY pid ORDER BY seen DESC
   ROWS BETWEEN UNBOUNDED PRECEDING AND UNBOUNDED FOLLOWING) c FROM t) w;
 -- idle orders
+SELECT sum(cost ORDER BY 1 / days) FROM t;
+SELECT sum(cost ORDER BY 1 / days), max(DISTINCT -cost ORDER BY -cost) FROM t WHERE days > 0;
+SELECT avg(cost ORDER BY region::integer) FROM t;
 SELECT sum(cost ORDER BY seen), min(cost ORDER BY days), count(DISTINCT region ORDER BY region DESC) FROM t;
 -- equal values that differ
 SELECT count(*) FROM (SELECT min(age(seen, born)) a FROM t GROUP BY pid) p WHERE extract(year FROM a) >= 18;

@@ -18,6 +18,8 @@ Output Aggregates::Compile(const Aggref& call) {
   const Term filter =
       call.aggfilter != nullptr ? compiler_.Condition(AsNode(call.aggfilter)) : terms_.Truth(true);
   return compiler_.Assuming(filter, [&] {
+    for (Node* key : Each(RiskySortKeys(call)))
+      Add(pb::Aggregate::MAX, {compiler_.ValueOf(key).term}, filter);
     return Compile({.node = call,
                     .statistic = StatisticOf(call).value_or(kCount),
                     .argument = call.aggstar ? nullptr : ArgumentOf(call),

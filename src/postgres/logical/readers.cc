@@ -13,6 +13,12 @@ bool AnyAggregate(const Rel& rel, Test test) {
   });
 }
 
+// Whether it neither counts its inputs' rows nor chooses among them.
+bool PassesRowsOn(Rel& rel) {
+  return rel.As<Derived>() != nullptr || rel.As<Join>() != nullptr ||
+         rel.As<FullJoin>() != nullptr || rel.As<Sort>() != nullptr;
+}
+
 // With no order of its own, the first row is the one that the input gives first.
 bool FollowsInput(Plan& plan, const Vector<SortKey>& order) {
   return std::ranges::all_of(
@@ -77,6 +83,8 @@ void DropRepeats(Plan& plan, Rel& rel, bool ignores) {
     ignores = !operation->keeps_repeats || (ignores && operation->kind != SETOP_EXCEPT);
   } else if (rel.As<Window>() != nullptr) {
     ignores = ignores && std::ranges::none_of(rel.columns, &Column::As<Windowed>);
+  } else if (!PassesRowsOn(rel)) {
+    ignores = false;
   }
   for (Rel* input : InputsOf(rel)) DropRepeats(plan, *input, ignores);
 }

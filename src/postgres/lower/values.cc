@@ -102,7 +102,7 @@ Node* Lowering::AggregateOver(const Aggref& call, const Rows& rows, int part_sca
   const std::optional<Statistic> statistic = StatisticOf(call);
   const bool is_additive = statistic == Statistic::kSum || statistic == Statistic::kAverage;
   if (!statistic || statistic > Statistic::kAverage || (is_additive && call.aggdistinct != NIL) ||
-      ReadsOtherFacts(like, rows.scan)) {
+      RiskySortKeys(call) != NIL || ReadsOtherFacts(like, rows.scan)) {
     return Refuse(psprintf("%s for each entity", Describe(draft_, like)), like);
   }
   const auto add = [&](Aggref* each) {

@@ -143,6 +143,7 @@ class PartialGroups {
     const bool ignores_repeats = IgnoresRepeats(call);
     if (call.agglevelsup != 0 || (!ignores_repeats && !is_additive)) failed_ = true;
     if (failed_ || call.aggdistinct != NIL || !statistic) return AsNode(&call);
+    failed_ = RiskySortKeys(call) != NIL;
     Node* argument = call.aggstar ? nullptr : ArgumentOf(call);
     const bool is_partial = argument != nullptr && SuitsNodes(argument);
     if (!is_partial && ignores_repeats) return AsNode(&call);
