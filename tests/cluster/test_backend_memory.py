@@ -39,7 +39,9 @@ def cluster(make_module_cluster):
         "anonymous",
         "",
         ["id bigint", *measures[:40]],
-        "d int", f"SELECT id, d, {', '.join(names[:40])} FROM ({wide})")
+        "d int",
+        f"SELECT id, d, {', '.join(names[:40])} FROM ({wide})",
+    )
     limit_gateway(cluster.folder, MEMORY_MIB)
     cluster.restart("gateway-0")
     return cluster
@@ -117,3 +119,12 @@ def test_many_wide_rows_come_in_pieces(cluster, source, rows):
         assert len(ids) == len(set(ids)) == rows
         assert "ORDER" not in source or ids == list(range(-9, rows - 9))
         assert peak_mib(session) < MEMORY_MIB // 2
+
+
+def test_a_cursor_fetches_later_pieces_from_its_own_epoch(cluster, tmp_path):
+    with cluster.connect() as session, session.transaction():
+        session.execute("DECLARE c NO SCROLL CURSOR FOR SELECT * FROM wide WHERE id < 20000")
+        assert session.execute("MOVE 10 IN c").rowcount == 10
+        duckdb.sql(f"COPY (FROM '{cluster.folder}/wide.parquet' LIMIT 9) TO '{tmp_path}/w.parquet'")
+        cluster.load("wide", "more", tmp_path / "w.parquet")
+        assert session.execute("MOVE ALL IN c").rowcount == 20_009 - 10

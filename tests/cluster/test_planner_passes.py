@@ -22,7 +22,7 @@ NEEDS = {
     "inline_with": "WITH v AS MATERIALIZED (SELECT * FROM visits) SELECT count(*) FROM v",
     "share_limit": """SELECT * FROM (SELECT dx, day, count(*) n FROM visits GROUP BY 1, 2) g
                       ORDER BY n DESC, dx, day LIMIT 3""",
-    "count_entities": "SELECT sex, count(*) FROM (SELECT DISTINCT pid, sex FROM visits) d GROUP BY 1",
+    "count_entities": "SELECT dx, count(*) FROM (SELECT DISTINCT pid, dx FROM visits) d GROUP BY 1",
     "partial_groups": "SELECT count(*) FROM visits JOIN codes ON dx > code",
     "narrow_joins": "SELECT code, count(pid) FROM codes LEFT JOIN visits ON dx = code GROUP BY 1",
     "entity_having": "SELECT pid FROM visits GROUP BY 1 HAVING max(day) - min(day) > 850",
@@ -31,7 +31,7 @@ NEEDS = {
     "idle_sorts": SORTED,
     "idle_repeats": PAIRS,
     "flat_joins": CODED,
-    "offer_limit": "SELECT dx, day, count(*) FROM visits GROUP BY 1, 2 ORDER BY 3 DESC, 1, 2 LIMIT 3",
+    "offer_limit": "SELECT day, count(*) FROM visits GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT 3",
 }
 
 
