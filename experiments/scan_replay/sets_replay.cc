@@ -111,12 +111,18 @@ Status Run(const Options& options) {
   // Each way takes a stretch of statements in turn, so that neither finds the other's in the cache.
   constexpr std::size_t kTurn = 12;
   std::array<std::vector<Outcome>, 2> outcomes;
-  for (std::size_t first = 0; first < cuboids.size(); first += kTurn) {
-    for (const std::size_t way : {first / kTurn % 2, 1 - (first / kTurn % 2)}) {
-      for (std::size_t i = first; i < std::min(cuboids.size(), first + kTurn); ++i) {
-        cuboids[i].set_use_cells(way == 1);
+  outcomes.fill(std::vector<Outcome>(cuboids.size()));
+  for (const std::size_t round : {0, 1}) {
+    for (std::size_t first = 0; first < cuboids.size(); first += kTurn) {
+      const std::size_t leader = (round + (first / kTurn)) % 2;
+      for (const std::size_t way : {leader, 1 - leader}) {
         pthread_setname_np(pthread_self(), way == 1 ? "with" : "without");  // For a profile.
-        outcomes[way].push_back(SC_TRY(Scan(cuboids[i], slices)));
+        for (std::size_t i = first; i < std::min(cuboids.size(), first + kTurn); ++i) {
+          cuboids[i].set_use_cells(way == 1);
+          const double before_ms = outcomes[way][i].ms;
+          outcomes[way][i] = SC_TRY(Scan(cuboids[i], slices));
+          outcomes[way][i].ms = before_ms + (outcomes[way][i].ms / 2);
+        }
       }
     }
   }

@@ -8,6 +8,8 @@
 #include <limits>
 #include <set>
 
+#include "base/pace.h"
+#include "base/parallel.h"
 #include "base/work.h"
 
 namespace shellcube::query::cells {
@@ -30,6 +32,7 @@ struct Pool {
   std::set<Store*> stores;
   std::atomic<std::size_t> bytes = 0;
   std::atomic<std::size_t> limit = std::numeric_limits<std::size_t>::max();
+  std::atomic<Store::Clock::time_point> rested;  // No cells are made before then.
   Store::Clock::time_point halved = Store::Clock::now();
 };
 
@@ -67,12 +70,18 @@ Result<std::shared_ptr<const Cells>> Store::Get(const Need& need, const Slice& s
                                                 int& may_make) {
   std::unique_lock lock(mutex_);
   std::shared_ptr<const Cells> best = Best(need, slice);
-  if (may_make == 0) return best;
+  const Clock::time_point began = Clock::now();
+  if (may_make == 0 || began < ThePool().rested.load()) return best;
   std::optional<Task> task = TakeTask(need, slice, best != nullptr);
   if (!task) return best;
   lock.unlock();
   --may_make;
   SC_TRY(Do(*std::move(task), slice));
+  // After a batch all of a node's cells are due at once, and a busy one scans meanwhile.
+  if (const double share = BackgroundShare(); share < 1) {
+    const Clock::time_point now = Clock::now();
+    ThePool().rested = now + (RestAfter(now - began, share) / static_cast<int>(CoreCount()));
+  }
   lock.lock();
   return Best(need, slice);
 }
