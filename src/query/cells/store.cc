@@ -68,6 +68,8 @@ void Store::DropWhere(Test test) {
 
 Result<std::shared_ptr<const Cells>> Store::Get(const Need& need, const Slice& slice,
                                                 int& may_make) {
+  // Cells outlast the statement, so it is neither charged for them nor stopped half way.
+  const Work::Outside outside;
   std::unique_lock lock(mutex_);
   std::shared_ptr<const Cells> best = Best(need, slice);
   const Clock::time_point began = Clock::now();
@@ -128,8 +130,6 @@ std::optional<Store::Task> Store::TakeTask(const Need& need, const Slice& slice,
 }
 
 Status Store::Do(Task task, const Slice& slice) {
-  // The cells outlast the statement, so it is neither charged for them nor stopped half way.
-  const Work::Outside outside;
   Kept& kept = task.wanted;
   const absl::Cleanup give_up = [this, shape = kept.shape] {
     const std::scoped_lock lock(mutex_);
