@@ -5,10 +5,9 @@
 namespace shellcube::query::cells {
 namespace {
 
-// Cells usually take about this share of the time of what they replace.
+// Cells usually take this, and about this share of the time of what they replace.
+constexpr double kLeastCellsNs = 8000;
 constexpr double kCellsShare = 0.3;
-// Most questions never get their main cells, and then those of their constants save nothing.
-constexpr double kChanceOfMain = 0.1;
 
 }  // namespace
 
@@ -30,6 +29,8 @@ Result<Found> Finder::Find(const Question& question, const Slice& slice) {
 
   Found found{.needs = &*known.needs};
   found.main = SC_TRY(store.Get(known.needs->main, slice, may_make_));
+  // Most questions never get their main cells, without which the others save nothing.
+  if (!found.main) return found;
   for (const Need& need : known.needs->constants) {
     found.constants.push_back(SC_TRY(store.Get(need, slice, may_make_)));
   }
@@ -41,7 +42,8 @@ void Finder::Settle(const Found& found, const Slice& slice, double facts_ns,
   if (found.needs == nullptr) return;
   Store& store = slice.cell_store();
   const double spent_ns = std::min(facts_ns, cells_ns.value_or(facts_ns));
-  const double saving_ns = facts_ns - (cells_ns ? spent_ns : kCellsShare * facts_ns);
+  const double saving_ns =
+      std::max(0.0, facts_ns - (cells_ns ? spent_ns : kLeastCellsNs + (kCellsShare * facts_ns)));
   const Shape& shape = found.needs->main.shape;
   if (found.main) store.Credit(*found.main, saving_ns);
   // Cells that are finer than need be are slower.
@@ -49,8 +51,7 @@ void Finder::Settle(const Found& found, const Slice& slice, double facts_ns,
     store.Wish(shape, found.main ? spent_ns / 2 : saving_ns);
   }
   for (const auto& [need, cells] : std::views::zip(found.needs->constants, found.constants)) {
-    const double share_ns = found.main ? saving_ns : kChanceOfMain * saving_ns;
-    cells ? store.Credit(*cells, share_ns) : store.Wish(need.shape, share_ns);
+    cells ? store.Credit(*cells, saving_ns) : store.Wish(need.shape, saving_ns);
   }
 }
 

@@ -13,8 +13,8 @@ namespace shellcube::query::cells {
 
 struct Found {
   const Needs* needs = nullptr;  // Null if no cells could answer.
-  // One for each need, or null.
   std::shared_ptr<const Cells> main;
+  // Unless that is null, one for each need, or null.
   std::vector<std::shared_ptr<const Cells>> constants;
 
   [[nodiscard]] bool is_complete() const {

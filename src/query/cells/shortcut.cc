@@ -11,7 +11,8 @@ namespace {
 using pb::Aggregate;
 
 // What a scan takes apart from its counts of entities, and what those add to it.
-constexpr double kScanNs = 50'000;
+constexpr double kScanNs = 20'000;
+constexpr double kFilterNs = 0.1;  // For each fact, chosen or not.
 constexpr double kRowNs = 0.6;
 constexpr double kMarkingNs = 0.35;
 // Past so many groups, their bitmaps miss the cache.
@@ -74,10 +75,12 @@ const ShortcutPlan::Parts& ShortcutPlan::parts() const {
 Shortcut::Shortcut(const ShortcutPlan& plan, std::size_t memory_limit_bytes)
     : plan_(plan), memory_limit_bytes_(memory_limit_bytes) {}
 
-double Shortcut::FactsNs(const Needs& needs, std::size_t selected, bool spares_scan) {
+double Shortcut::FactsNs(const Needs& needs, const Slice& slice, std::size_t selected,
+                         bool spares_scan) {
   const double row_ns =
       (spares_scan ? kRowNs : 0) + (needs.groups > kManyGroups ? kListingNs : kMarkingNs);
-  return (spares_scan ? kScanNs : 0) + (row_ns * static_cast<double>(selected));
+  return (spares_scan ? kScanNs + (kFilterNs * static_cast<double>(slice.rows())) : 0) +
+         (row_ns * static_cast<double>(selected));
 }
 
 Status Shortcut::Scan(Finder& finder, const scan::Entities& entities,
@@ -95,14 +98,14 @@ Status Shortcut::Scan(Finder& finder, const scan::Entities& entities,
     const bool would_spare_scan =
         !plan_.has_others_ || (may_spare_scan && found.needs->constants.empty());
     Finder::Settle(found, slice,
-                   FactsNs(*found.needs, stats.rows_selected - before, would_spare_scan),
+                   FactsNs(*found.needs, slice, stats.rows_selected - before, would_spare_scan),
                    std::nullopt);
     return {};
   }
   const std::optional<Choice> choice = Choose(*found.main, question.tests);
   if (!choice) return scan();
   const bool spares_scan = !plan_.has_others_ || (may_spare_scan && CountsFacts(question, found));
-  const double facts_ns = FactsNs(*found.needs, choice->facts, spares_scan);
+  const double facts_ns = FactsNs(*found.needs, slice, choice->facts, spares_scan);
   const double cells_ns = CountingNs(question, plan_.whole_.sets_size(), found, *choice);
   Finder::Settle(found, slice, facts_ns, cells_ns);
   if (cells_ns > facts_ns) return scan();

@@ -58,7 +58,8 @@ class Shortcut {
 
  private:
   // How long the facts take to give what cells would.
-  static double FactsNs(const Needs& needs, std::size_t selected, bool spares_scan);
+  static double FactsNs(const Needs& needs, const Slice& slice, std::size_t selected,
+                        bool spares_scan);
 
   const ShortcutPlan& plan_;
   const std::size_t memory_limit_bytes_;

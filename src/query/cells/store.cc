@@ -71,10 +71,11 @@ Result<std::shared_ptr<const Cells>> Store::Get(const Need& need, const Slice& s
   // Cells outlast the statement, so it is neither charged for them nor stopped half way.
   const Work::Outside outside;
   std::unique_lock lock(mutex_);
-  std::shared_ptr<const Cells> best = Best(need, slice);
+  const Candidates serving = Serving(need);
+  std::shared_ptr<const Cells> best = Best(serving, slice);
   const Clock::time_point began = Clock::now();
   if (may_make == 0 || began < ThePool().rested.load()) return best;
-  std::optional<Task> task = TakeTask(need, slice, best != nullptr);
+  std::optional<Task> task = TakeTask(need, serving, slice, best != nullptr);
   if (!task) return best;
   lock.unlock();
   --may_make;
@@ -85,33 +86,33 @@ Result<std::shared_ptr<const Cells>> Store::Get(const Need& need, const Slice& s
     ThePool().rested = now + (RestAfter(now - began, share) / static_cast<int>(CoreCount()));
   }
   lock.lock();
-  return Best(need, slice);
+  return Best(Serving(need), slice);
 }
 
-absl::InlinedVector<Store::Kept*, 8> Store::Serving(const Need& need) {
+Store::Candidates Store::Serving(const Need& need) {
   const std::uint64_t needed = need.shape.Signature();
-  absl::InlinedVector<Kept*, 8> serving;
+  Candidates serving;
   for (auto [signature, kept] : std::views::zip(signatures_, kept_)) {
     if ((signature & needed) == needed && kept.is_of_entities >= need.of_entities &&
         kept.shape.Serves(need.shape)) {
       serving.push_back(&kept);
     }
   }
+  std::ranges::sort(serving, {}, &Kept::cell_count);
   return serving;
 }
 
-std::shared_ptr<const Cells> Store::Best(const Need& need, const Slice& slice) {
-  auto serving = Serving(need);
-  std::ranges::sort(serving, {}, &Kept::cell_count);
+std::shared_ptr<const Cells> Store::Best(const Candidates& serving, const Slice& slice) {
   const auto best = std::ranges::find_if(serving, [&](const Kept* kept) {
     return kept->cells && kept->cells->FitTo(slice) == Cells::Fit::kSame;
   });
   return best == serving.end() ? nullptr : (*best)->cells;
 }
 
-std::optional<Store::Task> Store::TakeTask(const Need& need, const Slice& slice, bool is_served) {
-  for (Kept* serving : Serving(need)) {
-    Kept& kept = *serving;
+std::optional<Store::Task> Store::TakeTask(const Need& need, const Candidates& serving,
+                                           const Slice& slice, bool is_served) {
+  for (Kept* candidate : serving) {
+    Kept& kept = *candidate;
     if (is_served && kept.shape.axes != need.shape.axes) continue;
     if (kept.is_being_made) return std::nullopt;
     const Cells::Fit fit = kept.cells ? kept.cells->FitTo(slice) : Cells::Fit::kGone;

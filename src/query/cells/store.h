@@ -67,10 +67,13 @@ class Store {
     std::shared_ptr<const Cells> earlier;
   };
 
+  using Candidates = absl::InlinedVector<Kept*, 8>;
+
   // These require `mutex_`.
-  absl::InlinedVector<Kept*, 8> Serving(const Need& need);
-  std::shared_ptr<const Cells> Best(const Need& need, const Slice& slice);
-  std::optional<Task> TakeTask(const Need& need, const Slice& slice, bool is_served);
+  Candidates Serving(const Need& need);  // Those with the fewest cells are first.
+  static std::shared_ptr<const Cells> Best(const Candidates& serving, const Slice& slice);
+  std::optional<Task> TakeTask(const Need& need, const Candidates& serving, const Slice& slice,
+                               bool is_served);
   void Put(Kept kept);
   template <class Test>
   void DropWhere(Test test);

@@ -169,7 +169,7 @@ Result<testing::Canonical> AnswerOf(const pb::Cuboid& request, const testing::Sl
 }
 
 // Enough for the cells of a slice of 20,000 facts to be made.
-void Teach(pb::Cuboid request, const testing::Slices& slices, int times = 25) {
+void Teach(pb::Cuboid request, const testing::Slices& slices, int times = 50) {
   request.mutable_aggregates()->DeleteSubrange(1, request.aggregates_size() - 1);
   for (pb::GroupingSet& set : *request.mutable_sets()) set.mutable_aggregates()->Truncate(1);
   const auto plan = PlanScan(Lower(request).value().cuboid).value();
@@ -338,7 +338,7 @@ TEST_F(Visits, OtherAggregatesAreStillScanned) {
   sum.set_function(Aggregate::SUM);
   *sum.add_args() = Leaf(ColumnId{6});
   request.mutable_sets(0)->add_aggregates(1);
-  Teach(request, slices_, 60);
+  Teach(request, slices_);
   const ScanStats stats = Ask(request);
   EXPECT_EQ(stats.cells_read, 6);
   EXPECT_EQ(stats.rows_scanned, 100000);
@@ -346,7 +346,7 @@ TEST_F(Visits, OtherAggregatesAreStillScanned) {
 
 TEST_F(Visits, AConstantDimensionIsIntersectedUntilABatchChangesIt) {
   const pb::Cuboid request = EntitiesBy({kSite, kSex});
-  Teach(request, slices_, 60);
+  Teach(request, slices_);
   EXPECT_EQ(Ask(request).cells_read, 6);
   AddBatch(3000, [](std::int64_t entity) { return entity % 2; });
   EXPECT_EQ(Ask(request).cells_read, 6);
@@ -389,7 +389,7 @@ TEST_F(Visits, CellsMakeWayOnlyForMuchBetterOnes) {
   Teach(by_year, slices_);
   EXPECT_EQ(Ask(by_year).cells_read, 0);
   EXPECT_EQ(Ask(by_site).cells_read, 6);
-  Teach(by_year, slices_, 100);
+  Teach(by_year, slices_, 200);
   EXPECT_EQ(Ask(by_year).cells_read, 5);
   EXPECT_EQ(Ask(by_site).cells_read, 0);
   EXPECT_LE(Store::total_bytes(), limit);
@@ -413,9 +413,9 @@ TEST_F(Visits, ThreadsShareCellsWhileTheyAreMadeAndDropped) {
       ScanStats stats;
       const auto expected = AnswerOf(request, slices, stats).value();
       request.set_use_cells(true);
-      for (std::size_t i = 1; i <= 200; ++i) {
+      for (std::size_t i = 1; i <= 300; ++i) {
         EXPECT_EQ(AnswerOf(request, slices, stats).value(), expected);
-        if (i % 70 == 0) Store::Review(i % 140 == 0 ? SIZE_MAX : 6000);
+        if (i % 100 == 0) Store::Review(i % 200 == 0 ? SIZE_MAX : 6000);
       }
     });
   }
