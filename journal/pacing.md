@@ -167,3 +167,69 @@ the order of a file's holders would have hidden the heirs of old versions, so th
 On pinned cores at 520 queries a second, a seventh node was filled in 7.0 s, against 14.4. Meanwhile p99 was 100 ms
 against 120, with 111 and 76 just before, so that run says nothing about latency. On 400 machines, adding four
 while another crashed still took 87 s in all, and the worst ten seconds had a p99 of 3.8 s.
+
+## Less work, instead of more rest
+
+On 400 machines a night took 412 s, and cost a sixth of the throughput. On 16, the loader and the builds showed as 7 to 13% of
+a core, and the kernel gained 10 to 15% more. So I counted what one node does for 375,000 facts: four one-thread nodes with a loader on
+one core beside each, 4 million facts, 1,048 learned cuboids and no queries. The machine's load was 60 to 110, so only counts and CPU times are given.
+
+| For one node | CPU, s | Fresh memory | Other |
+|---|---|---|---|
+| Its loader | 0.9 to 1.3, of which 0.3 to 0.5 in the kernel | 310 to 340 MB | |
+| The node | 3.6 to 3.8 | 283 MB | 190 to 200 MB received, 125 MB written |
+| Of that, warming | 0.03 | | |
+
+I had expected staged rows to be the largest item. By the profile's symbols, scanning for learned cuboids is, at about half of
+the node's time. Among 400 nodes their cost model also puts the pieces at some hundreds of MB a node, which is an estimate and not a count.
+
+| Change | Before | After | How measured |
+|---|---|---|---|
+| A feeder gathers rows in encoded form, up to 2^20, and keeps 64 batches open. A part of 375,000 rows | 651 MiB at most, 145,000 faults, 127 MB sent | 371 MiB, 105,000 faults, 127 MB | `experiments/pacing/feed_cost.py`, 4,096 slices |
+| The same, for 3.75 million rows | 786 MiB, 1,300 MB sent, 16.2 s | 736 MiB, 1,029 MB, 15.0 s | the same |
+| Cuboids' pieces are staged once, from a scan of the stored runs | 198 MB received, 297 MB fresh, 4.7 s | 175 MB, 261 MB, 5.3 s | the four nodes, with 874 cuboids |
+
+These are single runs. The first change saves a night no bytes, which I had guessed it would: its three files had already been
+gathered as one. The last showed no gain in CPU time on four nodes, where pieces are small. It is there for the hundreds. Its price is that a
+fragment's builder which fails during that scan makes every node scan again.
+
+Builds on 64 nodes or more are back at a twelfth, and turns take 50 s instead of 100, because the load must end in five minutes.
+That is by arithmetic, and removes no work.
+
+| Not built | Why |
+|---|---|
+| No second staged copy of the facts, with feeders keeping what they sent | A machine takes its loader and its node down together, and its part would have to be read again |
+| The second copy on the feeder's own node | It saves 64 MB each way, but a builder that takes over must then collect from every node |
+| Compressing batches | At 3 ms a MB to send, compression would cost about what it saves. Not tried |
+| Joining a night's run to its slice at once | That rebuilds and sends eleven times the night's rows, and drops the participant sets. Throughput fell 15% for 10% more facts, so it could win back 5% at most |
+
+## Warming before the commit
+
+A commit gave every node 30 runs to open at the same moment. Two designs were weighed. The writer could ask each holder to warm
+the coming version, and wait. That needs a message, a timeout for the paused node, and the same again in compaction and repair. Instead a node
+warms each run when it stores it, which covers them all. It guesses the next list of files by appending the run, and a
+wrong guess still hands its open files on.
+
+On one machine it gains little. After a first load of 4 million facts, 300 statements took the query threads 2.76 s and 44,700 faults,
+against 2.72 s and 51,900 after a restart. So most of those faults are on the heap, and a first load has no earlier queries to say which levels to index.
+It is meant for machines where a fault is dear, and its gain there has not been measured by itself.
+
+It also exposed an old fault. A file's lease signals the thread that took it, so once the warming thread had ended, a program that opened the file for
+writing waited 45 s and then went unnoticed. The test of damaged files caught that. The descriptor now has the process as its owner.
+
+## Last copies, again
+
+The aim became p99 within twice quiet when two neighbours are lost, so last copies are now slowed like the rest. They still go first and alone.
+By arithmetic, a one-core survivor of 400 then needs 15 to 20 s for its 330 MB, where it had needed 10. Six pinned nodes with 3.75 million facts, of which two die,
+250 clients of the hard mix and `OPENSSL_ia32cap=0:0`, one run each:
+
+| | Full speed | Slowed |
+|---|---|---|
+| Queries a second in repair; on the four nodes afterwards | 345; 431 | 389; 380 |
+| p99 in repair; when quiet, ms | 1,449; 1,609 | 1,885; 1,804 |
+| Repair took | 17.1 s | 21.4 s |
+
+Throughput no longer dips. p99 there is that of the wide statements, and says nothing either way.
+
+A round used to end with its slowest copy. It now commits what it has after 7 s. A late copy is not recorded, since its change may
+have expired and its file been cleaned up. Its change stays open a little longer, and the next round asks for the copy again, which then costs only a checksum.

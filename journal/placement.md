@@ -114,3 +114,22 @@ scanning. A cheap request costs one slice's scan, and a costly one sixteen.
 On real processes (100 nodes on one busy machine, 250,000 rows, chained), two neighbours were killed.
 Every file had three copies again after 15.9 s, of which 15 were the wait, and 80 files were copied.
 Throughput on real machines was not measured for the other two placements.
+
+## Stand-ins for a lost node
+
+**Problem.** On 400 machines, a paused node cost a quarter of the throughput for 54 s, and its shards took another 56 s to move back.
+Its neighbours answer for it, supply its files and, as the new homes, receive most of them too.
+
+| Option | Slices copied for one node of 400 | If it returns | Verdict |
+|---|---|---|---|
+| New homes after 15 s | 44, many to its neighbours | most of that again | Kept under 32 nodes, where no node is far |
+| It leaves the ring but stays a home for 10 minutes, and far nodes stand in | its own 30 or so, none to a neighbour | none | Chosen |
+| It stays in the ring too | the same | none | Witnesses, catching up and `status` all go by the ring. Not built |
+| A different stand-in for each slice | the same | none | The senders set the pace, and three parcels would become thirty. Not built |
+| The third copy always far along the ring | | | [Simulated](around-the-scan.md) at 3 to 11% more throughput. It would move a third of every stored cluster, and two lost nodes could still leave a parcel with one holder. Not switched |
+
+The counts are the planner's, which `Repair` in `build/tests/controller_test` checks for one and two lost nodes. With 34 real nodes, a
+paused node's slices were each copied once, and it had them all when it came back. A node that never returns costs both kinds of copying, ten minutes apart.
+
+A wrong first try: with stand-ins anywhere in the ring, one landed next to the gap. And since the gap's neighbours no longer received anything, they looked
+idle and were chosen to supply the third copies. A holder now counts as burdened by what it answers for.

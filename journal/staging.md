@@ -109,3 +109,13 @@ That alone changed nothing: a load of 600 rows had still not ended after 100 s. 
 the rest of their shards, so it handed the slow node the very files that had just avoided it, one at a time.
 It now gives up on such a node unless a shard would have no other. Those loads took 5 to 10 s, and 13 to 18 with two slow nodes,
 against 0.3 s with none. Each process learns anew which nodes are slow, which is most of that.
+
+## Labels on a first load
+
+Each of 400 parts asked part 1 for nearly all its labels: 2 GB, and 140 million look-ups on one core. But parts share most of them. Of
+the 350,339 labels in part 2 of 1.5 billion generated facts, only 28,448 are not in part 1. So part 1 first reads up to 4 million of its
+rows for their labels alone, and the others fetch those from scattered nodes, as they fetch a stored dictionary. That leaves a twelfth of the
+requests, for a few seconds at the start.
+
+Relaying through other parts would have needed a port on every machine. Publishing the dictionary whenever it had grown would have come too late, since
+all the parts ask for their first pieces' labels together. Neither was built.
