@@ -41,3 +41,5 @@ a long one keeps an eighth of a busy node, so it can't starve. The 50 ms was not
 cluster whose ordinary scans take much longer than that will behave more like time sharing.
 
 [query-path.md](query-path.md) accounts for the CPU outside the scans.
+
+[fair-shares.md](fair-shares.md) has the policy that replaced this one.
