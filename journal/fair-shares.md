@@ -45,12 +45,12 @@ sessions that repeat a statement (`--sections beside`, 3 or 4 s a run). None of 
 | Sums by `CUBE` | 1.1 | 1.7 | 1.3 | 2.4 |
 | Ten fine keys | 1.2 | 9.4 | 1.9 | 8.4 |
 | Their top ten | 1.3 | 2.0 | 1.4 | 10.3 |
-| Medians by `CUBE` | 1.1 | 8.8 | | |
-| ORed pairs | 1.1 | 8.5 | | |
+| Medians by `CUBE` | 1.1 | 8.8 | 0.9 | 8.8 |
+| ORed pairs | 1.1 | 8.5 | 1.4 | 1.9 |
 | Listing | 1.2 | 2.9 | | |
 
 The quiet p99 was 22 to 81 ms on the left and 46 to 126 ms on the right, which flatters the right.
-The aim was 1.5 and 3. Ten sessions of ten fine keys miss it, and the cause is not known.
+The aim was 1.5 and 3. In one more run of the medians, the others waited 6 s in the nodes' queues.
 
 The first design (f2c1fb6) called work heavy only once it had spent its allowance, so ten new
 sessions spent ten allowances ahead of everyone. And any thread near the memory limit waited while
@@ -60,3 +60,15 @@ at once, and large works give memory back first. These were not measured apart.
 It also had too small an allowance for a long queue. On 16 one-core machines with 250 clients, wide
 tops of 15 to 30 times the mean cost were taken for heavy, had an eighth of a node, and took up to
 83 s. So the allowance is at least what everyone is waiting, and the share is a quarter.
+
+That fed on itself: ten costly statements made the others wait, which raised their own allowance. So
+the wait now counts only where many works are queued. One run each, on the busy machine, with ten
+sessions:
+
+| The wait counts | Ten fine keys | Medians by `CUBE` |
+|---|---|---|
+| Always | 8.4 | 8.8 |
+| Never | 2.4 | 3.8 |
+| From 16 works, and in full from 32 (chosen) | 2.6 | 16.1 |
+
+The medians still miss the aim, and the cause is not known.

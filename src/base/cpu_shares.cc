@@ -47,15 +47,23 @@ CpuShares& CpuShares::OfProcess() {
   return *shares;
 }
 
-// Work that takes the member less time than everyone is waiting anyway does little harm.
+// Work that takes the member less time than a crowd is waiting anyway does little harm. A few
+// costly works also make others wait, and must not raise their own allowance by that.
 Clock::duration CpuShares::UsualAllowance() const {
-  return std::max(
-      {kLeastAllowance, kMeansAllowed * mean_cpu_, mean_life_ * static_cast<int>(cores_)});
+  constexpr int kFew = 16;
+  const int crowd = std::clamp(ordinary_works_ - kFew, 0, kFew);
+  const Clock::duration waited = mean_life_ * static_cast<int>(cores_) * crowd / kFew;
+  return std::max({kLeastAllowance, kMeansAllowed * mean_cpu_, waited});
 }
 
 Clock::duration CpuShares::AllowanceOf(const Owner& owner) {
-  const Clock::time_point now = Clock::now();
   const std::scoped_lock lock(sessions_mutex_);
+  const Clock::duration allowance = LeftTo(owner, Clock::now());
+  if (allowance > kProbation) ++ordinary_works_;
+  return allowance;
+}
+
+Clock::duration CpuShares::LeftTo(const Owner& owner, Clock::time_point now) {
   if (now >= next_sweep_) {
     next_sweep_ = now + kRemembered;
     absl::erase_if(sessions_,
@@ -89,6 +97,7 @@ void CpuShares::Record(const Owner& owner, Clock::duration cpu, Clock::duration 
                        Clock::duration life) {
   const std::scoped_lock lock(sessions_mutex_);
   if (allowance > kProbation) {
+    --ordinary_works_;
     const auto session = sessions_.find(owner.session);
     // An exchange gives a node dozens of works for one statement.
     if (session == sessions_.end() || session->second.cpu == 0s || statements_ == 0) {

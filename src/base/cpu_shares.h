@@ -76,6 +76,7 @@ class CpuShares {
   };
 
   [[nodiscard]] Clock::duration UsualAllowance() const;
+  Clock::duration LeftTo(const Owner& owner, Clock::time_point now);
   void AddToStatement(const Owner& owner, Clock::duration cpu);
   [[nodiscard]] bool HasCompany(Clock::time_point now) const;
   [[nodiscard]] bool HasCore(Clock::time_point now) const;
@@ -88,6 +89,7 @@ class CpuShares {
   std::mutex sessions_mutex_;
   absl::flat_hash_map<std::uint64_t, Session> sessions_;
   Clock::time_point next_sweep_;
+  int ordinary_works_ = 0;  // Between AllowanceOf and Record.
   int statements_ = 0;
   Clock::duration mean_cpu_{};   // Of a statement, as far as its allowance.
   Clock::duration mean_life_{};  // Of a work, from its arrival to its end.

@@ -167,9 +167,11 @@ TEST(CpuShares, ASessionWithOnlyWideQuestionsBecomesHeavyAndOneWithAFewDoesNot) 
   EXPECT_EQ(of_wide, CpuShares::kProbation);
 }
 
-TEST(CpuShares, WorkThatTakesLessThanEveryonesWaitIsOrdinary) {
+TEST(CpuShares, WorkThatTakesLessThanACrowdsWaitIsOrdinary) {
   CpuShares shares;
   for (int i = 0; i < 1000; ++i) shares.Record({}, 1ms, shares.AllowanceOf({}), 1400ms);
+  for (int i = 0; i < 10; ++i) EXPECT_LT(shares.AllowanceOf({}), 200ms);
+  for (int i = 0; i < 30; ++i) std::ignore = shares.AllowanceOf({});
   EXPECT_GT(shares.AllowanceOf({}), 1s);
 }
 
