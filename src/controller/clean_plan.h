@@ -15,7 +15,8 @@ namespace shellcube::controller {
 std::uint64_t Horizon(const pb::Root& root, std::span<const cluster::OpenChange> changes,
                       std::uint64_t revision);
 
-// The same holdings give the same bytes. It stays safe however late it arrives.
+// The same holdings give the same bytes. It stays safe however late it arrives, unless the catalog
+// goes back meanwhile. So the sender adds `as_of`.
 // Requires: `kept` has the holdings of the root from which `horizon` came.
 pb::CleanRequest CleanOrder(const Holdings& kept, std::uint32_t node, std::uint64_t horizon);
 

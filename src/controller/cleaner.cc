@@ -30,6 +30,9 @@ class Cleaning {
       : cluster_(cluster), survey_(survey), pins_(pins) {}
 
   Result<bool> operator()(const View& view, const std::stop_token& stop) {
+    // Before the catalog is read. If that goes back afterwards, ids below the horizon are given
+    // again, and only this tells their files from those of changes that have ended.
+    const Liveness before = survey_.liveness();
     const cluster::Outcome read = SC_TRY(
         cluster_.catalog().Apply({.read_prefixes = {cluster::kRootKey, cluster::kChangesPrefix}}));
     const cluster::StoredRoot stored = SC_TRY(cluster::RootIn(read));
@@ -52,7 +55,7 @@ class Cleaning {
     const pb::State retired = RetiredFiles(latest->state, pinned);
     survey_.SetRetired(retired);
     AddHoldings({}, retired, kept);
-    const bool complete = Clean(latest->state, kept, horizon, liveness);
+    const bool complete = Clean(latest->state, kept, horizon, before, liveness);
 
     const std::uint64_t erasure = latest->state.erasure_version();
     if (erasure != erasure_) {
@@ -81,7 +84,7 @@ class Cleaning {
 
   // Returns whether every node has now obeyed in full.
   bool Clean(const pb::State& state, const Holdings& kept, std::uint64_t horizon,
-             const Liveness& liveness) {
+             const Liveness& before, const Liveness& liveness) {
     bool complete = true;
     std::vector<pb::Node> nodes;
     std::vector<Obeyed> receipts;
@@ -104,8 +107,12 @@ class Cleaning {
       }
     }
     const auto replies = cluster::AskAll<pb::CleanResponse>(
-        cluster_.network(), nodes, kCleanTimeout,
-        [&](const pb::Node& node) { return CleanOrder(kept, node.id(), horizon); });
+        cluster_.network(), nodes, kCleanTimeout, [&](const pb::Node& node) {
+          pb::CleanRequest order = CleanOrder(kept, node.id(), horizon);
+          order.mutable_as_of()->set_incarnation(before[node.id()].status.incarnation());
+          order.mutable_as_of()->set_writes(before[node.id()].status.writes());
+          return order;
+        });
     for (std::size_t i = 0; i < nodes.size(); ++i) {
       if (replies[i] && replies[i]->complete()) {
         obeyed_[nodes[i].id()] = receipts[i];

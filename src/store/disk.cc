@@ -13,6 +13,8 @@ constexpr std::string_view kFolder = "files-v1";
 constexpr std::string_view kMark = "owner-";
 constexpr std::string_view kTemporary = ".partial";
 
+std::atomic<std::uint64_t> all_writes = 0;
+
 }  // namespace
 
 std::unexpected<Error> NotHere(const Digest& digest) {
@@ -170,7 +172,10 @@ Status Disk::WriteOnce(const FileName& name, std::string_view bytes) {
   return Observe(std::move(status));
 }
 
+std::uint64_t Disk::Writes() { return all_writes; }
+
 Status Disk::Install(const std::filesystem::path& temporary, const FileName& name) {
+  written_[name.digest] = ++all_writes;
   if (const auto present = Find(name.digest)) {
     SC_TRY(file_system_.Rename(temporary, PathOf(*present)));
     return RaiseTag(*present, name.change);
@@ -193,6 +198,7 @@ Status Disk::Retag(const Digest& digest, std::uint64_t change) {
   SC_TRY(Exclusively([&]() -> Status {
     const auto name = Find(digest);
     if (!name) return NotHere(digest);
+    written_[digest] = ++all_writes;
     return RaiseTag(*name, change);
   }));
   // Even with the tag unchanged, whoever set it may not have synced yet.
@@ -259,24 +265,28 @@ Result<std::vector<FileName>> Disk::ListFolder() {
 }
 
 void Disk::Clean(const absl::flat_hash_set<Digest>& keep, std::uint64_t horizon,
-                 pb::CleanResponse& response) {
+                 std::uint64_t writes, pb::CleanResponse& response) {
   const auto clean = [&]() -> Status {
-    bool removed = false;
+    const std::uint64_t before = response.files();
     for (const FileName& name : SC_TRY(ListFolder())) {
       // A damaged copy stays until a good one is here, in case it is the last that anyone has.
       const bool replaced = name.damaged && Find(name.digest);
       if (!replaced && (keep.contains(name.digest) || name.change >= horizon)) continue;
       SC_TRY(Exclusively([&]() -> Status {
+        const auto written = written_.find(name.digest);
+        if (!replaced && written != written_.end() && written->second > writes) {
+          response.set_complete(false);
+          return {};
+        }
         // Retagging renames a file, so this name can't be that of one retagged since the listing.
         SC_TRY(file_system_.Remove(PathOf(name)));
         if (Find(name.digest) == name) Forget(name.digest, Drop::kDeleted);
+        response.set_files(response.files() + 1);
+        response.set_bytes(response.bytes() + name.bytes);
         return {};
       }));
-      removed = true;
-      response.set_files(response.files() + 1);
-      response.set_bytes(response.bytes() + name.bytes);
     }
-    return removed ? file_system_.SyncFolder(folder_) : Status();
+    return response.files() > before ? file_system_.SyncFolder(folder_) : Status();
   };
   if (!healthy() || !Observe(clean())) response.set_complete(false);
 }
@@ -288,6 +298,7 @@ void Disk::Remember(const FileName& name) {
 
 void Disk::Forget(const Digest& digest, Drop drop) {
   dropped_.emplace_back(digest, drop);
+  if (drop == Drop::kDeleted) written_.erase(digest);
   const std::scoped_lock lock(mutex_);
   files_.erase(digest);
 }

@@ -48,8 +48,11 @@ class Disk {
   void SetAside(const Digest& digest);
   Result<Bytes> Spill(std::string_view bytes);
 
-  // Adds what it deletes to `response`.
-  void Clean(const absl::flat_hash_set<Digest>& keep, std::uint64_t horizon,
+  // How often any of the process's disks has stored or retagged a file.
+  static std::uint64_t Writes();
+
+  // Spares the files stored or retagged since Writes() was `writes`. Adds the rest to `response`.
+  void Clean(const absl::flat_hash_set<Digest>& keep, std::uint64_t horizon, std::uint64_t writes,
              pb::CleanResponse& response);
 
   void CountRead(std::uint64_t bytes) { bytes_read_.fetch_add(bytes, std::memory_order_relaxed); }
@@ -93,6 +96,7 @@ class Disk {
 
   std::mutex names_mutex_;  // Held while names in the folder change or are read. Taken first.
   std::vector<std::pair<Digest, Drop>> dropped_;
+  absl::flat_hash_map<Digest, std::uint64_t> written_;  // Writes() just after each file's last.
 
   mutable std::mutex mutex_;  // Never held across I/O.
   absl::flat_hash_map<Digest, FileName> files_;

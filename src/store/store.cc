@@ -251,9 +251,11 @@ pb::CleanResponse Store::Clean(const pb::CleanRequest& request) {
   absl::flat_hash_set<Digest> keep;
   for (const pb::File& file : request.keep()) keep.insert(DigestOf(file));
   pb::CleanResponse response;
+  if (request.has_as_of() && request.as_of().incarnation() != impl_->incarnation) return response;
+  const std::uint64_t writes = request.has_as_of() ? request.as_of().writes() : Disk::Writes();
   response.set_complete(true);
   const std::uint64_t steps = impl_->move_steps;
-  for (const auto& disk : impl_->disks) disk->Clean(keep, request.horizon(), response);
+  for (const auto& disk : impl_->disks) disk->Clean(keep, request.horizon(), writes, response);
   // A move may have carried a file past it.
   if (steps % 2 == 1 || impl_->move_steps != steps) response.set_complete(false);
   return response;
@@ -276,6 +278,7 @@ bool Store::EvenDisks() {
 pb::NodeStatus Store::Describe() const {
   pb::NodeStatus status;
   status.set_incarnation(impl_->incarnation);
+  status.set_writes(Disk::Writes());
   status.set_rows_scanned(impl_->rows_scanned);
   status.set_scrubbed_bytes(impl_->scrubbed_bytes);
   status.set_damaged_files(impl_->damaged_files);

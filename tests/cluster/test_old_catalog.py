@@ -197,3 +197,30 @@ def test_two_witnesses_that_never_return_from_a_stop_can_be_abandoned(cluster):
     assert_right(facts)
     facts.load("second", 1000)
     assert_right(facts)
+
+
+def test_a_late_clean_up_spares_a_batch_loaded_after_the_catalog_went_back(cluster, tmp_path):
+    """The catalog loses no commit, only revisions. So new changes get ids below an old horizon."""
+    facts = loaded(cluster, 3000)
+    leader = wait_until_settled(cluster)["leader"]
+    cluster.kill(*set(CONTROLLERS) - {leader})
+    cluster.pause(*CATALOG)
+    restores = [copy_disks(cluster, name, tmp_path) for name in CATALOG]
+    # The leader spends nearly all its time between reading the horizon and sending the orders.
+    for _ in range(10):
+        for _ in range(30):
+            ask_etcd(cluster, "catalog-0", "kv/put", key=base64.b64encode(b"other").decode())
+        time.sleep(0.5)
+    cluster.pause(leader)
+    cluster.kill(*CATALOG)
+    for restore in restores:
+        restore()
+    cluster.start(*CATALOG)
+    facts.load("second", 1000)
+    assert_right(facts)
+
+    cluster.resume(leader)
+    time.sleep(6)  # Longer than that wait.
+    assert_right(facts)
+    wait_until_settled(cluster)
+    assert_right(facts)

@@ -135,6 +135,20 @@ TEST_F(StoreTest, CleanSparesKeptFilesAndThoseOfLiveChanges) {
   EXPECT_EQ(Incarnation(), incarnation);
 }
 
+TEST_F(StoreTest, ALateOrderSparesWhatWasWrittenSinceWhateverItsTag) {
+  for (const char* text : {"abandoned", "written again"}) ASSERT_TRUE(Put(text, 1, 5));
+  pb::CleanRequest order = Keeping({}, 9);
+  order.mutable_as_of()->set_incarnation(Incarnation());
+  order.mutable_as_of()->set_writes(store_->Describe().writes());
+  for (const char* text : {"new", "written again"}) ASSERT_TRUE(Put(text, 1, 3));
+
+  EXPECT_FALSE(store_->Clean(order).complete());
+  EXPECT_FALSE(Has("abandoned"));
+  Restart();
+  EXPECT_FALSE(store_->Clean(order).complete());
+  EXPECT_TRUE(Has("new") && Has("written again"));
+}
+
 TEST_F(StoreTest, WhatWasAcknowledgedSurvivesAPowerLossAtAnyStep) {
   for (std::uint64_t seed = 0; seed < 400; ++seed) {
     SCOPED_TRACE(seed);
