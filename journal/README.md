@@ -52,7 +52,8 @@ The last column gives each conclusion that was **later withdrawn**, and where.
 | [top-n](top-n.md) | How is the exact top of a billion groups found? | |
 | [value-bags](value-bags.md) | How are percentiles, the mode and `DISTINCT` computed? | |
 | [shares](shares.md) | How do nodes merge an answer too large for a gateway? | |
-| [cube-groups](cube-groups.md) | Which mini-cubes are built? | That a log of queries isn't worth having, and that cubes can win only 7 to 10%: [learned cuboids](../docs/cubes.md#learned-cuboids) |
+| [cube-groups](cube-groups.md) | Which mini-cubes are built? | That a log of queries isn't worth having, and that cubes can win only 7 to 10%: [learned cuboids](learned-cuboids.md) |
+| [learned-cuboids](learned-cuboids.md) | What can cuboids that are chosen from the queries save, and what limits that? | |
 | [query-path](query-path.md) | What does a query cost outside its scans? | That messages gain nothing by waiting for one another: [around-the-scan](around-the-scan.md) |
 | [around-the-scan](around-the-scan.md) | How are large results sent, many replies merged, and packets shared? What grows with the nodes? | |
 | [query-scheduling](query-scheduling.md) | First come, or short first? | Yielding after a fixed 50 ms, to an eighth of a node: [fair shares](../docs/fairness.md#heavy-work) |
@@ -69,7 +70,7 @@ The last column gives each conclusion that was **later withdrawn**, and where.
 | [controller](controller.md) | How are moves, repairs and clean-up planned? | |
 | [recovery](recovery.md) | What becomes of users, keys and backups after a loss? | That matching tables by id finds every later withdrawal: [what-stays-erased](what-stays-erased.md) |
 | [what-stays-erased](what-stays-erased.md) | How do withdrawn people stay gone, and files count once? | |
-| [erasure-and-cubes](erasure-and-cubes.md) | Why does a withdrawal read the whole table? | |
+| [erasure-and-cubes](erasure-and-cubes.md) | Why does a withdrawal read the whole table? | That nothing is subtracted: [learned cuboids](learned-cuboids.md#erasures) are |
 | [erasure-on-full-disks](erasure-on-full-disks.md) | How are facts erased with no room for a second copy? | |
 | [rights](rights.md) | How does a `revoke` hold against open transactions? | |
 | [under-systemd](under-systemd.md) | What did running the units find? | |

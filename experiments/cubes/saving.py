@@ -22,6 +22,7 @@ TRAINING = 40_000
 MEASURED = 6_000
 CLIENTS = 24
 TURNS = 4
+BESIDE_THE_MIX = {"unique_top", "ascending_top"}
 
 parser = argparse.ArgumentParser(description=__doc__)
 parser.add_argument("--bin", type=Path, required=True)
@@ -67,7 +68,7 @@ def statements(seed, count):
         found[session["query_class"]] += [
             workload["statements"][i]["sql"] for i in session["statements"]
         ]
-    return found
+    return {name: texts for name, texts in found.items() if name not in BESIDE_THE_MIX}
 
 
 def ask_all(texts, use_cubes="on", clients=CLIENTS):

@@ -1,0 +1,75 @@
+# Cuboids that are learned from queries
+
+[Groups](cube-groups.md) guess interest from the schema's order, and answered under a tenth of the
+statements. That entry concluded that a log would do no better. It held for 100 groups with every
+measure. It doesn't for two thousand small cuboids with only the aggregates that were asked for.
+
+## How the figures were made
+
+`experiments/cubes/choose.cc` chooses from a gateway's log of 40,000 statements of `hard`, as if the
+table had any size, and scores the choice on a log of 10,000 from another seed. Both were logged on 10
+million facts, on a machine at a load of about 60, so single costs are noisy. It uses the chooser's own
+estimates of cells, and assumes that cells spare 70% of a statement that also counts participants.
+**These are estimates. Nothing here was run at 1.5 billion facts.**
+
+| Facts, nodes | Cuboids | Median cells | MB | Layout, kB | Helped | Scanning saved | From cells alone | Dashboards: helped, saved | Drill-downs |
+|---|---|---|---|---|---|---|---|---|---|
+| 10 million, 5 | 1,255 | 4,098 | 178 | 55 | 32.5% | 22.1% | 20.2% | 73%, 59% | 14%, 15% |
+| 30 million, 5 | 1,565 | 10,867 | 484 | 65 | 35.0% | 23.7% | 22.0% | 79%, 65% | 14%, 16% |
+| 1.5 billion, 400 | 1,121 | 20,262 | 1,675 | 49 | 36.2% | 25.0% | 23.5% | 83%, 69% | 14%, 15% |
+
+So assembling cells with a few facts adds about 2 points of the scanning, and 5 or 6 of the statements.
+Drill-downs stay near 15% at any size: a session picks its filters and up to three hierarchies freely,
+so most of its forms never return. A choice takes 2 s of one core.
+
+## What limits the gain
+
+The guess was that build work would, since it is the budget that binds on a large table. At 1.5 billion facts:
+
+| Build, µs a fact | 8 | 16 | 32 | 64 | 115, unlimited |
+|---|---|---|---|---|---|
+| Scanning saved | 22.5% | 23.3% | 24.3% | 24.8% | 24.3% |
+
+It is the log that runs out. Past a thousand or two, the next cuboids serve forms that were seen once.
+The budget is 14 µs. What did matter was the largest cuboid allowed, since the dearest statements need large ones.
+The first version sent every node's pieces straight to the fragment's builder, which capped a cuboid at 60
+million sent cells. A cap of 200 million gave 25.4% for 23.3%, so cuboids now merge by districts, as groups do.
+
+The discounts against overfitting hardly matter. Crediting a candidate with none or all of the request that
+suggested it gave 23.3% and 23.1%. Weighing a form that was seen once at 0.3 or 1 gave 23.4% and 22.9%.
+
+## Building by scanning
+
+The groups' builder works on decoded facts, 640 bytes a row, so it must send its cells after every run. For
+a cuboid of tens of thousands of cells that was reckoned to cost more than the pass itself. So each cuboid is one
+ordinary scan of all a node's runs, which reads only its columns. The other way was not built.
+
+| 10 million facts, on a busy machine | Nodes' CPU |
+|---|---|
+| `optimize`, 1,602 cuboids, 170 MB | 106 s, or 6.6 ns a fact and cuboid. A quarter is adding to cells |
+| A batch of a million after it, and its compaction | 21 s, and 6 s |
+
+Scaled by the facts, a night of 150 million is about 4,000 core-seconds.
+
+## Reading cells
+
+The file format stayed, so that groups from 0.2.0 share the reader. Cells are sorted, with the levels that are
+filtered by most first. The minimum and width at the head of each block of 128 then serve as a zone map, and only cells that
+pass are unpacked. A statement answered from cells cost the nodes 0.73 ms, of which the profile gave about a fifth to
+reading cells, and more to waking threads. So no vector kernels were written for it.
+
+## Ranges
+
+The first version chose cuboids by month and then never used them: cutting a range needs each month's first and last
+day, and no cube had them. The chooser now counts that census as a need of its own.
+
+Beside a count of participants, taking `count(*)` from cells and assembling the other aggregates were measured in turns, on 2,891
+dashboards and drill-downs: 8.05 ms of the nodes' CPU with neither, 8.01 and 7.97 with one, and 7.81 with both. That is
+within this machine's noise. Both stay, on the expectation that a second request counts for less on a larger table.
+
+## Erasures
+
+[An earlier entry](erasure-and-cubes.md) rejected subtraction because of minima and maxima. Learned cuboids subtract
+counts and sums, and simply give up their extremes until the next choice. The result is merged in the same change, since
+a negative delta would itself hold the withdrawn facts. Every file says how many facts it counts, and a node refuses a cuboid whose files
+don't add up to the table, so a mistake in upkeep makes a scan and not a wrong answer. Groups are still built again.
