@@ -54,10 +54,13 @@ class Round {
           is_over_ = true;
         }) {}
 
-  // The copies that were made in time.
+  // The copies that were made in time. It waits on for the first, or a disk on which even a repeat
+  // is late would never become a holder.
   std::vector<Copy> Await() {
     std::unique_lock lock(mutex_);
-    is_late_ = !ended_.wait_until(lock, deadline_ + kRoundGrace, [this] { return has_ended_; });
+    changed_.wait_until(lock, deadline_ + kRoundGrace, [this] { return has_ended_; });
+    changed_.wait(lock, [this] { return has_ended_ || !made_.empty(); });
+    is_late_ = !has_ended_;
     return made_;
   }
 
@@ -76,7 +79,7 @@ class Round {
     });
     const std::scoped_lock lock(mutex_);
     has_ended_ = true;
-    ended_.notify_all();
+    changed_.notify_all();
     return !is_late_;
   }
 
@@ -110,6 +113,7 @@ class Round {
     if (!copied || is_late_) return copied;
     copied_bytes.Increment(static_cast<double>(copy.file.bytes()));
     made_.push_back(copy);
+    changed_.notify_all();
     return {};
   }
 
@@ -121,7 +125,7 @@ class Round {
   const Clock::time_point deadline_ = Clock::now() + kRoundTime;
 
   mutable std::mutex mutex_;
-  std::condition_variable ended_;
+  std::condition_variable changed_;
   std::multiset<std::uint32_t> receivers_;
   std::vector<Copy> made_;
   bool has_ended_ = false;
