@@ -17,7 +17,7 @@ The last column gives each conclusion that was **later withdrawn**, and where.
 
 | Entry | Asks | Withdrawn |
 |---|---|---|
-| [placement](placement.md) | Slices by participant, or by hierarchy? | |
+| [placement](placement.md) | Slices by participant, or by hierarchy? Where do a lost node's copies go? | |
 | [slices-and-rows](slices-and-rows.md) | How many slices should a table have? | |
 | [row-order](row-order.md) | In what order are a slice's rows, and can queries share a pass? | |
 | [mapped-files](mapped-files.md) | How are mapped files read safely, and when they don't fit? | Its choices for data larger than memory: [short-memory](short-memory.md) |
@@ -35,7 +35,8 @@ The last column gives each conclusion that was **later withdrawn**, and where.
 
 | Entry | Asks | Withdrawn |
 |---|---|---|
-| [sql-pushdown](sql-pushdown.md) | How does a statement get out of PostgreSQL's planner? | |
+| [sql-pushdown](sql-pushdown.md) | How does a statement get out of PostgreSQL's planner? | Flattening its tree in one pass: [sql-plan](sql-plan.md) |
+| [sql-plan](sql-plan.md) | What plan lies between PostgreSQL's tree and the request? | |
 | [sql-expressions](sql-expressions.md) | How does any expression run on nodes that know only integers? | |
 | [forms](forms.md) | What does each form cost beside a plain `GROUP BY`? | Its figures for tops: [top-n](top-n.md) |
 | [running-postgres](running-postgres.md) | How does PostgreSQL run from anywhere, as anyone? | |
@@ -54,9 +55,12 @@ The last column gives each conclusion that was **later withdrawn**, and where.
 | [shares](shares.md) | How do nodes merge an answer too large for a gateway? | |
 | [cube-groups](cube-groups.md) | Which mini-cubes are built? | That a log of queries isn't worth having, and that cubes can win only 7 to 10%: [learned cuboids](learned-cuboids.md) |
 | [learned-cuboids](learned-cuboids.md) | What can cuboids that are chosen from the queries save, and what limits that? | |
+| [participant-sets](participant-sets.md) | Are sets of participants stored, or derived? | |
 | [query-path](query-path.md) | What does a query cost outside its scans? | That messages gain nothing by waiting for one another: [around-the-scan](around-the-scan.md) |
 | [around-the-scan](around-the-scan.md) | How are large results sent, many replies merged, and packets shared? What grows with the nodes? | |
-| [query-scheduling](query-scheduling.md) | First come, or short first? | Yielding after a fixed 50 ms, to an eighth of a node: [fair shares](../docs/fairness.md#heavy-work) |
+| [query-scheduling](query-scheduling.md) | First come, or short first? | Yielding after a fixed 50 ms, to an eighth of a node: [fair-shares](fair-shares.md) |
+| [fair-shares](fair-shares.md) | In what order does ordinary work run, and how does heavy work take turns? | |
+| [memory-account](memory-account.md) | How does no statement outgrow a member's memory? | |
 | [stragglers](stragglers.md) | How is a paused node told from a busy one? | |
 | [merge-tree](merge-tree.md) | How are slices named, and merged flat or through a tree? | That the number of nodes alone should choose: [tree-or-flat](tree-or-flat.md) |
 | [tree-or-flat](tree-or-flat.md) | Why did the tree lose at 400 nodes? | |

@@ -5,6 +5,7 @@ set -eu
 
 top=$(mktemp -d)
 trap 'rm -rf "$top"' EXIT
+trap 'exit 1' INT TERM
 chmod 755 "$top"
 git clone --quiet "$1" "$top/checkout"
 CCACHE_BASEDIR="$top/checkout" MAKEFLAGS='' make -C "$top/checkout" install dist PREFIX="$top/installed"
