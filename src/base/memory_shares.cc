@@ -143,11 +143,10 @@ void MemoryShares::Remove(Work& work) {
     const std::scoped_lock lock(mutex_);
     std::erase(large_, &work);
   }
-  // Everyone's freed memory goes with its own, so that is only worth it for much.
+  // Everyone's freed memory goes with its own, and faulting it in again is most of what the next
+  // pass of an exchange would cost. So that is only for a work that was stopped.
   const bool had_much = std::cmp_greater(work.peak_bytes_.load(), MostBytes() / 8);
-  if (work.is_heavy() ? had_much || work.is_stopped() : had_much && work.is_stopped()) {
-    memory::GiveBack();
-  }
+  if (work.is_stopped() && (had_much || work.is_heavy())) memory::GiveBack();
 }
 
 }  // namespace shellcube

@@ -299,10 +299,11 @@ void Dispatcher::Accept(Run& run, net::Reply<pb::ScanReply> reply) const {
   // Ungrouped rows, and finished shares, are only joined.
   const bool is_merged = !run.errand.enough_rows && !run.errand.request.has_share();
   const std::uint64_t decoded = reply.message.decoded_bytes();
-  // If the groups of small replies turn out to differ, the merge's own account will stop it.
-  run.decoded_bytes = is_merged && decoded <= kFoldedReplyBytes
-                          ? std::max(run.decoded_bytes, decoded)
-                          : run.decoded_bytes + decoded;
+  // If the groups of replies turn out to differ, the merge's own account will stop it.
+  const std::uint64_t most_folded =
+      std::max(kFoldedReplyBytes, memory_budget_bytes_ / kCopiesWhileMerging / 2);
+  run.decoded_bytes = is_merged && decoded <= most_folded ? std::max(run.decoded_bytes, decoded)
+                                                          : run.decoded_bytes + decoded;
   if ((is_merged ? kCopiesWhileMerging : 1) * run.decoded_bytes > memory_budget_bytes_) {
     run.error =
         Fail(code::kOutOfMemory,

@@ -12,10 +12,11 @@
 
 namespace shellcube::query {
 
-// A node keeps a byte for each bucket of a census's window, and a merger one for each reply.
-inline constexpr std::uint32_t kWindowBits = 24;
-// Each window takes a scan, and sixteen cost about a quarter of exchanging every group.
-inline constexpr std::uint32_t kMostBucketBits = kWindowBits + 4;
+// A first census is cheap, since a sample can't tell a large group from one participant's.
+inline constexpr std::uint32_t kMostFirstBucketBits = 23;
+// A node keeps a byte for each bucket of a census's window, and a merger three. Each takes a scan.
+inline constexpr std::uint32_t kWindowBits = 26;
+inline constexpr std::uint32_t kMostBucketBits = kWindowBits + 2;
 // A census with aggregates for each bucket has ten to fifty times those bytes.
 inline constexpr std::uint32_t kMostTotalledBucketBits = 18;
 

@@ -72,7 +72,7 @@ void BucketBounds::AskOfHaving(const pb::Cuboid& request, double rows) {
       if (!bound || end == (is_upper ? Limits::min() : Limits::max())) continue;
       const Aggregate& total = bound->total;
       const double least = ToDouble(end, total) * (is_upper ? 1 : -1);
-      const int bits = CountsRows(total) ? kWindowBits : kMostTotalledBucketBits;
+      const int bits = CountsRows(total) ? kMostFirstBucketBits : kMostTotalledBucketBits;
       const double typical = IsCount(total) ? std::max(1.0, std::ldexp(rows, -bits) / 4)
                              : total.function() == Aggregate::SUM ? 1
                                                                   : -kInfinity;

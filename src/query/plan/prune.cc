@@ -33,6 +33,8 @@ constexpr std::size_t kMostCandidates = 100'000;  // Every node is sent eight by
 // An ordinary bucket should have this much less than the answer's last group.
 constexpr double kMarginOverNoise = 16;
 constexpr double kBucketsForAGroup = 32;
+// After the finest census, grouping the rows of so many buckets still beats grouping all.
+constexpr std::size_t kMostLastSuspects = 1 << 19;
 // So few are merged sooner than a census is planned.
 constexpr double kFewGroups = 20'000;
 constexpr std::size_t kGroupsOfAHaving = 2000;  // A guess, for want of a limit.
@@ -91,9 +93,8 @@ class Pruning {
     }
     screen_ = MakeScreen(keys_, sampled.keys, 1);
     rest_ = sampled.RowsAfter(screen_.candidates().size());
-    // A sample can't tell a large group from one participant's, so a first census has one window.
     const double bar = bounds_.on_top() ? sampled.RowsOfNth(limit_) : 0;
-    screen_.set_bucket_bits(std::min(BucketBits(bar), kWindowBits - 1));
+    screen_.set_bucket_bits(std::min(BucketBits(bar), kMostFirstBucketBits));
     Partial counted = SC_TRY(TakeCensus(TotalsCandidates()));
     const Answer of_candidates = SC_TRY(Finish(
         lowered_, TotalsCandidates() ? WithKeys(std::move(counted.tables[kCandidatesSet]), sampled)
@@ -209,10 +210,12 @@ class Pruning {
         std::min(std::max(BucketBits(least_bar_), screen_.bucket_bits() + 2), kMostBucketBits));
     Suspects all;
     const std::uint32_t windows = WindowsOf(screen_);
+    const std::size_t most =
+        std::max(4 * MostSuspects(), HasFinerBuckets() ? 0 : kMostLastSuspects);
     for (std::uint32_t window = 0; window < windows; ++window) {
       screen_.set_window(window);
       SC_TRY(TakeCensus(false));
-      all.Add(bounds_.Find(Bar(), 4 * MostSuspects() / windows, screen_.candidates_size()));
+      all.Add(bounds_.Find(Bar(), most / windows, screen_.candidates_size()));
     }
     screen_.clear_window();
     return all;

@@ -214,7 +214,7 @@ TEST(Solve, CountsAgainWithMoreBucketsWhileTooManyCouldHoldTheAnswer) {
   };
   const auto actual = Solve(lowered, {}, {.scan = crowded}, pb::STRATEGY_PRUNE, facts.steps);
   EXPECT_TRUE(actual.transform(testing::CanonicalOf) == facts.Plainly(lowered).value());
-  EXPECT_EQ(windows.size(), 16);
+  EXPECT_EQ(windows.size(), 4);
   EXPECT_TRUE(facts.steps.at(facts.steps.size() - 2).ends_with("slots again"));
 }
 
