@@ -10,9 +10,9 @@ namespace {
 // With the groups, cubes keep within a quarter of the facts' bytes.
 constexpr double kBytesShare = 0.2;
 constexpr double kLeastBytes = 64 << 10;
-// A node with 3.75 million facts builds them all in under a minute. At 1.5 billion facts, twice
-// this would save one more hundredth of the scanning: see journal/learned-cuboids.md.
-constexpr double kBuildNs = 14'000;
+// Every load pays this too. At 1.5 billion facts, twice this would save one more hundredth of the
+// scanning: see journal/learned-cuboids.md.
+constexpr double kBuildNs = 8'000;
 
 // A scan for a cuboid, for each fact. It takes twice as long once the cells outgrow the caches.
 constexpr double kPassNs = 1.5;

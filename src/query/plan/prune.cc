@@ -33,6 +33,8 @@ constexpr std::size_t kMostCandidates = 100'000;  // Every node is sent eight by
 // An ordinary bucket should have this much less than the answer's last group.
 constexpr double kMarginOverNoise = 16;
 constexpr double kBucketsForAGroup = 32;
+// Grouping more rows than these takes an exchange, which costs several censuses.
+constexpr double kMostRefinedRows = 8e6;
 // After the finest census, grouping the rows of so many buckets still beats grouping all.
 constexpr std::size_t kMostLastSuspects = 1 << 19;
 // So few are merged sooner than a census is planned.
@@ -180,11 +182,15 @@ class Pruning {
                                                                 : kMostTotalledBucketBits);
   }
 
+  [[nodiscard]] double RowsInABucket() const {
+    return std::ldexp(rest_, -static_cast<int>(screen_.bucket_bits()));
+  }
+
   // Where very many groups tie at a few rows, no buckets tell them apart.
   [[nodiscard]] bool HasFinerBuckets() const {
     constexpr double kFewestRowsInABucket = 0.5;
     return bounds_.need_only_rows() && screen_.bucket_bits() < kMostBucketBits &&
-           std::ldexp(rest_, -static_cast<int>(screen_.bucket_bits())) > kFewestRowsInABucket;
+           RowsInABucket() > kFewestRowsInABucket;
   }
 
   Result<Partial> TakeCensus(bool totals_candidates) {
@@ -204,10 +210,10 @@ class Pruning {
     }
   }
 
-  // With at least four times the buckets, a window of them at a time.
+  // With at least sixteen times the buckets, a window of them at a time.
   Result<Suspects> CountAgain() {
     screen_.set_bucket_bits(
-        std::min(std::max(BucketBits(least_bar_), screen_.bucket_bits() + 2), kMostBucketBits));
+        std::min(std::max(BucketBits(least_bar_), screen_.bucket_bits() + 4), kMostBucketBits));
     Suspects all;
     const std::uint32_t windows = WindowsOf(screen_);
     const std::size_t most =
@@ -271,6 +277,11 @@ class Pruning {
     if (suspects.unlisted >= least) {
       if (suspects.unlisted >= suspects.NthScore(limit_ - 1) - suspects.typical) return false;
       least = std::max(least, suspects.NthScore(kGrowth * limit_));
+    }
+    const auto likeliest = std::ranges::count_if(
+        suspects.listed, [least](const Suspects::Bucket& bucket) { return bucket.score >= least; });
+    if (HasFinerBuckets() && RowsInABucket() * static_cast<double>(likeliest) > kMostRefinedRows) {
+      return false;
     }
     for (std::size_t grouped = 0;;) {
       std::erase_if(suspects.listed, [&](const Suspects::Bucket& bucket) {
