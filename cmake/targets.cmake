@@ -29,6 +29,11 @@ function(shellcube_program program library)
   file(GLOB main CONFIGURE_DEPENDS main.cc)
   if(main)
     add_executable(${program} ${main})
-    target_link_libraries(${program} sc_allocator ${library})
+    # The thread sanitizer can excuse a packaged library only if that calls the sanitizer's own
+    # `new`. So there the allocator is in base_test alone.
+    if(NOT SHELLCUBE_SANITIZER STREQUAL thread)
+      target_link_libraries(${program} sc_allocator)
+    endif()
+    target_link_libraries(${program} ${library})
   endif()
 endfunction()
