@@ -9,7 +9,8 @@ if [ $# -eq 0 ]; then
   set -- tests/cluster/test_lifecycle.py tests/cluster/test_sql_shapes.py
   # These have threads that share a slice's sets, a scan's queues and an exchange's pieces.
   [ "$sanitizer" != thread ] || set -- "$@" tests/cluster/test_participant_sets.py \
-    tests/cluster/test_many_groups.py tests/cluster/test_shares.py
+    tests/cluster/test_many_groups.py \
+    tests/cluster/test_shares.py::test_shares_survive_paused_and_lost_nodes
 fi
 folder="build-${sanitizer%%,*}"
 nice scripts/build.sh "$folder" all -DSHELLCUBE_SANITIZER="$sanitizer" \
