@@ -71,6 +71,28 @@ need two to four. It wasn't built.
 Keeping each row's slot on the node between the two scans would save about a third. It needs both scans on the same
 replicas, and 45 MB for each statement on each node. It wasn't built.
 
+## At 1.5 billion facts
+
+The windows passed their unit test and ran on 16 machines. On 400 **they had never once worked**. A window of 2^24 buckets is a few bytes
+over the 16 MiB up to which a merger counted replies as merged one at a time. So fourteen of them seemed not to fit, the census failed
+with 53200, and the fallback for a small gateway quietly exchanged every group. Answers were right, so only the gateways' slow log showed it: 12
+of about 450 wide tops took a fifth of all the nodes' time. One took 156 s and 8,400 core-seconds, and was the quarter of every node that heavy work
+may have for most of a load. A fallback that hides its cause needs a run at full size, and `EXPLAIN`'s `Steps` found this one in a minute.
+
+| Change | Evidence, from single runs |
+|---|---|
+| Replies up to a sixth of a merger's budget count as merged one at a time, and a window is 2^26 | A top 10,000 went from 336 core-seconds to 205, and from 9.6 s to **11.7 s** alone, since a window's 64 MB is merged by few nodes. The table had a tenth more facts by then |
+| The last census may list 524,288 buckets, and not 4 (32 L + 4,096) | Reasoned only: their rows are a hundredth of all |
+| More than 8 million rows to refine means another census | A top 10,000 refined 22,816 of 2^20 buckets through an exchange, for 253 core-seconds. A census is about 35. Not timed afterwards |
+| Freed memory is kept after heavy work that ends normally | Page faults in the query thread were 11% of a core while an exchange ran in passes. Not timed alone |
+
+What remains is a statement whose largest groups have two or three facts, such as a day, a postcode and six more keys. Buckets of five
+rows can't rule those out, so every group is exchanged, with all its keys and aggregates, at 0.9 to 5 µs a fact. Exchanging one 64-bit
+code and a count, and fetching the winners' aggregates afterwards, should cost about 0.1 µs. It is the next thing to build.
+
+**Passes could crowd themselves out.** On three nodes of 16 MiB, an exchange's 33 shares stopped each other for memory, and the statement waited
+and began again for ever. A pass now shrinks on that error too, and a node refuses a partial answer that its shelf can't keep.
+
 ## Where the time is
 
 A census costs about 7.5 ns a row on that busy machine:
