@@ -138,11 +138,12 @@ def test_most_witnesses_are_lost(make_cluster):
     lost = witnesses[::2]
     assert "is running" in cluster.refusal("node remove", "--lost-witnesses", *lost)
     cluster.kill(*lost)
-    assert "only 2 of 5 witnesses" in cluster.run("status").stdout
+    assert "only 3 of 7 witnesses" in cluster.run("status").stdout
     cluster.run("node remove", "--lost-witnesses", *lost)
     cluster.wait_until_healthy()
     assert cluster.query(TOTALS) == totals()
-    assert load_small(cluster, "second") == 2
+    # The epoch leaps past any that the lost witnesses may have seen.
+    assert load_small(cluster, "second") == 1_000_002
 
 
 @contextlib.contextmanager

@@ -73,7 +73,7 @@ def test_only_large_answers_go_in_shares(facts):
 def test_the_facts_are_not_scanned_for_each_share(facts):
     scanned, shares = (on_nodes(facts, n) for n in ("rows_scanned", "node_query_shares_total"))
     with facts.connect() as connection:
-        connection.execute("SELECT count(DISTINCT cost) FROM facts")
+        connection.execute(TOP)
     assert on_nodes(facts, "node_query_shares_total") - shares >= 6
     # Once to find it too large, and once by each holder if nodes are wrongly thought silent.
     assert on_nodes(facts, "rows_scanned") - scanned <= 4 * len(facts.rows)
