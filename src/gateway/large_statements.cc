@@ -54,7 +54,8 @@ class Statement {
     for (int tries = 1;; ++tries) {
       Result<Bytes> answer = Attempt([&] { return execute_(part); });
       if (!FailedWith(answer, kCrowded) || Work::Current()->is_stopped()) return answer;
-      if (tries >= kMostTriesOfAPart && query::CanBeCut(part)) {
+      // The parts of a top-N would each have every group, so they are no smaller.
+      if (tries >= kMostTriesOfAPart && query::CanBeCut(part) && !part.has_top()) {
         return Fail(code::kOutOfMemory, answer.error().cause,
                     "Try again later, or raise the members' memory_mib.");
       }
