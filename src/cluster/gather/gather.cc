@@ -14,6 +14,9 @@ using namespace std::chrono_literals;
 
 // Below this, lateness is the kernel's scheduling, and a hedge would only double the work.
 constexpr Duration kSoonestHedge = 20ms;
+// The last of so many parts don't count towards how long a query should take. Among hundreds of
+// replies, hardly any takes three times as long as the one before, so none would be late.
+constexpr std::size_t kPartsForAStraggler = 4;
 // Where lateness says little: a branch's replacement asks the same nodes, and a node that is short
 // of memory is late for its disk. See journal/stragglers.md.
 constexpr Duration kSoonestBlindHedge = 2s;
@@ -58,7 +61,9 @@ bool Gather::OnAnswer(std::uint32_t attempt, const Report& report, Time now) {
   tracker_.OnAnswer(winner.node, report.backlog, now - winner.sent, now);
   tracker_.OnMemory(report.short_of_memory);
   if (options_.kind == Kind::kBranches) tracker_.OnMerging(winner.node, report.merging, now);
-  slowest_answer_ = std::max(slowest_answer_.value_or(Duration()), now - winner.sent);
+  if (!slowest_answer_ || missing_ > parts_.size() / kPartsForAStraggler) {
+    slowest_answer_ = std::max(slowest_answer_.value_or(Duration()), now - winner.sent);
+  }
   // No open attempt ever has a part that is done, which is what keeps the replies disjoint.
   for (const std::uint32_t index : winner.parts) {
     Part& part = parts_[index];

@@ -164,6 +164,23 @@ TEST(Gather, APieceIsAskedForElsewhereOnlyAfterALongSilence) {
   }
 }
 
+TEST(Gather, LateRepliesDoNotExcuseTheLaterOnes) {
+  std::vector<Holders> parts;
+  for (std::uint32_t part = 0; part < 100; ++part) {
+    parts.push_back({NodeId{2 * part}, NodeId{(2 * part) + 1}});
+  }
+  const Time start = Time() + 1h;
+  NodeTracker tracker;
+  Gather gather(parts, tracker, {.kind = Gather::Kind::kParcels});
+  ASSERT_THAT(gather.Advance(start).sends, testing::SizeIs(100));
+  for (std::uint32_t attempt = 0; attempt < 98; ++attempt) {
+    ASSERT_TRUE(gather.OnAnswer(attempt, {}, start + 100ms));
+  }
+  ASSERT_TRUE(gather.OnAnswer(98, {}, start + 250ms));
+  EXPECT_THAT(gather.Advance(start + 260ms).sends, testing::IsEmpty());
+  EXPECT_THAT(gather.Advance(start + 400ms).sends, testing::SizeIs(1));
+}
+
 TEST(GatherSimulation, AnIdleClusterDoublesANodesWorkOnlyToSpareAFarSlowerOne) {
   Simulation simulation(40, 1);
   for (std::size_t node = 0; node < 40; node += 5) simulation.nodes[node].slowdown = 1.6;
