@@ -123,3 +123,13 @@ SELECT string_agg('x', '') FROM t JOIN (SELECT pid FROM t GROUP BY pid) p USING 
 SELECT pid FROM (SELECT DISTINCT ON (pid) * FROM (SELECT * FROM t ORDER BY pid, seen DESC) s) f WHERE cost = 20;
 SELECT count(*), currval('pg_temp.counter') FROM (SELECT nextval('pg_temp.counter') FROM t) s;
 SELECT 10::numeric / 3 FROM t GROUP BY ROLLUP (10::numeric);
+
+-- A joined table's numerics of several scales are sorted by value
+SELECT w FROM (VALUES (-1), (10), (1.5), (2.0)) k (w), t GROUP BY 1 ORDER BY 1 LIMIT 3;
+
+-- streams: a key from a joined table splits a participant's group, though nothing reads it
+SELECT count(*) FROM (SELECT DISTINCT pid, v FROM t JOIN (VALUES (1), (18)) x (v) ON true) s;
+SELECT count(*) FROM (SELECT DISTINCT pid, v FROM t JOIN (VALUES (1), (1), (18)) x (v) ON true) s;
+SELECT count(*) FROM (SELECT pid FROM t JOIN (VALUES (1, 'a'), (1, 'b'), (1, 'b'), (2, 'a')) x (id, v) ON id = pid GROUP BY pid, v) s;
+SELECT count(*) FROM (SELECT DISTINCT pid, v FROM t LEFT JOIN (VALUES (1, 'a'), (1, 'b')) x (id, v) ON id = pid) s;
+SELECT count(*) FROM (SELECT DISTINCT ON (pid, v) pid FROM t JOIN (VALUES (1), (18)) x (v) ON true ORDER BY pid, v, seen) s;

@@ -131,7 +131,9 @@ class Output {
     key.nulls_first = sort.nullsFirst[index];
     return (key.descending || sort.sortOperators[index] == type->lt_opr) &&
            std::ranges::all_of(tables_, [&](const Table& table) {
-             return table.columns[target].AppendRanks(sort.collations[index], key.column);
+             const ResultColumn& column = table.columns[target];
+             return column.AppendRanks(sort.collations[index], key.column) &&
+                    column.RanksAs(tables_.front().columns[target]);
            });
   }
 

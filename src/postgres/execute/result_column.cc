@@ -100,6 +100,12 @@ void ResultColumn::WriteByFunction(std::size_t row, StringInfoData& out) const {
   value ? WriteText(OutputFunctionCall(function_, *value), out) : WriteNull(out);
 }
 
+bool ResultColumn::RanksAs(const ResultColumn& other) const {
+  const Operand& ours = reader_->stored->operand;
+  const Operand& theirs = other.reader_->stored->operand;
+  return ours.form == theirs.form && ours.scale == theirs.scale && ours.labels == theirs.labels;
+}
+
 bool ResultColumn::AppendRanks(Oid collation, Column& ranks) const {
   if (values_ == nullptr) return false;
   const Operand& operand = reader_->stored->operand;

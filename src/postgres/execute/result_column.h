@@ -22,6 +22,9 @@ class ResultColumn {
   // Appends, for each row, an integer that sorts as its value does by default. False if there are
   // none such.
   [[nodiscard]] bool AppendRanks(Oid collation, Column& ranks) const;
+  // Whether their ranks can be compared. A pass for each row of a joined table may encode a column
+  // in its own way. Requires: both have ranks.
+  [[nodiscard]] bool RanksAs(const ResultColumn& other) const;
 
  private:
   enum class Text : std::uint8_t { kByFunction, kLabel, kNumber, kMean };

@@ -36,6 +36,10 @@ List* Lowering::VaryingKeys(const List* keys, const Rows& rows) {
   List* varying = NIL;
   for (Node* key : Each(AsList(Value(AsNode(list_copy(keys)))))) {
     if (ReadsFactsOf(key, rows.scan)) Intern(varying, key);
+    // A joined table's column is one value for a fact only if the fact matches one row.
+    for (const auto& [joined, rel] : tables_) {
+      if (JoinedVars(key, joined.table.varno) != NIL) rel->ignores_repeats = false;
+    }
   }
   return varying;
 }
