@@ -58,7 +58,12 @@ def cluster_factory():
         if not os.environ.get("SHELLCUBE_KEEP_CLUSTERS"):
             shutil.rmtree(cluster.folder.parent, ignore_errors=True)
         # Other replicas hide a member that dies of a bug.
-        assert not [line for log in logs for line in BUG.findall(log)]
+        bugs = [
+            log[max(bug.start() - 500, 0) : bug.end() + 5000]
+            for log in logs
+            if (bug := BUG.search(log))
+        ]
+        assert not bugs, "\n".join(bugs)
 
     def make(nodes=5, disks=2, gateways=1, options=(), start=True):
         cluster = Cluster(Path(tempfile.mkdtemp(prefix="shellcube-test-")) / "cluster")
