@@ -61,7 +61,7 @@ The last column gives each conclusion that was **later withdrawn**, and where.
 | [query-scheduling](query-scheduling.md) | First come, or short first? | Yielding after a fixed 50 ms, to an eighth of a node: [fair-shares](fair-shares.md) |
 | [fair-shares](fair-shares.md) | In what order does ordinary work run, and how does heavy work take turns? | |
 | [memory-account](memory-account.md) | How does no statement outgrow a member's memory? | |
-| [stragglers](stragglers.md) | How is a paused node told from a busy one? | |
+| [stragglers](stragglers.md) | How is a paused node told from a busy one? | That the slowest reply so far tells lateness: [hard-mix-at-400](hard-mix-at-400.md#hedges-had-stopped-firing) |
 | [merge-tree](merge-tree.md) | How are slices named, and merged flat or through a tree? | That the number of nodes alone should choose: [tree-or-flat](tree-or-flat.md) |
 | [tree-or-flat](tree-or-flat.md) | Why did the tree lose at 400 nodes? | |
 
@@ -89,5 +89,6 @@ The last column gives each conclusion that was **later withdrawn**, and where.
 | [baseline](baseline.md) | How do commits compare with the first that did the whole job? | That AVX2 kept 96% and so memory was the limit: [that machine had no AVX-512](baseline.md#the-machine-had-no-avx-512) |
 | [benchmark-runs](benchmark-runs.md) | What was measured up to 0.2.0? | `mixed` as the headline: [hard-mix](hard-mix.md) |
 | [scale](scale.md) | What happened on up to 400 machines? | |
+| [hard-mix-at-400](hard-mix-at-400.md) | What holds the hard mix back on 400 machines? | |
 | [fault-check](fault-check.md) | What did recorded clients see under faults? | Its runs found no lost batch, but directed restarts later did: [witnesses](witnesses.md#quorum-intersection) |
 | [random-statements](random-statements.md) | What do random statements find, beside an ordinary table? | |

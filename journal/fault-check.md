@@ -129,4 +129,4 @@ All had 250 clients. Seed 713, of 15 minutes and 509 epochs, in more detail:
 
 With 1,000 nodes, the catalog and 398 of the nodes' 402 machines lost power together at the end. These runs have small
 tables, and those on separate machines neither add nor drain nodes. `run` adds and drains on one machine,
-and [scale](../docs/scale.md#faults-loads-and-moves) has repair and growth at full size.
+and [scale](scale.md#faults-loads-and-moves) has repair and growth at full size.

@@ -88,3 +88,19 @@ It also found kinds that no directed test had: "wrong varnullingrels" for groupi
 
 With four connections on a 32-core machine whose load was 70, 12,000 statements ran at 75 a second,
 including the shrinking of 53. The 3,000 of the test took 29 to 52 s.
+
+## Nearly a million
+
+398 one-core machines each ran 2,520 statements on a cluster and facts of their own (40032e0; first seeds 50,000 times 700,010 to 700,409, all six
+strategies). 376 had finished when they were given back, which is 947,520 statements, and the rest were part way. No member crashed. 1,945 differed:
+
+| Verdict | Count | What they were |
+|---|---|---|
+| Wrong answer | 6 | **Two real faults, both mended.** A `DISTINCT` or `GROUP BY` key from a joined table was dropped when nothing above read it, so its repeated matches went unchecked. And the backend's own sort compared numerics of different scales, from a pass for each joined row |
+| Wrong answer | 184 | Judged by reading, and about a third after shrinking. Most show another of equal values: -0, a scale, a case-blind letter or an interval, or something computed from it. About 35 have an outer query's column as a key of a `ROLLUP` under `DISTINCT` or `ORDER BY`. There the ordinary table's plan takes it for a constant, though the subtotal has NULL, and ours is the answer that the SQL asks for |
+| False error | 1,627 | Nearly all data errors in a part that PostgreSQL's plan skips. Seven are 0A000 and six 40001, in the first 311 machines. Not examined further |
+| Other error, missed error | 100, 11 | Not examined |
+| Other columns | 17 | The two that were read lose a numeric's type modifier through a `CASE` that folds |
+
+The 3,000 seeds of the tests had passed with both faults present: each showed three times in a million. The judge should learn the two kinds of
+false alarm, since they outnumber the real ones thirty to one.

@@ -1,6 +1,6 @@
 # On separate machines
 
-`docs/scale.md` has the figures. This is how they were got, and what was wrong on the way.
+`docs/scale.md` has the current figures, and [hard-mix-at-400.md](hard-mix-at-400.md) their story. This is how those of 0.2.0 were got, and what was wrong on the way.
 
 ## The first runs, on 106 machines
 
@@ -86,3 +86,188 @@ Rows scanned by node can't tell them apart, since routing follows speed. Three o
 | Rows by *slice*, summed over its replicas | 1.04, and 1.05 on the 35% members | Chosen. Each query counts each slice once, wherever it runs |
 
 So the facts' skew is 4 to 7%. Evening out the nodes' rows would only idle the faster machines.
+
+## 0.2.0's figures
+
+These are of the kinder `mixed` workload, and stood in `docs/scale.md` at that release. Its runs of 16, 64 and 1,000 nodes have not been repeated.
+
+Four hundred one-core machines serve 1.5 billion facts to 250 clients who never pause at 306 queries a
+second, with a p99 of 1.3 s. At 216 a second, p99 is 0.45 s. [Benchmarks](../docs/benchmarks.md) covers one machine.
+
+| Aim | Measured | |
+|---|---|---|
+| 400 nodes: p99 under 3 s, and no failure | 1.3 s | met |
+| The same while 150 million facts load and a node is paused; acknowledged in 15 minutes | 2.1 s; 412 s | met, but the ten seconds around the commit reach 3.5 s |
+| Two nodes destroyed, and nodes added while another crashes: no wrong answer | none; three copies after 71 s | met |
+| Throughput at 400 nodes at least 70% of that at 16 | 94% | met |
+| 1,000 nodes: the [history checker](fault-check.md#the-check-of-020) passes, and p99 is under 3 s | no violation; 1.2 s | met, on 402 machines |
+| The busiest disk and node within 1.2 times the mean | bytes 1.05; CPU time 1.07 to 1.20; rows 1.43 to 1.53 | met in bytes, and in CPU time, though only just at a fixed rate. **Missed in rows**, since [machines differ](#balance) |
+| p99 within 1.5 times quiet under a fault, a load or a move | closed loop: 1.2 to 1.4 for faults and moves, and 1.6 for the load with a pause. Fixed rate: 2.0 or more for a load | **missed for loads**, and when two neighbours are lost |
+| 300 ms for dashboards and drill-downs, and 1 s for cohorts | 1.3 s; 0.36 to 0.52 s at 216 a second | **missed**, except for cohorts at that rate |
+
+### Method
+
+| | |
+|---|---|
+| Nodes | each on its own virtual machine, with one core, 4 GiB and two disk folders |
+| 1,000 nodes | two or three on each of 402 such machines, with 100 million facts |
+| Other machines | four gateways of four cores, five catalog members of two, and one client. The 64 nodes had four gateways of two cores, the 16 had two, and their catalog members had one core |
+| Hardware | AMD EPYC with AVX-512, on shared hosts. The same job took from 43 to 83 s of CPU on different machines. The network is tunnelled, uses the machines' cores, and has a round trip of 2 ms or more |
+| Facts | `shellcube-generate --rows N --seed S --part I/N --by-participant`: 140 dimensions, and 3.75 million facts a node. Seeds 702 to 708 |
+| Queries | the mixed workload of `shellcube-workload`, with the result cache off. It includes the region and the compound that hold 35% of the rows |
+| Clients | `shellcube-drive`: 250 in a closed loop, or `--rate` at 70% of that throughput, timed from each scheduled start |
+
+Each figure is from one run, of commit 6b19ffd unless it names another. Quiet periods last 15 to 40 s, so
+a class's p99.9 is near its maximum. Times are in milliseconds. No query of the mixed workload failed.
+
+DuckDB [answered 117 of the statements](../docs/benchmarks.md#checking-answers-at-full-size) over all the raw files, and 110 of
+them again after the load. All 20,398 answers to those at 400 nodes matched, through every fault below. Each of the other
+statements gave one answer throughout each epoch. The other sizes were checked in the same way, and had no wrong answer.
+
+### Queries at 400 nodes
+
+| Class | Closed loop: p50 | p99 | p99.9 | Max | 216 a second: p50 | p99 | p99.9 | Max |
+|---|---|---|---|---|---|---|---|---|
+| Dashboard | 849 | 1,335 | 1,733 | 2,148 | 133 | 524 | 946 | 986 |
+| Drill-down | 848 | 1,301 | 1,474 | 1,641 | 130 | 407 | 571 | 614 |
+| Cohort | 869 | 1,304 | 1,480 | 1,519 | 132 | 364 | 450 | 506 |
+| Ad hoc | 875 | 1,317 | 1,462 | 1,464 | 140 | 431 | 537 | 537 |
+| All | 856 | 1,316 | 1,513 | 2,148 | 133 | 445 | 668 | 986 |
+
+The first 15 s after the first load are left out: p99 was then **5.2 s**.
+
+Ad hoc queries are the wide ones. Each of 80 that were examined needed six or more mini-cube groups, and read
+12,288 to 434,648 fragments (5337402). One at a time, their median is 30 ms, and the slowest of 36 took 180.
+
+| Heavier forms: all the facts, one client, first run | ms | Matches DuckDB |
+|---|---|---|
+| `sum(cost)` by site, scanned | 69 | yes |
+| Three quartiles of `cost` | 107 | yes |
+| Median of `duration_min` by region | 75 | yes |
+| Median of `cost` by site | 767 | not checked |
+| `mode` of `cost` | 273 | yes |
+| `count(DISTINCT cost)` | 138 | yes |
+| Top 70 participants | 52 | yes |
+| Top 40 of procedure and month | 278 | yes |
+| Top 80 of diagnosis and site | 341 | not checked |
+| With 1.65 billion facts: `count(DISTINCT cost)` by region | 524 | not checked |
+| `mode` of `cost` by site | 2,641 | not checked |
+| `count(DISTINCT lab_value)`: 1.07 billion values | 1,423 | not checked |
+| The ten lowest averages by site, date and dose, with `HAVING` | **fails** with 53200 after 6.9 s | |
+
+### Other sizes
+
+| Nodes | Facts | First load, s | Queries a second | p50 | p99 | p99.9 | Max | p99 at 70% of that rate |
+|---|---|---|---|---|---|---|---|---|
+| 16 | 60 million | 67 | 326 | 814 | 1,204 | 1,341 | 2,144 | 126 |
+| 64 (f14e2e2) | 240 million | not timed | 278 | 944 | 1,400 | 1,644 | 2,131 | 204 |
+| 400 | 1.5 billion | 174 | 306 | 856 | 1,316 | 1,513 | 2,148 | 445 |
+| 1,000 | 100 million | 69 | 425 | 591 | 1,173 | 1,453 | 1,889 | 234 |
+
+A new cluster of 1,000 nodes served 8 s after its start, and `status` took 0.4 s. After a power cut of the catalog
+and 398 of the 402 machines, it was healthy 10 s after the nodes began to restart. A busy node had 74 MB of its own memory there, and 460 MB with 3.75 million
+facts. The catalog's members had under 60 MB.
+
+#### The merge tree and gateways
+
+Gateways [choose](../docs/queries.md#the-merge-tree) between a tree and asking every holder. In the closed loop they took the
+bold way for 99% of the scans or more.
+
+| Queries a second; p99 | Flat | Tree |
+|---|---|---|
+| 64 nodes (f14e2e2) | **278; 1,400** | 279; 1,438 |
+| 400 | **306; 1,316** | 276; 1,641 |
+| 1,000 | 308; 1,313 | **425; 1,173** |
+
+More gateways help until the nodes are full.
+
+| Queries a second | 1 gateway | 2 | 4 |
+|---|---|---|---|
+| `mini_cube`, 64 nodes, gateways of two cores (f14e2e2) | 1,225 | 2,578 | 5,470 |
+| Mixed, 400 nodes, flat (64c2552) | 159 | | 249 |
+| Mixed, 1,000 nodes | 410 | 439 | 425 |
+
+### Faults, loads and moves
+
+Each row is the queries that began in that window.
+
+| 400 nodes, closed loop | Lasted, s | Queries a second | p99 | p99.9 | Max | p99 against 1,316 |
+|---|---|---|---|---|---|---|
+| While 150 million facts load in 400 parts. One node is paused from 63 s in until after the commit | 412 | 254 | 2,058 | 3,076 | 4,338 | **1.56** |
+| Of that, straight after the pause | 10 | 226 | 1,645 | 1,690 | 1,835 | 1.25 |
+| Of that, while its files are copied | 54 | 195 | 2,196 | 2,455 | 3,653 | **1.67** |
+| Around the commit | 10 | 216 | 3,549 | 4,251 | 4,338 | **2.70** |
+| After it, while files move back | 56 | 246 | 1,632 | 2,719 | 3,713 | 1.24 |
+| Two nodes destroyed, one a witness, until there are three copies | 71 | 236 | 1,854 | 2,080 | 2,421 | 1.41 |
+| Four nodes join and another loses power for 25 s, until all has moved | 95 | 251 | 1,563 | 1,883 | 2,500 | 1.19 |
+| Quiet again, with 10% more facts | 30 | 262 | 1,483 | 1,870 | 2,354 | 1.13 |
+
+During the load, each class's p99 was between 2,038 and 2,080. A load [yields](../docs/loading.md#from-many-machines) to queries,
+which is why a tenth of the facts took longer than the first load.
+
+| 16 nodes, 208 queries a second (f14e2e2) | Lasted, s | p99 | p99.9 | Max |
+|---|---|---|---|---|
+| Quiet, at the start | 25 | 269 | 477 | 697 |
+| A node is paused | 10 | 195 | 387 | 428 |
+| One is killed | 10 | 326 | 520 | 636 |
+| Its files are copied, ending 49 s after its death | 33 | 303 | 529 | 660 |
+| Files move back to it | 29 | 247 | 427 | 657 |
+| Quiet again | 37 | 145 | 302 | 1,015 |
+| 10% more facts load | 49 | **530** | 951 | 1,475 |
+| After the commit | 16 | **825** | 917 | 1,262 |
+
+The two quiet periods differ by more than the 1.5 times allowed, so this run can't settle that aim for faults and moves. The load misses it
+against either. No fault was run at a fixed rate on 400 nodes.
+
+**Losing two neighbours in the ring misses the aim.** The two nodes beside them hold last copies, which
+are sent at full speed. That puts safety before latency. At 400 nodes, three copies took 84 s, with a p99 of 5.0 s,
+and of 8.1 s in the worst 15 s (64c2552).
+
+### Balance
+
+| At 400 nodes, the busiest against the mean | Closed loop | Only queries on the 35% members | Fixed rate |
+|---|---|---|---|
+| Bytes on a disk | 1.05 | | |
+| Rows that the queries scanned in a slice | 1.04 | 1.05 | 1.04 |
+| Rows that they selected in a slice | 1.04 | 1.07 | 1.04 |
+| A node's CPU time | 1.07 | 1.10 | 1.20 |
+| A node's time in scans | 1.09 | 1.11 | **1.22** |
+| Rows that a node scanned | **1.50** | **1.53** | **1.43** |
+| Rows for each second of a node's CPU | 1.63 | 1.64 | 1.80 |
+
+The slices' rows measure the skew of the facts alone, whichever replica answers. The rest of the unevenness in a node's rows is routing: gateways
+send more work to nodes that answer sooner, so faster machines scan more.
+
+While files move, the fullest disk reaches **1.37**. It was 1.12 once all the moves above had ended. The 1,000 nodes hold only
+25 MB each, and are less even: the fullest disk had 1.52 times the mean.
+
+### Sizing
+
+| Resource | Measured | For each billion facts |
+|---|---|---|
+| Disk, three copies | 270 bytes a fact | 270 GB, and as much again free for loads, rewrites and repair |
+| Node cores | 1.31 core-seconds a query, or 0.87 ns a fact | 0.9 for each query a second, at saturation |
+| Memory | 4 GiB a node was enough for 1.1 GB of files | the files' size, to keep them all cached |
+| Gateway cores, with PostgreSQL and the tunnels | 10 ms a query through the tree, and 29 ms flat | does not grow with the facts |
+
+With the nodes saturated, 250 clients who never pause wait 250 divided by the throughput on average,
+and p99 is 1.6 times that. At 70% of that throughput, p99 is under half a second.
+
+### What stands in the way of 300 ms
+
+Scans do. The nodes' machines were 94% busy in the closed loop, and scanned 700 million rows a second each. In profiles at 344 nodes (9393c17), query threads took 92% of a
+machine, the network thread 1.4% and the tunnels 3%. No kernel dominates: adding to groups took 12%, and
+selecting rows and matching ranges 6% each. Cubes answer only 9% of this workload. A dashboard waits in the same
+queue as a cohort, so all classes have the same latency.
+
+### Projections, not measured
+
+These assume that a query's cost stays proportional to the facts, that work spreads as it did, and that
+p99 stays 1.6 times the mean. They leave out the stragglers that a wider query meets, so they are lower bounds on cores.
+
+| Facts | Node cores | Disk in use | Queries a second | p99 with 250 clients who never pause |
+|---|---|---|---|---|
+| 1.5 billion | 530 | 0.4 TB | 400 | 1 s |
+| 1.5 billion | 1,750 | 0.4 TB | 1,330 | 0.3 s |
+| 50 billion | 5,800 | 14 TB | 133 | 3 s |
+| 50 billion | 12,800, as 400 nodes of 32 | 14 TB | 290 | 1.4 s |
