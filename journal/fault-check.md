@@ -130,3 +130,70 @@ All had 250 clients. Seed 713, of 15 minutes and 509 epochs, in more detail:
 With 1,000 nodes, the catalog and 398 of the nodes' 402 machines lost power together at the end. These runs have small
 tables, and those on separate machines neither add nor drain nodes. `run` adds and drains on one machine,
 and [scale](scale.md#faults-loads-and-moves) has repair and growth at full size.
+
+and [scale](../docs/scale.md#faults-loads-and-moves) has repair and growth at full size.
+
+## The check of 0.3.0
+
+It covered each promise of [promises.md](../docs/promises.md), and that no read which starts after `revoke` or `drop` has
+succeeded sees the table. All runs were on one busy machine, and each seed ran once. Two variants of `run` were not kept:
+
+- *Large* had eight nodes, so seven witnesses, and two tables of 150,000 facts. Its questions were for participant sets,
+  learned cuboids, top-N and a distinct count by 128 grouping sets, and most connections forced a strategy. Of 953 plans sampled in
+  seed 903, 259 read participant sets, 213 used cubes, and 295 took one of the four strategies for many groups. *Tight* gave its nodes 48 MiB.
+- *Wide* had 34 nodes, and faults long enough for stand-ins.
+
+| Seed | Build | Kind | Faults | Answers checked | Violations |
+|---|---|---|---|---|---|
+| 901 | ca18e3a | usual | 182 | 114,856 | none |
+| 902 | ca18e3a | large, a trial | 2 | 291 | none |
+| 903 | ca18e3a | large | 305 | 19,507 | none |
+| 904 | 26f31ea | wide | 194 | 20,615 | none |
+| 905 | 26f31ea | tight | 226 | 19,263 | none |
+| 906 | 4816d04 | wide | 130 | 22,357 | none |
+| 907 | 4816d04 | usual | 211 | 82,826 | none |
+| 908 | 4816d04 | large | 238 | 11,479 | none |
+| 909 | d96878e | tight | 67 | 7,489 | none |
+| 910 | d96878e | usual | 29 | 28,241 | loads stalled once |
+
+Directed checks passed on ca18e3a and 4816d04. Eight whole stops of five to eight nodes each had two witnesses behind, two of
+the newest state's three holders empty or old, and four catalog members behind, old or empty. In 24 revokes and drops, under open
+transactions, cursors and paused members, no later read got a row.
+
+### A late clean-up lost a batch
+
+No seeded run found this. Reading suggested that a late order could delete one copy, and it deleted all three, in 0.2.0 too.
+The leader is nearly always between reading the horizon and sending its orders. Pause it, put the catalog back from disks that
+lack only revisions, load, and resume it. No commit was lost, so ids didn't leap, and the load's was below the old horizon.
+
+| Option | Verdict |
+|---|---|
+| Leap the ids after every election | It ends every open change, so an election would fail a night's load |
+| Read the catalog again before sending | A pause can come after that too |
+| Refuse an order of another Raft term | Terms go back with the disks |
+| Spare what the node has written since before the catalog was read | Chosen, and the only one built. Such garbage waits one more round |
+
+`test_old_catalog.py` has the case. The model of clean-up doesn't.
+
+### Open: loads stalled in seed 910
+
+Two nodes, two catalog members, a controller and a gateway were split off, and only two batches committed in 90 s. The changes'
+leases kept expiring. No answer was wrong. The cut-off controller became the leader, so the catalog was not wholly split.
+An untested guess: Raft connections older than the injector's marks escaped the cut, and etcd, which forwards renewals to
+its leader on other connections, could commit but not renew. A partial partition could do the same.
+
+### The fault tests that changed
+
+| Test | Verdict |
+|---|---|
+| Stale majorities | Stricter about answers. It waits for a fifth witness, as the quorums now require |
+| All old | As strict: 16 nodes, for seven witnesses |
+| Half published | As strict. It now has seven nodes, since five would all have to be heard |
+| Three empty witnesses, which now keeps a holder of the state | It hides nothing that is promised. With all three holders emptied, no epoch is served and `recover` says to restore a backup |
+| Alerts | As strict. A drop no longer waits for a transaction, so a bad setting raises that alert |
+| A mapping with no lease | Looser, by design: it is intact until the file's time or size changes. A write within one tick of the last would escape |
+| `check_under_faults` | Each client must give 11 more answers, not at least 10. Slow clients give fewer in all |
+| Witness simulation | Stricter about answers, looser about progress: 7 of 2,000 seeds end split between rivals, and are excused |
+
+Not checked: power cuts, separate machines, the disks' contents after a purge, and faults during an erasure on full disks.
+A fault between a top-N's scans came only by chance.
