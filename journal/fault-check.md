@@ -131,8 +131,6 @@ With 1,000 nodes, the catalog and 398 of the nodes' 402 machines lost power toge
 tables, and those on separate machines neither add nor drain nodes. `run` adds and drains on one machine,
 and [scale](scale.md#faults-loads-and-moves) has repair and growth at full size.
 
-and [scale](../docs/scale.md#faults-loads-and-moves) has repair and growth at full size.
-
 ## The check of 0.3.0
 
 It covered each promise of [promises.md](../docs/promises.md), and that no read which starts after `revoke` or `drop` has
