@@ -1,6 +1,83 @@
-# The benchmark's runs up to 0.2.0
+# The benchmark's runs
 
-Every run here is of the `mixed` workload on the ordered shape, by `make bench` as it then was: no warm-up on other
+## For 0.3.0
+
+Two sittings, each on a fresh machine of kind A (below) with a seed never used before, 10 million rows of the ordered shape and
+250 clients. Both builds were driven by the newer one's tools. Every run that was made is listed, in the order made within its table.
+No answer was wrong and no statement failed. "Unchecked" answers are those past the first 2,500 of an unrepeated run.
+A speed is queries a second, then p50 and p99 in ms. A peer never repeats a statement of `hard`.
+
+### Commit 4816d04, seed 419997364
+
+| `hard` | Warm-up, s | Unrepeated | Repeating | Load, s | Optimize, s | MB | Checked | Unchecked |
+|---|---|---|---|---|---|---|---|---|
+| 4816d04 | 0 | 1,402, 176, 324 | 1,542, 161, 299 | 4.2 | | 920 | 21,147 | 14,008 |
+| DuckDB 1.5.1 | | 46.7, 5,150, 12,573 | | 51.2 | | 3,493 | | |
+| ClickHouse 26.7.2.1 | | 55.0, 4,273, 10,864 | | 12.3 | | 3,048 | | |
+| 0.2.0 | 5 | 650, 332, 1,262 | 649, 348, 1,688 | 3.8 | | 920 | 10,766 | 5,806 |
+| 4816d04 | 20 | 1,622, 162, 297 | 1,706, 152, 301 | 4.3 | 5.5 | 1,085 | 22,928 | 16,822 |
+| 0.2.0 | 5 | 705, 289, 1,507 | 765, 274, 1,573 | 3.8 | | 920 | 12,114 | 6,538 |
+| 4816d04 | 20 | 1,663, 158, 322 | 1,833, 143, 270 | 4.1 | 5.6 | 1,084 | 24,078 | 17,190 |
+| 0.2.0 | 5 | 730, 274, 1,475 | 744, 299, 1,327 | 3.6 | | 920 | 11,900 | 6,680 |
+| 4816d04 | 20 | 1,620, 162, 305 | 1,666, 157, 305 | 4.0 | 5.5 | 1,090 | 22,349 | 16,734 |
+
+By medians, unrepeated, that is 2.3 times 0.2.0, so the aim of 2.5x is missed by that measure too. In 0.2.0's first round, its
+slowest of `hard`, the cores waited 26 core-seconds for the host, against 1 to 7 in the other rounds.
+
+| `mixed` | Warm-up, s | Speed | Load, s | Optimize, s | MB | Checked |
+|---|---|---|---|---|---|---|
+| 4816d04 | 0 | 1,922, 138, 193 | 3.8 | | 920 | 22,783 |
+| DuckDB | | 64.1, 3,654, 7,406 | 41.8 | | 3,492 | |
+| ClickHouse | | 87.9, 2,811, 3,838 | 10.2 | | 3,048 | |
+| 0.2.0 | 5 | 2,028, 132, 179 | 3.7 | | 920 | 23,900 |
+| 4816d04 | 10 | 2,089, 129, 185 | 3.9 | 4.6 | 1,083 | 24,696 |
+| 0.2.0 | 5 | 2,205, 120, 178 | 3.2 | | 920 | 25,964 |
+| 4816d04 | 10 | 1,992, 135, 191 | 3.7 | 4.6 | 1,084 | 23,461 |
+| 0.2.0 | 5 | 1,869, 143, 195 | 3.9 | | 920 | 22,335 |
+| 4816d04 | 10 | 2,069, 130, 183 | 4.1 | 4.2 | 1,084 | 24,621 |
+
+`mixed` gained nothing that these runs can show, where the aim was 1.4x. Why was not looked into.
+
+| First round | CPU, ns a fact | With nothing learned | 0.2.0 | DuckDB | ClickHouse | p99 in the unrepeated mix, ms | 0.2.0's |
+|---|---|---|---|---|---|---|---|
+| `wide_groups` | 10.5 | 10.9 | 22.6 | 153 | 188 | 422 | 2,867 |
+| `wide_top` | 51.0 | 49.7 | 130 | 306 | 923 | 1,933 | 8,366 |
+| `hierarchy_top` | 5.43 | 8.27 | 13.2 | 130 | 217 | 387 | 1,512 |
+
+### Commit 2370e2b, seed 604118273
+
+This sitting rehearsed the commands, and its time ran out before the rounds did.
+
+| `hard` | Warm-up, s | Unrepeated | Repeating | Load, s | Optimize, s | MB | Checked | Unchecked |
+|---|---|---|---|---|---|---|---|---|
+| 2370e2b | 0 | 1,355, 180, 350 | 1,297, 193, 360 | 4.6 | | 919 | 18,965 | 13,652 |
+| DuckDB | | 53.3, 4,513, 9,594 | | 52.1 | | 3,494 | | |
+| ClickHouse | | 60.2, 3,920, 9,877 | | 10.1 | | 3,048 | | |
+| 0.2.0 | 5 | 806, 281, 819 | 907, 251, 786 | 3.7 | | 919 | 14,406 | 7,519 |
+| 2370e2b | 25 | 1,764, 147, 289 | 1,712, 151, 307 | 3.9 | 8.3 | 1,113 | 24,015 | 18,354 |
+| 0.2.0 | 5 | 857, 260, 1,491 | 969, 238, 709 | 3.2 | | 919 | 14,270 | 8,215 |
+
+Unrepeated, that is 29 times ClickHouse again, but only 2.06 times 0.2.0's better run, and 1.77 times with repeats.
+
+| CPU, ns a fact; one run | 2370e2b | Its nodes' part | With nothing learned | 0.2.0 | Its nodes' part | DuckDB | ClickHouse |
+|---|---|---|---|---|---|---|---|
+| `dashboard` | 1.31 | 1.12 | 2.34 | 2.25 | 1.98 | 52.4 | 32.3 |
+| `drill_down` | 1.06 | 0.886 | 1.28 | 1.01 | 0.875 | 14.8 | 17.1 |
+| `cohort` | 1.58 | 1.37 | 1.86 | 1.47 | 1.29 | 58.4 | 38.1 |
+| `across_visits` | 1.90 | 1.69 | 2.38 | 2.99 | 2.77 | 257 | 72.3 |
+| `ad_hoc` | 3.32 | 2.96 | 3.61 | 5.11 | 4.62 | 53.4 | 35.5 |
+| `wide_groups` | 11.9 | 10.0 | 12.0 | 23.2 | 18.3 | 192 | 144 |
+| `wide_top` | 43.9 | 40.9 | 50.7 | 117 | 65.1 | 401 | 766 |
+| `hierarchy_top` | 7.85 | 7.25 | 12.3 | 15.1 | 14.5 | 213 | 205 |
+| `unique_top` | 1,830 | 1,784 | 1,920 | 1,320 | 826 | 771 | 1,580 |
+| `ascending_top` | 24.5 | 20.9 | 26.2 | 16.9 | 12.3 | 344 | 915 |
+
+`unique_top` and `ascending_top` cost more than in 0.2.0. `drill_down` and `cohort` gained nothing, and with nothing learned
+cost a quarter more. Each figure is of 20 statements. Pruning changed between the two sittings, and these four classes were not measured again.
+
+## Up to 0.2.0
+
+Every run from here on is of the `mixed` workload on the ordered shape, by `make bench` as it then was: no warm-up on other
 statements, and the peers timed for twice as long as Shellcube. [The hard mix](hard-mix.md) says why that workload is too kind.
 
 | Machine | Processor | Vectors |
@@ -15,7 +92,7 @@ tuning, every answer behind it was checked, none was wrong, and no statement fai
 
 **A gain sets Shellcube's worst run against the better peer's best.**
 
-## The mixed workload
+### The mixed workload
 
 With 10 million rows and 250 clients:
 
@@ -60,7 +137,7 @@ with 250: ClickHouse served 93.7 a second to 64 clients, and DuckDB 85.6 to 16. 
 
 ClickHouse's first figures are from the same sitting. Its second, and DuckDB's, are from another.
 
-## Each class
+### Each class
 
 The aims are 5x with 250 clients, 2x with one, and under 2 ms for a mini-cube. `first_rows` **misses** the
 second, and `drill_through` only just meets it.
@@ -117,7 +194,7 @@ On 30 million rows, ac27bf8 ran each class once, and so did the peers, in anothe
 | `top_n` | 106 | 7 | 15.1x | 27.9 | 142 | 5.1x |
 | `drill_through` | 2,603 | 197 | 13.2x | 2.6 | 10.6 | 4.0x |
 
-## Data larger than memory
+### Data larger than memory
 
 | 60 million rows in 5 GiB: A, one run each | Stored, GB | Queries a second | p99, s | Read, MB/s |
 |---|---|---|---|---|
@@ -130,7 +207,7 @@ the tuning seed. In `tight` itself, with answers checked, ac27bf8 served 180 a s
 (8.3 GB in three copies) in 3 GiB, with a p99 of 2.3 s. That is six times what ClickHouse serves with
 all the memory. Each of the ten disk folders served 8 to 11% of the bytes, though all are on one device.
 
-## Ten times the rows
+### Ten times the rows
 
 | A, commit 457bb91, seed 107, one run | 10 million | 100 million | Ratio |
 |---|---|---|---|
@@ -142,7 +219,7 @@ all the memory. Each of the ten disk folders served 8 to 11% of the bytes, thoug
 
 One run can't tell 9.9x from a miss, or a mini-cube's 1.3x from flat.
 
-## Nightly batches
+### Nightly batches
 
 On B, one run of commit 36e3e7d with seed 223 served 2,988 queries a second after 100 batches on 10
 million rows, against 3,400 for the same rows loaded at once: 1.14x, where the aim is within 1.3x. The
