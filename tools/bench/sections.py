@@ -114,7 +114,7 @@ def _cost(cluster: Shellcube, settings: Settings, workload: dict[str, Any]) -> R
         "--class=mini_cube",
         "--warm-up=0",
         "--duration",
-        settings.duration_s / 5,
+        max(settings.duration_s / 5, 1),
     ]
     return {
         "mixed": mixed,

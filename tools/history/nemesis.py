@@ -59,7 +59,8 @@ class Nemesis:
         self._writers = writers
         whole = self._settle()
         number = 0
-        while whole and running():
+        # A slow start can use up a short run's time.
+        while whole and (running() or number == 0):
             number += 1
             chance = random.Random(f"round {number} {self._seed}")
             if not self._kinds or (self._blackouts and number % 16 == 9):
