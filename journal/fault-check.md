@@ -195,3 +195,12 @@ its leader on other connections, could commit but not renew. A partial partition
 
 Not checked: power cuts, separate machines, the disks' contents after a purge, and faults during an erasure on full disks.
 A fault between a top-N's scans came only by chance.
+
+### Two later changes, read by someone else
+
+`test_most_witnesses_are_lost` now loses four of seven witnesses and expects the epoch's leap. The injector always runs one round, since a start
+that took 18 of a run's 20 s had left it with no fault. Both were judged as strict. That reader found no hole in the mended clean-up for stored files.
+A late order can still drop a newer load's *staged* rows, which fails that load and loses nothing acknowledged.
+
+One member aborted once under the address sanitizer, during `test_sql_shapes.py`, with no report and no failed check. Its log was not kept, and some
+sixty runs of the file or its parts didn't repeat it. The tests now show the log around a crash.
