@@ -308,6 +308,11 @@ Result<ScanStats> Scanner::Scan(const Slice& slice, const std::atomic<bool>& can
   return stats;
 }
 
+Result<ScanStats> Scanner::Scan(const relation::Sources& /*sources*/,
+                                const std::atomic<bool>& /*cancelled*/) {
+  return Fail(code::kUnsupported, "a node can't run steps");
+}
+
 Status Scanner::ScanRows(const scan::Entities& entities, const std::atomic<bool>& cancelled,
                          ScanStats& stats) {
   const ScanStats before = stats;

@@ -10,6 +10,7 @@
 #include "base/error.h"
 #include "proto/cuboid.pb.h"
 #include "query/merge/partial.h"
+#include "query/relation/sources.h"
 #include "query/slice.h"
 
 namespace shellcube::query {
@@ -53,6 +54,8 @@ class Scanner {
   // Looks at `cancelled` every few thousand rows. After an error the scanner holds part of a
   // slice, so it must be dropped with everything in it.
   Result<ScanStats> Scan(const Slice& slice, const std::atomic<bool>& cancelled);
+  // The same, for a cuboid whose steps read more than its own table. Requires: it has steps.
+  Result<ScanStats> Scan(const relation::Sources& sources, const std::atomic<bool>& cancelled);
 
   [[nodiscard]] std::size_t memory_bytes() const;
   Partial Finish() &&;

@@ -274,6 +274,7 @@ Result<Lowered> Lower(pb::Cuboid request) {
   if (IsCensus(request)) return Fail(code::kProtocol, "a request can't be a census");
   out.set_allocated_screen(request.release_screen());
   out.mutable_entity_aggregates()->Swap(request.mutable_entity_aggregates());
+  out.mutable_steps()->Swap(request.mutable_steps());
   if (request.has_row_limit()) {
     out.set_row_limit(request.row_limit());
     out.mutable_keys()->Swap(request.mutable_keys());

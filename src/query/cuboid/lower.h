@@ -28,12 +28,12 @@ struct SetRecipe {
 struct Lowered {
   // What nodes are asked. It has only COUNT, COUNT_ENTITIES, SUM, MIN, MAX, SUM_OF_PRODUCTS and
   // VALUES, each once. Its sets need not be the request's, and have their keys in ascending order.
-  // It has `top` or `having` only if no group spans slices. Entity aggregates and row_limit are
-  // unchanged.
+  // It has `top` or `having` only if no group spans slices. Entity aggregates, steps and row_limit
+  // are unchanged.
   pb::Cuboid cuboid;
 
   // The rest is for Finish.
-  pb::Cuboid request;                 // Without its filter, screen, keys and entity aggregates.
+  pb::Cuboid request;  // Without its filter, screen, keys, entity aggregates and steps.
   std::vector<std::uint32_t> key_of;  // For each of the request's keys, the lowered one.
   std::vector<SetRecipe> sets;        // For each of the request's sets.
 };

@@ -267,6 +267,7 @@ Status Validate(const pb::Cuboid& cuboid, int max_depth) {
         "Split it into several queries.");
   }
   SC_TRY(Check(pb::Cuboid::Grain_IsValid(cuboid.grain()), "an unknown grain"));
+  SC_TRY(Check(cuboid.grain() != pb::Cuboid::STEPS, "steps"));
   SC_TRY(CheckEntityAggregates(cuboid, max_depth));
   const Scope scope{.entity_aggregates = EntityAggregates(cuboid),
                     .has_facts = cuboid.grain() == pb::Cuboid::FACTS,

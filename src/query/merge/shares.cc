@@ -31,6 +31,7 @@ pb::Cuboid WholeRequest(const Lowered& lowered) {
   if (lowered.cuboid.has_filter()) *request.mutable_filter() = lowered.cuboid.filter();
   if (lowered.cuboid.has_screen()) *request.mutable_screen() = lowered.cuboid.screen();
   *request.mutable_entity_aggregates() = lowered.cuboid.entity_aggregates();
+  *request.mutable_steps() = lowered.cuboid.steps();
   for (const std::uint32_t key : lowered.key_of) {
     *request.add_keys() = lowered.cuboid.keys(static_cast<int>(key));
   }

@@ -15,6 +15,7 @@ pb::Cuboid SameRows(const Lowered& lowered, const pb::Expr* key) {
   cuboid.set_use_cells(lowered.cuboid.use_cells());
   if (lowered.cuboid.has_filter()) *cuboid.mutable_filter() = lowered.cuboid.filter();
   *cuboid.mutable_entity_aggregates() = lowered.cuboid.entity_aggregates();
+  *cuboid.mutable_steps() = lowered.cuboid.steps();
   pb::GroupingSet& set = *cuboid.add_sets();
   if (key != nullptr) {
     *cuboid.add_keys() = *key;
