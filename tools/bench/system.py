@@ -72,6 +72,9 @@ class Shellcube:
     def status(self) -> dict[str, Any]:
         return dict(json.loads(self.command("status", "--json")))
 
+    def url(self) -> str:
+        return str(self.status()["gateways"][0]["url"])
+
     def load(self, batch: str, files: Sequence[Path]) -> float:
         """Gives the seconds until the batch was acknowledged."""
         started = time.monotonic()
@@ -140,14 +143,23 @@ class Shellcube:
 
 
 @contextmanager
-def fresh_cluster(programs: Path, data: Dataset, observed: Observed) -> Iterator[Shellcube]:
-    """An empty table on a new cluster beside the generated files, so on the peers' disk."""
-    with TemporaryDirectory(dir=data.folder) as scratch:
+def empty_cluster(
+    programs: Path, beside: Path, observed: Observed, tools: Path
+) -> Iterator[Shellcube]:
+    """A new cluster in the folder of the generated files, so on the peers' disk."""
+    with TemporaryDirectory(dir=beside) as scratch:
         Path(scratch).chmod(0o755)  # PostgreSQL may run as another user.
-        cluster = Shellcube(programs, Path(scratch) / "cluster", observed, data.programs)
+        cluster = Shellcube(programs, Path(scratch) / "cluster", observed, tools)
         try:
             cluster.up()
-            cluster.command("create", data.schema)
             yield cluster
         finally:
             cluster.command("down")
+
+
+@contextmanager
+def fresh_cluster(programs: Path, data: Dataset, observed: Observed) -> Iterator[Shellcube]:
+    """An empty table on a new cluster."""
+    with empty_cluster(programs, data.folder, observed, data.programs) as cluster:
+        cluster.command("create", data.schema)
+        yield cluster

@@ -1,0 +1,1 @@
+"""Cohort studies over several narrow tables."""
