@@ -6,6 +6,7 @@
 #include <optional>
 
 #include "base/file_digest.h"
+#include "cluster/placement/families.h"
 #include "cluster/placement/placement.h"
 #include "cluster/snapshot.h"
 #include "cluster/transfer/deltas.h"
@@ -141,12 +142,11 @@ std::vector<cluster::Merge> PlanCompaction(const pb::Table& table, const Livenes
 }
 
 std::uint32_t WantedSlices(const pb::State& state, const pb::Table& table) {
-  std::uint32_t wanted = cluster::WantedSlices(state, cluster::RowsOf(table));
-  for (const pb::Shard& shard : table.shards()) {
-    if (shard.key().kind() == pb::SHARD_KIND_SLICE)
-      wanted = std::max(wanted, std::bit_floor(shard.key().id()));
+  std::uint64_t rows = 0;
+  for (const pb::Table* member : cluster::FamilyOf(state, table)) {
+    rows = std::max(rows, cluster::RowsOf(*member));
   }
-  return wanted;
+  return std::max(cluster::WantedSlices(state, rows), cluster::MostSlicesOfFamily(state, table));
 }
 
 bool NeedsSplit(const pb::Shard& shard, std::uint32_t wanted_slices) {

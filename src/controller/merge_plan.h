@@ -24,7 +24,8 @@ std::vector<cluster::Merge> PlanCompaction(const pb::Table& table, const Livenes
 std::vector<cluster::Merge> PlanSplits(const pb::State& state, const pb::Table& table,
                                        const Liveness& liveness);
 
-// What the cluster wants, or more if a split has begun: one that has begun is always finished.
+// What the cluster wants for the largest table of the family, or more if any of them has more: so
+// a split that has begun is always finished, and by them all.
 std::uint32_t WantedSlices(const pb::State& state, const pb::Table& table);
 bool NeedsSplit(const pb::Shard& shard, std::uint32_t wanted_slices);
 

@@ -9,6 +9,7 @@
 #include <set>
 #include <string>
 
+#include "cluster/placement/families.h"
 #include "cluster/snapshot.h"
 #include "cluster/transfer/files.h"
 #include "cube/learned.h"
@@ -118,6 +119,10 @@ class Dealer {
 };
 
 bool AssignHomes(const pb::State& state, pb::Table& table, pb::ShardKind kind) {
+  if (kind == pb::SHARD_KIND_SLICE) {
+    const pb::Table& leader = LeaderOf(state, table);
+    if (&leader != &table) return FollowHomes(leader, table);
+  }
   std::vector<pb::Shard*> shards;
   for (pb::Shard& shard : *table.mutable_shards()) {
     if (shard.key().kind() == kind) shards.push_back(&shard);
@@ -152,7 +157,7 @@ pb::Table& AddTable(pb::State& state, const pb::TableSchema& schema) {
   pb::Table& table = *state.add_tables();
   table.set_id(state.last_table_id());
   *table.mutable_schema() = schema;
-  const std::uint32_t slices = WantedSlices(state);
+  const std::uint32_t slices = std::max(WantedSlices(state), MostSlicesOfFamily(state, table));
   for (std::uint32_t id = slices; id < 2 * slices; ++id) AddShard(table, pb::SHARD_KIND_SLICE, id);
   AddShard(table, pb::SHARD_KIND_DICTIONARY, 0);
   AddShard(table, pb::SHARD_KIND_WITHDRAWN, 0);
@@ -230,7 +235,11 @@ void SliceEmptyTable(const pb::State& state, pb::Table& table, std::uint64_t row
 
 bool AssignHomes(pb::State& state) {
   bool changed = false;
-  for (pb::Table& table : *state.mutable_tables()) changed |= AssignHomes(state, table);
+  for (const bool leaders : {true, false}) {
+    for (pb::Table& table : *state.mutable_tables()) {
+      if ((&LeaderOf(state, table) == &table) == leaders) changed |= AssignHomes(state, table);
+    }
+  }
   return changed;
 }
 

@@ -37,8 +37,8 @@ void SliceEmptyTable(const pb::State& state, pb::Table& table, std::uint64_t row
 // rack wherever the labels allow it.
 void ArrangeRing(pb::State& state, std::span<const std::uint32_t> members);
 
-// Gives each shard three neighbours as homes, evenly, and so that few files must move. Returns
-// whether any changed.
+// Gives each shard three neighbours as homes, evenly, and so that few files must move. A
+// family's slices get the same ones: see families.h. Returns whether any changed.
 bool AssignHomes(pb::State& state);
 
 // Up to seven witnesses: every node in service if there are five or fewer, and then as many as the
