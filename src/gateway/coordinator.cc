@@ -92,7 +92,7 @@ Result<Bytes> Coordinator::Run(const ViewPtr& view, pb::RunRequest request, Wait
   };
 
   Result<Bytes> answer;
-  if (request.use_result_cache()) {
+  if (request.use_result_cache() && !request.has_slices()) {
     // Every layout of an epoch gives the same answer.
     request.clear_version();
     request.clear_backend_pid();

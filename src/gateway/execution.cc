@@ -6,6 +6,7 @@
 #include "base/random_id.h"
 #include "base/work.h"
 #include "cluster/runtime/metrics.h"
+#include "gateway/slice_ranges.h"
 #include "query/merge/finish.h"
 
 namespace shellcube::gateway {
@@ -27,13 +28,6 @@ bool FailedWith(const Result<T>& result, std::initializer_list<std::string_view>
   return !result && std::ranges::contains(codes, result.error().sqlstate);
 }
 
-cluster::Errand ErrandFor(const pb::Cuboid& cuboid) {
-  cluster::Errand errand{.cuboid = Bytes::Own(cuboid.SerializeAsString()),
-                         .patience = kFirstPatience};
-  if (cuboid.has_row_limit()) errand.enough_rows = cuboid.row_limit();
-  return errand;
-}
-
 std::string DescribeParcel(const pb::State& state, const pb::Parcel& parcel) {
   const std::string first = cluster::Describe(state, parcel.shards(0).key());
   if (parcel.shards_size() == 1) return first;
@@ -44,6 +38,11 @@ std::string DescribeParcel(const pb::State& state, const pb::Parcel& parcel) {
 
 Result<Bytes> Execution::Run(pb::RunRequest request) {
   request.mutable_cuboid()->set_use_cells(!request.avoid_cubes());
+  if (request.has_slices()) {
+    *confinement_.mutable_slices() = request.slices();
+    request.set_avoid_cubes(true);
+    if (request.plan_only()) ListStarts(table_->slices, reply_);
+  }
   const query::Lowered lowered = SC_TRY(query::Lower(std::move(*request.mutable_cuboid())));
   const auto route = request.avoid_cubes() ? std::nullopt : table_->router->Route(lowered.cuboid);
   reply_.set_path(route ? pb::QUERY_PATH_CUBE : pb::QUERY_PATH_ASSEMBLY);
@@ -68,7 +67,7 @@ Result<Bytes> Execution::Run(pb::RunRequest request) {
     answer = Assemble(lowered, table, request);
   }
   Bytes encoded = Bytes::Own(query::Encode(SC_TRY(std::move(answer))));
-  LogShape(lowered.cuboid, before);
+  if (!request.has_slices()) LogShape(lowered.cuboid, before);
   reply_.set_finish_us(reply_.finish_us() + entry_.Enter("replying"));
   return encoded;
 }
@@ -132,6 +131,15 @@ Result<std::vector<query::Answer>> Execution::ScanInShares(const pb::Cuboid& req
   return answers;
 }
 
+cluster::Errand Execution::ErrandFor(const pb::Cuboid& cuboid) const {
+  // Messages that follow each other are read as one.
+  cluster::Errand errand{
+      .cuboid = Bytes::Own(cuboid.SerializeAsString() + confinement_.SerializeAsString()),
+      .patience = kFirstPatience};
+  if (cuboid.has_row_limit()) errand.enough_rows = cuboid.row_limit();
+  return errand;
+}
+
 Result<Admission::Place> Execution::Admit(Admission& admission) {
   reply_.set_finish_us(reply_.finish_us() + entry_.Enter("waiting for admission"));
   Result<Admission::Place> place = admission.Enter(waiter_);
@@ -146,7 +154,12 @@ Result<cluster::Gathered> Execution::GatherSlices(const pb::Cuboid& cuboid) {
                             kFewScans + commons_.dispatcher.long_errands());
   errand.request.set_most_merge_bytes(most_merge_bytes_);
 
-  if (const auto sample = FewOfSample(view_->state(), table_->slices, cuboid.sample())) {
+  if (confinement_.has_slices()) {
+    const Source within = Within(view_->state(), table_->slices, confinement_.slices());
+    errand.routes = within.flat;
+    auto gathered = Gather(within, errand);
+    if (!FailedWith(gathered, {code::kUnavailable})) return gathered;
+  } else if (const auto sample = FewOfSample(view_->state(), table_->slices, cuboid.sample())) {
     errand.routes = sample->flat;
     auto gathered = Gather(*sample, errand);
     if (!FailedWith(gathered, {code::kUnavailable})) return gathered;
@@ -237,7 +250,8 @@ void Execution::FollowRepairs() {
   const std::uint32_t id = table_->table->id();
   const ViewPtr newest = commons_.views.Current();
   if (newest == pinned_ || newest->FindTable(id) == nullptr) return;
-  if (newest->state().epoch() == pinned_->state().epoch() &&
+  // Another layout has other slices, with their rows in another order.
+  if (!confinement_.has_slices() && newest->state().epoch() == pinned_->state().epoch() &&
       newest->state().lineage() == pinned_->state().lineage()) {
     pinned_ = newest;
   }

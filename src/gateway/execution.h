@@ -64,6 +64,7 @@ class Execution {
   Result<std::vector<query::Answer>> ScanInShares(const pb::Cuboid& request,
                                                   const query::ShareKeys& keys);
 
+  [[nodiscard]] cluster::Errand ErrandFor(const pb::Cuboid& cuboid) const;
   Result<Admission::Place> Admit(Admission& admission);
   Result<cluster::Gathered> GatherSlices(const pb::Cuboid& cuboid);
   Result<cluster::Gathered> GatherWidely(const pb::Cuboid& cuboid, cluster::Errand errand);
@@ -79,6 +80,7 @@ class Execution {
   Waiter& waiter_;
   QueryLog::Entry& entry_;
   pb::RunReply& reply_;
+  pb::Cuboid confinement_;  // Has only the `slices` that every scan gets, if any.
   std::uint64_t most_merge_bytes_ = 0;  // As in ScanRequest.
 };
 

@@ -21,6 +21,7 @@
 #include "query/scan/group/slots.h"
 #include "query/scan/pass.h"
 #include "query/scan/sample.h"
+#include "query/scan/slice_range.h"
 #include "query/scan/values.h"
 
 namespace shellcube::query {
@@ -246,10 +247,14 @@ class Scanner::Impl {
   Status List(Selection& selection) {
     // Rows past the limit are never evaluated, so they can't fail.
     const std::size_t words = selection.block().words;
-    const std::size_t wanted = std::min(selection.size(), cuboid_.row_limit() - listed_.rows);
+    const std::size_t skipped = std::min(selection.size(), rows_to_skip_);
+    const std::size_t wanted =
+        std::min(selection.size() - skipped, cuboid_.row_limit() - listed_.rows);
+    rows_to_skip_ -= skipped;
+    if (wanted == 0) return {};
     scan::Word* first = scan::Take<scan::Word>(words);
     std::fill_n(first, words, 0);
-    for (const std::size_t row : scan::ListBits(selection.mask(), 64 * words).first(wanted))
+    for (const std::size_t row : scan::ListBits(selection.mask(), 64 * words).subspan(skipped, wanted))
       fragment::SetBit(first, row);
     Selection listed(selection.block(), first);
     for (int key = 0; key < cuboid_.keys_size(); ++key) {
@@ -269,6 +274,7 @@ class Scanner::Impl {
   scan::Aggregator aggregator_;
   scan::Statistics statistics_;
   GroupTable listed_;
+  std::size_t rows_to_skip_ = cuboid_.slices().skipped_rows();
   std::optional<scan::SlotReader> slots_;
   std::optional<scan::Census> census_;
   std::unique_ptr<scan::ManyGroups> many_;  // It does the work of the three above.
@@ -292,6 +298,7 @@ Scanner::~Scanner() = default;
 Result<ScanStats> Scanner::Scan(const Slice& slice, const std::atomic<bool>& cancelled) {
   ScanStats stats;
   if (slice.rows() == 0 || impl_->is_full()) return stats;
+  if (!scan::Takes(plan_->main.cuboid, slice.id())) return stats;
   const pb::Sample& sample = plan_->outputs.sample();
   if (sample.halvings() != 0 && scan::HalfOf(sample, slice.id()) == 0) return stats;
   const auto has_no_entity = [](const Slice::Part& part) { return part.low_halves.empty(); };

@@ -1,0 +1,27 @@
+// Which slices a pb::SliceRange takes.
+#pragma once
+
+#include <bit>
+#include <cstdint>
+#include <utility>
+
+#include "base/ids.h"
+#include "proto/cuboid.pb.h"
+
+namespace shellcube::query::scan {
+
+// The least and the greatest of the high halves of the hashes that a slice holds.
+inline std::uint32_t StartOf(SliceId slice) {
+  const std::uint64_t id = std::to_underlying(slice);
+  return static_cast<std::uint32_t>(id << (33 - std::bit_width(id)));
+}
+inline std::uint32_t LastOf(SliceId slice) {
+  return StartOf(slice) | (~0U >> (std::bit_width(std::to_underlying(slice)) - 1));
+}
+
+inline bool Takes(const pb::Cuboid& cuboid, SliceId slice) {
+  return !cuboid.has_slices() ||
+         (cuboid.slices().first() <= StartOf(slice) && StartOf(slice) <= cuboid.slices().last());
+}
+
+}  // namespace shellcube::query::scan
