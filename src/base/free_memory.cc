@@ -2,12 +2,17 @@
 
 #include <mimalloc.h>
 
+#include <mutex>
+
 #pragma weak mi_collect
 
 namespace shellcube {
 
 bool ReturnFreedMemory() {
   if (mi_collect == nullptr) return false;
+  // The allocator would return at once, with nothing done, while another thread is at it.
+  static constinit std::mutex mutex;
+  const std::scoped_lock lock(mutex);
   mi_collect(true);
   return true;
 }

@@ -8,6 +8,7 @@
 #include <array>
 #include <atomic>
 #include <charconv>
+#include <exception>
 #include <mutex>
 #include <utility>
 
@@ -20,10 +21,10 @@ namespace {
 
 // What is resident is read each time this part of the limit has been allocated, so it can't pass
 // the limit unseen from below kResidentShare.
-constexpr std::uint64_t kLooksPerLimit = 32;
+constexpr std::uint64_t kLooksPerLimit = 64;
 constexpr double kResidentShare = 0.95;
 // Giving memory back takes up to tenths of a second, so large works see to it before others must.
-constexpr double kResidentShareOfLarge = 0.8;
+constexpr double kResidentShareOfLarge = 0.85;
 
 // What a member has resident before it allocates anything. Nothing can give it back, so counting it
 // would only leave the smallest members no room for any query.
@@ -32,9 +33,11 @@ constexpr std::uint64_t kProgramBytes = 16 << 20;
 // No process has this much, and fractions of it don't overflow.
 constinit std::atomic<std::uint64_t> limit_bytes = std::uint64_t{1} << 56;
 alignas(64) constinit std::atomic<std::int64_t> allocated_bytes = 0;
+constinit std::atomic<std::int64_t> bytes_in_works = 0;
 constinit std::array<std::atomic<std::uint64_t>, 2> bytes_since_look{};  // Of others, and of large.
 alignas(64) constinit std::atomic<std::uint64_t> other_resident_bytes = 0;
-// The allocator lets one thread at a time give memory back, and would let the others run on.
+// What would be resident if nothing had been reused since memory was last given back.
+constinit std::atomic<std::uint64_t> resident_without_reuse = 0;
 constinit std::mutex giving_back;
 
 // Apart from mapped files and kProgramBytes. It allocates nothing.
@@ -59,12 +62,49 @@ std::uint64_t BeyondAllocated(std::uint64_t resident) {
   return resident - std::min(resident, Allocated());
 }
 
-// What is freed meanwhile is resident too, but is no waste.
-void GiveBackLocked() {
+// What is freed meanwhile is resident too, but is no waste. `coming_bytes` are allocated already.
+void GiveBackLocked(std::uint64_t coming_bytes) {
   const std::uint64_t before = Allocated();
+  const std::uint64_t counted = resident_without_reuse;
   if (!ReturnFreedMemory()) return;
-  const std::uint64_t resident = ResidentBytes();
+  const std::uint64_t resident = ResidentBytes() + coming_bytes;
   other_resident_bytes = std::min(BeyondAllocated(resident), resident - std::min(resident, before));
+  resident_without_reuse += std::max(before, Allocated()) + other_resident_bytes - counted;
+}
+
+// Gives freed memory back if the process could otherwise come near its limit, once `coming_bytes`
+// that were just allocated have been written to. It mostly returns at once.
+void KeepResidentWithinLimit(std::uint64_t coming_bytes, bool is_large) {
+  std::atomic<std::uint64_t>& since_look = bytes_since_look.at(is_large ? 1 : 0);
+  if ((since_look += coming_bytes) < Limit() / kLooksPerLimit) return;
+  resident_without_reuse += since_look.exchange(0);
+  const auto is_near = [&](std::uint64_t resident) {
+    std::uint64_t bytes = resident + coming_bytes;
+    // The kernel counts a page only once it is written to, and a work may have written to nothing.
+    if (is_large) {
+      const std::uint64_t if_untouched = resident + std::max<std::int64_t>(bytes_in_works, 0);
+      bytes = std::max(bytes, std::min(if_untouched, resident_without_reuse.load()));
+    }
+    return static_cast<double>(bytes + kProgramBytes) >
+           (is_large ? kResidentShareOfLarge : kResidentShare) * static_cast<double>(Limit());
+  };
+  const std::uint64_t resident = ResidentBytes();
+  if (!is_near(resident)) {
+    other_resident_bytes =
+        std::min(other_resident_bytes.load(), BeyondAllocated(resident + coming_bytes));
+    return;
+  }
+  const std::scoped_lock lock(giving_back);
+  if (is_near(ResidentBytes())) GiveBackLocked(coming_bytes);
+}
+
+void Enter(Work* work, std::int64_t bytes) {
+  allocated_bytes.fetch_add(bytes, std::memory_order_relaxed);
+  if (work != nullptr) work->CountMemory(bytes);
+}
+
+bool IsLarge(const Work* work) {
+  return work != nullptr && work->memory_bytes() > MemoryShares::SmallBytes();
 }
 
 // Unlike a thread_local's destructor, a key's runs again if another destructor frees more.
@@ -88,29 +128,13 @@ std::uint64_t Limit() { return limit_bytes.load(std::memory_order_relaxed); }
 
 std::uint64_t Held() { return Allocated() + other_resident_bytes.load(std::memory_order_relaxed); }
 
-void KeepResidentWithinLimit(std::uint64_t coming_bytes) {
-  const Work* work = Work::Current();
-  const bool is_large =
-      work != nullptr && work->memory_bytes() + coming_bytes > MemoryShares::SmallBytes();
-  std::atomic<std::uint64_t>& since_look = bytes_since_look.at(is_large ? 1 : 0);
-  if ((since_look += coming_bytes) < Limit() / kLooksPerLimit) return;
-  since_look = 0;
-  const auto is_near = [&](std::uint64_t resident) {
-    return static_cast<double>(resident + coming_bytes) >
-           (is_large ? kResidentShareOfLarge : kResidentShare) * static_cast<double>(Limit());
-  };
-  const std::uint64_t resident = ResidentBytes();
-  if (!is_near(resident)) {
-    other_resident_bytes = std::min(other_resident_bytes.load(), BeyondAllocated(resident));
-    return;
-  }
-  const std::scoped_lock lock(giving_back);
-  if (is_near(ResidentBytes())) GiveBackLocked();
-}
-
 void GiveBack() {
   const std::scoped_lock lock(giving_back);
-  GiveBackLocked();
+  GiveBackLocked(0);
+}
+
+void CountInWorks(std::int64_t bytes) {
+  bytes_in_works.fetch_add(bytes, std::memory_order_relaxed);
 }
 
 void Settle() {
@@ -122,19 +146,26 @@ void Settle() {
     bytes -= static_cast<std::int64_t>(kSizeableBytes);
   }
   if (bytes == 0) return;
-  allocated_bytes.fetch_add(bytes, std::memory_order_relaxed);
-  if (Work* work = Work::Current()) {
-    work->CountMemory(bytes);
-    if (bytes > 0 && MemoryShares::IsOverdrawn(*work)) least_drawn_bytes = 0;
-  }
-  // Draw has seen to a sizeable allocation.
-  if (bytes > 0) KeepResidentWithinLimit(std::min<std::uint64_t>(bytes, kSizeableBytes));
+  Work* const work = Work::Current();
+  Enter(work, bytes);
+  if (bytes < 0) return;
+  if (work != nullptr && MemoryShares::IsOverdrawn(*work)) least_drawn_bytes = 0;
+  KeepResidentWithinLimit(bytes, IsLarge(work));
 }
 
+// Threads that ask at once may each be granted the same room, and giving memory back may show that
+// there is less than it seemed. So a large work looks again once its bytes are in the account.
 void Draw(std::size_t bytes) {
   least_drawn_bytes = kSizeableBytes;
-  if (Work* work = Work::Current()) work->Check(bytes);
-  KeepResidentWithinLimit(bytes);
+  Work* const work = Work::Current();
+  while (true) {
+    if (work != nullptr) work->Check(bytes);
+    Enter(work, static_cast<std::int64_t>(bytes));
+    const bool is_large = IsLarge(work);
+    KeepResidentWithinLimit(bytes, is_large);
+    if (!is_large || !MemoryShares::IsTight(*work, 0) || std::uncaught_exceptions() > 0) return;
+    Enter(work, -static_cast<std::int64_t>(bytes));
+  }
 }
 
 }  // namespace shellcube::memory

@@ -22,11 +22,8 @@ std::uint64_t Limit();
 // was last found to be resident: stacks, C libraries' memory, and the allocator's waste.
 std::uint64_t Held();
 
-// Gives freed memory back to the system if the process would otherwise come near its limit on
-// touching `coming_bytes` more. It mostly returns at once.
-void KeepResidentWithinLimit(std::uint64_t coming_bytes);
-
-// Gives it back now, and finds what else is resident. It takes milliseconds.
+// Gives freed memory back to the system, and finds what else is resident. It takes milliseconds.
+// The account does so itself before the process could come near its limit.
 void GiveBack();
 
 // The rest is for the allocator and for Work.
@@ -40,12 +37,14 @@ inline constinit thread_local std::uint64_t unsettled = kNewThread;
 // it may have: unwinding a library is then the lesser risk.
 inline constinit thread_local std::size_t least_drawn_bytes = kSizeableBytes;
 
+// A change in what all Works hold.
+void CountInWorks(std::int64_t bytes);
 // Tells the account, and the thread's Work.
 void Settle();
-// Before an allocation. It may wait, or unwind the thread's Work.
+// Before an allocation, which it enters in the account. It may wait, or unwind the thread's Work.
 void Draw(std::size_t bytes);
 
-// After any allocation, and with a negative number after freeing.
+// After any allocation, for what wasn't drawn, and with a negative number after freeing.
 inline void Count(std::int64_t bytes) {
   unsettled += static_cast<std::uint64_t>(bytes);
   if (unsettled > 2 * kSizeableBytes) [[unlikely]] {

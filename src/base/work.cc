@@ -74,6 +74,7 @@ Work::Work(const Owner& owner, Hooks hooks)
 
 Work::~Work() {
   if (!is_heavy_) Record();
+  memory::CountInWorks(-static_cast<std::int64_t>(memory_bytes()));
   if (is_large_) MemoryShares::OfProcess().Remove(*this);
 }
 
@@ -85,6 +86,7 @@ std::uint64_t Work::memory_bytes() const {
 
 void Work::CountMemory(std::int64_t bytes) {
   const std::int64_t held = memory_bytes_.fetch_add(bytes, std::memory_order_relaxed) + bytes;
+  memory::CountInWorks(std::max<std::int64_t>(held, 0) - std::max<std::int64_t>(held - bytes, 0));
   if (held > peak_bytes_.load(std::memory_order_relaxed)) peak_bytes_ = held;
 }
 

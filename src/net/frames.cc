@@ -4,6 +4,7 @@
 #include <bit>
 #include <format>
 
+#include "base/memory_account.h"
 #include "net/rpc.h"
 
 namespace shellcube::net {
@@ -77,7 +78,10 @@ bool InboxRoom::Take(std::uint64_t bytes) {
   // The longest can't take the room that ordinary answers need.
   constexpr std::uint64_t kOrdinaryPart = 64;
   const std::uint64_t spare = bytes <= limit_bytes / kOrdinaryPart ? limit_bytes / 4 : 0;
-  if (before == 0 || before + bytes - std::min(before, spare) <= limit_bytes) return true;
+  const bool fits_account = spare > 0 || memory::Held() + bytes <= memory::Limit();
+  if (before == 0 || (fits_account && before + bytes - std::min(before, spare) <= limit_bytes)) {
+    return true;
+  }
   used_bytes -= bytes;
   return false;
 }

@@ -1,30 +1,20 @@
 #include "node/memory_watch.h"
 
-#include <mimalloc.h>
-
 #include <algorithm>
 #include <utility>
 
 #include "base/file.h"
+#include "base/free_memory.h"
 #include "base/paging.h"
 #include "base/resource_limits.h"
 #include "fragment/ranked_bits.h"
 #include "fragment/row_lists.h"
 #include "query/cells/store.h"
 
-// Tests, and builds with a sanitizer, don't have this allocator.
-#pragma weak mi_collect
-#pragma weak mi_option_get
-#pragma weak mi_option_set
-
 namespace shellcube::node {
 namespace {
 
 constexpr std::clock_t kIdleCpuTime = CLOCKS_PER_SEC / 20;
-
-// By default only whole huge pages go back, and after a load a few live blocks hold on to dozens.
-constexpr int kSmallestReturnKib = 64;
-constexpr int kHurriedPurgeDelayMs = 100;
 
 std::uint64_t HeldBytes() { return ReadFigure("/proc/self/status", "RssAnon:").value_or(0) << 10; }
 
@@ -53,9 +43,6 @@ bool IsShortOfMemory() { return IsPaging(); }
 MemoryWatch::MemoryWatch(const Options& options) : options_(options) {
   fragment::RankedCopy::SetLimit(options.limit_bytes / 8);
   LimitDerived(0, 0);
-  if (mi_option_set == nullptr) return;
-  mi_option_set(mi_option_minimal_purge_size, kSmallestReturnKib);
-  usual_purge_delay_ms_ = mi_option_get(mi_option_purge_delay);
 }
 
 void MemoryWatch::Review(std::uint64_t stored_bytes) {
@@ -64,15 +51,10 @@ void MemoryWatch::Review(std::uint64_t stored_bytes) {
   const auto left_by_node = static_cast<std::int64_t>((options_.limit_bytes / 4 * 3) - HeldBytes());
   SetPaging(left_by_files < 0);
   LimitDerived(std::min(left_by_files, left_by_node), options_.limit_bytes);
-  if (mi_option_set == nullptr) return;
-
-  const bool is_near_limit = left_by_node < 0;
-  mi_option_set(mi_option_purge_delay,
-                is_near_limit ? kHurriedPurgeDelayMs : usual_purge_delay_ms_);
   // A busy process may need the memory again, but not as much as the files do.
   const std::clock_t before = std::exchange(cpu_time_, std::clock());
   const bool is_idle = cpu_time_ - before < kIdleCpuTime;
-  if (is_idle || is_near_limit || IsPaging()) mi_collect(true);
+  if (is_idle || left_by_node < 0 || IsPaging()) ReturnFreedMemory();
 }
 
 }  // namespace shellcube::node

@@ -25,7 +25,6 @@ class MemoryWatch {
 
  private:
   const Options options_;
-  long usual_purge_delay_ms_ = 0;  // NOLINT(google-runtime-int): the allocator's type.
   std::clock_t cpu_time_ = 0;
 };
 

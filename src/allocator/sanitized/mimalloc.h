@@ -12,6 +12,7 @@
 namespace {
 
 constexpr int mi_option_purge_delay = 0;
+constexpr int mi_option_minimal_purge_size = 1;
 
 inline void mi_option_set(int /*option*/, long /*value*/) {}
 

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include <barrier>
 #include <latch>
 #include <list>
 #include <memory>
@@ -9,6 +10,7 @@
 #include <vector>
 
 #include "base/cpu_shares.h"
+#include "base/file.h"
 #include "base/free_memory.h"
 #include "base/memory_account.h"
 #include "base/parallel.h"
@@ -89,6 +91,49 @@ TEST_F(WorkMemory, WhatCanNeverFitIsRefusedBeforeItIsAllocatedAndLessMayFollow) 
   EXPECT_EQ(SqlstateOf(Allocate(work, 1 << 30)), code::kOutOfMemory);
   EXPECT_EQ(SqlstateOf(Allocate(work, 513)), code::kOutOfMemory);
   EXPECT_EQ(SqlstateOf(Allocate(work, 400)), "");
+}
+
+TEST_F(WorkMemory, ThreadsThatAskAtOnceAreNotGrantedTheSameRoom) {
+  constexpr int kThreads = 8;
+  memory::SetLimit(256 * kMib);
+  for (int round = 0; round < 50; ++round) {
+    Work work({});
+    std::barrier together(kThreads);
+    std::atomic<int> granted = 0;
+    std::vector<std::jthread> threads(kThreads);
+    for (std::jthread& thread : threads) {
+      thread = std::jthread([&] {
+        std::vector<char> block;
+        together.arrive_and_wait();
+        granted += work.Run([&] {
+                         block = Block(60);
+                         return Status();
+                       })
+                       .has_value();
+        together.arrive_and_wait();
+      });
+    }
+    threads.clear();
+    ASSERT_LE(granted, 2);
+  }
+}
+
+TEST_F(WorkMemory, FreedMemoryGoesBackBeforeBlocksThatAreFilledLaterCouldPassTheLimit) {
+  if (!ReturnFreedMemory()) GTEST_SKIP() << "a sanitizer has its own allocator";
+  memory::SetLimit(256 * kMib);
+  // What is freed is in gaps too short for the blocks below.
+  std::vector<std::string> scattered(170, std::string(kMib, 'x'));
+  for (std::size_t i = 0; i < scattered.size(); ++i) {
+    if (i % 6 != 0) std::string().swap(scattered[i]);
+  }
+  const Status filled = Work({}).Run([] {
+    std::vector<std::vector<char>> blocks(12);
+    for (std::vector<char>& block : blocks) block = Block(10);
+    for (std::vector<char>& block : blocks) block.resize(block.capacity(), 'x');
+    EXPECT_LT(ReadFigure("/proc/self/status", "RssAnon:").value_or(0) << 10, memory::Limit());
+    return Status();
+  });
+  EXPECT_EQ(SqlstateOf(filled), "");
 }
 
 TEST_F(WorkMemory, SmallAllocationsAloneCannotRunAway) {
