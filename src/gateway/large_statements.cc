@@ -33,11 +33,11 @@ class Statement {
   Result<Bytes> Run(const pb::Cuboid& request) {
     static auto& cut = metrics::Counter("queries_in_parts_total", "Queries that ran in parts");
     if (std::exchange(has_begun_, true)) SC_TRY(AwaitRoom());
-    if (!query::HasTooManySets(request)) {
+    if (!is_cut_ && !query::HasTooManySets(request)) {
       Result<Bytes> whole = RunPart(request);
       if (!FailedWith(whole, code::kOutOfMemory) || !query::CanBeCut(request)) return whole;
     }
-    cut.Increment();
+    if (!std::exchange(is_cut_, true)) cut.Increment();
     Work::Current()->DeclareHeavy();
     const auto solve = [this](const pb::Cuboid& part) -> Result<query::Answer> {
       const Bytes encoded = SC_TRY(RunPart(part));
@@ -81,6 +81,7 @@ class Statement {
   Admission::Place place_;
   Clock::duration pause_ = kFirstPause;
   bool has_begun_ = false;
+  bool is_cut_ = false;
 };
 
 }  // namespace

@@ -204,7 +204,39 @@ class OneStepJob final : public QueryJob {
   Result<query::Partial> partial_;
 };
 
+// Planning takes as long as the statement is, and a network thread has probes to answer.
+class SharePlanJob final : public QueryJob {
+ public:
+  using Next = std::move_only_function<void(query::SharePlan)>;
+
+  SharePlanJob(AskerPtr asker, query::ShareKeys keys, Next next)
+      : asker_(std::move(asker)), keys_(std::move(keys)), next_(std::move(next)) {}
+
+  [[nodiscard]] bool cancelled() const override { return asker_->cancelled(); }
+
+  bool Step(std::size_t /*step*/, std::size_t /*lane*/, Work& work) override {
+    Result<query::SharePlan> plan = work.Run([this]() -> Result<query::SharePlan> {
+      SC_TRY(Unless(asker_->cancelled()));
+      return query::PlanShare(SC_TRY(ParseCuboid(asker_->cuboid())), keys_);
+    });
+    plan ? next_(*std::move(plan)) : asker_->Decline(std::unexpected(plan.error()));
+    return true;
+  }
+
+  bool Finish(Work& /*work*/) override { return true; }
+
+ private:
+  const AskerPtr asker_;
+  const query::ShareKeys keys_;
+  Next next_;
+};
+
 }  // namespace
+
+std::shared_ptr<QueryJob> MakeSharePlanJob(AskerPtr asker, query::ShareKeys keys,
+                                           std::move_only_function<void(query::SharePlan)> next) {
+  return std::make_shared<SharePlanJob>(std::move(asker), std::move(keys), std::move(next));
+}
 
 std::shared_ptr<QueryJob> MakeScanJob(QueryCall call, store::Store& store, CachedShards slices,
                                       const ScanLimits& limits) {

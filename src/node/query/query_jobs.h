@@ -1,12 +1,14 @@
 // The work that a node does for one request.
 #pragma once
 
+#include <functional>
 #include <memory>
 
 #include "cluster/gather/dispatcher.h"
 #include "node/query/query_asker.h"
 #include "node/query/query_parcels.h"
 #include "node/query/query_scheduler.h"
+#include "query/merge/shares.h"
 
 namespace shellcube::node {
 
@@ -31,5 +33,8 @@ std::shared_ptr<QueryJob> MakeCubeJob(QueryCall call, std::shared_ptr<CachedShar
                                       std::uint32_t group, std::uint64_t facts);
 std::shared_ptr<QueryJob> MakeMergeJob(QueryCall call, cluster::Gathered gathered,
                                        pb::ScanReply reply);
+// Calls `next` on a query thread, unless the asker's cuboid can't be planned with these keys.
+std::shared_ptr<QueryJob> MakeSharePlanJob(AskerPtr asker, query::ShareKeys keys,
+                                           std::move_only_function<void(query::SharePlan)> next);
 
 }  // namespace shellcube::node

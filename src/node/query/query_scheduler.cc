@@ -80,18 +80,16 @@ bool QueryScheduler::Submit(std::shared_ptr<QueryJob> job, const Ticket& ticket)
   return true;
 }
 
-std::size_t QueryScheduler::heavy_jobs() const {
+QueryScheduler::Census QueryScheduler::TakeCensus() const {
   const std::scoped_lock lock(mutex_);
-  return heavy_.size();
-}
-
-std::size_t QueryScheduler::memory_bytes() const {
-  const std::scoped_lock lock(mutex_);
-  std::size_t bytes = 0;
+  Census census{.heavy_jobs = heavy_.size()};
   for (const Entries* some : {&entries_, &heavy_}) {
-    for (const Entry& entry : *some) bytes += entry.work->memory_bytes();
+    for (const Entry& entry : *some) {
+      census.parcels += entry.ticket.parcels;
+      census.memory_bytes += entry.work->memory_bytes();
+    }
   }
-  return bytes;
+  return census;
 }
 
 // Each user waits in proportion to the jobs that she has here, so all are served at the same rate.

@@ -68,8 +68,13 @@ class QueryScheduler {
   [[nodiscard]] bool Submit(std::shared_ptr<QueryJob> job, const Ticket& ticket);
 
   [[nodiscard]] std::size_t backlog() const { return backlog_; }
-  [[nodiscard]] std::size_t heavy_jobs() const;
-  [[nodiscard]] std::size_t memory_bytes() const;
+  // Of the jobs that haven't ended. Unlike the backlog, it has those that are being finished.
+  struct Census {
+    std::size_t parcels = 0;
+    std::size_t heavy_jobs = 0;
+    std::size_t memory_bytes = 0;
+  };
+  [[nodiscard]] Census TakeCensus() const;
 
  private:
   struct Entry {

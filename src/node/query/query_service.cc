@@ -74,12 +74,13 @@ QueryService::QueryService(net::Network& network, store::Store& store, int threa
       {Role::kGateway, Role::kNode},
       [this](pb::ScanRequest request, const auto& call) { Serve(std::move(request), call); });
   metrics::BeforeScrape([this] {
+    const QueryScheduler::Census jobs = scheduler_.TakeCensus();
     metrics::Gauge("node_query_queue_parcels", "Parcels queued or being scanned")
-        .Set(static_cast<double>(scheduler_.backlog()));
+        .Set(static_cast<double>(jobs.parcels));
     metrics::Gauge("node_query_memory_bytes", "Memory held by running queries")
-        .Set(static_cast<double>(scheduler_.memory_bytes()));
+        .Set(static_cast<double>(jobs.memory_bytes));
     metrics::Gauge("node_heavy_queries", "Requests that give way to the others")
-        .Set(static_cast<double>(scheduler_.heavy_jobs()));
+        .Set(static_cast<double>(jobs.heavy_jobs));
     metrics::Gauge("node_query_pieces_bytes", "Pieces of large answers that wait to be asked for")
         .Set(static_cast<double>(shelf_.bytes()));
     metrics::Gauge("node_short_of_memory", "1 while the machine can't cache all its nodes' files")
@@ -95,11 +96,7 @@ void QueryService::Serve(pb::ScanRequest request, const std::shared_ptr<net::Cal
     return call->Fail(MemoryShares::Crowded());
   }
   if (request.has_piece()) return ServePiece(std::move(request), call);
-  if (request.has_share()) {
-    if (const Status begun = ServeShare(std::move(request), call); !begun)
-      call->Fail(begun.error());
-    return;
-  }
+  if (request.has_share()) return ServeShare(std::move(request), call);
   const AskerPtr asker = AskerOf(call, request.most_reply_bytes());
   if (!request.has_branch()) {
     call->AllowLinger(net::Linger(request.linger_us()));
@@ -127,17 +124,23 @@ void QueryService::ServePiece(pb::ScanRequest request, const std::shared_ptr<net
   Gather(cluster::PieceRoutes(piece, branch), std::move(request), asker);
 }
 
-Status QueryService::ServeShare(pb::ScanRequest request, const std::shared_ptr<net::Call>& call) {
+void QueryService::ServeShare(pb::ScanRequest request, const std::shared_ptr<net::Call>& call) {
   static auto& shares =
       metrics::Counter("node_query_shares_total", "Shares of large answers finished here");
   shares.Increment();
-  pb::Piece piece = request.share().piece();
-  auto plan = SC_TRY(query::PlanShare(SC_TRY(ParseCuboid(call->attachment())), piece.keys()));
-  piece.mutable_keys()->Assign(plan.keys.begin(), plan.keys.end());
-  cluster::Routes routes = cluster::PieceRoutes(piece, request.share().branches());
-  request.clear_share();
-  Gather(std::move(routes), std::move(request), AskerOf(call, std::move(plan.lowered)));
-  return {};
+  const QueryScheduler::Ticket ticket{
+      .owner = OwnerOf(request), .arrival = ArrivalOf(request), .goes_first = true};
+  const auto& asked = request.share().piece().keys();
+  query::ShareKeys keys(asked.begin(), asked.end());
+  auto gather = [this, call, request = std::move(request)](query::SharePlan plan) mutable {
+    pb::Piece piece = request.share().piece();
+    piece.mutable_keys()->Assign(plan.keys.begin(), plan.keys.end());
+    cluster::Routes routes = cluster::PieceRoutes(piece, request.share().branches());
+    request.clear_share();
+    Gather(std::move(routes), std::move(request), AskerOf(call, std::move(plan.lowered)));
+  };
+  const AskerPtr asker = AskerOf(call, 0);
+  Submit(MakeSharePlanJob(asker, std::move(keys), std::move(gather)), ticket, *asker);
 }
 
 void QueryService::Scan(const pb::ScanRequest& request, const AskerPtr& asker) {

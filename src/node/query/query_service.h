@@ -28,7 +28,7 @@ class QueryService {
  private:
   void Serve(pb::ScanRequest request, const std::shared_ptr<net::Call>& call);
   void ServePiece(pb::ScanRequest request, const std::shared_ptr<net::Call>& call);
-  Status ServeShare(pb::ScanRequest request, const std::shared_ptr<net::Call>& call);
+  void ServeShare(pb::ScanRequest request, const std::shared_ptr<net::Call>& call);
   void Scan(const pb::ScanRequest& request, const AskerPtr& asker);
   // `request` has only what is passed on.
   void Gather(cluster::Routes from, pb::ScanRequest request, const AskerPtr& asker);

@@ -1,8 +1,11 @@
 #include "query/cuboid/lower.h"
 
+#include <absl/hash/hash.h>
+
 #include <algorithm>
 #include <map>
 #include <optional>
+#include <unordered_map>
 
 #include "base/work.h"
 #include "query/aggregate/value_aggregates.h"
@@ -42,6 +45,20 @@ Aggregate Call(Aggregate::Function function, std::initializer_list<const Expr*> 
 
 bool SameAggregate(const Aggregate& a, const Aggregate& b) {
   return a.function() == b.function() && SameInputs(a, b);
+}
+
+// Those that are the same have the same hash.
+std::size_t HashOf(const Expr& expr) {
+  std::size_t hash =
+      absl::HashOf(expr.op(), expr.value(), absl::MakeConstSpan(expr.set().bounds()));
+  for (const Expr& arg : expr.args()) hash = absl::HashOf(hash, HashOf(arg));
+  return hash;
+}
+
+std::size_t HashOf(const Aggregate& aggregate) {
+  std::size_t hash = absl::HashOf(aggregate.function(), HashOf(aggregate.filter()));
+  for (const Expr& arg : aggregate.args()) hash = absl::HashOf(hash, HashOf(arg));
+  return hash;
 }
 
 // Puts an aggregate in the form that has the fastest kernels.
@@ -85,7 +102,9 @@ class Lowering {
  public:
   Lowering(pb::Cuboid& out, ValuesIn values_in) : out_(&out), values_in_(values_in) {}
 
-  std::uint32_t AddKey(Expr key) { return Intern(std::move(key), *out_->mutable_keys(), SameExpr); }
+  std::uint32_t AddKey(Expr key) {
+    return Intern(std::move(key), *out_->mutable_keys(), keys_, SameExpr);
+  }
 
   Needs NeedsOf(const Aggregate& aggregate) {
     if (NeedsValues(aggregate)) {
@@ -104,6 +123,7 @@ class Lowering {
 
   // `root` is the finest set that contains `keys`.
   Recipe Place(const Needs& needs, const Keys& keys, const Keys& root) {
+    CheckpointNowAndThen();
     Keys table_keys = needs.rolls_up ? root : keys;
     if (needs.value_key && !std::ranges::contains(table_keys, *needs.value_key)) {
       table_keys.insert(std::ranges::lower_bound(table_keys, *needs.value_key), *needs.value_key);
@@ -111,23 +131,30 @@ class Lowering {
     Recipe recipe{.table = AddTable(table_keys), .value_key = needs.value_key};
     pb::GroupingSet& table = *out_->mutable_sets(static_cast<int>(recipe.table));
     for (const std::uint32_t aggregate : needs.aggregates) {
-      recipe.states.push_back(Intern(aggregate, *table.mutable_aggregates(), std::equal_to()));
+      const auto [state, is_new] =
+          states_.try_emplace({recipe.table, aggregate}, table.aggregates_size());
+      if (is_new) table.add_aggregates(aggregate);
+      recipe.states.push_back(state->second);
     }
     return recipe;
   }
 
  private:
+  using IndexesByHash = std::unordered_multimap<std::size_t, std::uint32_t>;
+
   template <class T, class List, class Same>
-  static std::uint32_t Intern(T item, List& list, Same same) {
+  static std::uint32_t Intern(T item, List& list, IndexesByHash& indexes, Same same) {
     Checkpoint();
-    const auto position = std::ranges::find_if(list, [&](const T& old) { return same(old, item); });
-    const auto index = static_cast<std::uint32_t>(position - list.begin());
-    if (position == list.end()) list.Add(std::move(item));
-    return index;
+    const std::size_t hash = HashOf(item);
+    for (auto [old, end] = indexes.equal_range(hash); old != end; ++old) {
+      if (same(list[static_cast<int>(old->second)], item)) return old->second;
+    }
+    list.Add(std::move(item));
+    return indexes.emplace(hash, list.size() - 1)->second;
   }
 
   std::uint32_t AddAggregate(Aggregate aggregate) {
-    return Intern(std::move(aggregate), *out_->mutable_aggregates(), SameAggregate);
+    return Intern(std::move(aggregate), *out_->mutable_aggregates(), aggregates_, SameAggregate);
   }
 
   Needs BagNeeds(const Aggregate& aggregate) {
@@ -177,6 +204,9 @@ class Lowering {
   pb::Cuboid* out_;
   ValuesIn values_in_;
   std::map<Keys, std::uint32_t> tables_;
+  IndexesByHash keys_;
+  IndexesByHash aggregates_;
+  std::map<std::pair<std::uint32_t, std::uint32_t>, std::uint32_t> states_;  // By table, aggregate.
 };
 
 std::vector<Keys> KeysOfSets(const Lowered& lowered) {

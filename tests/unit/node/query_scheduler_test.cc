@@ -126,7 +126,7 @@ TEST(QueryScheduler, AHeavyJobGivesUpTheOnlyThreadInTheMiddleOfAStep) {
   ASSERT_TRUE(scheduler.Submit(std::make_shared<FakeJob>(endless, finish), {}));
   started.wait();
   const auto quick = [&](std::size_t, std::size_t) {
-    EXPECT_EQ(scheduler.heavy_jobs(), 1);
+    EXPECT_EQ(scheduler.TakeCensus().heavy_jobs, 1);
     return is_overtaken = true;
   };
   ASSERT_TRUE(scheduler.Submit(std::make_shared<FakeJob>(quick, finish), {}));
