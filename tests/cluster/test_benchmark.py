@@ -51,6 +51,16 @@ def test_two_builds_take_turns_on_the_hard_mix(tmp_path):
     assert "CPU ns a fact" in printed
 
 
+def test_studies_are_measured_and_checked(tmp_path):
+    options = ["--duration=0.5", "--engines=shellcube,duckdb", "--sections=study"]
+    results, printed = run_benchmark(tmp_path, *options, "--statements=1")
+    study = results["study"]
+    assert study["answers"]["checked"] >= study["questions"]["study"] >= 70
+    for engine in "shellcube", "duckdb":
+        assert study["engines"][engine]["study"]["failed"] == 0
+    assert "study p99 ms" in printed
+
+
 def test_growth_and_tight_memory_are_measured(tmp_path):
     # More than the machine has, so that none is held back from the tests beside this one.
     gib = 2 * machine.available_bytes() // 2**30 + 4

@@ -22,6 +22,7 @@ from bench.sections import (
     measure_peer,
     measure_shellcube,
 )
+from bench.study.throughput import measure_studies
 from bench.system import Observed
 
 ENGINES = ["shellcube", "duckdb", "clickhouse"]
@@ -30,7 +31,7 @@ USUAL_SECTIONS = {
     "mixed": ["mixed", "alone", "one_client"],
 }
 SECTIONS = [*USUAL_SECTIONS["hard"], "alone", "one_client", "sweep", "cache", "cold", "avx2"]
-SECTIONS += ["nightly", "growth", "tight"]
+SECTIONS += ["nightly", "growth", "tight", "study"]
 # Results can stand side by side only if these are equal.
 CONDITIONS = ["rows", "seed", "shape", "mix", "statement_seed", "statements", "clients"]
 
@@ -100,6 +101,10 @@ def _measure(settings: Settings, options: argparse.Namespace) -> Results:
     data, engines = settings.data, options.engines
     measured: Results = {}
     results: Results = {"engines": measured}
+    if "study" in settings.sections:
+        results["study"] = measure_studies(settings, engines)
+    if settings.sections == ["study"]:
+        return results
     builds = {"shellcube": settings.programs}
     if options.baseline:
         builds["baseline"] = options.baseline.resolve()
@@ -187,8 +192,9 @@ def main() -> int:
         }
         (out / "latency.svg").write_text(plot.latency_against_load(sweeps))
     print(*report.tables(results), *report.summary(results), sep="\n")
-    parts = [results, results.get("nightly"), *results.get("growth", {}).values()]
-    checks = [part["answers"] for part in parts if part]
+    parts = [results, results.get("nightly"), results.get("study")]
+    parts += results.get("growth", {}).values()
+    checks = [part["answers"] for part in parts if part and "answers" in part]
     failed = any(counts["wrong"] or counts["failed"] for counts in checks)
     return int(failed or results.get("baseline_answers", {}).get("wrong", 0) > 0)
 

@@ -46,8 +46,12 @@ class Peer(Protocol):
     def close(self) -> None: ...
 
 
+def sql_text(text: object) -> str:
+    return "'" + str(text).replace("'", "''") + "'"
+
+
 def sql_list(files: Sequence[Path]) -> str:
-    return "[" + ", ".join("'" + str(file).replace("'", "''") + "'" for file in files) + "]"
+    return "[" + ", ".join(map(sql_text, files)) + "]"
 
 
 def duckdb_sql(statement: dict[str, Any]) -> str:

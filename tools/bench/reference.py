@@ -71,7 +71,14 @@ def check(
     """
     statements = workload["statements"]
     questions = {duckdb_sql(statements[number]) for number, _ in observed.answers}
-    expected = _expected(workload, files, questions, loaded)
+    return compare(observed, workload, _expected(workload, files, questions, loaded))
+
+
+def compare(
+    observed: Observed, workload: dict[str, Any], expected: dict[str, list[Row]]
+) -> dict[str, int]:
+    """The same, given DuckDB's answer to each statement's text."""
+    statements = workload["statements"]
     wrong = {}
     for (number, digest), rows in observed.answers.items():
         statement = statements[number]
@@ -84,7 +91,7 @@ def check(
     return {
         "checked": observed.times.total(),
         "unchecked": observed.unchecked,
-        "different": len(questions),
+        "different": len({duckdb_sql(statements[number]) for number, _ in observed.answers}),
         "wrong": sum(observed.times[key] for key in wrong),
         "failed": observed.errors.total(),
     }

@@ -135,6 +135,17 @@ def _growth(sizes: Results) -> Iterator[str]:
     yield from (_answers(size["answers"]) for size in sizes.values())
 
 
+def _study(study: Results) -> Iterator[str]:
+    yield _headings(study, f"{study['participants']:,} people")
+    for name, size in study["questions"].items():
+        yield _line(study, f"{name} ({size})/s", 1, name, "per_second")
+        yield _line(study, f"{name} p99 ms", 1, name, "p99_ms")
+    for name, error in study["refused"].items():
+        yield f"left out, as Shellcube refuses it: {name}: {error}"
+    if "answers" in study:
+        yield _answers(study["answers"])
+
+
 def _tight(results: Results) -> Iterator[str]:
     yield _line(results, f"in {results['tight_gib']:g} GiB/s", 1, "tight", "all", "per_second")
     for engine, sections in results["engines"].items():
@@ -158,6 +169,8 @@ def summary(results: Results) -> Iterator[str]:
     ).format(**results)
     if "growth" in results:
         yield from _growth(results["growth"])
+    if "study" in results:
+        yield from _study(results["study"])
     if not results["engines"]:
         return
     yield _headings(results, "")

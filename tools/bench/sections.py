@@ -42,7 +42,7 @@ class Settings:
     tight_bytes: int
 
 
-def _announce(engine: str, step: str) -> None:
+def announce(engine: str, step: str) -> None:
     print(f"{time.strftime('%T')} {engine}: {step}", file=sys.stderr, flush=True)
 
 
@@ -133,7 +133,7 @@ def measure_growth(settings: Settings) -> Results:
         files = data.history()
         os.sync()
         observed = Observed()
-        _announce("shellcube", f"growth, at {rows:,} rows")
+        announce("shellcube", f"growth, at {rows:,} rows")
         with fresh_cluster(settings.programs, data, observed) as cluster:
             with machine.peak_memory(cluster.pids()) as peaks:
                 found: Results = {"load_s": cluster.load("history", files), "load_peaks": peaks}
@@ -194,10 +194,10 @@ def measure_shellcube(settings: Settings, engine: str, observed: Observed) -> Re
     files = data.history()
     os.sync()  # Otherwise the load's own syncs would wait for the generated files.
     with fresh_cluster(settings.programs, data, observed) as cluster:
-        _announce(engine, "load")
+        announce(engine, "load")
         results: Results = {"load_s": cluster.load("history", files)}
         if settings.warm_up_s > 0:
-            _announce(engine, "warm-up")
+            announce(engine, "warm-up")
             results["optimize_s"] = _warm_up(cluster, settings)
 
         def unrepeated() -> Figures:
@@ -252,7 +252,7 @@ def measure_shellcube(settings: Settings, engine: str, observed: Observed) -> Re
         }
         for section, measure in steps.items():
             if section in settings.sections:
-                _announce(engine, section)
+                announce(engine, section)
                 results[section] = measure()
         results["bytes"] = cluster.stored_bytes()
     return results
@@ -266,12 +266,12 @@ def measure_nightly(settings: Settings) -> Results:
         nights = list(pool.map(lambda night: data.night(night + 1, rows), range(NIGHTS)))
     files: list[Path] = data.history() + [file for night in nights for file in night]
     observed = Observed()
-    _announce("shellcube", f"{NIGHTS} nightly batches")
+    announce("shellcube", f"{NIGHTS} nightly batches")
     with fresh_cluster(settings.programs, data, observed) as cluster:
         cluster.load("history", data.history())
         loads_s = [cluster.load(f"night-{number}", night) for number, night in enumerate(nights, 1)]
         nightly = _drive(cluster, settings, 1)
-    _announce("shellcube", "the same rows at once")
+    announce("shellcube", "the same rows at once")
     with fresh_cluster(settings.programs, data, observed) as cluster:
         cluster.load("everything", files)
         at_once = _drive(cluster, settings, 1)
@@ -288,7 +288,7 @@ def measure_nightly(settings: Settings) -> Results:
 def measure_peer(settings: Settings, peer: Peer) -> Results:
     data = settings.data
     files = data.history()
-    _announce(peer.name, "load")
+    announce(peer.name, "load")
     load_s, stored_bytes = peer.load(data.schema, files)
     os.sync()  # Writing its files out would slow its queries.
     results: Results = {"load_s": load_s, "bytes": stored_bytes, "version": peer.version()}
@@ -320,6 +320,6 @@ def measure_peer(settings: Settings, peer: Peer) -> Results:
     }
     for section, measure in steps.items():
         if section in settings.sections:
-            _announce(peer.name, section)
+            announce(peer.name, section)
             results[section] = measure()
     return results

@@ -28,6 +28,14 @@ _CHOICES: dict[str, list[object]] = {
     "target": [1, 2],
     "digit": [*range(10)],
 }
+_CLICKHOUSE_SPELLINGS = {
+    "arg_min(": "argMin(",
+    "starts_with(": "startsWith(",
+    "make_date(": "makeDate(",
+    "random()": "randCanonical()",
+    "BOOL_OR(": "max(",
+    "INTERSECT": "INTERSECT DISTINCT",
+}
 
 
 @dataclass(frozen=True)
@@ -40,6 +48,14 @@ class Question:
     def ordered(self) -> bool:
         """An outermost ORDER BY starts its line, and leaves no ties."""
         return "\nORDER BY " in self.sql
+
+    @property
+    def clickhouse(self) -> str:
+        """Only spellings are changed, so ClickHouse can't run every question."""
+        sql = re.sub(r"(-?[\w.]+)\*INTERVAL'1 day'", r"toIntervalDay(\1)", self.duckdb)
+        for ours, its in _CLICKHOUSE_SPELLINGS.items():
+            sql = sql.replace(ours, its)
+        return sql
 
 
 def questions(seed: int | str) -> list[Question]:

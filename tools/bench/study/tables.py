@@ -3,12 +3,13 @@
 import hashlib
 from dataclasses import dataclass
 from functools import cached_property
+from itertools import chain
 from pathlib import Path
 
 import duckdb
 import psycopg
 
-from bench.peers import open_duckdb
+from bench.peers import ClickHouse, DuckDb, sql_text
 from bench.system import Shellcube
 
 RECIPE = Path(__file__).with_name("tables.sql")
@@ -82,6 +83,7 @@ class Tables:
             return folder
         folder.mkdir(parents=True, exist_ok=True)
         with duckdb.connect(config={"temp_directory": str(folder / "spilled")}) as database:
+            database.execute("SET enable_progress_bar = false")
             database.execute(
                 recipe.format(participants=self.participants, seed=self.seed, visits=self.visits)
             )
@@ -93,9 +95,10 @@ class Tables:
         (folder / "complete").touch()
         return folder
 
-    def open_duckdb(self) -> duckdb.DuckDBPyConnection:
+    def duckdb_peer(self) -> DuckDb:
         """Every table in DuckDB's own storage, which is kept too."""
-        database = open_duckdb(self.folder / "study.duckdb")
+        peer = DuckDb(self.folder)
+        database = peer.database
         stored = {name for (name,) in database.execute("SHOW TABLES").fetchall()}
         database.begin()
         for table in FACTS.keys() - stored:
@@ -104,7 +107,27 @@ class Tables:
             database.execute(f"CREATE TABLE {table} ({OWN[table].replace(' PRIMARY KEY', '')})")
             database.execute(f"COPY {table} FROM ? (HEADER)", [str(self.folder / f"{table}.csv")])
         database.commit()
-        return database
+        return peer
+
+    def open_duckdb(self) -> duckdb.DuckDBPyConnection:
+        return self.duckdb_peer().database
+
+    def load_clickhouse(self, peer: ClickHouse) -> None:
+        """Uncompressed, and sorted by each table's first column, which is its key."""
+        for table in *FACTS, *OWN:
+            file = f"{self.folder / table}.{'parquet' if table in FACTS else 'csv'}"
+            key = OWN.get(table, "participant_id").split()[0]
+            # Parquet's dates would become Date32, which ClickHouse can't subtract.
+            levels = chain(*FACTS[table][1].values()) if table in FACTS else ()
+            dates = [level.split()[0] for level in levels if level.endswith(" date")]
+            casts = ", ".join(f"toDate({name}) AS {name}" for name in dates)
+            columns = f"* REPLACE ({casts})" if casts else "*"
+            peer.query(
+                f"CREATE TABLE {table} ENGINE = MergeTree ORDER BY {key} "
+                "SETTINGS allow_nullable_key = 1, default_compression_codec = 'NONE' "
+                f"AS SELECT {columns} FROM file({sql_text(file)}) "
+                "SETTINGS schema_inference_make_columns_nullable = 'auto'"
+            )
 
     def load(self, cluster: Shellcube) -> None:
         """Adds what the cluster lacks. It refuses if it holds these tables with other rows."""
