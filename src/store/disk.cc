@@ -173,9 +173,10 @@ Status Disk::WriteOnce(const FileName& name, std::string_view bytes) {
 }
 
 std::uint64_t Disk::Writes() { return all_writes; }
+std::uint64_t Disk::CountWrite() { return ++all_writes; }
 
 Status Disk::Install(const std::filesystem::path& temporary, const FileName& name) {
-  written_[name.digest] = ++all_writes;
+  written_[name.digest] = CountWrite();
   if (const auto present = Find(name.digest)) {
     SC_TRY(file_system_.Rename(temporary, PathOf(*present)));
     return RaiseTag(*present, name.change);
@@ -198,7 +199,7 @@ Status Disk::Retag(const Digest& digest, std::uint64_t change) {
   SC_TRY(Exclusively([&]() -> Status {
     const auto name = Find(digest);
     if (!name) return NotHere(digest);
-    written_[digest] = ++all_writes;
+    written_[digest] = CountWrite();
     return RaiseTag(*name, change);
   }));
   // Even with the tag unchanged, whoever set it may not have synced yet.

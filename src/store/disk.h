@@ -48,8 +48,9 @@ class Disk {
   void SetAside(const Digest& digest);
   Result<Bytes> Spill(std::string_view bytes);
 
-  // How often any of the process's disks has stored or retagged a file.
+  // How often any of the process's disks has stored or retagged a file, or CountWrite was called.
   static std::uint64_t Writes();
+  static std::uint64_t CountWrite();  // Returns the new count.
 
   // Spares the files stored or retagged since Writes() was `writes`. Adds the rest to `response`.
   void Clean(const absl::flat_hash_set<Digest>& keep, std::uint64_t horizon, std::uint64_t writes,

@@ -247,15 +247,23 @@ pb::Inventory Store::ListOnce(const pb::InventoryRequest& request) const {
   return inventory;
 }
 
+std::uint64_t Store::CountWrite() { return Disk::CountWrite(); }
+
+std::optional<std::uint64_t> Store::WritesBefore(const pb::CleanRequest& order) const {
+  if (!order.has_as_of()) return Disk::Writes();
+  if (order.as_of().incarnation() != impl_->incarnation) return std::nullopt;
+  return order.as_of().writes();
+}
+
 pb::CleanResponse Store::Clean(const pb::CleanRequest& request) {
   absl::flat_hash_set<Digest> keep;
   for (const pb::File& file : request.keep()) keep.insert(DigestOf(file));
   pb::CleanResponse response;
-  if (request.has_as_of() && request.as_of().incarnation() != impl_->incarnation) return response;
-  const std::uint64_t writes = request.has_as_of() ? request.as_of().writes() : Disk::Writes();
+  const std::optional<std::uint64_t> writes = WritesBefore(request);
+  if (!writes) return response;
   response.set_complete(true);
   const std::uint64_t steps = impl_->move_steps;
-  for (const auto& disk : impl_->disks) disk->Clean(keep, request.horizon(), writes, response);
+  for (const auto& disk : impl_->disks) disk->Clean(keep, request.horizon(), *writes, response);
   // A move may have carried a file past it.
   if (steps % 2 == 1 || impl_->move_steps != steps) response.set_complete(false);
   return response;

@@ -75,6 +75,11 @@ class Store {
   [[nodiscard]] pb::Inventory List(const pb::InventoryRequest& request = {}) const;
   pb::CleanResponse Clean(const pb::CleanRequest& request);
 
+  // For other things that clean-up deletes: keep this count with each, whenever it is added to.
+  static std::uint64_t CountWrite();
+  // An order spares whatever has a higher count than this, and everything if there is none.
+  [[nodiscard]] std::optional<std::uint64_t> WritesBefore(const pb::CleanRequest& order) const;
+
   // Moves one slice's files to another disk, if that evens out its table. Returns whether it did.
   // Touches the disks. Thread-safety: one thread at a time.
   bool EvenDisks();

@@ -30,6 +30,7 @@ Status Staging::Add(const pb::StageChunksRequest& request, const Bytes& attachme
   const auto message = std::make_shared<Message>(attachment);
   const std::scoped_lock lock(mutex_);
   Staged& staged = changes_[request.change()];
+  staged.written = store::Store::CountWrite();
   if (!staged.messages.try_emplace({request.feed(), request.sequence()}, message).second) return {};
   std::uint64_t offset = 0;
   for (const pb::StageChunksRequest::Chunk& chunk : request.chunks()) {
@@ -96,14 +97,33 @@ Result<std::vector<Chunk>> Staging::Get(std::uint64_t change, const pb::ShardKey
       std::format("only {} of {} staged rows are here; it may have restarted", found, rows));
 }
 
-void Staging::Drop(std::uint64_t first, std::uint64_t end) {
+void Staging::Drop(std::uint64_t change) {
+  DropIf([&](std::uint64_t one, const Staged&) { return one == change; });
+}
+
+bool Staging::Clean(const pb::CleanRequest& order) {
+  const std::uint64_t writes = store_.WritesBefore(order).value_or(0);
+  bool is_complete = true;
+  DropIf([&](std::uint64_t change, const Staged& staged) {
+    if (change >= order.horizon()) return false;
+    is_complete &= staged.written <= writes;
+    return staged.written <= writes;
+  });
+  return is_complete;
+}
+
+void Staging::DropIf(absl::FunctionRef<bool(std::uint64_t, const Staged&)> goes) {
   std::vector<Staged> dropped;  // Freed once the lock is released.
   const std::scoped_lock lock(mutex_);
-  for (auto next = changes_.lower_bound(first); next != changes_.end() && next->first < end;
-       next = changes_.erase(next)) {
+  for (auto next = changes_.begin(); next != changes_.end();) {
+    if (!goes(next->first, next->second)) {
+      ++next;
+      continue;
+    }
     for (const auto& [key, message] : dropped.emplace_back(std::move(next->second)).messages) {
       if (std::exchange(message->in_memory, false)) bytes_in_memory_ -= message->bytes.view.size();
     }
+    next = changes_.erase(next);
   }
   std::erase_if(in_memory_, [](const auto& message) { return !message->in_memory; });
 }

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_set.h>
+#include <absl/functional/function_ref.h>
 
 #include <atomic>
 #include <cstdint>
@@ -38,8 +39,11 @@ class Staging {
                                                const absl::flat_hash_set<std::uint64_t>& feeds,
                                                std::uint64_t rows) const;
 
-  // Forgets the changes from `first` up to, but not including, `end`.
-  void Drop(std::uint64_t first, std::uint64_t end);
+  void Drop(std::uint64_t change);
+
+  // Forgets the changes below the order's horizon. It spares those that have staged anything since
+  // the order was begun, and then returns false.
+  bool Clean(const pb::CleanRequest& order);
 
   [[nodiscard]] std::uint64_t bytes() const;
 
@@ -59,9 +63,11 @@ class Staging {
     std::map<std::pair<std::uint64_t, std::uint64_t>, std::shared_ptr<Message>> messages;
     std::map<store::ShardName, std::vector<Piece>> shards;
     std::uint64_t bytes = 0;
+    std::uint64_t written = 0;  // See Store::CountWrite.
   };
 
   Status MakeRoom();
+  void DropIf(absl::FunctionRef<bool(std::uint64_t change, const Staged&)> goes);
 
   store::Store& store_;
   const std::uint64_t memory_bytes_;

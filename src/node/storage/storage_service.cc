@@ -101,8 +101,9 @@ void StorageService::ServeFiles() {
     return Put(request, call.attachment());
   });
   writes_.Serve<pb::CleanRequest>(network_, Directors(), [this](const auto& request, auto&) {
-    staging_.Drop(0, request.horizon());
-    return Result<pb::CleanResponse>(store_.Clean(request));
+    pb::CleanResponse response = store_.Clean(request);
+    if (!staging_.Clean(request)) response.set_complete(false);
+    return Result<pb::CleanResponse>(response);
   });
   copies_.Serve<pb::CopyFileRequest>(network_, Directors(),
                                      [this](const auto& request, auto&) { return Copy(request); });
@@ -113,7 +114,7 @@ void StorageService::ServeBuilds() {
       network_, Writers(),
       [this](const auto& request, auto& call) { return staging_.Add(request, call.attachment()); });
   stages_.Serve<pb::UnstageRequest>(network_, Directors(), [this](const auto& request, auto&) {
-    staging_.Drop(request.change(), request.change() + 1);
+    staging_.Drop(request.change());
     return Status();
   });
   builds_.Serve<pb::BuildRequest>(network_, Directors(), [this](const auto& request, auto& call) {

@@ -20,6 +20,15 @@ class StagingTest : public ::testing::Test {
     return staging_.Add(request, Bytes::Own(std::move(text)));
   }
 
+  pb::CleanRequest OrderBelow(std::uint64_t horizon) {
+    const pb::NodeStatus status = store_.Describe();
+    pb::CleanRequest order;
+    order.set_horizon(horizon);
+    order.mutable_as_of()->set_incarnation(status.incarnation());
+    order.mutable_as_of()->set_writes(status.writes());
+    return order;
+  }
+
   store::ForgetfulFileSystem disks_;
   store::Store store_{{"a"}, "me", disks_};
   Staging staging_{store_, 10};
@@ -36,10 +45,30 @@ TEST_F(StagingTest, RepeatsCountOnceAndSpilledChunksComeBack) {
   EXPECT_TRUE(staging_.Get(5, {}, {1}, 40).error().Is(code::kUnavailable));
 }
 
-TEST_F(StagingTest, DropSparesLaterChanges) {
+// A catalog that has gone back gives a new load an id below the order's horizon.
+TEST_F(StagingTest, ALateOrderSparesWhatWasStagedSinceItWasBegun) {
+  Add(4, 1, "12345678").value();
+  Add(5, 1, "12345678").value();
+  const pb::CleanRequest late = OrderBelow(9);
+  Add(5, 2, "12345678").value();
+  Add(6, 1, "12345678").value();
+  EXPECT_FALSE(staging_.Clean(late));
+  EXPECT_FALSE(staging_.Get(4, {}, {1}, 10));
+  EXPECT_TRUE(staging_.Get(5, {}, {1}, 20));
+  EXPECT_TRUE(staging_.Get(6, {}, {1}, 10));
+
+  pb::CleanRequest before_a_restart = OrderBelow(9);
+  before_a_restart.mutable_as_of()->set_incarnation(late.as_of().incarnation() + 1);
+  EXPECT_FALSE(staging_.Clean(before_a_restart));
+  EXPECT_EQ(staging_.bytes(), 24);
+  EXPECT_TRUE(staging_.Clean(OrderBelow(9)));
+  EXPECT_EQ(staging_.bytes(), 0);
+}
+
+TEST_F(StagingTest, CleanUpSparesLaterChanges) {
   Add(5, 1, "12345678").value();
   Add(6, 1, "12345678").value();
-  staging_.Drop(0, 6);
+  EXPECT_TRUE(staging_.Clean(OrderBelow(6)));
   EXPECT_FALSE(staging_.Get(5, {}, {1}, 10));
   EXPECT_TRUE(staging_.Get(6, {}, {1}, 10));
   EXPECT_EQ(staging_.bytes(), 8);
