@@ -23,8 +23,10 @@ def revoke_beside_gateways_that_are_cut_off(folder):
         add_table(cluster, "study")
         connect = add_analyst(cluster, "ana", "study")
         with_nodes, alone, fresh = connect(1), connect(2), connect(1)
-        for session in with_nodes, alone:
+        administrators = [cluster.connect(gateway) for gateway in (1, 1, 2)]
+        for session in with_nodes, alone, *administrators:
             session.execute(f"BEGIN ISOLATION LEVEL REPEATABLE READ; {READ}")
+        administrators[0].execute("DECLARE rows CURSOR FOR SELECT * FROM study")
 
         cut_off, members = ["gateway-1", "gateway-2"], lab.members()
         ports = {members[name][key] for name in cut_off for key in ("port", "metrics_port")}
@@ -38,8 +40,15 @@ def revoke_beside_gateways_that_are_cut_off(folder):
             with pytest.raises(psycopg.errors.ConnectionFailure):
                 alone.execute(READ)
 
+            cluster.run("drop", "--table", "study")
+            for session, read in zip(administrators, ["FETCH rows", READ], strict=False):
+                with pytest.raises(psycopg.errors.UndefinedTable):
+                    session.execute(read)
+            with pytest.raises(psycopg.errors.ConnectionFailure):
+                administrators[2].execute(READ)
 
-def test_a_revoke_holds_on_gateways_that_are_cut_off(tmp_path):
+
+def test_a_revoke_and_a_drop_hold_on_gateways_that_are_cut_off(tmp_path):
     assert run_script(__file__, tmp_path) == 0
 
 

@@ -77,12 +77,11 @@ void RunUtility(PlannedStmt* plan, const char* source, bool read_only,
 
 void CatchUpWithRights(Snapshot::Clock::time_point since) {
   AcceptInvalidationMessages();
-  if (IsAdministrator()) return;
   if (!Snapshot::Latest().tables || Snapshot::Latest().asked + cluster::kRightsLease < since) {
     Snapshot::Look();
     AcceptInvalidationMessages();
   }
-  AwaitSerial(Snapshot::Latest().access_serial);
+  if (!IsAdministrator()) AwaitSerial(Snapshot::Latest().access_serial);
 }
 
 void CheckRights(const PlannedStmt& plan, Oid user) {

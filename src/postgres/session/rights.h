@@ -9,8 +9,8 @@
 
 namespace shellcube::postgres {
 
-// Returns once this backend's catalogs show every change of users that had returned by `since`, or
-// raises. The administrator doesn't wait for the cluster, having no right that could be withdrawn.
+// Returns once this backend knows of every drop and change of users that had returned by `since`,
+// or raises. The administrator doesn't wait for the users, having no right that could be withdrawn.
 void CatchUpWithRights(Snapshot::Clock::time_point since);
 
 // Raises unless every fact table in the plan still exists, and `user` may still read what the plan
