@@ -24,8 +24,9 @@ const pb::Node* FindNode(const pb::State& state, NodeId id) {
 }
 
 const pb::Table* FindTable(const pb::State& state, std::string_view name) {
-  return FindIf(state.tables(),
-                [&](const pb::Table& table) { return table.schema().name() == name; });
+  return FindIf(state.tables(), [&](const pb::Table& table) {
+    return table.origin() == 0 && table.schema().name() == name;
+  });
 }
 
 pb::Table* FindTable(pb::State& state, TableId id) {

@@ -25,7 +25,14 @@ struct Snapshot {
 // An old pin delays the purge of withdrawn facts, so don't keep one that isn't in use.
 using SnapshotPtr = std::shared_ptr<const Snapshot>;
 
-// Each gives null if there is none.
+// Leaves out the frozen copies that releases read: see cluster/catalog/releases.h.
+template <class StateOrBackup>
+auto LiveTables(const StateOrBackup& state) {
+  return state.tables() |
+         std::views::filter([](const pb::Table& table) { return table.origin() == 0; });
+}
+
+// Each gives null if there is none. A frozen copy is never found by its name.
 const pb::Node* FindNode(const pb::State& state, NodeId id);
 const pb::Table* FindTable(const pb::State& state, std::string_view name);
 pb::Table* FindTable(pb::State& state, TableId id);

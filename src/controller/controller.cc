@@ -81,7 +81,7 @@ void ExportMetrics(const pb::Health& health, const pb::State& state) {
         std::ranges::count(health.nodes(), pb::NodeHealth::DOWN, &pb::NodeHealth::state));
   Gauge("purge_pending", "1 while a disk may hold withdrawn facts", !health.purged());
   metrics::ForgetGauge("last_batch_timestamp_seconds");  // A table may have been dropped.
-  for (const pb::Table& table : state.tables()) {
+  for (const pb::Table& table : cluster::LiveTables(state)) {
     if (table.batch_log().empty()) continue;
     Gauge("last_batch_timestamp_seconds", "When the table's last batch committed",
           table.batch_log().rbegin()->committed_unix_s(), {{"table", table.schema().name()}});

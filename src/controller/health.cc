@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "base/file_digest.h"
+#include "cluster/catalog/releases.h"
 #include "cluster/placement/holders.h"
 #include "controller/copy_plan.h"
 #include "controller/merge_plan.h"
@@ -74,6 +75,8 @@ pb::Health HealthOf(const cluster::Snapshot& snapshot, const Liveness& liveness)
   health.set_lineage(snapshot.state.lineage());
   health.set_witnesses(snapshot.state.witnesses_size());
   ReportNodes(snapshot, liveness, health);
+  for (const auto& report : cluster::ReportReleases(snapshot.state))
+    *health.add_releases() = report;
   if (snapshot.root.has_state())
     ReportCopies({}, LiveCopies(snapshot.root.state(), liveness), health);
   for (const pb::Table& table : snapshot.state.tables()) {

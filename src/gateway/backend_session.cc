@@ -148,13 +148,22 @@ void BackendSession::HandlePin(std::uint64_t known_version) {
   if (!replied) Send(ReplyToPin(**view, known_version), {});
 }
 
+Result<ViewPtr> BackendSession::Pinned(std::uint64_t version, const std::string& release) const {
+  const auto pin = pins_.find(version);
+  if (pin == pins_.end()) return Fail(code::kProtocol, "the query's version is not pinned");
+  return release.empty() ? pin->second.view : pin->second.view->OfRelease(release);
+}
+
 Result<Bytes> BackendSession::Answer(pb::BackendRequest& request, pb::BackendReply& reply) {
   switch (request.kind_case()) {
     case pb::BackendRequest::kRun: {
-      const auto pin = pins_.find(request.run().version());
-      if (pin == pins_.end()) return Fail(code::kProtocol, "the query's version is not pinned");
-      return coordinator_.Run(pin->second.view, std::move(*request.mutable_run()), *this,
-                              *reply.mutable_run());
+      const ViewPtr view = SC_TRY(Pinned(request.run().version(), request.run().named_release()));
+      return coordinator_.Run(view, std::move(*request.mutable_run()), *this, *reply.mutable_run());
+    }
+    case pb::BackendRequest::kNamedRelease: {
+      const pb::NamedReleaseRequest& release = request.named_release();
+      *reply.mutable_pin() = SC_TRY(Pinned(release.version(), release.name()))->Describe(true);
+      return Bytes();
     }
     case pb::BackendRequest::kDescribe:
       *reply.mutable_describe() =

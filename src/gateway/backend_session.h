@@ -37,6 +37,7 @@ class BackendSession final : public Waiter {
   void Receive();
   void Handle(pb::BackendRequest& request);
   void HandlePin(std::uint64_t known_version);
+  [[nodiscard]] Result<ViewPtr> Pinned(std::uint64_t version, const std::string& release) const;
   Result<Bytes> Answer(pb::BackendRequest& request, pb::BackendReply& reply);
   void SendFailure(const Error& error);
   void Send(const pb::BackendReply& reply, std::string_view attachment);

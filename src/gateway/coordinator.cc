@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <format>
 
+#include "cluster/catalog/releases.h"
 #include "cluster/runtime/metrics.h"
 #include "cube/learned.h"
 #include "gateway/erased_rows.h"
@@ -21,7 +22,7 @@ constexpr std::chrono::microseconds kLongestPinDelay = 5ms;
 constexpr std::uint64_t kMaxCacheBytes = std::uint64_t{1} << 30;
 
 void DescribeBatches(const pb::State& state, pb::DescribeReply& reply) {
-  for (const pb::Table& table : state.tables()) {
+  for (const pb::Table& table : cluster::LiveTables(state)) {
     for (const pb::Batch& batch : table.batch_log()) {
       pb::DescribeReply::Batch& row = *reply.add_batches();
       row.set_table(table.schema().name());
@@ -122,6 +123,10 @@ Result<pb::DescribeReply> Coordinator::Describe(pb::DescribeRequest::Subject sub
   if (subject == pb::DescribeRequest::NODES) DescribeNodes(view->state(), reply);
   if (subject == pb::DescribeRequest::BATCHES) DescribeBatches(view->state(), reply);
   if (subject == pb::DescribeRequest::CUBOIDS) DescribeCuboids(view->state(), reply);
+  if (subject == pb::DescribeRequest::RELEASES) {
+    for (const auto& report : cluster::ReportReleases(view->state()))
+      *reply.add_releases() = report;
+  }
   return reply;
 }
 

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "cluster/catalog/releases.h"
 #include "cluster/placement/heirs.h"
 #include "proto/node.pb.h"
 #include "query/scan/sample.h"
@@ -78,6 +79,7 @@ Result<ViewPtr> View::Make(cluster::SnapshotPtr snapshot, const View* earlier,
   const auto view = std::make_shared<View>(std::move(snapshot), network, tree_from_nodes);
   for (auto& [id, table] : view->tables_) {
     const TableView* before = earlier != nullptr ? earlier->FindTable(id) : nullptr;
+    if (earlier != nullptr && before == nullptr) before = earlier->FindTable(table.table->origin());
     table.dictionary = SC_TRY(
         images.Make(view->state(), *table.table, before != nullptr ? before->dictionary : nullptr));
   }
@@ -113,6 +115,20 @@ ViewPtr View::WithHoldersFrom(const View& newer) const {
   return relocated_ = view;
 }
 
+Result<ViewPtr> View::OfRelease(const std::string& name) const {
+  const std::scoped_lock lock(releasing_);
+  if (const auto made = releases_.find(name); made != releases_.end()) return made->second;
+  const auto released = std::make_shared<cluster::Snapshot>(
+      snapshot_->root, SC_TRY(cluster::AsReleased(state(), name)));
+  const auto view = std::make_shared<View>(released, network_, tree_from_nodes_);
+  for (const pb::Table& table : state().tables()) {
+    if (!std::ranges::contains(table.releases(), name, &pb::ReleasedBatches::release)) continue;
+    view->tables_.at(table.origin() != 0 ? table.origin() : table.id()).dictionary =
+        tables_.at(table.id()).dictionary;
+  }
+  return releases_[name] = view;
+}
+
 const TableView* View::FindTable(std::uint32_t id) const {
   const auto found = tables_.find(id);
   return found == tables_.end() ? nullptr : &found->second;
@@ -124,7 +140,7 @@ pb::PinReply View::Describe(bool with_tables) const {
   reply.set_epoch(state().epoch());
   reply.set_access_serial(state().access().serial());
   if (!with_tables) return reply;
-  for (const pb::Table& table : state().tables()) {
+  for (const pb::Table& table : cluster::LiveTables(state())) {
     const TableView& view = tables_.at(table.id());
     pb::PinnedTable& pinned = *reply.add_tables();
     pinned.set_id(table.id());

@@ -64,6 +64,9 @@ class View {
   // The same version, with the further holders that its files have in `newer`. It pins nothing.
   [[nodiscard]] std::shared_ptr<const View> WithHoldersFrom(const View& newer) const;
 
+  // What this version has of a named release: see cluster::AsReleased. It pins nothing.
+  [[nodiscard]] Result<std::shared_ptr<const View>> OfRelease(const std::string& name) const;
+
   // Sends all its parcels to a node that has forgotten some, unless that was just done.
   void Remind(NodeId node) const;
 
@@ -86,6 +89,9 @@ class View {
   mutable std::mutex relocating_;
   mutable std::uint64_t relocated_for_ = 0;  // The newer version.
   mutable std::shared_ptr<const View> relocated_;
+
+  mutable std::mutex releasing_;
+  mutable absl::flat_hash_map<std::string, std::shared_ptr<const View>> releases_;
 };
 
 using ViewPtr = std::shared_ptr<const View>;

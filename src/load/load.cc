@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "cluster/runtime/query_watch.h"
+#include "load/commit/erase.h"
 #include "load/commit/follower.h"
 #include "load/commit/part.h"
 #include "load/commit/stored.h"
@@ -29,6 +30,11 @@ Result<Loaded> UnlessRepeat(const Session& session, const LoadRequest& request,
                             LoadProgress& progress,
                             const std::function<Result<pb::Batch>(Part&, const pb::Table&)>& work) {
   SC_TRY(CheckBatchName(request.batch));
+  if (request.replace == request.batch) {
+    return Fail(code::kInvalid,
+                "a batch can't replace itself, since a name always means the same files",
+                "Give the new files another name with --batch.");
+  }
   std::vector<std::filesystem::path> files = SC_TRY(ListFiles(request.paths, progress.notes));
   std::this_thread::sleep_for(DelayToStart(request.part, request.parts));
   const pb::Table table = SC_TRY(session.FindTable(request.table));
@@ -47,7 +53,12 @@ Result<Loaded> UnlessRepeat(const Session& session, const LoadRequest& request,
 
 Result<pb::Batch> Rehearse(Part& part) {
   const cluster::SnapshotPtr latest = SC_TRY(part.session.cluster.Latest());
-  const pb::Table& table = *SC_TRY(TableIn(latest->state, part.table));
+  pb::Table table = *SC_TRY(TableIn(latest->state, part.table));
+  if (!part.request.replace.empty()) {
+    const std::uint32_t number = SC_TRY(NumberToReplace(table, part.request.replace));
+    std::ranges::find(*table.mutable_batch_log(), number, &pb::Batch::number)
+        ->set_retracted_epoch(latest->state.epoch() + 1);
+  }
   cluster::Files files(part.session.cluster.network(), latest->state.nodes());
   SC_TRY(part.CheckNew(table, files));
   const pb::Assignment assignment = AssignmentFor(table);

@@ -22,6 +22,7 @@ inline constexpr std::uint16_t kWriterPorts = 10;
 struct LoadRequest {
   std::string table;
   std::string batch;
+  std::string replace;                       // A batch that leaves in the same epoch, or empty.
   std::vector<std::filesystem::path> paths;  // Files or folders.
   ReadOptions read;
   bool skip_withdrawn = false;

@@ -35,7 +35,8 @@ Result<pb::Table> Session::FindTable(std::string_view name) const {
   const std::string folded = FoldName(name);
   if (const pb::Table* table = cluster::FindTable(latest->state, folded)) return *table;
   std::vector<std::string> names;
-  for (const pb::Table& table : latest->state.tables()) names.push_back(table.schema().name());
+  for (const pb::Table& table : cluster::LiveTables(latest->state))
+    names.push_back(table.schema().name());
   return Fail(code::kNotFound, std::format("there is no table {}", Excerpt(name)),
               schema::Suggest(folded, names, "Declare it with `shellcube create`."));
 }

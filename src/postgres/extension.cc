@@ -60,4 +60,5 @@ SC_LISTING(shellcube_batches, ListBatches)
 SC_LISTING(shellcube_nodes, ListNodes)
 SC_LISTING(shellcube_queries, ListQueries)
 SC_LISTING(shellcube_cuboids, ListCuboids)
+SC_LISTING(shellcube_releases, ListReleases)
 }

@@ -37,6 +37,9 @@ void DefineSettings() {
   DefineCustomStringVariable(
       "shellcube.audit_directory", "The folder for the audit log, or empty for no log.", nullptr,
       &settings.audit_directory, "", PGC_POSTMASTER, GUC_SUPERUSER_ONLY, nullptr, nullptr, nullptr);
+  DefineCustomStringVariable("shellcube.release",
+                             "The named release to read, or empty for the latest epoch.", nullptr,
+                             &settings.release, "", PGC_USERSET, 0, nullptr, nullptr, nullptr);
   DefineCustomBoolVariable("shellcube.result_cache", "Reuses earlier answers of the same epoch.",
                            nullptr, &settings.result_cache, true, PGC_USERSET, 0, nullptr, nullptr,
                            nullptr);

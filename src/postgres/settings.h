@@ -6,6 +6,7 @@ namespace shellcube::postgres {
 struct Settings {
   char* socket;
   char* audit_directory;
+  char* release;
   bool result_cache;
   bool use_cubes;
   int strategy;  // A pb::Strategy.

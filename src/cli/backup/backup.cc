@@ -74,6 +74,7 @@ Status WarnOfWithdrawn(const BackupFolder& folder, const pb::Backup& latest) {
     for (const auto& [index, table] : std::views::enumerate(earlier->tables())) {
       const bool holds_withdrawn = !erasures->withdrawn(static_cast<int>(index)).empty() ||
                                    !table.erasing().rows().entities().empty();
+      if (table.origin() != 0) continue;
       if (!holds_withdrawn || !named.insert(table.schema().name()).second) continue;
       std::println(
           stderr,
@@ -100,6 +101,7 @@ Status Backup(const cluster::Config& config, cluster::Cluster& cluster,
   backup.set_taken_unix_s(began);
   backup.set_epoch(pinned->state.epoch());
   *backup.mutable_tables() = pinned->state.tables();
+  *backup.mutable_releases() = pinned->state.releases();
   *backup.mutable_dropped_tables() = pinned->state.dropped_tables();
   *backup.mutable_users() = SC_TRY(cluster::ReadUsers(cluster.catalog(), pinned->state)).users();
   const std::vector<pb::File> wanted = DetachFiles(backup);

@@ -18,8 +18,8 @@ namespace shellcube::cli {
 namespace {
 
 constexpr std::string_view kMagic = "SCBACK01";
-// With a pending erasure, which a reader that knows only the first would ignore.
-constexpr std::string_view kErasingMagic = "SCBACK02";
+// With a pending erasure or a release, which a reader that knows only the first would ignore.
+constexpr std::string_view kSecondMagic = "SCBACK02";
 constexpr std::size_t kDigestDigits = 32;
 constexpr std::string_view kEpochs = "epochs";
 constexpr std::string_view kFiles = "files";
@@ -33,14 +33,15 @@ std::unexpected<Error> Damaged(const std::filesystem::path& path) {
 
 std::string EncodeManifest(const pb::Backup& backup) {
   const std::string body = backup.SerializeAsString();
-  const bool is_erasing = std::ranges::any_of(backup.tables(), &pb::Table::has_erasing);
-  return std::format("{}{}{}", is_erasing ? kErasingMagic : kMagic, DigestOf(body).Hex(), body);
+  const bool needs_second =
+      std::ranges::any_of(backup.tables(), &pb::Table::has_erasing) || !backup.releases().empty();
+  return std::format("{}{}{}", needs_second ? kSecondMagic : kMagic, DigestOf(body).Hex(), body);
 }
 
 Result<pb::Backup> DecodeManifest(std::string_view bytes) {
   const std::string_view body = bytes.substr(std::min(bytes.size(), kMagic.size() + kDigestDigits));
   pb::Backup backup;
-  if (!(bytes.starts_with(kMagic) || bytes.starts_with(kErasingMagic)) ||
+  if (!(bytes.starts_with(kMagic) || bytes.starts_with(kSecondMagic)) ||
       bytes.substr(kMagic.size(), kDigestDigits) != DigestOf(body).Hex() ||
       !backup.ParseFromString(body)) {
     return Fail(code::kCorrupt, "not a backup's manifest");

@@ -16,6 +16,7 @@
 #include "cli/command.h"
 #include "cli/tables/table_session.h"
 #include "cluster/catalog/change.h"
+#include "cluster/catalog/releases.h"
 #include "cluster/catalog/users.h"
 #include "cluster/placement/placement.h"
 #include "cluster/transfer/files.h"
@@ -45,10 +46,11 @@ Result<pb::Backup> Choose(const BackupFolder& folder, const RestoreOptions& opti
 
 // Whether an earlier try committed.
 bool IsRestored(const pb::State& state, const pb::Backup& backup) {
-  return std::ranges::equal(state.tables(), backup.tables(), [](const auto& a, const auto& b) {
-    return google::protobuf::util::MessageDifferencer::Equals(a.schema(), b.schema()) &&
-           std::ranges::equal(a.batch_log(), b.batch_log(), IsSameCommit);
-  });
+  return std::ranges::equal(
+      cluster::LiveTables(state), cluster::LiveTables(backup), [](const auto& a, const auto& b) {
+        return google::protobuf::util::MessageDifferencer::Equals(a.schema(), b.schema()) &&
+               std::ranges::equal(a.batch_log(), b.batch_log(), IsSameCommit);
+      });
 }
 
 std::unexpected<Error> NotEmpty() {
@@ -56,14 +58,33 @@ std::unexpected<Error> NotEmpty() {
               "Restore into a new cluster, or drop its tables first.");
 }
 
-// The tables get new ids, since the cluster may have had others. Slices stay as they are: if the
-// cluster is larger, the controller splits them afterwards.
-pb::State WithTables(pb::State state, const pb::Backup& backup) {
+// The tables get new ids, since the cluster may have had others.
+TableId NewId(const pb::State& base, const pb::Backup& backup, std::uint32_t saved) {
+  const auto& tables = backup.tables();
+  const auto index = std::ranges::find(tables, saved, &pb::Table::id) - tables.begin();
+  return TableId{base.last_table_id() + 1 + static_cast<std::uint32_t>(index)};
+}
+
+// Slices stay as they are: if the cluster is larger, the controller splits them afterwards.
+// A release that `latest` lacks may have been dropped to be rid of a batch, so it stays dropped.
+pb::State WithTables(const pb::State& base, const pb::Backup& backup, const pb::Backup& latest) {
+  pb::State state = base;
+  state.set_epoch(std::max(base.epoch(), backup.epoch()));
   for (const pb::Table& saved : backup.tables()) {
     pb::Table& table = *state.add_tables() = saved;
-    state.set_last_table_id(state.last_table_id() + 1);
-    table.set_id(state.last_table_id());
+    table.set_id(std::to_underlying(NewId(base, backup, saved.id())));
+    if (saved.origin() != 0) {
+      table.set_origin(std::to_underlying(NewId(base, backup, saved.origin())));
+    }
+    state.set_last_table_id(table.id());
     for (pb::Shard& shard : *table.mutable_shards()) shard.mutable_key()->set_table(table.id());
+  }
+  *state.mutable_releases() = backup.releases();
+  for (const pb::Release& release : backup.releases()) {
+    const bool lasts = std::ranges::any_of(latest.releases(), [&](const pb::Release& later) {
+      return later.name() == release.name() && later.epoch() == release.epoch();
+    });
+    if (!lasts) cluster::DropRelease(state, release.name());
   }
   cluster::AssignHomes(state);
   return state;
@@ -126,35 +147,38 @@ Result<Sequel> ReadSequel(const BackupFolder& folder, const pb::Backup& chosen,
 }
 
 // Returns whether anything had to go.
-Result<bool> EraseAgain(const LaterErasures& erasures, cluster::Files& files, std::uint64_t change,
-                        Epoch epoch, pb::State& restored) {
+Result<bool> EraseAgain(const pb::State& base, const pb::Backup& backup,
+                        const LaterErasures& erasures, cluster::Files& files, std::uint64_t change,
+                        pb::State& restored) {
   bool has_erased = false;
-  for (int index = 0; index < restored.tables_size(); ++index) {
+  for (int index = 0; index < backup.tables_size(); ++index) {
+    if (backup.tables(index).origin() != 0) continue;
     const std::vector keys = erasures.withdrawn(index) | std::ranges::to<std::vector>();
     const std::vector batches = erasures.retracted(index) | std::ranges::to<std::vector>();
-    has_erased |= !SC_TRY(load::EraseInAdvance(files, change, epoch, keys, batches,
-                                               *restored.mutable_tables(index)))
-                       .is_repeat;
+    has_erased |=
+        SC_TRY(load::EraseInAdvance(files, change, Epoch{restored.epoch() + 1}, keys, batches,
+                                    NewId(base, backup, backup.tables(index).id()), restored));
   }
   return has_erased;
 }
 
 // What has since been erased is marked in the same commit, so that no query ever sees it.
 Status RestoreTables(cluster::Cluster& cluster, const BackupFolder& folder,
-                     const pb::Backup& backup, const LaterErasures& erasures) {
+                     const pb::Backup& backup, const Sequel& sequel) {
   const auto change = SC_TRY(cluster::Change::Begin(
       cluster, {.purpose = std::format("restore of epoch {}", backup.epoch())}));
   const pb::State& base = change->base()->state;
   if (IsRestored(base, backup)) return cluster.Publish(change->base()->root);
   if (!base.tables().empty()) return NotEmpty();
-  pb::State restored = WithTables(base, backup);
+  pb::State restored = WithTables(base, backup, sequel.latest);
   cluster::Files files(cluster.network(), base.nodes());
   SC_TRY(StoreFiles(folder, files, change->id(), restored));
-  const Epoch next{std::max(base.epoch(), backup.epoch()) + 1};
-  const bool has_erased = SC_TRY(EraseAgain(erasures, files, change->id(), next, restored));
+  const bool has_erased =
+      SC_TRY(EraseAgain(base, backup, sequel.erasures, files, change->id(), restored));
   SC_TRY(change->Commit([&](pb::State& state) -> Result<cluster::Effect> {
     if (state.last_table_id() != base.last_table_id()) return NotEmpty();
     *state.mutable_tables() = restored.tables();
+    *state.mutable_releases() = restored.releases();
     state.set_last_table_id(restored.last_table_id());
     cluster::AssignHomes(state);
     // Committing adds one. The same facts get the backup's own epoch, unless the cluster is past
@@ -170,6 +194,7 @@ Status RestoreTables(cluster::Cluster& cluster, const BackupFolder& folder,
 Status EnsureErased(const load::Session& session, const pb::Backup& backup,
                     const LaterErasures& erasures) {
   for (const auto& [index, saved] : std::views::enumerate(backup.tables())) {
+    if (saved.origin() != 0) continue;
     const std::string& name = saved.schema().name();
     const TableId table{SC_TRY(session.FindTable(name)).id()};
     const std::vector keys =
@@ -190,7 +215,7 @@ Status EnsureErased(const load::Session& session, const pb::Backup& backup,
 
 std::vector<std::string> SubjectsOf(const pb::Backup& backup, const Sequel& sequel) {
   std::vector<std::string> subjects;
-  for (const pb::Table& table : backup.tables()) {
+  for (const pb::Table& table : cluster::LiveTables(backup)) {
     subjects.push_back(cluster::TableSubject(table.schema().name()));
   }
   if (sequel.cluster_had_tables) return subjects;
@@ -217,7 +242,7 @@ Status Restore(const load::Session& session, const RestoreOptions& options) {
   const std::vector<std::string> subjects = SubjectsOf(backup, sequel);
   cluster::Cluster& cluster = session.cluster;
   SC_TRY(CheckNamesAreFree(session.config, cluster, subjects));
-  SC_TRY(RestoreTables(cluster, folder, backup, sequel.erasures));
+  SC_TRY(RestoreTables(cluster, folder, backup, sequel));
   SC_TRY(EnsureErased(session, backup, sequel.erasures));
   const cluster::SnapshotPtr restored = SC_TRY(cluster.Published());
   if (sequel.cluster_had_tables) {

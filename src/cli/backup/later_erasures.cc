@@ -30,7 +30,7 @@ Result<LaterErasures> LaterErasures::After(const BackupFolder& folder, const pb:
 }
 
 Status LaterErasures::Add(const pb::Backup& later) {
-  for (const pb::Table& other : later.tables()) {
+  for (const pb::Table& other : cluster::LiveTables(later)) {
     const pb::ErasureRecord record = SC_TRY(folder_->RecordOf(other));
     for (Table& table : tables_) {
       // A table that was there has its own list. One that wasn't would have shared in the others'.
@@ -49,6 +49,7 @@ void LaterErasures::AddDropped(const pb::ErasureRecord& dropped) {
 }
 
 void LaterErasures::Apply(const pb::ErasureRecord& record, Table& table) const {
+  if (table.saved->origin() != 0) return;  // A withdrawal reaches it through its origin.
   if (record.table() == table.then.table()) {
     for (const pb::Batch& retracted : record.retracted()) {
       const pb::Batch* batch = load::FindBatch(*table.saved, retracted.name());

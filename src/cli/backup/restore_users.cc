@@ -39,7 +39,7 @@ Status RestoreUsers(cluster::Catalog& catalog, const pb::State& state, const pb:
                     const pb::Backup& latest) {
   std::vector<pb::User> users(latest.users().begin(), latest.users().end());
   for (pb::User& user : users) user.clear_grants();
-  for (const pb::Table& saved : restored.tables()) {
+  for (const pb::Table& saved : cluster::LiveTables(restored)) {
     const pb::Table* successor = Successor(saved, latest);
     const pb::Table* table = cluster::FindTable(state, saved.schema().name());
     if (successor == nullptr) {

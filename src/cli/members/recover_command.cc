@@ -33,7 +33,7 @@ Result<TakeoverPlan> Plan(Cluster& cluster, const Config& config, const std::str
 void PrintPlan(const TakeoverPlan& plan) {
   const pb::State& state = plan.base.state;
   std::println("The cluster can go on from epoch {}.", state.epoch());
-  for (const pb::Table& table : state.tables()) {
+  for (const pb::Table& table : cluster::LiveTables(state)) {
     if (table.batch_log().empty()) continue;
     std::println("  The last batch of {} is then '{}'.", table.schema().name(),
                  table.batch_log().rbegin()->name());

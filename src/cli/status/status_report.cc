@@ -37,8 +37,30 @@ std::string Activity(const pb::Health& health) {
   if (health.shards_to_compact() > 0)
     tasks.push_back("compacting " + Counted(health.shards_to_compact(), "shard"));
   if (!health.purged()) tasks.emplace_back("purging removed facts from the disks");
-  return tasks.empty() ? "none, and no removed fact is left on any disk"
-                       : absl::StrJoin(tasks, "; ");
+  if (!tasks.empty()) return absl::StrJoin(tasks, "; ");
+  const bool are_kept = std::ranges::any_of(health.releases(), &pb::ReleaseReport::kept_bytes);
+  return std::format("none, and no removed fact is left on any disk{}",
+                     are_kept ? ", but for the batches that releases keep" : "");
+}
+
+std::string ReleaseText(const pb::ReleaseReport& report) {
+  const pb::Release& release = report.release();
+  return std::format("{} is epoch {}, {}, and takes {}", release.name(), release.epoch(),
+                     release.changed_epoch() == 0
+                         ? "unchanged"
+                         : std::format("changed at epoch {}", release.changed_epoch()),
+                     report.kept_bytes() == 0 ? "no space" : Size(report.kept_bytes()));
+}
+
+Json ReleasesJson(const pb::Health& health) {
+  Json releases = Json::array();
+  for (const pb::ReleaseReport& report : health.releases()) {
+    releases.push_back({{"name", report.release().name()},
+                        {"epoch", report.release().epoch()},
+                        {"changed", report.release().changed_epoch() != 0},
+                        {"bytes", report.kept_bytes()}});
+  }
+  return releases;
 }
 
 std::string Storage(const std::vector<NodeView>& nodes) {
@@ -112,6 +134,7 @@ Json HealthJson(const Result<pb::Health>& account) {
       {"slices_to_split", health.slices_to_split()},
       {"shards_to_compact", health.shards_to_compact()},
       {"purged", health.purged()},
+      {"releases", ReleasesJson(health)},
       {"leader", health.leader() ? Json(health.controller()) : Json()},
       {"changes", std::vector<std::string>(health.changes().begin(), health.changes().end())}};
   if (account) return json;
@@ -141,6 +164,7 @@ std::string StatusText(const Findings& findings, bool all_nodes) {
     line("Epoch", findings.epoch ? std::to_string(findings.health->epoch()) : "not confirmed");
     line("Stored", Storage(nodes));
     line("Work", Activity(*findings.health));
+    for (const auto& report : findings.health->releases()) line("Release", ReleaseText(report));
   }
   if (!findings.gateways.holding_up_purge.empty()) line("Held up", PurgeHolders(findings.gateways));
   line("Nodes",

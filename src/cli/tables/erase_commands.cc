@@ -1,5 +1,6 @@
 // withdraw and retract.
 #include <absl/container/flat_hash_map.h>
+#include <absl/strings/str_join.h>
 
 #include <print>
 
@@ -65,7 +66,7 @@ Result<std::vector<Target>> TargetsOf(const load::Session& session, const pb::Ta
   std::vector<Target> targets = {{TableId{named.id()}, named.schema().name()}};
   const pb::ColumnSchema& entity = named.schema().entity();
   const cluster::SnapshotPtr latest = SC_TRY(session.Reach());
-  for (const pb::Table& other : latest->state.tables()) {
+  for (const pb::Table& other : cluster::LiveTables(latest->state)) {
     const pb::ColumnSchema& theirs = other.schema().entity();
     if (other.id() == named.id() || theirs.name() != entity.name()) continue;
     if (!only && load::IsSameEntity(entity, theirs)) {
@@ -118,7 +119,12 @@ Status Retract(const load::Session& session, const Options& options) {
   const TableId table{SC_TRY(session.FindTable(options.table)).id()};
   const load::Erased erased = SC_TRY(load::Retract(session, table, options.batch));
   Report(erased, "retracted batch " + options.batch, "the batch was already retracted");
-  if (!erased.is_repeat) TellOfPurge();
+  if (!erased.keepers.empty()) {
+    std::println(stderr, "note: these releases keep its facts, until `shellcube release drop`: {}",
+                 absl::StrJoin(erased.keepers, ", "));
+  } else if (!erased.is_repeat) {
+    TellOfPurge();
+  }
   return {};
 }
 

@@ -39,7 +39,8 @@ Status RunLoad(const load::Session& session, const Options& options) {
                  Counted(progress.skipped_rows, "row"));
   }
   for (const std::string& note : progress.notes.Sorted()) std::println(stderr, "note: {}", note);
-  const std::string rows = Counted(batch.rows(), "row");
+  std::string rows = Counted(batch.rows(), "row");
+  if (!options.request.replace.empty()) rows += ", in place of " + options.request.replace;
   if (is_repeat) {
     std::println("epoch {}: batch {} was already loaded, with {}", batch.epoch(), batch.name(),
                  rows);
@@ -59,6 +60,8 @@ const Command kLoad(
       app.add_option("--batch", request.batch, "The batch's name: a repeat adds nothing")
           ->type_name("NAME")
           ->required();
+      app.add_option("--replace", request.replace, "Retract this batch in the same epoch")
+          ->type_name("NAME");
       app.add_option("FILE", request.paths, "Files, or folders of them")->required();
       app.add_option_function<std::string>(
              "--part", [&request](const std::string& text) { ParsePart(text, request); },

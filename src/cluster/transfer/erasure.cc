@@ -81,11 +81,15 @@ Result<Rebuilt> RebuildWithoutEntities(net::Network& network, const Change& chan
   return rebuilt;
 }
 
-Status CommitRound(Change& change, TableId id, std::span<const pb::Shard> rebuilt,
+Status CommitRound(Change& change, const pb::Table& base, std::span<const pb::Shard> rebuilt,
                    const std::optional<SliceIds>& still_pending) {
   SC_TRY(change.Commit([&](pb::State& state) -> Result<Effect> {
-    pb::Table* table = FindTable(state, id);
-    if (table == nullptr) return Effect::kNone;
+    pb::Table* table = FindTable(state, TableId{base.id()});
+    // A frozen copy is marked under its origin's lock, so this round may have missed some rows.
+    if (table == nullptr ||
+        table->erasing().rows().SerializeAsString() != base.erasing().rows().SerializeAsString()) {
+      return Effect::kNone;
+    }
     ReplaceFiles(*table, rebuilt);
     if (still_pending) {
       table->mutable_erasing()->mutable_slices()->Assign(still_pending->begin(),
@@ -105,13 +109,12 @@ Status LastRound(net::Network& network, Change& change, const pb::Table& table) 
   Rebuilt rebuilt = SC_TRY(Rebuild(network, change.id(), nodes, table, table.erasing().rows()));
   Files files(network, nodes);
   const Purged purged = SC_TRY(PurgeUnused(files, change, table, rebuilt.used));
-  const TableId id{table.id()};
   if (!purged.outcome) {
-    SC_TRY(CommitRound(change, id, {&purged.dictionary, 1}, SliceIds()));
+    SC_TRY(CommitRound(change, table, {&purged.dictionary, 1}, SliceIds()));
     return purged.outcome;
   }
   rebuilt.shards.push_back(purged.dictionary);
-  return CommitRound(change, id, rebuilt.shards, std::nullopt);
+  return CommitRound(change, table, rebuilt.shards, std::nullopt);
 }
 
 // Up to `most` of the pending slices, which fit if their runs are cut into so many pieces.
@@ -210,7 +213,7 @@ Result<bool> ErasureRounds::Run(Cluster& cluster, ChangeOptions options) {
     if (rewritten.error().Is(code::kDiskFull)) most_slices_ = (chosen.size() + 1) / 2;
     return std::unexpected(rewritten.error());
   }
-  SC_TRY(CommitRound(*change, id, *rewritten, pending));
+  SC_TRY(CommitRound(*change, *table, *rewritten, pending));
   spdlog::info("erased from {} slices of {}; {} are left", chosen.size(), table->schema().name(),
                pending.size());
   last_round_ = Clock::now();

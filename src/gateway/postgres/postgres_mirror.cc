@@ -82,7 +82,7 @@ Status MirrorUser(PostgresSession& session, const pb::User& user, bool exists,
 Result<Tables> ShownTables(PostgresSession& session, const pb::State& state) {
   const std::vector<ForeignTable> present = SC_TRY(ListForeignTables(session));
   Tables shown;
-  for (const pb::Table& table : state.tables()) {
+  for (const pb::Table& table : cluster::LiveTables(state)) {
     if (std::ranges::contains(present, ForeignTable::For(table))) shown.emplace_back(table);
   }
   return shown;
@@ -90,7 +90,7 @@ Result<Tables> ShownTables(PostgresSession& session, const pb::State& state) {
 
 std::string SchemasOf(const pb::State& state) {
   std::string text = "tables";
-  for (const pb::Table& table : state.tables()) {
+  for (const pb::Table& table : cluster::LiveTables(state)) {
     text += std::to_string(table.id()) + table.schema().SerializeAsString();
   }
   return text;
@@ -148,7 +148,7 @@ Status Mirror::ShowTables(PostgresSession& session, const pb::State& state) {
       Note(next.obstacles, cluster::TableSubject(table.name), SetAside(session, table));
       any_set_aside_ = true;
     }
-    for (const pb::Table& table : state.tables()) {
+    for (const pb::Table& table : cluster::LiveTables(state)) {
       const bool exists = std::ranges::contains(present, ForeignTable::For(table));
       Note(next.obstacles, cluster::TableSubject(table.schema().name()),
            exists ? AddMissingColumns(session, table) : CreateForeignTable(session, table));

@@ -2,7 +2,9 @@
 
 #include <algorithm>
 #include <format>
+#include <map>
 
+#include "cluster/catalog/releases.h"
 #include "cluster/placement/placement.h"
 #include "cluster/transfer/erasure.h"
 #include "cluster/transfer/relayout.h"
@@ -18,35 +20,47 @@ namespace {
 struct Erasure {
   pb::RowDrop drop;
   std::vector<pb::Shard> additions;  // To the list of the withdrawn. They are stored.
+  // The same entities in each frozen copy of the table, which may number text ids otherwise.
+  std::map<TableId, pb::RowDrop> frozen_drops;
   Erased outcome;
 
   [[nodiscard]] bool IsDone() const { return additions.empty() && drop.batches().empty(); }
 };
 
-using Planner =
-    std::function<Result<Erasure>(const pb::Table&, cluster::Files&, std::uint64_t change)>;
+using Planner = std::function<Result<Erasure>(const pb::State&, const pb::Table&, cluster::Files&,
+                                              std::uint64_t change)>;
 
-// The numbers of the text ids that have these keys. It takes their keys out of `keys`.
-Result<std::vector<std::int64_t>> NumbersOf(absl::flat_hash_set<std::int64_t>& keys,
-                                            const pb::Table& table, cluster::Files& files) {
-  std::vector<std::int64_t> numbers;
+// The entities that have these keys. A text id that the table has is taken out of `unknown`.
+Result<pb::RowDrop> DropOf(std::span<const std::int64_t> keys, const pb::Table& table,
+                           cluster::Files& files, absl::flat_hash_set<std::int64_t>& unknown) {
+  pb::RowDrop drop;
+  if (table.schema().entity().type() != pb::TYPE_TEXT) {
+    drop.mutable_entities()->Assign(keys.begin(), keys.end());
+    unknown.clear();
+    return drop;
+  }
+  absl::flat_hash_set<std::int64_t> wanted(keys.begin(), keys.end());
   const auto search = [&](const pb::File&, const pb::DictionaryDelta& delta) {
     for (const pb::ColumnDelta& column : delta.columns()) {
       if (column.id() != table.schema().entity().id()) continue;
       auto number = static_cast<std::int64_t>(column.first());
       for (const std::string_view id : schema::SplitLabels(column.labels())) {
-        if (keys.erase(WithdrawalKey(id).value_or(0)) > 0) numbers.push_back(number);
+        if (const auto key = wanted.extract(WithdrawalKey(id).value_or(0))) {
+          drop.add_entities(number);
+          unknown.erase(key.value());
+        }
         ++number;
       }
     }
     return Status();
   };
   SC_TRY(ForEachDelta(files, SoleShard(table, pb::SHARD_KIND_DICTIONARY), search));
-  return numbers;
+  return drop;
 }
 
-Result<Erasure> PlanWithdrawal(std::span<const std::int64_t> keys, const pb::Table& table,
-                               cluster::Files& files, std::uint64_t change) {
+Result<Erasure> PlanWithdrawal(std::span<const std::int64_t> keys, const pb::State& state,
+                               const pb::Table& table, cluster::Files& files,
+                               std::uint64_t change) {
   const pb::Shard& list = SoleShard(table, pb::SHARD_KIND_WITHDRAWN);
   auto withdrawn = SC_TRY(FetchWithdrawn(files, list));
   std::vector<std::int64_t> barred;
@@ -57,19 +71,27 @@ Result<Erasure> PlanWithdrawal(std::span<const std::int64_t> keys, const pb::Tab
   pb::DictionaryDelta delta;
   delta.add_columns()->mutable_values()->Assign(barred.begin(), barred.end());
   erasure.additions.push_back(SC_TRY(StoreDeltas(files, change, list, delta)));
-  if (table.schema().entity().type() == pb::TYPE_TEXT) {
-    absl::flat_hash_set<std::int64_t> unfound(barred.begin(), barred.end());
-    barred = SC_TRY(NumbersOf(unfound, table, files));
-    erasure.outcome.strangers.assign(unfound.begin(), unfound.end());
+  absl::flat_hash_set<std::int64_t> unknown(barred.begin(), barred.end());
+  erasure.drop = SC_TRY(DropOf(barred, table, files, unknown));
+  for (const pb::Table& frozen : state.tables()) {
+    if (frozen.origin() != table.id()) continue;
+    erasure.frozen_drops[TableId{frozen.id()}] = SC_TRY(DropOf(barred, frozen, files, unknown));
   }
-  erasure.drop.mutable_entities()->Assign(barred.begin(), barred.end());
+  erasure.outcome.strangers.assign(unknown.begin(), unknown.end());
   return erasure;
 }
 
-// With no `rebuilt` files, the rows are only marked.
-void Apply(const Erasure& erasure, const std::optional<cluster::Rebuilt>& rebuilt, Epoch epoch,
-           pb::Table& table) {
+// With no `rebuilt` files, the rows are only marked, as they always are in frozen copies.
+// Requires: the erasure is of entities or of batches, not both.
+Result<Erased> Apply(const Erasure& erasure, const std::optional<cluster::Rebuilt>& rebuilt,
+                     Epoch epoch, TableId id, pb::State& state) {
+  SC_TRY(TableIn(state, id));
+  Erased erased = erasure.outcome;
+  erased.epoch = epoch;
+  erased.keepers = cluster::KeepForReleases(state, id, erasure.drop.batches());
+  pb::Table& table = *cluster::FindTable(state, id);
   if (rebuilt) {
+    erased.rows = rebuilt->dropped_rows;
     cluster::ReplaceFiles(table, rebuilt->shards);
     if (rebuilt->dropped_rows > 0) cube::ForgetExtremes(*table.mutable_layout());
   } else {
@@ -81,6 +103,25 @@ void Apply(const Erasure& erasure, const std::optional<cluster::Rebuilt>& rebuil
       batch.set_retracted_epoch(std::to_underlying(epoch));
     }
   }
+  if (!erasure.drop.entities().empty() && erased.rows != 0) cluster::NoteLoss(state, table, epoch);
+  for (const auto& [copy, drop] : erasure.frozen_drops) {
+    pb::Table* frozen = cluster::FindTable(state, copy);
+    if (frozen == nullptr || drop.entities().empty()) continue;
+    cluster::MarkErased(*frozen, drop);
+    cluster::NoteLoss(state, *frozen, epoch);
+  }
+  return erased;
+}
+
+// Builds the files that remain, if they fit.
+Result<ReadyErasure> MakeReady(const Session& session, const cluster::Change& change,
+                               const pb::Table& locked, Erasure erasure) {
+  std::optional<cluster::Rebuilt> rebuilt =
+      SC_TRY(cluster::EraseAtOnce(session.cluster.network(), change, locked, erasure.drop));
+  return [erasure = std::move(erasure), rebuilt = std::move(rebuilt),
+          id = TableId{locked.id()}](pb::State& state) {
+    return Apply(erasure, rebuilt, Epoch{state.epoch() + 1}, id, state);
+  };
 }
 
 Result<Erased> TryErase(const Session& session, const cluster::ChangeOptions& options,
@@ -89,22 +130,26 @@ Result<Erased> TryErase(const Session& session, const cluster::ChangeOptions& op
   const pb::State& base = change->base()->state;
   const pb::Table& locked = *SC_TRY(TableIn(base, options.table));
   cluster::Files files(session.cluster.network(), base.nodes());
-  const Erasure erasure = SC_TRY(plan(locked, files, change->id()));
+  Erasure erasure = SC_TRY(plan(base, locked, files, change->id()));
   if (erasure.IsDone()) {
     SC_TRY(session.cluster.Publish(change->base()->root));
     return Erased{.epoch = Epoch{base.epoch()}, .is_repeat = true};
   }
 
-  const std::optional<cluster::Rebuilt> rebuilt =
-      SC_TRY(cluster::EraseAtOnce(session.cluster.network(), *change, locked, erasure.drop));
-  Erased erased = erasure.outcome;
-  if (rebuilt) erased.rows = rebuilt->dropped_rows;
+  const ReadyErasure ready = SC_TRY(MakeReady(session, *change, locked, std::move(erasure)));
+  Erased erased;
   SC_TRY(change->Commit([&](pb::State& state) -> Result<cluster::Effect> {
-    erased.epoch = Epoch{state.epoch() + 1};
-    Apply(erasure, rebuilt, erased.epoch, *SC_TRY(TableIn(state, options.table)));
+    erased = SC_TRY(ready(state));
     return cluster::Effect::kErasure;
   }));
   return erased;
+}
+
+Result<const pb::Batch*> BatchNamed(const pb::Table& table, const std::string& name) {
+  if (const pb::Batch* found = FindBatch(table, name)) return found;
+  return Fail(code::kNotFound,
+              std::format("table '{}' has no batch {}", table.schema().name(), Excerpt(name)),
+              "The view shellcube.batches lists them.");
 }
 
 Result<Erased> Erase(const Session& session, std::string purpose, TableId table,
@@ -141,30 +186,49 @@ Result<Erased> Withdraw(const Session& session, TableId table, std::span<const s
 }
 
 Result<Erased> Retract(const Session& session, TableId table, const std::string& batch) {
-  const auto plan = [&](const pb::Table& locked, cluster::Files&,
+  const auto plan = [&](const pb::State&, const pb::Table& locked, cluster::Files&,
                         std::uint64_t) -> Result<Erasure> {
-    const pb::Batch* found = FindBatch(locked, batch);
-    if (found == nullptr) {
-      return Fail(code::kNotFound,
-                  std::format("table '{}' has no batch {}", locked.schema().name(), Excerpt(batch)),
-                  "The view shellcube.batches lists them.");
-    }
+    const pb::Batch& found = *SC_TRY(BatchNamed(locked, batch));
     Erasure erasure;
-    if (found->retracted_epoch() == 0) erasure.drop.add_batches(found->number());
+    if (found.retracted_epoch() == 0) erasure.drop.add_batches(found.number());
     return erasure;
   };
   return Erase(session, "retraction of batch " + batch, table, plan);
 }
 
-Result<Erased> EraseInAdvance(cluster::Files& files, std::uint64_t change, Epoch epoch,
-                              std::span<const std::int64_t> keys,
-                              std::span<const std::uint32_t> batches, pb::Table& table) {
-  Erasure erasure = SC_TRY(PlanWithdrawal(keys, table, files, change));
-  erasure.drop.mutable_batches()->Assign(batches.begin(), batches.end());
-  Apply(erasure, std::nullopt, epoch, table);
-  erasure.outcome.epoch = epoch;
-  erasure.outcome.is_repeat = erasure.IsDone();
-  return erasure.outcome;
+Result<std::uint32_t> NumberToReplace(const pb::Table& table, const std::string& batch) {
+  const pb::Batch& found = *SC_TRY(BatchNamed(table, batch));
+  if (found.retracted_epoch() == 0) return found.number();
+  const auto heir = std::ranges::find(table.batch_log(), batch, &pb::Batch::replaces);
+  if (heir != table.batch_log().end()) {
+    return Fail(code::kInvalid,
+                std::format("batch '{}' was already replaced by '{}', at epoch {}", batch,
+                            heir->name(), heir->epoch()),
+                "Replace that one.");
+  }
+  return Fail(code::kInvalid,
+              std::format("batch '{}' was retracted at epoch {}", batch, found.retracted_epoch()),
+              "Load the new files without --replace.");
+}
+
+Result<ReadyErasure> PrepareToReplace(const Session& session, const cluster::Change& change,
+                                      const pb::Table& locked, const std::string& batch) {
+  Erasure erasure;
+  erasure.drop.add_batches(SC_TRY(NumberToReplace(locked, batch)));
+  return MakeReady(session, change, locked, std::move(erasure));
+}
+
+Result<bool> EraseInAdvance(cluster::Files& files, std::uint64_t change, Epoch epoch,
+                            std::span<const std::int64_t> keys,
+                            std::span<const std::uint32_t> batches, TableId table,
+                            pb::State& state) {
+  const Erasure withdrawal =
+      SC_TRY(PlanWithdrawal(keys, state, *SC_TRY(TableIn(state, table)), files, change));
+  SC_TRY(Apply(withdrawal, std::nullopt, epoch, table, state));
+  Erasure retraction;
+  retraction.drop.mutable_batches()->Assign(batches.begin(), batches.end());
+  SC_TRY(Apply(retraction, std::nullopt, epoch, table, state));
+  return !withdrawal.IsDone() || !retraction.IsDone();
 }
 
 Result<std::vector<std::int64_t>> WithdrawnElsewhere(const Session& session, TableId table) {
@@ -172,7 +236,7 @@ Result<std::vector<std::int64_t>> WithdrawnElsewhere(const Session& session, Tab
   const pb::Table& own = *SC_TRY(TableIn(latest->state, table));
   cluster::Files files(session.cluster.network(), latest->state.nodes());
   absl::flat_hash_set<std::int64_t> keys;
-  for (const pb::Table& other : latest->state.tables()) {
+  for (const pb::Table& other : cluster::LiveTables(latest->state)) {
     if (!IsSameEntity(own.schema().entity(), other.schema().entity())) continue;
     keys.merge(SC_TRY(FetchWithdrawn(files, SoleShard(other, pb::SHARD_KIND_WITHDRAWN))));
   }

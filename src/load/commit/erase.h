@@ -3,6 +3,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <optional>
 #include <span>
 #include <string>
@@ -19,8 +20,12 @@ struct Erased {
   std::optional<std::uint64_t> rows;
   std::uint64_t entities = 0;           // Newly withdrawn.
   std::vector<std::int64_t> strangers;  // Of their keys, those of text ids that no fact has.
+  std::vector<std::string> keepers;     // The releases that still have a retracted batch.
   bool is_repeat = false;
 };
+
+// Edits a state, inside a commit that is an Effect::kErasure.
+using ReadyErasure = std::function<Result<Erased>(pb::State&)>;
 
 // Whether two tables are about the same people: their entities have the same name and type.
 bool IsSameEntity(const pb::ColumnSchema& a, const pb::ColumnSchema& b);
@@ -28,18 +33,27 @@ bool IsSameEntity(const pb::ColumnSchema& a, const pb::ColumnSchema& b);
 // The id as the list of the withdrawn has it: see WithdrawalKey.
 Result<std::int64_t> KeyOf(const pb::ColumnSchema& entity, std::string_view id);
 
-// Also bars the entities from later batches, whether or not they have facts yet.
+// It reaches every release. It also bars the entities from later batches, whether or not they have
+// facts yet.
 // Requires: the table has an entity.
 Result<Erased> Withdraw(const Session& session, TableId table, std::span<const std::int64_t> keys);
 
-// The batch's name stays taken.
+// The batch's name stays taken, and releases keep its facts.
 Result<Erased> Retract(const Session& session, TableId table, const std::string& batch);
 
-// Withdraws and retracts from a table that is not committed yet, and will be at `epoch`.
-// Requires: its files are stored, and it has the batches with these numbers.
-Result<Erased> EraseInAdvance(cluster::Files& files, std::uint64_t change, Epoch epoch,
-                              std::span<const std::int64_t> keys,
-                              std::span<const std::uint32_t> batches, pb::Table& table);
+// Fails unless the table still holds that batch.
+Result<std::uint32_t> NumberToReplace(const pb::Table& table, const std::string& batch);
+
+// A retraction for a load to commit with its own batch. Requires: `change` has TABLE_LOCK_REWRITE.
+Result<ReadyErasure> PrepareToReplace(const Session& session, const cluster::Change& change,
+                                      const pb::Table& locked, const std::string& batch);
+
+// Withdraws and retracts from a table of a state that is not committed yet, and will be at `epoch`.
+// Says whether anything had to go. Requires: its files are stored, and it has these batches.
+Result<bool> EraseInAdvance(cluster::Files& files, std::uint64_t change, Epoch epoch,
+                            std::span<const std::int64_t> keys,
+                            std::span<const std::uint32_t> batches, TableId table,
+                            pb::State& state);
 
 // The keys of those who are withdrawn from other tables about the same people, dropped ones too,
 // but not from this one.

@@ -71,6 +71,12 @@ Result<pb::Batch> Part::Recognise(const pb::Batch& batch) const {
                     request.parts > 1 ? " or in other parts" : "", batch.epoch()),
         "Give these files another batch name.");
   }
+  if (!request.replace.empty() && batch.replaces() != request.replace) {
+    return Fail(code::kDuplicate,
+                std::format("batch '{}' was already loaded at epoch {}, and did not replace '{}'",
+                            batch.name(), batch.epoch(), request.replace),
+                "Remove the old batch with `shellcube retract`.");
+  }
   if (batch.retracted_epoch() != 0) {
     return Fail(
         code::kDuplicate,

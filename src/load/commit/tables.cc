@@ -2,6 +2,7 @@
 
 #include <format>
 
+#include "cluster/catalog/releases.h"
 #include "cluster/placement/placement.h"
 #include "cluster/transfer/deltas.h"
 #include "cluster/transfer/relayout.h"
@@ -59,9 +60,13 @@ Result<Epoch> TryDrop(const Session& session, TableId id) {
   const auto locked = TableIn(base, id);
   pb::ErasureRecord record = locked ? LastRecordOf(session, base, **locked) : pb::ErasureRecord();
   const auto dropped = SC_TRY(change->Commit([&](pb::State& state) -> Result<Effect> {
-    const auto found = std::ranges::find(state.tables(), std::to_underlying(id), &pb::Table::id);
-    if (found == state.tables().end()) return Effect::kNone;
-    state.mutable_tables()->erase(found);
+    const auto goes = [&](const pb::Table& table) {
+      return TableId{table.id()} == id || TableId{table.origin()} == id;
+    };
+    for (const pb::Table& table : state.tables()) {
+      if (goes(table)) cluster::NoteLoss(state, table, Epoch{state.epoch() + 1});
+    }
+    if (google::protobuf::erase_if(*state.mutable_tables(), goes) == 0) return Effect::kNone;
     auto& records = *state.mutable_dropped_tables();
     records.erase(std::remove_if(records.begin(), records.end(),
                                  std::bind_front(Supersedes, std::cref(record))),
@@ -117,6 +122,33 @@ Result<std::vector<std::string>> AlterTable(const Session& session, const pb::Ta
     SC_TRY(session.Persist<void>([&] { return cluster::Relayout(session.cluster, options); }));
   }
   return added;
+}
+
+Result<pb::Release> CreateRelease(const Session& session, const std::string& name,
+                                  std::optional<Epoch> epoch) {
+  SC_TRY(session.Reach());
+  const auto options = session.Options("naming of release " + name, {}, pb::TABLE_LOCK_NONE);
+  bool has_tried = false;
+  const auto named = SC_TRY(Commit(session, options, [&](pb::State& state) -> Result<Effect> {
+    // An earlier try may have committed unheard, and a load have followed.
+    if (has_tried && !epoch && cluster::FindRelease(state, name)) return Effect::kNone;
+    has_tried = true;
+    const bool is_new = SC_TRY(cluster::NameRelease(
+        state, name, epoch.value_or(Epoch{state.epoch()}), std::time(nullptr)));
+    return is_new ? Effect::kNewLayout : Effect::kNone;
+  }));
+  return *SC_TRY(cluster::FindRelease(named->state, name));
+}
+
+Status DropRelease(const Session& session, const std::string& name) {
+  SC_TRY(cluster::FindRelease(SC_TRY(session.Reach())->state, name));
+  const auto options = session.Options("drop of release " + name, {}, pb::TABLE_LOCK_NONE);
+  SC_TRY(Commit(session, options, [&](pb::State& state) {
+    if (!cluster::FindRelease(state, name)) return Effect::kNone;
+    if (cluster::DropRelease(state, name)) state.set_erasure_version(state.version() + 1);
+    return Effect::kNewLayout;
+  }));
+  return {};
 }
 
 Result<Epoch> DropTable(const Session& session, std::string_view name) {

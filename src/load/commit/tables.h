@@ -15,4 +15,9 @@ Result<std::vector<std::string>> AlterTable(const Session& session, const pb::Ta
 // The state keeps a record of what the table had withdrawn and retracted, for a later restore.
 Result<Epoch> DropTable(const Session& session, std::string_view name);
 
+// Names `epoch`, or else the latest. A repeat succeeds if that is the same.
+Result<pb::Release> CreateRelease(const Session& session, const std::string& name,
+                                  std::optional<Epoch> epoch);
+Status DropRelease(const Session& session, const std::string& name);
+
 }  // namespace shellcube::load

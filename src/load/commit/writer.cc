@@ -12,6 +12,7 @@
 #include "cluster/transfer/relayout.h"
 #include "cube/layout.h"
 #include "load/commit/coming_dictionary.h"
+#include "load/commit/erase.h"
 #include "load/commit/part_server.h"
 #include "load/commit/stored.h"
 
@@ -65,6 +66,7 @@ class Attempt {
 
   Result<pb::Batch> Run(bool is_retry) {
     const pb::State& state = change_.base()->state;
+    if (!part_.request.replace.empty()) SC_TRY(LeaveOutReplaced());
     LoadedFiles loaded = SC_TRY(part_.CheckNew(table_, files_));
     if (!table_.has_layout()) {
       expected_rows_ = EstimatedRows(part_, *SC_TRY(part_.Open(table_.schema())));
@@ -87,6 +89,15 @@ class Attempt {
   }
 
  private:
+  // From here on, the batch is loaded into the table as the retraction will leave it.
+  Status LeaveOutReplaced() {
+    retraction_ = SC_TRY(PrepareToReplace(part_.session, change_, table_, part_.request.replace));
+    pb::State state = change_.base()->state;
+    SC_TRY(retraction_(state));
+    table_ = *SC_TRY(TableIn(state, part_.table));
+    return {};
+  }
+
   Result<pb::Shard> StoreNewLabels() {
     return StoreDeltas(files_, change_.id(), assignment_.dictionary(),
                        std::bind_front(&LabelBook::WriteAdditions, labels_));
@@ -163,6 +174,7 @@ class Attempt {
       digests.push_back({.high = report.digest_high(), .low = report.digest_low()});
     }
     batch.set_name(part_.request.batch);
+    batch.set_replaces(part_.request.replace);
     batch.set_number(assignment_.batch_number());
     batch.set_fingerprint(Fingerprint(digests));
     SC_TRY(loaded.CheckUnlisted(SumIn(batch.fingerprint())));
@@ -188,6 +200,7 @@ class Attempt {
 
   Result<pb::Batch> Commit(pb::Batch batch, std::span<const pb::Shard> additions) {
     SC_TRY(change_.Commit([&](pb::State& state) -> Result<cluster::Effect> {
+      if (retraction_) SC_TRY(retraction_(state));
       pb::Table& table = *SC_TRY(TableIn(state, part_.table));
       // The lock rules this out. Label numbers and the batch's number would be wrong if it didn't.
       if (table.batches() != table_.batches()) {
@@ -206,7 +219,7 @@ class Attempt {
       batch.set_committed_unix_s(std::time(nullptr));
       table.set_batches(batch.number());
       *table.add_batch_log() = batch;
-      return cluster::Effect::kNewEpoch;
+      return retraction_ ? cluster::Effect::kErasure : cluster::Effect::kNewEpoch;
     }));
     return batch;
   }
@@ -217,6 +230,7 @@ class Attempt {
   net::Network& network_;
   cluster::Files files_;
   pb::Table table_;
+  ReadyErasure retraction_;  // Of the batch that this one replaces, if any.
   spdlog::stopwatch stopwatch_;
   std::uint64_t expected_rows_ = 0;  // Of a first batch.
   pb::Assignment assignment_;
@@ -227,7 +241,8 @@ class Attempt {
 Result<pb::Batch> TryBatch(Part& part, PartServer* server, bool is_retry) {
   const Session& session = part.session;
   cluster::ChangeOptions options = session.Options(
-      std::format("load of batch {}", part.request.batch), part.table, pb::TABLE_LOCK_APPEND);
+      std::format("load of batch {}", part.request.batch), part.table,
+      part.request.replace.empty() ? pb::TABLE_LOCK_APPEND : pb::TABLE_LOCK_REWRITE);
   // More parts keep the writer busier, and make the loss of its change dearer.
   options.lifetime += std::chrono::seconds(std::min(part.request.parts / 20, 50U));
   const auto change = SC_TRY(cluster::Change::Begin(session.cluster, std::move(options)));

@@ -79,18 +79,46 @@ void Snapshot::Look() {
   MemoryContext scratch =
       AllocSetContextCreate(CurrentMemoryContext, "shellcube look", ALLOCSET_SMALL_SIZES);
   InContext(scratch, [] {
-    Own<Snapshot>()->Pin();
+    Own<Snapshot>()->PinVersion();
     return true;
   });
   MemoryContextDelete(scratch);
 }
 
 Snapshot::~Snapshot() {
-  if (tables_) Release(connection_, version_);
+  if (present_.tables) Release(connection_, version_);
 }
 
 void Snapshot::Pin() {
-  if (tables_) return;
+  const char* release = CurrentSettings().release;
+  PinVersion();
+  if (!read_.tables) read_ = *release == '\0' ? present_ : OpenRelease(release);
+  if (read_.release != release) {
+    Raise(ERRCODE_ACTIVE_SQL_TRANSACTION,
+          "shellcube.release has changed since this statement or transaction began to read",
+          "A statement, and a REPEATABLE READ transaction, read one epoch. Set it before they "
+          "start.");
+  }
+}
+
+const Snapshot::Facts& Snapshot::OpenRelease(const char* name) const {
+  // A session nearly always asks for the same again.
+  static Facts last;
+  static std::pair<std::uint64_t, std::uint64_t> last_asked;
+  if (!IsCurrentConnection(connection_)) RaiseConnectionLost();
+  if (last_asked == std::pair(connection_, version_) && last.release == name) return last;
+  auto& request = NewMessage<pb::BackendRequest>(NewArena());
+  request.mutable_named_release()->set_version(version_);
+  request.mutable_named_release()->set_name(name);
+  const pb::BackendReply& reply = *Call(request).message;
+  RaiseAnyFailure(reply);
+  last = {.release = name, .epoch = reply.pin().epoch(), .tables = TablesOf(reply.pin())};
+  last_asked = {connection_, version_};
+  return last;
+}
+
+void Snapshot::PinVersion() {
+  if (present_.tables) return;
   auto& request = NewMessage<pb::BackendRequest>(NewArena());
   const Clock::time_point asked = Clock::now();
   std::optional<Reply> reply;
@@ -111,16 +139,17 @@ void Snapshot::Pin() {
   known.access_serial = pin.access_serial();
   known.asked = asked;
   version_ = pin.version();
-  epoch_ = pin.epoch();
-  tables_ = known.tables;
+  present_ = {.epoch = pin.epoch(), .tables = known.tables};
 }
 
 const FactTable& Snapshot::Table(Oid relation) const {
-  if (const FactTable* table = FindTable(*tables_, relation)) return *table;
+  if (const FactTable* table = FindTable(*read_.tables, relation)) return *table;
   Raise(ERRCODE_UNDEFINED_TABLE,
         psprintf("the cluster has no table \"%s\" at epoch " UINT64_FORMAT, get_rel_name(relation),
-                 epoch_),
-        "It has been dropped, or was created after this transaction began.");
+                 read_.epoch),
+        read_.release.empty()
+            ? "It has been dropped, or was created after this transaction began."
+            : "It was created after the release was named. RESET shellcube.release to read it.");
 }
 
 Outcome Snapshot::Run(const FactTable& table, pb::Cuboid& cuboid, bool plan_only) const {
@@ -128,6 +157,7 @@ Outcome Snapshot::Run(const FactTable& table, pb::Cuboid& cuboid, bool plan_only
   auto& request = NewMessage<pb::BackendRequest>(cuboid.GetArena());
   pb::RunRequest& run = *request.mutable_run();
   run.set_version(version_);
+  run.set_named_release(read_.release);
   run.set_table(table.description().id());
   run.unsafe_arena_set_allocated_cuboid(&cuboid);
   run.set_use_result_cache(CurrentSettings().result_cache);

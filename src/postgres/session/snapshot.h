@@ -56,21 +56,33 @@ class Snapshot {
   Snapshot& operator=(const Snapshot&) = delete;
   ~Snapshot();
 
-  // Takes the newest version, unless it has one. The rest require it.
+  // Takes the newest version, unless it has one, and in it the present or the release that
+  // `shellcube.release` names. Raises if that has changed since the first call. The rest require
+  // it.
   void Pin();
 
-  [[nodiscard]] std::uint64_t epoch() const { return epoch_; }
-  [[nodiscard]] const FactTables& tables() const { return *tables_; }
+  [[nodiscard]] std::uint64_t epoch() const { return read_.epoch; }
+  // For listings: the present ones, even under a release.
+  [[nodiscard]] const FactTables& tables() const { return *present_.tables; }
   // The table behind a foreign table.
   [[nodiscard]] const FactTable& Table(Oid relation) const;
   // Requires: `cuboid` is in an arena.
   [[nodiscard]] Outcome Run(const FactTable& table, pb::Cuboid& cuboid, bool plan_only) const;
 
  private:
+  struct Facts {
+    std::string release;  // Empty for the present.
+    std::uint64_t epoch = 0;
+    std::shared_ptr<const FactTables> tables;
+  };
+
+  void PinVersion();
+  [[nodiscard]] const Facts& OpenRelease(const char* name) const;
+
   std::uint64_t connection_ = 0;
   std::uint64_t version_ = 0;
-  std::uint64_t epoch_ = 0;
-  std::shared_ptr<const FactTables> tables_;
+  Facts present_;
+  Facts read_;
 };
 
 }  // namespace shellcube::postgres

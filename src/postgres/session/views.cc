@@ -55,6 +55,8 @@ const pb::DescribeReply& Describe(pb::DescribeRequest::Subject subject) {
   return reply.describe();
 }
 
+Datum TimeDatum(std::int64_t unix_s) { return TimestampTzGetDatum(time_t_to_timestamptz(unix_s)); }
+
 }  // namespace
 
 Listing::Listing(FunctionCallInfo call) : result_(castNode(ReturnSetInfo, call->resultinfo)) {
@@ -147,17 +149,25 @@ void ListCuboids(const Listing& listing) {
 }
 
 void ListBatches(const Listing& listing) {
-  constexpr std::int64_t kUnixMsAt2000 =
-      std::int64_t{POSTGRES_EPOCH_JDATE - UNIX_EPOCH_JDATE} * SECS_PER_DAY * 1000;
   const pb::DescribeReply& described = Describe(pb::DescribeRequest::BATCHES);
   Snapshot::Look();  // A name may have passed to another table since the last look.
   const Vector<std::string_view> visible = VisibleNames();
   for (const auto& batch : described.batches()) {
     if (!std::ranges::contains(visible, batch.table())) continue;
     listing.Add({TextDatum(batch.table()), TextDatum(batch.name()), UInt64GetDatum(batch.epoch()),
-                 UInt64GetDatum(batch.rows()),
-                 TimestampTzGetDatum((batch.committed_unix_ms() - kUnixMsAt2000) * 1000),
+                 UInt64GetDatum(batch.rows()), TimeDatum(batch.committed_unix_ms() / 1000),
                  BoolGetDatum(batch.retracted())});
+  }
+}
+
+void ListReleases(const Listing& listing) {
+  for (const auto& report : Describe(pb::DescribeRequest::RELEASES).releases()) {
+    const pb::Release& release = report.release();
+    const bool changed = release.changed_epoch() != 0;
+    listing.Add({TextDatum(release.name()), UInt64GetDatum(release.epoch()),
+                 TimeDatum(release.named_unix_s()), BoolGetDatum(changed),
+                 changed ? UInt64GetDatum(release.changed_epoch()) : SqlValue(),
+                 UInt64GetDatum(report.kept_bytes())});
   }
 }
 

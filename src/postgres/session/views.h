@@ -21,6 +21,7 @@ void ListColumns(const Listing& listing);
 void ListGroups(const Listing& listing);
 void ListCuboids(const Listing& listing);
 void ListBatches(const Listing& listing);
+void ListReleases(const Listing& listing);
 void ListNodes(const Listing& listing);
 void ListQueries(const Listing& listing);
 

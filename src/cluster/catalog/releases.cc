@@ -1,0 +1,243 @@
+#include "cluster/catalog/releases.h"
+
+#include <absl/container/flat_hash_set.h>
+#include <absl/strings/ascii.h>
+#include <absl/strings/escaping.h>
+#include <absl/strings/str_join.h>
+
+#include <algorithm>
+#include <format>
+#include <utility>
+
+#include "base/file_digest.h"
+#include "cluster/placement/placement.h"
+#include "cluster/snapshot.h"
+#include "cluster/transfer/erasure.h"
+
+namespace shellcube::cluster {
+namespace {
+
+using google::protobuf::erase_if;
+
+// As long as a name in PostgreSQL.
+constexpr std::size_t kMostNameBytes = 63;
+
+// A name is typed into connection strings and cited in papers, so it must need no quoting.
+Status CheckName(std::string_view name) {
+  const auto is_plain = [](char c) {
+    return absl::ascii_isalnum(c) || std::string_view("._-").contains(c);
+  };
+  if (!name.empty() && name.size() <= kMostNameBytes && std::ranges::all_of(name, is_plain)) {
+    return {};
+  }
+  return Fail(
+      code::kInvalid, std::format("'{}' can't be a release's name", absl::CHexEscape(name)),
+      std::format("Use 1 to {} letters, digits, dots, dashes and underscores.", kMostNameBytes));
+}
+
+Status CheckIsWhole(const pb::State& state, std::uint64_t epoch) {
+  if (epoch > state.epoch()) {
+    return Fail(code::kInvalid, std::format("the cluster is only at epoch {}", state.epoch()),
+                "Name that epoch, or an earlier one.");
+  }
+  std::uint64_t plain_loads = 0;
+  for (const pb::Table& table : LiveTables(state)) {
+    plain_loads += std::ranges::count_if(table.batch_log(), [&](const pb::Batch& batch) {
+      return batch.epoch() > epoch && batch.replaces().empty();
+    });
+  }
+  if (plain_loads == state.epoch() - epoch) return {};
+  return Fail(
+      code::kInvalid,
+      std::format("epoch {} can't be had again, since more than loads has come after it", epoch),
+      "Name an epoch from the last withdrawal, retraction, replacement, drop or restore on.");
+}
+
+const pb::ReleasedBatches* PartOf(const pb::Table& table, std::string_view release) {
+  const auto found = std::ranges::find(table.releases(), release, &pb::ReleasedBatches::release);
+  return found == table.releases().end() ? nullptr : &*found;
+}
+
+// Those that the table still holds.
+std::vector<std::uint32_t> BatchesAfter(const pb::Table& table, std::uint32_t last) {
+  std::vector<std::uint32_t> later;
+  for (const pb::Batch& batch : table.batch_log()) {
+    if (batch.number() > last && batch.retracted_epoch() == 0 && batch.rows() > 0) {
+      later.push_back(batch.number());
+    }
+  }
+  return later;
+}
+
+// Erases the batches that none of its releases has: they may yet be retracted for good.
+// Says whether there were any. Requires: it has a release.
+bool Trim(pb::Table& frozen, std::uint64_t epoch) {
+  const std::vector<std::uint32_t> later = BatchesAfter(
+      frozen,
+      std::ranges::max(frozen.releases(), {}, &pb::ReleasedBatches::last_batch).last_batch());
+  pb::RowDrop drop;
+  drop.mutable_batches()->Assign(later.begin(), later.end());
+  MarkErased(frozen, drop);
+  for (pb::Batch& batch : *frozen.mutable_batch_log()) {
+    if (std::ranges::contains(later, batch.number())) batch.set_retracted_epoch(epoch);
+  }
+  return !later.empty();
+}
+
+// Nothing is loaded into it, and its queries are not learned from.
+pb::Table FrozenCopy(const pb::Table& table, std::uint32_t id, std::uint64_t epoch) {
+  pb::Table frozen = table;
+  frozen.set_id(id);
+  frozen.set_origin(table.id());
+  frozen.mutable_schema()->set_name(std::format("{}@{}", table.schema().name(), epoch));
+  ForgetLearned(frozen);
+  for (pb::Shard& shard : *frozen.mutable_shards()) {
+    shard.mutable_key()->set_table(id);
+    const pb::ShardKind kind = shard.key().kind();
+    if (kind == pb::SHARD_KIND_WITHDRAWN || kind == pb::SHARD_KIND_SOURCES) shard.clear_files();
+  }
+  return frozen;
+}
+
+using Copies = absl::flat_hash_set<std::pair<Digest, std::uint32_t>>;  // Of a file, on a node.
+
+// Returns the bytes of those that are new to `copies`.
+std::uint64_t AddCopies(const pb::Table& table, Copies& copies) {
+  std::uint64_t bytes = 0;
+  for (const pb::Shard& shard : table.shards()) {
+    for (const pb::File& file : shard.files()) {
+      for (const std::uint32_t node : file.holders()) {
+        if (copies.emplace(DigestOf(file), node).second) bytes += file.bytes();
+      }
+    }
+  }
+  return bytes;
+}
+
+const pb::Table& OriginOf(const pb::State& state, const pb::Table& table) {
+  if (table.origin() == 0) return table;
+  const auto origin = std::ranges::find(state.tables(), table.origin(), &pb::Table::id);
+  SC_CHECK(origin != state.tables().end());
+  return *origin;
+}
+
+}  // namespace
+
+Result<const pb::Release*> FindRelease(const pb::State& state, std::string_view name) {
+  const auto found = std::ranges::find(state.releases(), name, &pb::Release::name);
+  if (found != state.releases().end()) return &*found;
+  const std::string names = absl::StrJoin(
+      state.releases(), ", ", [](std::string* out, const auto& one) { out->append(one.name()); });
+  return Fail(code::kNotFound, std::format("there is no release '{}'", absl::CHexEscape(name)),
+              names.empty() ? "An operator names one with `shellcube release create`."
+                            : std::format("The releases are: {}.", names));
+}
+
+Result<bool> NameRelease(pb::State& state, const std::string& name, Epoch named,
+                         std::int64_t now_unix_s) {
+  const std::uint64_t epoch = std::to_underlying(named);
+  SC_TRY(CheckName(name));
+  if (const auto existing = FindRelease(state, name)) {
+    if ((*existing)->epoch() == epoch) return false;
+    return Fail(code::kDuplicate,
+                std::format("release {} already names epoch {}", name, (*existing)->epoch()),
+                "To name another epoch, choose another name.");
+  }
+  SC_TRY(CheckIsWhole(state, epoch));
+  pb::Release& release = *state.add_releases();
+  release.set_name(name);
+  release.set_epoch(epoch);
+  release.set_named_unix_s(now_unix_s);
+  for (pb::Table& table : *state.mutable_tables()) {
+    if (table.origin() != 0) continue;
+    pb::ReleasedBatches& part = *table.add_releases();
+    part.set_release(name);
+    for (const pb::Batch& batch : table.batch_log()) {
+      if (batch.epoch() <= epoch) part.set_last_batch(batch.number());
+    }
+  }
+  return true;
+}
+
+bool DropRelease(pb::State& state, std::string_view name) {
+  erase_if(*state.mutable_releases(), [&](const pb::Release& one) { return one.name() == name; });
+  bool has_erased = false;
+  for (pb::Table& table : *state.mutable_tables()) {
+    erase_if(*table.mutable_releases(), [&](const auto& part) { return part.release() == name; });
+    if (table.origin() != 0) has_erased |= table.releases().empty() || Trim(table, state.epoch());
+  }
+  erase_if(*state.mutable_tables(),
+           [](const pb::Table& table) { return table.origin() != 0 && table.releases().empty(); });
+  return has_erased;
+}
+
+std::vector<std::string> KeepForReleases(pb::State& state, TableId id,
+                                         std::span<const std::uint32_t> batches) {
+  if (batches.empty()) return {};
+  pb::Table& table = *FindTable(state, id);
+  const auto keeps = [first = std::ranges::min(batches)](const pb::ReleasedBatches& part) {
+    return part.last_batch() >= first;
+  };
+  if (std::ranges::any_of(table.releases(), keeps)) {
+    state.set_last_table_id(state.last_table_id() + 1);
+    pb::Table frozen = FrozenCopy(table, state.last_table_id(), state.epoch());
+    erase_if(*table.mutable_releases(), keeps);
+    erase_if(*frozen.mutable_releases(), std::not_fn(keeps));
+    Trim(frozen, state.epoch() + 1);
+    *state.add_tables() = std::move(frozen);
+  }
+  std::vector<std::string> keepers;
+  for (const pb::Table& frozen : state.tables()) {
+    for (const pb::ReleasedBatches& part : frozen.releases()) {
+      if (TableId{frozen.origin()} == id && keeps(part)) keepers.push_back(part.release());
+    }
+  }
+  return keepers;
+}
+
+void NoteLoss(pb::State& state, const pb::Table& table, Epoch epoch) {
+  for (pb::Release& release : *state.mutable_releases()) {
+    const pb::ReleasedBatches* part = PartOf(table, release.name());
+    if (part != nullptr && part->last_batch() > 0) {
+      release.set_changed_epoch(std::to_underlying(epoch));
+    }
+  }
+}
+
+Result<pb::State> AsReleased(const pb::State& state, std::string_view name) {
+  const pb::Release& release = *SC_TRY(FindRelease(state, name));
+  pb::State released = state;
+  released.set_epoch(release.epoch());
+  erase_if(*released.mutable_tables(),
+           [&](const pb::Table& table) { return PartOf(table, name) == nullptr; });
+  for (pb::Table& table : *released.mutable_tables()) {
+    for (const std::uint32_t later : BatchesAfter(table, PartOf(table, name)->last_batch())) {
+      table.mutable_erasing()->mutable_rows()->add_batches(later);
+    }
+    if (table.origin() == 0) continue;
+    *table.mutable_schema() = OriginOf(state, table).schema();
+    table.set_id(table.origin());
+    table.clear_origin();
+  }
+  return released;
+}
+
+std::vector<pb::ReleaseReport> ReportReleases(const pb::State& state) {
+  std::vector<pb::ReleaseReport> reports;
+  for (const pb::Release& release : state.releases()) {
+    *reports.emplace_back().mutable_release() = release;
+  }
+  for (const pb::Table& frozen : state.tables()) {
+    if (frozen.origin() == 0) continue;
+    Copies copies;
+    AddCopies(OriginOf(state, frozen), copies);
+    const std::uint64_t bytes = AddCopies(frozen, copies);
+    for (pb::ReleaseReport& report : reports) {
+      if (PartOf(frozen, report.release().name()) == nullptr) continue;
+      report.set_kept_bytes(report.kept_bytes() + bytes);
+    }
+  }
+  return reports;
+}
+
+}  // namespace shellcube::cluster

@@ -1,0 +1,47 @@
+// Named releases: epochs that can still be read after later loads. No I/O.
+//
+// Every fact carries its batch's number, so a release is only each table's last batch at that
+// epoch, and costs nothing while tables grow. Before a batch that a release has is retracted or
+// replaced, the table is *frozen*: a copy that shares its files goes into the state, and the
+// release moves there. The controller looks after a frozen copy as after any table. See
+// journal/releases.md.
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/error.h"
+#include "base/ids.h"
+#include "proto/state.pb.h"
+
+namespace shellcube::cluster {
+
+// code::kNotFound names the releases that there are.
+Result<const pb::Release*> FindRelease(const pb::State& state, std::string_view name);
+
+// Gives `epoch` a name. False if it has that name already. An earlier epoch will do only if every
+// one since has just added a batch.
+Result<bool> NameRelease(pb::State& state, const std::string& name, Epoch epoch,
+                         std::int64_t now_unix_s);
+
+// Also gives up the facts that only it had, and says whether there were any.
+bool DropRelease(pb::State& state, std::string_view name);
+
+// Call it just before these batches leave the table. Returns the releases that keep any of them.
+std::vector<std::string> KeepForReleases(pb::State& state, TableId id,
+                                         std::span<const std::uint32_t> batches);
+
+// Records that the releases which read `table` lose facts at `epoch`.
+void NoteLoss(pb::State& state, const pb::Table& table, Epoch epoch);
+
+// The state as a statement under the release reads it. It has the release's epoch and tables, each
+// under the id and schema that it has now. Later batches are marked as a pending erasure.
+// A frozen copy's shards keep their own keys.
+Result<pb::State> AsReleased(const pb::State& state, std::string_view name);
+
+std::vector<pb::ReleaseReport> ReportReleases(const pb::State& state);
+
+}  // namespace shellcube::cluster
