@@ -14,6 +14,7 @@ from history.recorder import Traffic
 from history.recorder import record as make_record
 
 ANSWERS = "answers equal the raw facts"
+RELEASES = "a release changes only by withdrawals"
 ORDER = "no older epoch after a newer"
 
 
@@ -59,7 +60,22 @@ def test_each_answer_of_250_clients_is_exactly_one_epochs(record):
     assert not [statement.error for statement in record.statements if statement.error]
     assert len({statement.client for statement in record.statements}) == 250
     assert len({statement.epoch for statement in record.statements}) > 5
+    assert record.release_reads
+    assert not [read.error for read in record.release_reads if read.error]
     assert check(record) == {}
+
+
+def test_a_release_that_gains_a_batch_is_caught(record):
+    read = next(read for read in record.release_reads if read.question == 0)
+    [[count, *sums]] = record.answers[read.answer].rows
+    read.answer = len(record.answers)
+    record.answers.append(Answer([[str(int(count) + 100), *sums]]))
+    assert list(check(record)) == [RELEASES]
+
+
+def test_a_release_that_names_another_epoch_is_caught(record):
+    record.release_reads[-1].epoch += 1
+    assert list(check(record)) == [RELEASES]
 
 
 def test_a_lost_batch_is_caught(record, tmp_path):

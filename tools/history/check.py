@@ -1,10 +1,11 @@
 """Checks a record against each promise."""
 
 import bisect
+import functools
 import itertools
 import re
 from collections import Counter
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 
 from history.lab import role_of
@@ -19,9 +20,11 @@ SHOWN = 5
 def check(record: Record) -> dict[str, list[str]]:
     """Returns the violations of each promise that has any."""
     timeline = Timeline(record)
+    oracle = Oracle(record, timeline)
     found = {
         "each change has one epoch": _epochs(record, timeline),
-        "answers equal the raw facts": _answers(record, timeline),
+        "answers equal the raw facts": _answers(record, timeline, oracle),
+        "a release changes only by withdrawals": _releases(record, timeline, oracle),
         "no older epoch after a newer": _order(record, timeline),
         "queries continue": _availability(record),
         "loads go on, and the cluster recovers": _progress(record),
@@ -48,9 +51,8 @@ def _epochs(record: Record, timeline: Timeline) -> Iterator[str]:
             yield f"{_describe(statement)} read epoch {statement.epoch} before its change began"
 
 
-def _answers(record: Record, timeline: Timeline) -> Iterator[str]:
+def _answers(record: Record, timeline: Timeline, oracle: Oracle) -> Iterator[str]:
     """A lost batch, a slice missed or counted twice, and a mix of epochs all show here."""
-    oracle = Oracle(record, timeline)
     different: dict[tuple[int, int, int], Statement] = {}
     for statement in record.statements:
         if statement.answer is None:
@@ -71,16 +73,44 @@ def _answers(record: Record, timeline: Timeline) -> Iterator[str]:
         yield from filter(None, pool.map(compare, different))
 
 
-def _order(record: Record, timeline: Timeline) -> Iterator[str]:
-    """Whatever begins after an epoch was acknowledged or read must see it, on any gateway."""
+def _floors(record: Record) -> Callable[[float], int]:
+    """Gives the highest epoch that had been acknowledged or read by a time."""
     outcomes = itertools.chain(record.statements, record.attempts)
     known = sorted((one.end, one.epoch) for one in outcomes if one.epoch is not None)  # type: ignore[attr-defined]
     times = [time for time, _ in known]
     highest = list(itertools.accumulate((epoch for _, epoch in known), max, initial=0))
+    return lambda time: int(highest[bisect.bisect_left(times, time)])
 
-    def floor(time: float) -> int:
-        return int(highest[bisect.bisect_left(times, time)])
 
+def _releases(record: Record, timeline: Timeline, oracle: Oracle) -> Iterator[str]:
+    """A read lacks everybody withdrawn before it began, and nobody withdrawn after it ended."""
+    floor, answer = _floors(record), functools.cache(oracle.answer)
+    named = {release.name: release for release in record.releases}
+    withdrawals = {at: c.start for at, c in timeline.made_by.items() if c.kind == "withdraw"}
+    for release in record.releases:
+        if release.epoch < (least := floor(release.start)):
+            yield f"release {release.name} got epoch {release.epoch} after {least} was known"
+    for read in record.release_reads:
+        if read.answer is None or floor(read.end) > timeline.last:
+            continue
+        epoch, rows = named[read.release].epoch, record.answers[read.answer].rows
+        question = record.header.questions[read.question]
+        least = max([epoch, *(at for at in withdrawals if at <= floor(read.start))])
+        possible = [at for at, start in withdrawals.items() if at > least and start < read.end]
+        if read.epoch != epoch:
+            yield f"{_describe(read)} read epoch {read.epoch} for {read.release}, which is {epoch}"
+        elif not any(rows == answer(question, epoch, now) for now in [least, *possible]):
+            expected = answer(question, epoch, least)
+            yield f"{_describe(read)} gave {rows} for {read.release}, not {expected}"
+        elif read.changed is False and rows != answer(question, epoch, epoch):
+            yield f"{_describe(read)} was told that {read.release} has not changed"
+        elif read.changed and least == epoch and not possible:
+            yield f"{_describe(read)} was told that {read.release} has changed"
+
+
+def _order(record: Record, timeline: Timeline) -> Iterator[str]:
+    """Whatever begins after an epoch was acknowledged or read must see it, on any gateway."""
+    floor = _floors(record)
     for statement in record.statements:
         if (epoch := statement.epoch) is None:
             continue
@@ -97,7 +127,7 @@ def _order(record: Record, timeline: Timeline) -> Iterator[str]:
 def _availability(record: Record) -> Iterator[str]:
     windows = sorted(record.windows, key=lambda window: (window.gateway, window.start))
     starts = [(window.gateway, window.start) for window in windows]
-    for statement in record.statements:
+    for statement in [*record.statements, *record.release_reads]:
         began = statement.pinned[1] if statement.pinned else statement.start
         index = bisect.bisect_right(starts, (statement.gateway, began)) - 1
         if index < 0 or statement.gateway != (window := windows[index]).gateway:
@@ -119,12 +149,15 @@ def report(record: Record, violations: dict[str, list[str]]) -> str:
     timeline = Timeline(record)
     checked = sum(s.epoch is not None and s.epoch <= timeline.last for s in record.statements)
     errors = Counter(re.sub(r"\b\d{1,4}\b", "N", s.error) for s in record.statements if s.error)
-    changes = Counter(change.kind for change in timeline.made_by.values())
+    made = timeline.made_by.values()
+    changes = Counter("replace" if c.attempts[0].replaces else c.kind for c in made)
     targets = Counter("several" if " " in f.target else role_of(f.target) for f in record.faults)
     repeated = sum(attempt.epoch is None for attempt in record.attempts)
     lines = [
         f"seed {record.header.seed}: {checked} answers checked, over {changes.total()} epochs",
         f"changes: {_counts(changes)}; {repeated} attempts were not acknowledged",
+        f"{sum(read.answer is not None for read in record.release_reads)} answers checked "
+        f"from {len(record.releases)} releases",
         f"{errors.total()} statements failed",
         *(f"  {count} {error[:160]}" for error, count in errors.most_common(3 * SHOWN)),
         f"{len(record.faults)} faults: {_counts(Counter(f.kind for f in record.faults))}",

@@ -76,9 +76,12 @@ class Oracle:
     def __init__(self, record: Record, timeline: Timeline) -> None:
         self._database = duckdb.connect(config={"threads": 1})
         self._database.execute("CREATE TABLE changes (kind text, tab text, subject text, at_ int8)")
+        changes = [(c.kind, c.table, c.subject, epoch) for epoch, c in timeline.made_by.items()]
+        for epoch, change in timeline.made_by.items():
+            if replaced := change.attempts[0].replaces:
+                changes.append(("retract", change.table, replaced, epoch))
         self._database.executemany(
-            "INSERT INTO changes SELECT $1, $2, unnest(string_split($3, ' ')), $4",
-            [(c.kind, c.table, c.subject, epoch) for epoch, c in timeline.made_by.items()],
+            "INSERT INTO changes SELECT $1, $2, unnest(string_split($3, ' ')), $4", changes
         )
         for table in workload.TABLES:
             self._database.execute(
@@ -86,18 +89,19 @@ class Oracle:
                 WITH own AS (FROM changes WHERE tab = '{table}'),
                   raw AS (SELECT *, split_part(parse_filename(filename), '.', 1) AS batch
                     FROM read_csv($1, columns = $2, header = true, auto_detect = false))
-                SELECT raw.*, l.at_ AS born, least(r.at_, w.at_, {NEVER}) AS died FROM raw
+                SELECT raw.*, l.at_ AS born, coalesce(r.at_, {NEVER}) AS retracted,
+                  coalesce(w.at_, {NEVER}) AS withdrawn FROM raw
                 JOIN own l ON l.kind = 'load' AND l.subject = batch
                 LEFT JOIN own r ON r.kind = 'retract' AND r.subject = batch
                 LEFT JOIN own w ON w.kind = 'withdraw' AND w.subject = person::text""",
                 [str(record.folder / "batches" / "*.csv.gz"), workload.columns(table)],
             )
 
-    def answer(self, question: str, epoch: int) -> Rows:
-        """Sorted, and spelt as PostgreSQL spells it."""
+    def answer(self, question: str, epoch: int, now: int = 0) -> Rows:
+        """Sorted, and spelt as by PostgreSQL. A release also lacks those withdrawn by `now`."""
+        held = f"born <= {epoch} AND {epoch} < retracted AND {max(epoch, now)} < withdrawn"
         tables = ", ".join(
-            f"{table} AS (FROM all_{table} WHERE born <= {epoch} AND {epoch} < died)"
-            for table in workload.TABLES
+            f"{table} AS (FROM all_{table} WHERE {held})" for table in workload.TABLES
         )
         sql = f"WITH {tables} {_MODE.sub(_LEAST_MODE, question)}"
         rows = self._database.cursor().execute(sql).fetchall()

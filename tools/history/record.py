@@ -48,6 +48,24 @@ class Statement:
 
 
 @dataclass
+class ReleaseRead(Statement):
+    """A statement under `SET shellcube.release`."""
+
+    release: str = ""
+    changed: bool | None = None  # As `shellcube.releases` had it in the same statement.
+
+
+@dataclass
+class Release:
+    """An acknowledged `shellcube release create`, from the start of its first run."""
+
+    name: str
+    epoch: int
+    start: float
+    end: float
+
+
+@dataclass
 class Attempt:
     """One run of `shellcube load`, `withdraw` or `retract`. Repeats have the same first three."""
 
@@ -59,6 +77,7 @@ class Attempt:
     epoch: int | None = None  # Set if it was acknowledged.
     repeat: bool = False  # It found the change already made.
     output: str = ""
+    replaces: str | None = None  # The batch that a load retracts in the same epoch.
 
 
 @dataclass
@@ -95,7 +114,9 @@ class Ending:
     time: float
 
 
-Event = Header | Answer | Statement | Attempt | Fault | Window | Stall | Ending
+Event = (
+    Header | Answer | Statement | ReleaseRead | Release | Attempt | Fault | Window | Stall | Ending
+)
 KINDS: dict[str, Any] = {kind.__name__: kind for kind in Event.__args__}
 
 
@@ -140,6 +161,8 @@ class Record:
         self.header: Header = events["Header"][0]
         self.answers: list[Answer] = events["Answer"]
         self.statements: list[Statement] = events["Statement"]
+        self.release_reads: list[ReleaseRead] = events["ReleaseRead"]
+        self.releases: list[Release] = events["Release"]
         self.attempts: list[Attempt] = events["Attempt"]
         self.faults: list[Fault] = events["Fault"]
         self.windows: list[Window] = events["Window"]

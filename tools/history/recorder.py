@@ -34,7 +34,7 @@ def record(log: Log, commands: Commands, traffic: Traffic, span: Callable[[Write
         Header(FORMAT, traffic.seed, log.unix_time, status["epoch"], list(urls), workload.QUESTIONS)
     )
     writers = Writers(log, commands, traffic.seed, traffic.load_pause_s)
-    clients = Clients(log, urls, traffic.seed)
+    clients = Clients(log, urls, traffic.seed, writers.releases)
 
     def change_and_disturb() -> None:
         span(writers)
