@@ -1,5 +1,7 @@
 // What PostgreSQL loads by name.
 #include "postgres/execute/direct_output.h"
+#include "postgres/execute/estimates.h"
+#include "postgres/execute/fallback.h"
 #include "postgres/plan/foreign_paths.h"
 #include "postgres/plan/planner_hook.h"
 #include "postgres/plan/scan_entry.h"
@@ -26,7 +28,9 @@ void _PG_init() {
   InstallPlannerHook();
   InstallScanPaths();
   InstallDirectOutput();
+  InstallFallback();
   InstallStatementHooks();
+  InstallEstimates();
   InstallNewColumnsHooks();
   InstallCopyHook();
   InstallFetchHook();

@@ -8,8 +8,8 @@
 namespace shellcube::postgres {
 namespace {
 
-constexpr int kDefaultStreamedRows = 5'000'000;
-constexpr int kMostStreamedRows = 9'000'000;  // With one to spare, they fit an answer.
+// A piece then takes 18 MB, a few times over on its way, which the smallest gateway has.
+constexpr int kPieceValues = 2'000'000;
 
 // In the order of pb::Strategy.
 constexpr auto kStrategies = std::to_array<config_enum_entry>({
@@ -51,9 +51,17 @@ void DefineSettings() {
   DefineCustomEnumVariable("shellcube.strategy", "How a scan's groups become its answer.", nullptr,
                            &settings.strategy, pb::STRATEGY_AUTO, kStrategies.data(), PGC_USERSET,
                            0, nullptr, nullptr, nullptr);
-  DefineCustomIntVariable("shellcube.max_streamed_rows",
-                          "The most facts that one scan may bring to PostgreSQL.", nullptr,
-                          &settings.max_streamed_rows, kDefaultStreamedRows, 0, kMostStreamedRows,
+  DefineCustomIntVariable(
+      "shellcube.max_streamed_rows", "The most facts that one scan may bring to PostgreSQL.",
+      "With -1, a plain SELECT may bring 5 million, and an extract any number.",
+      &settings.max_streamed_rows, -1, -1, INT_MAX, PGC_USERSET, 0, nullptr, nullptr, nullptr);
+  DefineCustomIntVariable("shellcube.max_extract_rows",
+                          "The same limit, for an administrator to impose.",
+                          "With -1 there is none.", &settings.max_extract_rows, -1, -1, INT_MAX,
+                          PGC_SUSET, 0, nullptr, nullptr, nullptr);
+  // Lowering it only costs requests. Do it to test pieces on a small table.
+  DefineCustomIntVariable("shellcube.piece_values", "How many values are fetched at a time.",
+                          nullptr, &settings.piece_values, kPieceValues, 1, kPieceValues,
                           PGC_USERSET, 0, nullptr, nullptr, nullptr);
   DefineCustomIntVariable(
       "shellcube.backend_memory_mib", "What all backends together may hold for requests.", nullptr,

@@ -9,8 +9,10 @@ struct Settings {
   char* release;
   bool result_cache;
   bool use_cubes;
-  int strategy;  // A pb::Strategy.
-  int max_streamed_rows;
+  int strategy;           // A pb::Strategy.
+  int max_streamed_rows;  // These two are -1 unless set.
+  int max_extract_rows;
+  int piece_values;
   int backend_memory_mib;
 };
 

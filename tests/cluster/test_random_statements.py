@@ -24,24 +24,12 @@ from random_sql.tree import Node, node, phrase
 
 SEEDS = range(3000)
 STRATEGIES = ["auto", "all_groups", "first_values", "prune", "exchange", "passes"]
+PIECES = ["2000000"] * 7 + ["20"]
 OPTIONS = Options(
     connections=min(4, len(os.sched_getaffinity(0))),
-    settings=SETTINGS | {"shellcube.strategy": STRATEGIES},
+    settings=SETTINGS | {"shellcube.strategy": STRATEGIES, "shellcube.piece_values": PIECES},
     timeout_s=300,
 )
-
-# Faults that aren't mended yet. Each seed is run, and may differ in this way only.
-STILL_DIFFER = {
-    # The nodes evaluate a part that PostgreSQL never reaches. If several such parts fail,
-    # any may be first.
-    27: "false error 2",
-    323: "false error 2",
-    907: "false error 2",
-    1086: "false error 2",
-    1244: "false error 2",
-    1999: "false error 2",
-    2595: "false error 2",
-}
 
 
 @pytest.fixture(scope="module")
@@ -62,13 +50,7 @@ def test_random_statements_equal_an_ordinary_tables(prepared):
     for trial in search(prepared, SEEDS, OPTIONS):
         tally.add(trial)
     print(tally)
-    new = [
-        trial
-        for trial in tally.differences
-        if trial.seed not in STILL_DIFFER
-        or not trial.verdict.kind.startswith(STILL_DIFFER[trial.seed])
-    ]
-    assert not new, "\n".join(map(str, new))
+    assert not tally.differences, "\n".join(map(str, tally.differences))
     assert tally.verdicts[SAME_ANSWER.kind] > 0.8 * len(SEEDS)
     assert tally.verdicts[ILL_FORMED.kind] < 0.02 * len(SEEDS)
     assert tally.share_unstreamed() > 0.7

@@ -86,15 +86,16 @@ void ForEachBatch(Compiler& compiler, Request request, Use use) {
 
 }  // namespace
 
-Answers Answer(const Snapshot& snapshot, const Request& request) {
-  for (CompileOptions options;;) {
+Answers Answer(const Snapshot& snapshot, const Request& request, CompileOptions options) {
+  for (;;) {
     Compiler compiler(snapshot, request, options);
-    Answers answers;
+    Answers answers{.options = options};
     ForEachBatch(compiler, request, [&](Batch batch) {
       if (compiler.retry()) return false;
-      if (batch.outcome.reply == nullptr) batch.outcome = compiler.Send(*batch.cuboid);
-      answers.batches.push_back(std::move(batch));
-      return compiler.Accept(answers.batches.back().outcome);
+      Batch& added = answers.batches.emplace_back(std::move(batch));
+      if (added.pieces != nullptr) return true;
+      if (added.outcome.reply == nullptr) added.outcome = compiler.Send(*added.cuboid);
+      return compiler.Accept(added.outcome);
     });
     answers.reports.assign(compiler.reports().begin(), compiler.reports().end());
     if (const std::optional<CompileOptions> retry = compiler.retry()) {

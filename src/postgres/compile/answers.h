@@ -6,12 +6,13 @@
 namespace shellcube::postgres {
 
 struct Answers {
+  CompileOptions options;  // Those that gave them.
   Vector<Batch> batches;
   Vector<const pb::RunReply*> reports;  // Of every request that was sent, probes included.
 };
 
 // All that it returns is in the current memory context. These all require a request that Bind gave.
-Answers Answer(const Snapshot& snapshot, const Request& request);
+Answers Answer(const Snapshot& snapshot, const Request& request, CompileOptions options = {});
 // Whether any count is above 0, for a request whose only output is count(*).
 bool HasRows(const Snapshot& snapshot, const Request& request);
 

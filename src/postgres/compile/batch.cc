@@ -3,6 +3,7 @@
 namespace shellcube::postgres {
 
 bool Batch::MayMisplaceZero() const {
+  if (pieces != nullptr) return !unsigned_sums.empty() || !signed_keys.empty();
   const auto has = [](const Column& column, double zero) {
     for (std::size_t row = 0; row < column.size(); ++row) {
       if (column[row] == EncodeDouble(zero)) return true;
@@ -19,6 +20,13 @@ bool Batch::MayMisplaceZero() const {
     }
   }
   return false;
+}
+
+bool KeepsToOneSlice(const pb::Cuboid& cuboid, int set) {
+  return std::ranges::any_of(cuboid.sets(set).keys(), [&](std::uint32_t index) {
+    const pb::Expr& key = cuboid.keys(static_cast<int>(index));
+    return key.op() == pb::Expr::COLUMN && key.value() == std::to_underlying(kEntityColumn);
+  });
 }
 
 std::optional<std::int64_t> RowsWanted(const Request& request) {

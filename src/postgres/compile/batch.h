@@ -6,17 +6,14 @@
 
 namespace shellcube::postgres {
 
-// A scan of ungrouped rows brings at most this many values, as well as shellcube.max_streamed_rows.
-inline constexpr std::int64_t kMaxStreamedValues = 50'000'000;
-
 // One cuboid, how to read the scan's columns from its answer, and in time that answer.
 struct Batch {
   pb::Cuboid* cuboid = nullptr;
   Vector<const Reader*> readers;
   Outcome outcome{};
-  // The rest of many rows. Each is run, and read in the same way, when the one before has been
-  // read.
-  Vector<pb::Cuboid*> later;
+  // Set in place of the outcome, if the answer is too large to hold. Each is read in the same way.
+  const Pieces* pieces = nullptr;
+  std::int64_t rows_in_pieces = 0;  // If they have been counted.
   // Unless the options sign zeros: the sums that give 0 for -0, and the keys that part the two.
   Vector<int> unsigned_sums;
   Vector<int> signed_keys;
@@ -28,6 +25,9 @@ struct Batch {
 Batch CompileGroups(Compiler& compiler, const Request& request);
 // Raises if there are more rows than the limits allow. It may already have the outcome.
 Batch CompileRows(Compiler& compiler, const Request& request);
+
+// Whether none of a grouping set's groups spans slices.
+bool KeepsToOneSlice(const pb::Cuboid& cuboid, int set);
 
 // How many rows the plan above can use. An invalid LIMIT is left for that plan to report.
 std::optional<std::int64_t> RowsWanted(const Request& request);

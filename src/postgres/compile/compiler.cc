@@ -62,22 +62,12 @@ Term Compiler::EntityColumn() {
   return schema.has_entity() ? terms_.Leaf(pb::Expr::COLUMN, schema.entity().id(), false) : nullptr;
 }
 
-Vector<pb::Cuboid*> Compiler::Variants(pb::Cuboid& cuboid, std::span<const Term> conditions) {
+Pieces& Compiler::InPieces(pb::Cuboid& cuboid) {
   CheckLimits(cuboid);
   AddEntityAggregates(cuboid);
   auto& numbered = NewMessage<pb::Cuboid>(arena_) = cuboid;
   RestoreEntityNumbers();
-  Vector<pb::Cuboid*> variants;
-  for (const Term condition : conditions) {
-    pb::Cuboid& variant = *variants.emplace_back(&NewMessage<pb::Cuboid>(arena_));
-    for (pb::Expr& key : *numbered.mutable_keys())
-      variant.mutable_keys()->UnsafeArenaAddAllocated(&key);
-    for (pb::Aggregate& aggregate : *numbered.mutable_entity_aggregates())
-      variant.mutable_entity_aggregates()->UnsafeArenaAddAllocated(&aggregate);
-    variant.unsafe_arena_set_allocated_filter(
-        Shared(numbered.has_filter() ? terms_.Both(&numbered.filter(), condition) : condition));
-  }
-  return variants;
+  return *New<Pieces>(snapshot_, table_, numbered);
 }
 
 void Compiler::RestoreEntityNumbers() {
@@ -90,7 +80,7 @@ Outcome Compiler::Send(pb::Cuboid& cuboid, bool plan_only) {
   AddEntityAggregates(cuboid);
   if (largest_probed_ != nullptr && cuboid.ByteSizeLong() > kMaxRequestBytes)
     RefuseInputs(largest_probed_, most_probed_);
-  const Outcome outcome = snapshot_.Run(table_, cuboid, plan_only);
+  const Outcome outcome = snapshot_.Run(table_, cuboid, plan_only, options_.slices);
   RestoreEntityNumbers();
   if (outcome.reply->has_run()) reports_.push_back(&outcome.reply->run());
   return outcome;
@@ -116,16 +106,16 @@ const query::AnswerTable& Compiler::Probe(std::span<const Term> keys, const pb::
 }
 
 bool Compiler::Accept(const Outcome& outcome) {
-  if (retry_) return false;
-  const std::string_view state = outcome.reply->failure().sqlstate();
-  if (state == code::kOverflow && !options_.cautious) {
-    retry_.emplace(options_).cautious = true;
-  } else if (state.starts_with(kDataErrors) && !options_.guards_errors) {
-    retry_.emplace(options_).guards_errors = true;
-  } else {
-    RaiseAnyFailure(*outcome.reply);
-  }
+  if (!retry_) retry_ = RetryAfter(*outcome.reply, options_);
   return !retry_;
+}
+
+std::optional<CompileOptions> RetryAfter(const pb::BackendReply& reply, CompileOptions options) {
+  const std::string_view state = reply.failure().sqlstate();
+  if (state == code::kOverflow && !std::exchange(options.cautious, true)) return options;
+  if (state.starts_with(kDataErrors) && !std::exchange(options.guards_errors, true)) return options;
+  RaiseAnyFailure(reply);
+  return std::nullopt;
 }
 
 void CheckLimits(const pb::Cuboid& cuboid) {

@@ -9,6 +9,7 @@
 #include "postgres/compile/evaluate.h"
 #include "postgres/compile/limbs.h"
 #include "postgres/compile/operand.h"
+#include "postgres/compile/pieces.h"
 #include "postgres/request.h"
 #include "postgres/session/snapshot.h"
 #include "postgres/statistic.h"
@@ -39,7 +40,12 @@ struct CompileOptions {
   bool guards_errors = false;
   // Spends aggregates on telling -0 from 0. Without it, see Batch::MayMisplaceZero.
   bool signs_zeros = false;
+  // If set, every request reads only these, as for an estimate.
+  const pb::SliceRange* slices = nullptr;
 };
+
+// The options that may avoid the reply's failure. Raises any that none would.
+std::optional<CompileOptions> RetryAfter(const pb::BackendReply& reply, CompileOptions options);
 
 // The rows of a joined table that one request covers. Each has its own value of `index`.
 struct JoinPass {
@@ -87,9 +93,9 @@ class Compiler {
 
   // A cuboid over the rows that are assumed.
   pb::Cuboid& NewCuboid();
-  // The same rows under each further condition, for running once the compiler is gone. Requires:
-  // the conditions and the keys read only columns.
-  Vector<pb::Cuboid*> Variants(pb::Cuboid& cuboid, std::span<const Term> conditions);
+  // What Send would run, for fetching in pieces once the compiler is gone.
+  Pieces& InPieces(pb::Cuboid& cuboid);
+  [[nodiscard]] std::uint64_t facts() const { return table_.description().rows(); }
   // The entity, if the table has one.
   Term EntityColumn();
   // Adds the entity aggregates, and runs it. Only a failure is left to the caller.
@@ -111,6 +117,7 @@ class Compiler {
   [[nodiscard]] bool may_probe() const { return options_.may_probe; }
   [[nodiscard]] bool is_cautious() const { return options_.cautious; }
   [[nodiscard]] bool signs_zeros() const { return options_.signs_zeros; }
+  [[nodiscard]] bool reads_every_slice() const { return options_.slices == nullptr; }
   [[nodiscard]] bool blocked() const { return blocked_; }
   Terms& terms() { return terms_; }
 
@@ -150,7 +157,8 @@ class Compiler {
   Term PatternTest(const OpExpr& test, bool wanted);
 
   // values.cc
-  [[nodiscard]] const schema::ColumnRef& ColumnOf(const Var& var) const;
+  // Null if it was added after the snapshot's epoch.
+  [[nodiscard]] const schema::ColumnRef* ColumnOf(const Var& var) const;
   Operand ColumnValue(const Var& var);
   Operand Constant(Node* node);
   std::optional<Operand> Direct(Node* node);

@@ -111,7 +111,7 @@ Vector<SqlValue> EvaluateRows(Node* expression, std::span<const Input> inputs, s
   return results;
 }
 
-bool Succeeds(absl::FunctionRef<void()> body) {
+ErrorData* ErrorOf(absl::FunctionRef<void()> body) {
   MemoryContext context = CurrentMemoryContext;
   ResourceOwner owner = CurrentResourceOwner;
   ErrorData* volatile error = nullptr;
@@ -132,6 +132,11 @@ bool Succeeds(absl::FunctionRef<void()> body) {
   PG_END_TRY();
   MemoryContextSwitchTo(context);
   CurrentResourceOwner = owner;
+  return error;
+}
+
+bool Succeeds(absl::FunctionRef<void()> body) {
+  ErrorData* error = ErrorOf(body);
   const int category = error != nullptr ? ERRCODE_TO_CATEGORY(error->sqlerrcode) : 0;
   if (category == ERRCODE_OPERATOR_INTERVENTION || category == ERRCODE_INSUFFICIENT_RESOURCES) {
     ReThrowError(error);

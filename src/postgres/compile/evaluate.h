@@ -33,6 +33,8 @@ Vector<SqlValue> EvaluateRows(Node* expression, std::span<const Input> inputs, s
 // call.
 void ForEachResult(Node* expression, std::span<const Input> inputs, std::size_t rows,
                    absl::FunctionRef<void(std::size_t, SqlValue)> use);
+// Runs `body` in a subtransaction. Returns any error, having undone all that it did.
+ErrorData* ErrorOf(absl::FunctionRef<void()> body);
 // Returns false, and undoes the error, if `body` raises one. A cancel or a lack of memory is still
 // raised.
 bool Succeeds(absl::FunctionRef<void()> body);

@@ -1,6 +1,7 @@
 // Grouped requests: keys, grouping sets, HAVING and top-N.
 #include "postgres/compile/aggregates.h"
 #include "postgres/compile/batch.h"
+#include "postgres/session/statement.h"
 
 namespace shellcube::postgres {
 namespace {
@@ -51,10 +52,19 @@ class Groups {
                 .unsigned_sums = aggregates_.unsigned_sums(),
                 .signed_keys = signed_keys_};
     for (const Output& output : outputs_) batch.readers.push_back(output.reader);
+    if (SuitsPieces()) batch.pieces = &compiler_.InPieces(cuboid_);
     return batch;
   }
 
  private:
+  // An extract may have a group for each of 50 million entities, which no gateway could hold.
+  [[nodiscard]] bool SuitsPieces() const {
+    return IsExtract() && compiler_.may_probe() && compiler_.reads_every_slice() &&
+           cuboid_.sets_size() == 1 && !cuboid_.has_top() && KeepsToOneSlice(cuboid_, 0) &&
+           std::cmp_greater(compiler_.facts(),
+                            PieceRows(cuboid_.keys_size() + cuboid_.aggregates_size()));
+  }
+
   Output AddKey(Operand operand) {
     Terms& terms = compiler_.terms();
     const int key = cuboid_.keys_size();

@@ -1,17 +1,14 @@
 // Ungrouped requests, which bring raw rows to PostgreSQL.
 #include "postgres/compile/batch.h"
-#include "postgres/session/coordinator.h"
+#include "postgres/session/statement.h"
 #include "postgres/settings.h"
 
 namespace shellcube::postgres {
 namespace {
 
 constexpr std::int64_t kFewValues = 20'000;
-// A piece takes 18 MB, a few times over on its way, which the smallest gateway has. Each piece
-// costs a scan of the filter, and the limit on values makes at most 25.
-constexpr std::int64_t kPieceValues = 2'000'000;
-// A prime, so that round numbers spread evenly too. Pieces differ in size by about a bin.
-constexpr std::int64_t kBins = 4093;
+// A plain SELECT's rows are all held by its client, which seldom has room for more.
+constexpr std::int64_t kDefaultStreamedRows = 5'000'000;
 
 struct Chosen {
   Term condition;
@@ -85,17 +82,37 @@ Chosen LeadingRows(Compiler& compiler, const Request& request, std::int64_t want
   return {.condition = IsAmong(terms, key, values), .rows = rows};
 }
 
-[[noreturn]] void Refuse(const Request& request, std::int64_t rows, std::int64_t limit) {
+struct RowLimit {
+  std::int64_t rows = kHighest;
+  const char* remedy = nullptr;
+};
+
+RowLimit CurrentLimit() {
+  const Settings& settings = CurrentSettings();
+  RowLimit limit;
+  if (settings.max_streamed_rows >= 0) {
+    limit = {.rows = settings.max_streamed_rows, .remedy = "raise shellcube.max_streamed_rows"};
+  } else if (!IsExtract()) {
+    limit = {.rows = kDefaultStreamedRows,
+             .remedy = "run it in COPY, a cursor or CREATE TABLE AS, which stream any number"};
+  }
+  if (settings.max_extract_rows < 0 || settings.max_extract_rows > limit.rows) return limit;
+  return {.rows = settings.max_extract_rows,
+          .remedy = "ask an administrator to raise shellcube.max_extract_rows"};
+}
+
+[[noreturn]] void Refuse(const Request& request, std::int64_t rows, const RowLimit& limit) {
   const char* cause = psprintf("the query needs " INT64_FORMAT
                                " rows brought to the gateway, and the limit is " INT64_FORMAT,
-                               rows, limit);
+                               rows, limit.rows);
   if (request.obstacle == nullptr) {
     Raise(ERRCODE_PROGRAM_LIMIT_EXCEEDED, cause,
-          "Aggregate them, narrow the filter, select fewer columns or add a LIMIT.");
+          psprintf("Narrow the filter, %s, or %s.",
+                   request.limit == NIL ? "add a LIMIT" : "lower the LIMIT", limit.remedy));
   }
   Raise(ERRCODE_PROGRAM_LIMIT_EXCEEDED,
         psprintf("the nodes cannot compute %s, so %s", request.obstacle, cause),
-        "Narrow the filter, or aggregate in a subquery first.");
+        psprintf("Rewrite that part, narrow the filter, or %s.", limit.remedy));
 }
 
 Batch Columns(Compiler& compiler, const Request& request, std::int64_t rows) {
@@ -115,74 +132,18 @@ Batch Columns(Compiler& compiler, const Request& request, std::int64_t rows) {
   return batch;
 }
 
-// A term that spreads the rows over the bins, or null if they must come at once. It is made from
-// the entity, or else from the column that varies most in a sample.
-Term Scatter(Compiler& compiler, const Request& request, const query::AnswerTable& sample) {
-  // An error in a later piece would come too late for another way to be tried.
-  const auto is_stored = [](Node* key) {
-    return IsA(key, Const) || (IsA(key, Var) && As<Var>(key)->varno == kFactsVarno);
-  };
-  if (request.per_entity || !std::ranges::all_of(Each(request.keys), is_stored)) return nullptr;
-  Term best = compiler.EntityColumn();
-  std::size_t most = best != nullptr ? sample.rows : 1;
-  for (const auto& [key, column] :
-       std::views::zip(Each(request.keys) | std::views::filter(DependsOnFacts), sample.keys)) {
-    Vector<std::int64_t> values(column.values.begin(), column.values.end());
-    std::ranges::sort(values);
-    const std::size_t different = values.size() - std::ranges::unique(values).size();
-    if (different <= most || exprType(key) == FLOAT8OID) continue;
-    most = different;
-    best = compiler.ValueOf(key).term;
-  }
-  Terms& terms = compiler.terms();
-  return best != nullptr ? terms.Apply(pb::Expr::MODULO, {best, terms.Constant(kBins)}) : nullptr;
-}
-
-// At least `rows` of the assumed rows, of which each piece gives its share from some of the bins.
-Batch InPieces(Compiler& compiler, const Request& request, Term scatter, std::int64_t rows,
-               std::int64_t piece_rows) {
-  const query::AnswerTable& bins = compiler.Probe({{scatter}});
-  if (bins.rows == 0) return Columns(compiler, request, rows);
-  const std::span<const std::int64_t> counts = bins.aggregates.front().column.values;
-  const std::int64_t total = std::reduce(counts.begin(), counts.end());
-  Vector<Term> conditions;
-  Vector<std::uint64_t> shares;
-  Vector<Value> chosen;
-  Int128 count = 0;
-  for (std::size_t bin = 0; bin < bins.rows; ++bin) {
-    chosen.push_back(bins.keys.front()[bin]);
-    count += counts[bin];
-    const auto share = static_cast<std::int64_t>(((count * rows) + total - 1) / total);
-    if (share < piece_rows && bin + 1 < bins.rows) continue;
-    conditions.push_back(IsAmong(compiler.terms(), scatter, chosen));
-    shares.push_back(static_cast<std::uint64_t>(share));
-    chosen.clear();
-    count = 0;
-  }
-  Batch batch = Columns(compiler, request, 0);
-  batch.later = compiler.Variants(*batch.cuboid, conditions);
-  for (const auto& [piece, share] : std::views::zip(batch.later, shares))
-    piece->set_row_limit(share);
-  // The batch's own table is empty, so that no piece stays in memory.
-  auto& nothing = *Own<query::Answer>();
-  nothing.tables.emplace_back();
-  batch.outcome = {.reply = &NewMessage<pb::BackendReply>(batch.cuboid->GetArena()),
-                   .answer = &nothing};
-  return batch;
-}
-
 }  // namespace
 
 Batch CompileRows(Compiler& compiler, const Request& request) {
   const auto columns = std::ranges::count_if(Each(request.keys), DependsOnFacts);
-  const std::int64_t limit = std::min<std::int64_t>(
-      CurrentSettings().max_streamed_rows, kMaxStreamedValues / std::max<std::int64_t>(columns, 1));
+  const RowLimit limit = CurrentLimit();
   const std::optional<std::int64_t> wanted = RowsWanted(request);
-  const bool takes_any = wanted && request.order == NIL && *wanted <= limit;
-  const std::int64_t piece_rows = kPieceValues / std::max<std::int64_t>(columns, 1);
+  const bool takes_any = wanted && request.order == NIL && *wanted <= limit.rows;
+  const std::int64_t piece_rows = PieceRows(columns);
   if (takes_any && *wanted <= piece_rows) return Columns(compiler, request, *wanted);
   // Most cells hold few facts, and then one request is enough.
-  const std::int64_t few = std::min(limit, kFewValues / std::max<std::int64_t>(columns, 1));
+  const std::int64_t few =
+      std::min({limit.rows, piece_rows, kFewValues / std::max<std::int64_t>(columns, 1)});
   Batch first = Columns(compiler, request, few + 1);
   first.outcome = compiler.Send(*first.cuboid);
   if (first.outcome.answer == nullptr ||
@@ -197,13 +158,13 @@ Batch CompileRows(Compiler& compiler, const Request& request) {
   return compiler.Assuming(bar, [&] {
     const Chosen chosen = is_top ? LeadingRows(compiler, request, *wanted) : AllRows(compiler);
     const std::int64_t rows = takes_any ? std::min(*wanted, chosen.rows) : chosen.rows;
-    if (rows > limit) Refuse(request, rows, limit);
+    if (rows > limit.rows) Refuse(request, rows, limit);
     return compiler.Assuming(chosen.condition, [&] {
-      const Term scatter = rows > piece_rows
-                               ? Scatter(compiler, request, first.outcome.answer->tables.front())
-                               : nullptr;
-      return scatter != nullptr ? InPieces(compiler, request, scatter, rows, piece_rows)
-                                : Columns(compiler, request, takes_any ? *wanted : limit + 1);
+      Batch batch = Columns(compiler, request, takes_any ? *wanted : limit.rows);
+      if (rows <= piece_rows) return batch;
+      batch.pieces = &compiler.InPieces(*batch.cuboid);
+      batch.rows_in_pieces = rows;
+      return batch;
     });
   });
 }

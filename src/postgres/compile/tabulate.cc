@@ -50,7 +50,8 @@ Var* Compiler::OnlyLevel(Node* node) const {
     return var->varno != kFactsVarno || var->varattno != only->varattno;
   };
   if (reads_other(node) || only == nullptr) return nullptr;
-  return ColumnOf(*only).role == schema::Role::kLevel ? only : nullptr;
+  const schema::ColumnRef* column = ColumnOf(*only);
+  return column != nullptr && column->role == schema::Role::kLevel ? only : nullptr;
 }
 
 Operand Compiler::Tabulate(Node* node) {
@@ -72,7 +73,7 @@ Operand Compiler::Tabulate(Node* node) {
 }
 
 const Tabulation* Compiler::OverMembers(Node* node, Var& level) {
-  const Members members(ColumnValue(level), table_.Members(ColumnOf(level)));
+  const Members members(ColumnValue(level), table_.Members(*ColumnOf(level)));
   Vector<SqlValue>* values = TryEvaluateRows(node, {{members.AsInput(level)}}, members.size());
   if (values == nullptr) return nullptr;
   auto& table =
@@ -85,7 +86,7 @@ const Tabulation* Compiler::OverMembers(Node* node, Var& level) {
 Term Compiler::MembersWhere(Node* condition, bool wanted) {
   Var* level = OnlyLevel(condition);
   if (level == nullptr) return nullptr;
-  const Members members(ColumnValue(*level), table_.Members(ColumnOf(*level)));
+  const Members members(ColumnValue(*level), table_.Members(*ColumnOf(*level)));
   Vector<bool> passes(members.size());
   const bool succeeds = Succeeds([&] {
     ForEachResult(condition, {{members.AsInput(*level)}}, members.size(),

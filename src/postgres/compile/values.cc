@@ -32,20 +32,13 @@ bool IsCondition(Node* node) {
 
 }  // namespace
 
-const schema::ColumnRef& Compiler::ColumnOf(const Var& var) const {
-  const char* name = get_attname(request_.table, var.varattno, false);
-  const schema::ColumnRef* column = table_.Find(name);
-  if (column == nullptr || OperandFor(*column->column).type != var.vartype) {
-    Raise(ERRCODE_UNDEFINED_COLUMN,
-          psprintf("table \"%s\" has no column \"%s\" of type %s at epoch " UINT64_FORMAT,
-                   table_.name().c_str(), name, format_type_be(var.vartype), snapshot_.epoch()),
-          "The table has changed. Run the statement again, in a new transaction.");
-  }
-  return *column;
+const schema::ColumnRef* Compiler::ColumnOf(const Var& var) const {
+  return table_.Find(get_attname(request_.table, var.varattno, false));
 }
 
 Operand Compiler::ColumnValue(const Var& var) {
-  const schema::ColumnRef& column = ColumnOf(var);
+  if (ColumnOf(var) == nullptr) return Constant(NullLike(AsNode(Shallow(&var))));
+  const schema::ColumnRef& column = *ColumnOf(var);
   Operand operand = OperandFor(*column.column);
   operand.term = terms_.Leaf(pb::Expr::COLUMN, column.column->id(), operand.form == Form::kDouble);
   if (operand.form == Form::kLabel) operand.labels = &table_.Members(column);

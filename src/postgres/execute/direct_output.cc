@@ -1,5 +1,6 @@
 #include "postgres/execute/direct_output.h"
 
+#include "postgres/execute/fallback.h"
 #include "postgres/execute/plan_nodes.h"
 #include "postgres/execute/result_column.h"
 #include "postgres/execute/scan.h"
@@ -73,7 +74,7 @@ std::optional<SimplePlan> AsSimplePlan(PlanState* node) {
     plan.sort = castNode(Sort, node->plan);
     node = outerPlanState(node);
   }
-  plan.scan = ScanIn(node);
+  plan.scan = IsA(node, CustomScanState) ? ScanIn(node) : nullptr;
   plan.targets = node->plan->targetlist;
   const auto is_column = [&](const TargetEntry* target) {
     const auto* var = As<Var>(AsNode(target->expr));
@@ -98,9 +99,10 @@ class Output {
 
   // False if it has left everything to the executor.
   bool Send() {
+    if (plan_.scan->ComesInPieces()) return false;
     const Vector<Scan::Table> tables = plan_.scan->Tables();
     for (const Scan::Table& table : tables) rows_ += table.row.table->rows;
-    if (rows_ > kMostRows || plan_.scan->HasLaterPieces()) return false;
+    if (rows_ > kMostRows) return false;
     std::size_t first_row = 0;
     for (const auto& [readers, row] : tables) {
       Table& table = tables_.emplace_back(std::exchange(first_row, first_row + row.table->rows));
@@ -146,6 +148,7 @@ class Output {
       if (!target->resjunk) shown_.push_back(target->resno - 1);
     }
     query_.already_executed = true;
+    ForgoFallback(query_);
     query_.dest->rStartup(query_.dest, query_.operation, query_.tupDesc);
     StringInfoData block;
     initStringInfo(&block);

@@ -84,6 +84,11 @@ const CustomScanMethods kCustomScanMethods{.CustomName = "Shellcube",
                                            .CreateCustomScanState = NewCustomState};
 
 Scan* ScanIn(PlanState* node) {
+  if (IsA(node, ForeignScanState)) {
+    auto* foreign = castNode(ForeignScanState, node);
+    const bool is_ours = foreign->fdwroutine->IterateForeignScan == Next<ForeignScanState>;
+    return is_ours ? &ScanOf(foreign) : nullptr;
+  }
   if (!IsA(node, CustomScanState)) return nullptr;
   auto* custom = castNode(CustomScanState, node);
   return custom->methods == &kCustomMethods ? &ScanOf(custom) : nullptr;

@@ -1,6 +1,7 @@
 #include "postgres/execute/scan.h"
 
 #include "postgres/compile/arguments.h"
+#include "postgres/execute/fallback.h"
 #include "postgres/session/coordinator.h"
 #include "postgres/session/statement.h"
 
@@ -70,97 +71,138 @@ Request Scan::Bound(absl::FunctionRef<bool(const Request&)> has_rows) const {
               has_rows);
 }
 
-void Scan::Fetch() {
-  answers_ = InContext(answer_memory_, [&] {
+const Answers& Scan::Fetched() {
+  if (answers_ != nullptr) return *answers_;
+  bound_ = InContext(answer_memory_, [&] {
     const Snapshot& snapshot = StatementSnapshot();
-    const Request request = Bound([&](const Request& count) { return HasRows(snapshot, count); });
-    const auto start = std::chrono::steady_clock::now();
-    const Answers* answers = New<Answers>(Answer(snapshot, request));
-    if (totals_ == nullptr) return answers;
-    totals_->elapsed += std::chrono::steady_clock::now() - start;
-    totals_->epoch = snapshot.epoch();
-    totals_->requests += std::ssize(answers->reports);
-    for (const pb::RunReply* report : answers->reports) Accumulate(*report, totals_->sum);
-    const pb::RunReply& last = *answers->reports.back();
-    totals_->sum.set_path(last.path());
-    totals_->sum.set_strategy(last.strategy());
-    *totals_->sum.mutable_steps() = last.steps();
-    totals_->sum.set_cubes_helped(last.cubes_helped());
-    return answers;
+    return New<Request>(Bound([&](const Request& count) { return HasRows(snapshot, count); }));
   });
+  Compile({});
+  return *answers_;
 }
 
-Row Scan::FirstRow(const Batch& batch, std::size_t table, std::span<int> key_columns) const {
+void Scan::Compile(CompileOptions options) {
+  const Snapshot& snapshot = StatementSnapshot();
+  const auto start = std::chrono::steady_clock::now();
+  answers_ =
+      InContext(answer_memory_, [&] { return New<Answers>(Answer(snapshot, *bound_, options)); });
+  std::size_t rows = 0;
+  for (const Batch& batch : answers_->batches) {
+    if (batch.pieces != nullptr) continue;
+    for (const query::AnswerTable& table : batch.outcome.answer->tables) rows += table.rows;
+  }
+  ChargeFallback(rows);
+  if (totals_ == nullptr) return;
+  totals_->elapsed += std::chrono::steady_clock::now() - start;
+  totals_->epoch = snapshot.epoch();
+  totals_->rows += rows;
+  for (const pb::RunReply* report : answers_->reports) Count(*report);
+}
+
+void Scan::Count(const pb::RunReply& report) const {
+  ++totals_->requests;
+  Accumulate(report, totals_->sum);
+  totals_->sum.set_path(report.path());
+  totals_->sum.set_strategy(report.strategy());
+  *totals_->sum.mutable_steps() = report.steps();
+  totals_->sum.set_cubes_helped(report.cubes_helped());
+}
+
+Row Scan::FirstRow(const Batch& batch, std::size_t set, const query::AnswerTable& table,
+                   std::span<int> key_columns) const {
   if (request_.sets == NIL) {
     std::ranges::iota(key_columns, 0);
   } else {
     std::ranges::fill(key_columns, -1);
     for (int column = 0;
-         const std::uint32_t key : batch.cuboid->sets(static_cast<int>(table)).keys()) {
+         const std::uint32_t key : batch.cuboid->sets(static_cast<int>(set)).keys()) {
       key_columns[key] = column++;
     }
   }
-  return {.table = &batch.outcome.answer->tables[table], .key_columns = key_columns};
+  return {.table = &table, .key_columns = key_columns};
 }
 
 Vector<Scan::Table> Scan::Tables() {
-  if (answers_ == nullptr) Fetch();
   Vector<Table> tables;
-  for (const Batch& batch : answers_->batches) {
+  for (const Batch& batch : Fetched().batches) {
     for (const auto& [index, table] : std::views::enumerate(batch.outcome.answer->tables)) {
       if (table.rows == 0) continue;
-      tables.push_back({.readers = batch.readers,
-                        .row = FirstRow(batch, index, *New<Vector<int>>(key_columns_.size()))});
+      tables.push_back(
+          {.readers = batch.readers,
+           .row = FirstRow(batch, index, table, *New<Vector<int>>(key_columns_.size()))});
     }
   }
   return tables;
 }
 
-bool Scan::HasLaterPieces() const {
-  return std::ranges::any_of(answers_->batches,
-                             [](const Batch& batch) { return !batch.later.empty(); });
+bool Scan::ComesInPieces() {
+  return std::ranges::any_of(Fetched().batches,
+                             [](const Batch& batch) { return batch.pieces != nullptr; });
 }
 
-const query::AnswerTable& Scan::FetchPiece(pb::Cuboid& piece) {
+void Scan::KeepShare(int share, int shares) {
+  share_ = share;
+  shares_ = shares;
+}
+
+std::int64_t Scan::TotalRows() {
+  std::int64_t rows = 0;
+  for (const Batch& batch : Fetched().batches) rows += batch.rows_in_pieces;
+  return rows;
+}
+
+// A value in a later piece may need other options. They give the same rows in the same order.
+const query::AnswerTable& Scan::FetchPiece() {
   if (piece_memory_ == nullptr)
     piece_memory_ = AllocSetContextCreate(MemoryContextGetParent(answer_memory_), "shellcube piece",
                                           ALLOCSET_DEFAULT_SIZES);
-  MemoryContextReset(piece_memory_);
-  const Snapshot& snapshot = StatementSnapshot();
-  const Outcome outcome = InContext(piece_memory_, [&] {
-    return snapshot.Run(snapshot.Table(request_.table), piece, /*plan_only=*/false);
-  });
-  RaiseAnyFailure(*outcome.reply);
-  if (totals_ != nullptr) {
-    ++totals_->requests;
-    Accumulate(outcome.reply->run(), totals_->sum);
+  for (;;) {
+    MemoryContextReset(piece_memory_);
+    const Outcome outcome = InContext(piece_memory_, [&] { return pieces_->Next(); });
+    const std::optional<CompileOptions> retry = RetryAfter(*outcome.reply, answers_->options);
+    if (!retry) {
+      const query::AnswerTable& table = outcome.answer->tables.front();
+      ChargeFallback(table.rows);
+      if (totals_ == nullptr) return table;
+      Count(outcome.reply->run());
+      totals_->rows += table.rows;
+      return table;
+    }
+    const std::size_t batches = answers_->batches.size();
+    Compile(*retry);
+    if (answers_->batches.size() != batches || answers_->batches[batch_].pieces == nullptr)
+      RaiseAnyFailure(*outcome.reply);
+    const Pieces failed = *pieces_;
+    pieces_.emplace(*answers_->batches[batch_].pieces).ResumeFrom(failed);
   }
-  return outcome.answer->tables.front();
 }
 
-bool Scan::NextTable() {
-  for (; batch_ < answers_->batches.size(); ++batch_, next_table_ = 0) {
-    const Batch& batch = answers_->batches[batch_];
-    const std::size_t tables = batch.outcome.answer->tables.size();
-    if (next_table_ == tables + batch.later.size()) continue;
-    row_ = FirstRow(batch, std::min(next_table_, tables - 1), key_columns_);
-    if (next_table_ >= tables) row_.table = &FetchPiece(*batch.later[next_table_ - tables]);
-    ++next_table_;
-    return true;
+std::optional<Scan::Table> Scan::NextTable() {
+  for (; batch_ < Fetched().batches.size(); ++batch_, next_table_ = 0, pieces_.reset()) {
+    const Batch& first = answers_->batches[batch_];
+    if (first.pieces != nullptr && !pieces_)
+      pieces_.emplace(*first.pieces).KeepShare(share_, shares_);
+    if (pieces_ ? pieces_->is_done()
+                : share_ != 0 || next_table_ == first.outcome.answer->tables.size())
+      continue;
+    const std::size_t set = pieces_ ? 0 : next_table_++;
+    const query::AnswerTable& table = pieces_ ? FetchPiece() : first.outcome.answer->tables[set];
+    const Batch& batch = answers_->batches[batch_];  // Fetching may have compiled it again.
+    return Table{.readers = batch.readers, .row = FirstRow(batch, set, table, key_columns_)};
   }
-  return false;
+  return std::nullopt;
 }
 
 TupleTableSlot* Scan::Next() {
-  if (answers_ == nullptr) Fetch();
   TupleTableSlot* slot = ExecClearTuple(node_.ss_ScanTupleSlot);
-  while (row_.table == nullptr || row_.index == row_.table->rows) {
-    if (!NextTable()) return slot;
+  Row& row = table_.row;
+  while (row.table == nullptr || row.index == row.table->rows) {
+    table_ = NextTable().value_or(Table());
+    if (row.table == nullptr) return slot;
   }
   return InContext(node_.ps.ps_ExprContext->ecxt_per_tuple_memory, [&] {
-    for (const auto& [position, reader] :
-         std::views::zip(slot_positions_, answers_->batches[batch_].readers)) {
-      const SqlValue value = reader->Read(row_);
+    for (const auto& [position, reader] : std::views::zip(slot_positions_, table_.readers)) {
+      const SqlValue value = reader->Read(row);
       slot->tts_values[position] = value.value_or(0);
       slot->tts_isnull[position] = !value;
     }
@@ -169,7 +211,7 @@ TupleTableSlot* Scan::Next() {
           HeapTupleGetDatum(heap_form_tuple(whole_row_, slot->tts_values, slot->tts_isnull));
       slot->tts_isnull[whole_row_->natts] = false;
     }
-    ++row_.index;
+    ++row.index;
     return ExecStoreVirtualTuple(slot);
   });
 }
@@ -180,7 +222,8 @@ void Scan::Rewind() {
     MemoryContextReset(answer_memory_);
   }
   batch_ = next_table_ = 0;
-  row_ = {};
+  pieces_.reset();
+  table_ = {};
 }
 
 }  // namespace shellcube::postgres

@@ -13,28 +13,37 @@ class Scan {
 
   // The request is sent for the first row, when InitPlans can run. An empty slot is the end.
   TupleTableSlot* Next();
-  // The same rows, a table at a time, without moving on.
   struct Table {
     std::span<const Reader* const> readers;
     Row row;  // The first.
   };
+  // The same rows, a table at a time. Each lasts until the next call, and may be empty.
+  std::optional<Table> NextTable();
+  // Whether tables are fetched as they are read.
+  bool ComesInPieces();
+  // All the tables, without moving on. Requires: they don't come in pieces.
   Vector<Table> Tables();
+  // Gives only one of so many parts of the rows. Requires: none has been read.
+  void KeepShare(int share, int shares);
+  // How many rows all the shares have, or 0 if that isn't known.
+  std::int64_t TotalRows();
   // Whether a reader gives that attribute of a custom scan's slot.
   [[nodiscard]] bool IsColumn(AttrNumber attribute) const {
     return attribute > 0 && std::cmp_less_equal(attribute, slot_positions_.size());
   }
-  // Whether there are rows that Tables lacks, since they are fetched as they are read.
-  [[nodiscard]] bool HasLaterPieces() const;
   void Rewind();
   void Explain(ExplainState& state, List* ancestors, bool shows_arguments) const;
+  // Works out, for Explain, about how many rows would come. It asks some of the nodes.
+  std::optional<double> Estimate(const Snapshot& snapshot);
 
  private:
-  void Fetch();
+  const Answers& Fetched();
+  void Compile(CompileOptions options);
+  void Count(const pb::RunReply& report) const;
   [[nodiscard]] Request Bound(absl::FunctionRef<bool(const Request&)> has_rows) const;
-  bool NextTable();
-  const query::AnswerTable& FetchPiece(pb::Cuboid& piece);
+  const query::AnswerTable& FetchPiece();
   [[nodiscard]] const pb::RunReply* Prediction() const;
-  [[nodiscard]] Row FirstRow(const Batch& batch, std::size_t table,
+  [[nodiscard]] Row FirstRow(const Batch& batch, std::size_t set, const query::AnswerTable& table,
                              std::span<int> key_columns) const;
 
   ScanState& node_;
@@ -46,16 +55,23 @@ class Scan {
   MemoryContext answer_memory_;
   MemoryContext piece_memory_ = nullptr;  // Made for the first piece.
 
+  const Request* bound_ = nullptr;
   const Answers* answers_ = nullptr;
+  std::optional<Pieces> pieces_;  // What is left of the present batch's.
+  int share_ = 0;
+  int shares_ = 1;
   std::size_t batch_ = 0;
   std::size_t next_table_ = 0;
   Vector<int> key_columns_;
-  Row row_;
+  Table table_;  // Its row is the next.
+  std::optional<double> estimate_;
+  bool is_estimate_partial_ = false;
 
   // For EXPLAIN ANALYZE, over every loop. Null otherwise.
   struct Totals {
     pb::RunReply sum;
     std::int64_t requests = 0;
+    std::uint64_t rows = 0;
     std::uint64_t epoch = 0;
     std::chrono::steady_clock::duration elapsed{};
   };

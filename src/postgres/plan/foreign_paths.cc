@@ -1,22 +1,33 @@
 #include "postgres/plan/foreign_paths.h"
 
 #include "postgres/execute/plan_nodes.h"
+#include "postgres/plan/obstacles.h"
 #include "postgres/plan/tables.h"
 #include "postgres/request.h"
+#include "postgres/session/statement.h"
 
 namespace shellcube::postgres {
 namespace {
 
 constexpr double kGuessedFacts = 1e6;
 
-// Only a named tuplestore uses this field, and it survives the planner's copying of the entry.
-char*& ObstacleOf(RangeTblEntry& entry) { return entry.enrname; }
+// As an entry's obstacle, it marks the scans of a fallback.
+constexpr std::string_view kMayFail = "work that may raise an error";
 
-void EstimateSize(PlannerInfo* root, RelOptInfo* relation, Oid /*table*/) {
-  relation->tuples = kGuessedFacts;
+bool IsOfFallback(const PlannerInfo* root, const RelOptInfo* relation) {
+  const char* obstacle = ObstacleOf(*planner_rt_fetch(relation->relid, root));
+  return obstacle != nullptr && obstacle == kMayFail;
+}
+
+// A fallback should be planned as an ordinary table of that size would be.
+void EstimateSize(PlannerInfo* root, RelOptInfo* relation, Oid table) {
+  relation->tuples =
+      IsOfFallback(root, relation)
+          ? static_cast<double>(StatementSnapshot().Table(table).description().rows())
+          : kGuessedFacts;
   relation->rows =
-      clamp_row_est(kGuessedFacts * clauselist_selectivity(root, relation->baserestrictinfo, 0,
-                                                           JOIN_INNER, nullptr));
+      clamp_row_est(relation->tuples * clauselist_selectivity(root, relation->baserestrictinfo, 0,
+                                                              JOIN_INNER, nullptr));
 }
 
 void AddPath(PlannerInfo* root, RelOptInfo* relation, Oid /*table*/) {
@@ -69,12 +80,15 @@ ForeignScan* MakePlan(PlannerInfo* root, RelOptInfo* relation, Oid table, Foreig
     if (clause->pseudoconstant) continue;
     Node* condition = AsNode(clause->clause);
     if (clause->security_level <= relation->baserestrict_min_security &&
-        IsPushable(condition, relation->relid)) {
+        IsPushable(condition, relation->relid) &&
+        !(IsOfFallback(root, relation) && ArgumentMayFail(condition))) {
       request.filter = lappend(request.filter, ForRequest(condition, arguments));
     } else {
       local = lappend(local, condition);
     }
   }
+  if (request.obstacle == nullptr && local != NIL)
+    request.obstacle = NameOfCondition(Nth(local, 0));
   // `targets` may be every column of the table, whatever is read.
   request.keys = ColumnsRead(table, relation->relid, ListOf(relation->reltarget->exprs, local));
   return make_foreignscan(targets, local, relation->relid, arguments, Pack(request), NIL, NIL,
@@ -93,6 +107,13 @@ FdwRoutine* NewWrapper() {
 }
 
 bool IsOurWrapper(const FdwRoutine& routine) { return routine.GetForeignPlan == MakePlan; }
+
+void PushOnlySafeFilters(Node* node) {
+  auto* entry = As<RangeTblEntry>(node);
+  if (entry == nullptr)
+    return ForEachChildWithQueries(node, PushOnlySafeFilters, QTW_EXAMINE_RTES_BEFORE);
+  if (IsFactTable(*entry)) ObstacleOf(*entry) = CString(kMayFail);
+}
 
 void BlameScans(const Query& query, const char* obstacle) {
   for (auto* entry : Each<RangeTblEntry>(query.rtable)) {

@@ -11,4 +11,7 @@ bool IsOurWrapper(const FdwRoutine& routine);
 // Notes what keeps the query's scans of facts from being aggregated, for EXPLAIN and errors.
 void BlameScans(const Query& query, const char* obstacle);
 
+// Makes every scan in the query leave to PostgreSQL the conditions that may fail.
+void PushOnlySafeFilters(Node* node);
+
 }  // namespace shellcube::postgres

@@ -1,16 +1,20 @@
 #include "postgres/plan/planner_hook.h"
 
 #include "postgres/bind/known_fields.h"
+#include "postgres/execute/fallback.h"
 #include "postgres/plan/entity_counts.h"
 #include "postgres/plan/foreign_paths.h"
 #include "postgres/plan/inlining.h"
 #include "postgres/plan/joined_table.h"
 #include "postgres/plan/limits.h"
+#include "postgres/plan/modifiers.h"
+#include "postgres/plan/obstacles.h"
 #include "postgres/plan/partial_groups.h"
 #include "postgres/plan/push.h"
 #include "postgres/plan/subqueries.h"
 #include "postgres/plan/switches.h"
 #include "postgres/plan/tables.h"
+#include "postgres/properties.h"
 
 namespace shellcube::postgres {
 namespace {
@@ -147,19 +151,33 @@ Query* WithBoundParameters(Query* query, ParamListInfo parameters) {
   return As<Query>(bind(AsNode(query)));
 }
 
+// A plan that joins may rely on keys that turn out to repeat.
+bool MayNeedFallback(Query& query) {
+  return query.hasSubLinks || list_length(query.rtable) != 1 + int{query.hasGroupRTE} ||
+         !IsFactTable(*rt_fetch(1, query.rtable)) || ArgumentMayFail(AsNode(&query));
+}
+
 PlannedStmt* PlanQuery(Query* query, const char* source, int options, ParamListInfo parameters) {
   PlannerGlobal dependencies{.type = T_PlannerGlobal};
+  Query* fallback = nullptr;
+  List* modifiers = NIL;
   Entered([&] {
     if (IsEnabled(PlannerPass::kInlineFunctions)) InlineFunctions(AsNode(query), dependencies);
     if (!ReadsFacts(AsNode(query))) return;
+    if ((options & kFallbackOption) != 0) return PushOnlySafeFilters(AsNode(query));
+    if (MayNeedFallback(*query)) fallback = Copy(query);
+    modifiers = FoldedModifiers(*query);
     if (parameters != nullptr && HasWindows(AsNode(query)))
       query = WithBoundParameters(query, parameters);
     if (IsEnabled(PlannerPass::kInlineWith)) InlineWithQueries(AsNode(query));
     PushEverywhere(AsNode(query), NIL);
+    NameObstacles(*query);
     options &= ~CURSOR_OPT_PARALLEL_OK;  // A worker would read an epoch of its own.
   });
   const bool is_transient = TakeRelianceOnData();
   PlannedStmt* plan = next_planner(query, source, options, parameters);
+  if (fallback != nullptr) AttachFallback(*plan, fallback);
+  RestoreModifiers(*plan, modifiers);
   plan->transientPlan = plan->transientPlan || is_transient;
   plan->dependsOnRole = plan->dependsOnRole || dependencies.dependsOnRole;
   plan->invalItems = list_concat(plan->invalItems, dependencies.invalItems);

@@ -88,8 +88,8 @@ List* CarriedArguments(const RangeTblEntry& entry) {
   return is_ours ? call->args : NIL;
 }
 
-const Request& CarriedRequest(const List* arguments) {
-  return *reinterpret_cast<const Request*>(DatumGetPointer(Nth<Const>(arguments, 0)->constvalue));
+Request& CarriedRequest(const List* arguments) {
+  return *reinterpret_cast<Request*>(DatumGetPointer(Nth<Const>(arguments, 0)->constvalue));
 }
 
 // A condition on the keys of a grouped view also holds for the facts behind them. One that has
@@ -192,6 +192,11 @@ void ReplacePaths(PlannerInfo* root, RelOptInfo* relation, Index index, RangeTbl
 }  // namespace
 
 void InstallScanPaths() { next_pathlist = std::exchange(set_rel_pathlist_hook, ReplacePaths); }
+
+Request* RequestIn(const RangeTblEntry& entry) {
+  const List* arguments = CarriedArguments(entry);
+  return arguments != NIL ? &CarriedRequest(arguments) : nullptr;
+}
 
 Node* ScanColumn(int position, Node* expression, Index levels_up) {
   return AsNode(makeVar(kScanIndex, static_cast<AttrNumber>(position + 1), exprType(expression),

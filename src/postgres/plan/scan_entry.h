@@ -13,6 +13,9 @@ inline constexpr int kScanIndex = 1;
 
 void InstallScanPaths();
 
+// Null unless the entry is one that ScanInstead made.
+Request* RequestIn(const RangeTblEntry& entry);
+
 // Column `position` of the scan's row, from 0, which holds `expression`.
 Node* ScanColumn(int position, Node* expression, Index levels_up);
 

@@ -152,9 +152,10 @@ const FactTable& Snapshot::Table(Oid relation) const {
             : "It was created after the release was named. RESET shellcube.release to read it.");
 }
 
-Outcome Snapshot::Run(const FactTable& table, pb::Cuboid& cuboid, bool plan_only) const {
+Outcome Snapshot::Run(const FactTable& table, pb::Cuboid& cuboid, bool plan_only,
+                      const pb::SliceRange* slices) const {
   if (!IsCurrentConnection(connection_)) RaiseConnectionLost();
-  auto& request = NewMessage<pb::BackendRequest>(cuboid.GetArena());
+  auto& request = NewMessage<pb::BackendRequest>(NewArena());
   pb::RunRequest& run = *request.mutable_run();
   run.set_version(version_);
   run.set_named_release(read_.release);
@@ -164,6 +165,7 @@ Outcome Snapshot::Run(const FactTable& table, pb::Cuboid& cuboid, bool plan_only
   run.set_strategy(static_cast<pb::Strategy>(CurrentSettings().strategy));
   run.set_avoid_cubes(!CurrentSettings().use_cubes);
   run.set_plan_only(plan_only);
+  if (slices != nullptr) *run.mutable_slices() = *slices;
   run.set_backend_pid(static_cast<std::uint32_t>(MyProcPid));
   run.set_user(Checksum(GetUserNameFromId(GetSessionUserId(), false)));
   run.set_statement(static_cast<std::uint64_t>(GetCurrentStatementStartTimestamp()));

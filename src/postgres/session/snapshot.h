@@ -66,8 +66,9 @@ class Snapshot {
   [[nodiscard]] const FactTables& tables() const { return *present_.tables; }
   // The table behind a foreign table.
   [[nodiscard]] const FactTable& Table(Oid relation) const;
-  // Requires: `cuboid` is in an arena.
-  [[nodiscard]] Outcome Run(const FactTable& table, pb::Cuboid& cuboid, bool plan_only) const;
+  // With `slices`, it reads only those. Requires: `cuboid` is in an arena.
+  [[nodiscard]] Outcome Run(const FactTable& table, pb::Cuboid& cuboid, bool plan_only,
+                            const pb::SliceRange* slices = nullptr) const;
 
  private:
   struct Facts {

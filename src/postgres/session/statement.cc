@@ -3,6 +3,10 @@
 #include "postgres/session/audit.h"
 #include "postgres/session/rights.h"
 
+extern "C" {
+#include <tcop/pquery.h>
+}
+
 namespace shellcube::postgres {
 namespace {
 
@@ -30,6 +34,7 @@ struct Statement {
   bool is_nested;
   const Oid user = GetUserId();  // A cursor may be fetched from as another.
   bool audited = false;
+  bool is_extract = false;
 };
 
 std::shared_ptr<Snapshot> SnapshotForNewStatement() {
@@ -93,7 +98,17 @@ void Start(QueryDesc* query, int flags) {
   });
 }
 
+bool TakesRowsAsTheyCome(const QueryDesc& query, uint64 count) {
+  const CommandDest destination = query.dest->mydest;
+  const bool is_cursor = ActivePortal != nullptr && ActivePortal->queryDesc == &query &&
+                         ActivePortal->visible && destination != DestRemoteExecute;
+  return count != 0 || is_cursor || query.operation == CMD_INSERT || destination == DestCopyOut ||
+         destination == DestIntoRel || destination == DestTransientRel;
+}
+
 void Run(QueryDesc* query, ScanDirection direction, uint64 count) {
+  if (Statement* statement = Find(query))
+    statement->is_extract |= TakesRowsAsTheyCome(*query, count);
   // A cursor, or a statement that the client has bound, may have started long ago.
   if (const Statement* statement = Find(query); statement != nullptr && statement->audited) {
     Entered([&] { ConfirmRights(*statement, Snapshot::Clock::now()); });
@@ -127,6 +142,8 @@ void InstallStatementHooks() {
 const Snapshot& StatementSnapshot() {
   return Read(running != nullptr ? *running : *Own<Statement>(nullptr));
 }
+
+bool IsExtract() { return running != nullptr && running->is_extract; }
 
 void PinWhenStarted() { pin_when_started = true; }
 

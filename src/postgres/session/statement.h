@@ -15,4 +15,8 @@ const Snapshot& StatementSnapshot();
 // For a scan that is starting: a cursor reads the epoch of its DECLARE, not of its first FETCH.
 void PinWhenStarted();
 
+// Whether the running statement's rows go to a file, a table or a cursor, so that nobody must hold
+// them all.
+bool IsExtract();
+
 }  // namespace shellcube::postgres

@@ -1,0 +1,162 @@
+#include "postgres/execute/fallback.h"
+
+#include "postgres/compile/evaluate.h"
+
+namespace shellcube::postgres {
+namespace {
+
+// About a second of streaming, which is as long as a true error should be kept waiting. Past that,
+// the first error stands.
+constexpr std::int64_t kMostFetchedRows = 1'000'000;
+constexpr std::int64_t kRowsForARequest = 100;  // So a correlated subquery runs 10,000 times.
+// Results are held back up to this size, since a statement can't be undone once one has gone.
+constexpr std::size_t kMostHeldBytes = 256 << 10;
+
+ExecutorRun_hook_type next_run = nullptr;
+std::optional<std::int64_t> rows_left;  // Set while a fallback runs.
+
+// Stands before the statement's receiver, which it has started. It outlasts each attempt.
+struct Holder {
+  DestReceiver methods;
+  DestReceiver* receiver;
+  TupleTableSlot* slot;
+  // The receiver's resources must not belong to an attempt.
+  MemoryContext memory = CurrentMemoryContext;
+  ResourceOwner owner = CurrentResourceOwner;
+  Vector<MinimalTuple> held;
+  std::size_t held_bytes = 0;
+  bool is_final = false;
+
+  static Holder& Of(DestReceiver* self) { return *reinterpret_cast<Holder*>(self); }
+
+  bool Forward(TupleTableSlot* row) {
+    ResourceOwner attempt = std::exchange(CurrentResourceOwner, owner);
+    const bool wants_more = InContext(memory, [&] { return receiver->receiveSlot(row, receiver); });
+    CurrentResourceOwner = attempt;
+    return wants_more;
+  }
+
+  bool Release() {
+    is_final = true;
+    return std::ranges::all_of(std::exchange(held, {}), [&](MinimalTuple row) {
+      return Forward(ExecStoreMinimalTuple(row, slot, false));
+    });
+  }
+
+  static bool Receive(TupleTableSlot* row, DestReceiver* self) {
+    Holder& holder = Of(self);
+    if (holder.is_final) return holder.Forward(row);
+    holder.held_bytes += InContext(holder.memory, [&] {
+      return holder.held.emplace_back(ExecCopySlotMinimalTuple(row))->t_len;
+    });
+    return holder.held_bytes < kMostHeldBytes || holder.Release();
+  }
+};
+
+// Only a subquery's entry uses that field, and copyObject copies it in any.
+Query* FallbackOf(const PlannedStmt& plan) {
+  const auto* last = plan.rtable != NIL ? llast_node(RangeTblEntry, plan.rtable) : nullptr;
+  return last != nullptr && last->rtekind == RTE_RESULT ? last->subquery : nullptr;
+}
+
+// Whether another plan might not raise it. 40001 is for a join that was planned on stale facts.
+bool DependsOnPlan(const ErrorData& error) {
+  static constexpr std::array kClasses{
+      ERRCODE_FEATURE_NOT_SUPPORTED, ERRCODE_CARDINALITY_VIOLATION, ERRCODE_DATA_EXCEPTION,
+      ERRCODE_INTEGRITY_CONSTRAINT_VIOLATION, ERRCODE_PLPGSQL_ERROR};
+  return error.sqlerrcode == ERRCODE_T_R_SERIALIZATION_FAILURE ||
+         std::ranges::contains(kClasses, ERRCODE_TO_CATEGORY(error.sqlerrcode));
+}
+
+// Runs a plan in the query's place, in a subtransaction. It needs an executor of its own, since
+// what an executor holds must be released in the subtransaction that took it.
+ErrorData* Attempt(QueryDesc& query, Holder& holder, absl::FunctionRef<PlannedStmt*()> plan) {
+  const QueryDesc outer = query;
+  MemoryContext scratch =
+      AllocSetContextCreate(CurrentMemoryContext, "shellcube attempt", ALLOCSET_SMALL_SIZES);
+  ErrorData* error = ErrorOf([&] {
+    MemoryContextSwitchTo(scratch);
+    query.plannedstmt = plan();
+    query.dest = &holder.methods;
+    query.estate = nullptr;
+    standard_ExecutorStart(&query, outer.estate->es_top_eflags);
+    next_run(&query, ForwardScanDirection, 0);
+    standard_ExecutorFinish(&query);
+    outer.estate->es_processed = outer.estate->es_total_processed = query.estate->es_processed;
+    standard_ExecutorEnd(&query);
+  });
+  query = outer;
+  MemoryContextDelete(scratch);
+  return error;
+}
+
+void RunOrFallBack(QueryDesc& query, Query* original, Holder& holder) {
+  ErrorData* first = Attempt(query, holder, [&] { return query.plannedstmt; });
+  if (first == nullptr) return;
+  if (holder.is_final || !DependsOnPlan(*first)) ReThrowError(first);
+  elog(DEBUG1, "falling back after: %s", first->message);
+  holder.held.clear();
+  holder.held_bytes = 0;
+  const bool is_outermost = !rows_left;
+  if (is_outermost) rows_left = kMostFetchedRows;
+  ErrorData* second = Attempt(query, holder, [&] {
+    return planner(Copy(original), query.sourceText, kFallbackOption, query.params);
+  });
+  if (is_outermost) rows_left.reset();
+  if (second == nullptr) return;
+  ReThrowError(second->sqlerrcode == ERRCODE_PROGRAM_LIMIT_EXCEEDED ? first : second);
+}
+
+// An executor that is watched, or that will be used again, can't be replaced.
+bool RunsOnce(const QueryDesc& query, ScanDirection direction, uint64 count) {
+  return count == 0 && ScanDirectionIsForward(direction) && !query.already_executed &&
+         query.instrument_options == 0 &&
+         (query.estate->es_top_eflags & (EXEC_FLAG_REWIND | EXEC_FLAG_BACKWARD)) == 0;
+}
+
+void Run(QueryDesc* query, ScanDirection direction, uint64 count) {
+  Query* original = FallbackOf(*query->plannedstmt);
+  if (original == nullptr || !RunsOnce(*query, direction, count))
+    return next_run(query, direction, count);
+  MemoryContext outer = MemoryContextSwitchTo(query->estate->es_query_cxt);
+  DestReceiver* receiver = query->dest;
+  const bool has_rows = query->operation == CMD_SELECT || query->plannedstmt->hasReturning;
+  if (has_rows) receiver->rStartup(receiver, query->operation, query->tupDesc);
+  auto& holder = *New<Holder>(
+      Holder{.methods = {.receiveSlot = Holder::Receive,
+                         .rStartup = [](DestReceiver*, int, TupleDesc) {},
+                         .rShutdown = [](DestReceiver*) {},
+                         .mydest = receiver->mydest},
+             .receiver = receiver,
+             .slot = ExecInitExtraTupleSlot(query->estate, query->tupDesc, &TTSOpsMinimalTuple)});
+  RunOrFallBack(*query, original, holder);
+  holder.Release();
+  if (has_rows) receiver->rShutdown(receiver);
+  query->already_executed = true;
+  query->estate->es_auxmodifytables = NIL;  // Or finishing would run the WITH queries that write.
+  MemoryContextSwitchTo(outer);
+}
+
+}  // namespace
+
+void AttachFallback(PlannedStmt& plan, Query* query) {
+  RangeTblEntry* carrier = makeNode(RangeTblEntry);
+  carrier->rtekind = RTE_RESULT;
+  carrier->eref = makeAlias("fallback", NIL);
+  carrier->subquery = query;
+  plan.rtable = lappend(plan.rtable, carrier);
+}
+
+void ForgoFallback(const QueryDesc& query) {
+  if (query.dest->receiveSlot == Holder::Receive) Holder::Of(query.dest).is_final = true;
+}
+
+void ChargeFallback(std::size_t rows) {
+  if (!rows_left) return;
+  *rows_left -= static_cast<std::int64_t>(rows) + kRowsForARequest;
+  if (*rows_left < 0) Raise(ERRCODE_PROGRAM_LIMIT_EXCEEDED, "the fallback reads too many facts");
+}
+
+void InstallFallback() { next_run = ReplaceHook(ExecutorRun_hook, Run, standard_ExecutorRun); }
+
+}  // namespace shellcube::postgres

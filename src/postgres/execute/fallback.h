@@ -1,0 +1,26 @@
+// Lets PostgreSQL's own plan decide whether a statement fails. The nodes evaluate by columns, and
+// may meet a value that PostgreSQL would skip. So after a data error the statement is undone, and
+// run again with nothing pushed down that may fail. See journal/false-errors.md.
+#pragma once
+
+#include "postgres/server.h"
+
+namespace shellcube::postgres {
+
+// Among the planner's options, it asks for that plan.
+inline constexpr int kFallbackOption = 1 << 30;
+
+// Makes the plan fall back on the query. Requires: nothing else uses the query.
+void AttachFallback(PlannedStmt& plan, Query* query);
+
+// For whoever sends the statement's rows without its receiver. An error is final from then on.
+void ForgoFallback(const QueryDesc& query);
+
+// A scan calls it for each answer. In a fallback that has fetched too many, it raises.
+void ChargeFallback(std::size_t rows);
+
+// Requires: hooks that send rows are installed before it, and those that must see each statement
+// only once after it.
+void InstallFallback();
+
+}  // namespace shellcube::postgres

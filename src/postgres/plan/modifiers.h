@@ -1,0 +1,14 @@
+// A result's type modifier comes from the plan, where PostgreSQL has folded `CASE WHEN true THEN
+// cost ELSE 0 END` to a numeric(12,2). A scan's column is declared before any folding.
+#pragma once
+
+#include "postgres/nodes.h"
+
+namespace shellcube::postgres {
+
+// For each target of a query that nothing has been pushed from, the modifier that folding gives it,
+// or -1. NIL if none gains any.
+List* FoldedModifiers(Query& query);
+void RestoreModifiers(PlannedStmt& plan, const List* modifiers);
+
+}  // namespace shellcube::postgres
