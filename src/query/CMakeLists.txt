@@ -1,1 +1,1 @@
-shellcube_library(query sc_fragment hwy::hwy_contrib)
+shellcube_library(query sc_fragment hwy::hwy_contrib OpenSSL::Crypto)

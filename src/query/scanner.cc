@@ -11,6 +11,7 @@
 #include "query/cuboid/screen.h"
 #include "query/expression/expression.h"
 #include "query/merge/top.h"
+#include "query/relation/executor.h"
 #include "query/scan/accumulate/aggregator.h"
 #include "query/scan/accumulate/statistics.h"
 #include "query/scan/census.h"
@@ -105,6 +106,7 @@ class ScanPlan {
   std::optional<scan::CensusPlan> census;
   std::optional<scan::ManyGroupsPlan> many_groups;
   std::unique_ptr<const cells::ShortcutPlan> shortcut;
+  std::optional<relation::Plan> steps;
   std::size_t most_hashed_groups;
   bool needs_entity;
 };
@@ -117,7 +119,16 @@ Result<std::shared_ptr<const ScanPlan>> PlanScan(const pb::Cuboid& cuboid,
       return Fail(code::kProtocol, "a node was sent a cuboid that wasn't lowered");
     }
   }
-  return std::make_shared<const ScanPlan>(cuboid, most_hashed_groups);
+  if (cuboid.steps().empty()) return std::make_shared<const ScanPlan>(cuboid, most_hashed_groups);
+  // The rest of the cuboid is scanned for as usual, with the last step's rows as its facts.
+  pb::Cuboid rest = cuboid;
+  pb::Cuboid steps;
+  steps.mutable_steps()->Swap(rest.mutable_steps());
+  rest.set_grain(pb::Cuboid::FACTS);
+  rest.set_use_cells(false);
+  auto plan = std::make_shared<ScanPlan>(rest, most_hashed_groups);
+  plan->steps.emplace(std::move(steps), scan::ColumnsOf(rest));
+  return plan;
 }
 
 class Scanner::Impl {
@@ -254,7 +265,8 @@ class Scanner::Impl {
     if (wanted == 0) return {};
     scan::Word* first = scan::Take<scan::Word>(words);
     std::fill_n(first, words, 0);
-    for (const std::size_t row : scan::ListBits(selection.mask(), 64 * words).subspan(skipped, wanted))
+    for (const std::size_t row :
+         scan::ListBits(selection.mask(), 64 * words).subspan(skipped, wanted))
       fragment::SetBit(first, row);
     Selection listed(selection.block(), first);
     for (int key = 0; key < cuboid_.keys_size(); ++key) {
@@ -288,6 +300,8 @@ Scanner::Scanner(std::shared_ptr<const ScanPlan> plan, std::size_t memory_limit_
       memory_limit_bytes_(memory_limit_bytes),
       impl_(std::make_unique<Impl>(plan_, memory_limit_bytes)) {
   if (plan_->main.cuboid.use_cells()) finder_ = std::make_unique<cells::Finder>();
+  if (plan_->steps)
+    steps_ = std::make_unique<relation::Executor>(*plan_->steps, memory_limit_bytes);
   if (plan_->shortcut) {
     shortcut_ = std::make_unique<cells::Shortcut>(*plan_->shortcut, memory_limit_bytes);
   }
@@ -295,12 +309,34 @@ Scanner::Scanner(std::shared_ptr<const ScanPlan> plan, std::size_t memory_limit_
 
 Scanner::~Scanner() = default;
 
-Result<ScanStats> Scanner::Scan(const Slice& slice, const std::atomic<bool>& cancelled) {
-  ScanStats stats;
-  if (slice.rows() == 0 || impl_->is_full()) return stats;
-  if (!scan::Takes(plan_->main.cuboid, slice.id())) return stats;
+bool Scanner::Wants(SliceId slice) const {
   const pb::Sample& sample = plan_->outputs.sample();
-  if (sample.halvings() != 0 && scan::HalfOf(sample, slice.id()) == 0) return stats;
+  return !impl_->is_full() && scan::Takes(plan_->main.cuboid, slice) &&
+         (sample.halvings() == 0 || scan::HalfOf(sample, slice) != 0);
+}
+
+Result<ScanStats> Scanner::Scan(const Slice& slice, const std::atomic<bool>& cancelled) {
+  if (steps_) {
+    const std::shared_ptr<const Slice> borrowed(std::shared_ptr<void>(), &slice);
+    return Scan({.id = slice.id(), .slices = {{borrowed}}}, cancelled);
+  }
+  return slice.rows() != 0 && Wants(slice.id()) ? ScanFacts(slice, cancelled) : ScanStats();
+}
+
+Result<ScanStats> Scanner::Scan(const relation::Sources& sources,
+                                const std::atomic<bool>& cancelled) {
+  SC_CHECK(steps_ != nullptr);
+  ScanStats stats;
+  if (!Wants(sources.id)) return stats;
+  SC_TRY(steps_->Run(sources, cancelled, stats, [&](const Slice& rows) -> Result<bool> {
+    SC_TRY(ScanFacts(rows, cancelled));
+    return !impl_->is_full();
+  }));
+  return stats;
+}
+
+Result<ScanStats> Scanner::ScanFacts(const Slice& slice, const std::atomic<bool>& cancelled) {
+  ScanStats stats;
   const auto has_no_entity = [](const Slice::Part& part) { return part.low_halves.empty(); };
   if (plan_->needs_entity && std::ranges::any_of(slice.parts(), has_no_entity)) {
     return Fail(code::kProtocol, "a cuboid asks for the entity of a table that has none");
@@ -313,11 +349,6 @@ Result<ScanStats> Scanner::Scan(const Slice& slice, const std::atomic<bool>& can
   };
   SC_TRY(shortcut_ ? shortcut_->Scan(*finder_, entities, cancelled, stats, scan) : scan());
   return stats;
-}
-
-Result<ScanStats> Scanner::Scan(const relation::Sources& /*sources*/,
-                                const std::atomic<bool>& /*cancelled*/) {
-  return Fail(code::kUnsupported, "a node can't run steps");
 }
 
 Status Scanner::ScanRows(const scan::Entities& entities, const std::atomic<bool>& cancelled,

@@ -23,6 +23,9 @@ namespace cells {
 class Finder;
 class Shortcut;
 }  // namespace cells
+namespace relation {
+class Executor;
+}  // namespace relation
 
 struct ScanStats {
   std::uint64_t fragments_read = 0;
@@ -68,6 +71,8 @@ class Scanner {
  private:
   class Impl;
 
+  [[nodiscard]] bool Wants(SliceId slice) const;
+  Result<ScanStats> ScanFacts(const Slice& slice, const std::atomic<bool>& cancelled);
   Status ScanRows(const scan::Entities& entities, const std::atomic<bool>& cancelled,
                   ScanStats& stats);
   void Regroup();
@@ -83,6 +88,7 @@ class Scanner {
   std::size_t kept_bytes_ = 0;
   std::unique_ptr<cells::Finder> finder_;  // Null unless the cuboid may use cells.
   std::unique_ptr<cells::Shortcut> shortcut_;
+  std::unique_ptr<relation::Executor> steps_;  // Null unless the cuboid has them.
 };
 
 }  // namespace shellcube::query

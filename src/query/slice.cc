@@ -1,12 +1,14 @@
 #include "query/slice.h"
 
 #include <absl/container/flat_hash_map.h>
+#include <hwy/contrib/sort/vqsort.h>
 
 #include <algorithm>
 #include <bit>
 #include <functional>
 #include <numeric>
 
+#include "base/work.h"
 #include "query/cells/store.h"
 
 namespace shellcube::query {
@@ -71,6 +73,47 @@ Result<std::shared_ptr<const Slice>> Slice::Open(
   std::partial_sum(slice->entity_starts_.begin(), slice->entity_starts_.end(),
                    slice->entity_starts_.begin());
   return slice;
+}
+
+std::unique_ptr<const Slice> Slice::OfComputed(SliceId id, Column entities,
+                                               std::vector<std::uint32_t> starts,
+                                               std::vector<fragment::MeasureView> measures) {
+  SC_CHECK(entities.size() <= 1 << 16);
+  auto slice = std::make_unique<Slice>();
+  slice->id_ = id;
+  slice->rows_ = starts.back();
+  std::vector<fragment::Word> firsts(fragment::WordsFor(slice->rows_));
+  for (const std::uint32_t row : std::span(starts).first(entities.size())) {
+    fragment::SetBit(firsts.data(), row);
+  }
+  Part& part = slice->parts_.emplace_back();
+  part.segment_starts = slice->computed_starts_.emplace(firsts).bits();
+  part.low_halves.resize(64 * fragment::WordsFor(entities.size()));
+  std::iota(part.low_halves.begin(), part.low_halves.begin() + std::ssize(entities), 0);
+  slice->entities_ = std::move(entities);
+  slice->entity_starts_ = std::move(starts);
+  slice->computed_ = std::move(measures);
+  return slice;
+}
+
+std::optional<fragment::MeasureView> Slice::Computed(ColumnId column) const {
+  if (column < kFirstUserColumn) return {};
+  return computed_.at(std::to_underlying(column) - std::to_underlying(kFirstUserColumn));
+}
+
+std::span<const std::uint32_t> Slice::EntitiesById() const {
+  const Work::Outside shared;
+  std::call_once(sorting_, [this] {
+    constexpr std::uint64_t kSign = std::uint64_t{1} << 63;
+    std::vector<hwy::K64V64> pairs(entities_.size());
+    for (std::size_t number = 0; number < pairs.size(); ++number) {
+      pairs[number] = {.value = number, .key = entities_.values[number] ^ kSign};
+    }
+    hwy::VQSort(pairs.data(), pairs.size(), hwy::SortAscending());
+    by_id_.resize(pairs.size());
+    std::ranges::transform(pairs, by_id_.begin(), &hwy::K64V64::value);
+  });
+  return by_id_;
 }
 
 }  // namespace shellcube::query

@@ -3,6 +3,8 @@
 
 #include <cstdint>
 #include <memory>
+#include <mutex>
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -21,8 +23,8 @@ class Store;
 class Slice {
  public:
   struct Part {
-    std::shared_ptr<const fragment::Run> run;
-    fragment::RankedBits segment_starts;  // Has no words in a table with no entity.
+    std::shared_ptr<const fragment::Run> run;  // Null if the rows were computed.
+    fragment::RankedBits segment_starts;       // Has no words in a table with no entity.
     // The number of each segment's entity, in halves, padded to a multiple of 64. Few slices need
     // the high halves, and the others have none.
     std::vector<std::uint16_t> low_halves;
@@ -38,11 +40,25 @@ class Slice {
       std::vector<std::shared_ptr<const fragment::Run>> runs, SliceId id = SliceId{1},
       std::shared_ptr<cells::Store> cell_store = nullptr);
 
+  // Rows that steps have computed, as one fragment of measures whose ids begin at kFirstUserColumn.
+  // `starts` is as entity_starts. Requires: each entity has a row, and they are at most 2^16.
+  static std::unique_ptr<const Slice> OfComputed(SliceId id, Column entities,
+                                                 std::vector<std::uint32_t> starts,
+                                                 std::vector<fragment::MeasureView> measures);
+
+  [[nodiscard]] std::span<const std::uint32_t> FragmentEnds(const Part& part) const {
+    return part.run ? part.run->fragment_ends() : entity_starts().last(1);
+  }
+  // Of computed rows. It gives nothing if they have no such column.
+  [[nodiscard]] std::optional<fragment::MeasureView> Computed(ColumnId column) const;
+
   [[nodiscard]] SliceId id() const { return id_; }
   [[nodiscard]] std::size_t rows() const { return rows_; }
   [[nodiscard]] const std::vector<Part>& parts() const { return parts_; }
   // The id of each entity, by its number.
   [[nodiscard]] const Column& entities() const { return entities_; }
+  // The entities' numbers, in the order of their ids. The first call works that out.
+  [[nodiscard]] std::span<const std::uint32_t> EntitiesById() const;
   // How many rows the entities before each have, and then how many all have.
   [[nodiscard]] std::span<const std::uint32_t> entity_starts() const { return entity_starts_; }
   [[nodiscard]] cells::Store& cell_store() const { return *cell_store_; }
@@ -54,6 +70,10 @@ class Slice {
   Column entities_;
   std::vector<std::uint32_t> entity_starts_{0};
   std::shared_ptr<cells::Store> cell_store_;
+  mutable std::once_flag sorting_;
+  mutable std::vector<std::uint32_t> by_id_;
+  std::vector<fragment::MeasureView> computed_;
+  std::optional<fragment::RankedCopy> computed_starts_;
 };
 
 }  // namespace shellcube::query

@@ -11,6 +11,7 @@
 #include "query/cuboid/screen.h"
 #include "query/expression/expression.h"
 #include "query/expression/quotient.h"
+#include "query/relation/shape.h"
 
 namespace shellcube::query {
 namespace {
@@ -21,6 +22,7 @@ using pb::Expr;
 constexpr int kMaxSets = 8192;
 constexpr int kMaxOutputs = 8192;
 constexpr int kMaxScale = 38;
+constexpr std::size_t kAnyColumns = std::size_t{1} << 32;
 
 Status Check(bool holds, std::string_view what) {
   if (holds) return {};
@@ -64,6 +66,7 @@ bool HasRightArguments(const Expr& expr) {
   switch (expr.op()) {
     case Expr::COLUMN:
     case Expr::ENTITY_AGGREGATE:
+    case Expr::OUTER:
     case Expr::CONSTANT:
     case Expr::NULL_VALUE:
       return expr.args().empty();
@@ -88,7 +91,14 @@ bool HasRightArguments(const Expr& expr) {
       return are(2, expr.is_double());
     case Expr::MODULO:
     case Expr::FLOOR_DIVIDE:
+    case Expr::ADD_MONTHS:
       return are(2, false) && !expr.is_double();
+    case Expr::YEAR:
+    case Expr::MONTH:
+    case Expr::DAY:
+    case Expr::HASH:
+    case Expr::MD5:
+      return are(1, false) && !expr.is_double() && (expr.value() == 0 || expr.value() == 8);
     case Expr::ABS:
       return are(1, expr.is_double());
     case Expr::TO_DOUBLE:
@@ -118,7 +128,8 @@ bool HasRightArguments(const Expr& expr) {
 // What an expression may refer to.
 struct Scope {
   std::span<const Aggregate* const> entity_aggregates;
-  bool has_facts = true;
+  std::size_t columns = kAnyColumns;  // Their ids or positions are below this.
+  bool has_outer = false;
   int depth = 0;  // How many more levels it may have.
 };
 
@@ -131,9 +142,10 @@ Status CheckExpr(const Expr& expr, Scope scope) {
     return Check(false, absl::StrCat("wrong arguments for operator ", Expr::Op_Name(expr.op())));
   }
   if (expr.op() == Expr::COLUMN) {
-    SC_TRY(Check(scope.has_facts ? std::in_range<std::uint32_t>(expr.value())
-                                 : expr.value() == std::to_underlying(kEntityColumn),
+    SC_TRY(Check(static_cast<std::size_t>(expr.value()) < scope.columns,
                  "a column that its rows lack"));
+  } else if (expr.op() == Expr::OUTER) {
+    SC_TRY(Check(scope.has_outer, "an outer column that is not in a step"));
   } else if (expr.op() == Expr::ENTITY_AGGREGATE) {
     SC_TRY(Check(expr.value() >= 0 && expr.value() < std::ssize(scope.entity_aggregates),
                  "an unknown entity aggregate"));
@@ -256,6 +268,21 @@ Status CheckOutputs(const pb::Cuboid& cuboid) {
       "a sample with no count of its groups' rows");
 }
 
+// Gives a number above the ids of the columns that the cuboid's rows have.
+Result<std::size_t> CheckGrain(const pb::Cuboid& cuboid, int max_depth) {
+  SC_TRY(Check(pb::Cuboid::Grain_IsValid(cuboid.grain()), "an unknown grain"));
+  const bool has_steps = cuboid.grain() == pb::Cuboid::STEPS;
+  SC_TRY(Check(has_steps ? !cuboid.steps().empty() && cuboid.entity_aggregates().empty()
+                         : cuboid.steps().empty(),
+               "steps that don't suit its grain"));
+  if (!has_steps) return cuboid.grain() == pb::Cuboid::FACTS ? kAnyColumns : 1;
+  const auto check = [&](const Expr& expr, std::size_t columns) {
+    return CheckExpr(expr, {.columns = columns, .has_outer = true, .depth = max_depth});
+  };
+  return std::to_underlying(kFirstUserColumn) +
+         SC_TRY(relation::ShapesOf(cuboid, check)).back().width;
+}
+
 }  // namespace
 
 Status Validate(const pb::Cuboid& cuboid, int max_depth) {
@@ -266,12 +293,10 @@ Status Validate(const pb::Cuboid& cuboid, int max_depth) {
         absl::StrCat("a query needs more than ", kMaxOutputs, " keys, aggregates or grouping sets"),
         "Split it into several queries.");
   }
-  SC_TRY(Check(pb::Cuboid::Grain_IsValid(cuboid.grain()), "an unknown grain"));
-  SC_TRY(Check(cuboid.grain() != pb::Cuboid::STEPS, "steps"));
+  const std::size_t columns = SC_TRY(CheckGrain(cuboid, max_depth));
   SC_TRY(CheckEntityAggregates(cuboid, max_depth));
-  const Scope scope{.entity_aggregates = EntityAggregates(cuboid),
-                    .has_facts = cuboid.grain() == pb::Cuboid::FACTS,
-                    .depth = max_depth};
+  const Scope scope{
+      .entity_aggregates = EntityAggregates(cuboid), .columns = columns, .depth = max_depth};
   if (cuboid.has_filter()) SC_TRY(CheckExpr(cuboid.filter(), scope));
   for (const Expr& key : cuboid.keys()) SC_TRY(CheckExpr(key, scope));
   for (const Aggregate& aggregate : cuboid.aggregates()) {

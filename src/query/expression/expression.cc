@@ -69,6 +69,10 @@ bool CanFail(const Expr& expr) {
     case Expr::EXP:
     case Expr::POWER:
     case Expr::QUOTIENT:
+    case Expr::YEAR:
+    case Expr::MONTH:
+    case Expr::DAY:
+    case Expr::ADD_MONTHS:
       return true;
     default:
       return std::ranges::any_of(expr.args(), CanFail);

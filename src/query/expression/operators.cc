@@ -5,6 +5,7 @@
 
 #include "base/bytes.h"
 #include "base/column.h"
+#include "query/expression/functions.h"
 #include "query/expression/quotient.h"
 #include "query/expression/scalar_operators.h"
 
@@ -315,6 +316,10 @@ HWY_EXPORT(AddHashes);
 
 void Apply(const pb::Expr& expr, Input left, Input right, std::size_t words, std::int64_t* out,
            Word* doubtful) {
+  if (IsFunction(expr.op())) {
+    std::fill_n(doubtful, words, 0);
+    return ApplyFunction(expr, left, right, words, out, doubtful);
+  }
   HWY_DYNAMIC_DISPATCH(Apply)(expr, left, right, words, out, doubtful);
 }
 

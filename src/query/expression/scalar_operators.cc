@@ -9,6 +9,7 @@
 #include <limits>
 
 #include "query/expression/expression.h"
+#include "query/expression/functions.h"
 #include "query/expression/quotient.h"
 
 namespace shellcube::query {
@@ -21,6 +22,7 @@ enum class Fault : std::uint8_t {
   kZeroDivisor,
   kOutsideType,
   kInteger,
+  kDate,
   kOverflow,
   kUnderflow
 };
@@ -36,6 +38,8 @@ std::unexpected<Error> Report(Fault fault) {
       return Fail(code::kDivisionByZero, "division by zero");
     case Fault::kOutsideType:
       return Fail(code::kOverflow, "integer out of range");
+    case Fault::kDate:
+      return Fail(code::kOverflow, "date out of range");
     case Fault::kOverflow:
       return Fail(code::kOverflow, "value out of range: overflow");
     case Fault::kUnderflow:
@@ -126,6 +130,10 @@ Outcome Strict(const Expr& expr, std::int64_t a, std::int64_t b) {
   }
   if (expr.op() == Expr::TO_DOUBLE) {
     return {.value = EncodeDouble(ScaledToDouble(a, static_cast<int>(expr.value())))};
+  }
+  if (IsFunction(expr.op())) {
+    const Value result = ApplyFunction(expr, a, b);
+    return {.value = result.value_or(0), .fault = result ? Fault::kNone : Fault::kDate};
   }
   if (expr.is_double()) return OfDoubles(expr.op(), DecodeDouble(a), DecodeDouble(b));
   switch (expr.op()) {

@@ -122,24 +122,31 @@ void AddAndMask(const std::uint32_t* more, std::size_t rows, std::uint32_t mask,
   HWY_DYNAMIC_DISPATCH(AddAndMask)(more, rows, mask, sums);
 }
 
-Vector ToVector(const Column& column, std::size_t first, std::size_t rows) {
+Word* PresentBits(const std::uint8_t* nulls, std::size_t rows) {
   const std::size_t words = fragment::WordsFor(rows);
-  auto* values = scan::Take<std::int64_t>(rows);
-  auto* nulls = scan::Take<std::uint8_t>(rows);
   Word* present = scan::Take<Word>(words);
-  std::copy_n(column.values.data() + first, rows, values);
-  std::copy_n(column.nulls.data() + first, rows, nulls);
   scan::FlagsToBits(nulls, rows, present);
   for (std::size_t w = 0; w < words; ++w) present[w] = ~present[w];
-  return {.values = values, .present = present};
+  return present;
+}
+
+Vector ToVector(const Column& column, std::size_t first, std::size_t rows) {
+  auto* values = scan::Take<std::int64_t>(rows);
+  auto* nulls = scan::Take<std::uint8_t>(rows);
+  std::copy_n(column.values.data() + first, rows, values);
+  std::copy_n(column.nulls.data() + first, rows, nulls);
+  return {.values = values, .present = PresentBits(nulls, rows)};
+}
+
+void Store(Vector vector, std::size_t rows, std::int64_t* values, std::uint8_t* nulls) {
+  const scan::ScratchFrame frame;
+  HWY_DYNAMIC_DISPATCH(StoreRows)(WithBitmap(vector, rows), rows, values, nulls);
 }
 
 void Append(Column& column, Vector vector, std::size_t rows) {
-  const scan::ScratchFrame frame;
   const std::size_t first = column.size();
   column.resize(first + rows);
-  HWY_DYNAMIC_DISPATCH(StoreRows)(WithBitmap(vector, rows), rows, column.values.data() + first,
-                                  column.nulls.data() + first);
+  Store(vector, rows, column.values.data() + first, column.nulls.data() + first);
 }
 
 std::uint64_t NumberSmallValues(Vector vector, std::size_t rows, bool is_double,

@@ -26,6 +26,10 @@ void AddAndMask(const std::uint32_t* more, std::size_t rows, std::uint32_t mask,
 // Rows `first` to `first + rows` of a column, in scratch memory.
 Vector ToVector(const Column& column, std::size_t first, std::size_t rows);
 void Append(Column& column, Vector vector, std::size_t rows);
+// The parts of those two. These write, and in scratch memory make bits of, flags that are 1 for
+// NULL.
+void Store(Vector vector, std::size_t rows, std::int64_t* values, std::uint8_t* nulls);
+Word* PresentBits(const std::uint8_t* nulls, std::size_t rows);
 
 // Numbers NULL, 0, -1, 1, -2 and so on from 0, and returns a number above all that it wrote. That
 // is past kMostSmallNumbers, and `out` means nothing, unless the rows are such small whole numbers.

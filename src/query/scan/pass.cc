@@ -116,8 +116,12 @@ class SourceScan {
 
 PassPlan::PassPlan(pb::Cuboid request)
     : cuboid(std::move(request)),
+      columns(ColumnsOf(cuboid)),
       filter(cuboid.has_filter() ? &cuboid.filter() : nullptr),
-      aggregates(cuboid) {
+      aggregates(cuboid) {}
+
+std::vector<ColumnId> ColumnsOf(const pb::Cuboid& cuboid) {
+  std::vector<ColumnId> columns;
   FindColumns(cuboid.filter(), columns);
   for (const pb::Expr& key : cuboid.keys()) FindColumns(key, columns);
   for (const pb::Screen::Key& key : cuboid.screen().keys()) FindColumns(key.expr(), columns);
@@ -125,6 +129,7 @@ PassPlan::PassPlan(pb::Cuboid request)
     FindColumns(aggregate.filter(), columns);
     for (const pb::Expr& arg : aggregate.args()) FindColumns(arg, columns);
   }
+  return columns;
 }
 
 std::unexpected<Error> OutOfMemory(std::size_t limit_bytes) {
@@ -146,8 +151,8 @@ Status RunPass(const PassPlan& plan, const Entities& entities, const std::atomic
   for (const Slice::Part& part : entities.slice.parts()) {
     Source source{.entities = entities, .stats = stats, .part = &part};
     SC_TRY(source.Open(plan.columns));
-    if (!SC_TRY(SourceScan(plan, source, cancelled, consumer).Scan(part.run->fragment_ends())))
-      break;
+    const std::span ends = entities.slice.FragmentEnds(part);
+    if (!SC_TRY(SourceScan(plan, source, cancelled, consumer).Scan(ends))) break;
   }
   return {};
 }

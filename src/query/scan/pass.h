@@ -25,6 +25,9 @@ struct PassPlan {
   AggregatePlan aggregates;
 };
 
+// The levels and measures that it reads, apart from those of its entity aggregates and steps.
+std::vector<ColumnId> ColumnsOf(const pb::Cuboid& cuboid);
+
 struct Consumer {
   // Called before a source's first rows, and not at all if it has none.
   std::function<void(Source&)> bind;

@@ -7,6 +7,10 @@ namespace shellcube::query::scan {
 Status Source::Open(std::span<const ColumnId> ids) {
   for (const ColumnId id : ids) {
     RunColumn& column = columns[id];
+    if (!part->run) {
+      column.measure = entities.slice.Computed(id);
+      continue;
+    }
     column.level = SC_TRY(part->run->Level(id));
     if (column.level) {
       ReadTablesAhead(*column.level, part->run->rows());

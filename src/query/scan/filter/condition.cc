@@ -71,7 +71,7 @@ Filter::Filter(const Condition& condition, Source& source) : Filter(condition, s
     Arrange(source, {});
     return;
   }
-  const std::span<const std::uint32_t> ends = source.part->run->fragment_ends();
+  const std::span<const std::uint32_t> ends = source.entities.slice.FragmentEnds(*source.part);
   skipped_.resize(ends.size());
   if (condition.expr == nullptr) return;
   JudgeLevels(ends.size());

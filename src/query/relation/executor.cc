@@ -1,0 +1,121 @@
+#include "query/relation/executor.h"
+
+#include "query/relation/reader.h"
+#include "query/scan/kernels.h"
+
+namespace shellcube::query::relation {
+namespace {
+
+// What a thread reads of a slice at once. It holds a million facts of six columns, and a slice with
+// more is filtered again for each part of its entities.
+constexpr std::size_t kMostReadBytes = 64 << 20;
+// Aggregation does some work for each group at the end of a slice, so rows wait until they are
+// many. They stay in the third-level cache.
+constexpr std::size_t kOutputValues = 1 << 18;
+constexpr std::size_t kOutputEntities = 1 << 15;  // With a batch more, their numbers fit 16 bits.
+
+// Rows that are waiting to be aggregated. Their owners have no gaps.
+class Output {
+ public:
+  explicit Output(const StepPlan& last) : last_(last) {}
+
+  void Add(const Rows& rows, const std::int64_t* ids) {
+    if (rows.size() == 0) return;
+    const Indexes& owners = rows.owners;
+    const Indexes firsts =
+        Where(rows.size(), [&](auto row) { return row == 0 || owners[row] != owners[row - 1]; });
+    for (const std::uint32_t row : firsts) {
+      ids_.push_back(ids[owners[row]]);
+      starts_.push_back(size_ + row);
+    }
+    size_ += rows.size();
+    columns_.resize(last_.width);
+    for (std::size_t i = 0; i < last_.width; ++i) {
+      if (last_.needed[i]) columns_[i].Append(rows.columns[i]);
+    }
+  }
+
+  [[nodiscard]] bool is_full() const {
+    return ids_.size() >= kOutputEntities || size_ * (last_.needed_count + 1) >= kOutputValues;
+  }
+
+  Result<bool> Flush(SliceId id, Executor::Consumer consume) {
+    if (size_ == 0) return true;
+    std::vector<fragment::MeasureView> measures(columns_.size());
+    for (std::size_t i = 0; i < columns_.size(); ++i) {
+      if (last_.needed[i]) measures[i] = ViewOf(columns_[i]);
+    }
+    starts_.push_back(std::exchange(size_, 0));
+    const bool wants_more = SC_TRY(consume(*Slice::OfComputed(
+        id, std::exchange(ids_, {}), std::exchange(starts_, {}), std::move(measures))));
+    for (Field& column : columns_) {
+      column.values.Shrink(0);
+      column.nulls = {};
+    }
+    return wants_more;
+  }
+
+ private:
+  static fragment::MeasureView ViewOf(const Field& field) {
+    static_assert(sizeof(std::int64_t) * Array<std::int64_t>::kSpare >=
+                  512 + fragment::kReadAheadBytes);
+    // A block is whole words of rows, and those past the last are read too.
+    std::fill_n(field.values.end(), 64, 0);
+    fragment::MeasureView view{
+        .values = {.data = reinterpret_cast<const char*>(field.values.data()),
+                   .count = field.size(),
+                   .packing = {.width = 64}}};
+    if (!std::ranges::contains(field.nulls, 1)) return view;
+    std::vector<fragment::Word> present(fragment::WordsFor(field.size()));
+    scan::FlagsToBits(field.nulls.data(), field.size(), present.data());
+    for (fragment::Word& word : present) word = ~word;
+    present.back() &= ~fragment::Word{0} >> (-field.size() % 64);
+    view.present =
+        view.copies.emplace_back(std::make_shared<fragment::RankedCopy>(present))->bits();
+    return view;
+  }
+
+  const StepPlan& last_;
+  std::size_t size_ = 0;
+  Column ids_;
+  std::vector<std::uint32_t> starts_;
+  std::vector<Field> columns_;
+};
+
+Result<Rows> RunBatch(Context& context, const Reader& reader, std::size_t first,
+                      std::size_t count) {
+  const auto sources = [&](std::size_t step) -> Result<Rows> {
+    SC_TRY(context.Admit(reader.CountRows(step, first, count),
+                         context.plan.steps()[step].needed_count));
+    return reader.RowsOf(step, first, count);
+  };
+  const auto run = [&](bool is_careful) {
+    context.is_careful = is_careful;
+    return Scope(context, reader.ids().Part(first, count), sources).Run(context.plan.last());
+  };
+  Result<Rows> rows = run(false);
+  const bool is_of_data =
+      !rows && (rows.error().sqlstate.starts_with("21") || rows.error().sqlstate.starts_with("22"));
+  return is_of_data ? run(true) : rows;
+}
+
+}  // namespace
+
+Status Executor::Run(const Sources& sources, const std::atomic<bool>& cancelled, ScanStats& stats,
+                     Consumer consume) {
+  context_.cancelled = &cancelled;
+  Reader reader = SC_TRY(Reader::Open(context_.plan, sources, cancelled, stats));
+  Output output(context_.plan.steps().back());
+  const auto compute = std::bind_front(RunBatch, std::ref(context_), std::cref(reader));
+  const auto take = [&](const Rows& rows, std::size_t first) {
+    output.Add(rows, &reader.ids()[first]);
+    return output.is_full() ? output.Flush(sources.id, consume) : true;
+  };
+  while (SC_TRY(reader.ReadMore(std::min(kMostReadBytes, context_.memory_limit_bytes / 4)))) {
+    if (!SC_TRY(context_.InPieces(reader.ids().size(), pace_, compute, take))) return {};
+  }
+  SC_TRY(output.Flush(sources.id, consume));
+  return {};
+}
+
+}  // namespace shellcube::query::relation

@@ -1,0 +1,71 @@
+#include "query/relation/matches.h"
+
+namespace shellcube::query::relation {
+namespace {
+
+// Their columns stay in the first-level cache.
+constexpr std::size_t kChunkPairs = 2048;
+
+Indexes RightRows(const Candidates& candidates, const Indexes& places) {
+  return candidates.rows ? Take(candidates.rows, places) : places;
+}
+
+Result<Pairs> Unconditionally(const Candidates& candidates, Wanted wanted, const StepPlan& step,
+                              const Scope& scope) {
+  const Ranges& ranges = candidates.ranges;
+  Pairs pairs;
+  if (wanted == Wanted::kFirst) {
+    pairs.left =
+        Where(ranges.size(), [&](auto row) { return ranges.begins[row] < ranges.ends[row]; });
+    pairs.right = Take(ranges.begins, pairs.left);
+  } else {
+    const std::uint64_t total = ranges.TotalRows();
+    SC_TRY(scope.Admit(total, step));
+    pairs = Pairs::Of(ranges, total);
+  }
+  pairs.right = RightRows(candidates, pairs.right);
+  return pairs;
+}
+
+}  // namespace
+
+Result<Pairs> Match(const Rows& left, const Rows& right, const Candidates& candidates,
+                    const pb::Expr* condition, Wanted wanted, const StepPlan& step,
+                    const Scope& scope) {
+  if (condition == nullptr) return Unconditionally(candidates, wanted, step, scope);
+  const Ranges& ranges = candidates.ranges;
+  Pairs matches{Indexes(0), Indexes(0)};
+  const Pairs room{Indexes(kChunkPairs), Indexes(kChunkPairs)};
+  std::uint32_t last_matched = kNoRow;
+  std::uint32_t done = 0;  // Of the candidates of `row`.
+  for (std::uint32_t row = 0; row < ranges.size();) {
+    std::uint32_t size = 0;
+    while (row < ranges.size() && size < kChunkPairs) {
+      const std::uint32_t begin = ranges.begins[row] + done;
+      const std::uint32_t count =
+          std::min<std::uint32_t>(ranges.ends[row] - begin, kChunkPairs - size);
+      WritePairs(row, begin, count, &room.left[size], &room.right[size]);
+      size += count;
+      done = begin + count == ranges.ends[row] ? 0 : done + count;
+      row += done == 0 ? 1 : 0;
+    }
+    const Pairs chunk{room.left.Part(0, size), RightRows(candidates, room.right.Part(0, size))};
+    Indexes chosen = SC_TRY(scope.Select(*condition, left, right, chunk));
+    if (wanted == Wanted::kFirst) {
+      chosen =
+          Take(chosen, Where(chosen.size(), [&](std::uint32_t i) {
+                 return std::exchange(last_matched, chunk.left[chosen[i]]) != chunk.left[chosen[i]];
+               }));
+      if (last_matched == row) {
+        ++row;
+        done = 0;
+      }
+    }
+    SC_TRY(scope.Admit(matches.size() + chosen.size(), step));
+    matches.left.Append(Take(chunk.left, chosen));
+    matches.right.Append(Take(chunk.right, chosen));
+  }
+  return matches;
+}
+
+}  // namespace shellcube::query::relation

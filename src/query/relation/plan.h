@@ -1,0 +1,79 @@
+// A cuboid's steps, prepared once for all the threads that run them.
+#pragma once
+
+#include <absl/container/node_hash_map.h>
+
+#include <memory>
+#include <vector>
+
+#include "proto/cuboid.pb.h"
+#include "query/expression/formula.h"
+#include "query/relation/rows.h"
+#include "query/relation/shape.h"
+#include "query/scan/pass.h"
+
+namespace shellcube::query::relation {
+
+struct StepPlan : Shape {
+  [[nodiscard]] std::size_t input(int which) const { return message->inputs(which); }
+  [[nodiscard]] bool is_leaf() const { return message->inputs().empty(); }
+  // Whether its rows come from the slice.
+  [[nodiscard]] bool is_source() const {
+    return message->has_scan() || message->values().has_entities();
+  }
+
+  // What a Scan holds for each row that it reads: values, NULL flags, an owner and a place.
+  [[nodiscard]] std::size_t bytes_per_row() const {
+    const std::size_t columns = of_all->cuboid.keys_size();
+    return columns == 0 ? 0 : (9 * columns) + 8;
+  }
+
+  const pb::Step* message = nullptr;
+  std::size_t readers = 0;   // With none it is never run.
+  std::vector<bool> needed;  // Of its columns.
+  std::size_t needed_count = 0;
+  bool is_constant = false;     // Every owner has the same rows.
+  bool can_fail = false;        // It, or a step under it, may meet a value that is an error.
+  bool narrows_others = false;  // Entities that it has no row for may be left out of other scans.
+
+  // Of a Scan. The passes' keys are its needed columns, and the second reads only the entities
+  // whose first aggregate isn't 0.
+  std::size_t source = 0;  // Into SourcesOf.
+  std::unique_ptr<const scan::PassPlan> of_all;
+  std::unique_ptr<const scan::PassPlan> of_chosen;
+
+  // Of a Values: its needed columns and, if it has entities, a word for each row that is the top
+  // half of its entity's hash and then its position. Those ascend, so a slice's are together.
+  std::vector<Field> values;
+  std::vector<std::uint64_t> by_hash;
+};
+
+// Immutable. It points into its own copy of the steps, so it can't move.
+class Plan {
+ public:
+  // Requires: `steps` has those of a cuboid that passed Validate, which reads the columns `read`.
+  Plan(pb::Cuboid steps, std::span<const ColumnId> read);
+  Plan(const Plan&) = delete;
+  Plan& operator=(const Plan&) = delete;
+
+  [[nodiscard]] const std::vector<StepPlan>& steps() const { return steps_; }
+  [[nodiscard]] std::size_t last() const { return steps_.size() - 1; }
+  [[nodiscard]] std::size_t sources() const { return sources_; }
+  // Requires: `expr` is one of a step's own, that isn't a Scan's, and its result is needed.
+  [[nodiscard]] const Formula& FormulaOf(const pb::Expr& expr) const { return formulas_.at(&expr); }
+
+ private:
+  void PassDownNeeds(StepPlan& step);
+  void Prepare(StepPlan& step, const Use& use);
+
+  pb::Cuboid messages_;
+  std::vector<StepPlan> steps_;
+  std::size_t sources_ = 0;
+  absl::node_hash_map<const pb::Expr*, Formula> formulas_;
+};
+
+// Whether a row of the step needs one in both of its inputs, or only in the first, for that entity.
+enum class Needs : std::uint8_t { kNone, kAny, kFirst, kBoth };
+Needs NeedsOf(const pb::Step& step);
+
+}  // namespace shellcube::query::relation

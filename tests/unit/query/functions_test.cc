@@ -1,0 +1,58 @@
+#include "query/expression/functions.h"
+
+#include <gtest/gtest.h>
+
+#include <chrono>
+
+#include "query/cuboid/building.h"
+
+namespace shellcube::query {
+namespace {
+
+using pb::Expr;
+
+Result<std::int64_t> Of(Expr::Op op, std::int64_t a, std::int64_t b = 0, std::int64_t value = 0) {
+  Expr first = Node(Expr::CONSTANT, false);
+  Expr second = first;
+  first.set_value(a);
+  second.set_value(b);
+  Expr call =
+      op == Expr::ADD_MONTHS ? Node(op, false, {&first, &second}) : Node(op, false, {&first});
+  call.set_value(value);
+  return SC_TRY(Evaluate(call, 1, nullptr)).values[0];
+}
+
+TEST(Functions, FollowTheGregorianCalendar) {
+  using namespace std::chrono;
+  for (int day = -2'400'000; day<3'000'000; day += day> - 800 && day < 12'000 ? 1 : 997) {
+    const year_month_day date{sys_days(days(day))};
+    ASSERT_EQ(Of(Expr::YEAR, day).value(), static_cast<int>(date.year()));
+    ASSERT_EQ(Of(Expr::MONTH, day).value(), static_cast<unsigned>(date.month()));
+    ASSERT_EQ(Of(Expr::DAY, day).value(), static_cast<unsigned>(date.day()));
+    const year_month_day moved = date + months(day % 51 - 25);
+    const sys_days end =
+        moved.ok() ? sys_days(moved) : sys_days(moved.year() / moved.month() / last);
+    ASSERT_EQ(Of(Expr::ADD_MONTHS, day, day % 51 - 25).value(), end.time_since_epoch().count());
+  }
+}
+
+TEST(Functions, RefuseDatesBeyondPostgres) {
+  EXPECT_EQ(Of(Expr::YEAR, kFirstDate).value(), -4713);
+  EXPECT_EQ(Of(Expr::DAY, kFirstDate).value(), 24);
+  EXPECT_EQ(Of(Expr::YEAR, kLastDate).value(), 5'874'897);
+  EXPECT_EQ(Of(Expr::DAY, kLastDate).value(), 31);
+  EXPECT_FALSE(Of(Expr::YEAR, kLastDate + 1));
+  EXPECT_FALSE(Of(Expr::ADD_MONTHS, kLastDate, 1));
+  EXPECT_FALSE(Of(Expr::ADD_MONTHS, 0, std::numeric_limits<std::int64_t>::min()));
+  EXPECT_FALSE(Of(Expr::ADD_MONTHS, 0, std::numeric_limits<std::int64_t>::max()));
+}
+
+TEST(Functions, HashAsPostgresDoes) {
+  EXPECT_EQ(Of(Expr::HASH, 0).value(), -272'711'505);
+  EXPECT_EQ(Of(Expr::HASH, 1).value(), -1'905'060'026);
+  EXPECT_EQ(static_cast<std::uint64_t>(Of(Expr::MD5, 12'345).value()), 0x827ccb0eea8a706c);
+  EXPECT_EQ(static_cast<std::uint64_t>(Of(Expr::MD5, 12'345, 0, 8).value()), 0x4c34a16891f84e7b);
+}
+
+}  // namespace
+}  // namespace shellcube::query

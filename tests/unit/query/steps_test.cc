@@ -1,0 +1,308 @@
+#include <gmock/gmock.h>
+#include <google/protobuf/text_format.h>
+#include <gtest/gtest.h>
+
+#include "query/naive_steps.h"
+#include "query/random_steps.h"
+#include "query/scanned.h"
+
+namespace shellcube::testing {
+namespace {
+
+using pb::Expr;
+using query::relation::Sources;
+
+constexpr std::size_t kPlenty = std::size_t{1} << 30;
+
+std::shared_ptr<const query::Slice> SliceOf(std::span<const fragment::Facts> batches, SliceId id) {
+  pb::Layout layout;
+  layout.add_fragment_by("d2");
+  std::vector<std::shared_ptr<const fragment::Run>> runs;
+  for (const fragment::Facts& batch : batches) {
+    const fragment::Facts own = Take(batch, fragment::RowsBySlice(batch, {&id, 1}, 0)[0]);
+    if (own.rows == 0) continue;
+    const pb::TableSchema schema = RandomSteps::Schema();
+    runs.push_back(
+        fragment::Run::Open(Bytes::Own(fragment::BuildRun(
+                                schema, layout, fragment::Concatenate(schema, {&own, 1}))))
+            .value());
+  }
+  return query::Slice::Open(runs, id).value();
+}
+
+// Three tables, which are scanned as slices 2 and 3. The second is stored as one slice, and the
+// third as four.
+class Tables {
+ public:
+  Tables(RandomSteps& random, int entities) {
+    for (std::uint32_t table = 0; table < RandomSteps::kTables; ++table) {
+      const std::array batches{random.Facts(entities * random.Below(5)),
+                               random.Facts(random.Below(entities))};
+      const std::uint32_t first = std::array{2, 1, 4}[table];
+      for (std::uint32_t id = first; id < 2 * first; ++id) {
+        slices_[table].push_back(SliceOf(batches, SliceId{id}));
+        for (const query::Slice::Part& part : slices_[table].back()->parts()) {
+          for (Row& row : RowsOf(part.run->Decode().value())) {
+            facts_[*row.at(kEntityColumn)][table].push_back(std::move(row));
+          }
+        }
+      }
+    }
+  }
+
+  [[nodiscard]] Result<query::Partial> Scan(const pb::Cuboid& cuboid, std::size_t memory) const {
+    query::Scanner scanner(SC_TRY(query::PlanScan(cuboid)), memory);
+    for (const SliceId id : {SliceId{2}, SliceId{3}}) {
+      Sources sources{.id = id};
+      for (const auto& name : query::relation::SourcesOf(cuboid)) {
+        sources.slices.push_back(slices_.at(name.table));
+      }
+      SC_TRY(scanner.Scan(sources, std::atomic(false)));
+    }
+    return std::move(scanner).Finish();
+  }
+
+  // The entity and then the first `width` columns, for each of the last step's rows.
+  [[nodiscard]] Result<Tuples> List(pb::Cuboid cuboid, const std::vector<bool>& types,
+                                    std::size_t memory = kPlenty) const {
+    cuboid.set_row_limit(1 << 30);
+    *cuboid.add_keys() = Leaf(Expr::COLUMN, 0);
+    for (std::size_t i = 0; i < types.size(); ++i)
+      *cuboid.add_keys() = Leaf(Expr::COLUMN, i + 2, types[i]);
+    const query::Partial partial = SC_TRY(Scan(cuboid, memory));
+    Tuples rows(partial.tables[0].rows);
+    for (const Column& column : partial.tables[0].keys) {
+      for (std::size_t row = 0; row < rows.size(); ++row) rows[row].push_back(column[row]);
+    }
+    std::ranges::stable_sort(rows, {}, [](const Tuple& row) { return row[0]; });
+    return rows;
+  }
+
+  [[nodiscard]] Result<Tuples> NaiveList(const pb::Cuboid& cuboid) const {
+    auto facts = facts_;
+    for (const pb::Step& step : cuboid.steps()) {
+      for (const std::int64_t entity : step.values().entities()) facts[entity];
+    }
+    Tuples all;
+    for (auto& [entity, own] : facts) {
+      for (Tuple& row :
+           SC_TRY(NaiveSteps(cuboid, entity, std::move(own)).Run(cuboid.steps_size() - 1))) {
+        row.insert(row.begin(), entity);
+        all.push_back(std::move(row));
+      }
+    }
+    return all;
+  }
+
+ private:
+  std::map<std::uint32_t, Slices> slices_;
+  std::map<std::int64_t, std::map<std::uint32_t, std::vector<Row>>> facts_;
+};
+
+// Counts rows and entities, and takes the greatest of the first column, by the last.
+void CheckGroups(const Tables& tables, pb::Cuboid request, const std::vector<bool>& types,
+                 const Tuples& rows) {
+  pb::GroupingSet& set = *request.add_sets();
+  *request.add_keys() = Leaf(Expr::COLUMN, std::ssize(types) + 1, types.back());
+  set.add_keys(0);
+  for (const auto function :
+       {pb::Aggregate::COUNT, pb::Aggregate::COUNT_ENTITIES, pb::Aggregate::MAX}) {
+    set.add_aggregates(request.aggregates_size());
+    request.add_aggregates()->set_function(function);
+  }
+  *request.mutable_aggregates(2)->add_args() = Leaf(Expr::COLUMN, 2, types[0]);
+  const auto answer = SolveAll(query::Lower(request).value(), {}, [&](const pb::Cuboid& cuboid) {
+    return tables.Scan(cuboid, kPlenty);
+  });
+  ASSERT_TRUE(answer) << answer.error().Text();
+  std::vector<Row> facts;
+  for (const Tuple& row : rows) {
+    Row& fact = facts.emplace_back();
+    for (std::uint32_t i = 0; i < row.size(); ++i) fact[ColumnId{i == 0 ? 0 : i + 1}] = row[i];
+  }
+  request.set_grain(pb::Cuboid::FACTS);
+  EXPECT_EQ(CanonicalOf(*answer), NaiveAnswer(request, facts).value());
+}
+
+class StepsProperty : public ::testing::TestWithParam<int> {};
+
+TEST_P(StepsProperty, GiveTheRowsThatTheNaiveModelDoes) {
+  const int entities = GetParam() % 8 == 0 ? 300 : 12;
+  RandomSteps random(GetParam(), entities);
+  const Tables tables(random, entities);
+  const int rounds = 3000 / entities;
+  int compared = 0;
+  for (int round = 0; round < rounds; ++round) {
+    pb::Cuboid cuboid;
+    std::vector<bool> types = random.Fill(cuboid);
+    Result<Tuples> expected = tables.NaiveList(cuboid);
+    if (!expected) continue;
+    ++compared;
+    // Unread columns aren't computed, and little memory means several reads of a slice.
+    if (random.Below(3) == 0) types.resize(random.Below(std::ssize(types) + 1));
+    for (Tuple& row : *expected) row.resize(types.size() + 1);
+    Result<Tuples> rows = tables.List(cuboid, types, random.Below(2) == 0 ? kPlenty : 16 << 10);
+    if (!rows && rows.error().Is(code::kOutOfMemory)) rows = tables.List(cuboid, types);
+    ASSERT_TRUE(rows) << rows.error().Text() << "\n" << cuboid.DebugString();
+    ASSERT_EQ(*rows, *expected) << cuboid.DebugString();
+    if (!types.empty()) CheckGroups(tables, cuboid, types, *expected);
+  }
+  EXPECT_GT(compared, rounds / 3);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, StepsProperty, ::testing::Range(0, 12));
+
+// Runs steps that are written as text. The first is given, and has one column: entity 1 has the
+// rows 0 and 4, and entity 2 has 5.
+class Steps : public ::testing::Test {
+ protected:
+  static pb::Cuboid Parse(const std::string& steps) {
+    pb::Cuboid cuboid;
+    SC_CHECK(google::protobuf::TextFormat::ParseFromString(
+        "grain: STEPS steps { values { rows: 3 has_entities: true entities: [1, 2, 1] "
+        "columns { values: [0, 5, 4] } } }" +
+            steps,
+        &cuboid));
+    return cuboid;
+  }
+  // The last step's column at `position`.
+  Result<Tuple> Run(const std::string& steps, int position, std::size_t memory = kPlenty) const {
+    Tuple values;
+    for (const Tuple& row :
+         SC_TRY(tables_.List(Parse(steps), std::vector(position + 1, false), memory))) {
+      values.push_back(row.back());
+    }
+    return values;
+  }
+  std::string Failure(const std::string& steps, int position, std::size_t memory = kPlenty) const {
+    const Result<Tuple> values = Run(steps, position, memory);
+    return values ? "none" : values.error().sqlstate;
+  }
+  static std::string SeriesTo(std::int64_t stop) {
+    return absl::StrCat(
+        "steps { inputs: 0 series { start { op: CONSTANT value: 1 } step: 1 "
+        "stop { op: CONSTANT value: ",
+        stop, " } } }");
+  }
+
+  RandomSteps random_{1, 3};
+  Tables tables_{random_, 3};
+};
+
+TEST_F(Steps, ASubqueryFailsOnlyForTheEntitiesThatAskForIt) {
+  const auto with_limit = [](int least) {
+    return absl::StrCat(R"(
+        steps { inputs: 0 filter { condition { op: IN_SET args { op: COLUMN } set { bounds: [)",
+                        least, R"(, 9] } } } }
+        steps { inputs: 0 project { columns { op: DIVIDE args { op: CONSTANT value: 20 } args { op: COLUMN } } } }
+        steps { inputs: [1, 2] join {} })");
+  };
+  EXPECT_EQ(Run(with_limit(5), 1).value(), Tuple{4});
+  EXPECT_EQ(Failure(with_limit(4), 1), code::kDivisionByZero);
+  EXPECT_EQ(Failure(with_limit(4), 0), "none");
+}
+
+TEST_F(Steps, RaisePostgresErrors) {
+  EXPECT_EQ(Failure("steps { inputs: [0, 0] join { kind: SINGLE } }", 0), "21000");
+  EXPECT_EQ(
+      Failure("steps { inputs: 0 window { calls { function: NTILE args { op: COLUMN } } } }", 1),
+      "22014");
+  EXPECT_EQ(Failure("steps { inputs: 0 window { calls { function: NTH args { op: COLUMN } args { "
+                    "op: COLUMN } } } }",
+                    1),
+            "22016");
+  EXPECT_EQ(
+      Failure("steps { inputs: 0 group { calls { function: PACK bits: 2 args { op: COLUMN } } } }",
+              0),
+      code::kOverflow);
+  EXPECT_EQ(Failure("steps { inputs: 0 group { calls { function: SUM args { op: CONSTANT value: "
+                    "0x7000000000000000 } } } }",
+                    0),
+            code::kOverflow);
+}
+
+TEST_F(Steps, TakeFewerEntitiesWhenRowsMultiply) {
+  const std::string counted =
+      SeriesTo(100'000) + "steps { inputs: 1 group { calls { function: COUNT } } }";
+  // Entity 1's rows fit, though both entities' don't.
+  EXPECT_EQ(Run(counted, 0, 7 << 20).value(), (Tuple{200'000, 100'000}));
+  EXPECT_EQ(Failure(counted, 0, 5 << 20), code::kOutOfMemory);
+  EXPECT_EQ(Failure(SeriesTo(std::numeric_limits<std::int64_t>::max()), 1), code::kOutOfMemory);
+}
+
+TEST_F(Steps, HoldOnlyThePairsThatMatch) {
+  const std::string joined = SeriesTo(1000) + R"(
+      steps { inputs: [1, 1] join { condition { op: EQUAL args { op: COLUMN value: 1 } args { op: COLUMN value: 3 } } } }
+      steps { inputs: 2 group { calls { function: COUNT } } })";
+  EXPECT_EQ(Run(joined, 0, 1 << 20).value(), (Tuple{4000, 1000}));
+}
+
+TEST_F(Steps, StopWhenCancelled) {
+  pb::Cuboid cuboid = Parse("");
+  cuboid.add_sets();
+  query::Scanner scanner(query::PlanScan(cuboid).value(), kPlenty);
+  EXPECT_TRUE(
+      scanner.Scan(Sources{.slices = {{}}}, std::atomic(true)).error().Is(code::kCancelled));
+}
+
+TEST_F(Steps, DrawTheSameRandomNumbersEachTime) {
+  const auto draw = [&](int seed, std::size_t memory) {
+    return Run(absl::StrCat(SeriesTo(1000),
+                            "steps { inputs: 1 window { calls { function: RANDOM seed: ", seed,
+                            " } } }"),
+               2, memory)
+        .value();
+  };
+  const Tuple drawn = draw(1, kPlenty);
+  EXPECT_EQ(drawn, draw(1, 120'000));
+  EXPECT_NE(drawn, draw(2, kPlenty));
+  EXPECT_EQ(std::set(drawn.begin(), drawn.end()).size(), 3000);
+  EXPECT_NEAR(std::ranges::count_if(drawn, [](Value value) { return DecodeDouble(*value) < 0.25; }),
+              750, 100);
+}
+
+TEST_F(Steps, FrameDatesByMonths) {
+  // Day 89 is 31 March 1970, and a month before that is 28 February.
+  const Tuple counts = Run(SeriesTo(89) + R"(
+      steps { inputs: 1 window { partition { op: COLUMN } order { value { op: COLUMN value: 1 } }
+          calls { function: COUNT frame { start: 0 start_months: -1 end: -1 } } } })",
+                           2)
+                           .value();
+  EXPECT_THAT(std::span(counts).last(5), ::testing::ElementsAre(28, 28, 29, 30, 31));
+}
+
+TEST_F(Steps, AreRefusedIfMalformed) {
+  for (const std::string steps : {
+           "steps {}",
+           "steps { inputs: 1 filter { condition { op: CONSTANT } } }",
+           "steps { inputs: 0 filter {} }",
+           "steps { inputs: 0 project { columns { op: COLUMN value: 1 } } }",
+           "steps { inputs: 0 project { columns { op: OUTER } } }",
+           "steps { inputs: 0 project { columns { op: ENTITY_AGGREGATE } } }",
+           "steps { scan { columns { op: OUTER } } } steps { inputs: [0, 1] join {} }",
+           "steps { inputs: 0 project { columns { op: OUTER value: 1 } } } steps { inputs: [0, 1] "
+           "join {} }",
+           "steps { inputs: 0 project { columns { op: OUTER } } } steps { inputs: [0, 1] join { "
+           "kind: FULL } }",
+           "steps { inputs: [0, 0] join { keys { left { op: COLUMN } right { op: COLUMN value: 1 } "
+           "} } }",
+           "steps { values { rows: 2 columns { values: 1 } } }",
+           "steps { values { rows: 1 columns { values: 1 null_at: 1 } } }",
+           "steps { values { rows: 1 has_entities: true columns { values: 1 } } }",
+           "steps { inputs: 0 series { start { op: COLUMN } stop { op: COLUMN } } }",
+           "steps { inputs: 0 group { calls { function: ROW_NUMBER } } }",
+           "steps { inputs: 0 group { calls { function: PACK args { op: COLUMN } } } }",
+           "steps { inputs: 0 group { calls { function: PERCENTILE_DISC fraction: 2 args { op: "
+           "COLUMN } } } }",
+           "steps { inputs: 0 window { calls { function: COUNT frame { start: -1 } } } }",
+           "steps { inputs: [0, 0] join {} } steps { inputs: [0, 1] set_operation {} }",
+           "steps { inputs: 0 project {} }",
+           "steps { scan { table: 1 columns { op: COLUMN } } } entity_aggregates { function: COUNT "
+           "}",
+       }) {
+    EXPECT_EQ(Failure(steps, 0), code::kProtocol) << steps;
+  }
+}
+
+}  // namespace
+}  // namespace shellcube::testing
