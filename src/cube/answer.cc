@@ -8,6 +8,7 @@
 #include "cube/cells.h"
 #include "cube/learned.h"
 #include "cube/needs.h"
+#include "cube/subtraction.h"
 #include "query/aggregate/states.h"
 #include "query/expression/expression.h"
 #include "query/merge/grouping.h"
@@ -153,8 +154,11 @@ Result<query::GroupTable> ReadCells(const CubeFile& file, std::uint32_t group,
     table.keys.push_back(SC_TRY(cells.Evaluate(cuboid.keys(static_cast<int>(key)))));
   }
   for (const std::uint32_t index : set.aggregates()) {
-    table.aggregates.push_back(
-        SC_TRY(cells.StatesOf(cuboid.aggregates(static_cast<int>(index)), is_measure)));
+    const pb::Aggregate& aggregate = cuboid.aggregates(static_cast<int>(index));
+    table.aggregates.push_back(SC_TRY(cells.StatesOf(aggregate, is_measure)));
+    if (file.is_subtracted() && HasLostExtreme(query::KindOf(aggregate), table.aggregates.back())) {
+      return Fail(kLacking, "a cell has lost a minimum or maximum to an erasure");
+    }
   }
   return table;
 }

@@ -17,7 +17,7 @@ constexpr std::size_t kMaxThreads = 4;
 
 // Writes the first of `groups` that fit in one pass, and returns the rest.
 std::span<const int> BuildPass(const pb::Layout& layout, std::span<const int> groups,
-                               const fragment::Facts& facts, const Measures& measures,
+                               const fragment::Facts& facts, const Measures& measures, Sign sign,
                                std::span<CubeWriter> writers) {
   CellFinder finder(facts);
   const std::size_t most = std::min(groups.size(), kMaxPassGroups);
@@ -35,7 +35,9 @@ std::span<const int> BuildPass(const pb::Layout& layout, std::span<const int> gr
     table.rows = finder.cells(i);
     table.aggregates = measures.StatesOf(std::exchange(cells[i], {}), finder, i);
     SC_CHECK(group.fragment() < writers.size());
-    writers[group.fragment()].StartGroup(static_cast<std::uint32_t>(groups[i]), axes);
+    writers[group.fragment()].StartGroup(
+        static_cast<std::uint32_t>(groups[i]), axes,
+        sign == Sign::kRemove ? -static_cast<std::int64_t>(facts.rows) : 0);
     writers[group.fragment()].AddCuboid(ColumnsOf(axes), table);
   }
   return groups.subspan(cells.size());
@@ -44,9 +46,10 @@ std::span<const int> BuildPass(const pb::Layout& layout, std::span<const int> gr
 }  // namespace
 
 std::vector<Piece> BuildPieces(const pb::Layout& layout, const fragment::Facts& facts,
-                               std::size_t threads) {
+                               std::size_t threads, Sign sign) {
   const Measures measures(facts);
-  std::vector<CubeWriter> writers(layout.cube_fragments(), CubeWriter(measures.states()));
+  std::vector<CubeWriter> writers(layout.cube_fragments(),
+                                  CubeWriter(measures.states(), sign == Sign::kRemove));
   // One thread has all the groups of a fragment, and so its writer.
   std::vector<std::vector<int>> shares(std::min(threads, kMaxThreads));
   for (int group = 0; group < layout.groups_size(); ++group) {
@@ -54,7 +57,7 @@ std::vector<Piece> BuildPieces(const pb::Layout& layout, const fragment::Facts& 
   }
   std::ignore = ParallelFor(shares.size(), threads, [&](std::size_t share) {
     for (std::span<const int> groups = shares[share]; !groups.empty();) {
-      groups = BuildPass(layout, groups, facts, measures, writers);
+      groups = BuildPass(layout, groups, facts, measures, sign, writers);
     }
     return Status();
   });

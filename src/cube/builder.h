@@ -1,12 +1,13 @@
 // Aggregates facts into the files of cube fragments.
 //
 // A load calls BuildPieces on each run's facts, and merges each fragment's pieces, in any order and
-// through any tree, into one delta. Compaction merges deltas. Minima and maxima can't be taken
-// back, so after rows are removed the fragments are built again from all the remaining facts.
+// through any tree, into one delta. Compaction merges deltas. An erasure merges them with pieces
+// that take its rows away: see cube/subtraction.h.
 // Any number of calls may run at once.
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -23,7 +24,7 @@ namespace shellcube::cube {
 // Requires: `facts` came from fragment::Concatenate with the table's schema, and has at most
 // fragment::kMaxRunRows rows.
 std::vector<Piece> BuildPieces(const pb::Layout& layout, const fragment::Facts& facts,
-                               std::size_t threads = 1);
+                               std::size_t threads = 1, Sign sign = Sign::kAdd);
 
 enum class Form : std::uint8_t {
   kPiece,  // Only each group's finest cuboid: for what will be merged again before it is stored.
@@ -31,7 +32,10 @@ enum class Form : std::uint8_t {
 };
 
 // Answers don't depend on how the inputs were divided. Damaged input is code::kCorrupt.
+// The last merge of an erasure gives the table's `whole_facts`, and drops the cells that have none.
+// It is kLacking if the cells count another number, or if a sum can't be taken away.
 // Requires: at least one file, all of the same fragment of the same layout, in either form.
-Result<Piece> Merge(std::span<const Bytes> files, Form form);
+Result<Piece> Merge(std::span<const Bytes> files, Form form,
+                    std::optional<std::uint64_t> whole_facts = std::nullopt);
 
 }  // namespace shellcube::cube

@@ -12,9 +12,11 @@
 namespace shellcube::cube {
 namespace {
 
-// The last byte is the format's version. In the second, each group lists its own states.
+// The last byte is the format's version. In the second, each group lists its own states. In
+// the third, a cell may have a stand-in for an extreme: see cube/subtraction.h.
 constexpr std::string_view kMagic = "SC-CUBE1";
 constexpr std::string_view kLearnedMagic = "SC-CUBE2";
+constexpr std::string_view kSubtractedMagic = "SC-CUBE3";
 
 using StoredStates = google::protobuf::RepeatedPtrField<pb::CubeState>;
 
@@ -130,7 +132,8 @@ Result<std::shared_ptr<const CubeFile>> CubeFile::Open(Bytes file) {
   std::string_view bytes = file.view;
   Footer footer;
   if (bytes.size() < kMagic.size() + sizeof footer ||
-      !(bytes.starts_with(kMagic) || bytes.starts_with(kLearnedMagic))) {
+      !(bytes.starts_with(kMagic) || bytes.starts_with(kLearnedMagic) ||
+        bytes.starts_with(kSubtractedMagic))) {
     return Damaged("it doesn't start as this version's do");
   }
   std::memcpy(&footer, &bytes[bytes.size() - sizeof footer], sizeof footer);
@@ -144,6 +147,7 @@ Result<std::shared_ptr<const CubeFile>> CubeFile::Open(Bytes file) {
       !IsSound(opened->directory_, body_end)) {
     return Damaged(absl::StrCat("its directory, at byte ", body_end, ", fails its checks"));
   }
+  opened->is_subtracted_ = bytes.starts_with(kSubtractedMagic);
   opened->states_ = ReadStates(opened->directory_.states());
   for (const pb::StoredGroup& group : opened->directory_.groups()) {
     opened->own_states_.push_back(ReadStates(group.states()));
@@ -214,7 +218,8 @@ std::optional<int> SmallestCovering(const pb::StoredGroup& group,
 
 CubeWriter::CubeWriter() : piece_{.bytes = std::string(kLearnedMagic)} {}
 
-CubeWriter::CubeWriter(std::span<const StateId> states) : piece_{.bytes = std::string(kMagic)} {
+CubeWriter::CubeWriter(std::span<const StateId> states, bool is_subtracted)
+    : piece_{.bytes = std::string(is_subtracted ? kSubtractedMagic : kMagic)} {
   WriteStates(states, *directory_.mutable_states());
 }
 
@@ -228,8 +233,10 @@ void CubeWriter::StartLearned(const pb::LearnedCuboid& cuboid, std::span<const S
 }
 
 const pb::StoredGroup& CubeWriter::StartGroup(std::uint32_t group,
-                                              std::span<const pb::CubeAxis> axes) {
+                                              std::span<const pb::CubeAxis> axes,
+                                              std::int64_t facts) {
   pb::StoredGroup& stored = *directory_.add_groups();
+  stored.set_facts(facts);
   stored.set_group(group);
   for (const pb::CubeAxis& axis : axes) *stored.add_axes()->mutable_columns() = axis.columns();
   return stored;

@@ -20,14 +20,17 @@
 
 namespace shellcube::cube {
 
-// The error of a learned cuboid whose files lack some facts or a state. A scan must answer instead.
+// The error of a mini-cube whose files lack some facts or a state. A scan must answer instead.
 inline constexpr std::string_view kLacking = "55001";
+
+// Whether a piece adds its facts to the cells, or takes them away.
+enum class Sign : std::uint8_t { kAdd, kRemove };
 
 // The still packed columns of one stored cuboid. It lives as long as its file.
 class CuboidReader {
  public:
   [[nodiscard]] std::size_t cells() const { return stored_->cells(); }
-  // Only a learned cuboid says how many facts it counts.
+  // A learned cuboid says how many facts it counts. A group says only how many it takes away.
   [[nodiscard]] std::int64_t facts() const { return group_->facts(); }
   // A group holds every state: a measure that is newer than the file has had no input.
   [[nodiscard]] bool Holds(StateId id) const;
@@ -66,6 +69,9 @@ class CubeFile {
   [[nodiscard]] const pb::CubeDirectory& directory() const { return directory_; }
   [[nodiscard]] std::span<const StateId> states() const { return states_; }
 
+  // Whether facts were taken away from its groups, so that they may have lost extremes.
+  [[nodiscard]] bool is_subtracted() const { return is_subtracted_; }
+
   // `group` indexes Layout.groups, or is a learned cuboid's id.
   [[nodiscard]] bool Has(std::uint32_t group) const;
   [[nodiscard]] Result<const pb::StoredGroup*> Group(std::uint32_t group) const;
@@ -76,6 +82,7 @@ class CubeFile {
  private:
   Bytes file_;
   pb::CubeDirectory directory_;
+  bool is_subtracted_ = false;
   std::vector<StateId> states_;
   std::vector<std::vector<StateId>> own_states_;  // For each stored group.
   // For each stored group and cuboid.
@@ -93,11 +100,12 @@ struct Piece {
 
 class CubeWriter {
  public:
-  CubeWriter();                                          // For learned cuboids.
-  explicit CubeWriter(std::span<const StateId> states);  // For groups.
+  CubeWriter();                                                     // For learned cuboids.
+  CubeWriter(std::span<const StateId> states, bool is_subtracted);  // For groups.
 
   // The result is valid until the next group starts.
-  const pb::StoredGroup& StartGroup(std::uint32_t group, std::span<const pb::CubeAxis> axes);
+  const pb::StoredGroup& StartGroup(std::uint32_t group, std::span<const pb::CubeAxis> axes,
+                                    std::int64_t facts = 0);
   // Requires: the states begin with kRowCount.
   void StartLearned(const pb::LearnedCuboid& cuboid, std::span<const StateId> states,
                     std::int64_t facts);

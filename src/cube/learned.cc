@@ -81,13 +81,7 @@ void SortCells(const GroupTable& table, std::vector<std::uint32_t>& rows) {
 }
 
 void Settle(std::span<const StateId> states, GroupTable& table) {
-  for (std::size_t i = 0; i < states.size(); ++i) {
-    if (!IsSum(states[i].kind)) continue;
-    const auto count = std::ranges::find(states, StateId{.column = states[i].column});
-    SC_CHECK(count != states.end());
-    ClearEmptySums(table.aggregates[count - states.begin()].column, table.aggregates[i]);
-  }
-  std::vector<std::uint32_t> rows = Occupied(table.aggregates[0].column);
+  std::vector<std::uint32_t> rows = ClearEmptied(states, table);
   SortCells(table, rows);
   table = Gather(table, rows);
 }

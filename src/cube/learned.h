@@ -37,8 +37,6 @@ struct Growth {
 std::map<std::uint32_t, Growth> GrowthOfFragments(const pb::Table& table);
 pb::LearnedCuboid Grown(pb::LearnedCuboid cuboid, Growth growth);
 
-enum class Sign : std::uint8_t { kAdd, kRemove };
-
 // A piece with the slices' cells of each of `cuboids`. It is one scan for each, of only its
 // columns. A piece that removes lacks the states that can't be taken back: minima, maxima, and sums
 // of doubles that aren't finite. Requires: the slices have rows.

@@ -3,6 +3,7 @@
 
 #include "cube/builder.h"
 #include "cube/cells.h"
+#include "cube/subtraction.h"
 
 namespace shellcube::cube {
 namespace {
@@ -54,17 +55,41 @@ std::optional<GroupTable> RollUp(const pb::StoredCuboid& stored, const GroupTabl
   return table;
 }
 
+// What is left once an erasure's pieces have all been merged in.
+Status Settle(std::span<const StateId> states, std::uint64_t whole_facts, GroupTable& table) {
+  table = Gather(table, ClearEmptied(states, table));
+  const auto& counts =
+      table.aggregates[std::ranges::find(states, kRowCount) - states.begin()].column.values;
+  if (std::ranges::all_of(counts, [](std::int64_t count) { return count > 0; }) &&
+      std::cmp_equal(std::ranges::fold_left(counts, std::int64_t{0}, std::plus()), whole_facts)) {
+    return {};
+  }
+  return Fail(kLacking, "a group's files don't count the table's facts");
+}
+
 Status MergeGroup(const Files& files, const pb::StoredGroup& group, std::span<const StateId> states,
-                  Form form, CubeWriter& writer) {
+                  Form form, std::optional<std::uint64_t> whole_facts, CubeWriter& writer) {
   const std::vector<pb::CubeAxis> axes(group.axes().begin(), group.axes().end());
   const Keys finest = ColumnsOf(axes);
+  std::vector<CuboidReader> adding;
+  std::vector<CuboidReader> removing;
+  std::int64_t facts = 0;
+  for (const auto& file : files) {
+    CuboidReader reader = SC_TRY(file->Read(group.group(), finest));
+    facts += reader.facts();
+    (reader.facts() < 0 ? removing : adding).push_back(std::move(reader));
+  }
+  const bool only_removes = adding.empty() && !whole_facts;
   std::vector<GroupTable> tables;
-  std::vector<CuboidReader> readers;
-  for (const auto& file : files) readers.push_back(SC_TRY(file->Read(group.group(), finest)));
-  tables.push_back(SC_TRY(MergeCells(readers, finest, states)));
-  const pb::StoredGroup& written = writer.StartGroup(group.group(), axes);
+  tables.push_back(SC_TRY(MergeCells(only_removes ? removing : adding, finest, states)));
+  if (!only_removes && !removing.empty()) {
+    GroupTable removed = SC_TRY(MergeCells(removing, finest, states));
+    tables[0] = SC_TRY(Subtract(states, std::move(tables[0]), std::move(removed)));
+  }
+  if (whole_facts) SC_TRY(Settle(states, *whole_facts, tables[0]));
+  const pb::StoredGroup& written = writer.StartGroup(group.group(), axes, only_removes ? facts : 0);
   writer.AddCuboid(finest, tables[0]);
-  if (form == Form::kPiece || tables[0].rows <= kFewCells) return {};
+  if (form == Form::kPiece || only_removes || tables[0].rows <= kFewCells) return {};
 
   const std::vector<Keys> lattice = Lattice(axes);
   auto spare_cells = static_cast<std::size_t>(kCoarserShare * static_cast<double>(tables[0].rows));
@@ -83,7 +108,8 @@ Status MergeGroup(const Files& files, const pb::StoredGroup& group, std::span<co
 
 }  // namespace
 
-Result<Piece> Merge(std::span<const Bytes> files, Form form) {
+Result<Piece> Merge(std::span<const Bytes> files, Form form,
+                    std::optional<std::uint64_t> whole_facts) {
   Files opened;
   std::vector<StateId> states;
   for (const Bytes& bytes : files) {
@@ -91,9 +117,9 @@ Result<Piece> Merge(std::span<const Bytes> files, Form form) {
       if (!std::ranges::contains(states, id)) states.push_back(id);
     }
   }
-  CubeWriter writer(states);
+  CubeWriter writer(states, std::ranges::any_of(opened, &CubeFile::is_subtracted));
   for (const pb::StoredGroup& group : opened.at(0)->directory().groups()) {
-    SC_TRY(MergeGroup(opened, group, states, form, writer));
+    SC_TRY(MergeGroup(opened, group, states, form, whole_facts, writer));
   }
   return std::move(writer).Finish();
 }

@@ -5,6 +5,7 @@
 
 #include "cube/cells.h"
 #include "cube/needs.h"
+#include "cube/state_id.h"
 
 namespace shellcube::cube {
 namespace {
@@ -110,7 +111,11 @@ std::optional<CubeRoute> Router::Route(const pb::Form& form, double most_share) 
     const std::vector<double>& files = files_.at(learned->fragment());
     const double cells = static_cast<double>(learned->cells()) *
                          std::ranges::fold_left(files, 0.0, std::plus()) / std::ranges::max(files);
-    if (!best || cells < best->cells) {
+    // A group may have lost some of its extremes to an erasure.
+    const bool has_extremes = std::ranges::any_of(
+        form.states(), [](std::uint32_t code) { return IsExtreme(StateOf(code).kind); });
+    if (!best || cells < best->cells ||
+        (has_extremes && ReadShare(cells, static_cast<double>(facts_)) <= most_share)) {
       best = {.fragment = learned->fragment(), .group = learned->id(), .cells = cells};
     }
   }

@@ -115,6 +115,16 @@ Result<PackedInts> Run::Packed(const pb::PackedSection& packed) const {
                     .packing = packing};
 }
 
+Result<Column> Run::Unpack(const pb::PackedSection& packed) const {
+  PackedInts ints = SC_TRY(Packed(packed));
+  const std::size_t bytes = ints.packing.BytesFor(ints.count);
+  std::string copy(ints.data, bytes);
+  SC_TRY(Verify(packed.section(), copy));
+  copy.resize(bytes + kReadAheadBytes);
+  ints.data = copy.data();
+  return ints.ToColumn();
+}
+
 Result<RankedBits> Run::Ranked(std::uint32_t section, std::size_t bits,
                                std::optional<std::size_t> set, OwnCopies* own) const {
   const std::size_t count = WordsFor(bits);

@@ -87,6 +87,9 @@ class Run {
   [[nodiscard]] Result<std::optional<MeasureView>> Measure(ColumnId column) const;
   [[nodiscard]] Result<std::optional<SegmentsView>> Segments() const;
 
+  // One of the directory's, from a copy that is verified as it stands, so the file may be mapped.
+  [[nodiscard]] Result<Column> Unpack(const pb::PackedSection& packed) const;
+
   // A dimension's lists by whole code, or null. They are made once the nanoseconds that callers
   // hoped to save add up to what making them takes. They omit a code that has no bits in the
   // planes.

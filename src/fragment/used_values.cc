@@ -2,6 +2,8 @@
 
 #include <bit>
 
+#include "fragment/run.h"
+
 namespace shellcube::fragment {
 
 void UsedValues::Add(const pb::TableSchema& schema, const Facts& facts) {
@@ -11,12 +13,26 @@ void UsedValues::Add(const pb::TableSchema& schema, const Facts& facts) {
   }
   for (const DimensionFacts& dimension : facts.dimensions) {
     for (std::size_t level = 0; level < dimension.levels.size(); ++level) {
-      auto& used = columns_[std::to_underlying(dimension.levels[level])];
-      const Column& path = dimension.paths[level];
-      for (std::size_t member = 0; member < path.size(); ++member) {
-        if (path.nulls[member] == 0) used.Set(path.values[member]);
-      }
+      columns_[std::to_underlying(dimension.levels[level])].Set(dimension.paths[level]);
     }
+  }
+}
+
+Status UsedValues::Add(const pb::TableSchema& schema, const Run& run) {
+  if (schema.entity().type() == pb::TYPE_TEXT) {
+    columns_[std::to_underlying(kEntityColumn)].Set(SC_TRY(run.Unpack(run.directory().entities())));
+  }
+  for (const pb::RunDimension& dimension : run.directory().dimensions()) {
+    for (const pb::RunLevel& level : dimension.levels()) {
+      columns_[level.column()].Set(SC_TRY(run.Unpack(level.labels())));
+    }
+  }
+  return {};
+}
+
+void UsedValues::Bits::Set(const Column& values) {
+  for (std::size_t row = 0; row < values.size(); ++row) {
+    if (values.nulls[row] == 0) Set(values.values[row]);
   }
 }
 

@@ -29,12 +29,13 @@ Result<query::Partial> Execution::AskCube(const cube::CubeRoute& route, const pb
   errand.request.set_cube_group(route.group);
   errand.request.set_cube_facts(table_->router->facts());
   Result<query::Partial> cells = Merge(cuboid, Gather(fragment, std::move(errand)));
-  if (route.group < cube::kFirstLearnedId) return cells;
   const bool is_lacking = !cells && cells.error().Is(cube::kLacking);
-  commons_.shapes.With(table_->table->id(), [&](cube::ShapeLog& log) {
-    if (cells) log.AddHit(route.group);
-    if (is_lacking) log.AddLacking(route.group);
-  });
+  if (route.group >= cube::kFirstLearnedId) {
+    commons_.shapes.With(table_->table->id(), [&](cube::ShapeLog& log) {
+      if (cells) log.AddHit(route.group);
+      if (is_lacking) log.AddLacking(route.group);
+    });
+  }
   return is_lacking ? Fail(code::kUnavailable, cells.error().cause) : std::move(cells);
 }
 

@@ -178,6 +178,19 @@ std::vector<pb::BuildTask> RewritesOf(const auto& shards, const Nodes& nodes) {
   return tasks;
 }
 
+Result<BuildOutcome> DropFrom(net::Network& network, std::uint64_t change, const Nodes& nodes,
+                              const pb::Table& table, std::span<const pb::Shard> slices,
+                              const pb::RowDrop& drop, std::uint32_t pieces) {
+  pb::BuildRequest common;
+  *common.mutable_plan() = SC_TRY(PlanWithoutTargets(network, change, nodes, table));
+  *common.mutable_drop() = drop;
+  common.set_keep_unchanged(true);
+  Peers peers(network, common.plan().nodes());
+  std::vector<pb::BuildTask> tasks = RewritesOf(slices, peers.nodes());
+  for (pb::BuildTask& task : tasks) task.set_pieces(pieces);
+  return RunTasks(peers, std::move(common), std::move(tasks));
+}
+
 void Unstage(Peers& peers, std::uint64_t change) {
   pb::UnstageRequest request;
   request.set_change(change);
@@ -189,7 +202,7 @@ void Unstage(Peers& peers, std::uint64_t change) {
   }
 }
 
-// Scans the work's slices for the plan's cubes, which are fragments of learned cuboids.
+// Scans the work's slices for the plan's cubes.
 Result<BuildOutcome> ScanForCuboids(Peers& peers, const pb::BuildPlan& plan, const CuboidWork& work,
                                     const Whole* whole = nullptr) {
   pb::BuildRequest common;
@@ -333,14 +346,14 @@ Result<std::vector<pb::Shard>> DropRows(net::Network& network, std::uint64_t cha
                                         const Nodes& nodes, const pb::Table& table,
                                         std::span<const pb::Shard> slices, const pb::RowDrop& drop,
                                         std::uint32_t pieces) {
-  pb::BuildRequest common;
-  *common.mutable_plan() = SC_TRY(PlanWithoutTargets(network, change, nodes, table));
-  *common.mutable_drop() = drop;
-  common.set_keep_unchanged(true);
-  Peers peers(network, common.plan().nodes());
-  std::vector<pb::BuildTask> tasks = RewritesOf(slices, peers.nodes());
-  for (pb::BuildTask& task : tasks) task.set_pieces(pieces);
-  return SC_TRY(RunTasks(peers, std::move(common), std::move(tasks))).shards;
+  return SC_TRY(DropFrom(network, change, nodes, table, slices, drop, pieces)).shards;
+}
+
+Result<fragment::UsedValues> FindUsedValues(net::Network& network, std::uint64_t change,
+                                            const Nodes& nodes, const pb::Table& table,
+                                            const pb::RowDrop& drop) {
+  const std::vector<pb::Shard> shards(table.shards().begin(), table.shards().end());
+  return SC_TRY(DropFrom(network, change, nodes, table, shards, drop, 1)).used;
 }
 
 Result<Rebuilt> Rebuild(net::Network& network, std::uint64_t change, const Nodes& nodes,
@@ -372,7 +385,8 @@ Result<BuiltCuboids> BuildCuboids(net::Network& network, std::uint64_t change, c
   Whole whole{.facts = work.facts};
   BuilderChoice choice(plan.nodes());
   for (const pb::Shard& shard : table.shards()) {
-    if (!cube::IsLearned(shard.key()) || !work.fragments.contains(shard.key().id())) continue;
+    if (shard.key().kind() != pb::SHARD_KIND_CUBE || !work.fragments.contains(shard.key().id()))
+      continue;
     whole.stored[shard.key().id()] = &shard;
     // These pieces outweigh the facts, so they have no reserve: a failure starts the work again.
     choice.Assign(*plan.add_cubes() = TargetFor(shard), 1);

@@ -90,6 +90,12 @@ Result<std::vector<pb::Shard>> DropRows(net::Network& network, std::uint64_t cha
                                         std::span<const pb::Shard> slices, const pb::RowDrop& drop,
                                         std::uint32_t pieces = 1);
 
+// The values that the table's runs use, from their lists of members.
+// Requires: `drop` isn't empty, and has been dropped from them.
+Result<fragment::UsedValues> FindUsedValues(net::Network& network, std::uint64_t change,
+                                            const Nodes& nodes, const pb::Table& table,
+                                            const pb::RowDrop& drop);
+
 struct Rebuilt {
   std::vector<pb::Shard> shards;  // Every slice and cube fragment, with its whole list of files.
   std::uint64_t dropped_rows = 0;
@@ -103,8 +109,9 @@ Result<Rebuilt> Rebuild(net::Network& network, std::uint64_t change, const Nodes
                         pb::Table table, const pb::RowDrop& drop, bool rewrite_all = false);
 
 struct CuboidWork {
-  std::set<std::uint32_t> fragments;  // Of learned cuboids. Each is written anew.
-  std::vector<pb::Shard> slices;      // Their runs are scanned, for the cuboids from this id on.
+  // Each is written anew. They are of learned cuboids, or with a drop they may be all the groups'.
+  std::set<std::uint32_t> fragments;
+  std::vector<pb::Shard> slices;  // Their runs are scanned, for the cuboids from this id on.
   std::uint32_t first_cuboid = 0;
   pb::RowDrop drop;         // Unless it is empty, only these rows are, and they are taken away.
   std::uint64_t facts = 0;  // The table's, after that.
@@ -118,7 +125,7 @@ struct BuiltCuboids {
 };
 
 // Adds to the fragments' files, or takes from them. It keeps only the cuboids of the table's
-// layout.
+// layout. It is cube::kLacking if groups can't lose the rows, and must be built again.
 Result<BuiltCuboids> BuildCuboids(net::Network& network, std::uint64_t change, const Nodes& nodes,
                                   const pb::Table& table, const CuboidWork& work);
 

@@ -20,6 +20,9 @@ using SliceIds = std::set<std::uint32_t>;
 // A disk has six slices or more, so an eighth of one is about a fiftieth of the disk.
 constexpr std::uint32_t kMostPieces = 8;
 
+// Past one row in so many, groups would lose most of their minima and maxima, so they are rebuilt.
+constexpr std::uint64_t kRowsPerSubtracted = 16;
+
 bool IsFilledSlice(const pb::Shard& shard) {
   return shard.key().kind() == pb::SHARD_KIND_SLICE && !shard.files().empty();
 }
@@ -57,27 +60,60 @@ Result<Purged> PurgeUnused(Files& files, const Change& change, const pb::Table& 
                          std::bind_front(&fragment::UsedValues::Has, &used));
 }
 
-// Every slice and cube fragment without the rows, and the dictionary without what only they had.
-Result<Rebuilt> RebuildWithout(net::Network& network, const Change& change, const pb::Table& table,
-                               const pb::RowDrop& rows) {
-  const Nodes& nodes = change.base()->state.nodes();
-  Rebuilt rebuilt = SC_TRY(Rebuild(network, change.id(), nodes, table, rows));
-  Files files(network, nodes);
-  const Purged purged = SC_TRY(PurgeUnused(files, change, table, rebuilt.used));
-  SC_TRY(purged.outcome);
-  rebuilt.shards.push_back(purged.dictionary);
-  return rebuilt;
+bool IsFew(std::uint64_t dropped_rows, std::uint64_t rows) {
+  return dropped_rows <= rows / kRowsPerSubtracted;
 }
 
-// Only their own slices are read, unless those turn out to have facts of theirs.
-Result<Rebuilt> RebuildWithoutEntities(net::Network& network, const Change& change, pb::Table table,
-                                       std::span<const pb::Shard> slices, const pb::RowDrop& rows) {
+// At most so many of a table's rows are in the batches.
+std::uint64_t RowsOfBatches(const pb::Table& table, const pb::RowDrop& rows) {
+  std::uint64_t count = 0;
+  for (const pb::Batch& batch : table.batch_log()) {
+    if (std::ranges::contains(rows.batches(), batch.number())) count += batch.rows();
+  }
+  return count;
+}
+
+// Only the runs that have the rows are decoded. `holding` are slices from before they were dropped.
+Result<Rebuilt> Subtract(net::Network& network, const Change& change, const pb::Table& table,
+                         const std::vector<pb::Shard>& holding, const pb::RowDrop& rows) {
+  const Nodes& nodes = change.base()->state.nodes();
+  const CuboidWork work{.fragments = std::views::iota(0U, table.layout().cube_fragments()) |
+                                     std::ranges::to<std::set>(),
+                        .slices = holding,
+                        .drop = rows,
+                        .facts = RowsOf(table)};
+  Rebuilt left{.shards = SC_TRY(BuildCuboids(network, change.id(), nodes, table, work)).shards,
+               .used = SC_TRY(FindUsedValues(network, change.id(), nodes, table, rows))};
+  std::ranges::copy_if(table.shards(), std::back_inserter(left.shards), [](const pb::Shard& shard) {
+    return shard.key().kind() == pb::SHARD_KIND_SLICE;
+  });
+  return left;
+}
+
+// Every slice and group without the rows, and the dictionary without what only they had.
+Result<Rebuilt> RebuildWithout(net::Network& network, const Change& change, pb::Table table,
+                               const std::vector<pb::Shard>& holding, const pb::RowDrop& rows) {
+  const Nodes& nodes = change.base()->state.nodes();
   const std::uint64_t before = RowsOf(table);
-  ReplaceFiles(table, SC_TRY(DropRows(network, change.id(), change.base()->state.nodes(), table,
-                                      slices, rows)));
-  if (RowsOf(table) == before) return Rebuilt();
-  Rebuilt rebuilt = SC_TRY(RebuildWithout(network, change, table, rows));
-  rebuilt.dropped_rows = before - RowsOf(table);
+  if (IsFew(RowsOfBatches(table, rows), before)) {
+    ReplaceFiles(table, SC_TRY(DropRows(network, change.id(), nodes, table, holding, rows)));
+    if (RowsOf(table) == before) return Rebuilt();
+  }
+  const std::uint64_t dropped = before - RowsOf(table);
+  Result<Rebuilt> rebuilt = Fail(cube::kLacking, {});
+  if (dropped > 0 && IsFew(dropped, before)) {
+    rebuilt = Subtract(network, change, table, holding, rows);
+    if (!rebuilt) spdlog::info("can't subtract from the cubes: {}", rebuilt.error().cause);
+  }
+  if (!rebuilt && !rebuilt.error().Is(code::kDiskFull)) {
+    rebuilt = Rebuild(network, change.id(), nodes, table, rows);
+  }
+  if (!rebuilt) return rebuilt;
+  rebuilt->dropped_rows += dropped;
+  Files files(network, nodes);
+  const Purged purged = SC_TRY(PurgeUnused(files, change, table, rebuilt->used));
+  SC_TRY(purged.outcome);
+  rebuilt->shards.push_back(purged.dictionary);
   return rebuilt;
 }
 
@@ -147,9 +183,7 @@ Result<std::optional<Rebuilt>> EraseAtOnce(net::Network& network, const Change& 
     }
     if (!room.Take(shard)) return std::nullopt;
   }
-  Result<Rebuilt> rebuilt = rows.batches().empty()
-                                ? RebuildWithoutEntities(network, change, table, holding, rows)
-                                : RebuildWithout(network, change, table, rows);
+  Result<Rebuilt> rebuilt = RebuildWithout(network, change, table, holding, rows);
   if (rebuilt && rebuilt->dropped_rows > 0) {
     const auto cuboids = BuildCuboids(network, change.id(), change.base()->state.nodes(), table,
                                       {.fragments = cube::LearnedFragments(table.layout()),

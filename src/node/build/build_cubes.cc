@@ -13,11 +13,12 @@ constexpr std::uint64_t kMergeGrowth = 6;
 
 Result<cube::Piece> MergeStep(const pb::BuildRequest& request, const pb::BuildTask& task,
                               std::span<const Bytes> pieces, bool is_last) {
-  if (!cube::IsLearned(task.targets(0).key()))
-    return cube::Merge(pieces, is_last ? cube::Form::kDelta : cube::Form::kPiece);
   cube::MergeOptions options{.is_last_step = is_last};
   if (is_last && request.has_whole_facts()) options.whole_facts = request.whole_facts();
-  return cube::MergeLearned(pieces, request.plan().layout(), options);
+  return cube::IsLearned(task.targets(0).key())
+             ? cube::MergeLearned(pieces, request.plan().layout(), options)
+             : cube::Merge(pieces, is_last ? cube::Form::kDelta : cube::Form::kPiece,
+                           options.whole_facts);
 }
 
 Status ListSizes(const Bytes& file, pb::BuildResponse& response) {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_set.h>
+#include <absl/functional/function_ref.h>
 
 #include <atomic>
 #include <cstdint>
@@ -12,6 +13,7 @@
 #include <vector>
 
 #include "cluster/transfer/files.h"
+#include "fragment/run.h"
 #include "node/build/build_gate.h"
 #include "node/build/staging.h"
 #include "node/workers.h"
@@ -49,6 +51,10 @@ class BuildJob {
 
   // A verified copy in memory, which no fault of a disk can alter. From another node if need be.
   Result<Bytes> Fetch(const pb::File& file);
+
+  // Calls `read` with this node's copy of a run, of which only what is used is read from the disk.
+  // False if it has none, if that fails meanwhile, or if `read` does. Fetch then finds the cause.
+  bool Peek(const pb::File& file, absl::FunctionRef<Status(const fragment::Run&)> read) const;
 
   // Starts to sync a file on three nodes, after waiting if too many are on their way.
   // Requires: `target` and the job outlive the result.

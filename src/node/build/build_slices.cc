@@ -98,7 +98,21 @@ class SliceBuilder {
     return {};
   }
 
+  // Whether the unit is a run that loses nothing, and is needed only for the values that it uses.
+  bool CanSkip(const Unit& unit) {
+    if (!request_.keep_unchanged() || !cluster::DropsRows(request_) || cubes_ ||
+        unit.files.size() != 1) {
+      return false;
+    }
+    return job_.Peek(*unit.files.front(), [this](const fragment::Run& run) -> Status {
+      SC_TRY(drop_.CheckNoneIn(run));
+      const std::scoped_lock lock(used_mutex_);
+      return used_.Add(schema_, run);
+    });
+  }
+
   Status Build(Unit& unit) {
+    if (CanSkip(unit) && KeepIfUnchanged(unit)) return job_.Continue();
     const pb::BuildTask& task = request_.tasks(unit.task);
     const std::uint64_t rows =
         unit.files.size() == 1 && !IsCompaction(task)

@@ -14,9 +14,10 @@ constexpr std::size_t kWantedPieceRows = 1 << 14;
 
 }  // namespace
 
-CubeFeed::CubeFeed(BuildJob& job)
+CubeFeed::CubeFeed(BuildJob& job, cube::Sign sign)
     : job_(job),
       plan_(job.request().plan()),
+      sign_(sign),
       stager_(job.peers(), plan_.change(), plan_.cubes()),
       gatherer_(plan_.schema(), kWantedPieceRows),
       held_(plan_.cubes_size()) {}
@@ -26,7 +27,7 @@ Status CubeFeed::Add(fragment::Facts facts, std::size_t threads) {
 }
 
 Status CubeFeed::Aggregate(std::size_t threads, const fragment::Facts& facts) {
-  std::vector<cube::Piece> pieces = cube::BuildPieces(plan_.layout(), facts, threads);
+  std::vector<cube::Piece> pieces = cube::BuildPieces(plan_.layout(), facts, threads, sign_);
   const std::uint64_t limit =
       job_.gate().budget_bytes() / kHeldShare / std::max<std::size_t>(pieces.size(), 1);
   for (std::size_t target = 0; target < held_.size(); ++target) {

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "cluster/transfer/stager.h"
+#include "cube/file.h"
 #include "fragment/gatherer.h"
 #include "node/build/build_job.h"
 
@@ -15,9 +16,9 @@ namespace shellcube::node {
 // Thread-safety: any number of threads may Add at once.
 class CubeFeed {
  public:
-  // Requires: the job's plan has one cube target for each fragment of its layout, which has no
-  // learned cuboids.
-  explicit CubeFeed(BuildJob& job);
+  // Requires: the job's plan has one cube target for each fragment of its layout's groups, and
+  // no other.
+  explicit CubeFeed(BuildJob& job, cube::Sign sign = cube::Sign::kAdd);
 
   Status Add(fragment::Facts facts, std::size_t threads);
 
@@ -35,6 +36,7 @@ class CubeFeed {
 
   BuildJob& job_;
   const pb::BuildPlan& plan_;
+  const cube::Sign sign_;
   cluster::Stager stager_;
   fragment::Gatherer gatherer_;
   std::mutex mutex_;

@@ -1,18 +1,22 @@
-// Feeds stored runs to learned cuboids: all their rows to new ones, or dropped rows to be taken
-// away.
+// Feeds stored runs to mini-cubes: all their rows to new learned cuboids, or dropped rows to be
+// taken away.
 #include <algorithm>
 #include <ranges>
 
 #include "base/parallel.h"
+#include "cube/learned.h"
 #include "fragment/run_builder.h"
+#include "node/build/cube_feed.h"
 #include "node/build/cuboid_feed.h"
 #include "node/build/dropped_rows.h"
 
 namespace shellcube::node {
 namespace {
 
-// Makes runs of the dropped rows alone.
-Status FeedDropped(BuildJob& job, const pb::File& file, const DroppedRows& drop, CuboidFeed& feed) {
+using Feed = absl::FunctionRef<Status(fragment::Facts)>;
+
+Status FeedDropped(BuildJob& job, const pb::File& file, const DroppedRows& drop, Feed feed) {
+  if (job.Peek(file, [&](const fragment::Run& run) { return drop.CheckNoneIn(run); })) return {};
   const pb::BuildPlan& plan = job.request().plan();
   const std::uint64_t most_rows =
       std::min(file.rows(), fragment::MostRunRows(plan.schema(), job.gate().most_bytes()));
@@ -25,33 +29,61 @@ Status FeedDropped(BuildJob& job, const pb::File& file, const DroppedRows& drop,
     part.push_back(SC_TRY(run->Decode(1, rows | std::ranges::to<std::vector>())));
     fragment::Facts facts = fragment::ConcatenateAndFree(plan.schema(), std::move(part));
     const std::vector<std::uint32_t> dropped = drop.Dropped(facts);
-    if (dropped.empty()) continue;
-    SC_TRY(feed.Add(Bytes::Own(fragment::BuildRun(plan.schema(), plan.layout(),
-                                                  fragment::Take(std::move(facts), dropped)))));
+    if (!dropped.empty()) SC_TRY(feed(fragment::Take(std::move(facts), dropped)));
   }
   return {};
+}
+
+Status ForEachInput(BuildJob& job, absl::FunctionRef<Status(const pb::File&)> use) {
+  std::vector<const pb::File*> files;
+  for (const pb::BuildTask& task : job.request().tasks()) {
+    for (const pb::File& file : task.inputs()) files.push_back(&file);
+  }
+  return ParallelFor(files.size(), job.threads(), [&](std::size_t index) -> Status {
+    SC_TRY(job.Continue());
+    return use(*files[index]);
+  });
+}
+
+Status FeedAllDropped(BuildJob& job, Feed feed) {
+  const DroppedRows drop(job.request().drop());
+  return ForEachInput(job, [&](const auto& file) { return FeedDropped(job, file, drop, feed); });
+}
+
+Result<pb::FeedReceipt> FeedGroups(BuildJob& job) {
+  CubeFeed feed(job, cube::Sign::kRemove);
+  SC_TRY(FeedAllDropped(job, [&](fragment::Facts facts) { return feed.Add(std::move(facts), 1); }));
+  return feed.Finish();
+}
+
+Result<pb::FeedReceipt> FeedLearned(BuildJob& job) {
+  const pb::BuildPlan& plan = job.request().plan();
+  cluster::Stager stager(job.peers(), plan.change(), plan.cubes());
+  CuboidFeed feed(job, stager);
+  if (cluster::DropsRows(job.request())) {
+    SC_TRY(FeedAllDropped(job, [&](fragment::Facts facts) {
+      return feed.Add(
+          Bytes::Own(fragment::BuildRun(plan.schema(), plan.layout(), std::move(facts))));
+    }));
+  } else {
+    SC_TRY(ForEachInput(
+        job, [&](const pb::File& file) -> Status { return feed.Add(SC_TRY(job.Fetch(file))); }));
+  }
+  SC_TRY(feed.Flush());
+  return stager.Finish();
 }
 
 }  // namespace
 
 Result<pb::BuildResponse> ScanSlices(BuildJob& job) {
   const pb::BuildRequest& request = job.request();
-  cluster::Stager stager(job.peers(), request.plan().change(), request.plan().cubes());
-  CuboidFeed feed(job, stager);
-  const DroppedRows drop(request.drop());
   pb::BuildResponse response;
-  std::vector<const pb::File*> files;
   for (const pb::BuildTask& task : request.tasks()) {
     for (const auto& target : task.targets()) *response.add_shards() = cluster::ShardFor(target);
-    for (const pb::File& file : task.inputs()) files.push_back(&file);
   }
-  SC_TRY(ParallelFor(files.size(), job.threads(), [&](std::size_t index) -> Status {
-    SC_TRY(job.Continue());
-    return cluster::DropsRows(request) ? FeedDropped(job, *files[index], drop, feed)
-                                       : feed.Add(SC_TRY(job.Fetch(*files[index])));
-  }));
-  SC_TRY(feed.Flush());
-  *response.mutable_cube_feed() = SC_TRY(stager.Finish());
+  const bool is_of_groups = std::ranges::any_of(
+      request.plan().cubes(), [](const auto& target) { return !cube::IsLearned(target.key()); });
+  *response.mutable_cube_feed() = SC_TRY(is_of_groups ? FeedGroups(job) : FeedLearned(job));
   if (cluster::DropsRows(request)) response.mutable_used();
   return response;
 }

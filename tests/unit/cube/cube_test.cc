@@ -1,5 +1,8 @@
 #include <gtest/gtest.h>
 
+#include <map>
+#include <ranges>
+
 #include "cube/answer.h"
 #include "cube/builder.h"
 #include "cube/cells.h"
@@ -46,6 +49,22 @@ class CubedTable {
       deltas[id].push_back(Bytes::Own(Merge(built[id], Form::kDelta).value().bytes));
     }
     ListFiles(1'000'000'000, 1000);
+  }
+
+  // Loads more facts and takes them away again, in steps as a small node would.
+  Status LoadAndRemove(std::size_t count) {
+    const fragment::Facts facts = Make(count);
+    std::vector<Piece> added = BuildPieces(table.layout(), facts);
+    std::vector<Piece> removed = BuildPieces(table.layout(), facts, 1, Sign::kRemove);
+    for (auto [files, add, remove] : std::views::zip(deltas, added, removed)) {
+      std::vector first = {Bytes::Own(std::move(remove.bytes))};
+      first = {Bytes::Own(SC_TRY(Merge(first, Form::kDelta)).bytes), files.back()};
+      files.back() = Bytes::Own(std::move(add.bytes));
+      if (count % 2 == 0) first = {Bytes::Own(SC_TRY(Merge(first, Form::kPiece)).bytes)};
+      std::ranges::copy(first, std::back_inserter(files));
+      files = {Bytes::Own(SC_TRY(Merge(files, Form::kDelta, rows.size())).bytes)};
+    }
+    return {};
   }
 
   void Compact() {
@@ -135,6 +154,55 @@ TEST_P(CubeKernels, AnswerAsTheFactsAndAScanDo) {
     }
   }
   EXPECT_GT(answered, 350);
+}
+
+TEST(Cube, AfterFactsAreRemovedAnswersAsTheRestDoOrDeclinesALostExtreme) {
+  std::map<std::string, int> outcomes;
+  for (std::uint64_t seed = 0; seed < 24; ++seed) {
+    CubedTable cubed(seed, std::uint64_t{1000} << seed);
+    cubed.Load(1, 400);
+    cubed.Load(2, 200);
+    if (const Status removed = cubed.LoadAndRemove(1 + (seed % 4)); !removed) {
+      ASSERT_EQ(removed.error().cause, "a sum of the removed facts can't be taken away");
+      continue;
+    }
+    if (seed % 3 == 0) cubed.Load(1, 100);
+    if (seed % 6 == 0) cubed.Compact();
+    RandomCuboids random(seed, cubed.table.schema(), cubed.rows);
+    for (int i = 0; i < 40; ++i) {
+      const bool has_extremes = i % 2 == 0;
+      random.functions = {Aggregate::COUNT, Aggregate::SUM};
+      if (has_extremes) random.functions = {Aggregate::MIN, Aggregate::MAX};
+      const auto& groups = cubed.table.layout().groups();
+      random.leaves.clear();
+      for (const std::uint32_t id : ColumnsOf(AxesOf(groups[i % groups.size()]))) {
+        random.leaves.push_back(ColumnExpr(id));
+      }
+      const pb::Cuboid request = random.Request();
+      const std::optional<CubeRoute> route = cubed.RouteOf(request);
+      if (!route) continue;
+      const auto actual = cubed.Ask(request, *route);
+      if (has_extremes && !actual && actual.error().Is(kLacking)) {
+        ++outcomes["lost"];
+        continue;
+      }
+      const auto expected = testing::NaiveAnswer(request, cubed.rows);
+      ASSERT_EQ(actual.has_value(), expected.has_value()) << seed << request.DebugString();
+      ASSERT_TRUE(!expected || *actual == *expected) << seed << request.DebugString();
+      ++outcomes[has_extremes ? "extremes" : "sums"];
+    }
+  }
+  for (const char* outcome : {"lost", "extremes", "sums"}) EXPECT_GT(outcomes[outcome], 20);
+}
+
+TEST(Cube, RemovingFactsFailsIfAFileIsMissing) {
+  CubedTable cubed(1, 100'000);
+  cubed.Load(1, 300);
+  cubed.Load(1, 300);
+  std::vector<Bytes>& files = cubed.deltas[0];
+  EXPECT_TRUE(Merge(files, Form::kDelta, 600));
+  files.pop_back();
+  EXPECT_EQ(Merge(files, Form::kDelta, 600).error().sqlstate, kLacking);
 }
 
 TEST(Cube, ReadsAMeasureAsNullInFilesOlderThanIt) {
