@@ -11,7 +11,9 @@
 #include "fragment/facts.h"
 #include "load/label_book.h"
 #include "load/notes.h"
+#include "load/sentinels.h"
 #include "load/source.h"
+#include "load/totals.h"
 
 namespace shellcube::load {
 
@@ -19,11 +21,26 @@ namespace shellcube::load {
 // entity is listed as itself.
 inline Value WithdrawalKey(std::string_view id) { return static_cast<std::int64_t>(Checksum(id)); }
 
+// What only all the rows together can show.
+struct Survey {
+  Survey(const pb::TableSchema& schema, const ReadOptions& options)
+      : sentinels(schema, options), totals(schema, options) {}
+
+  Status Judge(Notes& notes) const {
+    SC_TRY(sentinels.Judge(notes));
+    return totals.Judge(notes);
+  }
+
+  Sentinels sentinels;
+  Totals totals;
+};
+
 struct ReadRules {
   std::uint32_t batch = 0;                      // The number that each fact carries.
   absl::flat_hash_set<std::int64_t> withdrawn;  // Entities that refuse the batch,
   bool skip_withdrawn = false;                  // unless their rows are to be left out.
   bool keeps_marks = false;                     // Takes NA for a label, as a sample may.
+  Survey* survey = nullptr;  // If set, it is shown every value. The caller then asks its verdict.
 };
 
 // Any thread may read it while files are being read.

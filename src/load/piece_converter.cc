@@ -61,7 +61,9 @@ class PieceConverter {
                                  .column = SC_TRY(ValuesByRow(measure, cells))});
     }
     SC_TRY(NumberNewLabels(entities));
-    if (schema_.has_entity()) SC_TRY(KeepRowsWith(entities));
+    facts_.entities = std::move(entities.values);
+    if (rules_.survey != nullptr) rules_.survey->totals.Read(source_, facts_, piece_);
+    if (schema_.has_entity()) SC_TRY(KeepRowsWithEntities(entities.nulls));
     facts_.measures.push_back(
         {.id = kBatchColumn,
          .column = {.values = std::vector<std::int64_t>(facts_.rows, rules_.batch),
@@ -93,9 +95,18 @@ class PieceConverter {
                 std::string(problem.remedy));
   }
 
+  // One of pandas' that has no name. Its labels may show a total.
+  [[nodiscard]] bool IsIgnoredIndex(std::size_t position) const {
+    const SourceColumn& column = source_.columns[position];
+    return !column.name.empty() && IsArtefact(column.name) && column.type.kind == CellType::kText &&
+           !schema::FindColumn(schema_, column.name);
+  }
+
   Status CheckUnnamedColumns() {
     for (std::size_t i = 0; i < source_.columns.size(); ++i) {
-      if (!source_.columns[i].name.empty()) continue;
+      const SourceColumn& column = source_.columns[i];
+      if (IsIgnoredIndex(i)) SC_TRY(CheckDoubts(piece_, column, SC_TRY(piece_.Read(i, false))));
+      if (!column.name.empty()) continue;
       const Cells cells = SC_TRY(piece_.Read(i, false));
       // pandas and R begin each row with its number unless they are told not to.
       const auto filled = std::ranges::find_if(cells.codes, [&](std::uint32_t code) {
@@ -155,16 +166,20 @@ class PieceConverter {
     const CellType& type = TypeOf(column);
     const bool is_level = labels_.Has(column.id()) && ColumnId{column.id()} != kEntityColumn;
     const bool is_spelled = source_.columns[positions_[column.id()]].is_spelled;
-    std::vector<std::int64_t> distinct;
     for (const std::uint32_t code : used) {
       Parsed<Value> value = Convert(cells.entries[code], type, column);
       if (is_spelled && NoteMark(column, cells.entries[code]) && !value) value = Value();
       if (!value) return Refuse(column, cells, code, value.error());
       values.values[code] = value->value_or(0);
       values.nulls[code] = value->has_value() ? 0 : 1;
-      if (is_level && value->has_value()) distinct.push_back(values.values[code]);
     }
-    return is_level ? labels_.Note(column.id(), distinct) : Status();
+    if (rules_.survey != nullptr) rules_.survey->sentinels.Read(column, cells, piece_, values);
+    if (!is_level) return {};
+    std::vector<std::int64_t> distinct;
+    for (const std::uint32_t code : used) {
+      if (values.nulls[code] == 0) distinct.push_back(values.values[code]);
+    }
+    return labels_.Note(column.id(), distinct);
   }
 
   Status NumberLabels(const pb::ColumnSchema& column, const Cells& cells,
@@ -279,11 +294,11 @@ class PieceConverter {
   }
 
   // Only skipped and blank rows may lack an entity.
-  Status KeepRowsWith(const Column& entities) {
+  Status KeepRowsWithEntities(std::span<const std::uint8_t> nulls) {
     std::vector<std::uint32_t> kept;
     kept.reserve(facts_.rows);
     for (std::uint32_t row = 0; row < facts_.rows; ++row) {
-      if (entities.nulls[row] == 0) {
+      if (nulls[row] == 0) {
         kept.push_back(row);
       } else if (!std::ranges::binary_search(skipped_, row) && !IsBlank(row)) {
         return Fail(code::kBadData,
@@ -292,7 +307,6 @@ class PieceConverter {
                     "Fill it in, or remove the row.");
       }
     }
-    facts_.entities = entities.values;
     if (kept.size() < facts_.rows) facts_ = fragment::Take(std::move(facts_), kept);
     return {};
   }

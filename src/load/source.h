@@ -23,14 +23,19 @@ struct ReadOptions {
   std::string encoding;  // Of CSV, as TextStream takes it.
   std::optional<char> delimiter;
   Spelling spelling;
-  std::vector<std::string> nulls;   // CSV fields that mean NULL, as an empty one does.
+  std::vector<std::string> nulls;   // CSV fields, and numbers in any file, that mean NULL.
   bool trim = false;                // Whether spaces around CSV text are dropped.
-  std::vector<std::string> labels;  // Text that is neither a missing value nor the mark of a total.
+  std::vector<std::string> labels;  // Values that stand for no missing one, nor for a total.
+  bool may_have_totals = true;      // Otherwise a row that is the sum of the others is a fact.
   std::size_t header_line = 0;      // From 1.
   std::optional<bool> has_quotes;
   std::optional<bool> has_escapes;  // As in PostgreSQL's text format, which has no quotes.
   std::size_t piece_rows = 1 << 17;
 
+  // Those that a file may have.
+  [[nodiscard]] std::string Delimiters() const {
+    return delimiter ? std::string(1, *delimiter) : ",;\t|";
+  }
   [[nodiscard]] bool MayHaveQuotes() const { return has_quotes.value_or(has_escapes != true); }
 };
 

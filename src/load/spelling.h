@@ -1,6 +1,7 @@
 // Reads numbers, dates and booleans as people and spreadsheets write them, and never guesses.
 #pragma once
 
+#include <cmath>
 #include <cstdint>
 #include <expected>
 #include <string>
@@ -42,6 +43,27 @@ Parsed<Value> ParseValue(std::string_view text, const pb::ColumnSchema& column, 
 
 // `value` if the column's type can hold it. A numeric is already scaled.
 Parsed<Value> CheckRange(Int128 value, const pb::ColumnSchema& column);
+
+inline bool IsNumber(const pb::ColumnSchema& column) {
+  return column.type() == pb::TYPE_INTEGER || column.type() == pb::TYPE_BIGINT ||
+         column.type() == pb::TYPE_NUMERIC || column.type() == pb::TYPE_DOUBLE;
+}
+
+// The number that an engine's value stands for, nearly. Requires: IsNumber(column).
+class AsDouble {
+ public:
+  explicit AsDouble(const pb::ColumnSchema& column)
+      : is_double_(column.type() == pb::TYPE_DOUBLE),
+        unit_(std::pow(10.0, -1.0 * column.scale())) {}
+
+  double operator()(std::int64_t value) const {
+    return is_double_ ? DecodeDouble(value) : static_cast<double>(value) * unit_;
+  }
+
+ private:
+  bool is_double_;
+  double unit_;
+};
 
 // What one value proves about its writer's habits, which may be nothing.
 DecimalMark DecimalMarkOf(std::string_view text);

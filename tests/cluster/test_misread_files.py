@@ -221,6 +221,26 @@ def test_postgres_text_format_needs_an_option(shared_cluster, table, file):
     assert table().load(file("id\tcity\n1\tC:\\data\n")) == [(1, "C:\\data")]
 
 
+@pytest.mark.parametrize("delimiter", ",;|")
+@pytest.mark.parametrize("city", ["a\\b", "c\td\ne", "f{0} g\\{0}h"])
+def test_postgres_text_format_may_have_any_delimiter(shared_cluster, table, file, delimiter, city):
+    rows = [(i, city.format(delimiter)) for i in range(3)]
+    with shared_cluster.connect() as connection:
+        facts = "SELECT generate_series(0, 2) AS id, %s::text AS city"
+        sql = f"COPY ({facts}) TO STDOUT (HEADER, DELIMITER '{delimiter}')"
+        with connection.cursor().copy(sql, [rows[0][1]]) as copy:
+            path = file(b"".join(copy))
+    assert "--escapes" in table().refusal(path)
+    assert "--escapes" in infer_refusal(path)
+    assert "city text" in infer(path, "--escapes").stdout
+    assert table().load(path, "--escapes") == rows
+
+
+@pytest.mark.parametrize(("written", "proof"), [("C:\\data", "C:\\data"), ('"a, b"', "a, b")])
+def test_a_csv_file_can_prove_that_its_backslashes_are_plain(table, file, written, proof):
+    assert table().load(file(f"id,city\n1,C:\\new\n2,{written}\n")) == [(1, "C:\\new"), (2, proof)]
+
+
 @pytest.mark.parametrize("mark", ["NA", "NULL", "\\N", "nan", "#N/A"])
 def test_a_bare_mark_in_text_needs_an_option(table, file, mark):
     path = file(f'id,city\n1,"{mark}"\n2,{mark}\n')

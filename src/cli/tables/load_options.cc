@@ -37,11 +37,16 @@ void AddReadOptions(CLI::App& app, load::ReadOptions& options) {
             {{"dmy", load::DateOrder::kDayFirst}, {"mdy", load::DateOrder::kMonthFirst}},
             "Whether day or month comes first, where a file doesn't show it");
   app.add_flag("--trim", options.trim, "Drop the spaces around CSV text, which are otherwise kept");
-  app.add_option("--null", options.nulls, "A CSV field that means NULL, such as NA; repeatable")
+  app.add_option("--null", options.nulls,
+                 "A CSV field or a number that means NULL, such as NA or -999; repeatable")
       ->allow_extra_args(false);
-  app.add_option("--label", options.labels,
-                 "Text that means only itself, such as NA for Namibia, or Total; repeatable")
+  app.add_option(
+         "--label", options.labels,
+         "A value that means only itself, such as NA for Namibia, Total or -999; repeatable")
       ->allow_extra_args(false);
+  app.add_flag_callback(
+      "--no-totals", [&options] { options.may_have_totals = false; },
+      "A row that is the sum of the others is a fact");
   app.add_option("--header", options.header_line, "The line of a CSV file that names the columns")
       ->type_name("LINE")
       ->check(CLI::PositiveNumber);

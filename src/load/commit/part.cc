@@ -34,7 +34,10 @@ Result<LoadedFiles> Part::CheckNew(const pb::Table& locked, cluster::Files& file
 Status Part::Read(const pb::Assignment& assignment, cluster::Files& files, LabelBook& labels,
                   const std::function<Status(fragment::Facts)>& sink) {
   const pb::TableSchema& schema = assignment.plan().schema();
-  ReadRules rules{.batch = assignment.batch_number(), .skip_withdrawn = request.skip_withdrawn};
+  Survey survey(schema, request.read);
+  ReadRules rules{.batch = assignment.batch_number(),
+                  .skip_withdrawn = request.skip_withdrawn,
+                  .survey = &survey};
   rules.withdrawn = SC_TRY(FetchWithdrawn(files, assignment.withdrawn()));
   SC_TRY(Open(schema));
   const Sources sources = *std::exchange(unread_, std::nullopt);
@@ -43,7 +46,8 @@ Status Part::Read(const pb::Assignment& assignment, cluster::Files& files, Label
   progress.total_bytes = files_.bytes();
   progress.stage = LoadProgress::Stage::kReading;
   SC_TRY(ReadFacts(schema, sources, rules, labels, progress, sink));
-  return files_.CheckUnchanged();
+  SC_TRY(files_.CheckUnchanged());
+  return survey.Judge(progress.notes);
 }
 
 Result<pb::PartReport> Part::Feed(const pb::Assignment& assignment, cluster::Files& files,

@@ -94,6 +94,20 @@ bool NeverQuotes(std::string_view lines, const CsvDialect& dialect) {
   return !parsed.ok() || used < lines.size() || FindTextAfterQuote(lines, dialect.syntax);
 }
 
+// Whether the rows could be in PostgreSQL's text format, which has no quotes, and no backslash that
+// begins no escape. A NULL in its manner outweighs a quote.
+bool CouldBeEscaped(std::string_view rows, char delimiter) {
+  bool has_null = false;
+  for (std::size_t at = rows.find('\\'); at < rows.size() && at + 1 < rows.size();
+       at = rows.find('\\', at + 2)) {
+    const char next = rows[at + 1];
+    has_null |= next == 'N';
+    if (next != delimiter && next != 'N' && !kEscapedLetters.contains(next)) return false;
+  }
+  return has_null || !(rows.starts_with('"') || rows.contains("\n\"") ||
+                       rows.contains(std::string{delimiter, '"'}));
+}
+
 bool IsWord(std::string_view field) {
   constexpr std::string_view kValues[] = {"na", "nan", "inf", "true", "false"};
   return !field.empty() && field[0] != '-' && !absl::ascii_isdigit(field[0]) &&
@@ -179,10 +193,20 @@ Result<CsvDialect> FindDialect(std::string_view head, const ReadOptions& options
       NeverQuotes(head.substr(header.start), dialect)) {
     dialect.syntax.has_quotes = false;
   }
+  dialect.may_have_escapes = options.has_escapes.value_or(
+      !dialect.IsSurelyCsv() || CouldBeEscaped(head.substr(header.end), header.delimiter));
   const auto body = ParseBody(head.substr(header.end), dialect);
   dialect.quotes_all_text = header.is_all_quoted && !HasBareField(*body, IsWord);
   FindSpellings(*body, options, types, dialect);
   return dialect;
+}
+
+void HideEscapedDelimiters(TextBlock& block, std::string_view delimiters) {
+  const std::string_view text = block.text();
+  for (std::size_t at = text.find('\\'); at < text.size(); at = text.find('\\', at + 2)) {
+    if (at + 1 < text.size() && delimiters.contains(text[at + 1]))
+      block.data()[at + 1] = kHiddenDelimiter;
+  }
 }
 
 std::string_view Unpadded(std::string_view field) {

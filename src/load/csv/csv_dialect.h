@@ -8,9 +8,17 @@
 
 #include "load/column_names.h"
 #include "load/csv/csv_cut.h"
+#include "load/csv/text_stream.h"
 #include "load/source.h"
 
 namespace shellcube::load {
+
+// What databases write after a backslash, besides a delimiter.
+inline constexpr std::string_view kEscapedLetters = "\\tnrbfv'";
+inline constexpr char kHiddenDelimiter = '\0';  // No text can hold it.
+
+// Puts that in place of each of `delimiters` that follows a backslash, so that rows can be cut.
+void HideEscapedDelimiters(TextBlock& block, std::string_view delimiters);
 
 struct CsvDialect {
   CsvSyntax syntax;
@@ -18,6 +26,7 @@ struct CsvDialect {
   bool is_padded = false;        // A space follows each delimiter.
   bool quotes_all_text = false;  // As R does, so NA with no quotes is no text.
   bool has_titles = false;
+  bool may_have_escapes = true;  // Nothing shows that its backslashes are plain characters.
   std::vector<SourceColumn> columns;
   ColumnNames names{nullptr};
 

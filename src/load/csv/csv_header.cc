@@ -132,6 +132,11 @@ Status CheckLooks(const Candidate& best, std::string_view head) {
     const Line& above = best.lines[best.header - 1];
     const bool is_row =
         (is_data && above.end == header.start) || 2 * Filled(above) > header.fields.size();
+    if (head.substr(header.start, header.end - header.start)
+            .contains(std::string{'\\', header.delimiter})) {
+      return Fail(code::kBadData, std::format("line {} has a backslash before a delimiter", number),
+                  "If the file is in PostgreSQL's text format, pass --escapes.");
+    }
     if (is_row && above.fields.size() != header.fields.size() && !IsProse(above)) {
       return Fail(code::kBadData,
                   std::format("line {} has {} fields, but the line above it has {}", number,
@@ -165,7 +170,7 @@ Result<CsvHeader> FindHeader(std::string_view head, const ReadOptions& options,
   const bool is_given = options.header_line > 0;
   const std::size_t start = StartOfLine(head, options.header_line);
   Candidate best;
-  for (const char delimiter : options.delimiter ? std::string(1, *options.delimiter) : ",;\t|") {
+  for (const char delimiter : options.Delimiters()) {
     const CsvSyntax syntax{.delimiter = delimiter, .has_quotes = options.MayHaveQuotes()};
     Candidate candidate = Choose(SplitLines(head, start, syntax), names, is_given);
     if (candidate.score > best.score) best = std::move(candidate);

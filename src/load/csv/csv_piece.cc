@@ -106,7 +106,19 @@ class CsvPiece : public Piece {
     return whole->size();
   }
 
+  [[nodiscard]] std::string RemedyFor(const arrow::csv::InvalidRow& ragged) const {
+    if (ragged.actual_columns < width()) {
+      return "If the line is a note, remove it. If the file never quotes, pass --no-quotes.";
+    }
+    if (ragged.text.contains(std::string{'\\', dialect_.syntax.delimiter})) {
+      return "If the file is in PostgreSQL's text format, pass --escapes.";
+    }
+    return "Put double quotes around any value that has the delimiter in it, and give every "
+           "column a name.";
+  }
+
   Status Parse() {
+    if (options_.has_escapes == true) HideEscapedDelimiters(text_, {&dialect_.syntax.delimiter, 1});
     FieldList list;
     for (std::string_view rest = text(); !rest.empty();) {
       if (width() > 1) {
@@ -150,16 +162,12 @@ class CsvPiece : public Piece {
     std::uint32_t used = 0;
     const arrow::Status status = parser.Parse(window, &used);
     if (ragged) {
-      return Fail(
-          code::kBadData,
-          std::format(
-              "{}: the row has {} fields, but the header has {}",
-              Place(columns_.rows() + parser.num_rows(), ragged->text.data() - text().data()),
-              ragged->actual_columns, width()),
-          ragged->actual_columns < width()
-              ? "If the line is a note, remove it. If the file never quotes, pass --no-quotes."
-              : "Put double quotes around any value that has the delimiter in it, and give every "
-                "column a name.");
+      return Fail(code::kBadData,
+                  std::format("{}: the row has {} fields, but the header has {}",
+                              Place(columns_.rows() + parser.num_rows(),
+                                    ragged->text.data() - text().data()),
+                              ragged->actual_columns, width()),
+                  RemedyFor(*ragged));
     }
     SC_TRY(FromArrow(status, source_.path));
     SC_TRY(CheckQuotes(window.substr(0, used)));

@@ -26,6 +26,7 @@ class CsvSource : public Source {
     const auto stream = SC_TRY(TextStream::Open(path, options_.encoding));
     TextBlock block = SC_TRY(stream->Read(kHeadBytes));
     if (stream->has_ended()) block.EndLine();
+    if (options_.has_escapes == true) HideEscapedDelimiters(block, options_.Delimiters());
     const std::string_view head = block.text();
     dialect_ = SC_TRY(FindDialect(head, options_, schema).transform_error([&](Error error) {
       error.cause = std::format("cannot read {}: {}", path.string(), error.cause);

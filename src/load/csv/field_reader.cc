@@ -24,7 +24,7 @@ constexpr Problem kBadEscape{.what = "has a backslash that begins no escape",
 // As databases write them, so that C:\data is beyond doubt.
 bool HasOnlyEscapes(std::string_view value) {
   for (std::size_t at = value.find('\\'); at < value.size(); at = value.find('\\', at + 2)) {
-    if (at + 1 == value.size() || !std::string_view("\\tnrbfv'").contains(value[at + 1])) {
+    if (at + 1 == value.size() || !kEscapedLetters.contains(value[at + 1])) {
       return false;
     }
   }
@@ -56,13 +56,15 @@ FieldReader::Field FieldReader::Unquoted(std::size_t column, std::string_view va
                          (options_.has_escapes == true && value == "\\N");
     return is_null ? Field() : Field{value, &kNullOrLabel};
   }
-  const bool may_have_escapes = options_.has_escapes.value_or(!dialect_.IsSurelyCsv());
-  return may_have_escapes && value.contains('\\') ? WithBackslashes(value) : Field{value};
+  return dialect_.may_have_escapes && value.contains('\\') ? WithBackslashes(value) : Field{value};
 }
 
 FieldReader::Field FieldReader::WithBackslashes(std::string_view value) {
   if (!options_.has_escapes) return {value, HasOnlyEscapes(value) ? &kEscapesOrNot : nullptr};
-  return absl::CUnescape(value, &rewritten_) ? Field{rewritten_} : Field{value, &kBadEscape};
+  const std::string hidden{'\\', kHiddenDelimiter};
+  const std::string whole =
+      absl::StrReplaceAll(value, {{hidden, std::string(1, dialect_.syntax.delimiter)}});
+  return absl::CUnescape(whole, &rewritten_) ? Field{rewritten_} : Field{value, &kBadEscape};
 }
 
 // Whether each of the value's lines would complete a row, were its quotes plain characters. Among

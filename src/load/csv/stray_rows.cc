@@ -2,58 +2,26 @@
 
 #include <absl/container/flat_hash_set.h>
 #include <absl/strings/ascii.h>
-#include <absl/strings/match.h>
 #include <absl/strings/strip.h>
 
 #include <algorithm>
-#include <bitset>
 #include <format>
 #include <ranges>
 
 #include "load/csv/text_stream.h"
+#include "load/initials.h"
 #include "load/missing.h"
 #include "load/name_hints.h"
+#include "load/totals.h"
 
 namespace shellcube::load {
 namespace {
 
-// A row that begins with one of these is a total, wherever it stands.
-constexpr std::string_view kTotals[] = {
-    "total",  "totals", "grand total", "subtotal",       "sub-total",     "sub total", "sum",
-    "gesamt", "summe",  "totaal",      "gesamtergebnis", "total général", "totale",    "totalt",
-    "tổng",   "Итого",  "tổng cộng",   "合计",           "合計",          "总计",      "総計"};
 // A name with one of these may well be a label, so it counts only in a last row of another shape.
 constexpr std::string_view kSummaries[] = {"total", "totals",  "all", "overall", "sum",
                                            "mean",  "average", "avg", "median",  "count"};
 // A subtotal's word stands under one of the levels that the rows are sorted by, which come first.
 constexpr std::size_t kLeadingColumns = 4;
-
-// Passes over most values by their first byte, since a column of ids has as many values as rows.
-class Initials {
- public:
-  explicit Initials(const auto& words) {
-    for (const std::string_view word : words) {
-      if (word.empty()) continue;
-      bytes_.set(static_cast<unsigned char>(absl::ascii_tolower(word[0])));
-      bytes_.set(static_cast<unsigned char>(absl::ascii_toupper(word[0])));
-    }
-    bytes_.set(' ');
-  }
-  [[nodiscard]] bool Begin(std::string_view value) const {
-    return bytes_[static_cast<unsigned char>(value[0])];
-  }
-
- private:
-  std::bitset<256> bytes_;
-};
-
-bool IsTotal(std::string_view value) {
-  static const Initials kInitials(kTotals);
-  if (!kInitials.Begin(value)) return false;
-  value = absl::StripAsciiWhitespace(value.substr(0, value.find(':')));
-  return std::ranges::any_of(kTotals,
-                             [&](auto word) { return absl::EqualsIgnoreCase(word, value); });
-}
 
 class Search {
  public:
@@ -90,7 +58,7 @@ class Search {
 
   [[nodiscard]] std::optional<StrayRow> Total() const {
     for (const std::size_t column : named_ | std::views::take(kLeadingColumns)) {
-      for (const std::size_t row : RowsWith(column, IsTotal)) {
+      for (const std::size_t row : RowsWith(column, IsWordForTotal)) {
         if (FilledIn(row).front() == column || NamesAPerson(dialect_.columns[column].name)) {
           return Summary(row, column, "a total");
         }

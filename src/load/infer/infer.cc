@@ -21,6 +21,8 @@ namespace shellcube::load {
 namespace {
 
 constexpr std::size_t kSampleRows = 100'000;
+// A second pass over these takes seconds. In larger files the load finds totals and sentinels.
+constexpr std::uint64_t kMostRehearsedRows = 2'000'000;
 // A hierarchy of plain integers with more members than this at its top is measures that agree.
 constexpr std::size_t kMostBands = 100;
 
@@ -274,6 +276,20 @@ class Inference {
   Inferred result_;
 };
 
+// Totals and sentinels show only under the columns' types. If the files don't load under those, the
+// schema's notes already say why.
+Status Rehearse(std::span<const std::filesystem::path> files, const ReadOptions& options,
+                pb::TableSchema schema, Notes& notes) {
+  schema::AssignIds(schema);
+  const Sources sources = SC_TRY(OpenSources(files, options, &schema));
+  Survey survey(schema, options);
+  LabelBook labels(schema, {});
+  ReadProgress unheard;
+  const Status read = ReadFacts(schema, sources, {.keeps_marks = true, .survey = &survey}, labels,
+                                unheard, [](const fragment::Facts&) { return Status(); });
+  return read ? survey.Judge(notes) : Status();
+}
+
 }  // namespace
 
 Result<Inferred> InferSchema(std::span<const std::filesystem::path> paths,
@@ -284,9 +300,12 @@ Result<Inferred> InferSchema(std::span<const std::filesystem::path> paths,
   Inferred inferred = SC_TRY(
       Inference(sources, options)
           .Run(options.table.empty() ? TableNameOf(paths.front()) : FoldName(options.table)));
+  std::uint64_t rows = 0;
   for (const auto& source : sources) {
     for (const std::string& note : source->notes) notes.Add(note);
+    rows += source->estimated_rows;
   }
+  if (rows <= kMostRehearsedRows) SC_TRY(Rehearse(files, options.read, inferred.schema, notes));
   std::ranges::move(notes.Sorted(), std::back_inserter(inferred.notes));
   return inferred;
 }

@@ -9,9 +9,11 @@
 
 #include "load/arrow_result.h"
 #include "load/column_names.h"
+#include "load/name_hints.h"
 #include "load/parquet/parquet_column.h"
 #include "load/parquet/shared_group.h"
 #include "load/parquet/writer_metadata.h"
+#include "load/totals.h"
 
 namespace shellcube::load {
 namespace {
@@ -113,14 +115,31 @@ Cells CellsOf(const RangeIndex& index, const Stretch& stretch) {
   return cells;
 }
 
+void DoubtTotals(Cells& cells, std::span<const std::string> labels) {
+  constexpr Problem kTotal{.what = "looks like the name of a total, and not of a fact",
+                           .remedy = "Remove its row or, if it is a fact, pass it to --label."};
+  for (std::uint32_t code = 1; code < cells.entries.size(); ++code) {
+    if (IsWordForTotal(cells.entries[code]) &&
+        !std::ranges::contains(labels, cells.entries[code])) {
+      cells.doubts.push_back({.code = code, .problem = kTotal});
+    }
+  }
+}
+
+// What all of a file's pieces need of its footer and of the user's options.
+struct Reading {
+  std::optional<RangeIndex> index;
+  std::vector<std::size_t> naming_columns;  // Those in which a word may show a total.
+  std::vector<std::string> labels;
+};
+
 class ParquetPiece : public Piece {
  public:
   ParquetPiece(const Source& source, std::shared_ptr<parquet::FileMetaData> metadata,
-               const std::optional<RangeIndex>& index, std::shared_ptr<SharedGroup> group,
-               Stretch stretch)
+               const Reading& reading, std::shared_ptr<SharedGroup> group, Stretch stretch)
       : source_(source),
         metadata_(std::move(metadata)),
-        index_(index),
+        reading_(reading),
         stretch_(stretch),
         group_(std::move(group)) {}
 
@@ -132,7 +151,9 @@ class ParquetPiece : public Piece {
   Result<Cells> Read(std::size_t column, bool repeats) override {
     const int index = static_cast<int>(column);
     return Guarded(source_.path, [&] {
-      if (index_ && index == metadata_->num_columns()) return CellsOf(*index_, stretch_);
+      if (reading_.index && index == metadata_->num_columns()) {
+        return CellsOf(*reading_.index, stretch_);
+      }
       Cells cells = ReadParquetColumn(
           *metadata_->schema()->Column(index),
           group_->Take(*file_, index, stretch_.first, static_cast<std::int64_t>(stretch_.rows)),
@@ -142,6 +163,8 @@ class ParquetPiece : public Piece {
           HasLegacyCalendar(*metadata_, index)) {
         DoubtEarlyDays(cells, type);
       }
+      if (std::ranges::contains(reading_.naming_columns, column))
+        DoubtTotals(cells, reading_.labels);
       return cells;
     });
   }
@@ -158,7 +181,7 @@ class ParquetPiece : public Piece {
  private:
   const Source& source_;
   std::shared_ptr<parquet::FileMetaData> metadata_;
-  const std::optional<RangeIndex>& index_;
+  const Reading& reading_;
   Stretch stretch_;
   std::shared_ptr<SharedGroup> group_;
   std::shared_ptr<arrow::io::ReadableFile> file_;
@@ -172,6 +195,7 @@ class ParquetSource : public Source {
     path = file;
     bytes = std::filesystem::file_size(file);
     const ColumnNames names(schema);
+    const std::vector<std::string> indexes = IndexColumns(*metadata_);
     for (int i = 0; i < metadata_->num_columns(); ++i) {
       const parquet::ColumnDescriptor& descriptor = *metadata_->schema()->Column(i);
       const parquet::schema::Node& root = *metadata_->schema()->GetColumnRoot(i);
@@ -184,7 +208,13 @@ class ParquetSource : public Source {
         columns.back().type.spelling.decimal_mark = options.spelling.decimal_mark;
       }
       columns.back().type.spelling.date_order = options.spelling.date_order;
+      if (columns.back().type.kind == CellType::kText &&
+          (i == 0 || NamesAPerson(columns.back().name) ||
+           std::ranges::contains(indexes, descriptor.name()))) {
+        reading_.naming_columns.push_back(i);
+      }
     }
+    reading_.labels = options.labels;
     for (int group = 0; group < metadata_->num_row_groups(); ++group) {
       Cut(group, static_cast<std::int64_t>(options.piece_rows));
     }
@@ -223,7 +253,7 @@ class ParquetSource : public Source {
           "pandas kept ", Excerpt(name),
           " as a range that no longer fits the rows; write the frame again after reset_index()");
     }
-    index_ = index;
+    reading_.index = index;
     columns.push_back(
         {.name = name, .header = index.name, .type = {.kind = CellType::kSigned}, .precision = 64});
   }
@@ -247,11 +277,11 @@ class ParquetSource : public Source {
   std::unique_ptr<Piece> PieceOf(Stretch stretch, std::shared_ptr<SharedGroup>& group) const {
     if (!group || group->number() != stretch.group)
       group = std::make_shared<SharedGroup>(metadata_, stretch.group);
-    return std::make_unique<ParquetPiece>(*this, metadata_, index_, group, stretch);
+    return std::make_unique<ParquetPiece>(*this, metadata_, reading_, group, stretch);
   }
 
   std::shared_ptr<parquet::FileMetaData> metadata_;
-  std::optional<RangeIndex> index_;  // The last column, if there is one.
+  Reading reading_;  // The last column, if there is one.
   std::vector<Stretch> stretches_;
   std::size_t next_ = 0;
   std::shared_ptr<SharedGroup> group_;

@@ -17,6 +17,17 @@ std::optional<std::string> Entry(const parquet::FileMetaData& file, std::string_
   return position < 0 ? std::nullopt : std::optional(entries->value(position));
 }
 
+// Python writes NaN into a frame's attributes, which is not JSON, so only this list is parsed.
+nlohmann::json PandasIndexes(const parquet::FileMetaData& file) {
+  constexpr std::string_view kKey = "\"index_columns\":";
+  const std::string text = Entry(file, "pandas").value_or("");
+  nlohmann::json indexes;
+  if (const std::size_t at = text.find(kKey); at != std::string::npos) {
+    std::istringstream(text.substr(at + kKey.size())) >> indexes;
+  }
+  return indexes;
+}
+
 }  // namespace
 
 bool RangeIndex::HasLength(std::int64_t rows) const {
@@ -26,15 +37,7 @@ bool RangeIndex::HasLength(std::int64_t rows) const {
 }
 
 std::optional<RangeIndex> NamedRangeIndex(const parquet::FileMetaData& file) {
-  const std::optional<std::string> text = Entry(file, "pandas");
-  if (!text) return std::nullopt;
-  // Python writes NaN into a frame's attributes, which is not JSON, so only this list is parsed.
-  constexpr std::string_view kKey = "\"index_columns\":";
-  const std::size_t at = text->find(kKey);
-  if (at == std::string::npos) return std::nullopt;
-  nlohmann::json indexes;
-  std::istringstream(text->substr(at + kKey.size())) >> indexes;
-  for (const nlohmann::json& index : indexes) {
+  for (const nlohmann::json& index : PandasIndexes(file)) {
     if (index.is_object() && index.at("kind") == "range" && index.at("name").is_string()) {
       return RangeIndex{.name = index.at("name"),
                         .start = index.at("start"),
@@ -43,6 +46,14 @@ std::optional<RangeIndex> NamedRangeIndex(const parquet::FileMetaData& file) {
     }
   }
   return std::nullopt;
+}
+
+std::vector<std::string> IndexColumns(const parquet::FileMetaData& file) {
+  std::vector<std::string> names;
+  for (const nlohmann::json& index : PandasIndexes(file)) {
+    if (index.is_string()) names.push_back(index);
+  }
+  return names;
 }
 
 // Spark left that calendar in 3.0, and in 3.1 for 96-bit times, but can be told to keep it. Its

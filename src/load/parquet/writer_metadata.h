@@ -6,6 +6,7 @@
 #include <cstdint>
 #include <optional>
 #include <string>
+#include <vector>
 
 namespace shellcube::load {
 
@@ -22,6 +23,9 @@ struct RangeIndex {
 
 // Nothing unless the index has a name. Throws if pandas' entry is damaged.
 std::optional<RangeIndex> NamedRangeIndex(const parquet::FileMetaData& file);
+
+// The columns that hold pandas' index. Throws likewise.
+std::vector<std::string> IndexColumns(const parquet::FileMetaData& file);
 
 // Whether the column's early dates and times are in the Julian calendar, which Parquet's are not.
 bool HasLegacyCalendar(const parquet::FileMetaData& file, int column);
