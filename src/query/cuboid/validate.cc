@@ -98,6 +98,7 @@ bool HasRightArguments(const Expr& expr) {
     case Expr::DAY:
     case Expr::HASH:
     case Expr::MD5:
+    case Expr::HASH_TEXT:
       return are(1, false) && !expr.is_double() && (expr.value() == 0 || expr.value() == 8);
     case Expr::ABS:
       return are(1, expr.is_double());

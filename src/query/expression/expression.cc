@@ -83,6 +83,7 @@ bool SameExpr(const Expr& a, const Expr& b) {
   return a.op() == b.op() && a.value() == b.value() && a.is_double() == b.is_double() &&
          a.set().has_null() == b.set().has_null() &&
          std::ranges::equal(a.set().bounds(), b.set().bounds()) && SameMap(a.map(), b.map()) &&
+         a.salt().before() == b.salt().before() && a.salt().after() == b.salt().after() &&
          std::ranges::equal(a.args(), b.args(), SameExpr);
 }
 

@@ -8,6 +8,7 @@
 #include <algorithm>
 #include <array>
 #include <bit>
+#include <cstring>
 
 #include "fragment/packed.h"
 
@@ -41,26 +42,42 @@ std::int64_t FirstDayOf(std::uint64_t months) {
   return static_cast<std::int64_t>(days + (((153 * (months % 12)) + 2) / 5)) - kDaysBefore;
 }
 
-// The last stage of Bob Jenkins's lookup3, from PostgreSQL's starting state.
-std::int32_t Hash(std::int64_t value) {
-  const auto high = static_cast<std::uint32_t>(value >> 32);
-  constexpr std::uint32_t kStart = 0x9e3779b9 + 4 + 3'923'095;
-  std::array<std::uint32_t, 3> state{kStart, kStart, kStart};
-  state[0] += static_cast<std::uint32_t>(value) ^ (value < 0 ? ~high : high);
-  std::size_t from = 1;
-  for (const int turn : {14, 11, 25, 16, 4, 14, 24}) {
-    const std::size_t to = (from + 1) % 3;
-    state[to] = (state[to] ^ state[from]) - std::rotl(state[from], turn);
-    from = to;
+// Bob Jenkins's lookup3, from PostgreSQL's starting state, and with its place for the last bytes.
+std::int32_t Hash(std::string_view bytes) {
+  std::array<std::uint32_t, 3> state{};
+  state.fill(0x9e3779b9 + 3'923'095 + bytes.size());
+  const auto add = [&](std::size_t count, int third_shift) {
+    std::array<std::uint32_t, 3> words{};
+    std::memcpy(words.data(), bytes.data(), count);
+    state = {state[0] + words[0], state[1] + words[1], state[2] + (words[2] << third_shift)};
+  };
+  for (; bytes.size() >= sizeof state; bytes.remove_prefix(sizeof state)) {
+    add(sizeof state, 0);
+    for (const int turn : {4, 6, 8, 16, 19, 4}) {
+      const auto [a, b, c] = state;
+      state = {b, c + b, (a - c) ^ std::rotl(c, turn)};
+    }
   }
-  return static_cast<std::int32_t>(state[2]);
+  add(bytes.size(), 8);
+  for (const int turn : {14, 11, 25, 16, 4, 14, 24}) {
+    const auto [a, b, c] = state;
+    state = {b, (c ^ b) - std::rotl(b, turn), a};
+  }
+  return static_cast<std::int32_t>(state[1]);
 }
 
-std::int64_t Digest(std::int64_t value, std::size_t first_byte) {
-  const absl::AlphaNum text(value);
+std::int32_t HashOfInteger(std::int64_t value) {
+  const auto high = static_cast<std::uint32_t>(value >> 32);
+  const std::uint32_t folded = static_cast<std::uint32_t>(value) ^ (value < 0 ? ~high : high);
+  return Hash({reinterpret_cast<const char*>(&folded), sizeof folded});
+}
+
+std::int64_t HashOfDigits(const Expr& expr, std::int64_t value) {
+  const std::string text = absl::StrCat(expr.salt().before(), value, expr.salt().after());
+  if (expr.op() == Expr::HASH_TEXT) return Hash(text);
   std::array<unsigned char, MD5_DIGEST_LENGTH> digest{};
   MD5(reinterpret_cast<const unsigned char*>(text.data()), text.size(), digest.data());
-  return static_cast<std::int64_t>(std::byteswap(fragment::LoadWord(&digest[first_byte])));
+  return static_cast<std::int64_t>(std::byteswap(fragment::LoadWord(&digest[expr.value()])));
 }
 
 }  // namespace
@@ -88,8 +105,8 @@ void ApplyFunction(const Expr& expr, Input a, Input b, std::size_t words, std::i
 }
 
 std::optional<std::int64_t> ApplyFunction(const Expr& expr, std::int64_t a, std::int64_t b) {
-  if (expr.op() == Expr::HASH) return Hash(a);
-  if (expr.op() == Expr::MD5) return Digest(a, expr.value());
+  if (expr.op() == Expr::HASH) return HashOfInteger(a);
+  if (expr.op() >= Expr::MD5) return HashOfDigits(expr, a);
   if (!IsDate(a)) return {};
   const Date date = DateOf(a);
   switch (expr.op()) {

@@ -18,7 +18,9 @@ inline bool IsDate(std::int64_t days) { return days >= kFirstDate && days <= kLa
 // Gives nothing beyond the last date or the first. Requires: IsDate(days).
 std::optional<std::int64_t> AddMonths(std::int64_t days, std::int64_t months);
 
-inline bool IsFunction(pb::Expr::Op op) { return op >= pb::Expr::YEAR && op <= pb::Expr::MD5; }
+inline bool IsFunction(pb::Expr::Op op) {
+  return op >= pb::Expr::YEAR && op <= pb::Expr::HASH_TEXT;
+}
 
 // Gives nothing for a date beyond PostgreSQL's range. Requires: IsFunction(expr.op()).
 std::optional<std::int64_t> ApplyFunction(const pb::Expr& expr, std::int64_t a, std::int64_t b);
