@@ -19,6 +19,7 @@ constexpr auto kStrategies = std::to_array<config_enum_entry>({
     {.name = "prune", .val = pb::STRATEGY_PRUNE},
     {.name = "exchange", .val = pb::STRATEGY_EXCHANGE},
     {.name = "passes", .val = pb::STRATEGY_PASSES},
+    {.name = "hashes", .val = pb::STRATEGY_HASHES},
     {},
 });
 

@@ -223,7 +223,7 @@ class Scanner::Impl {
 
  private:
   Status Screen(Selection& selection) {
-    if (census_) return census_->Add(selection, SC_TRY(slots_->Read(selection)));
+    if (census_) return census_->Add(selection, *slots_);
     Selection wanted(selection.block(), SC_TRY(slots_->Wanted(selection)));
     return wanted.size() == 0 ? Status() : Take(wanted);
   }

@@ -23,7 +23,7 @@ from random_sql.statements import random_statement
 from random_sql.tree import Node, node, phrase
 
 SEEDS = range(3000)
-STRATEGIES = ["auto", "all_groups", "first_values", "prune", "exchange", "passes"]
+STRATEGIES = ["auto", "all_groups", "first_values", "prune", "hashes", "exchange", "passes"]
 PIECES = ["2000000"] * 7 + ["20"]
 OPTIONS = Options(
     connections=min(4, len(os.sched_getaffinity(0))),

@@ -295,6 +295,7 @@ void PassOnTop(Lowered& lowered) {
 
 Result<Lowered> Lower(pb::Cuboid request) {
   SC_TRY(Validate(request, kMaxRequestDepth));
+  if (SeeksRepeats(request)) return Lowered{.cuboid = std::move(request)};
   Lowered lowered;
   pb::Cuboid& out = lowered.cuboid;
   out.set_grain(request.grain());

@@ -5,6 +5,7 @@
 #include <ranges>
 
 #include "query/cuboid/lower.h"
+#include "query/cuboid/ranges.h"
 #include "query/merge/finish.h"
 #include "query/merge/grouping.h"
 
@@ -17,34 +18,6 @@ constexpr std::size_t kMostSetsAtOnce = 64;
 template <class T>
 bool IsTooLarge(const Result<T>& result) {
   return !result && result.error().Is(code::kOutOfMemory);
-}
-
-struct Pace {
-  std::size_t first = 1;
-  std::size_t most = SIZE_MAX;
-};
-
-// Calls `take` for ranges that cover 0 to `count`, as long as fit. It gives whether its range did,
-// and for a range of one it must not give false.
-Status InRanges(std::size_t count, Pace pace,
-                const std::function<Result<bool>(std::size_t begin, std::size_t end)>& take) {
-  constexpr std::size_t kShrink = 4;
-  // A range that is too long wastes a scan, so after the first such, they grow slowly.
-  constexpr int kFitsBeforeGrowing = 8;
-  int fits_needed = 1;
-  int fits = 0;
-  for (std::size_t begin = 0, size = std::max<std::size_t>(pace.first, 1); begin < count;) {
-    size = std::min({size, pace.most, count - begin});
-    if (!SC_TRY(take(begin, begin + size))) {
-      size = std::max<std::size_t>(size / kShrink, 1);
-      fits_needed = kFitsBeforeGrowing;
-      fits = 0;
-      continue;
-    }
-    begin += size;
-    if (++fits % fits_needed == 0) size *= 2;
-  }
-  return {};
 }
 
 // Requires: both have the same groups, in any order.

@@ -66,6 +66,30 @@ pb::Screen MakeScreen(std::span<const ScreenKey> keys, std::span<const Column> c
       code = (code * radix) + digit;
     }
   }
+  for (std::uint64_t& code : *screen.mutable_candidates()) code *= kHashFactor;
+  return screen;
+}
+
+pb::Screen MakeLooseScreen(std::span<const ScreenKey> keys, std::span<const Column> candidates,
+                           std::uint32_t dropped_bits) {
+  constexpr double kDigitsForAValue = 16;  // Few values then share one, and few keys need a word.
+  pb::Screen screen;
+  screen.set_bucket_bits(1);
+  screen.set_dropped_bits(dropped_bits);
+  std::vector<std::uint64_t> codes(candidates.empty() ? 0 : candidates[0].size());
+  for (std::size_t position = 0; position < keys.size(); ++position) {
+    pb::Screen::Key& key = *screen.add_keys();
+    *key.mutable_expr() = *keys[position].expr;
+    // An even radix would push bits of the earlier digits out of the code.
+    const double digits = std::min(kDigitsForAValue * keys[position].values, kMostSpare);
+    key.set_spare(static_cast<std::uint32_t>(digits) | 1U);
+    for (std::size_t row = 0; row < codes.size(); ++row) {
+      codes[row] = (codes[row] * key.spare()) + SpareDigit(candidates[position][row], key.spare());
+    }
+  }
+  for (const std::uint64_t code : codes) {
+    screen.add_candidates((code * kHashFactor) >> dropped_bits << dropped_bits);
+  }
   return screen;
 }
 
@@ -88,18 +112,21 @@ bool HasSoundScreen(const pb::Cuboid& cuboid) {
   const pb::Screen& screen = cuboid.screen();
   std::uint64_t codes = 1;
   for (const auto& [key, radix] : std::views::zip(screen.keys(), RadicesOf(screen))) {
-    if (key.spare() == 0 || radix >= 1U << 31 || __builtin_mul_overflow(codes, radix, &codes)) {
-      return false;
-    }
+    if (key.spare() == 0 || radix >= 1U << 31) return false;
+    if (__builtin_mul_overflow(codes, radix, &codes) && screen.dropped_bits() == 0) return false;
   }
-  if (screen.bucket_bits() == 0 || screen.bucket_bits() > kMostBucketBits) return false;
+  if (screen.bucket_bits() == 0 || screen.bucket_bits() > kMostBucketBits ||
+      screen.dropped_bits() > 64 - kStretchBits) {
+    return false;
+  }
+  if (screen.has_repeats() && (screen.has_wanted() || cuboid.aggregates_size() != 1)) return false;
   const auto& wanted = screen.wanted().bounds();
   if (screen.has_wanted()) {
     return wanted.empty() || (wanted[0] >= 0 && *wanted.rbegin() < SlotsOf(screen));
   }
 
   if (cuboid.sets_size() != kRestSet + 1 || cuboid.has_row_limit() ||
-      screen.window() >= WindowsOf(screen) || cuboid.sets(kRestSet).aggregates().empty() ||
+      cuboid.sets(kRestSet).aggregates().empty() ||
       (screen.bucket_bits() > kMostTotalledBucketBits &&
        !cuboid.sets(kBucketsSet).aggregates().empty())) {
     return false;

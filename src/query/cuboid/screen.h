@@ -12,11 +12,13 @@
 
 namespace shellcube::query {
 
-// A first census is cheap, since a sample can't tell a large group from one participant's.
-inline constexpr std::uint32_t kMostFirstBucketBits = 23;
-// A node keeps a byte for each bucket of a census's window, and a merger three. Each takes a scan.
-inline constexpr std::uint32_t kWindowBits = 26;
-inline constexpr std::uint32_t kMostBucketBits = kWindowBits + 2;
+// It is odd, so multiplying by it is one to one: a code's hash is as exact as the code.
+inline constexpr std::uint64_t kHashFactor = 0x9e3779b97f4a7c15;
+
+// A node keeps and sends a byte for each bucket. More cost as much as exchanging every row's hash.
+inline constexpr std::uint32_t kMostBucketBits = 23;
+// The hashes of a Screen::Repeats are chosen by so many of their top bits.
+inline constexpr std::uint32_t kStretchBits = 16;
 // A census with aggregates for each bucket has ten to fifty times those bytes.
 inline constexpr std::uint32_t kMostTotalledBucketBits = 18;
 
@@ -35,17 +37,26 @@ struct ScreenKey {
 pb::Screen MakeScreen(std::span<const ScreenKey> keys, std::span<const Column> candidates,
                       std::uint32_t bucket_bits);
 
+// Its codes may pass 64 bits and wrap, so that no key is short of digits, and it drops some bits of
+// their hashes. So other groups may share a candidate's slot, and candidates may share a hash.
+// Requires: 1 <= dropped_bits <= 48.
+pb::Screen MakeLooseScreen(std::span<const ScreenKey> keys, std::span<const Column> candidates,
+                           std::uint32_t dropped_bits);
+
+// Of a value that its key doesn't list, counting from the first spare digit.
+inline std::uint32_t SpareDigit(Value value, std::uint32_t spare) {
+  return (static_cast<std::uint64_t>(value.value_or(-1)) + 1) % spare;
+}
 std::vector<std::uint64_t> RadicesOf(const pb::Screen& screen);
 inline std::int64_t SlotsOf(const pb::Screen& screen) {
   return screen.candidates_size() + (std::int64_t{1} << screen.bucket_bits());
 }
 std::int64_t SizeOf(const pb::ValueSet& slots);
-inline std::uint32_t WindowsOf(const pb::Screen& screen) {
-  return 1U << (std::max(screen.bucket_bits(), kWindowBits) - kWindowBits);
-}
 inline bool IsCensus(const pb::Cuboid& cuboid) {
   return cuboid.has_screen() && !cuboid.screen().has_wanted();
 }
+
+inline bool SeeksRepeats(const pb::Cuboid& cuboid) { return cuboid.screen().has_repeats(); }
 
 // Whether the screen's numbers, and a census's sets, are as pb::Screen says.
 // Requires: the cuboid is valid otherwise, and `wanted` is in order.

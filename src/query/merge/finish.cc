@@ -10,7 +10,9 @@
 #include "base/work.h"
 #include "query/aggregate/states.h"
 #include "query/aggregate/value_aggregates.h"
+#include "query/cuboid/screen.h"
 #include "query/merge/grouping.h"
+#include "query/merge/repeats.h"
 #include "query/merge/top.h"
 
 namespace shellcube::query {
@@ -273,6 +275,7 @@ Result<Answer> Trim(const pb::Cuboid& request, Answer answer) {
 }
 
 Result<Answer> Finish(const Lowered& lowered, Partial partial) {
+  if (SeeksRepeats(lowered.cuboid)) return FindRepeats(lowered.cuboid, std::move(partial));
   Answer answer;
   if (lowered.cuboid.has_row_limit()) {
     GroupTable& rows = partial.tables[0];

@@ -49,12 +49,6 @@ double Suspects::NthScore(std::size_t n) {
   return listed[n].score;
 }
 
-void Suspects::Add(const Suspects& more) {
-  listed.insert(listed.end(), more.listed.begin(), more.listed.end());
-  unlisted = std::max(unlisted, more.unlisted);
-  typical = more.typical;
-}
-
 BucketBounds::BucketBounds(const pb::Cuboid& request, double rows) {
   AskOfHaving(request, rows);
   AskOfTop(request);
@@ -72,7 +66,7 @@ void BucketBounds::AskOfHaving(const pb::Cuboid& request, double rows) {
       if (!bound || end == (is_upper ? Limits::min() : Limits::max())) continue;
       const Aggregate& total = bound->total;
       const double least = ToDouble(end, total) * (is_upper ? 1 : -1);
-      const int bits = CountsRows(total) ? kMostFirstBucketBits : kMostTotalledBucketBits;
+      const int bits = CountsRows(total) ? kMostBucketBits : kMostTotalledBucketBits;
       const double typical = IsCount(total) ? std::max(1.0, std::ldexp(rows, -bits) / 4)
                              : total.function() == Aggregate::SUM ? 1
                                                                   : -kInfinity;

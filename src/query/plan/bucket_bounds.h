@@ -21,8 +21,6 @@ struct Suspects {
 
   // That of bucket number n, counting from 0 at the highest, or minus infinity. It reorders them.
   double NthScore(std::size_t n);
-  // Takes in those of another window.
-  void Add(const Suspects& more);
 
   std::vector<Bucket> listed;
   std::optional<double> unlisted;  // The most that others may score, if there were too many.

@@ -4,6 +4,7 @@
 
 #include "base/memory_shares.h"
 #include "base/work.h"
+#include "query/cuboid/ranges.h"
 #include "query/merge/finish.h"
 #include "query/plan/solver.h"
 
@@ -13,18 +14,10 @@ namespace {
 // A pass can be as little as one of so many buckets.
 constexpr std::uint32_t kPassBucketBits = 16;
 // Each try that doesn't fit wastes part of a scan, and each pass reads every row's keys.
-constexpr std::int64_t kCuts = 4;
-// After so many passes have fitted in a row, the next is twice as large, since a crowd may have
-// left.
-constexpr int kPassesBeforeGrowing = 4;
+constexpr std::size_t kFirstPasses = 4;
 
 bool DidNotFit(const Result<Answer>& answer) {
   return !answer && answer.error().Is(code::kOutOfMemory);
-}
-
-// The shares of one exchange can crowd each other out, and then waiting would never help.
-bool SharesDidNotFit(const Result<Answer>& answer) {
-  return DidNotFit(answer) || (!answer && answer.error().Is(kCrowded));
 }
 
 // Those at the places from `first` up to `end`, counting in order from 0.
@@ -83,28 +76,25 @@ Result<Answer> InPasses(Lowered lowered, const ShareKeys& keys, const Solver& so
     screen.mutable_wanted()->add_bounds(SlotsOf(screen) - 1);
   }
   const pb::ValueSet all = lowered.cuboid.screen().wanted();
-  const std::int64_t slots = SizeOf(all);
+  const auto slots = static_cast<std::size_t>(SizeOf(all));
   std::vector<Answer> so_far;
-  int fitted = 0;
-  for (std::int64_t done = 0, step = (slots + kCuts - 1) / kCuts; done < slots;) {
+  const auto pass = [&](std::size_t first, std::size_t end) -> Result<bool> {
     solver.steps.emplace_back("pass");
-    *lowered.cuboid.mutable_screen()->mutable_wanted() = Stretch(all, done, done + step);
+    *lowered.cuboid.mutable_screen()->mutable_wanted() =
+        Stretch(all, static_cast<std::int64_t>(first), static_cast<std::int64_t>(end));
     Result<Answer> more = InShares(lowered, keys, solver);
-    if (SharesDidNotFit(more) && step > 1) {
-      step = (step + kCuts - 1) / kCuts;
-      fitted = 0;
-      continue;
-    }
+    if (SharesDidNotFit(more) && end - first > 1) return false;
     so_far.push_back(SC_TRY(std::move(more)));
-    done += step;
-    if (++fitted % kPassesBeforeGrowing == 0) step *= 2;
     if (lowered.request.has_top()) {
       Answer joined = SC_TRY(JoinAnswers(lowered.request, std::exchange(so_far, {})));
       so_far.push_back(std::move(joined));
-    } else if (done < slots) {
-      SC_TRY(CheckForecast(so_far, static_cast<double>(done) / static_cast<double>(slots)));
+    } else if (end < slots) {
+      SC_TRY(CheckForecast(so_far, static_cast<double>(end) / static_cast<double>(slots)));
     }
-  }
+    return true;
+  };
+  const std::size_t longest = (slots + kFirstPasses - 1) / kFirstPasses;
+  SC_TRY(InRanges(slots, {.first = longest, .most = longest}, pass));
   return JoinAnswers(lowered.request, std::move(so_far));
 }
 

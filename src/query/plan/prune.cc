@@ -33,10 +33,8 @@ constexpr std::size_t kMostCandidates = 100'000;  // Every node is sent eight by
 // An ordinary bucket should have this much less than the answer's last group.
 constexpr double kMarginOverNoise = 16;
 constexpr double kBucketsForAGroup = 32;
-// Grouping more rows than these takes an exchange, which costs several censuses.
+// Grouping more rows than these takes an exchange, which costs more than one of all the hashes.
 constexpr double kMostRefinedRows = 8e6;
-// After the finest census, grouping the rows of so many buckets still beats grouping all.
-constexpr std::size_t kMostLastSuspects = 1 << 19;
 // So few are merged sooner than a census is planned.
 constexpr double kFewGroups = 20'000;
 constexpr std::size_t kGroupsOfAHaving = 2000;  // A guess, for want of a limit.
@@ -85,7 +83,7 @@ class Pruning {
         limit_(bounds_.on_top() ? std::clamp<std::size_t>(request_.top().limit(), 1, kMaxAnswerRows)
                                 : kGroupsOfAHaving) {}
 
-  Result<Answer> Solve() && {
+  Result<Answer> Solve(pb::Strategy first) && {
     const Sampled sampled = SC_TRY(Sample());
     const double most_groups =
         static_cast<double>(sampled.counts.size()) + sampled.RowsAfter(sampled.counts.size());
@@ -96,7 +94,13 @@ class Pruning {
     screen_ = MakeScreen(keys_, sampled.keys, 1);
     rest_ = sampled.RowsAfter(screen_.candidates().size());
     const double bar = bounds_.on_top() ? sampled.RowsOfNth(limit_) : 0;
-    screen_.set_bucket_bits(std::min(BucketBits(bar), kMostFirstBucketBits));
+    // Where many groups repeat even in a sample, they may be few enough to have a bucket each.
+    const bool is_flat = sampled.counts.size() < MostCandidates();
+    if (first == pb::STRATEGY_HASHES) {
+      return is_flat || solver_.is_forced ? WithoutBuckets(sampled) : GroupAll();
+    }
+    if (!solver_.is_forced && is_flat && IsBelowNoise(bar)) return WithoutBuckets(sampled);
+    screen_.set_bucket_bits(BucketBits(bar));
     Partial counted = SC_TRY(TakeCensus(TotalsCandidates()));
     const Answer of_candidates = SC_TRY(Finish(
         lowered_, TotalsCandidates() ? WithKeys(std::move(counted.tables[kCandidatesSet]), sampled)
@@ -106,7 +110,7 @@ class Pruning {
     while (!SC_TRY(Refine(suspects))) {
       least_bar_ = Bar();
       best_ = of_candidates;
-      if (!HasFinerBuckets()) return GroupAll();
+      if (!HasFinerBuckets()) return WithoutBuckets(sampled);
       suspects = SC_TRY(CountAgain());
     }
     return std::move(best_);
@@ -124,9 +128,12 @@ class Pruning {
            });
   }
 
+  [[nodiscard]] std::size_t MostCandidates() const {
+    return std::min(kMostCandidates, (kCandidatesForAGroup * limit_) + kSpareCandidates);
+  }
+
   Result<Sampled> Sample() {
-    const std::size_t wanted =
-        std::min(kMostCandidates, (kCandidatesForAGroup * limit_) + kSpareCandidates);
+    const std::size_t wanted = MostCandidates();
     pb::Cuboid cuboid = SameRows(lowered_, nullptr);
     for (const ScreenKey& key : keys_) {
       cuboid.mutable_sets(0)->add_keys(cuboid.keys_size());
@@ -186,11 +193,16 @@ class Pruning {
     return std::ldexp(rest_, -static_cast<int>(screen_.bucket_bits()));
   }
 
-  // Where very many groups tie at a few rows, no buckets tell them apart.
+  // Whether even the finest buckets would often have as many rows as the answer's last group.
+  [[nodiscard]] bool IsBelowNoise(double bar) const {
+    constexpr double kRowsByChance = 2;
+    return MayHash() && std::max(bar, bounds_.least_rows()) <
+                            kRowsByChance + std::ldexp(rest_, -static_cast<int>(kMostBucketBits));
+  }
+
   [[nodiscard]] bool HasFinerBuckets() const {
-    constexpr double kFewestRowsInABucket = 0.5;
     return bounds_.need_only_rows() && screen_.bucket_bits() < kMostBucketBits &&
-           RowsInABucket() > kFewestRowsInABucket;
+           !IsBelowNoise(least_bar_);
   }
 
   Result<Partial> TakeCensus(bool totals_candidates) {
@@ -210,21 +222,12 @@ class Pruning {
     }
   }
 
-  // With at least sixteen times the buckets, a window of them at a time.
+  // With at least sixteen times the buckets, if there can be so many.
   Result<Suspects> CountAgain() {
     screen_.set_bucket_bits(
         std::min(std::max(BucketBits(least_bar_), screen_.bucket_bits() + 4), kMostBucketBits));
-    Suspects all;
-    const std::uint32_t windows = WindowsOf(screen_);
-    const std::size_t most =
-        std::max(4 * MostSuspects(), HasFinerBuckets() ? 0 : kMostLastSuspects);
-    for (std::uint32_t window = 0; window < windows; ++window) {
-      screen_.set_window(window);
-      SC_TRY(TakeCensus(false));
-      all.Add(bounds_.Find(Bar(), most / windows, screen_.candidates_size()));
-    }
-    screen_.clear_window();
-    return all;
+    SC_TRY(TakeCensus(false));
+    return bounds_.Find(Bar(), MostSuspects(), screen_.candidates_size());
   }
 
   // Every candidate has rows, since it came from a sample of the same facts.
@@ -280,7 +283,7 @@ class Pruning {
     }
     const auto likeliest = std::ranges::count_if(
         suspects.listed, [least](const Suspects::Bucket& bucket) { return bucket.score >= least; });
-    if (HasFinerBuckets() && RowsInABucket() * static_cast<double>(likeliest) > kMostRefinedRows) {
+    if (MayHash() && RowsInABucket() * static_cast<double>(likeliest) > kMostRefinedRows) {
       return false;
     }
     for (std::size_t grouped = 0;;) {
@@ -297,6 +300,20 @@ class Pruning {
       const bool are_few = suspects.listed.size() <= kGrowth * kGrowth * grouped;
       least = are_few ? bar : suspects.NthScore(kGrowth * grouped);
     }
+  }
+
+  // Where groups have many rows, the nodes have fewer of them to send than hashes.
+  [[nodiscard]] bool MayHash() const {
+    constexpr double kHashesForAGroup = 64;
+    return SuitsHashes(lowered_) &&
+           (solver_.is_forced || kHashesForAGroup * GroupsOf(lowered_, solver_.table) >= rest_);
+  }
+
+  Result<Answer> WithoutBuckets(const Sampled& sampled) {
+    if (!MayHash()) return GroupAll();
+    std::optional<Answer> answer =
+        SC_TRY(SolveByHashes(lowered_, solver_, keys_, sampled.keys, rest_));
+    return answer ? *std::move(answer) : GroupAll();
   }
 
   // No bound helps, so the groups are as many as the rows that aren't a candidate's.
@@ -325,8 +342,8 @@ bool SuitsPruning(const Lowered& lowered, const TableEstimates& table) {
   return BucketBounds(lowered.request, static_cast<double>(table.layout.planned_rows())).prune();
 }
 
-Result<Answer> SolveByPruning(const Lowered& lowered, const Solver& solver) {
-  return Pruning(lowered, solver).Solve();
+Result<Answer> SolveByPruning(const Lowered& lowered, const Solver& solver, pb::Strategy first) {
+  return Pruning(lowered, solver).Solve(first);
 }
 
 }  // namespace shellcube::query

@@ -28,6 +28,9 @@ pb::Strategy ChooseStrategy(const Lowered& lowered, const TableEstimates& table,
   if ((should || (may_narrow && wanted == pb::STRATEGY_PRUNE)) && SuitsPruning(lowered, table)) {
     return pb::STRATEGY_PRUNE;
   }
+  if ((should || (may_narrow && wanted == pb::STRATEGY_HASHES)) && SuitsHashes(lowered)) {
+    return pb::STRATEGY_HASHES;
+  }
   const bool exchanges = wanted == pb::STRATEGY_EXCHANGE || wanted == pb::STRATEGY_PASSES;
   return exchanges && !CommonKeys(lowered).empty() ? wanted : pb::STRATEGY_ALL_GROUPS;
 }
@@ -37,14 +40,16 @@ Result<Answer> Solve(const Lowered& lowered, const TableEstimates& table, const 
   const Solver solver{
       .table = table, .nodes = nodes, .is_forced = wanted != pb::STRATEGY_AUTO, .steps = steps};
   const pb::Strategy strategy = ChooseStrategy(lowered, table, wanted);
-  if (strategy != pb::STRATEGY_FIRST_VALUES && strategy != pb::STRATEGY_PRUNE) {
+  if (strategy != pb::STRATEGY_FIRST_VALUES && strategy != pb::STRATEGY_PRUNE &&
+      strategy != pb::STRATEGY_HASHES) {
     return SolveExactly(lowered, solver, strategy);
   }
   Result<Answer> answer = Attempt([&]() -> Result<Answer> {
     if (strategy == pb::STRATEGY_FIRST_VALUES) {
       if (auto first = SC_TRY(SolveByFirstValues(lowered, solver))) return *std::move(first);
     }
-    return SuitsPruning(lowered, table) ? SolveByPruning(lowered, solver)
+    if (strategy == pb::STRATEGY_HASHES) return SolveByPruning(lowered, solver, strategy);
+    return SuitsPruning(lowered, table) ? SolveByPruning(lowered, solver, pb::STRATEGY_PRUNE)
                                         : SolveExactly(lowered, solver);
   });
   // A key's values, or a census, may themselves be too many for a small gateway.

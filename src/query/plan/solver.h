@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "base/work.h"
 #include "query/cuboid/screen.h"
 #include "query/plan/solve.h"
 
@@ -18,6 +19,12 @@ struct Solver {
   bool is_forced = false;  // Whether to keep to a strategy that a sample shows to be needless.
   std::vector<std::string>& steps;
 };
+
+// The shares of one exchange can crowd each other out, and then waiting would never help.
+template <class T>
+bool SharesDidNotFit(const Result<T>& result) {
+  return !result && (result.error().Is(code::kOutOfMemory) || result.error().Is(kCrowded));
+}
 
 // Makes every group that passes the cuboid's screen, if it has one. It begins with ALL_GROUPS,
 // EXCHANGE or PASSES, and takes the next of those whenever the groups don't fit.
@@ -34,7 +41,17 @@ Result<std::optional<Answer>> SolveByFirstValues(const Lowered& lowered, const S
 // A sample names the largest groups. A census totals those exactly, and bounds all others by their
 // buckets. Only the buckets that could reach the top, or pass the HAVING, are then grouped.
 bool SuitsPruning(const Lowered& lowered, const TableEstimates& table);
-Result<Answer> SolveByPruning(const Lowered& lowered, const Solver& solver);
+// It begins with PRUNE or HASHES.
+Result<Answer> SolveByPruning(const Lowered& lowered, const Solver& solver, pb::Strategy first);
+
+// For groups too small for buckets to tell apart, where a descending count begins the order or a
+// HAVING wants several rows. About `rows` rows are no candidate's. Their hashes are
+// exchanged, and those that repeat are grouped with the candidates. The order's keys then settle
+// ties. Gives nothing if too many groups remain.
+bool SuitsHashes(const Lowered& lowered);
+Result<std::optional<Answer>> SolveByHashes(const Lowered& lowered, const Solver& solver,
+                                            std::span<const ScreenKey> keys,
+                                            std::span<const Column> candidates, double rows);
 
 // Some of the request's keys, for MakeScreen.
 std::vector<ScreenKey> ScreenKeysOf(const Lowered& lowered, std::span<const std::uint32_t> keys,

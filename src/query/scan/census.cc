@@ -22,15 +22,15 @@ pb::Cuboid SetsOf(const pb::Cuboid& census, int first, int last) {
 }  // namespace
 
 CensusPlan::CensusPlan(const pb::Cuboid& census)
-    : candidates(census.screen().candidates_size()),
-      buckets(1U << std::min(census.screen().bucket_bits(), kWindowBits)),
-      first_bucket(census.screen().window() << kWindowBits),
+    : screen(census.screen()),
+      candidates(screen.candidates_size()),
+      buckets(1U << screen.bucket_bits()),
       candidates_cuboid(SetsOf(census, kCandidatesSet, kCandidatesSet)),
       rest_cuboid(SetsOf(census, kBucketsSet, kRestSet)) {}
 
 Census::Census(const CensusPlan& plan)
     : plan_(plan), candidates_(plan.of_candidates), rest_(plan.of_rest) {
-  rows_.tally.Cover(plan.first_bucket, plan.first_bucket + plan.buckets - 1);
+  if (!plan.screen.has_repeats()) rows_.tally.Cover(0, plan.buckets - 1);
 }
 
 void Census::Bind(Source& source) {
@@ -38,7 +38,29 @@ void Census::Bind(Source& source) {
   rest_.Bind(source);
 }
 
-Status Census::Add(Selection& selection, const std::uint32_t* slots) {
+Status Census::ListHashes(Selection& selection, SlotReader& reader) {
+  const pb::Screen::Repeats& repeats = plan_.screen.repeats();
+  auto* const listed = Take<std::int64_t>(selection.size());
+  std::int64_t* end = listed;
+  const auto list = [&end, first = repeats.first(), stretches = repeats.end() - repeats.first(),
+                     candidates = plan_.candidates, dropped_bits = plan_.screen.dropped_bits()](
+                        std::span<const std::uint64_t> hashes, const std::uint32_t* slot) {
+    std::int64_t* at = end;
+    for (const std::uint64_t hash : hashes) {
+      *at = static_cast<std::int64_t>(hash >> dropped_bits);
+      const auto stretch = static_cast<std::uint32_t>(hash >> (64 - kStretchBits));
+      at += (*slot++ >= candidates ? 1 : 0) & (stretch - first < stretches ? 1 : 0);
+    }
+    end = at;
+  };
+  SC_TRY(reader.Read(selection, list));
+  rows_.loose.insert(rows_.loose.end(), listed, end);
+  return {};
+}
+
+Status Census::Add(Selection& selection, SlotReader& reader) {
+  if (plan_.screen.has_repeats()) return ListHashes(selection, reader);
+  const std::uint32_t* slots = SC_TRY(reader.Read(selection));
   const std::size_t rows = selection.size();
   const Groups all{.ids = slots, .rows = rows, .count = plan_.candidates};
   Word* marks = Take<Word>(fragment::WordsFor(rows));
@@ -49,7 +71,7 @@ Status Census::Add(Selection& selection, const std::uint32_t* slots) {
       SC_TRY(candidates_.Add(chosen, std::array{all.Where(marks, chosen.size())}));
   }
 
-  const std::uint32_t first = plan_.candidates + plan_.first_bucket;
+  const std::uint32_t first = plan_.candidates;
   MarkNumbers(slots, rows, first, plan_.buckets, marks);
   auto* buckets = Take<std::uint32_t>(rows);
   const std::size_t others = fragment::Keep(slots, rows, marks, false, buckets);
@@ -58,7 +80,7 @@ Status Census::Add(Selection& selection, const std::uint32_t* slots) {
 #pragma GCC unroll 4
   for (const std::uint32_t bucket : std::span(buckets, others)) {
     if (++counts[bucket] == 0) [[unlikely]] {
-      carried_.push_back(plan_.first_bucket + bucket);
+      carried_.push_back(bucket);
     }
   }
   if (others == 0 || plan_.of_rest.subsets.empty()) return {};

@@ -7,19 +7,20 @@
 #include "proto/cuboid.pb.h"
 #include "query/merge/partial.h"
 #include "query/scan/accumulate/aggregator.h"
+#include "query/scan/group/slots.h"
 
 namespace shellcube::query::scan {
 
 // Immutable, and shared by all threads. It points into itself, so it can't move.
 struct CensusPlan {
-  // Requires: IsCensus(census).
+  // Requires: IsCensus(census), which outlives this.
   explicit CensusPlan(const pb::Cuboid& census);
   CensusPlan(const CensusPlan&) = delete;
   CensusPlan& operator=(const CensusPlan&) = delete;
 
+  const pb::Screen& screen;
   std::uint32_t candidates;
-  std::uint32_t buckets;  // Of the window.
-  std::uint32_t first_bucket;
+  std::uint32_t buckets;
   pb::Cuboid candidates_cuboid;
   pb::Cuboid rest_cuboid;  // The other two sets, without BUCKET_ROWS.
   AggregatePlan of_candidates{candidates_cuboid};
@@ -32,13 +33,15 @@ class Census {
   explicit Census(const CensusPlan& plan);
 
   void Bind(Source& source);
-  Status Add(Selection& selection, const std::uint32_t* slots);
+  Status Add(Selection& selection, SlotReader& reader);
   void EndSlice(std::size_t entities);
 
   Partial Finish();
   [[nodiscard]] std::size_t memory_bytes() const;
 
  private:
+  Status ListHashes(Selection& selection, SlotReader& reader);
+
   const CensusPlan& plan_;
   Aggregator candidates_;
   Aggregator rest_;

@@ -119,13 +119,20 @@ class Facts {
   };
 
   // Shares refuse to be more than `most_rows` in all, as nodes that are short of memory do.
+  Result<std::vector<Answer>> InShares(const pb::Cuboid& request, const ShareKeys& keys,
+                                       std::size_t most_rows) {
+    const Partial all = SC_TRY(scan(SC_TRY(PlanShare(request, keys)).lowered.cuboid));
+    const std::size_t rows = SeeksRepeats(request)
+                                 ? all.tables[kRestSet].aggregates[0].bags[0].loose.size()
+                                 : all.tables[0].rows;
+    if (rows > most_rows) return Fail(code::kOutOfMemory, "too many groups");
+    return testing::FinishOnNodes(request, keys, slices_, 2, 1);
+  }
+
   Result<testing::Canonical> Solved(const Lowered& lowered, const TableEstimates& table,
                                     pb::Strategy strategy, std::size_t most_rows = SIZE_MAX) {
-    const auto shares = [&](const pb::Cuboid& request,
-                            const ShareKeys& keys) -> Result<std::vector<Answer>> {
-      const Partial all = SC_TRY(scan(SC_TRY(PlanShare(request, keys)).lowered.cuboid));
-      if (all.tables[0].rows > most_rows) return Fail(code::kOutOfMemory, "too many groups");
-      return testing::FinishOnNodes(request, keys, slices_, 2, 1);
+    const auto shares = [&](const pb::Cuboid& request, const ShareKeys& keys) {
+      return InShares(request, keys, most_rows);
     };
     steps.clear();
     return Solve(lowered, table, {.scan = scan, .shares = shares}, strategy, steps)
@@ -188,7 +195,7 @@ TEST(Solve, PrunesTheGroupsThatCantBeInTheAnswer) {
 }
 
 // As if the table had far more facts than its buckets can tell apart.
-TEST(Solve, CountsAgainWithMoreBucketsWhileTooManyCouldHoldTheAnswer) {
+TEST(Solve, ExchangesHashesWhenTooManyBucketsCouldHoldTheAnswer) {
   Facts facts(1);
   pb::Cuboid request;
   *request.add_keys() = facts.Ranks();
@@ -199,23 +206,73 @@ TEST(Solve, CountsAgainWithMoreBucketsWhileTooManyCouldHoldTheAnswer) {
   request.mutable_top()->add_order()->set_is_aggregate(true);
   request.mutable_top()->mutable_order(0)->set_descending(true);
   const Lowered lowered = Lower(request).value();
-  std::set<std::uint32_t> windows;
   const ScanAll crowded = [&](const pb::Cuboid& cuboid) -> Result<Partial> {
     Partial partial = SC_TRY(facts.scan(cuboid));
     if (cuboid.has_sample()) {
       partial.tables[0] = {};
       partial.tables[1].aggregates[0].column.values[0] = 1 << 28;
-    } else if (IsCensus(cuboid) && WindowsOf(cuboid.screen()) == 1) {
+    } else if (IsCensus(cuboid) && !SeeksRepeats(cuboid)) {
       std::ranges::fill(partial.tables[kRestSet].aggregates[0].bags[0].tally.bytes, 255);
-    } else if (IsCensus(cuboid)) {
-      windows.insert(cuboid.screen().window());
     }
     return partial;
   };
   const auto actual = Solve(lowered, {}, {.scan = crowded}, pb::STRATEGY_PRUNE, facts.steps);
   EXPECT_TRUE(actual.transform(testing::CanonicalOf) == facts.Plainly(lowered).value());
-  EXPECT_EQ(windows.size(), 4);
-  EXPECT_TRUE(facts.steps.at(facts.steps.size() - 2).ends_with("slots again"));
+  EXPECT_TRUE(facts.steps.at(1).starts_with("census"));
+  EXPECT_TRUE(facts.steps.at(facts.steps.size() - 2).ends_with("hashes again"));
+}
+
+TEST(Solve, GroupsOnlyTheHashesThatRepeatAndTheFirstTies) {
+  std::map<std::string, int> taken;
+  for (std::uint64_t seed = 0; seed < 30; ++seed) {
+    Facts facts(seed);
+    facts.random->functions = {Aggregate::COUNT, Aggregate::COUNT, Aggregate::COUNT_ENTITIES,
+                               Aggregate::COUNT_DISTINCT, Aggregate::SUM};
+    for (int i = 0; i < 60; ++i) {
+      pb::Cuboid request = facts.TopRequest();
+      if (request.aggregates().empty()) continue;
+      for (std::size_t more = facts.random->Below(4); more > 0; --more) {
+        request.mutable_sets(0)->add_keys(request.keys_size());
+        request.mutable_top()->add_order()->set_index(request.keys_size());
+        *request.add_keys() = more % 2 == 0 ? facts.Ranks() : facts.random->measures[more];
+      }
+      request.mutable_top()->mutable_order(0)->set_descending(true);
+      request.mutable_top()->set_limit(facts.random->Below(i % 2 == 0 ? 6 : 400));
+      const Lowered lowered = Lower(request).value();
+      const auto expected = facts.Plainly(lowered);
+      if (!expected || ChooseStrategy(lowered, {}, pb::STRATEGY_HASHES) != pb::STRATEGY_HASHES) {
+        continue;
+      }
+      // The sample may name no candidate, and the nodes take few hashes at once and list few.
+      const std::size_t most_rows = i % 3 == 0 ? 500 : SIZE_MAX;
+      const auto scan = [&](const pb::Cuboid& cuboid) -> Result<Partial> {
+        Partial partial = SC_TRY(facts.scan(cuboid));
+        if (cuboid.has_sample() && i % 4 != 0) partial.tables[0] = {};
+        return partial;
+      };
+      const auto scan_if_small = [&](const pb::Cuboid& cuboid) -> Result<Partial> {
+        if (SeeksRepeats(cuboid) && i % 5 != 0) return Fail(code::kOutOfMemory, "too many");
+        return scan(cuboid);
+      };
+      const auto shares = [&](pb::Cuboid asked, const ShareKeys& keys) {
+        if (!SeeksRepeats(asked)) return facts.InShares(asked, keys, SIZE_MAX);
+        if (i % 7 < 4) asked.mutable_screen()->mutable_repeats()->set_most_listed(i % 7);
+        return facts.InShares(asked, keys, most_rows);
+      };
+      facts.steps.clear();
+      const auto actual =
+          Solve(lowered, {}, {.scan = scan, .scan_if_small = scan_if_small, .shares = shares},
+                pb::STRATEGY_HASHES, facts.steps);
+      ASSERT_TRUE(actual) << seed << actual.error().Text() << request.DebugString();
+      ASSERT_TRUE(testing::CanonicalOf(*actual) == *expected) << seed << request.DebugString();
+      for (const std::string& step : facts.steps) ++taken[step];
+      taken["passes"] += std::ranges::count(facts.steps, "exchange of hashes") > 3;
+    }
+  }
+  for (const char* step : {"hashes", "exchange of hashes", "passes",
+                           "first values with a count of 1", "first values with a count of 2"}) {
+    EXPECT_GT(taken[step], 5) << step;
+  }
 }
 
 TEST(Solve, TakesMorePassesUntilTheGroupsFit) {

@@ -9,6 +9,7 @@
 #include <hwy/highway.h>
 
 #include "fragment/mask-inl.h"
+#include "query/cuboid/screen.h"
 
 HWY_BEFORE_NAMESPACE();
 namespace shellcube::query::scan::HWY_NAMESPACE {

@@ -9,9 +9,6 @@
 
 namespace shellcube::query::scan {
 
-// It is odd, so multiplying by it is one to one: a code's hash is as exact as the code.
-inline constexpr std::uint64_t kHashFactor = 0x9e3779b97f4a7c15;
-
 // The digits of some rows. Kernels may read 64 past the last.
 struct Digits {
   const std::uint32_t* numbers = nullptr;
@@ -23,7 +20,7 @@ class MixedRadix {
   static constexpr std::size_t kMostRows = 512;  // Of one Hash, so that its arrays stay in L1.
 
   MixedRadix() = default;
-  // The first is the highest digit. Requires: each is up to 2^32, and their product up to 2^64.
+  // The first is the highest digit. Requires: each is up to 2^32. Codes past 2^64 wrap.
   explicit MixedRadix(std::span<const std::uint64_t> radices);
 
   // Writes each row's code, and up to 64 more. Requires: the product is up to 2^32.

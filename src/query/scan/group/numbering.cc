@@ -4,6 +4,8 @@
 #include <bit>
 #include <utility>
 
+#include "query/cuboid/screen.h"
+
 namespace shellcube::query::scan {
 
 ValueNumbering::ValueNumbering(const pb::Screen::Key& key) : may_be_needless_(true) {
@@ -20,9 +22,7 @@ std::uint32_t& ValueNumbering::SlotOf(Value value) {
 }
 
 std::uint32_t ValueNumbering::Add(Value value) {
-  if (spare_ != 0) {
-    return values_.size() + ((static_cast<std::uint64_t>(value.value_or(-1)) + 1) % spare_);
-  }
+  if (spare_ != 0) return values_.size() + SpareDigit(value, spare_);
   values_.push_back(value);
   return values_.size() - 1;
 }

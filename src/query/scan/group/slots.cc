@@ -11,7 +11,7 @@ namespace shellcube::query::scan {
 
 SlotPlan::SlotPlan(const pb::Screen& screen)
     : screen(screen), radix(RadicesOf(screen)), candidates(screen.candidates().size()) {
-  for (const std::uint64_t code : screen.candidates()) candidates.Add(code * kHashFactor);
+  for (const std::uint64_t hash : screen.candidates()) candidates.Add(hash);
   if (!screen.has_wanted()) return;
   // So few other rows then share a wanted bit that looking each up costs less than missing the
   // cache.
@@ -37,18 +37,23 @@ void SlotReader::Bind(Source& source) {
   for (KeyReader& key : keys_) key.Bind(source);
 }
 
-Result<const std::uint32_t*> SlotReader::Read(Selection& selection) {
+Result<const std::uint32_t*> SlotReader::Read(Selection& selection, UseHashes use) {
   const std::size_t rows = selection.size();
   for (auto [key, digits] : std::views::zip(keys_, digits_)) {
     digits.numbers = SC_TRY(key.Read(selection));
   }
   auto* slots = Take<std::uint32_t>(rows);
-  auto* hashes = Take<std::uint64_t>(MixedRadix::kMostRows);
+  auto* room = Take<std::uint64_t>(MixedRadix::kMostRows);
   const auto bucket_bits = static_cast<int>(plan_.screen.bucket_bits());
+  const std::uint64_t kept_bits = ~std::uint64_t{0} << plan_.screen.dropped_bits();
   for (std::size_t first = 0; first < rows; first += MixedRadix::kMostRows) {
-    const std::size_t some = std::min(MixedRadix::kMostRows, rows - first);
-    plan_.radix.Hash(digits_, first, some, hashes);
-    plan_.candidates.FindAll({hashes, some}, bucket_bits, slots + first);
+    const std::span hashes(room, std::min(MixedRadix::kMostRows, rows - first));
+    plan_.radix.Hash(digits_, first, hashes.size(), room);
+    if (plan_.screen.dropped_bits() != 0) {
+      for (std::uint64_t& hash : hashes) hash &= kept_bits;
+    }
+    plan_.candidates.FindAll(hashes, bucket_bits, slots + first);
+    use(hashes, slots + first);
   }
   return slots;
 }

@@ -26,15 +26,20 @@ struct SlotPlan {
 
 class SlotReader {
  public:
+  // It is shown the hashes and slots of a few rows at a time.
+  using UseHashes = absl::FunctionRef<void(std::span<const std::uint64_t>, const std::uint32_t*)>;
+
   // `plan` must outlive this.
   explicit SlotReader(const SlotPlan& plan);
 
   void Bind(Source& source);
   // These give scratch memory: a slot for each chosen row, and the block's rows that are wanted.
-  Result<const std::uint32_t*> Read(Selection& selection);
+  Result<const std::uint32_t*> Read(Selection& selection, UseHashes use = Ignore);
   Result<const Word*> Wanted(Selection& selection);
 
  private:
+  static void Ignore(std::span<const std::uint64_t> /*hashes*/, const std::uint32_t* /*slots*/) {}
+
   const SlotPlan& plan_;
   std::vector<KeyReader> keys_;
   std::vector<Digits> digits_;
