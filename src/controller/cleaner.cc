@@ -109,6 +109,7 @@ class Cleaning {
     const auto replies = cluster::AskAll<pb::CleanResponse>(
         cluster_.network(), nodes, kCleanTimeout, [&](const pb::Node& node) {
           pb::CleanRequest order = CleanOrder(kept, node.id(), horizon);
+          order.set_erasure_version(state.erasure_version());
           order.mutable_as_of()->set_incarnation(before[node.id()].status.incarnation());
           order.mutable_as_of()->set_writes(before[node.id()].status.writes());
           return order;

@@ -144,7 +144,9 @@ void BackendSession::HandlePin(std::uint64_t known_version) {
 
   if (!view) return SendFailure(view.error());
   Pin& pin = pins_[(*view)->state().version()];
-  pin = {.view = *view, .count = pin.count + 1, .hold = std::move(pending->hold)};
+  pin.view = *view;
+  pin.hold = std::move(pending->hold);
+  ++pin.count;
   if (!replied) Send(ReplyToPin(**view, known_version), {});
 }
 
@@ -163,6 +165,13 @@ Result<Bytes> BackendSession::Answer(pb::BackendRequest& request, pb::BackendRep
     case pb::BackendRequest::kNamedRelease: {
       const pb::NamedReleaseRequest& release = request.named_release();
       *reply.mutable_pin() = SC_TRY(Pinned(release.version(), release.name()))->Describe(true);
+      return Bytes();
+    }
+    case pb::BackendRequest::kSupply: {
+      const auto pin = pins_.find(request.supply().version());
+      if (pin == pins_.end()) return Fail(code::kProtocol, "the rows' version is not pinned");
+      *reply.mutable_supply() = SC_TRY(
+          coordinator_.supplies().Serve(*pin->second.view, request.supply(), pin->second.supplies));
       return Bytes();
     }
     case pb::BackendRequest::kDescribe:

@@ -30,6 +30,7 @@ class BackendSession final : public Waiter {
     ViewPtr view;
     int count = 0;
     std::unique_ptr<QueryLog::Hold> hold;
+    Supplies::Claims supplies;
   };
 
   [[nodiscard]] bool IsCancelled() const;

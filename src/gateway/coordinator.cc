@@ -7,6 +7,7 @@
 #include "cluster/runtime/metrics.h"
 #include "cube/learned.h"
 #include "gateway/erased_rows.h"
+#include "gateway/joined_tables.h"
 
 namespace shellcube::gateway {
 namespace {
@@ -40,8 +41,13 @@ void DescribeBatches(const pb::State& state, pb::DescribeReply& reply) {
 Coordinator::Coordinator(cluster::Cluster& cluster, const Options& options)
     : views_(cluster, options.dictionary_folder, options.tree_from_nodes, kPatience),
       shapes_(cluster.network(), views_, options.shapes_file),
+      supplies_(cluster.network(), views_,
+                {.folder = options.supply_folder,
+                 .threads = options.threads,
+                 .memory_bytes = options.memory_bytes}),
       commons_{.threads = options.threads,
                .always_tree = options.always_tree,
+               .address = options.address,
                .views = views_,
                .shapes = shapes_,
                .dispatcher{cluster.network(), options.memory_bytes / 4 * 3}},
@@ -74,7 +80,10 @@ Result<Bytes> Coordinator::Run(const ViewPtr& view, pb::RunRequest request, Wait
     return Fail(code::kNotFound, std::format("the table does not exist at epoch {}", epoch));
   }
   QueryLog::Entry entry(log_, request.backend_pid(), table->table->schema().name(), epoch);
-  if (table->table->has_erasing()) {
+  if (!request.cuboid().steps().empty()) {
+    table = SC_TRY(PrepareSteps(*view, *table, *request.mutable_cuboid()));
+    request.set_avoid_cubes(true);
+  } else if (table->table->has_erasing()) {
     LeaveOutErased(*table->table, *request.mutable_cuboid());
     request.set_avoid_cubes(true);
   }

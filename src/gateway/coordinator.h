@@ -9,6 +9,7 @@
 #include "gateway/large_statements.h"
 #include "gateway/query_log.h"
 #include "gateway/result_cache.h"
+#include "gateway/supplies.h"
 #include "gateway/view_keeper.h"
 #include "proto/gateway.pb.h"
 
@@ -20,6 +21,8 @@ class Coordinator {
   struct Options {
     std::filesystem::path dictionary_folder;
     std::filesystem::path shapes_file;
+    std::filesystem::path supply_folder = ".";
+    std::string address;  // The gateway's own.
     std::size_t threads = 1;
     std::uint64_t memory_bytes = 0;
     std::size_t tree_from_nodes = 100;
@@ -39,6 +42,7 @@ class Coordinator {
   Result<pb::DescribeReply> Describe(pb::DescribeRequest::Subject subject, Waiter& waiter);
 
   QueryLog& log() { return log_; }
+  Supplies& supplies() { return supplies_; }
 
  private:
   void DescribeNodes(const pb::State& state, pb::DescribeReply& reply) const;
@@ -46,6 +50,7 @@ class Coordinator {
 
   ViewKeeper views_;
   ShapeKeeper shapes_;
+  Supplies supplies_;
   Execution::Commons commons_;
   LargeStatements large_;
   const std::uint64_t session_seed_ = RandomId();  // Other gateways have the same process ids.

@@ -34,6 +34,10 @@ void Guard(Filtered& filtered, const Expr& condition) {
 
 }  // namespace
 
+void LeaveOutErased(const pb::Table& table, pb::Step::Scan& scan) {
+  Guard(scan, IsRemaining(table.erasing().rows()));
+}
+
 void LeaveOutErased(const pb::Table& table, pb::Cuboid& cuboid) {
   const Expr is_remaining = IsRemaining(table.erasing().rows());
   for (pb::Aggregate& aggregate : *cuboid.mutable_entity_aggregates())

@@ -9,5 +9,7 @@ namespace shellcube::gateway {
 // Makes `cuboid` mean what it would if the rows of the table's pending erasure were gone: nothing
 // is counted or even computed for them. Requires: table.has_erasing(), and cubes are then avoided.
 void LeaveOutErased(const pb::Table& table, pb::Cuboid& cuboid);
+// The same, for a step that reads that table.
+void LeaveOutErased(const pb::Table& table, pb::Step::Scan& scan);
 
 }  // namespace shellcube::gateway

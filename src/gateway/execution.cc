@@ -8,6 +8,7 @@
 #include "cluster/runtime/metrics.h"
 #include "gateway/slice_ranges.h"
 #include "query/merge/finish.h"
+#include "query/relation/sources.h"
 
 namespace shellcube::gateway {
 namespace {
@@ -67,7 +68,7 @@ Result<Bytes> Execution::Run(pb::RunRequest request) {
     answer = Assemble(lowered, table, request);
   }
   Bytes encoded = Bytes::Own(query::Encode(SC_TRY(std::move(answer))));
-  if (!request.has_slices()) LogShape(lowered.cuboid, before);
+  if (!request.has_slices() && lowered.cuboid.steps().empty()) LogShape(lowered.cuboid, before);
   reply_.set_finish_us(reply_.finish_us() + entry_.Enter("replying"));
   return encoded;
 }
@@ -136,6 +137,13 @@ cluster::Errand Execution::ErrandFor(const pb::Cuboid& cuboid) const {
   cluster::Errand errand{
       .cuboid = Bytes::Own(cuboid.SerializeAsString() + confinement_.SerializeAsString()),
       .patience = kFirstPatience};
+  for (const auto& source : query::relation::SourcesOf(cuboid)) {
+    if (source.supplied.empty()) continue;
+    pb::Supplier& supplier = *errand.request.mutable_supplier();
+    supplier.set_address(commons_.address);
+    supplier.set_version(pinned_->state().version());
+    supplier.add_names(source.supplied);
+  }
   if (cuboid.has_row_limit()) errand.enough_rows = cuboid.row_limit();
   return errand;
 }
@@ -249,14 +257,16 @@ void Execution::FollowRepairs() {
   reply_.set_gather_us(reply_.gather_us() + entry_.Enter("waiting for a replica"));
   const std::uint32_t id = table_->table->id();
   const ViewPtr newest = commons_.views.Current();
-  if (newest == pinned_ || newest->FindTable(id) == nullptr) return;
+  const std::vector<std::uint32_t> joined = table_->joined;
+  const auto is_dropped = [&](std::uint32_t table) { return newest->FindTable(table) == nullptr; };
+  if (newest == pinned_ || is_dropped(id) || std::ranges::any_of(joined, is_dropped)) return;
   // Another layout has other slices, with their rows in another order.
   if (!confinement_.has_slices() && newest->state().epoch() == pinned_->state().epoch() &&
       newest->state().lineage() == pinned_->state().lineage()) {
     pinned_ = newest;
   }
   view_ = newest == pinned_ ? newest : pinned_->WithHoldersFrom(*newest);
-  table_ = view_->FindTable(id);
+  table_ = joined.empty() ? view_->FindTable(id) : &view_->Join(joined);
 }
 
 }  // namespace shellcube::gateway

@@ -28,6 +28,7 @@ class Execution {
   struct Commons {
     const std::size_t threads;
     const bool always_tree;
+    const std::string address;  // Where nodes fetch supplied rows.
     const ViewKeeper& views;
     ShapeKeeper& shapes;
     cluster::Dispatcher dispatcher;
@@ -80,7 +81,7 @@ class Execution {
   Waiter& waiter_;
   QueryLog::Entry& entry_;
   pb::RunReply& reply_;
-  pb::Cuboid confinement_;  // Has only the `slices` that every scan gets, if any.
+  pb::Cuboid confinement_;              // Has only the `slices` that every scan gets, if any.
   std::uint64_t most_merge_bytes_ = 0;  // As in ScanRequest.
 };
 

@@ -16,6 +16,7 @@ namespace {
 Result<Coordinator::Options> OptionsFor(const cluster::Daemon& daemon) {
   Coordinator::Options options{.dictionary_folder = "dictionaries",
                                .shapes_file = "shapes",
+                               .address = daemon.self().Address(),
                                .threads = static_cast<std::size_t>(daemon.threads()),
                                .memory_bytes = daemon.memory_bytes()};
   // The tree spares a gateway about three quarters of its CPU at 400 nodes. It isn't forced by

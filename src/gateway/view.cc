@@ -3,8 +3,10 @@
 #include <absl/container/flat_hash_set.h>
 
 #include <algorithm>
+#include <limits>
 
 #include "cluster/catalog/releases.h"
+#include "cluster/gather/joint_slices.h"
 #include "cluster/placement/heirs.h"
 #include "proto/node.pb.h"
 #include "query/scan/sample.h"
@@ -17,10 +19,14 @@ using namespace std::chrono_literals;
 constexpr auto kPrepareTimeout = 10s;
 constexpr auto kBetweenReminders = 100ms;
 
-Source MakeSource(const pb::State& state, std::span<const pb::Shard* const> shards) {
-  Source source{.parcels = cluster::MakeParcels(state, shards)};
+Source MakeSource(const pb::State& state, std::vector<cluster::PlacedParcel> parcels,
+                  std::size_t tree_from_nodes = std::numeric_limits<std::size_t>::max()) {
+  Source source{.parcels = std::move(parcels)};
   for (const auto& placed : source.parcels) source.shards += placed.parcel.shards_size();
   source.flat = std::make_shared<cluster::Routes>(cluster::FlatRoutes(state, source.parcels));
+  if (std::min(source.parcels.size(), source.flat->addresses.size()) >= tree_from_nodes) {
+    source.tree = std::make_shared<cluster::Routes>(cluster::TreeRoutes(state, source.parcels));
+  }
   return source;
 }
 
@@ -34,14 +40,11 @@ TableView MakeTableView(const pb::State& state, const pb::Table& table,
   for (const pb::Shard& shard : table.shards()) {
     if (shard.key().kind() == pb::SHARD_KIND_SLICE) slices.push_back(&shard);
     if (shard.key().kind() == pb::SHARD_KIND_CUBE) {
-      view.cubes.emplace(shard.key().id(), MakeSource(state, std::array{&shard}));
+      view.cubes.emplace(shard.key().id(),
+                         MakeSource(state, cluster::MakeParcels(state, std::array{&shard})));
     }
   }
-  view.slices = MakeSource(state, slices);
-  if (std::min(view.slices.parcels.size(), view.slices.flat->addresses.size()) >= tree_from_nodes) {
-    view.slices.tree =
-        std::make_shared<cluster::Routes>(cluster::TreeRoutes(state, view.slices.parcels));
-  }
+  view.slices = MakeSource(state, cluster::MakeParcels(state, slices), tree_from_nodes);
   return view;
 }
 
@@ -87,18 +90,19 @@ Result<ViewPtr> View::Make(cluster::SnapshotPtr snapshot, const View* earlier,
   return view;
 }
 
+void View::AddHoldings(const Source& source, Holdings& held) {
+  for (const cluster::PlacedParcel& parcel : source.parcels) {
+    for (const NodeId node : parcel.holders) held[node].push_back(&parcel);
+  }
+}
+
 void View::Route() {
   for (const pb::Table& table : state().tables()) {
     tables_.emplace(table.id(), MakeTableView(state(), table, tree_from_nodes_));
   }
-  const auto index = [&](const Source& source) {
-    for (const cluster::PlacedParcel& parcel : source.parcels) {
-      for (const NodeId node : parcel.holders) held_[node].push_back(&parcel);
-    }
-  };
   for (const auto& [id, table] : tables_) {
-    index(table.slices);
-    for (const auto& [fragment, cube] : table.cubes) index(cube);
+    AddHoldings(table.slices, held_);
+    for (const auto& [fragment, cube] : table.cubes) AddHoldings(cube, held_);
   }
 }
 
@@ -134,6 +138,24 @@ const TableView* View::FindTable(std::uint32_t id) const {
   return found == tables_.end() ? nullptr : &found->second;
 }
 
+const TableView& View::Join(const std::vector<std::uint32_t>& ids) const {
+  const std::scoped_lock joining(joining_);
+  const auto [found, is_new] = joins_.try_emplace(ids);
+  TableView& joint = found->second;
+  if (!is_new) return joint;
+  std::vector<const pb::Table*> tables;
+  for (const std::uint32_t id : ids) tables.push_back(tables_.at(id).table);
+  joint.table = tables.front();
+  joint.joined = ids;
+  joint.slices = MakeSource(state(), cluster::MakeJointParcels(state(), tables), tree_from_nodes_);
+  Holdings news;
+  AddHoldings(joint.slices, news);
+  for (const auto& [node, parcels] : news) Prepare(node, parcels);
+  const std::scoped_lock lock(mutex_);
+  AddHoldings(joint.slices, held_jointly_);
+  return joint;
+}
+
 pb::PinReply View::Describe(bool with_tables) const {
   pb::PinReply reply;
   reply.set_version(state().version());
@@ -165,15 +187,16 @@ void View::Announce(const View* earlier) const {
 }
 
 void View::Remind(NodeId node) const {
-  const auto parcels = held_.find(node);
-  if (parcels == held_.end()) return;
-  {
-    const std::scoped_lock lock(mutex_);
-    const auto now = std::chrono::steady_clock::now();
-    if (now < next_reminder_[node]) return;
-    next_reminder_[node] = now + kBetweenReminders;
+  std::unique_lock lock(mutex_);
+  const auto now = std::chrono::steady_clock::now();
+  if (now < next_reminder_[node]) return;
+  next_reminder_[node] = now + kBetweenReminders;
+  Parcels parcels = held_jointly_[node];
+  lock.unlock();
+  if (const auto held = held_.find(node); held != held_.end()) {
+    parcels.insert(parcels.end(), held->second.begin(), held->second.end());
   }
-  Prepare(node, parcels->second);
+  if (!parcels.empty()) Prepare(node, parcels);
 }
 
 // Nobody waits for it: a node that misses it says so when it is asked.

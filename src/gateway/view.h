@@ -4,6 +4,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <chrono>
+#include <map>
 #include <memory>
 #include <mutex>
 #include <optional>
@@ -40,6 +41,8 @@ struct TableView {
   absl::flat_hash_map<std::uint32_t, Source> cubes;  // By fragment.
   std::unique_ptr<const cube::Router> router;
   std::unique_ptr<cube::Assembler> assembler;
+  // Unless empty, it has only `table`, `slices` and this: see View::Join.
+  std::vector<std::uint32_t> joined;
 };
 
 // It pins its version. Thread-safety: any thread.
@@ -59,6 +62,9 @@ class View {
 
   [[nodiscard]] const pb::State& state() const { return snapshot_->state; }
   [[nodiscard]] const TableView* FindTable(std::uint32_t id) const;
+  // The joint slices of those tables, as if they were the first one's. The nodes are sent them the
+  // first time. It lives as long as the view. Requires: the view has the tables, and they differ.
+  [[nodiscard]] const TableView& Join(const std::vector<std::uint32_t>& ids) const;
   [[nodiscard]] pb::PinReply Describe(bool with_tables) const;
 
   // The same version, with the further holders that its files have in `newer`. It pins nothing.
@@ -73,6 +79,9 @@ class View {
  private:
   using Parcels = std::vector<const cluster::PlacedParcel*>;
 
+  using Holdings = absl::flat_hash_map<NodeId, Parcels>;
+
+  static void AddHoldings(const Source& source, Holdings& held);
   void Route();
   void Announce(const View* earlier) const;
   void Prepare(NodeId node, const Parcels& parcels) const;
@@ -81,10 +90,14 @@ class View {
   net::Network& network_;
   const std::size_t tree_from_nodes_;
   absl::flat_hash_map<std::uint32_t, TableView> tables_;
-  absl::flat_hash_map<NodeId, Parcels> held_;
+  Holdings held_;
+
+  mutable std::mutex joining_;  // Taken before `mutex_`.
+  mutable std::map<std::vector<std::uint32_t>, TableView> joins_;
 
   mutable std::mutex mutex_;
   mutable absl::flat_hash_map<NodeId, std::chrono::steady_clock::time_point> next_reminder_;
+  mutable Holdings held_jointly_;
 
   mutable std::mutex relocating_;
   mutable std::uint64_t relocated_for_ = 0;  // The newer version.

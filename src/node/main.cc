@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <filesystem>
 #include <format>
+#include <functional>
 #include <vector>
 
 #include "cluster/runtime/daemon.h"
@@ -49,7 +50,8 @@ Status Serve(cluster::Daemon& daemon) {
                           .threads = static_cast<std::size_t>(threads),
                           .memory_bytes = daemon.memory_bytes() / 2,
                           .caught_up = [&witness] { return witness.caught_up(); },
-                          .has_queries = [&queries] { return queries.backlog() > 0; }});
+                          .has_queries = [&queries] { return queries.backlog() > 0; },
+                          .on_clean = std::bind_front(&QueryService::ForgetErased, &queries)});
   const auto neighbours = std::ranges::count(daemon.config().WithRole(net::Role::kNode), self.host,
                                              &cluster::Member::host);
   const std::jthread upkeep =

@@ -12,6 +12,7 @@
 #include "postgres/session/statement.h"
 #include "postgres/session/views.h"
 #include "postgres/settings.h"
+#include "postgres/supply/table_versions.h"
 
 using namespace shellcube::postgres;  // NOLINT(google-build-using-namespace): entries have C names.
 
@@ -35,6 +36,7 @@ void _PG_init() {
   InstallCopyHook();
   InstallFetchHook();
   InstallAuditHooks();
+  InstallTableVersions();
 }
 
 PG_FUNCTION_INFO_V1(shellcube_wrapper);

@@ -7,6 +7,7 @@
 
 #include "cube/answer.h"
 #include "node/memory_watch.h"
+#include "node/query/joint_reader.h"
 #include "node/query/query_metrics.h"
 #include "query/expression/expression.h"
 #include "query/scanner.h"
@@ -34,12 +35,15 @@ Status Unless(const std::atomic<bool>& cancelled) {
 
 class ScanJob final : public QueryJob {
  public:
-  ScanJob(QueryCall query, store::Store& store, CachedShards slices, const ScanLimits& limits)
+  // Requires: there are `slices` or joint ones, but not both.
+  ScanJob(QueryCall query, store::Store& store, CachedShards slices, JointScan joint,
+          const ScanLimits& limits)
       : query_(std::move(query)),
         store_(store),
         slices_(std::move(slices)),
+        joint_(std::move(joint)),
         memory_limit_bytes_(limits.memory_bytes),
-        lanes_(std::min(limits.lanes, slices_.size())) {}
+        lanes_(std::min(limits.lanes, slices_.size() + joint_.slices.size())) {}
 
   [[nodiscard]] bool cancelled() const override { return query_.asker->cancelled(); }
 
@@ -47,7 +51,7 @@ class ScanJob final : public QueryJob {
     Lane& lane = lanes_.at(lane_index);
     const auto started = Clock::now();
     if (step == 0) lane.work.set_queue_us((started - query_.received) / 1us);
-    Note(Scan(*slices_[step], lane, work));
+    Note(Scan(step, lane, work));
     lane.spent += Clock::now() - started;
     return !has_failed_;
   }
@@ -84,6 +88,7 @@ class ScanJob final : public QueryJob {
   struct Lane {
     std::optional<query::Scanner> scanner;
     std::optional<query::Partial> partial;
+    std::optional<JointReader> reader;
     Clock::duration spent{};
     pb::WorkStats work;
   };
@@ -114,10 +119,11 @@ class ScanJob final : public QueryJob {
 
   Result<std::shared_ptr<const query::ScanPlan>> Plan() {
     cuboid_ = SC_TRY(ParseCuboid(query_.asker->cuboid()));
+    source_names_ = query::relation::SourcesOf(cuboid_);
     return query::PlanScan(cuboid_);
   }
 
-  Status Scan(CachedShard& shard, Lane& lane, Work& work) {
+  Status Scan(std::size_t step, Lane& lane, Work& work) {
     std::call_once(planned_, [&] {
       plan_ = Unless(query_.asker->cancelled()).and_then([&] {
         return work.Run([this] { return Plan(); });
@@ -125,23 +131,42 @@ class ScanJob final : public QueryJob {
     });
     if (!plan_) return std::unexpected(plan_.error());
     SC_TRY(Unless(query_.asker->cancelled()));
-    const auto open = SC_TRY(shard.Open());
-    if (!open->slice) return Fail(code::kProtocol, "a cube fragment was named as a slice");
-    const auto started = Clock::now();
-    const auto stats = work.Run([&] {
-      if (!lane.scanner) lane.scanner.emplace(*plan_, memory_limit_bytes_);
-      return lane.scanner->Scan(*open->slice, query_.asker->cancelled());
-    });
-    SC_TRY(shard.Vouch(*open, stats.transform([](const query::ScanStats&) {})));
-    Count(*open, *stats, lane);
-    CountSliceScan(shard.key(), *stats, Clock::now() - started);
+    SC_TRY(slices_.empty() ? ScanJoint(*joint_.slices[step], lane, work)
+                           : ScanShard(*slices_[step], lane, work));
     return query_.asker->CheckProgress(lane.scanner->memory_bytes());
   }
 
-  void Count(const OpenShard& open, const query::ScanStats& stats, Lane& lane) {
-    if (!open.files.empty()) {
-      store_.CountScan(open.files.front().disk, stats.bytes_read, stats.rows_scanned);
+  Status ScanShard(CachedShard& shard, Lane& lane, Work& work) {
+    const auto open = SC_TRY(shard.Open());
+    if (!open->slice) return Fail(code::kProtocol, "a cube fragment was named as a slice");
+    return shard.Vouch(*open, Read(*open->slice, shard.key(), &*open, lane, work));
+  }
+
+  Status ScanJoint(const JointSlice& joint, Lane& lane, Work& work) {
+    if (!lane.reader) lane.reader.emplace(*joint_.network);
+    const auto sources = SC_TRY(lane.reader->Open(joint, source_names_, joint_.supplied));
+    return lane.reader->Vouch(
+        Read(sources, joint.description.shards(0).key(), lane.reader->first_held(), lane, work));
+  }
+
+  // `held` tells which disk was read, if any.
+  template <class Facts>
+  Status Read(const Facts& facts, const pb::ShardKey& key, const OpenShard* held, Lane& lane,
+              Work& work) {
+    const auto started = Clock::now();
+    const query::ScanStats stats = SC_TRY(work.Run([&] {
+      if (!lane.scanner) lane.scanner.emplace(*plan_, memory_limit_bytes_);
+      return lane.scanner->Scan(facts, query_.asker->cancelled());
+    }));
+    if (held != nullptr && !held->files.empty()) {
+      store_.CountScan(held->files.front().disk, stats.bytes_read, stats.rows_scanned);
     }
+    CountSliceScan(key, stats, Clock::now() - started);
+    Count(stats, lane);
+    return {};
+  }
+
+  static void Count(const query::ScanStats& stats, Lane& lane) {
     pb::WorkStats work;
     work.set_fragments_read(stats.fragments_read);
     work.set_fragments_skipped(stats.fragments_skipped);
@@ -155,9 +180,11 @@ class ScanJob final : public QueryJob {
   const QueryCall query_;
   store::Store& store_;
   const CachedShards slices_;
+  const JointScan joint_;
   const std::size_t memory_limit_bytes_;
   std::once_flag planned_;
   pb::Cuboid cuboid_;
+  std::vector<query::relation::SourceName> source_names_;
   Result<std::shared_ptr<const query::ScanPlan>> plan_;
   std::vector<Lane> lanes_;
   std::atomic<bool> has_failed_ = false;
@@ -240,7 +267,13 @@ std::shared_ptr<QueryJob> MakeSharePlanJob(AskerPtr asker, query::ShareKeys keys
 
 std::shared_ptr<QueryJob> MakeScanJob(QueryCall call, store::Store& store, CachedShards slices,
                                       const ScanLimits& limits) {
-  return std::make_shared<ScanJob>(std::move(call), store, std::move(slices), limits);
+  return std::make_shared<ScanJob>(std::move(call), store, std::move(slices), JointScan(), limits);
+}
+
+std::shared_ptr<QueryJob> MakeScanJob(QueryCall call, store::Store& store, JointScan joint,
+                                      const ScanLimits& limits) {
+  return std::make_shared<ScanJob>(std::move(call), store, CachedShards(), std::move(joint),
+                                   limits);
 }
 
 std::shared_ptr<QueryJob> MakeCubeJob(QueryCall call, std::shared_ptr<CachedShard> fragment,

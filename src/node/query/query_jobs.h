@@ -8,6 +8,7 @@
 #include "node/query/query_asker.h"
 #include "node/query/query_parcels.h"
 #include "node/query/query_scheduler.h"
+#include "node/query/supplied_shelf.h"
 #include "query/merge/shares.h"
 
 namespace shellcube::node {
@@ -26,6 +27,14 @@ struct ScanLimits {
 
 // A step for each slice. Requires: there is at least one.
 std::shared_ptr<QueryJob> MakeScanJob(QueryCall call, store::Store& store, CachedShards slices,
+                                      const ScanLimits& limits);
+
+struct JointScan {
+  net::Network* network = nullptr;  // For borrowing.
+  JointSlices slices;
+  SuppliedSlices supplied;
+};
+std::shared_ptr<QueryJob> MakeScanJob(QueryCall call, store::Store& store, JointScan joint,
                                       const ScanLimits& limits);
 
 // These have one step.

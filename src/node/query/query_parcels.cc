@@ -1,6 +1,7 @@
 #include "node/query/query_parcels.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "base/file_digest.h"
 #include "cluster/gather/routes.h"
@@ -14,6 +15,12 @@ constexpr std::chrono::hours kKeepUnused{24};
 Status CheckRereads(const OpenShard& open) {
   if (open.rereads->Check()) return {};
   return Fail(code::kCorrupt, "a disk gave other bytes than before");
+}
+
+std::vector<Digest> FilesOf(const pb::Shard& shard) {
+  std::vector<Digest> files;
+  for (const pb::File& file : shard.files()) files.push_back(DigestOf(file));
+  return files;
 }
 
 auto KeyOf(const pb::ShardKey& key) { return std::tuple(key.table(), int{key.kind()}, key.id()); }
@@ -124,6 +131,10 @@ bool CachedShard::IsLastOpened() const {
 void ParcelCache::Prepare(const pb::PrepareRequest& request) {
   const std::scoped_lock lock(mutex_);
   for (const pb::Parcel& parcel : request.parcels()) {
+    if (!parcel.joints().empty()) {
+      AddJoints(parcel, request.version());
+      continue;
+    }
     Add(parcel, request.version());
     for (const pb::Parcel& single : cluster::SplitParcel(parcel)) Add(single, request.version());
   }
@@ -139,11 +150,35 @@ void ParcelCache::Add(const pb::Parcel& parcel, std::uint64_t version) {
     History& history = histories_[key];
     history.newest_version = std::max(history.newest_version, entry.version);
     if (!is_new) continue;
-    std::vector<Digest> files;
-    for (const pb::File& file : shard.files()) files.push_back(DigestOf(file));
-    entry.shards.push_back(ShardOf(shard.key(), std::move(files)));
+    entry.shards.push_back(ShardOf(shard.key(), FilesOf(shard)));
     entry.keys.push_back(key);
   }
+}
+
+// These come when a join first needs them, so they say nothing of what a version has replaced.
+void ParcelCache::AddJoints(const pb::Parcel& parcel, std::uint64_t version) {
+  const auto keep = [&](const pb::Parcel& named, JointSlices joints) {
+    Entry& entry = parcels_[cluster::DigestOf(named)];
+    entry = {.joints = std::move(joints),
+             .version = std::max(entry.version, version),
+             .used = Clock::now()};
+    for (const auto& joint : entry.joints) {
+      for (const pb::Shard& shard : joint->description.shards())
+        entry.keys.push_back(KeyOf(shard.key()));
+    }
+  };
+  const std::vector<pb::Parcel> singles = cluster::SplitParcel(parcel);
+  JointSlices all;
+  for (const auto& [single, description] : std::views::zip(singles, parcel.joints())) {
+    const auto joint = std::make_shared<JointSlice>(description);
+    for (const pb::Shard& shard : description.shards()) {
+      joint->shards.push_back(shard.files().empty() ? nullptr
+                                                    : ShardOf(shard.key(), FilesOf(shard)));
+    }
+    keep(single, {joint});
+    all.push_back(joint);
+  }
+  keep(parcel, std::move(all));
 }
 
 std::shared_ptr<CachedShard> ParcelCache::ShardOf(const pb::ShardKey& key,
@@ -189,12 +224,13 @@ void ParcelCache::Warm(const pb::ShardKey& slice, const Digest& run) {
   histories_[KeyOf(slice)].warmed = shard;
 }
 
-bool ParcelCache::Find(const Digest& parcel, CachedShards& shards) {
+bool ParcelCache::Find(const Digest& parcel, CachedShards& shards, JointSlices& joints) {
   const std::scoped_lock lock(mutex_);
   const auto found = parcels_.find(parcel);
   if (found == parcels_.end()) return false;
   found->second.used = Clock::now();
   shards.insert(shards.end(), found->second.shards.begin(), found->second.shards.end());
+  joints.insert(joints.end(), found->second.joints.begin(), found->second.joints.end());
   return true;
 }
 

@@ -89,6 +89,13 @@ class CachedShard {
 
 using CachedShards = std::vector<std::shared_ptr<CachedShard>>;
 
+// What several tables have of one slice's entities. The node may lack some of it.
+struct JointSlice {
+  pb::JointSlice description;
+  CachedShards shards;  // Null for a table that has no files there.
+};
+using JointSlices = std::vector<std::shared_ptr<const JointSlice>>;
+
 // Thread-safety: any thread. Only Warm waits for a disk.
 class ParcelCache {
  public:
@@ -96,8 +103,8 @@ class ParcelCache {
 
   void Prepare(const pb::PrepareRequest& request);
 
-  // Appends the parcel's shards. False if it is unknown.
-  [[nodiscard]] bool Find(const Digest& parcel, CachedShards& shards);
+  // Appends the parcel's shards, or its joint slices. False if it is unknown.
+  [[nodiscard]] bool Find(const Digest& parcel, CachedShards& shards, JointSlices& joints);
 
   // Opens a slice with a run that has just arrived, so that the first queries of the version that
   // names it needn't map, verify and index it. It only saves time, and may never be used.
@@ -115,6 +122,7 @@ class ParcelCache {
 
   struct Entry {
     CachedShards shards;
+    JointSlices joints;
     std::vector<Key> keys;
     std::uint64_t version = 0;
     Clock::time_point used;
@@ -131,6 +139,7 @@ class ParcelCache {
   // The largest run of a slice that queries have named: this one if possible, or one of its table.
   std::shared_ptr<const fragment::Run> ModelFor(const pb::ShardKey& slice) const;
   void Add(const pb::Parcel& parcel, std::uint64_t version);
+  void AddJoints(const pb::Parcel& parcel, std::uint64_t version);
 
   store::Store& store_;
   std::mutex mutex_;

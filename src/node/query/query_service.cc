@@ -36,6 +36,14 @@ Owner OwnerOf(const pb::ScanRequest& request) {
           .is_heavy = request.is_heavy()};
 }
 
+QueryScheduler::Ticket TicketToScan(const pb::ScanRequest& request, std::size_t slices) {
+  return {.owner = OwnerOf(request),
+          .steps = slices,
+          .parcels = static_cast<std::size_t>(request.parcels_size() / 2),
+          .arrival = ArrivalOf(request),
+          .spread = request.spread()};
+}
+
 // The nodes under a branch that didn't know their parcels.
 struct Unprepared {
   std::mutex mutex;
@@ -54,6 +62,7 @@ QueryService::QueryService(net::Network& network, store::Store& store, int threa
       warmer_(std::make_shared<Workers>("warm", 1, Priority::kBackground)),
       shelf_(memory_bytes / 8),
       dispatcher_(network, memory_bytes / 4),
+      supplied_(network, threads_, memory_bytes / 8),
       scheduler_({.threads = threads_}) {
   network.LimitReceiving(std::max(memory_bytes / 4, kLeastReceivingBytes));
   store.OnDrop([parcels = parcels_](const Digest& file) { parcels->OnDrop(file); });
@@ -83,6 +92,8 @@ QueryService::QueryService(net::Network& network, store::Store& store, int threa
         .Set(static_cast<double>(jobs.heavy_jobs));
     metrics::Gauge("node_query_pieces_bytes", "Pieces of large answers that wait to be asked for")
         .Set(static_cast<double>(shelf_.bytes()));
+    metrics::Gauge("node_supplied_bytes", "Memory that holds rows of saved cohorts")
+        .Set(static_cast<double>(supplied_.bytes()));
     metrics::Gauge("node_short_of_memory", "1 while the machine can't cache all its nodes' files")
         .Set(IsShortOfMemory() ? 1 : 0);
   });
@@ -145,15 +156,18 @@ void QueryService::ServeShare(pb::ScanRequest request, const std::shared_ptr<net
 
 void QueryService::Scan(const pb::ScanRequest& request, const AskerPtr& asker) {
   CachedShards shards;
+  JointSlices joints;
   for (int i = 0; i + 1 < request.parcels_size(); i += 2) {
-    if (parcels_->Find({.high = request.parcels(i), .low = request.parcels(i + 1)}, shards)) {
+    if (parcels_->Find({.high = request.parcels(i), .low = request.parcels(i + 1)}, shards,
+                       joints)) {
       continue;
     }
     pb::ScanReply reply;
     reply.set_outcome(pb::ScanReply::UNPREPARED);
     return asker->Decline(reply);
   }
-  if (shards.empty() || (request.has_cube_group() && shards.size() > 1)) {
+  if (shards.empty() && !joints.empty()) return ScanJoints(request, std::move(joints), asker);
+  if (shards.empty() || !joints.empty() || (request.has_cube_group() && shards.size() > 1)) {
     return asker->Decline(Fail(code::kProtocol, "a scan names the wrong number of shards"));
   }
   const QueryCall query{.asker = asker, .scheduler = scheduler_};
@@ -163,15 +177,26 @@ void QueryService::Scan(const pb::ScanRequest& request, const AskerPtr& asker) {
                   {.owner = OwnerOf(request), .arrival = ArrivalOf(request), .goes_first = true},
                   *asker);
   }
-  const QueryScheduler::Ticket ticket{
-      .owner = OwnerOf(request),
-      .steps = shards.size(),
-      .parcels = static_cast<std::size_t>(request.parcels_size() / 2),
-      .arrival = ArrivalOf(request),
-      .spread = request.spread()};
+  const QueryScheduler::Ticket ticket = TicketToScan(request, shards.size());
   Submit(MakeScanJob(query, store_, std::move(shards),
                      {.lanes = threads_, .memory_bytes = query_memory_bytes_}),
          ticket, *asker);
+}
+
+// No query thread waits for a gateway.
+void QueryService::ScanJoints(const pb::ScanRequest& request, JointSlices joints,
+                              const AskerPtr& asker) {
+  std::vector<SliceId> ids;
+  for (const auto& joint : joints) ids.push_back(SliceId{joint->description.id()});
+  const QueryScheduler::Ticket ticket = TicketToScan(request, joints.size());
+  auto scan = [this, joints = std::move(joints), asker, ticket](Result<SuppliedSlices> supplied) {
+    if (!supplied) return asker->Decline(std::unexpected(supplied.error()));
+    Submit(MakeScanJob({.asker = asker, .scheduler = scheduler_}, store_,
+                       {.network = &network_, .slices = joints, .supplied = *std::move(supplied)},
+                       {.lanes = threads_, .memory_bytes = query_memory_bytes_}),
+           ticket, *asker);
+  };
+  supplied_.Collect(request.supplier(), ids, asker->cancelled(), std::move(scan));
 }
 
 void QueryService::Gather(cluster::Routes from, pb::ScanRequest request, const AskerPtr& asker) {
@@ -222,6 +247,7 @@ void QueryService::Submit(std::shared_ptr<QueryJob> job, const QueryScheduler::T
 
 void QueryService::Housekeep() {
   parcels_->Sweep();
+  supplied_.Sweep();
   shelf_.DropOlderThan(Clock::now() - kPiecesWait);
   network_.After(2s, [this] { Housekeep(); });
 }

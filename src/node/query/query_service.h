@@ -10,6 +10,7 @@
 #include "node/query/query_parcels.h"
 #include "node/query/query_scheduler.h"
 #include "node/query/query_shelf.h"
+#include "node/query/supplied_shelf.h"
 #include "node/workers.h"
 #include "store/store.h"
 
@@ -21,15 +22,20 @@ class QueryService {
   // receiving.
   // Requires: `network` isn't listening yet, and stops before this goes.
   QueryService(net::Network& network, store::Store& store, int threads, std::uint64_t memory_bytes);
+  ~QueryService() { supplied_.Stop(); }  // Its threads submit jobs, which use it.
 
   // Above 0 while any query is queued or running.
   [[nodiscard]] std::size_t backlog() const { return scheduler_.backlog(); }
+
+  // Drops the supplied rows that it has kept from before that version.
+  void ForgetErased(std::uint64_t erasure_version) { supplied_.ForgetBefore(erasure_version); }
 
  private:
   void Serve(pb::ScanRequest request, const std::shared_ptr<net::Call>& call);
   void ServePiece(pb::ScanRequest request, const std::shared_ptr<net::Call>& call);
   void ServeShare(pb::ScanRequest request, const std::shared_ptr<net::Call>& call);
   void Scan(const pb::ScanRequest& request, const AskerPtr& asker);
+  void ScanJoints(const pb::ScanRequest& request, JointSlices joints, const AskerPtr& asker);
   // `request` has only what is passed on.
   void Gather(cluster::Routes from, pb::ScanRequest request, const AskerPtr& asker);
   void Submit(std::shared_ptr<QueryJob> job, const QueryScheduler::Ticket& ticket, Asker& asker);
@@ -43,6 +49,7 @@ class QueryService {
   const std::shared_ptr<Workers> warmer_;
   PieceShelf shelf_;
   cluster::Dispatcher dispatcher_;
+  SuppliedShelf supplied_;
   QueryScheduler scheduler_;
 };
 

@@ -101,6 +101,7 @@ void StorageService::ServeFiles() {
     return Put(request, call.attachment());
   });
   writes_.Serve<pb::CleanRequest>(network_, Directors(), [this](const auto& request, auto&) {
+    options_.on_clean(request.erasure_version());
     pb::CleanResponse response = store_.Clean(request);
     if (!staging_.Clean(request)) response.set_complete(false);
     return Result<pb::CleanResponse>(response);

@@ -22,6 +22,8 @@ struct StorageOptions {
   std::uint64_t memory_bytes = 0;  // For staging and building.
   std::function<bool()> caught_up = [] { return true; };
   std::function<bool()> has_queries = [] { return false; };
+  // Told, with each order to clean, the last version that removed facts for good.
+  std::function<void(std::uint64_t)> on_clean = [](std::uint64_t /*version*/) {};
 };
 
 class StorageService {

@@ -61,6 +61,8 @@ class Snapshot {
   // it.
   void Pin();
 
+  [[nodiscard]] std::uint64_t version() const { return version_; }
+  [[nodiscard]] bool reads_release() const { return !read_.release.empty(); }
   [[nodiscard]] std::uint64_t epoch() const { return read_.epoch; }
   // For listings: the present ones, even under a release.
   [[nodiscard]] const FactTables& tables() const { return *present_.tables; }

@@ -34,7 +34,8 @@ class ParcelCacheTest : public ::testing::Test {
     shard.mutable_files()->Assign(files.begin(), files.end());
     cache_.Prepare(request);
     CachedShards found;
-    EXPECT_TRUE(cache_.Find(cluster::DigestOf(request.parcels(0)), found));
+    JointSlices joints;
+    EXPECT_TRUE(cache_.Find(cluster::DigestOf(request.parcels(0)), found, joints));
     return found.at(0);
   }
 
