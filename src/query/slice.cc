@@ -1,14 +1,12 @@
 #include "query/slice.h"
 
 #include <absl/container/flat_hash_map.h>
-#include <hwy/contrib/sort/vqsort.h>
 
 #include <algorithm>
 #include <bit>
 #include <functional>
 #include <numeric>
 
-#include "base/work.h"
 #include "query/cells/store.h"
 
 namespace shellcube::query {
@@ -99,21 +97,6 @@ std::unique_ptr<const Slice> Slice::OfComputed(SliceId id, Column entities,
 std::optional<fragment::MeasureView> Slice::Computed(ColumnId column) const {
   if (column < kFirstUserColumn) return {};
   return computed_.at(std::to_underlying(column) - std::to_underlying(kFirstUserColumn));
-}
-
-std::span<const std::uint32_t> Slice::EntitiesById() const {
-  const Work::Outside shared;
-  std::call_once(sorting_, [this] {
-    constexpr std::uint64_t kSign = std::uint64_t{1} << 63;
-    std::vector<hwy::K64V64> pairs(entities_.size());
-    for (std::size_t number = 0; number < pairs.size(); ++number) {
-      pairs[number] = {.value = number, .key = entities_.values[number] ^ kSign};
-    }
-    hwy::VQSort(pairs.data(), pairs.size(), hwy::SortAscending());
-    by_id_.resize(pairs.size());
-    std::ranges::transform(pairs, by_id_.begin(), &hwy::K64V64::value);
-  });
-  return by_id_;
 }
 
 }  // namespace shellcube::query

@@ -3,7 +3,6 @@
 
 #include <cstdint>
 #include <memory>
-#include <mutex>
 #include <optional>
 #include <span>
 #include <vector>
@@ -57,8 +56,6 @@ class Slice {
   [[nodiscard]] const std::vector<Part>& parts() const { return parts_; }
   // The id of each entity, by its number.
   [[nodiscard]] const Column& entities() const { return entities_; }
-  // The entities' numbers, in the order of their ids. The first call works that out.
-  [[nodiscard]] std::span<const std::uint32_t> EntitiesById() const;
   // How many rows the entities before each have, and then how many all have.
   [[nodiscard]] std::span<const std::uint32_t> entity_starts() const { return entity_starts_; }
   [[nodiscard]] cells::Store& cell_store() const { return *cell_store_; }
@@ -70,8 +67,6 @@ class Slice {
   Column entities_;
   std::vector<std::uint32_t> entity_starts_{0};
   std::shared_ptr<cells::Store> cell_store_;
-  mutable std::once_flag sorting_;
-  mutable std::vector<std::uint32_t> by_id_;
   std::vector<fragment::MeasureView> computed_;
   std::optional<fragment::RankedCopy> computed_starts_;
 };

@@ -23,11 +23,46 @@ Indexes RowsChosen(const Ranges& ranges, Choose choose) {
   return rows;
 }
 
-// The first of the best. A range that slides is the end of one stretch, whose best from each row on
+// Whether no range begins within another, as for groups and running frames.
+bool NeverSlide(const Ranges& ranges) {
+  bool slides = false;
+  for (std::size_t i = 1; i < ranges.size(); ++i) {
+    const bool is_same = ranges.begins[i] == ranges.begins[i - 1];
+    slides |= (is_same ? ranges.ends[i] : ranges.begins[i]) < ranges.ends[i - 1];
+  }
+  return !slides;
+}
+
+// The first of the best in each such range. No branch depends on where ranges end.
+template <class Better>
+Indexes RunningBestRows(const std::int64_t* values, std::size_t rows, const Ranges& ranges,
+                        Better better) {
+  const Flags restarts(rows, 0);
+  for (const std::uint32_t begin : ranges.begins) restarts[begin] = 1;
+  const Indexes best_before(rows + 1);
+  const std::uint8_t* restart = restarts.data();
+  std::uint32_t* __restrict out = best_before.data() + 1;
+  std::int64_t best_value = 0;
+  std::int64_t best = 0;
+  for (std::size_t row = 0; row < rows; ++row) {
+    const std::int64_t takes =
+        -static_cast<std::int64_t>(restart[row] | better(values[row], best_value));
+    best_value ^= (best_value ^ values[row]) & takes;
+    out[row] = best ^= (best ^ row) & takes;
+  }
+  Indexes chosen = Take(best_before, ranges.ends);
+  for (std::size_t i = 0; i < ranges.size(); ++i) {
+    chosen[i] |= ranges.begins[i] == ranges.ends[i] ? kNoRow : 0;
+  }
+  return chosen;
+}
+
+// The same for any ranges. One that slides is the end of one stretch, whose best from each row on
 // is kept, and the start of the next. So each row is visited twice at most.
 template <class Better>
 Indexes BestRows(const std::int64_t* values, std::size_t rows, const Ranges& ranges,
                  Better better) {
+  if (NeverSlide(ranges)) return RunningBestRows(values, rows, ranges, better);
   const Indexes best_from(rows);
   std::uint32_t first = 0;
   std::uint32_t middle = 0;
@@ -127,9 +162,9 @@ Result<Arguments> Arguments::Of(const Call& call, const Rows& rows, const Indexe
                      : call.function() == Call::COMOMENT ? 2
                                                          : std::min(1, call.args_size());
   for (int i = 0; i < strict; ++i) {
+    const bool has_nulls = arguments.fields[i].HasNulls();
     const Flags nulls = std::exchange(arguments.fields[i].nulls, {});
-    if (!std::ranges::contains(nulls, 1)) continue;
-    arguments.Keep(Where(nulls.size(), [at = nulls.data()](auto row) { return at[row] == 0; }));
+    if (has_nulls) arguments.Keep(WhereSet(nulls, false));
   }
   return arguments;
 }

@@ -21,12 +21,13 @@ class Output {
 
   void Add(const Rows& rows, const std::int64_t* ids) {
     if (rows.size() == 0) return;
-    const Indexes& owners = rows.owners;
-    const Indexes firsts =
-        Where(rows.size(), [&](auto row) { return row == 0 || owners[row] != owners[row - 1]; });
-    for (const std::uint32_t row : firsts) {
-      ids_.push_back(ids[owners[row]]);
-      starts_.push_back(size_ + row);
+    const Indexes firsts = Classes::Of(rows.owners).ranges.begins;
+    const std::size_t before = ids_.size();
+    ids_.resize(before + firsts.size());
+    starts_.resize(ids_.size());
+    for (std::size_t i = 0; i < firsts.size(); ++i) {
+      ids_.values[before + i] = ids[rows.owners[firsts[i]]];
+      starts_[before + i] = size_ + firsts[i];
     }
     size_ += rows.size();
     columns_.resize(last_.width);
@@ -65,7 +66,7 @@ class Output {
         .values = {.data = reinterpret_cast<const char*>(field.values.data()),
                    .count = field.size(),
                    .packing = {.width = 64}}};
-    if (!std::ranges::contains(field.nulls, 1)) return view;
+    if (!field.HasNulls()) return view;
     std::vector<fragment::Word> present(fragment::WordsFor(field.size()));
     scan::FlagsToBits(field.nulls.data(), field.size(), present.data());
     for (fragment::Word& word : present) word = ~word;
@@ -104,14 +105,16 @@ Result<Rows> RunBatch(Context& context, const Reader& reader, std::size_t first,
 Status Executor::Run(const Sources& sources, const std::atomic<bool>& cancelled, ScanStats& stats,
                      Consumer consume) {
   context_.cancelled = &cancelled;
-  Reader reader = SC_TRY(Reader::Open(context_.plan, sources, cancelled, stats));
+  Reader reader = SC_TRY(Reader::Open(context_.plan, sources,
+                                      std::min(kMostReadBytes, context_.memory_limit_bytes / 4),
+                                      cancelled, stats));
   Output output(context_.plan.steps().back());
   const auto compute = std::bind_front(RunBatch, std::ref(context_), std::cref(reader));
   const auto take = [&](const Rows& rows, std::size_t first) {
     output.Add(rows, &reader.ids()[first]);
     return output.is_full() ? output.Flush(sources.id, consume) : true;
   };
-  while (SC_TRY(reader.ReadMore(std::min(kMostReadBytes, context_.memory_limit_bytes / 4)))) {
+  while (SC_TRY(reader.ReadMore())) {
     if (!SC_TRY(context_.InPieces(reader.ids().size(), pace_, compute, take))) return {};
   }
   SC_TRY(output.Flush(sources.id, consume));

@@ -9,7 +9,7 @@ namespace shellcube::query::relation {
 // A window's rows, once they are sorted.
 struct Partitions {
   explicit Partitions(Sorted from)
-      : sorted(std::move(from)), ranges(sorted.partitions.ranges()), peers(sorted.peers.ranges()) {}
+      : sorted(std::move(from)), ranges(sorted.partitions.ranges), peers(sorted.peers.ranges) {}
 
   [[nodiscard]] std::size_t rows() const { return sorted.peers.of_row.size(); }
 

@@ -10,19 +10,19 @@ bool SortsByArgument(const Call& call) {
   return call.function() >= Call::MODE && call.function() <= Call::PERCENTILE_CONT;
 }
 
-// `groups` numbers the rows in `order`, and `ranges` are its ranges.
+// `groups` are of the rows in `order`.
 Result<Field> RunCall(const Call& call, const Rows& rows, const Indexes& order,
-                      const Classes& groups, const Ranges& ranges, const Scope& scope) {
+                      const Classes& groups, const Scope& scope) {
   Arguments arguments = SC_TRY(Arguments::Of(call, rows, order, scope));
   const bool by_argument = call.distinct() || SortsByArgument(call);
   if (!by_argument && call.order().empty()) {
-    return Aggregate(call, arguments.fields, arguments.Within(ranges, rows.size()));
+    return Aggregate(call, arguments.fields, arguments.Within(groups.ranges, rows.size()));
   }
   if (by_argument) {
     const Key key{.field = WithOneZero(arguments.fields[0], call.args(0).is_double()),
                   .descending = call.descending()};
     const Sorted sorted = Sort(Take(groups.of_row, arguments.places), {&key, 1}, 0);
-    arguments.Keep(call.distinct() ? sorted.RowsAt(sorted.peers.ranges().begins) : sorted.order);
+    arguments.Keep(call.distinct() ? sorted.RowsAt(sorted.peers.ranges.begins) : sorted.order);
   }
   if (!SortsByArgument(call) && !call.order().empty()) {
     const Indexes where = order ? Take(order, arguments.places) : arguments.places;
@@ -32,7 +32,7 @@ Result<Field> RunCall(const Call& call, const Rows& rows, const Indexes& order,
     arguments.Keep(Sort(Take(groups.of_row, arguments.places), keys, 0).order);
   }
   return Aggregate(call, arguments.fields,
-                   Ranges::Of(Take(groups.of_row, arguments.places), groups.count));
+                   Ranges::Of(Take(groups.of_row, arguments.places), groups.count()));
 }
 
 }  // namespace
@@ -47,19 +47,19 @@ Result<Rows> RunGroup(const StepPlan& step, Scope& scope) {
     keys.push_back({WithOneZero(values.back(), key.is_double())});
   }
   const Sorted sorted = group.keeps_empty()
-                            ? Sorted{.peers = {.of_row = input.owners, .count = scope.owners()}}
+                            ? Sorted{.peers = {.of_row = input.owners,
+                                               .ranges = Ranges::Of(input.owners, scope.owners())}}
                             : Sort(input.owners, keys, keys.size());
-  const Ranges ranges = sorted.peers.ranges();
+  const Ranges ranges = sorted.peers.ranges;
   Rows rows{group.keeps_empty() ? Iota(scope.owners()) : Take(input.owners, ranges.begins)};
   const Indexes firsts = sorted.RowsAt(ranges.begins);
   for (const Field& key : values) {
     rows.columns.push_back(step.needed[rows.columns.size()] ? Take(key, firsts) : Field());
   }
   for (const Call& call : group.calls()) {
-    rows.columns.push_back(
-        step.needed[rows.columns.size()]
-            ? SC_TRY(RunCall(call, input, sorted.order, sorted.peers, ranges, scope))
-            : Field());
+    rows.columns.push_back(step.needed[rows.columns.size()]
+                               ? SC_TRY(RunCall(call, input, sorted.order, sorted.peers, scope))
+                               : Field());
   }
   return rows;
 }

@@ -37,7 +37,7 @@ Candidates WithEqualKeys(const Indexes& left_owners, std::span<const Field> left
   for (std::size_t place = 0; place < order.size(); ++place) {
     number_of[order[place]] = sorted.peers.of_row[place];
   }
-  const Ranges of_number = Ranges::Of(Take(sorted.peers.of_row, places), sorted.peers.count);
+  const Ranges of_number = Ranges::Of(Take(sorted.peers.of_row, places), sorted.peers.count());
   return {Take(of_number, number_of.Part(rights, left_owners.size())), Take(order, places)};
 }
 
@@ -170,8 +170,7 @@ class Joiner {
     if (kind == Join::SEMI) return Take(left, pairs.left, step_.needed);
     if (kind == Join::ANTI || kind == Join::MARK) {
       const Flags marks = Marks(pairs.left, left.size());
-      const auto is_unmatched = [&](std::uint32_t row) { return marks[row] == 0; };
-      if (kind == Join::ANTI) return Take(left, Where(left.size(), is_unmatched), step_.needed);
+      if (kind == Join::ANTI) return Take(left, WhereSet(marks, false), step_.needed);
       Rows rows = Take(left, {}, step_.needed);
       std::ranges::copy(marks, rows.columns.emplace_back().values.Grow(left.size()));
       return rows;
@@ -197,7 +196,7 @@ class Joiner {
   Result<Rows> AssembleFull(const Rows& left, const Rows& right, Pairs pairs) const {
     const Flags marks(right.size(), 0);
     for (const std::uint32_t row : pairs.right) marks[std::min<std::size_t>(row, right.size())] = 1;
-    const Indexes unmatched = Where(right.size(), [&](auto row) { return marks[row] == 0; });
+    const Indexes unmatched = WhereSet(marks, false);
     SC_TRY(scope_.Admit(pairs.size() + unmatched.size(), step_));
     Indexes owners = Take(left.owners, pairs.left);
     owners.Append(Take(right.owners, unmatched));

@@ -1,5 +1,7 @@
 #include "query/relation/matches.h"
 
+#include "query/relation/kernels.h"
+
 namespace shellcube::query::relation {
 namespace {
 
@@ -36,27 +38,32 @@ Result<Pairs> Match(const Rows& left, const Rows& right, const Candidates& candi
   const Ranges& ranges = candidates.ranges;
   Pairs matches{Indexes(0), Indexes(0)};
   const Pairs room{Indexes(kChunkPairs), Indexes(kChunkPairs)};
-  std::uint32_t last_matched = kNoRow;
+
   std::uint32_t done = 0;  // Of the candidates of `row`.
   for (std::uint32_t row = 0; row < ranges.size();) {
-    std::uint32_t size = 0;
-    while (row < ranges.size() && size < kChunkPairs) {
+    // As many whole ranges as fit, or else a part of one.
+    const std::uint32_t first = row;
+    std::size_t size = 0;
+    while (done == 0 && row < ranges.size() &&
+           size + ranges.ends[row] - ranges.begins[row] <= kChunkPairs) {
+      size += ranges.ends[row] - ranges.begins[row];
+      ++row;
+    }
+    ExpandRanges(&ranges.begins[first], &ranges.ends[first], row - first, first, room.left.data(),
+                 room.right.data());
+    if (row == first) {
       const std::uint32_t begin = ranges.begins[row] + done;
-      const std::uint32_t count =
-          std::min<std::uint32_t>(ranges.ends[row] - begin, kChunkPairs - size);
-      WritePairs(row, begin, count, &room.left[size], &room.right[size]);
-      size += count;
-      done = begin + count == ranges.ends[row] ? 0 : done + count;
+      size = std::min<std::size_t>(ranges.ends[row] - begin, kChunkPairs);
+      const std::uint32_t end = begin + size;
+      ExpandRanges(&begin, &end, 1, row, room.left.data(), room.right.data());
+      done = end == ranges.ends[row] ? 0 : done + size;
       row += done == 0 ? 1 : 0;
     }
     const Pairs chunk{room.left.Part(0, size), RightRows(candidates, room.right.Part(0, size))};
     Indexes chosen = SC_TRY(scope.Select(*condition, left, right, chunk));
     if (wanted == Wanted::kFirst) {
-      chosen =
-          Take(chosen, Where(chosen.size(), [&](std::uint32_t i) {
-                 return std::exchange(last_matched, chunk.left[chosen[i]]) != chunk.left[chosen[i]];
-               }));
-      if (last_matched == row) {
+      chosen = Take(chosen, Classes::Of(Take(chunk.left, chosen)).ranges.begins);
+      if (done != 0 && chosen.size() != 0) {
         ++row;
         done = 0;
       }

@@ -10,9 +10,9 @@ using pb::Step;
 // Of rows that are sorted, with `from_second` telling the inputs apart. Equal rows of the first
 // input come before those of the second.
 Indexes KeptOfSet(const Step::SetOperation& set, const Classes& equal, const Flags& from_second) {
-  const Ranges ranges = equal.ranges();
+  const Ranges ranges = equal.ranges;
   if (set.kind() == Step::SetOperation::UNION) return ranges.begins;
-  std::vector<std::uint32_t> seconds(equal.count);
+  std::vector<std::uint32_t> seconds(equal.count());
   for (std::size_t row = 0; row < from_second.size(); ++row) {
     seconds[equal.of_row[row]] += from_second[row];
   }
@@ -89,8 +89,8 @@ Result<Rows> RunLimit(const StepPlan& step, Scope& scope) {
       Sort(input.owners, SC_TRY(KeysOf(limit, input, scope)), limit.partition_size());
   const std::size_t offset = std::min(limit.offset(), kMostRows);
   const std::size_t count = limit.has_count() ? std::min(limit.count(), kMostRows) : kMostRows;
-  const Ranges all = sorted.partitions.ranges();
-  const Ranges peers = limit.with_ties() ? sorted.peers.ranges() : Ranges();
+  const Ranges all = sorted.partitions.ranges;
+  const Ranges peers = limit.with_ties() ? sorted.peers.ranges : Ranges();
   const Ranges kept{Indexes(all.size()), Indexes(all.size())};
   for (std::size_t i = 0; i < all.size(); ++i) {
     kept.begins[i] = std::min<std::size_t>(all.begins[i] + offset, all.ends[i]);

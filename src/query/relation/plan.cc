@@ -31,11 +31,11 @@ void PrepareScan(StepPlan& step) {
   pb::Cuboid pass;
   if (scan.has_filter()) *pass.mutable_filter() = scan.filter();
   for (int i = 0; i < scan.columns_size(); ++i) {
-    if (step.needed[i] && !IsEntity(scan.columns(i))) *pass.add_keys() = scan.columns(i);
+    if (!step.needed[i] || IsEntity(scan.columns(i))) continue;
+    *pass.add_keys() = scan.columns(i);
+    step.columns_read.push_back(i);
   }
-  step.of_all = std::make_unique<const scan::PassPlan>(pass);
-  AddFilter(pass, IsAtLeast(Node(Expr::ENTITY_AGGREGATE, false), 1));
-  step.of_chosen = std::make_unique<const scan::PassPlan>(std::move(pass));
+  step.pass = std::make_unique<const scan::PassPlan>(std::move(pass));
 }
 
 void PrepareValues(StepPlan& step) {
@@ -76,13 +76,15 @@ Needs NeedsOf(const Step& step) {
 
 Plan::Plan(pb::Cuboid steps, std::span<const ColumnId> read) : messages_(std::move(steps)) {
   const std::vector<SourceName> names = SourcesOf(messages_);
-  sources_ = names.size();
+  origins_ = sources_ = names.size();
   const auto shapes = ShapesOf(messages_, [](const Expr&, std::size_t) { return Status(); });
   for (const auto& [message, shape] : std::views::zip(messages_.steps(), shapes.value())) {
     StepPlan step{shape};
     step.message = &message;
     step.needed.resize(step.width);
-    step.source = std::ranges::find(names, SourceName::Of(message.scan())) - names.begin();
+    step.origin = message.values().has_entities()
+                      ? origins_++
+                      : std::ranges::find(names, SourceName::Of(message.scan())) - names.begin();
     step.is_constant =
         !step.is_source() && step.outers.empty() &&
         !std::ranges::contains(message.window().calls(), Call::RANDOM, &Call::function);

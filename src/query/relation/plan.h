@@ -22,12 +22,6 @@ struct StepPlan : Shape {
     return message->has_scan() || message->values().has_entities();
   }
 
-  // What a Scan holds for each row that it reads: values, NULL flags, an owner and a place.
-  [[nodiscard]] std::size_t bytes_per_row() const {
-    const std::size_t columns = of_all->cuboid.keys_size();
-    return columns == 0 ? 0 : (9 * columns) + 8;
-  }
-
   const pb::Step* message = nullptr;
   std::size_t readers = 0;   // With none it is never run.
   std::vector<bool> needed;  // Of its columns.
@@ -36,11 +30,13 @@ struct StepPlan : Shape {
   bool can_fail = false;        // It, or a step under it, may meet a value that is an error.
   bool narrows_others = false;  // Entities that it has no row for may be left out of other scans.
 
-  // Of a Scan. The passes' keys are its needed columns, and the second reads only the entities
-  // whose first aggregate isn't 0.
-  std::size_t source = 0;  // Into SourcesOf.
-  std::unique_ptr<const scan::PassPlan> of_all;
-  std::unique_ptr<const scan::PassPlan> of_chosen;
+  // Of a source: where its entities are listed. Those of SourcesOf come first, and then each
+  // Values.
+  std::size_t origin = 0;
+
+  // Of a Scan. The pass's keys are the needed columns, apart from the entity's id.
+  std::unique_ptr<const scan::PassPlan> pass;
+  std::vector<std::size_t> columns_read;
 
   // Of a Values: its needed columns and, if it has entities, a word for each row that is the top
   // half of its entity's hash and then its position. Those ascend, so a slice's are together.
@@ -59,6 +55,7 @@ class Plan {
   [[nodiscard]] const std::vector<StepPlan>& steps() const { return steps_; }
   [[nodiscard]] std::size_t last() const { return steps_.size() - 1; }
   [[nodiscard]] std::size_t sources() const { return sources_; }
+  [[nodiscard]] std::size_t origins() const { return origins_; }
   // Requires: `expr` is one of a step's own, that isn't a Scan's, and its result is needed.
   [[nodiscard]] const Formula& FormulaOf(const pb::Expr& expr) const { return formulas_.at(&expr); }
 
@@ -69,6 +66,7 @@ class Plan {
   pb::Cuboid messages_;
   std::vector<StepPlan> steps_;
   std::size_t sources_ = 0;
+  std::size_t origins_ = 0;
   absl::node_hash_map<const pb::Expr*, Formula> formulas_;
 };
 

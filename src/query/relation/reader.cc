@@ -1,10 +1,8 @@
 #include "query/relation/reader.h"
 
-#include <numeric>
 #include <ranges>
 
 #include "query/cuboid/building.h"
-#include "query/expression/vector_kernels.h"
 #include "query/scan/values.h"
 
 namespace shellcube::query::relation {
@@ -19,57 +17,62 @@ Flags Combined(const Flags& a, const Flags& b, Combine combine) {
   return result;
 }
 
-Status AppendValues(const pb::Expr& expr, Selection& selection, Field& field) {
-  const scan::ScratchFrame frame;
-  const std::size_t rows = selection.size();
-  const Vector vector = SC_TRY(scan::EvaluateVector(scan::FormulaFor(expr, selection), selection));
-  if (!field.nulls && fragment::CountBits(vector.present, fragment::WordsFor(rows)) == rows) {
-    std::copy_n(vector.values, rows, field.values.Grow(rows));
-    return {};
+// For each segment that has a chosen row, its entity's position among the run's ids.
+std::span<const std::int64_t> PositionsOf(Selection& selection, const Roster::Part& part) {
+  const Selection::Segments& chosen = selection.segments();
+  auto* positions = scan::Take<std::int64_t>(chosen.count);
+  const std::size_t first = 64 * chosen.first_word;
+  // With fewer in each word, taking them one at a time is quicker.
+  constexpr std::size_t kFew = 8;
+  if (chosen.list != nullptr || chosen.count < kFew * chosen.words ||
+      !part.segments.Select(first, chosen.bits, chosen.words, positions)) {
+    part.segments.Gather(first, chosen.List(), positions);
   }
-  if (!field.nulls) field.nulls = Flags(field.size(), 0);
-  Store(vector, rows, field.values.Grow(rows), field.nulls.Grow(rows));
-  return {};
+  return {positions, chosen.count};
 }
 
-// An empty array with room for so many.
-template <class T>
-Array<T> WithRoom(std::size_t room) {
-  Array<T> array(room);
-  array.Shrink(0);
-  return array;
+Status ForEachSelection(const StepPlan& step, const Roster::Part& part,
+                        const std::atomic<bool>& cancelled, ScanStats& stats,
+                        std::function<Result<bool>(Selection&)> take) {
+  SC_TRY(RunPart(*step.pass, {.slice = *part.slice}, *part.run, cancelled,
+                 {.bind = [](scan::Source&) {}, .take = std::move(take)}, stats));
+  return {};
 }
 
 }  // namespace
 
-Result<Reader> Reader::Open(const Plan& plan, const Sources& sources,
+Result<Reader> Reader::Open(const Plan& plan, const Sources& sources, std::size_t bytes,
                             const std::atomic<bool>& cancelled, ScanStats& stats) {
   Reader reader(plan, SC_TRY(Roster::Of(plan, sources)), cancelled, stats);
   SC_TRY(reader.FindWanted());
+  std::size_t most_bytes = 0;
+  for (const auto& [step, known] : std::views::zip(plan.steps(), reader.known_)) {
+    // A value and its flag, and each row's owner and place.
+    if (step.pass) most_bytes += known.most_rows * ((9 * step.pass->cuboid.keys_size()) + 8);
+  }
+  reader.at_a_time_ = 1 + (reader.unread_.size() / (1 + (most_bytes / (bytes + 1))));
   return reader;
 }
 
 // It may list too many, so it applies a filter only if that can spare another scan some entities.
-Result<Flags> Reader::EntitiesWithRows(std::size_t index) {
-  const StepPlan& step = plan_->steps()[index];
+Result<Flags> Reader::EntitiesWithRows(const StepPlan& step, Known& known) {
   Flags has_rows(roster_.ids.size(), 0);
-  for (const std::uint32_t number : roster_.listed[index].numbers) has_rows[number] = 1;
-  if (!step.message->has_scan()) return has_rows;
-  for (const Roster::Held& held : roster_.held[step.source]) {
-    if (!step.narrows_others || !step.message->scan().has_filter()) {
-      for (const std::uint32_t number : held.numbers) has_rows[number] = 1;
+  std::uint8_t* marks = has_rows.data();
+  const bool has_filter = step.message->scan().has_filter();
+  known.is_counted = !has_filter || step.narrows_others;
+  for (const Roster::Part& part : roster_.parts[step.origin]) {
+    if (!has_filter || !step.narrows_others) {
+      for (const std::uint32_t number : part.numbers) marks[number] = 1;
+      known.most_rows += part.run != nullptr ? part.run->run->rows() : 0;
       continue;
     }
-    const auto take = [&](Selection& selection) -> Result<bool> {
-      const std::span owners(selection.segment_entities(), selection.segments().count);
-      std::uint8_t* marks = has_rows.data();
-      const std::uint32_t* numbers = held.numbers.data();
-      for (const std::uint32_t owner : owners) marks[numbers[owner]] = 1;
-      return true;
-    };
     ScanStats uncounted;  // The same rows are counted when they are read.
-    SC_TRY(RunPass(*step.of_all, {.slice = *held.slice}, *cancelled_,
-                   {.bind = [](scan::Source&) {}, .take = take}, uncounted));
+    SC_TRY(ForEachSelection(step, part, *cancelled_, uncounted, [&](Selection& selection) {
+      const std::uint32_t* numbers = part.numbers.data();
+      for (const std::int64_t at : PositionsOf(selection, part)) marks[numbers[at]] = 1;
+      known.most_rows += selection.size();
+      return true;
+    }));
   }
   return has_rows;
 }
@@ -80,159 +83,126 @@ Status Reader::FindWanted() {
   const std::vector<StepPlan>& steps = plan_->steps();
   const Flags everyone(roster_.ids.size(), 1);
   std::vector<Flags> possible(steps.size());
+  known_.resize(steps.size());
+  const auto both = [&](const Flags& a, const Flags& b) {
+    if (a.data() == everyone.data()) return b;
+    return b.data() == everyone.data() || a.data() == b.data() ? a : Combined(a, b, std::bit_and());
+  };
   for (std::size_t index = 0; index < steps.size(); ++index) {
     const StepPlan& step = steps[index];
     if (step.readers == 0) continue;
     const Needs needs = NeedsOf(*step.message);
     Flags& own = possible[index];
-    own = step.is_source()        ? SC_TRY(EntitiesWithRows(index))
+    own = step.is_source()        ? SC_TRY(EntitiesWithRows(step, known_[index]))
           : needs == Needs::kNone ? everyone
                                   : possible[step.input(0)];
     for (const std::size_t input : step.message->inputs() | std::views::drop(1)) {
-      if (needs == Needs::kBoth) own = Combined(own, possible[input], std::bit_and());
+      if (needs == Needs::kBoth) own = both(own, possible[input]);
       if (needs == Needs::kAny) own = Combined(own, possible[input], std::bit_or());
     }
   }
-  wanted_.resize(steps.size());
-  wanted_.back() = everyone;
+  known_.back().wanted = possible.back();
   for (std::size_t index = steps.size(); index-- > 0;) {
     if (steps[index].readers == 0) continue;
-    Flags& own = wanted_[index];
-    own = Combined(own, possible[index], std::bit_and());
+    const Flags own = steps[index].message->inputs_size() > 1
+                          ? both(known_[index].wanted, possible[index])
+                          : known_[index].wanted;
     for (const std::size_t input : steps[index].message->inputs()) {
-      wanted_[input] = wanted_[input] ? Combined(wanted_[input], own, std::bit_or()) : own;
+      Flags& wanted = known_[input].wanted;
+      wanted = wanted && wanted.data() != own.data() ? Combined(wanted, own, std::bit_or()) : own;
     }
   }
-  unread_ = Where(everyone.size(), [&](auto number) { return wanted_.back()[number] != 0; });
+  unread_ = WhereSet(possible.back());
   return {};
 }
 
-// As if every filter passed all of an entity's facts.
-std::vector<std::uint64_t> Reader::BytesOfEach() const {
-  std::vector<std::uint64_t> bytes(roster_.ids.size() + 1);
-  for (const auto& [step, wanted] : std::views::zip(plan_->steps(), wanted_)) {
-    if (!step.of_all) continue;
-    for (const Roster::Held& held : roster_.held[step.source]) {
-      const std::span starts = held.slice->entity_starts();
-      for (std::size_t own = 0; own < held.numbers.size(); ++own) {
-        const std::uint32_t number = held.numbers[own];
-        if (number == wanted.size() || wanted[number] == 0) continue;
-        bytes[number] += (starts[own + 1] - starts[own]) * step.bytes_per_row();
-      }
-    }
-  }
-  return bytes;
-}
-
-Result<bool> Reader::ReadMore(std::size_t bytes) {
-  read_.assign(plan_->steps().size(), {});
+Result<bool> Reader::ReadMore() {
+  for (Known& known : known_) known.held = {};
   if (unread_.size() == 0) return false;
-  std::uint64_t all_bytes = 0;
-  for (const StepPlan& step : plan_->steps()) {
-    if (!step.of_all) continue;
-    for (const auto& held : roster_.held[step.source]) {
-      all_bytes += held.slice->rows() * step.bytes_per_row();
-    }
-  }
-  std::size_t count = unread_.size();
-  if (all_bytes > bytes) {
-    const std::vector<std::uint64_t> of_each = BytesOfEach();
-    std::uint64_t taken = of_each[unread_[0]];
-    for (count = 1; count < unread_.size() && (taken += of_each[unread_[count]]) <= bytes;) ++count;
-  }
-  const Indexes numbers = unread_.Part(0, count);
-  unread_ = unread_.Part(count, unread_.size() - count);
+  const Indexes numbers = unread_.Part(0, std::min(at_a_time_, unread_.size()));
+  unread_ = unread_.Part(numbers.size(), unread_.size() - numbers.size());
   ids_ = Take(roster_.ids, numbers);
 
-  for (std::size_t index = 0; index < read_.size(); ++index) {
-    const StepPlan& step = plan_->steps()[index];
+  Indexes places;
+  const std::uint8_t* placed = nullptr;  // The wanted entities that `places` is for.
+  for (const auto& [step, known] : std::views::zip(plan_->steps(), known_)) {
     if (step.readers == 0 || !step.is_source()) continue;
-    const Indexes places(roster_.ids.size() + 1, kNoRow);
-    const std::uint8_t* wanted = wanted_[index].data();
-    for (std::uint32_t place = 0; place < count; ++place) {
-      places[numbers[place]] = wanted[numbers[place]] != 0 ? place : kNoRow;
+    const std::uint8_t* wanted = known.wanted.data();
+    if (std::exchange(placed, wanted) != wanted) {
+      places = Indexes(roster_.ids.size() + 1, kNoRow);
+      std::uint32_t* __restrict out = places.data();
+      std::uint32_t place = 0;
+      for (const std::uint32_t number : numbers) out[number] = place++ | (wanted[number] - 1U);
     }
-    read_[index] = step.message->has_scan() ? SC_TRY(Scan(step, places)) : List(index, places);
+    // An eighth more than these entities' share. A filter that hasn't run is guessed to pass a few.
+    const std::size_t share = known.most_rows * numbers.size() / roster_.ids.size();
+    const std::size_t room = known.is_counted ? share + (share / 8) : share / 8;
+    known.held = step.pass ? SC_TRY(Scan(step, places, room)) : List(step, places);
   }
   return true;
 }
 
-Result<Reader::Read> Reader::Scan(const StepPlan& step, const Indexes& places) {
-  const int keys = step.of_all->cuboid.keys_size();
-  std::vector<Field> fields(keys, {Array<std::int64_t>(0)});
-  Indexes owners(0);
-  // The third is the first entity's count, and in the end its end.
-  const Indexes cursors(ids_.size() + 2, 0);
-  for (const Roster::Held& held : roster_.held[step.source]) {
-    const Indexes place_of = Take(places, held.numbers);
-    const std::size_t unwanted = std::ranges::count(place_of, kNoRow);
-    if (unwanted == place_of.size()) continue;
-    scan::Entities entities{.slice = *held.slice};
-    if (unwanted != 0) {
-      Column& chosen = entities.aggregates.emplace_back();
-      chosen.resize(place_of.size());
-      std::ranges::transform(place_of, chosen.values.begin(), [](auto at) { return at != kNoRow; });
-    } else if (owners.size() == 0 && keys != 0 && !step.message->scan().has_filter()) {
-      owners = WithRoom<std::uint32_t>(held.slice->rows());
-      for (Field& field : fields) field.values = WithRoom<std::int64_t>(held.slice->rows());
-    }
-    const scan::PassPlan& pass = unwanted == 0 ? *step.of_all : *step.of_chosen;
-    const auto take = [&](Selection& selection) -> Result<bool> {
-      auto* some = scan::Take<std::uint32_t>(selection.size());
-      selection.ReadEntities(some, [to = place_of.data()](std::span<std::uint32_t> numbers) {
-        for (std::uint32_t& number : numbers) number = to[number];
-      });
-      std::uint32_t* counts = cursors.data() + 2;
-      for (const std::uint32_t place : std::span(some, selection.size())) ++counts[place];
-      if (keys != 0) std::copy_n(some, selection.size(), owners.Grow(selection.size()));
-      for (int i = 0; i < keys; ++i)
-        SC_TRY(AppendValues(pass.cuboid.keys(i), selection, fields[i]));
+Result<HeldRows> Reader::Scan(const StepPlan& step, const Indexes& places, std::size_t room) {
+  HeldRows held;
+  held.columns.resize(step.width);
+  for (const std::size_t column : step.columns_read) held.columns[column] = HeldColumn(room);
+  Indexes owners = Indexes::WithRoom(room);
+  for (const Roster::Part& part : roster_.parts[step.origin]) {
+    const Indexes place_of = Take(places, part.numbers);
+    const auto take = [&](Selection& all) -> Result<bool> {
+      const std::span positions = PositionsOf(all, part);
+      auto* of_segments = scan::Take<std::uint32_t>(positions.size());
+      std::ranges::transform(positions, of_segments,
+                             [to = place_of.data()](auto at) { return to[at]; });
+      auto* of_rows = scan::Take<std::uint32_t>(all.size());
+      fragment::Expand(of_segments, all.segments().heads, all.size(), std::nullopt, of_rows);
+      Word* is_wanted = scan::Take<Word>(fragment::WordsFor(all.size()));
+      scan::MarkNumbers(of_rows, all.size(), 0, ids_.size(), is_wanted);
+      const std::size_t rows = fragment::Keep(of_rows, all.size(), is_wanted, false, of_rows);
+      std::copy_n(of_rows, rows, owners.Grow(rows));
+      if (rows == 0 || step.columns_read.empty()) return true;
+      const Selection wanted =
+          rows == all.size() ? all : Selection(all.block(), all.MaskWhere(is_wanted));
+      for (const auto& [column, expr] :
+           std::views::zip(step.columns_read, step.pass->cuboid.keys())) {
+        const scan::ScratchFrame frame;
+        Selection own = wanted;  // What it keeps ends with the frame.
+        held.columns[column].Append(SC_TRY(scan::EvaluateVector(scan::FormulaFor(expr, own), own)),
+                                    rows);
+      }
       return true;
     };
-    SC_TRY(RunPass(pass, entities, *cancelled_, {.bind = [](scan::Source&) {}, .take = take},
-                   *stats_));
+    SC_TRY(ForEachSelection(step, part, *cancelled_, *stats_, take));
   }
-  std::partial_sum(cursors.begin(), cursors.end(), cursors.begin());
-  Read read{.starts = cursors.Part(keys == 0 ? 1 : 0, ids_.size() + 1)};
-  if (keys != 0) {
-    read.order = Indexes(owners.size());
-    std::uint32_t* __restrict next = cursors.data() + 1;
-    std::uint32_t* __restrict order = read.order.data();
-    std::uint32_t row = 0;
-    for (const std::uint32_t owner : owners) order[next[owner]++] = row++;
-  }
-  auto field = fields.begin();
-  for (const pb::Expr& column : step.message->scan().columns()) {
-    const bool is_read = step.needed[read.columns.size()] && !IsEntity(column);
-    read.columns.push_back(is_read ? *field++ : Field());
-  }
-  return read;
+  held.Arrange(owners, ids_.size());
+  return held;
 }
 
-Reader::Read Reader::List(std::size_t step, const Indexes& places) const {
-  const Roster::Listed& listed = roster_.listed[step];
-  const Indexes owners = Take(places, listed.numbers);
+HeldRows Reader::List(const StepPlan& step, const Indexes& places) const {
+  const Roster::Part& part = roster_.parts[step.origin][0];
+  const Indexes owners = Take(places, part.numbers);
   const Indexes kept = Where(owners.size(), [&](auto row) { return owners[row] != kNoRow; });
-  return {.columns = plan_->steps()[step].values,
-          .order = Take(listed.rows, kept),
+  return {.columns = {step.values.begin(), step.values.end()},
+          .order = Take(part.rows, kept),
           .starts = Ranges::Of(Take(owners, kept), ids_.size() + 1).begins};
 }
 
 std::size_t Reader::CountRows(std::size_t step, std::size_t first, std::size_t count) const {
-  return read_[step].starts[first + count] - read_[step].starts[first];
+  const Indexes& starts = known_[step].held.starts;
+  return starts[first + count] - starts[first];
 }
 
 Rows Reader::RowsOf(std::size_t index, std::size_t first, std::size_t count) const {
   const StepPlan& step = plan_->steps()[index];
-  const Read& read = read_[index];
+  const HeldRows& held = known_[index].held;
   const std::size_t size = CountRows(index, first, count);
-  const Ranges ranges{read.starts.Part(first, count), read.starts.Part(first + 1, count)};
-  Rows rows =
-      Take({.columns = read.columns}, read.order.Part(read.starts[first], size), step.needed);
-  rows.owners = Pairs::Of(ranges, size).left;
+  const Ranges ranges{held.starts.Part(first, count), held.starts.Part(first + 1, count)};
+  Rows rows{ranges.Numbers(size), std::vector<Field>(step.width)};
   for (std::size_t i = 0; i < step.width; ++i) {
-    if (step.needed[i] && !rows.columns[i])
-      rows.columns[i] = {Take(ids_.Part(first, count), rows.owners)};
+    if (!step.needed[i]) continue;
+    rows.columns[i] = held.columns[i]
+                          ? held.columns[i].Take(held.order.Part(held.starts[first], size))
+                          : Field{Take(ids_.Part(first, count), rows.owners)};
   }
   return rows;
 }

@@ -7,6 +7,7 @@
 #include <atomic>
 #include <vector>
 
+#include "query/relation/held_rows.h"
 #include "query/relation/plan.h"
 #include "query/relation/roster.h"
 
@@ -14,13 +15,13 @@ namespace shellcube::query::relation {
 
 class Reader {
  public:
-  // Finds the entities that can matter. All that it is given must outlive it.
-  static Result<Reader> Open(const Plan& plan, const Sources& sources,
+  // Finds the entities that can matter. All that it is given must outlive it. It will read as many
+  // of them at a time as should fit `bytes`.
+  static Result<Reader> Open(const Plan& plan, const Sources& sources, std::size_t bytes,
                              const std::atomic<bool>& cancelled, ScanStats& stats);
 
-  // Reads the rows of the next entities, as many as are sure to fit `bytes`, and at least one. It
-  // drops the last ones' rows, and returns false if there are no more.
-  Result<bool> ReadMore(std::size_t bytes);
+  // Drops the last entities' rows, and reads the next ones'. Returns false if there are no more.
+  Result<bool> ReadMore();
 
   [[nodiscard]] const Array<std::int64_t>& ids() const { return ids_; }  // Of those entities.
   // What a source step has for `count` of them, from `first` on.
@@ -28,30 +29,30 @@ class Reader {
   [[nodiscard]] Rows RowsOf(std::size_t step, std::size_t first, std::size_t count) const;
 
  private:
-  struct Read {
-    std::vector<Field> columns;
-    Indexes order;   // The rows by entity. Unset if no column is read.
-    Indexes starts;  // Each entity's first place in that, and then their number.
+  struct Known {
+    Flags wanted;               // The entities whose rows can reach the last step.
+    std::size_t most_rows = 0;  // Of a Scan.
+    bool is_counted = false;    // Those have passed its filter, if it has one.
+    HeldRows held;
   };
 
   Reader(const Plan& plan, Roster roster, const std::atomic<bool>& cancelled, ScanStats& stats)
       : plan_(&plan), roster_(std::move(roster)), cancelled_(&cancelled), stats_(&stats) {}
 
   Status FindWanted();
-  Result<Flags> EntitiesWithRows(std::size_t step);
-  [[nodiscard]] std::vector<std::uint64_t> BytesOfEach() const;
+  Result<Flags> EntitiesWithRows(const StepPlan& step, Known& known);
   // `places` has each of the roster's entities' place among those being read, or kNoRow.
-  Result<Read> Scan(const StepPlan& step, const Indexes& places);
-  [[nodiscard]] Read List(std::size_t step, const Indexes& places) const;
+  Result<HeldRows> Scan(const StepPlan& step, const Indexes& places, std::size_t room);
+  [[nodiscard]] HeldRows List(const StepPlan& step, const Indexes& places) const;
 
   const Plan* plan_;
   Roster roster_;
   const std::atomic<bool>* cancelled_;
   ScanStats* stats_;
-  std::vector<Flags> wanted_;  // For each step, the entities whose rows can reach the last.
-  Indexes unread_;             // Those of the last step's that are still to be read.
+  std::vector<Known> known_;  // For each step.
+  Indexes unread_;            // The last step's wanted entities that are still to be read.
+  std::size_t at_a_time_ = 0;
   Array<std::int64_t> ids_;
-  std::vector<Read> read_;  // For each step.
 };
 
 }  // namespace shellcube::query::relation

@@ -2,126 +2,173 @@
 
 #include <hwy/contrib/sort/vqsort.h>
 
-#include <bit>
+#include <array>
+#include <ranges>
+#include <set>
 
 #include "fragment/facts.h"
+#include "query/scan/slice_range.h"
 
 namespace shellcube::query::relation {
 namespace {
 
 using Ids = Array<std::int64_t>;
 
-// Both ascend, and only `more` may have repeats.
-Ids United(const Ids& all, const Ids& more) {
-  if (std::ranges::equal(all, more)) return all;
-  Ids united(all.size() + more.size());
-  std::size_t a = 0;
-  std::size_t b = 0;
-  std::int64_t* out = united.data();
-  while (a < all.size() && b < more.size()) {
-    const std::int64_t least = *out++ = std::min(all[a], more[b]);
-    a += all[a] == least ? 1 : 0;
-    b += more[b] == least ? 1 : 0;
-  }
-  out = std::copy(more.begin() + b, more.end(), std::copy(all.begin() + a, all.end(), out));
-  united.Shrink(std::unique(united.begin(), out) - united.begin());
-  return united;
-}
-
-// Requires: both ascend, and `all` has each of `some`.
+// Where each of `some` is in `all`, or else all.size(). Both ascend, and only `some` has repeats.
 Indexes PlacesIn(const Ids& all, const Ids& some) {
-  if (std::ranges::equal(all, some)) return Iota(all.size());
+  if (all.data() == some.data() && all.size() == some.size()) return Iota(all.size());
   Indexes places(some.size());
-  for (std::size_t a = 0, b = 0; b < some.size();) {
-    places[b] = a;
-    const std::size_t is_found = all[a] == some[b] ? 1 : 0;
-    b += is_found;
-    a += 1 - is_found;
+  // Each step of a merge waits for the one before, so several merges run side by side.
+  constexpr std::size_t kMerges = 4;
+  struct Cursor {
+    std::size_t in_all;
+    std::size_t in_some;
+    std::size_t end;
+  };
+  std::array<Cursor, kMerges> cursors{};
+  for (std::size_t i = 0; i < kMerges; ++i) {
+    const std::size_t first = some.size() * i / kMerges;
+    const std::size_t end = some.size() * (i + 1) / kMerges;
+    const std::size_t found =
+        first == end ? 0 : std::ranges::lower_bound(all, some[first]) - all.begin();
+    cursors[i] = {.in_all = found, .in_some = first, .end = end};
+  }
+  const std::int64_t* many = all.data();
+  const std::int64_t* few = some.data();
+  std::uint32_t* __restrict out = places.data();
+  const std::size_t absent = all.size();
+  const auto step = [=](Cursor& at) {
+    const std::int64_t a = many[at.in_all];
+    const std::int64_t b = few[at.in_some];
+    out[at.in_some] = a == b ? at.in_all : absent;
+    at.in_some += a >= b ? 1 : 0;
+    at.in_all += a < b ? 1 : 0;
+  };
+  const auto steps_left = [=](const Cursor& at) {
+    return std::min(absent - at.in_all, at.end - at.in_some);
+  };
+  while (const std::size_t steps = std::ranges::min(cursors | std::views::transform(steps_left))) {
+    auto [a, b, c, d] = cursors;
+    for (std::size_t i = 0; i < steps; ++i) {
+      step(a);
+      step(b);
+      step(c);
+      step(d);
+    }
+    cursors = {a, b, c, d};
+  }
+  for (Cursor at : cursors) {
+    while (steps_left(at) != 0) step(at);
+    std::fill(out + at.in_some, out + at.end, absent);
   }
   return places;
 }
 
-// Some entities or rows, in the order of their ids.
-struct Members {
-  Indexes positions;
-  Ids ids;
-};
-
-Members MembersOf(const Slice& slice, SliceId id) {
-  const std::vector<std::int64_t>& ids = slice.entities().values;
-  Members members{Indexes(0), Ids(ids.size())};
-  std::ranges::copy(slice.EntitiesById(), members.positions.Grow(ids.size()));
-  if (slice.id() != id) {
-    const Indexes& all = members.positions;
-    members.positions =
-        Take(all, Where(all.size(), [&](auto i) { return fragment::SliceHolds(id, ids[all[i]]); }));
-  }
-  members.ids.Shrink(members.positions.size());
-  std::ranges::transform(members.positions, members.ids.begin(), [&](auto at) { return ids[at]; });
-  return members;
+Ids United(const Ids& all, const Ids& more) {
+  Ids united(all.size() + more.size());
+  std::ranges::set_union(all, more, united.begin());
+  return united;
 }
 
-Members MembersOf(const StepPlan& values, SliceId id) {
-  const int depth = std::bit_width(std::to_underlying(id)) - 1;
-  const auto slice_of = [depth](std::uint64_t word) {
-    return (word >> 32 | 1UL << 32) >> (32 - depth);
-  };
+// A part, and its ids.
+using Listing = std::pair<Roster::Part, Ids>;
+
+Result<Listing> ListingOf(const Slice& slice, const Slice::Part& run) {
+  const auto segments = SC_TRY(run.run->Segments());
+  if (!segments) return Fail(code::kProtocol, "a cuboid's steps read a table that has no entity");
+  const Ids ids(segments->ids.count);
+  segments->ids.Unpack(0, ids.size(), ids.data());
+  return Listing{{.slice = &slice, .run = &run, .segments = segments->entities}, ids};
+}
+
+Listing ListingOf(const StepPlan& values, SliceId id) {
   constexpr std::uint64_t kSign = std::uint64_t{1} << 63;
+  const auto hash_of = [](std::uint64_t word) { return word >> 32; };
+  const auto first = std::ranges::lower_bound(values.by_hash, scan::StartOf(id), {}, hash_of);
+  const auto end = std::ranges::upper_bound(values.by_hash, scan::LastOf(id), {}, hash_of);
   std::vector<hwy::uint128_t> keys;
-  for (const std::uint64_t word : std::ranges::equal_range(
-           values.by_hash, std::uint64_t{std::to_underlying(id)}, {}, slice_of)) {
-    const std::uint32_t row = word;
+  for (const std::uint32_t row : std::span(first, end)) {
     keys.push_back({.lo = row, .hi = values.message->values().entities(row) ^ kSign});
   }
   hwy::VQSort(keys.data(), keys.size(), hwy::SortAscending());
-  const Members members{Indexes(keys.size()), Ids(keys.size())};
+  const Listing listing{{.rows = Indexes(keys.size())}, Ids(keys.size())};
   for (std::size_t i = 0; i < keys.size(); ++i) {
-    members.positions[i] = keys[i].lo;
-    members.ids[i] = static_cast<std::int64_t>(keys[i].hi ^ kSign);
+    listing.first.rows[i] = keys[i].lo;
+    listing.second[i] = static_cast<std::int64_t>(keys[i].hi ^ kSign);
   }
-  return members;
+  return listing;
+}
+
+// Origins that between them list every entity that the last step can have rows for. Of an inner
+// join's two sides it takes the one with fewer ids.
+std::set<std::size_t> Anchors(const Plan& plan, std::span<const std::vector<Listing>> listings) {
+  using Origins = std::set<std::size_t>;
+  const auto count = [&](const Origins& origins) {
+    std::size_t ids = 0;
+    for (const std::size_t origin : origins) {
+      for (const Listing& listing : listings[origin]) ids += listing.second.size();
+    }
+    return ids;
+  };
+  const auto numbers = std::views::iota(0UZ, listings.size());
+  const Origins all(numbers.begin(), numbers.end());
+  std::vector<Origins> anchors;
+  for (const StepPlan& step : plan.steps()) {
+    const Needs needs = NeedsOf(*step.message);
+    Origins own = step.readers == 0       ? Origins()
+                  : step.is_source()      ? Origins{step.origin}
+                  : needs == Needs::kNone ? all
+                                          : anchors[step.input(0)];
+    for (const std::size_t input : step.message->inputs() | std::views::drop(1)) {
+      if (needs == Needs::kAny) own.insert(anchors[input].begin(), anchors[input].end());
+      if (needs == Needs::kBoth && count(anchors[input]) < count(own)) own = anchors[input];
+    }
+    anchors.push_back(std::move(own));
+  }
+  return anchors.back();
 }
 
 }  // namespace
 
 Result<Roster> Roster::Of(const Plan& plan, const Sources& sources) {
-  if (sources.slices.size() != plan.sources() || std::to_underlying(sources.id) == 0) {
+  if (sources.slices.size() != plan.sources()) {
     return Fail(code::kProtocol, "a cuboid's steps read tables that its request doesn't bring");
   }
-  Roster roster{.ids = Ids(0)};
-  roster.held.resize(plan.sources());
-  roster.listed.resize(plan.steps().size());
-  std::vector<std::vector<Members>> of_source(plan.sources());
-  std::vector<Members> of_step(plan.steps().size());
-  for (std::size_t index = 0; index < of_step.size(); ++index) {
-    const StepPlan& step = plan.steps()[index];
-    if (step.readers == 0 || !step.is_source()) continue;
+  std::vector<std::vector<Listing>> listings(plan.origins());
+  for (const StepPlan& step : plan.steps()) {
+    if (step.readers == 0 || !step.is_source() || !listings[step.origin].empty()) continue;
     if (step.message->has_values()) {
-      of_step[index] = MembersOf(step, sources.id);
-      roster.ids = United(roster.ids, of_step[index].ids);
-    } else if (of_source[step.source].empty()) {
-      for (const auto& slice : sources.slices[step.source]) {
-        if (slice->rows() != 0 && slice->entities().size() == 0) {
-          return Fail(code::kProtocol, "a cuboid's steps read a table that has no entity");
-        }
-        const Members& members = of_source[step.source].emplace_back(MembersOf(*slice, sources.id));
-        roster.ids = United(roster.ids, members.ids);
+      listings[step.origin].push_back(ListingOf(step, sources.id));
+      continue;
+    }
+    for (const auto& slice : sources.slices[step.origin]) {
+      for (const Slice::Part& run : slice->parts()) {
+        listings[step.origin].push_back(SC_TRY(ListingOf(*slice, run)));
       }
     }
   }
-  for (std::size_t source = 0; source < of_source.size(); ++source) {
-    for (std::size_t i = 0; i < of_source[source].size(); ++i) {
-      const Members& members = of_source[source][i];
-      const Slice& slice = *sources.slices[source][i];
-      const Indexes places = PlacesIn(roster.ids, members.ids);
-      const Indexes numbers(slice.entities().size(), roster.ids.size());
-      for (std::size_t k = 0; k < places.size(); ++k) numbers[members.positions[k]] = places[k];
-      roster.held[source].push_back({&slice, numbers});
+  Roster roster{.ids = Ids(0)};
+  for (const std::size_t origin : Anchors(plan, listings)) {
+    for (const auto& [part, all] : listings[origin]) {
+      const bool is_whole = part.slice != nullptr && part.slice->id() == sources.id;
+      if (is_whole && roster.ids.size() == 0) {
+        roster.ids = all;
+        continue;
+      }
+      const Indexes places = PlacesIn(roster.ids, all);
+      const Indexes new_ones = Where(all.size(), [&](std::uint32_t i) {
+        return places[i] == roster.ids.size() && (i == 0 || all[i] != all[i - 1]) &&
+               (is_whole || fragment::SliceHolds(sources.id, all[i]));
+      });
+      if (new_ones.size() != 0) roster.ids = United(roster.ids, Take(all, new_ones));
     }
   }
-  for (std::size_t index = 0; index < of_step.size(); ++index) {
-    const Members& members = of_step[index];
-    if (members.ids) roster.listed[index] = {members.positions, PlacesIn(roster.ids, members.ids)};
+  for (std::vector<Listing>& of_origin : listings) {
+    std::vector<Part>& parts = roster.parts.emplace_back();
+    for (auto& [part, ids] : of_origin) {
+      part.numbers = PlacesIn(roster.ids, std::exchange(ids, {}));
+      parts.push_back(std::move(part));
+    }
   }
   return roster;
 }

@@ -1,4 +1,4 @@
-// The entities of one slice, numbered alike across everything that a plan reads.
+// The entities of one slice that a plan may give rows for, numbered alike in all that it reads.
 #pragma once
 
 #include <vector>
@@ -9,25 +9,24 @@
 
 namespace shellcube::query::relation {
 
-// They are numbered in the order of their ids. That is their order in every fragment, so a batch of
-// neighbours reads one stretch of each.
+// They are numbered in the order of their ids. That is their order in a run's list of ids, so lists
+// are matched by merging. It is also their order in every fragment.
 struct Roster {
   // Requires: `sources` outlives the result.
   static Result<Roster> Of(const Plan& plan, const Sources& sources);
 
-  struct Held {
-    const Slice* slice;
-    Indexes numbers;  // Of each of its own entities. One outside the slice has `ids.size()`.
-  };
-  // The slice's rows of a Values that has entities.
-  struct Listed {
-    Indexes rows;
-    Indexes numbers;  // Ascending.
+  // One run, or the slice's rows of a Values that has entities.
+  struct Part {
+    const Slice* slice = nullptr;
+    const Slice::Part* run = nullptr;
+    fragment::PackedInts segments;  // Each one's position among the run's ids.
+    Indexes rows;                   // Of a Values, in the order of their ids.
+    // For each of the run's ids or those rows. One that isn't in the roster has `ids.size()`.
+    Indexes numbers;
   };
 
   Array<std::int64_t> ids;
-  std::vector<std::vector<Held>> held;  // For each source that is read.
-  std::vector<Listed> listed;           // For each step.
+  std::vector<std::vector<Part>> parts;  // For each of the plan's origins.
 };
 
 }  // namespace shellcube::query::relation

@@ -1,6 +1,10 @@
 #include "query/relation/rows.h"
 
+#include <functional>
 #include <numeric>
+
+#include "query/relation/kernels.h"
+#include "query/scan/kernels.h"
 
 namespace shellcube::query::relation {
 
@@ -44,15 +48,26 @@ std::uint64_t Ranges::TotalRows() const {
   return total;
 }
 
+Indexes Ranges::Numbers(std::size_t total) const {
+  Indexes numbers(total);
+  ExpandRanges(begins.data(), ends.data(), size(), 0, numbers.data(), nullptr);
+  return numbers;
+}
+
 Pairs Pairs::Of(const Ranges& ranges, std::size_t total) {
-  const Pairs pairs{Indexes(total), Indexes(total)};
-  std::size_t at = 0;
-  for (std::uint32_t i = 0; i < ranges.size(); ++i) {
-    const std::uint32_t count = ranges.ends[i] - ranges.begins[i];
-    WritePairs(i, ranges.begins[i], count, &pairs.left[at], &pairs.right[at]);
-    at += count;
-  }
+  Pairs pairs{Indexes(total), Indexes(total)};
+  ExpandRanges(ranges.begins.data(), ranges.ends.data(), ranges.size(), 0, pairs.left.data(),
+               pairs.right.data());
   return pairs;
+}
+
+Indexes WhereSet(const Flags& flags, bool are_set) {
+  const Array<Word> bits(fragment::WordsFor(flags.size()));
+  scan::FlagsToBits(flags.data(), flags.size(), bits.data());
+  if (!are_set) std::ranges::transform(bits, bits.begin(), std::bit_not());
+  Indexes rows(flags.size());
+  rows.Shrink(ListRows(bits.data(), flags.size(), 0, rows.data()));
+  return rows;
 }
 
 Indexes Iota(std::size_t count) {

@@ -6,6 +6,7 @@
 
 #include <algorithm>
 #include <cstdint>
+#include <cstring>
 #include <memory>
 #include <span>
 #include <vector>
@@ -25,6 +26,12 @@ class Array {
   explicit Array(std::size_t size)
       : data_(std::make_shared_for_overwrite<T[]>(size + kSpare)), size_(size), room_(size) {}
   Array(std::size_t size, T value) : Array(size) { std::fill_n(data(), size, value); }
+
+  static Array WithRoom(std::size_t room) {
+    Array empty(room);
+    empty.size_ = 0;
+    return empty;
+  }
 
   explicit operator bool() const { return data_ != nullptr; }
   [[nodiscard]] std::size_t size() const { return size_; }
@@ -72,6 +79,9 @@ struct Field {
 
   explicit operator bool() const { return static_cast<bool>(values); }
   [[nodiscard]] std::size_t size() const { return values.size(); }
+  [[nodiscard]] bool HasNulls() const {
+    return nulls && std::memchr(nulls.data(), 1, size()) != nullptr;
+  }
   [[nodiscard]] bool IsNull(std::size_t row) const { return nulls && nulls[row] != 0; }
   [[nodiscard]] Field Part(std::size_t first, std::size_t rows) const {
     return {values.Part(first, rows), nulls.Part(first, rows)};
@@ -98,6 +108,8 @@ struct Ranges {
   static Ranges Of(const Indexes& owners, std::size_t count);
   [[nodiscard]] std::size_t size() const { return begins.size(); }
   [[nodiscard]] std::uint64_t TotalRows() const;
+  // Each one's number, once for each of its rows. Requires: `total` is TotalRows().
+  [[nodiscard]] Indexes Numbers(std::size_t total) const;
 
   Indexes begins;
   Indexes ends;
@@ -112,21 +124,6 @@ struct Pairs {
   Indexes left;
   Indexes right;
 };
-
-// Writes `count` pairs of `left` with the rows from `right` on, and up to 16 more that mean
-// nothing.
-inline void WritePairs(std::uint32_t left, std::uint32_t right, std::uint32_t count,
-                       std::uint32_t* __restrict lefts, std::uint32_t* __restrict rights) {
-  constexpr std::uint32_t kStep = 16;  // Most ranges then take one turn, which is predicted.
-  std::uint32_t done = 0;
-  do {
-    for (std::uint32_t i = 0; i < kStep; ++i) {
-      lefts[std::size_t{done} + i] = left;
-      rights[std::size_t{done} + i] = right + done + i;
-    }
-    done += kStep;
-  } while (done < count);
-}
 
 Indexes Iota(std::size_t count);
 
@@ -143,17 +140,23 @@ Indexes Where(std::size_t count, Test test) {
   return kept;
 }
 
-// The elements at `rows`. An unset `rows` takes them all, and an unset array stays so.
-template <class T>
-Array<T> Take(const Array<T>& from, const Indexes& rows) {
-  if (!from || !rows) return from;
+// The positions whose flag is 1, or with `are_set` false, 0.
+Indexes WhereSet(const Flags& flags, bool are_set = true);
+
+template <class T, class From>
+Array<T> TakeAs(const Array<From>& from, const Indexes& rows) {
   Array<T> taken(rows.size());
-  const T* __restrict in = from.data();
+  const From* __restrict in = from.data();
   const std::uint32_t* __restrict at = rows.data();
   T* __restrict out = taken.data();
 #pragma GCC unroll 8
   for (std::size_t i = 0, count = rows.size(); i < count; ++i) out[i] = in[at[i]];
   return taken;
+}
+// The elements at `rows`. An unset `rows` takes them all, and an unset array stays so.
+template <class T>
+Array<T> Take(const Array<T>& from, const Indexes& rows) {
+  return from && rows ? TakeAs<T>(from, rows) : from;
 }
 inline Field Take(const Field& from, const Indexes& rows) {
   return {Take(from.values, rows), Take(from.nulls, rows)};

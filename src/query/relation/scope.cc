@@ -5,9 +5,10 @@
 #include "base/bytes.h"
 #include "base/work.h"
 #include "query/expression/vector_kernels.h"
+#include "query/relation/kernels.h"
 #include "query/relation/list_index.h"
 #include "query/relation/operators.h"
-#include "query/scan/selection.h"
+#include "query/scan/scratch.h"
 
 namespace shellcube::query::relation {
 namespace {
@@ -51,9 +52,7 @@ Result<Indexes> SelectWith(const Formula& formula, absl::FunctionRef<Field(const
   Indexes chosen(rows);
   std::uint32_t* out = chosen.data();
   SC_TRY(ForEachChunk(formula, read, rows, [&](std::size_t first, std::size_t count, Vector holds) {
-    for (const std::uint16_t row : scan::ListBits(WhereTrue(holds, count), count)) {
-      *out++ = first + row;
-    }
+    out += ListRows(WhereTrue(holds, count), count, first, out);
   }));
   chosen.Shrink(out - chosen.data());
   return chosen;

@@ -5,6 +5,7 @@
 #include <bit>
 
 #include "base/work.h"
+#include "query/relation/kernels.h"
 #include "query/scan/kernels.h"
 
 namespace shellcube::query::relation {
@@ -15,51 +16,21 @@ using Words = Array<std::uint64_t>;
 // The keys are read as one string of bits, and this is a stretch of it.
 struct Digit {
   Array<std::int64_t> values;
-  Flags nulls;            // It has these or the values.
-  std::uint64_t low = 0;  // Is taken from each.
-  bool is_inverted = false;
-  int bits = 0;  // Those that are still to be sorted by, which are the lowest.
+  BitField field;  // Its bits are those that are still to be sorted by.
 };
 
 void AddDigits(const Key& key, std::vector<Digit>& digits) {
   const Field& field = key.field;
-  if (field.nulls && std::ranges::contains(field.nulls, 1)) {
-    digits.push_back({.nulls = field.nulls, .is_inverted = key.nulls_first, .bits = 1});
+  if (field.HasNulls()) {
+    const Array<std::int64_t> nulls(field.size());
+    std::ranges::copy(field.nulls, nulls.begin());
+    digits.push_back({nulls, {.bits = 1, .is_inverted = key.nulls_first}});
   }
   const scan::Bounds bounds = scan::BoundsOf(field.values.data(), field.size());
   const auto low = static_cast<std::uint64_t>(bounds.low);
   const int bits = std::bit_width(static_cast<std::uint64_t>(bounds.high) - low);
-  if (bits == 0) return;
-  digits.push_back(
-      {.values = field.values, .low = low, .is_inverted = key.descending, .bits = bits});
-}
-
-// Moves the digit's next `bits` into each word, at `place`.
-template <class T>
-void Deposit(const Array<T>& from, const Digit& digit, int bits, int place, const Words& words) {
-  const std::uint64_t mask = (std::uint64_t{1} << bits) - 1;
-  const std::uint64_t invert = digit.is_inverted ? mask : 0;
-  const std::uint64_t low = digit.low;
-  const int below = digit.bits - bits;
-  const T* __restrict in = from.data();
-  std::uint64_t* __restrict out = words.data();
-  for (std::size_t row = 0, rows = words.size(); row < rows; ++row) {
-    out[row] |= ((((static_cast<std::uint64_t>(in[row]) - low) >> below) & mask) ^ invert) << place;
-  }
-}
-
-// Of the neighbours whose words are equal above `shift`.
-template <class T>
-Classes ClassesOf(const Array<T>& words, int shift) {
-  Classes classes{.of_row = Indexes(words.size())};
-  const T* __restrict in = words.data();
-  std::uint32_t* __restrict out = classes.of_row.data();
-  std::uint32_t number = out[0] = 0;
-  for (std::size_t row = 1, rows = words.size(); row < rows; ++row) {
-    out[row] = number += ((in[row] ^ in[row - 1]) >> shift) != 0 ? 1 : 0;
-  }
-  classes.count = number + 1;
-  return classes;
+  if (bits != 0)
+    digits.push_back({field.values, {.low = low, .bits = bits, .is_inverted = key.descending}});
 }
 
 // Neighbouring classes are sorted together, as many as fill one of the library's sorting networks.
@@ -81,35 +52,46 @@ void SortWithin(const Indexes& classes, const Words& words) {
 
 }  // namespace
 
+template <class T>
+Classes Classes::Of(const Array<T>& words, int shift) {
+  const Indexes numbers(words.size());
+  const Indexes starts(words.size() + 1);
+  const std::size_t count = words.size() == 0 ? 0
+                                              : NumberStretches(words.data(), words.size(), shift,
+                                                                numbers.data(), starts.data());
+  starts[count] = words.size();
+  return {numbers, {starts.Part(0, count), starts.Part(1, count)}};
+}
+template Classes Classes::Of(const Indexes&, int);
+
 // Each round sorts the rows that still tie by as many more bits as fit a word.
 Sorted Sort(const Indexes& owners, std::span<const Key> keys, std::size_t partition_keys) {
   const std::size_t rows = owners.size();
-  if (rows == 0) return {.partitions = {.of_row = owners}, .peers = {.of_row = owners}};
+
+  Sorted sorted{.peers = Classes::Of(owners)};
   std::vector<Digit> digits;
   std::size_t partition_digits = 0;
-  for (std::size_t i = 0; i < keys.size(); ++i) {
+  for (std::size_t i = 0; i < keys.size() && sorted.peers.count() < rows; ++i) {
     AddDigits(keys[i], digits);
     if (i < partition_keys) partition_digits = digits.size();
   }
-  Sorted sorted{.peers = ClassesOf(owners, 0)};
+
   if (partition_digits == 0) sorted.partitions = sorted.peers;
   const int row_bits = std::bit_width(rows);
-  for (std::size_t next = 0; next < digits.size() && sorted.peers.count < rows;) {
+  for (std::size_t next = 0; next < digits.size() && sorted.peers.count() < rows;) {
     const Indexes classes = sorted.peers.of_row;
-    int place = 64 - std::bit_width(sorted.peers.count);
+    int place = 64 - std::bit_width(sorted.peers.count());
     const Words words(rows);
-    for (std::size_t row = 0; row < rows; ++row) {
-      words[row] = std::uint64_t{classes[row]} << place | row;
-    }
+    StartWords(classes.data(), rows, place, words.data());
     int partition_place = 0;
     while (next < digits.size() && place > row_bits) {
-      Digit& digit = digits[next];
-      const int bits = std::min(digit.bits, place - row_bits);
-      place -= bits;
-      digit.nulls ? Deposit(Take(digit.nulls, sorted.order), digit, bits, place, words)
-                  : Deposit(Take(digit.values, sorted.order), digit, bits, place, words);
-      digit.bits -= bits;
-      if (digit.bits == 0 && ++next == partition_digits) partition_place = place;
+      BitField& rest = digits[next].field;
+      BitField field = rest;
+      field.bits = std::min(rest.bits, place - row_bits);
+      field.below = rest.bits -= field.bits;
+      place -= field.bits;
+      Deposit(Take(digits[next].values, sorted.order).data(), rows, field, place, words.data());
+      if (rest.bits == 0 && ++next == partition_digits) partition_place = place;
     }
     if (!std::ranges::is_sorted(words)) {
       SortWithin(classes, words);
@@ -118,10 +100,10 @@ Sorted Sort(const Indexes& owners, std::span<const Key> keys, std::size_t partit
       std::ranges::transform(words, moves.begin(), [=](std::uint32_t word) { return word & mask; });
       sorted.order = sorted.RowsAt(moves);
     }
-    sorted.peers = ClassesOf(words, place);
+    sorted.peers = Classes::Of(words, place);
     if (partition_place != 0) {
       sorted.partitions =
-          partition_place == place ? sorted.peers : ClassesOf(words, partition_place);
+          partition_place == place ? sorted.peers : Classes::Of(words, partition_place);
     }
   }
   if (!sorted.partitions.of_row) sorted.partitions = sorted.peers;

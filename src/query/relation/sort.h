@@ -18,10 +18,13 @@ struct Key {
 
 // Numbers neighbouring rows that belong together, from 0 and without gaps.
 struct Classes {
-  [[nodiscard]] Ranges ranges() const { return Ranges::Of(of_row, count); }
+  // Of the neighbours that are equal, above `shift` bits.
+  template <class T>
+  static Classes Of(const Array<T>& words, int shift = 0);
+  [[nodiscard]] std::size_t count() const { return ranges.size(); }
 
   Indexes of_row;
-  std::size_t count = 0;
+  Ranges ranges;
 };
 
 struct Sorted {

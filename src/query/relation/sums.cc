@@ -54,10 +54,9 @@ Result<Field> ByExtending(const Ranges& ranges, const State& empty) {
       state = empty;
       first = reached = begin;
     }
-    for (; reached < end; ++reached) {
-      CheckpointNowAndThen();
-      state.Add(reached, first);
-    }
+    constexpr std::size_t kLongRange = 1024;
+    if (end - reached > kLongRange) Checkpoint();
+    for (; reached < end; ++reached) state.Add(reached, first);
     return state.Finish(end - begin);
   });
 }
@@ -96,22 +95,25 @@ struct DoubleSum {
 // keeps the terms small, and makes them exactly 0 if the values are all the same.
 struct DoubleComoment {
   void Add(std::size_t row, std::size_t first) {
-    const long double x = static_cast<long double>(DecodeDouble(xs[row])) - DecodeDouble(xs[first]);
-    const long double y = static_cast<long double>(DecodeDouble(ys[row])) - DecodeDouble(ys[first]);
+    are_finite &= std::isfinite(DecodeDouble(xs[row])) && std::isfinite(DecodeDouble(ys[row]));
+    const double x = DecodeDouble(xs[row]) - DecodeDouble(xs[first]);
+    const double y = DecodeDouble(ys[row]) - DecodeDouble(ys[first]);
     of_x += x;
     of_y += y;
     of_products += x * y;
   }
   [[nodiscard]] Outcome Finish(std::size_t count) const {
-    const long double result = (static_cast<long double>(count) * of_products) - (of_x * of_y);
-    return Rounded(std::isfinite(result) ? static_cast<double>(result) : NAN, true);
+    if (!are_finite) return EncodeDouble(NAN);
+    const double result = (static_cast<double>(count) * of_products) - (of_x * of_y);
+    return Rounded(std::isnan(result) ? INFINITY : result, true);
   }
 
   const std::int64_t* xs;
   const std::int64_t* ys;
-  long double of_x = 0;
-  long double of_y = 0;
-  long double of_products = 0;
+  double of_x = 0;
+  double of_y = 0;
+  double of_products = 0;
+  bool are_finite = true;
 };
 
 struct IntegerComoment {

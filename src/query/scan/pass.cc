@@ -149,12 +149,17 @@ Status RunPass(const PassPlan& plan, const Entities& entities, const std::atomic
     return {};
   }
   for (const Slice::Part& part : entities.slice.parts()) {
-    Source source{.entities = entities, .stats = stats, .part = &part};
-    SC_TRY(source.Open(plan.columns));
-    const std::span ends = entities.slice.FragmentEnds(part);
-    if (!SC_TRY(SourceScan(plan, source, cancelled, consumer).Scan(ends))) break;
+    if (!SC_TRY(RunPart(plan, entities, part, cancelled, consumer, stats))) break;
   }
   return {};
+}
+
+Result<bool> RunPart(const PassPlan& plan, const Entities& entities, const Slice::Part& part,
+                     const std::atomic<bool>& cancelled, const Consumer& consumer,
+                     ScanStats& stats) {
+  Source source{.entities = entities, .stats = stats, .part = &part};
+  SC_TRY(source.Open(plan.columns));
+  return SourceScan(plan, source, cancelled, consumer).Scan(entities.slice.FragmentEnds(part));
 }
 
 }  // namespace shellcube::query::scan

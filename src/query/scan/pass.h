@@ -39,5 +39,9 @@ std::unexpected<Error> OutOfMemory(std::size_t limit_bytes);
 
 Status RunPass(const PassPlan& plan, const Entities& entities, const std::atomic<bool>& cancelled,
                const Consumer& consumer, ScanStats& stats);
+// The same for the facts of one of the slice's runs. Returns whether the consumer wants more.
+Result<bool> RunPart(const PassPlan& plan, const Entities& entities, const Slice::Part& part,
+                     const std::atomic<bool>& cancelled, const Consumer& consumer,
+                     ScanStats& stats);
 
 }  // namespace shellcube::query::scan
