@@ -49,6 +49,8 @@ Result<std::shared_ptr<const Slice>> Slice::Open(
     Part& part = slice->parts_.emplace_back(std::move(run));
     if (!segments) continue;
     part.segment_starts = segments->starts;
+    part.ids = segments->ids;
+    part.id_positions = segments->entities;
     constexpr std::uint32_t kUnknown = ~0U;
     std::vector<std::uint32_t> known(segments->ids.count, kUnknown);
     part.low_halves.resize(64 * fragment::WordsFor(segments->entities.count));

@@ -25,34 +25,40 @@ Indexes RowsChosen(const Ranges& ranges, Choose choose) {
 
 // Whether no range begins within another, as for groups and running frames.
 bool NeverSlide(const Ranges& ranges) {
-  bool slides = false;
+  const std::uint32_t* begins = ranges.begins.data();
+  const std::uint32_t* ends = ranges.ends.data();
+  std::uint32_t slides = 0;
   for (std::size_t i = 1; i < ranges.size(); ++i) {
-    const bool is_same = ranges.begins[i] == ranges.begins[i - 1];
-    slides |= (is_same ? ranges.ends[i] : ranges.begins[i]) < ranges.ends[i - 1];
+    slides |= std::uint32_t{ends[i] < ends[i - 1]} |
+              (std::uint32_t{begins[i] != begins[i - 1]} & std::uint32_t{begins[i] < ends[i - 1]});
   }
-  return !slides;
+  return slides == 0;
 }
 
 // The first of the best in each such range. No branch depends on where ranges end.
 template <class Better>
 Indexes RunningBestRows(const std::int64_t* values, std::size_t rows, const Ranges& ranges,
                         Better better) {
-  const Flags restarts(rows, 0);
-  for (const std::uint32_t begin : ranges.begins) restarts[begin] = 1;
+  const Array<std::int8_t> restarts(rows, 0);
+  for (const std::uint32_t begin : ranges.begins) restarts[begin] = -1;
   const Indexes best_before(rows + 1);
-  const std::uint8_t* restart = restarts.data();
+  const std::int8_t* restart = restarts.data();
   std::uint32_t* __restrict out = best_before.data() + 1;
-  std::int64_t best_value = 0;
-  std::int64_t best = 0;
-  for (std::size_t row = 0; row < rows; ++row) {
-    const std::int64_t takes =
-        -static_cast<std::int64_t>(restart[row] | better(values[row], best_value));
-    best_value ^= (best_value ^ values[row]) & takes;
-    out[row] = best ^= (best ^ row) & takes;
+  // It makes the best the least, unsigned, so that a restart can set all bits.
+  const std::uint64_t flip = better(0, 1) ? std::uint64_t{1} << 63 : ~std::uint64_t{0} >> 1;
+  std::uint64_t least = 0;
+  std::uint32_t best = 0;
+  for (std::uint32_t row = 0; row < rows; ++row) {
+    const std::uint64_t value = values[row] ^ flip;
+    out[row] = best = std::max(best, row & (restart[row] | -std::uint32_t{value < least}));
+    least = std::min(least | restart[row], value);
   }
   Indexes chosen = Take(best_before, ranges.ends);
-  for (std::size_t i = 0; i < ranges.size(); ++i) {
-    chosen[i] |= ranges.begins[i] == ranges.ends[i] ? kNoRow : 0;
+  const std::uint32_t* begins = ranges.begins.data();
+  const std::uint32_t* ends = ranges.ends.data();
+  out = chosen.data();
+  for (std::size_t i = 0, count = ranges.size(); i < count; ++i) {
+    out[i] |= -std::uint32_t{begins[i] == ends[i]};
   }
   return chosen;
 }

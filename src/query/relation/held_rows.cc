@@ -8,6 +8,28 @@
 
 namespace shellcube::query::relation {
 
+namespace {
+
+// A batch takes a few rows from each of hundreds of fragments, which the processor can't foresee.
+// The next batch takes the rows after those.
+template <class T>
+Array<std::int64_t> TakeAndPrefetch(const Array<T>& from, const Indexes& rows) {
+  constexpr std::size_t kAhead = 32;
+  static_assert(kAhead <= Array<T>::kSpare);
+  Array<std::int64_t> taken(rows.size());
+  const T* __restrict in = from.data();
+  const std::uint32_t* __restrict at = rows.data();
+  std::int64_t* __restrict out = taken.data();
+#pragma GCC unroll 8
+  for (std::size_t i = 0, count = rows.size(); i < count; ++i) {
+    out[i] = in[at[i]];
+    __builtin_prefetch(in + at[i] + kAhead, 0, 2);
+  }
+  return taken;
+}
+
+}  // namespace
+
 void HeldColumn::Append(Vector vector, std::size_t rows) {
   const bool has_nulls = fragment::CountBits(vector.present, fragment::WordsFor(rows)) != rows;
   if (narrow_ && Narrow(vector, rows, narrow_.Grow(rows))) {
@@ -25,8 +47,8 @@ void HeldColumn::Append(Vector vector, std::size_t rows) {
 }
 
 Field HeldColumn::Take(const Indexes& rows) const {
-  if (!narrow_) return relation::Take(wide_, rows);
-  Field field{TakeAs<std::int64_t>(narrow_, rows)};
+  if (!narrow_) return {TakeAndPrefetch(wide_.values, rows), relation::Take(wide_.nulls, rows)};
+  Field field{TakeAndPrefetch(narrow_, rows)};
   if (!has_nulls_) return field;
   field.nulls = Flags(rows.size());
   FlagNulls(field.values.data(), rows.size(), field.nulls.data());
@@ -62,6 +84,10 @@ void HeldRows::Arrange(const Indexes& owners, std::size_t entities) {
       for (const std::uint32_t end = stream.end; row < end && owner[row] < last; ++row)
         ++ends[owner[row]];
       stream.reached = row;
+      // The next step will take about as many.
+      for (std::size_t ahead = row; ahead < std::min(2 * row - stream.begin, stream.end);
+           ahead += 16)
+        __builtin_prefetch(owner + ahead, 0, 2);
     }
     if (ordered == nullptr) {
       for (std::size_t entity = first; entity < last; ++entity)

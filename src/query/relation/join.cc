@@ -178,7 +178,7 @@ class Joiner {
     if (kind == Join::SINGLE && std::ranges::adjacent_find(pairs.left) != pairs.left.end()) {
       return Fail("21000", "more than one row returned by a subquery used as an expression");
     }
-    const std::size_t matches = pairs.size();
+
     if (kind != Join::INNER) pairs = WithUnmatched(pairs, left.size());
     SC_TRY(scope_.Admit(pairs.size(), step_));
     if (kind == Join::FULL) return AssembleFull(left, right, pairs);
@@ -186,9 +186,8 @@ class Joiner {
         pairs.size() == left.size() && std::ranges::adjacent_find(pairs.left) == pairs.left.end();
     Rows rows = Take(left, keeps_left ? Indexes() : pairs.left, step_.needed);
     for (const Field& column : right.columns) {
-      rows.columns.push_back(!step_.needed[rows.columns.size()] ? Field()
-                             : matches == pairs.size()          ? Take(column, pairs.right)
-                                                                : TakeOrNull(column, pairs.right));
+      rows.columns.push_back(step_.needed[rows.columns.size()] ? TakeOrNull(column, pairs.right)
+                                                               : Field());
     }
     return rows;
   }

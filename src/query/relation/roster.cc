@@ -74,11 +74,11 @@ Ids United(const Ids& all, const Ids& more) {
 using Listing = std::pair<Roster::Part, Ids>;
 
 Result<Listing> ListingOf(const Slice& slice, const Slice::Part& run) {
-  const auto segments = SC_TRY(run.run->Segments());
-  if (!segments) return Fail(code::kProtocol, "a cuboid's steps read a table that has no entity");
-  const Ids ids(segments->ids.count);
-  segments->ids.Unpack(0, ids.size(), ids.data());
-  return Listing{{.slice = &slice, .run = &run, .segments = segments->entities}, ids};
+  if (run.low_halves.empty())
+    return Fail(code::kProtocol, "a cuboid's steps read a table that has no entity");
+  const Ids ids(run.ids.count);
+  run.ids.Unpack(0, ids.size(), ids.data());
+  return Listing{{.slice = &slice, .run = &run}, ids};
 }
 
 Listing ListingOf(const StepPlan& values, SliceId id) {

@@ -19,8 +19,7 @@ struct Roster {
   struct Part {
     const Slice* slice = nullptr;
     const Slice::Part* run = nullptr;
-    fragment::PackedInts segments;  // Each one's position among the run's ids.
-    Indexes rows;                   // Of a Values, in the order of their ids.
+    Indexes rows;  // Of a Values, in the order of their ids.
     // For each of the run's ids or those rows. One that isn't in the roster has `ids.size()`.
     Indexes numbers;
   };

@@ -86,6 +86,7 @@ Rows Take(const Rows& from, const Indexes& rows, const std::vector<bool>& needed
 }
 
 Field TakeOrNull(const Field& from, const Indexes& rows) {
+  if (std::ranges::fold_left(rows, 0U, std::bit_or()) != kNoRow) return Take(from, rows);
   if (from.size() == 0) return Field::Nulls(rows.size());
   Field taken{Array<std::int64_t>(rows.size()), Flags(rows.size())};
   const std::int64_t* values = from.values.data();

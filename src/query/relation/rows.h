@@ -143,20 +143,17 @@ Indexes Where(std::size_t count, Test test) {
 // The positions whose flag is 1, or with `are_set` false, 0.
 Indexes WhereSet(const Flags& flags, bool are_set = true);
 
-template <class T, class From>
-Array<T> TakeAs(const Array<From>& from, const Indexes& rows) {
+// The elements at `rows`. An unset `rows` takes them all, and an unset array stays so.
+template <class T>
+Array<T> Take(const Array<T>& from, const Indexes& rows) {
+  if (!from || !rows) return from;
   Array<T> taken(rows.size());
-  const From* __restrict in = from.data();
+  const T* __restrict in = from.data();
   const std::uint32_t* __restrict at = rows.data();
   T* __restrict out = taken.data();
 #pragma GCC unroll 8
   for (std::size_t i = 0, count = rows.size(); i < count; ++i) out[i] = in[at[i]];
   return taken;
-}
-// The elements at `rows`. An unset `rows` takes them all, and an unset array stays so.
-template <class T>
-Array<T> Take(const Array<T>& from, const Indexes& rows) {
-  return from && rows ? TakeAs<T>(from, rows) : from;
 }
 inline Field Take(const Field& from, const Indexes& rows) {
   return {Take(from.values, rows), Take(from.nulls, rows)};

@@ -106,6 +106,7 @@ class Windower {
     if (call.args_size() == 2 || call.args(2).op() == pb::Expr::NULL_VALUE) return result;
     const Indexes lacking =
         Where(rows.size(), [&](auto row) { return rows[row] == kNoRow && !offsets.IsNull(row); });
+    if (!result.nulls) result.nulls = Flags(rows.size(), 0);
     const Field defaults =
         SC_TRY(scope_.Evaluate(call.args(2), input_, partitions_.sorted.RowsAt(lacking)));
     for (std::size_t i = 0; i < lacking.size(); ++i) {
