@@ -86,12 +86,45 @@ may have for most of a load. A fallback that hides its cause needs a run at full
 | More than 8 million rows to refine means another census | A top 10,000 refined 22,816 of 2^20 buckets through an exchange, for 253 core-seconds. A census is about 35. Not timed afterwards |
 | Freed memory is kept after heavy work that ends normally | Page faults in the query thread were 11% of a core while an exchange ran in passes. Not timed alone |
 
-What remains is a statement whose largest groups have two or three facts, such as a day, a postcode and six more keys. Buckets of five
-rows can't rule those out, so every group is exchanged, with all its keys and aggregates, at 0.9 to 5 µs a fact. Exchanging one 64-bit
-code and a count, and fetching the winners' aggregates afterwards, should cost about 0.1 µs. It is the next thing to build.
+That left statements whose largest groups have two or three facts, such as a day, a postcode and six more keys. Buckets of five
+rows can't rule those out, so every group was exchanged, with all its keys and aggregates, at 0.9 to 5 µs a fact. [Hashes](#hashes-in-place-of-windows) have replaced both that and the windows.
 
 **Passes could crowd themselves out.** On three nodes of 16 MiB, an exchange's 33 shares stopped each other for memory, and the statement waited
 and began again for ever. A pass now shrinks on that error too, and a node refuses a partial answer that its shelf can't keep.
+
+## Hashes in place of windows
+
+On 10 million facts, five `unique_top` statements took 2.0, 2.8, 7.4, 12.8 and 16.3 s of the nodes' time. Each ran three censuses, two of them
+of 2^27 buckets, and three then exchanged every group. No census can help when the answer's last group has one fact.
+
+| Design | Verdict |
+|---|---|
+| The hash as an ordinary key, with a count, through the usual exchange | Not built. It needs no new merging, but groups at the scan and at both hops: about 110 ns a row by the costs of those steps |
+| A code that sorts as the keys do, so that the shares settle ties too | Not built. Six fine keys need 90 bits, and a prefix is useless where one value has a third of the rows |
+| A bag of hashes, cut by value as a distinct count's is, and sorted once | Chosen. Only its last step is new. Ties go to the first values, which now descend through the keys |
+
+Node time for those five statements, in seconds, on five one-thread nodes of a machine at a load of 25 to 50. Each is one run.
+
+| | 1 | 2 | 3 | 4 | 5 |
+|---|---|---|---|---|---|
+| Windows, and then every group | 7.4 | 2.0 | 12.8 | 16.3 | 2.8 |
+| Hashes of the census's code | 0.59 | **8.7** | **8.0** | 0.63 | **8.4** |
+| Hashes of a code that wraps | 0.60 | 0.64 | 0.64 | 0.80 | 0.62 |
+
+**I reused the census's code, and three statements still exchanged every group.** That code must fit 64 bits, so seven fine keys get about nine bits each, and
+values share digits by their remainders. I had reckoned with random collisions. But one participant's rows differ in few keys, so thousands of false repeats filled
+the list. Nothing here needs an exact code, since whatever repeats is grouped properly afterwards. So each key has sixteen digits for each value, and the code wraps.
+
+That is about 65 ns a fact, where two scans and a sort alone would be about 25. Numbering the fine keys is a fifth, cutting and copying
+the bags a fifth, and the sample a seventh. For `wide_top`, four statements of 24 now take hashes. They cost 415, 47, 39 and 36 ms against 371, 21, 22 and 32,
+on a busier machine, so **small flat tops lost a little**. A census is still tried first where the sample is under a 64th of the table, since such a sample can't tell
+groups of two rows from groups of two thousand.
+
+**A larger sample on large tables is reasoned, not measured.** At 10 million facts, several tops paid a whole second scan for 2 or 17 buckets, because one group of the answer had been
+no candidate. A sixteenth is already dear there. At 1.5 billion, one slice is a 3,200th, so the sample is now taken again, of up to a 128th, until the last group has 24 rows in it.
+
+**A bit for each likely hash**, tested before a second scan looks for a row's slot, took those steps from 17.8% of `wide_top` to 15.4%. That is not worth its 25 lines
+(`experiments/scan_replay/likely_hashes.patch`).
 
 ## Where the time is
 

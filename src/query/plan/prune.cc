@@ -25,6 +25,12 @@ constexpr double kSampledRowsForAGroup = 256;
 // Grouping a sampled row costs about five of a census, so a larger sample than one in 2^this
 // costs more than the scan that it might save.
 constexpr int kFewestHalvings = 4;
+// With fewer of the last group's rows than these in the sample, some group of the answer is seldom
+// a candidate, which costs a second scan. A sample of one in 2^7 costs a tenth of that.
+constexpr double kRowsOfASureCandidate = 24;
+constexpr int kFewestHalvingsToBeSure = 7;
+// A smaller sample may see no two rows of groups that stand well above the buckets' noise.
+constexpr double kMostScaleOfAFlatSample = 64;
 // With these, a group that isn't a candidate is well below the answer's last, and it takes several
 // in one bucket to reach that.
 constexpr std::size_t kCandidatesForAGroup = 6;
@@ -99,7 +105,10 @@ class Pruning {
     if (first == pb::STRATEGY_HASHES) {
       return is_flat || solver_.is_forced ? WithoutBuckets(sampled) : GroupAll();
     }
-    if (!solver_.is_forced && is_flat && IsBelowNoise(bar)) return WithoutBuckets(sampled);
+    if (!solver_.is_forced && is_flat && sampled.scale <= kMostScaleOfAFlatSample &&
+        IsBelowNoise(bar)) {
+      return WithoutBuckets(sampled);
+    }
     screen_.set_bucket_bits(BucketBits(bar));
     Partial counted = SC_TRY(TakeCensus(TotalsCandidates()));
     const Answer of_candidates = SC_TRY(Finish(
@@ -171,8 +180,18 @@ class Pruning {
       const std::vector<std::uint32_t> largest = RowsWithMost(counts, wanted);
       for (const Column& key : groups.keys) sampled.keys.push_back(Gather(key, largest));
       sampled.counts = Gather(counts, largest);
-      return sampled;
+      const int surer = HalvingsToBeSure(sampled, halvings);
+      if (surer == std::exchange(halvings, surer)) return sampled;
     }
+  }
+
+  // A slice names only the groups that repeat within it, so more slices help only if some do.
+  [[nodiscard]] int HalvingsToBeSure(const Sampled& sampled, int halvings) const {
+    if (!bounds_.on_top() || sampled.counts.size() < limit_) return halvings;
+    const double rows = sampled.RowsOfNth(limit_) / sampled.scale;
+    if (rows < 1 || rows >= kRowsOfASureCandidate) return halvings;
+    const int enough = halvings - 1 - std::ilogb(kRowsOfASureCandidate / rows);
+    return std::min(halvings, std::max(enough, kFewestHalvingsToBeSure));
   }
 
   [[nodiscard]] std::size_t MostSuspects() const { return (32 * limit_) + 4096; }

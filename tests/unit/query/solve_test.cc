@@ -94,6 +94,18 @@ class Facts {
     return ranks;
   }
 
+  pb::Cuboid CommonestFive() {
+    pb::Cuboid request;
+    *request.add_keys() = random->measures[0];
+    request.add_aggregates()->set_function(Aggregate::COUNT);
+    request.add_sets()->add_keys(0);
+    request.mutable_sets(0)->add_aggregates(0);
+    request.mutable_top()->set_limit(5);
+    request.mutable_top()->add_order()->set_is_aggregate(true);
+    request.mutable_top()->mutable_order(0)->set_descending(true);
+    return request;
+  }
+
   static void RankByAverage(pb::Cuboid& request) {
     request.mutable_top()->mutable_order(0)->set_divisor(request.aggregates_size());
     request.mutable_sets(0)->add_aggregates(request.aggregates_size());
@@ -197,15 +209,7 @@ TEST(Solve, PrunesTheGroupsThatCantBeInTheAnswer) {
 // As if the table had far more facts than its buckets can tell apart.
 TEST(Solve, ExchangesHashesWhenTooManyBucketsCouldHoldTheAnswer) {
   Facts facts(1);
-  pb::Cuboid request;
-  *request.add_keys() = facts.Ranks();
-  request.add_aggregates()->set_function(Aggregate::COUNT);
-  request.add_sets()->add_keys(0);
-  request.mutable_sets(0)->add_aggregates(0);
-  request.mutable_top()->set_limit(5);
-  request.mutable_top()->add_order()->set_is_aggregate(true);
-  request.mutable_top()->mutable_order(0)->set_descending(true);
-  const Lowered lowered = Lower(request).value();
+  const Lowered lowered = Lower(facts.CommonestFive()).value();
   const ScanAll crowded = [&](const pb::Cuboid& cuboid) -> Result<Partial> {
     Partial partial = SC_TRY(facts.scan(cuboid));
     if (cuboid.has_sample()) {
@@ -220,6 +224,31 @@ TEST(Solve, ExchangesHashesWhenTooManyBucketsCouldHoldTheAnswer) {
   EXPECT_TRUE(actual.transform(testing::CanonicalOf) == facts.Plainly(lowered).value());
   EXPECT_TRUE(facts.steps.at(1).starts_with("census"));
   EXPECT_TRUE(facts.steps.at(facts.steps.size() - 2).ends_with("hashes again"));
+}
+
+TEST(Solve, SamplesALargeTableAgainIfItsLastGroupHasFewRowsInTheSample) {
+  Facts facts(1);
+  const Lowered lowered = Lower(facts.CommonestFive()).value();
+  pb::Layout layout;
+  layout.set_planned_rows(1'500'000'000);
+  for (const auto& [rows, expected] :
+       {std::pair<int, std::vector<int>>{100, {12}}, {8, {12, 10}}, {6, {12, 9}}}) {
+    std::vector<int> halvings;
+    const ScanAll scan = [&](pb::Cuboid cuboid) -> Result<Partial> {
+      if (!cuboid.has_sample()) return facts.scan(cuboid);
+      halvings.push_back(static_cast<int>(cuboid.sample().halvings()));
+      cuboid.mutable_sample()->set_halvings(0);
+      Partial partial = SC_TRY(facts.scan(cuboid));
+      const int more = 12 - halvings.back();
+      std::ranges::fill(partial.tables[0].aggregates[0].column.values, rows << more);
+      partial.tables[1].aggregates[0].column.values[0] = 366'000 << more;
+      return partial;
+    };
+    const auto actual = Solve(lowered, {.layout = layout, .slices = 4096}, {.scan = scan},
+                              pb::STRATEGY_PRUNE, facts.steps);
+    EXPECT_TRUE(actual.transform(testing::CanonicalOf) == facts.Plainly(lowered).value());
+    EXPECT_EQ(halvings, expected);
+  }
 }
 
 TEST(Solve, GroupsOnlyTheHashesThatRepeatAndTheFirstTies) {

@@ -91,7 +91,11 @@ void KeyTable::Resize(std::size_t expected) {
   slots_.assign(std::bit_ceil(std::max(kSlotsPerHash * expected, kFewestSlots)), 0);
   bits_ = std::countr_zero(slots_.size());
   displaced_ = {};
-  for (std::uint32_t number = 0; number < size(); ++number) Place(number);
+  for (std::uint32_t number = 0; number < size(); ++number) {
+    const std::size_t later = std::min(number + CodeTable::kLookAhead, size() - 1);
+    __builtin_prefetch(&slots_[hashes_[later] >> (64 - bits_)]);
+    Place(number);
+  }
 }
 
 void KeyTable::Place(std::uint32_t number) {
