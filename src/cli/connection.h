@@ -12,4 +12,8 @@ namespace shellcube::cli {
 Status WithCluster(const cluster::Config& config,
                    const std::function<Status(cluster::Cluster&)>& work, int threads = 1);
 
+// Chooses the named gateway, or else the first that serves, and sets libpq's environment for it.
+Result<cluster::Member> PrepareSqlClient(const cluster::Config& config, const std::string& name,
+                                         const std::string& user);
+
 }  // namespace shellcube::cli

@@ -4,7 +4,7 @@
 #include <format>
 
 #include "cli/command.h"
-#include "cli/members/members.h"
+#include "cli/connection.h"
 #include "cluster/runtime/process.h"
 
 namespace shellcube::cli {
@@ -18,27 +18,9 @@ struct SqlOptions {
   std::string user{cluster::kAdministrator};
 };
 
-Result<Member> ChooseGateway(const Config& config, const std::string& name) {
-  for (const Member& gateway : config.WithRole(net::Role::kGateway)) {
-    if (name.empty() ? CheckMember(config, gateway).has_value() : gateway.name == name)
-      return gateway;
-  }
-  return Fail(
-      code::kUnavailable,
-      name.empty() ? "no gateway is serving" : std::format("there is no gateway '{}'", name),
-      "'shellcube status' lists them, and says what is wrong.");
-}
-
 Status OpenPsql(const Config& config, const SqlOptions& options,
                 const std::vector<std::string>& rest) {
-  const Member gateway = SC_TRY(ChooseGateway(config, options.gateway));
-  // The password goes through the environment, since anyone can read a process's arguments.
-  if (const auto password = config.AdministratorPassword();
-      password && options.user == cluster::kAdministrator) {
-    setenv("PGPASSWORD", password->c_str(), 1);
-  }
-  setenv("PGSSLMODE", "require", 0);
-  setenv("PGGSSENCMODE", "disable", 0);
+  const Member gateway = SC_TRY(PrepareSqlClient(config, options.gateway, options.user));
   setenv("TERMINFO_DIRS", "/etc/terminfo:/lib/terminfo:/usr/share/terminfo", 0);
   std::vector<std::string> arguments = {cluster::RuntimeFile("bin/psql"), "--host=" + gateway.host,
                                         std::format("--port={}", gateway.sql_port),

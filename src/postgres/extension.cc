@@ -2,6 +2,7 @@
 #include "postgres/execute/direct_output.h"
 #include "postgres/execute/estimates.h"
 #include "postgres/execute/fallback.h"
+#include "postgres/export/export.h"
 #include "postgres/plan/foreign_paths.h"
 #include "postgres/plan/planner_hook.h"
 #include "postgres/plan/scan_entry.h"
@@ -10,6 +11,7 @@
 #include "postgres/session/new_columns.h"
 #include "postgres/session/rights.h"
 #include "postgres/session/statement.h"
+#include "postgres/session/table_lists.h"
 #include "postgres/session/views.h"
 #include "postgres/settings.h"
 #include "postgres/supply/table_versions.h"
@@ -29,10 +31,12 @@ void _PG_init() {
   InstallPlannerHook();
   InstallScanPaths();
   InstallDirectOutput();
+  InstallExport();
   InstallFallback();
   InstallStatementHooks();
   InstallEstimates();
   InstallNewColumnsHooks();
+  InstallTableListHook();
   InstallCopyHook();
   InstallFetchHook();
   InstallAuditHooks();

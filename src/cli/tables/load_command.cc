@@ -3,13 +3,25 @@
 
 #include <print>
 
-#include "cli/tables/load_bar.h"
+#include "cli/progress_bar.h"
 #include "cli/tables/load_options.h"
 #include "cli/tables/table_session.h"
 #include "load/load.h"
 
 namespace shellcube::cli {
 namespace {
+
+ProgressBar::State StateOf(const load::LoadProgress& progress) {
+  using Stage = load::LoadProgress::Stage;
+  constexpr std::string_view kStages[] = {"starting", "reading", "waiting for the other parts",
+                                          "building", "committing"};
+  const Stage stage = progress.stage;
+  // Reading is most of the work.
+  const std::uint64_t read = 90 * progress.bytes / std::max<std::uint64_t>(progress.total_bytes, 1);
+  return {.percent = stage == Stage::kCommitting ? 100 : std::min<std::uint64_t>(read, 90),
+          .text = std::format("{}, {}", Counted(progress.rows, "row"),
+                              kStages[std::to_underlying(stage)])};
+}
 
 struct Options {
   load::LoadRequest request;
@@ -29,7 +41,7 @@ void ParsePart(const std::string& text, load::LoadRequest& request) {
 Status RunLoad(const load::Session& session, const Options& options) {
   load::LoadProgress progress;
   const Result<load::Loaded> outcome = [&] {
-    const LoadBar bar(progress);
+    const ProgressBar bar([&] { return StateOf(progress); });
     return (options.dry_run ? load::DryRun : load::Load)(session, options.request, progress);
   }();
   const auto [batch, is_repeat] = SC_TRY(outcome);

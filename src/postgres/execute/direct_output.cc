@@ -78,7 +78,7 @@ std::optional<SimplePlan> AsSimplePlan(PlanState* node) {
   plan.targets = node->plan->targetlist;
   const auto is_column = [&](const TargetEntry* target) {
     const auto* var = As<Var>(AsNode(target->expr));
-    return var != nullptr && plan.scan->IsColumn(var->varattno);
+    return var != nullptr && plan.scan->ReaderOf(var->varattno).has_value();
   };
   if (plan.scan == nullptr || node->plan->qual != NIL ||
       !std::ranges::all_of(Each<TargetEntry>(plan.targets), is_column)) {

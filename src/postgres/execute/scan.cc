@@ -135,6 +135,12 @@ Vector<Scan::Table> Scan::Tables() {
   return tables;
 }
 
+std::optional<std::size_t> Scan::ReaderOf(AttrNumber attribute) const {
+  const auto found = std::ranges::find(slot_positions_, attribute - 1);
+  if (found == slot_positions_.end()) return std::nullopt;
+  return found - slot_positions_.begin();
+}
+
 bool Scan::ComesInPieces() {
   return std::ranges::any_of(Fetched().batches,
                              [](const Batch& batch) { return batch.pieces != nullptr; });

@@ -27,10 +27,8 @@ class Scan {
   void KeepShare(int share, int shares);
   // How many rows all the shares have, or 0 if that isn't known.
   std::int64_t TotalRows();
-  // Whether a reader gives that attribute of a custom scan's slot.
-  [[nodiscard]] bool IsColumn(AttrNumber attribute) const {
-    return attribute > 0 && std::cmp_less_equal(attribute, slot_positions_.size());
-  }
+  // Which of a table's readers gives that attribute of the slot, if any.
+  [[nodiscard]] std::optional<std::size_t> ReaderOf(AttrNumber attribute) const;
   void Rewind();
   void Explain(ExplainState& state, List* ancestors, bool shows_arguments) const;
   // Works out, for Explain, about how many rows would come. It asks some of the nodes.

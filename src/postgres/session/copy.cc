@@ -1,5 +1,6 @@
 #include "postgres/session/copy.h"
 
+#include "postgres/export/export.h"
 #include "postgres/nodes.h"
 
 namespace shellcube::postgres {
@@ -28,14 +29,19 @@ void RunUtility(PlannedStmt* plan, const char* source, bool read_only,
                 QueryCompletion* completion) {
   const auto* copy = As<CopyStmt>(plan->utilityStmt);
   if (copy != nullptr && !copy->is_from && copy->relation != nullptr &&
-      get_rel_relkind(RangeVarGetRelid(copy->relation, NoLock, true)) == RELKIND_FOREIGN_TABLE) {
+      (IsExport(*copy) ||
+       get_rel_relkind(RangeVarGetRelid(copy->relation, NoLock, true)) == RELKIND_FOREIGN_TABLE)) {
     plan = Copy(plan);
     auto& rewritten = *As<CopyStmt>(plan->utilityStmt);
     rewritten.query = SelectFor(rewritten);
     rewritten.relation = nullptr;
     rewritten.attlist = NIL;
   }
-  next_utility(plan, source, read_only, context, parameters, environment, receiver, completion);
+  if (copy == nullptr || !IsExport(*copy))
+    return next_utility(plan, source, read_only, context, parameters, environment, receiver,
+                        completion);
+  const std::uint64_t rows = Entered([&] { return Export(*plan, source); });
+  if (completion != nullptr) SetQueryCompletion(completion, CMDTAG_COPY, rows);
 }
 
 }  // namespace

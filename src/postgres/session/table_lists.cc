@@ -1,0 +1,84 @@
+#include "postgres/session/table_lists.h"
+
+#include "postgres/nodes.h"
+
+namespace shellcube::postgres {
+namespace {
+
+planner_hook_type next_planner = nullptr;
+
+// Drivers compare it as text, too.
+bool IsKind(Node* node, const Query& query) {
+  if (const auto* cast = As<FuncExpr>(node))
+    return cast->funcid == F_TEXT_CHAR && IsKind(Nth(cast->args, 0), query);
+  const auto* var = As<Var>(node);
+  return var != nullptr && var->varlevelsup == 0 && var->varattno == Anum_pg_class_relkind &&
+         rt_fetch(var->varno, query.rtable)->relid == RelationRelationId;
+}
+
+// Whether the node is `relkind = x` or `relkind = ANY (x)`.
+bool TestsKind(Node* node, const Query& query) {
+  const auto accepts = [&](const auto* test) {
+    return test != nullptr && BuiltinOperatorName(test->opno) == "=" &&
+           IsKind(Nth(test->args, 0), query);
+  };
+  const auto* list = As<ScalarArrayOpExpr>(node);
+  return accepts(As<OpExpr>(node)) || (accepts(list) && list->useOr);
+}
+
+Node* WithKind(Node* test, char kind) {
+  const auto replace = [kind](this auto self, Node* node) -> Node* {
+    const auto* var = As<Var>(node);
+    return var != nullptr && var->vartype == CHAROID && var->varattno == Anum_pg_class_relkind
+               ? ConstantLike(node, CharGetDatum(kind))
+               : MapChildren(node, self);
+  };
+  return replace(test);
+}
+
+// Only where accepting more rows makes the whole condition accept more.
+Node* Widened(Node* condition, const Query& query) {
+  if (auto* logic = As<BoolExpr>(condition); logic != nullptr && logic->boolop != NOT_EXPR) {
+    for (ListCell& cell : Cells(logic->args))
+      cell.ptr_value = Widened(AsNode(cell.ptr_value), query);
+  }
+  if (!TestsKind(condition, query)) return condition;
+  Node* kind = Nth(pull_var_clause(condition, 0), 0);
+  Node* is_foreign = Operator("=", kind, ConstantLike(kind, CharGetDatum(RELKIND_FOREIGN_TABLE)));
+  return AsNode(make_orclause(
+      ListOf(condition, Conjunction(ListOf(is_foreign, WithKind(condition, RELKIND_RELATION))))));
+}
+
+void WidenJoins(Node* from, const Query& query) {
+  if (auto* join = As<JoinExpr>(from)) {
+    join->quals = Widened(join->quals, query);
+    WidenJoins(join->larg, query);
+    WidenJoins(join->rarg, query);
+  } else if (auto* list = As<FromExpr>(from)) {
+    list->quals = Widened(list->quals, query);
+    for (Node* member : Each(list->fromlist)) WidenJoins(member, query);
+  }
+}
+
+void WidenEverywhere(Node* node) {
+  const auto* query = As<Query>(node);
+  if (query != nullptr && query->commandType == CMD_SELECT &&
+      std::ranges::contains(Each<RangeTblEntry>(query->rtable), Oid{RelationRelationId},
+                            &RangeTblEntry::relid)) {
+    WidenJoins(AsNode(query->jointree), *query);
+  }
+  ForEachChildWithQueries(node, WidenEverywhere);
+}
+
+PlannedStmt* PlanQuery(Query* query, const char* source, int options, ParamListInfo parameters) {
+  WidenEverywhere(AsNode(query));
+  return next_planner(query, source, options, parameters);
+}
+
+}  // namespace
+
+void InstallTableListHook() {
+  next_planner = ReplaceHook(planner_hook, PlanQuery, standard_planner);
+}
+
+}  // namespace shellcube::postgres
