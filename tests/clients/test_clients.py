@@ -30,10 +30,14 @@ def facts(make_module_cluster):
     return cluster
 
 
-def assert_prints_the_same(facts, command_for, **environment):
-    parts = conninfo_to_dict(facts.url())
+def environment_for(facts, **overrides):
+    parts = conninfo_to_dict(facts.url(), **overrides)
     parts["database"] = parts.pop("dbname")
-    environment |= os.environ | {f"PG{name.upper()}": value for name, value in parts.items()}
+    return os.environ | {f"PG{name.upper()}": value for name, value in parts.items()}
+
+
+def assert_prints_the_same(facts, command_for, **environment):
+    environment |= environment_for(facts)
     printed = []
     for schema in ("public", "plain"):
         done = subprocess.run(command_for(schema), env=environment, capture_output=True, text=True)
@@ -75,6 +79,22 @@ def test_pandas_reads_a_reflected_sqlalchemy_query(facts):
     assert len(frames[0]) > 20
 
 
+def test_pandas_reads_a_table_by_its_name(facts):
+    url = facts.url().replace("postgresql:", "postgresql+psycopg:")
+    engine = sa.create_engine(url, connect_args={"options": "-c shellcube.max_streamed_rows=-1"})
+    assert sa.inspect(engine).get_table_names() == ["visits"]
+    assert "visits" not in sa.inspect(engine).get_view_names()
+    frames = [
+        pd.read_sql_table("visits", engine, schema).sort_values(
+            sql_table.COLUMNS, ignore_index=True
+        )
+        for schema in (None, "plain")
+    ]
+    engine.dispose()
+    pd.testing.assert_frame_equal(*frames)
+    assert len(frames[0]) == 3000
+
+
 def test_sqlalchemy_binds_the_rank_of_a_first_visit(facts):
     engine = sa.create_engine(facts.url().replace("postgresql:", "postgresql+psycopg:"))
     answers = []
@@ -100,6 +120,15 @@ def has_dbplyr():
 @needs(has_dbplyr(), "R with dbplyr")
 def test_dbplyr(facts):
     assert_prints_the_same(facts, lambda schema: ["Rscript", HERE / "analysis.R", schema])
+
+
+@needs(has_dbplyr(), "R with dbplyr")
+def test_r_finds_the_table_and_uploads_a_code_list(facts):
+    password = facts.run("user add", "ana").stdout.strip()
+    facts.run("grant", "--user", "ana", "--table", "visits")
+    command = ["Rscript", HERE / "tables.R", *sql_table.COLUMNS]
+    for user in ({"user": "ana", "password": password}, {}):
+        subprocess.run(command, env=environment_for(facts, **user), check=True)
 
 
 @needs(JDBC_DRIVER.exists() and shutil.which("java"), "Java and the JDBC driver")

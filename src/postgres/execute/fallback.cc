@@ -1,6 +1,7 @@
 #include "postgres/execute/fallback.h"
 
 #include "postgres/compile/evaluate.h"
+#include "postgres/properties.h"
 
 namespace shellcube::postgres {
 namespace {
@@ -11,6 +12,8 @@ constexpr std::int64_t kMostFetchedRows = 1'000'000;
 constexpr std::int64_t kRowsForARequest = 100;  // So a correlated subquery runs 10,000 times.
 // Results are held back up to this size, since a statement can't be undone once one has gone.
 constexpr std::size_t kMostHeldBytes = 256 << 10;
+
+constexpr int kFallbackOption = 1 << 30;  // Beyond the planner's own options.
 
 ExecutorRun_hook_type next_run = nullptr;
 std::optional<std::int64_t> rows_left;  // Set while a fallback runs.
@@ -52,6 +55,12 @@ struct Holder {
     return holder.held_bytes < kMostHeldBytes || holder.Release();
   }
 };
+
+// Besides what may fail, a join may rely on keys that turn out to repeat.
+bool MayNeedFallback(Query& query) {
+  return query.hasSubLinks || list_length(query.rtable) != 1 + int{query.hasGroupRTE} ||
+         rt_fetch(1, query.rtable)->rtekind != RTE_RELATION || ArgumentMayFail(AsNode(&query));
+}
 
 // Only a subquery's entry uses that field, and copyObject copies it in any.
 Query* FallbackOf(const PlannedStmt& plan) {
@@ -139,12 +148,23 @@ void Run(QueryDesc* query, ScanDirection direction, uint64 count) {
 
 }  // namespace
 
-void AttachFallback(PlannedStmt& plan, Query* query) {
+PlannedStmt* PlanWithFallback(Query* query, int options,
+                              absl::FunctionRef<PlannedStmt*(Query*, bool is_fallback)> plan) {
+  const bool is_fallback = (options & kFallbackOption) != 0;
+  if (is_fallback || !MayNeedFallback(*query)) return plan(query, is_fallback);
+  Query* original = Copy(query);
+  PlannedStmt* pushed = nullptr;
+  // Constants are folded in planning, and may fail there.
+  if (ErrorData* error = ErrorOf([&] { pushed = plan(query, false); })) {
+    if (!DependsOnPlan(*error)) ReThrowError(error);
+    return plan(original, true);
+  }
   RangeTblEntry* carrier = makeNode(RangeTblEntry);
   carrier->rtekind = RTE_RESULT;
   carrier->eref = makeAlias("fallback", NIL);
-  carrier->subquery = query;
-  plan.rtable = lappend(plan.rtable, carrier);
+  carrier->subquery = original;
+  pushed->rtable = lappend(pushed->rtable, carrier);
+  return pushed;
 }
 
 void ForgoFallback(const QueryDesc& query) {

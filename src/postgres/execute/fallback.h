@@ -7,11 +7,9 @@
 
 namespace shellcube::postgres {
 
-// Among the planner's options, it asks for that plan.
-inline constexpr int kFallbackOption = 1 << 30;
-
-// Makes the plan fall back on the query. Requires: nothing else uses the query.
-void AttachFallback(PlannedStmt& plan, Query* query);
+// Plans a query that reads facts. `plan` may change the query that it is given.
+PlannedStmt* PlanWithFallback(Query* query, int options,
+                              absl::FunctionRef<PlannedStmt*(Query*, bool is_fallback)> plan);
 
 // For whoever sends the statement's rows without its receiver. An error is final from then on.
 void ForgoFallback(const QueryDesc& query);

@@ -148,8 +148,8 @@ std::uint64_t Export(const PlannedStmt& statement, const char* source) {
   PlannedStmt* plan = pg_plan_query(&select, source, 0, nullptr);
   PushCopiedSnapshot(GetActiveSnapshot());
   UpdateActiveSnapshotCommandId();
-  QueryDesc* query = CreateQueryDesc(plan, source, GetActiveSnapshot(), nullptr,
-                                     &receiver.methods, nullptr, nullptr, 0);
+  QueryDesc* query = CreateQueryDesc(plan, source, GetActiveSnapshot(), nullptr, &receiver.methods,
+                                     nullptr, nullptr, 0);
   receiver.query = query;
   ExecutorStart(query, 0);
   receiver.sender->Describe(query->tupDesc);

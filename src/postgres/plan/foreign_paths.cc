@@ -47,6 +47,19 @@ bool IsPushable(Node* condition, Index relation) {
   return !is_local(condition) && !contain_volatile_functions(condition);
 }
 
+// Whether it reads the result of an uncorrelated subquery, which runs when it is first needed.
+bool RunsSubquery(Node* node, const PlannerInfo* root) {
+  const auto* parameter = As<Param>(node);
+  if (parameter == nullptr)
+    return AnyChild(node, [&](Node* child) { return RunsSubquery(child, root); });
+  const auto sets_it = [&](const SubPlan* plan) {
+    return list_member_int(plan->setParam, parameter->paramid);
+  };
+  return root != nullptr && parameter->paramkind == PARAM_EXEC &&
+         (std::ranges::any_of(Each<SubPlan>(root->init_plans), sets_it) ||
+          RunsSubquery(node, root->parent_root));
+}
+
 Node* ForRequest(Node* node, List*& arguments) {
   if (const auto* var = As<Var>(node)) return AsNode(WithVarno(*var, kFactsVarno));
   if (IsA(node, Param)) return ArgumentFor(node, arguments);
@@ -81,7 +94,8 @@ ForeignScan* MakePlan(PlannerInfo* root, RelOptInfo* relation, Oid table, Foreig
     Node* condition = AsNode(clause->clause);
     if (clause->security_level <= relation->baserestrict_min_security &&
         IsPushable(condition, relation->relid) &&
-        !(IsOfFallback(root, relation) && ArgumentMayFail(condition))) {
+        !(IsOfFallback(root, relation) &&
+          (ArgumentMayFail(condition) || RunsSubquery(condition, root)))) {
       request.filter = lappend(request.filter, ForRequest(condition, arguments));
     } else {
       local = lappend(local, condition);

@@ -14,7 +14,6 @@
 #include "postgres/plan/subqueries.h"
 #include "postgres/plan/switches.h"
 #include "postgres/plan/tables.h"
-#include "postgres/properties.h"
 
 namespace shellcube::postgres {
 namespace {
@@ -151,34 +150,32 @@ Query* WithBoundParameters(Query* query, ParamListInfo parameters) {
   return As<Query>(bind(AsNode(query)));
 }
 
-// A plan that joins may rely on keys that turn out to repeat.
-bool MayNeedFallback(Query& query) {
-  return query.hasSubLinks || list_length(query.rtable) != 1 + int{query.hasGroupRTE} ||
-         !IsFactTable(*rt_fetch(1, query.rtable)) || ArgumentMayFail(AsNode(&query));
+PlannedStmt* PlanPushed(Query* query, const char* source, int options, ParamListInfo parameters) {
+  const List* modifiers = FoldedModifiers(*query);
+  if (parameters != nullptr && HasWindows(AsNode(query)))
+    query = WithBoundParameters(query, parameters);
+  if (IsEnabled(PlannerPass::kInlineWith)) InlineWithQueries(AsNode(query));
+  PushEverywhere(AsNode(query), NIL);
+  NameObstacles(*query);
+  const bool is_transient = TakeRelianceOnData();
+  PlannedStmt* plan = next_planner(query, source, options, parameters);
+  RestoreModifiers(*plan, modifiers);
+  plan->transientPlan = plan->transientPlan || is_transient;
+  return plan;
 }
 
 PlannedStmt* PlanQuery(Query* query, const char* source, int options, ParamListInfo parameters) {
   PlannerGlobal dependencies{.type = T_PlannerGlobal};
-  Query* fallback = nullptr;
-  List* modifiers = NIL;
-  Entered([&] {
+  PlannedStmt* plan = Entered([&] {
     if (IsEnabled(PlannerPass::kInlineFunctions)) InlineFunctions(AsNode(query), dependencies);
-    if (!ReadsFacts(AsNode(query))) return;
-    if ((options & kFallbackOption) != 0) return PushOnlySafeFilters(AsNode(query));
-    if (MayNeedFallback(*query)) fallback = Copy(query);
-    modifiers = FoldedModifiers(*query);
-    if (parameters != nullptr && HasWindows(AsNode(query)))
-      query = WithBoundParameters(query, parameters);
-    if (IsEnabled(PlannerPass::kInlineWith)) InlineWithQueries(AsNode(query));
-    PushEverywhere(AsNode(query), NIL);
-    NameObstacles(*query);
+    if (!ReadsFacts(AsNode(query))) return next_planner(query, source, options, parameters);
     options &= ~CURSOR_OPT_PARALLEL_OK;  // A worker would read an epoch of its own.
+    return PlanWithFallback(query, options, [&](Query* planned, bool is_fallback) {
+      if (!is_fallback) return PlanPushed(planned, source, options, parameters);
+      PushOnlySafeFilters(AsNode(planned));
+      return next_planner(planned, source, options, parameters);
+    });
   });
-  const bool is_transient = TakeRelianceOnData();
-  PlannedStmt* plan = next_planner(query, source, options, parameters);
-  if (fallback != nullptr) AttachFallback(*plan, fallback);
-  RestoreModifiers(*plan, modifiers);
-  plan->transientPlan = plan->transientPlan || is_transient;
   plan->dependsOnRole = plan->dependsOnRole || dependencies.dependsOnRole;
   plan->invalItems = list_concat(plan->invalItems, dependencies.invalItems);
   return plan;

@@ -1,6 +1,7 @@
 #include "postgres/session/table_lists.h"
 
 #include "postgres/nodes.h"
+#include "postgres/session/snapshot.h"
 
 namespace shellcube::postgres {
 namespace {
@@ -60,6 +61,51 @@ void WidenJoins(Node* from, const Query& query) {
   }
 }
 
+const char* NameIn(Node* node) {
+  if (const auto* call = As<FuncExpr>(node); call != nullptr && call->funcid == F_CURRENT_SCHEMA) {
+    const List* path = fetch_search_path(false);
+    return path != NIL ? get_namespace_name(linitial_oid(path)) : nullptr;
+  }
+  const auto* name = As<Const>(node);
+  return name != nullptr && name->consttype == NAMEOID && !name->constisnull
+             ? NameStr(*DatumGetName(name->constvalue))
+             : nullptr;
+}
+
+// The conditions of WHERE that compare a column of one of those names with a known name.
+Vector<OpExpr*> TestsOf(const Query& query, std::initializer_list<std::string_view> columns) {
+  Vector<OpExpr*> tests;
+  for (Node* condition : Each(Conjuncts(query.jointree->quals))) {
+    auto* test = As<OpExpr>(condition);
+    if (test == nullptr || test->opfuncid != F_NAMEEQ || NameIn(Nth(test->args, 1)) == nullptr)
+      continue;
+    const auto* var = As<Var>(Nth(test->args, 0));
+    if (var != nullptr && var->varlevelsup == 0 &&
+        std::ranges::contains(
+            columns, get_rte_attribute_name(rt_fetch(var->varno, query.rtable), var->varattno)))
+      tests.push_back(test);
+  }
+  return tests;
+}
+
+// R looks for an unqualified name only in the current schema, which is the analyst's own.
+void FollowSearchPath(const Query& query) {
+  const Oid view = get_relname_relid("pg_tables", PG_CATALOG_NAMESPACE);
+  const auto names_facts = [](const OpExpr* test) {
+    return TableIdOf(RelnameGetRelid(NameIn(Nth(test->args, 1)))).has_value();
+  };
+  if (!std::ranges::contains(Each<RangeTblEntry>(query.rtable), view, &RangeTblEntry::relid) ||
+      !std::ranges::any_of(TestsOf(query, {"tablename"}), names_facts))
+    return;
+  const char* own = get_namespace_name(linitial_oid(fetch_search_path(false)));
+  for (OpExpr* test : TestsOf(query, {"schemaname", "nspname"})) {
+    Node* schema = Nth(test->args, 1);
+    if (strcmp(NameIn(schema), own) == 0)
+      lsecond(test->args) =
+          ConstantLike(schema, DirectFunctionCall1(namein, CStringGetDatum("public")));
+  }
+}
+
 void WidenEverywhere(Node* node) {
   const auto* query = As<Query>(node);
   if (query != nullptr && query->commandType == CMD_SELECT &&
@@ -72,6 +118,9 @@ void WidenEverywhere(Node* node) {
 
 PlannedStmt* PlanQuery(Query* query, const char* source, int options, ParamListInfo parameters) {
   WidenEverywhere(AsNode(query));
+  if (std::ranges::contains(Each<RangeTblEntry>(query->rtable), RELKIND_VIEW,
+                            &RangeTblEntry::relkind))
+    FollowSearchPath(*query);
   return next_planner(query, source, options, parameters);
 }
 

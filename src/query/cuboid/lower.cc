@@ -300,6 +300,7 @@ Result<Lowered> Lower(pb::Cuboid request) {
   pb::Cuboid& out = lowered.cuboid;
   out.set_grain(request.grain());
   out.set_use_cells(request.use_cells());
+  if (request.has_slices()) *out.mutable_slices() = request.slices();
   if (request.has_filter()) *out.mutable_filter() = std::move(*request.mutable_filter());
   request.clear_filter();
   if (IsCensus(request)) return Fail(code::kProtocol, "a request can't be a census");
