@@ -9,18 +9,20 @@ from contextlib import closing
 import pytest
 
 from random_sql.judge import (
+    CONSTANT_KEY,
     ILL_FORMED,
     NEEDLESS_ERROR,
     OTHER_CHOICE,
+    OTHER_SPELLING,
     POSSIBLE_ERROR,
     SAME_ANSWER,
     Judge,
 )
-from random_sql.lenient import lenient_form
+from random_sql.lenient import as_outer_key, lenient_form
 from random_sql.search import SETTINGS, Options, Tally, prepare, search
 from random_sql.shrink import shrink
 from random_sql.statements import random_statement
-from random_sql.tree import Node, node, phrase
+from random_sql.tree import Node, labelled, node, phrase
 
 SEEDS = range(3000)
 STRATEGIES = ["auto", "all_groups", "first_values", "prune", "hashes", "exchange", "passes"]
@@ -111,6 +113,31 @@ def test_the_judge_excuses_only_what_postgres_leaves_open(judge, statement, pose
     statement = phrase(statement)
     got, right = judge.ordinary.run(poser), judge.ordinary.run(statement.sql())
     assert judge.compare(statement, got, right).kind == kind
+
+
+def test_the_judge_excuses_a_spelling_only_if_a_part_shows_both(judge):
+    values = "SELECT n FROM (VALUES (1, 1.0), (2, 1.00)) v (k, n)"
+    statement = phrase(f"SELECT n FROM ({values} ORDER BY k) s", labelled("g", " GROUP BY n"))
+    right = judge.ordinary.run(statement.sql())
+    kinds = [
+        judge.compare(statement, judge.ordinary.run(f"SELECT {n} n"), right).kind
+        for n in ("1.00", "1.000", "1.01")
+    ]
+    assert kinds == [OTHER_SPELLING.kind, "wrong answer", "wrong answer"]
+
+
+def test_the_judge_sorts_an_outer_key_that_subtotals_make_null(judge):
+    key = as_outer_key(node("int", "o.k"), node("id", "f.pid"))
+    statement = phrase(
+        *("SELECT c FROM (VALUES (1), (1)) o (k), LATERAL (SELECT ", key, " c FROM facts f "),
+        *("GROUP BY ROLLUP (", key, ") ORDER BY c DESC LIMIT 1) s"),
+    )
+    right = judge.ordinary.run(statement.sql())
+    kinds = [
+        judge.compare(statement, judge.ordinary.run(f"SELECT {c} c FROM bands LIMIT 2"), right).kind
+        for c in ("NULL::int", "2")
+    ]
+    assert kinds == [CONSTANT_KEY.kind, "wrong answer"]
 
 
 def test_shrinking_keeps_only_what_matters(judge):

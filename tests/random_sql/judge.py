@@ -4,6 +4,10 @@ An outcome that differs from the ordinary table's is excused only by PostgreSQL'
 
 - An answer must have every property that PostgreSQL's answers share over other plans and other
   orders of the stored rows. That excuses ties, and which of several equal values is shown.
+- A value may print differently from an equal one if PostgreSQL shows both in one column, for the
+  statement or for a part of it. A hash table's order can make all its runs choose alike.
+- An outer query's column as a key of grouping sets is NULL in subtotals, but PostgreSQL sorts and
+  compares it as a constant. So it is asked again with a key that seems to depend on the row.
 - An error must be one that PostgreSQL raises under some plan or order. If PostgreSQL fails too,
   it may be any error that the statement holds.
 - An error may be missing only if no value that fails is needed: the answer must be PostgreSQL's
@@ -15,20 +19,23 @@ Doubles may also differ by rounding, since PostgreSQL rounds a sum at every row.
 import itertools
 import math
 import re
-from collections import Counter
-from decimal import Decimal
+import unicodedata
+from collections import Counter, defaultdict
+from decimal import MAX_PREC, Context, Decimal
 from typing import NamedTuple
 
 from . import tables
+from .lenient import with_varying_keys
 from .session import Session, show
 from .shrink import simpler
 
-FLOAT8, INTERVAL, NUMERIC = 701, 1186, 1700
+TEXT, FLOAT8, INTERVAL, NUMERIC = 25, 701, 1186, 1700
 DAYS_IN = {b"y": 360, b"m": 30, b"d": 1}  # As PostgreSQL compares intervals.
 TIMED_OUT = "57014"
 # Any other error means that the statement is ill-formed. Casting NaN to an integer is 0A000.
 ERRORS_OF_DATA = ("21", "22", "23", "0A000")
 MOST_ORDERS = 128  # So that, in a table of the default size, each fact comes first and last once.
+MOST_PARTS = 3000  # A few seconds.
 PLANS = [
     "",
     "enable_hashagg enable_presorted_aggregate",
@@ -57,6 +64,8 @@ class Verdict(NamedTuple):
 SAME_ANSWER, SAME_ERROR = Verdict("same answer"), Verdict("same error")
 ILL_FORMED, TOO_SLOW = Verdict("ill-formed"), Verdict("timed out")
 OTHER_CHOICE = Verdict("excused: PostgreSQL's answer varies")
+OTHER_SPELLING = Verdict("excused: another of the statement's equal values")
+CONSTANT_KEY = Verdict("excused: PostgreSQL takes an outer key for a constant")
 POSSIBLE_ERROR = Verdict("excused: PostgreSQL can raise that error")
 NEEDLESS_ERROR = Verdict("excused: the value that fails isn't needed")
 
@@ -78,6 +87,26 @@ def sort_value(cell, oid):
         seconds = time and (int(time[2]) * 60 + int(time[3])) * 60 + float(time[4])
         return days * 86400 + ((-seconds if time[1] else seconds) if time else 0)
     return cell
+
+
+def by_value(outcome, is_blind):
+    """The outcome with one spelling for each value, and the set of spellings that each had."""
+    spellings, results = defaultdict(set), []
+
+    def plain(cell, oid):
+        value = sort_value(cell, oid)
+        if isinstance(value, Decimal):
+            value = value.normalize(Context(prec=MAX_PREC)) if value else 0
+        elif is_blind and cell and oid == TEXT:
+            value = unicodedata.normalize("NFD", cell.decode().casefold()).encode("ascii", "ignore")
+        text = value if isinstance(value, bytes | None) else f"{value}".removesuffix(".0").encode()
+        spellings[oid, text].add(cell)
+        return text
+
+    for result in outcome.results:
+        types = [oid for _, oid, _ in result.columns]
+        results.append(result._replace(rows=[tuple(map(plain, row, types)) for row in result.rows]))
+    return outcome._replace(results=tuple(results)), spellings
 
 
 def properties(outcome, ordered):
@@ -180,7 +209,32 @@ class Judge:
             return SAME_ANSWER
         if _is_among(got, itertools.chain([right], self._runs(sql)), ordered):
             return OTHER_CHOICE
+        if varying := with_varying_keys(statement):
+            if _is_among(got, self._runs(varying, _leniency("null")), ordered):
+                return CONSTANT_KEY
+        if self._spells_otherwise(statement, got, right):
+            return OTHER_SPELLING
         return difference("wrong answer")
+
+    def _spells_otherwise(self, statement, got, right):
+        sql = statement.sql()
+        is_blind = "COLLATE blind" in sql
+        plain, ours = by_value(got, is_blind)
+        runs = (by_value(run, is_blind)[0] for run in itertools.chain([right], self._runs(sql)))
+        if not _is_among(plain, runs, is_ordered(sql)):
+            return False
+        theirs = by_value(right, is_blind)[1]
+        unseen = [cells | theirs[key] for key, cells in ours.items() if cells - theirs[key]]
+        # Two steps may be needed to get past both a grouping and what is computed from its groups.
+        parts = list(dict.fromkeys(simpler(statement)))
+        further = (smaller for part in parts for smaller in simpler(part))
+        for part in itertools.islice(itertools.chain(parts, further), MOST_PARTS):
+            if not unseen:
+                break
+            for result in self.ordinary.run(part.sql()).results:
+                for column in map(set, zip(*result.rows, strict=True)):
+                    unseen = [cells for cells in unseen if not cells <= column]
+        return not unseen
 
     def _can_raise(self, statement, error, fails):
         if not error.startswith(ERRORS_OF_DATA):

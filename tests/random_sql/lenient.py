@@ -47,6 +47,18 @@ def lenient_subquery(kind):
     return f"lenient.only_{kind}(ARRAY({{}})::{rules.SQL_TYPES[kind]}[])"
 
 
+def as_outer_key(key, local):
+    """Marks an outer query's column as a key of grouping, in the second spelling."""
+    return key._replace(lenient=f"/* key by {local.sql()} */{key.sql()}/* end */")
+
+
+def with_varying_keys(statement):
+    """A spelling in which those keys seem to depend on the row, or "" if it has none."""
+    sql = statement.sql(lenient=True)
+    sql, count = re.subn(r"/\* key by (.*?) \*/(.*?)/\* end \*/", r"lenient.first(\2, \1)", sql)
+    return sql if count else ""
+
+
 def definitions():
     def function(name, arguments, kind, body):
         result, stand_in = rules.SQL_TYPES[kind], rules.LITERALS[kind][0]
@@ -55,6 +67,8 @@ def definitions():
         )
 
     yield "CREATE SCHEMA lenient; SET search_path = types;"
+    yield """CREATE FUNCTION lenient.first(anyelement, anycompatible) RETURNS anyelement
+      IMMUTABLE LANGUAGE plpgsql AS $$ BEGIN RETURN $1; END $$;"""
     for kind, name in rules.SQL_TYPES.items():
         yield function(f"only_{kind}", [f"{name}[]"], kind, "(SELECT unnest($1))")
     for (kind, rule), name in _operations().items():

@@ -5,6 +5,7 @@ from dataclasses import replace
 from . import rules
 from .expressions import Relation
 from .sources import Query, Sources
+from .lenient import as_outer_key
 from .tree import labelled, listed, node, phrase
 
 SET_OPERATORS = ["UNION", "UNION ALL", "UNION ALL", "INTERSECT", "EXCEPT"]
@@ -109,6 +110,8 @@ class Queries(Sources):
         outer = [column for column in rows.outer if column.kind not in ("noise", "rank", "")]
         if outer and not (unique or types) and self.uses("outer_anywhere", 0.5):
             keys.insert(self.random.randint(0, len(keys)), self.pick(outer))
+        if rows.columns:
+            keys = [as_outer_key(key, rows.columns[0]) if key in outer else key for key in keys]
         scope = replace(rows, columns=tuple(keys), ungrouped=rows, many=rows.many and bool(keys))
         if types is None:
             kinds = ["bigint", "numeric", self.some_type(rows), self.some_type(rows)]
