@@ -41,6 +41,8 @@ constexpr double kMarginOverNoise = 16;
 constexpr double kBucketsForAGroup = 32;
 // Grouping more rows than these takes an exchange, which costs more than one of all the hashes.
 constexpr double kMostRefinedRows = 8e6;
+// Grouping a row takes about 150 ns, and hashing one 20.
+constexpr double kHashedForARefinedRow = 8;
 // So few are merged sooner than a census is planned.
 constexpr double kFewGroups = 20'000;
 constexpr std::size_t kGroupsOfAHaving = 2000;  // A guess, for want of a limit.
@@ -302,9 +304,8 @@ class Pruning {
     }
     const auto likeliest = std::ranges::count_if(
         suspects.listed, [least](const Suspects::Bucket& bucket) { return bucket.score >= least; });
-    if (MayHash() && RowsInABucket() * static_cast<double>(likeliest) > kMostRefinedRows) {
-      return false;
-    }
+    const double most_rows = std::min(kMostRefinedRows, rest_ / kHashedForARefinedRow);
+    if (MayHash() && RowsInABucket() * static_cast<double>(likeliest) > most_rows) return false;
     for (std::size_t grouped = 0;;) {
       std::erase_if(suspects.listed, [&](const Suspects::Bucket& bucket) {
         if (bucket.score >= least) slots.push_back(bucket.slot);
