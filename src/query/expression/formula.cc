@@ -142,6 +142,24 @@ class Formula::Chunk {
   Result<Operand> Lookup(const Part& part, const Bits& active, std::int64_t* room) const {
     const Operand arg = SC_TRY(Evaluate(part.args[0], active, room));
     Operand result{{room}};
+    if (part.dense) {
+      const std::int64_t* values = part.dense->to.values.data();
+      const std::uint8_t* nulls = part.dense->to.nulls.data();
+      const std::uint64_t first = part.dense->first;
+      const std::uint64_t others = part.dense->to.size() - 2;
+      for (std::size_t w = 0; w < words_; ++w) {
+        Word absent = 0;
+        const Word is_null = ~arg.present.words[w];
+        for (std::size_t bit = 0, row = 64 * w; bit < 64; ++bit, ++row) {
+          const std::uint64_t at = std::max(std::min(arg.rows[row] - first, others),
+                                            (others + 1) * ((is_null >> bit) & 1));
+          room[row] = values[at];
+          absent |= Word{nulls[at]} << bit;
+        }
+        result.present.words[w] = ~absent;
+      }
+      return result;
+    }
     SC_TRY(active.ForEach([&](std::size_t row) {
       if (part.listed && arg.present.Has(row) && !part.listed->MayHave(arg.rows[row]))
         return Status();
@@ -241,6 +259,26 @@ class Formula::Chunk {
 Formula::Formula(const Expr& expr, std::size_t rows, IsLeaf is_leaf)
     : root_(Prepare(expr, rows, is_leaf)) {}
 
+// An entry takes a fraction of the time that a search does, so it pays if there are fewer than
+// rows.
+std::optional<Formula::DenseMap> Formula::Densely(const pb::ValueMap& map, std::size_t rows) {
+  const auto& from = map.from();
+  const std::uint64_t first = from.empty() ? 0 : from[0];
+  const std::uint64_t last = from.empty() ? map.to_size() : *from.rbegin() - first;
+  if (last >= rows) return {};
+  DenseMap dense{.first = static_cast<std::int64_t>(first)};
+  dense.to.values.resize(last + 2);
+  dense.to.nulls.resize(last + 2, 1);
+  const auto place = [&](int i) { return from.empty() ? i : from[i] - first; };
+  for (int i = 0; i < map.to_size(); ++i) {
+    dense.to.values[place(i)] = map.to(i);
+    dense.to.nulls[place(i)] = 0;
+  }
+  for (const int i : map.null_at()) dense.to.nulls[place(i)] = 1;
+  dense.to.push_back(LookUp(map, Value()));
+  return dense;
+}
+
 Formula::Part Formula::Prepare(const Expr& expr, std::size_t rows, IsLeaf is_leaf) {
   Part part{.expr = &expr};
   if (expr.op() == Expr::COLUMN || expr.op() == Expr::ENTITY_AGGREGATE || is_leaf(expr)) {
@@ -252,7 +290,9 @@ Formula::Part Formula::Prepare(const Expr& expr, std::size_t rows, IsLeaf is_lea
   }
   if (expr.op() == Expr::CONSTANT) part.constant.fill(expr.value());
   if (expr.op() == Expr::IN_SET) part.set.emplace(expr.set(), rows);
-  if (const auto& from = expr.map().from(); !from.empty() && std::cmp_less(from.size(), rows)) {
+  if (expr.op() == Expr::LOOKUP) part.dense = Densely(expr.map(), rows);
+  if (const auto& from = expr.map().from();
+      !part.dense && !from.empty() && std::cmp_less(from.size(), rows)) {
     scan::ValueScreen& listed = part.listed.emplace(from.size());
     for (const std::int64_t value : from) listed.Add(value);
   }

@@ -10,6 +10,7 @@
 #include <span>
 #include <vector>
 
+#include "base/column.h"
 #include "base/error.h"
 #include "proto/cuboid.pb.h"
 #include "query/expression/operators.h"
@@ -60,17 +61,24 @@ class Formula {
                                    const Word* wanted = nullptr) const;
 
  private:
+  // A map with an entry for each value from `first` on, then one for all others and one for NULL.
+  struct DenseMap {
+    std::int64_t first = 0;
+    Column to;
+  };
   struct Part {
     const pb::Expr* expr = nullptr;
     std::vector<Part> args;
     std::optional<std::size_t> leaf;
     std::optional<scan::ValueFilter> set;
+    std::optional<DenseMap> dense;
     std::optional<scan::ValueScreen> listed;  // The values that a sparse map lists.
     std::array<std::int64_t, Input::kConstantRows> constant{};
   };
   class Chunk;
 
   static bool IsNeverLeaf(const pb::Expr& /*expr*/) { return false; }
+  static std::optional<DenseMap> Densely(const pb::ValueMap& map, std::size_t rows);
   Part Prepare(const pb::Expr& expr, std::size_t rows, IsLeaf is_leaf);
 
   std::vector<const pb::Expr*> leaves_;

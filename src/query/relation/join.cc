@@ -69,6 +69,7 @@ class Joiner {
     const bool is_lateral = std::ranges::contains(second.outers, step_.input(0)) ||
                             (scope_.context().is_careful && second.can_fail);
     if (!is_lateral) return JoinTo(left, left.owners, scope_);
+    SC_TRY(scope_.PrepareToShare(step_.input(1)));
     Rows all;
     const auto compute = [&](std::size_t first, std::size_t count) {
       Scope inner(scope_, step_.input(0), left, first, count);

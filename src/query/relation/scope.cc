@@ -148,6 +148,22 @@ Result<Rows> Scope::Constant(std::size_t index) {
   return *rows;
 }
 
+Status Scope::PrepareToShare(std::size_t index) {
+  if (root_ != this) return {};
+  std::vector<bool> is_reached(index + 1);
+  is_reached[index] = true;
+  for (std::size_t at = index + 1; at-- > 0;) {
+    const StepPlan& plan = step(at);
+    if (!is_reached[at] || plan.is_constant) continue;
+    if (plan.outers.empty() && !(context_.is_careful && plan.can_fail)) {
+      known_.try_emplace(at, SC_TRY(Run(at)));
+      continue;
+    }
+    for (const std::size_t input : plan.message->inputs()) is_reached[input] = true;
+  }
+  return {};
+}
+
 Result<Scope::Shared> Scope::Share(std::size_t index) {
   if (!IsShared(index)) {
     Rows rows = SC_TRY(Run(index));
@@ -159,7 +175,7 @@ Result<Scope::Shared> Scope::Share(std::size_t index) {
     Ranges ranges{Indexes(owners_, 0), Indexes(owners_, rows.size())};
     return Shared{std::move(rows), std::move(ranges)};
   }
-  if (!root_->known_.contains(index)) root_->known_.emplace(index, SC_TRY(root_->Run(index)));
+
   const Rows& rows = root_->known_.at(index);
   // Only these entities' rows are looked at, since a batch may have many pieces.
   const std::uint32_t lowest = entities_[0];

@@ -93,6 +93,9 @@ class Scope {
     Ranges of_owner;
   };
   [[nodiscard]] bool IsShared(std::size_t step) const;
+  // Computes all that a lateral join's second input will share, so that this scope's piece answers
+  // for the rows which that takes.
+  Status PrepareToShare(std::size_t step);
   // Of any step, without repeating what is shared.
   Result<Shared> Share(std::size_t step);
 

@@ -55,7 +55,7 @@ Result<Field> ByExtending(const Ranges& ranges, const State& empty) {
       first = reached = begin;
     }
     constexpr std::size_t kLongRange = 1024;
-    if (end - reached > kLongRange) Checkpoint();
+    end - reached > kLongRange ? Checkpoint() : CheckpointNowAndThen();
     for (; reached < end; ++reached) state.Add(reached, first);
     return state.Finish(end - begin);
   });

@@ -230,6 +230,14 @@ TEST_F(Steps, TakeFewerEntitiesWhenRowsMultiply) {
   EXPECT_EQ(Failure(SeriesTo(std::numeric_limits<std::int64_t>::max()), 1), code::kOutOfMemory);
 }
 
+TEST_F(Steps, TakeFewerEntitiesWhenASubquerysRowsMultiply) {
+  const std::string counted = SeriesTo(100'000) + R"(
+      steps { inputs: 1 filter { condition { op: LESS args { op: COLUMN value: 1 } args { op: OUTER } } } }
+      steps { inputs: 2 group { keeps_empty: true calls { function: COUNT } } }
+      steps { inputs: [0, 3] join {} })";
+  EXPECT_EQ(Run(counted, 1, 9 << 20).value(), (Tuple{0, 6, 4}));
+}
+
 TEST_F(Steps, HoldOnlyThePairsThatMatch) {
   const std::string joined = SeriesTo(1000) + R"(
       steps { inputs: [1, 1] join { condition { op: EQUAL args { op: COLUMN value: 1 } args { op: COLUMN value: 3 } } } }
