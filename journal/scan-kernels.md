@@ -132,3 +132,28 @@ There is no single bottleneck. Before [row lists](row-sets.md), which halve the 
 | Setting up for each slice and block, and the rest | 17% |
 
 A scattered addition takes 0.4 ns, as it does in a bare loop. The average statement fetches 600,000 cache lines, which at this machine's rate is 5 ms of its 10.5, if all else were hidden behind it. Reusing a filter's rows within a session could save only part of the second and seventh lines, and nothing for cohorts and ad hoc statements, whose filters are the dearest.
+
+## On the hard mix
+
+The same was looked at again for 0.3.0, before building packed additions or sums on planes. These are the 1,200 recorded scans of its five plain classes, on
+10 million facts and a machine at a load of 80, without cubes. Statements are weighted roughly as the nodes see them once cubes are learned.
+
+| Rows chosen | Share of the time | ms a statement |
+|---|---|---|
+| Under 0.1% | 4% | 2.8 |
+| To 1% | 10% | 4.5 |
+| To 5% | 14% | 6.3 |
+| To 20% | 23% | 8.4 |
+| More | 49% | 16.8 |
+
+The dearest function is the scattered addition, with 10.5% on AVX-512 and 8.7% on AVX2. Then come prefetching (9% and 7.5%) and unpacking chosen measures (6%). Nothing else reaches 5.2%.
+With cubes and the wide classes, on a running cluster, the scattered additions are 5.2% of the nodes' time.
+
+| A prototype's idea | Its gain there | The most that it could gain here |
+|---|---|---|
+| All of a row's sums in one addition | 9 to 16% | Part of that 5.2%. A count already shares its first sum's addition, and measures with different NULLs add to different rows |
+| Sums of few groups on planes of a measure | 6 to 18% | Statements that choose over 5% of the rows into at most 8 groups have 21% of the time, much of it filtering and counting participants. It needs each measure stored twice |
+| A lean path for rare filters | half of those | 7%, if it halved everything under 1% |
+
+So none was built. Together they might give a tenth, and the aim of 50 times the peers needs two fifths. What is left is mostly work for each chosen row, and only
+answering more statements from cells removes that.
