@@ -38,7 +38,7 @@ class SupplyFile {
 
  private:
   struct Block {
-    std::uint64_t first_hash = 0;
+    std::uint64_t first_bucket = 0;
     std::uint64_t offset = 0;
   };
 

@@ -53,13 +53,16 @@ Result<std::shared_ptr<const Slice>> Slice::Open(
     part.id_positions = segments->entities;
     constexpr std::uint32_t kUnknown = ~0U;
     std::vector<std::uint32_t> known(segments->ids.count, kUnknown);
+    const bool is_last = slice->parts_.size() == runs.size();  // None will look its entities up.
     part.low_halves.resize(64 * fragment::WordsFor(segments->entities.count));
     for (std::size_t segment = 0; segment < segments->entities.count; ++segment) {
       const auto position = static_cast<std::size_t>(segments->entities[segment]);
       if (known[position] == kUnknown) {
-        const auto [found, is_new] = numbers.try_emplace(segments->ids[position], numbers.size());
-        if (is_new) slice->entities_.push_back(found->first);
-        known[position] = found->second;
+        const std::int64_t entity = segments->ids[position];
+        const std::uint32_t next = slice->entities_.size();
+        const auto found = is_last ? numbers.find(entity) : numbers.try_emplace(entity, next).first;
+        known[position] = found == numbers.end() ? next : found->second;
+        if (known[position] == next) slice->entities_.push_back(entity);
       }
       part.low_halves[segment] = known[position];
       if (const std::uint32_t high = known[position] >> 16; high != 0) {
@@ -67,7 +70,7 @@ Result<std::shared_ptr<const Slice>> Slice::Open(
         part.high_halves[segment] = high;
       }
     }
-    slice->entity_starts_.resize(numbers.size() + 1);
+    slice->entity_starts_.resize(slice->entities_.size() + 1);
     CountRows(part, std::span(slice->entity_starts_).subspan(1));
   }
   std::partial_sum(slice->entity_starts_.begin(), slice->entity_starts_.end(),
