@@ -18,6 +18,7 @@ The last column gives each conclusion that was **later withdrawn**, and where.
 | Entry | Asks | Withdrawn |
 |---|---|---|
 | [placement](placement.md) | Slices by participant, or by hierarchy? Where do a lost node's copies go? | |
+| [joins](joins.md) | How does a node come to have all of a participant's rows, from several tables and saved cohorts? | |
 | [slices-and-rows](slices-and-rows.md) | How many slices should a table have? | |
 | [row-order](row-order.md) | In what order are a slice's rows, and can queries share a pass? | |
 | [mapped-files](mapped-files.md) | How are mapped files read safely, and when they don't fit? | Its choices for data larger than memory: [short-memory](short-memory.md) |
