@@ -1,11 +1,11 @@
-"""Two narrow tables, their batches, and questions that take each path through the engine."""
+"""Three narrow tables, their batches, and questions that take each path through the engine."""
 
 import gzip
 import random
 from pathlib import Path
 
-# Both tables have the same columns, and differ in their entity's type.
-TABLES = {"history_visits": "bigint", "history_samples": "text"}
+# All have the same columns, and differ in their entity's type. The nodes can join the integers.
+TABLES = {"history_visits": "bigint", "history_samples": "text", "history_labs": "integer"}
 PEOPLE = 4000
 MEASURES = {"cost": "numeric(12,2)", "n": "integer", "reading": "double precision"}
 DIMENSIONS = {
@@ -38,10 +38,25 @@ _FORMS = [
     "SELECT site, compound, sum(n) AS a FROM {} GROUP BY 1, 2 "
     "HAVING count(*) > 1 ORDER BY 3, 1, 2 LIMIT 4",
 ]
-QUESTIONS = [form.format(table) for table in TABLES for form in _FORMS] + [
-    "SELECT (SELECT sum(n) FROM {}) AS a, (SELECT count(DISTINCT person) FROM {}) AS b".format(
-        *TABLES
-    )
+_COHORT = "(SELECT g AS person, 2020 + g % 7 AS since FROM generate_series(-9, 4100, 3) AS s(g))"
+_JOINS = [
+    "SELECT v.region, count(*) AS a, sum(l.n) AS b, count(DISTINCT v.person) AS c "
+    "FROM history_visits v JOIN history_labs l "
+    "ON l.person = v.person AND l.visit_year >= v.visit_year GROUP BY 1",
+    "SELECT count(*) AS a, sum(n) AS b FROM history_labs l WHERE NOT EXISTS "
+    "(SELECT 1 FROM history_visits v WHERE v.person = l.person AND v.n < l.n)",
+    "SELECT count(*) AS a, count(v.n) AS b, count(l.n) AS c, max(l.site) AS d "
+    "FROM history_visits v FULL JOIN history_labs l ON l.person = v.person",
+    f"SELECT since, count(*) AS a, sum(v.n) AS b FROM {_COHORT} c LEFT JOIN history_visits v "
+    "ON v.person = c.person AND v.visit_year > c.since GROUP BY 1",
+    "SELECT count(*) AS a, sum(s.n) AS b FROM history_samples s JOIN "
+    "(SELECT person::text AS person, n FROM history_labs) l ON l.person = s.person AND l.n < s.n",
+]
+QUESTIONS = [
+    *(form.format(table) for table in ("history_visits", "history_samples") for form in _FORMS),
+    "SELECT (SELECT sum(n) FROM history_visits) AS a, "
+    "(SELECT count(DISTINCT person) FROM history_samples) AS b",
+    *_JOINS,
 ]
 
 

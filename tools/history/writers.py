@@ -110,7 +110,8 @@ class Writers:
                     self._persist("retract", table, batch, "--batch", batch)
             else:
                 ids = [str(people.pop()) for _ in range(2)]
-                self._persist("withdraw", chance.choice(list(workload.TABLES)), " ".join(ids), *ids)
+                table = chance.choice(list(workload.TABLES))
+                self._persist("withdraw", table, " ".join(ids), "--only", *ids)
 
     def _optimize(self) -> None:
         """It changes no answer, so it is not recorded, and it may fail."""
