@@ -11,8 +11,7 @@
 #include <print>
 #include <set>
 
-#include "cli/await_gateways.h"
-#include "cli/command.h"
+#include "cli/access_commands.h"
 #include "cli/connection.h"
 #include "cluster/catalog/users.h"
 #include "net/certificates.h"
@@ -24,30 +23,15 @@ namespace {
 
 using cluster::Cluster;
 using cluster::Config;
-using Edit = std::function<Status(std::optional<pb::User>&, const pb::State&)>;
 
 struct UserOptions {
   std::string name;
   bool password_from_input = false;
   bool external = false;
+  Holder holder;
   std::string table;
   std::vector<std::string> columns;
 };
-
-Status CheckName(const std::string& name) {
-  const auto allowed = [](char c) {
-    return absl::ascii_isalnum(c) || std::string_view("_-.@").contains(c);
-  };
-  if (name.empty() || name.size() > schema::kMaxNameBytes || !std::ranges::all_of(name, allowed)) {
-    return Fail(code::kInvalid, std::format("'{}' is not a user's name", name),
-                "Use up to 63 ASCII letters, digits and the signs _ - . @");
-  }
-  if (name == cluster::kAdministrator || name == "public" || name == "none" ||
-      name == "information_schema" || name.starts_with("pg_")) {
-    return Fail(code::kInvalid, std::format("the name '{}' is reserved", name), "Choose another.");
-  }
-  return {};
-}
 
 std::string VerifierOf(const std::string& password) {
   // libpq wants a connection, but doesn't use it. These parameters make one that never connects.
@@ -69,41 +53,22 @@ Result<std::string> ChoosePassword(const UserOptions& options) {
   return Fail(code::kInvalid, "standard input has no password", "Give it as the first line.");
 }
 
-Status Apply(const Config& config, const std::string& name, Rights rights, const Edit& edit,
-             bool adding = false) {
-  SC_TRY(CheckName(name));
-  return WithCluster(config, [&](Cluster& cluster) -> Status {
-    const cluster::SnapshotPtr snapshot = SC_TRY(cluster.Published());
-    const std::string subject = cluster::UserSubject(name);
-    if (adding) SC_TRY(CheckNamesAreFree(config, cluster, {subject}));
-    SC_TRY(cluster::EditUser(
-        cluster.catalog(), snapshot->state, name,
-        [&](std::optional<pb::User>& user) { return edit(user, snapshot->state); }));
-    return AwaitUsers(config, cluster, {subject}, rights);
-  });
-}
-
-std::unexpected<Error> NoSuchUser(const std::string& name) {
-  return Fail(code::kNotFound, std::format("there is no user '{}'", name),
-              "'shellcube user list' shows the users, and 'shellcube user add' makes one.");
-}
-
 Status SetPassword(const Config& config, const UserOptions& options, bool adding) {
+  if (adding) SC_TRY(CheckNewName({}, options.name));
   const std::string password = SC_TRY(ChoosePassword(options));
-  const Edit edit = [&](std::optional<pb::User>& user, const pb::State&) -> Status {
-    if (!adding && !user) return NoSuchUser(options.name);
-    if (adding && user) {
-      return Fail(code::kDuplicate, std::format("there is already a user '{}'", options.name),
-                  "'shellcube user password' gives a new password.");
-    }
+  const AccessEdit edit = [&](pb::Access& access, const pb::State&) -> Status {
     if (adding) {
-      user.emplace().set_name(options.name);
-      user->set_token(net::RandomHex(8));
+      SC_TRY(CheckNewName(access, options.name));
+      pb::User& user = *access.add_users();
+      user.set_name(options.name);
+      user.set_token(net::RandomHex(8));
     }
-    user->set_verifier(password.empty() ? "" : VerifierOf(password));
+    SC_TRY(FindUser(access, options.name))
+        ->set_verifier(password.empty() ? "" : VerifierOf(password));
     return {};
   };
-  SC_TRY(Apply(config, options.name, adding ? Rights::kGiven : Rights::kTaken, edit, adding));
+  SC_TRY(ChangeAccess(config, cluster::UserSubject(options.name),
+                      adding ? Rights::kGiven : Rights::kTaken, edit, adding));
   if (!options.external && !options.password_from_input) std::println("{}", password);
   return {};
 }
@@ -123,17 +88,19 @@ void ReportLeftovers(net::Network& network, const cluster::Member& gateway, cons
 
 Status Remove(const Config& config, const UserOptions& options) {
   pb::User removed;
-  SC_TRY(Apply(config, options.name, Rights::kTaken,
-               [&](std::optional<pb::User>& user, const pb::State& state) -> Status {
-                 // A removal that the nodes' copy lacks may have failed half way, so it can be
-                 // repeated.
-                 const auto& copied = state.access().users();
-                 const auto copy = std::ranges::find(copied, options.name, &pb::User::name);
-                 if (!user && copy == copied.end()) return NoSuchUser(options.name);
-                 removed = user ? *user : *copy;
-                 user.reset();
-                 return {};
-               }));
+  const AccessEdit edit = [&](pb::Access& access, const pb::State& state) -> Status {
+    // A removal that the nodes' copy lacks may have failed half way, so it can be repeated.
+    const Result<pb::User*> user = FindUser(access, options.name);
+    const pb::User* copy = cluster::FindNamed(state.access().users(), options.name);
+    if (!user && copy == nullptr) return std::unexpected(user.error());
+    removed = user ? **user : *copy;
+    google::protobuf::erase_if(*access.mutable_users(),
+                               [&](const pb::User& each) { return each.name() == options.name; });
+    for (pb::Group& group : *access.mutable_groups())
+      google::protobuf::erase(*group.mutable_members(), options.name);
+    return {};
+  };
+  SC_TRY(ChangeAccess(config, cluster::UserSubject(options.name), Rights::kTaken, edit));
   return WithCluster(config, [&](Cluster& cluster) {
     return OnEachGateway(config, [&](const cluster::Member& gateway) {
       ReportLeftovers(cluster.network(), gateway, removed);
@@ -180,48 +147,40 @@ void EditGrant(pb::Grant& grant, const pb::TableSchema& table, const std::set<st
 }
 
 Status ChangeGrant(const Config& config, const UserOptions& options, bool granting) {
-  return Apply(
-      config, options.name, granting ? Rights::kGiven : Rights::kTaken,
-      [&](std::optional<pb::User>& user, const pb::State& state) -> Status {
-        if (!user) return NoSuchUser(options.name);
-        const pb::Table* table = cluster::FindTable(state, absl::AsciiStrToLower(options.table));
-        if (table == nullptr) {
-          return Fail(code::kNotFound, std::format("there is no table '{}'", options.table),
-                      "Declare it first with 'shellcube create'.");
+  const AccessEdit edit = [&](pb::Access& access, const pb::State& state) {
+    return options.holder.Edit(access, [&](auto& holder) -> Status {
+      const pb::Table& table = *SC_TRY(FindLiveTable(state, options.table));
+      const auto found = std::ranges::find(*holder.mutable_grants(), table.id(), &pb::Grant::table);
+      pb::Grant& grant = found != holder.mutable_grants()->end() ? *found : *holder.add_grants();
+      grant.set_table(table.id());
+      EditGrant(grant, table.schema(), SC_TRY(ColumnIds(table.schema(), options.columns)),
+                granting);
+      for (const pb::Group& group : access.groups()) {
+        if (granting || !std::ranges::contains(group.members(), options.holder.user)) continue;
+        const auto kept = std::ranges::find(group.grants(), table.id(), &pb::Grant::table);
+        if (kept != group.grants().end() && (kept->all_columns() || !kept->columns().empty())) {
+          spdlog::warn("{} keeps the grant of group {} on {}", holder.name(), group.name(),
+                       table.schema().name());
         }
-        const auto found =
-            std::ranges::find(*user->mutable_grants(), table->id(), &pb::Grant::table);
-        pb::Grant& grant = found != user->mutable_grants()->end() ? *found : *user->add_grants();
-        grant.set_table(table->id());
-        EditGrant(grant, table->schema(), SC_TRY(ColumnIds(table->schema(), options.columns)),
-                  granting);
-        return {};
-      });
+      }
+      return {};
+    });
+  };
+  return ChangeAccess(config, options.holder.subject(), granting ? Rights::kGiven : Rights::kTaken,
+                      edit);
 }
 
-std::string DescribeGrants(const pb::User& user, const pb::State& state) {
-  std::vector<std::string> tables;
-  for (const pb::Table& table : state.tables()) {
-    const auto grant = std::ranges::find(user.grants(), table.id(), &pb::Grant::table);
-    if (grant == user.grants().end()) continue;
-    const std::vector<std::string> columns = cluster::GrantedColumns(*grant, table.schema());
-    if (grant->all_columns()) {
-      tables.push_back(table.schema().name());
-    } else if (!columns.empty()) {
-      tables.push_back(std::format("{} ({})", table.schema().name(), absl::StrJoin(columns, ", ")));
-    }
-  }
-  return tables.empty() ? "nothing" : absl::StrJoin(tables, ", ");
-}
-
-Status List(Cluster& cluster) {
-  const cluster::SnapshotPtr snapshot = SC_TRY(cluster.Published());
-  const pb::Access access = SC_TRY(cluster::ReadUsers(cluster.catalog(), snapshot->state));
+void List(const pb::Access& access, const pb::State& state) {
   for (const pb::User& user : access.users()) {
-    std::println("{}{}: {}", user.name(), user.verifier().empty() ? " (external)" : "",
-                 DescribeGrants(user, snapshot->state));
+    std::string groups;
+    for (const pb::Group& group : access.groups()) {
+      if (std::ranges::contains(group.members(), user.name()))
+        groups +=
+            std::format("; as one of {}: {}", group.name(), DescribeGrants(group.grants(), state));
+    }
+    std::println("{}{}: {}{}", user.name(), user.verifier().empty() ? " (external)" : "",
+                 DescribeGrants(user.grants(), state), groups);
   }
-  return {};
 }
 
 ClusterAction DeclarePassword(CLI::App& app, bool adding) {
@@ -237,7 +196,7 @@ ClusterAction DeclarePassword(CLI::App& app, bool adding) {
 
 ClusterAction DeclareGrant(CLI::App& app, bool granting) {
   auto options = std::make_shared<UserOptions>();
-  app.add_option("--user", options->name, "The user's name")->required();
+  options->holder.Declare(app);
   app.add_option("--table", options->table, "The table's name")->required();
   app.add_option("--columns", options->columns,
                  "Only these columns or dimensions, separated by commas")
@@ -249,7 +208,7 @@ const Command kAdd("user add", "Adds an analyst, who can read nothing yet",
                    [](CLI::App& app) { return DeclarePassword(app, true); });
 const Command kPassword("user password", "Replaces an analyst's password",
                         [](CLI::App& app) { return DeclarePassword(app, false); });
-const Command kGrant("grant", "Lets an analyst read a table, or some of its columns",
+const Command kGrant("grant", "Lets an analyst or a group read a table, or some of its columns",
                      [](CLI::App& app) { return DeclareGrant(app, true); });
 const Command kRevoke("revoke", "Takes back a table, or some of its columns",
                       [](CLI::App& app) { return DeclareGrant(app, false); });
@@ -264,10 +223,7 @@ const Command kRemove("user remove",
 
 const Command kList(
     "user list", "Lists the analysts, and what each can read",
-    [](CLI::App& /*app*/) -> ClusterAction {
-      return [](const Config& config) { return WithCluster(config, List); };
-    },
-    Audit::kNo);
+    [](CLI::App& /*app*/) { return Listing(List); }, Audit::kNo);
 
 }  // namespace
 }  // namespace shellcube::cli

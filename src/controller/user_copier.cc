@@ -16,7 +16,7 @@ constexpr std::chrono::seconds kHeadStart{3};
 Duty UserCopier(cluster::Cluster& cluster) {
   return [&cluster](const View& view, const std::stop_token& stop) -> Result<bool> {
     const pb::State& state = view.snapshot->state;
-    const std::uint64_t serial = SC_TRY(cluster::ReadUsers(cluster.catalog(), state)).serial();
+    const std::uint64_t serial = SC_TRY(cluster::ReadSerial(cluster.catalog(), state));
     if (!cluster::Sleep(stop, kHeadStart) || serial == state.access().serial()) return false;
     if (SC_TRY(cluster.Published())->state.access().serial() >= serial) return false;
     SC_TRY(cluster::CopyUsersToNodes(cluster));

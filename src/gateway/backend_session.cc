@@ -11,6 +11,7 @@
 #include <mutex>
 
 #include "base/work.h"
+#include "cluster/catalog/shared.h"
 
 namespace shellcube::gateway {
 namespace {
@@ -160,6 +161,12 @@ Result<Bytes> BackendSession::Answer(pb::BackendRequest& request, pb::BackendRep
   switch (request.kind_case()) {
     case pb::BackendRequest::kRun: {
       const ViewPtr view = SC_TRY(Pinned(request.run().version(), request.run().named_release()));
+      const ViewPtr present = SC_TRY(Pinned(request.run().version(), {}));
+      SC_TRY(coordinator_.policies().Apply(
+          *view, *present, *request.mutable_run(), [&](pb::RunRequest own) {
+            pb::RunReply untold;
+            return coordinator_.Run(present, std::move(own), *this, untold);
+          }));
       return coordinator_.Run(view, std::move(*request.mutable_run()), *this, *reply.mutable_run());
     }
     case pb::BackendRequest::kNamedRelease: {
@@ -174,6 +181,10 @@ Result<Bytes> BackendSession::Answer(pb::BackendRequest& request, pb::BackendRep
           coordinator_.supplies().Serve(*pin->second.view, request.supply(), pin->second.supplies));
       return Bytes();
     }
+    case pb::BackendRequest::kSharing:
+      reply.mutable_pin()->set_access_serial(
+          SC_TRY(cluster::Share(coordinator_.cluster(), request.sharing())));
+      return Bytes();
     case pb::BackendRequest::kDescribe:
       *reply.mutable_describe() =
           SC_TRY(coordinator_.Describe(request.describe().subject(), *this));

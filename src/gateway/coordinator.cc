@@ -39,7 +39,8 @@ void DescribeBatches(const pb::State& state, pb::DescribeReply& reply) {
 }  // namespace
 
 Coordinator::Coordinator(cluster::Cluster& cluster, const Options& options)
-    : views_(cluster, options.dictionary_folder, options.tree_from_nodes, kPatience),
+    : cluster_(cluster),
+      views_(cluster, options.dictionary_folder, options.tree_from_nodes, kPatience),
       shapes_(cluster.network(), views_, options.shapes_file),
       supplies_(cluster.network(), views_,
                 {.folder = options.supply_folder,

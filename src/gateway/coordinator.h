@@ -9,6 +9,7 @@
 #include "gateway/large_statements.h"
 #include "gateway/query_log.h"
 #include "gateway/result_cache.h"
+#include "gateway/row_policies.h"
 #include "gateway/supplies.h"
 #include "gateway/view_keeper.h"
 #include "proto/gateway.pb.h"
@@ -43,11 +44,15 @@ class Coordinator {
 
   QueryLog& log() { return log_; }
   Supplies& supplies() { return supplies_; }
+  RowPolicies& policies() { return policies_; }
+  cluster::Cluster& cluster() { return cluster_; }
 
  private:
   void DescribeNodes(const pb::State& state, pb::DescribeReply& reply) const;
   void DescribeCuboids(const pb::State& state, pb::DescribeReply& reply);
 
+  cluster::Cluster& cluster_;
+  RowPolicies policies_;
   ViewKeeper views_;
   ShapeKeeper shapes_;
   Supplies supplies_;

@@ -39,7 +39,12 @@ void LeaveOutErased(const pb::Table& table, pb::Step::Scan& scan) {
 }
 
 void LeaveOutErased(const pb::Table& table, pb::Cuboid& cuboid) {
-  const Expr is_remaining = IsRemaining(table.erasing().rows());
+  KeepOnly(IsRemaining(table.erasing().rows()), cuboid);
+}
+
+void KeepOnly(const Expr& is_remaining, pb::Step::Scan& scan) { Guard(scan, is_remaining); }
+
+void KeepOnly(const Expr& is_remaining, pb::Cuboid& cuboid) {
   for (pb::Aggregate& aggregate : *cuboid.mutable_entity_aggregates())
     Guard(aggregate, is_remaining);
   if (cuboid.grain() == pb::Cuboid::FACTS) Guard(cuboid, is_remaining);

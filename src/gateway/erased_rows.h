@@ -12,4 +12,8 @@ void LeaveOutErased(const pb::Table& table, pb::Cuboid& cuboid);
 // The same, for a step that reads that table.
 void LeaveOutErased(const pb::Table& table, pb::Step::Scan& scan);
 
+// The same, for the facts that fail any condition over their columns.
+void KeepOnly(const pb::Expr& is_remaining, pb::Cuboid& cuboid);
+void KeepOnly(const pb::Expr& is_remaining, pb::Step::Scan& scan);
+
 }  // namespace shellcube::gateway

@@ -8,6 +8,7 @@
 #include <functional>
 
 #include "base/bytes.h"
+#include "cluster/transfer/deltas.h"
 #include "fragment/facts.h"
 #include "load/label_book.h"
 #include "load/notes.h"
@@ -17,9 +18,7 @@
 
 namespace shellcube::load {
 
-// How a text entity is listed as withdrawn, so that the id itself needn't be kept. An integer
-// entity is listed as itself.
-inline Value WithdrawalKey(std::string_view id) { return static_cast<std::int64_t>(Checksum(id)); }
+using cluster::WithdrawalKey;
 
 // What only all the rows together can show.
 struct Survey {

@@ -6,10 +6,12 @@
 #include "postgres/plan/foreign_paths.h"
 #include "postgres/plan/planner_hook.h"
 #include "postgres/plan/scan_entry.h"
+#include "postgres/plan/small_counts.h"
 #include "postgres/session/audit.h"
 #include "postgres/session/copy.h"
 #include "postgres/session/new_columns.h"
 #include "postgres/session/rights.h"
+#include "postgres/session/sharing.h"
 #include "postgres/session/statement.h"
 #include "postgres/session/table_lists.h"
 #include "postgres/session/views.h"
@@ -39,6 +41,7 @@ void _PG_init() {
   InstallTableListHook();
   InstallCopyHook();
   InstallFetchHook();
+  InstallPolicyInvalidation();
   InstallAuditHooks();
   InstallTableVersions();
 }
@@ -54,6 +57,30 @@ Datum shellcube_scan(FunctionCallInfo /*call*/) {
 PG_FUNCTION_INFO_V1(shellcube_epoch);
 Datum shellcube_epoch(FunctionCallInfo /*call*/) {
   return Entered([] { return UInt64GetDatum(StatementSnapshot().epoch()); });
+}
+
+// Under a limit on small counts the planner replaces it, wherever it means something.
+PG_FUNCTION_INFO_V1(shellcube_masked);
+Datum shellcube_masked(FunctionCallInfo /*call*/) {
+  if (Entered([] { return LatestPolicies()->min_participants(); }) != 0)
+    RefuseUnmasked("shellcube.masked() away from the aggregates that it marks");
+  return BoolGetDatum(false);
+}
+
+PG_FUNCTION_INFO_V1(shellcube_is_enough);
+Datum shellcube_is_enough(FunctionCallInfo fcinfo) {
+  return BoolGetDatum(IsEnough(PG_GETARG_INT64(0), PG_GETARG_INT32(1)));
+}
+
+PG_FUNCTION_INFO_V1(shellcube_share);
+Datum shellcube_share(FunctionCallInfo fcinfo) {
+  return Entered([&] { return TextDatum(Share(PG_GETARG_OID(0), NameStr(*PG_GETARG_NAME(1)))); });
+}
+
+PG_FUNCTION_INFO_V1(shellcube_unshare);
+Datum shellcube_unshare(FunctionCallInfo fcinfo) {
+  Entered([&] { Unshare(NameStr(*PG_GETARG_NAME(0)), NameStr(*PG_GETARG_NAME(1))); });
+  return 0;
 }
 
 #define SC_LISTING(name, function)             \

@@ -103,7 +103,10 @@ Status Backup(const cluster::Config& config, cluster::Cluster& cluster,
   *backup.mutable_tables() = pinned->state.tables();
   *backup.mutable_releases() = pinned->state.releases();
   *backup.mutable_dropped_tables() = pinned->state.dropped_tables();
-  *backup.mutable_users() = SC_TRY(cluster::ReadUsers(cluster.catalog(), pinned->state)).users();
+  const pb::Access access = SC_TRY(cluster::ReadUsers(cluster.catalog(), pinned->state));
+  *backup.mutable_users() = access.users();
+  *backup.mutable_groups() = access.groups();
+  *backup.mutable_shared() = access.shared();
   const std::vector<pb::File> wanted = DetachFiles(backup);
   cluster::Files files(cluster.network(), pinned->state.nodes());
   std::atomic<std::uint64_t> copied_files = 0;

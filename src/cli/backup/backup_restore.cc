@@ -222,6 +222,9 @@ std::vector<std::string> SubjectsOf(const pb::Backup& backup, const Sequel& sequ
   for (const pb::User& user : sequel.latest.users()) {
     subjects.push_back(cluster::UserSubject(user.name()));
   }
+  for (const pb::Group& group : sequel.latest.groups()) {
+    subjects.push_back(cluster::GroupSubject(group.name()));
+  }
   return subjects;
 }
 

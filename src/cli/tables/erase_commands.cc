@@ -4,7 +4,9 @@
 
 #include <print>
 
+#include "cli/await_gateways.h"
 #include "cli/tables/table_session.h"
+#include "cluster/catalog/shared.h"
 #include "load/commit/erase.h"
 #include "load/id_list.h"
 
@@ -79,6 +81,22 @@ Result<std::vector<Target>> TargetsOf(const load::Session& session, const pb::Ta
   return targets;
 }
 
+// The gateways do the same by themselves, but may all be down.
+Status WithdrawFromShared(const load::Session& session) {
+  cluster::Cluster& cluster = session.cluster;
+  const cluster::SnapshotPtr latest = SC_TRY(cluster.Published());
+  std::vector<std::string> subjects;
+  const pb::Access access = SC_TRY(cluster::ReadUsers(cluster.catalog(), latest->state));
+  for (const pb::Shared& shared : access.shared()) {
+    if (shared.query().empty()) subjects.push_back(cluster::SharedSubject(shared));
+  }
+  if (subjects.empty()) return {};
+  cluster::Withdrawn withdrawn;
+  SC_TRY(withdrawn.Update(cluster.network(), latest->state));
+  SC_TRY(cluster::ForgetWithdrawn(cluster.catalog(), latest->state, withdrawn));
+  return AwaitUsers(session.config, cluster, subjects, Rights::kTaken);
+}
+
 Status Withdraw(const load::Session& session, const Options& options) {
   const pb::Table table = SC_TRY(session.FindTable(options.table));
   const pb::TableSchema& schema = table.schema();
@@ -112,7 +130,7 @@ Status Withdraw(const load::Session& session, const Options& options) {
                  load::Excerpt(ids[unknown - keys.begin()]));
   }
   if (is_news) TellOfPurge();
-  return {};
+  return WithdrawFromShared(session);
 }
 
 Status Retract(const load::Session& session, const Options& options) {

@@ -3,6 +3,7 @@
 #include <absl/strings/numbers.h>
 
 #include <algorithm>
+#include <map>
 #include <ranges>
 
 #include "cluster/catalog/change.h"
@@ -13,30 +14,49 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr const char* kPrefix = "access/1/";
+// A program that knows only users reads all of "access/1/" as such, so later kinds are beside it.
+constexpr const char* kPrefix = "access/";
 constexpr const char* kSerialKey = "access/1/serial";
+constexpr const char* kUsers = "access/1/users/";
+constexpr const char* kGroups = "access/2/groups/";
+constexpr const char* kShared = "access/2/shared/";
 
-std::string KeyOf(const std::string& name) { return "access/1/users/" + name; }
+using Values = std::map<std::string, std::string>;  // By key.
+
+Values ValuesOf(const pb::Access& access) {
+  Values values;
+  for (const pb::User& user : access.users())
+    values[kUsers + user.name()] = user.SerializeAsString();
+  for (const pb::Group& group : access.groups()) {
+    values[kGroups + group.name()] = group.SerializeAsString();
+  }
+  for (const pb::Shared& shared : access.shared()) {
+    values[kShared + shared.group() + "/" + shared.name()] = shared.SerializeAsString();
+  }
+  return values;
+}
 
 // What the catalog holds, at one revision.
 struct Records {
   pb::Access access;
   Transaction::Guard unchanged{.key = kSerialKey};
 
-  [[nodiscard]] std::optional<pb::User> Find(const std::string& name) const {
-    const auto found = std::ranges::find(access.users(), name, &pb::User::name);
-    return found == access.users().end() ? std::nullopt : std::optional(*found);
+  bool Add(const Entry& entry) {
+    if (entry.key.starts_with(kUsers)) return access.add_users()->ParseFromString(entry.value);
+    if (entry.key.starts_with(kGroups)) return access.add_groups()->ParseFromString(entry.value);
+    if (entry.key.starts_with(kShared)) return access.add_shared()->ParseFromString(entry.value);
+    std::uint64_t serial = 0;
+    if (entry.key != kSerialKey || !absl::SimpleAtoi(entry.value, &serial)) return false;
+    access.set_serial(serial);
+    unchanged.revision = entry.modified;
+    return true;
   }
 };
 
 Result<Records> Read(Catalog& catalog) {
   Records records;
   for (const Entry& entry : SC_TRY(catalog.List(kPrefix))) {
-    if (std::uint64_t serial = 0;
-        entry.key == kSerialKey && absl::SimpleAtoi(entry.value, &serial)) {
-      records.access.set_serial(serial);
-      records.unchanged.revision = entry.modified;
-    } else if (!records.access.add_users()->ParseFromString(entry.value)) {
+    if (!records.Add(entry)) {
       return Fail(code::kCorrupt, "the catalog's record " + entry.key + " is damaged");
     }
   }
@@ -45,13 +65,17 @@ Result<Records> Read(Catalog& catalog) {
 
 // The serial goes last, so the copy counts until the catalog has all of it.
 Status PutBack(Catalog& catalog, const Records& records, const pb::Access& copy) {
-  constexpr std::size_t kUsersAtOnce = 50;
-  std::vector<Transaction> steps = {{.deleted_prefixes = {KeyOf("")}}};
-  for (const auto some : std::views::chunk(copy.users(), kUsersAtOnce)) {
-    Transaction& step = steps.emplace_back();
-    for (const pb::User& user : some) {
-      step.puts.push_back({.key = KeyOf(user.name()), .value = user.SerializeAsString()});
+  // Well within a Transaction's limits, unless one record alone is larger.
+  constexpr std::size_t kRecordsAtOnce = 50;
+  constexpr std::size_t kBytesAtOnce = 1 << 20;
+  std::vector<Transaction> steps = {{.deleted_prefixes = {kUsers, kGroups, kShared}}};
+  for (std::size_t bytes = kBytesAtOnce; const auto& [key, value] : ValuesOf(copy)) {
+    if (bytes + value.size() > kBytesAtOnce || steps.back().puts.size() == kRecordsAtOnce) {
+      steps.emplace_back();
+      bytes = 0;
     }
+    steps.back().puts.push_back({.key = key, .value = value});
+    bytes += value.size();
   }
   steps.push_back({.puts = {{.key = kSerialKey, .value = std::to_string(copy.serial())}}});
   // Each step takes the serial's key over, which stops any other process that is doing the same.
@@ -66,8 +90,25 @@ Status PutBack(Catalog& catalog, const Records& records, const pb::Access& copy)
   return {};
 }
 
-std::string Serialized(const std::optional<pb::User>& user) {
-  return user ? user->SerializeAsString() : "";
+Transaction Difference(const Values& before, const Values& after) {
+  Transaction change;
+  for (const auto& [key, value] : after) {
+    const auto old = before.find(key);
+    if (old == before.end() || old->second != value) change.puts.push_back({key, value});
+  }
+  for (const std::string& key : std::views::keys(before)) {
+    if (!after.contains(key)) change.deleted_keys.push_back(key);
+  }
+  return change;
+}
+
+bool HasTakenEffect(const Transaction& change, const Values& values) {
+  const auto is_stored = [&](const Transaction::Put& put) {
+    return values.contains(put.key) && values.at(put.key) == put.value;
+  };
+  return std::ranges::all_of(change.puts, is_stored) &&
+         std::ranges::none_of(change.deleted_keys,
+                              [&](const std::string& key) { return values.contains(key); });
 }
 
 }  // namespace
@@ -75,6 +116,12 @@ std::string Serialized(const std::optional<pb::User>& user) {
 Result<pb::Access> ReadUsers(Catalog& catalog, const pb::State& state) {
   const pb::Access stored = SC_TRY(Read(catalog)).access;
   return stored.serial() < state.access().serial() ? state.access() : stored;
+}
+
+Result<std::uint64_t> ReadSerial(Catalog& catalog, const pb::State& state) {
+  Records records;
+  if (const std::optional<Entry> entry = SC_TRY(catalog.Get(kSerialKey))) records.Add(*entry);
+  return std::max(records.access.serial(), state.access().serial());
 }
 
 std::vector<std::string> GrantedColumns(const pb::Grant& grant, const pb::TableSchema& table) {
@@ -85,29 +132,37 @@ std::vector<std::string> GrantedColumns(const pb::Grant& grant, const pb::TableS
   return names;
 }
 
-Status EditUser(Catalog& catalog, const pb::State& state, const std::string& name,
-                const std::function<Status(std::optional<pb::User>&)>& edit) {
-  std::optional<std::string> sent;
+std::vector<pb::User> EffectiveUsers(const pb::Access& access) {
+  std::vector<pb::User> users(access.users().begin(), access.users().end());
+  for (pb::User& user : users) {
+    for (const pb::Group& group : access.groups()) {
+      if (!std::ranges::contains(group.members(), user.name())) continue;
+      user.mutable_grants()->MergeFrom(group.grants());
+      user.mutable_policies()->MergeFrom(group.policies());
+    }
+  }
+  return users;
+}
+
+Result<std::uint64_t> EditAccess(Catalog& catalog, const pb::State& state,
+                                 const std::function<Status(pb::Access&)>& edit) {
+  std::optional<Transaction> sent;
   while (true) {
-    const Records records = SC_TRY(Read(catalog));
-    if (records.access.serial() < state.access().serial()) {
+    Records records = SC_TRY(Read(catalog));
+    const std::uint64_t serial = records.access.serial();
+    if (serial < state.access().serial()) {
       SC_TRY(PutBack(catalog, records, state.access()));
       continue;
     }
-    std::optional<pb::User> user = records.Find(name);
+    const Values before = ValuesOf(records.access);
     // A write that was sent twice fails its guard the second time.
-    if (sent == Serialized(user)) return {};
-    SC_TRY(edit(user));
-    sent = Serialized(user);
-    Transaction transaction{
-        .guards = {records.unchanged},
-        .puts = {{.key = kSerialKey, .value = std::to_string(records.access.serial() + 1)}}};
-    if (user) {
-      transaction.puts.push_back({.key = KeyOf(name), .value = *sent});
-    } else {
-      transaction.deleted_keys.push_back(KeyOf(name));
-    }
-    if (SC_TRY(catalog.Apply(transaction)).applied) return {};
+    if (sent && HasTakenEffect(*sent, before)) return serial;
+    SC_TRY(edit(records.access));
+    Transaction transaction = sent.emplace(Difference(before, ValuesOf(records.access)));
+    if (HasTakenEffect(transaction, before)) return serial;
+    transaction.guards = {records.unchanged};
+    transaction.puts.push_back({.key = kSerialKey, .value = std::to_string(serial + 1)});
+    if (SC_TRY(catalog.Apply(transaction)).applied) return serial + 1;
   }
 }
 

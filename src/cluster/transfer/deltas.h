@@ -5,11 +5,16 @@
 #include <cstdint>
 #include <functional>
 
+#include "base/column.h"
 #include "cluster/transfer/files.h"
 #include "schema/delta_cutter.h"
 #include "schema/purge.h"
 
 namespace shellcube::cluster {
+
+// How a text entity is listed as withdrawn, so that the id itself needn't be kept. An integer
+// entity is listed as itself.
+inline Value WithdrawalKey(std::string_view id) { return static_cast<std::int64_t>(Checksum(id)); }
 
 // The table's one shard of that kind. Requires: it has one.
 const pb::Shard& SoleShard(const pb::Table& table, pb::ShardKind kind);

@@ -12,6 +12,7 @@
 #include "cluster/catalog/users.h"
 #include "cluster/runtime/config.h"
 #include "gateway/postgres/foreign_tables.h"
+#include "gateway/postgres/policy_table.h"
 #include "gateway/postgres/removed_users.h"
 
 namespace shellcube::gateway {
@@ -69,8 +70,9 @@ Status MirrorUser(PostgresSession& session, const pb::User& user, bool exists,
   for (const pb::Table& table : tables) {
     sql += std::format("REVOKE ALL ON {} FROM {} CASCADE;",
                        TableName(session, table.schema().name()), name);
-    const auto grant = std::ranges::find(user.grants(), table.id(), &pb::Grant::table);
-    if (grant != user.grants().end()) sql += GrantStatement(session, table, *grant, name);
+    for (const pb::Grant& grant : user.grants()) {
+      if (grant.table() == table.id()) sql += GrantStatement(session, table, grant, name);
+    }
   }
   sql += std::format("ALTER ROLE {} LOGIN PASSWORD {}", name,
                      user.verifier().empty() ? "NULL" : session.Literal(user.verifier()));
@@ -165,13 +167,23 @@ Status Mirror::ShowUsers(PostgresSession& session, const pb::Access& access,
     SC_TRY(session.Insist(std::format("COMMENT ON SERVER shellcube IS '{}'", access.serial())));
     serial_ = access.serial();
   }
-  const auto& users = access.users();
+  const bool none_has_too_much = SC_TRY(ShowRoles(session, access, state));
+  SC_TRY(ShowSharing(session, access));
+  return none_has_too_much ? Admit(session, access.serial()) : Status();
+}
+
+// Says whether no role has a right that `access` lacks.
+Result<bool> Mirror::ShowRoles(PostgresSession& session, const pb::Access& access,
+                               const pb::State& state) {
+  const std::vector<pb::User> users = cluster::EffectiveUsers(access);
   Progress next{.wanted = tables_.wanted};
   for (const auto& [subject, error] : tables_.obstacles) next.wanted += subject;
   for (const pb::User& user : users) next.wanted += user.SerializeAsString();
   const bool changed = next.wanted != users_.wanted;
-  if (!changed && users_.obstacles.empty()) return Admit(session, access.serial());
+  if (!changed && users_.obstacles.empty()) return true;
 
+  users_.wanted.clear();  // A call that fails half way leaves neither the old nor the new.
+  SC_TRY(AddPolicies(session, users));
   Labels wanted;
   for (const pb::User& user : users) wanted[user.name()] = LabelOf(user);
   Labels present = SC_TRY(ReadLabels(session, kUserLabels));
@@ -189,8 +201,33 @@ Status Mirror::ShowUsers(PostgresSession& session, const pb::Access& access,
     const bool shown = Note(next.obstacles, subject, MirrorUser(session, user, exists, tables));
     none_has_too_much &= shown || !exists;
   }
+  if (none_has_too_much) SC_TRY(DropOtherPolicies(session, users));
   users_ = std::move(next);
-  return none_has_too_much ? Admit(session, access.serial()) : Status();
+  groups_.wanted.clear();
+  return none_has_too_much;
+}
+
+Status Mirror::ShowSharing(PostgresSession& session, const pb::Access& access) {
+  Progress next{.wanted = std::to_string(access.serial())};
+  if (next.wanted == groups_.wanted && groups_.obstacles.empty()) return {};
+  SC_TRY(ShowGroups(session, access, next.obstacles));
+  if (withdrawn_is_known_ || access.shared().empty()) {
+    pb::Access remaining = access;
+    for (pb::Shared& shared : *remaining.mutable_shared()) SC_TRY(withdrawn_.DeleteFrom(shared));
+    SC_TRY(ShowShared(session, remaining, next.obstacles));
+  } else {
+    for (const pb::Shared& shared : access.shared())
+      next.obstacles.emplace(cluster::SharedSubject(shared), withdrawn_is_known_.error());
+  }
+  groups_ = std::move(next);
+  return {};
+}
+
+Result<bool> Mirror::UpdateWithdrawn(net::Network& network, const pb::State& state) {
+  const Result<bool> changed = withdrawn_.Update(network, state);
+  withdrawn_is_known_ = changed.transform([](bool) {});
+  if (changed.value_or(true)) groups_.wanted.clear();
+  return changed;
 }
 
 Status Mirror::Admit(PostgresSession& session, std::uint64_t serial) {
@@ -228,17 +265,20 @@ Obstacles Mirror::obstacles() const {
   Obstacles all = tables_.obstacles;
   all.insert(settings_.begin(), settings_.end());
   all.insert(users_.obstacles.begin(), users_.obstacles.end());
+  all.insert(groups_.obstacles.begin(), groups_.obstacles.end());
   return all;
 }
 
 Status CheckNameIsFree(PostgresSession& session, const std::string& subject) {
   std::string_view name = subject;
   const bool is_table = absl::ConsumePrefix(&name, cluster::TableSubject(""));
-  if (!is_table) absl::ConsumePrefix(&name, cluster::UserSubject(""));
+  if (!is_table && !absl::ConsumePrefix(&name, cluster::UserSubject("")))
+    absl::ConsumePrefix(&name, cluster::GroupSubject(""));
   const bool is_ours =
       is_table
           ? std::ranges::contains(SC_TRY(ListForeignTables(session)), name, &ForeignTable::name)
-          : SC_TRY(ReadLabels(session, kUserLabels)).contains(std::string(name));
+          : SC_TRY(ReadLabels(session, kUserLabels)).contains(std::string(name)) ||
+                SC_TRY(IsGroup(session, name));
   if (is_ours) return {};
   const std::string trial =
       is_table

@@ -1,4 +1,4 @@
-// Makes PostgreSQL's catalogs show the cluster's tables, users and grants.
+// Makes PostgreSQL's catalogs show the cluster's tables, users, grants, policies and groups.
 #pragma once
 
 #include <cstdint>
@@ -7,6 +7,8 @@
 #include <string>
 
 #include "base/error.h"
+#include "cluster/catalog/shared.h"
+#include "gateway/postgres/groups.h"
 #include "gateway/postgres/postgres_session.h"
 #include "proto/access.pb.h"
 #include "proto/state.pb.h"
@@ -16,9 +18,6 @@ namespace shellcube::gateway {
 // Makes the database with the extension in it, if need be, and connects to it.
 Result<PostgresSession> OpenDatabase(std::uint16_t port, const std::string& administrator_password);
 
-// Why each table, user or file of settings is out of step, by its name in a pb::Subjects.
-using Obstacles = std::map<std::string, Error>;
-
 // It compares what is there with what is wanted, so it works on a new PostgreSQL too. Roles and
 // tables that an administrator made in SQL are left alone. A table or user that can't be made holds
 // up no other, and is tried again by the next call. Thread-safety: one thread at a time.
@@ -27,6 +26,11 @@ class Mirror {
   // Columns stand in the order in which they were added, so that all gateways agree on `SELECT *`.
   // Dropping a table drops the views on it. No reader's transaction holds this up.
   Status ShowTables(PostgresSession& session, const pb::State& state);
+
+  // Shared tables are shown without these people. Says whether they have changed. Until it has
+  // succeeded, no shared table is made or changed.
+  Result<bool> UpdateWithdrawn(net::Network& network, const pb::State& state);
+  [[nodiscard]] const cluster::Withdrawn& withdrawn() const { return withdrawn_; }
 
   // Each user gets a schema of the same name for views. Once no role has a right that `access`
   // lacks, its serial becomes the foreign server's version, for which analysts' statements wait:
@@ -51,11 +55,17 @@ class Mirror {
     Obstacles obstacles;
   };
 
+  Result<bool> ShowRoles(PostgresSession& session, const pb::Access& access,
+                         const pb::State& state);
+  Status ShowSharing(PostgresSession& session, const pb::Access& access);
   Status Admit(PostgresSession& session, std::uint64_t serial);
 
   Progress tables_;
   bool any_set_aside_ = false;
   Progress users_;
+  Progress groups_;
+  cluster::Withdrawn withdrawn_;
+  Status withdrawn_is_known_ = Fail(code::kUnavailable, "the withdrawn have not been listed yet");
   std::optional<std::uint64_t> serial_;  // Of the users, once read from PostgreSQL. 0 is unknown.
   std::optional<std::uint64_t> admitted_;
   Obstacles settings_;

@@ -108,9 +108,28 @@ class Supervisor {
 
   Status RefreshUsers(const pb::State& state) {
     // The copy goes first, since statements wait for it, and the catalog may be slow to fail.
+    UpdateWithdrawn(state.access(), state);
     SC_TRY(mirror_.ShowCopyOfUsers(*session_, state));
-    return mirror_.ShowUsers(*session_, SC_TRY(cluster::ReadUsers(cluster_.catalog(), state)),
-                             state);
+    const Result<std::uint64_t> serial = cluster::ReadSerial(cluster_.catalog(), state);
+    if (!serial) access_.Clear();  // A catalog that is rebuilt may give a serial out again.
+    if (SC_TRY(serial) != access_.serial()) {
+      access_ = SC_TRY(cluster::ReadUsers(cluster_.catalog(), state));
+      may_keep_withdrawn_ = true;
+    }
+    const bool knows_withdrawn = UpdateWithdrawn(access_, state);
+    SC_TRY(mirror_.ShowUsers(*session_, access_, state));
+    if (!knows_withdrawn || !may_keep_withdrawn_) return {};
+    SC_TRY(cluster::ForgetWithdrawn(cluster_.catalog(), state, mirror_.withdrawn()));
+    may_keep_withdrawn_ = false;
+    return {};
+  }
+
+  // False if nothing is shared, or if the lists are out of reach.
+  bool UpdateWithdrawn(const pb::Access& access, const pb::State& state) {
+    if (access.shared().empty()) return false;
+    const Result<bool> changed = mirror_.UpdateWithdrawn(cluster_.network(), state);
+    may_keep_withdrawn_ |= changed.value_or(false);
+    return changed.has_value();
   }
 
   const cluster::Daemon& daemon_;
@@ -122,7 +141,9 @@ class Supervisor {
   bool settings_checked_ = false;
   int failed_starts_ = 0;
   std::uint64_t erasure_version_ = 0;
-  std::string password_;  // The administrator's, as PostgreSQL has it.
+  std::string password_;             // The administrator's, as PostgreSQL has it.
+  pb::Access access_;                // As last read from the catalog.
+  bool may_keep_withdrawn_ = false;  // The catalog, in what is shared.
   Mirror mirror_;
 };
 

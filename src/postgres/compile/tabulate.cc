@@ -1,5 +1,6 @@
 // Expressions that PostgreSQL evaluates ahead, for the engine to look up.
 #include "postgres/compile/compiler.h"
+#include "postgres/compile/shown_members.h"
 
 namespace shellcube::postgres {
 namespace {
@@ -14,10 +15,20 @@ bool IsLazy(Node* node) {
 struct Members {
   Operand column;
   const schema::ColumnDictionary& dictionary;
+  const std::vector<std::int64_t>* shown;  // If set, only these.
 
-  [[nodiscard]] std::size_t size() const { return dictionary.size() + 1; }
+  Members(const Operand& operand, const Snapshot& snapshot, const FactTable& table,
+          const schema::ColumnRef& level)
+      : column(operand),
+        dictionary(table.Members(level)),
+        shown(ShownMembers(snapshot, table, level)) {}
+
+  [[nodiscard]] std::size_t size() const {
+    return (shown != nullptr ? shown->size() : dictionary.size()) + 1;
+  }
   [[nodiscard]] Value At(std::size_t row) const {
     if (row == 0) return std::nullopt;
+    if (shown != nullptr) return (*shown)[row - 1];
     return column.form == Form::kLabel ? static_cast<std::int64_t>(row - 1)
                                        : dictionary.values()[row - 1];
   }
@@ -73,7 +84,7 @@ Operand Compiler::Tabulate(Node* node) {
 }
 
 const Tabulation* Compiler::OverMembers(Node* node, Var& level) {
-  const Members members(ColumnValue(level), table_.Members(*ColumnOf(level)));
+  const Members members(ColumnValue(level), snapshot_, table_, *ColumnOf(level));
   Vector<SqlValue>* values = TryEvaluateRows(node, {{members.AsInput(level)}}, members.size());
   if (values == nullptr) return nullptr;
   auto& table =
@@ -86,7 +97,7 @@ const Tabulation* Compiler::OverMembers(Node* node, Var& level) {
 Term Compiler::MembersWhere(Node* condition, bool wanted) {
   Var* level = OnlyLevel(condition);
   if (level == nullptr) return nullptr;
-  const Members members(ColumnValue(*level), table_.Members(*ColumnOf(*level)));
+  const Members members(ColumnValue(*level), snapshot_, table_, *ColumnOf(*level));
   Vector<bool> passes(members.size());
   const bool succeeds = Succeeds([&] {
     ForEachResult(condition, {{members.AsInput(*level)}}, members.size(),

@@ -70,6 +70,7 @@ bool ReadsUnknown(Node* expression, const List* arguments) {
 
 // Conditions and keys that need a subquery or a joined table are left out.
 std::optional<double> Scan::Estimate(const Snapshot& snapshot) {
+  if (!StatementPolicies().empty()) return std::nullopt;  // A sample would tell the table's size.
   const auto is_known = [&](Node* expression) {
     Node* whole = WithInputs(request_, expression);
     return !ReadsUnknown(whole, arguments_) && !ReadsJoinedTable(whole);

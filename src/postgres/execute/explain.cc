@@ -142,6 +142,9 @@ void Scan::Explain(ExplainState& state, List* ancestors, bool shows_arguments) c
     }
     ShowList(state, "Arguments", texts);
   }
+  // The path and the work would tell of the hidden facts, and of which labels exist.
+  if (!StatementPolicies().empty())
+    return ExplainPropertyText("Path", "hidden by a policy", &state);
   const bool has_run = totals_ != nullptr && totals_->requests > 0;
   if (request_.sets == NIL) {
     ExplainPropertyText("Path", request_.per_entity ? "assembly" : "streamed rows", &state);

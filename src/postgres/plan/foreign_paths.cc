@@ -19,10 +19,11 @@ bool IsOfFallback(const PlannerInfo* root, const RelOptInfo* relation) {
   return obstacle != nullptr && obstacle == kMayFail;
 }
 
-// A fallback should be planned as an ordinary table of that size would be.
+// A fallback should be planned as an ordinary table of that size would be. Under a policy, EXPLAIN
+// must not show the size.
 void EstimateSize(PlannerInfo* root, RelOptInfo* relation, Oid table) {
   relation->tuples =
-      IsOfFallback(root, relation)
+      IsOfFallback(root, relation) && StatementPolicies().empty()
           ? static_cast<double>(StatementSnapshot().Table(table).description().rows())
           : kGuessedFacts;
   relation->rows =

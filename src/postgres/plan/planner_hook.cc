@@ -2,6 +2,7 @@
 
 #include "postgres/bind/known_fields.h"
 #include "postgres/execute/fallback.h"
+#include "postgres/harmless.h"
 #include "postgres/plan/entity_counts.h"
 #include "postgres/plan/foreign_paths.h"
 #include "postgres/plan/inlining.h"
@@ -11,9 +12,11 @@
 #include "postgres/plan/obstacles.h"
 #include "postgres/plan/partial_groups.h"
 #include "postgres/plan/push.h"
+#include "postgres/plan/small_counts.h"
 #include "postgres/plan/subqueries.h"
 #include "postgres/plan/switches.h"
 #include "postgres/plan/tables.h"
+#include "postgres/session/policies.h"
 
 namespace shellcube::postgres {
 namespace {
@@ -151,6 +154,7 @@ Query* WithBoundParameters(Query* query, ParamListInfo parameters) {
 }
 
 PlannedStmt* PlanPushed(Query* query, const char* source, int options, ParamListInfo parameters) {
+  LiftNeedlessBarriers(*query);
   const List* modifiers = FoldedModifiers(*query);
   if (parameters != nullptr && HasWindows(AsNode(query)))
     query = WithBoundParameters(query, parameters);
@@ -170,6 +174,11 @@ PlannedStmt* PlanQuery(Query* query, const char* source, int options, ParamListI
     if (IsEnabled(PlannerPass::kInlineFunctions)) InlineFunctions(AsNode(query), dependencies);
     if (!ReadsFacts(AsNode(query))) return next_planner(query, source, options, parameters);
     options &= ~CURSOR_OPT_PARALLEL_OK;  // A worker would read an epoch of its own.
+    // A fallback would stream the facts.
+    if (const std::uint32_t least = LatestPolicies()->min_participants()) {
+      MaskSmallCounts(*query, least);
+      return PlanPushed(query, source, options, parameters);
+    }
     return PlanWithFallback(query, options, [&](Query* planned, bool is_fallback) {
       if (!is_fallback) return PlanPushed(planned, source, options, parameters);
       PushOnlySafeFilters(AsNode(planned));

@@ -2,6 +2,7 @@
 
 #include "cluster/catalog/rights_lease.h"
 #include "postgres/nodes.h"
+#include "postgres/plan/small_counts.h"
 
 extern "C" {
 #include <utils/inval.h>
@@ -23,21 +24,6 @@ std::uint64_t ShownSerial() {
   return version != nullptr ? strtou64(version, nullptr, 10) : 0;
 }
 
-void AwaitSerial(std::uint64_t serial) {
-  static const std::uint32_t kWaitEvent = WaitEventExtensionNew("ShellcubeGrants");
-  const auto deadline = Snapshot::Clock::now() + kMirrorPatience;
-  while (ShownSerial() < serial) {
-    if (Snapshot::Clock::now() > deadline) {
-      Raise(ERRCODE_CONNECTION_FAILURE, "this gateway has not taken up the last change of grants",
-            "Use another gateway. `shellcube status` and this one's log say what is in its way.");
-    }
-    WaitLatch(MyLatch, WL_LATCH_SET | WL_TIMEOUT | WL_EXIT_ON_PM_DEATH, kMirrorPollMs, kWaitEvent);
-    ResetLatch(MyLatch);
-    CHECK_FOR_INTERRUPTS();
-    AcceptInvalidationMessages();
-  }
-}
-
 bool StillExists(Oid relation) {
   return Snapshot::Latest().tables && FindTable(*Snapshot::Latest().tables, relation) != nullptr;
 }
@@ -46,6 +32,30 @@ bool StillExists(Oid relation) {
 bool MayBeFacts(const RangeTblEntry& entry) {
   return entry.perminfoindex != 0 && entry.relkind == RELKIND_FOREIGN_TABLE &&
          (TableIdOf(entry.relid) || get_rel_relkind(entry.relid) == '\0');
+}
+
+void CheckTable(const PlannedStmt& plan, RangeTblEntry& entry, Oid user, const Policies& policies) {
+  if (!StillExists(entry.relid)) {
+    Raise(ERRCODE_UNDEFINED_TABLE, "a table that the statement reads has been dropped",
+          "If another has taken its name, run the statement again in a new transaction.");
+  }
+  RTEPermissionInfo needed = *getRTEPermissionInfo(plan.permInfos, &entry);
+  if (!OidIsValid(needed.checkAsUser)) needed.checkAsUser = user;
+  if (!ExecCheckOneRelPerms(&needed)) {
+    aclcheck_error(ACLCHECK_NO_PRIV, OBJECT_FOREIGN_TABLE, get_rel_name(entry.relid));
+  }
+  if (policies.min_participants() != 0 && !IsMasked(needed, policies.min_participants()))
+    RefuseUnmasked("a function that is inlined, or a plan from before the limit");
+  // A plan doesn't say which view leads to which table.
+  const pb::TableSchema& schema =
+      FindTable(*Snapshot::Latest().tables, entry.relid)->description().schema();
+  CheckLendsNoMore(user, schema);
+  for (const auto* other : Each<RTEPermissionInfo>(plan.permInfos)) {
+    if (OidIsValid(other->checkAsUser) &&
+        (other->relid == entry.relid || get_rel_relkind(other->relid) == RELKIND_VIEW)) {
+      CheckLendsNoMore(other->checkAsUser, schema);
+    }
+  }
 }
 
 ProcessUtility_hook_type next_utility = nullptr;
@@ -60,6 +70,7 @@ void CheckHeldCursor(const char* name) {
     }
     CatchUpWithRights(Snapshot::Clock::now());
     CheckRights(*plan, GetUserId());
+    if (portal->creation_time < WhenPoliciesChanged()) RaisePoliciesChanged();
   }
 }
 
@@ -75,6 +86,21 @@ void RunUtility(PlannedStmt* plan, const char* source, bool read_only,
 
 }  // namespace
 
+void AwaitSerial(std::uint64_t serial) {
+  static const std::uint32_t kWaitEvent = WaitEventExtensionNew("ShellcubeGrants");
+  const auto deadline = Snapshot::Clock::now() + kMirrorPatience;
+  while (ShownSerial() < serial) {
+    if (Snapshot::Clock::now() > deadline) {
+      Raise(ERRCODE_CONNECTION_FAILURE, "this gateway has not taken up the last change of grants",
+            "Use another gateway. `shellcube status` and this one's log say what is in its way.");
+    }
+    WaitLatch(MyLatch, WL_LATCH_SET | WL_TIMEOUT | WL_EXIT_ON_PM_DEATH, kMirrorPollMs, kWaitEvent);
+    ResetLatch(MyLatch);
+    CHECK_FOR_INTERRUPTS();
+    AcceptInvalidationMessages();
+  }
+}
+
 void CatchUpWithRights(Snapshot::Clock::time_point since) {
   AcceptInvalidationMessages();
   if (!Snapshot::Latest().tables || Snapshot::Latest().asked + cluster::kRightsLease < since) {
@@ -84,19 +110,23 @@ void CatchUpWithRights(Snapshot::Clock::time_point since) {
   if (!IsAdministrator()) AwaitSerial(Snapshot::Latest().access_serial);
 }
 
-void CheckRights(const PlannedStmt& plan, Oid user) {
-  for (auto* entry : Each<RangeTblEntry>(plan.rtable)) {
-    if (!MayBeFacts(*entry)) continue;
-    if (!StillExists(entry->relid)) {
-      Raise(ERRCODE_UNDEFINED_TABLE, "a table that the statement reads has been dropped",
-            "If another has taken its name, run the statement again in a new transaction.");
+// Grants and policies are changed in separate transactions, in an order that is safe only for one
+// who sees them all up to some moment.
+const PoliciesPtr& CheckRights(const PlannedStmt& plan, Oid user) {
+  while (true) {
+    const PoliciesPtr& policies = LatestPolicies();
+    AcceptInvalidationMessages();
+    for (auto* entry : Each<RangeTblEntry>(plan.rtable)) {
+      if (MayBeFacts(*entry)) CheckTable(plan, *entry, user, *policies);
     }
-    RTEPermissionInfo needed = *getRTEPermissionInfo(plan.permInfos, entry);
-    if (!OidIsValid(needed.checkAsUser)) needed.checkAsUser = user;
-    if (!ExecCheckOneRelPerms(&needed)) {
-      aclcheck_error(ACLCHECK_NO_PRIV, OBJECT_FOREIGN_TABLE, get_rel_name(entry->relid));
-    }
+    AcceptInvalidationMessages();
+    if (ArePoliciesFresh()) return policies;
   }
+}
+
+void RaisePoliciesChanged() {
+  Raise(ERRCODE_INSUFFICIENT_PRIVILEGE, "your policies have changed since the statement began",
+        "Run it again.");
 }
 
 Oid RelationOf(const FactTable& table) {

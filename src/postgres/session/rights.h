@@ -5,6 +5,7 @@
 // See journal/rights.md.
 #pragma once
 
+#include "postgres/session/policies.h"
 #include "postgres/session/snapshot.h"
 
 namespace shellcube::postgres {
@@ -13,9 +14,16 @@ namespace shellcube::postgres {
 // or raises. The administrator doesn't wait for the users, having no right that could be withdrawn.
 void CatchUpWithRights(Snapshot::Clock::time_point since);
 
+// Returns once this gateway shows the users as of that serial, or raises.
+void AwaitSerial(std::uint64_t serial);
+
 // Raises unless every fact table in the plan still exists, and `user` may still read what the plan
-// reads of it. Requires: CatchUpWithRights has been called.
-void CheckRights(const PlannedStmt& plan, Oid user);
+// reads of it. Gives the policies that go with those rights. Requires: CatchUpWithRights has been
+// called.
+const PoliciesPtr& CheckRights(const PlannedStmt& plan, Oid user);
+
+// For a cursor that holds rows from before a change of policies.
+[[noreturn]] void RaisePoliciesChanged();
 
 // The foreign table by which a table that still exists is shown, or InvalidOid.
 Oid RelationOf(const FactTable& table);

@@ -5,7 +5,9 @@
 #include <sys/stat.h>
 
 #include "postgres/nodes.h"
+#include "postgres/plan/small_counts.h"
 #include "postgres/session/coordinator.h"
+#include "postgres/session/statement.h"
 #include "postgres/settings.h"
 
 namespace shellcube::postgres {
@@ -164,6 +166,11 @@ Outcome Snapshot::Run(const FactTable& table, pb::Cuboid& cuboid, bool plan_only
   run.set_use_result_cache(CurrentSettings().result_cache);
   run.set_strategy(static_cast<pb::Strategy>(CurrentSettings().strategy));
   run.set_avoid_cubes(!CurrentSettings().use_cubes);
+  const Policies& policies = StatementPolicies();
+  *run.mutable_policies() = policies.list();
+  // Even unseen, they could be counted by lowering shellcube.max_streamed_rows.
+  if (policies.min_participants() != 0 && (cuboid.has_row_limit() || slices != nullptr))
+    RefuseUnmasked("work that the nodes can't do");
   run.set_plan_only(plan_only);
   if (slices != nullptr) *run.mutable_slices() = *slices;
   run.set_backend_pid(static_cast<std::uint32_t>(MyProcPid));

@@ -1,6 +1,8 @@
 // One pinned version of the cluster: its tables, their dictionaries, and requests against them.
 #pragma once
 
+#include <map>
+
 #include "postgres/server.h"
 
 namespace shellcube::postgres {
@@ -16,11 +18,15 @@ class FactTable {
   [[nodiscard]] const schema::ColumnRef* Find(std::string_view column) const;
   // Maps the dictionary on first use. Requires: a version that has this table is pinned.
   [[nodiscard]] const schema::ColumnDictionary& Members(const schema::ColumnRef& column) const;
+  // Where ShownMembers keeps its answers, by the policies' bytes and the level.
+  using Shown = std::map<std::string, std::map<ColumnId, std::vector<std::int64_t>>>;
+  [[nodiscard]] Shown& shown_members() const { return shown_members_; }
 
  private:
   pb::PinnedTable table_;
   absl::flat_hash_map<std::string_view, schema::ColumnRef> columns_;
   mutable std::optional<schema::Dictionary> dictionary_;
+  mutable Shown shown_members_;
 };
 
 using FactTables = std::vector<std::unique_ptr<FactTable>>;
@@ -68,6 +74,7 @@ class Snapshot {
   [[nodiscard]] const FactTables& tables() const { return *present_.tables; }
   // The table behind a foreign table.
   [[nodiscard]] const FactTable& Table(Oid relation) const;
+  // The only way to the facts. The statement's policies go with every request.
   // With `slices`, it reads only those. Requires: `cuboid` is in an arena.
   [[nodiscard]] Outcome Run(const FactTable& table, pb::Cuboid& cuboid, bool plan_only,
                             const pb::SliceRange* slices = nullptr) const;

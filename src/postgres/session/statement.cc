@@ -1,5 +1,6 @@
 #include "postgres/session/statement.h"
 
+#include "postgres/plan/small_counts.h"
 #include "postgres/session/audit.h"
 #include "postgres/session/rights.h"
 
@@ -31,6 +32,7 @@ struct Statement {
 
   const QueryDesc* query;  // Null for an expression evaluated outside any executor.
   std::shared_ptr<Snapshot> snapshot;
+  PoliciesPtr policies;  // From its first read.
   bool is_nested;
   const Oid user = GetUserId();  // A cursor may be fetched from as another.
   bool audited = false;
@@ -44,9 +46,16 @@ std::shared_ptr<Snapshot> SnapshotForNewStatement() {
   return transaction_snapshot;
 }
 
-void ConfirmRights(const Statement& statement, Snapshot::Clock::time_point since) {
+void ConfirmRights(Statement& statement, Snapshot::Clock::time_point since) {
   CatchUpWithRights(since);
-  if (statement.query != nullptr) CheckRights(*statement.query->plannedstmt, statement.user);
+  const QueryDesc* query = statement.query;
+  const PoliciesPtr& policies =
+      query != nullptr ? CheckRights(*query->plannedstmt, statement.user) : LatestPolicies();
+  if (statement.audited && statement.policies != policies) RaisePoliciesChanged();
+  // It would count the rows of each step.
+  if (query != nullptr && query->instrument_options != 0 && policies->min_participants() != 0)
+    RefuseUnmasked("EXPLAIN ANALYZE");
+  statement.policies = policies;
 }
 
 const Snapshot& Read(Statement& statement) {
@@ -110,7 +119,7 @@ void Run(QueryDesc* query, ScanDirection direction, uint64 count) {
   if (Statement* statement = Find(query))
     statement->is_extract |= TakesRowsAsTheyCome(*query, count);
   // A cursor, or a statement that the client has bound, may have started long ago.
-  if (const Statement* statement = Find(query); statement != nullptr && statement->audited) {
+  if (Statement* statement = Find(query); statement != nullptr && statement->audited) {
     Entered([&] { ConfirmRights(*statement, Snapshot::Clock::now()); });
   }
   RunAs(query, [&] { next_run(query, direction, count); });
@@ -144,6 +153,12 @@ const Snapshot& StatementSnapshot() {
 }
 
 bool IsExtract() { return running != nullptr && running->is_extract; }
+
+const Policies& StatementPolicies() {
+  Statement& statement = running != nullptr ? *running : *Own<Statement>(nullptr);
+  Read(statement);
+  return *statement.policies;
+}
 
 void PinWhenStarted() { pin_when_started = true; }
 

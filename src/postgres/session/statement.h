@@ -2,6 +2,7 @@
 // it, and so do all those of a REPEATABLE READ or SERIALIZABLE transaction.
 #pragma once
 
+#include "postgres/session/policies.h"
 #include "postgres/session/snapshot.h"
 
 namespace shellcube::postgres {
@@ -11,6 +12,8 @@ void InstallStatementHooks();
 // Pins it on first use, and before the statement reads anything checks its rights once more and
 // records it in the audit log.
 const Snapshot& StatementSnapshot();
+// The same, giving the policies that went with those rights.
+const Policies& StatementPolicies();
 
 // For a scan that is starting: a cursor reads the epoch of its DECLARE, not of its first FETCH.
 void PinWhenStarted();

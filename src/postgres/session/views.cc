@@ -22,11 +22,20 @@ bool MaySee(const FactTable& table) {
           pg_attribute_aclcheck_all(relation, GetUserId(), ACL_SELECT, ACLMASK_ANY) == ACLCHECK_OK);
 }
 
+// What is known of the whole table would then tell of the hidden part.
+bool IsRestricted(const FactTable& table) {
+  return StatementPolicies().Restrict(table.description().schema());
+}
+
+SqlValue SizeOfCluster(std::uint64_t size) {
+  return StatementPolicies().empty() ? UInt64GetDatum(size) : SqlValue();
+}
+
 // For what the coordinator has just described, which is no part of the statement's snapshot.
 Vector<std::string_view> VisibleNames() {
   Vector<std::string_view> names;
   for (const auto& table : *Snapshot::Latest().tables) {
-    if (MaySee(*table)) names.emplace_back(CString(table->name()));
+    if (MaySee(*table) && !IsRestricted(*table)) names.emplace_back(CString(table->name()));
   }
   return names;
 }
@@ -76,7 +85,8 @@ void Listing::Add(std::initializer_list<SqlValue> row) const {
 
 void ListTables(const Listing& listing) {
   for (const FactTable* table : VisibleTables()) {
-    listing.Add({TextDatum(table->name()), UInt64GetDatum(table->description().rows())});
+    listing.Add({TextDatum(table->name()),
+                 IsRestricted(*table) ? SqlValue() : UInt64GetDatum(table->description().rows())});
   }
 }
 
@@ -117,6 +127,7 @@ void ListCuboids(const Listing& listing) {
   constexpr std::array kFunctions{"count", "min", "max", "sum", "sum"};  // By query::StateKind.
   const pb::DescribeReply& described = Describe(pb::DescribeRequest::CUBOIDS);
   for (const FactTable* table : VisibleTables()) {
+    if (IsRestricted(*table)) continue;
     auto& readable = *Own<std::map<std::uint32_t, std::string>>();
     for (const schema::ColumnRef& column :
          *Own<std::vector<schema::ColumnRef>>(schema::Columns(table->description().schema()))) {
@@ -167,14 +178,14 @@ void ListReleases(const Listing& listing) {
     listing.Add({TextDatum(release.name()), UInt64GetDatum(release.epoch()),
                  TimeDatum(release.named_unix_s()), BoolGetDatum(changed),
                  changed ? UInt64GetDatum(release.changed_epoch()) : SqlValue(),
-                 UInt64GetDatum(report.kept_bytes())});
+                 SizeOfCluster(report.kept_bytes())});
   }
 }
 
 void ListNodes(const Listing& listing) {
   for (const auto& node : Describe(pb::DescribeRequest::NODES).nodes()) {
     listing.Add({TextDatum(node.name()), TextDatum(node.address()), TextDatum(node.state()),
-                 UInt32GetDatum(node.shards()), UInt64GetDatum(node.bytes()),
+                 SizeOfCluster(node.shards()), SizeOfCluster(node.bytes()),
                  UInt32GetDatum(node.requests_in_flight())});
   }
 }

@@ -2,6 +2,7 @@
 
 #include "postgres/plan/tables.h"
 #include "postgres/session/coordinator.h"
+#include "postgres/session/statement.h"
 #include "postgres/supply/column_coder.h"
 #include "postgres/supply/table_versions.h"
 #include "postgres/supply/upload.h"
@@ -70,6 +71,11 @@ void FindKey(const Snapshot& snapshot, const Query& query, const PlannedStmt& pl
   }
   if (own.description().schema().entity().type() == pb::TYPE_TEXT) {
     appendStringInfo(text, " %s", own.description().dictionary_path().c_str());
+  }
+  if (key.reads_facts()) {
+    const std::string& policies = StatementPolicies().bytes();
+    appendStringInfoChar(text, '\0');
+    appendBinaryStringInfo(text, policies.data(), static_cast<int>(policies.size()));
   }
   key.set_text(
       TextOf(DirectFunctionCall1(sha256_bytea, TextDatum({text->data, text->data + text->len}))));

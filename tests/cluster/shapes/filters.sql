@@ -51,3 +51,4 @@ SELECT count(*) FROM visits WHERE (dx, age) IN (('A0',0), ('B1',5), ('C2',10), (
   ('C1',20), ('D2',25), ('A3',30), ('B4',35), ('C5',40), ('D6',45), ('A7',50), ('B8',55), ('C0',60),
   ('D1',65), ('A2',70), ('B3',75))
   OR (sex = 'F' AND cost > 800) OR (clinic = 'c1' AND year = 2024);
+SELECT count(*) FROM guarded WHERE smoker;

@@ -8,7 +8,7 @@ SELECT region, pid, day FROM visits ORDER BY region DESC, 2, 3 LIMIT 500;
 SELECT pid, dx FROM visits WHERE pid IN (SELECT pid FROM visits WHERE cost > 895) AND random() < 2;
 SELECT sex, string_agg(dx, ',' ORDER BY dx) FROM visits WHERE pid IN (SELECT id FROM people) GROUP BY 1;
 SELECT count(*) FROM visits WHERE random() < 2;
-SELECT count(*) FROM guarded WHERE smoker;
+SELECT count(*) FROM guarded WHERE pg_temp.band(age) = 'band 1';
 SELECT pid, day, count(*) OVER (PARTITION BY pid) FROM visits WHERE dx = 'A1';
 SELECT pid, arm, cost FROM visits JOIN people ON pid = id;
 SELECT count(*) FROM (SELECT pid FROM visits WHERE smoker EXCEPT ALL SELECT pid FROM visits WHERE age > 9) p;

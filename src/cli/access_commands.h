@@ -1,0 +1,51 @@
+// What the commands for users, groups and policies have in common.
+#pragma once
+
+#include <functional>
+#include <string>
+
+#include "cli/await_gateways.h"
+#include "cli/command.h"
+#include "cluster/catalog/users.h"
+
+namespace shellcube::cli {
+
+using AccessEdit = std::function<Status(pb::Access&, const pb::State&)>;
+
+// Makes the edit, and returns once every live gateway shows it. `subject` is as in a pb::Subjects.
+// If it `is_new`, no object made in SQL may have its name.
+Status ChangeAccess(const cluster::Config& config, const std::string& subject, Rights rights,
+                    const AccessEdit& edit, bool is_new = false);
+
+// Fails unless a new user or group can have the name.
+Status CheckNewName(const pb::Access& access, const std::string& name);
+
+Result<pb::User*> FindUser(pb::Access& access, const std::string& name);
+Result<pb::Group*> FindGroup(pb::Access& access, const std::string& name);
+Result<const pb::Table*> FindLiveTable(const pb::State& state, const std::string& name);
+
+// A user or a group, as --user or --group names it.
+struct Holder {
+  std::string user;
+  std::string group;
+
+  void Declare(CLI::App& app);
+  [[nodiscard]] std::string subject() const {
+    return group.empty() ? cluster::UserSubject(user) : cluster::GroupSubject(group);
+  }
+
+  // `edit` takes a pb::User or a pb::Group.
+  Status Edit(pb::Access& access, const auto& edit) const {
+    if (group.empty()) return edit(*SC_TRY(FindUser(access, user)));
+    return edit(*SC_TRY(FindGroup(access, group)));
+  }
+};
+
+// As "visits (sex, cost), labs", or "nothing".
+std::string DescribeGrants(const google::protobuf::RepeatedPtrField<pb::Grant>& grants,
+                           const pb::State& state);
+
+// A command that prints something of the records, and changes nothing.
+ClusterAction Listing(std::function<void(const pb::Access&, const pb::State&)> print);
+
+}  // namespace shellcube::cli

@@ -1,0 +1,100 @@
+// The commands that make groups of analysts.
+#include <absl/strings/str_join.h>
+
+#include <algorithm>
+#include <format>
+#include <print>
+
+#include "cli/access_commands.h"
+#include "net/certificates.h"
+
+namespace shellcube::cli {
+namespace {
+
+struct Options {
+  std::string name;
+  std::vector<std::string> users;
+};
+using GroupEdit = Status (*)(pb::Access&, const Options&);
+
+Status Join(pb::Access& access, const Options& options) {
+  pb::Group& group = *SC_TRY(FindGroup(access, options.name));
+  for (const std::string& user : options.users) {
+    SC_TRY(FindUser(access, user));
+    if (!std::ranges::contains(group.members(), user)) group.add_members(user);
+  }
+  return {};
+}
+
+Status Leave(pb::Access& access, const Options& options) {
+  pb::Group& group = *SC_TRY(FindGroup(access, options.name));
+  for (const std::string& user : options.users) {
+    SC_TRY(FindUser(access, user));
+    google::protobuf::erase(*group.mutable_members(), user);
+  }
+  return {};
+}
+
+Status Add(pb::Access& access, const Options& options) {
+  SC_TRY(CheckNewName(access, options.name));
+  pb::Group& group = *access.add_groups();
+  group.set_name(options.name);
+  group.set_token(net::RandomHex(8));
+  return Join(access, options);
+}
+
+Status Remove(pb::Access& access, const Options& options) {
+  SC_TRY(FindGroup(access, options.name));
+  const auto shared = std::ranges::find(access.shared(), options.name, &pb::Shared::group);
+  if (shared != access.shared().end()) {
+    return Fail(code::kInvalid,
+                std::format("{} is still shared with {}", shared->name(), options.name),
+                "'shellcube group list' shows all that is. Its author or the administrator can "
+                "take it back in SQL, with shellcube.unshare.");
+  }
+  google::protobuf::erase_if(*access.mutable_groups(),
+                             [&](const pb::Group& group) { return group.name() == options.name; });
+  return {};
+}
+
+void List(const pb::Access& access, const pb::State& state) {
+  for (const pb::Group& group : access.groups()) {
+    std::println("{} ({}): {}", group.name(),
+                 group.members().empty() ? "nobody" : absl::StrJoin(group.members(), ", "),
+                 DescribeGrants(group.grants(), state));
+    for (const pb::Shared& shared : access.shared()) {
+      if (shared.group() != group.name()) continue;
+      std::println("  {} {}, shared by {}", shared.query().empty() ? "table" : "view",
+                   shared.name(), shared.author());
+    }
+  }
+}
+
+// Joining takes rights away too, if the group has a policy.
+ClusterAction Declare(CLI::App& app, GroupEdit edit) {
+  auto options = std::make_shared<Options>();
+  app.add_option("name", options->name, "The group's name")->required();
+  if (edit != Remove)
+    app.add_option("users", options->users, "Analysts' names")->required(edit != Add);
+  return [=](const cluster::Config& config) -> Status {
+    if (edit == Add) SC_TRY(CheckNewName({}, options->name));
+    return ChangeAccess(
+        config, cluster::GroupSubject(options->name), edit == Add ? Rights::kGiven : Rights::kTaken,
+        [&](pb::Access& access, const pb::State&) { return edit(access, *options); }, edit == Add);
+  };
+}
+
+const Command kAdd("group add", "Makes a group of analysts, with a schema for what they share",
+                   [](CLI::App& app) { return Declare(app, Add); });
+const Command kJoin("group join", "Gives analysts a group's grants and policies",
+                    [](CLI::App& app) { return Declare(app, Join); });
+const Command kLeave("group leave", "Takes analysts out of a group",
+                     [](CLI::App& app) { return Declare(app, Leave); });
+const Command kRemove("group remove", "Removes a group, with its grants and policies",
+                      [](CLI::App& app) { return Declare(app, Remove); });
+const Command kList(
+    "group list", "Lists the groups, what each can read, and what is shared with it",
+    [](CLI::App& /*app*/) { return Listing(List); }, Audit::kNo);
+
+}  // namespace
+}  // namespace shellcube::cli

@@ -1,0 +1,14 @@
+// The members of a level that a policy leaves in sight.
+#pragma once
+
+#include "postgres/session/snapshot.h"
+
+namespace shellcube::postgres {
+
+// Those that some fact has which the statement may read, ascending as the engine's values. Null if
+// no policy restricts the table. Only these may be given to the statement's expressions, whose
+// functions, errors and running time would tell of any other.
+const std::vector<std::int64_t>* ShownMembers(const Snapshot& snapshot, const FactTable& table,
+                                              const schema::ColumnRef& level);
+
+}  // namespace shellcube::postgres

@@ -1,0 +1,289 @@
+#include "postgres/plan/small_counts.h"
+
+#include "postgres/harmless.h"
+#include "postgres/plan/subqueries.h"
+#include "postgres/plan/tables.h"
+#include "postgres/session/snapshot.h"
+
+extern "C" {
+#include <parser/parse_func.h>
+}
+
+namespace shellcube::postgres {
+namespace {
+
+Oid OwnFunction(const char* name, std::initializer_list<Oid> arguments) {
+  return LookupFuncName(ListOf(makeString(pstrdup("shellcube")), makeString(pstrdup(name))),
+                        static_cast<int>(arguments.size()), std::data(arguments), false);
+}
+
+// A query's one fact table, perhaps behind views that only choose rows and columns.
+class Source {
+ public:
+  // Null if the query's FROM is anything else.
+  static Source* Of(Query& query) {
+    const List* from = query.jointree != nullptr ? query.jointree->fromlist : NIL;
+    const auto* only = list_length(from) == 1 ? As<RangeTblRef>(Nth(from, 0)) : nullptr;
+    if (only == nullptr) return nullptr;
+    RangeTblEntry& entry = *rt_fetch(only->rtindex, query.rtable);
+    if (IsFactTable(entry) && entry.tablesample == nullptr)
+      return New<Source>(query, only->rtindex, nullptr);
+    if (entry.rtekind != RTE_SUBQUERY || entry.security_barrier || !OnlyChooses(*entry.subquery))
+      return nullptr;
+    Source* inner = Of(*entry.subquery);
+    return inner != nullptr ? New<Source>(query, only->rtindex, inner) : nullptr;
+  }
+
+  Source(Query& query, int index, Source* inner) : query_(query), index_(index), inner_(inner) {}
+
+  [[nodiscard]] schema::Role RoleOf(const Var& var) const {
+    if (var.varlevelsup != 0 || var.varno != index_ || var.varattno <= 0)
+      RefuseUnmasked("a whole row, or a column of an outer query");
+    if (inner_ != nullptr) {
+      return inner_->RoleOf(
+          *As<Var>(get_tle_by_resno(inner_->query_.targetList, var.varattno)->expr));
+    }
+    const schema::ColumnRef* column = Table().Find(get_attname(entry().relid, var.varattno, false));
+    return column != nullptr ? column->role : schema::Role::kMeasure;
+  }
+
+  [[nodiscard]] bool Reads(Node* node, schema::Role role) const {
+    if (node == nullptr) return false;
+    if (const auto* var = As<Var>(node)) return RoleOf(*var) == role;
+    return AnyChild(node, [&](Node* child) { return Reads(child, role); });
+  }
+
+  [[nodiscard]] bool IsOfLevels(Node* node) const {
+    return IsHarmless(node) && !Reads(node, schema::Role::kMeasure) &&
+           !Reads(node, schema::Role::kEntity);
+  }
+
+  [[nodiscard]] bool IsEntity(Node* node) const {
+    return IsA(node, Var) && RoleOf(*As<Var>(node)) == schema::Role::kEntity;
+  }
+
+  // Whether `test` holds for this query's WHERE and for each view's.
+  [[nodiscard]] bool AllConditions(absl::FunctionRef<bool(const Source&, Node*)> test) const {
+    return std::ranges::all_of(Each(Conjuncts(query_.jointree->quals)),
+                               [&](Node* condition) { return test(*this, condition); }) &&
+           (inner_ == nullptr || inner_->AllConditions(test));
+  }
+
+  // The views are made to pass it on. It needs no grant, since only its count is taken.
+  Var* Entity() {
+    if (inner_ == nullptr) {
+      const pb::TableSchema& schema = Table().description().schema();
+      if (!schema.has_entity()) RefuseUnmasked("a table that has no participants");
+      const AttrNumber column = get_attnum(entry().relid, schema.entity().name().c_str());
+      const Oid type = get_atttype(entry().relid, column);
+      return makeVar(index_, column, type, -1, get_typcollation(type), 0);
+    }
+    List*& columns = inner_->query_.targetList;
+    TargetEntry* passed =
+        makeTargetEntry(AsExpr(inner_->Entity()), static_cast<AttrNumber>(list_length(columns) + 1),
+                        pstrdup("participant"), false);
+    columns = lappend(columns, passed);
+    entry().eref->colnames = lappend(entry().eref->colnames, makeString(passed->resname));
+    return makeVarFromTargetEntry(index_, passed);
+  }
+
+  // Only an UPDATE has a use for that field, and no fact table takes one.
+  void Mark(std::uint32_t least) const {
+    if (inner_ != nullptr) return inner_->Mark(least);
+    getRTEPermissionInfo(query_.rteperminfos, &entry())->updatedCols =
+        bms_make_singleton(static_cast<int>(least));
+  }
+
+  static bool OnlyChooses(const Query& query) {
+    return query.commandType == CMD_SELECT && !IsGrouped(query) && !query.hasWindowFuncs &&
+           query.distinctClause == NIL && query.sortClause == NIL && query.limitCount == nullptr &&
+           query.limitOffset == nullptr && query.setOperations == nullptr && query.cteList == NIL &&
+           query.rowMarks == NIL &&
+           std::ranges::all_of(Each<TargetEntry>(query.targetList), [](const TargetEntry* target) {
+             return IsA(target->expr, Var) && !target->resjunk;
+           });
+  }
+
+ private:
+  [[nodiscard]] RangeTblEntry& entry() const { return *rt_fetch(index_, query_.rtable); }
+
+  // Not the statement's snapshot: planning mustn't start a transaction's epoch.
+  [[nodiscard]] const FactTable& Table() const {
+    const auto find = [&] {
+      const auto& tables = Snapshot::Latest().tables;
+      return tables ? FindTable(*tables, entry().relid) : nullptr;
+    };
+    if (!std::exchange(has_looked_, true)) Snapshot::Look();  // It may have gained a level.
+    if (find() == nullptr) RefuseUnmasked("a table that has been dropped");
+    return *find();
+  }
+
+  Query& query_;
+  int index_;
+  Source* inner_;
+  mutable bool has_looked_ = false;
+};
+
+class Masker {
+ public:
+  explicit Masker(std::uint32_t least) : least_(least) {}
+
+  // Whatever reads only masked results is free to do anything with them.
+  void Visit(Node* node) {
+    auto* query = As<Query>(node);
+    if (query != nullptr && (IsGrouped(*query) || query->distinctClause != NIL)) {
+      if (Source* source = Source::Of(*query)) return Mask(*query, *source);
+    }
+    if (const auto* entry = As<RangeTblEntry>(node)) {
+      if (IsFactTable(*entry)) RefuseUnmasked("single facts, or a join before the aggregates");
+      return;
+    }
+    ForEachChild(
+        node, [&](Node* child) { Visit(child); }, QTW_EXAMINE_RTES_BEFORE | QTW_IGNORE_JOINALIASES);
+  }
+
+ private:
+  // It may test measures, so not even an error may tell whether some fact passes it.
+  [[nodiscard]] bool IsSilent(const Source& source, Node* condition) const {
+    if (condition == nullptr) return true;
+    if (const auto* junction = As<BoolExpr>(condition)) {
+      return std::ranges::all_of(Each(junction->args),
+                                 [&](Node* part) { return IsSilent(source, part); });
+    }
+    if (const auto* link = As<SubLink>(condition)) return IsCohort(source, *link);
+    return CannotFail(condition) && !source.Reads(condition, schema::Role::kEntity);
+  }
+
+  // entity IN (SELECT entity FROM facts WHERE ...)
+  [[nodiscard]] bool IsCohort(const Source& source, const SubLink& link) const {
+    const OpExpr* test = link.subLinkType == ANY_SUBLINK ? BinaryOperation(link.testexpr) : nullptr;
+    Query& members = *As<Query>(link.subselect);
+    if (test == nullptr || BuiltinOperatorName(test->opno) != "=" ||
+        !source.IsEntity(Nth(test->args, 0)) || !IsA(Nth(test->args, 1), Param) ||
+        !Source::OnlyChooses(members)) {
+      return false;
+    }
+    const Source* inner = Source::Of(members);
+    if (inner == nullptr ||
+        !inner->IsEntity(AsNode(Nth<TargetEntry>(members.targetList, 0)->expr)) ||
+        !inner->AllConditions(std::bind_front(&Masker::IsSilent, this))) {
+      return false;
+    }
+    inner->Mark(least_);
+    return true;
+  }
+
+  // A masked group shows its keys. So if those came from a condition on anything but levels, they
+  // would tell that about a few participants.
+  void CheckGroups(const Query& query, const Source& source) const {
+    List* keys = IsGrouped(query) ? NIL : get_tlist_exprs(query.targetList, true);
+    for (const auto* entry : Each<RangeTblEntry>(query.rtable)) {
+      if (entry->rtekind == RTE_GROUP) keys = entry->groupexprs;
+    }
+    if (!source.IsOfLevels(AsNode(keys)))
+      RefuseUnmasked("grouping by anything but levels and built-in functions of them");
+    if (source.AllConditions(&Source::IsOfLevels)) return;
+    if (keys != NIL || !IsGrouped(query))
+      RefuseUnmasked("groups whose WHERE tests more than levels");
+    if (!source.AllConditions(std::bind_front(&Masker::IsSilent, this)))
+      RefuseUnmasked("this WHERE");
+  }
+
+  // Each has the participants that add to it counted, so no argument or filter can narrow it
+  // unseen.
+  Node* Masked(Aggref& call, const Source& source, Var* entity) const {
+    static constexpr auto kAllowed =
+        std::to_array<std::string_view>({"count", "sum", "avg", "stddev", "stddev_samp",
+                                         "stddev_pop", "variance", "var_samp", "var_pop"});
+    const char* name = get_func_name(call.aggfnoid);
+    if (call.aggfnoid >= FirstGenbkiObjectId || !std::ranges::contains(kAllowed, name))
+      RefuseUnmasked(psprintf("the aggregate %s", name));
+    Node* filter = AsNode(call.aggfilter);
+    if (call.aggorder != NIL || checkExprHasSubLink(filter) || !IsSilent(source, filter))
+      RefuseUnmasked("this FILTER, or ORDER BY in an aggregate");
+    List* conditions = Conjuncts(Copy(filter));
+    if (call.args != NIL) {
+      Node* argument = AsNode(Nth<TargetEntry>(call.args, 0)->expr);
+      const bool is_count = strcmp(name, "count") == 0;
+      if (!IsA(argument, Var) ||
+          (!is_count && (source.IsEntity(argument) || call.aggdistinct != NIL)))
+        RefuseUnmasked("an aggregate of anything but a column, or a sum of participants' ids");
+      if (!source.IsEntity(argument))
+        conditions = lappend(conditions, IsNotNullTest(Copy(argument)));
+    }
+    return Choice(HasEnough(entity, conditions), AsNode(&call), NullLike(AsNode(&call)));
+  }
+
+  Node* HasEnough(Var* entity, List* conditions) const {
+    Aggref* count = AggregateCall(F_COUNT_ANY, ListOf(Copy(entity)));
+    SortGroupClause* distinct = makeNode(SortGroupClause);
+    distinct->tleSortGroupRef = Nth<TargetEntry>(count->args, 0)->ressortgroupref = 1;
+    get_sort_group_operators(entity->vartype, true, true, false, &distinct->sortop, &distinct->eqop,
+                             nullptr, &distinct->hashable);
+    count->aggdistinct = ListOf(distinct);
+    if (conditions != NIL) count->aggfilter = AsExpr(Conjunction(conditions));
+    Const* least = makeConst(INT4OID, -1, InvalidOid, 4, UInt32GetDatum(least_), false, true);
+    return AsNode(makeFuncExpr(OwnFunction("is_enough", {INT8OID, INT4OID}), BOOLOID,
+                               ListOf(count, least), InvalidOid, InvalidOid, COERCE_EXPLICIT_CALL));
+  }
+
+  // For what a query computes from its groups.
+  Node* WithMasks(Node* node, Query& query, const Source& source, Var* entity) {
+    if (auto* call = As<Aggref>(node)) return Masked(*call, source, entity);
+    if (IsA(node, FuncExpr) && As<FuncExpr>(node)->funcid == OwnFunction("masked", {})) {
+      query.hasAggs = true;
+      return Negation(HasEnough(entity, NIL));
+    }
+    if (auto* link = As<SubLink>(node)) {
+      if (ReachesOut(link->subselect)) RefuseUnmasked("a correlated subquery");
+      Visit(link->subselect);
+      if (link->testexpr != nullptr)
+        link->testexpr = WithMasks(link->testexpr, query, source, entity);
+      return node;
+    }
+    return MapChildren(node, [&](Node* child) { return WithMasks(child, query, source, entity); });
+  }
+
+  void Mask(Query& query, Source& source) {
+    if (query.commandType != CMD_SELECT || query.rowMarks != NIL) RefuseUnmasked("locking rows");
+    CheckGroups(query, source);
+    Var* entity = source.Entity();
+    const auto mask = [&](Node* node) { return WithMasks(node, query, source, entity); };
+    if (IsGrouped(query) && query.targetList != NIL)
+      query.targetList = AsList(mask(AsNode(query.targetList)));
+    if (query.havingQual != nullptr) query.havingQual = mask(query.havingQual);
+    if (query.cteList != NIL) Visit(AsNode(query.cteList));
+    source.Mark(least_);
+  }
+
+  std::uint32_t least_;
+};
+
+}  // namespace
+
+void MaskSmallCounts(Query& query, std::uint32_t least) { Masker(least).Visit(AsNode(&query)); }
+
+bool IsMasked(const RTEPermissionInfo& table, std::uint32_t least) {
+  return table.requiredPerms == ACL_SELECT &&
+         bms_next_member(table.updatedCols, static_cast<int>(least) - 1) >= 0;
+}
+
+bool IsEnough(std::int64_t participants, std::int32_t least) {
+  static TimestampTz told = 0;
+  if (participants >= least) return true;
+  const TimestampTz statement = GetCurrentStatementStartTimestamp();
+  if (std::exchange(told, statement) != statement) {
+    ereport(NOTICE, errmsg("aggregates of fewer than %d participants are masked as NULL", least),
+            errhint("Select shellcube.masked() to mark such groups."));
+  }
+  return false;
+}
+
+void RefuseUnmasked(const char* what) {
+  Raise(ERRCODE_INSUFFICIENT_PRIVILEGE,
+        psprintf("you are limited to aggregates, which doesn't allow %s", what),
+        "Use count, sum, avg, stddev or variance of one table's columns, grouped and filtered by "
+        "levels. Compare measures with constants in FILTER, or in a WHERE without GROUP BY.");
+}
+
+}  // namespace shellcube::postgres

@@ -1,0 +1,22 @@
+// Limits a session to aggregates of enough participants: see docs/small-counts.md.
+#pragma once
+
+#include "postgres/nodes.h"
+
+namespace shellcube::postgres {
+
+// Makes every aggregate of facts NULL unless it is of at least `least` participants, and marks the
+// fact tables that it has dealt with. Raises if they are read in any way that it doesn't know.
+void MaskSmallCounts(Query& query, std::uint32_t least);
+
+// Whether a plan reads this table only through such masks. Nothing else can leave that mark, so a
+// table that came into the plan later, or a plan from before the policy, lacks it.
+bool IsMasked(const RTEPermissionInfo& table, std::uint32_t least);
+
+// For the SQL function of that name. It tells the client once in each statement if the answer is
+// no.
+bool IsEnough(std::int64_t participants, std::int32_t least);
+
+[[noreturn]] void RefuseUnmasked(const char* what);
+
+}  // namespace shellcube::postgres

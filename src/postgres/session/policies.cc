@@ -1,0 +1,119 @@
+#include "postgres/session/policies.h"
+
+#include <map>
+
+#include "cluster/catalog/policies.h"
+
+extern "C" {
+#include <access/genam.h>
+#include <utils/inval.h>
+}
+
+namespace shellcube::postgres {
+namespace {
+
+// The columns of shellcube.role_policies: see gateway/postgres/policy_table.h.
+constexpr AttrNumber kRole = 1;
+constexpr AttrNumber kPolicy = 3;
+
+// For each role's name, its pb::Policy messages. In order, so that equal sets are spelt alike.
+std::map<std::string, std::map<std::string, pb::Policy>, std::less<>> by_role;
+std::uint64_t invalidations = 1;
+std::uint64_t loaded_after = 0;  // That many.
+
+PoliciesPtr latest;
+std::tuple<std::uint64_t, Oid, Oid> latest_for;  // A load, and the session's two roles.
+TimestampTz changed = 0;
+
+void Load() {
+  const std::uint64_t seen = invalidations;
+  by_role.clear();
+  Relation table = table_open(
+      get_relname_relid("role_policies", get_namespace_oid("shellcube", false)), AccessShareLock);
+  // With no snapshot given it takes a fresh one, whatever the transaction's isolation.
+  SysScanDesc scan = systable_beginscan(table, InvalidOid, false, nullptr, 0, nullptr);
+  while (HeapTuple row = systable_getnext(scan)) {
+    bool is_null = false;
+    const Datum role = heap_getattr(row, kRole, RelationGetDescr(table), &is_null);
+    const std::string_view bytes =
+        TextOf(heap_getattr(row, kPolicy, RelationGetDescr(table), &is_null));
+    const bool is_whole =
+        by_role[NameStr(*DatumGetName(role))][std::string(bytes)].ParseFromString(bytes);
+    if (!is_whole) Raise(ERRCODE_DATA_CORRUPTED, "a policy in shellcube.role_policies is damaged");
+  }
+  systable_endscan(scan);
+  table_close(table, AccessShareLock);
+  loaded_after = seen;
+}
+
+const std::map<std::string, pb::Policy>& PoliciesOf(Oid role) {
+  static const std::map<std::string, pb::Policy> kNone;
+  const auto found = by_role.find(std::string_view(GetUserNameFromId(role, false)));
+  return found == by_role.end() ? kNone : found->second;
+}
+
+// Two that differ only in their names hide the same.
+bool HasOneLike(const Policies& policies, const pb::Policy& policy) {
+  return std::ranges::any_of(policies.list(), [&](pb::Policy own) {
+    own.set_name(policy.name());
+    if (own.min_participants() > policy.min_participants())
+      own.set_min_participants(policy.min_participants());
+    return own.SerializeAsString() == policy.SerializeAsString();
+  });
+}
+
+}  // namespace
+
+Policies::Policies(std::string serialized) : bytes_(std::move(serialized)) {
+  SC_CHECK(list_.ParseFromString(bytes_));
+  for (const pb::Policy& policy : list()) {
+    min_participants_ = std::max(min_participants_, policy.min_participants());
+  }
+}
+
+bool Policies::Restrict(const pb::TableSchema& table) const {
+  return std::ranges::any_of(
+      list(), [&](const pb::Policy& policy) { return cluster::Restricts(policy, table); });
+}
+
+// The outer user differs only after SET ROLE, which is how an administrator tries a policy out.
+const PoliciesPtr& LatestPolicies() {
+  while (!ArePoliciesFresh()) Load();
+  const std::tuple wanted(loaded_after, GetSessionUserId(), GetOuterUserId());
+  if (latest_for == wanted) return latest;
+  const auto& of_session = PoliciesOf(GetSessionUserId());
+  const auto& of_outer = PoliciesOf(GetOuterUserId());
+  std::map<std::string, pb::Policy> both = of_session;
+  both.insert(of_outer.begin(), of_outer.end());
+  pb::Policies all;
+  for (const pb::Policy& policy : std::views::values(both)) *all.add_policies() = policy;
+  if (!latest || latest->bytes() != all.SerializeAsString()) {
+    if (latest) changed = GetCurrentStatementStartTimestamp();
+    latest = std::make_shared<Policies>(all.SerializeAsString());
+  }
+  latest_for = wanted;
+  return latest;
+}
+
+TimestampTz WhenPoliciesChanged() { return changed; }
+
+bool ArePoliciesFresh() { return loaded_after == invalidations; }
+
+void CheckLendsNoMore(Oid role, const pb::TableSchema& table) {
+  if (by_role.empty() || role == GetSessionUserId()) return;
+  for (const pb::Policy& policy : std::views::values(PoliciesOf(role))) {
+    if (!cluster::Restricts(policy, table) || HasOneLike(*latest, policy)) continue;
+    Raise(ERRCODE_INSUFFICIENT_PRIVILEGE,
+          psprintf("a view or function of \"%s\" can't read \"%s\" for you, since its owner is "
+                   "under a policy that you are not",
+                   GetUserNameFromId(role, false), table.name().c_str()),
+          "Its owner can give the view the option security_invoker, or use shellcube.share.");
+  }
+}
+
+void InstallPolicyInvalidation() {
+  CacheRegisterSyscacheCallback(
+      FOREIGNDATAWRAPPEROID, [](Datum, int, uint32) { ++invalidations; }, 0);
+}
+
+}  // namespace shellcube::postgres

@@ -1,0 +1,186 @@
+#include "postgres/session/sharing.h"
+
+#include "postgres/harmless.h"
+#include "postgres/plan/tables.h"
+#include "postgres/session/coordinator.h"
+#include "postgres/session/rights.h"
+#include "postgres/session/statement.h"
+
+extern "C" {
+#include <executor/spi.h>
+#include <rewrite/rewriteHandler.h>
+}
+
+namespace shellcube::postgres {
+namespace {
+
+// Far more than compresses to what a shared table may take, and less than a request may be.
+constexpr std::size_t kMostBytes = 24 << 20;
+constexpr int kRowsAtOnce = 1000;
+
+[[noreturn]] void Refuse(const char* what) {
+  Raise(ERRCODE_FEATURE_NOT_SUPPORTED, psprintf("what is shared can't use %s", what),
+        "Every gateway must have it, and others run it with their own rights. So use only fact "
+        "tables, what is already shared with the group, built-in types, and built-in functions "
+        "that aren't volatile.");
+}
+
+// Those such as regclass hold numbers that mean something on one gateway only.
+void CheckType(Oid type) {
+  const Oid element = OidIsValid(get_element_type(type)) ? get_element_type(type) : type;
+  const char* name = format_type_be(element);
+  if (type >= FirstGenbkiObjectId || std::string_view(name).starts_with("reg") ||
+      element == ACLITEMOID) {
+    Refuse(psprintf("the type %s", name));
+  }
+}
+
+void CheckPortable(Node* node, Oid group_schema) {
+  if (const auto* entry = As<RangeTblEntry>(node)) {
+    if (entry->tablesample != nullptr) Refuse("TABLESAMPLE");
+    if (entry->rtekind != RTE_RELATION || get_rel_namespace(entry->relid) == group_schema ||
+        TableIdOf(entry->relid)) {
+      return;
+    }
+    Refuse(psprintf("\"%s\", which is not shared with the group", get_rel_name(entry->relid)));
+  }
+  if (!CallsNothingHarmful(node)) Refuse("a user's or a volatile function, or one that runs SQL");
+  if (IsA(node, Const) || IsA(node, RelabelType) || IsA(node, CoerceViaIO) || IsA(node, RowExpr) ||
+      IsA(node, ArrayCoerceExpr) || IsA(node, ArrayExpr) || IsA(node, JsonExpr) ||
+      IsA(node, FuncExpr)) {
+    CheckType(exprType(node));
+  }
+  if (const auto* function =
+          IsA(node, RangeTblFunction) ? castNode(RangeTblFunction, node) : nullptr)
+    for (const ListCell& type : Cells(function->funccoltypes)) CheckType(type.oid_value);
+  if (IsA(node, TableFunc)) Refuse("XMLTABLE or JSON_TABLE");
+  const auto is_users = [](Oid object) { return object >= FirstNormalObjectId; };
+  if ((IsA(node, OpExpr) && is_users(As<OpExpr>(node)->opno)) ||
+      (IsA(node, CollateExpr) && is_users(castNode(CollateExpr, node)->collOid)) ||
+      (IsA(node, Query) && As<Query>(node)->rowMarks != NIL)) {
+    Refuse("a user's operator or collation, or FOR UPDATE");
+  }
+  ForEachChild(
+      node, [&](Node* child) { CheckPortable(child, group_schema); },
+      QTW_EXAMINE_RTES_BEFORE | QTW_IGNORE_JOINALIASES);
+}
+
+// So that the text means the same in any session.
+int UseStandardSpelling() {
+  const int level = NewGUCNestLevel();
+  for (const auto& [name, value] : std::to_array<std::pair<const char*, const char*>>(
+           {{"search_path", "pg_catalog"},
+            {"datestyle", "ISO"},
+            {"intervalstyle", "postgres"},
+            {"extra_float_digits", "3"},
+            {"standard_conforming_strings", "on"}})) {
+    set_config_option(name, value, PGC_USERSET, PGC_S_SESSION, GUC_ACTION_SAVE, true, 0, false);
+  }
+  return level;
+}
+
+// The caller's own SELECT, so that it gets only what the caller may read.
+void ReadRows(Relation relation, pb::SharingRequest& request) {
+  SPI_connect();
+  const char* name = quote_qualified_identifier(get_namespace_name(RelationGetNamespace(relation)),
+                                                RelationGetRelationName(relation));
+  Portal cursor = SPI_cursor_open_with_args(nullptr, psprintf("TABLE %s", name), 0, nullptr,
+                                            nullptr, nullptr, true, 0);
+  TupleDesc columns = cursor->tupDesc;
+  if (columns->natts == 0) Refuse("a table without columns");
+  for (int i = 0; i < columns->natts; ++i) {
+    const FormData_pg_attribute& attribute = *TupleDescAttr(columns, i);
+    CheckType(attribute.atttypid);
+    const char* type = format_type_with_typemod(attribute.atttypid, attribute.atttypmod);
+    pb::Shared::Column& column = *request.mutable_shared()->add_columns();
+    column.set_name(NameStr(attribute.attname));
+    column.set_type(type);
+  }
+  std::size_t bytes = 0;
+  for (SPI_cursor_fetch(cursor, true, kRowsAtOnce); SPI_processed != 0;
+       SPI_cursor_fetch(cursor, true, kRowsAtOnce)) {
+    for (HeapTuple tuple : std::span(SPI_tuptable->vals, SPI_processed)) {
+      pb::SharedRows::Row& row = *request.mutable_rows()->add_rows();
+      for (int i = 0; i < columns->natts; ++i) {
+        const char* value = SPI_getvalue(tuple, SPI_tuptable->tupdesc, i + 1);
+        if (value == nullptr) row.add_null_at(static_cast<std::uint32_t>(i));
+        const std::string_view text = value != nullptr ? value : "";
+        bytes += text.size() + 8;
+        if (bytes > kMostBytes) {
+          Raise(ERRCODE_PROGRAM_LIMIT_EXCEEDED, psprintf("%s is too large to share", name),
+                "Share a view that selects the rows, or have an operator load them as a table.");
+        }
+        row.add_values(text);
+      }
+    }
+    SPI_freetuptable(SPI_tuptable);
+  }
+  SPI_cursor_close(cursor);
+  SPI_finish();
+}
+
+pb::SharingRequest& NewRequest(pb::BackendRequest& request, const char* name, const char* group) {
+  if (GetUserId() != GetSessionUserId())
+    Raise(ERRCODE_INSUFFICIENT_PRIVILEGE, "only the user who logged in can share or unshare");
+  PreventCommandIfReadOnly("shellcube.share");
+  pb::Shared& shared = *request.mutable_sharing()->mutable_shared();
+  shared.set_author(GetUserNameFromId(GetSessionUserId(), false));
+  shared.set_group(group);
+  shared.set_name(name);
+  return *request.mutable_sharing();
+}
+
+void Send(const pb::BackendRequest& request) {
+  StatementSnapshot();  // It makes sure of the connection, and of the audit record.
+  const pb::BackendReply& reply = *Call(request).message;
+  RaiseAnyFailure(reply);
+  AwaitSerial(reply.pin().access_serial());
+}
+
+const char* Summary(const pb::SharingRequest& request) {
+  if (!request.shared().query().empty()) return "a view";
+  const int rows = request.rows().rows_size();
+  for (const auto& table : StatementSnapshot().tables()) {
+    const std::string& entity = table->description().schema().entity().name();
+    if (!std::ranges::contains(request.shared().columns(), entity, &pb::Shared::Column::name))
+      continue;
+    return psprintf("a cohort of %d rows, less any whose %s is withdrawn", rows, entity.c_str());
+  }
+  return psprintf(
+      "a list of %d rows. No column is named as a table's entity, so no withdrawal "
+      "will reach it",
+      rows);
+}
+
+}  // namespace
+
+const char* Share(Oid relation, const char* group) {
+  if (!object_ownercheck(RelationRelationId, relation, GetUserId()))
+    aclcheck_error(ACLCHECK_NOT_OWNER, OBJECT_TABLE, get_rel_name(relation));
+  Relation source = table_open(relation, AccessShareLock);
+  const char* name = pstrdup(RelationGetRelationName(source));
+  auto& request = NewMessage<pb::BackendRequest>(NewArena());
+  pb::SharingRequest& sharing = NewRequest(request, name, group);
+  const int level = UseStandardSpelling();
+  if (source->rd_rel->relkind == RELKIND_VIEW) {
+    Query* query = Copy(get_view_query(source));
+    AcquireRewriteLocks(query, false, false);
+    CheckPortable(AsNode(query), get_namespace_oid(group, true));
+    sharing.mutable_shared()->set_query(
+        TextOf(DirectFunctionCall1(pg_get_viewdef, ObjectIdGetDatum(relation))));
+  } else {
+    ReadRows(source, sharing);
+  }
+  AtEOXact_GUC(true, level);
+  table_close(source, NoLock);
+  Send(request);
+  return psprintf("%s is %s", quote_qualified_identifier(group, name), Summary(sharing));
+}
+
+void Unshare(const char* name, const char* group) {
+  auto& request = NewMessage<pb::BackendRequest>(NewArena());
+  NewRequest(request, name, group).set_unshare(true);
+  Send(request);
+}
+
+}  // namespace shellcube::postgres

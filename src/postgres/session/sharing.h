@@ -1,0 +1,13 @@
+// The SQL functions share and unshare: see docs/groups.md. Each takes effect at once, whatever
+// becomes of the transaction, and returns when this gateway shows the change.
+#pragma once
+
+#include "postgres/server.h"
+
+namespace shellcube::postgres {
+
+// Says what was shared, for the caller to read.
+const char* Share(Oid relation, const char* group);
+void Unshare(const char* name, const char* group);
+
+}  // namespace shellcube::postgres

@@ -1,0 +1,141 @@
+"""A user who is limited to aggregates gets exact ones, masked ones, or a refusal."""
+
+import pytest
+from psycopg.errors import InsufficientPrivilege
+
+import sql_table
+from analysts import add_analyst
+
+LEAST = 10
+COHORT = "pid IN (SELECT pid FROM visits WHERE dx LIKE 'A%' AND lab > 1.5)"
+# An aggregate, and which facts add to it.
+AGGREGATES = {
+    "count(*)": "true",
+    "count(DISTINCT pid)": "true",
+    "count(DISTINCT dx)": "dx IS NOT NULL",
+    "sum(cost)": "cost IS NOT NULL",
+    "avg(minutes) FILTER (WHERE cost > 500)": "cost > 500 AND minutes IS NOT NULL",
+    "count(*) FILTER (WHERE smoker AND age IN (5, 10))": "smoker AND age IN (5, 10)",
+}
+CLAUSES = [
+    "",
+    "GROUP BY region, clinic, year",
+    "WHERE lower(region) = 'north' GROUP BY ROLLUP (dx, extract(year FROM day))",
+    f"WHERE cost BETWEEN 1 AND 800 AND {COHORT}",
+    "WHERE cost > 899 AND sex = 'F'",
+    "WHERE region = 'nowhere'",
+]
+REFUSED = [
+    "TABLE visits",
+    "COPY visits TO STDOUT",
+    "SELECT region FROM visits LIMIT 1",
+    "SELECT DISTINCT pid FROM visits",
+    "SELECT DISTINCT ON (region) region, cost FROM visits",
+    "SELECT DISTINCT region, count(*) OVER (PARTITION BY region) FROM visits",
+    "SELECT pid, count(*) FROM visits GROUP BY 1",
+    "SELECT cost FROM visits GROUP BY 1",
+    "SELECT v FROM visits v GROUP BY 1",
+    "SELECT max(cost) FROM visits",
+    "SELECT array_agg(pid) FROM visits",
+    "SELECT sum(pid) FROM visits",
+    "SELECT sum(CASE WHEN clinic = 'c1' AND age = 5 THEN cost ELSE 0 END) FROM visits",
+    "SELECT count(*) FROM visits WHERE pid = -20",
+    "SELECT count(*) FROM visits WHERE 1 / (cost - 5) > 0",
+    "SELECT count(*) FROM visits WHERE cost > 899 AND region::int = 1",
+    r"SELECT count(*) FROM visits WHERE cost > 899 AND region LIKE 'n\'",
+    "SELECT count(*) FILTER (WHERE spy(cost)) FROM visits",
+    "SELECT count(*) FROM visits WHERE spy(region)",
+    "SELECT count(*) FROM visits WHERE random() < 2",
+    "SELECT day, count(*) FROM visits WHERE cost > 899 GROUP BY 1",
+    "SELECT day, count(*) FROM (SELECT * FROM visits WHERE cost > 899) v GROUP BY 1",
+    f"SELECT day, count(*) FROM visits WHERE {COHORT} GROUP BY 1",
+    "SELECT count(*) FROM visits, generate_series(1, 10)",
+    "SELECT count(*) FROM (SELECT pid FROM visits GROUP BY 1) p",
+    "SELECT count(*) FROM (SELECT * FROM visits LIMIT 1) v",
+    "SELECT (SELECT count(v.cost)) FROM visits v",
+    "SELECT count(*), (SELECT max(cost) FROM visits) FROM visits",
+    "SELECT (SELECT count(*) FROM visits WHERE age = n) FROM generate_series(1, 3) n",
+    "SELECT EXISTS (SELECT FROM visits WHERE cost > 899)",
+    "WITH v AS (TABLE visits) SELECT count(*), (SELECT cost FROM v LIMIT 1) FROM visits",
+    "SELECT * FROM facts()",
+    "SELECT * FROM nested(), (SELECT count(*) FROM visits) c",
+    "SELECT query_to_xml('TABLE visits', false, false, '')",
+    "EXPLAIN ANALYZE SELECT count(*) FROM visits",
+]
+
+
+@pytest.fixture(scope="module")
+def cluster(make_module_cluster):
+    return sql_table.fill(make_module_cluster(nodes=3, disks=1, gateways=2))
+
+
+def limit(cluster, user):
+    cluster.run("policy add", "counts", "--user", user, "--min-participants", LEAST)
+
+
+@pytest.fixture(scope="module")
+def guest(cluster):
+    connect = add_analyst(cluster, "guest", "visits")
+    limit(cluster, "guest")
+    with connect(1) as session:
+        session.execute(
+            """CREATE FUNCTION spy(anyelement) RETURNS boolean IMMUTABLE LANGUAGE plpgsql
+                 AS 'BEGIN RETURN true; END';
+               CREATE FUNCTION facts() RETURNS SETOF visits STABLE LANGUAGE sql AS 'TABLE visits';
+               CREATE FUNCTION nested() RETURNS SETOF visits STABLE LANGUAGE sql
+                 AS 'SELECT * FROM facts()'"""
+        )
+        yield session
+
+
+@pytest.mark.parametrize("clauses", CLAUSES)
+def test_each_aggregate_is_exact_or_masked_by_its_own_participants(cluster, guest, clauses):
+    masked = [
+        f"CASE WHEN count(DISTINCT pid) FILTER (WHERE {facts}) >= {LEAST} THEN {call} END"
+        for call, facts in AGGREGATES.items()
+    ]
+    plain = f"SELECT count(DISTINCT pid) < {LEAST}, {', '.join(masked)} FROM visits {clauses}"
+    expected = sorted(cluster.query(plain.replace("FROM visits", "FROM plain.visits")), key=repr)
+    for source in "visits", "(SELECT * FROM visits) v":
+        sql = f"SELECT shellcube.masked(), {', '.join(AGGREGATES)} FROM {source} {clauses}"
+        assert sorted(guest.execute(sql), key=repr) == expected
+
+
+def test_having_order_and_outer_queries_see_only_masked_values(guest):
+    notices = []
+    guest.add_notice_handler(lambda notice: notices.append(notice.message_primary))
+    groups = "SELECT count(*) n FROM visits GROUP BY region, clinic, year"
+    counts = [n for (n,) in guest.execute(groups)]
+    assert notices == [f"aggregates of fewer than {LEAST} participants are masked as NULL"]
+    shown = [n for n in counts if n is not None]
+    assert 0 < len(shown) < len(counts)
+    assert guest.execute(f"{groups} HAVING count(*) < {LEAST}").fetchall() == []
+    assert guest.execute(f"{groups} ORDER BY n LIMIT 1").fetchall() == [(min(shown),)]
+    assert guest.execute(f"SELECT sum(n) FROM ({groups}) g").fetchall() == [(sum(shown),)]
+    members = "SELECT DISTINCT facts FROM shellcube.members WHERE level = 'day'"
+    assert all(n is None or n >= LEAST for (n,) in guest.execute(members))
+    assert len(guest.execute("SELECT DISTINCT sex FROM visits").fetchall()) == 2
+
+
+@pytest.mark.parametrize("passes", ["", "inline_functions, tie_entities"])
+def test_what_cannot_be_checked_is_refused(guest, passes):
+    guest.execute(f"SET shellcube.disabled_passes = '{passes}'")
+    for sql in REFUSED:
+        with pytest.raises(InsufficientPrivilege, match="limited to aggregates"):
+            guest.execute(sql)
+            pytest.fail(sql)
+    guest.execute("RESET shellcube.disabled_passes")
+
+
+def test_a_plan_from_before_the_limit_is_masked_too(cluster):
+    few = "SELECT count(*), shellcube.masked() FROM visits WHERE day = '2023-01-02'"
+    with add_analyst(cluster, "early", "visits")() as session:
+        session.execute(f"BEGIN ISOLATION LEVEL REPEATABLE READ; PREPARE few AS {few}")
+        [(count, is_masked)] = session.execute("EXECUTE few")
+        assert count > 0 and not is_masked
+        limit(cluster, "early")
+        try:
+            assert session.execute("EXECUTE few").fetchall() == [(None, True)]
+        except InsufficientPrivilege:
+            session.execute("ROLLBACK")
+            assert session.execute("EXECUTE few").fetchall() == [(None, True)]
