@@ -17,31 +17,6 @@ namespace {
 
 using pb::Expr;
 
-// Years here begin in March, so that a leap day is the last. They count from 4801 BC, which starts
-// a cycle of 400 and precedes every date, so all is unsigned.
-constexpr std::int64_t kYearsBefore = 4800;
-constexpr std::int64_t kDaysBefore = 719'468 + (kYearsBefore / 400 * 146'097);
-
-struct Date {
-  std::uint64_t months;  // Since March of the first year.
-  std::uint64_t day;     // From 0.
-};
-
-Date DateOf(std::int64_t days) {
-  const std::uint64_t quarter_days = (4 * (days + kDaysBefore)) + 3;
-  const std::uint64_t in_century = quarter_days % 146'097 | 3;
-  const std::uint64_t year = (100 * (quarter_days / 146'097)) + (in_century / 1461);
-  const std::uint64_t in_year = in_century % 1461 / 4;
-  const std::uint64_t month = ((5 * in_year) + 2) / 153;
-  return {.months = (12 * year) + month, .day = in_year - (((153 * month) + 2) / 5)};
-}
-
-std::int64_t FirstDayOf(std::uint64_t months) {
-  const std::uint64_t year = months / 12;
-  const std::uint64_t days = (365 * year) + (year / 4) - (year / 100) + (year / 400);
-  return static_cast<std::int64_t>(days + (((153 * (months % 12)) + 2) / 5)) - kDaysBefore;
-}
-
 // Bob Jenkins's lookup3, from PostgreSQL's starting state, and with its place for the last bytes.
 std::int32_t Hash(std::string_view bytes) {
   std::array<std::uint32_t, 3> state{};
@@ -83,39 +58,26 @@ std::int64_t HashOfDigits(const Expr& expr, std::int64_t value) {
 }  // namespace
 
 std::optional<std::int64_t> AddMonths(std::int64_t days, std::int64_t months) {
-  const Date date = DateOf(days);
-  const std::uint64_t month = date.months + months;
-  if (month > std::uint64_t{1} << 32) return {};
-  const std::int64_t moved =
-      std::min(FirstDayOf(month) + static_cast<std::int64_t>(date.day), FirstDayOf(month + 1) - 1);
+  constexpr std::int64_t kMostMonths = 12 * 6'000'000;
+  const Date<std::uint64_t> date(days);
+  const auto year = static_cast<std::int64_t>(date.year());
+  if (months > kMostMonths || months < -12 * (year + 5000)) return {};
+  const auto moved = static_cast<std::int64_t>(date.PlusMonths(months));
   return IsDate(moved) ? std::optional(moved) : std::nullopt;
-}
-
-void ApplyFunction(const Expr& expr, Input a, Input b, std::size_t words, std::int64_t* out,
-                   Word* doubtful) {
-  std::optional<std::int64_t> result;
-  for (std::size_t row = 0; row < 64 * words; ++row) {
-    // An entity's rows are neighbours, and often have the same arguments.
-    if (row == 0 || a[row] != a[row - 1] || b[row] != b[row - 1]) {
-      result = ApplyFunction(expr, a[row], b[row]);
-    }
-    out[row] = result.value_or(0);
-    if (!result) fragment::SetBit(doubtful, row);
-  }
 }
 
 std::optional<std::int64_t> ApplyFunction(const Expr& expr, std::int64_t a, std::int64_t b) {
   if (expr.op() == Expr::HASH) return HashOfInteger(a);
   if (expr.op() >= Expr::MD5) return HashOfDigits(expr, a);
   if (!IsDate(a)) return {};
-  const Date date = DateOf(a);
+  const Date<std::uint64_t> date(a);
   switch (expr.op()) {
     case Expr::YEAR:
-      return static_cast<std::int64_t>((date.months + 2) / 12) - kYearsBefore;
+      return static_cast<std::int64_t>(date.year());
     case Expr::MONTH:
-      return ((date.months + 2) % 12) + 1;
+      return date.month();
     case Expr::DAY:
-      return date.day + 1;
+      return date.day();
     default:
       return AddMonths(a, b);
   }

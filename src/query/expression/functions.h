@@ -5,15 +5,10 @@
 #include <optional>
 
 #include "proto/cuboid.pb.h"
+#include "query/expression/calendar.h"
 #include "query/expression/operators.h"
 
 namespace shellcube::query {
-
-// 4714-11-24 BC and 5874897-12-31, in days since 1970.
-inline constexpr std::int64_t kFirstDate = -2'440'588;
-inline constexpr std::int64_t kLastDate = 2'145'042'905;
-
-inline bool IsDate(std::int64_t days) { return days >= kFirstDate && days <= kLastDate; }
 
 // Gives nothing beyond the last date or the first. Requires: IsDate(days).
 std::optional<std::int64_t> AddMonths(std::int64_t days, std::int64_t months);
@@ -24,7 +19,7 @@ inline bool IsFunction(pb::Expr::Op op) {
 
 // Gives nothing for a date beyond PostgreSQL's range. Requires: IsFunction(expr.op()).
 std::optional<std::int64_t> ApplyFunction(const pb::Expr& expr, std::int64_t a, std::int64_t b);
-// The same, as Apply does it. It only sets bits of `doubtful`.
+// The same, as Apply does it.
 void ApplyFunction(const pb::Expr& expr, Input a, Input b, std::size_t words, std::int64_t* out,
                    Word* doubtful);
 

@@ -316,10 +316,7 @@ HWY_EXPORT(AddHashes);
 
 void Apply(const pb::Expr& expr, Input left, Input right, std::size_t words, std::int64_t* out,
            Word* doubtful) {
-  if (IsFunction(expr.op())) {
-    std::fill_n(doubtful, words, 0);
-    return ApplyFunction(expr, left, right, words, out, doubtful);
-  }
+  if (IsFunction(expr.op())) return ApplyFunction(expr, left, right, words, out, doubtful);
   HWY_DYNAMIC_DISPATCH(Apply)(expr, left, right, words, out, doubtful);
 }
 

@@ -10,14 +10,19 @@ namespace {
 // more is filtered again for each part of its entities.
 constexpr std::size_t kMostReadBytes = 64 << 20;
 // Aggregation does some work for each group at the end of a slice, so rows wait until they are
-// many. They stay in the third-level cache.
-constexpr std::size_t kOutputValues = 1 << 18;
+// many. They stay in the second-level cache.
+constexpr std::size_t kOutputValues = 1 << 16;
 constexpr std::size_t kOutputEntities = 1 << 15;  // With a batch more, their numbers fit 16 bits.
 
 // Rows that are waiting to be aggregated. Their owners have no gaps.
 class Output {
  public:
-  explicit Output(const StepPlan& last) : last_(last) {}
+  explicit Output(const StepPlan& last) : last_(last), columns_(last.width) {
+    const std::size_t room = kOutputValues / (last.needed_count + 1) * 5 / 4;
+    for (std::size_t i = 0; i < last.width; ++i) {
+      if (last.needed[i]) columns_[i].values = Array<std::int64_t>::WithRoom(room);
+    }
+  }
 
   void Add(const Rows& rows, const std::int64_t* ids) {
     if (rows.size() == 0) return;
@@ -30,7 +35,7 @@ class Output {
       starts_[before + i] = size_ + firsts[i];
     }
     size_ += rows.size();
-    columns_.resize(last_.width);
+
     for (std::size_t i = 0; i < last_.width; ++i) {
       if (last_.needed[i]) columns_[i].Append(rows.columns[i]);
     }

@@ -7,9 +7,6 @@ namespace {
 
 using Join = pb::Step::Join;
 
-// Testing so many rows of a list takes about as long as looking up a tuple.
-constexpr std::size_t kFewListRows = 4;
-
 Result<std::vector<Field>> KeysOf(const Join& join, const pb::Expr& (Join::Key::*side)() const,
                                   const Rows& rows, const Scope& scope) {
   std::vector<Field> keys;
@@ -137,7 +134,7 @@ class Joiner {
       const std::vector<Field> keys = SC_TRY(KeysOf(join_, &Join::Key::left, left, scope_));
       return WithoutNulls(join_, keys, kept_.list->Find(keys, left.size()));
     }
-    if (condition == nullptr || list.size() <= kFewListRows) {
+    if (condition == nullptr || !ListIndex::RecallPays(left, list, *condition, scope_)) {
       return Candidates{{Indexes(left.size(), 0), Indexes(left.size(), list.size())}};
     }
     if (!kept_.list) kept_.list = std::make_unique<ListIndex>();

@@ -105,23 +105,37 @@ std::size_t StretchesOfNumbers(const std::uint32_t* words, std::size_t rows, int
   return Stretches(words, rows, shift, numbers, starts);
 }
 
-void ExpandRanges(const std::uint32_t* begins, const std::uint32_t* ends, std::size_t ranges,
-                  std::uint32_t first, std::uint32_t* numbers, std::uint32_t* rows) {
-  // Most ranges then take one turn, which is predicted.
-  constexpr std::size_t kStep = 2 * kNumberLanes;
+// It writes `kVectors` at a turn, however few are needed.
+template <std::size_t kVectors, class D>
+HWY_INLINE void ExpandBy(D d, const std::uint32_t* begins, const std::uint32_t* ends,
+                         std::size_t ranges, std::uint32_t first, std::uint32_t* numbers,
+                         std::uint32_t* rows) {
   std::size_t at = 0;
   for (std::size_t i = 0; i < ranges; ++i) {
-    const std::size_t count = ends[i] - begins[i];
+    const std::uint32_t begin = begins[i];
+    const std::size_t count = ends[i] - begin;
     std::size_t done = 0;
     do {
-      for (const std::size_t lane : {done, done + kNumberLanes}) {
-        hn::StoreU(hn::Set(kNumbers, first + i), kNumbers, numbers + at + lane);
-        if (rows != nullptr)
-          hn::StoreU(hn::Iota(kNumbers, begins[i] + lane), kNumbers, rows + at + lane);
+      for (std::size_t k = 0; k < kVectors; ++k, done += hn::Lanes(d)) {
+        hn::StoreU(hn::Set(d, first + i), d, numbers + at + done);
+        if (rows != nullptr) hn::StoreU(hn::Iota(d, begin + done), d, rows + at + done);
       }
-      done += kStep;
     } while (done < count);
     at += count;
+  }
+}
+
+// Most ranges should take one turn, which is predicted, and a wide store costs more than a narrow
+// one.
+void ExpandRanges(const std::uint32_t* begins, const std::uint32_t* ends, std::size_t ranges,
+                  std::size_t total, std::uint32_t first, std::uint32_t* numbers,
+                  std::uint32_t* rows) {
+  if (total <= ranges) {
+    ExpandBy<1>(hn::CappedTag<std::uint32_t, 4>(), begins, ends, ranges, first, numbers, rows);
+  } else if (total <= 5 * ranges) {
+    ExpandBy<1>(kNumbers, begins, ends, ranges, first, numbers, rows);
+  } else {
+    ExpandBy<2>(kNumbers, begins, ends, ranges, first, numbers, rows);
   }
 }
 
@@ -187,8 +201,9 @@ std::size_t NumberStretches(const std::uint32_t* words, std::size_t rows, int sh
 }
 
 void ExpandRanges(const std::uint32_t* begins, const std::uint32_t* ends, std::size_t ranges,
-                  std::uint32_t first, std::uint32_t* numbers, std::uint32_t* rows) {
-  HWY_DYNAMIC_DISPATCH(ExpandRanges)(begins, ends, ranges, first, numbers, rows);
+                  std::size_t total, std::uint32_t first, std::uint32_t* numbers,
+                  std::uint32_t* rows) {
+  HWY_DYNAMIC_DISPATCH(ExpandRanges)(begins, ends, ranges, total, first, numbers, rows);
 }
 
 void Deposit(const std::int64_t* values, std::size_t rows, BitField field, int place,

@@ -27,10 +27,11 @@ std::size_t NumberStretches(const std::uint64_t* words, std::size_t rows, int sh
 std::size_t NumberStretches(const std::uint32_t* words, std::size_t rows, int shift,
                             std::uint32_t* numbers, std::uint32_t* starts);
 
-// For each row of each range, writes `first` plus the range's number and, unless `rows` is null,
-// the row.
+// The ranges have `total` rows. For each, it writes `first` plus the range's number and, unless
+// `rows` is null, the row.
 void ExpandRanges(const std::uint32_t* begins, const std::uint32_t* ends, std::size_t ranges,
-                  std::uint32_t first, std::uint32_t* numbers, std::uint32_t* rows);
+                  std::size_t total, std::uint32_t first, std::uint32_t* numbers,
+                  std::uint32_t* rows);
 
 // Some bits of each value's distance from `low`.
 struct BitField {

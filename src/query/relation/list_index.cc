@@ -7,6 +7,14 @@ constexpr std::uint64_t kMostSmall = 1 << 18;  // A table of them takes 1 MiB.
 // Tuples and matches take about 10 MiB by then. If there are more, few are worth remembering.
 constexpr std::size_t kMostRemembered = 1 << 18;
 
+std::vector<Field> FieldsRead(const Rows& left, const pb::Expr& condition, const Scope& scope) {
+  std::vector<Field> read;
+  for (const pb::Expr* leaf : scope.context().plan.FormulaOf(condition).leaves()) {
+    if (leaf->value() < std::ssize(left.columns)) read.push_back(left.columns[leaf->value()]);
+  }
+  return read;
+}
+
 }  // namespace
 
 Indexes TupleNumbers::Number(std::span<const Field> fields, std::size_t rows, bool adds) {
@@ -51,13 +59,19 @@ Candidates ListIndex::Find(std::span<const Field> keys, std::size_t rows) {
   return {Take(of_number_.ranges, numbers), of_number_.rows};
 }
 
+bool ListIndex::RecallPays(const Rows& left, const Rows& list, const pb::Expr& condition,
+                           const Scope& scope) {
+  // Testing so many rows takes as long as numbering a tuple's first value, and hashing each other.
+  constexpr std::size_t kFirstValue = 3;
+  constexpr std::size_t kOtherValue = 10;
+  return list.size() + kOtherValue >
+         kFirstValue + (kOtherValue * FieldsRead(left, condition, scope).size());
+}
+
 Result<Candidates> ListIndex::Recall(const Rows& left, const Rows& list, const pb::Expr& condition,
                                      const StepPlan& step, const Scope& scope) {
   if (numbers_.size() > kMostRemembered || of_number_.rows.size() > 8 * kMostRemembered) *this = {};
-  std::vector<Field> read;
-  for (const pb::Expr* leaf : scope.context().plan.FormulaOf(condition).leaves()) {
-    if (leaf->value() < std::ssize(left.columns)) read.push_back(left.columns[leaf->value()]);
-  }
+  const std::vector<Field> read = FieldsRead(left, condition, scope);
   // It is put back only on success, so a failure leaves no tuple without its matches.
   ListIndex known = std::exchange(*this, {});
   const Indexes numbers = known.numbers_.Number(read, left.size(), true);

@@ -40,6 +40,8 @@ class ListIndex {
 
   // The list's rows that the condition holds for. It is evaluated only for the first row that has
   // each tuple of the values that it reads. Requires: it has no OUTER.
+  static bool RecallPays(const Rows& left, const Rows& list, const pb::Expr& condition,
+                         const Scope& scope);
   Result<Candidates> Recall(const Rows& left, const Rows& list, const pb::Expr& condition,
                             const StepPlan& step, const Scope& scope);
 

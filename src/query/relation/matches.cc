@@ -36,7 +36,7 @@ Result<Pairs> Match(const Rows& left, const Rows& right, const Candidates& candi
                     const Scope& scope) {
   if (condition == nullptr) return Unconditionally(candidates, wanted, step, scope);
   const Ranges& ranges = candidates.ranges;
-  Pairs matches{Indexes(0), Indexes(0)};
+  Pairs matches{Indexes::WithRoom(left.size()), Indexes::WithRoom(left.size())};
   const Pairs room{Indexes(kChunkPairs), Indexes(kChunkPairs)};
 
   std::uint32_t done = 0;  // Of the candidates of `row`.
@@ -49,13 +49,13 @@ Result<Pairs> Match(const Rows& left, const Rows& right, const Candidates& candi
       size += ranges.ends[row] - ranges.begins[row];
       ++row;
     }
-    ExpandRanges(&ranges.begins[first], &ranges.ends[first], row - first, first, room.left.data(),
-                 room.right.data());
+    ExpandRanges(&ranges.begins[first], &ranges.ends[first], row - first, size, first,
+                 room.left.data(), room.right.data());
     if (row == first) {
       const std::uint32_t begin = ranges.begins[row] + done;
       size = std::min<std::size_t>(ranges.ends[row] - begin, kChunkPairs);
       const std::uint32_t end = begin + size;
-      ExpandRanges(&begin, &end, 1, row, room.left.data(), room.right.data());
+      ExpandRanges(&begin, &end, 1, size, row, room.left.data(), room.right.data());
       done = end == ranges.ends[row] ? 0 : done + size;
       row += done == 0 ? 1 : 0;
     }

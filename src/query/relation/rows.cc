@@ -50,13 +50,13 @@ std::uint64_t Ranges::TotalRows() const {
 
 Indexes Ranges::Numbers(std::size_t total) const {
   Indexes numbers(total);
-  ExpandRanges(begins.data(), ends.data(), size(), 0, numbers.data(), nullptr);
+  ExpandRanges(begins.data(), ends.data(), size(), total, 0, numbers.data(), nullptr);
   return numbers;
 }
 
 Pairs Pairs::Of(const Ranges& ranges, std::size_t total) {
   Pairs pairs{Indexes(total), Indexes(total)};
-  ExpandRanges(ranges.begins.data(), ranges.ends.data(), ranges.size(), 0, pairs.left.data(),
+  ExpandRanges(ranges.begins.data(), ranges.ends.data(), ranges.size(), total, 0, pairs.left.data(),
                pairs.right.data());
   return pairs;
 }

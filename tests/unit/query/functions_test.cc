@@ -4,6 +4,7 @@
 
 #include <chrono>
 
+#include "base/bytes.h"
 #include "query/cuboid/building.h"
 
 namespace shellcube::query {
@@ -52,6 +53,23 @@ TEST(Functions, HashAsPostgresDoes) {
   EXPECT_EQ(Of(Expr::HASH, 1).value(), -1'905'060'026);
   EXPECT_EQ(static_cast<std::uint64_t>(Of(Expr::MD5, 12'345).value()), 0x827ccb0eea8a706c);
   EXPECT_EQ(static_cast<std::uint64_t>(Of(Expr::MD5, 12'345, 0, 8).value()), 0x4c34a16891f84e7b);
+}
+
+TEST(Functions, GiveTheSameForVectorsAsForOneRow) {
+  Column values;
+  for (int i = 0; i < 2000; ++i) values.push_back(static_cast<std::int64_t>(Mix(i)) >> (i % 64));
+  Expr column = Node(Expr::COLUMN, false);
+  for (const int salt : {0, 1, 35, 36}) {
+    Expr call = Node(Expr::MD5, false, {&column});
+    call.set_value(salt % 2 * 8);
+    call.mutable_salt()->set_before(std::string(salt / 2, 'a'));
+    call.mutable_salt()->set_after(std::string(salt - (salt / 2), 'z'));
+    const Column digests =
+        Evaluate(call, values.size(), [&](auto&) -> auto& { return values; }).value();
+    for (std::size_t row = 0; row < values.size(); ++row) {
+      ASSERT_EQ(digests[row], ApplyFunction(call, values.values[row], 0)) << salt;
+    }
+  }
 }
 
 }  // namespace

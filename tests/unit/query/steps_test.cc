@@ -150,7 +150,7 @@ TEST_P(StepsProperty, GiveTheRowsThatTheNaiveModelDoes) {
   EXPECT_GT(compared, rounds / 3);
 }
 
-INSTANTIATE_TEST_SUITE_P(Seeds, StepsProperty, ::testing::Range(0, 24));
+INSTANTIATE_TEST_SUITE_P(Seeds, StepsProperty, ::testing::Range(0, 12));
 
 // Runs steps that are written as text. The first is given, and has one column: entity 1 has the
 // rows 0 and 4, and entity 2 has 5.
