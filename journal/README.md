@@ -40,6 +40,8 @@ The last column gives each conclusion that was **later withdrawn**, and where.
 | [sql-plan](sql-plan.md) | What plan lies between PostgreSQL's tree and the request? | |
 | [sql-expressions](sql-expressions.md) | How does any expression run on nodes that know only integers? | |
 | [forms](forms.md) | What does each form cost beside a plain `GROUP BY`? | Its figures for tops: [top-n](top-n.md) |
+| [false-errors](false-errors.md) | What if the nodes meet a bad value that PostgreSQL would skip? | |
+| [extracts](extracts.md) | How do any number of rows leave the cluster? | |
 | [running-postgres](running-postgres.md) | How does PostgreSQL run from anywhere, as anyone? | |
 
 ## Queries

@@ -5,30 +5,27 @@
 namespace shellcube::postgres {
 namespace {
 
-// These only hold a part of the node above them.
-bool IsPart(Node* node) {
-  return IsA(node, List) || IsA(node, CaseWhen) || IsA(node, TargetEntry) ||
-         IsA(node, SortGroupClause) || IsA(node, NamedArgExpr);
-}
+// What a node does, apart from its children.
+enum class Behaviour : std::uint8_t {
+  kUnknown,
+  kGiven,    // Something else supplies its value.
+  kSafe,     // It computes a value or holds a part of its parent, and never fails.
+  kCalls,    // The same, but it is only as safe and as stable as its functions.
+  kMayFail,
+};
 
-// They aren't marked leakproof, but only a constant argument or an absurd size makes them fail.
-bool IsSafeFunction(Oid function) {
-  static constexpr auto kSafe = std::to_array<std::string_view>(
-      {"lower",      "upper",      "left",       "right",       "substr",      "substring",
-       "split_part", "btrim",      "textcat",    "textlike",    "date_trunc",  "extract",
-       "date_part",  "date",       "timestamp",  "timestamptz", "numeric",     "float8",
-       "floor",      "ceil",       "round",      "numeric_add", "numeric_sub", "numeric_mul",
-       "numeric_eq", "numeric_ne", "numeric_lt", "numeric_le",  "numeric_gt",  "numeric_ge"});
-  return function < FirstGenbkiObjectId && function != F_NUMERIC_NUMERIC_INT4 &&
-         (get_func_leakproof(function) || std::ranges::contains(kSafe, get_func_name(function)));
-}
-
-// Of the node alone, whatever its children do.
-bool StepMayFail(Node* node) {
+Behaviour BehaviourOf(const Node* node) {
   switch (nodeTag(node)) {
     case T_Var:
-    case T_Const:
     case T_Param:
+    case T_GroupingFunc:
+      return Behaviour::kGiven;
+    case T_List:
+    case T_CaseWhen:
+    case T_TargetEntry:
+    case T_SortGroupClause:
+    case T_NamedArgExpr:
+    case T_Const:
     case T_CaseTestExpr:
     case T_BoolExpr:
     case T_BooleanTest:
@@ -43,21 +40,58 @@ bool StepMayFail(Node* node) {
     case T_ArrayExpr:
     case T_ArrayCoerceExpr:
     case T_SQLValueFunction:
-    case T_GroupingFunc:
-      return false;
-    case T_CoerceViaIO:
-      return exprType(node) != TEXTOID;
+      return Behaviour::kSafe;
     case T_FuncExpr:
     case T_OpExpr:
     case T_DistinctExpr:
     case T_NullIfExpr:
     case T_ScalarArrayOpExpr:
     case T_RowCompareExpr:
-      return check_functions_in_node(
-          node, [](Oid function, void* /*context*/) { return !IsSafeFunction(function); }, nullptr);
+    case T_CoerceViaIO:
+      return Behaviour::kCalls;
+    case T_CoerceToDomain:
+    case T_ConvertRowtypeExpr:
+    case T_SubscriptingRef:
+    case T_XmlExpr:
+    case T_JsonValueExpr:
+    case T_JsonConstructorExpr:
+    case T_JsonIsPredicate:
+    case T_JsonExpr:
+    case T_JsonBehavior:
+    case T_JsonFormat:
+    case T_JsonReturning:
+      return Behaviour::kMayFail;
     default:
-      return !IsPart(node);
+      return Behaviour::kUnknown;
   }
+}
+
+template <bool (*kTest)(Oid)>
+bool CallsAny(Node* node) {
+  return check_functions_in_node(
+      node, [](Oid function, void* /*context*/) { return kTest(function); }, nullptr);
+}
+
+bool IsVolatile(Oid function) { return func_volatile(function) == PROVOLATILE_VOLATILE; }
+
+bool FunctionMayFail(Oid function) {
+  // They aren't marked leakproof, but only a constant argument or an absurd size makes them fail.
+  static constexpr auto kSafe = std::to_array<std::string_view>(
+      {"lower",      "upper",      "left",       "right",       "substr",      "substring",
+       "split_part", "btrim",      "textcat",    "textlike",    "date_trunc",  "extract",
+       "date_part",  "date",       "timestamp",  "timestamptz", "numeric",     "float8",
+       "floor",      "ceil",       "round",      "numeric_add", "numeric_sub", "numeric_mul",
+       "numeric_eq", "numeric_ne", "numeric_lt", "numeric_le",  "numeric_gt",  "numeric_ge"});
+  return function >= FirstGenbkiObjectId || function == F_NUMERIC_NUMERIC_INT4 ||
+         !(get_func_leakproof(function) || std::ranges::contains(kSafe, get_func_name(function)));
+}
+
+// Of the node alone, whatever its children do.
+bool StepMayFail(Node* node) {
+  if (IsA(node, CoerceViaIO)) return exprType(node) != TEXTOID;
+  const Behaviour behaviour = BehaviourOf(node);
+  return behaviour == Behaviour::kCalls ? CallsAny<FunctionMayFail>(node)
+                              : behaviour != Behaviour::kGiven && behaviour != Behaviour::kSafe;
 }
 
 bool Varies(Node* node) { return IsA(node, Var) || IsA(node, Aggref) || AnyChild(node, Varies); }
@@ -94,52 +128,10 @@ bool MayDiffer(Node* node, Index depth) {
 }  // namespace
 
 bool IsScalarStep(Node* node) {
-  switch (nodeTag(node)) {
-    case T_FuncExpr:
-    case T_OpExpr:
-    case T_DistinctExpr:
-    case T_NullIfExpr:
-    case T_ScalarArrayOpExpr:
-    case T_RowCompareExpr:
-    case T_CoerceViaIO:
-      return !(IsA(node, FuncExpr) && As<FuncExpr>(node)->funcretset) &&
-             !(IsA(node, OpExpr) && As<OpExpr>(node)->opretset) &&
-             !check_functions_in_node(
-                 node,
-                 [](Oid function, void* /*context*/) {
-                   return func_volatile(function) == PROVOLATILE_VOLATILE;
-                 },
-                 nullptr);
-    case T_Const:
-    case T_CaseTestExpr:
-    case T_BoolExpr:
-    case T_BooleanTest:
-    case T_NullTest:
-    case T_CaseExpr:
-    case T_CoalesceExpr:
-    case T_MinMaxExpr:
-    case T_RelabelType:
-    case T_CollateExpr:
-    case T_CoerceToDomain:
-    case T_RowExpr:
-    case T_FieldSelect:
-    case T_ConvertRowtypeExpr:
-    case T_ArrayExpr:
-    case T_ArrayCoerceExpr:
-    case T_SubscriptingRef:
-    case T_SQLValueFunction:
-    case T_XmlExpr:
-    case T_JsonValueExpr:
-    case T_JsonConstructorExpr:
-    case T_JsonIsPredicate:
-    case T_JsonExpr:
-    case T_JsonBehavior:
-    case T_JsonFormat:
-    case T_JsonReturning:
-      return true;
-    default:
-      return IsPart(node);
-  }
+  const Behaviour behaviour = BehaviourOf(node);
+  if (behaviour != Behaviour::kCalls) return behaviour == Behaviour::kSafe || behaviour == Behaviour::kMayFail;
+  return !(IsA(node, FuncExpr) && As<FuncExpr>(node)->funcretset) &&
+         !(IsA(node, OpExpr) && As<OpExpr>(node)->opretset) && !CallsAny<IsVolatile>(node);
 }
 
 bool MayFail(Node* expression) {

@@ -9,6 +9,7 @@ import os
 import resource
 import signal
 from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
 from decimal import Decimal
 
 import duckdb
@@ -152,6 +153,17 @@ def test_an_export_is_under_the_analysts_grants_and_in_the_audit_log(facts, sess
         and 'SELECT "region", "cost" FROM "visits"' in record["statement"]
         for record in records
     )
+
+
+def test_a_revoke_ends_an_extract_that_is_running(facts, session):
+    session.execute("SELECT pg_advisory_lock(2)")
+    url = add_analyst(facts, "leaver")
+    with psycopg.connect(url, options=SMALL_PIECES) as analyst, ThreadPoolExecutor() as pool:
+        extract = pool.submit(copied, analyst, "SELECT *, pg_advisory_lock(2) FROM visits")
+        wait_until(lambda: session.execute("SELECT FROM pg_locks WHERE NOT granted").rowcount)
+        facts.run("revoke", "--user", "leaver", "--table", "visits")
+        session.execute("SELECT pg_advisory_unlock(2)")
+        assert isinstance(extract.exception(), errors.InsufficientPrivilege)
 
 
 def test_an_export_makes_do_with_the_connections_that_it_may_have(facts, session, tmp_path):

@@ -119,6 +119,13 @@ def test_a_statement_that_falls_back_writes_once(session):
     assert session.execute("TABLE log UNION ALL TABLE other").fetchall() == [(7,), (0,), (1,)]
 
 
+@pytest.mark.parametrize("total", ["sum((big + big)::numeric)", "avg(2 * big + cost)"])
+def test_a_sum_that_is_regrouped_still_overflows(session, total):
+    for table in ("plain.visits", "visits"):
+        with pytest.raises(errors.NumericValueOutOfRange):
+            session.execute(f"SELECT {total} FROM {table}")
+
+
 @pytest.mark.parametrize("limit", [-1, 100])
 def test_a_true_error_stands_however_many_facts_come_before_it(session, limit):
     session.execute(f"SET shellcube.max_streamed_rows = {limit}")

@@ -44,14 +44,14 @@ std::unexpected<Error> FailFromOtherFormat() {
               "Use the shellcube program of the gateway's release.");
 }
 
-Result<ExportStream> ExportStream::Open(const ExportSource& source, std::size_t share,
-                                        std::size_t shares) {
+Result<ExportStream> ExportStream::Open(const ExportSource& source, std::size_t part,
+                                        std::size_t parts) {
   ExportStream stream;
-  SC_TRY(stream.Start(source, share, shares));
+  SC_TRY(stream.Start(source, part, parts));
   return stream;
 }
 
-Status ExportStream::Start(const ExportSource& source, std::size_t share, std::size_t shares) {
+Status ExportStream::Start(const ExportSource& source, std::size_t part, std::size_t parts) {
   std::vector<const char*> names;
   std::vector<const char*> values;
   for (const auto& [name, value] : source.connection) {
@@ -66,7 +66,7 @@ Status ExportStream::Start(const ExportSource& source, std::size_t share, std::s
   query_ = SC_TRY(QueryFor(connection, source));
   // The query may end in a comment. Sent in this way, it can't hold a second statement.
   const std::string copy = std::format(
-      "COPY ({}\n) TO STDOUT (FORMAT shellcube, SHARE {}, SHARES {})", query_, share, shares);
+      "COPY ({}\n) TO STDOUT (FORMAT shellcube, PART {}, PARTS {})", query_, part, parts);
   if (PQsendQueryParams(connection, copy.c_str(), 0, nullptr, nullptr, nullptr, nullptr, 0) == 0)
     return FailFromConnection(connection);
   SC_TRY(Expect(PGRES_COPY_OUT));
@@ -104,17 +104,17 @@ Result<std::vector<ExportStream>> ExportStream::OpenAll(const ExportSource& sour
     streams.clear();
     streams.push_back(SC_TRY(Open(source, 0, tries <= kTriesAtOneVersion ? connections : 1)));
     const export_stream::Header header = streams.front().header();
-    std::vector<Result<ExportStream>> others(header.shares - 1);
+    std::vector<Result<ExportStream>> others(header.parts - 1);
     {
       std::vector<std::jthread> openers;
-      for (std::size_t share = 1; share < header.shares; ++share)
+      for (std::size_t part = 1; part < header.parts; ++part)
         openers.emplace_back(
-            [&, share] { others[share - 1] = Open(source, share, header.shares); });
+            [&, part] { others[part - 1] = Open(source, part, header.parts); });
     }
     for (Result<ExportStream>& other : others) {
       if (other && other->header() == header) streams.push_back(*std::move(other));
     }
-    if (streams.size() == header.shares) return streams;
+    if (streams.size() == header.parts) return streams;
     // The user, or the gateway, may have a limit on connections.
     const auto refused = std::ranges::find_if_not(others, &Result<ExportStream>::has_value);
     if (refused == others.end()) continue;

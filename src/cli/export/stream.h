@@ -1,4 +1,4 @@
-// One SQL connection's share of an export: see postgres/pure/export_stream.h.
+// One SQL connection's part of an export: see postgres/pure/export_stream.h.
 #pragma once
 
 #include <libpq-fe.h>
@@ -24,8 +24,8 @@ struct ExportSource {
 class ExportStream {
  public:
   // Starts the statement, and waits for its header.
-  static Result<ExportStream> Open(const ExportSource& source, std::size_t share,
-                                   std::size_t shares);
+  static Result<ExportStream> Open(const ExportSource& source, std::size_t part,
+                                   std::size_t parts);
   // At most `connections` streams, which together have each row once, at one epoch.
   static Result<std::vector<ExportStream>> OpenAll(const ExportSource& source,
                                                    std::size_t connections);
@@ -38,7 +38,7 @@ class ExportStream {
   Result<std::string_view> Next();
 
  private:
-  Status Start(const ExportSource& source, std::size_t share, std::size_t shares);
+  Status Start(const ExportSource& source, std::size_t part, std::size_t parts);
   Status Expect(ExecStatusType status);
 
   std::unique_ptr<PGconn, decltype(&PQfinish)> connection_{nullptr, PQfinish};

@@ -214,8 +214,13 @@ std::optional<Operand> Compiler::Cast(const FuncExpr& call) {
       return Operand{.term = ValueOf(Nth(call.args, 0)).term, .type = call.funcresulttype};
     case F_NUMERIC_INT2:
     case F_NUMERIC_INT4:
-    case F_NUMERIC_INT8:
       return NumericOperand(ValueOf(Nth(call.args, 0)).term, 0);
+    case F_NUMERIC_INT8: {
+      // A sum may regroup the arithmetic of numerics, but that of bigints must still overflow.
+      const Term term = ValueOf(Nth(call.args, 0)).term;
+      const bool is_linear = !term->args().empty() && AsLinear(term);
+      return NumericOperand(is_linear ? terms_.CheckRange(term, kLowest, kHighest) : term, 0);
+    }
     default:
       return std::nullopt;
   }

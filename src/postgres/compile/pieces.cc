@@ -28,9 +28,9 @@ Pieces::Pieces(const Snapshot& snapshot, const FactTable& table, pb::Cuboid& cub
   if (cuboid.has_row_limit()) cuboid.set_row_limit(piece_rows_);
 }
 
-void Pieces::KeepShare(int share, int shares) {
-  at_.slice = starts_.size() * share / shares;
-  at_.end = starts_.size() * (share + 1) / shares;
+void Pieces::KeepPart(int part, int parts) {
+  at_.slice = starts_.size() * part / parts;
+  at_.end = starts_.size() * (part + 1) / parts;
 }
 
 void Pieces::ResumeFrom(const Pieces& other) { at_ = other.at_; }

@@ -13,8 +13,8 @@ class Pieces {
   // outlives this.
   Pieces(const Snapshot& snapshot, const FactTable& table, pb::Cuboid& cuboid);
 
-  // Keeps one of `shares` equal runs of the slices. Requires: nothing has been fetched.
-  void KeepShare(int share, int shares);
+  // Keeps one of `parts` equal runs of the slices. Requires: nothing has been fetched.
+  void KeepPart(int part, int parts);
   // Goes on from where that one is. Requires: they have the same rows, however those are encoded.
   void ResumeFrom(const Pieces& other);
 

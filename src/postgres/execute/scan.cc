@@ -146,9 +146,9 @@ bool Scan::ComesInPieces() {
                              [](const Batch& batch) { return batch.pieces != nullptr; });
 }
 
-void Scan::KeepShare(int share, int shares) {
-  share_ = share;
-  shares_ = shares;
+void Scan::KeepPart(int part, int parts) {
+  part_ = part;
+  parts_ = parts;
 }
 
 std::int64_t Scan::TotalRows() {
@@ -164,7 +164,9 @@ const query::AnswerTable& Scan::FetchPiece() {
                                           ALLOCSET_DEFAULT_SIZES);
   for (;;) {
     MemoryContextReset(piece_memory_);
-    const Outcome outcome = InContext(piece_memory_, [&] { return pieces_->Next(); });
+    const Outcome outcome = InContext(piece_memory_, [&] {
+ ConfirmRunningRights();
+ return pieces_->Next(); });
     const std::optional<CompileOptions> retry = RetryAfter(*outcome.reply, answers_->options);
     if (!retry) {
       const query::AnswerTable& table = outcome.answer->tables.front();
@@ -187,9 +189,9 @@ std::optional<Scan::Table> Scan::NextTable() {
   for (; batch_ < Fetched().batches.size(); ++batch_, next_table_ = 0, pieces_.reset()) {
     const Batch& first = answers_->batches[batch_];
     if (first.pieces != nullptr && !pieces_)
-      pieces_.emplace(*first.pieces).KeepShare(share_, shares_);
+      pieces_.emplace(*first.pieces).KeepPart(part_, parts_);
     if (pieces_ ? pieces_->is_done()
-                : share_ != 0 || next_table_ == first.outcome.answer->tables.size())
+                : part_ != 0 || next_table_ == first.outcome.answer->tables.size())
       continue;
     const std::size_t set = pieces_ ? 0 : next_table_++;
     const query::AnswerTable& table = pieces_ ? FetchPiece() : first.outcome.answer->tables[set];

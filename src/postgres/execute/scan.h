@@ -24,8 +24,8 @@ class Scan {
   // All the tables, without moving on. Requires: they don't come in pieces.
   Vector<Table> Tables();
   // Gives only one of so many parts of the rows. Requires: none has been read.
-  void KeepShare(int share, int shares);
-  // How many rows all the shares have, or 0 if that isn't known.
+  void KeepPart(int part, int parts);
+  // How many rows all the parts have, or 0 if that isn't known.
   std::int64_t TotalRows();
   // Which of a table's readers gives that attribute of the slot, if any.
   [[nodiscard]] std::optional<std::size_t> ReaderOf(AttrNumber attribute) const;
@@ -56,8 +56,8 @@ class Scan {
   const Request* bound_ = nullptr;
   const Answers* answers_ = nullptr;
   std::optional<Pieces> pieces_;  // What is left of the present batch's.
-  int share_ = 0;
-  int shares_ = 1;
+  int part_ = 0;
+  int parts_ = 1;
   std::size_t batch_ = 0;
   std::size_t next_table_ = 0;
   Vector<int> key_columns_;

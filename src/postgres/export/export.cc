@@ -20,8 +20,8 @@ struct Receiver {
   ExportSender* sender;
   MemoryContext row_memory;
   const QueryDesc* query = nullptr;
-  int share = 0;
-  int shares = 1;
+  int part = 0;
+  int parts = 1;
 };
 Receiver* running = nullptr;
 
@@ -44,15 +44,15 @@ bool Receive(TupleTableSlot* row, DestReceiver* self) {
 void ReadOptions(const CopyStmt& copy, Receiver& receiver) {
   for (auto* option : Each<DefElem>(copy.options)) {
     const std::string_view name = option->defname;
-    if (name == "share" || name == "shares") {
-      (name == "share" ? receiver.share : receiver.shares) = defGetInt32(option);
+    if (name == "part" || name == "parts") {
+      (name == "part" ? receiver.part : receiver.parts) = defGetInt32(option);
     } else if (name != "format") {
       Raise(ERRCODE_SYNTAX_ERROR,
             psprintf("FORMAT shellcube has no option \"%s\"", option->defname));
     }
   }
-  if (receiver.share < 0 || receiver.share >= receiver.shares)
-    Raise(ERRCODE_INVALID_PARAMETER_VALUE, "SHARE must be from 0 to one less than SHARES");
+  if (receiver.part < 0 || receiver.part >= receiver.parts)
+    Raise(ERRCODE_INVALID_PARAMETER_VALUE, "PART must be from 0 to one less than PARTS");
   if (copy.filename != nullptr || whereToSendOutput != DestRemote || running != nullptr)
     Raise(ERRCODE_FEATURE_NOT_SUPPORTED, "FORMAT shellcube is only for COPY TO STDOUT");
 }
@@ -88,9 +88,9 @@ bool SendScan(QueryDesc& query, Receiver& receiver) {
   const bool is_large = scan->ComesInPieces();
   header.total_rows = query.planstate->plan->qual == NIL ? scan->TotalRows() : 0;
   // A subquery may choose among ties by itself in each session.
-  if (is_large && query.plannedstmt->subplans == NIL && receiver.shares > 1) {
-    header.shares = receiver.shares;
-    scan->KeepShare(receiver.share, receiver.shares);
+  if (is_large && query.plannedstmt->subplans == NIL && receiver.parts > 1) {
+    header.parts = receiver.parts;
+    scan->KeepPart(receiver.part, receiver.parts);
     ForgoFallback(query);
   }
   const auto positions = PlainColumns(*scan, *query.planstate->plan);
@@ -144,7 +144,7 @@ std::uint64_t Export(const PlannedStmt& statement, const char* source) {
           AllocSetContextCreate(CurrentMemoryContext, "shellcube export", ALLOCSET_DEFAULT_SIZES)});
   ReadOptions(*castNode(CopyStmt, statement.utilityStmt), receiver);
   Query& select = QueryOf(statement, source);
-  if (!IsAlikeInAllSessions(select)) receiver.shares = 1;
+  if (!IsAlikeInAllSessions(select)) receiver.parts = 1;
   PlannedStmt* plan = pg_plan_query(&select, source, 0, nullptr);
   PushCopiedSnapshot(GetActiveSnapshot());
   UpdateActiveSnapshotCommandId();

@@ -1,6 +1,6 @@
-// COPY (query) TO STDOUT (FORMAT shellcube [, SHARE i, SHARES n]), for `shellcube export`. It is an
+// COPY (query) TO STDOUT (FORMAT shellcube [, PART i, PARTS n]), for `shellcube export`. It is an
 // ordinary statement, with its checks of rights and its line in the audit log. Several sessions
-// may each send a share of one scan's rows. See journal/extracts.md.
+// may each send a part of one scan's rows. See journal/extracts.md.
 #pragma once
 
 #include "postgres/server.h"

@@ -50,7 +50,7 @@ void ExportSender::Send(Message kind, absl::FunctionRef<void()> pack) {
     pq_sendint16(&response, 0);
     pq_endmessage(&response);
     Send(Message::kHeader, [&] { Pack(header_, message_); });
-    pq_flush();  // The client may have other shares to start.
+    pq_flush();  // The client may have other parts to start.
   }
   message_.Number(std::to_underlying(kind));
   pack();

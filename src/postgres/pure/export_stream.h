@@ -47,17 +47,17 @@ struct Field {
 };
 
 struct Header {
-  std::uint64_t version = 0;  // Of the cluster. Shares fit together only if they read the same one.
+  std::uint64_t version = 0;  // Of the cluster. Parts fit together only if they read the same one.
   std::uint64_t epoch = 0;
-  std::uint64_t shares = 1;      // As many as were asked for, or 1 if this stream has every row.
-  std::uint64_t total_rows = 0;  // Of all shares, or 0 if that isn't known.
+  std::uint64_t parts = 1;      // As many as were asked for, or 1 if this stream has every row.
+  std::uint64_t total_rows = 0;  // Of all parts, or 0 if that isn't known.
   std::vector<Field> fields;
 
   bool operator==(const Header&) const = default;
 };
 
 inline void Pack(const Header& header, Packer& out) {
-  for (const std::uint64_t number : {kFormat, header.version, header.epoch, header.shares,
+  for (const std::uint64_t number : {kFormat, header.version, header.epoch, header.parts,
                                      header.total_rows, header.fields.size()}) {
     out.Number(number);
   }
@@ -74,7 +74,7 @@ inline std::optional<Header> UnpackHeader(Unpacker& in) {
   in.Require(in.Number() == kFormat);
   Header header{.version = in.Number(),
                 .epoch = in.Number(),
-                .shares = in.Number(),
+                .parts = in.Number(),
                 .total_rows = in.Number()};
   for (std::uint64_t left = in.Number(); left > 0 && in.ok(); --left) {
     header.fields.push_back({.name = std::string(in.Text()),

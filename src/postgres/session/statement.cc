@@ -152,6 +152,10 @@ const Snapshot& StatementSnapshot() {
   return Read(running != nullptr ? *running : *Own<Statement>(nullptr));
 }
 
+void ConfirmRunningRights() {
+  if (running != nullptr) ConfirmRights(*running, Snapshot::Clock::now());
+}
+
 bool IsExtract() { return running != nullptr && running->is_extract; }
 
 const Policies& StatementPolicies() {

@@ -18,6 +18,9 @@ const Policies& StatementPolicies();
 // For a scan that is starting: a cursor reads the epoch of its DECLARE, not of its first FETCH.
 void PinWhenStarted();
 
+// Raises if the running statement has lost a right since it began. An extract may run for hours.
+void ConfirmRunningRights();
+
 // Whether the running statement's rows go to a file, a table or a cursor, so that nobody must hold
 // them all.
 bool IsExtract();
