@@ -104,3 +104,18 @@ strategies). 376 had finished when they were given back, which is 947,520 statem
 
 The 3,000 seeds of the tests had passed with both faults present: each showed three times in a million. The judge should learn the two kinds of
 false alarm, since they outnumber the real ones thirty to one.
+
+### The rest of them
+
+The judge now knows both kinds. It excuses another spelling of an equal value only if PostgreSQL shows both spellings in one column, for the statement
+or for one that is a step or two smaller: comparing by value alone would have hidden 0.2.0's wrong scales. For an outer key it asks again, with the key
+passed through a function that also takes a local column. Of 13 such reports in 60,000 new statements, it now excuses 11. The other two differ only in a scale.
+
+With the [fallback](false-errors.md) in place I replayed 156 of the million's seeds: every missed error, other error, other column, 0A000 and 40001, and 15 of the
+21000s. REPLAYED The 11 missed errors were of three kinds:
+
+| Count | Cause | Mend |
+|---|---|---|
+| 3 | **A real fault.** `sum((big + big)::numeric)` was regrouped as two sums, so the bigint never overflowed | The cast stops the regrouping |
+| 2 | **A real fault.** A joined row whose key fails was merged with one whose key is NULL, and counted with it | Failing rows are a group of their own |
+| 6 | `NULL + (days * 70000000)`, where the NULL is a subquery's or a domain's. It is folded to NULL without the product, as PostgreSQL does with a literal NULL | None: the value isn't needed |

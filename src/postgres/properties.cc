@@ -8,9 +8,9 @@ namespace {
 // What a node does, apart from its children.
 enum class Behaviour : std::uint8_t {
   kUnknown,
-  kGiven,    // Something else supplies its value.
-  kSafe,     // It computes a value or holds a part of its parent, and never fails.
-  kCalls,    // The same, but it is only as safe and as stable as its functions.
+  kGiven,  // Something else supplies its value.
+  kSafe,   // It computes a value or holds a part of its parent, and never fails.
+  kCalls,  // The same, but it is only as safe and as stable as its functions.
   kMayFail,
 };
 
@@ -90,8 +90,9 @@ bool FunctionMayFail(Oid function) {
 bool StepMayFail(Node* node) {
   if (IsA(node, CoerceViaIO)) return exprType(node) != TEXTOID;
   const Behaviour behaviour = BehaviourOf(node);
-  return behaviour == Behaviour::kCalls ? CallsAny<FunctionMayFail>(node)
-                              : behaviour != Behaviour::kGiven && behaviour != Behaviour::kSafe;
+  return behaviour == Behaviour::kCalls
+             ? CallsAny<FunctionMayFail>(node)
+             : behaviour != Behaviour::kGiven && behaviour != Behaviour::kSafe;
 }
 
 bool Varies(Node* node) { return IsA(node, Var) || IsA(node, Aggref) || AnyChild(node, Varies); }
@@ -129,7 +130,8 @@ bool MayDiffer(Node* node, Index depth) {
 
 bool IsScalarStep(Node* node) {
   const Behaviour behaviour = BehaviourOf(node);
-  if (behaviour != Behaviour::kCalls) return behaviour == Behaviour::kSafe || behaviour == Behaviour::kMayFail;
+  if (behaviour != Behaviour::kCalls)
+    return behaviour == Behaviour::kSafe || behaviour == Behaviour::kMayFail;
   return !(IsA(node, FuncExpr) && As<FuncExpr>(node)->funcretset) &&
          !(IsA(node, OpExpr) && As<OpExpr>(node)->opretset) && !CallsAny<IsVolatile>(node);
 }

@@ -228,8 +228,10 @@ def test_an_export_that_fails_leaves_what_was_there(facts, session, tmp_path, sq
 
 
 def test_an_export_that_is_cut_off_leaves_no_file(facts, session, tmp_path):
-    session.execute("SELECT pg_advisory_lock(1)")
-    sql = "SELECT n, CASE WHEN n > 2e6 THEN pg_advisory_lock(1) END FROM generate_series(1, 2000001) n"
+    session.execute("SELECT pg_advisory_lock(1)")  # The export waits for it, after a row group.
+    sql = (
+        "SELECT n, CASE WHEN n = 0 THEN pg_advisory_lock(1) END FROM generate_series(-1500000, 0) n"
+    )
     export = facts.spawn("export", "-c", sql, "--to", tmp_path / "out")
     wait_until(lambda: any(path.stat().st_size for path in tmp_path.iterdir()))
     assert not (tmp_path / "out").exists()

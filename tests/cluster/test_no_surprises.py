@@ -101,7 +101,8 @@ NEVER = "(SELECT max(100 / age) AS m FROM visits) g JOIN visits v ON v.age > m A
         f"SELECT 1 UNION ALL SELECT count(*) FROM {NEVER}",
         "SELECT FROM visits a, LATERAL (SELECT min(100 / (b.age - a.age)) FROM visits b) m LIMIT 2",
         "SELECT count(*) FROM (SELECT 100 / age FROM visits GROUP BY 1 HAVING false) g",
-        "SELECT FROM (SELECT 2147483647 + 1 n FROM visits GROUP BY ROLLUP (pid)) g WHERE 1 = 0 GROUP BY n",
+        "SELECT FROM (SELECT 2147483647 + 1 n FROM visits GROUP BY ROLLUP (pid)) g "
+        "WHERE 1 = 0 GROUP BY n",
     ],
 )
 def test_a_part_that_postgres_never_runs_raises_no_error(session, sql):
@@ -124,6 +125,12 @@ def test_a_sum_that_is_regrouped_still_overflows(session, total):
     for table in ("plain.visits", "visits"):
         with pytest.raises(errors.NumericValueOutOfRange):
             session.execute(f"SELECT {total} FROM {table}")
+
+
+def test_a_joined_key_that_fails_is_not_taken_for_null(session):
+    session.execute("CREATE TEMP TABLE codes (dx, n) AS VALUES ('A1', NULL), ('A1', 'none')")
+    with pytest.raises(errors.InvalidTextRepresentation):
+        session.execute("SELECT n::int, count(*) FROM visits JOIN codes USING (dx) GROUP BY 1")
 
 
 @pytest.mark.parametrize("limit", [-1, 100])

@@ -209,9 +209,9 @@ class Judge:
             return SAME_ANSWER
         if _is_among(got, itertools.chain([right], self._runs(sql)), ordered):
             return OTHER_CHOICE
-        if varying := with_varying_keys(statement):
-            if _is_among(got, self._runs(varying, _leniency("null")), ordered):
-                return CONSTANT_KEY
+        varying = with_varying_keys(statement)
+        if varying and _is_among(got, self._runs(varying, _leniency("null")), ordered):
+            return CONSTANT_KEY
         if self._spells_otherwise(statement, got, right):
             return OTHER_SPELLING
         return difference("wrong answer")

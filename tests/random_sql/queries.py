@@ -4,8 +4,8 @@ from dataclasses import replace
 
 from . import rules
 from .expressions import Relation
-from .sources import Query, Sources
 from .lenient import as_outer_key
+from .sources import Query, Sources
 from .tree import labelled, listed, node, phrase
 
 SET_OPERATORS = ["UNION", "UNION ALL", "UNION ALL", "INTERSECT", "EXCEPT"]

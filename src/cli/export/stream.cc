@@ -108,8 +108,7 @@ Result<std::vector<ExportStream>> ExportStream::OpenAll(const ExportSource& sour
     {
       std::vector<std::jthread> openers;
       for (std::size_t part = 1; part < header.parts; ++part)
-        openers.emplace_back(
-            [&, part] { others[part - 1] = Open(source, part, header.parts); });
+        openers.emplace_back([&, part] { others[part - 1] = Open(source, part, header.parts); });
     }
     for (Result<ExportStream>& other : others) {
       if (other && other->header() == header) streams.push_back(*std::move(other));

@@ -24,8 +24,7 @@ struct ExportSource {
 class ExportStream {
  public:
   // Starts the statement, and waits for its header.
-  static Result<ExportStream> Open(const ExportSource& source, std::size_t part,
-                                   std::size_t parts);
+  static Result<ExportStream> Open(const ExportSource& source, std::size_t part, std::size_t parts);
   // At most `connections` streams, which together have each row once, at one epoch.
   static Result<std::vector<ExportStream>> OpenAll(const ExportSource& source,
                                                    std::size_t connections);

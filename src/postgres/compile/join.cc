@@ -12,11 +12,14 @@ struct JoinedRows {
   }
 
   // NULL for a row that raises an error, which comes again if a chosen fact matches that row.
-  [[nodiscard]] Vector<SqlValue> EvaluateOrNull(Node* expression) const {
+  // `failed` then has a 1 for it, and is otherwise left alone.
+  [[nodiscard]] Vector<SqlValue> EvaluateOrNull(Node* expression, Column& failed) const {
     if (const Vector<SqlValue>* all = TryEvaluateRows(expression, fields, count)) return *all;
     Vector<SqlValue> values(count);
     for (std::size_t row = 0; row < count; ++row) {
-      Succeeds([&] { values[row] = Only({&row, 1}).Evaluate(expression).front(); });
+      failed.resize(count);
+      if (!Succeeds([&] { values[row] = Only({&row, 1}).Evaluate(expression).front(); }))
+        failed.values[row] = 1;
     }
     return values;
   }
@@ -105,14 +108,16 @@ Term Match(Compiler& compiler, const JoinedTable& table, JoinedRows& rows, Vecto
 // Rows have the same group if they give the same keys.
 Vector<Value> GroupsOf(Terms& terms, const Request& request, int varno, const JoinedRows& rows) {
   auto& columns = *Own<std::vector<Column>>();
+  auto& failed = *Own<Column>();  // Or a row whose key is NULL could stand for one that fails.
   Vector<Value> codes;
   for (Node* key : Each(request.keys)) {
     if (OnlyJoinedTable(key) != varno) continue;
     const Operand listed =
-        EncodeListed(exprType(key), exprCollation(key), rows.EvaluateOrNull(key), codes);
+        EncodeListed(exprType(key), exprCollation(key), rows.EvaluateOrNull(key, failed), codes);
     Column& column = columns.emplace_back();
     for (const Value code : codes) column.push_back(ComparedCode(listed, code));
   }
+  if (failed.size() != 0) columns.push_back(failed);
   codes.resize(rows.count);
   terms.Combination(Vector<Term>(columns.size(), terms.Constant(0)), columns, codes);
   return codes;

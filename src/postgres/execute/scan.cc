@@ -165,8 +165,9 @@ const query::AnswerTable& Scan::FetchPiece() {
   for (;;) {
     MemoryContextReset(piece_memory_);
     const Outcome outcome = InContext(piece_memory_, [&] {
- ConfirmRunningRights();
- return pieces_->Next(); });
+      ConfirmRunningRights();
+      return pieces_->Next();
+    });
     const std::optional<CompileOptions> retry = RetryAfter(*outcome.reply, answers_->options);
     if (!retry) {
       const query::AnswerTable& table = outcome.answer->tables.front();
@@ -188,8 +189,7 @@ const query::AnswerTable& Scan::FetchPiece() {
 std::optional<Scan::Table> Scan::NextTable() {
   for (; batch_ < Fetched().batches.size(); ++batch_, next_table_ = 0, pieces_.reset()) {
     const Batch& first = answers_->batches[batch_];
-    if (first.pieces != nullptr && !pieces_)
-      pieces_.emplace(*first.pieces).KeepPart(part_, parts_);
+    if (first.pieces != nullptr && !pieces_) pieces_.emplace(*first.pieces).KeepPart(part_, parts_);
     if (pieces_ ? pieces_->is_done()
                 : part_ != 0 || next_table_ == first.outcome.answer->tables.size())
       continue;

@@ -49,7 +49,7 @@ struct Field {
 struct Header {
   std::uint64_t version = 0;  // Of the cluster. Parts fit together only if they read the same one.
   std::uint64_t epoch = 0;
-  std::uint64_t parts = 1;      // As many as were asked for, or 1 if this stream has every row.
+  std::uint64_t parts = 1;       // As many as were asked for, or 1 if this stream has every row.
   std::uint64_t total_rows = 0;  // Of all parts, or 0 if that isn't known.
   std::vector<Field> fields;
 
