@@ -112,7 +112,7 @@ or for one that is a step or two smaller: comparing by value alone would have hi
 passed through a function that also takes a local column. Of 13 such reports in 60,000 new statements, it now excuses 11. The other two differ only in a scale.
 
 With the [fallback](false-errors.md) in place I replayed 156 of the million's seeds: every missed error, other error, other column, 0A000 and 40001, and 15 of the
-21000s. REPLAYED The 11 missed errors were of three kinds:
+21000s. Apart from the missed errors, 144 now agree or are excused, and one still loses a type modifier, where the `coalesce` folds only once a subquery is merged. The 11 missed errors were of three kinds:
 
 | Count | Cause | Mend |
 |---|---|---|
