@@ -8,6 +8,7 @@
 #include "cluster/runtime/metrics.h"
 #include "gateway/slice_ranges.h"
 #include "query/merge/finish.h"
+#include "query/relation/estimates.h"
 #include "query/relation/sources.h"
 
 namespace shellcube::gateway {
@@ -48,9 +49,17 @@ Result<Bytes> Execution::Run(pb::RunRequest request) {
   const auto route = request.avoid_cubes() ? std::nullopt : table_->router->Route(lowered.cuboid);
   reply_.set_path(route ? pb::QUERY_PATH_CUBE : pb::QUERY_PATH_ASSEMBLY);
   reply_.set_shards(route ? 1 : table_->slices.shards);
-  const query::TableEstimates table{.layout = table_->table->layout(),
-                                    .schema = table_->table->schema(),
-                                    .slices = table_->slices.shards};
+  const auto layout_of = [this](std::uint32_t id) -> const pb::Layout& {
+    const TableView* joined = id == 0 ? nullptr : view_->FindTable(id);
+    return (joined != nullptr ? joined : table_)->table->layout();
+  };
+  const bool has_steps = !lowered.cuboid.steps().empty();
+  const pb::Layout of_steps =
+      has_steps ? query::relation::EstimateRows(lowered.cuboid, layout_of) : pb::Layout();
+  const query::TableEstimates table{
+      .layout = has_steps ? of_steps : layout_of(0),
+      .schema = has_steps ? pb::TableSchema::default_instance() : table_->table->schema(),
+      .slices = table_->slices.shards};
   if (!route) reply_.set_strategy(query::ChooseStrategy(lowered, table, request.strategy()));
   if (request.plan_only()) return Bytes();
 
@@ -68,7 +77,7 @@ Result<Bytes> Execution::Run(pb::RunRequest request) {
     answer = Assemble(lowered, table, request);
   }
   Bytes encoded = Bytes::Own(query::Encode(SC_TRY(std::move(answer))));
-  if (!request.has_slices() && lowered.cuboid.steps().empty()) LogShape(lowered.cuboid, before);
+  if (!request.has_slices() && !has_steps) LogShape(lowered.cuboid, before);
   reply_.set_finish_us(reply_.finish_us() + entry_.Enter("replying"));
   return encoded;
 }

@@ -7,9 +7,6 @@
 
 #include "query/aggregate/states.h"
 #include "query/cells/shortcut.h"
-#include "query/cuboid/building.h"
-#include "query/cuboid/screen.h"
-#include "query/expression/expression.h"
 #include "query/merge/top.h"
 #include "query/relation/executor.h"
 #include "query/scan/accumulate/aggregator.h"
@@ -24,50 +21,11 @@
 #include "query/scan/sample.h"
 #include "query/scan/slice_range.h"
 #include "query/scan/values.h"
+#include "query/scan_plan.h"
 
 namespace shellcube::query {
-namespace {
 
 using scan::Selection;
-
-// All that it takes to merge a grouped cuboid's partials.
-pb::Cuboid OutputsOf(const pb::Cuboid& cuboid) {
-  pb::Cuboid outputs;
-  *outputs.mutable_aggregates() = cuboid.aggregates();
-  *outputs.mutable_sets() = cuboid.sets();
-  *outputs.mutable_having() = cuboid.having();
-  if (cuboid.has_top()) *outputs.mutable_top() = cuboid.top();
-  if (cuboid.has_sample()) *outputs.mutable_sample() = cuboid.sample();
-  return outputs;
-}
-
-// Where an EntityTopPlan suits, the filter also asks for an extra entity aggregate that isn't 0.
-pb::Cuboid ForChosenEntities(pb::Cuboid cuboid) {
-  if (!scan::EntityTopPlan::Suits(cuboid)) return cuboid;
-  pb::Expr is_chosen = Node(pb::Expr::ENTITY_AGGREGATE, false);
-  is_chosen.set_value(cuboid.entity_aggregates_size());
-  AddFilter(cuboid, IsAtLeast(is_chosen, 1));
-  return cuboid;
-}
-
-bool NeedsEntity(const pb::Expr& expr) {
-  return (expr.op() == pb::Expr::COLUMN && expr.value() == std::to_underlying(kEntityColumn)) ||
-         std::ranges::any_of(expr.args(), NeedsEntity);
-}
-
-bool NeedsEntity(const pb::Cuboid& cuboid) {
-  const auto in_expr = [](const pb::Expr& expr) { return NeedsEntity(expr); };
-  const auto in_aggregate = [&](const pb::Aggregate& aggregate) {
-    return aggregate.function() == pb::Aggregate::COUNT_ENTITIES || in_expr(aggregate.filter()) ||
-           std::ranges::any_of(aggregate.args(), in_expr);
-  };
-  return !cuboid.entity_aggregates().empty() || in_expr(cuboid.filter()) ||
-         std::ranges::any_of(cuboid.keys(), in_expr) ||
-         std::ranges::any_of(cuboid.screen().keys(), in_expr, &pb::Screen::Key::expr) ||
-         std::ranges::any_of(cuboid.aggregates(), in_aggregate);
-}
-
-}  // namespace
 
 ScanStats& ScanStats::operator+=(const ScanStats& more) {
   fragments_read += more.fragments_read;
@@ -77,58 +35,6 @@ ScanStats& ScanStats::operator+=(const ScanStats& more) {
   bytes_read += more.bytes_read;
   cells_read += more.cells_read;
   return *this;
-}
-
-class ScanPlan {
- public:
-  ScanPlan(const pb::Cuboid& cuboid, std::size_t most_hashed_groups)
-      : outputs(OutputsOf(cuboid)),
-        statistics(outputs),
-        main(ForChosenEntities(scan::OverEntityParts(statistics.Leftovers(cuboid)))),
-        entity_passes(cuboid),
-        many_groups(cuboid.grain() != pb::Cuboid::ENTITY_PARTS
-                        ? scan::ManyGroupsPlan::For(outputs, main.cuboid)
-                        : std::nullopt),
-        shortcut(cells::ShortcutPlan::For(cuboid, main.filter)),
-        most_hashed_groups(most_hashed_groups),
-        needs_entity(NeedsEntity(cuboid)) {
-    if (scan::EntityTopPlan::Suits(cuboid)) entity_top.emplace(cuboid);
-    if (cuboid.has_screen()) slots.emplace(main.cuboid.screen());
-    if (IsCensus(cuboid)) census.emplace(main.cuboid);
-  }
-
-  pb::Cuboid outputs;
-  scan::StatisticsPlan statistics;
-  scan::PassPlan main;
-  scan::EntityPasses entity_passes;
-  std::optional<scan::EntityTopPlan> entity_top;
-  std::optional<scan::SlotPlan> slots;
-  std::optional<scan::CensusPlan> census;
-  std::optional<scan::ManyGroupsPlan> many_groups;
-  std::unique_ptr<const cells::ShortcutPlan> shortcut;
-  std::optional<relation::Plan> steps;
-  std::size_t most_hashed_groups;
-  bool needs_entity;
-};
-
-Result<std::shared_ptr<const ScanPlan>> PlanScan(const pb::Cuboid& cuboid,
-                                                 std::size_t most_hashed_groups) {
-  SC_TRY(Validate(cuboid));
-  for (const pb::Aggregate& aggregate : cuboid.aggregates()) {
-    if (aggregate.function() > pb::Aggregate::BUCKET_ROWS) {
-      return Fail(code::kProtocol, "a node was sent a cuboid that wasn't lowered");
-    }
-  }
-  if (cuboid.steps().empty()) return std::make_shared<const ScanPlan>(cuboid, most_hashed_groups);
-  // The rest of the cuboid is scanned for as usual, with the last step's rows as its facts.
-  pb::Cuboid rest = cuboid;
-  pb::Cuboid steps;
-  steps.mutable_steps()->Swap(rest.mutable_steps());
-  rest.set_grain(pb::Cuboid::FACTS);
-  rest.set_use_cells(false);
-  auto plan = std::make_shared<ScanPlan>(rest, most_hashed_groups);
-  plan->steps.emplace(std::move(steps), scan::ColumnsOf(rest));
-  return plan;
 }
 
 class Scanner::Impl {

@@ -4,6 +4,7 @@
 
 #include "query/naive_steps.h"
 #include "query/random_steps.h"
+#include "query/relation/estimates.h"
 #include "query/scanned.h"
 
 namespace shellcube::testing {
@@ -277,6 +278,23 @@ TEST_F(Steps, FrameDatesByMonths) {
                            2)
                            .value();
   EXPECT_THAT(std::span(counts).last(5), ::testing::ElementsAre(28, 28, 29, 30, 31));
+}
+
+TEST_F(Steps, AreEstimatedFromTheColumnsThatTheyRead) {
+  pb::Layout visits;
+  visits.set_planned_rows(9000);
+  for (const int values : {0, 0, 5000, 7}) visits.add_values(values);
+  const pb::Layout rows = query::relation::EstimateRows(
+      Parse(
+          R"(steps { scan { table: 4 columns { op: COLUMN value: 3 } columns { op: COLUMN value: 2 } } }
+          steps { inputs: 1 group { keys { op: COLUMN } calls { function: MIN args { op: COLUMN value: 1 } }
+                                    calls { function: COUNT args { op: COLUMN value: 1 } } } }
+          steps { inputs: [0, 2] join {} })"),
+      [&](std::uint32_t table) -> auto& {
+        return table == 4 ? visits : pb::Layout::default_instance();
+      });
+  EXPECT_THAT(rows.values(), ::testing::ElementsAre(0, 0, 3, 7, 5000, 100));
+  EXPECT_EQ(rows.planned_rows(), 9000);
 }
 
 TEST_F(Steps, AreRefusedIfMalformed) {
