@@ -67,9 +67,9 @@ def test_members_have_a_groups_grants_and_policies_until_they_leave(cluster):
     assert "north (north_bo): visits" in cluster.run("group list").stdout
     assert "already a group" in cluster.refusal("user add", "north")
     cluster.run("user remove", "north_bo")
-    with add_analyst(cluster, "north_bo")() as namesake:
-        with pytest.raises(errors.InsufficientPrivilege):
-            namesake.execute(regions)
+    connect = add_analyst(cluster, "north_bo")
+    with connect() as namesake, pytest.raises(errors.InsufficientPrivilege):
+        namesake.execute(regions)
     cluster.run("group remove", "north")
     assert cluster.query("SELECT to_regrole('north'), to_regnamespace('north')") == [(None, None)]
 

@@ -11,6 +11,7 @@ COHORT = "pid IN (SELECT pid FROM visits WHERE dx LIKE 'A%' AND lab > 1.5)"
 # An aggregate, and which facts add to it.
 AGGREGATES = {
     "count(*)": "true",
+    "count(1)": "true",
     "count(DISTINCT pid)": "true",
     "count(DISTINCT dx)": "dx IS NOT NULL",
     "sum(cost)": "cost IS NOT NULL",
@@ -125,6 +126,29 @@ def test_what_cannot_be_checked_is_refused(guest, passes):
             guest.execute(sql)
             pytest.fail(sql)
     guest.execute("RESET shellcube.disabled_passes")
+
+
+def test_a_client_can_ask_for_the_columns(guest):
+    for sql in "SELECT * FROM visits LIMIT 0", "SELECT * FROM (TABLE visits) v WHERE (0 = 1)":
+        cursor = guest.execute(sql)
+        assert cursor.fetchall() == [] and len(cursor.description) == len(sql_table.COLUMNS)
+
+
+def test_a_refusal_does_not_depend_on_the_facts(guest):
+    with guest.transaction():
+        guest.execute("SET LOCAL shellcube.disabled_passes = tie_entities, partial_groups")
+        outcomes = set()
+        for cost in 0, 1000:
+            cohort = "SELECT pid FROM visits WHERE dx NOT LIKE 'A%'"
+            try:
+                with guest.transaction():
+                    guest.execute(
+                        f"SELECT count(*) FROM visits WHERE cost > {cost} AND pid IN ({cohort})"
+                    )
+                outcomes.add("answered")
+            except InsufficientPrivilege:
+                outcomes.add("refused")
+        assert len(outcomes) == 1
 
 
 def test_a_plan_from_before_the_limit_is_masked_too(cluster):

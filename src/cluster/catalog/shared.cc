@@ -19,7 +19,8 @@ constexpr std::size_t kMostBytesInAll = 8 << 20;
 // So that no analyst can take all the room, or keep the gateways busy making tables.
 constexpr std::size_t kMostBytesOfAuthor = kMostBytesInAll / 2;
 constexpr std::size_t kLeastBytesCounted = 4 << 10;
-constexpr int kCompressionLevel = 9;  // Half a second for the most rows that fit.
+constexpr int kCompressionLevel =
+    9;  // With it, the most rows that fit are packed in under a second.
 
 std::string Compressed(const pb::SharedRows& rows) {
   const std::string plain = rows.SerializeAsString();

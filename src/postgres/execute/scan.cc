@@ -2,6 +2,7 @@
 
 #include "postgres/compile/arguments.h"
 #include "postgres/execute/fallback.h"
+#include "postgres/plan/small_counts.h"
 #include "postgres/session/coordinator.h"
 #include "postgres/session/statement.h"
 
@@ -42,6 +43,9 @@ Scan::Scan(ScanState& node, const List* packed, List* arguments, bool by_attribu
     whole_row_ = BlessTupleDesc(ExecTypeFromTL(
         list_copy_head(castNode(CustomScan, node.ps.plan)->custom_scan_tlist, columns->natts - 1)));
   }
+  // Refused only when it came to run, it would tell that some fact had reached it.
+  if (request_.sets == NIL && LatestPolicies()->min_participants() != 0)
+    RefuseUnmasked("work that the nodes can't do");
   if (node.ps.state->es_instrument != 0) totals_ = Own<Totals>();
   if ((flags & EXEC_FLAG_EXPLAIN_ONLY) == 0) PinWhenStarted();
 }

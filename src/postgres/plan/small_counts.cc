@@ -134,6 +134,9 @@ class Masker {
     if (query != nullptr && (IsGrouped(*query) || query->distinctClause != NIL)) {
       if (Source* source = Source::Of(*query)) return Mask(*query, *source);
     }
+    if (query != nullptr && AsksForNoRows(*query)) {
+      if (const Source* source = Source::Of(*query)) return Empty(*query, *source);
+    }
     if (const auto* entry = As<RangeTblEntry>(node)) {
       if (IsFactTable(*entry)) RefuseUnmasked("single facts, or a join before the aggregates");
       return;
@@ -143,6 +146,25 @@ class Masker {
   }
 
  private:
+  // Clients ask so for a table's columns.
+  static bool AsksForNoRows(const Query& query) {
+    const auto is_zero = [](Node* node) {
+      const auto* value =
+          IsHarmless(node) ? As<Const>(eval_const_expressions(nullptr, node)) : nullptr;
+      return value != nullptr && !value->constisnull && value->constvalue == 0;
+    };
+    return query.commandType == CMD_SELECT && !query.hasSubLinks && query.cteList == NIL &&
+           query.jointree != nullptr &&
+           (is_zero(query.limitCount) || is_zero(query.jointree->quals));
+  }
+
+  void Empty(Query& query, const Source& source) const {
+    query.jointree->quals = makeBoolConst(false, false);
+    query.limitCount = query.limitOffset = nullptr;
+    query.limitOption = LIMIT_OPTION_COUNT;
+    source.Mark(least_);
+  }
+
   // It may test measures, so not even an error may tell whether some fact passes it.
   [[nodiscard]] bool IsSilent(const Source& source, Node* condition) const {
     if (condition == nullptr) return true;
@@ -202,9 +224,9 @@ class Masker {
     if (call.aggorder != NIL || checkExprHasSubLink(filter) || !IsSilent(source, filter))
       RefuseUnmasked("this FILTER, or ORDER BY in an aggregate");
     List* conditions = Conjuncts(Copy(filter));
-    if (call.args != NIL) {
-      Node* argument = AsNode(Nth<TargetEntry>(call.args, 0)->expr);
-      const bool is_count = strcmp(name, "count") == 0;
+    const bool is_count = strcmp(name, "count") == 0;
+    Node* argument = call.args != NIL ? AsNode(Nth<TargetEntry>(call.args, 0)->expr) : nullptr;
+    if (argument != nullptr && !(is_count && IsA(argument, Const))) {
       if (!IsA(argument, Var) ||
           (!is_count && (source.IsEntity(argument) || call.aggdistinct != NIL)))
         RefuseUnmasked("an aggregate of anything but a column, or a sum of participants' ids");
