@@ -80,6 +80,8 @@ The last column gives each conclusion that was **later withdrawn**, and where.
 | [erasure-and-cubes](erasure-and-cubes.md) | Why does a withdrawal read the whole table? | That nothing is subtracted: [learned cuboids](learned-cuboids.md#erasures) are |
 | [erasure-on-full-disks](erasure-on-full-disks.md) | How are facts erased with no room for a second copy? | |
 | [rights](rights.md) | How does a `revoke` hold against open transactions? | |
+| [policies](policies.md) | Where is a row policy applied, and what can be said of a small group? | |
+| [sharing](sharing.md) | Where do a group's code lists, cohorts and views live? | |
 | [under-systemd](under-systemd.md) | What did running the units find? | |
 
 ## Measuring and checking

@@ -135,9 +135,12 @@ def test_no_shared_view_can_run_its_authors_code(cluster):
         )
         with pytest.raises(errors.ProgramLimitExceeded):
             session.execute("SELECT shellcube.share('big', 'sly')")
+        session.execute("CREATE TABLE dull AS SELECT repeat('x', 20000000)")
+        with pytest.raises(errors.ProgramLimitExceeded):
+            session.execute("SELECT shellcube.share('dull', 'sly')")
 
 
-def test_it_all_survives_a_rebuilt_gateway_and_a_restore_but_the_withdrawn_do_not(
+def test_it_all_survives_a_lost_gateway_and_catalog_and_a_restore_but_not_the_withdrawn(
     make_cluster, tmp_path
 ):
     source = fill(make_cluster(nodes=3, disks=1, gateways=2))
@@ -153,7 +156,11 @@ def test_it_all_survives_a_rebuilt_gateway_and_a_restore_but_the_withdrawn_do_no
         assert_is_shared(author, "lung", (0, 2, 3))
         author.execute("SELECT shellcube.share('cohort', 'lung')")  # Her own copy still has 1.
         assert_is_shared(author, "lung", (0, 2, 3))
+    source.down()
+    source.wipe("catalog-0", "catalog-2", "catalog-4")
+    source.run("reset-catalog")
     source.up()
+    source.run("group add", "later")  # This puts the nodes' copy back in the catalog.
     with ana(1) as rebuilt:
         assert_is_shared(rebuilt, "lung", (0, 2, 3))
     source.run("backup", "--to", tmp_path)

@@ -32,11 +32,19 @@ std::string Compressed(const pb::SharedRows& rows) {
   return packed;
 }
 
+// Rows that compress to nothing still take each gateway's time and disk.
+std::size_t BytesCounted(const pb::Shared& shared) {
+  constexpr std::size_t kMostCompression = 16;  // Lists of ids compress about four times.
+  const std::string& rows = shared.rows();
+  const std::size_t plain = rows.empty() ? 0 : ZSTD_getFrameContentSize(rows.data(), rows.size());
+  return std::max({shared.ByteSizeLong(), plain / kMostCompression, kLeastBytesCounted});
+}
+
 Status CheckRoom(const pb::Access& access, const pb::Shared& added) {
   std::size_t in_all = 0;
   std::size_t of_author = 0;
   for (const pb::Shared& shared : access.shared()) {
-    const std::size_t bytes = std::max(shared.ByteSizeLong(), kLeastBytesCounted);
+    const std::size_t bytes = BytesCounted(shared);
     in_all += bytes;
     if (shared.author() == added.author()) of_author += bytes;
   }
@@ -47,8 +55,8 @@ Status CheckRoom(const pb::Access& access, const pb::Shared& added) {
                 "Share a view that selects the rows, take back something else with "
                 "shellcube.unshare, or have an operator load the rows as a table.");
   };
-  if (added.ByteSizeLong() > kMostBytes)
-    return refuse(added.name(), added.ByteSizeLong(), kMostBytes);
+  if (BytesCounted(added) > kMostBytes)
+    return refuse(added.name(), BytesCounted(added), kMostBytes);
   if (of_author > kMostBytesOfAuthor)
     return refuse("all that you share", of_author, kMostBytesOfAuthor);
   if (in_all > kMostBytesInAll) return refuse("all that is shared", in_all, kMostBytesInAll);
