@@ -48,7 +48,7 @@ The command's largest costs are Arrow's encoding of NULL flags and of indices. A
 ## Estimates
 
 `EXPLAIN` runs the request on the first slices, up to 2 million facts. Rows and groups by participant are scaled up, and other groups go through Haas and Stokes's estimator.
-On 4 million facts, the eleven statements of `test_no_surprises.py` are each within 5%. The planner itself still uses its guesses, so that `EXPLAIN` shows the plan that would run.
+On 4 million facts, the statements of `test_no_surprises.py` are each within 5%. The planner itself still uses its guesses, so that `EXPLAIN` shows the plan that would run.
 
 ## Clients
 

@@ -49,6 +49,12 @@ def scan_of(session, sql):
         ("SELECT pid FROM large WHERE kind = 99", 0),
         ("SELECT pid FROM large ORDER BY n LIMIT 7", 7),
         ("SELECT n FROM large WHERE pid IN (SELECT pid FROM large WHERE n < 40000)", FACTS / 10),
+        ("SELECT n FROM large WHERE kind IN (SELECT generate_series(1, 5))", FACTS / 10),
+        (
+            "SELECT k % 7, count(*) FROM large JOIN (VALUES (1), (2), (8)) v (k) ON kind = k "
+            "GROUP BY 1",
+            2,
+        ),
         ("SELECT count(*) FROM large", 1),
         ("SELECT kind, count(*) FROM large GROUP BY ROLLUP (kind)", 51),
         ("SELECT n, count(*) FROM large GROUP BY n", FACTS),
@@ -63,9 +69,18 @@ def test_explain_estimates_the_rows_that_reach_the_gateway(session, sql, rows):
 
 
 def test_explain_says_what_it_could_not_estimate_and_raises_no_data_error(session):
-    scan = scan_of(session, "SELECT pid FROM visits WHERE age > (SELECT 80)")
+    scan = scan_of(session, "SELECT pid FROM visits WHERE age > (SELECT max(kind) FROM large)")
     assert scan["Estimated Rows to Gateway"] == 3000 and "Estimate Ignores" in scan
-    assert scan_of(session, "SELECT pid FROM visits WHERE 1 / age > 0")["Table"] == "visits"
+    for condition in ("1 / age > 0", "age > (SELECT max(1 / age) FROM plain.visits)"):
+        assert scan_of(session, f"SELECT pid FROM visits WHERE {condition}")["Table"] == "visits"
+
+
+def test_explain_runs_nothing_that_has_effects(session):
+    session.execute("CREATE TEMPORARY SEQUENCE s")
+    assert "Estimate Ignores" in scan_of(
+        session, "SELECT FROM visits WHERE age > (SELECT nextval('s'))"
+    )
+    assert session.execute("SELECT nextval('s')").fetchall() == [(1,)]
 
 
 @pytest.mark.parametrize(

@@ -2,17 +2,17 @@
 
 #include "postgres/compile/arguments.h"
 #include "postgres/compile/estimate.h"
+#include "postgres/execute/fallback.h"
 #include "postgres/execute/plan_nodes.h"
 #include "postgres/execute/scan.h"
 #include "postgres/session/rights.h"
 #include "postgres/session/statement.h"
 
-extern "C" {
-#include <commands/explain_state.h>
-}
-
 namespace shellcube::postgres {
 namespace {
+
+// Of a subquery that is run for an estimate: reading a table of a few million rows.
+constexpr Cost kMostSubqueryCost = 100'000;
 
 explain_validate_options_hook_type next_options = nullptr;
 ExecutorStart_hook_type next_start = nullptr;
@@ -23,87 +23,137 @@ void NoteOptions(ExplainState* state, List* options, ParseState* parser) {
   if (next_options != nullptr) next_options(state, options, parser);
 }
 
-// A node that passed on its input's guess passes on the estimate.
-void Estimate(PlanState* node, absl::FunctionRef<const Snapshot&()> snapshot) {
-  const Plan* input = outerPlan(node->plan);
-  const bool passes_rows_on = input != nullptr && input->plan_rows == node->plan->plan_rows;
-  const auto visit = [](PlanState* child, void* context) {
-    Estimate(child, *static_cast<decltype(snapshot)*>(context));
+void ForEachInput(PlanState* node, absl::FunctionRef<void(PlanState*)> visit) {
+  const auto call = [](PlanState* input, void* context) {
+    (*static_cast<decltype(visit)*>(context))(input);
     return false;
   };
-  planstate_tree_walker_impl(node, visit, &snapshot);
+  planstate_tree_walker_impl(node, call, &visit);
+}
+
+void FindScans(PlanState* node, Vector<Scan*>& scans) {
+  if (Scan* scan = ScanIn(node)) scans.push_back(scan);
+  ForEachInput(node, [&](PlanState* input) { FindScans(input, scans); });
+}
+
+// A node that passed on its input's guess passes on the estimate.
+void ShowEstimates(PlanState* node) {
+  const Plan* input = outerPlan(node->plan);
+  const bool passes_rows_on = input != nullptr && input->plan_rows == node->plan->plan_rows;
+  ForEachInput(node, ShowEstimates);
   if (passes_rows_on) node->plan->plan_rows = input->plan_rows;
-  Scan* scan = ScanIn(node);
-  if (scan == nullptr) return;
-  if (const std::optional<double> rows = scan->Estimate(snapshot())) node->plan->plan_rows = *rows;
+  if (const Scan* scan = ScanIn(node); scan != nullptr && scan->estimate)
+    node->plan->plan_rows = scan->estimate->rows;
+}
+
+// An executor that only explains can't run a subquery, so a second one does.
+void EstimateWithSubqueries(const QueryDesc& query, const Snapshot& snapshot,
+                            std::span<Scan* const> scans) {
+  QueryDesc* trial = CreateQueryDesc(query.plannedstmt, query.sourceText, query.snapshot, nullptr,
+                                     None_Receiver, query.params, query.queryEnv, 0);
+  standard_ExecutorStart(trial, EXEC_FLAG_SKIP_TRIGGERS);
+  Vector<Scan*> runnable;
+  FindScans(trial->planstate, runnable);
+  for (const auto [shown, twin] : std::views::zip(scans, runnable)) {
+    if (scans.size() == runnable.size()) shown->estimate = twin->EstimateRows(snapshot);
+  }
+  standard_ExecutorFinish(trial);
+  standard_ExecutorEnd(trial);
+  FreeQueryDesc(trial);
+}
+
+void Estimate(const QueryDesc& query) {
+  Vector<Scan*> scans;
+  FindScans(query.planstate, scans);
+  if (scans.empty()) return;
+  const Snapshot& snapshot = StatementSnapshot();
+  // A sample would tell the size of a table that a policy hides.
+  if (!CheckRights(*query.plannedstmt, GetUserId())->empty()) return;
+  Query* whole = OriginalQuery(*query.plannedstmt);
+  if (query.plannedstmt->subplans != NIL && whole != nullptr && IsRepeatable(AsNode(whole)) &&
+      Succeeds([&] { EstimateWithSubqueries(query, snapshot, scans); }))
+    return;
+  for (Scan* scan : scans) scan->estimate = scan->EstimateRows(snapshot);
 }
 
 void Start(QueryDesc* query, int flags) {
   next_start(query, flags);
   if ((flags & EXEC_FLAG_EXPLAIN_ONLY) == 0 || !std::exchange(shows_estimates, false)) return;
-  const Snapshot* pinned = nullptr;
-  const auto snapshot = [&]() -> const Snapshot& {
-    if (pinned != nullptr) return *pinned;
-    pinned = &StatementSnapshot();
-    CheckRights(*query->plannedstmt, GetUserId());
-    return *pinned;
-  };
   MemoryContext outer = MemoryContextSwitchTo(query->estate->es_query_cxt);
-  Entered([&] { Estimate(query->planstate, snapshot); });
+  Entered([&] { Estimate(*query); });
+  ShowEstimates(query->planstate);
   MemoryContextSwitchTo(outer);
 }
 
-// Whether only running the statement would give its value.
-bool IsUnknown(Node* argument) {
+// Whether its value can be had without reading facts, or much else.
+bool IsAtHand(Node* argument, const EState& executor) {
   const auto* parameter = As<Param>(argument);
-  if (parameter != nullptr) return parameter->paramkind == PARAM_EXEC;
-  return IsA(argument, SubPlan) || AnyChild(argument, IsUnknown);
+  if (parameter == nullptr) {
+    return !IsA(argument, SubPlan) &&
+           !AnyChild(argument, [&](Node* child) { return !IsAtHand(child, executor); });
+  }
+  if (parameter->paramkind != PARAM_EXEC) return true;
+  const auto* subquery =
+      static_cast<SubPlanState*>(executor.es_param_exec_vals[parameter->paramid].execPlan);
+  if (subquery == nullptr || (executor.es_top_eflags & EXEC_FLAG_EXPLAIN_ONLY) != 0) return false;
+  Vector<Scan*> scans;
+  FindScans(subquery->planstate, scans);
+  const Plan& plan = *subquery->planstate->plan;
+  return scans.empty() && plan.extParam == nullptr && plan.total_cost <= kMostSubqueryCost;
 }
 
-bool ReadsUnknown(Node* expression, const List* arguments) {
-  const auto* parameter = As<Param>(expression);
-  if (parameter != nullptr) return IsUnknown(Nth(arguments, parameter->paramid - 1));
-  return AnyChild(expression, [&](Node* child) { return ReadsUnknown(child, arguments); });
+bool ReadsAny(Node* expression, const Bitmapset* arguments) {
+  if (const auto* parameter = As<Param>(expression))
+    return bms_is_member(parameter->paramid, arguments);
+  return AnyChild(expression, [&](Node* child) { return ReadsAny(child, arguments); });
+}
+
+// Drops the conditions that need those arguments, and makes such keys constant.
+Request Without(const Request& request, const Bitmapset* unknown) {
+  Request known = request;
+  const bool drops_joins = ReadsAny(AsNode(request.joins), unknown);
+  if (drops_joins) known.joins = NIL;
+  const auto is_known = [&](Node* expression) {
+    Node* whole = WithInputs(request, expression);
+    return !ReadsAny(whole, unknown) && !(drops_joins && ReadsJoinedTable(whole));
+  };
+  for (List** conditions : {&known.filter, &known.part_filter}) {
+    for (Node* condition : Each(std::exchange(*conditions, NIL))) {
+      if (is_known(condition)) *conditions = lappend(*conditions, condition);
+    }
+  }
+  for (List** keys : {&known.keys, &known.part_keys}) {
+    for (Node* key : Each(std::exchange(*keys, NIL)))
+      *keys = lappend(*keys, is_known(key) ? key : NullLike(key));
+  }
+  if (ReadsAny(AsNode(known.having), unknown) || !is_known(AsNode(ListOf(known.outputs))))
+    known.having = known.outputs = NIL;
+  return known;
 }
 
 }  // namespace
 
-// Conditions and keys that need a subquery or a joined table are left out.
-std::optional<double> Scan::Estimate(const Snapshot& snapshot) {
-  if (!StatementPolicies().empty()) return std::nullopt;  // A sample would tell the table's size.
-  const auto is_known = [&](Node* expression) {
-    Node* whole = WithInputs(request_, expression);
-    return !ReadsUnknown(whole, arguments_) && !ReadsJoinedTable(whole);
-  };
-  Request known = request_;
-  known.joins = NIL;
-  for (List** list : {&known.filter, &known.part_filter, &known.part_keys, &known.keys}) {
-    const bool is_filter = list == &known.filter || list == &known.part_filter;
-    for (Node* part : Each(std::exchange(*list, NIL))) {
-      if (is_known(part) || !is_filter)
-        *list = lappend(*list, is_known(part) ? part : NullLike(part));
-    }
+std::optional<Scan::Estimate> Scan::EstimateRows(const Snapshot& snapshot) const {
+  Bitmapset* unknown = nullptr;
+  Vector<SqlValue> values(1);
+  for (const auto [argument, state] :
+       std::views::zip(Each(arguments_), Each<ExprState>(argument_states_))) {
+    bool is_null = !IsAtHand(argument, *node_.ps.state);
+    if (is_null) unknown = bms_add_member(unknown, static_cast<int>(values.size()));
+    const Datum value = is_null ? 0 : ExecEvalExpr(state, node_.ps.ps_ExprContext, &is_null);
+    values.push_back(is_null ? SqlValue() : value);
   }
-  if (ReadsUnknown(AsNode(known.having), arguments_) || !is_known(AsNode(ListOf(known.outputs))))
-    known.having = known.outputs = NIL;
-  is_estimate_partial_ = std::ranges::any_of(Each(arguments_), IsUnknown);
-  const auto evaluate = [&](int number) {
-    bool is_null = IsUnknown(Nth(arguments_, number - 1));
-    const Datum value = is_null ? 0
-                                : ExecEvalExpr(Nth<ExprState>(argument_states_, number - 1),
-                                               node_.ps.ps_ExprContext, &is_null);
-    return is_null ? SqlValue() : value;
-  };
+  std::optional<Estimate> result;
   // A plan can be shown though running it fails.
   Succeeds([&] {
-    const Request bound = Bind(known,
+    const Request bound = Bind(Without(request_, unknown),
                                {.count = list_length(arguments_),
-                                .is_pending = [](int) { return false; },
-                                .evaluate = evaluate},
+                                .is_pending = [](int /*number*/) { return false; },
+                                .evaluate = [&](int number) { return values[number]; }},
                                [](const Request& /*count*/) { return false; });
-    estimate_ = EstimateRows(snapshot, bound);
+    result = {.rows = postgres::EstimateRows(snapshot, bound), .is_partial = unknown != nullptr};
   });
-  return estimate_;
+  return result;
 }
 
 void InstallEstimates() {

@@ -151,9 +151,11 @@ void Scan::Explain(ExplainState& state, List* ancestors, bool shows_arguments) c
   } else {
     ShowPath(state, has_run ? &totals_->sum : Prediction());
   }
-  if (estimate_) ExplainPropertyFloat("Estimated Rows to Gateway", nullptr, *estimate_, 0, &state);
-  if (estimate_ && is_estimate_partial_)
-    ExplainPropertyText("Estimate Ignores", "what only running a subquery would tell", &state);
+  if (estimate)
+    ExplainPropertyFloat("Estimated Rows to Gateway", nullptr, estimate->rows, 0, &state);
+  if (estimate && estimate->is_partial)
+    ExplainPropertyText("Estimate Ignores",
+                        "outer rows, and subqueries that are large or read facts", &state);
   if (!has_run) return;
   ExplainPropertyUInteger("Rows to Gateway", nullptr, totals_->rows, &state);
   ExplainPropertyUInteger("Epoch", nullptr, totals_->epoch, &state);

@@ -62,12 +62,6 @@ bool MayNeedFallback(Query& query) {
          rt_fetch(1, query.rtable)->rtekind != RTE_RELATION || ArgumentMayFail(AsNode(&query));
 }
 
-// Only a subquery's entry uses that field, and copyObject copies it in any.
-Query* FallbackOf(const PlannedStmt& plan) {
-  const auto* last = plan.rtable != NIL ? llast_node(RangeTblEntry, plan.rtable) : nullptr;
-  return last != nullptr && last->rtekind == RTE_RESULT ? last->subquery : nullptr;
-}
-
 // Whether another plan might not raise it. 40001 is for a join that was planned on stale facts.
 bool DependsOnPlan(const ErrorData& error) {
   static constexpr std::array kClasses{
@@ -124,7 +118,7 @@ bool RunsOnce(const QueryDesc& query, ScanDirection direction, uint64 count) {
 }
 
 void Run(QueryDesc* query, ScanDirection direction, uint64 count) {
-  Query* original = FallbackOf(*query->plannedstmt);
+  Query* original = OriginalQuery(*query->plannedstmt);
   if (original == nullptr || !RunsOnce(*query, direction, count))
     return next_run(query, direction, count);
   MemoryContext outer = MemoryContextSwitchTo(query->estate->es_query_cxt);
@@ -165,6 +159,12 @@ PlannedStmt* PlanWithFallback(Query* query, int options,
   carrier->subquery = original;
   pushed->rtable = lappend(pushed->rtable, carrier);
   return pushed;
+}
+
+// Only a subquery's entry uses that field, and copyObject copies it in any.
+Query* OriginalQuery(const PlannedStmt& plan) {
+  const auto* last = plan.rtable != NIL ? llast_node(RangeTblEntry, plan.rtable) : nullptr;
+  return last != nullptr && last->rtekind == RTE_RESULT ? last->subquery : nullptr;
 }
 
 void ForgoFallback(const QueryDesc& query) {

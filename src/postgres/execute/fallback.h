@@ -11,6 +11,9 @@ namespace shellcube::postgres {
 PlannedStmt* PlanWithFallback(Query* query, int options,
                               absl::FunctionRef<PlannedStmt*(Query*, bool is_fallback)> plan);
 
+// The query before anything was pushed. Null if it is too simple to need a fallback.
+Query* OriginalQuery(const PlannedStmt& plan);
+
 // For whoever sends the statement's rows without its receiver. An error is final from then on.
 void ForgoFallback(const QueryDesc& query);
 

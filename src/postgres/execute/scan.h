@@ -31,8 +31,14 @@ class Scan {
   [[nodiscard]] std::optional<std::size_t> ReaderOf(AttrNumber attribute) const;
   void Rewind();
   void Explain(ExplainState& state, List* ancestors, bool shows_arguments) const;
-  // Works out, for Explain, about how many rows would come. It asks some of the nodes.
-  std::optional<double> Estimate(const Snapshot& snapshot);
+
+  struct Estimate {
+    double rows = 0;
+    bool is_partial = false;  // It ignores what needs an outer row or a costly subquery.
+  };
+  // About how many rows would come. It asks some of the nodes, and may run small subqueries.
+  [[nodiscard]] std::optional<Estimate> EstimateRows(const Snapshot& snapshot) const;
+  std::optional<Estimate> estimate;  // For Explain to show.
 
  private:
   const Answers& Fetched();
@@ -62,8 +68,6 @@ class Scan {
   std::size_t next_table_ = 0;
   Vector<int> key_columns_;
   Table table_;  // Its row is the next.
-  std::optional<double> estimate_;
-  bool is_estimate_partial_ = false;
 
   // For EXPLAIN ANALYZE, over every loop. Null otherwise.
   struct Totals {
