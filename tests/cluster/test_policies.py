@@ -239,3 +239,43 @@ def test_a_barrier_view_is_pushed_unless_the_statement_could_tell_of_its_hidden_
         assert rows(session, totals.format("northern WHERE")) == expected
         with pytest.raises(psycopg.errors.ProgramLimitExceeded):
             session.execute("SELECT count(*) FROM northern WHERE 1 / minutes > 0")
+
+
+def test_the_nodes_compute_nothing_of_a_hidden_fact_or_cell(cluster):
+    """In a cursor, no other plan is tried after an error."""
+    connect = add_analyst(cluster, "divider", "visits")
+    restrict(cluster, "divider", "--table", "visits", "--where", "year=2023,2024")
+    risky = "100 / (year - 2025 + 0 * age)"
+    with connect() as session, session.transaction():
+        for sql in (
+            f"SELECT count(*) FROM visits WHERE {risky} < 0",
+            f"SELECT {risky}, count(*), count(DISTINCT pid) FROM visits GROUP BY 1",
+            f"SELECT sum({risky}) FILTER (WHERE {risky} < 0) FROM visits",
+            f"SELECT count(*) FROM visits WHERE pid IN (SELECT pid FROM visits WHERE {risky} < 0)",
+            f"SELECT max(n) FROM (SELECT sum({risky}) n FROM visits GROUP BY pid, {risky}) p",
+            f"SELECT sum(n) FROM (SELECT lag({risky}, 0) OVER (PARTITION BY pid) n FROM visits) w",
+            f"SELECT count(*) FROM visits a JOIN (SELECT pid, {risky} r FROM visits) b USING (pid) "
+            "WHERE r < a.age",
+        ):
+            shown = "(SELECT * FROM plain.visits WHERE year < 2025 OFFSET 0)"
+            expected = cluster.query(f"WITH visits AS {shown} {sql}")
+            session.execute(f"DECLARE c SCROLL CURSOR FOR {sql}")
+            assert sorted(rows(session, "FETCH ALL c"), key=repr) == sorted(expected, key=repr), sql
+            session.execute("CLOSE c")
+
+
+def test_rows_that_are_supplied_to_the_nodes_are_not_kept_for_another_user(cluster):
+    """Tables with text entities are joined so."""
+    for table in "swabs", "cultures":
+        cluster.create(f'table = "{table}"\nentity = "tube text"\n[dimensions]\nk = ["k text"]')
+        load_rows(cluster, table, "all", "tube,k", "a,open", "b,secret")
+    connect = add_analyst(cluster, "joiner", "swabs", "cultures")
+    for table in "swabs", "cultures":
+        restrict(cluster, "joiner", "--table", table, "--where", "k=open")
+        for sql in (
+            "SELECT s.k, c.k, count(*) FROM swabs s JOIN cultures c USING (tube) GROUP BY 1, 2",
+            "SELECT s.k, c.k, count(*) FROM cultures c JOIN swabs s USING (tube) GROUP BY 1, 2",
+        ):
+            assert len(cluster.query(sql)) == 2
+            with connect() as session:
+                assert rows(session, sql) == [("open", "open", 1)]
