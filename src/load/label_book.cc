@@ -35,6 +35,8 @@ struct LabelBook::Page {
 
   void Append(std::span<const std::string_view> labels) {
     const std::size_t before = list().size();
+    // Doubling would hold it three times over, and pages that are only reserved cost nothing.
+    if (text.size() > schema::kMaxDictionaryBytes / 32) text.reserve(schema::kMaxDictionaryBytes);
     for (const std::string_view label : labels) offsets.push_back(text.append(label).size());
     schema::IndexLabels(list(), before, slots);
   }

@@ -187,6 +187,23 @@ class ParquetPiece : public Piece {
   std::shared_ptr<arrow::io::ReadableFile> file_;
 };
 
+// Of the text in a group's data pages, apart from its dictionaries, which every piece reads whole.
+double TextBytes(const parquet::RowGroupMetaData& group) {
+  double bytes = 0;
+  for (int column = 0; column < group.num_columns(); ++column) {
+    const auto chunk = group.ColumnChunk(column);
+    if (chunk->type() != parquet::Type::BYTE_ARRAY) continue;
+    const double dictionary = chunk->has_dictionary_page() && chunk->dictionary_page_offset() > 0
+                                  ? static_cast<double>(chunk->data_page_offset()) -
+                                        static_cast<double>(chunk->dictionary_page_offset())
+                                  : 0;
+    const double stored = std::max(static_cast<double>(chunk->total_compressed_size()), 1.0);
+    bytes += static_cast<double>(chunk->total_uncompressed_size()) *
+             std::clamp(1 - (dictionary / stored), 0.0, 1.0);
+  }
+  return bytes;
+}
+
 class ParquetSource : public Source {
  public:
   ParquetSource(const std::filesystem::path& file, const ReadOptions& options,
@@ -262,6 +279,13 @@ class ParquetSource : public Source {
     constexpr std::int64_t kMostGroupRows = std::int64_t{1} << 36;
     const std::int64_t rows = metadata_->RowGroup(group)->num_rows();
     if (rows < 0 || rows > kMostGroupRows) throw parquet::ParquetException("a row count is wrong");
+    // A piece has about three copies of its text, and every core has a piece. The rows that so much
+    // takes at the longest are still enough to pay for a piece.
+    constexpr double kMostTextBytes = 8 << 20;
+    constexpr double kLeastRows = 1024;
+    const double share = kMostTextBytes / std::max(TextBytes(*metadata_->RowGroup(group)), 1.0);
+    most_rows = static_cast<std::int64_t>(std::min(
+        static_cast<double>(most_rows), std::max(share * static_cast<double>(rows), kLeastRows)));
     const std::int64_t pieces = (rows + most_rows - 1) / most_rows;
     const std::int64_t each = pieces == 0 ? 0 : (rows + pieces - 1) / pieces;
     for (std::int64_t first = 0; first < rows; first += each) {
