@@ -23,8 +23,8 @@ namespace {
 // the limit unseen from below kResidentShare.
 constexpr std::uint64_t kLooksPerLimit = 64;
 constexpr double kResidentShare = 0.95;
-// Giving memory back takes up to tenths of a second, so large works see to it before others must.
-constexpr double kResidentShareOfLarge = 0.85;
+// Giving memory back takes up to tenths of a second, so greedy works see to it before others must.
+constexpr double kResidentShareOfGreedy = 0.85;
 
 // What a member has resident before it allocates anything. Nothing can give it back, so counting it
 // would only leave the smallest members no room for any query.
@@ -34,8 +34,9 @@ constexpr std::uint64_t kProgramBytes = 16 << 20;
 constinit std::atomic<std::uint64_t> limit_bytes = std::uint64_t{1} << 56;
 alignas(64) constinit std::atomic<std::int64_t> allocated_bytes = 0;
 constinit std::atomic<std::int64_t> bytes_in_works = 0;
-constinit std::array<std::atomic<std::uint64_t>, 2> bytes_since_look{};  // Of others, and of large.
+constinit std::array<std::atomic<std::uint64_t>, 3> bytes_since_look{};  // By Asker.
 alignas(64) constinit std::atomic<std::uint64_t> other_resident_bytes = 0;
+constinit std::atomic<std::uint64_t> held_elsewhere = 0;
 // What would be resident if nothing had been reused since memory was last given back.
 constinit std::atomic<std::uint64_t> resident_without_reuse = 0;
 constinit std::mutex giving_back;
@@ -72,21 +73,21 @@ void GiveBackLocked(std::uint64_t coming_bytes) {
   resident_without_reuse += std::max(before, Allocated()) + other_resident_bytes - counted;
 }
 
+enum class Asker : std::uint8_t { kSmall, kLarge, kGreedy };
+
 // Gives freed memory back if the process could otherwise come near its limit, once `coming_bytes`
-// that were just allocated have been written to. It mostly returns at once.
-void KeepResidentWithinLimit(std::uint64_t coming_bytes, bool is_large) {
-  std::atomic<std::uint64_t>& since_look = bytes_since_look.at(is_large ? 1 : 0);
-  if ((since_look += coming_bytes) < Limit() / kLooksPerLimit) return;
-  resident_without_reuse += since_look.exchange(0);
+// that were just allocated have been written to.
+void Look(std::uint64_t coming_bytes, Asker asker) {
   const auto is_near = [&](std::uint64_t resident) {
     std::uint64_t bytes = resident + coming_bytes;
     // The kernel counts a page only once it is written to, and a work may have written to nothing.
-    if (is_large) {
+    if (asker != Asker::kSmall) {
       const std::uint64_t if_untouched = resident + std::max<std::int64_t>(bytes_in_works, 0);
       bytes = std::max(bytes, std::min(if_untouched, resident_without_reuse.load()));
     }
-    return static_cast<double>(bytes + kProgramBytes) >
-           (is_large ? kResidentShareOfLarge : kResidentShare) * static_cast<double>(Limit());
+    return static_cast<double>(bytes + held_elsewhere + kProgramBytes) >
+           (asker == Asker::kGreedy ? kResidentShareOfGreedy : kResidentShare) *
+               static_cast<double>(Limit());
   };
   const std::uint64_t resident = ResidentBytes();
   if (!is_near(resident)) {
@@ -98,13 +99,23 @@ void KeepResidentWithinLimit(std::uint64_t coming_bytes, bool is_large) {
   if (is_near(ResidentBytes())) GiveBackLocked(coming_bytes);
 }
 
+// It mostly returns at once.
+void KeepResidentWithinLimit(std::uint64_t coming_bytes, Asker asker) {
+  std::atomic<std::uint64_t>& since_look = bytes_since_look.at(std::to_underlying(asker));
+  if ((since_look += coming_bytes) < Limit() / kLooksPerLimit) return;
+  resident_without_reuse += since_look.exchange(0);
+  Look(coming_bytes, asker);
+}
+
 void Enter(Work* work, std::int64_t bytes) {
   allocated_bytes.fetch_add(bytes, std::memory_order_relaxed);
   if (work != nullptr) work->CountMemory(bytes);
 }
 
-bool IsLarge(const Work* work) {
-  return work != nullptr && work->memory_bytes() > MemoryShares::SmallBytes();
+Asker AskerOf(const Work* work) {
+  const std::uint64_t held = work == nullptr ? 0 : work->memory_bytes();
+  if (held <= MemoryShares::SmallBytes()) return Asker::kSmall;
+  return held > MemoryShares::GreedyBytes() ? Asker::kGreedy : Asker::kLarge;
 }
 
 // Unlike a thread_local's destructor, a key's runs again if another destructor frees more.
@@ -126,7 +137,14 @@ void SetLimit(std::uint64_t bytes) { limit_bytes = bytes; }
 
 std::uint64_t Limit() { return limit_bytes.load(std::memory_order_relaxed); }
 
-std::uint64_t Held() { return Allocated() + other_resident_bytes.load(std::memory_order_relaxed); }
+std::uint64_t Held() {
+  return Allocated() + other_resident_bytes.load(std::memory_order_relaxed) +
+         held_elsewhere.load(std::memory_order_relaxed);
+}
+
+void SetHeldElsewhere(std::uint64_t bytes) {
+  if (held_elsewhere.exchange(bytes) < bytes) Look(0, Asker::kGreedy);
+}
 
 void GiveBack() {
   const std::scoped_lock lock(giving_back);
@@ -150,7 +168,7 @@ void Settle() {
   Enter(work, bytes);
   if (bytes < 0) return;
   if (work != nullptr && MemoryShares::IsOverdrawn(*work)) least_drawn_bytes = 0;
-  KeepResidentWithinLimit(bytes, IsLarge(work));
+  KeepResidentWithinLimit(bytes, AskerOf(work));
 }
 
 // Threads that ask at once may each be granted the same room, and giving memory back may show that
@@ -161,9 +179,11 @@ void Draw(std::size_t bytes) {
   while (true) {
     if (work != nullptr) work->Check(bytes);
     Enter(work, static_cast<std::int64_t>(bytes));
-    const bool is_large = IsLarge(work);
-    KeepResidentWithinLimit(bytes, is_large);
-    if (!is_large || !MemoryShares::IsTight(*work, 0) || std::uncaught_exceptions() > 0) return;
+    const Asker asker = AskerOf(work);
+    KeepResidentWithinLimit(bytes, asker);
+    if (asker == Asker::kSmall || !MemoryShares::IsTight(*work, 0) ||
+        std::uncaught_exceptions() > 0)
+      return;
     Enter(work, -static_cast<std::int64_t>(bytes));
   }
 }

@@ -22,6 +22,10 @@ std::uint64_t Limit();
 // was last found to be resident: stacks, C libraries' memory, and the allocator's waste.
 std::uint64_t Held();
 
+// What other processes of the member hold, which counts as held and as resident. It may give memory
+// back. One thread at a time.
+void SetHeldElsewhere(std::uint64_t bytes);
+
 // Gives freed memory back to the system, and finds what else is resident. It takes milliseconds.
 // The account does so itself before the process could come near its limit.
 void GiveBack();

@@ -53,6 +53,9 @@ std::uint64_t MemoryShares::MostBytes() { return memory::Limit() / 2; }
 // Those of 256 sessions fit the limit twice over, but they don't all peak at once.
 std::uint64_t MemoryShares::SmallBytes() { return std::max(memory::Limit() / 128, kTinyBytes); }
 
+// A dozen of them would take all that large works may have.
+std::uint64_t MemoryShares::GreedyBytes() { return std::max(memory::Limit() / 16, SmallBytes()); }
+
 bool MemoryShares::MayHold(std::uint64_t bytes) {
   return bytes <= SmallBytes() || Fits(CeilingOfLarge(), 0);
 }
@@ -90,7 +93,8 @@ Status MemoryShares::Grant(Work& work, std::uint64_t bytes) {
       continue;
     }
     if (wanted <= kTinyBytes) break;
-    if (!is_small && !is_coming) return TooLarge(wanted - bytes, "caches and loads leave it");
+    if (!is_small && !is_coming)
+      return TooLarge(wanted - bytes, "caches, loads and sessions leave it");
     work.Stop(Crowded());
     return work.status();
   }

@@ -20,6 +20,10 @@ class MemoryShares {
   // A work of up to this much is small: it is never stopped for the sake of others.
   static std::uint64_t SmallBytes();
 
+  // A work of more is greedy: it gives freed memory back before others have to, and it is heavy
+  // once memory is short.
+  static std::uint64_t GreedyBytes();
+
   // Whether something that holds so much outside any work, such as messages, may keep it.
   static bool MayHold(std::uint64_t bytes);
   static Error Crowded();

@@ -6,6 +6,7 @@
 #include <cstdlib>
 
 #include "cluster/runtime/daemon.h"
+#include "gateway/backend_memory.h"
 #include "gateway/backend_server.h"
 #include "gateway/coordinator.h"
 #include "gateway/postgres/postgres_server.h"
@@ -40,6 +41,7 @@ Status Serve(cluster::Daemon& daemon) {
   const absl::Cleanup stop_network = [&] { network->Stop(); };
   const auto backends =
       SC_TRY(BackendServer::Start(coordinator, std::string(cluster::kCoordinatorSocket)));
+  const auto backend_memory = SC_TRY(BackendMemory::Start());
   const auto postgres = SC_TRY(Postgres::Start(daemon, cluster, coordinator.log()));
   return daemon.WaitForStop([&] { return postgres->Health(); });
 }

@@ -3,6 +3,7 @@
 #include "postgres/execute/estimates.h"
 #include "postgres/execute/fallback.h"
 #include "postgres/export/export.h"
+#include "postgres/memory.h"
 #include "postgres/plan/foreign_paths.h"
 #include "postgres/plan/planner_hook.h"
 #include "postgres/plan/scan_entry.h"
@@ -30,6 +31,7 @@ void _PG_init() {
           "shellcube must be loaded when the server starts", "Add it to shared_preload_libraries.");
   }
   DefineSettings();
+  InstallMemoryHook();
   InstallPlannerHook();
   InstallScanPaths();
   InstallDirectOutput();

@@ -1,19 +1,22 @@
 #include "postgres/memory.h"
 
-#include <atomic>
+#include <fcntl.h>
+#include <sys/mman.h>
+#include <unistd.h>
 
+#include <atomic>
+#include <filesystem>
+
+#include "gateway/backend_ledger.h"
 #include "postgres/server.h"
 #include "postgres/settings.h"
 
 extern "C" {
-#include <storage/dsm_registry.h>
 #include <storage/ipc.h>
 }
 
 namespace shellcube::postgres {
 namespace {
-
-using Total = std::atomic<std::uint64_t>;
 
 // What a backend may hold outside the account, so that a large statement never delays a small one.
 // It is enough for an expression over 100,000 members, and few sessions hold it at once.
@@ -23,31 +26,62 @@ constexpr std::uint64_t kOwnBytes = 16 << 20;
 // do, the one with the least gives up first, which ends any deadlock.
 constexpr std::chrono::milliseconds kLongestWait{60'000};
 constexpr std::chrono::milliseconds kShortestWait{2'000};
-constexpr long kBetweenLooksMs = 10;  // NOLINT(google-runtime-int): WaitLatch takes one.
+constexpr std::chrono::milliseconds kBetweenLooks{10};
 
+gateway::BackendLedger* ledger = nullptr;
+shmem_startup_hook_type earlier_startup_hook = nullptr;
 std::uint64_t held = 0;
 
 std::uint64_t Drawn(std::uint64_t bytes) { return bytes - std::min(bytes, kOwnBytes); }
 
-void Release(std::uint64_t bytes);
-
-Total& SharedTotal() {
-  static Total* total = nullptr;
-  if (total != nullptr) return *total;
-  bool found = false;
-  total = static_cast<Total*>(GetNamedDSMSegment(
-      "shellcube memory", sizeof(Total), [](void* start) { new (start) Total(0); }, &found));
-  before_shmem_exit([](int /*code*/, Datum /*argument*/) { Release(held); }, 0);
-  return *total;
+// After a backend's crash, the server ends all the others before it comes here again.
+void OnStartup() {
+  if (earlier_startup_hook != nullptr) earlier_startup_hook();
+  if (ledger == nullptr) {
+    const auto path = std::filesystem::path(CurrentSettings().socket)
+                          .replace_filename(gateway::kBackendLedgerFile);
+    const int file = open(path.c_str(), O_RDWR | O_CLOEXEC);
+    void* mapped = mmap(nullptr, sizeof *ledger, PROT_READ | PROT_WRITE, MAP_SHARED, file, 0);
+    close(file);
+    if (mapped == MAP_FAILED) {
+      Raise(ERRCODE_IO_ERROR, psprintf("cannot map %s", path.c_str()),
+            "Let the gateway start this server.");
+    }
+    ledger = static_cast<gateway::BackendLedger*>(mapped);
+  }
+  ledger->drawn_bytes = 0;
+  sem_post(&ledger->changed);
 }
 
 void Release(std::uint64_t bytes) {
   const std::uint64_t before = std::exchange(held, held - std::min(held, bytes));
-  if (Drawn(before) > 0) SharedTotal() -= Drawn(before) - Drawn(held);
+  if (Drawn(before) == 0) return;
+  ledger->drawn_bytes -= Drawn(before) - Drawn(held);
+  sem_post(&ledger->changed);
+}
+
+void Pause(std::chrono::milliseconds time) {
+  static const std::uint32_t kWaitEvent = WaitEventExtensionNew("ShellcubeMemory");
+  WaitLatch(MyLatch, WL_LATCH_SET | WL_TIMEOUT | WL_EXIT_ON_PM_DEATH, time.count(), kWaitEvent);
+  ResetLatch(MyLatch);
+  CHECK_FOR_INTERRUPTS();
+}
+
+// The gateway may first have to stop large works, and give freed memory back.
+void AwaitGrant() {
+  const std::uint64_t wanted = ledger->drawn_bytes;
+  while (ledger->granted_bytes < std::min(wanted, ledger->drawn_bytes.load())) {
+    sem_post(&ledger->changed);
+    Pause(std::chrono::milliseconds(1));
+  }
 }
 
 bool TryTake(std::uint64_t bytes, std::uint64_t limit) {
-  Total& total = SharedTotal();
+  static bool releases_at_exit = false;
+  if (!std::exchange(releases_at_exit, true)) {
+    before_shmem_exit([](int /*code*/, Datum /*argument*/) { Release(held); }, 0);
+  }
+  std::atomic<std::uint64_t>& total = ledger->drawn_bytes;
   for (std::uint64_t seen = total; seen + bytes <= limit;) {
     if (total.compare_exchange_weak(seen, seen + bytes)) return true;
   }
@@ -55,7 +89,6 @@ bool TryTake(std::uint64_t bytes, std::uint64_t limit) {
 }
 
 void Take(std::uint64_t bytes) {
-  static const std::uint32_t kWaitEvent = WaitEventExtensionNew("ShellcubeMemory");
   const auto limit = static_cast<std::uint64_t>(CurrentSettings().backend_memory_mib) << 20;
   if (Drawn(held) + bytes > limit) {
     Raise(
@@ -76,10 +109,7 @@ void Take(std::uint64_t bytes) {
             "other statements on this gateway have the memory that this one needs",
             "Try again later, or raise the gateway's memory_mib.");
     }
-    WaitLatch(MyLatch, WL_LATCH_SET | WL_TIMEOUT | WL_EXIT_ON_PM_DEATH, kBetweenLooksMs,
-              kWaitEvent);
-    ResetLatch(MyLatch);
-    CHECK_FOR_INTERRUPTS();
+    Pause(kBetweenLooks);
   }
 }
 
@@ -94,11 +124,15 @@ struct Holding {
 
 }  // namespace
 
+void InstallMemoryHook() { earlier_startup_hook = std::exchange(shmem_startup_hook, OnStartup); }
+
 void DrawMemory(std::size_t bytes) {
   CHECK_FOR_INTERRUPTS();
   auto* holding = Own<Holding>();
-  if (const std::uint64_t more = Drawn(held + bytes) - Drawn(held); more > 0) Take(more);
+  const std::uint64_t more = Drawn(held + bytes) - Drawn(held);
+  if (more > 0) Take(more);
   held += holding->bytes = bytes;
+  if (more > 0) AwaitGrant();
 }
 
 }  // namespace shellcube::postgres

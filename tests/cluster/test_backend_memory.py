@@ -1,13 +1,18 @@
 """A backend's memory for one statement is small, or is drawn from its gateway's account."""
 
+import contextlib
+import os
 import re
+import signal
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import duckdb
 import pytest
-from psycopg.errors import OutOfMemory, QueryCanceled
+from psycopg.errors import OperationalError, OutOfMemory, QueryCanceled
 
+from harness import wait_until
+from query_facts import metric
 from ruin.lab import limit_gateway
 
 MEMORY_MIB = 512
@@ -94,6 +99,28 @@ def test_statements_wait_for_memory_that_another_holds(cluster):
             waiter.execute("RESET statement_timeout")
             answer = pool.submit(lambda: waiter.execute(sql).fetchone())
         assert answer.result() == (12, 13)
+
+
+@pytest.mark.parametrize("ending", ["commit", "crash"])
+def test_the_gateway_accounts_for_what_a_backend_holds(cluster, ending):
+    def held_mib():
+        return metric(cluster, "gateway-0", "backend_memory_bytes") / 2**20
+
+    def answers():
+        with contextlib.suppress(OperationalError):
+            return cluster.query("SELECT count(*) FROM labelled") == [(LABELS,)]
+
+    with contextlib.closing(cluster.connect()) as session:
+        session.execute("BEGIN; DECLARE c CURSOR FOR SELECT max(length(label)) FROM labelled")
+        session.execute("FETCH c")
+        assert held_mib() > 50
+        assert metric(cluster, "gateway-0", "memory_held_bytes") > 50 * 2**20
+        if ending == "commit":
+            session.execute("COMMIT")
+        else:
+            os.kill(session.info.backend_pid, signal.SIGKILL)
+        wait_until(lambda: held_mib() == 0)
+    wait_until(answers)
 
 
 @pytest.mark.parametrize(
