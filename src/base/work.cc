@@ -139,7 +139,11 @@ void Work::Check(std::size_t bytes) {
   current_ = nullptr;
   if (is_due) {
     EndStint(now);
-    if (Clock::duration(cpu_) > allowed_so_far_.load() && !is_heavy_.exchange(true)) {
+    // It will be waiting for memory, and mustn't keep a thread from ordinary work meanwhile.
+    const bool is_crowding =
+        memory_bytes() > MemoryShares::GreedyBytes() && memory::Held() > memory::Limit() / 2;
+    if ((is_crowding || Clock::duration(cpu_) > allowed_so_far_.load()) &&
+        !is_heavy_.exchange(true)) {
       Record();
       if (hooks_.on_heavy) hooks_.on_heavy();
     }

@@ -32,17 +32,19 @@ class Statement {
   // Requires: the thread is inside a Work. kCrowded means that this was stopped.
   Result<Bytes> Run(const pb::Cuboid& request) {
     static auto& cut = metrics::Counter("queries_in_parts_total", "Queries that ran in parts");
+    const auto solve = [this](const pb::Cuboid& part) -> Result<query::Answer> {
+      const Bytes encoded = SC_TRY(RunPart(part));
+      return Attempt([&] { return query::DecodeAnswer(encoded.view); });
+    };
     if (std::exchange(has_begun_, true)) SC_TRY(AwaitRoom());
+    if (query::HasManySets(request)) Work::Current()->DeclareHeavy();
+    if (!is_cut_) SC_TRY(query::CheckFinestSet(request, solve));
     if (!is_cut_ && !query::HasTooManySets(request)) {
       Result<Bytes> whole = RunPart(request);
       if (!FailedWith(whole, code::kOutOfMemory) || !query::CanBeCut(request)) return whole;
     }
     if (!std::exchange(is_cut_, true)) cut.Increment();
     Work::Current()->DeclareHeavy();
-    const auto solve = [this](const pb::Cuboid& part) -> Result<query::Answer> {
-      const Bytes encoded = SC_TRY(RunPart(part));
-      return Attempt([&] { return query::DecodeAnswer(encoded.view); });
-    };
     // The rest of the Work's memory is for the part at hand, and for encoding.
     const std::uint64_t most_answer_bytes = MemoryShares::MostBytes() / 3 * 2;
     return Bytes::Own(
@@ -68,7 +70,10 @@ class Statement {
         metrics::Counter("query_memory_waits_total", "Times that a query waited for memory");
     waits.Increment();
     // The first tries are free, since whoever had the memory has mostly been stopped for it.
-    if (pause_ > 2 * kFirstPause && !place_) place_ = SC_TRY(crowded_.Enter(waiter_));
+    if (pause_ > 2 * kFirstPause) {
+      Work::Current()->DeclareHeavy();
+      if (!place_) place_ = SC_TRY(crowded_.Enter(waiter_));
+    }
     const Clock::time_point until = Clock::now() + pause_;
     pause_ = std::min(2 * pause_, kLongestPause);
     while (Clock::now() < until) SC_TRY(waiter_.Wait(until));

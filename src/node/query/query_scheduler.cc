@@ -66,9 +66,9 @@ bool QueryScheduler::Submit(std::shared_ptr<QueryJob> job, const Ticket& ticket)
   if (entries_.size() + heavy_.size() >= options_.max_jobs) return false;
   const Clock::duration head_start = HeadStartOf(ticket.owner.user);
   entry->queued = Clock::now() - head_start;
-  entry->first_turn = ticket.arrival - (ticket.goes_first ? kHeadStartOfFirst : head_start);
+  entry->turn = ticket.arrival - (ticket.goes_first ? kHeadStartOfFirst : head_start);
   entries_.splice(entries_.end(), made);
-  SetTurn(entry, entry->first_turn);
+  SetTurn(entry, entry->turn);
   backlog_ += ticket.parcels;
   while (threads_ < options_.threads) StartThread();
   if (idle_threads_ == 0) WakeIfWanted();
@@ -99,7 +99,9 @@ QueryScheduler::Clock::duration QueryScheduler::HeadStartOf(std::uint64_t user) 
   return usual_wait_ * (most - own) / most;
 }
 
-void QueryScheduler::EndUsersJob(std::uint64_t user) {
+void QueryScheduler::EndOrdinary(const Entry& entry) {
+  if (entry.excess > 0s) --receding_;
+  const std::uint64_t user = entry.ticket.owner.user;
   if (--jobs_of_users_[user] == 0) jobs_of_users_.erase(user);
 }
 
@@ -180,10 +182,14 @@ void QueryScheduler::SetTurn(Entries::iterator entry, Clock::time_point turn) {
   entries_.splice(place, held, entry);
 }
 
+// All that are past their allowances keep one part of the node between them.
 void QueryScheduler::Recede(Entries::iterator entry) {
   const Clock::duration excess = (entry->spent / static_cast<std::int64_t>(options_.threads)) -
                                  std::max(options_.allowance, usual_wait_ / 2);
-  if (excess > 0s) SetTurn(entry, entry->first_turn + (options_.yield_factor * excess));
+  if (excess <= entry->excess) return;
+  if (entry->excess == 0s) ++receding_;
+  const Clock::duration more = excess - std::exchange(entry->excess, excess);
+  SetTurn(entry, entry->turn + (options_.yield_factor * receding_ * more));
 }
 
 void QueryScheduler::MakeHeavy(Entries::iterator entry) {
@@ -192,7 +198,7 @@ void QueryScheduler::MakeHeavy(Entries::iterator entry) {
   running_heavy_ += entry->running;
   entry->is_heavy = true;
   heavy_.splice(heavy_.end(), entries_, entry);
-  EndUsersJob(entry->ticket.owner.user);
+  EndOrdinary(*entry);
   while (threads_ < options_.threads + running_heavy_) StartThread();
   WakeIfWanted();
 }
@@ -257,7 +263,7 @@ bool QueryScheduler::Finish(Entries::iterator entry, Lock& lock) {
   entry->job.reset();
   lock.lock();
   --RunningLike(*entry);
-  if (!entry->is_heavy) EndUsersJob(entry->ticket.owner.user);
+  if (!entry->is_heavy) EndOrdinary(*entry);
   Entries ended;
   ended.splice(ended.end(), entry->is_heavy ? heavy_ : entries_, entry);
   lock.unlock();

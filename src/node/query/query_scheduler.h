@@ -48,7 +48,7 @@ class QueryScheduler {
     std::size_t max_jobs = 4096;
     // Of the whole node's time. It grows with the wait in the queue, beside which it hardly shows.
     Clock::duration allowance = std::chrono::milliseconds(4);
-    int yield_factor = 2;  // A job past its allowance keeps one part in so many of a busy node.
+    int yield_factor = 2;  // Jobs past their allowances keep one part in so many of a busy node.
   };
   struct Ticket {
     Owner owner;
@@ -82,13 +82,13 @@ class QueryScheduler {
     Ticket ticket;
     std::unique_ptr<Work> work;
     Clock::time_point queued;  // When it came, less its user's head start.
-    Clock::time_point first_turn;
     Clock::time_point turn;
     bool is_heavy = false;
     bool has_one_lane = false;
     std::size_t next_step = 0;
     std::size_t steps_timed = 0;
     Clock::duration spent{};
+    Clock::duration excess{};  // Of the whole node's time, past its allowance.
     std::size_t running = 0;
     std::size_t lanes = 0;
     std::vector<std::size_t> resting_lanes;
@@ -106,7 +106,7 @@ class QueryScheduler {
   std::optional<Entries::iterator> Pick();
   void HurryStopped();
   Clock::duration HeadStartOf(std::uint64_t user);
-  void EndUsersJob(std::uint64_t user);
+  void EndOrdinary(const Entry& entry);
   void Recede(Entries::iterator entry);
   void SetTurn(Entries::iterator entry, Clock::time_point turn);
   void MakeHeavy(Entries::iterator entry);
@@ -122,6 +122,7 @@ class QueryScheduler {
   Entries heavy_;
   absl::flat_hash_map<std::uint64_t, std::size_t> jobs_of_users_;  // In `entries_`.
   Clock::duration usual_wait_{};                                   // Of the user with the most.
+  int receding_ = 0;  // Those in `entries_` that have an excess.
   std::size_t threads_ = 0;
   std::size_t idle_threads_ = 0;
   std::size_t running_ = 0;  // Threads at work for `entries_`.

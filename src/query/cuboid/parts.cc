@@ -4,6 +4,8 @@
 #include <format>
 #include <ranges>
 
+#include "query/aggregate/value_aggregates.h"
+#include "query/cuboid/forecast.h"
 #include "query/cuboid/lower.h"
 #include "query/cuboid/ranges.h"
 #include "query/merge/finish.h"
@@ -106,8 +108,31 @@ class Cutter {
 
 }  // namespace
 
+bool HasManySets(const pb::Cuboid& request) {
+  return request.sets().size() > static_cast<int>(kMostSetsAtOnce);
+}
+
+Status CheckFinestSet(const pb::Cuboid& request, const SolvePart& solve) {
+  const auto is_costly = [](const pb::Aggregate& aggregate) {
+    return NeedsValues(aggregate) || aggregate.function() == pb::Aggregate::COUNT_ENTITIES;
+  };
+  if (!HasManySets(request) || std::ranges::none_of(request.aggregates(), is_costly)) return {};
+  const pb::GroupingSet& finest = request.sets(FinestFirst(request).front());
+  // It says little of sets that have other keys.
+  const auto coarser = std::ranges::count_if(request.sets(), [&](const pb::GroupingSet& set) {
+    return std::ranges::all_of(set.keys(),
+                               [&](auto key) { return std::ranges::contains(finest.keys(), key); });
+  });
+  if (std::cmp_less_equal(coarser, kMostSetsAtOnce)) return {};
+  pb::Cuboid part = request;
+  part.clear_aggregates();
+  part.clear_sets();
+  *part.add_sets()->mutable_keys() = finest.keys();
+  return Forecast(request).Add(finest, SC_TRY(solve(part)).tables.at(0));
+}
+
 bool HasTooManySets(const pb::Cuboid& request) {
-  if (request.sets().size() <= static_cast<int>(kMostSetsAtOnce)) return false;
+  if (!HasManySets(request)) return false;
   const Result<Lowered> lowered = Lower(request);
   return lowered && lowered->cuboid.sets().size() > static_cast<int>(kMostSetsAtOnce);
 }

@@ -18,6 +18,13 @@ using SolvePart = std::function<Result<Answer>(const pb::Cuboid& request)>;
 // Whether a scan would have to keep so many grouping sets apart that it isn't worth trying.
 bool HasTooManySets(const pb::Cuboid& request);
 
+// Whether it has so many grouping sets that it is no ordinary question.
+bool HasManySets(const pb::Cuboid& request);
+
+// Where the aggregates cost far more than the keys, it asks for only the keys of the finest set. It
+// fails if those show that the answer will pass kMaxAnswerRows, or if `solve` does.
+Status CheckFinestSet(const pb::Cuboid& request, const SolvePart& solve);
+
 bool CanBeCut(const pb::Cuboid& request);
 
 // Gives what `solve` would with enough memory. It fails as soon as the parts that are done show

@@ -10,6 +10,7 @@
 #include "base/work.h"
 #include "query/aggregate/states.h"
 #include "query/aggregate/value_aggregates.h"
+#include "query/cuboid/forecast.h"
 #include "query/cuboid/screen.h"
 #include "query/merge/grouping.h"
 #include "query/merge/repeats.h"
@@ -285,11 +286,13 @@ Result<Answer> Finish(const Lowered& lowered, Partial partial) {
   }
   const pb::Cuboid& request = lowered.request;
   std::size_t rows = 0;
+  Forecast forecast(request);
   answer.tables.resize(request.sets().size());
   for (const std::vector<int> order = FinestFirst(request); const int set : order) {
     Checkpoint();
     answer.tables[set] = SC_TRY(SetFinisher(lowered, partial, set, set == order.back()).Finish());
     SC_TRY(TrimSet(request, request.sets(set), answer.tables[set], rows));
+    SC_TRY(forecast.Add(request.sets(set), answer.tables[set]));
   }
   return answer;
 }

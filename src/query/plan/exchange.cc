@@ -43,6 +43,11 @@ Result<Answer> InShares(const Lowered& lowered, const ShareKeys& keys, const Sol
   });
 }
 
+// Joining the passes' answers takes as much again.
+bool FitsGateway(double bytes) {
+  return 2 * bytes <= static_cast<double>(MemoryShares::MostBytes());
+}
+
 // A hash chose the `share` of the groups that are done, so they foretell the whole answer.
 Status CheckForecast(std::span<const Answer> so_far, double share) {
   constexpr double kTellingRows = 1000;
@@ -57,8 +62,7 @@ Status CheckForecast(std::span<const Answer> so_far, double share) {
   constexpr double kCaution = 0.8;
   const double scale = rows < kTellingRows ? 1 : kCaution / share;
   if (scale * rows > kMaxAnswerRows) return TooManyGroups();
-  // Joining the passes' answers takes as much again.
-  if (2 * scale * bytes <= static_cast<double>(MemoryShares::MostBytes())) return {};
+  if (FitsGateway(scale * bytes)) return {};
   return Fail(
       code::kOutOfMemory,
       std::format("the answer has about {:.0f} groups, which need more than the {} MiB that "
@@ -67,14 +71,40 @@ Status CheckForecast(std::span<const Answer> so_far, double share) {
       "Add a filter or a LIMIT, group by coarser levels, or raise the gateway's memory_mib.");
 }
 
+// Gives it a screen that passes every row, unless it has one.
+void AddScreen(Lowered& lowered, const ShareKeys& keys, const Solver& solver) {
+  if (lowered.cuboid.has_screen()) return;
+  pb::Screen& screen = *lowered.cuboid.mutable_screen() =
+      MakeScreen(ScreenKeysOf(lowered, keys, solver.table), {}, kPassBucketBits);
+  screen.mutable_wanted()->add_bounds(0);
+  screen.mutable_wanted()->add_bounds(SlotsOf(screen) - 1);
+}
+
+// An exchange can take seconds to show that the answer is too large, and a few groups show it too.
+Status CheckSample(Lowered lowered, const ShareKeys& keys, const Solver& solver) {
+  // Ten million groups leave 40,000 in it.
+  constexpr std::int64_t kSlotsPerSampled = 256;
+  const pb::Cuboid& request = lowered.request;
+  if (DropsGroups(request) || lowered.cuboid.has_screen()) return {};
+  const double rows = GroupsOf(lowered, solver.table);
+  const int width = request.sets(0).keys_size() + request.sets(0).aggregates_size();
+  if (rows <= kMaxAnswerRows && FitsGateway(rows * width * kValueBytes)) return {};
+  AddScreen(lowered, keys, solver);
+  pb::ValueSet& wanted = *lowered.cuboid.mutable_screen()->mutable_wanted();
+  const std::int64_t slots = SizeOf(wanted);
+  const std::int64_t sampled = (slots + kSlotsPerSampled - 1) / kSlotsPerSampled;
+  wanted = Stretch(wanted, 0, sampled);
+  solver.steps.emplace_back("forecast");
+  const Result<Answer> some = InShares(lowered, keys, solver);
+  if (SharesDidNotFit(some)) return {};
+  if (!some) return std::unexpected(some.error());
+  return CheckForecast({&*some, 1}, static_cast<double>(sampled) / static_cast<double>(slots));
+}
+
 // Passes take ever fewer of the screen's slots, until they fit.
 Result<Answer> InPasses(Lowered lowered, const ShareKeys& keys, const Solver& solver) {
-  if (!lowered.cuboid.has_screen()) {
-    pb::Screen& screen = *lowered.cuboid.mutable_screen() =
-        MakeScreen(ScreenKeysOf(lowered, keys, solver.table), {}, kPassBucketBits);
-    screen.mutable_wanted()->add_bounds(0);
-    screen.mutable_wanted()->add_bounds(SlotsOf(screen) - 1);
-  }
+  if (Work* work = Work::Current()) work->DeclareHeavy();
+  AddScreen(lowered, keys, solver);
   const pb::ValueSet all = lowered.cuboid.screen().wanted();
   const auto slots = static_cast<std::size_t>(SizeOf(all));
   std::vector<Answer> so_far;
@@ -124,6 +154,7 @@ Result<Answer> SolveExactly(const Lowered& lowered, const Solver& solver, pb::St
       return SolveAll(lowered, table.layout, may_share ? nodes.scan_if_small : nodes.scan);
     });
     if (!DidNotFit(answer) || !may_share) return answer;
+    if (!common.empty()) SC_TRY(CheckSample(lowered, common, solver));
   }
   if (first != pb::STRATEGY_PASSES) {
     steps.emplace_back("exchange");

@@ -3,6 +3,9 @@
 #include <gtest/gtest.h>
 
 #include "query/cuboid/building.h"
+#include "query/cuboid/forecast.h"
+#include "query/merge/finish.h"
+#include "query/merge/grouping.h"
 #include "query/random_cuboid.h"
 #include "query/scanned.h"
 
@@ -50,6 +53,59 @@ TEST(Parts, GiveWhatTheWholeWouldHoweverFewFit) {
     }
   }
   EXPECT_GT(compared, 300);
+}
+
+TEST(Forecast, NeverCountsMoreGroupsThanACubeHasAndIsExactForAFullOne) {
+  constexpr int kKeys = 9;
+  pb::Cuboid request;
+  for (int chosen = (1 << kKeys) - 1; chosen >= 0; --chosen) {
+    pb::GroupingSet& set = *request.add_sets();
+    for (int key = 0; key < kKeys; ++key) {
+      if ((chosen >> key) % 2 == 1) set.add_keys(key);
+    }
+  }
+  // Each key is NULL, 7, 8 or 9. One combination in `step` occurs.
+  for (const int step : {1, 11}) {
+    AnswerTable finest{.keys = std::vector<Column>(kKeys)};
+    for (int cell = 0; cell < 1 << (2 * kKeys); cell += step, ++finest.rows) {
+      for (int key = 0; key < kKeys; ++key) {
+        const int digit = (cell >> (2 * key)) % 4;
+        finest.keys[key].push_back(digit == 0 ? Value() : Value(6 + digit));
+      }
+    }
+    Forecast forecast(request);
+    ASSERT_TRUE(forecast.Add(request.sets(0), finest));
+    if (step == 1) {
+      EXPECT_EQ(forecast.least_rows(), 1'953'125);  // Each key has four values, or is left out.
+      continue;
+    }
+    std::uint64_t rows = 0;
+    for (const pb::GroupingSet& set : request.sets()) {
+      std::vector<const Column*> keys;
+      for (const std::uint32_t key : set.keys()) keys.push_back(&finest.keys[key]);
+      rows += GroupRows(keys, finest.rows).groups();
+    }
+    EXPECT_GT(forecast.least_rows(), finest.rows);
+    EXPECT_LE(forecast.least_rows(), rows);
+  }
+}
+
+TEST(Parts, TheKeysOfTheFinestSetCanRefuseACostlyCube) {
+  pb::Cuboid request;
+  request.add_aggregates()->set_function(pb::Aggregate::COUNT_ENTITIES);
+  for (int set = 0; set < 100; ++set) {
+    request.add_sets()->add_keys(0);
+    request.mutable_sets(set)->add_aggregates(0);
+  }
+  for (const std::size_t rows : {100'000, 100'001}) {
+    const Status checked = CheckFinestSet(request, [&](const pb::Cuboid& part) {
+      EXPECT_TRUE(part.aggregates().empty());
+      Answer answer{.tables = {{.rows = rows, .keys = {{}}}}};
+      answer.tables[0].keys[0].resize(rows);
+      return answer;
+    });
+    EXPECT_EQ(checked.has_value(), 100 * rows <= kMaxAnswerRows);
+  }
 }
 
 TEST(Parts, StopAtTheFirstSetsThatShowTheAnswerToBeTooLarge) {
