@@ -38,7 +38,7 @@ class Statement {
     };
     if (std::exchange(has_begun_, true)) SC_TRY(AwaitRoom());
     if (query::HasManySets(request)) Work::Current()->DeclareHeavy();
-    if (!is_cut_) SC_TRY(query::CheckFinestSet(request, solve));
+    if (!is_cut_) SC_TRY(query::CheckFewRows(request, solve));
     if (!is_cut_ && !query::HasTooManySets(request)) {
       Result<Bytes> whole = RunPart(request);
       if (!FailedWith(whole, code::kOutOfMemory) || !query::CanBeCut(request)) return whole;

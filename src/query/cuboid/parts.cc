@@ -4,8 +4,8 @@
 #include <format>
 #include <ranges>
 
+#include "base/work.h"
 #include "query/aggregate/value_aggregates.h"
-#include "query/cuboid/forecast.h"
 #include "query/cuboid/lower.h"
 #include "query/cuboid/ranges.h"
 #include "query/merge/finish.h"
@@ -112,23 +112,39 @@ bool HasManySets(const pb::Cuboid& request) {
   return request.sets().size() > static_cast<int>(kMostSetsAtOnce);
 }
 
-Status CheckFinestSet(const pb::Cuboid& request, const SolvePart& solve) {
+Status CheckFewRows(const pb::Cuboid& request, const SolvePart& solve) {
+  // Enough to fill the wide sets of a large CUBE, and few enough to be grouped in a core's cache.
+  constexpr std::size_t kRows = 1 << 16;
+  // Where the groups are fewer than a quarter of the rows, it would only delay the answer.
+  constexpr std::size_t kMostSetsTried = 4 * kMaxAnswerRows / kRows;
   const auto is_costly = [](const pb::Aggregate& aggregate) {
     return NeedsValues(aggregate) || aggregate.function() == pb::Aggregate::COUNT_ENTITIES;
   };
-  if (!HasManySets(request) || std::ranges::none_of(request.aggregates(), is_costly)) return {};
-  const pb::GroupingSet& finest = request.sets(FinestFirst(request).front());
-  // It says little of sets that have other keys.
-  const auto coarser = std::ranges::count_if(request.sets(), [&](const pb::GroupingSet& set) {
-    return std::ranges::all_of(set.keys(),
-                               [&](auto key) { return std::ranges::contains(finest.keys(), key); });
-  });
-  if (std::cmp_less_equal(coarser, kMostSetsAtOnce)) return {};
-  pb::Cuboid part = request;
-  part.clear_aggregates();
-  part.clear_sets();
-  *part.add_sets()->mutable_keys() = finest.keys();
-  return Forecast(request).Add(finest, SC_TRY(solve(part)).tables.at(0));
+  const std::size_t sets = std::min<std::size_t>(request.sets_size(), kMostSetsTried);
+  if (sets * kRows <= kMaxAnswerRows || std::ranges::none_of(request.aggregates(), is_costly)) {
+    return {};
+  }
+  pb::Cuboid listing = request;
+  listing.clear_aggregates();
+  listing.clear_sets();
+  listing.set_row_limit(kRows);
+  const Result<Answer> listed = solve(listing);
+  if (!listed) return IsTooLarge(listed) ? Status() : std::unexpected(listed.error());
+  const AnswerTable& table = listed->tables.at(0);
+  const std::vector<int> order = FinestFirst(request);
+  std::size_t all = 0;
+  for (std::size_t tried = 0, most = 0; tried < sets; ++tried) {
+    Checkpoint();
+    std::vector<const Column*> keys;
+    for (const std::uint32_t key : request.sets(order[tried]).keys()) {
+      keys.push_back(&table.keys.at(key));
+    }
+    const std::size_t groups = GroupRows(keys, table.rows).groups();
+    SC_TRY(CheckAnswerRows(all += groups));
+    most = std::max(most, groups);
+    if (all + (most * (sets - tried)) <= kMaxAnswerRows) break;
+  }
+  return {};
 }
 
 bool HasTooManySets(const pb::Cuboid& request) {

@@ -21,9 +21,9 @@ bool HasTooManySets(const pb::Cuboid& request);
 // Whether it has so many grouping sets that it is no ordinary question.
 bool HasManySets(const pb::Cuboid& request);
 
-// Where the aggregates cost far more than the keys, it asks for only the keys of the finest set. It
-// fails if those show that the answer will pass kMaxAnswerRows, or if `solve` does.
-Status CheckFinestSet(const pb::Cuboid& request, const SolvePart& solve);
+// Where the sets are very many and the aggregates costly, it lists the keys of a few rows. It fails
+// if even those make over kMaxAnswerRows groups.
+Status CheckFewRows(const pb::Cuboid& request, const SolvePart& solve);
 
 bool CanBeCut(const pb::Cuboid& request);
 

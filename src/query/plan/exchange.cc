@@ -81,14 +81,15 @@ void AddScreen(Lowered& lowered, const ShareKeys& keys, const Solver& solver) {
 }
 
 // An exchange can take seconds to show that the answer is too large, and a few groups show it too.
-Status CheckSample(Lowered lowered, const ShareKeys& keys, const Solver& solver) {
+Status CheckSample(const Lowered& whole, const ShareKeys& keys, const Solver& solver) {
   // Ten million groups leave 40,000 in it.
   constexpr std::int64_t kSlotsPerSampled = 256;
-  const pb::Cuboid& request = lowered.request;
-  if (DropsGroups(request) || lowered.cuboid.has_screen()) return {};
-  const double rows = GroupsOf(lowered, solver.table);
+  const pb::Cuboid& request = whole.request;
+  if (DropsGroups(request) || whole.cuboid.has_screen()) return {};
+  const double rows = GroupsOf(whole, solver.table);
   const int width = request.sets(0).keys_size() + request.sets(0).aggregates_size();
   if (rows <= kMaxAnswerRows && FitsGateway(rows * width * kValueBytes)) return {};
+  Lowered lowered = whole;
   AddScreen(lowered, keys, solver);
   pb::ValueSet& wanted = *lowered.cuboid.mutable_screen()->mutable_wanted();
   const std::int64_t slots = SizeOf(wanted);
@@ -149,12 +150,17 @@ Result<Answer> SolveExactly(const Lowered& lowered, const Solver& solver, pb::St
                                             : common;
   const bool may_share = keys && nodes.shares;
   if (first == pb::STRATEGY_ALL_GROUPS || !may_share) {
+    // Without a filter, the estimate is good enough to be worth a look before the first try.
+    const bool may_sample = may_share && !common.empty();
+    const bool is_whole_table =
+        !lowered.cuboid.has_filter() && lowered.cuboid.grain() == pb::Cuboid::FACTS;
+    if (may_sample && is_whole_table) SC_TRY(CheckSample(lowered, common, solver));
     steps.emplace_back("all groups");
     Result<Answer> answer = Attempt([&] {
       return SolveAll(lowered, table.layout, may_share ? nodes.scan_if_small : nodes.scan);
     });
     if (!DidNotFit(answer) || !may_share) return answer;
-    if (!common.empty()) SC_TRY(CheckSample(lowered, common, solver));
+    if (may_sample && !is_whole_table) SC_TRY(CheckSample(lowered, common, solver));
   }
   if (first != pb::STRATEGY_PASSES) {
     steps.emplace_back("exchange");

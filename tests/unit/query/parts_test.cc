@@ -90,21 +90,22 @@ TEST(Forecast, NeverCountsMoreGroupsThanACubeHasAndIsExactForAFullOne) {
   }
 }
 
-TEST(Parts, TheKeysOfTheFinestSetCanRefuseACostlyCube) {
+TEST(Parts, TheKeysOfAFewRowsCanRefuseACostlyCube) {
   pb::Cuboid request;
   request.add_aggregates()->set_function(pb::Aggregate::COUNT_ENTITIES);
-  for (int set = 0; set < 100; ++set) {
+  for (int set = 0; set < 200; ++set) {
     request.add_sets()->add_keys(0);
     request.mutable_sets(set)->add_aggregates(0);
   }
-  for (const std::size_t rows : {100'000, 100'001}) {
-    const Status checked = CheckFinestSet(request, [&](const pb::Cuboid& part) {
-      EXPECT_TRUE(part.aggregates().empty());
-      Answer answer{.tables = {{.rows = rows, .keys = {{}}}}};
-      answer.tables[0].keys[0].resize(rows);
+  for (const std::size_t groups : {50'000, 50'001}) {
+    const Status checked = CheckFewRows(request, [&](const pb::Cuboid& part) {
+      Answer answer{.tables = {{.rows = part.row_limit(), .keys = {{}}}}};
+      for (std::size_t row = 0; row < part.row_limit(); ++row) {
+        answer.tables[0].keys[0].push_back(static_cast<std::int64_t>(row % groups));
+      }
       return answer;
     });
-    EXPECT_EQ(checked.has_value(), 100 * rows <= kMaxAnswerRows);
+    EXPECT_EQ(checked.has_value(), 200 * groups <= kMaxAnswerRows);
   }
 }
 
