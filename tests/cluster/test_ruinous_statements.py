@@ -93,14 +93,11 @@ def test_many_grouping_sets_run_in_parts(watched):
     assert sorted(rows, key=repr) == sorted(expected, key=repr)
 
 
-def test_a_cube_of_too_many_groups_is_refused_from_a_few_rows(visits):
-    def scanned():
-        return sum(metric(visits, node, "rows_scanned_total") for node in MEMBERS[:3])
-
-    wait_until(lambda: not any(metric(visits, n, "node_query_queue_parcels") for n in MEMBERS[:3]))
-    before = scanned()
-    assert Session(visits.url()).outcome(statements.KNOWN["median_cube"]).startswith("54000")
-    assert scanned() - before < 2 * 400_000
+@pytest.mark.parametrize("name", ["median_cube", "distinct_cube"])
+def test_a_cube_of_too_many_groups_is_refused_before_any_part_runs(visits, name):
+    in_parts = metric(visits, "gateway-0", "queries_in_parts_total")
+    assert Session(visits.url()).outcome(statements.KNOWN[name]).startswith("54000")
+    assert metric(visits, "gateway-0", "queries_in_parts_total") == in_parts
 
 
 def test_many_distinct_counts_run_in_parts(watched):
