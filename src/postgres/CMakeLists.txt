@@ -6,7 +6,7 @@ execute_process(COMMAND ${PG_CONFIG} --includedir-server OUTPUT_VARIABLE server_
 # conda-forge's pg_config.h asks for <xlocale.h>, which glibc no longer has.
 file(CONFIGURE OUTPUT shim/xlocale.h CONTENT "#include <locale.h>\n")
 
-file(GLOB sources CONFIGURE_DEPENDS *.cc plan/*.cc bind/*.cc logical/*.cc lower/*.cc
+file(GLOB sources CONFIGURE_DEPENDS *.cc plan/*.cc bind/*.cc logical/*.cc lower/*.cc steps/*.cc
      compile/*.cc execute/*.cc export/*.cc session/*.cc supply/*.cc)
 add_library(shellcube_extension MODULE ${sources})
 target_include_directories(shellcube_extension SYSTEM PRIVATE ${server_headers}

@@ -1,5 +1,7 @@
 #include "postgres/request.h"
 
+#include "postgres/steps/step.h"
+
 namespace shellcube::postgres {
 namespace {
 
@@ -22,6 +24,10 @@ Node* Printable(const Request& request, Node* node) {
   if (const std::optional<EntityAggregate> aggregate = EntityAggregateOf(request, node)) {
     return aggregate->has_range() ? Literal(DescribeRange(request, *aggregate))
                                   : Printable(request, AsNode(aggregate->call));
+  }
+  if (const auto* call = As<WindowFunc>(node)) {
+    node = AsNode(makeFuncExpr(call->winfnoid, call->wintype, call->args, InvalidOid, InvalidOid,
+                               COERCE_EXPLICIT_CALL));
   }
   const auto* var = As<Var>(node);
   if (var == nullptr)
@@ -95,7 +101,8 @@ List* Pack(const Request& request) {
   String* obstacle = request.obstacle != nullptr ? makeString(pstrdup(request.obstacle)) : nullptr;
   return ListOf(numbers, request.part_keys, request.part_filter, request.filter, request.keys,
                 request.sets, request.outputs, request.having, request.order, request.limit,
-                request.entity_aggregates, request.joins, request.safe_arguments, obstacle);
+                request.entity_aggregates, request.joins, request.steps, request.supplied,
+                request.safe_arguments, obstacle);
 }
 
 Request Unpack(const List* packed) {
@@ -117,6 +124,8 @@ Request Unpack(const List* packed) {
                   .drops_ties = list_nth_int(numbers, 3) != 0,
                   .entity_aggregates = AsList(next()),
                   .joins = AsList(next()),
+                  .steps = AsList(next()),
+                  .supplied = AsList(next()),
                   .safe_arguments = AsList(next())};
   if (void* obstacle = next()) request.obstacle = strVal(obstacle);
   return request;
@@ -205,9 +214,10 @@ bool DependsOnFacts(Node* expression) {
 }
 
 const char* Describe(const Request& request, Node* expression) {
-  return deparse_expression(Printable(request, expression),
-                            deparse_context_for(get_rel_name(request.table), request.table), false,
-                            false);
+  List* names = request.steps != NIL
+                    ? NamesOfSteps(request)
+                    : deparse_context_for(get_rel_name(request.table), request.table);
+  return deparse_expression(Printable(request, expression), names, false, false);
 }
 
 }  // namespace shellcube::postgres

@@ -6,11 +6,12 @@
 namespace shellcube::postgres {
 
 // A Var in a request is a column of its table, a column of one that is joined to it, or the entity
-// aggregate that its attribute number counts to.
+// aggregate or the column of steps that its attribute number counts to.
 inline constexpr int kFactsVarno = 1;
 inline constexpr int kFirstJoinedVarno = 2;
 inline constexpr int kMaxJoinedTables = 8;
 inline constexpr int kEntityVarno = kFirstJoinedVarno + kMaxJoinedTables;
+inline constexpr int kStepVarno = kEntityVarno + 1;
 // Half of what an attribute number holds, which leaves room for those that Bind adds.
 inline constexpr std::size_t kMaxEntityAggregates = 16'000;
 
@@ -80,6 +81,11 @@ struct Request {
 
   List* entity_aggregates = NIL;  // Packed.
   List* joins = NIL;              // Packed JoinedTables.
+  // A packed Step, whose rows are the input in place of facts. Then the request has no parts,
+  // entity aggregates or joins, and all its Vars are those of steps.
+  List* steps = NIL;
+  List* supplied = NIL;                // The Queries whose rows some of those steps read.
+  ParamListInfo parameters = nullptr;  // The statement's, for those. Only the executor sets it.
   // The numbers of the Params that can't raise an error, and so may be evaluated though no row
   // needs them.
   List* safe_arguments = NIL;

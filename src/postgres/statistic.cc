@@ -106,6 +106,19 @@ bool IgnoresRepeats(const Aggref& call) {
   return call.aggfnoid < FirstGenbkiObjectId && (name == "bit_and" || name == "bit_or");
 }
 
+Node* AverageFrom(const Aggref& average, absl::FunctionRef<Node*(Aggref*)> value_of) {
+  const auto of = [&](Oid function) {
+    Aggref* renamed = Shallow(&average);
+    renamed->aggfnoid = function;
+    renamed->aggtype = get_func_rettype(function);
+    return value_of(renamed);
+  };
+  Node* sum = of(BuiltinFunction("sum", exprType(ArgumentOf(average))));
+  // An average starts from 0, so it is never -0.
+  if (average.aggtype == FLOAT8OID) sum = Operator("+", sum, CastTo(FLOAT8OID, BigintConstant(0)));
+  return Operator("/", CastTo(average.aggtype, sum), CastTo(average.aggtype, of(F_COUNT_ANY)));
+}
+
 std::optional<Filtered> AsFiltered(Node* argument) {
   Filtered filtered{};
   const auto* choice = As<CaseExpr>(argument);

@@ -46,6 +46,9 @@ inline Node* ArgumentOf(const Aggref& call, int index = 0) {
   return AsNode(Nth<TargetEntry>(call.args, index)->expr);
 }
 
+// An average as a sum divided by a count. `value_of` gives what stands for each of those.
+Node* AverageFrom(const Aggref& average, absl::FunctionRef<Node*(Aggref*)> value_of);
+
 // An argument that is `value` where `condition` holds, and elsewhere NULL or else `zero`.
 struct Filtered {
   Node* condition;

@@ -86,7 +86,7 @@ def test_answers_equal_an_ordinary_tables_as_facts_change(shared_cluster, tmp_pa
 
 def test_the_comparison_notices_streaming_and_wrong_answers(table):
     profile, ours, ordinary = table
-    streamed = Query(f"SELECT count(*) FROM {profile.name} WHERE random() < 2")
+    streamed = Query(f"SELECT count(*) FROM {profile.name} WHERE clock_timestamp() IS NOT NULL")
     assert fault_in(streamed, ours, ordinary).startswith("not pushed down")
     differs = Query(f"SELECT count(*), pg_backend_pid() FROM {profile.name}")
     assert fault_in(differs, ours, ordinary).startswith("unexpected row")

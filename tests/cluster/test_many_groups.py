@@ -165,7 +165,9 @@ def test_tops_equal_duckdbs(session, duck):
     fail_on_any(tops, lambda top: fault_in(top, session, duck))
 
 
-@pytest.mark.parametrize("strategy", ["all_groups", "first_values", "prune", "hashes", "exchange", "passes"])
+@pytest.mark.parametrize(
+    "strategy", ["all_groups", "first_values", "prune", "hashes", "exchange", "passes"]
+)
 def test_each_strategy_gives_duckdbs_tops(session, duck, strategy):
     session.connection.execute(f"SET shellcube.strategy = {strategy}")
     draw = random.Random(f"{SEED} {strategy}")

@@ -23,14 +23,16 @@ NEEDS = {
     "share_limit": """SELECT * FROM (SELECT dx, day, count(*) n FROM visits GROUP BY 1, 2) g
                       ORDER BY n DESC, dx, day LIMIT 3""",
     "count_entities": "SELECT dx, count(*) FROM (SELECT DISTINCT pid, dx FROM visits) d GROUP BY 1",
-    "partial_groups": "SELECT count(*) FROM visits JOIN codes ON dx > code",
-    "narrow_joins": "SELECT code, count(pid) FROM codes LEFT JOIN visits ON dx = code GROUP BY 1",
+    "partial_groups": "SELECT count(*) FROM visits JOIN generate_series(1, 3) n ON age > n",
+    "narrow_joins": "SELECT code, cost FROM codes LEFT JOIN visits ON dx = code",
     "entity_having": "SELECT pid FROM visits GROUP BY 1 HAVING max(day) - min(day) > 850",
     "first_rows": FIRSTS,
     "tie_entities": COHORT,
     "idle_sorts": SORTED,
     "idle_repeats": PAIRS,
     "flat_joins": CODED,
+    "entity_aggregates": COHORT,
+    "entity_steps": FIRSTS.replace("n = 1", "n = 2"),
     "offer_limit": "SELECT day, count(*) FROM visits GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT 3",
 }
 

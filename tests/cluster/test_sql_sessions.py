@@ -139,7 +139,7 @@ def test_timeouts_and_cancels_stop_a_request_and_leave_the_session_usable(facts,
     ("sql", "named"),
     [
         ("SELECT string_agg(dx, ',') FROM visits", r"string_agg\(dx"),
-        ("SELECT count(*) FROM visits WHERE random() < cost", r"random\(\) <"),
+        ("SELECT count(*) FROM visits WHERE clock_timestamp() > day", r"clock_timestamp\(\)"),
         ("SELECT array_agg(dx) FROM (SELECT * FROM visits) v GROUP BY sex", r"array_agg\(dx\)"),
         ("SELECT count(*) FROM visits a JOIN visits b USING (cost)", "a join of facts to facts"),
         ("SELECT pid FROM visits", r"needs 3\d\d\d rows"),

@@ -80,14 +80,14 @@ def scans_of(plan):
 
 
 def check(sessions, sql, kind):
-    """Only "streamed" streams facts, and "spellings" send hardly more than their answers."""
+    """Only "streamed" streams facts, and "spellings" and "steps" send hardly more than their answers."""
     if not compare(sessions, sql) or kind == "any_plan":
         return
     [[[explained]]] = sessions[0].execute(f"EXPLAIN (ANALYZE, VERBOSE, FORMAT JSON) {sql}")
     plan = explained["Plan"]
     scans = list(scans_of(plan))
     assert any(scan["Path"] == "streamed rows" for scan in scans) == (kind == "streamed"), plan
-    if kind == "spellings":
+    if kind in ("spellings", "steps"):
         sent = sum(scan["Actual Rows"] * scan["Actual Loops"] for scan in scans)
         assert sent <= max(FEW_ROWS, 3 * plan["Actual Rows"]), plan
 
@@ -95,6 +95,17 @@ def check(sessions, sql, kind):
 @pytest.mark.parametrize(("kind", "sql"), CASES)
 def test_matches_an_ordinary_table(sessions, kind, sql):
     check(sessions, sql, kind)
+
+
+@pytest.mark.parametrize(
+    "kind", ["any_plan", "cohorts", "finished_above", "spellings", "subqueries"]
+)
+def test_steps_alone_give_the_same_answers(sessions, kind):
+    with sessions[0].transaction(force_rollback=True):
+        sessions[0].execute("SET shellcube.disabled_passes = entity_aggregates")
+        for sql in statements(SHAPES / f"{kind}.sql"):
+            with sessions[0].transaction(force_rollback=True):
+                compare(sessions, sql)
 
 
 @pytest.mark.parametrize("call", ["stddev(mean)", "sum(ratio)", "max(pid || ':' || year)"])

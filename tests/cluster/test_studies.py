@@ -1,4 +1,4 @@
-"""Study questions over several tables give DuckDB's answers."""
+"""Study questions over several tables give DuckDB's answers, and bring the gateway little more."""
 
 import pytest
 
@@ -14,6 +14,8 @@ REFUSED = {
         "TABLESAMPLE clause can only be applied to tables and materialized views"
     )
 }
+# A top of so few rows is sorted at the gateway, which saves two requests.
+FETCHED_WHOLE = {"ohdsi.sampled_cohort"}
 
 
 @pytest.fixture(scope="module")
@@ -30,3 +32,4 @@ def test_the_answer_is_duckdbs(engines, question):
     trial = ask(question, *engines)
     assert (trial.error, trial.wrong) == (REFUSED.get(question.name), None), question.sql
     assert trial.answer_rows > 0
+    assert trial.error or trial.stays_on_nodes or question.name in FETCHED_WHOLE, question.sql

@@ -17,6 +17,9 @@ struct BindOptions {
   bool gathers_groups = false;
   // Whether it can test conditions of the root's WHERE, as it can if it gets the facts.
   bool may_leave_conditions = false;
+  bool allows_flat_joins = false;
+  bool takes_steps = false;   // As in Plan.
+  bool is_first_try = false;  // Whether they are tried before entity aggregates.
 };
 
 class Binder {
@@ -39,8 +42,10 @@ class Binder {
   // How to read one entry of a range table.
   struct Entry {
     Rel* rel = nullptr;
-    Scope* inner = nullptr;    // Of a Derived.
-    Rel* nulled_by = nullptr;  // The join that makes it optional.
+    Scope* inner = nullptr;  // Of a Derived.
+    // The joins that make it optional, from the inside out, each with the side that holds it.
+    Vector<std::pair<Rel*, Rel*>> nulled_by;
+    List* values = NIL;  // Its columns, if they are expressions over those of `rel`.
   };
   // One Query that is being bound.
   struct Scope {
@@ -55,11 +60,13 @@ class Binder {
     Rel* from = nullptr;
     Rel* group = nullptr;
     Rel* window = nullptr;
-    Rel* chooser = nullptr;  // A Group for DISTINCT, or a First.
+    Rel* chooser = nullptr;  // A Group for DISTINCT, or a First. A LIMIT may follow it.
     Rel* rows = nullptr;
 
     const WindowSpec* having_window = nullptr;  // Set while the root's HAVING is being bound.
     Vector<const WindowSpec*> windows;          // By winref.
+    List* calls = NIL;                          // The set-returning calls in its select list.
+    List* call_values = NIL;                    // The value of each.
     Vector<Node*> targets;                      // By resno, as they are below `chooser`.
   };
 
@@ -68,6 +75,7 @@ class Binder {
   void From(Scope& scope);
   void AddItem(Node* item, Scope& scope);
   void AddOuterJoin(const JoinExpr& join, Scope& scope);
+  Rel* Side(Node* item, Scope& scope);
   void AddRootConditions(Scope& scope);
   Rel* FromEntry(int index, Scope& scope);
   // Null if PostgreSQL can't supply the entry's rows. `source` is as SelectFrom gives it, in
@@ -75,12 +83,20 @@ class Binder {
   Rel* Gather(const RangeTblEntry& entry, const Query& source, const Scope& scope,
               const Scope* around);
 
+  // generated.cc
+  // Leaves `entry` empty unless it is a function or VALUES that steps can make.
+  void Generate(const RangeTblEntry& source, Entry& entry, Scope& scope);
+  // The calls run in step, as in ROWS FROM. Their arguments are read as Outer columns.
+  Entry FromCalls(const List* calls, bool numbers_rows, Scope& scope);
+  Entry FromColumns(const List* columns, Scope& scope);
+  void ExpandTargets(Scope& scope);
+
   // select.cc
   // With `only_existence`, nothing reads its columns, nor more than whether it has a row.
   Scope& Select(const Query& query, Scope& outer, bool only_existence = false);
   void SetOperations(Scope& scope);
-  std::pair<Rel*, Node*> Branch(Node* operation, Scope& scope);
-  void ChooseRows(Scope& scope, bool has_limit);
+  std::pair<Rel*, List*> Branch(Node* operation, Scope& scope);
+  void ChooseRows(Scope& scope, std::int64_t limit, std::int64_t offset);
   List* Keys(const List* clauses, Scope& scope);
   Vector<SortKey> Order(const List* clauses, Scope& scope);
   const WindowSpec& WindowOf(Index reference, Scope& scope);
@@ -108,7 +124,9 @@ class Binder {
   Node* ArrayCohort(const ScalarArrayOpExpr& test, Scope& scope);
   Node* Planned(const SubLink& link, Scope& scope, bool only_truth);
   Node* Quantified(const SubLink& link, Scope& scope, bool only_truth);
-  Node* DecidingRows(const SubLink& link, Scope& scope, BoolTestType truth, bool& is_of_entities);
+  Node* DecidingRows(const SubLink& link, Scope& scope, BoolTestType truth, Node*& test);
+  // Whether an uncorrelated test of entities is NULL, where no row passes it.
+  Node* MeetsNull(const SubLink& link, Scope& scope, const OpExpr& test);
   // These give null if PostgreSQL can't evaluate the subquery once, for all the facts.
   Node* Evaluated(const SubLink& link, const Query& uncorrelated, Scope& scope);
   Node* ExistsAsList(const SubLink& link, Scope& scope);
@@ -119,6 +137,7 @@ class Binder {
   // Returns a placeholder for `expression`, or else for a condition.
   Node* Refuse(const char* obstacle, Node* expression = nullptr);
   Node* Argument(Node* expression);
+  [[nodiscard]] bool takes_steps() const { return options_.takes_steps; }
   // What `body` binds lies in `part`.
   template <class Body>
   auto Within(Part part, Body body) {

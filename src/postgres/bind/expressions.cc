@@ -49,6 +49,12 @@ Node* Binder::Value(Node* node, Scope& scope) {
     return SubqueryValue(*link, scope, /*only_truth=*/false);
   if (const auto* call = As<Aggref>(node)) return AggregateValue(*call, scope);
   if (const auto* call = As<WindowFunc>(node)) return WindowValue(*call, scope);
+  if (const auto* call = As<FuncExpr>(node); call != nullptr && takes_steps()) {
+    if (call->funcid == F_RANDOM_) return plan_.Add({.definition = Drawn{}, .part = part_}, node);
+    for (const auto& [known, value] : std::views::zip(Each(scope.calls), Each(scope.call_values))) {
+      if (equal(known, node)) return value;
+    }
+  }
   if (!IsScalarStep(node)) return Refuse(NameOfStep(node), node);
   if (const auto* test = As<ScalarArrayOpExpr>(node)) {
     if (Node* member = ArrayCohort(*test, scope)) return member;
@@ -123,12 +129,15 @@ Node* Binder::ColumnValue(Var& var, Scope& scope) {
 Node* Binder::EntryValue(Var& var, const Entry& entry) {
   Node* like = AsNode(&var);
   Node* value = ColumnAt(*entry.rel, var.varattno, like, [&]() -> Column::Definition {
+    if (entry.values != NIL) return Passed{Nth(entry.values, var.varattno - 1)};
     if (entry.inner == nullptr) return Stored{var.varattno};
     return Passed{Output(var.varattno, *entry.inner)};
   });
-  if (entry.nulled_by == nullptr) return value;
-  return ColumnAt(*entry.nulled_by, As<Var>(value)->varno, like,
-                  [&] { return Nullable{.side = entry.rel, .value = value}; });
+  for (const auto& [join, side] : entry.nulled_by) {
+    value = ColumnAt(*join, As<Var>(value)->varno, like,
+                     [&] { return Nullable{.side = side, .value = value}; });
+  }
+  return value;
 }
 
 Aggref* Binder::Aggregate(const Aggref& call, Scope& scope) {

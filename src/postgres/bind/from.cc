@@ -10,9 +10,10 @@ namespace shellcube::postgres::logical {
 
 Binder::Binder(Plan& plan, const Query& root, const BindOptions& options)
     : plan_(plan), options_(options), root_(&NewScope(root, nullptr)) {
+  plan_.takes_steps = takes_steps();
   From(*root_);
   plan_.root = root_->rows;
-  if (!HasFacts(*plan_.root))
+  if (!takes_steps() && !HasFacts(*plan_.root))
     Refuse(options.left_out.empty() ? "a query of no facts" : options.left_out.back().obstacle);
 }
 
@@ -77,39 +78,45 @@ void Binder::AddItem(Node* item, Scope& scope) {
   }
 }
 
-// An optional side must be a single entry. Its ON reads it before it is made nullable.
+Rel* Binder::Side(Node* item, Scope& scope) {
+  if (const auto* reference = As<RangeTblRef>(item)) return FromEntry(reference->rtindex, scope);
+  Rel* around = std::exchange(scope.from, plan_.Add(Join{}, part_));
+  takes_steps() ? AddItem(item, scope) : void(Refuse("an outer join"));
+  return std::exchange(scope.from, around);
+}
+
+// Its ON reads an optional side before that is made nullable.
 void Binder::AddOuterJoin(const JoinExpr& join, Scope& scope) {
-  const auto* left = As<RangeTblRef>(join.larg);
-  const auto* right = As<RangeTblRef>(join.rarg);
-  const auto make_nullable = [&](const RangeTblRef* side, Rel* by) {
-    scope.entries[static_cast<std::size_t>(side->rtindex)].nulled_by = by;
+  const auto make_nullable = [&](Node* item, Rel* side, Rel* by) {
+    const Bitmapset* indexes = get_relids_in_jointree(item, false, false);
+    for (int index = -1; (index = bms_next_member(indexes, index)) >= 0;)
+      scope.entries[static_cast<std::size_t>(index)].nulled_by.emplace_back(by, side);
   };
   Join& from = *scope.from->As<Join>();
-  if (join.jointype == JOIN_FULL && left != nullptr && right != nullptr) {
-    const std::array sides{FromEntry(left->rtindex, scope), FromEntry(right->rtindex, scope)};
+  if (join.jointype == JOIN_FULL) {
+    const std::array sides{Side(join.larg, scope), Side(join.rarg, scope)};
     Rel* full = plan_.Add(FullJoin{.sides = sides, .on = Conditions(join.quals, scope)}, part_);
-    for (const RangeTblRef* side : {left, right}) make_nullable(side, full);
+    make_nullable(join.larg, sides[0], full);
+    make_nullable(join.rarg, sides[1], full);
     from.members.push_back({.rows = full});
     return;
   }
   const bool is_left = join.jointype == JOIN_LEFT;
-  const RangeTblRef* optional = is_left ? right : left;
-  if (optional == nullptr || (!is_left && join.jointype != JOIN_RIGHT)) {
-    Refuse("an outer join");
-    return;
-  }
+  if (!is_left && join.jointype != JOIN_RIGHT) Refuse("an outer join");
+  Node* optional = is_left ? join.rarg : join.larg;
   AddItem(is_left ? join.larg : join.rarg, scope);
-  Rel* rows = FromEntry(optional->rtindex, scope);
+  Rel* rows = Side(optional, scope);
   from.members.push_back({.rows = rows, .is_optional = true, .on = Conditions(join.quals, scope)});
-  make_nullable(optional, scope.from);
+  make_nullable(optional, rows, scope.from);
 }
 
 Rel* Binder::FromEntry(int index, Scope& scope) {
   RangeTblEntry& source = *rt_fetch(index, scope.query->rtable);
   Entry& entry = scope.entries[static_cast<std::size_t>(index)];
   if (IsFactTable(source) && IsKnown(source) &&
-      (!OidIsValid(plan_.table) || plan_.table == source.relid)) {
-    plan_.table = source.relid;
+      (!OidIsValid(plan_.table) || plan_.table == source.relid ||
+       (takes_steps() && HasNumberedEntity(plan_.table) && HasNumberedEntity(source.relid)))) {
+    if (!OidIsValid(plan_.table)) plan_.table = source.relid;
     return entry.rel = plan_.Add(Facts{source.relid}, part_);
   }
   const char* name = quote_identifier(source.eref->aliasname);
@@ -117,13 +124,25 @@ Rel* Binder::FromEntry(int index, Scope& scope) {
   const char* obstacle = ObstacleIn(part);
   if (source.rtekind != RTE_SUBQUERY || !IsKnown(source))
     obstacle = psprintf("the join with %s", name);
+  if (NeedsSteps(source) && !takes_steps()) Refuse("a WITH query that must be computed once");
+  plan_.has_copies = plan_.has_copies || NeedsSteps(source);
   if (HidesRows(source)) obstacle = psprintf("the security barrier of %s", name);
-  if ((obstacle != nullptr || !SelectsFromFacts(*source.subquery) ||
+  if (takes_steps() && obstacle == nullptr && source.lateral &&
+      !IsRepeatable(AsNode(source.subquery)))
+    obstacle = "a volatile subquery";
+  // Gather finds out whether it reads the other entries.
+  RangeTblEntry& alone = *Shallow(&source);
+  alone.lateral = source.lateral && !takes_steps();
+  if ((obstacle != nullptr ||
+       !(takes_steps() ? ReadsFacts(AsNode(source.subquery))
+                       : SelectsFromFacts(*source.subquery)) ||
        (options_.gathers_groups && scope.outer == nullptr)) &&
-      IsGatherable(source)) {
-    entry.rel = Gather(source, *SelectFrom(*scope.query, &source, nullptr), scope, scope.outer);
+      IsGatherable(alone)) {
+    entry.rel = Gather(source, *SelectFrom(*scope.query, &alone, nullptr), scope, scope.outer);
     if (entry.rel != nullptr) return entry.rel;
   }
+  if (takes_steps()) Generate(source, entry, scope);
+  if (entry.rel != nullptr) return entry.rel;
   if (obstacle != nullptr) {
     Refuse(obstacle);
     return entry.rel = plan_.Add(Join{}, part_);

@@ -1,8 +1,10 @@
 // The clauses of a subquery above its FROM and WHERE.
 #include "postgres/bind/binder.h"
 #include "postgres/bind/known_fields.h"
+#include "postgres/plan/joined_table.h"
 #include "postgres/plan/subqueries.h"
 #include "postgres/plan/switches.h"
+#include "postgres/plan/tables.h"
 #include "postgres/statistic.h"
 
 namespace shellcube::postgres::logical {
@@ -34,11 +36,15 @@ Binder::Scope& Binder::Select(const Query& query, Scope& outer, bool only_existe
   check_stack_depth();
   Scope& scope = NewScope(query, &outer);
   std::int64_t limit = RowCount(query.limitCount, PG_INT64_MAX).value_or(0);
-  if (only_existence && limit > 0) limit = PG_INT64_MAX;
-  const bool takes_first = limit == 1 && query.limitOption == LIMIT_OPTION_COUNT &&
+  const std::int64_t offset = RowCount(query.limitOffset, 0).value_or(-1);
+  if (only_existence && limit > 0 && offset == 0) limit = PG_INT64_MAX;
+  const bool has_limit = limit != PG_INT64_MAX || offset != 0;
+  const bool takes_first = limit == 1 && offset == 0 && query.limitOption == LIMIT_OPTION_COUNT &&
                            query.distinctClause == NIL && query.setOperations == nullptr;
-  if (!IsKnownSubquery(query) || RowCount(query.limitOffset, 0) != 0 ||
-      (limit != PG_INT64_MAX && !takes_first)) {
+  Query rest = query;
+  if (takes_steps()) rest.hasTargetSRFs = false;
+  if (!IsKnownSubquery(rest) ||
+      (has_limit && !takes_first && (!takes_steps() || limit <= 0 || offset < 0))) {
     Refuse("a subquery with LIMIT, grouping sets, a window or a set-returning call");
   } else if (!only_existence && HasEffects(query.targetList)) {
     Refuse("a subquery that calls a function for its effects");
@@ -60,13 +66,20 @@ Binder::Scope& Binder::Select(const Query& query, Scope& outer, bool only_existe
         Join{.members = {{scope.rows}}, .conditions = Conditions(query.havingQual, scope)}, part_);
   }
   if (query.hasWindowFuncs) scope.rows = scope.window = plan_.Add(Window{scope.rows}, part_);
-  ChooseRows(scope, takes_first);
+  // A window sorts the rows, and so decides later ties whether or not it is read.
+  for (const auto* target :
+       Each<TargetEntry>(plan_.has_copies && query.hasWindowFuncs ? query.targetList : NIL)) {
+    if (contain_window_function(AsNode(target->expr))) Target(target->resno, scope);
+  }
+  if (query.hasTargetSRFs) ExpandTargets(scope);
+  ChooseRows(scope, limit, offset);
   return scope;
 }
 
-void Binder::ChooseRows(Scope& scope, bool has_limit) {
+void Binder::ChooseRows(Scope& scope, std::int64_t limit, std::int64_t offset) {
   const Query& query = *scope.query;
-  if (has_limit || query.hasDistinctOn) {
+  const bool has_limit = limit != PG_INT64_MAX || offset != 0;
+  if (query.hasDistinctOn) {
     scope.rows = scope.chooser = plan_.Add(First{.input = scope.rows,
                                                  .partition = Keys(query.distinctClause, scope),
                                                  .order = Order(query.sortClause, scope)},
@@ -75,33 +88,67 @@ void Binder::ChooseRows(Scope& scope, bool has_limit) {
     scope.rows = scope.chooser =
         plan_.Add(Group{.input = scope.rows, .keys = Keys(query.distinctClause, scope)}, part_);
   }
-  if (query.sortClause != NIL && !has_limit) scope.rows = plan_.Add(Sort{scope.rows}, part_);
+  if (!has_limit) {
+    if (query.sortClause != NIL) scope.rows = plan_.Add(Sort{scope.rows}, part_);
+    return;
+  }
+  First first{.input = scope.rows,
+              .keeps_ties = query.limitOption == LIMIT_OPTION_WITH_TIES,
+              .count = limit,
+              .offset = offset};
+  for (auto* clause : Each<SortGroupClause>(query.sortClause))
+    first.order.emplace_back(
+        Output(get_sortgroupclause_tle(clause, query.targetList)->resno, scope), clause);
+  scope.rows = plan_.Add(std::move(first), part_);
+  if (scope.chooser == nullptr) scope.chooser = scope.rows;
 }
 
-// The select list names the first branch, and means the operation's column.
+// The select list names the first branch, and means the operation's columns.
 void Binder::SetOperations(Scope& scope) {
-  const auto [rows, value] = Branch(scope.query->setOperations, scope);
+  const auto [rows, values] = Branch(scope.query->setOperations, scope);
   scope.rows = rows;
-  scope.targets = {nullptr, value};
+  scope.targets = {nullptr};
+  std::ranges::copy(Each(values), std::back_inserter(scope.targets));
 }
 
-std::pair<Rel*, Node*> Binder::Branch(Node* operation, Scope& scope) {
+std::pair<Rel*, List*> Binder::Branch(Node* operation, Scope& scope) {
+  List* values = NIL;
   if (const auto* reference = As<RangeTblRef>(operation)) {
-    Scope& leaf = Select(*rt_fetch(reference->rtindex, scope.query->rtable)->subquery, scope);
-    return {leaf.rows, Output(1, leaf)};
+    RangeTblEntry& source = *rt_fetch(reference->rtindex, scope.query->rtable);
+    Entry entry;
+    if (takes_steps() && !ReadsFacts(AsNode(source.subquery)) && IsGatherable(source))
+      entry.rel = Gather(source, *SelectFrom(*scope.query, &source, nullptr), scope, scope.outer);
+    Scope* leaf = entry.rel == nullptr ? &Select(*source.subquery, scope) : nullptr;
+    for (auto* target : Each<TargetEntry>(source.subquery->targetList)) {
+      if (target->resjunk) continue;
+      values =
+          lappend(values, leaf != nullptr ? Output(target->resno, *leaf)
+                                          : EntryValue(*makeVarFromTargetEntry(1, target), entry));
+    }
+    return {leaf != nullptr ? leaf->rows : entry.rel, values};
   }
   const auto& node = *As<SetOperationStmt>(operation);
-  if (list_length(node.colTypes) != 1)
-    return {scope.from, Refuse("a set operation on more than the entity")};
-  const auto [left, left_value] = Branch(node.larg, scope);
-  const auto [right, right_value] = Branch(node.rarg, scope);
-  Rel* rows = plan_.Add(SetOperation{.kind = node.op,
-                                     .keeps_repeats = node.all,
-                                     .sides = {left, right},
-                                     .values = {left_value, right_value}},
-                        part_);
-  return {rows,
-          plan_.Add({.definition = Passed{left_value}, .owner = rows, .part = part_}, left_value)};
+  if (list_length(node.colTypes) != 1 && !takes_steps())
+    Refuse("a set operation on more than the entity");
+  SetOperation combined{.kind = node.op, .keeps_repeats = node.all};
+  for (const auto& [branch, rows, own] :
+       std::views::zip(std::array{node.larg, node.rarg}, combined.sides, combined.values)) {
+    std::tie(rows, own) = Branch(branch, scope);
+    for (int i = 0; takes_steps() && i < list_length(own); ++i)
+      list_nth_cell(own, i)->ptr_value = CastTo(list_nth_oid(node.colTypes, i), Nth(own, i));
+  }
+  Rel* rows = plan_.Add(combined, part_);
+  for (int i = 0; i < list_length(node.colTypes); ++i) {
+    Node* value = Nth(combined.values[0], i);
+    Node* like =
+        AsNode(makeNullConst(list_nth_oid(node.colTypes, i), list_nth_int(node.colTypmods, i),
+                             list_nth_oid(node.colCollations, i)));
+    values = lappend(
+        values,
+        plan_.Add({.definition = Passed{value}, .owner = rows, .part = part_, .position = i + 1},
+                  takes_steps() ? like : value));
+  }
+  return {rows, values};
 }
 
 List* Binder::Keys(const List* clauses, Scope& scope) {
@@ -128,7 +175,7 @@ const WindowSpec& Binder::WindowOf(Index reference, Scope& scope) {
   const WindowClause& window = **std::ranges::find(windows, reference, &WindowClause::winref);
   return *(scope.windows[reference] =
                New<WindowSpec>(Keys(window.partitionClause, scope),
-                               Order(window.orderClause, scope), FrameOf(window)));
+                               Order(window.orderClause, scope), FrameOf(window), &window));
 }
 
 // Each is bound once, so all that read it share its subqueries.

@@ -3,6 +3,8 @@
 #include "postgres/plan/subqueries.h"
 
 #include "postgres/bind/binder.h"
+#include "postgres/compile/operand.h"
+#include "postgres/logical/entities.h"
 #include "postgres/plan/joined_table.h"
 #include "postgres/plan/tables.h"
 
@@ -32,7 +34,7 @@ Query* WithoutIdleLimit(Query* query) {
 }  // namespace
 
 bool Binder::IsEntity(Node* expression, Scope& scope) {
-  return IsA(expression, Var) && plan_.EntityOf(Value(expression, scope)) != nullptr;
+  return IsA(expression, Var) && EntityOf(plan_, Value(expression, scope)) != nullptr;
 }
 
 Node* Binder::SubqueryValue(const SubLink& link, Scope& scope, bool only_truth) {
@@ -43,10 +45,16 @@ Node* Binder::SubqueryValue(const SubLink& link, Scope& scope, bool only_truth) 
   const char* obstacle = ObstacleIn(Part::Argument(&link));
   const bool is_correlated = ReadsPlan(query, scope.depth);
   const OpExpr* test = BinaryOperation(link.testexpr);
+  // With steps, the entity may be a column of the analyst's own table, on either side.
+  const auto may_be_entity = [&](Node* subject) {
+    return IsEntity(subject, scope) ||
+           (takes_steps() && IsA(subject, Var) && ComparisonFamily(exprType(subject)) == INT8OID);
+  };
   const bool may_be_tied =
-      obstacle == nullptr && ReadsFacts(link.subselect) &&
+      obstacle == nullptr &&
+      (ReadsFacts(link.subselect) || (takes_steps() && ReadsLargeTable(link.subselect))) &&
       (is_correlated ||
-       (IsQuantified(link) && (test == nullptr || IsEntity(Nth(test->args, 0), scope))));
+       (IsQuantified(link) && (test == nullptr || may_be_entity(Nth(test->args, 0)))));
   if (!may_be_tied) {
     Node* value = is_correlated ? ExistsAsList(link, scope)
                                 : Evaluated(link, *AtRoot(query, scope.depth), scope);
@@ -59,7 +67,7 @@ Node* Binder::SubqueryValue(const SubLink& link, Scope& scope, bool only_truth) 
 Node* Binder::Planned(const SubLink& link, Scope& scope, bool only_truth) {
   Node* like = AsNode(Shallow(&link));
   // PostgreSQL would run it again for each row, and the plan runs it once or twice.
-  if (MayHaveTables(*As<Query>(link.subselect)) && !IsRepeatable(like) &&
+  if ((takes_steps() || MayHaveTables(*As<Query>(link.subselect))) && !IsRepeatable(like) &&
       (ReadsPlan(*As<Query>(link.subselect), scope.depth) ||
        BinaryOperation(link.testexpr) == nullptr))
     return Refuse("a volatile subquery", like);
@@ -77,28 +85,58 @@ Node* Binder::Planned(const SubLink& link, Scope& scope, bool only_truth) {
 // the opposite, for the opposite test.
 Node* Binder::Quantified(const SubLink& link, Scope& scope, bool only_truth) {
   const bool is_any = link.subLinkType == ANY_SUBLINK;
-  bool is_of_entities = false;
-  Node* found = DecidingRows(link, scope, IS_TRUE, is_of_entities);
-  if (!is_of_entities && BinaryOperation(link.testexpr) != nullptr &&
-      !ReadsPlan(*As<Query>(link.subselect), scope.depth))
+  const bool is_correlated = ReadsPlan(*As<Query>(link.subselect), scope.depth);
+  Node* test = nullptr;
+  Node* found = DecidingRows(link, scope, IS_TRUE, test);
+  if (plan_.failed()) return found;
+  const std::optional<Tie> tie = TieOf(plan_, test);
+  if (!tie && BinaryOperation(link.testexpr) != nullptr && !is_correlated)
     return Refuse("a subquery that doesn't select the entity");
-  if (!is_of_entities && (!is_any || !only_truth) && !plan_.failed()) {
-    Node* may_be = DecidingRows(link, scope, IS_NOT_FALSE, is_of_entities);
+  if ((!tie || tie->rest != NIL) && (!is_any || !only_truth)) {
+    Node* may_be = tie && !is_correlated && BinaryOperation(test) != nullptr
+                       ? MeetsNull(link, scope, *BinaryOperation(test))
+                       : DecidingRows(link, scope, IS_NOT_FALSE, test);
     found = Choice(found, found, Choice(may_be, NullLike(found), makeBoolConst(false, false)));
   }
   return is_any ? found : Negation(found);
 }
 
+// The rows that could make it NULL are other entities', so PostgreSQL looks for them.
+Node* Binder::MeetsNull(const SubLink& link, Scope& scope, const OpExpr& test) {
+  if (!IsRepeatable(link.subselect)) return Refuse("a volatile subquery");
+  const auto may_be_null = [&](int side) {
+    const std::optional<EntityValue> entity = AsEntity(plan_, Nth(test.args, side));
+    return !entity || entity->nulls != EntityValue::Nulls::kNever;
+  };
+  const auto has_row = [&](bool is_null) {
+    Query* inner = AtRoot(*As<Query>(link.subselect), scope.depth);
+    IncrementVarSublevelsUp(AsNode(inner), 1, 1);
+    Query* rows = SelectFromSubquery(inner);
+    Node* element = AsNode(makeVarFromTargetEntry(1, Nth<TargetEntry>(inner->targetList, 0)));
+    if (is_null) rows->jointree->quals = Negation(IsNotNullTest(element));
+    rows->limitCount = BigintConstant(1);
+    auto* exists = As<SubLink>(ArraySubquery(rows));
+    exists->subLinkType = EXISTS_SUBLINK;
+    return Argument(AsNode(exists));
+  };
+  List* either = may_be_null(1) ? ListOf(has_row(true)) : NIL;
+  if (may_be_null(0)) {
+    Node* subject = Value(Nth(As<OpExpr>(link.testexpr)->args, 0), scope);
+    either = lappend(either, Conjunction(ListOf(Negation(IsNotNullTest(subject)), has_row(false))));
+  }
+  return list_length(either) == 1 ? Nth(either, 0) : AsNode(make_orclause(either));
+}
+
 // Whether the subquery has a row for which each part of the test has that truth.
-Node* Binder::DecidingRows(const SubLink& link, Scope& scope, BoolTestType truth,
-                           bool& is_of_entities) {
+Node* Binder::DecidingRows(const SubLink& link, Scope& scope, BoolTestType truth, Node*& test) {
   const auto& query = *As<Query>(link.subselect);
   // A list can stand for a single column. For several, PostgreSQL must supply a table.
   const bool is_of_rows = BinaryOperation(link.testexpr) == nullptr;
   const Part part = is_of_rows ? Part::Table(&query) : part_;
   const char* obstacle = ObstacleIn(Part::Table(&query));
   Entry entry;
-  if (is_of_rows && (obstacle != nullptr || !SelectsFromFacts(query))) {
+  if (is_of_rows ? obstacle != nullptr || !SelectsFromFacts(query)
+                 : takes_steps() && !ReadsFacts(link.subselect)) {
     Query* inner = As<Query>(Copy(link.subselect));
     IncrementVarSublevelsUp(AsNode(inner), 1, 1);
     const Query& source = *SelectFromSubquery(inner);
@@ -116,10 +154,10 @@ Node* Binder::DecidingRows(const SubLink& link, Scope& scope, BoolTestType truth
       columns = lappend(columns, EntryValue(*makeVarFromTargetEntry(1, target), entry));
   }
   List* around = std::exchange(compared_, columns);
-  Node* test = OuterValue(Value(link.testexpr, scope), columns);
+  test = OuterValue(Value(link.testexpr, scope), columns);
   compared_ = around;
   if (link.subLinkType == ALL_SUBLINK) test = negate_clause(test);
-  is_of_entities = plan_.TieOf(test).has_value();
+  if (takes_steps()) TakeEntityFrom(plan_, test);
 
   Join deciding{.members = {{entry.rel}}};
   for (Node* condition : Each(Conjuncts(test)))

@@ -65,6 +65,8 @@ class Aggregates {
   // moments.cc
   Output Spread(const Call& call);
   const Reader* ExactComoment(const Operand& operand, Term filter, int count);
+  // Requires: they are a quotient's, whose first is the whole.
+  const Reader* LimbComoment(const Limbs& limbs, Term filter, int count);
   Output Regression(const Call& call);
 
   Compiler& compiler_;

@@ -9,16 +9,10 @@ namespace {
 // With only one joined row, its fields are constants, unless they raise an error that no fact may
 // reach.
 Request WithJoinedRow(const Request& request, const JoinPass& pass) {
-  const auto substitute = [&](this auto self, Node* node) -> Node* {
-    for (const Input& field : pass.fields) {
-      if (equal(node, field.expression)) return ConstantLike(node, field.At(0));
-    }
-    return MapChildren(node, self);
-  };
   Request folded = request;
   const bool is_safe = Succeeds([&] {
     for (List** list : {&folded.filter, &folded.keys, &folded.outputs}) {
-      *list = AsList(Folded(substitute(AsNode(*list))));
+      *list = AsList(Folded(WithRow(AsNode(*list), pass.fields, 0)));
     }
   });
   return is_safe ? folded : request;
@@ -64,6 +58,7 @@ void ForEachBatch(Compiler& compiler, Request request, Use use) {
         [&] { return New<JoinPass>(PlanJoin(compiler, table, request).front()); }));
   }
   compiler.Split(request);
+  compiler.AddSteps();
   Vector<Vector<JoinPass>> tables;
   Vector<const JoinPass*> chosen;
   const auto choose = [&](this auto self) -> bool {
@@ -109,7 +104,8 @@ Answers Answer(const Snapshot& snapshot, const Request& request, CompileOptions 
 }
 
 bool HasRows(const Snapshot& snapshot, const Request& request) {
-  if (request.filter == NIL && request.part_filter == NIL && request.joins == NIL)
+  if (request.filter == NIL && request.part_filter == NIL && request.joins == NIL &&
+      request.steps == NIL)
     return snapshot.Table(request.table).description().rows() > 0;
   return std::ranges::any_of(Answer(snapshot, request).batches, [](const Batch& batch) {
     for (Row row{.table = &batch.outcome.answer->tables.front()}; row.index < row.table->rows;

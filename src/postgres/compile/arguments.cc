@@ -15,7 +15,8 @@ List* With(const List* conditions, Node* condition) {
 auto ExpressionsOf(Request& request) {
   return std::array{&request.part_keys, &request.part_filter,       &request.filter,
                     &request.keys,      &request.outputs,           &request.having,
-                    &request.limit,     &request.entity_aggregates, &request.joins};
+                    &request.limit,     &request.entity_aggregates, &request.joins,
+                    &request.steps};
 }
 
 // Visits a request's expressions in the order in which PostgreSQL would evaluate them.
@@ -28,10 +29,14 @@ class LazyBinder {
   Request Bind() {
     Request request = unbound_;
     const auto always = [](List* /*conditions*/) { return true; };
-    for (List** list : {&request.joins, &request.limit, &request.having})
+    for (List** list : {&request.joins, &request.steps, &request.limit, &request.having})
       *list = AsList(Value(AsNode(*list), NIL, always));
 
-    Request rows{.table = request.table, .entity = request.entity};
+    Request rows{.table = request.table,
+                 .entity = request.entity,
+                 .steps = request.steps,
+                 .supplied = request.supplied,
+                 .parameters = request.parameters};
     for (const List* join : Each<List>(request.joins)) {
       if (UnpackJoin(join).is_lookup) rows.joins = lappend(rows.joins, list_copy(join));
     }

@@ -1,5 +1,6 @@
 #include "postgres/compile/compiler.h"
 
+#include "postgres/compile/steps.h"
 #include "postgres/session/coordinator.h"
 
 namespace shellcube::postgres {
@@ -26,6 +27,10 @@ Compiler::Compiler(const Snapshot& snapshot, const Request& request, CompileOpti
                    table_.name().c_str()),
           "Connect again.");
   }
+}
+
+void Compiler::AddSteps() {
+  if (request_.steps != NIL) (steps_ = New<Steps>(*this))->Compile();
 }
 
 void Compiler::SetLookup(const JoinPass& pass) {

@@ -56,6 +56,17 @@ struct JoinPass {
   Term weight = nullptr;  // How many rows each stands for, unless that is always one.
 };
 
+// A level of a table, if it is set.
+struct Level {
+  const FactTable* table = nullptr;
+  const schema::ColumnRef* column = nullptr;
+
+  explicit operator bool() const { return column != nullptr; }
+  bool operator==(const Level&) const = default;
+};
+
+class Steps;
+
 class Compiler {
  public:
   // The request must outlive it.
@@ -90,6 +101,8 @@ class Compiler {
   }
   // Divides entities into the request's parts, if it has any. Call it once the look-ups are set.
   void Split(const Request& request);
+  // Makes the rows those of the request's steps, if it has any.
+  void AddSteps();
 
   // A cuboid over the rows that are assumed.
   pb::Cuboid& NewCuboid();
@@ -122,6 +135,8 @@ class Compiler {
   Terms& terms() { return terms_; }
 
  private:
+  friend class Steps;
+
   struct Fraction {
     Term numerator;
     Term denominator;
@@ -157,8 +172,10 @@ class Compiler {
   Term PatternTest(const OpExpr& test, bool wanted);
 
   // values.cc
-  // Null if it was added after the snapshot's epoch.
-  [[nodiscard]] const schema::ColumnRef* ColumnOf(const Var& var) const;
+  Operand StoredValue(Oid table, const Var& var);
+  [[nodiscard]] Level StoredLevel(Oid table, const Var& var) const;
+  // One whose members are all the values that the column can have.
+  [[nodiscard]] Level LevelOf(const Var& var) const;
   Operand ColumnValue(const Var& var);
   Operand Constant(Node* node);
   std::optional<Operand> Direct(Node* node);
@@ -192,6 +209,10 @@ class Compiler {
   std::optional<Operand> Function(const FuncExpr& call);
   std::optional<Operand> Bucket(const List* args);
   std::optional<Operand> Round(Node* numeric, Rounding rounding, int scale);
+  std::optional<Operand> QuotientAsDouble(Node* node);
+  // For a quotient under a CASE that is otherwise NULL: what `of_quotient` gives, under the same.
+  std::optional<Operand> WhereGuarded(Node* node,
+                                      absl::FunctionRef<std::optional<Operand>(Node*)> of_quotient);
   std::optional<Fraction> FractionOf(Node* numeric, int scale);
   Operand Integer(Term term, Oid type);
   // Its value, with an overflow for an infinite date.
@@ -200,8 +221,14 @@ class Compiler {
   // tabulate.cc
   // The level, if it is all that the expression reads of the facts.
   Var* OnlyLevel(Node* node) const;
+  // Likewise, the rows of a joined table.
+  const JoinPass* OnlyTable(Node* node) const;
   Operand Tabulate(Node* node);
+  // Its value as kListed, or as labels.
+  Operand ListedValue(Node* node);
   const Tabulation* OverMembers(Node* node, Var& level);
+  // Null unless its one input has a short list of values, none of which makes it fail.
+  const Tabulation* OverListed(Node* node);
   // Null unless it reads one level alone, and no member makes it fail.
   Term MembersWhere(Node* condition, bool wanted);
   const Tabulation& OverProbedRows(Node* node);
@@ -240,6 +267,7 @@ class Compiler {
   std::optional<CompileOptions> retry_;
   std::array<const JoinPass*, kMaxJoinedTables> passes_{};
   Term weight_ = nullptr;
+  Steps* steps_ = nullptr;
   Vector<Term> guards_;
   Vector<EntityLeaf> entity_aggregates_;
   Vector<KnownAggregate> known_aggregates_;

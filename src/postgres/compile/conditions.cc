@@ -1,5 +1,7 @@
 // Conditions. The engine has no third truth value, so each is asked for one of the other two.
-#include "postgres/compile/compiler.h"
+#include "postgres/compile/calendar.h"
+#include "postgres/compile/hashes.h"
+#include "postgres/compile/spread.h"
 #include "postgres/numerics.h"
 
 namespace shellcube::postgres {
@@ -25,11 +27,6 @@ bool AreComparable(Oid left, Oid right, Oid collation) {
   const Oid family = ComparisonFamily(left);
   return OidIsValid(family) && family == ComparisonFamily(right) &&
          (family != TEXTOID || SortsBytewise(collation));
-}
-
-bool IsQuotient(Node* node) {
-  const OpExpr* division = BinaryOperation(node);
-  return division != nullptr && division->opfuncid == F_NUMERIC_DIV;
 }
 
 bool IsSearchable(const Operand& operand) {
@@ -180,9 +177,16 @@ Term Compiler::Compare(Comparison comparison, Node* left, Node* right, Oid colla
     return Compare(kMirrors[std::to_underlying(comparison)], right, left, collation);
   }
   const bool comparable = AreComparable(exprType(left), exprType(right), collation);
-  if (!DependsOnFacts(right))
-    return comparable ? CompareWithConstant(comparison, left, right) : nullptr;
-  if (OnlyLevel(AsNode(ListOf(left, right))) != nullptr) return nullptr;
+  if (!DependsOnFacts(right) && comparable) return CompareWithConstant(comparison, left, right);
+  if (OnlyLevel(AsNode(ListOf(left, right))) != nullptr ||
+      OnlyTable(AsNode(ListOf(left, right))) != nullptr)
+    return nullptr;
+  if (!options_.cautious && (exprType(left) != DATEOID || exprType(right) != DATEOID)) {
+    Calendar calendar(*this);
+    const std::optional<Operand> day = calendar.WholeDay(left);
+    if (const auto other = day ? calendar.WholeDay(right) : std::nullopt)
+      return CompareOperands(comparison, *day, *other, collation);
+  }
   if (comparable && IsQuotient(right) && !IsQuotient(left)) {
     return Compare(kMirrors[std::to_underlying(comparison)], right, left, collation);
   }
@@ -217,6 +221,8 @@ Term Compiler::CompareWithConstant(Comparison comparison, Node* subject, Node* c
   const SqlValue value = ConstantValue(constant);
   if (!value) return terms_.Truth(false);
   std::optional<Operand> operand;
+  if (comparison != kEqual && comparison != kUnequal && LeadingDigits(subject) != nullptr)
+    return nullptr;  // See HashValue.
   if (IsQuotient(subject) && IsFinite(*value))
     operand = QuotientToCompare(subject, comparison, ScaleOf(*value));
   if (!operand) operand = ValueOf(subject);
@@ -236,15 +242,12 @@ std::optional<pb::ValueSet> Satisfying(const OpExpr& test, const Operand& operan
 }
 
 Term Compiler::CompareOperands(Comparison comparison, Operand left, Operand right, Oid collation) {
-  std::array sides{left, right};
-  const bool shares_labels = (comparison == kEqual || comparison == kUnequal) &&
-                             left.labels != nullptr && left.labels == right.labels &&
-                             left.form == right.form;
-  if ((options_.cautious && left.scale != right.scale) ||
-      (!shares_labels && !Unify(terms_, sides, collation)))
-    return nullptr;
-  const Term a = ComparedTerm(terms_, sides[0]);
-  const Term b = ComparedTerm(terms_, sides[1]);
+  if (options_.cautious && left.scale != right.scale) return nullptr;
+  const auto terms = comparison == kEqual || comparison == kUnequal
+                         ? EquatedTerms(terms_, left, right, collation)
+                         : ComparedTerms(terms_, left, right, collation);
+  if (!terms) return nullptr;
+  const auto [a, b] = *terms;
   switch (comparison) {
     case kLess:
       return terms_.Apply(pb::Expr::LESS, {a, b});
@@ -305,8 +308,8 @@ Term Compiler::PatternTest(const OpExpr& test, bool wanted) {
   const auto* pattern = As<Const>(Nth(test.args, 1));
   const Oid function = test.opfuncid;
   if ((function != F_TEXTLIKE && function != F_TEXTNLIKE && function != F_STARTS_WITH) ||
-      column == nullptr || column->varno != kFactsVarno || pattern == nullptr ||
-      pattern->constisnull || !SortsBytewise(test.inputcollid)) {
+      column == nullptr || !LevelOf(*column) || pattern == nullptr || pattern->constisnull ||
+      !SortsBytewise(test.inputcollid)) {
     return nullptr;
   }
   const std::string_view text = TextOf(pattern->constvalue);

@@ -1,5 +1,5 @@
 // Aggregates over the facts of one entity, which cohorts are made of.
-#include "postgres/compile/compiler.h"
+#include "postgres/compile/steps.h"
 #include "postgres/numerics.h"
 #include "postgres/session/coordinator.h"
 
@@ -169,10 +169,12 @@ Operand Compiler::WideEntitySum(const Aggref& call, const Limbs& limbs, Term fil
   if (limbs.special != nullptr)
     keys.push_back(EntityTerm(pb::Aggregate::SUM, limbs.special, filter));
   const auto grain = stage_ == Stage::kPart ? pb::Cuboid::ENTITY_PARTS : pb::Cuboid::ENTITIES;
-  const query::AnswerTable& found = *OverFacts([&] {
+  const auto probe = [&] {
     grain_ = grain;
     return &ProbeInputs(AsNode(Shallow(&call)), keys);
-  });
+  };
+  const query::AnswerTable& found =
+      steps_ != nullptr ? steps_->OverResults(probe) : *OverFacts(probe);
 
   table.from.resize(found.rows);
   table.index = terms_.Combination(keys, found.keys, table.from);
@@ -213,6 +215,7 @@ std::optional<Operand> Compiler::EntityFlag(Statistic statistic, const Filtered&
 }
 
 Term Compiler::EntityTerm(pb::Aggregate::Function function, Term argument, Term filter) {
+  if (steps_ != nullptr) return steps_->AddAggregate(function, argument, filter);
   pb::Aggregate* aggregate = NewAggregate(arena_, function, {argument}, filter);
   const bool counts = function == pb::Aggregate::COUNT || function == pb::Aggregate::COUNT_DISTINCT;
   return AddEntityLeaf(stage_, aggregate, !counts && argument->is_double());
@@ -236,11 +239,13 @@ Term Compiler::AddEntityLeaf(Stage stage, pb::Aggregate* aggregate, bool is_doub
 }
 
 Term Compiler::EntityHas(Term filter) {
-  if (IsTrue(filter) || IsFalse(filter)) return filter;  // Every entity has a fact.
+  // Every entity has a fact, but a frame may have none.
+  if ((IsTrue(filter) && steps_ == nullptr) || IsFalse(filter)) return filter;
   return terms_.InSet(EntityTerm(pb::Aggregate::COUNT, nullptr, filter), RangeSet(1, kHighest));
 }
 
 void Compiler::AddEntityAggregates(pb::Cuboid& cuboid) {
+  if (steps_ != nullptr) steps_->Complete(cuboid);
   if (entity_aggregates_.empty()) return;
   Vector<std::uint8_t> used(entity_aggregates_.size());
   const auto mark = [&](this auto self, const pb::Expr& term) -> void {

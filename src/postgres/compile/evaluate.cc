@@ -70,6 +70,34 @@ SqlValue ConstantValue(Node* expression) {
   return constant->constisnull ? SqlValue() : constant->constvalue;
 }
 
+Node* WithRow(Node* expression, std::span<const Input> inputs, std::size_t row) {
+  for (const Input& input : inputs) {
+    if (equal(expression, input.expression)) return ConstantLike(expression, input.At(row));
+  }
+  return MapChildren(expression, [&](Node* child) { return WithRow(child, inputs, row); });
+}
+
+void ForEachOfSet(FuncExpr& call, absl::FunctionRef<void(SqlValue)> use) {
+  std::int16_t length = 0;
+  bool by_value = false;
+  get_typlenbyval(call.funcresulttype, &length, &by_value);
+  EState* executor = CreateExecutorState();
+  ExprContext* context = GetPerTupleExprContext(executor);
+  SetExprState* state = InContext(executor->es_query_cxt, [&] {
+    return ExecInitFunctionResultSet(&call.xpr, context, nullptr);
+  });
+  for (ExprDoneCond done = ExprMultipleResult; done == ExprMultipleResult;
+       ResetExprContext(context)) {
+    CHECK_FOR_INTERRUPTS();
+    bool is_null = false;
+    const Datum value = InContext(context->ecxt_per_tuple_memory, [&] {
+      return ExecMakeFunctionResultSet(state, context, executor->es_query_cxt, &is_null, &done);
+    });
+    if (done != ExprEndResult) use(is_null ? SqlValue() : datumCopy(value, by_value, length));
+  }
+  FreeExecutorState(executor);
+}
+
 void ForEachResult(Node* expression, std::span<const Input> inputs, std::size_t rows,
                    absl::FunctionRef<void(std::size_t, SqlValue)> use) {
   Node* prepared = OverSlot(expression, inputs);

@@ -27,6 +27,11 @@ Node* Folded(Node* expression);
 // Requires: it doesn't depend on the facts.
 SqlValue ConstantValue(Node* expression);
 
+// The expression with constants in place of the inputs.
+Node* WithRow(Node* expression, std::span<const Input> inputs, std::size_t row);
+// Calls a set-returning function of constants. Each result lasts as long as the current context.
+void ForEachOfSet(FuncExpr& call, absl::FunctionRef<void(SqlValue)> use);
+
 // Requires: every Var and Aggref of `expression` is within one of the inputs.
 Vector<SqlValue> EvaluateRows(Node* expression, std::span<const Input> inputs, std::size_t rows);
 // The same, keeping nothing. `use` gets each row's number and its result, which lasts for that

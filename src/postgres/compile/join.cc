@@ -1,44 +1,44 @@
 #include "postgres/compile/join.h"
 
 namespace shellcube::postgres {
-namespace {
 
-struct JoinedRows {
-  std::size_t count = 0;
-  Vector<Input> fields;
-
-  [[nodiscard]] Vector<SqlValue> Evaluate(Node* expression) const {
-    return EvaluateRows(expression, fields, count);
+Vector<SqlValue> JoinedRows::EvaluateOrNull(Node* expression, Column& failed) const {
+  if (const Vector<SqlValue>* all = TryEvaluateRows(expression, fields, count)) return *all;
+  Vector<SqlValue> values(count);
+  for (std::size_t row = 0; row < count; ++row) {
+    failed.resize(count);
+    if (!Succeeds([&] { values[row] = Only({&row, 1}).Evaluate(expression).front(); }))
+      failed.values[row] = 1;
   }
+  return values;
+}
 
-  // NULL for a row that raises an error, which comes again if a chosen fact matches that row.
-  // `failed` then has a 1 for it, and is otherwise left alone.
-  [[nodiscard]] Vector<SqlValue> EvaluateOrNull(Node* expression, Column& failed) const {
-    if (const Vector<SqlValue>* all = TryEvaluateRows(expression, fields, count)) return *all;
-    Vector<SqlValue> values(count);
-    for (std::size_t row = 0; row < count; ++row) {
-      failed.resize(count);
-      if (!Succeeds([&] { values[row] = Only({&row, 1}).Evaluate(expression).front(); }))
-        failed.values[row] = 1;
-    }
-    return values;
+JoinedRows JoinedRows::Only(std::span<const std::size_t> rows) const {
+  JoinedRows kept{.count = rows.size()};
+  for (const Input& field : fields) {
+    Input& copy = kept.fields.emplace_back(field.expression);
+    for (const std::size_t row : rows) copy.values.push_back(field.values[row]);
   }
+  return kept;
+}
 
-  [[nodiscard]] JoinedRows Only(std::span<const std::size_t> rows) const {
-    JoinedRows kept{.count = rows.size()};
-    for (const Input& field : fields) {
-      Input& copy = kept.fields.emplace_back(field.expression);
-      for (const std::size_t row : rows) copy.values.push_back(field.values[row]);
-    }
-    return kept;
+void JoinedRows::Filter(Vector<Value>& codes, List* conditions) {
+  if (conditions == NIL) return;
+  Vector<std::size_t> passing;
+  const Vector<Value> all = std::exchange(codes, {});
+  const Vector<SqlValue> results = Evaluate(Conjunction(conditions));
+  for (std::size_t row = 0; row < count; ++row) {
+    if (!DatumGetBool(results[row].value_or(0))) continue;
+    passing.push_back(row);
+    if (!all.empty()) codes.push_back(all[row]);
   }
-};
+  *this = Only(passing);
+}
 
-JoinedRows ReadRows(const Request& request, const JoinedTable& table) {
-  const Vector<SqlValue> records = ElementsOf(ConstantValue(table.rows).value_or(0));
+JoinedRows ReadRecords(Node* array, const List* fields) {
+  const Vector<SqlValue> records = ElementsOf(ConstantValue(array).value_or(0));
   JoinedRows rows{.count = records.size()};
-  for (auto* var : Each<Var>(
-           JoinedVars(AsNode(lappend(RowExpressions(request), request.joins)), table.varno))) {
+  for (auto* var : Each<Var>(fields)) {
     Input& field = rows.fields.emplace_back(AsNode(var));
     for (const SqlValue& record : records) {
       bool is_null = false;
@@ -50,19 +50,7 @@ JoinedRows ReadRows(const Request& request, const JoinedTable& table) {
   return rows;
 }
 
-// Drops the rows that fail, and their codes if they have any yet.
-void Filter(JoinedRows& rows, Vector<Value>& codes, List* conditions) {
-  if (conditions == NIL) return;
-  Vector<std::size_t> passing;
-  const Vector<Value> all = std::exchange(codes, {});
-  const Vector<SqlValue> results = rows.Evaluate(Conjunction(conditions));
-  for (std::size_t row = 0; row < rows.count; ++row) {
-    if (!DatumGetBool(results[row].value_or(0))) continue;
-    passing.push_back(row);
-    if (!all.empty()) codes.push_back(all[row]);
-  }
-  rows = rows.Only(passing);
-}
+namespace {
 
 // Adds the row of NULLs that a LEFT JOIN gives to the facts that match nothing. Its code is NULL.
 Term AddNullRow(Terms& terms, Term index, JoinedRows& rows, Vector<Value>& codes) {
@@ -126,7 +114,8 @@ Vector<Value> GroupsOf(Terms& terms, const Request& request, int varno, const Jo
 }  // namespace
 
 Vector<JoinPass> PlanJoin(Compiler& compiler, const JoinedTable& table, Request& request) {
-  JoinedRows rows = ReadRows(request, table);
+  JoinedRows rows = ReadRecords(
+      table.rows, JoinedVars(AsNode(lappend(RowExpressions(request), request.joins)), table.varno));
   List* own = NIL;
   for (Node* condition : Each(std::exchange(request.filter, NIL))) {
     // A constant may be what is left of a condition that the planner relied on to make keys unique.
@@ -135,11 +124,11 @@ Vector<JoinPass> PlanJoin(Compiler& compiler, const JoinedTable& table, Request&
     list = lappend(list, condition);
   }
   Vector<Value> codes;
-  Filter(rows, codes, table.is_outer ? table.conditions : own);
+  rows.Filter(codes, table.is_outer ? table.conditions : own);
   Term index = Match(compiler, table, rows, codes);
   if (table.is_outer) {
     index = AddNullRow(compiler.terms(), index, rows, codes);
-    Filter(rows, codes, own);
+    rows.Filter(codes, own);
   }
   const Vector<Value> groups = GroupsOf(compiler.terms(), request, table.varno, rows);
 

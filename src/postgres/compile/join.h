@@ -9,6 +9,25 @@
 
 namespace shellcube::postgres {
 
+// The rows of a table that PostgreSQL has gathered.
+struct JoinedRows {
+  std::size_t count = 0;
+  Vector<Input> fields;
+
+  [[nodiscard]] Vector<SqlValue> Evaluate(Node* expression) const {
+    return EvaluateRows(expression, fields, count);
+  }
+  // NULL for a row that raises an error, which comes again if a chosen fact matches that row.
+  // `failed` then has a 1 for it, and is otherwise left alone.
+  [[nodiscard]] Vector<SqlValue> EvaluateOrNull(Node* expression, Column& failed) const;
+  [[nodiscard]] JoinedRows Only(std::span<const std::size_t> rows) const;
+  // Drops the rows that fail, and their codes if they have any yet.
+  void Filter(Vector<Value>& codes, List* conditions);
+};
+
+// From an array of records. Each of the Vars counts to a field.
+JoinedRows ReadRecords(Node* array, const List* fields);
+
 // At least one, and for a look-up just one. For any other table, takes the conditions on it alone
 // out of `request.filter`.
 Vector<JoinPass> PlanJoin(Compiler& compiler, const JoinedTable& table, Request& request);

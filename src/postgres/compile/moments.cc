@@ -78,8 +78,29 @@ const Reader* Aggregates::ExactComoment(const Operand& operand, Term filter, int
   });
 }
 
+// The sum of the squares is that of the products of every two limbs.
+const Reader* Aggregates::LimbComoment(const Limbs& limbs, Term filter, int count) {
+  Vector<std::pair<int, int>> products;  // Each one's position, and its scale.
+  for (std::size_t i = 0; i < limbs.terms.size(); ++i) {
+    for (std::size_t j = 0; j <= i; ++j) {
+      const int sum = Add(pb::Aggregate::SUM_OF_PRODUCTS, {limbs.terms[i], limbs.terms[j]}, filter);
+      products.insert(products.end(), i == j ? 1 : 2,
+                      {sum, static_cast<int>(i + j) * limbs.digits});
+    }
+  }
+  return NewReader([count, products, sums = LimbTotal(limbs, filter).reader](const Row& row) {
+    const Datum sum = sums->Read(row).value_or(0);
+    Datum squares = NumericOf(0);
+    for (const auto& [position, scale] : products)
+      squares = Plus(squares, Shifted(row.NumericAt(position, 0), -scale));
+    return Minus(Product(NumericOf(row.IntegerAt(count)), Rounded(squares, 2 * ScaleOf(sum))),
+                 Product(sum, sum));
+  });
+}
+
 Output Aggregates::Spread(const Call& call) {
-  const Operand operand = compiler_.ValueOf(call.argument);
+  const std::optional<Limbs> limbs = compiler_.QuotientOf(call.argument);
+  const Operand operand = limbs ? Operand{.term = limbs->shown} : compiler_.ValueOf(call.argument);
   const int count = AddInputCount(operand.term, call.filter);
   const int lost = call.statistic == kVariance || call.statistic == kDeviation ? 1 : 0;
   const bool root = call.statistic == kDeviation || call.statistic == kPopulationDeviation;
@@ -92,7 +113,8 @@ Output Aggregates::Spread(const Call& call) {
               return Float8GetDatum(root ? std::sqrt(variance) : variance);
             })};
   }
-  return {.reader = NewReader([=, comoments = ExactComoment(operand, call.filter, count)](
+  return {.reader = NewReader([=, comoments = limbs ? LimbComoment(*limbs, call.filter, count)
+                                                    : ExactComoment(operand, call.filter, count)](
                                   const Row& row) -> SqlValue {
             const Int128 n = row.IntegerAt(count);
             if (n <= lost) return std::nullopt;

@@ -261,6 +261,14 @@ Operand EncodeTabulation(Terms& terms, Oid type, Oid collation, const Tabulation
   return operand;
 }
 
+Operand ListedTabulation(Terms& terms, Oid type, Oid collation, const Tabulation& table) {
+  Vector<Value> codes;
+  Operand operand = EncodeListed(type, collation, table.values, codes);
+  operand.term = LookupCodes(terms, table, codes, false);
+  operand.source = &table;
+  return operand;
+}
+
 const Tabulation& TabulationOf(const Operand& operand) {
   if (operand.source != nullptr) return *operand.source;
   auto& table = *New<Tabulation>(operand.term);
@@ -303,6 +311,50 @@ Value Find(const Operand& operand, Datum constant, Oid type) {
 bool Unify(Terms& terms, std::span<Operand> operands, Oid collation) {
   if (operands.front().type == NUMERICOID) return UnifyNumerics(terms, operands);
   return FixedForm(operands.front().type) || UnifyListed(terms, operands, collation);
+}
+
+bool Align(Terms& terms, std::span<Operand> operands, Oid collation) {
+  const auto is_null = [](const Operand& operand) {
+    return operand.term->op() == pb::Expr::NULL_VALUE;
+  };
+  const auto first = std::ranges::find_if_not(operands, is_null);
+  if (std::ranges::all_of(operands,
+                          [](const Operand& operand) { return operand.form == Form::kListed; }))
+    return UnifyListed(terms, operands, collation);
+  const auto is_alike = [&](const Operand& operand) {
+    return is_null(operand) || (operand.labels == first->labels && operand.form == first->form);
+  };
+  if (first == operands.end() || first->labels == nullptr ||
+      !std::ranges::all_of(operands, is_alike))
+    return Unify(terms, operands, collation);
+  for (Operand shared = *first; Operand& operand : operands) {
+    shared.term = operand.term;
+    operand = shared;
+  }
+  return true;
+}
+
+std::optional<std::pair<Term, Term>> ComparedTerms(Terms& terms, const Operand& a, const Operand& b,
+                                                   Oid collation) {
+  std::array sides{a, b};
+  if (a.labels != nullptr && a.labels == b.labels)
+    return std::pair(Ordered(terms, a).term, Ordered(terms, b).term);
+  if (!Unify(terms, sides, collation)) return std::nullopt;
+  return std::pair(ComparedTerm(terms, sides[0]), ComparedTerm(terms, sides[1]));
+}
+
+// The other side's values become the labels' own numbers, or one that no label has.
+std::optional<std::pair<Term, Term>> EquatedTerms(Terms& terms, const Operand& a, const Operand& b,
+                                                  Oid collation) {
+  if (a.labels != nullptr && a.labels == b.labels && a.form == b.form)
+    return std::pair(a.term, b.term);
+  const auto as_labels = [&](const Operand& other, const Operand& labels) {
+    return LookupIn(terms, TabulationOf(other), false,
+                    [&](Datum value) { return Find(labels, value, TEXTOID).value_or(-1); });
+  };
+  if (a.labels != nullptr) return std::pair(a.term, as_labels(b, a));
+  if (b.labels != nullptr) return std::pair(as_labels(a, b), b.term);
+  return ComparedTerms(terms, a, b, collation);
 }
 
 Operand AsTimestamp(Terms& terms, const Operand& operand, bool is_cautious) {

@@ -71,6 +71,8 @@ Operand Encode(Oid type, Oid collation, std::span<const SqlValue> values, Vector
 Operand EncodeListed(Oid type, Oid collation, std::span<const SqlValue> values,
                      Vector<Value>& codes);
 Operand EncodeTabulation(Terms& terms, Oid type, Oid collation, const Tabulation& table);
+// The same, always as kListed.
+Operand ListedTabulation(Terms& terms, Oid type, Oid collation, const Tabulation& table);
 // Requires: the form is kLabel, kRank or kListed.
 const Tabulation& TabulationOf(const Operand& operand);
 
@@ -98,6 +100,14 @@ Value Find(const Operand& operand, Datum constant, Oid type);
 
 // Brings operands of one family to one form. Fails for numerics that can't share a scale.
 bool Unify(Terms& terms, std::span<Operand> operands, Oid collation);
+// The same, but the form needn't sort, so labels of one column stay as they are.
+bool Align(Terms& terms, std::span<Operand> operands, Oid collation);
+// Terms that compare as the two do, if Unify would succeed.
+std::optional<std::pair<Term, Term>> ComparedTerms(Terms& terms, const Operand& a, const Operand& b,
+                                                   Oid collation);
+// Likewise, but only as to whether they are equal. Requires: text is compared bytewise.
+std::optional<std::pair<Term, Term>> EquatedTerms(Terms& terms, const Operand& a, const Operand& b,
+                                                  Oid collation);
 // A date as what compares like it among timestamps. Anything else stays as it is. Unless
 // `is_cautious`, one that is too late for a timestamp may overflow.
 Operand AsTimestamp(Terms& terms, const Operand& operand, bool is_cautious);

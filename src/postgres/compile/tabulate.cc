@@ -1,6 +1,7 @@
 // Expressions that PostgreSQL evaluates ahead, for the engine to look up.
-#include "postgres/compile/compiler.h"
 #include "postgres/compile/shown_members.h"
+#include "postgres/compile/steps.h"
+#include "postgres/session/statement.h"
 
 namespace shellcube::postgres {
 namespace {
@@ -17,11 +18,10 @@ struct Members {
   const schema::ColumnDictionary& dictionary;
   const std::vector<std::int64_t>* shown;  // If set, only these.
 
-  Members(const Operand& operand, const Snapshot& snapshot, const FactTable& table,
-          const schema::ColumnRef& level)
+  Members(const Operand& operand, const Snapshot& snapshot, Level level)
       : column(operand),
-        dictionary(table.Members(level)),
-        shown(ShownMembers(snapshot, table, level)) {}
+        dictionary(level.table->Members(*level.column)),
+        shown(ShownMembers(snapshot, *level.table, *level.column)) {}
 
   [[nodiscard]] std::size_t size() const {
     return (shown != nullptr ? shown->size() : dictionary.size()) + 1;
@@ -58,22 +58,41 @@ Var* Compiler::OnlyLevel(Node* node) const {
     auto* var = As<Var>(part);
     if (var == nullptr) return AnyChild(part, self);
     if (only == nullptr) only = var;
-    return var->varno != kFactsVarno || var->varattno != only->varattno;
+    return var->varno != only->varno || var->varattno != only->varattno;
   };
   if (reads_other(node) || only == nullptr) return nullptr;
-  const schema::ColumnRef* column = ColumnOf(*only);
-  return column != nullptr && column->role == schema::Role::kLevel ? only : nullptr;
+  return LevelOf(*only) ? only : nullptr;
+}
+
+const JoinPass* Compiler::OnlyTable(Node* node) const {
+  if (steps_ != nullptr) return steps_->OnlyTable(node);
+  const int varno = OnlyJoinedTable(node);
+  return varno != 0 ? passes_[static_cast<std::size_t>(varno - kFirstJoinedVarno)] : nullptr;
+}
+
+Operand Compiler::ListedValue(Node* node) {
+  const Operand operand = Packed(terms_, ValueOf(node));
+  if (operand.form == Form::kListed || operand.labels != nullptr) return operand;
+  const Column& found = ProbeInputs(node, {{operand.term}}).keys.front();
+  auto& table = *New<Tabulation>(operand.term);
+  for (std::size_t row = 0; row < found.size(); ++row) {
+    table.from.push_back(found[row]);
+    table.values.push_back(
+        found[row].transform([&](std::int64_t value) { return Decode(operand, value); }));
+  }
+  return ListedTabulation(terms_, exprType(node), exprCollation(node), table);
 }
 
 Operand Compiler::Tabulate(Node* node) {
   const Tabulation* table = nullptr;
-  if (const int varno = OnlyJoinedTable(node)) {
-    const JoinPass& pass = *passes_[static_cast<std::size_t>(varno - kFirstJoinedVarno)];
-    if (const Vector<SqlValue>* values = TryEvaluateRows(node, pass.fields, pass.codes.size())) {
-      table = New<Tabulation>(pass.index, pass.codes, *values);
+  if (const JoinPass* pass = OnlyTable(node)) {
+    if (const Vector<SqlValue>* values = TryEvaluateRows(node, pass->fields, pass->codes.size())) {
+      table = New<Tabulation>(pass->index, pass->codes, *values);
     }
   } else if (Var* level = OnlyLevel(node)) {
     table = OverMembers(node, *level);
+  } else {
+    table = OverListed(node);
   }
   if (table == nullptr && !may_probe()) {
     blocked_ = true;
@@ -84,7 +103,7 @@ Operand Compiler::Tabulate(Node* node) {
 }
 
 const Tabulation* Compiler::OverMembers(Node* node, Var& level) {
-  const Members members(ColumnValue(level), snapshot_, table_, *ColumnOf(level));
+  const Members members(ColumnValue(level), snapshot_, LevelOf(level));
   Vector<SqlValue>* values = TryEvaluateRows(node, {{members.AsInput(level)}}, members.size());
   if (values == nullptr) return nullptr;
   auto& table =
@@ -93,11 +112,36 @@ const Tabulation* Compiler::OverMembers(Node* node, Var& level) {
   return &table;
 }
 
+const Tabulation* Compiler::OverListed(Node* node) {
+  // Evaluating more takes longer than a probe of a few million facts.
+  constexpr std::size_t kMostValues = 100'000;
+  List* inputs = NIL;
+  Vector<Operand> operands;
+  const auto collect = [&] {
+    CollectInputs(node, false, inputs, operands);
+    return operands.size() == 1 && operands.front().form == Form::kListed &&
+           operands.front().listed.size() <= kMostValues;
+  };
+  // A list may hold labels that a policy hides.
+  if (steps_ == nullptr || !StatementPolicies().empty() || !WithoutProbes(collect).value_or(false))
+    return nullptr;
+  const Operand& operand = operands.front();
+  Input input{.expression = Nth(inputs, 0),
+              .values = {operand.listed.begin(), operand.listed.end()}};
+  input.values.emplace_back();
+  const Vector<SqlValue>* values = TryEvaluateRows(node, {&input, 1}, input.values.size());
+  if (values == nullptr) return nullptr;
+  auto* table = New<Tabulation>(operand.term, Vector<Value>(values->size()), *values);
+  for (std::size_t row = 0; row < operand.listed.size(); ++row)
+    table->from[row] = static_cast<std::int64_t>(row);
+  return table;
+}
+
 // It keeps a bit for each member, where a Tabulation would keep a hundred bytes.
 Term Compiler::MembersWhere(Node* condition, bool wanted) {
   Var* level = OnlyLevel(condition);
   if (level == nullptr) return nullptr;
-  const Members members(ColumnValue(*level), snapshot_, table_, *ColumnOf(*level));
+  const Members members(ColumnValue(*level), snapshot_, LevelOf(*level));
   Vector<bool> passes(members.size());
   const bool succeeds = Succeeds([&] {
     ForEachResult(condition, {{members.AsInput(*level)}}, members.size(),
@@ -143,6 +187,12 @@ void Compiler::RefuseInputs(Node* node, std::size_t inputs) const {
 }
 
 const query::AnswerTable& Compiler::ProbeInputs(Node* node, std::span<const Term> keys) {
+  if (!may_probe()) {
+    blocked_ = true;
+    auto& nothing = *Own<query::AnswerTable>();
+    nothing.keys.resize(keys.size());
+    return nothing;
+  }
   ProbeContext probe{.request = &request_, .expression = node};
   ErrorContextCallback naming{
       .previous = error_context_stack, .callback = NameProbe, .arg = &probe};

@@ -1,5 +1,7 @@
 // Values: columns, constants and choices.
-#include "postgres/compile/compiler.h"
+#include "postgres/compile/calendar.h"
+#include "postgres/compile/hashes.h"
+#include "postgres/compile/steps.h"
 
 namespace shellcube::postgres {
 namespace {
@@ -32,16 +34,33 @@ bool IsCondition(Node* node) {
 
 }  // namespace
 
-const schema::ColumnRef* Compiler::ColumnOf(const Var& var) const {
-  return table_.Find(get_attname(request_.table, var.varattno, false));
+// A column that was added after the snapshot's epoch is NULL.
+Operand Compiler::StoredValue(Oid table, const Var& var) {
+  const FactTable& facts = snapshot_.Table(table);
+  const schema::ColumnRef* column = facts.Find(get_attname(table, var.varattno, false));
+  if (column == nullptr) return Constant(NullLike(AsNode(Shallow(&var))));
+  Operand operand = OperandFor(*column->column);
+  operand.term = terms_.Leaf(pb::Expr::COLUMN, column->column->id(), operand.form == Form::kDouble);
+  if (operand.form == Form::kLabel) operand.labels = &facts.Members(*column);
+  return operand;
+}
+
+Level Compiler::StoredLevel(Oid table, const Var& var) const {
+  const FactTable& facts = snapshot_.Table(table);
+  const schema::ColumnRef* column = facts.Find(get_attname(table, var.varattno, false));
+  return column != nullptr && column->role == schema::Role::kLevel ? Level{&facts, column}
+                                                                   : Level();
+}
+
+Level Compiler::LevelOf(const Var& var) const {
+  if (var.varno == kStepVarno) return steps_->Of(var).level;
+  return var.varno == kFactsVarno ? StoredLevel(request_.table, var) : Level();
 }
 
 Operand Compiler::ColumnValue(const Var& var) {
-  if (ColumnOf(var) == nullptr) return Constant(NullLike(AsNode(Shallow(&var))));
-  const schema::ColumnRef& column = *ColumnOf(var);
-  Operand operand = OperandFor(*column.column);
-  operand.term = terms_.Leaf(pb::Expr::COLUMN, column.column->id(), operand.form == Form::kDouble);
-  if (operand.form == Form::kLabel) operand.labels = &table_.Members(column);
+  if (var.varno != kStepVarno) return StoredValue(request_.table, var);
+  Operand operand = steps_->Of(var).operand;
+  if (var.varattno == kEntityOfSteps) operand.type = var.vartype;
   return operand;
 }
 
@@ -64,7 +83,7 @@ Operand Compiler::ValueOf(Node* node) {
 }
 
 std::optional<Operand> Compiler::Direct(Node* node) {
-  if (OnlyJoinedTable(node) != 0) return std::nullopt;
+  if (OnlyTable(node) != nullptr) return std::nullopt;
   if (const auto aggregate = EntityAggregateOf(request_, node))
     return EntityValue(node, *aggregate);
   if (const auto* var = As<Var>(node)) return ColumnValue(*var);
@@ -98,7 +117,10 @@ std::optional<Operand> Compiler::Direct(Node* node) {
   }
   if (const auto* coalesce = As<CoalesceExpr>(node)) return Coalesce(*coalesce);
   if (const auto* extreme = As<MinMaxExpr>(node)) return Extreme(*extreme);
-  return options_.cautious ? std::nullopt : Arithmetic(node);
+  if (options_.cautious) return std::nullopt;
+  if (const std::optional<Operand> hash = HashValue(*this, node)) return hash;
+  if (const std::optional<Operand> time = Calendar(*this).ValueOf(node)) return time;
+  return Arithmetic(node);
 }
 
 // The last result is for when no condition holds.
@@ -113,7 +135,7 @@ std::optional<Operand> Compiler::Choose(const List* conditions, const List* resu
     reached = terms_.Both(reached, terms_.Not(when));
   }
   thens.push_back(Assuming(reached, [&] { return ValueOf(AsNode(llast(results))); }));
-  if (!Unify(terms_, thens, exprCollation(whole))) return std::nullopt;
+  if (!Align(terms_, thens, exprCollation(whole))) return std::nullopt;
   return Merge(whens, thens);
 }
 

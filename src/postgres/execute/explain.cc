@@ -2,6 +2,7 @@
 #include "postgres/execute/scan.h"
 #include "postgres/session/statement.h"
 #include "postgres/settings.h"
+#include "postgres/steps/step.h"
 
 namespace shellcube::postgres {
 namespace {
@@ -41,6 +42,15 @@ List* DescribedSets(const Request& request) {
   return texts;
 }
 
+void ShowSteps(ExplainState& state, const Request& request) {
+  List* lines = DescribeSteps(request);
+  if (state.format != EXPLAIN_FORMAT_TEXT) return ShowList(state, "For Each Entity", lines);
+  for (const char* before = "For Each Entity: "; const char* line : Each<char>(lines)) {
+    appendStringInfoSpaces(state.str, 2 * state.indent);
+    appendStringInfo(state.str, "%s%s\n", std::exchange(before, "  "), line);
+  }
+}
+
 void ShowRequest(ExplainState& state, const Request& request) {
   const auto show = [&](const char* label, List* expressions) {
     ShowList(state, label, Described(request, expressions));
@@ -52,6 +62,7 @@ void ShowRequest(ExplainState& state, const Request& request) {
   };
   ExplainPropertyText("Table", get_rel_name(request.table), &state);
   if (request.per_entity) ExplainPropertyText("Pushed Input", "one for each entity", &state);
+  ShowSteps(state, request);
   show("Split By", request.part_keys);
   if (request.part_filter != NIL) show("Split Facts", ListOf(Conjunction(request.part_filter)));
   List* equalities = NIL;
@@ -147,7 +158,8 @@ void Scan::Explain(ExplainState& state, List* ancestors, bool shows_arguments) c
     return ExplainPropertyText("Path", "hidden by a policy", &state);
   const bool has_run = totals_ != nullptr && totals_->requests > 0;
   if (request_.sets == NIL) {
-    ExplainPropertyText("Path", request_.per_entity ? "assembly" : "streamed rows", &state);
+    ExplainPropertyText(
+        "Path", request_.per_entity || HasGroups(request_) ? "assembly" : "streamed rows", &state);
   } else {
     ShowPath(state, has_run ? &totals_->sum : Prediction());
   }

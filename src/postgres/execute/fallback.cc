@@ -1,6 +1,7 @@
 #include "postgres/execute/fallback.h"
 
-#include "postgres/compile/evaluate.h"
+#include "postgres/compile/steps.h"
+#include "postgres/plan/switches.h"
 #include "postgres/properties.h"
 
 namespace shellcube::postgres {
@@ -94,16 +95,25 @@ ErrorData* Attempt(QueryDesc& query, Holder& holder, absl::FunctionRef<PlannedSt
 }
 
 void RunOrFallBack(QueryDesc& query, Query* original, Holder& holder) {
+  TakeUseOfSteps();
   ErrorData* first = Attempt(query, holder, [&] { return query.plannedstmt; });
   if (first == nullptr) return;
-  if (holder.is_final || !DependsOnPlan(*first)) ReThrowError(first);
+  // Steps may need larger look-ups than a request holds, where the gateway could take the rows.
+  const bool outgrew_steps =
+      TakeUseOfSteps() && first->sqlerrcode == ERRCODE_PROGRAM_LIMIT_EXCEEDED;
+  if (holder.is_final || !(outgrew_steps || DependsOnPlan(*first))) ReThrowError(first);
   elog(DEBUG1, "falling back after: %s", first->message);
   holder.held.clear();
   holder.held_bytes = 0;
-  const bool is_outermost = !rows_left;
+  const bool is_outermost = !rows_left && !outgrew_steps;
   if (is_outermost) rows_left = kMostFetchedRows;
   ErrorData* second = Attempt(query, holder, [&] {
-    return planner(Copy(original), query.sourceText, kFallbackOption, query.params);
+    PlannedStmt* plan = nullptr;
+    WithoutPass(PlannerPass::kEntitySteps, [&] {
+      plan = planner(Copy(original), query.sourceText, outgrew_steps ? 0 : kFallbackOption,
+                     query.params);
+    });
+    return plan;
   });
   if (is_outermost) rows_left.reset();
   if (second == nullptr) return;

@@ -38,6 +38,7 @@ Scan::Scan(ScanState& node, const List* packed, List* arguments, bool by_attribu
   for (int i = 0; i < list_length(request_.keys) + list_length(request_.outputs); ++i) {
     slot_positions_.push_back(by_attribute ? Nth<Var>(request_.keys, i)->varattno - 1 : i);
   }
+  request_.parameters = node.ps.state->es_param_list_info;
   TupleDesc columns = ExecStoreAllNullTuple(node.ss_ScanTupleSlot)->tts_tupleDescriptor;
   if (!by_attribute && std::cmp_greater(columns->natts, slot_positions_.size())) {
     whole_row_ = BlessTupleDesc(ExecTypeFromTL(

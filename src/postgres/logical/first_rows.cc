@@ -18,7 +18,7 @@ void KeepFirstRanks(Plan& plan, Column& output) {
   const WindowFunc* call = FunctionOf(rank);
   // Any other function of order would have to agree with it on which of tied rows is first.
   const auto is_other = [&](Column* column) {
-    return column != rank && FunctionOf(column) != nullptr;
+    return column != rank && (plan.has_copies || FunctionOf(column) != nullptr);
   };
   if (call == nullptr || !IsRank(*call) || rank->owner != *input ||
       std::ranges::any_of((*input)->columns, is_other)) {

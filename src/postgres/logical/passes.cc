@@ -11,7 +11,7 @@ void RunPasses(Plan& plan) {
       std::pair(kIdleSorts, DropIdleSorts), std::pair(kIdleRepeats, DropIdleRepeats),
       std::pair(kFlatJoins, FlattenJoins)};
   if (!plan.failed()) elog(DEBUG1, "bind: %s", Outline(plan));
-  if (plan.rels().size() <= 2) return;  // Most plans only filter the facts.
+  if (plan.rels().size() <= 2 && !plan.takes_steps) return;  // Most plans only filter the facts.
   for (const auto& [pass, run] : kPasses) {
     if (plan.failed() || !IsEnabled(pass)) continue;
     run(plan);

@@ -7,8 +7,8 @@ namespace {
 
 void Outline(const Rel& rel, StringInfo text) {
   static constexpr auto kNames =
-      std::to_array({"Facts", "Gathered", "Derived", "Join", "FullJoin", "Group", "Window", "First",
-                     "Sort", "SetOperation"});
+      std::to_array({"Facts", "Gathered", "Generated", "Derived", "Join", "FullJoin", "Group",
+                     "Window", "First", "Sort", "SetOperation"});
   static_assert(kNames.size() == std::variant_size_v<Rel::Op>);
   const auto* gathered = std::get_if<Gathered>(&rel.op);
   appendStringInfo(text, "%s%s", gathered != nullptr && gathered->is_flat ? "Flat" : "",
@@ -40,29 +40,6 @@ Node* Plan::Add(Column column, Node* like) {
 Column* Plan::ColumnOf(Node* node) const {
   const auto* reference = postgres::As<Var>(node);
   return reference != nullptr ? columns_[static_cast<std::size_t>(reference->varno - 1)] : nullptr;
-}
-
-Rel* Plan::EntityOf(Node* expression) {
-  Column* column = ColumnOf(expression);
-  if (column == nullptr) return nullptr;
-  if (const auto* passed = column->As<Passed>()) return EntityOf(passed->value);
-  if (const auto* outer = column->As<Outer>()) return EntityOf(outer->value);
-  const auto* stored = column->As<Stored>();
-  const bool is_entity =
-      stored != nullptr && column->owner->As<Facts>() != nullptr && stored->attribute == Entity();
-  return is_entity ? column->owner : nullptr;
-}
-
-// An entity is never NULL, so every kind of equality will do.
-std::optional<std::pair<Rel*, Rel*>> Plan::TieOf(Node* condition) {
-  const auto* test = postgres::As<BooleanTest>(condition);
-  if (test != nullptr && test->booltesttype == IS_NOT_FALSE) return TieOf(AsNode(test->arg));
-  const OpExpr* operation = BinaryOperation(condition);
-  if (operation != nullptr && !IsA(Nth(operation->args, 1), Var)) return std::nullopt;
-  const std::optional<Equality> equality = AsEquality(condition);
-  Rel* right = equality ? EntityOf(Nth(equality->test->args, 1)) : nullptr;
-  Rel* left = right != nullptr ? EntityOf(Nth(equality->test->args, 0)) : nullptr;
-  return left != nullptr ? std::optional(std::pair(left, right)) : std::nullopt;
 }
 
 AttrNumber Plan::Entity() {
@@ -101,7 +78,9 @@ bool Holds(const Rel& rel, const Rel* inner) {
 }
 
 bool HasFacts(const Rel& rel) {
+  const auto* gathered = std::get_if<Gathered>(&rel.op);
   return std::holds_alternative<Facts>(rel.op) ||
+         (gathered != nullptr && gathered->entity != InvalidAttrNumber) ||
          std::ranges::any_of(InputsOf(rel), [](const Rel* input) { return HasFacts(*input); });
 }
 

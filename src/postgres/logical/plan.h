@@ -58,6 +58,13 @@ struct Gathered {
   Query* source;  // Selects from them alone, as a subquery of the root query.
   const char* name;
   bool is_flat = false;  // Whether it may multiply the root's rows. Otherwise it is a look-up.
+  // If set, each row goes to the slice of the entity in that column, as a fact would.
+  AttrNumber entity = InvalidAttrNumber;
+};
+
+// The values of a set-returning function, whose arguments may be Outer columns.
+struct Generated {
+  FuncExpr* call;
 };
 
 // A subquery in FROM: the input's rows, with columns of its own.
@@ -72,7 +79,8 @@ struct Join {
   struct Member {
     Rel* rows;
     bool is_optional = false;
-    List* on = NIL;  // Of an optional one.
+    List* on = NIL;               // Of an optional one.
+    bool spans_entities = false;  // Whether a row before it may match those of several entities.
   };
   Vector<Member> members;
   List* conditions = NIL;
@@ -94,12 +102,16 @@ struct Window {
   Rel* input;
 };
 
-// The first row of each partition: DISTINCT ON, LIMIT 1, or a rank that must be 1.
+// The first rows of each partition: DISTINCT ON, LIMIT, or a rank that must be 1.
 struct First {
   Rel* input;
   List* partition = NIL;
   Vector<SortKey> order;
   bool keeps_ties = false;
+  std::int64_t count = 1;
+  std::int64_t offset = 0;
+
+  [[nodiscard]] bool is_one_row() const { return !keeps_ties && count == 1 && offset == 0; }
 };
 
 // An ORDER BY with no LIMIT. Its keys aren't bound, since nothing can run it yet.
@@ -107,17 +119,17 @@ struct Sort {
   Rel* input;
 };
 
-// Of one column, which is `values` on each side.
+// Its column at each position, from 1, is that one of `values` on each side.
 struct SetOperation {
   ::SetOperation kind;
   bool keeps_repeats;
   std::array<Rel*, 2> sides;
-  std::array<Node*, 2> values;
+  std::array<List*, 2> values;
 };
 
 // Columns.
 
-// Of Facts or of Gathered rows.
+// Of Facts, or of Gathered or Generated rows.
 struct Stored {
   AttrNumber attribute;
 };
@@ -138,11 +150,13 @@ struct WindowSpec {
   List* partition = NIL;
   Vector<SortKey> order;
   Frame frame = Frame::kWholePartition;
+  const WindowClause* clause = nullptr;  // Has the frame in full, unless that is the partition.
 };
 
 struct Windowed {
   Node* call;  // An Aggref, or else a WindowFunc.
   const WindowSpec* window;
+  bool spans_entities = false;  // Whether a partition may.
 };
 
 // A column of the optional side of a join, as it is above that join.
@@ -162,10 +176,14 @@ struct Outer {
   Node* value;
 };
 
+// random(), drawn once for each row of the operator that first reads it.
+struct Drawn {};
+
 struct Column {
-  using Definition = std::variant<Stored, Passed, Aggregated, Windowed, Nullable, Subquery, Outer>;
+  using Definition =
+      std::variant<Stored, Passed, Aggregated, Windowed, Nullable, Subquery, Outer, Drawn>;
   Definition definition;
-  Rel* owner = nullptr;  // Null for a Subquery and an Outer.
+  Rel* owner = nullptr;  // Null for a Subquery, an Outer and a Drawn.
   Part part;
   int position = 0;  // Tells it from the owner's others, unless it is 0.
   Var* reference = nullptr;
@@ -177,8 +195,8 @@ struct Column {
 };
 
 struct Rel {
-  using Op = std::variant<Facts, Gathered, Derived, Join, FullJoin, Group, Window, First, Sort,
-                          SetOperation>;
+  using Op = std::variant<Facts, Gathered, Generated, Derived, Join, FullJoin, Group, Window, First,
+                          Sort, SetOperation>;
   Op op;
   int id = 0;  // Its position in Plan::rels.
   Part part;
@@ -213,10 +231,6 @@ class Plan {
   [[nodiscard]] std::span<Rel* const> rels() const { return rels_; }
   [[nodiscard]] std::span<Column* const> columns() const { return columns_; }
 
-  // The Facts whose entity the expression is, in every row. Null if that can't be proved.
-  Rel* EntityOf(Node* expression);
-  // The two Facts whose entities a condition equates.
-  std::optional<std::pair<Rel*, Rel*>> TieOf(Node* condition);
   // The table's. It is looked up only when needed, since that may ask the coordinator.
   AttrNumber Entity();
   [[nodiscard]] AttrNumber entity_if_used() const { return entity_; }
@@ -231,7 +245,12 @@ class Plan {
 
   Rel* root = nullptr;
   Reader reader;
-  Oid table = InvalidOid;  // Of all its Facts.
+  Oid table = InvalidOid;  // Of its first Facts.
+  // Whether it is to be lowered to steps. Only then may it have several tables, Generated rows, a
+  // Gathered entity, a Drawn, a First of several rows or a SetOperation of several columns.
+  bool takes_steps = false;
+  // Whether it has a copy of a WITH query, which must break ties as the other copies do.
+  bool has_copies = false;
   List* arguments =
       NIL;  // What PostgreSQL evaluates for its Params, as the root query's expressions.
   bool has_subqueries = false;  // In its expressions, whoever evaluates them.
@@ -247,6 +266,7 @@ const char* WindowObstacle(const Windowed& windowed);
 Vector<Rel*> InputsOf(const Rel& rel);
 // Whether `inner` is `rel` or lies under it. Subqueries in expressions don't count.
 bool Holds(const Rel& rel, const Rel* inner);
+// Whether it has Facts, or Gathered rows that have an entity.
 bool HasFacts(const Rel& rel);
 // Its operators, such as "Join(Facts) with Group(Join(Facts))", and then those of each Subquery.
 const char* Outline(const Plan& plan);

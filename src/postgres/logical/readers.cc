@@ -1,4 +1,5 @@
 // The passes that go from the top down, telling each operator what its reader needs.
+#include "postgres/logical/entities.h"
 #include "postgres/logical/passes.h"
 #include "postgres/statistic.h"
 
@@ -22,13 +23,22 @@ bool PassesRowsOn(Rel& rel) {
 // With no order of its own, the first row is the one that the input gives first.
 bool FollowsInput(Plan& plan, const Vector<SortKey>& order) {
   return std::ranges::all_of(
-      order, [&](const SortKey& key) { return plan.EntityOf(key.value) != nullptr; });
+      order, [&](const SortKey& key) { return EntityOf(plan, key.value) != nullptr; });
+}
+
+bool MayHeedOrder(const Aggref& call) {
+  return StatisticOf(call) ? HeedsOrder(call) : call.aggorder == NIL;
+}
+
+// Whether its frame depends on an order that only the input gives.
+bool CountsRows(const WindowSpec& window) {
+  return window.frame == WindowSpec::Frame::kOther && window.order.empty();
 }
 
 void DropSorts(Plan& plan, Rel& rel, bool heeds_order) {
   if (const auto* sort = rel.As<Sort>(); sort != nullptr && !heeds_order)
     rel.op = Derived{sort->input};
-  if (rel.As<Group>() != nullptr) heeds_order = AnyAggregate(rel, HeedsOrder);
+  if (rel.As<Group>() != nullptr) heeds_order = AnyAggregate(rel, MayHeedOrder);
   if (rel.As<SetOperation>() != nullptr) heeds_order = false;
   if (const auto* first = rel.As<First>(); first != nullptr && !first->keeps_ties)
     heeds_order = FollowsInput(plan, first->order);
@@ -36,17 +46,18 @@ void DropSorts(Plan& plan, Rel& rel, bool heeds_order) {
     const auto* windowed = column->As<Windowed>();
     if (windowed == nullptr) continue;
     const auto* call = As<Aggref>(windowed->call);
-    heeds_order |=
-        call != nullptr ? HeedsOrder(*call) : FollowsInput(plan, windowed->window->order);
+    heeds_order |= call != nullptr ? MayHeedOrder(*call) || CountsRows(*windowed->window)
+                                   : FollowsInput(plan, windowed->window->order);
   }
   for (Rel* input : InputsOf(rel)) DropSorts(plan, *input, heeds_order);
 }
 
 // One by the entity alone is kept, since a row for each entity is cheaper than its facts.
 bool OnlyRemovesRepeats(Plan& plan, const Rel& rel, const Group& group) {
-  return std::ranges::any_of(
-             Each(group.keys),
-             [&](Node* key) { return contain_var_clause(key) && plan.EntityOf(key) == nullptr; }) &&
+  return std::ranges::any_of(Each(group.keys),
+                             [&](Node* key) {
+                               return contain_var_clause(key) && EntityOf(plan, key) == nullptr;
+                             }) &&
          std::ranges::all_of(rel.columns, [](Column* column) {
            return column->As<Passed>() != nullptr && HasOneImage(AsNode(column->reference));
          });
@@ -62,7 +73,7 @@ bool KeepsOnlyUnmatched(Plan& plan, const Join& join, const Join::Member& member
                              : nullptr;
         const auto* nullable = column != nullptr ? column->As<Nullable>() : nullptr;
         return nullable != nullptr && nullable->side == member.rows &&
-               plan.EntityOf(nullable->value) != nullptr;
+               EntityOf(plan, nullable->value) != nullptr;
       });
 }
 
@@ -74,11 +85,12 @@ void DropRepeats(Plan& plan, Rel& rel, bool ignores) {
     return;
   }
   if (const auto* group = rel.As<Group>()) {
-    if (ignores && rel.is_local && OnlyRemovesRepeats(plan, rel, *group))
+    // Steps may multiply the rows that it would have removed.
+    if (ignores && rel.is_local && !plan.takes_steps && OnlyRemovesRepeats(plan, rel, *group))
       rel.op = Derived{group->input};
     ignores = !AnyAggregate(rel, [](const Aggref& call) { return !IgnoresRepeats(call); });
   } else if (const auto* first = rel.As<First>()) {
-    ignores = ignores || !first->keeps_ties;
+    ignores = first->count == 1 && first->offset == 0 && (ignores || !first->keeps_ties);
   } else if (const auto* operation = rel.As<SetOperation>()) {
     ignores = !operation->keeps_repeats || (ignores && operation->kind != SETOP_EXCEPT);
   } else if (rel.As<Window>() != nullptr) {
@@ -118,7 +130,7 @@ void DropIdleRepeats(Plan& plan) {
 }
 
 void FlattenJoins(Plan& plan) {
-  if (plan.reader.allows_flat_joins) Flatten(*plan.root);
+  if (plan.reader.allows_flat_joins && !plan.takes_steps) Flatten(*plan.root);
 }
 
 }  // namespace shellcube::postgres::logical

@@ -1,6 +1,7 @@
 // All of an entity's facts are in one slice, so a plan can run there if every scan in it is of the
 // same entity. That holds if equalities of entities connect all its scans, and no operator mixes
 // the rows of two entities.
+#include "postgres/logical/entities.h"
 #include "postgres/logical/passes.h"
 
 namespace shellcube::postgres::logical {
@@ -22,6 +23,7 @@ class Ties {
  private:
   static Rel* Prove(Rel& /*rel*/, Facts& /*facts*/) { return nullptr; }
   static Rel* Prove(Rel& /*rel*/, Gathered& /*gathered*/) { return nullptr; }
+  static Rel* Prove(Rel& /*rel*/, Generated& /*generated*/) { return nullptr; }
   Rel* Prove(Rel& /*rel*/, Derived& derived) { return Prove(*derived.input); }
   Rel* Prove(Rel& /*rel*/, Sort& sort) { return Prove(*sort.input); }
 
@@ -44,32 +46,48 @@ class Ties {
   Rel* Prove(Rel& rel, Window& window) {
     Rel* outer = Prove(*window.input);
     for (Column* column : rel.columns) {
-      const auto* windowed = column->As<Windowed>();
-      if (windowed != nullptr && outer == nullptr &&
-          !HasOwnEntity(rel, windowed->window->partition))
+      auto* windowed = column->As<Windowed>();
+      if (windowed == nullptr || outer != nullptr || HasOwnEntity(rel, windowed->window->partition))
+        continue;
+      const auto* call = As<WindowFunc>(windowed->call);
+      windowed->spans_entities = true;
+      if (!plan_.takes_steps || call == nullptr || call->winfnoid != F_NTILE)
         plan_.Refuse(WindowObstacle(*windowed), column->part);
     }
     return outer;
   }
 
   Rel* Prove(Rel& rel, SetOperation& operation) {
-    for (const auto& [side, value] : std::views::zip(operation.sides, operation.values)) {
-      Prove(*side);
-      if (!HasOwnEntity(*side, ListOf(value)))
-        plan_.Refuse("a subquery that doesn't select the entity", rel.part);
-    }
+    const auto& [left, right] = operation.sides;
+    const std::array outer{Prove(*left), Prove(*right)};
+    const auto is_settled = [&](std::size_t side) {
+      return outer[side] != nullptr || !HasFacts(*operation.sides[side]);
+    };
+    if (plan_.takes_steps && is_settled(0) && is_settled(1))
+      return outer[0] != nullptr ? outer[0] : outer[1];
+    const auto is_entity = [&](const auto& values) {
+      return Holds(*left, EntityOf(plan_, std::get<0>(values))) &&
+             Holds(*right, EntityOf(plan_, std::get<1>(values)));
+    };
+    const bool only_appends = plan_.takes_steps && operation.kind == SETOP_UNION &&
+                              operation.keeps_repeats && HasFacts(*left) && HasFacts(*right);
+    if (!only_appends &&
+        std::ranges::none_of(std::views::zip(Each(operation.values[0]), Each(operation.values[1])),
+                             is_entity))
+      plan_.Refuse("a subquery that doesn't select the entity", rel.part);
     return nullptr;
   }
 
   Rel* Prove(Rel& rel, FullJoin& join) {
     const auto& [left, right] = join.sides;
-    const auto tie = list_length(join.on) == 1 ? plan_.TieOf(Nth(join.on, 0)) : std::nullopt;
     const auto links = [&](Rel* a, Rel* b) { return Holds(*left, a) && Holds(*right, b); };
-    if (Prove(*left) != nullptr || Prove(*right) != nullptr || !tie ||
-        (!links(tie->first, tie->second) && !links(tie->second, tie->first))) {
+    const bool is_alone = list_length(join.on) == 1;
+    bool is_tied = false;
+    TakeTies(join.on, [&](Rel* a, Rel* b) { is_tied = is_tied || links(a, b) || links(b, a); });
+    if (Prove(*left) != nullptr || Prove(*right) != nullptr || !is_tied ||
+        (!is_alone && !plan_.takes_steps)) {
       plan_.Refuse(kOuterJoin, rel.part);
     }
-    join.on = NIL;
     return nullptr;
   }
 
@@ -93,9 +111,17 @@ class Ties {
       Rel* other = Prove(*member.rows);
       if (member.is_optional) {
         TakeTies(member.on, [&](Rel* a, Rel* b) {
-          if (Holds(*member.rows, a) != Holds(*member.rows, b)) other = a;
+          if (Holds(*member.rows, a) != Holds(*member.rows, b))
+            other = Holds(*member.rows, a) ? b : a;
         });
-        if (required.empty() || (other == nullptr && HasFacts(*member.rows)))
+        // A later tie to its entity holds only where it has a row.
+        if (other != nullptr) std::ranges::replace(sets, +set_of(member.rows), +set_of(other));
+        member.spans_entities =
+            plan_.takes_steps && other == nullptr && required.empty() && HasFacts(*member.rows);
+        if (member.spans_entities) required.push_back(member.rows);
+        const bool has_facts = HasFacts(*member.rows);
+        if (!member.spans_entities && (has_facts ? other == nullptr || required.empty()
+                                                 : required.empty() && !plan_.takes_steps))
           plan_.Refuse(kOuterJoin, rel.part);
       } else if (HasFacts(*member.rows)) {
         required.push_back(member.rows);
@@ -111,25 +137,47 @@ class Ties {
 
   void TakeTies(List*& conditions, absl::FunctionRef<void(Rel*, Rel*)> use) {
     for (Node* condition : Each(std::exchange(conditions, NIL))) {
-      if (const auto tie = plan_.TieOf(condition)) {
-        use(tie->first, tie->second);
-      } else {
-        conditions = lappend(conditions, condition);
-      }
+      const std::optional<Tie> tie = TieOf(plan_, condition);
+      if (tie) use(tie->first, tie->second);
+      conditions = list_concat(conditions, tie ? tie->rest : ListOf(condition));
     }
   }
 
   bool HasOwnEntity(const Rel& rel, const List* keys) {
+    // Every entity has all the rows that come from no facts.
+    if (plan_.takes_steps && !HasFacts(rel)) return true;
     return std::ranges::any_of(Each(keys),
-                               [&](Node* key) { return Holds(rel, plan_.EntityOf(key)); });
+                               [&](Node* key) { return Holds(rel, EntityOf(plan_, key)); });
   }
 
   Plan& plan_;
 };
 
+// Returns whether it found any more.
+bool FindGatheredEntities(Plan& plan) {
+  bool has_found = false;
+  const auto search = [&](const List* conditions) {
+    for (Node* condition : Each(conditions)) has_found |= TakeEntityFrom(plan, condition);
+  };
+  for (Rel* rel : plan.rels()) {
+    if (const auto* full = rel->As<FullJoin>()) search(full->on);
+    if (const auto* join = rel->As<Join>()) {
+      search(join->conditions);
+      for (const Join::Member& member : join->members) search(member.on);
+    }
+    const auto* operation = rel->As<SetOperation>();
+    if (operation == nullptr) continue;
+    for (const auto& [left, right] :
+         std::views::zip(Each(operation->values[0]), Each(operation->values[1])))
+      has_found |= TakeEntityFrom(plan, left, right);
+  }
+  return has_found;
+}
+
 }  // namespace
 
 void TieEntities(Plan& plan) {
+  for (bool searches = plan.takes_steps; searches;) searches = FindGatheredEntities(plan);
   Ties ties(plan);
   // Subqueries come first, since leaving one to PostgreSQL costs less than leaving what holds it.
   for (Column* column : plan.columns()) {
@@ -138,6 +186,7 @@ void TieEntities(Plan& plan) {
       plan.Refuse(kCorrelated, column->part);
   }
   ties.Prove(*plan.root);
+  if (!HasFacts(*plan.root)) plan.Refuse("a query of no facts", {});
 }
 
 }  // namespace shellcube::postgres::logical

@@ -10,7 +10,7 @@
 namespace shellcube::postgres::logical {
 
 // Stands for a column of facts that a join only tests. It is an obstacle if the request reads it.
-inline constexpr int kUnreadableVarno = kEntityVarno + 1;
+inline constexpr int kUnreadableVarno = kStepVarno + 1;
 inline constexpr const char* kJoinOfFacts = "a join of facts to facts";
 
 // Rows that pass a filter: facts, entities, or parts of entities.
@@ -58,6 +58,7 @@ class Lowering {
   // operators.cc
   Rows RowsOf(Rel& rel);
   Rows RowsOf(Rel& rel, const Facts& facts);
+  Rows RowsOf(Rel& rel, const Generated& generated);
   Rows RowsOf(Rel& rel, const Derived& derived);
   Rows RowsOf(Rel& rel, const Group& group);
   Rows RowsOf(Rel& rel, const Window& window);
@@ -101,6 +102,7 @@ class Lowering {
   Node* ValueOf(Column& column, const Nullable& nullable);
   Node* ValueOf(Column& column, const Subquery& subquery);
   Node* ValueOf(Column& column, const Outer& outer);
+  Node* ValueOf(Column& column, const Drawn& drawn);
   // With `part_scan`, it is taken over one part of that scan's facts.
   Node* AggregateOver(const Aggref& call, const Rows& rows, int part_scan = 0);
   Node* Add(const EntityAggregate& aggregate, int part_scan = 0);

@@ -21,6 +21,11 @@ Rows Lowering::RowsOf(Rel& rel, const Facts& /*facts*/) {
   return {.scan = StateOf(rel).varno};
 }
 
+Rows Lowering::RowsOf(Rel& /*rel*/, const Generated& /*generated*/) {
+  Refuse("a set-returning function");
+  return {};
+}
+
 Rows Lowering::RowsOf(Rel& /*rel*/, const Derived& derived) { return RowsOf(*derived.input); }
 
 Rows Lowering::RowsOf(Rel& rel, const Window& window) {

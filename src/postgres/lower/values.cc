@@ -3,16 +3,6 @@
 #include "postgres/statistic.h"
 
 namespace shellcube::postgres::logical {
-namespace {
-
-Aggref* Renamed(const Aggref& call, Oid function) {
-  Aggref* renamed = Shallow(&call);
-  renamed->aggfnoid = function;
-  renamed->aggtype = get_func_rettype(function);
-  return renamed;
-}
-
-}  // namespace
 
 Node* Lowering::Value(Node* expression) {
   if (expression == nullptr || IsA(expression, Const)) return expression;
@@ -80,6 +70,8 @@ Node* Lowering::ValueOf(Column& /*column*/, const Subquery& subquery) {
 
 Node* Lowering::ValueOf(Column& /*column*/, const Outer& outer) { return Value(outer.value); }
 
+Node* Lowering::ValueOf(Column& /*column*/, const Drawn& /*drawn*/) { return Refuse("random()"); }
+
 Node* Lowering::Add(const EntityAggregate& aggregate, int part_scan) {
   if (part_scans_.size() == kMaxEntityAggregates)
     return Refuse("so many aggregates for each entity", AsNode(aggregate.call));
@@ -108,12 +100,7 @@ Node* Lowering::AggregateOver(const Aggref& call, const Rows& rows, int part_sca
   const auto add = [&](Aggref* each) {
     return Add({.call = each, .is_of_part = part_scan != 0}, part_scan);
   };
-  if (statistic != Statistic::kAverage) return add(filtered);
-  Node* sum = add(Renamed(*filtered, BuiltinFunction("sum", exprType(ArgumentOf(call)))));
-  // An average starts from 0, so it is never -0.
-  if (call.aggtype == FLOAT8OID) sum = Operator("+", sum, CastTo(FLOAT8OID, BigintConstant(0)));
-  return Operator("/", CastTo(call.aggtype, sum),
-                  CastTo(call.aggtype, add(Renamed(*filtered, F_COUNT_ANY))));
+  return statistic == Statistic::kAverage ? AverageFrom(*filtered, add) : add(filtered);
 }
 
 bool Lowering::ReadsScan(Node* lowered, absl::FunctionRef<bool(int)> test) {

@@ -12,7 +12,7 @@ bool IsEntity(const Query& query, Node* column) {
   const auto* var = As<Var>(column);
   if (var == nullptr || var->varlevelsup != 0 || var->varattno <= 0) return false;
   // An outer join may make it NULL, which count(DISTINCT) would skip.
-  if (list_length(query.rtable) != 1) return false;
+  if (list_length(query.rtable) != 1 + int{query.hasGroupRTE}) return false;
   const RangeTblEntry& entry = *rt_fetch(var->varno, query.rtable);
   if (IsFactTable(entry)) return EntityColumn(entry.relid) == var->varattno;
   return entry.rtekind == RTE_SUBQUERY && entry.subquery->setOperations == nullptr &&
@@ -46,6 +46,12 @@ bool CollectCounts(Node* node, Var* entity, List*& counts) {
 }
 
 }  // namespace
+
+bool GroupsByEntity(const Query& query) {
+  return query.hasGroupRTE &&
+         std::ranges::any_of(Each(llast_node(RangeTblEntry, query.rtable)->groupexprs),
+                             [&](Node* key) { return IsEntity(query, key); });
+}
 
 void CountEntitiesInstead(Query& query) {
   const List* from = query.jointree->fromlist;

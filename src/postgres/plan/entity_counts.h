@@ -8,4 +8,7 @@ namespace shellcube::postgres {
 // count people, as count(DISTINCT x) over the rows behind it. Does nothing to any other query.
 void CountEntitiesInstead(Query& query);
 
+// Whether the entity of its one table or subquery is among its GROUP BY keys.
+bool GroupsByEntity(const Query& query);
+
 }  // namespace shellcube::postgres

@@ -1,5 +1,6 @@
 #include "postgres/plan/inlining.h"
 
+#include "postgres/plan/scan_entry.h"
 #include "postgres/plan/tables.h"
 #include "postgres/properties.h"
 
@@ -7,7 +8,8 @@ namespace shellcube::postgres {
 namespace {
 
 // `depth` counts the Queries between `node` and the one that defines `with`.
-void Substitute(Node* node, const CommonTableExpr& with, bool is_fence, int depth) {
+void Substitute(Node* node, const CommonTableExpr& with, bool is_fence, bool needs_steps,
+                int depth) {
   if (auto* entry = As<RangeTblEntry>(node)) {
     if (entry->rtekind != RTE_CTE || std::cmp_not_equal(entry->ctelevelsup, depth) ||
         strcmp(entry->ctename, with.ctename) != 0) {
@@ -18,6 +20,7 @@ void Substitute(Node* node, const CommonTableExpr& with, bool is_fence, int dept
     entry->subquery = As<Query>(Copy(with.ctequery));
     IncrementVarSublevelsUp(AsNode(entry->subquery), depth, 1);
     entry->security_barrier = is_fence;
+    if (needs_steps) entry->enrname = entry->ctename;  // Only a named tuplestore uses that field.
     entry->ctename = nullptr;
     entry->ctelevelsup = 0;
     entry->coltypes = entry->coltypmods = entry->colcollations = NIL;
@@ -25,7 +28,8 @@ void Substitute(Node* node, const CommonTableExpr& with, bool is_fence, int dept
   }
   const int inner = IsA(node, Query) ? depth + 1 : depth;
   ForEachChild(
-      node, [&](Node* child) { Substitute(child, with, is_fence, inner); }, QTW_EXAMINE_RTES_AFTER);
+      node, [&](Node* child) { Substitute(child, with, is_fence, needs_steps, inner); },
+      QTW_EXAMINE_RTES_AFTER);
 }
 
 // Whether PostgreSQL would compute it once, in full, before anything reads it.
@@ -45,6 +49,13 @@ bool ShouldInline(const CommonTableExpr& with) {
           ((is_cheap || ReadsFacts(with.ctequery)) && !DependsOnOrder(with.ctequery)));
 }
 
+// Only one copy may draw random numbers.
+bool SuitsSteps(const CommonTableExpr& with) {
+  const Query& query = *As<Query>(with.ctequery);
+  return !with.cterecursive && query.commandType == CMD_SELECT && query.rowMarks == NIL &&
+         ReadsFacts(with.ctequery) && (with.cterefcount == 1 || IsRepeatable(with.ctequery));
+}
+
 bool HasRiskyCondition(Node* node) {
   Node* condition = nullptr;
   if (const auto* list = As<FromExpr>(node)) condition = list->quals;
@@ -52,6 +63,21 @@ bool HasRiskyCondition(Node* node) {
   if (const auto* query = As<Query>(node)) condition = query->havingQual;
   return (condition != nullptr && MayFail(condition)) ||
          AnyChild(node, HasRiskyCondition, QTW_IGNORE_JOINALIASES);
+}
+
+// Without `stored`, it takes only those that any plan evaluates alike.
+void Inline(Node* node, std::optional<const List*> stored) {
+  if (auto* query = As<Query>(node); query != nullptr) {
+    for (auto* with : Each<CommonTableExpr>(list_copy(query->cteList))) {
+      const bool needs_steps = !ShouldInline(*with);
+      if (needs_steps &&
+          (!stored || !SuitsSteps(*with) || list_member(*stored, makeString(with->ctename))))
+        continue;
+      query->cteList = list_delete_ptr(query->cteList, with);
+      Substitute(node, *with, IsStored(*with) && HasRiskyCondition(node), needs_steps, -1);
+    }
+  }
+  ForEachChildWithQueries(node, [&](Node* child) { Inline(child, stored); });
 }
 
 }  // namespace
@@ -80,15 +106,31 @@ bool HidesRows(const RangeTblEntry& entry) {
   return entry.security_barrier && OidIsValid(entry.relid);
 }
 
-void InlineWithQueries(Node* node) {
-  if (auto* query = As<Query>(node); query != nullptr) {
-    for (auto* with : Each<CommonTableExpr>(list_copy(query->cteList))) {
-      if (!ShouldInline(*with)) continue;
-      query->cteList = list_delete_ptr(query->cteList, with);
-      Substitute(node, *with, IsStored(*with) && HasRiskyCondition(node), -1);
-    }
-  }
-  ForEachChildWithQueries(node, InlineWithQueries);
+void InlineWithQueries(Node* node) { Inline(node, std::nullopt); }
+
+void InlineForSteps(Node* node, const List* stored) { Inline(node, stored); }
+
+bool HasWithQueries(Node* node) {
+  const auto* query = As<Query>(node);
+  return (query != nullptr && query->cteList != NIL) || AnyChildWithQueries(node, HasWithQueries);
+}
+
+bool NeedsSteps(const RangeTblEntry& entry) {
+  return entry.rtekind == RTE_SUBQUERY && entry.enrname != nullptr;
+}
+
+char* CopyLeftIn(Node* node) {
+  char* name = nullptr;
+  const auto find = [&](this auto self, Node* part) -> bool {
+    const auto* entry = As<RangeTblEntry>(part);
+    if (entry == nullptr) return AnyChild(part, self, QTW_EXAMINE_RTES_BEFORE);
+    if (NeedsSteps(*entry)) name = entry->enrname;
+    const Request* request = RequestIn(*entry);
+    return name != nullptr ||
+           (request != nullptr && request->supplied != NIL && self(AsNode(request->supplied)));
+  };
+  find(node);
+  return name;
 }
 
 }  // namespace shellcube::postgres

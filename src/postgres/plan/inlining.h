@@ -17,4 +17,14 @@ bool HidesRows(const RangeTblEntry& entry);
 // rewrites. Notes in `dependencies` what the plan then depends on.
 void InlineFunctions(Node* node, PlannerGlobal& dependencies);
 
+// Whether any WITH query is left, at any depth.
+bool HasWithQueries(Node* node);
+// Also inlines the WITH queries of facts that only steps evaluate alike in every copy, apart from
+// those with the `stored` names.
+void InlineForSteps(Node* node, const List* stored);
+// Whether the entry is such a copy.
+bool NeedsSteps(const RangeTblEntry& entry);
+// The name of one that is still in the query, or else null.
+char* CopyLeftIn(Node* node);
+
 }  // namespace shellcube::postgres

@@ -124,8 +124,7 @@ std::optional<RankTest> FindRankTest(const List* conditions, int index, const Qu
 }
 
 // The rows whose rank is at most n are the first n, with any ties.
-void LimitByRank(const Query& query, Query& inner) {
-  const int index = Nth<RangeTblRef>(query.jointree->fromlist, 0)->rtindex;
+void LimitByRank(const Query& query, int index, Query& inner) {
   const std::optional<RankTest> test = FindRankTest(Conjuncts(query.jointree->quals), index, inner);
   if (!test || test->call->winfnoid == F_DENSE_RANK_ || inner.sortClause != NIL ||
       inner.distinctClause != NIL || inner.hasTargetSRFs || inner.limitOffset != nullptr) {
@@ -204,11 +203,20 @@ bool SelectsFromGroups(const Query& query) {
   return inner != nullptr && (IsGrouped(*inner) || SelectsFromGroups(*inner));
 }
 
+void LimitRankedSubqueries(const Query& query) {
+  for (int index = 1; index <= list_length(query.rtable) && IsEnabled(PlannerPass::kShareLimit);
+       ++index) {
+    const RangeTblEntry& entry = *rt_fetch(index, query.rtable);
+    if (entry.rtekind == RTE_SUBQUERY && !entry.security_barrier &&
+        entry.subquery->hasWindowFuncs && entry.subquery->limitCount == nullptr)
+      LimitByRank(query, index, *entry.subquery);
+  }
+}
+
 void ShareLimit(const Query& query) {
   Query* inner = OnlySubquery(query);
   if (inner == nullptr || inner->limitCount != nullptr || !IsEnabled(PlannerPass::kShareLimit))
     return;
-  if (inner->hasWindowFuncs) LimitByRank(query, *inner);
   List* limit = ListOf(query.limitCount, query.limitOffset);
   if (query.limitCount == nullptr || inner->limitCount != nullptr || query.distinctClause != NIL ||
       query.hasTargetSRFs || IsGrouped(query) || !WindowsIgnoreLaterRows(query) ||

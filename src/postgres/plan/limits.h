@@ -29,4 +29,7 @@ bool SelectsFromGroups(const Query& query);
 // This copies the order and the limit into it. The query itself keeps them.
 void ShareLimit(const Query& query);
 
+// Gives a LIMIT to each subquery in FROM whose rank among all its rows the query's WHERE limits.
+void LimitRankedSubqueries(const Query& query);
+
 }  // namespace shellcube::postgres

@@ -12,6 +12,8 @@
 #include "postgres/plan/obstacles.h"
 #include "postgres/plan/partial_groups.h"
 #include "postgres/plan/push.h"
+#include "postgres/plan/samples.h"
+#include "postgres/plan/scan_entry.h"
 #include "postgres/plan/small_counts.h"
 #include "postgres/plan/subqueries.h"
 #include "postgres/plan/switches.h"
@@ -75,15 +77,38 @@ void GroupBranches(const Query& query, Node* operation, bool ignores_repeats) {
   }
 }
 
+bool HasSubqueryOfFacts(Query& query) {
+  const auto entries = Each<RangeTblEntry>(query.rtable);
+  if (query.rtable == NIL ||
+      std::ranges::any_of(entries, [](auto* entry) { return RequestIn(*entry) != nullptr; }))
+    return false;
+  return IsEnabled(PlannerPass::kEntitySteps) && ReadsFacts(AsNode(&query));
+}
+
 void Push(Query& query, bool ignores_repeats) {
-  if (!SelectsFromFacts(query) || !IsKnownRoot(query)) return;
+  if (!IsKnownRoot(query)) return;
+  if (!SelectsFromFacts(query)) {
+    // An analyst's own table may lead to the facts through subqueries.
+    if (!HasSubqueryOfFacts(query) || query.setOperations != nullptr) return;
+    if (!IsGrouped(query) && query.distinctClause == NIL)
+      return void(PushSelection(query, nullptr));
+    if (!query.hasAggs && query.groupClause == NIL && IsGrouped(query)) return;
+    if (PushGrouping(query) != nullptr) PushSelection(query, nullptr);
+    return;
+  }
   // With neither keys nor aggregates, PostgreSQL doesn't read the rows at all.
   if (IsGrouped(query) && !query.hasAggs && query.groupClause == NIL) return;
   if (query.setOperations != nullptr) {
     if (list_length(query.targetList) == 1 && PushWrapped(query)) return;
     return GroupBranches(query, query.setOperations, ignores_repeats && IsPlainSelect(query));
   }
+  LimitRankedSubqueries(query);
   if (SelectsFromGroups(query)) ShareLimit(query);
+  if (Query* sorted = SortedAboveGroups(query);
+      sorted != nullptr && GroupsByEntity(query) && PushSelection(*sorted, nullptr)) {
+    query = *sorted;
+    return;
+  }
   const char* obstacle = nullptr;
   if (IsGrouped(query) || query.distinctClause != NIL || query.hasWindowFuncs) {
     if (IsEnabled(PlannerPass::kCountEntities)) CountEntitiesInstead(query);
@@ -138,6 +163,23 @@ void PushEverywhere(Node* node, const List* joined_tests) {
   ForEachChildWithQueries(node, [&](Node* child) { PushEverywhere(child, joined_tests); });
 }
 
+// A WITH query whose rows depend on ties, or on chance, is inlined only if steps then take every
+// copy, since only they are sure to choose alike.
+Query* Pushed(Query* query) {
+  const bool may_share =
+      IsEnabled(PlannerPass::kInlineWith) && IsEnabled(PlannerPass::kEntitySteps);
+  for (List* stored = NIL; may_share && HasWithQueries(AsNode(query));) {
+    Query* trial = Copy(query);
+    InlineForSteps(AsNode(trial), stored);
+    PushEverywhere(AsNode(trial), NIL);
+    char* left = CopyLeftIn(AsNode(trial));
+    if (left == nullptr) return trial;
+    stored = lappend(stored, makeString(left));
+  }
+  PushEverywhere(AsNode(query), NIL);
+  return query;
+}
+
 bool HasWindows(Node* node) {
   const auto* query = As<Query>(node);
   return (query != nullptr && query->hasWindowFuncs) || AnyChildWithQueries(node, HasWindows);
@@ -159,7 +201,7 @@ PlannedStmt* PlanPushed(Query* query, const char* source, int options, ParamList
   if (parameters != nullptr && HasWindows(AsNode(query)))
     query = WithBoundParameters(query, parameters);
   if (IsEnabled(PlannerPass::kInlineWith)) InlineWithQueries(AsNode(query));
-  PushEverywhere(AsNode(query), NIL);
+  query = Pushed(query);
   NameObstacles(*query);
   const bool is_transient = TakeRelianceOnData();
   PlannedStmt* plan = next_planner(query, source, options, parameters);

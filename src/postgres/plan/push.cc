@@ -1,13 +1,17 @@
 #include "postgres/plan/push.h"
 
 #include "postgres/bind/binder.h"
+#include "postgres/compile/hashes.h"
+#include "postgres/logical/entities.h"
 #include "postgres/logical/passes.h"
 #include "postgres/lower/lower.h"
 #include "postgres/plan/limits.h"
 #include "postgres/plan/scan_entry.h"
 #include "postgres/plan/subqueries.h"
 #include "postgres/plan/switches.h"
+#include "postgres/plan/tables.h"
 #include "postgres/statistic.h"
+#include "postgres/steps/lower.h"
 
 namespace shellcube::postgres {
 namespace {
@@ -31,8 +35,10 @@ Node* ReplaceOwn(Node* node, Index depth, const Replace& replace) {
   return MapChildren(node, [&](Node* child) { return ReplaceOwn(child, inner, replace); });
 }
 
-// Lets the cluster drop rows that LIMIT would. `targets` are in terms of the scan.
-void OfferLimit(const Query& query, List* targets, Binder& binder, Request& request) {
+// Lets the cluster drop rows that LIMIT would. `targets` are in terms of the scan. A `leading` key
+// never sorts against the query's first one.
+void OfferLimit(const Query& query, List* targets, Binder& binder, Request& request,
+                std::optional<int> leading = std::nullopt) {
   List* limit = ListOf(query.limitCount);
   if (query.limitOffset != nullptr) limit = lappend(limit, query.limitOffset);
   if (query.limitCount == nullptr || !WindowsIgnoreLaterRows(query) || query.hasTargetSRFs ||
@@ -40,7 +46,11 @@ void OfferLimit(const Query& query, List* targets, Binder& binder, Request& requ
       !IsEnabled(PlannerPass::kOfferLimit)) {
     return;
   }
-  for (auto* clause : Each<SortGroupClause>(query.sortClause)) {
+  if (leading) {
+    request.order = ListOf(Shallow(Nth<SortGroupClause>(query.sortClause, 0)));
+    Nth<SortGroupClause>(request.order, 0)->tleSortGroupRef = static_cast<Index>(*leading);
+  }
+  for (auto* clause : Each<SortGroupClause>(leading ? NIL : query.sortClause)) {
     // Rows that only rounding has tied mustn't matter to a later key.
     const bool may_tie =
         clause == llast(query.sortClause) && query.limitOption != LIMIT_OPTION_WITH_TIES;
@@ -52,9 +62,21 @@ void OfferLimit(const Query& query, List* targets, Binder& binder, Request& requ
   }
   if (query.sortClause == NIL || request.order != NIL) {
     request.limit = AsList(binder.Value(AsNode(limit)));
-    request.drops_ties = query.limitOption != LIMIT_OPTION_WITH_TIES &&
+    request.drops_ties = !leading && query.limitOption != LIMIT_OPTION_WITH_TIES &&
                          list_length(request.order) == list_length(query.sortClause);
   }
+}
+
+// Lets the cluster drop rows by the first digits of the digest that they are sorted by, which the
+// nodes can compute. Returns whether there is one.
+bool OfferLimitByDigest(const Query& query, List* targets, Binder& binder, Request& request) {
+  SortGroupClause* order = Shallow(Nth<SortGroupClause>(query.sortClause, 0));
+  Node* digest = get_sortgroupclause_expr(order, query.targetList);
+  if (LeadingDigits(digest) == nullptr || !IsDefaultOrder(*order, TEXTOID)) return false;
+  Node* bound = binder.OptionalValue(digest);
+  if (!DependsOnFacts(bound)) return false;
+  OfferLimit(query, targets, binder, request, Intern(request.keys, LeadingDigits(bound)));
+  return true;
 }
 
 // Has the nodes compute the expression that rows are first sorted by, so that they can stop early.
@@ -67,31 +89,128 @@ void SortByKey(const Query& query, List* targets, Binder& binder, List*& keys) {
       AsExpr(ScanColumn(Intern(keys, key), expression, 0));
 }
 
-// Makes plans until `use` accepts one. Each that is refused names a part of the query, which the
-// next leaves to PostgreSQL. Returns the obstacle once there is no such part, and otherwise null.
-const char* Settle(BindOptions options,
-                   absl::FunctionRef<void(logical::Plan&, const BindOptions&)> use) {
-  for (;;) {
+using Attempt = absl::FunctionRef<void(logical::Plan&, const BindOptions&)>;
+
+// Steps are refused so where another way is known to be faster.
+constexpr const char* kLeftToOthers = "steps";
+
+bool HasGathered(const logical::Plan& plan) {
+  return std::ranges::any_of(plan.rels(), &logical::Rel::As<logical::Gathered>);
+}
+
+std::optional<Request> Lowered(logical::Plan& plan, const BindOptions& options,
+                               const Request& results) {
+  RunPasses(plan);
+  if (!plan.takes_steps) return Lower(plan, results);
+  const auto is_sent_to_slices = [](logical::Rel* rel) {
+    return rel->As<logical::Gathered>() != nullptr && HasFacts(*rel);
+  };
+  // Tried first, they must be needed, unless they are forced.
+  if (options.is_first_try && (IsEnabled(PlannerPass::kEntityAggregates)
+                                   ? std::ranges::none_of(plan.rels(), is_sent_to_slices)
+                                   : plan.rels().size() <= 2))
+    plan.Refuse(kLeftToOthers, {});
+  return LowerToSteps(plan, results);
+}
+
+// Makes plans until `use` accepts one. Entity aggregates are tried before steps, unless they would
+// send a large table to every node. If both are refused, that names a part of the query, which the
+// next plans leave to PostgreSQL. Returns the obstacle once there is no such part, and otherwise
+// null.
+const char* Settle(Query& query, BindOptions options, bool may_take_steps, Attempt use) {
+  may_take_steps = may_take_steps && IsEnabled(PlannerPass::kEntitySteps);
+  const bool prefers_steps = may_take_steps && (!IsEnabled(PlannerPass::kEntityAggregates) ||
+                                                ReadsLargeTable(AsNode(&query)));
+  bool has_gathered = false;
+  const auto refusal_of = [&](auto adjust) {
     CHECK_FOR_INTERRUPTS();
+    BindOptions adjusted = options;
+    adjust(adjusted);
     logical::Plan plan;
-    use(plan, options);
-    const logical::Refusal& refusal = plan.refusal();
-    if (!plan.failed()) return nullptr;
-    elog(DEBUG1, "refused: %s", refusal.obstacle);
-    if (refusal.part == logical::Part() ||
-        std::ranges::contains(options.left_out, refusal.part, &logical::Refusal::part))
-      return refusal.obstacle;
+    use(plan, adjusted);
+    has_gathered = HasGathered(plan);
+    if (plan.failed()) elog(DEBUG1, "refused: %s", plan.refusal().obstacle);
+    return plan.refusal();
+  };
+  const auto can_leave = [&](const logical::Refusal& refusal) {
+    return refusal.part != logical::Part() &&
+           !std::ranges::contains(options.left_out, refusal.part, &logical::Refusal::part);
+  };
+  const auto succeeds = [&](auto adjust) { return refusal_of(adjust).obstacle == nullptr; };
+  for (;;) {
+    if (prefers_steps &&
+        succeeds([](BindOptions& way) { way.takes_steps = way.is_first_try = true; }))
+      return nullptr;
+    logical::Refusal refusal = refusal_of([](BindOptions& /*way*/) {});
+    if (refusal.obstacle == nullptr) return nullptr;
+    if (may_take_steps) {
+      if (has_gathered && options.allows_flat_joins &&
+          succeeds([](BindOptions& way) { way.allows_flat_joins = false; }))
+        return nullptr;
+      const logical::Refusal general = refusal_of([](BindOptions& way) { way.takes_steps = true; });
+      if (general.obstacle == nullptr) return nullptr;
+      if (general.obstacle != kLeftToOthers && (can_leave(general) || !can_leave(refusal)))
+        refusal = general;
+    }
+    if (!can_leave(refusal)) return refusal.obstacle;
     options.left_out.push_back(refusal);
   }
+}
+
+// The nodes can group the facts by a level, often from a mini-cube, for PostgreSQL to finish a
+// union or a join on a range of it. Steps would repeat each fact for every row that it matches.
+bool SuitsPartialGroups(logical::Plan& plan, const List* outputs) {
+  const auto is_additive = [](Node* output) {
+    const auto* call = As<Aggref>(output);
+    return call == nullptr ||
+           (call->aggdistinct == NIL && StatisticOf(*call) <= Statistic::kAverage);
+  };
+  const auto only_combines = [](logical::Rel* rel) {
+    return rel->As<logical::Facts>() != nullptr || rel->As<logical::Gathered>() != nullptr ||
+           rel->As<logical::Join>() != nullptr || rel->As<logical::Derived>() != nullptr ||
+           rel->As<logical::SetOperation>() != nullptr;
+  };
+  const auto needs_steps = [&](logical::Column* column) {
+    return column->As<logical::Drawn>() != nullptr || column->As<logical::Subquery>() != nullptr ||
+           AsEntity(plan, AsNode(column->reference));
+  };
+  if (!IsEnabled(PlannerPass::kPartialGroups) || !IsEnabled(PlannerPass::kEntityAggregates) ||
+      !std::ranges::all_of(Each(outputs), is_additive) ||
+      !std::ranges::all_of(plan.rels(), only_combines) ||
+      std::ranges::any_of(plan.columns(), needs_steps))
+    return false;
+  List* levels = NIL;
+  const auto owner_is = [&]<class Kind>(Node* column) {
+    logical::Rel* owner = plan.ColumnOf(column)->owner;
+    return owner != nullptr && owner->As<Kind>() != nullptr;
+  };
+  const auto is_gathered = [&](Node* column) {
+    return owner_is.template operator()<logical::Gathered>(column);
+  };
+  for (logical::Rel* rel : plan.rels()) {
+    const auto* join = rel->As<logical::Join>();
+    List* conditions = join != nullptr ? list_copy(join->conditions) : NIL;
+    for (std::size_t i = 0; join != nullptr && i < join->members.size(); ++i)
+      conditions = list_concat(conditions, join->members[i].on);
+    for (Node* condition : Each(conditions)) {
+      const List* read = pull_var_clause(condition, 0);
+      for (Node* column : Each(std::ranges::any_of(Each(read), is_gathered) ? read : NIL)) {
+        if (!is_gathered(column)) Intern(levels, column);
+      }
+    }
+  }
+  if (!HasGathered(plan)) return true;
+  return list_length(levels) == 1 &&
+         (exprType(Nth(levels, 0)) == INT4OID || exprType(Nth(levels, 0)) == DATEOID);
 }
 
 class Grouping {
  public:
   Grouping(Query& query, logical::Plan& plan, const BindOptions& options)
-      : query_(query), plan_(plan), binder_(plan, query, options) {}
+      : query_(query), plan_(plan), options_(options), binder_(plan, query, options) {}
 
   // Changes the query, unless the plan is refused.
-  void Push(bool allows_flat_joins, const char* obstacle_above) {
+  void Push(const char* obstacle_above) {
     if (plan_.failed()) return;
     AddKeys();
     List* targets = Targets();
@@ -110,9 +229,15 @@ class Grouping {
         .groups = true,
         .ignores_repeats = !AnyAggregate([](const Aggref& call) { return !IgnoresRepeats(call); }),
         .heeds_order = AnyAggregate(HeedsOrder),
-        .allows_flat_joins = allows_flat_joins};
-    RunPasses(plan_);
-    const std::optional<Request> request = Lower(plan_, results);
+        .allows_flat_joins = options_.allows_flat_joins};
+    if (plan_.takes_steps && !plan_.failed() && !options_.is_first_try &&
+        SuitsPartialGroups(plan_, outputs_))
+      Refuse(kLeftToOthers);
+    if (!plan_.takes_steps && list_length(results.sets) == 1 &&
+        IsEnabled(PlannerPass::kEntitySteps) &&
+        AnyAggregate([&](const Aggref& call) { return CountsEntityTuples(plan_, call); }))
+      Refuse("a count of different tuples");
+    const std::optional<Request> request = Lowered(plan_, options_, results);
     if (!request) return;
     ScanInstead(query_, *request, plan_.arguments, having, nullptr);
     query_.targetList = targets;
@@ -229,6 +354,7 @@ class Grouping {
 
   Query& query_;
   logical::Plan& plan_;
+  const BindOptions& options_;
   Binder binder_;
   bool is_grouped_ = IsGrouped(query_);  // Otherwise it is DISTINCT.
   Vector<Index> references_;             // The sortgroupref of each key.
@@ -250,7 +376,9 @@ bool PushRows(Query& query, logical::Plan& plan, const BindOptions& options, con
   const bool has_lists = plan.has_subqueries;
   const bool is_plain = std::ranges::all_of(plan.rels(), only_joins) &&
                         std::ranges::count_if(plan.rels(), is_facts) == 1;
-  if (plan.failed() || (!can_stop && !has_lists && is_plain)) return false;
+  if (plan.takes_steps && !can_stop && !has_lists && is_plain && !ReadsLargeTable(AsNode(&query)))
+    plan.Refuse(kLeftToOthers, {});
+  if (plan.failed() || (!plan.takes_steps && !can_stop && !has_lists && is_plain)) return false;
 
   Request results{.obstacle = obstacle};
   RangeTblEntry* group = nullptr;
@@ -273,15 +401,19 @@ bool PushRows(Query& query, logical::Plan& plan, const BindOptions& options, con
   List* targets = AsList(ReplaceOwn(AsNode(query.targetList), 0, above_scan));
   Node* having = ReplaceOwn(query.havingQual, 0, above_scan);
   Node* condition = local == NIL ? nullptr : ReplaceOwn(Conjunction(local), 0, above_scan);
-  if (can_stop && query.sortClause != NIL && !query.hasWindowFuncs)
-    SortByKey(query, targets, binder, results.keys);
-  if (can_stop) OfferLimit(query, targets, binder, results);
+  const bool is_sorted = can_stop && query.sortClause != NIL;
+  if (can_stop && !(is_sorted && OfferLimitByDigest(query, targets, binder, results))) {
+    if (is_sorted &&
+        !IsA(get_sortgroupclause_expr(Nth<SortGroupClause>(query.sortClause, 0), query.targetList),
+             WindowFunc))
+      SortByKey(query, targets, binder, results.keys);
+    OfferLimit(query, targets, binder, results);
+  }
 
   plan.reader = {.heeds_order = !keeps_rows || query.hasWindowFuncs || query.sortClause == NIL};
-  RunPasses(plan);
-  const std::optional<Request> request = Lower(plan, results);
-  if (!request ||
-      (!can_stop && !has_lists && !request->per_entity && request->entity_aggregates == NIL))
+  const std::optional<Request> request = Lowered(plan, options, results);
+  if (!request || (!can_stop && !has_lists && !plan.takes_steps && !request->per_entity &&
+                   request->entity_aggregates == NIL))
     return false;
   ScanInstead(query, *request, plan.arguments, condition, group);
   query.targetList = targets;
@@ -296,11 +428,12 @@ const char* PushGrouping(Query& query, const char* obstacle_above) {
   if (!IsGrouped(query) && query.hasWindowFuncs) return "a window over facts";
   bool has_gathered = false;
   const auto push = [&](bool allows_flat_joins, bool gathers_groups) {
-    return Settle(
-        {.gathers_groups = gathers_groups}, [&](logical::Plan& plan, const BindOptions& options) {
-          Grouping(query, plan, options).Push(allows_flat_joins, obstacle_above);
-          has_gathered |= std::ranges::any_of(plan.rels(), &logical::Rel::As<logical::Gathered>);
-        });
+    return Settle(query, {.gathers_groups = gathers_groups, .allows_flat_joins = allows_flat_joins},
+                  /*may_take_steps=*/allows_flat_joins && !gathers_groups,
+                  [&](logical::Plan& plan, const BindOptions& options) {
+                    Grouping(query, plan, options).Push(obstacle_above);
+                    has_gathered |= HasGathered(plan);
+                  });
   };
   // A flat join allows repeated keys, and a look-up allows its columns to be read anywhere. The
   // last way is for a grouped subquery that is joined to the facts on more than the entity.
@@ -313,9 +446,10 @@ const char* PushGrouping(Query& query, const char* obstacle_above) {
 
 bool PushSelection(Query& query, const char* obstacle) {
   bool is_pushed = false;
-  Settle({.may_leave_conditions = true}, [&](logical::Plan& plan, const BindOptions& options) {
-    is_pushed = PushRows(query, plan, options, obstacle);
-  });
+  Settle(query, {.may_leave_conditions = true}, /*may_take_steps=*/true,
+         [&](logical::Plan& plan, const BindOptions& options) {
+           is_pushed = PushRows(query, plan, options, obstacle);
+         });
   return is_pushed;
 }
 

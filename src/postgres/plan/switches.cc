@@ -8,7 +8,7 @@ namespace {
 constexpr auto kNames = std::to_array<std::string_view>(
     {"inline_functions", "inline_with", "share_limit", "count_entities", "partial_groups",
      "narrow_joins", "entity_having", "first_rows", "tie_entities", "idle_sorts", "idle_repeats",
-     "flat_joins", "offer_limit"});
+     "flat_joins", "entity_aggregates", "entity_steps", "offer_limit"});
 static_assert(kNames.size() == std::to_underlying(PlannerPass::kOfferLimit) + 1);
 
 char* setting = nullptr;
@@ -47,6 +47,19 @@ void Assign(const char* /*text*/, void* extra) {
 }  // namespace
 
 bool IsEnabled(PlannerPass pass) { return (disabled >> std::to_underlying(pass) & 1U) == 0; }
+
+void WithoutPass(PlannerPass pass, absl::FunctionRef<void()> body) {
+  const std::uint32_t before = std::exchange(disabled, disabled | (1U << std::to_underlying(pass)));
+  PG_TRY();
+  {
+    Entered(body);
+  }
+  PG_FINALLY();
+  {
+    disabled = before;
+  }
+  PG_END_TRY();
+}
 
 const char* NameOf(PlannerPass pass) { return CString(kNames[std::to_underlying(pass)]); }
 

@@ -5,6 +5,8 @@
 // may stream facts. See journal/sql-pushdown.md.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <cstdint>
 
 namespace shellcube::postgres {
@@ -25,11 +27,15 @@ enum class PlannerPass : std::uint8_t {
   kIdleSorts,
   kIdleRepeats,
   kFlatJoins,
+  // Lowering.
+  kEntityAggregates,
+  kEntitySteps,
   // On the request.
   kOfferLimit,
 };
 
 bool IsEnabled(PlannerPass pass);
+void WithoutPass(PlannerPass pass, absl::FunctionRef<void()> body);
 const char* NameOf(PlannerPass pass);
 void DefinePassSetting();
 

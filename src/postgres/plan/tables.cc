@@ -3,6 +3,10 @@
 #include "postgres/plan/foreign_paths.h"
 #include "postgres/session/snapshot.h"
 
+extern "C" {
+#include <storage/bufmgr.h>
+}
+
 namespace shellcube::postgres {
 
 bool IsFactTable(const RangeTblEntry& entry) {
@@ -39,6 +43,25 @@ AttrNumber EntityColumn(Oid table) {
   });
   MemoryContextDelete(scratch);
   return entities[table] = entity;
+}
+
+bool HasNumberedEntity(Oid table) {
+  const AttrNumber entity = EntityColumn(table);
+  return entity != InvalidAttrNumber && get_atttype(table, entity) != TEXTOID;
+}
+
+bool ReadsLargeTable(Node* node) {
+  // About 25,000 narrow rows, which take a request a few milliseconds to carry to each node.
+  constexpr BlockNumber kLargePages = 128;
+  const auto* entry = As<RangeTblEntry>(node);
+  if (entry == nullptr) return AnyChildWithQueries(node, ReadsLargeTable, QTW_EXAMINE_RTES_BEFORE);
+  if (entry->rtekind != RTE_RELATION || entry->relkind == RELKIND_FOREIGN_TABLE) return false;
+  Relation relation = table_open(entry->relid, NoLock);
+  const bool is_large = entry->relkind == RELKIND_PARTITIONED_TABLE ||
+                        (RELKIND_HAS_STORAGE(entry->relkind) && !RELATION_IS_OTHER_TEMP(relation) &&
+                         RelationGetNumberOfBlocks(relation) > kLargePages);
+  table_close(relation, NoLock);
+  return is_large;
 }
 
 }  // namespace shellcube::postgres

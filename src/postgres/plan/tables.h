@@ -13,4 +13,9 @@ bool SelectsFromFacts(const Query& query);
 // InvalidAttrNumber if the table has no entity. The first call for a table asks the coordinator.
 AttrNumber EntityColumn(Oid table);
 
+// Whether its entity is an integer. All such tables are sliced by the same function of that.
+bool HasNumberedEntity(Oid table);
+// Whether a query or expression mentions an ordinary table that is too large to send to every node.
+bool ReadsLargeTable(Node* node);
+
 }  // namespace shellcube::postgres

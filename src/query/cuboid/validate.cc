@@ -107,7 +107,8 @@ bool HasRightArguments(const Expr& expr) {
     case Expr::TO_INTEGER:
       return are(1, true) && !expr.is_double();
     case Expr::QUOTIENT:
-      return are(2, false) && !expr.is_double() && QuotientForm(expr.value()).IsValid();
+      return are(2, false) && QuotientForm(expr.value()).IsValid() &&
+             expr.is_double() == (QuotientForm(expr.value()).part == QuotientForm::kDouble);
     case Expr::COUNT_WITHIN:
       return expr.args_size() == 3 && expr.args(0).op() == Expr::ENTITY_AGGREGATE &&
              !expr.is_double();

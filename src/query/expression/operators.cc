@@ -261,6 +261,8 @@ void Apply(const Expr& expr, Input left, Input right, std::size_t words, std::in
   const Call call{.left = left, .right = right, .words = words, .out = out, .doubtful = doubtful};
   if (expr.op() == Expr::CHECK_RANGE) return CheckRange(expr.set().bounds(), call);
   if (expr.op() == Expr::TO_DOUBLE) return ToDouble(static_cast<int>(expr.value()), call);
+  if (expr.op() == Expr::QUOTIENT && (expr.is_double() || QuotientForm(expr.value()).is_spread))
+    return call.DoubtAll();
   if (expr.op() == Expr::QUOTIENT) return call.Run(VectorQuotient(QuotientForm(expr.value())));
   expr.is_double() ? OfDoubles(expr.op(), call) : OfIntegers(expr.op(), call);
 }

@@ -1,8 +1,14 @@
 #include "query/expression/quotient.h"
 
+#include <absl/strings/str_cat.h>
+
 #include <algorithm>
 #include <array>
+#include <charconv>
+#include <cmath>
 #include <limits>
+
+#include "base/column.h"
 
 namespace shellcube::query {
 namespace {
@@ -52,10 +58,70 @@ std::int64_t ScaleOf(const QuotientForm& form, Wide dividend, Wide divisor) {
   return std::max({16 - (4 * weight), form.dividend_scale, form.divisor_scale});
 }
 
+std::optional<std::int64_t> RootPart(QuotientForm form, std::int64_t dividend,
+                                     std::int64_t divisor) {
+  const std::int64_t wanted = form.part;
+  std::array<Wide, QuotientForm::kScale + 1> parts{};
+  form.is_root = false;
+  for (form.part = 0; Wide& part : parts) {
+    const std::optional<std::int64_t> found = QuotientPart(form, dividend, divisor);
+    if (!found || *found < 0) return std::nullopt;
+    part = static_cast<Wide>(*found);
+    ++form.part;
+  }
+  const auto scale = static_cast<std::int64_t>(parts.back());
+  if (wanted == QuotientForm::kScale) return scale;
+  const auto power = [](std::int64_t exponent) {
+    return Power(exponent / 2) * Power(exponent - (exponent / 2));
+  };
+  const Wide unit = power(scale);
+  const Wide idle = power((2 * kDigits) - scale);
+  const Wide decimals = ((parts[1] * Power(kDigits)) + parts[2]) / idle;
+  const auto wide = [](Wide number) { return static_cast<long double>(number); };
+  const long double estimate =
+      std::sqrt(((wide(parts[0]) * wide(unit)) + wide(decimals)) * wide(unit));
+  if (estimate >= 0x1p92L) return std::nullopt;
+  // The square may pass 128 bits, but so close a root leaves a remainder that doesn't.
+  auto root = static_cast<Int128>(estimate) + 1;
+  const auto remainder = [&] {
+    return static_cast<Int128>((((parts[0] * unit) + decimals) * unit) -
+                               (static_cast<Wide>(root) * static_cast<Wide>(root)));
+  };
+  root += remainder() / (2 * root);
+  while (remainder() > root) ++root;
+  while (root > 0 && remainder() <= -root) --root;
+  const Wide padded = static_cast<Wide>(root) % unit * idle;
+  const std::array digits{static_cast<Wide>(root) / unit, padded / Power(kDigits),
+                          padded % Power(kDigits)};
+  return static_cast<std::int64_t>(digits.at(static_cast<std::size_t>(wanted)));
+}
+
+// PostgreSQL reads the quotient's decimal digits.
+std::optional<std::int64_t> NearestDouble(QuotientForm form, std::int64_t dividend,
+                                          std::int64_t divisor) {
+  std::array<std::uint64_t, QuotientForm::kScale> parts{};
+  bool is_negative = false;
+  for (form.part = 0; std::uint64_t& part : parts) {
+    const std::optional<std::int64_t> found = QuotientPart(form, dividend, divisor);
+    if (!found) return std::nullopt;
+    is_negative = is_negative || *found < 0;
+    part = Magnitude(*found);
+    ++form.part;
+  }
+  const std::string text = absl::StrCat(parts[0], ".", absl::Dec(parts[1], absl::kZeroPad18),
+                                        absl::Dec(parts[2], absl::kZeroPad18));
+  double value = 0;
+  std::from_chars(text.data(), text.data() + text.size(), value);
+  return EncodeDouble(is_negative ? -value : value);
+}
+
 }  // namespace
 
 std::optional<std::int64_t> QuotientPart(const QuotientForm& form, std::int64_t dividend,
                                          std::int64_t divisor) {
+  if (form.part == QuotientForm::kDouble) return NearestDouble(form, dividend, divisor);
+  if (form.is_spread && dividend == 0) return 0;
+  if (form.is_root) return RootPart(form, dividend, divisor);
   const std::int64_t scale = ScaleOf(form, Magnitude(dividend), Magnitude(divisor));
   const Wide below = Magnitude(divisor) * Power(form.dividend_scale);
   if (scale > 2 * kDigits || below > Power(20)) return std::nullopt;

@@ -135,6 +135,7 @@ Outcome Strict(const Expr& expr, std::int64_t a, std::int64_t b) {
     const Value result = ApplyFunction(expr, a, b);
     return {.value = result.value_or(0), .fault = result ? Fault::kNone : Fault::kDate};
   }
+  if (expr.op() == Expr::QUOTIENT) return Divided(expr, a, b);
   if (expr.is_double()) return OfDoubles(expr.op(), DecodeDouble(a), DecodeDouble(b));
   switch (expr.op()) {
     case Expr::ADD:

@@ -107,3 +107,14 @@ SELECT DISTINCT ON (pid) pid, odd FROM visits WHERE odd = 0 AND big IS NOT NULL 
 SELECT code, avg(odd) FROM keyed LEFT JOIN visits ON dx = code AND odd::text = '-0' GROUP BY 1;
 SELECT DISTINCT ON (pid) count(*) OVER (PARTITION BY pid), first_value(dx) OVER (PARTITION BY pid ORDER BY day, dx)
   FROM visits ORDER BY pid, big;
+SELECT pid, count(*) FROM visits GROUP BY 1 ORDER BY md5(pid::text) LIMIT 7;
+SELECT sum(cost) FROM visits JOIN (SELECT pid, row_number() OVER (ORDER BY md5(pid || 'a')) n FROM (SELECT DISTINCT pid FROM
+  visits) d) s USING (pid) WHERE n <= 20;
+SELECT count(*) FROM (SELECT pid FROM visits GROUP BY 1 ORDER BY random() LIMIT 9) s;
+SELECT count(*), sum(cost) FROM visits WHERE pid NOT IN (SELECT id FROM everyone WHERE id % 3 = 0);
+SELECT count(*), sum(cost) FROM visits WHERE pid NOT IN (SELECT id FROM everyone);
+SELECT label, count(*), count(pid), sum(weight * cost) FROM everyone LEFT JOIN visits ON pid = id AND day > since GROUP BY 1;
+SELECT count(*), count(DISTINCT e.id), count(a.id) FROM everyone e FULL JOIN arms a ON a.id = e.id WHERE NOT EXISTS (SELECT FROM
+  visits WHERE pid = e.id);
+SELECT id IN (SELECT pid FROM visits WHERE dx = 'A1'), id NOT IN (SELECT pid FROM visits WHERE false), count(*) FROM arms
+  GROUP BY 1, 2;

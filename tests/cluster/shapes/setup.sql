@@ -15,3 +15,7 @@ CREATE FUNCTION pg_temp.with_dx(code text) RETURNS TABLE (pid bigint, cost numer
   AS $$ SELECT pid, cost FROM visits WHERE dx = code $$;
 PREPARE ranked (int) AS SELECT count(*) FROM (SELECT dx, rank() OVER (ORDER BY count(*) DESC) n FROM visits
   GROUP BY 1) w WHERE n <= $1;
+CREATE TEMPORARY TABLE arms AS SELECT nullif(i / 2 * 7 - 20, 15) id, i % 3 arm, date '2023-06-01' + i since
+  FROM generate_series(0, 200) i UNION ALL VALUES (5, 1, date '2024-01-01'), (8, 2, NULL);
+CREATE TEMPORARY TABLE everyone AS SELECT nullif(i, 8)::bigint id, 'label ' || i % 5 label, i % 7 / 4.0 weight,
+  date '2023-06-01' + i % 400 since FROM generate_series(-50, 25000) i;

@@ -7,14 +7,10 @@ SELECT pid, day, cost FROM visits ORDER BY cost DESC NULLS LAST, 1, 2 LIMIT 12;
 SELECT region, pid, day FROM visits ORDER BY region DESC, 2, 3 LIMIT 500;
 SELECT pid, dx FROM visits WHERE pid IN (SELECT pid FROM visits WHERE cost > 895) AND random() < 2;
 SELECT sex, string_agg(dx, ',' ORDER BY dx) FROM visits WHERE pid IN (SELECT id FROM people) GROUP BY 1;
-SELECT count(*) FROM visits WHERE random() < 2;
 SELECT count(*) FROM guarded WHERE pg_temp.band(age) = 'band 1';
 SELECT pid, day, count(*) OVER (PARTITION BY pid) FROM visits WHERE dx = 'A1';
 SELECT pid, arm, cost FROM visits JOIN people ON pid = id;
-SELECT count(*) FROM (SELECT pid FROM visits WHERE smoker EXCEPT ALL SELECT pid FROM visits WHERE age > 9) p;
-SELECT category, sum(cost * weight), stddev(cost) FROM visits JOIN codes ON dx = code GROUP BY ROLLUP (1);
 SELECT f::text FROM keyed, pg_temp.with_dx(code) f;
-SELECT sum(n) FROM (SELECT row_number() OVER (PARTITION BY pid ORDER BY day) n FROM visits) w;
 SELECT * FROM (SELECT pid, day, min(day) OVER (PARTITION BY pid) first FROM visits) w WHERE day = first;
 SELECT pid, (SELECT max(cost) FROM visits o WHERE o.dx = v.dx) FROM visits v WHERE age = 5 AND smoker LIMIT 900;
 SELECT array_agg(day) FROM (SELECT day FROM visits WHERE pid IN (SELECT pid FROM visits WHERE cost > 898)
@@ -22,16 +18,9 @@ SELECT array_agg(day) FROM (SELECT day FROM visits WHERE pid IN (SELECT pid FROM
 SELECT * FROM (SELECT cost, pid FROM visits ORDER BY 1 DESC NULLS LAST, 2) sorted LIMIT 5;
 SELECT count(*) FROM visits v WHERE cost > (SELECT avg(cost) FROM visits o WHERE o.region = v.region);
 SELECT count(*) FROM (SELECT cost, avg(cost) OVER (PARTITION BY region) m FROM visits) w WHERE cost > m;
-SELECT count(*) FROM (SELECT pid FROM visits GROUP BY pid HAVING array_agg(dx) @> ARRAY['A1', 'B2']) p;
-SELECT count(*) FROM (SELECT pid FROM visits GROUP BY pid HAVING 'A1' = ANY (array_agg(dx))) p;
-SELECT d, count(*) FROM (SELECT (array_agg(dx ORDER BY day, cost))[1] d FROM visits GROUP BY pid) p GROUP BY 1;
 SELECT DISTINCT ON (region) region, cost FROM visits ORDER BY region, cost DESC NULLS LAST;
-SELECT count(*) FROM (SELECT *, row_number() OVER (PARTITION BY pid ORDER BY day) rn FROM visits) w WHERE rn =
-  3;
-SELECT avg(day - before) FROM (SELECT day, lag(day) OVER (PARTITION BY pid ORDER BY day) before FROM visits) w;
 SELECT DISTINCT region, count(*) OVER (PARTITION BY region), avg(cost) OVER () FROM visits;
 SELECT sex, sum(cost / total) FROM (SELECT sex, cost, sum(cost) OVER () total FROM visits) w GROUP BY 1;
-SELECT q, min(cost) FROM (SELECT ntile(4) OVER (ORDER BY cost) q, cost FROM visits) p GROUP BY 1;
 SELECT regr_avgx(cost, age), regr_avgy(cost, age), regr_sxx(cost, age), regr_sxy(cost, age), regr_syy(cost,
   age) FROM visits;
 SELECT rank(50) WITHIN GROUP (ORDER BY age), percent_rank(50) WITHIN GROUP (ORDER BY age), cume_dist(50)
@@ -44,11 +33,6 @@ SELECT sum(cost::money) FROM visits;
 SELECT p, percentile_cont(p) WITHIN GROUP (ORDER BY cost) FROM visits, (VALUES (0.25), (0.5)) f (p) GROUP BY p;
 SELECT k, percentile_disc(k) WITHIN GROUP (ORDER BY cost) FROM visits, generate_series(0.1, 0.9, 0.2) k GROUP
   BY k;
-SELECT category, sum(cost * weight) FROM visits JOIN codes ON dx = code GROUP BY 1;
-SELECT category, percentile_cont(0.5) WITHIN GROUP (ORDER BY cost), stddev(cost) FROM visits JOIN (SELECT
-  DISTINCT code, category FROM codes) c ON dx = code GROUP BY 1;
-SELECT name, avg(value) FROM visits, LATERAL (VALUES ('lab', lab), ('minutes', minutes)) m (name, value) GROUP
-  BY 1;
 SELECT count(v.*), count(v) FROM visits v;
 SELECT count(*) FROM visits v WHERE v IS NOT NULL;
 SELECT count(*) FROM (SELECT region FROM visits LIMIT 1001) d;

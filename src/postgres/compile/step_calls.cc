@@ -1,0 +1,236 @@
+// Groups and windows within an entity. Counts, sums and truth values are made as for any entity's
+// aggregates, with this step's calls in place of those.
+#include "postgres/compile/steps.h"
+#include "postgres/session/coordinator.h"
+
+namespace shellcube::postgres {
+namespace {
+
+using enum Statistic;
+using Op = pb::Expr;
+
+void SetFrame(const Frame& frame, pb::Frame& message) {
+  message.set_unit(frame.unit);
+  message.set_exclusion(frame.exclusion);
+  if (frame.start) message.set_start(frame.start->units);
+  if (frame.end) message.set_end(frame.end->units);
+  message.set_start_months(static_cast<std::int32_t>(frame.start.value_or(Frame::Offset()).months));
+  message.set_end_months(static_cast<std::int32_t>(frame.end.value_or(Frame::Offset()).months));
+}
+
+// The root of NaN or infinity is the same, where the engine's is an overflow.
+Term Root(Terms& terms, Term square) {
+  const Term is_finite =
+      terms.InSet(square, RangeSet(EncodeDouble(0), EncodeDouble(get_float8_infinity()) - 1));
+  return terms.If(is_finite, terms.Apply(Op::SQRT, {square}), square);
+}
+
+}  // namespace
+
+Term Steps::AddCall(pb::Call::Function function, std::initializer_list<Term> arguments, Term filter,
+                    bool is_double, absl::FunctionRef<void(pb::Call&)> adjust) {
+  pb::Step& step = *caller_->message;
+  auto& call = NewMessage<pb::Call>(step.GetArena());
+  call.set_function(function);
+  for (const Term argument : arguments) {
+    if (argument != nullptr) call.mutable_args()->UnsafeArenaAddAllocated(Shared(argument));
+  }
+  if (filter != nullptr && !IsTrue(filter)) call.unsafe_arena_set_allocated_filter(Shared(filter));
+  if (frame_ != nullptr && function < pb::Call::ROW_NUMBER)
+    SetFrame(*frame_, *call.mutable_frame());
+  adjust(call);
+  auto& calls = *(step.has_group() ? step.mutable_group()->mutable_calls()
+                                   : step.mutable_window()->mutable_calls());
+  const std::span<const std::int64_t> columns =
+      std::span(caller_->columns).last(static_cast<std::size_t>(calls.size()));
+  for (const auto& [known, column] : std::views::zip(calls, columns)) {
+    if (known.function() == function && known.SerializeAsString() == call.SerializeAsString())
+      return terms_.Leaf(Op::COLUMN, column, is_double);
+  }
+  calls.UnsafeArenaAddAllocated(&call);
+  return program_.AddColumn(*caller_, is_double);
+}
+
+Term Steps::AddAggregate(pb::Aggregate::Function function, Term argument, Term filter) {
+  if (function == pb::Aggregate::COUNT || function == pb::Aggregate::COUNT_DISTINCT) {
+    return AddCall(pb::Call::COUNT, {argument}, filter, false, [&](pb::Call& call) {
+      call.set_distinct(function == pb::Aggregate::COUNT_DISTINCT);
+    });
+  }
+  const pb::Call::Function other = function == pb::Aggregate::MIN ? pb::Call::MIN : pb::Call::MAX;
+  return AddCall(function == pb::Aggregate::SUM ? pb::Call::SUM : other, {argument}, filter,
+                 argument->is_double());
+}
+
+const query::AnswerTable& Steps::OverResults(absl::FunctionRef<const query::AnswerTable*()> body) {
+  Draft* input = std::exchange(place_.step, caller_);
+  const query::AnswerTable& found = *compiler_.OverFacts(body);
+  place_.step = input;
+  return found;
+}
+
+Operand Steps::Chosen(const Aggref& call, pb::Call::Function function, Term filter) {
+  const Operand operand = compiler_.ValueOf(ArgumentOf(call));
+  const Term rank =
+      ComparedTerm(terms_, call.aggfnoid == F_ANY_VALUE ? operand : Ordered(terms_, operand));
+  return Carried(operand, [&](Term term) {
+    return AddCall(function, {rank, term != rank ? term : nullptr}, filter, term->is_double(),
+                   [&](pb::Call& message) {
+                     if (call.aggkind != AGGKIND_ORDERED_SET) return;
+                     message.set_descending(Nth<SortGroupClause>(call.aggorder, 0)->reverse_sort);
+                     if (call.aggdirectargs != NIL)
+                       message.set_fraction(
+                           DatumGetFloat8(ConstantValue(Nth(call.aggdirectargs, 0)).value_or(0)));
+                   });
+  });
+}
+
+// From comoments, as in moments.cc.
+Term Steps::Moment(const Aggref& call, Statistic statistic, Term filter) {
+  const Term y = compiler_.ValueOf(ArgumentOf(call)).term;
+  const Term x = statistic >= kCorrelation ? compiler_.ValueOf(ArgumentOf(call, 1)).term : y;
+  filter = terms_.All({{filter, terms_.IsNotNull(y), terms_.IsNotNull(x)}});
+  const Term count = AddCall(pb::Call::COUNT, {}, filter, false);
+  if (statistic == kPairCount) return count;
+  const auto comoment = [&](Term a, Term b) {
+    return AddCall(pb::Call::COMOMENT, {a, b}, filter, true);
+  };
+  const auto times = [&](Term a, Term b) { return terms_.Apply(Op::MULTIPLY, {a, b}); };
+  const auto is_zero = [&](Term term) {
+    return terms_.InSet(term, RangeSet(EncodeDouble(-0.0), EncodeDouble(0)));
+  };
+  const auto over = [&](Term a, Term b) {
+    return terms_.If(is_zero(b), terms_.Constant(std::nullopt, true),
+                     terms_.Apply(Op::DIVIDE, {a, b}));
+  };
+  const Term n = terms_.ToDouble(count, 0);
+  const Term xy = comoment(x, y);
+  if (statistic == kSlope) return over(xy, comoment(x, x));
+  if (statistic == kIntercept) {
+    const auto sum = [&](Term term) { return AddCall(pb::Call::SUM, {term}, filter, true); };
+    return over(terms_.Apply(Op::SUBTRACT, {sum(y), over(times(sum(x), xy), comoment(x, x))}), n);
+  }
+  if (statistic == kCorrelation)
+    return over(xy, Root(terms_, times(comoment(x, x), comoment(y, y))));
+  if (statistic == kRSquared) {
+    return terms_.If(terms_.Both(is_zero(comoment(y, y)), terms_.Not(is_zero(comoment(x, x)))),
+                     terms_.Double(1), over(times(xy, xy), times(comoment(x, x), comoment(y, y))));
+  }
+  const bool is_sample =
+      statistic == kVariance || statistic == kDeviation || statistic == kCovariance;
+  const Term spread =
+      over(xy, times(n, terms_.Apply(Op::SUBTRACT, {n, terms_.Double(is_sample ? 1 : 0)})));
+  return statistic == kDeviation || statistic == kPopulationDeviation ? Root(terms_, spread)
+                                                                      : spread;
+}
+
+Steps::Defined Steps::AggregateValue(const Aggref& call) {
+  static constexpr std::array kChoices{
+      std::pair(kMin, pb::Call::MIN), std::pair(kMax, pb::Call::MAX),
+      std::pair(kMode, pb::Call::MODE), std::pair(kPercentileDisc, pb::Call::PERCENTILE_DISC),
+      std::pair(kPercentileCont, pb::Call::PERCENTILE_CONT)};
+  const Term filter = compiler_.FilterOf(call, terms_.Truth(true));
+  const std::optional<Statistic> statistic = StatisticOf(call);
+  Defined defined = compiler_.Assuming(filter, [&]() -> Defined {
+    if (!statistic || (call.aggfnoid == F_ANY_VALUE && frame_ != nullptr))
+      return {ListValue(call, filter)};
+    for (const auto& [known, function] : kChoices) {
+      if (known != statistic) continue;
+      return {Chosen(call, function, filter),
+              known != kPercentileCont ? LevelOf(ArgumentOf(call)) : Level()};
+    }
+    if (statistic <= kAverage) return {compiler_.NewEntityValue(call, filter)};
+    return {{.term = Moment(call, *statistic, filter),
+             .form = statistic == kPairCount ? Form::kInteger : Form::kDouble}};
+  });
+  defined.operand.type = call.aggtype;
+  return defined;
+}
+
+Steps::Defined Steps::FunctionValue(const WindowFunc& call) {
+  static constexpr auto kFunctions = std::to_array<std::pair<std::string_view, pb::Call::Function>>(
+      {{"row_number", pb::Call::ROW_NUMBER},
+       {"rank", pb::Call::RANK},
+       {"dense_rank", pb::Call::DENSE_RANK},
+       {"percent_rank", pb::Call::PERCENT_RANK},
+       {"cume_dist", pb::Call::CUME_DIST},
+       {"ntile", pb::Call::NTILE},
+       {"lag", pb::Call::LAG},
+       {"lead", pb::Call::LAG},
+       {"first_value", pb::Call::FIRST},
+       {"last_value", pb::Call::LAST},
+       {"nth_value", pb::Call::NTH},
+       {"random", pb::Call::RANDOM}});
+  const std::string_view name = get_func_name(call.winfnoid);
+  const pb::Call::Function function =
+      std::ranges::find(kFunctions, name, [](const auto& entry) { return entry.first; })->second;
+  const auto term_of = [&](int position) {
+    return position < list_length(call.args) ? compiler_.ValueOf(Nth(call.args, position)).term
+                                             : nullptr;
+  };
+  if (function >= pb::Call::ROW_NUMBER && function != pb::Call::LAG) {
+    const bool is_double = call.wintype == FLOAT8OID;
+    const bool draws = function == pb::Call::RANDOM;
+    const Term term = AddCall(
+        function, {draws ? nullptr : term_of(0)}, nullptr, is_double, [&](pb::Call& message) {
+          if (draws)
+            message.set_seed(static_cast<std::uint64_t>(term_of(0)->value()) + columns_.size());
+        });
+    return {
+        {.term = term, .type = call.wintype, .form = is_double ? Form::kDouble : Form::kInteger}};
+  }
+  Term place = term_of(1);
+  if (function == pb::Call::LAG)
+    place = terms_.Times(place != nullptr ? place : terms_.Constant(1), name == "lag" ? 1 : -1);
+  const Operand operand = Carried(compiler_.ValueOf(Nth(call.args, 0)), [&](Term term) {
+    const Term otherwise =
+        function == pb::Call::LAG ? terms_.Constant(std::nullopt, term->is_double()) : nullptr;
+    return AddCall(function, {term, place, otherwise}, nullptr, term->is_double());
+  });
+  return {operand, LevelOf(Nth(call.args, 0))};
+}
+
+Steps::Draft* Steps::AddGroup(const Step& step) {
+  Draft* input = Add(*step.inputs.front());
+  caller_ = program_.Add({input}, step.HasSource());
+  frame_ = nullptr;
+  pb::Step::Group& group = *caller_->message->mutable_group();
+  group.set_keeps_empty(step.keeps_more);
+  const auto definitions = std::views::zip(Each<Var>(step.columns), Each(step.values));
+  Vector<std::pair<const Var*, Term>> keys;
+  for (const auto& [column, value] : definitions) {
+    if (IsA(value, Aggref)) continue;
+    const Operand operand = compiler_.ValueOf(value);
+    Define(*column) = {operand, LevelOf(value)};
+    group.mutable_keys()->UnsafeArenaAddAllocated(Shared(ComparedTerm(terms_, operand)));
+    keys.emplace_back(column, program_.AddColumn(*caller_, operand.term->is_double()));
+  }
+  // Where equal values can look different, a key shows one from its own group.
+  for (const auto& [column, key] : keys) {
+    Operand& operand = Define(*column).operand;
+    const Term compared = operand.first_equal.empty() ? operand.term : nullptr;
+    operand = Carried(operand, [&](Term term) {
+      return term == compared ? key : AddCall(pb::Call::FIRST, {term}, nullptr, false);
+    });
+  }
+  for (const auto& [column, value] : definitions) {
+    if (IsA(value, Aggref) && IsRead(*column)) Define(*column) = AggregateValue(*As<Aggref>(value));
+  }
+  return Store(caller_, step.columns);
+}
+
+Steps::Draft* Steps::AddWindow(const Step& step) {
+  Draft* input = Add(*step.inputs.front());
+  caller_ = program_.Add({input}, input->has_source);
+  AddPartition(step, *caller_->message->mutable_window());
+  for (const auto& [column, value, frame] :
+       std::views::zip(Each<Var>(step.columns), Each(step.values), step.frames)) {
+    if (!IsRead(*column)) continue;
+    frame_ = &frame;
+    Define(*column) = IsA(value, Aggref) ? AggregateValue(*As<Aggref>(value))
+                                         : FunctionValue(*As<WindowFunc>(value));
+  }
+  return Store(caller_, step.columns);
+}
+
+}  // namespace shellcube::postgres
