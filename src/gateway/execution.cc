@@ -19,6 +19,9 @@ using Clock = std::chrono::steady_clock;
 
 constexpr auto kFirstPatience = 1s;  // Before it looks for the same facts elsewhere.
 
+// Tries are counted and not timed, since one may scan for longer than the patience before it fails.
+constexpr int kShareTries = 5;
+
 // With no more scans than this, cores are idle, so latency matters more than CPU.
 constexpr std::size_t kFewScans = 2;
 
@@ -114,6 +117,8 @@ Result<std::vector<query::Answer>> Execution::ScanInShares(const pb::Cuboid& req
   static auto& scans = metrics::Counter("query_scans_in_shares_total", "Scans merged in shares");
   const Admission::Place place = SC_TRY(Admit(commons_.scans_in_shares));
   scans.Increment();
+  // Its statement is old by now, so it would go first on every node at once, for seconds.
+  Work::Current()->DeclareHeavy();
   cluster::Errand errand = ErrandFor(request);
   errand.request.set_spread(true);
   pb::Piece& piece = *errand.request.mutable_share()->mutable_piece();
@@ -121,14 +126,15 @@ Result<std::vector<query::Answer>> Execution::ScanInShares(const pb::Cuboid& req
   piece.mutable_keys()->Assign(keys.begin(), keys.end());
 
   Result<cluster::Gathered> gathered;
-  for (auto give_up = Clock::time_point::max(); Clock::now() < give_up;) {
+  for (int tries = 1;; ++tries) {
     const Source& slices = table_->slices;
     errand.routes = std::make_shared<cluster::Routes>(
         cluster::ShareRoutes(view_->state(), slices.parcels, slices.tree != nullptr));
-    const auto next_try = Clock::now() + kFirstPatience;
+    const auto next_try = Clock::now() + (kPatience / kShareTries);
     gathered = Gather(slices, errand);
-    if (!FailedWith(gathered, {code::kUnavailable})) break;
-    give_up = std::min(give_up, Clock::now() + kPatience);
+    if (!FailedWith(gathered, {code::kUnavailable}) || tries > kShareTries) break;
+    // The first merger to be stuck ends the try, and names only its own unprepared nodes.
+    for (const auto& [node, address] : errand.routes->addresses) view_->Remind(node);
     while (Clock::now() < next_try) SC_TRY(waiter_.Wait(next_try));
     FollowRepairs();
   }

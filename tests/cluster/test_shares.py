@@ -89,6 +89,15 @@ def test_a_cancel_leaves_nothing_behind(facts):
         wait_until(lambda gauge=gauge: on_nodes(facts, f"node_query_{gauge}") == 0)
 
 
+def test_shares_reach_nodes_that_have_forgotten_their_parcels(facts):
+    with facts.connect() as connection, connection.transaction():
+        connection.execute("SET TRANSACTION ISOLATION LEVEL REPEATABLE READ")
+        connection.execute("SELECT count(*) FROM facts")
+        facts.cluster.restart(*NODES)
+        facts.cluster.wait_until_healthy()
+        assert connection.execute(TOP).fetchall() == facts.expected[TOP]
+
+
 def test_shares_survive_paused_and_lost_nodes(facts):
     cluster = facts.cluster
     faults = [

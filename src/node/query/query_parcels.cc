@@ -1,5 +1,7 @@
 #include "node/query/query_parcels.h"
 
+#include <absl/container/flat_hash_set.h>
+
 #include <algorithm>
 #include <ranges>
 
@@ -9,7 +11,7 @@
 namespace shellcube::node {
 namespace {
 
-constexpr std::chrono::seconds kKeepReplaced{3};
+constexpr std::chrono::seconds kKeepReplacedOpen{3};
 constexpr std::chrono::hours kKeepUnused{24};
 
 Status CheckRereads(const OpenShard& open) {
@@ -48,6 +50,7 @@ Result<ShardReading> CachedShard::Open() {
   if (read) {
     open_.store(open);
     last_->shard.store(open);
+    has_dropped_file_ = false;
   }
   lock.unlock();
   SC_TRY(VouchForFiles(*open, read));
@@ -121,6 +124,11 @@ Status CachedShard::VouchForFiles(const OpenShard& open, Status outcome) {
 void CachedShard::Close() {
   last_->shard.store({});
   open_ = nullptr;
+}
+
+void CachedShard::OnDrop() {
+  has_dropped_file_ = true;
+  Close();
 }
 
 bool CachedShard::IsLastOpened() const {
@@ -243,18 +251,44 @@ void ParcelCache::OnDrop(const Digest& file) {
       if (auto shard = weak.lock()) users.push_back(std::move(shard));
     }
   }
-  for (const auto& shard : users) shard->Close();
+  for (const auto& shard : users) shard->OnDrop();
 }
 
-void ParcelCache::Sweep() {
+std::vector<const CachedShard*> ParcelCache::Entry::AllShards() const {
+  std::vector<const CachedShard*> all;
+  const auto add = [&](const CachedShards& some) {
+    for (const auto& shard : some) {
+      if (shard) all.push_back(shard.get());
+    }
+  };
+  add(shards);
+  for (const auto& joint : joints) add(joint->shards);
+  return all;
+}
+
+void ParcelCache::Sweep(Clock::time_point now) {
   const std::scoped_lock lock(mutex_);
-  const auto now = Clock::now();
+  const auto is_idle = [&](const Entry& entry) {
+    return now - entry.used > kKeepReplacedOpen &&
+           std::ranges::any_of(entry.keys, [&](const Key& key) {
+             return histories_[key].newest_version > entry.version;
+           });
+  };
   absl::erase_if(parcels_, [&](const auto& named) {
     const Entry& entry = named.second;
-    const bool replaced = std::ranges::any_of(
-        entry.keys, [&](const Key& key) { return histories_[key].newest_version > entry.version; });
-    return now - entry.used > (replaced ? kKeepReplaced : kKeepUnused);
+    return now - entry.used > kKeepUnused ||
+           (is_idle(entry) &&
+            std::ranges::any_of(entry.AllShards(), &CachedShard::has_dropped_file));
   });
+  absl::flat_hash_set<const CachedShard*> wanted;
+  for (const auto& [key, history] : histories_) wanted.insert(history.warmed.get());
+  for (const auto& [digest, entry] : parcels_) {
+    if (is_idle(entry)) continue;
+    for (const CachedShard* shard : entry.AllShards()) wanted.insert(shard);
+  }
+  for (const auto& [files, weak] : shards_) {
+    if (const auto shard = weak.lock(); shard && !wanted.contains(shard.get())) shard->Rest();
+  }
   for (auto& [key, history] : histories_) {
     if (history.warmed && !history.warmed->IsLastOpened()) history.warmed = nullptr;
   }

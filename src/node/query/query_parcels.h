@@ -67,6 +67,11 @@ class CachedShard {
   Status Vouch(const OpenShard& open, Status outcome);
 
   void Close();
+  // The same, since one of its files has left the store.
+  void OnDrop();
+  // Frees what only this list of files needs, until it is next opened.
+  void Rest() { open_ = nullptr; }
+  [[nodiscard]] bool has_dropped_file() const { return has_dropped_file_; }
   // Whether it is open, and the next list of the shard's files would take over from it.
   [[nodiscard]] bool IsLastOpened() const;
   [[nodiscard]] const std::vector<Digest>& files() const { return files_; }
@@ -85,6 +90,7 @@ class CachedShard {
   std::mutex opening_;
   std::atomic<std::shared_ptr<const OpenShard>> open_;
   std::atomic<bool> verifying_ = false;
+  std::atomic<bool> has_dropped_file_ = false;  // Since it was last opened.
 };
 
 using CachedShards = std::vector<std::shared_ptr<CachedShard>>;
@@ -99,6 +105,8 @@ using JointSlices = std::vector<std::shared_ptr<const JointSlice>>;
 // Thread-safety: any thread. Only Warm waits for a disk.
 class ParcelCache {
  public:
+  using Clock = std::chrono::steady_clock;
+
   explicit ParcelCache(store::Store& store) : store_(store) {}
 
   void Prepare(const pb::PrepareRequest& request);
@@ -113,11 +121,11 @@ class ParcelCache {
   // Lets go of a file that the store no longer has.
   void OnDrop(const Digest& file);
 
-  // Forgets the parcels that later versions replaced, once no query has used them for a while.
-  void Sweep();
+  // Closes the parcels that later versions replaced, once no query has used them for a while. It
+  // forgets them when a file goes, and not before, since a statement may still have their version.
+  void Sweep(Clock::time_point now = Clock::now());
 
  private:
-  using Clock = std::chrono::steady_clock;
   using Key = std::tuple<std::uint32_t, int, std::uint32_t>;
 
   struct Entry {
@@ -126,6 +134,8 @@ class ParcelCache {
     std::vector<Key> keys;
     std::uint64_t version = 0;
     Clock::time_point used;
+
+    [[nodiscard]] std::vector<const CachedShard*> AllShards() const;  // Its joints' too.
   };
 
   struct History {

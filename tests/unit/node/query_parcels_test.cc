@@ -35,7 +35,8 @@ class ParcelCacheTest : public ::testing::Test {
     cache_.Prepare(request);
     CachedShards found;
     JointSlices joints;
-    EXPECT_TRUE(cache_.Find(cluster::DigestOf(request.parcels(0)), found, joints));
+    last_parcel_ = cluster::DigestOf(request.parcels(0));
+    EXPECT_TRUE(cache_.Find(last_parcel_, found, joints));
     return found.at(0);
   }
 
@@ -45,6 +46,7 @@ class ParcelCacheTest : public ::testing::Test {
   ParcelCache cache_{store_};
   pb::ShardKey key_;
   std::uint64_t version_ = 0;
+  Digest last_parcel_;
 };
 
 TEST_F(ParcelCacheTest, ASliceKeepsItsOpenRunsThroughLoadsAndCompaction) {
@@ -70,6 +72,28 @@ TEST_F(ParcelCacheTest, TheNextVersionFindsAWarmedRunOpen) {
   const auto next = NextVersion({large, night});
   EXPECT_TRUE(next->IsLastOpened());
   EXPECT_EQ(next->Open().value()->slice->rows(), 1020);
+}
+
+TEST_F(ParcelCacheTest, AReplacedParcelIsClosedButKnownForAsLongAsItsFilesStay) {
+  const auto later = [] { return ParcelCache::Clock::now() + std::chrono::hours(1); };
+  const pb::File old_run = StoreRun(1000);
+  const std::weak_ptr run = NextVersion({old_run})->Open().value()->runs.at(0);
+  const Digest old_parcel = last_parcel_;
+  const auto merged = NextVersion({StoreRun(1020)});
+  ASSERT_TRUE(merged->Open());
+  cache_.Sweep(later());
+  EXPECT_TRUE(run.expired());
+  EXPECT_TRUE(merged->IsLastOpened());
+  CachedShards found;
+  JointSlices joints;
+  ASSERT_TRUE(cache_.Find(old_parcel, found, joints));
+  EXPECT_EQ(found.at(0)->Open().value()->slice->rows(), 1000);
+
+  pb::CleanRequest order;
+  order.set_horizon(2);
+  store_.Clean(order);
+  cache_.Sweep(later());
+  EXPECT_FALSE(cache_.Find(old_parcel, found, joints));
 }
 
 TEST_F(ParcelCacheTest, AWarmedRunThatIsNeverCommittedIsLetGo) {
