@@ -1,5 +1,7 @@
 #include "controller/reshape.h"
 
+#include <absl/container/flat_hash_map.h>
+
 #include <algorithm>
 #include <bit>
 #include <ranges>
@@ -18,25 +20,24 @@ namespace {
 // Among fewer, a stand-in is as near as a new home, and would only add to the copying.
 constexpr int kLeastNodesToAwait = 32;
 
-// Puts a node that is still a home back after the neighbours that it had. Returns whether it did.
-bool Reseat(pb::State& state, std::uint32_t node) {
+// Puts each node that is still a home back after the neighbours that it had.
+void Reseat(pb::State& state, const std::vector<std::uint32_t>& nodes) {
   auto& ring = *state.mutable_ring();
-  if (std::ranges::contains(ring, node)) return false;
+  absl::flat_hash_map<std::uint32_t, std::uint32_t> previous;
   for (const pb::Shard& shard : cluster::ShardsOf(state)) {
-    if (shard.homes().empty() || *shard.homes().rbegin() != node) continue;
-    for (const std::uint32_t before : shard.homes() | std::views::reverse) {
-      const auto place = std::ranges::find(ring, before) - ring.begin();
-      if (place == ring.size()) continue;
-      ring.Add(node);
-      std::rotate(ring.begin() + place + 1, ring.end() - 1, ring.end());
-      return true;
-    }
+    if (shard.homes_size() > 1) previous.try_emplace(shard.homes(1), shard.homes(0));
   }
-  return false;
-}
-
-void Reseat(pb::State& state, std::vector<std::uint32_t> nodes) {
-  while (std::erase_if(nodes, [&](std::uint32_t node) { return Reseat(state, node); }) > 0) {
+  for (const std::uint32_t node : nodes) {
+    auto before = previous.find(node);
+    for (auto left = previous.size(); left > 0 && before != previous.end(); --left) {
+      if (std::ranges::contains(ring, node)) break;
+      if (const auto place = std::ranges::find(ring, before->second) - ring.begin();
+          place < ring.size()) {
+        ring.Add(node);
+        std::rotate(ring.begin() + place + 1, ring.end() - 1, ring.end());
+      }
+      before = previous.find(before->second);
+    }
   }
 }
 
@@ -87,7 +88,7 @@ bool ReshapeHomes(pb::State& state, const Liveness& liveness, bool has_new_ring)
     const Sighting& seen = liveness[node.id()];
     if (!seen.alive && seen.silent < kMassGrace && !node.draining()) awaited.push_back(node.id());
   }
-  if (ring.size() >= kLeastNodesToAwait) Reseat(state, std::move(awaited));
+  if (ring.size() >= kLeastNodesToAwait) Reseat(state, awaited);
   const bool changed = (has_new_ring || std::ranges::none_of(state.tables(), IsSplitting) ||
                         HasHomeOutsideRing(state)) &&
                        cluster::AssignHomes(state);

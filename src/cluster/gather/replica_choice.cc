@@ -20,6 +20,23 @@ Offer BestBefore(const Offers& totals, const Offer& cheapest, NodeId node, doubl
   return {cheapest.node, cheapest.price + request_price};
 }
 
+// The path sees only what neighbouring parcels share. This lets each in turn move to a holder that
+// is asked anyway, for a parcel further along.
+void ShareRequests(std::span<const Offers> parcels, double request_price,
+                   std::vector<NodeId>& chosen) {
+  absl::flat_hash_map<NodeId, int> taken(chosen.size());
+  for (const NodeId node : chosen) ++taken[node];
+  const auto price = [&](const Offer& offer) {
+    const auto found = taken.find(offer.node);
+    return offer.price + (found != taken.end() && found->second > 0 ? 0 : request_price);
+  };
+  for (std::size_t i = 0; i < parcels.size(); ++i) {
+    --taken[chosen[i]];
+    chosen[i] = std::ranges::min(parcels[i], {}, price).node;
+    ++taken[chosen[i]];
+  }
+}
+
 }  // namespace
 
 // A shortest path through the parcels, in which a change of node has a price.
@@ -41,6 +58,7 @@ std::vector<NodeId> ChooseFewNodes(std::span<const Offers> parcels) {
     chosen[i - 1] =
         BestBefore(totals[i - 1], Cheapest(totals[i - 1]), chosen[i], request_price).node;
   }
+  ShareRequests(parcels, request_price, chosen);
   return chosen;
 }
 

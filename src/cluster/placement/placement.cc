@@ -27,12 +27,12 @@ constexpr std::uint64_t kFirstSliceRows = 600'000;
 // participant, which costs bytes and time. Slices differ a little, so their mean stays below that.
 constexpr std::uint64_t kMostSliceRows = fragment::kMaxRunRows / 16 * 15;
 
-// Shares like shards between the ring's windows. Window w is the nodes at w, w + 1 and w + 2, and
-// no window gets two more than another.
+// Shares like shards between the ring's windows. No window gets two more than another.
 class Dealer {
  public:
   Dealer(const pb::State& state, std::vector<pb::Shard*> shards)
       : ring_(state.ring()),
+        windows_(WindowsOf(state)),
         waiting_(std::move(shards)),
         share_(std::ssize(waiting_) / ring_.size()),
         extras_(std::ssize(waiting_) % ring_.size()),
@@ -63,10 +63,7 @@ class Dealer {
   static constexpr int kExactMatch = kCopies + 1;
 
   [[nodiscard]] int Wrap(int place) const { return (place + 2 * ring_.size()) % ring_.size(); }
-  [[nodiscard]] auto NodesOf(int window) const {
-    return std::views::iota(window, window + kCopies) |
-           std::views::transform([this](int place) { return ring_[Wrap(place)]; });
-  }
+  [[nodiscard]] const Window& NodesOf(int window) const { return windows_[window]; }
 
   [[nodiscard]] std::ptrdiff_t Match(const pb::Shard& shard, int window) const {
     if (std::ranges::equal(shard.homes(), NodesOf(window))) return kExactMatch;
@@ -110,6 +107,7 @@ class Dealer {
   }
 
   const google::protobuf::RepeatedField<std::uint32_t>& ring_;
+  const std::vector<Window> windows_;
   absl::flat_hash_map<std::uint32_t, int> places_;
   std::vector<pb::Shard*> waiting_;
   const std::ptrdiff_t share_;

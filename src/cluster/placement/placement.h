@@ -1,8 +1,10 @@
 // Where shards belong: on three neighbours in a ring of nodes (chained declustering). Every third
-// node therefore covers a table, and a lost node's work can be passed along the ring.
+// node therefore covers a table, and a lost node's work can be passed along the ring. In a large
+// ring the third is a farther node, so that work can also pass over a stretch of slow ones.
 // These functions do no I/O, and give the same result for the same state.
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <span>
 #include <vector>
@@ -37,7 +39,12 @@ void SliceEmptyTable(const pb::State& state, pb::Table& table, std::uint64_t row
 // rack wherever the labels allow it.
 void ArrangeRing(pb::State& state, std::span<const std::uint32_t> members);
 
-// Gives each shard three neighbours as homes, evenly, and so that few files must move. A
+// For each place in the ring, the homes of the shards that begin there: its node, the next, and a
+// third. Every node is in three. No two share a label unless the three neighbours there do.
+using Window = std::array<std::uint32_t, 3>;
+std::vector<Window> WindowsOf(const pb::State& state);
+
+// Gives each shard a window as homes, evenly, and so that few files must move. A
 // family's slices get the same ones: see families.h. Returns whether any changed.
 bool AssignHomes(pb::State& state);
 

@@ -1,4 +1,6 @@
-// The order of the ring, and the choice of witnesses from it. Declared in placement.h.
+// The order of the ring, its windows, and the choice of witnesses from it. Declared in placement.h.
+#include <absl/container/flat_hash_map.h>
+
 #include <algorithm>
 #include <map>
 #include <ranges>
@@ -16,6 +18,16 @@ namespace {
 // Five can publish with two down. Seven can also recover from a whole stop with two down.
 constexpr int kFewestWitnesses = (2 * kMostFaults) + 1;
 constexpr int kMostWitnesses = (3 * kMostFaults) + 1;
+
+// A ring of 16 keeps its cores busy without trades, and so isn't worth more requests. Lost nodes
+// count, so that no fault makes a third of the copies move. See journal/placement.md.
+constexpr int kLeastNodesToTrade = 32;
+// How far apart the ids of two nodes that trade are. The nearest keeps most holders within a branch
+// of the merge tree, and balances as well as any. Others are for where labels forbid it. With
+// multiples of three, every third node still covers a table.
+constexpr std::uint32_t kNearestTrade = 9;
+constexpr std::uint32_t kFarthestTrade = 96;
+constexpr std::uint32_t kTradeStep = 3;
 
 // Labels as numbers. A node without a label shares it with nobody.
 struct Seat {
@@ -103,6 +115,38 @@ void Untangle(Ring& ring) {
   }
 }
 
+// Pairs of nodes trade their places as third homes. They are paired by id and not by place, so a
+// node that comes or goes changes only its own pair.
+void TradeThirdHomes(const pb::State& state, std::vector<Window>& windows) {
+  const auto seats = SeatsOf(state);
+  const auto suits = [&](const Window& window, std::uint32_t node) {
+    const auto clash = [&](std::uint32_t third) {
+      return Clash(seats.at(window[0]), seats.at(third)) +
+             Clash(seats.at(window[1]), seats.at(third));
+    };
+    return !std::ranges::contains(window, node) && clash(node) <= clash(window.back());
+  };
+  absl::flat_hash_map<std::uint32_t, Window*> untraded;  // By their third homes.
+  for (Window& window : windows) untraded[window.back()] = &window;
+  for (std::uint32_t distance = kNearestTrade; distance <= kFarthestTrade; distance += kTradeStep) {
+    // The distance's lowest bit differs within each pair, so no node has two partners to choose
+    // from.
+    const std::uint32_t upper_bit = distance & -distance;
+    for (Window& window : windows) {
+      const std::uint32_t node = window.back();
+      if ((node & upper_bit) != 0 || !untraded.contains(node)) continue;
+      const std::uint32_t partner = node + distance;
+      const auto other = untraded.find(partner);
+      if (other == untraded.end() || !suits(window, partner) || !suits(*other->second, node)) {
+        continue;
+      }
+      std::swap(window.back(), other->second->back());
+      untraded.erase(other);
+      untraded.erase(node);
+    }
+  }
+}
+
 std::vector<std::uint32_t> SpreadOverRing(const pb::State& state, std::size_t wanted) {
   const auto seats = SeatsOf(state);
   const auto& ring = state.ring();
@@ -174,6 +218,16 @@ void ArrangeRing(pb::State& state, std::span<const std::uint32_t> members) {
   if (ring.size() > 5) Untangle(ring);  // In a smaller ring, all are neighbours.
   state.clear_ring();
   for (const Seat& seat : ring) state.add_ring(seat.node);
+}
+
+std::vector<Window> WindowsOf(const pb::State& state) {
+  std::vector<Window> windows;
+  for (int place = 0; place < state.ring_size(); ++place) {
+    const auto at = [&](int step) { return state.ring((place + step) % state.ring_size()); };
+    windows.push_back({at(0), at(1), at(2)});
+  }
+  if (state.nodes_size() >= kLeastNodesToTrade) TradeThirdHomes(state, windows);
+  return windows;
 }
 
 std::vector<std::uint32_t> ChooseWitnesses(const pb::State& state) {

@@ -107,6 +107,43 @@ TEST(Cubes, FragmentsAreSpreadRoundALargeRing) {
   EXPECT_FALSE(AssignHomes(state));
 }
 
+// How many windows have homes on both sides of the narrowest place in the middle of the ring.
+std::ptrdiff_t NarrowestCut(const pb::State& state) {
+  std::map<std::uint32_t, int> places;
+  for (const std::uint32_t node : state.ring()) places.emplace(node, places.size());
+  const std::vector<Window> windows = WindowsOf(state);
+  std::ptrdiff_t narrowest = std::ssize(windows);
+  for (int cut = 20; cut < state.ring_size() - 20; ++cut) {
+    narrowest = std::min(narrowest, std::ranges::count_if(windows, [&](const Window& window) {
+                           const auto is_before = [&](auto node) { return places[node] < cut; };
+                           return std::ranges::count_if(window, is_before) % 3 != 0 &&
+                                  places[window[0]] < state.ring_size() - 2;
+                         }));
+  }
+  return narrowest;
+}
+
+TEST(Windows, ALargeRingCanPassWorkOverAnyStretch) {
+  for (const std::uint32_t racks : {0, 3, 4, 10}) {
+    EXPECT_GE(NarrowestCut(ClusterOf(400, racks)), 8) << racks << " racks";
+  }
+  pb::State state = ClusterOf(400);
+  for (std::uint32_t racks = 3; racks <= 12; ++racks) {
+    for (pb::Node& node : *state.mutable_nodes()) node.set_rack(std::to_string(node.id() % racks));
+    EXPECT_GE(NarrowestCut(state), 8) << racks << " racks, numbered in turn";
+  }
+}
+
+TEST(Windows, ANodeThatLeavesChangesFew) {
+  pb::State state = ClusterOf(400);
+  const std::vector<Window> before = WindowsOf(state);
+  state.mutable_ring()->erase(state.ring().begin() + 200);
+  EXPECT_LE(
+      std::ranges::count_if(WindowsOf(state),
+                            [&](auto window) { return !std::ranges::contains(before, window); }),
+      6);
+}
+
 TEST(Racks, NoShardHasTwoHomesInOneRack) {
   for (const auto& [nodes, racks] : {std::pair{6U, 3U}, {12, 3}, {16, 4}, {17, 5}, {400, 10}}) {
     const pb::State state = ClusterOf(nodes, racks);

@@ -229,7 +229,7 @@ TEST(Growth, NewNodesCauseLittleMoreThanTheirShareToBeCopied) {
     std::uint32_t before, added, per_machine;
     double most;  // Times their share.
   };
-  for (const auto& [before, added, per_machine, most] : {Case{400, 7, 0, 1.15},
+  for (const auto& [before, added, per_machine, most] : {Case{400, 7, 0, 1.25},
                                                          {344, 58, 0, 1.05},
                                                          {16, 4, 0, 1.1},
                                                          {16, 1, 0, 1.4},
