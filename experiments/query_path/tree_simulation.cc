@@ -20,7 +20,8 @@ using namespace std::chrono_literals;
 
 constexpr Duration kSetUp = 300us, kWire = 1ms;
 
-int nodes = 400, gateways = 4, paused_node = -1, seconds = 8, third_holder = 2;
+int nodes = 400, gateways = 4, pauses = 0, seconds = 8, third_holder = 2;
+int second_holder = 1, trade_distance = 0, trade_every = 1;
 double parcel_ms = 3.3, rate = 0, message_us = 140;
 double speed_sigma = 0.2, drift_sigma = 0.2, query_sigma = 1, request_sigma = 0.2;
 bool flat = false;
@@ -99,7 +100,9 @@ void EndScan(int id, RequestPtr request) {
   node.scanned += request->parcels;
   if (!request->cancelled) {
     node.backlog -= std::exchange(request->parcels, 0);
-    request->reply({.backlog = node.backlog, .pace = node.slowdown * request->luck});
+    request->reply({.backlog = node.backlog,
+                    .pace = node.slowdown * request->luck,
+                    .scanning = Scaled(request->cost, node.slowdown * request->luck)});
   }
   Work(id);
 }
@@ -210,6 +213,17 @@ void Drift(int id) {
   At(Scaled(2s, std::exponential_distribution()(machine_bits)), [id] { Drift(id); });
 }
 
+// The node with which this one trades its place as a third holder, or itself. The distance is odd.
+NodeId Partner(NodeId node) {
+  const int id = static_cast<int>(node);
+  const int even = id % 2 == 0 ? id : id - trade_distance;
+  if (trade_distance == 0 || even < 0 || even + trade_distance >= nodes ||
+      even / 2 % trade_every != 0) {
+    return node;
+  }
+  return static_cast<NodeId>(id == even ? id + trade_distance : even);
+}
+
 void MakeCluster() {
   all = std::vector<Process>(nodes + gateways);
   for (Process& process : all) process.tracker = NodeTracker(random_bits());
@@ -221,7 +235,8 @@ void MakeCluster() {
     Drift(id);
     const auto holder = [&](int i) { return static_cast<NodeId>((id + i) % nodes); };
     mergers[id * branches / nodes].push_back(holder(0));
-    leaves[id * branches / nodes].push_back({holder(0), holder(1), holder(third_holder)});
+    leaves[id * branches / nodes].push_back(
+        {holder(0), holder(second_holder), Partner(holder(third_holder))});
   }
 }
 
@@ -273,8 +288,11 @@ int main(int argc, char** argv) {
   app.add_option("--drift-sigma", drift_sigma, "Of one machine over time");
   app.add_option("--query-sigma", query_sigma);
   app.add_option("--request-sigma", request_sigma);
+  app.add_option("--second-holder", second_holder);
   app.add_option("--third-holder", third_holder, "Its distance along the ring from the first");
-  app.add_option("--pause", paused_node);
+  app.add_option("--trade-distance", trade_distance, "Between nodes that trade third copies");
+  app.add_option("--trade-every", trade_every, "One pair in so many does");
+  app.add_option("--pauses", pauses, "Neighbours that are paused");
   app.add_option("--seconds", seconds);
   app.add_option("--seed", seed);
   CLI11_PARSE(app, argc, argv);
@@ -293,7 +311,7 @@ int main(int argc, char** argv) {
     process.scanned = 0;
     process.cpu = {};
   }
-  if (paused_node >= 0) all[paused_node].paused = true;
+  for (int i = 0; i < pauses; ++i) all[(nodes / 2) + i].paused = true;
   RunFor(seconds * 1s);
   Report();
 }

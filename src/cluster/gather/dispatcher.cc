@@ -28,10 +28,10 @@ constexpr int kLatenciesOfLong = 16;
 // The decoded partials, the merged one, and what is made from it.
 constexpr std::uint64_t kCopiesWhileMerging = 3;
 
-// Replies up to this size, decoded, are merged one at a time, so if they have much the same groups,
-// a merger can take any number of them. It is 50,000 groups of nine keys and a dozen states.
-constexpr std::uint64_t kFoldedReplyBytes = 16 << 20;
-constexpr std::uint64_t kLeastFoldedReplies = 5;  // That a merger has room for even if they differ.
+// Replies are merged one at a time, so if they have much the same groups, a merger can take any
+// number of them. One of this size, decoded, is 50,000 groups of nine keys and a dozen states.
+constexpr std::uint64_t kAlikeReplyBytes = 16 << 20;
+constexpr std::uint64_t kLeastAlikeReplies = 5;  // That a merger has room for even if they differ.
 
 // Messages wait for company only where they would wait in a queue anyway, and nodes are many. A
 // twelfth of the latency each way lets each of 250 clients' gateways put two or three in a packet.
@@ -57,7 +57,8 @@ Gather::Report ReportOf(const pb::ScanReply& reply) {
   const pb::WorkStats& work = reply.work();
   Gather::Report report{.backlog = reply.backlog(),
                         .short_of_memory = reply.short_of_memory(),
-                        .merging = std::chrono::microseconds(reply.step_us())};
+                        .merging = std::chrono::microseconds(reply.step_us()),
+                        .scanning = std::chrono::microseconds(work.scan_us())};
   // A merger's work is its neighbours'.
   if (work.nodes_asked() == 0 && work.scan_us() >= kLeastTellingUs && work.rows_scanned() > 0) {
     report.pace = static_cast<double>(work.scan_us()) / static_cast<double>(work.rows_scanned());
@@ -159,12 +160,13 @@ pb::ScanRequest Dispatcher::Run::RequestFor(const Gather::Send& send, std::size_
                                             std::span<const NodeId> silent, Time now) const {
   const Routes& routes = *errand.routes;
   pb::ScanRequest request = errand.request;
+  if (send.attempt >= sent_at_once) request.clear_linger_us();  // Its query is late already.
   request.set_age_us(request.age_us() + ((now - started) / 1us));
   // Where every part has most of the groups, a reply for one part is as large as any other.
   const std::uint64_t most = request.most_merge_bytes();
   request.set_most_reply_bytes(
       std::max({most * send.parts.size() / routes.holders.size(), most / sent_at_once,
-                std::min(kFoldedReplyBytes, most / kLeastFoldedReplies)}));
+                std::min(kAlikeReplyBytes, most / kLeastAlikeReplies)}));
   request.MergeFrom(routes.common);
   for (const std::uint32_t part : send.parts) request.MergeFrom(routes.requests[part]);
   if (routes.kind != Gather::Kind::kParcels) {
@@ -176,6 +178,7 @@ pb::ScanRequest Dispatcher::Run::RequestFor(const Gather::Send& send, std::size_
 Dispatcher::Dispatcher(net::Network& network, std::uint64_t memory_budget_bytes)
     : network_(network),
       memory_budget_bytes_(memory_budget_bytes),
+      most_merge_bytes_(memory_budget_bytes / kCopiesWhileMerging / 2),
       tracker_(RandomId()),
       seed_(RandomId()) {}
 
@@ -192,7 +195,7 @@ std::function<void()> Dispatcher::Start(Errand errand, std::function<void(Result
   HearRumours(*errand.routes, errand.request.silent_nodes());
   errand.request.clear_silent_nodes();
   errand.request.set_most_merge_bytes(
-      std::min(errand.request.most_merge_bytes(), memory_budget_bytes_ / kCopiesWhileMerging / 2));
+      std::min(errand.request.most_merge_bytes(), most_merge_bytes_));
   if (runs_.size() >= kLeastRunsToLinger && !errand.is_branch && !errand.request.spread() &&
       errand.routes->addresses.size() >= kLeastNodesToLinger) {
     errand.request.set_linger_us(
@@ -300,10 +303,9 @@ void Dispatcher::Accept(Run& run, net::Reply<pb::ScanReply> reply) const {
   const bool is_merged = !run.errand.enough_rows && !run.errand.request.has_share();
   const std::uint64_t decoded = reply.message.decoded_bytes();
   // If the groups of replies turn out to differ, the merge's own account will stop it.
-  const std::uint64_t most_folded =
-      std::max(kFoldedReplyBytes, memory_budget_bytes_ / kCopiesWhileMerging / 2);
-  run.decoded_bytes = is_merged && decoded <= most_folded ? std::max(run.decoded_bytes, decoded)
-                                                          : run.decoded_bytes + decoded;
+  run.decoded_bytes = is_merged && decoded <= most_merge_bytes_
+                          ? std::max(run.decoded_bytes, decoded)
+                          : run.decoded_bytes + decoded;
   if ((is_merged ? kCopiesWhileMerging : 1) * run.decoded_bytes > memory_budget_bytes_) {
     run.error =
         Fail(code::kOutOfMemory,

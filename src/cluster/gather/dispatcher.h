@@ -86,6 +86,7 @@ class Dispatcher {
 
   net::Network& network_;
   const std::uint64_t memory_budget_bytes_;
+  const std::uint64_t most_merge_bytes_;  // Of decoded replies, whose merge takes half the budget.
   std::atomic<std::size_t> long_errands_ = 0;  // As of the last tick.
 
   mutable std::mutex mutex_;

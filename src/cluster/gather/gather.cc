@@ -17,6 +17,11 @@ constexpr Duration kSoonestHedge = 20ms;
 // The last of so many parts don't count towards how long a query should take. Among hundreds of
 // replies, hardly any takes three times as long as the one before, so none would be late.
 constexpr std::size_t kPartsForAStraggler = 4;
+// A request is left behind once it has waited this much longer than most of its query's replies
+// took. Sooner gained no more, and made more requests. See journal/stragglers.md.
+constexpr double kLeftBehind = 1.5;
+// Where scanning is at most one part in so many of the latency, such a request has seldom begun.
+constexpr int kLatencyPerScanning = 8;
 // Where lateness says little: a branch's replacement asks the same nodes, and a node that is short
 // of memory is late for its disk. See journal/stragglers.md.
 constexpr Duration kSoonestBlindHedge = 2s;
@@ -48,6 +53,8 @@ Gather::Actions Gather::Advance(Time now) {
   if (!stopped_ && !complete()) {
     may_have_lost_ |= std::exchange(changes_seen_, tracker_.changes()) != tracker_.changes();
     if (may_have_lost_) ReplaceLost(now);
+    while (first_open_ < attempts_.size() && !attempts_[first_open_].open) ++first_open_;
+    MoveQueued(now);
     HedgeLate(now);
   }
   return std::exchange(actions_, {});
@@ -58,11 +65,13 @@ bool Gather::OnAnswer(std::uint32_t attempt, const Report& report, Time now) {
   if (!winner.open) return false;
   Close(attempt);
   winner.pace = report.pace;
+  scanning_ += report.scanning;
+  ++answers_;
   tracker_.OnAnswer(winner.node, report.backlog, now - winner.sent, now);
   tracker_.OnMemory(report.short_of_memory);
   if (options_.kind == Kind::kBranches) tracker_.OnMerging(winner.node, report.merging, now);
-  if (!slowest_answer_ || missing_ > parts_.size() / kPartsForAStraggler) {
-    slowest_answer_ = std::max(slowest_answer_.value_or(Duration()), now - winner.sent);
+  if (!bulk_latency_ || missing_ > parts_.size() / kPartsForAStraggler) {
+    bulk_latency_ = std::max(bulk_latency_.value_or(Duration()), now - winner.sent);
   }
   // No open attempt ever has a part that is done, which is what keeps the replies disjoint.
   for (const std::uint32_t index : winner.parts) {
@@ -116,7 +125,7 @@ void Gather::Stop() {
 void Gather::Close(std::uint32_t attempt) {
   Attempt& closed = attempts_[attempt];
   closed.open = false;
-  tracker_.OnEnded(closed.node, closed.parts.size());
+  tracker_.OnEnded(closed.node, closed.parts.size(), closed.sent);
   for (const std::uint32_t part : closed.parts) {
     auto& open = parts_[part].attempts;
     open.erase(std::ranges::find(open, attempt));
@@ -170,10 +179,41 @@ void Gather::ForgiveLater(Part& part, Time now) {
   part.next_round = now + kFirstPause * (1 << std::min(part.rounds++, kMostDoublings));
 }
 
+// One costly scan, or a stall, holds up everything behind it on that node. Those requests keep
+// their statements' ages, so another holder serves them at once. Unlike a hedge, a move repeats no
+// work. Each is moved at most once, and only hedged after that.
+void Gather::MoveQueued(Time now) {
+  if (options_.kind != Kind::kParcels || tracker_.short_of_memory() || !bulk_latency_ ||
+      missing_ > parts_.size() / kPartsForAStraggler || scanning_ == 0s ||
+      scanning_ / answers_ * kLatencyPerScanning > *bulk_latency_) {
+    return;
+  }
+  const auto behind = std::max(
+      kSoonestHedge, std::chrono::duration_cast<Duration>(
+                         kLeftBehind * std::max(tracker_.typical_latency(), *bulk_latency_)));
+  const auto has_other_holder = [&](std::uint32_t part) {
+    return parts_[part].attempts.size() == 1 && !OffersFor(part, now).empty();
+  };
+  for (auto i = static_cast<std::uint32_t>(first_open_); i < first_attempts_; ++i) {
+    const Attempt& attempt = attempts_[i];
+    if (!attempt.open) continue;
+    if (now < attempt.sent + behind) {
+      due_ = std::min(due_, attempt.sent + behind);
+      return;
+    }
+    if (!tracker_.HasEarlierOpen(attempt.node, attempt.sent) ||
+        !std::ranges::all_of(attempt.parts, has_other_holder) || !tracker_.TryMove())
+      continue;
+    tracker_.Penalize(attempt.node, now);
+    Ask({attempt.parts.begin(), attempt.parts.end()}, now);
+    Cancel(i);
+    ++hedges_;
+  }
+}
+
 // A late request is hedged again if its hedges fail, since it may never end.
 void Gather::HedgeLate(Time now) {
   const Duration late = LateAfter();
-  while (first_open_ < attempts_.size() && !attempts_[first_open_].open) ++first_open_;
   for (std::size_t i = first_open_, count = attempts_.size(); i < count; ++i) {
     const Attempt& attempt = attempts_[i];
     if (!attempt.open) continue;
@@ -203,9 +243,9 @@ void Gather::HedgeLate(Time now) {
 //   - Pieces are of work that takes seconds, all of which another holder would do again.
 Duration Gather::LateAfter() const {
   const Duration late = std::max(
-      {kSoonestHedge, 3 * tracker_.typical_latency(), 3 * slowest_answer_.value_or(Duration())});
+      {kSoonestHedge, 3 * tracker_.typical_latency(), 3 * bulk_latency_.value_or(Duration())});
   if (options_.kind == Kind::kPieces) return std::max(kSoonestHedgeOfPieces, late);
-  const bool is_telling = (slowest_answer_ || parts_.size() == 1) &&
+  const bool is_telling = (bulk_latency_ || parts_.size() == 1) &&
                           options_.kind == Kind::kParcels && !tracker_.short_of_memory();
   return is_telling ? late : std::max(kSoonestBlindHedge, 10 * late);
 }
@@ -275,6 +315,7 @@ void Gather::Ask(std::vector<std::uint32_t> parts, Time now) {
     attempts_[attempt].parts.push_back(parts[i]);
     part.attempts.push_back(attempt);
   }
+  if (first == 0) first_attempts_ = attempts_.size();
   for (std::uint32_t i = first; i < attempts_.size(); ++i) {
     tracker_.OnSent(attempts_[i].node, attempts_[i].parts.size(), now);
     if (options_.kind == Kind::kBranches)

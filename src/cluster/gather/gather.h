@@ -44,6 +44,7 @@ class Gather {
     double pace = 0;  // Time spent on each row, in any unit, or 0 if too little to tell.
     bool short_of_memory = false;
     Duration merging{};
+    Duration scanning{};
   };
   // What the owner must do. Attempts are numbered from 0, in the order sent.
   struct Actions {
@@ -93,6 +94,7 @@ class Gather {
   void Cancel(std::uint32_t attempt);
   void ComparePaces(Time now);
   void ReplaceLost(Time now);
+  void MoveQueued(Time now);
   void HedgeLate(Time now);
   void Wait(std::uint32_t part, Time now);
   static void ForgiveLater(Part& part, Time now);
@@ -114,8 +116,11 @@ class Gather {
   bool may_have_lost_ = true;
   std::uint64_t changes_seen_ = 0;  // The tracker's.
   std::size_t first_open_ = 0;      // No earlier attempt is.
+  std::size_t first_attempts_ = 0;  // So many were sent together at the start.
   Time due_;
-  std::optional<Duration> slowest_answer_;
+  std::optional<Duration> bulk_latency_;  // The longest among the replies before the stragglers.
+  Duration scanning_{};                   // Of all the replies that counted.
+  std::size_t answers_ = 0;
   std::optional<std::uint32_t> stuck_;
   bool stopped_ = false;
   std::uint32_t hedges_ = 0;

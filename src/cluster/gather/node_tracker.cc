@@ -77,11 +77,21 @@ double Noise(std::uint64_t seed, NodeId node) {
 void NodeTracker::OnSent(NodeId node, std::size_t parcels, Time now) {
   Node& known = nodes_[node];
   known.in_flight += parcels;
+  known.open.push_back(now);
   if (!known.unanswered_since) known.unanswered_since = now;
   hedges_ = std::min(kHedgeBurst, hedges_ + kHedgeShare);
+  moves_ = std::min(kMoveBurst, moves_ + kMoveShare);
 }
 
-void NodeTracker::OnEnded(NodeId node, std::size_t parcels) { nodes_[node].in_flight -= parcels; }
+void NodeTracker::OnEnded(NodeId node, std::size_t parcels, Time sent) {
+  Node& known = nodes_[node];
+  known.in_flight -= parcels;
+  known.open.erase(std::ranges::find(known.open, sent));
+}
+
+bool NodeTracker::HasEarlierOpen(NodeId node, Time sent) const {
+  return nodes_.at(node).open.front() < sent;
+}
 
 void NodeTracker::OnAnswer(NodeId node, std::size_t backlog, Duration latency, Time now) {
   Node& known = nodes_[node];
@@ -235,6 +245,12 @@ bool NodeTracker::TryHedge(Time now) {
   hedges_ = std::min(kHedgeBurst, hedges_ + earned);
   if (hedges_ < 1) return false;
   hedges_ -= 1;
+  return true;
+}
+
+bool NodeTracker::TryMove() {
+  if (moves_ < 1) return false;
+  moves_ -= 1;
   return true;
 }
 

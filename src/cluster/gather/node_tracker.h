@@ -28,13 +28,16 @@ class NodeTracker {
   static constexpr double kHedgeShare = 0.05;
   static constexpr double kHedgesPerSecond = 4;
   static constexpr double kHedgeBurst = 20;
+  // A move costs only its messages. The burst is a few nodes' whole queues.
+  static constexpr double kMoveShare = 0.15;
+  static constexpr double kMoveBurst = 1000;
 
   // Trackers with different seeds favour different mergers.
   explicit NodeTracker(std::uint64_t seed = 0) : seed_(seed) {}
 
   void OnSent(NodeId node, std::size_t parcels, Time now);
   // Once for each OnSent, however the request ended.
-  void OnEnded(NodeId node, std::size_t parcels);
+  void OnEnded(NodeId node, std::size_t parcels, Time sent);
   // After OnEnded. `backlog` counts the parcels that the node has yet to scan.
   void OnAnswer(NodeId node, std::size_t backlog, Duration latency, Time now);
   // With each answer: whether that node stores more than it can cache.
@@ -65,6 +68,8 @@ class NodeTracker {
   // Whether it has been silent for long enough that others should be told.
   [[nodiscard]] bool IsLongSilent(NodeId node, Time now) const;
   [[nodiscard]] std::size_t ParcelsInFlight(NodeId node) const;
+  // Whether an open request to it has another ahead of it.
+  [[nodiscard]] bool HasEarlierOpen(NodeId node, Time sent) const;
   // Proportional to how long a further parcel would take there.
   [[nodiscard]] double Price(NodeId node, Time now) const;
   // Low for the same few nodes of a branch, until they spend a tenth of a core on merging. A merger
@@ -78,13 +83,15 @@ class NodeTracker {
   [[nodiscard]] bool short_of_memory() const { return short_share_ > 0.25; }
   [[nodiscard]] Duration typical_latency() const;
 
-  // Spends from the budget, if it can.
+  // Each spends from its budget, if it can.
   bool TryHedge(Time now);
+  bool TryMove();
 
  private:
   struct Node {
     std::size_t in_flight = 0;
-    double others = 0;  // The part of its backlog that isn't ours, when last reported.
+    std::vector<Time> open;  // When each open request was sent, in order.
+    double others = 0;       // The part of its backlog that isn't ours, when last reported.
     Time reported;
     double penalty = 0;
     Time penalized;
@@ -121,6 +128,7 @@ class NodeTracker {
   Time false_alarm_at_;
   double hedges_ = kHedgeBurst;
   Time hedges_counted_;
+  double moves_ = 0;
 };
 
 }  // namespace shellcube::cluster

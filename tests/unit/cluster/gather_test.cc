@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include <cmath>
+#include <ranges>
 
 #include "base/bytes.h"
 #include "cluster/gather_simulation.h"
@@ -179,6 +180,36 @@ TEST(Gather, LateRepliesDoNotExcuseTheLaterOnes) {
   ASSERT_TRUE(gather.OnAnswer(98, {}, start + 250ms));
   EXPECT_THAT(gather.Advance(start + 260ms).sends, testing::IsEmpty());
   EXPECT_THAT(gather.Advance(start + 400ms).sends, testing::SizeIs(1));
+}
+
+TEST(Gather, ARequestLeftBehindMovesUnlessItMayHaveBegun) {
+  std::vector<Holders> parts;
+  for (std::uint32_t part = 0; part < 20; ++part) {
+    parts.push_back({NodeId{2 * part}, NodeId{(2 * part) + 1}});
+  }
+  const Time start = Time() + 1h;
+  const auto moves = [&](bool has_one_ahead, Duration scanning) {
+    NodeTracker tracker;
+    Gather gather(parts, tracker, {.kind = Gather::Kind::kParcels});
+    for (const NodeId node : std::views::join(parts)) {
+      if (has_one_ahead) tracker.OnSent(node, 1, start - 1ms);
+    }
+    const Gather::Send last = gather.Advance(start).sends.back();
+    for (std::uint32_t attempt = 0; attempt < last.attempt; ++attempt) {
+      EXPECT_TRUE(gather.OnAnswer(attempt, {.scanning = scanning}, start + 100ms));
+    }
+    EXPECT_THAT(gather.Advance(start + 140ms).sends, testing::IsEmpty());
+    const Gather::Actions actions = gather.Advance(start + 160ms);
+    if (actions.sends.empty()) return false;
+    EXPECT_NE(actions.sends.front().node, last.node);
+    EXPECT_THAT(actions.cancels, testing::ElementsAre(last.attempt));
+    EXPECT_FALSE(gather.OnAnswer(last.attempt, {}, start + 170ms));
+    EXPECT_TRUE(gather.OnAnswer(actions.sends.front().attempt, {}, start + 170ms));
+    return gather.complete();
+  };
+  EXPECT_TRUE(moves(true, 5ms));
+  EXPECT_FALSE(moves(false, 5ms));
+  EXPECT_FALSE(moves(true, 50ms));
 }
 
 TEST(GatherSimulation, AnIdleClusterDoublesANodesWorkOnlyToSpareAFarSlowerOne) {
