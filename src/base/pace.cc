@@ -16,6 +16,9 @@ namespace {
 using std::chrono::nanoseconds;
 
 constexpr int kBackgroundNiceness = 10;
+// Rests set a paced thread's share. This leaves it a third of a busy core, which it has when
+// hurried.
+constexpr int kPacedNiceness = 3;
 // A second or two. When queries wait for one busy node the others fall idle, and must not take that
 // as leave to send it more.
 constexpr int kSamplesRemembered = 48;
@@ -59,6 +62,11 @@ void OnStintEnd(int /*number*/) {
   errno = saved;
 }
 
+// On Linux niceness is a thread's own.
+void SetNiceness(int beyond_the_process) {
+  setpriority(PRIO_PROCESS, gettid(), getpriority(PRIO_PROCESS, getpid()) + beyond_the_process);
+}
+
 void InstallHandler() {
   struct sigaction action = {};
   action.sa_flags = SA_RESTART;
@@ -94,7 +102,7 @@ void RestAfterMoving(std::size_t bytes) {
 PacedThread::PacedThread() {
   static std::once_flag installed;
   std::call_once(installed, InstallHandler);
-  YieldToQueries();
+  SetNiceness(kPacedNiceness);
   is_paced = true;
   stint_began = Now();
   sigevent event{};
@@ -116,9 +124,6 @@ PacedThread::~PacedThread() {
 
 bool PacedThread::IsHere() { return is_paced; }
 
-void YieldToQueries() {
-  // On Linux niceness is a thread's own.
-  setpriority(PRIO_PROCESS, gettid(), getpriority(PRIO_PROCESS, getpid()) + kBackgroundNiceness);
-}
+void YieldToQueries() { SetNiceness(kBackgroundNiceness); }
 
 }  // namespace shellcube

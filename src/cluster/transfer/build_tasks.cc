@@ -4,18 +4,24 @@
 #include <span>
 #include <utility>
 
+#include "base/pace.h"
 #include "cluster/transfer/stager.h"
+#include "proto/node.pb.h"
 
 namespace shellcube::cluster {
 namespace {
 
 constexpr std::chrono::hours kBuildTimeout{12};
+constexpr std::chrono::seconds kHurryEvery{1};
+// A node is then half as slow again for queries, which is within what machines differ by.
+constexpr double kMostHurriedShare = 1.0 / 3;
 
 class TaskRunner {
  public:
   TaskRunner(Peers& peers, pb::BuildRequest common, std::vector<pb::BuildTask> tasks,
              const CubeDistricts* districts)
-      : districts_(districts),
+      : peers_(peers),
+        districts_(districts),
         common_(std::move(common)),
         tasks_(std::move(tasks)),
         replies_(peers),
@@ -31,8 +37,14 @@ class TaskRunner {
       outcome_.shards.resize(outcome_.shards.size() + task.targets_size());
     }
     SC_TRY(Dispatch(all, Fail(code::kUnavailable, "no node has all the staged data").error()));
-    while (auto arrival = replies_.Next()) {
-      const auto [node, tasks] = std::move(sent_[arrival->index]);
+    for (auto next_hurry = std::chrono::steady_clock::now() + kHurryEvery; replies_.open() > 0;) {
+      if (const auto now = std::chrono::steady_clock::now(); now >= next_hurry) {
+        Hurry();
+        next_hurry = now + kHurryEvery;
+      }
+      auto arrival = replies_.Next(kHurryEvery);
+      if (!arrival) continue;
+      const auto [node, tasks] = std::exchange(sent_[arrival->index], {});
       SC_TRY(arrival->reply ? Record(node, tasks, arrival->reply->message)
                             : Dispatch(tasks, arrival->reply.error()));
     }
@@ -40,6 +52,20 @@ class TaskRunner {
   }
 
  private:
+  // Queries go round a slow node, so what they lose is the mean of all the nodes' shares. Those
+  // that are still at work therefore get the shares of the rest, and a step doesn't trail off.
+  void Hurry() {
+    const double share = kLeastBackgroundShare * peers_.nodes().size() /
+                         static_cast<double>(std::max<std::size_t>(peers_.busy_nodes(), 1));
+    pb::HurryRequest request;
+    request.set_least_share(std::min(share, kMostHurriedShare));
+    for (const auto& [node, tasks] : sent_) {
+      if (!tasks.empty() && share > kLeastBackgroundShare) {
+        peers_.Send<pb::Done>(node, request, {}, kBuildTimeout, [](const auto&) {});
+      }
+    }
+  }
+
   Status Dispatch(std::span<const std::size_t> tasks, const Error& why) {
     std::map<std::uint32_t, std::vector<std::size_t>> by_node;
     for (const std::size_t task : tasks) {
@@ -82,6 +108,7 @@ class TaskRunner {
     return {};
   }
 
+  Peers& peers_;
   const CubeDistricts* districts_;
   pb::BuildRequest common_;
   const std::vector<pb::BuildTask> tasks_;

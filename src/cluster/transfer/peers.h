@@ -59,6 +59,9 @@ class Peers {
   // Whether its last request failed for want of an answer.
   [[nodiscard]] bool Suspect(std::uint32_t node) const;
 
+  // Those that have a request open.
+  [[nodiscard]] std::size_t busy_nodes() const;
+
   [[nodiscard]] const pb::Node* Find(std::uint32_t node) const;
   [[nodiscard]] const Nodes& nodes() const { return nodes_; }
 

@@ -19,6 +19,7 @@ constexpr std::size_t kBuildsAtOnce = 4;
 
 constexpr std::size_t kMaxSendingThreads = 4;
 constexpr std::chrono::milliseconds kSampleInterval{20};
+constexpr std::chrono::seconds kHurryLasts{3};  // A director repeats it every one or two.
 
 std::vector<Role> Writers() { return {Role::kAdmin, Role::kController, Role::kNode}; }
 std::vector<Role> Readers() {
@@ -66,7 +67,7 @@ StorageService::StorageService(net::Network& network, store::Store& store, Stora
       writes_("write", kWriteThreads, Priority::kBackground),
       stages_("stage", 1, Priority::kBackground, options_.memory_bytes / 8),
       copies_("copy", kCopyThreads, Priority::kBackground),
-      builds_("build", kBuildsAtOnce, Priority::kBackground) {
+      builds_("build", kBuildsAtOnce, Priority::kNormal) {
   network_.Handle<pb::NodeStatusRequest>(
       Readers(), [this](const auto& /*request*/, const auto& call) { call->Respond(Describe()); });
   network_.Handle<pb::ReachRequest>(Directors(), [this](const auto& request, const auto& call) {
@@ -118,6 +119,11 @@ void StorageService::ServeBuilds() {
     staging_.Drop(request.change());
     return Status();
   });
+  network_.Handle<pb::HurryRequest>(Directors(), [this](const auto& request, const auto& call) {
+    hurried_share_ = std::min(request.least_share(), 1.0);
+    hurried_until_ = std::chrono::steady_clock::now() + kHurryLasts;
+    call->Respond(pb::Done());
+  });
   builds_.Serve<pb::BuildRequest>(network_, Directors(), [this](const auto& request, auto& call) {
     return Build(request, call);
   });
@@ -158,7 +164,9 @@ std::chrono::microseconds StorageService::RestAfterPart(std::size_t bytes) {
 void StorageService::FollowQueries(const std::weak_ptr<BusyGauge>& gauge) {
   const std::shared_ptr<BusyGauge> held = gauge.lock();
   if (!held) return;
-  SetBackgroundShare(held->Add(options_.has_queries()));
+  const bool is_hurried = std::chrono::steady_clock::now() < hurried_until_.load();
+  SetBackgroundShare(
+      std::max(held->Add(options_.has_queries()), is_hurried ? hurried_share_.load() : 0));
   network_.After(kSampleInterval, [this, gauge] { FollowQueries(gauge); });
 }
 
@@ -169,12 +177,12 @@ Result<pb::BuildResponse> StorageService::Build(const pb::BuildRequest& request,
       return !task.targets().empty() && task.targets(0).key().kind() == kind;
     });
   };
+  const PacedThread paced;
   // Its threads inherit this one's low priority, so encrypting files doesn't hold up queries.
   const auto network = SC_TRY(net::Network::Create(
       network_.credentials(), static_cast<int>(std::min(options_.threads, kMaxSendingThreads))));
   const auto gauge = std::make_shared<BusyGauge>();
   FollowQueries(gauge);
-  const PacedThread paced;
   BuildJob job(resources_, *network, request, call.cancelled());
   if (all_of_kind(pb::SHARD_KIND_SLICE)) {
     return request.has_first_new_cuboid() ? ScanSlices(job) : BuildSlices(job);

@@ -52,6 +52,8 @@ class StorageService {
   BuildGate gate_;
   CopyThrottle throttle_;
   const BuildResources resources_;
+  std::atomic<double> hurried_share_ = 0;
+  std::atomic<std::chrono::steady_clock::time_point> hurried_until_;
 
   // Work on one pool may wait for a pool above it, here or on another node, but never for its own.
   Workers reads_;
