@@ -243,6 +243,20 @@ std::vector<Copy> PlanRefills(const pb::State& state, const Liveness& liveness) 
   return plan;
 }
 
+std::vector<Copy> HoldBackForRescues(std::vector<Copy>& plan) {
+  absl::flat_hash_set<std::uint32_t> rescuers;
+  for (const Copy& copy : plan) {
+    if (copy.is_rescue) rescuers.insert({copy.to, copy.file.holders(0)});
+  }
+  const auto rest = std::ranges::stable_partition(plan, [&](const Copy& copy) {
+    return copy.is_rescue ||
+           (!rescuers.contains(copy.to) && !rescuers.contains(copy.file.holders(0)));
+  });
+  std::vector<Copy> held_back(rest.begin(), rest.end());
+  plan.erase(rest.begin(), rest.end());
+  return held_back;
+}
+
 std::vector<Lane> IntoLanes(std::vector<Copy> plan, const pb::State& state,
                             const Liveness& liveness) {
   std::vector<Lane> lanes;

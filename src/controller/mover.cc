@@ -153,13 +153,10 @@ class Copier {
       if (lanes.empty()) return std::vector<Copy>();
       return rounds_.emplace_back(network_, state, survey_, change, std::move(lanes), stop).Await();
     };
-    // Rescues have a round to themselves, unless none of them can be made.
-    std::vector<Copy> rescues;
-    std::vector<Copy> others;
-    std::ranges::partition_copy(plan, std::back_inserter(rescues), std::back_inserter(others),
-                                &Copy::is_rescue);
-    std::vector<Copy> rescued = run(std::move(rescues));
-    return rescued.empty() ? run(std::move(others)) : rescued;
+    // Those that were held back go ahead if no other can be made.
+    std::vector<Copy> held_back = HoldBackForRescues(plan);
+    std::vector<Copy> made = run(std::move(plan));
+    return made.empty() ? run(std::move(held_back)) : made;
   }
 
  private:

@@ -145,6 +145,24 @@ TEST(Repair, ALastHolderSendsEachShardOnceAndInOneLane) {
   }
 }
 
+TEST(Repair, OnlyCopiesThatShareANodeWithARescueWaitForIt) {
+  for (const std::uint32_t nodes : {6, 400}) {
+    Watched cluster(nodes);
+    ASSERT_TRUE(cluster.Pass(20s, 2));
+    std::vector<Copy> plan = PlanCopies(cluster.state, cluster.liveness, 1 << 30);
+    const std::size_t all = plan.size();
+    const std::vector<Copy> held_back = HoldBackForRescues(plan);
+    EXPECT_EQ(plan.size() + held_back.size(), all);
+    EXPECT_TRUE(std::ranges::none_of(held_back, &Copy::is_rescue));
+    std::map<std::uint32_t, std::set<bool>> kinds;
+    for (const Copy& copy : plan) {
+      for (const auto node : {copy.to, copy.file.holders(0)}) kinds[node].insert(copy.is_rescue);
+    }
+    for (const auto& [node, its] : kinds) EXPECT_EQ(its.size(), 1) << node;
+    EXPECT_EQ(std::ranges::all_of(plan, &Copy::is_rescue), nodes == 6);
+  }
+}
+
 TEST(Repair, ALargeClusterMovesNothingBackToNodesThatReturn) {
   for (const std::uint32_t lost : {1, 2}) {
     Watched cluster(400);
