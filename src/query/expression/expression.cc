@@ -54,12 +54,14 @@ Result<Column> EvaluateWhere(const Expr& expr, const Column& condition, const Le
 
 bool CanFail(const Expr& expr) {
   switch (expr.op()) {
-    case Expr::ADD:
-    case Expr::SUBTRACT:
-    case Expr::MULTIPLY:
     case Expr::DIVIDE:
     case Expr::MODULO:
     case Expr::FLOOR_DIVIDE:
+      return expr.is_double() || expr.args(1).op() != Expr::CONSTANT || expr.args(1).value() <= 0 ||
+             CanFail(expr.args(0));
+    case Expr::ADD:
+    case Expr::SUBTRACT:
+    case Expr::MULTIPLY:
     case Expr::ABS:
     case Expr::CHECK_RANGE:
     case Expr::TO_INTEGER:

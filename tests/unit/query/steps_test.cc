@@ -2,9 +2,12 @@
 #include <google/protobuf/text_format.h>
 #include <gtest/gtest.h>
 
+#include "query/expression/vector_kernels.h"
 #include "query/naive_steps.h"
 #include "query/random_steps.h"
 #include "query/relation/estimates.h"
+#include "query/relation/held_rows.h"
+#include "query/scan/scratch.h"
 #include "query/scanned.h"
 
 namespace shellcube::testing {
@@ -244,6 +247,19 @@ TEST_F(Steps, HoldOnlyThePairsThatMatch) {
       steps { inputs: [1, 1] join { condition { op: EQUAL args { op: COLUMN value: 1 } args { op: COLUMN value: 3 } } } }
       steps { inputs: 2 group { calls { function: COUNT } } })";
   EXPECT_EQ(Run(joined, 0, 1 << 20).value(), (Tuple{4000, 1000}));
+}
+
+TEST(HeldColumn, WidensAsLargerValuesCome) {
+  query::relation::HeldColumn held(1);
+  Column all;
+  for (const std::int64_t value : {-7L, (1L << 31) - 1, 1 - (1L << 31), -(1L << 31), 1L << 40}) {
+    for (const Value row : {Value(value), Value()}) all.push_back(row);
+    const query::scan::ScratchFrame frame;
+    held.Append(query::ToVector(all, all.size() - 2, 2), 2);
+    const query::relation::Field field = held.Take(query::relation::Iota(all.size()));
+    EXPECT_THAT(all.values, ::testing::ElementsAreArray(field.values.data(), field.size()));
+    EXPECT_THAT(all.nulls, ::testing::ElementsAreArray(field.nulls.data(), field.size()));
+  }
 }
 
 TEST_F(Steps, StopWhenCancelled) {
