@@ -173,12 +173,25 @@ lack only revisions, load, and resume it. No commit was lost, so ids didn't leap
 
 `test_old_catalog.py` has the case. The model of clean-up doesn't.
 
-### Open: loads stalled in seed 910
+### Loads stalled in seed 910
 
 Two nodes, two catalog members, a controller and a gateway were split off, and only two batches committed in 90 s. The changes'
 leases kept expiring. No answer was wrong. The cut-off controller became the leader, so the catalog was not wholly split.
 An untested guess: Raft connections older than the injector's marks escaped the cut, and etcd, which forwards renewals to
 its leader on other connections, could commit but not renew. A partial partition could do the same.
+
+**Settled since.** The guess was right. One-row loads, with etcd's leader on the small side of such a split, on a busy machine:
+
+| Connections were marked | etcd's leader | Three loads took |
+|---|---|---|
+| after the members had started, as in seed 910 | stayed | 12.5, 15.0 and 12.6 s, beside a lease of 10 |
+| before | changed | 6.5, 8.9 and 3.6 s |
+| after, but the loader could reach the leader | stayed | 6.4, 7.0 and 5.3 s |
+
+Those nine all committed, so the stall itself was not repeated. The injector now marks first, which makes its splits whole. But a firewall that lets established
+connections through would do the same to a real cluster. Renewing through Raft, by moving every key to a new lease, would change how each holder knows its keys.
+Instead a writer whose renewals went unanswered for a whole lease asks for twice as long at its next try. That is tested against a catalog in memory,
+and not under such a partition.
 
 ### The fault tests that changed
 

@@ -8,6 +8,7 @@ import subprocess
 import sys
 from pathlib import Path
 
+from history.faults import mark_connections
 from history.lab import enter_namespaces
 from needs import require
 
@@ -25,4 +26,5 @@ def run_script(script, folder):
 def run_scenario(scenario):
     if not enter_namespaces():
         sys.exit(NOT_ISOLATED)
+    mark_connections()
     scenario(Path(sys.argv[1]))

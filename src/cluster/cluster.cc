@@ -124,6 +124,7 @@ class Cluster::Impl {
   Snapshots snapshots{*catalog, network};
   const std::shared_ptr<WitnessClient> witnesses = std::make_shared<WitnessClient>(config, network);
   const std::shared_ptr<ReaderQueue> readers = std::make_shared<ReaderQueue>(witnesses, snapshots);
+  std::atomic<int> starved_changes = 0;
 
  private:
   // What needs the catalog, and must therefore never be waited for. Failures are simply repeated.
@@ -154,6 +155,7 @@ Catalog& Cluster::catalog() { return *impl_->catalog; }
 net::Network& Cluster::network() { return impl_->network; }
 Snapshots& Cluster::snapshots() { return impl_->snapshots; }
 WitnessClient& Cluster::witnesses() { return *impl_->witnesses; }
+std::atomic<int>& Cluster::starved_changes() { return impl_->starved_changes; }
 
 Status Cluster::Bootstrap(std::chrono::milliseconds patience) {
   return Persist(patience, [&] { return TryBootstrap(*this, impl_->config); });

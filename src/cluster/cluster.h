@@ -1,6 +1,7 @@
 // A process's handle on its cluster. docs/epochs.md explains the protocol.
 #pragma once
 
+#include <atomic>
 #include <chrono>
 #include <functional>
 #include <memory>
@@ -60,6 +61,7 @@ class Cluster {
   // For changes.
   Snapshots& snapshots();
   WitnessClient& witnesses();
+  std::atomic<int>& starved_changes();
 
  private:
   class Impl;

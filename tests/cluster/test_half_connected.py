@@ -8,14 +8,13 @@ from test_controller import assert_right, wait_until_settled
 from test_query_path import loaded
 
 from harness import BIN, Cluster
-from history.faults import _cut, mark_connections
+from history.faults import _cut
 from history.lab import Lab
 from own_network import run_scenario, run_script
 
 
 def load_beside_two_cut_off_nodes(folder):
     with Lab(BIN / "shellcube", folder / "cluster", isolated=True) as lab:
-        mark_connections()
         (cluster := Cluster(lab.cluster)).status()
         facts = loaded(cluster, 3000)
         few, rest = lab.named("node")[:2], lab.named("node")[2:]

@@ -9,7 +9,7 @@ import pytest
 
 from analysts import add_analyst, add_table
 from harness import BIN, Cluster
-from history.faults import _add_rules, _cut, mark_connections
+from history.faults import _add_rules, _cut
 from history.lab import Lab
 from own_network import run_scenario, run_script
 
@@ -18,7 +18,6 @@ READ = "SELECT count(*) FROM study"
 
 def revoke_beside_gateways_that_are_cut_off(folder):
     with Lab(BIN / "shellcube", folder / "cluster", isolated=True) as lab:
-        mark_connections()
         (cluster := Cluster(lab.cluster)).status()
         add_table(cluster, "study")
         connect = add_analyst(cluster, "ana", "study")

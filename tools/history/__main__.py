@@ -102,7 +102,8 @@ def main() -> int:
         log, lab = Log(folder), Lab(options.program, options.cluster, isolated=False)
         record(log, lab, traffic, wait)
     else:
-        isolated = enter_namespaces()
+        if isolated := enter_namespaces():
+            faults.mark_connections()
         log = Log(folder)
         with Lab(options.program.resolve(), folder / "cluster", isolated) as lab:
             nemesis = Nemesis(lab, log, options.seed, options.faults)

@@ -102,7 +102,10 @@ def _cut(aim: Aim, *barriers: tuple[list[str], list[str], str]) -> Iterator[None
 
 
 def mark_connections() -> None:
-    """Labels each connection with the group of the process that opened it."""
+    """Labels each connection with the group of the process that opened it.
+
+    Call it before any member starts: an older connection may be taken to run the other way.
+    """
     marks = ", ".join(f"{group} : {group}" for group in GROUPS)
     _add_rules("marks", "output", f"ct direction original ct mark set meta skgid map {{{marks}}}")
 

@@ -52,8 +52,6 @@ class Nemesis:
         self._damaged: set[str] = set()
         self._excused: set[str] = set()  # Members whose disks give them cause to exit.
         print("faults:", *self._kinds, *self._blackouts, flush=True)
-        if lab.isolated:
-            faults.mark_connections()
 
     def run(self, writers: Writers, running: Callable[[], bool]) -> None:
         self._writers = writers

@@ -34,6 +34,9 @@ constexpr std::size_t kCopyThreads = 64;
 constexpr auto kLockPollInterval = 100ms;
 // Losing a race to commit needn't mean asking every holder again, unless it took long.
 constexpr auto kConfirmationLife = 3s;
+// Ten seconds become ten minutes, in which a night's load fits. A writer that then dies keeps its
+// table's lock for as long.
+constexpr int kMostDoublings = 6;
 
 std::unexpected<Error> Ended() {
   return Fail(code::kConflict,
@@ -47,11 +50,20 @@ class Change::Impl {
  public:
   Impl(Cluster& cluster, ChangeOptions options) : cluster_(cluster), options_(std::move(options)) {}
 
+  // Only etcd's leader renews leases. A partition can keep renewals from it while commits get
+  // through, so the next try asks for a lease that needs none. The controller's work can wait.
+  ~Impl() {
+    if (lease_ && lease_->starved() && !lease_->ended()) ++cluster_.starved_changes();
+  }
+
   Status Begin() {
+    const int doublings =
+        options_.fence ? 0 : std::min(cluster_.starved_changes().load(), kMostDoublings);
     change_.record.set_purpose(options_.purpose);
     change_.record.set_table(std::to_underlying(options_.table));
     change_.record.set_lock(options_.lock);
-    change_.record.set_lifetime_s(static_cast<std::uint32_t>(options_.lifetime.count()));
+    change_.record.set_lifetime_s(static_cast<std::uint32_t>(options_.lifetime.count())
+                                  << doublings);
     SC_TRY(Patiently([&] { return Stage(); }));
     SC_TRY(AwaitLock());
     return ReadBase();
@@ -92,14 +104,17 @@ class Change::Impl {
     return Persist(options_.patience, attempt, options_.on_wait);
   }
 
+  [[nodiscard]] std::chrono::seconds lifetime() const {
+    return std::chrono::seconds(change_.record.lifetime_s());
+  }
+
   void Hold(LeaseId id) {
     change_.lease = id;
-    lease_ = std::make_unique<Lease>(cluster_.catalog(), id,
-                                     std::chrono::seconds(change_.record.lifetime_s()));
+    lease_ = std::make_unique<Lease>(cluster_.catalog(), id, lifetime());
   }
 
   Status Stage() {
-    if (!lease_) Hold(SC_TRY(cluster_.catalog().Grant(options_.lifetime)));
+    if (!lease_) Hold(SC_TRY(cluster_.catalog().Grant(lifetime())));
     const std::string key = KeyUnder(kChangesPrefix, change_.lease);
     const auto staged = cluster_.catalog().Apply(
         {.guards = {{key, Transaction::Guard::kCreated, 0}},

@@ -10,11 +10,15 @@ namespace shellcube::cluster {
 using namespace std::chrono_literals;
 
 Lease::Lease(Catalog& catalog, LeaseId id, std::chrono::seconds lifetime)
-    : catalog_(catalog), id_(id), renewer_([this, lifetime](const std::stop_token& stop) {
+    : catalog_(catalog),
+      id_(id),
+      lifetime_(lifetime),
+      renewer_([this, lifetime](const std::stop_token& stop) {
         const auto interval = std::chrono::milliseconds(lifetime) / 5;
         for (auto pause = interval; !ended_ && Sleep(stop, pause);) {
           const Result<bool> alive = catalog_.Renew(id_);
           ended_ = alive && !*alive;
+          if (alive) answered_ = Clock::now();
           pause = alive ? interval : std::min(interval, 200ms);
         }
       }) {}

@@ -58,7 +58,7 @@ class MemoryCatalog final : public Catalog {
     return LeaseId{++leases_};
   }
 
-  Result<bool> Renew(LeaseId /*lease*/) override { return true; }
+  Result<bool> Renew(LeaseId /*lease*/) override { return on_renew(); }
 
   Status Revoke(LeaseId lease) override {
     const std::scoped_lock lock(mutex_);
@@ -66,7 +66,8 @@ class MemoryCatalog final : public Catalog {
     return {};
   }
 
-  // Set it before any other thread uses the catalog.
+  // Set these before any other thread uses the catalog.
+  std::function<Result<bool>()> on_renew = [] { return true; };
   std::function<void(const Transaction&)> before_apply;
 
  private:
