@@ -191,6 +191,31 @@ should not have been given, one with a failed transaction, and six by waiting fo
 - Taking one rule at a time out of the new code fails the simulation: the disk quorum at seed 10, the limit on
   empty disks at 1, the refusal at 1,234, the ids at 400, and the wait for rivals at 1,995.
 
+## Rivals
+
+**Problem.** With "a witness keeps the first", 7 of the simulation's 2,000 seeds ended split between two roots of one number, and were excused.
+Two emptied catalog members suffice to lose a commit, and seven witnesses split three to four can publish neither. So the allowed damage could need
+`shellcube recover`.
+
+| Option | Verdict |
+|---|---|
+| Hear every witness before a commit | It narrows the window, but a lost root may still be on its way |
+| Break a split once both roots are seen to be short of a quorum | After a whole stop, two for each and one lost disk can't be told from a published root. Keeping the first is a fast round of Paxos, whose quorums would have to be larger |
+| Promises before the commit | Rejected earlier, since they block readers, and rival writers would duel at every commit |
+| Promises after the commit, in ballots that are bound to a root's id | Chosen, and the only one built |
+
+I had dismissed Paxos because a promise blocks a reader's write-back. But a reader can raise the ballot itself, since any committed root may be chosen. And
+with ballots bound to ids, all who publish the same root share one, so nobody duels unless there is a rival. The promise is the root itself, so a witness
+still keeps one record. The special wait for rivals in a recovery is gone. The price is a second sync on the witnesses for each commit, and a read that meets a
+half-published root may wait for both. That was not timed.
+
+**The simulation then failed at seed 430, with no rival in it.** The new rounds had only changed its random draws. A recovering witness heard three old
+disks, though at most two were ever old together: one had caught up, and another had gone back, between their answers. That is three losses since the cluster was
+healthy, so outside the promise, but cheap to exclude. A disk now counts only if its node hasn't restarted since before the round, so all were running at
+one moment. 40,000 seeds then passed, with none excused for rivals.
+
+The model of rivals has a counterexample without the endorsement, without the promise, and if a restarted witness forgets promises.
+
 ## What no design can do
 
 | Caveat | Why it stays |

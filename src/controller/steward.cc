@@ -21,7 +21,7 @@ constexpr auto kWitnessPatience = 2s;
 
 // Clean-up knows nothing of a lost child's files, so it waits for this.
 Result<bool> RuleOutLostChild(cluster::Cluster& cluster, const cluster::StoredRoot& stored) {
-  // One that a witness has is published instead, since a rival could split the witnesses.
+  // One that a witness has is published instead, so that its writer needn't start again.
   const std::vector<pb::Node> nodes(stored.root.contacts().begin(), stored.root.contacts().end());
   for (const auto& reply : cluster::AskForRoots(cluster.network(), nodes)) {
     if (reply) cluster.witnesses().Learn(reply->root());

@@ -1,18 +1,23 @@
 /* A catalog that has lost a commit gives its number to another (docs/epochs.md).
  *
  * It checks that at most one of two such rivals is ever published, while one of three witnesses
- * restarts with an old disk. Whoever publishes a rival stands for its writer and for every reader
- * that writes it back. -DWITHOUT_X removes guard X.
+ * restarts with an old disk. A publisher stands for a rival's writer and for every reader that
+ * writes it back. -DWITHOUT_X removes guard X.
+ *
+ * A ballot is one number here: odd for the first rival, even for the second, and 0 for their parent.
+ * An endorsement is the ballot in which it was given.
  */
-#define PARENT 0 /* The rivals are 1 and 2. */
+#define LAST_BALLOT 4
+#define rival(b) (2 - (b) % 2)
+#define outranks(e1, b1, e2, b2) (e1 > e2 || (e1 == e2 && b1 > b2))
 #define bit(n) (1 << n)
 #define has(set, n) ((set) & bit(n))
 #define majority(set) (((set) & ((set) - 1)) != 0)
 
-byte disk[3] = PARENT;
+byte ballot[3], endorsed[3];
 byte caught_up = 7;
-byte disturbed[3]; /* For each rival: the witnesses whose stamps have changed during its round. */
-byte published = PARENT;
+byte disturbed[2]; /* For each publisher: the witnesses whose stamps have changed during its round. */
+byte published;
 
 inline pick(n, set) {
   if
@@ -23,34 +28,59 @@ inline pick(n, set) {
 }
 
 inline disturb(n) {
-  disturbed[1] = disturbed[1] | bit(n);
-  disturbed[2] = disturbed[2] | bit(n)
+  disturbed[0] = disturbed[0] | bit(n);
+  disturbed[1] = disturbed[1] | bit(n)
 }
 
-#define own (_pid + 1)
+/* Merges witness n's root into the process's own, which is `b` and `e`. */
+inline merge(n) {
+  top = (ballot[n] > b -> ballot[n] : b);
+  if
+  :: outranks(endorsed[n], ballot[n], e, b) -> e = endorsed[n]; b = ballot[n]
+  :: else
+  fi;
+#ifdef WITHOUT_RECOVERING_PROMISES
+  top = (_pid == 2 -> b : top);
+#endif
+  b = top + (top - b) % 2;
+  top = 0
+}
+
+inline new_round() { counted = 0; disturbed[_pid] = 0 }
+
 active [2] proctype Publish() {
-  byte counted, n;
+  byte b = _pid + 1, e, counted, n, top;
   do
   :: atomic {
        majority(counted) ->
-       assert(published == PARENT || published == own);
-       published = own;
-       break
+       if
+#ifndef WITHOUT_ENDORSEMENT
+       :: e != b -> e = b; new_round()
+#endif
+       :: else ->
+          assert(published == 0 || published == rival(b));
+          published = rival(b);
+          break
+       fi
      }
   :: atomic {
+       b <= LAST_BALLOT ->
        pick(n, ~counted & caught_up);
-#ifdef WITHOUT_FIRST_COME
-       disk[n] = own;
-#else
-       disk[n] = (disk[n] == PARENT -> own : disk[n]);
-#endif
        if
-       :: has(disturbed[own], n) -> counted = 0; disturbed[own] = 0
-#ifdef WITHOUT_IDS
-       :: else -> counted = counted | bit(n)
+#ifdef WITHOUT_PROMISES
+       :: outranks(e, b, endorsed[n], ballot[n]) ->
 #else
-       :: else -> counted = counted | (disk[n] == own -> bit(n) : 0)
+       :: outranks(e, b, endorsed[n], ballot[n]) && b >= ballot[n] ->
 #endif
+          ballot[n] = b; endorsed[n] = e
+       :: else
+       fi;
+       if
+       :: has(disturbed[_pid], n) -> new_round()
+#ifndef WITHOUT_IDS
+       :: ballot[n] != b || endorsed[n] != e -> merge(n); new_round()
+#endif
+       :: else -> counted = counted | bit(n)
        fi;
        n = 0
      }
@@ -58,23 +88,11 @@ active [2] proctype Publish() {
 }
 
 active proctype Restart() {
-  byte heard, roots, n;
-  atomic { disk[0] = PARENT; caught_up = 6; disturb(0) }
+  byte b, e, heard, n, top;
+  atomic { ballot[0] = 0; endorsed[0] = 0; caught_up = 6; disturb(0) }
   do
   :: heard == 6 -> break
-  :: atomic { pick(n, 6 & ~heard); heard = heard | bit(n); roots = roots | bit(disk[n]); disturb(n) }
+  :: atomic { pick(n, 6 & ~heard); heard = heard | bit(n); merge(n); disturb(n); n = 0 }
   od;
-  atomic {
-    if
-#ifdef WITHOUT_WAITING_OUT_RIVALS
-    :: has(roots, 1) -> disk[0] = 1
-    :: has(roots, 2) -> disk[0] = 2
-#else
-    :: has(roots, 1) && (!has(roots, 2) || published == 1) -> disk[0] = 1
-    :: has(roots, 2) && (!has(roots, 1) || published == 2) -> disk[0] = 2
-#endif
-    :: roots == bit(PARENT)
-    fi;
-    caught_up = 7
-  }
+  atomic { ballot[0] = b; endorsed[0] = e; caught_up = 7 }
 }

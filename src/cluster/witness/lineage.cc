@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <ranges>
+#include <tuple>
 #include <utility>
 
 namespace shellcube::cluster {
@@ -14,9 +15,19 @@ std::uint32_t IdAt(const pb::Root& root, std::uint64_t version) {
   return listed ? root.lineage(static_cast<int>(back)) : 0;
 }
 
+auto BallotOf(const pb::Root& root) { return std::pair(root.ballot(), IdOf(root)); }
+
+auto RankOf(const pb::Root& root) {
+  const pb::Root& open = root.published() ? pb::Root::default_instance() : root;
+  return std::tuple(root.version(), root.published(), open.endorsed(),
+                    open.endorsed() > 0 ? IdOf(open) : 0, BallotOf(open));
+}
+
 }  // namespace
 
 void SetLineage(pb::Root& root, const pb::Root& parent, std::uint64_t random) {
+  root.clear_ballot();
+  root.clear_endorsed();
   root.set_parent_epoch_lineage(parent.epoch_lineage());
   root.clear_lineage();
   root.add_lineage(std::max(static_cast<std::uint32_t>(random), 1U));
@@ -40,8 +51,20 @@ bool Includes(const pb::Root& later, const pb::Root& earlier) {
   return IdOf(earlier) == 0 || IdOf(later) == 0 || IdAt(later, earlier.version()) == IdOf(earlier);
 }
 
-bool Outranks(const pb::Root& a, const pb::Root& b) {
-  return std::pair(a.version(), a.published()) > std::pair(b.version(), b.published());
+bool Outranks(const pb::Root& a, const pb::Root& b) { return RankOf(a) > RankOf(b); }
+
+bool Replaces(const pb::Root& root, const pb::Root& held) {
+  return Outranks(root, held) &&
+         (root.version() > held.version() || root.published() || BallotOf(root) >= BallotOf(held));
+}
+
+pb::Root MergeRoots(const pb::Root& a, const pb::Root& b) {
+  const auto [higher, lower] = Outranks(b, a) ? std::tie(b, a) : std::tie(a, b);
+  pb::Root merged = higher;
+  if (Outranks(higher, lower) && !Replaces(higher, lower)) {
+    merged.set_ballot(lower.ballot() + (IdOf(higher) < IdOf(lower) ? 1 : 0));
+  }
+  return merged;
 }
 
 bool Diverge(const pb::Root& a, const pb::Root& b) {

@@ -37,8 +37,20 @@ std::uint64_t LastPublished(const pb::Root& root);
 // Whether `earlier` is `later`, or is among the ancestors that it still lists.
 bool Includes(const pb::Root& later, const pb::Root& earlier);
 
-// Whether `a` replaces `b`: it is later, or has the same number and is the one that was published.
+// Roots with one number are rivals, and one round of Paxos chooses among them. A ballot is a
+// counter and the root's id, so it only ever proposes that root. Holding a root in a ballot is the
+// promise, and holding it *endorsed* in that ballot is the acceptance.
+inline bool IsEndorsed(const pb::Root& root) { return root.endorsed() == root.ballot() + 1; }
+
+// Whether `a` is later than `b`. Among rivals: the published, the last endorsed, the highest
+// ballot.
 bool Outranks(const pb::Root& a, const pb::Root& b);
+
+// Whether a witness that holds `held` may take `root`: it outranks it, and breaks no promise.
+bool Replaces(const pb::Root& root, const pb::Root& held);
+
+// The one that outranks the other, in a ballot high enough to replace it.
+pb::Root MergeRoots(const pb::Root& a, const pb::Root& b);
 
 // Whether they show that two different versions were published under one number.
 bool Diverge(const pb::Root& a, const pb::Root& b);

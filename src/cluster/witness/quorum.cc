@@ -38,7 +38,7 @@ bool SameWitnesses(const pb::Root& a, const pb::Root& b) {
 }
 
 bool WitnessMemory::Takes(const pb::WitnessRequest& request) const {
-  return Outranks(request.root(), root_) &&
+  return Replaces(request.root(), root_) &&
          (request.takeover() ||
           (caught_up_ && fork_.version() == 0 && !Diverge(request.root(), root_)));
 }
@@ -59,6 +59,8 @@ pb::WitnessReply WitnessMemory::Answer(const pb::WitnessRequest& request) {
   reply.set_version(root_.version());
   reply.set_id(IdOf(root_));
   reply.set_published(root_.published());
+  reply.set_ballot(root_.ballot());
+  reply.set_endorsed(root_.endorsed());
   if (root_.version() >= request.known_version() &&
       !IsVersion(root_, request.known_version(), request.known_id())) {
     *reply.mutable_root() = root_;
@@ -71,20 +73,18 @@ pb::WitnessReply WitnessMemory::Answer(const pb::WitnessRequest& request) {
 
 void Hearsay::Learn(const pb::Root& root) {
   if (Diverge(root, *highest)) return NoteFork(fork, ForkOf(root, *highest), *highest);
-  if (Outranks(root, *highest)) {
-    highest = std::make_shared<pb::Root>(root);
-    rival = nullptr;
-    if (root.published()) published = highest;
-    NoteFork(fork, {}, *highest);
-  } else if (root.published()) {
-    if (root.version() > published->version()) published = std::make_shared<pb::Root>(root);
-  } else if (!Outranks(*highest, root) && !SameVersion(*highest, root)) {
-    rival = std::make_shared<pb::Root>(root);
+  if (root.published() && root.version() > published->version()) {
+    published = std::make_shared<pb::Root>(root);
   }
+  if (Replaces(*highest, root) || !(Outranks(root, *highest) || Outranks(*highest, root))) return;
+  highest = root.published() ? published : std::make_shared<pb::Root>(MergeRoots(*highest, root));
+  NoteFork(fork, {}, *highest);
 }
 
 void Hearsay::LearnPublished(pb::Root root) {
   root.set_published(true);
+  root.clear_ballot();
+  root.clear_endorsed();
   Learn(root);
 }
 
@@ -130,7 +130,7 @@ std::vector<std::uint32_t> Inquiry::Unanswered() const {
 }
 
 Inquiry::Roll Inquiry::CallRoll() const {
-  Roll roll{.has_disk_quorum = HasReadDisks()};
+  Roll roll{.has_disk_quorum = HasReadDisks(/*at_one_moment=*/false)};
   for (const std::uint32_t node : WitnessesOf(*root_)) {
     const auto found = answers_.find(node);
     if (found == answers_.end()) {
@@ -144,9 +144,13 @@ Inquiry::Roll Inquiry::CallRoll() const {
 
 Inquiry::Step Inquiry::OnReply(int round, std::uint32_t node, const pb::WitnessReply& reply) {
   if (reply.has_root()) hearsay_.Learn(reply.root());
-  if (reply.published() && reply.version() > hearsay_.published->version() &&
-      IsVersion(*root_, reply.version(), reply.id())) {
-    hearsay_.LearnPublished(*root_);
+  const bool has_root = IsVersion(*root_, reply.version(), reply.id());
+  if (has_root && reply.version() > hearsay_.published->version()) {
+    pb::Root theirs = *root_;
+    theirs.set_published(reply.published());
+    theirs.set_ballot(reply.ballot());
+    theirs.set_endorsed(reply.endorsed());
+    hearsay_.Learn(theirs);
   }
   if (reply.has_fork()) NoteFork(hearsay_.fork, reply.fork(), *hearsay_.highest);
   hearsay_.stamps[node] = reply.stamp();
@@ -154,9 +158,11 @@ Inquiry::Step Inquiry::OnReply(int round, std::uint32_t node, const pb::WitnessR
     const auto before = stamps_before_.find(node);
     answers_[node] = {
         .version = reply.version(),
-        .id = reply.id(),
+        .in_step = has_root && (reply.published() || (reply.ballot() == root_->ballot() &&
+                                                      reply.endorsed() >= root_->endorsed())),
         .caught_up = reply.caught_up(),
         .undisturbed = before != stamps_before_.end() && before->second == reply.stamp(),
+        .same_boot = before != stamps_before_.end() && (before->second ^ reply.stamp()) >> 32U == 0,
     };
   }
   return Decide();
@@ -179,14 +185,16 @@ bool Inquiry::HasReadCaughtUp() const {
 }
 
 // An empty disk says nothing of the past. It only shows where one of the allowed faults lies, and
-// with more of them than are allowed nothing is proved.
-bool Inquiry::HasReadDisks() const {
+// with more of them than are allowed nothing is proved. Disks may also be lost one after another,
+// each just before it is heard. Those that haven't restarted since the round began were not.
+bool Inquiry::HasReadDisks(bool at_one_moment) const {
   const auto is_empty = [&](std::uint32_t node) {
     const auto found = answers_.find(node);
     return found != answers_.end() && found->second.version == 0;
   };
+  const auto counts = [&](const Answer& answer) { return answer.same_boot || !at_one_moment; };
   const bool is_new = kind_ == Kind::kFound && hearsay_.highest->version() == 1;
-  return IsQuorum(*root_, DiskQuorum, [](const Answer&) { return true; }) &&
+  return IsQuorum(*root_, DiskQuorum, counts) &&
          (is_new || std::ranges::count_if(WitnessesOf(*root_), is_empty) <= kMostFaults);
 }
 
@@ -197,11 +205,10 @@ bool Inquiry::IsForgotten(std::uint64_t version) const {
   });
 }
 
-bool Inquiry::IsHeld(const RootPtr& root, bool undisturbed) const {
-  return root && IsQuorum(*root, WriteQuorum, [&](const Answer& answer) {
-           return answer.caught_up && IsVersion(*root, answer.version, answer.id) &&
-                  (answer.undisturbed || !undisturbed);
-         });
+bool Inquiry::IsHeld(bool undisturbed) const {
+  return IsQuorum(*root_, WriteQuorum, [&](const Answer& answer) {
+    return answer.caught_up && answer.in_step && (answer.undisturbed || !undisturbed);
+  });
 }
 
 Inquiry::Step Inquiry::Decide() {
@@ -210,18 +217,27 @@ Inquiry::Step Inquiry::Decide() {
 
   // A witness that acknowledged, lost its disk and recovered from the others before they had the
   // version has disturbed one of them. Such a round proves nothing.
-  for (const RootPtr& root : {root_, hearsay_.rival}) {
-    if (!root || root->version() <= hearsay_.published->version()) continue;
+  if (root_->version() > hearsay_.published->version()) {
     const bool has_child =
-        hearsay_.highest->version() > root->version() && Includes(*hearsay_.highest, *root);
-    if (has_child || IsHeld(root, /*undisturbed=*/true)) hearsay_.LearnPublished(*root);
+        hearsay_.highest->version() > root_->version() && Includes(*hearsay_.highest, *root_);
+    const bool is_held = IsHeld(/*undisturbed=*/true);
+    if (has_child || (is_held && IsEndorsed(*root_))) {
+      hearsay_.LearnPublished(*root_);
+    } else if (is_held) {
+      pb::Root endorsed = *root_;
+      endorsed.set_endorsed(endorsed.ballot() + 1);
+      hearsay_.Learn(endorsed);
+    }
   }
 
   const bool same_witnesses = SameWitnesses(*root_, *hearsay_.highest);
   if (!needed_version_) {
     if (!same_witnesses) return NewRound();
     const bool may_use_disks = kind_ == Kind::kRecover || kind_ == Kind::kFound;
-    if (!HasReadCaughtUp() && !(may_use_disks && HasReadDisks())) return Step::kWait;
+    if (!HasReadCaughtUp()) {
+      if (!may_use_disks || !HasReadDisks(/*at_one_moment=*/false)) return Step::kWait;
+      if (!HasReadDisks(/*at_one_moment=*/true)) return NewRound();
+    }
     rests_on_disks_ = !HasReadCaughtUp();
     needed_version_ = hearsay_.highest->version();
     const std::uint64_t last = LastPublished(*root_);
@@ -230,15 +246,11 @@ Inquiry::Step Inquiry::Decide() {
     if (last >= kLineageLength && IsForgotten(last - kLineageLength + 2)) hearsay_.Dispute();
     if (reminds_) return NewRound();
   }
-  reminds_ = reminds_ && !IsHeld(root_, /*undisturbed=*/false);
-  if (!reminds_ &&
-      (hearsay_.published->version() >= *needed_version_ || (is_recovery() && !hearsay_.rival))) {
+  reminds_ = reminds_ && !IsHeld(/*undisturbed=*/false);
+  if (!reminds_ && (hearsay_.published->version() >= *needed_version_ || is_recovery())) {
     return Step::kDone;
   }
-  const bool must_repeat = !SameVersion(*root_, *hearsay_.highest) ||
-                           IsHeld(root_, /*undisturbed=*/false) ||
-                           IsHeld(hearsay_.rival, /*undisturbed=*/false);
-  return must_repeat ? NewRound() : Step::kWait;
+  return root_ != hearsay_.highest || IsHeld(/*undisturbed=*/false) ? NewRound() : Step::kWait;
 }
 
 }  // namespace shellcube::cluster

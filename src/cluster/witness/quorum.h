@@ -34,13 +34,13 @@ bool SameWitnesses(const pb::Root& a, const pb::Root& b);
 class WitnessMemory {
  public:
   // `stored` may be old or empty. `boot` is random.
-  WitnessMemory(pb::Root stored, std::uint64_t boot) : root_(std::move(stored)), stamp_(boot) {}
+  WitnessMemory(pb::Root stored, std::uint64_t boot)
+      : root_(std::move(stored)), stamp_(boot << 32U) {}
 
   [[nodiscard]] const pb::Root& root() const { return root_; }
   [[nodiscard]] bool caught_up() const { return caught_up_; }
   // Whether to sync the request's root before answering. Until it has caught up it takes none, so
-  // an empty disk stays empty, whoever writes to it. Of two roots with one number it keeps the
-  // first.
+  // an empty disk stays empty, whoever writes to it.
   [[nodiscard]] bool Takes(const pb::WitnessRequest& request) const;
 
   void OnSynced(const pb::Root& root);
@@ -51,7 +51,7 @@ class WitnessMemory {
  private:
   pb::Root root_;
   bool caught_up_ = false;
-  std::uint64_t stamp_;
+  std::uint64_t stamp_;  // Its upper half is drawn at each start, and its lower half counts.
   std::map<std::string, std::uint64_t> boots_;  // Of the others that it has helped to recover.
   pb::Fork fork_;
 };
@@ -62,8 +62,7 @@ using RootPtr = std::shared_ptr<const pb::Root>;
 struct Hearsay {
   RootPtr highest = std::make_shared<pb::Root>();  // Committed, but perhaps not published.
   RootPtr published = highest;
-  RootPtr rival;  // Another root with the number of `highest`, while neither is known as published.
-  pb::Fork fork;  // Of version 0 unless there is one.
+  pb::Fork fork;                                  // Of version 0 unless there is one.
   std::map<std::uint32_t, std::uint64_t> stamps;  // The last heard from each node.
 
   // Any committed root may be learnt, from any source.
@@ -120,18 +119,19 @@ class Inquiry {
  private:
   struct Answer {
     std::uint64_t version = 0;
-    std::uint32_t id = 0;
+    bool in_step = false;  // It has the round's root, in the same ballot and at least as endorsed.
     bool caught_up = false;
     bool undisturbed = false;  // Its stamp is the one heard before the round began.
+    bool same_boot = false;    // As when it was heard before the round began.
   };
 
   Step NewRound();
   template <class Predicate>
   [[nodiscard]] bool IsQuorum(const pb::Root& root, int (*size)(int), Predicate counts) const;
   [[nodiscard]] bool HasReadCaughtUp() const;
-  [[nodiscard]] bool HasReadDisks() const;
+  [[nodiscard]] bool HasReadDisks(bool at_one_moment) const;
   [[nodiscard]] bool IsForgotten(std::uint64_t version) const;
-  [[nodiscard]] bool IsHeld(const RootPtr& root, bool undisturbed) const;
+  [[nodiscard]] bool IsHeld(bool undisturbed) const;
 
   Hearsay& hearsay_;
   Kind kind_;

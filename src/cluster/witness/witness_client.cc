@@ -77,10 +77,6 @@ std::unexpected<Error> NoQuorum(const Inquiry& inquiry, const Hearsay& hearsay) 
         std::format("Start them: {} of the {} must answer.",
                     is_restarting ? DiskQuorum(all) : WriteQuorum(all), all));
   }
-  if (hearsay.rival) {
-    return fail("the witnesses are split between two versions of one number",
-                "The catalog lost a commit that was being published.");
-  }
   return fail("too few witnesses have synced it", "See their logs, and check their disks.");
 }
 

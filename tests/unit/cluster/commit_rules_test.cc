@@ -85,8 +85,19 @@ TEST(Lineage, TellsAncestorsFromRivalsAndForks) {
   EXPECT_TRUE(Includes(child(ours, 4), parent));
   EXPECT_FALSE(Includes(child(ours, 4), lost));
   EXPECT_FALSE(Includes(parent, ours));
-  EXPECT_FALSE(Outranks(lost, ours));
-  EXPECT_TRUE(Outranks(published(ours), lost));
+  EXPECT_TRUE(Replaces(published(ours), lost));
+
+  // An endorsement outranks a higher ballot, but must outbid it too.
+  pb::Root endorsed = ours;
+  endorsed.set_endorsed(1);
+  EXPECT_TRUE(Replaces(lost, ours));
+  EXPECT_FALSE(Replaces(lost, endorsed));
+  EXPECT_FALSE(Replaces(endorsed, lost));
+  const pb::Root merged = MergeRoots(lost, endorsed);
+  EXPECT_TRUE(SameVersion(merged, ours));
+  EXPECT_TRUE(Replaces(merged, lost) && Replaces(merged, endorsed));
+  EXPECT_FALSE(IsEndorsed(merged));
+  EXPECT_EQ(child(merged, 4).ballot() + child(merged, 4).endorsed(), 0);
 
   EXPECT_FALSE(Diverge(child(ours, 4), lost));
   EXPECT_FALSE(Diverge(published(ours), lost));

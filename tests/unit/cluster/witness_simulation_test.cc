@@ -42,7 +42,7 @@ class WitnessWorld : public simulation::World {
     RunFor(1s);
     const auto before = std::pair(reads_, seen_);
     RunFor(500ms);
-    if (has_lost_too_much_ || IsSplit()) return;  // These may take an operator.
+    if (has_lost_too_much_) return;  // That may take an operator.
     EXPECT_GT(reads_, before.first) << "reads are stuck";
     EXPECT_GT(seen_, before.second) << "commits are stuck";
   }
@@ -160,17 +160,6 @@ class WitnessWorld : public simulation::World {
       EXPECT_LT(stale, ReadQuorum(static_cast<int>(witnesses.size())))
           << "a quorum lacks " << version;
     }
-  }
-
-  // Whether there are rivals for the highest number, and no disk says which was published.
-  [[nodiscard]] bool IsSplit() const {
-    const auto roots = nodes_ | std::views::transform([](const Node& node) -> const pb::Root& {
-                         return node.disks.back();
-                       });
-    const pb::Root& highest = *std::ranges::min_element(roots, Outranks);
-    return std::ranges::any_of(roots, [&](const pb::Root& root) {
-      return !highest.published() && !Outranks(highest, root) && !SameVersion(highest, root);
-    });
   }
 
   void Commit() {

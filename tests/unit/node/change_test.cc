@@ -93,6 +93,44 @@ TEST_F(ChangeTest, ACommitThatTheCatalogLostBeforeItsPublicationIsNotAcknowledge
   EXPECT_TRUE(cluster_.Publish(second));
 }
 
+TEST_F(ChangeTest, WitnessesThatAreSplitBetweenRivalsSettleOnOne) {
+  const pb::Root parent = Load("first")->root;
+  const std::array rivals = {cluster::EmptyChild({.root = parent}, 7),
+                             cluster::EmptyChild({.root = parent}, 8)};
+  for (int i = 0; i < nodes_.nodes.size(); ++i) {
+    pb::WitnessRequest request;
+    *request.mutable_root() = rivals.at(i % 2);
+    nodes_.admin
+        ->Ask<pb::WitnessReply>(nodes_.nodes[i].address(), request, {}, std::chrono::minutes(1))
+        .value();
+  }
+  ASSERT_EQ(parent.witnesses_size(), 6);  // Three and three, where publishing takes four.
+  EXPECT_TRUE(cluster_.Publish(rivals[1]));
+  EXPECT_TRUE(cluster_.Publish(rivals[0]).error().Is(code::kConflict));
+}
+
+TEST_F(ChangeTest, AfterALeaseThatCouldNotBeRenewedTheNextIsLonger) {
+  const auto catalog = std::make_shared<cluster::MemoryCatalog>();
+  catalog->RestartFrom(catalog_->Copy());
+  std::atomic<int> renewals = 0;
+  catalog->on_renew = [&]() -> Result<bool> {
+    ++renewals;
+    renewals.notify_all();
+    return Fail(code::kUnavailable, "the leader is out of reach");
+  };
+  cluster::Cluster writer({}, *nodes_.admin, catalog);
+  const auto lifetime_of_a_change = [&](int outlasted_renewals) {
+    const auto change = Change::Begin(writer, {.lifetime = std::chrono::seconds(1)}).value();
+    for (int seen = 0; seen < outlasted_renewals; seen = renewals) renewals.wait(seen);
+    return cluster::ChangesIn(catalog->List(cluster::kChangesPrefix).value())
+        ->front()
+        .record.lifetime_s();
+  };
+  EXPECT_EQ(lifetime_of_a_change(12),
+            1);  // They are 200 ms apart, and the pin's lease has some too.
+  EXPECT_EQ(lifetime_of_a_change(0), 2);
+}
+
 TEST_F(ChangeTest, APublishedCommitThatTheCatalogLostIsPutBack) {
   const cluster::MemoryCatalog::Disk old = catalog_->Copy();
   Load("first");
