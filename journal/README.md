@@ -25,7 +25,7 @@ The last column gives each conclusion that was **later withdrawn**, and where.
 | [short-memory](short-memory.md) | Why did a real limit on memory collapse throughput? | |
 | [rereads](rereads.md) | What if an evicted page comes back different? | |
 | [reading-files](reading-files.md) | How are Parquet and CSV read quickly? | That a tokenizer of our own would gain little, further down the entry |
-| [misread-files](misread-files.md) | Which files loaded as other facts? | |
+| [misread-files](misread-files.md) | Which files loaded as other facts? | That sentinels and totals with no word can't be told, further down the entry |
 | [batches-and-labels](batches-and-labels.md) | Who numbers labels, and what identifies a batch? | |
 | [large-dictionaries](large-dictionaries.md) | What if a dictionary outgrows a node? | |
 | [staging](staging.md) | How does each row reach its builder exactly once? | |
@@ -73,13 +73,14 @@ The last column gives each conclusion that was **later withdrawn**, and where.
 
 | Entry | Asks | Withdrawn |
 |---|---|---|
-| [witnesses](witnesses.md) | How does no query go back in time, with old or empty disks? | That the catalog may stand in for a witness, which lost a batch, and skipped version numbers: [its later section](witnesses.md#quorum-intersection) |
+| [witnesses](witnesses.md) | How does no query go back in time, with old or empty disks? | That the catalog may stand in for a witness, which lost a batch, and skipped version numbers: [its later section](witnesses.md#quorum-intersection). That a witness should keep the first of two rivals: [the next](witnesses.md#rivals) |
 | [catalog-members](catalog-members.md) | How does an etcd member return with an old disk? | That 8 s of silence finds every member that has diverged, further down the entry |
 | [controller](controller.md) | How are moves, repairs and clean-up planned? | |
 | [recovery](recovery.md) | What becomes of users, keys and backups after a loss? | That matching tables by id finds every later withdrawal: [what-stays-erased](what-stays-erased.md) |
 | [what-stays-erased](what-stays-erased.md) | How do withdrawn people stay gone, and files count once? | |
 | [erasure-and-cubes](erasure-and-cubes.md) | Why does a withdrawal read the whole table? | That nothing is subtracted: [learned cuboids](learned-cuboids.md#erasures) are |
 | [erasure-on-full-disks](erasure-on-full-disks.md) | How are facts erased with no room for a second copy? | |
+| [releases](releases.md) | How is an old epoch kept, and a batch replaced? | |
 | [rights](rights.md) | How does a `revoke` hold against open transactions? | |
 | [policies](policies.md) | Where is a row policy applied, and what can be said of a small group? | |
 | [sharing](sharing.md) | Where do a group's code lists, cohorts and views live? | |

@@ -29,6 +29,21 @@ Rules about words are in English, with a few other languages' words for "total".
 from a value, and needs `--null`. Nor can a total with no word in it be told from a fact whose levels are NULL, unless
 the table has an entity.
 
+## Sentinels and totals, after all
+
+The last paragraph was too quick. Neither can be told from one value, but both show in a whole file, so they are judged once every row is read.
+A verdict for each piece would have refused a clean file whenever a short last piece lacked the neighbours.
+
+| Choice | Not taken | Why |
+|---|---|---|
+| A run of nines is doubted only if it is far from every other value | doubting each -999 | balances and platelet counts have real ones |
+| A lone 999 or -99 gets a note | refusing it | in a few rows it is as likely real |
+| The candidate for a total is a measure's largest value | the first and last rows | `ROLLUP` puts it anywhere, and pieces are read in any order |
+| 1, 2, 3 with a NULL level gets a note | refusing it | it is what anybody's first small file holds |
+| Among commas, backslashes are doubted unless a quote or another backslash shows that they are plain | always, as among tabs | `C:\new` beside `C:\data` is an ordinary CSV file |
+
+The thresholds are reasoned, and were not fitted to any collection of real files. A sample written again in 78 ways showed no silent misreading by `load` or `infer`.
+
 ## One large row group
 
 Each piece read its columns' whole chunks. Arrow's page reader skips a page by reading it, so a buffered stream would
