@@ -110,9 +110,10 @@ Result<Bytes> Coordinator::Run(const ViewPtr& view, pb::RunRequest request, Wait
     request.clear_user();
     request.clear_statement();
     reply.set_path(pb::QUERY_PATH_RESULT_CACHE);
-    answer = cache_.Get(
-        epoch, std::format("{:016x}{}", view->state().lineage(), request.SerializeAsString()),
-        waiter, compute);
+    answer = cache_.Get(view->present_epoch(),
+                        std::format("{:016x}{:016x}{}", view->state().lineage(), epoch,
+                                    request.SerializeAsString()),
+                        waiter, compute);
   } else {
     answer = compute();
   }

@@ -61,6 +61,8 @@ class View {
   }
 
   [[nodiscard]] const pb::State& state() const { return snapshot_->state; }
+  // The version's own, even in the view of a release.
+  [[nodiscard]] std::uint64_t present_epoch() const { return snapshot_->root.epoch(); }
   [[nodiscard]] const TableView* FindTable(std::uint32_t id) const;
   // The joint slices of those tables, as if they were the first one's. The nodes are sent them the
   // first time. It lives as long as the view. Requires: the view has the tables, and they differ.

@@ -137,6 +137,30 @@ def test_a_session_reads_only_what_it_asked_for(study):
             session.execute(read)
 
 
+def test_a_cached_answer_belongs_to_one_release(study):
+    epoch, release = study.cluster.status()["epoch"], study.release()
+    study.load("three", "4,new,10000")
+    assert study.sums(release) == [1111]
+    with study.cluster.connect(options=f"-c shellcube.release={release}") as session:
+        plan = session.execute(f"EXPLAIN ANALYZE SELECT sum(n) FROM {study.name}").fetchall()
+    assert "result cache" in str(plan)
+    study.cluster.run("release drop", release)
+    assert study.sums(study.release("r", "--epoch", epoch - 1)) == [11]
+
+
+def test_a_join_reads_each_table_as_the_release_has_it(study):
+    other = f"{study.name}_labs"
+    study.cluster.create(SCHEMA.format(other, study.name, "bigint"))
+    study.cluster.load(other, "first", study.file("labs", "1,x,2", "3,x,3"))
+    release = study.release()
+    study.cluster.load(other, "later", study.file("later", "2,x,5"))
+    study.load("fixed", "2,a,10000", replace="two")
+    join = f"SELECT sum(a.n * b.n) FROM {study.name} a JOIN {other} b USING ({study.name}_id)"
+    with study.cluster.connect(options=f"-c shellcube.release={release}") as session:
+        assert session.execute(join).fetchone() == (101 * 2 + 1000 * 3,)
+    assert study.cluster.query(join) == [(1 * 2 + 10010 * 5,)]
+
+
 def test_a_name_means_one_epoch(study):
     cluster = study.cluster
     epoch, first = cluster.status()["epoch"], study.release()
