@@ -80,6 +80,10 @@ class Expressions(ABC):
         """Whether to risk a shape that brings facts to the gateway."""
         return self.chance(0.7 if "any_shape" in self.features else 0.02)
 
+    def ventures(self):
+        """Whether to use a shape that the nodes run only in steps, for each participant."""
+        return self.uses("studies", 0.7) or self.strays()
+
     def name(self, prefix):
         self.names += 1
         return f"{prefix}{self.names}"
@@ -191,7 +195,7 @@ class Expressions(ABC):
 
     def aggregate(self, scope, kind, for_window=False):
         features = [""] + [name for name in self.features if name in rules.AGGREGATES]
-        if (scope.by_person or for_window) and not self.strays():
+        if (scope.by_person or for_window) and not self.ventures():
             features = [""]
         choices = self.rules_for(rules.AGGREGATES, features, kind)
         if for_window:
@@ -241,12 +245,15 @@ class Expressions(ABC):
         keys = [self.pick(ids)] if ids and (not free or self.chance(0.5)) else []
         if free and self.chance(0.5):
             keys.append(self.varying(scope, self.some_type(scope)))
+        elif not free and (free := self.ventures()) and self.chance(0.3):
+            keys.append(self.varying(scope, self.some_type(scope)))
         partition = phrase("PARTITION BY ", listed(keys)) if keys else ""
         order, frame = self.sort_keys(scope), ""
         if kind == "rank" and self.chance(0.5):
             call = phrase(self.pick(rules.RANKS))
         elif kind == "rank":
-            call, order = phrase("row_number()"), order + shown
+            numbering = "ntile(3)" if free and self.chance(0.3) else "row_number()"
+            call, order = phrase(numbering), order + shown
         elif self.chance(0.4):
             rule = self.pick(rules.POSITIONS) if free else rules.POSITIONS[0]
             call = self.fill(rule, scope, "", 0, kind)
@@ -257,5 +264,9 @@ class Expressions(ABC):
             frame = self.pick(rules.FRAMES_OF_PEERS)
             if not free or self.chance(0.3):
                 order, frame = [], ""
+            elif self.uses("studies", 0.5):
+                by = self.pick(list(rules.FRAMES_OF_VALUES))
+                order = [self.directed(self.varying(scope, by))]
+                frame = self.pick(rules.FRAMES_OF_VALUES[by])
         clauses = [partition, phrase("ORDER BY ", listed(order)) if order else "", frame]
         return node(kind, call, " OVER (", listed(clauses, " "), ")")

@@ -149,7 +149,7 @@ class Queries(Sources):
         inner = replace(scope, nesting=scope.nesting + 1)
         types = types or ["id"] * self.chance(0.8) + [self.some_type(scope)] * self.chance(0.4)
         types = types or ["id"]
-        inner = replace(inner, by_person=scope.by_person and (types == ["id"] or self.strays()))
+        inner = replace(inner, by_person=scope.by_person and (types == ["id"] or self.ventures()))
         left, right = self.query(inner, types), self.nested(inner, types)
         operator = self.pick(SET_OPERATORS)
         tree = node("query", "(", left.tree, f") {operator} (", right.tree, ")")
@@ -232,10 +232,10 @@ class Queries(Sources):
         return self.simple_query(scope, types)
 
     def simple_query(self, scope, types=None):
-        if scope.by_person and self.chance(0.1) and (not (types or scope.outer) or self.strays()):
+        if scope.by_person and self.chance(0.1) and (not (types or scope.outer) or self.ventures()):
             return self.first_of_each(scope, types)
         if scope.by_person:
-            groups = self.chance(0.45) and (not scope.outer or self.strays())
+            groups = self.chance(0.45) and (not scope.outer or self.ventures())
         else:
             # A plain select shows all that a lateral subquery gives.
             groups = self.chance(0.6 if "lateral" in self.features and not scope.nesting else 0.93)
@@ -243,7 +243,9 @@ class Queries(Sources):
         return self.limited(query) if self.may_limit(scope) else query
 
     def may_limit(self, scope):
-        return self.chance(0.3) and (not scope.by_person or self.strays())
+        return self.chance(0.3) and (
+            not scope.by_person or self.strays() or (scope.outer and self.ventures())
+        )
 
     def nested(self, scope, types=None):
         self.queries_left -= 1

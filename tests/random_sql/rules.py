@@ -48,10 +48,13 @@ FEATURES = {
     "errors": 0.15,
     "parameters": 0.06,
     "writes": 0.08,
+    "studies": 0.2,  # Any window, join, limit or series, as long as it keeps to one participant.
 }
 
 # Features that act on each other, and that independent draws would seldom bring together alone.
 MEETINGS = [
+    ["studies", "windows", "aggregate_clauses"],
+    ["studies", "joins", "lateral", "subqueries"],
     ["lateral", "outer_anywhere", "grouping_sets"],
     ["subqueries", "outer_anywhere"],
     ["subqueries", "infinities"],
@@ -157,6 +160,14 @@ EXPRESSIONS = {
             ({T} {order} {quantifier} ({rows:T})); (({id}, {T}) {within} ({rows:id,T}))
             ({T} {order} ({one:T})); ({T} = ANY (ARRAY({rows:T})))""",
     ),
+    "studies": _by_type(
+        int="""extract(year FROM age({date}, {date}))::int; extract(quarter FROM {date})::int
+            date_part('month', age({date}, {date}))::int; extract(isodow FROM {date})::int
+            (hashtext(({id})::text) % 100); (('x' || left(md5(({id})::text), 3))::bit(12)::int)""",
+        date="""date_trunc('year', {date} + {int} % 400)::date; date_trunc('week', {date})::date
+            ({date} - {int} % 30 * interval '1 month')::date; ({date} + interval '1 year')::date""",
+        bool="starts_with({text}, {text}); ({text} LIKE left({text}, 1) || '%')",
+    ),
     "intervals": _by_type(
         interval="""age({date}, {date}); age({date}, {date}); ({int} * interval '1 day')
             make_interval(months => {int} % 3, days => {int}); make_interval(hours => {int})
@@ -244,6 +255,7 @@ AGGREGATES = {
         text="string_agg({text}, ',')",
         interval="sum({interval})",
     ),
+    "studies": _by_type(bigint="count(DISTINCT ({id}, {T}))", text="string_agg({text}, '>')"),
     "volatile": _by_type(bigint="count(DISTINCT {noise})"),
 }
 ORDER_MATTERS = ("any_value", "string_agg")
@@ -267,5 +279,19 @@ FRAMES_OF_PEERS = _rules("""
 POSITIONS = _rules("""
     first_value({T}); last_value({T}); lag({T}); lead({T}, 2); nth_value({T}, 2)
 """)
+# For a window that has one sort key, of that type.
+FRAMES_OF_VALUES = _by_type(
+    int="RANGE 5 PRECEDING; RANGE BETWEEN 1 FOLLOWING AND 30 FOLLOWING EXCLUDE TIES",
+    date="RANGE '1 month' PRECEDING; RANGE BETWEEN '1 year 1 day' PRECEDING AND '1 day' PRECEDING",
+)
+# Rows that each outer row gives, and their type.
+SERIES = [
+    ("generate_series({int} % 3, {int} % 6)", "int"),
+    ("generate_series(4, {int} % 4, -2)", "int"),
+    ("generate_series(({date})::timestamp, '2018-06-01', '5 months')", "timestamp"),
+    ("unnest(ARRAY[{T}, {T}])", "T"),
+    ("unnest(string_to_array({text}, 'o'))", "text"),
+    ("(VALUES ({T}), ({T}))", "T"),
+]
 FRAMES_OF_ROWS = _rules("ROWS 1 PRECEDING; ROWS BETWEEN 1 FOLLOWING AND UNBOUNDED FOLLOWING")
 DIRECTIONS = ["", "", " DESC", " DESC", " DESC NULLS LAST", " NULLS FIRST"]

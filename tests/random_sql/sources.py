@@ -90,11 +90,14 @@ class Sources(Expressions):
             scope.outer and self.chance(0.06)
         ):
             left = self.own_table(scope)
+        elif not scope.outer and self.uses("studies", 0.2):
+            people = self.aliased("people", tables.OWN["people"], many=False)
+            left = self.join(scope, people, self.relation(scope))
         else:
             left = self.relation(scope)
         if lateral:
             inside = replace(scope, columns=left.columns, many=left.many).inside()
-            query = self.one_row(inside) if left.many and not self.strays() else None
+            query = self.one_row(inside) if left.many and not self.ventures() else None
             right = self.derived(inside, "LATERAL ", query)
             how = self.pick([(", ", ""), (" JOIN ", " ON true"), (" LEFT JOIN ", " ON true")])
             tree = node("from", left.tree, how[0], right.tree, how[1])
@@ -104,7 +107,7 @@ class Sources(Expressions):
         while self.uses("joins", 0.6 / (1 + scope.nesting)) and len(left.tree.children()) < 3:
             if left.many and (self.queries_left <= 0 or scope.rescanned or self.chance(0.45)):
                 right = self.own_table(scope)
-            elif left.many and self.chance(0.75) and not self.strays():
+            elif left.many and self.chance(0.75) and not self.ventures():
                 right = self.one_row_each(scope)
             else:
                 right = self.relation(scope)
@@ -112,7 +115,18 @@ class Sources(Expressions):
             left = self.join(scope, left, right)
             if self.chance(0.75):
                 break
-        return left
+        return self.with_series(scope, left) if self.uses("studies", 0.2) else left
+
+    def with_series(self, scope, left):
+        rule, kind = self.pick(rules.SERIES)
+        inner = replace(scope, columns=left.columns, many=left.many)
+        bound, name = self.some_type(inner), self.name("c")
+        rows = self.fill(rule, inner, "", 0, bound)
+        columns = {name: kind.replace("T", bound)}
+        right = self.aliased(rows, columns, many=False, after=f"({name})")
+        how = self.pick([" JOIN LATERAL ", " LEFT JOIN LATERAL "])
+        tree = node("from", left.tree, how, right.tree, " ON true")
+        return Source(tree, left.columns + right.columns * 3, left.many)
 
     def tie(self, left, right):
         """An equality between the sides, on the participant if it can be."""
@@ -133,7 +147,7 @@ class Sources(Expressions):
         if not tie or self.chance(0.3):
             tests.append(self.comparison(left.columns, right.columns, both))
         how = self.pick(["JOIN", "JOIN", "LEFT JOIN" if left.many else "RIGHT JOIN"])
-        if self.strays():
+        if self.ventures():
             how = self.pick(JOINS if tie else JOINS[:-1])
         condition = listed(map(self.optional, tests), " AND ")
         tree = node("from", left.tree, f" {how} ", right.tree, " ON ", condition)
