@@ -71,6 +71,9 @@ def test_explain_estimates_the_rows_that_reach_the_gateway(session, sql, rows):
 def test_explain_says_what_it_could_not_estimate_and_raises_no_data_error(session):
     scan = scan_of(session, "SELECT pid FROM visits WHERE age > (SELECT max(kind) FROM large)")
     assert scan["Estimated Rows to Gateway"] == 3000 and "Estimate Ignores" in scan
+    pairs = "SELECT a.dx FROM visits a JOIN visits b USING (pid) WHERE b.age = 5"
+    scan = scan_of(session, f"{pairs} AND a.year > (SELECT min(kind) FROM large)")
+    assert scan["Estimated Rows to Gateway"] == session.execute(pairs).rowcount
     for condition in ("1 / age > 0", "age > (SELECT max(1 / age) FROM plain.visits)"):
         assert scan_of(session, f"SELECT pid FROM visits WHERE {condition}")["Table"] == "visits"
 
@@ -88,8 +91,8 @@ def test_explain_runs_nothing_that_has_effects(session):
     [
         ("SELECT (SELECT xmlagg(xmltext(dx)) FROM visits)", "xmlagg"),
         ("WITH v AS MATERIALIZED (SELECT *, random() FROM visits) SELECT count(*) FROM v", '"v"'),
-        ("SELECT count(*) FROM (SELECT dx FROM visits OFFSET random()) v", "."),
-        ("SELECT count(*) FROM (TABLE visits EXCEPT ALL TABLE plain.visits) v", "."),
+        ("SELECT count(*) FROM (SELECT dx FROM visits OFFSET random()) v", "LIMIT|OFFSET|random"),
+        ("SELECT lab FROM visits EXCEPT ALL SELECT lab FROM plain.visits", "EXCEPT"),
         ("SELECT pid FROM visits WHERE nextval('s') = 5", "nextval"),
         ("SELECT 1 WHERE 'x' IN (SELECT dx || random() FROM visits)", "subquery"),
         (
@@ -101,7 +104,9 @@ def test_explain_runs_nothing_that_has_effects(session):
 )
 def test_a_short_answer_is_not_told_to_add_a_limit(session, sql, construct):
     session.execute("CREATE TEMPORARY SEQUENCE s; SET shellcube.max_streamed_rows = 100")
-    with pytest.raises(errors.ProgramLimitExceeded, match=f"cannot compute.*{construct}") as raised:
+    with pytest.raises(
+        errors.ProgramLimitExceeded, match=f"cannot compute.*({construct})"
+    ) as raised:
         session.execute(sql)
     assert "LIMIT" not in raised.value.diag.message_hint
 

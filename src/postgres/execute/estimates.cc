@@ -108,11 +108,20 @@ bool ReadsAny(Node* expression, const Bitmapset* arguments) {
   return AnyChild(expression, [&](Node* child) { return ReadsAny(child, arguments); });
 }
 
+// The steps, with each condition that needs those arguments taken as true.
+Node* Assuming(Node* steps, const Bitmapset* unknown) {
+  const bool is_test = IsA(steps, OpExpr) || IsA(steps, ScalarArrayOpExpr) || IsA(steps, NullTest);
+  if (is_test && exprType(steps) == BOOLOID && ReadsAny(steps, unknown))
+    return makeBoolConst(true, false);
+  return MapChildren(steps, [&](Node* child) { return Assuming(child, unknown); });
+}
+
 // Drops the conditions that need those arguments, and makes such keys constant.
 Request Without(const Request& request, const Bitmapset* unknown) {
   Request known = request;
   const bool drops_joins = ReadsAny(AsNode(request.joins), unknown);
   if (drops_joins) known.joins = NIL;
+  if (known.steps != NIL) known.steps = AsList(Assuming(AsNode(known.steps), unknown));
   const auto is_known = [&](Node* expression) {
     Node* whole = WithInputs(request, expression);
     return !ReadsAny(whole, unknown) && !(drops_joins && ReadsJoinedTable(whole));
@@ -144,9 +153,11 @@ std::optional<Scan::Estimate> Scan::EstimateRows(const Snapshot& snapshot) const
     values.push_back(is_null ? SqlValue() : value);
   }
   std::optional<Estimate> result;
+  const Request known = Without(request_, unknown);
+  if (ReadsAny(AsNode(known.steps), unknown)) return result;
   // A plan can be shown though running it fails.
   Succeeds([&] {
-    const Request bound = Bind(Without(request_, unknown),
+    const Request bound = Bind(known,
                                {.count = list_length(arguments_),
                                 .is_pending = [](int /*number*/) { return false; },
                                 .evaluate = [&](int number) { return values[number]; }},

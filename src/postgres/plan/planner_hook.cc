@@ -15,6 +15,7 @@
 #include "postgres/plan/samples.h"
 #include "postgres/plan/scan_entry.h"
 #include "postgres/plan/small_counts.h"
+#include "postgres/plan/sorted_picks.h"
 #include "postgres/plan/subqueries.h"
 #include "postgres/plan/switches.h"
 #include "postgres/plan/tables.h"
@@ -176,6 +177,7 @@ Query* Pushed(Query* query) {
     if (left == nullptr) return trial;
     stored = lappend(stored, makeString(left));
   }
+  SimplifySortedPicks(AsNode(query));
   PushEverywhere(AsNode(query), NIL);
   return query;
 }
