@@ -47,8 +47,22 @@ the regions. Every pair of answers was equal.
 | A cohort | 4.48 | 4.43 | 0.99 |
 | `HAVING` on each participant | 5.66 | 6.22 | 1.10 |
 
-A list of consenting participants is sent as ranges of ids, found once an epoch. With a random 90% consenting, the same six queries took 16 to 35 ms. By hand, as
-`IN (SELECT ... FROM consent)`, they took 250 to 440 ms, before joins between tables ran on the nodes.
+A list of consenting participants is sent as ranges of ids, which each gateway finds once an epoch. By hand it is `IN (SELECT ... FROM consent)`, a join on the nodes. With a
+random 90% consenting, at a load of about 120, as medians of 26 to 68 runs:
+
+| Query | By hand | By policy | Ratio |
+|---|---|---|---|
+| Sums by year | 77 | 23 | 0.30 |
+| Distinct participants by diagnosis | 100 | 30 | 0.30 |
+| A filter on a measure | 68 | 30 | 0.43 |
+| Grouped by `upper(clinic)` | 106 | 29 | 0.28 |
+| A cohort | 29 | 26 | 0.90 |
+| `HAVING` on each participant | 91 | 60 | 0.66 |
+
+The cohort first took 44 ms, or 1.5 times. The ranges were repeated in each entity aggregate, as a condition on members must be. Now only those that can fail have them.
+
+Ranges won't hold at 50 million scattered participants: by arithmetic, each request would carry tens of megabytes. A semi-join would, but a cuboid with entity aggregates can't be turned into steps. That needs the nodes
+to take a slice's set of entities from another table before any scan, which was not built.
 
 ## Small counts
 

@@ -1,5 +1,6 @@
 #include "gateway/erased_rows.h"
 
+#include <array>
 #include <set>
 
 #include "query/cuboid/building.h"
@@ -56,6 +57,19 @@ void KeepOnly(const Expr& is_remaining, pb::Cuboid& cuboid) {
   count.set_function(pb::Aggregate::COUNT);
   Guard(count, is_remaining);
   Guard(cuboid, query::IsAtLeast(facts, 1));
+}
+
+// No row reads a rejected entity's aggregates, so they matter only if they can fail.
+void KeepOnlyEntities(const Expr& is_remaining, pb::Cuboid& cuboid) {
+  constexpr std::array kInfallible{pb::Aggregate::COUNT, pb::Aggregate::MIN, pb::Aggregate::MAX};
+  for (pb::Aggregate& aggregate : *cuboid.mutable_entity_aggregates()) {
+    if (!std::ranges::contains(kInfallible, aggregate.function()) ||
+        query::CanFail(aggregate.filter()) ||
+        std::ranges::any_of(aggregate.args(), query::CanFail)) {
+      Guard(aggregate, is_remaining);
+    }
+  }
+  Guard(cuboid, is_remaining);
 }
 
 }  // namespace shellcube::gateway

@@ -15,5 +15,10 @@ void LeaveOutErased(const pb::Table& table, pb::Step::Scan& scan);
 // The same, for the facts that fail any condition over their columns.
 void KeepOnly(const pb::Expr& is_remaining, pb::Cuboid& cuboid);
 void KeepOnly(const pb::Expr& is_remaining, pb::Step::Scan& scan);
+// The same, for a condition on the entity alone. That may be long, so it is repeated less.
+void KeepOnlyEntities(const pb::Expr& is_remaining, pb::Cuboid& cuboid);
+inline void KeepOnlyEntities(const pb::Expr& is_remaining, pb::Step::Scan& scan) {
+  KeepOnly(is_remaining, scan);
+}
 
 }  // namespace shellcube::gateway

@@ -121,7 +121,8 @@ Status RowPolicies::Apply(const View& read, const View& present, pb::RunRequest&
       if (policy.participants_in().empty()) {
         SC_TRY(AddMembers(policy, *table, all));
       } else {
-        *all.add_args() = *SC_TRY(Participants(policy, *table, present, request, ask));
+        const Condition is_listed = SC_TRY(Participants(policy, *table, present, request, ask));
+        KeepOnlyEntities(*is_listed, reader);
       }
     }
     if (!all.args().empty()) KeepOnly(all.args_size() == 1 ? all.args(0) : all, reader);

@@ -241,11 +241,23 @@ def test_a_barrier_view_is_pushed_unless_the_statement_could_tell_of_its_hidden_
             session.execute("SELECT count(*) FROM northern WHERE 1 / minutes > 0")
 
 
-def test_the_nodes_compute_nothing_of_a_hidden_fact_or_cell(cluster):
+@pytest.mark.parametrize(
+    ("user", "options", "condition", "divisor"),
+    [
+        (
+            "divider",
+            ["--table", "visits", "--where", "year=2023,2024"],
+            "year < 2025",
+            "year - 2025",
+        ),
+        ("halver", *POLICIES["consent"], "pid % 3 - 1"),
+    ],
+)
+def test_the_nodes_compute_nothing_of_a_hidden_fact(cluster, user, options, condition, divisor):
     """In a cursor, no other plan is tried after an error."""
-    connect = add_analyst(cluster, "divider", "visits")
-    restrict(cluster, "divider", "--table", "visits", "--where", "year=2023,2024")
-    risky = "100 / (year - 2025 + 0 * age)"
+    connect = add_analyst(cluster, user, "visits")
+    restrict(cluster, user, *options)
+    risky = f"100 / ({divisor} + 0 * age)"
     with connect() as session, session.transaction():
         for sql in (
             f"SELECT count(*) FROM visits WHERE {risky} < 0",
@@ -257,7 +269,7 @@ def test_the_nodes_compute_nothing_of_a_hidden_fact_or_cell(cluster):
             f"SELECT count(*) FROM visits a JOIN (SELECT pid, {risky} r FROM visits) b USING (pid) "
             "WHERE r < a.age",
         ):
-            shown = "(SELECT * FROM plain.visits WHERE year < 2025 OFFSET 0)"
+            shown = f"(SELECT * FROM plain.visits WHERE {condition} OFFSET 0)"
             expected = cluster.query(f"WITH visits AS {shown} {sql}")
             session.execute(f"DECLARE c SCROLL CURSOR FOR {sql}")
             assert sorted(rows(session, "FETCH ALL c"), key=repr) == sorted(expected, key=repr), sql
