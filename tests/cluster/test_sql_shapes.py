@@ -117,6 +117,34 @@ def test_no_look_up_table_is_made_of_each_participants_parts(sessions, call):
     assert "Split By" not in str(sessions[0].execute(f"EXPLAIN {sql}").fetchall())
 
 
+def test_a_subquery_in_the_select_list_takes_one_request(sessions):
+    sql = "SELECT id, (SELECT max(day) FROM visits WHERE pid = id AND day < since) FROM arms"
+    assert compare(sessions, sql)
+    assert "Requests: 1'" in str(sessions[0].execute(f"EXPLAIN ANALYZE {sql}").fetchall())
+
+
+def test_the_gateway_takes_over_what_outgrows_steps(sessions):
+    sql = """SELECT q, count(*) FROM (
+               SELECT ntile(100) OVER (PARTITION BY day ORDER BY cost) q FROM visits, generate_series(1, 3)
+             ) t GROUP BY 1"""
+    assert compare(sessions, sql)
+    # A statement that is being watched isn't run again.
+    with pytest.raises(psycopg.errors.ProgramLimitExceeded, match="ntile makes over"):
+        sessions[0].execute(f"EXPLAIN ANALYZE {sql}")
+
+
+@pytest.mark.parametrize("zone", ["Asia/Kolkata", "<+03>-3", "America/Sao_Paulo"])
+def test_computed_dates_follow_the_time_zone(sessions, zone):
+    sql = """SELECT date_trunc('year', d), min(date_trunc('month', d) + interval '1 day 2 hours'),
+                    sum(extract(month FROM age(d, day))), count(s)
+             FROM (SELECT day, day - 30 * minutes d FROM visits) v, generate_series(d, d + 1, '1 day') s
+             GROUP BY 1"""
+    with sessions[0].transaction(force_rollback=True), sessions[1].transaction(force_rollback=True):
+        for session in sessions:
+            session.execute("SELECT set_config('timezone', %s, true)", [zone])
+        assert compare(sessions, sql)
+
+
 @pytest.mark.parametrize("test", ["cost > mean", "mean >= cost", "cost >= mean", "mean > minutes"])
 def test_a_fact_is_compared_with_its_participants_average_in_one_request(sessions, test):
     sql = f"""SELECT count(*) FROM (SELECT *, avg(cost) OVER (PARTITION BY pid) mean FROM visits) w

@@ -15,6 +15,8 @@ class Calendar {
   std::optional<Operand> ValueOf(Node* node);
   // The day of a date, or of a timestamp that is sure to be a midnight. Otherwise nothing.
   std::optional<Operand> WholeDay(Node* node);
+  // Whether it is a date, or a time whose days all have 24 hours.
+  [[nodiscard]] bool IsTime(Node* node) const;
 
  private:
   // A local time.
@@ -23,7 +25,6 @@ class Calendar {
     Term micros = nullptr;  // Since midnight. Null if there are none.
   };
 
-  [[nodiscard]] bool IsTime(Node* node) const;
   Instant InstantOf(Node* node);
   // Nothing unless the node makes a time from another.
   std::optional<Instant> Computed(Node* node);

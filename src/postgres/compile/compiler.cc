@@ -91,6 +91,13 @@ Outcome Compiler::Send(pb::Cuboid& cuboid, bool plan_only) {
   return outcome;
 }
 
+const query::AnswerTable* Compiler::Ask(pb::Cuboid& cuboid) {
+  blocked_ = blocked_ || !may_probe();
+  if (retry_ || !may_probe()) return nullptr;
+  const Outcome outcome = Send(cuboid);
+  return Accept(outcome) ? &outcome.answer->tables.front() : nullptr;
+}
+
 const query::AnswerTable& Compiler::Probe(std::span<const Term> keys, const pb::TopN* top) {
   pb::Cuboid& cuboid = NewCuboid();
   pb::GroupingSet& set = *cuboid.add_sets();
@@ -101,10 +108,7 @@ const query::AnswerTable& Compiler::Probe(std::span<const Term> keys, const pb::
   cuboid.add_aggregates()->set_function(pb::Aggregate::COUNT);
   set.add_aggregates(0);
   if (top != nullptr) *cuboid.mutable_top() = *top;
-  if (!retry_) {
-    const Outcome outcome = Send(cuboid);
-    if (Accept(outcome)) return outcome.answer->tables.front();
-  }
+  if (const query::AnswerTable* found = Ask(cuboid)) return *found;
   auto& nothing = *Own<query::AnswerTable>();
   nothing.keys.resize(keys.size());
   return nothing;

@@ -118,6 +118,9 @@ class Compiler {
   bool Accept(const Outcome& outcome);
   // Those options.
   [[nodiscard]] std::optional<CompileOptions> retry() const { return retry_; }
+  // Runs a cuboid of one set ahead of the request. Null if a retry is due, or probes aren't
+  // allowed.
+  const query::AnswerTable* Ask(pb::Cuboid& cuboid);
   // Counts the assumed rows by `keys`. With `top`, it keeps only the first groups. Once a retry is
   // due, it finds no groups at all.
   const query::AnswerTable& Probe(std::span<const Term> keys, const pb::TopN* top = nullptr);

@@ -1,4 +1,5 @@
 // The steps that make rows: facts, the analyst's own tables, and set-returning functions.
+#include "postgres/compile/calendar.h"
 #include "postgres/compile/join.h"
 #include "postgres/compile/steps.h"
 #include "postgres/supply/supply.h"
@@ -147,18 +148,31 @@ Steps::Draft* Steps::AddGathered(const Step& step) {
   return AddFilter(draft, step.conditions);
 }
 
+// Nothing unless it is a series whose values are all the same distance apart.
+std::optional<std::int64_t> Steps::StrideOf(const Step& step) {
+  const auto* given =
+      As<Const>(list_length(step.keys) == 3 ? Nth(step.keys, 2) : BigintConstant(1));
+  if (given == nullptr || given->constisnull) return std::nullopt;
+  if (IsSeriesOf(step, INT8OID)) return compiler_.ValueOf(AsNode(Shallow(given))).term->value();
+  if (given->consttype != INTERVALOID || !Calendar(compiler_).IsTime(Nth(step.keys, 0)))
+    return std::nullopt;
+  const Interval& span = *DatumGetIntervalP(given->constvalue);
+  const Int128 micros = (Int128{span.day} * USECS_PER_DAY) + span.time;
+  const bool is_even =
+      span.month == 0 && micros > kLowest && micros < kHighest && list_length(step.keys) == 3;
+  return is_even ? std::optional(static_cast<std::int64_t>(micros)) : std::nullopt;
+}
+
 Steps::Draft* Steps::AddGenerated(const Step& step) {
   Draft* input = Add(*step.inputs.front());
-  Node* given = list_length(step.keys) == 3 ? Nth(step.keys, 2) : BigintConstant(1);
-  const Term stride = IsSeriesOf(step, INT8OID) ? compiler_.ValueOf(given).term : nullptr;
-  if (stride == nullptr || stride->op() != pb::Expr::CONSTANT || stride->value() == 0)
-    return AddResults(step, input);
+  const std::int64_t stride = StrideOf(step).value_or(0);
+  if (stride == 0) return AddResults(step, input);
   const Term start = compiler_.ValueOf(Nth(step.keys, 0)).term;
   const Term stop = compiler_.ValueOf(Nth(step.keys, 1)).term;
   pb::Step::Series& series = *Above(input)->message->mutable_series();
   series.unsafe_arena_set_allocated_start(Shared(start));
   series.unsafe_arena_set_allocated_stop(Shared(stop));
-  series.set_step(stride->value());
+  series.set_step(stride);
   const auto& column = *Nth<Var>(step.columns, 0);
   Define(column).operand = {.term = program_.AddColumn(*place_.step, false),
                             .type = column.vartype};

@@ -1,6 +1,5 @@
 // ntile across entities. Probes find the row that each tile begins with, one sort key at a time,
-// and then every row can tell its own tile. Ties are settled by lot: 106 bits that are the same in
-// every request.
+// and then every row can tell its own tile.
 #include "postgres/compile/steps.h"
 #include "postgres/session/coordinator.h"
 
@@ -42,8 +41,7 @@ class Totals {
   // Returns false if the compiler must start again.
   bool Run() {
     if (cuboid_.aggregates().empty()) return true;
-    const Outcome outcome = compiler_.Send(cuboid_);
-    if (compiler_.Accept(outcome)) table = &outcome.answer->tables.front();
+    table = compiler_.Ask(cuboid_);
     return table != nullptr;
   }
   // The results in the order of their aggregates.
@@ -123,8 +121,7 @@ Term Steps::TileOf(const pb::Step::Window& window, std::int64_t tiles) {
   for (const pb::Expr& key : window.partition()) sizes.AddKey(&key);
   sizes.Count(terms_.Truth(true));
   sizes.Count(terms_.IsNull(&window.order(0).value()));
-  compiler_.blocked_ = compiler_.blocked_ || !compiler_.may_probe();
-  if (!compiler_.may_probe() || compiler_.retry() || !sizes.Run()) return none;
+  if (!sizes.Run()) return none;
   Vector<Vector<Cut>> partitions;
   Vector<Cut*> open;
   for (std::size_t row = 0; row < sizes.table->rows; ++row) {
@@ -157,28 +154,6 @@ Term Steps::TileOf(const pb::Step::Window& window, std::int64_t tiles) {
     }
   }
   return terms_.Case(branches, none);
-}
-
-Steps::Draft* Steps::AddTiles(const Step& step) {
-  const Program::Place around = std::exchange(place_, {});
-  Draft* input = Add(*step.inputs.front());
-  const auto& column = *Nth<Var>(step.columns, 0);
-  if (IsRead(column)) {
-    auto& window = NewMessage<pb::Step::Window>(compiler_.arena_);
-    AddPartition(step, window);
-    // The scans below a window aren't narrowed, which would change the rows that the cuts count.
-    caller_ = Above(input);
-    caller_->message->mutable_window();
-    for (const std::uint64_t seed : {1, 2}) {
-      const Term lot = AddCall(pb::Call::RANDOM, {}, nullptr, true,
-                               [&](pb::Call& call) { call.set_seed(seed); });
-      window.add_order()->unsafe_arena_set_allocated_value(Shared(lot));
-    }
-    Define(column).operand = {.term = TileOf(window, step.count), .type = INT4OID};
-    Store(caller_, step.columns);
-  }
-  place_.outer = around.outer;
-  return place_.step;
 }
 
 }  // namespace shellcube::postgres

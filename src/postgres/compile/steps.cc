@@ -107,8 +107,8 @@ Steps::Draft* Steps::Add(const Step& step) {
       return AddGroup(step);
     case kWindow:
       return AddWindow(step);
-    case kTiles:
-      return AddTiles(step);
+    case kAcross:
+      return AddAcross(step);
     case kLimit:
       return AddLimit(step);
     case kSetOperation:

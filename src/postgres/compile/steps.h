@@ -60,6 +60,7 @@ class Steps {
   Draft* AddFacts(const Step& step);
   Draft* AddGathered(const Step& step);
   Draft* AddSupplied(const Step& step);
+  std::optional<std::int64_t> StrideOf(const Step& step);
   Draft* AddGenerated(const Step& step);
   Draft* AddResults(const Step& step, Draft* input);
   // Makes `column` a row's number among the rows of `fields`, which are then read by look-up.
@@ -85,8 +86,13 @@ class Steps {
   Operand Chosen(const Aggref& call, pb::Call::Function function, Term filter);
   Term Moment(const Aggref& call, Statistic statistic, Term filter);
 
+  // step_across.cc
+  Draft* AddAcross(const Step& step);
+  Operand TotalOf(const Aggref& call, const pb::Step::Window& window);
+  Operand RankOf(const WindowFunc& call, const pb::Step::Window& window);
+
   // step_tiles.cc
-  Draft* AddTiles(const Step& step);
+  // Requires: the window's last keys leave no two rows tied.
   Term TileOf(const pb::Step::Window& window, std::int64_t tiles);
 
   // step_lists.cc

@@ -187,12 +187,6 @@ void Compiler::RefuseInputs(Node* node, std::size_t inputs) const {
 }
 
 const query::AnswerTable& Compiler::ProbeInputs(Node* node, std::span<const Term> keys) {
-  if (!may_probe()) {
-    blocked_ = true;
-    auto& nothing = *Own<query::AnswerTable>();
-    nothing.keys.resize(keys.size());
-    return nothing;
-  }
   ProbeContext probe{.request = &request_, .expression = node};
   ErrorContextCallback naming{
       .previous = error_context_stack, .callback = NameProbe, .arg = &probe};

@@ -3,11 +3,23 @@
 // the rows of two entities.
 #include "postgres/logical/entities.h"
 #include "postgres/logical/passes.h"
+#include "postgres/statistic.h"
 
 namespace shellcube::postgres::logical {
 namespace {
 
 constexpr const char* kOuterJoin = "an outer join";
+
+// Whether each row can tell its own value, given a few totals of all the entities.
+bool FollowsFromTotals(const Windowed& windowed) {
+  static constexpr auto kByPlace =
+      std::to_array<Oid>({F_NTILE, F_RANK_, F_DENSE_RANK_, F_PERCENT_RANK_, F_CUME_DIST_});
+  const auto* total = As<Aggref>(windowed.call);
+  if (total == nullptr)
+    return std::ranges::contains(kByPlace, As<WindowFunc>(windowed.call)->winfnoid);
+  return StatisticOf(*total) && total->aggfnoid != F_ANY_VALUE &&
+         windowed.window->frame == WindowSpec::Frame::kWholePartition;
+}
 
 class Ties {
  public:
@@ -49,9 +61,8 @@ class Ties {
       auto* windowed = column->As<Windowed>();
       if (windowed == nullptr || outer != nullptr || HasOwnEntity(rel, windowed->window->partition))
         continue;
-      const auto* call = As<WindowFunc>(windowed->call);
       windowed->spans_entities = true;
-      if (!plan_.takes_steps || call == nullptr || call->winfnoid != F_NTILE)
+      if (!plan_.takes_steps || !FollowsFromTotals(*windowed))
         plan_.Refuse(WindowObstacle(*windowed), column->part);
     }
     return outer;

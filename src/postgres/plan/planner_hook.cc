@@ -26,8 +26,8 @@ namespace {
 
 planner_hook_type next_planner = nullptr;
 
-// The same rows, selected from a subquery that has the query's set operation, windows or DISTINCT
-// ON. The other rewrites know these only there.
+// The same rows, selected from a subquery that has the query's set operation, groups, windows or
+// DISTINCT ON. The other rewrites know these only there.
 Query& Wrapped(const Query& query) {
   Query* inner = Copy(Shallow(&query));
   inner->limitCount = inner->limitOffset = nullptr;
@@ -40,7 +40,8 @@ Query& Wrapped(const Query& query) {
     TargetEntry* column = Shallow(target);
     column->expr = AsExpr(makeVarFromTargetEntry(1, target));
     // A window's hidden keys come last, and would be neither keys nor outputs of a DISTINCT.
-    if (!target->resjunk || query.hasDistinctOn)
+    if (!target->resjunk || query.hasDistinctOn ||
+        get_sortgroupref_clause_noerr(target->ressortgroupref, query.sortClause) != nullptr)
       outer.targetList = lappend(outer.targetList, column);
     target->resjunk = false;
   }
@@ -50,12 +51,19 @@ Query& Wrapped(const Query& query) {
   outer.rteperminfos = outer.windowClause = NIL;
   outer.setOperations = nullptr;
   if (query.hasDistinctOn) outer.distinctClause = NIL;
-  outer.hasWindowFuncs = outer.hasDistinctOn = false;
+  outer.groupClause = NIL;
+  outer.havingQual = nullptr;
+  outer.hasWindowFuncs = outer.hasDistinctOn = outer.hasAggs = outer.hasGroupRTE = false;
   return outer;
 }
 
+// Whether only a few rows are wanted, though its windows need all.
+bool IsTop(const Query& query) {
+  return query.limitCount != nullptr && query.sortClause != NIL && !WindowsIgnoreLaterRows(query);
+}
+
 bool PushWrapped(Query& query) {
-  if (query.cteList != NIL || query.hasTargetSRFs || IsGrouped(query)) return false;
+  if (query.cteList != NIL || query.hasTargetSRFs || query.groupingSets != NIL) return false;
   Query& outer = Wrapped(query);
   const bool is_pushed =
       outer.distinctClause != NIL ? PushGrouping(outer) == nullptr : PushSelection(outer, nullptr);
@@ -88,6 +96,10 @@ bool HasSubqueryOfFacts(Query& query) {
 
 void Push(Query& query, bool ignores_repeats) {
   if (!IsKnownRoot(query)) return;
+  // Above its groups, such a subquery would be a request for each.
+  if (query.hasSubLinks && query.groupClause != NIL &&
+      HasCorrelatedFacts(AsNode(ListOf(query.targetList, query.havingQual))) && PushWrapped(query))
+    return;
   if (!SelectsFromFacts(query)) {
     // An analyst's own table may lead to the facts through subqueries.
     if (!HasSubqueryOfFacts(query) || query.setOperations != nullptr) return;
@@ -115,7 +127,9 @@ void Push(Query& query, bool ignores_repeats) {
     if (IsEnabled(PlannerPass::kCountEntities)) CountEntitiesInstead(query);
     obstacle = PushGrouping(query);
     if (obstacle == nullptr) return;
-    if ((query.hasDistinctOn || (query.hasWindowFuncs && query.distinctClause != NIL)) &&
+    if (!IsGrouped(query) &&
+        (query.hasDistinctOn ||
+         (query.hasWindowFuncs && (query.distinctClause != NIL || IsTop(query)))) &&
         PushWrapped(query))
       return;
   }

@@ -373,6 +373,15 @@ bool PushRows(Query& query, logical::Plan& plan, const BindOptions& options, con
            rel->As<logical::Derived>() != nullptr || rel->As<logical::Join>() != nullptr;
   };
   const auto is_facts = [](logical::Rel* rel) { return rel->As<logical::Facts>() != nullptr; };
+  // PostgreSQL would send a request for each row.
+  Vector<std::pair<Node*, Node*>> subqueries;
+  const auto bind_subqueries = [&](this auto self, Node* node) -> void {
+    if (!IsA(node, SubLink)) return ForEachChild(node, self);
+    if (Node* value = HasCorrelatedFacts(node) ? binder.OptionalValue(node) : nullptr)
+      subqueries.emplace_back(node, value);
+  };
+  if (query.hasSubLinks && !IsGrouped(query) && query.targetList != NIL)
+    bind_subqueries(AsNode(query.targetList));
   const bool has_lists = plan.has_subqueries;
   const bool is_plain = std::ranges::all_of(plan.rels(), only_joins) &&
                         std::ranges::count_if(plan.rels(), is_facts) == 1;
@@ -398,7 +407,14 @@ bool PushRows(Query& query, logical::Plan& plan, const BindOptions& options, con
     group = Shallow(entry);
     group->groupexprs = AsList(ReplaceOwn(AsNode(entry->groupexprs), 0, above_scan));
   }
-  List* targets = AsList(ReplaceOwn(AsNode(query.targetList), 0, above_scan));
+  const auto target_above = [&](this auto self, Node* node) -> Node* {
+    for (const auto& [subquery, value] : subqueries) {
+      if (subquery == node) return ScanColumn(Intern(results.keys, value), node, 0);
+    }
+    const bool is_leaf = subqueries.empty() || IsA(node, Var) || IsA(node, SubLink);
+    return is_leaf ? ReplaceOwn(node, 0, above_scan) : MapChildren(node, self);
+  };
+  List* targets = AsList(target_above(AsNode(query.targetList)));
   Node* having = ReplaceOwn(query.havingQual, 0, above_scan);
   Node* condition = local == NIL ? nullptr : ReplaceOwn(Conjunction(local), 0, above_scan);
   const bool is_sorted = can_stop && query.sortClause != NIL;

@@ -78,6 +78,12 @@ bool ReadsPlan(const Query& subquery, int depth) {
   return reads(AsNode(Shallow(&subquery)), 0);
 }
 
+bool HasCorrelatedFacts(Node* expression) {
+  const auto* link = As<SubLink>(expression);
+  if (link == nullptr) return AnyChild(expression, HasCorrelatedFacts);
+  return ReadsFacts(link->subselect) && ReadsPlan(*As<Query>(link->subselect), 0);
+}
+
 Query* AtRoot(const Query& subquery, int depth) {
   if (ReadsPlan(subquery, depth)) return nullptr;
   Node* node = AsNode(Copy(Shallow(&subquery)));

@@ -16,6 +16,8 @@ bool IgnoresRepeats(const Query& query, bool reader_does);
 // Whether a subquery reads a column of the query that is `depth` levels further out than its own,
 // or of one between.
 bool ReadsPlan(const Query& subquery, int depth);
+// Whether the expression has a subquery of facts that reads the current query's row.
+bool HasCorrelatedFacts(Node* expression);
 // A copy of a subquery, for the query that is `depth` levels further out than its own. Null if it
 // reads a column of that query or of one between.
 Query* AtRoot(const Query& subquery, int depth);

@@ -1,59 +1,114 @@
 // What is read of an entity's array_agg, as aggregates that need no array.
+#include "postgres/compile/evaluate.h"
+#include "postgres/plan/subqueries.h"
 #include "postgres/statistic.h"
 #include "postgres/steps/lowering.h"
 
 namespace shellcube::postgres::logical {
+namespace {
+
+Node* OperatorCall(Oid op, Oid collation, Node* left, Node* right) {
+  Expr* call =
+      make_opclause(op, BOOLOID, false, AsExpr(left), AsExpr(right), InvalidOid, collation);
+  set_opfuncid(As<OpExpr>(call));
+  return AsNode(call);
+}
+
+}  // namespace
+
+const StepLowering::Array* StepLowering::ArrayIn(Node* lowered) const {
+  const auto found =
+      std::ranges::find_if(arrays_, [&](const Array& each) { return equal(each.column, lowered); });
+  return found != arrays_.end() ? &*found : nullptr;
+}
+
+Node* StepLowering::Beside(const Array& array, Aggref* call, Node* condition) {
+  call->aggfilter = AsExpr(make_and_qual(AsNode(array.call->aggfilter), condition));
+  return AddAggregate(*call, *array.group);
+}
+
+Node* StepLowering::AnyElement(const Array& array, Node* test, BoolTestType truth) {
+  return Beside(array, AggregateCall(F_BOOL_OR, ListOf(BooleanTestOf(test, truth))));
+}
+
+// With DISTINCT, NULL is one more element.
+Node* StepLowering::SizeOf(const Array& array) {
+  Node* element = ArgumentOf(*array.call);
+  Node* rows = Beside(array, AggregateCall(F_COUNT_, NIL));
+  Node* size = rows;
+  if (array.call->aggdistinct != NIL) {
+    Aggref* values = AggregateCall(F_COUNT_ANY, ListOf(element));
+    values->aggdistinct = ListOf(DefaultOrder(*Nth<TargetEntry>(values->args, 0), 1));
+    size = Operator("+", Beside(array, values),
+                    CastTo(INT4OID, AnyElement(array, IsNotNullTest(element), IS_FALSE)));
+  }
+  size = CastTo(INT4OID, size);
+  return Choice(Operator(">", rows, BigintConstant(0)), size, NullLike(size));
+}
+
+Node* StepLowering::ElementOf(const Array& array, Node* position) {
+  const Aggref& call = *array.call;
+  List* partition = call.aggfilter != nullptr ? ListOf(call.aggfilter) : NIL;
+  for (Node* value : Each(array.group->values))
+    partition = IsA(value, Aggref) ? partition : lappend(partition, value);
+  Step*& window = array.group->inputs.front();
+  Node* number = AddWindow(F_ROW_NUMBER, partition, window);
+  for (auto* clause : Each<SortGroupClause>(call.aggorder)) {
+    window->order = lappend(window->order, get_sortgroupclause_expr(clause, call.args));
+    window->directions = lappend(window->directions, clause);
+  }
+  return Beside(array, AnyValueOf(ArgumentOf(call)), Operator("=", number, position));
+}
+
+// For @> and &&, which find no NULL. Null unless the other array is a constant with elements.
+Node* StepLowering::HasElements(const Array& array, const OpExpr& test) {
+  const auto* wanted = As<Const>(eval_const_expressions(nullptr, Nth(test.args, 1)));
+  if (wanted == nullptr || wanted->constisnull) return nullptr;
+  Node* element = ArgumentOf(*array.call);
+  const Oid equals = lookup_type_cache(exprType(element), TYPECACHE_EQ_OPR)->eq_opr;
+  if (!OidIsValid(equals)) return nullptr;
+  List* found = NIL;
+  for (const SqlValue& value : ElementsOf(wanted->constvalue))
+    found = lappend(found, AnyElement(array,
+                                      OperatorCall(equals, test.inputcollid, element,
+                                                   ConstantLike(element, value)),
+                                      IS_TRUE));
+  if (list_length(found) <= 1) return found != NIL ? Nth(found, 0) : nullptr;
+  return AsNode(makeBoolExpr(test.opfuncid == F_ARRAYCONTAINS ? AND_EXPR : OR_EXPR, found, -1));
+}
 
 Node* StepLowering::WithoutArray(Node* lowered) {
-  Node* array = nullptr;
-  const auto* subscript =
-      IsA(lowered, SubscriptingRef) ? castNode(SubscriptingRef, lowered) : nullptr;
-  const auto* test = As<ScalarArrayOpExpr>(lowered);
-  const auto* size = As<FuncExpr>(lowered);
-  if (subscript != nullptr && subscript->reflowerindexpr == NIL &&
-      list_length(subscript->refupperindexpr) == 1 &&
-      !DependsOnFacts(AsNode(subscript->refupperindexpr)))
-    array = AsNode(subscript->refexpr);
-  if (test != nullptr && test->useOr && !DependsOnFacts(Nth(test->args, 0)) &&
-      op_strict(test->opno))
-    array = Nth(test->args, 1);
-  if (size != nullptr && size->funcid == F_CARDINALITY) array = Nth(size->args, 0);
-  const auto list =
-      std::ranges::find_if(arrays_, [&](const Array& each) { return equal(each.column, array); });
-  if (list == arrays_.end()) return lowered;
-  Step& group = *list->group;
-  const Aggref& call = *list->call;
-  if (call.aggdistinct != NIL && test == nullptr) return lowered;
-  const auto add = [&](Aggref* other, Node* condition) {
-    other->aggfilter = AsExpr(make_and_qual(AsNode(call.aggfilter), condition));
-    return AddAggregate(*other, group);
-  };
-  Node* element = ArgumentOf(call);
-  if (size != nullptr) {
-    Node* count = add(AggregateCall(F_COUNT_, NIL), nullptr);
-    return Choice(Operator(">", count, BigintConstant(0)), CastTo(INT4OID, count),
-                  NullLike(lowered));
+  if (arrays_.empty()) return lowered;
+  if (IsA(lowered, SubscriptingRef)) {
+    const SubscriptingRef& subscript = *castNode(SubscriptingRef, lowered);
+    const Array* array = ArrayIn(AsNode(subscript.refexpr));
+    if (array != nullptr && array->call->aggdistinct == NIL && subscript.reflowerindexpr == NIL &&
+        list_length(subscript.refupperindexpr) == 1 &&
+        !DependsOnFacts(AsNode(subscript.refupperindexpr)))
+      return ElementOf(*array, Nth(subscript.refupperindexpr, 0));
+  } else if (const auto* search = As<ScalarArrayOpExpr>(lowered)) {
+    const Array* array = ArrayIn(Nth(search->args, 1));
+    if (array == nullptr || !search->useOr || DependsOnFacts(Nth(search->args, 0)) ||
+        !op_strict(search->opno))
+      return lowered;
+    Node* test = OperatorCall(search->opno, search->inputcollid, Nth(search->args, 0),
+                              ArgumentOf(*array->call));
+    Node* found = AnyElement(*array, test, IS_TRUE);
+    return Choice(Conjunction(ListOf(Negation(found), AnyElement(*array, test, IS_UNKNOWN))),
+                  NullLike(found), found);
+  } else if (const OpExpr* test = BinaryOperation(lowered)) {
+    const Array* array = test->opfuncid == F_ARRAYCONTAINS || test->opfuncid == F_ARRAYOVERLAP
+                             ? ArrayIn(Nth(test->args, 0))
+                             : nullptr;
+    if (Node* found = array != nullptr ? HasElements(*array, *test) : nullptr) return found;
+  } else if (const auto* call = As<FuncExpr>(lowered)) {
+    const auto* dimension =
+        call->funcid == F_ARRAY_LENGTH ? As<Const>(Nth(call->args, 1)) : nullptr;
+    const bool is_size = call->funcid == F_CARDINALITY ||
+                         (dimension != nullptr && DatumGetInt32(dimension->constvalue) == 1);
+    if (const Array* array = is_size ? ArrayIn(Nth(call->args, 0)) : nullptr) return SizeOf(*array);
   }
-  if (test != nullptr) {
-    auto* passes = As<OpExpr>(make_opclause(test->opno, BOOLOID, false, Nth<Expr>(test->args, 0),
-                                            AsExpr(element), InvalidOid, test->inputcollid));
-    set_opfuncid(passes);
-    const auto any = [&](BoolTestType truth) {
-      return add(AggregateCall(F_BOOL_OR, ListOf(BooleanTestOf(AsNode(passes), truth))), nullptr);
-    };
-    Node* found = any(IS_TRUE);
-    return Choice(Conjunction(ListOf(Negation(found), any(IS_UNKNOWN))), NullLike(found), found);
-  }
-  List* partition = call.aggfilter != nullptr ? ListOf(call.aggfilter) : NIL;
-  for (Node* value : Each(group.values))
-    partition = IsA(value, Aggref) ? partition : lappend(partition, value);
-  Node* number = AddWindow(F_ROW_NUMBER, partition, group.inputs.front());
-  for (auto* clause : Each<SortGroupClause>(call.aggorder)) {
-    Step& window = *group.inputs.front();
-    window.order = lappend(window.order, get_sortgroupclause_expr(clause, call.args));
-    window.directions = lappend(window.directions, clause);
-  }
-  return add(AnyValueOf(element), Operator("=", number, Nth(subscript->refupperindexpr, 0)));
+  return lowered;
 }
 
 }  // namespace shellcube::postgres::logical

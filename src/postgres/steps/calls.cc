@@ -106,16 +106,26 @@ Node* StepLowering::AddWindow(Oid function, List* partition, Step*& rows) {
   return Define(*rows, AsNode(call));
 }
 
-Node* StepLowering::AddTiles(const Windowed& windowed, Step*& rows) {
+Node* StepLowering::AddAcross(const Windowed& windowed, Step*& rows) {
   // Each tile costs a test of every row.
   constexpr int kMostTiles = 100;
-  const Const* tiles = AsConstant(Nth(As<WindowFunc>(windowed.call)->args, 0));
-  rows = NewStep(Step::Kind::kTiles, {rows});
-  rows->count = tiles != nullptr ? DatumGetInt32(tiles->constvalue) : 0;
-  if (rows->count < 1 || rows->count > kMostTiles) Refuse("such a number of tiles");
-  rows->keys = AsList(Value(AsNode(windowed.window->partition), rows->inputs.front()));
-  AddOrder(windowed.window->order, *rows);
-  return Define(*rows, NullLike(windowed.call));
+  const auto add = [&](Node* call) {
+    rows = NewStep(Step::Kind::kAcross, {rows});
+    rows->keys = AsList(Value(AsNode(windowed.window->partition), rows->inputs.front()));
+    if (!IsA(call, Aggref)) AddOrder(windowed.window->order, *rows);
+    return Define(*rows, call);
+  };
+  Node* call = Value(windowed.call, rows);
+  if (const auto* aggregate = As<Aggref>(call);
+      aggregate != nullptr && StatisticOf(*aggregate) == kAverage)
+    return AverageFrom(*aggregate, [&](Aggref* each) { return add(AsNode(each)); });
+  const auto* function = As<WindowFunc>(call);
+  const Const* tiles =
+      function != nullptr && function->args != NIL ? AsConstant(Nth(function->args, 0)) : nullptr;
+  const int count = tiles != nullptr ? DatumGetInt32(tiles->constvalue) : 0;
+  if (function != nullptr && function->args != NIL && (count < 1 || count > kMostTiles))
+    Refuse("such a number of tiles");
+  return add(call);
 }
 
 // Nothing if it is negative or NULL, for PostgreSQL to report, or if the engine lacks its type.
@@ -169,7 +179,7 @@ Step* StepLowering::RowsOf(Rel& rel, const Window& window) {
     if (windowed == nullptr || plan_.failed()) continue;
     const Part around = std::exchange(part_, column->part);
     if (windowed->spans_entities) {
-      ValueOf(*column) = AddTiles(*windowed, rows);
+      ValueOf(*column) = AddAcross(*windowed, rows);
       part_ = around;
       continue;
     }

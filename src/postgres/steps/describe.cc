@@ -20,7 +20,7 @@ void NameColumns(const Step& step, Vector<const char*>& names) {
     if (FunctionOf(value) == F_ANY_VALUE) value = Nth(As<Aggref>(value)->args, 0);
     if (IsA(value, TargetEntry)) value = AsNode(castNode(TargetEntry, value)->expr);
     const auto* var = As<Var>(value);
-    const char* name = step.kind == kJoin ? "found" : (step.kind == kTiles ? "ntile" : "value");
+    const char* name = step.kind == kJoin ? "found" : "value";
     if (step.kind == kFacts) {
       name = get_attname(step.table, var->varattno, false);
     } else if (step.kind == kGathered) {
@@ -58,8 +58,8 @@ const char* TitleOf(const Step& step) {
       return "Group";
     case kWindow:
       return "Window";
-    case kTiles:
-      return psprintf(INT64_FORMAT " Tiles Across Entities", step.count);
+    case kAcross:
+      return "Window Across Entities";
     case kLimit:
       return psprintf("First " INT64_FORMAT, step.count);
     case kSetOperation:
@@ -75,7 +75,7 @@ List* Lines(const Request& request, const Step& step, int depth) {
     for (Node* expression : Each(expressions))
       appendStringInfo(line, "%s%s", std::exchange(before, ", "), Describe(request, expression));
   };
-  if (step.kind == kGroup || step.kind == kWindow) add(" ", step.values);
+  if (step.kind == kGroup || step.kind == kWindow || step.kind == kAcross) add(" ", step.values);
   add(step.kind == kGenerate ? " of " : " by ", step.keys);
   add(" in order of ", step.order);
   if (step.conditions != NIL)

@@ -145,7 +145,7 @@ void StepLowering::Check(const Step& step, Vector<const Step*>& outer) {
   if (AnyColumn(AsNode(step.Expressions()), is_hidden)) Refuse("a column that is not a key");
   Vector<const Step*> none;
   Vector<const Step*>& seen =
-      step.join == pb::Step::Join::FULL || step.kind == kTiles ? none : outer;
+      step.join == pb::Step::Join::FULL || step.kind == kAcross ? none : outer;
   for (const Step* input : step.inputs) {
     const bool is_lateral = step.kind == kJoin && &seen == &outer && input != step.inputs.front();
     if (is_lateral) seen.push_back(step.inputs.front());

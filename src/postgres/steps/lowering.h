@@ -51,13 +51,20 @@ class StepLowering {
   // These add a lowered call to a group or window, and return its value.
   Node* AddAggregate(const Aggref& call, Step& step);
   Node* AddFunction(const WindowFunc& call, Step& window);
-  Node* AddTiles(const Windowed& windowed, Step*& rows);
+  Node* AddAcross(const Windowed& windowed, Step*& rows);
   // A window of one function without arguments, above `rows`.
   Node* AddWindow(Oid function, List* partition, Step*& rows);
 
   // arrays.cc
   // The same value, unless it is an element or the size of an array_agg, or a search in one.
   Node* WithoutArray(Node* lowered);
+  [[nodiscard]] const Array* ArrayIn(Node* lowered) const;
+  // Another aggregate of the array's rows, or of those that pass the condition.
+  Node* Beside(const Array& array, Aggref* call, Node* condition = nullptr);
+  Node* AnyElement(const Array& array, Node* test, BoolTestType truth);
+  Node* SizeOf(const Array& array);
+  Node* ElementOf(const Array& array, Node* position);
+  Node* HasElements(const Array& array, const OpExpr& test);
 
   // lower.cc
   // It adds steps to `rows` for the subqueries in the expression.

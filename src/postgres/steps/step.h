@@ -37,7 +37,7 @@ struct Step {
     kJoin,          // A MARK defines one column.
     kGroup,         // Its `values` are keys, and then Aggrefs. It shows no other columns.
     kWindow,        // Its `values` are Aggrefs and WindowFuncs, and `keys` partition them.
-    kTiles,         // Its column is ntile(`count`) across all entities, which `keys` partition.
+    kAcross,        // As kWindow, of one function, but its partitions span entities.
     kLimit,         // `keys` partition it.
     kSetOperation,  // Each of its `values` is a list, with an expression for each input.
   };

@@ -118,3 +118,4 @@ SELECT count(*), count(DISTINCT e.id), count(a.id) FROM everyone e FULL JOIN arm
   visits WHERE pid = e.id);
 SELECT id IN (SELECT pid FROM visits WHERE dx = 'A1'), id NOT IN (SELECT pid FROM visits WHERE false), count(*) FROM arms
   GROUP BY 1, 2;
+SELECT pid, day - lag(day) OVER (PARTITION BY pid ORDER BY day) gap FROM visits ORDER BY 2 DESC NULLS LAST, 1 LIMIT 5;

@@ -123,3 +123,16 @@ SELECT avg(a), sum(b), stddev(c), sum(d), count(*) FILTER (WHERE a > 250), count
 SELECT s, count(*) FROM (SELECT stddev(year) s FROM visits GROUP BY pid, sex, region, smoker) p GROUP BY 1;
 SELECT sex, stddev(mean), var_pop(mean) FROM (SELECT sex, avg(cost) mean FROM visits GROUP BY pid, sex, year) p GROUP BY 1;
 SELECT q, min(cost) FROM (SELECT ntile(4) OVER (ORDER BY cost) q, cost FROM visits) p GROUP BY 1;
+SELECT count(DISTINCT (pid, d::date)), max(d) FROM visits, generate_series(day, day + age / 10, '1 day') d;
+SELECT sex, sum(r), sum(d), sum(p), count(*) FILTER (WHERE c > 0.9) FROM (SELECT sex, rank() OVER w r, dense_rank() OVER w d,
+  percent_rank() OVER w p, cume_dist() OVER w c FROM visits GROUP BY pid, sex WINDOW w AS (PARTITION BY sex ORDER BY min(age)
+  DESC, max(dx) NULLS FIRST)) p GROUP BY 1;
+SELECT sex, avg((lab - mean) / spread), count(*) FILTER (WHERE dx = most) FROM (SELECT *, avg(lab) OVER w mean, stddev(lab) OVER w
+  spread, max(dx) OVER () most FROM visits WINDOW w AS (PARTITION BY region, year)) z GROUP BY 1;
+SELECT arm, count(*) FROM arms GROUP BY arm, id HAVING (SELECT count(*) FROM visits WHERE pid = id) > 30;
+SELECT count(*) FILTER (WHERE a @> '{A1,B2}'), count(*) FILTER (WHERE a && '{A1,NULL}'), count(a @> '{C3}'), sum(array_length(a,
+  1)) FROM (SELECT array_agg(DISTINCT dx) FILTER (WHERE smoker) a FROM visits GROUP BY pid) p;
+SELECT id, (SELECT count(*) FROM visits WHERE pid = id AND day > since), EXISTS (SELECT FROM visits WHERE pid = id) FROM arms;
+SELECT sex, sum(cost / total) FROM (SELECT sex, cost, sum(cost) OVER () total FROM visits) w GROUP BY 1;
+SELECT DISTINCT region, count(*) OVER (PARTITION BY region), avg(cost) OVER () FROM visits;
+SELECT count(*) FROM (SELECT cost, avg(cost) OVER (PARTITION BY region) m FROM visits) w WHERE cost > m;

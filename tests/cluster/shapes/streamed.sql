@@ -17,10 +17,7 @@ SELECT array_agg(day) FROM (SELECT day FROM visits WHERE pid IN (SELECT pid FROM
   ORDER BY day) sorted;
 SELECT * FROM (SELECT cost, pid FROM visits ORDER BY 1 DESC NULLS LAST, 2) sorted LIMIT 5;
 SELECT count(*) FROM visits v WHERE cost > (SELECT avg(cost) FROM visits o WHERE o.region = v.region);
-SELECT count(*) FROM (SELECT cost, avg(cost) OVER (PARTITION BY region) m FROM visits) w WHERE cost > m;
 SELECT DISTINCT ON (region) region, cost FROM visits ORDER BY region, cost DESC NULLS LAST;
-SELECT DISTINCT region, count(*) OVER (PARTITION BY region), avg(cost) OVER () FROM visits;
-SELECT sex, sum(cost / total) FROM (SELECT sex, cost, sum(cost) OVER () total FROM visits) w GROUP BY 1;
 SELECT regr_avgx(cost, age), regr_avgy(cost, age), regr_sxx(cost, age), regr_sxy(cost, age), regr_syy(cost,
   age) FROM visits;
 SELECT rank(50) WITHIN GROUP (ORDER BY age), percent_rank(50) WITHIN GROUP (ORDER BY age), cume_dist(50)
