@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <limits>
 
 #include "query/expression/expression.h"
 #include "query/expression/scalar_operators.h"
@@ -13,6 +14,7 @@ namespace {
 using pb::Expr;
 
 constexpr std::size_t kChunkWords = 16;
+constexpr std::int64_t kDenseNull = std::numeric_limits<std::int64_t>::min();
 
 // A bit for each row of a chunk.
 struct Bits {
@@ -143,21 +145,17 @@ class Formula::Chunk {
     const Operand arg = SC_TRY(Evaluate(part.args[0], active, room));
     Operand result{{room}};
     if (part.dense) {
-      const std::int64_t* values = part.dense->to.values.data();
-      const std::uint8_t* nulls = part.dense->to.nulls.data();
+      const std::int64_t* to = part.dense->to.data();
       const std::uint64_t first = part.dense->first;
-      const std::uint64_t others = part.dense->to.size() - 2;
-      for (std::size_t w = 0; w < words_; ++w) {
-        Word absent = 0;
-        const Word is_null = ~arg.present.words[w];
-        for (std::size_t bit = 0, row = 64 * w; bit < 64; ++bit, ++row) {
-          const std::uint64_t at = std::max(std::min(arg.rows[row] - first, others),
-                                            (others + 1) * ((is_null >> bit) & 1));
-          room[row] = values[at];
-          absent |= Word{nulls[at]} << bit;
-        }
-        result.present.words[w] = ~absent;
-      }
+      const std::uint64_t others = part.dense->to.size() - 1;
+      Store(arg.rows, room);
+#pragma GCC unroll 8
+      for (std::size_t row = 0, count = rows(); row < count; ++row)
+        room[row] = to[std::min(room[row] - first, others)];
+      CopyRows(Repeated(part.dense->of_null), (~arg.present).words.data(), words_, room);
+      Compare(Expr::EQUAL, false, {room}, Constant<kDenseNull>(), words_,
+              result.present.words.data());
+      result.present = ~result.present;
       return result;
     }
     SC_TRY(active.ForEach([&](std::size_t row) {
@@ -265,17 +263,14 @@ std::optional<Formula::DenseMap> Formula::Densely(const pb::ValueMap& map, std::
   const auto& from = map.from();
   const std::uint64_t first = from.empty() ? 0 : from[0];
   const std::uint64_t last = from.empty() ? map.to_size() : *from.rbegin() - first;
-  if (last >= rows) return {};
-  DenseMap dense{.first = static_cast<std::int64_t>(first)};
-  dense.to.values.resize(last + 2);
-  dense.to.nulls.resize(last + 2, 1);
+  if (last >= rows || map.null_to() == kDenseNull || std::ranges::contains(map.to(), kDenseNull))
+    return {};
+  DenseMap dense{.first = static_cast<std::int64_t>(first),
+                 .to = std::vector(last + 2, kDenseNull)};
   const auto place = [&](int i) { return from.empty() ? i : from[i] - first; };
-  for (int i = 0; i < map.to_size(); ++i) {
-    dense.to.values[place(i)] = map.to(i);
-    dense.to.nulls[place(i)] = 0;
-  }
-  for (const int i : map.null_at()) dense.to.nulls[place(i)] = 1;
-  dense.to.push_back(LookUp(map, Value()));
+  for (int i = 0; i < map.to_size(); ++i) dense.to[place(i)] = map.to(i);
+  for (const int i : map.null_at()) dense.to[place(i)] = kDenseNull;
+  dense.of_null.fill(LookUp(map, Value()).value_or(kDenseNull));
   return dense;
 }
 

@@ -10,7 +10,6 @@
 #include <span>
 #include <vector>
 
-#include "base/column.h"
 #include "base/error.h"
 #include "proto/cuboid.pb.h"
 #include "query/expression/operators.h"
@@ -61,10 +60,11 @@ class Formula {
                                    const Word* wanted = nullptr) const;
 
  private:
-  // A map with an entry for each value from `first` on, then one for all others and one for NULL.
+  // A map with an entry for each value from `first` on, and then one for all others.
   struct DenseMap {
     std::int64_t first = 0;
-    Column to;
+    std::vector<std::int64_t> to;  // The least integer stands for NULL.
+    std::array<std::int64_t, Input::kConstantRows> of_null{};
   };
   struct Part {
     const pb::Expr* expr = nullptr;

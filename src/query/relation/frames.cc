@@ -96,13 +96,14 @@ Ranges FramesOf(const Frame& frame, const Partitions& partitions, const Key& key
   return frames;
 }
 
-Pairs WithExclusion(Frame::Exclusion exclusion, const Ranges& frames,
+Pairs WithExclusion(Frame::Exclusion exclusion, const Ranges& frames, std::size_t first,
                     const Partitions& partitions) {
   const Pairs all = Pairs::Of(frames, frames.TotalRows());
   const Indexes& peers_of = partitions.sorted.peers.of_row;
   const Indexes kept = Where(all.size(), [&](std::uint32_t i) {
-    if (all.left[i] == all.right[i]) return exclusion == Frame::TIES;
-    return exclusion == Frame::CURRENT_ROW || peers_of[all.left[i]] != peers_of[all.right[i]];
+    const std::size_t own = first + all.left[i];
+    if (own == all.right[i]) return exclusion == Frame::TIES;
+    return exclusion == Frame::CURRENT_ROW || peers_of[own] != peers_of[all.right[i]];
   });
   return {Take(all.left, kept), Take(all.right, kept)};
 }

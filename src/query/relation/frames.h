@@ -22,8 +22,9 @@ struct Partitions {
 Ranges FramesOf(const pb::Frame& frame, const Partitions& partitions, const Key& key,
                 bool is_double);
 
-// Lists each frame's rows without those that it excludes: `left` is whose frame they are in.
-Pairs WithExclusion(pb::Frame::Exclusion exclusion, const Ranges& frames,
+// Lists each frame's rows without those that it excludes: `left` is which frame they are in. The
+// frames are those of the rows from `first` on.
+Pairs WithExclusion(pb::Frame::Exclusion exclusion, const Ranges& frames, std::size_t first,
                     const Partitions& partitions);
 
 }  // namespace shellcube::query::relation

@@ -128,7 +128,7 @@ class Windower {
   }
 
   Result<Field> OverFrames(const Call& call) const {
-    Arguments arguments = SC_TRY(Arguments::Of(call, input_, order(), scope_));
+    const Arguments arguments = SC_TRY(Arguments::Of(call, input_, order(), scope_));
     const pb::Frame& frame = call.frame();
     const bool excludes = frame.exclusion() != pb::Frame::NO_OTHERS;
     if (!frame.has_start() && !frame.has_end() && !excludes && call.function() != Call::NTH) {
@@ -137,28 +137,50 @@ class Windower {
                   partitions_.sorted.partitions.of_row);
     }
     const bool is_double = !window_.order().empty() && window_.order(0).value().is_double();
-    Ranges frames = FramesOf(frame, partitions_, keys_.empty() ? Key() : keys_.back(), is_double);
-    frames = excludes ? SC_TRY(Exclude(frame, frames, arguments))
-                      : arguments.Within(frames, input_.size());
-    return call.function() == Call::NTH ? Nth(call, arguments.fields[0], frames)
-                                        : Aggregate(call, arguments.fields, frames);
+    const Ranges frames =
+        FramesOf(frame, partitions_, keys_.empty() ? Key() : keys_.back(), is_double);
+    if (excludes) return WithExclusions(call, arguments, frames);
+    return Over(call, arguments.fields, arguments.Within(frames, input_.size()), 0);
   }
 
-  // Gives each frame its own copy of the arguments.
-  Result<Ranges> Exclude(const pb::Frame& frame, const Ranges& frames, Arguments& arguments) const {
-    SC_TRY(scope_.Admit(frames.TotalRows(), step_));
-    const Pairs members = WithExclusion(frame.exclusion(), frames, partitions_);
+  // The frames are those of the rows from `first` on.
+  Result<Field> Over(const Call& call, std::span<const Field> args, const Ranges& frames,
+                     std::size_t first) const {
+    return call.function() == Call::NTH ? Nth(call, args[0], frames, first)
+                                        : Aggregate(call, args, frames);
+  }
+
+  // Gives each frame its own copy of the arguments, a few frames at a time.
+  Result<Field> WithExclusions(const Call& call, const Arguments& arguments,
+                               const Ranges& frames) const {
+    constexpr std::size_t kCopiedRows = 1 << 14;  // They fit the second-level cache.
     const Ranges of_row =
         Ranges::Of(arguments.places ? arguments.places : Iota(input_.size()), input_.size());
-    const Ranges of_member = Take(of_row, members.right);
-    const Pairs taken = Pairs::Of(of_member, of_member.TotalRows());
-    arguments.Keep(taken.right);
-    return Ranges::Of(Take(members.left, taken.left), input_.size());
+    Field results{Array<std::int64_t>::WithRoom(frames.size())};
+    for (std::size_t first = 0, count = 0; first < frames.size();
+         first += std::exchange(count, 0)) {
+      for (std::size_t rows = 0; first + count < frames.size() && rows < kCopiedRows; ++count) {
+        rows += frames.ends[first + count] - frames.begins[first + count];
+      }
+      SC_TRY(scope_.Admit(frames.size(), step_));
+      const Ranges some{frames.begins.Part(first, count), frames.ends.Part(first, count)};
+      const Pairs members = WithExclusion(call.frame().exclusion(), some, first, partitions_);
+      const Ranges of_member = Take(of_row, members.right);
+      const Pairs taken = Pairs::Of(of_member, of_member.TotalRows());
+      Arguments copies = arguments;
+      copies.Keep(taken.right);
+      results.Append(SC_TRY(
+          Over(call, copies.fields, Ranges::Of(Take(members.left, taken.left), count), first)));
+    }
+    return results;
   }
 
-  Result<Field> Nth(const Call& call, const Field& values, const Ranges& frames) const {
-    const Field places = SC_TRY(scope_.Evaluate(call.args(1), input_, order()));
-    const Indexes rows(input_.size(), kNoRow);
+  Result<Field> Nth(const Call& call, const Field& values, const Ranges& frames,
+                    std::size_t first) const {
+    const Indexes own = order().Part(first, frames.size());
+    const Field places = SC_TRY(
+        scope_.Evaluate(call.args(1), own ? input_ : input_.Part(first, frames.size()), own));
+    const Indexes rows(frames.size(), kNoRow);
     for (std::size_t row = 0; row < rows.size(); ++row) {
       if (places.IsNull(row)) continue;
       const std::int64_t place = places.values[row];

@@ -133,6 +133,16 @@ class RandomSteps {
     const Expr test = query::Node(static_cast<Expr::Op>(Expr::EQUAL + Below(3)), false, {&a, &b});
     return Below(3) == 0 ? query::Node(Expr::NOT, false, {&test}) : test;
   }
+  // Its second part would fail for one entity, which its first leaves out.
+  Expr TestOfId() {
+    const Expr id = Leaf(Expr::COLUMN, 0);
+    const Expr one = Leaf(Expr::CONSTANT, Entity());
+    const Expr is_one = query::Node(Expr::EQUAL, false, {&id, &one});
+    const Expr is_other = query::Node(Expr::NOT, false, {&is_one});
+    const Expr distance = query::Node(Expr::SUBTRACT, false, {&id, &one});
+    const Expr some = query::IsAtLeast(query::Node(Expr::MODULO, false, {&id, &distance}), 2);
+    return query::Node(Expr::AND, false, {&is_other, &some});
+  }
   template <class List>
   void AddKeys(const Types& types, int count, List& keys) {
     for (int i = 0; i < count; ++i) *keys.Add() = Operand(types, Below(4) == 0);
@@ -214,6 +224,7 @@ class RandomSteps {
         *scan.mutable_filter() =
             query::IsWithin(Leaf(Expr::COLUMN, 2 + Below(3)), Below(3), 2 + Below(4));
       }
+      if (Below(8) == 0) query::AddFilter(scan, TestOfId());
       for (int count = Below(5); count > 0; --count) {
         const int id = std::array{0, 2, 3, 4, 4, 4, 5, 6, 6, 7}[Below(10)];
         types.push_back(id >= kQuarters);

@@ -242,6 +242,22 @@ TEST_F(Steps, TakeFewerEntitiesWhenASubquerysRowsMultiply) {
   EXPECT_EQ(Run(counted, 1, 9 << 20).value(), (Tuple{0, 6, 4}));
 }
 
+TEST_F(Steps, ExcludeRowsFromLongFramesInLittleMemory) {
+  const std::string windowed = SeriesTo(400) + R"(
+      steps { inputs: 1 window { partition { op: COLUMN }
+          calls { function: SUM args { op: COLUMN value: 1 } frame { exclusion: CURRENT_ROW } }
+          calls { function: NTH args { op: COLUMN value: 1 } args { op: COLUMN value: 1 }
+                  frame { exclusion: CURRENT_ROW } } } })";
+  const Tuple sums = Run(windowed, 2, 1 << 20).value();
+  const Tuple following = Run(windowed, 3, 1 << 20).value();
+  ASSERT_EQ(sums.size(), 1200);
+  for (int row = 0; row < 1200; ++row) {
+    const int own = (row % 400) + 1;
+    EXPECT_EQ(sums[row], (200 * 401) - own);
+    EXPECT_EQ(following[row], own == 400 ? Value() : own + 1);
+  }
+}
+
 TEST_F(Steps, HoldOnlyThePairsThatMatch) {
   const std::string joined = SeriesTo(1000) + R"(
       steps { inputs: [1, 1] join { condition { op: EQUAL args { op: COLUMN value: 1 } args { op: COLUMN value: 3 } } } }

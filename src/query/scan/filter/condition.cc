@@ -5,6 +5,7 @@
 #include <numeric>
 
 #include "base/work.h"
+#include "query/cuboid/building.h"
 #include "query/scan/read_ahead.h"
 #include "query/scan/values.h"
 
@@ -35,6 +36,16 @@ Word* BitsWhere(std::size_t count, Test test) {
   Word* bits = Take<Word>(WordsFor(count));
   FlagsToBits(flags, count, bits);
   return bits;
+}
+
+bool ReadsOnlyId(const pb::Expr& expr) {
+  bool reads_id = false;
+  const auto reads_other = [&](this const auto& self, const pb::Expr& part) -> bool {
+    reads_id |= IsEntity(part);
+    return (part.op() == pb::Expr::COLUMN && !IsEntity(part)) ||
+           part.op() == pb::Expr::ENTITY_AGGREGATE || std::ranges::any_of(part.args(), self);
+  };
+  return !reads_other(expr) && reads_id;
 }
 
 Kind KindOf(const pb::Expr& expr) {
@@ -93,8 +104,9 @@ Filter::Filter(const Condition& condition, Source& source, AsPart /*tag*/)
   if (condition.kind == Kind::kAnd) JoinLevels();
   if (condition.kind == Kind::kAnd) JoinEntities();
   if (condition.kind == Kind::kColumnInSet) BindColumn(source);
-  if (condition.kind == Kind::kOfEntity) BindEntities(source.entities);
-  if (condition.kind == Kind::kAny) cost_ = kAnyCost;
+  if (condition.kind == Kind::kOfEntity)
+    BindEntities(PassingEntities(*condition.expr, source.entities));
+  if (condition.kind == Kind::kAny) BindAny(source);
 }
 
 // A drill-down names a member at each level, and the finest can test for them all.
@@ -159,9 +171,25 @@ void Filter::BindColumn(Source& source) {
   }
 }
 
-void Filter::BindEntities(const Entities& entities) {
-  entities_ = PassingEntities(*condition_->expr, entities);
-  if (!fragment::HasBits(entities_.data(), WordsFor(entities.size()))) verdict_ = Verdict::kNone;
+// A test of the id alone, such as a hashed sample's, is made once for each entity. If that fails,
+// only the rows can tell whether one reaches the failure.
+void Filter::BindAny(const Source& source) {
+  cost_ = kAnyCost;
+  if (source.part == nullptr || !ReadsOnlyId(*condition_->expr)) return;
+  const Entities& entities = source.entities;
+  const Result<Column> passes = Evaluate(*condition_->expr, entities.size(),
+                                         [&](const pb::Expr&) -> auto& { return entities.ids(); });
+  if (!passes) return;
+  std::vector<Word> bits(WordsFor(entities.size()) + fragment::kWriteAhead);
+  for (std::size_t i = 0; i < entities.size(); ++i)
+    bits[i / 64] |= Word{passes->values[i] != 0} << (i % 64);
+  BindEntities(std::move(bits));
+}
+
+void Filter::BindEntities(std::vector<Word> passing) {
+  entities_ = std::move(passing);
+  if (!fragment::HasBits(entities_.data(), entities_.size() - fragment::kWriteAhead))
+    verdict_ = Verdict::kNone;
   cost_ = kEntityCost;
 }
 
@@ -205,10 +233,10 @@ Status Filter::Apply(const Block& block, Word* mask) const {
       level_ ? level_->Apply(block, mask) : ApplyMeasure(block, mask);
       return {};
     case Kind::kOfEntity:
+    case Kind::kAny:
+      if (entities_.empty()) return ApplyAny(block, mask);
       ApplyEntities(block, mask);
       return {};
-    case Kind::kAny:
-      return ApplyAny(block, mask);
   }
   std::unreachable();
 }

@@ -51,7 +51,8 @@ class Filter {
   [[nodiscard]] Verdict On(std::size_t fragment) const;
   void Arrange(const Source& source, std::span<const std::uint32_t> scanned);
   void BindColumn(Source& source);
-  void BindEntities(const Entities& entities);
+  void BindAny(const Source& source);
+  void BindEntities(std::vector<Word> passing);
   Status ApplyAll(const Block& block, Word* mask) const;
   Status ClearMatches(const Block& block, Word* mask) const;
   bool MatchMeasure(const Selection& selection, Word* passes) const;
