@@ -24,11 +24,23 @@ constexpr auto kShortStay = 200us;
 // The thread's present stay in its work.
 struct Stint {
   Clock::time_point began;
+  Clock::time_point looked;  // When a checkpoint last read the clock.
+  int looks_to_skip = 0;
   bool has_turn = false;          // Of heavy work.
   bool is_ordinary = false;       // CpuShares counts it as running ordinary work.
   Clock::duration cpu_counted{};  // The thread's CPU time that works have been charged or spared.
 };
 constinit thread_local Stint stint;
+
+// Most checkpoints are microseconds apart, and reading the clock at each took 1% of the CPU time.
+bool HasStintEnded() {
+  constexpr auto kSoon = kStint / 16;
+  constexpr int kSkipped = 3;  // The next checkpoints may be a millisecond apart again.
+  if (stint.looks_to_skip-- > 0) return false;
+  const Clock::time_point now = Clock::now();
+  stint.looks_to_skip = now - std::exchange(stint.looked, now) < kSoon ? kSkipped : 0;
+  return now - stint.began >= kStint;
+}
 
 // No more than the thread can have used since the stint began.
 Clock::duration CpuOfStint(Clock::time_point now) {
@@ -128,9 +140,8 @@ void Work::AwaitTurn() {
 }
 
 void Work::Check(std::size_t bytes) {
-  const Clock::time_point now = Clock::now();
   const bool is_due =
-      now - stint.began >= kStint ||
+      HasStintEnded() ||
       (is_heavy_ ? !stint.has_turn : Clock::duration(cpu_) > allowed_so_far_.load());
   const bool is_tight = MemoryShares::IsTight(*this, bytes);
   if ((!is_due && !is_tight && !is_stopped_) || std::uncaught_exceptions() > 0) return;
@@ -138,7 +149,7 @@ void Work::Check(std::size_t bytes) {
   // What follows may allocate, and must not come back here.
   current_ = nullptr;
   if (is_due) {
-    EndStint(now);
+    EndStint(Clock::now());
     // It will be waiting for memory, and mustn't keep a thread from ordinary work meanwhile.
     const bool is_crowding =
         memory_bytes() > MemoryShares::GreedyBytes() && memory::Held() > memory::Limit() / 2;
