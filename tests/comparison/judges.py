@@ -54,6 +54,8 @@ class DuckDbJudge:
 
     def ask(self, query):
         with self.database.cursor() as cursor:
+            # On a loaded machine it has waited for ever in the middle of streaming a large result.
+            cursor.execute("SET streaming_buffer_size = '8GB'")
             for step in query.setup:
                 cursor.execute(step)
             return Answer(cursor.execute(query.duckdb or _prepare(cursor, query)).fetchall())
