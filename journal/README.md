@@ -78,7 +78,7 @@ The last column gives each conclusion that was **later withdrawn**, and where.
 | [controller](controller.md) | How are moves, repairs and clean-up planned? | |
 | [recovery](recovery.md) | What becomes of users, keys and backups after a loss? | That matching tables by id finds every later withdrawal: [what-stays-erased](what-stays-erased.md) |
 | [what-stays-erased](what-stays-erased.md) | How do withdrawn people stay gone, and files count once? | |
-| [erasure-and-cubes](erasure-and-cubes.md) | Why does a withdrawal read the whole table? | That nothing is subtracted: [learned cuboids](learned-cuboids.md#erasures) are |
+| [erasure-and-cubes](erasure-and-cubes.md) | How does a withdrawal reach the cubes without reading the whole table? | |
 | [erasure-on-full-disks](erasure-on-full-disks.md) | How are facts erased with no room for a second copy? | |
 | [releases](releases.md) | How is an old epoch kept, and a batch replaced? | |
 | [rights](rights.md) | How does a `revoke` hold against open transactions? | |

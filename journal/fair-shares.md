@@ -71,4 +71,27 @@ sessions:
 | Never | 2.4 | 3.8 |
 | From 16 works, and in full from 32 (chosen) | 2.6 | 16.1 |
 
-The medians still miss the aim, and the cause is not known.
+## Ten sessions of medians
+
+Beside six clients whose scans were wide, ten such sessions made some queries wait 6 to 13 s. The threads' states showed why. A median's sets all
+roll up from one, so the statement didn't run in parts, and so wasn't heavy from the start. With wide scans as the norm, each had an allowance of
+seconds. They held all eleven threads of a node, most of them queueing for the lock under which freed memory goes back. And each scan past its
+4 ms kept half of the node, so ten kept all of it.
+
+Now over 64 sets, passes, or much memory when it is short make work heavy. Only the greediest give memory back early, and the scans that
+recede share one half. These were not measured apart, or apart from the early refusals. Eight clients of `mixed`, 5 or 6 s a run, at a load of 75 to 120:
+
+| Statement | Quiet p99, ms | Beside one | Ten |
+|---|---|---|---|
+| Medians by `CUBE`, refused after a whole scan | 58 | 1.04 | 1.40 |
+| The same, refused from a listing | 134 | 1.34 | 1.08 |
+| Distinct count by `CUBE` | 55 | 1.06 | 1.42 |
+| 300 grouping sets | 169 | 0.87 | 0.95 |
+| 1,500 filtered counts | 151 | 1.10 | 1.48 |
+| Sums by `CUBE` | 90 | 1.16 | 1.38 |
+| Ten fine keys, sampled only after a first scan | 57 | 1.60 | 1.96 |
+| Their top ten | 85 | 0.96 | 0.64 |
+| ORed pairs | 29 | 1.37 | 3.32 |
+| Listing | 55 | 0.88 | 1.63 |
+
+Ratios under 1 show how much the machine's other work moves them. The wide clients were not run again.

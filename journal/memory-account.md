@@ -45,4 +45,61 @@ commit before the account and f2c1fb6, gave 1,200, 1,183 and 939 statements a se
 pass. A request that is cut ever smaller paid that each time, so it is 10 ms now. Cutting by ranges
 of a hash of the groups was written here too, and dropped for the passes of an exchange.
 
-**Not done.** Refusals come from running the finest sets, and take seconds. No sample is drawn first.
+## Past the limit all the same
+
+On a busy machine, nodes of 256 MiB once peaked at 291 and 281 under the generated statements, and were reported silent. Six runs
+of the same statements, two of them on two cores, peaked at 241, so the peak itself was never reproduced. Reading the account
+found two holes, and a unit test shows each on the old code:
+
+- It checked, allocated and only then counted, so threads that asked at once were granted the same room. Eight threads got three
+  blocks of 60 MiB where two fitted. A block is now entered first, and taken out again if the work is then over.
+- It gave freed memory back when the resident size came near the limit, but the kernel counts a page only once it is written to. A
+  work that reserved twelve blocks and then filled them took the process to 292 MiB of 256. A large work now assumes that nothing
+  which works hold has been written to.
+
+The thresholds also left out the program's own 16 MiB, and the allocator skips a purge while another thread is in one. In nine runs
+afterwards, on two, four and all cores at a load of up to 55, the highest peak was 231. Huge pages were a wrong guess: without them
+the old code still peaked at 241.
+
+The silence had another cause, and it failed the neighbour's query in three of the six runs. A node planned each share on its
+network thread, and lowering compared every aggregate with every other. For hundreds of `corr` calls in 32 shares that took seconds, in
+which no probe or witness was answered. Planning is now a job, and lowering uses a hash. The neighbour failed in none of the nine runs.
+
+## Refusing early
+
+Ten million facts, members of 3,000 MiB, one or two runs each at a load of 15 to 50 before, and 55 to 90 after.
+
+| Seconds to refuse | Before | After | From |
+|---|---|---|---|
+| Distinct count by `CUBE` of 12 | 10.0 | 0.7 | the groups of 65,536 rows |
+| Medians by `CUBE` of 12 | 25.8 | 0.7, 0.8 | the same |
+| Sums by `CUBE` of 10 | 4.0 | 0.5, 2.0 | the finest set's groups |
+| Ten fine keys | 3.6 | 0.3 | one group in 256 |
+| The same, top ten by `stddev` | 9.1 | 0.5 | the same |
+
+For the first two, scanning the whole table for the finest set's keys took 2.9 to 4.4 s, so it was dropped for the listing. Sampling
+groups only after the first scan had overflowed took 1.5 to 6.7 s, so without a filter it comes first. The first three rest on lower
+bounds, and can't refuse what would fit. The sample's forecast is cut by a fifth.
+
+## After a timeout
+
+At a load of 107 to 140, over timeouts of 0.1 to 3 s, the error came within 12 ms, except for the ORed pairs (120 ms) and the listing
+(171 ms). From 200 to 500 ms later, the members together used 0 to 60 ms of CPU for six statements, and 90 to 910 ms for the grouping
+sets, the filtered counts and the sums. A profile of those three showed nothing but the kernel unmapping freed pages. At 200 ms a member
+still had up to 1,318 MiB more resident than before, and up to 267 MiB more in its account, which includes caches and waste. So the work
+stops within 200 ms, but on a machine this busy its pages are not all back by then. No quiet run was made.
+
+## What the accounting costs
+
+Runs with and without it differ by less than their noise, so it was profiled, with 64 clients of the mixed workload. Of 42,400 samples of
+the nodes and the gateway, 0.72% were in the account, the works and the shares, and 0.14% in `new` and `delete`. Samples in the clock
+couldn't be traced to their callers: they were 1.6% in another profile. Counting calls showed that checkpoints made nine tenths of the reads,
+one every 3.5 µs. They now skip three reads in four while they come that fast. That should leave about 0.4%, for 1.2% in all. It was not profiled again.
+
+## Backends and the loader
+
+Backends had half of `memory_mib` in an account of their own, beside the gateway's whole. They now raise a counter in a file that the gateway
+maps, and wait until it has made room. Asking over the socket was not built, since a backend draws in the middle of reading a reply.
+
+A million labels of 1 KB took the loader to 4,493 MiB from Parquet and 3,164 from CSV. With Parquet's pieces cut by their text, and the labels
+no longer doubled as they grow, it takes 2,590 and 2,369, in single runs. The labels are 960 MiB of that. The rest was not broken down.

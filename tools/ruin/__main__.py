@@ -1,6 +1,7 @@
 """Measures what ruinous statements do to a cluster and its other clients: see docs/fairness.md."""
 
 import argparse
+import operator
 import time
 from contextlib import closing
 from pathlib import Path
@@ -31,24 +32,28 @@ def cancel(lab: Lab, options: argparse.Namespace) -> None:
         return sum(map(cpu_seconds, lab.pids.values()))
 
     for name in options.statements:
-        late = busy = held = 0.0
+        late = busy = held = drawn = 0.0
+        timeouts = 0
         for timeout_ms in (100, 300, 1000, 3000):
             session = Session(lab.url)
             with closing(session.connection):
                 session.outcome(f"SET statement_timeout = {timeout_ms}")
                 before = {pid: resident_mib(pid) for pid in lab.pids.values()}
+                drawn_before = lab.held_mib()
                 deadline = time.monotonic() + timeout_ms / 1000
                 if not session.outcome(KNOWN[name]).startswith("57014"):
                     break
+                timeouts += 1
                 late = max(late, time.monotonic() - deadline)
                 time.sleep(0.2)
                 held = max(held, *(resident_mib(pid) - mib for pid, mib in before.items()))
                 used = cpu()
+                drawn = max(drawn, *map(operator.sub, lab.held_mib(), drawn_before))
                 time.sleep(0.3)
                 busy = max(busy, cpu() - used)
         print(
-            f"{name}: error {late * 1000:.0f} ms late; after 200 ms more, "
-            f"{busy * 1000:.0f} ms of CPU and {held:.0f} MiB"
+            f"{name}: {timeouts} timeouts, error {late * 1000:.0f} ms late; after 200 ms more, "
+            f"{busy * 1000:.0f} ms of CPU, {drawn:.0f} MiB in use and {held:.0f} resident"
         )
 
 

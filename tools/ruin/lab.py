@@ -6,6 +6,8 @@ import os
 import subprocess
 import threading
 import time
+import tomllib
+import urllib.request
 from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
@@ -54,6 +56,18 @@ class Lab:
 
     def close(self) -> None:
         run("shellcube", "down", *self._at)
+
+    def held_mib(self) -> list[float]:
+        """What each node and gateway has drawn on its account."""
+        held = []
+        for member in tomllib.loads((self.folder / "cluster/cluster.toml").read_text())["member"]:
+            if member["role"] in ("node", "gateway"):
+                with urllib.request.urlopen(
+                    f"http://127.0.0.1:{member['metrics_port']}/metrics"
+                ) as page:
+                    [line] = [x for x in page if x.startswith(b"shellcube_memory_held_bytes")]
+                held.append(float(line.split()[-1]) / 2**20)
+        return held
 
     def drive(self, mix: str, *options: object) -> Any:
         """The summary of a run of ordinary clients, by class."""
