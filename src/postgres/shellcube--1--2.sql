@@ -19,7 +19,10 @@ COMMENT ON VIEW releases IS 'Named epochs, and whether a withdrawal or a drop ha
 GRANT SELECT ON releases TO PUBLIC;
 
 -- The gateway writes it, and backends read it. No analyst may, since policies name hidden members.
-CREATE TABLE role_policies (role name, digest bytea, policy bytea, PRIMARY KEY (role, digest));
+-- Its schema is on nobody's search path, so clients don't list it among the tables.
+CREATE SCHEMA "shellcube private";
+CREATE TABLE "shellcube private".role_policies (
+  role name, digest bytea, policy bytea, PRIMARY KEY (role, digest));
 
 CREATE FUNCTION masked() RETURNS boolean
   AS 'MODULE_PATHNAME', 'shellcube_masked' LANGUAGE C STABLE;

@@ -128,7 +128,7 @@ def test_listings_and_explain_tell_nothing_of_the_whole_table(cluster):
         for view in "batches", "cuboids", "queries":
             assert rows(session, f"TABLE shellcube.{view}") == []
         with pytest.raises(InsufficientPrivilege):
-            session.execute("TABLE shellcube.role_policies")
+            session.execute('TABLE "shellcube private".role_policies')
         for options in "COSTS", "ANALYZE, VERBOSE, TIMING OFF, SUMMARY OFF, BUFFERS OFF":
             for results in "count(*)", "*":
                 sql = f"EXPLAIN ({options}) SELECT {results} FROM visits WHERE region = 'LABEL'"

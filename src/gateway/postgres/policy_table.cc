@@ -8,9 +8,10 @@ namespace shellcube::gateway {
 namespace {
 
 constexpr std::string_view kAdd = R"(
-  INSERT INTO shellcube.role_policies SELECT * FROM ({}) wanted ON CONFLICT DO NOTHING RETURNING 1)";
+  INSERT INTO "shellcube private".role_policies
+  SELECT * FROM ({}) wanted ON CONFLICT DO NOTHING RETURNING 1)";
 constexpr std::string_view kDrop = R"(
-  DELETE FROM shellcube.role_policies WHERE (role, digest) NOT IN (
+  DELETE FROM "shellcube private".role_policies WHERE (role, digest) NOT IN (
     SELECT role, digest FROM ({}) wanted) RETURNING 1)";
 // It changes nothing, but has every backend drop its policies and its plans.
 constexpr const char* kTellBackends = "ALTER FOREIGN DATA WRAPPER shellcube NO VALIDATOR";

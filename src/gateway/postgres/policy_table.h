@@ -1,4 +1,4 @@
-// The table shellcube.role_policies, from which backends read each role's policies: see
+// The table role_policies, from which backends read each role's policies: see
 // postgres/session/policies.h.
 //
 // A backend can see a commit before it is told to drop what it has cached. So a policy comes in an

@@ -112,7 +112,8 @@ class Supervisor {
     SC_TRY(mirror_.ShowCopyOfUsers(*session_, state));
     const Result<std::uint64_t> serial = cluster::ReadSerial(cluster_.catalog(), state);
     if (!serial) access_.Clear();  // A catalog that is rebuilt may give a serial out again.
-    if (SC_TRY(serial) != access_.serial()) {
+    // The users that 0.1.0 stored have no serial.
+    if (SC_TRY(serial) != access_.serial() || access_.serial() == 0) {
       access_ = SC_TRY(cluster::ReadUsers(cluster_.catalog(), state));
       may_keep_withdrawn_ = true;
     }

@@ -12,7 +12,7 @@ extern "C" {
 namespace shellcube::postgres {
 namespace {
 
-// The columns of shellcube.role_policies: see gateway/postgres/policy_table.h.
+// The columns of role_policies: see gateway/postgres/policy_table.h.
 constexpr AttrNumber kRole = 1;
 constexpr AttrNumber kPolicy = 3;
 
@@ -28,8 +28,9 @@ TimestampTz changed = 0;
 void Load() {
   const std::uint64_t seen = invalidations;
   by_role.clear();
-  Relation table = table_open(
-      get_relname_relid("role_policies", get_namespace_oid("shellcube", false)), AccessShareLock);
+  Relation table =
+      table_open(get_relname_relid("role_policies", get_namespace_oid("shellcube private", false)),
+                 AccessShareLock);
   // With no snapshot given it takes a fresh one, whatever the transaction's isolation.
   SysScanDesc scan = systable_beginscan(table, InvalidOid, false, nullptr, 0, nullptr);
   while (HeapTuple row = systable_getnext(scan)) {
@@ -39,7 +40,7 @@ void Load() {
         TextOf(heap_getattr(row, kPolicy, RelationGetDescr(table), &is_null));
     const bool is_whole =
         by_role[NameStr(*DatumGetName(role))][std::string(bytes)].ParseFromString(bytes);
-    if (!is_whole) Raise(ERRCODE_DATA_CORRUPTED, "a policy in shellcube.role_policies is damaged");
+    if (!is_whole) Raise(ERRCODE_DATA_CORRUPTED, "a policy in role_policies is damaged");
   }
   systable_endscan(scan);
   table_close(table, AccessShareLock);
