@@ -38,6 +38,7 @@ The last column gives each conclusion that was **later withdrawn**, and where.
 |---|---|---|
 | [sql-pushdown](sql-pushdown.md) | How does a statement get out of PostgreSQL's planner? | Flattening its tree in one pass: [sql-plan](sql-plan.md) |
 | [sql-plan](sql-plan.md) | What plan lies between PostgreSQL's tree and the request? | |
+| [cohort-steps](cohort-steps.md) | How does whatever concerns one participant stay on the nodes? | |
 | [relations](relations.md) | How do nodes run joins, windows and subqueries within a participant? | |
 | [sql-expressions](sql-expressions.md) | How does any expression run on nodes that know only integers? | |
 | [forms](forms.md) | What does each form cost beside a plain `GROUP BY`? | Its figures for tops: [top-n](top-n.md) |

@@ -309,6 +309,7 @@ bool PackedInts::Select(std::size_t first, const std::uint64_t* chosen, std::siz
 
 bool PackedInts::Match(std::size_t first, std::int64_t low, std::int64_t high, std::size_t words,
                        std::uint64_t* marks) const {
+  if (packing.width == 64) return false;  // Such values may wrap round, to below the base.
   const Int128 from = std::max<Int128>(Int128{low} - packing.base, 0);
   const Int128 to = std::min<Int128>(Int128{high} - packing.base, packing.Mask());
   if (from <= to) return HWY_DYNAMIC_DISPATCH(Match)(*this, first, from, to - from, words, marks);

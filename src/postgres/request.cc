@@ -49,17 +49,15 @@ Node* ReferenceTo(int position, const Aggref& call) {
 }  // namespace
 
 List* Pack(const EntityAggregate& aggregate) {
-  return ListOf(aggregate.call, makeBoolConst(aggregate.is_of_part, false), aggregate.low.value,
-                makeBoolConst(aggregate.low.is_open, false), aggregate.high.value,
-                makeBoolConst(aggregate.high.is_open, false));
+  return ListOf(aggregate.call, aggregate.low.value, makeBoolConst(aggregate.low.is_open, false),
+                aggregate.high.value, makeBoolConst(aggregate.high.is_open, false));
 }
 
 EntityAggregate UnpackAggregate(const List* packed) {
   const auto flag = [&](int field) { return DatumGetBool(Nth<Const>(packed, field)->constvalue); };
   return {.call = Nth<Aggref>(packed, 0),
-          .is_of_part = flag(1),
-          .low = {.value = Nth(packed, 2), .is_open = flag(3)},
-          .high = {.value = Nth(packed, 4), .is_open = flag(5)}};
+          .low = {.value = Nth(packed, 1), .is_open = flag(2)},
+          .high = {.value = Nth(packed, 3), .is_open = flag(4)}};
 }
 
 std::optional<EntityAggregate> EntityAggregateOf(const Request& request, Node* node) {
@@ -99,10 +97,9 @@ List* Pack(const Request& request) {
     numbers = lappend_int(numbers, number);
   }
   String* obstacle = request.obstacle != nullptr ? makeString(pstrdup(request.obstacle)) : nullptr;
-  return ListOf(numbers, request.part_keys, request.part_filter, request.filter, request.keys,
-                request.sets, request.outputs, request.having, request.order, request.limit,
-                request.entity_aggregates, request.joins, request.steps, request.supplied,
-                request.safe_arguments, obstacle);
+  return ListOf(numbers, request.filter, request.keys, request.sets, request.outputs,
+                request.having, request.order, request.limit, request.entity_aggregates,
+                request.joins, request.steps, request.supplied, request.safe_arguments, obstacle);
 }
 
 Request Unpack(const List* packed) {
@@ -112,8 +109,6 @@ Request Unpack(const List* packed) {
   Request request{.table = static_cast<Oid>(list_nth_int(numbers, 0)),
                   .entity = static_cast<AttrNumber>(list_nth_int(numbers, 1)),
                   .per_entity = list_nth_int(numbers, 2) != 0,
-                  .part_keys = AsList(next()),
-                  .part_filter = AsList(next()),
                   .filter = AsList(next()),
                   .keys = AsList(next()),
                   .sets = AsList(next()),
@@ -177,8 +172,7 @@ bool IsInEverySet(const Request& request, int key) {
 }
 
 List* RowExpressions(const Request& request) {
-  return ListOf(request.part_keys, request.part_filter, request.filter, request.keys,
-                request.outputs, request.entity_aggregates);
+  return ListOf(request.filter, request.keys, request.outputs, request.entity_aggregates);
 }
 
 bool ReadsJoinedTable(Node* expression) {

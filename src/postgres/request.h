@@ -46,7 +46,6 @@ struct EntityAggregate {
     bool is_open = false;
   };
   Aggref* call;
-  bool is_of_part = false;  // Whether it takes only the facts of the row's part.
   // With either, it is a count(x) of only the values between them. They are read from the row that
   // reads the count.
   Bound low;
@@ -63,11 +62,7 @@ struct Request {
   Oid table = InvalidOid;
   AttrNumber entity = InvalidAttrNumber;  // Set if the plan relies on it.
   bool per_entity = false;                // The input has a row for each entity, not each fact.
-  // With these, it has a row for each value that they have in an entity's facts that pass the
-  // filter.
-  List* part_keys = NIL;
-  List* part_filter = NIL;
-  List* filter = NIL;  // All must be true.
+  List* filter = NIL;                     // All must be true.
   List* keys = NIL;
   List* sets = NIL;     // Integer lists of positions in `keys`. With none, rows are not grouped.
   List* outputs = NIL;  // Aggrefs, and GroupingFuncs whose refs are positions in `keys`.
@@ -81,8 +76,8 @@ struct Request {
 
   List* entity_aggregates = NIL;  // Packed.
   List* joins = NIL;              // Packed JoinedTables.
-  // A packed Step, whose rows are the input in place of facts. Then the request has no parts,
-  // entity aggregates or joins, and all its Vars are those of steps.
+  // A packed Step, whose rows are the input in place of facts. Then the request has no entity
+  // aggregates or joins, and all its Vars are those of steps.
   List* steps = NIL;
   List* supplied = NIL;                // The Queries whose rows some of those steps read.
   ParamListInfo parameters = nullptr;  // The statement's, for those. Only the executor sets it.

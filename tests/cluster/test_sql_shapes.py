@@ -80,7 +80,7 @@ def scans_of(plan):
 
 
 def check(sessions, sql, kind):
-    """Only "streamed" streams facts, and "spellings" and "steps" send hardly more than their answers."""
+    """Only "streamed" streams facts. "spellings" and "steps" send little but their answers."""
     if not compare(sessions, sql) or kind == "any_plan":
         return
     [[[explained]]] = sessions[0].execute(f"EXPLAIN (ANALYZE, VERBOSE, FORMAT JSON) {sql}")
@@ -108,24 +108,24 @@ def test_steps_alone_give_the_same_answers(sessions, kind):
                 compare(sessions, sql)
 
 
-@pytest.mark.parametrize("call", ["stddev(mean)", "sum(ratio)", "max(pid || ':' || year)"])
-def test_no_look_up_table_is_made_of_each_participants_parts(sessions, call):
-    """It would be refused on a large table, where fetching the groups is not."""
-    sql = f"""SELECT {call} FROM (SELECT pid, year, avg(cost) mean, sum(cost / 7) ratio
-              FROM visits GROUP BY 1, 2) p"""
-    assert compare(sessions, sql)
-    assert "Split By" not in str(sessions[0].execute(f"EXPLAIN {sql}").fetchall())
-
-
 def test_a_subquery_in_the_select_list_takes_one_request(sessions):
     sql = "SELECT id, (SELECT max(day) FROM visits WHERE pid = id AND day < since) FROM arms"
     assert compare(sessions, sql)
     assert "Requests: 1'" in str(sessions[0].execute(f"EXPLAIN ANALYZE {sql}").fetchall())
 
 
+def test_a_large_table_goes_to_its_slices_though_a_with_query_reads_it_twice(sessions):
+    sql = """WITH e AS (SELECT id, since FROM everyone)
+             SELECT count(*) FROM e a JOIN e b USING (id)
+             JOIN visits ON pid = id AND day > b.since"""
+    assert compare(sessions, sql)
+    assert "Arguments" not in str(sessions[0].execute(f"EXPLAIN {sql}").fetchall())
+
+
 def test_the_gateway_takes_over_what_outgrows_steps(sessions):
     sql = """SELECT q, count(*) FROM (
-               SELECT ntile(100) OVER (PARTITION BY day ORDER BY cost) q FROM visits, generate_series(1, 3)
+               SELECT ntile(100) OVER (PARTITION BY day ORDER BY cost) q
+               FROM visits, generate_series(1, 3)
              ) t GROUP BY 1"""
     assert compare(sessions, sql)
     # A statement that is being watched isn't run again.
@@ -137,7 +137,8 @@ def test_the_gateway_takes_over_what_outgrows_steps(sessions):
 def test_computed_dates_follow_the_time_zone(sessions, zone):
     sql = """SELECT date_trunc('year', d), min(date_trunc('month', d) + interval '1 day 2 hours'),
                     sum(extract(month FROM age(d, day))), count(s)
-             FROM (SELECT day, day - 30 * minutes d FROM visits) v, generate_series(d, d + 1, '1 day') s
+             FROM (SELECT day, day - 30 * minutes d FROM visits) v,
+                  generate_series(d, d + 1, '1 day') s
              GROUP BY 1"""
     with sessions[0].transaction(force_rollback=True), sessions[1].transaction(force_rollback=True):
         for session in sessions:

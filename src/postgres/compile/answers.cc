@@ -57,7 +57,6 @@ void ForEachBatch(Compiler& compiler, Request request, Use use) {
     compiler.SetLookup(*compiler.OverFacts(
         [&] { return New<JoinPass>(PlanJoin(compiler, table, request).front()); }));
   }
-  compiler.Split(request);
   compiler.AddSteps();
   Vector<Vector<JoinPass>> tables;
   Vector<const JoinPass*> chosen;
@@ -104,8 +103,7 @@ Answers Answer(const Snapshot& snapshot, const Request& request, CompileOptions 
 }
 
 bool HasRows(const Snapshot& snapshot, const Request& request) {
-  if (request.filter == NIL && request.part_filter == NIL && request.joins == NIL &&
-      request.steps == NIL)
+  if (request.filter == NIL && request.joins == NIL && request.steps == NIL)
     return snapshot.Table(request.table).description().rows() > 0;
   return std::ranges::any_of(Answer(snapshot, request).batches, [](const Batch& batch) {
     for (Row row{.table = &batch.outcome.answer->tables.front()}; row.index < row.table->rows;

@@ -13,10 +13,9 @@ List* With(const List* conditions, Node* condition) {
 }
 
 auto ExpressionsOf(Request& request) {
-  return std::array{&request.part_keys, &request.part_filter,       &request.filter,
-                    &request.keys,      &request.outputs,           &request.having,
-                    &request.limit,     &request.entity_aggregates, &request.joins,
-                    &request.steps};
+  return std::array{&request.filter, &request.keys,  &request.outputs,
+                    &request.having, &request.limit, &request.entity_aggregates,
+                    &request.joins,  &request.steps};
 }
 
 // Visits a request's expressions in the order in which PostgreSQL would evaluate them.
@@ -37,16 +36,8 @@ class LazyBinder {
                  .steps = request.steps,
                  .supplied = request.supplied,
                  .parameters = request.parameters};
-    for (const List* join : Each<List>(request.joins)) {
-      if (UnpackJoin(join).is_lookup) rows.joins = lappend(rows.joins, list_copy(join));
-    }
     const auto reaches = [&](List* conditions) { return HasRows(rows, conditions); };
-    request.part_filter = Conditions(request.part_filter, reaches);
-    request.part_keys = AsList(Value(AsNode(request.part_keys), request.part_filter, reaches));
-
     rows.per_entity = request.per_entity;
-    rows.part_keys = request.part_keys;
-    rows.part_filter = request.part_filter;
     rows.joins = request.joins;
     request.filter = Conditions(request.filter, reaches);
     request.keys = AsList(Value(AsNode(request.keys), request.filter, reaches));
@@ -118,8 +109,7 @@ class LazyBinder {
     aggregate.call = Aggregate(*aggregate.call, NIL, [&](List* inside) {
       Aggref* count = AggregateCall(F_COUNT_, NIL);
       count->aggfilter = AsExpr(Conjunction(inside));
-      Node* reference =
-          AddEntityAggregate(bound_, {.call = count, .is_of_part = aggregate.is_of_part});
+      Node* reference = AddEntityAggregate(bound_, {.call = count});
       return reaches(With(given, Operator(">", reference, BigintConstant(0))));
     });
     for (Node** bound : {&aggregate.low.value, &aggregate.high.value})

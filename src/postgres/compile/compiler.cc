@@ -18,7 +18,6 @@ Compiler::Compiler(const Snapshot& snapshot, const Request& request, CompileOpti
       terms_(arena_),
       options_(options),
       grain_(request.per_entity ? pb::Cuboid::ENTITIES : pb::Cuboid::FACTS) {
-  if (request.part_keys != NIL) grain_ = pb::Cuboid::ENTITY_PARTS;
   if (request.entity != InvalidAttrNumber &&
       table_.description().schema().entity().name() !=
           get_attname(request.table, request.entity, false)) {

@@ -92,15 +92,11 @@ class Compiler {
   auto OverFacts(Body body) {
     Vector<Term> guards = std::exchange(guards_, {});
     const pb::Cuboid::Grain grain = std::exchange(grain_, pb::Cuboid::FACTS);
-    const Stage stage = std::exchange(stage_, Stage::kEntity);
     auto result = body();
     guards_ = std::move(guards);
     grain_ = grain;
-    stage_ = stage;
     return result;
   }
-  // Divides entities into the request's parts, if it has any. Call it once the look-ups are set.
-  void Split(const Request& request);
   // Makes the rows those of the request's steps, if it has any.
   void AddSteps();
 
@@ -144,10 +140,7 @@ class Compiler {
     Term numerator;
     Term denominator;
   };
-  // The order in which the engine wants entity aggregates.
-  enum class Stage : std::uint8_t { kEntity, kSplit, kPart };
   struct EntityLeaf {
-    Stage stage;
     pb::Aggregate* aggregate;
     Term leaf;
   };
@@ -195,7 +188,7 @@ class Compiler {
   Term FilterOf(const Aggref& call, Term reached);
   Operand NewEntityValue(const Aggref& call, Term filter);
   Term EntityTerm(pb::Aggregate::Function function, Term argument, Term filter);
-  Term AddEntityLeaf(Stage stage, pb::Aggregate* aggregate, bool is_double);
+  Term AddEntityLeaf(pb::Aggregate* aggregate, bool is_double);
   Term EntityHas(Term filter);
   Operand WideEntitySum(const Aggref& call, const Limbs& limbs, Term filter);
   std::optional<Operand> EntityFlag(Statistic statistic, const Filtered& parts, Term filter);
@@ -261,8 +254,6 @@ class Compiler {
   Terms terms_;
   CompileOptions options_;
   pb::Cuboid::Grain grain_;
-  Stage stage_ = Stage::kEntity;  // Of the entity aggregates that are being added.
-  Term part_filter_ = nullptr;
   Node* largest_probed_ = nullptr;  // The expression with the most inputs, and their number.
   std::size_t most_probed_ = 0;
   std::size_t drawn_for_terms_ = 0;

@@ -5,23 +5,8 @@
 
 namespace shellcube::postgres {
 
-void Compiler::Split(const Request& request) {
-  if (request.part_keys == NIL) return;
-  pb::Aggregate* parts = OverFacts([&] {
-    part_filter_ = Condition(Conjunction(request.part_filter));
-    pb::Aggregate* aggregate = NewAggregate(arena_, pb::Aggregate::PARTS, {}, part_filter_);
-    for (Node* key : Each(request.part_keys)) {
-      const Operand operand = Assuming(part_filter_, [&] { return ValueOf(key); });
-      aggregate->mutable_args()->UnsafeArenaAddAllocated(Shared(GroupingTerm(terms_, operand)));
-    }
-    return aggregate;
-  });
-  AddEntityLeaf(Stage::kSplit, parts, false);
-}
-
-// An aggregate can't read those of parts, so for these the request filters the facts instead.
 Term Compiler::IsEntityReached() {
-  if (!options_.guards_errors || grain_ == pb::Cuboid::ENTITY_PARTS) return terms_.Truth(true);
+  if (!options_.guards_errors) return terms_.Truth(true);
   const Term assumed = terms_.All(guards_);
   return grain_ == pb::Cuboid::ENTITIES ? assumed : OverFacts([&] { return EntityHas(assumed); });
 }
@@ -41,10 +26,6 @@ Operand Compiler::EntityValue(Node* reference, const EntityAggregate& aggregate)
     if (known == &call && query::SameExpr(*where, *reached)) return operand;
   }
   Operand operand = OverFacts([&] {
-    if (aggregate.is_of_part) {
-      stage_ = Stage::kPart;
-      guards_.push_back(part_filter_);
-    }
     const Term filter = FilterOf(call, reached);
     return Assuming(filter, [&] { return NewEntityValue(call, filter); });
   });
@@ -168,9 +149,8 @@ Operand Compiler::WideEntitySum(const Aggref& call, const Limbs& limbs, Term fil
   }
   if (limbs.special != nullptr)
     keys.push_back(EntityTerm(pb::Aggregate::SUM, limbs.special, filter));
-  const auto grain = stage_ == Stage::kPart ? pb::Cuboid::ENTITY_PARTS : pb::Cuboid::ENTITIES;
   const auto probe = [&] {
-    grain_ = grain;
+    grain_ = pb::Cuboid::ENTITIES;
     return &ProbeInputs(AsNode(Shallow(&call)), keys);
   };
   const query::AnswerTable& found =
@@ -218,15 +198,15 @@ Term Compiler::EntityTerm(pb::Aggregate::Function function, Term argument, Term 
   if (steps_ != nullptr) return steps_->AddAggregate(function, argument, filter);
   pb::Aggregate* aggregate = NewAggregate(arena_, function, {argument}, filter);
   const bool counts = function == pb::Aggregate::COUNT || function == pb::Aggregate::COUNT_DISTINCT;
-  return AddEntityLeaf(stage_, aggregate, !counts && argument->is_double());
+  return AddEntityLeaf(aggregate, !counts && argument->is_double());
 }
 
-Term Compiler::AddEntityLeaf(Stage stage, pb::Aggregate* aggregate, bool is_double) {
+Term Compiler::AddEntityLeaf(pb::Aggregate* aggregate, bool is_double) {
   auto& alone = NewMessage<pb::Cuboid>(arena_);
   alone.mutable_entity_aggregates()->UnsafeArenaAddAllocated(aggregate);
   CheckLimits(alone);
   for (const EntityLeaf& known : entity_aggregates_) {
-    if (known.stage == stage && known.aggregate->function() == aggregate->function() &&
+    if (known.aggregate->function() == aggregate->function() &&
         query::SameExpr(known.aggregate->filter(), aggregate->filter()) &&
         std::ranges::equal(known.aggregate->args(), aggregate->args(), query::SameExpr)) {
       return known.leaf;
@@ -234,7 +214,7 @@ Term Compiler::AddEntityLeaf(Stage stage, pb::Aggregate* aggregate, bool is_doub
   }
   const Term leaf =
       terms_.Leaf(pb::Expr::ENTITY_AGGREGATE, std::ssize(entity_aggregates_), is_double);
-  entity_aggregates_.push_back({.stage = stage, .aggregate = aggregate, .leaf = leaf});
+  entity_aggregates_.push_back({.aggregate = aggregate, .leaf = leaf});
   return leaf;
 }
 
@@ -260,16 +240,12 @@ void Compiler::AddEntityAggregates(pb::Cuboid& cuboid) {
   std::ranges::for_each(cuboid.keys(), mark);
   std::ranges::for_each(cuboid.aggregates(), mark_inputs);
   for (std::size_t i = used.size(); i-- > 0;) {
-    if (entity_aggregates_[i].stage == Stage::kSplit)
-      used[i] = cuboid.grain() == pb::Cuboid::ENTITY_PARTS ? 1 : 0;
     if (used[i] != 0) mark_inputs(*entity_aggregates_[i].aggregate);
   }
-  for (const Stage stage : {Stage::kEntity, Stage::kSplit, Stage::kPart}) {
-    for (const auto& [is_used, entry] : std::views::zip(used, entity_aggregates_)) {
-      if (is_used == 0 || entry.stage != stage) continue;
-      Shared(entry.leaf)->set_value(cuboid.entity_aggregates_size());
-      cuboid.mutable_entity_aggregates()->UnsafeArenaAddAllocated(entry.aggregate);
-    }
+  for (const auto& [is_used, entry] : std::views::zip(used, entity_aggregates_)) {
+    if (is_used == 0) continue;
+    Shared(entry.leaf)->set_value(cuboid.entity_aggregates_size());
+    cuboid.mutable_entity_aggregates()->UnsafeArenaAddAllocated(entry.aggregate);
   }
 }
 

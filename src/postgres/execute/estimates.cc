@@ -126,15 +126,11 @@ Request Without(const Request& request, const Bitmapset* unknown) {
     Node* whole = WithInputs(request, expression);
     return !ReadsAny(whole, unknown) && !(drops_joins && ReadsJoinedTable(whole));
   };
-  for (List** conditions : {&known.filter, &known.part_filter}) {
-    for (Node* condition : Each(std::exchange(*conditions, NIL))) {
-      if (is_known(condition)) *conditions = lappend(*conditions, condition);
-    }
+  for (Node* condition : Each(std::exchange(known.filter, NIL))) {
+    if (is_known(condition)) known.filter = lappend(known.filter, condition);
   }
-  for (List** keys : {&known.keys, &known.part_keys}) {
-    for (Node* key : Each(std::exchange(*keys, NIL)))
-      *keys = lappend(*keys, is_known(key) ? key : NullLike(key));
-  }
+  for (Node* key : Each(std::exchange(known.keys, NIL)))
+    known.keys = lappend(known.keys, is_known(key) ? key : NullLike(key));
   if (ReadsAny(AsNode(known.having), unknown) || !is_known(AsNode(ListOf(known.outputs))))
     known.having = known.outputs = NIL;
   return known;

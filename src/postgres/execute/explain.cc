@@ -63,8 +63,6 @@ void ShowRequest(ExplainState& state, const Request& request) {
   ExplainPropertyText("Table", get_rel_name(request.table), &state);
   if (request.per_entity) ExplainPropertyText("Pushed Input", "one for each entity", &state);
   ShowSteps(state, request);
-  show("Split By", request.part_keys);
-  if (request.part_filter != NIL) show("Split Facts", ListOf(Conjunction(request.part_filter)));
   List* equalities = NIL;
   for (const List* join : Each<List>(request.joins)) {
     for (const JoinKey key : Each<List>(UnpackJoin(join).keys) | std::views::transform(UnpackKey)) {

@@ -214,7 +214,6 @@ struct Rel {
 
 // What the root query does with the plan's rows.
 struct Reader {
-  bool groups = false;
   bool ignores_repeats = false;
   bool heeds_order = false;
   bool allows_flat_joins = false;

@@ -143,6 +143,13 @@ class Ties {
     if (std::ranges::any_of(required,
                             [&](Rel* rows) { return set_of(rows) != set_of(required.front()); }))
       plan_.Refuse("a join of facts to facts that isn't on the entity", rel.part);
+    // One that is tied only to an outer query says nothing of the rows that it is joined to.
+    const auto is_apart = [&](const Join::Member& member) {
+      return member.is_optional && HasFacts(*member.rows) &&
+             set_of(member.rows) != set_of(required.front());
+    };
+    if (!required.empty() && std::ranges::any_of(join.members, is_apart))
+      plan_.Refuse(kOuterJoin, rel.part);
     return outer;
   }
 

@@ -153,24 +153,8 @@ Node* Lowering::CorrelatedCount(const Correlation& correlation) {
   return Choice(Conjunction(correlation.outer), count, BigintConstant(0));
 }
 
-// NULL makes a part too.
-Node* Lowering::CountOfParts(const Rows& parts) {
-  Node* key = Nth(parts.part_keys, 0);
-  Aggref* values = AggregateCall(F_COUNT_ANY, ListOf(key));
-  values->aggdistinct = ListOf(DefaultOrder(*Nth<TargetEntry>(values->args, 0), 1));
-  Node* has_null =
-      Membership({.filter = lappend(list_copy(parts.part_filter), Negation(IsNotNullTest(key))),
-                  .scan = parts.scan});
-  return Operator("+", AggregateOver(*values, {.filter = parts.part_filter, .scan = parts.scan}),
-                  Choice(has_null, BigintConstant(1), BigintConstant(0)));
-}
-
 Node* Lowering::Membership(const Rows& rows) {
   if (plan_.failed()) return makeBoolConst(false, true);
-  if (rows.part_keys != NIL) {
-    return rows.filter == NIL ? Membership({.filter = rows.part_filter, .scan = rows.scan})
-                              : Refuse("a subquery grouped by more than the entity");
-  }
   if (rows.filter == NIL) return makeBoolConst(true, false);
   if (rows.per_entity) return IsTrueTest(Conjunction(rows.filter));
   const Correlation correlation = Correlate(rows);

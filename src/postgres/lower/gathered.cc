@@ -13,15 +13,14 @@ Rows Lowering::RowsOf(Rel& rel, const Gathered& gathered) {
   return {.per_entity = true};
 }
 
-// The look-ups are made first, in order, and before entities are split into parts.
+// The look-ups are made first, and in order.
 bool Lowering::MayBeKey(Node* facts, const JoinedTable& table) {
   const auto* var = As<Var>(facts);
   if (var == nullptr) return !AnyChild(facts, [&](Node* child) { return !MayBeKey(child, table); });
   if (IsJoined(var->varno))
     return TableOf(var->varno).table.is_lookup && (!table.is_lookup || var->varno < table.varno);
   const std::optional<EntityAggregate> aggregate = EntityAggregateOf(draft_, facts);
-  return !aggregate ||
-         (!(aggregate->is_of_part && table.is_lookup) && MayBeKey(AsNode(Pack(*aggregate)), table));
+  return !aggregate || MayBeKey(AsNode(Pack(*aggregate)), table);
 }
 
 void Lowering::Resolve(JoinedEntry& joined, List*& conditions) {

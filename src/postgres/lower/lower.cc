@@ -1,5 +1,4 @@
 #include "postgres/lower/lowering.h"
-#include "postgres/lower/parts.h"
 #include "postgres/statistic.h"
 
 namespace shellcube::postgres::logical {
@@ -28,24 +27,17 @@ Request Lowering::Finish(Request results) {
   }
   if (plan_.failed()) return results;
   results.table = plan_.table;
-  results.per_entity = rows.per_entity || rows.part_keys != NIL;
-  results.part_keys = rows.part_keys;
-  results.part_filter = rows.part_filter;
+  results.per_entity = rows.per_entity;
   results.filter = rows.filter;
   for (auto& [joined, rel] : tables_) {
     if (!joined.is_resolved) Resolve(joined, results.filter);
   }
   if (scans_ > 1 || draft_.entity_aggregates != NIL) {
-    unified_.resize(part_scans_.size());
-    for (List** list : {&results.part_keys, &results.part_filter, &results.filter, &results.keys,
-                        &results.outputs})
+    unified_.resize(static_cast<std::size_t>(list_length(draft_.entity_aggregates)));
+    for (List** list : {&results.filter, &results.keys, &results.outputs})
       *list = AsList(Unified(AsNode(*list), results));
     for (auto& [joined, rel] : tables_)
       joined.table.keys = AsList(Unified(AsNode(joined.table.keys), results));
-  }
-  if (results.part_keys != NIL) {
-    if (MayTabulateParts(results)) Refuse("such an expression for each part of an entity");
-    FilterPartsByKeys(results);
   }
   AddTables(results);
   results.entity = plan_.entity_if_used();

@@ -13,13 +13,11 @@ namespace shellcube::postgres::logical {
 inline constexpr int kUnreadableVarno = kStepVarno + 1;
 inline constexpr const char* kJoinOfFacts = "a join of facts to facts";
 
-// Rows that pass a filter: facts, entities, or parts of entities.
+// Rows that pass a filter: facts or entities.
 struct Rows {
   bool per_entity = false;
   List* filter = NIL;
   int scan = 0;  // The varno of the facts behind them. With none, there is at most one row.
-  List* part_keys = NIL;  // As in Request.
-  List* part_filter = NIL;
 };
 
 class Lowering {
@@ -42,8 +40,8 @@ class Lowering {
   };
   // What an operator's columns are lowered from.
   struct Lowered {
-    Rows input;     // What its aggregates or windows range over, for each entity.
-    int varno = 0;  // Of Facts or of Gathered rows, or the scan that a Group splits into parts.
+    Rows input;               // What its aggregates or windows range over, for each entity.
+    int varno = 0;            // Of Facts or of Gathered rows.
     Node* present = nullptr;  // Of an optional side: when its columns aren't NULL.
     int tested_scan = 0;      // Likewise: the facts that only decide that, and so can't be read.
     FirstFact* first = nullptr;
@@ -103,9 +101,8 @@ class Lowering {
   Node* ValueOf(Column& column, const Subquery& subquery);
   Node* ValueOf(Column& column, const Outer& outer);
   Node* ValueOf(Column& column, const Drawn& drawn);
-  // With `part_scan`, it is taken over one part of that scan's facts.
-  Node* AggregateOver(const Aggref& call, const Rows& rows, int part_scan = 0);
-  Node* Add(const EntityAggregate& aggregate, int part_scan = 0);
+  Node* AggregateOver(const Aggref& call, const Rows& rows);
+  Node* Add(const EntityAggregate& aggregate);
   // Whether it changes from one row to the next of a scan, or a flat table, that passes `test`.
   bool ReadsScan(Node* lowered, absl::FunctionRef<bool(int)> test);
   bool ReadsFactsOf(Node* lowered, int scan);
@@ -115,8 +112,6 @@ class Lowering {
   // Whether the entity has any of the rows.
   Node* Membership(const Rows& rows);
   Node* CorrelatedCount(const Correlation& correlation);
-  // Requires: they have one key, and no filter of their own.
-  Node* CountOfParts(const Rows& parts);
   Node* ExtremeTest(const Correlation& correlation);
   Correlation Correlate(const Rows& rows);
   List* AsComparisons(Node* condition, int scan);
@@ -136,8 +131,7 @@ class Lowering {
   Vector<Part> unreadable_;  // The join that each Var of kUnreadableVarno comes from.
   int scans_ = 0;
   Request draft_;                                // Has the table, and the entity aggregates so far.
-  Vector<int> part_scans_;                       // For each of those.
-  Vector<Node*> unified_;                        // Likewise, once the request has it.
+  Vector<Node*> unified_;                        // Each of those, once the request has it.
   Vector<std::pair<JoinedEntry, Rel*>> tables_;  // The first has kFirstJoinedVarno.
   Vector<std::pair<const WindowSpec*, FirstFact*>> first_values_;
 };

@@ -49,24 +49,14 @@ List* Lowering::VaryingKeys(const List* keys, const Rows& rows) {
   return varying;
 }
 
-// A group is an entity, or with more keys a part of one.
+// A group is an entity.
 Rows Lowering::RowsOf(Rel& rel, const Group& group) {
   RequireLocal(rel);
-  const Rows rows = RowsOf(*group.input);
-  Lowered& state = StateOf(rel);
-  List* keys = VaryingKeys(group.keys, rows);
-  if (keys == NIL) {
-    state.input = rows;
-    return {.per_entity = true,
-            .filter = group.keys != NIL ? ListOf(Membership(rows)) : NIL,
-            .scan = rows.scan};
-  }
-  if (!plan_.reader.groups || rows.per_entity || rows.part_keys != NIL ||
-      ReadsOtherFacts(AsNode(ListOf(keys, rows.filter)), rows.scan)) {
-    Refuse("a subquery grouped by more than the entity");
-  }
-  state.input = {.scan = state.varno = rows.scan};
-  return {.scan = rows.scan, .part_keys = keys, .part_filter = rows.filter};
+  const Rows rows = StateOf(rel).input = RowsOf(*group.input);
+  if (VaryingKeys(group.keys, rows) != NIL) Refuse("a subquery grouped by more than the entity");
+  return {.per_entity = true,
+          .filter = group.keys != NIL ? ListOf(Membership(rows)) : NIL,
+          .scan = rows.scan};
 }
 
 Rows Lowering::RowsOf(Rel& rel, const SetOperation& operation) {

@@ -36,15 +36,12 @@ Node* Lowering::ValueOf(Column& column, const Stored& stored) {
 Node* Lowering::ValueOf(Column& column, const Passed& passed) {
   Node* value = Value(passed.value);
   const Lowered& owner = StateOf(*column.owner);
-  if (owner.first != nullptr) return Pick(*owner.first, value);
-  if (owner.varno == 0 || !ReadsFactsOf(value, owner.varno)) return value;
-  // All of a part's facts have the same key.
-  return Add({.call = AnyValueOf(value), .is_of_part = true}, owner.varno);
+  return owner.first != nullptr ? Pick(*owner.first, value) : value;
 }
 
 Node* Lowering::ValueOf(Column& column, const Aggregated& aggregated) {
   const Lowered& group = StateOf(*column.owner);
-  return AggregateOver(*As<Aggref>(Value(AsNode(aggregated.call))), group.input, group.varno);
+  return AggregateOver(*As<Aggref>(Value(AsNode(aggregated.call))), group.input);
 }
 
 Node* Lowering::ValueOf(Column& column, const Windowed& windowed) {
@@ -72,24 +69,20 @@ Node* Lowering::ValueOf(Column& /*column*/, const Outer& outer) { return Value(o
 
 Node* Lowering::ValueOf(Column& /*column*/, const Drawn& /*drawn*/) { return Refuse("random()"); }
 
-Node* Lowering::Add(const EntityAggregate& aggregate, int part_scan) {
-  if (part_scans_.size() == kMaxEntityAggregates)
+Node* Lowering::Add(const EntityAggregate& aggregate) {
+  if (std::cmp_equal(list_length(draft_.entity_aggregates), kMaxEntityAggregates))
     return Refuse("so many aggregates for each entity", AsNode(aggregate.call));
-  part_scans_.push_back(part_scan);
   return AppendEntityAggregate(draft_, aggregate);
 }
 
-Node* Lowering::AggregateOver(const Aggref& call, const Rows& rows, int part_scan) {
+Node* Lowering::AggregateOver(const Aggref& call, const Rows& rows) {
   Aggref* filtered = Shallow(&call);
   List* filter = list_concat_copy(rows.filter, Conjuncts(call.aggfilter));
   filtered->aggfilter = filter == NIL ? nullptr : AsExpr(Conjunction(filter));
   Node* like = AsNode(filtered);
   if (plan_.failed()) return NullLike(like);
-  if (list_length(rows.part_keys) == 1 && call.aggfnoid == F_COUNT_ && filter == NIL)
-    return CountOfParts(rows);
-  if (rows.per_entity || rows.part_keys != NIL)
-    return Refuse("an aggregate of aggregates for each entity", like);
-  if (call.aggfnoid == F_COUNT_ && part_scan == 0 && ReadsOtherFacts(AsNode(filter), rows.scan))
+  if (rows.per_entity) return Refuse("an aggregate of aggregates for each entity", like);
+  if (call.aggfnoid == F_COUNT_ && ReadsOtherFacts(AsNode(filter), rows.scan))
     return CorrelatedCount(Correlate({.filter = filter, .scan = rows.scan}));
   const std::optional<Statistic> statistic = StatisticOf(call);
   const bool is_additive = statistic == Statistic::kSum || statistic == Statistic::kAverage;
@@ -97,9 +90,7 @@ Node* Lowering::AggregateOver(const Aggref& call, const Rows& rows, int part_sca
       RiskySortKeys(call) != NIL || ReadsOtherFacts(like, rows.scan)) {
     return Refuse(psprintf("%s for each entity", Describe(draft_, like)), like);
   }
-  const auto add = [&](Aggref* each) {
-    return Add({.call = each, .is_of_part = part_scan != 0}, part_scan);
-  };
+  const auto add = [&](Aggref* each) { return Add({.call = each}); };
   return statistic == Statistic::kAverage ? AverageFrom(*filtered, add) : add(filtered);
 }
 
@@ -109,9 +100,7 @@ bool Lowering::ReadsScan(Node* lowered, absl::FunctionRef<bool(int)> test) {
   const auto* var = As<Var>(lowered);
   if (var == nullptr) return AnyChild(lowered, reads);
   if (const std::optional<EntityAggregate> aggregate = EntityAggregateOf(draft_, lowered)) {
-    return (aggregate->is_of_part &&
-            test(part_scans_[static_cast<std::size_t>(var->varattno - 1)])) ||
-           reads(aggregate->low.value) || reads(aggregate->high.value);
+    return reads(aggregate->low.value) || reads(aggregate->high.value);
   }
   if (var->varno == kUnreadableVarno) return false;
   if (!IsJoined(var->varno)) return test(var->varno) && var->varattno != plan_.Entity();

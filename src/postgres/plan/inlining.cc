@@ -46,7 +46,8 @@ bool ShouldInline(const CommonTableExpr& with) {
       query.rtable == NIL || Nth<RangeTblEntry>(query.rtable, 0)->rtekind == RTE_VALUES;
   return IsRepeatable(with.ctequery) &&
          (with.cterefcount <= 1 ||
-          ((is_cheap || ReadsFacts(with.ctequery)) && !DependsOnOrder(with.ctequery)));
+          ((is_cheap || ReadsFacts(with.ctequery) || ReadsLargeTable(with.ctequery)) &&
+           !DependsOnOrder(with.ctequery)));
 }
 
 // Only one copy may draw random numbers.

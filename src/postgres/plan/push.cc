@@ -226,7 +226,6 @@ class Grouping {
     if (!is_grouped_ || query_.distinctClause == NIL) OfferLimit(query_, targets, binder_, results);
 
     plan_.reader = {
-        .groups = true,
         .ignores_repeats = !AnyAggregate([](const Aggref& call) { return !IgnoresRepeats(call); }),
         .heeds_order = AnyAggregate(HeedsOrder),
         .allows_flat_joins = options_.allows_flat_joins};

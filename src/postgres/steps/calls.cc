@@ -32,7 +32,8 @@ bool SuitsList(const Aggref& call) {
 bool SuitsSteps(const Aggref& call, bool is_of_group) {
   const std::optional<Statistic> statistic = StatisticOf(call);
   if (!statistic) return is_of_group && SuitsList(call);
-  if (RiskySortKeys(call) != NIL || (!is_of_group && call.aggkind == AGGKIND_ORDERED_SET))
+  if (RiskySortKeys(call) != NIL ||
+      (!is_of_group && (call.aggkind == AGGKIND_ORDERED_SET || call.aggdistinct != NIL)))
     return false;
   if (statistic == kSum || statistic == kAverage) return call.aggdistinct == NIL;
   if (statistic == kPercentileCont || statistic == kPercentileDisc) {

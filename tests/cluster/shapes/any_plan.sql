@@ -119,3 +119,6 @@ SELECT count(*), count(DISTINCT e.id), count(a.id) FROM everyone e FULL JOIN arm
 SELECT id IN (SELECT pid FROM visits WHERE dx = 'A1'), id NOT IN (SELECT pid FROM visits WHERE false), count(*) FROM arms
   GROUP BY 1, 2;
 SELECT pid, day - lag(day) OVER (PARTITION BY pid ORDER BY day) gap FROM visits ORDER BY 2 DESC NULLS LAST, 1 LIMIT 5;
+SELECT pid FROM visits GROUP BY 1 HAVING count(DISTINCT (pid, day)) > 9 OR mode() WITHIN GROUP (ORDER BY age) = 5;
+SELECT count(*) FROM visits a, LATERAL (SELECT FROM visits b LEFT JOIN LATERAL (SELECT pid FROM visits c WHERE c.pid = a.pid) l
+  ON true WHERE l.pid = a.pid AND b.cost > 895) m WHERE a.cost > 895;

@@ -136,3 +136,7 @@ SELECT id, (SELECT count(*) FROM visits WHERE pid = id AND day > since), EXISTS 
 SELECT sex, sum(cost / total) FROM (SELECT sex, cost, sum(cost) OVER () total FROM visits) w GROUP BY 1;
 SELECT DISTINCT region, count(*) OVER (PARTITION BY region), avg(cost) OVER () FROM visits;
 SELECT count(*) FROM (SELECT cost, avg(cost) OVER (PARTITION BY region) m FROM visits) w WHERE cost > m;
+SELECT stddev(mean), sum(ratio), max(pid || ':' || year) FROM (SELECT pid, year, avg(cost) mean, sum(cost / 7) ratio FROM
+  visits GROUP BY 1, 2) p;
+SELECT count(*) FILTER (WHERE a < 0), count(*) FILTER (WHERE b BETWEEN -9 AND -1) FROM (SELECT lag(lab) OVER (PARTITION BY pid
+  ORDER BY lab) a, lag(minutes) OVER (PARTITION BY pid ORDER BY minutes) b FROM visits) w;
