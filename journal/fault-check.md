@@ -193,6 +193,9 @@ connections through would do the same to a real cluster. Renewing through Raft, 
 Instead a writer whose renewals went unanswered for a whole lease asks for twice as long at its next try. That is tested against a catalog in memory,
 and not under such a partition.
 
+Seed 910 then ran once on e30078e, for four minutes with 48 clients. Its changes now include replacements and releases, so it is not the same run.
+It had 65 faults, of which one was a split, and no violation in 45,512 answers from the present and 2,673 from 31 releases.
+
 ### The fault tests that changed
 
 | Test | Verdict |
