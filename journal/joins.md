@@ -29,7 +29,8 @@ Where depths differ, the unit is the finer slice. The coarser one would be 128 s
 Nothing borrowed is kept between statements. That would save up to that difference, for a state that passes, and would be one more place for a withdrawal to reach.
 
 Text entities are sliced by their labels' numbers. Putting them in line needs one dictionary for the family, or a new stored format that slices by the text's hash, and a rewrite
-of existing tables. Neither was built: the second table's rows are supplied, renumbered, as a cohort's are.
+of existing tables. Neither was built. Supplying rows under the first table's numbers was written, and taken out unused: an id that
+the dictionary lacks has no number from which an answer could show it.
 
 ## Getting a cohort to the nodes
 

@@ -39,6 +39,12 @@ Supplies::Supplies(net::Network& network, const ViewKeeper& views, const Options
       {net::Role::kNode}, [this](const auto& request, const auto& call) {
         asio::post(*readers_, [this, request, call] { Answer(request, *call); });
       });
+  metrics::BeforeScrape([this] {
+    const std::scoped_lock lock(mutex_);
+    const auto is_kept = [](const auto& named) { return !named.second.expired(); };
+    metrics::Gauge("supplies_kept", "Saved cohorts that are kept or in use")
+        .Set(static_cast<double>(std::ranges::count_if(by_name_, is_kept)));
+  });
   Sweep();
 }
 
@@ -48,11 +54,16 @@ Result<pb::SupplyReply> Supplies::Serve(const View& view, const pb::SupplyReques
                                         Claims& claims) {
   static auto& received =
       metrics::Counter("supplied_bytes_total", "Rows of saved cohorts that PostgreSQL has read");
-  if (request.has_find()) return Find(KeyOf(view, request.find()), claims);
-  auto upload = claims.uploads.find(request.upload());
+  const auto is_over = [&](const auto& claim) {
+    return !std::ranges::contains(request.live_claims(), claim.first);
+  };
+  absl::erase_if(claims.uploads, is_over);
+  absl::erase_if(claims.held, is_over);
+  if (request.has_find()) return Find(KeyOf(view, request.find()), claims.held[request.claim()]);
+  auto upload = claims.uploads.find(request.claim());
   if (upload == claims.uploads.end()) {
     upload =
-        claims.uploads.emplace(request.upload(), SC_TRY(SupplyFile::Create(options_.folder))).first;
+        claims.uploads.emplace(request.claim(), SC_TRY(SupplyFile::Create(options_.folder))).first;
   }
   pb::SupplyReply reply;
   if (request.has_chunk()) {
@@ -64,7 +75,7 @@ Result<pb::SupplyReply> Supplies::Serve(const View& view, const pb::SupplyReques
   FilePtr file = std::make_shared<SupplyFile>(std::move(claims.uploads.extract(upload).mapped()));
   const std::scoped_lock lock(mutex_);
   if (const FilePtr same = by_name_[reply.name()].lock()) file = same;
-  by_name_[reply.name()] = claims.held[reply.name()] = file;
+  by_name_[reply.name()] = claims.held[request.claim()] = file;
   if (const std::string key = KeyOf(view, request.finish().key()); !key.empty()) {
     by_key_[key] = {.name = reply.name(),
                     .summary = request.finish().summary(),
@@ -75,14 +86,14 @@ Result<pb::SupplyReply> Supplies::Serve(const View& view, const pb::SupplyReques
   return reply;
 }
 
-pb::SupplyReply Supplies::Find(const std::string& key, Claims& claims) {
+pb::SupplyReply Supplies::Find(const std::string& key, FilePtr& held) {
   pb::SupplyReply reply;
   const std::scoped_lock lock(mutex_);
   const auto found = by_key_.find(key);
   if (found == by_key_.end()) return reply;
   Kept& kept = found->second;
   kept.used = Clock::now();
-  claims.held[kept.name] = kept.file;
+  held = kept.file;
   reply.set_name(kept.name);
   reply.set_summary(kept.summary);
   return reply;
@@ -123,8 +134,6 @@ void Supplies::Sweep() {
     }
   }
   absl::erase_if(by_name_, [](const auto& named) { return named.second.expired(); });
-  metrics::Gauge("supplies_kept", "Saved cohorts that are kept or in use")
-      .Set(static_cast<double>(by_name_.size()));
   network_.After(kSweepInterval, [this] { Sweep(); });
 }
 

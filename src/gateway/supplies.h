@@ -32,7 +32,7 @@ class Supplies {
   // What one backend is sending, and has been promised, at one version. Thread-safety: one thread.
   struct Claims {
     absl::flat_hash_map<std::uint64_t, SupplyFile> uploads;
-    absl::flat_hash_map<std::string, std::shared_ptr<const SupplyFile>> held;  // By name.
+    absl::flat_hash_map<std::uint64_t, std::shared_ptr<const SupplyFile>> held;
   };
 
   // Requires: `network` isn't listening yet, and stops before this or `views` goes.
@@ -54,7 +54,7 @@ class Supplies {
     Clock::time_point used;
   };
 
-  pb::SupplyReply Find(const std::string& key, Claims& claims);
+  pb::SupplyReply Find(const std::string& key, FilePtr& held);
   void Answer(const pb::FetchSuppliedRequest& request, net::Call& call);
   void Sweep();
 

@@ -26,7 +26,8 @@ namespace shellcube::node {
 // For one shard's mappings, which nothing else reads. Thread-safety: any thread.
 class RereadGuard {
  public:
-  // Spans one thread's reading of the files. Requires: it stays on that thread, which has no other.
+  // Spans one thread's reading of the files. Requires: it stays on that thread, which makes any
+  // others before it reads.
   class Reader {
    public:
     explicit Reader(RereadGuard& guard);

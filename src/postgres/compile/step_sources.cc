@@ -94,8 +94,8 @@ Steps::Draft* Steps::AddSupplied(const Step& step) {
   const Supplied* supplied = nullptr;
   if (compiler_.may_probe()) {
     supplied =
-        &Supply(compiler_.snapshot_, compiler_.table_,
-                Nth<Query>(request.supplied, static_cast<int>(step.number)), request.parameters);
+        &Supply(compiler_.snapshot_, Nth<Query>(request.supplied, static_cast<int>(step.number)),
+                request.parameters);
     scan.set_supplied(supplied->name);
   }
   const auto stored = [&](ColumnId id, std::int64_t later, bool is_double) {

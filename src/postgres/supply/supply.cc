@@ -3,6 +3,7 @@
 #include "postgres/plan/tables.h"
 #include "postgres/session/coordinator.h"
 #include "postgres/session/statement.h"
+#include "postgres/supply/claim.h"
 #include "postgres/supply/column_coder.h"
 #include "postgres/supply/table_versions.h"
 #include "postgres/supply/upload.h"
@@ -56,7 +57,7 @@ bool MayVary(Node* node) {
 
 // Leaves the key empty unless the same one is sure to stand for the same rows.
 void FindKey(const Snapshot& snapshot, const Query& query, const PlannedStmt& plan,
-             const FactTable& own, pb::SupplyRequest::Key& key) {
+             pb::SupplyRequest::Key& key) {
   Node* node = AsNode(Shallow(&query));
   if (contain_mutable_functions(node) || MayVary(node)) return;
   key.set_reads_facts(ReadsFacts(node));
@@ -68,9 +69,6 @@ void FindKey(const Snapshot& snapshot, const Query& query, const PlannedStmt& pl
     const char* version = VersionOfTable(entry->relid);
     if (version == nullptr) return;
     appendStringInfo(text, " %s", version);
-  }
-  if (own.description().schema().entity().type() == pb::TYPE_TEXT) {
-    appendStringInfo(text, " %s", own.description().dictionary_path().c_str());
   }
   if (key.reads_facts()) {
     const std::string& policies = StatementPolicies().bytes();
@@ -93,26 +91,20 @@ const Supplied& FromSummary(std::string_view name, std::string_view bytes, bool 
 
 }  // namespace
 
-const Supplied& Supply(const Snapshot& snapshot, const FactTable& own, Query* rows,
-                       ParamListInfo parameters) {
+const Supplied& Supply(const Snapshot& snapshot, Query* rows, ParamListInfo parameters) {
   auto* query = As<Query>(WithValues(AsNode(Copy(rows)), parameters));
   AcquireRewriteLocks(query, /*forExecute=*/true, /*forUpdatePushedDown=*/false);
   PlannedStmt* plan = pg_plan_query(Copy(query), kSource, 0, nullptr);
   ExecCheckPermissions(plan->rtable, plan->permInfos, /*ereport_on_violation=*/true);
 
   auto& request = NewMessage<pb::BackendRequest>(NewArena());
-  request.mutable_supply()->set_version(snapshot.version());
   pb::SupplyRequest::Key& key = *request.mutable_supply()->mutable_find();
-  FindKey(snapshot, *query, *plan, own, key);
+  FindKey(snapshot, *query, *plan, key);
   if (!key.text().empty()) {
-    const pb::BackendReply& reply = *Call(request).message;
-    RaiseAnyFailure(reply);
-    if (!reply.supply().name().empty()) {
-      return FromSummary(reply.supply().name(), reply.supply().summary(), /*was_read=*/false);
-    }
+    const pb::SupplyReply& kept = Own<Claim>(snapshot.version())->Ask(request);
+    if (!kept.name().empty()) return FromSummary(kept.name(), kept.summary(), /*was_read=*/false);
   }
   const Uploaded uploaded = Upload({.version = snapshot.version(),
-                                    .own = own,
                                     .plan = plan,
                                     .source = kSource,
                                     .may_run_twice = !contain_volatile_functions(AsNode(query)),

@@ -17,7 +17,7 @@ struct SuppliedColumn {
 
 // A Scan step reads them by name. The key is kEntityColumn, and the columns' ids are from
 // kFirstUserColumn. Rows whose key is NULL share an entity that stands for nobody, and
-// kBatchColumn is 0 for them and 1 for the rest. A text key that no fact has is a negative number.
+// kBatchColumn is 0 for them and 1 for the rest.
 struct Supplied {
   std::string_view name;
   std::uint64_t rows = 0;
@@ -27,11 +27,10 @@ struct Supplied {
 };
 
 // Checks the user's rights on all that `rows` reads, and runs it under the active snapshot unless
-// the gateway has its result. The name is good for as long as `snapshot` lives, and the rest is in
-// the current memory context.
+// the gateway has its result. What it returns is in the current memory context, and the name is
+// good for as long as that and `snapshot` live.
 // Requires: `rows` is a rewritten SELECT that reads nothing of an outer query. Its first column is
-// the key, which is text if the entity of `own` is, and otherwise an integer.
-const Supplied& Supply(const Snapshot& snapshot, const FactTable& own, Query* rows,
-                       ParamListInfo parameters);
+// the key, an integer.
+const Supplied& Supply(const Snapshot& snapshot, Query* rows, ParamListInfo parameters);
 
 }  // namespace shellcube::postgres

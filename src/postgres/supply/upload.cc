@@ -1,6 +1,7 @@
 #include "postgres/supply/upload.h"
 
 #include "postgres/session/coordinator.h"
+#include "postgres/supply/claim.h"
 #include "postgres/supply/column_coder.h"
 #include "query/relation/supplied_rows.h"
 
@@ -14,14 +15,12 @@ using query::relation::kNullEntity;
 constexpr std::size_t kBatchValues = 8192;
 constexpr std::size_t kBatchBytes = 1 << 20;
 
-std::uint64_t last_upload = 0;
-
 // Lives in a memory context, by Own.
 class Uploader : public DestReceiver {
  public:
   // `coded` has the positions of the columns that can't be direct.
-  Uploader(const UploadOrder& order, const Bitmapset* coded)
-      : DestReceiver(*None_Receiver), order_(order), coded_(coded) {
+  Uploader(const UploadOrder& order, const Claim& claim, const Bitmapset* coded)
+      : DestReceiver(*None_Receiver), order_(order), claim_(claim), coded_(coded) {
     rStartup = [](DestReceiver* self, int /*operation*/, TupleDesc columns) {
       Entered([&] { static_cast<Uploader*>(self)->Start(*columns); });
     };
@@ -48,7 +47,7 @@ class Uploader : public DestReceiver {
   Uploaded Finish(MemoryContext results) {
     SendChunk();
     google::protobuf::Arena* arena = InContext(results, NewArena);
-    auto& request = NewRequest(arena);
+    auto& request = NewMessage<pb::BackendRequest>(arena);
     pb::SupplyRequest::Finish& finish = *request.mutable_supply()->mutable_finish();
     auto& summary = NewMessage<pb::SupplySummary>(NewArena());
     summary.set_rows(rows_);
@@ -63,20 +62,15 @@ class Uploader : public DestReceiver {
       *finish.mutable_key() = order_.key;
       finish.set_summary(bytes);
     }
-    const pb::BackendReply& reply = *Call(request).message;
-    RaiseAnyFailure(reply);
-    return {.name = reply.supply().name(), .summary = bytes};
+    return {.name = claim_.Ask(request).name(), .summary = bytes};
   }
 
  private:
   void Start(TupleDescData& columns) {
     key_type_ = getBaseType(TupleDescAttr(&columns, 0)->atttypid);
-    const pb::ColumnSchema& entity = order_.own.description().schema().entity();
-    const bool is_text = entity.type() == pb::TYPE_TEXT;
-    if (ComparisonFamily(key_type_) != (is_text ? TEXTOID : INT8OID)) {
-      Raise(ERRCODE_INTERNAL_ERROR, "the key of supplied rows is not of the entity's type");
+    if (ComparisonFamily(key_type_) != INT8OID) {
+      Raise(ERRCODE_INTERNAL_ERROR, "the key of supplied rows is not an integer");
     }
-    if (is_text) labels_ = &order_.own.Members(*order_.own.Find(entity.name()));
     for (int position = 1; position < columns.natts; ++position) {
       const FormData_pg_attribute& column = *TupleDescAttr(&columns, position);
       // Only numerics can change their form from batch to batch.
@@ -114,11 +108,6 @@ class Uploader : public DestReceiver {
     std::int64_t entity = DatumGetInt64(key);
     if (key_type_ == INT2OID) entity = DatumGetInt16(key);
     if (key_type_ == INT4OID) entity = DatumGetInt32(key);
-    if (labels_ != nullptr) {
-      const std::string_view label = TextOf(key);
-      const Value number = labels_->Find(label);
-      entity = number ? *number : ~static_cast<std::int64_t>(Checksum(label) >> 1);
-    }
     if (entity == kNullEntity) {
       Raise(ERRCODE_NUMERIC_VALUE_OUT_OF_RANGE,
             psprintf("a joined table has the id " INT64_FORMAT ", which stands for NULL", entity),
@@ -139,29 +128,21 @@ class Uploader : public DestReceiver {
 
   void SendChunk() {
     if (chunk_.size() == 0) return;
-    auto& request = NewRequest(InContext(batch_memory_, NewArena));
+    auto& request = NewMessage<pb::BackendRequest>(InContext(batch_memory_, NewArena));
     request.mutable_supply()->set_chunk(Pack(chunk_));
-    RaiseAnyFailure(*Call(request).message);
+    claim_.Ask(request);
     MemoryContextReset(batch_memory_);
     chunk_.entities.clear();
     for (Column& column : chunk_.columns) column.resize(0);
   }
 
-  pb::BackendRequest& NewRequest(google::protobuf::Arena* arena) const {
-    auto& request = NewMessage<pb::BackendRequest>(arena);
-    request.mutable_supply()->set_version(order_.version);
-    request.mutable_supply()->set_upload(number_);
-    return request;
-  }
-
   const UploadOrder& order_;
+  const Claim& claim_;
   const Bitmapset* coded_;
-  const std::uint64_t number_ = ++last_upload;
   MemoryContext memory_ = CurrentMemoryContext;
   MemoryContext batch_memory_ =
       AllocSetContextCreateInternal(memory_, "shellcube batch", ALLOCSET_DEFAULT_SIZES);
   Oid key_type_ = InvalidOid;
-  const schema::ColumnDictionary* labels_ = nullptr;  // Of a text entity.
   std::vector<ColumnCoder*> coders_;
   query::relation::SuppliedRows chunk_;  // Its columns lack the batch.
   std::size_t batch_values_ = 0;
@@ -178,7 +159,8 @@ Uploaded Upload(const UploadOrder& order) {
   MemoryContext scratch =
       AllocSetContextCreate(results, "shellcube upload", ALLOCSET_DEFAULT_SIZES);
   for (Bitmapset* coded = nullptr;; MemoryContextReset(scratch)) {
-    auto* uploader = InContext(scratch, [&] { return Own<Uploader>(order, coded); });
+    const Claim& claim = *Own<Claim>(order.version);
+    auto* uploader = InContext(scratch, [&] { return Own<Uploader>(order, claim, coded); });
     if (const std::optional<int> indirect = InContext(scratch, [&] { return uploader->Run(); })) {
       coded = bms_add_member(coded, *indirect);
       continue;

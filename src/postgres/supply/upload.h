@@ -1,14 +1,13 @@
 // Runs a plan, and streams its rows to the coordinator.
 #pragma once
 
-#include "postgres/session/snapshot.h"
+#include "postgres/server.h"
 
 namespace shellcube::postgres {
 
 struct UploadOrder {
   std::uint64_t version;  // Pinned.
-  const FactTable& own;
-  PlannedStmt* plan;  // Its first column is the key, as for Supply.
+  PlannedStmt* plan;      // Its first column is the key, as for Supply.
   const char* source;
   bool may_run_twice;
   const pb::SupplyRequest::Key& key;
