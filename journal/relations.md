@@ -51,6 +51,7 @@ we saw for one column was 8.7 ns, so there may be a factor of two to three left,
 | Looking up a dense map by index. Ranks of labels and functions of dates are maps, and searching them was 10 to 50% of a question | CPU of `co_occurrence` 1,680 to 814 ms, and of `cross_join_years` 591 to 272 ms |
 | Dates' parts in vectors | They were 46% of `person_years`: 1,624 to 1,106 ms |
 | MD5 in vectors | `hashed_sample` 1,418 to 759 ms |
+| Testing a condition on the id once for each participant even if it could fail, and row by row only if it does. We had first taught `CanFail` that dividing by a constant is safe, which changed nothing, since the digest's digits also pass through additions | `hashed_sample` 773 to 117 ms |
 | **Lost:** comparing a join's keys pair by pair where participants have few rows, instead of sorting both sides ([patch](../experiments/steps_equal_pairs.patch)) | 28.9 to 38.7 at seven rows each, and 31.3 to 36.5 at thirty. We had guessed that a sort would cost eight pairs a row, and the library's sorting networks are far cheaper |
 | **Lost:** holding columns in 16 bits where they fit | Nothing that the noise let us see: one column 16.8 to 16.2, and eras 49.7 to 51.8 |
 
