@@ -57,7 +57,7 @@ we saw for one column was 8.7 ns, so there may be a factor of two to three left,
 
 The figures in milliseconds are the nodes' CPU time for 2 million participants, from runs some minutes apart, with the changes between them landed together.
 
-A slope was first summed in 80-bit floating point, which took 15 ns a row. Taking each value's distance from the first keeps the terms small in plain doubles, and gives exactly 0 for a constant.
+A slope was first summed in 80-bit floating point, which took about 15 ns a row by the profile. Taking each value's distance from the first keeps the terms small in plain doubles, and gives exactly 0 for a constant.
 
 ## Against DuckDB
 

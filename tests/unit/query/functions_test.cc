@@ -5,6 +5,7 @@
 #include <chrono>
 
 #include "base/bytes.h"
+#include "fragment/every_target.h"
 #include "query/cuboid/building.h"
 
 namespace shellcube::query {
@@ -23,7 +24,10 @@ Result<std::int64_t> Of(Expr::Op op, std::int64_t a, std::int64_t b = 0, std::in
   return SC_TRY(Evaluate(call, 1, nullptr)).values[0];
 }
 
-TEST(Functions, FollowTheGregorianCalendar) {
+class Functions : public testing::EveryTarget {};
+SC_RUN_ON_EVERY_TARGET(Functions);
+
+TEST_P(Functions, FollowTheGregorianCalendar) {
   using namespace std::chrono;
   for (int day = -2'400'000; day<3'000'000; day += day> - 800 && day < 12'000 ? 1 : 997) {
     const year_month_day date{sys_days(days(day))};
@@ -37,7 +41,7 @@ TEST(Functions, FollowTheGregorianCalendar) {
   }
 }
 
-TEST(Functions, RefuseDatesBeyondPostgres) {
+TEST_P(Functions, RefuseDatesBeyondPostgres) {
   EXPECT_EQ(Of(Expr::YEAR, kFirstDate).value(), -4713);
   EXPECT_EQ(Of(Expr::DAY, kFirstDate).value(), 24);
   EXPECT_EQ(Of(Expr::YEAR, kLastDate).value(), 5'874'897);
@@ -48,14 +52,14 @@ TEST(Functions, RefuseDatesBeyondPostgres) {
   EXPECT_FALSE(Of(Expr::ADD_MONTHS, 0, std::numeric_limits<std::int64_t>::max()));
 }
 
-TEST(Functions, HashAsPostgresDoes) {
+TEST_P(Functions, HashAsPostgresDoes) {
   EXPECT_EQ(Of(Expr::HASH, 0).value(), -272'711'505);
   EXPECT_EQ(Of(Expr::HASH, 1).value(), -1'905'060'026);
   EXPECT_EQ(static_cast<std::uint64_t>(Of(Expr::MD5, 12'345).value()), 0x827ccb0eea8a706c);
   EXPECT_EQ(static_cast<std::uint64_t>(Of(Expr::MD5, 12'345, 0, 8).value()), 0x4c34a16891f84e7b);
 }
 
-TEST(Functions, GiveTheSameForVectorsAsForOneRow) {
+TEST_P(Functions, GiveTheSameForVectorsAsForOneRow) {
   Column values;
   for (int i = 0; i < 2000; ++i) values.push_back(static_cast<std::int64_t>(Mix(i)) >> (i % 64));
   Expr column = Node(Expr::COLUMN, false);

@@ -2,6 +2,7 @@
 #include <google/protobuf/text_format.h>
 #include <gtest/gtest.h>
 
+#include "fragment/every_target.h"
 #include "query/expression/vector_kernels.h"
 #include "query/naive_steps.h"
 #include "query/random_steps.h"
@@ -128,11 +129,8 @@ void CheckGroups(const Tables& tables, pb::Cuboid request, const std::vector<boo
   EXPECT_EQ(CanonicalOf(*answer), NaiveAnswer(request, facts).value());
 }
 
-class StepsProperty : public ::testing::TestWithParam<int> {};
-
-TEST_P(StepsProperty, GiveTheRowsThatTheNaiveModelDoes) {
-  const int entities = GetParam() % 8 == 0 ? 300 : 12;
-  RandomSteps random(GetParam(), entities);
+void CheckRandomSteps(std::uint64_t seed, int entities) {
+  RandomSteps random(seed, entities);
   const Tables tables(random, entities);
   const int rounds = 3000 / entities;
   int compared = 0;
@@ -154,7 +152,14 @@ TEST_P(StepsProperty, GiveTheRowsThatTheNaiveModelDoes) {
   EXPECT_GT(compared, rounds / 3);
 }
 
-INSTANTIATE_TEST_SUITE_P(Seeds, StepsProperty, ::testing::Range(0, 12));
+class StepsProperty : public EveryTarget {};
+SC_RUN_ON_EVERY_TARGET(StepsProperty);
+
+TEST_P(StepsProperty, GiveTheRowsThatTheNaiveModelDoes) {
+  // The last has several batches.
+  std::uint64_t seed = GetParam();
+  for (const int entities : {12, 12, 12, 300}) CheckRandomSteps(seed++, entities);
+}
 
 // Runs steps that are written as text. The first is given, and has one column: entity 1 has the
 // rows 0 and 4, and entity 2 has 5.
