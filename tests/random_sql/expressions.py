@@ -243,9 +243,9 @@ class Expressions(ABC):
         ids = scope.of_type("id")
         free = bool(scope.ungrouped) or self.strays()  # PostgreSQL runs any window over groups.
         keys = [self.pick(ids)] if ids and (not free or self.chance(0.5)) else []
-        if free and self.chance(0.5):
-            keys.append(self.varying(scope, self.some_type(scope)))
-        elif not free and (free := self.ventures()) and self.chance(0.3):
+        share = 0.5 if free else 0.3
+        free = free or self.ventures()
+        if free and self.chance(share):
             keys.append(self.varying(scope, self.some_type(scope)))
         partition = phrase("PARTITION BY ", listed(keys)) if keys else ""
         order, frame = self.sort_keys(scope), ""

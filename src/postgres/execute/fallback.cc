@@ -109,9 +109,10 @@ void RunOrFallBack(QueryDesc& query, Query* original, Holder& holder) {
   if (is_outermost) rows_left = kMostFetchedRows;
   ErrorData* second = Attempt(query, holder, [&] {
     PlannedStmt* plan = nullptr;
+    // With the parameters' values, planning would evaluate more than a generic plan does.
     WithoutPass(PlannerPass::kEntitySteps, [&] {
       plan = planner(Copy(original), query.sourceText, outgrew_steps ? 0 : kFallbackOption,
-                     query.params);
+                     outgrew_steps ? query.params : nullptr);
     });
     return plan;
   });
