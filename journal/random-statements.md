@@ -119,3 +119,12 @@ With the [fallback](false-errors.md) in place I replayed 156 of the million's se
 | 3 | **A real fault.** `sum((big + big)::numeric)` was regrouped as two sums, so the bigint never overflowed | The cast stops the regrouping |
 | 2 | **A real fault.** A joined row whose key fails was merged with one whose key is NULL, and counted with it | Failing rows are a group of their own |
 | 6 | `NULL + (days * 70000000)`, where the NULL is a subquery's or a domain's. It is folded to NULL without the product, as PostgreSQL does with a literal NULL | None: the value isn't needed |
+
+## Study forms
+
+The feature `studies` draws any window, outer join, limit, set operation or series that keeps to one participant. Run on the first version of the steps, for over 40,000
+statements, it found three faults, all mended since: a subquery's table that was tied to nothing was taken to be the outer row's participant's; a test of a step's result missed negative values;
+and `count(DISTINCT (pid, x))` within a participant gave 08P01.
+
+A few false errors remain. Two came in the first 4,000 statements on the mended steps, both from one side of a join or an `INTERSECT` that the ordinary table's plans never read. The
+[fallback](false-errors.md) raised them too, so they are errors of a plan that PostgreSQL chose, which without statistics isn't always the ordinary table's.
