@@ -5,6 +5,7 @@
 #include "fragment/every_target.h"
 #include "query/expression/vector_kernels.h"
 #include "query/naive_steps.h"
+#include "query/random_cuboid.h"
 #include "query/random_steps.h"
 #include "query/relation/estimates.h"
 #include "query/relation/held_rows.h"
@@ -19,7 +20,8 @@ using query::relation::Sources;
 
 constexpr std::size_t kPlenty = std::size_t{1} << 30;
 
-std::shared_ptr<const query::Slice> SliceOf(std::span<const fragment::Facts> batches, SliceId id) {
+std::shared_ptr<const query::Slice> SliceOfBatches(std::span<const fragment::Facts> batches,
+                                                   SliceId id) {
   pb::Layout layout;
   layout.add_fragment_by("d2");
   std::vector<std::shared_ptr<const fragment::Run>> runs;
@@ -45,7 +47,7 @@ class Tables {
                                random.Facts(random.Below(entities))};
       const std::uint32_t first = std::array{2, 1, 4}[table];
       for (std::uint32_t id = first; id < 2 * first; ++id) {
-        slices_[table].push_back(SliceOf(batches, SliceId{id}));
+        slices_[table].push_back(SliceOfBatches(batches, SliceId{id}));
         for (const query::Slice::Part& part : slices_[table].back()->parts()) {
           for (Row& row : RowsOf(part.run->Decode().value())) {
             facts_[*row.at(kEntityColumn)][table].push_back(std::move(row));
@@ -159,6 +161,31 @@ TEST_P(StepsProperty, GiveTheRowsThatTheNaiveModelDoes) {
   // The last has several batches.
   std::uint64_t seed = GetParam();
   for (const int entities : {12, 12, 12, 300}) CheckRandomSteps(seed++, entities);
+}
+
+TEST_P(StepsProperty, GiveRowsThatAreAggregatedAsFactsAre) {
+  for (std::uint64_t seed = 0; seed < 12; ++seed) {
+    RandomTable table(GetParam() + seed);
+    if (!table.schema.has_entity()) continue;
+    const fragment::Facts facts = table.Make(1 + table.Below(1500), 1 + table.Below(200));
+    const std::vector<Row> rows = RowsOf(facts);
+    const Slices slices{SliceOf(table, facts)};
+    for (int round = 0; round < 12; ++round) {
+      RandomCuboids random((100 * seed) + round, table.schema, rows);
+      pb::Cuboid request = random.Request();
+      const Result<Canonical> expected = NaiveAnswer(request, rows);
+      if (!expected) continue;
+      // Each column keeps its id.
+      request.set_grain(pb::Cuboid::STEPS);
+      pb::Step::Scan& scan = *request.add_steps()->mutable_scan();
+      for (std::uint32_t id = 2; id <= table.schema.measures().rbegin()->id(); ++id) {
+        *scan.add_columns() = Leaf(Expr::COLUMN, id);
+      }
+      const Result<Canonical> answer = ScanAnswer(request, slices);
+      ASSERT_TRUE(answer) << answer.error().Text() << request.DebugString();
+      ASSERT_EQ(*answer, *expected) << request.DebugString();
+    }
+  }
 }
 
 // Runs steps that are written as text. The first is given, and has one column: entity 1 has the
