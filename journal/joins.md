@@ -53,6 +53,10 @@ the dictionary lacks has no number from which an answer could show it.
 
 The executor also got faster between the two, and the machine's load varied, so the last row is the yardstick: a repeated cohort went from 1.4 times a fact table's CPU to 1.1.
 
+Once the planner made steps, `cohort` with `NOT EXISTS` over `visits` and a date window took 9.5 s the first time and then 0.43 s, with 3.0 s of the nodes' CPU, and equalled DuckDB's count.
+The same statement with `visits` on both sides took 0.12 s and 0.7 s of CPU. That is not the same work, since it has one source and 63% of the participants, but it is what a cohort written as a
+subquery of the same table can cost. The gap was not looked into.
+
 A run takes 8 bytes a row, and an opened slice 20 more. An eighth of these nodes' memory holds the runs of a fifth of the cohort but not all of them opened, so the shelf lets go of opened slices
 first, and that is why opening mattered. With eight clients each node is asked for all three of its replicas, whose runs just about fill the shelf: three rounds of 24 statements fetched 126, 52 and 16
 million rows again. None was read from PostgreSQL again.
