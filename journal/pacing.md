@@ -233,3 +233,27 @@ Throughput no longer dips. p99 there is that of the wide statements, and says no
 
 A round used to end with its slowest copy. It now commits what it has after 7 s. A late copy is not recorded, since its change may
 have expired and its file been cleaned up. Its change stays open a little longer, and the next round asks for the copy again, which then costs only a checksum.
+
+## Hurrying the last builders
+
+On 100 machines under 250 clients, a night's building took 225 s, of which a typical node worked for about 130. After each step the rest waited for a few: the slowest machines,
+and those that had taken over a paused node's slices. They went on resting for eleven twelfths of the time, though queries were going round them anyway.
+
+| Option | Verdict |
+|---|---|
+| A larger share for all | It costs queries in proportion, all the time. Not built |
+| Each node starts its next step as it ends the last | That removes one wait of four. Not built |
+| The director gives the shares of the nodes that have finished to the rest, up to a third each | Chosen. It is a lease of 3 s, so a lost director leaves nothing behind |
+
+A niceness of 10 allows a tenth of a busy core whatever the rests, and can't be taken back, so paced threads now have 3.
+
+| One run each, with a node paused | Staging | Building | The whole load | Statements a second, p99 |
+|---|---|---|---|---|
+| Before, on 375 million facts | 84 s | 225 s | 321 s | 201, 2.5 s |
+| Hurried, on 412 million, with trades and moves | 95 s | 134 s | 236 s | 186, 2.7 s |
+
+The second row's queries are of the load's first 205 s. Staging didn't change. By arithmetic about 30 s of it are rests for its bytes, and each
+part waits out a paused builder's silence once, which is 20 s among 400 nodes.
+
+With two of those machines destroyed beside a compaction, the one parcel's last copies took 48 s, at about 8 MB/s, and all other repair waited for them.
+Now only copies that share a node with a rescue wait. Why a rescue gets a third of its nominal rate was not found.

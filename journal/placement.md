@@ -126,10 +126,48 @@ Its neighbours answer for it, supply its files and, as the new homes, receive mo
 | It leaves the ring but stays a home for 10 minutes, and far nodes stand in | its own 30 or so, none to a neighbour | none | Chosen |
 | It stays in the ring too | the same | none | Witnesses, catching up and `status` all go by the ring. Not built |
 | A different stand-in for each slice | the same | none | The senders set the pace, and three parcels would become thirty. Not built |
-| The third copy always far along the ring | | | [Simulated](around-the-scan.md) at 3 to 11% more throughput. It would move a third of every stored cluster, and two lost nodes could still leave a parcel with one holder. Not switched |
+| The third copy always far along the ring | | | [Simulated](around-the-scan.md) at 3 to 11% more throughput. It would move a third of every stored cluster, and two lost nodes could still leave a parcel with one holder. Not switched then: [see below](#trading-third-homes) |
 
 The counts are the planner's, which `Repair` in `build/tests/controller_test` checks for one and two lost nodes. With 34 real nodes, a
 paused node's slices were each copied once, and it had them all when it came back. A node that never returns costs both kinds of copying, ten minutes apart.
 
 A wrong first try: with stand-ins anywhere in the ring, one landed next to the gap. And since the gap's neighbours no longer received anything, they looked
 idle and were chosen to supply the third copies. A holder now counts as burdened by what it answers for.
+
+## Trading third homes
+
+**Problem.** On 400 machines, ten nodes beside a paused one had 250 parcels queued while most were a fifth idle. Only two parcels
+straddle any point of a chain, so a slow stretch can hand only two to each side.
+
+These are from `experiments/query_path/tree_simulation.cc`, with the real gathers: 400 nodes whose speeds have a sigma of 25%, 250 clients and 50 µs a
+message. Cells are queries a second and requests a query, as means of three seeds (of two where marked *).
+
+| Homes of a parcel | Choice of holders | Flat | One paused | Two neighbours paused | One paused, through the tree |
+|---|---|---|---|---|---|
+| Three neighbours | shortest path | 222, 159 | 210, 158* | 217, 161 | 277, 188 |
+| The same | greedy cover | | 211, 174* | | |
+| Thirds traded at 21, by one pair in four | path, then shared requests | | 237, 172* | | |
+| The same, by one pair in two | the same | | 236, 178* | | |
+| Traded at 21, by all | path alone | | 305, 214* | | |
+| The same | greedy cover | | 306, 183* | | |
+| The same | path, then shared requests | 313, 193 | 308, 192* | 281, 196 | 267, 246 |
+| Traded at 63 | the same | 310, 190 | | 270, 190 | 285, 263 |
+| **Traded at 9** | the same | 309, 193 | | 285, 195 | 294, 223 |
+| No neighbours: offsets of 7 and 32 | greedy cover | 308, 189 | | 309, 190 | 277, 278 |
+
+**Chosen: trades at 9.** The nodes are then 99% busy, against 72%, and most holders stay within one branch of the tree.
+
+- A trade is between node *ids*. With a fixed offset along the ring, one node that joins would change the third home of every parcel that spans it.
+  Seven nodes added to 400 now copy 1.23 times their share, from 1.09, and that test's bound went from 1.15 to 1.25.
+- There are still as many sets of homes as nodes, so three random losses are no likelier to lose data. Two lost neighbours leave one parcel with a last copy, and not two.
+- Offsets of 7 and 32 look best with two neighbours paused only because those no longer share a parcel. Some other pair does. They would move two
+  thirds of a stored cluster, and make half as many requests again in the tree.
+- The greedy cover (`experiments/placement/greedy_cover.patch`) asks 5% fewer nodes with trades and 10% more in a plain chain. It would have been a second mechanism.
+- With fifty racks of eight consecutive ids, labels forbid enough trades that some places in the ring are still straddled by only two parcels.
+
+Two wrong guesses: that a few long links would do, as in a small world, and that farther is better. What limits the chain is local, so nearly
+every parcel needs the third choice, and it needn't be far. Stand-ins turned out to answer queries already, once they have a whole shard.
+
+**On 100 machines it gained nothing:** 194 statements a second in a chain, and 192 with trades, on the same statements and machines. The quiet chain
+was already 97% busy there. The cluster had been stored as a chain, and moved its thirds in about half a minute with no queries.
+[At 400](hard-mix-at-400.md#a-second-sitting) it was measured only together with other changes.

@@ -144,3 +144,37 @@ node about twice a second but forgot its queue in half a second, and ignored a p
 With a node paused, on a fourth seed, both gave 223 and 1,337 against 208 and 1,860. The price is that
 quick machines take more of the rows: at 170 a second the busiest scanned 1.53 times the mean, from
 1.39. Equal nodes stayed at 1.1.
+
+## Moving what is left behind
+
+With every node busy, p99 is set by the nodes that are behind. One costly scan of three parcels holds its node for half a second or more, and
+prices count parcels and not their cost. A hedge came only at three times the usual latency.
+
+The simulation, with 400 nodes, trades, one node paused and a sigma of 1.4 in the queries' cost. Means of three seeds, between which p99 varies by about a tenth:
+
+| A request is repeated elsewhere | At | Budget | A second | p99, ms |
+|---|---|---|---|---|
+| Hedged, as before | 3 times | 5% | 299 | 1,987 |
+| Hedged sooner while the budget is full | 1.5 | 5% | 295 | 1,521 |
+| The same | 1.2 | 10% | 258 | 1,378 |
+| Hedged if an earlier request is open on that node | 1.25 | 15% | 235 | 1,477 |
+| Moved, if its query's scans are short beside its wait | 1.5 | 15% | 297 | 1,532 |
+| Moved if an earlier request is open | 1.25 | 15% | 308 | 1,508 |
+| **Moved if both** | 1.5 | 15% | 310 | 1,550 |
+
+A hedge leaves the first request queued, and an old request is about to be served, so early hedges mostly run twice. A move cancels it. An earlier open
+request shows that it hasn't begun on a node of one thread, and the second test limits the waste on a node of many. The losers are in
+`experiments/scheduling/hedge_or_move.patch`.
+
+On 100 machines moves at first gained nothing, because the tail had another cause: two wide tops that went on to exchange their groups stalled every node
+for 3 s. An exchange is thousands of small works, each with an old statement's place in the queue, and its merges go first. It is now heavy work.
+These are 26 s of the same statements on 412 million facts, one run each. The last two rows are of a later source, which had other changes too.
+
+| | A second | p99, ms | The longest, ms |
+|---|---|---|---|
+| Trades alone | 192 | 3,684 | 5,302 |
+| With moves, at 1.25 | 183 | 3,444 | 5,759 |
+| With heavy exchanges, and no moves | 198 | 2,532 | 3,690 |
+| With both, at 1.5 | 193 | 2,195 | 3,549 |
+
+An earlier build, in a chain, had a p99 of 2,234 on those statements, with no such stall. I did not find why it escaped.

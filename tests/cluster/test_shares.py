@@ -90,9 +90,8 @@ def test_a_cancel_leaves_nothing_behind(facts):
 
 
 def test_shares_reach_nodes_that_have_forgotten_their_parcels(facts):
-    with facts.connect() as connection, connection.transaction():
-        connection.execute("SET TRANSACTION ISOLATION LEVEL REPEATABLE READ")
-        connection.execute("SELECT count(*) FROM facts")
+    with facts.connect() as connection:
+        connection.execute("SET shellcube.strategy = exchange")  # So no scan reminds them first.
         facts.cluster.restart(*NODES)
         facts.cluster.wait_until_healthy()
         assert connection.execute(TOP).fetchall() == facts.expected[TOP]

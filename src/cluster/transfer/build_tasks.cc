@@ -1,5 +1,6 @@
 #include "cluster/transfer/build_tasks.h"
 
+#include <algorithm>
 #include <chrono>
 #include <span>
 #include <utility>
@@ -52,17 +53,13 @@ class TaskRunner {
   }
 
  private:
-  // Queries go round a slow node, so what they lose is the mean of all the nodes' shares. Those
-  // that are still at work therefore get the shares of the rest, and a step doesn't trail off.
   void Hurry() {
-    const double share = kLeastBackgroundShare * peers_.nodes().size() /
-                         static_cast<double>(std::max<std::size_t>(peers_.busy_nodes(), 1));
     pb::HurryRequest request;
-    request.set_least_share(std::min(share, kMostHurriedShare));
+    request.set_least_share(HurriedShare(peers_.nodes().size(), peers_.busy_nodes()));
+    if (request.least_share() <= kLeastBackgroundShare) return;
     for (const auto& [node, tasks] : sent_) {
-      if (!tasks.empty() && share > kLeastBackgroundShare) {
-        peers_.Send<pb::Done>(node, request, {}, kBuildTimeout, [](const auto&) {});
-      }
+      if (tasks.empty()) continue;
+      peers_.Send<pb::Done>(node, request, {}, kBuildTimeout, [](const auto&) {});
     }
   }
 
@@ -115,12 +112,18 @@ class TaskRunner {
   Replies<pb::BuildResponse> replies_;
   std::vector<int> tries_;
   std::vector<std::size_t> first_shard_;
-  // The node and the tasks of each request.
+  // The node and the tasks of each request, until it has ended.
   std::vector<std::pair<std::uint32_t, std::vector<std::size_t>>> sent_;
   BuildOutcome outcome_;
 };
 
 }  // namespace
+
+double HurriedShare(std::size_t nodes, std::size_t busy_nodes) {
+  const double for_each =
+      static_cast<double>(nodes) / static_cast<double>(std::max<std::size_t>(busy_nodes, 1));
+  return std::min(kLeastBackgroundShare * for_each, kMostHurriedShare);
+}
 
 Result<BuildOutcome> RunTasks(Peers& peers, pb::BuildRequest common,
                               std::vector<pb::BuildTask> tasks, const CubeDistricts* districts) {

@@ -27,4 +27,8 @@ Result<BuildOutcome> RunTasks(Peers& peers, pb::BuildRequest common,
                               std::vector<pb::BuildTask> tasks,
                               const CubeDistricts* districts = nullptr);
 
+// The least share of their time that the nodes still building get. Queries go round a slow node,
+// so what they lose is the mean of all the nodes' shares, and the busy can have those of the idle.
+double HurriedShare(std::size_t nodes, std::size_t busy_nodes);
+
 }  // namespace shellcube::cluster

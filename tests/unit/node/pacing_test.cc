@@ -9,6 +9,7 @@
 #include "base/pace.h"
 #include "base/parallel.h"
 #include "cluster/runtime/query_watch.h"
+#include "cluster/transfer/build_tasks.h"
 #include "node/storage/copy_throttle.h"
 #include "node/storage_nodes.h"
 
@@ -30,6 +31,18 @@ TEST(PaceTest, OnlyQueriesCauseRests) {
   EXPECT_EQ(RestAfter(1s, BackgroundShareBeside(0)), 0s);
   EXPECT_EQ(RestAfter(1s, BackgroundShareBeside(0.25)), 1s);
   EXPECT_EQ(BackgroundShareBeside(1), kLeastBackgroundShare);
+}
+
+TEST(PaceTest, TheLastBuildersTakeNoMoreTogetherThanAllDid) {
+  constexpr std::size_t kNodes = 400;
+  double before = 0;
+  for (std::size_t busy = kNodes; busy > 0; --busy) {
+    const double share = cluster::HurriedShare(kNodes, busy);
+    EXPECT_LE(share * static_cast<double>(busy), kLeastBackgroundShare * kNodes * 1.001);
+    EXPECT_GE(share, std::max(before, kLeastBackgroundShare));
+    before = share;
+  }
+  EXPECT_DOUBLE_EQ(before, 1.0 / 3);
 }
 
 TEST(PaceTest, AShortLullInQueriesIsNoLeaveToHurry) {
