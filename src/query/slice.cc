@@ -104,4 +104,10 @@ std::optional<fragment::MeasureView> Slice::Computed(ColumnId column) const {
   return computed_.at(std::to_underlying(column) - std::to_underlying(kFirstUserColumn));
 }
 
+std::size_t Slice::memory_bytes() const {
+  std::size_t bytes = (9 * entities_.size()) + (4 * entity_starts_.size());
+  for (const Part& part : parts_) bytes += 2 * (part.low_halves.size() + part.high_halves.size());
+  return bytes;
+}
+
 }  // namespace shellcube::query

@@ -60,6 +60,8 @@ class Slice {
   [[nodiscard]] const Column& entities() const { return entities_; }
   // How many rows the entities before each have, and then how many all have.
   [[nodiscard]] std::span<const std::uint32_t> entity_starts() const { return entity_starts_; }
+  // What its numbering of the entities takes.
+  [[nodiscard]] std::size_t memory_bytes() const;
   [[nodiscard]] cells::Store& cell_store() const { return *cell_store_; }
 
  private:

@@ -25,17 +25,26 @@ std::vector<Digest> FilesOf(const pb::Shard& shard) {
   return files;
 }
 
+// It takes its bytes from `room` for as long as it lives.
+std::shared_ptr<const query::Slice> Charged(const std::shared_ptr<const query::Slice>& slice,
+                                            const OpenRoom& room) {
+  const auto bytes = static_cast<std::int64_t>(slice->memory_bytes());
+  *room -= bytes;
+  return {slice.get(), [slice, room, bytes](const query::Slice*) { *room += bytes; }};
+}
+
 auto KeyOf(const pb::ShardKey& key) { return std::tuple(key.table(), int{key.kind()}, key.id()); }
 
 }  // namespace
 
 CachedShard::CachedShard(store::Store& store, pb::ShardKey key, std::vector<Digest> files,
-                         std::shared_ptr<LastOpened> last)
+                         std::shared_ptr<LastOpened> last, OpenRoom room)
     : store_(store),
       key_(std::move(key)),
       is_cube_(key_.kind() == pb::SHARD_KIND_CUBE),
       files_(std::move(files)),
-      last_(std::move(last)) {}
+      last_(std::move(last)),
+      room_(std::move(room)) {}
 
 Result<ShardReading> CachedShard::Open() {
   if (auto open = open_.load()) {
@@ -48,7 +57,7 @@ Result<ShardReading> CachedShard::Open() {
   SC_TRY(MapFiles(*open));
   const Status read = Read(*open);
   if (read) {
-    open_.store(open);
+    if (is_cube_ || *room_ >= 0) open_.store(open);
     last_->shard.store(open);
     has_dropped_file_ = false;
   }
@@ -97,7 +106,8 @@ Status CachedShard::Read(OpenShard& open) const {
   if (is_cube_) return {};
   // This reads sections that may have been verified long ago.
   const RereadGuard::Reader reader(*open.rereads);
-  open.slice = SC_TRY(query::Slice::Open(open.runs, SliceId{key().id()}, last_->cells));
+  open.slice =
+      Charged(SC_TRY(query::Slice::Open(open.runs, SliceId{key().id()}, last_->cells)), room_);
   return CheckRereads(open);
 }
 
@@ -193,8 +203,8 @@ std::shared_ptr<CachedShard> ParcelCache::ShardOf(const pb::ShardKey& key,
                                                   std::vector<Digest> files) {
   std::weak_ptr<CachedShard>& known = shards_[files];
   if (auto same = known.lock()) return same;
-  auto made =
-      std::make_shared<CachedShard>(store_, key, std::move(files), histories_[KeyOf(key)].last);
+  auto made = std::make_shared<CachedShard>(store_, key, std::move(files),
+                                            histories_[KeyOf(key)].last, room_);
   known = made;
   return made;
 }

@@ -11,6 +11,7 @@
 #include <tuple>
 #include <vector>
 
+#include "base/memory_account.h"
 #include "base/paging.h"
 #include "cube/file.h"
 #include "node/storage/reread_guard.h"
@@ -20,6 +21,9 @@
 #include "store/store.h"
 
 namespace shellcube::node {
+
+// The bytes that open slices may still take. It is below 0 while more than those are being read.
+using OpenRoom = std::shared_ptr<std::atomic<std::int64_t>>;
 
 struct OpenShard {
   std::vector<Digest> digests;  // This and the next three are in the order of the shard's files.
@@ -57,9 +61,9 @@ class ShardReading {
 class CachedShard {
  public:
   CachedShard(store::Store& store, pb::ShardKey key, std::vector<Digest> files,
-              std::shared_ptr<LastOpened> last);
+              std::shared_ptr<LastOpened> last, OpenRoom room);
 
-  // Fails unless every file is here. Touches the disk.
+  // Fails unless every file is here. Touches the disk. A slice stays open only if there is room.
   Result<ShardReading> Open();
 
   // Passes on the outcome of reading `open`, unless the bytes may have been wrong. Then the store
@@ -87,6 +91,7 @@ class CachedShard {
   const bool is_cube_;
   const std::vector<Digest> files_;
   const std::shared_ptr<LastOpened> last_;
+  const OpenRoom room_;
   std::mutex opening_;
   std::atomic<std::shared_ptr<const OpenShard>> open_;
   std::atomic<bool> verifying_ = false;
@@ -107,7 +112,10 @@ class ParcelCache {
  public:
   using Clock = std::chrono::steady_clock;
 
-  explicit ParcelCache(store::Store& store) : store_(store) {}
+  // Slices that stay open take up to `open_bytes`. With more than half of the memory, they would
+  // leave none for large queries.
+  explicit ParcelCache(store::Store& store, std::uint64_t open_bytes = memory::Limit() / 2)
+      : store_(store), room_(std::make_shared<std::atomic<std::int64_t>>(open_bytes)) {}
 
   void Prepare(const pb::PrepareRequest& request);
 
@@ -152,6 +160,7 @@ class ParcelCache {
   void AddJoints(const pb::Parcel& parcel, std::uint64_t version);
 
   store::Store& store_;
+  const OpenRoom room_;
   std::mutex mutex_;
   absl::flat_hash_map<Digest, Entry> parcels_;
   absl::flat_hash_map<std::vector<Digest>, std::weak_ptr<CachedShard>> shards_;  // By their files.

@@ -13,6 +13,8 @@ namespace {
 
 class ParcelCacheTest : public ::testing::Test {
  protected:
+  static constexpr std::size_t kOpenBytes = 50'000;
+
   ParcelCacheTest() {
     key_.set_kind(pb::SHARD_KIND_SLICE);
     store_.OnDrop([this](const Digest& file) { cache_.OnDrop(file); });
@@ -43,7 +45,7 @@ class ParcelCacheTest : public ::testing::Test {
   testing::RandomTable table_{3};
   store::ForgetfulFileSystem disks_;
   store::Store store_{{"a"}, "me", disks_};
-  ParcelCache cache_{store_};
+  ParcelCache cache_{store_, kOpenBytes};
   pb::ShardKey key_;
   std::uint64_t version_ = 0;
   Digest last_parcel_;
@@ -58,6 +60,25 @@ TEST_F(ParcelCacheTest, ASliceKeepsItsOpenRunsThroughLoadsAndCompaction) {
     EXPECT_EQ(open->runs.at(1), run);
     EXPECT_EQ(open->slice->rows(), 1000 + rows);
   }
+}
+
+TEST_F(ParcelCacheTest, SlicesPastTheRoomAreOpenOnlyWhileTheyAreRead) {
+  CachedShards shards;
+  std::size_t kept_bytes = 0;
+  for (std::uint32_t id = 1; shards.empty() || shards.back()->IsLastOpened(); ++id) {
+    ASSERT_LT(id, 1000);
+    key_.set_id(id);
+    const ShardReading open = shards.emplace_back(NextVersion({StoreRun(1000)}))->Open().value();
+    EXPECT_EQ(open->slice->rows(), 1000);
+    if (shards.back()->IsLastOpened()) kept_bytes += open->slice->memory_bytes();
+  }
+  EXPECT_LE(kept_bytes, kOpenBytes);
+  EXPECT_GT(kept_bytes, kOpenBytes / 2);
+
+  shards[0]->Close();
+  shards[1]->Close();
+  ASSERT_TRUE(shards.back()->Open());
+  EXPECT_TRUE(shards.back()->IsLastOpened());
 }
 
 TEST_F(ParcelCacheTest, TheNextVersionFindsAWarmedRunOpen) {
