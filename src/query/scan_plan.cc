@@ -52,11 +52,9 @@ bool NeedsEntity(const pb::Cuboid& cuboid) {
 ScanPlan::ScanPlan(const pb::Cuboid& cuboid, std::size_t most_hashed_groups)
     : outputs(OutputsOf(cuboid)),
       statistics(outputs),
-      main(ForChosenEntities(scan::OverEntityParts(statistics.Leftovers(cuboid)))),
+      main(ForChosenEntities(statistics.Leftovers(cuboid))),
       entity_passes(cuboid),
-      many_groups(cuboid.grain() != pb::Cuboid::ENTITY_PARTS
-                      ? scan::ManyGroupsPlan::For(outputs, main.cuboid)
-                      : std::nullopt),
+      many_groups(scan::ManyGroupsPlan::For(outputs, main.cuboid)),
       shortcut(cells::ShortcutPlan::For(cuboid, main.filter)),
       most_hashed_groups(most_hashed_groups),
       needs_entity(NeedsEntity(cuboid)) {

@@ -248,7 +248,7 @@ Result<ScanStats> Scanner::ScanFacts(const Slice& slice, const std::atomic<bool>
     return Fail(code::kProtocol, "a cuboid asks for the entity of a table that has none");
   }
   scan::Entities entities =
-      SC_TRY(plan_->entity_passes.Run(slice, memory_limit_bytes_, finder_.get(), cancelled, stats));
+      SC_TRY(plan_->entity_passes.Run(slice, finder_.get(), cancelled, stats));
   const auto scan = [&] {
     return plan_->entity_top ? ScanBestEntities(*plan_->entity_top, entities, cancelled, stats)
                              : ScanRows(entities, cancelled, stats);

@@ -177,9 +177,6 @@ bool HasRightArguments(const Aggregate& aggregate) {
     case Aggregate::MODE:
     case Aggregate::MODE_FREQUENCY:
     case Aggregate::LIST:
-      return count == 1;
-    case Aggregate::PARTS:
-      return count >= 1;
     case Aggregate::VALUES:
       return count == 1;
     case Aggregate::PERCENTILE_DISC:
@@ -208,20 +205,17 @@ std::span<const Aggregate* const> EntityAggregates(const pb::Cuboid& cuboid) {
 
 Status CheckEntityAggregates(const pb::Cuboid& cuboid, int max_depth) {
   std::size_t usable = 0;
-  bool is_split = false;
   for (const Aggregate& aggregate : cuboid.entity_aggregates()) {
     SC_TRY(CheckAggregate(aggregate, {.entity_aggregates = EntityAggregates(cuboid).first(usable),
                                       .depth = max_depth}));
     const Aggregate::Function function = aggregate.function();
     SC_TRY(Check(function == Aggregate::COUNT || function == Aggregate::COUNT_DISTINCT ||
                      function == Aggregate::MIN || function == Aggregate::MAX ||
-                     function == Aggregate::SUM || (function >= Aggregate::LIST && !is_split),
+                     function == Aggregate::SUM || function == Aggregate::LIST,
                  "an entity aggregate of an unsupported kind"));
-    is_split = is_split || function == Aggregate::PARTS;
-    if (!is_split) ++usable;
+    ++usable;
   }
-  return Check(is_split == (cuboid.grain() == pb::Cuboid::ENTITY_PARTS),
-               "parts that don't suit its grain");
+  return {};
 }
 
 // Whether every set has the aggregate, and it has a value that can be compared.

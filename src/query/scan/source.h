@@ -21,13 +21,10 @@ inline constexpr std::size_t kBlockRows = 16384;
 // What one scan of a slice knows of each entity.
 struct Entities {
   const Slice& slice;
-  std::vector<Column> aggregates;      // Those computed so far.
-  std::vector<std::int64_t> listed;    // The values of every LIST: see ListPlace.
-  std::optional<Column> ids_of_parts;  // Set if each of these is a part of an entity.
+  std::vector<Column> aggregates;    // Those computed so far.
+  std::vector<std::int64_t> listed;  // The values of every LIST: see ListPlace.
 
-  [[nodiscard]] const Column& ids() const {
-    return ids_of_parts ? *ids_of_parts : slice.entities();
-  }
+  [[nodiscard]] const Column& ids() const { return slice.entities(); }
   [[nodiscard]] std::size_t size() const { return ids().size(); }
   // Requires: `leaf` is the entity's column or an entity aggregate.
   [[nodiscard]] const Column& Of(const pb::Expr& leaf) const {

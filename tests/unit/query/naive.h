@@ -258,21 +258,13 @@ inline Result<std::map<std::vector<Value>, std::vector<NaiveRow>>> NaiveParts(
   return parts;
 }
 
-// Adds the remaining aggregates of one entity or part to `known`, and its rows to `out`.
+// Adds the aggregates of one entity to `entities`, and its rows to `out`.
 inline Status NaiveEntity(const pb::Cuboid& request, std::vector<NaiveRow> own,
-                          std::vector<Value> known, NaiveEntities& entities,
-                          std::vector<NaiveRow>& out) {
-  std::vector<Value>& values = entities.aggregates.emplace_back(std::move(known));
+                          NaiveEntities& entities, std::vector<NaiveRow>& out) {
+  std::vector<Value>& values = entities.aggregates.emplace_back();
   for (NaiveRow& row : own) row = {row.columns, &values, &entities.lists};
   while (std::ssize(values) < request.entity_aggregates_size()) {
     const pb::Aggregate& aggregate = request.entity_aggregates(static_cast<int>(values.size()));
-    if (aggregate.function() == pb::Aggregate::PARTS) {
-      values.emplace_back();
-      for (const auto& [keys, rows] : SC_TRY(NaiveParts(aggregate, own))) {
-        SC_TRY(NaiveEntity(request, rows, values, entities, out));
-      }
-      return {};
-    }
     if (aggregate.function() == pb::Aggregate::LIST) {
       std::vector<std::int64_t> list;
       for (const auto& [keys, rows] : SC_TRY(NaiveParts(aggregate, own))) {
@@ -301,7 +293,7 @@ inline Result<std::vector<NaiveRow>> NaiveGrain(const pb::Cuboid& request,
     by_entity[fact.contains(kEntityColumn) ? fact.at(kEntityColumn) : Value()].push_back({&fact});
   }
   std::vector<NaiveRow> rows;
-  for (const auto& [entity, own] : by_entity) SC_TRY(NaiveEntity(request, own, {}, entities, rows));
+  for (const auto& [entity, own] : by_entity) SC_TRY(NaiveEntity(request, own, entities, rows));
   return rows;
 }
 

@@ -76,11 +76,7 @@ pb::Cuboid RandomRequest(std::uint64_t seed, const RandomTable& table, const Sam
         static_cast<std::int64_t>(random.Below(4)));
     random.leaves.insert(random.leaves.end(), 10, count);
   }
-  cohort.set_grain(static_cast<pb::Cuboid::Grain>(random.Below(5) % 3));
-  if (cohort.grain() == pb::Cuboid::ENTITY_PARTS) {
-    over_values(Aggregate::PARTS);
-    for (int more = 0; more < 2; ++more) of_entity.push_back(add(random.AnyAggregate()));
-  }
+  cohort.set_grain(random.Below(5) < 2 ? pb::Cuboid::FACTS : pb::Cuboid::ENTITIES);
   random.functions = functions;
   if (cohort.grain() != pb::Cuboid::FACTS) {
     random.leaves = random.measures = of_entity;

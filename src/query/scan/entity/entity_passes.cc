@@ -1,10 +1,8 @@
 #include "query/scan/entity/entity_passes.h"
 
 #include <algorithm>
-#include <numeric>
 #include <ranges>
 
-#include "fragment/members.h"
 #include "query/cells/cohort.h"
 #include "query/cuboid/building.h"
 #include "query/scan/entity/entity_cells.h"
@@ -92,45 +90,15 @@ Status RunWithCells(const PassPlan& plan, std::span<const std::size_t> positions
   return {};
 }
 
-// Groups the facts by their entity's number, which is the value of PARTS, and by its arguments.
-pb::Cuboid PartsPass(const pb::Cuboid& cuboid, int position, std::vector<std::size_t>& columns) {
-  const Aggregate& parts = cuboid.entity_aggregates(position);
-  pb::Cuboid pass;
-  if (parts.has_filter()) *pass.mutable_filter() = parts.filter();
-  *pass.add_keys() = Node(pb::Expr::ENTITY_AGGREGATE, false);
-  pass.mutable_keys(0)->set_value(position);
-  pass.mutable_keys()->MergeFrom(parts.args());
-  pb::GroupingSet& set = *pass.add_sets();
-  for (int key = 0; key < pass.keys_size(); ++key) set.add_keys(key);
-  for (const Aggregate& aggregate : cuboid.entity_aggregates() | std::views::drop(position + 1)) {
-    const auto key = std::ranges::find_if(pass.keys(), [&](const pb::Expr& candidate) {
-      return aggregate.function() == Aggregate::MIN && !aggregate.has_filter() &&
-             SameExpr(aggregate.args(0), candidate);
-    });
-    if (key != pass.keys().end()) {
-      columns.push_back(key - pass.keys().begin());
-      continue;
-    }
-    columns.push_back(pass.keys_size() + pass.aggregates_size());
-    set.add_aggregates(pass.aggregates_size());
-    *pass.add_aggregates() = aggregate;
-  }
-  return pass;
-}
-
 }  // namespace
 
 EntityPasses::EntityPasses(const pb::Cuboid& cuboid) {
   std::vector<pb::Cuboid> passes;
   std::vector<std::size_t> pass_of;
   for (const Aggregate& aggregate : cuboid.entity_aggregates()) {
-    if (aggregate.function() == Aggregate::PARTS) {
-      parts_.emplace(PartsPass(cuboid, static_cast<int>(whole_aggregates_), part_columns_));
-      break;
-    }
     pass_of.push_back(AddToSomePass(aggregate, pass_of, passes));
     positions_.resize(passes.size());
-    positions_[pass_of.back()].push_back(whole_aggregates_++);
+    positions_[pass_of.back()].push_back(aggregates_++);
   }
   for (auto [pass, positions] : std::views::zip(passes, positions_)) {
     const PassPlan& plan = passes_.emplace_back(std::move(pass));
@@ -138,11 +106,10 @@ EntityPasses::EntityPasses(const pb::Cuboid& cuboid) {
   }
 }
 
-Result<Entities> EntityPasses::Run(const Slice& slice, std::size_t memory_limit_bytes,
-                                   cells::Finder* finder, const std::atomic<bool>& cancelled,
-                                   ScanStats& stats) const {
+Result<Entities> EntityPasses::Run(const Slice& slice, cells::Finder* finder,
+                                   const std::atomic<bool>& cancelled, ScanStats& stats) const {
   Entities entities{.slice = slice};
-  entities.aggregates.resize(whole_aggregates_);
+  entities.aggregates.resize(aggregates_);
   for (const auto& [pass, question, positions] : std::views::zip(passes_, questions_, positions_)) {
     const auto run =
         EntityCells::Handles(pass.cuboid.aggregates(0)) ? RunWithCells : RunWithAggregator;
@@ -151,56 +118,7 @@ Result<Entities> EntityPasses::Run(const Slice& slice, std::size_t memory_limit_
                ? cells::AnswerOfEach(pass, *question, positions, *finder, entities, stats, scan)
                : scan());
   }
-  if (parts_) return Split(std::move(entities), memory_limit_bytes, cancelled, stats);
   return entities;
-}
-
-Result<Entities> EntityPasses::Split(Entities whole, std::size_t memory_limit_bytes,
-                                     const std::atomic<bool>& cancelled, ScanStats& stats) const {
-  Column& numbers = whole.aggregates.emplace_back();
-  numbers.resize(whole.size());
-  std::ranges::iota(numbers.values, 0);
-
-  Grouper grouper(parts_->cuboid);
-  Aggregator aggregator(parts_->aggregates);
-  const auto bind = [&](Source& source) {
-    grouper.Bind(source);
-    aggregator.Bind(source);
-  };
-  const auto take = [&](Selection& selection) -> Result<bool> {
-    SC_TRY(aggregator.Add(selection, SC_TRY(grouper.Read(selection))));
-    if (grouper.memory_bytes() + aggregator.memory_bytes() > memory_limit_bytes)
-      return OutOfMemory(memory_limit_bytes);
-    return true;
-  };
-  SC_TRY(RunPass(*parts_, whole, cancelled, {.bind = bind, .take = take}, stats));
-  aggregator.EndSlice(whole.size());
-  std::vector<Column> columns = grouper.Keys(0);
-  for (States& states : aggregator.Finish(0, grouper.GroupCount(0))) {
-    columns.push_back(SC_TRY(ToValues(std::move(states))));
-  }
-
-  const std::vector<std::uint32_t> owners(columns[0].values.begin(), columns[0].values.end());
-  Entities parts{.slice = whole.slice, .listed = std::move(whole.listed)};
-  fragment::TakeRows(whole.ids(), owners, parts.ids_of_parts.emplace());
-  for (const Column& column : whole.aggregates) {
-    fragment::TakeRows(column, owners, parts.aggregates.emplace_back());
-  }
-  for (const std::size_t column : part_columns_) parts.aggregates.push_back(columns[column]);
-  return parts;
-}
-
-// No entity is in two slices, so counts of different ids add as counts of entities do.
-pb::Cuboid OverEntityParts(pb::Cuboid cuboid) {
-  if (cuboid.grain() != pb::Cuboid::ENTITY_PARTS) return cuboid;
-  cuboid.set_grain(pb::Cuboid::ENTITIES);
-  for (Aggregate& aggregate : *cuboid.mutable_aggregates()) {
-    if (aggregate.function() != Aggregate::COUNT_ENTITIES) continue;
-    aggregate.set_function(Aggregate::COUNT_DISTINCT);
-    *aggregate.add_args() = Node(pb::Expr::COLUMN, false);
-    aggregate.mutable_args(0)->set_value(std::to_underlying(kEntityColumn));
-  }
-  return cuboid;
 }
 
 }  // namespace shellcube::query::scan
