@@ -1,5 +1,6 @@
 """Clusters and backups that earlier releases wrote must still open, and take new batches."""
 
+import re
 import socket
 import tarfile
 import tomllib
@@ -43,8 +44,21 @@ def check_trial(cluster, folder):
     oracle.execute("ALTER TABLE trial ALTER score TYPE decimal(18, 0)")
     compare(cluster, oracle, TRIAL_QUERIES)
     assert "Path: cube" in str(cluster.query(f"EXPLAIN {TRIAL_QUERIES[1]}"))
-    users = "analyst: visits (sex), trial\nvisitor (external): nothing\n"
+    group = "; as one of south: nothing" if (folder / "has-release").exists() else ""
+    users = f"analyst: visits (sex), trial{group}\nvisitor (external): nothing\n"
     assert cluster.run("user list").stdout == users
+
+
+def check_release_and_policy(cluster, folder, oracle):
+    """The release keeps the batch that was retracted, and the analyst sees one region."""
+    files = [str(folder / f"{batch}.csv") for batch in ("history", "bad", "night")]
+    count = "SELECT count(*) FROM read_csv(?) WHERE participant_id <> 1000003"
+    with cluster.connect(options="-c shellcube.release=first") as released:
+        actual = released.execute("SELECT count(*) FROM visits").fetchall()
+    assert actual == oracle.execute(count, [files]).fetchall()
+    with cluster.connect(user="analyst", password="stored") as analyst:
+        actual = analyst.execute("SELECT count(sex) FROM visits").fetchall()
+    assert actual == oracle.sql("SELECT count(*) FROM visits WHERE region = 'South'").fetchall()
 
 
 def check_answers(cluster, folder, batches):
@@ -58,6 +72,8 @@ def check_answers(cluster, folder, batches):
     compare(cluster, oracle, QUERIES)
     if has_trial(folder):
         check_trial(cluster, folder)
+    if (folder / "has-release").exists():
+        check_release_and_policy(cluster, folder, oracle)
 
 
 @pytest.fixture
@@ -97,7 +113,7 @@ def test_a_stored_cluster_opens(archive, sole_use, make_cluster):
 
     assert cluster.load("visits", "night", top / "night.csv") == 3
     again = ["--table", "visits", "--batch", "again", top / "history.csv"]
-    assert "already loaded, as batch 'history'" in cluster.refusal("load", *again)
+    assert re.search("already loaded, (as|in) batch 'history'", cluster.refusal("load", *again))
     again.append("--again")
     assert "withdrawn" in cluster.refusal("load", *again)
     cluster.run("load", *again, "--skip-withdrawn")

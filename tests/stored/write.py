@@ -77,10 +77,14 @@ def fill_visits(cluster, top):
     rng = random.Random(1)
     for batch, rows in (("history", 12000), ("bad", 200), ("night", 800)):
         load(cluster, top, "visits", batch, [fact(rng) for _ in range(rows)])
+    cluster.run("release create", "first")
     cluster.run("retract", "--table", "visits", "--batch", "bad")
     cluster.run("withdraw", "--table", "visits", 1_000_003)
     cluster.run("user add", "analyst", "--password-stdin", input="stored")
     cluster.run("grant", "--user", "analyst", "--table", "visits", "--columns", "sex")
+    cluster.run("group add", "south", "analyst")
+    cluster.run("policy add south --group south --table visits --where region=South")
+    (top / "has-release").touch()
 
 
 def trial_fact(rng, columns):
@@ -116,7 +120,8 @@ def fill_trial(cluster, top):
 def without_keys(entry):
     entry.uid, entry.gid, entry.uname, entry.gname = 0, 0, "", ""
     parts = set(Path(entry.name).parts)
-    return None if parts & {"credentials", "logs", "gateway-0", "0.tmp", "1.tmp"} else entry
+    left_out = {"credentials", "logs", "gateway-0", "0.tmp", "1.tmp", "reserve"}
+    return None if parts & left_out else entry
 
 
 def main():
