@@ -17,7 +17,7 @@ The last column gives each conclusion that was **later withdrawn**, and where.
 
 | Entry | Asks | Withdrawn |
 |---|---|---|
-| [placement](placement.md) | Slices by participant, or by hierarchy? Where do a lost node's copies go? | |
+| [placement](placement.md) | Slices by participant, or by hierarchy? Where do a lost node's copies go? | That all three homes should be neighbours: [its later section](placement.md#trading-third-homes) |
 | [joins](joins.md) | How does a node come to have all of a participant's rows, from several tables and saved cohorts? | |
 | [slices-and-rows](slices-and-rows.md) | How many slices should a table have? | |
 | [row-order](row-order.md) | In what order are a slice's rows, and can queries share a pass? | |
@@ -30,18 +30,18 @@ The last column gives each conclusion that was **later withdrawn**, and where.
 | [large-dictionaries](large-dictionaries.md) | What if a dictionary outgrows a node? | |
 | [staging](staging.md) | How does each row reach its builder exactly once? | |
 | [load-speed-on-the-nodes](load-speed-on-the-nodes.md) | Where did a load's time go? | |
-| [pacing](pacing.md) | How do loads and repairs keep out of queries' way? | The price of 4 ns, further down the entry |
+| [pacing](pacing.md) | How do loads and repairs keep out of queries' way? | The price of 4 ns, further down the entry. A niceness of 10 for builds, and that all repair waits for last copies: [its later section](pacing.md#hurrying-the-last-builders) |
 
 ## SQL
 
 | Entry | Asks | Withdrawn |
 |---|---|---|
-| [sql-pushdown](sql-pushdown.md) | How does a statement get out of PostgreSQL's planner? | Flattening its tree in one pass: [sql-plan](sql-plan.md) |
+| [sql-pushdown](sql-pushdown.md) | How does a statement get out of PostgreSQL's planner? | Flattening its tree in one pass: [sql-plan](sql-plan.md). Dividing participants into parts: [cohort-steps](cohort-steps.md) |
 | [sql-plan](sql-plan.md) | What plan lies between PostgreSQL's tree and the request? | |
 | [cohort-steps](cohort-steps.md) | How does whatever concerns one participant stay on the nodes? | |
 | [relations](relations.md) | How do nodes run joins, windows and subqueries within a participant? | |
 | [sql-expressions](sql-expressions.md) | How does any expression run on nodes that know only integers? | |
-| [forms](forms.md) | What does each form cost beside a plain `GROUP BY`? | Its figures for tops: [top-n](top-n.md) |
+| [forms](forms.md) | What does each form cost beside a plain `GROUP BY`? | Its figures for tops: [top-n](top-n.md). Those for parts of participants: [cohort-steps](cohort-steps.md) |
 | [false-errors](false-errors.md) | What if the nodes meet a bad value that PostgreSQL would skip? | |
 | [extracts](extracts.md) | How do any number of rows leave the cluster? | |
 | [running-postgres](running-postgres.md) | How does PostgreSQL run from anywhere, as anyone? | |
@@ -55,7 +55,7 @@ The last column gives each conclusion that was **later withdrawn**, and where.
 | [moments](moments.md) | How can a variance be exact at the price of a sum? | |
 | [many-groups](many-groups.md) | How are millions of groups made and merged? | |
 | [narrowing](narrowing.md) | How do tops, percentiles and expressions avoid making every group? | Its buckets for tops: [top-n](top-n.md). Its plan for percentiles: [value-bags](value-bags.md) |
-| [top-n](top-n.md) | How is the exact top of a billion groups found? | |
+| [top-n](top-n.md) | How is the exact top of a billion groups found? | Censuses in windows, and exchanging every small group: [its later section](top-n.md#hashes-in-place-of-windows) |
 | [value-bags](value-bags.md) | How are percentiles, the mode and `DISTINCT` computed? | |
 | [shares](shares.md) | How do nodes merge an answer too large for a gateway? | |
 | [cube-groups](cube-groups.md) | Which mini-cubes are built? | That a log of queries isn't worth having, and that cubes can win only 7 to 10%: [learned cuboids](learned-cuboids.md) |
@@ -65,7 +65,7 @@ The last column gives each conclusion that was **later withdrawn**, and where.
 | [around-the-scan](around-the-scan.md) | How are large results sent, many replies merged, and packets shared? What grows with the nodes? | |
 | [query-scheduling](query-scheduling.md) | First come, or short first? | Yielding after a fixed 50 ms, to an eighth of a node: [fair-shares](fair-shares.md) |
 | [fair-shares](fair-shares.md) | In what order does ordinary work run, and how does heavy work take turns? | |
-| [memory-account](memory-account.md) | How does no statement outgrow a member's memory? | |
+| [memory-account](memory-account.md) | How does no statement outgrow a member's memory? | That backends have an account apart from their gateway's: [its later section](memory-account.md#backends-and-the-loader) |
 | [stragglers](stragglers.md) | How is a paused node told from a busy one? | That the slowest reply so far tells lateness: [hard-mix-at-400](hard-mix-at-400.md#hedges-had-stopped-firing) |
 | [merge-tree](merge-tree.md) | How are slices named, and merged flat or through a tree? | That the number of nodes alone should choose: [tree-or-flat](tree-or-flat.md) |
 | [tree-or-flat](tree-or-flat.md) | Why did the tree lose at 400 nodes? | |
@@ -79,7 +79,7 @@ The last column gives each conclusion that was **later withdrawn**, and where.
 | [controller](controller.md) | How are moves, repairs and clean-up planned? | |
 | [recovery](recovery.md) | What becomes of users, keys and backups after a loss? | That matching tables by id finds every later withdrawal: [what-stays-erased](what-stays-erased.md) |
 | [what-stays-erased](what-stays-erased.md) | How do withdrawn people stay gone, and files count once? | |
-| [erasure-and-cubes](erasure-and-cubes.md) | How does a withdrawal reach the cubes without reading the whole table? | |
+| [erasure-and-cubes](erasure-and-cubes.md) | How does a withdrawal reach the cubes without reading the whole table? | That it can't: [its later section](erasure-and-cubes.md#subtracting-after-all) |
 | [erasure-on-full-disks](erasure-on-full-disks.md) | How are facts erased with no room for a second copy? | |
 | [releases](releases.md) | How is an old epoch kept, and a batch replaced? | |
 | [rights](rights.md) | How does a `revoke` hold against open transactions? | |

@@ -170,4 +170,4 @@ every parcel needs the third choice, and it needn't be far. Stand-ins turned out
 
 **On 100 machines it gained nothing:** 194 statements a second in a chain, and 192 with trades, on the same statements and machines. The quiet chain
 was already 97% busy there. The cluster had been stored as a chain, and moved its thirds in about half a minute with no queries.
-[At 400](hard-mix-at-400.md#a-second-sitting) it was measured only together with other changes.
+[At 400](hard-mix-at-400.md) it was measured only together with other changes.
