@@ -15,6 +15,7 @@ namespace {
 
 using std::chrono::nanoseconds;
 
+// The kernel then gives such a thread about a tenth of a core that a query wants too.
 constexpr int kBackgroundNiceness = 10;
 // Rests set a paced thread's share. This leaves it a third of a busy core, which it has when
 // hurried.

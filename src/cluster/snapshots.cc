@@ -8,6 +8,7 @@
 namespace shellcube::cluster {
 namespace {
 
+// Longer keeps a dead process's files from clean-up. Shorter loses the pins of one that is paused.
 constexpr std::chrono::seconds kPinLifetime{20};
 
 }  // namespace

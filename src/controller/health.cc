@@ -12,6 +12,7 @@
 namespace shellcube::controller {
 namespace {
 
+// Keeps the report small when most of a large cluster is down.
 constexpr int kMostListed = 100;
 
 void ReportNodes(const cluster::Snapshot& snapshot, const Liveness& liveness, pb::Health& health) {

@@ -4,6 +4,7 @@
 namespace shellcube {
 namespace {
 
+// Most of its messages are heartbeats. Its duties have threads of their own.
 constexpr int kNetworkThreads = 2;
 
 Status Serve(cluster::Daemon& daemon) {

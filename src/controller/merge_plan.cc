@@ -20,6 +20,7 @@ namespace {
 
 using FileList = google::protobuf::RepeatedPtrField<pb::File>;
 
+// Higher leaves a scan fewer runs, and rewrites each row more often.
 constexpr std::uint64_t kTierRatio = 4;
 // Below these sizes, what a file costs a query hardly depends on its size.
 constexpr std::uint64_t kLeastRows = 4096;

@@ -17,6 +17,7 @@ namespace {
 using namespace std::chrono_literals;
 using cluster::Effect;
 
+// Shorter than a writer's, since the duty comes round again.
 constexpr auto kWitnessPatience = 2s;
 
 // Clean-up knows nothing of a lost child's files, so it waits for this.

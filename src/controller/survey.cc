@@ -10,6 +10,7 @@
 namespace shellcube::controller {
 namespace {
 
+// A silent node holds up a round for this long. It is well under the silence that loses a node.
 constexpr Millis kHeartbeatTimeout = std::chrono::seconds(2);
 
 }  // namespace

@@ -18,6 +18,7 @@ using pb::Expr;
 // Past these, the scan that is left and the cells together cost nearly as much as the whole scan.
 constexpr double kMostExcludedShare = 0.2;  // Of the table's facts.
 constexpr double kMostEdgeShare = 0.6;      // Of those in the range.
+// Of a scan's cost. Cells that give only part of an answer must be cheap, since a scan follows.
 constexpr double kMostReadShare = 0.4;
 // Each query goes through a census, in about 10 ns for each of its rows.
 constexpr std::uint32_t kMostCensusRows = 2000;

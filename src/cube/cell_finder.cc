@@ -8,6 +8,7 @@
 namespace shellcube::cube {
 
 void CellFinder::Add(const pb::CubeGroup& group) {
+  // A slot for every possible cell is quickest, until clearing them costs more than the rows do.
   constexpr std::size_t kMostSlotsForARow = 4;
   Group& added = groups_.emplace_back();
   std::vector<const AxisFacts*> axes;

@@ -71,6 +71,8 @@ double CellModel::Cells(const Spectrum& spectrum, double facts) {
 
 // Sorted cells differ from their neighbours only in the last few levels.
 double CellModel::KeyBytes(std::span<const Prefix> prefixes) const {
+  // Rough figures, which only weigh mini-cubes against their budget. Sorted keys pack into fewer
+  // bits than they have.
   constexpr double kCountBytes = 1.5;
   constexpr double kSortedShare = 0.6;
   double bits = 0;

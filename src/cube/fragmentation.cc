@@ -7,6 +7,8 @@
 namespace shellcube::cube {
 namespace {
 
+// Each further one shortens the segments, and lets a query skip little more: see
+// journal/row-order.md.
 constexpr std::size_t kFragmentationDimensions = 3;
 
 // The first dimension with a date or a year among its levels, preferring a date.
@@ -36,6 +38,8 @@ double Usefulness(const Sample& sample, std::size_t dimension) {
 }  // namespace
 
 std::vector<double> Interest(const pb::TableSchema& schema, const Sample& sample) {
+  // Guesses at what is asked, before any query: a dimension that is all NULL keeps a little
+  // interest, and the calendar has five times that of the first dimension.
   constexpr double kWhenEmpty = 0.1;
   constexpr double kCalendarBonus = 5;
   const std::optional<std::size_t> calendar = FindCalendar(schema);

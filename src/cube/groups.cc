@@ -15,6 +15,7 @@
 namespace shellcube::cube {
 namespace {
 
+// Cells multiply with each dimension. Wider questions are left to learned cuboids and scans.
 constexpr std::size_t kMaxDimensions = 3;
 // The relative chance of a query on 1, 2 or 3 given dimensions, before their own interest.
 constexpr std::array<double, kMaxDimensions + 1> kChanceBySize = {0, 1, 4, 12};
@@ -202,6 +203,7 @@ class Chooser {
   // Lists the groups that add `more` dimensions, from order[first] on, to `group`.
   void Extend(Combination& group, double cells, std::size_t more,
               std::span<const std::size_t> order, std::size_t first) {
+    // Of the budget, for one group, so that a few can't take it all.
     constexpr double kLargestShare = 0.05;
     if (more == 0) {
       candidates_.emplace_back(group, cells);

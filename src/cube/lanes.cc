@@ -14,6 +14,7 @@ namespace hn = hwy::HWY_NAMESPACE;
 
 HWY_INLINE void FoldAll(RecordShape shape, const Line* HWY_RESTRICT record,
                         std::span<const std::uint32_t> cell_of_row, Line* HWY_RESTRICT cells) {
+  // In rows: far enough for a cell to arrive from memory before it is added to.
   constexpr std::size_t kLookAhead = 32;
   const hn::CappedTag<std::int64_t, Line::kLanes> d;
   const std::size_t lines = shape.lines();

@@ -69,6 +69,7 @@ pb::CubeGroup Describe(const pb::TableSchema& schema, const Sample& sample,
 
 // Each group, the largest first, goes to the fragment with the fewest cells.
 void AssignFragments(pb::Layout& layout) {
+  // More would spread reads over more nodes, but each is another file in every batch.
   constexpr std::size_t kMaxFragments = 32;
   std::vector<pb::CubeGroup*> groups(layout.mutable_groups()->pointer_begin(),
                                      layout.mutable_groups()->pointer_end());

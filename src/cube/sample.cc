@@ -10,7 +10,9 @@
 namespace shellcube::cube {
 namespace {
 
+// Pairs of rows that are compared, at a bit each, to find dimensions that go together.
 constexpr std::size_t kPairs = 1 << 12;
+// Chao's estimate of the unseen cells is a lower bound, and far too low where they are skewed.
 constexpr double kSkewAllowance = 4;
 
 struct MeasureShape {

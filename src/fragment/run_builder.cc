@@ -22,6 +22,8 @@
 namespace shellcube::fragment {
 namespace {
 
+// Smaller fragments let a query skip more, but each has a zone in every dimension, and a segment
+// for each of its entities.
 constexpr std::size_t kFragmentRows = 4096;
 // A measure with at most one NULL in this many rows keeps their places, which is quicker to sum.
 constexpr std::size_t kNullsLeftInPlace = 8;

@@ -20,6 +20,7 @@ constexpr std::size_t kCrowd = 32;
 constexpr int kLatenciesPerPinDelay = 16;
 constexpr std::chrono::microseconds kLongestPinDelay = 5ms;
 
+// Every epoch empties the cache, so a large gateway's memory is of more use to its queries.
 constexpr std::uint64_t kMaxCacheBytes = std::uint64_t{1} << 30;
 
 void DescribeBatches(const pb::State& state, pb::DescribeReply& reply) {

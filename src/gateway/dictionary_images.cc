@@ -18,7 +18,9 @@
 namespace shellcube::gateway {
 namespace {
 
+// Overlaps the waits for a dictionary's files. Each thread holds one in memory.
 constexpr std::size_t kFetchThreads = 8;
+// From a load's announcement to its commit. After a longer build, statements wait for the image.
 constexpr std::chrono::minutes kKeepForeseen{15};
 
 std::vector<Digest> SourcesOf(const pb::Shard& shard) {

@@ -12,6 +12,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
+// Where a query stops feeling interactive. Lower would log much of a busy cluster's work.
 constexpr auto kSlow = 1s;
 constexpr std::array kPathNames = {"assembly", "cube", "result_cache"};  // By pb::QueryPath.
 

@@ -16,7 +16,9 @@ namespace {
 
 using namespace std::chrono_literals;
 
+// Nothing waits for it. A node that misses its parcels says so, and is reminded.
 constexpr auto kPrepareTimeout = 10s;
+// Every query that a node refuses for want of a parcel would otherwise send it them all again.
 constexpr auto kBetweenReminders = 100ms;
 
 Source MakeSource(const pb::State& state, std::vector<cluster::PlacedParcel> parcels,

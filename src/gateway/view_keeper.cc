@@ -10,6 +10,8 @@
 namespace shellcube::gateway {
 namespace {
 
+// So that an idle gateway has a new version ready, and lets go of the old. Each look asks the
+// witnesses.
 constexpr std::chrono::milliseconds kLookEvery{250};
 
 }  // namespace

@@ -18,6 +18,7 @@ Result<std::vector<ColumnPositions>> MatchAll(const pb::TableSchema& schema,
 
 // The cores that the last round of pieces leaves idle share those pieces' dimensions.
 Share ShareOf(std::size_t piece, std::size_t pieces) {
+  // For one piece, when cores would otherwise be idle at the end of the files.
   constexpr std::size_t kMostThreads = 8;
   const std::size_t cores = CoreCount();
   const std::size_t last_round = pieces % cores;

@@ -122,6 +122,7 @@ Status ForEachPiece(const Sources& sources,
 }
 
 Result<std::vector<FilePiece>> SamplePieces(const Sources& sources, std::size_t rows) {
+  // From several places, since files are often sorted. Each place costs a read.
   constexpr std::size_t kPieces = 8;
   const std::size_t files = std::min(kPieces, sources.size());
   std::vector<FilePiece> pieces;

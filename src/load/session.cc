@@ -9,7 +9,9 @@
 namespace shellcube::load {
 namespace {
 
+// A cluster that has never answered is more likely stopped than recovering, so it gets less time.
 constexpr std::chrono::seconds kFirstContact{10};
+// How long a recovery can go unnoticed.
 constexpr std::chrono::milliseconds kLongestPause{3000};
 
 template <class Tables>

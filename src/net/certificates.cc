@@ -29,6 +29,8 @@ using Key = Owned<EVP_PKEY, EVP_PKEY_free>;
 using Certificate = Owned<X509, X509_free>;
 using Buffer = Owned<BIO, BIO_free>;
 
+// Replacing an authority takes a rekey, so it should outlive the cluster. A certificate can't be
+// revoked, so it expires sooner.
 constexpr int kAuthorityDays = 30 * 365;
 constexpr int kCertificateDays = 2 * 365;
 constexpr int kBackdatedDays = 7;  // For machines whose clocks run behind.

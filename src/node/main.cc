@@ -18,6 +18,7 @@
 namespace shellcube::node {
 namespace {
 
+// These threads encrypt and pass on messages. The rest of the cores are left to scans.
 constexpr int kCoresPerNetworkThread = 4;
 constexpr int kMaxNetworkThreads = 8;
 

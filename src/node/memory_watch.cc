@@ -14,6 +14,7 @@
 namespace shellcube::node {
 namespace {
 
+// Between two looks. It allows for heartbeats and the scrub, which never stop.
 constexpr std::clock_t kIdleCpuTime = CLOCKS_PER_SEC / 20;
 
 std::uint64_t HeldBytes() { return ReadFigure("/proc/self/status", "RssAnon:").value_or(0) << 10; }

@@ -9,6 +9,7 @@
 namespace shellcube::node {
 namespace {
 
+// Keeps a thread through a burst of tasks, and leaves an idle node none.
 constexpr std::chrono::seconds kIdleLifetime{1};
 
 }  // namespace

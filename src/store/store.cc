@@ -18,6 +18,7 @@
 namespace shellcube::store {
 namespace {
 
+// A guess at the directory's size. It only decides what is read ahead.
 constexpr std::size_t kDirectoryBytes = 64 << 10;
 
 std::unexpected<Error> NoDisk() {

@@ -29,6 +29,7 @@ using namespace std::chrono_literals;
 using cluster::Config;
 using cluster::Member;
 
+// They wait for members, and a silent one takes seconds.
 constexpr std::size_t kCheckingThreads = 64;
 
 // Which generation's authority a caller trusts, and which one's certificate it shows.

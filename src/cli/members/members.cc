@@ -29,8 +29,10 @@ using cluster::Config;
 using cluster::Member;
 using Clock = std::chrono::steady_clock;
 
+// A member may have to start again, but one that keeps stopping needs its log read.
 constexpr int kMaxLaunches = 3;
 constexpr std::size_t kLogLinesShown = 8;
+// They wait for members, so that a silent one doesn't hold up the rest.
 constexpr std::size_t kCheckingThreads = 16;
 
 std::vector<std::string> CommandLine(const Config& config, const Member& member) {

@@ -22,6 +22,7 @@ using cluster::Config;
 using cluster::Member;
 using net::Role;
 
+// Both go on with any two machines lost: the catalog by a majority, and controllers with one left.
 constexpr int kCatalogMembers = 5;
 constexpr int kControllers = 3;
 

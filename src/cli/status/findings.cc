@@ -17,7 +17,9 @@ namespace {
 using cluster::Member;
 using net::Role;
 
+// Time enough to copy new certificates to every host.
 constexpr std::chrono::days kRenewalNotice{60};
+// Early enough to act, since loads and compaction write beside the files that they replace.
 constexpr double kFullShare = 0.9;
 constexpr std::string_view kStartRemedy =
     "Read each one's log on its host, and start it there: by systemctl, 'shellcube start' or "

@@ -23,6 +23,7 @@ namespace {
 using cluster::Config;
 using cluster::Member;
 
+// They only wait. With many members silent, the command takes a timeout for each this many.
 constexpr std::size_t kCheckingThreads = 128;
 // Enough for new connections to each, and all that a stopped cluster adds to the command.
 constexpr std::chrono::seconds kWitnessPatience{1};

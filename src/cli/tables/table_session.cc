@@ -12,6 +12,7 @@
 namespace shellcube::cli {
 namespace {
 
+// Outlasts another writer's ordinary load, and the ten minutes for which a lost node is awaited.
 constexpr int kDefaultTimeoutS = 1800;
 
 // Says each reason once, in place of any progress bar.

@@ -17,6 +17,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
+// Generous, since the nodes may be starting too. A node that misses it counts as silent.
 constexpr auto kNodeTimeout = 5s;
 constexpr std::uint64_t kFirstChange = 1;  // Nothing is cleaned up before there is a root.
 

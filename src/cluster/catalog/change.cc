@@ -28,9 +28,13 @@ namespace {
 using namespace std::chrono_literals;
 using Clock = std::chrono::steady_clock;
 
+// For the witnesses to confirm the catalog's root. A commit needs them, so it is long.
 constexpr auto kWitnessPatience = 5s;
+// Short, since a commit waits for it. A node that misses it is only passed no files.
 constexpr auto kProbeTimeout = 1s;
+// The nodes that are passed files at once. The threads mostly wait for them.
 constexpr std::size_t kCopyThreads = 64;
+// Trades a waiting writer's reads of the catalog against its delay once the lock is free.
 constexpr auto kLockPollInterval = 100ms;
 // Losing a race to commit needn't mean asking every holder again, unless it took long.
 constexpr auto kConfirmationLife = 3s;

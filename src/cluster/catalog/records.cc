@@ -20,6 +20,7 @@ constexpr std::string_view kFormat = "02";
 constexpr std::string_view kFirstFormat = "01";
 constexpr std::size_t kHeaderBytes = 16;
 
+// Short, since any node that answers will do.
 constexpr std::chrono::seconds kProbeTimeout{1};
 
 std::string Encode(std::string_view kind, const google::protobuf::Message& message) {

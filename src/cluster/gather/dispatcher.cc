@@ -17,7 +17,9 @@ namespace {
 
 using namespace std::chrono_literals;
 
+// How late a probe or a hedge can be: half of the shortest wait for one.
 constexpr auto kTick = 5ms;
+// It only ends the request. The tracker calls a node silent much sooner.
 constexpr auto kProbeTimeout = 5s;
 constexpr auto kScanTimeout = 24h;  // Probes find dead nodes, and users limit their own queries.
 
@@ -53,6 +55,7 @@ bool AnotherNodeMayDoBetter(const Error& error) {
 }
 
 Gather::Report ReportOf(const pb::ScanReply& reply) {
+  // A shorter scan is mostly fixed costs, and says little of its node's pace.
   constexpr std::uint64_t kLeastTellingUs = 200;
   const pb::WorkStats& work = reply.work();
   Gather::Report report{.backlog = reply.backlog(),

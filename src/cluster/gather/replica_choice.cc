@@ -7,6 +7,8 @@
 namespace shellcube::cluster {
 namespace {
 
+// What one more request costs. Lower asks more nodes, and higher evens out their queues less. See
+// journal/stragglers.md.
 constexpr double kRequestInParcels = 0.7;
 
 const Offer& Cheapest(const Offers& offers) {

@@ -196,6 +196,7 @@ Routes BranchRoutes(const pb::Branch& branch) {
 
 Routes ShareRoutes(const pb::State& state, std::span<const PlacedParcel> parcels,
                    bool through_tree) {
+  // Bounds the pieces that each parcel's result is cut into, each of which takes a request.
   constexpr std::size_t kMostColumns = 100;
   Routes routes = WithAddresses(state, parcels);
   routes.kind = Gather::Kind::kPieces;

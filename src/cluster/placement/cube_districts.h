@@ -15,6 +15,8 @@
 
 namespace shellcube::cluster {
 
+// The least in a district. A district's merger hears from about this many, and a fragment's builder
+// from one for each district, so the two are even at 1,000 nodes.
 inline constexpr std::size_t kDistrictNodes = 32;
 
 class CubeDistricts {

@@ -13,6 +13,7 @@
 namespace shellcube::cluster {
 namespace {
 
+// A node that misses it is still added, without its number of cores.
 constexpr std::chrono::seconds kProbeTimeout{3};
 
 Status Commit(Cluster& cluster, ChangeOptions options, const Mutation& mutation) {

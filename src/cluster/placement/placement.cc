@@ -18,8 +18,11 @@
 namespace shellcube::cluster {
 namespace {
 
+// More slices even out the nodes and their disks, but each costs every scan and the state a little:
+// see journal/slices-and-rows.md.
 constexpr std::uint32_t kSlicesPerNode = 8;
 constexpr std::uint32_t kSlicesPerDisk = 2;
+// Bounds the state, which every commit writes. Up to 16 billion facts fit slices of one run.
 constexpr std::uint32_t kMostSlices = 1 << 14;
 // A first batch gets slices of at most this many rows on average, which scan fastest.
 constexpr std::uint64_t kFirstSliceRows = 600'000;

@@ -6,6 +6,7 @@
 namespace shellcube::cluster {
 namespace {
 
+// So that the calls grow with the nodes, and not with their square.
 constexpr std::size_t kMostCalls = 7;
 
 }  // namespace

@@ -14,6 +14,7 @@ namespace {
 
 using asio::ip::tcp;
 
+// Anyone may connect, so these bound what a client can hold. A scrape needs far less of both.
 constexpr std::size_t kMaxRequestBytes = 8192;
 constexpr std::chrono::seconds kPatience{5};
 

@@ -16,8 +16,11 @@ namespace {
 using namespace std::chrono_literals;
 using asio::ip::udp;
 
+// Each sample is a request to a node, so this trades those against noticing queries late.
 constexpr auto kSampleInterval = 50ms;
+// A node that misses it counts as having no queries.
 constexpr auto kSampleTimeout = 500ms;
+// A machine's nodes get much the same queries, so a few speak for all.
 constexpr std::size_t kMostWatched = 3;
 
 // Only this machine's own addresses can be bound.

@@ -20,6 +20,7 @@
 namespace shellcube::cluster {
 namespace {
 
+// Short, since clean-up frees the staged rows of a node that misses it.
 constexpr std::chrono::milliseconds kUnstageTimeout{500};
 
 // Among this many nodes, one is likely enough to fail during a build to stage everything twice.
@@ -235,6 +236,7 @@ std::set<std::uint32_t> Doubtful(const Peers& peers, std::span<const pb::FeedRec
 Result<BuildOutcome> BuildLearnedDeltas(net::Network& network, const pb::BuildPlan& whole_plan,
                                         const CuboidWork& work,
                                         const std::set<std::uint32_t>& doubtful) {
+  // The first try has one builder for each fragment. Later ones have two, and outlast a failure.
   constexpr int kTries = 3;
   if (whole_plan.layout().learned().empty() || work.slices.empty()) return BuildOutcome();
   for (int tries = 1;; ++tries) {

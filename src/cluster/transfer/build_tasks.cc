@@ -12,7 +12,9 @@
 namespace shellcube::cluster {
 namespace {
 
+// Meant never to pass: a build takes as long as its work, and probes find a failed node.
 constexpr std::chrono::hours kBuildTimeout{12};
+// Well within the 3 s for which a node stays hurried.
 constexpr std::chrono::seconds kHurryEvery{1};
 // A node is then half as slow again for queries, which is within what machines differ by.
 constexpr double kMostHurriedShare = 1.0 / 3;

@@ -18,6 +18,7 @@
 namespace shellcube::cluster {
 namespace {
 
+// Long, since the choice is made without the log of a gateway that misses it.
 constexpr std::chrono::seconds kGatewayPatience{10};
 // Enough to see all but the rarest members, and from enough entities.
 constexpr std::size_t kSampleRows = 1 << 16;
@@ -43,6 +44,7 @@ std::size_t FragmentsFor(const pb::State& state, const pb::Layout& layout,
   for (const cube::NewCuboid& added : choice.added) bytes += added.cuboid.bytes();
   std::size_t disks = 0;
   for (const pb::Node& node : state.nodes()) disks += node.disks();
+  // A smaller fragment isn't worth its files, even to give every disk one.
   constexpr std::uint64_t kTinyBytes = 256 << 10;
   return std::clamp<std::size_t>(
       std::max(bytes / kFragmentBytes, std::min(disks, bytes / kTinyBytes)), 1,

@@ -15,6 +15,7 @@
 namespace shellcube::cluster {
 namespace {
 
+// Larger batches take fewer requests, but a feeder holds kMostOpenBatches of them.
 constexpr std::size_t kBatchBytes = std::size_t{2} << 20;
 // Beyond this many the oldest is sent as it is, so that later batches reuse its memory. It covers a
 // district, whose cube pieces come in no order.
@@ -25,6 +26,7 @@ constexpr std::size_t kFlyingBytesEachCore = std::size_t{16} << 20;
 constexpr std::size_t kFlyingRequestsEachCore = 16;
 constexpr std::size_t kLeastCores = 4;
 constexpr int kTries = 2;  // A connection may break although its node is well.
+// For a batch, and for its pauses in all. It is long because builders rest while they have queries.
 constexpr std::chrono::minutes kTimeout{5};
 // Before asking an overloaded builder again. It receives a whole batch in order to refuse it, so
 // hundreds of eager feeders would leave it no time to stage any.

@@ -19,7 +19,9 @@ namespace {
 
 using namespace std::chrono_literals;
 
+// Longer than a commit waits for the answers, so that a slow node still gets the root.
 constexpr auto kAnnouncementTimeout = 10s;
+// Every node is waited for, so one that is silent costs all of this.
 constexpr auto kAskingTimeout = 2s;
 // A thousand nodes may be starting, and a witness has no time to connect to them all.
 constexpr std::size_t kMostAskedAtOnce = 2 * Canvass::kMostNeeded;

@@ -22,6 +22,7 @@ using Calls = std::vector<std::pair<pb::RefreshGatewayRequest, std::shared_ptr<n
 using Clock = std::chrono::steady_clock;
 using std::chrono::milliseconds;
 
+// Between looks at PostgreSQL: often while clients wait for it, and then seldom.
 constexpr milliseconds kStartingPause{50};
 constexpr milliseconds kPause{1000};
 // In a row. The gateway then stops, so that whoever started it hears.

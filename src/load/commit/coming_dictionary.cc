@@ -6,6 +6,7 @@
 namespace shellcube::load {
 
 void AnnounceDictionary(const Session& session, const pb::Shard& stored, const pb::Shard& added) {
+  // Nothing waits for it. A gateway that misses it fetches the labels after the commit.
   constexpr std::chrono::seconds kTimeout{10};
   if (added.files().empty()) return;
   pb::ComingDictionaryRequest request;

@@ -9,6 +9,7 @@
 namespace shellcube::load {
 namespace {
 
+// Copies that are sent together, while no query wants the network.
 constexpr std::size_t kAtOnce = 8;
 // What one node is asked to send. It takes a core about half a second.
 constexpr std::uint64_t kBytesEachHolder = 64 << 20;

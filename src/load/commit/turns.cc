@@ -13,6 +13,8 @@ namespace {
 using namespace std::chrono_literals;
 using std::chrono::milliseconds;
 
+// For each part. They spread the parts' demands on any one node, and lengthen the load by as much:
+// see journal/pacing.md.
 constexpr milliseconds kBetweenStarts = 20ms;
 constexpr milliseconds kBetweenFeeds = 125ms;
 constexpr milliseconds kLookEvery = 50ms;

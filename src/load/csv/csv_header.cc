@@ -14,6 +14,7 @@
 namespace shellcube::load {
 namespace {
 
+// A guess at the longest preamble of a report. Past it, --header names the line.
 constexpr std::size_t kMostTitleLines = 50;
 
 using Line = CsvHeader;

@@ -12,6 +12,7 @@ namespace {
 
 constexpr std::size_t kHeadBytes = 2 << 20;  // What the dialect is found from.
 constexpr std::size_t kLeastPieceBytes = TextBlock::kRoomBefore;
+// Bounds the text that each core holds, however wide the rows are.
 constexpr std::size_t kMostPieceBytes = 32 << 20;
 
 class CsvSource : public Source {

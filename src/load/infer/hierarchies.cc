@@ -14,6 +14,7 @@ namespace {
 
 constexpr double kCertain = 0.98;  // Leaves room for a few wrong rows.
 constexpr double kLeastTrials = 2;
+// More would hardly change a share, and every pair of columns is tried.
 constexpr double kEnoughTrials = 3000;
 
 // Two rows with the same child value, to see whether they have the same parent value.

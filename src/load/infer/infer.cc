@@ -20,6 +20,7 @@
 namespace shellcube::load {
 namespace {
 
+// A level shows its parent only where its values recur. The sample is held in memory, as text.
 constexpr std::size_t kSampleRows = 100'000;
 // A second pass over these takes seconds. In larger files the load finds totals and sentinels.
 constexpr std::uint64_t kMostRehearsedRows = 2'000'000;

@@ -11,7 +11,9 @@
 namespace shellcube::node {
 namespace {
 
+// Statements that began before a commit still ask for the old parcel, and opening it is dear.
 constexpr std::chrono::seconds kKeepReplacedOpen{3};
+// Outlasts a night. A parcel that is forgotten costs only a reminder from the gateway.
 constexpr std::chrono::hours kKeepUnused{24};
 
 Status CheckRereads(const OpenShard& open) {

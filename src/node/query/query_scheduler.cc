@@ -29,6 +29,7 @@ constexpr auto kBetweenLooksForStopped = 50ms;
 // Longer than jobs wait in a queue that anyone would put up with.
 constexpr auto kHeadStartOfFirst = 1s;
 
+// In the moving average: more is steadier, and follows a change of load later.
 constexpr int kWaitsRemembered = 16;
 
 }  // namespace

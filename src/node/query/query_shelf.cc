@@ -11,6 +11,7 @@
 namespace shellcube::node {
 namespace {
 
+// Only a check on requests. Gateways ask for far fewer.
 constexpr std::uint32_t kMostPieces = 4096;
 
 const pb::Piece::Cut& LastCut(const pb::Piece& piece) { return *piece.cuts().rbegin(); }

@@ -11,6 +11,7 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr std::int64_t kScrubBytesPerTick = 4 << 20;  // For each disk: 180 GB a day.
+// So that the scrub doesn't read a nearly empty disk over and over.
 constexpr auto kShortestPass = 30s;
 // Disks that answer within this take turns on one thread, which keeps an idle node small.
 constexpr auto kTurn = 100ms;

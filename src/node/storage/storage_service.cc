@@ -12,12 +12,16 @@ namespace {
 
 using net::Role;
 
+// Enough to keep a few disks busy.
 constexpr std::size_t kReadThreads = 8;
 constexpr std::size_t kWriteThreads = 24;  // They mostly wait for fsync.
+// Few, since each copy or build holds whole files in memory.
 constexpr std::size_t kCopyThreads = 4;
 constexpr std::size_t kBuildsAtOnce = 4;
 
+// For each build, to encrypt the files that it sends.
 constexpr std::size_t kMaxSendingThreads = 4;
+// How often a build looks for queries. It costs only a timer.
 constexpr std::chrono::milliseconds kSampleInterval{20};
 constexpr std::chrono::seconds kHurryLasts{3};  // A director repeats it every one or two.
 

@@ -6,6 +6,7 @@
 namespace shellcube::postgres {
 namespace {
 
+// The size of the first request, which is wasted if there turn out to be more rows.
 constexpr std::int64_t kFewValues = 20'000;
 // A plain SELECT's rows are all held by its client, which seldom has room for more.
 constexpr std::int64_t kDefaultStreamedRows = 5'000'000;

@@ -9,6 +9,7 @@
 namespace shellcube::postgres {
 namespace {
 
+// A guess, for PostgreSQL's costs: large beside an analyst's own tables.
 constexpr double kGuessedFacts = 1e6;
 
 // As an entry's obstacle, it marks the scans of a fallback.

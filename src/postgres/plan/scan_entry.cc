@@ -5,6 +5,7 @@
 namespace shellcube::postgres {
 namespace {
 
+// Guesses, for PostgreSQL's plan above the scan, which is made without asking the nodes.
 constexpr double kGuessedGroups = 1000;
 constexpr double kGuessedFacts = 100'000;
 

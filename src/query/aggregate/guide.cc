@@ -57,6 +57,7 @@ class Straying {
 
   // The margin within which all of so many ranks should fall.
   [[nodiscard]] double MarginFor(std::size_t windows) const {
+    // Against any window's missing its rank, which costs another scan. Wider ones keep more values.
     constexpr double kOdds = 20;
     constexpr double kMostDoubt = 16;
     const double square = 2 * std::log(kOdds * static_cast<double>(windows + 1));

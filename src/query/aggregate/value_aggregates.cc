@@ -173,6 +173,7 @@ std::vector<ValueBag> FillBags(std::size_t groups, std::span<const std::uint32_t
 }
 
 void CompactBags(const Aggregate& values, std::span<ValueBag> bags, std::size_t threads) {
+  // Fewer values aren't worth starting a thread for.
   constexpr std::size_t kLooseForAThread = 100'000;
   std::size_t loose = 0;
   for (const ValueBag& bag : bags) loose += bag.loose.size();

@@ -79,6 +79,7 @@ void ListTally(const Tally& tally, double divisor, ValueBag& into) {
 }
 
 void AddTally(const ValueBag& from, ValueBag& into) {
+  // Empty cells that two tallies may gain by joining, since so few are cheaper than a list.
   constexpr double kSlackCells = 4096;
   const Tally& more = from.tally;
   Tally& tally = into.tally;
@@ -134,6 +135,7 @@ std::int64_t Reach(std::int64_t start, std::ranges::range auto sample, double wo
 
 // Grows the tally, or starts one around the median, for as far as the loose values are dense.
 void WidenTally(ValueBag& bag) {
+  // Fewer values don't show where they are dense.
   constexpr std::size_t kFewestLoose = 64;
   if (bag.loose.size() < kFewestLoose) return;
   const auto sample = SortedSample(bag.loose);
@@ -261,6 +263,7 @@ void ValueBag::Divide(double by) {
 }
 
 void ValueBag::Compact() {
+  // Sorting fewer would save little memory.
   constexpr std::size_t kFewestSorted = 4096;
   if (divisor == 0) WidenTally(*this);
   FillTally(*this);

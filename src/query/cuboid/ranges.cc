@@ -6,6 +6,7 @@ namespace shellcube::query {
 
 Status InRanges(std::size_t count, Pace pace,
                 absl::FunctionRef<Result<bool>(std::size_t begin, std::size_t end)> take) {
+  // A try that doesn't fit is wasted, so it shrinks faster than it grows.
   constexpr std::size_t kShrink = 4;
   // A range that is too long wastes a scan, so after the first such, they grow slowly.
   constexpr int kFitsBeforeGrowing = 8;

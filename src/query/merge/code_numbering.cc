@@ -7,6 +7,7 @@ namespace shellcube::query {
 namespace {
 
 constexpr std::uint32_t kEmpty = ~0U;
+// A sparse table seldom needs a second probe, and a slot is only four bytes.
 constexpr std::size_t kSlotsPerCode = 4;
 constexpr std::size_t kCodesAtOnce = 512;
 

@@ -11,6 +11,7 @@ namespace {
 
 constexpr std::uint64_t kMaxCode = std::numeric_limits<std::uint64_t>::max();
 constexpr std::uint64_t kMaxDigit = std::numeric_limits<std::uint32_t>::max();
+// Past this a table outgrows the cache, and one that prefetches is quicker.
 constexpr std::size_t kMostCachedRows = 1 << 17;
 
 // Slots hold a group's number plus one, so that 0 is empty.
@@ -43,6 +44,7 @@ Grouping GroupByHash(std::span<const std::uint64_t> codes) {
     return static_cast<std::uint32_t>(grouping.groups() - 1);
   };
   CodeTable table;
+  // Between checkpoints, so that the work can be stopped soon.
   constexpr std::size_t kRowsAtOnce = 1 << 15;
   for (std::size_t first = 0; first < codes.size(); first += kRowsAtOnce) {
     Checkpoint();

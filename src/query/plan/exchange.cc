@@ -50,6 +50,7 @@ bool FitsGateway(double bytes) {
 
 // A hash chose the `share` of the groups that are done, so they foretell the whole answer.
 Status CheckForecast(std::span<const Answer> so_far, double share) {
+  // Fewer groups are too few to forecast the rest from.
   constexpr double kTellingRows = 1000;
   double rows = 0;
   double bytes = 0;
@@ -59,6 +60,7 @@ Status CheckForecast(std::span<const Answer> so_far, double share) {
       bytes += static_cast<double>(MemoryBytes(table));
     }
   }
+  // Cuts the forecast, so that an answer which would just fit isn't refused by chance.
   constexpr double kCaution = 0.8;
   const double scale = rows < kTellingRows ? 1 : kCaution / share;
   if (scale * rows > kMaxAnswerRows) return TooManyGroups();

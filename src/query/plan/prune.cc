@@ -294,6 +294,7 @@ class Pruning {
   // Groups the likeliest buckets, and then any others that could still beat the last group. Returns
   // false if those are too many.
   Result<bool> Refine(Suspects& suspects) {
+    // More buckets than the limit are grouped at once, since each further try is a scan.
     constexpr std::size_t kGrowth = 4;
     std::vector<std::int64_t> slots(TotalsCandidates() ? 0 : screen_.candidates().size());
     std::ranges::iota(slots, 0);
@@ -338,6 +339,7 @@ class Pruning {
 
   // No bound helps, so the groups are as many as the rows that aren't a candidate's.
   Result<Answer> GroupAll() {
+    // With more, trying one merger first would probably waste a scan.
     constexpr double kMostRowsOfOneMerger = 1e6;
     return SolveExactly(
         lowered_, solver_,

@@ -15,6 +15,7 @@
 namespace shellcube::query {
 namespace {
 
+// Each miss costs a scan, so the windows widen quickly.
 constexpr double kCautionGrowth = 3;
 
 // A VALUES aggregate in one of the lowered sets.
@@ -27,6 +28,7 @@ using Wants = std::map<Place, std::vector<WantedRanks>>;
 
 // Counting so few is quicker than guessing where to look.
 bool HasFewValues(const pb::Expr& expr, const pb::Layout& layout) {
+  // A tally of so few values is small enough to keep whole, which saves the first scan.
   constexpr std::uint32_t kFewValues = 2048;
   if (expr.op() == pb::Expr::LOOKUP || expr.op() == pb::Expr::TO_DOUBLE) {
     return HasFewValues(expr.args(0), layout);
@@ -139,6 +141,7 @@ std::optional<pb::Sample> SampleFor(const Lowered& bagged, const pb::Layout& lay
   const double groups = MostGroups(bagged.cuboid, layout);
   const auto windows =
       static_cast<double>(std::ranges::count_if(bagged.request.aggregates(), IsPercentile));
+  // Windows would leave out hardly any of so small a group's values.
   constexpr double kSmallGroupRows = 8;
   if (windows == 0 || kSmallGroupRows * groups > rows) return std::nullopt;
 

@@ -11,6 +11,7 @@ namespace {
 
 constexpr Int128 kNarrowReach = std::numeric_limits<std::int64_t>::max();
 
+// Fewer don't repay clearing the lanes and adding them up.
 constexpr std::size_t kLeastLanedRows = 256;
 
 constexpr int kCountShift = 44;

@@ -8,6 +8,7 @@
 namespace shellcube::query::scan {
 namespace {
 
+// Each range takes its own comparisons, so more are worth preparing a look-up for.
 constexpr int kMostComparedRanges = 6;
 constexpr std::uint64_t kMostFlags = 1 << 22;
 constexpr std::uint64_t kFlagsPerSearch = 256;  // They take as long to clear.
