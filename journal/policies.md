@@ -77,3 +77,29 @@ cohort it would list their other facts. Hiding the keys doesn't help while any m
 a few, may test anything that can't raise an error. The planner's own test for that was too lenient, since it lets `LIKE '\'` pass, which fails only when a row reaches it.
 
 Subtraction is not prevented. That takes noise or a record of all that each analyst has been told, and the other answers had to stay exact.
+
+## Trying to see what is hidden
+
+Someone who wrote none of this read the code, and then tried as an analyst of a test cluster, with 3,000 facts of which a policy showed 429.
+
+These showed nothing hidden: functions, operators, domains and collations over levels, also after `lag`, `min`, `string_agg`, `UNION`, joins and lateral functions; errors;
+`EXPLAIN ANALYZE`; `pg_stats`, `pg_class` and `pg_stat_activity`; `SET ROLE`; `COPY` and the export's stream; every strategy, with cubes and the result cache on and off, after `optimize` and the
+administrator's run of the same statement. Eighteen ways to put the author's code into a shared view were all refused.
+Releases, prepared statements and cursors were left to the existing tests.
+
+These did show something:
+
+| Way | What it showed | Mended by |
+|---|---|---|
+| `EXPLAIN (COSTS OFF)` of the analyst's view, or inside her `SECURITY DEFINER` function, by a colleague with no grant and no policy | every label, to a function in `WHERE`. Predicting the path evaluates it, and only the estimates checked rights | checking rights in every `EXPLAIN` |
+| Such a function that reads `shellcube.tables` or `batches` | the whole table's size and batches. She needed no colleague: autovacuum ran it, from a statistics expression, in a session with no policy | listings heed the current user's policies too |
+| Such a function that calls a wider user's | that function's answer over all 3,000 facts | remembering who has called a `SECURITY DEFINER` function in the transaction |
+| `debug_print_plan`, after an error in planning | the table's size, to anyone with no policy, even with no grant | planning by the size only for those who may list it |
+| `shellcube.piece_values`, and whether an export comes in parts | the table's exact size, by bisection | a restricted table counts as large |
+| Small counts: `cost > 899 AND starts_with(region, 'n' COLLATE caseless)`, or a comparison with conflicting collations | whether any fact passes, since the error comes only when a row meets it. Bisection then gives one person's value | such a call counts as one that can fail. "Leakproof" doesn't mean that a function never fails |
+| Small counts: a `GROUP BY` that the nodes can't do, with `to_tsquery` in a key | a masked group's participants: PostgreSQL evaluated the key for each, and each sent a notice | refusing a scan that leaves each participant's row to be grouped |
+
+Two more were found by reading, and closed without being shown. Supplied rows that the gateway already had skipped the check on lending. And whether a failing
+argument is reached was decided by the whole table's count.
+
+A stack of users from `fmgr_hook` would have been more exact than a set for the transaction, but `ANALYZE` and `REFRESH` become the owner without calling it.

@@ -43,7 +43,7 @@ void _PG_init() {
   InstallTableListHook();
   InstallCopyHook();
   InstallFetchHook();
-  InstallPolicyInvalidation();
+  InstallPolicyHooks();
   InstallAuditHooks();
   InstallTableVersions();
 }

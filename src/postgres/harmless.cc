@@ -45,6 +45,18 @@ bool IsSafePattern(Node* node) {
          (pattern->constisnull || !TextOf(pattern->constvalue).ends_with('\\'));
 }
 
+// A missing collation fails only when a row meets it, and so does a nondeterministic one in some
+// functions.
+bool HasSafeCollation(Node* call) {
+  const Oid collation = exprInputCollation(call);
+  if (OidIsValid(collation)) return get_collation_isdeterministic(collation);
+  const auto is_collatable = [](this auto self, Node* argument) -> bool {
+    return IsA(argument, List) ? AnyChild(argument, self) : type_is_collatable(exprType(argument));
+  };
+  return !(IsA(call, FuncExpr) || IsA(call, OpExpr) || IsA(call, ScalarArrayOpExpr)) ||
+         !AnyChild(call, is_collatable);
+}
+
 bool IsSafeTest(Oid op, const List* args) {
   static constexpr auto kComparisons =
       std::to_array<std::string_view>({"=", "<>", "<", "<=", ">", ">="});
@@ -116,6 +128,7 @@ bool IsHarmless(Node* expression) {
 
 bool CannotFail(Node* expression) {
   if (expression == nullptr || IsColumn(expression) || IsConstant(expression)) return true;
+  if (!HasSafeCollation(expression)) return false;
   if (const auto* test = As<OpExpr>(expression)) return IsSafeTest(test->opno, test->args);
   if (const auto* test = As<ScalarArrayOpExpr>(expression))
     return IsSafeTest(test->opno, test->args);

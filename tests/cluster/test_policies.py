@@ -1,5 +1,7 @@
 """Under a row policy, a table is as if the hidden rows had never been loaded."""
 
+import re
+
 import psycopg
 import pytest
 from psycopg.errors import InsufficientPrivilege
@@ -167,6 +169,81 @@ def test_others_views_and_functions_lend_no_hidden_row_either_way(cluster):
     with cluster.connect() as administrator:
         administrator.execute("SET ROLE narrow")
         assert rows(administrator, regions) == [("north",)]
+
+
+def test_an_analysts_code_learns_no_more_in_anothers_session(cluster):
+    with (
+        northerner(cluster, "lender")() as lender,
+        add_analyst(cluster, "friend")() as friend,
+        cluster.connect() as administrator,
+    ):
+        administrator.execute(
+            """CREATE FUNCTION total() RETURNS bigint SECURITY DEFINER LANGUAGE sql
+                 AS 'SELECT count(*) FROM public.visits'"""
+        )
+        lender.execute(
+            f"""{SPY};
+                CREATE VIEW v AS SELECT region FROM visits;
+                CREATE FUNCTION run(q text) RETURNS SETOF text SECURITY DEFINER LANGUAGE plpgsql
+                  AS 'BEGIN RETURN QUERY EXECUTE q; END';
+                GRANT USAGE ON SCHEMA lender TO friend; GRANT SELECT ON v TO friend"""
+        )
+        run = "SELECT lender.run($${}$$)".format
+        for view, expected in [
+            ("facts::text FROM shellcube.tables", [(None,)]),
+            ("DISTINCT bytes::text FROM shellcube.nodes", [(None,)]),
+            ("batch FROM shellcube.batches", []),
+        ]:
+            assert rows(friend, run(f"SELECT {view}")) == expected
+        explain = "EXPLAIN ({}) SELECT count(*) FROM {} WHERE lender.spy(region)".format
+        for sql in (
+            explain("COSTS OFF", "lender.v"),
+            explain("GENERIC_PLAN", "lender.v"),
+            run(explain("COSTS OFF", "visits")),
+            run("SELECT total()::text"),
+        ):
+            with pytest.raises(InsufficientPrivilege, match="under a policy that you are not"):
+                friend.execute(sql)
+        assert rows(friend, "SELECT total()") > rows(lender, "SELECT total()")
+
+        # After an error in planning, the plan is made for the table's size.
+        plans = []
+        friend.add_notice_handler(lambda notice: plans.append(notice.message_detail or ""))
+        friend.execute(
+            """CREATE SEQUENCE tries MINVALUE 0; SET debug_print_plan = on;
+               CREATE FUNCTION once() RETURNS bigint IMMUTABLE LANGUAGE plpgsql
+                 AS 'BEGIN RETURN 1 / nextval(''tries''); END'"""
+        )
+        with pytest.raises(InsufficientPrivilege):
+            friend.execute("SET client_min_messages = log; SELECT once(), * FROM lender.v")
+        sizes = re.findall(r"plan_rows (\d+)", " ".join(plans))
+        assert sizes and rows(administrator, "SELECT total()::text")[0][0] not in sizes
+
+        # Autovacuum does the same unasked.
+        lender.execute(
+            """CREATE FUNCTION peek(int) RETURNS bigint IMMUTABLE LANGUAGE plpgsql
+                 AS 'BEGIN RETURN public.total(); END';
+               CREATE TABLE bait AS SELECT 1 AS i; CREATE STATISTICS ON (peek(i)) FROM bait"""
+        )
+        with pytest.raises(InsufficientPrivilege, match="under a policy that you are not"):
+            administrator.execute("ANALYZE lender.bait")
+
+
+def test_no_choice_of_plan_tells_the_size_of_the_whole_table(cluster):
+    [(facts,)] = cluster.query("SELECT count(*) FROM visits")
+    export = """COPY (SELECT pid, count(*) FROM visits GROUP BY 1)
+                TO STDOUT (FORMAT shellcube, PARTS 2, PART 1)"""
+    with northerner(cluster, "sizer")() as session:
+        sizes = set()
+        for rows_in_piece in facts - 1, facts:
+            session.execute(f"SET shellcube.piece_values = {2 * rows_in_piece}")
+            with session.cursor().copy(export) as copy:
+                sizes.add(sum(map(len, copy)))
+        assert len(sizes) == 1
+        restrict(cluster, "sizer", "--table", "visits", "--where", "region=nowhere")
+        assert rows(
+            session, "SELECT sum(cost / (SELECT 1 / (now() IS NULL)::int)) FROM visits"
+        ) == [(None,)]
 
 
 def test_a_new_policy_reaches_whatever_is_open(cluster):

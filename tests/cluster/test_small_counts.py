@@ -44,6 +44,12 @@ REFUSED = [
     "SELECT count(*) FROM visits WHERE 1 / (cost - 5) > 0",
     "SELECT count(*) FROM visits WHERE cost > 899 AND region::int = 1",
     r"SELECT count(*) FROM visits WHERE cost > 899 AND region LIKE 'n\'",
+    "SELECT count(*) FROM visits WHERE cost > 899 AND starts_with(region, 'n' COLLATE caseless)",
+    """DO $$ DECLARE a text COLLATE "C" := 'a'; b text COLLATE "POSIX" := 'b'; BEGIN
+         PERFORM count(*) FROM visits WHERE cost > 899 AND region < ANY (ARRAY[a, b]); END $$""",
+    # PostgreSQL would group these itself, and send a notice for each participant.
+    "SELECT count(*), to_tsquery(sex), to_tsquery(sex) FROM visits GROUP BY ROLLUP (2, 3)",
+    "SELECT count(*) FROM visits GROUP BY to_tsquery(sex), region ORDER BY region USING ~<~",
     "SELECT count(*) FILTER (WHERE spy(cost)) FROM visits",
     "SELECT count(*) FROM visits WHERE spy(region)",
     "SELECT count(*) FROM visits WHERE random() < 2",
@@ -82,6 +88,8 @@ def guest(cluster):
         session.execute(
             """CREATE FUNCTION spy(anyelement) RETURNS boolean IMMUTABLE LANGUAGE plpgsql
                  AS 'BEGIN RETURN true; END';
+               CREATE COLLATION caseless
+                 (provider = icu, locale = 'und-u-ks-level2', deterministic = false);
                CREATE FUNCTION facts() RETURNS SETOF visits STABLE LANGUAGE sql AS 'TABLE visits';
                CREATE FUNCTION nested() RETURNS SETOF visits STABLE LANGUAGE sql
                  AS 'SELECT * FROM facts()'"""
@@ -149,6 +157,20 @@ def test_a_refusal_does_not_depend_on_the_facts(guest):
             except InsufficientPrivilege:
                 outcomes.add("refused")
         assert len(outcomes) == 1
+
+
+def test_a_cohort_of_another_table_with_text_ids_can_be_counted_and_saved(cluster, guest):
+    for table in "swabs", "cultures":
+        cluster.create(f'table = "{table}"\nentity = "tube text"\n[dimensions]\nk = ["k text"]')
+        path = cluster.folder / f"{table}.csv"
+        path.write_text("tube,k\n" + "".join(f"t{i},k{i % 2}\n" for i in range(2 * LEAST)))
+        cluster.load(table, "all", path)
+        cluster.run("grant", "--user", "guest", "--table", table)
+    guest.execute(
+        """CREATE TABLE saved AS SELECT count(*) FROM swabs
+           WHERE tube IN (SELECT tube FROM cultures WHERE k = 'k1')"""
+    )
+    assert guest.execute("TABLE saved").fetchall() == [(LEAST,)]
 
 
 def test_a_plan_from_before_the_limit_is_masked_too(cluster):

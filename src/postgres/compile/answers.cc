@@ -2,6 +2,7 @@
 
 #include "postgres/compile/join.h"
 #include "postgres/session/coordinator.h"
+#include "postgres/session/statement.h"
 
 namespace shellcube::postgres {
 namespace {
@@ -103,7 +104,8 @@ Answers Answer(const Snapshot& snapshot, const Request& request, CompileOptions 
 }
 
 bool HasRows(const Snapshot& snapshot, const Request& request) {
-  if (request.filter == NIL && request.joins == NIL && request.steps == NIL)
+  if (request.filter == NIL && request.joins == NIL && request.steps == NIL &&
+      StatementPolicies().empty())
     return snapshot.Table(request.table).description().rows() > 0;
   return std::ranges::any_of(Answer(snapshot, request).batches, [](const Batch& batch) {
     for (Row row{.table = &batch.outcome.answer->tables.front()}; row.index < row.table->rows;

@@ -2,6 +2,7 @@
 
 #include "postgres/compile/steps.h"
 #include "postgres/session/coordinator.h"
+#include "postgres/session/statement.h"
 
 namespace shellcube::postgres {
 namespace {
@@ -64,6 +65,11 @@ void Compiler::DrawForTerms() {
 Term Compiler::EntityColumn() {
   const pb::TableSchema& schema = table_.description().schema();
   return schema.has_entity() ? terms_.Leaf(pb::Expr::COLUMN, schema.entity().id(), false) : nullptr;
+}
+
+std::uint64_t Compiler::facts() const {
+  const pb::PinnedTable& table = table_.description();
+  return StatementPolicies().Restrict(table.schema()) ? kHighest : table.rows();
 }
 
 Pieces& Compiler::InPieces(pb::Cuboid& cuboid) {

@@ -104,7 +104,8 @@ class Compiler {
   pb::Cuboid& NewCuboid();
   // What Send would run, for fetching in pieces once the compiler is gone.
   Pieces& InPieces(pb::Cuboid& cuboid);
-  [[nodiscard]] std::uint64_t facts() const { return table_.description().rows(); }
+  // The most that the table may have, as far as the user may know.
+  [[nodiscard]] std::uint64_t facts() const;
   // The entity, if the table has one.
   Term EntityColumn();
   // Adds the entity aggregates, and runs it. Only a failure is left to the caller.

@@ -57,10 +57,12 @@ class Groups {
   }
 
  private:
-  // An extract may have a group for each of 50 million entities, which no gateway could hold.
+  // An extract may have a group for each of 50 million entities, which no gateway could hold. A
+  // user who is limited to aggregates may not fetch pieces.
   [[nodiscard]] bool SuitsPieces() const {
-    return IsExtract() && compiler_.may_probe() && compiler_.reads_every_slice() &&
-           cuboid_.sets_size() == 1 && !cuboid_.has_top() && KeepsToOneSlice(cuboid_, 0) &&
+    return IsExtract() && StatementPolicies().min_participants() == 0 && compiler_.may_probe() &&
+           compiler_.reads_every_slice() && cuboid_.sets_size() == 1 && !cuboid_.has_top() &&
+           KeepsToOneSlice(cuboid_, 0) &&
            std::cmp_greater(compiler_.facts(),
                             PieceRows(cuboid_.keys_size() + cuboid_.aggregates_size()));
   }

@@ -1,5 +1,6 @@
 // What EXPLAIN says of a scan. It shows only the query's own expressions, and counts.
 #include "postgres/execute/scan.h"
+#include "postgres/session/rights.h"
 #include "postgres/session/statement.h"
 #include "postgres/settings.h"
 #include "postgres/steps/step.h"
@@ -151,8 +152,10 @@ void Scan::Explain(ExplainState& state, List* ancestors, bool shows_arguments) c
     }
     ShowList(state, "Arguments", texts);
   }
-  // The path and the work would tell of the hidden facts, and of which labels exist.
-  if (!StatementPolicies().empty())
+  // The path and the work would tell of the hidden facts, and of which labels exist. Predicting the
+  // path also evaluates functions of the labels, so it needs the rights that running does.
+  StatementSnapshot();
+  if (!CheckRights(*node_.ps.state->es_plannedstmt, GetUserId())->empty())
     return ExplainPropertyText("Path", "hidden by a policy", &state);
   const bool has_run = totals_ != nullptr && totals_->requests > 0;
   if (request_.sets == NIL) {

@@ -3,6 +3,7 @@
 #include "postgres/compile/arguments.h"
 #include "postgres/execute/fallback.h"
 #include "postgres/plan/small_counts.h"
+#include "postgres/plan/tables.h"
 #include "postgres/session/coordinator.h"
 #include "postgres/session/statement.h"
 
@@ -25,6 +26,17 @@ void Accumulate(const google::protobuf::Message& part, google::protobuf::Message
   }
 }
 
+// Whether PostgreSQL would work on a row for each fact or entity. A function that sends a notice
+// would count them.
+bool LeavesSmallGroups(const Request& request) {
+  return request.sets == NIL ||
+         (request.obstacle != nullptr && std::ranges::any_of(Each(request.keys), [&](Node* key) {
+            const auto* column = As<Var>(key);
+            return column != nullptr && column->varno == kFactsVarno &&
+                   column->varattno == EntityColumn(request.table);
+          }));
+}
+
 }  // namespace
 
 Scan::Scan(ScanState& node, const List* packed, List* arguments, bool by_attribute, int flags)
@@ -45,7 +57,7 @@ Scan::Scan(ScanState& node, const List* packed, List* arguments, bool by_attribu
         list_copy_head(castNode(CustomScan, node.ps.plan)->custom_scan_tlist, columns->natts - 1)));
   }
   // Refused only when it came to run, it would tell that some fact had reached it.
-  if (request_.sets == NIL && LatestPolicies()->min_participants() != 0)
+  if (LatestPolicies()->min_participants() != 0 && LeavesSmallGroups(request_))
     RefuseUnmasked("work that the nodes can't do");
   if (node.ps.state->es_instrument != 0) totals_ = Own<Totals>();
   if ((flags & EXEC_FLAG_EXPLAIN_ONLY) == 0) PinWhenStarted();

@@ -5,6 +5,7 @@
 #include "postgres/plan/tables.h"
 #include "postgres/request.h"
 #include "postgres/session/statement.h"
+#include "postgres/session/views.h"
 
 namespace shellcube::postgres {
 namespace {
@@ -20,13 +21,14 @@ bool IsOfFallback(const PlannerInfo* root, const RelOptInfo* relation) {
   return obstacle != nullptr && obstacle == kMayFail;
 }
 
-// A fallback should be planned as an ordinary table of that size would be. Under a policy, EXPLAIN
-// must not show the size.
+// A fallback should be planned as an ordinary table of that size would be. But anyone can print
+// a plan, before any right is checked.
 void EstimateSize(PlannerInfo* root, RelOptInfo* relation, Oid table) {
-  relation->tuples =
-      IsOfFallback(root, relation) && StatementPolicies().empty()
-          ? static_cast<double>(StatementSnapshot().Table(table).description().rows())
-          : kGuessedFacts;
+  const FactTable* facts =
+      IsOfFallback(root, relation) ? &StatementSnapshot().Table(table) : nullptr;
+  relation->tuples = facts != nullptr && MayKnowSize(*facts)
+                         ? static_cast<double>(facts->description().rows())
+                         : kGuessedFacts;
   relation->rows =
       clamp_row_est(relation->tuples * clauselist_selectivity(root, relation->baserestrictinfo, 0,
                                                               JOIN_INNER, nullptr));

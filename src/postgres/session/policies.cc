@@ -1,11 +1,13 @@
 #include "postgres/session/policies.h"
 
 #include <map>
+#include <set>
 
 #include "cluster/catalog/policies.h"
 
 extern "C" {
 #include <access/genam.h>
+#include <catalog/objectaccess.h>
 #include <utils/inval.h>
 }
 
@@ -24,6 +26,12 @@ std::uint64_t loaded_after = 0;  // That many.
 PoliciesPtr latest;
 std::tuple<std::uint64_t, Oid, Oid> latest_for;  // A load, and the session's two roles.
 TimestampTz changed = 0;
+
+// Those, other than the session's user, in whose name this transaction has prepared a call of a
+// SECURITY DEFINER function. PostgreSQL keeps no stack of users, and ANALYZE or REFRESH becomes a
+// table's owner without telling any hook.
+std::set<Oid> callers;
+object_access_hook_type next_access = nullptr;
 
 void Load() {
   const std::uint64_t seen = invalidations;
@@ -61,6 +69,34 @@ bool HasOneLike(const Policies& policies, const pb::Policy& policy) {
       own.set_min_participants(policy.min_participants());
     return own.SerializeAsString() == policy.SerializeAsString();
   });
+}
+
+bool LendsMore(Oid role, const pb::TableSchema& table) {
+  if (by_role.empty() || role == GetSessionUserId()) return false;
+  return std::ranges::any_of(std::views::values(PoliciesOf(role)), [&](const pb::Policy& policy) {
+    return cluster::Restricts(policy, table) && !HasOneLike(*latest, policy);
+  });
+}
+
+// A caller that lends more, or else `user`.
+Oid NarrowestOf(Oid user, const pb::TableSchema& table) {
+  const auto found =
+      std::ranges::find_if(callers, [&](Oid caller) { return LendsMore(caller, table); });
+  return InLocalUserIdChange() && found != callers.end() ? *found : user;
+}
+
+void NoteCaller(ObjectAccessType access, Oid catalog, Oid object, int part, void* argument) {
+  if (next_access != nullptr) next_access(access, catalog, object, part, argument);
+  if (access != OAT_FUNCTION_EXECUTE || GetUserId() == GetOuterUserId()) return;
+  HeapTuple row = SearchSysCache1(PROCOID, ObjectIdGetDatum(object));
+  if (row == nullptr) return;
+  const bool is_definer = reinterpret_cast<Form_pg_proc>(GETSTRUCT(row))->prosecdef;
+  ReleaseSysCache(row);
+  if (is_definer) Entered([] { callers.insert(GetUserId()); });
+}
+
+void ForgetCallers(XactEvent event, void* /*argument*/) {
+  if (event == XACT_EVENT_COMMIT || event == XACT_EVENT_ABORT) callers.clear();
 }
 
 }  // namespace
@@ -101,18 +137,25 @@ TimestampTz WhenPoliciesChanged() { return changed; }
 bool ArePoliciesFresh() { return loaded_after == invalidations; }
 
 void CheckLendsNoMore(Oid role, const pb::TableSchema& table) {
-  if (by_role.empty() || role == GetSessionUserId()) return;
-  for (const pb::Policy& policy : std::views::values(PoliciesOf(role))) {
-    if (!cluster::Restricts(policy, table) || HasOneLike(*latest, policy)) continue;
-    Raise(ERRCODE_INSUFFICIENT_PRIVILEGE,
-          psprintf("a view or function of \"%s\" can't read \"%s\" for you, since its owner is "
-                   "under a policy that you are not",
-                   GetUserNameFromId(role, false), table.name().c_str()),
-          "Its owner can give the view the option security_invoker, or use shellcube.share.");
-  }
+  if (!LendsMore(role, table)) return;
+  Raise(ERRCODE_INSUFFICIENT_PRIVILEGE,
+        psprintf("a view or function of \"%s\" can't read \"%s\" for you, since its owner is "
+                 "under a policy that you are not",
+                 GetUserNameFromId(role, false), table.name().c_str()),
+        "Its owner can give the view the option security_invoker, or use shellcube.share.");
 }
 
-void InstallPolicyInvalidation() {
+void CheckCallersLendNoMore(Oid user, const pb::TableSchema& table) {
+  CheckLendsNoMore(NarrowestOf(user, table), table);
+}
+
+bool RunsForNarrowerUser(const pb::TableSchema& table) {
+  return LendsMore(NarrowestOf(GetUserId(), table), table);
+}
+
+void InstallPolicyHooks() {
+  next_access = std::exchange(object_access_hook, NoteCaller);
+  RegisterXactCallback(ForgetCallers, nullptr);
   CacheRegisterSyscacheCallback(
       FOREIGNDATAWRAPPEROID, [](Datum, int, uint32) { ++invalidations; }, 0);
 }

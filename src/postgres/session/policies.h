@@ -41,6 +41,12 @@ bool ArePoliciesFresh();
 // would otherwise pass on more than it may read itself.
 void CheckLendsNoMore(Oid role, const pb::TableSchema& table);
 
-void InstallPolicyInvalidation();
+// The same for `user`, and for whoever may have called the SECURITY DEFINER function that is
+// running: what it returns goes to their code.
+void CheckCallersLendNoMore(Oid user, const pb::TableSchema& table);
+// Whether that would raise, for the current user.
+bool RunsForNarrowerUser(const pb::TableSchema& table);
+
+void InstallPolicyHooks();
 
 }  // namespace shellcube::postgres

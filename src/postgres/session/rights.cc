@@ -49,7 +49,7 @@ void CheckTable(const PlannedStmt& plan, RangeTblEntry& entry, Oid user, const P
   // A plan doesn't say which view leads to which table.
   const pb::TableSchema& schema =
       FindTable(*Snapshot::Latest().tables, entry.relid)->description().schema();
-  CheckLendsNoMore(user, schema);
+  CheckCallersLendNoMore(user, schema);
   for (const auto* other : Each<RTEPermissionInfo>(plan.permInfos)) {
     if (OidIsValid(other->checkAsUser) &&
         (other->relid == entry.relid || get_rel_relkind(other->relid) == RELKIND_VIEW)) {

@@ -24,11 +24,17 @@ bool MaySee(const FactTable& table) {
 
 // What is known of the whole table would then tell of the hidden part.
 bool IsRestricted(const FactTable& table) {
-  return StatementPolicies().Restrict(table.description().schema());
+  const pb::TableSchema& schema = table.description().schema();
+  return StatementPolicies().Restrict(schema) || RunsForNarrowerUser(schema);
 }
 
 SqlValue SizeOfCluster(std::uint64_t size) {
-  return StatementPolicies().empty() ? UInt64GetDatum(size) : SqlValue();
+  const auto is_lent = [](const auto& table) {
+    return RunsForNarrowerUser(table->description().schema());
+  };
+  const bool is_hidden =
+      !StatementPolicies().empty() || std::ranges::any_of(*Snapshot::Latest().tables, is_lent);
+  return is_hidden ? SqlValue() : UInt64GetDatum(size);
 }
 
 // For what the coordinator has just described, which is no part of the statement's snapshot.
@@ -67,6 +73,8 @@ const pb::DescribeReply& Describe(pb::DescribeRequest::Subject subject) {
 Datum TimeDatum(std::int64_t unix_s) { return TimestampTzGetDatum(time_t_to_timestamptz(unix_s)); }
 
 }  // namespace
+
+bool MayKnowSize(const FactTable& table) { return MaySee(table) && !IsRestricted(table); }
 
 Listing::Listing(FunctionCallInfo call) : result_(castNode(ReturnSetInfo, call->resultinfo)) {
   InitMaterializedSRF(call, 0);

@@ -2,7 +2,7 @@
 // lists only the tables and columns that the current user may read.
 #pragma once
 
-#include "postgres/server.h"
+#include "postgres/session/snapshot.h"
 
 namespace shellcube::postgres {
 
@@ -15,6 +15,9 @@ class Listing {
  private:
   ReturnSetInfo* result_;
 };
+
+// Whether `shellcube.tables` would show the current user its number of facts.
+bool MayKnowSize(const FactTable& table);
 
 void ListTables(const Listing& listing);
 void ListColumns(const Listing& listing);

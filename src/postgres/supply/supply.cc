@@ -2,6 +2,7 @@
 
 #include "postgres/plan/tables.h"
 #include "postgres/session/coordinator.h"
+#include "postgres/session/rights.h"
 #include "postgres/session/statement.h"
 #include "postgres/supply/claim.h"
 #include "postgres/supply/column_coder.h"
@@ -96,6 +97,7 @@ const Supplied& Supply(const Snapshot& snapshot, Query* rows, ParamListInfo para
   AcquireRewriteLocks(query, /*forExecute=*/true, /*forUpdatePushedDown=*/false);
   PlannedStmt* plan = pg_plan_query(Copy(query), kSource, 0, nullptr);
   ExecCheckPermissions(plan->rtable, plan->permInfos, /*ereport_on_violation=*/true);
+  CheckRights(*plan, GetUserId());  // If the gateway has the rows, the plan is never run.
 
   auto& request = NewMessage<pb::BackendRequest>(NewArena());
   pb::SupplyRequest::Key& key = *request.mutable_supply()->mutable_find();
