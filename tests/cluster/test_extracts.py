@@ -227,6 +227,15 @@ def test_an_export_that_fails_leaves_what_was_there(facts, session, tmp_path, sq
     assert [path.read_text() for path in tmp_path.iterdir()] == ["earlier"]
 
 
+@pytest.mark.parametrize(("options", "timeout"), [("", "0"), ("-c statement_timeout=1h", "1h")])
+def test_an_export_has_no_timeout_but_its_callers(facts, tmp_path, options, timeout):
+    sql = "SELECT current_setting('statement_timeout') AS timeout"
+    facts.run(
+        "export", "-c", sql, "--to", tmp_path / "out", env=os.environ | {"PGOPTIONS": options}
+    )
+    assert rows_in(tmp_path / "out") == comparable([(timeout,)])
+
+
 def test_an_export_that_is_cut_off_leaves_no_file(facts, session, tmp_path):
     session.execute("SELECT pg_advisory_lock(1)")  # The export waits for it, after a row group.
     sql = (

@@ -15,6 +15,11 @@ namespace {
 // is rare, and a single connection is always right.
 constexpr int kTriesAtOneVersion = 3;
 
+// A whole table takes hours. A timeout that the caller gave, as in PGOPTIONS, stays.
+constexpr const char* kLiftTimeout =
+    "SELECT pg_catalog.set_config(name, '0', false) FROM pg_catalog.pg_settings"
+    " WHERE name = 'statement_timeout' AND source <> 'client'";
+
 std::unexpected<Error> FailFromConnection(const PGconn* connection) {
   return Fail(code::kUnavailable,
               std::string(absl::StripTrailingAsciiWhitespace(PQerrorMessage(connection))));
@@ -63,6 +68,9 @@ Status ExportStream::Start(const ExportSource& source, std::size_t part, std::si
   connection_.reset(PQconnectdbParams(names.data(), values.data(), /*expand_dbname=*/1));
   PGconn* connection = connection_.get();
   if (PQstatus(connection) != CONNECTION_OK) return FailFromConnection(connection);
+  if (PQsendQuery(connection, kLiftTimeout) == 0) return FailFromConnection(connection);
+  SC_TRY(Expect(PGRES_TUPLES_OK));
+  PQclear(PQgetResult(connection));
   query_ = SC_TRY(QueryFor(connection, source));
   // The query may end in a comment. Sent in this way, it can't hold a second statement.
   const std::string copy = std::format(
