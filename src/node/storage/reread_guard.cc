@@ -103,12 +103,30 @@ void RereadGuard::Doubt() {
   sound_.clear();
 }
 
+std::shared_ptr<const void> RereadGuard::OpenFileAt(const char* address) const {
+  const auto find_in = [&](const auto& files) -> std::shared_ptr<const void> {
+    for (const auto& [file, weak] : files) {
+      if (std::less()(address, file.begin()) || !std::less()(address, file.end())) continue;
+      if (auto open = weak.lock()) return open;
+    }
+    return nullptr;
+  };
+  const auto run = find_in(runs_);
+  return run ? run : find_in(cubes_);
+}
+
 bool RereadGuard::VerifyDoubtful(Reader& reader) {
+  absl::flat_hash_set<std::shared_ptr<const void>> kept_open;
   std::unique_lock lock(mutex_);
   const std::uint64_t doubts = doubts_;
   std::vector<std::string_view> doubtful;
   for (const std::string_view range : reader.log_.ranges()) {
-    if (!sound_.contains(KeyOf(range))) doubtful.push_back(range);
+    if (sound_.contains(KeyOf(range))) continue;
+    // A join also reads other shards' files, which may lie where a closed one of these did.
+    if (auto file = OpenFileAt(range.begin())) {
+      kept_open.insert(std::move(file));
+      doubtful.push_back(range);
+    }
   }
   if (doubtful.empty()) return true;
   if (!sections_) sections_ = std::make_shared<const Sections>(ListSections());

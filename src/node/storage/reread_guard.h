@@ -75,6 +75,7 @@ class RereadGuard {
   static bool IsSound(const Sections& sections, std::string_view range);
   // These require that the mutex is held.
   [[nodiscard]] Sections ListSections() const;
+  [[nodiscard]] std::shared_ptr<const void> OpenFileAt(const char* address) const;  // Or null.
   void ForgetClosedFiles();
 
   std::mutex mutex_;

@@ -4,6 +4,7 @@
 #include <sys/wait.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <filesystem>
 #include <latch>
 #include <thread>
@@ -109,6 +110,26 @@ TEST_F(RereadTest, AFileStaysGuardedWhileOthersComeAndGo) {
   }
   Rot(planes);
   EXPECT_FALSE(Scan(0));
+}
+
+TEST_F(RereadTest, AJoinMayReadAnotherShardsFileWhereAClosedOneLay) {
+  std::string place(view_);
+  auto closed = fragment::Run::Open({.view = place}).value();
+  guard_.Add(place, closed);
+  const char* planes = Warm();
+  Evict();
+  EXPECT_TRUE(Scan(0));
+  closed = nullptr;
+  std::ranges::fill(place, 'x');
+  const auto join = [&] {
+    const RereadGuard::Reader reader(guard_);
+    Read(0);
+    ReadLog::Note(place);
+    return guard_.Check();
+  };
+  EXPECT_TRUE(join());
+  Rot(planes);
+  EXPECT_FALSE(join());
 }
 
 TEST_F(RereadTest, APageThatAnotherScanBroughtBackIsCaughtAtItsNextUse) {
