@@ -128,3 +128,15 @@ and `count(DISTINCT (pid, x))` within a participant gave 08P01.
 
 A few false errors remain. Two came in the first 4,000 statements on the mended steps, both from one side of a join or an `INTERSECT` that the ordinary table's plans never read. The
 [fallback](false-errors.md) raised them too, so they are errors of a plan that PostgreSQL chose, which without statistics isn't always the ordinary table's.
+
+## On 0.3.0
+
+233e1a0 ran 80,000 statements from four fresh seeds, with every strategy, small pieces, and steps forced for a third. Nine differed, and nine others timed out and so were not judged.
+The million was not repeated on this build.
+
+| Count | Difference | Verdict |
+|---|---|---|
+| 3 | A group's key is another spelling of the same value, such as `1.00` for `1.0`. Two also have a sum of doubles that PostgreSQL rounds otherwise | False alarms. For the two numeric keys, the facts were checked to have both spellings in that group |
+| 3 | No error, where PostgreSQL raises one for a value that the answer doesn't need: an unread sum, a join's pair after `DISTINCT` had its row, and a group past the `LIMIT` | Left |
+| 1 | No error for a failing expression over a joined `VALUES` row (seed 24790714425) | Not examined |
+| 2 | An error from a join's side whose other side is empty (seeds 24790707922 and 24790712860) | Left. PostgreSQL's plan for the ordinary table never reads that side |
