@@ -220,3 +220,51 @@ A late order can still drop a newer load's *staged* rows, which fails that load 
 
 One member aborted once under the address sanitizer, during `test_sql_shapes.py`, with no report and no failed check. Its log was not kept, and some
 sixty runs of the file or its parts didn't repeat it. The tests now show the log around a crash.
+
+## The last check of 0.3.0
+
+Its author, a model, had written none of the code. [promises.md](../docs/promises.md#the-last-check) has the figures and the machines.
+
+### Reading the ballots
+
+The change to [ballots](witnesses.md#rivals) was read against old and empty disks, restarts, replaced witnesses and roots stored by 0.2.0. No way was found
+to lose a batch, read an older epoch or stall. Rivals always share their parent's witnesses, so their quorums meet during a replacement too.
+
+| Changed test | Verdict |
+|---|---|
+| `lineage.pml` | As strict: the same assertion, and a counterexample for each of four guards |
+| `commit_rules_test` | The assertion that went was the old rule, "keep the first". Those that replace it are stricter |
+| Witness simulation | Stricter: no split is excused |
+| Injected partitions, `test_rights_cut_off.py`, staging | Stricter |
+| The history checker | Stricter. Its withdrawals now say `--only`, which is what they did before |
+| `Growth`, which is no fault test | Looser: 1.25 for 1.15. Trading third homes raised the copies for 7 nodes added to 400 from 1.09 to 1.23 times their share |
+
+Two things were left. A lease that has doubled never shrinks while its process lives. And a root of 0.2.0 has no id, so it can't be told from a rival: that would
+take a commit half published at the upgrade, which the catalog then loses.
+
+### The runs
+
+The variant has DuckDB write Parquet files of 382 columns. After seed 1101, `EXPLAIN ANALYZE` showed its questions reaching cubes, shares and all six strategies, and one gateway
+counted 2,487 reads of 18 learned cuboids. An analyst's answer must equal DuckDB's under a policy that may have held during the statement. Leaving one policy out of a trial's record gave 65
+violations, so that check can fail. The 419 changes of rights included a consent list read from another table.
+
+In each of seed 1102's six stops, two witnesses and two catalog members had been down for 13 s, and two more of each came back old or empty. Those two groups and the rest
+started 7 s apart, in each order once. In the last, some machines found the cluster not yet healthy, so only two of the four disks were lost.
+
+| Seen | Cause | Outcome |
+|---|---|---|
+| Three nodes died of SIGSEGV while hashing. One stayed down, so seed 1102 never came to rest; started by hand, it was healthy in seconds | After a disk read, each shard's guard verifies again what the thread has read. In a join that includes other shards' files, and the guard's list of sections still had files that were closed. Where a new file lay at such an address, it hashed the old extent. The logs name only the hash function, so this is from reading | Fixed: a guard verifies only its own open files. The new test fails without that. Not repeated on the machines |
+| Six of the analyst's 16,958 answers fitted neither the old policy nor the one that was replacing it | A gateway adds the new policy in one transaction and drops the old in a later one, so that no grant is ever bare. In between, both hold. Two were confirmed to equal DuckDB's under both, and the other four have only the one region that the two share | Left: it shows too few rows, never too many. The manual had said "in one step", and now says what happens. One transaction would do where no grant changes |
+| Three statements were refused, since their policies had changed as they ran | The check expected 42501 only under a revocation | The check was wrong |
+| 3,145 statements took over 10 s, or met the client's limit of 120 s, many of them with no fault | My workload. It forced `exchange` or `passes` on a quarter of the statements. In four minutes without faults, 2,519 of the 2,526 scans that the logs had at over 5 s had mostly waited for admission, and nearly all had the request counts of shares. Sixteen of the 40 questions never waited | Left. The record doesn't name a statement's strategy, so a wait that a fault caused could hide among them |
+
+The crash needs a read from a disk, which a power cut brings, and the earlier runs with joins had none. My trial on one machine had too few clients to show the queue.
+
+**What it can't see.**
+
+- Whether statements stay under 10 s with such tables, as above, and anything of the build with the fix.
+- The disks' contents after a purge. It takes the word of `status`.
+- A withdrawal from several tables in one command, small counts, groups of users, exports, backups, upgrades, and nodes that are added or drained.
+- Saved cohorts in PostgreSQL's tables: its cohort is a generated series. Nor did it confirm that participant sets were read.
+- Every pairing of an order of starts with a kind of damage, or a third lost disk. `test_lost_disks.py` and the simulation have more.
+- Size. Strategies were forced, and not chosen, and there were 8 nodes, not 400. The generated columns also turned out to be correlated, so there were fewer groups than planned.
