@@ -254,7 +254,7 @@ started 7 s apart, in each order once. In the last, some machines found the clus
 | Seen | Cause | Outcome |
 |---|---|---|
 | Three nodes died of SIGSEGV while hashing. One stayed down, so seed 1102 never came to rest; started by hand, it was healthy in seconds | After a disk read, each shard's guard verifies again what the thread has read. In a join that includes other shards' files, and the guard's list of sections still had files that were closed. Where a new file lay at such an address, it hashed the old extent. The logs name only the hash function, so this is from reading | Fixed: a guard verifies only its own open files. The new test fails without that. Not repeated on the machines |
-| Six of the analyst's 16,958 answers fitted neither the old policy nor the one that was replacing it | A gateway adds the new policy in one transaction and drops the old in a later one, so that no grant is ever bare. In between, both hold. Two were confirmed to equal DuckDB's under both, and the other four have only the one region that the two share | Left: it shows too few rows, never too many. The manual had said "in one step", and now says what happens. One transaction would do where no grant changes |
+| Six of the analyst's 16,958 answers fitted neither the old policy nor the one that was replacing it | A gateway added the new policy in one transaction and dropped the old in a later one, so that no grant was ever bare. In between, both held. Two were confirmed to equal DuckDB's under both, and the other four have only the one region that the two share | It showed too few rows, never too many. Fixed: where no grant changes, one transaction does both. Not repeated on the machines |
 | Three statements were refused, since their policies had changed as they ran | The check expected 42501 only under a revocation | The check was wrong |
 | 3,145 statements took over 10 s, or met the client's limit of 120 s, many of them with no fault | My workload. It forced `exchange` or `passes` on a quarter of the statements. In four minutes without faults, 2,519 of the 2,526 scans that the logs had at over 5 s had mostly waited for admission, and nearly all had the request counts of shares. Sixteen of the 40 questions never waited | Left. The record doesn't name a statement's strategy, so a wait that a fault caused could hide among them |
 

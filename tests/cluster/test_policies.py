@@ -1,6 +1,9 @@
 """Under a row policy, a table is as if the hidden rows had never been loaded."""
 
+import contextlib
 import re
+import threading
+from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
 import pytest
@@ -93,6 +96,29 @@ def test_a_cached_answer_a_release_and_the_other_gateway_show_no_more(cluster):
                 assert len(rows(everything, by_region)) > 1
                 assert rows(session, by_region) == expected
                 assert len(rows(everything, by_region)) > 1
+
+
+def test_a_statement_is_under_a_policy_or_its_replacement_but_never_both(cluster):
+    connect = northerner(cluster, "moved")
+    done = threading.Event()
+
+    def regions_seen():
+        seen = set()
+        with connect() as session:
+            while not (seen and done.is_set()):
+                with contextlib.suppress(InsufficientPrivilege):  # The policy changed as it ran.
+                    seen.add(tuple(rows(session, "SELECT DISTINCT region FROM visits")))
+        return seen
+
+    with ThreadPoolExecutor() as pool:
+        analysts = [pool.submit(regions_seen) for _ in range(4)]
+        try:
+            for region in ["west end", "north"] * 8:
+                restrict(cluster, "moved", "--table", "visits", "--where", f"region={region}")
+        finally:
+            done.set()
+    for analyst in analysts:
+        assert analyst.result() <= {(("north",),), (("west end",),)}
 
 
 def test_an_analysts_function_and_errors_meet_no_hidden_value(cluster):

@@ -16,7 +16,7 @@ constexpr std::string_view kDrop = R"(
 // It changes nothing, but has every backend drop its policies and its plans.
 constexpr const char* kTellBackends = "ALTER FOREIGN DATA WRAPPER shellcube NO VALIDATOR";
 
-Status Change(PostgresSession& session, std::string_view statement,
+Status Change(PostgresSession& session, std::initializer_list<std::string_view> statements,
               std::span<const pb::User> users) {
   std::string rows = "(NULL::name, NULL::bytea)";
   for (const pb::User& user : users) {
@@ -30,21 +30,31 @@ Status Change(PostgresSession& session, std::string_view statement,
       "WHERE role IS NOT NULL",
       rows);
   SC_TRY(session.Run("BEGIN"));
-  auto changed = session.Insist(std::vformat(statement, std::make_format_args(wanted)));
-  if (changed && !changed->empty()) changed = session.Insist(kTellBackends);
-  SC_TRY(session.Run(changed ? "COMMIT" : "ROLLBACK"));
-  SC_TRY(std::move(changed));
-  return {};
+  const Status outcome = [&]() -> Status {
+    bool is_changed = false;
+    for (const std::string_view statement : statements) {
+      is_changed |=
+          !SC_TRY(session.Insist(std::vformat(statement, std::make_format_args(wanted)))).empty();
+    }
+    if (is_changed) SC_TRY(session.Insist(kTellBackends));
+    return {};
+  }();
+  SC_TRY(session.Run(outcome ? "COMMIT" : "ROLLBACK"));
+  return outcome;
 }
 
 }  // namespace
 
 Status AddPolicies(PostgresSession& session, std::span<const pb::User> users) {
-  return Change(session, kAdd, users);
+  return Change(session, {kAdd}, users);
+}
+
+Status ReplacePolicies(PostgresSession& session, std::span<const pb::User> users) {
+  return Change(session, {kAdd, kDrop}, users);
 }
 
 Status DropOtherPolicies(PostgresSession& session, std::span<const pb::User> users) {
-  return Change(session, kDrop, users);
+  return Change(session, {kDrop}, users);
 }
 
 }  // namespace shellcube::gateway

@@ -18,4 +18,8 @@ Status AddPolicies(PostgresSession& session, std::span<const pb::User> users);
 // Each is then under just those in `users`. Requires: no role has a grant that `users` lacks.
 Status DropOtherPolicies(PostgresSession& session, std::span<const pb::User> users);
 
+// Both in one step, so that no statement is under the old and the new together. Requires: the roles
+// have just the grants of `users`.
+Status ReplacePolicies(PostgresSession& session, std::span<const pb::User> users);
+
 }  // namespace shellcube::gateway

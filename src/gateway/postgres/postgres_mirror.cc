@@ -178,12 +178,19 @@ Result<bool> Mirror::ShowRoles(PostgresSession& session, const pb::Access& acces
   const std::vector<pb::User> users = cluster::EffectiveUsers(access);
   Progress next{.wanted = tables_.wanted};
   for (const auto& [subject, error] : tables_.obstacles) next.wanted += subject;
-  for (const pb::User& user : users) next.wanted += user.SerializeAsString();
+  std::string but_policies = next.wanted;
+  for (pb::User user : users) {
+    next.wanted += user.SerializeAsString();
+    user.clear_policies();
+    but_policies += user.SerializeAsString();
+  }
   const bool changed = next.wanted != users_.wanted;
   if (!changed && users_.obstacles.empty()) return true;
 
+  const bool are_grants_shown = std::exchange(users_but_policies_, but_policies) == but_policies &&
+                                !users_.wanted.empty() && users_.obstacles.empty();
   users_.wanted.clear();  // A call that fails half way leaves neither the old nor the new.
-  SC_TRY(AddPolicies(session, users));
+  SC_TRY(are_grants_shown ? ReplacePolicies(session, users) : AddPolicies(session, users));
   Labels wanted;
   for (const pb::User& user : users) wanted[user.name()] = LabelOf(user);
   Labels present = SC_TRY(ReadLabels(session, kUserLabels));

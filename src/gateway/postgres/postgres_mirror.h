@@ -63,6 +63,7 @@ class Mirror {
   Progress tables_;
   bool any_set_aside_ = false;
   Progress users_;
+  std::string users_but_policies_;  // What users_ last wanted, less the policies.
   Progress groups_;
   cluster::Withdrawn withdrawn_;
   Status withdrawn_is_known_ = Fail(code::kUnavailable, "the withdrawn have not been listed yet");
