@@ -2,10 +2,92 @@
 
 ## For 0.3.0
 
-Two sittings, each on a fresh machine of kind A (below) with a seed never used before, 10 million rows of the ordered shape and
+Four sittings, the latest first, each on a fresh machine of kind A (below) with a seed never used before, 10 million rows of the ordered shape and
 250 clients. Both builds were driven by the newer one's tools. Every run that was made is listed, in the order made within its table.
-No answer was wrong and no statement failed. "Unchecked" answers are those past the first 2,500 of an unrepeated run.
+No answer was wrong, and no statement of `hard` or `mixed` failed. "Unchecked" answers are those past the first 2,500 of an unrepeated run.
 A speed is queries a second, then p50 and p99 in ms. A peer never repeats a statement of `hard`.
+
+### Commit eab436e, seed 281930467
+
+The processor was an AMD EPYC of family 25, model 1. The rounds of `hard` and of `mixed` were interleaved.
+
+| `hard` | Warm-up, s | Unrepeated | p99 of `wide_groups`, `wide_top`, `hierarchy_top` | Load, s | Optimize, s | MB | Checked | Unchecked |
+|---|---|---|---|---|---|---|---|---|
+| eab436e | 0 | 1,362, 181, 328 | 514, 799, 434 | 4.2 | | 918 | 18,966 | 13,581 |
+| DuckDB 1.5.1 | | 44.3, 5,405, 13,238 | | 50.6 | | 3,494 | | |
+| ClickHouse 26.7.2.1 | | 58.2, 4,136, 8,386 | | 10.9 | | 3,046 | | |
+| 0.2.0 | 5 | 823, 272, 750 | 676, 7,700, 889 | 3.7 | | 918 | 3,423 | 7,711 |
+| eab436e | 20 | 1,548, 171, 315 | 461, 881, 379 | 4.4 | 6.0 | 1,085 | 3,443 | 15,664 |
+| 0.2.0 | 5 | 746, 299, 1,090 | 1,212, 7,963, 1,171 | 3.6 | | 918 | 3,463 | 6,959 |
+| eab436e | 20 | 1,719, 154, 289 | 473, 778, 342 | 4.0 | 5.3 | 1,086 | 3,503 | 17,842 |
+| 0.2.0 | 5 | 723, 303, 1,376 | 1,483, 7,045, 1,923 | 4.1 | | 918 | 3,363 | 6,492 |
+| eab436e | 20 | 1,738, 153, 285 | 434, 745, 358 | 4.2 | 5.2 | 1,092 | 3,583 | 18,157 |
+
+Only the first run also repeated its 2,500 statements: 1,310, 190, 350. The worst of our rounds met the best of 0.2.0's, so the gain
+is 1.8x, where the medians give 2.3x as they did for 4816d04. That round was dearer than the other two in every class. We don't know why.
+
+| `mixed` | Warm-up, s | Speed | Load, s | Optimize, s | MB | Checked |
+|---|---|---|---|---|---|---|
+| eab436e | 0 | 1,671, 156, 217 | 3.9 | | 918 | 19,999 |
+| DuckDB | | 57.6, 4,204, 7,826 | 51.4 | | 3,493 | |
+| ClickHouse | | 74.0, 3,328, 4,519 | 10.1 | | 3,046 | |
+| 0.2.0 | 5 | 1,612, 161, 224 | 4.1 | | 918 | 19,638 |
+| eab436e | 10 | 1,707, 155, 216 | 4.0 | 4.8 | 1,083 | 20,541 |
+| 0.2.0 | 5 | 1,734, 148, 212 | 3.6 | | 918 | 20,850 |
+| eab436e | 10 | 1,646, 161, 222 | 4.3 | 4.7 | 1,083 | 20,025 |
+| 0.2.0 | 5 | 1,684, 154, 219 | 4.4 | | 918 | 20,395 |
+| eab436e | 10 | 1,869, 142, 199 | 4.0 | 4.4 | 1,083 | 22,424 |
+
+All four engines served 10 to 18% less of `mixed` than in the sitting of 4816d04, on another seed and machine.
+
+| CPU, ns a fact | eab436e | With nothing learned | 0.2.0 | DuckDB | ClickHouse |
+|---|---|---|---|---|---|
+| `dashboard` | 1.23; 1.09; 1.12 | 1.82 | 1.48; 1.62; 1.57 | 39.2 | 34.2 |
+| `drill_down` | 1.64; 1.44; 1.39 | 1.44 | 1.30; 1.33; 1.38 | 23.1 | 22.2 |
+| `cohort` | 1.96; 1.75; 1.67 | 1.87 | 1.54; 1.54; 1.77 | 235 | 38.9 |
+| `across_visits` | 2.43; 1.82; 1.81 | 2.16 | 2.33; 2.47; 2.64 | 234 | 86.5 |
+| `ad_hoc` | 3.13; 2.75; 2.68 | 2.97 | 3.17; 2.79; 3.18 | 40.0 | 37.5 |
+| `wide_groups` | 10.8; 9.38; 9.45 | 11.3 | 20.8; 18.4; 22.6 | 121 | 137 |
+| `wide_top` | 37.0; 31.4; 32.9 | 33.8 | 133; 142; 159 | 272 | 642 |
+| `hierarchy_top` | 11.0; 9.20; 8.63 | 13.9 | 16.7; 16.5; 16.5 | 183 | 267 |
+| `unique_top` | 150; 135; 132 | 139 | 1,581; 1,466; 1,468 | 728 | 1,929 |
+| `ascending_top` | 35.3; 34.2; 31.8 | 36.6 | 37.5; 34.6; 29.4 | 337 | 962 |
+
+`bench.study` ran once, on a million participants. Of 75 questions, 74 were right and stayed on the nodes, and `TABLESAMPLE` was refused.
+They took 1,304 ms in all, to DuckDB's 7,852. The slowest took 64 ms, and DuckDB's slowest 540. Question by question, the gain ran from
+0.60x to 25x, with a median of 5.4x.
+
+**The `study` section gave no figure.** With `--rows 13000000 --statements 4` and both peers, it kept about 28 cores busy for ten minutes
+without reaching its first timed period, and was killed. Until then it loads each engine, has DuckDB answer every statement, and tries
+each in ClickHouse with no time limit. Our own load and DuckDB's answers had taken under a minute in `bench.study`, so ClickHouse is the
+suspect, but that was not confirmed. It left no time for `bench.study` on 5 million participants.
+
+### Commit 35450ef against 20ed675, seed 738215904
+
+This sitting looked for a loss from the changes between the two: wide scans share half a node, exchanges give way, and commits sync twice.
+It found none. Each run warmed up for 15 s.
+
+| `hard` | Unrepeated | p99 of `wide_groups`, `wide_top`, `hierarchy_top` | Load, s | Optimize, s | MB | Checked | Unchecked |
+|---|---|---|---|---|---|---|---|
+| 20ed675 | 1,626, 160, 307 | 397, 2,949, 328 | 4.0 | 5.0 | 1,074 | 3,481 | 17,098 |
+| 35450ef | 1,758, 147, 289 | 436, 1,008, 303 | 3.9 | 5.0 | 1,087 | 3,541 | 18,667 |
+| 20ed675 | 1,535, 168, 328 | 573, 3,097, 350 | 3.4 | 5.3 | 1,090 | 3,501 | 16,125 |
+| 35450ef | 1,604, 162, 311 | 451, 1,098, 373 | 4.4 | 5.3 | 1,081 | 3,481 | 16,853 |
+| 20ed675 | 1,530, 165, 377 | 502, 3,490, 451 | 4.2 | 5.5 | 1,087 | 3,481 | 16,275 |
+| 35450ef | 1,729, 152, 291 | 436, 885, 330 | 4.1 | 5.1 | 1,079 | 3,461 | 18,475 |
+
+| CPU, ns a fact | 35450ef | 20ed675 |
+|---|---|---|
+| `dashboard` | 1.14; 1.18; 1.26 | 1.16; 1.19; 1.22 |
+| `drill_down` | 1.69; 1.73; 1.77 | 1.70; 1.65; 1.65 |
+| `cohort` | 1.99; 1.97; 1.94 | 1.99; 1.99; 1.86 |
+| `across_visits` | 2.11; 1.99; 2.03 | 2.08; 2.08; 2.11 |
+| `ad_hoc` | 2.42; 2.37; 2.43 | 2.53; 2.60; 2.29 |
+| `wide_groups` | 9.23; 10.0; 9.13 | 10.1; 10.7; 9.85 |
+| `wide_top` | 20.5; 22.2; 21.1 | 20.4; 20.7; 20.5 |
+| `hierarchy_top` | 7.03; 7.80; 7.30 | 7.40; 7.43; 7.10 |
+| `unique_top` | 137; 145; 139 | 1,830; 1,789; 1,720 |
+| `ascending_top` | 18.7; 20.2; 19.7 | 23.8; 19.9; 22.1 |
 
 ### Commit 4816d04, seed 419997364
 
