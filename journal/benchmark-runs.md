@@ -306,3 +306,6 @@ One run can't tell 9.9x from a miss, or a mini-cube's 1.3x from flat.
 On B, one run of commit 36e3e7d with seed 223 served 2,988 queries a second after 100 batches on 10
 million rows, against 3,400 for the same rows loaded at once: 1.14x, where the aim is within 1.3x. The
 first ten nights took a median of 0.26 s to load, and the last ten 0.25 s.
+
+The `study` section was run again after its check of ClickHouse's answers got a limit of 10 s a question. It then prepared in two and a half minutes. That run (seed 224813761, on
+a machine with AVX-512) is the only one, and [the manual](../docs/benchmarks.md#figures) has its figures.

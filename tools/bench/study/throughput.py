@@ -21,6 +21,8 @@ from bench.system import Observed, Shellcube, empty_cluster
 
 FACTS_FOR_EACH = 1 + 2 * Tables.visits  # A participant's, in all tables.
 MOST_DRAWS = 8  # Of each question's parameters. DuckDB has to answer them all.
+# A question that takes ClickHouse longer is left out of `common`, which favours it.
+LONGEST_CHECK_S = 10
 # Otherwise outer joins and aggregates give zeros for NULLs, and aliases hide columns.
 STANDARD_SQL = (
     "SET join_use_nulls = 1, aggregate_functions_null_for_empty = 1, "
@@ -92,7 +94,12 @@ def measure_studies(settings: Settings, engines: Sequence[str]) -> Results:
             house = stack.enter_context(closing(ClickHouse(scratch, data.root / "npm")))
             tables.load_clickhouse(house)
             house.query(STANDARD_SQL)
-            missed = {one.name for one in asked if not _is_right(house, one, expected[one.duckdb])}
+            house.query(f"SET max_execution_time = {LONGEST_CHECK_S}")
+            missed: set[str] = set()
+            for one in asked:
+                if one.name not in missed and not _is_right(house, one, expected[one.duckdb]):
+                    missed.add(one.name)
+            house.query("SET max_execution_time = 0")
             classes["common"] = [one for one in asked if one.name not in missed]
             peers.append(house)
         results["questions"] = {name: len(own) // len(draws) for name, own in classes.items()}
