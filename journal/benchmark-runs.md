@@ -62,6 +62,9 @@ without reaching its first timed period, and was killed. Until then it loads eac
 each in ClickHouse with no time limit. Our own load and DuckDB's answers had taken under a minute in `bench.study`, so ClickHouse is the
 suspect, but that was not confirmed. It left no time for `bench.study` on 5 million participants.
 
+The `study` section was run again after its check of ClickHouse's answers got a limit of 10 s a question. It then prepared in two and a half minutes. That run (seed 224813761, on
+a machine with AVX-512) is the only one, and [the manual](../docs/benchmarks.md#figures) has its figures.
+
 ### Commit 35450ef against 20ed675, seed 738215904
 
 This sitting looked for a loss from the changes between the two: wide scans share half a node, exchanges give way, and commits sync twice.
@@ -306,6 +309,3 @@ One run can't tell 9.9x from a miss, or a mini-cube's 1.3x from flat.
 On B, one run of commit 36e3e7d with seed 223 served 2,988 queries a second after 100 batches on 10
 million rows, against 3,400 for the same rows loaded at once: 1.14x, where the aim is within 1.3x. The
 first ten nights took a median of 0.26 s to load, and the last ten 0.25 s.
-
-The `study` section was run again after its check of ClickHouse's answers got a limit of 10 s a question. It then prepared in two and a half minutes. That run (seed 224813761, on
-a machine with AVX-512) is the only one, and [the manual](../docs/benchmarks.md#figures) has its figures.
