@@ -67,6 +67,18 @@ Result<std::string> ReadFile(const fs::path& path) {
   }
 }
 
+Result<std::optional<std::string>> ReadIfPresent(const fs::path& path) {
+  Result<std::string> contents = ReadFile(path);
+  if (!contents && contents.error().Is(code::kNotFound)) return std::nullopt;
+  return contents;
+}
+
+Result<bool> IsPresent(const fs::path& path) {
+  if (access(path.c_str(), F_OK) == 0) return true;
+  if (errno == ENOENT) return false;
+  return FailFromErrno("look for", path);
+}
+
 std::optional<std::uint64_t> FigureIn(std::string_view text, std::string_view name) {
   for (std::string_view line : absl::StrSplit(text, '\n')) {
     if (!absl::ConsumePrefix(&line, name) || line.find_first_of(" \t") != 0) continue;

@@ -43,6 +43,10 @@ class Descriptor {
 
 Result<std::string> ReadFile(const std::filesystem::path& path);
 
+// These give nothing, or false, only for ENOENT. Whatever else hides the file is a failure.
+Result<std::optional<std::string>> ReadIfPresent(const std::filesystem::path& path);
+Result<bool> IsPresent(const std::filesystem::path& path);
+
 // The number on the line that begins with the word `name`, in text such as that of /proc/meminfo.
 std::optional<std::uint64_t> FigureIn(std::string_view text, std::string_view name);
 std::optional<std::uint64_t> ReadFigure(const std::filesystem::path& path, std::string_view name);

@@ -70,9 +70,13 @@ class PosixFileSystem final : public FileSystem {
     std::error_code error;
     for (fs::directory_iterator entry(folder, error); !error && entry != fs::directory_iterator();
          entry.increment(error)) {
-      std::error_code vanished;
-      const std::uint64_t bytes = entry->file_size(vanished);
-      if (!vanished) entries.push_back({.name = entry->path().filename(), .bytes = bytes});
+      struct stat status = {};
+      if (stat(entry->path().c_str(), &status) != 0) {
+        if (errno != ENOENT) return Failure("examine", entry->path());
+      } else if (S_ISREG(status.st_mode)) {
+        entries.push_back({.name = entry->path().filename(),
+                           .bytes = static_cast<std::uint64_t>(status.st_size)});
+      }
     }
     if (error) return Failure("list", folder, error.value());
     return entries;

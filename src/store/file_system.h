@@ -56,6 +56,7 @@ class FileSystem {
 
   // Creates the folder and its parents, durably, unless they exist.
   virtual Status MakeFolder(const Path& folder) = 0;
+  // Every regular file. It fails rather than leave out one that it can't examine.
   virtual Result<std::vector<Entry>> List(const Path& folder) = 0;
   virtual Result<Space> Measure(const Path& folder) = 0;
 

@@ -8,6 +8,7 @@
 #include <fstream>
 #include <thread>
 
+#include "base/file.h"
 #include "store/guarded_mapping.h"
 
 namespace shellcube::store {
@@ -35,6 +36,21 @@ TEST_F(LocalFiles, ReadersAndDeletionLeaveAMappingIntact) {
   LocalFileSystem().Remove(folder_ / "other").value();
   EXPECT_EQ(mapping->view(), text_);
   EXPECT_TRUE(mapping->intact());
+}
+
+TEST_F(LocalFiles, OnlyWhatIsMissingCountsAsAbsent) {
+  std::filesystem::create_directory(folder_ / "folder");
+  std::filesystem::create_symlink("nowhere", folder_ / "gone");
+  EXPECT_EQ(LocalFileSystem().List(folder_).value().size(), 1);
+  EXPECT_EQ(ReadIfPresent(path_).value(), text_);
+  EXPECT_EQ(ReadIfPresent(folder_ / "gone").value(), std::nullopt);
+  EXPECT_TRUE(IsPresent(path_).value());
+  EXPECT_FALSE(IsPresent(folder_ / "gone").value());
+
+  std::filesystem::create_symlink("loop", folder_ / "loop");
+  EXPECT_FALSE(LocalFileSystem().List(folder_).has_value());
+  EXPECT_FALSE(ReadIfPresent(folder_ / "loop").has_value());
+  EXPECT_FALSE(IsPresent(folder_ / "loop").has_value());
 }
 
 TEST_F(LocalFiles, AWriterSpoilsAMappingBeforeItWrites) {
