@@ -28,10 +28,11 @@ on her grant. Applying the owner's policy too would silently narrow the rest of 
 ## How a backend learns of it
 
 A user mapping's options looked right, being cached, private and transactional. But a user can run `DROP OWNED BY` on herself, and mappings count as owned. Comments and
-server options can be read by all, and policies name hidden members. So it is a private table, which backends reread when the gateway touches the foreign-data wrapper.
+server options can be read by all, and policies name hidden members. So it is a private table, which backends reread when the gateway touches the foreign server.
 
 A backend can see a commit before its invalidation arrives. Joining a group gives a grant and a policy together, so in one transaction there would be
-a moment with only the grant. Policies are added in a transaction before the grants, and removed in one after.
+a moment with only the grant. Policies were therefore added in a transaction before the grants, and removed in one after, until
+[that order failed](bugs/policy-lifted-before-membership.md).
 
 ## What it costs
 

@@ -6,13 +6,12 @@
 #include <format>
 #include <set>
 
+#include "gateway/postgres/set_aside.h"
+#include "gateway/set_aside_name.h"
 #include "schema/schema.h"
 
 namespace shellcube::gateway {
 namespace {
-
-// No fact table can have such a name.
-constexpr std::string_view kSetAside = "dropped table ";
 
 constexpr const char* kList = R"(
   SELECT relname, option_value
@@ -35,11 +34,6 @@ constexpr std::string_view kAddColumns = R"(
   UPDATE pg_class SET relnatts = CASE WHEN oid = {0}::regclass THEN relnatts + {2} ELSE 0 END
     WHERE oid IN ({0}::regclass, 'shellcube.scratch'::regclass);
   DROP FOREIGN TABLE shellcube.scratch)";
-
-// Its row type has its name too.
-constexpr std::string_view kRename = R"(
-  UPDATE pg_type SET typname = {1} || typrelid WHERE typrelid = {0}::regclass;
-  UPDATE pg_class SET relname = {1} || oid WHERE oid = {0}::regclass)";
 
 // In the order in which they were added, so that all gateways agree on `SELECT *`.
 std::vector<std::string> Definitions(const PostgresSession& session, const pb::Table& table,
@@ -103,25 +97,9 @@ Status AddMissingColumns(PostgresSession& session, const pb::Table& table) {
 }
 
 Status SetAside(PostgresSession& session, const ForeignTable& table) {
-  if (table.name.starts_with(kSetAside)) return {};
-  SC_TRY(session.Insist(std::format(kRename, session.Literal(TableName(session, table.name)),
-                                    session.Literal(kSetAside))));
+  if (table.name.starts_with(kSetAside)) return {};  // No fact table can have such a name.
+  SC_TRY(session.Insist(SettingAside(session, TableName(session, table.name))));
   return {};
-}
-
-Result<bool> DropThoseSetAside(PostgresSession& session) {
-  bool any_left = false;
-  for (const ForeignTable& table : SC_TRY(ListForeignTables(session))) {
-    if (!table.name.starts_with(kSetAside)) continue;
-    const std::string name = TableName(session, table.name);
-    const std::string holders =
-        std::format("SELECT FROM pg_locks WHERE relation = {}::regclass", session.Literal(name));
-    // A view on it may still be held, so the wait is bounded too.
-    any_left |=
-        !SC_TRY(session.Run(holders)).empty() ||
-        !session.Run("SET LOCAL lock_timeout = 10; DROP FOREIGN TABLE " + name + " CASCADE");
-  }
-  return any_left;
 }
 
 }  // namespace shellcube::gateway

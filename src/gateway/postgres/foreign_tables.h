@@ -38,7 +38,4 @@ Status AddMissingColumns(PostgresSession& session, const pb::Table& table);
 // Frees its name, and makes it unreadable.
 Status SetAside(PostgresSession& session, const ForeignTable& table);
 
-// Drops those that no transaction holds, with the views on them. Returns whether any is left.
-Result<bool> DropThoseSetAside(PostgresSession& session);
-
 }  // namespace shellcube::gateway

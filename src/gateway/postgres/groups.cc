@@ -8,68 +8,20 @@
 
 #include "base/bytes.h"
 #include "cluster/catalog/shared.h"
-#include "gateway/postgres/removed_users.h"
+#include "gateway/postgres/set_aside.h"
 
 namespace shellcube::gateway {
 namespace {
 
-constexpr const char* kGroups = R"(
-  SELECT rolname, shobj_description(oid, 'pg_authid') FROM pg_authid
-  WHERE shobj_description(oid, 'pg_authid') LIKE 'Shellcube group %')";
-constexpr std::string_view kMembers = R"(
-  SELECT rolname FROM pg_auth_members JOIN pg_authid ON pg_authid.oid = member
-  WHERE roleid = {}::regrole)";
-// A name made in SQL must not pass for a user's.
-constexpr const char* kUsers = R"(
-  SELECT rolname FROM pg_authid WHERE shobj_description(oid, 'pg_authid') LIKE 'Shellcube user %')";
-constexpr const char* kObjects = R"(
-  SELECT nspname, relname, relkind = 'v', obj_description(pg_class.oid, 'pg_class')
-  FROM pg_class JOIN pg_namespace ON pg_namespace.oid = relnamespace
-  WHERE relowner = '"shellcube keeper"'::regrole AND relkind IN ('r', 'v'))";
-// Others' reads queue behind a statement that waits for a reader's lock, so it hardly waits.
-constexpr const char* kImpatient = "SET LOCAL lock_timeout = 10;";
-
-std::string LabelOf(const pb::Group& group) { return "Shellcube group " + group.token(); }
-
-Result<std::vector<std::string>> Names(PostgresSession& session, const std::string& query) {
-  std::vector<std::string> names;
-  for (const auto& row : SC_TRY(session.Run(query))) names.push_back(row[0]);
-  return names;
-}
-
-Status SetMembers(PostgresSession& session, const std::string& group,
-                  const std::vector<std::string>& members) {
-  const std::string role = session.Name(group);
-  const auto present = SC_TRY(Names(session, std::format(kMembers, session.Literal(role))));
-  std::string sql;
-  for (const std::string& member : present) {
-    if (std::ranges::contains(members, member)) continue;
-    sql += std::format("REVOKE {} FROM {} CASCADE;", role, session.Name(member));
-  }
-  for (const std::string& member : members) {
-    if (std::ranges::contains(present, member)) continue;
-    sql += std::format("GRANT {} TO {} WITH SET FALSE;", role, session.Name(member));
-  }
-  if (!sql.empty()) SC_TRY(session.Insist(sql));
-  return {};
-}
-
-Status RemoveGroup(PostgresSession& session, const std::string& name) {
-  SC_TRY(SetMembers(session, name, {}));
-  SC_TRY(session.Run(
-      std::format("{1} DROP SCHEMA IF EXISTS {0} CASCADE; DROP OWNED BY {0}; DROP ROLE {0}",
-                  session.Name(name), kImpatient)));
-  return {};
-}
-
-Status MakeGroup(PostgresSession& session, const pb::Group& group) {
-  SC_TRY(VacateSchema(session, group.name()));
-  SC_TRY(session.Insist(std::format(
-      R"(CREATE ROLE {0}; COMMENT ON ROLE {0} IS {1};
-         CREATE SCHEMA {0} AUTHORIZATION "shellcube keeper"; GRANT USAGE ON SCHEMA {0} TO {0})",
-      session.Name(group.name()), session.Literal(LabelOf(group)))));
-  return {};
-}
+// The last column says whether it reads something that has been set aside.
+constexpr std::string_view kObjects = R"(
+  SELECT nspname, relname, relkind = 'v', obj_description(own.oid, 'pg_class'),
+    EXISTS (SELECT FROM pg_rewrite r JOIN pg_depend ON (classid, objid) = (r.tableoid, r.oid)
+              JOIN pg_class used ON (refclassid, refobjid) = (used.tableoid, used.oid)
+            WHERE ev_class = own.oid AND {})
+  FROM pg_class own JOIN pg_namespace ON pg_namespace.oid = relnamespace
+  WHERE relowner = '"shellcube keeper"'::regrole AND relkind IN ('r', 'v') AND NOT {})";
+constexpr std::string_view kClosed = "Closed";
 
 std::string AsKeeper(const PostgresSession& session, const std::string& sql) {
   return std::format("SELECT shellcube.as_keeper({});", session.Literal(sql));
@@ -110,7 +62,8 @@ Result<std::string> Insertion(const PostgresSession& session, const pb::Shared& 
                      absl::StrJoin(columns, ", "));
 }
 
-Status Show(PostgresSession& session, const pb::Shared& shared, bool exists) {
+Status Make(SqlTransaction& transaction, const pb::Shared& shared, bool exists) {
+  const PostgresSession& session = transaction.session();
   const std::string name = NameOf(session, shared);
   const bool is_view = !shared.query().empty();
   std::string sql;
@@ -127,21 +80,26 @@ Status Show(PostgresSession& session, const pb::Shared& shared, bool exists) {
   sql += std::format("GRANT SELECT ON {0} TO {1}; COMMENT ON {2} {0} IS {3}", name,
                      session.Name(shared.group()), is_view ? "VIEW" : "TABLE",
                      session.Literal(LabelOf(shared)));
-  SC_TRY(is_view ? session.Run(kImpatient + AsKeeper(session, sql))
-                 : session.Insist(AsKeeper(session, sql)));
-  return {};
+  return is_view ? transaction.ChangeUnlessHeld(AsKeeper(session, sql))
+                 : transaction.Change(AsKeeper(session, sql));
 }
 
 struct Present {
   pb::Shared names;
   bool is_view = false;
   std::string label;
+  bool is_stale = false;
+
+  [[nodiscard]] bool Is(const pb::Shared& shared) const {
+    return !is_stale && label == LabelOf(shared);
+  }
 };
 
 Result<std::map<std::string, Present>> ListShared(PostgresSession& session) {
   std::map<std::string, Present> present;
-  for (const auto& row : SC_TRY(session.Run(kObjects))) {
-    Present object{.is_view = row[2] == "t", .label = row[3]};
+  for (const auto& row :
+       SC_TRY(session.Run(std::format(kObjects, IsSetAside("used"), IsSetAside("own"))))) {
+    Present object{.is_view = row[2] == "t", .label = row[3], .is_stale = row[4] == "t"};
     object.names.set_group(row[0]);
     object.names.set_name(row[1]);
     present[cluster::SharedSubject(object.names)] = object;
@@ -149,83 +107,67 @@ Result<std::map<std::string, Present>> ListShared(PostgresSession& session) {
   return present;
 }
 
-// Others' views on it go too, unless a view can take its place.
-Status Retire(PostgresSession& session, const Present& old, const pb::Shared* successor) {
+// Others' views on it go when it is dropped.
+Status Retire(SqlTransaction& transaction, const Present& old) {
+  const PostgresSession& session = transaction.session();
   const std::string name = NameOf(session, old.names);
-  const char* kind = old.is_view ? "VIEW" : "TABLE";
-  std::string closing = std::format("REVOKE ALL ON {0} FROM {1}; COMMENT ON {2} {0} IS 'Closed';",
-                                    name, session.Name(old.names.group()), kind);
-  if (!old.is_view) closing += "DELETE FROM " + name;
-  if (old.label != "Closed") SC_TRY(session.Insist(AsKeeper(session, closing)));
-  if (old.is_view && successor != nullptr && !successor->query().empty()) {
-    // 42P16 says that its columns differ.
-    Status replaced = Show(session, *successor, true);
-    if (replaced || !replaced.error().Is("42P16")) return replaced;
-  }
-  SC_TRY(session.Run(std::format("{} DROP {} IF EXISTS {} CASCADE", kImpatient, kind, name)));
-  return {};
+  if (!old.is_view) SC_TRY(transaction.Change(AsKeeper(session, "DELETE FROM " + name)));
+  return transaction.Change(SettingAside(session, name));
+}
+
+// A view is replaced in place if it can be, so that others' views on it stay.
+Status Show(SqlTransaction& transaction, const pb::Shared& shared, const Present* old) {
+  Status made = transaction.Try([&] { return Make(transaction, shared, old != nullptr); });
+  // 42P16 says that its columns differ.
+  if (made || old == nullptr || !made.error().Is("42P16")) return made;
+  return transaction.Try([&]() -> Status {
+    SC_TRY(Retire(transaction, *old));
+    return Make(transaction, shared, false);
+  });
+}
+
+Status Close(SqlTransaction& transaction, const Present& view) {
+  if (view.label == kClosed) return {};
+  const PostgresSession& session = transaction.session();
+  return transaction.Change(std::format("REVOKE ALL ON {0} FROM {1}; COMMENT ON VIEW {0} IS '{2}'",
+                                        NameOf(session, view.names),
+                                        session.Name(view.names.group()), kClosed));
 }
 
 }  // namespace
 
-Status ShowGroups(PostgresSession& session, const pb::Access& access, Obstacles& obstacles) {
-  const auto note = [&](const std::string& name, const Status& outcome) {
-    if (!outcome) obstacles.emplace(cluster::GroupSubject(name), outcome.error());
-    return outcome.has_value();
-  };
-  std::vector<std::string> kept;
-  for (const auto& row : SC_TRY(session.Run(kGroups))) {
-    const pb::Group* group = cluster::FindNamed(access.groups(), row[0]);
-    if (group != nullptr && LabelOf(*group) == row[1]) {
-      kept.push_back(row[0]);
-    } else {
-      note(row[0], RemoveGroup(session, row[0]));
-    }
-  }
-  const std::vector<std::string> users = SC_TRY(Names(session, kUsers));
-  for (const pb::Group& group : access.groups()) {
-    if (!std::ranges::contains(kept, group.name()) &&
-        !note(group.name(), MakeGroup(session, group)))
-      continue;
-    std::vector<std::string> members;
-    std::ranges::copy_if(group.members(), std::back_inserter(members),
-                         [&](const auto& name) { return std::ranges::contains(users, name); });
-    note(group.name(), SetMembers(session, group.name(), members));
+Status RetireShared(SqlTransaction& transaction, const pb::Access& access) {
+  for (const auto& [subject, old] : SC_TRY(ListShared(transaction.session()))) {
+    const auto wanted = std::ranges::find(access.shared(), subject, cluster::SharedSubject);
+    const bool stays =
+        wanted != access.shared().end() &&
+        (old.is_view ? !wanted->query().empty() : old.label.starts_with(FormOf(*wanted)));
+    if (!stays) SC_TRY(Retire(transaction, old));
   }
   return {};
 }
 
-Status ShowShared(PostgresSession& session, const pb::Access& access, Obstacles& obstacles) {
-  for (const auto& [subject, old] : SC_TRY(ListShared(session))) {
-    const auto found = std::ranges::find(access.shared(), subject, cluster::SharedSubject);
-    const pb::Shared* wanted = found != access.shared().end() ? &*found : nullptr;
-    if (wanted != nullptr && old.label.starts_with(FormOf(*wanted))) continue;
-    if (const Status retired = Retire(session, old, wanted); !retired) {
-      obstacles.emplace(subject, retired.error());
+Status ShowShared(SqlTransaction& transaction, const pb::Access& access, Obstacles& obstacles) {
+  std::map<std::string, Present> present;
+  Obstacles failed;
+  // A view may read others, which have to be made first, and made again if those are.
+  bool has_made_any = true;
+  for (int pass = 0; pass <= access.shared_size() && std::exchange(has_made_any, false); ++pass) {
+    present = SC_TRY(ListShared(transaction.session()));
+    failed.clear();
+    for (const pb::Shared& shared : access.shared()) {
+      const std::string subject = cluster::SharedSubject(shared);
+      const Present* old = present.contains(subject) ? &present.at(subject) : nullptr;
+      if (old != nullptr && old->Is(shared)) continue;
+      has_made_any |= Note(failed, subject, Show(transaction, shared, old));
     }
   }
-  const auto present = SC_TRY(ListShared(session));
-  std::vector<const pb::Shared*> waiting;
-  for (const pb::Shared& shared : access.shared()) {
-    const std::string subject = cluster::SharedSubject(shared);
-    const bool is_shown = present.contains(subject) && present.at(subject).label == LabelOf(shared);
-    if (!is_shown && !obstacles.contains(subject)) waiting.push_back(&shared);
+  for (const auto& [subject, old] : present) {
+    if (failed.contains(subject))
+      SC_TRY(old.is_view ? Close(transaction, old) : Retire(transaction, old));
   }
-  // A view may read others, which have to be made first.
-  const auto show = [&](const pb::Shared* shared) {
-    const std::string subject = cluster::SharedSubject(*shared);
-    const Status shown = Show(session, *shared, present.contains(subject));
-    obstacles.erase(subject);
-    if (!shown) obstacles.emplace(subject, shown.error());
-    return shown.has_value();
-  };
-  while (std::erase_if(waiting, show) != 0) {
-  }
+  obstacles.merge(failed);
   return {};
-}
-
-Result<bool> IsGroup(PostgresSession& session, std::string_view name) {
-  return std::ranges::contains(SC_TRY(Names(session, kGroups)), name);
 }
 
 }  // namespace shellcube::gateway

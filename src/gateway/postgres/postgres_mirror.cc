@@ -1,30 +1,23 @@
 #include "gateway/postgres/postgres_mirror.h"
 
 #include <absl/strings/numbers.h>
-#include <absl/strings/str_join.h>
 #include <absl/strings/strip.h>
 
 #include <algorithm>
 #include <format>
-#include <functional>
-#include <map>
 
 #include "cluster/catalog/users.h"
 #include "cluster/runtime/config.h"
 #include "gateway/postgres/foreign_tables.h"
+#include "gateway/postgres/grants.h"
+#include "gateway/postgres/groups.h"
 #include "gateway/postgres/policy_table.h"
 #include "gateway/postgres/removed_users.h"
+#include "gateway/postgres/set_aside.h"
 
 namespace shellcube::gateway {
 namespace {
 
-using Labels = std::map<std::string, std::string>;
-using Tables = std::vector<std::reference_wrapper<const pb::Table>>;
-
-// An analyst's role carries a comment that says which user it stands for.
-constexpr const char* kUserLabels = R"(
-  SELECT rolname, shobj_description(oid, 'pg_authid') FROM pg_authid
-  WHERE shobj_description(oid, 'pg_authid') LIKE 'Shellcube user %')";
 constexpr const char* kUsersSerial = R"(
   SELECT obj_description(oid, 'pg_foreign_server') FROM pg_foreign_server
   WHERE srvname = 'shellcube')";
@@ -38,58 +31,6 @@ constexpr const char* kRefusedFiles = R"(
                     WHERE (f.name IS NULL AND f.error LIKE '%without restarting%')
                        OR (lower(f.name) = lower(s.name) AND context = 'postmaster')))";
 
-constexpr std::string_view kUserLabel = "Shellcube user ";
-std::string LabelOf(const pb::User& user) { return std::string(kUserLabel) + user.token(); }
-
-Result<Labels> ReadLabels(PostgresSession& session, const char* query) {
-  Labels labels;
-  for (const auto& row : SC_TRY(session.Run(query))) labels[row[0]] = row[1];
-  return labels;
-}
-
-std::string GrantStatement(const PostgresSession& session, const pb::Table& table,
-                           const pb::Grant& grant, const std::string& grantee) {
-  std::vector<std::string> columns = cluster::GrantedColumns(grant, table.schema());
-  for (std::string& column : columns) column = session.Name(column);
-  if (!grant.all_columns() && columns.empty()) return {};
-  return std::format("GRANT SELECT {} ON {} TO {};",
-                     grant.all_columns() ? "" : "(" + absl::StrJoin(columns, ", ") + ")",
-                     TableName(session, table.schema().name()), grantee);
-}
-
-Status MirrorUser(PostgresSession& session, const pb::User& user, bool exists,
-                  const Tables& tables) {
-  const std::string name = session.Name(user.name());
-  std::string sql;
-  if (!exists) {
-    SC_TRY(VacateSchema(session, user.name()));
-    sql =
-        std::format("CREATE ROLE {0}; CREATE SCHEMA AUTHORIZATION {0}; COMMENT ON ROLE {0} IS {1};",
-                    name, session.Literal(LabelOf(user)));
-  }
-  for (const pb::Table& table : tables) {
-    sql += std::format("REVOKE ALL ON {} FROM {} CASCADE;",
-                       TableName(session, table.schema().name()), name);
-    for (const pb::Grant& grant : user.grants()) {
-      if (grant.table() == table.id()) sql += GrantStatement(session, table, grant, name);
-    }
-  }
-  sql += std::format("ALTER ROLE {} LOGIN PASSWORD {}", name,
-                     user.verifier().empty() ? "NULL" : session.Literal(user.verifier()));
-  SC_TRY(session.Insist(sql));
-  return {};
-}
-
-// A namesake that was made in SQL must not get the table's grants.
-Result<Tables> ShownTables(PostgresSession& session, const pb::State& state) {
-  const std::vector<ForeignTable> present = SC_TRY(ListForeignTables(session));
-  Tables shown;
-  for (const pb::Table& table : cluster::LiveTables(state)) {
-    if (std::ranges::contains(present, ForeignTable::For(table))) shown.emplace_back(table);
-  }
-  return shown;
-}
-
 std::string SchemasOf(const pb::State& state) {
   std::string text = "tables";
   for (const pb::Table& table : cluster::LiveTables(state)) {
@@ -98,25 +39,13 @@ std::string SchemasOf(const pb::State& state) {
   return text;
 }
 
-template <class T>
-Result<T> WithClashNamed(Result<T> outcome, const std::string& subject) {
-  // PostgreSQL's codes for a duplicate table, schema, and type or role.
-  if (outcome || !(outcome.error().Is("42P07") || outcome.error().Is("42P06") ||
-                   outcome.error().Is(code::kDuplicate))) {
-    return outcome;
-  }
-  return Fail(
-      code::kDuplicate,
-      std::format("an object made in SQL has the name of {} ({})", subject, outcome.error().cause),
-      "Drop or rename that object.");
+// Backends know by the server's row that rights have changed, and drop their plans.
+std::string Admission(std::uint64_t serial) {
+  return std::format("ALTER SERVER shellcube VERSION '{}'", serial);
 }
 
-template <class T>
-bool Note(Obstacles& obstacles, const std::string& subject, Result<T> outcome) {
-  if (outcome) return true;
-  obstacles.emplace(subject, WithClashNamed(std::move(outcome), subject).error());
-  return false;
-}
+// The subject that is out of step while a change fails as a whole.
+constexpr const char* kEveryone = "users and groups";
 
 }  // namespace
 
@@ -152,94 +81,79 @@ Status Mirror::ShowTables(PostgresSession& session, const pb::State& state) {
     }
     for (const pb::Table& table : cluster::LiveTables(state)) {
       const bool exists = std::ranges::contains(present, ForeignTable::For(table));
-      Note(next.obstacles, cluster::TableSubject(table.schema().name()),
-           exists ? AddMissingColumns(session, table) : CreateForeignTable(session, table));
+      const std::string subject = cluster::TableSubject(table.schema().name());
+      Note(next.obstacles, subject,
+           WithClashNamed(
+               exists ? AddMissingColumns(session, table) : CreateForeignTable(session, table),
+               subject));
     }
     tables_ = std::move(next);
   }
-  if (any_set_aside_) any_set_aside_ = SC_TRY(DropThoseSetAside(session));
+  return ClearAway(session);
+}
+
+Status Mirror::ClearAway(PostgresSession& session) {
+  if (!any_set_aside_) return {};
+  const bool relations = SC_TRY(DropThoseSetAside(session));
+  any_set_aside_ = SC_TRY(ClearAwayGroups(session)) || relations;
   return {};
 }
 
 Status Mirror::ShowUsers(PostgresSession& session, const pb::Access& access,
                          const pb::State& state) {
-  if (serial_ != access.serial()) {
-    SC_TRY(session.Insist(std::format("COMMENT ON SERVER shellcube IS '{}'", access.serial())));
-    serial_ = access.serial();
-  }
-  const bool none_has_too_much = SC_TRY(ShowRoles(session, access, state));
-  SC_TRY(ShowSharing(session, access));
-  return none_has_too_much ? Admit(session, access.serial()) : Status();
+  Progress users{.wanted = tables_.wanted};
+  for (const auto& [subject, error] : tables_.obstacles) users.wanted += subject;
+  for (const pb::User& user : access.users()) users.wanted += user.SerializeAsString();
+  for (const pb::Group& group : access.groups()) users.wanted += group.SerializeAsString();
+  Progress shared{.wanted = users.wanted + std::to_string(access.serial())};
+  const bool are_users_shown = users.wanted == users_.wanted && users_.obstacles.empty();
+  if (are_users_shown && shared.wanted == shared_.wanted && shared_.obstacles.empty()) return {};
+
+  const auto show = [&](SqlTransaction& transaction) -> Status {
+    if (!are_users_shown) {
+      SC_TRY(ShowRoles(transaction, access, users.obstacles));
+      SC_TRY(ShowGrants(transaction, access, state, users.obstacles));
+      SC_TRY(ShowPolicies(transaction, access));
+    }
+    SC_TRY(ShowSharing(transaction, access, shared.obstacles));
+    if (!transaction.has_changed() && admitted_ == access.serial()) return {};
+    any_set_aside_ = true;
+    return transaction.Change(std::format("COMMENT ON SERVER shellcube IS '{}'; {}",
+                                          access.serial(), Admission(access.serial())));
+  };
+  const Status shown = SqlTransaction::Run(session, show).and_then([&] {
+    serial_ = admitted_ = access.serial();
+    return are_users_shown ? Status() : ClearAwayUsers(session);
+  });
+  if (!Note(users_.obstacles, kEveryone, shown)) return shown;
+  users_ = std::move(users);
+  shared_ = std::move(shared);
+  return ClearAway(session);
 }
 
-// Says whether no role has a right that `access` lacks.
-Result<bool> Mirror::ShowRoles(PostgresSession& session, const pb::Access& access,
-                               const pb::State& state) {
-  const std::vector<pb::User> users = cluster::EffectiveUsers(access);
-  Progress next{.wanted = tables_.wanted};
-  for (const auto& [subject, error] : tables_.obstacles) next.wanted += subject;
-  std::string but_policies = next.wanted;
-  for (pb::User user : users) {
-    next.wanted += user.SerializeAsString();
-    user.clear_policies();
-    but_policies += user.SerializeAsString();
-  }
-  const bool changed = next.wanted != users_.wanted;
-  if (!changed && users_.obstacles.empty()) return true;
-
-  const bool are_grants_shown = std::exchange(users_but_policies_, but_policies) == but_policies &&
-                                !users_.wanted.empty() && users_.obstacles.empty();
-  users_.wanted.clear();  // A call that fails half way leaves neither the old nor the new.
-  SC_TRY(are_grants_shown ? ReplacePolicies(session, users) : AddPolicies(session, users));
-  Labels wanted;
-  for (const pb::User& user : users) wanted[user.name()] = LabelOf(user);
-  Labels present = SC_TRY(ReadLabels(session, kUserLabels));
-  const Tables tables = SC_TRY(ShownTables(session, state));
-  bool none_has_too_much = true;
-  for (const auto& [name, label] : present) {
-    if (wanted.contains(name) && wanted[name] == label) continue;
-    none_has_too_much &= Note(next.obstacles, cluster::UserSubject(name),
-                              RemoveUser(session, name, absl::StripPrefix(label, kUserLabel)));
-  }
-  for (const pb::User& user : users) {
-    const std::string subject = cluster::UserSubject(user.name());
-    if (!changed && !users_.obstacles.contains(subject)) continue;
-    const bool exists = present[user.name()] == LabelOf(user);
-    const bool shown = Note(next.obstacles, subject, MirrorUser(session, user, exists, tables));
-    none_has_too_much &= shown || !exists;
-  }
-  if (none_has_too_much) SC_TRY(DropOtherPolicies(session, users));
-  users_ = std::move(next);
-  groups_.wanted.clear();
-  return none_has_too_much;
-}
-
-Status Mirror::ShowSharing(PostgresSession& session, const pb::Access& access) {
-  Progress next{.wanted = std::to_string(access.serial())};
-  if (next.wanted == groups_.wanted && groups_.obstacles.empty()) return {};
-  SC_TRY(ShowGroups(session, access, next.obstacles));
-  if (withdrawn_is_known_ || access.shared().empty()) {
-    pb::Access remaining = access;
-    for (pb::Shared& shared : *remaining.mutable_shared()) SC_TRY(withdrawn_.DeleteFrom(shared));
-    SC_TRY(ShowShared(session, remaining, next.obstacles));
-  } else {
+Status Mirror::ShowSharing(SqlTransaction& transaction, const pb::Access& access,
+                           Obstacles& obstacles) const {
+  SC_TRY(RetireShared(transaction, access));
+  if (!withdrawn_is_known_) {
     for (const pb::Shared& shared : access.shared())
-      next.obstacles.emplace(cluster::SharedSubject(shared), withdrawn_is_known_.error());
+      Note(obstacles, cluster::SharedSubject(shared), withdrawn_is_known_);
+    return {};
   }
-  groups_ = std::move(next);
-  return {};
+  pb::Access remaining = access;
+  for (pb::Shared& shared : *remaining.mutable_shared()) SC_TRY(withdrawn_.DeleteFrom(shared));
+  return ShowShared(transaction, remaining, obstacles);
 }
 
 Result<bool> Mirror::UpdateWithdrawn(net::Network& network, const pb::State& state) {
   const Result<bool> changed = withdrawn_.Update(network, state);
   withdrawn_is_known_ = changed.transform([](bool) {});
-  if (changed.value_or(true)) groups_.wanted.clear();
+  if (changed.value_or(true)) shared_.wanted.clear();
   return changed;
 }
 
 Status Mirror::Admit(PostgresSession& session, std::uint64_t serial) {
   if (admitted_ == serial) return {};
-  SC_TRY(session.Insist(std::format("ALTER SERVER shellcube VERSION '{}'", serial)));
+  SC_TRY(session.Insist(Admission(serial)));
   admitted_ = serial;
   return {};
 }
@@ -272,7 +186,7 @@ Obstacles Mirror::obstacles() const {
   Obstacles all = tables_.obstacles;
   all.insert(settings_.begin(), settings_.end());
   all.insert(users_.obstacles.begin(), users_.obstacles.end());
-  all.insert(groups_.obstacles.begin(), groups_.obstacles.end());
+  all.insert(shared_.obstacles.begin(), shared_.obstacles.end());
   return all;
 }
 
@@ -281,11 +195,9 @@ Status CheckNameIsFree(PostgresSession& session, const std::string& subject) {
   const bool is_table = absl::ConsumePrefix(&name, cluster::TableSubject(""));
   if (!is_table && !absl::ConsumePrefix(&name, cluster::UserSubject("")))
     absl::ConsumePrefix(&name, cluster::GroupSubject(""));
-  const bool is_ours =
-      is_table
-          ? std::ranges::contains(SC_TRY(ListForeignTables(session)), name, &ForeignTable::name)
-          : SC_TRY(ReadLabels(session, kUserLabels)).contains(std::string(name)) ||
-                SC_TRY(IsGroup(session, name));
+  const bool is_ours = is_table ? std::ranges::contains(SC_TRY(ListForeignTables(session)), name,
+                                                        &ForeignTable::name)
+                                : SC_TRY(ListRoles(session)).contains(std::string(name));
   if (is_ours) return {};
   const std::string trial =
       is_table
@@ -293,10 +205,9 @@ Status CheckNameIsFree(PostgresSession& session, const std::string& subject) {
           : std::format("CREATE ROLE {0}; CREATE SCHEMA AUTHORIZATION {0}", session.Name(name));
   SC_TRY(session.Run("BEGIN"));
   const Status vacated = is_table ? Status() : VacateSchema(session, std::string(name));
-  auto made = WithClashNamed(vacated.and_then([&] { return session.Run(trial); }), subject);
+  const auto made = vacated.and_then([&] { return session.Run(trial); });
   SC_TRY(session.Run("ROLLBACK"));
-  SC_TRY(std::move(made));
-  return {};
+  return WithClashNamed(made.transform([](const auto&) {}), subject);
 }
 
 }  // namespace shellcube::gateway

@@ -8,8 +8,7 @@
 
 #include "base/error.h"
 #include "cluster/catalog/shared.h"
-#include "gateway/postgres/groups.h"
-#include "gateway/postgres/postgres_session.h"
+#include "gateway/postgres/sql_transaction.h"
 #include "proto/access.pb.h"
 #include "proto/state.pb.h"
 
@@ -32,9 +31,10 @@ class Mirror {
   Result<bool> UpdateWithdrawn(net::Network& network, const pb::State& state);
   [[nodiscard]] const cluster::Withdrawn& withdrawn() const { return withdrawn_; }
 
-  // Each user gets a schema of the same name for views. Once no role has a right that `access`
-  // lacks, its serial becomes the foreign server's version, for which analysts' statements wait:
-  // see postgres/session/rights.h. Requires: ShowTables has had `state`.
+  // Changes roles, memberships, grants, policies and what is shared in one transaction, which
+  // leaves nobody a right that `access` lacks. In it the serial becomes the foreign server's
+  // version, for which analysts' statements wait: see postgres/session/rights.h.
+  // Requires: ShowTables has had `state`.
   Status ShowUsers(PostgresSession& session, const pb::Access& access, const pb::State& state);
 
   // Shows the state's copy of the users, if that is known to
@@ -55,16 +55,15 @@ class Mirror {
     Obstacles obstacles;
   };
 
-  Result<bool> ShowRoles(PostgresSession& session, const pb::Access& access,
-                         const pb::State& state);
-  Status ShowSharing(PostgresSession& session, const pb::Access& access);
+  Status ShowSharing(SqlTransaction& transaction, const pb::Access& access,
+                     Obstacles& obstacles) const;
+  Status ClearAway(PostgresSession& session);
   Status Admit(PostgresSession& session, std::uint64_t serial);
 
   Progress tables_;
   bool any_set_aside_ = false;
   Progress users_;
-  std::string users_but_policies_;  // What users_ last wanted, less the policies.
-  Progress groups_;
+  Progress shared_;
   cluster::Withdrawn withdrawn_;
   Status withdrawn_is_known_ = Fail(code::kUnavailable, "the withdrawn have not been listed yet");
   std::optional<std::uint64_t> serial_;  // Of the users, once read from PostgreSQL. 0 is unknown.

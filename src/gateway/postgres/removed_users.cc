@@ -5,7 +5,6 @@
 namespace shellcube::gateway {
 namespace {
 
-constexpr std::string_view kRemovedLabel = "Removed Shellcube user ";
 // With the token and the rest, the role's new name then fits PostgreSQL's 63 bytes.
 constexpr std::size_t kNameBytesKept = 38;
 
@@ -21,55 +20,109 @@ constexpr std::string_view kObjects = R"(
       AND nspowner = role.oid AND classid <> 'pg_default_acl'::regclass
   ORDER BY 1)";
 
-// Statements that take back what the role was given of others' tables, views and roles. Its views
-// would otherwise go on reading them.
+// Statements that take back what the role was given of others' objects. Its views would otherwise
+// go on reading them. Only whoever passed a right on can take it back, even from a superuser.
 constexpr std::string_view kRevocations = R"(
-  SELECT format('REVOKE ALL ON %s FROM %s CASCADE;', objid::regclass, refobjid::regrole)
-    FROM pg_shdepend JOIN pg_database d ON d.oid = dbid AND datname = current_database()
-    WHERE refobjid = {0}::regrole AND deptype = 'a' AND classid = 'pg_class'::regclass
-  UNION SELECT format('REVOKE %s FROM %s GRANTED BY %s CASCADE;', roleid::regrole, member::regrole,
-                      grantor::regrole)
-    FROM pg_auth_members WHERE member = {0}::regrole)";
+  WITH given AS (
+    SELECT classid, objid, objsubid FROM pg_shdepend JOIN pg_database d ON d.oid = dbid
+    WHERE datname = current_database() AND refobjid = {0}::regrole AND deptype = 'a'),
+  lists(object, list, owner) AS (
+    SELECT format('ON %s', oid::regclass), relacl, relowner FROM pg_class
+      WHERE (tableoid, oid, 0) IN (TABLE given)
+    UNION ALL SELECT format('(%I) ON %s', attname, oid::regclass), attacl, relowner
+      FROM pg_class c JOIN pg_attribute ON attrelid = oid
+      WHERE (c.tableoid, oid, attnum) IN (TABLE given) AND relkind <> 'f'
+    UNION ALL SELECT format('ON ROUTINE %s', oid::regprocedure), proacl, proowner FROM pg_proc
+      WHERE (tableoid, oid, 0) IN (TABLE given)
+    UNION ALL SELECT format('ON SCHEMA %I', nspname), nspacl, nspowner FROM pg_namespace
+      WHERE (tableoid, oid, 0) IN (TABLE given))
+  SELECT DISTINCT grantor = owner,
+    format('SET LOCAL ROLE %s; REVOKE ALL %s FROM %s CASCADE; RESET ROLE',
+           CASE grantor WHEN owner THEN 'NONE' ELSE grantor::regrole::text END, object,
+           grantee::regrole)
+  FROM lists, aclexplode(list) WHERE grantee = {0}::regrole ORDER BY 1)";
+constexpr std::string_view kMemberships = R"(
+  SELECT format('REVOKE %s FROM %s GRANTED BY %s CASCADE;', roleid::regrole, member::regrole,
+                grantor::regrole)
+  FROM pg_auth_members WHERE {0}::regrole IN (member, roleid))";
 
 Result<PostgresSession::Rows> ObjectsOf(PostgresSession& session, std::string_view role) {
   return session.Run(std::format(kObjects, session.Literal(role)));
 }
 
-Status ShutOut(PostgresSession& session, const std::string& user) {
-  const std::string name = session.Name(user);
-  std::string sql = std::format("ALTER ROLE {} NOLOGIN PASSWORD NULL;", name);
-  for (const auto& row : SC_TRY(session.Run(std::format(kRevocations, session.Literal(name))))) {
-    sql += row[0];
-  }
-  SC_TRY(session.Insist(sql));
-  SC_TRY(session.Run(
-      std::format("SELECT pg_terminate_backend(pid, 2000) FROM pg_stat_activity WHERE usename = {}",
-                  session.Literal(user))));
-  return {};
+std::string RemovedLabel(std::string_view token) {
+  return Role{.kind = Role::kRemovedUser, .token = std::string(token)}.Label();
+}
+
+// A user who came back with a backup may be removed a second time.
+Result<std::string> NameOnceRemoved(PostgresSession& session, const std::string& name,
+                                    const std::string& token) {
+  const std::string usual = std::format("{}_removed_{}", name.substr(0, kNameBytesKept), token);
+  const PostgresSession::Rows other =
+      SC_TRY(session.Run(std::format("SELECT {}::regrole::oid FROM pg_roles WHERE rolname = {}",
+                                     session.Literal(session.Name(name)), session.Literal(usual))));
+  if (other.empty()) return usual;
+  return std::format("{}_removed_{}", name.substr(0, kNameBytesKept), other[0][0]);
 }
 
 }  // namespace
 
-Status RemoveUser(PostgresSession& session, const std::string& name, std::string_view token) {
-  SC_TRY(ShutOut(session, name));
-  const std::string role = session.Name(name);
-  if (SC_TRY(ObjectsOf(session, name)).empty() &&
-      session.Run(std::format("DROP OWNED BY {0} RESTRICT; DROP ROLE {0}", role))) {
-    return {};
+Status RemoveRole(SqlTransaction& transaction, const std::string& name, Role role) {
+  PostgresSession& session = transaction.session();
+  const std::string quoted = session.Name(name);
+  for (const auto& row : SC_TRY(session.Run(std::format(kRevocations, session.Literal(quoted))))) {
+    // Whoever passed it on may no longer reach the object. The role reads no facts by it anyway.
+    const Status revoked = transaction.TryChange(row[1]);
+    if (row[0] == "t") SC_TRY(revoked);
   }
-  SC_TRY(session.Insist(std::format(
-      "COMMENT ON ROLE {0} IS {1}; ALTER ROLE {0} RENAME TO {2}", role,
-      session.Literal(std::format("{}{}", kRemovedLabel, token)),
-      session.Name(std::format("{}_removed_{}", name.substr(0, kNameBytesKept), token)))));
+  std::string sql;
+  for (const auto& row : SC_TRY(session.Run(std::format(kMemberships, session.Literal(quoted)))))
+    sql += row[0];
+  role.kind = role.kind == Role::kUser ? Role::kRemovedUser : Role::kRemovedGroup;
+  const std::string new_name = session.Name(SC_TRY(NameOnceRemoved(session, name, role.token)));
+  sql += std::format(
+      "ALTER ROLE {0} NOLOGIN PASSWORD NULL; COMMENT ON ROLE {0} IS {1}; "
+      "ALTER ROLE {0} RENAME TO {2};",
+      quoted, session.Literal(role.Label()), new_name);
+  if (role.kind == Role::kRemovedGroup &&
+      !SC_TRY(session.Run("SELECT FROM pg_namespace WHERE nspname = " + session.Literal(name)))
+           .empty()) {
+    sql += std::format("ALTER SCHEMA {} RENAME TO {}", quoted, new_name);
+  }
+  return transaction.Change(sql);
+}
+
+Status ClearAwayUsers(PostgresSession& session) {
+  for (const auto& [name, role] : SC_TRY(ListRoles(session))) {
+    if (role.kind != Role::kRemovedUser) continue;
+    SC_TRY(session.Run(std::format(
+        "SELECT pg_terminate_backend(pid, 2000) FROM pg_stat_activity WHERE usename = {}",
+        session.Literal(name))));
+    if (!SC_TRY(ObjectsOf(session, name)).empty()) continue;
+    std::ignore =
+        session.Run(std::format("DROP OWNED BY {0} RESTRICT; DROP ROLE {0}", session.Name(name)));
+  }
   return {};
+}
+
+Result<bool> ClearAwayGroups(PostgresSession& session) {
+  bool any_left = false;
+  for (const auto& [name, role] : SC_TRY(ListRoles(session))) {
+    if (role.kind != Role::kRemovedGroup) continue;
+    any_left |=
+        !session.Run(std::format("SET LOCAL lock_timeout = 10; DROP SCHEMA IF EXISTS {0} CASCADE;"
+                                 "DROP OWNED BY {0}; DROP ROLE {0}",
+                                 session.Name(name)));
+  }
+  return any_left;
 }
 
 Result<pb::Leftovers> LeftoversOf(PostgresSession& session, std::string_view token) {
   pb::Leftovers left;
-  for (const auto& role : SC_TRY(
-           session.Run(std::format("SELECT rolname, oid::regrole FROM pg_roles WHERE "
-                                   "shobj_description(oid, 'pg_authid') = {}",
-                                   session.Literal(std::format("{}{}", kRemovedLabel, token)))))) {
+  for (const auto& role :
+       SC_TRY(session.Run(std::format("SELECT rolname, oid::regrole FROM pg_roles WHERE "
+                                      "shobj_description(oid, 'pg_authid') = {}",
+                                      session.Literal(RemovedLabel(token)))))) {
     left.set_owner(role[1]);
     for (const auto& object : SC_TRY(ObjectsOf(session, role[0]))) left.add_objects(object[0]);
   }
@@ -80,7 +133,7 @@ Status VacateSchema(PostgresSession& session, const std::string& name) {
   for (const auto& owner : SC_TRY(session.Run(std::format(
            "SELECT nspowner::regrole FROM pg_namespace "
            "WHERE nspname = {} AND starts_with(shobj_description(nspowner, 'pg_authid'), {})",
-           session.Literal(name), session.Literal(kRemovedLabel))))) {
+           session.Literal(name), session.Literal(RemovedLabel("")))))) {
     SC_TRY(session.Run(std::format("ALTER SCHEMA {} RENAME TO {}", session.Name(name), owner[0])));
   }
   return {};

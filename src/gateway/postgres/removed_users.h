@@ -1,4 +1,4 @@
-// What becomes of a removed analyst's role. Nothing that anyone made is dropped with it.
+// What becomes of a removed analyst's or group's role. Nothing that anyone made is dropped with it.
 //
 // If the analyst owns anything, the role stays under another name, with no login and no right to
 // any facts. Giving the objects to the administrator would run their views with a superuser's
@@ -9,13 +9,19 @@
 #include <string_view>
 
 #include "base/error.h"
-#include "gateway/postgres/postgres_session.h"
+#include "gateway/postgres/roles.h"
 #include "proto/sessions.pb.h"
 
 namespace shellcube::gateway {
 
-// Ends the user's sessions too.
-Status RemoveUser(PostgresSession& session, const std::string& name, std::string_view token);
+// Takes its login, its grants and its memberships, and frees its name. No reader holds this up.
+Status RemoveRole(SqlTransaction& transaction, const std::string& name, Role role);
+
+// Ends the sessions of removed users, and drops those who own nothing.
+Status ClearAwayUsers(PostgresSession& session);
+
+// Drops removed groups whose schemas no transaction holds. Returns whether any is left.
+Result<bool> ClearAwayGroups(PostgresSession& session);
 
 Result<pb::Leftovers> LeftoversOf(PostgresSession& session, std::string_view token);
 

@@ -1,7 +1,6 @@
 #include "postgres/session/policies.h"
 
 #include <map>
-#include <set>
 
 #include "cluster/catalog/policies.h"
 
@@ -25,12 +24,12 @@ std::uint64_t loaded_after = 0;  // That many.
 
 PoliciesPtr latest;
 std::tuple<std::uint64_t, Oid, Oid> latest_for;  // A load, and the session's two roles.
-TimestampTz changed = 0;
 
 // Those, other than the session's user, in whose name this transaction has prepared a call of a
 // SECURITY DEFINER function. PostgreSQL keeps no stack of users, and ANALYZE or REFRESH becomes a
 // table's owner without telling any hook.
 std::set<Oid> callers;
+DefinerCalls calls;
 object_access_hook_type next_access = nullptr;
 
 void Load() {
@@ -73,6 +72,7 @@ bool HasOneLike(const Policies& policies, const pb::Policy& policy) {
 
 bool LendsMore(Oid role, const pb::TableSchema& table) {
   if (by_role.empty() || role == GetSessionUserId()) return false;
+  if (IsRemoved(role)) return true;
   return std::ranges::any_of(std::views::values(PoliciesOf(role)), [&](const pb::Policy& policy) {
     return cluster::Restricts(policy, table) && !HasOneLike(*latest, policy);
   });
@@ -87,16 +87,25 @@ Oid NarrowestOf(Oid user, const pb::TableSchema& table) {
 
 void NoteCaller(ObjectAccessType access, Oid catalog, Oid object, int part, void* argument) {
   if (next_access != nullptr) next_access(access, catalog, object, part, argument);
-  if (access != OAT_FUNCTION_EXECUTE || GetUserId() == GetOuterUserId()) return;
+  if (access != OAT_FUNCTION_EXECUTE) return;
   HeapTuple row = SearchSysCache1(PROCOID, ObjectIdGetDatum(object));
   if (row == nullptr) return;
   const bool is_definer = reinterpret_cast<Form_pg_proc>(GETSTRUCT(row))->prosecdef;
   ReleaseSysCache(row);
-  if (is_definer) Entered([] { callers.insert(GetUserId()); });
+  if (!is_definer) return;
+  // An aggregate's functions are called by its owner's right.
+  const bool is_by_own_right =
+      object_aclcheck(catalog, object, GetUserId(), ACL_EXECUTE) == ACLCHECK_OK;
+  Entered([&] {
+    if (GetUserId() != GetOuterUserId()) callers.insert(GetUserId());
+    if (is_by_own_right) calls.emplace(object, GetUserId());
+  });
 }
 
 void ForgetCallers(XactEvent event, void* /*argument*/) {
-  if (event == XACT_EVENT_COMMIT || event == XACT_EVENT_ABORT) callers.clear();
+  if (event != XACT_EVENT_COMMIT && event != XACT_EVENT_ABORT) return;
+  callers.clear();
+  calls.clear();
 }
 
 }  // namespace
@@ -115,7 +124,7 @@ bool Policies::Restrict(const pb::TableSchema& table) const {
 
 // The outer user differs only after SET ROLE, which is how an administrator tries a policy out.
 const PoliciesPtr& LatestPolicies() {
-  while (!ArePoliciesFresh()) Load();
+  while (loaded_after != invalidations) Load();
   const std::tuple wanted(loaded_after, GetSessionUserId(), GetOuterUserId());
   if (latest_for == wanted) return latest;
   const auto& of_session = PoliciesOf(GetSessionUserId());
@@ -125,19 +134,23 @@ const PoliciesPtr& LatestPolicies() {
   pb::Policies all;
   for (const pb::Policy& policy : std::views::values(both)) *all.add_policies() = policy;
   if (!latest || latest->bytes() != all.SerializeAsString()) {
-    if (latest) changed = GetCurrentStatementStartTimestamp();
     latest = std::make_shared<Policies>(all.SerializeAsString());
   }
   latest_for = wanted;
   return latest;
 }
 
-TimestampTz WhenPoliciesChanged() { return changed; }
+bool IsRemoved(Oid role) { return !by_role.empty() && PoliciesOf(role).contains(""); }
 
-bool ArePoliciesFresh() { return loaded_after == invalidations; }
+const DefinerCalls& PreparedDefinerCalls() { return calls; }
 
 void CheckLendsNoMore(Oid role, const pb::TableSchema& table) {
   if (!LendsMore(role, table)) return;
+  if (IsRemoved(role)) {
+    Raise(ERRCODE_INSUFFICIENT_PRIVILEGE,
+          psprintf("a view or function of \"%s\" can't read \"%s\", since its owner was removed",
+                   GetUserNameFromId(role, false), table.name().c_str()));
+  }
   Raise(ERRCODE_INSUFFICIENT_PRIVILEGE,
         psprintf("a view or function of \"%s\" can't read \"%s\" for you, since its owner is "
                  "under a policy that you are not",
@@ -156,8 +169,7 @@ bool RunsForNarrowerUser(const pb::TableSchema& table) {
 void InstallPolicyHooks() {
   next_access = std::exchange(object_access_hook, NoteCaller);
   RegisterXactCallback(ForgetCallers, nullptr);
-  CacheRegisterSyscacheCallback(
-      FOREIGNDATAWRAPPEROID, [](Datum, int, uint32) { ++invalidations; }, 0);
+  CacheRegisterSyscacheCallback(FOREIGNSERVEROID, [](Datum, int, uint32) { ++invalidations; }, 0);
 }
 
 }  // namespace shellcube::postgres

@@ -4,6 +4,8 @@
 // Snapshot::Run sends them with every request, so no path to the facts goes round them.
 #pragma once
 
+#include <set>
+
 #include "postgres/server.h"
 
 namespace shellcube::postgres {
@@ -32,13 +34,15 @@ using PoliciesPtr = std::shared_ptr<const Policies>;
 // The session's, as far as this backend has been told of changes. It is the same object until they
 // change. What reads facts must use StatementPolicies instead.
 const PoliciesPtr& LatestPolicies();
-// The start of the statement in which LatestPolicies last changed, or 0.
-TimestampTz WhenPoliciesChanged();
-// Whether no change has been told since LatestPolicies was last called.
-bool ArePoliciesFresh();
+// Whether the role is that of a removed user. Requires: LatestPolicies has been called.
+bool IsRemoved(Oid role);
 
-// Raises if `role` is under a policy on the table that the session is not. Its view or function
-// would otherwise pass on more than it may read itself.
+// Each SECURITY DEFINER function that this transaction has prepared a call of, and for which user.
+using DefinerCalls = std::set<std::pair<Oid, Oid>>;
+const DefinerCalls& PreparedDefinerCalls();
+
+// Raises if `role` is under a policy on the table that the session is not, or was removed. Its view
+// or function would otherwise pass on more than it may read itself.
 void CheckLendsNoMore(Oid role, const pb::TableSchema& table);
 
 // The same for `user`, and for whoever may have called the SECURITY DEFINER function that is

@@ -1,12 +1,15 @@
 #include "postgres/session/rights.h"
 
 #include "cluster/catalog/rights_lease.h"
+#include "gateway/set_aside_name.h"
 #include "postgres/nodes.h"
 #include "postgres/plan/small_counts.h"
 
 extern "C" {
+#include <access/genam.h>
+#include <catalog/pg_foreign_server.h>
+#include <storage/lmgr.h>
 #include <utils/inval.h>
-#include <utils/portal.h>
 }
 
 namespace shellcube::postgres {
@@ -28,60 +31,211 @@ bool StillExists(Oid relation) {
   return Snapshot::Latest().tables && FindTable(*Snapshot::Latest().tables, relation) != nullptr;
 }
 
-// The foreign table of a held cursor may be gone.
-bool MayBeFacts(const RangeTblEntry& entry) {
-  return entry.perminfoindex != 0 && entry.relkind == RELKIND_FOREIGN_TABLE &&
-         (TableIdOf(entry.relid) || get_rel_relkind(entry.relid) == '\0');
+// The transaction that last changed the rights, by no cache. Invalid in another database.
+TransactionId LastChange() {
+  InvalidateCatalogSnapshot();
+  Relation servers = table_open(ForeignServerRelationId, AccessShareLock);
+  SysScanDesc scan = systable_beginscan(servers, InvalidOid, false, nullptr, 0, nullptr);
+  TransactionId change = InvalidTransactionId;
+  while (HeapTuple row = systable_getnext(scan)) {
+    if (namestrcmp(&reinterpret_cast<Form_pg_foreign_server>(GETSTRUCT(row))->srvname,
+                   "shellcube") == 0)
+      change = HeapTupleHeaderGetXmin(row->t_data);
+  }
+  systable_endscan(scan);
+  table_close(servers, AccessShareLock);
+  return change;
 }
 
-void CheckTable(const PlannedStmt& plan, RangeTblEntry& entry, Oid user, const Policies& policies) {
-  if (!StillExists(entry.relid)) {
-    Raise(ERRCODE_UNDEFINED_TABLE, "a table that the statement reads has been dropped",
-          "If another has taken its name, run the statement again in a new transaction.");
+// Runs `check` until it has seen one state of the rights throughout. A commit can be seen before
+// its invalidations are sent, which is sure only once its transaction has given up its lock.
+void UnderOneState(absl::FunctionRef<void()> check) {
+  static TransactionId known = InvalidTransactionId;
+  for (TransactionId change = LastChange(); TransactionIdIsValid(change);) {
+    if (change != known && !TransactionIdIsCurrentTransactionId(change) &&
+        !ConditionalXactLockTableWait(change, false)) {
+      InvalidateSystemCaches();
+    }
+    AcceptInvalidationMessages();
+    known = change;
+    check();
+    change = LastChange();
+    if (change == known) return;
   }
-  RTEPermissionInfo needed = *getRTEPermissionInfo(plan.permInfos, &entry);
+}
+
+[[noreturn]] void RaiseDropped() {
+  Raise(ERRCODE_UNDEFINED_TABLE, "a table that the statement reads has been dropped",
+        "If another has taken its name, run the statement again in a new transaction.");
+}
+
+// Whether a right that the cluster gives may lead to it. A login is such a right.
+bool IsGuarded(Oid relation) {
+  return relation >= FirstNormalObjectId && !isTempNamespace(get_rel_namespace(relation));
+}
+
+bool IsShared(Oid relation) {
+  HeapTuple row = SearchSysCache1(RELOID, ObjectIdGetDatum(relation));
+  if (row == nullptr) return false;
+  const Oid owner = reinterpret_cast<Form_pg_class>(GETSTRUCT(row))->relowner;
+  ReleaseSysCache(row);
+  return owner == get_role_oid("shellcube keeper", true);
+}
+
+bool IsSetAside(Oid relation) {
+  char* name = get_rel_name(relation);
+  const std::string_view prefix = gateway::kSetAside;
+  const bool is_it =
+      std::string_view(name).starts_with(prefix) && atooid(name + prefix.size()) == relation;
+  pfree(name);
+  return is_it;
+}
+
+// To an older snapshot a new table looks empty. Its row type is as old as its first rows.
+void CheckSnapshotHas(Oid relation) {
+  if (!ActiveSnapshotSet() || get_rel_relkind(relation) != RELKIND_RELATION) return;
+  HeapTuple row = SearchSysCache1(TYPEOID, ObjectIdGetDatum(get_rel_type_id(relation)));
+  if (row == nullptr) RaiseDropped();
+  const TransactionId maker = HeapTupleHeaderGetXmin(row->t_data);
+  ReleaseSysCache(row);
+  if (!TransactionIdIsCurrentTransactionId(maker) &&
+      XidInMVCCSnapshot(maker, GetActiveSnapshot())) {
+    Raise(ERRCODE_UNDEFINED_TABLE,
+          psprintf("\"%s\" was shared after this transaction began", get_rel_name(relation)),
+          "Run the statement again in a new transaction.");
+  }
+}
+
+void CheckRelation(RTEPermissionInfo needed, Oid user) {
+  const Oid relation = needed.relid;
+  if (TableIdOf(relation) ? !StillExists(relation) : IsShared(relation) && IsSetAside(relation))
+    RaiseDropped();
   if (!OidIsValid(needed.checkAsUser)) needed.checkAsUser = user;
   if (!ExecCheckOneRelPerms(&needed)) {
-    aclcheck_error(ACLCHECK_NO_PRIV, OBJECT_FOREIGN_TABLE, get_rel_name(entry.relid));
+    aclcheck_error(ACLCHECK_NO_PRIV, get_relkind_objtype(get_rel_relkind(relation)),
+                   get_rel_name(relation));
   }
-  if (policies.min_participants() != 0 && !IsMasked(needed, policies.min_participants()))
-    RefuseUnmasked("a function that is inlined, or a plan from before the limit");
-  // A plan doesn't say which view leads to which table.
-  const pb::TableSchema& schema =
-      FindTable(*Snapshot::Latest().tables, entry.relid)->description().schema();
-  CheckCallersLendNoMore(user, schema);
+}
+
+void CheckCalls(const DefinerCalls& calls) {
+  for (const auto& [function, user] : calls) {
+    bool is_missing = false;
+    if (object_aclcheck_ext(ProcedureRelationId, function, user, ACL_EXECUTE, &is_missing) !=
+            ACLCHECK_OK &&
+        !is_missing) {
+      aclcheck_error(ACLCHECK_NO_PRIV, OBJECT_FUNCTION, get_func_name(function));
+    }
+  }
+}
+
+// The gateway ends a removed user's sessions only after its commit.
+void CheckLogin() {
+  if (IsAdministrator()) return;
+  LatestPolicies();
+  if (IsRemoved(GetSessionUserId()))
+    Raise(ERRCODE_INSUFFICIENT_PRIVILEGE, "your user has been removed");
+}
+
+const pb::TableSchema& SchemaOf(Oid relation) {
+  return FindTable(*Snapshot::Latest().tables, relation)->description().schema();
+}
+
+// A plan doesn't say which view leads to which table.
+void ForEachLender(const PlannedStmt& plan, Oid table, absl::FunctionRef<void(Oid)> visit) {
   for (const auto* other : Each<RTEPermissionInfo>(plan.permInfos)) {
     if (OidIsValid(other->checkAsUser) &&
-        (other->relid == entry.relid || get_rel_relkind(other->relid) == RELKIND_VIEW)) {
-      CheckLendsNoMore(other->checkAsUser, schema);
+        (other->relid == table || get_rel_relkind(other->relid) == RELKIND_VIEW)) {
+      visit(other->checkAsUser);
     }
   }
 }
 
-ProcessUtility_hook_type next_utility = nullptr;
+void CheckFacts(const PlannedStmt& plan, const RTEPermissionInfo& needed, Oid user) {
+  CheckRelation(needed, user);
+  const std::uint32_t least = LatestPolicies()->min_participants();
+  if (least != 0 && !IsMasked(needed, least))
+    RefuseUnmasked("a function that is inlined, or a plan from before the limit");
+  if (IsMasked(needed, least + 1)) {
+    ResetPlanCache();
+    RaisePoliciesChanged();
+  }
+  const pb::TableSchema& schema = SchemaOf(needed.relid);
+  CheckCallersLendNoMore(user, schema);
+  ForEachLender(plan, needed.relid, [&](Oid lender) { CheckLendsNoMore(lender, schema); });
+}
 
-void CheckHeldCursor(const char* name) {
-  const PortalData* portal = GetPortalByName(name);
-  if (portal == nullptr || portal->queryDesc != nullptr) return;
-  for (const auto* plan : Each<PlannedStmt>(portal->stmts)) {
-    if (std::ranges::none_of(Each<RangeTblEntry>(plan->rtable),
-                             [](const RangeTblEntry* entry) { return MayBeFacts(*entry); })) {
+void CheckAllButFacts(const PlannedStmt& plan, Oid user) {
+  CheckLogin();
+  if (InLocalUserIdChange()) CheckCalls(PreparedDefinerCalls());
+  for (const auto* needed : Each<RTEPermissionInfo>(plan.permInfos)) {
+    if (!IsGuarded(needed->relid) || TableIdOf(needed->relid)) continue;
+    CheckRelation(*needed, user);
+    if (IsShared(needed->relid)) CheckSnapshotHas(needed->relid);
+  }
+}
+
+// With `policies`, the plan's fact tables too.
+void NoteReads(const PlannedStmt& plan, Oid user, const PoliciesPtr* policies) {
+  ForEachRunningPortal([&](PortalReads& reads) {
+    reads.confirmed_in = GetCurrentStatementStartTimestamp();
+    if (InLocalUserIdChange())
+      reads.calls.insert(PreparedDefinerCalls().begin(), PreparedDefinerCalls().end());
+    for (const auto* needed : Each<RTEPermissionInfo>(plan.permInfos)) {
+      const Oid relation = needed->relid;
+      const bool is_facts = TableIdOf(relation).has_value();
+      if ((needed->requiredPerms & ACL_SELECT) == 0 || !IsGuarded(relation) ||
+          (is_facts && policies == nullptr)) {
+        continue;
+      }
+      if (is_facts) {
+        if (!reads.policies) {
+          reads.policies = *policies;
+          reads.outer_user = GetOuterUserId();
+        }
+        // The administrator's function may try out one role after another.
+        if (reads.outer_user == GetOuterUserId() && reads.policies->bytes() != (*policies)->bytes())
+          RaisePoliciesChanged();
+        reads.lenders.emplace(relation, user);
+        ForEachLender(plan, relation, [&](Oid lender) { reads.lenders.emplace(relation, lender); });
+      }
+      const bool is_clusters = is_facts || IsShared(relation);
+      PortalReads::Read read{.relation = relation,
+                             .user = OidIsValid(needed->checkAsUser) ? needed->checkAsUser : user,
+                             .is_clusters = is_clusters};
+      for (int bit = -1; (bit = bms_next_member(needed->selectedCols, bit)) >= 0;)
+        read.columns.push_back(bit);
+      reads.relations.insert(std::move(read));
+    }
+  });
+}
+
+void CheckReads(const PortalReads& reads) {
+  CheckLogin();
+  CheckCalls(reads.calls);
+  for (const PortalReads::Read& read : reads.relations) {
+    if (get_rel_relkind(read.relation) == '\0') {
+      if (read.is_clusters) RaiseDropped();
       continue;
     }
-    CatchUpWithRights(Snapshot::Clock::now());
-    CheckRights(*plan, GetUserId());
-    if (portal->creation_time < WhenPoliciesChanged()) RaisePoliciesChanged();
+    RTEPermissionInfo needed{.relid = read.relation, .requiredPerms = ACL_SELECT};
+    for (const int bit : read.columns)
+      needed.selectedCols = bms_add_member(needed.selectedCols, bit);
+    CheckRelation(needed, read.user);
+    bms_free(needed.selectedCols);
+  }
+  if (!reads.policies) return;
+  if (reads.policies->bytes() != LatestPolicies()->bytes()) RaisePoliciesChanged();
+  for (const auto& [table, lender] : reads.lenders) {
+    if (!StillExists(table)) RaiseDropped();
+    CheckLendsNoMore(lender, SchemaOf(table));
   }
 }
 
-void RunUtility(PlannedStmt* plan, const char* source, bool read_only,
-                ProcessUtilityContext context, ParamListInfo parameters,
-                QueryEnvironment* environment, DestReceiver* receiver,
-                QueryCompletion* completion) {
-  if (IsA(plan->utilityStmt, FetchStmt)) {
-    Entered([&] { CheckHeldCursor(castNode(FetchStmt, plan->utilityStmt)->portalname); });
-  }
-  next_utility(plan, source, read_only, context, parameters, environment, receiver, completion);
+// The gateway's own session must never wait for the gateway. A worker's leader has waited for it.
+void CatchUpAsAnalyst(Snapshot::Clock::time_point since) {
+  if (MyProcPort != nullptr && !IsAdministrator() &&
+      GetForeignServerByName("shellcube", true) != nullptr)
+    CatchUpWithRights(since);
 }
 
 }  // namespace
@@ -110,18 +264,54 @@ void CatchUpWithRights(Snapshot::Clock::time_point since) {
   if (!IsAdministrator()) AwaitSerial(Snapshot::Latest().access_serial);
 }
 
-// Grants and policies are changed in separate transactions, in an order that is safe only for one
-// who sees them all up to some moment.
 const PoliciesPtr& CheckRights(const PlannedStmt& plan, Oid user) {
-  while (true) {
-    const PoliciesPtr& policies = LatestPolicies();
-    AcceptInvalidationMessages();
-    for (auto* entry : Each<RangeTblEntry>(plan.rtable)) {
-      if (MayBeFacts(*entry)) CheckTable(plan, *entry, user, *policies);
+  const PoliciesPtr* policies = &LatestPolicies();
+  UnderOneState([&] {
+    CheckAllButFacts(plan, user);
+    for (const auto* needed : Each<RTEPermissionInfo>(plan.permInfos)) {
+      if (TableIdOf(needed->relid)) CheckFacts(plan, *needed, user);
     }
-    AcceptInvalidationMessages();
-    if (ArePoliciesFresh()) return policies;
-  }
+    policies = &LatestPolicies();
+  });
+  NoteReads(plan, user, policies);
+  return *policies;
+}
+
+void ConfirmAllButFacts(const PlannedStmt& plan, Snapshot::Clock::time_point since) {
+  if (!plan.parallelModeNeeded && std::ranges::none_of(Each<RTEPermissionInfo>(plan.permInfos),
+                                                       IsGuarded, &RTEPermissionInfo::relid))
+    return;
+  CatchUpAsAnalyst(since);
+  UnderOneState([&] { CheckAllButFacts(plan, GetUserId()); });
+  NoteReads(plan, GetUserId(), nullptr);
+}
+
+void ConfirmTable(Oid relation) {
+  if (!IsGuarded(relation) || TableIdOf(relation)) return;
+  CatchUpAsAnalyst(Snapshot::Clock::now());
+  UnderOneState([&] {
+    CheckLogin();
+    if (!IsShared(relation)) return;
+    if (IsSetAside(relation)) RaiseDropped();
+    CheckSnapshotHas(relation);
+  });
+}
+
+void ConfirmPortal(Portal portal) {
+  PortalReads* reads = ReadsOf(portal);
+  if (reads == nullptr || reads->relations.empty()) return;
+  (reads->policies ? CatchUpWithRights : CatchUpAsAnalyst)(Snapshot::Clock::now());
+  UnderOneState([&] { CheckReads(*reads); });
+  reads->confirmed_in = GetCurrentStatementStartTimestamp();
+  // Its rows become those of whatever fetches them.
+  ForEachRunningPortal([&](PortalReads& other) {
+    if (&other != reads) other.Add(*reads);
+  });
+}
+
+const Policies& PresentPolicies() {
+  UnderOneState(LatestPolicies);
+  return *LatestPolicies();
 }
 
 void RaisePoliciesChanged() {
@@ -133,10 +323,6 @@ Oid RelationOf(const FactTable& table) {
   const Oid relation = get_relname_relid(table.name().c_str(), PG_PUBLIC_NAMESPACE);
   const bool is_it = TableIdOf(relation) == table.description().id() && StillExists(relation);
   return is_it ? relation : InvalidOid;
-}
-
-void InstallFetchHook() {
-  next_utility = ReplaceHook(ProcessUtility_hook, RunUtility, standard_ProcessUtility);
 }
 
 }  // namespace shellcube::postgres

@@ -2,10 +2,11 @@
 //
 // PostgreSQL checks grants against this gateway's catalogs, which may lag the cluster's users, and
 // does so only as a statement starts, from caches that an open transaction need never refresh.
-// See journal/rights.md.
+// Each check here is of one state of the rights, and never of parts of two. See journal/rights.md.
 #pragma once
 
 #include "postgres/session/policies.h"
+#include "postgres/session/portal_reads.h"
 #include "postgres/session/snapshot.h"
 
 namespace shellcube::postgres {
@@ -17,10 +18,20 @@ void CatchUpWithRights(Snapshot::Clock::time_point since);
 // Returns once this gateway shows the users as of that serial, or raises.
 void AwaitSerial(std::uint64_t serial);
 
-// Raises unless every fact table in the plan still exists, and `user` may still read what the plan
-// reads of it. Gives the policies that go with those rights. Requires: CatchUpWithRights has been
-// called.
+// Raises unless every relation in the plan still exists, and `user` may still read what the plan
+// reads of it. Gives the policies that go with those rights, and raises if a statement that runs
+// this one has read facts under others. Requires: CatchUpWithRights has been called.
 const PoliciesPtr& CheckRights(const PlannedStmt& plan, Oid user);
+
+// Catches up, and checks the plan's views and ordinary or shared tables for the current user.
+void ConfirmAllButFacts(const PlannedStmt& plan, Snapshot::Clock::time_point since);
+// The same for a table that is read without a plan, and whose grants PostgreSQL is about to check.
+void ConfirmTable(Oid relation);
+// Catches up, and raises if the portal's next rows may come from what can no longer be read.
+void ConfirmPortal(Portal portal);
+
+// No older than any grant that this backend has seen.
+const Policies& PresentPolicies();
 
 // For a cursor that holds rows from before a change of policies.
 [[noreturn]] void RaisePoliciesChanged();
@@ -28,7 +39,8 @@ const PoliciesPtr& CheckRights(const PlannedStmt& plan, Oid user);
 // The foreign table by which a table that still exists is shown, or InvalidOid.
 Oid RelationOf(const FactTable& table);
 
-// Checks each FETCH from a cursor that has outlived its transaction, and so has no executor.
+// Requires: InstallStatementHooks came first, so that a statement's pin serves for these checks
+// too.
 void InstallFetchHook();
 
 }  // namespace shellcube::postgres

@@ -22,10 +22,12 @@ bool MaySee(const FactTable& table) {
           pg_attribute_aclcheck_all(relation, GetUserId(), ACL_SELECT, ACLMASK_ANY) == ACLCHECK_OK);
 }
 
-// What is known of the whole table would then tell of the hidden part.
+// What is known of the whole table would then tell of the hidden part. Requires: MaySee was asked
+// first, since a grant may have come with a policy after the statement began.
 bool IsRestricted(const FactTable& table) {
   const pb::TableSchema& schema = table.description().schema();
-  return StatementPolicies().Restrict(schema) || RunsForNarrowerUser(schema);
+  return StatementPolicies().Restrict(schema) || PresentPolicies().Restrict(schema) ||
+         RunsForNarrowerUser(schema);
 }
 
 SqlValue SizeOfCluster(std::uint64_t size) {

@@ -1,0 +1,132 @@
+#include "gateway/postgres/roles.h"
+
+#include <array>
+#include <format>
+#include <set>
+
+#include "cluster/catalog/users.h"
+#include "gateway/postgres/removed_users.h"
+
+namespace shellcube::gateway {
+namespace {
+
+using Roles = std::map<std::string, Role>;
+
+// By Role::Kind. The token follows.
+constexpr std::array<std::string_view, 4> kLabels = {
+    "Shellcube user ", "Shellcube group ", "Removed Shellcube user ", "Removed Shellcube group "};
+
+constexpr const char* kRoles = R"(
+  SELECT rolname, description, rolcanlogin, rolpassword
+  FROM pg_authid JOIN pg_shdescription ON objoid = oid AND classoid = 'pg_authid'::regclass)";
+constexpr const char* kMemberships = R"(
+  SELECT pg_get_userbyid(roleid), pg_get_userbyid(member), grantor::regrole FROM pg_auth_members)";
+
+bool IsWanted(const pb::Access& access, const std::string& name, const Role& role) {
+  const auto has_token = [&](const auto* one) {
+    return one != nullptr && one->token() == role.token;
+  };
+  return role.kind == Role::kUser ? has_token(cluster::FindNamed(access.users(), name))
+                                  : has_token(cluster::FindNamed(access.groups(), name));
+}
+
+Status Make(SqlTransaction& transaction, const std::string& name, const Role& role) {
+  PostgresSession& session = transaction.session();
+  SC_TRY(VacateSchema(session, name));
+  const std::string quoted = session.Name(name);
+  SC_TRY(transaction.Change(std::format("CREATE ROLE {0}; COMMENT ON ROLE {0} IS {1}", quoted,
+                                        session.Literal(role.Label()))));
+  if (role.kind == Role::kUser) return transaction.Change("CREATE SCHEMA AUTHORIZATION " + quoted);
+  return transaction.Change(std::format(
+      R"(CREATE SCHEMA {0} AUTHORIZATION "shellcube keeper"; GRANT USAGE ON SCHEMA {0} TO {0})",
+      quoted));
+}
+
+Status ShowPasswords(SqlTransaction& transaction, const pb::Access& access, const Roles& roles) {
+  const PostgresSession& session = transaction.session();
+  std::string sql;
+  for (const pb::User& user : access.users()) {
+    const auto found = roles.find(user.name());
+    if (found == roles.end()) continue;
+    if (found->second.can_log_in && found->second.verifier == user.verifier()) continue;
+    sql += std::format("ALTER ROLE {} LOGIN PASSWORD {};", session.Name(user.name()),
+                       user.verifier().empty() ? "NULL" : session.Literal(user.verifier()));
+  }
+  return transaction.Change(sql);
+}
+
+Status ShowMembers(SqlTransaction& transaction, const pb::Access& access, const Roles& roles,
+                   Obstacles& obstacles) {
+  PostgresSession& session = transaction.session();
+  std::map<std::string, std::set<std::string>> wanted;
+  for (const pb::Group& group : access.groups()) {
+    if (!roles.contains(group.name())) continue;
+    std::set<std::string>& members = wanted[group.name()];
+    for (const std::string& member : group.members()) {
+      if (roles.contains(member)) members.insert(member);
+    }
+  }
+  auto missing = wanted;
+  std::string revocations;
+  for (const auto& row : SC_TRY(session.Run(kMemberships))) {
+    if (!wanted.contains(row[0])) continue;
+    missing[row[0]].erase(row[1]);
+    if (wanted[row[0]].contains(row[1])) continue;
+    revocations += std::format("REVOKE {} FROM {} GRANTED BY {} CASCADE;", session.Name(row[0]),
+                               session.Name(row[1]), row[2]);
+  }
+  SC_TRY(transaction.Change(revocations));
+  for (const auto& [group, members] : missing) {
+    if (members.empty()) continue;
+    Note(obstacles, cluster::GroupSubject(group),
+         transaction.TryChange(std::format("GRANT {} TO {} WITH INHERIT TRUE, SET FALSE",
+                                           session.Name(group), NameList(session, members))));
+  }
+  return {};
+}
+
+}  // namespace
+
+std::string Role::Label() const { return std::string(kLabels[kind]) + token; }
+
+Result<Roles> ListRoles(PostgresSession& session) {
+  Roles roles;
+  for (const auto& row : SC_TRY(session.Run(kRoles))) {
+    const auto* const label =
+        std::ranges::find_if(kLabels, [&](auto start) { return row[1].starts_with(start); });
+    if (label == kLabels.end()) continue;
+    roles[row[0]] = {.kind = static_cast<Role::Kind>(label - kLabels.begin()),
+                     .token = row[1].substr(label->size()),
+                     .can_log_in = row[2] == "t",
+                     .verifier = row[3]};
+  }
+  return roles;
+}
+
+Status ShowRoles(SqlTransaction& transaction, const pb::Access& access, Obstacles& obstacles) {
+  Roles roles;
+  for (const auto& [name, role] : SC_TRY(ListRoles(transaction.session()))) {
+    if (role.kind != Role::kUser && role.kind != Role::kGroup) continue;
+    if (IsWanted(access, name, role)) {
+      roles[name] = role;
+    } else {
+      SC_TRY(RemoveRole(transaction, name, role));
+    }
+  }
+  const auto add = [&](const std::string& name, const Role& role, const std::string& subject) {
+    if (roles.contains(name)) return;
+    const Status made = transaction.Try([&] { return Make(transaction, name, role); });
+    if (Note(obstacles, subject, WithClashNamed(made, subject))) roles[name] = role;
+  };
+  for (const pb::User& user : access.users())
+    add(user.name(), {.kind = Role::kUser, .token = user.token()},
+        cluster::UserSubject(user.name()));
+  for (const pb::Group& group : access.groups()) {
+    add(group.name(), {.kind = Role::kGroup, .token = group.token()},
+        cluster::GroupSubject(group.name()));
+  }
+  SC_TRY(ShowPasswords(transaction, access, roles));
+  return ShowMembers(transaction, access, roles, obstacles);
+}
+
+}  // namespace shellcube::gateway

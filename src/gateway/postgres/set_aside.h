@@ -1,0 +1,23 @@
+// Takes a fact table, or what is shared, out of use while readers hold it.
+//
+// PostgreSQL's own DROP waits for every transaction that has read the relation, and holds up all
+// later readers meanwhile. So it is renamed in the catalogs, which waits for nobody, and dropped
+// later. Backends refuse to read it by then: see postgres/session/rights.h.
+#pragma once
+
+#include <string>
+
+#include "gateway/postgres/postgres_session.h"
+
+namespace shellcube::gateway {
+
+// The statements that free its name. Requires: `relation` is quoted for SQL.
+std::string SettingAside(const PostgresSession& session, const std::string& relation);
+
+// A condition that the row of pg_class with that alias has been set aside.
+std::string IsSetAside(std::string_view alias);
+
+// Drops those that no transaction holds, with the views on them. Returns whether any is left.
+Result<bool> DropThoseSetAside(PostgresSession& session);
+
+}  // namespace shellcube::gateway

@@ -1,0 +1,55 @@
+#include "gateway/postgres/sql_transaction.h"
+
+#include <format>
+
+namespace shellcube::gateway {
+
+Status SqlTransaction::Run(PostgresSession& session,
+                           absl::FunctionRef<Status(SqlTransaction&)> body) {
+  SC_TRY(session.Run("BEGIN"));
+  SqlTransaction transaction(session);
+  const Status outcome = body(transaction);
+  SC_TRY(session.Run(outcome ? "COMMIT" : "ROLLBACK"));
+  return outcome;
+}
+
+Status SqlTransaction::Change(const std::string& sql) {
+  if (sql.empty()) return {};
+  has_changed_ = true;
+  SC_TRY(session_.Insist(sql));
+  return {};
+}
+
+Status SqlTransaction::ChangeUnlessHeld(const std::string& sql) {
+  has_changed_ = true;
+  SC_TRY(session_.Run("SET LOCAL lock_timeout = 10;" + sql + "; SET LOCAL lock_timeout = DEFAULT"));
+  return {};
+}
+
+Status SqlTransaction::Try(absl::FunctionRef<Status()> part) {
+  const bool had_changed = has_changed_;
+  SC_TRY(session_.Run("SAVEPOINT part"));
+  const Status outcome = part();
+  SC_TRY(session_.Run(outcome ? "RELEASE part" : "ROLLBACK TO part; RELEASE part"));
+  if (!outcome) has_changed_ = had_changed;
+  return outcome;
+}
+
+bool Note(Obstacles& obstacles, const std::string& subject, const Status& outcome) {
+  if (!outcome) obstacles.emplace(subject, outcome.error());
+  return outcome.has_value();
+}
+
+Status WithClashNamed(const Status& outcome, const std::string& subject) {
+  // PostgreSQL's codes for a duplicate table, schema, and type or role.
+  if (outcome || !(outcome.error().Is("42P07") || outcome.error().Is("42P06") ||
+                   outcome.error().Is(code::kDuplicate))) {
+    return outcome;
+  }
+  return Fail(
+      code::kDuplicate,
+      std::format("an object made in SQL has the name of {} ({})", subject, outcome.error().cause),
+      "Drop or rename that object.");
+}
+
+}  // namespace shellcube::gateway

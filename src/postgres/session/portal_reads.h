@@ -1,0 +1,47 @@
+// What each open portal has read, itself or through the functions that it ran. Its later rows may
+// come from any of that, and from a store, with no plan left to check.
+#pragma once
+
+#include <set>
+
+#include "postgres/session/policies.h"
+
+extern "C" {
+#include <utils/portal.h>
+}
+
+namespace shellcube::postgres {
+
+struct PortalReads {
+  struct Read {
+    Oid relation = InvalidOid;
+    Oid user = InvalidOid;
+    bool is_clusters = false;  // A fact table or what is shared, which a cursor doesn't outlive.
+    std::vector<int> columns;  // As in RTEPermissionInfo::selectedCols.
+
+    auto operator<=>(const Read&) const = default;
+  };
+
+  void Add(const PortalReads& other);
+
+  std::set<Read> relations;
+  std::set<std::pair<Oid, Oid>> lenders;  // A fact table, and a role through whom it was read.
+  DefinerCalls calls;
+  PoliciesPtr policies;  // Null until it reads facts.
+  Oid outer_user = InvalidOid;
+  TimestampTz confirmed_in = 0;  // The start of the client's message.
+};
+
+// Keeps a record for the active portal from now on. The statements of a DO or CALL each stand
+// alone, so those have none.
+void FollowActivePortal();
+
+// Null if it has none.
+PortalReads* ReadsOf(Portal portal);
+
+// Visits the portals that are starting or running. `visit` may raise.
+void ForEachRunningPortal(absl::FunctionRef<void(PortalReads&)> visit);
+// Those whose rows lie in a store.
+Vector<Portal> StoredPortals();
+
+}  // namespace shellcube::postgres
