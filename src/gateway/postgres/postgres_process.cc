@@ -84,6 +84,16 @@ std::vector<std::string> EnvironmentFor(const fs::path& data) {
   return environment;
 }
 
+std::string AccessRules(const std::string& of_site) {
+  // Only the gateway can reach the Unix socket, which lies in the data folder.
+  return std::format("local all {0} trust\nhostssl all {0} all scram-sha-256\n",
+                     cluster::kAdministrator) +
+         of_site +
+         "\nhostssl all all all scram-sha-256\n"
+         "host all all 127.0.0.1/32 scram-sha-256\n"
+         "host all all ::1/128 scram-sha-256\n";
+}
+
 }  // namespace
 
 fs::path LogFolder(const cluster::Config& config, const cluster::Member& self) {
@@ -146,8 +156,11 @@ Status PostgresProcess::Initialize() {
   }
   // An interrupted deletion leaves a folder with no version.
   const fs::path remains = self_.folder / "postgres.old";
-  fs::remove_all(remains, ignored);
-  fs::rename(data_, remains, ignored);
+  if (SC_TRY(IsPresent(data_))) {
+    spdlog::warn("{} has no PG_VERSION, and is moved to {}", data_.string(), remains.string());
+    fs::remove_all(remains, ignored);
+    fs::rename(data_, remains, ignored);
+  }
   if (rename(fresh.c_str(), data_.c_str()) != 0) return FailFromErrno("rename", fresh);
   return {};
 }
@@ -160,7 +173,12 @@ void PostgresProcess::Stop() {
 
 Status PostgresProcess::Start(bool open) {
   open_ = open;
-  if (access((data_ / "PG_VERSION").c_str(), F_OK) != 0) SC_TRY(Initialize());
+  if (!SC_TRY(IsPresent(data_ / "PG_VERSION"))) SC_TRY(Initialize());
+  // The process that these name may be any other by now. We hold the member's lock, and PostgreSQL
+  // still refuses to start while a process has the folder's shared memory.
+  std::error_code ignored;
+  fs::remove(data_ / "postmaster.pid", ignored);
+  fs::remove(data_ / std::format(".s.PGSQL.{}.lock", self_.sql_port), ignored);
   SC_TRY(account_.Give(data_));
   written_.clear();
   SC_TRY(Configure());
@@ -177,11 +195,7 @@ bool PostgresProcess::Running() {
   return pid_ != 0;
 }
 
-std::string PostgresProcess::SiteFile(const std::string& name) const {
-  return ReadFile(config_.folder / "site" / name).value_or("") + "\n";
-}
-
-std::string PostgresProcess::Settings() const {
+std::string PostgresProcess::Settings(const std::string& of_site) const {
   const std::string prefix = cluster::OwnPrefix();
   const std::string logs = LogFolder(config_, self_);
   return "# Written by the gateway. Put changes in the cluster folder's site/postgresql.conf.\n" +
@@ -192,32 +206,25 @@ std::string PostgresProcess::Settings() const {
          Setting("shellcube.backend_memory_mib",
                  std::to_string(std::clamp<std::uint64_t>(memory::Limit() / 2 >> 20, 1, INT_MAX))) +
          Setting("shellcube.audit_directory", logs) + Setting("log_directory", logs) +
-         std::string(kFixedSettings) + SiteFile("postgresql.conf") +
+         std::string(kFixedSettings) + of_site + "\n" +
          Setting("listen_addresses", open_ ? self_.listen_host : "");
 }
 
-std::string PostgresProcess::AccessRules() const {
-  // Only the gateway can reach the Unix socket, which lies in the data folder.
-  return std::format("local all {0} trust\nhostssl all {0} all scram-sha-256\n",
-                     cluster::kAdministrator) +
-         SiteFile("pg_hba.conf") +
-         "hostssl all all all scram-sha-256\n"
-         "host all all 127.0.0.1/32 scram-sha-256\n"
-         "host all all ::1/128 scram-sha-256\n";
-}
-
 Result<bool> PostgresProcess::Configure() {
-  net::Credentials server = net::CredentialsIn(config_.folder / "site", "server");
-  if (access(server.key.c_str(), F_OK) != 0) {
-    server = net::CredentialsIn(config_.credentials_folder(), net::kSqlSubject);
+  std::map<std::string, std::string> files;
+  for (const char* name : {"postgresql.conf", "pg_hba.conf", "pg_ident.conf", "ldap.conf",
+                           "server.crt", "server.key"}) {
+    files[name] = SC_TRY(site_.Read(name));
   }
-  const std::map<std::string, std::string> files = {
-      {"postgresql.conf", Settings()},
-      {"pg_hba.conf", AccessRules()},
-      {"pg_ident.conf", SiteFile("pg_ident.conf")},
-      {"ldap.conf", SiteFile("ldap.conf")},
-      {"server.crt", SC_TRY(ReadFile(server.certificate))},
-      {"server.key", SC_TRY(ReadFile(server.key))}};
+  if (files["server.key"].empty()) {
+    const net::Credentials own = net::CredentialsIn(config_.credentials_folder(), net::kSqlSubject);
+    files["server.crt"] = SC_TRY(ReadFile(own.certificate));
+    files["server.key"] = SC_TRY(ReadFile(own.key));
+  } else if (files["server.crt"].empty()) {
+    return Fail(code::kNotFound, "site/server.key has no site/server.crt beside it");
+  }
+  files["postgresql.conf"] = Settings(files["postgresql.conf"]);
+  files["pg_hba.conf"] = AccessRules(files["pg_hba.conf"]);
   if (files == written_) return false;
   // Each is made in our own folder, where PostgreSQL's account can't plant a link.
   const fs::path staged = self_.folder / "staged";

@@ -11,6 +11,7 @@
 #include "base/error.h"
 #include "cluster/runtime/config.h"
 #include "gateway/postgres/postgres_account.h"
+#include "gateway/postgres/site_files.h"
 
 namespace shellcube::gateway {
 
@@ -38,20 +39,20 @@ class PostgresProcess {
 
   // Passes on renewed certificates and the site's settings. Returns whether any had changed.
   Result<bool> Configure();
+  [[nodiscard]] const Obstacles& unreadable_files() const { return site_.unreadable(); }
 
  private:
   Status Initialize();
   Result<pid_t> Run(const std::string& program, std::vector<std::string> arguments,
                     const std::filesystem::path& folder,
                     const std::filesystem::path& log = {}) const;
-  [[nodiscard]] std::string Settings() const;
-  [[nodiscard]] std::string AccessRules() const;
-  [[nodiscard]] std::string SiteFile(const std::string& name) const;
+  [[nodiscard]] std::string Settings(const std::string& of_site) const;
 
   const cluster::Config config_;
   const cluster::Member self_;
   const PostgresAccount account_;
   const std::filesystem::path data_ = self_.folder / "postgres";
+  SiteFiles site_{config_.folder / "site", self_.folder / "site"};
   std::map<std::string, std::string> written_;
   pid_t pid_ = 0;
   bool open_ = false;

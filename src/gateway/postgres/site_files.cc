@@ -1,0 +1,42 @@
+#include "gateway/postgres/site_files.h"
+
+#include <format>
+
+#include "base/file.h"
+
+namespace shellcube::gateway {
+namespace {
+
+namespace fs = std::filesystem;
+
+// A link that leads nowhere, as to a disk that isn't mounted, is no sign that its file was removed.
+Result<std::string> ReadOrEmpty(const fs::path& path) {
+  if (auto contents = SC_TRY(ReadIfPresent(path))) return *std::move(contents);
+  for (const fs::path& part : {path, path.parent_path()}) {
+    std::error_code ignored;
+    if (fs::is_symlink(part, ignored) && !SC_TRY(IsPresent(part)))
+      return Fail(code::kIo, std::format("the link {} leads nowhere", part.string()));
+  }
+  return "";
+}
+
+}  // namespace
+
+Result<std::string> SiteFiles::Read(const std::string& name) {
+  Result<std::string> contents = ReadOrEmpty(site_ / name);
+  unreadable_.erase(SiteSubject(name));
+  if (!contents) {
+    unreadable_.emplace(SiteSubject(name), contents.error());
+    if (last_.contains(name)) return last_[name];
+    const Result<std::string> copy = ReadFile(copies_ / name);
+    return copy ? last_[name] = *copy : contents;
+  }
+  if (!last_.contains(name) || last_[name] != *contents) {
+    SC_TRY(MakeFolder(copies_));
+    SC_TRY(ReplaceFile(copies_ / name, *contents));
+    last_[name] = *contents;
+  }
+  return contents;
+}
+
+}  // namespace shellcube::gateway

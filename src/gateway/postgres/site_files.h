@@ -1,0 +1,35 @@
+// The operator's files in site/. One that can't be read keeps its last contents, across restarts
+// too, since it may hold restrictions.
+#pragma once
+
+#include <filesystem>
+#include <map>
+#include <string>
+
+#include "gateway/postgres/sql_transaction.h"
+
+namespace shellcube::gateway {
+
+// Thread-safety: one thread at a time.
+class SiteFiles {
+ public:
+  // The last contents of each are kept in the folder `copies`.
+  SiteFiles(std::filesystem::path site, std::filesystem::path copies)
+      : site_(std::move(site)), copies_(std::move(copies)) {}
+
+  // Empty if there is no such file. Fails if it can't be read, and never could be.
+  Result<std::string> Read(const std::string& name);
+
+  // Those that could not be read when last asked for.
+  [[nodiscard]] const Obstacles& unreadable() const { return unreadable_; }
+
+ private:
+  const std::filesystem::path site_;
+  const std::filesystem::path copies_;
+  std::map<std::string, std::string> last_;
+  Obstacles unreadable_;
+};
+
+inline std::string SiteSubject(const std::string& name) { return "file site/" + name; }
+
+}  // namespace shellcube::gateway
