@@ -71,7 +71,8 @@ Result<RowPolicies::Condition> RowPolicies::Participants(const pb::Policy& polic
     return of.schema().entity().type() == pb::TYPE_TEXT;
   };
   if (listing == nullptr || !listing->schema().has_entity() ||
-      !table.table->schema().has_entity() || is_text(*listing) != is_text(*table.table)) {
+      !table.table->schema().has_entity() || is_text(*listing) != is_text(*table.table) ||
+      listing->schema().entity().name() != table.table->schema().entity().name()) {
     return Unfit(policy);
   }
   const std::pair epoch(present.state().lineage(), present.state().epoch());

@@ -10,8 +10,10 @@
 #include "postgres/plan/small_counts.h"
 #include "postgres/session/audit.h"
 #include "postgres/session/copy.h"
+#include "postgres/session/lifetime.h"
+#include "postgres/session/locks.h"
 #include "postgres/session/new_columns.h"
-#include "postgres/session/rights.h"
+#include "postgres/session/rights_hooks.h"
 #include "postgres/session/sharing.h"
 #include "postgres/session/statement.h"
 #include "postgres/session/table_lists.h"
@@ -42,7 +44,9 @@ void _PG_init() {
   InstallNewColumnsHooks();
   InstallTableListHook();
   InstallCopyHook();
-  InstallFetchHook();
+  InstallLockHooks();
+  InstallLifetimeHooks();
+  InstallRightsHooks();
   InstallPolicyHooks();
   InstallAuditHooks();
   InstallTableVersions();

@@ -22,8 +22,7 @@ constexpr const char* kSessions = R"(
     extract(epoch FROM clock_timestamp() - state_change),
     coalesce(extract(epoch FROM clock_timestamp() - xact_start), 0), query
   FROM pg_stat_activity
-  WHERE backend_type = 'client backend' AND client_addr IS NOT NULL
-    AND state NOT IN ('idle', 'starting')
+  WHERE backend_type = 'client backend' AND client_addr IS NOT NULL AND state <> 'starting'
   ORDER BY xact_start)";
 
 // Thread-safety: Post from any thread, and the rest from one.
@@ -54,12 +53,12 @@ class Desk {
 
   Result<pb::SqlSessions> Answer(const pb::ListSessionsRequest& /*request*/) {
     PostgresSession session = SC_TRY(Connect());
-    return List(session);
+    return List(session, /*idle_too=*/false);
   }
 
   Result<pb::SqlSessions> Answer(const pb::CancelSessionsRequest& request) {
     PostgresSession session = SC_TRY(Connect());
-    const pb::SqlSessions all = SC_TRY(List(session));
+    const pb::SqlSessions all = SC_TRY(List(session, request.disconnect() && request.has_user()));
     pb::SqlSessions stopped;
     for (const pb::SqlSession& one : all.sessions()) {
       if (request.has_pid() && request.pid() != one.pid()) continue;
@@ -88,10 +87,11 @@ class Desk {
     return PostgresSession::Connect(port_, cluster::kDatabase);
   }
 
-  Result<pb::SqlSessions> List(PostgresSession& session) {
+  Result<pb::SqlSessions> List(PostgresSession& session, bool idle_too) {
     const auto holds = log_.Holds(erasure_version_());
     pb::SqlSessions list;
     for (const auto& row : SC_TRY(session.Run(kSessions))) {
+      if (row[3] == "idle" && !idle_too) continue;
       std::uint32_t pid = 0;
       double state_s = 0;
       double transaction_s = 0;

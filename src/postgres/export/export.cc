@@ -8,6 +8,7 @@
 
 extern "C" {
 #include <commands/defrem.h>
+#include <common/hashfn.h>
 }
 
 namespace shellcube::postgres {
@@ -20,15 +21,19 @@ struct Receiver {
   ExportSender* sender;
   MemoryContext row_memory;
   const QueryDesc* query = nullptr;
+  std::uint64_t definition = 0;  // A checksum of the query, with its views spelt out.
   int part = 0;
   int parts = 1;
 };
 Receiver* running = nullptr;
 
 void Start(DestReceiver* self, int /*operation*/, TupleDesc /*columns*/) {
-  export_stream::Header& header = reinterpret_cast<Receiver*>(self)->sender->header();
+  const auto& receiver = *reinterpret_cast<Receiver*>(self);
+  export_stream::Header& header = receiver.sender->header();
   const Snapshot& snapshot = Entered([] { return std::cref(StatementSnapshot()); });
-  header.version = snapshot.version();
+  const std::uint64_t policies = Entered([] { return Checksum(StatementPolicies().bytes()); });
+  header.version =
+      hash_combine64(hash_combine64(snapshot.version(), policies), receiver.definition);
   header.epoch = snapshot.epoch();
 }
 
@@ -145,6 +150,7 @@ std::uint64_t Export(const PlannedStmt& statement, const char* source) {
   ReadOptions(*castNode(CopyStmt, statement.utilityStmt), receiver);
   Query& select = QueryOf(statement, source);
   if (!IsAlikeInAllSessions(select)) receiver.parts = 1;
+  if (receiver.parts > 1) receiver.definition = Checksum(nodeToString(&select));
   PlannedStmt* plan = pg_plan_query(&select, source, 0, nullptr);
   PushCopiedSnapshot(GetActiveSnapshot());
   UpdateActiveSnapshotCommandId();

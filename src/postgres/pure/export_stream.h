@@ -47,7 +47,8 @@ struct Field {
 };
 
 struct Header {
-  std::uint64_t version = 0;  // Of the cluster. Parts fit together only if they read the same one.
+  // Of the cluster, the policies and the query's views. Parts fit together only if it is the same.
+  std::uint64_t version = 0;
   std::uint64_t epoch = 0;
   std::uint64_t parts = 1;       // As many as were asked for, or 1 if this stream has every row.
   std::uint64_t total_rows = 0;  // Of all parts, or 0 if that isn't known.

@@ -107,6 +107,7 @@ void CheckSnapshotHas(Oid relation) {
 }
 
 void CheckRelation(RTEPermissionInfo needed, Oid user) {
+  CHECK_FOR_INTERRUPTS();
   const Oid relation = needed.relid;
   if (TableIdOf(relation) ? !StillExists(relation) : IsShared(relation) && IsSetAside(relation))
     RaiseDropped();
@@ -140,17 +141,23 @@ const pb::TableSchema& SchemaOf(Oid relation) {
   return FindTable(*Snapshot::Latest().tables, relation)->description().schema();
 }
 
-// A plan doesn't say which view leads to which table.
-void ForEachLender(const PlannedStmt& plan, Oid table, absl::FunctionRef<void(Oid)> visit) {
-  for (const auto* other : Each<RTEPermissionInfo>(plan.permInfos)) {
-    if (OidIsValid(other->checkAsUser) &&
-        (other->relid == table || get_rel_relkind(other->relid) == RELKIND_VIEW)) {
-      visit(other->checkAsUser);
-    }
+// A plan doesn't say which view leads to which table, so each of these may lend any of them.
+List* ViewLenders(const PlannedStmt& plan) {
+  List* lenders = NIL;
+  for (const auto* needed : Each<RTEPermissionInfo>(plan.permInfos)) {
+    if (OidIsValid(needed->checkAsUser) && get_rel_relkind(needed->relid) == RELKIND_VIEW)
+      lenders = list_append_unique_oid(lenders, needed->checkAsUser);
   }
+  return lenders;
 }
 
-void CheckFacts(const PlannedStmt& plan, const RTEPermissionInfo& needed, Oid user) {
+void ForEachLender(const RTEPermissionInfo& table, const List* of_views,
+                   absl::FunctionRef<void(Oid)> visit) {
+  if (OidIsValid(table.checkAsUser)) visit(table.checkAsUser);
+  for (int at = 0; at < list_length(of_views); ++at) visit(list_nth_oid(of_views, at));
+}
+
+void CheckFacts(const RTEPermissionInfo& needed, Oid user, const List* lenders) {
   CheckRelation(needed, user);
   const std::uint32_t least = LatestPolicies()->min_participants();
   if (least != 0 && !IsMasked(needed, least))
@@ -161,7 +168,7 @@ void CheckFacts(const PlannedStmt& plan, const RTEPermissionInfo& needed, Oid us
   }
   const pb::TableSchema& schema = SchemaOf(needed.relid);
   CheckCallersLendNoMore(user, schema);
-  ForEachLender(plan, needed.relid, [&](Oid lender) { CheckLendsNoMore(lender, schema); });
+  ForEachLender(needed, lenders, [&](Oid lender) { CheckLendsNoMore(lender, schema); });
 }
 
 void CheckAllButFacts(const PlannedStmt& plan, Oid user) {
@@ -175,7 +182,8 @@ void CheckAllButFacts(const PlannedStmt& plan, Oid user) {
 }
 
 // With `policies`, the plan's fact tables too.
-void NoteReads(const PlannedStmt& plan, Oid user, const PoliciesPtr* policies) {
+void NoteReads(const PlannedStmt& plan, Oid user, const PoliciesPtr* policies,
+               const List* lenders) {
   ForEachRunningPortal([&](PortalReads& reads) {
     reads.confirmed_in = GetCurrentStatementStartTimestamp();
     if (InLocalUserIdChange())
@@ -196,7 +204,8 @@ void NoteReads(const PlannedStmt& plan, Oid user, const PoliciesPtr* policies) {
         if (reads.outer_user == GetOuterUserId() && reads.policies->bytes() != (*policies)->bytes())
           RaisePoliciesChanged();
         reads.lenders.emplace(relation, user);
-        ForEachLender(plan, relation, [&](Oid lender) { reads.lenders.emplace(relation, lender); });
+        ForEachLender(*needed, lenders,
+                      [&](Oid lender) { reads.lenders.emplace(relation, lender); });
       }
       const bool is_clusters = is_facts || IsShared(relation);
       PortalReads::Read read{.relation = relation,
@@ -266,14 +275,16 @@ void CatchUpWithRights(Snapshot::Clock::time_point since) {
 
 const PoliciesPtr& CheckRights(const PlannedStmt& plan, Oid user) {
   const PoliciesPtr* policies = &LatestPolicies();
+  List* lenders = ViewLenders(plan);
   UnderOneState([&] {
     CheckAllButFacts(plan, user);
     for (const auto* needed : Each<RTEPermissionInfo>(plan.permInfos)) {
-      if (TableIdOf(needed->relid)) CheckFacts(plan, *needed, user);
+      if (TableIdOf(needed->relid)) CheckFacts(*needed, user, lenders);
     }
     policies = &LatestPolicies();
   });
-  NoteReads(plan, user, policies);
+  NoteReads(plan, user, policies, lenders);
+  list_free(lenders);
   return *policies;
 }
 
@@ -283,7 +294,7 @@ void ConfirmAllButFacts(const PlannedStmt& plan, Snapshot::Clock::time_point sin
     return;
   CatchUpAsAnalyst(since);
   UnderOneState([&] { CheckAllButFacts(plan, GetUserId()); });
-  NoteReads(plan, GetUserId(), nullptr);
+  NoteReads(plan, GetUserId(), nullptr, NIL);
 }
 
 void ConfirmTable(Oid relation) {

@@ -39,8 +39,4 @@ const Policies& PresentPolicies();
 // The foreign table by which a table that still exists is shown, or InvalidOid.
 Oid RelationOf(const FactTable& table);
 
-// Requires: InstallStatementHooks came first, so that a statement's pin serves for these checks
-// too.
-void InstallFetchHook();
-
 }  // namespace shellcube::postgres

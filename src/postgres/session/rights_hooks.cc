@@ -1,4 +1,5 @@
-// Checks rights on each of PostgreSQL's ways to rows: see rights.h.
+#include "postgres/session/rights_hooks.h"
+
 #include "postgres/nodes.h"
 #include "postgres/session/rights.h"
 
@@ -103,7 +104,7 @@ int PutMessage(char type, const char* bytes, std::size_t size) {
 
 }  // namespace
 
-void InstallFetchHook() {
+void InstallRightsHooks() {
   next_planner = ReplaceHook(planner_hook, PlanQuery, standard_planner);
   next_start = ReplaceHook(ExecutorStart_hook, Start, standard_ExecutorStart);
   next_run = ReplaceHook(ExecutorRun_hook, Run, standard_ExecutorRun);

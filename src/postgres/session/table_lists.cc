@@ -17,11 +17,16 @@ bool IsKind(Node* node, const Query& query) {
          rt_fetch(var->varno, query.rtable)->relid == RelationRelationId;
 }
 
-// Whether the node is `relkind = x` or `relkind = ANY (x)`.
+bool IsSameForEachRow(Node* node) {
+  return !IsA(node, Var) && !IsA(node, SubLink) && !contain_volatile_functions(node) &&
+         !AnyChild(node, [](Node* child) { return !IsSameForEachRow(child); });
+}
+
+// Whether the node is `relkind = x` or `relkind = ANY (x)`, for an x that the client has chosen.
 bool TestsKind(Node* node, const Query& query) {
   const auto accepts = [&](const auto* test) {
     return test != nullptr && BuiltinOperatorName(test->opno) == "=" &&
-           IsKind(Nth(test->args, 0), query);
+           IsKind(Nth(test->args, 0), query) && IsSameForEachRow(Nth(test->args, 1));
   };
   const auto* list = As<ScalarArrayOpExpr>(node);
   return accepts(As<OpExpr>(node)) || (accepts(list) && list->useOr);
@@ -61,11 +66,15 @@ void WidenJoins(Node* from, const Query& query) {
   }
 }
 
+// Null if there is none, or it has just been dropped.
+const char* CurrentSchema() {
+  const List* path = fetch_search_path(false);
+  return path != NIL ? get_namespace_name(linitial_oid(path)) : nullptr;
+}
+
 const char* NameIn(Node* node) {
-  if (const auto* call = As<FuncExpr>(node); call != nullptr && call->funcid == F_CURRENT_SCHEMA) {
-    const List* path = fetch_search_path(false);
-    return path != NIL ? get_namespace_name(linitial_oid(path)) : nullptr;
-  }
+  if (const auto* call = As<FuncExpr>(node); call != nullptr && call->funcid == F_CURRENT_SCHEMA)
+    return CurrentSchema();
   const auto* name = As<Const>(node);
   return name != nullptr && name->consttype == NAMEOID && !name->constisnull
              ? NameStr(*DatumGetName(name->constvalue))
@@ -92,15 +101,17 @@ Vector<OpExpr*> TestsOf(const Query& query, std::initializer_list<std::string_vi
 void FollowSearchPath(const Query& query) {
   const Oid view = get_relname_relid("pg_tables", PG_CATALOG_NAMESPACE);
   const auto names_facts = [](const OpExpr* test) {
-    return TableIdOf(RelnameGetRelid(NameIn(Nth(test->args, 1)))).has_value();
+    const char* name = NameIn(Nth(test->args, 1));
+    return name != nullptr && TableIdOf(RelnameGetRelid(name)).has_value();
   };
   if (!std::ranges::contains(Each<RangeTblEntry>(query.rtable), view, &RangeTblEntry::relid) ||
       !std::ranges::any_of(TestsOf(query, {"tablename"}), names_facts))
     return;
-  const char* own = get_namespace_name(linitial_oid(fetch_search_path(false)));
+  const char* own = CurrentSchema();
+  if (own == nullptr) return;
   for (OpExpr* test : TestsOf(query, {"schemaname", "nspname"})) {
     Node* schema = Nth(test->args, 1);
-    if (strcmp(NameIn(schema), own) == 0)
+    if (const char* name = NameIn(schema); name != nullptr && strcmp(name, own) == 0)
       lsecond(test->args) =
           ConstantLike(schema, DirectFunctionCall1(namein, CStringGetDatum("public")));
   }
