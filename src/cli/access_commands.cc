@@ -11,13 +11,13 @@
 
 namespace shellcube::cli {
 
-Status ChangeAccess(const cluster::Config& config, const std::string& subject, Rights rights,
+Status ChangeAccess(const cluster::Config& config, const std::string& subject,
                     const AccessEdit& edit, bool is_new) {
   return WithCluster(config, [&](cluster::Cluster& cluster) -> Status {
-    const cluster::SnapshotPtr snapshot = SC_TRY(cluster.Published());
+    SC_TRY(cluster.Published());  // It says soon, and why, if the cluster doesn't answer.
     if (is_new) SC_TRY(CheckNamesAreFree(config, cluster, {subject}));
     std::vector<std::string> subjects;
-    SC_TRY(cluster::EditAccess(cluster.catalog(), snapshot->state, [&](pb::Access& access) {
+    SC_TRY(cluster::EditAccess(cluster, [&](pb::Access& access, const pb::State& state) {
       // A group's grants are given to each member's role.
       subjects = {subject};
       const auto add_members = [&] {
@@ -28,11 +28,11 @@ Status ChangeAccess(const cluster::Config& config, const std::string& subject, R
         }
       };
       add_members();
-      Status edited = edit(access, snapshot->state);
+      Status edited = edit(access, state);
       add_members();
       return edited;
     }));
-    return AwaitUsers(config, cluster, subjects, rights);
+    return AwaitGateways(config, cluster, subjects);
   });
 }
 
@@ -103,8 +103,8 @@ std::string DescribeGrants(const google::protobuf::RepeatedPtrField<pb::Grant>& 
 ClusterAction Listing(std::function<void(const pb::Access&, const pb::State&)> print) {
   return [print = std::move(print)](const cluster::Config& config) {
     return WithCluster(config, [&](cluster::Cluster& cluster) -> Status {
-      const cluster::SnapshotPtr snapshot = SC_TRY(cluster.Published());
-      print(SC_TRY(cluster::ReadUsers(cluster.catalog(), snapshot->state)), snapshot->state);
+      const cluster::SnapshotPtr snapshot = SC_TRY(cluster::PublishedWithAccess(cluster));
+      print(snapshot->state.access(), snapshot->state);
       return {};
     });
   };

@@ -10,11 +10,11 @@
 
 namespace shellcube::cli {
 
-using AccessEdit = std::function<Status(pb::Access&, const pb::State&)>;
+using cluster::AccessEdit;
 
 // Makes the edit, and returns once every live gateway shows it. `subject` is as in a pb::Subjects.
 // If it `is_new`, no object made in SQL may have its name.
-Status ChangeAccess(const cluster::Config& config, const std::string& subject, Rights rights,
+Status ChangeAccess(const cluster::Config& config, const std::string& subject,
                     const AccessEdit& edit, bool is_new = false);
 
 // Fails unless a new user or group can have the name.

@@ -7,7 +7,6 @@
 
 #include "base/parallel.h"
 #include "cluster/catalog/rights_lease.h"
-#include "cluster/catalog/users.h"
 #include "cluster/runtime/health_endpoint.h"
 #include "proto/access.pb.h"
 #include "proto/node.pb.h"
@@ -44,28 +43,6 @@ Result<bool> Await(net::Network& network, const cluster::Member& gateway,
   }
 }
 
-// `on_nodes` says whether the change is in the cluster's state, where a gateway that can't be told
-// must find it before it lets an analyst read.
-Status AwaitAll(const cluster::Config& config, cluster::Cluster& cluster,
-                const std::vector<std::string>& subjects, const Status& on_nodes) {
-  const auto leases_end = std::chrono::steady_clock::now() + 2 * cluster::kRightsLease;
-  return OnEachGateway(config, [&](const cluster::Member& gateway) -> Status {
-    if (SC_TRY(Await(cluster.network(), gateway, RequestFor(subjects)))) return {};
-    if (!on_nodes) {
-      return Fail(
-          code::kUnavailable,
-          std::format("the change may not hold on {}, which does not answer, and the nodes "
-                      "can't pass it on, since {}",
-                      gateway.name, on_nodes.error().cause),
-          "Stop that gateway, or bring up three nodes, which are then told within seconds.");
-    }
-    std::this_thread::sleep_until(leases_end);  // Twice their length allows for unlike clocks.
-    spdlog::warn("{} does not answer; it will take up the change before it reads again",
-                 gateway.name);
-    return {};
-  });
-}
-
 }  // namespace
 
 Status OnEachGateway(const cluster::Config& config,
@@ -90,23 +67,14 @@ Status CheckNamesAreFree(const cluster::Config& config, cluster::Cluster& cluste
 
 Status AwaitGateways(const cluster::Config& config, cluster::Cluster& cluster,
                      const std::vector<std::string>& subjects) {
-  return AwaitAll(config, cluster, subjects, {});
-}
-
-Status AwaitUsers(const cluster::Config& config, cluster::Cluster& cluster,
-                  const std::vector<std::string>& subjects, Rights rights) {
-  // Analysts wait on a gateway that is behind the nodes' copy, so the gateways get a head start.
-  SC_TRY(OnEachGateway(config, [&](const cluster::Member& gateway) {
-    std::ignore = AskGateway<pb::Done>(cluster.network(), gateway, RequestFor(subjects));
-    return Status();
-  }));
-  const Status copied = cluster::CopyUsersToNodes(cluster);
-  SC_TRY(AwaitAll(config, cluster, subjects, rights == Rights::kTaken ? copied : Status()));
-  if (!copied) {
-    spdlog::warn("the change holds, but only the catalog has it until three nodes are up, since {}",
-                 copied.error().cause);
-  }
-  return {};
+  const auto leases_end = std::chrono::steady_clock::now() + 2 * cluster::kRightsLease;
+  return OnEachGateway(config, [&](const cluster::Member& gateway) -> Status {
+    if (SC_TRY(Await(cluster.network(), gateway, RequestFor(subjects)))) return {};
+    std::this_thread::sleep_until(leases_end);  // Twice their length allows for unlike clocks.
+    spdlog::warn("{} does not answer; it will take up the change before it reads again",
+                 gateway.name);
+    return {};
+  });
 }
 
 }  // namespace shellcube::cli

@@ -32,11 +32,4 @@ Status CheckNamesAreFree(const cluster::Config& config, cluster::Cluster& cluste
 Status AwaitGateways(const cluster::Config& config, cluster::Cluster& cluster,
                      const std::vector<std::string>& subjects);
 
-enum class Rights : std::uint8_t { kGiven, kTaken };
-
-// Copies the users to the nodes, and does the same. If rights were taken, it fails unless each
-// gateway can learn of that from this process or from the nodes.
-Status AwaitUsers(const cluster::Config& config, cluster::Cluster& cluster,
-                  const std::vector<std::string>& subjects, Rights rights = Rights::kGiven);
-
 }  // namespace shellcube::cli

@@ -70,7 +70,6 @@ void List(const pb::Access& access, const pb::State& state) {
   }
 }
 
-// Joining takes rights away too, if the group has a policy.
 ClusterAction Declare(CLI::App& app, GroupEdit edit) {
   auto options = std::make_shared<Options>();
   app.add_option("name", options->name, "The group's name")->required();
@@ -79,7 +78,7 @@ ClusterAction Declare(CLI::App& app, GroupEdit edit) {
   return [=](const cluster::Config& config) -> Status {
     if (edit == Add) SC_TRY(CheckNewName({}, options->name));
     return ChangeAccess(
-        config, cluster::GroupSubject(options->name), edit == Add ? Rights::kGiven : Rights::kTaken,
+        config, cluster::GroupSubject(options->name),
         [&](pb::Access& access, const pb::State&) { return edit(access, *options); }, edit == Add);
   };
 }

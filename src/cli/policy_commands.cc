@@ -128,7 +128,7 @@ Status Add(const cluster::Config& config, const Options& options) {
       return Status();
     });
   };
-  return ChangeAccess(config, options.holder.subject(), Rights::kTaken, add);
+  return ChangeAccess(config, options.holder.subject(), add);
 }
 
 Status Remove(const cluster::Config& config, const Options& options) {
@@ -139,9 +139,9 @@ Status Remove(const cluster::Config& config, const Options& options) {
                 std::format("{} has no policy '{}'", options.holder.subject(), options.name),
                 "'shellcube policy list' shows the policies.");
   };
-  return ChangeAccess(
-      config, options.holder.subject(), Rights::kGiven,
-      [&](pb::Access& access, const pb::State&) { return options.holder.Edit(access, remove); });
+  return ChangeAccess(config, options.holder.subject(), [&](pb::Access& access, const pb::State&) {
+    return options.holder.Edit(access, remove);
+  });
 }
 
 std::string Spelt(std::int64_t value, pb::Type type) {

@@ -67,8 +67,7 @@ Status SetPassword(const Config& config, const UserOptions& options, bool adding
         ->set_verifier(password.empty() ? "" : VerifierOf(password));
     return {};
   };
-  SC_TRY(ChangeAccess(config, cluster::UserSubject(options.name),
-                      adding ? Rights::kGiven : Rights::kTaken, edit, adding));
+  SC_TRY(ChangeAccess(config, cluster::UserSubject(options.name), edit, adding));
   if (!options.external && !options.password_from_input) std::println("{}", password);
   return {};
 }
@@ -88,19 +87,15 @@ void ReportLeftovers(net::Network& network, const cluster::Member& gateway, cons
 
 Status Remove(const Config& config, const UserOptions& options) {
   pb::User removed;
-  const AccessEdit edit = [&](pb::Access& access, const pb::State& state) -> Status {
-    // A removal that the nodes' copy lacks may have failed half way, so it can be repeated.
-    const Result<pb::User*> user = FindUser(access, options.name);
-    const pb::User* copy = cluster::FindNamed(state.access().users(), options.name);
-    if (!user && copy == nullptr) return std::unexpected(user.error());
-    removed = user ? **user : *copy;
+  const AccessEdit edit = [&](pb::Access& access, const pb::State&) -> Status {
+    removed = *SC_TRY(FindUser(access, options.name));
     google::protobuf::erase_if(*access.mutable_users(),
                                [&](const pb::User& each) { return each.name() == options.name; });
     for (pb::Group& group : *access.mutable_groups())
       google::protobuf::erase(*group.mutable_members(), options.name);
     return {};
   };
-  SC_TRY(ChangeAccess(config, cluster::UserSubject(options.name), Rights::kTaken, edit));
+  SC_TRY(ChangeAccess(config, cluster::UserSubject(options.name), edit));
   return WithCluster(config, [&](Cluster& cluster) {
     return OnEachGateway(config, [&](const cluster::Member& gateway) {
       ReportLeftovers(cluster.network(), gateway, removed);
@@ -166,8 +161,7 @@ Status ChangeGrant(const Config& config, const UserOptions& options, bool granti
       return {};
     });
   };
-  return ChangeAccess(config, options.holder.subject(), granting ? Rights::kGiven : Rights::kTaken,
-                      edit);
+  return ChangeAccess(config, options.holder.subject(), edit);
 }
 
 void List(const pb::Access& access, const pb::State& state) {

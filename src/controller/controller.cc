@@ -13,11 +13,11 @@
 #include "cluster/runtime/metrics.h"
 #include "cluster/waiting.h"
 #include "cluster/witness/witness_client.h"
+#include "controller/access_keeper.h"
 #include "controller/duty.h"
 #include "controller/health.h"
 #include "controller/learner.h"
 #include "controller/retired.h"
-#include "controller/user_copier.h"
 
 namespace shellcube::controller {
 namespace {
@@ -122,7 +122,7 @@ class Controller::Impl {
     Lead("compaction", Compactor(cluster_, office_, survey_));
     Lead("learning cuboids", Learner(cluster_, config));
     Lead("clean-up", Cleaner(cluster_, survey_, pins_));
-    Lead("copying the users", UserCopier(cluster_));
+    Lead("keeping the rights", AccessKeeper(cluster_));
   }
 
   ~Impl() {

@@ -56,13 +56,15 @@ def test_a_clash_that_slips_through_holds_up_nothing_else(loaded):
         assert connection.execute("SELECT count(region) FROM trial").fetchone() == (0,)
 
 
-def test_a_user_is_shut_out_while_too_few_nodes_are_up_to_commit(loaded):
+def test_a_removal_fails_while_too_few_nodes_are_up_to_commit_and_can_be_repeated(loaded):
     password = loaded.run("user add", "leaver").stdout.strip()
     loaded.kill("node-2")
-    assert "only the catalog has it" in loaded.run("user remove", "leaver").stderr
+    assert "node" in loaded.refusal("user remove", "leaver")
+    assert "leaver" in loaded.run("user list").stdout
+    loaded.up()
+    loaded.run("user remove", "leaver")
     with pytest.raises(psycopg.OperationalError, match="password authentication failed"):
         loaded.connect(user="leaver", password=password)
-    loaded.up()
 
 
 def test_a_gateway_learns_of_a_removal_from_the_nodes_while_the_catalog_is_down(loaded):

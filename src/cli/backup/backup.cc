@@ -92,7 +92,7 @@ Status Backup(const cluster::Config& config, cluster::Cluster& cluster,
   const auto folder = SC_TRY(BackupFolder::Open(options.folder, BackupFolder::Access::kWrite));
   SC_TRY(CheckOwner(folder, config));
   const std::time_t began = std::time(nullptr);
-  const cluster::SnapshotPtr pinned = SC_TRY(cluster.Published());
+  const cluster::SnapshotPtr pinned = SC_TRY(cluster::PublishedWithAccess(cluster));
 
   SC_TRY(CheckIsLatest(folder, pinned->state.epoch()));
 
@@ -103,7 +103,7 @@ Status Backup(const cluster::Config& config, cluster::Cluster& cluster,
   *backup.mutable_tables() = pinned->state.tables();
   *backup.mutable_releases() = pinned->state.releases();
   *backup.mutable_dropped_tables() = pinned->state.dropped_tables();
-  const pb::Access access = SC_TRY(cluster::ReadUsers(cluster.catalog(), pinned->state));
+  const pb::Access& access = pinned->state.access();
   *backup.mutable_users() = access.users();
   *backup.mutable_groups() = access.groups();
   *backup.mutable_shared() = access.shared();

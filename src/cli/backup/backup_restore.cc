@@ -17,7 +17,7 @@
 #include "cli/tables/table_session.h"
 #include "cluster/catalog/change.h"
 #include "cluster/catalog/releases.h"
-#include "cluster/catalog/users.h"
+#include "cluster/catalog/shared.h"
 #include "cluster/placement/placement.h"
 #include "cluster/transfer/files.h"
 #include "load/commit/erase.h"
@@ -253,10 +253,12 @@ Status Restore(const load::Session& session, const RestoreOptions& options) {
                  "note: the cluster has had these tables, so its users are left as they "
                  "are, with no grant on them");
   } else {
-    SC_TRY(RestoreUsers(cluster.catalog(), restored->state, backup, sequel.latest));
+    SC_TRY(RestoreUsers(cluster, backup, sequel.latest));
     WarnOfWhatCameBack(sequel.latest);
   }
-  SC_TRY(AwaitUsers(session.config, cluster, subjects));
+  cluster::Withdrawn withdrawn;
+  SC_TRY(cluster::ForgetWithdrawn(cluster, withdrawn));
+  SC_TRY(AwaitGateways(session.config, cluster, subjects));
   std::println("restored epoch {} of the backup; the cluster is at epoch {}", backup.epoch(),
                restored->state.epoch());
   return {};

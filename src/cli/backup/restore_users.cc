@@ -1,6 +1,7 @@
 #include "cli/backup/restore_users.h"
 
 #include <algorithm>
+#include <format>
 #include <print>
 
 #include "cli/access_commands.h"
@@ -25,43 +26,31 @@ pb::Grant GrantOn(const pb::Table& table, const pb::Grant& old, const pb::Table&
 
 // One whose name the cluster already has is left as it is. Says whether it is the backup's.
 template <class Holder>
-Result<bool> Add(cluster::Catalog& catalog, const pb::State& state, const Holder& holder,
-                 google::protobuf::RepeatedPtrField<Holder>* (pb::Access::*list)()) {
-  bool is_ours = false;
-  SC_TRY(cluster::EditAccess(catalog, state, [&](pb::Access& access) {
-    const Holder* present = cluster::FindNamed(*(access.*list)(), holder.name());
-    const bool is_free = CheckNewName(access, holder.name()).has_value();
-    if (is_free) *(access.*list)()->Add() = holder;
-    is_ours = is_free || (present != nullptr && present->token() == holder.token());
-    return Status();
-  }));
-  return is_ours;
+bool Add(pb::Access& access, const Holder& holder,
+         google::protobuf::RepeatedPtrField<Holder>& list) {
+  if (CheckNewName(access, holder.name())) *list.Add() = holder;
+  const Holder* present = cluster::FindNamed(list, holder.name());
+  return present != nullptr && present->token() == holder.token();
 }
 
-// The gateways delete from them whoever has been withdrawn since.
-Status AddShared(cluster::Catalog& catalog, const pb::State& state, const pb::Backup& latest,
-                 const std::string& group) {
+void AddShared(pb::Access& access, const pb::Backup& latest, const std::string& group) {
   for (const pb::Shared& shared : latest.shared()) {
-    if (shared.group() != group) continue;
-    SC_TRY(cluster::EditAccess(catalog, state, [&](pb::Access& access) {
-      const std::string subject = cluster::SharedSubject(shared);
-      if (!std::ranges::contains(access.shared(), subject, cluster::SharedSubject))
-        *access.add_shared() = shared;
-      return Status();
-    }));
+    const std::string subject = cluster::SharedSubject(shared);
+    if (shared.group() == group &&
+        !std::ranges::contains(access.shared(), subject, cluster::SharedSubject)) {
+      *access.add_shared() = shared;
+    }
   }
-  return {};
 }
 
-void WarnOfNamesake(const std::string& subject) {
-  std::println(stderr, "warning: {} exists already, and gets no grant", subject);
+std::string WarningOfNamesake(const std::string& subject) {
+  return std::format("warning: {} exists already, and gets no grant", subject);
 }
 
-}  // namespace
-
-// Groups go first, so that no user has a grant before a group's policy narrows it.
-Status RestoreUsers(cluster::Catalog& catalog, const pb::State& state, const pb::Backup& restored,
-                    const pb::Backup& latest) {
+// Gives what the operator should be told.
+std::vector<std::string> Merge(pb::Access& access, const pb::State& state,
+                               const pb::Backup& restored, const pb::Backup& latest) {
+  std::vector<std::string> notes;
   auto users = latest.users();
   auto groups = latest.groups();
   for (pb::User& user : users) user.clear_grants();
@@ -70,8 +59,9 @@ Status RestoreUsers(cluster::Catalog& catalog, const pb::State& state, const pb:
     const pb::Table* successor = Successor(saved, latest);
     const pb::Table* table = cluster::FindTable(state, saved.schema().name());
     if (successor == nullptr) {
-      std::println(stderr, "note: nobody has a grant on {}, since it had been dropped by epoch {}",
-                   saved.schema().name(), latest.epoch());
+      notes.push_back(
+          std::format("note: nobody has a grant on {}, since it had been dropped by epoch {}",
+                      saved.schema().name(), latest.epoch()));
     }
     if (successor == nullptr || table == nullptr) continue;
     const auto regrant = [&](auto& holders, const auto& olds) {
@@ -83,25 +73,37 @@ Status RestoreUsers(cluster::Catalog& catalog, const pb::State& state, const pb:
     regrant(users, latest.users());
     regrant(groups, latest.groups());
   }
-  const pb::Access present = SC_TRY(cluster::ReadUsers(catalog, state));
   for (pb::Group& group : groups) {
     google::protobuf::erase_if(*group.mutable_members(), [&](std::string_view name) {
-      const pb::User* namesake = cluster::FindNamed(present.users(), name);
+      const pb::User* namesake = cluster::FindNamed(access.users(), name);
       const pb::User* member = cluster::FindNamed(users, name);
       return member == nullptr || (namesake != nullptr && namesake->token() != member->token());
     });
-    if (SC_TRY(Add(catalog, state, group, &pb::Access::mutable_groups))) {
-      SC_TRY(AddShared(catalog, state, latest, group.name()));
+    if (Add(access, group, *access.mutable_groups())) {
+      AddShared(access, latest, group.name());
       continue;
     }
-    WarnOfNamesake(cluster::GroupSubject(group.name()));
+    notes.push_back(WarningOfNamesake(cluster::GroupSubject(group.name())));
     for (const std::string& member : group.members())
       cluster::FindNamed(users, member)->mutable_policies()->MergeFrom(group.policies());
   }
   for (const pb::User& user : users) {
-    if (!SC_TRY(Add(catalog, state, user, &pb::Access::mutable_users)))
-      WarnOfNamesake(cluster::UserSubject(user.name()));
+    if (!Add(access, user, *access.mutable_users()))
+      notes.push_back(WarningOfNamesake(cluster::UserSubject(user.name())));
   }
+  return notes;
+}
+
+}  // namespace
+
+Status RestoreUsers(cluster::Cluster& cluster, const pb::Backup& restored,
+                    const pb::Backup& latest) {
+  std::vector<std::string> notes;
+  SC_TRY(cluster::EditAccess(cluster, [&](pb::Access& access, const pb::State& state) {
+    notes = Merge(access, state, restored, latest);
+    return Status();
+  }));
+  for (const std::string& note : notes) std::println(stderr, "{}", note);
   return {};
 }
 

@@ -7,8 +7,8 @@
 namespace shellcube::cli {
 
 // Adds the users of `latest` that the cluster lacks. Each may read what `latest` lets that user
-// read of the successors of the tables in `restored`. Requires: `state` has those tables.
-Status RestoreUsers(cluster::Catalog& catalog, const pb::State& state, const pb::Backup& restored,
+// read of the successors of the tables in `restored`. Requires: the cluster has those tables.
+Status RestoreUsers(cluster::Cluster& cluster, const pb::Backup& restored,
                     const pb::Backup& latest);
 
 }  // namespace shellcube::cli

@@ -39,6 +39,9 @@ struct Transaction {
   std::vector<std::string> deleted_prefixes;
   std::vector<std::string> deleted_keys;
   std::vector<std::string> read_prefixes;  // Read after the writes.
+  // An answer takes at most 4 MiB. These narrow each read to the keys after one, and to so many.
+  std::string read_after;
+  std::uint32_t read_limit = 0;  // 0 means all.
 };
 
 struct Outcome {

@@ -78,7 +78,11 @@ json EncodeTransaction(const Transaction& transaction, const std::string& prefix
     steps.push_back({{"request_delete_range", OneKey(prefix + key)}});
   }
   for (const auto& keys : transaction.read_prefixes) {
-    steps.push_back({{"request_range", KeysUnder(prefix + keys)}});
+    json range = KeysUnder(prefix + keys);
+    if (!transaction.read_after.empty())
+      range["key"] = absl::Base64Escape(prefix + transaction.read_after + '\0');
+    if (transaction.read_limit != 0) range["limit"] = std::to_string(transaction.read_limit);
+    steps.push_back({{"request_range", std::move(range)}});
   }
   return {{"compare", std::move(guards)}, {"success", std::move(steps)}};
 }

@@ -1,36 +1,23 @@
 #include "cluster/catalog/shared.h"
 
-#include <absl/strings/numbers.h>
 #include <zstd.h>
 
 #include <format>
 #include <ranges>
 
+#include "base/random_id.h"
+#include "cluster/catalog/change.h"
 #include "cluster/runtime/config.h"
-#include "cluster/transfer/deltas.h"
 
 namespace shellcube::cluster {
 namespace {
 
-// One is a record of the catalog, whose transactions take 1.5 MiB.
-constexpr std::size_t kMostBytes = 1 << 20;
 // They are part of the state, which every commit writes and every gateway then reads.
+constexpr std::size_t kMostBytes = 1 << 20;
 constexpr std::size_t kMostBytesInAll = 8 << 20;
 // So that no analyst can take all the room, or keep the gateways busy making tables.
 constexpr std::size_t kMostBytesOfAuthor = kMostBytesInAll / 2;
 constexpr std::size_t kLeastBytesCounted = 4 << 10;
-constexpr int kCompressionLevel =
-    9;  // With it, the most rows that fit are packed in under a second.
-
-std::string Compressed(const pb::SharedRows& rows) {
-  const std::string plain = rows.SerializeAsString();
-  std::string packed(ZSTD_compressBound(plain.size()), '\0');
-  const std::size_t size =
-      ZSTD_compress(packed.data(), packed.size(), plain.data(), plain.size(), kCompressionLevel);
-  SC_CHECK(ZSTD_isError(size) == 0);
-  packed.resize(size);
-  return packed;
-}
 
 // Rows that compress to nothing still take each gateway's time and disk.
 std::size_t BytesCounted(const pb::Shared& shared) {
@@ -91,96 +78,40 @@ Status Apply(pb::Access& access, const pb::Shared& shared, bool unshare) {
 
 }  // namespace
 
-Result<pb::SharedRows> RowsOf(const pb::Shared& shared) {
-  const std::string& packed = shared.rows();
-  const auto size = ZSTD_getFrameContentSize(packed.data(), packed.size());
-  std::string plain(size <= INT32_MAX ? size : 0, '\0');
-  pb::SharedRows rows;
-  const auto is_whole = [&](const auto& row) { return row.values_size() == shared.columns_size(); };
-  if (ZSTD_decompress(plain.data(), plain.size(), packed.data(), packed.size()) == size &&
-      rows.ParseFromString(plain) && std::ranges::all_of(rows.rows(), is_whole)) {
-    return rows;
-  }
-  return Fail(code::kCorrupt, std::format("the rows of {} are damaged", SharedSubject(shared)),
-              "Share it again.");
-}
-
-Result<bool> Withdrawn::Update(net::Network& network, const pb::State& state) {
-  std::string sources;
-  for (const pb::Table& table : LiveTables(state)) {
-    for (const pb::File& file : SoleShard(table, pb::SHARD_KIND_WITHDRAWN).files()) {
-      sources += std::format("{}{:x}{:x} ", table.schema().entity().name(), file.hash_high(),
-                             file.hash_low());
-    }
-  }
-  sources += std::to_string(state.dropped_tables_size());
-  if (sources == sources_) return false;
-
-  std::map<std::string, Keys> keys;
-  const auto add = [&](const pb::ColumnSchema& entity, const auto& values) {
-    Keys& of_name = keys[entity.name()];
-    (entity.type() == pb::TYPE_TEXT ? of_name.of_texts : of_name.of_integers)
-        .insert(values.begin(), values.end());
-  };
-  Files files(network, state.nodes());
-  for (const pb::Table& table : LiveTables(state)) {
-    const auto list = SC_TRY(FetchDeltas(files, SoleShard(table, pb::SHARD_KIND_WITHDRAWN)));
-    for (const auto& column : list.columns()) add(table.schema().entity(), column.values());
-  }
-  for (const auto& dropped : state.dropped_tables()) add(dropped.entity(), dropped.withdrawn());
-  keys_ = std::move(keys);
-  sources_ = std::move(sources);
-  return true;
-}
-
-Result<bool> Withdrawn::DeleteFrom(pb::Shared& shared) const {
-  std::vector<std::pair<int, const Keys*>> columns;
-  for (int column = 0; column < shared.columns_size(); ++column) {
-    const auto keys = keys_.find(shared.columns(column).name());
-    if (keys != keys_.end()) columns.emplace_back(column, &keys->second);
-  }
-  if (columns.empty()) return false;
-  pb::SharedRows rows = SC_TRY(RowsOf(shared));
-  const auto gone = std::ranges::remove_if(*rows.mutable_rows(), [&](const auto& row) {
-    return std::ranges::any_of(columns, [&](const auto& column) {
-      const std::string_view id = row.values(column.first);
-      std::int64_t number = 0;
-      // A numeric column writes 17 as 17.0.
-      return column.second->of_texts.contains(WithdrawalKey(id).value_or(0)) ||
-             (absl::SimpleAtoi(id.substr(0, id.find('.')), &number) &&
-              column.second->of_integers.contains(number));
-    });
-  });
-  if (gone.empty()) return false;
-  rows.mutable_rows()->erase(gone.begin(), gone.end());
-  shared.set_rows(Compressed(rows));
-  return true;
-}
-
 Result<std::uint64_t> Share(Cluster& cluster, const pb::SharingRequest& request) {
-  const SnapshotPtr snapshot = SC_TRY(cluster.Published());
   pb::Shared shared = request.shared();
-  if (!request.unshare() && shared.query().empty()) {
-    shared.set_rows(Compressed(request.rows()));
-    Withdrawn withdrawn;
-    SC_TRY(withdrawn.Update(cluster.network(), snapshot->state));
-    SC_TRY(withdrawn.DeleteFrom(shared));
-  }
-  return EditAccess(cluster.catalog(), snapshot->state,
-                    [&](pb::Access& access) { return Apply(access, shared, request.unshare()); });
+  shared.set_token(RandomId());
+  const bool has_rows = !request.unshare() && shared.query().empty();
+  if (has_rows) shared.set_rows(Compressed(request.rows()));
+  const auto edit = [&](pb::Access& access, const pb::State& state) -> Status {
+    if (has_rows) SC_TRY(CheckIdsAreLegible(shared, request.rows(), state));
+    return Apply(access, shared, request.unshare());
+  };
+  return SC_TRY(EditAccess(cluster, edit))->state.access().serial();
 }
 
-// One at a time, since together they may not fit a transaction.
-Status ForgetWithdrawn(Catalog& catalog, const pb::State& state, const Withdrawn& withdrawn) {
-  for (bool found = true; found;) {
-    SC_TRY(EditAccess(catalog, state, [&](pb::Access& access) -> Status {
-      found = false;
-      for (pb::Shared& shared : *access.mutable_shared()) {
-        found = found || SC_TRY(withdrawn.DeleteFrom(shared));
-      }
-      return {};
-    }));
+Result<bool> ForgetWithdrawn(pb::State& state, const Withdrawn& withdrawn) {
+  bool found = false;
+  for (pb::Shared& shared : *state.mutable_access()->mutable_shared()) {
+    found |= SC_TRY(withdrawn.DeleteFrom(shared));
   }
+  if (!found) return false;
+  NoteEditOfAccess(state);
+  state.set_erasure_version(state.version() + 1);
+  return true;
+}
+
+Status ForgetWithdrawn(Cluster& cluster, Withdrawn& withdrawn) {
+  const auto forget = [&](pb::State& state) -> Result<Effect> {
+    if (state.access().shared().empty()) return Effect::kNone;
+    SC_TRY(withdrawn.Update(cluster.network(), state));
+    return SC_TRY(ForgetWithdrawn(state, withdrawn)) ? Effect::kNewLayout : Effect::kNone;
+  };
+  pb::State trial = SC_TRY(PublishedWithAccess(cluster))->state;
+  if (SC_TRY(forget(trial)) == Effect::kNone) return {};
+  constexpr std::chrono::seconds kPatience{5};
+  SC_TRY(CommitChange(cluster, {.purpose = "withdrawal from shared tables", .patience = kPatience},
+                      forget));
   return {};
 }
 

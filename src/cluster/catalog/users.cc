@@ -1,127 +1,84 @@
 #include "cluster/catalog/users.h"
 
-#include <absl/strings/numbers.h>
-
 #include <algorithm>
-#include <map>
-#include <ranges>
+#include <tuple>
 
 #include "cluster/catalog/change.h"
+#include "cluster/catalog/shared_rows.h"
+#include "cluster/catalog/spare_access.h"
+#include "cluster/waiting.h"
 #include "schema/schema.h"
 
 namespace shellcube::cluster {
 namespace {
 
-using namespace std::chrono_literals;
+// Outlasts an election in the catalog and a witness's restart. Somebody is waiting at a terminal.
+constexpr std::chrono::seconds kPatience{15};
+// Gateways and controllers try again by themselves, and have other work meanwhile.
+constexpr std::chrono::seconds kSettlingPatience{3};
 
-// A program that knows only users reads all of "access/1/" as such, so later kinds are beside it.
-constexpr const char* kPrefix = "access/";
-constexpr const char* kSerialKey = "access/1/serial";
-constexpr const char* kUsers = "access/1/users/";
-constexpr const char* kGroups = "access/2/groups/";
-constexpr const char* kShared = "access/2/shared/";
-
-using Values = std::map<std::string, std::string>;  // By key.
-
-Values ValuesOf(const pb::Access& access) {
-  Values values;
-  for (const pb::User& user : access.users())
-    values[kUsers + user.name()] = user.SerializeAsString();
-  for (const pb::Group& group : access.groups()) {
-    values[kGroups + group.name()] = group.SerializeAsString();
-  }
-  for (const pb::Shared& shared : access.shared()) {
-    values[kShared + shared.group() + "/" + shared.name()] = shared.SerializeAsString();
-  }
-  return values;
-}
-
-// What the catalog holds, at one revision.
-struct Records {
-  pb::Access access;
-  Transaction::Guard unchanged{.key = kSerialKey};
-
-  bool Add(const Entry& entry) {
-    if (entry.key.starts_with(kUsers)) return access.add_users()->ParseFromString(entry.value);
-    if (entry.key.starts_with(kGroups)) return access.add_groups()->ParseFromString(entry.value);
-    if (entry.key.starts_with(kShared)) return access.add_shared()->ParseFromString(entry.value);
-    std::uint64_t serial = 0;
-    if (entry.key != kSerialKey || !absl::SimpleAtoi(entry.value, &serial)) return false;
-    access.set_serial(serial);
-    unchanged.revision = entry.modified;
-    return true;
-  }
-};
-
-Result<Records> Read(Catalog& catalog) {
-  Records records;
-  for (const Entry& entry : SC_TRY(catalog.List(kPrefix))) {
-    if (!records.Add(entry)) {
-      return Fail(code::kCorrupt, "the catalog's record " + entry.key + " is damaged");
-    }
-  }
-  return records;
-}
-
-// The serial goes last, so the copy counts until the catalog has all of it.
-Status PutBack(Catalog& catalog, const Records& records, const pb::Access& copy) {
-  // Well within a Transaction's limits, unless one record alone is larger.
-  constexpr std::size_t kRecordsAtOnce = 50;
-  constexpr std::size_t kBytesAtOnce = 1 << 20;
-  std::vector<Transaction> steps = {{.deleted_prefixes = {kUsers, kGroups, kShared}}};
-  for (std::size_t bytes = kBytesAtOnce; const auto& [key, value] : ValuesOf(copy)) {
-    if (bytes + value.size() > kBytesAtOnce || steps.back().puts.size() == kRecordsAtOnce) {
-      steps.emplace_back();
-      bytes = 0;
-    }
-    steps.back().puts.push_back({.key = key, .value = value});
-    bytes += value.size();
-  }
-  steps.push_back({.puts = {{.key = kSerialKey, .value = std::to_string(copy.serial())}}});
-  // Each step takes the serial's key over, which stops any other process that is doing the same.
-  Transaction::Guard ours = records.unchanged;
-  for (Transaction& step : steps) {
-    if (&step != &steps.back()) step.puts.push_back({.key = kSerialKey, .value = "0"});
-    step.guards = {ours};
-    const Outcome outcome = SC_TRY(catalog.Apply(step));
-    if (!outcome.applied) break;
-    ours.revision = outcome.revision;
+// The others lost them in the commits that withdrew them.
+Status DeleteWithdrawnFromNew(net::Network& network, const pb::Access& before, pb::State& state) {
+  Withdrawn withdrawn;
+  for (pb::Shared& shared : *state.mutable_access()->mutable_shared()) {
+    const auto is_same = [&](const pb::Shared& old) {
+      return old.group() == shared.group() && old.name() == shared.name() &&
+             old.token() == shared.token() && old.rows() == shared.rows();
+    };
+    if (!shared.query().empty() || std::ranges::any_of(before.shared(), is_same)) continue;
+    SC_TRY(withdrawn.Update(network, state));
+    SC_TRY(withdrawn.DeleteFrom(shared));
   }
   return {};
 }
 
-Transaction Difference(const Values& before, const Values& after) {
-  Transaction change;
-  for (const auto& [key, value] : after) {
-    const auto old = before.find(key);
-    if (old == before.end() || old->second != value) change.puts.push_back({key, value});
-  }
-  for (const std::string& key : std::views::keys(before)) {
-    if (!after.contains(key)) change.deleted_keys.push_back(key);
-  }
-  return change;
+Result<Effect> Mutate(Cluster& cluster, const AccessEdit& edit, pb::State& state) {
+  const pb::Access before = state.access();
+  if (!before.settled()) Settle(state, SC_TRY(ReadSpare(cluster.catalog())));
+  pb::Access edited = state.access();
+  SC_TRY(edit(edited, state));
+  if (edited.SerializeAsString() == before.SerializeAsString()) return Effect::kNone;
+  *state.mutable_access() = std::move(edited);
+  SC_TRY(DeleteWithdrawnFromNew(cluster.network(), before, state));
+  NoteEditOfAccess(state);
+  return Effect::kNewLayout;
 }
 
-bool HasTakenEffect(const Transaction& change, const Values& values) {
-  const auto is_stored = [&](const Transaction::Put& put) {
-    return values.contains(put.key) && values.at(put.key) == put.value;
-  };
-  return std::ranges::all_of(change.puts, is_stored) &&
-         std::ranges::none_of(change.deleted_keys,
-                              [&](const std::string& key) { return values.contains(key); });
+Result<SnapshotPtr> Commit(Cluster& cluster, const AccessEdit& edit,
+                           std::chrono::milliseconds patience) {
+  const auto deadline = std::chrono::steady_clock::now() + patience;
+  while (true) {
+    bool has_edited = false;
+    auto committed = CommitChange(cluster, {.purpose = "change of rights", .patience = patience},
+                                  [&](pb::State& state) {
+                                    has_edited = true;
+                                    return Mutate(cluster, edit, state);
+                                  });
+    // An edit that may have been committed must not be made again, after somebody else's.
+    if (committed || has_edited || !committed.error().Is(code::kConflict) ||
+        std::chrono::steady_clock::now() > deadline) {
+      return committed;
+    }
+  }
 }
 
 }  // namespace
 
-Result<pb::Access> ReadUsers(Catalog& catalog, const pb::State& state) {
-  const pb::Access stored = SC_TRY(Read(catalog)).access;
-  return stored.serial() < state.access().serial() ? state.access() : stored;
+Result<SnapshotPtr> PublishedWithAccess(Cluster& cluster) {
+  SnapshotPtr published = SC_TRY(cluster.Published());
+  if (published->state.access().settled()) return published;
+  return Commit(cluster, [](pb::Access&, const pb::State&) { return Status(); }, kSettlingPatience);
 }
 
-Result<std::uint64_t> ReadSerial(Catalog& catalog, const pb::State& state) {
-  Records records;
-  if (const std::optional<Entry> entry = SC_TRY(catalog.Get(kSerialKey))) records.Add(*entry);
-  return std::max(records.access.serial(), state.access().serial());
+void NoteEditOfAccess(pb::State& state) {
+  pb::Access& access = *state.mutable_access();
+  if (!access.settled()) return;  // Its serial is yet to be compared with the catalog's.
+  access.set_serial(std::max(access.serial(), state.version()) + 1);
+  std::ranges::sort(*access.mutable_users(), {}, &pb::User::name);
+  std::ranges::sort(*access.mutable_groups(), {}, &pb::Group::name);
+  std::ranges::sort(*access.mutable_shared(), {}, [](const pb::Shared& shared) {
+    return std::tie(shared.group(), shared.name());
+  });
 }
 
 std::vector<std::string> GrantedColumns(const pb::Grant& grant, const pb::TableSchema& table) {
@@ -144,37 +101,16 @@ std::vector<pb::User> EffectiveUsers(const pb::Access& access) {
   return users;
 }
 
-Result<std::uint64_t> EditAccess(Catalog& catalog, const pb::State& state,
-                                 const std::function<Status(pb::Access&)>& edit) {
-  std::optional<Transaction> sent;
-  while (true) {
-    Records records = SC_TRY(Read(catalog));
-    const std::uint64_t serial = records.access.serial();
-    if (serial < state.access().serial()) {
-      SC_TRY(PutBack(catalog, records, state.access()));
-      continue;
-    }
-    const Values before = ValuesOf(records.access);
-    // A write that was sent twice fails its guard the second time.
-    if (sent && HasTakenEffect(*sent, before)) return serial;
-    SC_TRY(edit(records.access));
-    Transaction transaction = sent.emplace(Difference(before, ValuesOf(records.access)));
-    if (HasTakenEffect(transaction, before)) return serial;
-    transaction.guards = {records.unchanged};
-    transaction.puts.push_back({.key = kSerialKey, .value = std::to_string(serial + 1)});
-    if (SC_TRY(catalog.Apply(transaction)).applied) return serial + 1;
+Result<SnapshotPtr> EditAccess(Cluster& cluster, const AccessEdit& edit) {
+  SnapshotPtr committed = SC_TRY(Commit(cluster, edit, kPatience));
+  if (const Status saved = Persist(kPatience, [&] { return SaveSpare(cluster); }); !saved) {
+    return Fail(saved.error().sqlstate,
+                "the change is committed, but has no spare copy yet, since " + saved.error().cause,
+                saved.error().remedy);
   }
-}
-
-Status CopyUsersToNodes(Cluster& cluster) {
-  SC_TRY(CommitChange(cluster, {.purpose = "copy of the users", .patience = 5s},
-                      [&](pb::State& state) -> Result<Effect> {
-                        pb::Access stored = SC_TRY(Read(cluster.catalog())).access;
-                        if (stored.serial() <= state.access().serial()) return Effect::kNone;
-                        *state.mutable_access() = std::move(stored);
-                        return Effect::kNewLayout;
-                      }));
-  return {};
+  // A recovery may have come before the copy.
+  SC_TRY(cluster.Publish(committed->root, /*announce=*/false));
+  return committed;
 }
 
 }  // namespace shellcube::cluster

@@ -1,12 +1,8 @@
 // The SQL users other than the administrator, their groups, and what they have shared. Every
-// gateway follows these records.
-//
-// They are edited in the catalog, so that a user can be shut out while too few nodes are up to
-// commit. The cluster's state has a copy, which counts whenever the catalog has an earlier serial.
+// gateway follows these records. They are part of the state, and are committed as facts are.
 #pragma once
 
 #include <functional>
-#include <optional>
 #include <string>
 #include <vector>
 
@@ -17,10 +13,12 @@
 
 namespace shellcube::cluster {
 
-// In order of name, with the serial of the last edit.
-Result<pb::Access> ReadUsers(Catalog& catalog, const pb::State& state);
-// That serial alone.
-Result<std::uint64_t> ReadSerial(Catalog& catalog, const pb::State& state);
+// As Cluster::Published, but its records are settled: see spare_access.h. That takes a commit after
+// an upgrade from 0.3.0 or a recovery, and nothing otherwise. Never go by unsettled records.
+Result<SnapshotPtr> PublishedWithAccess(Cluster& cluster);
+
+// Gives edited records their order and their serial. Requires: it is called by a Mutation.
+void NoteEditOfAccess(pb::State& state);
 
 // The names of the columns that the grant lists.
 std::vector<std::string> GrantedColumns(const pb::Grant& grant, const pb::TableSchema& table);
@@ -29,13 +27,13 @@ std::vector<std::string> GrantedColumns(const pb::Grant& grant, const pb::TableS
 // several grants.
 std::vector<pb::User> EffectiveUsers(const pb::Access& access);
 
-// Atomically changes some records, and gives the serial that has the change. `edit` runs again if
-// another edit gets in first. Requires: the changed records fit one Transaction.
-Result<std::uint64_t> EditAccess(Catalog& catalog, const pb::State& state,
-                                 const std::function<Status(pb::Access&)>& edit);
+// The state is the one that the edit is committed to. Read the records from the first argument.
+using AccessEdit = std::function<Status(pb::Access&, const pb::State&)>;
 
-// Brings the state's copy up to date. Call it after editing.
-Status CopyUsersToNodes(Cluster& cluster);
+// Commits the edit, and gives a published version that has it. `edit` runs again if another commit
+// gets in first. Tables that it shares lose the rows of the withdrawn. After a failure that isn't
+// the edit's own, it may or may not have been made.
+Result<SnapshotPtr> EditAccess(Cluster& cluster, const AccessEdit& edit);
 
 // The user or group of that name, or null.
 template <class Records>
@@ -50,7 +48,9 @@ inline std::string TableSubject(const std::string& name) { return "table " + nam
 inline std::string UserSubject(const std::string& name) { return "user " + name; }
 inline std::string GroupSubject(const std::string& name) { return "group " + name; }
 inline std::string SharedSubject(const pb::Shared& shared) {
-  return "shared " + shared.group() + "." + shared.name();
+  // A group's name has no quotes, so no two of these are alike.
+  const std::string quote = shared.group().contains('.') ? "\"" : "";
+  return "shared " + quote + shared.group() + quote + "." + shared.name();
 }
 
 }  // namespace shellcube::cluster

@@ -39,11 +39,16 @@ class Supervisor {
 
   Status Refresh() {
     SC_TRY(Connect());
-    const cluster::SnapshotPtr snapshot = SC_TRY(cluster_.Published());
+    cluster::SnapshotPtr snapshot = SC_TRY(cluster_.Published());
+    // Until they are settled, the users that PostgreSQL already knows stay as they are.
+    Status users;
+    if (!snapshot->state.access().settled()) {
+      users = cluster::PublishedWithAccess(cluster_).transform(
+          [&](cluster::SnapshotPtr settled) { snapshot = std::move(settled); });
+    }
     erasure_version_ = snapshot->state.erasure_version();
     const Status tables = mirror_.ShowTables(*session_, snapshot->state);
-    // With the catalog down, the users that PostgreSQL already knows can still query.
-    const Status users = RefreshUsers(snapshot->state);
+    if (users) users = RefreshUsers(snapshot->state);
     if (session_->broken()) return Fail(code::kUnavailable, "PostgreSQL has ended the session");
     if (SC_TRY(process_.Configure())) settings_checked_ = false;
     if (!process_.open()) SC_TRY(OpenPort());
@@ -108,30 +113,9 @@ class Supervisor {
   }
 
   Status RefreshUsers(const pb::State& state) {
-    // The copy goes first, since statements wait for it, and the catalog may be slow to fail.
-    UpdateWithdrawn(state.access(), state);
-    SC_TRY(mirror_.ShowCopyOfUsers(*session_, state));
-    const Result<std::uint64_t> serial = cluster::ReadSerial(cluster_.catalog(), state);
-    if (!serial) access_.Clear();  // A catalog that is rebuilt may give a serial out again.
-    // The users that 0.1.0 stored have no serial.
-    if (SC_TRY(serial) != access_.serial() || access_.serial() == 0) {
-      access_ = SC_TRY(cluster::ReadUsers(cluster_.catalog(), state));
-      may_keep_withdrawn_ = true;
-    }
-    const bool knows_withdrawn = UpdateWithdrawn(access_, state);
-    SC_TRY(mirror_.ShowUsers(*session_, access_, state));
-    if (!knows_withdrawn || !may_keep_withdrawn_) return {};
-    SC_TRY(cluster::ForgetWithdrawn(cluster_.catalog(), state, mirror_.withdrawn()));
-    may_keep_withdrawn_ = false;
-    return {};
-  }
-
-  // False if nothing is shared, or if the lists are out of reach.
-  bool UpdateWithdrawn(const pb::Access& access, const pb::State& state) {
-    if (access.shared().empty()) return false;
-    const Result<bool> changed = mirror_.UpdateWithdrawn(cluster_.network(), state);
-    may_keep_withdrawn_ |= changed.value_or(false);
-    return changed.has_value();
+    if (!state.access().shared().empty())
+      std::ignore = mirror_.UpdateWithdrawn(cluster_.network(), state);
+    return mirror_.ShowUsers(*session_, state.access(), state);
   }
 
   const cluster::Daemon& daemon_;
@@ -143,9 +127,7 @@ class Supervisor {
   bool settings_checked_ = false;
   int failed_starts_ = 0;
   std::uint64_t erasure_version_ = 0;
-  std::string password_;             // The administrator's, as PostgreSQL has it.
-  pb::Access access_;                // As last read from the catalog.
-  bool may_keep_withdrawn_ = false;  // The catalog, in what is shared.
+  std::string password_;  // The administrator's, as PostgreSQL has it.
   Mirror mirror_;
 };
 

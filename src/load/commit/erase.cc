@@ -5,6 +5,7 @@
 #include <map>
 
 #include "cluster/catalog/releases.h"
+#include "cluster/catalog/shared.h"
 #include "cluster/placement/placement.h"
 #include "cluster/transfer/erasure.h"
 #include "cluster/transfer/relayout.h"
@@ -20,6 +21,7 @@ namespace {
 struct Erasure {
   pb::RowDrop drop;
   std::vector<pb::Shard> additions;  // To the list of the withdrawn. They are stored.
+  std::vector<std::int64_t> barred;  // The keys in those.
   // The same entities in each frozen copy of the table, which may number text ids otherwise.
   std::map<TableId, pb::RowDrop> frozen_drops;
   Erased outcome;
@@ -78,6 +80,7 @@ Result<Erasure> PlanWithdrawal(std::span<const std::int64_t> keys, const pb::Sta
     erasure.frozen_drops[TableId{frozen.id()}] = SC_TRY(DropOf(barred, frozen, files, unknown));
   }
   erasure.outcome.strangers.assign(unknown.begin(), unknown.end());
+  erasure.barred = std::move(barred);
   return erasure;
 }
 
@@ -98,6 +101,8 @@ Result<Erased> Apply(const Erasure& erasure, const std::optional<cluster::Rebuil
     cluster::MarkErased(table, erasure.drop);
   }
   cluster::AppendFiles(table, erasure.additions);
+  if (!erasure.barred.empty())
+    SC_TRY(cluster::ForgetWithdrawn(state, {state, table.schema().entity(), erasure.barred}));
   for (pb::Batch& batch : *table.mutable_batch_log()) {
     if (std::ranges::contains(erasure.drop.batches(), batch.number())) {
       batch.set_retracted_epoch(std::to_underlying(epoch));

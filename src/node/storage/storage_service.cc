@@ -29,6 +29,8 @@ std::vector<Role> Writers() { return {Role::kAdmin, Role::kController, Role::kNo
 std::vector<Role> Readers() {
   return {Role::kAdmin, Role::kController, Role::kNode, Role::kGateway};
 }
+// A gateway stores the state in which an analyst has shared something.
+std::vector<Role> Committers() { return Readers(); }
 std::vector<Role> Directors() { return {Role::kAdmin, Role::kController}; }
 
 void ReportReach(net::Network& network, const pb::ReachRequest& request,
@@ -99,12 +101,12 @@ void StorageService::ServeFiles() {
   });
   reads_.Serve<pb::GetPartRequest>(
       network_, {Role::kNode}, [this](const auto& request, auto&) { return ReadPart(request); });
-  reads_.Serve<pb::InventoryRequest>(network_, Writers(), [this](const auto& request, auto&) {
+  reads_.Serve<pb::InventoryRequest>(network_, Committers(), [this](const auto& request, auto&) {
     return Result<pb::Inventory>(store_.List(request));
   });
-  writes_.Serve<pb::PutFileRequest>(network_, Writers(), [this](const auto& request, auto& call) {
-    return Put(request, call.attachment());
-  });
+  writes_.Serve<pb::PutFileRequest>(
+      network_, Committers(),
+      [this](const auto& request, auto& call) { return Put(request, call.attachment()); });
   writes_.Serve<pb::CleanRequest>(network_, Directors(), [this](const auto& request, auto&) {
     options_.on_clean(request.erasure_version());
     pb::CleanResponse response = store_.Clean(request);

@@ -9,6 +9,7 @@
 extern "C" {
 #include <executor/spi.h>
 #include <rewrite/rewriteHandler.h>
+#include <utils/ruleutils.h>
 }
 
 namespace shellcube::postgres {
@@ -30,7 +31,7 @@ void CheckType(Oid type) {
   const Oid element = OidIsValid(get_element_type(type)) ? get_element_type(type) : type;
   const char* name = format_type_be(element);
   if (type >= FirstGenbkiObjectId || std::string_view(name).starts_with("reg") ||
-      element == ACLITEMOID) {
+      element == ACLITEMOID || get_typtype(element) == TYPTYPE_COMPOSITE) {
     Refuse(psprintf("the type %s", name));
   }
 }
@@ -73,10 +74,31 @@ int UseStandardSpelling() {
             {"datestyle", "ISO"},
             {"intervalstyle", "postgres"},
             {"extra_float_digits", "3"},
+            {"quote_all_identifiers", "off"},
+            {"xmloption", "content"},
             {"standard_conforming_strings", "on"}})) {
     set_config_option(name, value, PGC_USERSET, PGC_S_SESSION, GUC_ACTION_SAVE, true, 0, false);
   }
   return level;
+}
+
+// As in a table's definition.
+const char* TypeOf(const FormData_pg_attribute& column) {
+  CheckType(column.atttypid);
+  const char* type = format_type_with_typemod(column.atttypid, column.atttypmod);
+  if (column.attcollation == get_typcollation(column.atttypid)) return type;
+  if (!OidIsValid(column.attcollation)) Refuse("a column whose collation is undecided");
+  const char* collation = generate_collation_name(column.attcollation);
+  if (column.attcollation >= FirstNormalObjectId) Refuse(psprintf("the collation %s", collation));
+  return psprintf("%s COLLATE %s", type, collation);
+}
+
+// Gateways make the value from its text, which some of PostgreSQL's own types don't allow.
+void CheckReadsBack(const FormData_pg_attribute& column, char* text) {
+  Oid input = InvalidOid;
+  Oid parameter = InvalidOid;
+  getTypeInputInfo(column.atttypid, &input, &parameter);
+  OidInputFunctionCall(input, text, parameter, column.atttypmod);
 }
 
 // The caller's own SELECT, so that it gets only what the caller may read.
@@ -90,8 +112,7 @@ void ReadRows(Relation relation, pb::SharingRequest& request) {
   if (columns->natts == 0) Refuse("a table without columns");
   for (int i = 0; i < columns->natts; ++i) {
     const FormData_pg_attribute& attribute = *TupleDescAttr(columns, i);
-    CheckType(attribute.atttypid);
-    const char* type = format_type_with_typemod(attribute.atttypid, attribute.atttypmod);
+    const char* type = TypeOf(attribute);
     pb::Shared::Column& column = *request.mutable_shared()->add_columns();
     column.set_name(NameStr(attribute.attname));
     column.set_type(type);
@@ -102,7 +123,7 @@ void ReadRows(Relation relation, pb::SharingRequest& request) {
     for (HeapTuple tuple : std::span(SPI_tuptable->vals, SPI_processed)) {
       pb::SharedRows::Row& row = *request.mutable_rows()->add_rows();
       for (int i = 0; i < columns->natts; ++i) {
-        const char* value = SPI_getvalue(tuple, SPI_tuptable->tupdesc, i + 1);
+        char* value = SPI_getvalue(tuple, SPI_tuptable->tupdesc, i + 1);
         if (value == nullptr) row.add_null_at(static_cast<std::uint32_t>(i));
         const std::string_view text = value != nullptr ? value : "";
         bytes += text.size() + 8;
@@ -110,6 +131,7 @@ void ReadRows(Relation relation, pb::SharingRequest& request) {
           Raise(ERRCODE_PROGRAM_LIMIT_EXCEEDED, psprintf("%s is too large to share", name),
                 "Share a view that selects the rows, or have an operator load them as a table.");
         }
+        if (value != nullptr) CheckReadsBack(*TupleDescAttr(columns, i), value);
         row.add_values(text);
       }
     }

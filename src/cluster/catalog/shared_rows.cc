@@ -1,0 +1,194 @@
+#include "cluster/catalog/shared_rows.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/numbers.h>
+#include <zstd.h>
+
+#include <cmath>
+#include <format>
+#include <ranges>
+
+#include "cluster/catalog/users.h"
+#include "cluster/transfer/deltas.h"
+
+namespace shellcube::cluster {
+namespace {
+
+// With it, the most rows that fit are packed in under a second.
+constexpr int kCompressionLevel = 9;
+
+// How a column's type prints an id.
+enum class Spelling : std::uint8_t { kText, kPadded, kUuid, kDecimal, kReal, kDouble, kOther };
+
+Spelling SpellingOf(std::string_view type) {
+  type = type.substr(0, type.find(" COLLATE "));
+  if (type.ends_with("[]")) return Spelling::kOther;
+  type = type.substr(0, type.find('('));
+  if (type == "text" || type == "character varying" || type == "name") return Spelling::kText;
+  if (type == "character" || type == "bpchar") return Spelling::kPadded;
+  if (type == "uuid") return Spelling::kUuid;
+  if (type == "smallint" || type == "integer" || type == "bigint" || type == "numeric")
+    return Spelling::kDecimal;
+  if (type == "real") return Spelling::kReal;
+  return type == "double precision" ? Spelling::kDouble : Spelling::kOther;
+}
+
+bool IsNumber(Spelling spelling) {
+  return spelling == Spelling::kDecimal || spelling == Spelling::kReal ||
+         spelling == Spelling::kDouble;
+}
+
+// The shortest text of a real is not its value, if that is read as a double.
+std::optional<double> FloatIn(std::string_view text, Spelling spelling) {
+  if (float real = 0; spelling == Spelling::kReal && absl::SimpleAtof(text, &real)) return real;
+  if (double wide = 0; spelling == Spelling::kDouble && absl::SimpleAtod(text, &wide)) return wide;
+  return std::nullopt;
+}
+
+std::optional<std::int64_t> IntegerIn(std::string_view text, Spelling spelling) {
+  if (const std::optional<double> value = FloatIn(text, spelling)) {
+    if (std::trunc(*value) != *value || std::abs(*value) >= 0x1p63) return std::nullopt;
+    return static_cast<std::int64_t>(*value);
+  }
+  text = absl::StripAsciiWhitespace(text);
+  // A numeric column writes 17 as 17.0.
+  const std::size_t point = std::min(text.find('.'), text.size());
+  std::int64_t number = 0;
+  if (text.find_first_not_of('0', point + 1) != std::string_view::npos ||
+      !absl::SimpleAtoi(text.substr(0, point), &number)) {
+    return std::nullopt;
+  }
+  return number;
+}
+
+bool HasText(const absl::flat_hash_set<std::int64_t>& keys, std::string_view text,
+             Spelling spelling) {
+  const auto has = [&](std::string_view id) {
+    return keys.contains(WithdrawalKey(id).value_or(0));
+  };
+  if (spelling == Spelling::kPadded) return has(text.substr(0, text.find_last_not_of(' ') + 1));
+  if (spelling == Spelling::kUuid && has(absl::AsciiStrToUpper(text))) return true;
+  const auto number = IsNumber(spelling) ? IntegerIn(text, spelling) : std::nullopt;
+  return has(text) || (number && has(std::to_string(*number)));
+}
+
+std::vector<const pb::ColumnSchema*> EntitiesOf(const pb::State& state) {
+  std::vector<const pb::ColumnSchema*> entities;
+  for (const pb::Table& table : LiveTables(state)) entities.push_back(&table.schema().entity());
+  for (const auto& dropped : state.dropped_tables()) entities.push_back(&dropped.entity());
+  return entities;
+}
+
+}  // namespace
+
+std::string Compressed(const pb::SharedRows& rows) {
+  const std::string plain = rows.SerializeAsString();
+  std::string packed(ZSTD_compressBound(plain.size()), '\0');
+  const std::size_t size =
+      ZSTD_compress(packed.data(), packed.size(), plain.data(), plain.size(), kCompressionLevel);
+  SC_CHECK(ZSTD_isError(size) == 0);
+  packed.resize(size);
+  return packed;
+}
+
+Result<pb::SharedRows> RowsOf(const pb::Shared& shared) {
+  const std::string& packed = shared.rows();
+  const auto size = ZSTD_getFrameContentSize(packed.data(), packed.size());
+  std::string plain(size <= INT32_MAX ? size : 0, '\0');
+  pb::SharedRows rows;
+  const auto is_whole = [&](const auto& row) { return row.values_size() == shared.columns_size(); };
+  if (ZSTD_decompress(plain.data(), plain.size(), packed.data(), packed.size()) == size &&
+      rows.ParseFromString(plain) && std::ranges::all_of(rows.rows(), is_whole)) {
+    return rows;
+  }
+  return Fail(code::kCorrupt, std::format("the rows of {} are damaged", SharedSubject(shared)),
+              "Share it again.");
+}
+
+Status CheckIdsAreLegible(const pb::Shared& shared, const pb::SharedRows& rows,
+                          const pb::State& state) {
+  const auto entities = EntitiesOf(state);
+  for (int index = 0; index < shared.columns_size(); ++index) {
+    const pb::Shared::Column& column = shared.columns(index);
+    if (!std::ranges::contains(entities, column.name(), &pb::ColumnSchema::name)) continue;
+    const Spelling spelling = SpellingOf(column.type());
+    const double least_rounded = spelling == Spelling::kReal ? 0x1p24 : 0x1p53;
+    const auto may_be_rounded = [&](const pb::SharedRows::Row& row) {
+      return std::abs(FloatIn(row.values(index), spelling).value_or(0)) >= least_rounded;
+    };
+    if (spelling != Spelling::kOther && std::ranges::none_of(rows.rows(), may_be_rounded)) continue;
+    return Fail(code::kUnsupported,
+                std::format("a withdrawal could not tell whose rows these are, since {} is {}{}",
+                            column.name(), column.type(),
+                            spelling == Spelling::kOther ? "" : ", which rounds such long ids"),
+                "Give each row one id, in the type that the fact table has.");
+  }
+  return {};
+}
+
+Withdrawn::Withdrawn(const pb::State& state, const pb::ColumnSchema& entity,
+                     std::span<const std::int64_t> keys) {
+  for (const pb::ColumnSchema* other : EntitiesOf(state)) {
+    if (other->name() == entity.name()) Add(*other, {});
+  }
+  Add(entity, keys);
+}
+
+void Withdrawn::Add(const pb::ColumnSchema& entity, std::span<const std::int64_t> keys) {
+  Keys& of_name = keys_[entity.name()];
+  auto& of_kind = entity.type() == pb::TYPE_TEXT ? of_name.of_texts : of_name.of_integers;
+  if (!of_kind) of_kind.emplace();
+  of_kind->insert(keys.begin(), keys.end());
+}
+
+Result<bool> Withdrawn::Update(net::Network& network, const pb::State& state) {
+  std::string sources = "tables";
+  for (const pb::Table& table : LiveTables(state)) {
+    sources += table.schema().entity().SerializeAsString();
+    for (const pb::File& file : SoleShard(table, pb::SHARD_KIND_WITHDRAWN).files())
+      sources += std::format("{:x} {:x} ", file.hash_high(), file.hash_low());
+  }
+  for (const auto& dropped : state.dropped_tables())
+    sources += std::format("{:x} ", Checksum(dropped.SerializeAsString()));
+  if (sources == sources_) return false;
+
+  Withdrawn next;
+  Files files(network, state.nodes());
+  for (const pb::Table& table : LiveTables(state)) {
+    const pb::ColumnSchema& entity = table.schema().entity();
+    next.Add(entity, {});
+    const auto list = SC_TRY(FetchDeltas(files, SoleShard(table, pb::SHARD_KIND_WITHDRAWN)));
+    for (const auto& column : list.columns()) next.Add(entity, column.values());
+  }
+  for (const auto& dropped : state.dropped_tables())
+    next.Add(dropped.entity(), dropped.withdrawn());
+  next.sources_ = std::move(sources);
+  *this = std::move(next);
+  return true;
+}
+
+Result<bool> Withdrawn::DeleteFrom(pb::Shared& shared) const {
+  std::vector<std::tuple<int, Spelling, const Keys*>> columns;
+  for (int index = 0; index < shared.columns_size(); ++index) {
+    const pb::Shared::Column& column = shared.columns(index);
+    const auto keys = keys_.find(column.name());
+    if (keys != keys_.end()) columns.emplace_back(index, SpellingOf(column.type()), &keys->second);
+  }
+  if (columns.empty()) return false;
+  pb::SharedRows rows = SC_TRY(RowsOf(shared));
+  const auto gone = std::ranges::remove_if(*rows.mutable_rows(), [&](const auto& row) {
+    return std::ranges::any_of(columns, [&](const auto& column) {
+      const auto& [index, spelling, keys] = column;
+      if (keys->of_texts && !(keys->of_integers && IsNumber(spelling)))
+        return HasText(*keys->of_texts, row.values(index), spelling);
+      const std::optional<std::int64_t> number = IntegerIn(row.values(index), spelling);
+      return number && keys->of_integers && keys->of_integers->contains(*number);
+    });
+  });
+  if (gone.empty()) return false;
+  rows.mutable_rows()->erase(gone.begin(), gone.end());
+  shared.set_rows(Compressed(rows));
+  return true;
+}
+
+}  // namespace shellcube::cluster

@@ -1,0 +1,54 @@
+// The rows of shared tables, and which of them are of somebody who has been withdrawn.
+#pragma once
+
+#include <absl/container/flat_hash_set.h>
+
+#include <map>
+#include <optional>
+#include <span>
+#include <string>
+
+#include "base/error.h"
+#include "net/rpc.h"
+#include "proto/state.pb.h"
+
+namespace shellcube::cluster {
+
+std::string Compressed(const pb::SharedRows& rows);
+Result<pb::SharedRows> RowsOf(const pb::Shared& shared);
+
+// Fails if a column that is named as an entity doesn't say which one participant each row is of.
+Status CheckIdsAreLegible(const pb::Shared& shared, const pb::SharedRows& rows,
+                          const pb::State& state);
+
+// Who has been withdrawn from any table, present or dropped, by the name of its entity.
+// Thread-safety: one thread at a time.
+class Withdrawn {
+ public:
+  Withdrawn() = default;
+  // Only those with these keys, of one of the state's entities.
+  Withdrawn(const pb::State& state, const pb::ColumnSchema& entity,
+            std::span<const std::int64_t> keys);
+
+  // Fetches the lists, unless it has them already. Says whether they have changed.
+  Result<bool> Update(net::Network& network, const pb::State& state);
+
+  // Deletes the rows in which a column that is named as an entity has one of them. If a text entity
+  // and an integer one share that name, the column's type says which it holds. Says whether there
+  // were any.
+  Result<bool> DeleteFrom(pb::Shared& shared) const;
+
+ private:
+  // A set is absent if no table has had such an entity.
+  struct Keys {
+    std::optional<absl::flat_hash_set<std::int64_t>> of_integers;
+    std::optional<absl::flat_hash_set<std::int64_t>> of_texts;
+  };
+
+  void Add(const pb::ColumnSchema& entity, std::span<const std::int64_t> keys);
+
+  std::string sources_;
+  std::map<std::string, Keys> keys_;
+};
+
+}  // namespace shellcube::cluster
