@@ -1,6 +1,5 @@
 #include "gateway/postgres/postgres_mirror.h"
 
-#include <absl/strings/numbers.h>
 #include <absl/strings/strip.h>
 
 #include <algorithm>
@@ -17,10 +16,6 @@
 
 namespace shellcube::gateway {
 namespace {
-
-constexpr const char* kUsersSerial = R"(
-  SELECT obj_description(oid, 'pg_foreign_server') FROM pg_foreign_server
-  WHERE srvname = 'shellcube')";
 
 // A setting that only awaits a restart is no mistake.
 constexpr const char* kRefusedFiles = R"(
@@ -115,59 +110,20 @@ Status Mirror::ShowUsers(PostgresSession& session, const pb::Access& access,
       SC_TRY(ShowGrants(transaction, access, state, users.obstacles));
       SC_TRY(ShowPolicies(transaction, access));
     }
-    SC_TRY(ShowSharing(transaction, access, shared.obstacles));
+    SC_TRY(RetireShared(transaction, access));
+    SC_TRY(ShowShared(transaction, access, shared.obstacles));
     if (!transaction.has_changed() && admitted_ == access.serial()) return {};
     any_set_aside_ = true;
-    return transaction.Change(std::format("COMMENT ON SERVER shellcube IS '{}'; {}",
-                                          access.serial(), Admission(access.serial())));
+    return transaction.Change(Admission(access.serial()));
   };
   const Status shown = SqlTransaction::Run(session, show).and_then([&] {
-    serial_ = admitted_ = access.serial();
+    admitted_ = access.serial();
     return are_users_shown ? Status() : ClearAwayUsers(session);
   });
   if (!Note(users_.obstacles, kEveryone, shown)) return shown;
   users_ = std::move(users);
   shared_ = std::move(shared);
   return ClearAway(session);
-}
-
-Status Mirror::ShowSharing(SqlTransaction& transaction, const pb::Access& access,
-                           Obstacles& obstacles) const {
-  SC_TRY(RetireShared(transaction, access));
-  if (!withdrawn_is_known_) {
-    for (const pb::Shared& shared : access.shared())
-      Note(obstacles, cluster::SharedSubject(shared), withdrawn_is_known_);
-    return {};
-  }
-  pb::Access remaining = access;
-  for (pb::Shared& shared : *remaining.mutable_shared()) SC_TRY(withdrawn_.DeleteFrom(shared));
-  return ShowShared(transaction, remaining, obstacles);
-}
-
-Result<bool> Mirror::UpdateWithdrawn(net::Network& network, const pb::State& state) {
-  const Result<bool> changed = withdrawn_.Update(network, state);
-  withdrawn_is_known_ = changed.transform([](bool) {});
-  if (changed.value_or(true)) shared_.wanted.clear();
-  return changed;
-}
-
-Status Mirror::Admit(PostgresSession& session, std::uint64_t serial) {
-  if (admitted_ == serial) return {};
-  SC_TRY(session.Insist(Admission(serial)));
-  admitted_ = serial;
-  return {};
-}
-
-Status Mirror::ShowCopyOfUsers(PostgresSession& session, const pb::State& state) {
-  if (!serial_) {
-    const PostgresSession::Rows rows = SC_TRY(session.Run(kUsersSerial));
-    std::uint64_t serial = 0;
-    serial_ = !rows.empty() && absl::SimpleAtoi(rows[0][0], &serial) ? serial : 0;
-  }
-  // With no analyst, none has a right that the copy lacks.
-  if (serial_ == 0) return Admit(session, state.access().serial());
-  if (state.access().serial() < serial_) return {};
-  return ShowUsers(session, state.access(), state);
 }
 
 // PostgreSQL's own messages may quote a secret, so they stay in its log.

@@ -7,7 +7,6 @@
 #include <string>
 
 #include "base/error.h"
-#include "cluster/catalog/shared.h"
 #include "gateway/postgres/sql_transaction.h"
 #include "proto/access.pb.h"
 #include "proto/state.pb.h"
@@ -26,21 +25,11 @@ class Mirror {
   // Dropping a table drops the views on it. No reader's transaction holds this up.
   Status ShowTables(PostgresSession& session, const pb::State& state);
 
-  // Shared tables are shown without these people. Says whether they have changed. Until it has
-  // succeeded, no shared table is made or changed.
-  Result<bool> UpdateWithdrawn(net::Network& network, const pb::State& state);
-  [[nodiscard]] const cluster::Withdrawn& withdrawn() const { return withdrawn_; }
-
   // Changes roles, memberships, grants, policies and what is shared in one transaction, which
   // leaves nobody a right that `access` lacks. In it the serial becomes the foreign server's
   // version, for which analysts' statements wait: see postgres/session/rights.h.
   // Requires: ShowTables has had `state`.
   Status ShowUsers(PostgresSession& session, const pb::Access& access, const pb::State& state);
-
-  // Shows the state's copy of the users, if that is known to
-  // be no older than what PostgreSQL was last shown. A new PostgreSQL gets none, since the copy may
-  // lack a removal.
-  Status ShowCopyOfUsers(PostgresSession& session, const pb::State& state);
 
   // Notes whether PostgreSQL refuses its files of settings. It then goes on with the earlier ones,
   // and would fail at its next start.
@@ -55,18 +44,12 @@ class Mirror {
     Obstacles obstacles;
   };
 
-  Status ShowSharing(SqlTransaction& transaction, const pb::Access& access,
-                     Obstacles& obstacles) const;
   Status ClearAway(PostgresSession& session);
-  Status Admit(PostgresSession& session, std::uint64_t serial);
 
   Progress tables_;
   bool any_set_aside_ = false;
   Progress users_;
   Progress shared_;
-  cluster::Withdrawn withdrawn_;
-  Status withdrawn_is_known_ = Fail(code::kUnavailable, "the withdrawn have not been listed yet");
-  std::optional<std::uint64_t> serial_;  // Of the users, once read from PostgreSQL. 0 is unknown.
   std::optional<std::uint64_t> admitted_;
   Obstacles settings_;
 };

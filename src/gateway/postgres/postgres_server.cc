@@ -48,7 +48,7 @@ class Supervisor {
     }
     erasure_version_ = snapshot->state.erasure_version();
     const Status tables = mirror_.ShowTables(*session_, snapshot->state);
-    if (users) users = RefreshUsers(snapshot->state);
+    if (users) users = mirror_.ShowUsers(*session_, snapshot->state.access(), snapshot->state);
     if (session_->broken()) return Fail(code::kUnavailable, "PostgreSQL has ended the session");
     if (SC_TRY(process_.Configure())) settings_checked_ = false;
     if (!process_.open()) SC_TRY(OpenPort());
@@ -110,12 +110,6 @@ class Supervisor {
       }
       std::this_thread::sleep_for(milliseconds(10));
     }
-  }
-
-  Status RefreshUsers(const pb::State& state) {
-    if (!state.access().shared().empty())
-      std::ignore = mirror_.UpdateWithdrawn(cluster_.network(), state);
-    return mirror_.ShowUsers(*session_, state.access(), state);
   }
 
   const cluster::Daemon& daemon_;
