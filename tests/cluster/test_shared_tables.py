@@ -152,7 +152,7 @@ def test_everything_works_with_all_the_room_for_shares_taken(cluster, tmp_path):
     add_table(cluster, "filled")
     authors = [add_analyst(cluster, f"author{n}", "filled") for n in range(2)]
     cluster.run("group add", "hoard", "author0", "author1")
-    noise = "SELECT n AS participant_id, md5(n || '-{}') FROM generate_series(101, 50000) n"
+    noise = "SELECT n AS participant_id, md5(n || '-{}') FROM generate_series(101, 45000) n"
     for n in range(8):
         with authors[n % 2]() as session:
             share(session, f"large{n}", noise.format(n), "hoard")
@@ -163,7 +163,7 @@ def test_everything_works_with_all_the_room_for_shares_taken(cluster, tmp_path):
     cluster.run("withdraw", "--table", "filled", 101)
     cluster.run("backup", "--to", tmp_path)
     with authors[0]() as session:
-        assert session.execute("SELECT count(*) FROM hoard.large7").fetchone() == (49899,)
+        assert session.execute("SELECT count(*) FROM hoard.large7").fetchone() == (44899,)
         session.execute("SELECT shellcube.unshare('large0', 'hoard')")
         with pytest.raises(errors.InsufficientPrivilege):
             session.execute("TABLE filled")
