@@ -12,6 +12,9 @@ function that was granted to the group had the same gap.
 **Fix.** Invalidations are taken before PostgreSQL's own check. `CheckRights` then checks every relation of the plan, and the right to each
 `SECURITY DEFINER` function that the transaction has prepared a call of, together with the policies.
 
+**What failed on the way.** The first fix left out `USAGE` on a schema, which PostgreSQL checks only as it looks up a name. Where that was the group's only
+right, the leaver still got every row. A session now remembers the schemas that it has used, and those are checked too.
+
 **Cost.** Some microseconds for each statement and fetch. A transaction that has lost the right to one such function can read by no other until it ends.
 
 **Test.** `test_a_leaver_gets_nothing_by_a_fetch_size` in `tests/cluster/test_lost_rights.py`.

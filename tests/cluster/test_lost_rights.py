@@ -179,6 +179,26 @@ def test_a_leaver_gets_nothing_by_a_fetch_size(cluster):
         assert ask(unfetched, "FETCH c") == "42501"
 
 
+def test_a_leaver_gets_nothing_from_a_schema_that_was_the_groups_only_gate(cluster):
+    connect = add_guest(cluster, "gated")
+    cluster.run("policy add", "p", "--group", "gated", *WHERE, "region=r1")
+    with cluster.connect() as session:
+        session.execute(
+            """GRANT SELECT ON gated_host.v TO PUBLIC; GRANT ALL ON FUNCTION gated_host.f TO PUBLIC;
+               REVOKE ALL ON SCHEMA gated_host FROM PUBLIC;
+               GRANT USAGE ON SCHEMA gated_host TO gated"""
+        )
+    with connect() as by_view, connect() as by_function, connect() as by_cursor:
+        reads = {by_view: "gated_host.v", by_function: "gated_host.f()"}
+        for session, source in reads.items():
+            session.execute("BEGIN")
+            assert ask(session, REGIONS.format(source), prepare=True) == "r1"
+        by_cursor.execute("BEGIN; DECLARE c CURSOR FOR " + REGIONS.format("gated_host.f()"))
+        cluster.run("group leave", "gated", "gated_cy")
+        answers = [ask(one, REGIONS.format(source), prepare=True) for one, source in reads.items()]
+        assert [*answers, ask(by_cursor, "FETCH c")] == ["42501"] * 3
+
+
 def test_a_cursor_outlives_changes_that_take_nothing_from_it(cluster):
     connect = add_analyst(cluster, "kept", "visits")
     with connect() as session:

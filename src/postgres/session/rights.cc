@@ -19,6 +19,9 @@ namespace {
 constexpr std::chrono::seconds kMirrorPatience{30};
 constexpr int kMirrorPollMs = 5;
 
+// Each schema in which this session has looked up a name, and as which user.
+std::set<std::pair<Oid, Oid>> used_schemas;
+
 bool IsAdministrator() { return superuser_arg(GetAuthenticatedUserId()); }
 
 // The gateway keeps it as the foreign server's version: see Mirror::ShowUsers.
@@ -106,12 +109,21 @@ void CheckSnapshotHas(Oid relation) {
   }
 }
 
+// PostgreSQL asks for USAGE only as it looks up a name, which may have been long ago.
+void CheckSchema(Oid schema, Oid user) {
+  if (used_schemas.contains({schema, user}) &&
+      object_aclcheck(NamespaceRelationId, schema, user, ACL_USAGE) != ACLCHECK_OK) {
+    aclcheck_error(ACLCHECK_NO_PRIV, OBJECT_SCHEMA, get_namespace_name(schema));
+  }
+}
+
 void CheckRelation(RTEPermissionInfo needed, Oid user) {
   CHECK_FOR_INTERRUPTS();
   const Oid relation = needed.relid;
   if (TableIdOf(relation) ? !StillExists(relation) : IsShared(relation) && IsSetAside(relation))
     RaiseDropped();
   if (!OidIsValid(needed.checkAsUser)) needed.checkAsUser = user;
+  CheckSchema(get_rel_namespace(relation), needed.checkAsUser);
   if (!ExecCheckOneRelPerms(&needed)) {
     aclcheck_error(ACLCHECK_NO_PRIV, get_relkind_objtype(get_rel_relkind(relation)),
                    get_rel_name(relation));
@@ -120,6 +132,7 @@ void CheckRelation(RTEPermissionInfo needed, Oid user) {
 
 void CheckCalls(const DefinerCalls& calls) {
   for (const auto& [function, user] : calls) {
+    CheckSchema(get_func_namespace(function), user);
     bool is_missing = false;
     if (object_aclcheck_ext(ProcedureRelationId, function, user, ACL_EXECUTE, &is_missing) !=
             ACLCHECK_OK &&
@@ -319,6 +332,8 @@ void ConfirmPortal(Portal portal) {
     if (&other != reads) other.Add(*reads);
   });
 }
+
+void NoteUseOfSchema(Oid schema) { used_schemas.emplace(schema, GetUserId()); }
 
 const Policies& PresentPolicies() {
   UnderOneState(LatestPolicies);

@@ -30,6 +30,9 @@ void ConfirmTable(Oid relation);
 // Catches up, and raises if the portal's next rows may come from what can no longer be read.
 void ConfirmPortal(Portal portal);
 
+// From now on, the current user reads what is in it only while the right to use it lasts.
+void NoteUseOfSchema(Oid schema);
+
 // No older than any grant that this backend has seen.
 const Policies& PresentPolicies();
 

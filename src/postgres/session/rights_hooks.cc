@@ -85,9 +85,10 @@ void BeginPlpgsqlStatement(PLpgSQL_execstate* state, PLpgSQL_stmt* statement) {
   pfree(name);
 }
 
-// Its argument isn't known yet.
-void PrepareCall(ObjectAccessType access, Oid catalog, Oid object, int part, void* argument) {
+void NoteAccess(ObjectAccessType access, Oid catalog, Oid object, int part, void* argument) {
   if (next_access != nullptr) next_access(access, catalog, object, part, argument);
+  if (access == OAT_NAMESPACE_SEARCH) Entered([&] { NoteUseOfSchema(object); });
+  // Its argument isn't known yet.
   if (access == OAT_FUNCTION_EXECUTE && object == F_CURSOR_TO_XML)
     Entered([] { std::ranges::for_each(StoredPortals(), ConfirmPortal); });
 }
@@ -109,7 +110,7 @@ void InstallRightsHooks() {
   next_start = ReplaceHook(ExecutorStart_hook, Start, standard_ExecutorStart);
   next_run = ReplaceHook(ExecutorRun_hook, Run, standard_ExecutorRun);
   next_utility = ReplaceHook(ProcessUtility_hook, RunUtility, standard_ProcessUtility);
-  next_access = std::exchange(object_access_hook, PrepareCall);
+  next_access = std::exchange(object_access_hook, NoteAccess);
 
   static PLpgSQL_plugin plugin{.stmt_beg = BeginPlpgsqlStatement};
   *find_rendezvous_variable("PLpgSQL_plugin") = &plugin;
