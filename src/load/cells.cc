@@ -5,6 +5,8 @@
 #include <arrow/util/float16.h>
 #include <arrow/util/utf8.h>
 
+#include <array>
+#include <charconv>
 #include <chrono>
 #include <cmath>
 #include <cstring>
@@ -39,18 +41,28 @@ double DoubleOf(std::string_view cell) {
   return cell.size() == 4 ? Load<float>(cell) : Load<double>(cell);
 }
 
-std::string RenderFloat(std::string_view cell) {
-  const double value = DoubleOf(cell);
-  if (value == std::trunc(value) && std::abs(value) < 0x1p53) return std::format("{:.0f}", value);
-  // Past 2^53 the exponent shows that digits may be lost, and integer columns refuse it.
-  if (value == std::trunc(value)) return std::format("{:.16e}", value);
-  return cell.size() == 8 ? std::format("{}", value) : std::format("{}", static_cast<float>(value));
+// Whether the float's width holds every integer up to its value and the next.
+bool HoldsIntegersUpTo(std::string_view cell) {
+  return std::abs(DoubleOf(cell)) < (cell.size() == 2   ? 0x1p11
+                                     : cell.size() == 4 ? 0x1p24
+                                                        : 0x1p53);
 }
 
-std::string RenderDay(std::int64_t day) {
-  constexpr std::int64_t kPastAnyYear = 10'000'000;
-  if (std::abs(day) > kPastAnyYear) return std::format("day {}", day);
-  return std::format("{}", std::chrono::sys_days(std::chrono::days(day)));
+template <class Float>
+std::string Shortest(Float value) {
+  std::array<char, 32> text{};
+  return {text.begin(),
+          std::to_chars(text.begin(), text.end(), value, std::chars_format::scientific).ptr};
+}
+
+std::string RenderFloat(std::string_view cell) {
+  const double value = DoubleOf(cell);
+  const auto narrow = static_cast<float>(value);
+  if (value != std::trunc(value)) {
+    return cell.size() == 8 ? std::format("{}", value) : std::format("{}", narrow);
+  }
+  if (HoldsIntegersUpTo(cell)) return std::format("{:.0f}", value);
+  return cell.size() == 8 ? Shortest(value) : Shortest(narrow);
 }
 
 std::int64_t TicksPerSecond(const CellType& type) {
@@ -89,6 +101,10 @@ bool IsUtf8(std::string_view text) {
   return kReady && arrow::util::ValidateUTF8(text);
 }
 
+bool IsRoughFloat(std::string_view cell, const CellType& type) {
+  return type.kind == CellType::kFloat && std::isfinite(DoubleOf(cell)) && !HoldsIntegersUpTo(cell);
+}
+
 std::int64_t DayOf(std::string_view cell, const CellType& type) {
   constexpr std::int64_t kJulianDayOf1970 = 2'440'588;
   if (type.kind == CellType::kDate) return Load<std::int32_t>(cell);
@@ -96,6 +112,12 @@ std::int64_t DayOf(std::string_view cell, const CellType& type) {
   const auto ticks = Load<std::int64_t>(cell);
   const std::int64_t day = (ticks / per_day) - (ticks % per_day < 0 ? 1 : 0);
   return cell.size() == 12 ? day + Load<std::int32_t>(cell.substr(8)) - kJulianDayOf1970 : day;
+}
+
+std::string RenderDay(std::int64_t day) {
+  constexpr std::int64_t kPastAnyYear = 10'000'000;
+  if (std::abs(day) > kPastAnyYear) return std::format("day {}", day);
+  return std::format("{}", std::chrono::sys_days(std::chrono::days(day)));
 }
 
 std::string Render(std::string_view cell, const CellType& type) {
@@ -134,6 +156,9 @@ Parsed<Value> Convert(std::string_view cell, const CellType& type, const pb::Col
       break;
     case CellType::kFloat:
       if (column.type() == pb::TYPE_DOUBLE) return EncodeDouble(DoubleOf(cell));
+      if (column.type() != pb::TYPE_NUMERIC && IsRoughFloat(cell, type)) {
+        return std::unexpected(kRoughFloat);
+      }
       break;
     case CellType::kDate:
       if (column.type() == pb::TYPE_DATE) return CheckRange(Load<std::int32_t>(cell), column);

@@ -48,6 +48,15 @@ struct Cells {
 
 // The cell as a CSV file would have it.
 std::string Render(std::string_view cell, const CellType& type);
+std::string RenderDay(std::int64_t day);
+
+// Whether it is a float so large that its neighbours among the integers would be stored as it too.
+// That is no id, code, count or date.
+bool IsRoughFloat(std::string_view cell, const CellType& type);
+
+inline constexpr Problem kRoughFloat{
+    .what = "is too large for its kind of float, and may have been rounded",
+    .remedy = "Export the column as integers or text, from where it has all its digits."};
 
 // Days since 1970. Requires: the cell is a date or a timestamp.
 std::int64_t DayOf(std::string_view cell, const CellType& type);

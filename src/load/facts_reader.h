@@ -10,6 +10,7 @@
 #include "base/bytes.h"
 #include "cluster/transfer/deltas.h"
 #include "fragment/facts.h"
+#include "load/decimal_marks.h"
 #include "load/label_book.h"
 #include "load/notes.h"
 #include "load/sentinels.h"
@@ -26,10 +27,12 @@ struct Survey {
       : sentinels(schema, options), totals(schema, options) {}
 
   Status Judge(Notes& notes) const {
+    SC_TRY(marks.Judge());
     SC_TRY(sentinels.Judge(notes));
     return totals.Judge(notes);
   }
 
+  DecimalMarks marks;
   Sentinels sentinels;
   Totals totals;
 };

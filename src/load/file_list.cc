@@ -2,11 +2,14 @@
 
 #include <absl/strings/escaping.h>
 #include <absl/strings/match.h>
+#include <arrow/util/uri.h>
 #include <fnmatch.h>
 
 #include <algorithm>
 #include <format>
 #include <set>
+
+#include "load/column_names.h"
 
 namespace shellcube::load {
 namespace {
@@ -49,11 +52,20 @@ std::vector<fs::path> Children(const fs::path& folder, std::error_code& error) {
   return children;
 }
 
-bool IsRootOf(const TableFormat& format, const fs::path& root) {
-  std::error_code ignored;
-  if (!fs::is_directory(root / format.folder, ignored)) return false;
-  return format.pattern == nullptr ||
-         std::ranges::any_of(Children(root / format.folder, ignored),
+std::unexpected<Error> Unreadable(const fs::path& path, std::error_code error) {
+  return Fail(code::kIo, std::format("cannot read {}: {}", path.string(), error.message()));
+}
+
+Result<bool> IsRootOf(const TableFormat& format, const fs::path& root) {
+  const fs::path folder = root / format.folder;
+  std::error_code error;
+  const fs::file_status status = fs::status(folder, error);
+  if (!fs::status_known(status)) return Unreadable(folder, error);
+  if (!fs::is_directory(status)) return false;
+  if (format.pattern == nullptr) return true;
+  const std::vector<fs::path> entries = Children(folder, error);
+  if (error) return Unreadable(folder, error);
+  return std::ranges::any_of(entries,
                              [&](const fs::path& entry) { return Matches(entry, format.pattern); });
 }
 
@@ -72,23 +84,36 @@ Status CheckOutsideTables(const fs::path& real, std::set<fs::path>& checked) {
       if (Matches(path, pattern)) return RefuseTable(path.parent_path(), name);
     }
     for (const TableFormat& format : kTableFormats) {
-      if (path != real && IsRootOf(format, path)) return RefuseTable(path, format.name);
+      if (path != real && SC_TRY(IsRootOf(format, path))) return RefuseTable(path, format.name);
     }
   }
   return {};
 }
 
-bool IsData(const fs::path& path) {
-  const std::string name = path.filename();
-  const bool is_hidden = name.starts_with('.') || name.starts_with('_');
-  if (std::error_code ignored; fs::is_directory(path, ignored)) {
-    return !is_hidden || name.contains('=');
-  }
-  return !is_hidden && !name.ends_with(".toml") && !name.ends_with(".md") &&
-         !absl::StartsWithIgnoreCase(name, "readme");
+bool IsFolder(const fs::path& path) {
+  std::error_code ignored;  // Reading it then fails, with the cause.
+  return fs::is_directory(path, ignored);
 }
 
-Status AddFiles(const fs::path& path, std::vector<fs::path>& files, Notes& notes) {
+bool IsPlainData(const fs::path& path) {
+  const std::string name = path.filename();
+  if (name.starts_with('.') || name.starts_with('_')) return false;
+  return IsFolder(path) || (!name.ends_with(".toml") && !name.ends_with(".md") &&
+                            !absl::StartsWithIgnoreCase(name, "readme"));
+}
+
+// A hidden name is a partition's if it names a column, such as _year. With no table to say so, it
+// must not stand beside other data, as one that was set aside does.
+bool IsPartition(const fs::path& path, bool is_beside_data, const ColumnNames* names) {
+  const std::string name = path.filename();
+  const std::size_t equals = name.find('=');
+  if (equals == std::string::npos || !IsFolder(path)) return false;
+  if (names != nullptr) return names->Has(arrow::util::UriUnescape(name.substr(0, equals)));
+  return name.starts_with('_') && !is_beside_data;
+}
+
+Status AddFiles(const fs::path& path, const ColumnNames* names, std::vector<fs::path>& files,
+                Notes& notes) {
   std::error_code error;
   const fs::file_status status = fs::status(path, error);
   if (fs::is_regular_file(status)) {
@@ -102,12 +127,11 @@ Status AddFiles(const fs::path& path, std::vector<fs::path>& files, Notes& notes
     return Fail(code::kInvalid, std::format("{} is not a regular file", path.string()),
                 "Save it to a file first: a batch is known by its files' bytes.");
   }
-  if (error) {
-    return Fail(code::kIo, std::format("cannot read {}: {}", path.string(), error.message()));
-  }
+  if (error) return Unreadable(path, error);
+  const bool has_data = std::ranges::any_of(children, IsPlainData);
   for (const fs::path& child : children) {
-    if (IsData(child)) {
-      SC_TRY(AddFiles(child, files, notes));
+    if (IsPlainData(child) || IsPartition(child, has_data, names)) {
+      SC_TRY(AddFiles(child, names, files, notes));
     } else {
       notes.Add(std::format("Skipped {}. If it holds facts, name it as an argument.",
                             absl::Utf8SafeCEscape(child.string())));
@@ -118,11 +142,13 @@ Status AddFiles(const fs::path& path, std::vector<fs::path>& files, Notes& notes
 
 }  // namespace
 
-Result<std::vector<fs::path>> ListFiles(std::span<const fs::path> paths, Notes& notes) {
+Result<std::vector<fs::path>> ListFiles(std::span<const fs::path> paths,
+                                        const pb::TableSchema* schema, Notes& notes) {
+  const ColumnNames names(schema);
   std::vector<fs::path> files;
   for (const fs::path& path : paths) {
     const std::size_t before = files.size();
-    SC_TRY(AddFiles(path, files, notes));
+    SC_TRY(AddFiles(path, schema != nullptr ? &names : nullptr, files, notes));
     if (files.size() == before) {
       return Fail(code::kNotFound, std::format("the folder {} has no data files", path.string()));
     }

@@ -7,13 +7,14 @@
 
 #include "base/error.h"
 #include "load/notes.h"
+#include "proto/table.pb.h"
 
 namespace shellcube::load {
 
 // Replaces each folder by the files anywhere under it, in order of name. Hidden names, schemas and
 // documents are passed over, each with a note. Refuses what belongs to a table format such as Delta
-// Lake, whose files include rows that were deleted or never committed.
+// Lake, whose files include rows that were deleted or never committed. `schema` may be null.
 Result<std::vector<std::filesystem::path>> ListFiles(std::span<const std::filesystem::path> paths,
-                                                     Notes& notes);
+                                                     const pb::TableSchema* schema, Notes& notes);
 
 }  // namespace shellcube::load

@@ -1,49 +1,58 @@
 #include "load/id_list.h"
 
 #include <absl/strings/ascii.h>
-#include <absl/strings/str_split.h>
-#include <absl/strings/strip.h>
 
 #include <algorithm>
 #include <format>
 
-#include "load/csv/csv_dialect.h"
-#include "load/csv/text_stream.h"
-#include "load/source.h"
-
 namespace shellcube::load {
 namespace {
 
-Result<std::vector<std::string>> ReadColumn(Source& source, std::size_t column) {
+// As a load would store it.
+Parsed<std::string> IdOf(std::string_view cell, const CellType& type,
+                         const pb::ColumnSchema& entity) {
+  if (IsRoughFloat(cell, type)) return std::unexpected(kRoughFloat);
+  if (entity.type() == pb::TYPE_TEXT) return Render(cell, type);
+  return Convert(cell, type, entity).transform([](const Value& id) {
+    return std::to_string(id.value_or(0));
+  });
+}
+
+Result<std::vector<std::string>> ReadColumn(Source& source, std::size_t column,
+                                            const pb::ColumnSchema& entity) {
+  const CellType& type = source.columns[column].type;
   std::vector<std::string> ids;
   while (const std::unique_ptr<Piece> piece = SC_TRY(source.Next())) {
-    SC_TRY(piece->Open());
+    std::vector<bool> has_more(SC_TRY(piece->Open()));
     // A stray quote in another column could hide rows.
     for (std::size_t other = 0; source.is_csv && other < source.columns.size(); ++other) {
-      if (other != column)
-        SC_TRY(CheckDoubts(*piece, source.columns[other], SC_TRY(piece->Read(other, false))));
+      if (other == column || source.columns[other].is_from_folder) continue;
+      const Cells cells = SC_TRY(piece->Read(other, false));
+      SC_TRY(CheckDoubts(*piece, source.columns[other], cells));
+      for (std::size_t row = 0; row < has_more.size(); ++row) {
+        if (!absl::StripAsciiWhitespace(cells.entries[cells.codes[row]]).empty())
+          has_more[row] = true;
+      }
     }
     const Cells cells = SC_TRY(piece->Read(column, false));
     SC_TRY(CheckDoubts(*piece, source.columns[column], cells));
-    for (const std::uint32_t code : cells.codes) {
-      if (code != Cells::kNull)
-        ids.push_back(Render(cells.entries[code], source.columns[column].type));
+    for (std::size_t row = 0; row < has_more.size(); ++row) {
+      const std::string_view cell = cells.entries[cells.codes[row]];
+      const bool is_blank =
+          cells.codes[row] == Cells::kNull ||
+          (type.kind == CellType::kText && absl::StripAsciiWhitespace(cell).empty() &&
+           (source.is_csv || entity.type() != pb::TYPE_TEXT));
+      if (is_blank && !has_more[row]) continue;
+      Parsed<std::string> id =
+          is_blank ? std::unexpected(Problem{.what = "is no id"}) : IdOf(cell, type, entity);
+      if (!id) {
+        return Fail(code::kBadData,
+                    std::format("{}, column {}: {} {}", piece->Locate(row), entity.name(),
+                                Excerpt(Render(cell, type)), id.error().what),
+                    std::format("{} Nobody has been withdrawn.", id.error().remedy));
+      }
+      ids.push_back(*std::move(id));
     }
-  }
-  return ids;
-}
-
-Result<std::vector<std::string>> ReadLines(const std::filesystem::path& path,
-                                           const std::string& encoding) {
-  constexpr std::size_t kBlockBytes = 1 << 20;
-  std::string text;
-  for (const auto stream = SC_TRY(TextStream::Open(path, encoding)); !stream->has_ended();) {
-    text += SC_TRY(stream->Read(kBlockBytes)).text();
-  }
-  std::vector<std::string> ids;
-  for (std::string_view line : absl::StrSplit(absl::StripPrefix(text, kByteOrderMark),
-                                              absl::ByAnyChar("\r\n"), absl::SkipWhitespace())) {
-    ids.emplace_back(Unpadded(line));
   }
   return ids;
 }
@@ -51,14 +60,25 @@ Result<std::vector<std::string>> ReadLines(const std::filesystem::path& path,
 }  // namespace
 
 Result<std::vector<std::string>> ReadIds(const std::filesystem::path& path,
-                                         const pb::TableSchema& schema,
-                                         const std::string& encoding) {
-  const Sources sources = SC_TRY(OpenSources({&path, 1}, {.encoding = encoding}, &schema));
+                                         const pb::TableSchema& schema, ReadOptions options,
+                                         Notes& notes) {
+  const Sources sources = SC_TRY(OpenSources({&path, 1}, options, &schema));
   Source& source = *sources.front();
   const std::string& entity = schema.entity().name();
   const auto column = std::ranges::find(source.columns, entity, &SourceColumn::name);
-  if (column != source.columns.end()) return ReadColumn(source, column - source.columns.begin());
-  if (source.is_csv && source.columns.size() == 1) return ReadLines(path, encoding);
+  const auto own = std::ranges::count(source.columns, false, &SourceColumn::is_from_folder);
+  if (std::ranges::count(source.columns, entity, &SourceColumn::name) > 1) {
+    return Fail(code::kBadData, std::format("{} has two columns named '{}'", path.string(), entity),
+                "Remove or rename one.");
+  }
+  if (column != source.columns.end()) {
+    for (const std::string& note : source.notes) notes.Add(note);
+    return ReadColumn(source, column - source.columns.begin(), schema.entity());
+  }
+  if (source.is_csv && own == 1) {
+    options.bare_column = entity;
+    return ReadIds(path, schema, std::move(options), notes);
+  }
   return Fail(code::kBadData, std::format("{} has no column '{}'", path.string(), entity),
               "Name the column so, or list just one id on each line.");
 }

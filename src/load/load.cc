@@ -35,9 +35,10 @@ Result<Loaded> UnlessRepeat(const Session& session, const LoadRequest& request,
                 "a batch can't replace itself, since a name always means the same files",
                 "Give the new files another name with --batch.");
   }
-  std::vector<std::filesystem::path> files = SC_TRY(ListFiles(request.paths, progress.notes));
   std::this_thread::sleep_for(DelayToStart(request.part, request.parts));
   const pb::Table table = SC_TRY(session.FindTable(request.table));
+  std::vector<std::filesystem::path> files =
+      SC_TRY(ListFiles(request.paths, &table.schema(), progress.notes));
   const std::jthread watch =
       cluster::WatchQueries(session.cluster.network(), SC_TRY(session.Reach())->state.nodes());
   Part part(session, request, progress, TableId{table.id()},

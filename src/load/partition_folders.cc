@@ -107,8 +107,10 @@ std::unique_ptr<Source> WithPartitionColumns(std::unique_ptr<Source> file,
         std::ranges::contains(columns, name, &SourceColumn::name)) {
       continue;
     }
-    columns.push_back({.name = name, .is_spelled = true});
-    columns.back().type.spelling.date_order = options.spelling.date_order;
+    columns.push_back({.name = name,
+                       .type = {.spelling = options.SpellingOfPrograms()},
+                       .is_spelled = true,
+                       .is_from_folder = true});
     constants.push_back(ConstantOf(folder.substr(equals + 1), options));
   }
   if (constants.empty()) return file;

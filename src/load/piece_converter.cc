@@ -173,7 +173,10 @@ class PieceConverter {
       values.values[code] = value->value_or(0);
       values.nulls[code] = value->has_value() ? 0 : 1;
     }
-    if (rules_.survey != nullptr) rules_.survey->sentinels.Read(column, cells, piece_, values);
+    if (rules_.survey != nullptr) {
+      rules_.survey->sentinels.Read(column, cells, piece_, values);
+      rules_.survey->marks.Read(source_, column, type, cells, used);
+    }
     if (!is_level) return {};
     std::vector<std::int64_t> distinct;
     for (const std::uint32_t code : used) {
@@ -190,6 +193,9 @@ class PieceConverter {
     std::vector<std::string_view> labels(used.size());
     for (std::size_t i = 0; i < used.size(); ++i) {
       labels[i] = cells.entries[used[i]];
+      if (!rules_.keeps_marks && IsRoughFloat(labels[i], type)) {
+        return Refuse(column, cells, used[i], kRoughFloat);
+      }
       if (!is_text) labels[i] = rendered[i] = Render(labels[i], type);
     }
 
@@ -257,14 +263,16 @@ class PieceConverter {
   }
 
   [[nodiscard]] bool IsBlank(std::size_t row) const {
-    const auto is_null = [&](const fragment::DimensionFacts& dimension) {
-      return std::ranges::none_of(dimension.paths, [&](const Column& path) {
-        return path[dimension.members[row]].has_value();
-      });
+    const auto is_written = [&](ColumnId id, const Value& value) {
+      return value && !source_.columns[positions_[std::to_underlying(id)]].is_from_folder;
     };
-    return source_.is_csv && std::ranges::all_of(facts_.dimensions, is_null) &&
-           std::ranges::none_of(facts_.measures, [&](const auto& measure) {
-             return measure.column[row].has_value();
+    for (const fragment::DimensionFacts& dimension : facts_.dimensions) {
+      for (const auto& [id, path] : std::views::zip(dimension.levels, dimension.paths)) {
+        if (is_written(id, path[dimension.members[row]])) return false;
+      }
+    }
+    return source_.is_csv && std::ranges::none_of(facts_.measures, [&](const auto& measure) {
+             return is_written(measure.id, measure.column[row]);
            });
   }
 

@@ -52,7 +52,7 @@ bool Sentinels::Range::IsFarFrom(double number) const {
 }
 
 Sentinels::Sentinels(const pb::TableSchema& schema, const ReadOptions& options) {
-  const DecimalMark mark = std::max(options.spelling.decimal_mark, DecimalMark::kLikelyPoint);
+  const DecimalMark mark = options.SpellingOfPrograms().decimal_mark;
   for (const schema::ColumnRef& ref : schema::Columns(schema)) {
     const pb::ColumnSchema& column = *ref.column;
     if (ref.role == schema::Role::kEntity || !IsNumber(column)) continue;
@@ -66,6 +66,7 @@ Sentinels::Sentinels(const pb::TableSchema& schema, const ReadOptions& options) 
       if (const Value value = ValueOf(label, column, mark)) watch.suspects.erase(*value);
     }
     for (const std::string& null : options.nulls) {
+      if (HasLeadingZero(null)) continue;
       if (const Value value = ValueOf(null, column, mark)) watch.nulls.push_back(*value);
     }
   }

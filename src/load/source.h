@@ -1,6 +1,7 @@
 // An input file, cut into pieces that threads can read side by side.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <filesystem>
 #include <memory>
@@ -23,11 +24,12 @@ struct ReadOptions {
   std::string encoding;  // Of CSV, as TextStream takes it.
   std::optional<char> delimiter;
   Spelling spelling;
-  std::vector<std::string> nulls;   // CSV fields, and numbers in any file, that mean NULL.
+  std::vector<std::string> nulls;   // Values that mean NULL.
   bool trim = false;                // Whether spaces around CSV text are dropped.
   std::vector<std::string> labels;  // Values that stand for no missing one, nor for a total.
   bool may_have_totals = true;      // Otherwise a row that is the sum of the others is a fact.
   std::size_t header_line = 0;      // From 1.
+  std::string bare_column;          // If set, each CSV line is a value of it, and none is a header.
   std::optional<bool> has_quotes;
   std::optional<bool> has_escapes;  // As in PostgreSQL's text format, which has no quotes.
   std::size_t piece_rows = 1 << 17;
@@ -35,6 +37,11 @@ struct ReadOptions {
   // Those that a file may have.
   [[nodiscard]] std::string Delimiters() const {
     return delimiter ? std::string(1, *delimiter) : ",;\t|";
+  }
+  // For text outside CSV, whose habits no other value is asked to prove.
+  [[nodiscard]] Spelling SpellingOfPrograms() const {
+    return {.decimal_mark = std::max(spelling.decimal_mark, DecimalMark::kLikelyPoint),
+            .date_order = spelling.date_order};
   }
   [[nodiscard]] bool MayHaveQuotes() const { return has_quotes.value_or(has_escapes != true); }
 };
@@ -65,6 +72,7 @@ struct SourceColumn {
   CellType type;
   int precision = 0;        // Of a decimal, or the bits of an integer.
   bool is_spelled = false;  // Its text may stand for any type, as in CSV.
+  bool is_from_folder = false;
 };
 
 // An open Source holds no descriptor until its pieces are asked for.

@@ -80,24 +80,30 @@ Parsed<Int128> Scaled(std::string_view plain, int scale) {
   return plain.starts_with('-') ? -value : value;
 }
 
-// Spreadsheets round to 1.2E+11, and printf to six digits. R and Java lose nothing by an exponent,
-// and R writes one only where that is shorter, as in 1.2e+07.
-bool MayBeRounded(std::string_view plain, Int128 value) {
-  constexpr std::ptrdiff_t kPrintedDigits = 6;
+// Spreadsheets round to 1.2E+11, SAS to 1.2346E8, Stata to 1.23e+08 and printf to six digits. R
+// loses nothing by an exponent, and writes one only where that is shorter, as in 1.2e+07. It is
+// told from Stata by other values that are as long, and written in full.
+bool MayBeRounded(std::string_view plain, Int128 value, std::size_t plain_digits) {
+  constexpr std::size_t kStataDigits = 3;
+  constexpr std::size_t kPrintedDigits = 6;
   constexpr Int128 kPastExactDoubles = Int128{1} << 53;
   const std::size_t e = plain.find_first_of("eE");
   if (e == kNone) return false;
-  const std::ptrdiff_t given = std::ranges::count_if(plain.substr(0, e), absl::ascii_isdigit);
-  const bool is_spreadsheets = plain.contains("E+");
-  if (!plain.contains('.') && !is_spreadsheets) return false;
+  const std::size_t given = std::ranges::count_if(plain.substr(0, e), absl::ascii_isdigit);
+  const bool is_capital = plain[e] == 'E';
+  if (!plain.contains('.') && !is_capital) return false;
   if (value >= kPastExactDoubles || value <= -kPastExactDoubles) return true;
   const std::string whole = std::to_string(static_cast<std::int64_t>(value));
-  if (given >= std::ssize(Unsigned(whole))) return false;
-  return is_spreadsheets || given >= kPrintedDigits || plain.size() > whole.size();
+  const std::size_t digits = Unsigned(whole).size();
+  // Only Java writes 1.0E7, and exactly.
+  if (given >= digits || (plain.contains(".0E") && !plain.contains("E+"))) return false;
+  return is_capital || given >= kPrintedDigits || plain.size() >= whole.size() ||
+         (given >= kStataDigits && digits > plain_digits);
 }
 
-Parsed<Value> ParseNumber(std::string_view text, const pb::ColumnSchema& column, DecimalMark mark) {
-  const Parsed<std::string> plain = PlainNumber(text, mark);
+Parsed<Value> ParseNumber(std::string_view text, const pb::ColumnSchema& column,
+                          Spelling spelling) {
+  const Parsed<std::string> plain = PlainNumber(text, spelling.decimal_mark);
   if (!plain) return std::unexpected(plain.error());
   if (column.type() == pb::TYPE_DOUBLE) {
     const std::optional<double> number = WholeText<double>(*plain);
@@ -107,7 +113,8 @@ Parsed<Value> ParseNumber(std::string_view text, const pb::ColumnSchema& column,
   const Parsed<Int128> scaled = Scaled(*plain, static_cast<int>(column.scale()));
   if (!scaled) return std::unexpected(scaled.error());
   const Parsed<Value> value = CheckRange(*scaled, column);
-  if (value && column.type() != pb::TYPE_NUMERIC && MayBeRounded(*plain, *scaled)) {
+  if (value && column.type() != pb::TYPE_NUMERIC &&
+      MayBeRounded(*plain, *scaled, spelling.plain_digits)) {
     return std::unexpected(kMayBeRounded);
   }
   return value;
@@ -127,6 +134,17 @@ struct DateText {
   std::vector<std::string_view> fields;
   std::string_view time;
 };
+
+// As a year before the common era has. A dash after a field is no sign.
+bool HasMinusSign(std::string_view text) {
+  for (std::size_t at = text.find('-'); at != kNone; at = text.find('-', at + 1)) {
+    const std::string_view before = text.substr(0, at);
+    const bool follows_field = at > 0 && absl::ascii_isalnum(before.back());
+    const bool follows_month = at > 1 && before.ends_with('.') && absl::ascii_isalpha(text[at - 2]);
+    if (!follows_field && !follows_month && !text.substr(at).starts_with("- ")) return true;
+  }
+  return false;
+}
 
 DateText SplitDate(std::string_view text) {
   DateText date;
@@ -150,7 +168,7 @@ DateText SplitDate(std::string_view text) {
   }
   if (text.size() == 8 && text.find_first_not_of(kDigits) == kNone) {
     date.fields = {text.substr(0, 4), text.substr(4, 2), text.substr(6)};
-  } else {
+  } else if (!HasMinusSign(text)) {
     date.fields = absl::StrSplit(text, absl::ByAnyChar("-/., "), absl::SkipEmpty());
   }
   return date;
@@ -243,7 +261,7 @@ Parsed<Value> ParseValue(std::string_view text, const pb::ColumnSchema& column, 
   if (column.type() == pb::TYPE_INTEGER || column.type() == pb::TYPE_BIGINT) {
     if (const auto integer = WholeText<std::int64_t>(text)) return CheckRange(*integer, column);
   }
-  return ParseNumber(text, column, spelling.decimal_mark);
+  return ParseNumber(text, column, spelling);
 }
 
 Parsed<Value> CheckRange(Int128 value, const pb::ColumnSchema& column) {
@@ -269,6 +287,11 @@ Parsed<Value> CheckRange(Int128 value, const pb::ColumnSchema& column) {
   }
   if (!fits) return std::unexpected(kOutOfRange);
   return narrow;
+}
+
+bool HasLeadingZero(std::string_view text) {
+  text = Unsigned(text);
+  return text.size() > 1 && text[0] == '0' && absl::ascii_isdigit(text[1]);
 }
 
 DecimalMark DecimalMarkOf(std::string_view text) {

@@ -4,6 +4,7 @@
 #include <cmath>
 #include <cstdint>
 #include <expected>
+#include <limits>
 #include <string>
 #include <string_view>
 
@@ -24,6 +25,8 @@ enum class DecimalMark : std::uint8_t {
 struct Spelling {
   DecimalMark decimal_mark = DecimalMark::kUnknown;
   DateOrder date_order = DateOrder::kUnknown;
+  // Of the longest id that is written in full, if it is known. See MayBeRounded.
+  std::size_t plain_digits = std::numeric_limits<std::size_t>::max();
 };
 
 // Why a value was refused. `what` follows the value in a sentence.
@@ -32,8 +35,9 @@ struct Problem {
   std::string_view remedy = "Correct the file.";
 };
 
-inline constexpr Problem kMayBeRounded{.what = "may have been rounded by a spreadsheet",
-                                       .remedy = "Export the column with all its digits."};
+inline constexpr Problem kMayBeRounded{
+    .what = "may have been rounded by a spreadsheet or another program",
+    .remedy = "Export the column with all its digits."};
 
 template <class T>
 using Parsed = std::expected<T, Problem>;
@@ -64,6 +68,9 @@ class AsDouble {
   bool is_double_;
   double unit_;
 };
+
+// Such as 007, which is a code and not a number.
+bool HasLeadingZero(std::string_view text);
 
 // What one value proves about its writer's habits, which may be nothing.
 DecimalMark DecimalMarkOf(std::string_view text);

@@ -3,11 +3,14 @@
 #include <absl/strings/str_join.h>
 
 #include <print>
+#include <ranges>
 
 #include "cli/await_gateways.h"
+#include "cli/tables/load_options.h"
 #include "cli/tables/table_session.h"
 #include "cluster/catalog/shared.h"
 #include "load/commit/erase.h"
+#include "load/commit/padded_ids.h"
 #include "load/id_list.h"
 
 namespace shellcube::cli {
@@ -19,7 +22,7 @@ struct Options {
   std::string batch;
   std::vector<std::string> ids;
   std::vector<std::filesystem::path> files;
-  std::string encoding;  // Of those.
+  load::ReadOptions read;  // Of those.
 };
 
 void Report(const load::Erased& erased, const std::string& done, const std::string& repeated) {
@@ -49,10 +52,12 @@ Result<std::vector<std::string>> IdsIn(const Options& options, const pb::TableSc
                   "Pass it to --file.");
     }
   }
+  load::Notes notes;
   for (const auto& file : options.files) {
-    std::ranges::move(SC_TRY(load::ReadIds(file, schema, options.encoding)),
+    std::ranges::move(SC_TRY(load::ReadIds(file, schema, options.read, notes)),
                       std::back_inserter(ids));
   }
+  for (const std::string& note : notes.Sorted()) std::println(stderr, "note: {}", note);
   if (!ids.empty()) return ids;
   return Fail(code::kInvalid, "there is nobody to withdraw", "Give ids, or a list with --file.");
 }
@@ -104,11 +109,16 @@ Status Withdraw(const load::Session& session, const Options& options) {
     return Fail(code::kUnsupported, std::format("table '{}' has no entity", schema.name()),
                 "Remove facts from it with `shellcube retract`.");
   }
-  const std::vector<std::string> ids = SC_TRY(IdsIn(options, schema));
+  std::vector<std::string> ids = SC_TRY(IdsIn(options, schema));
+  const std::vector<Target> targets = SC_TRY(TargetsOf(session, table, options.only));
+  if (schema.entity().type() == pb::TYPE_TEXT) {
+    const auto tables =
+        targets | std::views::transform(&Target::id) | std::ranges::to<std::vector>();
+    ids = SC_TRY(load::SettlePadding(session, tables, ids));
+  }
   std::vector<std::int64_t> keys;
   for (const std::string& id : ids) keys.push_back(SC_TRY(load::KeyOf(schema.entity(), id)));
 
-  const std::vector<Target> targets = SC_TRY(TargetsOf(session, table, options.only));
   absl::flat_hash_map<std::int64_t, std::size_t> tables_without;
   bool is_news = false;
   for (const Target& target : targets) {
@@ -157,7 +167,7 @@ const Command kWithdraw(
       app.add_option(
           "--file", options->files,
           "A file with an id on each line, or a Parquet or CSV file with the entity's column");
-      AddEncodingOption(app, options->encoding);
+      AddReadOptions(app, options->read);
       return WithSession(app,
                          [options](const auto& session) { return Withdraw(session, *options); });
     });

@@ -2,8 +2,6 @@
 
 #include <map>
 
-#include "cli/tables/table_session.h"
-
 namespace shellcube::cli {
 namespace {
 
@@ -18,7 +16,8 @@ void AddChoice(CLI::App& app, const std::string& name, T& chosen,
 }  // namespace
 
 void AddReadOptions(CLI::App& app, load::ReadOptions& options) {
-  AddEncodingOption(app, options.encoding);
+  app.add_option("--encoding", options.encoding, "Of text that isn't UTF-8, such as windows-1252")
+      ->type_name("NAME");
   app.add_option_function<std::string>(
          "--delimiter",
          [&options](const std::string& word) {
@@ -37,8 +36,7 @@ void AddReadOptions(CLI::App& app, load::ReadOptions& options) {
             {{"dmy", load::DateOrder::kDayFirst}, {"mdy", load::DateOrder::kMonthFirst}},
             "Whether day or month comes first, where a file doesn't show it");
   app.add_flag("--trim", options.trim, "Drop the spaces around CSV text, which are otherwise kept");
-  app.add_option("--null", options.nulls,
-                 "A CSV field or a number that means NULL, such as NA or -999; repeatable")
+  app.add_option("--null", options.nulls, "A value that means NULL, such as NA or -999; repeatable")
       ->allow_extra_args(false);
   app.add_option(
          "--label", options.labels,

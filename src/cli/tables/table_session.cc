@@ -48,9 +48,4 @@ void AddTableOption(CLI::App& app, std::string& table) {
   app.add_option("--table", table, "The table's name")->type_name("NAME")->required();
 }
 
-void AddEncodingOption(CLI::App& app, std::string& encoding) {
-  app.add_option("--encoding", encoding, "Of text that isn't UTF-8, such as windows-1252")
-      ->type_name("NAME");
-}
-
 }  // namespace shellcube::cli

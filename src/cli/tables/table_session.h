@@ -17,6 +17,4 @@ ClusterAction WithSession(CLI::App& app, std::function<Status(const load::Sessio
 
 void AddTableOption(CLI::App& app, std::string& table);
 
-void AddEncodingOption(CLI::App& app, std::string& encoding);
-
 }  // namespace shellcube::cli

@@ -90,6 +90,19 @@ Result<Rebuilt> Subtract(net::Network& network, const Change& change, const pb::
   return left;
 }
 
+// When no fact is erased. A text id has a number even so, if a part of a load was refused.
+Result<Rebuilt> PurgeLabelsOnly(net::Network& network, const Change& change, const pb::Table& table,
+                                const pb::RowDrop& rows) {
+  if (rows.entities().empty() || table.schema().entity().type() != pb::TYPE_TEXT) return Rebuilt();
+  const Nodes& nodes = change.base()->state.nodes();
+  Files files(network, nodes);
+  const fragment::UsedValues used =
+      SC_TRY(FindUsedValues(network, change.id(), nodes, table, rows));
+  const Purged purged = SC_TRY(PurgeUnused(files, change, table, used));
+  SC_TRY(purged.outcome);
+  return Rebuilt{.shards = {purged.dictionary}};
+}
+
 // Every slice and group without the rows, and the dictionary without what only they had.
 Result<Rebuilt> RebuildWithout(net::Network& network, const Change& change, pb::Table table,
                                const std::vector<pb::Shard>& holding, const pb::RowDrop& rows) {
@@ -97,7 +110,7 @@ Result<Rebuilt> RebuildWithout(net::Network& network, const Change& change, pb::
   const std::uint64_t before = RowsOf(table);
   if (IsFew(RowsOfBatches(table, rows), before)) {
     ReplaceFiles(table, SC_TRY(DropRows(network, change.id(), nodes, table, holding, rows)));
-    if (RowsOf(table) == before) return Rebuilt();
+    if (RowsOf(table) == before) return PurgeLabelsOnly(network, change, table, rows);
   }
   const std::uint64_t dropped = before - RowsOf(table);
   Result<Rebuilt> rebuilt = Fail(cube::kLacking, {});
@@ -170,7 +183,7 @@ std::vector<pb::Shard> Choose(const pb::Table& table, const SliceIds& pending, R
 Result<std::optional<Rebuilt>> EraseAtOnce(net::Network& network, const Change& change,
                                            const pb::Table& table, const pb::RowDrop& rows) {
   const SliceIds slices = SlicesThatMayHold(table, rows);
-  if (slices.empty()) return Rebuilt();
+  if (slices.empty()) return PurgeLabelsOnly(network, change, table, rows);
   if (table.has_erasing()) return std::nullopt;
   Room room = Room::Measure(network, change.base()->state.nodes());
   std::vector<pb::Shard> holding;

@@ -2,15 +2,17 @@
 
 #include <absl/container/flat_hash_map.h>
 #include <absl/strings/ascii.h>
+#include <absl/strings/str_replace.h>
 #include <absl/strings/str_split.h>
 #include <arrow/csv/parser.h>
 
 #include <algorithm>
 #include <format>
-#include <limits>
 #include <set>
 
 #include "load/csv/csv_header.h"
+#include "load/missing.h"
+#include "load/name_hints.h"
 #include "schema/schema.h"
 
 namespace shellcube::load {
@@ -25,6 +27,7 @@ class Evidence {
   void Add(Habit habit) {
     if (habit != Habit::kUnknown) seen_.insert(habit);
   }
+  void Add(const Evidence& other) { seen_.insert(other.seen_.begin(), other.seen_.end()); }
   [[nodiscard]] Habit Or(Habit otherwise) const {
     if (seen_.empty()) return otherwise;
     return seen_.size() == 1 ? *seen_.begin() : Habit::kUnknown;
@@ -34,27 +37,47 @@ class Evidence {
   std::set<Habit> seen_;
 };
 
+bool Spells(pb::Type type, std::string_view field, Spelling spelling) {
+  pb::ColumnSchema column;
+  column.set_type(type);
+  return ParseValue(field, column, spelling).has_value();
+}
+
+// Of one column.
 struct Habits {
   Evidence<DecimalMark> mark;
   Evidence<DateOrder> order;
+  std::size_t plain_digits = 0;
+  // A column with no declared type speaks for the others only if it has nothing else.
+  bool has_only_numbers = true;
+  bool has_only_dates = true;
 
-  // With no declared type, only what reads as a number or a date counts.
   void Add(std::string_view field, pb::Type type) {
     if (type == pb::TYPE_DATE || type == pb::TYPE_UNSPECIFIED) order.Add(DateOrderOf(field));
     if (type == pb::TYPE_DATE) return;
-    if (const DecimalMark own = DecimalMarkOf(field); own != DecimalMark::kUnknown) {
-      pb::ColumnSchema number;
-      number.set_type(pb::TYPE_DOUBLE);
-      if (ParseValue(field, number, {.decimal_mark = own})) mark.Add(own);
+    const DecimalMark own = DecimalMarkOf(field);
+    if (own != DecimalMark::kUnknown && Spells(pb::TYPE_DOUBLE, field, {.decimal_mark = own})) {
+      mark.Add(own);
     }
+    if (!field.contains('e')) {
+      plain_digits =
+          std::max<std::size_t>(plain_digits, std::ranges::count_if(field, absl::ascii_isdigit));
+    }
+    if (type != pb::TYPE_UNSPECIFIED || MissingMarkOf(field) != MissingMark::kNone) return;
+    has_only_numbers =
+        has_only_numbers &&
+        Spells(pb::TYPE_DOUBLE, field, {.decimal_mark = std::max(own, DecimalMark::kPoint)});
+    has_only_dates = has_only_dates &&
+                     Spells(pb::TYPE_DATE, field,
+                            {.date_order = std::max(DateOrderOf(field), DateOrder::kDayFirst)});
   }
 };
 
 // The whole rows of `body` that have as many fields as the header.
 std::unique_ptr<arrow::csv::BlockParser> ParseBody(std::string_view body,
                                                    const CsvDialect& dialect) {
-  auto parser = std::make_unique<arrow::csv::BlockParser>(dialect.SkippingRaggedRows(),
-                                                          static_cast<int>(dialect.columns.size()));
+  auto parser = std::make_unique<arrow::csv::BlockParser>(
+      dialect.SkippingRaggedRows(), static_cast<int>(dialect.columns.size()), -1, kAnyRows);
   std::uint32_t used = 0;
   std::ignore = parser->Parse(body, &used);
   return parser;
@@ -88,9 +111,8 @@ bool NeverQuotes(std::string_view lines, const CsvDialect& dialect) {
     if (width != dialect.columns.size()) return false;
   }
   std::uint32_t used = 0;
-  const arrow::Status parsed = arrow::csv::BlockParser(dialect.ParseOptions(), -1, -1,
-                                                       std::numeric_limits<std::int32_t>::max())
-                                   .Parse(lines, &used);
+  const arrow::Status parsed =
+      arrow::csv::BlockParser(dialect.ParseOptions(), -1, -1, kAnyRows).Parse(lines, &used);
   return !parsed.ok() || used < lines.size() || FindTextAfterQuote(lines, dialect.syntax);
 }
 
@@ -116,7 +138,11 @@ bool IsWord(std::string_view field) {
 
 // The user's word comes first, then the column's own values, then those of the other columns.
 void FindSpellings(const arrow::csv::BlockParser& parser, const ReadOptions& options,
-                   const Types& types, CsvDialect& dialect) {
+                   const pb::TableSchema* schema, CsvDialect& dialect) {
+  Types types;
+  if (schema != nullptr) {
+    for (const auto& column : schema::Columns(*schema)) types[column.name()] = column.type();
+  }
   const int width = static_cast<int>(dialect.columns.size());
   Habits file;
   std::vector<Habits> columns(width);
@@ -126,10 +152,11 @@ void FindSpellings(const arrow::csv::BlockParser& parser, const ReadOptions& opt
     if (type == pb::TYPE_TEXT || type == pb::TYPE_BOOLEAN) continue;
     std::ignore = parser.VisitColumn(i, [&](const std::uint8_t* data, std::uint32_t size, bool) {
       const std::string_view field(reinterpret_cast<const char*>(data), size);
-      columns[i].Add(field, type);
-      file.Add(field, type);
+      if (!std::ranges::contains(options.nulls, field)) columns[i].Add(field, type);
       return arrow::Status::OK();
     });
+    if (columns[i].has_only_numbers) file.mark.Add(columns[i].mark);
+    if (columns[i].has_only_dates) file.order.Add(columns[i].order);
   }
   const DecimalMark usual =
       dialect.syntax.delimiter == ';' ? DecimalMark::kUnknown : DecimalMark::kLikelyPoint;
@@ -140,6 +167,10 @@ void FindSpellings(const arrow::csv::BlockParser& parser, const ReadOptions& opt
     }
     if (spelling.date_order == DateOrder::kUnknown) {
       spelling.date_order = columns[i].order.Or(file.order.Or(DateOrder::kUnknown));
+    }
+    const std::string& name = dialect.columns[i].name;
+    if (schema != nullptr ? name == schema->entity().name() : NamesAPerson(name)) {
+      spelling.plain_digits = columns[i].plain_digits;
     }
   }
 }
@@ -164,13 +195,9 @@ arrow::csv::ParseOptions CsvDialect::SkippingRaggedRows() const {
 
 Result<CsvDialect> FindDialect(std::string_view head, const ReadOptions& options,
                                const pb::TableSchema* schema) {
-  if (head.substr(0, head.find('\n')).contains('\0')) {
+  if (head.substr(0, head.find_first_of("\r\n")).contains('\0')) {
     return Fail(code::kBadData, "it is neither Parquet nor UTF-8 text",
                 "If it is UTF-16 with no byte-order mark, pass --encoding utf-16le.");
-  }
-  Types types;
-  if (schema != nullptr) {
-    for (const auto& column : schema::Columns(*schema)) types[column.name()] = column.type();
   }
   const CsvHeader header = SC_TRY(FindHeader(head, options, schema));
   CsvDialect dialect{
@@ -197,7 +224,7 @@ Result<CsvDialect> FindDialect(std::string_view head, const ReadOptions& options
       !dialect.IsSurelyCsv() || CouldBeEscaped(head.substr(header.end), header.delimiter));
   const auto body = ParseBody(head.substr(header.end), dialect);
   dialect.quotes_all_text = header.is_all_quoted && !HasBareField(*body, IsWord);
-  FindSpellings(*body, options, types, dialect);
+  FindSpellings(*body, options, schema, dialect);
   return dialect;
 }
 
@@ -209,10 +236,14 @@ void HideEscapedDelimiters(TextBlock& block, std::string_view delimiters) {
   }
 }
 
-std::string_view Unpadded(std::string_view field) {
+std::string Unpadded(std::string_view field) {
   field = absl::StripAsciiWhitespace(field);
-  const bool is_quoted = field.size() >= 2 && field.front() == '"' && field.back() == '"';
-  return is_quoted ? field.substr(1, field.size() - 2) : field;
+  if (field.size() < 2 || field.front() != '"' || field.back() != '"') return std::string(field);
+  return Unquote(field);
+}
+
+std::string Unquote(std::string_view field) {
+  return absl::StrReplaceAll(field.substr(1, field.size() - 2), {{"\"\"", "\""}});
 }
 
 std::size_t CountLines(std::string_view text) {

@@ -3,6 +3,9 @@
 
 #include <arrow/csv/options.h>
 
+#include <cstdint>
+#include <limits>
+#include <string>
 #include <string_view>
 #include <vector>
 
@@ -17,7 +20,11 @@ namespace shellcube::load {
 inline constexpr std::string_view kEscapedLetters = "\\tnrbfv'";
 inline constexpr char kHiddenDelimiter = '\0';  // No text can hold it.
 
-// Puts that in place of each of `delimiters` that follows a backslash, so that rows can be cut.
+// Arrow's parser otherwise stops after 100,000.
+inline constexpr std::int32_t kAnyRows = std::numeric_limits<std::int32_t>::max();
+
+// Puts kHiddenDelimiter in place of each of `delimiters` that follows a backslash, so that rows can
+// be cut.
 void HideEscapedDelimiters(TextBlock& block, std::string_view delimiters);
 
 struct CsvDialect {
@@ -45,7 +52,10 @@ Result<CsvDialect> FindDialect(std::string_view head, const ReadOptions& options
                                const pb::TableSchema* schema);
 
 // Without the spaces around it, or the quotes inside those.
-std::string_view Unpadded(std::string_view field);
+std::string Unpadded(std::string_view field);
+
+// Requires: it begins and ends with a quote.
+std::string Unquote(std::string_view field);
 
 // A line break is LF, CRLF or CR.
 std::size_t CountLines(std::string_view text);

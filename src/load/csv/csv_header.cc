@@ -6,16 +6,22 @@
 #include <algorithm>
 #include <format>
 #include <map>
+#include <optional>
+#include <ranges>
 
 #include "load/csv/csv_dialect.h"
 #include "load/csv/text_stream.h"
+#include "load/missing.h"
 #include "load/name_hints.h"
+#include "schema/schema.h"
 
 namespace shellcube::load {
 namespace {
 
 // A guess at the longest preamble of a report. Past it, --header names the line.
 constexpr std::size_t kMostTitleLines = 50;
+
+constexpr char kNoDelimiter = '\x1f';  // For lines that are one value each.
 
 using Line = CsvHeader;
 
@@ -82,6 +88,12 @@ Candidate Choose(std::vector<Line> lines, const ColumnNames& names, bool is_firs
   return best;
 }
 
+bool CouldBe(const pb::ColumnSchema& column, std::string_view field) {
+  return column.type() == pb::TYPE_TEXT ||
+         ParseValue(field, column, {DecimalMark::kPoint, DateOrder::kDayFirst}) ||
+         ParseValue(field, column, {DecimalMark::kComma, DateOrder::kMonthFirst});
+}
+
 // "No" heads many a column of numbers.
 bool IsValue(std::string_view field) {
   constexpr std::string_view kBooleans[] = {"true", "false", "yes"};
@@ -90,8 +102,7 @@ bool IsValue(std::string_view field) {
   pb::ColumnSchema column;
   return std::ranges::any_of(std::array{pb::TYPE_DOUBLE, pb::TYPE_DATE}, [&](pb::Type type) {
     column.set_type(type);
-    return ParseValue(field, column, {DecimalMark::kPoint, DateOrder::kDayFirst}) ||
-           ParseValue(field, column, {DecimalMark::kComma, DateOrder::kMonthFirst});
+    return CouldBe(column, field);
   });
 }
 
@@ -124,6 +135,87 @@ bool LooksLikeData(std::span<const Line> lines) {
 bool IsProse(const Line& line) {
   return Filled(line) <= 1 || line.fields[0].starts_with('#') || line.fields[1].starts_with(' ');
 }
+
+// Tells a title from what must not be skipped: a line that could be a row, or another header.
+class TitleJudge {
+ public:
+  // Requires: the arguments outlive this.
+  TitleJudge(const Candidate& best, const ColumnNames& names, const pb::TableSchema* schema)
+      : header_(best.lines[best.header]),
+        below_(std::span(best.lines).subspan(best.header + 1)),
+        names_(names),
+        columns_(header_.fields.size()) {
+    for (std::size_t i = 0; i < columns_.size() && schema != nullptr; ++i) {
+      const auto column = schema::FindColumn(*schema, names.Resolve(header_.fields[i]));
+      if (!column) continue;
+      columns_[i] = column->column;
+      if (column->role == schema::Role::kEntity) entity_ = i;
+    }
+  }
+
+  [[nodiscard]] bool IsTitle(const Line& line) const {
+    const std::size_t filled = Filled(line);
+    if (filled == 0) return true;
+    if (HasId(line)) return false;
+    if (IsRemark(line)) return true;
+    const auto is_name = [&](const std::string& field) { return names_.Has(field); };
+    const bool is_as_full = filled > 1 && filled >= Filled(header_);
+    return !is_as_full && std::ranges::count_if(line.fields, is_name) < 2 && !WouldLoad(line);
+  }
+
+ private:
+  [[nodiscard]] bool IsBelow(std::size_t column, const auto& test) const {
+    return std::ranges::any_of(below_, [&](const Line& line) {
+      return column < line.fields.size() && test(Unpadded(line.fields[column]));
+    });
+  }
+
+  // Under the entity's name, or alone as in a bare list.
+  [[nodiscard]] bool HasId(const Line& line) const {
+    if (!entity_) return false;
+    const std::size_t at = line.fields.size() == 1 ? 0 : *entity_;
+    const std::string id = at < line.fields.size() ? Unpadded(line.fields[at]) : "";
+    if (id.empty()) return false;
+    if (columns_[*entity_]->type() != pb::TYPE_TEXT) return CouldBe(*columns_[*entity_], id);
+    const bool is_code = !id.contains(' ') && std::ranges::any_of(id, absl::ascii_isdigit);
+    return is_code ||
+           IsBelow(*entity_, [&](std::string_view other) { return AreAlike(id, other); });
+  }
+
+  // It begins with #, or its spaces are a sentence's and unlike those of the rows.
+  [[nodiscard]] bool IsRemark(const Line& line) const {
+    const std::string& first = line.fields[0];
+    const auto is_marked = [](std::string_view field) { return field.starts_with('#'); };
+    if (is_marked(first) && !IsBelow(0, is_marked)) return true;
+    if (Filled(line) > 1) {
+      return line.fields[1].starts_with(' ') &&
+             !(header_.fields.size() > 1 && header_.fields[1].starts_with(' '));
+    }
+    const auto is_phrase = [](std::string_view field) { return field.contains(' '); };
+    return is_phrase(Unpadded(first)) && !IsBelow(0, is_phrase);
+  }
+
+  // Were it below the header, and as wide.
+  [[nodiscard]] bool WouldLoad(const Line& line) const {
+    if (2 * line.fields.size() <= columns_.size()) return false;
+    if (entity_ && (*entity_ >= line.fields.size() || Unpadded(line.fields[*entity_]).empty())) {
+      return false;
+    }
+    bool is_typed = false;
+    for (const auto& [column, field] : std::views::zip(columns_, line.fields)) {
+      if (column == nullptr || MissingMarkOf(field) != MissingMark::kNone) continue;
+      if (!CouldBe(*column, Unpadded(field))) return false;
+      is_typed |= !Unpadded(field).empty();
+    }
+    return is_typed;
+  }
+
+  const Line& header_;
+  std::span<const Line> below_;
+  const ColumnNames& names_;
+  std::vector<const pb::ColumnSchema*> columns_;  // By position. Null where the table has none.
+  std::optional<std::size_t> entity_;
+};
 
 Status CheckLooks(const Candidate& best, std::string_view head) {
   const Line& header = best.lines[best.header];
@@ -170,6 +262,13 @@ Result<CsvHeader> FindHeader(std::string_view head, const ReadOptions& options,
   const ColumnNames names(schema);
   const bool is_given = options.header_line > 0;
   const std::size_t start = StartOfLine(head, options.header_line);
+  if (!options.bare_column.empty()) {
+    return CsvHeader{.delimiter = kNoDelimiter,
+                     .fields = {options.bare_column},
+                     .start = start,
+                     .end = start,
+                     .is_all_quoted = false};
+  }
   Candidate best;
   for (const char delimiter : options.Delimiters()) {
     const CsvSyntax syntax{.delimiter = delimiter, .has_quotes = options.MayHaveQuotes()};
@@ -181,8 +280,9 @@ Result<CsvHeader> FindHeader(std::string_view head, const ReadOptions& options,
   }
   const Line& header = best.lines[best.header];
   if (schema == nullptr && !is_given) SC_TRY(CheckLooks(best, head));
+  const TitleJudge judge(best, names, schema);
   for (const Line& title : std::span(best.lines).first(best.header)) {
-    if (Filled(header) > 1 && Filled(title) >= Filled(header) && !IsProse(title)) {
+    if (!judge.IsTitle(title)) {
       return Fail(
           code::kBadData,
           std::format("line {} is above the header, but looks like data", NumberOf(title, head)),

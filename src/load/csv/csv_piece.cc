@@ -7,7 +7,6 @@
 
 #include <algorithm>
 #include <format>
-#include <limits>
 
 #include "load/arrow_result.h"
 #include "load/csv/csv_columns.h"
@@ -23,7 +22,6 @@ using Extent = EarlierPieces::Extent;
 constexpr std::size_t kWindowBytes = 16 << 10;
 constexpr std::size_t kWindowBytesEachColumn = 128;
 constexpr std::size_t kLexedBytes = 256 << 10;
-constexpr std::int32_t kAnyRows = std::numeric_limits<std::int32_t>::max();
 
 static_assert(TextBlock::kReadableAfter >= CsvColumns::kKeyBytes);
 

@@ -45,6 +45,12 @@ class CsvSource : public Source {
     const std::size_t rows = CountLines(head.substr(dialect_.body_offset));
     row_bytes_ = (head.size() - dialect_.body_offset + 1) / (rows + 1) + 1;
     estimated_rows = rows * bytes / std::max<std::uint64_t>(stream->file_position(), 1);
+    // With no entity, a row of only delimiters is a fact.
+    const bool skips_gaps = schema == nullptr || schema->has_entity();
+    if ((skips_gaps || columns.size() > 1) &&
+        SC_TRY(IsBlank(head.substr(dialect_.body_offset), *stream, skips_gaps))) {
+      estimated_rows = 0;
+    }
     estimated_pieces = (estimated_rows * row_bytes_ / PieceBytes(options_.piece_rows)) + 1;
     return {};
   }
@@ -71,6 +77,18 @@ class CsvSource : public Source {
     EarlierPieces earlier;
     std::uint64_t file_position = 0;
   };
+
+  // Whether `text` and the rest of the stream are.
+  Result<bool> IsBlank(std::string_view text, TextStream& rest, bool skips_gaps) const {
+    std::string blanks = " \r\n";
+    if (skips_gaps) blanks += {dialect_.syntax.delimiter, dialect_.syntax.has_quotes ? '"' : ' '};
+    for (TextBlock block; text.find_first_not_of(blanks) == std::string_view::npos;) {
+      if (rest.has_ended()) return true;
+      block = SC_TRY(rest.Read(kHeadBytes));
+      text = block.text();
+    }
+    return false;
+  }
 
   [[nodiscard]] std::size_t PieceBytes(std::size_t rows) const {
     return std::clamp(rows * row_bytes_, kLeastPieceBytes, kMostPieceBytes);

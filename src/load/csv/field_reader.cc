@@ -35,9 +35,7 @@ bool HasOnlyEscapes(std::string_view value) {
 
 FieldReader::Field FieldReader::Written(std::size_t column, std::string_view field) {
   if (!dialect_.syntax.has_quotes || !field.starts_with('"')) return Unquoted(column, field, false);
-  field = field.substr(1, field.size() - 2);
-  if (field.contains('"')) field = rewritten_ = absl::StrReplaceAll(field, {{"\"\"", "\""}});
-  return Unquoted(column, field, true);
+  return Unquoted(column, rewritten_ = Unquote(field), true);
 }
 
 FieldReader::Field FieldReader::Unquoted(std::size_t column, std::string_view value,
@@ -46,7 +44,8 @@ FieldReader::Field FieldReader::Unquoted(std::size_t column, std::string_view va
   if (dialect_.is_padded || options_.trim) {
     const bool may_have_quotes = !was_quoted && dialect_.syntax.has_quotes;
     was_quoted |= may_have_quotes && absl::StripLeadingAsciiWhitespace(value).starts_with('"');
-    value = may_have_quotes ? Unpadded(value) : absl::StripAsciiWhitespace(value);
+    value = absl::StripAsciiWhitespace(value);
+    if (may_have_quotes && was_quoted) value = rewritten_ = Unpadded(value);
   }
   if (std::ranges::contains(options_.nulls, value)) return {};
   if (was_quoted) return {value};
@@ -67,22 +66,19 @@ FieldReader::Field FieldReader::WithBackslashes(std::string_view value) {
   return absl::CUnescape(whole, &rewritten_) ? Field{rewritten_} : Field{value, &kBadEscape};
 }
 
-// Whether each of the value's lines would complete a row, were its quotes plain characters. Among
-// commas, two lines of prose can do that by chance, so it takes three.
+// Whether each of the value's lines would complete a row, were its quotes plain characters.
 bool FieldReader::HoldsRows(std::size_t column, std::string_view value) const {
   const char delimiter = dialect_.syntax.delimiter;
-  if (!value.contains(delimiter) || !(value.contains('\n') || value.contains('\r'))) return false;
+  if (!value.contains('\n') && !value.contains('\r')) return false;
   const std::vector<std::string_view> lines = absl::StrSplit(value, absl::ByAnyChar("\r\n"));
   const std::size_t each = dialect_.columns.size() - 1;
-  std::size_t rows = 0;
   for (std::size_t i = 0; i < lines.size(); ++i) {
     const bool is_last = i + 1 == lines.size();
     if (i > 0 && !is_last && lines[i].empty()) continue;
     const std::size_t outside = (i == 0 ? column : 0) + (is_last ? each - column : 0);
     if (std::ranges::count(lines[i], delimiter) + outside != each) return false;
-    ++rows;
   }
-  return rows > (dialect_.IsSurelyCsv() ? 2 : 1);
+  return true;
 }
 
 }  // namespace shellcube::load

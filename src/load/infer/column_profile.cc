@@ -1,14 +1,15 @@
 #include "load/infer/column_profile.h"
 
-#include <absl/container/flat_hash_set.h>
 #include <absl/strings/ascii.h>
 #include <absl/strings/str_join.h>
 #include <absl/strings/str_replace.h>
+#include <absl/strings/strip.h>
 
 #include <algorithm>
 #include <chrono>
 #include <cmath>
 #include <format>
+#include <limits>
 
 #include "load/missing.h"
 #include "schema/schema.h"
@@ -21,6 +22,8 @@ constexpr int kStoredDigits = 18;
 constexpr int kMostScale = 6;
 // Surveys have about this many kinds of non-answer, such as "refused". More words mean text.
 constexpr std::size_t kMostStrayWords = 4;
+// Between pieces, only so many numbers are compared. A column with more holds amounts.
+constexpr std::size_t kMostCodes = 20'000;
 constexpr std::string_view kDigits = "0123456789";
 
 pb::ColumnSchema Typed(pb::Type type) {
@@ -81,7 +84,6 @@ void ColumnProfile::Observe(const Cells& cells, const SourceColumn& column) {
       ObserveTyped(cells.entries[code], column);
     }
   }
-  if (column.is_spelled && (seen_ & (kDecimal | kText)) == kDecimal) FindTwins(cells.entries);
 }
 
 bool ColumnProfile::IsPlainlyText() const {
@@ -95,7 +97,7 @@ void ColumnProfile::ObserveText(std::string_view text, Spelling spelling) {
     has_nulls_ = true;
     return;
   }
-  if (ObserveNumber(text, spelling.decimal_mark)) return;
+  if (ObserveNumber(text, spelling)) return;
   // A single letter is more often a code, such as F for female.
   if (text.size() > 1 && ParseValue(text, kAsBoolean, spelling)) {
     seen_ |= kBoolean;
@@ -112,14 +114,14 @@ void ColumnProfile::ObserveText(std::string_view text, Spelling spelling) {
   }
 }
 
-bool ColumnProfile::ObserveNumber(std::string_view text, DecimalMark mark) {
+bool ColumnProfile::ObserveNumber(std::string_view text, Spelling spelling) {
   // A leading zero or plus sign marks a code, which a number would lose.
-  if (text.size() > 1 && (text[0] == '+' || (text[0] == '0' && absl::ascii_isdigit(text[1])))) {
+  if ((text.size() > 1 && text[0] == '+') || (text[0] != '-' && HasLeadingZero(text))) {
     return false;
   }
-  const Parsed<std::string> plain = PlainNumber(text, mark);
+  const Parsed<std::string> plain = PlainNumber(text, spelling.decimal_mark);
   const std::string number = plain ? *plain : PlainNumber(text, DecimalMark::kPoint).value_or("");
-  const Spelling point{.decimal_mark = DecimalMark::kPoint};
+  const Spelling point{.decimal_mark = DecimalMark::kPoint, .plain_digits = spelling.plain_digits};
   const Parsed<Value> real = ParseValue(number, kAsDouble, point);
   if (number.empty() || !real) return false;
   if (!plain) KeepFirst(doubt_, text, plain.error());
@@ -142,10 +144,15 @@ bool ColumnProfile::ObserveNumber(std::string_view text, DecimalMark mark) {
   } else if (point_at != std::string::npos) {
     traits_ |= kRespelled;
     kind = kDecimal;
-    scale_ = std::max(scale_, static_cast<int>(number.size() - point_at - 1));
+    const auto places = static_cast<int>(number.size() - point_at - 1);
+    scale_ = std::max(scale_, places);
+    ObserveDigits(number);
+    if (number.size() <= std::numeric_limits<double>::digits10) ObservePlaces(value, places);
     whole_digits_ = std::max(whole_digits_, static_cast<int>(point_at));
   } else if (integer) {
     whole_digits_ = std::max(whole_digits_, static_cast<int>(number.size()));
+    ObserveDigits(number + ".");
+    if (number.size() <= std::numeric_limits<double>::digits10) ObservePlaces(value, 0);
   } else {
     return false;
   }
@@ -175,6 +182,7 @@ void ColumnProfile::ObserveTyped(std::string_view cell, const SourceColumn& colu
     }
     scale_ = std::max(scale_, type.scale);
     whole_digits_ = std::max(whole_digits_, column.precision - type.scale);
+    ObserveDigits(Render(cell, type));
     return;
   }
   switch (type.kind) {
@@ -185,7 +193,10 @@ void ColumnProfile::ObserveTyped(std::string_view cell, const SourceColumn& colu
       // pandas turns integers into floats as soon as one is missing.
       const double value = DecodeDouble(Convert(cell, type, kAsDouble)->value_or(0));
       if (value != std::trunc(value) || std::isinf(value)) traits_ |= kFraction;
-      if (std::abs(value) >= 0x1p53) KeepFirst(integer_doubt_, Render(cell, type), kMayBeRounded);
+      if (IsRoughFloat(cell, type)) {
+        KeepFirst(integer_doubt_, Render(cell, type), kRoughFloat);
+        traits_ |= kNoDate;
+      }
       ObserveValue(value, kDouble);
       break;
     }
@@ -208,17 +219,21 @@ void ColumnProfile::ObserveTyped(std::string_view cell, const SourceColumn& colu
   }
 }
 
-void ColumnProfile::FindTwins(std::span<const std::string_view> entries) {
-  absl::flat_hash_set<std::string_view> all;
-  for (const std::string_view entry : entries) {
-    if (!entry.ends_with('0') || !entry.contains('.')) continue;
-    if (all.empty()) all.insert(entries.begin(), entries.end());
-    std::string_view shorter = entry.substr(0, entry.size() - 1);
-    if (shorter.ends_with('.')) shorter.remove_suffix(1);
-    if (shorter.empty() || !all.contains(shorter)) continue;
-    twins_ = std::format("{} and {}", Excerpt(shorter), Excerpt(entry));
-    return;
-  }
+void ColumnProfile::ObservePlaces(double value, int places) {
+  if (!twins_.empty()) return;
+  const int other = places_.try_emplace(value, places).first->second;
+  if (other == places) return;
+  const auto [fewer, more] = std::minmax(places, other);
+  twins_ = std::format("'{0:.{1}f}' and '{0:.{2}f}'", value, fewer, more);
+}
+
+// `plain` has a point and no exponent.
+void ColumnProfile::ObserveDigits(std::string_view plain) {
+  absl::ConsumePrefix(&plain, "-");
+  const std::size_t point = plain.find('.');
+  needed_whole_digits_ =
+      std::max(needed_whole_digits_, static_cast<int>(point - plain.find_first_not_of('0')));
+  needed_scale_ = std::max(needed_scale_, static_cast<int>(plain.find_last_not_of('0') - point));
 }
 
 void ColumnProfile::Merge(const ColumnProfile& other) {
@@ -227,6 +242,14 @@ void ColumnProfile::Merge(const ColumnProfile& other) {
   has_nulls_ |= other.has_nulls_;
   scale_ = std::max(scale_, other.scale_);
   whole_digits_ = std::max(whole_digits_, other.whole_digits_);
+  needed_scale_ = std::max(needed_scale_, other.needed_scale_);
+  needed_whole_digits_ = std::max(needed_whole_digits_, other.needed_whole_digits_);
+  // pandas writes 2 or 2.0 according to whether that file's column has a gap.
+  for (const auto& [value, places] : other.places_) {
+    if (value != std::trunc(value) && (places_.size() < kMostCodes || places_.contains(value))) {
+      ObservePlaces(value, places);
+    }
+  }
   if (words_.size() <= kMostStrayWords) words_.insert(other.words_.begin(), other.words_.end());
   for (const auto remark :
        {&ColumnProfile::doubt_, &ColumnProfile::text_doubt_, &ColumnProfile::integer_doubt_,
@@ -254,17 +277,21 @@ pb::ColumnSchema ColumnProfile::NumberType(Hint hint) const {
   if (seen_ == kInteger || (is_whole && !SaysNoRole(hint) && hint != Hint::kAmount)) {
     return Typed((traits_ & kWide) != 0 ? pb::TYPE_BIGINT : pb::TYPE_INTEGER);
   }
-  const bool is_declared = (traits_ & kDeclaredScale) != 0;
-  if ((seen_ & kDouble) != 0 ||
-      (!is_declared && (scale_ > kMostScale || whole_digits_ + scale_ > kStoredDigits))) {
-    return kAsDouble;
-  }
+  if ((seen_ & kDouble) != 0) return kAsDouble;
   pb::ColumnSchema numeric = Typed(pb::TYPE_NUMERIC);
+  numeric.set_precision(kStoredDigits);
   numeric.set_scale(scale_);
-  numeric.set_precision(is_declared
-                            ? std::min<std::uint32_t>(whole_digits_ + scale_, schema::kMaxPrecision)
-                            : kStoredDigits);
-  return numeric;
+  if ((traits_ & kDeclaredScale) == 0) {
+    return scale_ > kMostScale || whole_digits_ + scale_ > kStoredDigits ? kAsDouble : numeric;
+  }
+  // A file's own type stands if it can store the values, and any whole digit that it declares.
+  const int room = kStoredDigits - needed_whole_digits_;
+  if (scale_ <= room && (scale_ < kStoredDigits || whole_digits_ == 0)) {
+    numeric.set_precision(std::min<std::uint32_t>(whole_digits_ + scale_, schema::kMaxPrecision));
+    return numeric;
+  }
+  numeric.set_scale(std::max(needed_scale_, std::min(kMostScale, room)));
+  return needed_scale_ > room ? kAsDouble : numeric;
 }
 
 std::set<std::string> ColumnProfile::StrayWords() const {
@@ -292,6 +319,10 @@ std::vector<std::string> ColumnProfile::Remarks(Hint hint) const {
   } else {
     remarks.push_back(doubt_);
     if (!mark_.empty()) remarks.push_back(MarkRemark(mark_, type));
+    if (type == pb::TYPE_DOUBLE && (traits_ & kDeclaredScale) != 0) {
+      remarks.emplace_back(
+          "no numeric can store the decimals, so each becomes the nearest double.");
+    }
     if (type == pb::TYPE_INTEGER || type == pb::TYPE_BIGINT) {
       remarks.push_back(integer_doubt_);
       if (hint == Hint::kDate) {

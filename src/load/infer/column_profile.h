@@ -1,6 +1,8 @@
 // Finds the narrowest type that holds every value of a column, and keeps different values apart.
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <cstdint>
 #include <set>
 #include <string>
@@ -51,9 +53,10 @@ class ColumnProfile {
 
   void ObserveText(std::string_view text, Spelling spelling);
   void ObserveTyped(std::string_view cell, const SourceColumn& column);
-  bool ObserveNumber(std::string_view text, DecimalMark mark);
+  bool ObserveNumber(std::string_view text, Spelling spelling);
   void ObserveValue(double value, Kind kind);
-  void FindTwins(std::span<const std::string_view> entries);
+  void ObservePlaces(double value, int places);
+  void ObserveDigits(std::string_view plain);
   [[nodiscard]] pb::ColumnSchema NumberType(Hint hint) const;
   [[nodiscard]] bool IsPlainlyText() const;
 
@@ -62,7 +65,11 @@ class ColumnProfile {
   bool has_nulls_ = false;
   int scale_ = 0;
   int whole_digits_ = 0;
-  std::set<std::string> words_;  // The first few that are of no other type.
+  // The same without zeros at either end, and whatever a file's type allows.
+  int needed_scale_ = 0;
+  int needed_whole_digits_ = 0;
+  absl::flat_hash_map<double, int> places_;  // How many decimals each number is written with.
+  std::set<std::string> words_;              // The first few that are of no other type.
   // An example of each.
   std::string doubt_;          // Why loading will need an option, as a number or a date,
   std::string text_doubt_;     // as text,

@@ -3,6 +3,7 @@
 #include <absl/strings/ascii.h>
 #include <absl/strings/escaping.h>
 #include <absl/strings/str_join.h>
+#include <absl/strings/str_replace.h>
 
 #include <algorithm>
 #include <format>
@@ -175,8 +176,10 @@ class Inference {
   [[nodiscard]] Status CheckTwins() const {
     std::vector<std::string> doubtful;
     for (std::size_t i = 0; i < names_.size(); ++i) {
-      if (hints_[i] == Hint::kNone && !profiles_[i].twins().empty() &&
-          Column(i).type() != pb::TYPE_TEXT) {
+      const pb::Type type = Column(i).type();
+      const bool is_amount = hints_[i] == Hint::kAmount || hints_[i] == Hint::kQuantity;
+      if (!is_amount && !profiles_[i].twins().empty() &&
+          (type == pb::TYPE_NUMERIC || type == pb::TYPE_DOUBLE)) {
         doubtful.push_back(std::format("column {} has both {}", names_[i], profiles_[i].twins()));
       }
     }
@@ -278,7 +281,7 @@ class Inference {
 };
 
 // Totals and sentinels show only under the columns' types. If the files don't load under those, the
-// schema's notes already say why.
+// schema is still worth reviewing.
 Status Rehearse(std::span<const std::filesystem::path> files, const ReadOptions& options,
                 pb::TableSchema schema, Notes& notes) {
   schema::AssignIds(schema);
@@ -288,7 +291,11 @@ Status Rehearse(std::span<const std::filesystem::path> files, const ReadOptions&
   ReadProgress unheard;
   const Status read = ReadFacts(schema, sources, {.keeps_marks = true, .survey = &survey}, labels,
                                 unheard, [](const fragment::Facts&) { return Status(); });
-  return read ? survey.Judge(notes) : Status();
+  if (read) return survey.Judge(notes);
+  notes.Add(absl::StrReplaceAll(std::format("The files don't load as they are: {}. {}",
+                                            read.error().cause, read.error().remedy),
+                                {{"\n", " "}, {"\r", " "}}));
+  return {};
 }
 
 }  // namespace
@@ -296,7 +303,7 @@ Status Rehearse(std::span<const std::filesystem::path> files, const ReadOptions&
 Result<Inferred> InferSchema(std::span<const std::filesystem::path> paths,
                              const InferOptions& options) {
   Notes notes;
-  const std::vector<std::filesystem::path> files = SC_TRY(ListFiles(paths, notes));
+  const std::vector<std::filesystem::path> files = SC_TRY(ListFiles(paths, nullptr, notes));
   const Sources sources = SC_TRY(OpenSources(files, options.read, nullptr));
   Inferred inferred = SC_TRY(
       Inference(sources, options)

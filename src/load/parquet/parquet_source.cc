@@ -1,5 +1,7 @@
 #include "load/parquet/parquet_source.h"
 
+#include <absl/container/flat_hash_set.h>
+#include <absl/strings/match.h>
 #include <arrow/io/file.h>
 #include <parquet/file_reader.h>
 
@@ -126,11 +128,35 @@ void DoubtTotals(Cells& cells, std::span<const std::string> labels) {
   }
 }
 
+// A cell is NULL if it would be in CSV. Dates and NaN have no one spelling there.
+void BlankNulls(Cells& cells, const CellType& type, std::span<const std::string> nulls) {
+  if (type.kind == CellType::kOther) return;
+  pb::ColumnSchema date;
+  date.set_type(pb::TYPE_DATE);
+  absl::flat_hash_set<std::string> texts(nulls.begin(), nulls.end());
+  for (const std::string& null : nulls) {
+    if (type.kind == CellType::kFloat && absl::EqualsIgnoreCase(null, "nan")) {
+      texts.insert({"nan", "-nan"});
+    }
+    const Value day = ParseValue(null, date, type.spelling).value_or(Value());
+    if (day && (type.kind == CellType::kDate || type.kind == CellType::kTimestamp)) {
+      texts.insert(RenderDay(*day));
+    }
+  }
+  std::vector<bool> is_null(cells.entries.size());
+  for (std::size_t code = 1; code < is_null.size(); ++code) {
+    is_null[code] = texts.contains(Render(cells.entries[code], type));
+  }
+  std::ranges::replace_if(
+      cells.codes, [&](std::uint32_t code) { return is_null[code]; }, Cells::kNull);
+}
+
 // What all of a file's pieces need of its footer and of the user's options.
 struct Reading {
   std::optional<RangeIndex> index;
   std::vector<std::size_t> naming_columns;  // Those in which a word may show a total.
   std::vector<std::string> labels;
+  std::vector<std::string> nulls;
 };
 
 class ParquetPiece : public Piece {
@@ -159,6 +185,7 @@ class ParquetPiece : public Piece {
           group_->Take(*file_, index, stretch_.first, static_cast<std::int64_t>(stretch_.rows)),
           stretch_.rows, repeats);
       const CellType& type = source_.columns[column].type;
+      if (!reading_.nulls.empty()) BlankNulls(cells, type, reading_.nulls);
       if ((type.kind == CellType::kDate || type.kind == CellType::kTimestamp) &&
           HasLegacyCalendar(*metadata_, index)) {
         DoubtEarlyDays(cells, type);
@@ -221,10 +248,7 @@ class ParquetSource : public Source {
       }
       columns.push_back(Describe(descriptor));
       columns.back().name = names.Resolve(descriptor.name());
-      if (options.spelling.decimal_mark != DecimalMark::kUnknown) {
-        columns.back().type.spelling.decimal_mark = options.spelling.decimal_mark;
-      }
-      columns.back().type.spelling.date_order = options.spelling.date_order;
+      columns.back().type.spelling = options.SpellingOfPrograms();
       if (columns.back().type.kind == CellType::kText &&
           (i == 0 || NamesAPerson(columns.back().name) ||
            std::ranges::contains(indexes, descriptor.name()))) {
@@ -232,6 +256,7 @@ class ParquetSource : public Source {
       }
     }
     reading_.labels = options.labels;
+    reading_.nulls = options.nulls;
     for (int group = 0; group < metadata_->num_row_groups(); ++group) {
       Cut(group, static_cast<std::int64_t>(options.piece_rows));
     }

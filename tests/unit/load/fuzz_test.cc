@@ -68,7 +68,10 @@ TEST(Fuzz, CsvForASchema) {
 }
 
 TEST(Fuzz, ListsOfIds) {
-  FuzzFile(Csv(), [](const Path& path) { return ReadIds(path, Table()).has_value(); });
+  FuzzFile(Csv(), [](const Path& path) {
+    Notes notes;
+    return ReadIds(path, Table(), {}, notes).has_value();
+  });
 }
 
 }  // namespace
