@@ -32,7 +32,7 @@ test: build-all ## Runs the tests; ARGS go to pytest
 	@env ctest --test-dir "$(BUILD)" --output-on-failure --parallel $$(nproc) --timeout 900
 	@env pytest --numprocesses auto $(ARGS)
 
-earlier: environment ## Builds the last release, so that the tests can upgrade from it
+earlier: environment ## Builds earlier releases, so that the tests can upgrade from them
 	@scripts/earlier.sh build-earlier
 
 lint: build ## Runs the formatters' checks and the linters

@@ -14,8 +14,9 @@ import psycopg
 
 ROOT = Path(__file__).resolve().parent.parent
 BIN = Path(os.environ.get("SHELLCUBE_BIN", ROOT / "build" / "bin"))
-# `make earlier` installs the last release here. The variable may name any other PREFIX.
-EARLIER = Path(os.environ.get("SHELLCUBE_EARLIER", ROOT / "build-earlier" / "prefix"))
+# `make earlier` installs these releases. The variables may name any other PREFIX of each.
+EARLIER = Path(os.environ.get("SHELLCUBE_EARLIER", ROOT / "build-earlier" / "0.2.0"))
+LAST = Path(os.environ.get("SHELLCUBE_LAST", ROOT / "build-earlier" / "0.3.0"))
 ROLES = ("nodes", "gateways", "catalog", "controllers")
 
 

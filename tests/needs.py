@@ -4,7 +4,7 @@ import os
 
 import pytest
 
-from harness import EARLIER
+from harness import EARLIER, LAST
 
 REQUIRED = bool(os.environ.get("SHELLCUBE_SKIP_NOTHING"))
 
@@ -20,4 +20,14 @@ def require(is_there, what):
         (pytest.fail if REQUIRED else pytest.skip)(f"needs {what}")
 
 
-needs_earlier = needs(EARLIER.exists(), "the last release, from `make earlier`")
+needs_earlier = needs(EARLIER.exists(), "release 0.2.0, from `make earlier`")
+needs_last = needs(LAST.exists(), "the last release, from `make earlier`")
+
+# Runs a test for each, with its PREFIX as `release`.
+each_release = pytest.mark.parametrize(
+    "release",
+    [
+        pytest.param(EARLIER, marks=needs_earlier, id="0.2.0"),
+        pytest.param(LAST, marks=needs_last, id="0.3.0"),
+    ],
+)

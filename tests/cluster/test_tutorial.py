@@ -6,10 +6,11 @@ import subprocess
 
 import pytest
 
-from harness import BIN, EARLIER, ROOT
-from needs import needs_earlier
+from harness import BIN, EARLIER, LAST, ROOT
+from needs import needs_earlier, needs_last
 
 BLOCKS = re.compile(r"```sh\n(.*?)```(?:\n\n```text\n(.*?)```)?", re.DOTALL)
+DOCS = "lib/shellcube/share/shellcube"
 DIVIDER = "=== next block ==="
 
 
@@ -19,8 +20,12 @@ def lines(text):
 
 @pytest.mark.parametrize(
     "top",
-    [ROOT, pytest.param(EARLIER / "lib/shellcube/share/shellcube", marks=needs_earlier)],
-    ids=["of today", "of the last release"],
+    [
+        ROOT,
+        pytest.param(EARLIER / DOCS, marks=needs_earlier),
+        pytest.param(LAST / DOCS, marks=needs_last),
+    ],
+    ids=["of today", "of 0.2.0", "of the last release"],
 )
 def test_the_tutorial_gives_the_output_that_it_shows(make_cluster, top):
     blocks = BLOCKS.findall((top / "docs/tutorial.md").read_text())

@@ -1,4 +1,4 @@
-"""The upgrade of docs/operations.md from the last release, and ways of getting it wrong."""
+"""The upgrade of docs/operations.md from each earlier release, and ways of getting it wrong."""
 
 import shutil
 import subprocess
@@ -11,15 +11,15 @@ import pytest
 from comparison.fields import Profile
 from comparison.forms import FORMS, make_queries
 from comparison.judges import DuckDbJudge, Session, disagreement, fail_on_any
-from harness import BIN, EARLIER, ROOT, Cluster, generate, wait_until
-from needs import needs_earlier
+from harness import BIN, ROOT, Cluster, generate, wait_until
+from needs import each_release
 from small_table import TOTALS, fill, load_small, querying, totals
 
 ROWS = 200_000
 QUERIES_PER_FORM = 12
 REMEDY = "Stop every member, install one release on every host"
 
-pytestmark = needs_earlier
+pytestmark = each_release
 
 
 def check(cluster, judge, queries):
@@ -30,9 +30,9 @@ def check(cluster, judge, queries):
         fail_on_any(queries, faults.get)
 
 
-def test_everything_survives_the_upgrade(make_cluster, tmp_path):
+def test_everything_survives_the_upgrade(release, make_cluster, tmp_path):
     cluster = make_cluster(start=False)
-    prefix = shutil.copytree(EARLIER, cluster.folder.with_name("prefix"), symlinks=True)
+    prefix = shutil.copytree(release, cluster.folder.with_name("prefix"), symlinks=True)
     cluster.program = prefix / "bin/shellcube"
     cluster.up("--gateways", 2)
     history, night = generate(tmp_path, ROWS), generate(tmp_path, ROWS, "--night", 1)
@@ -74,10 +74,10 @@ def test_everything_survives_the_upgrade(make_cluster, tmp_path):
 
 
 @pytest.fixture
-def releases(make_cluster):
+def releases(release, make_cluster):
     """One cluster folder, as each release's program sees it. The earlier one runs it."""
     new = make_cluster(start=False)
-    old = Cluster(new.folder, EARLIER / "bin/shellcube")
+    old = Cluster(new.folder, release / "bin/shellcube")
     old.up("--gateways", 2)
     fill(old).run("user add", "analyst")
     return old, new
