@@ -10,6 +10,7 @@
 
 #include "cluster/catalog/users.h"
 #include "cluster/runtime/metrics.h"
+#include "gateway/postgres/lock_hoarders.h"
 #include "gateway/postgres/postgres_mirror.h"
 #include "gateway/postgres/postgres_process.h"
 #include "gateway/postgres/session_desk.h"
@@ -39,6 +40,8 @@ class Supervisor {
 
   Status Refresh() {
     SC_TRY(Connect());
+    if (const Status ended = EndLockHoarders(*session_); !ended)
+      spdlog::warn("{}", ended.error().Text());
     cluster::SnapshotPtr snapshot = SC_TRY(cluster_.Published());
     // Until they are settled, the users that PostgreSQL already knows stay as they are.
     Status users;
@@ -73,7 +76,11 @@ class Supervisor {
 
   [[nodiscard]] bool open() const { return open_; }
   [[nodiscard]] std::uint64_t erasure_version() const { return erasure_version_; }
-  [[nodiscard]] Obstacles obstacles() const { return mirror_.obstacles(); }
+  [[nodiscard]] Obstacles obstacles() const {
+    Obstacles all = process_.unreadable_files();
+    all.merge(mirror_.obstacles());
+    return all;
+  }
 
  private:
   Status Connect() {
