@@ -171,9 +171,7 @@ Result<SnapshotPtr> Cluster::Published() {
 
 Result<SnapshotPtr> Cluster::Latest() {
   const StoredRoot stored = SC_TRY(ReadRoot(catalog()));
-  if (stored.root.version() == 0) {
-    return Fail(code::kUnavailable, "the cluster has no first version yet", "Run `shellcube up`.");
-  }
+  if (stored.root.version() == 0) return NoFirstVersion();
   witnesses().Learn(stored.root);
   return Open(stored.root);
 }

@@ -9,7 +9,9 @@ namespace shellcube::controller {
 
 std::uint64_t Horizon(const pb::Root& root, std::span<const cluster::OpenChange> changes,
                       std::uint64_t revision) {
-  return root.id_base() + (changes.empty() ? revision + 1 : changes.front().revision);
+  std::uint64_t horizon = root.id_base() + revision + 1;
+  for (const cluster::OpenChange& change : changes) horizon = std::min(horizon, change.id());
+  return horizon;
 }
 
 pb::CleanRequest CleanOrder(const Holdings& kept, std::uint32_t node, std::uint64_t horizon) {

@@ -4,8 +4,8 @@
 #include <utility>
 #include <vector>
 
-#include "base/random_id.h"
-#include "cluster/catalog/commit_rules.h"
+#include "cluster/catalog/change.h"
+#include "cluster/catalog/records.h"
 #include "cluster/witness/bystanders.h"
 #include "cluster/witness/witness_client.h"
 #include "controller/duty.h"
@@ -20,20 +20,6 @@ using cluster::Effect;
 // Shorter than a writer's, since the duty comes round again.
 constexpr auto kWitnessPatience = 2s;
 
-// Clean-up knows nothing of a lost child's files, so it waits for this.
-Result<bool> RuleOutLostChild(cluster::Cluster& cluster, const cluster::StoredRoot& stored) {
-  // One that a witness has is published instead, so that its writer needn't start again.
-  const std::vector<pb::Node> nodes(stored.root.contacts().begin(), stored.root.contacts().end());
-  for (const auto& reply : cluster::AskForRoots(cluster.network(), nodes)) {
-    if (reply) cluster.witnesses().Learn(reply->root());
-  }
-  if (SC_TRY(cluster::Reconcile(cluster, stored, kWitnessPatience))) {
-    SC_TRY(cluster.catalog().Apply(
-        cluster::ReplaceRoot(cluster::EmptyChild(stored, RandomId()), stored.revision)));
-  }
-  return true;
-}
-
 }  // namespace
 
 Duty Steward(cluster::Cluster& cluster, Office& office, Survey& survey) {
@@ -42,7 +28,10 @@ Duty Steward(cluster::Cluster& cluster, Office& office, Survey& survey) {
     const cluster::StoredRoot stored = SC_TRY(cluster::ReadRoot(cluster.catalog()));
     if (stored.root.version() == 0) return cluster.Bootstrap({}).transform([] { return true; });
     if (!SC_TRY(cluster::Reconcile(cluster, stored, kWitnessPatience))) return true;
-    if (stored.MayHaveLostChild()) return RuleOutLostChild(cluster, stored);
+    if (stored.MayHaveLostChild()) {  // Clean-up knows nothing of its files, so it waits for this.
+      SC_TRY(cluster::RuleOutLostChild(cluster, stored, kWitnessPatience));
+      return true;
+    }
 
     const cluster::SnapshotPtr latest = SC_TRY(cluster.Open(stored.root));
     // Well before clean-up can leave earlier versions without their files.

@@ -20,6 +20,7 @@
 #include "cluster/transfer/ask_all.h"
 #include "cluster/transfer/files.h"
 #include "cluster/waiting.h"
+#include "cluster/witness/bystanders.h"
 #include "cluster/witness/witness_client.h"
 
 namespace shellcube::cluster {
@@ -57,7 +58,11 @@ class Change::Impl {
   // Only etcd's leader renews leases. A partition can keep renewals from it while commits get
   // through, so the next try asks for a lease that needs none. The controller's work can wait.
   ~Impl() {
-    if (lease_ && lease_->starved() && !lease_->ended()) ++cluster_.starved_changes();
+    if (lease_ && lease_->starved()) {
+      ++cluster_.starved_changes();
+    } else {
+      cluster_.starved_changes() = 0;
+    }
   }
 
   Status Begin() {
@@ -68,7 +73,7 @@ class Change::Impl {
     change_.record.set_lock(options_.lock);
     change_.record.set_lifetime_s(static_cast<std::uint32_t>(options_.lifetime.count())
                                   << doublings);
-    SC_TRY(Patiently([&] { return Stage(); }));
+    for (bool staged = false; !staged;) staged = SC_TRY(Patiently([&] { return TryStage(); }));
     SC_TRY(AwaitLock());
     return ReadBase();
   }
@@ -76,7 +81,7 @@ class Change::Impl {
   Status Join(std::uint64_t id) {
     const auto changes = SC_TRY(Patiently([&] { return ReadChanges(); }));
     SC_TRY(ReadBase());
-    const auto found = std::ranges::find(changes, id - id_base_, &OpenChange::revision);
+    const auto found = std::ranges::find(changes, id, &OpenChange::id);
     if (found == changes.end()) return Ended();
     change_ = *found;
     Hold(change_.lease);
@@ -93,7 +98,7 @@ class Change::Impl {
     return committed;
   }
 
-  [[nodiscard]] std::uint64_t id() const { return id_base_ + change_.revision; }
+  [[nodiscard]] std::uint64_t id() const { return change_.id(); }
   [[nodiscard]] const SnapshotPtr& base() const { return base_; }
   Lease& lease() { return *lease_; }
 
@@ -117,13 +122,24 @@ class Change::Impl {
     lease_ = std::make_unique<Lease>(cluster_.catalog(), id, lifetime());
   }
 
-  Status Stage() {
+  // A revision makes an id of its own only in the term in which a published root chose its base.
+  Result<bool> TryStage() {
+    const StoredRoot stored = SC_TRY(ReadRoot(cluster_.catalog()));
+    if (stored.root.version() == 0) return NoFirstVersion();
+    if (stored.MayHaveGoneBack()) {
+      SC_TRY(RuleOutLostChild(cluster_, stored, kWitnessPatience));
+      return false;
+    }
+    if (!SC_TRY(Reconcile(cluster_, stored, kWitnessPatience))) return false;
+
+    if (std::exchange(first_term_, stored.term) != stored.term) lease_.reset();
     if (!lease_) Hold(SC_TRY(cluster_.catalog().Grant(lifetime())));
+    change_.record.set_id_base(stored.root.id_base());
     const std::string key = KeyUnder(kChangesPrefix, change_.lease);
     const auto staged = cluster_.catalog().Apply(
         {.guards = {{key, Transaction::Guard::kCreated, 0}},
          .puts = {{key, change_.record.SerializeAsString(), change_.lease}}});
-    if (staged) return {};
+    if (staged) return staged->term == stored.term;
     if (!staged.error().Is(code::kNotFound)) return std::unexpected(staged.error());
     lease_.reset();
     return Fail(code::kUnavailable, "the catalog is too slow to keep a lease");
@@ -135,7 +151,9 @@ class Change::Impl {
 
   Result<OpenChange> FindOwn(std::span<const OpenChange> changes) const {
     const auto found = std::ranges::find(changes, change_.lease, &OpenChange::lease);
-    if (found == changes.end()) return Ended();
+    if (found == changes.end() || (change_.revision != 0 && found->revision != change_.revision)) {
+      return Ended();
+    }
     return *found;
   }
 
@@ -157,9 +175,6 @@ class Change::Impl {
   }
 
   Status ReadBase() {
-    // In this order: if a lost root is put back in between, the change can't commit on a stale
-    // base.
-    id_base_ = SC_TRY(Patiently([&] { return ReadRoot(cluster_.catalog()); })).root.id_base();
     base_ = SC_TRY(Patiently([&] { return cluster_.Latest(); }));
     return {};
   }
@@ -176,8 +191,9 @@ class Change::Impl {
       Advance(state, effect);
       if (state.epoch() != parent->state.epoch()) SetLineage(state, RandomId());
       if (!options_.moves_files) KeepHolders(parent->state, state);
+      if (std::exchange(confirmed_term_, stored->term) != stored->term) confirmed_until_ = {};
       SC_TRY(SecureNewFiles(parent->state, state));
-      SC_TRY(Propose(*stored, std::move(state)));
+      if (!SC_TRY(Propose(*stored, std::move(state)))) return nullptr;
     }
     return Settle();
   }
@@ -191,7 +207,7 @@ class Change::Impl {
     if (!outcome.applied) return Ended();
     SC_TRY(FindOwn(SC_TRY(ChangesIn(outcome.reads[1]))));
     StoredRoot stored = SC_TRY(RootIn(outcome));
-    if (stored.root.id_base() != id_base_) return Ended();
+    if (options_.moves_files && stored.term != first_term_) return Ended();
     if (!SC_TRY(Reconcile(cluster_, stored, kWitnessPatience))) return std::nullopt;
     return stored;
   }
@@ -216,14 +232,17 @@ class Change::Impl {
     return CheckAnswerable(state, confirmed_);
   }
 
-  Status Propose(const StoredRoot& parent, pb::State state) {
+  // False means that the catalog has moved on, or back, since `parent` was read.
+  Result<bool> Propose(const StoredRoot& parent, pb::State state) {
     pb::Root root =
         SC_TRY(StoreState(cluster_.network(), id(), state, cluster_.witnesses().Responsive()));
     Descend(parent, RandomId(), root);
     Transaction commit = CommitOf(root, parent.revision, change_);
     if (options_.fence) commit.guards.push_back(*options_.fence);
+    const Outcome notice = SC_TRY(cluster_.catalog().Apply(NoticeOf(commit)));
+    if (!notice.applied || notice.term != parent.term) return false;
     proposal_ = {{std::move(root), std::move(state)}, std::move(commit)};
-    return {};
+    return true;
   }
 
   // Copies new files to the nodes that have the rest of their shards. If that fails, repair does
@@ -291,13 +310,14 @@ class Change::Impl {
   Cluster& cluster_;
   const ChangeOptions options_;
   OpenChange change_;
-  std::uint64_t id_base_ = 0;
+  std::uint64_t first_term_ = 0;
   std::unique_ptr<Lease> lease_;
   SnapshotPtr base_;
 
   std::optional<Proposal> proposal_;
   std::vector<pb::Shard> confirmed_;
   Clock::time_point confirmed_until_;
+  std::uint64_t confirmed_term_ = 0;
   std::set<std::uint32_t> laggards_;  // Each has failed to take a stranded file in time.
 };
 
@@ -336,6 +356,19 @@ Result<bool> Reconcile(Cluster& cluster, const StoredRoot& stored,
   // Nearly always there has just been another commit, and this write's guard fails.
   SC_TRY(cluster.catalog().Apply(RestoreRoot(*published, stored.revision)));
   return false;
+}
+
+Status RuleOutLostChild(Cluster& cluster, const StoredRoot& stored,
+                        std::chrono::milliseconds patience) {
+  // One that a witness has is published instead, so that its writer needn't start again.
+  const std::vector<pb::Node> nodes(stored.root.contacts().begin(), stored.root.contacts().end());
+  for (const auto& reply : AskForRoots(cluster.network(), nodes)) {
+    if (reply) cluster.witnesses().Learn(reply->root());
+  }
+  if (SC_TRY(Reconcile(cluster, stored, patience))) {
+    SC_TRY(cluster.catalog().Apply(ReplaceRoot(EmptyChild(stored, RandomId()), stored.revision)));
+  }
+  return {};
 }
 
 }  // namespace shellcube::cluster

@@ -20,7 +20,7 @@ struct ChangeOptions {
   TableId table{};
   pb::TableLock lock = pb::TABLE_LOCK_NONE;  // Granted in order of arrival.
   // How long the change outlives the last process that holds it. It doubles for each of this
-  // process's earlier changes that could not renew its lease.
+  // process's last changes that reached the catalog, but could not renew its lease.
   std::chrono::seconds lifetime{10};
   // How long Begin waits for the lock, and each step for the catalog and the witnesses.
   std::chrono::milliseconds lock_patience = std::chrono::hours(24);
@@ -28,7 +28,9 @@ struct ChangeOptions {
   std::function<void(const std::string& reason)> on_wait;  // Told when a wait starts.
   std::optional<Transaction::Guard> fence;                 // A further condition of each commit.
   std::stop_token stop;                                    // Ends the wait for the lock.
-  bool moves_files = false;  // Otherwise, files that the parent has keep their holders.
+  // Otherwise, files that the parent has keep their holders. Nothing checks the new holders, so
+  // such a change ends at any election in the catalog.
+  bool moves_files = false;
 };
 
 enum class Effect : std::uint8_t {
@@ -43,9 +45,9 @@ enum class Effect : std::uint8_t {
 // holders since the change began, so edit what is there, and never put back an earlier copy.
 using Mutation = std::function<Result<Effect>(pb::State&)>;
 
-// Files tagged with id() are safe from clean-up while the change lasts. It ends when this object
-// is destroyed, or `lifetime` after its process dies or pauses, and then it can never commit.
-// Thread-safety: one thread at a time, never a network thread.
+// No other change ever has its id. Files tagged with that are safe from clean-up while the change
+// lasts. It ends when this object is destroyed, or `lifetime` after its process dies or pauses, and
+// then it can never commit. Thread-safety: one thread at a time, never a network thread.
 class Change {
  public:
   // code::kConflict if the lock isn't free within `lock_patience`.
@@ -85,5 +87,9 @@ struct StoredRoot;
 // published one that the catalog has lost, it is put back there.
 Result<bool> Reconcile(Cluster& cluster, const StoredRoot& stored,
                        std::chrono::milliseconds patience);
+
+// Commits an EmptyChild of the catalog's root, unless there turns out to be a later version.
+Status RuleOutLostChild(Cluster& cluster, const StoredRoot& stored,
+                        std::chrono::milliseconds patience);
 
 }  // namespace shellcube::cluster

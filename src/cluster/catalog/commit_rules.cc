@@ -56,7 +56,7 @@ void Advance(pb::State& state, Effect effect) {
 }
 
 void Descend(const StoredRoot& parent, std::uint64_t random, pb::Root& root) {
-  root.set_id_base(parent.root.id_base());
+  root.set_id_base(parent.MayHaveGoneBack() ? IdBaseAt(root.version()) : parent.root.id_base());
   root.set_catalog_term(parent.term);
   SetLineage(root, parent.root, random);
 }
@@ -165,6 +165,10 @@ Transaction CommitOf(const pb::Root& root, std::uint64_t parent_revision,
   commit.guards.push_back({key, Transaction::Guard::kCreated, change.revision});
   commit.puts.push_back({key, record.SerializeAsString(), change.lease});
   return commit;
+}
+
+Transaction NoticeOf(const Transaction& commit) {
+  return {.guards = commit.guards, .puts = {{.key = kProposalKey}}};
 }
 
 }  // namespace shellcube::cluster

@@ -17,7 +17,8 @@ const OpenChange* Blocker(std::span<const OpenChange> changes, const OpenChange&
 // Gives an edited copy of the parent's state its own version and epoch.
 void Advance(pb::State& state, Effect effect);
 
-// Completes the root of a child of `parent`, with an id made from `random`.
+// Completes the root of a child of `parent`, with an id made from `random`. If the catalog may have
+// gone back, it gives its revisions again, so the ids of new changes leap.
 void Descend(const StoredRoot& parent, std::uint64_t random, pb::Root& root);
 
 // A child that changes nothing, and shares its parent's state file, so full disks can't stop it.
@@ -47,5 +48,9 @@ bool ApplyHolders(std::span<const pb::Shard> confirmed, std::span<const pb::Shar
 // Commits `root` if its parent, written at `parent_revision`, is the latest and the change lasts.
 // The staging record notes the version, which settles the outcome if the answer is lost.
 Transaction CommitOf(const pb::Root& root, std::uint64_t parent_revision, const OpenChange& change);
+
+// Makes clean-up wait for the next version. Send `commit` only once this has applied, in the term
+// in which its files were checked: every clean-up that could delete them then knows of it.
+Transaction NoticeOf(const Transaction& commit);
 
 }  // namespace shellcube::cluster

@@ -18,19 +18,20 @@ class Lease {
 
   [[nodiscard]] LeaseId id() const { return id_; }
   [[nodiscard]] bool ended() const { return ended_; }  // As far as this process has heard.
-  // Whether the catalog has answered no renewal for as long as the lease lasts.
-  [[nodiscard]] bool starved() const { return Clock::now() > answered_.load() + lifetime_; }
+  // Whether it has ever gone unrenewed for as long as it lasts, although the catalog answered
+  // reads.
+  [[nodiscard]] bool starved() const { return starved_; }
   void SetShared(bool shared) { shared_ = shared; }
 
  private:
-  using Clock = std::chrono::steady_clock;
+  void KeepAlive(const std::stop_token& stop);
 
   Catalog& catalog_;
   const LeaseId id_;
   const std::chrono::seconds lifetime_;
   bool shared_ = false;
   std::atomic<bool> ended_ = false;
-  std::atomic<Clock::time_point> answered_ = Clock::now();
+  std::atomic<bool> starved_ = false;
   std::jthread renewer_;
 };
 

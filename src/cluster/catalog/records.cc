@@ -1,6 +1,7 @@
 #include "cluster/catalog/records.h"
 
 #include <algorithm>
+#include <array>
 #include <cstring>
 #include <format>
 
@@ -14,10 +15,10 @@ namespace {
 // A record is its kind, its format's number, a checksum of the message, and the message.
 constexpr std::string_view kRootKind = "SCROOT";
 constexpr std::string_view kStateKind = "SCSTAT";
-constexpr std::string_view kFormat = "02";
-// It only lacks fields. But its readers would skip them, such as a pending erasure, so it is never
-// written: an earlier release can't open what this one has changed.
-constexpr std::string_view kFirstFormat = "01";
+constexpr std::string_view kFormat = "03";
+// They only lack fields. But their readers would skip those, such as a pending erasure, so they are
+// never written: an earlier release can't open what this one has changed.
+constexpr std::array<std::string_view, 2> kEarlierFormats = {"01", "02"};
 constexpr std::size_t kHeaderBytes = 16;
 
 // Short, since any node that answers will do.
@@ -36,7 +37,7 @@ Result<Message> Decode(std::string_view kind, std::string_view bytes) {
   const std::string_view name = Message::descriptor()->name();
   if (bytes.size() >= kHeaderBytes && bytes.starts_with(kind)) {
     const std::string_view format = bytes.substr(kind.size(), kFormat.size());
-    if (format != kFormat && format != kFirstFormat) {
+    if (format != kFormat && !std::ranges::contains(kEarlierFormats, format)) {
       return Fail(code::kUnsupported, std::format("the cluster's {} has format {}", name, format),
                   "Use the version of Shellcube that wrote it, or a later one.");
     }
@@ -128,13 +129,22 @@ Result<pb::State> ReadState(net::Network& network, const pb::Root& root) {
 }
 
 Result<StoredRoot> RootIn(const Outcome& outcome) {
-  if (outcome.reads[0].empty()) return StoredRoot();
-  const Entry& entry = outcome.reads[0].front();
-  return StoredRoot{SC_TRY(DecodeRoot(entry.value)), entry.modified, outcome.term};
+  const std::vector<Entry>& entries = outcome.reads[0];
+  if (entries.empty() || entries.front().key != kRootKey) return StoredRoot();
+  const Entry& entry = entries.front();
+  return StoredRoot{.root = SC_TRY(DecodeRoot(entry.value)),
+                    .revision = entry.modified,
+                    .term = outcome.term,
+                    .has_proposal = entries.back().modified > entry.modified};
 }
 
 Result<StoredRoot> ReadRoot(Catalog& catalog) {
   return RootIn(SC_TRY(catalog.Apply({.read_prefixes = {kRootKey}})));
+}
+
+std::unexpected<Error> NoFirstVersion() {
+  return Fail(code::kUnavailable, "the catalog has no version of the cluster yet",
+              "Run `shellcube up`, or see `shellcube status`.");
 }
 
 Transaction ReplaceRoot(const pb::Root& root, std::uint64_t revision) {
@@ -143,9 +153,10 @@ Transaction ReplaceRoot(const pb::Root& root, std::uint64_t revision) {
 }
 
 Transaction RestoreRoot(pb::Root root, std::uint64_t revision) {
-  root.set_id_base(IdBaseAt(root.version()));
   root.clear_catalog_term();
-  return ReplaceRoot(root, revision);
+  Transaction restore = ReplaceRoot(root, revision);
+  restore.deleted_prefixes = {kChangesPrefix};
+  return restore;
 }
 
 Result<std::vector<OpenChange>> ChangesIn(std::span<const Entry> entries) {

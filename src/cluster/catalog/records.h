@@ -16,6 +16,8 @@
 namespace shellcube::cluster {
 
 inline constexpr const char* kRootKey = "cluster/root";
+// Written before each commit, on no lease. It comes with every read of the prefix kRootKey.
+inline constexpr const char* kProposalKey = "cluster/root/proposal";
 inline constexpr const char* kLeaderKey = "cluster/leader";
 inline constexpr const char* kPurgedKey = "cluster/purged";
 // Each is followed by the id of the key's lease.
@@ -43,15 +45,21 @@ struct StoredRoot {
   pb::Root root;               // Of version 0 in a new cluster.
   std::uint64_t revision = 0;  // At which it was written.
   std::uint64_t term = 0;      // In which it was read.
+  bool has_proposal = false;   // Somebody has been about to commit a child.
 
-  // Whether the catalog may have lost the next version, which could yet be published. It can lose a
-  // commit only in an election among members with old disks, and every election raises the term.
-  [[nodiscard]] bool MayHaveLostChild() const { return root.catalog_term() != term; }
+  // The catalog can go back only in an election among members with old disks, and every election
+  // raises the term.
+  [[nodiscard]] bool MayHaveGoneBack() const { return root.catalog_term() != term; }
+  // Whether a next version that the catalog doesn't show could yet be published: it was lost, or is
+  // on its way and would commit if the catalog went back, even after its change has ended.
+  [[nodiscard]] bool MayHaveLostChild() const { return MayHaveGoneBack() || has_proposal; }
 };
 
 // Requires: the outcome's first read is of kRootKey.
 Result<StoredRoot> RootIn(const Outcome& outcome);
 Result<StoredRoot> ReadRoot(Catalog& catalog);
+
+std::unexpected<Error> NoFirstVersion();
 
 // Writes `root` unless the catalog's root has changed since `revision`.
 Transaction ReplaceRoot(const pb::Root& root, std::uint64_t revision);
@@ -59,14 +67,16 @@ Transaction ReplaceRoot(const pb::Root& root, std::uint64_t revision);
 // Above the id of every change that an earlier version could know.
 constexpr std::uint64_t IdBaseAt(std::uint64_t version) { return version << 32U; }
 
-// As ReplaceRoot, for a root that the catalog has lost. Its revisions have gone back too, so
-// changes get a new base that keeps their ids above every tag on the nodes.
+// As ReplaceRoot, for a root that the catalog has lost. It ends every open change, since another
+// may have had its lock meanwhile.
 Transaction RestoreRoot(pb::Root root, std::uint64_t revision);
 
 struct OpenChange {
   std::uint64_t revision = 0;  // At which it began.
   LeaseId lease = LeaseId::kNone;
   pb::StagingRecord record;
+
+  [[nodiscard]] std::uint64_t id() const { return record.id_base() + revision; }
 };
 
 // From the entries under kChangesPrefix. The oldest comes first.

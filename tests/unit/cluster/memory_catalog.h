@@ -44,6 +44,9 @@ class MemoryCatalog final : public Catalog {
       entry = {put.key, put.value, entry.created == 0 ? disk_.revision : entry.created,
                disk_.revision, put.lease};
     }
+    for (const std::string& prefix : transaction.deleted_prefixes) {
+      std::erase_if(disk_.entries, [&](const auto& one) { return one.first.starts_with(prefix); });
+    }
     for (const std::string& prefix : transaction.read_prefixes) {
       std::vector<Entry>& read = outcome.reads.emplace_back();
       for (const auto& [key, entry] : disk_.entries) {

@@ -4,6 +4,10 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include <limits>
+#include <set>
+#include <thread>
+
 #include "base/file_digest.h"
 #include "cluster/catalog/bootstrap.h"
 #include "cluster/catalog/commit_rules.h"
@@ -66,6 +70,16 @@ class ChangeTest : public ::testing::Test {
     change->Commit(move).value();
   }
 
+  // As if every change had ended.
+  void CleanUp(const pb::Root& root) {
+    pb::CleanRequest order;
+    order.set_horizon(std::numeric_limits<std::uint64_t>::max());
+    *order.add_keep() = root.state();
+    pb::State state = cluster::ReadState(*nodes_.admin, root).value();
+    order.mutable_keep()->MergeFrom(cluster::FindShard(state, slice_.key())->files());
+    for (const pb::Node& node : nodes_.nodes) nodes_[node.id()].store().Clean(order);
+  }
+
   StorageNodes nodes_{6};
   cluster::Files files_{*nodes_.admin, nodes_.nodes};
   std::shared_ptr<cluster::MemoryCatalog> catalog_ = std::make_shared<cluster::MemoryCatalog>();
@@ -88,7 +102,7 @@ TEST_F(ChangeTest, ACommitThatTheCatalogLostBeforeItsPublicationIsNotAcknowledge
   const pb::Root lost = cluster::EmptyChild({.root = Load("first")->root}, 7);
   catalog_->RestartFrom(catalog_->Copy());
   const pb::Root second = Load("second")->root;
-  EXPECT_EQ(second.version(), lost.version());
+  EXPECT_EQ(second.version(), lost.version() + 1);  // An empty version has taken that number.
   EXPECT_TRUE(cluster_.Publish(lost).error().Is(code::kConflict));
   EXPECT_TRUE(cluster_.Publish(second));
 }
@@ -132,13 +146,100 @@ TEST_F(ChangeTest, AfterALeaseThatCouldNotBeRenewedTheNextIsLonger) {
 }
 
 TEST_F(ChangeTest, APublishedCommitThatTheCatalogLostIsPutBack) {
+  const auto earlier = Change::Begin(cluster_, {}).value();
   const cluster::MemoryCatalog::Disk old = catalog_->Copy();
   Load("first");
   catalog_->RestartFrom(old);
-  EXPECT_TRUE(cluster::CommitChange(cluster_, {}, [](pb::State&) { return Effect::kNewEpoch; })
-                  .error()
-                  .Is(code::kConflict));
+  EXPECT_TRUE(
+      earlier->Commit([](pb::State&) { return Effect::kNewEpoch; }).error().Is(code::kConflict));
   EXPECT_EQ(Load("second")->root.epoch(), 2);
+}
+
+TEST_F(ChangeTest, NoIdIsGivenTwiceHoweverOftenTheCatalogGoesBack) {
+  const cluster::MemoryCatalog::Disk old = catalog_->Copy();
+  std::set<std::uint64_t> ids;
+  for (int life = 0; life < 4; ++life) {
+    for (int i = 0; i < 4; ++i) {
+      EXPECT_TRUE(ids.insert(Change::Begin(cluster_, {}).value()->id()).second) << life;
+    }
+    catalog_->RestartFrom(old);
+  }
+}
+
+TEST_F(ChangeTest, ALoadOutlivesAnElectionAndAMoveDoesNot) {
+  const auto move = Change::Begin(cluster_, {.moves_files = true}).value();
+  const auto elect = [&] {
+    catalog_->RestartFrom(catalog_->Copy());
+    Change::Begin(cluster_, {}).value();
+  };
+  EXPECT_EQ(Load("first", elect)->root.epoch(), 1);
+  EXPECT_TRUE(
+      move->Commit([](pb::State&) { return Effect::kNewLayout; }).error().Is(code::kConflict));
+}
+
+// The writer pauses before each of its calls in turn. Its lease ends, clean-up deletes what it may,
+// and the catalog goes back to before that.
+TEST_F(ChangeTest, AWriterThatTheCatalogBringsBackNeverCommitsDeletedFiles) {
+  int calls_left = -1;
+  const auto catalog = std::make_shared<cluster::MemoryCatalog>();
+  catalog->RestartFrom(catalog_->Copy());
+  const auto test_thread = std::this_thread::get_id();
+  catalog->before_apply = [&, self = catalog.get()](const cluster::Transaction&) {
+    if (std::this_thread::get_id() != test_thread || calls_left-- != 0) return;
+    const cluster::StoredRoot stored = cluster::ReadRoot(*self).value();
+    if (!stored.MayHaveLostChild()) CleanUp(stored.root);
+    self->RestartFrom(self->Copy());
+  };
+  cluster::Cluster writer({}, *nodes_.admin, catalog);
+  for (int pause_at = 0; pause_at < 4; ++pause_at) {
+    const auto change = Change::Begin(writer, {.patience = {}}).value();
+    const pb::File run =
+        files_.Put(change->id(), slice_, Bytes::Own(std::to_string(pause_at))).value();
+    calls_left = pause_at;
+    std::ignore = change->Commit([&](pb::State& state) {
+      *cluster::FindShard(state, slice_.key())->add_files() = run;
+      return Effect::kNewEpoch;
+    });
+    calls_left = -1;
+    auto state = cluster::ReadState(*nodes_.admin, cluster::ReadRoot(*catalog).value().root);
+    ASSERT_TRUE(state) << pause_at;
+    for (const pb::File& file : cluster::FindShard(*state, slice_.key())->files()) {
+      EXPECT_TRUE(files_.Get(file)) << pause_at;
+    }
+  }
+}
+
+TEST_F(ChangeTest, AnOutageOfTheWholeCatalogLengthensNoLease) {
+  struct CutOff : cluster::Catalog {
+    Result<cluster::Outcome> Apply(const cluster::Transaction& transaction) override {
+      return is_cut ? Silence() : inner->Apply(transaction);
+    }
+    Result<cluster::LeaseId> Grant(std::chrono::seconds time) override {
+      return inner->Grant(time);
+    }
+    Result<bool> Renew(cluster::LeaseId /*lease*/) override {
+      ++renewals;
+      renewals.notify_all();
+      return is_cut ? Result<bool>(Silence()) : true;
+    }
+    Status Revoke(cluster::LeaseId lease) override { return inner->Revoke(lease); }
+    static std::unexpected<Error> Silence() { return Fail(code::kUnavailable, "it is cut off"); }
+
+    std::shared_ptr<cluster::Catalog> inner;
+    std::atomic<bool> is_cut = false;
+    std::atomic<int> renewals = 0;
+  };
+  const auto catalog = std::make_shared<CutOff>();
+  catalog->inner = catalog_;
+  cluster::Cluster writer({}, *nodes_.admin, catalog);
+  auto change = Change::Begin(writer, {.lifetime = std::chrono::seconds(1)}).value();
+  catalog->is_cut = true;
+  for (int seen = 0; seen < 16; seen = catalog->renewals) catalog->renewals.wait(seen);
+  change.reset();
+  catalog->is_cut = false;
+  change = Change::Begin(writer, {.lifetime = std::chrono::seconds(1)}).value();
+  const auto changes = cluster::ChangesIn(catalog->List(cluster::kChangesPrefix).value());
+  EXPECT_EQ(changes->front().record.lifetime_s(), 1);
 }
 
 TEST_F(ChangeTest, AChangeNeverCommitsOnABaseFromBeforeTheCatalogWasPutRight) {
