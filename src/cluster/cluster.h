@@ -28,7 +28,7 @@ class Cluster {
   ~Cluster();
 
   // Commits and publishes the first version, with the configuration's nodes and no table, unless
-  // there is one. Needs the catalog and three nodes, and waits up to `patience` for them.
+  // there is one. Needs the catalog and all those nodes, and waits up to `patience` for them.
   Status Bootstrap(std::chrono::milliseconds patience = std::chrono::minutes(1));
 
   // The version that a statement starting now must read: no older than any acknowledged commit,

@@ -2,10 +2,9 @@
 #include <absl/cleanup/cleanup.h>
 
 #include <algorithm>
-#include <filesystem>
 #include <format>
 #include <functional>
-#include <vector>
+#include <string>
 
 #include "cluster/runtime/daemon.h"
 #include "cluster/runtime/metrics.h"
@@ -22,18 +21,13 @@ namespace {
 constexpr int kCoresPerNetworkThread = 4;
 constexpr int kMaxNetworkThreads = 8;
 
-std::vector<std::filesystem::path> WorkingDisks(const store::Store& store) {
+Status Health(const store::Store& store, const cluster::Witness& witness) {
   const pb::NodeStatus status = store.Describe();
-  std::vector<std::filesystem::path> paths;
-  for (const pb::DiskStatus& disk : status.disks()) {
-    if (disk.failure().empty()) paths.emplace_back(disk.path());
+  if (!std::ranges::contains(status.disks(), "", &pb::DiskStatus::failure)) {
+    return Fail(code::kIo, "the node has no working disk", "See its log for each disk's failure.");
   }
-  return paths;
-}
-
-Status Health(const store::Store& store) {
-  if (!WorkingDisks(store).empty()) return {};
-  return Fail(code::kIo, "the node has no working disk", "See its log for each disk's failure.");
+  if (!witness.caught_up()) return Fail(code::kUnavailable, std::string(cluster::kYetToCatchUp));
+  return {};
 }
 
 Status Serve(cluster::Daemon& daemon) {
@@ -43,8 +37,8 @@ Status Serve(cluster::Daemon& daemon) {
       daemon.credentials(), std::clamp(threads / kCoresPerNetworkThread, 1, kMaxNetworkThreads)));
   store::Store store(self.disks, std::format("{}-of-{}", self.name, daemon.config().id),
                      store::LocalFileSystem(), daemon.config().folder / "run");
-  cluster::Witness witness(daemon.config(), *network, self.name,
-                           [&store] { return WorkingDisks(store); });
+  cluster::Witness witness(daemon.config(), *network, self,
+                           std::bind_front(&store::Store::ConfirmDisk, &store));
   QueryService queries(*network, store, threads, daemon.memory_bytes());
   StorageService storage(*network, store,
                          {.name = self.name,
@@ -62,7 +56,7 @@ Status Serve(cluster::Daemon& daemon) {
 
   metrics::BeforeScrape([&storage] { SetStorageMetrics(storage.Describe()); });
   SC_TRY(network->Listen(self.ListenAddress()));
-  return daemon.WaitForStop([&store] { return Health(store); });
+  return daemon.WaitForStop([&] { return Health(store, witness); });
 }
 
 }  // namespace

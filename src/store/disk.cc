@@ -11,6 +11,9 @@ namespace {
 
 constexpr std::string_view kFolder = "files-v1";
 constexpr std::string_view kMark = "owner-";
+// Every release leaves alone a disk with a mark that it doesn't know. So this one keeps earlier
+// releases, which would take a witness's record for an empty disk, away from this one's files.
+constexpr std::string_view kFormatMark = "owner-is-a-later-release-so-keep-this-disk-3";
 constexpr std::string_view kTemporary = ".partial";
 
 std::atomic<std::uint64_t> all_writes = 0;
@@ -58,9 +61,13 @@ Status Disk::Observe(Status status) {
   });
 }
 
+bool Disk::Confirm() { return healthy() && Observe(CheckMarks()); }
+
 void Disk::Check() {
+  Confirm();
   (void)Observe(Exclusively([&]() -> Status {
     if (!healthy()) SC_TRY(Revive());
+    if (!is_marked_) SC_TRY(Claim());
     SC_TRY(Reconcile());
     const FileSystem::Space space = SC_TRY(file_system_.Measure(folder_));
     free_bytes_ = space.free_bytes;
@@ -87,7 +94,10 @@ void Disk::GiveUp() {
 }
 
 Status Disk::Revive() {
+  is_marked_ = false;
   SC_TRY(mount_.Check(mark_));
+  SC_TRY(file_system_.MakeFolder(root_));
+  SC_TRY(CheckMarks());
   SC_TRY(file_system_.MakeFolder(folder_));
   SC_TRY(Claim());
   mount_.Update();
@@ -105,25 +115,44 @@ Status Disk::Revive() {
 }
 
 // Clean-up would delete another cluster's files, and two nodes on one folder are only one copy.
-Status Disk::Claim() {
-  bool claimed = false;
+Result<bool> Disk::HasMarks() {
+  int found = 0;
   for (const auto& entry : SC_TRY(file_system_.List(root_))) {
-    claimed |= entry.name == mark_;
-    if (entry.name == mark_ || !entry.name.starts_with(kMark)) continue;
-    return Fail(code::kIo,
-                std::format("it is marked {}, for another node or cluster; use another folder, or "
-                            "empty this one",
-                            entry.name));
+    if (entry.name == mark_ || entry.name == kFormatMark) {
+      ++found;
+    } else if (entry.name.starts_with(kMark)) {
+      return Fail(code::kIo,
+                  std::format("it is marked {}, for another node, cluster or release; use another "
+                              "folder, or empty this one",
+                              entry.name));
+    }
   }
-  if (claimed) return {};
-  const Status marked = file_system_.Write(root_ / mark_, "");
-  if (!marked && marked.error().Is(code::kDiskFull)) return {};
-  return marked.and_then([&] { return file_system_.SyncFolder(root_); });
+  return found == 2;
+}
+
+Status Disk::CheckMarks() {
+  const bool was_marked = is_marked_;
+  if (SC_TRY(HasMarks()) || !was_marked) return {};
+  return Fail(code::kIo, "it has been emptied, unmounted or replaced");
+}
+
+Status Disk::Claim() {
+  if (!SC_TRY(HasMarks())) {
+    const Status marked = file_system_.Write(root_ / mark_, "").and_then([&] {
+      return file_system_.Write(root_ / kFormatMark, "");
+    });
+    if (!marked) return marked.error().Is(code::kDiskFull) ? Status() : marked;
+    SC_TRY(file_system_.SyncFolder(root_));
+  }
+  is_marked_ = true;
+  return {};
 }
 
 Status Disk::Reconcile() {
   absl::flat_hash_map<Digest, FileName> found;
-  for (const auto& entry : SC_TRY(file_system_.List(folder_))) {
+  const auto entries = SC_TRY(file_system_.List(folder_));
+  SC_TRY(CheckMarks());
+  for (const auto& entry : entries) {
     const auto name = FileName::Parse(entry.name);
     if (!name || name->damaged) continue;
     if (name->bytes != entry.bytes) {
@@ -163,9 +192,11 @@ Status Disk::Write(const FileName& name, std::string_view bytes) {
 
 Status Disk::WriteOnce(const FileName& name, std::string_view bytes) {
   const auto temporary = folder_ / std::format("{}{}", ++temporaries_, kTemporary);
+  SC_TRY(Observe(CheckMarks()));
   Status status = file_system_.Write(temporary, bytes);
   if (status) status = Exclusively([&] { return Install(temporary, name); });
   if (status) status = file_system_.SyncFolder(folder_);
+  if (status) status = CheckMarks();
   if (!status) (void)file_system_.Remove(temporary);
   // The next round of a rewrite is planned from this figure, well before the next check.
   if (const auto space = file_system_.Measure(folder_)) free_bytes_ = space->free_bytes;
@@ -262,6 +293,7 @@ Result<std::vector<FileName>> Disk::ListFolder() {
   for (const auto& entry : SC_TRY(file_system_.List(folder_))) {
     if (const auto name = FileName::Parse(entry.name)) names.push_back(*name);
   }
+  SC_TRY(CheckMarks());  // Or the names may be another owner's.
   return names;
 }
 

@@ -34,6 +34,8 @@ class Disk {
 
   // Makes the list of files agree with the folder.
   void Check();
+  // Whether it is in use, and the same disk is still at its path. If not, it goes out of use.
+  bool Confirm();
   // As after an I/O error, but without waiting for whatever is stuck on the disk.
   void GiveUp();
 
@@ -69,6 +71,8 @@ class Disk {
   Status Exclusively(const std::function<Status()>& work);
   Status Observe(Status status);
   Status Revive();
+  Result<bool> HasMarks();
+  Status CheckMarks();
   Status Claim();
   Status Reconcile();
   Status WriteOnce(const FileName& name, std::string_view bytes);
@@ -90,6 +94,7 @@ class Disk {
   const Listener listener_;
   const MountRecord mount_;
   Reserve reserve_;
+  std::atomic<bool> is_marked_ = false;  // A full disk may have to wait for that.
   std::atomic<std::uint64_t> device_ = 0;
   std::atomic<std::uint64_t> bytes_read_ = 0;
   std::atomic<std::uint64_t> free_bytes_ = 0;

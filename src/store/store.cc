@@ -300,6 +300,7 @@ void Store::CheckDisks() {
 }
 
 void Store::CheckDisk(std::size_t disk) { impl_->disks[disk]->Check(); }
+bool Store::ConfirmDisk(std::size_t disk) { return impl_->disks[disk]->Confirm(); }
 void Store::GiveUpDisk(std::size_t disk) { impl_->disks[disk]->GiveUp(); }
 
 Result<Bytes> Store::Spill(std::string_view bytes) {

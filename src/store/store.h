@@ -91,6 +91,9 @@ class Store {
   void CheckDisks();
   void CheckDisk(std::size_t disk);
 
+  // Whether the disk is in use, and still bears this owner's mark. Touches the disk.
+  bool ConfirmDisk(std::size_t disk);
+
   // Takes a disk that hangs out of use, until a check of it succeeds. It doesn't touch the disk.
   void GiveUpDisk(std::size_t disk);
 

@@ -31,11 +31,14 @@ def check(folder, model, *macros):
         "witnesses OLD_DISK",
         "witnesses MASS_RESTART",
         "witnesses MASS_RESTART SPARE",
+        "witnesses MASS_RESTART LATE_DISK",
         "witnesses TWO_EMPTY",
         "witnesses ALL_OLD",
         "witnesses REPLACE",
         "lineage",
         "clean_up",
+        "disks",
+        "old_catalog",
     ],
 )
 def test_the_protocol_keeps_its_promises(tmp_path, setup):
@@ -54,6 +57,7 @@ def test_the_protocol_keeps_its_promises(tmp_path, setup):
         "witnesses OLD_DISK WITHOUT_STAMPS",
         "witnesses MASS_RESTART WITHOUT_DISK_QUORUM",
         "witnesses MASS_RESTART SPARE WITHOUT_DISK_QUORUM",
+        "witnesses MASS_RESTART LATE_DISK WITHOUT_UNREAD",
         "witnesses TWO_EMPTY WITHOUT_LIMIT_ON_EMPTY",
         "witnesses TWO_EMPTY WITHOUT_REFUSAL",
         "witnesses ALL_OLD WITHOUT_ANNOUNCEMENT",
@@ -71,6 +75,14 @@ def test_the_protocol_keeps_its_promises(tmp_path, setup):
         "clean_up WITHOUT_RETAGGING",
         "clean_up WITHOUT_PUBLISH_BEFORE_CLEANING",
         "clean_up WITHOUT_PINS",
+        "disks WITHOUT_UNREAD",
+        "disks WITHOUT_ROSTER",
+        "disks WITHOUT_TRACE",
+        "disks WITHOUT_EVERY_NODE",
+        "old_catalog WITHOUT_NOTICE",
+        "old_catalog WITHOUT_TERM_CHECK",
+        "old_catalog WITHOUT_LEAP",
+        "old_catalog WITHOUT_FRESH_BASE",
     ],
 )
 def test_each_guard_is_needed(tmp_path, setup):

@@ -10,7 +10,8 @@
  * With -DMASS_RESTART, the others restart with it, and the catalog goes back. With -DTWO_EMPTY, two
  * of them have empty disks. With -DALL_OLD, every witness comes back with an old disk. Node 3 then
  * stands for the other nodes: any one that is both among those told of a version and among those
- * heard at the restart.
+ * heard at the restart. With -DLATE_DISK, one more of those that restart can at first read only a
+ * leftover.
  */
 #ifdef SPARE
 #define OLD 15 /* Sets of nodes, as bits. */
@@ -51,6 +52,8 @@
 byte catalog = 1;
 byte disk[4] = 1;
 byte caught_up = 15;
+byte unread;
+#define on_disk(n) (has(unread, n) -> 1 : disk[n])
 byte disturbed[2] = 15; /* The witnesses whose stamps have changed during each client's round. */
 bool recovering;     /* They recover one at a time, to keep the search small. */
 byte seen = 1;      /* The highest version that anyone has been given. */
@@ -187,7 +190,7 @@ again:
   atomic {
     !has(caught_up, self) && !recovering ->
     recovering = true;
-    known = larger(disk[self], 1); /* A catalog that has gone back gives it no more than this. */
+    known = larger(on_disk(self), 1); /* A catalog that has gone back gives it no more than this. */
     root = known
   }
   do
@@ -200,7 +203,11 @@ again:
   :: quorum(answered, root, DISK_QUORUM) && size(blank) <= 1 -> break
 #endif
   :: atomic {
+#ifdef WITHOUT_UNREAD
        pick(n, members(root) & ~counted & (caught_up | ~answered));
+#else
+       pick(n, members(root) & ~counted & (caught_up | ~answered) & ~unread);
+#endif
        if
        :: !has(answered, n) -> disturb(n)
        :: else
@@ -208,7 +215,7 @@ again:
        answered = answered | bit(n);
        blank = (disk[n] == 0 -> blank | bit(n) : blank & ~bit(n));
        counted = counted | (bit(n) & caught_up);
-       known = larger(known, disk[n]);
+       known = larger(known, on_disk(n));
        if
        :: !same_witnesses(known, root) -> root = known; counted = 0; answered = 0; blank = 0
        :: else
@@ -220,7 +227,8 @@ again:
 #if defined(ALL_OLD) && !defined(WITHOUT_CANVASS)
     known = (quorum(counted, root, READ_QUORUM) -> known : larger(known, disk[3]));
 #endif
-    disk[self] = larger(disk[self], known);
+    disk[self] = larger(on_disk(self), known);
+    unread = unread & ~bit(self);
     caught_up = caught_up | bit(self);
     known = 0; root = 0; counted = 0; answered = 0; blank = 0;
     recovering = false;
@@ -242,6 +250,9 @@ active proctype Faults() {
 #ifdef SPARE
     restarted = true;
 #endif
+#ifdef LATE_DISK
+    unread = bit(1);
+#endif
 #ifdef OLD_DISK
     caught_up = caught_up & ~1;
     disturb(0)
@@ -250,6 +261,9 @@ active proctype Faults() {
     disturbed[WRITER] = 15; disturbed[READER] = 15
 #endif
   }
+#ifdef LATE_DISK
+  unread = 0;
+#endif
 #ifdef WITHOUT_REFUSAL /* A gateway writes back the stale root that it has heard of. */
   disk[0] = larger(disk[0], 1)
 #endif

@@ -1,5 +1,6 @@
 """Whole stops, arranged so that the members that return first know nothing of the last batches."""
 
+import contextlib
 import random
 import time
 from collections.abc import Callable
@@ -51,6 +52,21 @@ class Blackout:
         self._start(list(self._lab.members()))
         return f"of {' '.join(missing)}"
 
+    def with_late_mounts(self, await_loads: Callable[[], None]) -> str:
+        """Disks of the other witnesses come only after the start. The catalog may be reset, too."""
+        self._stop(await_loads)
+        late = [self._lab.disks(name) for name in self._nodes[2:]]
+        disks = [disk for own in late for disk in self._chance.choice([own, own, own[:1]])]
+        is_reset = self._chance.random() < 0.5
+        if is_reset:
+            self._lab.run("reset-catalog")
+        with contextlib.ExitStack() as stack:
+            for disk in disks:
+                stack.enter_context(faults.unmounted(disk))
+            self._start_first(list(self._lab.members()))
+        self._start(list(self._lab.members()))
+        return f"{len(disks)} disks, with the catalog {'reset' if is_reset else 'kept'}"
+
     def _stop(self, await_loads: Callable[[], None]) -> None:
         for name in [*self._nodes[:2], *self._catalog[:2]]:
             self._lab.kill(name)
@@ -76,4 +92,8 @@ class Blackout:
         return faults.Aim(self._lab, None, name, self._chance, [])
 
 
-KINDS = {"lost_disks": Blackout.with_lost_disks, "missing_records": Blackout.with_missing_records}
+KINDS = {
+    "lost_disks": Blackout.with_lost_disks,
+    "missing_records": Blackout.with_missing_records,
+    "late_mounts": Blackout.with_late_mounts,
+}

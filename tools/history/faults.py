@@ -205,6 +205,27 @@ def filled(folder: Path) -> Iterator[None]:
 
 
 @contextmanager
+def unmounted(disk: Path) -> Iterator[None]:
+    """Requires: its member is stopped. A file stands in for a disk that is only a folder."""
+    aside = disk.with_name(f"{disk.name}-aside")
+    if is_mount := disk.is_mount():
+        aside.mkdir()
+        subprocess.run(["mount", "--move", disk, aside], check=True)
+    else:
+        disk.rename(aside)
+        disk.touch()
+    try:
+        yield
+    finally:
+        if is_mount:
+            subprocess.run(["mount", "--move", aside, disk], check=True)
+            aside.rmdir()
+        else:
+            disk.unlink()
+            aside.rename(disk)
+
+
+@contextmanager
 def full_disk(aim: Aim) -> Outcome:
     disks = [disk for disk in _some_disks(aim) if disk.is_mount()]
     with contextlib.ExitStack() as stack:

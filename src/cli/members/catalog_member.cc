@@ -7,6 +7,8 @@
 #include <sys/wait.h>
 #include <unistd.h>
 
+#include <asio/io_context.hpp>
+#include <asio/ip/tcp.hpp>
 #include <csignal>
 #include <format>
 #include <map>
@@ -166,6 +168,22 @@ bool AnswersPeers(const Config& config, const Member& member) {
       .has_value();
 }
 
+// The lock is only this folder's, and to enter is to take the seat of whoever has the address.
+Status CheckAddressIsFree(const Config& config, const Member& self) {
+  try {
+    asio::io_context context;
+    asio::ip::tcp::resolver resolver(context);
+    const asio::ip::tcp::acceptor listener(
+        context, *resolver.resolve(self.listen_host, std::to_string(self.peer_port)).begin());
+  } catch (const std::system_error& error) {
+    return Fail(code::kIo,
+                std::format("cannot listen on {}: {}", self.ListenAt(self.peer_port), error.what()),
+                "Free the port. The member may be running from another folder.");
+  }
+  if (!AnswersPeers(config, self)) return {};
+  return Fail(code::kConflict, std::format("{} is running on {} already", self.name, self.host));
+}
+
 // A founding member opens its peer port, and asks each peer a question before it answers any. Those
 // that start together therefore wait a second for each other, so they start in turn.
 void AwaitPredecessor(const Config& config, const Member& self) {
@@ -313,6 +331,7 @@ void ClearEnvironment() {
 Status RunCatalogMember(const Config& config, const Member& self) {
   const Descriptor lock = SC_TRY(cluster::LockMember(config, self));
   fcntl(lock.get(), F_SETFD, 0);
+  SC_TRY(CheckAddressIsFree(config, self));
   SC_TRY(MakeFolder(self.folder));
   std::string last_problem;
   Result<Entrance> entrance;

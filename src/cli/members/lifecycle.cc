@@ -15,7 +15,10 @@
 #include "cli/members/new_cluster.h"
 #include "cli/members/shape_options.h"
 #include "cli/releases.h"
+#include "cluster/catalog/bootstrap.h"
 #include "cluster/runtime/process.h"
+#include "cluster/waiting.h"
+#include "cluster/witness/bystanders.h"
 
 namespace shellcube::cli {
 namespace {
@@ -104,13 +107,22 @@ const Command kUp("up", "Starts a cluster on this machine, making it if need be"
                     return [=] { return Up(*folder, *shape, nodes->count() > 0); };
                   });
 
+Status Down(const Config& config, const Members& members) {
+  SC_TRY(StopMembers(config, members));
+  if (!IsLocal(config)) return {};
+  // Only a catalog member's answer shows that it is this cluster's, and hasn't just got the port.
+  Members catalog = members;
+  std::erase_if(catalog, [](const Member& member) { return member.role != net::Role::kCatalog; });
+  return CheckNoneElsewhere(config, catalog);
+}
+
 const Command kDown(
     "down", "Stops the members on this machine, and keeps their data",
     [](CLI::App& app) -> ClusterAction {
       auto names = std::make_shared<std::vector<std::string>>();
       app.add_option("--name", *names, "Only these members");
       return [names](const Config& config) -> Status {
-        return StopMembers(config, names->empty() ? config.members : SC_TRY(Named(config, *names)));
+        return Down(config, names->empty() ? config.members : SC_TRY(Named(config, *names)));
       };
     },
     Audit::kNo);
@@ -176,7 +188,7 @@ Status Start(const Config& config, const StartOptions& options) {
                                                        : Named(config, options.names));
   SC_TRY(Redirect(config, "data", options.data));
   SC_TRY(Redirect(config, "logs", options.logs));
-  return StartMembers(config, members, std::chrono::seconds(options.wait_s));
+  return StartMembers(config, members, std::chrono::seconds(options.wait_s), Peers::kMayBeDown);
 }
 
 CLI::Option* AddHostOption(CLI::App& app, std::string& host) {
@@ -198,6 +210,15 @@ const Command kStart(
     },
     Audit::kNo);
 
+Status AwaitSpare(const Config& config, const Member& node) {
+  // For a witness that something else has just restarted.
+  constexpr std::chrono::seconds kPatience{10};
+  const auto network = net::Network::Create(config.CredentialsFor(net::Role::kAdmin), 1);
+  if (!network) return {};  // A node's host need not have the administrator's key.
+  return cluster::Persist(kPatience,
+                          [&] { return cluster::CheckSpare(**network, cluster::NodeOf(node)); });
+}
+
 Status Restart(const Config& config, const std::vector<std::string>& names) {
   Members members = names.empty() ? config.members : SC_TRY(Named(config, names));
   std::erase_if(members, [&](const Member& member) { return !cluster::PidOf(config, member); });
@@ -207,6 +228,7 @@ Status Restart(const Config& config, const std::vector<std::string>& names) {
   }
   SC_TRY(CheckClusterRelease(config));
   for (const Member& member : members) {
+    if (member.role == net::Role::kNode) SC_TRY(AwaitSpare(config, member));
     SC_TRY(RestartMember(config, member));
     std::println("Restarted {}.", member.name);
   }

@@ -20,6 +20,7 @@
 #include "cluster/runtime/control_group.h"
 #include "cluster/runtime/health_endpoint.h"
 #include "cluster/runtime/process.h"
+#include "cluster/witness/witness.h"
 
 namespace shellcube::cli {
 namespace {
@@ -34,6 +35,8 @@ constexpr int kMaxLaunches = 3;
 constexpr std::size_t kLogLinesShown = 8;
 // They wait for members, so that a silent one doesn't hold up the rest.
 constexpr std::size_t kCheckingThreads = 16;
+// Well over the time that a member takes to answer, or a node to catch up with those that do.
+constexpr auto kGrace = 3s;
 
 std::vector<std::string> CommandLine(const Config& config, const Member& member) {
   const std::string program = cluster::OwnPrefix() / "bin" / "shellcube";
@@ -74,8 +77,8 @@ Status CheckAccount(const Config& config, const Member& member) {
 // One member on its way to serving.
 class Starter {
  public:
-  Starter(const Config& config, const Member& member, bool launch)
-      : config_(&config), member_(&member), launch_(launch) {}
+  Starter(const Config& config, const Member& member, bool launch, Peers peers)
+      : config_(&config), member_(&member), launch_(launch), peers_(peers) {}
 
   // Launches it unless it runs. A port may be slow to come free, and etcd's seat may have been
   // given away, so it gets a few tries.
@@ -100,8 +103,14 @@ class Starter {
   void Check() {
     health_ = CheckMember(*config_, *member_);
     const bool silent = !health_ && health_.error().Is(code::kUnavailable);
-    if (silent && launch_ && launches_ == 0 && Clock::now() - began_ > 3s) {
+    if (silent && launch_ && launches_ == 0 && Clock::now() - began_ > kGrace) {
       spdlog::warn("{} is running but does not answer", member_->name);
+      health_ = {};
+    }
+    if (health_ || health_.error().cause != cluster::kYetToCatchUp) {
+      catching_up_since_ = Clock::now();
+    } else if (peers_ == Peers::kMayBeDown && Clock::now() - catching_up_since_ > kGrace) {
+      spdlog::warn("{} is running, but {}", member_->name, cluster::kYetToCatchUp);
       health_ = {};
     }
   }
@@ -120,17 +129,19 @@ class Starter {
   const Config* config_;
   const Member* member_;
   bool launch_;
+  Peers peers_;
   Clock::time_point began_ = Clock::now();
+  Clock::time_point catching_up_since_ = began_;
   pid_t child_ = 0;
   int launches_ = 0;
   Status health_;
 };
 
 Status Await(const Config& config, const Members& members, std::chrono::seconds patience,
-             bool launch) {
+             bool launch, Peers peers = Peers::kRunning) {
   const auto deadline = Clock::now() + patience;
   std::vector<Starter> starters;
-  for (const Member& member : members) starters.emplace_back(config, member, launch);
+  for (const Member& member : members) starters.emplace_back(config, member, launch, peers);
   // The others wait for the catalog, so it is the first to start, and the first to be blamed.
   std::ranges::stable_partition(starters, &Starter::IsCatalog);
   while (true) {
@@ -198,8 +209,25 @@ Status RunMember(const Config& config, const Member& member) {
   return cluster::Execute(CommandLine(config, member));
 }
 
-Status StartMembers(const Config& config, const Members& members, std::chrono::seconds patience) {
-  return Await(config, members, patience, true);
+Status StartMembers(const Config& config, const Members& members, std::chrono::seconds patience,
+                    Peers peers) {
+  SC_TRY(CheckNoneElsewhere(config, members));
+  return Await(config, members, patience, true, peers);
+}
+
+Status CheckNoneElsewhere(const Config& config, const Members& members) {
+  return ParallelFor(members.size(), kCheckingThreads, [&](std::size_t index) -> Status {
+    const Member& member = members[index];
+    if (cluster::PidOf(config, member)) return {};
+    const Status health = CheckMember(config, member);
+    if (!health && health.error().Is(code::kUnavailable)) return {};
+    if (cluster::PidOf(config, member)) return {};  // Another command has just started it.
+    return Fail(
+        code::kConflict,
+        std::format("{} is running at {}, but not from this folder", member.name, member.Address()),
+        "Use the cluster folder that it was started from, on its own machine. If that is "
+        "another cluster's member, change the ports in cluster.toml.");
+  });
 }
 
 Status AwaitMembers(const Config& config, const Members& members, std::chrono::seconds patience) {

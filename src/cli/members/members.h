@@ -2,6 +2,7 @@
 #pragma once
 
 #include <chrono>
+#include <cstdint>
 #include <string>
 #include <vector>
 
@@ -17,10 +18,19 @@ inline constexpr std::chrono::seconds kStartPatience{120};
 // Becomes the member. Returns only on failure.
 Status RunMember(const cluster::Config& config, const cluster::Member& member);
 
+enum class Peers : std::uint8_t {
+  kRunning,
+  kMayBeDown,  // A node that needs them to catch up then gets only a warning.
+};
+
 // Starts, in the background, those that are not running, and waits for all to serve. One that was
 // running already but is silent, as when paused, gets only a warning. No patience means no wait.
+// It starts none if one is running from another folder.
 Status StartMembers(const cluster::Config& config, const Members& members,
-                    std::chrono::seconds patience = kStartPatience);
+                    std::chrono::seconds patience = kStartPatience, Peers peers = Peers::kRunning);
+
+// Fails if one of them answers, although no process of this folder's is that member.
+Status CheckNoneElsewhere(const cluster::Config& config, const Members& members);
 
 // Waits for them to serve, wherever they run, and starts none.
 Status AwaitMembers(const cluster::Config& config, const Members& members,

@@ -129,7 +129,8 @@ Status Retire(Config& config, const Member& node) {
   const bool supervised = RunsUnderSystemd(config, node);
   if (!supervised) SC_TRY(StopMembers(config, {node}));
   const bool ours =
-      !supervised && IsLocal(config) && node.folder.parent_path() == config.folder / "data" &&
+      !supervised && IsLocal(config) && CheckNoneElsewhere(config, {node}) &&
+      std::filesystem::exists(node.folder) && node.folder.parent_path() == config.folder / "data" &&
       std::ranges::all_of(node.disks,
                           [&](const auto& disk) { return disk.parent_path() == node.folder; });
   if (ours) std::filesystem::remove_all(node.folder);

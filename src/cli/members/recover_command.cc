@@ -42,6 +42,10 @@ void PrintPlan(const TakeoverPlan& plan) {
     std::println("These witnesses don't answer: {}. Make sure that they are stopped, not cut off.",
                  absl::StrJoin(plan.silent, ", "));
   }
+  if (!plan.unread.empty()) {
+    std::println("These witnesses have disks that they can't read, which may hold more: {}.",
+                 absl::StrJoin(plan.unread, ", "));
+  }
   if (!plan.empty.empty()) {
     std::println("These witnesses have empty disks: {}.", absl::StrJoin(plan.empty, ", "));
   }

@@ -21,24 +21,52 @@ using namespace std::chrono_literals;
 constexpr auto kNodeTimeout = 5s;
 constexpr std::uint64_t kFirstChange = 1;  // Nothing is cleaned up before there is a root.
 
-// A catalog with no root may be new, or may have lost every disk. A new first version would make
-// clean-up delete all the facts, so the nodes are asked whether they remember one.
-Result<pb::Root> RememberedRoot(Cluster& cluster, const std::vector<pb::Node>& nodes) {
-  const auto replies = AskForRoots(cluster.network(), nodes);
-  bool remembered = false;
-  for (const auto& reply : replies) {
-    if (reply && reply->has_root()) {
-      cluster.witnesses().Learn(reply->root());
-      remembered = true;
+std::unexpected<Error> HasExisted(const pb::Node& node) {
+  return Fail(code::kUnavailable,
+              std::format("the cluster has existed, as {} shows, but no node has its last version",
+                          node.name()),
+              "Put the nodes' disks back, or restore a backup into a new cluster folder.");
+}
+
+// A new first version would make clean-up delete all the facts. So every node must answer, have
+// read all its disks, and show no trace of an earlier life. Requires: no reply has a root.
+Status CheckNew(net::Network& network, const std::vector<pb::Node>& nodes,
+                const std::vector<Result<pb::WitnessReply>>& replies) {
+  const auto silent = [](const pb::Node& node) {
+    return Fail(code::kUnavailable, std::format("{} doesn't answer", node.name()),
+                "Start it: a new cluster needs all its nodes. If the cluster has other nodes by "
+                "now, restart the controllers with its current cluster.toml.");
+  };
+  for (const auto& [node, reply] : std::views::zip(nodes, replies)) {
+    if (!reply) return silent(node);
+    if (reply->unread()) {
+      return Fail(code::kUnavailable, std::format("{} has a disk that it can't read", node.name()),
+                  "Mount or mend it. Its log says more.");
+    }
+    if (reply->has_past()) return HasExisted(node);
+  }
+  const auto inventories = AskAll<pb::Inventory>(
+      network, nodes, kNodeTimeout, [](const pb::Node&) { return pb::InventoryRequest(); });
+  for (const auto& [node, inventory] : std::views::zip(nodes, inventories)) {
+    if (!inventory) return silent(node);
+    for (const pb::StoredFile& file : inventory->files()) {
+      if (file.change() != kFirstChange) return HasExisted(node);
     }
   }
-  if (remembered) return *SC_TRY(cluster.witnesses().Run(Inquiry::Kind::kRead, kNodeTimeout));
-  const auto silent = std::ranges::count(replies, false, &Result<pb::WitnessReply>::has_value);
-  if (silent >= kCopies) {
-    return Fail(code::kUnavailable,
-                std::format("{} of the {} nodes don't answer", silent, nodes.size()),
-                "A new cluster needs all but two of its nodes. Start them.");
+  return {};
+}
+
+// A catalog with no root may be new, or may have lost every disk. Version 0 means that it is new.
+Result<pb::Root> RememberedRoot(Cluster& cluster, const std::vector<pb::Node>& nodes) {
+  const auto replies = AskForRoots(cluster.network(), nodes);
+  for (const auto& reply : replies) {
+    if (reply && reply->has_root()) cluster.witnesses().Learn(reply->root());
   }
+  // This process may know of witnesses that its configuration is too old to name.
+  if (cluster.witnesses().Highest()->version() > 0) {
+    return *SC_TRY(cluster.witnesses().Run(Inquiry::Kind::kRead, kNodeTimeout));
+  }
+  SC_TRY(CheckNew(cluster.network(), nodes, replies));
   return pb::Root();
 }
 

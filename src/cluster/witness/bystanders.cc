@@ -1,5 +1,7 @@
 #include "cluster/witness/bystanders.h"
 
+#include <absl/strings/str_join.h>
+
 #include <algorithm>
 #include <condition_variable>
 #include <format>
@@ -33,6 +35,29 @@ std::vector<Result<pb::WitnessReply>> AskForRoots(net::Network& network,
                                                   const pb::WitnessRequest& request) {
   return AskAll<pb::WitnessReply>(network, nodes, kAskingTimeout,
                                   [&](const pb::Node&) { return request; });
+}
+
+Status CheckSpare(net::Network& network, const pb::Node& node) {
+  const auto own = AskForRoots(network, {&node, 1}).front();
+  if (!own || !own->caught_up()) return {};
+  const pb::Root& root = own->root();
+  const std::vector<pb::Node> contacts(root.contacts().begin(), root.contacts().end());
+  const auto replies = AskForRoots(network, contacts);
+  for (const auto* witnesses : {&root.witnesses(), &root.outgoing_witnesses()}) {
+    if (!std::ranges::contains(*witnesses, node.id())) continue;
+    std::vector<std::string> missing;
+    for (const auto& [other, reply] : std::views::zip(contacts, replies)) {
+      if (std::ranges::contains(*witnesses, other.id()) && !(reply && reply->caught_up())) {
+        missing.push_back(other.name());
+      }
+    }
+    if (witnesses->size() - 1 - std::ssize(missing) >= ReadQuorum(witnesses->size())) continue;
+    return Fail(code::kUnavailable,
+                std::format("without {}, queries would stop until {} are back", node.name(),
+                            absl::StrJoin(missing, ", ")),
+                "Start those first, or wait until other nodes have taken their place.");
+  }
+  return {};
 }
 
 void Announce(net::Network& network, const Snapshot& snapshot, std::chrono::milliseconds patience) {
@@ -92,7 +117,7 @@ Result<pb::Root> Canvass::Continue(const pb::Root& root) {
   request.set_known_version(root.version());
   for (const auto& [node, reply] : std::views::zip(asked, AskForRoots(network_, asked, request))) {
     if (!reply || reply->version() == 0) continue;
-    heard_.insert(node.id());
+    if (!reply->unread()) heard_.insert(node.id());
     if (reply->root().version() > highest_.version()) highest_ = reply->root();
   }
   if (highest_.version() > root.version()) return highest_;

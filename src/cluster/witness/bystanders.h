@@ -22,6 +22,10 @@ std::vector<Result<pb::WitnessReply>> AskForRoots(net::Network& network,
                                                   std::span<const pb::Node> nodes,
                                                   const pb::WitnessRequest& request = {});
 
+// code::kUnavailable if the node has a vote, and could not catch up again after a restart, since
+// too few other witnesses are up. Requires: this is no network thread.
+Status CheckSpare(net::Network& network, const pb::Node& node);
+
 // Tells every node that the root is published. Returns once a write quorum of the ring have synced
 // that, or all have answered, or after `patience`. Requires: it is, and this is no network thread.
 void Announce(net::Network& network, const Snapshot& snapshot, std::chrono::milliseconds patience);
@@ -37,7 +41,7 @@ class Canvass {
 
   // Asks more nodes, and gives the highest root that any has had, or `root`. Fails with
   // code::kUnavailable, unless it has found a later one, until it has heard from half of the ring's
-  // other nodes, or from all but two, or from kMostNeeded. Empty disks don't count.
+  // other nodes, or from all but two, or from kMostNeeded. Empty and unread disks don't count.
   Result<pb::Root> Continue(const pb::Root& root);
 
  private:

@@ -43,6 +43,16 @@ bool WitnessMemory::Takes(const pb::WitnessRequest& request) const {
           (caught_up_ && fork_.version() == 0 && !Diverge(request.root(), root_)));
 }
 
+void WitnessMemory::OnRead(pb::Root stored, bool is_whole, bool has_past) {
+  if (caught_up_) return;
+  if (is_whole != is_whole_ || Outranks(stored, root_) || Outranks(root_, stored)) {
+    stamp_ += std::uint64_t{1} << 32U;
+  }
+  root_ = std::move(stored);
+  is_whole_ = is_whole;
+  has_past_ |= has_past;
+}
+
 void WitnessMemory::OnSynced(const pb::Root& root) {
   if (Outranks(root, root_)) root_ = root;
 }
@@ -66,6 +76,8 @@ pb::WitnessReply WitnessMemory::Answer(const pb::WitnessRequest& request) {
     *reply.mutable_root() = root_;
   }
   reply.set_caught_up(caught_up_);
+  reply.set_unread(!caught_up_ && !is_whole_);
+  reply.set_has_past(has_past_ || root_.version() > 0);
   reply.set_stamp(stamp_);
   if (fork_.version() > 0) *reply.mutable_fork() = fork_;
   return reply;
@@ -135,6 +147,8 @@ Inquiry::Roll Inquiry::CallRoll() const {
     const auto found = answers_.find(node);
     if (found == answers_.end()) {
       roll.silent.push_back(node);
+    } else if (found->second.unread) {
+      roll.unread.push_back(node);
     } else if (!found->second.caught_up) {
       (found->second.version == 0 ? roll.empty : roll.restarted).push_back(node);
     }
@@ -161,6 +175,7 @@ Inquiry::Step Inquiry::OnReply(int round, std::uint32_t node, const pb::WitnessR
         .in_step = has_root && (reply.published() || (reply.ballot() == root_->ballot() &&
                                                       reply.endorsed() >= root_->endorsed())),
         .caught_up = reply.caught_up(),
+        .unread = reply.unread(),
         .undisturbed = before != stamps_before_.end() && before->second == reply.stamp(),
         .same_boot = before != stamps_before_.end() && (before->second ^ reply.stamp()) >> 32U == 0,
     };
@@ -187,12 +202,15 @@ bool Inquiry::HasReadCaughtUp() const {
 // An empty disk says nothing of the past. It only shows where one of the allowed faults lies, and
 // with more of them than are allowed nothing is proved. Disks may also be lost one after another,
 // each just before it is heard. Those that haven't restarted since the round began were not.
+// An unread disk is no fault, and may be the only one left with the root, so it counts as silent.
 bool Inquiry::HasReadDisks(bool at_one_moment) const {
   const auto is_empty = [&](std::uint32_t node) {
     const auto found = answers_.find(node);
-    return found != answers_.end() && found->second.version == 0;
+    return found != answers_.end() && found->second.version == 0 && !found->second.unread;
   };
-  const auto counts = [&](const Answer& answer) { return answer.same_boot || !at_one_moment; };
+  const auto counts = [&](const Answer& answer) {
+    return !answer.unread && (answer.same_boot || !at_one_moment);
+  };
   const bool is_new = kind_ == Kind::kFound && hearsay_.highest->version() == 1;
   return IsQuorum(*root_, DiskQuorum, counts) &&
          (is_new || std::ranges::count_if(WitnessesOf(*root_), is_empty) <= kMostFaults);

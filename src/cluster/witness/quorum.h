@@ -43,6 +43,8 @@ class WitnessMemory {
   // an empty disk stays empty, whoever writes to it.
   [[nodiscard]] bool Takes(const pb::WitnessRequest& request) const;
 
+  // What its disks say now, until it has caught up. See WitnessRecord::Reading.
+  void OnRead(pb::Root stored, bool is_whole, bool has_past);
   void OnSynced(const pb::Root& root);
   // Requires: it has synced what a recovery gave since it started, or a takeover's root.
   void OnCaughtUp() { caught_up_ = true; }
@@ -51,7 +53,10 @@ class WitnessMemory {
  private:
   pb::Root root_;
   bool caught_up_ = false;
-  std::uint64_t stamp_;  // Its upper half is drawn at each start, and its lower half counts.
+  bool is_whole_ = true;
+  bool has_past_ = false;
+  // Its upper half changes at each start, and when the disks say otherwise. Its lower half counts.
+  std::uint64_t stamp_;
   std::map<std::string, std::uint64_t> boots_;  // Of the others that it has helped to recover.
   pb::Fork fork_;
 };
@@ -93,6 +98,7 @@ class Inquiry {
   // What an unfinished inquiry has heard of the witnesses.
   struct Roll {
     std::vector<std::uint32_t> silent;
+    std::vector<std::uint32_t> unread;
     std::vector<std::uint32_t> empty;
     std::vector<std::uint32_t> restarted;  // Not yet caught up, though their disks aren't empty.
     bool has_disk_quorum = false;
@@ -121,6 +127,7 @@ class Inquiry {
     std::uint64_t version = 0;
     bool in_step = false;  // It has the round's root, in the same ballot and at least as endorsed.
     bool caught_up = false;
+    bool unread = false;
     bool undisturbed = false;  // Its stamp is the one heard before the round began.
     bool same_boot = false;    // As when it was heard before the round began.
   };

@@ -6,6 +6,7 @@
 #include <format>
 #include <map>
 #include <ranges>
+#include <set>
 #include <tuple>
 
 #include "base/random_id.h"
@@ -62,6 +63,8 @@ void CallRoll(const Census& replies, TakeoverPlan& plan) {
     const auto found = replies.find(node.name());
     if (found == replies.end()) {
       plan.silent.push_back(node.name());
+    } else if (found->second.unread()) {
+      plan.unread.push_back(node.name());
     } else if (found->second.version() == 0) {
       plan.empty.push_back(node.name());
     }
@@ -76,22 +79,47 @@ void CallRoll(const Census& replies, TakeoverPlan& plan) {
       !plan.is_confirmed || !can_write(root.witnesses()) || !can_write(root.outgoing_witnesses());
 }
 
-}  // namespace
+// The configuration may be older than the cluster, so every node that is heard of is asked too.
+class Poll {
+ public:
+  explicit Poll(net::Network& network) : network_(network) {}
 
-Result<TakeoverPlan> PlanTakeover(Cluster& cluster, const Config& config, const std::string& keep) {
-  std::vector<pb::Root> roots;
-  if (const auto stored = ReadRoot(cluster.catalog())) roots.push_back(stored->root);
-  const auto confirmed = cluster.witnesses().Run(Inquiry::Kind::kRead, kPatience);
+  // Returns whether any of them had yet to be asked.
+  template <class Nodes>
+  bool Ask(const Nodes& nodes) {
+    std::vector<pb::Node> fresh;
+    for (const pb::Node& node : nodes) {
+      if (!replies.contains(node.name()) && asked_.emplace(node.name(), node.address()).second) {
+        fresh.push_back(node);
+      }
+    }
+    if (fresh.empty()) return false;
+    std::vector<pb::Node> named;
+    for (const auto& [node, reply] : std::views::zip(fresh, AskForRoots(network_, fresh))) {
+      if (!reply || !replies.emplace(node.name(), *reply).second) continue;
+      answering.push_back(node);
+      std::ranges::copy(reply->root().contacts(), std::back_inserter(named));
+    }
+    Ask(named);
+    return true;
+  }
 
-  TakeoverPlan plan;
   Census replies;
-  const auto nodes = NodesOf(config);
-  for (const auto& [node, reply] : std::views::zip(nodes, AskForRoots(cluster.network(), nodes))) {
-    if (!reply) continue;
-    replies[node.name()] = *reply;
-    roots.push_back(reply->root());
-    plan.answering.push_back(node);
-    plan.last_version = std::max(plan.last_version, reply->fork().version());
+  std::vector<pb::Node> answering;
+
+ private:
+  net::Network& network_;
+  std::set<std::pair<std::string, std::string>> asked_;  // Names and addresses.
+};
+
+// `roots` are those from elsewhere than the poll.
+Result<TakeoverPlan> ChooseBase(net::Network& network, const Poll& poll,
+                                std::vector<pb::Root> roots, const std::string& keep) {
+  const Census& replies = poll.replies;
+  TakeoverPlan plan{.answering = poll.answering};
+  for (const pb::WitnessReply& reply : std::views::values(replies)) {
+    roots.push_back(reply.root());
+    plan.last_version = std::max(plan.last_version, reply.fork().version());
   }
   for (const pb::Root& root : roots) {
     plan.last_version = std::max(plan.last_version, root.version());
@@ -109,10 +137,40 @@ Result<TakeoverPlan> PlanTakeover(Cluster& cluster, const Config& config, const 
   } else {
     return Fail(code::kUnavailable, std::format("no node named {} answers", keep), "Start it.");
   }
-  plan.base = SC_TRY(LatestReadable(cluster.network(), std::move(roots)));
-  plan.is_confirmed = confirmed && Includes(plan.base.root, **confirmed);
-  CallRoll(replies, plan);
+  plan.base = SC_TRY(LatestReadable(network, std::move(roots)));
   return plan;
+}
+
+Status CheckStill(net::Network& network, const TakeoverPlan& plan) {
+  for (const auto& reply : AskForRoots(network, plan.answering)) {
+    if (!reply || reply->version() <= plan.last_version) continue;
+    return Fail(code::kConflict, "the cluster has committed meanwhile, so nothing was changed",
+                "Make sure that the nodes that don't answer are stopped, and run this again.");
+  }
+  return {};
+}
+
+}  // namespace
+
+Result<TakeoverPlan> PlanTakeover(Cluster& cluster, const Config& config, const std::string& keep) {
+  std::vector<pb::Root> roots;
+  if (const auto stored = ReadRoot(cluster.catalog())) roots.push_back(stored->root);
+  Result<RootPtr> confirmed = cluster.witnesses().Run(Inquiry::Kind::kRead, kPatience);
+
+  Poll poll(cluster.network());
+  poll.Ask(NodesOf(config));
+  for (const pb::Root& root : roots) poll.Ask(root.contacts());
+  poll.Ask(cluster.witnesses().Highest()->contacts());
+  while (true) {
+    // Each silent node has been waited for, and commits may have gone on meanwhile.
+    if (confirmed) confirmed = cluster.witnesses().Run(Inquiry::Kind::kRead, kPatience);
+    if (confirmed) roots.push_back(**confirmed);
+    TakeoverPlan plan = SC_TRY(ChooseBase(cluster.network(), poll, roots, keep));
+    if (poll.Ask(plan.base.state.nodes())) continue;
+    plan.is_confirmed = confirmed && Includes(plan.base.root, **confirmed);
+    CallRoll(poll.replies, plan);
+    return plan;
+  }
 }
 
 Result<pb::Root> TakeOver(Cluster& cluster, const TakeoverPlan& plan,
@@ -144,6 +202,7 @@ Result<pb::Root> TakeOver(Cluster& cluster, const TakeoverPlan& plan,
       SC_TRY(StoreState(cluster.network(), IdBaseAt(state.version()), state, members));
   root.set_id_base(IdBaseAt(state.version()));
   SetLineage(root, {}, RandomId());
+  SC_TRY(CheckStill(cluster.network(), plan));
   AskForRoots(cluster.network(), plan.answering, order);
   SC_TRY(cluster.Publish(root));
   // If the catalog is down, the controller does this once it is back.

@@ -24,15 +24,18 @@ struct TakeoverPlan {
   bool is_needed = true;      // Otherwise the cluster can go on by itself.
   std::vector<pb::Node> answering;
   std::vector<std::string> silent;  // Of the base's witnesses.
+  std::vector<std::string> unread;
   std::vector<std::string> empty;
 };
 
-// Asks every node for its root. The base is the latest whose state can be read, or else the root of
-// the node named `keep`, which must be given if the nodes have different histories.
+// Asks every node that the configuration, a root or the base names for its root. The base is the
+// latest whose state can be read, or else the root of the node named `keep`, which must be given if
+// the nodes have different histories.
 Result<TakeoverPlan> PlanTakeover(Cluster& cluster, const Config& config, const std::string& keep);
 
 // Publishes the base's facts as a new epoch, with the nodes `lost` draining, and with witnesses of
-// which a write quorum answer. If it fails it can be planned and tried again.
+// which a write quorum answer. If it fails it can be planned and tried again. It does if a node
+// has heard of a later version since the plan was made.
 Result<pb::Root> TakeOver(Cluster& cluster, const TakeoverPlan& plan,
                           std::span<const std::string> lost);
 

@@ -1,8 +1,6 @@
 #include "cluster/witness/witness.h"
 
-#include <fcntl.h>
 #include <spdlog/spdlog.h>
-#include <unistd.h>
 
 #include <algorithm>
 #include <atomic>
@@ -12,7 +10,6 @@
 #include <tuple>
 #include <utility>
 
-#include "base/file.h"
 #include "base/random_id.h"
 #include "cluster/catalog/records.h"
 #include "cluster/waiting.h"
@@ -25,7 +22,6 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr std::string_view kFileName = "witness";
 // A controller reads the catalog and the witnesses for this. Past it, another is asked.
 constexpr auto kControllerTimeout = 3s;
 // Between attempts to catch up. A bystander waits a random number of pauses, more in a larger
@@ -39,44 +35,31 @@ constexpr auto kPeerPatience = 500ms;
 // Below the controller's heartbeat, so that `status` never long outlives a record that is gone.
 constexpr auto kRecordCheckInterval = 500ms;
 
-pb::Root ReadHighest(const std::vector<std::filesystem::path>& disks) {
-  pb::Root highest;
-  for (const auto& disk : disks) {
-    const auto root = ReadFile(disk / kFileName).and_then(DecodeRoot);
-    if (root && Outranks(*root, highest)) highest = *root;
-  }
-  return highest;
-}
-
-// A full disk has no room for a second file, and clean-up can't make any until a version is
-// published. So the old file is then overwritten. If that tears, it reads as an empty disk.
-bool Keep(const std::filesystem::path& path, std::string_view bytes) {
-  const Status replaced = ReplaceFile(path, bytes);
-  if (replaced || !replaced.error().Is(code::kDiskFull)) return replaced.has_value();
-  const auto file = Descriptor::Open(path, O_WRONLY);
-  return file && write(file->get(), bytes.data(), bytes.size()) == std::ssize(bytes) &&
-         ftruncate(file->get(), std::ssize(bytes)) == 0 && fsync(file->get()) == 0;
-}
-
 }  // namespace
 
 class Witness::Impl {
  public:
-  Impl(const Config& config, net::Network& network, std::string name, Disks disks)
+  Impl(const Config& config, net::Network& network, const Member& self,
+       WitnessRecord::IsUsable is_usable)
       : network_(network),
         controllers_(config.WithRole(net::Role::kController)),
         most_pauses_(1 + (config.WithRole(net::Role::kNode).size() / kNodesPerPause)),
-        id_(config.Find(name).value().id),
-        name_(std::move(name)),
-        disks_(std::move(disks)),
+        id_(self.id),
+        name_(self.name),
+        record_(self.disks, std::move(is_usable), config.LockOf(self).replace_extension("roster")),
         peers_(std::make_shared<WitnessClient>(config, network)),
         canvass_(config, network),
-        memory_(ReadHighest(disks_()), boot_) {
+        memory_({}, boot_) {
+    ReadRecord();
     network.Handle<pb::WitnessRequest>(
         {net::Role::kAdmin, net::Role::kNode, net::Role::kGateway, net::Role::kController},
         [this](pb::WitnessRequest request, std::shared_ptr<net::Call> call) {
           Serve(std::move(request), std::move(call));
         });
+    catcher_ = std::jthread([this](const std::stop_token& stop) {
+      CatchUp(stop);
+      GuardRecord(stop);
+    });
   }
 
   bool caught_up() {
@@ -126,10 +109,11 @@ class Witness::Impl {
     }
   }
 
+  // Even a root that it remembers is written, since that may have come from a leftover.
   bool Sync(const pb::Root& root) {
     const std::lock_guard writing(disk_mutex_);
-    if (!Outranks(root, Remembered())) return true;
-    if (!Write(root)) {
+    const pb::Root own = Remembered();
+    if (!record_.Write(Outranks(root, own) ? root : own)) {
       spdlog::warn("no disk can keep the witness's record of version {}", root.version());
       return false;
     }
@@ -138,19 +122,38 @@ class Witness::Impl {
     return true;
   }
 
-  bool Write(const pb::Root& root) {
-    const std::string bytes = EncodeRoot(root);
-    return std::ranges::any_of(disks_(),
-                               [&](const auto& disk) { return Keep(disk / kFileName, bytes); });
+  void ReadRecord() {
+    const std::lock_guard writing(disk_mutex_);
+    WitnessRecord::Reading reading = record_.Read();
+    const std::lock_guard lock(mutex_);
+    memory_.OnRead(std::move(reading.root), reading.is_whole, reading.has_past);
   }
 
-  // A disk may be emptied, damaged or swapped under a running node.
+  // A disk may be emptied, damaged or swapped under a running node, and one may come late.
   void GuardRecord(const std::stop_token& stop) {
     while (Sleep(stop, kRecordCheckInterval)) {
+      const WitnessRecord::Reading reading = record_.Read();
+      std::ranges::for_each(reading.roots, std::bind_front(&Impl::HearFromDisk, this));
       const std::lock_guard writing(disk_mutex_);
       const pb::Root root = Remembered();
-      has_record_ = !Outranks(root, ReadHighest(disks_())) || Write(root);
+      const auto differs = [&](const pb::Root& stored) {
+        return Outranks(root, stored) || Outranks(stored, root);
+      };
+      const bool is_kept = reading.is_whole && reading.matches_roster &&
+                           std::ranges::none_of(reading.roots, differs);
+      has_record_ = is_kept || record_.Write(root);
     }
+  }
+
+  // As from any other source: a later root is taken, and one of another history stops everything.
+  void HearFromDisk(const pb::Root& stored) {
+    pb::WitnessRequest request;
+    *request.mutable_root() = stored;
+    std::unique_lock lock(mutex_);
+    std::ignore = memory_.Answer(request);
+    if (!memory_.Takes(request)) return;
+    lock.unlock();
+    Sync(stored);
   }
 
   pb::Root Remembered() {
@@ -165,6 +168,7 @@ class Witness::Impl {
 
   void CatchUp(const std::stop_token& stop) {
     for (std::size_t attempt = 0; !stop.stop_requested() && !HasCaughtUp(); ++attempt) {
+      ReadRecord();
       const Result<pb::Root> root = TryToCatchUp(attempt);
       if (root && CheckHistory(*root) && Sync(*root)) {
         spdlog::info("the witness has caught up, at version {}", root->version());
@@ -248,7 +252,7 @@ class Witness::Impl {
   const std::size_t most_pauses_;
   const std::uint32_t id_;
   const std::string name_;
-  const Disks disks_;
+  WitnessRecord record_;
   const std::uint64_t boot_ = RandomId();
   const std::shared_ptr<WitnessClient> peers_;
   Canvass canvass_;
@@ -261,14 +265,12 @@ class Witness::Impl {
   std::atomic<bool> has_record_ = true;
 
   std::jthread syncer_{[this](const std::stop_token& stop) { SyncNews(stop); }};
-  std::jthread catcher_{[this](const std::stop_token& stop) {
-    CatchUp(stop);
-    GuardRecord(stop);
-  }};
+  std::jthread catcher_;
 };
 
-Witness::Witness(const Config& config, net::Network& network, std::string name, Disks disks)
-    : impl_(std::make_unique<Impl>(config, network, std::move(name), std::move(disks))) {}
+Witness::Witness(const Config& config, net::Network& network, const Member& self,
+                 WitnessRecord::IsUsable is_usable)
+    : impl_(std::make_unique<Impl>(config, network, self, std::move(is_usable))) {}
 
 Witness::~Witness() = default;
 

@@ -2,27 +2,25 @@
 // says whose count.
 #pragma once
 
-#include <filesystem>
-#include <functional>
 #include <memory>
-#include <string>
-#include <vector>
+#include <string_view>
 
 #include "cluster/runtime/config.h"
+#include "cluster/witness/record.h"
 #include "net/rpc.h"
 
 namespace shellcube::cluster {
 
-// Keeps the file "witness" at the top of the first of `disks` that can be written, and writes it
-// again if it vanishes. After a start it catches up from other nodes, before its answers count.
+// The whole of a node's answer to /health, while that is all that it lacks.
+inline constexpr std::string_view kYetToCatchUp = "it has yet to catch up with the other nodes";
+
+// Keeps a WitnessRecord, and writes it again if it vanishes. After a start it catches up from other
+// nodes, before its answers count. A disk that comes late is read then.
 class Witness {
  public:
-  // The disks that are in use now. Another cluster's must not be among them, or its root would pass
-  // for this one's.
-  using Disks = std::function<std::vector<std::filesystem::path>()>;
-
   // Registers its handler. Requires: `network` isn't listening yet, and stops before this goes.
-  Witness(const Config& config, net::Network& network, std::string name, Disks disks);
+  Witness(const Config& config, net::Network& network, const Member& self,
+          WitnessRecord::IsUsable is_usable);
   ~Witness();
 
   // Whether it has caught up, and a disk has its root.

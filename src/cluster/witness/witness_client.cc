@@ -70,6 +70,11 @@ std::unexpected<Error> NoQuorum(const Inquiry& inquiry, const Hearsay& hearsay) 
     return fail("the witnesses have restarted, and are asking the other nodes",
                 "Start the nodes that are down: half of those, or 32, must answer.");
   }
+  if (!roll.unread.empty()) {
+    return fail(
+        std::format("the witnesses {} have disks that they can't read", NamesOf(root, roll.unread)),
+        "Mount or mend those, or replace any that is gone for good with an empty one.");
+  }
   if (!roll.silent.empty()) {
     const int all = root.witnesses_size();
     return fail(

@@ -1,0 +1,126 @@
+#include "cluster/witness/record.h"
+
+#include <fcntl.h>
+#include <unistd.h>
+
+#include <chrono>
+#include <format>
+#include <optional>
+#include <utility>
+
+#include "base/bytes.h"
+#include "base/file.h"
+#include "cluster/catalog/records.h"
+#include "cluster/witness/lineage.h"
+
+namespace shellcube::cluster {
+namespace {
+
+namespace fs = std::filesystem;
+using namespace std::chrono_literals;
+using Clock = std::chrono::steady_clock;
+
+constexpr std::string_view kFileName = "witness";
+// Once one disk has a root, the others get this long. One that takes longer leaves the roster.
+constexpr auto kLaggardPatience = 1s;
+// Whoever sent the root has given up by then, and sends it again.
+constexpr auto kWritePatience = 4s;
+
+// A full disk has no room for a second file, and clean-up can't make any until a version is
+// published. So the old file is then overwritten. If that tears, it reads as an empty disk.
+bool Keep(const fs::path& path, std::string_view bytes) {
+  const Status replaced = ReplaceFile(path, bytes);
+  if (replaced || !replaced.error().Is(code::kDiskFull)) return replaced.has_value();
+  const auto file = Descriptor::Open(path, O_WRONLY);
+  return file && write(file->get(), bytes.data(), bytes.size()) == std::ssize(bytes) &&
+         ftruncate(file->get(), std::ssize(bytes)) == 0 && fsync(file->get()) == 0;
+}
+
+bool RemoveDurably(const fs::path& path) {
+  if (unlink(path.c_str()) != 0) return errno == ENOENT;
+  const auto folder = Descriptor::Open(path.parent_path(), O_RDONLY | O_DIRECTORY);
+  return folder && fsync(folder->get()) == 0;
+}
+
+}  // namespace
+
+WitnessRecord::WitnessRecord(std::vector<fs::path> disks, IsUsable is_usable, fs::path roster)
+    : disks_(std::move(disks)),
+      is_usable_(std::move(is_usable)),
+      roster_(std::move(roster)),
+      writes_(disks_.size()) {}
+
+std::string WitnessRecord::LineOf(std::size_t disk) const {
+  return std::format("{:016x}\n", Checksum(disks_[disk].native()));
+}
+
+// Another disk may take this one's place at any moment, so it is asked after as well as before.
+Result<pb::Root> WitnessRecord::ReadDisk(std::size_t disk) const {
+  const auto out_of_use = [] { return Fail(code::kIo, "the disk is out of use"); };
+  if (!is_usable_(disk)) return out_of_use();
+  const std::optional<std::string> bytes = SC_TRY(ReadIfPresent(disks_[disk] / kFileName));
+  if (!is_usable_(disk)) return out_of_use();
+  if (!bytes) return pb::Root();
+  Result<pb::Root> root = DecodeRoot(*bytes);
+  return root || !root.error().Is(code::kCorrupt) ? root : pb::Root();
+}
+
+WitnessRecord::Reading WitnessRecord::Read() const {
+  const auto stored = ReadIfPresent(roster_);
+  const std::string roster = stored.value_or(std::nullopt).value_or("");
+  Reading reading{.has_past = !stored || stored->has_value()};
+  std::string read;
+  bool any_is_listed = false;
+  for (std::size_t disk = 0; disk < disks_.size(); ++disk) {
+    const Result<pb::Root> root = ReadDisk(disk);
+    if (!root) continue;
+    read += LineOf(disk);
+    const bool is_listed = roster.contains(LineOf(disk));
+    any_is_listed |= is_listed;
+    reading.is_whole |= is_listed && root->version() > 0;
+    reading.has_past |= IsPresent(disks_[disk] / kFileName).value_or(true);
+    reading.roots.push_back(*root);
+    if (Outranks(*root, reading.root)) reading.root = *root;
+  }
+  reading.matches_roster = read == roster;
+  if (!reading.is_whole && reading.roots.size() == disks_.size()) {
+    reading.is_whole = true;
+    if (any_is_listed) reading.root.Clear();  // Those that had the last root have been emptied.
+  }
+  return reading;
+}
+
+bool WitnessRecord::WriteDisk(std::size_t disk, const pb::Root& root) const {
+  const Result<pb::Root> stored = ReadDisk(disk);
+  if (!stored || Replaces(*stored, root) || Diverge(*stored, root)) return false;
+  const bool has_it = !Outranks(root, *stored) && !Outranks(*stored, root);
+  return has_it || (Keep(disks_[disk] / kFileName, EncodeRoot(root)) && is_usable_(disk));
+}
+
+// With no roster, every disk must be read, so removing it will do when there is no room for it.
+bool WitnessRecord::Enrol(const std::string& lines) const {
+  return ReadFile(roster_) == lines || ReplaceFile(roster_, lines) || RemoveDurably(roster_);
+}
+
+bool WitnessRecord::Write(const pb::Root& root) {
+  const auto began = Clock::now();
+  std::vector<std::size_t> open;
+  for (std::size_t disk = 0; disk < disks_.size(); ++disk) {
+    std::future<bool>& write = writes_[disk];
+    if (write.valid() && write.wait_for(0s) != std::future_status::ready) continue;
+    write = std::async(std::launch::async, &WitnessRecord::WriteDisk, this, disk, root);
+    open.push_back(disk);
+  }
+  std::string lines;
+  for (const std::chrono::seconds patience : {kLaggardPatience, kWritePatience}) {
+    std::erase_if(open, [&](std::size_t disk) {
+      if (writes_[disk].wait_until(began + patience) != std::future_status::ready) return false;
+      if (writes_[disk].get()) lines += LineOf(disk);
+      return true;
+    });
+    if (!lines.empty()) return Enrol(lines);
+  }
+  return false;
+}
+
+}  // namespace shellcube::cluster
