@@ -31,6 +31,7 @@ using cluster::Member;
 
 // They wait for members, and a silent one takes seconds.
 constexpr std::size_t kCheckingThreads = 64;
+constexpr auto kProbeTimeout = 5s;
 
 // Which generation's authority a caller trusts, and which one's certificate it shows.
 struct Caller {
@@ -68,9 +69,12 @@ constexpr std::array<Step, 3> kSteps = {
 // It holds both generations, and the number of steps done.
 fs::path WorkFolder(const Config& config) { return config.folder / "rekey"; }
 
-std::size_t StepsDone(const Config& config) {
+Result<std::size_t> StepsDone(const Config& config) {
+  const fs::path path = WorkFolder(config) / "step";
   std::size_t done = 0;
-  return absl::SimpleAtoi(ReadFile(WorkFolder(config) / "step").value_or(""), &done) ? done : 0;
+  if (absl::SimpleAtoi(SC_TRY(ReadIfPresent(path)).value_or("0"), &done)) return done;
+  return Fail(code::kCorrupt, std::format("{} is damaged", path.string()),
+              "Write the number of steps done into it.");
 }
 
 // Issuing without them would make new authorities, which no other host trusts.
@@ -115,24 +119,49 @@ Status Install(const Config& config, std::size_t done) {
   return ReplaceFile(work / "step", std::to_string(done));
 }
 
+// Tries to connect to members as one kind of caller. Thread-safety: any thread.
+class Prober {
+ public:
+  static Result<Prober> Create(const Config& config, const Caller& caller) {
+    net::Credentials credentials = net::CredentialsIn(WorkFolder(config) / caller.shows, "admin");
+    credentials.authority = net::CredentialsIn(WorkFolder(config) / caller.trusts, {}).authority;
+    return Prober(config, credentials, SC_TRY(net::Network::Create(credentials, 1)));
+  }
+
+  [[nodiscard]] bool IsAdmitted(const std::string& etcd_url) const {
+    return cluster::Fetch({.url = etcd_url + "/version",
+                           .credentials = for_catalog_,
+                           .timeout = kProbeTimeout})
+        .has_value();
+  }
+
+  [[nodiscard]] bool IsAdmitted(const Member& member) const {
+    if (member.role == net::Role::kCatalog) return IsAdmitted("https://" + member.Address());
+    // Only a node knows this request, but even a refusal shows that the connection was made.
+    const auto reply = network_->Ask<pb::NodeStatus>({member.Address(), member.role},
+                                                     pb::NodeStatusRequest(), {}, kProbeTimeout);
+    return reply || !reply.error().Is(code::kUnavailable);
+  }
+
+ private:
+  Prober(const Config& config, const net::Credentials& credentials,
+         std::unique_ptr<net::Network> network)
+      : for_catalog_(config.ForCatalog(credentials)), network_(std::move(network)) {}
+
+  net::Credentials for_catalog_;
+  std::unique_ptr<net::Network> network_;
+};
+
 // The live members, and those of a site's etcd, that the step has not reached.
 Result<std::vector<std::string>> Laggards(const Config& config, const Step& step) {
-  net::Credentials credentials =
-      net::CredentialsIn(WorkFolder(config) / step.caller.shows, "admin");
-  credentials.authority = net::CredentialsIn(WorkFolder(config) / step.caller.trusts, {}).authority;
-  const auto network = SC_TRY(net::Network::Create(credentials, 1));
-  const auto etcd_admits = [&](const std::string& url, const net::Credentials& shown) {
-    return cluster::Fetch({.url = url + "/version", .credentials = shown, .timeout = 5s})
-        .has_value();
-  };
-  const auto admits = [&](const Member& member) {
-    if (member.role == net::Role::kCatalog) {
-      return etcd_admits("https://" + member.Address(), credentials);
-    }
-    // Only a node knows this request, but even a refusal shows that the connection was made.
-    const auto reply = network->Ask<pb::NodeStatus>({member.Address(), member.role},
-                                                    pb::NodeStatusRequest(), {}, 5s);
-    return reply || !reply.error().Is(code::kUnavailable);
+  const Prober prober = SC_TRY(Prober::Create(config, step.caller));
+  const Prober control = SC_TRY(Prober::Create(config, {.trusts = "new", .shows = "new"}));
+  const auto lags = [&](const auto& target) {
+    const auto began = std::chrono::steady_clock::now();
+    if (prober.IsAdmitted(target)) return !step.admitted;
+    // A failure is a refusal of the certificate only if it is prompt, and the new one gets in.
+    return step.admitted || std::chrono::steady_clock::now() - began >= kProbeTimeout ||
+           !control.IsAdmitted(target);
   };
   std::vector<std::string> names(config.members.size());
   SC_TRY(ParallelFor(names.size(), kCheckingThreads, [&](std::size_t index) -> Status {
@@ -140,14 +169,14 @@ Result<std::vector<std::string>> Laggards(const Config& config, const Step& step
     if (const Status health = cluster::CheckHealth(member, 5s);
         !health && health.error().Is(code::kUnavailable)) {
       spdlog::warn("{} does not answer; copy credentials/ there before it starts", member.name);
-    } else if (admits(member) != step.admitted) {
+    } else if (lags(member)) {
       names[index] = member.name;
     }
     return {};
   }));
   std::erase(names, "");
   for (const std::string& url : config.external_catalog) {
-    if (etcd_admits(url, config.ForCatalog(credentials)) != step.admitted) names.push_back(url);
+    if (lags(url)) names.push_back(url);
   }
   return names;
 }
@@ -155,7 +184,7 @@ Result<std::vector<std::string>> Laggards(const Config& config, const Step& step
 Status Rekey(const Config& config, bool at_once) {
   const AsOwnerOf owner(config.credentials_folder());
   const Descriptor lock = SC_TRY(LockFolder(config.folder));
-  const std::size_t done = std::min(StepsDone(config), kSteps.size());
+  const std::size_t done = std::min(SC_TRY(StepsDone(config)), kSteps.size());
   if (done == 0 && !at_once) SC_TRY(CheckAuthorityKeys(config));
   if (done == 0) SC_TRY(Prepare(config));
   if (at_once) {
