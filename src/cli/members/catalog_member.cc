@@ -20,6 +20,7 @@
 #include "base/file.h"
 #include "base/parallel.h"
 #include "cli/members/members.h"
+#include "cluster/catalog/upkeep.h"
 #include "cluster/runtime/http.h"
 #include "cluster/runtime/process.h"
 #include "net/certificates.h"
@@ -362,6 +363,9 @@ Status CheckCatalogMember(const Config& config, const Member& member) {
   if (!status) return Fail(status.error().sqlstate, "it does not answer");
   if (!status->contains("leader")) return Fail(code::kConflict, "it has no leader");
   if (status->value("isLearner", false)) return Fail(code::kConflict, "it is catching up");
+  if (cluster::IsOutOfSpace(*status)) {
+    return Fail(code::kConflict, "it is out of space, until a controller makes room");
+  }
   return {};
 }
 
