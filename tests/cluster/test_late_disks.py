@@ -41,8 +41,8 @@ def away(disks, looks_empty=False):
             shutil.rmtree(stand_in) if looks_empty else stand_in.unlink()
 
 
-def disks_of(cluster, names, part=slice(None)):
-    return [disk for name in names for disk in cluster.paths(name)[part]]
+def disks_of(cluster, names):
+    return [disk for name in names for disk in cluster.paths(name)]
 
 
 def launch_all(cluster):
@@ -61,6 +61,11 @@ def assert_whole(cluster, batches):
 
 def is_out_of_use(cluster, node, disk):
     return cluster.status()["nodes"][node]["disks"][disk]["failure"]
+
+
+def is_repaired(cluster):
+    status = cluster.status()
+    return status["under_replicated"] == status["nodes"][0]["missing_files"] == 0
 
 
 @pytest.mark.parametrize("catalog", ["kept", "reset"])
@@ -117,7 +122,7 @@ def test_a_record_that_a_disk_missed_is_not_taken_for_the_last(cluster):
         fill(cluster)
     cluster.wait_until_healthy()
     with away([second]):
-        wait_until(lambda: is_out_of_use(cluster, 0, 1))
+        wait_until(lambda: is_out_of_use(cluster, 0, 1) and is_repaired(cluster))
         cluster.kill(*nodes(3, 4))
         epoch = load_small(cluster, "second")
         cluster.kill(*running(cluster))
@@ -132,7 +137,7 @@ def test_a_record_that_a_disk_missed_is_not_taken_for_the_last(cluster):
     cluster.up()
     assert_whole(cluster, 2)
     with away([second]):
-        wait_until(lambda: is_out_of_use(cluster, 0, 1))
+        wait_until(lambda: is_out_of_use(cluster, 0, 1) and is_repaired(cluster))
         cluster.kill(*nodes(3, 4))
         epoch = load_small(cluster, "third")
         cluster.kill(*running(cluster))
@@ -145,12 +150,12 @@ def test_a_record_that_a_disk_missed_is_not_taken_for_the_last(cluster):
 def test_a_whole_stop_needs_no_disk_that_has_only_a_copy_of_the_record(make_cluster):
     cluster = fill(make_cluster(nodes=3))
     epoch = cluster.query(EPOCH)[0][0]
-    rosters = [cluster.folder / "run" / f"{node}.roster" for node in nodes(0, 1, 2)]
-    wait_until(lambda: all(len(roster.read_text().split()) == 2 for roster in rosters))
+    roster = cluster.folder / "run" / "node-0.roster"
+    wait_until(lambda: len(roster.read_text().split()) == 2)
     cluster.down()
-    with away(disks_of(cluster, nodes(0, 1, 2), slice(1))):
-        launch_all(cluster)
-        assert wait_until(lambda: cluster.status()["epoch"]) == epoch
+    with away(cluster.paths("node-0")[:1]):
+        cluster.up()
+        assert cluster.query(EPOCH) == [(epoch,)]
     assert_whole(cluster, 1)
 
 

@@ -49,7 +49,7 @@ inline reconcile() {
 #endif
 
 active proctype Writer() {
-  byte attempts, id, last_id, parent, parent_revision, parent_term, now;
+  byte attempts, id, last_id, parent, parent_revision, parent_term, first, now;
 again:
   atomic {
     attempts < 2 -> attempts++;
@@ -57,12 +57,12 @@ again:
 #ifndef WITHOUT_FRESH_BASE
     root_term == term;
 #endif
-    parent = root; now = term
+    parent = root; first = term
   }
   atomic {
     revision++; id = id_at(parent, revision); staged = id;
     if
-    :: now != term -> goto end_change
+    :: first != term -> goto end_change
     :: else -> assert(id != last_id); last_id = id
     fi
   }
@@ -76,7 +76,11 @@ again:
   }
   atomic {
     if
-    :: stored -> writes++
+#ifdef WITHOUT_RETAGGING
+    :: stored
+#else
+    :: stored -> writes = (now == first -> writes : writes + 1)
+#endif
     :: else -> goto end_change
     fi
   }
@@ -102,7 +106,7 @@ again:
     fi
   }
 end_change:
-  atomic { staged = NONE; id = 0; parent = 0; parent_revision = 0; parent_term = 0; now = 0 }
+  atomic { staged = NONE; id = 0; parent = 0; parent_revision = 0; parent_term = 0; first = 0; now = 0 }
   goto again
 }
 

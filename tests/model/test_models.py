@@ -81,6 +81,7 @@ def test_the_protocol_keeps_its_promises(tmp_path, setup):
         "disks WITHOUT_EVERY_NODE",
         "old_catalog WITHOUT_NOTICE",
         "old_catalog WITHOUT_TERM_CHECK",
+        "old_catalog WITHOUT_RETAGGING",
         "old_catalog WITHOUT_LEAP",
         "old_catalog WITHOUT_FRESH_BASE",
     ],

@@ -113,7 +113,10 @@ Status Down(const Config& config, const Members& members) {
   // Only a catalog member's answer shows that it is this cluster's, and hasn't just got the port.
   Members catalog = members;
   std::erase_if(catalog, [](const Member& member) { return member.role != net::Role::kCatalog; });
-  return CheckNoneElsewhere(config, catalog);
+  if (const Status stopped = CheckNoneElsewhere(config, catalog); !stopped) {
+    spdlog::warn("{}, so it was not stopped", stopped.error().cause);
+  }
+  return {};
 }
 
 const Command kDown(

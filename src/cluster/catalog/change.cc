@@ -10,6 +10,7 @@
 #include <utility>
 #include <vector>
 
+#include "base/file_digest.h"
 #include "base/parallel.h"
 #include "base/random_id.h"
 #include "cluster/catalog/commit_rules.h"
@@ -191,7 +192,10 @@ class Change::Impl {
       Advance(state, effect);
       if (state.epoch() != parent->state.epoch()) SetLineage(state, RandomId());
       if (!options_.moves_files) KeepHolders(parent->state, state);
-      if (std::exchange(confirmed_term_, stored->term) != stored->term) confirmed_until_ = {};
+      if (std::exchange(confirmed_term_, stored->term) != stored->term) {
+        confirmed_until_ = {};
+        retagged_.clear();
+      }
       SC_TRY(SecureNewFiles(parent->state, state));
       if (!SC_TRY(Propose(*stored, std::move(state)))) return nullptr;
     }
@@ -218,6 +222,7 @@ class Change::Impl {
     if (added.empty()) return {};
     Files files(cluster_.network(), state.nodes());
     if (Clock::now() > confirmed_until_ || !ApplyHolders(confirmed_, added, state)) {
+      if (confirmed_term_ != first_term_) Retag(files, state, added);
       SC_TRY(files.Confirm(id(), added));
       confirmed_until_ = Clock::now() + kConfirmationLife;
       if (!ApplyHolders(added, added, state)) {
@@ -230,6 +235,34 @@ class Change::Impl {
     Unstrand(files, state, confirmed_);
     ApplyHolders(confirmed_, confirmed_, state);
     return CheckAnswerable(state, confirmed_);
+  }
+
+  // The change may have ended before the catalog went back, and an order to delete its files may
+  // still be on its way. That spares what is written again, so only such holders are kept.
+  void Retag(Files& files, const pb::State& state, std::vector<pb::Shard>& added) {
+    const std::vector<pb::Node> nodes(state.nodes().begin(), state.nodes().end());
+    for (const pb::Node& node : nodes) retagged_.try_emplace(node.id());
+    const auto statuses = Probe(cluster_.network(), nodes, kProbeTimeout);
+    std::ignore = ParallelFor(nodes.size(), kCopyThreads, [&](std::size_t i) -> Status {
+      if (!statuses[i]) return {};
+      const std::uint32_t node = nodes[i].id();
+      std::set<Digest>& done = retagged_.at(node);
+      for (const pb::Shard& shard : added) {
+        for (const pb::File& file : shard.files()) {
+          if (!std::ranges::contains(file.holders(), node) || done.contains(DigestOf(file)))
+            continue;
+          if (!files.Copy(id(), shard.key(), file, NodeId{node})) return {};
+          done.insert(DigestOf(file));
+        }
+      }
+      return {};
+    });
+    for (pb::Shard& shard : added) {
+      for (pb::File& file : *shard.mutable_files()) {
+        erase_if(*file.mutable_holders(),
+                 [&](std::uint32_t node) { return !retagged_[node].contains(DigestOf(file)); });
+      }
+    }
   }
 
   // False means that the catalog has moved on, or back, since `parent` was read.
@@ -318,6 +351,7 @@ class Change::Impl {
   std::vector<pb::Shard> confirmed_;
   Clock::time_point confirmed_until_;
   std::uint64_t confirmed_term_ = 0;
+  std::map<std::uint32_t, std::set<Digest>> retagged_;  // On each node, in that term.
   std::set<std::uint32_t> laggards_;  // Each has failed to take a stranded file in time.
 };
 

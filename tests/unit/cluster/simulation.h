@@ -1,6 +1,7 @@
 // Simulated time, in which actors take turns on one thread. A seed decides everything.
 #pragma once
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <chrono>
@@ -80,6 +81,15 @@ inline void ForEachSeed(std::uint64_t count, const std::function<void(std::uint6
     run(seed);
     if (testing::Test::HasFailure()) return;
   }
+}
+
+// The first failure's message in seeds 1 to `count`, which doesn't fail the test. Empty if none.
+inline std::string FirstFailure(std::uint64_t count,
+                                const std::function<void(std::uint64_t)>& run) {
+  testing::TestPartResultArray failures;
+  const testing::ScopedFakeTestPartResultReporter reporter(&failures);
+  for (std::uint64_t seed = 1; seed <= count && failures.size() == 0; ++seed) run(seed);
+  return failures.size() == 0 ? "" : failures.GetTestPartResult(0).message();
 }
 
 }  // namespace shellcube::simulation

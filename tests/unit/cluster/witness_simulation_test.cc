@@ -1,5 +1,6 @@
 // Drives the real witnesses and inquiries through lost, repeated and reordered messages, crashes,
-// old and empty disks, a catalog that goes back, and replacements. No read may go back in time.
+// old, empty and late disks, a catalog that goes back, and replacements. No read may go back in
+// time.
 #include <algorithm>
 #include <array>
 #include <map>
@@ -20,9 +21,12 @@ using std::ranges::elements_of;
 
 constexpr std::uint32_t kNodes = 8;
 
+enum class Disks : std::uint8_t { kOnTime, kLate, kLateAndTakenForRead };
+
 class WitnessWorld : public simulation::World {
  public:
-  explicit WitnessWorld(std::uint64_t seed) : World(seed) {
+  explicit WitnessWorld(std::uint64_t seed, Disks disks = Disks::kOnTime)
+      : World(seed), disks_(disks) {
     catalog_.set_version(1);
     SetLineage(catalog_, {}, Random());
     for (std::uint32_t node = 0; node < witness_count_; ++node) catalog_.add_witnesses(node);
@@ -114,7 +118,18 @@ class WitnessWorld : public simulation::World {
   void Start(std::uint32_t node) {
     nodes_[node].boot = Random();
     nodes_[node].memory.emplace(nodes_[node].disks.back(), nodes_[node].boot);
+    if (disks_ != Disks::kOnTime && !calm_ && OneIn(2)) MountLate(node);
     Spawn(CatchUp(node, nodes_[node].boot));
+  }
+
+  // For a while it can read only another disk, which has nothing or a leftover.
+  void MountLate(std::uint32_t id) {
+    Node& node = nodes_[id];
+    node.memory->OnRead(node.disks[Below(node.disks.size())],
+                        /*is_whole=*/disks_ == Disks::kLateAndTakenForRead, /*has_past=*/true);
+    After(UpTo(OneIn(4) ? 600ms : 30ms), [&node, boot = node.boot] {
+      if (node.boot == boot) node.memory->OnRead(node.disks.back(), true, true);
+    });
   }
 
   Actor CatchUp(std::uint32_t node, std::uint64_t boot) {
@@ -131,6 +146,11 @@ class WitnessWorld : public simulation::World {
       if (nodes_[node].boot != boot) co_return;
     }
     Sync(node, *hearsay->highest);
+    // The late disk is off the roster now, whatever it has.
+    if (const pb::Root& root = nodes_[node].memory->root();
+        Outranks(root, nodes_[node].disks.back()) || Outranks(nodes_[node].disks.back(), root)) {
+      nodes_[node].disks.push_back(root);
+    }
     nodes_[node].memory->OnCaughtUp();
     nodes_[node].behind = false;
     CheckQuorums();
@@ -283,6 +303,7 @@ class WitnessWorld : public simulation::World {
     }
   }
 
+  const Disks disks_;
   const std::uint32_t witness_count_ = 3 + Below(5);
   const bool catalog_goes_back_ = OneIn(2);
   // Any number of disks may be emptied, though none goes back to an old copy.
@@ -302,6 +323,16 @@ class WitnessWorld : public simulation::World {
 
 TEST(WitnessSimulation, NoReadGoesBackAndAllResumesAfterFaults) {
   simulation::ForEachSeed(2000, [](std::uint64_t seed) { WitnessWorld(seed).Run(); });
+}
+
+TEST(WitnessSimulation, AnyNumberOfDisksMayComeLate) {
+  simulation::ForEachSeed(500, [](std::uint64_t seed) { WitnessWorld(seed, Disks::kLate).Run(); });
+}
+
+TEST(WitnessSimulation, AVoteOnUnreadDisksLosesAVersion) {
+  const std::string failure = simulation::FirstFailure(
+      500, [](std::uint64_t seed) { WitnessWorld(seed, Disks::kLateAndTakenForRead).Run(); });
+  EXPECT_TRUE(failure.contains("a quorum lacks")) << failure;
 }
 
 }  // namespace

@@ -165,6 +165,13 @@ Actor LayoutWorld::Clean() {
   while (true) {
     co_yield UpTo(10s);
     const cluster::SnapshotPtr snapshot = published_ = latest_;
+    if (cluster::StoredRoot stored = ReadRoot(); stored.MayHaveLostChild()) {
+      stored.root.set_catalog_term(term_);  // It stands for an empty child.
+      Apply(cluster::ReplaceRoot(stored.root, stored.revision));
+      continue;
+    }
+    // With a sound catalog, an order needn't spare what is stored after it was begun.
+    const Millis as_of = mode_ == Catalog::kSound ? Millis::max() : now();
     const std::uint64_t horizon = Horizon(snapshot->root, Changes(), revision_);
     co_yield Step();
     Holdings kept;
@@ -172,11 +179,12 @@ Actor LayoutWorld::Clean() {
     if (pinned_->root.version() < snapshot->root.version())
       AddHoldings(pinned_->root, pinned_->state, kept);
     for (const pb::Node& member : snapshot->state.nodes()) {
-      Send(member.id(), [order = CleanOrder(kept, member.id(), horizon)](Node& node) {
+      Send(member.id(), [as_of, order = CleanOrder(kept, member.id(), horizon)](Node& node) {
         absl::flat_hash_set<Digest> keep;
         for (const pb::File& file : order.keep()) keep.insert(DigestOf(file));
         std::erase_if(node.tags, [&](const auto& file) {
-          return file.second < order.horizon() && !keep.contains(file.first);
+          return file.second < order.horizon() && !keep.contains(file.first) &&
+                 node.written[file.first] < as_of;
         });
       });
     }

@@ -10,6 +10,19 @@ TEST(LayoutSimulation, SmallClustersKeepEveryRowAndSettle) {
                           [](std::uint64_t seed) { LayoutWorld(seed, 3 + seed % 6).Run(90s); });
 }
 
+TEST(LayoutSimulation, ACatalogThatRevivesPausedWritersLosesNothing) {
+  simulation::ForEachSeed(300, [](std::uint64_t seed) {
+    LayoutWorld(seed, 3 + seed % 6, LayoutWorld::Catalog::kGoesBack).Run(90s);
+  });
+}
+
+TEST(LayoutSimulation, WithoutItsNoticeARevivedWriterCommitsDeletedFiles) {
+  const std::string failure = simulation::FirstFailure(2000, [](std::uint64_t seed) {
+    LayoutWorld(seed, 3 + seed % 6, LayoutWorld::Catalog::kGoesBackUnnoticed).Run(90s);
+  });
+  EXPECT_TRUE(failure.contains("clean-up took a file")) << failure;
+}
+
 TEST(LayoutSimulation, AThousandNodesKeepEveryRowAndSettle) {
   simulation::ForEachSeed(1, [](std::uint64_t seed) { LayoutWorld(seed, 1000).Run(60s); });
 }

@@ -16,7 +16,8 @@ using cluster::Effect;
 using cluster::kCopies;
 using std::ranges::elements_of;
 
-LayoutWorld::LayoutWorld(std::uint64_t seed, std::uint32_t nodes) : World(seed), nodes_(nodes) {
+LayoutWorld::LayoutWorld(std::uint64_t seed, std::uint32_t nodes, Catalog catalog)
+    : World(seed), mode_(catalog), nodes_(nodes) {
   std::vector<pb::Node> members(nodes);
   for (std::uint32_t id = 0; id < nodes; ++id) members[id].set_id(id);
   pb::State state = cluster::FirstState(members);
@@ -82,6 +83,29 @@ void LayoutWorld::Apply(const cluster::Transaction& transaction) {
   }
 }
 
+void LayoutWorld::Expire(const std::string& key) {
+  if (mode_ != Catalog::kSound) {
+    After(UpTo(15s), [this, copy = catalog_] {
+      if (calm_ || copy.at(cluster::kRootKey).modified != ReadRoot().revision) return;
+      catalog_ = copy;
+      ++term_;
+      for (const cluster::OpenChange& change : Changes()) {
+        const std::string revived = cluster::KeyUnder(cluster::kChangesPrefix, change.lease);
+        After(20s, [this, revived] { Apply({.deleted_keys = {revived}}); });
+      }
+    });
+  }
+  Apply({.deleted_keys = {key}});
+}
+
+cluster::StoredRoot LayoutWorld::ReadRoot() {
+  cluster::Outcome read{.term = term_, .reads = {{catalog_.at(cluster::kRootKey)}}};
+  if (catalog_.contains(cluster::kProposalKey)) {
+    read.reads[0].push_back(catalog_.at(cluster::kProposalKey));
+  }
+  return *cluster::RootIn(read);
+}
+
 std::vector<cluster::OpenChange> LayoutWorld::Changes() {
   std::vector<cluster::Entry> entries;
   for (const auto& [key, entry] : catalog_) {
@@ -116,8 +140,13 @@ Actor LayoutWorld::Store(const Session& session, std::vector<Write> writes,
         Node& node = nodes_[id];  // A crash loses what isn't synced yet.
         if (node.incarnation != incarnation || now() < node.full_until) return;
         node.tags[file] = std::max(node.tags[file], change);
+        node.written[file] = now();
+        // A revived change doesn't stand in for a later one, whose copy a fault has destroyed.
+        std::uint64_t& highest = node.highest_tags[file];
+        highest = std::max(highest, change);
+        const bool protects = mode_ == Catalog::kSound || change == highest;
         // A late write of a change that has ended brings a lost file back, but doesn't protect it.
-        if (node.destroyed.contains(file) &&
+        if (protects && node.destroyed.contains(file) &&
             std::ranges::contains(Changes(), change, &cluster::OpenChange::revision))
           node.destroyed.erase(file);
         if (calm_ || !OneIn(50)) replies->emplace(id, file);
@@ -144,6 +173,9 @@ Actor LayoutWorld::Spread(Session& session, const pb::State& state,
                                              })
                           .begin(),
                       holders.end());
+        if (term_ != session.first_term) {
+          for (const std::uint32_t id : holders) nodes_[id].written[DigestOf(file)] = now();
+        }
         for (int i = holders.size(); i < kCopies; ++i) {
           const std::uint32_t any = state.nodes(static_cast<int>(Below(state.nodes_size()))).id();
           writes.emplace_back(attempt == 0 ? shard.homes(i) : any, DigestOf(file));
@@ -171,8 +203,9 @@ Actor LayoutWorld::Begin(Session& session, pb::TableLock lock) {
   const std::string key = cluster::KeyUnder(cluster::kChangesPrefix, change.lease);
   Apply({.puts = {{key, change.record.SerializeAsString(), change.lease}}});
   change.revision = revision_;
+  session.first_term = term_;
   // It may expire at any moment, as when its process pauses.
-  if (!calm_ && OneIn(5)) After(UpTo(3s), [this, key] { Apply({.deleted_keys = {key}}); });
+  if (!calm_ && OneIn(5)) After(UpTo(3s), [this, key] { Expire(key); });
   while (cluster::Blocker(Changes(), change) != nullptr) co_yield 200ms;
   session.base = latest_;
 }
@@ -183,6 +216,8 @@ Actor LayoutWorld::CommitAndEnd(Session& session, cluster::Mutation mutation, bo
   for (int attempt = 0; attempt < 8 && !session.acknowledged && catalog_.contains(key); ++attempt) {
     const cluster::SnapshotPtr parent = published_ = latest_;
     const std::uint64_t parent_revision = catalog_[cluster::kRootKey].modified;
+    const std::uint64_t term = term_;
+    if (moves_files && term != session.first_term) break;
     pb::State state = parent->state;
     const Effect effect = *mutation(state);
     session.acknowledged = effect == Effect::kNone;
@@ -196,11 +231,18 @@ Actor LayoutWorld::CommitAndEnd(Session& session, cluster::Mutation mutation, bo
     co_yield elements_of(Spread(session, state, added));
     if (!session.stored) break;
     EXPECT_TRUE(cluster::ApplyHolders(added, added, state));
-    const pb::Root root = cluster::RootOf(state, added.back().files(0));
+    pb::Root root = cluster::RootOf(state, added.back().files(0));
+    root.set_catalog_term(term);
     const auto proposal = std::make_shared<cluster::Snapshot>(root, std::move(state));
     proposed_[DigestOf(root.state())] = proposal;
 
     const cluster::Transaction commit = cluster::CommitOf(root, parent_revision, session.change);
+    if (mode_ == Catalog::kGoesBack) {
+      co_yield Step();
+      const std::uint64_t before = revision_;
+      Apply(cluster::NoticeOf(commit));
+      if (revision_ == before || term_ != term) continue;
+    }
     co_yield Step();
     Apply(commit);
     After(Step(), [this, commit] { Apply(commit); });  // A repeat.

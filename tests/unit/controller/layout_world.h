@@ -19,7 +19,10 @@ using Rows = std::vector<std::uint64_t>;
 
 class LayoutWorld : public simulation::World {
  public:
-  LayoutWorld(std::uint64_t seed, std::uint32_t nodes);
+  // A catalog that goes back revives changes that have ended, but loses no commit.
+  enum class Catalog : std::uint8_t { kSound, kGoesBack, kGoesBackUnnoticed };
+
+  LayoutWorld(std::uint64_t seed, std::uint32_t nodes, Catalog catalog = Catalog::kSound);
 
   // Checks the promises throughout, and that the cluster ends up whole, at home and clean.
   void Run(Millis stormy_time);
@@ -29,13 +32,16 @@ class LayoutWorld : public simulation::World {
     bool up = true;
     std::uint64_t incarnation = 1;
     Millis full_until{};
-    std::map<Digest, std::uint64_t> tags;  // Its synced files.
-    std::set<Digest> destroyed;            // By a fault, which excuses their absence.
+    std::map<Digest, std::uint64_t> tags;          // Its synced files.
+    std::map<Digest, Millis> written;              // When each was last stored.
+    std::map<Digest, std::uint64_t> highest_tags;  // That each has ever had.
+    std::set<Digest> destroyed;                    // By a fault, which excuses their absence.
   };
 
   struct Session {
     cluster::OpenChange change;
     cluster::SnapshotPtr base;
+    std::uint64_t first_term = 0;
     bool stored = false;  // Its last Spread succeeded.
     bool acknowledged = false;
   };
@@ -46,6 +52,8 @@ class LayoutWorld : public simulation::World {
   Millis Step();
   void Send(std::uint32_t node, const std::function<void(Node&)>& arrive);
   void Apply(const cluster::Transaction& transaction);
+  void Expire(const std::string& key);
+  cluster::StoredRoot ReadRoot();
   std::vector<cluster::OpenChange> Changes();
   pb::File NewFile(Rows rows);
   int RealCopies(const pb::File& file);
@@ -68,6 +76,7 @@ class LayoutWorld : public simulation::World {
   Actor Operate();
   Actor Disturb();
 
+  const Catalog mode_;
   bool calm_ = false;
   std::vector<Node> nodes_;
   std::set<std::uint32_t> wiped_;  // Since every file last had its copies.
@@ -75,6 +84,7 @@ class LayoutWorld : public simulation::World {
 
   std::map<std::string, cluster::Entry> catalog_;
   std::uint64_t revision_ = 1;
+  std::uint64_t term_ = 0;
   std::map<Digest, cluster::SnapshotPtr> proposed_;  // By the name of the state's file.
   cluster::SnapshotPtr latest_;
   cluster::SnapshotPtr published_;

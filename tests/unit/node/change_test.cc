@@ -209,6 +209,29 @@ TEST_F(ChangeTest, AWriterThatTheCatalogBringsBackNeverCommitsDeletedFiles) {
   }
 }
 
+TEST_F(ChangeTest, AnOrderFromBeforeTheCatalogWentBackSparesWhatIsThenCommitted) {
+  std::vector<pb::CleanRequest> orders(nodes_.nodes.size());
+  const auto change = Change::Begin(cluster_, {}).value();
+  const pb::File run = files_.Put(change->id(), slice_, Bytes::Own("run")).value();
+  for (std::size_t node = 0; node < orders.size(); ++node) {
+    const pb::NodeStatus status = nodes_[node].store().Describe();
+    orders[node].set_horizon(change->id() + 1);
+    orders[node].mutable_as_of()->set_incarnation(status.incarnation());
+    orders[node].mutable_as_of()->set_writes(status.writes());
+  }
+  catalog_->RestartFrom(catalog_->Copy());
+  change
+      ->Commit([&](pb::State& state) {
+        *cluster::FindShard(state, slice_.key())->add_files() = run;
+        return Effect::kNewEpoch;
+      })
+      .value();
+  for (std::size_t node = 0; node < orders.size(); ++node) nodes_[node].store().Clean(orders[node]);
+  for (const std::uint32_t node : run.holders()) {
+    EXPECT_TRUE(nodes_[node].store().Read(DigestOf(run)));
+  }
+}
+
 TEST_F(ChangeTest, AnOutageOfTheWholeCatalogLengthensNoLease) {
   struct CutOff : cluster::Catalog {
     Result<cluster::Outcome> Apply(const cluster::Transaction& transaction) override {
