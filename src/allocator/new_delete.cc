@@ -1,5 +1,5 @@
 // With this file in a program, mimalloc serves every `new`, in the shared libraries too, and each
-// is entered in the process's account of memory.
+// is entered in the process's account of memory. It throws only if the system has no memory.
 #include <mimalloc.h>
 
 #include <cstdint>

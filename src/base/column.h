@@ -7,7 +7,8 @@
 #include <cstdint>
 #include <limits>
 #include <optional>
-#include <vector>
+
+#include "base/work_vector.h"
 
 namespace shellcube {
 
@@ -15,8 +16,8 @@ using Int128 = __int128;
 using Value = std::optional<std::int64_t>;
 
 struct Column {
-  std::vector<std::int64_t> values;  // 0 where NULL.
-  std::vector<std::uint8_t> nulls;   // 1 where NULL. Always as long as `values`.
+  WorkVector<std::int64_t> values;  // 0 where NULL.
+  WorkVector<std::uint8_t> nulls;   // 1 where NULL. Always as long as `values`.
 
   [[nodiscard]] std::size_t size() const { return values.size(); }
   [[nodiscard]] Value operator[](std::size_t row) const {

@@ -179,7 +179,7 @@ class ExactSum::Wide {
     return true;
   }
 
-  std::vector<std::int64_t> digits_;
+  WorkVector<std::int64_t> digits_;
   int first_ = 0;
   int uncarried_ = 0;
 };

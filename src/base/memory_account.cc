@@ -173,19 +173,28 @@ void Settle() {
 
 // Threads that ask at once may each be granted the same room, and giving memory back may show that
 // there is less than it seemed. So a large work looks again once its bytes are in the account.
-void Draw(std::size_t bytes) {
+Status TryDraw(std::size_t bytes) {
   least_drawn_bytes = kSizeableBytes;
   Work* const work = Work::Current();
   while (true) {
-    if (work != nullptr) work->Check(bytes);
+    if (work != nullptr) SC_TRY(work->Admit(bytes));
     Enter(work, static_cast<std::int64_t>(bytes));
     const Asker asker = AskerOf(work);
     KeepResidentWithinLimit(bytes, asker);
     if (asker == Asker::kSmall || !MemoryShares::IsTight(*work, 0) ||
         std::uncaught_exceptions() > 0)
-      return;
+      return {};
     Enter(work, -static_cast<std::int64_t>(bytes));
   }
+}
+
+void Draw(std::size_t bytes) {
+  least_drawn_bytes = kSizeableBytes;
+  if (!Work::WasRefused() && TryDraw(bytes)) return;
+  Work* const work = Work::Current();
+  Work::AwaitOverdraft(bytes);
+  Enter(work, static_cast<std::int64_t>(bytes));
+  KeepResidentWithinLimit(bytes, AskerOf(work));
 }
 
 }  // namespace shellcube::memory

@@ -1,17 +1,19 @@
 // One account of all that a process has allocated, against its member's `memory_mib`.
 //
-// src/allocator draws on it before every `new`, so no caller has to. It refuses only allocations
-// that are made inside a Work (base/work.h). A program without that allocator holds nothing as far
-// as the account knows. Thread-safety: any thread.
+// src/allocator draws on it before every `new`, so no caller has to. It never refuses one, since
+// libraries can't be unwound. It refuses only a WorkVector, inside a Work (base/work.h). A program
+// without that allocator holds nothing as far as the account knows. Thread-safety: any thread.
 #pragma once
 
 #include <cstddef>
 #include <cstdint>
 
+#include "base/error.h"
+
 namespace shellcube::memory {
 
-// An allocation of this size is a checkpoint of its Work. Smaller ones are only counted, since
-// libraries that can't be unwound make them. Filling one takes far longer than the checkpoint.
+// An allocation of this size is drawn before it is made, and smaller ones are only counted. Filling
+// one takes far longer than drawing it.
 inline constexpr std::size_t kSizeableBytes = 32 << 10;
 
 // There is none until it is set.
@@ -37,15 +39,18 @@ void GiveBack();
 inline constexpr std::uint64_t kNewThread = std::uint64_t{1} << 62;
 inline constinit thread_local std::uint64_t unsettled = kNewThread;
 
-// The smallest allocation that calls Draw. It is 0 once small ones have taken a Work well past what
-// it may have: unwinding a library is then the lesser risk.
+// The smallest allocation that is drawn. It is 0 once small ones have taken a Work well past what
+// it may have.
 inline constinit thread_local std::size_t least_drawn_bytes = kSizeableBytes;
 
 // A change in what all Works hold.
 void CountInWorks(std::int64_t bytes);
 // Tells the account, and the thread's Work.
 void Settle();
-// Before an allocation, which it enters in the account. It may wait, or unwind the thread's Work.
+// Before an allocation, which it enters in the account. It may wait, and it fails as Work::Run
+// describes, with nothing entered.
+Status TryDraw(std::size_t bytes);
+// The same for one that can't be refused. The Work's next checkpoint then stops it.
 void Draw(std::size_t bytes);
 
 // After any allocation, for what wasn't drawn, and with a negative number after freeing.

@@ -60,6 +60,8 @@ bool MemoryShares::MayHold(std::uint64_t bytes) {
   return bytes <= SmallBytes() || Fits(CeilingOfLarge(), 0);
 }
 
+bool MemoryShares::IsShort(std::uint64_t bytes) { return !Fits(CeilingOfLarge(), bytes); }
+
 bool MemoryShares::IsTight(const Work& work, std::uint64_t bytes) {
   const std::uint64_t wanted = work.memory_bytes() + bytes;
   if (wanted <= SmallBytes()) return !Fits(CeilingOfSmall(), bytes);

@@ -28,6 +28,8 @@ class MemoryShares {
   static bool MayHold(std::uint64_t bytes);
   static Error Crowded();
 
+  // Whether so much more would take the process past what large works may have.
+  static bool IsShort(std::uint64_t bytes);
   // Whether `work` must ask Grant before it allocates `bytes` more.
   static bool IsTight(const Work& work, std::uint64_t bytes);
   // Whether it has gone well past that without asking.

@@ -21,7 +21,16 @@ std::size_t BytesFor(std::size_t bits) { return (bits + 7) / 8; }
 
 }  // namespace
 
+void Packer::MakeRoomFor(std::size_t more) {
+  if (bytes_.size() + more <= bytes_.capacity()) return;
+  const std::size_t room = std::max(bytes_.size() + more, 2 * bytes_.capacity());
+  Checkpoint(room);
+  bytes_.reserve(room);
+}
+
 void Packer::Number(std::uint64_t number) {
+  constexpr std::size_t kLongestNumber = 10;
+  MakeRoomFor(kLongestNumber);
   for (; number >= 0x80; number >>= 7) bytes_.push_back(static_cast<char>(number | 0x80));
   bytes_.push_back(static_cast<char>(number));
 }
@@ -32,6 +41,7 @@ void Packer::Signed(std::int64_t number) {
 
 void Packer::Text(std::string_view text) {
   Number(text.size());
+  MakeRoomFor(text.size());
   bytes_.append(text);
 }
 
@@ -52,6 +62,7 @@ void Packer::Block(std::span<const std::int64_t> values) {
 
   BlockBuffer buffer;
   PackBits(values, base, width, buffer.data());
+  MakeRoomFor(buffer.size());
   bytes_.append(buffer.data(), BytesFor(values.size() * width));
 }
 
@@ -62,7 +73,7 @@ void Packer::Ints(std::span<const std::int64_t> values) {
 }
 
 void Packer::WideInts(std::span<const Int128> values) {
-  std::vector<std::int64_t> half(values.size());
+  WorkVector<std::int64_t> half(values.size());
   bool is_wide = false;
   for (std::size_t i = 0; i < values.size(); ++i) {
     half[i] = static_cast<std::int64_t>(values[i]);
@@ -142,9 +153,9 @@ Unpacker::Block Unpacker::NextBlock(std::size_t count) {
   return block;
 }
 
-std::vector<std::int64_t> Unpacker::Ints(std::size_t count) {
+WorkVector<std::int64_t> Unpacker::Ints(std::size_t count) {
   if (!Require(count <= max_count_)) return {};
-  std::vector<std::int64_t> values(selected_ ? selected_->size() : count);
+  WorkVector<std::int64_t> values(selected_ ? selected_->size() : count);
   std::size_t done = 0;
   BlockBuffer padded;
   for (std::size_t start = 0; start < count; start += kBlock) {
@@ -176,8 +187,8 @@ std::vector<std::int64_t> Unpacker::Ints(std::size_t count) {
   return values;
 }
 
-std::vector<std::pair<std::int64_t, std::int64_t>> Unpacker::Bounds(std::size_t count) {
-  std::vector<std::pair<std::int64_t, std::int64_t>> bounds;
+WorkVector<std::pair<std::int64_t, std::int64_t>> Unpacker::Bounds(std::size_t count) {
+  WorkVector<std::pair<std::int64_t, std::int64_t>> bounds;
   for (std::size_t start = 0; start < count; start += kBlock) {
     const Block block = NextBlock(std::min(kBlock, count - start));
     if (!ok_) return {};
@@ -189,11 +200,11 @@ std::vector<std::pair<std::int64_t, std::int64_t>> Unpacker::Bounds(std::size_t 
   return bounds;
 }
 
-std::vector<Int128> Unpacker::WideInts(std::size_t count) {
-  const std::vector<std::int64_t> low = Ints(count);
-  std::vector<Int128> values(low.begin(), low.end());
+WorkVector<Int128> Unpacker::WideInts(std::size_t count) {
+  const WorkVector<std::int64_t> low = Ints(count);
+  WorkVector<Int128> values(low.begin(), low.end());
   if (Number() != 0) {
-    const std::vector<std::int64_t> high = Ints(count);
+    const WorkVector<std::int64_t> high = Ints(count);
     for (std::size_t i = 0; i < high.size(); ++i) {
       values[i] = (Int128{high[i]} << 64) | static_cast<std::uint64_t>(low[i]);
     }
@@ -202,11 +213,11 @@ std::vector<Int128> Unpacker::WideInts(std::size_t count) {
   return values;
 }
 
-std::vector<std::uint8_t> Unpacker::Flags(std::size_t count) {
+WorkVector<std::uint8_t> Unpacker::Flags(std::size_t count) {
   const bool any = Number() != 0;
   const std::string_view bits = Take(any ? BytesFor(count) : 0);
   if (!Require(count <= max_count_)) return {};
-  std::vector<std::uint8_t> flags(selected_ ? selected_->size() : count);
+  WorkVector<std::uint8_t> flags(selected_ ? selected_->size() : count);
   if (!any) return flags;
   const auto at = [in = bits.data()](std::size_t i) -> std::uint8_t {
     return (static_cast<std::uint8_t>(in[i / 8]) >> (i % 8)) & 1U;

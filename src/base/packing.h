@@ -12,9 +12,9 @@
 #include <string>
 #include <string_view>
 #include <utility>
-#include <vector>
 
 #include "base/column.h"
+#include "base/work_vector.h"
 
 namespace shellcube {
 
@@ -37,6 +37,7 @@ class Packer {
 
  private:
   void Block(std::span<const std::int64_t> values);
+  void MakeRoomFor(std::size_t more);  // A checkpoint, if it grows.
 
   std::string bytes_;
 };
@@ -50,16 +51,16 @@ class Unpacker {
   std::uint64_t Number();
   std::int64_t Signed();
   std::string_view Text();
-  std::vector<std::int64_t> Ints(std::size_t count);
-  std::vector<Int128> WideInts(std::size_t count);
-  std::vector<std::uint8_t> Flags(std::size_t count);
+  WorkVector<std::int64_t> Ints(std::size_t count);
+  WorkVector<Int128> WideInts(std::size_t count);
+  WorkVector<std::uint8_t> Flags(std::size_t count);
   Column Values(std::size_t count);
 
   // From now on, each array gives only its elements at these positions, and skips the others.
   // Requires: they ascend, are below every later `count`, and outlive this.
   void Select(std::span<const std::uint32_t> positions) { selected_ = positions; }
   // Passes over Ints, and gives a least and a greatest value that each block could hold.
-  std::vector<std::pair<std::int64_t, std::int64_t>> Bounds(std::size_t count);
+  WorkVector<std::pair<std::int64_t, std::int64_t>> Bounds(std::size_t count);
 
   // Fails unless `condition` holds, and returns ok().
   bool Require(bool condition);

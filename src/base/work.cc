@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <ctime>
 #include <exception>
+#include <semaphore>
 
 #include "base/cpu_shares.h"
 #include "base/memory_account.h"
@@ -20,14 +21,21 @@ constexpr auto kStint = 1ms;
 // A shorter stay in a work is timed by the wall clock, which needs no system call. The thread can
 // hardly have waited for a core in it.
 constexpr auto kShortStay = 200us;
+// The thread that has the overdraft may need a lock that a waiting one holds.
+constexpr auto kLongestWaitForOverdraft = 2s;
+
+std::binary_semaphore overdraft(1);
 
 // The thread's present stay in its work.
 struct Stint {
   Clock::time_point began;
   Clock::time_point looked;  // When a checkpoint last read the clock.
   int looks_to_skip = 0;
-  bool has_turn = false;          // Of heavy work.
-  bool is_ordinary = false;       // CpuShares counts it as running ordinary work.
+  bool has_turn = false;     // Of heavy work.
+  bool is_ordinary = false;  // CpuShares counts it as running ordinary work.
+  bool was_refused = false;  // This and the next two are since its last checkpoint.
+  bool awaited_overdraft = false;
+  bool has_overdraft = false;
   Clock::duration cpu_counted{};  // The thread's CPU time that works have been charged or spared.
 };
 constinit thread_local Stint stint;
@@ -40,6 +48,11 @@ bool HasStintEnded() {
   const Clock::time_point now = Clock::now();
   stint.looks_to_skip = now - std::exchange(stint.looked, now) < kSoon ? kSkipped : 0;
   return now - stint.began >= kStint;
+}
+
+void EndOverdraft() {
+  stint.was_refused = stint.awaited_overdraft = false;
+  if (std::exchange(stint.has_overdraft, false)) overdraft.release();
 }
 
 // No more than the thread can have used since the stint began.
@@ -68,6 +81,7 @@ void Work::Switch(Work* to) {
   current_ = nullptr;
   const Clock::time_point now = Clock::now();
   if (from != nullptr) from->EndStint(now);
+  EndOverdraft();
   if (std::exchange(stint.has_turn, false)) CpuShares::OfProcess().EndTurn();
   if (std::exchange(stint.is_ordinary, false)) CpuShares::OfProcess().LeaveOrdinary(now);
   stint.began = now;
@@ -140,11 +154,28 @@ void Work::AwaitTurn() {
 }
 
 void Work::Check(std::size_t bytes) {
+  if (Status admitted = Admit(bytes); !admitted) throw Stopped(std::move(admitted).error());
+}
+
+void Work::AwaitOverdraft(std::size_t bytes) {
+  stint.was_refused = true;
+  if (!MemoryShares::IsShort(bytes) || std::exchange(stint.awaited_overdraft, true)) return;
+  stint.has_overdraft = overdraft.try_acquire_for(kLongestWaitForOverdraft);
+}
+
+bool Work::WasRefused() { return stint.was_refused; }
+
+Status Work::Admit(std::size_t bytes) {
+  if (stint.was_refused) [[unlikely]] {
+    // It keeps the overdraft while it unwinds.
+    if (is_stopped_ && std::uncaught_exceptions() == 0) return status();
+    if (!MemoryShares::IsTight(*this, bytes)) EndOverdraft();
+  }
   const bool is_due =
       HasStintEnded() ||
       (is_heavy_ ? !stint.has_turn : Clock::duration(cpu_) > allowed_so_far_.load());
   const bool is_tight = MemoryShares::IsTight(*this, bytes);
-  if ((!is_due && !is_tight && !is_stopped_) || std::uncaught_exceptions() > 0) return;
+  if ((!is_due && !is_tight && !is_stopped_) || std::uncaught_exceptions() > 0) return {};
 
   // What follows may allocate, and must not come back here.
   current_ = nullptr;
@@ -158,7 +189,7 @@ void Work::Check(std::size_t bytes) {
       Record();
       if (hooks_.on_heavy) hooks_.on_heavy();
     }
-    if (is_heavy_) AwaitTurn();
+    if (is_heavy_ && !stint.has_overdraft) AwaitTurn();
     if (hooks_.is_cancelled && hooks_.is_cancelled()) Cancel();
   }
   Status outcome = status();
@@ -166,7 +197,8 @@ void Work::Check(std::size_t bytes) {
     outcome = MemoryShares::OfProcess().Grant(*this, bytes);
   }
   current_ = this;
-  if (!outcome) throw Stopped(std::move(outcome).error());
+  if (outcome) EndOverdraft();
+  return outcome;
 }
 
 bool MakeRoom(std::uint64_t bytes) { return MemoryShares::OfProcess().MakeRoom(bytes); }

@@ -1,9 +1,10 @@
 // What one process does for one statement. It is charged for the memory and the CPU time of the
 // threads that run inside it, and it can be paused or stopped in any stage: docs/fairness.md.
 //
-// Both happen at checkpoints: each sizeable allocation, and each call of Checkpoint. Stopping
-// unwinds the stack as far as Work::Run or Attempt, which return the error. So code inside a Work
-// owns what it allocates, and changes what it shares with others only inside a Work::Outside.
+// Both happen at checkpoints: each call of Checkpoint, and each sizeable allocation of a
+// WorkVector. Stopping unwinds the stack as far as Work::Run or Attempt, which return the error. So
+// code inside a Work owns what it allocates, and changes what it shares with others only inside a
+// Work::Outside. Any other sizeable allocation may pause it, and never stops it.
 #pragma once
 
 #include <algorithm>
@@ -101,6 +102,13 @@ class Work {
 
   // A checkpoint, before allocating so much. Requires: the thread is inside the work.
   void Check(std::size_t bytes);
+  // The same, but it returns what that would throw.
+  Status Admit(std::size_t bytes);
+  // Before allocating what Admit refused. Where memory is short, the threads that do so go on to
+  // their checkpoints one at a time, so that the account's spare quarter is enough.
+  static void AwaitOverdraft(std::size_t bytes);
+  // Whether the thread has called that since its last checkpoint. Asking again would only wait.
+  [[nodiscard]] static bool WasRefused();
   void CountMemory(std::int64_t bytes);
   // For time that other threads will spend on it, such as in sending its answer.
   void CountCpu(Clock::duration time);
@@ -131,10 +139,11 @@ class Work {
   Error why_stopped_;
 };
 
-// Call it about once a millisecond in a long loop that allocates nothing sizeable. It takes about
-// 25 ns, and does nothing outside a Work.
-inline void Checkpoint() {
-  if (Work* work = Work::Current()) work->Check(0);
+// Call it about once a millisecond in a long loop that grows no WorkVector. It takes about 25 ns,
+// and does nothing outside a Work.
+// Before a library allocates much, say how much.
+inline void Checkpoint(std::size_t coming_bytes = 0) {
+  if (Work* work = Work::Current()) work->Check(coming_bytes);
 }
 
 // For a loop whose turns take microseconds at most. It takes about 1 ns.

@@ -100,7 +100,7 @@ class Selection {
       }
     }
     if (!std::ranges::contains(is_skipped, true)) return;
-    std::vector<std::uint32_t>& rows = rows_.emplace();
+    WorkVector<std::uint32_t>& rows = rows_.emplace();
     rows.reserve(kPackedBlock * std::ranges::count(is_skipped, false));
     for (std::size_t first = 0; first < reader_.cells(); first += kPackedBlock) {
       if (is_skipped[first / kPackedBlock]) continue;
@@ -135,8 +135,8 @@ class Selection {
   }
 
   CuboidReader reader_;
-  std::map<std::uint32_t, Column> keys_;            // Of the cells that pass so far, by column id.
-  std::optional<std::vector<std::uint32_t>> rows_;  // Unless all pass.
+  std::map<std::uint32_t, Column> keys_;           // Of the cells that pass so far, by column id.
+  std::optional<WorkVector<std::uint32_t>> rows_;  // Unless all pass.
 };
 
 // One row for each cell that passes the filter. They are not yet grouped.

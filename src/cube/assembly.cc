@@ -221,7 +221,7 @@ std::optional<Assembly> Assembler::WithEdges(const pb::Cuboid& cuboid, const pb:
     if (!census) continue;
 
     struct Part {
-      std::vector<std::int64_t> labels;
+      WorkVector<std::int64_t> labels;
       bool has_null = false;
       double facts = 0;
     } whole, edges;

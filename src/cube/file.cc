@@ -77,7 +77,7 @@ Result<Column> CuboidReader::Key(std::uint32_t column, Cells cells) const {
   return values;
 }
 
-std::vector<std::pair<std::int64_t, std::int64_t>> CuboidReader::KeyBounds(
+WorkVector<std::pair<std::int64_t, std::int64_t>> CuboidReader::KeyBounds(
     std::uint32_t column) const {
   return KeyColumn(column).Bounds(cells());
 }

@@ -13,6 +13,7 @@
 #include "base/bytes.h"
 #include "base/error.h"
 #include "base/packing.h"
+#include "base/work_vector.h"
 #include "cube/state_id.h"
 #include "proto/cube_file.pb.h"
 #include "query/aggregate/states.h"
@@ -40,7 +41,7 @@ class CuboidReader {
   [[nodiscard]] Result<Column> Key(std::uint32_t column, Cells cells = {}) const;
   [[nodiscard]] Result<query::States> State(StateId id, Cells cells = {}) const;
   // As Unpacker::Bounds. NULL counts as 0.
-  [[nodiscard]] std::vector<std::pair<std::int64_t, std::int64_t>> KeyBounds(
+  [[nodiscard]] WorkVector<std::pair<std::int64_t, std::int64_t>> KeyBounds(
       std::uint32_t column) const;
 
  private:

@@ -59,7 +59,7 @@ Result<GroupTable> Scan(const pb::Cuboid& request,
 
 // Equal labels of the first levels come together, so they pack into few bits, and a filter on them
 // passes over whole blocks.
-void SortCells(const GroupTable& table, std::vector<std::uint32_t>& rows) {
+void SortCells(const GroupTable& table, WorkVector<std::uint32_t>& rows) {
   std::vector<std::pair<std::uint64_t, std::uint32_t>> codes;
   codes.reserve(rows.size());
   for (const std::uint32_t row : rows) codes.emplace_back(0, row);
@@ -81,7 +81,7 @@ void SortCells(const GroupTable& table, std::vector<std::uint32_t>& rows) {
 }
 
 void Settle(std::span<const StateId> states, GroupTable& table) {
-  std::vector<std::uint32_t> rows = ClearEmptied(states, table);
+  WorkVector<std::uint32_t> rows = ClearEmptied(states, table);
   SortCells(table, rows);
   table = Gather(table, rows);
 }

@@ -110,7 +110,7 @@ Measures::Measures(const fragment::Facts& facts) : rows_(facts.rows) {
 }
 
 void Measures::SplitIntegers(Measure& measure) {
-  const std::vector<std::int64_t>& values = measure.facts->column.values;
+  const WorkVector<std::int64_t>& values = measure.facts->column.values;
   if (std::ranges::all_of(values, [](auto v) { return v >= -kLimbMask && v <= kLimbMask; })) return;
   for (const std::int64_t value : values) {
     measure.low.push_back(value & kLimbMask);
@@ -119,7 +119,7 @@ void Measures::SplitIntegers(Measure& measure) {
 }
 
 void Measures::SplitDoubles(Measure& measure) {
-  const std::vector<std::int64_t>& values = measure.facts->column.values;
+  const WorkVector<std::int64_t>& values = measure.facts->column.values;
   measure.exponent = ChooseExponent(values);
   measure.low.resize(values.size());
   measure.high.resize(values.size());
@@ -140,7 +140,7 @@ void Measures::SplitDoubles(Measure& measure) {
 
 void Measures::Transpose(std::size_t first_row, std::span<Line> records) const {
   const std::size_t rows = records.size() / shape_.lines();
-  const auto copy = [&](const std::vector<std::int64_t>& values, std::size_t lane) {
+  const auto copy = [&](const WorkVector<std::int64_t>& values, std::size_t lane) {
     const LaneOf to(records, shape_, lane);
     const std::int64_t* from = values.data() + first_row;
     for (std::size_t i = 0; i < rows; ++i) to[i] = from[i];

@@ -6,6 +6,7 @@
 #include <span>
 #include <vector>
 
+#include "base/work_vector.h"
 #include "cube/cell_finder.h"
 #include "cube/file.h"
 #include "cube/lanes.h"
@@ -37,10 +38,10 @@ class Measures {
     const fragment::MeasureFacts* facts = nullptr;
     // Unless the values are small enough to be summed as they are, each is held here as
     // (high * 2^kLimbBits + low) * 2^exponent, and takes two lanes.
-    std::vector<std::int64_t> low;
-    std::vector<std::int64_t> high;
+    WorkVector<std::int64_t> low;
+    WorkVector<std::int64_t> high;
     int exponent = 0;
-    std::vector<std::uint32_t> outliers;  // Rows with doubles that the limbs can't hold.
+    WorkVector<std::uint32_t> outliers;  // Rows with doubles that the limbs can't hold.
     std::size_t sum_lane = 0;
   };
 
@@ -54,7 +55,7 @@ class Measures {
   std::vector<Measure> measures_;
   std::vector<StateId> states_ = {kRowCount};
   // For each of the first lanes, the rows' values. A lane holds several counts.
-  std::vector<std::vector<std::int64_t>> counts_;
+  std::vector<WorkVector<std::int64_t>> counts_;
   RecordShape shape_;
 };
 

@@ -79,15 +79,15 @@ void ClearEmptySums(const Column& counts, query::States& sums) {
   }
 }
 
-std::vector<std::uint32_t> Occupied(const Column& counts) {
-  std::vector<std::uint32_t> rows;
+WorkVector<std::uint32_t> Occupied(const Column& counts) {
+  WorkVector<std::uint32_t> rows;
   for (std::uint32_t row = 0; row < counts.size(); ++row) {
     if (counts.values[row] != 0) rows.push_back(row);
   }
   return rows;
 }
 
-std::vector<std::uint32_t> ClearEmptied(std::span<const StateId> states, query::GroupTable& table) {
+WorkVector<std::uint32_t> ClearEmptied(std::span<const StateId> states, query::GroupTable& table) {
   const auto counts_of = [&](std::uint32_t column) -> const Column* {
     const auto found = std::ranges::find(states, StateId{.column = column});
     return found == states.end() ? nullptr : &table.aggregates[found - states.begin()].column;

@@ -5,6 +5,7 @@
 // no later merge or roll-up can hide. A request that meets such a value is scanned instead.
 #pragma once
 
+#include "base/work_vector.h"
 #include "cube/state_id.h"
 #include "query/aggregate/states.h"
 #include "query/merge/partial.h"
@@ -25,11 +26,11 @@ bool HasLostExtreme(query::StateKind kind, const query::States& states);
 void ClearEmptySums(const Column& counts, query::States& sums);
 
 // The rows whose count isn't 0.
-std::vector<std::uint32_t> Occupied(const Column& counts);
+WorkVector<std::uint32_t> Occupied(const Column& counts);
 
 // Does the first for a cuboid's states, and gives the rows that still have facts.
 // Requires: the states have kRowCount, and the count of each sum.
-std::vector<std::uint32_t> ClearEmptied(std::span<const StateId> states, query::GroupTable& table);
+WorkVector<std::uint32_t> ClearEmptied(std::span<const StateId> states, query::GroupTable& table);
 
 query::GroupTable Gather(const query::GroupTable& table, std::span<const std::uint32_t> rows);
 

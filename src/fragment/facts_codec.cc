@@ -223,7 +223,7 @@ class ColumnDecoder {
   Status ReadEntities(std::vector<std::int64_t>& entities) {
     Column column;
     SC_TRY(ForEachChunk([&](std::size_t rows, Unpacker& in) { Append(rows, in, column); }));
-    entities = std::move(column.values);
+    entities.assign(column.values.begin(), column.values.end());
     return {};
   }
 

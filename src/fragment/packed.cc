@@ -285,7 +285,7 @@ std::int64_t UnusedValue(const Column& column) {
     high = std::max(high, column.values[row] | (std::int64_t{column.nulls[row]} << 63));
   }
   if (high < std::numeric_limits<std::int64_t>::max()) return high + 1;
-  std::vector<std::int64_t> sorted = column.values;
+  auto sorted = column.values;
   std::ranges::sort(sorted);
   while (std::ranges::binary_search(sorted, high)) --high;
   return high;

@@ -139,7 +139,7 @@ void FillGaps(const std::vector<Word>& present, std::size_t rows,
 
 StoredMeasure StoreMeasure(const MeasureFacts& measure) {
   const std::size_t rows = measure.column.size();
-  StoredMeasure stored{.values = measure.column.values,
+  StoredMeasure stored{.values = {measure.column.values.begin(), measure.column.values.end()},
                        .present = std::vector<Word>(WordsFor(rows))};
   std::size_t count = 0;
   for (std::size_t row = 0; row < rows; ++row) {

@@ -46,12 +46,12 @@ Status AddMembers(const pb::Policy& policy, const TableView& table, Expr& all) {
 }
 
 // Those that `source` lists, as `table` numbers them.
-std::vector<std::int64_t> Entities(const query::AnswerTable& listed, const TableView& source,
-                                   const TableView& table) {
+WorkVector<std::int64_t> Entities(const query::AnswerTable& listed, const TableView& source,
+                                  const TableView& table) {
   const bool is_text = table.table->schema().entity().type() == pb::TYPE_TEXT;
   const auto& theirs = source.dictionary->dictionary.column(kEntityColumn);
   const auto& ours = table.dictionary->dictionary.column(kEntityColumn);
-  std::vector<std::int64_t> entities;
+  WorkVector<std::int64_t> entities;
   for (std::size_t row = 0; row < listed.rows; ++row) {
     Value entity = listed.keys.front()[row];
     if (entity && is_text) entity = ours.Find(theirs.Label(*entity));

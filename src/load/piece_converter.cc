@@ -61,13 +61,13 @@ class PieceConverter {
                                  .column = SC_TRY(ValuesByRow(measure, cells))});
     }
     SC_TRY(NumberNewLabels(entities));
-    facts_.entities = std::move(entities.values);
+    facts_.entities.assign(entities.values.begin(), entities.values.end());
     if (rules_.survey != nullptr) rules_.survey->totals.Read(source_, facts_, piece_);
     if (schema_.has_entity()) SC_TRY(KeepRowsWithEntities(entities.nulls));
     facts_.measures.push_back(
         {.id = kBatchColumn,
-         .column = {.values = std::vector<std::int64_t>(facts_.rows, rules_.batch),
-                    .nulls = std::vector<std::uint8_t>(facts_.rows)}});
+         .column = {.values = WorkVector<std::int64_t>(facts_.rows, rules_.batch),
+                    .nulls = WorkVector<std::uint8_t>(facts_.rows)}});
     return Converted{.facts = std::move(facts_), .skipped_rows = skipped_.size()};
   }
 
@@ -125,8 +125,8 @@ class PieceConverter {
   // The value of each entry that `codes` uses. The other entries aren't even checked.
   Result<Column> ValuesByCode(const pb::ColumnSchema& column, const Cells& cells,
                               std::ranges::range auto&& codes) {
-    Column values{.values = std::vector<std::int64_t>(cells.entries.size()),
-                  .nulls = std::vector<std::uint8_t>(cells.entries.size(), 1)};
+    Column values{.values = WorkVector<std::int64_t>(cells.entries.size()),
+                  .nulls = WorkVector<std::uint8_t>(cells.entries.size(), 1)};
     for (const std::uint32_t code : codes) values.nulls[code] = 0;
     values.nulls[Cells::kNull] = 1;
     std::vector<std::uint32_t> used;

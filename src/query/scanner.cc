@@ -140,9 +140,9 @@ class Scanner::Impl {
 
   // Most of a sample's groups have one row, and their keys are never looked up.
   void KeepLargest(GroupTable& table) const {
-    const std::vector<std::int64_t>& counts = table.aggregates[0].column.values;
+    const WorkVector<std::int64_t>& counts = table.aggregates[0].column.values;
     const std::size_t repeated = std::ranges::count_if(counts, [](auto rows) { return rows > 1; });
-    const std::vector<std::uint32_t> largest =
+    const WorkVector<std::uint32_t> largest =
         RowsWithMost(counts, std::min<std::size_t>(repeated, cuboid_.sample().most_groups()));
     table.rows = largest.size();
     table.keys = grouper_.Keys(0, largest);
@@ -291,7 +291,7 @@ void Scanner::Regroup() {
 Status Scanner::ScanBestEntities(const scan::EntityTopPlan& top, scan::Entities& entities,
                                  const std::atomic<bool>& cancelled, ScanStats& stats) {
   constexpr double kInfinity = std::numeric_limits<double>::infinity();
-  const std::vector<double> bounds = SC_TRY(top.BoundsOf(entities, cancelled, stats));
+  const WorkVector<double> bounds = SC_TRY(top.BoundsOf(entities, cancelled, stats));
   Column& chosen = entities.aggregates.emplace_back();
   chosen.resize(bounds.size());
   const auto scan_between = [&](double least, std::optional<double> too_much) {
@@ -302,8 +302,8 @@ Status Scanner::ScanBestEntities(const scan::EntityTopPlan& top, scan::Entities&
     return std::ranges::contains(chosen.values, 1) ? ScanRows(entities, cancelled, stats)
                                                    : Status();
   };
-  std::vector<double> best(
-      std::min<std::uint64_t>(plan_->outputs.top().limit(), bounds.size() - 1) + 1);
+  WorkVector<double> best(std::min<std::uint64_t>(plan_->outputs.top().limit(), bounds.size() - 1) +
+                          1);
   std::ranges::partial_sort_copy(bounds, best, std::greater());
   SC_TRY(scan_between(best.back(), std::nullopt));
   return scan_between(-kInfinity, best.back());

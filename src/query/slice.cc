@@ -52,7 +52,7 @@ Result<std::shared_ptr<const Slice>> Slice::Open(
     part.ids = segments->ids;
     part.id_positions = segments->entities;
     constexpr std::uint32_t kUnknown = ~0U;
-    std::vector<std::uint32_t> known(segments->ids.count, kUnknown);
+    WorkVector<std::uint32_t> known(segments->ids.count, kUnknown);
     const bool is_last = slice->parts_.size() == runs.size();  // None will look its entities up.
     part.low_halves.resize(64 * fragment::WordsFor(segments->entities.count));
     for (std::size_t segment = 0; segment < segments->entities.count; ++segment) {
@@ -79,13 +79,13 @@ Result<std::shared_ptr<const Slice>> Slice::Open(
 }
 
 std::unique_ptr<const Slice> Slice::OfComputed(SliceId id, Column entities,
-                                               std::vector<std::uint32_t> starts,
+                                               WorkVector<std::uint32_t> starts,
                                                std::vector<fragment::MeasureView> measures) {
   SC_CHECK(entities.size() <= 1 << 16);
   auto slice = std::make_unique<Slice>();
   slice->id_ = id;
   slice->rows_ = starts.back();
-  std::vector<fragment::Word> firsts(fragment::WordsFor(slice->rows_));
+  WorkVector<fragment::Word> firsts(fragment::WordsFor(slice->rows_));
   for (const std::uint32_t row : std::span(starts).first(entities.size())) {
     fragment::SetBit(firsts.data(), row);
   }

@@ -9,6 +9,7 @@
 
 #include "base/column.h"
 #include "base/error.h"
+#include "base/work_vector.h"
 #include "fragment/run.h"
 
 namespace shellcube::query {
@@ -28,8 +29,8 @@ class Slice {
     fragment::PackedInts id_positions;         // Of each segment, in that list.
     // The number of each segment's entity, in halves, padded to a multiple of 64. Few slices need
     // the high halves, and the others have none.
-    std::vector<std::uint16_t> low_halves;
-    std::vector<std::uint16_t> high_halves;
+    WorkVector<std::uint16_t> low_halves;
+    WorkVector<std::uint16_t> high_halves;
 
     [[nodiscard]] std::uint32_t EntityOf(std::size_t segment) const {
       return low_halves[segment] | (high_halves.empty() ? 0U : high_halves[segment] << 16U);
@@ -44,7 +45,7 @@ class Slice {
   // Rows that steps have computed, as one fragment of measures whose ids begin at kFirstUserColumn.
   // `starts` is as entity_starts. Requires: each entity has a row, and they are at most 2^16.
   static std::unique_ptr<const Slice> OfComputed(SliceId id, Column entities,
-                                                 std::vector<std::uint32_t> starts,
+                                                 WorkVector<std::uint32_t> starts,
                                                  std::vector<fragment::MeasureView> measures);
 
   [[nodiscard]] std::span<const std::uint32_t> FragmentEnds(const Part& part) const {
@@ -69,7 +70,7 @@ class Slice {
   std::size_t rows_ = 0;
   std::vector<Part> parts_;
   Column entities_;
-  std::vector<std::uint32_t> entity_starts_{0};
+  WorkVector<std::uint32_t> entity_starts_{0};
   std::shared_ptr<cells::Store> cell_store_;
   std::vector<fragment::MeasureView> computed_;
   std::optional<fragment::RankedCopy> computed_starts_;

@@ -89,9 +89,13 @@ AskerPtr AskerOf(std::shared_ptr<net::Call> call, query::Lowered share) {
 }
 
 Result<pb::Cuboid> ParseCuboid(const Bytes& bytes) {
+  Checkpoint(bytes.view.size());
   pb::Cuboid cuboid;
-  if (cuboid.ParseFromString(bytes.view)) return cuboid;
-  return Fail(code::kProtocol, "the request's cuboid is malformed");
+  if (!cuboid.ParseFromString(bytes.view)) {
+    return Fail(code::kProtocol, "the request's cuboid is malformed");
+  }
+  Checkpoint();
+  return cuboid;
 }
 
 void Decline(net::Call& call, const Result<pb::ScanReply>& why) {

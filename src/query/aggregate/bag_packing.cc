@@ -20,7 +20,7 @@ void PackSorted(const ValueBag& bag, Packer& out) {
   out.Number(bag.values.size());
   if (bag.values.empty()) return;
   out.Signed(bag.values[0]);
-  std::vector<std::int64_t> steps(bag.values.size() - 1);
+  WorkVector<std::int64_t> steps(bag.values.size() - 1);
   std::transform(bag.values.begin() + 1, bag.values.end(), bag.values.begin(), steps.begin(), Step);
   out.Ints(steps);
   out.Ints(bag.counts);
@@ -30,7 +30,7 @@ void UnpackSorted(ValueBag& bag, Unpacker& in) {
   const std::size_t size = in.Number();
   if (size == 0) return;
   const std::int64_t first = in.Signed();
-  const std::vector<std::int64_t> steps = in.Ints(size - 1);
+  const WorkVector<std::int64_t> steps = in.Ints(size - 1);
   bag.counts = in.Ints(size);
   if (!in.ok()) return;
   bag.values.resize(size, first);
@@ -71,8 +71,8 @@ void PackBags(std::span<const ValueBag> bags, Packer& out) {
   for (const ValueBag& bag : bags) PackBag(bag, out);
 }
 
-std::vector<ValueBag> UnpackBags(std::size_t count, Unpacker& in) {
-  std::vector<ValueBag> bags;
+WorkVector<ValueBag> UnpackBags(std::size_t count, Unpacker& in) {
+  WorkVector<ValueBag> bags;
   while (bags.size() < count && in.ok()) bags.push_back(UnpackBag(in));
   return bags;
 }

@@ -88,9 +88,9 @@ Window WindowFor(const ValueBag& sample, Bins bins, double fraction, double marg
 
 // Joins the windows that touch. The least value is never in one, as no edge can be below it, but
 // a gap of one value hides nothing.
-std::vector<std::int64_t> EdgesOf(std::vector<Window>& windows) {
+WorkVector<std::int64_t> EdgesOf(std::vector<Window>& windows) {
   std::ranges::sort(windows, {}, &Window::low);
-  std::vector<std::int64_t> edges;
+  WorkVector<std::int64_t> edges;
   for (const Window& window : windows) {
     const std::int64_t before = std::max(window.low, Limits::min() + 1) - 1;
     if (edges.empty() || before > edges.back()) {
@@ -104,8 +104,8 @@ std::vector<std::int64_t> EdgesOf(std::vector<Window>& windows) {
 
 }  // namespace
 
-std::vector<std::uint64_t> HashGroups(std::span<const Column> keys, std::size_t rows) {
-  std::vector<std::uint64_t> hashes(rows);
+WorkVector<std::uint64_t> HashGroups(std::span<const Column> keys, std::size_t rows) {
+  WorkVector<std::uint64_t> hashes(rows);
   for (const Column& key : keys) {
     for (std::size_t row = 0; row < rows; ++row) {
       hashes[row] = Mix(Mix(hashes[row] + 1 + key.nulls[row]) + key[row].value_or(0));
@@ -114,15 +114,15 @@ std::vector<std::uint64_t> HashGroups(std::span<const Column> keys, std::size_t 
   return hashes;
 }
 
-Guesser::Guesser(std::span<const Column> keys, Bins bins, std::vector<ValueBag> first_half,
-                 std::vector<ValueBag> second_half, std::span<const WantedRanks> wanted)
+Guesser::Guesser(std::span<const Column> keys, Bins bins, WorkVector<ValueBag> first_half,
+                 WorkVector<ValueBag> second_half, std::span<const WantedRanks> wanted)
     : bins_(bins), hashes_(HashGroups(keys, first_half.size())), finest_(std::move(first_half)) {
   Straying straying;
   for (auto [whole, half] : std::views::zip(finest_, second_half)) {
     whole.Add(half);
     if (!straying.is_known()) straying.Compare(half, whole);
   }
-  std::vector<std::int64_t> totals;
+  WorkVector<std::int64_t> totals;
   for (ValueBag& bag : finest_) {
     if (totals.emplace_back(bag.total()) < kFewestSampled) continue;
     listed_.push_back(totals.size() - 1);
@@ -185,7 +185,7 @@ pb::Guide Guesser::MakeGuide(double caution) const {
       }
       windows.insert(windows.end(), own.begin(), own.end());
     }
-    const std::vector<std::int64_t> edges = EdgesOf(windows);
+    const WorkVector<std::int64_t> edges = EdgesOf(windows);
     if (edges.size() > kMostGroupEdges ||
         (edges[0] == Limits::min() && edges[1] == Limits::max())) {
       continue;

@@ -25,17 +25,17 @@ void FoldExtreme(const std::int64_t* from, const std::uint8_t* from_nulls,
 }
 
 template <class T, class Add>
-void FoldEach(const std::vector<T>& from, std::size_t first, std::span<const std::uint32_t> ids,
-              std::vector<T>& into, Add add) {
+void FoldEach(const WorkVector<T>& from, std::size_t first, std::span<const std::uint32_t> ids,
+              WorkVector<T>& into, Add add) {
   const T* in = from.data() + first;
   T* out = into.data();
   InStretches(ids.size(), [&](std::size_t row) { add(out[ids[row]], in[row]); });
 }
 
 void PackExact(std::span<const ExactSum> sums, Packer& out) {
-  std::vector<Int128> mantissas(sums.size());
-  std::vector<std::int64_t> exponents(sums.size());
-  std::vector<std::uint8_t> has_tail(sums.size());
+  WorkVector<Int128> mantissas(sums.size());
+  WorkVector<std::int64_t> exponents(sums.size());
+  WorkVector<std::uint8_t> has_tail(sums.size());
   int exponent = 0;
   for (std::size_t row = 0; row < sums.size(); ++row) {
     const ExactSum::Scaled head = sums[row].head();
@@ -53,12 +53,12 @@ void PackExact(std::span<const ExactSum> sums, Packer& out) {
   }
 }
 
-std::vector<ExactSum> UnpackExact(std::size_t rows, Unpacker& in) {
-  const std::vector<Int128> mantissas = in.WideInts(rows);
-  const std::vector<std::int64_t> exponents = in.Ints(rows);
-  const std::vector<std::uint8_t> has_tail = in.Flags(rows);
+WorkVector<ExactSum> UnpackExact(std::size_t rows, Unpacker& in) {
+  const WorkVector<Int128> mantissas = in.WideInts(rows);
+  const WorkVector<std::int64_t> exponents = in.Ints(rows);
+  const WorkVector<std::uint8_t> has_tail = in.Flags(rows);
   if (!in.ok()) return {};
-  std::vector<ExactSum> sums(mantissas.size());
+  WorkVector<ExactSum> sums(mantissas.size());
   for (std::size_t row = 0; row < sums.size(); ++row) {
     if (exponents[row] < -ExactSum::kMaxExponent || exponents[row] > ExactSum::kMaxExponent ||
         (has_tail[row] != 0 && !sums[row].AddTail(in.Text()))) {

@@ -34,7 +34,7 @@ HWY_INLINE Word CellsWith(const std::uint8_t* cells, std::uint8_t bits) {
   return word;
 }
 
-void AddCells(const Tally& from, std::uint8_t* into, std::vector<std::int64_t>& carried) {
+void AddCells(const Tally& from, std::uint8_t* into, WorkVector<std::int64_t>& carried) {
   const std::uint8_t* cells = from.bytes.data();
   for (std::size_t at = 0, end = from.bytes.size(); at < end; at += kCellLanes) {
     const auto more = hn::LoadU(kCells, cells + at);
@@ -143,7 +143,7 @@ void Tally::Cover(std::int64_t low, std::int64_t high) {
   *this = std::move(wider);
 }
 
-void Tally::Add(std::span<const std::int64_t> integers, std::vector<std::int64_t>& carried) {
+void Tally::Add(std::span<const std::int64_t> integers, WorkVector<std::int64_t>& carried) {
   std::uint8_t* own = bytes.data();
   for (const std::uint64_t base = first; const std::int64_t integer : integers) {
     const std::uint64_t at = integer - base;
@@ -155,7 +155,7 @@ void Tally::Add(std::span<const std::int64_t> integers, std::vector<std::int64_t
   }
 }
 
-void Tally::Add(const Tally& other, std::vector<std::int64_t>& carried) {
+void Tally::Add(const Tally& other, WorkVector<std::int64_t>& carried) {
   HWY_DYNAMIC_DISPATCH(AddCells)(other, &bytes[PlaceOf(other.first) / cells_in_a_byte()], carried);
 }
 

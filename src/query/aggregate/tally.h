@@ -8,9 +8,9 @@
 #include <cstddef>
 #include <cstdint>
 #include <span>
-#include <vector>
 
 #include "base/packing.h"
+#include "base/work_vector.h"
 
 namespace shellcube::query {
 
@@ -32,8 +32,8 @@ struct Tally {
   void Cover(std::int64_t low, std::int64_t high);
   // Each adds to `carried` the integers whose cells carried.
   // Requires: it covers the integers, and the other tally has the same kind of cells.
-  void Add(std::span<const std::int64_t> integers, std::vector<std::int64_t>& carried);
-  void Add(const Tally& other, std::vector<std::int64_t>& carried);
+  void Add(std::span<const std::int64_t> integers, WorkVector<std::int64_t>& carried);
+  void Add(const Tally& other, WorkVector<std::int64_t>& carried);
   // Empties the integer's cell, if it has one, and returns what that held.
   std::int64_t Take(std::int64_t integer);
 
@@ -44,8 +44,8 @@ struct Tally {
   void List(std::span<std::int64_t> integers, std::span<std::int64_t> counts) const;
 
   bool of_bits = false;
-  std::int64_t first = 0;           // A multiple of the cells in a step.
-  std::vector<std::uint8_t> bytes;  // Whole steps.
+  std::int64_t first = 0;          // A multiple of the cells in a step.
+  WorkVector<std::uint8_t> bytes;  // Whole steps.
 };
 
 // Each step takes as many bit planes as the greatest of its bytes needs.

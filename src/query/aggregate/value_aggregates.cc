@@ -152,12 +152,12 @@ const pb::Expr& CollectedValue(const Aggregate& aggregate) {
              : arg;
 }
 
-std::vector<ValueBag> FillBags(std::size_t groups, std::span<const std::uint32_t> ids,
-                               const Column& values, std::span<const std::int64_t> counts) {
-  std::vector<std::uint32_t> rows(ids.size());
+WorkVector<ValueBag> FillBags(std::size_t groups, std::span<const std::uint32_t> ids,
+                              const Column& values, std::span<const std::int64_t> counts) {
+  WorkVector<std::uint32_t> rows(ids.size());
   std::ranges::iota(rows, 0U);
   std::ranges::sort(rows, {}, [&](std::uint32_t row) { return values.values[row]; });
-  std::vector<ValueBag> bags(groups);
+  WorkVector<ValueBag> bags(groups);
   for (const std::uint32_t row : rows) {
     CheckpointNowAndThen();
     const std::int64_t count = counts.empty() ? 1 : counts[row];
@@ -186,11 +186,11 @@ void CompactBags(const Aggregate& values, std::span<ValueBag> bags, std::size_t 
   });
 }
 
-std::vector<ValueBag> RollUpBags(std::span<const ValueBag> bags, std::span<const std::uint32_t> ids,
-                                 std::size_t groups) {
-  std::vector<std::vector<std::uint32_t>> rows_of(groups);
+WorkVector<ValueBag> RollUpBags(std::span<const ValueBag> bags, std::span<const std::uint32_t> ids,
+                                std::size_t groups) {
+  std::vector<WorkVector<std::uint32_t>> rows_of(groups);
   InStretches(ids.size(), [&](std::uint32_t row) { rows_of[ids[row]].push_back(row); });
-  std::vector<ValueBag> rolled_up(groups);
+  WorkVector<ValueBag> rolled_up(groups);
   for (std::size_t group = 0; group < groups; ++group) {
     AddBags(bags, rows_of[group], rolled_up[group]);
   }

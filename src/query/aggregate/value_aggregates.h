@@ -5,9 +5,9 @@
 #include <cstdint>
 #include <span>
 #include <string_view>
-#include <vector>
 
 #include "base/column.h"
+#include "base/work_vector.h"
 #include "proto/cuboid.pb.h"
 #include "query/merge/partial.h"
 
@@ -26,16 +26,16 @@ const pb::Expr& CollectedValue(const pb::Aggregate& aggregate);
 
 // A bag for each of `groups`, where values[i] occurs counts[i] times in group ids[i]. Empty counts
 // mean once each.
-std::vector<ValueBag> FillBags(std::size_t groups, std::span<const std::uint32_t> ids,
-                               const Column& values, std::span<const std::int64_t> counts);
+WorkVector<ValueBag> FillBags(std::size_t groups, std::span<const std::uint32_t> ids,
+                              const Column& values, std::span<const std::int64_t> counts);
 
 // Makes the merged bags of a VALUES aggregate smaller. If they are large, and there is more than
 // one thread, it also does the sorting that AggregateValues would.
 void CompactBags(const pb::Aggregate& values, std::span<ValueBag> bags, std::size_t threads);
 
 // A bag for each of `groups`, where bags[i] goes into that of ids[i].
-std::vector<ValueBag> RollUpBags(std::span<const ValueBag> bags, std::span<const std::uint32_t> ids,
-                                 std::size_t groups);
+WorkVector<ValueBag> RollUpBags(std::span<const ValueBag> bags, std::span<const std::uint32_t> ids,
+                                std::size_t groups);
 
 // Gives SUM_DISTINCT as SUM's states, and the others in States.column. It rearranges the bags.
 // Requires: they have gaps only for a percentile.

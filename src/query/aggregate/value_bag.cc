@@ -11,7 +11,7 @@
 namespace shellcube::query {
 namespace {
 
-using Values = std::vector<std::int64_t>;
+using Values = WorkVector<std::int64_t>;
 
 // A loose value takes as long to keep, send and sort as this many bytes of a tally do.
 constexpr double kBytesPerValue = 32;
@@ -315,9 +315,9 @@ std::array<std::int64_t, 64> SortedSample(std::span<const std::int64_t> values) 
   return sample;
 }
 
-std::vector<ValueBag> CutBag(const ValueBag& bag, std::size_t pieces,
-                             absl::FunctionRef<std::size_t(std::int64_t)> piece_of) {
-  std::vector<ValueBag> cut(pieces);
+WorkVector<ValueBag> CutBag(const ValueBag& bag, std::size_t pieces,
+                            absl::FunctionRef<std::size_t(std::int64_t)> piece_of) {
+  WorkVector<ValueBag> cut(pieces);
   for (const std::int64_t value : bag.loose) cut[piece_of(value)].loose.push_back(value);
   ValueBag counted{.values = bag.values, .counts = bag.counts};
   ListTally(bag.tally, bag.divisor, counted);

@@ -8,10 +8,10 @@
 #include <cstddef>
 #include <cstdint>
 #include <span>
-#include <vector>
 
 #include "base/column.h"
 #include "base/packing.h"
+#include "base/work_vector.h"
 #include "query/aggregate/tally.h"
 
 namespace shellcube::query {
@@ -29,7 +29,7 @@ struct ValueBag {
 
   void Add(const ValueBag& other);
   // Adds each of `more`, which may be in any order and repeat, so many times.
-  void AddEach(std::vector<std::int64_t> more, std::int64_t times);
+  void AddEach(WorkVector<std::int64_t> more, std::int64_t times);
   // Takes each value v to mean EncodeDouble(v / divisor). Requires: it has no gaps or divisor yet.
   void Divide(double by);
 
@@ -48,9 +48,9 @@ struct ValueBag {
            (sizeof(Gap) * gaps.size());
   }
 
-  std::vector<std::int64_t> loose;   // In any order.
-  std::vector<std::int64_t> values;  // Ascending, each once.
-  std::vector<std::int64_t> counts;  // Of each of those.
+  WorkVector<std::int64_t> loose;   // In any order.
+  WorkVector<std::int64_t> values;  // Ascending, each once.
+  WorkVector<std::int64_t> counts;  // Of each of those.
   Tally tally;
   double divisor = 0;  // If not 0, the tally's integers are doubles' multiples of this.
   absl::InlinedVector<Gap, 2> gaps;  // Ascending and disjoint.
@@ -60,11 +60,11 @@ struct ValueBag {
 std::array<std::int64_t, 64> SortedSample(std::span<const std::int64_t> values);
 
 // Deals the values out into `pieces` bags. Requires: it has no gaps.
-std::vector<ValueBag> CutBag(const ValueBag& bag, std::size_t pieces,
-                             absl::FunctionRef<std::size_t(std::int64_t value)> piece_of);
+WorkVector<ValueBag> CutBag(const ValueBag& bag, std::size_t pieces,
+                            absl::FunctionRef<std::size_t(std::int64_t value)> piece_of);
 
 void PackBags(std::span<const ValueBag> bags, Packer& out);
 // If `in` fails, the bags are unusable.
-std::vector<ValueBag> UnpackBags(std::size_t count, Unpacker& in);
+WorkVector<ValueBag> UnpackBags(std::size_t count, Unpacker& in);
 
 }  // namespace shellcube::query

@@ -6,7 +6,7 @@ namespace shellcube::query::cells {
 namespace {
 
 template <class T>
-std::size_t BytesOf(const std::vector<T>& items) {
+std::size_t BytesOf(const WorkVector<T>& items) {
   return sizeof(T) * items.capacity();
 }
 
@@ -48,9 +48,9 @@ void SetEach(std::span<const Number> entities, Word* bits) {
   for (const Number entity : entities.subspan(kWays * part)) fragment::SetBit(bits, entity);
 }
 
-std::vector<Number> ListEntities(const Word* bits, std::size_t words) {
+WorkVector<Number> ListEntities(const Word* bits, std::size_t words) {
   const std::size_t count = fragment::CountBits(bits, words);
-  std::vector<Number> entities(count + fragment::kWriteAhead);
+  WorkVector<Number> entities(count + fragment::kWriteAhead);
   fragment::Positions(bits, words, count, entities.data());
   entities.resize(count);
   return entities;

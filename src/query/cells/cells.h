@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "base/error.h"
+#include "base/work_vector.h"
 #include "fragment/bits.h"
 #include "fragment/packed.h"
 #include "query/cells/shape.h"
@@ -26,7 +27,7 @@ struct Axis {
   std::size_t members = 0;
   std::vector<fragment::PackedInts> labels;  // For each level, those of the members.
   std::unique_ptr<std::string> packed;       // What `labels` point into.
-  std::vector<Number> of_cells;              // Empty for a detail.
+  WorkVector<Number> of_cells;               // Empty for a detail.
 
   // Null if it has no such level.
   [[nodiscard]] const fragment::PackedInts* LabelsOf(ColumnId level) const {
@@ -59,15 +60,15 @@ struct Cells {
   std::vector<std::weak_ptr<const fragment::Run>> runs;
   std::size_t entities = 0;
 
-  std::vector<Axis> axes;                  // The longest is first, and the cells are in its order.
-  std::vector<std::uint32_t> first_cells;  // For each member of that axis, and then their count.
-  std::vector<Cell> cells;                 // And one more, where the entries end.
-  std::vector<Number> entries;             // Entities.
-  Axis detail;                             // Its members are in the order of their last labels.
-  std::vector<Number> details;             // Of each entry.
-  std::vector<Word> bitmaps;
+  std::vector<Axis> axes;                 // The longest is first, and the cells are in its order.
+  WorkVector<std::uint32_t> first_cells;  // For each member of that axis, and then their count.
+  WorkVector<Cell> cells;                 // And one more, where the entries end.
+  WorkVector<Number> entries;             // Entities.
+  Axis detail;                            // Its members are in the order of their last labels.
+  WorkVector<Number> details;             // Of each entry.
+  WorkVector<Word> bitmaps;
   // Each entity's member, if the shape is one axis alone and no entity is in two cells.
-  std::vector<Number> member_of;
+  WorkVector<Number> member_of;
 
   [[nodiscard]] std::size_t size() const { return cells.size() - 1; }
   [[nodiscard]] std::size_t words() const { return fragment::WordsFor(entities); }
@@ -82,7 +83,7 @@ struct Cells {
 
 // Sets the entities' bits.
 void SetEach(std::span<const Number> entities, Word* bits);
-std::vector<Number> ListEntities(const Word* bits, std::size_t words);
+WorkVector<Number> ListEntities(const Word* bits, std::size_t words);
 
 // Whether a slice can have cells at all.
 bool SuitsCells(const Slice& slice);

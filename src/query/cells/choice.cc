@@ -17,8 +17,8 @@ constexpr std::size_t kMostStretches = 8;
 
 // Applies the tests on the axis's levels, and takes them out of `tests`. Gives no words if there
 // are none, and otherwise a bit for each member and at least one clear bit after them.
-std::vector<Word> PassingMembers(const Axis& axis, Tests& tests) {
-  std::vector<Word> passing;
+WorkVector<Word> PassingMembers(const Axis& axis, Tests& tests) {
+  WorkVector<Word> passing;
   std::erase_if(tests, [&](const Question::Test* test) {
     const fragment::PackedInts* labels = axis.LabelsOf(test->column);
     if (labels == nullptr) return false;
@@ -49,20 +49,19 @@ void ForEachStretch(std::span<const Word> bits, Use use) {
   }
 }
 
-std::vector<std::uint32_t> PassingCells(const Cells& cells, Tests& tests) {
-  std::vector<std::uint32_t> passing;
+WorkVector<std::uint32_t> PassingCells(const Cells& cells, Tests& tests) {
+  WorkVector<std::uint32_t> passing;
   const auto add = [&](std::size_t begin, std::size_t end) {
     passing.resize(passing.size() + end - begin);
     std::iota(passing.end() - static_cast<std::ptrdiff_t>(end - begin), passing.end(), begin);
   };
-  const auto first =
-      cells.axes.empty() ? std::vector<Word>() : PassingMembers(cells.axes[0], tests);
+  const auto first = cells.axes.empty() ? WorkVector<Word>() : PassingMembers(cells.axes[0], tests);
   if (first.empty()) add(0, cells.size());
   ForEachStretch(first, [&](std::size_t begin, std::size_t end) {
     add(cells.first_cells[begin], cells.first_cells[end]);
   });
   for (const Axis& axis : cells.axes) {
-    const std::vector<Word> members = PassingMembers(axis, tests);
+    const WorkVector<Word> members = PassingMembers(axis, tests);
     if (members.empty()) continue;
     std::size_t count = 0;
     for (const std::uint32_t cell : passing) {
@@ -79,8 +78,8 @@ std::vector<std::uint32_t> PassingCells(const Cells& cells, Tests& tests) {
 std::optional<Choice> Choose(const Cells& cells, std::span<const Question::Test> tests) {
   Tests left;
   for (const Question::Test& test : tests) left.push_back(&test);
-  const std::vector<std::uint32_t> passing = PassingCells(cells, left);
-  const std::vector<Word> members = PassingMembers(cells.detail, left);
+  const WorkVector<std::uint32_t> passing = PassingCells(cells, left);
+  const WorkVector<Word> members = PassingMembers(cells.detail, left);
   std::vector<std::pair<std::size_t, std::size_t>> stretches;
   ForEachStretch(members, [&](auto begin, auto end) { stretches.emplace_back(begin, end); });
   if (stretches.size() > kMostStretches) return std::nullopt;

@@ -35,7 +35,7 @@ Column CountsOf(const Cells& cells, const Choice& choice) {
 
 // 1 for an entity that has any of the facts, which bitmaps can tell.
 Column PresenceOf(const Cells& cells, const Choice& choice) {
-  std::vector<Word> set(cells.words());
+  WorkVector<Word> set(cells.words());
   for (const Choice::Piece& piece : choice.pieces) AddEntities(cells, piece, set.data());
   Column column;
   column.resize(cells.entities);
@@ -54,7 +54,8 @@ Column BestOf(const Cells& cells, const Choice& choice, ColumnId level, std::int
         [=](std::int64_t value, auto is_null) { return is_null ? with : value; });
   };
   blank(labels, worst);
-  Column column{std::vector(cells.entities, worst), std::vector<std::uint8_t>(cells.entities, 1)};
+  Column column{WorkVector<std::int64_t>(cells.entities, worst),
+                WorkVector<std::uint8_t>(cells.entities, 1)};
   const auto add = [better, entries = cells.entries.data(), details = cells.details.data(),
                     values = labels.values.data(), are_null = labels.nulls.data(),
                     best = column.values.data(), nulls = column.nulls.data()](std::size_t i) {

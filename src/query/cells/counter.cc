@@ -38,11 +38,11 @@ const Cells* ConstantWith(const Found& found, ColumnId level) {
 }
 
 // Gives no words if all do.
-std::vector<Word> PassingEntities(const Question& question, const Found& found,
-                                  const scan::Entities& entities) {
+WorkVector<Word> PassingEntities(const Question& question, const Found& found,
+                                 const scan::Entities& entities) {
   const std::size_t words = found.main->words();
-  std::vector<Word> passing;
-  const auto require = [&](std::vector<Word> set) {
+  WorkVector<Word> passing;
+  const auto require = [&](WorkVector<Word> set) {
     if (!passing.empty()) fragment::Intersect(set.data(), passing.data(), false, words, set.data());
     passing = std::move(set);
   };
@@ -51,7 +51,7 @@ std::vector<Word> PassingEntities(const Question& question, const Found& found,
       return ConstantWith(found, test.column) == constant.get();
     };
     if (std::ranges::none_of(question.tests, is_for_it)) continue;
-    std::vector<Word> set(words + fragment::kWriteAhead);
+    WorkVector<Word> set(words + fragment::kWriteAhead);
     const std::optional<Choice> choice = Choose(*constant, question.tests);
     SC_CHECK(choice);
     for (const Choice::Piece& piece : choice->pieces) AddEntities(*constant, piece, set.data());
@@ -65,13 +65,13 @@ std::vector<Word> PassingEntities(const Question& question, const Found& found,
 // The pieces, in order of their groups.
 struct Sorted {
   std::vector<Choice::Piece> pieces;
-  std::vector<std::uint32_t> ends;  // Of each group.
-  std::size_t filled = 0;           // How many groups have a piece.
+  WorkVector<std::uint32_t> ends;  // Of each group.
+  std::size_t filled = 0;          // How many groups have a piece.
 };
 
 Sorted SortByGroup(std::span<const Choice::Piece> pieces, std::span<const std::uint32_t> groups,
                    std::size_t group_count) {
-  Sorted sorted{std::vector<Choice::Piece>(pieces.size()), std::vector<std::uint32_t>(group_count)};
+  Sorted sorted{std::vector<Choice::Piece>(pieces.size()), WorkVector<std::uint32_t>(group_count)};
   for (const std::uint32_t group : groups) sorted.filled += sorted.ends[group]++ == 0 ? 1 : 0;
   std::exclusive_scan(sorted.ends.begin(), sorted.ends.end(), sorted.ends.begin(), 0U);
   for (const auto& [piece, group] : std::views::zip(pieces, groups)) {
@@ -90,14 +90,14 @@ std::uint32_t FactsOf(const Cells& cells, std::span<const Choice::Piece> pieces)
 
 }  // namespace
 
-std::vector<std::uint32_t> Combinations::Number(std::span<const Key> keys, std::size_t rows) {
+WorkVector<std::uint32_t> Combinations::Number(std::span<const Key> keys, std::size_t rows) {
   if (keys.size() < 2) {
     size_ = keys.empty() ? 1 : keys[0].count;
-    return keys.empty() ? std::vector<std::uint32_t>(rows)
-                        : keys[0].numbers | std::ranges::to<std::vector>();
+    return keys.empty() ? WorkVector<std::uint32_t>(rows)
+                        : keys[0].numbers | std::ranges::to<WorkVector<std::uint32_t>>();
   }
   if (!tuples_) tuples_.emplace(keys.size());
-  std::vector<std::uint32_t> numbers(rows);
+  WorkVector<std::uint32_t> numbers(rows);
   for (std::size_t first = 0; first < rows; first += scan::kBlockRows) {
     const scan::ScratchFrame frame;
     const std::size_t some = std::min(scan::kBlockRows, rows - first);
@@ -152,7 +152,7 @@ Counter::Counter(const pb::Cuboid& cuboid, const Question& question)
 void Counter::Add(const Found& found, const Choice& choice, const scan::Entities& entities,
                   bool with_facts) {
   if (choice.pieces.empty()) return;
-  const std::vector<Word> passing = PassingEntities(question_, found, entities);
+  const WorkVector<Word> passing = PassingEntities(question_, found, entities);
   std::vector<KeyNumbers> keys;
   for (std::size_t key = 0; key < numberings_.size(); ++key) {
     keys.push_back(NumberKey(key, found, choice));
@@ -202,7 +202,7 @@ void Counter::AddToSet(std::size_t index, std::span<const KeyNumbers> keys, cons
   const Sorted sorted = SortByGroup(choice.pieces, piece_groups, outer.size());
 
   Tallier tallier(cells, passing, entity_groups, inner.size(), sorted.filled);
-  std::vector<Tallier::Tally> tallies;
+  WorkVector<Tallier::Tally> tallies;
   Numbers outer_groups;
   Numbers facts;
   for (std::uint32_t group = 0, begin = 0; group < outer.size(); begin = sorted.ends[group++]) {

@@ -5,6 +5,7 @@
 #include <optional>
 #include <vector>
 
+#include "base/work_vector.h"
 #include "query/cells/choice.h"
 #include "query/cells/finder.h"
 #include "query/merge/partial.h"
@@ -22,7 +23,7 @@ class Combinations {
     std::size_t count = 0;  // More than any of them, and no less than last time.
   };
 
-  std::vector<std::uint32_t> Number(std::span<const Key> keys, std::size_t rows);
+  WorkVector<std::uint32_t> Number(std::span<const Key> keys, std::size_t rows);
 
   [[nodiscard]] std::size_t size() const { return size_; }
   [[nodiscard]] std::uint32_t NumberOf(std::size_t key, std::uint32_t combination) const {
@@ -54,7 +55,7 @@ class Counter {
   [[nodiscard]] std::size_t memory_bytes() const;
 
  private:
-  using Numbers = std::vector<std::uint32_t>;
+  using Numbers = WorkVector<std::uint32_t>;
   // A key's number in each piece, or else in each entity.
   struct KeyNumbers {
     Numbers numbers;
@@ -62,8 +63,8 @@ class Counter {
   };
   struct Set {
     Combinations groups;
-    std::vector<std::int64_t> entities;
-    std::vector<std::int64_t> facts;
+    WorkVector<std::int64_t> entities;
+    WorkVector<std::int64_t> facts;
   };
 
   KeyNumbers NumberKey(std::size_t key, const Found& found, const Choice& choice);

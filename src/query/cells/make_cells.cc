@@ -10,7 +10,7 @@
 namespace shellcube::query::cells {
 namespace {
 
-using Numbers = std::vector<std::uint32_t>;
+using Numbers = WorkVector<std::uint32_t>;
 
 // Sorting has a counter for every combination of members.
 constexpr std::size_t kMostCombinations = std::size_t{1} << 21;
@@ -52,7 +52,7 @@ class DraftAxis {
       of_code[code] = paths[0].size() - 1;
     }
     fragment::LookUp(Add(paths).data(), of_code, of_code.data());
-    Numbers codes = fragment::DecodeCodes(leaves, run.rows());
+    auto codes = std::ranges::to<Numbers>(fragment::DecodeCodes(leaves, run.rows()));
     codes.resize(run.rows());
     fragment::LookUp(of_code.data(), codes, codes.data());
     Append(std::move(codes), members);
@@ -132,7 +132,7 @@ class Maker {
       entities_.insert(entities_.end(), earlier.entries.begin() + cell.first_entry,
                        earlier.entries.begin() + earlier.cells[index + 1].first_entry);
       if (entities_.size() == first) {
-        const std::vector<Number> listed = ListEntities(earlier.BitmapOf(cell), earlier.words());
+        const WorkVector<Number> listed = ListEntities(earlier.BitmapOf(cell), earlier.words());
         entities_.insert(entities_.end(), listed.begin(), listed.end());
       }
       unlisted_.emplace_back(first, cell.facts - (entities_.size() - first));
@@ -199,7 +199,7 @@ class Maker {
 
   void AddByMarking() {
     const std::size_t words = cells_->words();
-    std::vector<Word> bits(combinations_ * words);
+    WorkVector<Word> bits(combinations_ * words);
     scan::IntegerSums counts;
     for (std::size_t first = 0; first < codes_.size(); first += scan::kBlockRows) {
       const scan::ScratchFrame frame;
@@ -220,10 +220,10 @@ class Maker {
   }
 
   void AddBySorting() {
-    std::vector<Number> sorted(codes_.size());
+    WorkVector<Number> sorted(codes_.size());
     const Numbers ends = Sort(sorted);
     cells_->entries.reserve(sorted.size());
-    std::vector<Word> bits(cells_->words());
+    WorkVector<Word> bits(cells_->words());
     last_code_of_.assign(cells_->entities, ~0U);
     for (std::uint32_t code = 0, begin = 0; code < combinations_; begin = ends[code++]) {
       const auto entries = std::span(sorted).first(ends[code]).subspan(begin);
@@ -257,7 +257,7 @@ class Maker {
       Number entity;
       Number detail;
     };
-    std::vector<Entry> by_detail(count);
+    WorkVector<Entry> by_detail(count);
     for (const auto [code, entity, detail] : std::views::zip(codes_, entities_, detail_->members)) {
       by_detail[starts[detail]++] = {code, static_cast<Number>(entity),
                                      static_cast<Number>(detail)};
@@ -296,7 +296,7 @@ class Maker {
     if (made.shape.lists_facts || bits == nullptr) {
       made.entries.insert(made.entries.end(), entries.begin(), entries.end());
     } else if (!has_bitmap) {
-      const std::vector<Number> listed = ListEntities(bits, made.words());
+      const WorkVector<Number> listed = ListEntities(bits, made.words());
       made.entries.insert(made.entries.end(), listed.begin(), listed.end());
     }
     for (Axis& axis : made.axes | std::views::reverse) {

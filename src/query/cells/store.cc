@@ -188,7 +188,7 @@ void Store::Wish(const Shape& shape, double saving_ns) {
   const Work::Outside outside;
   const std::scoped_lock lock(mutex_);
   if (wished_.size() >= kMostWishes) {
-    std::vector<float> worths;
+    WorkVector<float> worths;
     for (const auto& [other, wished] : wished_) worths.push_back(wished.worth_ns);
     const auto middle = worths.begin() + (std::ssize(worths) / 2);
     std::ranges::nth_element(worths, middle);

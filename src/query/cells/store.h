@@ -10,6 +10,7 @@
 #include <mutex>
 #include <vector>
 
+#include "base/work_vector.h"
 #include "query/cells/cells.h"
 
 namespace shellcube::query::cells {
@@ -85,7 +86,7 @@ class Store {
 
   mutable std::mutex mutex_;
   std::vector<Kept> kept_;
-  std::vector<std::uint64_t> signatures_;  // Of their shapes, so that most needn't be looked at.
+  WorkVector<std::uint64_t> signatures_;  // Of their shapes, so that most needn't be looked at.
   absl::flat_hash_map<std::size_t, Wished> wished_;  // By the shape's hash.
   std::vector<ColumnId> varying_;
 };

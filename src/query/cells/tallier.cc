@@ -26,7 +26,7 @@ Tallier::Tallier(const Cells& cells, std::span<const Word> passing,
       unions_(unions),
       united_(words_ + kWriteAhead) {}
 
-void Tallier::Count(std::span<const Choice::Piece> pieces, std::vector<Tally>& tallies) {
+void Tallier::Count(std::span<const Choice::Piece> pieces, WorkVector<Tally>& tallies) {
   if (pieces.size() == 1 && pieces[0].is_whole && passing_.empty() && groups_.empty()) {
     tallies.push_back({.entities = cells_.cells[pieces[0].cell].entities});
     return;
@@ -76,7 +76,7 @@ std::size_t Tallier::ListFew(std::span<const Choice::Piece> pieces) {
   return count;
 }
 
-void Tallier::CountFound(std::size_t count, std::vector<Tally>& tallies) {
+void Tallier::CountFound(std::size_t count, WorkVector<Tally>& tallies) {
   if (count == 0) return;
   if (groups_.empty()) return tallies.push_back({.entities = static_cast<std::uint32_t>(count)});
   counts_.resize(group_count_);
@@ -93,7 +93,7 @@ void Tallier::CountFound(std::size_t count, std::vector<Tally>& tallies) {
   }
 }
 
-void Tallier::CountByBitmaps(std::vector<Tally>& tallies) {
+void Tallier::CountByBitmaps(WorkVector<Tally>& tallies) {
   if (group_bitmaps_.empty()) {
     both_.resize(united_.size());
     group_bitmaps_.resize((group_count_ * words_) + kWriteAhead);

@@ -3,8 +3,8 @@
 
 #include <cstdint>
 #include <span>
-#include <vector>
 
+#include "base/work_vector.h"
 #include "query/cells/choice.h"
 
 namespace shellcube::query::cells {
@@ -23,13 +23,13 @@ class Tallier {
           std::size_t group_count, std::size_t unions);
 
   // Adds a tally for each group that has an entity in the pieces.
-  void Count(std::span<const Choice::Piece> pieces, std::vector<Tally>& tallies);
+  void Count(std::span<const Choice::Piece> pieces, WorkVector<Tally>& tallies);
 
  private:
   // Puts the entities in `found_`, and returns how many there are.
   std::size_t ListFew(std::span<const Choice::Piece> pieces);
-  void CountFound(std::size_t count, std::vector<Tally>& tallies);
-  void CountByBitmaps(std::vector<Tally>& tallies);
+  void CountFound(std::size_t count, WorkVector<Tally>& tallies);
+  void CountByBitmaps(WorkVector<Tally>& tallies);
 
   const Cells& cells_;
   const std::size_t words_;
@@ -38,13 +38,13 @@ class Tallier {
   const std::size_t group_count_;
   const std::size_t unions_;
 
-  std::vector<Word> united_;
-  std::vector<Word> both_;
-  std::vector<std::uint8_t> is_new_;  // Between calls, whether each entity passes.
-  std::vector<Number> found_;
-  std::vector<std::uint32_t> counts_;  // All 0 between calls.
-  std::vector<std::uint32_t> counted_;
-  std::vector<Word> group_bitmaps_;
+  WorkVector<Word> united_;
+  WorkVector<Word> both_;
+  WorkVector<std::uint8_t> is_new_;  // Between calls, whether each entity passes.
+  WorkVector<Number> found_;
+  WorkVector<std::uint32_t> counts_;  // All 0 between calls.
+  WorkVector<std::uint32_t> counted_;
+  WorkVector<Word> group_bitmaps_;
 };
 
 }  // namespace shellcube::query::cells

@@ -8,6 +8,7 @@
 
 #include "base/column.h"
 #include "base/error.h"
+#include "base/work_vector.h"
 
 namespace shellcube::query {
 
@@ -23,7 +24,7 @@ struct AnswerColumn {
 
   Kind kind = Kind::kValue;
   Column column;
-  std::vector<Int128> wide;
+  WorkVector<Int128> wide;
   std::vector<std::string> decimals;
 
   bool operator==(const AnswerColumn&) const = default;

@@ -6,9 +6,9 @@
 #include <initializer_list>
 #include <limits>
 #include <utility>
-#include <vector>
 
 #include "base/ids.h"
+#include "base/work_vector.h"
 #include "proto/cuboid.pb.h"
 #include "query/expression/expression.h"
 
@@ -36,7 +36,7 @@ inline pb::Expr IsAtLeast(const pb::Expr& arg, std::int64_t least) {
 }
 
 // The values are distinct, and in any order.
-inline pb::ValueSet SetOf(std::vector<std::int64_t> values) {
+inline pb::ValueSet SetOf(WorkVector<std::int64_t> values) {
   std::ranges::sort(values);
   pb::ValueSet set;
   auto& bounds = *set.mutable_bounds();
@@ -47,7 +47,7 @@ inline pb::ValueSet SetOf(std::vector<std::int64_t> values) {
   return set;
 }
 
-inline pb::Expr IsAmong(const pb::Expr& arg, std::vector<std::int64_t> values) {
+inline pb::Expr IsAmong(const pb::Expr& arg, WorkVector<std::int64_t> values) {
   pb::Expr test = Node(pb::Expr::IN_SET, false, {&arg});
   *test.mutable_set() = SetOf(std::move(values));
   return test;

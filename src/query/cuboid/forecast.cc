@@ -31,7 +31,7 @@ Status Forecast::Add(const pb::GroupingSet& known, const AnswerTable& table) {
   const auto sets = static_cast<std::size_t>(request_.sets_size());
   // It couldn't tell, or would cost more than the set itself did.
   if (sets == 1 || table.rows * sets <= kMaxAnswerRows || table.rows < sets) return {};
-  std::vector<std::uint64_t> values;
+  WorkVector<std::uint64_t> values;
   for (const Column& key : table.keys) {
     Checkpoint();
     values.push_back(MostValues(key));

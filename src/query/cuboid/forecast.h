@@ -2,9 +2,9 @@
 #pragma once
 
 #include <cstdint>
-#include <vector>
 
 #include "base/error.h"
+#include "base/work_vector.h"
 #include "proto/cuboid.pb.h"
 #include "query/cuboid/answer.h"
 
@@ -24,7 +24,7 @@ class Forecast {
 
  private:
   const pb::Cuboid& request_;
-  std::vector<std::uint64_t> least_rows_;  // Of each set.
+  WorkVector<std::uint64_t> least_rows_;  // Of each set.
 };
 
 }  // namespace shellcube::query

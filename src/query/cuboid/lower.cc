@@ -18,7 +18,7 @@ namespace {
 
 using pb::Aggregate;
 using pb::Expr;
-using Keys = std::vector<std::uint32_t>;  // Into the lowered keys: ascending, with no repeats.
+using Keys = WorkVector<std::uint32_t>;  // Into the lowered keys: ascending, with no repeats.
 
 constexpr int kMaxRequestDepth = 80;
 
@@ -90,7 +90,7 @@ void Simplify(Aggregate& aggregate, pb::Cuboid::Grain grain) {
 
 // What one of the request's aggregates needs, whichever set it is in.
 struct Needs {
-  std::vector<std::uint32_t> aggregates;  // Into the lowered aggregates.
+  WorkVector<std::uint32_t> aggregates;  // Into the lowered aggregates.
   std::optional<std::uint32_t> value_key;
   bool rolls_up = true;
 };

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/error.h"
+#include "base/work_vector.h"
 #include "proto/cuboid.pb.h"
 
 namespace shellcube::query {
@@ -16,7 +17,7 @@ struct Recipe {
   // Positions among that table's aggregates. A COMOMENT has four: n, sum(xy), sum(x) and sum(y).
   // A function that needs every value has a VALUES. If the values are a key instead, it has one
   // that counts each value's rows, or none if it is enough that the value occurs.
-  std::vector<std::uint32_t> states;
+  WorkVector<std::uint32_t> states;
   std::optional<std::uint32_t> value_key;  // That lowered key.
 };
 
@@ -34,8 +35,8 @@ struct Lowered {
 
   // The rest is for Finish.
   pb::Cuboid request;  // Without its filter, screen, keys, entity aggregates and steps.
-  std::vector<std::uint32_t> key_of;  // For each of the request's keys, the lowered one.
-  std::vector<SetRecipe> sets;        // For each of the request's sets.
+  WorkVector<std::uint32_t> key_of;  // For each of the request's keys, the lowered one.
+  std::vector<SetRecipe> sets;       // For each of the request's sets.
 };
 
 // Refuses a request that fails Validate, or that has expressions over 80 deep. Values that are

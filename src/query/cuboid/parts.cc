@@ -28,7 +28,7 @@ void AddAggregates(AnswerTable& all, AnswerTable more) {
   for (auto [both, own] : std::views::zip(keys, more.keys)) query::Append(both, own);
   const Grouping grouping = KeepDistinctRows(keys, all.rows + more.rows);
   SC_CHECK(more.rows == all.rows && grouping.groups() == all.rows);
-  std::vector<std::uint32_t> rows(all.rows);
+  WorkVector<std::uint32_t> rows(all.rows);
   for (std::uint32_t row = 0; row < more.rows; ++row) rows[grouping.ids[all.rows + row]] = row;
   for (const AnswerColumn& column : more.aggregates) all.aggregates.push_back(Gather(column, rows));
 }

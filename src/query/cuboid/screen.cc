@@ -16,9 +16,9 @@ constexpr std::size_t kMostKeys = 24;
 
 // Spare digits keep apart the values that no candidate has, and so keep bounds tight. Each key gets
 // the same multiple of its values: the most that the code has room for.
-std::vector<std::uint32_t> SpareDigits(std::span<const ScreenKey> keys,
-                                       std::span<const Grouping> listed) {
-  std::vector<std::uint32_t> spare(keys.size());
+WorkVector<std::uint32_t> SpareDigits(std::span<const ScreenKey> keys,
+                                      std::span<const Grouping> listed) {
+  WorkVector<std::uint32_t> spare(keys.size());
   for (double factor = kMostSpare;; factor *= 0.7) {
     double bits = 0;
     for (auto [digits, key, values] : std::views::zip(spare, keys, listed)) {
@@ -52,7 +52,7 @@ pb::Screen MakeScreen(std::span<const ScreenKey> keys, std::span<const Column> c
   pb::Screen screen;
   screen.set_bucket_bits(bucket_bits);
   screen.mutable_candidates()->resize(static_cast<int>(count), 0);
-  const std::vector<std::uint32_t> spare = SpareDigits(keys, listed);
+  const WorkVector<std::uint32_t> spare = SpareDigits(keys, listed);
   for (std::size_t position = 0; position < keys.size(); ++position) {
     pb::Screen::Key& key = *screen.add_keys();
     *key.mutable_expr() = *keys[position].expr;
@@ -76,7 +76,7 @@ pb::Screen MakeLooseScreen(std::span<const ScreenKey> keys, std::span<const Colu
   pb::Screen screen;
   screen.set_bucket_bits(1);
   screen.set_dropped_bits(dropped_bits);
-  std::vector<std::uint64_t> codes(candidates.empty() ? 0 : candidates[0].size());
+  WorkVector<std::uint64_t> codes(candidates.empty() ? 0 : candidates[0].size());
   for (std::size_t position = 0; position < keys.size(); ++position) {
     pb::Screen::Key& key = *screen.add_keys();
     *key.mutable_expr() = *keys[position].expr;
@@ -93,8 +93,8 @@ pb::Screen MakeLooseScreen(std::span<const ScreenKey> keys, std::span<const Colu
   return screen;
 }
 
-std::vector<std::uint64_t> RadicesOf(const pb::Screen& screen) {
-  std::vector<std::uint64_t> radices;
+WorkVector<std::uint64_t> RadicesOf(const pb::Screen& screen) {
+  WorkVector<std::uint64_t> radices;
   for (const pb::Screen::Key& key : screen.keys()) {
     radices.push_back(key.listed_size() + std::uint64_t{key.spare()});
   }

@@ -5,9 +5,9 @@
 #include <cstddef>
 #include <cstdint>
 #include <span>
-#include <vector>
 
 #include "base/column.h"
+#include "base/work_vector.h"
 #include "proto/cuboid.pb.h"
 
 namespace shellcube::query {
@@ -47,7 +47,7 @@ pb::Screen MakeLooseScreen(std::span<const ScreenKey> keys, std::span<const Colu
 inline std::uint32_t SpareDigit(Value value, std::uint32_t spare) {
   return (static_cast<std::uint64_t>(value.value_or(-1)) + 1) % spare;
 }
-std::vector<std::uint64_t> RadicesOf(const pb::Screen& screen);
+WorkVector<std::uint64_t> RadicesOf(const pb::Screen& screen);
 inline std::int64_t SlotsOf(const pb::Screen& screen) {
   return screen.candidates_size() + (std::int64_t{1} << screen.bucket_bits());
 }

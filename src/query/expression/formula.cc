@@ -266,7 +266,7 @@ std::optional<Formula::DenseMap> Formula::Densely(const pb::ValueMap& map, std::
   if (last >= rows || map.null_to() == kDenseNull || std::ranges::contains(map.to(), kDenseNull))
     return {};
   DenseMap dense{.first = static_cast<std::int64_t>(first),
-                 .to = std::vector(last + 2, kDenseNull)};
+                 .to = WorkVector<std::int64_t>(last + 2, kDenseNull)};
   const auto place = [&](int i) { return from.empty() ? i : from[i] - first; };
   for (int i = 0; i < map.to_size(); ++i) dense.to[place(i)] = map.to(i);
   for (const int i : map.null_at()) dense.to[place(i)] = kDenseNull;

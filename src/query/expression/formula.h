@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "base/error.h"
+#include "base/work_vector.h"
 #include "proto/cuboid.pb.h"
 #include "query/expression/operators.h"
 #include "query/scan/filter/value_filter.h"
@@ -63,7 +64,7 @@ class Formula {
   // A map with an entry for each value from `first` on, and then one for all others.
   struct DenseMap {
     std::int64_t first = 0;
-    std::vector<std::int64_t> to;  // The least integer stands for NULL.
+    WorkVector<std::int64_t> to;  // The least integer stands for NULL.
     std::array<std::int64_t, Input::kConstantRows> of_null{};
   };
   struct Part {

@@ -5,7 +5,8 @@
 #include <cstddef>
 #include <cstdint>
 #include <span>
-#include <vector>
+
+#include "base/work_vector.h"
 
 namespace shellcube::query {
 
@@ -24,9 +25,9 @@ class CodeNumbering {
   void MakeRoom(std::size_t codes);
   void NumberSome(std::span<const std::uint64_t> codes, std::uint32_t* numbers);
 
-  std::vector<std::uint32_t> slots_;  // Mostly empty, so that a second probe is rare.
+  WorkVector<std::uint32_t> slots_;  // Mostly empty, so that a second probe is rare.
   int shift_ = 0;
-  std::vector<std::uint64_t> codes_;  // By number, and then room for more.
+  WorkVector<std::uint64_t> codes_;  // By number, and then room for more.
   std::size_t size_ = 0;
 };
 

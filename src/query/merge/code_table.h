@@ -7,7 +7,8 @@
 #include <cstdint>
 #include <optional>
 #include <utility>
-#include <vector>
+
+#include "base/work_vector.h"
 
 namespace shellcube::query {
 
@@ -74,12 +75,12 @@ class CodeTable {
     constexpr std::size_t kLarge = 1 << 20;
     const std::size_t count = std::max(kFewest, slots_.size() * (slots_.size() < kLarge ? 4 : 2));
     shift_ = std::countl_zero(count) + 1;
-    for (const Slot& slot : std::exchange(slots_, std::vector<Slot>(count))) {
+    for (const Slot& slot : std::exchange(slots_, WorkVector<Slot>(count))) {
       if (slot.number_plus_one != 0) slots_[PlaceOf(slot.code)] = slot;
     }
   }
 
-  std::vector<Slot> slots_;  // At most half are in use.
+  WorkVector<Slot> slots_;  // At most half are in use.
   std::size_t size_ = 0;
   int shift_ = 0;
 };

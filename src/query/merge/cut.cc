@@ -10,7 +10,7 @@
 namespace shellcube::query {
 namespace {
 
-using Rows = std::vector<std::uint32_t>;
+using Rows = WorkVector<std::uint32_t>;
 
 GroupTable Gather(const GroupTable& table, const Rows& rows) {
   GroupTable taken{.rows = rows.size()};
@@ -27,7 +27,7 @@ class Dealer {
 
   [[nodiscard]] std::vector<GroupTable> ByGroups(const GroupTable& table,
                                                  std::span<const std::size_t> keys) const {
-    std::vector<std::uint64_t> hashes(table.rows, seed_);
+    WorkVector<std::uint64_t> hashes(table.rows, seed_);
     for (const std::size_t key : keys) {
       Checkpoint();
       const Column& column = table.keys[key];
@@ -47,7 +47,7 @@ class Dealer {
     const std::size_t aggregates = table.aggregates.size();
     std::vector<GroupTable> cut(pieces_, {.aggregates = std::vector<States>(aggregates)});
     std::vector<Rows> rows(pieces_);
-    std::vector<std::vector<ValueBag>> bags(aggregates);
+    std::vector<WorkVector<ValueBag>> bags(aggregates);
     for (std::uint32_t row = 0; row < table.rows; ++row) {
       CheckpointNowAndThen();
       for (std::size_t i = 0; i < aggregates; ++i) bags[i] = Deal(table.aggregates[i].bags[row]);
@@ -74,7 +74,7 @@ class Dealer {
   }
 
   // A double's two zeros are one value, so they must meet.
-  [[nodiscard]] std::vector<ValueBag> Deal(const ValueBag& bag) const {
+  [[nodiscard]] WorkVector<ValueBag> Deal(const ValueBag& bag) const {
     return CutBag(bag, pieces_, [this, negative_zero = EncodeDouble(-0.0)](std::int64_t value) {
       return PieceOf(Mix(seed_ + static_cast<std::uint64_t>(value == negative_zero ? 0 : value)));
     });

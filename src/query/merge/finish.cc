@@ -185,9 +185,9 @@ class SetFinisher {
     return entry->second;
   }
 
-  std::vector<ValueBag> BagsOfKey(const Recipe& recipe, std::uint32_t value_key) {
+  WorkVector<ValueBag> BagsOfKey(const Recipe& recipe, std::uint32_t value_key) {
     const GroupTable& table = partial_->tables[recipe.table];
-    std::vector<std::uint32_t>& ids = ids_.at(recipe.table);
+    WorkVector<std::uint32_t>& ids = ids_.at(recipe.table);
     if (is_one_table_) {
       ids.resize(groups_);
       std::ranges::iota(ids, 0U);
@@ -205,8 +205,8 @@ class SetFinisher {
     if (!NeedsValues(aggregate)) return RolledUp(recipe, 0);
     const bool has_rows = partial_->tables[recipe.table].rows != 0;
     if (has_rows && !recipe.value_key) return AggregateValues(aggregate, BagsOf(recipe));
-    std::vector<ValueBag> bags =
-        has_rows ? BagsOfKey(recipe, *recipe.value_key) : std::vector<ValueBag>(groups_);
+    WorkVector<ValueBag> bags =
+        has_rows ? BagsOfKey(recipe, *recipe.value_key) : WorkVector<ValueBag>(groups_);
     return AggregateValues(aggregate, bags);
   }
 
@@ -215,11 +215,11 @@ class SetFinisher {
   const pb::GroupingSet* set_;
   const SetRecipe* recipe_;
   bool is_last_;  // The last set may have what it needs only once, rather than a copy.
-  std::vector<std::uint32_t> keys_;                          // Into the lowered keys.
-  std::map<std::uint32_t, std::vector<std::uint32_t>> ids_;  // By lowered table.
+  WorkVector<std::uint32_t> keys_;                          // Into the lowered keys.
+  std::map<std::uint32_t, WorkVector<std::uint32_t>> ids_;  // By lowered table.
   std::map<std::uint32_t, int> uses_;  // Of each position, by the set's aggregates.
   // By lowered table and position.
-  std::map<std::pair<std::uint32_t, std::uint32_t>, std::vector<ValueBag>> rolled_up_;
+  std::map<std::pair<std::uint32_t, std::uint32_t>, WorkVector<ValueBag>> rolled_up_;
   std::size_t groups_ = 0;
   bool is_one_table_ = false;  // The set's groups are the rows of one lowered table.
 };

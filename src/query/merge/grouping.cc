@@ -16,9 +16,9 @@ constexpr std::size_t kMostCachedRows = 1 << 17;
 
 // Slots hold a group's number plus one, so that 0 is empty.
 Grouping GroupDensely(std::span<const std::uint64_t> codes, std::size_t slot_count) {
-  Grouping grouping{.ids = std::vector<std::uint32_t>(codes.size())};
+  Grouping grouping{.ids = WorkVector<std::uint32_t>(codes.size())};
   grouping.firsts.reserve(std::min(codes.size(), slot_count));
-  std::vector<std::uint32_t> slots(slot_count);
+  WorkVector<std::uint32_t> slots(slot_count);
   InStretches(codes.size(), [&](std::uint32_t row) {
     std::uint32_t& slot = slots[codes[row]];
     if (slot == 0) {
@@ -31,7 +31,7 @@ Grouping GroupDensely(std::span<const std::uint64_t> codes, std::size_t slot_cou
 }
 
 Grouping GroupByHash(std::span<const std::uint64_t> codes) {
-  Grouping grouping{.ids = std::vector<std::uint32_t>(codes.size())};
+  Grouping grouping{.ids = WorkVector<std::uint32_t>(codes.size())};
   if (codes.size() <= kMostCachedRows) {
     CodeNumbering numbering(codes.size() / 2);
     numbering.NumberAll(codes, grouping.ids.data());
@@ -77,7 +77,7 @@ void AddKey(const Column& key, RowCodes& codes) {
                    [=](std::size_t row) { return nulls[row] != 0 ? spread + 1 : excess(row); });
     return;
   }
-  std::vector<std::uint64_t> wide(key.size());
+  WorkVector<std::uint64_t> wide(key.size());
   for (std::size_t row = 0; row < wide.size(); ++row) wide[row] = excess(row);
   const Grouping distinct = GroupByHash(wide);
   codes.AddDigit(distinct.groups(), [&](std::size_t row) {
@@ -101,7 +101,7 @@ Grouping RowCodes::Group() const {
 
 Grouping GroupRows(std::span<const Column* const> keys, std::size_t rows) {
   if (rows == 0) return {};
-  if (keys.empty()) return {.ids = std::vector<std::uint32_t>(rows), .firsts = {0}};
+  if (keys.empty()) return {.ids = WorkVector<std::uint32_t>(rows), .firsts = {0}};
   RowCodes codes(rows);
   for (const Column* key : keys) AddKey(*key, codes);
   return codes.Group();

@@ -4,17 +4,17 @@
 #include <cstddef>
 #include <cstdint>
 #include <span>
-#include <vector>
 
 #include "base/column.h"
 #include "base/work.h"
+#include "base/work_vector.h"
 
 namespace shellcube::query {
 
 // Groups are numbered from 0 in the order of their first rows.
 struct Grouping {
-  std::vector<std::uint32_t> ids;     // Each row's group.
-  std::vector<std::uint32_t> firsts;  // Each group's first row.
+  WorkVector<std::uint32_t> ids;     // Each row's group.
+  WorkVector<std::uint32_t> firsts;  // Each group's first row.
 
   [[nodiscard]] std::size_t groups() const { return firsts.size(); }
 };
@@ -47,13 +47,14 @@ class RowCodes {
   // If another digit would overflow, the codes give way to the numbers of their groups.
   void MakeRoom(std::uint64_t max_digit);
 
-  std::vector<std::uint64_t> codes_;
+  WorkVector<std::uint64_t> codes_;
   std::uint64_t max_code_ = 0;
 };
 
-template <class T>
-std::vector<T> Gather(const std::vector<T>& values, std::span<const std::uint32_t> rows) {
-  std::vector<T> gathered(rows.size());
+template <class T, class Allocator>
+std::vector<T, Allocator> Gather(const std::vector<T, Allocator>& values,
+                                 std::span<const std::uint32_t> rows) {
+  std::vector<T, Allocator> gathered(rows.size());
   InStretches(rows.size(), [&](std::size_t i) { gathered[i] = values[rows[i]]; });
   return gathered;
 }

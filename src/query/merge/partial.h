@@ -10,6 +10,7 @@
 #include "base/column.h"
 #include "base/error.h"
 #include "base/exact_sum.h"
+#include "base/work_vector.h"
 #include "proto/cuboid.pb.h"
 #include "query/aggregate/value_bag.h"
 
@@ -17,10 +18,10 @@ namespace shellcube::query {
 
 // One aggregate's state for each group. `column.nulls` marks the groups that had no input.
 struct States {
-  Column column;                // Holds counts, MIN and MAX. Sums leave its values 0.
-  std::vector<Int128> sums;     // SUM of integers.
-  std::vector<ExactSum> exact;  // SUM of doubles, and SUM_OF_PRODUCTS.
-  std::vector<ValueBag> bags;   // VALUES. Its groups are never NULL.
+  Column column;               // Holds counts, MIN and MAX. Sums leave its values 0.
+  WorkVector<Int128> sums;     // SUM of integers.
+  WorkVector<ExactSum> exact;  // SUM of doubles, and SUM_OF_PRODUCTS.
+  WorkVector<ValueBag> bags;   // VALUES. Its groups are never NULL.
 };
 
 // Groups are distinct and in any order. A set with no keys may have no row. In a census,

@@ -35,7 +35,7 @@ std::size_t RowsIn(std::span<const GroupTable> tables) {
 }
 
 Starts PutInOrder(GroupTable& table) {
-  std::vector<std::uint8_t> partitions(table.rows);
+  WorkVector<std::uint8_t> partitions(table.rows);
   for (std::size_t key = 0; key < table.keys.size(); ++key) {
     AddToPartitions(table.keys[key], key, 0, partitions);
   }
@@ -49,7 +49,7 @@ Starts PutInOrder(GroupTable& table) {
   for (const std::uint8_t partition : partitions) ++starts[partition + 1];
   std::partial_sum(starts.begin(), starts.end(), starts.begin());
   Starts next = starts;
-  std::vector<std::uint32_t> rows(table.rows);
+  WorkVector<std::uint32_t> rows(table.rows);
   for (std::uint32_t row = 0; row < table.rows; ++row) rows[next[partitions[row]]++] = row;
   for (Column& key : table.keys) key = Gather(key, rows);
   for (States& states : table.aggregates) states = Gather(states, rows);
@@ -76,7 +76,7 @@ void AppendPartition(GroupTable& all, GroupTable part, std::size_t partition) {
   all.rows += part.rows;
   // Partitions are alike, so the first few say how much room they all need.
   const std::size_t room = all.rows * kPartitions / (partition + 1) * 9 / 8;
-  const auto append = [&]<class T>(std::vector<T>& to, std::vector<T>& from) {
+  const auto append = [&]<class T>(WorkVector<T>& to, WorkVector<T>& from) {
     if (to.size() + from.size() > to.capacity()) to.reserve(room);
     to.insert(to.end(), std::move_iterator(from.begin()), std::move_iterator(from.end()));
   };

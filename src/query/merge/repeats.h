@@ -3,9 +3,9 @@
 
 #include <cstdint>
 #include <span>
-#include <vector>
 
 #include "base/error.h"
+#include "base/work_vector.h"
 #include "proto/cuboid.pb.h"
 #include "query/cuboid/answer.h"
 #include "query/merge/partial.h"
@@ -28,7 +28,7 @@ struct Repeats {
   // Keeps only the first so many and the next, with those that tie with it.
   void Keep(std::size_t hashes);
 
-  std::vector<Hash> listed;    // All with more than `rest_rows`, the commonest first.
+  WorkVector<Hash> listed;     // All with more than `rest_rows`, the commonest first.
   std::int64_t rest_rows = 0;  // The most that any other has, or 0 if there is none.
   std::int64_t ties = 0;       // How many have just that.
 };

@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <vector>
 
+#include "base/work_vector.h"
 #include "query/aggregate/states.h"
 #include "query/merge/code_numbering.h"
 
@@ -30,7 +31,7 @@ class RunningTotals {
   std::vector<int> field_bits_;
   CodeNumbering numbering_{0};
   GroupTable totals_;  // Without its keys.
-  std::vector<std::uint32_t> ids_;
+  WorkVector<std::uint32_t> ids_;
 };
 
 }  // namespace shellcube::query

@@ -45,9 +45,9 @@ pb::Cuboid PartOf(const pb::Cuboid& whole, bool cut) {
   part.clear_top();
   part.clear_having();
   part.clear_aggregates();
-  std::vector<std::vector<std::uint32_t>> became;
+  std::vector<WorkVector<std::uint32_t>> became;
   for (const Aggregate& aggregate : whole.aggregates()) {
-    std::vector<std::uint32_t>& indexes = became.emplace_back();
+    WorkVector<std::uint32_t>& indexes = became.emplace_back();
     const auto add = [&] {
       indexes.push_back(part.aggregates_size());
       return &(*part.add_aggregates() = aggregate);
@@ -111,7 +111,7 @@ AnswerColumn AddUp(const AnswerColumn& parts, std::span<const std::uint32_t> ids
 // Of equally frequent values, the first in the sort order wins.
 AnswerColumn BestModes(const Column& modes, const Column& frequencies, bool descending,
                        std::span<const std::uint32_t> ids, std::size_t groups) {
-  std::vector<std::pair<std::int64_t, std::int64_t>> best(groups);
+  WorkVector<std::pair<std::int64_t, std::int64_t>> best(groups);
   const std::int64_t flip = descending ? 0 : -1;
   for (std::size_t row = 0; row < ids.size(); ++row) {
     best[ids[row]] = std::max(best[ids[row]], {frequencies.values[row], modes.values[row] ^ flip});

@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "base/error.h"
+#include "base/work_vector.h"
 #include "proto/cuboid.pb.h"
 #include "proto/layout.pb.h"
 #include "query/cuboid/answer.h"
@@ -22,7 +23,7 @@ namespace shellcube::query {
 
 // The keys to cut by, which every grouping set has. With none, groups are few, and it is the values
 // of their distinct counts and modes that are cut.
-using ShareKeys = std::vector<std::uint32_t>;
+using ShareKeys = WorkVector<std::uint32_t>;
 
 // Those of the request's keys that every set has, unless its groups are complete within a slice.
 ShareKeys CommonKeys(const Lowered& lowered);

@@ -17,7 +17,7 @@ namespace shellcube::query {
 namespace {
 
 using pb::Aggregate;
-using Rows = std::vector<std::uint32_t>;
+using Rows = WorkVector<std::uint32_t>;
 
 constexpr double kInfinity = std::numeric_limits<double>::infinity();
 // Beyond any sum, and any quotient plus its tolerance.
@@ -43,11 +43,11 @@ void KeepHaving(const FinalValues& values, const pb::ValueSet& set, Rows& rows) 
 }
 
 // Lower ranks come first.
-std::vector<Int128> Ranks(const pb::TopN::Order& order, const FinalValues& values,
-                          const std::optional<FinalValues>& divisors, const Rows& rows) {
+WorkVector<Int128> Ranks(const pb::TopN::Order& order, const FinalValues& values,
+                         const std::optional<FinalValues>& divisors, const Rows& rows) {
   const Int128 null_rank = order.nulls_first() ? -kNullRank : kNullRank;
   const Int128 flip = order.descending() ? -1 : 0;
-  std::vector<Int128> ranks(rows.size());
+  WorkVector<Int128> ranks(rows.size());
   for (std::size_t i = 0; i < rows.size(); ++i) {
     const std::uint32_t row = rows[i];
     if (values.IsNull(row)) {
@@ -64,9 +64,9 @@ std::vector<Int128> Ranks(const pb::TopN::Order& order, const FinalValues& value
 }
 
 // Requires: 1 <= n <= ranks.size().
-Int128 NthLowest(const std::vector<Int128>& ranks, std::size_t n) {
+Int128 NthLowest(const WorkVector<Int128>& ranks, std::size_t n) {
   // Only ranks below the nth so far are collected, and most are turned away at once.
-  std::vector<Int128> lowest;
+  WorkVector<Int128> lowest;
   Int128 bar = kNullRank + 1;
   const auto select = [&] {
     std::ranges::nth_element(lowest, lowest.begin() + static_cast<std::ptrdiff_t>(n - 1));
@@ -99,7 +99,7 @@ Rows KeepTop(const pb::Cuboid& request, const pb::GroupingSet& set, const Answer
     std::optional<FinalValues> divisors;
     if (order.has_divisor()) divisors.emplace(request, set, table, order.divisor());
 
-    const std::vector<Int128> ranks = Ranks(order, values, divisors, tied);
+    const WorkVector<Int128> ranks = Ranks(order, values, divisors, tied);
     Int128 last = NthLowest(ranks, limit - kept.size());
     const bool is_rough = divisors && last != kNullRank && last != -kNullRank;
     if (is_rough) last += kQuotientTolerance;

@@ -4,8 +4,8 @@
 #include <cstdint>
 #include <optional>
 #include <span>
-#include <vector>
 
+#include "base/work_vector.h"
 #include "proto/cuboid.pb.h"
 #include "query/cuboid/answer.h"
 #include "query/merge/partial.h"
@@ -66,10 +66,10 @@ void KeepLocalTop(const pb::Cuboid& cuboid, GroupTable& table);
 std::int64_t RankOfLabel(const pb::TopN::Order& order, Int128 label);
 
 // Up to `most` rows, with the highest counts first. Of equal counts, the earlier.
-std::vector<std::uint32_t> RowsWithMost(std::span<const std::int64_t> counts, std::size_t most);
+WorkVector<std::uint32_t> RowsWithMost(std::span<const std::int64_t> counts, std::size_t most);
 
 // The rows of `table` to keep, ascending. Requires: `table` answers `set`, one of the request's.
-std::vector<std::uint32_t> KeptRows(const pb::Cuboid& request, const pb::GroupingSet& set,
-                                    const AnswerTable& table);
+WorkVector<std::uint32_t> KeptRows(const pb::Cuboid& request, const pb::GroupingSet& set,
+                                   const AnswerTable& table);
 
 }  // namespace shellcube::query

@@ -6,6 +6,7 @@
 #include <optional>
 #include <vector>
 
+#include "base/work_vector.h"
 #include "proto/cuboid.pb.h"
 #include "query/merge/partial.h"
 #include "query/merge/top.h"
@@ -22,7 +23,7 @@ struct Suspects {
   // That of bucket number n, counting from 0 at the highest, or minus infinity. It reorders them.
   double NthScore(std::size_t n);
 
-  std::vector<Bucket> listed;
+  WorkVector<Bucket> listed;
   std::optional<double> unlisted;  // The most that others may score, if there were too many.
   double typical = 0;              // The score of an ordinary bucket.
 };

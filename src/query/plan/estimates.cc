@@ -58,7 +58,7 @@ double GroupsOf(const pb::Cuboid& cuboid, std::span<const std::uint32_t> keys,
 
 double GroupsOf(const Lowered& lowered, std::span<const std::uint32_t> keys,
                 const TableEstimates& table) {
-  std::vector<std::uint32_t> lowered_keys;
+  WorkVector<std::uint32_t> lowered_keys;
   for (const std::uint32_t index : keys) lowered_keys.push_back(lowered.key_of[index]);
   return GroupsOf(lowered.cuboid, lowered_keys, table);
 }

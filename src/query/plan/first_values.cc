@@ -101,7 +101,7 @@ Result<std::optional<Ideal>> IdealOf(const Lowered& lowered, const Order& order,
 
 std::int64_t CountIdeal(const pb::Cuboid& request, std::span<const Ideal> ideals,
                         const AnswerTable& table) {
-  std::vector<std::uint32_t> rows(table.rows);
+  WorkVector<std::uint32_t> rows(table.rows);
   std::ranges::iota(rows, 0U);
   for (const Ideal& ideal : ideals) {
     const FinalValues values(request, request.sets(0), table, ideal.aggregate);

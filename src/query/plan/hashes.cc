@@ -97,7 +97,7 @@ class Hashing {
   }
 
  private:
-  pb::Screen ScreenOf(std::vector<std::int64_t> hashes) const {
+  pb::Screen ScreenOf(WorkVector<std::int64_t> hashes) const {
     std::ranges::sort(hashes);
     hashes.erase(std::ranges::unique(hashes).begin(), hashes.end());
     pb::Screen screen = screen_;
@@ -150,7 +150,7 @@ class Hashing {
 
   // The candidates, and the listed hashes.
   Result<Answer> Group(const Lowered& lowered, const Repeats& repeats) {
-    std::vector<std::int64_t> hashes = candidates_;
+    WorkVector<std::int64_t> hashes = candidates_;
     for (const Repeats::Hash& hash : repeats.listed) hashes.push_back(hash.value);
     if (hashes.empty()) return Finish(lowered, Merge(lowered.cuboid, {}));
     Lowered narrowed = lowered;
@@ -198,8 +198,8 @@ class Hashing {
   }
 
   const Solver& solver_;
-  pb::Screen screen_;                     // It has no candidates.
-  std::vector<std::int64_t> candidates_;  // Their hashes, less the dropped bits.
+  pb::Screen screen_;                    // It has no candidates.
+  WorkVector<std::int64_t> candidates_;  // Their hashes, less the dropped bits.
   const double rows_;
 };
 

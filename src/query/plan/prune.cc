@@ -51,8 +51,8 @@ constexpr std::size_t kGroupsOfAHaving = 2000;  // A guess, for want of a limit.
 struct Sampled {
   double scale = 1;  // The table's rows for each of theirs.
   double rows = 0;
-  std::vector<Column> keys;          // With the most rows first.
-  std::vector<std::int64_t> counts;  // Of those groups, or a little less.
+  std::vector<Column> keys;         // With the most rows first.
+  WorkVector<std::int64_t> counts;  // Of those groups, or a little less.
 
   [[nodiscard]] double RowsAfter(std::size_t groups) const {
     const auto first = std::span(counts).first(std::min(groups, counts.size()));
@@ -71,10 +71,10 @@ struct Sampled {
 };
 
 // One of the request's keys for each different one of the lowered, in their order.
-std::vector<std::uint32_t> DistinctKeys(const Lowered& lowered) {
+WorkVector<std::uint32_t> DistinctKeys(const Lowered& lowered) {
   const auto lowered_key = [&](std::uint32_t key) { return lowered.key_of[key]; };
-  std::vector<std::uint32_t> keys(lowered.request.sets(0).keys().begin(),
-                                  lowered.request.sets(0).keys().end());
+  WorkVector<std::uint32_t> keys(lowered.request.sets(0).keys().begin(),
+                                 lowered.request.sets(0).keys().end());
   std::ranges::sort(keys, {}, lowered_key);
   keys.erase(std::ranges::unique(keys, {}, lowered_key).begin(), keys.end());
   return keys;
@@ -178,8 +178,8 @@ class Pruning {
       }
       const GroupTable& groups = partial.tables[0];
       if (groups.rows == 0) return sampled;
-      const std::vector<std::int64_t>& counts = groups.aggregates[0].column.values;
-      const std::vector<std::uint32_t> largest = RowsWithMost(counts, wanted);
+      const WorkVector<std::int64_t>& counts = groups.aggregates[0].column.values;
+      const WorkVector<std::uint32_t> largest = RowsWithMost(counts, wanted);
       for (const Column& key : groups.keys) sampled.keys.push_back(Gather(key, largest));
       sampled.counts = Gather(counts, largest);
       const int surer = HalvingsToBeSure(sampled, halvings);
@@ -296,7 +296,7 @@ class Pruning {
   Result<bool> Refine(Suspects& suspects) {
     // More buckets than the limit are grouped at once, since each further try is a scan.
     constexpr std::size_t kGrowth = 4;
-    std::vector<std::int64_t> slots(TotalsCandidates() ? 0 : screen_.candidates().size());
+    WorkVector<std::int64_t> slots(TotalsCandidates() ? 0 : screen_.candidates().size());
     std::ranges::iota(slots, 0);
     double least = std::max(Bar(), GuessBar(suspects));
     if (suspects.unlisted >= least) {

@@ -43,7 +43,7 @@ Wants WantsOf(const Lowered& bagged, const pb::Layout& layout) {
   Wants wants;
   std::vector<Place> whole;
   for (const auto& [set, recipes] : std::views::zip(bagged.request.sets(), bagged.sets)) {
-    std::map<Place, std::vector<double>> fractions;
+    std::map<Place, WorkVector<double>> fractions;
     for (const auto& [index, recipe] : std::views::zip(set.aggregates(), recipes.aggregates)) {
       const pb::Aggregate& aggregate = bagged.request.aggregates(static_cast<int>(index));
       if (!NeedsValues(aggregate)) continue;

@@ -32,7 +32,7 @@ Expr IsBetween(const Expr& key, std::int64_t low, std::int64_t high) {
   if (key.op() != Expr::LOOKUP) return IsWithin(key, low, high);
   const pb::ValueMap& map = key.map();
   const auto fits = [&](Value value) { return value && *value >= low && *value <= high; };
-  std::vector<std::int64_t> inputs;
+  WorkVector<std::int64_t> inputs;
   for (int i = 0; i < map.to_size(); ++i) {
     if (fits(map.to(i)) && !std::ranges::binary_search(map.null_at(), static_cast<unsigned>(i))) {
       inputs.push_back(map.from().empty() ? i : map.from(i));

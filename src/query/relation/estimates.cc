@@ -12,7 +12,7 @@ namespace {
 using pb::Call;
 using pb::Expr;
 using pb::Step;
-using Counts = std::vector<std::uint32_t>;
+using Counts = WorkVector<std::uint32_t>;
 
 // Of what nothing is known about: an entity's counts and ranks, a series, or a saved cohort's
 // column.

@@ -72,7 +72,7 @@ class Output {
                    .count = field.size(),
                    .packing = {.width = 64}}};
     if (!field.HasNulls()) return view;
-    std::vector<fragment::Word> present(fragment::WordsFor(field.size()));
+    WorkVector<fragment::Word> present(fragment::WordsFor(field.size()));
     scan::FlagsToBits(field.nulls.data(), field.size(), present.data());
     for (fragment::Word& word : present) word = ~word;
     present.back() &= ~fragment::Word{0} >> (-field.size() % 64);
@@ -84,7 +84,7 @@ class Output {
   const StepPlan& last_;
   std::size_t size_ = 0;
   Column ids_;
-  std::vector<std::uint32_t> starts_;
+  WorkVector<std::uint32_t> starts_;
   std::vector<Field> columns_;
 };
 

@@ -6,6 +6,7 @@
 #include <span>
 #include <vector>
 
+#include "base/work_vector.h"
 #include "query/relation/matches.h"
 
 namespace shellcube::query::relation {
@@ -20,7 +21,7 @@ class TupleNumbers {
  private:
   // Numbers a field's value together with the number of those before it.
   struct Level {
-    std::vector<std::uint32_t> of_small;  // For the first field's small values, such as labels.
+    WorkVector<std::uint32_t> of_small;  // For the first field's small values, such as labels.
     absl::flat_hash_map<std::pair<std::uint64_t, std::int64_t>, std::uint32_t> of_others;
     std::uint32_t count = 0;
   };

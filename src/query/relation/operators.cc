@@ -12,7 +12,7 @@ using pb::Step;
 Indexes KeptOfSet(const Step::SetOperation& set, const Classes& equal, const Flags& from_second) {
   const Ranges ranges = equal.ranges;
   if (set.kind() == Step::SetOperation::UNION) return ranges.begins;
-  std::vector<std::uint32_t> seconds(equal.count());
+  WorkVector<std::uint32_t> seconds(equal.count());
   for (std::size_t row = 0; row < from_second.size(); ++row) {
     seconds[equal.of_row[row]] += from_second[row];
   }

@@ -1,11 +1,11 @@
 // A cuboid's steps, prepared once for all the threads that run them.
 #pragma once
 
-#include <absl/container/node_hash_map.h>
-
 #include <memory>
+#include <unordered_map>
 #include <vector>
 
+#include "base/work_vector.h"
 #include "proto/cuboid.pb.h"
 #include "query/expression/formula.h"
 #include "query/relation/rows.h"
@@ -41,7 +41,7 @@ struct StepPlan : Shape {
   // Of a Values: its needed columns and, if it has entities, a word for each row that is the top
   // half of its entity's hash and then its position. Those ascend, so a slice's are together.
   std::vector<Field> values;
-  std::vector<std::uint64_t> by_hash;
+  WorkVector<std::uint64_t> by_hash;
 };
 
 // Immutable. It points into its own copy of the steps, so it can't move.
@@ -67,7 +67,8 @@ class Plan {
   std::vector<StepPlan> steps_;
   std::size_t sources_ = 0;
   std::size_t origins_ = 0;
-  absl::node_hash_map<const pb::Expr*, Formula> formulas_;
+  // Making a Formula may stop the Work, which this kind of table survives.
+  std::unordered_map<const pb::Expr*, Formula> formulas_;
 };
 
 // Whether a row of the step needs one in both of its inputs, or only in the first, for that entity.

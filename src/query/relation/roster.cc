@@ -86,7 +86,7 @@ Listing ListingOf(const StepPlan& values, SliceId id) {
   const auto hash_of = [](std::uint64_t word) { return word >> 32; };
   const auto first = std::ranges::lower_bound(values.by_hash, scan::StartOf(id), {}, hash_of);
   const auto end = std::ranges::upper_bound(values.by_hash, scan::LastOf(id), {}, hash_of);
-  std::vector<hwy::uint128_t> keys;
+  WorkVector<hwy::uint128_t> keys;
   for (const std::uint32_t row : std::span(first, end)) {
     keys.push_back({.lo = row, .hi = values.message->values().entities(row) ^ kSign});
   }

@@ -103,7 +103,7 @@ Field TakeOrNull(const Field& from, const Indexes& rows) {
 }
 
 Indexes OrderOf(const Indexes& numbers, std::size_t count) {
-  std::vector<std::uint32_t> next(count + 1);
+  WorkVector<std::uint32_t> next(count + 1);
   for (const std::uint32_t number : numbers) ++next[number + 1];
   std::partial_sum(next.begin(), next.end(), next.begin());
   Indexes order(numbers.size());

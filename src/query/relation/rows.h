@@ -12,6 +12,7 @@
 #include <vector>
 
 #include "base/column.h"
+#include "base/work_vector.h"
 
 namespace shellcube::query::relation {
 
@@ -24,7 +25,7 @@ class Array {
 
   Array() = default;
   explicit Array(std::size_t size)
-      : data_(std::make_shared_for_overwrite<T[]>(size + kSpare)), size_(size), room_(size) {}
+      : data_(MakeWorkArray<T>(size + kSpare)), size_(size), room_(size) {}
   Array(std::size_t size, T value) : Array(size) { std::fill_n(data(), size, value); }
 
   static Array WithRoom(std::size_t room) {

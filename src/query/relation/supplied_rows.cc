@@ -45,7 +45,8 @@ Result<SuppliedRows> Unpack(std::string_view bytes) {
 std::string BuildRun(SuppliedRows rows, std::span<const bool> is_double) {
   pb::TableSchema schema;
   schema.mutable_entity()->set_type(pb::TYPE_BIGINT);
-  fragment::Facts facts{.rows = rows.size(), .entities = std::move(rows.entities)};
+  fragment::Facts facts{.rows = rows.size(),
+                        .entities = {rows.entities.begin(), rows.entities.end()}};
   for (std::uint32_t id = std::to_underlying(kFirstUserColumn);
        const auto& [column, doubles] : std::views::zip(rows.columns, is_double)) {
     pb::ColumnSchema& measure = *schema.add_measures();

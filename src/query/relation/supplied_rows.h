@@ -9,6 +9,7 @@
 
 #include "base/column.h"
 #include "base/error.h"
+#include "base/work_vector.h"
 
 namespace shellcube::query::relation {
 
@@ -20,7 +21,7 @@ inline constexpr std::int64_t kNullEntity = -0x7e3a'91c4'5d27'b60f;
 inline constexpr std::size_t kMostChunkValues = 1 << 19;
 
 struct SuppliedRows {
-  std::vector<std::int64_t> entities;
+  WorkVector<std::int64_t> entities;
   std::vector<Column> columns;
 
   [[nodiscard]] std::size_t size() const { return entities.size(); }

@@ -2,8 +2,8 @@
 #pragma once
 
 #include <cstdint>
-#include <vector>
 
+#include "base/work_vector.h"
 #include "proto/cuboid.pb.h"
 #include "query/merge/partial.h"
 #include "query/scan/accumulate/aggregator.h"
@@ -46,7 +46,7 @@ class Census {
   Aggregator candidates_;
   Aggregator rest_;
   ValueBag rows_;
-  std::vector<std::int64_t> carried_;  // A bucket for each time that its byte wrapped round.
+  WorkVector<std::int64_t> carried_;  // A bucket for each time that its byte wrapped round.
 };
 
 }  // namespace shellcube::query::scan

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/error.h"
+#include "base/work.h"
 
 namespace shellcube::query::scan {
 namespace {
@@ -48,6 +49,7 @@ void* TakeBytes(std::size_t bytes) {
     stack.used = 0;
   }
   if (stack.chunk == stack.chunks.size()) {
+    Checkpoint(sizeof(Chunk));
     stack.chunks.push_back(std::make_unique_for_overwrite<Chunk>());
   }
   void* taken = &stack.chunks[stack.chunk]->bytes[stack.used];

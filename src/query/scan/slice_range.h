@@ -1,6 +1,8 @@
 // Which slices a pb::SliceRange takes.
 #pragma once
 
+#include <xxhash.h>
+
 #include <bit>
 #include <cstdint>
 #include <utility>
@@ -18,6 +20,9 @@ inline std::uint32_t StartOf(SliceId slice) {
 inline std::uint32_t LastOf(SliceId slice) {
   return StartOf(slice) | (~0U >> (std::bit_width(std::to_underlying(slice)) - 1));
 }
+
+// Different sets of slices have different sums of these, but for a chance of one in 2^64.
+inline std::uint64_t PrintOf(SliceId slice) { return XXH3_64bits(&slice, sizeof slice); }
 
 inline bool Takes(const pb::Cuboid& cuboid, SliceId slice) {
   return !cuboid.has_slices() ||

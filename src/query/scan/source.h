@@ -8,6 +8,7 @@
 #include <span>
 #include <vector>
 
+#include "base/work_vector.h"
 #include "fragment/run.h"
 #include "proto/cuboid.pb.h"
 #include "query/scanner.h"
@@ -21,8 +22,8 @@ inline constexpr std::size_t kBlockRows = 16384;
 // What one scan of a slice knows of each entity.
 struct Entities {
   const Slice& slice;
-  std::vector<Column> aggregates;    // Those computed so far.
-  std::vector<std::int64_t> listed;  // The values of every LIST: see ListPlace.
+  std::vector<Column> aggregates;   // Those computed so far.
+  WorkVector<std::int64_t> listed;  // The values of every LIST: see ListPlace.
 
   [[nodiscard]] const Column& ids() const { return slice.entities(); }
   [[nodiscard]] std::size_t size() const { return ids().size(); }

@@ -54,8 +54,8 @@ Vector ReadLevel(const pb::Expr& expr, RunColumn& column, const fragment::LevelV
   Column& by_code = column.by_code[expr.op() == pb::Expr::COLUMN ? nullptr : &expr];
   column.rows_read += selection.size();
   if (by_code.size() == 0 && possible <= 8 * column.rows_read) {
-    std::vector<std::uint32_t> members(possible + 64);
-    std::vector<std::uint32_t> in_order(level.labels.count + 64);
+    WorkVector<std::uint32_t> members(possible + 64);
+    WorkVector<std::uint32_t> in_order(level.labels.count + 64);
     std::ranges::iota(in_order, 0U);
     fragment::Expand(in_order.data(), level.starts.words, possible, std::nullopt, members.data());
     fragment::TakeRows(apply(level.labels.ToColumn()), std::span(members).first(possible), by_code);
@@ -167,10 +167,10 @@ Column EvaluateEntities(const pb::Expr& expr, const Entities& entities) {
   return *std::move(values);
 }
 
-std::vector<Word> PassingEntities(const pb::Expr& condition, const Entities& entities) {
+WorkVector<Word> PassingEntities(const pb::Expr& condition, const Entities& entities) {
   const std::size_t words = fragment::WordsFor(entities.size());
   if (condition.op() == pb::Expr::AND && !condition.args().empty()) {
-    std::vector<Word> all = PassingEntities(condition.args(0), entities);
+    WorkVector<Word> all = PassingEntities(condition.args(0), entities);
     for (const pb::Expr& part : condition.args() | std::views::drop(1)) {
       fragment::Intersect(all.data(), PassingEntities(part, entities).data(), false, words,
                           all.data());
@@ -183,7 +183,7 @@ std::vector<Word> PassingEntities(const pb::Expr& condition, const Entities& ent
   const Column& column = is_set ? entities.Of(condition.args(0)) : results;
   const pb::ValueSet truth = SetOf({1});
   const ValueFilter set(is_set ? condition.set() : truth, column.size());
-  std::vector<Word> bits(words + fragment::kWriteAhead);
+  WorkVector<Word> bits(words + fragment::kWriteAhead);
   constexpr std::size_t kStep = 2048;
   for (std::size_t first = 0; first < column.size(); first += kStep) {
     const ScratchFrame frame;

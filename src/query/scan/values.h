@@ -3,6 +3,7 @@
 
 #include "base/column.h"
 #include "base/error.h"
+#include "base/work_vector.h"
 #include "proto/cuboid.pb.h"
 #include "query/expression/formula.h"
 #include "query/scan/selection.h"
@@ -33,6 +34,6 @@ bool IsOfEntity(const pb::Expr& expr);
 // Its value for each entity. Requires: IsOfEntity(expr).
 Column EvaluateEntities(const pb::Expr& expr, const Entities& entities);
 // The same for a condition, as a bit for each, and fragment::kWriteAhead spare words.
-std::vector<Word> PassingEntities(const pb::Expr& condition, const Entities& entities);
+WorkVector<Word> PassingEntities(const pb::Expr& condition, const Entities& entities);
 
 }  // namespace shellcube::query::scan

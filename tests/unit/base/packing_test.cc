@@ -27,7 +27,7 @@ TEST(Packing, KeepsEveryWidthAndLengthAndNoticesTruncation) {
 
       Unpacker in(bytes);
       EXPECT_EQ(in.Text(), "first");
-      EXPECT_TRUE(in.WideInts(count) == wide);
+      EXPECT_TRUE(std::ranges::equal(in.WideInts(count), wide));
       EXPECT_EQ(in.Values(count), column);
       EXPECT_TRUE(in.finished());
 

@@ -82,7 +82,7 @@ TEST(Finish, KeepsTheFirstGroupsThatPassAndTheirTies) {
       for (const auto& order : request.top().order()) places.push_back(Place(order, table, row));
       sorted[places].push_back(row);
     }
-    std::vector<std::int64_t> expected;
+    WorkVector<std::int64_t> expected;
     for (const auto& [places, tied] : sorted) {
       if (expected.size() < request.top().limit())
         std::ranges::copy(tied, std::back_inserter(expected));
@@ -133,7 +133,7 @@ TEST(GroupRows, NumbersRowsOfAnyWidthByFirstAppearance) {
       }
     }
     std::map<std::vector<Value>, std::uint32_t> numbers;
-    std::vector<std::uint32_t> expected;
+    WorkVector<std::uint32_t> expected;
     for (std::size_t row = 0; row < rows; ++row) {
       std::vector<Value> values;
       for (const Column& key : keys) values.push_back(key[row]);

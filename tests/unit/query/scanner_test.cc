@@ -260,7 +260,7 @@ TEST_F(OneDimension, ListingStopsAtTheLimitAndAColumnNewerThanTheRunIsNull) {
   ScanStats stats;
   const GroupTable rows = ScanAll(cuboid_, sample_.slices, 1 << 20, &stats)->tables[0];
   EXPECT_EQ(rows.rows, 7U);
-  EXPECT_EQ(rows.keys[1].nulls, std::vector<std::uint8_t>(7, 1));
+  EXPECT_EQ(rows.keys[1].nulls, WorkVector<std::uint8_t>(7, 1));
   EXPECT_LT(stats.rows_scanned, kRows / 2U);
 }
 

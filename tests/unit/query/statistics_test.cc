@@ -244,7 +244,7 @@ TEST_P(Statistics, SievesKeepEveryValueInTheirWindowsAndCountTheRest) {
         if (row != blanks[0]) all[blocks.ids[row]].push_back(value);
       }
     }
-    std::array<std::vector<ValueBag>, 2> bags;
+    std::array<WorkVector<ValueBag>, 2> bags;
     for (auto [some, collector, sieve] : std::views::zip(bags, collectors, sieves)) {
       some = std::move(collector).Finish(all.size());
       sieve.PutGapsIn(some);

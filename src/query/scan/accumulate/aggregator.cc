@@ -39,7 +39,7 @@ bool ReachesLimits(const Values& read) {
 
 template <class Better>
 void KeepBest(const Groups& groups, std::span<const std::int64_t> values, std::int64_t worst,
-              std::vector<std::int64_t>& best, Better better) {
+              WorkVector<std::int64_t>& best, Better better) {
   if (best.size() < groups.count) best.resize(groups.count, worst);
   std::int64_t* cells = best.data();
   if (groups.ids == nullptr) {

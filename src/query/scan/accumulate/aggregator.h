@@ -5,6 +5,7 @@
 #include <span>
 #include <vector>
 
+#include "base/work_vector.h"
 #include "proto/cuboid.pb.h"
 #include "query/merge/partial.h"
 #include "query/scan/accumulate/distinct.h"
@@ -72,8 +73,8 @@ class Aggregator {
     CountedSums values;
     IntegerSums nulls;
     DoubleSums doubles;
-    std::vector<std::int64_t> lows;
-    std::vector<std::int64_t> highs;
+    WorkVector<std::int64_t> lows;
+    WorkVector<std::int64_t> highs;
     DistinctCounts distinct;
     ValueNumbering distinct_values;
   };

@@ -208,7 +208,7 @@ void ValueCollector::AddSome(const Groups& groups, const std::int64_t* values) {
 }
 
 inline void ValueCollector::Keep(std::uint32_t group, std::int64_t value) {
-  std::vector<std::int64_t>& loose = bags_[group].loose;
+  WorkVector<std::int64_t>& loose = bags_[group].loose;
   if (loose.size() == loose.capacity()) [[unlikely]] {
     MakeRoom(group);
   }
@@ -235,7 +235,7 @@ inline void ValueCollector::Keep(std::uint32_t group, std::int64_t value) {
 }
 
 void ValueCollector::Carry(std::uint32_t group, std::int64_t value) {
-  std::vector<std::int64_t>& carried = carried_[group];
+  WorkVector<std::int64_t>& carried = carried_[group];
   carried.push_back(value);
   ValueBag& bag = bags_[group];
   if (carried.size() < std::max(kMostCarries, bag.values.size())) return;
@@ -255,13 +255,13 @@ void ValueCollector::Flush() {
     all.Add(bag);
     all.Compact();
   }
-  std::vector<ValueBag> finished = std::move(finished_);
+  WorkVector<ValueBag> finished = std::move(finished_);
   *this = ValueCollector(places_.of_bits);
   finished_ = std::move(finished);
   for (const ValueBag& bag : finished_) bytes_ += BytesOf(bag);
 }
 
-std::vector<ValueBag> ValueCollector::Finish(std::size_t groups) && {
+WorkVector<ValueBag> ValueCollector::Finish(std::size_t groups) && {
   Flush();
   finished_.resize(groups);
   return std::move(finished_);

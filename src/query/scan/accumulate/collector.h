@@ -6,6 +6,7 @@
 #include <span>
 #include <vector>
 
+#include "base/work_vector.h"
 #include "query/aggregate/value_bag.h"
 #include "query/scan/group/grouper.h"
 
@@ -16,9 +17,9 @@ struct TallyPlaces {
   static constexpr std::size_t kFewGroups = 32;
 
   bool of_bits = false;
-  std::vector<std::int64_t> firsts;
-  std::vector<std::int64_t> sizes;
-  std::vector<std::int64_t> addresses;  // In cells, so 8 times the address for bits.
+  WorkVector<std::int64_t> firsts;
+  WorkVector<std::int64_t> sizes;
+  WorkVector<std::int64_t> addresses;  // In cells, so 8 times the address for bits.
 };
 
 class ValueCollector {
@@ -31,7 +32,7 @@ class ValueCollector {
   // One value for each row, in scratch memory. They are doubles' multiples of `divisor`, unless
   // that is 0.
   void Add(const Groups& groups, const std::int64_t* values, double divisor);
-  std::vector<ValueBag> Finish(std::size_t groups) &&;
+  WorkVector<ValueBag> Finish(std::size_t groups) &&;
   [[nodiscard]] std::size_t memory_bytes() const { return bytes_; }
 
  private:
@@ -45,13 +46,13 @@ class ValueCollector {
   void Flush();
 
   double divisor_ = 0;  // Of everything in `bags_`.
-  std::vector<ValueBag> bags_;
+  WorkVector<ValueBag> bags_;
   TallyPlaces places_;
-  std::vector<std::vector<std::int64_t>> carried_;
+  std::vector<WorkVector<std::int64_t>> carried_;
   bool has_tallies_ = false;
   // If the first rows' values are close together, the range that any group's tally starts with.
   std::optional<Bounds> usual_;
-  std::vector<ValueBag> finished_;
+  WorkVector<ValueBag> finished_;
   std::size_t bytes_ = 0;
 };
 

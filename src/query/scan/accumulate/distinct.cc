@@ -130,7 +130,7 @@ void DistinctCounts::CountPairs(std::size_t items) {
 
 // Counts each item's first pair, and drops it with its repeats.
 void DistinctCounts::CountFirstPairs() {
-  const std::vector<std::uint32_t> items = items_;
+  const WorkVector<std::uint32_t> items = items_;
   std::uint32_t* first_group = first_group_.data();
   std::int64_t* counts = counts_.data();
   std::uint32_t* groups = groups_.data();
@@ -154,14 +154,14 @@ void DistinctCounts::CountFirstPairs() {
 void DistinctCounts::CountSortedPairs(std::size_t items) {
   constexpr int kNextItemBit = 31;
   const std::size_t pairs = items_.size();
-  std::vector<std::uint32_t> next(items + 1);
+  WorkVector<std::uint32_t> next(items + 1);
   for (const std::uint32_t item : items_) ++next[item + 1];
   std::partial_sum(next.begin(), next.end(), next.begin());
-  std::vector<std::uint32_t> sorted(pairs + 1);
+  WorkVector<std::uint32_t> sorted(pairs + 1);
   for (const auto [group, item] : std::views::zip(groups_, items_)) sorted[next[item]++] = group;
   for (const std::uint32_t end : next) sorted[end] |= 1U << kNextItemBit;
 
-  std::vector<std::uint32_t> last_item(counts_.size(), kUnnumbered);
+  WorkVector<std::uint32_t> last_item(counts_.size(), kUnnumbered);
   std::uint32_t item = 0;
   for (const std::uint32_t marked : std::span(sorted).first(pairs)) {
     item += marked >> kNextItemBit;

@@ -4,8 +4,8 @@
 
 #include <cstdint>
 #include <span>
-#include <vector>
 
+#include "base/work_vector.h"
 #include "query/scan/accumulate/entity_lists.h"
 #include "query/scan/group/grouper.h"
 
@@ -42,15 +42,15 @@ class DistinctCounts {
   void CountSortedPairs(std::size_t items);
   void CountBits();
 
-  std::vector<std::int64_t> counts_;
+  WorkVector<std::int64_t> counts_;
   Form form_ = Form::kNothing;
   std::size_t stride_ = 0;  // Flags or bits for each group. They are all clear between slices.
-  std::vector<std::uint8_t> flags_;
-  std::vector<Word> bits_;
-  std::vector<std::uint32_t> groups_;  // With `items_`, the pairs.
-  std::vector<std::uint32_t> items_;
-  EntityLists lists_;                       // Takes the pairs once they are more than the entities.
-  std::vector<std::uint32_t> first_group_;  // Of each item. All kUnnumbered between uses.
+  WorkVector<std::uint8_t> flags_;
+  WorkVector<Word> bits_;
+  WorkVector<std::uint32_t> groups_;  // With `items_`, the pairs.
+  WorkVector<std::uint32_t> items_;
+  EntityLists lists_;                      // Takes the pairs once they are more than the entities.
+  WorkVector<std::uint32_t> first_group_;  // Of each item. All kUnnumbered between uses.
   std::size_t added_ = 0;
   std::size_t added_before_ = 0;  // In the last slice, which this one will be like.
 };

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/work.h"
 #include "fragment/fetch_queue.h"
 #include "query/scan/kernels.h"
 
@@ -10,7 +11,9 @@ namespace shellcube::query::scan {
 void EntityLists::Open(std::span<const std::uint32_t> starts) {
   starts_ = starts;
   if (room_ <= starts.back()) {
-    room_ = starts.back() + (starts.back() / 8) + 1;                   // Slices differ a little.
+    const std::size_t room = starts.back() + (starts.back() / 8) + 1;  // Slices differ a little.
+    Checkpoint(room * sizeof(std::uint32_t));
+    room_ = room;
     groups_ = std::make_unique_for_overwrite<std::uint32_t[]>(room_);  // NOLINT(*-avoid-c-arrays)
   }
   ends_.resize(starts.size() - 1);
@@ -46,7 +49,7 @@ void EntityLists::Count(std::span<std::int64_t> counts) {
     std::uint32_t entity = kUnnumbered;
     std::uint32_t count = 0;
   };
-  std::vector<Seen> groups(counts.size());
+  WorkVector<Seen> groups(counts.size());
   Seen* seen = groups.data();
   const std::uint32_t* lists = groups_.get();
   for (std::uint32_t entity = 0; entity < ends_.size(); ++entity) {

@@ -6,7 +6,8 @@
 #include <cstdint>
 #include <memory>
 #include <span>
-#include <vector>
+
+#include "base/work_vector.h"
 
 namespace shellcube::query::scan {
 
@@ -30,7 +31,7 @@ class EntityLists {
   };
 
   std::span<const std::uint32_t> starts_;
-  std::vector<End> ends_;
+  WorkVector<End> ends_;
   std::unique_ptr<std::uint32_t[]> groups_;  // NOLINT(*-avoid-c-arrays)
   std::size_t room_ = 0;
 };

@@ -175,7 +175,7 @@ void MomentSums::AddToGroups(const Groups& groups, const Room& room, double grea
   std::array<std::int64_t*, kCellLanes> columns{};
   for (std::int64_t*& column : columns) column = Take<std::int64_t>(groups.rows);
   for (std::size_t quad = 0; quad < cells_.size(); ++quad) {
-    std::vector<std::int64_t>& cells = cells_[quad];
+    WorkVector<std::int64_t>& cells = cells_[quad];
     cells.resize(groups_ * kCellLanes);
     const std::size_t lanes = std::min(kCellLanes, parts_.size() - (quad * kCellLanes));
     // A spare lane repeats the first.
@@ -214,7 +214,7 @@ void MomentSums::AddByRow(const Groups& groups, std::size_t only_group, Variable
 Int128 MomentSums::TotalOf(std::size_t part, std::size_t group) const {
   const std::size_t at = (group * parts_.size()) + part;
   Int128 total = at < wide_.size() ? wide_[at] : 0;
-  const std::vector<std::int64_t>& cells = cells_[part / kCellLanes];
+  const WorkVector<std::int64_t>& cells = cells_[part / kCellLanes];
   if (group * kCellLanes < cells.size()) total += cells[(group * kCellLanes) + (part % kCellLanes)];
   return total;
 }
@@ -227,7 +227,7 @@ void MomentSums::Carry() {
       wide_[(group * parts_.size()) + part] = TotalOf(part, group);
     }
   }
-  for (std::vector<std::int64_t>& cells : cells_) cells.clear();
+  for (WorkVector<std::int64_t>& cells : cells_) cells.clear();
 }
 
 void MomentSums::Spill() {
@@ -241,7 +241,7 @@ void MomentSums::Spill() {
   }
   reach_ = 0;
   wide_.clear();
-  for (std::vector<std::int64_t>& cells : cells_) cells.clear();
+  for (WorkVector<std::int64_t>& cells : cells_) cells.clear();
 }
 
 ExactSum MomentSums::Of(Moment moment, std::size_t group) const {

@@ -12,6 +12,7 @@
 #include <vector>
 
 #include "base/exact_sum.h"
+#include "base/work_vector.h"
 #include "query/scan/accumulate/moment_kernels.h"
 #include "query/scan/group/group_queues.h"
 #include "query/scan/group/grouper.h"
@@ -103,10 +104,10 @@ class MomentSums {
 
   std::size_t groups_ = 0;
   GroupQueues queues_;
-  std::vector<std::vector<std::int64_t>> cells_;  // For each four parts.
-  double reach_ = 0;                              // No group's cells add up to more.
-  std::vector<Int128> wide_;                      // By group, then part.
-  std::vector<ExactSum> rest_;                    // By group, then moment.
+  std::vector<WorkVector<std::int64_t>> cells_;  // For each four parts.
+  double reach_ = 0;                             // No group's cells add up to more.
+  WorkVector<Int128> wide_;                      // By group, then part.
+  WorkVector<ExactSum> rest_;                    // By group, then moment.
 };
 
 }  // namespace shellcube::query::scan

@@ -5,8 +5,8 @@
 
 #include <cstdint>
 #include <span>
-#include <vector>
 
+#include "base/work_vector.h"
 #include "proto/cuboid.pb.h"
 #include "query/aggregate/value_bag.h"
 #include "query/scan/accumulate/sums.h"
@@ -34,8 +34,8 @@ struct SieveEdges {
   static constexpr std::size_t kFewGroups = 32;
 
   std::size_t stride = 0;
-  std::vector<std::int64_t> by_group;  // Each has `stride`.
-  std::vector<std::int64_t> by_edge;   // The first edge of kFewGroups, then the second, and so on.
+  WorkVector<std::int64_t> by_group;  // Each has `stride`.
+  WorkVector<std::int64_t> by_edge;   // The first edge of kFewGroups, then the second, and so on.
 };
 
 class Sieve {

@@ -42,7 +42,7 @@ std::size_t GroupOf(const Groups& groups, std::size_t row) {
 }
 
 template <class T>
-void Grow(std::vector<T>& cells, std::size_t size) {
+void Grow(WorkVector<T>& cells, std::size_t size) {
   if (cells.size() < size) cells.resize(size);
 }
 

@@ -3,10 +3,10 @@
 
 #include <cstdint>
 #include <map>
-#include <vector>
 
 #include "base/column.h"
 #include "base/exact_sum.h"
+#include "base/work_vector.h"
 #include "query/scan/group/grouper.h"
 
 namespace shellcube::query::scan {
@@ -32,8 +32,8 @@ class LanedCells {
   template <class ValueAt>
   void Scatter(const Groups& groups, ValueAt value_at);
 
-  std::vector<std::int64_t> laned_;
-  std::vector<std::int64_t> plain_;
+  WorkVector<std::int64_t> laned_;
+  WorkVector<std::int64_t> plain_;
 };
 
 // Adds in 64 bits while a bound shows that nothing can overflow, then carries into 128.
@@ -53,7 +53,7 @@ class IntegerSums {
   void MakeRoom(const Groups& groups, std::uint64_t bound);
 
   LanedCells narrow_;
-  std::vector<Int128> wide_;
+  WorkVector<Int128> wide_;
   Int128 reach_ = 0;  // No 64-bit cell's magnitude is above it.
 };
 
@@ -97,7 +97,7 @@ class DoubleSums {
   bool AddTwoLimbs(const Groups& groups, const std::int64_t* encoded, CountedSums& counts);
 
   std::map<int, IntegerSums> limbs_;  // By exponent.
-  std::vector<ExactSum> rest_;        // What limbs can't hold, such as NaN.
+  WorkVector<ExactSum> rest_;         // What limbs can't hold, such as NaN.
 };
 
 }  // namespace shellcube::query::scan

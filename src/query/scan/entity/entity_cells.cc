@@ -112,7 +112,7 @@ void EntityCells::AddValues(const Groups& owners, const std::int64_t* values) {
   }
 }
 
-void EntityCells::SortLists(std::vector<std::int64_t>& listed) {
+void EntityCells::SortLists(WorkVector<std::int64_t>& listed) {
   std::size_t end = listed.size();
   for (std::int64_t& cell : column_.values) {
     cell = ListPlace{.first = std::exchange(end, end + cell), .size = 0}.Packed();
@@ -128,7 +128,7 @@ void EntityCells::SortLists(std::vector<std::int64_t>& listed) {
   }
 }
 
-Result<Column> EntityCells::Finish(std::vector<std::int64_t>& listed) && {
+Result<Column> EntityCells::Finish(WorkVector<std::int64_t>& listed) && {
   if (std::ranges::any_of(carries_, [](const auto& carry) { return carry.second != 0; })) {
     return EntitySumOverflow();
   }

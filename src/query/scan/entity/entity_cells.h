@@ -8,9 +8,9 @@
 
 #include <cstdint>
 #include <span>
-#include <vector>
 
 #include "base/error.h"
+#include "base/work_vector.h"
 #include "proto/cuboid.pb.h"
 #include "query/scan/group/grouper.h"
 #include "query/scan/selection.h"
@@ -33,18 +33,18 @@ class EntityCells {
   static Status Add(Selection& selection, std::span<EntityCells> all);
 
   // A LIST appends its values to `listed`.
-  Result<Column> Finish(std::vector<std::int64_t>& listed) &&;
+  Result<Column> Finish(WorkVector<std::int64_t>& listed) &&;
 
  private:
   void CountRows(Selection& selection);
   void AddValues(const Groups& owners, const std::int64_t* values);
-  void SortLists(std::vector<std::int64_t>& listed);
+  void SortLists(WorkVector<std::int64_t>& listed);
 
   const pb::Aggregate* aggregate_;
   Column column_;
   absl::flat_hash_map<std::uint32_t, std::int64_t> carries_;  // Of sums that have wrapped round.
-  std::vector<std::uint32_t> list_owners_;
-  std::vector<std::int64_t> list_values_;
+  WorkVector<std::uint32_t> list_owners_;
+  WorkVector<std::int64_t> list_values_;
 };
 
 }  // namespace shellcube::query::scan

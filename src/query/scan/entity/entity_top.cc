@@ -62,12 +62,12 @@ bool EntityTopPlan::Suits(const pb::Cuboid& cuboid) {
 EntityTopPlan::EntityTopPlan(const pb::Cuboid& cuboid)
     : pass_(BoundingPass(cuboid)), nulls_win_(cuboid.top().order(0).nulls_first()) {}
 
-Result<std::vector<double>> EntityTopPlan::BoundsOf(const Entities& entities,
-                                                    const std::atomic<bool>& cancelled,
-                                                    ScanStats& stats) const {
+Result<WorkVector<double>> EntityTopPlan::BoundsOf(const Entities& entities,
+                                                   const std::atomic<bool>& cancelled,
+                                                   ScanStats& stats) const {
   std::vector<KeyReader> keys(pass_.cuboid.keys().begin(), pass_.cuboid.keys().end());
   const std::size_t width = keys.empty() ? 1 : kCellsPerEntity;
-  std::vector<double> cells(entities.size() * width);
+  WorkVector<double> cells(entities.size() * width);
   const auto take = [&](Selection& selection) -> Result<bool> {
     auto* cell_of = Take<std::uint32_t>(selection.size());
     selection.ReadEntities(cell_of);

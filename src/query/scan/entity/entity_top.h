@@ -4,8 +4,8 @@
 
 #include <atomic>
 #include <cstddef>
-#include <vector>
 
+#include "base/work_vector.h"
 #include "proto/cuboid.pb.h"
 #include "query/scan/pass.h"
 
@@ -21,8 +21,8 @@ class EntityTopPlan {
   explicit EntityTopPlan(const pb::Cuboid& cuboid);
 
   // For each entity, a value that none of its groups is ranked above.
-  Result<std::vector<double>> BoundsOf(const Entities& entities, const std::atomic<bool>& cancelled,
-                                       ScanStats& stats) const;
+  Result<WorkVector<double>> BoundsOf(const Entities& entities, const std::atomic<bool>& cancelled,
+                                      ScanStats& stats) const;
 
  private:
   Status Add(Selection& selection, std::uint32_t* cell_of, double* cells) const;

@@ -86,7 +86,7 @@ Filter::Filter(const Condition& condition, Source& source) : Filter(condition, s
   skipped_.resize(ends.size());
   if (condition.expr == nullptr) return;
   JudgeLevels(ends.size());
-  std::vector<std::uint32_t> scanned(ends.size());
+  WorkVector<std::uint32_t> scanned(ends.size());
   std::adjacent_difference(ends.begin(), ends.end(), scanned.begin());
   for (std::size_t fragment = 0; fragment < ends.size(); ++fragment) {
     if (On(fragment) != Verdict::kNone) continue;
@@ -124,7 +124,7 @@ void Filter::JoinEntities() {
   const auto is_of_entity = [](const Filter& part) { return !part.entities_.empty(); };
   const auto first = std::ranges::find_if(parts_, is_of_entity);
   if (first == parts_.end()) return;
-  std::vector<Word>& all = first->entities_;
+  WorkVector<Word>& all = first->entities_;
   for (auto part = first + 1; part != parts_.end();) {
     if (is_of_entity(*part)) {
       fragment::Intersect(all.data(), part->entities_.data(), false, all.size(), all.data());
@@ -180,13 +180,13 @@ void Filter::BindAny(const Source& source) {
   const Result<Column> passes = Evaluate(*condition_->expr, entities.size(),
                                          [&](const pb::Expr&) -> auto& { return entities.ids(); });
   if (!passes) return;
-  std::vector<Word> bits(WordsFor(entities.size()) + fragment::kWriteAhead);
+  WorkVector<Word> bits(WordsFor(entities.size()) + fragment::kWriteAhead);
   for (std::size_t i = 0; i < entities.size(); ++i)
     bits[i / 64] |= Word{passes->values[i] != 0} << (i % 64);
   BindEntities(std::move(bits));
 }
 
-void Filter::BindEntities(std::vector<Word> passing) {
+void Filter::BindEntities(WorkVector<Word> passing) {
   entities_ = std::move(passing);
   if (!fragment::HasBits(entities_.data(), entities_.size() - fragment::kWriteAhead))
     verdict_ = Verdict::kNone;

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/error.h"
+#include "base/work_vector.h"
 #include "proto/cuboid.pb.h"
 #include "query/scan/filter/level_filter.h"
 #include "query/scan/filter/value_filter.h"
@@ -52,7 +53,7 @@ class Filter {
   void Arrange(const Source& source, std::span<const std::uint32_t> scanned);
   void BindColumn(Source& source);
   void BindAny(const Source& source);
-  void BindEntities(std::vector<Word> passing);
+  void BindEntities(WorkVector<Word> passing);
   Status ApplyAll(const Block& block, Word* mask) const;
   Status ClearMatches(const Block& block, Word* mask) const;
   bool MatchMeasure(const Selection& selection, Word* passes) const;
@@ -66,8 +67,8 @@ class Filter {
   Verdict verdict_ = Verdict::kSome;
   std::unique_ptr<LevelFilter> level_;
   const fragment::MeasureView* measure_ = nullptr;
-  std::vector<Word> entities_;  // Whether each passes.
-  std::vector<bool> skipped_;   // For each fragment. Parts have none.
+  WorkVector<Word> entities_;  // Whether each passes.
+  std::vector<bool> skipped_;  // For each fragment. Parts have none.
 };
 
 }  // namespace shellcube::query::scan

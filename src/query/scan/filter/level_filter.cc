@@ -37,8 +37,8 @@ void ClearBits(CodeRange range, Word* bits) {
 
 }  // namespace
 
-std::vector<Word> MarkLabels(const fragment::PackedInts& packed, const ValueFilter& labels) {
-  std::vector<Word> members(WordsFor(packed.count) + 2);
+WorkVector<Word> MarkLabels(const fragment::PackedInts& packed, const ValueFilter& labels) {
+  WorkVector<Word> members(WordsFor(packed.count) + 2);
   constexpr std::size_t kStep = 2048;
   for (std::size_t first = 0; first < packed.count; first += kStep) {
     const ScratchFrame frame;
@@ -172,7 +172,7 @@ void LevelFilter::Confine(Source& source) const {
 }
 
 void LevelFilter::FindCodes(const ValueFilter& labels) {
-  const std::vector<Word> members = MarkLabels(level_.labels, labels);
+  const WorkVector<Word> members = MarkLabels(level_.labels, labels);
   const std::size_t codes = std::size_t{1} << level_.planes.bits;
   codes_.resize(std::max<std::size_t>(WordsFor(codes) + 1, fragment::kLeastSetWords));
   fragment::Spread(members.data(), 0, false, level_.starts.words, WordsFor(codes), codes_.data());

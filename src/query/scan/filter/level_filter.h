@@ -5,6 +5,7 @@
 #include <span>
 #include <vector>
 
+#include "base/work_vector.h"
 #include "fragment/run.h"
 #include "query/scan/filter/value_filter.h"
 #include "query/scan/source.h"
@@ -15,7 +16,7 @@ namespace shellcube::query::scan {
 enum class Verdict : std::uint8_t { kNone, kSome, kAll };
 
 // Whether each of the packed labels is in the set. Bits past the last are arbitrary.
-std::vector<Word> MarkLabels(const fragment::PackedInts& packed, const ValueFilter& labels);
+WorkVector<Word> MarkLabels(const fragment::PackedInts& packed, const ValueFilter& labels);
 
 class LevelFilter {
  public:
@@ -51,10 +52,10 @@ class LevelFilter {
   void Match(const Block& block, std::size_t first_word, std::size_t words, Word* mask) const;
 
   const fragment::LevelView& level_;
-  std::vector<Word> codes_;
+  WorkVector<Word> codes_;
   std::vector<fragment::CodeRange> ranges_;  // The same codes.
   std::vector<Verdict> verdicts_;
-  std::vector<Word> listed_;  // With lists, the run's rows that pass, or else those that don't.
+  WorkVector<Word> listed_;  // With lists, the run's rows that pass, or else those that don't.
   bool lists_failures_ = false;
 };
 

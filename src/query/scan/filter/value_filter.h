@@ -4,8 +4,8 @@
 #include <cstdint>
 #include <optional>
 #include <span>
-#include <vector>
 
+#include "base/work_vector.h"
 #include "proto/cuboid.pb.h"
 #include "query/scan/filter/value_screen.h"
 #include "query/scan/kernels.h"
@@ -32,7 +32,7 @@ class ValueFilter {
   // For a set of many ranges close together: a flag for each value from `low_` on. The first and
   // the last stand for all values beyond them.
   std::int64_t low_ = 0;
-  std::vector<std::uint8_t> flags_;
+  WorkVector<std::uint8_t> flags_;
   // For a set of scattered values, or of all but some: those values.
   std::optional<ValueScreen> screen_;
   bool has_unscreened_ = false;

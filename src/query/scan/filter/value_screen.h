@@ -5,8 +5,8 @@
 #include <bit>
 #include <cstddef>
 #include <cstdint>
-#include <vector>
 
+#include "base/work_vector.h"
 #include "fragment/bits.h"
 
 namespace shellcube::query::scan {
@@ -30,7 +30,7 @@ class ValueScreen {
   }
 
   int shift_;
-  std::vector<fragment::Word> bits_;
+  WorkVector<fragment::Word> bits_;
 };
 
 }  // namespace shellcube::query::scan

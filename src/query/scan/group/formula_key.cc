@@ -79,7 +79,9 @@ bool FormulaKey::Tabulate(const Formula& formula, const fragment::MeasureView& m
   // No chosen row need have the value that fails.
   may_tabulate_ = values.has_value();
   if (!values) return false;
-  table_ = {.divisor = measure.divisor, .base = base, .numbers = std::vector(size, kUnnumbered)};
+  table_ = {.divisor = measure.divisor,
+            .base = base,
+            .numbers = WorkVector<std::uint32_t>(size, kUnnumbered)};
   Append(table_.values, *values, size);
   rows_read_ = 0;
   return true;

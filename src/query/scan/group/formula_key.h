@@ -2,9 +2,9 @@
 #pragma once
 
 #include <cstdint>
-#include <vector>
 
 #include "base/error.h"
+#include "base/work_vector.h"
 #include "proto/cuboid.pb.h"
 #include "query/expression/formula.h"
 #include "query/scan/group/numbering.h"
@@ -26,7 +26,7 @@ class FormulaKey {
     double divisor = 0;
     std::int64_t base = 0;
     Column values;
-    std::vector<std::uint32_t> numbers;
+    WorkVector<std::uint32_t> numbers;
   };
 
   Status ReadFromMeasure(const Formula& formula, const fragment::MeasureView& measure,
@@ -39,8 +39,8 @@ class FormulaKey {
   void Number(Vector values, std::size_t rows, ValueNumbering& numbering, std::uint32_t* out);
 
   const pb::Expr* expr_;
-  std::vector<std::uint32_t> of_small_;  // By what NumberSmallValues gives.
-  bool are_small_ = true;                // So far.
+  WorkVector<std::uint32_t> of_small_;  // By what NumberSmallValues gives.
+  bool are_small_ = true;               // So far.
   std::size_t rows_read_ = 0;
   bool may_tabulate_ = true;
   Table table_;

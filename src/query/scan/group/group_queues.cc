@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <bit>
 
+#include "base/work.h"
 #include "fragment/numbers.h"
 #include "query/expression/vector_kernels.h"
 
@@ -73,6 +74,7 @@ void GroupQueues::Resize(std::size_t groups, bool has_two) {
   ends_.resize(groups * copies_);
   for (std::size_t queue = 0; std::uint32_t& end : ends_) end = kRunRows * queue++;
   for (Room& room : std::span(waiting_).first(has_two ? 2 : 1)) {
+    Checkpoint(kRunRows * ends_.size() * sizeof(std::int64_t));
     // NOLINTNEXTLINE(*-avoid-c-arrays)
     room = std::make_unique_for_overwrite<std::int64_t[]>(kRunRows * ends_.size());
   }

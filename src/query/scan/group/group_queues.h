@@ -6,8 +6,8 @@
 #include <array>
 #include <cstdint>
 #include <memory>
-#include <vector>
 
+#include "base/work_vector.h"
 #include "query/scan/group/grouper.h"
 
 namespace shellcube::query::scan {
@@ -36,8 +36,8 @@ class GroupQueues {
   void Enqueue(const Groups& groups, Columns columns, TakeRun take);
   void Empty(std::size_t queue, TakeRun take);
 
-  std::size_t copies_ = 1;           // Queues for each group.
-  std::vector<std::uint32_t> ends_;  // Queue q begins at q * kRunRows.
+  std::size_t copies_ = 1;          // Queues for each group.
+  WorkVector<std::uint32_t> ends_;  // Queue q begins at q * kRunRows.
   std::array<Room, 2> waiting_;
 };
 

@@ -89,7 +89,7 @@ std::size_t Grouper::GroupCount(std::size_t set) const {
 }
 
 std::vector<Column> Grouper::Keys(std::size_t set, std::uint32_t first) const {
-  std::vector<std::uint32_t> groups(GroupCount(set) - first);
+  WorkVector<std::uint32_t> groups(GroupCount(set) - first);
   std::ranges::iota(groups, first);
   return Keys(set, groups);
 }
@@ -97,7 +97,7 @@ std::vector<Column> Grouper::Keys(std::size_t set, std::uint32_t first) const {
 std::vector<Column> Grouper::Keys(std::size_t set, std::span<const std::uint32_t> groups) const {
   const auto& [keys, tuples] = sets_[set];
   std::vector<Column> columns;
-  std::vector<std::uint32_t> numbers(groups.begin(), groups.end());
+  WorkVector<std::uint32_t> numbers(groups.begin(), groups.end());
   for (std::size_t position = 0; position < keys.size(); ++position) {
     if (tuples) {
       std::ranges::transform(

@@ -3,9 +3,9 @@
 
 #include <cstdint>
 #include <span>
-#include <vector>
 
 #include "base/error.h"
+#include "base/work_vector.h"
 #include "proto/cuboid.pb.h"
 #include "query/scan/group/formula_key.h"
 #include "query/scan/group/level_key.h"
@@ -35,7 +35,7 @@ class KeyReader {
   ValueNumbering numbering_;
   LevelKey level_;
   Column entity_values_;
-  std::vector<std::uint32_t> of_entity_;
+  WorkVector<std::uint32_t> of_entity_;
   FormulaKey formula_;
 };
 

@@ -8,8 +8,8 @@
 #include <cstddef>
 #include <cstdint>
 #include <span>
-#include <vector>
 
+#include "base/work_vector.h"
 #include "query/merge/code_table.h"
 
 namespace shellcube::query::scan {
@@ -42,9 +42,9 @@ class KeyTable {
   void Place(std::uint32_t number);
 
   int bits_ = 0;
-  std::vector<std::uint64_t> slots_;  // The hash << bits_, the flag, and the number plus one.
+  WorkVector<std::uint64_t> slots_;  // The hash << bits_, the flag, and the number plus one.
   CodeTable displaced_;
-  std::vector<std::uint64_t> hashes_;  // By number.
+  WorkVector<std::uint64_t> hashes_;  // By number.
 };
 
 }  // namespace shellcube::query::scan

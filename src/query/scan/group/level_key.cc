@@ -84,7 +84,7 @@ void LevelKey::RecallLabels(std::size_t rows, ValueNumbering& numbering) {
       numbering.may_be_needless() && members >= kManyMembers && 3 * rows >= members;
   if (!learns_all && members > 8 * std::min(labels_learnt_, rows)) return;
 
-  std::vector<std::uint32_t> of_member(members + fragment::kWriteAhead);
+  WorkVector<std::uint32_t> of_member(members + fragment::kWriteAhead);
   const Value null = level_->labels.packing.null_value;
   constexpr std::size_t kStep = 1024;
   for (std::size_t done = 0; done < members; done += kStep) {

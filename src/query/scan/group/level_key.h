@@ -2,8 +2,8 @@
 #pragma once
 
 #include <cstdint>
-#include <vector>
 
+#include "base/work_vector.h"
 #include "proto/cuboid.pb.h"
 #include "query/scan/group/numbering.h"
 #include "query/scan/selection.h"
@@ -32,7 +32,7 @@ class LevelKey {
 
   const pb::Expr& expr_;
   const pb::Expr* leaf_ = &expr_;  // What is left under any look-ups.
-  std::vector<std::uint32_t> of_label_;
+  WorkVector<std::uint32_t> of_label_;
   std::size_t labels_learnt_ = 0;
 
   // Of the present run.
@@ -43,7 +43,7 @@ class LevelKey {
   fragment::CodeRange chosen_codes_;
   fragment::CodeRange codes_;
   fragment::LevelView digits_;
-  std::vector<std::uint32_t> of_code_;
+  WorkVector<std::uint32_t> of_code_;
   std::size_t rows_read_ = 0;
 };
 

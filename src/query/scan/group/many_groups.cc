@@ -5,6 +5,7 @@
 #include <numeric>
 #include <ranges>
 
+#include "base/work.h"
 #include "query/merge/grouping.h"
 #include "query/scan/values.h"
 
@@ -58,7 +59,7 @@ Result<bool> ManyGroups::ReadKeys(Selection& selection, std::uint64_t* codes,
     if (key.reader.count() > key.field.most()) return false;
 
     const std::size_t known = key.values.size();
-    std::vector<std::uint32_t> fresh(key.reader.count() - known);
+    WorkVector<std::uint32_t> fresh(key.reader.count() - known);
     std::ranges::iota(fresh, known);
     Append(key.values, key.reader.ValuesOf(fresh));
     key.partitions.resize(key.values.size());
@@ -155,6 +156,7 @@ Result<bool> ManyGroups::Add(Selection& selection) {
 }
 
 void ManyGroups::AddPage(std::size_t partition) {
+  Checkpoint(plan_.words * kPageRows * sizeof(std::uint64_t));
   // NOLINTNEXTLINE(*-avoid-c-arrays)
   auto page = std::make_unique_for_overwrite<std::uint64_t[]>(plan_.words * kPageRows);
   ends_[partition] = {.next = page.get(), .page_end = page.get() + kPageRows};
@@ -220,7 +222,7 @@ void ManyGroups::Drain(std::size_t index, bool is_shared, const Partition& follo
   pages_ -= pages.size();
   groups_ -= groups.codes.size();
 
-  std::vector<std::uint64_t> codes(groups.codes.size());
+  WorkVector<std::uint64_t> codes(groups.codes.size());
   Recode(groups.codes, is_shared, codes.data());
   groups.codes.swap(codes);
   totals.Add(groups);
@@ -272,7 +274,7 @@ std::vector<GroupTable> ManyGroups::Finish(std::span<ManyGroups* const> all) {
     return tables;
   }
   GroupTable& table = tables.emplace_back();
-  std::vector<std::uint32_t> numbers;
+  WorkVector<std::uint32_t> numbers;
   for (std::size_t index = 0; index < kPartitions; ++index) {
     CodedGroups groups = Total(all, index, numbers.size());
     GroupTable part{.rows = groups.codes.size(), .aggregates = std::move(groups.states)};

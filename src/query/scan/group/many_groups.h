@@ -8,6 +8,7 @@
 #include <span>
 #include <vector>
 
+#include "base/work_vector.h"
 #include "query/merge/partitioned_merge.h"
 #include "query/scan/filter/condition.h"
 #include "query/scan/group/grouper.h"
@@ -52,8 +53,8 @@ class ManyGroups {
     Field field;
     // By number: the value, its share in a row's partition, and its number among all threads'.
     Column values;
-    std::vector<std::uint8_t> partitions;
-    std::vector<std::uint32_t> common_numbers;
+    WorkVector<std::uint8_t> partitions;
+    WorkVector<std::uint32_t> common_numbers;
     int common_shift = 0;
   };
   struct CommonKey {

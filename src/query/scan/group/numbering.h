@@ -5,9 +5,9 @@
 #include <algorithm>
 #include <cstdint>
 #include <span>
-#include <vector>
 
 #include "base/column.h"
+#include "base/work_vector.h"
 #include "proto/cuboid.pb.h"
 #include "query/merge/code_table.h"
 #include "query/scan/kernels.h"
@@ -74,7 +74,7 @@ class ValueNumbering {
 
   Column values_;
   // Small values that aren't negative, as labels and dates are, need no hashing. NULL comes first.
-  std::vector<std::uint32_t> small_;
+  WorkVector<std::uint32_t> small_;
   CodeTable others_;
   bool may_be_needless_ = false;
   std::uint32_t spare_ = 0;  // Unless 0, new values share this many numbers.

@@ -5,6 +5,7 @@
 #include <span>
 #include <vector>
 
+#include "base/work_vector.h"
 #include "query/merge/code_numbering.h"
 #include "query/scan/group/many_groups_plan.h"
 
@@ -12,7 +13,7 @@ namespace shellcube::query::scan {
 
 // Groups that are known by their codes, without flags.
 struct CodedGroups {
-  std::vector<std::uint64_t> codes;
+  WorkVector<std::uint64_t> codes;
   std::vector<States> states;  // One for each of the plan's outputs, unless there are no groups.
 };
 
@@ -35,7 +36,7 @@ class QueueTotals {
   const ManyGroupsPlan& plan_;
   std::size_t room_;  // The groups that have states.
   CodeNumbering numbering_;
-  std::vector<std::uint32_t> groups_;
+  WorkVector<std::uint32_t> groups_;
   std::vector<States> states_;
   std::vector<CodeNumbering> pairs_;  // Of a group and an entity, for each count of entities.
 };

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/error.h"
+#include "base/work_vector.h"
 #include "proto/cuboid.pb.h"
 #include "query/scan/group/key_reader.h"
 #include "query/scan/group/key_table.h"
@@ -21,7 +22,7 @@ struct SlotPlan {
   MixedRadix radix;
   KeyTable candidates;
   // If the screen is a filter, the wanted slots' bits. With few among very many, slots share a bit.
-  std::vector<Word> wanted;
+  WorkVector<Word> wanted;
 };
 
 class SlotReader {

@@ -9,6 +9,7 @@
 #include <span>
 #include <vector>
 
+#include "base/work_vector.h"
 #include "query/scan/group/key_table.h"
 #include "query/scan/group/mixed_radix.h"
 
@@ -43,11 +44,11 @@ class TupleNumbering {
   template <class Use>
   void ForEachHash(std::span<const Digits> keys, std::size_t rows, Use use);
 
-  std::vector<std::vector<std::uint32_t>> columns_;
+  std::vector<WorkVector<std::uint32_t>> columns_;
   std::size_t rows_ = 0;
   Radices radices_;
   MixedRadix radix_;  // With cells, of all the keys but the last.
-  std::vector<std::uint32_t> cells_;
+  WorkVector<std::uint32_t> cells_;
   std::optional<KeyTable> table_;
   // Once codes would pass 64 bits, it numbers all the keys but the last, to make one digit of them.
   std::unique_ptr<TupleNumbering> head_;
