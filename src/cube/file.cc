@@ -94,11 +94,11 @@ Result<query::States> CuboidReader::State(StateId id, Cells cells) const {
   }
   Unpacker in(
       columns_[static_cast<std::size_t>(stored_->keys_size() + (position - states_.begin()))]);
-  if (cells) in.Select(*cells);
-  query::States states = query::UnpackStates(id.kind, stored_->cells(), in);
-  if (in.finished()) return states;
   // The tails of exact sums can be told apart only by reading them all.
-  if (cells) return query::Gather(SC_TRY(State(id)), *cells);
+  const bool is_whole = !cells || id.kind == query::StateKind::kExact;
+  if (!is_whole) in.Select(*cells);
+  query::States states = query::UnpackStates(id.kind, stored_->cells(), in);
+  if (in.finished()) return cells && is_whole ? query::Gather(states, *cells) : std::move(states);
   return Damaged(absl::StrCat("column ", id.column, " is malformed"));
 }
 

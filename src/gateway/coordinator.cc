@@ -105,8 +105,11 @@ Result<Bytes> Coordinator::Run(const ViewPtr& view, pb::RunRequest request, Wait
 
   Result<Bytes> answer;
   if (request.use_result_cache() && !request.has_slices()) {
-    // Every layout of an epoch gives the same answer.
-    request.clear_version();
+    // Every layout of an epoch gives the same answer, unless that depends on the order of its rows.
+    const pb::Cuboid& cuboid = request.cuboid();
+    const bool follows_order = !cuboid.steps().empty() || cuboid.has_row_limit() ||
+                               cuboid.has_sample();
+    request.set_version(follows_order ? view->state().version() : 0);
     request.clear_backend_pid();
     request.clear_user();
     request.clear_statement();

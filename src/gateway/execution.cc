@@ -63,6 +63,8 @@ Result<Bytes> Execution::Run(pb::RunRequest request) {
       .layout = has_steps ? of_steps : layout_of(0),
       .schema = has_steps ? pb::TableSchema::default_instance() : table_->table->schema(),
       .slices = table_->slices.shards};
+  // With no facts, no node would merge a share.
+  if (table_->slices.parcels.empty()) request.set_strategy(pb::STRATEGY_ALL_GROUPS);
   if (!route) reply_.set_strategy(query::ChooseStrategy(lowered, table, request.strategy()));
   if (request.plan_only()) return Bytes();
 
@@ -109,7 +111,11 @@ Result<query::Answer> Execution::Assemble(const query::Lowered& lowered,
 }
 
 Result<query::Partial> Execution::Scan(const pb::Cuboid& cuboid) {
-  return Merge(cuboid, GatherSlices(cuboid));
+  Result<cluster::Gathered> gathered = GatherSlices(cuboid);
+  if (gathered && confinement_.has_slices() && !gathered->is_cut_short) {
+    SC_TRY(CheckCovered(table_->slices, confinement_.slices(), gathered->work));
+  }
+  return Merge(cuboid, std::move(gathered));
 }
 
 Result<std::vector<query::Answer>> Execution::ScanInShares(const pb::Cuboid& request,
@@ -266,7 +272,8 @@ Result<query::Partial> Execution::Merge(const pb::Cuboid& cuboid,
   return merged;
 }
 
-// Repair or a move may have put the epoch's facts on other nodes since it was pinned.
+// Repair or a move may have put the version's files on other nodes since it was pinned. A newer
+// layout won't do: its rows are in another order, so ties and draws would differ between scans.
 void Execution::FollowRepairs() {
   const Work::Outside sharing;
   reply_.set_gather_us(reply_.gather_us() + entry_.Enter("waiting for a replica"));
@@ -275,12 +282,7 @@ void Execution::FollowRepairs() {
   const std::vector<std::uint32_t> joined = table_->joined;
   const auto is_dropped = [&](std::uint32_t table) { return newest->FindTable(table) == nullptr; };
   if (newest == pinned_ || is_dropped(id) || std::ranges::any_of(joined, is_dropped)) return;
-  // Another layout has other slices, with their rows in another order.
-  if (!confinement_.has_slices() && newest->state().epoch() == pinned_->state().epoch() &&
-      newest->state().lineage() == pinned_->state().lineage()) {
-    pinned_ = newest;
-  }
-  view_ = newest == pinned_ ? newest : pinned_->WithHoldersFrom(*newest);
+  view_ = pinned_->WithHoldersFrom(*newest);
   table_ = joined.empty() ? view_->FindTable(id) : &view_->Join(joined);
 }
 

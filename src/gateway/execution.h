@@ -75,7 +75,7 @@ class Execution {
   void FollowRepairs();
 
   Commons& commons_;
-  ViewPtr pinned_;  // The newest layout of its epoch that it knows.
+  const ViewPtr pinned_;  // Every scan reads its layout.
   ViewPtr view_;    // That one, perhaps with more holders.
   const TableView* table_;
   Waiter& waiter_;

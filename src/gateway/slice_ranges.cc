@@ -30,4 +30,17 @@ Source Within(const pb::State& state, const Source& source, const pb::SliceRange
   return within;
 }
 
+Status CheckCovered(const Source& source, const pb::SliceRange& range, const pb::WorkStats& work) {
+  std::uint64_t prints = 0;
+  for (const cluster::PlacedParcel& placed : source.parcels) {
+    for (const pb::Shard& shard : placed.parcel.shards()) {
+      const SliceId slice{shard.key().id()};
+      const std::uint32_t start = query::scan::StartOf(slice);
+      if (range.first() <= start && start <= range.last()) prints += query::scan::PrintOf(slice);
+    }
+  }
+  if (prints == work.slice_prints()) return {};
+  return Fail(code::kProtocol, "the nodes didn't read each slice of an extract exactly once");
+}
+
 }  // namespace shellcube::gateway

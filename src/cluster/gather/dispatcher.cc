@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <format>
+#include <set>
 
 #include "base/memory_shares.h"
 #include "base/pace.h"
@@ -42,6 +43,10 @@ constexpr std::size_t kLeastNodesToLinger = 12;
 constexpr int kLatenciesPerLinger = 12;
 constexpr Duration kLongestLinger = 30ms;  // Linux would send a packet just to acknowledge at 40.
 
+// If more mergers than this are stuck, it is the facts that are out of reach.
+constexpr std::size_t kMostReplacedMergers = 2;
+
+constexpr std::string_view kStuck = "a node that merges can't reach some of the facts";
 constexpr std::string_view kSeeStatus =
     "Run 'shellcube status' to see which nodes are down, and start them.";
 
@@ -87,6 +92,7 @@ void AddWork(pb::WorkStats& total, const pb::WorkStats& part) {
   total.set_nodes_asked(total.nodes_asked() + part.nodes_asked());
   total.set_hedges(total.hedges() + part.hedges());
   total.set_retries(total.retries() + part.retries());
+  total.set_slice_prints(total.slice_prints() + part.slice_prints());
 }
 
 std::uint64_t DecodedBytes(const query::Partial& partial) {
@@ -120,6 +126,12 @@ struct Dispatcher::Run {
                 .seed = seed}) {}
 
   [[nodiscard]] std::optional<Result<Gathered>> TakeOutcome();
+  // Whether to give a stuck merger's part to another. A tree's owner asks the holders itself.
+  [[nodiscard]] bool MayReplace(NodeId merger) {
+    if (errand.routes->kind != Gather::Kind::kPieces) return false;
+    stuck_mergers.insert(merger);
+    return stuck_mergers.size() <= kMostReplacedMergers;
+  }
   [[nodiscard]] pb::ScanRequest RequestFor(const Gather::Send& send, std::size_t sent_at_once,
                                            std::span<const NodeId> silent, Time now) const;
 
@@ -132,6 +144,7 @@ struct Dispatcher::Run {
   std::uint64_t received_bytes = 0;
   std::uint64_t decoded_bytes = 0;
   std::optional<Error> error;
+  std::set<NodeId> stuck_mergers;
   std::string last_failure = "no holder answers";
 
   struct Request {
@@ -149,6 +162,7 @@ std::optional<Result<Gathered>> Dispatcher::Run::TakeOutcome() {
     own.set_hedges(gather.hedges());
     own.set_retries(gather.retries());
     AddWork(gathered.work, own);
+    gathered.is_cut_short = !gather.complete();
     return std::move(gathered);
   }
   const auto part = gather.stuck();
@@ -282,16 +296,19 @@ void Dispatcher::OnReply(const RunPtr& run, std::uint32_t attempt, NodeId node,
   Lock lock(mutex_);
   if (run->requests[attempt].cancelled) return;
   const Time now = Now();
-  if (reply) HearRumours(*run->errand.routes, reply->message.silent_nodes());
+  const bool is_stuck = reply && reply->message.outcome() == pb::ScanReply::STUCK;
+  const bool is_replaced = is_stuck && run->MayReplace(node);
+  if (reply && !is_replaced) HearRumours(*run->errand.routes, reply->message.silent_nodes());
   if (!reply && !AnotherNodeMayDoBetter(reply.error())) {
     run->error = reply.error();
   } else if (!reply) {
     run->last_failure = reply.error().cause;
     run->gather.OnFailure(attempt, reply.error().Is(code::kUnavailable), now);
-  } else if (reply->message.outcome() == pb::ScanReply::STUCK) {
-    run->error = Fail(code::kUnavailable, "a node that merges can't reach some of the facts",
-                      std::string(kSeeStatus))
-                     .error();
+  } else if (is_replaced) {
+    run->last_failure = kStuck;
+    run->gather.OnFailure(attempt, false, now);
+  } else if (is_stuck) {
+    run->error = Fail(code::kUnavailable, std::string(kStuck), std::string(kSeeStatus)).error();
   } else if (reply->message.outcome() != pb::ScanReply::ANSWERED) {
     run->gather.OnFailure(attempt, false, now);
   } else if (run->gather.OnAnswer(attempt, ReportOf(reply->message), now)) {

@@ -34,6 +34,7 @@ struct Errand {
 struct Gathered {
   std::vector<Bytes> partials;
   pb::WorkStats work;
+  bool is_cut_short = false;  // It had enough rows before every part had answered.
 
   [[nodiscard]] Result<query::Partial> Merge(const pb::Cuboid& cuboid, std::size_t threads) const;
 };

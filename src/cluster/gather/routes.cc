@@ -96,6 +96,16 @@ Holders MergersOf(const pb::Branch& branch, std::size_t column = 0) {
   return mergers;
 }
 
+// Those, and then the other holders, since shares have no way round a lack of mergers.
+Holders PieceMergersOf(const pb::Branch& branch, std::size_t column) {
+  Holders mergers = MergersOf(branch, column);
+  const std::set<NodeId> listed(mergers.begin(), mergers.end());
+  for (const pb::Node& node : branch.nodes()) {
+    if (!listed.contains(NodeId{node.id()})) mergers.push_back(NodeId{node.id()});
+  }
+  return mergers;
+}
+
 Holders HoldersOf(const pb::Branch::Leaf& leaf) {
   Holders holders;
   for (const std::uint32_t node : leaf.holders()) holders.push_back(NodeId{node});
@@ -208,7 +218,7 @@ Routes ShareRoutes(const pb::State& state, std::span<const PlacedParcel> parcels
   const std::size_t columns = std::min(each * mergers, kMostColumns);
   for (std::size_t row = 0; row < rows.size(); ++row) {
     for (std::size_t column = 0; column < columns; ++column) {
-      routes.holders.push_back(MergersOf(rows[row], column));
+      routes.holders.push_back(PieceMergersOf(rows[row], column));
       pb::Piece& piece = *routes.requests.emplace_back().mutable_share()->mutable_piece();
       AddCut(piece, column, columns);
       if (rows.size() > 1) AddCut(piece, row, rows.size());
@@ -224,7 +234,7 @@ Routes PieceRoutes(const pb::Piece& piece,
   for (const pb::Branch& branch : branches) {
     AddAddresses(branch, routes);
     if (piece.cuts_size() > 1) {
-      routes.holders.push_back(MergersOf(branch, piece.cuts(0).index()));
+      routes.holders.push_back(PieceMergersOf(branch, piece.cuts(0).index()));
       *routes.requests.emplace_back().mutable_piece()->mutable_branch() = branch;
       continue;
     }

@@ -62,7 +62,7 @@ Result<JointReader::SlicePtr> JointReader::Borrow(const JointSlice& joint, int m
                                            "Read from other nodes, to join tables out of line");
   loans_.resize(joint.shards.size());
   Loan& loan = loans_[member];
-  if (loan.files == joint.shards[member]->files()) return loan.slice;
+  if (loan.shard == joint.shards[member]) return loan.slice;
   loan = {};
   const pb::Shard& shard = joint.description.shards(member);
   if (!MakeRoom(cluster::BytesOf(shard))) {
@@ -77,7 +77,7 @@ Result<JointReader::SlicePtr> JointReader::Borrow(const JointSlice& joint, int m
     borrowed.Increment(static_cast<double>(file.bytes()));
     runs.push_back(SC_TRY(fragment::Run::Open(*std::move(bytes))));
   }
-  loan = {.files = joint.shards[member]->files(),
+  loan = {.shard = joint.shards[member],
           .slice = SC_TRY(query::Slice::Open(std::move(runs), SliceId{shard.key().id()}))};
   return loan.slice;
 }

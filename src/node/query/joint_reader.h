@@ -37,7 +37,7 @@ class JointReader {
  private:
   using SlicePtr = std::shared_ptr<const query::Slice>;
   struct Loan {
-    std::vector<Digest> files;
+    std::shared_ptr<const CachedShard> shard;
     SlicePtr slice;
   };
 

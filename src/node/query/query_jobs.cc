@@ -10,6 +10,7 @@
 #include "node/query/joint_reader.h"
 #include "node/query/query_metrics.h"
 #include "query/expression/expression.h"
+#include "query/scan/slice_range.h"
 #include "query/scanner.h"
 
 namespace shellcube::node {
@@ -139,19 +140,19 @@ class ScanJob final : public QueryJob {
   Status ScanShard(CachedShard& shard, Lane& lane, Work& work) {
     const auto open = SC_TRY(shard.Open());
     if (!open->slice) return Fail(code::kProtocol, "a cube fragment was named as a slice");
-    return shard.Vouch(*open, Read(*open->slice, shard.key(), &*open, lane, work));
+    return shard.Vouch(*open, Read(*open->slice, open->slice->id(), shard.key(), &*open, lane, work));
   }
 
   Status ScanJoint(const JointSlice& joint, Lane& lane, Work& work) {
     if (!lane.reader) lane.reader.emplace(*joint_.network);
     const auto sources = SC_TRY(lane.reader->Open(joint, source_names_, joint_.supplied));
     return lane.reader->Vouch(
-        Read(sources, joint.description.shards(0).key(), lane.reader->first_held(), lane, work));
+        Read(sources, sources.id, joint.description.shards(0).key(), lane.reader->first_held(), lane, work));
   }
 
   // `held` tells which disk was read, if any.
   template <class Facts>
-  Status Read(const Facts& facts, const pb::ShardKey& key, const OpenShard* held, Lane& lane,
+  Status Read(const Facts& facts, SliceId id, const pb::ShardKey& key, const OpenShard* held, Lane& lane,
               Work& work) {
     const auto started = Clock::now();
     const query::ScanStats stats = SC_TRY(work.Run([&] {
@@ -163,6 +164,9 @@ class ScanJob final : public QueryJob {
     }
     CountSliceScan(key, stats, Clock::now() - started);
     Count(stats, lane);
+    if (cuboid_.has_slices() && query::scan::Takes(cuboid_, id)) {
+      lane.work.set_slice_prints(lane.work.slice_prints() + query::scan::PrintOf(id));
+    }
     return {};
   }
 

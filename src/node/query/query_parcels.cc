@@ -203,7 +203,7 @@ void ParcelCache::AddJoints(const pb::Parcel& parcel, std::uint64_t version) {
 
 std::shared_ptr<CachedShard> ParcelCache::ShardOf(const pb::ShardKey& key,
                                                   std::vector<Digest> files) {
-  std::weak_ptr<CachedShard>& known = shards_[files];
+  std::weak_ptr<CachedShard>& known = shards_[{KeyOf(key), files}];
   if (auto same = known.lock()) return same;
   auto made = std::make_shared<CachedShard>(store_, key, std::move(files),
                                             histories_[KeyOf(key)].last, room_);
@@ -258,8 +258,8 @@ void ParcelCache::OnDrop(const Digest& file) {
   CachedShards users;
   {
     const std::scoped_lock lock(mutex_);
-    for (const auto& [files, weak] : shards_) {
-      if (!std::ranges::contains(files, file)) continue;
+    for (const auto& [name, weak] : shards_) {
+      if (!std::ranges::contains(name.second, file)) continue;
       if (auto shard = weak.lock()) users.push_back(std::move(shard));
     }
   }
@@ -298,7 +298,7 @@ void ParcelCache::Sweep(Clock::time_point now) {
     if (is_idle(entry)) continue;
     for (const CachedShard* shard : entry.AllShards()) wanted.insert(shard);
   }
-  for (const auto& [files, weak] : shards_) {
+  for (const auto& [name, weak] : shards_) {
     if (const auto shard = weak.lock(); shard && !wanted.contains(shard.get())) shard->Rest();
   }
   for (auto& [key, history] : histories_) {

@@ -163,7 +163,8 @@ class ParcelCache {
   const OpenRoom room_;
   std::mutex mutex_;
   absl::flat_hash_map<Digest, Entry> parcels_;
-  absl::flat_hash_map<std::vector<Digest>, std::weak_ptr<CachedShard>> shards_;  // By their files.
+  // Two shards may have the same files, as a slice has that is the only child of a split.
+  absl::flat_hash_map<std::pair<Key, std::vector<Digest>>, std::weak_ptr<CachedShard>> shards_;
   absl::flat_hash_map<Key, History> histories_;
 };
 

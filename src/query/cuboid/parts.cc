@@ -22,15 +22,18 @@ bool IsTooLarge(const Result<T>& result) {
   return !result && result.error().Is(code::kOutOfMemory);
 }
 
-// Requires: both have the same groups, in any order.
-void AddAggregates(AnswerTable& all, AnswerTable more) {
+// Both should have the same groups, in any order.
+Status AddAggregates(AnswerTable& all, AnswerTable more) {
   std::vector<Column> keys = all.keys;
   for (auto [both, own] : std::views::zip(keys, more.keys)) query::Append(both, own);
   const Grouping grouping = KeepDistinctRows(keys, all.rows + more.rows);
-  SC_CHECK(more.rows == all.rows && grouping.groups() == all.rows);
+  if (more.rows != all.rows || grouping.groups() != all.rows) {
+    return Fail(code::kProtocol, "the parts of an answer have different groups");
+  }
   WorkVector<std::uint32_t> rows(all.rows);
   for (std::uint32_t row = 0; row < more.rows; ++row) rows[grouping.ids[all.rows + row]] = row;
   for (const AnswerColumn& column : more.aggregates) all.aggregates.push_back(Gather(column, rows));
+  return {};
 }
 
 class Cutter {
@@ -81,8 +84,11 @@ class Cutter {
       if (IsTooLarge(some) && end - begin > 1) return false;
       AnswerTable table = std::move(SC_TRY(std::move(some)).tables[0]);
       SC_TRY(CheckSize(0, kValueBytes * table.rows * (table.keys.size() + count)));
-      answer.tables.empty() ? answer.tables.push_back(std::move(table))
-                            : AddAggregates(answer.tables[0], std::move(table));
+      if (answer.tables.empty()) {
+        answer.tables.push_back(std::move(table));
+      } else {
+        SC_TRY(AddAggregates(answer.tables[0], std::move(table)));
+      }
       return true;
     }));
     return Trim(request, std::move(answer));

@@ -124,7 +124,7 @@ AnswerColumn BestModes(const Column& modes, const Column& frequencies, bool desc
 }
 
 // `others` has each group once, or has no rows if it has no aggregates either.
-AnswerTable JoinSet(const pb::Cuboid& request, const pb::GroupingSet& set, const AnswerTable& cut,
+Result<AnswerTable> JoinSet(const pb::Cuboid& request, const pb::GroupingSet& set, const AnswerTable& cut,
                     AnswerTable others) {
   AnswerTable joined{.keys = std::move(others.keys)};
   joined.keys.resize(cut.keys.size());
@@ -138,7 +138,9 @@ AnswerTable JoinSet(const pb::Cuboid& request, const pb::GroupingSet& set, const
   for (const std::uint32_t index : set.aggregates()) {
     const Aggregate& aggregate = request.aggregates(static_cast<int>(index));
     if (!IsCutByValues(aggregate)) {
-      SC_CHECK(others.rows == joined.rows);
+      if (others.rows != joined.rows) {
+        return Fail(code::kProtocol, "the scans for an answer have different groups");
+      }
       joined.aggregates.push_back(std::move(*next_other++));
     } else if (aggregate.function() == Aggregate::MODE) {
       joined.aggregates.push_back(BestModes(next_cut[0].column, next_cut[1].column,
@@ -161,7 +163,7 @@ Result<Answer> SolveByValues(const pb::Cuboid& request, const pb::Layout& layout
   }
   Answer joined;
   for (auto [set, values, rest] : std::views::zip(request.sets(), cut.tables, others.tables)) {
-    joined.tables.push_back(JoinSet(request, set, values, std::move(rest)));
+    joined.tables.push_back(SC_TRY(JoinSet(request, set, values, std::move(rest))));
   }
   return joined;
 }

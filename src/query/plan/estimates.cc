@@ -10,6 +10,9 @@
 namespace shellcube::query {
 namespace {
 
+constexpr double kMostValues = 0x1p64;   // A value is one word.
+constexpr double kMostGroups = 0x1p256;  // Sums and products of a few estimates stay finite.
+
 // If the key is a level, or look-ups of one.
 std::optional<int> DimensionOf(const pb::Expr& key, const pb::TableSchema& schema) {
   if (key.op() == pb::Expr::LOOKUP) return DimensionOf(key.args(0), schema);
@@ -35,7 +38,7 @@ double ValuesOf(const pb::Expr& expr, const pb::Layout& layout) {
   constexpr double kBins = 100;
   const bool bins = expr.op() == pb::Expr::FLOOR || expr.op() == pb::Expr::CEILING ||
                     expr.op() == pb::Expr::ROUND || expr.op() == pb::Expr::FLOOR_DIVIDE;
-  return bins ? std::min(values, kBins) : values;
+  return std::min(values, bins ? kBins : kMostValues);
 }
 
 // A level's estimate counts its whole paths, so a dimension's finest key speaks for the others.
@@ -53,7 +56,7 @@ double GroupsOf(const pb::Cuboid& cuboid, std::span<const std::uint32_t> keys,
     }
   }
   for (const double count : members | std::views::values) groups *= count;
-  return groups;
+  return std::min(groups, kMostGroups);
 }
 
 double GroupsOf(const Lowered& lowered, std::span<const std::uint32_t> keys,
