@@ -43,6 +43,10 @@ Error MemoryShares::Crowded() {
   return Fail(kCrowded, "other statements and loads have the memory that this one needs").error();
 }
 
+bool MemoryShares::IsPassing(const Error& error) {
+  return error.Is(code::kOutOfMemory) && error.cause == Crowded().cause;
+}
+
 MemoryShares& MemoryShares::OfProcess() {
   static auto* const shares = new MemoryShares;
   return *shares;
@@ -57,7 +61,9 @@ std::uint64_t MemoryShares::SmallBytes() { return std::max(memory::Limit() / 128
 std::uint64_t MemoryShares::GreedyBytes() { return std::max(memory::Limit() / 16, SmallBytes()); }
 
 bool MemoryShares::MayHold(std::uint64_t bytes) {
-  return bytes <= SmallBytes() || Fits(CeilingOfLarge(), 0);
+  if (bytes <= SmallBytes() || Fits(CeilingOfLarge(), 0)) return true;
+  OfProcess().AskCaches(bytes, 0s);  // For the next try.
+  return false;
 }
 
 bool MemoryShares::IsShort(std::uint64_t bytes) { return !Fits(CeilingOfLarge(), bytes); }
@@ -83,20 +89,26 @@ Status MemoryShares::Grant(Work& work, std::uint64_t bytes) {
   }
   const std::uint64_t ceiling = is_small ? CeilingOfSmall() : CeilingOfLarge();
   const auto began = Work::Clock::now();
-  for (bool is_first_look = true; !Fits(ceiling, bytes); is_first_look = false) {
+  for (bool has_asked_caches = false; !Fits(ceiling, bytes);) {
     const bool is_coming = StopEnoughFor(ceiling, bytes, &work);
     SC_TRY(work.status());
     if (!is_coming && wanted <= kTinyBytes) break;
     // Caches, builds and messages have the rest, or else waste that may be gone by now.
-    if (!is_coming && is_first_look) memory::GiveBack();
+    if (!is_coming && !std::exchange(has_asked_caches, true)) {
+      memory::GiveBack();
+      if (!Fits(ceiling, bytes)) AskCaches(bytes, kLongestWait);
+      continue;
+    }
     if (!is_coming && is_small && Fits(memory::Limit(), bytes)) break;
     if (Work::Clock::now() < began + (is_coming ? kLongestWait : kWaitForOthers)) {
       std::this_thread::sleep_for(kBetweenLooks);
       continue;
     }
     if (wanted <= kTinyBytes) break;
-    if (!is_small && !is_coming)
+    if (!is_small && !is_coming) {
+      if (passing_ > 0) return Fail(code::kOutOfMemory, Crowded().cause);
       return TooLarge(wanted - bytes, "caches, loads and sessions leave it");
+    }
     work.Stop(Crowded());
     return work.status();
   }
@@ -109,7 +121,22 @@ bool MemoryShares::MakeRoom(std::uint64_t bytes) {
          Work::Clock::now() < give_up) {
     std::this_thread::sleep_for(kBetweenLooks);
   }
+  if (!Fits(CeilingOfSmall(), bytes)) AskCaches(bytes, kLongestWait);
   return Fits(CeilingOfSmall(), bytes);
+}
+
+void MemoryShares::SetGiveWay(GiveWay give_way) {
+  const std::scoped_lock lock(mutex_);
+  give_way_ = std::move(give_way);
+}
+
+// A work that grows would otherwise ask at each allocation, so it is given some to spare.
+void MemoryShares::AskCaches(std::uint64_t bytes, Work::Clock::duration patience) {
+  std::unique_lock lock(mutex_);
+  if (!give_way_) return;
+  const std::future<void> given = give_way_(bytes + GreedyBytes());
+  lock.unlock();
+  given.wait_for(patience);
 }
 
 // The largest work of the user who has the most goes first.

@@ -1,7 +1,10 @@
 // Decides which Work gets memory when a process runs short: see docs/fairness.md.
 #pragma once
 
+#include <atomic>
 #include <cstdint>
+#include <functional>
+#include <future>
 #include <mutex>
 #include <vector>
 
@@ -13,6 +16,17 @@ namespace shellcube {
 // Thread-safety: any thread, which for the methods of the object must be outside any work.
 class MemoryShares {
  public:
+  // Starts to empty caches, on another thread, until so many bytes more wouldn't be short.
+  using GiveWay = std::function<std::future<void>(std::uint64_t bytes)>;
+
+  // While one lives, memory is held that will come back by itself, as a build's does.
+  struct Passing {
+    Passing() { ++OfProcess().passing_; }
+    Passing(const Passing&) = delete;
+    Passing& operator=(const Passing&) = delete;
+    ~Passing() { --OfProcess().passing_; }
+  };
+
   static MemoryShares& OfProcess();
 
   // What one work may have.
@@ -27,6 +41,8 @@ class MemoryShares {
   // Whether something that holds so much outside any work, such as messages, may keep it.
   static bool MayHold(std::uint64_t bytes);
   static Error Crowded();
+  // Whether it is a code::kOutOfMemory that waiting would mend, as a smaller task also might.
+  static bool IsPassing(const Error& error);
 
   // Whether so much more would take the process past what large works may have.
   static bool IsShort(std::uint64_t bytes);
@@ -39,13 +55,19 @@ class MemoryShares {
   Status Grant(Work& work, std::uint64_t bytes);
   bool MakeRoom(std::uint64_t bytes);
   void Remove(Work& work);
+  // It is called where stopping works can't make the room. It may be null.
+  void SetGiveWay(GiveWay give_way);
 
  private:
+  // Waits up to `patience` for them.
+  void AskCaches(std::uint64_t bytes, Work::Clock::duration patience);
   // Returns whether stopped works are about to free memory. It may stop `asker`, if there is one.
   bool StopEnoughFor(std::uint64_t ceiling, std::uint64_t bytes, const Work* asker);
 
   std::mutex mutex_;
   std::vector<Work*> large_;
+  GiveWay give_way_;
+  std::atomic<int> passing_ = 0;
 };
 
 }  // namespace shellcube

@@ -99,7 +99,8 @@ Result<Bytes> LargeStatements::Run(const Owner& owner, const pb::Cuboid& request
                       .on_stop = waiter.Waker()});
     Result<Bytes> answer = work.Run([&] { return statement.Run(request); });
     if (FailedWith(answer, code::kCancelled)) work.Cancel();
-    if (!FailedWith(answer, kCrowded)) return answer;
+    const bool may_fit_later = !answer && MemoryShares::IsPassing(answer.error());
+    if (!FailedWith(answer, kCrowded) && !may_fit_later) return answer;
   }
 }
 

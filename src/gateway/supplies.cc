@@ -1,5 +1,7 @@
 #include "gateway/supplies.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 #include <asio/post.hpp>
 #include <asio/thread_pool.hpp>
@@ -109,7 +111,15 @@ void Supplies::Answer(const pb::FetchSuppliedRequest& request, net::Call& call) 
     return call.Fail(Fail(code::kNotFound, "no statement is using those rows").error());
   }
   const Result<SupplyFile::Page> page = file->Read(SliceId{request.slice()}, request.cursor());
-  if (!page) return call.Fail(page.error());
+  if (!page) {
+    // The next statement reads the rows from PostgreSQL again, into a file of its own.
+    spdlog::warn("{}", page.error().Text());
+    lock.lock();
+    absl::erase_if(by_key_, [&](const auto& kept) { return kept.second.file == file; });
+    absl::erase_if(by_name_, [&](const auto& other) { return other.second.lock() == file; });
+    lock.unlock();
+    return call.Fail(page.error());
+  }
   call.Respond(page->reply, Bytes::Own(Pack(page->rows)));
 }
 

@@ -58,9 +58,11 @@ Status SupplyFile::Add(std::string_view chunk) {
   for (const auto some : order | std::views::chunk(kPackedBlock)) {
     SuppliedRows block;
     block.Append(rows, some);
-    blocks.push_back(
-        {.first_bucket = BucketOf(HashOf(block.entities.front())), .offset = end_ + bytes.size()});
-    bytes += Pack(block);
+    const std::string packed = Pack(block);
+    blocks.push_back({.first_bucket = BucketOf(HashOf(block.entities.front())),
+                      .offset = end_ + bytes.size(),
+                      .checksum = Checksum(packed)});
+    bytes += packed;
   }
   SC_TRY(Append(bytes));
   blocks.push_back({.offset = end_});
@@ -127,8 +129,13 @@ Status SupplyFile::ReadChunk(const std::vector<Block>& blocks, SliceId slice,
   }
   std::vector<std::uint32_t> inside;
   for (auto at = begin; at != end; ++at) {
-    const SuppliedRows block = SC_TRY(query::relation::Unpack(
-        std::string_view(bytes).substr(at->offset - begin->offset, at[1].offset - at->offset)));
+    const auto packed =
+        std::string_view(bytes).substr(at->offset - begin->offset, at[1].offset - at->offset);
+    if (Checksum(packed) != at->checksum) {
+      return Fail(code::kCorrupt, std::format("{} is damaged", kWhat),
+                  "Run the statement again, and check the gateway's disk.");
+    }
+    const SuppliedRows block = SC_TRY(query::relation::Unpack(packed));
     inside.clear();
     for (std::uint32_t row = 0; row < block.size(); ++row) {
       const std::uint64_t hash = HashOf(block.entities[row]);

@@ -16,7 +16,7 @@
 namespace shellcube::gateway {
 
 // Each chunk is sorted by its entities' hashes, so a slice of any depth is a stretch of each, and
-// memory holds only an index, of about a bit for each row.
+// memory holds only an index, of under two bits for each row.
 // Thread-safety: one thread until Finish, and then any.
 class SupplyFile {
  public:
@@ -32,7 +32,8 @@ class SupplyFile {
   // Returns the rows' name, which is the same for the same chunks and columns.
   std::string Finish(const pb::SupplyRequest::Finish& finish);
 
-  // The slice's rows, in the same order every time, and few enough for one run.
+  // The slice's rows, in the same order every time, and few enough for one run. It gives
+  // code::kCorrupt if the disk has changed them.
   [[nodiscard]] Result<Page> Read(SliceId slice, std::uint32_t cursor) const;
   [[nodiscard]] std::uint64_t bytes() const { return end_; }
 
@@ -40,6 +41,7 @@ class SupplyFile {
   struct Block {
     std::uint64_t first_bucket = 0;
     std::uint64_t offset = 0;
+    std::uint64_t checksum = 0;
   };
 
   explicit SupplyFile(Descriptor file) : file_(std::move(file)) {}

@@ -73,6 +73,9 @@ Result<std::shared_ptr<const Slice>> Slice::Open(
     slice->entity_starts_.resize(slice->entities_.size() + 1);
     CountRows(part, std::span(slice->entity_starts_).subspan(1));
   }
+  slice->entities_.values.shrink_to_fit();
+  slice->entities_.nulls.shrink_to_fit();
+  slice->entity_starts_.shrink_to_fit();
   std::partial_sum(slice->entity_starts_.begin(), slice->entity_starts_.end(),
                    slice->entity_starts_.begin());
   return slice;

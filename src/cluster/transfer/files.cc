@@ -92,6 +92,31 @@ const pb::Node* NextHolder(const Peers& peers, const pb::Shard& shard,
   return best == untried.end() ? nullptr : &*best;
 }
 
+// The nodes that have lately kept a read of this process waiting. A Files may serve only one read,
+// and probes take seconds to find a paused node.
+class Laggards {
+ public:
+  static Laggards& OfProcess() {
+    static auto* const laggards = new Laggards;
+    return *laggards;
+  }
+
+  void Note(std::uint32_t node) {
+    const std::scoped_lock lock(mutex_);
+    until_[node] = Clock::now() + kRemembered;
+  }
+  bool Has(std::uint32_t node) {
+    const std::scoped_lock lock(mutex_);
+    return until_.contains(node) && Clock::now() < until_[node];
+  }
+
+ private:
+  static constexpr auto kRemembered = 60s;  // It is only asked last meanwhile.
+
+  std::mutex mutex_;
+  std::map<std::uint32_t, Clock::time_point> until_;
+};
+
 using Holdings = absl::flat_hash_set<std::pair<std::uint32_t, Digest>>;
 
 Holdings AskHolders(Peers& peers, std::span<const pb::Shard> shards) {
@@ -217,7 +242,10 @@ Result<pb::File> Files::Put(std::uint64_t change, const pb::Shard& shard, const 
 Result<Bytes> Files::Get(const pb::File& file) {
   std::vector<std::uint32_t> holders(file.holders().begin(), file.holders().end());
   std::ranges::shuffle(holders, std::minstd_rand(RandomId()));
+  Laggards& laggards = Laggards::OfProcess();
+  std::ranges::stable_partition(holders, [&](std::uint32_t node) { return laggards.Has(node); });
   std::ranges::stable_partition(holders, [&](std::uint32_t node) { return peers_.Suspect(node); });
+  std::set<std::uint32_t> awaited;
   pb::GetFileRequest request;
   *request.mutable_file() = file;
   Replies<pb::Done> replies(peers_);
@@ -225,10 +253,15 @@ Result<Bytes> Files::Get(const pb::File& file) {
   while (!holders.empty() || replies.open() > 0) {
     if (!holders.empty()) {
       replies.Send(holders.back(), request, {}, TimeoutFor(file));
+      awaited.insert(holders.back());
       holders.pop_back();
     }
     const auto arrival = replies.Next(HedgeFor(file));
-    if (!arrival) continue;
+    if (!arrival) {
+      for (const std::uint32_t node : awaited) laggards.Note(node);
+      continue;
+    }
+    awaited.erase(arrival->node);
     if (arrival->reply && DigestOf(arrival->reply->attachment.view) == DigestOf(file)) {
       return arrival->reply->attachment;
     }

@@ -7,6 +7,7 @@
 #include <mutex>
 
 #include "base/free_memory.h"
+#include "base/memory_shares.h"
 #include "base/work.h"
 
 namespace shellcube::node {
@@ -39,7 +40,8 @@ class BuildGate {
     lock.unlock();
     // Large queries give way. The build goes ahead regardless, since it is within its own share.
     MakeRoom(bytes);
-    return {this, [bytes, cores](BuildGate* gate) { gate->Leave(bytes, cores); }};
+    return {this, [bytes, cores, passing = std::make_shared<MemoryShares::Passing>()](
+                      BuildGate* gate) { gate->Leave(bytes, cores); }};
   }
 
  private:

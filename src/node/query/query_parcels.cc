@@ -1,11 +1,13 @@
 #include "node/query/query_parcels.h"
 
 #include <absl/container/flat_hash_set.h>
+#include <sys/resource.h>
 
 #include <algorithm>
 #include <ranges>
 
 #include "base/file_digest.h"
+#include "base/memory_shares.h"
 #include "cluster/gather/routes.h"
 
 namespace shellcube::node {
@@ -15,6 +17,8 @@ namespace {
 constexpr std::chrono::seconds kKeepReplacedOpen{3};
 // Outlasts a night. A parcel that is forgotten costs only a reminder from the gateway.
 constexpr std::chrono::hours kKeepUnused{24};
+// Shards that are used more often than this would only push each other out.
+constexpr std::chrono::seconds kKeepAgainstOthers{30};
 
 Status CheckRereads(const OpenShard& open) {
   if (open.rereads->Check()) return {};
@@ -31,13 +35,20 @@ std::vector<Digest> FilesOf(const pb::Shard& shard) {
 std::shared_ptr<const query::Slice> Charged(const std::shared_ptr<const query::Slice>& slice,
                                             const OpenRoom& room) {
   const auto bytes = static_cast<std::int64_t>(slice->memory_bytes());
-  *room -= bytes;
-  return {slice.get(), [slice, room, bytes](const query::Slice*) { *room += bytes; }};
+  room->bytes -= bytes;
+  return {slice.get(), [slice, room, bytes](const query::Slice*) { room->bytes += bytes; }};
 }
 
 auto KeyOf(const pb::ShardKey& key) { return std::tuple(key.table(), int{key.kind()}, key.id()); }
 
 }  // namespace
+
+std::uint64_t MostOpenFiles() {
+  constexpr rlim_t kMostMappings = 65'530;  // Linux's default, and about all that a store guards.
+  rlimit limit{};
+  SC_CHECK(getrlimit(RLIMIT_NOFILE, &limit) == 0);
+  return std::min(limit.rlim_cur, kMostMappings) / 2;
+}
 
 CachedShard::CachedShard(store::Store& store, pb::ShardKey key, std::vector<Digest> files,
                          std::shared_ptr<LastOpened> last, OpenRoom room)
@@ -49,6 +60,7 @@ CachedShard::CachedShard(store::Store& store, pb::ShardKey key, std::vector<Dige
       room_(std::move(room)) {}
 
 Result<ShardReading> CachedShard::Open() {
+  used_ = std::chrono::steady_clock::now();
   if (auto open = open_.load()) {
     SC_TRY(VouchForFiles(*open, {}));  // The kernels trust bytes that they have verified once.
     return ShardReading(std::move(open));
@@ -56,10 +68,13 @@ Result<ShardReading> CachedShard::Open() {
   std::unique_lock lock(opening_);
   if (auto open = open_.load()) return ShardReading(std::move(open));
   auto open = std::make_shared<OpenShard>();
+  room_->files -= std::ssize(files_);
+  open->charge = {nullptr, [room = room_, files = std::ssize(files_)](void*) { room->files += files; }};
   SC_TRY(MapFiles(*open));
   const Status read = Read(*open);
   if (read) {
-    if (is_cube_ || *room_ >= 0) open_.store(open);
+    const bool has_bytes = is_cube_ || (room_->bytes >= 0 && !MemoryShares::IsShort(0));
+    if (has_bytes && room_->files >= 0) open_.store(open);
     last_->shard.store(open);
     has_dropped_file_ = false;
   }
@@ -278,7 +293,30 @@ std::vector<const CachedShard*> ParcelCache::Entry::AllShards() const {
   return all;
 }
 
+void ParcelCache::CloseWhile(absl::FunctionRef<bool(const CachedShard&)> goes) {
+  std::vector<std::pair<Clock::time_point, std::shared_ptr<CachedShard>>> open;
+  {
+    const std::scoped_lock lock(mutex_);
+    for (const auto& [name, weak] : shards_) {
+      if (auto shard = weak.lock(); shard && shard->is_open()) open.emplace_back(shard->used(), shard);
+    }
+  }
+  std::ranges::sort(open);
+  for (const auto& [used, shard] : open) {
+    if (!goes(*shard)) return;
+    shard->Rest();
+  }
+}
+
 void ParcelCache::Sweep(Clock::time_point now) {
+  SweepReplaced(now);
+  if (room_->files >= spare_files_) return;
+  CloseWhile([&](const CachedShard& shard) {
+    return room_->files < spare_files_ && now - shard.used() > kKeepAgainstOthers;
+  });
+}
+
+void ParcelCache::SweepReplaced(Clock::time_point now) {
   const std::scoped_lock lock(mutex_);
   const auto is_idle = [&](const Entry& entry) {
     return now - entry.used > kKeepReplacedOpen &&

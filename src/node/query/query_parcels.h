@@ -2,6 +2,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/functional/function_ref.h>
 
 #include <atomic>
 #include <chrono>
@@ -22,8 +23,15 @@
 
 namespace shellcube::node {
 
-// The bytes that open slices may still take. It is below 0 while more than those are being read.
-using OpenRoom = std::shared_ptr<std::atomic<std::int64_t>>;
+// What open shards may still take. Each is below 0 while more than those are being read.
+struct Room {
+  std::atomic<std::int64_t> bytes;
+  std::atomic<std::int64_t> files;
+};
+using OpenRoom = std::shared_ptr<Room>;
+
+// Each has a descriptor and a mapping. It leaves as many again for connections and builds.
+std::uint64_t MostOpenFiles();
 
 struct OpenShard {
   std::vector<Digest> digests;  // This and the next three are in the order of the shard's files.
@@ -33,6 +41,7 @@ struct OpenShard {
   std::list<SparselyRead> sparse;
   std::shared_ptr<const query::Slice> slice;
   std::shared_ptr<RereadGuard> rereads;  // The same for all that share a mapping.
+  std::shared_ptr<void> charge;          // Gives its files back to the room.
 };
 
 // Whichever of a shard's lists of files was opened last. The next takes over the files that they
@@ -63,7 +72,7 @@ class CachedShard {
   CachedShard(store::Store& store, pb::ShardKey key, std::vector<Digest> files,
               std::shared_ptr<LastOpened> last, OpenRoom room);
 
-  // Fails unless every file is here. Touches the disk. A slice stays open only if there is room.
+  // Fails unless every file is here. Touches the disk. It stays open only if there is room.
   Result<ShardReading> Open();
 
   // Passes on the outcome of reading `open`, unless the bytes may have been wrong. Then the store
@@ -75,6 +84,8 @@ class CachedShard {
   void OnDrop();
   // Frees what only this list of files needs, until it is next opened.
   void Rest() { open_ = nullptr; }
+  [[nodiscard]] bool is_open() const { return open_.load() != nullptr; }
+  [[nodiscard]] std::chrono::steady_clock::time_point used() const { return used_; }
   [[nodiscard]] bool has_dropped_file() const { return has_dropped_file_; }
   // Whether it is open, and the next list of the shard's files would take over from it.
   [[nodiscard]] bool IsLastOpened() const;
@@ -94,6 +105,7 @@ class CachedShard {
   const OpenRoom room_;
   std::mutex opening_;
   std::atomic<std::shared_ptr<const OpenShard>> open_;
+  std::atomic<std::chrono::steady_clock::time_point> used_;
   std::atomic<bool> verifying_ = false;
   std::atomic<bool> has_dropped_file_ = false;  // Since it was last opened.
 };
@@ -114,8 +126,11 @@ class ParcelCache {
 
   // Slices that stay open take up to `open_bytes`. With more than half of the memory, they would
   // leave none for large queries.
-  explicit ParcelCache(store::Store& store, std::uint64_t open_bytes = memory::Limit() / 2)
-      : store_(store), room_(std::make_shared<std::atomic<std::int64_t>>(open_bytes)) {}
+  explicit ParcelCache(store::Store& store, std::uint64_t open_bytes = memory::Limit() / 2,
+                       std::uint64_t open_files = MostOpenFiles())
+      : store_(store),
+        spare_files_(static_cast<std::int64_t>(open_files / 8)),
+        room_(std::make_shared<Room>(open_bytes, open_files)) {}
 
   void Prepare(const pb::PrepareRequest& request);
 
@@ -131,7 +146,11 @@ class ParcelCache {
 
   // Closes the parcels that later versions replaced, once no query has used them for a while. It
   // forgets them when a file goes, and not before, since a statement may still have their version.
+  // It also closes idle shards to make room for the files of others.
   void Sweep(Clock::time_point now = Clock::now());
+
+  // Closes shards, the least recently used first, while `goes` says so of the next.
+  void CloseWhile(absl::FunctionRef<bool(const CachedShard&)> goes);
 
  private:
   using Key = std::tuple<std::uint32_t, int, std::uint32_t>;
@@ -152,6 +171,8 @@ class ParcelCache {
     std::shared_ptr<CachedShard> warmed;  // Held until another list has taken over from it.
   };
 
+  void SweepReplaced(Clock::time_point now);
+
   // These require that the mutex is held.
   std::shared_ptr<CachedShard> ShardOf(const pb::ShardKey& key, std::vector<Digest> files);
   // The largest run of a slice that queries have named: this one if possible, or one of its table.
@@ -160,6 +181,7 @@ class ParcelCache {
   void AddJoints(const pb::Parcel& parcel, std::uint64_t version);
 
   store::Store& store_;
+  const std::int64_t spare_files_;
   const OpenRoom room_;
   std::mutex mutex_;
   absl::flat_hash_map<Digest, Entry> parcels_;

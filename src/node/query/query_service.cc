@@ -97,7 +97,25 @@ QueryService::QueryService(net::Network& network, store::Store& store, int threa
     metrics::Gauge("node_short_of_memory", "1 while the machine can't cache all its nodes' files")
         .Set(IsShortOfMemory() ? 1 : 0);
   });
+  MemoryShares::OfProcess().SetGiveWay([this](std::uint64_t bytes) {
+    std::packaged_task<void()> task([this, bytes] { GiveWay(bytes); });
+    std::future<void> given = task.get_future();
+    emptier_.Post(std::move(task));
+    return given;
+  });
   Housekeep();
+}
+
+QueryService::~QueryService() {
+  MemoryShares::OfProcess().SetGiveWay(nullptr);
+  supplied_.Stop();  // Its threads submit jobs, which use it.
+}
+
+// The next review of the node's memory lets participant sets be kept again.
+void QueryService::GiveWay(std::uint64_t bytes) {
+  if (!MemoryShares::IsShort(bytes)) return;
+  parcels_->CloseWhile([&](const CachedShard&) { return MemoryShares::IsShort(bytes); });
+  if (MemoryShares::IsShort(bytes)) query::cells::Store::Review(0);
 }
 
 void QueryService::Serve(pb::ScanRequest request, const std::shared_ptr<net::Call>& call) {

@@ -22,7 +22,7 @@ class QueryService {
   // receiving.
   // Requires: `network` isn't listening yet, and stops before this goes.
   QueryService(net::Network& network, store::Store& store, int threads, std::uint64_t memory_bytes);
-  ~QueryService() { supplied_.Stop(); }  // Its threads submit jobs, which use it.
+  ~QueryService();
 
   // Above 0 while any query is queued or running.
   [[nodiscard]] std::size_t backlog() const { return scheduler_.backlog(); }
@@ -39,6 +39,7 @@ class QueryService {
   // `request` has only what is passed on.
   void Gather(cluster::Routes from, pb::ScanRequest request, const AskerPtr& asker);
   void Submit(std::shared_ptr<QueryJob> job, const QueryScheduler::Ticket& ticket, Asker& asker);
+  void GiveWay(std::uint64_t bytes);
   void Housekeep();
 
   net::Network& network_;
@@ -47,6 +48,7 @@ class QueryService {
   const std::uint64_t query_memory_bytes_;
   const std::shared_ptr<ParcelCache> parcels_;
   const std::shared_ptr<Workers> warmer_;
+  Workers emptier_{"give-way", 1, Priority::kNormal};
   PieceShelf shelf_;
   cluster::Dispatcher dispatcher_;
   SuppliedShelf supplied_;

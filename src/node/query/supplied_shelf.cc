@@ -56,20 +56,25 @@ void SuppliedShelf::Collect(const pb::Supplier& supplier, std::span<const SliceI
   for (const std::string& name : supplier.names()) {
     for (const SliceId id : slices) {
       const auto kept = kept_.find({name, id});
-      const auto slice = kept != kept_.end()
-                             ? kept->second
-                             : std::make_shared<SuppliedSlice>(*this, id, supplier.version());
-      if (slice->version_ >= oldest_version_) kept_.try_emplace({name, id}, slice);
+      const bool is_usable = kept != kept_.end() && (kept->second->is_fetched_ ||
+                                                     kept->second->gateway_ == supplier.address());
+      const auto slice =
+          is_usable ? kept->second : std::make_shared<SuppliedSlice>(*this, id, supplier);
+      if (slice->version_ >= oldest_version_) kept_[{name, id}] = slice;
       slice->used_ = Clock::now();
       const bool is_new = collection->slices.try_emplace({name, id}, slice).second;
       if (is_new && !slice->is_fetched_) missing.emplace_back(name, slice.get());
     }
   }
+  // One more than the node's threads, since they also wait for the gateway.
+  Workers& fetchers =
+      fetchers_.try_emplace(supplier.address(), "supplied", threads_ + 1, Priority::kNormal)
+          .first->second;
   lock.unlock();
   if (missing.empty()) return collection->done(std::move(collection->slices));
   collection->missing = missing.size();
   for (const auto& [name, slice] : missing) {
-    fetchers_->Post([this, collection, name, slice] { Fill(*collection, name, *slice); });
+    fetchers.Post([this, collection, name, slice] { Fill(*collection, name, *slice); });
   }
 }
 

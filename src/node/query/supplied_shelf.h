@@ -7,6 +7,7 @@
 #include <atomic>
 #include <chrono>
 #include <functional>
+#include <map>
 #include <memory>
 #include <mutex>
 #include <span>
@@ -26,8 +27,8 @@ class SuppliedShelf;
 // The rows of one name for one slice. Thread-safety: any thread.
 class SuppliedSlice {
  public:
-  SuppliedSlice(SuppliedShelf& shelf, SliceId id, std::uint64_t version)
-      : shelf_(shelf), id_(id), version_(version) {}
+  SuppliedSlice(SuppliedShelf& shelf, SliceId id, const pb::Supplier& supplier)
+      : shelf_(shelf), id_(id), version_(supplier.version()), gateway_(supplier.address()) {}
 
   // Null if there are none. Requires: the shelf has handed it out, and still lives.
   Result<std::shared_ptr<const query::Slice>> Open();
@@ -38,6 +39,7 @@ class SuppliedSlice {
   SuppliedShelf& shelf_;
   const SliceId id_;
   const std::uint64_t version_;  // Of the scan that first asked for it.
+  const std::string gateway_;    // Likewise. Only its scans wait for it to be fetched.
   std::mutex fetching_;
   std::vector<std::shared_ptr<const fragment::Run>> runs_;  // Constant once it is fetched.
   std::atomic<bool> is_fetched_ = false;
@@ -60,9 +62,7 @@ class SuppliedShelf {
   // Beyond `most_bytes`, it holds only what scans are using. Requires: `network` stops before this
   // goes.
   SuppliedShelf(net::Network& network, std::size_t threads, std::uint64_t most_bytes)
-      : network_(network),
-        most_bytes_(most_bytes),
-        fetchers_(std::make_unique<Workers>("supplied", threads + 1, Priority::kNormal)) {}
+      : network_(network), threads_(threads), most_bytes_(most_bytes) {}
 
   // Calls `done` once, on any thread, with the rows of each of the supplier's names for each slice.
   // Requires: `cancelled` lives as long as `done`.
@@ -70,7 +70,7 @@ class SuppliedShelf {
                const std::atomic<bool>& cancelled, Callback done);
 
   // Waits for the fetches that are running, and calls nothing afterwards.
-  void Stop() { fetchers_.reset(); }
+  void Stop() { fetchers_.clear(); }
 
   // Drops all that was fetched for an earlier version, now and from now on.
   void ForgetBefore(std::uint64_t version);
@@ -90,12 +90,13 @@ class SuppliedShelf {
   void Shrink();
 
   net::Network& network_;
+  const std::size_t threads_;
   const std::uint64_t most_bytes_;
   mutable std::mutex mutex_;
   SuppliedSlices kept_;
   std::uint64_t oldest_version_ = 0;
-  // One more than the node's threads, since they also wait for gateways.
-  std::unique_ptr<Workers> fetchers_;
+  // By gateway, so that one that is silent holds up only its own statements.
+  std::map<std::string, Workers> fetchers_;
 };
 
 }  // namespace shellcube::node
