@@ -107,8 +107,8 @@ Result<Bytes> Coordinator::Run(const ViewPtr& view, pb::RunRequest request, Wait
   if (request.use_result_cache() && !request.has_slices()) {
     // Every layout of an epoch gives the same answer, unless that depends on the order of its rows.
     const pb::Cuboid& cuboid = request.cuboid();
-    const bool follows_order = !cuboid.steps().empty() || cuboid.has_row_limit() ||
-                               cuboid.has_sample();
+    const bool follows_order =
+        !cuboid.steps().empty() || cuboid.has_row_limit() || cuboid.has_sample();
     request.set_version(follows_order ? view->state().version() : 0);
     request.clear_backend_pid();
     request.clear_user();
@@ -121,6 +121,9 @@ Result<Bytes> Coordinator::Run(const ViewPtr& view, pb::RunRequest request, Wait
   } else {
     answer = compute();
   }
+  // The backend has made the request with those labels, and will read the answer with them.
+  if (Status sound = view->VouchForDictionaries(*table); !sound)
+    answer = std::unexpected(sound.error());
   entry.Record(reply, answer.transform([](const Bytes&) {}));
   return answer;
 }

@@ -58,11 +58,11 @@ Result<DictionaryImagePtr> DictionaryImages::Make(const pb::State& state, const 
   const pb::Shard* found = cluster::FindShard(table, pb::SHARD_KIND_DICTIONARY, 0);
   const pb::Shard& shard = found != nullptr ? *found : pb::Shard::default_instance();
   const std::vector<Digest> sources = SourcesOf(shard);
-  if (earlier && earlier->sources == sources) return earlier;
+  if (earlier && earlier->sources == sources && !earlier->guard.is_damaged()) return earlier;
   if (foreseen_.image.valid() && foreseen_.sources == sources) {
     static auto& foreseen = metrics::Counter(
         "dictionaries_foreseen_total", "New dictionaries that were fetched before their commit");
-    if (auto image = foreseen_.image.get()) {
+    if (auto image = foreseen_.image.get(); image && (*image)->guard.IsSound()) {
       foreseen.Increment();
       return image;
     }
@@ -72,8 +72,11 @@ Result<DictionaryImagePtr> DictionaryImages::Make(const pb::State& state, const 
 
 void DictionaryImages::Foresee(const pb::State& state, const pb::Shard& shard,
                                DictionaryImagePtr earlier) {
-  if (IsForeseeing()) return;
-  foreseen_ = {.sources = SourcesOf(shard),
+  std::vector<Digest> sources = SourcesOf(shard);
+  const auto [lost, added] = std::ranges::mismatch(earlier->sources, sources);
+  if (IsForeseeing() || lost != earlier->sources.end() || added == sources.end()) return;
+  foreseen_ = {.sources = std::move(sources),
+               .version = state.version(),
                .expires = std::chrono::steady_clock::now() + kKeepForeseen,
                .image = std::async(std::launch::async, &DictionaryImages::Build, this, state, shard,
                                    std::move(earlier))};
@@ -81,6 +84,10 @@ void DictionaryImages::Foresee(const pb::State& state, const pb::Shard& shard,
 
 void DictionaryImages::ForgetUnwanted() {
   if (std::chrono::steady_clock::now() > foreseen_.expires && !IsForeseeing()) foreseen_ = {};
+}
+
+void DictionaryImages::ForgetBefore(std::uint64_t version) {
+  if (foreseen_.version < version) foreseen_ = {};
 }
 
 bool DictionaryImages::IsForeseeing() const {
@@ -93,7 +100,9 @@ Result<DictionaryImagePtr> DictionaryImages::Build(const pb::State& state, const
   auto image = std::make_shared<DictionaryImage>();
   image->sources = SourcesOf(shard);
   absl::flat_hash_map<Digest, Bytes> held;
-  for (std::size_t i = 0; earlier && i < earlier->sources.size(); ++i) {
+  const bool builds_on = earlier && earlier->guard.IsWhollySound();
+  for (std::size_t i = 0; builds_on && i < earlier->sources.size(); ++i) {
+    if (DigestOf(earlier->deltas[i].view) != earlier->sources[i]) continue;
     held.emplace(earlier->sources[i], earlier->deltas[i]);
   }
   cluster::Files files(network_, state.nodes());
@@ -122,12 +131,13 @@ Result<DictionaryImagePtr> DictionaryImages::Build(const pb::State& state, const
 
   image->path = folder_ / std::format("table-{}-{:016x}", shard.key().table(), RandomId());
   Bytes written;
-  SC_TRY(schema::WriteImage(image->deltas, earlier ? earlier->dictionary : schema::Dictionary(),
+  SC_TRY(schema::WriteImage(image->deltas, builds_on ? earlier->dictionary : schema::Dictionary(),
                             [&](std::size_t size) -> Result<std::span<char>> {
                               const MappedFile file = SC_TRY(MakeMappedFile(image->path, size));
                               written = file.bytes;
                               return file.writable;
                             }));
+  image->guard.Watch(image->path, written.view);
   image->dictionary = SC_TRY(schema::Dictionary::Open(written));
   return image;
 }

@@ -10,6 +10,7 @@
 
 #include "base/bytes.h"
 #include "base/error.h"
+#include "gateway/image_guard.h"
 #include "net/rpc.h"
 #include "proto/state.pb.h"
 #include "schema/dictionary.h"
@@ -28,6 +29,7 @@ struct DictionaryImage {
   // Both are mapped files, kept so that the next image fetches and sorts only what is new.
   std::vector<Bytes> deltas;
   schema::Dictionary dictionary;
+  ImageGuard guard;
 };
 using DictionaryImagePtr = std::shared_ptr<const DictionaryImage>;
 
@@ -37,18 +39,22 @@ class DictionaryImages {
   // It owns `folder`, and empties it first.
   DictionaryImages(net::Network& network, const std::filesystem::path& folder);
 
-  // `earlier` is the table's image at another version, or null.
+  // `earlier` is the table's image at another version, or null. It may be damaged.
   Result<DictionaryImagePtr> Make(const pb::State& state, const pb::Table& table,
                                   const DictionaryImagePtr& earlier);
 
-  // Starts on an image that Make will probably be asked for, unless it is busy with another.
+  // Starts on an image that Make will probably be asked for, unless it is busy with another, or
+  // `shard` doesn't just add to `earlier`.
   void Foresee(const pb::State& state, const pb::Shard& shard, DictionaryImagePtr earlier);
   // Call it now and then, so that the labels of a batch that failed don't stay.
   void ForgetUnwanted();
+  // Waits until it has nothing that it began before that version, whose erasure it would outlive.
+  void ForgetBefore(std::uint64_t version);
 
  private:
   struct Foreseen {
     std::vector<Digest> sources;
+    std::uint64_t version = 0;
     std::chrono::steady_clock::time_point expires;
     std::future<Result<DictionaryImagePtr>> image;
   };

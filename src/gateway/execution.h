@@ -76,7 +76,7 @@ class Execution {
 
   Commons& commons_;
   const ViewPtr pinned_;  // Every scan reads its layout.
-  ViewPtr view_;    // That one, perhaps with more holders.
+  ViewPtr view_;          // That one, perhaps with more holders.
   const TableView* table_;
   Waiter& waiter_;
   QueryLog::Entry& entry_;

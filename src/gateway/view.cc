@@ -88,8 +88,26 @@ Result<ViewPtr> View::Make(cluster::SnapshotPtr snapshot, const View* earlier,
     table.dictionary = SC_TRY(
         images.Make(view->state(), *table.table, before != nullptr ? before->dictionary : nullptr));
   }
+  view->is_remade_ = earlier != nullptr && earlier->state().version() == view->state().version();
   view->Announce(earlier);
   return view;
+}
+
+bool View::AreDictionariesSound() const {
+  const auto is_damaged = [](const auto& named) {
+    return !named.second.dictionary->guard.IsSound();
+  };
+  return std::ranges::count_if(tables_, is_damaged) == 0;
+}
+
+Status View::VouchForDictionaries(const TableView& table) const {
+  for (const std::uint32_t id :
+       table.joined.empty() ? std::vector{table.table->id()} : table.joined) {
+    if (tables_.at(id).dictionary->guard.IsSound()) continue;
+    return Fail(code::kCorrupt, "the gateway's copy of a table's labels is damaged",
+                "It is being made again. Repeat the transaction, and check the gateway's disk.");
+  }
+  return {};
 }
 
 void View::AddHoldings(const Source& source, Holdings& held) {
@@ -163,7 +181,7 @@ pb::PinReply View::Describe(bool with_tables) const {
   reply.set_version(state().version());
   reply.set_epoch(state().epoch());
   reply.set_access_serial(state().access().serial());
-  if (!with_tables) return reply;
+  if (!with_tables && !is_remade_) return reply;
   for (const pb::Table& table : cluster::LiveTables(state())) {
     const TableView& view = tables_.at(table.id());
     pb::PinnedTable& pinned = *reply.add_tables();

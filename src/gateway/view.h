@@ -67,7 +67,14 @@ class View {
   // The joint slices of those tables, as if they were the first one's. The nodes are sent them the
   // first time. It lives as long as the view. Requires: the view has the tables, and they differ.
   [[nodiscard]] const TableView& Join(const std::vector<std::uint32_t>& ids) const;
+  // If it replaces a view of the same version, it always has the tables.
   [[nodiscard]] pb::PinReply Describe(bool with_tables) const;
+  [[nodiscard]] const cluster::SnapshotPtr& snapshot() const { return snapshot_; }
+
+  // Verifies some of each dictionary. If any is damaged, the version needs a new view.
+  [[nodiscard]] bool AreDictionariesSound() const;
+  // Call it after reading `table`, which is one of its own or a join of them.
+  [[nodiscard]] Status VouchForDictionaries(const TableView& table) const;
 
   // The same version, with the further holders that its files have in `newer`. It pins nothing.
   [[nodiscard]] std::shared_ptr<const View> WithHoldersFrom(const View& newer) const;
@@ -93,6 +100,7 @@ class View {
   const std::size_t tree_from_nodes_;
   absl::flat_hash_map<std::uint32_t, TableView> tables_;
   Holdings held_;
+  bool is_remade_ = false;
 
   mutable std::mutex joining_;  // Taken before `mutex_`.
   mutable std::map<std::vector<std::uint32_t>, TableView> joins_;

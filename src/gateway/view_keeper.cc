@@ -81,13 +81,16 @@ void ViewKeeper::Keep(const std::stop_token& stop) {
       return shared_->coming_dictionary ||
              (shared_->wanted && shared_->wanted->state.version() != failed_version);
     });
-    const cluster::SnapshotPtr wanted = shared_->wanted;
+    cluster::SnapshotPtr wanted = shared_->wanted;
     const ViewPtr earlier = shared_->current;
     const auto coming = std::exchange(shared_->coming_dictionary, std::nullopt);
     lock.unlock();
     images_.ForgetUnwanted();
     if (coming && earlier) Foresee(*earlier, *coming);
+    if (earlier && !earlier->AreDictionariesSound() && !wanted) wanted = earlier->snapshot();
     if (!wanted || stop.stop_requested()) continue;
+    // The purge waits for the earlier view's pin.
+    images_.ForgetBefore(wanted->state.erasure_version());
 
     const auto started = std::chrono::steady_clock::now();
     const auto made =
@@ -115,7 +118,7 @@ void ViewKeeper::Settle(const Result<ViewPtr>& made) {
     const std::scoped_lock lock(shared_->mutex);
     const std::uint64_t version = made ? (*made)->state().version() : 0;
     if (made) shared_->current = *made;
-    if (shared_->wanted->state.version() == version) shared_->wanted = nullptr;
+    if (shared_->wanted && shared_->wanted->state.version() == version) shared_->wanted = nullptr;
     const auto ready = std::ranges::partition(shared_->waiting, [&](const Waiting& waiting) {
       return made ? waiting.version > version : waiting.deadline > now;
     });

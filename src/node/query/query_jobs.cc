@@ -140,20 +140,21 @@ class ScanJob final : public QueryJob {
   Status ScanShard(CachedShard& shard, Lane& lane, Work& work) {
     const auto open = SC_TRY(shard.Open());
     if (!open->slice) return Fail(code::kProtocol, "a cube fragment was named as a slice");
-    return shard.Vouch(*open, Read(*open->slice, open->slice->id(), shard.key(), &*open, lane, work));
+    return shard.Vouch(*open,
+                       Read(*open->slice, open->slice->id(), shard.key(), &*open, lane, work));
   }
 
   Status ScanJoint(const JointSlice& joint, Lane& lane, Work& work) {
     if (!lane.reader) lane.reader.emplace(*joint_.network);
     const auto sources = SC_TRY(lane.reader->Open(joint, source_names_, joint_.supplied));
-    return lane.reader->Vouch(
-        Read(sources, sources.id, joint.description.shards(0).key(), lane.reader->first_held(), lane, work));
+    return lane.reader->Vouch(Read(sources, sources.id, joint.description.shards(0).key(),
+                                   lane.reader->first_held(), lane, work));
   }
 
   // `held` tells which disk was read, if any.
   template <class Facts>
-  Status Read(const Facts& facts, SliceId id, const pb::ShardKey& key, const OpenShard* held, Lane& lane,
-              Work& work) {
+  Status Read(const Facts& facts, SliceId id, const pb::ShardKey& key, const OpenShard* held,
+              Lane& lane, Work& work) {
     const auto started = Clock::now();
     const query::ScanStats stats = SC_TRY(work.Run([&] {
       if (!lane.scanner) lane.scanner.emplace(*plan_, memory_limit_bytes_);

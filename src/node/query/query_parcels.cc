@@ -69,7 +69,8 @@ Result<ShardReading> CachedShard::Open() {
   if (auto open = open_.load()) return ShardReading(std::move(open));
   auto open = std::make_shared<OpenShard>();
   room_->files -= std::ssize(files_);
-  open->charge = {nullptr, [room = room_, files = std::ssize(files_)](void*) { room->files += files; }};
+  open->charge = {nullptr,
+                  [room = room_, files = std::ssize(files_)](void*) { room->files += files; }};
   SC_TRY(MapFiles(*open));
   const Status read = Read(*open);
   if (read) {
@@ -298,7 +299,8 @@ void ParcelCache::CloseWhile(absl::FunctionRef<bool(const CachedShard&)> goes) {
   {
     const std::scoped_lock lock(mutex_);
     for (const auto& [name, weak] : shards_) {
-      if (auto shard = weak.lock(); shard && shard->is_open()) open.emplace_back(shard->used(), shard);
+      if (auto shard = weak.lock(); shard && shard->is_open())
+        open.emplace_back(shard->used(), shard);
     }
   }
   std::ranges::sort(open);

@@ -106,16 +106,16 @@ void Snapshot::Pin() {
 const Snapshot::Facts& Snapshot::OpenRelease(const char* name) const {
   // A session nearly always asks for the same again.
   static Facts last;
-  static std::pair<std::uint64_t, std::uint64_t> last_asked;
+  static std::shared_ptr<const FactTables> last_present;
   if (!IsCurrentConnection(connection_)) RaiseConnectionLost();
-  if (last_asked == std::pair(connection_, version_) && last.release == name) return last;
+  if (last_present == present_.tables && last.release == name) return last;
   auto& request = NewMessage<pb::BackendRequest>(NewArena());
   request.mutable_named_release()->set_version(version_);
   request.mutable_named_release()->set_name(name);
   const pb::BackendReply& reply = *Call(request).message;
   RaiseAnyFailure(reply);
   last = {.release = name, .epoch = reply.pin().epoch(), .tables = TablesOf(reply.pin())};
-  last_asked = {connection_, version_};
+  last_present = present_.tables;
   return last;
 }
 
@@ -134,7 +134,7 @@ void Snapshot::PinVersion() {
   if (!reply) RaiseConnectionLost();
   RaiseAnyFailure(*reply->message);
   const pb::PinReply& pin = reply->message->pin();
-  if (!known.tables || known.version != pin.version()) {
+  if (!known.tables || known.version != pin.version() || !pin.tables().empty()) {
     known.tables = TablesOf(pin);
     known.version = pin.version();
   }

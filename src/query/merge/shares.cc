@@ -124,8 +124,8 @@ AnswerColumn BestModes(const Column& modes, const Column& frequencies, bool desc
 }
 
 // `others` has each group once, or has no rows if it has no aggregates either.
-Result<AnswerTable> JoinSet(const pb::Cuboid& request, const pb::GroupingSet& set, const AnswerTable& cut,
-                    AnswerTable others) {
+Result<AnswerTable> JoinSet(const pb::Cuboid& request, const pb::GroupingSet& set,
+                            const AnswerTable& cut, AnswerTable others) {
   AnswerTable joined{.keys = std::move(others.keys)};
   joined.keys.resize(cut.keys.size());
   for (auto [key, more] : std::views::zip(joined.keys, cut.keys)) Append(key, more);
