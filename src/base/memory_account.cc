@@ -189,12 +189,12 @@ Status TryDraw(std::size_t bytes) {
 }
 
 void Draw(std::size_t bytes) {
-  least_drawn_bytes = kSizeableBytes;
-  if (!Work::WasRefused() && TryDraw(bytes)) return;
   Work* const work = Work::Current();
+  if ((work == nullptr || !Work::WasRefused()) && TryDraw(bytes)) return;
   Work::AwaitOverdraft(bytes);
   Enter(work, static_cast<std::int64_t>(bytes));
   KeepResidentWithinLimit(bytes, AskerOf(work));
+  least_drawn_bytes = MemoryShares::IsOverdrawn(*work) ? 0 : kSizeableBytes;
 }
 
 }  // namespace shellcube::memory

@@ -105,6 +105,10 @@ class Laggards {
     const std::scoped_lock lock(mutex_);
     until_[node] = Clock::now() + kRemembered;
   }
+  void Forgive(std::uint32_t node) {
+    const std::scoped_lock lock(mutex_);
+    until_.erase(node);
+  }
   bool Has(std::uint32_t node) {
     const std::scoped_lock lock(mutex_);
     return until_.contains(node) && Clock::now() < until_[node];
@@ -262,6 +266,7 @@ Result<Bytes> Files::Get(const pb::File& file) {
       continue;
     }
     awaited.erase(arrival->node);
+    if (arrival->reply) laggards.Forgive(arrival->node);
     if (arrival->reply && DigestOf(arrival->reply->attachment.view) == DigestOf(file)) {
       return arrival->reply->attachment;
     }

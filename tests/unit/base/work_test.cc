@@ -13,7 +13,9 @@
 #include "base/file.h"
 #include "base/free_memory.h"
 #include "base/memory_account.h"
+#include "base/memory_shares.h"
 #include "base/parallel.h"
+#include "base/work_vector.h"
 
 namespace shellcube {
 namespace {
@@ -33,8 +35,8 @@ class WorkMemory : public ::testing::Test {
   void TearDown() override { memory::SetLimit(limit_); }
 
   // Untouched, so it costs the test nothing.
-  static std::vector<char> Block(std::size_t mib) {
-    std::vector<char> block;
+  static WorkVector<char> Block(std::size_t mib) {
+    WorkVector<char> block;
     block.reserve(mib * kMib);
     escaped = block.data();
     return block;
@@ -52,7 +54,7 @@ class WorkMemory : public ::testing::Test {
     Holder(std::uint64_t user, std::size_t mib) : work({.user = user}) {
       thread = std::jthread([this, mib] {
         outcome = work.Run([&]() -> Status {
-          const std::vector<char> block = Block(mib);
+          const WorkVector<char> block = Block(mib);
           holding.count_down();
           while (true) Checkpoint();
         });
@@ -103,7 +105,7 @@ TEST_F(WorkMemory, ThreadsThatAskAtOnceAreNotGrantedTheSameRoom) {
     std::vector<std::jthread> threads(kThreads);
     for (std::jthread& thread : threads) {
       thread = std::jthread([&] {
-        std::vector<char> block;
+        WorkVector<char> block;
         together.arrive_and_wait();
         granted += work.Run([&] {
                          block = Block(60);
@@ -127,9 +129,9 @@ TEST_F(WorkMemory, FreedMemoryGoesBackBeforeBlocksThatAreFilledLaterCouldPassThe
     if (i % 6 != 0) std::string().swap(scattered[i]);
   }
   const Status filled = Work({}).Run([] {
-    std::vector<std::vector<char>> blocks(12);
-    for (std::vector<char>& block : blocks) block = Block(10);
-    for (std::vector<char>& block : blocks) block.resize(block.capacity(), 'x');
+    std::vector<WorkVector<char>> blocks(12);
+    for (WorkVector<char>& block : blocks) block = Block(10);
+    for (WorkVector<char>& block : blocks) block.resize(block.capacity(), 'x');
     EXPECT_LT(ReadFigure("/proc/self/status", "RssAnon:").value_or(0) << 10, memory::Limit());
     return Status();
   });
@@ -139,11 +141,48 @@ TEST_F(WorkMemory, FreedMemoryGoesBackBeforeBlocksThatAreFilledLaterCouldPassThe
 TEST_F(WorkMemory, SmallAllocationsAloneCannotRunAway) {
   memory::SetLimit(128 * kMib);
   const Status grown = Work({}).Run([]() -> Status {
-    std::list<std::array<char, 1000>> blocks;
-    while (blocks.size() < 128 * kMib / 1000) blocks.emplace_back();
+    std::list<WorkVector<char>> blocks;
+    while (blocks.size() < 128 * kMib / 1000) blocks.emplace_back(1000);
     return {};
   });
   EXPECT_EQ(SqlstateOf(grown), code::kOutOfMemory);
+}
+
+TEST_F(WorkMemory, ALibraryIsNeverUnwoundAndTheNextCheckpointStopsItsWork) {
+  memory::SetLimit(128 * kMib);
+  for (const bool is_cancelled : {false, true}) {
+    Work work({});
+    bool has_allocated = false;
+    const Status outcome = work.Run([&] {
+      if (is_cancelled) work.Cancel();
+      const std::string large(80 * kMib, 'x');
+      const std::list<std::string> small(1000, std::string(1000, 'x'));
+      has_allocated = large.back() == small.back().back();
+      Checkpoint();
+      return Status();
+    });
+    EXPECT_TRUE(has_allocated);
+    EXPECT_EQ(SqlstateOf(outcome), is_cancelled ? code::kCancelled : code::kOutOfMemory);
+  }
+}
+
+TEST_F(WorkMemory, CachesGiveWayToAWorkThatIsAlone) {
+  WorkVector<char> cached = Block(760);
+  MemoryShares::OfProcess().SetGiveWay([&](std::uint64_t /*bytes*/) {
+    return std::async(std::launch::async, [&] { WorkVector<char>().swap(cached); });
+  });
+  Work work({});
+  EXPECT_EQ(SqlstateOf(Allocate(work, 400)), "");
+  MemoryShares::OfProcess().SetGiveWay(nullptr);
+}
+
+TEST_F(WorkMemory, ARefusalIsPassingOnlyWhileABuildHasTheMemory) {
+  const WorkVector<char> held = Block(760);
+  Work work({});
+  EXPECT_FALSE(MemoryShares::IsPassing(Allocate(work, 60).error()));
+  const MemoryShares::Passing build;
+  EXPECT_TRUE(MemoryShares::IsPassing(Allocate(work, 60).error()));
+  EXPECT_FALSE(MemoryShares::IsPassing(Allocate(work, 600).error()));
 }
 
 TEST_F(WorkMemory, TheLargestWorkOfTheUserWhoHasMostGivesWay) {
@@ -158,7 +197,7 @@ TEST_F(WorkMemory, TheLargestWorkOfTheUserWhoHasMostGivesWay) {
 }
 
 TEST_F(WorkMemory, ASmallWorkFitsWhereALargeOneNoLongerDoes) {
-  const std::vector<char> of_a_build = Block(800);
+  const WorkVector<char> of_a_build = Block(800);
   Work work({});
   EXPECT_EQ(SqlstateOf(Allocate(work, 6)), "");
   EXPECT_EQ(SqlstateOf(Allocate(work, 60)), code::kOutOfMemory);

@@ -57,6 +57,23 @@ TEST_F(FilesTest, SubstitutesOvertakeHomesThatAnswerButNeverSync) {
   EXPECT_THAT(Put().value().holders(), ElementsAre(0, 1, 2));
 }
 
+TEST_F(FilesTest, AHolderThatKeptOneReadWaitingIsAskedLastByTheNext) {
+  bytes_ = Bytes::Own(std::string(4 << 20, 'x'));
+  const pb::File file = Put().value();
+  std::vector<std::shared_ptr<net::Call>> unanswered;
+  const auto mute = net::Network::Create(cluster_.authority.Issue("node", "node"), 1).value();
+  mute->Handle<pb::GetFileRequest>(
+      {net::Role::kAdmin}, [&](const auto&, const auto& call) { unanswered.push_back(call); });
+  mute->Listen("127.0.0.1:0").value();
+  cluster_.nodes[1].set_address(std::format("127.0.0.1:{}", mute->port()));
+  for (int read = 0; read < 60; ++read) {
+    ASSERT_TRUE(cluster::Files(*cluster_.admin, cluster_.nodes).Get(file));
+  }
+  mute->Stop();
+  EXPECT_LT(unanswered.size(), 8);  // By chance it would be asked first 20 times.
+  unanswered.clear();
+}
+
 TEST_F(FilesTest, FullDisksAreNamed) {
   for (int node = 0; node < 3; ++node) {
     for (const char* disk : {"a", "b"}) cluster_[node].disks.Break(disk, code::kDiskFull);

@@ -81,6 +81,34 @@ TEST_F(ParcelCacheTest, SlicesPastTheRoomAreOpenOnlyWhileTheyAreRead) {
   EXPECT_TRUE(shards.back()->IsLastOpened());
 }
 
+TEST_F(ParcelCacheTest, AChildWithItsParentsFilesHasItsOwnId) {
+  const pb::File run = StoreRun(100);
+  for (const std::uint32_t id : {1, 3}) {
+    key_.set_id(id);
+    EXPECT_EQ(NextVersion({run})->Open().value()->slice->id(), SliceId{id});
+  }
+}
+
+TEST_F(ParcelCacheTest, AnOpenSliceIsChargedForAllThatItHolds) {
+  const ShardReading open = NextVersion({StoreRun(1000)})->Open().value();
+  const Column& entities = open->slice->entities();
+  EXPECT_EQ(entities.values.capacity(), entities.size());
+  EXPECT_EQ(entities.nulls.capacity(), entities.size());
+}
+
+TEST_F(ParcelCacheTest, TheLeastRecentlyUsedShardsAreClosedFirst) {
+  CachedShards shards;
+  for (const std::uint32_t id : {4, 5, 6}) {
+    key_.set_id(id);
+    ASSERT_TRUE(shards.emplace_back(NextVersion({StoreRun(100)}))->Open());
+  }
+  ASSERT_TRUE(shards[0]->Open());
+  int closed = 0;
+  cache_.CloseWhile([&](const CachedShard&) { return ++closed <= 2; });
+  EXPECT_TRUE(shards[0]->is_open());
+  EXPECT_FALSE(shards[1]->is_open() || shards[2]->is_open());
+}
+
 TEST_F(ParcelCacheTest, TheNextVersionFindsAWarmedRunOpen) {
   const pb::File large = StoreRun(1000);
   cache_.Warm(key_, DigestOf(large));

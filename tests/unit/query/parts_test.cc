@@ -27,6 +27,25 @@ void AddTop(pb::Cuboid& request) {
   if (Validate(topped)) request = topped;
 }
 
+TEST(Parts, PartsWhoseGroupsDifferAreAnError) {
+  pb::Cuboid request;
+  *request.add_keys() = Node(pb::Expr::COLUMN, false);
+  pb::GroupingSet& set = *request.add_sets();
+  set.add_keys(0);
+  for (const std::uint32_t aggregate : {0, 1}) {
+    request.add_aggregates()->set_function(pb::Aggregate::COUNT);
+    set.add_aggregates(aggregate);
+  }
+  std::int64_t label = 0;
+  const auto answer = SolveInParts(request, 1 << 20, [&](const pb::Cuboid& part) -> Result<Answer> {
+    if (CellsOf(part) > 1) return Fail(code::kOutOfMemory, "too large");
+    Column one;
+    one.push_back(++label);
+    return Answer{.tables = {{.rows = 1, .keys = {one}, .aggregates = {{.column = one}}}}};
+  });
+  EXPECT_TRUE(answer.error().Is(code::kProtocol));
+}
+
 TEST(Parts, GiveWhatTheWholeWouldHoweverFewFit) {
   int compared = 0;
   for (std::uint64_t seed = 0; seed < 12; ++seed) {

@@ -1,0 +1,119 @@
+"""What a gateway keeps on its disk reaches no answer if damaged, and outlives no erasure."""
+
+import contextlib
+import os
+import time
+from pathlib import Path
+
+import psycopg
+import pytest
+
+from drawn_tables import declare, draw
+from harness import wait_until
+
+
+@pytest.fixture(scope="module")
+def three(make_module_cluster):
+    return make_module_cluster(3, disks=1, options=["--threads", 2, "--memory-mib", 512])
+
+
+def images(cluster):
+    return set(cluster.paths("gateway-0")[0].glob("dictionaries/table-*"))
+
+
+def holding(cluster, label):
+    def holds(image):
+        try:
+            return label.encode() in image.read_bytes()
+        except FileNotFoundError:
+            return False
+
+    return list(filter(holds, images(cluster)))
+
+
+def flip(path, offset):
+    with open(path, "r+b") as file:
+        byte = os.pread(file.fileno(), 1, offset)[0]
+        os.pwrite(file.fileno(), bytes([byte ^ 1]), offset)
+
+
+def recovers(connection, sql, expected):
+    """Statements may fail for a while, but none gives another answer."""
+
+    def is_answered():
+        try:
+            assert connection.execute(sql).fetchall() == expected
+        except psycopg.Error:
+            return False
+        return True
+
+    wait_until(is_answered)
+
+
+@pytest.mark.parametrize("damage", ["written", "silent", "deleted"])
+def test_a_damaged_dictionary_is_made_again(three, damage):
+    declare(three, damage, "id bigint", levels=["site text"])
+    draw(three, damage, 4000, f"i AS id, '{damage}-' || i % 4 AS site")
+    sql = f"SELECT site, count(*) FROM {damage} GROUP BY 1 ORDER BY 1"
+    expected = [(f"{damage}-{n}", 1000) for n in range(4)]
+    with three.connect() as earlier:
+        assert earlier.execute(sql).fetchall() == expected
+        [image] = wait_until(lambda: len(found := holding(three, f"{damage}-2")) == 1 and found)
+        written = image.stat()
+        if damage == "deleted":
+            image.unlink()
+        else:
+            image.chmod(0o644)
+            flip(image, image.read_bytes().index(f"{damage}-2".encode()))
+        if damage == "silent":
+            with contextlib.suppress(FileNotFoundError):
+                os.utime(image, ns=(written.st_atime_ns, written.st_mtime_ns))
+        recovers(earlier, sql, expected)
+    with three.connect() as later:
+        recovers(later, sql, expected)
+
+
+def test_a_damaged_saved_cohort_is_read_again(three):
+    declare(three, "visits", "id bigint", levels=["site integer"])
+    draw(three, "visits", 50_000, "i AS id, (i % 3)::int AS site")
+    sql = "SELECT count(*), sum(weight) FROM visits JOIN cohort USING (id)"
+    expected = [(50_000, sum(i * 7919 % 100003 for i in range(50_000)))]
+    with three.connect() as connection:
+        connection.execute(
+            """SET shellcube.result_cache = off;
+               CREATE TABLE cohort AS SELECT g::bigint AS id, g * 7919 % 100003 AS weight
+               FROM generate_series(0, 49999) g; ANALYZE cohort"""
+        )
+        assert connection.execute(sql).fetchall() == expected
+        nameless = f"{three.paths('gateway-0')[0]}/"
+        [kept] = [
+            link
+            for link in Path(f"/proc/{three.pid('gateway-0')}/fd").iterdir()
+            if os.path.realpath(link).startswith(nameless) and "/#" in os.path.realpath(link)
+        ]
+        flip(kept, kept.stat().st_size * 3 // 4)
+        three.restart("node-0", "node-1", "node-2")  # So that they fetch it again.
+        recovers(connection, sql, expected)
+
+
+def loaded_with(cluster, table, who):
+    declare(cluster, table, "who text", levels=["diagnosis text"])
+    draw(cluster, table, 300, f"if(i = 0, '{who}', 'p' || i) AS who, 'd' || i % 5 AS diagnosis")
+    cluster.query(f"SELECT count(*) FROM {table}")
+    assert holding(cluster, who)
+
+
+def test_the_labels_that_an_interrupted_load_announced_go_with_a_withdrawal(three, tmp_path):
+    loaded_with(three, "notes", "someone-who-left")
+    more = tmp_path / "more.csv"
+    more.write_text(
+        "who,diagnosis\n" + "".join(f"q{i % 5000},e{i % 9}\n" for i in range(2_000_000))
+    )
+    before = images(three)
+    with three.spawn("load", "--table", "notes", "--batch", "more", more) as loader:
+        while loader.poll() is None and images(three) <= before:
+            time.sleep(0.001)
+        loader.kill()
+    three.run("withdraw", "--table", "notes", "someone-who-left")
+    wait_until(lambda: three.status()["purged"], timeout=120)
+    wait_until(lambda: not holding(three, "someone-who-left"), timeout=10)
