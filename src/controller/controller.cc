@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "base/random_id.h"
+#include "cluster/catalog/upkeep.h"
 #include "cluster/runtime/metrics.h"
 #include "cluster/waiting.h"
 #include "cluster/witness/witness_client.h"
@@ -96,7 +97,8 @@ class Controller::Impl {
       : name_(std::move(name)),
         cluster_(config, network),
         office_(cluster_, config, name_),
-        survey_(network) {
+        survey_(network),
+        upkeep_(config, network.credentials()) {
     network.Handle<pb::LatestRootRequest>(
         {Role::kNode},
         [this](const auto&, std::shared_ptr<net::Call> call) { root_.Add(std::move(call)); });
@@ -111,6 +113,8 @@ class Controller::Impl {
         });
     Repeat("attending the catalog",
            [this](const auto&) { return office_.Attend().transform([] { return false; }); });
+    Repeat("making room in the catalog",
+           [this](const auto&) { return upkeep_.Run().transform([] { return false; }); });
     threads_.emplace_back([this](const std::stop_token& stop) { SendHeartbeats(stop); });
     Lead("keeping the layout", Steward(cluster_, office_, survey_));
     Lead("moving files", Mover(cluster_, office_, survey_));
@@ -208,6 +212,7 @@ class Controller::Impl {
   cluster::Cluster cluster_;
   Office office_;
   Survey survey_;
+  cluster::CatalogUpkeep upkeep_;
   PinnedVersions pins_{cluster_};
   SharedAnswer<pb::Root> root_{[this] {
     return cluster::ReadRoot(cluster_.catalog()).transform([](auto stored) { return stored.root; });
