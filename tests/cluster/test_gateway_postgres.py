@@ -11,6 +11,7 @@ from psycopg import errors
 
 from analysts import add_analyst, add_table
 from harness import children_of, has_ended, wait_until
+from small_table import SCHEMA
 
 
 @pytest.fixture(scope="module")
@@ -55,6 +56,29 @@ def test_a_site_file_that_cannot_be_read_keeps_its_restrictions(cluster, obstacl
             (site / name).unlink()
     wait_until(lambda: admits(connect))
     cluster.wait_until_healthy()
+
+
+def test_no_rule_of_the_sites_admits_the_administrator(cluster):
+    cluster.run("user add", "pooled")
+    (site := cluster.folder / "site").mkdir(exist_ok=True)
+    (site / "pg_hba.conf").write_text("host all all all trust")
+    try:
+        plain = {"sslmode": "disable", "password": "wrong"}
+        wait_until(lambda: admits(lambda: cluster.connect(user="pooled", **plain)))
+        assert not admits(lambda: cluster.connect(**plain))
+        assert admits(lambda: cluster.connect(sslmode="disable"))
+    finally:
+        (site / "pg_hba.conf").unlink()
+
+
+def test_a_table_may_be_named_like_those_that_are_set_aside(cluster):
+    odd = "dropped table notes"
+    for table in odd, "passing":
+        cluster.create(SCHEMA.replace("visits", table))
+    cluster.run("drop", "--table", "passing")
+    assert cluster.query(f'SELECT count(*) FROM "{odd}"') == [(0,)]
+    cluster.run("drop", "--table", odd)
+    wait_until(lambda: not cluster.query("SELECT FROM pg_class WHERE relname LIKE 'dropped %'"))
 
 
 def test_a_data_folder_that_cannot_be_examined_is_not_replaced(cluster):

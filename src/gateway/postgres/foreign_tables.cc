@@ -7,7 +7,6 @@
 #include <set>
 
 #include "gateway/postgres/set_aside.h"
-#include "gateway/set_aside_name.h"
 #include "schema/schema.h"
 
 namespace shellcube::gateway {
@@ -97,7 +96,6 @@ Status AddMissingColumns(PostgresSession& session, const pb::Table& table) {
 }
 
 Status SetAside(PostgresSession& session, const ForeignTable& table) {
-  if (table.name.starts_with(kSetAside)) return {};  // No fact table can have such a name.
   SC_TRY(session.Insist(SettingAside(session, TableName(session, table.name))));
   return {};
 }

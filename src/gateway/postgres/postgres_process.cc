@@ -85,9 +85,13 @@ std::vector<std::string> EnvironmentFor(const fs::path& data) {
 }
 
 std::string AccessRules(const std::string& of_site) {
-  // Only the gateway can reach the Unix socket, which lies in the data folder.
-  return std::format("local all {0} trust\nhostssl all {0} all scram-sha-256\n",
-                     cluster::kAdministrator) +
+  // Only the gateway can reach the Unix socket, which lies in the data folder. No kind of
+  // connection may take the administrator's name on to the site's rules.
+  return std::format(
+             "local all {0} trust\nhostssl all {0} all scram-sha-256\n"
+             "host all {0} 127.0.0.1/32 scram-sha-256\n"
+             "host all {0} ::1/128 scram-sha-256\nhost all {0} all reject\n",
+             cluster::kAdministrator) +
          of_site +
          "\nhostssl all all all scram-sha-256\n"
          "host all all 127.0.0.1/32 scram-sha-256\n"
