@@ -76,6 +76,15 @@ Status RunOnCluster(const cluster::Config& config, const ClusterAction& action) 
               alike.error().remedy);
 }
 
+// CLI11 takes [a,b] for a list, unless each of its characters is doubled.
+std::string AsOneValue(const std::string& word) {
+  const std::size_t start = word.starts_with("--") ? word.find('=') + 1 : 0;
+  if (!word.ends_with(']') || word[start] != '[') return word;
+  std::string escaped = word.substr(0, start);
+  for (const char c : word.substr(start)) escaped.append(2, c);
+  return escaped;
+}
+
 Status Perform(const CLI::App& app, const Action& action) {
   SC_TRY(CheckText(app));
   try {
@@ -121,9 +130,15 @@ int Command::Main(int argc, char** argv) {
         ParentOf(program, name).add_subcommand(name.substr(name.find(' ') + 1), command->summary_);
     actions[app] = command->declare_(*app);
   }
-  CLI11_PARSE(program, argc, argv);
-
   Arguments().assign(argv + 1, argv + argc);
+  std::vector<std::string> words(Arguments().rbegin(), Arguments().rend());
+  // The words that a command passes on to another program are not read by CLI11.
+  const CLI::App* named = argc > 1 ? program.get_subcommand_no_throw(argv[1]) : nullptr;
+  if (named != nullptr && !named->get_allow_extras()) {
+    std::ranges::transform(words, words.begin(), AsOneValue);
+  }
+  CLI11_PARSE(program, words);
+
   LogPlainly();
   cluster::PrepareProcess();
   for (const auto& [app, action] : actions) {

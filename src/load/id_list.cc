@@ -1,16 +1,26 @@
 #include "load/id_list.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/strip.h>
 
 #include <algorithm>
 #include <format>
+
+#include "load/csv/text_stream.h"
 
 namespace shellcube::load {
 namespace {
 
 // As a load would store it.
 Parsed<std::string> IdOf(std::string_view cell, const CellType& type,
-                         const pb::ColumnSchema& entity) {
+                         const pb::ColumnSchema& entity, bool is_alone) {
+  if (type.kind == CellType::kText) {
+    // Lists that were joined keep each file's mark.
+    absl::ConsumePrefix(&cell, kByteOrderMark);
+    if (is_alone && entity.type() != pb::TYPE_TEXT && HasSeparators(cell)) {
+      return std::unexpected(kOneOrSeveral);
+    }
+  }
   if (IsRoughFloat(cell, type)) return std::unexpected(kRoughFloat);
   if (entity.type() == pb::TYPE_TEXT) return Render(cell, type);
   return Convert(cell, type, entity).transform([](const Value& id) {
@@ -43,8 +53,8 @@ Result<std::vector<std::string>> ReadColumn(Source& source, std::size_t column,
           (type.kind == CellType::kText && absl::StripAsciiWhitespace(cell).empty() &&
            (source.is_csv || entity.type() != pb::TYPE_TEXT));
       if (is_blank && !has_more[row]) continue;
-      Parsed<std::string> id =
-          is_blank ? std::unexpected(Problem{.what = "is no id"}) : IdOf(cell, type, entity);
+      Parsed<std::string> id = is_blank ? std::unexpected(Problem{.what = "is no id"})
+                                        : IdOf(cell, type, entity, source.columns.size() == 1);
       if (!id) {
         return Fail(code::kBadData,
                     std::format("{}, column {}: {} {}", piece->Locate(row), entity.name(),

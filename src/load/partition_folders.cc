@@ -1,13 +1,16 @@
 #include "load/partition_folders.h"
 
+#include <absl/strings/str_join.h>
 #include <arrow/util/uri.h>
 
 #include <algorithm>
+#include <format>
 #include <ranges>
 #include <set>
 
 #include "load/column_names.h"
 #include "load/missing.h"
+#include "schema/schema.h"
 
 namespace shellcube::load {
 namespace {
@@ -15,6 +18,8 @@ namespace {
 struct Constant {
   std::optional<std::string> value;
   bool may_be_null = false;
+  std::optional<std::string> normal;  // The same for every spelling of the value.
+  std::uint32_t column_id = 0;
 };
 
 using Constants = std::vector<Constant>;
@@ -28,6 +33,19 @@ Constant ConstantOf(std::string_view written, const ReadOptions& options) {
   return {.value = std::move(value), .may_be_null = may_be_null};
 }
 
+// As Spark and pyarrow write integers and dates. What doesn't convert is refused later, or NULL.
+std::optional<std::string> NormalForm(const std::optional<std::string>& text,
+                                      const pb::ColumnSchema& column, Spelling spelling) {
+  if (!text || column.type() == pb::TYPE_TEXT) return text;
+  const Value value = ParseValue(*text, column, spelling).value_or(Value());
+  if (!value) return std::nullopt;
+  if (column.type() == pb::TYPE_DATE) return RenderDay(*value);
+  if (column.type() == pb::TYPE_BOOLEAN) return *value != 0 ? "true" : "false";
+  if (column.type() == pb::TYPE_DOUBLE) return std::format("{}", DecodeDouble(*value));
+  return Render({reinterpret_cast<const char*>(&*value), sizeof *value},
+                {.kind = CellType::kSigned, .scale = static_cast<int>(column.scale())});
+}
+
 class PartitionPiece : public Piece {
  public:
   PartitionPiece(std::unique_ptr<Piece> own, std::size_t own_columns, const Constants& constants)
@@ -38,9 +56,9 @@ class PartitionPiece : public Piece {
   Result<Cells> Read(std::size_t column, bool repeats) override {
     if (column < own_columns_) return own_->Read(column, repeats);
     Cells cells;
-    const auto& [value, may_be_null] = constants_[column - own_columns_];
-    if (value) cells.entries.emplace_back(*value);
-    if (may_be_null) cells.doubts.push_back({.code = 1, .problem = kNullOrLabel});
+    const Constant& constant = constants_[column - own_columns_];
+    if (constant.value) cells.entries.emplace_back(*constant.value);
+    if (constant.may_be_null) cells.doubts.push_back({.code = 1, .problem = kNullOrLabel});
     cells.codes.assign(rows_, cells.entries.size() - 1);
     return cells;
   }
@@ -60,12 +78,15 @@ class PartitionSource : public Source {
   PartitionSource(std::unique_ptr<Source> file, std::vector<SourceColumn> all, Constants constants)
       : Source(*file), file_(std::move(file)), constants_(std::move(constants)) {
     columns = std::move(all);
-    std::set<std::string> pairs;
-    for (const auto& [column, constant] :
-         std::views::zip(columns | std::views::drop(file_->columns.size()), constants_)) {
-      pairs.insert(column.name + (constant.value ? "=" + *constant.value : "") + '\0');
+    // The table may have lacked its later columns, and release 0.3.0 went by the spelling.
+    partitions.clear();
+    std::set<std::uint32_t, std::greater<>> newest;
+    for (const Constant& constant : constants_) newest.insert(constant.column_id);
+    for (const std::uint32_t id : newest) {
+      partitions.push_back(PartitionOf(&Constant::normal, id));
+      partitions.push_back(PartitionOf(&Constant::value, id));
     }
-    for (const std::string& pair : pairs) partition += pair;
+    partitions.emplace_back();
   }
 
   Result<std::unique_ptr<Piece>> Next() override {
@@ -80,6 +101,17 @@ class PartitionSource : public Source {
   }
 
  private:
+  [[nodiscard]] std::string PartitionOf(std::optional<std::string> Constant::* form,
+                                        std::uint32_t newest_column) const {
+    std::set<std::string> pairs;
+    for (const auto& [column, constant] :
+         std::views::zip(columns | std::views::drop(file_->columns.size()), constants_)) {
+      if (constant.column_id > newest_column) continue;
+      pairs.insert(column.name + (constant.*form ? "=" + *(constant.*form) : "") + '\0');
+    }
+    return absl::StrJoin(pairs, "");
+  }
+
   [[nodiscard]] std::unique_ptr<Piece> Widen(std::unique_ptr<Piece> piece) const {
     return std::make_unique<PartitionPiece>(std::move(piece), file_->columns.size(), constants_);
   }
@@ -111,7 +143,11 @@ std::unique_ptr<Source> WithPartitionColumns(std::unique_ptr<Source> file,
                        .type = {.spelling = options.SpellingOfPrograms()},
                        .is_spelled = true,
                        .is_from_folder = true});
-    constants.push_back(ConstantOf(folder.substr(equals + 1), options));
+    Constant& constant = constants.emplace_back(ConstantOf(folder.substr(equals + 1), options));
+    if (const auto ref = schema != nullptr ? schema::FindColumn(*schema, name) : std::nullopt) {
+      constant.normal = NormalForm(constant.value, *ref->column, options.SpellingOfPrograms());
+      constant.column_id = ref->column->id();
+    }
   }
   if (constants.empty()) return file;
   return std::make_unique<PartitionSource>(std::move(file), std::move(columns),

@@ -88,7 +88,9 @@ class Source {
                                                              std::size_t rows) = 0;
 
   std::filesystem::path path;
-  std::string partition;  // Tells apart the values that its folders' names give it, if any.
+  // Each tells apart the values that its folders' names give it. The first is today's form, and the
+  // others are those under which it may have been loaded before.
+  std::vector<std::string> partitions = {""};
   std::vector<SourceColumn> columns;
   std::vector<std::string> notes;  // Sentences about what is passed over.
   std::uint64_t bytes = 0;

@@ -289,6 +289,12 @@ Parsed<Value> CheckRange(Int128 value, const pb::ColumnSchema& column) {
   return narrow;
 }
 
+bool HasSeparators(std::string_view text) {
+  const std::string_view number = Unsigned(absl::StripAsciiWhitespace(text));
+  const Parsed<std::string> plain = PlainNumber(number, DecimalMark::kUnknown);
+  return plain ? *plain != number : number.contains(',') || IsGrouped(number, '.');
+}
+
 bool HasLeadingZero(std::string_view text) {
   text = Unsigned(text);
   return text.size() > 1 && text[0] == '0' && absl::ascii_isdigit(text[1]);

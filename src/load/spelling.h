@@ -69,6 +69,13 @@ class AsDouble {
   double unit_;
 };
 
+// Such as 101,102 or 12 345, which could be one grouped number or several numbers.
+bool HasSeparators(std::string_view text);
+
+inline constexpr Problem kOneOrSeveral{
+    .what = "could be one number or several",
+    .remedy = "Give each id as an argument or a line of its own, with no separators."};
+
 // Such as 007, which is a code and not a number.
 bool HasLeadingZero(std::string_view text);
 

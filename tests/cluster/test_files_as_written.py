@@ -4,6 +4,7 @@ import contextlib
 import datetime
 from decimal import Decimal
 
+import pandas as pd
 import pyarrow as pa
 import pytest
 import test_misread_files as misread
@@ -232,3 +233,36 @@ def test_an_id_that_only_a_refused_part_had_is_purged(shared_cluster, table, fil
     assert first.returncode == 0 and on_disk()
     assert left_after(t, "only-in-the-refused-part") == ["P1", "P2"]
     wait_until(lambda: not on_disk(), what="the purge")
+
+
+@pytest.mark.parametrize("word", ["101,102,103", "101 102", "101.102.103", "101,0"])
+def test_several_ids_are_never_read_as_one(table, file, word):
+    t = table()
+    assert "one number or several" in withdrawal_refusal(t, word)
+    assert "one number or several" in withdrawal_refusal(t, "--file", file(f'"{word}"\n'))
+
+
+def test_brackets_and_joined_lists_change_no_id(table, file):
+    t = table("id text", "city text")
+    t.load(file("id,city\n[P1],[NULL]\nP1,a\nP2,a\nP3,a\n"), "--null", "[NULL]")
+    assert left_after(t, "[P1]", "--file", file("\ufeffP2\n\ufeffP3\n")) == ["P1"]
+
+
+@pytest.mark.parametrize("again", ["month=1/day=2026-01-05", "month=01/day=20260105", None])
+def test_a_partition_is_known_by_its_values(shared_cluster, table, file, tmp_path, again):
+    first = "site=a/month=01/day=2026-01-05"
+    t = table("id bigint", "month integer", "day date")
+    t.load(file("id\n1\n", f"{first}/a.csv"))
+    if not again:
+        schema = shared_cluster.run("schema", "--table", t.name).stdout
+        shared_cluster.run("alter", file(f'{schema}\nsite = ["site text"]\n', "wider.toml"))
+    load = "load", "--table", t.name, "--batch", "b"
+    repeat = file("id\n1\n", f"{again or first}/b.csv")
+    assert "already loaded" in shared_cluster.refusal(*load, repeat)
+    shared_cluster.run(*load, file("id\n1\n", "site=a/month=2/day=2026-01-05/b.csv"))
+
+
+@pytest.mark.parametrize("value", [pd.Timedelta(days=3), pd.Period("2026-01")])
+def test_a_count_of_time_with_no_unit_is_refused(table, tmp_path, value):
+    pd.DataFrame({"id": [1], "stay": [value]}).to_parquet(tmp_path / "a")
+    assert "can't be loaded" in table("id bigint", "stay bigint").refusal(tmp_path / "a")

@@ -46,6 +46,10 @@ Result<std::vector<std::string>> IdsIn(const Options& options, const pb::TableSc
   std::vector<std::string> ids = options.ids;
   // For a text entity, a file's name would otherwise be taken for an id, and nobody withdrawn.
   for (const std::string& id : ids) {
+    if (schema.entity().type() != pb::TYPE_TEXT && load::HasSeparators(id)) {
+      return Fail(code::kInvalid, std::format("{} {}", load::Excerpt(id), load::kOneOrSeveral.what),
+                  std::string(load::kOneOrSeveral.remedy));
+    }
     if (std::error_code ignored;
         id.contains('.') && std::filesystem::is_regular_file(id, ignored)) {
       return Fail(code::kInvalid, std::format("'{}' is a file, not an id", id),

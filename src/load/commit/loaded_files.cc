@@ -61,24 +61,31 @@ Result<LoadedFiles> LoadedFiles::Fetch(cluster::Files& files, const pb::Table& t
 
 Status LoadedFiles::Add(const google::protobuf::RepeatedPtrField<pb::SourceFile>& files) {
   for (const pb::SourceFile& file : files) {
-    if (const auto batch = unlisted_.find(DigestIn(file));
-        batch != unlisted_.end() && !allow_repeats_) {
-      return Repeated(
-          std::format("{} was already loaded, as batch '{}'", file.path(), batch->second->name()));
+    if (!allow_repeats_) {
+      SC_TRY(CheckNew(DigestIn(file), file.path()));
+      for (const pb::SourceFile& alias : file.aliases())
+        SC_TRY(CheckNew(DigestIn(alias), file.path()));
     }
-    const auto [place, is_new] = places_.try_emplace(DigestIn(file), list_.files_size());
-    if (!is_new && !allow_repeats_) {
-      const pb::SourceFile& earlier = list_.files(place->second);
-      const auto batch =
-          std::ranges::find(table_->batch_log(), earlier.batch(), &pb::Batch::number);
-      return Repeated(
-          batch == table_->batch_log().end()
-              ? std::format("{} has the same bytes as {}", file.path(), earlier.path())
-              : std::format("{} was already loaded, in batch '{}'", file.path(), batch->name()));
-    }
-    (*list_.add_files() = file).set_batch(table_->batches() + 1);
+    places_.try_emplace(DigestIn(file), list_.files_size());
+    pb::SourceFile& added = *list_.add_files() = file;
+    added.set_batch(table_->batches() + 1);
+    added.clear_aliases();
   }
   return {};
+}
+
+Status LoadedFiles::CheckNew(Digest digest, const std::string& path) const {
+  if (const auto batch = unlisted_.find(digest); batch != unlisted_.end()) {
+    return Repeated(
+        std::format("{} was already loaded, as batch '{}'", path, batch->second->name()));
+  }
+  const auto place = places_.find(digest);
+  if (place == places_.end()) return {};
+  const pb::SourceFile& earlier = list_.files(place->second);
+  const auto batch = std::ranges::find(table_->batch_log(), earlier.batch(), &pb::Batch::number);
+  return Repeated(batch == table_->batch_log().end()
+                      ? std::format("{} has the same bytes as {}", path, earlier.path())
+                      : std::format("{} was already loaded, in batch '{}'", path, batch->name()));
 }
 
 Status LoadedFiles::CheckUnlisted(Digest sum) const {

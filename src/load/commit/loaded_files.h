@@ -30,6 +30,8 @@ class LoadedFiles {
   Result<pb::Shard> Store(cluster::Files& files, std::uint64_t change) const;
 
  private:
+  [[nodiscard]] Status CheckNew(Digest digest, const std::string& path) const;
+
   LoadedFiles(const pb::Table& table, bool allow_repeats)
       : table_(&table), allow_repeats_(allow_repeats) {}
 

@@ -14,11 +14,14 @@ Result<const Sources*> Part::Open(const pb::TableSchema& schema) {
   sources_.Clear();
   for (const auto& [source, bytes] : std::views::zip(*unread_, files_.digests())) {
     if (source->estimated_rows == 0) continue;
-    const Digest digest =
-        source->partition.empty() ? bytes : DigestOf(bytes.Hex() + source->partition);
     pb::SourceFile& file = *sources_.add_files();
-    file.set_digest_high(digest.high);
-    file.set_digest_low(digest.low);
+    for (const std::string& partition : source->partitions) {
+      const Digest digest = partition.empty() ? bytes : DigestOf(bytes.Hex() + partition);
+      pb::SourceFile& named =
+          &partition == &source->partitions.front() ? file : *file.add_aliases();
+      named.set_digest_high(digest.high);
+      named.set_digest_low(digest.low);
+    }
     file.set_path(source->path.string());
   }
   return &*unread_;

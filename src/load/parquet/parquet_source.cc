@@ -255,6 +255,7 @@ class ParquetSource : public Source {
         reading_.naming_columns.push_back(i);
       }
     }
+    for (const int i : CountsOfTime(*metadata_)) columns[i].type.kind = CellType::kOther;
     reading_.labels = options.labels;
     reading_.nulls = options.nulls;
     for (int group = 0; group < metadata_->num_row_groups(); ++group) {

@@ -1,6 +1,10 @@
 #include "load/parquet/writer_metadata.h"
 
+#include <arrow/type.h>
 #include <arrow/util/key_value_metadata.h>
+#include <parquet/arrow/schema.h>
+#include <parquet/exception.h>
+#include <parquet/properties.h>
 #include <parquet/schema.h>
 
 #include <nlohmann/json.hpp>
@@ -54,6 +58,22 @@ std::vector<std::string> IndexColumns(const parquet::FileMetaData& file) {
     if (index.is_string()) names.push_back(index);
   }
   return names;
+}
+
+std::vector<int> CountsOfTime(const parquet::FileMetaData& file) {
+  if (!Entry(file, "ARROW:schema")) return {};
+  std::shared_ptr<arrow::Schema> schema;
+  PARQUET_THROW_NOT_OK(parquet::arrow::FromParquetSchema(
+      file.schema(), parquet::ArrowReaderProperties(), file.key_value_metadata(), &schema));
+  std::vector<int> columns;
+  for (int i = 0; i < schema->num_fields(); ++i) {
+    const arrow::Field& field = *schema->field(i);
+    const bool is_period =
+        field.HasMetadata() &&
+        field.metadata()->Get("ARROW:extension:name").ValueOr("") == "pandas.period";
+    if (is_period || field.type()->id() == arrow::Type::DURATION) columns.push_back(i);
+  }
+  return columns;
 }
 
 // Spark left that calendar in 3.0, and in 3.1 for 96-bit times, but can be told to keep it. Its

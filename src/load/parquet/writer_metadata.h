@@ -27,6 +27,11 @@ std::optional<RangeIndex> NamedRangeIndex(const parquet::FileMetaData& file);
 // The columns that hold pandas' index. Throws likewise.
 std::vector<std::string> IndexColumns(const parquet::FileMetaData& file);
 
+// The columns of durations, or of pandas' periods. Parquet has those as bare
+// integers, whose unit differs from file to file. Throws if Arrow's entry is damaged.
+// Requires: no column is nested.
+std::vector<int> CountsOfTime(const parquet::FileMetaData& file);
+
 // Whether the column's early dates and times are in the Julian calendar, which Parquet's are not.
 bool HasLegacyCalendar(const parquet::FileMetaData& file, int column);
 
