@@ -8,7 +8,9 @@
 #include <algorithm>
 #include <array>
 #include <cerrno>
+#include <climits>
 #include <mutex>
+#include <ranges>
 
 #include "base/work.h"
 #include "cluster/catalog/shared.h"
@@ -81,9 +83,11 @@ bool BackendSession::IsCancelled() const {
 void BackendSession::Listen(Clock::time_point deadline) {
   const auto left = std::chrono::ceil<std::chrono::milliseconds>(deadline - Clock::now());
   const auto timeout_ms = static_cast<int>(std::clamp<std::int64_t>(left.count(), 0, 1'000'000));
-  std::array<pollfd, 2> watched = {{{socket_, POLLIN, 0}, {alarm_->get(), POLLIN, 0}}};
+  const auto wanted = static_cast<std::int16_t>(unsent_.empty() ? POLLIN : POLLIN | POLLOUT);
+  std::array<pollfd, 2> watched = {{{socket_, wanted, 0}, {alarm_->get(), POLLIN, 0}}};
   poll(watched.data(), watched.size(), deadline == Clock::time_point::max() ? -1 : timeout_ms);
-  if (watched[0].revents != 0) Receive();
+  if ((watched[0].revents & POLLOUT) != 0) Flush();
+  if ((watched[0].revents & ~POLLOUT) != 0) Receive();
   if (eventfd_t count = 0; watched[1].revents != 0) eventfd_read(alarm_->get(), &count);
 }
 
@@ -106,28 +110,30 @@ void BackendSession::Receive() {
 }
 
 void BackendSession::Handle(pb::BackendRequest& request) {
-  if (request.has_cancel()) return;
-  if (request.has_release()) {
-    const auto pin = pins_.find(request.release().version());
-    if (pin != pins_.end() && --pin->second.count == 0) pins_.erase(pin);
-    return;
-  }
+  if (request.has_release()) return Release(request.release().version());
+  const std::optional<std::uint64_t> pinned = std::exchange(just_pinned_, std::nullopt);
+  if (request.has_cancel()) return pinned ? Release(*pinned) : void();
   if (request.has_pin()) return HandlePin(request.pin().known_version());
   pb::BackendReply reply;
-  const Result<Bytes> attachment = Answer(request, reply);
-  attachment ? Send(reply, attachment->view) : SendFailure(attachment.error());
+  Result<Bytes> attachment = Answer(request, reply);
+  attachment ? Send(reply, std::move(*attachment)) : SendFailure(attachment.error());
+}
+
+void BackendSession::Release(std::uint64_t version) {
+  const auto pin = pins_.find(version);
+  if (pin != pins_.end() && --pin->second.count == 0) pins_.erase(pin);
 }
 
 // The usual reply is sent by the thread that hears from the witnesses. This one then sleeps on
 // until the backend's next request.
 void BackendSession::HandlePin(std::uint64_t known_version) {
   const auto pending = std::make_shared<PendingPin>();
-  coordinator_.Pin([pending, known_version, socket = socket_, wake = Waker(),
-                    &log = coordinator_.log()](auto view) {
+  coordinator_.Pin([pending, known_version, socket = socket_, is_next = unsent_.empty(),
+                    wake = Waker(), &log = coordinator_.log()](auto view) {
     const std::scoped_lock lock(pending->mutex);
     if (pending->view) return;  // The session gave up, and its socket may be gone.
     if (view) pending->hold = std::make_unique<QueryLog::Hold>(log, socket, (*view)->state());
-    pending->replied = view && (*view)->state().version() == known_version &&
+    pending->replied = is_next && view && (*view)->state().version() == known_version &&
                        SendAtOnce(socket, ReplyToPin(**view, known_version));
     pending->view = std::move(view);
     if (!pending->replied) wake();
@@ -145,10 +151,11 @@ void BackendSession::HandlePin(std::uint64_t known_version) {
 
   if (!view) return SendFailure(view.error());
   Pin& pin = pins_[(*view)->state().version()];
-  pin.view = *view;
+  if (!pin.view) pin.view = *view;  // Its readers may have an image that a later view replaces.
   pin.hold = std::move(pending->hold);
   ++pin.count;
-  if (!replied) Send(ReplyToPin(**view, known_version), {});
+  just_pinned_ = (*view)->state().version();
+  if (!replied) Send(ReplyToPin(**view, known_version));
 }
 
 Result<ViewPtr> BackendSession::Pinned(std::uint64_t version, const std::string& release) const {
@@ -200,24 +207,31 @@ void BackendSession::SendFailure(const Error& error) {
   failure.set_sqlstate(error.sqlstate);
   failure.set_cause(error.cause);
   failure.set_remedy(error.remedy);
-  Send(reply, {});
+  Send(reply);
 }
 
-void BackendSession::Send(const pb::BackendReply& reply, std::string_view attachment) {
-  const std::string head = EncodeFrame(reply, attachment.size());
-  std::array<std::string_view, 2> left = {head, attachment};
-  while (!closed_ && !(left[0].empty() && left[1].empty())) {
-    std::array<iovec, 2> pieces{};
-    std::ranges::transform(left, pieces.begin(), [](std::string_view piece) {
-      return iovec{const_cast<char*>(piece.data()), piece.size()};  // NOLINT(*-const-cast)
-    });
-    const msghdr message{.msg_iov = pieces.data(), .msg_iovlen = pieces.size()};
-    const ssize_t result = sendmsg(socket_, &message, MSG_NOSIGNAL);
-    closed_ = result < 0 && errno != EINTR;
-    const std::size_t sent = std::max<ssize_t>(result, 0);
-    const std::size_t of_head = std::min(sent, left[0].size());
-    left[0].remove_prefix(of_head);
-    left[1].remove_prefix(sent - of_head);
+void BackendSession::Send(const pb::BackendReply& reply, Bytes attachment) {
+  unsent_.push_back(Bytes::Own(EncodeFrame(reply, attachment.view.size())));
+  if (!attachment.view.empty()) unsent_.push_back(std::move(attachment));
+  Flush();
+}
+
+// Sends as much as the socket takes at once.
+void BackendSession::Flush() {
+  std::vector<iovec> pieces;
+  for (const Bytes& bytes : unsent_ | std::views::take(IOV_MAX)) {
+    // NOLINTNEXTLINE(*-const-cast)
+    pieces.push_back({const_cast<char*>(bytes.view.data()), bytes.view.size()});
+  }
+  const msghdr message{.msg_iov = pieces.data(), .msg_iovlen = pieces.size()};
+  const ssize_t result = sendmsg(socket_, &message, MSG_NOSIGNAL | MSG_DONTWAIT);
+  closed_ = closed_ || (result < 0 && errno != EINTR && errno != EAGAIN);
+  for (std::size_t sent = std::max<ssize_t>(result, 0); sent > 0;) {
+    std::string_view& first = unsent_.front().view;
+    const std::size_t of_first = std::min(sent, first.size());
+    first.remove_prefix(of_first);
+    sent -= of_first;
+    if (first.empty()) unsent_.pop_front();
   }
 }
 

@@ -15,7 +15,7 @@ namespace shellcube::gateway {
 // Thread-safety: one thread.
 class BackendSession final : public Waiter {
  public:
-  // Requires: `socket` blocks, and outlives the session.
+  // Requires: `socket` outlives the session.
   BackendSession(Coordinator& coordinator, int socket);
 
   // Returns when the socket closes.
@@ -37,11 +37,13 @@ class BackendSession final : public Waiter {
   void Listen(Clock::time_point deadline);
   void Receive();
   void Handle(pb::BackendRequest& request);
+  void Release(std::uint64_t version);
   void HandlePin(std::uint64_t known_version);
   [[nodiscard]] Result<ViewPtr> Pinned(std::uint64_t version, const std::string& release) const;
   Result<Bytes> Answer(pb::BackendRequest& request, pb::BackendReply& reply);
   void SendFailure(const Error& error);
-  void Send(const pb::BackendReply& reply, std::string_view attachment);
+  void Send(const pb::BackendReply& reply, Bytes attachment = {});
+  void Flush();
 
   Coordinator& coordinator_;
   const int socket_;
@@ -49,7 +51,10 @@ class BackendSession final : public Waiter {
   std::mutex looking_;  // For the threads of one merge.
   FrameReader reader_;
   std::deque<pb::BackendRequest> requests_;
+  // A backend that has given up reads nothing until its next request, and its releases can't wait.
+  std::deque<Bytes> unsent_;
   absl::flat_hash_map<std::uint64_t, Pin> pins_;
+  std::optional<std::uint64_t> just_pinned_;  // By the last request that had a reply.
   bool closed_ = false;
 };
 

@@ -1,5 +1,6 @@
 #include "postgres/session/coordinator.h"
 
+#include <poll.h>
 #include <sys/socket.h>
 #include <sys/un.h>
 
@@ -48,12 +49,22 @@ void Send(const pb::BackendRequest& request) {
   Flush();
 }
 
-// Closing cancels too, but it would also drop the pins of open cursors.
+// Closing cancels too, but it would also drop the pins of the transaction and of open cursors. What
+// stayed unsent would hold up an idle session's releases, so a coordinator that hangs does lose
+// them.
 void Abandon() {
+  constexpr int kPatienceMs = 10'000;
   pb::BackendRequest request;
   request.mutable_cancel();
   Send(request);
-  if (!connection.unsent.empty()) Close();
+  while (IsOpen() && !connection.unsent.empty()) {
+    pollfd watched{.fd = connection.socket.get(), .events = POLLOUT};
+    const auto deadline = std::chrono::steady_clock::now() + std::chrono::milliseconds(kPatienceMs);
+    while (poll(&watched, 1, kPatienceMs) <= 0) {
+      if (std::chrono::steady_clock::now() >= deadline) return Close();
+    }
+    Flush();
+  }
 }
 
 void Await(std::uint32_t readiness) {
@@ -97,7 +108,6 @@ std::optional<Reply> Exchange(const pb::BackendRequest& request) {
   while (IsOpen()) {
     if (const std::optional<Reply> reply = TakeReply(request.GetArena())) {
       if (--connection.replies_owed == 0) return reply;
-      if (reply->message->has_pin()) Release(connection_number, reply->message->pin().version());
     } else if (IsOpen()) {
       const bool sending = !connection.unsent.empty();
       Await(WL_SOCKET_READABLE | (sending ? WL_SOCKET_WRITEABLE : 0));
@@ -112,6 +122,11 @@ std::optional<Reply> Exchange(const pb::BackendRequest& request) {
 
 std::uint64_t Connect() {
   if (IsOpen()) return connection_number;
+  // It would have neither the statement's epoch nor its user's settings, and nothing audits it.
+  if (MyProcPort == nullptr) {
+    Raise(ERRCODE_INSUFFICIENT_PRIVILEGE, "a background worker can't read the cluster",
+          "Don't read fact tables in the expressions of indexes or statistics.");
+  }
   sockaddr_un address{.sun_family = AF_UNIX};
   strlcpy(address.sun_path, CurrentSettings().socket, sizeof address.sun_path);
   connection.socket = Descriptor(socket(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0));

@@ -14,7 +14,7 @@ struct Reply {
 };
 
 // Connects, unless there is a connection already. Returns its number. Pins last only as long as
-// the connection that made them.
+// the connection that made them. Raises in a process that has no client.
 std::uint64_t Connect();
 bool IsCurrentConnection(std::uint64_t number);
 
