@@ -2,6 +2,7 @@
 
 #include "postgres/plan/small_counts.h"
 #include "postgres/session/audit.h"
+#include "postgres/session/epochs.h"
 #include "postgres/session/rights.h"
 
 extern "C" {
@@ -15,10 +16,7 @@ struct Statement;
 Statement* running = nullptr;
 const QueryDesc* running_with_text = nullptr;  // The innermost.
 std::vector<Statement*> statements;            // Started and not yet freed.
-std::shared_ptr<Snapshot> transaction_snapshot;
-bool pin_when_started = false;
-
-std::shared_ptr<Snapshot> SnapshotForNewStatement();
+bool has_scan = false;                         // Of the innermost that is starting.
 
 // Lives in its executor's memory, which is freed even when an error skips ExecutorEnd.
 struct Statement {
@@ -35,23 +33,17 @@ struct Statement {
   PoliciesPtr policies;  // From its first read.
   bool is_nested;
   const Oid user = GetUserId();  // A cursor may be fetched from as another.
+  bool has_read = false;
   bool audited = false;
   bool is_extract = false;
 };
-
-std::shared_ptr<Snapshot> SnapshotForNewStatement() {
-  if (running != nullptr) return running->snapshot;
-  if (!IsolationUsesXactSnapshot()) return std::make_shared<Snapshot>();
-  if (!transaction_snapshot) transaction_snapshot = std::make_shared<Snapshot>();
-  return transaction_snapshot;
-}
 
 void ConfirmRights(Statement& statement, Snapshot::Clock::time_point since) {
   CatchUpWithRights(since);
   const QueryDesc* query = statement.query;
   const PoliciesPtr& policies =
       query != nullptr ? CheckRights(*query->plannedstmt, statement.user) : LatestPolicies();
-  if (statement.audited && statement.policies != policies) RaisePoliciesChanged();
+  if (statement.has_read && statement.policies != policies) RaisePoliciesChanged();
   // It would count the rows of each step.
   if (query != nullptr && query->instrument_options != 0 && policies->min_participants() != 0)
     RefuseUnmasked("EXPLAIN ANALYZE");
@@ -59,12 +51,12 @@ void ConfirmRights(Statement& statement, Snapshot::Clock::time_point since) {
 }
 
 const Snapshot& Read(Statement& statement) {
-  if (statement.audited) return *statement.snapshot;
+  if (statement.has_read) return *statement.snapshot;
   const auto since = Snapshot::Clock::now();
   statement.snapshot->Pin();
   ConfirmRights(statement, since);
   AuditQuery(statement.query, running_with_text, statement.snapshot->epoch());
-  statement.audited = true;
+  statement.has_read = statement.audited = true;
   return *statement.snapshot;
 }
 
@@ -81,7 +73,7 @@ void RunAs(const QueryDesc* query, Body body) {
   if (!TextOf(query).empty()) running_with_text = query;
   PG_TRY();
   {
-    body();
+    running != nullptr ? InEpochOf(running->snapshot, body) : body();
   }
   PG_FINALLY();
   {
@@ -95,48 +87,72 @@ ExecutorStart_hook_type next_start = nullptr;
 ExecutorRun_hook_type next_run = nullptr;
 ExecutorFinish_hook_type next_finish = nullptr;
 
-void Start(QueryDesc* query, int flags) {
-  pin_when_started = false;
+// Whether it is a cursor's, and may call a function that reads facts. A plan lists the functions
+// that aren't built in, so as to be made again if they change.
+bool IsCursorOverFunction(const PlannedStmt& plan) {
+  return ActivePortal != nullptr && ActivePortal->visible && *ActivePortal->name != '\0' &&
+         ActivePortal->status == PORTAL_DEFINED && list_member_ptr(ActivePortal->stmts, &plan) &&
+         plan.invalItems != NIL;
+}
+
+void StartStatement(QueryDesc* query, int flags) {
   next_start(query, flags);
   Entered([&] {
     return InContext(query->estate->es_query_cxt, [&] {
       auto* statement = Own<Statement>(query);
-      if (std::exchange(pin_when_started, false)) Read(*statement);
+      if (has_scan) Read(*statement);
+      if (IsCursorOverFunction(*query->plannedstmt)) statement->snapshot->Pin();
       return statement;
     });
   });
+}
+
+// Pruning partitions may call functions, and so start other statements meanwhile.
+void Start(QueryDesc* query, int flags) {
+  const bool outer_has_scan = std::exchange(has_scan, false);
+  PG_TRY();
+  {
+    InEpochOfNew(*query->plannedstmt, [&] { StartStatement(query, flags); });
+  }
+  PG_FINALLY();
+  {
+    has_scan = outer_has_scan;
+  }
+  PG_END_TRY();
 }
 
 bool TakesRowsAsTheyCome(const QueryDesc& query, uint64 count) {
   const CommandDest destination = query.dest->mydest;
   const bool is_cursor = ActivePortal != nullptr && ActivePortal->queryDesc == &query &&
                          ActivePortal->visible && destination != DestRemoteExecute;
-  return count != 0 || is_cursor || query.operation == CMD_INSERT || destination == DestCopyOut ||
+  return count != 0 || is_cursor || query.operation == CMD_INSERT || query.operation == CMD_MERGE ||
+         query.plannedstmt->hasModifyingCTE || destination == DestCopyOut ||
          destination == DestIntoRel || destination == DestTransientRel;
 }
 
+// The client may hang up at any row, so the record can't wait for the end.
+void AuditOnce(Statement& statement) {
+  if (statement.audited || statement.is_nested || IsExpression(*statement.query->plannedstmt))
+    return;
+  AuditQuery(statement.query, nullptr, std::nullopt);
+  statement.audited = true;
+}
+
 void Run(QueryDesc* query, ScanDirection direction, uint64 count) {
-  if (Statement* statement = Find(query))
-    statement->is_extract |= TakesRowsAsTheyCome(*query, count);
-  // A cursor, or a statement that the client has bound, may have started long ago.
-  if (Statement* statement = Find(query); statement != nullptr && statement->audited) {
-    Entered([&] { ConfirmRights(*statement, Snapshot::Clock::now()); });
+  if (Statement* statement = Find(query)) {
+    statement->is_extract |= IsExtract() || TakesRowsAsTheyCome(*query, count);
+    Entered([&] {
+      // A cursor, or a statement that the client has bound, may have started long ago.
+      if (statement->has_read) ConfirmRights(*statement, Snapshot::Clock::now());
+      AuditOnce(*statement);
+    });
   }
   RunAs(query, [&] { next_run(query, direction, count); });
 }
 
 void Finish(QueryDesc* query) {
+  if (Statement* statement = Find(query)) Entered([&] { AuditOnce(*statement); });
   RunAs(query, [&] { next_finish(query); });
-  const Statement* statement = Find(query);
-  if (statement != nullptr && !statement->audited && !statement->is_nested) {
-    AuditQuery(query, nullptr, std::nullopt);
-  }
-}
-
-void EndTransaction(XactEvent event, void* /*argument*/) {
-  if (event == XACT_EVENT_COMMIT || event == XACT_EVENT_ABORT || event == XACT_EVENT_PREPARE) {
-    transaction_snapshot.reset();
-  }
 }
 
 }  // namespace
@@ -145,7 +161,7 @@ void InstallStatementHooks() {
   next_start = ReplaceHook(ExecutorStart_hook, Start, standard_ExecutorStart);
   next_run = ReplaceHook(ExecutorRun_hook, Run, standard_ExecutorRun);
   next_finish = ReplaceHook(ExecutorFinish_hook, Finish, standard_ExecutorFinish);
-  RegisterXactCallback(EndTransaction, nullptr);
+  InstallEpochHooks();
 }
 
 const Snapshot& StatementSnapshot() {
@@ -164,6 +180,12 @@ const Policies& StatementPolicies() {
   return *statement.policies;
 }
 
-void PinWhenStarted() { pin_when_started = true; }
+Oid StatementUser() { return running != nullptr ? running->user : GetUserId(); }
+
+QueryEnvironment* StatementEnvironment() {
+  return running != nullptr ? running->query->queryEnv : nullptr;
+}
+
+void PinWhenStarted() { has_scan = true; }
 
 }  // namespace shellcube::postgres

@@ -1,5 +1,4 @@
-// Gives each statement one snapshot. Statements that it runs in turn, such as a function's, share
-// it, and so do all those of a REPEATABLE READ or SERIALIZABLE transaction.
+// What the running statement reads, and as whom. session/epochs.h says which share a snapshot.
 #pragma once
 
 #include "postgres/session/policies.h"
@@ -21,8 +20,13 @@ void PinWhenStarted();
 // Raises if the running statement has lost a right since it began. An extract may run for hours.
 void ConfirmRunningRights();
 
-// Whether the running statement's rows go to a file, a table or a cursor, so that nobody must hold
-// them all.
+// For work that a scan does in an executor of its own. The user is the one who started the
+// statement, since a cursor may be fetched from as another. The environment may be null.
+Oid StatementUser();
+QueryEnvironment* StatementEnvironment();
+
+// Whether the rows of the running statement, or of one that has called it, go to a file, a table or
+// a cursor, so that nobody must hold them all.
 bool IsExtract();
 
 }  // namespace shellcube::postgres

@@ -1,0 +1,166 @@
+#include "postgres/session/epochs.h"
+
+#include <absl/base/no_destructor.h>
+
+#include "postgres/nodes.h"
+
+extern "C" {
+#include <catalog/pg_language.h>
+#include <parser/analyze.h>
+#include <tcop/pquery.h>
+}
+
+namespace shellcube::postgres {
+namespace {
+
+struct Scope {
+  std::shared_ptr<Snapshot> snapshot;  // Null in a block that is no part of another statement.
+  bool is_block = false;               // The body of a DO block or a procedure.
+};
+
+// The innermost is last. They outlast a procedure's transactions, and a FATAL error leaves them.
+absl::NoDestructor<std::vector<Scope>> scopes;
+std::shared_ptr<Snapshot> transaction_snapshot;
+
+constexpr std::int64_t kExpressionId = 0x5348454c4c435542;  // As a query's id.
+
+ProcessUtility_hook_type next_utility = nullptr;
+post_parse_analyze_hook_type next_analyzed = nullptr;
+
+void EnterStatement() {
+  Entered([] { scopes->push_back({.snapshot = SnapshotForNewStatement()}); });
+}
+
+// Turns the innermost statement into the block that it runs.
+void EnterItsBlock() {
+  scopes->back() = {.snapshot = scopes->size() > 1 ? scopes->rbegin()[1].snapshot : nullptr,
+                    .is_block = true};
+}
+
+void RunAndLeave(absl::FunctionRef<void()> body) {
+  PG_TRY();
+  {
+    body();
+  }
+  PG_CATCH();
+  {
+    scopes->pop_back();
+    PG_RE_THROW();
+  }
+  PG_END_TRY();
+  scopes->pop_back();
+}
+
+void RunUtility(PlannedStmt* plan, const char* source, bool read_only,
+                ProcessUtilityContext context, ParamListInfo parameters,
+                QueryEnvironment* environment, DestReceiver* receiver,
+                QueryCompletion* completion) {
+  EnterStatement();
+  if (IsA(plan->utilityStmt, DoStmt)) EnterItsBlock();
+  RunAndLeave([&] {
+    next_utility(plan, source, read_only, context, parameters, environment, receiver, completion);
+  });
+}
+
+// PostgreSQL would never inline a watched SQL function. No trigger is written in SQL.
+bool IsWatched(Oid function) {
+  HeapTuple row = SearchSysCache1(PROCOID, ObjectIdGetDatum(function));
+  if (row == nullptr) return false;
+  const auto& form = *reinterpret_cast<Form_pg_proc>(GETSTRUCT(row));
+  const bool is_watched = form.prokind == PROKIND_PROCEDURE ||
+                          (form.prolang != SQLlanguageId && form.prolang != ClanguageId &&
+                           form.prolang != INTERNALlanguageId);
+  ReleaseSysCache(row);
+  return is_watched;
+}
+
+// A procedure starts once its CALL has evaluated the arguments.
+void WatchCall(FmgrHookEventType event, FmgrInfo* function, Datum* kind) {
+  if (*kind == 0) *kind = CharGetDatum(get_func_prokind(function->fn_oid));
+  if (DatumGetChar(*kind) != PROKIND_PROCEDURE) {
+    event == FHET_START ? EnterStatement() : scopes->pop_back();
+  } else if (event == FHET_START && !scopes->empty()) {
+    EnterItsBlock();
+  }
+}
+
+bool MayCallForFacts(Node* node) {
+  const auto may_read = [](Oid function, void* /*context*/) {
+    return function >= FirstNormalObjectId && func_volatile(function) != PROVOLATILE_IMMUTABLE;
+  };
+  return check_functions_in_node(node, may_read, nullptr) || AnyChild(node, MayCallForFacts);
+}
+
+// Nothing marks where a simple expression begins or ends. One that claims to have subqueries is run
+// as any other statement is.
+void GiveExecutor(ParseState* parser, Query* query, JumbleState* jumble) {
+  if (next_analyzed != nullptr) next_analyzed(parser, query, jumble);
+  if (scopes->empty() || !scopes->back().is_block || query->commandType != CMD_SELECT ||
+      query->rtable != NIL || query->hasSubLinks ||
+      pg_strncasecmp(parser->p_sourcetext, "SELECT", strlen("SELECT")) == 0 ||
+      !MayCallForFacts(AsNode(query->targetList)))
+    return;
+  query->hasSubLinks = true;
+  query->queryId = kExpressionId;
+}
+
+void EndTransaction(XactEvent event, void* /*argument*/) {
+  if (event == XACT_EVENT_COMMIT || event == XACT_EVENT_ABORT || event == XACT_EVENT_PREPARE) {
+    transaction_snapshot.reset();
+  }
+}
+
+// Rules make several plans of one statement, which a portal runs in turn.
+const std::shared_ptr<Snapshot>* SnapshotOfRules(const PlannedStmt& plan) {
+  struct Shared;
+  static Shared* shared = nullptr;
+  struct Shared {
+    const PortalData* portal = ActivePortal;
+    std::shared_ptr<Snapshot> snapshot = SnapshotForNewStatement();
+    Shared() = default;
+    Shared(const Shared&) = delete;
+    Shared& operator=(const Shared&) = delete;
+    ~Shared() {
+      if (shared == this) shared = nullptr;
+    }
+  };
+  if (ActivePortal == nullptr || list_length(ActivePortal->stmts) < 2 ||
+      !list_member_ptr(ActivePortal->stmts, &plan))
+    return nullptr;
+  if (shared == nullptr || shared->portal != ActivePortal)
+    shared = InContext(ActivePortal->portalContext, [] { return Own<Shared>(); });
+  return &shared->snapshot;
+}
+
+}  // namespace
+
+void InstallEpochHooks() {
+  next_utility = ReplaceHook(ProcessUtility_hook, RunUtility, standard_ProcessUtility);
+  next_analyzed = std::exchange(post_parse_analyze_hook, GiveExecutor);
+  needs_fmgr_hook = IsWatched;
+  fmgr_hook = WatchCall;
+  RegisterXactCallback(EndTransaction, nullptr);
+}
+
+std::shared_ptr<Snapshot> SnapshotForNewStatement() {
+  if (!scopes->empty() && scopes->back().snapshot) return scopes->back().snapshot;
+  if (!IsolationUsesXactSnapshot()) return std::make_shared<Snapshot>();
+  if (!transaction_snapshot) transaction_snapshot = std::make_shared<Snapshot>();
+  return transaction_snapshot;
+}
+
+void InEpochOf(const std::shared_ptr<Snapshot>& snapshot, absl::FunctionRef<void()> body) {
+  Entered([&] { scopes->push_back({.snapshot = snapshot}); });
+  RunAndLeave(body);
+}
+
+void InEpochOfNew(const PlannedStmt& plan, absl::FunctionRef<void()> body) {
+  if (const auto* shared = Entered([&] { return SnapshotOfRules(plan); }))
+    return InEpochOf(*shared, body);
+  EnterStatement();
+  RunAndLeave(body);
+}
+
+bool IsExpression(const PlannedStmt& plan) { return plan.queryId == kExpressionId; }
+
+}  // namespace shellcube::postgres

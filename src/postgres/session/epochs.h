@@ -1,0 +1,23 @@
+// Decides which statements share a snapshot. PostgreSQL runs functions outside executors too: in
+// utility statements, in deferred triggers and in PL/pgSQL's simple expressions. Whichever of those
+// is outermost has one snapshot, for all that runs within it. A DO block or a procedure has none.
+#pragma once
+
+#include "postgres/session/snapshot.h"
+
+namespace shellcube::postgres {
+
+void InstallEpochHooks();
+
+// That of whatever is running, or else the transaction's if it keeps one, or else a new one.
+std::shared_ptr<Snapshot> SnapshotForNewStatement();
+
+// All that `body` runs has this snapshot. Requires: it isn't owned by the stack.
+void InEpochOf(const std::shared_ptr<Snapshot>& snapshot, absl::FunctionRef<void()> body);
+// The same, with the snapshot for a statement that has this plan.
+void InEpochOfNew(const PlannedStmt& plan, absl::FunctionRef<void()> body);
+
+// Whether it is for one of PL/pgSQL's expressions, which would otherwise have had no executor.
+bool IsExpression(const PlannedStmt& plan);
+
+}  // namespace shellcube::postgres
