@@ -11,7 +11,7 @@ namespace {
 // An input function, such as domain_in or pg_input_is_valid, can be given a user's type and runs
 // its checks. The functions that turn a table into XML read it, and it may be a view.
 bool IsHarmful(Oid function, void* /*context*/) {
-  const std::string_view name = get_func_name(function);
+  const std::string_view name = FunctionName(function);
   if (function >= FirstGenbkiObjectId) {
     return get_func_namespace(function) != get_namespace_oid("shellcube", false) ||
            (name != "epoch" && name != "masked");

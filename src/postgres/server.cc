@@ -15,4 +15,11 @@ void Raise(const Error& error) {
         error.cause.c_str(), error.remedy.c_str());
 }
 
+char* FunctionName(Oid function) {
+  char* name = get_func_name(function);
+  if (name != nullptr) return name;
+  Raise(ERRCODE_UNDEFINED_FUNCTION, "a function that the statement calls has been dropped",
+        "Run the statement again.");
+}
+
 }  // namespace shellcube::postgres

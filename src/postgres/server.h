@@ -189,6 +189,9 @@ Hook ReplaceHook(Hook& hook, Hook ours, Hook standard) {
 [[noreturn]] void Raise(int sqlstate, const char* cause, const char* remedy = nullptr);
 [[noreturn]] void Raise(const Error& error);
 
+// Raises if it has been dropped. A statement holds no lock on its functions.
+char* FunctionName(Oid function);
+
 // Keeps the value in the current memory context, or raises the error.
 template <class Make>
 auto& OwnOrRaise(Make make) {

@@ -73,7 +73,7 @@ bool IsZero(const Const& constant) {
 std::optional<Statistic> StatisticOf(const Aggref& call) {
   if (call.aggfnoid >= FirstGenbkiObjectId || !SuitsClauses(call)) return std::nullopt;
   if (call.aggfnoid == F_COUNT_ || call.aggfnoid == F_COUNT_ANY) return kCount;
-  const std::string_view name = get_func_name(call.aggfnoid);
+  const std::string_view name = FunctionName(call.aggfnoid);
   for (const auto& [known, statistic] : kByName) {
     if (known == name && (call.aggdistinct == NIL || statistic <= kAverage) &&
         SuitsArguments(statistic, call)) {
@@ -93,7 +93,7 @@ List* RiskySortKeys(const Aggref& call) {
 
 bool HeedsOrder(const Aggref& call) {
   if (call.aggfnoid == F_ANY_VALUE) return true;
-  const std::string_view name = get_func_name(call.aggfnoid);
+  const std::string_view name = FunctionName(call.aggfnoid);
   if (name != "min" && name != "max") return false;
   return !HasOneImage(ArgumentOf(call));  // They keep the first or last of equal values.
 }
@@ -102,7 +102,7 @@ bool IgnoresRepeats(const Aggref& call) {
   if (call.aggdistinct != NIL) return true;
   const std::optional<Statistic> statistic = StatisticOf(call);
   if (statistic) return statistic >= kMin && statistic <= kBoolOr;
-  const std::string_view name = get_func_name(call.aggfnoid);
+  const std::string_view name = FunctionName(call.aggfnoid);
   return call.aggfnoid < FirstGenbkiObjectId && (name == "bit_and" || name == "bit_or");
 }
 

@@ -7,6 +7,38 @@
 #include "postgres/plan/tables.h"
 
 namespace shellcube::postgres::logical {
+namespace {
+
+// Apart from in its subqueries.
+bool Draws(Node* node) {
+  if (node == nullptr || IsA(node, Query)) return false;
+  const auto* call = As<FuncExpr>(node);
+  return (call != nullptr && call->funcid == F_RANDOM_) || AnyChild(node, Draws);
+}
+
+// Steps draw for each row of the whole FROM. PostgreSQL draws for each row of the smallest join
+// that has the columns which the condition reads, or where it is written if it reads none.
+bool DrawsForPart(Node* item, const Query& query) {
+  if (IsA(item, RangeTblRef)) return false;
+  const auto tables_in = [](Node* part) { return get_relids_in_jointree(part, false, false); };
+  const auto* join = As<JoinExpr>(item);
+  const auto is_for_part = [&](Node* condition) {
+    if (!Draws(condition)) return false;
+    if (join != nullptr && join->jointype != JOIN_INNER) return true;
+    Bitmapset* read = nullptr;
+    for (const auto* var : Each<Var>(pull_vars_of_level(condition, 0)))
+      read = bms_add_member(read, var->varno);
+    return !bms_equal(read != nullptr ? read : tables_in(item), tables_in(AsNode(query.jointree)));
+  };
+  const List* parts =
+      join != nullptr ? ListOf(join->larg, join->rarg) : As<FromExpr>(item)->fromlist;
+  return std::ranges::any_of(
+             Each(Conjuncts(join != nullptr ? join->quals : As<FromExpr>(item)->quals)),
+             is_for_part) ||
+         std::ranges::any_of(Each(parts), [&](Node* part) { return DrawsForPart(part, query); });
+}
+
+}  // namespace
 
 Binder::Binder(Plan& plan, const Query& root, const BindOptions& options)
     : plan_(plan), options_(options), root_(&NewScope(root, nullptr)) {
@@ -36,6 +68,8 @@ Binder::Scope& Binder::NewScope(const Query& query, Scope* outer) {
 
 void Binder::From(Scope& scope) {
   const FromExpr& from = *scope.query->jointree;
+  if (DrawsForPart(AsNode(scope.query->jointree), *scope.query))
+    Refuse("random() in a condition on part of a join");
   for (Node* item : Each(from.fromlist)) AddItem(item, scope);
   if (plan_.failed()) return;
   List*& conditions = scope.from->As<Join>()->conditions;

@@ -3,6 +3,7 @@
 
 #include "postgres/compile/compiler.h"
 #include "postgres/compile/reader.h"
+#include "postgres/compile/row_limits.h"
 
 namespace shellcube::postgres {
 
@@ -14,6 +15,7 @@ struct Batch {
   // Set in place of the outcome, if the answer is too large to hold. Each is read in the same way.
   const Pieces* pieces = nullptr;
   std::int64_t rows_in_pieces = 0;  // If they have been counted.
+  RowLimit group_limit;             // Groups are counted only as they come.
   // Unless the options sign zeros: the sums that give 0 for -0, and the keys that part the two.
   Vector<int> unsigned_sums;
   Vector<int> signed_keys;

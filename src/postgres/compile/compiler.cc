@@ -72,8 +72,13 @@ std::uint64_t Compiler::facts() const {
   return StatementPolicies().Restrict(table.schema()) ? kHighest : table.rows();
 }
 
-Pieces& Compiler::InPieces(pb::Cuboid& cuboid) {
+void Compiler::CheckSendable(const pb::Cuboid& cuboid) const {
+  if (blocked_) Raise(ERRCODE_INTERNAL_ERROR, "a request lacks a probe that it needs");
   CheckLimits(cuboid);
+}
+
+Pieces& Compiler::InPieces(pb::Cuboid& cuboid) {
+  CheckSendable(cuboid);
   AddEntityAggregates(cuboid);
   auto& numbered = NewMessage<pb::Cuboid>(arena_) = cuboid;
   RestoreEntityNumbers();
@@ -86,7 +91,7 @@ void Compiler::RestoreEntityNumbers() {
 }
 
 Outcome Compiler::Send(pb::Cuboid& cuboid, bool plan_only) {
-  CheckLimits(cuboid);
+  CheckSendable(cuboid);
   AddEntityAggregates(cuboid);
   if (largest_probed_ != nullptr && cuboid.ByteSizeLong() > kMaxRequestBytes)
     RefuseInputs(largest_probed_, most_probed_);

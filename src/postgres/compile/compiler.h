@@ -67,6 +67,7 @@ struct Level {
 
 class Steps;
 
+// An error leaves it half-way, so none may be caught between its caller and one of its calls.
 class Compiler {
  public:
   // The request must outlive it.
@@ -154,6 +155,7 @@ class Compiler {
   // Draws what the terms have taken since the last call. Each step between calls adds at most a
   // fraction of what it drew for its own Vectors.
   void DrawForTerms();
+  void CheckSendable(const pb::Cuboid& cuboid) const;
 
   // conditions.cc. Those that return a Term give null for what they can't translate.
   Term Junction(const BoolExpr& junction, bool wanted);

@@ -48,9 +48,11 @@ class Groups {
       has_all_having = AddHaving(condition) && has_all_having;
     if (const std::optional<std::int64_t> wanted = RowsWanted(request_); wanted && has_all_having)
       AddTop(*wanted);
-    Batch batch{.cuboid = &cuboid_,
-                .unsigned_sums = aggregates_.unsigned_sums(),
-                .signed_keys = signed_keys_};
+    Batch batch{
+        .cuboid = &cuboid_,
+        .group_limit = LimitOnGroups(cuboid_.sets_size() == 1 && KeepsToOneSlice(cuboid_, 0)),
+        .unsigned_sums = aggregates_.unsigned_sums(),
+        .signed_keys = signed_keys_};
     for (const Output& output : outputs_) batch.readers.push_back(output.reader);
     if (SuitsPieces()) batch.pieces = &compiler_.InPieces(cuboid_);
     return batch;

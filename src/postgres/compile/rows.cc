@@ -1,15 +1,12 @@
 // Ungrouped requests, which bring raw rows to PostgreSQL.
 #include "postgres/compile/batch.h"
-#include "postgres/session/statement.h"
-#include "postgres/settings.h"
+#include "postgres/compile/row_limits.h"
 
 namespace shellcube::postgres {
 namespace {
 
 // The size of the first request, which is wasted if there turn out to be more rows.
 constexpr std::int64_t kFewValues = 20'000;
-// A plain SELECT's rows are all held by its client, which seldom has room for more.
-constexpr std::int64_t kDefaultStreamedRows = 5'000'000;
 
 struct Chosen {
   Term condition;
@@ -83,25 +80,6 @@ Chosen LeadingRows(Compiler& compiler, const Request& request, std::int64_t want
   return {.condition = IsAmong(terms, key, values), .rows = rows};
 }
 
-struct RowLimit {
-  std::int64_t rows = kHighest;
-  const char* remedy = nullptr;
-};
-
-RowLimit CurrentLimit() {
-  const Settings& settings = CurrentSettings();
-  RowLimit limit;
-  if (settings.max_streamed_rows >= 0) {
-    limit = {.rows = settings.max_streamed_rows, .remedy = "raise shellcube.max_streamed_rows"};
-  } else if (!IsExtract()) {
-    limit = {.rows = kDefaultStreamedRows,
-             .remedy = "run it in COPY, a cursor or CREATE TABLE AS, which stream any number"};
-  }
-  if (settings.max_extract_rows < 0 || settings.max_extract_rows > limit.rows) return limit;
-  return {.rows = settings.max_extract_rows,
-          .remedy = "ask an administrator to raise shellcube.max_extract_rows"};
-}
-
 [[noreturn]] void Refuse(const Request& request, std::int64_t rows, const RowLimit& limit) {
   const char* cause = psprintf("the query needs " INT64_FORMAT
                                " rows brought to the gateway, and the limit is " INT64_FORMAT,
@@ -137,7 +115,7 @@ Batch Columns(Compiler& compiler, const Request& request, std::int64_t rows) {
 
 Batch CompileRows(Compiler& compiler, const Request& request) {
   const auto columns = std::ranges::count_if(Each(request.keys), DependsOnFacts);
-  const RowLimit limit = CurrentLimit();
+  const RowLimit limit = LimitOnFacts();
   const std::optional<std::int64_t> wanted = RowsWanted(request);
   const bool takes_any = wanted && request.order == NIL && *wanted <= limit.rows;
   const std::int64_t piece_rows = PieceRows(columns);

@@ -62,16 +62,17 @@ bool Steps::AddKey(Node* condition, const Step& step, Draft& join) {
 }
 
 std::optional<Vector<Term>> Steps::TestsForEachRow(Node* condition, const JoinPass& table) {
-  std::optional<Vector<Term>> tests;
-  Succeeds([&] {
-    tests = compiler_.WithoutProbes([&] {
-      Vector<Term> each;
-      for (std::size_t row = 0; row + 1 < table.codes.size(); ++row)
-        each.push_back(compiler_.Condition(Folded(WithRow(condition, table.fields, row))));
-      return each;
-    });
+  List* of_rows = NIL;
+  const bool is_safe = Succeeds([&] {
+    for (std::size_t row = 0; row + 1 < table.codes.size(); ++row)
+      of_rows = lappend(of_rows, Folded(WithRow(condition, table.fields, row)));
   });
-  return tests;
+  if (!is_safe) return std::nullopt;
+  return compiler_.WithoutProbes([&] {
+    Vector<Term> each;
+    for (Node* test : Each(of_rows)) each.push_back(compiler_.Condition(test));
+    return each;
+  });
 }
 
 bool Steps::AddMatches(Node* condition, const Step& step, Draft& join, Vector<Term>& tests) {

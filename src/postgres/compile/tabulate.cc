@@ -1,6 +1,8 @@
 // Expressions that PostgreSQL evaluates ahead, for the engine to look up.
+#include "postgres/compile/row_limits.h"
 #include "postgres/compile/shown_members.h"
 #include "postgres/compile/steps.h"
+#include "postgres/harmless.h"
 #include "postgres/session/statement.h"
 
 namespace shellcube::postgres {
@@ -194,6 +196,8 @@ const query::AnswerTable& Compiler::ProbeInputs(Node* node, std::span<const Term
   const query::AnswerTable& found = Probe(keys);
   error_context_stack = naming.previous;
   if (found.rows > kMaxProbedRows) RefuseInputs(node, found.rows);
+  // The user's own function sees each, and may keep it.
+  if (!IsHarmless(node)) LimitOnGroups(/*are_of_entities=*/false).Check(found.rows);
   // Fewer can't be what makes a request too large.
   if (found.rows > std::max<std::size_t>(most_probed_, kMaxProbedRows / 100)) {
     largest_probed_ = node;

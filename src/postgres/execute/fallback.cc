@@ -3,6 +3,11 @@
 #include "postgres/compile/steps.h"
 #include "postgres/plan/switches.h"
 #include "postgres/properties.h"
+#include "postgres/session/statement.h"
+
+extern "C" {
+#include <tcop/pquery.h>
+}
 
 namespace shellcube::postgres {
 namespace {
@@ -24,6 +29,7 @@ struct Holder {
   DestReceiver methods;
   DestReceiver* receiver;
   TupleTableSlot* slot;
+  uint64 count;  // The most rows that are wanted, or 0.
   // The receiver's resources must not belong to an attempt.
   MemoryContext memory = CurrentMemoryContext;
   ResourceOwner owner = CurrentResourceOwner;
@@ -84,7 +90,7 @@ ErrorData* Attempt(QueryDesc& query, Holder& holder, absl::FunctionRef<PlannedSt
     query.dest = &holder.methods;
     query.estate = nullptr;
     standard_ExecutorStart(&query, outer.estate->es_top_eflags);
-    next_run(&query, ForwardScanDirection, 0);
+    next_run(&query, ForwardScanDirection, holder.count);
     standard_ExecutorFinish(&query);
     outer.estate->es_processed = outer.estate->es_total_processed = query.estate->es_processed;
     standard_ExecutorEnd(&query);
@@ -121,9 +127,13 @@ void RunOrFallBack(QueryDesc& query, Query* original, Holder& holder) {
   ReThrowError(second->sqlerrcode == ERRCODE_PROGRAM_LIMIT_EXCEEDED ? first : second);
 }
 
-// An executor that is watched, or that will be used again, can't be replaced.
+// An executor that is watched, or that will be used again, can't be replaced. Nor can one whose
+// rights were checked as another user.
 bool RunsOnce(const QueryDesc& query, ScanDirection direction, uint64 count) {
-  return count == 0 && ScanDirectionIsForward(direction) && !query.already_executed &&
+  const bool is_select_into = query.dest->mydest == DestSPI &&
+                              (ActivePortal == nullptr || ActivePortal->queryDesc != &query);
+  return (count == 0 || is_select_into) && StatementUser() == GetUserId() &&
+         ScanDirectionIsForward(direction) && !query.already_executed &&
          query.instrument_options == 0 &&
          (query.estate->es_top_eflags & (EXEC_FLAG_REWIND | EXEC_FLAG_BACKWARD)) == 0;
 }
@@ -142,7 +152,8 @@ void Run(QueryDesc* query, ScanDirection direction, uint64 count) {
                          .rShutdown = [](DestReceiver*) {},
                          .mydest = receiver->mydest},
              .receiver = receiver,
-             .slot = ExecInitExtraTupleSlot(query->estate, query->tupDesc, &TTSOpsMinimalTuple)});
+             .slot = ExecInitExtraTupleSlot(query->estate, query->tupDesc, &TTSOpsMinimalTuple),
+             .count = count});
   RunOrFallBack(*query, original, holder);
   holder.Release();
   if (has_rows) receiver->rShutdown(receiver);

@@ -37,6 +37,15 @@ bool LeavesSmallGroups(const Request& request) {
           }));
 }
 
+// PostgreSQL lets a session truncate or rewrite a table unless one of its executors has it open.
+void OpenOwnTables(EState& executor) {
+  for (int index = 0; const auto* entry : Each<RangeTblEntry>(executor.es_range_table)) {
+    if (bms_is_member(++index, executor.es_unpruned_relids) && entry->rtekind == RTE_RELATION &&
+        entry->relkind != RELKIND_FOREIGN_TABLE)
+      ExecGetRangeTableRelation(&executor, static_cast<Index>(index), /*isResultRel=*/false);
+  }
+}
+
 }  // namespace
 
 Scan::Scan(ScanState& node, const List* packed, List* arguments, bool by_attribute, int flags)
@@ -59,6 +68,7 @@ Scan::Scan(ScanState& node, const List* packed, List* arguments, bool by_attribu
   // Refused only when it came to run, it would tell that some fact had reached it.
   if (LatestPolicies()->min_participants() != 0 && LeavesSmallGroups(request_))
     RefuseUnmasked("work that the nodes can't do");
+  if (request_.supplied != NIL) OpenOwnTables(*node.ps.state);
   if (node.ps.state->es_instrument != 0) totals_ = Own<Totals>();
   if ((flags & EXEC_FLAG_EXPLAIN_ONLY) == 0) PinWhenStarted();
 }
@@ -107,6 +117,7 @@ void Scan::Compile(CompileOptions options) {
   for (const Batch& batch : answers_->batches) {
     if (batch.pieces != nullptr) continue;
     for (const query::AnswerTable& table : batch.outcome.answer->tables) rows += table.rows;
+    batch.group_limit.Check(rows);
   }
   ChargeFallback(rows);
   if (totals_ == nullptr) return;
@@ -188,6 +199,7 @@ const query::AnswerTable& Scan::FetchPiece() {
     const std::optional<CompileOptions> retry = RetryAfter(*outcome.reply, answers_->options);
     if (!retry) {
       const query::AnswerTable& table = outcome.answer->tables.front();
+      answers_->batches[batch_].group_limit.Check(rows_in_pieces_ += table.rows);
       ChargeFallback(table.rows);
       if (totals_ == nullptr) return table;
       Count(outcome.reply->run());
@@ -206,7 +218,12 @@ const query::AnswerTable& Scan::FetchPiece() {
 std::optional<Scan::Table> Scan::NextTable() {
   for (; batch_ < Fetched().batches.size(); ++batch_, next_table_ = 0, pieces_.reset()) {
     const Batch& first = answers_->batches[batch_];
-    if (first.pieces != nullptr && !pieces_) pieces_.emplace(*first.pieces).KeepPart(part_, parts_);
+    // No part could count the others' groups, so the first takes all those that have a limit.
+    const bool is_split = first.group_limit.is_absent();
+    if (first.pieces != nullptr && !pieces_ && (is_split || part_ == 0)) {
+      pieces_.emplace(*first.pieces).KeepPart(part_, is_split ? parts_ : 1);
+      rows_in_pieces_ = 0;
+    }
     if (pieces_ ? pieces_->is_done()
                 : part_ != 0 || next_table_ == first.outcome.answer->tables.size())
       continue;

@@ -61,7 +61,8 @@ class Scan {
 
   const Request* bound_ = nullptr;
   const Answers* answers_ = nullptr;
-  std::optional<Pieces> pieces_;  // What is left of the present batch's.
+  std::optional<Pieces> pieces_;    // What is left of the present batch's.
+  std::size_t rows_in_pieces_ = 0;  // Of that batch, so far.
   int part_ = 0;
   int parts_ = 1;
   std::size_t batch_ = 0;

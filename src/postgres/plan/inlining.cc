@@ -7,14 +7,16 @@
 namespace shellcube::postgres {
 namespace {
 
-// `depth` counts the Queries between `node` and the one that defines `with`.
+// `depth` counts the Queries between the entry and the one that defines `with`.
+bool Reads(const RangeTblEntry& entry, const CommonTableExpr& with, int depth) {
+  return entry.rtekind == RTE_CTE && std::cmp_equal(entry.ctelevelsup, depth) &&
+         strcmp(entry.ctename, with.ctename) == 0;
+}
+
 void Substitute(Node* node, const CommonTableExpr& with, bool is_fence, bool needs_steps,
                 int depth) {
   if (auto* entry = As<RangeTblEntry>(node)) {
-    if (entry->rtekind != RTE_CTE || std::cmp_not_equal(entry->ctelevelsup, depth) ||
-        strcmp(entry->ctename, with.ctename) != 0) {
-      return;
-    }
+    if (!Reads(*entry, with, depth)) return;
     CHECK_FOR_INTERRUPTS();
     entry->rtekind = RTE_SUBQUERY;
     entry->subquery = As<Query>(Copy(with.ctequery));
@@ -66,19 +68,48 @@ bool HasRiskyCondition(Node* node) {
          AnyChild(node, HasRiskyCondition, QTW_IGNORE_JOINALIASES);
 }
 
-// Without `stored`, it takes only those that any plan evaluates alike.
-void Inline(Node* node, std::optional<const List*> stored) {
+// In nodes. A table's list of columns is copied with it.
+std::size_t SizeOf(Node* node) {
+  if (const auto* entry = As<RangeTblEntry>(node))
+    return 1 + (static_cast<std::size_t>(list_length(entry->eref->colnames)) / 4);
+  std::size_t size = 1;
+  ForEachChild(node, [&](Node* child) { size += SizeOf(child); }, QTW_EXAMINE_RTES_BEFORE);
+  return size;
+}
+
+std::size_t RoomIn(Query& query, std::size_t most_size) {
+  Node* node = AsNode(&query);
+  return HasWithQueries(node) ? most_size - std::min(most_size, SizeOf(node)) : 0;
+}
+
+// Copies of its readers count, which cterefcount doesn't know of.
+std::size_t ReadersOf(Node* node, const CommonTableExpr& with, int depth) {
+  if (const auto* entry = As<RangeTblEntry>(node)) return Reads(*entry, with, depth) ? 1 : 0;
+  const int inner = IsA(node, Query) ? depth + 1 : depth;
+  std::size_t readers = 0;
+  ForEachChildWithQueries(
+      node, [&](Node* child) { readers += ReadersOf(child, with, inner); },
+      QTW_EXAMINE_RTES_BEFORE);
+  return readers;
+}
+
+// Without `stored`, it takes only those that any plan evaluates alike. Copies use up `room`.
+void Inline(Node* node, std::optional<const List*> stored, std::size_t& room) {
   if (auto* query = As<Query>(node); query != nullptr) {
     for (auto* with : Each<CommonTableExpr>(list_copy(query->cteList))) {
       const bool needs_steps = !ShouldInline(*with);
       if (needs_steps &&
           (!stored || !SuitsSteps(*with) || list_member(*stored, makeString(with->ctename))))
         continue;
+      const std::size_t readers = ReadersOf(node, *with, -1);
+      const std::size_t growth = readers > 1 ? (readers - 1) * SizeOf(with->ctequery) : 0;
+      if (growth > room) continue;
+      room -= growth;
       query->cteList = list_delete_ptr(query->cteList, with);
       Substitute(node, *with, IsStored(*with) && HasRiskyCondition(node), needs_steps, -1);
     }
   }
-  ForEachChildWithQueries(node, [&](Node* child) { Inline(child, stored); });
+  ForEachChildWithQueries(node, [&](Node* child) { Inline(child, stored, room); });
 }
 
 }  // namespace
@@ -107,9 +138,23 @@ bool HidesRows(const RangeTblEntry& entry) {
   return entry.security_barrier && OidIsValid(entry.relid);
 }
 
-void InlineWithQueries(Node* node) { Inline(node, std::nullopt); }
+// Planning takes about a kilobyte for each node.
+std::size_t MostInlinedSize(Query& query) {
+  constexpr std::size_t kAnySize = 20'000;
+  constexpr std::size_t kTimesAsWritten = 20;
+  Node* node = AsNode(&query);
+  return kAnySize + (HasWithQueries(node) ? kTimesAsWritten * SizeOf(node) : 0);
+}
 
-void InlineForSteps(Node* node, const List* stored) { Inline(node, stored); }
+void InlineWithQueries(Query& query, std::size_t most_size) {
+  std::size_t room = RoomIn(query, most_size);
+  Inline(AsNode(&query), std::nullopt, room);
+}
+
+void InlineForSteps(Query& query, const List* stored, std::size_t most_size) {
+  std::size_t room = RoomIn(query, most_size);
+  Inline(AsNode(&query), stored, room);
+}
 
 bool HasWithQueries(Node* node) {
   const auto* query = As<Query>(node);

@@ -5,10 +5,13 @@
 
 namespace shellcube::postgres {
 
+// How large inlining may make the query. A chain of WITH queries can double it at each link.
+std::size_t MostInlinedSize(Query& query);
+
 // Turns WITH queries into subqueries, throughout the tree, wherever that can't change the result.
 // PostgreSQL would store one that is used twice, and its rows may be all the facts. Such a one
 // becomes a barrier, so that PostgreSQL moves no condition that may fail into it.
-void InlineWithQueries(Node* node);
+void InlineWithQueries(Query& query, std::size_t most_size);
 // Whether it is a security_barrier view. The other barriers only keep conditions in order, as a
 // request does too.
 bool HidesRows(const RangeTblEntry& entry);
@@ -21,7 +24,7 @@ void InlineFunctions(Node* node, PlannerGlobal& dependencies);
 bool HasWithQueries(Node* node);
 // Also inlines the WITH queries of facts that only steps evaluate alike in every copy, apart from
 // those with the `stored` names.
-void InlineForSteps(Node* node, const List* stored);
+void InlineForSteps(Query& query, const List* stored, std::size_t most_size);
 // Whether the entry is such a copy.
 bool NeedsSteps(const RangeTblEntry& entry);
 // The name of one that is still in the query, or else null.

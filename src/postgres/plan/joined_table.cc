@@ -11,8 +11,6 @@ namespace {
 
 constexpr std::uint64_t kMostRowPasses = 64;
 
-bool relies_on_data = false;
-
 // Whether PostgreSQL would need about as many rows as there are facts, to make the join itself.
 bool DefeatsPartialGroups(const Request& request, int varno) {
   const auto reads_measure = [](this auto self, Node* node) -> bool {
@@ -85,8 +83,7 @@ bool IsUniqueNow(const JoinedEntry& joined, const List* conditions) {
   if (!CanRunAlone(*keys) || ReadsFacts(AsNode(keys))) return false;
   Query* distinct = Copy(keys);
   MakeDistinct(*distinct);
-  relies_on_data = true;
-  return CountRows(keys) == CountRows(distinct);
+  return HoldsWhenRun([&] { return CountRows(keys) == CountRows(distinct); });
 }
 
 // x = other.y implies x = ANY (ARRAY(SELECT y FROM other)). Null if that is no use, or not safe.
@@ -219,8 +216,6 @@ bool SuitsPassForEachRow(const Request& request, const JoinedEntry& joined,
          !ReadsFacts(AsNode(first_rows)) && CountRows(first_rows) <= kMostRowPasses &&
          HasUniqueKeys(by_groups, conditions);
 }
-
-bool TakeRelianceOnData() { return std::exchange(relies_on_data, false); }
 
 void NarrowJoinedFacts(Query& query) {
   if (IsEnabled(PlannerPass::kNarrowJoins)) Narrow(query, AsNode(query.jointree));

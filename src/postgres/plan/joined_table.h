@@ -26,8 +26,6 @@ Node* RowsOf(const JoinedEntry& joined, const List* columns);
 // Among the rows that pass `conditions`. Analysts seldom declare keys, so it may look at the rows.
 // The executor checks them again.
 bool HasUniqueKeys(const JoinedEntry& joined, const List* conditions);
-// Whether a join planned since the last call relies on what a table holds now.
-bool TakeRelianceOnData();
 
 // Whether a fact that matches several of the table's rows can be counted by passes and weights.
 bool ToleratesRepeats(const Request& request, int varno);

@@ -14,6 +14,7 @@
 #include "postgres/plan/push.h"
 #include "postgres/plan/samples.h"
 #include "postgres/plan/scan_entry.h"
+#include "postgres/plan/single_use.h"
 #include "postgres/plan/small_counts.h"
 #include "postgres/plan/sorted_picks.h"
 #include "postgres/plan/subqueries.h"
@@ -162,37 +163,60 @@ List* JoinedTests(const Query& query) {
   return tests;
 }
 
+// Whether PostgreSQL may run it many times in one statement.
+bool IsRerun(Node* node) {
+  if (IsA(node, CommonTableExpr)) return castNode(CommonTableExpr, node)->cterecursive;
+  return IsA(node, Query) && ReadsPlan(*As<Query>(node), INT_MAX);
+}
+
+// Where a part of the statement stands.
+struct Place {
+  const List* joined_tests = NIL;
+  bool has_volatile = false;  // Anywhere in the statement.
+  bool is_rerun = false;      // Known only if it has.
+};
+
 // Any other correlated subquery runs for each outer row, and is best left to fetch that row's
-// facts.
-void PushEverywhere(Node* node, const List* joined_tests) {
+// facts. What is volatile and is run again is left too, since only PostgreSQL's own plan says
+// which of its parts are drawn anew.
+void PushEverywhere(Node* node, Place place) {
+  const auto may_push = [&](Node* part) {
+    place.is_rerun = place.is_rerun || (place.has_volatile && IsRerun(part));
+    return !place.is_rerun || !contain_volatile_functions(part);
+  };
   auto* link = As<SubLink>(node);
   if (link != nullptr && link->subLinkType <= ANY_SUBLINK &&
-      (list_member_ptr(joined_tests, link) || !ReachesOut(link->subselect))) {
-    PushTest(*link);
-    if (link->testexpr != nullptr) PushEverywhere(link->testexpr, NIL);
+      (list_member_ptr(place.joined_tests, link) || !ReachesOut(link->subselect))) {
+    place.joined_tests = NIL;
+    if (link->testexpr != nullptr) PushEverywhere(link->testexpr, place);
+    if (may_push(link->subselect)) PushTest(*link);
     node = link->subselect;
-  } else if (auto* query = As<Query>(node)) {
-    Push(*query, /*ignores_repeats=*/false);
+  } else if (IsA(node, Query) || IsA(node, CommonTableExpr)) {
+    if (may_push(node) && IsA(node, Query)) Push(*As<Query>(node), /*ignores_repeats=*/false);
   }
-  if (const auto* query = As<Query>(node)) joined_tests = JoinedTests(*query);
-  ForEachChildWithQueries(node, [&](Node* child) { PushEverywhere(child, joined_tests); });
+  if (const auto* query = As<Query>(node)) place.joined_tests = JoinedTests(*query);
+  ForEachChildWithQueries(node, [&](Node* child) { PushEverywhere(child, place); });
+}
+
+void PushEverywhere(Query& query) {
+  PushEverywhere(AsNode(&query), {.has_volatile = contain_volatile_functions(AsNode(&query))});
 }
 
 // A WITH query whose rows depend on ties, or on chance, is inlined only if steps then take every
 // copy, since only they are sure to choose alike.
-Query* Pushed(Query* query) {
+Query* Pushed(Query* query, std::size_t most_size) {
   const bool may_share =
       IsEnabled(PlannerPass::kInlineWith) && IsEnabled(PlannerPass::kEntitySteps);
   for (List* stored = NIL; may_share && HasWithQueries(AsNode(query));) {
     Query* trial = Copy(query);
-    InlineForSteps(AsNode(trial), stored);
-    PushEverywhere(AsNode(trial), NIL);
+    InlineForSteps(*trial, stored, most_size);
+    PushEverywhere(*trial);
     char* left = CopyLeftIn(AsNode(trial));
     if (left == nullptr) return trial;
     stored = lappend(stored, makeString(left));
   }
   SimplifySortedPicks(AsNode(query));
-  PushEverywhere(AsNode(query), NIL);
+  PushEverywhere(*query);
   return query;
 }
 
@@ -216,22 +240,23 @@ PlannedStmt* PlanPushed(Query* query, const char* source, int options, ParamList
   const List* modifiers = FoldedModifiers(*query);
   if (parameters != nullptr && HasWindows(AsNode(query)))
     query = WithBoundParameters(query, parameters);
-  if (IsEnabled(PlannerPass::kInlineWith)) InlineWithQueries(AsNode(query));
-  query = Pushed(query);
+  const std::size_t most_size = MostInlinedSize(*query);
+  if (IsEnabled(PlannerPass::kInlineWith)) InlineWithQueries(*query, most_size);
+  query = Pushed(query, most_size);
   NameObstacles(*query);
-  const bool is_transient = TakeRelianceOnData();
   PlannedStmt* plan = next_planner(query, source, options, parameters);
   RestoreModifiers(*plan, modifiers);
-  plan->transientPlan = plan->transientPlan || is_transient;
+  UseOnceIfOverOwnTables(*plan);
   return plan;
 }
 
 PlannedStmt* PlanQuery(Query* query, const char* source, int options, ParamListInfo parameters) {
+  // Any function may read facts, whatever it says of itself, and a worker can't.
+  options &= ~CURSOR_OPT_PARALLEL_OK;
   PlannerGlobal dependencies{.type = T_PlannerGlobal};
   PlannedStmt* plan = Entered([&] {
     if (IsEnabled(PlannerPass::kInlineFunctions)) InlineFunctions(AsNode(query), dependencies);
     if (!ReadsFacts(AsNode(query))) return next_planner(query, source, options, parameters);
-    options &= ~CURSOR_OPT_PARALLEL_OK;  // A worker would read an epoch of its own.
     // A fallback would stream the facts.
     if (const std::uint32_t least = LatestPolicies()->min_participants()) {
       MaskSmallCounts(*query, least);
@@ -252,6 +277,7 @@ PlannedStmt* PlanQuery(Query* query, const char* source, int options, ParamListI
 
 void InstallPlannerHook() {
   DefinePassSetting();
+  InstallSingleUse();
   next_planner = ReplaceHook(planner_hook, PlanQuery, standard_planner);
 }
 

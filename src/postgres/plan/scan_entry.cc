@@ -2,6 +2,10 @@
 
 #include "postgres/execute/plan_nodes.h"
 
+extern "C" {
+#include <catalog/pg_inherits.h>
+}
+
 namespace shellcube::postgres {
 namespace {
 
@@ -21,7 +25,7 @@ Oid ScanFunction() {
 }
 
 char* ColumnName(Oid table, Node* expression) {
-  if (const auto* call = As<Aggref>(expression)) return get_func_name(call->aggfnoid);
+  if (const auto* call = As<Aggref>(expression)) return FunctionName(call->aggfnoid);
   const auto* var = As<Var>(expression);
   if (var != nullptr && var->varno == kFactsVarno) return get_attname(table, var->varattno, false);
   return pstrdup(IsA(expression, GroupingFunc) ? "grouping" : "key");
@@ -57,24 +61,36 @@ RangeTblEntry* ScanEntry(const Request& request, List* arguments) {
   return entry;
 }
 
-// The executor checks every entry that names a relation, whether or not the plan reads it.
-void CollectRelations(Node* node, List*& entries, List*& permissions) {
+RangeTblEntry* UnreadEntry(Oid relation, const RangeTblEntry& like) {
+  RangeTblEntry* entry = makeNode(RangeTblEntry);
+  entry->rtekind = RTE_RELATION;
+  entry->relid = relation;
+  entry->relkind = get_rel_relkind(relation);
+  entry->rellockmode = like.rellockmode;
+  entry->eref = makeAlias(like.eref->aliasname, NIL);
+  return entry;
+}
+
+// The executor locks and checks every entry that names a relation, whether or not the plan reads
+// it. Supplied rows are planned only once the statement has its snapshot, and that is too late to
+// lock their partitions: a TRUNCATE shows in older snapshots too.
+void CollectRelations(Node* node, bool with_children, List*& entries, List*& permissions) {
   if (const auto* query = As<Query>(node)) {
     for (auto* entry : Each<RangeTblEntry>(query->rtable)) {
+      if (entry->perminfoindex == 0 && entry->rtekind != RTE_RELATION) continue;
+      RangeTblEntry* check = UnreadEntry(entry->relid, *entry);
+      entries = lappend(entries, check);
       if (entry->perminfoindex == 0) continue;
       permissions = lappend(permissions, Copy(getRTEPermissionInfo(query->rteperminfos, entry)));
-      RangeTblEntry* check = makeNode(RangeTblEntry);
-      check->rtekind = RTE_RELATION;
-      check->relid = entry->relid;
-      check->relkind = entry->relkind;
-      check->rellockmode = entry->rellockmode;
-      check->eref = makeAlias(entry->eref->aliasname, NIL);
       check->perminfoindex = list_length(permissions);
-      entries = lappend(entries, check);
+      if (!with_children || !entry->inh) continue;
+      for (const ListCell& table :
+           Cells(find_all_inheritors(entry->relid, entry->rellockmode, nullptr)).subspan(1))
+        entries = lappend(entries, UnreadEntry(table.oid_value, *entry));
     }
   }
-  ForEachChildWithQueries(node,
-                          [&](Node* child) { CollectRelations(child, entries, permissions); });
+  ForEachChildWithQueries(
+      node, [&](Node* child) { CollectRelations(child, with_children, entries, permissions); });
 }
 
 // The arguments of the call that ScanEntry made, if the entry is one of those.
@@ -209,7 +225,7 @@ void ScanInstead(Query& query, const Request& request, List* arguments, Node* co
   List* entries = ListOf(ScanEntry(request, arguments));
   if (group != nullptr) entries = lappend(entries, group);
   List* permissions = NIL;
-  CollectRelations(AsNode(&query), entries, permissions);
+  CollectRelations(AsNode(&query), request.supplied != NIL, entries, permissions);
   RangeTblRef* reference = makeNode(RangeTblRef);
   reference->rtindex = kScanIndex;
   query.rtable = entries;

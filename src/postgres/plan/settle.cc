@@ -41,7 +41,11 @@ const char* Settle(Query& query, BindOptions options, bool may_take_steps, Attem
     BindOptions adjusted = options;
     adjust(adjusted);
     logical::Plan plan;
+    const std::size_t before = MemoryContextMemAllocated(CurrentMemoryContext, false);
     use(plan, adjusted);
+    // Each level of a query plans those below it again, and none of that is freed.
+    const std::size_t after = MemoryContextMemAllocated(CurrentMemoryContext, false);
+    if (after >= before + kSizeableBytes) DrawMemory(after - before);
     has_gathered = HasGathered(plan);
     if (plan.failed()) elog(DEBUG1, "refused: %s", plan.refusal().obstacle);
     return plan.refusal();

@@ -217,7 +217,7 @@ class Masker {
     static constexpr auto kAllowed =
         std::to_array<std::string_view>({"count", "sum", "avg", "stddev", "stddev_samp",
                                          "stddev_pop", "variance", "var_samp", "var_pop"});
-    const char* name = get_func_name(call.aggfnoid);
+    const char* name = FunctionName(call.aggfnoid);
     if (call.aggfnoid >= FirstGenbkiObjectId || !std::ranges::contains(kAllowed, name))
       RefuseUnmasked(psprintf("the aggregate %s", name));
     Node* filter = AsNode(call.aggfilter);

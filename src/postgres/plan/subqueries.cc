@@ -24,6 +24,12 @@ bool HasParameters(Node* node) {
          AnyChild(node, HasParameters);
 }
 
+// The planner isn't given those.
+bool ReadsTransitionTable(Node* node) {
+  if (const auto* entry = As<RangeTblEntry>(node)) return entry->rtekind == RTE_NAMEDTUPLESTORE;
+  return AnyChildWithQueries(node, ReadsTransitionTable, QTW_EXAMINE_RTES_BEFORE);
+}
+
 // `depth` counts the Queries between `node` and the one whose aggregates matter.
 bool CountsRepeats(Node* node, Index depth) {
   const auto* call = As<Aggref>(node);
@@ -184,14 +190,28 @@ Node* ArrayTest(Oid op, Oid collation, bool any, Node* subject, Node* array) {
 bool CanRunAlone(Query& query) {
   Node* node = AsNode(&query);
   return ActiveSnapshotSet() && !ReachesOut(node) && !HasParameters(node) && IsRepeatable(node) &&
-         Nth<RangeTblEntry>(query.rtable, 0)->rtekind != RTE_NAMEDTUPLESTORE;
+         !ReadsTransitionTable(node);
+}
+
+// A volatile function's statement is planned under its caller's snapshot, and run under a new one.
+bool HoldsWhenRun(absl::FunctionRef<bool()> test) {
+  if (!test()) return false;
+  const SnapshotData& active = *GetActiveSnapshot();
+  PushCopiedSnapshot(GetTransactionSnapshot());
+  UpdateActiveSnapshotCommandId();
+  const SnapshotData& fresh = *GetActiveSnapshot();
+  const bool holds =
+      (fresh.xmax == active.xmax && fresh.xcnt == active.xcnt && fresh.curcid == active.curcid) ||
+      test();
+  PopActiveSnapshot();
+  return holds;
 }
 
 std::uint64_t CountRows(Query* query) {
   constexpr const char* kSource = "/* checks a joined table for repeated keys */";
   QueryDesc* run =
-      CreateQueryDesc(standard_planner(query, kSource, 0, nullptr), kSource, GetActiveSnapshot(),
-                      InvalidSnapshot, None_Receiver, nullptr, nullptr, 0);
+      CreateQueryDesc(standard_planner(Copy(query), kSource, 0, nullptr), kSource,
+                      GetActiveSnapshot(), InvalidSnapshot, None_Receiver, nullptr, nullptr, 0);
   standard_ExecutorStart(run, 0);
   standard_ExecutorRun(run, ForwardScanDirection, 0);
   const std::uint64_t rows = run->estate->es_processed;

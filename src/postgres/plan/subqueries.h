@@ -41,6 +41,8 @@ Node* ArrayTest(Oid op, Oid collation, bool any, Node* subject, Node* array);
 
 // Whether running it while planning is possible, and has no effects.
 bool CanRunAlone(Query& query);
+// Whether a test of own tables passes under each snapshot that the statement may run with.
+bool HoldsWhenRun(absl::FunctionRef<bool()> test);
 // Runs it, with the user's permissions.
 std::uint64_t CountRows(Query* query);
 

@@ -28,7 +28,7 @@ void NameColumns(const Step& step, Vector<const char*>& names) {
     } else if (var != nullptr) {
       name = names[static_cast<std::size_t>(var->varattno)];
     } else if (OidIsValid(FunctionOf(value))) {
-      name = get_func_name(FunctionOf(value));
+      name = FunctionName(FunctionOf(value));
     }
     names.resize(std::max<std::size_t>(names.size(), column->varattno + 1), "unread");
     names[static_cast<std::size_t>(column->varattno)] = name;
@@ -51,7 +51,7 @@ const char* TitleOf(const Step& step) {
     case kCompute:
       return "Compute";
     case kGenerate:
-      return psprintf("Generate %s", get_func_name(step.function));
+      return psprintf("Generate %s", FunctionName(step.function));
     case kJoin:
       return step.keeps_more ? "Right Join Across Entities" : kJoins.at(step.join);
     case kGroup:

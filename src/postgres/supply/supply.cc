@@ -34,26 +34,70 @@ Node* WithValues(Node* node, ParamListInfo parameters) {
   return ConstantLike(node, given->isnull ? SqlValue() : given->value);
 }
 
-// A user's function may be replaced, or be less immutable than it says. Settings change how
-// doubles are written. And a record's type may be known to this backend alone.
+bool IsClause(const Node* node) {
+  static constexpr std::array kTags{T_List,
+                                    T_FromExpr,
+                                    T_JoinExpr,
+                                    T_RangeTblRef,
+                                    T_RangeTblFunction,
+                                    T_SetOperationStmt,
+                                    T_CommonTableExpr,
+                                    T_SortGroupClause,
+                                    T_WindowClause,
+                                    T_TargetEntry,
+                                    T_CaseWhen};
+  return std::ranges::contains(kTags, nodeTag(node));
+}
+
+// The others may read settings, or call a type's input or output function, though PostgreSQL counts
+// them as immutable.
+bool IsPlainValue(const Node* node) {
+  static constexpr std::array kTags{
+      T_Var,          T_Const,          T_Param,           T_FuncExpr,
+      T_OpExpr,       T_DistinctExpr,   T_NullIfExpr,      T_ScalarArrayOpExpr,
+      T_BoolExpr,     T_BooleanTest,    T_NullTest,        T_CaseExpr,
+      T_CaseTestExpr, T_CoalesceExpr,   T_MinMaxExpr,      T_RelabelType,
+      T_CollateExpr,  T_ArrayExpr,      T_ArrayCoerceExpr, T_SubscriptingRef,
+      T_RowExpr,      T_RowCompareExpr, T_SubLink,         T_Aggref,
+      T_WindowFunc,   T_GroupingFunc};
+  return std::ranges::contains(kTags, nodeTag(node));
+}
+
+// A composite type may be altered with no write to the tables that use it, and a record's may be
+// known to this backend alone. A cstring comes from an output function.
+bool IsFixedType(Oid type) {
+  type = getBaseType(type);
+  if (const Oid element = get_element_type(type); OidIsValid(element)) return IsFixedType(element);
+  return type_is_enum(type) || (type < FirstGenbkiObjectId && get_typtype(type) != TYPTYPE_PSEUDO);
+}
+
+// A user's function may be replaced, or be less immutable than it says.
 bool MayVary(Node* node) {
   if (const auto* entry = As<RangeTblEntry>(node)) {
     return entry->tablesample != nullptr || entry->rtekind == RTE_NAMEDTUPLESTORE;
   }
-  if (const auto* query = As<Query>(node);
-      query != nullptr && (query->hasRowSecurity || query->rowMarks != NIL)) {
+  const auto is_users = [](Oid function, void* /*context*/) {
+    return function >= FirstNormalObjectId || func_volatile(function) != PROVOLATILE_IMMUTABLE ||
+           function == F_QUOTE_IDENT;  // It follows quote_all_identifiers.
+  };
+  if (const auto* query = As<Query>(node)) {
+    if (query->hasRowSecurity || query->rowMarks != NIL) return true;
+  } else if (IsPlainValue(node)) {
+    if (!IsFixedType(exprType(node)) || check_functions_in_node(node, is_users, nullptr))
+      return true;
+  } else if (!IsClause(node)) {
     return true;
   }
-  if (IsA(node, TargetEntry)) {
-    const Oid type = exprType(AsNode(castNode(TargetEntry, node)->expr));
-    if (type == RECORDOID || type == RECORDARRAYOID) return true;
+  return AnyChild(node, MayVary, QTW_EXAMINE_RTES_BEFORE | QTW_IGNORE_JOINALIASES);
+}
+
+// PostgreSQL checks a cursor's rights as whoever opened it.
+void CheckAs(Oid user, Node* node) {
+  const auto* query = As<Query>(node);
+  for (auto* needed : Each<RTEPermissionInfo>(query != nullptr ? query->rteperminfos : NIL)) {
+    if (!OidIsValid(needed->checkAsUser)) needed->checkAsUser = user;
   }
-  const auto is_users = [](Oid function, void* /*context*/) {
-    return function >= FirstNormalObjectId || func_volatile(function) != PROVOLATILE_IMMUTABLE;
-  };
-  return IsA(node, CoerceViaIO) || IsA(node, CoerceToDomain) ||
-         check_functions_in_node(node, is_users, nullptr) ||
-         AnyChild(node, MayVary, QTW_EXAMINE_RTES_BEFORE);
+  ForEachChildWithQueries(node, [&](Node* child) { CheckAs(user, child); });
 }
 
 // Leaves the key empty unless the same one is sure to stand for the same rows.
@@ -95,9 +139,10 @@ const Supplied& FromSummary(std::string_view name, std::string_view bytes, bool 
 const Supplied& Supply(const Snapshot& snapshot, Query* rows, ParamListInfo parameters) {
   auto* query = As<Query>(WithValues(AsNode(Copy(rows)), parameters));
   AcquireRewriteLocks(query, /*forExecute=*/true, /*forUpdatePushedDown=*/false);
+  if (StatementUser() != GetUserId()) CheckAs(StatementUser(), AsNode(query));
   PlannedStmt* plan = pg_plan_query(Copy(query), kSource, 0, nullptr);
   ExecCheckPermissions(plan->rtable, plan->permInfos, /*ereport_on_violation=*/true);
-  CheckRights(*plan, GetUserId());  // If the gateway has the rows, the plan is never run.
+  CheckRights(*plan, StatementUser());  // If the gateway has the rows, the plan is never run.
 
   auto& request = NewMessage<pb::BackendRequest>(NewArena());
   pb::SupplyRequest::Key& key = *request.mutable_supply()->mutable_find();

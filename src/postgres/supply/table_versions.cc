@@ -8,6 +8,7 @@
 
 extern "C" {
 #include <access/twophase.h>
+#include <storage/bufmgr.h>
 #include <storage/ipc.h>
 #include <storage/lmgr.h>
 #include <storage/shmem.h>
@@ -124,9 +125,14 @@ const char* VersionOfTable(Oid table) {
       !CheckRelationOidLockedByMe(table, RowExclusiveLock, /*orstronger=*/true)) {
     return committed;
   }
-  // TRUNCATE and ALTER TABLE show in an older snapshot too, so both commands count.
-  return psprintf("%s/" UINT64_FORMAT "/%u/%u/" UINT64_FORMAT, committed, own.value,
-                  snapshot->curcid, GetCurrentCommandId(false), rollbacks);
+  // TRUNCATE and ALTER TABLE show in an older snapshot too, so both commands count. A file that
+  // this subtransaction made is truncated in place, which uses up no command and shows only in its
+  // size.
+  Relation relation = table_open(table, NoLock);
+  const BlockNumber pages = RELKIND_HAS_STORAGE(kind) ? RelationGetNumberOfBlocks(relation) : 0;
+  table_close(relation, NoLock);
+  return psprintf("%s/" UINT64_FORMAT "/%u/%u/" UINT64_FORMAT "/%u", committed, own.value,
+                  snapshot->curcid, GetCurrentCommandId(false), rollbacks, pages);
 }
 
 }  // namespace shellcube::postgres

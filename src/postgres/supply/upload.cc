@@ -1,6 +1,7 @@
 #include "postgres/supply/upload.h"
 
 #include "postgres/session/coordinator.h"
+#include "postgres/session/statement.h"
 #include "postgres/supply/claim.h"
 #include "postgres/supply/column_coder.h"
 #include "query/relation/supplied_rows.h"
@@ -32,7 +33,7 @@ class Uploader : public DestReceiver {
   // Ends early if a column turns out not to be direct, and returns its position.
   std::optional<int> Run() {
     QueryDesc* run = CreateQueryDesc(order_.plan, order_.source, GetActiveSnapshot(), nullptr, this,
-                                     nullptr, nullptr, 0);
+                                     nullptr, StatementEnvironment(), 0);
     // Without the hooks, it is part of the statement that is running, at that one's epoch.
     standard_ExecutorStart(run, 0);
     standard_ExecutorRun(run, ForwardScanDirection, 0);
