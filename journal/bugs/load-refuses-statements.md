@@ -9,4 +9,7 @@
 **Fix.** [Caches give way](idle-caches-refuse-statements.md) first. If a build is running, the refusal says so. The gateway tries its
 smaller plans as before, and then waits and starts again.
 
+Among 13,000 ruinous statements on nodes of 128 MiB, one was still refused so with no load. Messages and small works can hold the memory
+too, so such a request is now tried eight times.
+
 **Test.** `ARefusalIsPassingOnlyWhileABuildHasTheMemory`, and `tests/unit/gateway/large_statements_test.cc`.

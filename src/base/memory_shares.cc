@@ -28,6 +28,8 @@ constexpr auto kLongestWait = 500ms;
 constexpr auto kWaitForOthers = 10ms;
 constexpr auto kBetweenLooks = 1ms;
 
+constexpr std::string_view kLeftByOthers = "caches, loads and sessions leave it";
+
 bool Fits(std::uint64_t ceiling, std::uint64_t bytes) { return memory::Held() + bytes <= ceiling; }
 
 std::unexpected<Error> TooLarge(std::uint64_t most_bytes, std::string_view which) {
@@ -45,6 +47,10 @@ Error MemoryShares::Crowded() {
 
 bool MemoryShares::IsPassing(const Error& error) {
   return error.Is(code::kOutOfMemory) && error.cause == Crowded().cause;
+}
+
+bool MemoryShares::MayBePassing(const Error& error) {
+  return error.Is(code::kOutOfMemory) && error.cause.contains(kLeftByOthers);
 }
 
 MemoryShares& MemoryShares::OfProcess() {
@@ -107,7 +113,7 @@ Status MemoryShares::Grant(Work& work, std::uint64_t bytes) {
     if (wanted <= kTinyBytes) break;
     if (!is_small && !is_coming) {
       if (passing_ > 0) return Fail(code::kOutOfMemory, Crowded().cause);
-      return TooLarge(wanted - bytes, "caches, loads and sessions leave it");
+      return TooLarge(wanted - bytes, kLeftByOthers);
     }
     work.Stop(Crowded());
     return work.status();

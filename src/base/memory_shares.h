@@ -43,6 +43,8 @@ class MemoryShares {
   static Error Crowded();
   // Whether it is a code::kOutOfMemory that waiting would mend, as a smaller task also might.
   static bool IsPassing(const Error& error);
+  // Whether it is one that waiting might mend: messages or small works may have had the memory.
+  static bool MayBePassing(const Error& error);
 
   // Whether so much more would take the process past what large works may have.
   static bool IsShort(std::uint64_t bytes);

@@ -10,6 +10,7 @@
 #include "controller/clean_plan.h"
 #include "controller/duty.h"
 #include "controller/retired.h"
+#include "proto/query.pb.h"
 
 namespace shellcube::controller {
 namespace {
@@ -21,13 +22,18 @@ using Clock = std::chrono::steady_clock;
 constexpr auto kPinGrace = 4s;
 constexpr auto kWitnessPatience = 2s;
 constexpr auto kCleanTimeout = 15s;
+constexpr auto kProbeTimeout = 2s;
 // A write of an abandoned change may arrive after the order that would have deleted it.
 constexpr auto kRepeatInterval = 10min;
 
 class Cleaning {
  public:
-  Cleaning(cluster::Cluster& cluster, Survey& survey, PinnedVersions& pins)
-      : cluster_(cluster), survey_(survey), pins_(pins) {}
+  Cleaning(cluster::Cluster& cluster, const cluster::Config& config, Survey& survey,
+           PinnedVersions& pins)
+      : cluster_(cluster),
+        gateways_(config.WithRole(net::Role::kGateway)),
+        survey_(survey),
+        pins_(pins) {}
 
   Result<bool> operator()(const View& view, const std::stop_token& stop) {
     // Before the catalog is read. If that goes back afterwards, ids below the horizon are given
@@ -64,7 +70,7 @@ class Cleaning {
     }
     const std::uint64_t oldest = (pinned.empty() ? stored.root : pinned.front().root).version();
     if (erasure > view.purged_version && complete && oldest >= erasure &&
-        horizon > erasure_horizon_) {
+        horizon > erasure_horizon_ && DoGatewaysAnswer()) {
       SC_TRY(cluster_.catalog().Put(cluster::kPurgedKey, std::to_string(erasure)));
       spdlog::info("the facts that version {} removed are purged", erasure);
     }
@@ -81,6 +87,16 @@ class Cleaning {
     std::uint64_t incarnation = 0;
     Clock::time_point repeat_at;
   };
+
+  // One that is down has no pin, and keeps its dictionary images until it starts again.
+  bool DoGatewaysAnswer() {
+    return std::ranges::all_of(gateways_, [this](const cluster::Member& gateway) {
+      return cluster_.network()
+          .Ask<pb::Done>({gateway.Address(), net::Role::kGateway}, pb::ProbeRequest(), {},
+                         kProbeTimeout)
+          .has_value();
+    });
+  }
 
   // Returns whether every node has now obeyed in full.
   bool Clean(const pb::State& state, const Holdings& kept, std::uint64_t horizon,
@@ -125,6 +141,7 @@ class Cleaning {
   }
 
   cluster::Cluster& cluster_;
+  std::vector<cluster::Member> gateways_;
   Survey& survey_;
   PinnedVersions& pins_;
   std::map<std::uint32_t, Obeyed> obeyed_;
@@ -135,8 +152,9 @@ class Cleaning {
 
 }  // namespace
 
-Duty Cleaner(cluster::Cluster& cluster, Survey& survey, PinnedVersions& pins) {
-  return Cleaning(cluster, survey, pins);
+Duty Cleaner(cluster::Cluster& cluster, const cluster::Config& config, Survey& survey,
+             PinnedVersions& pins) {
+  return Cleaning(cluster, config, survey, pins);
 }
 
 }  // namespace shellcube::controller

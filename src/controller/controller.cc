@@ -125,7 +125,7 @@ class Controller::Impl {
            });
     Lead("compaction", Compactor(cluster_, office_, survey_));
     Lead("learning cuboids", Learner(cluster_, config));
-    Lead("clean-up", Cleaner(cluster_, survey_, pins_));
+    Lead("clean-up", Cleaner(cluster_, config, survey_, pins_));
     Lead("keeping the rights", AccessKeeper(cluster_));
   }
 

@@ -27,7 +27,8 @@ Duty Refiller(cluster::Cluster& cluster, Survey& survey);
 Duty Compactor(cluster::Cluster& cluster, Office& office, Survey& survey);
 // Deletes the files that no version in use names, repairs those that only pinned versions name, and
 // records when an erasure has been purged. One thread does all three, so no copy outlasts a purge.
-Duty Cleaner(cluster::Cluster& cluster, Survey& survey, PinnedVersions& pins);
+Duty Cleaner(cluster::Cluster& cluster, const cluster::Config& config, Survey& survey,
+             PinnedVersions& pins);
 
 // One round of PlanRefills' copies. Returns whether it made any.
 bool Refill(net::Network& network, const pb::State& state, Survey& survey,

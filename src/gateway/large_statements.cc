@@ -19,6 +19,9 @@ constexpr Clock::duration kLongestPause = 2s;
 // Something that isn't about to end has the memory, such as a load, so smaller parts are tried.
 constexpr int kMostTriesOfAPart = 4;
 
+// Where it isn't known who has the memory. The pauses between them come to over a second.
+constexpr int kMostDoubtfulTries = 8;
+
 template <class T>
 bool FailedWith(const Result<T>& result, std::string_view sqlstate) {
   return !result && result.error().Is(sqlstate);
@@ -94,12 +97,14 @@ class Statement {
 Result<Bytes> LargeStatements::Run(const Owner& owner, const pb::Cuboid& request, Waiter& waiter,
                                    const Execute& execute) {
   Statement statement(crowded_, waiter, execute);
-  while (true) {
+  for (int doubts = 0;;) {
     Work work(owner, {.is_cancelled = [&waiter] { return waiter.HasGivenUp(); },
                       .on_stop = waiter.Waker()});
     Result<Bytes> answer = work.Run([&] { return statement.Run(request); });
     if (FailedWith(answer, code::kCancelled)) work.Cancel();
-    const bool may_fit_later = !answer && MemoryShares::IsPassing(answer.error());
+    const bool may_fit_later =
+        !answer && (MemoryShares::IsPassing(answer.error()) ||
+                    (MemoryShares::MayBePassing(answer.error()) && ++doubts < kMostDoubtfulTries));
     if (!FailedWith(answer, kCrowded) && !may_fit_later) return answer;
   }
 }

@@ -21,14 +21,13 @@ def images(cluster):
     return set(cluster.paths("gateway-0")[0].glob("dictionaries/table-*"))
 
 
-def holding(cluster, label):
-    def holds(image):
-        try:
-            return label.encode() in image.read_bytes()
-        except FileNotFoundError:
-            return False
+def holds(file, label):
+    with contextlib.suppress(FileNotFoundError):
+        return label.encode() in file.read_bytes()
 
-    return list(filter(holds, images(cluster)))
+
+def holding(cluster, label):
+    return [image for image in images(cluster) if holds(image, label)]
 
 
 def flip(path, offset):
@@ -117,3 +116,22 @@ def test_the_labels_that_an_interrupted_load_announced_go_with_a_withdrawal(thre
     three.run("withdraw", "--table", "notes", "someone-who-left")
     wait_until(lambda: three.status()["purged"], timeout=120)
     wait_until(lambda: not holding(three, "someone-who-left"), timeout=10)
+
+
+def test_the_purge_waits_for_a_gateway_that_is_down(three):
+    loaded_with(three, "letters", "another-who-left")
+
+    def nodes_have_it():
+        disks = [three.paths(f"node-{n}")[0] for n in range(3)]
+        return any(holds(file, "another-who-left") for disk in disks for file in disk.glob("f*/*"))
+
+    assert nodes_have_it()
+    three.kill("gateway-0")
+    three.run("withdraw", "--table", "letters", "another-who-left")
+    wait_until(lambda: not nodes_have_it(), timeout=120)
+    time.sleep(6)  # A round of clean-up, after which the nodes alone would allow it.
+    assert holding(three, "another-who-left")
+    assert not three.status()["purged"]
+    three.start("gateway-0")
+    wait_until(lambda: three.status()["purged"], timeout=120)
+    assert not holding(three, "another-who-left")

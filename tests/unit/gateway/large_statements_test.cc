@@ -22,5 +22,18 @@ TEST(LargeStatements, ARequestWaitsForMemoryThatWillComeBackAndForNoOther) {
   }
 }
 
+TEST(LargeStatements, ARequestIsTriedAFewTimesWhereOthersMayHaveTheMemory) {
+  pb::Cuboid request;
+  request.add_sets();
+  FakeWaiter waiter;
+  int tries = 0;
+  const auto answer = LargeStatements().Run({}, request, waiter, [&](auto&) -> Result<Bytes> {
+    ++tries;
+    return Fail(code::kOutOfMemory, "the 3 MiB that caches, loads and sessions leave it");
+  });
+  EXPECT_TRUE(answer.error().Is(code::kOutOfMemory));
+  EXPECT_GT(tries, 4);
+}
+
 }  // namespace
 }  // namespace shellcube::gateway
