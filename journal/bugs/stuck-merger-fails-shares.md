@@ -9,6 +9,9 @@
 **Fix.** A stuck merger's shares go to the next. Its word on who is silent is ignored. A third stuck merger ends the try, since then it is
 the facts that are out of reach.
 
-**Cost.** Such a statement still waits about 2 s for the stuck merger.
+**What failed on the way.** With only that, a top-N of seven exchanges took 28 s, since each waited for the same merger. It is now asked last
+for a minute.
+
+**Cost.** Once a minute, an exchange waits some seconds for the stuck merger.
 
 **Test.** `test_shares_go_round_a_node_that_can_call_no_other` in `tests/cluster/test_sick_peers.py`.

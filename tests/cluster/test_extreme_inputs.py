@@ -52,3 +52,20 @@ def test_a_top_by_a_key_that_names_a_measure_eighty_times(three):
         for strategy in ["auto", "prune", "hashes", "passes"]:
             connection.execute(f"SET shellcube.strategy = {strategy}")
             assert connection.execute(sql).fetchall() == oracle.execute(sql).fetchall()
+
+
+def test_a_wide_number_leaves_other_arithmetic_on_the_nodes(three):
+    measures = ["cost numeric(12,2)", "paid numeric(12,2)", "weight numeric(18,10)"]
+    declare(three, "claims", "id bigint", measures, ["large bigint"])
+    columns = """i AS id, if(i = 7, 2000000, i / 100)::numeric(12,2) AS cost,
+        (hash(i) % 400000 / 100)::numeric(12,2) AS paid, (i % 5 + 50)::numeric(18,10) AS weight,
+        if(i = 7, 4000000000000, 1) AS large"""
+    oracle = draw(three, "claims", 2_200_000, columns)
+    # The second of each has more different inputs than PostgreSQL may be asked for.
+    for wide, other in [
+        ("sum(cost * weight)", "max(cost - paid)"),
+        ("max(large + weight)", "max(id * 3 - id % 7)"),
+    ]:
+        sql = f"SELECT {wide}, {other} FROM claims"
+        exact = sql.replace("weight", "weight::numeric(25,10)")
+        assert three.query(sql) == oracle.execute(exact).fetchall()

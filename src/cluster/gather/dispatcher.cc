@@ -45,6 +45,8 @@ constexpr Duration kLongestLinger = 30ms;  // Linux would send a packet just to 
 
 // If more mergers than this are stuck, it is the facts that are out of reach.
 constexpr std::size_t kMostReplacedMergers = 2;
+// Finding that one is stuck takes seconds, and a statement may make several exchanges.
+constexpr auto kAvoidStuckMerger = 60s;
 
 constexpr std::string_view kStuck = "a node that merges can't reach some of the facts";
 constexpr std::string_view kSeeStatus =
@@ -211,6 +213,10 @@ std::function<void()> Dispatcher::Start(Errand errand, std::function<void(Result
   Lock lock(mutex_);
   HearRumours(*errand.routes, errand.request.silent_nodes());
   errand.request.clear_silent_nodes();
+  absl::erase_if(last_stuck_,
+                 [](const auto& stuck) { return stuck.second + kAvoidStuckMerger < Now(); });
+  if (errand.request.has_share() && !last_stuck_.empty())
+    errand.routes = WithStuckMergersLast(*errand.routes);
   errand.request.set_most_merge_bytes(
       std::min(errand.request.most_merge_bytes(), most_merge_bytes_));
   if (runs_.size() >= kLeastRunsToLinger && !errand.is_branch && !errand.request.spread() &&
@@ -305,6 +311,7 @@ void Dispatcher::OnReply(const RunPtr& run, std::uint32_t attempt, NodeId node,
     run->last_failure = reply.error().cause;
     run->gather.OnFailure(attempt, reply.error().Is(code::kUnavailable), now);
   } else if (is_replaced) {
+    last_stuck_[node] = now;
     run->last_failure = kStuck;
     run->gather.OnFailure(attempt, false, now);
   } else if (is_stuck) {
@@ -351,6 +358,14 @@ void Dispatcher::HearRumours(const Routes& routes,
     addresses_[address->first] = address->second;
     tracker_.OnRumour(address->first, Now());
   }
+}
+
+std::shared_ptr<const Routes> Dispatcher::WithStuckMergersLast(Routes routes) const {
+  for (Holders& mergers : routes.holders) {
+    std::ranges::stable_partition(mergers,
+                                  [&](NodeId node) { return !last_stuck_.contains(node); });
+  }
+  return std::make_shared<const Routes>(std::move(routes));
 }
 
 void Dispatcher::Tick() {

@@ -81,6 +81,7 @@ class Dispatcher {
                Result<net::Reply<pb::ScanReply>> reply);
   void Accept(Run& run, net::Reply<pb::ScanReply> reply) const;
   void HearRumours(const Routes& routes, const google::protobuf::RepeatedField<std::uint32_t>& ids);
+  [[nodiscard]] std::shared_ptr<const Routes> WithStuckMergersLast(Routes routes) const;
   void Tick();
   void NoteSilentNodes();
   [[nodiscard]] std::vector<NodeId> RumoursLocked(const Routes& routes) const;
@@ -94,6 +95,7 @@ class Dispatcher {
   NodeTracker tracker_;
   std::vector<NodeId> silent_;  // As of the last tick.
   absl::flat_hash_map<NodeId, std::string> addresses_;
+  absl::flat_hash_map<NodeId, Time> last_stuck_;
   std::uint64_t changes_seen_ = 0;
   absl::flat_hash_map<RunPtr, Times> runs_;
   std::uint64_t seed_;

@@ -186,6 +186,9 @@ std::optional<Operand> Compiler::Operation(std::string_view name, const List* ar
 std::optional<Operand> Compiler::NumericOperation(std::string_view name, const List* args) {
   const Op::Op op = OpNamed(name).value_or(Op::DIVIDE);
   if (op == Op::DIVIDE) return std::nullopt;  // Its scale depends on the values.
+  const bool is_product =
+      op == Op::MULTIPLY && !IsA(Nth(args, 0), Const) && !IsA(Nth(args, 1), Const);
+  if (options_.wide >= (is_product ? Wide::kProducts : Wide::kNumerics)) return std::nullopt;
   std::array sides{ValueOf(Nth(args, 0)), ValueOf(Nth(args, 1))};
   const bool varies = sides[0].shown_scale != nullptr || sides[1].shown_scale != nullptr;
   const Term left_shown = ShownScale(terms_, sides[0]);

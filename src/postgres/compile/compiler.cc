@@ -131,6 +131,10 @@ bool Compiler::Accept(const Outcome& outcome) {
 
 std::optional<CompileOptions> RetryAfter(const pb::BackendReply& reply, CompileOptions options) {
   const std::string_view state = reply.failure().sqlstate();
+  if (state == code::kOverflow && options.wide != Wide::kNumerics) {
+    options.wide = options.wide == Wide::kNothing ? Wide::kProducts : Wide::kNumerics;
+    return options;
+  }
   if (state == code::kOverflow && !std::exchange(options.cautious, true)) return options;
   if (state.starts_with(kDataErrors) && !std::exchange(options.guards_errors, true)) return options;
   RaiseAnyFailure(reply);

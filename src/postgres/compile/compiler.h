@@ -29,10 +29,15 @@ enum class Comparison : std::uint8_t {
 };
 enum class Rounding : std::uint8_t { kDown, kUp, kTowardsZero, kNearest };
 
+// The arithmetic of numerics that is left to PostgreSQL, where they don't end at 64 bits. A reply
+// doesn't say what overflowed, so each overflow leaves it more, the likeliest first.
+enum class Wide : std::uint8_t { kNothing, kProducts, kNumerics };
+
 struct CompileOptions {
   // Without it, as in EXPLAIN, a needed probe only sets blocked().
   bool may_probe = true;
-  // Leaves all arithmetic to PostgreSQL, whose numerics don't end at 64 bits.
+  Wide wide = Wide::kNothing;
+  // Leaves it all other arithmetic too.
   bool cautious = false;
   // Evaluates what may fail only for the rows that PostgreSQL would: conditions in their order, and
   // an entity's aggregates only if one of its rows needs them. That costs more, so it follows an
@@ -129,7 +134,7 @@ class Compiler {
   void SetPasses(std::span<const JoinPass* const> passes);
   [[nodiscard]] Term weight() const { return weight_; }
   [[nodiscard]] bool may_probe() const { return options_.may_probe; }
-  [[nodiscard]] bool is_cautious() const { return options_.cautious; }
+  [[nodiscard]] bool has_overflowed() const { return options_.wide != Wide::kNothing; }
   [[nodiscard]] bool signs_zeros() const { return options_.signs_zeros; }
   [[nodiscard]] bool reads_every_slice() const { return options_.slices == nullptr; }
   [[nodiscard]] bool blocked() const { return blocked_; }

@@ -33,7 +33,7 @@ Output Aggregates::Sum(const Call& call) {
 
 std::optional<std::pair<Output, Term>> Aggregates::ProductTotal(const Call& call) {
   const OpExpr* product = BinaryOperation(call.argument);
-  if (!compiler_.is_cautious() || product == nullptr || product->opfuncid != F_NUMERIC_MUL ||
+  if (!compiler_.has_overflowed() || product == nullptr || product->opfuncid != F_NUMERIC_MUL ||
       call.distinct() || compiler_.weight() != nullptr) {
     return std::nullopt;
   }

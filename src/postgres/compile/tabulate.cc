@@ -182,7 +182,7 @@ void Compiler::RefuseInputs(Node* node, std::size_t inputs) const {
         psprintf("%s would have to be evaluated for %zu different inputs, which is too many to "
                  "send to the nodes",
                  Describe(request_, node), inputs),
-        options_.cautious
+        has_overflowed()
             ? "Some of its numbers need more than 64 bits. Cast them to double precision, or "
               "narrow the filter."
             : "Narrow the filter, round the inputs, or cast them to double precision.");
