@@ -118,6 +118,15 @@ def test_the_labels_that_an_interrupted_load_announced_go_with_a_withdrawal(thre
     wait_until(lambda: not holding(three, "someone-who-left"), timeout=10)
 
 
+def test_an_idle_session_keeps_no_deleted_image_on_the_disk(three):
+    loaded_with(three, "calls", "a-third-who-left")
+    with three.connect() as idle:
+        assert len(idle.execute("SELECT who FROM calls").fetchall()) == 300
+        three.run("withdraw", "--table", "calls", "a-third-who-left")
+        wait_until(lambda: three.status()["purged"], timeout=120)
+        assert "/dictionaries/" not in Path(f"/proc/{idle.info.backend_pid}/maps").read_text()
+
+
 def test_the_purge_waits_for_a_gateway_that_is_down(three):
     loaded_with(three, "letters", "another-who-left")
 

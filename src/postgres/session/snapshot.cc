@@ -16,6 +16,10 @@ namespace {
 // The coordinator describes each version to a connection only once.
 Snapshot::News known;
 
+// An idle session keeps none, or a deleted image would stay on the disk after a purge.
+std::vector<std::shared_ptr<const schema::Dictionary>> mapped;
+int pins = 0;
+
 Result<schema::Dictionary> MapDictionary(const std::string& path) {
   const Descriptor file = SC_TRY(Descriptor::Open(path, O_RDONLY));
   struct stat status{};
@@ -50,10 +54,11 @@ const schema::ColumnRef* FactTable::Find(std::string_view column) const {
 }
 
 const schema::ColumnDictionary& FactTable::Members(const schema::ColumnRef& column) const {
-  if (!dictionary_) {
-    dictionary_ = std::move(OwnOrRaise([&] { return MapDictionary(table_.dictionary_path()); }));
+  if (dictionary_.expired()) {
+    auto& opened = OwnOrRaise([&] { return MapDictionary(table_.dictionary_path()); });
+    dictionary_ = mapped.emplace_back(std::make_shared<schema::Dictionary>(std::move(opened)));
   }
-  return dictionary_->column(column.id());
+  return dictionary_.lock()->column(column.id());
 }
 
 std::optional<std::uint32_t> TableIdOf(Oid relation) {
@@ -88,7 +93,9 @@ void Snapshot::Look() {
 }
 
 Snapshot::~Snapshot() {
-  if (present_.tables) Release(connection_, version_);
+  if (!present_.tables) return;
+  if (--pins == 0) mapped.clear();
+  Release(connection_, version_);
 }
 
 void Snapshot::Pin() {
@@ -142,6 +149,7 @@ void Snapshot::PinVersion() {
   known.asked = asked;
   version_ = pin.version();
   present_ = {.epoch = pin.epoch(), .tables = known.tables};
+  ++pins;
 }
 
 const FactTable& Snapshot::Table(Oid relation) const {

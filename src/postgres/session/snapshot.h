@@ -16,7 +16,8 @@ class FactTable {
   [[nodiscard]] const pb::PinnedTable& description() const { return table_; }
   [[nodiscard]] const std::string& name() const { return table_.schema().name(); }
   [[nodiscard]] const schema::ColumnRef* Find(std::string_view column) const;
-  // Maps the dictionary on first use. Requires: a version that has this table is pinned.
+  // Maps the dictionary on first use, until the backend next has no pin. Requires: a version that
+  // has this table is pinned.
   [[nodiscard]] const schema::ColumnDictionary& Members(const schema::ColumnRef& column) const;
   // Where ShownMembers keeps its answers, by the policies' bytes and the level.
   using Shown = std::map<std::string, std::map<ColumnId, std::vector<std::int64_t>>>;
@@ -25,7 +26,7 @@ class FactTable {
  private:
   pb::PinnedTable table_;
   absl::flat_hash_map<std::string_view, schema::ColumnRef> columns_;
-  mutable std::optional<schema::Dictionary> dictionary_;
+  mutable std::weak_ptr<const schema::Dictionary> dictionary_;
   mutable Shown shown_members_;
 };
 
