@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <format>
 #include <functional>
+#include <optional>
 #include <string>
 
 #include "cluster/runtime/daemon.h"
@@ -37,14 +38,13 @@ Status Serve(cluster::Daemon& daemon) {
       daemon.credentials(), std::clamp(threads / kCoresPerNetworkThread, 1, kMaxNetworkThreads)));
   store::Store store(self.disks, std::format("{}-of-{}", self.name, daemon.config().id),
                      store::LocalFileSystem(), daemon.config().folder / "run");
-  cluster::Witness witness(daemon.config(), *network, self,
-                           std::bind_front(&store::Store::ConfirmDisk, &store));
+  std::optional<cluster::Witness> witness;
   QueryService queries(*network, store, threads, daemon.memory_bytes());
   StorageService storage(*network, store,
                          {.name = self.name,
                           .threads = static_cast<std::size_t>(threads),
                           .memory_bytes = daemon.memory_bytes() / 2,
-                          .caught_up = [&witness] { return witness.caught_up(); },
+                          .caught_up = [&witness] { return witness->caught_up(); },
                           .has_queries = [&queries] { return queries.backlog() > 0; },
                           .on_clean = std::bind_front(&QueryService::ForgetErased, &queries)});
   const auto neighbours = std::ranges::count(daemon.config().WithRole(net::Role::kNode), self.host,
@@ -52,11 +52,17 @@ Status Serve(cluster::Daemon& daemon) {
   const std::jthread upkeep =
       StartUpkeep(store, {.nodes_on_machine = static_cast<std::size_t>(neighbours),
                           .limit_bytes = daemon.memory_bytes()});
-  const absl::Cleanup stop = [&network] { network->Stop(); };
+  // It may find that a disk is gone, which the services must be there to hear.
+  witness.emplace(daemon.config(), *network, self,
+                  std::bind_front(&store::Store::ConfirmDisk, &store));
+  const absl::Cleanup stop = [&] {
+    network->Stop();
+    witness.reset();
+  };
 
   metrics::BeforeScrape([&storage] { SetStorageMetrics(storage.Describe()); });
   SC_TRY(network->Listen(self.ListenAddress()));
-  return daemon.WaitForStop([&] { return Health(store, witness); });
+  return daemon.WaitForStop([&] { return Health(store, *witness); });
 }
 
 }  // namespace

@@ -6,8 +6,16 @@ import os
 import shutil
 
 import pytest
-from test_controller import wait_until_settled
-from test_lost_disks import EPOCH, epoch_served, launch, nodes, running, wait_for_problem
+from test_controller import CATALOG, wait_until_settled
+from test_lost_disks import (
+    CONTROLLERS,
+    EPOCH,
+    epoch_served,
+    launch,
+    nodes,
+    running,
+    wait_for_problem,
+)
 
 from harness import EARLIER, Cluster, wait_until
 from needs import needs_earlier
@@ -94,6 +102,20 @@ def test_a_cluster_that_has_existed_is_not_founded_again_on_empty_disks(make_clu
     assert_whole(cluster, 1)
 
 
+def test_an_emptied_witness_and_an_emptied_catalog_do_not_wait_for_each_other(make_cluster):
+    """The version that follows an election is half published, and needs that witness's vote."""
+    cluster = fill(make_cluster(nodes=3, disks=1))
+    cluster.wait_until_healthy()
+    cluster.kill("node-2")
+    cluster.restart(*CATALOG)
+    wait_until(lambda: cluster.status()["epoch"] is None)
+    cluster.down()
+    cluster.run("reset-catalog")
+    cluster.wipe("node-2")
+    cluster.up()
+    assert_whole(cluster, 1)
+
+
 def test_new_machines_found_no_cluster_while_another_node_is_silent(make_cluster):
     cluster = fill(make_cluster(nodes=4, disks=1))
     cluster.down()
@@ -103,9 +125,9 @@ def test_new_machines_found_no_cluster_while_another_node_is_silent(make_cluster
         launch(cluster, *nodes(0, 1, 2))
         for node in nodes(0, 1, 2):
             wait_until(lambda node=node: "yet to catch up" in waiting_for(cluster, node))
-        launch(cluster, *(f"catalog-{i}" for i in range(5)))
-        cluster.run("wait", "--name", *(f"catalog-{i}" for i in range(5)))
-        launch(cluster, *(f"controller-{i}" for i in range(3)))
+        launch(cluster, *CATALOG)
+        cluster.run("wait", "--name", *CATALOG)
+        launch(cluster, *CONTROLLERS)
         wait_for_controllers_to_say(cluster, "node-3 doesn't answer")
     cluster.up()
     assert_whole(cluster, 1)

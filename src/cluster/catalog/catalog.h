@@ -47,7 +47,8 @@ struct Transaction {
 struct Outcome {
   bool applied = false;
   std::uint64_t revision = 0;
-  std::uint64_t term = 0;  // Grows with every election, and so whenever a majority restarts.
+  // Changes with every election, and so whenever a majority restarts. Another etcd has others.
+  std::uint64_t term = 0;
   std::vector<std::vector<Entry>> reads;  // For each prefix, in key order.
 };
 

@@ -166,7 +166,8 @@ Result<Outcome> Etcd::Apply(const Transaction& transaction) {
   const json reply = SC_TRY(Call("kv/txn", EncodeTransaction(transaction, key_prefix_)));
   Outcome outcome{.applied = Field(reply, "succeeded") == true,
                   .revision = Number(Field(reply, "header"), "revision"),
-                  .term = Number(Field(reply, "header"), "raft_term")};
+                  .term = Number(Field(reply, "header"), "raft_term") ^
+                          Number(Field(reply, "header"), "cluster_id")};
   for (const json& step : Field(reply, "responses")) {
     if (!step.contains("response_range")) continue;
     std::vector<Entry>& entries = outcome.reads.emplace_back();

@@ -135,7 +135,8 @@ Result<StoredRoot> RootIn(const Outcome& outcome) {
   return StoredRoot{.root = SC_TRY(DecodeRoot(entry.value)),
                     .revision = entry.modified,
                     .term = outcome.term,
-                    .has_proposal = entries.back().modified > entry.modified};
+                    .has_proposal = entries.back().modified > entry.modified,
+                    .is_first = entry.created == entry.modified};
 }
 
 Result<StoredRoot> ReadRoot(Catalog& catalog) {

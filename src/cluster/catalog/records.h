@@ -46,10 +46,11 @@ struct StoredRoot {
   std::uint64_t revision = 0;  // At which it was written.
   std::uint64_t term = 0;      // In which it was read.
   bool has_proposal = false;   // Somebody has been about to commit a child.
+  bool is_first = false;       // That this catalog has held. It may have been copied from another.
 
   // The catalog can go back only in an election among members with old disks, and every election
   // raises the term.
-  [[nodiscard]] bool MayHaveGoneBack() const { return root.catalog_term() != term; }
+  [[nodiscard]] bool MayHaveGoneBack() const { return root.catalog_term() != term || is_first; }
   // Whether a next version that the catalog doesn't show could yet be published: it was lost, or is
   // on its way and would commit if the catalog went back, even after its change has ended.
   [[nodiscard]] bool MayHaveLostChild() const { return MayHaveGoneBack() || has_proposal; }

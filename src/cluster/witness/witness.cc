@@ -216,9 +216,11 @@ class Witness::Impl {
         return FromPeers(Inquiry::Kind::kCatchUp);  // They must hear of this node's root.
       }
     }
-    // The catalog may be down, or this node's idea of who the witnesses are may be old.
-    const bool is_new_cluster = catalogs && peers_->Highest()->version() == 0;
-    if (!is_new_cluster && (attempt + 1) % std::min(most_pauses_, kMostAttemptsPerInquiry) == 0) {
+    // The catalog may be down or emptied, or this node's idea of who the witnesses are may be old.
+    const bool looks_new = catalogs && peers_->Highest()->version() == 0;
+    const std::size_t period =
+        looks_new ? kMostAttemptsPerInquiry : std::min(most_pauses_, kMostAttemptsPerInquiry);
+    if ((attempt + 1) % period == 0) {
       return FromPeers(Inquiry::Kind::kCatchUp);
     }
     return Fail(code::kUnavailable, "the witnesses have yet to catch up");

@@ -49,7 +49,7 @@ std::unexpected<Error> NoQuorum(const Inquiry& inquiry, const Hearsay& hearsay) 
   const pb::Root& root = inquiry.root();
   if (root.version() == 0) {
     return Fail(code::kUnavailable, "neither the nodes nor the catalog said what the epoch is",
-                "Start the cluster, or see `shellcube status`.");
+                "Start the cluster, or see `shellcube status` and the leading controller's log.");
   }
   const auto fail = [](const std::string& why, const std::string& remedy) {
     return Fail(code::kUnavailable, "the epoch can't be confirmed: " + why,

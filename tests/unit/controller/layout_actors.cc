@@ -165,7 +165,8 @@ Actor LayoutWorld::Clean() {
   while (true) {
     co_yield UpTo(10s);
     const cluster::SnapshotPtr snapshot = published_ = latest_;
-    if (cluster::StoredRoot stored = ReadRoot(); stored.MayHaveLostChild()) {
+    if (cluster::StoredRoot stored = ReadRoot();
+        mode_ != Catalog::kSound && stored.MayHaveLostChild()) {
       stored.root.set_catalog_term(term_);  // It stands for an empty child.
       Apply(cluster::ReplaceRoot(stored.root, stored.revision));
       continue;

@@ -166,6 +166,14 @@ TEST_F(ChangeTest, NoIdIsGivenTwiceHoweverOftenTheCatalogGoesBack) {
   }
 }
 
+TEST_F(ChangeTest, IdsGoOnRisingInACatalogThatTheRootWasCopiedTo) {
+  const std::uint64_t last = Change::Begin(cluster_, {}).value()->id();
+  const cluster::MemoryCatalog::Disk old = catalog_->Copy();
+  catalog_->RestartFrom({.term = old.term - 1});
+  catalog_->Put(cluster::kRootKey, old.entries.at(cluster::kRootKey).value).value();
+  EXPECT_GT(Change::Begin(cluster_, {}).value()->id(), last);
+}
+
 TEST_F(ChangeTest, ALoadOutlivesAnElectionAndAMoveDoesNot) {
   const auto move = Change::Begin(cluster_, {.moves_files = true}).value();
   const auto elect = [&] {
