@@ -108,11 +108,14 @@ def test_an_emptied_witness_and_an_emptied_catalog_do_not_wait_for_each_other(ma
     cluster.wait_until_healthy()
     cluster.kill("node-2")
     cluster.restart(*CATALOG)
-    wait_until(lambda: cluster.status()["epoch"] is None)
+    wait_for_problem(cluster, "needs the witnesses node-2", 1)
     cluster.down()
     cluster.run("reset-catalog")
     cluster.wipe("node-2")
-    cluster.up()
+    cluster.start(*CATALOG)
+    launch(cluster, *CONTROLLERS)
+    wait_until(lambda: cluster.status()["leader"])
+    cluster.run("start", "--wait", 0)
     assert_whole(cluster, 1)
 
 

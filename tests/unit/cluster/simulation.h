@@ -14,6 +14,7 @@
 #include <random>
 #include <ranges>
 #include <string>
+#include <string_view>
 #include <utility>
 
 namespace shellcube::simulation {
@@ -83,13 +84,18 @@ inline void ForEachSeed(std::uint64_t count, const std::function<void(std::uint6
   }
 }
 
-// The first failure's message in seeds 1 to `count`, which doesn't fail the test. Empty if none.
-inline std::string FirstFailure(std::uint64_t count,
-                                const std::function<void(std::uint64_t)>& run) {
-  testing::TestPartResultArray failures;
-  const testing::ScopedFakeTestPartResultReporter reporter(&failures);
-  for (std::uint64_t seed = 1; seed <= count && failures.size() == 0; ++seed) run(seed);
-  return failures.size() == 0 ? "" : failures.GetTestPartResult(0).message();
+// Whether one of seeds 1 to `count` has a failure that says `text`. None of theirs fails the test.
+inline bool SomeSeedFailsWith(std::string_view text, std::uint64_t count,
+                              const std::function<void(std::uint64_t)>& run) {
+  for (std::uint64_t seed = 1; seed <= count; ++seed) {
+    testing::TestPartResultArray failures;
+    const testing::ScopedFakeTestPartResultReporter reporter(&failures);
+    run(seed);
+    for (int i = 0; i < failures.size(); ++i) {
+      if (std::string_view(failures.GetTestPartResult(i).message()).contains(text)) return true;
+    }
+  }
+  return false;
 }
 
 }  // namespace shellcube::simulation

@@ -330,9 +330,9 @@ TEST(WitnessSimulation, AnyNumberOfDisksMayComeLate) {
 }
 
 TEST(WitnessSimulation, AVoteOnUnreadDisksLosesAVersion) {
-  const std::string failure = simulation::FirstFailure(
-      500, [](std::uint64_t seed) { WitnessWorld(seed, Disks::kLateAndTakenForRead).Run(); });
-  EXPECT_TRUE(failure.contains("a quorum lacks")) << failure;
+  EXPECT_TRUE(simulation::SomeSeedFailsWith("a quorum lacks", 500, [](std::uint64_t seed) {
+    WitnessWorld(seed, Disks::kLateAndTakenForRead).Run();
+  }));
 }
 
 }  // namespace

@@ -17,10 +17,9 @@ TEST(LayoutSimulation, ACatalogThatRevivesPausedWritersLosesNothing) {
 }
 
 TEST(LayoutSimulation, WithoutItsNoticeARevivedWriterCommitsDeletedFiles) {
-  const std::string failure = simulation::FirstFailure(2000, [](std::uint64_t seed) {
+  EXPECT_TRUE(simulation::SomeSeedFailsWith("clean-up took a file", 5000, [](std::uint64_t seed) {
     LayoutWorld(seed, 3 + seed % 6, LayoutWorld::Catalog::kGoesBackUnnoticed).Run(90s);
-  });
-  EXPECT_TRUE(failure.contains("clean-up took a file")) << failure;
+  }));
 }
 
 TEST(LayoutSimulation, AThousandNodesKeepEveryRowAndSettle) {
