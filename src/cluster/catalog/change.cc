@@ -222,7 +222,7 @@ class Change::Impl {
     if (added.empty()) return {};
     Files files(cluster_.network(), state.nodes());
     if (Clock::now() > confirmed_until_ || !ApplyHolders(confirmed_, added, state)) {
-      if (confirmed_term_ != first_term_) Retag(files, state, added);
+      if (confirmed_term_ != first_term_) SC_TRY(Retag(files, state, added));
       SC_TRY(files.Confirm(id(), added));
       confirmed_until_ = Clock::now() + kConfirmationLife;
       if (!ApplyHolders(added, added, state)) {
@@ -239,7 +239,7 @@ class Change::Impl {
 
   // The change may have ended before the catalog went back, and an order to delete its files may
   // still be on its way. That spares what is written again, so only such holders are kept.
-  void Retag(Files& files, const pb::State& state, std::vector<pb::Shard>& added) {
+  Status Retag(Files& files, const pb::State& state, std::vector<pb::Shard>& added) {
     const std::vector<pb::Node> nodes(state.nodes().begin(), state.nodes().end());
     for (const pb::Node& node : nodes) retagged_.try_emplace(node.id());
     const auto statuses = Probe(cluster_.network(), nodes, kProbeTimeout);
@@ -257,12 +257,15 @@ class Change::Impl {
       }
       return {};
     });
+    const bool all_answer = std::ranges::all_of(statuses, &Result<pb::NodeStatus>::has_value);
     for (pb::Shard& shard : added) {
       for (pb::File& file : *shard.mutable_files()) {
         erase_if(*file.mutable_holders(),
                  [&](std::uint32_t node) { return !retagged_[node].contains(DigestOf(file)); });
+        if (file.holders().empty() && all_answer) return Ended();
       }
     }
+    return {};
   }
 
   // False means that the catalog has moved on, or back, since `parent` was read.
