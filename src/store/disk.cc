@@ -107,7 +107,7 @@ Status Disk::Revive() {
       !wrote && !wrote.error().Is(code::kDiskFull)) {
     return wrote;
   }
-  for (const auto& entry : SC_TRY(file_system_.List(folder_))) {
+  for (const auto& entry : SC_TRY(file_system_.ListAll(folder_))) {
     if (entry.name.ends_with(kTemporary)) SC_TRY(file_system_.Remove(folder_ / entry.name));
   }
   // A process that crashed may have left names that aren't durable yet.
@@ -117,7 +117,7 @@ Status Disk::Revive() {
 // Clean-up would delete another cluster's files, and two nodes on one folder are only one copy.
 Result<bool> Disk::HasMarks() {
   int found = 0;
-  for (const auto& entry : SC_TRY(file_system_.List(root_))) {
+  for (const auto& entry : SC_TRY(file_system_.ListAll(root_))) {
     if (entry.name == mark_ || entry.name == kFormatMark) {
       ++found;
     } else if (entry.name.starts_with(kMark)) {
@@ -150,11 +150,11 @@ Status Disk::Claim() {
 
 Status Disk::Reconcile() {
   absl::flat_hash_map<Digest, FileName> found;
-  const auto entries = SC_TRY(file_system_.List(folder_));
+  const auto entries = SC_TRY(file_system_.ListAll(folder_));
   SC_TRY(CheckMarks());
   for (const auto& entry : entries) {
     const auto name = FileName::Parse(entry.name);
-    if (!name || name->damaged) continue;
+    if (!name || name->damaged || !entry.is_examined) continue;
     if (name->bytes != entry.bytes) {
       SC_TRY(Quarantine(*name));
     } else if (FileName& best = found.try_emplace(name->digest, *name).first->second;
@@ -290,7 +290,7 @@ Result<Bytes> Disk::Spill(std::string_view bytes) {
 
 Result<std::vector<FileName>> Disk::ListFolder() {
   std::vector<FileName> names;
-  for (const auto& entry : SC_TRY(file_system_.List(folder_))) {
+  for (const auto& entry : SC_TRY(file_system_.ListAll(folder_))) {
     if (const auto name = FileName::Parse(entry.name)) names.push_back(*name);
   }
   SC_TRY(CheckMarks());  // Or the names may be another owner's.

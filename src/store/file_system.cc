@@ -66,13 +66,23 @@ class PosixFileSystem final : public FileSystem {
   }
 
   Result<std::vector<Entry>> List(const Path& folder) override {
+    return Enumerate(folder, /*must_examine=*/true);
+  }
+
+  Result<std::vector<Entry>> ListAll(const Path& folder) override {
+    return Enumerate(folder, /*must_examine=*/false);
+  }
+
+  static Result<std::vector<Entry>> Enumerate(const Path& folder, bool must_examine) {
     std::vector<Entry> entries;
     std::error_code error;
     for (fs::directory_iterator entry(folder, error); !error && entry != fs::directory_iterator();
          entry.increment(error)) {
       struct stat status = {};
       if (stat(entry->path().c_str(), &status) != 0) {
-        if (errno != ENOENT) return Failure("examine", entry->path());
+        if (errno == ENOENT) continue;
+        if (must_examine) return Failure("examine", entry->path());
+        entries.push_back({.name = entry->path().filename(), .is_examined = false});
       } else if (S_ISREG(status.st_mode)) {
         entries.push_back({.name = entry->path().filename(),
                            .bytes = static_cast<std::uint64_t>(status.st_size)});

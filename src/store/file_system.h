@@ -45,6 +45,7 @@ class FileSystem {
   struct Entry {
     std::string name;
     std::uint64_t bytes = 0;
+    bool is_examined = true;  // Otherwise only its name is known.
   };
 
   struct Space {
@@ -58,6 +59,8 @@ class FileSystem {
   virtual Status MakeFolder(const Path& folder) = 0;
   // Every regular file. It fails rather than leave out one that it can't examine.
   virtual Result<std::vector<Entry>> List(const Path& folder) = 0;
+  // The same, but it gives such a file too.
+  virtual Result<std::vector<Entry>> ListAll(const Path& folder) { return List(folder); }
   virtual Result<Space> Measure(const Path& folder) = 0;
 
   // Creates a file and syncs its bytes. Like Rename and Remove, it survives a power loss only

@@ -9,7 +9,9 @@
 #include <thread>
 
 #include "base/file.h"
+#include "store/file_name.h"
 #include "store/guarded_mapping.h"
+#include "store/store.h"
 
 namespace shellcube::store {
 namespace {
@@ -51,6 +53,19 @@ TEST_F(LocalFiles, OnlyWhatIsMissingCountsAsAbsent) {
   EXPECT_FALSE(LocalFileSystem().List(folder_).has_value());
   EXPECT_FALSE(ReadIfPresent(folder_ / "loop").has_value());
   EXPECT_FALSE(IsPresent(folder_ / "loop").has_value());
+}
+
+TEST_F(LocalFiles, AFileThatCannotBeExaminedIsCleanedUpAndCostsNoDisk) {
+  Store store({folder_ / "disk"}, "me");
+  const FileName name{.digest = DigestOf("lost"), .bytes = 4, .change = 1};
+  const auto path = folder_ / "disk" / "files-v1" / name.Text();
+  std::filesystem::create_symlink(path, path);
+  store.CheckDisks();
+  EXPECT_EQ(store.Describe().disks(0).failure(), "");
+  pb::CleanRequest order;
+  order.set_horizon(2);
+  EXPECT_TRUE(store.Clean(order).complete());
+  EXPECT_FALSE(std::filesystem::is_symlink(path));
 }
 
 TEST_F(LocalFiles, AWriterSpoilsAMappingBeforeItWrites) {
