@@ -172,7 +172,9 @@ void Connection::OnRequest(Incoming request) {
   if (request.kind == Kind::kCancel) return OnCancel(request.id);
   Lock lock(mutex_);
   const auto body = request.attachment.owner;
-  auto call = std::make_shared<Call>(shared_from_this(), request.id, std::move(request.attachment));
+  const Role role = role_.value_or(Role{});
+  auto call =
+      std::make_shared<Call>(shared_from_this(), request.id, role, std::move(request.attachment));
   calls_[request.id] = call;
   lock.unlock();
   if (request.refused) return call->Fail(NoRoom(code::kOverloaded));
@@ -181,7 +183,6 @@ void Connection::OnRequest(Incoming request) {
     return call->Fail(
         Fail(code::kUnsupported, std::format("unknown request {}", request.method)).error());
   }
-  const Role role = role_.value_or(Role{});
   if (!std::ranges::contains(method->second.allowed, role)) {
     return call->Fail(Fail(code::kDenied, std::format("the role {} may not send {}", RoleName(role),
                                                       request.method))

@@ -19,8 +19,11 @@ Error Stopping() { return Fail(code::kUnavailable, "this process is stopping").e
 
 }  // namespace
 
-Call::Call(std::shared_ptr<Connection> connection, std::uint64_t id, Bytes attachment)
-    : connection_(std::move(connection)), id_(id), attachment_(std::move(attachment)) {}
+Call::Call(std::shared_ptr<Connection> connection, std::uint64_t id, Role role, Bytes attachment)
+    : connection_(std::move(connection)),
+      id_(id),
+      role_(role),
+      attachment_(std::move(attachment)) {}
 
 Call::~Call() {
   if (!answered_) Fail(shellcube::Fail(code::kUnavailable, "the peer dropped the request").error());

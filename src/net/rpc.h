@@ -70,11 +70,12 @@ class Connection;
 // code::kUnavailable. It may outlive its Network.
 class Call {
  public:
-  Call(std::shared_ptr<Connection> connection, std::uint64_t id, Bytes attachment);
+  Call(std::shared_ptr<Connection> connection, std::uint64_t id, Role role, Bytes attachment);
   Call(const Call&) = delete;
   Call& operator=(const Call&) = delete;
   ~Call();
 
+  [[nodiscard]] Role role() const { return role_; }  // The caller's.
   [[nodiscard]] const Bytes& attachment() const { return attachment_; }
   // Set when the caller cancels, times out or disconnects.
   [[nodiscard]] const std::atomic<bool>& cancelled() const { return cancellation_.flag(); }
@@ -91,6 +92,7 @@ class Call {
 
   const std::shared_ptr<Connection> connection_;
   const std::uint64_t id_;
+  const Role role_;
   const Bytes attachment_;
   Linger linger_{};
   std::atomic<bool> answered_ = false;

@@ -24,9 +24,14 @@ constexpr std::size_t kHeaderBytes = 16;
 // Short, since any node that answers will do.
 constexpr std::chrono::seconds kProbeTimeout{1};
 
+// One wrong bit makes 03 into 02, so the number is covered too.
+std::uint64_t ChecksumOf(std::string_view format, std::string_view body) {
+  return format == kFormat ? Checksum(body) ^ Checksum(format) : Checksum(body);
+}
+
 std::string Encode(std::string_view kind, const google::protobuf::Message& message) {
   const std::string body = message.SerializeAsString();
-  const std::uint64_t checksum = Checksum(body);
+  const std::uint64_t checksum = ChecksumOf(kFormat, body);
   std::string bytes = std::format("{}{}", kind, kFormat);
   bytes.append(reinterpret_cast<const char*>(&checksum), sizeof checksum);
   return bytes + body;
@@ -44,7 +49,7 @@ Result<Message> Decode(std::string_view kind, std::string_view bytes) {
     std::uint64_t checksum = 0;
     std::memcpy(&checksum, bytes.substr(kHeaderBytes - sizeof checksum).data(), sizeof checksum);
     const std::string_view body = bytes.substr(kHeaderBytes);
-    if (Message message; Checksum(body) == checksum && message.ParseFromString(body))
+    if (Message message; ChecksumOf(format, body) == checksum && message.ParseFromString(body))
       return message;
   }
   return Fail(code::kCorrupt, std::format("the cluster's {} record is damaged", name));

@@ -105,8 +105,12 @@ void StorageService::ServeFiles() {
     return Result<pb::Inventory>(store_.List(request));
   });
   writes_.Serve<pb::PutFileRequest>(
-      network_, Committers(),
-      [this](const auto& request, auto& call) { return Put(request, call.attachment()); });
+      network_, Committers(), [this](const auto& request, auto& call) -> Status {
+        if (call.role() == Role::kGateway && request.shard().kind() != pb::SHARD_KIND_STATE) {
+          return Fail(code::kDenied, "the role gateway may not send a table's files");
+        }
+        return Put(request, call.attachment());
+      });
   writes_.Serve<pb::CleanRequest>(network_, Directors(), [this](const auto& request, auto&) {
     options_.on_clean(request.erasure_version());
     pb::CleanResponse response = store_.Clean(request);
