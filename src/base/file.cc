@@ -37,6 +37,13 @@ Status WriteSynced(const fs::path& path, std::string_view contents, mode_t mode)
   return {};
 }
 
+Status SyncName(const fs::path& path) {
+  const fs::path parent = path.has_parent_path() ? path.parent_path() : ".";
+  const Descriptor folder = SC_TRY(Descriptor::Open(parent, O_RDONLY | O_DIRECTORY));
+  if (fsync(folder.get()) != 0) return FailFromErrno("sync", parent);
+  return {};
+}
+
 }  // namespace
 
 std::unexpected<Error> FailFromErrno(std::string_view action, const fs::path& path) {
@@ -103,17 +110,16 @@ Status ReplaceFile(const fs::path& path, std::string_view contents, mode_t mode)
     unlink(temporary.c_str());
     return outcome;
   }
-  const fs::path parent = path.has_parent_path() ? path.parent_path() : ".";
-  const Descriptor folder = SC_TRY(Descriptor::Open(parent, O_RDONLY | O_DIRECTORY));
-  if (fsync(folder.get()) != 0) return FailFromErrno("sync", parent);
-  return {};
+  return SyncName(path);
 }
 
 Status MakeFolder(const fs::path& path, mode_t mode) {
-  if (mkdir(path.c_str(), mode) == 0 || errno == EEXIST) return {};
+  if (!path.has_filename() && path.has_relative_path()) return MakeFolder(path.parent_path(), mode);
+  if (mkdir(path.c_str(), mode) == 0) return SyncName(path);
+  if (errno == EEXIST) return {};
   if (errno != ENOENT || !path.has_parent_path()) return FailFromErrno("make the folder", path);
   SC_TRY(MakeFolder(path.parent_path(), 0755));
-  if (mkdir(path.c_str(), mode) == 0 || errno == EEXIST) return {};
+  if (mkdir(path.c_str(), mode) == 0 || errno == EEXIST) return SyncName(path);
   return FailFromErrno("make the folder", path);
 }
 

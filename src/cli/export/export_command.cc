@@ -46,12 +46,17 @@ Status CatchingArrow(const fs::path& file, Body body) {
   }
 }
 
+std::unexpected<Error> Exists(const fs::path& file) {
+  return Fail(code::kDuplicate, std::format("{} exists", file.string()),
+              "Give another name, or --overwrite.");
+}
+
 class Exporter {
  public:
   Exporter(const fs::path& path, const export_stream::Header& header)
       : path_(path), header_(header), file_(path, *SchemaOf(header.fields)) {}
 
-  Status Run(std::vector<ExportStream>& streams) {
+  Status Run(std::vector<ExportStream>& streams, bool overwrites) {
     const std::string query = streams.front().query();
     {
       const ProgressBar bar([this] { return Progress(); });
@@ -64,8 +69,9 @@ class Exporter {
       }
     }
     SC_TRY(failure_);
-    file_.Finish(arrow::key_value_metadata({"shellcube.epoch", "shellcube.query"},
-                                           {std::to_string(header_.epoch), query}));
+    const auto notes = arrow::key_value_metadata({"shellcube.epoch", "shellcube.query"},
+                                                 {std::to_string(header_.epoch), query});
+    if (!file_.Finish(notes, overwrites)) return Exists(path_);
     std::println("exported {} at epoch {} to {}", Counted(rows_, "row"), header_.epoch,
                  path_.string());
     return {};
@@ -105,10 +111,7 @@ class Exporter {
 };
 
 Status Export(ExportOptions options) {
-  if (!options.overwrites && fs::exists(options.file)) {
-    return Fail(code::kDuplicate, std::format("{} exists", options.file.string()),
-                "Give another name, or --overwrite.");
-  }
+  if (!options.overwrites && fs::exists(options.file)) return Exists(options.file);
   if (fs::exists(options.file) && !fs::is_regular_file(options.file)) {
     return Fail(code::kInvalid, std::format("{} is not a file", options.file.string()),
                 "Give --to the name of a file.");
@@ -127,8 +130,9 @@ Status Export(ExportOptions options) {
   }
   std::vector<ExportStream> streams =
       SC_TRY(ExportStream::OpenAll(options.source, options.connections));
-  return CatchingArrow(
-      options.file, [&] { return Exporter(options.file, streams.front().header()).Run(streams); });
+  return CatchingArrow(options.file, [&] {
+    return Exporter(options.file, streams.front().header()).Run(streams, options.overwrites);
+  });
 }
 
 const Command kExport(

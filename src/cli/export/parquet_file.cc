@@ -9,6 +9,8 @@
 #include <parquet/statistics.h>
 #include <unistd.h>
 
+#include <cerrno>
+#include <cstdio>
 #include <cstdlib>
 #include <map>
 
@@ -58,6 +60,12 @@ void Require(bool succeeded, std::string_view action, const std::filesystem::pat
   if (!succeeded) throw parquet::ParquetException(FailFromErrno(action, path).error().cause);
 }
 
+// NFS lacks the first way, and exFAT the second. Each is atomic, and the caller removes `from`.
+bool RenameUnlessTaken(const char* from, const char* to) {
+  return renameat2(AT_FDCWD, from, AT_FDCWD, to, RENAME_NOREPLACE) == 0 ||
+         (errno == EINVAL && link(from, to) == 0);
+}
+
 }  // namespace
 
 ParquetFile::ParquetFile(std::filesystem::path path, const arrow::Schema& schema)
@@ -98,13 +106,23 @@ void ParquetFile::Add(const arrow::Table& rows) {
   moved.Finish(group->total_byte_size());
 }
 
-void ParquetFile::Finish(const std::shared_ptr<const arrow::KeyValueMetadata>& notes) {
+bool ParquetFile::Finish(const std::shared_ptr<const arrow::KeyValueMetadata>& notes,
+                         bool overwrites) {
   PARQUET_ASSIGN_OR_THROW(const std::int64_t size, file_->Tell());
   if (size == 0) PARQUET_THROW_NOT_OK(file_->Write(kMagic));
   parquet::WriteFileMetaData(*footer_->Finish(notes), file_.get());
   Require(fsync(file_->file_descriptor()) == 0, "write", path_);
   PARQUET_THROW_NOT_OK(file_->Close());
-  Require(rename(partial_path_.c_str(), path_.c_str()) == 0, "create", path_);
+  const bool is_named = overwrites ? rename(partial_path_.c_str(), path_.c_str()) == 0
+                                   : RenameUnlessTaken(partial_path_.c_str(), path_.c_str());
+  if (!is_named && !overwrites && errno == EEXIST) return false;
+  Require(is_named, "create", path_);
+  const std::filesystem::path parent = std::filesystem::absolute(path_).parent_path();
+  const Descriptor folder(open(parent.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  // A folder that can only be written to is synced with its whole file system.
+  const Descriptor file(folder.get() < 0 ? open(path_.c_str(), O_RDONLY | O_CLOEXEC) : -1);
+  Require((folder.get() < 0 ? syncfs(file.get()) : fsync(folder.get())) == 0, "sync", parent);
+  return true;
 }
 
 }  // namespace shellcube::cli

@@ -24,8 +24,9 @@ class ParquetFile {
   ~ParquetFile();
 
   void Add(const arrow::Table& rows);
-  // Makes it durable, and then gives it its name.
-  void Finish(const std::shared_ptr<const arrow::KeyValueMetadata>& notes);
+  // Makes it durable, and then gives it its name. False if that is taken, unless it `overwrites`.
+  [[nodiscard]] bool Finish(const std::shared_ptr<const arrow::KeyValueMetadata>& notes,
+                            bool overwrites);
 
  private:
   std::filesystem::path path_;

@@ -15,9 +15,10 @@ namespace {
 // is rare, and a single connection is always right.
 constexpr int kTriesAtOneVersion = 3;
 
-// A whole table takes hours. A timeout that the caller gave, as in PGOPTIONS, stays.
+// A whole table takes hours. A timeout that the caller gave, as in PGOPTIONS, stays. It is
+// lifted for one transaction, since a pooler may give the session to somebody else.
 constexpr const char* kLiftTimeout =
-    "SELECT pg_catalog.set_config(name, '0', false) FROM pg_catalog.pg_settings"
+    "SELECT pg_catalog.set_config(name, '0', true) FROM pg_catalog.pg_settings"
     " WHERE name = 'statement_timeout' AND source <> 'client'";
 
 std::unexpected<Error> FailFromConnection(const PGconn* connection) {
@@ -68,9 +69,8 @@ Status ExportStream::Start(const ExportSource& source, std::size_t part, std::si
   connection_.reset(PQconnectdbParams(names.data(), values.data(), /*expand_dbname=*/1));
   PGconn* connection = connection_.get();
   if (PQstatus(connection) != CONNECTION_OK) return FailFromConnection(connection);
-  if (PQsendQuery(connection, kLiftTimeout) == 0) return FailFromConnection(connection);
-  SC_TRY(Expect(PGRES_TUPLES_OK));
-  PQclear(PQgetResult(connection));
+  SC_TRY(Execute("BEGIN", PGRES_COMMAND_OK));
+  SC_TRY(Execute(kLiftTimeout, PGRES_TUPLES_OK));
   query_ = SC_TRY(QueryFor(connection, source));
   // The query may end in a comment. Sent in this way, it can't hold a second statement.
   const std::string copy = std::format(
@@ -83,6 +83,13 @@ Status ExportStream::Start(const ExportSource& source, std::size_t part, std::si
   const std::optional<export_stream::Header> header = export_stream::UnpackHeader(in);
   if (!header) return FailFromOtherFormat();
   header_ = *header;
+  return {};
+}
+
+Status ExportStream::Execute(const char* statement, ExecStatusType status) {
+  if (PQsendQuery(connection_.get(), statement) == 0) return FailFromConnection(connection_.get());
+  SC_TRY(Expect(status));
+  PQclear(PQgetResult(connection_.get()));
   return {};
 }
 
@@ -102,6 +109,8 @@ Result<std::string_view> ExportStream::Next() {
   if (bytes > 0) return std::string_view(message_.get(), bytes);
   if (bytes != -1) return FailFromConnection(connection_.get());
   SC_TRY(Expect(PGRES_COMMAND_OK));
+  PQclear(PQgetResult(connection_.get()));
+  SC_TRY(Execute("COMMIT", PGRES_COMMAND_OK));
   return {};
 }
 

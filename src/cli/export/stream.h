@@ -38,6 +38,7 @@ class ExportStream {
 
  private:
   Status Start(const ExportSource& source, std::size_t part, std::size_t parts);
+  Status Execute(const char* statement, ExecStatusType status);
   Status Expect(ExecStatusType status);
 
   std::unique_ptr<PGconn, decltype(&PQfinish)> connection_{nullptr, PQfinish};

@@ -20,6 +20,7 @@
 #include "cluster/runtime/http.h"
 #include "net/certificates.h"
 #include "proto/node.pb.h"
+#include "store/file_system.h"
 
 namespace shellcube::cli {
 namespace {
@@ -92,10 +93,15 @@ Status Prepare(const Config& config) {
   const fs::path work = WorkFolder(config);
   SC_TRY(MakeFolder(work));
   // An interrupted first step may have altered the credentials, so what it saved stays.
-  if (!fs::exists(work / "old")) {
-    fs::copy(config.credentials_folder(), work / "saved",
-             fs::copy_options::recursive | fs::copy_options::overwrite_existing);
+  if (!SC_TRY(IsPresent(work / "old"))) {
+    SC_TRY(MakeFolder(work / "saved"));
+    for (const fs::directory_entry& entry : fs::directory_iterator(config.credentials_folder())) {
+      if (!entry.is_regular_file()) continue;
+      SC_TRY(ReplaceFile(work / "saved" / entry.path().filename(), SC_TRY(ReadFile(entry.path())),
+                         static_cast<mode_t>(entry.status().permissions())));
+    }
     fs::rename(work / "saved", work / "old");
+    SC_TRY(store::LocalFileSystem().SyncFolder(work));
   }
   return MakeCredentials(config, work / "new");
 }
