@@ -16,7 +16,8 @@ Result<net::Reply<Answer>> AskGateway(net::Network& network, const cluster::Memb
                                       const google::protobuf::Message& request) {
   // Long enough for a gateway to end a transaction that is in its way.
   constexpr std::chrono::seconds kPatience{5};
-  return network.Ask<Answer>({gateway.Address(), net::Role::kGateway}, request, {}, kPatience);
+  return network.Ask<Answer>({gateway.Address(), net::Role::kGateway, gateway.id}, request, {},
+                             kPatience);
 }
 
 // Calls `work` for all of them at once, each on a thread of its own.

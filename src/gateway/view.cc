@@ -226,7 +226,8 @@ void View::Prepare(NodeId node, const Parcels& parcels) const {
   pb::PrepareRequest request;
   request.set_version(state().version());
   for (const auto* placed : parcels) *request.add_parcels() = placed->parcel;
-  network_.Send<pb::Done>(holder->address(), request, {}, kPrepareTimeout, [](const auto&) {});
+  network_.Send<pb::Done>(net::NodeAt(holder->address(), holder->id()), request, {},
+                          kPrepareTimeout, [](const auto&) {});
 }
 
 }  // namespace shellcube::gateway

@@ -70,14 +70,14 @@ std::shared_ptr<Connection> Loop::FindClient(const Peer& server) {
 }
 
 Connection::Connection(std::shared_ptr<Loop> loop, tcp::socket socket, SSL_CTX& context,
-                       std::optional<Peer> server)
+                       std::optional<Peer> server, std::optional<std::uint32_t> server_id)
     : loop_(std::move(loop)),
       server_(std::move(server)),
       timer_(loop_->io),
       received_(kFirstReadBytes, '\0'),
       inbox_(loop_->inbox_room),
       socket_(std::move(socket)),
-      tls_(context, !server_),
+      tls_(context, !server_, server_id),
       linger_timer_(loop_->io) {}
 
 void Connection::Serve(const Methods& methods) {

@@ -75,7 +75,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   };
 
   Connection(std::shared_ptr<Loop> loop, asio::ip::tcp::socket socket, SSL_CTX& context,
-             std::optional<Peer> server);
+             std::optional<Peer> server, std::optional<std::uint32_t> server_id);
 
   void Serve(const Methods& methods);
   void Answer(Outgoing reply);  // From any thread.

@@ -77,6 +77,7 @@ struct Network::Impl {
   std::optional<tcp::acceptor> acceptor;  // On the first loop.
   std::shared_ptr<Timers> timers;         // Likewise.
   std::uint16_t port = 0;
+  std::optional<std::uint32_t> id;
   std::size_t accepted = 0;
   std::atomic<std::uint64_t> next_id = 1;
 };
@@ -92,7 +93,7 @@ void Network::Impl::Accept() {
     }
     fcntl(socket.native_handle(), F_SETFD, FD_CLOEXEC);
     loop->Post([this, loop, socket = std::move(socket)]() mutable {
-      std::make_shared<Connection>(loop, std::move(socket), **tls.Current(), std::nullopt)
+      std::make_shared<Connection>(loop, std::move(socket), **tls.Current(), std::nullopt, id)
           ->Serve(methods);
     });
     Accept();
@@ -102,8 +103,8 @@ void Network::Impl::Accept() {
 Result<std::shared_ptr<Connection>> Network::Impl::Dial(const std::shared_ptr<Loop>& loop,
                                                         const Peer& peer) {
   if (auto open = loop->FindClient(peer)) return open;
-  auto connection =
-      std::make_shared<Connection>(loop, tcp::socket(loop->io), *SC_TRY(tls.Current()), peer);
+  auto connection = std::make_shared<Connection>(loop, tcp::socket(loop->io),
+                                                 *SC_TRY(tls.Current()), peer, peer.id);
   {
     const std::scoped_lock lock(loop->mutex);
     loop->clients.emplace(peer, connection);
@@ -154,7 +155,8 @@ void Network::HandleRaw(std::string_view method, std::vector<Role> allowed, RawH
   SC_CHECK(impl_->methods.emplace(method, Method{std::move(allowed), std::move(handler)}).second);
 }
 
-Status Network::Listen(const std::string& address) {
+Status Network::Listen(const std::string& address, std::optional<std::uint32_t> id) {
+  impl_->id = id;
   Loop& loop = *impl_->loops.front();
   const auto [host, port] = SplitAddress(address);
   try {

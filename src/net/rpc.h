@@ -12,6 +12,7 @@
 #include <functional>
 #include <future>
 #include <memory>
+#include <optional>
 #include <string>
 #include <utility>
 #include <vector>
@@ -37,20 +38,27 @@ struct Credentials {
 };
 
 // Nothing is sent to a server unless its certificate has the role. An address alone means a node.
+// An address may have passed to another member, so give the id wherever it matters who answers.
 struct Peer {
   // NOLINTNEXTLINE(google-explicit-constructor)
-  Peer(std::string host_and_port, Role expected = Role::kNode)
-      : address(std::move(host_and_port)), role(expected) {}
+  Peer(std::string host_and_port, Role expected = Role::kNode,
+       std::optional<std::uint32_t> member = {})
+      : address(std::move(host_and_port)), role(expected), id(member) {}
 
   friend bool operator==(const Peer&, const Peer&) = default;
   template <class Hash>
   friend Hash AbslHashValue(Hash hash, const Peer& peer) {
-    return Hash::combine(std::move(hash), peer.address, peer.role);
+    return Hash::combine(std::move(hash), peer.address, peer.role, peer.id);
   }
 
   std::string address;
   Role role;
+  std::optional<std::uint32_t> id;  // Among the members of that role.
 };
+
+inline Peer NodeAt(std::string address, std::uint32_t id) {
+  return {std::move(address), Role::kNode, id};
+}
 
 // A received attachment is 8-byte aligned.
 template <class Message>
@@ -133,8 +141,9 @@ class Network {
                 handler(std::move(request), std::move(call));
               });
   }
-  // `address` is host:port. Port 0 takes a free one.
-  Status Listen(const std::string& address);
+  // `address` is host:port. Port 0 takes a free one. With an `id`, callers who ask for another are
+  // refused.
+  Status Listen(const std::string& address, std::optional<std::uint32_t> id = {});
   [[nodiscard]] std::uint16_t port() const;
   [[nodiscard]] const Credentials& credentials() const;
 

@@ -39,6 +39,14 @@ int ChooseProtocol(SSL* /*ssl*/, const unsigned char** chosen, unsigned char* ch
   return found == OPENSSL_NPN_NEGOTIATED ? SSL_TLSEXT_ERR_OK : SSL_TLSEXT_ERR_NOACK;
 }
 
+int CheckServerName(SSL* ssl, int* alert, void* /*argument*/) {
+  const auto* own = static_cast<const std::string*>(SSL_get_app_data(ssl));
+  const char* wanted = SSL_get_servername(ssl, TLSEXT_NAMETYPE_host_name);
+  if (own == nullptr || wanted == nullptr || *own == wanted) return SSL_TLSEXT_ERR_OK;
+  *alert = SSL_AD_UNRECOGNIZED_NAME;
+  return SSL_TLSEXT_ERR_ALERT_FATAL;
+}
+
 Status CheckProtocol(const SSL& ssl) {
   const unsigned char* name = nullptr;
   unsigned bytes = 0;
@@ -58,6 +66,7 @@ Result<std::shared_ptr<SSL_CTX>> Load(const Credentials& files) {
   SSL_CTX_set_verify(raw, SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, nullptr);
   SSL_CTX_set_alpn_protos(raw, OwnProtocols().data(), OwnProtocols().size());
   SSL_CTX_set_alpn_select_cb(raw, ChooseProtocol, nullptr);
+  SSL_CTX_set_tlsext_servername_callback(raw, CheckServerName);
   SSL_CTX_set_num_tickets(raw, 0);
   SSL_CTX_set_mode(raw, SSL_MODE_RELEASE_BUFFERS);
   if (SSL_CTX_load_verify_file(raw, files.authority.c_str()) != 1 ||
@@ -98,7 +107,13 @@ Result<std::shared_ptr<SSL_CTX>> TlsContext::Current() {
   return context_ = *loaded;
 }
 
-TlsSession::TlsSession(SSL_CTX& context, bool is_server) : ssl_(SSL_new(&context), SSL_free) {
+TlsSession::TlsSession(SSL_CTX& context, bool is_server, std::optional<std::uint32_t> server_id)
+    : ssl_(SSL_new(&context), SSL_free) {
+  if (server_id) {
+    server_name_ = std::make_unique<std::string>(std::format("member-{}", *server_id));
+    is_server ? SSL_set_app_data(ssl_.get(), server_name_.get())
+              : SSL_set_tlsext_host_name(ssl_.get(), server_name_->c_str());
+  }
   SSL_set_bio(ssl_.get(), BIO_new(BIO_s_mem()), BIO_new(BIO_s_mem()));
   (is_server ? SSL_set_accept_state : SSL_set_connect_state)(ssl_.get());
 }
@@ -138,6 +153,11 @@ void TlsSession::TakeCiphertext(std::string& out) {
 
 Status TlsSession::Check(int returned) const {
   if (SSL_want_read(ssl_.get()) && returned < 0) return {};
+  if (ERR_GET_REASON(ERR_peek_last_error()) == SSL_R_TLSV1_UNRECOGNIZED_NAME) {
+    ERR_clear_error();
+    return Fail(code::kUnavailable, "another member answers at its address",
+                "Give each member an address of its own, or remove the one that has gone.");
+  }
   const auto verdict = SSL_get_verify_result(ssl_.get());
   const std::string reason = TakeOpenSslError();
   return Fail(code::kUnavailable,

@@ -39,7 +39,8 @@ class TlsContext {
 // Thread-safety: one thread at a time.
 class TlsSession {
  public:
-  TlsSession(SSL_CTX& context, bool is_server);
+  // The handshake fails if both ends give the server's id, and they differ.
+  TlsSession(SSL_CTX& context, bool is_server, std::optional<std::uint32_t> server_id = {});
 
   // Advances the handshake, and then passes on what `ciphertext` decrypts to. A client starts by
   // receiving nothing.
@@ -55,6 +56,7 @@ class TlsSession {
  private:
   Status Check(int returned) const;
 
+  std::unique_ptr<std::string> server_name_;  // OpenSSL points to it.
   std::unique_ptr<SSL, void (*)(SSL*)> ssl_;
   std::optional<Role> peer_role_;
 };

@@ -61,7 +61,7 @@ Status Serve(cluster::Daemon& daemon) {
   };
 
   metrics::BeforeScrape([&storage] { SetStorageMetrics(storage.Describe()); });
-  SC_TRY(network->Listen(self.ListenAddress()));
+  SC_TRY(network->Listen(self.ListenAddress(), self.id));
   return daemon.WaitForStop([&] { return Health(store, *witness); });
 }
 

@@ -40,6 +40,9 @@ struct Caller {
   std::string_view shows;
 };
 
+// As credentials/ does after the first step. An interrupted second has left certificates of each.
+constexpr std::string_view kBoth = "both";
+
 struct Step {
   // What every member must do once the step has reached it.
   Caller caller;
@@ -50,7 +53,7 @@ struct Step {
 };
 
 constexpr std::array<Step, 3> kSteps = {
-    {{.caller = {.trusts = "old", .shows = "new"},
+    {{.caller = {.trusts = kBoth, .shows = "new"},
       .admitted = true,
       .shortfall = "the new authorities are not trusted by",
       .done = "the new authorities are trusted beside the old",
@@ -130,7 +133,9 @@ class Prober {
  public:
   static Result<Prober> Create(const Config& config, const Caller& caller) {
     net::Credentials credentials = net::CredentialsIn(WorkFolder(config) / caller.shows, "admin");
-    credentials.authority = net::CredentialsIn(WorkFolder(config) / caller.trusts, {}).authority;
+    const fs::path trusted =
+        caller.trusts == kBoth ? config.credentials_folder() : WorkFolder(config) / caller.trusts;
+    credentials.authority = net::CredentialsIn(trusted, {}).authority;
     return Prober(config, credentials, SC_TRY(net::Network::Create(credentials, 1)));
   }
 
@@ -192,7 +197,9 @@ Status Rekey(const Config& config, bool at_once) {
   const Descriptor lock = SC_TRY(LockFolder(config.folder));
   const std::size_t done = std::min(SC_TRY(StepsDone(config)), kSteps.size());
   if (done == 0 && !at_once) SC_TRY(CheckAuthorityKeys(config));
-  if (done == 0) SC_TRY(Prepare(config));
+  // An unfinished rekey's keys are in use already, and may be those that have leaked.
+  if (at_once) fs::remove_all(WorkFolder(config));
+  if (done == 0 || at_once) SC_TRY(Prepare(config));
   if (at_once) {
     SC_TRY(Install(config, kSteps.size()));
     fs::remove_all(WorkFolder(config));

@@ -224,9 +224,13 @@ Status AwaitSpare(const Config& config, const Member& node) {
 
 Status Restart(const Config& config, const std::vector<std::string>& names) {
   Members members = names.empty() ? config.members : SC_TRY(Named(config, names));
-  std::erase_if(members, [&](const Member& member) { return !cluster::PidOf(config, member); });
-  if (members.empty()) {
-    return Fail(code::kNotFound, "no such member is running on this machine",
+  const auto is_stopped = [&](const Member& member) { return !cluster::PidOf(config, member); };
+  if (names.empty()) std::erase_if(members, is_stopped);
+  if (const auto stopped = std::ranges::find_if(members, is_stopped);
+      members.empty() || stopped != members.end()) {
+    return Fail(code::kNotFound,
+                std::format("no such member is running on this machine{}",
+                            members.empty() ? "" : ": " + stopped->name),
                 "Use 'shellcube up' or 'shellcube start'.");
   }
   SC_TRY(CheckClusterRelease(config));

@@ -6,6 +6,7 @@
 #include <format>
 
 #include "base/bytes.h"
+#include "cluster/placement/nearness.h"
 #include "cluster/transfer/peers.h"
 #include "cluster/witness/quorum.h"
 
@@ -55,17 +56,30 @@ Result<Message> Decode(std::string_view kind, std::string_view bytes) {
   return Fail(code::kCorrupt, std::format("the cluster's {} record is damaged", name));
 }
 
-// Of the next few nodes in the ring that aren't witnesses, the first to answer.
-std::optional<std::uint32_t> QuickOutsider(net::Network& network, const pb::State& state,
-                                           std::uint32_t after) {
-  const auto& ring = state.ring();
-  const auto start = std::ranges::find(ring, after) - ring.begin();
-  Peers peers(network, state.nodes());
+Nearness NearnessOf(const Peers& peers, std::uint32_t node, std::span<const std::uint32_t> homes) {
+  Nearness nearness;
+  for (const std::uint32_t home : homes) {
+    if (peers.Find(node) != nullptr && peers.Find(home) != nullptr) {
+      nearness.Add(*peers.Find(node), *peers.Find(home));
+    }
+  }
+  return nearness;
+}
+
+// Of the next few nodes in the ring that aren't witnesses and are farthest from `homes`, the first
+// to answer. None is nearer than `most`.
+std::optional<std::uint32_t> QuickOutsider(Peers& peers, const pb::State& state,
+                                           std::span<const std::uint32_t> homes, Nearness most) {
+  std::vector<std::uint32_t> ring(state.ring().begin(), state.ring().end());
+  std::ranges::rotate(ring, std::ranges::find(ring, homes.front()));
+  std::erase_if(ring,
+                [&](std::uint32_t node) { return std::ranges::contains(state.witnesses(), node); });
+  for (const std::uint32_t node : ring) most = std::min(most, NearnessOf(peers, node, homes));
   Replies<pb::NodeStatus> replies(peers);
-  for (int step = 0; step < ring.size() && replies.open() < kCopies; ++step) {
-    const std::uint32_t node = ring[static_cast<int>((start + step) % ring.size())];
-    if (!std::ranges::contains(state.witnesses(), node))
+  for (const std::uint32_t node : ring) {
+    if (replies.open() < kCopies && NearnessOf(peers, node, homes) == most) {
       replies.Send(node, pb::NodeStatusRequest(), {}, kProbeTimeout);
+    }
   }
   while (const auto arrival = replies.Next()) {
     if (arrival->reply) return arrival->node;
@@ -106,17 +120,27 @@ pb::Root RootOf(const pb::State& state, const pb::File& file) {
 
 Result<pb::Root> StoreState(net::Network& network, std::uint64_t change, const pb::State& state,
                             std::span<const std::uint32_t> preferred) {
-  // The witnesses are already spread over racks and machines, and are in every gateway's reach.
-  std::vector<std::uint32_t> homes(state.witnesses().begin(), state.witnesses().end());
-  std::ranges::stable_sort(homes, {}, [&](std::uint32_t node) {
+  // The witnesses are in every gateway's reach.
+  std::vector<std::uint32_t> witnesses(state.witnesses().begin(), state.witnesses().end());
+  std::ranges::stable_sort(witnesses, {}, [&](std::uint32_t node) {
     return std::ranges::find(preferred, node) - preferred.begin();
   });
-  SC_CHECK(homes.size() >= kCopies);
-  // The state must outlast the loss of most witnesses.
-  homes[kCopies - 1] = QuickOutsider(network, state, homes.front()).value_or(homes[kCopies - 1]);
+  SC_CHECK(witnesses.size() >= kCopies);
+  Peers peers(network, state.nodes());
+  std::vector<std::uint32_t> homes;
+  const auto nearness = [&](std::uint32_t node) { return NearnessOf(peers, node, homes); };
+  while (homes.size() < kCopies) {
+    std::uint32_t next = std::ranges::min(witnesses, {}, nearness);
+    std::erase(witnesses, next);
+    // The state must outlast the loss of most witnesses.
+    if (homes.size() + 1 == kCopies) {
+      next = QuickOutsider(peers, state, homes, nearness(next)).value_or(next);
+    }
+    homes.push_back(next);
+  }
   pb::Shard shard;
   shard.mutable_key()->set_kind(pb::SHARD_KIND_STATE);
-  shard.mutable_homes()->Assign(homes.begin(), homes.begin() + kCopies);
+  shard.mutable_homes()->Assign(homes.begin(), homes.end());
   return RootOf(
       state,
       SC_TRY(Files(network, state.nodes()).Put(change, shard, Bytes::Own(EncodeState(state)))));

@@ -281,7 +281,8 @@ void Dispatcher::Send(const RunPtr& run, const Gather::Send& send, const pb::Sca
   const auto address = addresses.find(send.node);
   const bool is_leaf = run->errand.routes->kind == Gather::Kind::kParcels;
   auto cancel = network_.Send<pb::ScanReply>(
-      address == addresses.end() ? "" : address->second, request, run->errand.cuboid, kScanTimeout,
+      net::NodeAt(address == addresses.end() ? "" : address->second, std::to_underlying(send.node)),
+      request, run->errand.cuboid, kScanTimeout,
       [this, run, attempt = send.attempt, node = send.node](auto reply) {
         OnReply(run, attempt, node, std::move(reply));
       },
@@ -373,7 +374,8 @@ void Dispatcher::Tick() {
   std::vector<std::pair<NodeId, std::string>> probes;
   const Time now = Now();
   for (const NodeId node : tracker_.probed()) {
-    tracker_.OnBytes(node, network_.LastHeardFrom(addresses_[node]));
+    tracker_.OnBytes(
+        node, network_.LastHeardFrom(net::NodeAt(addresses_[node], std::to_underlying(node))));
   }
   for (const NodeId node : tracker_.Tick(now)) probes.emplace_back(node, addresses_[node]);
   const bool changed = std::exchange(changes_seen_, tracker_.changes()) != tracker_.changes();
@@ -392,8 +394,8 @@ void Dispatcher::Tick() {
   lock.unlock();
 
   for (const auto& [node, address] : probes) {
-    network_.Send<pb::Done>(address, pb::ProbeRequest(), {}, kProbeTimeout,
-                            [this, node](const auto& reply) {
+    network_.Send<pb::Done>(net::NodeAt(address, std::to_underlying(node)), pb::ProbeRequest(), {},
+                            kProbeTimeout, [this, node](const auto& reply) {
                               const std::scoped_lock held(mutex_);
                               tracker_.OnProbe(node, reply.has_value(), Now());
                             });

@@ -22,7 +22,7 @@ void AskEach(net::Network& network, const Nodes& nodes, std::chrono::millisecond
              const RequestFor& request_for, const OnReply& on_reply) {
   const auto open = std::make_shared<std::latch>(std::ranges::ssize(nodes));
   for (std::size_t index = 0; const pb::Node& node : nodes) {
-    network.Send<Response>(node.address(), request_for(node), {}, timeout,
+    network.Send<Response>(net::NodeAt(node.address(), node.id()), request_for(node), {}, timeout,
                            [&on_reply, open, i = index++](Result<net::Reply<Response>> reply) {
                              on_reply(i, std::move(reply).transform([](net::Reply<Response> got) {
                                return std::move(got.message);

@@ -14,6 +14,7 @@
 #include "base/file_digest.h"
 #include "base/parallel.h"
 #include "base/random_id.h"
+#include "cluster/placement/nearness.h"
 
 namespace shellcube::cluster {
 namespace {
@@ -62,8 +63,6 @@ Status Ask(Peers& peers, std::uint32_t node, const google::protobuf::Message& re
   return {};
 }
 
-bool Share(const std::string& a, const std::string& b) { return !a.empty() && a == b; }
-
 // The best node that isn't in `tried`, to hold a file beside `others`. A shard always prefers the
 // same substitutes, so that its files stay together.
 const pb::Node* NextHolder(const Peers& peers, const pb::Shard& shard,
@@ -74,16 +73,13 @@ const pb::Node* NextHolder(const Peers& peers, const pb::Shard& shard,
   const std::uint64_t salt =
       Mix(Mix(Mix(shard.key().table()) + shard.key().kind()) + shard.key().id());
   const auto rank = [&](const pb::Node& node) {
-    bool machine = false;
-    bool rack = false;
+    Nearness nearness;
     for (const std::uint32_t id : others) {
-      const pb::Node* other = peers.Find(id);
-      machine |= other != nullptr && Share(other->machine(), node.machine());
-      rack |= other != nullptr && Share(other->rack(), node.rack());
+      if (const pb::Node* other = peers.Find(id)) nearness.Add(node, *other);
     }
     return std::tuple(peers.Suspect(node.id()), slow.contains(node.id()),
-                      !std::ranges::contains(shard.homes(), node.id()), node.draining(), machine,
-                      rack, Mix(salt + node.id()));
+                      !std::ranges::contains(shard.homes(), node.id()), node.draining(), nearness,
+                      Mix(salt + node.id()));
   };
   auto untried = peers.nodes() | std::views::filter([&](const pb::Node& node) {
                    return !tried.contains(node.id());

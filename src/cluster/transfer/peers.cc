@@ -45,8 +45,8 @@ struct Peers::Watch : std::enable_shared_from_this<Watch> {
       probing = !open.empty();
       if (!probing) return;
     }
-    network.Send<pb::NodeStatus>(node.address(), pb::NodeStatusRequest(), {}, silence,
-                                 [self = shared_from_this()](const auto& reply) {
+    network.Send<pb::NodeStatus>(net::NodeAt(node.address(), node.id()), pb::NodeStatusRequest(),
+                                 {}, silence, [self = shared_from_this()](const auto& reply) {
                                    if (!reply) self->GiveUp();
                                    self->Schedule();
                                  });

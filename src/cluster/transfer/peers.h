@@ -43,7 +43,7 @@ class Peers {
     }
     const std::uint64_t ticket = Open(watch);
     auto cancel = network_.Send<Response>(
-        Find(node)->address(), request, std::move(attachment), timeout,
+        net::NodeAt(Find(node)->address(), node), request, std::move(attachment), timeout,
         [watch, ticket, done = std::move(done)](Result<net::Reply<Response>> reply) {
           Close(*watch, ticket, reply ? nullptr : &reply.error());
           done(std::move(reply));

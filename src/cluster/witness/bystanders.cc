@@ -75,7 +75,8 @@ void Announce(net::Network& network, const Snapshot& snapshot, std::chrono::mill
   request.mutable_root()->set_published(true);
   request.set_known_version(snapshot.root.version());
   for (const pb::Node& node : snapshot.state.nodes()) {
-    network.Send<pb::WitnessReply>(node.address(), request, {}, kAnnouncementTimeout,
+    network.Send<pb::WitnessReply>(net::NodeAt(node.address(), node.id()), request, {},
+                                   kAnnouncementTimeout,
                                    [tally, counts = std::ranges::contains(ring, node.id()),
                                     version = snapshot.root.version()](const auto& reply) {
                                      if (!counts) return;

@@ -233,7 +233,7 @@ void WitnessClient::Advance(const ErrandPtr& errand, Inquiry::Step step, Reach r
   lock.unlock();
   for (const Target& target : targets) {
     network_.Send<pb::WitnessReply>(
-        target.address, request, {}, kRequestTimeout,
+        net::NodeAt(target.address, target.node), request, {}, kRequestTimeout,
         [self = shared_from_this(), errand, round, node = target.node](const auto& reply) {
           self->OnReply(errand, round, node, reply);
         });

@@ -44,8 +44,8 @@ void ReportReach(net::Network& network, const pb::ReachRequest& request,
   tally->open = request.nodes_size();
   if (tally->open == 0) return call->Respond(tally->reach);
   for (const pb::Node& node : request.nodes()) {
-    network.Send<pb::NodeStatus>(node.address(), pb::NodeStatusRequest(), {},
-                                 std::chrono::milliseconds(request.timeout_ms()),
+    network.Send<pb::NodeStatus>(net::NodeAt(node.address(), node.id()), pb::NodeStatusRequest(),
+                                 {}, std::chrono::milliseconds(request.timeout_ms()),
                                  [tally, call, id = node.id()](const auto& reply) {
                                    const std::scoped_lock lock(tally->mutex);
                                    if (!reply) tally->reach.add_silent(id);
