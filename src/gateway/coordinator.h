@@ -43,6 +43,7 @@ class Coordinator {
   Result<pb::DescribeReply> Describe(pb::DescribeRequest::Subject subject, Waiter& waiter);
 
   QueryLog& log() { return log_; }
+  ViewKeeper& views() { return views_; }
   Supplies& supplies() { return supplies_; }
   RowPolicies& policies() { return policies_; }
   cluster::Cluster& cluster() { return cluster_; }

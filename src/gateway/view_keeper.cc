@@ -72,6 +72,11 @@ ViewPtr ViewKeeper::Current() const {
   return shared_->current;
 }
 
+void ViewKeeper::OnNewRights(std::function<void()> tell) {
+  const std::scoped_lock lock(shared_->mutex);
+  shared_->on_new_rights = std::move(tell);
+}
+
 void ViewKeeper::Keep(const std::stop_token& stop) {
   std::uint64_t failed_version = 0;
   while (!stop.stop_requested()) {
@@ -117,6 +122,10 @@ void ViewKeeper::Settle(const Result<ViewPtr>& made) {
   {
     const std::scoped_lock lock(shared_->mutex);
     const std::uint64_t version = made ? (*made)->state().version() : 0;
+    if (made && shared_->current &&
+        (*made)->state().access().serial() != shared_->current->state().access().serial()) {
+      shared_->on_new_rights();
+    }
     if (made) shared_->current = *made;
     if (shared_->wanted && shared_->wanted->state.version() == version) shared_->wanted = nullptr;
     const auto ready = std::ranges::partition(shared_->waiting, [&](const Waiting& waiting) {

@@ -32,6 +32,9 @@ class ViewKeeper {
   // The newest view made so far, or null.
   [[nodiscard]] ViewPtr Current() const;
 
+  // `tell` is called as each view with other rights is made, and must not block.
+  void OnNewRights(std::function<void()> tell);
+
  private:
   struct Waiting {
     std::uint64_t version = 0;
@@ -49,6 +52,7 @@ class ViewKeeper {
     cluster::SnapshotPtr wanted;  // Newer than `current`, or null.
     std::vector<Waiting> waiting;
     std::vector<Callback> company;
+    std::function<void()> on_new_rights = [] {};
     std::optional<pb::Shard> coming_dictionary;
   };
 

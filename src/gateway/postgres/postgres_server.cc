@@ -143,6 +143,12 @@ class Postgres::Mailbox {
     posted_.notify_one();
   }
 
+  void Wake() {
+    const std::scoped_lock lock(mutex_);
+    is_woken_ = true;
+    posted_.notify_one();
+  }
+
   Status health() {
     const std::scoped_lock lock(mutex_);
     return health_;
@@ -180,7 +186,8 @@ class Postgres::Mailbox {
       std::unique_lock lock(mutex_);
       health_ = supervisor.open() ? Status() : outcome;
       posted_.wait_for(lock, stop, supervisor.open() ? kPause : kStartingPause,
-                       [this] { return !calls_.empty(); });
+                       [this] { return is_woken_ || !calls_.empty(); });
+      is_woken_ = false;
       calls = std::exchange(calls_, {});
     }
   }
@@ -204,6 +211,7 @@ class Postgres::Mailbox {
   std::mutex mutex_;
   std::condition_variable_any posted_;
   Calls calls_;
+  bool is_woken_ = false;
   pb::Subjects out_of_step_;
   std::atomic<std::uint64_t> erasure_version_ = 0;
   Status health_ = Fail(code::kUnavailable, "PostgreSQL is starting");
@@ -234,6 +242,10 @@ Result<std::unique_ptr<Postgres>> Postgres::Start(const cluster::Daemon& daemon,
         mailbox->Supervise(stop, supervisor);
       });
   return postgres;
+}
+
+std::function<void()> Postgres::Waker() const {
+  return [mailbox = mailbox_] { mailbox->Wake(); };
 }
 
 Status Postgres::Health() const { return mailbox_->health(); }

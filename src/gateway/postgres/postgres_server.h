@@ -2,6 +2,7 @@
 // cluster's tables, users and grants.
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <thread>
 
@@ -22,6 +23,10 @@ class Postgres {
 
   // Why clients can't connect yet, if they can't. Thread-safety: any thread.
   [[nodiscard]] Status Health() const;
+
+  // Has it look at the cluster at once, since analysts wait until it shows the newest rights. The
+  // function doesn't block, and may outlive this.
+  [[nodiscard]] std::function<void()> Waker() const;
 
  private:
   class Mailbox;
