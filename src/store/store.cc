@@ -21,6 +21,16 @@ namespace {
 // A guess at the directory's size. It only decides what is read ahead.
 constexpr std::size_t kDirectoryBytes = 64 << 10;
 
+// Of enough of a file's end to cover any format's trailer.
+std::uint64_t SealOf(std::string_view bytes) {
+  constexpr std::size_t kSealBytes = 256;
+  return Checksum(bytes.substr(bytes.size() - std::min(bytes.size(), kSealBytes)));
+}
+
+std::unexpected<Error> Damaged(const Digest& digest) {
+  return Fail(code::kCorrupt, std::format("this node's copy of file {} is damaged", digest.Hex()));
+}
+
 std::unexpected<Error> NoDisk() {
   return Fail(code::kIo, "the node has no working disk", "See `shellcube status`.");
 }
@@ -42,6 +52,10 @@ class Store::Impl {
   void Dropped(const Digest& digest, Disk::Drop drop) {
     if (drop != Disk::Drop::kDeleted) incarnation = RandomId();
     if (drop == Disk::Drop::kDamaged) ++damaged_files;
+    {
+      const std::scoped_lock lock(seals_mutex);
+      seals.erase(digest);
+    }
     Notify(digest);
   }
 
@@ -68,8 +82,18 @@ class Store::Impl {
     OpenFile file = SC_TRY(Open(digest));
     if (DigestOf(file.mapping->view()) == digest) return file;
     disks[file.disk]->SetAside(digest);
-    return Fail(code::kCorrupt,
-                std::format("this node's copy of file {} is damaged", digest.Hex()));
+    return Damaged(digest);
+  }
+
+  void NoteSeal(const Digest& digest, std::uint64_t seal) {
+    const std::scoped_lock lock(seals_mutex);
+    seals[digest] = seal;
+  }
+
+  bool HasSeal(const Digest& digest, std::uint64_t seal) {
+    const std::scoped_lock lock(seals_mutex);
+    const auto found = seals.find(digest);
+    return found != seals.end() && found->second == seal;
   }
 
   Status Write(const FileName& name, std::string_view bytes) {
@@ -157,6 +181,9 @@ class Store::Impl {
     return ranked;
   }
 
+  std::mutex seals_mutex;
+  absl::flat_hash_map<Digest, std::uint64_t> seals;  // From bytes that had the digest.
+
   std::mutex mutex;
   std::list<std::pair<Disk*, ShardName>> writing;
 };
@@ -175,6 +202,15 @@ Result<OpenFile> Store::Open(const Digest& digest) {
   const std::string_view bytes = file.mapping->view();
   WillRead(bytes.substr(0, 1));
   WillRead(bytes.substr(bytes.size() - std::min(bytes.size(), kDirectoryBytes)));
+  return file;
+}
+
+Result<OpenFile> Store::OpenIdentified(const Digest& digest) {
+  OpenFile file = SC_TRY(Open(digest));
+  const std::uint64_t seal = SealOf(file.mapping->view());
+  if (impl_->HasSeal(digest, seal)) return file;
+  if (DigestOf(file.mapping->view()) != digest || !file.intact()) return Damaged(digest);
+  impl_->NoteSeal(digest, seal);
   return file;
 }
 
@@ -217,6 +253,7 @@ Status Store::Put(std::uint64_t change, const pb::ShardKey& shard, const Digest&
   SC_TRY(impl_->Write(
       {.shard = ShardName::Of(shard), .digest = digest, .bytes = bytes.size(), .change = change},
       bytes));
+  impl_->NoteSeal(digest, SealOf(bytes));
   for (const auto& listener : impl_->put_listeners) listener(shard, digest);
   return {};
 }

@@ -42,6 +42,11 @@ class Store {
   // It never calls a listener.
   Result<OpenFile> Open(const Digest& digest);
 
+  // Open, for a file that ends with the checksum of a directory of its sections' checksums. It
+  // makes sure that this directory is the named file's, which the first time takes reading it all.
+  // After code::kCorrupt, call ReportCorrupt.
+  Result<OpenFile> OpenIdentified(const Digest& digest);
+
   // Open, and verify every byte. A damaged file is set aside, and is code::kCorrupt.
   Result<Bytes> Read(const Digest& digest);
 

@@ -19,6 +19,12 @@ constexpr std::chrono::seconds kHurryEvery{1};
 // A node is then half as slow again for queries, which is within what machines differ by.
 constexpr double kMostHurriedShare = 1.0 / 3;
 
+// A fault of one builder's host says nothing of the work, which is worth trying on another.
+Error AsPassing(const Error& error) {
+  if (!error.Is(code::kDenied) && !error.Is(code::kIo) && !error.Is(code::kCorrupt)) return error;
+  return Fail(code::kUnavailable, error.cause, error.remedy).error();
+}
+
 class TaskRunner {
  public:
   TaskRunner(Peers& peers, pb::BuildRequest common, std::vector<pb::BuildTask> tasks,
@@ -49,7 +55,7 @@ class TaskRunner {
       if (!arrival) continue;
       const auto [node, tasks] = std::exchange(sent_[arrival->index], {});
       SC_TRY(arrival->reply ? Record(node, tasks, arrival->reply->message)
-                            : Dispatch(tasks, arrival->reply.error()));
+                            : Dispatch(tasks, AsPassing(arrival->reply.error())));
     }
     return std::move(outcome_);
   }

@@ -8,6 +8,7 @@
 #include <cstdint>
 #include <future>
 #include <mutex>
+#include <optional>
 #include <semaphore>
 #include <string>
 #include <vector>
@@ -52,7 +53,7 @@ class BuildJob {
   // A verified copy in memory, which no fault of a disk can alter. From another node if need be.
   Result<Bytes> Fetch(const pb::File& file);
 
-  // Calls `read` with this node's copy of a run, of which only what is used is read from the disk.
+  // Calls `read` with this node's copy of a run, verified but not copied.
   // False if it has none, if that fails meanwhile, or if `read` does. Fetch then finds the cause.
   bool Peek(const pb::File& file, absl::FunctionRef<Status(const fragment::Run&)> read) const;
 
@@ -62,6 +63,9 @@ class BuildJob {
                                       std::uint64_t rows);
 
  private:
+  // This node's copy, verified. Empty if it has none, or that is damaged, or its disk hangs.
+  [[nodiscard]] std::optional<store::OpenFile> OpenLocal(const pb::File& file) const;
+
   const BuildResources& resources_;
   const pb::BuildRequest& request_;
   const std::atomic<bool>& cancelled_;

@@ -71,7 +71,11 @@ Result<ShardReading> CachedShard::Open() {
   room_->files -= std::ssize(files_);
   open->charge = {nullptr,
                   [room = room_, files = std::ssize(files_)](void*) { room->files += files; }};
-  SC_TRY(MapFiles(*open));
+  if (const Status mapped = MapFiles(*open); !mapped) {
+    lock.unlock();
+    if (mapped.error().Is(code::kCorrupt)) store_.ReportCorrupt(files_[open->files.size()]);
+    return std::unexpected(mapped.error());
+  }
   const Status read = Read(*open);
   if (read) {
     const bool has_bytes = is_cube_ || (room_->bytes >= 0 && !MemoryShares::IsShort(0));
@@ -102,7 +106,7 @@ Status CachedShard::MapFiles(OpenShard& open) const {
         open.runs[i] = last->runs[at];
       }
     } else {
-      open.files.push_back(SC_TRY(store_.Open(files_[i])));
+      open.files.push_back(SC_TRY(store_.OpenIdentified(files_[i])));
     }
     open.sparse.emplace_back(open.files[i].mapping->view());
   }
