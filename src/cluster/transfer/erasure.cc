@@ -3,9 +3,11 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <map>
 #include <ranges>
 #include <set>
 
+#include "base/file_digest.h"
 #include "cluster/placement/placement.h"
 #include "cluster/transfer/deltas.h"
 #include "cluster/transfer/relayout.h"
@@ -166,14 +168,52 @@ Status LastRound(net::Network& network, Change& change, const pb::Table& table) 
   return CommitRound(change, table, rebuilt.shards, std::nullopt);
 }
 
-// Up to `most` of the pending slices, which fit if their runs are cut into so many pieces.
-std::vector<pb::Shard> Choose(const pb::Table& table, const SliceIds& pending, Room& room,
-                              std::size_t most, std::uint32_t pieces) {
-  std::vector<pb::Shard> chosen;
-  for (const pb::Shard& shard : table.shards() | std::views::filter(IsFilledSlice)) {
-    if (chosen.size() < most && pending.contains(shard.key().id()) && room.Take(shard, pieces)) {
-      chosen.push_back(shard);
+struct Candidate {
+  const pb::Shard* slice = nullptr;
+  std::size_t sharers = 1;  // The tables that must rewrite it before its old runs are freed.
+};
+
+// The pending slices that the table should rewrite next. It and its frozen copies share runs, so
+// they all finish the slices that one of them has begun before any begins others.
+std::vector<Candidate> NextSlices(const pb::State& state, const pb::Table& table) {
+  const auto family = [](const pb::Table& one) {
+    return one.origin() != 0 ? one.origin() : one.id();
+  };
+  std::vector<const pb::Shard*> slices;
+  std::map<Digest, std::set<std::uint32_t>> users;
+  for (const pb::Table& relative : state.tables()) {
+    if (family(relative) != family(table)) continue;
+    const SliceIds pending = PendingSlices(relative);
+    for (const pb::Shard& shard : relative.shards() | std::views::filter(IsFilledSlice)) {
+      if (!pending.contains(shard.key().id())) continue;
+      slices.push_back(&shard);
+      for (const pb::File& file : shard.files()) users[DigestOf(file)].insert(relative.id());
     }
+  }
+  std::map<std::size_t, std::vector<Candidate>> by_sharers;
+  for (const pb::Shard* slice : slices) {
+    Candidate candidate{.slice = slice};
+    for (const pb::File& file : slice->files()) {
+      candidate.sharers = std::max(candidate.sharers, users[DigestOf(file)].size());
+    }
+    std::vector<Candidate>& alike = by_sharers[candidate.sharers];
+    if (slice->key().table() == table.id()) alike.push_back(candidate);
+  }
+  return by_sharers.empty() ? std::vector<Candidate>() : by_sharers.begin()->second;
+}
+
+// Up to `most` of them, which fit for every sharer if their runs are cut into so many pieces.
+std::vector<pb::Shard> Choose(std::span<const Candidate> candidates, Room& room, std::size_t most,
+                              std::uint32_t pieces) {
+  std::vector<pb::Shard> chosen;
+  for (const auto& [slice, sharers] : candidates) {
+    if (chosen.size() == most) break;
+    if (!room.Take(*slice, pieces)) continue;
+    bool fits_all = true;
+    for (std::size_t other = 1; other < sharers; ++other) fits_all &= room.Take(*slice, pieces);
+    // The others may come to the very same file, which then takes no more room.
+    if (fits_all || chosen.empty()) chosen.push_back(*slice);
+    if (!fits_all) break;
   }
   return chosen;
 }
@@ -239,15 +279,17 @@ Result<bool> ErasureRounds::Run(Cluster& cluster, ChangeOptions options) {
     return true;
   }
 
+  const std::vector<Candidate> candidates = NextSlices(base, *table);
+  if (candidates.empty()) return false;
   Room room = Room::Measure(cluster.network(), base.nodes());
   std::uint32_t pieces = 1;
-  std::vector<pb::Shard> chosen = Choose(*table, pending, room, most_slices_, pieces);
+  std::vector<pb::Shard> chosen = Choose(candidates, room, most_slices_, pieces);
   if (chosen.empty() && Clock::now() < last_round_ + kCleanUpTime) return false;
   // Waiting has not helped. With few slices on each disk, a run can be larger than any disk's room.
   room.DropSlack();
   for (std::uint32_t more = 1; chosen.empty() && more <= kMostPieces; more *= 2) {
     pieces = more;
-    chosen = Choose(*table, pending, room, most_slices_, pieces);
+    chosen = Choose(candidates, room, most_slices_, pieces);
   }
   if (chosen.empty()) {
     return Fail(code::kDiskFull, "no slice's new runs fit beside its old ones",
