@@ -173,6 +173,14 @@ std::vector<Error> Problems(const Findings& findings) {
     problems.push_back({.cause = std::format("the certificates have {} days left",
                                              findings.certificate_days->count()),
                         .remedy = "Run 'shellcube renew'."});
+  } else {
+    std::vector<std::string> expiring;
+    for (const auto& [name, days] : findings.members_certificate_days) {
+      if (days < kRenewalNotice)
+        expiring.push_back(std::format("{} ({} days left)", name, days.count()));
+    }
+    Report(problems, expiring, "certificate", "unreadable or about to expire",
+           "Copy the current credentials to each one's host.");
   }
   return problems;
 }

@@ -32,7 +32,8 @@ struct Findings {
   std::vector<std::string> of_other_release;
   GatewayReports gateways;
   std::optional<std::string> password;
-  std::optional<std::chrono::days> certificate_days;
+  std::optional<std::chrono::days> certificate_days;  // In this copy of the folder.
+  std::map<std::string, std::chrono::days> members_certificate_days;
 };
 
 // A node as both the configuration and the controller know it.

@@ -1,7 +1,10 @@
 // The commands that report a cluster's health, and where to watch it.
+#include <libpq-fe.h>
 #include <unistd.h>
 
+#include <array>
 #include <future>
+#include <mutex>
 #include <nlohmann/json.hpp>
 #include <print>
 #include <set>
@@ -13,6 +16,7 @@
 #include "cli/releases.h"
 #include "cli/status/status_report.h"
 #include "cluster/cluster.h"
+#include "cluster/runtime/health_endpoint.h"
 #include "cluster/runtime/process.h"
 #include "cluster/witness/witness_client.h"
 #include "net/certificates.h"
@@ -27,6 +31,7 @@ using cluster::Member;
 constexpr std::size_t kCheckingThreads = 128;
 // Enough for new connections to each, and all that a stopped cluster adds to the command.
 constexpr std::chrono::seconds kWitnessPatience{1};
+constexpr std::chrono::seconds kMetricsTimeout{2};
 
 struct StatusOptions {
   bool json = false;
@@ -58,11 +63,38 @@ Result<pb::Health> AskController(const Config& config, Status& epoch) {
   return health;
 }
 
+// Opens a connection as far as the request for a password.
+Status Knock(const std::string& url) {
+  const std::array<const char*, 3> names = {"dbname", "connect_timeout", nullptr};
+  const std::array<const char*, 3> values = {url.c_str(), "5", nullptr};
+  if (PQpingParams(names.data(), values.data(), /*expand_dbname=*/1) != PQPING_NO_RESPONSE)
+    return {};
+  return Fail(code::kOverloaded, "its PostgreSQL takes no connections");
+}
+
 Status CheckAll(const Members& members, Findings& findings) {
   return ParallelFor(members.size(), kCheckingThreads, [&](std::size_t index) -> Status {
-    findings.members.at(members[index].name).health = CheckMember(findings.config, members[index]);
+    const Member& member = members[index];
+    Status& health = findings.members.at(member.name).health = CheckMember(findings.config, member);
+    if (health && member.role == net::Role::kGateway) health = Knock(Url(findings, member, false));
     return {};
   });
+}
+
+// By name, of those that answer.
+std::map<std::string, std::chrono::days> AskCertificateDays(const Config& config) {
+  std::mutex mutex;
+  std::map<std::string, std::chrono::days> found;
+  std::ignore =
+      ParallelFor(config.members.size(), kCheckingThreads, [&](std::size_t index) -> Status {
+        const Member& member = config.members[index];
+        if (member.role == net::Role::kCatalog) return {};
+        const auto days = cluster::CertificateDaysOf(member, kMetricsTimeout);
+        const std::scoped_lock lock(mutex);
+        if (days) found[member.name] = *days;
+        return {};
+      });
+  return found;
 }
 
 Result<Findings> Inspect(const Config& config) {
@@ -73,6 +105,7 @@ Result<Findings> Inspect(const Config& config) {
   }
   auto account = std::async(std::launch::async, AskController, config, std::ref(findings.epoch));
   auto of_other_release = std::async(std::launch::async, MembersOfOtherRelease, config);
+  auto certificates = std::async(std::launch::async, AskCertificateDays, config);
   Members others = config.members;
   std::erase_if(others, [](const Member& member) { return member.role == net::Role::kNode; });
   SC_TRY(CheckAll(others, findings));
@@ -82,6 +115,7 @@ Result<Findings> Inspect(const Config& config) {
   findings.gateways = AskGateways(config, running);
   findings.health = account.get();
   findings.of_other_release = of_other_release.get();
+  findings.members_certificate_days = certificates.get();
 
   // The controller has just asked the nodes that it knows.
   std::set<std::string> known;

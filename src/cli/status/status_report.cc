@@ -18,13 +18,6 @@ using Json = nlohmann::ordered_json;
 
 constexpr std::size_t kNodesShown = 20;
 
-std::string Url(const Findings& findings, const Member& gateway, bool with_password) {
-  const std::string password =
-      with_password && findings.password ? ":" + cluster::EscapedForUrl(*findings.password) : "";
-  return std::format("postgresql://{}{}@{}/{}", cluster::kAdministrator, password,
-                     gateway.At(gateway.sql_port), cluster::kDatabase);
-}
-
 std::string Activity(const pb::Health& health) {
   std::vector<std::string> tasks(health.changes().begin(), health.changes().end());
   if (tasks.size() > kNamesShown) tasks = {Counted(tasks.size(), "change")};
@@ -143,6 +136,13 @@ Json HealthJson(const Result<pb::Health>& account) {
 }
 
 }  // namespace
+
+std::string Url(const Findings& findings, const Member& gateway, bool with_password) {
+  const std::string password =
+      with_password && findings.password ? ":" + cluster::EscapedForUrl(*findings.password) : "";
+  return std::format("postgresql://{}{}@{}/{}", cluster::kAdministrator, password,
+                     gateway.At(gateway.sql_port), cluster::kDatabase);
+}
 
 std::string StatusText(const Findings& findings, bool all_nodes) {
   const std::vector<Error> problems = Problems(findings);

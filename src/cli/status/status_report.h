@@ -12,4 +12,6 @@ std::string StatusText(const Findings& findings, bool all_nodes);
 
 std::string StatusJson(const Findings& findings);
 
+std::string Url(const Findings& findings, const cluster::Member& gateway, bool with_password);
+
 }  // namespace shellcube::cli

@@ -1,5 +1,8 @@
 #include "cluster/runtime/health_endpoint.h"
 
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
+#include <absl/strings/strip.h>
 #include <unistd.h>
 
 #include <asio.hpp>
@@ -83,6 +86,22 @@ Status CheckHealth(const Member& member, std::chrono::milliseconds timeout) {
   if (!response) return Fail(code::kUnavailable, "it does not answer");
   if (!response->ok) return Fail(code::kOverloaded, response->body);
   return {};
+}
+
+std::optional<std::chrono::days> CertificateDaysOf(const Member& member,
+                                                   std::chrono::milliseconds timeout) {
+  const auto response =
+      Fetch({.url = std::format("http://{}/metrics", member.At(member.metrics_port)),
+             .timeout = timeout});
+  if (!response) return std::nullopt;
+  for (std::string_view line : absl::StrSplit(response->body, '\n')) {
+    int days = 0;
+    if (absl::ConsumePrefix(&line, "shellcube_certificate_days_left ") &&
+        absl::SimpleAtoi(line, &days)) {
+      return std::chrono::days(days);
+    }
+  }
+  return std::nullopt;
 }
 
 }  // namespace shellcube::cluster

@@ -4,6 +4,7 @@
 #include <chrono>
 #include <cstdint>
 #include <functional>
+#include <optional>
 #include <string>
 
 #include "base/error.h"
@@ -19,5 +20,9 @@ Status ServeHealth(const std::string& host, std::uint16_t port,
 
 // Asks a member's /health. No answer is code::kUnavailable, and a bad one code::kOverloaded.
 Status CheckHealth(const Member& member, std::chrono::milliseconds timeout);
+
+// Asks a member's /metrics how long the certificate on its host lasts. Empty with no answer.
+std::optional<std::chrono::days> CertificateDaysOf(const Member& member,
+                                                   std::chrono::milliseconds timeout);
 
 }  // namespace shellcube::cluster
