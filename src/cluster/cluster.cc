@@ -121,7 +121,9 @@ class Cluster::Impl {
   const Config config;
   net::Network& network;
   const std::shared_ptr<Catalog> catalog;
-  Snapshots snapshots{*catalog, network};
+  Snapshots snapshots{
+      *catalog, network,
+      network.credentials().certificate == config.CredentialsFor(net::Role::kGateway).certificate};
   const std::shared_ptr<WitnessClient> witnesses = std::make_shared<WitnessClient>(config, network);
   const std::shared_ptr<ReaderQueue> readers = std::make_shared<ReaderQueue>(witnesses, snapshots);
   std::atomic<int> starved_changes = 0;

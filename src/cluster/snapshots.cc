@@ -10,8 +10,21 @@ namespace {
 
 // Longer keeps a dead process's files from clean-up. Shorter loses the pins of one that is paused.
 constexpr std::chrono::seconds kPinLifetime{20};
+constexpr const char* kGatewaySuffix = "/gateway";
 
 }  // namespace
+
+Result<std::vector<Pins>> ReadPins(Catalog& catalog) {
+  std::vector<Pins> all;
+  for (const Entry& entry : SC_TRY(catalog.List(kPinsPrefix))) {
+    pb::PinRecord record;
+    if (!record.ParseFromString(entry.value)) return Fail(code::kCorrupt, "a pin is damaged");
+    if (record.roots().empty()) continue;
+    all.push_back({.roots = {record.roots().begin(), record.roots().end()},
+                   .is_gateway = entry.key.ends_with(kGatewaySuffix)});
+  }
+  return all;
+}
 
 SnapshotPtr Snapshots::Pin(Held& held) {
   SnapshotPtr pin = held.pin.lock();
@@ -65,7 +78,8 @@ Status Snapshots::RecordPins() {
     lease_ = std::make_unique<Lease>(catalog_, SC_TRY(catalog_.Grant(kPinLifetime)), kPinLifetime);
   }
   recorded_ = "unknown";
-  SC_TRY(catalog_.Put(KeyUnder(kPinsPrefix, lease_->id()), record, lease_->id()));
+  const char* suffix = is_gateway_ ? kGatewaySuffix : "";
+  SC_TRY(catalog_.Put(KeyUnder(kPinsPrefix, lease_->id()) + suffix, record, lease_->id()));
   recorded_ = std::move(record);
   return {};
 }

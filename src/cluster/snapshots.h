@@ -7,6 +7,7 @@
 #include <mutex>
 #include <string>
 #include <utility>
+#include <vector>
 
 #include "base/error.h"
 #include "cluster/catalog/catalog.h"
@@ -16,10 +17,20 @@
 
 namespace shellcube::cluster {
 
+// What one process has told the catalog.
+struct Pins {
+  std::vector<pb::Root> roots;  // Oldest first.
+  // It takes up each new version, so it may be using any that is later than its last root.
+  bool is_gateway = false;
+};
+
+Result<std::vector<Pins>> ReadPins(Catalog& catalog);
+
 // Thread-safety: any thread. Only Find doesn't block.
 class Snapshots {
  public:
-  Snapshots(Catalog& catalog, net::Network& network) : catalog_(catalog), network_(network) {}
+  Snapshots(Catalog& catalog, net::Network& network, bool is_gateway)
+      : catalog_(catalog), network_(network), is_gateway_(is_gateway) {}
 
   SnapshotPtr Find(const pb::Root& root);  // Null unless it is in memory.
   Result<SnapshotPtr> Open(const pb::Root& root);
@@ -40,6 +51,7 @@ class Snapshots {
 
   Catalog& catalog_;
   net::Network& network_;
+  const bool is_gateway_;
 
   std::mutex mutex_;
   // By number and id. The two newest, and any that is pinned.

@@ -52,16 +52,18 @@ class Cleaning {
     const cluster::SnapshotPtr latest = SC_TRY(cluster_.Open(stored.root));
     if (!cluster::Sleep(stop, kPinGrace)) return false;
 
+    // A gateway that has lost the catalog may be using versions that its record doesn't list.
+    const bool are_pins_known = SC_TRY(pins_.AreRecordedUpTo(stored.root.version()));
     const Liveness liveness = survey_.liveness();
     Holdings kept;
     AddHoldings(latest->root, latest->state, kept);
     // Only older versions matter. A later version's files are the latest's, or above the horizon.
-    const auto pinned = SC_TRY(pins_.Read(stored.root.version(), liveness));
+    const auto pinned = SC_TRY(pins_.Read(*latest, liveness));
     for (const cluster::Snapshot& version : pinned) AddHoldings(version.root, version.state, kept);
     const pb::State retired = RetiredFiles(latest->state, pinned);
     survey_.SetRetired(retired);
     AddHoldings({}, retired, kept);
-    const bool complete = Clean(latest->state, kept, horizon, before, liveness);
+    const bool complete = are_pins_known && Clean(latest->state, kept, horizon, before, liveness);
 
     const std::uint64_t erasure = latest->state.erasure_version();
     if (erasure != erasure_) {

@@ -73,7 +73,7 @@ void ExportMetrics(const pb::Health& health, const pb::State& state) {
   Gauge("controller_leads", "1 if this controller is the elected one", health.leader());
   Gauge("catalog_up", "1 if the catalog answers", health.catalog_up());
   Gauge("epoch", "The latest epoch", health.epoch());
-  Gauge("under_replicated", "Shards with a file that has under three live copies",
+  Gauge("under_replicated", "Shards that under three live nodes have whole",
         health.under_replicated());
   Gauge("misplaced_bytes", "Bytes still to be copied to their homes", health.misplaced_bytes());
   Gauge("witnesses_down", "Witnesses that are down or catching up",
@@ -111,8 +111,9 @@ class Controller::Impl {
         [this](const pb::HealthRequest& request, std::shared_ptr<net::Call> call) {
           (request.fresh() ? fresh_health_ : health_).Add(std::move(call));
         });
-    Repeat("attending the catalog",
-           [this](const auto&) { return office_.Attend().transform([] { return false; }); });
+    Repeat("attending the catalog", [this](const auto&) {
+      return office_.Attend(ReachesEnough()).transform([] { return false; });
+    });
     Repeat("making room in the catalog",
            [this](const auto&) { return upkeep_.Run().transform([] { return false; }); });
     threads_.emplace_back([this](const std::stop_token& stop) { SendHeartbeats(stop); });
@@ -154,6 +155,15 @@ class Controller::Impl {
     });
   }
 
+  // To commit anything.
+  bool ReachesEnough() {
+    const Liveness liveness = survey_.liveness();
+    const View view = office_.view();
+    return std::ranges::count_if(view.snapshot->state.nodes(), [&](const pb::Node& node) {
+             return liveness[node.id()].alive;
+           }) >= cluster::kCopies;
+  }
+
   void SendHeartbeats(const std::stop_token& stop) {
     for (auto last = Clock::now(); !stop.stop_requested();
          cluster::Sleep(stop, kHeartbeatInterval)) {
@@ -188,7 +198,7 @@ class Controller::Impl {
     const View view = office_.view();
     bool has_read_pins = false;
     if (confirmed && view.catalog_up) {
-      const auto pinned = pins_.Read(view.snapshot->root.version(), survey_.liveness());
+      const auto pinned = pins_.Read(*view.snapshot, survey_.liveness());
       if (pinned) survey_.SetRetired(RetiredFiles(view.snapshot->state, *pinned));
       has_read_pins = pinned.has_value();
     }

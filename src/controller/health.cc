@@ -46,12 +46,20 @@ void ReportCopies(const pb::ShardKey& key, int fewest, pb::Health& health) {
   if (fewest == 0 && health.unavailable_size() < kMostListed) *health.add_unavailable() = key;
 }
 
+// A node answers for a shard only if it has every file.
+int WholeCopies(const pb::Shard& shard, const Liveness& liveness) {
+  return static_cast<int>(
+      std::ranges::count_if(cluster::CompleteHolders(shard), [&](std::uint32_t node) {
+        return std::ranges::all_of(shard.files(), [&](const pb::File& file) {
+          return liveness[node].MayServe(DigestOf(file));
+        });
+      }));
+}
+
 void ReportShard(const pb::State& state, const pb::Shard& shard, const Liveness& liveness,
                  pb::Health& health) {
   const std::uint64_t misplaced_before = health.misplaced_bytes();
-  int fewest = cluster::kCopies;
   for (const pb::File& file : shard.files()) {
-    fewest = std::min(fewest, LiveCopies(file, liveness));
     for (const std::uint32_t home : shard.homes()) {
       if (!std::ranges::contains(file.holders(), home) &&
           std::ranges::contains(state.ring(), home)) {
@@ -59,7 +67,7 @@ void ReportShard(const pb::State& state, const pb::Shard& shard, const Liveness&
       }
     }
   }
-  ReportCopies(shard.key(), fewest, health);
+  if (!shard.files().empty()) ReportCopies(shard.key(), WholeCopies(shard, liveness), health);
   if (IsHome(shard)) return;
   // A stand-in for an awaited home is where it should be.
   if (health.misplaced_bytes() > misplaced_before || !cluster::AwaitsHome(state, shard)) {

@@ -17,6 +17,8 @@ using cluster::Transaction;
 
 // How long repairs wait for a dead leader. It must outlast an election of the catalog's.
 constexpr auto kTermLifetime = 5s;
+constexpr auto kUnfitPatience = 10s;
+constexpr auto kStandAside = 3s;  // Several of the others' looks at the catalog.
 constexpr auto kWitnessPatience = 1s;
 constexpr auto kChangePatience = 3s;
 
@@ -29,7 +31,14 @@ Office::Office(cluster::Cluster& cluster, const cluster::Config& config, std::st
   view_.snapshot = std::make_shared<cluster::Snapshot>(std::move(unknown));
 }
 
-Status Office::Attend() {
+Status Office::Attend(bool reaches_enough) {
+  const auto now = std::chrono::steady_clock::now();
+  if (reaches_enough || !view().term) last_fit_ = now;
+  if (now - last_fit_ > kUnfitPatience) {
+    spdlog::warn("{} resigns, since it reaches too few nodes", name_);
+    lease_.reset();
+    next_bid_ = std::chrono::steady_clock::now() + kStandAside;
+  }
   if (Status read = ReadCatalog(); !read) {
     std::ignore = AskWitnesses();
     return read;
@@ -58,7 +67,7 @@ Status Office::ReadCatalog() {
   }
   lock.unlock();
 
-  if (leader.empty()) SC_TRY(Bid());
+  if (leader.empty() && std::chrono::steady_clock::now() >= next_bid_) SC_TRY(Bid());
   const pb::Root root = SC_TRY(cluster::RootIn(*outcome)).root;
   cluster_.witnesses().Learn(root);
   if (root.version() > 0) Observe(SC_TRY(cluster_.Open(root)));

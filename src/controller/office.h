@@ -1,6 +1,7 @@
 // A controller's view of the catalog, and its bid to lead.
 #pragma once
 
+#include <chrono>
 #include <cstdint>
 #include <memory>
 #include <mutex>
@@ -31,7 +32,8 @@ class Office {
   Office(cluster::Cluster& cluster, const cluster::Config& config, std::string name);
 
   // Reads the catalog, and takes the lead if nobody has it.
-  Status Attend();
+  // A leader that for long reaches too few nodes lets the others try.
+  Status Attend(bool reaches_enough);
   // Catches up with the witnesses, which needs no catalog.
   Status AskWitnesses();
   void Observe(const cluster::SnapshotPtr& snapshot);
@@ -48,6 +50,8 @@ class Office {
   cluster::Cluster& cluster_;
   const std::string name_;
   std::unique_ptr<cluster::Lease> lease_;
+  std::chrono::steady_clock::time_point last_fit_;  // When it last reached enough, or didn't lead.
+  std::chrono::steady_clock::time_point next_bid_;
 
   std::mutex mutex_;
   View view_;

@@ -17,7 +17,12 @@ class PinnedVersions {
   explicit PinnedVersions(cluster::Cluster& cluster) : cluster_(cluster) {}
 
   // Those below `latest` that the catalog lists now, oldest first. This pins none of them.
-  Result<std::vector<cluster::Snapshot>> Read(std::uint64_t latest, const Liveness& liveness);
+  // It fails if one can't be read and may still exist.
+  Result<std::vector<cluster::Snapshot>> Read(const cluster::Snapshot& latest,
+                                              const Liveness& liveness);
+
+  // Whether every gateway has recorded its pins since it took up `version`. Ask before Read.
+  Result<bool> AreRecordedUpTo(std::uint64_t version);
 
  private:
   cluster::Cluster& cluster_;

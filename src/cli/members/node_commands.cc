@@ -79,6 +79,16 @@ Status CheckMoved(Cluster& cluster, const std::vector<std::string>& names) {
   return {};
 }
 
+// Returns once no version in use needs the draining nodes.
+Status AwaitUnneeded(Cluster& cluster, const std::vector<std::string>& names) {
+  std::uint64_t version = 0;
+  SC_TRY(Persist([&]() -> Status {
+    version = SC_TRY(cluster::VersionWithout(cluster, names));
+    return {};
+  }));
+  return Persist([&] { return cluster::CheckUnpinnedBefore(cluster, version); });
+}
+
 Result<Members> PlanNewNodes(Config& config, NodeOptions options) {
   if (options.shape.disks == 0) {
     options.shape.disks = static_cast<int>(config.WithRole(net::Role::kNode).back().disks.size());
@@ -121,7 +131,9 @@ Status Add(Cluster& cluster, Config config, const NodeOptions& options) {
 
 Status Drain(Cluster& cluster, const Config& /*config*/, const NodeOptions& options) {
   SC_TRY(cluster::DrainNodes(cluster, options.names));
-  return options.no_wait ? Status() : Persist([&] { return CheckMoved(cluster, options.names); });
+  if (options.no_wait) return {};
+  SC_TRY(Persist([&] { return CheckMoved(cluster, options.names); }));
+  return AwaitUnneeded(cluster, options.names);
 }
 
 // A removed node's copies would escape the purge of withdrawn facts, so they must not stay.
@@ -152,6 +164,7 @@ Status Remove(Cluster& cluster, Config config, const NodeOptions& options) {
   SC_TRY(options.lost ? AbandonWitnesses(cluster, config, known)
                       : cluster::DrainNodes(cluster, known));
   for (const Member& node : nodes) {
+    SC_TRY(AwaitUnneeded(cluster, {node.name}));
     SC_TRY(Persist([&] { return cluster::RemoveNode(cluster, node.name); }));
     SC_TRY(Retire(config, node));
   }
