@@ -6,8 +6,7 @@
 
 **Cause.** The builder's own error code reached the load, which retries only passing errors.
 
-**Fix.** A builder's denial, I/O error or damaged data counts as passing, so the load tries again with second builders. `status`
-names a member whose certificate is unreadable.
+**Fix.** A builder's denial, I/O error or damaged data counts as passing, so the load tries again with second builders. `status` still doesn't notice the missing key.
 
 **Cost.** A fault of that kind on every builder is reported only after the retries.
 

@@ -1,11 +1,10 @@
 """A purge on nearly full disks ends, although a release's frozen copy shares the table's runs."""
 
 import random
-import shutil
-import subprocess
 
-from harness import Cluster, wait_until
+from harness import wait_until
 from own_network import run_scenario, run_script
+from small_disks import cluster_on_small_disks, leave_room
 
 SCHEMA = """table = "visits"
 entity = "pid bigint"
@@ -30,8 +29,7 @@ def purge(cluster, disks):
     cluster.run("retract", "--table", "visits", "--batch", "small")
     wait_until(lambda: cluster.status()["purged"])
     room = cluster.status()["nodes"][0]["disks"][0]["bytes"] // 5
-    for disk in disks:
-        (disk / "other").write_bytes(bytes(shutil.disk_usage(disk).free - room))
+    leave_room(disks, room)
     wait_until(lambda: all(n["disks"][0]["free_bytes"] <= room for n in cluster.status()["nodes"]))
     cluster.run("withdraw", "--table", "visits", *range(300))
     wait_until(lambda: cluster.status()["purged"], 300)
@@ -39,19 +37,8 @@ def purge(cluster, disks):
 
 
 def on_small_disks(folder):
-    cluster = Cluster(folder / "cluster")
-    try:
-        cluster.up("--nodes", 3, "--disks", 1)
-        disks = [disk for node in range(3) for disk in cluster.paths(f"node-{node}")]
-        cluster.down()
-        for disk in disks:
-            kept = shutil.copytree(disk, folder / "kept" / disk.parent.name)
-            subprocess.run(["mount", "-t", "tmpfs", "-o", "size=48m", "disk", disk], check=True)
-            shutil.copytree(kept, disk, dirs_exist_ok=True)
-        cluster.up()
+    with cluster_on_small_disks(folder, 48) as (cluster, disks):
         purge(cluster, disks)
-    finally:
-        cluster.down()
 
 
 def test_a_purge_ends_beside_a_frozen_copy(tmp_path):
