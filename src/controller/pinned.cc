@@ -4,7 +4,7 @@
 #include <map>
 #include <utility>
 
-#include "cluster/catalog/records.h"
+#include "cluster/placement/pinned_files.h"
 #include "cluster/snapshots.h"
 #include "cluster/transfer/ask_all.h"
 #include "cluster/witness/lineage.h"
@@ -54,9 +54,10 @@ Result<std::vector<cluster::Snapshot>> PinnedVersions::Read(const cluster::Snaps
   const std::lock_guard lock(mutex_);
   std::erase_if(known_, [&](const auto& known) { return pinned.erase(KeyOf(known.root)) == 0; });
   for (const auto& [key, root] : pinned) {
-    if (auto state = cluster::ReadState(cluster_.network(), root)) {
+    if (auto state = cluster::ReadPinnedState(cluster_.network(), latest.state, root)) {
       known_.push_back({.root = root, .state = *std::move(state)});
-    } else if (!IsGone(cluster_.network(), root.state(), latest.state, liveness)) {
+    } else if (!IsGone(cluster_.network(), cluster::StateFileOf(latest.state, root), latest.state,
+                       liveness)) {
       return std::unexpected(state.error());
     }  // Otherwise the pin came too late, and the version is gone.
   }

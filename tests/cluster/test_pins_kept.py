@@ -22,16 +22,17 @@ def rewrite_every_run(cluster):
     cluster.run("withdraw", "--table", "visits", *range(500))
 
 
-def test_a_removal_waits_for_a_transaction(make_cluster):
-    cluster = fill(make_cluster(nodes=6, disks=1))
+def test_a_transaction_outlasts_all_its_holders_and_then_their_heirs(make_cluster):
+    cluster = fill(make_cluster(nodes=3, disks=1))
     cluster.wait_until_healthy()
     with transaction(cluster) as session:
         rewrite_every_run(cluster)
-        removal = cluster.spawn("node remove", "node-0", "node-1", "node-2")
-        assert any("a session still reads" in line for line in removal.stderr)
-        assert session.execute(TOTALS).fetchall() == totals()
-    removal.communicate(timeout=120)
-    assert removal.returncode == 0
+        for first in (0, 3):
+            cluster.run("node add", "--count", 3)
+            cluster.run("node remove", *(f"node-{first + i}" for i in range(3)))
+            assert session.execute(TOTALS).fetchall() == totals()
+            cluster.status()
+            cluster.restart(*CONTROLLERS)  # The next leader must find the pinned state.
 
 
 def test_clean_up_waits_for_a_pinned_state_that_it_cannot_read(make_cluster):

@@ -15,6 +15,7 @@
 #include "cli/members/shape_options.h"
 #include "cli/quantities.h"
 #include "cluster/placement/membership.h"
+#include "cluster/placement/pinned_files.h"
 
 namespace shellcube::cli {
 namespace {
@@ -86,7 +87,7 @@ Status AwaitUnneeded(Cluster& cluster, const std::vector<std::string>& names) {
     version = SC_TRY(cluster::VersionWithout(cluster, names));
     return {};
   }));
-  return Persist([&] { return cluster::CheckUnpinnedBefore(cluster, version); });
+  return Persist([&] { return cluster::CheckPinnedFilesMoved(cluster, version); });
 }
 
 Result<Members> PlanNewNodes(Config& config, NodeOptions options) {

@@ -7,7 +7,6 @@
 #include "cluster/catalog/bootstrap.h"
 #include "cluster/catalog/change.h"
 #include "cluster/placement/placement.h"
-#include "cluster/snapshots.h"
 #include "cluster/transfer/ask_all.h"
 #include "cluster/transfer/files.h"
 
@@ -103,19 +102,6 @@ Result<std::uint64_t> VersionWithout(Cluster& cluster, std::span<const std::stri
     if (std::ranges::contains(names, node.name())) SC_TRY(CheckEmptied(latest->state, node));
   }
   return latest->root.version();
-}
-
-Status CheckUnpinnedBefore(Cluster& cluster, std::uint64_t version) {
-  for (const Pins& pins : SC_TRY(ReadPins(cluster.catalog()))) {
-    if (const pb::Root& oldest = pins.roots.front(); oldest.version() < version) {
-      return Fail(
-          code::kUnavailable,
-          std::format("{} still reads epoch {} from before the move{}",
-                      pins.is_gateway ? "a session" : "a command or a controller", oldest.epoch(),
-                      pins.is_gateway ? "; see 'shellcube query list'" : ""));
-    }
-  }
-  return {};
 }
 
 Status RemoveNode(Cluster& cluster, const std::string& name) {

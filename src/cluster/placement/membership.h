@@ -27,7 +27,4 @@ Status MarkDraining(pb::State& state, std::span<const std::string> names);
 // The latest version, if it has no use for these draining nodes. Until then, code::kUnavailable.
 Result<std::uint64_t> VersionWithout(Cluster& cluster, std::span<const std::string> names);
 
-// code::kUnavailable while an earlier version is in use, whose files may be on drained nodes alone.
-Status CheckUnpinnedBefore(Cluster& cluster, std::uint64_t version);
-
 }  // namespace shellcube::cluster
