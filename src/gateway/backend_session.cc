@@ -14,6 +14,7 @@
 
 #include "base/work.h"
 #include "cluster/catalog/shared.h"
+#include "gateway/history.h"
 
 namespace shellcube::gateway {
 namespace {
@@ -192,10 +193,18 @@ Result<Bytes> BackendSession::Answer(pb::BackendRequest& request, pb::BackendRep
       reply.mutable_pin()->set_access_serial(
           SC_TRY(cluster::Share(coordinator_.cluster(), request.sharing())));
       return Bytes();
-    case pb::BackendRequest::kDescribe:
-      *reply.mutable_describe() =
-          SC_TRY(coordinator_.Describe(request.describe().subject(), *this));
+    case pb::BackendRequest::kDescribe: {
+      const pb::DescribeRequest::Subject subject = request.describe().subject();
+      const ViewPtr view = SC_TRY(Pinned(request.describe().version(), {}));
+      if (subject == pb::DescribeRequest::BATCHES) {
+        *reply.mutable_describe() = DescribeBatches(view->state());
+      } else if (subject == pb::DescribeRequest::RELEASES) {
+        *reply.mutable_describe() = DescribeReleases(view->state());
+      } else {
+        *reply.mutable_describe() = SC_TRY(coordinator_.Describe(subject, *this));
+      }
       return Bytes();
+    }
     default:
       return Fail(code::kProtocol, "the coordinator doesn't know the request");
   }

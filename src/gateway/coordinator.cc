@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <format>
 
-#include "cluster/catalog/releases.h"
 #include "cluster/runtime/metrics.h"
 #include "cube/learned.h"
 #include "gateway/erased_rows.h"
@@ -22,20 +21,6 @@ constexpr std::chrono::microseconds kLongestPinDelay = 5ms;
 
 // Every epoch empties the cache, so a large gateway's memory is of more use to its queries.
 constexpr std::uint64_t kMaxCacheBytes = std::uint64_t{1} << 30;
-
-void DescribeBatches(const pb::State& state, pb::DescribeReply& reply) {
-  for (const pb::Table& table : cluster::LiveTables(state)) {
-    for (const pb::Batch& batch : table.batch_log()) {
-      pb::DescribeReply::Batch& row = *reply.add_batches();
-      row.set_table(table.schema().name());
-      row.set_name(batch.name());
-      row.set_epoch(batch.epoch());
-      row.set_rows(batch.rows());
-      row.set_committed_unix_ms(batch.committed_unix_s() * 1000);
-      row.set_retracted(batch.retracted_epoch() != 0);
-    }
-  }
-}
 
 }  // namespace
 
@@ -139,12 +124,7 @@ Result<pb::DescribeReply> Coordinator::Describe(pb::DescribeRequest::Subject sub
   Pin([slot](Result<ViewPtr> view) { slot->Fill(std::move(view)); });
   const ViewPtr view = SC_TRY(waiter.Take(*slot));
   if (subject == pb::DescribeRequest::NODES) DescribeNodes(view->state(), reply);
-  if (subject == pb::DescribeRequest::BATCHES) DescribeBatches(view->state(), reply);
   if (subject == pb::DescribeRequest::CUBOIDS) DescribeCuboids(view->state(), reply);
-  if (subject == pb::DescribeRequest::RELEASES) {
-    for (const auto& report : cluster::ReportReleases(view->state()))
-      *reply.add_releases() = report;
-  }
   return reply;
 }
 

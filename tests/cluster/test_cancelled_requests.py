@@ -5,6 +5,7 @@ import os
 import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import pytest
 
@@ -22,6 +23,8 @@ def paused_coordinator(cluster):
     """Its PostgreSQL goes on."""
     os.kill(cluster.pid("gateway-0"), signal.SIGSTOP)
     try:
+        threads = list(Path(f"/proc/{cluster.pid('gateway-0')}/task").glob("*/stat"))
+        wait_until(lambda: all(") T " in t.read_text() for t in threads if t.exists()))
         yield
     finally:
         os.kill(cluster.pid("gateway-0"), signal.SIGCONT)
@@ -53,6 +56,23 @@ def test_a_cancel_in_mid_request_keeps_the_transactions_epoch(facts):
         assert running.result() in ("57014", [(EACH,)])
         session.execute("ROLLBACK TO s")
         assert outcome(session, "FETCH c") == [(PEOPLE * EACH,)]
+
+
+def test_a_cancel_while_a_release_is_opened_keeps_the_transactions_epoch(facts):
+    facts.run("release create", "first")
+    with facts.connect() as session, facts.connect() as watcher, ThreadPoolExecutor() as pool:
+        session.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SAVEPOINT s")
+        # This takes the pin, so that the next statement's only request is for its release.
+        session.execute("SET shellcube.release = 'misspelt'")
+        assert isinstance(outcome(session, "SELECT shellcube.epoch()"), str)
+        session.execute("ROLLBACK TO s; SET shellcube.release = 'first'")
+        with paused_coordinator(facts):
+            running = pool.submit(outcome, session, "SELECT shellcube.epoch()")
+            await_request(watcher, session)
+            session.cancel_safe()
+            assert running.result() == "57014"
+        session.execute("ROLLBACK TO s; SET shellcube.release = 'first'")
+        assert outcome(session, "SELECT count(*) FROM visits") == [(PEOPLE * EACH,)]
 
 
 def test_a_statement_that_is_cancelled_as_it_is_given_its_pin_holds_up_no_purge(facts):

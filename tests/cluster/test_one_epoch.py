@@ -5,7 +5,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from twin_tables import add_twins, await_lock_wait
+from twin_tables import add_twins, await_lock_wait, outcome
 
 NUMBERS = itertools.count(10_000)
 SET_UP = """
@@ -69,7 +69,7 @@ def growth_during(cluster, sql):
         "CALL note(total(), later())",
         "EXECUTE noted(total(), later())",
         "INSERT INTO deferred VALUES (1)",
-        "INSERT INTO ruled SELECT count(*) FROM visits",
+        "INSERT INTO ruled VALUES (total())",
         "CREATE TEMP TABLE t AS SELECT 1::int8 n; ALTER TABLE t ALTER n TYPE int8 "
         "USING total() - later(); INSERT INTO seen TABLE t",
     ],
@@ -104,3 +104,28 @@ def test_a_cursor_over_a_function_reads_the_epoch_of_its_declare(facts):
             session.execute(f"DECLARE c{number} CURSOR FOR {sql}")
         load_one(facts)
         assert [session.execute(f"FETCH c{n}").fetchall() for n in range(len(queries))] == expected
+
+
+def test_batches_and_releases_are_those_of_the_transactions_epoch(facts):
+    sql = """SELECT count(*) - (SELECT sum(facts) FROM shellcube.batches),
+             (SELECT count(*) FROM shellcube.releases WHERE epoch > shellcube.epoch())
+             FROM visits"""
+    with facts.connect() as session:
+        session.execute("BEGIN ISOLATION LEVEL REPEATABLE READ")
+        assert session.execute(sql).fetchall() == [(0, 0)]
+        load_one(facts)
+        facts.run("release create", "later")
+        assert session.execute(sql).fetchall() == [(0, 0)]
+
+
+def test_an_imported_snapshot_reads_no_facts_of_another_epoch(facts):
+    begin = "BEGIN ISOLATION LEVEL REPEATABLE READ"
+    with facts.connect() as leader, facts.connect() as worker:
+        leader.execute(begin)
+        [(name, count)] = leader.execute("SELECT pg_export_snapshot(), total()")
+        load_one(facts)
+        worker.execute(f"{begin}; SET TRANSACTION SNAPSHOT '{name}'")
+        assert outcome(worker, "SELECT count(*) > 0 FROM plain.visits") == [(True,)]
+        assert outcome(worker, "SELECT total()") == "0A000"
+        worker.execute("ROLLBACK")
+        assert outcome(worker, "SELECT total()") == [(count + 1,)]

@@ -86,12 +86,13 @@ def test_a_grant_of_a_new_table_does_not_open_its_dropped_namesake(cluster):
         cluster.run("drop", "--table", "study")
         add_table(cluster, "study", "open")
         cluster.run("grant", "--user", "early", "--table", "study")
-        assert session.execute("SELECT batch FROM shellcube.batches").fetchall() == [("open",)]
+        assert session.execute("SELECT batch FROM shellcube.batches").fetchall() == []
         assert session.execute("TABLE shellcube.tables").fetchall() == []
         with pytest.raises(errors.UndefinedTable, match="created after this transaction"):
             session.execute("SELECT region FROM study")
         session.execute("ROLLBACK")
         assert session.execute("SELECT DISTINCT region FROM study").fetchall() == [("open",)]
+        assert session.execute("SELECT batch FROM shellcube.batches").fetchall() == [("open",)]
 
 
 def test_a_grant_of_a_dropped_table_does_not_open_its_new_namesake(cluster):

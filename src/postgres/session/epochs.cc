@@ -3,6 +3,7 @@
 #include <absl/base/no_destructor.h>
 
 #include "postgres/nodes.h"
+#include "postgres/settings.h"
 
 extern "C" {
 #include <catalog/pg_language.h>
@@ -21,6 +22,7 @@ struct Scope {
 // The innermost is last. They outlast a procedure's transactions, and a FATAL error leaves them.
 absl::NoDestructor<std::vector<Scope>> scopes;
 std::shared_ptr<Snapshot> transaction_snapshot;
+bool has_imported = false;
 
 constexpr std::int64_t kExpressionId = 0x5348454c4c435542;  // As a query's id.
 
@@ -60,6 +62,10 @@ void RunUtility(PlannedStmt* plan, const char* source, bool read_only,
   RunAndLeave([&] {
     next_utility(plan, source, read_only, context, parameters, environment, receiver, completion);
   });
+  if (IsA(plan->utilityStmt, VariableSetStmt)) {
+    const auto* set = castNode(VariableSetStmt, plan->utilityStmt);
+    has_imported |= set->kind == VAR_SET_MULTI && strcmp(set->name, "TRANSACTION SNAPSHOT") == 0;
+  }
 }
 
 // PostgreSQL would never inline a watched SQL function. No trigger is written in SQL.
@@ -107,6 +113,7 @@ void GiveExecutor(ParseState* parser, Query* query, JumbleState* jumble) {
 void EndTransaction(XactEvent event, void* /*argument*/) {
   if (event == XACT_EVENT_COMMIT || event == XACT_EVENT_ABORT || event == XACT_EVENT_PREPARE) {
     transaction_snapshot.reset();
+    has_imported = false;
   }
 }
 
@@ -159,6 +166,12 @@ void InEpochOfNew(const PlannedStmt& plan, absl::FunctionRef<void()> body) {
     return InEpochOf(*shared, body);
   EnterStatement();
   RunAndLeave(body);
+}
+
+void CheckOwnsItsSnapshot() {
+  if (!has_imported || *CurrentSettings().release != '\0') return;
+  Raise(ERRCODE_FEATURE_NOT_SUPPORTED, "an imported snapshot doesn't say which epoch to read",
+        "Have every session read one release, by SET shellcube.release, or use shellcube export.");
 }
 
 bool IsExpression(const PlannedStmt& plan) { return plan.queryId == kExpressionId; }

@@ -52,6 +52,7 @@ void ConfirmRights(Statement& statement, Snapshot::Clock::time_point since) {
 
 const Snapshot& Read(Statement& statement) {
   if (statement.has_read) return *statement.snapshot;
+  CheckOwnsItsSnapshot();
   const auto since = Snapshot::Clock::now();
   statement.snapshot->Pin();
   ConfirmRights(statement, since);

@@ -64,9 +64,9 @@ Vector<const FactTable*> VisibleTables() {
 }
 
 const pb::DescribeReply& Describe(pb::DescribeRequest::Subject subject) {
-  StatementSnapshot();  // It makes sure of the connection.
   auto& request = NewMessage<pb::BackendRequest>(NewArena());
   request.mutable_describe()->set_subject(subject);
+  request.mutable_describe()->set_version(StatementSnapshot().version());
   const pb::BackendReply& reply = *Call(request).message;
   RaiseAnyFailure(reply);
   return reply.describe();
@@ -171,8 +171,10 @@ void ListCuboids(const Listing& listing) {
 
 void ListBatches(const Listing& listing) {
   const pb::DescribeReply& described = Describe(pb::DescribeRequest::BATCHES);
-  Snapshot::Look();  // A name may have passed to another table since the last look.
-  const Vector<std::string_view> visible = VisibleNames();
+  Vector<std::string_view> visible;
+  for (const FactTable* table : VisibleTables()) {
+    if (!IsRestricted(*table)) visible.emplace_back(table->name());
+  }
   for (const auto& batch : described.batches()) {
     if (!std::ranges::contains(visible, batch.table())) continue;
     listing.Add({TextDatum(batch.table()), TextDatum(batch.name()), UInt64GetDatum(batch.epoch()),

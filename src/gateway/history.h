@@ -1,0 +1,11 @@
+// What the views of batches and releases show of one version.
+#pragma once
+
+#include "proto/gateway.pb.h"
+
+namespace shellcube::gateway {
+
+pb::DescribeReply DescribeBatches(const pb::State& state);
+pb::DescribeReply DescribeReleases(const pb::State& state);
+
+}  // namespace shellcube::gateway
