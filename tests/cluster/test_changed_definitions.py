@@ -71,17 +71,19 @@ def pausing_proxy(port, between):
 
 
 def test_an_exports_parts_read_one_definition_of_a_view(cluster, tmp_path):
+    # The first part may still hold the old view, so the new one hides it instead of replacing it.
     def define(label):
         with cluster.connect() as session:
             view = f"SELECT participant_id, cost, '{label}' AS label FROM visits"
-            session.execute(f"CREATE OR REPLACE VIEW labelled AS {view}")
+            session.execute(f"CREATE SCHEMA {label}er; CREATE VIEW {label}er.labelled AS {view}")
 
     define("old")
     port = urlsplit(cluster.url()).port
     with pausing_proxy(port, lambda: define("new")) as proxy:
         url = cluster.url().replace(f":{port}", f":{proxy}")
         options = ["--url", url, "--connections", 3, "--to", tmp_path / "out"]
-        in_pieces = os.environ | {"PGOPTIONS": "-c shellcube.piece_values=200"}
+        settings = "-c shellcube.piece_values=200 -c search_path=newer,older,public"
+        in_pieces = os.environ | {"PGOPTIONS": settings}
         cluster.run("export", "-c", "TABLE labelled", *options, env=in_pieces)
     assert pq.read_table(tmp_path / "out")["label"].to_pylist() == ["new"] * ROWS
 

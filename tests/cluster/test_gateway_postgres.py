@@ -9,7 +9,7 @@ import psycopg
 import pytest
 from psycopg import errors
 
-from analysts import add_analyst, add_table
+from analysts import add_analyst, add_table, audit_records
 from harness import children_of, has_ended, wait_until
 from small_table import SCHEMA
 
@@ -178,6 +178,7 @@ def test_a_session_that_fills_the_table_of_locks_is_ended(cluster, stranger, tak
         wait_until(lambda: has_ended(backend), 30)
         assert cluster.query("SELECT count(*) FROM visits") == [(2,)]
         assert modest.execute("SELECT pg_advisory_unlock(-1)").fetchall() == [(True,)]
+    assert "pg_lock_status" not in str(audit_records(cluster, "shellcube"))
 
 
 def test_relkind_may_be_compared_with_columns(cluster):
