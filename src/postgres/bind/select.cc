@@ -46,6 +46,9 @@ Binder::Scope& Binder::Select(const Query& query, Scope& outer, bool only_existe
   if (!IsKnownSubquery(rest) ||
       (has_limit && !takes_first && (!takes_steps() || limit <= 0 || offset < 0))) {
     Refuse("a subquery with LIMIT, grouping sets, a window or a set-returning call");
+  } else if (query.hasDistinctOn && query.hasTargetSRFs) {
+    // Whether PostgreSQL expands it before or after choosing depends on the sort keys.
+    Refuse("DISTINCT ON beside a set-returning call");
   } else if (!only_existence && HasEffects(query.targetList)) {
     Refuse("a subquery that calls a function for its effects");
   }

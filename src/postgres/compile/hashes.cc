@@ -44,14 +44,17 @@ struct Salted {
 
   // Appends a part of the text, and returns whether it is one of those.
   bool Add(Node* part) {
+    const Oid type = exprType(part);
+    if (ComparisonFamily(type) == INT8OID) return std::exchange(integer, part) == nullptr;
+    // concat() takes any type, and a cast to another may spell the value otherwise.
+    if (type != TEXTOID && type != VARCHAROID && !IsA(part, Const)) return false;
     part = WithoutRelabel(part);
     if (const std::optional<std::string_view> text = TextIn(part)) {
       appendBinaryStringInfo(salt[integer != nullptr ? 1 : 0], text->data(),
                              static_cast<int>(text->size()));
       return true;
     }
-    if (IsA(part, CoerceViaIO)) part = AsNode(castNode(CoerceViaIO, part)->arg);
-    if (ComparisonFamily(exprType(part)) == INT8OID) return std::exchange(integer, part) == nullptr;
+    if (IsA(part, CoerceViaIO)) return Add(AsNode(castNode(CoerceViaIO, part)->arg));
     skips_null = skips_null || ArgumentsOf(part, {F_CONCAT}) != NIL;
     const List* parts = ArgumentsOf(part, {F_TEXTCAT, F_CONCAT});
     return parts != NIL && std::ranges::all_of(Each(parts), [&](Node* each) { return Add(each); });

@@ -24,7 +24,10 @@ Node* SpreadOf(const Division& division) {
         ConstantLike(AsNode(makeNullConst(INT4OID, -1, InvalidOid)), Int32GetDatum(kExtraDigits));
     Node* root =
         Function(F_SQRT_NUMERIC, ListOf(Function(F_ROUND_NUMERIC_INT4, ListOf(value, digits))));
-    value = Function(F_ROUND_NUMERIC_INT4, ListOf(root, Function(F_SCALE, ListOf(value))));
+    CoalesceExpr* scale = makeNode(CoalesceExpr);  // NaN has none.
+    scale->coalescetype = INT4OID;
+    scale->args = ListOf(Function(F_SCALE, ListOf(value)), digits);
+    value = Function(F_ROUND_NUMERIC_INT4, ListOf(root, AsNode(scale)));
   }
   Node* zero = NumericConstant(0);
   return Choice(Conjunction(ListOf(Operator("=", division.dividend, zero),
@@ -59,7 +62,8 @@ std::optional<Division> AsDivision(Node* node) {
   Node* value = choice != nullptr ? AsNode(choice->defresult) : node;
   const auto* rounded = choice != nullptr ? As<FuncExpr>(value) : nullptr;
   if (rounded != nullptr && rounded->funcid == F_ROUND_NUMERIC_INT4) {
-    const auto* scale = As<FuncExpr>(Nth(rounded->args, 1));
+    const auto* digits = As<CoalesceExpr>(Nth(rounded->args, 1));
+    const auto* scale = digits != nullptr ? As<FuncExpr>(Nth(digits->args, 0)) : nullptr;
     if (scale != nullptr && scale->funcid == F_SCALE) value = Nth(scale->args, 0);
   }
   const OpExpr* quotient = BinaryOperation(value);

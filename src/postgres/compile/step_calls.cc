@@ -12,6 +12,7 @@ using Op = pb::Expr;
 void SetFrame(const Frame& frame, pb::Frame& message) {
   message.set_unit(frame.unit);
   message.set_exclusion(frame.exclusion);
+  message.set_is_of_dates(frame.is_of_dates);
   if (frame.start) message.set_start(frame.start->units);
   if (frame.end) message.set_end(frame.end->units);
   message.set_start_months(static_cast<std::int32_t>(frame.start.value_or(Frame::Offset()).months));
@@ -110,11 +111,14 @@ Term Steps::Moment(const Aggref& call, Statistic statistic, Term filter) {
     const auto sum = [&](Term term) { return AddCall(pb::Call::SUM, {term}, filter, true); };
     return over(terms_.Apply(Op::SUBTRACT, {sum(y), over(times(sum(x), xy), comoment(x, x))}), n);
   }
-  if (statistic == kCorrelation)
-    return over(xy, Root(terms_, times(comoment(x, x), comoment(y, y))));
-  if (statistic == kRSquared) {
-    return terms_.If(terms_.Both(is_zero(comoment(y, y)), terms_.Not(is_zero(comoment(x, x)))),
-                     terms_.Double(1), over(times(xy, xy), times(comoment(x, x), comoment(y, y))));
+  if (statistic == kCorrelation || statistic == kRSquared) {
+    // Each is tested by itself, since zero times NaN is not zero.
+    const Term null = terms_.Constant(std::nullopt, true);
+    const Term both = times(comoment(x, x), comoment(y, y));
+    const bool is_root = statistic == kCorrelation;
+    return terms_.If(is_zero(comoment(x, x)), null,
+                     terms_.If(is_zero(comoment(y, y)), is_root ? null : terms_.Double(1),
+                               is_root ? over(xy, Root(terms_, both)) : over(times(xy, xy), both)));
   }
   const bool is_sample =
       statistic == kVariance || statistic == kDeviation || statistic == kCovariance;

@@ -76,6 +76,12 @@ List* ColumnsRead(Oid table, Index index, List* expressions) {
   const auto is_read = [&](int attribute) {
     return bms_is_member(attribute - FirstLowInvalidHeapAttributeNumber, read);
   };
+  if (is_read(SelfItemPointerAttributeNumber) || is_read(MinTransactionIdAttributeNumber) ||
+      is_read(MaxTransactionIdAttributeNumber) || is_read(MinCommandIdAttributeNumber) ||
+      is_read(MaxCommandIdAttributeNumber)) {
+    Raise(ERRCODE_FEATURE_NOT_SUPPORTED,
+          "facts have no ctid, xmin, xmax, cmin or cmax: number them with row_number()");
+  }
   Relation relation = table_open(table, NoLock);
   List* columns = NIL;
   for (int i = 0; i < RelationGetNumberOfAttributes(relation); ++i) {

@@ -169,7 +169,10 @@ const Var* ColumnSortedBy(Node* key, SortGroupClause& clause, bool may_tie) {
   const auto* call = As<FuncExpr>(key);
   const auto* operation = As<OpExpr>(key);
   const List* args = call != nullptr ? call->args : (operation != nullptr ? operation->args : NIL);
-  if (args == NIL || contain_var_clause(AsNode(list_copy_tail(args, 1)))) return nullptr;
+  if (args == NIL) return nullptr;
+  for (Node* other : Each(list_copy_tail(args, 1))) {
+    if (!IsFreeOfRows(other) || contain_volatile_functions(other)) return nullptr;
+  }
   switch (call != nullptr ? call->funcid : operation->opfuncid) {
     case F_INT4UM:
     case F_INT8UM:

@@ -66,6 +66,9 @@ Node* StepLowering::AddFunction(const WindowFunc& call, Step& window) {
   Node* like = AsNode(Shallow(&call));
   if (call.winfnoid >= FirstGenbkiObjectId)
     return Refuse(psprintf("the window function %s()", get_func_name(call.winfnoid)), like);
+  // PostgreSQL begins the tiles at the first row whose argument isn't NULL.
+  if (call.winfnoid == F_NTILE && DependsOnFacts(Nth(call.args, 0)))
+    return Refuse("ntile() of a number that varies", like);
   const auto of = [&](Node* value) {
     WindowFunc* other = Shallow(&call);
     other->args = lcons(value, list_copy_head(list_copy_tail(call.args, 1), 1));
@@ -154,6 +157,8 @@ Frame StepLowering::FrameOf(const WindowSpec& window) {
   const auto has = [&](int options) { return (window.clause->frameOptions & options) != 0; };
   if (has(FRAMEOPTION_ROWS)) frame.unit = pb::Frame::ROWS;
   if (has(FRAMEOPTION_GROUPS)) frame.unit = pb::Frame::GROUPS;
+  frame.is_of_dates = frame.unit == pb::Frame::RANGE && !window.order.empty() &&
+                      ComparisonFamily(exprType(window.order.front().value)) == DATEOID;
   if (has(FRAMEOPTION_EXCLUDE_CURRENT_ROW)) frame.exclusion = pb::Frame::CURRENT_ROW;
   if (has(FRAMEOPTION_EXCLUDE_GROUP)) frame.exclusion = pb::Frame::GROUP;
   if (has(FRAMEOPTION_EXCLUDE_TIES)) frame.exclusion = pb::Frame::TIES;

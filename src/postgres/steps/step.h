@@ -23,6 +23,7 @@ struct Frame {
   pb::Frame::Exclusion exclusion = pb::Frame::NO_OTHERS;
   std::optional<Offset> start;
   std::optional<Offset> end;
+  bool is_of_dates = false;  // It is a RANGE, and its key is a date.
 };
 
 struct Step {

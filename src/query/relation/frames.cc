@@ -12,14 +12,16 @@ using pb::Frame;
 struct Offset {
   std::int64_t value;
   std::int64_t months;
+  bool is_of_dates;
 };
 
 // The value that lies `offset` after `value` in the key's order.
 Int128 Shifted(std::int64_t value, Offset offset, bool descending, bool is_double) {
   const std::int64_t sign = descending ? -1 : 1;
+  if (offset.is_of_dates && !IsDate(value)) return value;  // It is infinite.
   if (!is_double && offset.months != 0) {
     const std::int64_t months = sign * offset.months;
-    // An infinite date stays as it is, and a date that leaves the calendar passes all the others.
+    // A date that leaves the calendar passes all the others.
     if (IsDate(value))
       value = AddMonths(value, months).value_or(months < 0 ? kFirstDate - 1 : kLastDate + 1);
   }
@@ -62,8 +64,8 @@ Indexes EdgesOf(const Frame& frame, bool is_end, const Partitions& partitions, c
   if (!(is_end ? frame.has_end() : frame.has_start())) {
     return Take(is_end ? partitions.ranges.ends : partitions.ranges.begins, partition_of);
   }
-  const Offset offset = is_end ? Offset{frame.end(), frame.end_months()}
-                               : Offset{frame.start(), frame.start_months()};
+  const Offset offset = is_end ? Offset{frame.end(), frame.end_months(), frame.is_of_dates()}
+                               : Offset{frame.start(), frame.start_months(), frame.is_of_dates()};
   if (offset.value == 0 && offset.months == 0 && frame.unit() != Frame::ROWS) {
     return Take(is_end ? partitions.peers.ends : partitions.peers.begins, peers_of);
   }

@@ -1,0 +1,66 @@
+"""At the edges of PostgreSQL's rules, a fact table answers as an ordinary table does."""
+
+import pytest
+
+from twin_tables import add_twins, alike, outcome
+
+NAN_AT_2 = "CASE days WHEN 2 THEN 'NaN' ELSE days::float8 END"
+OPEN_DATE = "CASE WHEN days < 2 THEN 'infinity' ELSE date '2026-01-10' + days END"
+LATEST = "(SELECT * FROM visits ORDER BY id, days / 3 DESC, days DESC) s"
+
+
+def still(reason, sql):
+    return pytest.param(sql, marks=pytest.mark.xfail(strict=True, reason=reason))
+
+
+def nested(form, depth):
+    expression = "days"
+    for level in range(depth):
+        expression = form.format(expression, level)
+    return f"SELECT sum({expression}) FROM visits"
+
+
+STATEMENTS = {
+    "a series beside DISTINCT ON": """SELECT n, count(*) FROM (SELECT DISTINCT ON (id) id,
+        generate_series(1, 3) n FROM visits ORDER BY id, days) s GROUP BY 1 ORDER BY 1""",
+    "a top by a correlated scale": """SELECT days, round(avg(12.4 - days * 0.05),
+        (SELECT CASE WHEN v.days = 4 THEN 1 ELSE 0 END)) FROM visits v
+        GROUP BY days ORDER BY 2 DESC LIMIT 1""",
+    "a cast from text in a hash": """SELECT count(*), sum(id) FROM visits
+        WHERE md5(concat(('00' || id)::bigint, 'salt')) < '8'""",
+    "a cast to oid in a hash": "SELECT count(*) FROM visits WHERE md5(concat((-days)::oid)) < '8'",
+    "a correlation with NaN": f"""SELECT count(r), count(q) FROM (SELECT corr({NAN_AT_2}, id) r,
+        regr_r2({NAN_AT_2}, id) q FROM visits GROUP BY id) p""",
+    "tiles that begin with NULL": """SELECT count(t) FROM (SELECT ntile(nullif(days, 0))
+        OVER (PARTITION BY id ORDER BY days) t FROM visits) x""",
+    "a frame of infinite dates": f"""SELECT sum(n) FROM (SELECT count(*) OVER (PARTITION BY id
+        ORDER BY {OPEN_DATE} RANGE BETWEEN interval '1 day' FOLLOWING
+        AND interval '30 days' FOLLOWING) n FROM visits) x""",
+    "elements of two arrays": still(
+        "each element is found by a sort of its own",
+        """SELECT count(*) FROM (SELECT tied[1] a, other[1] b, tied[2] c
+           FROM (SELECT array_agg(days ORDER BY days / 2) tied,
+                        array_agg(days ORDER BY days DESC) other
+                 FROM visits GROUP BY id) p GROUP BY 1, 2, 3) g WHERE a = c AND b >= 0""",
+    ),
+    "the first of a sorted subquery": still(
+        "the subquery's order is dropped",
+        f"SELECT sum(days) FROM (SELECT DISTINCT ON (id) days FROM {LATEST}) f",
+    ),
+    "nested LEAST": still("each level triples the term", nested("least({}, days + {} * 1)", 10)),
+}
+
+
+@pytest.fixture(scope="module")
+def facts(make_module_cluster):
+    return add_twins(make_module_cluster(nodes=3, disks=1))
+
+
+@pytest.mark.parametrize("sql", STATEMENTS.values(), ids=STATEMENTS)
+def test_the_answer_is_postgresqls(facts, sql):
+    assert isinstance(alike(facts, lambda session: outcome(session, sql)), list)
+
+
+def test_facts_have_no_ctid(facts):
+    with facts.connect() as session:
+        assert outcome(session, "SELECT count(DISTINCT ctid) FROM visits") == "0A000"
