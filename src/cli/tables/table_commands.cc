@@ -35,13 +35,13 @@ auto OnTable(Status (*work)(const load::Session&, const std::string&)) {
   };
 }
 
-// Only the operator knows whether they left those tables' studies, or every study.
+// Those who left every table are barred already. Only the operator knows about the others.
 Status ConsiderWithdrawn(const load::Session& session, const pb::TableSchema& schema, bool bar) {
   const TableId table{SC_TRY(session.FindTable(schema.name())).id()};
   const std::vector<std::int64_t> keys = SC_TRY(load::WithdrawnElsewhere(session, table));
   if (keys.empty()) return {};
   if (bar) {
-    SC_TRY(load::Withdraw(session, table, keys));
+    SC_TRY(load::Withdraw(session, table, keys, load::Leaving::kThisTable));
     std::println("withdrew {}, as other tables have", Counted(keys.size(), "id"));
   } else {
     std::println(stderr,
@@ -69,7 +69,7 @@ Status Create(const load::Session& session, const pb::TableSchema& schema, bool 
 ClusterAction DeclareCreate(CLI::App& app) {
   auto bar = std::make_shared<bool>();
   app.add_flag("--bar-withdrawn", *bar,
-               "Withdraw whoever is withdrawn from other tables with the same entity");
+               "Also bar those who left only some tables with the same entity");
   return OnSchema([bar](const auto& session, const auto& schema) {
     return Create(session, schema, *bar);
   })(app);

@@ -21,12 +21,12 @@ namespace {
 struct Erasure {
   pb::RowDrop drop;
   std::vector<pb::Shard> additions;  // To the list of the withdrawn. They are stored.
-  std::vector<std::int64_t> barred;  // The keys in those.
+  std::vector<std::int64_t> barred;  // The keys that were not on it.
   // The same entities in each frozen copy of the table, which may number text ids otherwise.
   std::map<TableId, pb::RowDrop> frozen_drops;
   Erased outcome;
 
-  [[nodiscard]] bool IsDone() const { return additions.empty() && drop.batches().empty(); }
+  [[nodiscard]] bool IsDone() const { return barred.empty() && drop.batches().empty(); }
 };
 
 using Planner = std::function<Result<Erasure>(const pb::State&, const pb::Table&, cluster::Files&,
@@ -60,19 +60,23 @@ Result<pb::RowDrop> DropOf(std::span<const std::int64_t> keys, const pb::Table& 
   return drop;
 }
 
-Result<Erasure> PlanWithdrawal(std::span<const std::int64_t> keys, const pb::State& state,
-                               const pb::Table& table, cluster::Files& files,
-                               std::uint64_t change) {
-  const pb::Shard& list = SoleShard(table, pb::SHARD_KIND_WITHDRAWN);
-  auto withdrawn = SC_TRY(FetchWithdrawn(files, list));
+Result<Erasure> PlanWithdrawal(std::span<const std::int64_t> keys, Leaving leaving,
+                               const pb::State& state, const pb::Table& table,
+                               cluster::Files& files, std::uint64_t change) {
+  WithdrawnList list = SC_TRY(FetchList(files, table));
   std::vector<std::int64_t> barred;
-  std::ranges::copy_if(keys, std::back_inserter(barred),
-                       [&](std::int64_t key) { return withdrawn.insert(key).second; });
+  std::vector<std::int64_t> listed;  // Also those who had left this table, and now leave all.
+  for (const std::int64_t key : keys) {
+    const bool is_new = list.all.insert(key).second;
+    const bool is_wider =
+        leaving == Leaving::kEveryTable && list.from_every_table.insert(key).second;
+    if (is_new) barred.push_back(key);
+    if (is_new || is_wider) listed.push_back(key);
+  }
   Erasure erasure{.outcome = {.entities = barred.size()}};
+  if (!listed.empty())
+    erasure.additions.push_back(SC_TRY(StoreWithdrawn(files, change, table, listed, leaving)));
   if (barred.empty()) return erasure;
-  pb::DictionaryDelta delta;
-  delta.add_columns()->mutable_values()->Assign(barred.begin(), barred.end());
-  erasure.additions.push_back(SC_TRY(StoreDeltas(files, change, list, delta)));
   absl::flat_hash_set<std::int64_t> unknown(barred.begin(), barred.end());
   erasure.drop = SC_TRY(DropOf(barred, table, files, unknown));
   for (const pb::Table& frozen : state.tables()) {
@@ -137,7 +141,14 @@ Result<Erased> TryErase(const Session& session, const cluster::ChangeOptions& op
   cluster::Files files(session.cluster.network(), base.nodes());
   Erasure erasure = SC_TRY(plan(base, locked, files, change->id()));
   if (erasure.IsDone()) {
-    SC_TRY(session.cluster.Publish(change->base()->root));
+    if (erasure.additions.empty()) {
+      SC_TRY(session.cluster.Publish(change->base()->root));
+    } else {
+      SC_TRY(change->Commit([&](pb::State& state) -> Result<cluster::Effect> {
+        cluster::AppendFiles(*SC_TRY(TableIn(state, options.table)), erasure.additions);
+        return cluster::Effect::kNewLayout;
+      }));
+    }
     return Erased{.epoch = Epoch{base.epoch()}, .is_repeat = true};
   }
 
@@ -186,8 +197,9 @@ Result<std::int64_t> KeyOf(const pb::ColumnSchema& entity, std::string_view id) 
               "Correct the list. Nobody has been withdrawn.");
 }
 
-Result<Erased> Withdraw(const Session& session, TableId table, std::span<const std::int64_t> keys) {
-  return Erase(session, "withdrawal", table, std::bind_front(PlanWithdrawal, keys));
+Result<Erased> Withdraw(const Session& session, TableId table, std::span<const std::int64_t> keys,
+                        Leaving leaving) {
+  return Erase(session, "withdrawal", table, std::bind_front(PlanWithdrawal, keys, leaving));
 }
 
 Result<Erased> Retract(const Session& session, TableId table, const std::string& batch) {
@@ -227,8 +239,8 @@ Result<bool> EraseInAdvance(cluster::Files& files, std::uint64_t change, Epoch e
                             std::span<const std::int64_t> keys,
                             std::span<const std::uint32_t> batches, TableId table,
                             pb::State& state) {
-  const Erasure withdrawal =
-      SC_TRY(PlanWithdrawal(keys, state, *SC_TRY(TableIn(state, table)), files, change));
+  const Erasure withdrawal = SC_TRY(PlanWithdrawal(keys, Leaving::kEveryTable, state,
+                                                   *SC_TRY(TableIn(state, table)), files, change));
   SC_TRY(Apply(withdrawal, std::nullopt, epoch, table, state));
   Erasure retraction;
   retraction.drop.mutable_batches()->Assign(batches.begin(), batches.end());
@@ -240,18 +252,8 @@ Result<std::vector<std::int64_t>> WithdrawnElsewhere(const Session& session, Tab
   const cluster::SnapshotPtr latest = SC_TRY(session.Reach());
   const pb::Table& own = *SC_TRY(TableIn(latest->state, table));
   cluster::Files files(session.cluster.network(), latest->state.nodes());
-  absl::flat_hash_set<std::int64_t> keys;
-  for (const pb::Table& other : cluster::LiveTables(latest->state)) {
-    if (!IsSameEntity(own.schema().entity(), other.schema().entity())) continue;
-    keys.merge(SC_TRY(FetchWithdrawn(files, SoleShard(other, pb::SHARD_KIND_WITHDRAWN))));
-  }
-  for (const pb::ErasureRecord& dropped : latest->state.dropped_tables()) {
-    if (!IsSameEntity(own.schema().entity(), dropped.entity())) continue;
-    keys.insert(dropped.withdrawn().begin(), dropped.withdrawn().end());
-  }
-  for (const std::int64_t key :
-       SC_TRY(FetchWithdrawn(files, SoleShard(own, pb::SHARD_KIND_WITHDRAWN))))
-    keys.erase(key);
+  auto keys = SC_TRY(DepartedFrom(files, latest->state, own.schema().entity())).from_some_table;
+  for (const std::int64_t key : SC_TRY(FetchList(files, own)).all) keys.erase(key);
   return std::vector(keys.begin(), keys.end());
 }
 
@@ -260,10 +262,18 @@ pb::ErasureRecord RecordOf(const pb::Table& table, const pb::DictionaryDelta& wi
   record.set_table(table.schema().name());
   *record.mutable_entity() = table.schema().entity();
   if (!table.batch_log().empty()) *record.mutable_first_batch() = table.batch_log(0);
+  std::map<std::int64_t, bool> is_confined;
   for (const pb::ColumnDelta& column : withdrawn.columns()) {
-    record.mutable_withdrawn()->MergeFrom(column.values());
+    if (column.id() == std::to_underlying(Leaving::kBeforeCreation)) continue;
+    for (const std::int64_t key : column.values()) {
+      is_confined.try_emplace(key, true).first->second &=
+          column.id() == std::to_underlying(Leaving::kThisTable);
+    }
   }
-  std::ranges::sort(*record.mutable_withdrawn());
+  for (const auto& [key, confined] : is_confined) {
+    record.add_withdrawn(key);
+    if (confined) record.add_confined(key);
+  }
   for (const pb::Batch& batch : table.batch_log()) {
     if (batch.retracted_epoch() != 0) *record.add_retracted() = batch;
   }

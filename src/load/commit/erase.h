@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "cluster/transfer/deltas.h"
+#include "load/commit/withdrawn_lists.h"
 #include "load/session.h"
 
 namespace shellcube::load {
@@ -36,7 +37,8 @@ Result<std::int64_t> KeyOf(const pb::ColumnSchema& entity, std::string_view id);
 // It reaches every release. It also bars the entities from later batches, whether or not they have
 // facts yet.
 // Requires: the table has an entity.
-Result<Erased> Withdraw(const Session& session, TableId table, std::span<const std::int64_t> keys);
+Result<Erased> Withdraw(const Session& session, TableId table, std::span<const std::int64_t> keys,
+                        Leaving leaving = Leaving::kEveryTable);
 
 // The batch's name stays taken, and releases keep its facts.
 Result<Erased> Retract(const Session& session, TableId table, const std::string& batch);
@@ -59,7 +61,8 @@ Result<bool> EraseInAdvance(cluster::Files& files, std::uint64_t change, Epoch e
 // but not from this one.
 Result<std::vector<std::int64_t>> WithdrawnElsewhere(const Session& session, TableId table);
 
-// `withdrawn` is the table's list, joined.
+// `withdrawn` is the table's list, joined. Those who left before its creation are left out, since
+// the tables that they left record them.
 pb::ErasureRecord RecordOf(const pb::Table& table, const pb::DictionaryDelta& withdrawn);
 
 }  // namespace shellcube::load

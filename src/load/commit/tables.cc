@@ -53,6 +53,41 @@ bool Supersedes(const pb::ErasureRecord& later, const pb::ErasureRecord& earlier
          std::ranges::includes(later.withdrawn(), earlier.withdrawn());
 }
 
+// In the table's own commit, so that no load and no withdrawal comes in between.
+Status AddBarringWithdrawn(const Session& session, std::uint64_t change, pb::State& state,
+                           const pb::TableSchema& schema) {
+  cluster::Files files(session.cluster.network(), state.nodes());
+  const auto departed = SC_TRY(DepartedFrom(files, state, schema.entity())).from_every_table;
+  pb::Table& table = cluster::AddTable(state, schema);
+  if (departed.empty()) return {};
+  const std::vector keys(departed.begin(), departed.end());
+  const pb::Shard list =
+      SC_TRY(StoreWithdrawn(files, change, table, keys, Leaving::kBeforeCreation));
+  cluster::AppendFiles(table, {&list, 1});
+  return {};
+}
+
+Result<bool> TryCreate(const Session& session, const pb::TableSchema& schema) {
+  const auto change = SC_TRY(cluster::Change::Begin(
+      session.cluster,
+      session.Options("creation of table " + schema.name(), {}, pb::TABLE_LOCK_NONE)));
+  bool is_new = false;
+  SC_TRY(change->Commit([&](pb::State& state) -> Result<Effect> {
+    const pb::Table* existing = cluster::FindTable(state, schema.name());
+    is_new = existing == nullptr;
+    if (is_new) {
+      SC_TRY(AddBarringWithdrawn(session, change->id(), state, schema));
+      return Effect::kNewLayout;
+    }
+    if (schema::PrintSchema(existing->schema()) == schema::PrintSchema(schema))
+      return Effect::kNone;
+    return Fail(code::kDuplicate,
+                std::format("table '{}' already exists, with another schema", schema.name()),
+                "Add columns with `shellcube alter`, or choose another name.");
+  }));
+  return is_new;
+}
+
 Result<Epoch> TryDrop(const Session& session, TableId id) {
   const auto change = SC_TRY(
       cluster::Change::Begin(session.cluster, session.Options("drop", id, pb::TABLE_LOCK_REWRITE)));
@@ -82,23 +117,7 @@ Result<Epoch> TryDrop(const Session& session, TableId id) {
 
 Result<bool> CreateTable(const Session& session, const pb::TableSchema& schema) {
   SC_TRY(session.Reach());
-  bool is_new = false;
-  const auto options =
-      session.Options("creation of table " + schema.name(), {}, pb::TABLE_LOCK_NONE);
-  SC_TRY(Commit(session, options, [&](pb::State& state) -> Result<Effect> {
-    const pb::Table* existing = cluster::FindTable(state, schema.name());
-    is_new = existing == nullptr;
-    if (is_new) {
-      cluster::AddTable(state, schema);
-      return Effect::kNewLayout;
-    }
-    if (schema::PrintSchema(existing->schema()) == schema::PrintSchema(schema))
-      return Effect::kNone;
-    return Fail(code::kDuplicate,
-                std::format("table '{}' already exists, with another schema", schema.name()),
-                "Add columns with `shellcube alter`, or choose another name.");
-  }));
-  return is_new;
+  return session.Persist<bool>([&] { return TryCreate(session, schema); });
 }
 
 Result<std::vector<std::string>> AlterTable(const Session& session, const pb::TableSchema& wanted) {

@@ -5,6 +5,7 @@
 
 namespace shellcube::load {
 
+// It bars whoever has withdrawn from every table about the same people.
 // False if the table was already there with the same schema.
 Result<bool> CreateTable(const Session& session, const pb::TableSchema& schema);
 

@@ -1,0 +1,58 @@
+#include "load/commit/withdrawn_lists.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "load/commit/erase.h"
+
+namespace shellcube::load {
+
+WithdrawnList::WithdrawnList(const pb::DictionaryDelta& joined) {
+  for (const pb::ColumnDelta& column : joined.columns()) {
+    all.insert(column.values().begin(), column.values().end());
+    if (column.id() != std::to_underlying(Leaving::kThisTable))
+      from_every_table.insert(column.values().begin(), column.values().end());
+  }
+}
+
+Result<WithdrawnList> FetchList(cluster::Files& files, const pb::Table& table) {
+  return WithdrawnList(
+      SC_TRY(FetchDeltas(files, cluster::SoleShard(table, pb::SHARD_KIND_WITHDRAWN))));
+}
+
+Result<pb::Shard> StoreWithdrawn(cluster::Files& files, std::uint64_t change,
+                                 const pb::Table& table, std::span<const std::int64_t> keys,
+                                 Leaving leaving) {
+  pb::DictionaryDelta delta;
+  pb::ColumnDelta& column = *delta.add_columns();
+  column.set_id(std::to_underlying(leaving));
+  column.mutable_values()->Assign(keys.begin(), keys.end());
+  return StoreDeltas(files, change, cluster::SoleShard(table, pb::SHARD_KIND_WITHDRAWN), delta);
+}
+
+Result<Departed> DepartedFrom(cluster::Files& files, const pb::State& state,
+                              const pb::ColumnSchema& entity) {
+  Departed departed;
+  for (const pb::ErasureRecord& dropped : state.dropped_tables()) {
+    if (!IsSameEntity(entity, dropped.entity())) continue;
+    for (const std::int64_t key : dropped.withdrawn()) {
+      departed.from_some_table.insert(key);
+      if (!std::ranges::binary_search(dropped.confined(), key))
+        departed.from_every_table.insert(key);
+    }
+  }
+  std::optional<absl::flat_hash_set<std::int64_t>> on_every_list;
+  for (const pb::Table& table : cluster::LiveTables(state)) {
+    if (!IsSameEntity(entity, table.schema().entity())) continue;
+    WithdrawnList list = SC_TRY(FetchList(files, table));
+    if (!on_every_list) on_every_list = list.all;
+    absl::erase_if(*on_every_list, [&](std::int64_t key) { return !list.all.contains(key); });
+    departed.from_some_table.merge(list.all);
+    departed.from_every_table.merge(list.from_every_table);
+  }
+  absl::erase_if(departed.from_every_table,
+                 [&](std::int64_t key) { return on_every_list && !on_every_list->contains(key); });
+  return departed;
+}
+
+}  // namespace shellcube::load

@@ -1,0 +1,47 @@
+// Why each participant is on a table's list of the withdrawn, and whom a new table must bar.
+#pragma once
+
+#include <absl/container/flat_hash_set.h>
+
+#include <cstdint>
+#include <span>
+#include <vector>
+
+#include "cluster/transfer/files.h"
+#include "proto/dictionary.pb.h"
+
+namespace shellcube::load {
+
+// Stored as the id of the list's column that has the key. A key may be in two.
+enum class Leaving : std::uint8_t {
+  kEveryTable = 0,  // Releases up to 0.3.0 wrote this for `--only` too.
+  kThisTable = 1,
+  kBeforeCreation = 2,  // Copied from the tables that were there when this one was created.
+};
+
+struct WithdrawnList {
+  absl::flat_hash_set<std::int64_t> all;
+  absl::flat_hash_set<std::int64_t> from_every_table;
+
+  explicit WithdrawnList(const pb::DictionaryDelta& joined);
+};
+
+Result<WithdrawnList> FetchList(cluster::Files& files, const pb::Table& table);
+
+// Gives the table's shard with only the new files.
+Result<pb::Shard> StoreWithdrawn(cluster::Files& files, std::uint64_t change,
+                                 const pb::Table& table, std::span<const std::int64_t> keys,
+                                 Leaving leaving);
+
+struct Departed {
+  absl::flat_hash_set<std::int64_t> from_some_table;
+  // Withdrawn without `--only`, and on the list of every present table. For the lists of earlier
+  // releases, the second test is the only evidence.
+  absl::flat_hash_set<std::int64_t> from_every_table;
+};
+
+// Of the tables about the same people, dropped ones too.
+Result<Departed> DepartedFrom(cluster::Files& files, const pb::State& state,
+                              const pb::ColumnSchema& entity);
+
+}  // namespace shellcube::load
