@@ -122,7 +122,6 @@ def nodes_with_the_state_first(cluster):
         cluster.resume(*nodes)
 
 
-@pytest.mark.xfail(strict=True, reason="`recover` does not yet take up the spare copy")
 def test_a_recovery_undoes_no_change_of_rights_and_passes_on_no_grant(make_cluster):
     cluster = make_cluster(nodes=5, disks=1)
     add_table(cluster, "study")

@@ -101,6 +101,7 @@ std::vector<pb::Node> NodesOf(const Config& config) {
 pb::State FirstState(std::span<const pb::Node> nodes) {
   pb::State state;
   state.set_version(1);
+  state.mutable_access()->set_settled(true);
   std::vector<std::uint32_t> ids;
   for (const pb::Node& node : nodes) {
     *state.add_nodes() = node;

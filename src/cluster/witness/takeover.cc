@@ -13,6 +13,7 @@
 #include "cluster/catalog/bootstrap.h"
 #include "cluster/catalog/change.h"
 #include "cluster/catalog/records.h"
+#include "cluster/catalog/spare_access.h"
 #include "cluster/placement/membership.h"
 #include "cluster/placement/placement.h"
 #include "cluster/witness/bystanders.h"
@@ -195,6 +196,7 @@ Result<pb::Root> TakeOver(Cluster& cluster, const TakeoverPlan& plan,
   state.set_epoch(plan.last_epoch + kTakeoverLeap);
   state.set_lineage(RandomId());
   state.clear_earlier_lineages();
+  if (!plan.is_confirmed) Unsettle(state);
 
   pb::WitnessRequest order;
   order.set_takeover(true);
