@@ -8,7 +8,7 @@
 #include "cli/await_gateways.h"
 #include "cli/tables/load_options.h"
 #include "cli/tables/table_session.h"
-#include "cluster/catalog/shared.h"
+#include "cluster/catalog/users.h"
 #include "load/commit/erase.h"
 #include "load/commit/padded_ids.h"
 #include "load/id_list.h"
@@ -71,39 +71,39 @@ struct Target {
   std::string name;
 };
 
-// The named table, and then the others that are about the same people.
-Result<std::vector<Target>> TargetsOf(const load::Session& session, const pb::Table& named,
-                                      bool only) {
-  std::vector<Target> targets = {{TableId{named.id()}, named.schema().name()}};
-  const pb::ColumnSchema& entity = named.schema().entity();
+// Adds the tables about the same people that `targets` lacks.
+Status AddSiblings(const load::Session& session, const pb::ColumnSchema& entity,
+                   std::vector<Target>& targets) {
   const cluster::SnapshotPtr latest = SC_TRY(session.Reach());
   for (const pb::Table& other : cluster::LiveTables(latest->state)) {
-    const pb::ColumnSchema& theirs = other.schema().entity();
-    if (other.id() == named.id() || theirs.name() != entity.name()) continue;
-    if (!only && load::IsSameEntity(entity, theirs)) {
+    if (load::IsSameEntity(entity, other.schema().entity()) &&
+        !std::ranges::contains(targets, TableId{other.id()}, &Target::id)) {
       targets.push_back({TableId{other.id()}, other.schema().name()});
-    } else {
-      std::println(stderr, "note: table {} also has a {}{}, and is left as it is",
-                   other.schema().name(), entity.name(), only ? "" : " of another type");
     }
   }
-  return targets;
+  return {};
 }
 
-// The gateways do the same by themselves, but may all be down.
-Status WithdrawFromShared(const load::Session& session) {
-  cluster::Cluster& cluster = session.cluster;
-  const cluster::SnapshotPtr latest = SC_TRY(cluster.Published());
-  std::vector<std::string> subjects;
-  const pb::Access access = SC_TRY(cluster::ReadUsers(cluster.catalog(), latest->state));
-  for (const pb::Shared& shared : access.shared()) {
-    if (shared.query().empty()) subjects.push_back(cluster::SharedSubject(shared));
+void TellOfOthers(const pb::State& state, const pb::Table& named, bool only) {
+  const pb::ColumnSchema& entity = named.schema().entity();
+  for (const pb::Table& other : cluster::LiveTables(state)) {
+    const pb::ColumnSchema& theirs = other.schema().entity();
+    if (other.id() == named.id() || theirs.name() != entity.name()) continue;
+    if (!only && load::IsSameEntity(entity, theirs)) continue;
+    std::println(stderr, "note: table {} also has a {}{}, and is left as it is",
+                 other.schema().name(), entity.name(), only ? "" : " of another type");
   }
-  if (subjects.empty()) return {};
-  cluster::Withdrawn withdrawn;
-  SC_TRY(withdrawn.Update(cluster.network(), latest->state));
-  SC_TRY(cluster::ForgetWithdrawn(cluster.catalog(), latest->state, withdrawn));
-  return AwaitUsers(session.config, cluster, subjects, Rights::kTaken);
+}
+
+// The withdrawal's own commits have deleted the rows.
+Status AwaitShared(const load::Session& session, const pb::ColumnSchema& entity) {
+  const cluster::SnapshotPtr latest = SC_TRY(cluster::PublishedWithAccess(session.cluster));
+  std::vector<std::string> subjects;
+  for (const pb::Shared& shared : latest->state.access().shared()) {
+    if (std::ranges::contains(shared.columns(), entity.name(), &pb::Shared::Column::name))
+      subjects.push_back(cluster::SharedSubject(shared));
+  }
+  return subjects.empty() ? Status() : AwaitGateways(session.config, session.cluster, subjects);
 }
 
 Status Withdraw(const load::Session& session, const Options& options) {
@@ -114,7 +114,9 @@ Status Withdraw(const load::Session& session, const Options& options) {
                 "Remove facts from it with `shellcube retract`.");
   }
   std::vector<std::string> ids = SC_TRY(IdsIn(options, schema));
-  const std::vector<Target> targets = SC_TRY(TargetsOf(session, table, options.only));
+  std::vector<Target> targets = {{TableId{table.id()}, schema.name()}};
+  if (!options.only) SC_TRY(AddSiblings(session, schema.entity(), targets));
+  TellOfOthers(SC_TRY(session.Reach())->state, table, options.only);
   if (schema.entity().type() == pb::TYPE_TEXT) {
     const auto tables =
         targets | std::views::transform(&Target::id) | std::ranges::to<std::vector>();
@@ -125,17 +127,21 @@ Status Withdraw(const load::Session& session, const Options& options) {
 
   absl::flat_hash_map<std::int64_t, std::size_t> tables_without;
   bool is_news = false;
-  for (const Target& target : targets) {
+  const auto leaving = options.only ? load::Leaving::kThisTable : load::Leaving::kEveryTable;
+  for (std::size_t index = 0; index < targets.size(); ++index) {
+    const Target target = targets[index];
     const auto erased =
-        SC_TRY(load::Withdraw(session, target.id, keys).transform_error([&](Error error) {
+        SC_TRY(load::Withdraw(session, target.id, keys, leaving).transform_error([&](Error error) {
           error.cause = std::format("cannot withdraw from {}: {}", target.name, error.cause);
           return error;
         }));
-    const std::string from = &target == &targets.front() ? "" : " from " + target.name;
+    const std::string from = index == 0 ? "" : " from " + target.name;
     Report(erased, "withdrew " + Counted(erased.entities, "id") + from,
            "all were already withdrawn" + from);
     is_news |= !erased.is_repeat;
     for (const std::int64_t key : erased.strangers) ++tables_without[key];
+    // A table that is created before the last of these commits may not have barred them.
+    if (!options.only) SC_TRY(AddSiblings(session, schema.entity(), targets));
   }
   const auto is_unknown = [&](std::int64_t key) { return tables_without[key] == targets.size(); };
   if (const auto unknown = std::ranges::find_if(keys, is_unknown); unknown != keys.end()) {
@@ -144,7 +150,7 @@ Status Withdraw(const load::Session& session, const Options& options) {
                  load::Excerpt(ids[unknown - keys.begin()]));
   }
   if (is_news) TellOfPurge();
-  return WithdrawFromShared(session);
+  return AwaitShared(session, schema.entity());
 }
 
 Status Retract(const load::Session& session, const Options& options) {

@@ -17,13 +17,4 @@ Result<bool> ForgetWithdrawn(pb::State& state, const Withdrawn& withdrawn);
 // Commits that, for everybody on the state's lists. `withdrawn` keeps the lists between calls.
 Status ForgetWithdrawn(Cluster& cluster, Withdrawn& withdrawn);
 
-// For `withdraw`, whose own commit has deleted the rows.
-inline Result<pb::Access> ReadUsers(Catalog& /*catalog*/, const pb::State& state) {
-  return state.access();
-}
-inline Status ForgetWithdrawn(Catalog& /*catalog*/, const pb::State& /*state*/,
-                              const Withdrawn& /*withdrawn*/) {
-  return {};
-}
-
 }  // namespace shellcube::cluster

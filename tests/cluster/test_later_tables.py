@@ -1,0 +1,72 @@
+"""Somebody who has withdrawn from everything is barred from the tables that come later."""
+
+import pytest
+
+from harness import free_port, wait_until
+
+
+@pytest.fixture(scope="module")
+def cluster(make_module_cluster):
+    return make_module_cluster(nodes=3, disks=1)
+
+
+def create(cluster, table, entity):
+    """Returns the warnings."""
+    path = cluster.folder / "later.toml"
+    path.write_text(f'table = "{table}"\nentity = "{entity}"\n[dimensions]\nsex = ["sex text"]')
+    return cluster.run("create", path).stderr
+
+
+def file_of(cluster, entity, *ids):
+    path = cluster.folder / f"{'-'.join(map(str, ids))}.csv"
+    path.write_text(f"{entity.split()[0]},sex\n" + "".join(f"{one},F\n" for one in ids))
+    return path
+
+
+def accepted(cluster, table, entity, *ids):
+    cluster.load(table, "all", "--skip-withdrawn", file_of(cluster, entity, *ids))
+    return sorted(int(row[0]) for row in cluster.query(f"SELECT {entity.split()[0]} FROM {table}"))
+
+
+@pytest.mark.parametrize("entity", ["number bigint", "code text"])
+def test_a_later_table_bars_those_who_left_everything(cluster, entity):
+    first, second, third = (f"{entity.split()[0]}_{n}" for n in range(3))
+    create(cluster, first, entity)
+    cluster.run("withdraw", "--table", first, 1)
+    cluster.run("withdraw", "--table", first, "--only", 2, 3)
+    assert "already withdrawn" in cluster.run("withdraw", "--table", first, 3).stdout
+
+    assert "would accept 1 id" in create(cluster, second, entity)
+    facts = file_of(cluster, entity, 1)
+    assert "has been withdrawn" in cluster.refusal("load", "--table", second, "--batch", "a", facts)
+    assert accepted(cluster, second, entity, 1, 2, 3, 4) == [2, 4]
+
+    for table in first, second:
+        cluster.run("drop", "--table", table)
+    create(cluster, third, entity)
+    assert accepted(cluster, third, entity, 1, 2, 3, 4) == [2, 4]
+    create(cluster, f"other_{third}", f"other_{entity}")
+    assert accepted(cluster, f"other_{third}", f"other_{entity}", 1, 3) == [1, 3]
+
+
+def test_a_withdrawal_reaches_a_table_that_is_made_while_it_waits(cluster):
+    entity = "patient bigint"
+    create(cluster, "visits", entity)
+
+    def start(name, *arguments):
+        command = cluster.spawn(name, "--table", "visits", *arguments)
+        wait_until(lambda: any(one.startswith(name) for one in cluster.status()["changes"]))
+        return command
+
+    night = "--batch", "night", "--part"
+    listen = "--listen", f"127.0.0.1:{free_port()}"
+    load = start("load", *night, "1/2", file_of(cluster, entity, 7), *listen)
+    withdrawal = start("withdraw", 7)
+    create(cluster, "labs", entity)
+    cluster.load("labs", "first", file_of(cluster, entity, 7, 8))
+    cluster.run("load", "--table", "visits", *night, "2/2", file_of(cluster, entity, 9))
+    for command in load, withdrawal:
+        errors = command.communicate(timeout=120)[1]
+        assert command.returncode == 0, errors
+    assert cluster.query("SELECT patient FROM labs") == [(8,)]
+    assert cluster.query("SELECT patient FROM visits") == [(9,)]
