@@ -22,11 +22,10 @@ def table(shared_cluster, tmp_path):
     return table
 
 
-@pytest.fixture(autouse=True)
-def no_other_tables(shared_cluster):
-    """A withdrawal would reach them too."""
-    for (name,) in shared_cluster.query("SELECT table_name FROM shellcube.tables"):
-        shared_cluster.run("drop", "--table", name)
+@pytest.fixture
+def shared_cluster(cluster):
+    """Each test has its own, since a withdrawal reaches other tables, and later ones."""
+    return cluster
 
 
 def epoch_of(table):

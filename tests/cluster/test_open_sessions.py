@@ -88,7 +88,7 @@ def test_status_names_the_session_that_holds_up_a_purge(cluster, name, opening):
         holder.execute(opening.format(name))
         harmless.execute(f"BEGIN; TABLE {name}")
         assert cluster.status()["holding_up_purge"] == []
-        cluster.run("withdraw", "--table", name, 1)
+        cluster.run("withdraw", "--table", name, "--only", 1)
         holders_id = f"gateway-1/{holder.info.backend_pid}"
         named = wait_until(lambda: cluster.status()["holding_up_purge"])
         assert [one["id"] for one in named] == [holders_id]
