@@ -124,8 +124,8 @@ def nodes_with_the_state_first(cluster):
 
 def test_a_recovery_undoes_no_change_of_rights_and_passes_on_no_grant(make_cluster):
     cluster = make_cluster(nodes=5, disks=1)
-    add_table(cluster, "study")
-    add_table(cluster, "taken")
+    for table in "study", "taken":  # With no facts, since three nodes will lose their disks.
+        cluster.create(SCHEMA.replace("visits", table))
     ana, gone = add_analyst(cluster, "ana", "taken"), add_analyst(cluster, "gone")
     cluster.run("grant", "--user", "ana", "--table", "study", "--columns", "region")
     cluster.run("group add", "cardio", "ana")
