@@ -126,7 +126,7 @@ def test_once_purged_no_node_or_catalog_member_has_the_shared_rows(cluster, ana)
     share(ana, "rare", "VALUES (1, 'ZQRAREDIAGNOSIS'), (2, 'common')")
     ana.execute("ALTER TABLE rare RENAME column1 TO participant_id")
     ana.execute("SELECT shellcube.share('rare', 'team')")
-    cluster.run("withdraw", "--table", "visits", 1)
+    cluster.run("withdraw", "--table", "visits", "--only", 1)
     wait_until(lambda: cluster.status()["purged"], timeout=120)
     report = cluster.status()
     names = [member["name"] for member in report["nodes"] + report["catalog"]]
