@@ -4,6 +4,7 @@
 #include <format>
 #include <limits>
 #include <map>
+#include <optional>
 #include <print>
 #include <ranges>
 #include <set>
@@ -12,6 +13,7 @@
 #include "base/parallel.h"
 #include "cli/backup/backup_folder.h"
 #include "cli/backup/later_erasures.h"
+#include "cli/backup/lineage.h"
 #include "cli/command.h"
 #include "cli/connection.h"
 #include "cluster/catalog/users.h"
@@ -26,26 +28,33 @@ struct BackupOptions {
   std::size_t keep = std::numeric_limits<std::size_t>::max();
 };
 
-// Epochs of two clusters would overwrite each other.
-Status CheckOwner(const BackupFolder& folder, const cluster::Config& config) {
-  const std::vector<std::uint64_t> epochs = SC_TRY(folder.Epochs());
-  for (const std::uint64_t epoch : epochs) {
-    const auto backup = folder.ReadManifest(epoch);
-    if (!backup) continue;
-    if (backup->cluster() == config.id) break;
-    return Fail(code::kInvalid, "the folder holds another cluster's backups", "Use a new folder.");
-  }
-  return {};
+std::unexpected<Error> GoneBack(const pb::Backup& last, std::uint64_t epoch) {
+  return Fail(
+      code::kInvalid,
+      std::format("the folder has epoch {}, but the cluster has gone back to {}", last.epoch(),
+                  epoch < last.epoch() ? std::to_string(epoch) : "before that backup"),
+      "Keep that folder for what the cluster has lost, and use a new one.");
 }
 
-// A restore takes the highest epoch for the last word on withdrawals and grants.
-Status CheckIsLatest(const BackupFolder& folder, std::uint64_t epoch) {
-  const std::vector<std::uint64_t> epochs = SC_TRY(folder.Epochs());
-  if (epochs.empty() || epochs.back() <= epoch) return {};
-  return Fail(code::kInvalid,
-              std::format("the folder has epoch {}, but the cluster has gone back to {}",
-                          epochs.back(), epoch),
-              "Keep that folder for what the cluster has lost, and use a new one.");
+// A restore takes the folder's last backup for the last word on withdrawals and grants, so each
+// must come of the one before. Gives that one, if there is any.
+Result<std::optional<pb::Backup>> ReadLast(const BackupFolder& folder,
+                                           const cluster::Config& config, const pb::State& state) {
+  const auto manifests = SC_TRY(folder.Manifests());
+  if (manifests.empty()) return std::nullopt;
+  Result<pb::Backup> last = folder.ReadManifest(manifests.back());
+  if (!last) {
+    return Fail(last.error().sqlstate,
+                "the folder's last backup may not be this cluster's, since " + last.error().cause,
+                "Use a new folder, or see \"A damaged folder\" in docs/backup.md.");
+  }
+  if (last->cluster() != config.id) {
+    return Fail(code::kInvalid, "the folder holds another cluster's backups", "Use a new folder.");
+  }
+  if (last->epoch() > state.epoch() || (last->has_lineage() && !Descends(state, *last))) {
+    return GoneBack(*last, state.epoch());
+  }
+  return *std::move(last);
 }
 
 // Takes the files' holders out of `backup`, and returns each distinct file with them.
@@ -63,25 +72,36 @@ std::vector<pb::File> DetachFiles(pb::Backup& backup) {
   return files | std::views::values | std::ranges::to<std::vector>();
 }
 
+// A frozen copy is always purged after the commit that withdraws, and a table may be.
+bool AwaitsPurge(const pb::Backup& backup, const pb::Table& table) {
+  return std::ranges::any_of(backup.tables(), [&](const pb::Table& one) {
+    return (one.id() == table.id() || one.origin() == table.id()) &&
+           !one.erasing().rows().entities().empty();
+  });
+}
+
 // Names the first backup that holds facts which have since been withdrawn, for each table.
 Status WarnOfWithdrawn(const BackupFolder& folder, const pb::Backup& latest) {
   std::set<std::string> named;
-  for (const std::uint64_t epoch : SC_TRY(folder.Epochs())) {
-    const auto earlier = folder.ReadManifest(epoch);
-    if (!earlier) continue;
-    auto erasures = LaterErasures::After(folder, *earlier);
-    if (!erasures || !erasures->Add(latest)) continue;
-    for (const auto& [index, table] : std::views::enumerate(earlier->tables())) {
-      const bool holds_withdrawn = !erasures->withdrawn(static_cast<int>(index)).empty() ||
-                                   !table.erasing().rows().entities().empty();
+  for (const BackupFolder::Manifest manifest : SC_TRY(folder.Manifests())) {
+    const pb::Backup earlier = SC_TRY(folder.ReadManifest(manifest));
+    auto erasures = LaterErasures::After(folder, earlier);
+    if (!erasures) {
+      std::println(stderr, "warning: the backup of epoch {} may hold withdrawn facts, since {}",
+                   manifest.epoch, erasures.error().cause);
+      continue;
+    }
+    SC_TRY(erasures->Add(latest));
+    for (const auto& [index, table] : std::views::enumerate(earlier.tables())) {
       if (table.origin() != 0) continue;
+      const bool holds_withdrawn =
+          !erasures->of(static_cast<int>(index)).Withdrawn().empty() || AwaitsPurge(earlier, table);
       if (!holds_withdrawn || !named.insert(table.schema().name()).second) continue;
       std::println(
           stderr,
           "warning: the backup of epoch {} predates a withdrawal from {}, or its purge. A restore "
-          "repeats "
-          "the withdrawal, but the folder holds the facts until --keep deletes that epoch.",
-          epoch, table.schema().name());
+          "repeats the withdrawal, but the folder holds the facts until --keep deletes that epoch.",
+          manifest.epoch, table.schema().name());
     }
   }
   return {};
@@ -90,16 +110,15 @@ Status WarnOfWithdrawn(const BackupFolder& folder, const pb::Backup& latest) {
 Status Backup(const cluster::Config& config, cluster::Cluster& cluster,
               const BackupOptions& options) {
   const auto folder = SC_TRY(BackupFolder::Open(options.folder, BackupFolder::Access::kWrite));
-  SC_TRY(CheckOwner(folder, config));
   const std::time_t began = std::time(nullptr);
   const cluster::SnapshotPtr pinned = SC_TRY(cluster::PublishedWithAccess(cluster));
-
-  SC_TRY(CheckIsLatest(folder, pinned->state.epoch()));
+  const std::optional<pb::Backup> last = SC_TRY(ReadLast(folder, config, pinned->state));
 
   pb::Backup backup;
   backup.set_cluster(config.id);
   backup.set_taken_unix_s(began);
   backup.set_epoch(pinned->state.epoch());
+  SetLineage(backup, pinned->state);
   *backup.mutable_tables() = pinned->state.tables();
   *backup.mutable_releases() = pinned->state.releases();
   *backup.mutable_dropped_tables() = pinned->state.dropped_tables();
@@ -118,10 +137,13 @@ Status Backup(const cluster::Config& config, cluster::Cluster& cluster,
     copied_bytes += file.bytes();
     return folder.Write(file, SC_TRY(files.Get(file)).view);
   }));
+  if (last && !last->has_lineage() && !SC_TRY(Covers(folder, backup, *last))) {
+    return GoneBack(*last, backup.epoch());
+  }
   SC_TRY(folder.WriteManifest(backup));
   std::println("backed up epoch {}: copied {} of {} files, {} bytes", backup.epoch(),
                copied_files.load(), wanted.size(), copied_bytes.load());
-  SC_TRY(folder.Prune(options.keep));
+  SC_TRY(folder.Prune(config.id, options.keep));
   return WarnOfWithdrawn(folder, backup);
 }
 

@@ -1,11 +1,14 @@
 #include "cli/backup/backup_folder.h"
 
 #include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
+#include <absl/strings/strip.h>
 #include <fcntl.h>
 #include <sys/file.h>
 
 #include <algorithm>
 #include <format>
+#include <ranges>
 #include <set>
 
 #include "base/file_digest.h"
@@ -17,9 +20,11 @@
 namespace shellcube::cli {
 namespace {
 
-constexpr std::string_view kMagic = "SCBACK01";
-// With a pending erasure or a release, which a reader that knows only the first would ignore.
-constexpr std::string_view kSecondMagic = "SCBACK02";
+constexpr std::string_view kKind = "SCBACK";
+// Earlier formats only lack fields. Their readers would skip those, such as a policy, so they are
+// never written.
+constexpr std::uint32_t kFormat = 3;
+constexpr std::size_t kFormatDigits = 2;
 constexpr std::size_t kDigestDigits = 32;
 constexpr std::string_view kEpochs = "epochs";
 constexpr std::string_view kFiles = "files";
@@ -33,20 +38,31 @@ std::unexpected<Error> Damaged(const std::filesystem::path& path) {
 
 std::string EncodeManifest(const pb::Backup& backup) {
   const std::string body = backup.SerializeAsString();
-  const bool needs_second =
-      std::ranges::any_of(backup.tables(), &pb::Table::has_erasing) || !backup.releases().empty();
-  return std::format("{}{}{}", needs_second ? kSecondMagic : kMagic, DigestOf(body).Hex(), body);
+  return std::format("{}{:02}{}{}", kKind, kFormat, DigestOf(body).Hex(), body);
 }
 
-Result<pb::Backup> DecodeManifest(std::string_view bytes) {
-  const std::string_view body = bytes.substr(std::min(bytes.size(), kMagic.size() + kDigestDigits));
+Result<pb::Backup> DecodeManifest(std::string_view bytes, const std::filesystem::path& path) {
+  std::uint32_t format = 0;
+  if (!absl::ConsumePrefix(&bytes, kKind) || bytes.size() < kFormatDigits + kDigestDigits ||
+      !absl::SimpleAtoi(bytes.substr(0, kFormatDigits), &format)) {
+    return Damaged(path);
+  }
+  if (format > kFormat) {
+    return Fail(code::kUnsupported, std::format("{} has format {}", path.string(), format),
+                "Use the version of Shellcube that wrote it, or a later one.");
+  }
+  const std::string_view body = bytes.substr(kFormatDigits + kDigestDigits);
   pb::Backup backup;
-  if (!(bytes.starts_with(kMagic) || bytes.starts_with(kSecondMagic)) ||
-      bytes.substr(kMagic.size(), kDigestDigits) != DigestOf(body).Hex() ||
+  if (bytes.substr(kFormatDigits, kDigestDigits) != DigestOf(body).Hex() ||
       !backup.ParseFromString(body)) {
-    return Fail(code::kCorrupt, "not a backup's manifest");
+    return Damaged(path);
   }
   return backup;
+}
+
+std::string NameOf(BackupFolder::Manifest manifest) {
+  return manifest.suffix == 0 ? std::to_string(manifest.epoch)
+                              : std::format("{}.v{}", manifest.epoch, manifest.suffix);
 }
 
 }  // namespace
@@ -63,8 +79,8 @@ Result<BackupFolder> BackupFolder::Open(std::filesystem::path path, Access acces
                 "Name the folder that 'shellcube backup --to' wrote.");
   }
   Descriptor held = SC_TRY(std::move(lock));
-  if (flock(held.get(), LOCK_NB | (access == Access::kWrite ? LOCK_EX : LOCK_SH)) != 0 &&
-      errno == EWOULDBLOCK) {
+  if (flock(held.get(), LOCK_NB | (access == Access::kWrite ? LOCK_EX : LOCK_SH)) != 0) {
+    if (errno != EWOULDBLOCK) return FailFromErrno("lock", path / kEpochs);
     return Fail(code::kConflict,
                 std::format("another backup or restore is using {}", path.string()),
                 "Wait for it to finish.");
@@ -72,31 +88,43 @@ Result<BackupFolder> BackupFolder::Open(std::filesystem::path path, Access acces
   return BackupFolder(std::move(path), std::move(held));
 }
 
-std::filesystem::path BackupFolder::PathOf(std::uint64_t epoch) const {
-  return path_ / kEpochs / std::to_string(epoch);
+std::filesystem::path BackupFolder::PathOf(Manifest manifest) const {
+  return path_ / kEpochs / NameOf(manifest);
 }
 
 std::filesystem::path BackupFolder::PathOf(const pb::File& file) const {
   return path_ / kFiles / DigestOf(file).Hex();
 }
 
-Result<std::vector<std::uint64_t>> BackupFolder::Epochs() const {
-  std::vector<std::uint64_t> epochs;
+Result<std::vector<BackupFolder::Manifest>> BackupFolder::Manifests() const {
+  std::vector<Manifest> manifests;
   for (const auto& entry : SC_TRY(Disk().List(path_ / kEpochs))) {
-    if (std::uint64_t epoch = 0; absl::SimpleAtoi(entry.name, &epoch)) epochs.push_back(epoch);
+    const std::pair<std::string_view, std::string_view> parts =
+        absl::StrSplit(entry.name, absl::MaxSplits(".v", 1));
+    Manifest manifest;
+    if (absl::SimpleAtoi(parts.first, &manifest.epoch) &&
+        (parts.second.empty() || absl::SimpleAtoi(parts.second, &manifest.suffix))) {
+      manifests.push_back(manifest);
+    }
   }
-  std::ranges::sort(epochs);
-  return epochs;
+  std::ranges::sort(manifests);
+  return manifests;
 }
 
-Result<pb::Backup> BackupFolder::ReadManifest(std::uint64_t epoch) const {
-  auto backup = DecodeManifest(SC_TRY(ReadFile(PathOf(epoch))));
-  if (!backup || backup->epoch() != epoch) return Damaged(PathOf(epoch));
+Result<pb::Backup> BackupFolder::ReadManifest(Manifest manifest) const {
+  const std::filesystem::path path = PathOf(manifest);
+  pb::Backup backup = SC_TRY(DecodeManifest(SC_TRY(ReadFile(path)), path));
+  if (backup.epoch() != manifest.epoch) return Damaged(path);
   return backup;
 }
 
 Status BackupFolder::WriteManifest(const pb::Backup& backup) const {
-  return ReplaceFile(PathOf(backup.epoch()), EncodeManifest(backup));
+  const Manifest first = {.epoch = backup.epoch()};
+  const Manifest second = {.epoch = backup.epoch(), .suffix = kFormat};
+  const bool is_second =
+      SC_TRY(IsPresent(PathOf(second))) ||
+      (SC_TRY(IsPresent(PathOf(first))) && !SC_TRY(ReadManifest(first)).has_lineage());
+  return ReplaceFile(PathOf(is_second ? second : first), EncodeManifest(backup));
 }
 
 Result<Bytes> BackupFolder::Read(const pb::File& file) const {
@@ -109,12 +137,19 @@ Status BackupFolder::Write(const pb::File& file, std::string_view bytes) const {
   return ReplaceFile(PathOf(file), bytes);
 }
 
-Status BackupFolder::Prune(std::size_t keep) const {
-  const std::vector<std::uint64_t> epochs = SC_TRY(Epochs());
-  const std::size_t first_kept = epochs.size() - std::min(keep, epochs.size());
+Status BackupFolder::Prune(std::string_view cluster, std::size_t keep) const {
+  const std::vector<Manifest> manifests = SC_TRY(Manifests());
+  const std::vector<std::uint64_t> epochs = EpochsOf(manifests);
+  const std::uint64_t first_kept = keep < epochs.size() ? epochs[epochs.size() - keep] : 0;
   std::set<std::string> needed;
-  for (const std::uint64_t epoch : std::span(epochs).subspan(first_kept)) {
-    const pb::Backup backup = SC_TRY(ReadManifest(epoch));
+  for (const Manifest manifest : manifests) {
+    const pb::Backup backup = SC_TRY(ReadManifest(manifest));
+    if (backup.cluster() != cluster) {
+      return Fail(code::kInvalid,
+                  std::format("{} is another cluster's backup", PathOf(manifest).string()),
+                  "Keep that folder for it, and use a new one.");
+    }
+    if (manifest.epoch < first_kept) continue;
     for (const pb::Table& table : backup.tables()) {
       for (const pb::Shard& shard : table.shards()) {
         for (const pb::File& file : shard.files()) needed.insert(DigestOf(file).Hex());
@@ -122,8 +157,8 @@ Status BackupFolder::Prune(std::size_t keep) const {
     }
   }
   // Manifests go first, so that none ever names a file that is gone.
-  for (const std::uint64_t epoch : std::span(epochs).first(first_kept)) {
-    SC_TRY(Disk().Remove(PathOf(epoch)));
+  for (const Manifest manifest : manifests) {
+    if (manifest.epoch < first_kept) SC_TRY(Disk().Remove(PathOf(manifest)));
   }
   SC_TRY(Disk().SyncFolder(path_ / kEpochs));
   for (const auto& entry : SC_TRY(Disk().List(path_ / kFiles))) {
@@ -141,6 +176,13 @@ Result<pb::ErasureRecord> BackupFolder::RecordOf(const pb::Table& table) const {
     lists.push_back(SC_TRY(Read(file)));
   }
   return load::RecordOf(table, SC_TRY(schema::JoinDeltas(lists)));
+}
+
+std::vector<std::uint64_t> EpochsOf(const std::vector<BackupFolder::Manifest>& manifests) {
+  auto epochs = manifests | std::views::transform(&BackupFolder::Manifest::epoch) |
+                std::ranges::to<std::vector>();
+  epochs.erase(std::ranges::unique(epochs).begin(), epochs.end());
+  return epochs;
 }
 
 }  // namespace shellcube::cli

@@ -1,4 +1,4 @@
-// A folder of backups: a manifest for each epoch, and the files that they share.
+// A folder of backups: a manifest for each, and the files that they share.
 #pragma once
 
 #include <cstdint>
@@ -22,35 +22,48 @@ class BackupFolder {
  public:
   enum class Access : std::uint8_t { kRead, kWrite };
 
+  // An epoch has several only if several releases have backed it up.
+  struct Manifest {
+    std::uint64_t epoch = 0;
+    std::uint32_t suffix = 0;  // 0 for the first. Otherwise its format.
+
+    auto operator<=>(const Manifest&) const = default;
+  };
+
   // A writer has the folder to itself, and makes it if need be. code::kConflict if it is in use.
   static Result<BackupFolder> Open(std::filesystem::path path, Access access);
 
-  // Ascending.
-  [[nodiscard]] Result<std::vector<std::uint64_t>> Epochs() const;
+  // Oldest first.
+  [[nodiscard]] Result<std::vector<Manifest>> Manifests() const;
 
-  [[nodiscard]] Result<pb::Backup> ReadManifest(std::uint64_t epoch) const;
-  // Requires: the folder has all its files.
+  [[nodiscard]] Result<pb::Backup> ReadManifest(Manifest manifest) const;
+  // It replaces one of the same epoch, unless an earlier release wrote that.
+  // Requires: the folder has all its files, and only backups of its past.
   [[nodiscard]] Status WriteManifest(const pb::Backup& backup) const;
 
   // Verified.
   [[nodiscard]] Result<Bytes> Read(const pb::File& file) const;
   [[nodiscard]] Status Write(const pb::File& file, std::string_view bytes) const;
 
-  // Requires: the table is of one of its manifests.
+  // Requires: the folder has the table's files.
   [[nodiscard]] Result<pb::ErasureRecord> RecordOf(const pb::Table& table) const;
 
-  // Deletes all but the latest `keep` epochs, and the files that those don't need.
-  [[nodiscard]] Status Prune(std::size_t keep) const;
+  // Deletes all but the latest `keep` epochs, and the files that those don't need. It deletes
+  // nothing unless every manifest can be read, and is that cluster's.
+  [[nodiscard]] Status Prune(std::string_view cluster, std::size_t keep) const;
 
  private:
   BackupFolder(std::filesystem::path path, Descriptor lock)
       : path_(std::move(path)), lock_(std::move(lock)) {}
 
-  [[nodiscard]] std::filesystem::path PathOf(std::uint64_t epoch) const;
+  [[nodiscard]] std::filesystem::path PathOf(Manifest manifest) const;
   [[nodiscard]] std::filesystem::path PathOf(const pb::File& file) const;
 
   std::filesystem::path path_;
   Descriptor lock_;
 };
+
+// Ascending, and each once. Requires: the manifests are in order.
+std::vector<std::uint64_t> EpochsOf(const std::vector<BackupFolder::Manifest>& manifests);
 
 }  // namespace shellcube::cli

@@ -1,18 +1,19 @@
 // The command that fills a new cluster from a backup.
 #include <absl/strings/str_join.h>
-#include <google/protobuf/util/message_differencer.h>
 
 #include <algorithm>
 #include <format>
 #include <optional>
 #include <print>
 #include <ranges>
+#include <set>
+#include <span>
 
 #include "base/parallel.h"
 #include "cli/await_gateways.h"
 #include "cli/backup/backup_folder.h"
-#include "cli/backup/later_erasures.h"
 #include "cli/backup/restore_users.h"
+#include "cli/backup/sequel.h"
 #include "cli/command.h"
 #include "cli/tables/table_session.h"
 #include "cluster/catalog/change.h"
@@ -30,32 +31,51 @@ struct RestoreOptions {
   std::optional<std::uint64_t> epoch;
 };
 
-Result<pb::Backup> Choose(const BackupFolder& folder, const RestoreOptions& options) {
-  const std::vector<std::uint64_t> epochs = SC_TRY(folder.Epochs());
-  if (epochs.empty()) {
+Result<BackupFolder::Manifest> Choose(const std::vector<BackupFolder::Manifest>& manifests,
+                                      const RestoreOptions& options) {
+  if (manifests.empty()) {
     return Fail(code::kNotFound,
                 std::format("{} holds no finished backup", options.folder.string()));
   }
-  const std::uint64_t epoch = options.epoch.value_or(epochs.back());
-  if (!std::ranges::contains(epochs, epoch)) {
+  const std::uint64_t epoch = options.epoch.value_or(manifests.back().epoch);
+  const auto found = std::ranges::find_last(manifests, epoch, &BackupFolder::Manifest::epoch);
+  if (found.empty()) {
     return Fail(code::kNotFound, std::format("the folder has no backup of epoch {}", epoch),
-                std::format("It has {}.", absl::StrJoin(epochs, ", ")));
+                std::format("It has {}.", absl::StrJoin(EpochsOf(manifests), ", ")));
   }
-  return folder.ReadManifest(epoch);
-}
-
-// Whether an earlier try committed.
-bool IsRestored(const pb::State& state, const pb::Backup& backup) {
-  return std::ranges::equal(
-      cluster::LiveTables(state), cluster::LiveTables(backup), [](const auto& a, const auto& b) {
-        return google::protobuf::util::MessageDifferencer::Equals(a.schema(), b.schema()) &&
-               std::ranges::equal(a.batch_log(), b.batch_log(), IsSameCommit);
-      });
+  return found.front();
 }
 
 std::unexpected<Error> NotEmpty() {
   return Fail(code::kInvalid, "the cluster already has tables",
               "Restore into a new cluster, or drop its tables first.");
+}
+
+// What the outcome depends on: the chosen backup, and the folder's last.
+std::string SourceOf(const pb::Backup& backup, const Sequel& sequel) {
+  const auto name = [](const pb::Backup& one) {
+    return std::format("{}/{:x}", one.epoch(),
+                       one.has_lineage() ? one.lineage().last_command() : one.taken_unix_s());
+  };
+  return name(backup) + " " + name(sequel.latest);
+}
+
+// Whether an earlier try committed, and no fact has changed since.
+Result<bool> IsRestored(const pb::State& state, const pb::Backup& backup, const Sequel& sequel) {
+  if (!state.restores().empty()) {
+    const pb::Restore& last = *state.restores().rbegin();
+    if (last.cluster() == backup.cluster() && last.source() == SourceOf(backup, sequel)) {
+      if (last.epoch() == state.epoch()) return true;
+      if (!state.tables().empty()) {
+        return Fail(code::kInvalid,
+                    "the cluster already has tables: it has restored this backup whole, and its "
+                    "facts have changed since",
+                    "Nothing is left to restore. To undo those changes, use a new cluster.");
+      }
+    }
+  }
+  if (!state.tables().empty()) return NotEmpty();
+  return false;
 }
 
 // The tables get new ids, since the cluster may have had others.
@@ -66,8 +86,7 @@ TableId NewId(const pb::State& base, const pb::Backup& backup, std::uint32_t sav
 }
 
 // Slices stay as they are: if the cluster is larger, the controller splits them afterwards.
-// A release that `latest` lacks may have been dropped to be rid of a batch, so it stays dropped.
-pb::State WithTables(const pb::State& base, const pb::Backup& backup, const pb::Backup& latest) {
+pb::State WithTables(const pb::State& base, const pb::Backup& backup) {
   pb::State state = base;
   state.set_epoch(std::max(base.epoch(), backup.epoch()));
   for (const pb::Table& saved : backup.tables()) {
@@ -79,15 +98,54 @@ pb::State WithTables(const pb::State& base, const pb::Backup& backup, const pb::
     state.set_last_table_id(table.id());
     for (pb::Shard& shard : *table.mutable_shards()) shard.mutable_key()->set_table(table.id());
   }
+  return state;
+}
+
+// A release may have been dropped to be rid of a batch, so it stays dropped. The cluster's others
+// stay, without the tables that it has dropped.
+Status AddReleases(const pb::State& base, const pb::Backup& backup, const Sequel& sequel,
+                   pb::State& state) {
+  const auto has = [](const auto& releases, const pb::Release& release) {
+    return std::ranges::any_of(releases,
+                               std::bind_front(cluster::IsSameRelease, std::cref(release)));
+  };
   *state.mutable_releases() = backup.releases();
   for (const pb::Release& release : backup.releases()) {
-    const bool lasts = std::ranges::any_of(latest.releases(), [&](const pb::Release& later) {
-      return later.name() == release.name() && later.epoch() == release.epoch();
-    });
-    if (!lasts) cluster::DropRelease(state, release.name());
+    // Up to 0.3.0, a cluster kept no record of the releases that it dropped.
+    const bool was_dropped = has(base.dropped_releases(), release) ||
+                             (sequel.is_own_past && !has(base.releases(), release));
+    if (was_dropped || !has(sequel.latest.releases(), release)) {
+      cluster::DropRelease(state, release.name());
+    }
   }
-  cluster::AssignHomes(state);
-  return state;
+  for (const pb::Release& own : base.releases()) {
+    if (has(backup.releases(), own)) continue;
+    if (cluster::FindRelease(state, own.name())) {
+      return Fail(code::kDuplicate,
+                  std::format("the cluster has another release named {}", own.name()),
+                  "Drop it first, or restore into a new cluster.");
+    }
+    *state.add_releases() = own;
+  }
+  return {};
+}
+
+// So that `create`, shared tables and later restores know who left the tables that are not back.
+void AddRecords(const pb::Backup& backup, const Sequel& sequel, pb::State& state) {
+  for (pb::ErasureRecord record : sequel.erasures.records()) {
+    const auto is_back = [&](const pb::Table& table) {
+      return load::IsSameTable(record, load::IdentityOf(table));
+    };
+    const auto is_known = [&](const auto& own) { return load::Supersedes(own, record); };
+    if (record.dropped_epoch() == 0) {
+      if (record.withdrawn().empty() && record.retracted().empty()) continue;
+      if (std::ranges::any_of(cluster::LiveTables(backup), is_back)) continue;
+      record.set_dropped_epoch(state.epoch() + 1);
+    }
+    if (std::ranges::none_of(state.dropped_tables(), is_known)) {
+      load::AddRecord(*state.mutable_dropped_tables(), record);
+    }
+  }
 }
 
 Status StoreFiles(const BackupFolder& folder, cluster::Files& files, std::uint64_t change,
@@ -106,111 +164,120 @@ Status StoreFiles(const BackupFolder& folder, cluster::Files& files, std::uint64
   });
 }
 
-// What the folder and the cluster know of the time after the chosen backup.
-struct Sequel {
-  pb::Backup latest;
-  LaterErasures erasures;
-  bool cluster_had_tables = false;  // Then its users are more recent than the folder's.
+// Returns whether anything had to go.
+Result<bool> EraseAgain(const Removals& removals, TableId id, cluster::Files& files,
+                        std::uint64_t change, pb::State& state) {
+  const Epoch epoch{state.epoch() + 1};
+  const auto erase = [&](const std::set<std::int64_t>& keys, load::Leaving leaving,
+                         const std::set<std::uint32_t>& batches) {
+    return load::EraseInAdvance(files, change, epoch, keys | std::ranges::to<std::vector>(),
+                                leaving, batches | std::ranges::to<std::vector>(), id, state);
+  };
+  bool has_erased = SC_TRY(erase(removals.from_every_table, load::Leaving::kEveryTable, {}));
+  has_erased |=
+      SC_TRY(erase(removals.from_this_table, load::Leaving::kThisTable, removals.retracted));
+  // Their names stay taken, so that repeating the loads since the backup can't bring them back.
+  pb::Table& table = *cluster::FindTable(state, id);
+  for (const pb::Batch& unseen : removals.unseen | std::views::values) {
+    table.set_batches(table.batches() + 1);
+    pb::Batch& batch = *table.add_batch_log() = unseen;
+    batch.set_number(table.batches());
+  }
+  return has_erased || !removals.unseen.empty();
+}
+
+// The state that the cluster will have, but for its users and its epoch.
+struct Prepared {
+  pb::State state;
+  bool has_erased = false;
 };
 
-Result<Sequel> ReadSequel(const BackupFolder& folder, const pb::Backup& chosen,
-                          const pb::State& state) {
-  Sequel sequel{.latest = chosen, .erasures = SC_TRY(LaterErasures::After(folder, chosen))};
-  const auto take = [&](std::uint64_t epoch) -> Status {
-    sequel.latest = SC_TRY(folder.ReadManifest(epoch));
-    return sequel.erasures.Add(sequel.latest);
-  };
-  for (const std::uint64_t epoch : SC_TRY(folder.Epochs())) {
-    if (epoch <= chosen.epoch()) continue;
-    if (const Status taken = take(epoch); !taken) {
-      return Fail(
-          taken.error().sqlstate,
-          std::format(
-              "what was withdrawn, retracted or revoked up to epoch {} is unknown, since {}", epoch,
-              taken.error().cause),
-          "Nothing was restored. Use another copy of the folder, or see \"A damaged folder\" in "
-          "docs/backup.md.");
-    }
+// What has since been erased is marked before the commit, so that no query ever sees it.
+Result<Prepared> Prepare(net::Network& network, const cluster::Change& change,
+                         const BackupFolder& folder, const pb::Backup& backup,
+                         const Sequel& sequel) {
+  const pb::State& base = change.base()->state;
+  Prepared prepared{.state = WithTables(base, backup)};
+  pb::State& state = prepared.state;
+  SC_TRY(AddReleases(base, backup, sequel, state));
+  AddRecords(backup, sequel, state);
+  cluster::AssignHomes(state);
+  cluster::Files files(network, base.nodes());
+  SC_TRY(StoreFiles(folder, files, change.id(), state));
+  for (const auto& [index, saved] : std::views::enumerate(backup.tables())) {
+    if (saved.origin() != 0) continue;
+    prepared.has_erased |=
+        SC_TRY(EraseAgain(sequel.erasures.of(static_cast<int>(index)),
+                          NewId(base, backup, saved.id()), files, change.id(), state));
   }
-  for (const pb::ErasureRecord& dropped : state.dropped_tables()) {
-    const bool was_saved = std::ranges::any_of(chosen.tables(), [&](const pb::Table& table) {
-      return !table.batch_log().empty() && IsSameCommit(table.batch_log(0), dropped.first_batch());
-    });
-    sequel.cluster_had_tables |= was_saved;
-    // The backup lists the tables that were dropped before it.
-    const bool is_older = std::ranges::any_of(chosen.dropped_tables(), [&](const auto& known) {
-      return google::protobuf::util::MessageDifferencer::Equals(known, dropped);
-    });
-    if (!is_older) sequel.erasures.AddDropped(dropped);
-  }
-  return sequel;
+  return prepared;
 }
 
-// Returns whether anything had to go.
-Result<bool> EraseAgain(const pb::State& base, const pb::Backup& backup,
-                        const LaterErasures& erasures, cluster::Files& files, std::uint64_t change,
-                        pb::State& restored) {
-  bool has_erased = false;
-  for (int index = 0; index < backup.tables_size(); ++index) {
-    if (backup.tables(index).origin() != 0) continue;
-    const std::vector keys = erasures.withdrawn(index) | std::ranges::to<std::vector>();
-    const std::vector batches = erasures.retracted(index) | std::ranges::to<std::vector>();
-    has_erased |=
-        SC_TRY(load::EraseInAdvance(files, change, Epoch{restored.epoch() + 1}, keys, batches,
-                                    NewId(base, backup, backup.tables(index).id()), restored));
+// Gives what the operator should be told.
+Result<std::vector<std::string>> AddRights(net::Network& network, const pb::Backup& backup,
+                                           const Sequel& sequel, pb::State& state) {
+  std::vector<std::string> notes = {
+      "note: the cluster has had these tables, so its users are left as they are, with no grant "
+      "on them"};
+  if (!sequel.cluster_had_tables) notes = RestoreUsers(state, backup, sequel.latest);
+  for (const std::string& table : sequel.outdated) {
+    std::ranges::move(DetachPolicies(*state.mutable_access(), table), std::back_inserter(notes));
   }
-  return has_erased;
+  cluster::NoteEditOfAccess(state);
+  if (!state.access().shared().empty()) {
+    cluster::Withdrawn withdrawn;
+    SC_TRY(withdrawn.Update(network, state));
+    SC_TRY(cluster::ForgetWithdrawn(state, withdrawn));
+  }
+  return notes;
 }
 
-// What has since been erased is marked in the same commit, so that no query ever sees it.
-Status RestoreTables(cluster::Cluster& cluster, const BackupFolder& folder,
-                     const pb::Backup& backup, const Sequel& sequel) {
-  const auto change = SC_TRY(cluster::Change::Begin(
-      cluster, {.purpose = std::format("restore of epoch {}", backup.epoch())}));
-  const pb::State& base = change->base()->state;
-  if (IsRestored(base, backup)) return cluster.Publish(change->base()->root);
-  if (!base.tables().empty()) return NotEmpty();
-  pb::State restored = WithTables(base, backup, sequel.latest);
-  cluster::Files files(cluster.network(), base.nodes());
-  SC_TRY(StoreFiles(folder, files, change->id(), restored));
-  const bool has_erased =
-      SC_TRY(EraseAgain(base, backup, sequel.erasures, files, change->id(), restored));
-  SC_TRY(change->Commit([&](pb::State& state) -> Result<cluster::Effect> {
+// Tables, users and the record that it was done are one commit, so nothing is ever left owing.
+Status Commit(net::Network& network, cluster::Change& change, const pb::Backup& backup,
+              const Sequel& sequel, const Prepared& prepared) {
+  const pb::State& base = change.base()->state;
+  const pb::State& restored = prepared.state;
+  std::vector<std::string> notes;
+  SC_TRY(change.Commit([&](pb::State& state) -> Result<cluster::Effect> {
     if (state.last_table_id() != base.last_table_id()) return NotEmpty();
+    if (!std::ranges::equal(state.releases(), base.releases(), cluster::IsSameRelease) ||
+        state.restores_size() != base.restores_size() || !state.access().settled()) {
+      return Fail(code::kConflict, "the cluster was changed meanwhile",
+                  "Run the same command again.");
+    }
     *state.mutable_tables() = restored.tables();
     *state.mutable_releases() = restored.releases();
+    *state.mutable_dropped_tables() = restored.dropped_tables();
+    *state.mutable_dropped_releases() = restored.dropped_releases();
     state.set_last_table_id(restored.last_table_id());
     cluster::AssignHomes(state);
+    notes = SC_TRY(AddRights(network, backup, sequel, state));
     // Committing adds one. The same facts get the backup's own epoch, unless the cluster is past
     // it.
-    const std::uint64_t wanted = backup.epoch() + (has_erased ? 1 : 0);
+    const std::uint64_t wanted = backup.epoch() + (prepared.has_erased ? 1 : 0);
     if (wanted > state.epoch()) state.set_epoch(wanted - 1);
+    pb::Restore& record = *state.add_restores();
+    record.set_cluster(backup.cluster());
+    record.set_source(SourceOf(backup, sequel));
+    record.set_epoch(state.epoch() + (wanted == 0 ? 0 : 1));
     return wanted == 0 ? cluster::Effect::kNewLayout : cluster::Effect::kNewEpoch;
   }));
+  for (const std::string& note : notes) std::println(stderr, "{}", note);
   return {};
 }
 
-// For tables that an earlier run restored from a folder that knew less. Otherwise it only reports.
-Status EnsureErased(const load::Session& session, const pb::Backup& backup,
-                    const LaterErasures& erasures) {
+void ReportRemovals(const pb::Backup& backup, const LaterErasures& erasures) {
   for (const auto& [index, saved] : std::views::enumerate(backup.tables())) {
-    if (saved.origin() != 0) continue;
+    const Removals& removals = erasures.of(static_cast<int>(index));
     const std::string& name = saved.schema().name();
-    const TableId table{SC_TRY(session.FindTable(name)).id()};
-    const std::vector keys =
-        erasures.withdrawn(static_cast<int>(index)) | std::ranges::to<std::vector>();
-    if (!keys.empty()) {
-      SC_TRY(load::Withdraw(session, table, keys));
-      std::println("withdrew {} from {}, as was done after the backup", Counted(keys.size(), "id"),
-                   name);
+    if (const std::size_t count = removals.Withdrawn().size(); count != 0) {
+      std::println("withdrew {} from {}, as was done after the backup", Counted(count, "id"), name);
     }
     for (const pb::Batch& batch : saved.batch_log()) {
-      if (!erasures.retracted(static_cast<int>(index)).contains(batch.number())) continue;
-      SC_TRY(load::Retract(session, table, batch.name()));
+      if (!removals.retracted.contains(batch.number())) continue;
       std::println("retracted batch {} of {}, as was done after the backup", batch.name(), name);
     }
   }
-  return {};
 }
 
 std::vector<std::string> SubjectsOf(const pb::Backup& backup, const Sequel& sequel) {
@@ -240,24 +307,34 @@ void WarnOfWhatCameBack(const pb::Backup& latest) {
 
 Status Restore(const load::Session& session, const RestoreOptions& options) {
   const auto folder = SC_TRY(BackupFolder::Open(options.folder, BackupFolder::Access::kRead));
-  const pb::Backup backup = SC_TRY(Choose(folder, options));
-  const Sequel sequel = SC_TRY(ReadSequel(folder, backup, SC_TRY(session.Reach())->state));
-  const std::vector<std::string> subjects = SubjectsOf(backup, sequel);
+  const auto manifests = SC_TRY(folder.Manifests());
+  const BackupFolder::Manifest chosen = SC_TRY(Choose(manifests, options));
+  const pb::Backup backup = SC_TRY(folder.ReadManifest(chosen));
+  const std::span later(std::ranges::upper_bound(manifests, chosen), manifests.end());
+  Sequel sequel = SC_TRY(ReadSequel(folder, backup, later));
+
   cluster::Cluster& cluster = session.cluster;
-  SC_TRY(CheckNamesAreFree(session.config, cluster, subjects));
-  SC_TRY(RestoreTables(cluster, folder, backup, sequel));
-  SC_TRY(EnsureErased(session, backup, sequel.erasures));
-  const cluster::SnapshotPtr restored = SC_TRY(cluster.Published());
-  if (sequel.cluster_had_tables) {
-    std::println(stderr,
-                 "note: the cluster has had these tables, so its users are left as they "
-                 "are, with no grant on them");
+  SC_TRY(session.Reach());
+  SC_TRY(
+      session.Persist<cluster::SnapshotPtr>([&] { return cluster::PublishedWithAccess(cluster); }));
+  auto change = SC_TRY(cluster::Change::Begin(
+      cluster, {.purpose = std::format("restore of epoch {}", backup.epoch())}));
+  const bool is_repeat = SC_TRY(IsRestored(change->base()->state, backup, sequel));
+  if (!is_repeat) SC_TRY(AddCluster(session.config.id, change->base()->state, backup, sequel));
+  const std::vector<std::string> subjects = SubjectsOf(backup, sequel);
+  if (is_repeat) {
+    std::println(stderr, "note: the cluster has restored this backup already, so nothing changes");
   } else {
-    SC_TRY(RestoreUsers(cluster, backup, sequel.latest));
-    WarnOfWhatCameBack(sequel.latest);
+    SC_TRY(CheckNamesAreFree(session.config, cluster, subjects));
+    const Prepared prepared = SC_TRY(Prepare(cluster.network(), *change, folder, backup, sequel));
+    SC_TRY(Commit(cluster.network(), *change, backup, sequel, prepared));
   }
-  cluster::Withdrawn withdrawn;
-  SC_TRY(cluster::ForgetWithdrawn(cluster, withdrawn));
+  change.reset();
+  // It publishes an earlier try, and saves the spare copy of the users.
+  const cluster::SnapshotPtr restored =
+      SC_TRY(cluster::EditAccess(cluster, [](pb::Access&, const pb::State&) { return Status(); }));
+  ReportRemovals(backup, sequel.erasures);
+  if (!sequel.is_complete) WarnOfWhatCameBack(sequel.latest);
   SC_TRY(AwaitGateways(session.config, cluster, subjects));
   std::println("restored epoch {} of the backup; the cluster is at epoch {}", backup.epoch(),
                restored->state.epoch());

@@ -1,74 +1,127 @@
 #include "cli/backup/later_erasures.h"
 
 #include <algorithm>
+#include <ranges>
+#include <utility>
 
+#include "cli/backup/lineage.h"
 #include "load/commit/erase.h"
+#include "load/commit/identity.h"
 #include "load/session.h"
 
 namespace shellcube::cli {
+namespace {
 
-bool IsSameCommit(const pb::Batch& a, const pb::Batch& b) {
-  return a.name() == b.name() && a.epoch() == b.epoch() && a.fingerprint() == b.fingerprint() &&
-         a.committed_unix_s() == b.committed_unix_s();
+using Record = pb::ErasureRecord;
+
+// Tables that have no identity at all are told apart by their names.
+bool IsAlike(const Record& a, const Record& b) {
+  const auto is_nameless = [](const Record& one) {
+    return one.uid() == 0 && !one.has_first_batch();
+  };
+  return load::IsSameTable(a, b) || (is_nameless(a) && is_nameless(b) && a.table() == b.table());
 }
 
-const pb::Table* Successor(const pb::Table& table, const pb::Backup& backup) {
-  const auto found = std::ranges::find_if(backup.tables(), [&](const pb::Table& other) {
-    if (other.schema().name() != table.schema().name()) return false;
-    if (table.batch_log().empty()) return other.id() == table.id();
-    return !other.batch_log().empty() && IsSameCommit(table.batch_log(0), other.batch_log(0));
-  });
-  return found == backup.tables().end() ? nullptr : &*found;
+// Takes the keys of `record` that are not in any of `known`.
+void TakeWithdrawn(const Record& record, bool with_confined, std::span<const Record* const> known,
+                   Removals& removals) {
+  for (const std::int64_t key : record.withdrawn()) {
+    const bool confined = !load::HasWithdrawn(record, key, /*confined=*/false);
+    const auto had = [&](const Record* earlier) {
+      return load::HasWithdrawn(*earlier, key, confined);
+    };
+    if ((confined && !with_confined) || std::ranges::any_of(known, had)) continue;
+    (confined ? removals.from_this_table : removals.from_every_table).insert(key);
+  }
+}
+
+void TakeRetracted(const Record& record, const pb::Table& saved, Removals& removals) {
+  for (const pb::Batch& retracted : record.retracted()) {
+    const pb::Batch* batch = load::FindBatch(saved, retracted.name());
+    if (batch == nullptr) {
+      removals.unseen.emplace(retracted.name(), retracted);
+    } else if (batch->retracted_epoch() == 0 && load::IsSameCommit(*batch, retracted)) {
+      removals.retracted.insert(batch->number());
+    }
+  }
+}
+
+// One past the last record of that table, or 0.
+std::size_t EndOf(const Record& table, std::span<const std::shared_ptr<const Record>> records) {
+  std::size_t end = records.size();
+  while (end > 0 && !load::IsSameTable(table, *records[end - 1])) --end;
+  return end;
+}
+
+}  // namespace
+
+std::set<std::int64_t> Removals::Withdrawn() const {
+  std::set<std::int64_t> keys = from_every_table;
+  keys.insert(from_this_table.begin(), from_this_table.end());
+  return keys;
 }
 
 Result<LaterErasures> LaterErasures::After(const BackupFolder& folder, const pb::Backup& earlier) {
-  LaterErasures erasures(folder, earlier);
+  LaterErasures erasures(folder);
   for (const pb::Table& table : earlier.tables()) {
     erasures.tables_.push_back({.saved = &table, .then = SC_TRY(folder.RecordOf(table))});
   }
+  SC_TRY(erasures.Add(earlier));
   return erasures;
 }
 
 Status LaterErasures::Add(const pb::Backup& later) {
-  for (const pb::Table& other : cluster::LiveTables(later)) {
-    const pb::ErasureRecord record = SC_TRY(folder_->RecordOf(other));
-    for (Table& table : tables_) {
-      // A table that was there has its own list. One that wasn't would have shared in the others'.
-      const pb::Table* successor = Successor(*table.saved, later);
-      if (successor == nullptr || successor == &other) Apply(record, table);
+  std::vector<RecordPtr> records;
+  for (const Record& dropped : later.dropped_tables()) {
+    records.push_back(std::make_shared<Record>(dropped));
+  }
+  std::map<const pb::Table*, RecordPtr> live;
+  for (const pb::Table& table : cluster::LiveTables(later)) {
+    records.push_back(live[&table] = std::make_shared<Record>(SC_TRY(folder_->RecordOf(table))));
+  }
+  for (Table& table : tables_) {
+    if (table.saved->origin() != 0) continue;
+    if (const pb::Table* successor = Successor(*table.saved, later)) {
+      Apply(records, records.size(), live.at(successor), table);
+    } else {
+      Apply(records, EndOf(table.then, records), nullptr, table);
     }
   }
-  for (const pb::ErasureRecord& dropped : later.dropped_tables()) {
-    if (dropped.dropped_epoch() > earlier_->epoch()) AddDropped(dropped);
-  }
+  for (const RecordPtr& record : records) load::AddRecord(records_, *record);
   return {};
 }
 
-void LaterErasures::AddDropped(const pb::ErasureRecord& dropped) {
-  for (Table& table : tables_) Apply(dropped, table);
+void LaterErasures::AddDropped(std::span<const Record> dropped) {
+  std::vector<RecordPtr> records;
+  for (const Record& record : dropped) records.push_back(std::make_shared<Record>(record));
+  for (Table& table : tables_) {
+    if (table.saved->origin() == 0) Apply(records, EndOf(table.then, records), nullptr, table);
+  }
 }
 
-void LaterErasures::Apply(const pb::ErasureRecord& record, Table& table) const {
-  if (table.saved->origin() != 0) return;  // A withdrawal reaches it through its origin.
-  if (record.table() == table.then.table()) {
-    for (const pb::Batch& retracted : record.retracted()) {
-      const pb::Batch* batch = load::FindBatch(*table.saved, retracted.name());
-      if (batch != nullptr && batch->retracted_epoch() == 0 &&
-          batch->fingerprint() == retracted.fingerprint()) {
-        table.retracted.insert(batch->number());
-      }
+void LaterErasures::Apply(std::span<const RecordPtr> records, std::size_t end, const RecordPtr& own,
+                          Table& table) {
+  for (const auto& [index, record] : std::views::enumerate(records)) {
+    std::vector<const Record*> known = {&table.then};
+    if (record == own || load::IsSameTable(*record, table.then)) {
+      TakeRetracted(*record, *table.saved, table.removals);
+      TakeWithdrawn(*record, true, known, table.removals);
+      continue;
     }
-  }
-  if (!load::IsSameEntity(record.entity(), table.then.entity())) return;
-  // What the record's table had withdrawn by then is no news: it was meant for that table alone.
-  const auto namesake =
-      std::ranges::find(tables_, record.table(), [](const Table& one) { return one.then.table(); });
-  for (const std::int64_t key : record.withdrawn()) {
-    if (!std::ranges::binary_search(table.then.withdrawn(), key) &&
-        (namesake == tables_.end() ||
-         !std::ranges::binary_search(namesake->then.withdrawn(), key))) {
-      table.withdrawn.insert(key);
+    if (!load::IsSameEntity(record->entity(), table.then.entity())) continue;
+    const auto is_alike = [&](const RecordPtr& other) { return IsAlike(*other, *record); };
+    if (std::cmp_less(index, end)) {
+      std::erase_if(table.beside, [&](const RecordPtr& other) {
+        return is_alike(other) && load::HasRemovals(*record, *other);
+      });
+      table.beside.push_back(record);
+      continue;
     }
+    for (const RecordPtr& other : table.beside | std::views::filter(is_alike)) {
+      known.push_back(other.get());
+    }
+    // A table that was made again under its name is the same study.
+    TakeWithdrawn(*record, record->table() == table.then.table(), known, table.removals);
   }
 }
 

@@ -2,52 +2,64 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
+#include <memory>
 #include <set>
+#include <span>
+#include <string>
 #include <vector>
 
 #include "cli/backup/backup_folder.h"
+#include "load/commit/identity.h"
 
 namespace shellcube::cli {
 
-// Whether two batches are one commit's, perhaps carried to another table by a restore. Tables with
-// the same first batch are one table, whatever their ids.
-bool IsSameCommit(const pb::Batch& a, const pb::Batch& b);
+// What must leave one table.
+struct Removals {
+  std::set<std::int64_t> from_every_table;  // Keys of the withdrawn.
+  std::set<std::int64_t> from_this_table;
+  std::set<std::uint32_t> retracted;        // Batches' numbers.
+  std::map<std::string, pb::Batch> unseen;  // Loaded later and retracted, by their names.
 
-// The table in `backup` that `table` has become, or null.
-const pb::Table* Successor(const pb::Table& table, const pb::Backup& backup);
+  [[nodiscard]] std::set<std::int64_t> Withdrawn() const;
+};
 
+// A table's own record says all that left it while it was there. Those of other tables count only
+// for what they gained after it was dropped, and would have reached it.
 class LaterErasures {
  public:
   // Requires: the arguments outlive the result.
   static Result<LaterErasures> After(const BackupFolder& folder, const pb::Backup& earlier);
 
-  // Takes in a later backup. It fails if a list of the withdrawn can't be read.
+  // Takes in later backups, oldest first. It fails if a list of the withdrawn can't be read.
   Status Add(const pb::Backup& later);
-  void AddDropped(const pb::ErasureRecord& dropped);
+  // Takes in a cluster's records, in the order of their drops.
+  void AddDropped(std::span<const pb::ErasureRecord> dropped);
 
-  // What must leave the earlier backup's table at that index: keys, and batches' numbers.
-  [[nodiscard]] const std::set<std::int64_t>& withdrawn(int table) const {
-    return tables_[table].withdrawn;
-  }
-  [[nodiscard]] const std::set<std::uint32_t>& retracted(int table) const {
-    return tables_[table].retracted;
-  }
+  // Requires: the earlier backup has a table at that index. A frozen copy has no removals, since
+  // they reach it through its origin.
+  [[nodiscard]] const Removals& of(int table) const { return tables_[table].removals; }
+
+  // The last record of every table that the backups have, or have dropped.
+  [[nodiscard]] const load::ErasureRecords& records() const { return records_; }
 
  private:
+  using RecordPtr = std::shared_ptr<const pb::ErasureRecord>;
   struct Table {
     const pb::Table* saved;
     pb::ErasureRecord then;
-    std::set<std::int64_t> withdrawn;
-    std::set<std::uint32_t> retracted;
+    std::vector<RecordPtr> beside;  // Other tables, as they were last seen while it was there.
+    Removals removals;
   };
 
-  LaterErasures(const BackupFolder& folder, const pb::Backup& earlier)
-      : folder_(&folder), earlier_(&earlier) {}
-  void Apply(const pb::ErasureRecord& record, Table& table) const;
+  explicit LaterErasures(const BackupFolder& folder) : folder_(&folder) {}
+  // The records are in the order in which their tables ended, and it was there until `end` of them.
+  static void Apply(std::span<const RecordPtr> records, std::size_t end, const RecordPtr& own,
+                    Table& table);
 
   const BackupFolder* folder_;
-  const pb::Backup* earlier_;
   std::vector<Table> tables_;
+  load::ErasureRecords records_;
 };
 
 }  // namespace shellcube::cli

@@ -2,10 +2,9 @@
 
 #include <algorithm>
 #include <format>
-#include <print>
 
 #include "cli/access_commands.h"
-#include "cli/backup/later_erasures.h"
+#include "cli/backup/lineage.h"
 #include "cluster/catalog/users.h"
 #include "schema/schema.h"
 
@@ -47,9 +46,11 @@ std::string WarningOfNamesake(const std::string& subject) {
   return std::format("warning: {} exists already, and gets no grant", subject);
 }
 
-// Gives what the operator should be told.
-std::vector<std::string> Merge(pb::Access& access, const pb::State& state,
-                               const pb::Backup& restored, const pb::Backup& latest) {
+}  // namespace
+
+std::vector<std::string> RestoreUsers(pb::State& state, const pb::Backup& restored,
+                                      const pb::Backup& latest) {
+  pb::Access& access = *state.mutable_access();
   std::vector<std::string> notes;
   auto users = latest.users();
   auto groups = latest.groups();
@@ -94,17 +95,23 @@ std::vector<std::string> Merge(pb::Access& access, const pb::State& state,
   return notes;
 }
 
-}  // namespace
-
-Status RestoreUsers(cluster::Cluster& cluster, const pb::Backup& restored,
-                    const pb::Backup& latest) {
+std::vector<std::string> DetachPolicies(pb::Access& access, const std::string& table) {
   std::vector<std::string> notes;
-  SC_TRY(cluster::EditAccess(cluster, [&](pb::Access& access, const pb::State& state) {
-    notes = Merge(access, state, restored, latest);
-    return Status();
-  }));
-  for (const std::string& note : notes) std::println(stderr, "{}", note);
-  return {};
+  const auto detach = [&](auto& holders, auto subject) {
+    for (auto& holder : holders) {
+      for (pb::Policy& policy : *holder.mutable_policies()) {
+        if (policy.participants_in() != table) continue;
+        policy.set_participants_in(table + " (dropped)");  // No table can have such a name.
+        notes.push_back(std::format(
+            "note: policy {} of {} lets no participant be read, since the {} that it last went by "
+            "is not the one restored. Add the policy again once that table is up to date.",
+            policy.name(), subject(holder.name()), table));
+      }
+    }
+  };
+  detach(*access.mutable_users(), cluster::UserSubject);
+  detach(*access.mutable_groups(), cluster::GroupSubject);
+  return notes;
 }
 
 }  // namespace shellcube::cli

@@ -1,14 +1,21 @@
-// Brings back a backup's users, and their grants on the restored tables.
+// Brings back a backup's users, and their grants on the restored tables. Each function edits the
+// state of a commit, and gives what the operator should be told.
 #pragma once
 
-#include "cluster/cluster.h"
+#include <string>
+#include <vector>
+
 #include "proto/backup.pb.h"
 
 namespace shellcube::cli {
 
-// Adds the users of `latest` that the cluster lacks. Each may read what `latest` lets that user
-// read of the successors of the tables in `restored`. Requires: the cluster has those tables.
-Status RestoreUsers(cluster::Cluster& cluster, const pb::Backup& restored,
-                    const pb::Backup& latest);
+// Adds the users of `latest` that the state lacks. Each may read what `latest` lets that user read
+// of the successors of the tables in `restored`. Requires: the state has those tables.
+std::vector<std::string> RestoreUsers(pb::State& state, const pb::Backup& restored,
+                                      const pb::Backup& latest);
+
+// For a table that had been dropped, and so may list people who have since refused. The policies
+// that go by it act as they do while it is missing.
+std::vector<std::string> DetachPolicies(pb::Access& access, const std::string& table);
 
 }  // namespace shellcube::cli

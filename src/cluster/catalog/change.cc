@@ -191,6 +191,7 @@ class Change::Impl {
       if (effect == Effect::kNone) return parent;
       Advance(state, effect);
       if (state.epoch() != parent->state.epoch()) SetLineage(state, RandomId());
+      if (!options_.fence) state.add_commands(static_cast<std::uint32_t>(RandomId()));
       if (!options_.moves_files) KeepHolders(parent->state, state);
       if (std::exchange(confirmed_term_, stored->term) != stored->term) {
         confirmed_until_ = {};

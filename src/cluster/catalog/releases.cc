@@ -43,7 +43,7 @@ Status CheckIsWhole(const pb::State& state, std::uint64_t epoch) {
   std::uint64_t plain_loads = 0;
   for (const pb::Table& table : LiveTables(state)) {
     plain_loads += std::ranges::count_if(table.batch_log(), [&](const pb::Batch& batch) {
-      return batch.epoch() > epoch && batch.replaces().empty();
+      return batch.epoch() > epoch && batch.replaces().empty() && batch.retracted_epoch() == 0;
     });
   }
   if (plain_loads == state.epoch() - epoch) return {};
@@ -150,16 +150,24 @@ Result<bool> NameRelease(pb::State& state, const std::string& name, Epoch named,
   release.set_named_unix_s(now_unix_s);
   for (pb::Table& table : *state.mutable_tables()) {
     if (table.origin() != 0) continue;
-    pb::ReleasedBatches& part = *table.add_releases();
+    pb::ReleasedBatches part;
     part.set_release(name);
     for (const pb::Batch& batch : table.batch_log()) {
       if (batch.epoch() <= epoch) part.set_last_batch(batch.number());
     }
+    const bool was_there = epoch == state.epoch() || part.last_batch() > 0 ||
+                           (table.first_epoch() != 0 && table.first_epoch() <= epoch);
+    if (was_there) *table.add_releases() = std::move(part);
   }
   return true;
 }
 
+bool IsSameRelease(const pb::Release& a, const pb::Release& b) {
+  return a.name() == b.name() && a.epoch() == b.epoch() && a.named_unix_s() == b.named_unix_s();
+}
+
 bool DropRelease(pb::State& state, std::string_view name) {
+  if (const auto release = FindRelease(state, name)) *state.add_dropped_releases() = **release;
   erase_if(*state.mutable_releases(), [&](const pb::Release& one) { return one.name() == name; });
   bool has_erased = false;
   for (pb::Table& table : *state.mutable_tables()) {

@@ -27,6 +27,9 @@ Result<const pb::Release*> FindRelease(const pb::State& state, std::string_view 
 Result<bool> NameRelease(pb::State& state, const std::string& name, Epoch epoch,
                          std::int64_t now_unix_s);
 
+// A name can be given again after a drop, and in another cluster.
+bool IsSameRelease(const pb::Release& a, const pb::Release& b);
+
 // Also gives up the facts that only it had, and says whether there were any.
 bool DropRelease(pb::State& state, std::string_view name);
 

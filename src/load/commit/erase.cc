@@ -10,6 +10,7 @@
 #include "cluster/transfer/erasure.h"
 #include "cluster/transfer/relayout.h"
 #include "cube/learned.h"
+#include "load/commit/identity.h"
 #include "load/commit/stored.h"
 #include "load/facts_reader.h"
 #include "schema/labels.h"
@@ -236,11 +237,11 @@ Result<ReadyErasure> PrepareToReplace(const Session& session, const cluster::Cha
 }
 
 Result<bool> EraseInAdvance(cluster::Files& files, std::uint64_t change, Epoch epoch,
-                            std::span<const std::int64_t> keys,
+                            std::span<const std::int64_t> keys, Leaving leaving,
                             std::span<const std::uint32_t> batches, TableId table,
                             pb::State& state) {
-  const Erasure withdrawal = SC_TRY(PlanWithdrawal(keys, Leaving::kEveryTable, state,
-                                                   *SC_TRY(TableIn(state, table)), files, change));
+  const Erasure withdrawal =
+      SC_TRY(PlanWithdrawal(keys, leaving, state, *SC_TRY(TableIn(state, table)), files, change));
   SC_TRY(Apply(withdrawal, std::nullopt, epoch, table, state));
   Erasure retraction;
   retraction.drop.mutable_batches()->Assign(batches.begin(), batches.end());
@@ -258,10 +259,7 @@ Result<std::vector<std::int64_t>> WithdrawnElsewhere(const Session& session, Tab
 }
 
 pb::ErasureRecord RecordOf(const pb::Table& table, const pb::DictionaryDelta& withdrawn) {
-  pb::ErasureRecord record;
-  record.set_table(table.schema().name());
-  *record.mutable_entity() = table.schema().entity();
-  if (!table.batch_log().empty()) *record.mutable_first_batch() = table.batch_log(0);
+  pb::ErasureRecord record = IdentityOf(table);
   std::map<std::int64_t, bool> is_confined;
   for (const pb::ColumnDelta& column : withdrawn.columns()) {
     if (column.id() == std::to_underlying(Leaving::kBeforeCreation)) continue;

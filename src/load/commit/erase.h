@@ -53,7 +53,7 @@ Result<ReadyErasure> PrepareToReplace(const Session& session, const cluster::Cha
 // Withdraws and retracts from a table of a state that is not committed yet, and will be at `epoch`.
 // Says whether anything had to go. Requires: its files are stored, and it has these batches.
 Result<bool> EraseInAdvance(cluster::Files& files, std::uint64_t change, Epoch epoch,
-                            std::span<const std::int64_t> keys,
+                            std::span<const std::int64_t> keys, Leaving leaving,
                             std::span<const std::uint32_t> batches, TableId table,
                             pb::State& state);
 

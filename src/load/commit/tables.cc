@@ -2,11 +2,13 @@
 
 #include <format>
 
+#include "base/random_id.h"
 #include "cluster/catalog/releases.h"
 #include "cluster/placement/placement.h"
 #include "cluster/transfer/deltas.h"
 #include "cluster/transfer/relayout.h"
 #include "load/commit/erase.h"
+#include "load/commit/identity.h"
 #include "schema/schema.h"
 
 namespace shellcube::load {
@@ -43,14 +45,9 @@ pb::ErasureRecord LastRecordOf(const Session& session, const pb::State& state,
         "warning: a restore will know only of the withdrawals that backups record, since " +
         withdrawn.error().cause);
   }
-  return RecordOf(table, withdrawn.value_or(pb::DictionaryDelta()));
-}
-
-// Whether a restore learns from `later` all that it would from `earlier`.
-bool Supersedes(const pb::ErasureRecord& later, const pb::ErasureRecord& earlier) {
-  return later.table() == earlier.table() && earlier.retracted().empty() &&
-         later.first_batch().epoch() == earlier.first_batch().epoch() &&
-         std::ranges::includes(later.withdrawn(), earlier.withdrawn());
+  pb::ErasureRecord record = RecordOf(table, withdrawn.value_or(pb::DictionaryDelta()));
+  record.set_is_partial(!withdrawn);
+  return record;
 }
 
 // In the table's own commit, so that no load and no withdrawal comes in between.
@@ -59,6 +56,8 @@ Status AddBarringWithdrawn(const Session& session, std::uint64_t change, pb::Sta
   cluster::Files files(session.cluster.network(), state.nodes());
   const auto departed = SC_TRY(DepartedFrom(files, state, schema.entity())).from_every_table;
   pb::Table& table = cluster::AddTable(state, schema);
+  table.set_uid(RandomId());
+  table.set_first_epoch(state.epoch() + 1);
   if (departed.empty()) return {};
   const std::vector keys(departed.begin(), departed.end());
   const pb::Shard list =
@@ -102,12 +101,9 @@ Result<Epoch> TryDrop(const Session& session, TableId id) {
       if (goes(table)) cluster::NoteLoss(state, table, Epoch{state.epoch() + 1});
     }
     if (google::protobuf::erase_if(*state.mutable_tables(), goes) == 0) return Effect::kNone;
-    auto& records = *state.mutable_dropped_tables();
-    records.erase(std::remove_if(records.begin(), records.end(),
-                                 std::bind_front(Supersedes, std::cref(record))),
-                  records.end());
     record.set_dropped_epoch(state.epoch() + 1);
-    *records.Add() = record;
+    record.set_dropped_unix_s(std::time(nullptr));
+    AddRecord(*state.mutable_dropped_tables(), record);
     return Effect::kErasure;
   }));
   return Epoch{dropped->state.epoch()};

@@ -1,0 +1,58 @@
+#include "cli/backup/lineage.h"
+
+#include <algorithm>
+#include <ranges>
+
+#include "cluster/snapshot.h"
+#include "load/commit/identity.h"
+
+namespace shellcube::cli {
+
+void SetLineage(pb::Backup& backup, const pb::State& state) {
+  pb::Backup::Lineage& lineage = *backup.mutable_lineage();
+  lineage.set_commands(state.commands_size());
+  if (!state.commands().empty()) lineage.set_last_command(*state.commands().rbegin());
+}
+
+bool Descends(const pb::State& state, const pb::Backup& backup) {
+  const auto count = static_cast<int>(backup.lineage().commands());
+  return backup.has_lineage() && count <= state.commands_size() &&
+         (count == 0 || state.commands(count - 1) == backup.lineage().last_command());
+}
+
+const pb::Table* Successor(const pb::Table& table, const pb::Backup& backup) {
+  const pb::ErasureRecord identity = load::IdentityOf(table);
+  const bool is_nameless = table.uid() == 0 && table.batch_log().empty();
+  for (const pb::Table& other : cluster::LiveTables(backup)) {
+    if (is_nameless ? other.id() == table.id() && other.schema().name() == identity.table()
+                    : load::IsSameTable(identity, load::IdentityOf(other))) {
+      return &other;
+    }
+  }
+  return nullptr;
+}
+
+Result<bool> Covers(const BackupFolder& folder, const pb::Backup& later, const pb::Backup& backup) {
+  for (const pb::Table& table : cluster::LiveTables(backup)) {
+    const pb::ErasureRecord then = SC_TRY(folder.RecordOf(table));
+    const auto was_dropped = [&](const pb::ErasureRecord& dropped) {
+      return dropped.dropped_epoch() > backup.epoch() && load::IsSameTable(dropped, then) &&
+             (dropped.is_partial() || load::HasRemovals(dropped, then));
+    };
+    if (std::ranges::any_of(later.dropped_tables(), was_dropped)) continue;
+    const pb::Table* successor = Successor(table, later);
+    if (successor == nullptr) {
+      // A drop takes an epoch, and 0.2.0 kept no other record of one.
+      if (later.epoch() == backup.epoch()) return false;
+      continue;
+    }
+    const auto first = successor->batch_log() | std::views::take(table.batch_log_size());
+    if (!std::ranges::equal(first, table.batch_log(), load::IsSameCommit) ||
+        !load::HasRemovals(SC_TRY(folder.RecordOf(*successor)), then)) {
+      return false;
+    }
+  }
+  return true;
+}
+
+}  // namespace shellcube::cli

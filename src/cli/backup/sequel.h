@@ -1,0 +1,33 @@
+// What the folder and the cluster know of the time after the backup that is being restored.
+#pragma once
+
+#include <set>
+#include <span>
+#include <string>
+#include <string_view>
+
+#include "cli/backup/later_erasures.h"
+
+namespace shellcube::cli {
+
+struct Sequel {
+  pb::Backup latest;
+  LaterErasures erasures;
+  // The backup's tables that were given up: another of the name may have said something else.
+  std::set<std::string> outdated;
+
+  bool cluster_had_tables = false;  // Then its users are more recent than the folder's.
+  bool is_own_past = false;         // The cluster came of the backup's state.
+  bool is_complete = false;         // Its records have every removal since.
+};
+
+// Requires: `folder` and `chosen` outlive the result.
+Result<Sequel> ReadSequel(const BackupFolder& folder, const pb::Backup& chosen,
+                          std::span<const BackupFolder::Manifest> later);
+
+// Takes in the records of the cluster that is restored into. It fails if they have withdrawals that
+// may or may not be meant for the backup's tables.
+Status AddCluster(std::string_view id, const pb::State& state, const pb::Backup& chosen,
+                  Sequel& sequel);
+
+}  // namespace shellcube::cli

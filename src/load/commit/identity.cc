@@ -1,0 +1,60 @@
+#include "load/commit/identity.h"
+
+#include <algorithm>
+#include <functional>
+
+#include "load/commit/erase.h"
+
+namespace shellcube::load {
+
+bool IsSameCommit(const pb::Batch& a, const pb::Batch& b) {
+  return a.name() == b.name() && a.epoch() == b.epoch() && a.fingerprint() == b.fingerprint() &&
+         a.committed_unix_s() == b.committed_unix_s();
+}
+
+pb::ErasureRecord IdentityOf(const pb::Table& table) {
+  pb::ErasureRecord record;
+  record.set_table(table.schema().name());
+  record.set_uid(table.uid());
+  *record.mutable_entity() = table.schema().entity();
+  if (!table.batch_log().empty()) *record.mutable_first_batch() = table.batch_log(0);
+  return record;
+}
+
+bool IsSameTable(const pb::ErasureRecord& a, const pb::ErasureRecord& b) {
+  return a.table() == b.table() && a.uid() == b.uid() &&
+         (a.uid() != 0 || (a.has_first_batch() && IsSameCommit(a.first_batch(), b.first_batch())));
+}
+
+bool Supersedes(const pb::ErasureRecord& later, const pb::ErasureRecord& earlier) {
+  // Only who left it matters of a table that never had a batch.
+  const bool is_heir =
+      !earlier.has_first_batch() && later.table() == earlier.table() &&
+      (earlier.withdrawn().empty() || IsSameEntity(later.entity(), earlier.entity()));
+  return (is_heir || IsSameTable(later, earlier)) && HasRemovals(later, earlier) &&
+         (later.is_partial() || !earlier.is_partial());
+}
+
+void AddRecord(ErasureRecords& records, const pb::ErasureRecord& record) {
+  google::protobuf::erase_if(
+      records, [&](const pb::ErasureRecord& earlier) { return Supersedes(record, earlier); });
+  *records.Add() = record;
+}
+
+bool HasWithdrawn(const pb::ErasureRecord& record, std::int64_t key, bool confined) {
+  return std::ranges::binary_search(record.withdrawn(), key) &&
+         (confined || !std::ranges::binary_search(record.confined(), key));
+}
+
+bool HasRemovals(const pb::ErasureRecord& later, const pb::ErasureRecord& earlier) {
+  const auto is_withdrawn = [&](std::int64_t key) {
+    return HasWithdrawn(later, key, !HasWithdrawn(earlier, key, /*confined=*/false));
+  };
+  const auto is_retracted = [&](const pb::Batch& batch) {
+    return std::ranges::any_of(later.retracted(), std::bind_front(IsSameCommit, std::cref(batch)));
+  };
+  return std::ranges::all_of(earlier.withdrawn(), is_withdrawn) &&
+         std::ranges::all_of(earlier.retracted(), is_retracted);
+}
+
+}  // namespace shellcube::load

@@ -1,0 +1,33 @@
+// What tells tables and batches apart, in any cluster and whatever their ids there.
+#pragma once
+
+#include <cstdint>
+
+#include "proto/state.pb.h"
+
+namespace shellcube::load {
+
+using ErasureRecords = google::protobuf::RepeatedPtrField<pb::ErasureRecord>;
+
+// Whether two batches are one commit's, perhaps carried to another cluster by a restore.
+bool IsSameCommit(const pb::Batch& a, const pb::Batch& b);
+
+// A record with only the fields that say which table it is of.
+pb::ErasureRecord IdentityOf(const pb::Table& table);
+
+// A table made by 0.3.0 or earlier has no uid, and is known by its first batch.
+bool IsSameTable(const pb::ErasureRecord& a, const pb::ErasureRecord& b);
+
+// Whether `later` tells all that `earlier` does.
+bool Supersedes(const pb::ErasureRecord& later, const pb::ErasureRecord& earlier);
+
+// Puts the record last, in place of those that it supersedes.
+void AddRecord(ErasureRecords& records, const pb::ErasureRecord& record);
+
+// Whether the record has the key, and for every table unless `confined` will do.
+bool HasWithdrawn(const pb::ErasureRecord& record, std::int64_t key, bool confined);
+
+// Whether `later` has every withdrawal and retraction of `earlier`.
+bool HasRemovals(const pb::ErasureRecord& later, const pb::ErasureRecord& earlier);
+
+}  // namespace shellcube::load
