@@ -14,6 +14,7 @@
 #include "base/file.h"
 #include "cli/connection.h"
 #include "cli/file_owner.h"
+#include "store/file_system.h"
 
 namespace shellcube::cli {
 namespace {
@@ -45,7 +46,7 @@ Status Append(const std::filesystem::path& path, const Json& event) {
       fdatasync(file.get()) != 0) {
     return FailFromErrno("write", path);
   }
-  return {};
+  return store::LocalFileSystem().SyncFolder(path.parent_path());
 }
 
 Json PublishedEpoch(const cluster::Config& config) {

@@ -78,5 +78,6 @@ def test_new_names_are_synced(make_cluster, tmp_path):
     export = ["export", "--table", "visits", "--to", tmp_path / "visits.parquet"]
     assert str(tmp_path) in synced(cluster, trace, *export)
     files = synced(cluster, trace, "rekey")
+    assert str(cluster.folder / "logs") in files
     saved = list((cluster.folder / "rekey" / "old").iterdir())
     assert saved and all(any(f"saved/{one.name}" in path for path in files) for one in saved)
