@@ -98,6 +98,10 @@ bool HeedsOrder(const Aggref& call) {
   return !HasOneImage(ArgumentOf(call));  // They keep the first or last of equal values.
 }
 
+bool IsOrderedList(const Aggref& call) {
+  return call.aggorder != NIL && call.aggdistinct == NIL && !StatisticOf(call);
+}
+
 bool IgnoresRepeats(const Aggref& call) {
   if (call.aggdistinct != NIL) return true;
   const std::optional<Statistic> statistic = StatisticOf(call);

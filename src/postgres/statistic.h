@@ -41,6 +41,8 @@ bool HeedsOrder(const Aggref& call);
 List* RiskySortKeys(const Aggref& call);
 // Whether its result is the same however often each row comes.
 bool IgnoresRepeats(const Aggref& call);
+// Whether it lists rows by an ORDER BY of its own, which may leave ties.
+bool IsOrderedList(const Aggref& call);
 
 inline Node* ArgumentOf(const Aggref& call, int index = 0) {
   return AsNode(Nth<TargetEntry>(call.args, index)->expr);

@@ -14,6 +14,17 @@ Node* OperatorCall(Oid op, Oid collation, Node* left, Node* right) {
   return AsNode(call);
 }
 
+// It is equal for calls that put the same rows in the same order.
+List* OrderOf(const Aggref& call) {
+  List* order = call.aggfilter != nullptr ? ListOf(call.aggfilter) : NIL;
+  for (auto* clause : Each<SortGroupClause>(call.aggorder)) {
+    order =
+        lappend(order, ListOf(get_sortgroupclause_expr(clause, call.args),
+                              makeBoolean(clause->reverse_sort), makeBoolean(clause->nulls_first)));
+  }
+  return order;
+}
+
 }  // namespace
 
 const StepLowering::Array* StepLowering::ArrayIn(Node* lowered) const {
@@ -46,18 +57,34 @@ Node* StepLowering::SizeOf(const Array& array) {
   return Choice(Operator(">", rows, BigintConstant(0)), size, NullLike(size));
 }
 
-Node* StepLowering::ElementOf(const Array& array, Node* position) {
+// Each sort leaves tied rows in another order, so arrays that sort alike share one.
+Node* StepLowering::PositionIn(const Array& array) {
   const Aggref& call = *array.call;
+  List* order = OrderOf(call);
+  for (const Numbering& known : numberings_) {
+    if (known.group == array.group && equal(known.order, order)) return known.number;
+  }
   List* partition = call.aggfilter != nullptr ? ListOf(call.aggfilter) : NIL;
-  for (Node* value : Each(array.group->values))
-    partition = IsA(value, Aggref) ? partition : lappend(partition, value);
+  for (Node* value : Each(array.group->values)) {
+    const auto* other = As<Aggref>(value);
+    if (other == nullptr) {
+      partition = lappend(partition, value);
+    } else if (plan_.has_copies && IsOrderedList(*other) && !equal(OrderOf(*other), order)) {
+      Refuse("a copy of a WITH query with lists in several orders");
+    }
+  }
   Step*& window = array.group->inputs.front();
   Node* number = AddWindow(F_ROW_NUMBER, partition, window);
   for (auto* clause : Each<SortGroupClause>(call.aggorder)) {
     window->order = lappend(window->order, get_sortgroupclause_expr(clause, call.args));
     window->directions = lappend(window->directions, clause);
   }
-  return Beside(array, AnyValueOf(ArgumentOf(call)), Operator("=", number, position));
+  return numberings_.emplace_back(array.group, order, number).number;
+}
+
+Node* StepLowering::ElementOf(const Array& array, Node* position) {
+  return Beside(array, AnyValueOf(ArgumentOf(*array.call)),
+                Operator("=", PositionIn(array), position));
 }
 
 // For @> and &&, which find no NULL. Null unless the other array is a constant with elements.

@@ -21,6 +21,12 @@ class StepLowering {
     const Aggref* call;
     Step* group;
   };
+  // The positions of a group's rows in one order.
+  struct Numbering {
+    const Step* group;
+    List* order;
+    Node* number;
+  };
 
   // operators.cc
   Step* RowsOf(Rel& rel);
@@ -63,6 +69,7 @@ class StepLowering {
   Node* Beside(const Array& array, Aggref* call, Node* condition = nullptr);
   Node* AnyElement(const Array& array, Node* test, BoolTestType truth);
   Node* SizeOf(const Array& array);
+  Node* PositionIn(const Array& array);
   Node* ElementOf(const Array& array, Node* position);
   Node* HasElements(const Array& array, const OpExpr& test);
 
@@ -94,6 +101,7 @@ class StepLowering {
   bool may_be_skipped_ = false;  // Whether PostgreSQL might not evaluate what is being lowered.
   List* supplied_ = NIL;
   Vector<Array> arrays_;
+  Vector<Numbering> numberings_;
 };
 
 }  // namespace shellcube::postgres::logical
