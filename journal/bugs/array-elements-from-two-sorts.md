@@ -1,13 +1,17 @@
-# Two elements of one `array_agg` can be the same row
+# Two elements of one `array_agg` could be the same row
 
-**Found by** a model testing with public files.
+**Found by** a model testing the public release.
 
-**How it showed.** `a[1]` and `a[2]` gave one row twice, when an array of another order was subscripted between them.
+**How it showed.** With `a[1]`, `b[1]` and `a[2]` in one statement, where `a` and `b` are a participant's arrays in different orders and `a` has ties,
+`a[1]` and `a[2]` were one row. Two readers of a `WITH` query disagreed on `a[1]` in the same way.
 
-**Cause.** `StepLowering::ElementOf` adds a window for each subscript, and ties follow the window before it.
+**Cause.** Each subscript had a sort of its own, whose ties fell as the sort before it had left the rows.
 
-**Open.** Not tried yet. Subscripts of one order should share a window.
+**Fix.** A group's arrays that sort alike share one numbering. A `WITH` query with several ordered lists counts as depending on order, and
+a copy of it that needs an element and another order is refused, so PostgreSQL computes it once.
 
-**Cost.** None.
+**What failed on the way.** The shared numbering alone left the `WITH` query wrong, since it was inlined as if all its copies had to agree.
 
-**Test.** `elements of two arrays`, in tests/cluster/test_edges_of_sql.py, expected to fail.
+**Cost.** Such a `WITH` query, read twice, may bring its rows to the gateway.
+
+**Test.** `tests/cluster/test_elements_of_arrays.py`.

@@ -1,15 +1,15 @@
-# `DISTINCT ON` over a sorted subquery takes another row than PostgreSQL does
+# `DISTINCT ON` over a sorted subquery took another row than PostgreSQL does
 
 **Found by** a model testing the clients.
 
-**How it showed.** `SELECT DISTINCT ON (id) days FROM (SELECT * FROM visits ORDER BY id, day DESC) s` gave any visit, and not the
-latest.
+**How it showed.** `SELECT DISTINCT ON (pid) days FROM (SELECT * FROM visits ORDER BY pid, year DESC) s` gave any visit, and not the latest.
+So did an outer `ORDER BY`, or a window's, that was a prefix of the subquery's.
 
-**Cause.** `IgnoresRepeats` lets `GroupFactsFirst` replace the sorted subquery by its groups. `FollowsInput` drops the sort when
-the outer order is a longer prefix of it, for windows too.
+**Cause.** `GroupFactsFirst` replaced the sorted subquery by its groups, which have no order. And `idle_sorts` dropped the subquery's sort whenever
+the reader had keys of its own, although PostgreSQL doesn't sort again, and so lets the further keys decide ties.
 
-**Open.** Not tried yet.
+**Fix.** A sorted subquery isn't grouped first under `DISTINCT ON` or `any_value`. Its sort is kept if it has more keys than the reader sorts by.
 
-**Cost.** None.
+**Cost.** Those statements bring their rows to the gateway. With the whole `ORDER BY` beside the `DISTINCT ON`, they still run on the nodes.
 
-**Test.** `the first of a sorted subquery`, in tests/cluster/test_edges_of_sql.py, expected to fail.
+**Test.** `tests/cluster/test_first_of_sorted_subquery.py`.

@@ -29,6 +29,7 @@ STATEMENTS = {
     "a cast from text in a hash": """SELECT count(*), sum(id) FROM visits
         WHERE md5(concat(('00' || id)::bigint, 'salt')) < '8'""",
     "a cast to oid in a hash": "SELECT count(*) FROM visits WHERE md5(concat((-days)::oid)) < '8'",
+    "a number as salt": "SELECT count(*) FROM visits WHERE md5(concat(id, 42)) < '8'",
     "a correlation with NaN": f"""SELECT count(r), count(q) FROM (SELECT corr({NAN_AT_2}, id) r,
         regr_r2({NAN_AT_2}, id) q FROM visits GROUP BY id) p""",
     "tiles that begin with NULL": """SELECT count(t) FROM (SELECT ntile(nullif(days, 0))
@@ -36,17 +37,12 @@ STATEMENTS = {
     "a frame of infinite dates": f"""SELECT sum(n) FROM (SELECT count(*) OVER (PARTITION BY id
         ORDER BY {OPEN_DATE} RANGE BETWEEN interval '1 day' FOLLOWING
         AND interval '30 days' FOLLOWING) n FROM visits) x""",
-    "elements of two arrays": still(
-        "each element is found by a sort of its own",
-        """SELECT count(*) FROM (SELECT tied[1] a, other[1] b, tied[2] c
+    "elements of two arrays": """SELECT count(*) FROM (SELECT tied[1] a, other[1] b, tied[2] c
            FROM (SELECT array_agg(days ORDER BY days / 2) tied,
                         array_agg(days ORDER BY days DESC) other
                  FROM visits GROUP BY id) p GROUP BY 1, 2, 3) g WHERE a = c AND b >= 0""",
-    ),
-    "the first of a sorted subquery": still(
-        "the subquery's order is dropped",
-        f"SELECT sum(days) FROM (SELECT DISTINCT ON (id) days FROM {LATEST}) f",
-    ),
+    "the first of a sorted subquery": f"""SELECT sum(days)
+        FROM (SELECT DISTINCT ON (id) days FROM {LATEST}) f""",
     "nested LEAST": still("each level triples the term", nested("least({}, days + {} * 1)", 10)),
 }
 

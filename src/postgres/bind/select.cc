@@ -92,7 +92,8 @@ void Binder::ChooseRows(Scope& scope, std::int64_t limit, std::int64_t offset) {
         plan_.Add(Group{.input = scope.rows, .keys = Keys(query.distinctClause, scope)}, part_);
   }
   if (!has_limit) {
-    if (query.sortClause != NIL) scope.rows = plan_.Add(Sort{scope.rows}, part_);
+    if (query.sortClause != NIL)
+      scope.rows = plan_.Add(Sort{scope.rows, list_length(query.sortClause)}, part_);
     return;
   }
   First first{.input = scope.rows,

@@ -45,7 +45,8 @@ struct Salted {
   // Appends a part of the text, and returns whether it is one of those.
   bool Add(Node* part) {
     const Oid type = exprType(part);
-    if (ComparisonFamily(type) == INT8OID) return std::exchange(integer, part) == nullptr;
+    if (ComparisonFamily(type) == INT8OID && !IsA(part, Const))
+      return std::exchange(integer, part) == nullptr;
     // concat() takes any type, and a cast to another may spell the value otherwise.
     if (type != TEXTOID && type != VARCHAROID && !IsA(part, Const)) return false;
     part = WithoutRelabel(part);

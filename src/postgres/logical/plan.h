@@ -117,6 +117,7 @@ struct First {
 // An ORDER BY with no LIMIT. Its keys aren't bound, since nothing can run it yet.
 struct Sort {
   Rel* input;
+  int key_count = 0;
 };
 
 // Its column at each position, from 1, is that one of `values` on each side.

@@ -30,26 +30,34 @@ bool MayHeedOrder(const Aggref& call) {
   return StatisticOf(call) ? HeedsOrder(call) : call.aggorder == NIL;
 }
 
-// Whether its frame depends on an order that only the input gives.
-bool CountsRows(const WindowSpec& window) {
-  return window.frame == WindowSpec::Frame::kOther && window.order.empty();
+// By how many keys a reader sorts for itself. PostgreSQL doesn't sort rows again that are in order
+// already, so the further keys of a subquery's ORDER BY decide the reader's ties.
+using OwnKeys = int;
+constexpr OwnKeys kHeedsOrder = 0;
+constexpr OwnKeys kIgnoresOrder = PG_INT32_MAX;
+
+OwnKeys OwnKeysOf(Plan& plan, const Windowed& windowed) {
+  const WindowSpec& window = *windowed.window;
+  const auto* call = As<Aggref>(windowed.call);
+  if (call != nullptr && MayHeedOrder(*call)) return kHeedsOrder;
+  if (call != nullptr && window.frame != WindowSpec::Frame::kOther) return kIgnoresOrder;
+  if (FollowsInput(plan, window.order)) return kHeedsOrder;
+  return list_length(window.partition) + static_cast<int>(window.order.size());
 }
 
-void DropSorts(Plan& plan, Rel& rel, bool heeds_order) {
-  if (const auto* sort = rel.As<Sort>(); sort != nullptr && !heeds_order)
+void DropSorts(Plan& plan, Rel& rel, OwnKeys own) {
+  if (const auto* sort = rel.As<Sort>(); sort != nullptr && sort->key_count <= own)
     rel.op = Derived{sort->input};
-  if (rel.As<Group>() != nullptr) heeds_order = AnyAggregate(rel, MayHeedOrder);
-  if (rel.As<SetOperation>() != nullptr) heeds_order = false;
+  if (rel.As<Group>() != nullptr)
+    own = AnyAggregate(rel, MayHeedOrder) ? kHeedsOrder : kIgnoresOrder;
+  if (rel.As<SetOperation>() != nullptr) own = kIgnoresOrder;
   if (const auto* first = rel.As<First>(); first != nullptr && !first->keeps_ties)
-    heeds_order = FollowsInput(plan, first->order);
+    own = FollowsInput(plan, first->order) ? kHeedsOrder : static_cast<int>(first->order.size());
   for (Column* column : rel.columns) {
-    const auto* windowed = column->As<Windowed>();
-    if (windowed == nullptr) continue;
-    const auto* call = As<Aggref>(windowed->call);
-    heeds_order |= call != nullptr ? MayHeedOrder(*call) || CountsRows(*windowed->window)
-                                   : FollowsInput(plan, windowed->window->order);
+    if (const auto* windowed = column->As<Windowed>())
+      own = std::min(own, OwnKeysOf(plan, *windowed));
   }
-  for (Rel* input : InputsOf(rel)) DropSorts(plan, *input, heeds_order);
+  for (Rel* input : InputsOf(rel)) DropSorts(plan, *input, own);
 }
 
 // One by the entity alone is kept, since a row for each entity is cheaper than its facts.
@@ -115,9 +123,10 @@ void Flatten(Rel& rel) {
 }  // namespace
 
 void DropIdleSorts(Plan& plan) {
-  DropSorts(plan, *plan.root, plan.reader.heeds_order);
+  DropSorts(plan, *plan.root, plan.reader.heeds_order ? kHeedsOrder : kIgnoresOrder);
   for (Column* column : plan.columns()) {
-    if (const auto* subquery = column->As<Subquery>()) DropSorts(plan, *subquery->rows, false);
+    if (const auto* subquery = column->As<Subquery>())
+      DropSorts(plan, *subquery->rows, kIgnoresOrder);
   }
 }
 

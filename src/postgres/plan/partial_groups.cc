@@ -32,6 +32,18 @@ Node* OrElse(Node* value, std::int64_t otherwise) {
   return AsNode(coalesce);
 }
 
+// Whether an ORDER BY, its own or of a subquery in its FROM, may decide the order of its rows.
+bool IsSorted(const RangeTblEntry* entry) {
+  return entry->rtekind == RTE_SUBQUERY &&
+         (entry->subquery->sortClause != NIL ||
+          std::ranges::any_of(Each<RangeTblEntry>(entry->subquery->rtable), IsSorted));
+}
+
+bool HasAnyValue(Node* node) {
+  const auto* call = As<Aggref>(node);
+  return (call != nullptr && call->aggfnoid == F_ANY_VALUE) || AnyChild(node, HasAnyValue);
+}
+
 // Replaces one entry of a query by its groups. They have its columns in the same places, with NULLs
 // for those that aren't keys, and then partial aggregates.
 class PartialGroups {
@@ -306,12 +318,15 @@ bool GroupFactsFirst(Query& query, bool ignores_repeats, const char* obstacle) {
   }
   Query* narrowed = Copy(&query);
   NarrowJoinedFacts(*narrowed);
+  // Groups come in no order.
+  const bool takes_first = (query.hasDistinctOn && !IsGrouped(query)) ||
+                           HasAnyValue(AsNode(ListOf(query.targetList, query.havingQual)));
   bool has_grouped = false;
   for (int index = 1; index <= list_length(query.rtable); ++index) {
     const RangeTblEntry& entry = *rt_fetch(index, query.rtable);
     const bool has_facts =
         IsFactTable(entry) || (entry.rtekind == RTE_SUBQUERY && ReadsFacts(AsNode(entry.subquery)));
-    if (!has_facts || entry.lateral || IsGatherable(entry) ||
+    if (!has_facts || entry.lateral || IsGatherable(entry) || (takes_first && IsSorted(&entry)) ||
         !bms_is_member(index, get_relids_in_jointree(AsNode(query.jointree), false, false))) {
       continue;
     }
