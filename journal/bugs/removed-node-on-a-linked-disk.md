@@ -4,10 +4,10 @@
 
 **How it showed.** In a local cluster whose disk was a link to a mount, it printed only "Removed", and every file stayed.
 
-**Cause.** `Retire` judges by the paths' spelling whether the disks are its own, and deletes only the link.
+**Cause.** `Retire` judged by the paths' spelling whether the disks were its own, and deleted only the link.
 
-**Open.** Not tried yet.
+**Fix.** A linked disk is not its own, so the operator is told to erase it.
 
 **Cost.** None.
 
-**Test.** tests/cluster/test_member_commands.py, expected to fail.
+**Test.** tests/cluster/test_member_commands.py.

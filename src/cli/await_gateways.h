@@ -33,10 +33,4 @@ Status CheckNamesAreFree(const cluster::Config& config, cluster::Cluster& cluste
 Status AwaitGateways(const cluster::Config& config, cluster::Cluster& cluster,
                      const std::vector<std::string>& subjects);
 
-enum class Rights : std::uint8_t { kTaken };
-inline Status AwaitUsers(const cluster::Config& config, cluster::Cluster& cluster,
-                         const std::vector<std::string>& subjects, Rights /*rights*/) {
-  return AwaitGateways(config, cluster, subjects);
-}
-
 }  // namespace shellcube::cli

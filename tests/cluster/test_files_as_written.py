@@ -37,6 +37,10 @@ def test_titles_are_skipped(table, file, entity, above):
     assert len(table(f"id {entity}", *COLUMNS).load(file(f"{above}{HEADER}2,b,6,1\n"))) == 1
 
 
+def test_a_line_that_names_the_delimiter_is_skipped(table, file):
+    assert table("id text", "city text").load(file("sep=,\nid,city\nP1,a\n")) == [("P1", "a")]
+
+
 def left_after(t, *arguments):
     t.cluster.run("withdraw", "--only", "--table", t.name, *arguments)
     return [id for id, _ in t.cluster.query(f"SELECT * FROM {t.name} ORDER BY 1")]
@@ -83,6 +87,7 @@ def test_stray_spaces_in_a_list_are_dropped(table, file, header):
     t = table("id text", "city text")
     t.load(file("id,city\nP1,a\nP2,a\nP3,a\n"))
     assert left_after(t, "--file", file(f"{header}P1 \r\n  \r\n P2\r\n")) == ["P3"]
+    assert left_after(t, "--file", file(f'{header}  "P3"\n')) == []
 
 
 def test_null_applies_to_parquet(table, file):

@@ -2,12 +2,9 @@
 
 import shutil
 
-import pytest
-
 from small_table import fill
 
 
-@pytest.mark.xfail(strict=True, reason="`node remove` deletes only the link, and says nothing")
 def test_a_removed_nodes_facts_are_deleted_or_named(make_cluster, tmp_path):
     cluster = fill(make_cluster(nodes=4))
     disk = cluster.paths("node-3")[0]

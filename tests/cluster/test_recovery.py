@@ -59,7 +59,7 @@ def test_a_clash_that_slips_through_holds_up_nothing_else(loaded):
 def test_a_removal_fails_while_too_few_nodes_are_up_to_commit_and_can_be_repeated(loaded):
     password = loaded.run("user add", "leaver").stdout.strip()
     loaded.kill("node-2")
-    assert "node" in loaded.refusal("user remove", "leaver")
+    assert "three nodes" in loaded.refusal("user remove", "leaver")
     assert "leaver" in loaded.run("user list").stdout
     loaded.up()
     loaded.run("user remove", "leaver")

@@ -259,7 +259,7 @@ def test_a_change_that_can_reach_a_gateway_by_no_way_fails_and_holds_once_repeat
     add_table(cluster, "last")
     connect = add_analyst(cluster, "unreached", "last")
     cluster.kill("gateway-1", "node-2")
-    assert "node" in cluster.refusal("user remove", "unreached")
+    assert "three nodes" in cluster.refusal("user remove", "unreached")
     cluster.start("node-2")
     cluster.run("user remove", "unreached")
     cluster.kill(*(member["name"] for member in cluster.status()["catalog"]))

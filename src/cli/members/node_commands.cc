@@ -145,7 +145,10 @@ Status Retire(Config& config, const Member& node) {
       !supervised && IsLocal(config) && CheckNoneElsewhere(config, {node}) &&
       std::filesystem::exists(node.folder) && node.folder.parent_path() == config.folder / "data" &&
       std::ranges::all_of(node.disks,
-                          [&](const auto& disk) { return disk.parent_path() == node.folder; });
+                          [&](const auto& disk) {
+                            return disk.parent_path() == node.folder && !is_symlink(disk);
+                          }) &&
+      !is_symlink(node.folder);
   if (ours) std::filesystem::remove_all(node.folder);
   std::println("Removed {}.{}", node.name,
                ours ? "" : " Stop it if it runs, disable any unit of its, and erase its disks.");

@@ -128,14 +128,16 @@ Status CheckIdsAreLegible(const pb::Shared& shared, const pb::SharedRows& rows,
 
 Withdrawn::Withdrawn(const pb::State& state, const pb::ColumnSchema& entity,
                      std::span<const std::int64_t> keys) {
-  for (const pb::ColumnSchema* other : EntitiesOf(state)) {
-    if (other->name() == entity.name()) Add(*other, {});
+  for (const pb::Table& table : LiveTables(state)) {
+    if (table.schema().entity().name() == entity.name()) Add(table.schema().entity(), {});
   }
   Add(entity, keys);
 }
 
-void Withdrawn::Add(const pb::ColumnSchema& entity, std::span<const std::int64_t> keys) {
+void Withdrawn::Add(const pb::ColumnSchema& entity, std::span<const std::int64_t> keys,
+                    bool is_live) {
   Keys& of_name = keys_[entity.name()];
+  (entity.type() == pb::TYPE_TEXT ? of_name.has_live_texts : of_name.has_live_integers) |= is_live;
   auto& of_kind = entity.type() == pb::TYPE_TEXT ? of_name.of_texts : of_name.of_integers;
   if (!of_kind) of_kind.emplace();
   of_kind->insert(keys.begin(), keys.end());
@@ -161,7 +163,7 @@ Result<bool> Withdrawn::Update(net::Network& network, const pb::State& state) {
     for (const auto& column : list.columns()) next.Add(entity, column.values());
   }
   for (const auto& dropped : state.dropped_tables())
-    next.Add(dropped.entity(), dropped.withdrawn());
+    next.Add(dropped.entity(), dropped.withdrawn(), false);
   next.sources_ = std::move(sources);
   *this = std::move(next);
   return true;
@@ -179,8 +181,12 @@ Result<bool> Withdrawn::DeleteFrom(pb::Shared& shared) const {
   const auto gone = std::ranges::remove_if(*rows.mutable_rows(), [&](const auto& row) {
     return std::ranges::any_of(columns, [&](const auto& column) {
       const auto& [index, spelling, keys] = column;
-      if (keys->of_texts && !(keys->of_integers && IsNumber(spelling)))
-        return HasText(*keys->of_texts, row.values(index), spelling);
+      const bool is_text = keys->of_texts && !(keys->of_integers && IsNumber(spelling));
+      if ((is_text || (keys->has_live_texts && !keys->has_live_integers)) &&
+          HasText(*keys->of_texts, row.values(index), spelling)) {
+        return true;
+      }
+      if (is_text && (keys->has_live_texts || !keys->has_live_integers)) return false;
       const std::optional<std::int64_t> number = IntegerIn(row.values(index), spelling);
       return number && keys->of_integers && keys->of_integers->contains(*number);
     });

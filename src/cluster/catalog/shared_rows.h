@@ -43,9 +43,12 @@ class Withdrawn {
   struct Keys {
     std::optional<absl::flat_hash_set<std::int64_t>> of_integers;
     std::optional<absl::flat_hash_set<std::int64_t>> of_texts;
+    // A dropped table's ids are still deleted, but it takes no column from one that exists.
+    bool has_live_texts = false;
+    bool has_live_integers = false;
   };
 
-  void Add(const pb::ColumnSchema& entity, std::span<const std::int64_t> keys);
+  void Add(const pb::ColumnSchema& entity, std::span<const std::int64_t> keys, bool is_live = true);
 
   std::string sources_;
   std::map<std::string, Keys> keys_;

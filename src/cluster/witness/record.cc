@@ -50,13 +50,16 @@ WitnessRecord::WitnessRecord(std::vector<fs::path> disks, IsUsable is_usable, fs
       roster_(std::move(roster)),
       writes_(disks_.size()) {}
 
+// A disk inside the cluster folder keeps its line when that is moved.
 std::string WitnessRecord::LineOf(std::size_t disk) const {
-  return std::format("{:016x}\n", Checksum(disks_[disk].native()));
+  const fs::path inside = disks_[disk].lexically_relative(roster_.parent_path().parent_path());
+  const bool is_inside = !inside.empty() && *inside.begin() != "..";
+  return std::format("{:016x}\n", Checksum((is_inside ? inside : disks_[disk]).native()));
 }
 
 // Another disk may take this one's place at any moment, so it is asked after as well as before.
 Result<pb::Root> WitnessRecord::ReadDisk(std::size_t disk) const {
-  const auto out_of_use = [] { return Fail(code::kIo, "the disk is out of use"); };
+  const auto out_of_use = [] { return Fail(code::kUnavailable, "the disk is out of use"); };
   if (!is_usable_(disk)) return out_of_use();
   const std::optional<std::string> bytes = SC_TRY(ReadIfPresent(disks_[disk] / kFileName));
   if (!is_usable_(disk)) return out_of_use();
@@ -90,8 +93,11 @@ WitnessRecord::Reading WitnessRecord::Read() const {
   return reading;
 }
 
-bool WitnessRecord::WriteDisk(std::size_t disk, const pb::Root& root) const {
+bool WitnessRecord::WriteDisk(std::size_t disk, const pb::Root& root, bool is_current) const {
   const Result<pb::Root> stored = ReadDisk(disk);
+  if (!stored && is_current && stored.error().Is(code::kIo) && is_usable_(disk)) {
+    return Keep(disks_[disk] / kFileName, EncodeRoot(root)) && is_usable_(disk);
+  }
   if (!stored || Replaces(*stored, root) || Diverge(*stored, root)) return false;
   const bool has_it = !Outranks(root, *stored) && !Outranks(*stored, root);
   return has_it || (Keep(disks_[disk] / kFileName, EncodeRoot(root)) && is_usable_(disk));
@@ -102,13 +108,13 @@ bool WitnessRecord::Enrol(const std::string& lines) const {
   return ReadFile(roster_) == lines || ReplaceFile(roster_, lines) || RemoveDurably(roster_);
 }
 
-bool WitnessRecord::Write(const pb::Root& root) {
+bool WitnessRecord::Write(const pb::Root& root, bool is_current) {
   const auto began = Clock::now();
   std::vector<std::size_t> open;
   for (std::size_t disk = 0; disk < disks_.size(); ++disk) {
     std::future<bool>& write = writes_[disk];
     if (write.valid() && write.wait_for(0s) != std::future_status::ready) continue;
-    write = std::async(std::launch::async, &WitnessRecord::WriteDisk, this, disk, root);
+    write = std::async(std::launch::async, &WitnessRecord::WriteDisk, this, disk, root, is_current);
     open.push_back(disk);
   }
   std::string lines;

@@ -34,13 +34,14 @@ class WitnessRecord {
 
   [[nodiscard]] Reading Read() const;
 
-  // Whether a disk has synced it. It leaves alone a record that it can't read, or that is later or
-  // of another history, and doesn't wait for a disk that hangs.
-  bool Write(const pb::Root& root);
+  // Whether a disk has synced it. It leaves alone a record that is later or of another history, and
+  // doesn't wait for a disk that hangs. One that gives a read error may be later, so it is replaced
+  // only by a root that `is_current`.
+  bool Write(const pb::Root& root, bool is_current = false);
 
  private:
   [[nodiscard]] Result<pb::Root> ReadDisk(std::size_t disk) const;
-  [[nodiscard]] bool WriteDisk(std::size_t disk, const pb::Root& root) const;
+  [[nodiscard]] bool WriteDisk(std::size_t disk, const pb::Root& root, bool is_current) const;
   [[nodiscard]] std::string LineOf(std::size_t disk) const;
   [[nodiscard]] bool Enrol(const std::string& lines) const;
 

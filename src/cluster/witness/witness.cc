@@ -110,10 +110,10 @@ class Witness::Impl {
   }
 
   // Even a root that it remembers is written, since that may have come from a leftover.
-  bool Sync(const pb::Root& root) {
+  bool Sync(const pb::Root& root, bool is_confirmed = false) {
     const std::lock_guard writing(disk_mutex_);
     const pb::Root own = Remembered();
-    if (!record_.Write(Outranks(root, own) ? root : own)) {
+    if (!record_.Write(Outranks(root, own) ? root : own, is_confirmed || HasCaughtUp())) {
       spdlog::warn("no disk can keep the witness's record of version {}", root.version());
       return false;
     }
@@ -141,7 +141,7 @@ class Witness::Impl {
       };
       const bool is_kept = reading.is_whole && reading.matches_roster &&
                            std::ranges::none_of(reading.roots, differs);
-      has_record_ = is_kept || record_.Write(root);
+      has_record_ = is_kept || record_.Write(root, true);
     }
   }
 
@@ -170,7 +170,7 @@ class Witness::Impl {
     for (std::size_t attempt = 0; !stop.stop_requested() && !HasCaughtUp(); ++attempt) {
       ReadRecord();
       const Result<pb::Root> root = TryToCatchUp(attempt);
-      if (root && CheckHistory(*root) && Sync(*root)) {
+      if (root && CheckHistory(*root) && Sync(*root, true)) {
         spdlog::info("the witness has caught up, at version {}", root->version());
         const std::lock_guard lock(mutex_);
         return memory_.OnCaughtUp();

@@ -235,7 +235,7 @@ Result<std::unique_ptr<Postgres>> Postgres::Start(const cluster::Daemon& daemon,
       });
   postgres->desk_ = ServeSessionDesk(daemon, cluster.network(), log,
                                      [mailbox] { return mailbox->erasure_version(); });
-  SC_TRY(cluster.network().Listen(daemon.self().ListenAddress()));
+  SC_TRY(cluster.network().Listen(daemon.self().ListenAddress(), daemon.self().id));
   postgres->supervisor_ =
       std::jthread([&daemon, &cluster, account, mailbox](const std::stop_token& stop) {
         Supervisor supervisor(daemon, cluster, account);

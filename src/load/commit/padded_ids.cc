@@ -8,20 +8,27 @@
 
 #include "load/cells.h"
 #include "load/commit/stored.h"
+#include "load/csv/csv_dialect.h"
 #include "schema/labels.h"
 
 namespace shellcube::load {
 namespace {
 
+// Quotes that follow a space have yet to be taken off.
+std::string Bare(std::string_view id) {
+  return absl::StripLeadingAsciiWhitespace(id) != id ? Unpadded(id)
+                                                     : std::string(absl::StripAsciiWhitespace(id));
+}
+
 struct Known {
   // For each listed id without its spaces, the spellings that have facts.
-  absl::flat_hash_map<std::string_view, std::vector<std::string>> spellings;
+  absl::flat_hash_map<std::string, std::vector<std::string>> spellings;
   absl::flat_hash_set<std::int64_t> withdrawn;
   bool has_padded_ids = false;
 
-  [[nodiscard]] bool Has(std::string_view id) const {
+  [[nodiscard]] bool Has(std::string_view id, std::string_view bare) const {
     return withdrawn.contains(cluster::WithdrawalKey(id).value_or(0)) ||
-           std::ranges::contains(spellings.at(absl::StripAsciiWhitespace(id)), id);
+           std::ranges::contains(spellings.at(bare), id);
   }
 
   Status Read(cluster::Files& files, const pb::Table& table) {
@@ -29,7 +36,7 @@ struct Known {
       for (const pb::ColumnDelta& column : delta.columns()) {
         if (column.id() != table.schema().entity().id()) continue;
         for (const std::string_view id : schema::SplitLabels(column.labels())) {
-          const std::string_view bare = absl::StripAsciiWhitespace(id);
+          const std::string bare = Bare(id);
           has_padded_ids |= bare != id;
           if (const auto found = spellings.find(bare); found != spellings.end()) {
             found->second.emplace_back(id);
@@ -45,7 +52,7 @@ struct Known {
 Result<Known> Look(const Session& session, std::span<const TableId> tables,
                    std::span<const std::string> listed) {
   Known known;
-  for (const std::string& id : listed) known.spellings[absl::StripAsciiWhitespace(id)];
+  for (const std::string& id : listed) known.spellings[Bare(id)];
   const cluster::SnapshotPtr latest = SC_TRY(session.cluster.Latest());
   cluster::Files files(session.cluster.network(), latest->state.nodes());
   for (const pb::Table& table : latest->state.tables()) {
@@ -67,9 +74,9 @@ Result<std::vector<std::string>> SettlePadding(const Session& session,
   const Known known = SC_TRY(session.Persist<Known>([&] { return Look(session, tables, listed); }));
   std::vector<std::string> ids;
   for (const std::string& id : listed) {
-    const std::string_view bare = absl::StripAsciiWhitespace(id);
+    const std::string bare = Bare(id);
     const std::vector<std::string>& twins = known.spellings.at(bare);
-    if (known.Has(id)) {
+    if (known.Has(id, bare)) {
       ids.push_back(id);
     } else if (known.has_padded_ids && !twins.empty()) {
       return Fail(code::kBadData,
@@ -79,7 +86,7 @@ Result<std::vector<std::string>> SettlePadding(const Session& session,
     } else {
       ids.emplace_back(bare);
       // With no facts to go by, a later batch may have either.
-      if (bare != id && !known.Has(bare)) ids.push_back(id);
+      if (bare != id && !known.Has(bare, bare)) ids.push_back(id);
     }
   }
   return ids;

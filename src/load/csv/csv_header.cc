@@ -155,7 +155,7 @@ class TitleJudge {
 
   [[nodiscard]] bool IsTitle(const Line& line) const {
     const std::size_t filled = Filled(line);
-    if (filled == 0) return true;
+    if (filled == 0 || (filled == 1 && line.fields[0] == "sep=")) return true;  // As Excel reads.
     if (HasId(line)) return false;
     if (IsRemark(line)) return true;
     const auto is_name = [&](const std::string& field) { return names_.Has(field); };

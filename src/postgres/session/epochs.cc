@@ -97,13 +97,20 @@ bool MayCallForFacts(Node* node) {
   return check_functions_in_node(node, may_read, nullptr) || AnyChild(node, MayCallForFacts);
 }
 
+// The keyword, and not a name such as `selected`.
+bool BeginsWithSelect(const char* text) {
+  const std::size_t length = strlen("SELECT");
+  if (pg_strncasecmp(text, "SELECT", length) != 0) return false;
+  const auto next = static_cast<unsigned char>(text[length]);
+  return isalnum(next) == 0 && next != '_' && next != '$' && !IS_HIGHBIT_SET(next);
+}
+
 // Nothing marks where a simple expression begins or ends. One that claims to have subqueries is run
 // as any other statement is.
 void GiveExecutor(ParseState* parser, Query* query, JumbleState* jumble) {
   if (next_analyzed != nullptr) next_analyzed(parser, query, jumble);
   if (scopes->empty() || !scopes->back().is_block || query->commandType != CMD_SELECT ||
-      query->rtable != NIL || query->hasSubLinks ||
-      pg_strncasecmp(parser->p_sourcetext, "SELECT", strlen("SELECT")) == 0 ||
+      query->rtable != NIL || query->hasSubLinks || BeginsWithSelect(parser->p_sourcetext) ||
       !MayCallForFacts(AsNode(query->targetList)))
     return;
   query->hasSubLinks = true;

@@ -1,0 +1,34 @@
+"""The purge waits for a transaction whose gateway was paused until its pin lapsed."""
+
+import time
+
+import pytest
+from test_gateway_files import holding, holds, loaded_with
+
+from harness import wait_until
+
+WHO = "someone-who-left"
+
+
+@pytest.mark.xfail(strict=False, reason="a pin that came too late is not waited for")
+def test_the_purge_waits_for_a_transaction_whose_pin_came_too_late(make_cluster):
+    cluster = make_cluster(3, disks=1)
+    loaded_with(cluster, "notes", WHO)
+    disks = [cluster.paths(f"node-{n}")[0] for n in range(3)]
+
+    def nodes_have_it():
+        return any(holds(file, WHO) for disk in disks for file in disk.glob("f*/*"))
+
+    with cluster.connect() as idle:
+        idle.execute("BEGIN ISOLATION LEVEL REPEATABLE READ")
+        idle.execute("SELECT count(*) FROM notes")
+        cluster.pause("gateway-0")
+        try:
+            cluster.run("withdraw", "--table", "notes", WHO)
+            wait_until(lambda: not nodes_have_it(), timeout=120)
+        finally:
+            cluster.resume("gateway-0")
+        time.sleep(15)  # Two rounds of clean-up.
+        assert not (cluster.status()["purged"] and holding(cluster, WHO))
+    wait_until(lambda: cluster.status()["purged"], timeout=120)
+    wait_until(lambda: not holding(cluster, WHO), timeout=10)
