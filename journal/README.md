@@ -6,6 +6,8 @@ are left as they were written, so their figures are of the commit and the machin
 
 The last column gives each conclusion that was **later withdrawn**, and where.
 
+[The bugs](bugs/README.md) that were found in 0.3.0, and in the fixes for them, have an entry each.
+
 ## The whole
 
 | Entry | Asks | Withdrawn |
