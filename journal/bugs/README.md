@@ -7,7 +7,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, what that co
 - [Nodes' new addresses strand a stopped cluster, and fail open transactions](changed-addresses.md)
 - [One dead disk keeps a cluster down at the first start after an upgrade](dead-disk-without-roster.md)
 - [Some sums and variances of doubles are rounded on the way](doubles-rounded-on-the-way.md)
-- [Every `drop` copies the table's whole list of the withdrawn into the state, for good](drops-swell-the-state.md)
+- [An earlier release's `withdraw --only` can bar somebody from a table that she never left](earlier-only-bars-later-table.md)
 - [A statement can raise an error for a value that PostgreSQL would never compute](false-errors-without-fallback.md)
 - [A join on `a.n = b.n + 1` tests every pair of a participant's rows](join-on-next-number.md)
 - [A statement that waits for its gateway reads a withdrawn participant's shared rows](lagging-gateway-gives-shared-rows.md)
@@ -16,6 +16,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, what that co
 - [`drop` and `withdraw` fail on full disks once the list of the withdrawn is long](long-list-on-full-disks.md)
 - [`LEAST`, `NULLIF` and `COALESCE` nested 8 to 10 deep are refused](nested-least-multiplies.md)
 - [`purged` is true while a gateway that was paused keeps a withdrawn id](purged-after-paused-gateway.md)
+- [`node remove` waits for an open transaction, for files that will never move](removal-waits-for-files-that-never-move.md)
 - [Labels of a retracted batch count for good](retracted-labels-count.md)
 - [A correlated aggregate inside a user's unmarked function streams its facts](unmarked-function-streams.md)
 - [Witnesses stay on the first machine or rack as a cluster grows](witnesses-stay-on-first-machine.md)
@@ -57,6 +58,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, what that co
 - [A quoted value after a space kept its doubled quotes](doubled-quotes-after-a-space.md)
 - [A statement whose aggregate was just dropped ended every session](dropped-aggregate-crashed-the-gateway.md)
 - [A dropped table with another type of id kept withdrawals out of shared cohorts](dropped-table-shields-cohort.md)
+- [Every `drop` copied the table's whole list of the withdrawn into the state, for good](drops-swell-the-state.md)
 - [Parquet durations loaded as bare counts of each file's unit](durations-lose-their-unit.md)
 - [An earlier release started an upgraded cluster as new, if its catalog was empty](earlier-release-founds-upgraded-cluster.md)
 - [An emptied witness and an emptied catalog waited for each other](empty-witness-and-empty-catalog.md)

@@ -20,7 +20,6 @@ def make_table_with_long_list(cluster):
     cluster.run("withdraw", "--table", "t", "--file", cluster.folder / "ids.txt")
 
 
-@pytest.mark.xfail(strict=True, reason=REASON)
 def test_the_same_ids_are_kept_once(make_cluster):
     cluster = make_cluster(nodes=3, disks=1)
     sizes = []
