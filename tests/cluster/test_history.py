@@ -1,6 +1,7 @@
 """A short seeded run of the history checker, with every fault that this machine can inject."""
 
 import os
+import shutil
 import subprocess
 import sys
 
@@ -10,6 +11,7 @@ from harness import BIN, ROOT
 from history import blackout
 from history.check import check, report
 from history.record import Record
+from needs import needs
 
 
 def run_and_check(folder, *options):
@@ -33,3 +35,8 @@ def test_the_promises_hold_under_faults(tmp_path):
 @pytest.mark.parametrize("kind", blackout.KINDS)
 def test_the_promises_hold_through_a_blackout(tmp_path, kind):
     run_and_check(tmp_path / "record", "--seconds", "20", "--faults", kind)
+
+
+@needs(os.geteuid() == 0 and shutil.which("nft"), "root, nftables and iproute2, for partitions")
+def test_the_promises_hold_through_a_partial_split(tmp_path):
+    run_and_check(tmp_path / "record", "--seconds", "20", "--faults", "partial_split")

@@ -81,12 +81,16 @@ def pause(aim: Aim) -> Outcome:
 
 
 @contextmanager
-def _cut(aim: Aim, *barriers: tuple[list[str], list[str], str]) -> Iterator[None]:
+def _cut(
+    aim: Aim, *barriers: tuple[list[str], list[str], str], spares_raft: bool = False
+) -> Iterator[None]:
     """A barrier (callers, called, way) drops packets on the connections that callers open: those
     that they send if `way` is "original", and those sent back if it is "reply". SQL clients pass.
+    So, with `spares_raft`, do the connections that catalog members already have to each other.
     """
     members = aim.lab.members()
-    rules = []
+    peers = {entry["peer_port"] for entry in members.values() if "peer_port" in entry}
+    rules = [f"ct state established tcp dport {peers} accept"] if spares_raft else []
     for callers, called, way in barriers:
         entries = [members[name] for name in called if name in members]
         ports = {entry[key] for entry in entries for key in ("port", "peer_port") if key in entry}
@@ -120,12 +124,17 @@ def _nft(script: str) -> str:
 
 
 @contextmanager
-def split(aim: Aim) -> Outcome:
+def split(aim: Aim, spares_raft: bool = False) -> Outcome:
     """Cuts the cluster in two. The target lists one side."""
     left = aim.target.split()
     right = [name for name in [*aim.lab.members(), "loader"] if name not in left]
-    with _cut(aim, (left, right, "original"), (right, left, "original")):
+    with _cut(aim, (left, right, "original"), (right, left, "original"), spares_raft=spares_raft):
         yield ""
+
+
+def partial_split(aim: Aim) -> AbstractContextManager[str | None]:
+    """Raft goes on, so both sides can commit, but only the side of etcd's leader renews leases."""
+    return split(aim, spares_raft=True)
 
 
 def _some_others(aim: Aim) -> list[str]:
@@ -331,9 +340,12 @@ def clock_jump(aim: Aim) -> Outcome:
     restart()
 
 
+Injector = Callable[[Aim], AbstractContextManager[str | None]]
+
+
 @dataclass
 class Kind:
-    inject: Callable[[Aim], AbstractContextManager[str | None]]
+    inject: Injector
     roles: list[str]
     weight: int = 1
     destroys: bool = False

@@ -9,6 +9,7 @@ import contextlib
 import random
 import subprocess
 import time
+import urllib.request
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -24,6 +25,7 @@ from history.writers import LOADERS, Writers
 # The longer ones outlast a controller's lease, a change's, a node's place in the ring and a pin.
 HOLDS_S = {0.2: 5, 1: 8, 2: 6, 4: 3, 7: 2, 12: 1, 18: 1, 24: 1}
 SPLIT_HOLD_S = 18  # For one side to commit, and the other side's clients to time out and ask again.
+SPLITS: dict[str, faults.Injector] = {"split": faults.split, "partial_split": faults.partial_split}
 ROLES = {"node": 8, "catalog": 3, "controller": 3, "loader": 3, "gateway": 2}
 TOLERATED = 2
 LOAD_PATIENCE_S = 90
@@ -43,6 +45,7 @@ class Nemesis:
         self._seed = seed
         self._kinds = {n: kind for n, kind in faults.kinds(lab).items() if not only or n in only}
         self._blackouts = [name for name in blackout.KINDS if not only or name in only]
+        self._splits_partly = lab.isolated and (not only or "partial_split" in only)
         self._writers: Writers
         self._status: dict[str, Any] = {}
         self._flipped: list[tuple[Path, bytes]] = []
@@ -61,6 +64,12 @@ class Nemesis:
         while whole and (running() or number == 0):
             number += 1
             chance = random.Random(f"round {number} {self._seed}")
+            if self._splits_partly and (number % 16 == 13 or not (self._kinds or self._blackouts)):
+                if whole := self._settle():
+                    self._split_partly(random.Random(f"partial split {number} {self._seed}"))
+                    whole = self._settle()
+                if not whole or not (self._kinds or self._blackouts):
+                    continue
             if not self._kinds or (self._blackouts and number % 16 == 9):
                 self._black_out(chance)
                 whole = self._settle()
@@ -85,6 +94,17 @@ class Nemesis:
         plan = (shape := chance.choices(shapes, weights)[0])(chance)
         if shape == self._split:
             hold_s = max(hold_s, SPLIT_HOLD_S)
+        self._carry_out(plan, hold_s, chance)
+
+    def _split_partly(self, chance: random.Random) -> None:
+        """Requires: the cluster is whole. The loader is on the side without etcd's leader."""
+        by_rank = sorted(self._status["catalog"], key=_leads_the_catalog)
+        side = [member["name"] for member in by_rank[-TOLERATED:]]
+        counts = {"gateway": 1, "node": TOLERATED, "controller": 1}
+        side += [one for r, n in counts.items() for one in chance.sample(self._lab.named(r), n)]
+        self._carry_out([("partial_split", " ".join(side))], SPLIT_HOLD_S, chance)
+
+    def _carry_out(self, plan: list[tuple[str, str]], hold_s: float, chance: random.Random) -> None:
         self._touched |= {name for _, target in plan for name in target.split()}
         if self._count(self._touched, "node") > TOLERATED:
             self._touched |= set(self._lab.named("gateway"))
@@ -184,7 +204,7 @@ class Nemesis:
         during += ["a change"] if self._writers.running else []
         fault = Fault(name, target, self._log.now(), during=during)
         aim = faults.Aim(self._lab, self._writers, target, chance, self._flipped)
-        inject = faults.split if name == "split" else self._kinds[name].inject
+        inject = SPLITS.get(name) or self._kinds[name].inject
         with inject(aim) as detail:
             time.sleep(hold_s * chance.uniform(0.7, 1))
             released.wait()
@@ -267,6 +287,11 @@ class Nemesis:
     @staticmethod
     def _count(names: set[str], role: str) -> int:
         return sum(role_of(name) == role for name in names)
+
+
+def _leads_the_catalog(member: dict[str, Any]) -> bool:
+    with urllib.request.urlopen(f"http://{member['metrics']}/metrics") as reply:
+        return b"\netcd_server_is_leader 1" in reply.read()
 
 
 def _is_unnoticed(path: Path, damaged: bytes) -> bool:
