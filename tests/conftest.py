@@ -4,9 +4,7 @@ A file's tests stay in one process and in order, so a module's fixture is made o
 """
 
 import contextlib
-import itertools
 import os
-import re
 import shutil
 import tempfile
 from pathlib import Path
@@ -22,7 +20,6 @@ settings.load_profile("seeded")
 
 LIVE_CLUSTERS = []
 LOG_LINES_SHOWN = 12
-BUG = re.compile(r"^.*(?:check failed: |runtime error: |\*\*\* SIG).*", re.MULTILINE)
 
 
 def pytest_xdist_auto_num_workers():
@@ -53,16 +50,9 @@ def cluster_factory():
     def remove(cluster):
         LIVE_CLUSTERS.remove(cluster)
         cluster.run("down", check=False)
-        ours = cluster.folder.glob("logs/[ng]*.log"), cluster.folder.glob("logs/controller*.log")
-        logs = [log.read_text(errors="replace") for log in itertools.chain(*ours)]
+        bugs = cluster.crashes()
         if not os.environ.get("SHELLCUBE_KEEP_CLUSTERS"):
             shutil.rmtree(cluster.folder.parent, ignore_errors=True)
-        # Other replicas hide a member that dies of a bug.
-        bugs = [
-            log[max(bug.start() - 500, 0) : bug.end() + 5000]
-            for log in logs
-            if (bug := BUG.search(log))
-        ]
         assert not bugs, "\n".join(bugs)
 
     def make(nodes=5, disks=2, gateways=1, options=(), start=True):

@@ -3,6 +3,7 @@
 import contextlib
 import json
 import os
+import re
 import shutil
 import signal
 import socket
@@ -18,6 +19,10 @@ BIN = Path(os.environ.get("SHELLCUBE_BIN", ROOT / "build" / "bin"))
 EARLIER = Path(os.environ.get("SHELLCUBE_EARLIER", ROOT / "build-earlier" / "0.2.0"))
 LAST = Path(os.environ.get("SHELLCUBE_LAST", ROOT / "build-earlier" / "0.3.0"))
 ROLES = ("nodes", "gateways", "catalog", "controllers")
+BUG = re.compile(
+    r"^.*(?:check failed: |runtime error: |\*\*\* SIG|terminated by signal (?:4|6|7|8|11):).*",
+    re.MULTILINE,
+)
 
 
 def wait_until(condition, timeout=60, what=None):
@@ -212,3 +217,14 @@ class Cluster:
 
     def log(self, name):
         return (self.folder / "logs" / f"{name}.log").read_text(errors="replace")
+
+    def crashes(self):
+        """What is logged around each death by a bug, which other replicas or a retry would hide."""
+        patterns = "[ng]*.log", "controller*.log", "gateway*/postgres-*.json"
+        files = [file for pattern in patterns for file in self.folder.glob(f"logs/{pattern}")]
+        logs = (file.read_text(errors="replace") for file in files if file.is_file())
+        return [
+            log[max(bug.start() - 500, 0) : bug.end() + 5000]
+            for log in logs
+            if (bug := BUG.search(log))
+        ]

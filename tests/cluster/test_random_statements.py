@@ -16,6 +16,7 @@ from random_sql.judge import (
     OTHER_SPELLING,
     POSSIBLE_ERROR,
     SAME_ANSWER,
+    TOO_SLOW,
     Judge,
 )
 from random_sql.lenient import as_outer_key, lenient_form
@@ -53,6 +54,7 @@ def test_random_statements_equal_an_ordinary_tables(prepared):
         tally.add(trial)
     print(tally)
     assert not tally.differences, "\n".join(map(str, tally.differences))
+    assert not tally.verdicts[TOO_SLOW.kind]
     assert tally.verdicts[SAME_ANSWER.kind] > 0.8 * len(SEEDS)
     assert tally.verdicts[ILL_FORMED.kind] < 0.02 * len(SEEDS)
     assert tally.share_unstreamed() > 0.7
@@ -105,6 +107,9 @@ POSED = [
         NEEDLESS_ERROR.kind,
     ),
     (quotient("SELECT ", " FROM facts LIMIT 1"), "SELECT 1 / 0", POSSIBLE_ERROR.kind),
+    ("SELECT 1", "SET LOCAL statement_timeout = 1; SELECT pg_sleep(60)", "timed out"),
+    ("SELECT absent", "SELECT missing", ILL_FORMED.kind),
+    ("SELECT absent", "SELECT 1", "not refused with 42703"),
 ]
 
 

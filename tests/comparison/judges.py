@@ -142,7 +142,7 @@ def spelled(rows):
 
 def disagreement(query, found, expected):
     if found.error or expected.error:
-        same = (found.error or "")[:2] == (expected.error or "")[:2] == "22"  # Bad data, in both.
+        same = (found.error or "")[:5] == (expected.error or "")[:5] and found.error[:2] == "22"
         return None if same else f"error {found.error}, expected {expected.error}"
     if expected.types is None:
         return difference(found.rows, expected.rows, query.ordered)

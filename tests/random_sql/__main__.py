@@ -15,6 +15,7 @@ from pathlib import Path
 from harness import Cluster
 
 from . import rules
+from .churn import churning
 from .search import SEEDS_PER_TABLE, SETTINGS, Options, Tally, prepare, search
 
 
@@ -34,6 +35,7 @@ def parse_arguments():
         help="a setting of which each statement takes one value; may be repeated",
     )
     add("--without", nargs="+", default=[], choices=rules.FEATURES, metavar="FEATURE")
+    add("--churn", action="store_true", help="replaces a batch and adds nodes meanwhile")
     add("--no-shrinking", action="store_true")
     return parser.parse_args()
 
@@ -47,6 +49,7 @@ def local_cluster():
             yield cluster
         finally:
             cluster.run("down", check=False)
+        assert not (crashes := cluster.crashes()), "\n".join(crashes)
 
 
 def main():
@@ -69,10 +72,11 @@ def main():
         print(f"-- Seeds {group[0]} to {group[-1]}", flush=True)
         with local_cluster() as cluster:
             prepare(cluster, group[0], options)
-            for trial in search(cluster, group, options):
-                tally.add(trial)
-                if trial.verdict.differs or arguments.seeds:
-                    print(trial, flush=True)
+            with churning(cluster) if arguments.churn else contextlib.nullcontext():
+                for trial in search(cluster, group, options):
+                    tally.add(trial)
+                    if trial.verdict.differs or arguments.seeds:
+                        print(trial, flush=True)
     rate = len(seeds) / (time.monotonic() - started)
     print(
         f"{tally}\n\n{len(seeds)} statements, {rate:.0f} a second, {len(tally.differences)} differ"

@@ -13,7 +13,9 @@ An outcome that differs from the ordinary table's is excused only by PostgreSQL'
 - An error may be missing only if no value that fails is needed: the answer must be PostgreSQL's
   both with NULL and with a constant in place of each such value.
 
-Doubles may also differ by rounding, since PostgreSQL rounds a sum at every row.
+A statement that PostgreSQL finds ill-formed must be refused with the same error, and one that it
+finishes in time must not time out. Doubles may also differ by rounding, since PostgreSQL rounds a
+sum at every row.
 """
 
 import itertools
@@ -62,7 +64,8 @@ class Verdict(NamedTuple):
 
 
 SAME_ANSWER, SAME_ERROR = Verdict("same answer"), Verdict("same error")
-ILL_FORMED, TOO_SLOW = Verdict("ill-formed"), Verdict("timed out")
+ILL_FORMED, TOO_SLOW = Verdict("ill-formed"), Verdict("the ordinary table timed out")
+TOO_LATE = "timed out"
 OTHER_CHOICE = Verdict("excused: PostgreSQL's answer varies")
 OTHER_SPELLING = Verdict("excused: another of the statement's equal values")
 CONSTANT_KEY = Verdict("excused: PostgreSQL takes an outer key for a constant")
@@ -177,8 +180,6 @@ class Judge:
         right = self.ordinary.run(sql)
         if right.error == TIMED_OUT:
             return TOO_SLOW
-        if right.error and not right.error.startswith(ERRORS_OF_DATA):
-            return ILL_FORMED._replace(right=str(right))
         return self.compare(statement, self.ours.run(sql, settings), right)
 
     def compare(self, statement, got, right):
@@ -188,7 +189,11 @@ class Judge:
             return Verdict(kind, True, *contrast(got, right))
 
         if got.error == TIMED_OUT:
-            return TOO_SLOW
+            return difference(TOO_LATE)
+        if right.error and not right.error.startswith(ERRORS_OF_DATA):
+            if got.error != right.error:
+                return difference(f"not refused with {right.error}")
+            return ILL_FORMED._replace(right=str(right))
         if got.error and got.error == right.error:
             return SAME_ERROR
         if got.error:

@@ -11,7 +11,7 @@ from typing import NamedTuple
 from psycopg import sql as quoting
 
 from . import lenient, tables
-from .judge import ILL_FORMED, TOO_SLOW, Judge, Verdict
+from .judge import ILL_FORMED, TOO_LATE, TOO_SLOW, Judge, Verdict
 from .shrink import shrink
 from .statements import random_statement
 
@@ -75,7 +75,7 @@ def try_seed(judge, seed, options):
     verdict = judge.verdict(statement, settings)
     judged = verdict.kind not in (ILL_FORMED.kind, TOO_SLOW.kind)
     where = placement(judge.ours.plan(statement.sql(), settings)) if judged else ""
-    if verdict.differs and options.shrinks:
+    if verdict.differs and options.shrinks and verdict.kind != TOO_LATE:
         verdicts = {statement: verdict}
 
         def still_differs(smaller):

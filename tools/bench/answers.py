@@ -11,7 +11,7 @@ Row = Sequence[Any]
 
 # DuckDB's floating-point sums depend on row order, and it averages decimals as doubles.
 RELATIVE_TOLERANCE = 1e-9
-ABSOLUTE_TOLERANCE = 1e-9
+ABSOLUTE_TOLERANCE = 1e-9  # Only beside 0, where the peer's roundings may have failed to cancel.
 
 _PARSERS: dict[int, Callable[[str], Any]] = {
     16: lambda text: text == "t",
@@ -41,7 +41,8 @@ def _same(found: Any, expected: Any) -> bool:
         return bool(found == expected)
     if math.isnan(expected):
         return math.isnan(found)
-    return math.isclose(found, expected, rel_tol=RELATIVE_TOLERANCE, abs_tol=ABSOLUTE_TOLERANCE)
+    noise = ABSOLUTE_TOLERANCE if 0 in (found, expected) else 0
+    return math.isclose(found, expected, rel_tol=RELATIVE_TOLERANCE, abs_tol=noise)
 
 
 def _same_row(found: Row, expected: Row) -> bool:
