@@ -10,6 +10,7 @@
 #include "cli/command.h"
 #include "cli/connection.h"
 #include "cli/releases.h"
+#include "cluster/catalog/spare_access.h"
 #include "cluster/witness/takeover.h"
 
 namespace shellcube::cli {
@@ -30,7 +31,23 @@ Result<TakeoverPlan> Plan(Cluster& cluster, const Config& config, const std::str
   return cluster::PlanTakeover(cluster, config, keep);
 }
 
-void PrintPlan(const TakeoverPlan& plan) {
+// The catalog's copy is all that is left of the changes of rights in the versions that are lost.
+void PrintRights(Cluster& cluster, const pb::Access& access) {
+  const auto spare = cluster::ReadSpare(cluster.catalog());
+  const std::uint64_t serial = access.has_recovery() ? access.recovery().serial() : access.serial();
+  std::string_view reason = "if the catalog has been put back from an old copy";
+  if (!spare) {
+    reason = "if the catalog, which doesn't answer, has lost data too";
+  } else if (spare->copy.access().serial() < serial) {
+    reason = "since the catalog has lost its copy of them";
+  }
+  std::println(
+      "Later revocations, removals of users and other changes of rights are undone as well, {}. "
+      "Check 'shellcube user list' afterwards.",
+      reason);
+}
+
+void PrintPlan(Cluster& cluster, const TakeoverPlan& plan) {
   const pb::State& state = plan.base.state;
   std::println("The cluster can go on from epoch {}.", state.epoch());
   for (const pb::Table& table : cluster::LiveTables(state)) {
@@ -57,8 +74,9 @@ void PrintPlan(const TakeoverPlan& plan) {
   }
   std::println(
       "Any load, withdrawal, retraction or drop that epoch {} lacks may be lost for good, even if "
-      "it was acknowledged. Repeat those afterwards.",
+      "it was acknowledged. Repeat those afterwards, and any create, alter or share.",
       state.epoch());
+  PrintRights(cluster, state.access());
 }
 
 Status CarryOut(Cluster& cluster, const TakeoverPlan& plan, std::span<const std::string> lost) {
@@ -74,7 +92,7 @@ Status Recover(Cluster& cluster, const Config& config, const RecoverOptions& opt
                  plan.base.root.epoch());
     return {};
   }
-  PrintPlan(plan);
+  PrintPlan(cluster, plan);
   if (options.accept_loss) return CarryOut(cluster, plan, {});
   return Fail(code::kInvalid, "nothing was changed",
               "Start the nodes that 'shellcube status' asks for, if you can. Otherwise run this "
@@ -106,7 +124,7 @@ Status AbandonWitnesses(Cluster& cluster, const Config& config, std::span<const 
   if (!plan.is_needed) {
     return Fail(code::kInvalid, "the witnesses can do without those nodes", "Drain them instead.");
   }
-  PrintPlan(plan);
+  PrintPlan(cluster, plan);
   return CarryOut(cluster, plan, lost);
 }
 

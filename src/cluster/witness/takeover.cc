@@ -194,6 +194,9 @@ Result<pb::Root> TakeOver(Cluster& cluster, const TakeoverPlan& plan,
   state.clear_outgoing_witnesses();
   state.set_version(plan.last_version + kTakeoverLeap);
   state.set_epoch(plan.last_epoch + kTakeoverLeap);
+  // A gateway that was away would take a new table for the lost one that had its name and id.
+  state.set_last_table_id(
+      std::max(state.last_table_id(), static_cast<std::uint32_t>(state.version())));
   state.set_lineage(RandomId());
   state.clear_earlier_lineages();
   if (!plan.is_confirmed) Unsettle(state);

@@ -4,7 +4,7 @@
 
 #include <algorithm>
 #include <format>
-#include <set>
+#include <span>
 
 #include "gateway/postgres/set_aside.h"
 #include "schema/schema.h"
@@ -34,14 +34,16 @@ constexpr std::string_view kAddColumns = R"(
     WHERE oid IN ({0}::regclass, 'shellcube.scratch'::regclass);
   DROP FOREIGN TABLE shellcube.scratch)";
 
+constexpr std::string_view kColumns = R"(
+  SELECT attname, format_type(atttypid, atttypmod) FROM pg_attribute
+  WHERE attrelid = {}::regclass AND attnum > 0 AND NOT attisdropped ORDER BY attnum)";
+
 // In the order in which they were added, so that all gateways agree on `SELECT *`.
-std::vector<std::string> Definitions(const PostgresSession& session, const pb::Table& table,
-                                     const std::set<std::string>& except) {
+std::vector<std::string> Definitions(const PostgresSession& session, const pb::Table& table) {
   std::vector<schema::ColumnRef> columns = schema::Columns(table.schema());
   std::ranges::sort(columns, {}, &schema::ColumnRef::id);
   std::vector<std::string> definitions;
   for (const schema::ColumnRef& column : columns) {
-    if (except.contains(column.name())) continue;
     definitions.push_back(session.Name(column.name()) + " " + schema::SqlTypeName(*column.column));
   }
   return definitions;
@@ -77,21 +79,25 @@ Status CreateForeignTable(PostgresSession& session, const pb::Table& table) {
   SC_TRY(session.Run(
       std::format("CREATE FOREIGN TABLE {} ({}) SERVER shellcube OPTIONS (shellcube_id '{}')",
                   TableName(session, table.schema().name()),
-                  absl::StrJoin(Definitions(session, table, {}), ", "), table.id())));
+                  absl::StrJoin(Definitions(session, table), ", "), table.id())));
   return {};
 }
 
-Status AddMissingColumns(PostgresSession& session, const pb::Table& table) {
-  const std::string name = session.Literal(TableName(session, table.schema().name()));
-  std::set<std::string> present;
-  for (const auto& row : SC_TRY(session.Run(
-           std::format("SELECT attname FROM pg_attribute WHERE attrelid = {}::regclass", name)))) {
-    present.insert(row[0]);
+Status ShowColumns(PostgresSession& session, const pb::Table& table) {
+  const std::string name = TableName(session, table.schema().name());
+  const auto present = SC_TRY(session.Run(std::format(kColumns, session.Literal(name))));
+  const std::vector<std::string> wanted = Definitions(session, table);
+  const auto [first_lost, first_missing] = std::ranges::mismatch(
+      present, wanted, {}, [&](const auto& row) { return session.Name(row[0]) + " " + row[1]; });
+  std::string sql;
+  for (const auto& lost : std::span(first_lost, present.end())) {
+    sql += std::format("ALTER FOREIGN TABLE {} DROP {} CASCADE;", name, session.Name(lost[0]));
   }
-  const std::vector<std::string> missing = Definitions(session, table, present);
-  if (missing.empty()) return {};
-  SC_TRY(
-      session.Insist(std::format(kAddColumns, name, absl::StrJoin(missing, ", "), missing.size())));
+  if (const std::span missing(first_missing, wanted.end()); !missing.empty()) {
+    sql += std::format(kAddColumns, session.Literal(name), absl::StrJoin(missing, ", "),
+                       missing.size());
+  }
+  if (!sql.empty()) SC_TRY(session.Insist(sql));
   return {};
 }
 

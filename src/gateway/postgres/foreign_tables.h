@@ -33,7 +33,10 @@ Status UpgradeForeignTables(PostgresSession& session);
 Result<std::vector<ForeignTable>> ListForeignTables(PostgresSession& session);
 
 Status CreateForeignTable(PostgresSession& session, const pb::Table& table);
-Status AddMissingColumns(PostgresSession& session, const pb::Table& table);
+
+// Adds those that are missing. It first drops any that `recover` has given up, with the views on
+// them, and only for that does it end the transactions that have read the table.
+Status ShowColumns(PostgresSession& session, const pb::Table& table);
 
 // Frees its name, and makes it unreadable.
 Status SetAside(PostgresSession& session, const ForeignTable& table);

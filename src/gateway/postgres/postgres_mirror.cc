@@ -78,9 +78,8 @@ Status Mirror::ShowTables(PostgresSession& session, const pb::State& state) {
       const bool exists = std::ranges::contains(present, ForeignTable::For(table));
       const std::string subject = cluster::TableSubject(table.schema().name());
       Note(next.obstacles, subject,
-           WithClashNamed(
-               exists ? AddMissingColumns(session, table) : CreateForeignTable(session, table),
-               subject));
+           WithClashNamed(exists ? ShowColumns(session, table) : CreateForeignTable(session, table),
+                          subject));
     }
     tables_ = std::move(next);
   }

@@ -25,7 +25,7 @@ class PostgresSession {
   Result<Rows> Run(const std::string& sql);
 
   // The same, but it ends any session whose transaction keeps it waiting for over a second.
-  // Requires: `sql` takes no lock that a mere reader holds.
+  // That includes mere readers, if `sql` takes a lock that they hold.
   Result<Rows> Insist(const std::string& sql);
 
   [[nodiscard]] bool broken() const { return PQstatus(connection_.get()) != CONNECTION_OK; }

@@ -26,6 +26,18 @@ Operand OperandFor(const pb::ColumnSchema& column) {
   }
 }
 
+// Null if the snapshot's epoch lacks it. After `recover`, its name may have been given to another.
+const schema::ColumnRef* ColumnOf(const FactTable& facts, Oid table, const Var& var) {
+  const char* name = get_attname(table, var.varattno, false);
+  const schema::ColumnRef* column = facts.Find(name);
+  if (column != nullptr && OperandFor(*column->column).type != get_atttype(table, var.varattno)) {
+    Raise(ERRCODE_T_R_SERIALIZATION_FAILURE,
+          psprintf("column \"%s\" has been declared again, with another type", name),
+          "Run the statement again in a new transaction.");
+  }
+  return column;
+}
+
 bool IsCondition(Node* node) {
   return exprType(node) == BOOLOID &&
          (IsA(node, BoolExpr) || IsA(node, BooleanTest) || IsA(node, NullTest) ||
@@ -37,7 +49,7 @@ bool IsCondition(Node* node) {
 // A column that was added after the snapshot's epoch is NULL.
 Operand Compiler::StoredValue(Oid table, const Var& var) {
   const FactTable& facts = snapshot_.Table(table);
-  const schema::ColumnRef* column = facts.Find(get_attname(table, var.varattno, false));
+  const schema::ColumnRef* column = ColumnOf(facts, table, var);
   if (column == nullptr) return Constant(NullLike(AsNode(Shallow(&var))));
   Operand operand = OperandFor(*column->column);
   operand.term = terms_.Leaf(pb::Expr::COLUMN, column->column->id(), operand.form == Form::kDouble);
@@ -47,7 +59,7 @@ Operand Compiler::StoredValue(Oid table, const Var& var) {
 
 Level Compiler::StoredLevel(Oid table, const Var& var) const {
   const FactTable& facts = snapshot_.Table(table);
-  const schema::ColumnRef* column = facts.Find(get_attname(table, var.varattno, false));
+  const schema::ColumnRef* column = ColumnOf(facts, table, var);
   return column != nullptr && column->role == schema::Role::kLevel ? Level{&facts, column}
                                                                    : Level();
 }
