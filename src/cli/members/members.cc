@@ -11,12 +11,14 @@
 #include <deque>
 #include <format>
 #include <fstream>
+#include <span>
 #include <thread>
 
 #include "base/file.h"
 #include "base/parallel.h"
 #include "cli/file_owner.h"
 #include "cli/members/catalog_member.h"
+#include "cli/members/postgres_parts.h"
 #include "cluster/runtime/control_group.h"
 #include "cluster/runtime/health_endpoint.h"
 #include "cluster/runtime/process.h"
@@ -159,7 +161,8 @@ Status Await(const Config& config, const Members& members, std::chrono::seconds 
 }
 
 // Returns whether all had ended within `patience`.
-Result<bool> Signal(const Config& config, const Members& members, int signal,
+Result<bool> Signal(const Config& config, const Members& members,
+                    std::span<const PostgresPart> postgres, int signal,
                     std::chrono::milliseconds patience) {
   for (const Member& member : members) {
     const auto pid = cluster::PidOf(config, member);
@@ -170,12 +173,17 @@ Result<bool> Signal(const Config& config, const Members& members, int signal,
     }
     kill(*pid, SIGCONT);
   }
+  // Its gateway tells it to stop, even by dying, but a paused process doesn't hear that.
+  for (const PostgresPart& part : postgres) {
+    if (part.Runs()) kill(part.pid, signal == SIGKILL ? SIGKILL : SIGCONT);
+  }
+  const auto runs = [&](const Member& member) {
+    return cluster::PidOf(config, member).has_value();
+  };
   const auto deadline = Clock::now() + patience;
-  for (const Member& member : members) {
-    while (cluster::PidOf(config, member)) {
-      if (Clock::now() > deadline) return false;
-      std::this_thread::sleep_for(10ms);
-    }
+  while (std::ranges::any_of(members, runs) || std::ranges::any_of(postgres, &PostgresPart::Runs)) {
+    if (Clock::now() > deadline) return false;
+    std::this_thread::sleep_for(10ms);
   }
   return true;
 }
@@ -193,8 +201,9 @@ Status End(const Config& config, const Members& members) {
     Members chosen = members;
     std::erase_if(chosen,
                   [&](const Member& one) { return !std::ranges::contains(stage.roles, one.role); });
-    if (SC_TRY(Signal(config, chosen, SIGTERM, stage.patience))) continue;
-    if (SC_TRY(Signal(config, chosen, SIGKILL, 30s))) continue;
+    const std::vector<PostgresPart> postgres = PostgresOf(chosen);
+    if (SC_TRY(Signal(config, chosen, postgres, SIGTERM, stage.patience))) continue;
+    if (SC_TRY(Signal(config, chosen, postgres, SIGKILL, 30s))) continue;
     return Fail(code::kUnavailable, "a member does not end even when killed",
                 "It may be waiting for a failed disk. 'shellcube status' gives its process.");
   }
