@@ -40,7 +40,8 @@ void TakeRetracted(const Record& record, const pb::Table& saved, Removals& remov
     const pb::Batch* batch = load::FindBatch(saved, retracted.name());
     if (batch == nullptr) {
       removals.unseen.emplace(retracted.name(), retracted);
-    } else if (batch->retracted_epoch() == 0 && load::IsSameCommit(*batch, retracted)) {
+    } else if (batch->retracted_epoch() == 0 && batch->fingerprint() == retracted.fingerprint()) {
+      // It may be of another commit, if it was loaded again after an earlier restore.
       removals.retracted.insert(batch->number());
     }
   }

@@ -23,13 +23,22 @@ pb::Grant GrantOn(const pb::Table& table, const pb::Grant& old, const pb::Table&
   return grant;
 }
 
-// One whose name the cluster already has is left as it is. Says whether it is the backup's.
+// Whether the backup's user or group is the one that has its name in the cluster, or else can be.
+template <class Holder>
+bool KeepsName(const pb::Access& access, const Holder& holder,
+               const google::protobuf::RepeatedPtrField<Holder>& list) {
+  const Holder* present = cluster::FindNamed(list, holder.name());
+  return present != nullptr ? present->token() == holder.token()
+                            : CheckNewName(access, holder.name()).has_value();
+}
+
+// One whose name the cluster already has is left as it is. Says whether it was added.
 template <class Holder>
 bool Add(pb::Access& access, const Holder& holder,
          google::protobuf::RepeatedPtrField<Holder>& list) {
-  if (CheckNewName(access, holder.name())) *list.Add() = holder;
-  const Holder* present = cluster::FindNamed(list, holder.name());
-  return present != nullptr && present->token() == holder.token();
+  if (!CheckNewName(access, holder.name())) return false;
+  *list.Add() = holder;
+  return true;
 }
 
 void AddShared(pb::Access& access, const pb::Backup& latest, const std::string& group) {
@@ -76,21 +85,22 @@ std::vector<std::string> RestoreUsers(pb::State& state, const pb::Backup& restor
   }
   for (pb::Group& group : groups) {
     google::protobuf::erase_if(*group.mutable_members(), [&](std::string_view name) {
-      const pb::User* namesake = cluster::FindNamed(access.users(), name);
       const pb::User* member = cluster::FindNamed(users, name);
-      return member == nullptr || (namesake != nullptr && namesake->token() != member->token());
+      return member == nullptr || !KeepsName(access, *member, access.users());
     });
-    if (Add(access, group, *access.mutable_groups())) {
+    if (KeepsName(access, group, access.groups())) {
       AddShared(access, latest, group.name());
-      continue;
+    } else {
+      notes.push_back(WarningOfNamesake(cluster::GroupSubject(group.name())));
     }
-    notes.push_back(WarningOfNamesake(cluster::GroupSubject(group.name())));
+    if (Add(access, group, *access.mutable_groups())) continue;
     for (const std::string& member : group.members())
       cluster::FindNamed(users, member)->mutable_policies()->MergeFrom(group.policies());
   }
   for (const pb::User& user : users) {
-    if (!Add(access, user, *access.mutable_users()))
+    if (!KeepsName(access, user, access.users()))
       notes.push_back(WarningOfNamesake(cluster::UserSubject(user.name())));
+    Add(access, user, *access.mutable_users());
   }
   return notes;
 }

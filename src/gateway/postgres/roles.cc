@@ -63,7 +63,7 @@ Status ShowMembers(SqlTransaction& transaction, const pb::Access& access, const 
     if (!roles.contains(group.name())) continue;
     std::set<std::string>& members = wanted[group.name()];
     for (const std::string& member : group.members()) {
-      if (roles.contains(member)) members.insert(member);
+      if (roles.contains(member) && roles.at(member).kind == Role::kUser) members.insert(member);
     }
   }
   auto missing = wanted;

@@ -1,0 +1,13 @@
+# A restore brought back a batch that had been loaded again and then retracted
+
+**Found by** a model testing the operator's tools.
+
+**How it showed.** After going back to Monday's backup, Tuesday's load was repeated, and later retracted. Restoring Tuesday's backup had its facts.
+
+**Cause.** A retraction had to be of the same commit.
+
+**Fix.** In the same table, the same name and files are enough.
+
+**Cost.** None.
+
+**Test.** `tests/cluster/test_restore_namesakes.py`: `test_a_batch_that_was_loaded_again_and_retracted_stays_gone`

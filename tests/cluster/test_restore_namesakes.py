@@ -1,0 +1,66 @@
+"""A restore tells a namesake from the thing itself."""
+
+import time
+
+import psycopg
+import pytest
+
+from analysts import add_analyst
+from backed_up import drop, facts, load, people
+
+
+def test_a_group_gets_nothing_by_the_name_of_a_backups_user(make_cluster, tmp_path):
+    source, target = (make_cluster(nodes=3, disks=1) for _ in range(2))
+    load(source, "visits", "one", 1, 2)
+    for name in "audit", "ana":
+        source.run("user add", name)
+    source.run("group add", "cardio", "audit", "ana")
+    source.run("grant", "--group", "cardio", "--table", "visits")
+    source.run("backup", "--to", tmp_path)
+
+    stranger = add_analyst(target, "stranger")
+    target.run("group add", "audit", "stranger")
+    target.run("restore", "--from", tmp_path)
+    with stranger() as session, pytest.raises(psycopg.errors.InsufficientPrivilege):
+        session.execute("SELECT count(*) FROM visits")
+    password = target.run("user password", "ana").stdout.strip()
+    with target.connect(user="ana", password=password) as session:
+        assert session.execute("SELECT count(*) FROM visits").fetchall() == [(2,)]
+
+
+def test_a_batch_that_was_loaded_again_and_retracted_stays_gone(make_cluster, tmp_path):
+    source, target = (make_cluster(nodes=3, disks=1) for _ in range(2))
+    monday = load(source, "visits", "monday", 1)
+    source.run("backup", "--to", tmp_path)
+    tuesday = load(source, "visits", "tuesday", 2)
+    source.run("backup", "--to", tmp_path)
+    drop(source, "visits")
+    source.run("restore", "--from", tmp_path, "--epoch", monday)
+    source.load("visits", "tuesday", facts(source, 2))
+    source.run("retract", "--table", "visits", "--batch", "tuesday")
+    source.run("backup", "--to", tmp_path)
+
+    target.run("restore", "--from", tmp_path, "--epoch", tuesday)
+    assert people(target, "visits") == [1]
+
+
+def test_a_trial_takes_nobody_from_a_shared_cohort(make_cluster, tmp_path):
+    def share(cluster, name):
+        with cluster.connect() as session:
+            session.execute(f"CREATE TABLE {name} AS SELECT id FROM visits")
+            session.execute(f"SELECT shellcube.share('{name}', 'cardio')")
+
+    source, target = (make_cluster(nodes=3, disks=1) for _ in range(2))
+    load(target, "trial", "one", 2, 99)
+    target.run("withdraw", "--table", "trial", 2)
+    drop(target, "trial")
+    time.sleep(1)  # The drop and the backup are dated to the second.
+    load(source, "visits", "one", 1, 2, 3)
+    source.run("group add", "cardio")
+    share(source, "treated")
+    source.run("backup", "--to", tmp_path)
+
+    target.run("restore", "--from", tmp_path)
+    share(target, "later")
+    for table in "visits", "cardio.treated", "cardio.later":
+        assert people(target, table) == [1, 2, 3]
