@@ -66,8 +66,16 @@ void ReportOutages(const Findings& findings, std::vector<Error>& problems) {
                     health.witnesses_up(), health.witnesses(), needed),
         "Start the nodes that are down, on empty disks if need be, or see 'shellcube recover'.");
   }
-  if (!health.catalog_up()) {
+  // A catalog that is full may refuse the controller's reads too.
+  const auto is_full = [](const Status& one) {
+    return !one && one.error().cause.contains("out of space");
+  };
+  if (std::ranges::any_of(std::views::values(findings.members), is_full, &MemberFinding::health)) {
+    add("loads and repairs wait, since the catalog is out of space", "The controllers make room.");
+  } else if (!health.catalog_up() && !is_full(findings.writing)) {
     add("loads and repairs wait, since the catalog has no quorum", "Start its members.");
+  } else if (const Status& writing = findings.writing; !writing) {
+    add("loads and repairs wait, since " + writing.error().cause, writing.error().remedy);
   }
   if (health.under_replicated() > 0) {
     add(std::format("fewer than three copies are live of {}",
@@ -146,7 +154,7 @@ std::vector<Error> Problems(const Findings& findings) {
   if (const Status alike = ReportOtherRelease(findings.of_other_release); !alike) {
     return {alike.error()};
   }
-  std::vector<Error> problems;
+  std::vector<Error> problems = findings.failed_trials;
   ReportOutages(findings, problems);
   std::ranges::move(LogDiskProblems(findings.gateways), std::back_inserter(problems));
   const std::vector<NodeView> nodes = Nodes(findings);

@@ -27,6 +27,8 @@ struct Findings {
   cluster::Config config;
   Result<pb::Health> health;  // The controller's account.
   Status epoch;               // Fails if no statement can learn it, and says who is needed.
+  Status writing;             // Fails if a site's own etcd takes no write.
+  std::vector<Error> failed_trials;
   // By name. A node's health is taken from the controller's account, if that has the node.
   std::map<std::string, MemberFinding> members;
   std::vector<std::string> of_other_release;

@@ -15,6 +15,7 @@
 #include "cli/members/members.h"
 #include "cli/releases.h"
 #include "cli/status/status_report.h"
+#include "cli/status/trials.h"
 #include "cluster/cluster.h"
 #include "cluster/runtime/health_endpoint.h"
 #include "cluster/runtime/process.h"
@@ -39,8 +40,9 @@ struct StatusOptions {
   bool check = false;
 };
 
-// Without a controller, it asks the witnesses itself, for `epoch`.
-Result<pb::Health> AskController(const Config& config, Status& epoch) {
+// Without a controller, it asks the witnesses itself, for `epoch`. A site's own etcd has no members
+// to be asked, so it is tried, for `writing`.
+Result<pb::Health> AskController(const Config& config, Status& epoch, Status& writing) {
   const net::Credentials credentials = config.CredentialsFor(net::Role::kAdmin);
   if (access(credentials.key.c_str(), R_OK) != 0) {
     return Fail(code::kDenied, "the epoch and the copies are unknown without the credentials",
@@ -55,6 +57,9 @@ Result<pb::Health> AskController(const Config& config, Status& epoch) {
       return std::unexpected(account.error());
     }
     health = *account;
+    if (config.WithRole(net::Role::kCatalog).empty()) {
+      writing = TryWriting(cluster.catalog());
+    }
     if (!health.doubt().empty()) {
       epoch = Fail(code::kUnavailable, health.doubt(), health.doubt_remedy());
     }
@@ -103,7 +108,8 @@ Result<Findings> Inspect(const Config& config) {
     findings.members[member.name] = {.pid = cluster::PidOf(config, member),
                                      .health = Fail(code::kUnavailable, "not asked")};
   }
-  auto account = std::async(std::launch::async, AskController, config, std::ref(findings.epoch));
+  auto account = std::async(std::launch::async, AskController, config, std::ref(findings.epoch),
+                            std::ref(findings.writing));
   auto of_other_release = std::async(std::launch::async, MembersOfOtherRelease, config);
   auto certificates = std::async(std::launch::async, AskCertificateDays, config);
   Members others = config.members;
@@ -146,7 +152,9 @@ Status PrintTargets(const Config& config) {
 }
 
 Status PrintStatus(const Config& config, const StatusOptions& options) {
-  const Findings findings = SC_TRY(Inspect(config));
+  Findings findings = SC_TRY(Inspect(config));
+  // Under a known fault they would only take long, and say less.
+  if (options.check && Problems(findings).empty()) findings.failed_trials = TryUsing(config);
   std::print("{}", options.json ? StatusJson(findings) : StatusText(findings, options.nodes));
   const std::vector<Error> problems = Problems(findings);
   if (options.check && !problems.empty()) return std::unexpected(problems.front());
@@ -159,7 +167,8 @@ const Command kStatus(
       auto options = std::make_shared<StatusOptions>();
       app.add_flag("--json", options->json, "For programs");
       app.add_flag("--nodes", options->nodes, "Lists every node, however many");
-      app.add_flag("--check", options->check, "Fails unless the cluster is healthy");
+      app.add_flag("--check", options->check,
+                   "Also tries to read and to change, and fails unless all is well");
       return [options](const Config& config) { return PrintStatus(config, *options); };
     },
     Audit::kNo);

@@ -154,6 +154,11 @@ Result<json> Etcd::Call(std::string_view path, const json& request) {
     const bool answered = reply || !reply.error().Is(code::kUnavailable);
     preferred_ = answered ? member : member + 1;
     if (answered) return reply;
+    if (reply.error().cause.contains("database space exceeded")) {
+      return Fail(code::kUnavailable, "the catalog is out of space",
+                  "The controllers make room, unless it is the site's own etcd. Compact and "
+                  "defragment that, and disarm its alarm.");
+    }
     if (attempt + 1 == urls_.size() || Clock::now() - began > kCallPatience) {
       return Fail(code::kUnavailable,
                   std::format("the catalog is unreachable ({})", reply.error().cause),
