@@ -6,8 +6,14 @@
 
 **Cause.** It waits for the new rights after PostgreSQL has taken its snapshot, which doesn't see the deletion.
 
-**Open.** Not tried yet.
+**Fix.** A statement that reads a shared table pins its version, which gives the serial of the rights just after the last erasure. The serial that
+PostgreSQL's snapshot sees must be no lower. If it is, an outermost `READ COMMITTED` statement waits and takes a new snapshot. In a function or
+a `REPEATABLE READ` transaction, which may have read already, it fails with 40001. That also mends a transaction that began before a
+withdrawal and first read after it, the administrator's reads, and `COPY`.
 
-**Cost.** None.
+A report that a `STABLE` function sees later shares than its statement did not repeat, before or after this fix, in twelve forms. They are kept as a
+test, since taking a new snapshot inside a function would do just that.
 
-**Test.** tests/cluster/test_lagging_shares.py, expected to fail.
+**Cost.** A round of the witnesses for each such statement, the administrator's too, and the 40001.
+
+**Test.** tests/cluster/test_lagging_shares.py.

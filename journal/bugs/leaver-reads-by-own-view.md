@@ -7,8 +7,10 @@ shown 750.
 
 **Cause.** `CheckSchema` checks only schemas in which the session has looked up a name, and a stored definition holds OIDs.
 
-**Open.** Not tried yet. Checking always would be stricter than PostgreSQL for views whose owner has changed.
+**Fix.** Every read of a relation, and every call of a `SECURITY DEFINER` function that reads one, needs `USAGE` on its schema, however it
+was named. The list of names looked up is gone. An administrator's schema that was never granted is exempt, since it can't have been a gate.
+Following `pg_depend` to the definition's owner was considered, and would have missed operators and casts.
 
-**Cost.** None.
+**Cost.** Stricter than PostgreSQL: a view fails once its owner lacks `USAGE` on the schema of what it reads.
 
-**Test.** tests/cluster/test_leavers_view.py, expected to fail.
+**Test.** tests/cluster/test_leavers_view.py.

@@ -89,6 +89,9 @@ Result<ViewPtr> View::Make(cluster::SnapshotPtr snapshot, const View* earlier,
         images.Make(view->state(), *table.table, before != nullptr ? before->dictionary : nullptr));
   }
   view->is_remade_ = earlier != nullptr && earlier->state().version() == view->state().version();
+  view->erasure_serial_ = view->state().access().serial();
+  if (earlier != nullptr && earlier->state().erasure_version() == view->state().erasure_version())
+    view->erasure_serial_ = std::min(view->erasure_serial_, earlier->erasure_serial_);
   view->Announce(earlier);
   return view;
 }
@@ -181,6 +184,7 @@ pb::PinReply View::Describe(bool with_tables) const {
   reply.set_version(state().version());
   reply.set_epoch(state().epoch());
   reply.set_access_serial(state().access().serial());
+  reply.set_erasure_serial(erasure_serial_);
   if (!with_tables && !is_remade_) return reply;
   for (const pb::Table& table : cluster::LiveTables(state())) {
     const TableView& view = tables_.at(table.id());

@@ -1,12 +1,15 @@
 """A statement that waits for its gateway to take up a withdrawal must then read what is left."""
 
 from concurrent.futures import ThreadPoolExecutor, wait
+from contextlib import ExitStack
+from itertools import repeat
 
 import psycopg
 import pytest
 
 from analysts import add_analyst
 from small_table import fill
+from twin_tables import await_lock_wait
 
 COHORT = "SELECT count(*) FROM team.cohort WHERE participant_id = 2"
 BOTH = f"SELECT ({COHORT}), count(*) FROM visits WHERE participant_id = 2"
@@ -20,7 +23,6 @@ def ask(session, sql):
         return None
 
 
-@pytest.mark.xfail(strict=False, reason="the statement's snapshot is from before its wait")
 def test_no_statement_after_a_withdrawal_reads_the_shared_rows(make_cluster):
     cluster = fill(make_cluster(nodes=3, disks=1))
     connect = add_analyst(cluster, "ana", "visits")
@@ -38,3 +40,105 @@ def test_no_statement_after_a_withdrawal_reads_the_shared_rows(make_cluster):
         assert asked[0].result() in [(0,), None]
         assert asked[1].result() in [(0, 0), None]
         assert ask(one, COHORT) == (0,)
+
+
+@pytest.fixture(scope="module")
+def team(make_module_cluster):
+    cluster = fill(make_module_cluster(nodes=3, disks=1))
+    connect = add_analyst(cluster, "ana", "visits")
+    cluster.run("group add", "team", "ana")
+    with connect() as ana:
+        ana.execute(
+            """CREATE TABLE cohort AS SELECT generate_series(1, 50) participant_id;
+               SELECT shellcube.share('cohort', 'team');
+               CREATE FUNCTION size() RETURNS bigint LANGUAGE plpgsql STABLE AS
+                 'BEGIN RETURN (SELECT count(*) FROM team.cohort); END'"""
+        )
+    return cluster, connect
+
+
+def test_every_way_to_read_waits_for_a_gateway_that_is_behind(team):
+    cluster, connect = team
+    gone = "FROM team.cohort WHERE participant_id = 3"
+    with ExitStack() as stack:
+        sessions = [stack.enter_context(connect()) for _ in range(6)]
+        admin = stack.enter_context(cluster.connect())
+        pool = stack.enter_context(ThreadPoolExecutor(8))
+        sessions[0].execute(f"PREPARE p AS SELECT count(*) {gone}; EXECUTE p")
+        [(size,)] = sessions[0].execute("SELECT size()")
+        questions = [
+            "EXECUTE p",
+            f"CREATE TEMP TABLE t AS SELECT * {gone}; SELECT count(*) FROM t",
+            f"DECLARE c CURSOR FOR SELECT count(*) {gone}; FETCH c",
+            f"CREATE TEMP TABLE t (n int); INSERT INTO t SELECT count(*) {gone} RETURNING n",
+            f"SELECT {size - 1} - size()",
+            f"BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT count(*) {gone}",
+        ]
+
+        def copied():
+            with admin.cursor().copy("COPY team.cohort TO STDOUT") as rows:
+                return list(rows.rows())
+
+        cluster.pause("gateway-0")
+        try:
+            cluster.run("withdraw", "--table", "visits", 3)
+            asked = list(map(pool.submit, repeat(last_of), sessions, questions))
+            copy = pool.submit(copied)
+            wait(asked, timeout=1)
+        finally:
+            cluster.resume("gateway-0")
+        answers = [one.result() for one in asked]
+        assert answers[:4] == [(0,)] * 4
+        assert set(answers[4:]) <= {(0,), "40001"}
+        assert len(copy.result()) == size - 1
+
+
+def last_of(session, statements):
+    try:
+        cursor = session.execute(statements)
+    except psycopg.Error as error:
+        return error.sqlstate
+    while cursor.nextset():
+        pass
+    return cursor.fetchone()
+
+
+def test_a_transaction_has_a_participant_in_the_facts_and_the_cohort_or_in_neither(team):
+    cluster, connect = team
+    joined = """SELECT count(DISTINCT participant_id) FROM visits
+                JOIN team.cohort USING (participant_id) WHERE participant_id = 4"""
+    with connect() as reading, connect() as idle:
+        reading.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; TABLE team.cohort")
+        idle.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1")
+        cluster.run("withdraw", "--table", "visits", 4)
+        assert last_of(reading, joined) == (1,)
+        assert last_of(idle, joined) == "40001"
+        assert last_of(idle, f"ROLLBACK; {joined}") == (0,)
+
+
+JOINED = "SELECT count(DISTINCT participant_id) FROM visits JOIN team.moving USING (participant_id)"
+
+
+@pytest.mark.parametrize("query", ["SELECT count(*) FROM team.moving", JOINED])
+@pytest.mark.parametrize(
+    "body", ["sql AS '{}'", "plpgsql AS 'BEGIN RETURN ({}); END'"], ids=["sql", "plpgsql"]
+)
+@pytest.mark.parametrize("first", ["5", "counted()", "({})"])
+def test_a_stable_function_reads_a_shared_table_as_its_statement_does(team, query, body, first):
+    cluster, connect = team
+    share = "SELECT shellcube.share('moving', 'team')"
+    with connect() as author, connect() as session, ThreadPoolExecutor() as pool:
+        author.execute(
+            f"""CREATE TEMP TABLE moving AS SELECT generate_series(11, 15) participant_id; {share};
+                CREATE OR REPLACE FUNCTION counted() RETURNS bigint STABLE
+                  LANGUAGE {body.format(query)}; SELECT pg_advisory_lock(1)"""
+        )
+        sql = f"SELECT {first.format(query)}, pg_advisory_xact_lock(1) IS NULL, counted()"
+        running = pool.submit(last_of, session, sql)
+        try:
+            await_lock_wait(cluster, session)
+            author.execute(f"INSERT INTO moving VALUES (16); {share}")
+            assert author.execute(query).fetchone() == (6,)
+        finally:
+            author.execute("SELECT pg_advisory_unlock(1)")
+        assert running.result() == (5, False, 5)

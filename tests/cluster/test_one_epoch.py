@@ -21,6 +21,9 @@ CREATE PROCEDURE report() LANGUAGE plpgsql AS
 CREATE PROCEDURE steps(first bigint) LANGUAGE plpgsql AS
   $$ BEGIN first := total(); PERFORM pg_advisory_xact_lock_shared(1);
      CALL note(total(), first); END $$;
+CREATE FUNCTION noted(first bigint) RETURNS boolean LANGUAGE sql AS
+  'INSERT INTO seen SELECT later() - first RETURNING true';
+CREATE DOMAIN counted AS bigint CHECK (VALUE IS NULL OR noted(total()));
 CREATE TABLE deferred (n int);
 CREATE FUNCTION noting() RETURNS trigger LANGUAGE plpgsql AS
   $$ DECLARE first bigint := total(); BEGIN CALL note(later(), first); RETURN NULL; END $$;
@@ -66,6 +69,11 @@ def growth_during(cluster, sql):
     [
         "CALL report()",
         "DO $$ DECLARE n bigint; BEGIN n := total() - later(); CALL note(n); END $$",
+        "DO $$ DECLARE n bigint; BEGIN n := 1::counted; END $$",
+        """DO $$ DECLARE same boolean; BEGIN same :=
+           query_to_xml('SELECT total() n', true, true, '')::text =
+           query_to_xml('SELECT later() n', true, true, '')::text;
+           CALL note((NOT same)::int); END $$""",
         "CALL note(total(), later())",
         "EXECUTE noted(total(), later())",
         "INSERT INTO deferred VALUES (1)",

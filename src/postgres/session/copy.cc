@@ -2,6 +2,7 @@
 
 #include "postgres/export/export.h"
 #include "postgres/nodes.h"
+#include "postgres/session/shared_tables.h"
 
 namespace shellcube::postgres {
 namespace {
@@ -23,14 +24,18 @@ Node* SelectFor(const CopyStmt& copy) {
   return AsNode(select);
 }
 
+bool NeedsExecutor(Oid relation) {
+  const char kind = get_rel_relkind(relation);
+  return kind == RELKIND_FOREIGN_TABLE || (kind == RELKIND_RELATION && IsShared(relation));
+}
+
 void RunUtility(PlannedStmt* plan, const char* source, bool read_only,
                 ProcessUtilityContext context, ParamListInfo parameters,
                 QueryEnvironment* environment, DestReceiver* receiver,
                 QueryCompletion* completion) {
   const auto* copy = As<CopyStmt>(plan->utilityStmt);
   if (copy != nullptr && !copy->is_from && copy->relation != nullptr &&
-      (IsExport(*copy) ||
-       get_rel_relkind(RangeVarGetRelid(copy->relation, NoLock, true)) == RELKIND_FOREIGN_TABLE)) {
+      (IsExport(*copy) || NeedsExecutor(RangeVarGetRelid(copy->relation, NoLock, true)))) {
     plan = Copy(plan);
     auto& rewritten = *As<CopyStmt>(plan->utilityStmt);
     rewritten.query = SelectFor(rewritten);

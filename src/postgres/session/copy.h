@@ -2,7 +2,8 @@
 
 namespace shellcube::postgres {
 
-// Makes COPY table TO work for a fact table. PostgreSQL allows it only for ordinary tables.
+// Turns COPY table TO into a query, for a fact table, which PostgreSQL would refuse, and for a
+// shared one, which is checked as an executor starts.
 void InstallCopyHook();
 
 }  // namespace shellcube::postgres

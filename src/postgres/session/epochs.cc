@@ -17,6 +17,7 @@ namespace {
 struct Scope {
   std::shared_ptr<Snapshot> snapshot;  // Null in a block that is no part of another statement.
   bool is_block = false;               // The body of a DO block or a procedure.
+  bool is_running = false;             // An executor or a function, which may have read already.
 };
 
 // The innermost is last. They outlast a procedure's transactions, and a FATAL error leaves them.
@@ -29,8 +30,10 @@ constexpr std::int64_t kExpressionId = 0x5348454c4c435542;  // As a query's id.
 ProcessUtility_hook_type next_utility = nullptr;
 post_parse_analyze_hook_type next_analyzed = nullptr;
 
-void EnterStatement() {
-  Entered([] { scopes->push_back({.snapshot = SnapshotForNewStatement()}); });
+void EnterStatement(bool is_running = false) {
+  Entered([&] {
+    scopes->push_back({.snapshot = SnapshotForNewStatement(), .is_running = is_running});
+  });
 }
 
 // Turns the innermost statement into the block that it runs.
@@ -84,17 +87,22 @@ bool IsWatched(Oid function) {
 void WatchCall(FmgrHookEventType event, FmgrInfo* function, Datum* kind) {
   if (*kind == 0) *kind = CharGetDatum(get_func_prokind(function->fn_oid));
   if (DatumGetChar(*kind) != PROKIND_PROCEDURE) {
-    event == FHET_START ? EnterStatement() : scopes->pop_back();
+    event == FHET_START ? EnterStatement(/*is_running=*/true) : scopes->pop_back();
   } else if (event == FHET_START && !scopes->empty()) {
     EnterItsBlock();
   }
 }
 
 bool MayCallForFacts(Node* node) {
+  // A few built-in functions run a query, and so may a domain's check.
   const auto may_read = [](Oid function, void* /*context*/) {
-    return function >= FirstNormalObjectId && func_volatile(function) != PROVOLATILE_IMMUTABLE;
+    if (func_volatile(function) == PROVOLATILE_IMMUTABLE) return false;
+    const std::string_view name = FunctionName(function);
+    return function >= FirstNormalObjectId || name.contains("_to_xml") || name == "ts_stat" ||
+           name == "ts_rewrite";
   };
-  return check_functions_in_node(node, may_read, nullptr) || AnyChild(node, MayCallForFacts);
+  return IsA(node, CoerceToDomain) || check_functions_in_node(node, may_read, nullptr) ||
+         AnyChild(node, MayCallForFacts);
 }
 
 // The keyword, and not a name such as `selected`.
@@ -164,7 +172,7 @@ std::shared_ptr<Snapshot> SnapshotForNewStatement() {
 }
 
 void InEpochOf(const std::shared_ptr<Snapshot>& snapshot, absl::FunctionRef<void()> body) {
-  Entered([&] { scopes->push_back({.snapshot = snapshot}); });
+  Entered([&] { scopes->push_back({.snapshot = snapshot, .is_running = true}); });
   RunAndLeave(body);
 }
 
@@ -174,6 +182,8 @@ void InEpochOfNew(const PlannedStmt& plan, absl::FunctionRef<void()> body) {
   EnterStatement();
   RunAndLeave(body);
 }
+
+bool IsPartOfAnother() { return std::ranges::any_of(*scopes, &Scope::is_running); }
 
 void CheckOwnsItsSnapshot() {
   if (!has_imported || *CurrentSettings().release != '\0') return;

@@ -17,6 +17,7 @@ struct PortalReads {
     Oid relation = InvalidOid;
     Oid user = InvalidOid;
     bool is_clusters = false;  // A fact table or what is shared, which a cursor doesn't outlive.
+    std::vector<Oid> roles;    // The user's, if the table has row security.
     std::vector<int> columns;  // As in RTEPermissionInfo::selectedCols.
 
     auto operator<=>(const Read&) const = default;

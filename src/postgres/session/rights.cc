@@ -4,12 +4,16 @@
 #include "gateway/set_aside_name.h"
 #include "postgres/nodes.h"
 #include "postgres/plan/small_counts.h"
+#include "postgres/session/shared_tables.h"
 
 extern "C" {
 #include <access/genam.h>
+#include <catalog/pg_auth_members.h>
 #include <catalog/pg_foreign_server.h>
 #include <storage/lmgr.h>
+#include <utils/catcache.h>
 #include <utils/inval.h>
+#include <utils/rls.h>
 }
 
 namespace shellcube::postgres {
@@ -18,9 +22,6 @@ namespace {
 // A gateway that is cut off from the catalog takes the nodes' copy once its request has timed out.
 constexpr std::chrono::seconds kMirrorPatience{30};
 constexpr int kMirrorPollMs = 5;
-
-// Each schema in which this session has looked up a name, and as which user.
-std::set<std::pair<Oid, Oid>> used_schemas;
 
 bool IsAdministrator() { return superuser_arg(GetAuthenticatedUserId()); }
 
@@ -77,14 +78,6 @@ bool IsGuarded(Oid relation) {
   return relation >= FirstNormalObjectId && !isTempNamespace(get_rel_namespace(relation));
 }
 
-bool IsShared(Oid relation) {
-  HeapTuple row = SearchSysCache1(RELOID, ObjectIdGetDatum(relation));
-  if (row == nullptr) return false;
-  const Oid owner = reinterpret_cast<Form_pg_class>(GETSTRUCT(row))->relowner;
-  ReleaseSysCache(row);
-  return owner == get_role_oid("shellcube keeper", true);
-}
-
 bool IsSetAside(Oid relation) {
   char* name = get_rel_name(relation);
   const std::string_view prefix = gateway::kSetAside;
@@ -94,27 +87,37 @@ bool IsSetAside(Oid relation) {
   return is_it;
 }
 
-// To an older snapshot a new table looks empty. Its row type is as old as its first rows.
-void CheckSnapshotHas(Oid relation) {
-  if (!ActiveSnapshotSet() || get_rel_relkind(relation) != RELKIND_RELATION) return;
-  HeapTuple row = SearchSysCache1(TYPEOID, ObjectIdGetDatum(get_rel_type_id(relation)));
-  if (row == nullptr) RaiseDropped();
-  const TransactionId maker = HeapTupleHeaderGetXmin(row->t_data);
-  ReleaseSysCache(row);
-  if (!TransactionIdIsCurrentTransactionId(maker) &&
-      XidInMVCCSnapshot(maker, GetActiveSnapshot())) {
-    Raise(ERRCODE_UNDEFINED_TABLE,
-          psprintf("\"%s\" was shared after this transaction began", get_rel_name(relation)),
-          "Run the statement again in a new transaction.");
-  }
-}
-
-// PostgreSQL asks for USAGE only as it looks up a name, which may have been long ago.
+// PostgreSQL asks for USAGE only as it looks up a name, and a plan or a stored definition may have
+// done so long ago. Only an administrator can have named what is in a schema of theirs that was
+// never opened to anyone.
 void CheckSchema(Oid schema, Oid user) {
-  if (used_schemas.contains({schema, user}) &&
+  HeapTuple row = SearchSysCache1(NAMESPACEOID, ObjectIdGetDatum(schema));
+  if (row == nullptr) return;
+  const Oid owner = reinterpret_cast<Form_pg_namespace>(GETSTRUCT(row))->nspowner;
+  const bool was_never_opened = heap_attisnull(row, Anum_pg_namespace_nspacl, nullptr);
+  ReleaseSysCache(row);
+  if (!(was_never_opened && superuser_arg(owner)) &&
       object_aclcheck(NamespaceRelationId, schema, user, ACL_USAGE) != ACLCHECK_OK) {
     aclcheck_error(ACLCHECK_NO_PRIV, OBJECT_SCHEMA, get_namespace_name(schema));
   }
+}
+
+// Those that choose which of a table's own policies apply to the user. None if it has no such
+// security.
+Vector<Oid> RolesForRowSecurity(Oid relation, Oid user) {
+  Vector<Oid> roles;
+  if (check_enable_rls(relation, user, /*noError=*/true) != RLS_ENABLED) return roles;
+  roles.push_back(user);
+  for (std::size_t next = 0; next < roles.size(); ++next) {
+    CatCList* grants = SearchSysCacheList1(AUTHMEMMEMROLE, ObjectIdGetDatum(roles[next]));
+    for (CatCTup* grant : std::span(&grants->members[0], grants->n_members)) {
+      const Oid role = reinterpret_cast<Form_pg_auth_members>(GETSTRUCT(&grant->tuple))->roleid;
+      if (!std::ranges::contains(roles, role)) roles.push_back(role);
+    }
+    ReleaseSysCacheList(grants);
+  }
+  std::ranges::sort(roles);
+  return roles;
 }
 
 void CheckRelation(RTEPermissionInfo needed, Oid user) {
@@ -188,9 +191,7 @@ void CheckAllButFacts(const PlannedStmt& plan, Oid user) {
   CheckLogin();
   if (InLocalUserIdChange()) CheckCalls(PreparedDefinerCalls());
   for (const auto* needed : Each<RTEPermissionInfo>(plan.permInfos)) {
-    if (!IsGuarded(needed->relid) || TableIdOf(needed->relid)) continue;
-    CheckRelation(*needed, user);
-    if (IsShared(needed->relid)) CheckSnapshotHas(needed->relid);
+    if (IsGuarded(needed->relid) && !TableIdOf(needed->relid)) CheckRelation(*needed, user);
   }
 }
 
@@ -221,9 +222,12 @@ void NoteReads(const PlannedStmt& plan, Oid user, const PoliciesPtr* policies,
                       [&](Oid lender) { reads.lenders.emplace(relation, lender); });
       }
       const bool is_clusters = is_facts || IsShared(relation);
+      const Oid reader = OidIsValid(needed->checkAsUser) ? needed->checkAsUser : user;
+      const Vector<Oid> roles = RolesForRowSecurity(relation, reader);
       PortalReads::Read read{.relation = relation,
-                             .user = OidIsValid(needed->checkAsUser) ? needed->checkAsUser : user,
-                             .is_clusters = is_clusters};
+                             .user = reader,
+                             .is_clusters = is_clusters,
+                             .roles = {roles.begin(), roles.end()}};
       for (int bit = -1; (bit = bms_next_member(needed->selectedCols, bit)) >= 0;)
         read.columns.push_back(bit);
       reads.relations.insert(std::move(read));
@@ -244,6 +248,8 @@ void CheckReads(const PortalReads& reads) {
       needed.selectedCols = bms_add_member(needed.selectedCols, bit);
     CheckRelation(needed, read.user);
     bms_free(needed.selectedCols);
+    if (!std::ranges::equal(read.roles, RolesForRowSecurity(read.relation, read.user)))
+      RaisePoliciesChanged();
   }
   if (!reads.policies) return;
   if (reads.policies->bytes() != LatestPolicies()->bytes()) RaisePoliciesChanged();
@@ -313,12 +319,7 @@ void ConfirmAllButFacts(const PlannedStmt& plan, Snapshot::Clock::time_point sin
 void ConfirmTable(Oid relation) {
   if (!IsGuarded(relation) || TableIdOf(relation)) return;
   CatchUpAsAnalyst(Snapshot::Clock::now());
-  UnderOneState([&] {
-    CheckLogin();
-    if (!IsShared(relation)) return;
-    if (IsSetAside(relation)) RaiseDropped();
-    CheckSnapshotHas(relation);
-  });
+  UnderOneState(CheckLogin);
 }
 
 void ConfirmPortal(Portal portal) {
@@ -333,7 +334,19 @@ void ConfirmPortal(Portal portal) {
   });
 }
 
-void NoteUseOfSchema(Oid schema) { used_schemas.emplace(schema, GetUserId()); }
+void UnderRowSecurityOf(const PlannedStmt& plan, absl::FunctionRef<void()> start) {
+  const auto all_roles = [&] {
+    Vector<Oid> all;
+    for (const auto* needed : Each<RTEPermissionInfo>(plan.permInfos)) {
+      const Oid reader = OidIsValid(needed->checkAsUser) ? needed->checkAsUser : GetUserId();
+      std::ranges::copy(RolesForRowSecurity(needed->relid, reader), std::back_inserter(all));
+    }
+    return all;
+  };
+  const Vector<Oid> planned_for = Entered(all_roles);
+  start();
+  if (Entered(all_roles) != planned_for) RaisePoliciesChanged();
+}
 
 const Policies& PresentPolicies() {
   UnderOneState(LatestPolicies);

@@ -25,13 +25,14 @@ const PoliciesPtr& CheckRights(const PlannedStmt& plan, Oid user);
 
 // Catches up, and checks the plan's views and ordinary or shared tables for the current user.
 void ConfirmAllButFacts(const PlannedStmt& plan, Snapshot::Clock::time_point since);
-// The same for a table that is read without a plan, and whose grants PostgreSQL is about to check.
+// The same for an ordinary table that is read without a plan, and whose grants PostgreSQL is about
+// to check.
 void ConfirmTable(Oid relation);
 // Catches up, and raises if the portal's next rows may come from what can no longer be read.
 void ConfirmPortal(Portal portal);
 
-// From now on, the current user reads what is in it only while the right to use it lasts.
-void NoteUseOfSchema(Oid schema);
+// Raises if `start` learns of a change in who the policies of the plan's ordinary tables apply to.
+void UnderRowSecurityOf(const PlannedStmt& plan, absl::FunctionRef<void()> start);
 
 // No older than any grant that this backend has seen.
 const Policies& PresentPolicies();

@@ -41,10 +41,12 @@ PlannedStmt* PlanQuery(Query* query, const char* source, int options, ParamListI
 
 void Start(QueryDesc* query, int flags) {
   const auto since = Snapshot::Clock::now();
-  Entered(BeginStatement);
-  next_start(query, flags);
-  if ((flags & EXEC_FLAG_EXPLAIN_ONLY) == 0)
-    Entered([&] { ConfirmAllButFacts(*query->plannedstmt, since); });
+  UnderRowSecurityOf(*query->plannedstmt, [&] {
+    Entered(BeginStatement);
+    next_start(query, flags);
+    if ((flags & EXEC_FLAG_EXPLAIN_ONLY) == 0)
+      Entered([&] { ConfirmAllButFacts(*query->plannedstmt, since); });
+  });
 }
 
 void Run(QueryDesc* query, ScanDirection direction, uint64 count) {
@@ -87,7 +89,6 @@ void BeginPlpgsqlStatement(PLpgSQL_execstate* state, PLpgSQL_stmt* statement) {
 
 void NoteAccess(ObjectAccessType access, Oid catalog, Oid object, int part, void* argument) {
   if (next_access != nullptr) next_access(access, catalog, object, part, argument);
-  if (access == OAT_NAMESPACE_SEARCH) Entered([&] { NoteUseOfSchema(object); });
   // Its argument isn't known yet.
   if (access == OAT_FUNCTION_EXECUTE && object == F_CURSOR_TO_XML)
     Entered([] { std::ranges::for_each(StoredPortals(), ConfirmPortal); });

@@ -148,6 +148,7 @@ void Snapshot::PinVersion() {
   known.access_serial = pin.access_serial();
   known.asked = asked;
   version_ = pin.version();
+  erasure_serial_ = pin.erasure_serial();
   present_ = {.epoch = pin.epoch(), .tables = known.tables};
   ++pins;
 }

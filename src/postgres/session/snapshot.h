@@ -67,7 +67,11 @@ class Snapshot {
   // `shellcube.release` names. Raises if that has changed since the first call. The rest require
   // it.
   void Pin();
+  // Only the first half, which is enough for the next two.
+  void PinVersion();
 
+  // The rights of this serial or later have none of the shared rows that the version has lost.
+  [[nodiscard]] std::uint64_t erasure_serial() const { return erasure_serial_; }
   [[nodiscard]] std::uint64_t version() const { return version_; }
   [[nodiscard]] bool reads_release() const { return !read_.release.empty(); }
   [[nodiscard]] std::uint64_t epoch() const { return read_.epoch; }
@@ -87,11 +91,11 @@ class Snapshot {
     std::shared_ptr<const FactTables> tables;
   };
 
-  void PinVersion();
   [[nodiscard]] const Facts& OpenRelease(const char* name) const;
 
   std::uint64_t connection_ = 0;
   std::uint64_t version_ = 0;
+  std::uint64_t erasure_serial_ = 0;
   Facts present_;
   Facts read_;
 };

@@ -4,6 +4,7 @@
 #include "postgres/session/audit.h"
 #include "postgres/session/epochs.h"
 #include "postgres/session/rights.h"
+#include "postgres/session/shared_tables.h"
 
 extern "C" {
 #include <tcop/pquery.h>
@@ -36,7 +37,15 @@ struct Statement {
   bool has_read = false;
   bool audited = false;
   bool is_extract = false;
+  bool is_renewed = false;  // The query's snapshot isn't the one that PostgreSQL makes active.
 };
+
+// An error leaves the snapshot for the abort to pop.
+void UnderSnapshotOf(const QueryDesc* query, bool is_renewed, absl::FunctionRef<void()> body) {
+  if (is_renewed) PushActiveSnapshot(query->snapshot);
+  body();
+  if (is_renewed) PopActiveSnapshot();
+}
 
 void ConfirmRights(Statement& statement, Snapshot::Clock::time_point since) {
   CatchUpWithRights(since);
@@ -74,7 +83,8 @@ void RunAs(const QueryDesc* query, Body body) {
   if (!TextOf(query).empty()) running_with_text = query;
   PG_TRY();
   {
-    running != nullptr ? InEpochOf(running->snapshot, body) : body();
+    UnderSnapshotOf(query, running != nullptr && running->is_renewed,
+                    [&] { running != nullptr ? InEpochOf(running->snapshot, body) : body(); });
   }
   PG_FINALLY();
   {
@@ -97,10 +107,16 @@ bool IsCursorOverFunction(const PlannedStmt& plan) {
 }
 
 void StartStatement(QueryDesc* query, int flags) {
-  next_start(query, flags);
+  const bool is_renewed =
+      (flags & EXEC_FLAG_EXPLAIN_ONLY) == 0 && Entered([&] {
+        Snapshot& epoch = *SnapshotForNewStatement();  // Its scope keeps it.
+        return AlignSharedTables(*query, epoch, !IsolationUsesXactSnapshot() && !IsPartOfAnother());
+      });
+  UnderSnapshotOf(query, is_renewed, [&] { next_start(query, flags); });
   Entered([&] {
     return InContext(query->estate->es_query_cxt, [&] {
       auto* statement = Own<Statement>(query);
+      statement->is_renewed = is_renewed;
       if (has_scan) Read(*statement);
       if (IsCursorOverFunction(*query->plannedstmt)) statement->snapshot->Pin();
       return statement;
