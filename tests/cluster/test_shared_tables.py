@@ -53,6 +53,8 @@ def test_a_dot_in_a_name_confuses_no_two_shares(cluster):
     [
         ("padded text", "char(8)", "P7", "P70"),
         ("token text", "uuid", "A0EEBC99-9C0B-4EF8-BB6D-6BB9BD380A11", "0" * 32),
+        ("braced text", "uuid", "{a0eebc99-9c0b-4ef8-bb6d-6bb9bd380a11}", "0" * 32),
+        ("bare text", "uuid", "A0EEBC999C0B4EF8BB6D6BB9BD380A11", "0" * 32),
         ("digits text", "numeric(9, 2)", "17", "17.5"),
         ("wide bigint", "double precision", "1000000000000007", "1000000000000008"),
         ("narrow bigint", "real", "1000000", "1"),
@@ -72,6 +74,62 @@ def test_a_withdrawal_deletes_an_id_in_any_spelling_and_no_other(
     assert ana.execute(left).fetchall() == [(True,)]
     ana.execute(f"SELECT shellcube.share('{name}_ids', 'team')")
     assert ana.execute(left).fetchall() == [(True,)]
+
+
+UUID = "a0eebc99-9c0b-4ef8-bb6d-6bb9bd380a11"
+
+
+@pytest.mark.parametrize(
+    ("entity", "who", "values"),
+    [
+        (
+            "late_number bigint",
+            "7",
+            {
+                "bigint[]": ("{{1,7},{2,3}}", "[7:8]={17,-7}"),
+                "float8[]": ("{7}", "{7.5}"),
+                "jsonb": ('{"ids": [1, 7.0]}', '{"ids": [70]}'),
+                "json": ('"7"', '"7-1"'),
+                "xml": ('<p id="7"/>', "<p>77</p>"),
+                "tsvector": ("7:1", "8:7"),
+                "bytea": ("7", "17"),
+                "bytea[]": ('{"\\\\x0000000000000007"}', '{"\\\\x0000000000000008"}'),
+            },
+        ),
+        (
+            "late_text text",
+            'O"É, 7',
+            {
+                "text[]": ('{a,"O\\"É, 7"}', '{"O\\"É, 77"}'),
+                "json": ('["O\\"\\u00c9, 7"]', '["O"]'),
+                "jsonb[]": ('{"[\\"O\\\\\\"É, 7\\"]"}', "{7}"),
+                "xml": ("<p>O&quot;É, 7</p>", "<p>É, 7</p>"),
+                "bytea": ('O"É, 7', "O"),
+            },
+        ),
+        ("late_word text", "P7", {"tsvector": ("p7:1", "p70"), "char(4)[]": ("{P7}", "{P70}")}),
+        (
+            "late_uuid text",
+            UUID.upper(),
+            {
+                "uuid[]": (f"{{{UUID}}}", "{}"),
+                "bytea": ("\\x" + UUID.replace("-", ""), "\\x" + "0" * 32),
+            },
+        ),
+    ],
+)
+def test_a_withdrawal_finds_ids_in_columns_shared_before_there_was_such_an_entity(
+    cluster, ana, entity, who, values
+):
+    name = entity.split()[0]
+    for n, (kind, pair) in enumerate(values.items()):
+        ana.execute(f"CREATE TABLE {name}{n} (stays boolean, {name} {kind})")
+        ana.execute(f"INSERT INTO {name}{n} VALUES (false, %s), (true, %s)", pair)
+        ana.execute(f"SELECT shellcube.share('{name}{n}', 'team')")
+    create(cluster, f"of_{name}", entity)
+    cluster.run("withdraw", "--table", f"of_{name}", who)
+    left = {kind: column_of(ana, f"team.{name}{n}") for n, kind in enumerate(values)}
+    assert left == {kind: [True] for kind in values}
 
 
 def test_a_withdrawal_spares_the_cohorts_of_an_entity_of_another_type(cluster, ana):

@@ -2,12 +2,16 @@
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/numbers.h>
+#include <absl/strings/str_join.h>
+#include <absl/strings/str_replace.h>
+#include <absl/strings/str_split.h>
 #include <zstd.h>
 
 #include <cmath>
 #include <format>
 #include <ranges>
 
+#include "cluster/catalog/mentions.h"
 #include "cluster/catalog/users.h"
 #include "cluster/transfer/deltas.h"
 
@@ -61,13 +65,25 @@ std::optional<std::int64_t> IntegerIn(std::string_view text, Spelling spelling) 
   return number;
 }
 
+// PostgreSQL reads all these, and prints only the first.
+std::vector<std::string> SpellingsOfUuid(std::string_view printed) {
+  const std::string digits = absl::StrReplaceAll(printed, {{"-", ""}});
+  std::vector<std::string> spellings{std::string(printed)};
+  for (const int group : {4, 8, 32})
+    spellings.push_back(absl::StrJoin(absl::StrSplit(digits, absl::ByLength(group)), "-"));
+  for (const std::string& bare : std::vector(spellings)) spellings.push_back("{" + bare + "}");
+  for (const std::string& lower : std::vector(spellings))
+    spellings.push_back(absl::AsciiStrToUpper(lower));
+  return spellings;
+}
+
 bool HasText(const absl::flat_hash_set<std::int64_t>& keys, std::string_view text,
              Spelling spelling) {
   const auto has = [&](std::string_view id) {
     return keys.contains(WithdrawalKey(id).value_or(0));
   };
   if (spelling == Spelling::kPadded) return has(text.substr(0, text.find_last_not_of(' ') + 1));
-  if (spelling == Spelling::kUuid && has(absl::AsciiStrToUpper(text))) return true;
+  if (spelling == Spelling::kUuid) return std::ranges::any_of(SpellingsOfUuid(text), has);
   const auto number = IsNumber(spelling) ? IntegerIn(text, spelling) : std::nullopt;
   return has(text) || (number && has(std::to_string(*number)));
 }
@@ -178,17 +194,24 @@ Result<bool> Withdrawn::DeleteFrom(pb::Shared& shared) const {
   }
   if (columns.empty()) return false;
   pb::SharedRows rows = SC_TRY(RowsOf(shared));
+  const auto is_withdrawn = [](const Keys& keys, std::string_view id, Spelling spelling) {
+    const bool is_text = keys.of_texts && !(keys.of_integers && IsNumber(spelling));
+    if ((is_text || (keys.has_live_texts && !keys.has_live_integers)) &&
+        HasText(*keys.of_texts, id, spelling)) {
+      return true;
+    }
+    if (is_text && (keys.has_live_texts || !keys.has_live_integers)) return false;
+    const std::optional<std::int64_t> number = IntegerIn(id, spelling);
+    return number && keys.of_integers && keys.of_integers->contains(*number);
+  };
   const auto gone = std::ranges::remove_if(*rows.mutable_rows(), [&](const auto& row) {
     return std::ranges::any_of(columns, [&](const auto& column) {
       const auto& [index, spelling, keys] = column;
-      const bool is_text = keys->of_texts && !(keys->of_integers && IsNumber(spelling));
-      if ((is_text || (keys->has_live_texts && !keys->has_live_integers)) &&
-          HasText(*keys->of_texts, row.values(index), spelling)) {
-        return true;
-      }
-      if (is_text && (keys->has_live_texts || !keys->has_live_integers)) return false;
-      const std::optional<std::int64_t> number = IntegerIn(row.values(index), spelling);
-      return number && keys->of_integers && keys->of_integers->contains(*number);
+      if (spelling != Spelling::kOther) return is_withdrawn(*keys, row.values(index), spelling);
+      return AnyMention(shared.columns(index).type(), row.values(index),
+                        [&](std::string_view type, std::string_view text) {
+                          return is_withdrawn(*keys, text, SpellingOf(type));
+                        });
     });
   });
   if (gone.empty()) return false;

@@ -33,9 +33,9 @@ class Withdrawn {
   // Fetches the lists, unless it has them already. Says whether they have changed.
   Result<bool> Update(net::Network& network, const pb::State& state);
 
-  // Deletes the rows in which a column that is named as an entity has one of them. If a text entity
-  // and an integer one share that name, the column's type says which it holds. Says whether there
-  // were any.
+  // Deletes the rows in which a column that is named as an entity has or mentions one of them. If a
+  // text entity and an integer one share that name, the column's type says which it holds. Says
+  // whether there were any.
   Result<bool> DeleteFrom(pb::Shared& shared) const;
 
  private:
