@@ -200,6 +200,9 @@ Result<Bytes> BackendSession::Answer(pb::BackendRequest& request, pb::BackendRep
         *reply.mutable_describe() = DescribeBatches(view->state());
       } else if (subject == pb::DescribeRequest::RELEASES) {
         *reply.mutable_describe() = DescribeReleases(view->state());
+      } else if (subject == pb::DescribeRequest::FACTS) {
+        reply.mutable_describe()->set_facts(
+            SC_TRY(coordinator_.CountFacts(view, request.describe().table(), *this)));
       } else {
         *reply.mutable_describe() = SC_TRY(coordinator_.Describe(subject, *this));
       }

@@ -7,6 +7,7 @@
 #include "cube/learned.h"
 #include "gateway/erased_rows.h"
 #include "gateway/joined_tables.h"
+#include "query/cuboid/answer.h"
 
 namespace shellcube::gateway {
 namespace {
@@ -111,6 +112,20 @@ Result<Bytes> Coordinator::Run(const ViewPtr& view, pb::RunRequest request, Wait
     answer = std::unexpected(sound.error());
   entry.Record(reply, answer.transform([](const Bytes&) {}));
   return answer;
+}
+
+Result<std::uint64_t> Coordinator::CountFacts(const ViewPtr& view, std::uint32_t table,
+                                              Waiter& waiter) {
+  pb::RunRequest request;
+  request.set_table(table);
+  request.set_use_result_cache(true);
+  request.mutable_cuboid()->add_aggregates()->set_function(pb::Aggregate::COUNT);
+  request.mutable_cuboid()->add_sets()->add_aggregates(0);
+  pb::RunReply untold;
+  const Bytes encoded = SC_TRY(Run(view, std::move(request), waiter, untold));
+  const query::Answer answer = SC_TRY(query::DecodeAnswer(encoded.view));
+  const query::AnswerTable& total = answer.tables.front();
+  return total.rows == 0 ? 0 : total.aggregates.front().column.values.front();
 }
 
 Result<pb::DescribeReply> Coordinator::Describe(pb::DescribeRequest::Subject subject,

@@ -40,6 +40,7 @@ class Coordinator {
   Result<Bytes> Run(const ViewPtr& view, pb::RunRequest request, Waiter& waiter,
                     pb::RunReply& reply);
 
+  Result<std::uint64_t> CountFacts(const ViewPtr& view, std::uint32_t table, Waiter& waiter);
   Result<pb::DescribeReply> Describe(pb::DescribeRequest::Subject subject, Waiter& waiter);
 
   QueryLog& log() { return log_; }

@@ -193,6 +193,7 @@ pb::PinReply View::Describe(bool with_tables) const {
     *pinned.mutable_schema() = table.schema();
     *pinned.mutable_layout() = view.layout;
     pinned.set_dictionary_path(view.dictionary->path.string());
+    pinned.set_has_erased_rows(table.has_erasing());
     for (const auto& parcel : view.slices.parcels) pinned.set_rows(pinned.rows() + parcel.rows);
   }
   return reply;

@@ -27,8 +27,10 @@ def test_answers_equal_an_ordinary_tables(make_cluster, tmp_path, entity):
     # A restore only marks them, and it takes a controller to rewrite the runs.
     cluster.kill(*(controller["name"] for controller in cluster.status()["controllers"]))
     cluster.run("restore", "--from", saved)
-    question = "SELECT facts > (SELECT count(*) FROM t) FROM shellcube.tables"
-    assert cluster.query(question) == [(True,)]
+    [(facts,)] = cluster.query("SELECT count(*) FROM t")
+    assert cluster.query("SELECT facts FROM shellcube.tables") == [(facts,)]
+    # It refuses only while the runs hold erased facts.
+    assert "they are purged" in cluster.refusal("optimize", "--table", "t")
 
     queries = [
         query

@@ -63,13 +63,19 @@ Vector<const FactTable*> VisibleTables() {
   return visible;
 }
 
-const pb::DescribeReply& Describe(pb::DescribeRequest::Subject subject) {
+const pb::DescribeReply& Describe(pb::DescribeRequest::Subject subject, std::uint32_t table = 0) {
   auto& request = NewMessage<pb::BackendRequest>(NewArena());
   request.mutable_describe()->set_subject(subject);
+  request.mutable_describe()->set_table(table);
   request.mutable_describe()->set_version(StatementSnapshot().version());
   const pb::BackendReply& reply = *Call(request).message;
   RaiseAnyFailure(reply);
   return reply.describe();
+}
+
+std::uint64_t FactsOf(const pb::PinnedTable& table) {
+  return table.has_erased_rows() ? Describe(pb::DescribeRequest::FACTS, table.id()).facts()
+                                 : table.rows();
 }
 
 Datum TimeDatum(std::int64_t unix_s) { return TimestampTzGetDatum(time_t_to_timestamptz(unix_s)); }
@@ -95,8 +101,9 @@ void Listing::Add(std::initializer_list<SqlValue> row) const {
 
 void ListTables(const Listing& listing) {
   for (const FactTable* table : VisibleTables()) {
-    listing.Add({TextDatum(table->name()),
-                 IsRestricted(*table) ? SqlValue() : UInt64GetDatum(table->description().rows())});
+    listing.Add({TextDatum(table->name()), IsRestricted(*table)
+                                               ? SqlValue()
+                                               : UInt64GetDatum(FactsOf(table->description()))});
   }
 }
 
