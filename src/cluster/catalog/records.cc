@@ -38,20 +38,29 @@ std::string Encode(std::string_view kind, const google::protobuf::Message& messa
   return bytes + body;
 }
 
+// Whether it is a known format's record, with one wrong byte in the number.
+bool IsMisnumbered(std::string_view format, std::string_view body, std::uint64_t checksum) {
+  const auto fits = [&](std::string_view known) {
+    return (format[0] == known[0] || format[1] == known[1]) && ChecksumOf(known, body) == checksum;
+  };
+  return fits(kFormat) || std::ranges::any_of(kEarlierFormats, fits);
+}
+
 template <class Message>
 Result<Message> Decode(std::string_view kind, std::string_view bytes) {
   const std::string_view name = Message::descriptor()->name();
   if (bytes.size() >= kHeaderBytes && bytes.starts_with(kind)) {
     const std::string_view format = bytes.substr(kind.size(), kFormat.size());
-    if (format != kFormat && !std::ranges::contains(kEarlierFormats, format)) {
-      return Fail(code::kUnsupported, std::format("the cluster's {} has format {}", name, format),
-                  "Use the version of Shellcube that wrote it, or a later one.");
-    }
     std::uint64_t checksum = 0;
     std::memcpy(&checksum, bytes.substr(kHeaderBytes - sizeof checksum).data(), sizeof checksum);
     const std::string_view body = bytes.substr(kHeaderBytes);
-    if (Message message; ChecksumOf(format, body) == checksum && message.ParseFromString(body))
-      return message;
+    if (format == kFormat || std::ranges::contains(kEarlierFormats, format)) {
+      if (Message message; ChecksumOf(format, body) == checksum && message.ParseFromString(body))
+        return message;
+    } else if (!IsMisnumbered(format, body, checksum)) {
+      return Fail(code::kUnsupported, std::format("the cluster's {} has format {}", name, format),
+                  "Use the version of Shellcube that wrote it, or a later one.");
+    }
   }
   return Fail(code::kCorrupt, std::format("the cluster's {} record is damaged", name));
 }
