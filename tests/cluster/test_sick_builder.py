@@ -1,13 +1,11 @@
 """A node that answers, but can't build, costs only time."""
 
-import ctypes
-import os
+import contextlib
 import shutil
 
-from conftest import cluster_factory
+from test_learned_cuboids import check, filled, ids, optimize
+
 from harness import Cluster
-from needs import require
-from own_network import run_scenario, run_script
 from small_table import TOTALS, fill, load_small, totals
 
 
@@ -28,26 +26,32 @@ def test_a_load_does_without_a_node_that_has_lost_its_key(make_cluster, tmp_path
         host.run("down", "--name", "node-2")
 
 
-def withdraw_beside_a_hung_disk(_folder):
-    libc = ctypes.CDLL(None)
-    with cluster_factory() as make:
-        cluster = fill(make())
+@contextlib.contextmanager
+def on_own_host(cluster, folder, node):
+    """Yields the key that only this node uses."""
+    host = Cluster(folder)
+    cluster.run("down", "--name", node)
+    shutil.copytree(cluster.folder / "credentials", folder / "credentials")
+    shutil.copy(cluster.folder / "cluster.toml", folder)
+    (folder / "data").mkdir()
+    shutil.move(cluster.folder / "data" / node, folder / "data" / node)
+    try:
+        host.run("start", "--name", node)
+        yield folder / "credentials/node.key"
+    finally:
+        host.run("down", "--name", node)
+
+
+def test_a_withdrawal_does_without_any_one_builder(make_cluster, tmp_path):
+    cluster, nodes = make_cluster(disks=1), [f"node-{i}" for i in range(5)]
+    with contextlib.ExitStack() as hosts:
+        keys = [hosts.enter_context(on_own_host(cluster, tmp_path / node, node)) for node in nodes]
+        check(filled(cluster), "training")
+        optimize(cluster)
+        assert ids(cluster)
         cluster.wait_until_healthy()
-        disk, device = bytes(cluster.paths("node-2")[1]), os.open("/dev/fuse", os.O_RDWR)
-        options = b"fd=%d,rootmode=40000,user_id=0,group_id=0,allow_other" % device
-        assert libc.mount(b"hung", disk, b"fuse", 0, options) == 0  # Nothing ever answers.
-        try:
-            cluster.run("withdraw", "--table", "visits", *range(500), timeout=240)
-            assert cluster.query("SELECT count(*) FROM visits") == [(1500,)]
-        finally:
-            os.close(device)
-            libc.umount2(disk, 2)
-
-
-def test_a_withdrawal_outlasts_a_hung_disk(tmp_path):
-    require(os.access("/dev/fuse", os.R_OK | os.W_OK), "/dev/fuse")
-    assert run_script(__file__, tmp_path) == 0
-
-
-if __name__ == "__main__":
-    run_scenario(withdraw_beside_a_hung_disk)
+        for person, key in enumerate(keys):
+            aside = key.rename(key.with_suffix(".aside"))
+            cluster.run("withdraw", "--table", "visits", "--timeout", 60, person)
+            aside.rename(key)
+        assert cluster.query("SELECT count(*) FROM visits WHERE person < 5") == [(0,)]

@@ -231,33 +231,40 @@ std::set<std::uint32_t> Doubtful(const Peers& peers, std::span<const pb::FeedRec
   return nodes;
 }
 
-// The learned cuboids' deltas for a batch's new runs. Their pieces outweigh the facts and can be
-// made again from the runs, so only a later try stages them twice. The first avoids the `doubtful`.
+// Pieces of learned cuboids outweigh the facts, and can be made again from the runs. So the first
+// try has one builder for each fragment. Later ones have two, and outlast a failure.
+template <class Build>
+std::invoke_result_t<Build, int> WithMoreBuilders(const Build& build) {
+  constexpr int kTries = 3;
+  for (int tries = 1;; ++tries) {
+    auto built = build(tries == 1 ? 1 : 2);
+    if (built || !built.error().Is(code::kUnavailable) || tries == kTries) return built;
+    spdlog::info("scanning for learned cuboids again, since {}", built.error().cause);
+  }
+}
+
+// The learned cuboids' deltas for a batch's new runs. The first try avoids the `doubtful`.
 Result<BuildOutcome> BuildLearnedDeltas(net::Network& network, const pb::BuildPlan& whole_plan,
                                         const CuboidWork& work,
                                         const std::set<std::uint32_t>& doubtful) {
-  // The first try has one builder for each fragment. Later ones have two, and outlast a failure.
-  constexpr int kTries = 3;
   if (whole_plan.layout().learned().empty() || work.slices.empty()) return BuildOutcome();
-  for (int tries = 1;; ++tries) {
+  return WithMoreBuilders([&](int builders) -> Result<BuildOutcome> {
     pb::BuildPlan plan = whole_plan;
     plan.clear_slices();
     google::protobuf::erase_if(*plan.mutable_nodes(),
                                [&](const pb::Node& node) { return doubtful.contains(node.id()); });
-    if (tries > 1 || plan.nodes_size() < kCopies) {
+    if (builders > 1 || plan.nodes_size() < kCopies) {
       *plan.mutable_nodes() = SC_TRY(NodesToBuildOn(network, whole_plan.nodes()));
     }
     plan.clear_cubes();
     BuilderChoice choice(plan.nodes());
     for (const pb::BuildTarget& cube : whole_plan.cubes()) {
       if (!cube::IsLearned(cube.key())) continue;
-      choice.Assign(*plan.add_cubes() = TargetFor(ShardFor(cube)), tries == 1 ? 1 : 2);
+      choice.Assign(*plan.add_cubes() = TargetFor(ShardFor(cube)), builders);
     }
     Peers peers(network, plan.nodes());
-    Result<BuildOutcome> built = ScanForCuboids(peers, plan, work);
-    if (built || !built.error().Is(code::kUnavailable) || tries == kTries) return built;
-    spdlog::info("scanning for learned cuboids again, since {}", built.error().cause);
-  }
+    return ScanForCuboids(peers, plan, work);
+  });
 }
 
 // One for each of the plan's cubes, with no file if none was built.
@@ -383,22 +390,23 @@ Result<Rebuilt> Rebuild(net::Network& network, std::uint64_t change, const Nodes
 Result<BuiltCuboids> BuildCuboids(net::Network& network, std::uint64_t change, const Nodes& nodes,
                                   const pb::Table& table, const CuboidWork& work) {
   if (work.fragments.empty()) return BuiltCuboids();
-  pb::BuildPlan plan = SC_TRY(PlanWithoutTargets(network, change, nodes, table));
-  Whole whole{.facts = work.facts};
-  BuilderChoice choice(plan.nodes());
-  for (const pb::Shard& shard : table.shards()) {
-    if (shard.key().kind() != pb::SHARD_KIND_CUBE || !work.fragments.contains(shard.key().id()))
-      continue;
-    whole.stored[shard.key().id()] = &shard;
-    // These pieces outweigh the facts, so they have no reserve: a failure starts the work again.
-    choice.Assign(*plan.add_cubes() = TargetFor(shard), 1);
-  }
-  Peers peers(network, plan.nodes());
-  const absl::Cleanup unstage = [&] { Unstage(peers, change); };
-  BuildOutcome merged = SC_TRY(ScanForCuboids(peers, plan, work, &whole));
-  BuiltCuboids built{.sizes = std::move(merged.sizes)};
-  AddFragments(plan, merged.shards, built.shards);
-  return built;
+  return WithMoreBuilders([&](int builders) -> Result<BuiltCuboids> {
+    pb::BuildPlan plan = SC_TRY(PlanWithoutTargets(network, change, nodes, table));
+    Whole whole{.facts = work.facts};
+    BuilderChoice choice(plan.nodes());
+    for (const pb::Shard& shard : table.shards()) {
+      if (shard.key().kind() != pb::SHARD_KIND_CUBE || !work.fragments.contains(shard.key().id()))
+        continue;
+      whole.stored[shard.key().id()] = &shard;
+      choice.Assign(*plan.add_cubes() = TargetFor(shard), builders);
+    }
+    Peers peers(network, plan.nodes());
+    const absl::Cleanup unstage = [&] { Unstage(peers, change); };
+    BuildOutcome merged = SC_TRY(ScanForCuboids(peers, plan, work, &whole));
+    BuiltCuboids built{.sizes = std::move(merged.sizes)};
+    AddFragments(plan, merged.shards, built.shards);
+    return built;
+  });
 }
 
 }  // namespace shellcube::cluster
