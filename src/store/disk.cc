@@ -77,6 +77,7 @@ void Disk::Check() {
     return {};
   }));
   if (!healthy()) return;
+  tether_.Mend();
   std::uint64_t state_bytes = 0;
   for (const FileName& name : Files()) {
     if (name.shard.kind == pb::SHARD_KIND_STATE) state_bytes = std::max(state_bytes, name.bytes);
@@ -90,6 +91,7 @@ void Disk::GiveUp() {
   failure_ = "it hangs";
   const auto lost = std::exchange(files_, {});
   lock.unlock();
+  tether_.Cut();
   for (const auto& [digest, name] : lost) listener_(digest, Drop::kLost);
 }
 
@@ -150,12 +152,15 @@ Status Disk::Claim() {
 
 Status Disk::Reconcile() {
   absl::flat_hash_map<Digest, FileName> found;
+  absl::flat_hash_map<Digest, FileName> set_aside;
   const auto entries = SC_TRY(file_system_.ListAll(folder_));
   SC_TRY(CheckMarks());
   for (const auto& entry : entries) {
     const auto name = FileName::Parse(entry.name);
-    if (!name || name->damaged || !entry.is_examined) continue;
-    if (name->bytes != entry.bytes) {
+    if (!name || !entry.is_examined) continue;
+    if (name->damaged) {
+      if (name->bytes == entry.bytes) set_aside.emplace(name->digest, *name);
+    } else if (name->bytes != entry.bytes) {
       SC_TRY(Quarantine(*name));
     } else if (FileName& best = found.try_emplace(name->digest, *name).first->second;
                name->change > best.change) {
@@ -165,8 +170,10 @@ Status Disk::Reconcile() {
   for (const FileName& name : Files()) {
     if (!found.contains(name.digest)) Forget(name.digest, Drop::kLost);
   }
+  absl::erase_if(set_aside, [&](const auto& one) { return found.contains(one.first); });
   const std::scoped_lock lock(mutex_);
   files_ = std::move(found);
+  set_aside_ = std::move(set_aside);
   return {};
 }
 
@@ -275,6 +282,26 @@ void Disk::SetAside(const Digest& digest) {
   }));
 }
 
+void Disk::Reexamine(const Digest& digest) {
+  std::unique_lock lock(mutex_);
+  const auto aside = set_aside_.extract(digest);
+  lock.unlock();
+  if (aside.empty() || !healthy()) return;
+  FileName name = aside.mapped();
+  const auto from = PathOf(name);
+  if (file_system_.DigestOnDisk(from) != digest) return;
+  name.damaged = false;
+  (void)Exclusively([&]() -> Status {
+    if (Find(digest) || !healthy()) return {};
+    SC_TRY(file_system_.Rename(from, PathOf(name)));  // Clean-up may have deleted it.
+    spdlog::info("{} is sound after all, and is in use again", PathOf(name).string());
+    written_[digest] = CountWrite();  // An order to clean may have listed its other name.
+    Remember(name);
+    dropped_.emplace_back(digest, Drop::kCleared);
+    return {};
+  });
+}
+
 Status Disk::Quarantine(FileName name) {
   const auto from = PathOf(name);
   spdlog::error("{} is damaged, and is set aside", from.string());
@@ -345,6 +372,11 @@ std::optional<FileName> Disk::Find(const Digest& digest) const {
 std::vector<FileName> Disk::Files() const {
   const std::scoped_lock lock(mutex_);
   return files_ | std::views::values | std::ranges::to<std::vector>();
+}
+
+std::vector<Digest> Disk::FilesSetAside() const {
+  const std::scoped_lock lock(mutex_);
+  return set_aside_ | std::views::keys | std::ranges::to<std::vector>();
 }
 
 bool Disk::healthy() const {

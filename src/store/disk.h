@@ -16,6 +16,7 @@
 #include "store/file_system.h"
 #include "store/mount_record.h"
 #include "store/reserve.h"
+#include "store/tether.h"
 
 namespace shellcube::store {
 
@@ -25,7 +26,7 @@ std::unexpected<Error> NotHere(const Digest& digest);
 // Thread-safety: any thread. The const methods never wait for the disk.
 class Disk {
  public:
-  enum class Drop : std::uint8_t { kDeleted, kLost, kDamaged };
+  enum class Drop : std::uint8_t { kDeleted, kLost, kDamaged, kCleared };
   // Called with no lock held.
   using Listener = std::function<void(const Digest&, Drop)>;
 
@@ -38,6 +39,8 @@ class Disk {
   bool Confirm();
   // As after an I/O error, but without waiting for whatever is stuck on the disk.
   void GiveUp();
+  // It is cut from GiveUp until a check succeeds.
+  Tether& tether() { return tether_; }
 
   // A state or a list of the withdrawn may use the reserve.
   Status Write(const FileName& name, std::string_view bytes);
@@ -48,6 +51,8 @@ class Disk {
   // Returns the bytes read.
   std::uint64_t Scrub(const Digest& digest);
   void SetAside(const Digest& digest);
+  // Takes back a file that was set aside, if it has its digest after all.
+  void Reexamine(const Digest& digest);
   Result<Bytes> Spill(std::string_view bytes);
 
   // How often any of the process's disks has stored or retagged a file, or CountWrite was called.
@@ -62,6 +67,7 @@ class Disk {
 
   [[nodiscard]] std::optional<FileName> Find(const Digest& digest) const;
   [[nodiscard]] std::vector<FileName> Files() const;
+  [[nodiscard]] std::vector<Digest> FilesSetAside() const;
   [[nodiscard]] bool healthy() const;
   [[nodiscard]] std::uint64_t free_bytes() const { return free_bytes_; }
   [[nodiscard]] pb::DiskStatus Describe() const;
@@ -107,6 +113,9 @@ class Disk {
   mutable std::mutex mutex_;  // Never held across I/O.
   absl::flat_hash_map<Digest, FileName> files_;
   std::string failure_ = "not checked yet";
+  absl::flat_hash_map<Digest, FileName> set_aside_;  // At the last check, with no good copy here.
+
+  Tether tether_;  // Last, since its work uses the rest.
 };
 
 }  // namespace shellcube::store

@@ -49,6 +49,11 @@ class Store::Impl {
     }
   }
 
+  Impl(const Impl&) = delete;
+  Impl& operator=(const Impl&) = delete;
+  // Work that was left behind on a disk may still call Dropped.
+  ~Impl() { disks.clear(); }
+
   void Dropped(const Digest& digest, Disk::Drop drop) {
     if (drop != Disk::Drop::kDeleted) incarnation = RandomId();
     if (drop == Disk::Drop::kDamaged) ++damaged_files;
@@ -63,26 +68,34 @@ class Store::Impl {
     for (const auto& listener : listeners) listener(digest);
   }
 
-  Result<OpenFile> Open(const Digest& digest) const {
-    Result<OpenFile> file = Steadily([&] { return OpenFirst(digest); });
-    // It may have left the disk on which it was just found.
-    return file || !file.error().Is(code::kNotFound) ? file : OpenFirst(digest);
-  }
-
-  Result<OpenFile> OpenFirst(const Digest& digest) const {
-    for (std::size_t disk = 0; disk < disks.size(); ++disk) {
-      if (disks[disk]->Find(digest)) {
-        return OpenFile{.mapping = SC_TRY(disks[disk]->Map(digest)), .disk = disk};
-      }
+  // The Result of `work` for the number of a disk that has the file.
+  template <class Work>
+  std::invoke_result_t<Work, std::size_t> OnHolder(const Digest& digest, const Work& work) const {
+    const auto holder = [&] {
+      return std::ranges::find_if(disks,
+                                  [&](const auto& d) { return d->Find(digest).has_value(); });
+    };
+    std::invoke_result_t<Work, std::size_t> outcome = NotHere(digest);
+    // It may leave the disk on which it was just found, or that disk may be given up.
+    for (int tries = 0; tries < 2; ++tries) {
+      const auto disk = Steadily(holder);
+      if (disk == disks.end()) break;
+      outcome = work(disk - disks.begin());
+      if (outcome || !(outcome.error().Is(code::kNotFound) || outcome.error().Is(code::kIo))) break;
     }
-    return NotHere(digest);
+    return outcome;
   }
 
   Result<OpenFile> OpenVerified(const Digest& digest) const {
-    OpenFile file = SC_TRY(Open(digest));
-    if (DigestOf(file.mapping->view()) == digest) return file;
-    disks[file.disk]->SetAside(digest);
-    return Damaged(digest);
+    return OnHolder(digest, [&](std::size_t number) {
+      Disk* disk = disks[number].get();
+      return disk->tether().Await([=]() -> Result<OpenFile> {
+        OpenFile file{.mapping = SC_TRY(disk->Map(digest)), .disk = number};
+        if (DigestOf(file.mapping->view()) == digest) return file;
+        disk->SetAside(digest);
+        return Damaged(digest);
+      });
+    });
   }
 
   void NoteSeal(const Digest& digest, std::uint64_t seal) {
@@ -96,7 +109,7 @@ class Store::Impl {
     return found != seals.end() && found->second == seal;
   }
 
-  Status Write(const FileName& name, std::string_view bytes) {
+  Status Write(const FileName& name, const Bytes& bytes) {
     std::unique_lock lock(mutex);
     const std::vector<Disk*> candidates = Rank(name.shard);
     if (candidates.empty()) return NoDisk();
@@ -109,7 +122,7 @@ class Store::Impl {
 
     Status status;
     for (Disk* disk : candidates) {
-      status = disk->Write(name, bytes);
+      status = disk->tether().Await([=] { return disk->Write(name, bytes.view); });
       if (status) break;
     }
     return status;
@@ -197,7 +210,9 @@ Store::Store(const std::vector<std::filesystem::path>& disks, std::string_view o
 Store::~Store() = default;
 
 Result<OpenFile> Store::Open(const Digest& digest) {
-  OpenFile file = SC_TRY(impl_->Open(digest));
+  OpenFile file = SC_TRY(impl_->OnHolder(digest, [&](std::size_t disk) -> Result<OpenFile> {
+    return OpenFile{.mapping = SC_TRY(impl_->disks[disk]->Map(digest)), .disk = disk};
+  }));
   // Every format begins with its version and ends with its directory.
   const std::string_view bytes = file.mapping->view();
   WillRead(bytes.substr(0, 1));
@@ -212,6 +227,20 @@ Result<OpenFile> Store::OpenIdentified(const Digest& digest) {
   if (DigestOf(file.mapping->view()) != digest || !file.intact()) return Damaged(digest);
   impl_->NoteSeal(digest, seal);
   return file;
+}
+
+Result<OpenFile> Store::OpenVerified(const Digest& digest) { return impl_->OpenVerified(digest); }
+
+Result<Bytes> Store::ReadPart(const Digest& digest, std::uint64_t offset, std::uint64_t bytes) {
+  return impl_->OnHolder(digest, [&](std::size_t number) {
+    Disk* disk = impl_->disks[number].get();
+    return disk->tether().Await([=]() -> Result<Bytes> {
+      const std::shared_ptr<const Mapping> mapping = SC_TRY(disk->Map(digest));
+      if (offset > mapping->view().size())
+        return Fail(code::kInvalid, "a part lies outside its file");
+      return Bytes::Own(std::string(mapping->view().substr(offset, bytes)));
+    });
+  });
 }
 
 Result<Bytes> Store::Read(const Digest& digest) {
@@ -234,6 +263,14 @@ std::vector<Digest> Store::FilesOn(std::size_t disk) const {
          std::ranges::to<std::vector>();
 }
 
+std::vector<Digest> Store::SetAsideOn(std::size_t disk) const {
+  return impl_->disks[disk]->FilesSetAside();
+}
+
+void Store::Reexamine(std::size_t disk, const Digest& digest) {
+  impl_->disks[disk]->Reexamine(digest);
+}
+
 void Store::OnDrop(std::function<void(const Digest&)> listener) {
   impl_->listeners.push_back(std::move(listener));
 }
@@ -248,18 +285,21 @@ void Store::CountScan(std::size_t disk, std::uint64_t bytes, std::uint64_t rows)
 }
 
 Status Store::Put(std::uint64_t change, const pb::ShardKey& shard, const Digest& digest,
-                  std::string_view bytes) {
+                  const Bytes& bytes) {
   if (Retag(change, digest)) return {};
-  SC_TRY(impl_->Write(
-      {.shard = ShardName::Of(shard), .digest = digest, .bytes = bytes.size(), .change = change},
-      bytes));
-  impl_->NoteSeal(digest, SealOf(bytes));
+  SC_TRY(impl_->Write({.shard = ShardName::Of(shard),
+                       .digest = digest,
+                       .bytes = bytes.view.size(),
+                       .change = change},
+                      bytes));
+  impl_->NoteSeal(digest, SealOf(bytes.view));
   for (const auto& listener : impl_->put_listeners) listener(shard, digest);
   return {};
 }
 
 Status Store::Retag(std::uint64_t change, const Digest& digest) {
-  return impl_->disks[SC_TRY(impl_->OpenVerified(digest)).disk]->Retag(digest, change);
+  Disk* disk = impl_->disks[SC_TRY(impl_->OpenVerified(digest)).disk].get();
+  return disk->tether().Await([=] { return disk->Retag(digest, change); });
 }
 
 pb::Inventory Store::List(const pb::InventoryRequest& request) const {
@@ -294,14 +334,26 @@ std::optional<std::uint64_t> Store::WritesBefore(const pb::CleanRequest& order) 
 }
 
 pb::CleanResponse Store::Clean(const pb::CleanRequest& request) {
-  absl::flat_hash_set<Digest> keep;
-  for (const pb::File& file : request.keep()) keep.insert(DigestOf(file));
+  const auto keep = std::make_shared<absl::flat_hash_set<Digest>>();
+  for (const pb::File& file : request.keep()) keep->insert(DigestOf(file));
   pb::CleanResponse response;
   const std::optional<std::uint64_t> writes = WritesBefore(request);
   if (!writes) return response;
   response.set_complete(true);
   const std::uint64_t steps = impl_->move_steps;
-  for (const auto& disk : impl_->disks) disk->Clean(keep, request.horizon(), *writes, response);
+  for (const auto& one : impl_->disks) {
+    const auto cleaned = one->tether().Await(
+        [disk = one.get(), keep, horizon = request.horizon(), before = *writes, sum = response] {
+          Result<pb::CleanResponse> more = sum;
+          disk->Clean(*keep, horizon, before, *more);
+          return more;
+        });
+    if (cleaned) {
+      response = *cleaned;
+    } else {
+      response.set_complete(false);
+    }
+  }
   // A move may have carried a file past it.
   if (steps % 2 == 1 || impl_->move_steps != steps) response.set_complete(false);
   return response;
@@ -340,7 +392,8 @@ void Store::CheckDisk(std::size_t disk) { impl_->disks[disk]->Check(); }
 bool Store::ConfirmDisk(std::size_t disk) { return impl_->disks[disk]->Confirm(); }
 void Store::GiveUpDisk(std::size_t disk) { impl_->disks[disk]->GiveUp(); }
 
-Result<Bytes> Store::Spill(std::string_view bytes) {
+Result<Bytes> Store::Spill(std::string text) {
+  const Bytes bytes = Bytes::Own(std::move(text));
   std::vector<std::pair<std::uint64_t, Disk*>> by_space;
   for (const auto& disk : impl_->disks) {
     if (disk->healthy()) by_space.emplace_back(disk->free_bytes(), disk.get());
@@ -348,7 +401,7 @@ Result<Bytes> Store::Spill(std::string_view bytes) {
   std::ranges::sort(by_space, std::greater());
   Result<Bytes> spilled = NoDisk();
   for (const auto& [space, disk] : by_space) {
-    spilled = disk->Spill(bytes);
+    spilled = disk->tether().Await([disk, bytes] { return disk->Spill(bytes.view); });
     if (spilled) break;
   }
   return spilled;

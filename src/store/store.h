@@ -28,7 +28,8 @@ struct OpenFile {
   [[nodiscard]] bool intact() const { return mapping->intact(); }
 };
 
-// Thread-safety: all methods, from any thread. Those that touch a disk say so.
+// Thread-safety: all methods, from any thread. Those that touch a disk say so. Whoever verifies,
+// reads, writes or cleans stops waiting for a disk when it is given up.
 class Store {
  public:
   // Creates missing folders. A disk that can't be used is reported by Describe, and is no error.
@@ -48,7 +49,11 @@ class Store {
   Result<OpenFile> OpenIdentified(const Digest& digest);
 
   // Open, and verify every byte. A damaged file is set aside, and is code::kCorrupt.
+  Result<OpenFile> OpenVerified(const Digest& digest);
   Result<Bytes> Read(const Digest& digest);
+
+  // A copy of up to `bytes`, which is not verified.
+  Result<Bytes> ReadPart(const Digest& digest, std::uint64_t offset, std::uint64_t bytes);
 
   // Verifies the file and, if it is damaged, sets it aside and changes the incarnation, which
   // makes the controller repair it. Reads the whole file.
@@ -57,6 +62,11 @@ class Store {
   // As ReportCorrupt, but it reads the disk itself, past the page cache. Returns the bytes read.
   std::uint64_t Scrub(std::size_t disk, const Digest& digest);
   [[nodiscard]] std::vector<Digest> FilesOn(std::size_t disk) const;
+
+  // A file is also set aside when it can't be read, which may pass. Reexamine reads it again, and
+  // takes it back if it is sound. That too changes the incarnation.
+  [[nodiscard]] std::vector<Digest> SetAsideOn(std::size_t disk) const;
+  void Reexamine(std::size_t disk, const Digest& digest);
 
   // `listener` is called, with no lock held, after a file is deleted or set aside. Its space is
   // freed only once nothing holds its mapping. Requires: no other thread uses the store yet.
@@ -72,7 +82,7 @@ class Store {
   // has the shard's other files, unless that one is full or dead.
   // Requires: `digest` is that of `bytes`.
   Status Put(std::uint64_t change, const pb::ShardKey& shard, const Digest& digest,
-             std::string_view bytes);
+             const Bytes& bytes);
 
   // As Put, for a file that is already here and is verified to be intact. Otherwise it fails.
   Status Retag(std::uint64_t change, const Digest& digest);
@@ -103,7 +113,7 @@ class Store {
   void GiveUpDisk(std::size_t disk);
 
   // Room for data that need not outlive the process, on the healthy disk with the most space.
-  Result<Bytes> Spill(std::string_view bytes);
+  Result<Bytes> Spill(std::string text);
 
  private:
   [[nodiscard]] pb::Inventory ListOnce(const pb::InventoryRequest& request) const;

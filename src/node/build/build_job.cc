@@ -1,8 +1,6 @@
 #include "node/build/build_job.h"
 
 #include <algorithm>
-#include <chrono>
-#include <thread>
 
 #include "base/file_digest.h"
 #include "base/pace.h"
@@ -10,11 +8,6 @@
 #include "fragment/simd.h"
 
 namespace shellcube::node {
-namespace {
-
-constexpr std::chrono::seconds kLookAtDiskEvery{1};
-
-}  // namespace
 
 BuildJob::BuildJob(const BuildResources& resources, net::Network& network,
                    const pb::BuildRequest& request, const std::atomic<bool>& cancelled)
@@ -30,7 +23,7 @@ BuildJob::BuildJob(const BuildResources& resources, net::Network& network,
   if (self == nodes.end()) return;
   files_.WriteLocally(self->id(), [&resources](pb::PutFileRequest put, Bytes bytes) {
     std::packaged_task<Status()> write([&store = resources.store, put, bytes] {
-      return store.Put(put.change(), put.shard(), DigestOf(put.file()), bytes.view);
+      return store.Put(put.change(), put.shard(), DigestOf(put.file()), bytes);
     });
     std::future<Status> written = write.get_future();
     resources.writes.Post(std::move(write));
@@ -49,31 +42,9 @@ Result<std::vector<Chunk>> BuildJob::Staged(const pb::BuildTask& task) const {
                                 task.staged_rows());
 }
 
-// On a thread of its own, which is left behind if the store gives up the disk meanwhile.
-std::optional<store::OpenFile> BuildJob::OpenLocal(const pb::File& file) const {
-  store::Store& store = resources_.store;
-  const Digest digest = DigestOf(file);
-  std::packaged_task<Result<store::OpenFile>()> open([&store, digest]() -> Result<store::OpenFile> {
-    store::OpenFile local = SC_TRY(store.Open(digest));
-    if (DigestOf(local.mapping->view()) == digest) return local;
-    return Fail(code::kCorrupt, "the file is damaged");
-  });
-  auto opened = open.get_future();
-  std::thread(std::move(open)).detach();
-  pb::InventoryRequest listed;
-  *listed.add_files() = file;
-  while (opened.wait_for(kLookAtDiskEvery) != std::future_status::ready) {
-    if (store.List(listed).files().empty()) return std::nullopt;
-  }
-  Result<store::OpenFile> local = opened.get();
-  if (local) return *std::move(local);
-  if (local.error().Is(code::kCorrupt)) store.ReportCorrupt(digest);
-  return std::nullopt;
-}
-
 Result<Bytes> BuildJob::Fetch(const pb::File& file) {
   const Digest digest = DigestOf(file);
-  if (const auto local = OpenLocal(file)) {
+  if (const auto local = resources_.store.OpenVerified(digest)) {
     Bytes copy = Bytes::Own(std::string(local->mapping->view()));
     if (DigestOf(copy.view) == digest) return copy;
     resources_.store.ReportCorrupt(digest);
@@ -84,7 +55,7 @@ Result<Bytes> BuildJob::Fetch(const pb::File& file) {
 
 bool BuildJob::Peek(const pb::File& file,
                     absl::FunctionRef<Status(const fragment::Run&)> read) const {
-  const auto local = OpenLocal(file);
+  const auto local = resources_.store.OpenVerified(DigestOf(file));
   if (!local) return false;
   const auto run = fragment::Run::Open(local->bytes());
   return run && (*run)->rows() == file.rows() && read(**run) && local->intact();

@@ -63,9 +63,6 @@ class BuildJob {
                                       std::uint64_t rows);
 
  private:
-  // This node's copy, verified. Empty if it has none, or that is damaged, or its disk hangs.
-  [[nodiscard]] std::optional<store::OpenFile> OpenLocal(const pb::File& file) const;
-
   const BuildResources& resources_;
   const pb::BuildRequest& request_;
   const std::atomic<bool>& cancelled_;

@@ -33,6 +33,7 @@ void DiskKeeper::Tick() {
     rounds.late_ticks = 0;
     std::packaged_task<void()> round([this, disk, &rounds] {
       store_.CheckDisk(disk);
+      Reexamine(disk, rounds);
       Scrub(disk, rounds);
     });
     rounds.current = round.get_future();
@@ -43,6 +44,18 @@ void DiskKeeper::Tick() {
   std::packaged_task<void()> evening([this] { store_.EvenDisks(); });
   evening_ = evening.get_future();
   workers_.Post(std::move(evening));
+}
+
+// These may be the last copies, so they don't wait for the scrub's credit.
+void DiskKeeper::Reexamine(std::size_t disk, Rounds& rounds) {
+  if (rounds.to_reexamine.empty() && Clock::now() >= rounds.next_reexamination) {
+    rounds.next_reexamination = Clock::now() + kShortestPass;
+    rounds.to_reexamine = store_.SetAsideOn(disk);
+  }
+  const Clock::time_point until = Clock::now() + kTick;
+  for (; !rounds.to_reexamine.empty() && Clock::now() < until; rounds.to_reexamine.pop_back()) {
+    store_.Reexamine(disk, rounds.to_reexamine.back());
+  }
 }
 
 void DiskKeeper::Scrub(std::size_t disk, Rounds& rounds) {

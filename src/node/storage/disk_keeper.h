@@ -38,8 +38,11 @@ class DiskKeeper {
     std::vector<Digest> to_scrub;
     std::int64_t scrub_credit_bytes = 0;
     Clock::time_point next_pass;
+    std::vector<Digest> to_reexamine;
+    Clock::time_point next_reexamination;
   };
 
+  void Reexamine(std::size_t disk, Rounds& rounds);
   void Scrub(std::size_t disk, Rounds& rounds);
 
   store::Store& store_;

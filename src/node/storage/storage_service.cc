@@ -142,7 +142,7 @@ void StorageService::ServeBuilds() {
 Status StorageService::Put(const pb::PutFileRequest& request, const Bytes& bytes) {
   const Digest digest = DigestOf(request.file());
   if (DigestOf(bytes.view) != digest) return Fail(code::kCorrupt, "a file arrived damaged");
-  return store_.Put(request.change(), request.shard(), digest, bytes.view);
+  return store_.Put(request.change(), request.shard(), digest, bytes);
 }
 
 Status StorageService::Copy(const pb::CopyFileRequest& request) {
@@ -151,17 +151,13 @@ Status StorageService::Copy(const pb::CopyFileRequest& request) {
   cluster::Files files(network_, request.sources());
   const Bytes bytes = SC_TRY(
       files.GetGently(request.file(), std::bind_front(&StorageService::RestAfterPart, this)));
-  return store_.Put(request.change(), request.shard(), digest, bytes.view);
+  return store_.Put(request.change(), request.shard(), digest, bytes);
 }
 
 Result<net::Reply<pb::FilePart>> StorageService::ReadPart(const pb::GetPartRequest& request) {
-  net::Reply<pb::FilePart> part{.attachment =
-                                    SC_TRY(store_.Open(DigestOf(request.file()))).bytes()};
-  std::string_view& view = part.attachment.view;
-  if (request.offset() > view.size()) return Fail(code::kInvalid, "a part lies outside its file");
-  // Copied here, since a network thread mustn't wait for the disk.
-  part.attachment = Bytes::Own(std::string(view.substr(request.offset(), request.bytes())));
-  part.message.set_rest_us(RestAfterPart(view.size()).count());
+  net::Reply<pb::FilePart> part{.attachment = SC_TRY(store_.ReadPart(
+                                    DigestOf(request.file()), request.offset(), request.bytes()))};
+  part.message.set_rest_us(RestAfterPart(part.attachment.view.size()).count());
   return part;
 }
 

@@ -5,6 +5,7 @@
 #include <spdlog/spdlog.h>
 
 #include <atomic>
+#include <future>
 #include <thread>
 
 #include "store/file_name.h"
@@ -16,7 +17,10 @@ namespace {
 class HangingFileSystem final : public store::ForgetfulFileSystem {
  public:
   Result<std::vector<Entry>> List(const Path& folder) override {
-    if (*folder.begin() == "a") is_hung.wait(true);
+    if (*folder.begin() == "a" && is_hung) {
+      ++stuck;
+      is_hung.wait(true);
+    }
     return ForgetfulFileSystem::List(folder);
   }
 
@@ -26,6 +30,7 @@ class HangingFileSystem final : public store::ForgetfulFileSystem {
   }
 
   std::atomic<bool> is_hung = false;
+  std::atomic<int> stuck = 0;
 };
 
 TEST(DiskKeeperTest, AHungDiskDelaysNoOtherAndIsOutOfUseUntilItAnswers) {
@@ -34,7 +39,7 @@ TEST(DiskKeeperTest, AHungDiskDelaysNoOtherAndIsOutOfUseUntilItAnswers) {
   store::Store store({"a", "b"}, "me", disks);
   const auto put = [&](std::uint32_t slice, std::string_view text) {
     return store.Put(1, store::ShardName{1, pb::SHARD_KIND_SLICE, slice}.Key(), DigestOf(text),
-                     text);
+                     Bytes::Own(std::string(text)));
   };
   ASSERT_TRUE(put(1, "on a") && put(2, "on b"));
   ASSERT_EQ(store.Open(DigestOf("on a")).value().disk, 0);
@@ -63,6 +68,27 @@ TEST(DiskKeeperTest, AHungDiskDelaysNoOtherAndIsOutOfUseUntilItAnswers) {
   disks.Resume();
   EXPECT_TRUE(tick_until(is_in_use));
   EXPECT_TRUE(store.Read(DigestOf("on a")));
+}
+
+TEST(DiskKeeperTest, WritersAndCleanersGoOnOnceAHungDiskIsGivenUp) {
+  spdlog::set_level(spdlog::level::off);
+  HangingFileSystem disks;
+  store::Store store({"a", "b"}, "me", disks);
+  disks.is_hung = true;
+  auto put = std::async(std::launch::async, [&] {
+    const store::ShardName slice{1, pb::SHARD_KIND_SLICE, 1};
+    return store.Put(1, slice.Key(), DigestOf("facts"), Bytes::Own("facts"));
+  });
+  auto clean = std::async(std::launch::async, [&] { return store.Clean({}); });
+  const absl::Cleanup resume = [&] { disks.Resume(); };
+  while (disks.stuck < 2) std::this_thread::yield();
+
+  store.GiveUpDisk(0);
+  ASSERT_EQ(put.wait_for(std::chrono::minutes(1)), std::future_status::ready);
+  ASSERT_EQ(clean.wait_for(std::chrono::minutes(1)), std::future_status::ready);
+  EXPECT_TRUE(put.get());
+  EXPECT_EQ(store.Open(DigestOf("facts")).value().disk, 1);
+  EXPECT_FALSE(clean.get().complete());
 }
 
 }  // namespace

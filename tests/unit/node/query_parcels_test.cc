@@ -24,7 +24,7 @@ class ParcelCacheTest : public ::testing::Test {
     const fragment::Facts facts = table_.Make(rows, 50);
     const std::string bytes = fragment::BuildRun(table_.schema, table_.layout,
                                                  fragment::Concatenate(table_.schema, {&facts, 1}));
-    store_.Put(1, key_, DigestOf(bytes), bytes).value();
+    store_.Put(1, key_, DigestOf(bytes), Bytes::Own(std::string(bytes))).value();
     return FileNamed(DigestOf(bytes), bytes.size());
   }
 

@@ -35,7 +35,7 @@ class StoreTest : public testing::Test {
     store_ = std::make_unique<Store>(disks_, owner, *file_system_);
   }
   Status Put(const std::string& text, std::uint32_t slice = 1, std::uint64_t change = 1) {
-    return store_->Put(change, Slice(slice), DigestOf(text), text);
+    return store_->Put(change, Slice(slice), DigestOf(text), Bytes::Own(text));
   }
   bool Has(const std::string& text) {
     const auto bytes = store_->Read(DigestOf(text));

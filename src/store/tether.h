@@ -1,0 +1,48 @@
+// Keeps a disk that hangs from taking the threads that use it.
+#pragma once
+
+#include <condition_variable>
+#include <cstddef>
+#include <functional>
+#include <memory>
+#include <mutex>
+#include <optional>
+
+#include "base/error.h"
+
+namespace shellcube::store {
+
+// Work on a disk runs on a thread of its own, and the caller waits until it ends or the tether is
+// cut. Thread-safety: any thread.
+class Tether {
+ public:
+  Tether() = default;
+  Tether(const Tether&) = delete;
+  Tether& operator=(const Tether&) = delete;
+  // Waits for the work that was left behind.
+  ~Tether();
+
+  // The Result of `work`, or code::kIo if the tether is cut first.
+  // Requires: `work` owns what it uses, but for what outlives the tether.
+  template <class Work>
+  std::invoke_result_t<Work> Await(Work work) {
+    const auto outcome = std::make_shared<std::optional<std::invoke_result_t<Work>>>();
+    if (Run([outcome, work = std::move(work)] { *outcome = work(); })) return *std::move(*outcome);
+    return Fail(code::kIo, "a disk hangs", "Check the disk.");
+  }
+
+  // Releases all who wait, and refuses new work until Mend.
+  void Cut();
+  void Mend();
+
+ private:
+  // Whether it ended.
+  bool Run(std::move_only_function<void()> work);
+
+  std::mutex mutex_;
+  std::condition_variable changed_;
+  std::size_t running_ = 0;
+  bool is_cut_ = false;
+};
+
+}  // namespace shellcube::store

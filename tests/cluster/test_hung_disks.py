@@ -1,0 +1,102 @@
+"""A disk that hangs costs only time. It is given up after a minute, so the cases run at once."""
+
+import contextlib
+import ctypes
+import os
+import random
+import subprocess
+from concurrent.futures import ThreadPoolExecutor
+
+from conftest import cluster_factory
+from harness import wait_until
+from needs import require
+from own_network import run_scenario, run_script
+from small_table import ROWS, TOTALS, fill, load_small, totals
+
+
+@contextlib.contextmanager
+def hanging(disk):
+    libc, device = ctypes.CDLL(None), os.open("/dev/fuse", os.O_RDWR)
+    options = b"fd=%d,rootmode=40000,user_id=0,group_id=0,allow_other" % device
+    assert libc.mount(b"hung", bytes(disk), b"fuse", 0, options) == 0  # Nothing ever answers.
+    try:
+        yield
+    finally:
+        os.close(device)
+        libc.umount2(bytes(disk), 2)
+
+
+def withdraw_beside_it(make):
+    cluster = fill(make())
+    cluster.wait_until_healthy()
+    with hanging(cluster.paths("node-2")[1]):
+        cluster.run("withdraw", "--table", "visits", *range(500), timeout=240)
+        assert cluster.query("SELECT count(*) FROM visits") == [(1500,)]
+
+
+def withdraw_with_a_copy_on_the_other_disk(make):
+    cluster = fill(make())
+    cluster.wait_until_healthy()
+    flaky, other = cluster.paths("node-2")
+    held = len([*flaky.glob("files-v1/1-1-*"), *other.glob("files-v1/1-1-*")])
+    subprocess.run(["mount", "-t", "tmpfs", "-o", "ro", "none", flaky], check=True)
+    wait_until(lambda: len([*other.glob("files-v1/1-1-*")]) == held, what="repair")
+    subprocess.run(["umount", flaky], check=True)
+    cluster.wait_until_healthy()
+    with hanging(flaky):
+        cluster.run("withdraw", "--table", "visits", *range(500), timeout=240)
+        assert cluster.query("SELECT count(*) FROM visits") == [(1500,)]
+
+
+def repair_what_was_loaded_as_it_began_to_hang(make):
+    cluster = fill(make())
+    cluster.wait_until_healthy()
+    with hanging(cluster.paths("node-2")[0]):
+        for batch in range(4):
+            load_small(cluster, f"batch-{batch}")
+        wait_until(lambda: "it hangs" in str(cluster.status()["problems"]), 90)
+        load_small(cluster, "last")
+        wait_until(lambda: cluster.status()["under_replicated"] == 0, 180, "three copies")
+        assert cluster.query(TOTALS) == totals(6)
+
+
+def load_rows_that_spill(make):
+    cluster = fill(make(options=("--memory-mib", 128)))
+    cluster.wait_until_healthy()
+    large, rows, bits = cluster.folder / "large.csv", 10_000_000, random.Random(1).getrandbits
+    with large.open("w") as file:
+        file.write("participant_id,region,clinic,sex,cost\n")
+        file.writelines(f"{bits(60)},r0,c0,F,{bits(30)}\n" for _ in range(rows))
+    # Both, since a spill goes to whichever has most room.
+    with hanging(cluster.paths("node-2")[0]), hanging(cluster.paths("node-2")[1]):
+        cluster.run("load", "--table", "visits", "--batch", "large", large, timeout=400)
+        assert cluster.query("SELECT count(*) FROM visits") == [(ROWS + rows,)]
+
+
+CASES = [
+    withdraw_beside_it,
+    withdraw_with_a_copy_on_the_other_disk,
+    repair_what_was_loaded_as_it_began_to_hang,
+    load_rows_that_spill,
+]
+
+
+def run_case(case):
+    with cluster_factory() as make:
+        case(make)
+
+
+def run_cases(_folder):
+    with ThreadPoolExecutor(len(CASES)) as pool:
+        failures = {case.__name__: pool.submit(run_case, case) for case in CASES}
+    failures = {name: job.exception() for name, job in failures.items() if job.exception()}
+    assert not failures, failures
+
+
+def test_changes_and_repair_outlast_a_hung_disk(tmp_path):
+    require(os.access("/dev/fuse", os.R_OK | os.W_OK), "/dev/fuse")
+    assert run_script(__file__, tmp_path) == 0
+
+
+if __name__ == "__main__":
+    run_scenario(run_cases)
