@@ -1,5 +1,6 @@
 """A disk that hangs costs only time. It is given up after a minute, so the cases run at once."""
 
+import collections
 import contextlib
 import ctypes
 import os
@@ -73,7 +74,30 @@ def load_rows_that_spill(make):
         assert cluster.query("SELECT count(*) FROM visits") == [(ROWS + rows,)]
 
 
+def repair_while_reads_wait_for_it(make):
+    cluster = fill(make())
+    cluster.wait_until_healthy()
+    disks = [(f"node-{i}", disk) for i in range(5) for disk in cluster.paths(f"node-{i}")]
+    node, sick = next(pair for pair in disks if any(pair[1].glob("files-v1/1-3-*")))
+    others = [disk for _, disk in disks if disk != sick]
+
+    def fewest_copies():
+        runs = [run for disk in others for run in disk.glob("files-v1/1-1-*")]
+        return min(collections.Counter(run.name.split("-")[3] for run in runs).values())
+
+    with hanging(sick):
+        for _ in range(60):  # Each reads the dictionary, from any of its holders.
+            batch = "--batch", "second", "--again", cluster.folder / "first.csv"
+            cluster.run("load", "--dry-run", "--table", "visits", *batch)
+        wait_until(lambda: "it hangs" in str(cluster.status()["problems"]), 90)
+        with contextlib.suppress(AssertionError):
+            wait_until(lambda: fewest_copies() == 3, 180)
+        said = cluster.status()["under_replicated"]
+        assert fewest_copies() == 3, f"{node} is not repaired, and under_replicated is {said}"
+
+
 CASES = [
+    repair_while_reads_wait_for_it,
     withdraw_beside_it,
     withdraw_with_a_copy_on_the_other_disk,
     repair_what_was_loaded_as_it_began_to_hang,

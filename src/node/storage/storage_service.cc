@@ -69,6 +69,7 @@ StorageService::StorageService(net::Network& network, store::Store& store, Stora
                  .staging = staging_,
                  .gate = gate_,
                  .threads = options_.threads},
+      lists_("list", kReadThreads, Priority::kNormal),
       reads_("read", kReadThreads, Priority::kNormal),
       writes_("write", kWriteThreads, Priority::kBackground),
       stages_("stage", 1, Priority::kBackground, options_.memory_bytes / 8),
@@ -101,7 +102,7 @@ void StorageService::ServeFiles() {
   });
   reads_.Serve<pb::GetPartRequest>(
       network_, {Role::kNode}, [this](const auto& request, auto&) { return ReadPart(request); });
-  reads_.Serve<pb::InventoryRequest>(network_, Committers(), [this](const auto& request, auto&) {
+  lists_.Serve<pb::InventoryRequest>(network_, Committers(), [this](const auto& request, auto&) {
     return Result<pb::Inventory>(store_.List(request));
   });
   writes_.Serve<pb::PutFileRequest>(

@@ -56,6 +56,7 @@ class StorageService {
   std::atomic<std::chrono::steady_clock::time_point> hurried_until_;
 
   // Work on one pool may wait for a pool above it, here or on another node, but never for its own.
+  Workers lists_;  // These touch no disk, so one that hangs can't hide its own loss.
   Workers reads_;
   Workers writes_;
   Workers stages_;
