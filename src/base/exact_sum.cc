@@ -262,6 +262,12 @@ std::string ExactSum::EncodeTail() const {
   return std::move(out).Finish();
 }
 
+std::string ExactSum::Encode() const {
+  ExactSum whole = *this;
+  whole.wide() = Total();
+  return whole.EncodeTail();
+}
+
 Status ExactSum::AddTail(std::string_view encoded) {
   Unpacker in(encoded);
   const std::uint64_t specials = in.Number();

@@ -87,6 +87,8 @@ class ExactSum {
   [[nodiscard]] bool has_tail() const { return wide_ != nullptr || specials_ != 0; }
   [[nodiscard]] std::string EncodeTail() const;
   Status AddTail(std::string_view encoded);
+  // The whole value, in the form of a tail. It is never empty.
+  [[nodiscard]] std::string Encode() const;
 
  private:
   class Wide;

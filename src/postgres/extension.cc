@@ -1,6 +1,7 @@
 // What PostgreSQL loads by name.
 #include "postgres/execute/direct_output.h"
 #include "postgres/execute/estimates.h"
+#include "postgres/execute/exact_doubles.h"
 #include "postgres/execute/fallback.h"
 #include "postgres/export/export.h"
 #include "postgres/memory.h"
@@ -88,6 +89,19 @@ Datum shellcube_unshare(FunctionCallInfo fcinfo) {
   Entered([&] { Unshare(NameStr(*PG_GETARG_NAME(0)), NameStr(*PG_GETARG_NAME(1))); });
   return 0;
 }
+
+#define SC_FUNCTION(name, function)                 \
+  PG_FUNCTION_INFO_V1(name);                        \
+  Datum name(FunctionCallInfo call) {               \
+    return Entered([&] { return function(call); }); \
+  }
+
+SC_FUNCTION(shellcube_add_double, AddDouble)
+SC_FUNCTION(shellcube_add_moments, AddMoments)
+SC_FUNCTION(shellcube_add_unrounded, AddUnrounded)
+SC_FUNCTION(shellcube_finish_doubles, FinishDoubles)
+SC_FUNCTION(shellcube_unrounded, Unrounded)
+SC_FUNCTION(shellcube_times, UnroundedTimes)
 
 #define SC_LISTING(name, function)             \
   PG_FUNCTION_INFO_V1(name);                   \

@@ -70,17 +70,20 @@ bool IsZero(const Const& constant) {
 
 }  // namespace
 
+std::optional<Statistic> StatisticNamed(std::string_view name) {
+  for (const auto& [known, statistic] : kByName) {
+    if (known == name) return statistic;
+  }
+  return std::nullopt;
+}
+
 std::optional<Statistic> StatisticOf(const Aggref& call) {
   if (call.aggfnoid >= FirstGenbkiObjectId || !SuitsClauses(call)) return std::nullopt;
   if (call.aggfnoid == F_COUNT_ || call.aggfnoid == F_COUNT_ANY) return kCount;
-  const std::string_view name = FunctionName(call.aggfnoid);
-  for (const auto& [known, statistic] : kByName) {
-    if (known == name && (call.aggdistinct == NIL || statistic <= kAverage) &&
-        SuitsArguments(statistic, call)) {
-      return statistic;
-    }
-  }
-  return std::nullopt;
+  const std::optional<Statistic> statistic = StatisticNamed(FunctionName(call.aggfnoid));
+  const bool suits = statistic && (call.aggdistinct == NIL || statistic <= kAverage) &&
+                     SuitsArguments(*statistic, call);
+  return suits ? statistic : std::nullopt;
 }
 
 List* RiskySortKeys(const Aggref& call) {

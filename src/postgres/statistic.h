@@ -31,6 +31,8 @@ enum class Statistic : std::uint8_t {
   kPairCount,
 };
 
+// By the name of its aggregate function.
+std::optional<Statistic> StatisticNamed(std::string_view name);
 // Nothing if the cluster can't compute this call.
 std::optional<Statistic> StatisticOf(const Aggref& call);
 // Whether the order of rows may change the result of a function that has a Statistic, beyond
@@ -46,6 +48,12 @@ bool IsOrderedList(const Aggref& call);
 
 inline Node* ArgumentOf(const Aggref& call, int index = 0) {
   return AsNode(Nth<TargetEntry>(call.args, index)->expr);
+}
+
+// A request may declare a sum of doubles as bytea, to get it before it is rounded: as
+// ExactSum::Encode gives it, or empty for -0.
+inline bool IsUnrounded(const Aggref& call) {
+  return call.aggfnoid == F_SUM_FLOAT8 && call.aggtype == BYTEAOID;
 }
 
 // An average as a sum divided by a count. `value_of` gives what stands for each of those.

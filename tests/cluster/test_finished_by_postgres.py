@@ -10,7 +10,6 @@ def facts(make_module_cluster):
     return add_twins(make_module_cluster(nodes=3, disks=1))
 
 
-@pytest.mark.xfail(strict=True, reason="each side's sum is rounded before they are added")
 def test_a_sum_of_doubles_is_rounded_once(facts):
     facts.create('table = "labs"\nmeasures = ["x double precision"]\n[dimensions]\nd = ["d text"]')
     (facts.folder / "labs.csv").write_text("d,x\na,1e16\na,1\nb,-1e16\n")

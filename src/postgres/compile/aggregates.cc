@@ -36,7 +36,8 @@ Output Aggregates::Compile(const Call& call) {
         return Compile({call.node, call.statistic, parts->value, terms_.Both(call.filter, when)});
       });
     }
-    if (call.statistic == kSum && !call.distinct()) return SumWithZeros(call, *parts);
+    if (call.statistic == kSum && !call.distinct() && !IsUnrounded(call.node))
+      return SumWithZeros(call, *parts);
   }
   switch (call.statistic) {
     case kCount:

@@ -48,7 +48,7 @@ class Aggregates {
   Output SumOf(const Call& call, const Operand& operand);
   // The sum of a product that has overflowed 64 bits, and which rows have one.
   std::optional<std::pair<Output, Term>> ProductTotal(const Call& call);
-  Output WithSignedZero(Output sum, int position, Term argument, Term filter);
+  Output WithSignedZero(Output sum, Datum negative_zero, int position, Term argument, Term filter);
   Output SumWithZeros(const Call& call, const Filtered& parts);
   Output Total(const Operand& operand, Term filter, bool distinct, Oid type);
   Output LinearTotal(const LinearForm& form, int scale, Term filter);

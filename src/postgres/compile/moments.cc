@@ -1,5 +1,7 @@
 // Variances and regressions. They come from comoments, n * sum(x * y) - sum(x) * sum(y), which the
 // engine computes exactly, so nothing is lost to cancellation.
+#include "postgres/compile/moments.h"
+
 #include "postgres/compile/aggregates.h"
 #include "postgres/numerics.h"
 
@@ -13,6 +15,9 @@ Datum RootAtSameScale(Datum variance) {
   const int scale = ScaleOf(variance);
   return Rounded(DirectFunctionCall1(numeric_sqrt, Rounded(variance, (2 * scale) + 40)), scale);
 }
+
+int LostDegrees(Statistic spread) { return spread == kVariance || spread == kDeviation ? 1 : 0; }
+bool IsRoot(Statistic spread) { return spread == kDeviation || spread == kPopulationDeviation; }
 
 struct Variable {
   Term term;
@@ -31,14 +36,7 @@ struct Moment {
   }
 };
 
-struct Pairs {
-  double n;
-  double xx;
-  double yy;
-  double xy;
-  double x;
-  double y;
-};
+}  // namespace
 
 std::optional<double> Regress(Statistic statistic, const Pairs& pairs) {
   const auto [n, xx, yy, xy, x, y] = pairs;
@@ -54,7 +52,11 @@ std::optional<double> Regress(Statistic statistic, const Pairs& pairs) {
   return statistic == kRSquared ? correlation * correlation : correlation;
 }
 
-}  // namespace
+std::optional<double> SpreadOfDoubles(Statistic statistic, double n, double comoment) {
+  if (n <= LostDegrees(statistic)) return std::nullopt;
+  const double variance = comoment / (n * (n - LostDegrees(statistic)));
+  return IsRoot(statistic) ? std::sqrt(variance) : variance;
+}
 
 const Reader* Aggregates::ExactComoment(const Operand& operand, Term filter, int count) {
   if (operand.form == Form::kListed) {
@@ -102,17 +104,16 @@ Output Aggregates::Spread(const Call& call) {
   const std::optional<Limbs> limbs = compiler_.QuotientOf(call.argument);
   const Operand operand = limbs ? Operand{.term = limbs->shown} : compiler_.ValueOf(call.argument);
   const int count = AddInputCount(operand.term, call.filter);
-  const int lost = call.statistic == kVariance || call.statistic == kDeviation ? 1 : 0;
-  const bool root = call.statistic == kDeviation || call.statistic == kPopulationDeviation;
   if (operand.form == Form::kDouble) {
     const int comoment = Add(pb::Aggregate::COMOMENT, {operand.term, operand.term}, call.filter);
-    return {.reader = NewReader([=](const Row& row) -> SqlValue {
-              const auto n = static_cast<double>(row.IntegerAt(count));
-              if (n <= lost) return std::nullopt;
-              const double variance = row.DoubleAt(comoment) / (n * (n - lost));
-              return Float8GetDatum(root ? std::sqrt(variance) : variance);
+    return {.reader = NewReader([=, statistic = call.statistic](const Row& row) {
+              return SpreadOfDoubles(statistic, static_cast<double>(row.IntegerAt(count)),
+                                     row.DoubleAt(comoment))
+                  .transform(Float8GetDatum);
             })};
   }
+  const int lost = LostDegrees(call.statistic);
+  const bool root = IsRoot(call.statistic);
   return {.reader = NewReader([=, comoments = limbs ? LimbComoment(*limbs, call.filter, count)
                                                     : ExactComoment(operand, call.filter, count)](
                                   const Row& row) -> SqlValue {

@@ -28,7 +28,15 @@ Output Aggregates::Sum(const Call& call) {
   const Operand operand = compiler_.ValueOf(call.argument);
   const Output sum = SumOf(call, operand);
   if (operand.form != Form::kDouble) return sum;
-  return WithSignedZero(sum, cuboid_.aggregates_size() - 1, operand.term, call.filter);
+  const int position = cuboid_.aggregates_size() - 1;
+  if (!IsUnrounded(call.node))
+    return WithSignedZero(sum, Float8GetDatum(-0.0), position, operand.term, call.filter);
+  cuboid_.mutable_aggregates(position)->set_is_unrounded(true);
+  const Reader* encoded = NewReader([position](const Row& row) {
+    return row.IsNull(position) ? SqlValue()
+                                : TextDatum(row.aggregate(position).decimals[row.index]);
+  });
+  return WithSignedZero({.reader = encoded}, TextDatum(""), position, operand.term, call.filter);
 }
 
 std::optional<std::pair<Output, Term>> Aggregates::ProductTotal(const Call& call) {
@@ -54,16 +62,16 @@ std::optional<std::pair<Output, Term>> Aggregates::ProductTotal(const Call& call
 
 // An exact sum has one zero. PostgreSQL's is -0 if all its inputs are, and then so is their
 // maximum.
-Output Aggregates::WithSignedZero(Output sum, int position, Term argument, Term filter) {
+Output Aggregates::WithSignedZero(Output sum, Datum negative_zero, int position, Term argument,
+                                  Term filter) {
   if (!compiler_.signs_zeros()) {
     unsigned_sums_.push_back(position);
     return sum;
   }
-  sum.reader = NewReader([position, plain = sum.reader,
+  sum.reader = NewReader([position, negative_zero, plain = sum.reader,
                           most = Add(pb::Aggregate::MAX, {argument}, filter)](const Row& row) {
-    return row.ValueAt(position) == 0 && row.ValueAt(most) == EncodeDouble(-0.0)
-               ? Float8GetDatum(-0.0)
-               : plain->Read(row);
+    return row.ValueAt(position) == 0 && row.ValueAt(most) == EncodeDouble(-0.0) ? negative_zero
+                                                                                 : plain->Read(row);
   });
   return sum;
 }

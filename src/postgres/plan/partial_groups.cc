@@ -1,6 +1,7 @@
 #include "postgres/plan/partial_groups.h"
 
 #include "postgres/compile/operand.h"
+#include "postgres/plan/exact_aggregates.h"
 #include "postgres/plan/inlining.h"
 #include "postgres/plan/joined_table.h"
 #include "postgres/plan/push.h"
@@ -149,7 +150,8 @@ class PartialGroups {
   }
 
   Node* Combined(Aggref& call) {
-    const std::optional<Statistic> statistic = StatisticOf(call);
+    const std::optional<Statistic> statistic =
+        IsSumOfUnrounded(call) ? Statistic::kSum : StatisticOf(call);
     const bool is_additive = statistic == Statistic::kCount || statistic == Statistic::kSum ||
                              statistic == Statistic::kAverage;
     const bool ignores_repeats = IgnoresRepeats(call);
@@ -167,6 +169,7 @@ class PartialGroups {
     const auto partial = [&](Oid function, Node* input) {
       Aggref* own = AggregateCall(function, input != nullptr ? ListOf(input) : NIL);
       if (function == call.aggfnoid) own->aggtype = call.aggtype;
+      if (function == F_SUM_FLOAT8) own->aggtype = BYTEAOID;  // See IsUnrounded.
       own->aggfilter = inner_filter;
       return PartialColumn(own);
     };
@@ -189,10 +192,16 @@ class PartialGroups {
       return OrElse(CastTo(INT8OID, Aggregated("sum", each, filter)), 0);
     };
     if (statistic == Statistic::kCount) return count();
-    const Oid type = exprType(argument) == FLOAT8OID ? FLOAT8OID : NUMERICOID;
-    Node* each = is_partial ? partial(BuiltinFunction("sum", exprType(argument)), argument)
-                            : Operator("*", CastTo(type, argument), CastTo(type, weight()));
-    Node* sum = CastTo(call.aggtype, Aggregated("sum", each, filter));
+    const bool is_double = call.aggtype == FLOAT8OID;
+    const Oid type = is_double ? FLOAT8OID : NUMERICOID;
+    const auto weighted = [&] {
+      return is_double ? UnroundedProduct(argument, weight())
+                       : Operator("*", CastTo(type, argument), CastTo(type, weight()));
+    };
+    Node* each =
+        is_partial ? partial(BuiltinFunction("sum", exprType(argument)), argument) : weighted();
+    Node* sum = is_double ? SumOfUnrounded(each, filter)
+                          : CastTo(call.aggtype, Aggregated("sum", each, filter));
     if (statistic == Statistic::kSum) return sum;
     // An average starts from 0, so it is never -0.
     return Operator("/", Operator("+", sum, CastTo(type, BigintConstant(0))),

@@ -4,6 +4,7 @@
 #include "postgres/execute/fallback.h"
 #include "postgres/harmless.h"
 #include "postgres/plan/entity_counts.h"
+#include "postgres/plan/exact_aggregates.h"
 #include "postgres/plan/foreign_paths.h"
 #include "postgres/plan/inlining.h"
 #include "postgres/plan/joined_table.h"
@@ -244,6 +245,7 @@ PlannedStmt* PlanPushed(Query* query, const char* source, int options, ParamList
   if (IsEnabled(PlannerPass::kInlineWith)) InlineWithQueries(*query, most_size);
   query = Pushed(query, most_size);
   NameObstacles(*query);
+  UseExactAggregates(AsNode(query));
   PlannedStmt* plan = next_planner(query, source, options, parameters);
   RestoreModifiers(*plan, modifiers);
   UseOnceIfOverOwnTables(*plan);
@@ -265,6 +267,7 @@ PlannedStmt* PlanQuery(Query* query, const char* source, int options, ParamListI
     return PlanWithFallback(query, options, [&](Query* planned, bool is_fallback) {
       if (!is_fallback) return PlanPushed(planned, source, options, parameters);
       PushOnlySafeFilters(AsNode(planned));
+      UseExactAggregates(AsNode(planned));
       return next_planner(planned, source, options, parameters);
     });
   });

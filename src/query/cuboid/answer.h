@@ -18,8 +18,10 @@ struct AnswerColumn {
     // In `column.values`: counts, MIN, MAX, MODE and PERCENTILE_DISC, and every double, in
     // EncodeDouble's form.
     kValue,
-    kWide,     // In `wide`: SUM and SUM_DISTINCT of integers.
-    kDecimal,  // In `decimals`, such as "-12": SUM_OF_PRODUCTS and COMOMENT of integers.
+    kWide,  // In `wide`: SUM and SUM_DISTINCT of integers.
+    // In `decimals`, such as "-12": SUM_OF_PRODUCTS and COMOMENT of integers. A sum that
+    // `is_unrounded` has ExactSum::Encode's form there, and the nearest double in `column.values`.
+    kDecimal,
   };
 
   Kind kind = Kind::kValue;

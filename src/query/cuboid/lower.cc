@@ -154,6 +154,7 @@ class Lowering {
   }
 
   std::uint32_t AddAggregate(Aggregate aggregate) {
+    aggregate.clear_is_unrounded();
     return Intern(std::move(aggregate), *out_->mutable_aggregates(), aggregates_, SameAggregate);
   }
 

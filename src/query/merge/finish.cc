@@ -23,8 +23,10 @@ using Kind = AnswerColumn::Kind;
 using pb::Aggregate;
 
 // Turns exact sums into doubles, or into decimals if they are of integers.
-Result<AnswerColumn> FinishExact(const States& states, bool is_double) {
-  AnswerColumn out{.kind = is_double ? Kind::kValue : Kind::kDecimal, .column = states.column};
+Result<AnswerColumn> FinishExact(const States& states, const Aggregate& aggregate) {
+  const bool is_double = aggregate.args(0).is_double();
+  AnswerColumn out{.kind = is_double && !aggregate.is_unrounded() ? Kind::kValue : Kind::kDecimal,
+                   .column = states.column};
   for (std::size_t row = 0; row < states.exact.size(); ++row) {
     CheckpointNowAndThen();
     const ExactSum& sum = states.exact[row];
@@ -33,7 +35,9 @@ Result<AnswerColumn> FinishExact(const States& states, bool is_double) {
       continue;
     }
     const double rounded = sum.Round();
-    if (std::isinf(rounded) && sum.IsFinite()) {
+    if (aggregate.is_unrounded()) {
+      out.decimals.push_back(sum.Encode());
+    } else if (std::isinf(rounded) && sum.IsFinite()) {
       return Fail(code::kOverflow, "value out of range: overflow");
     }
     out.column.values[row] = EncodeDouble(rounded);
@@ -49,12 +53,12 @@ Result<AnswerColumn> FinishStates(const Aggregate& aggregate, States states) {
       break;
     case Aggregate::SUM:
     case Aggregate::SUM_DISTINCT:
-      if (aggregate.args(0).is_double()) return FinishExact(states, true);
+      if (aggregate.args(0).is_double()) return FinishExact(states, aggregate);
       return AnswerColumn{
           .kind = Kind::kWide, .column = std::move(states.column), .wide = std::move(states.sums)};
     case Aggregate::SUM_OF_PRODUCTS:
     case Aggregate::COMOMENT:
-      return FinishExact(states, aggregate.args(0).is_double());
+      return FinishExact(states, aggregate);
     default:
       break;
   }

@@ -91,31 +91,29 @@ struct DoubleSum {
   bool is_negative_zero = true;
 };
 
-// Both take each value's distance from the range's first, which leaves the result as it is. That
-// keeps the terms small, and makes them exactly 0 if the values are all the same.
 struct DoubleComoment {
-  void Add(std::size_t row, std::size_t first) {
-    are_finite &= std::isfinite(DecodeDouble(xs[row])) && std::isfinite(DecodeDouble(ys[row]));
-    const double x = DecodeDouble(xs[row]) - DecodeDouble(xs[first]);
-    const double y = DecodeDouble(ys[row]) - DecodeDouble(ys[first]);
-    of_x += x;
-    of_y += y;
-    of_products += x * y;
+  void Add(std::size_t row, std::size_t /*first*/) {
+    const double x = DecodeDouble(xs[row]);
+    const double y = DecodeDouble(ys[row]);
+    of_x.Add(x);
+    of_y.Add(y);
+    of_products.AddProduct(x, y);
   }
   [[nodiscard]] Outcome Finish(std::size_t count) const {
-    if (!are_finite) return EncodeDouble(NAN);
-    const double result = (static_cast<double>(count) * of_products) - (of_x * of_y);
-    return Rounded(std::isnan(result) ? INFINITY : result, true);
+    const ExactSum result =
+        ExactSum::Comoment(static_cast<std::int64_t>(count), of_products, of_x, of_y);
+    return Rounded(result.Round(), result.IsFinite());
   }
 
   const std::int64_t* xs;
   const std::int64_t* ys;
-  double of_x = 0;
-  double of_y = 0;
-  double of_products = 0;
-  bool are_finite = true;
+  ExactSum of_x;
+  ExactSum of_y;
+  ExactSum of_products;
 };
 
+// It takes each value's distance from the range's first, which leaves the result as it is and keeps
+// the terms small.
 struct IntegerComoment {
   void Add(std::size_t row, std::size_t first) {
     std::int64_t x = 0;
