@@ -17,6 +17,15 @@ List* ListedElements(const FuncExpr& call) {
   return listed != nullptr && !listed->multidims ? listed->elements : NIL;
 }
 
+// In the order of the function's parameters, with its defaults. The parser leaves them as written.
+List* AllArguments(const FuncExpr& call) {
+  HeapTuple function = SearchSysCache1(PROCOID, ObjectIdGetDatum(call.funcid));
+  if (function == nullptr) Raise(ERRCODE_UNDEFINED_FUNCTION, "a function has been dropped");
+  List* arguments = expand_function_arguments(call.args, false, call.funcresulttype, function);
+  ReleaseSysCache(function);
+  return arguments;
+}
+
 }  // namespace
 
 void Binder::Generate(const RangeTblEntry& source, Entry& entry, Scope& scope) {
@@ -80,7 +89,7 @@ Binder::Entry Binder::FromCalls(const List* calls, bool numbers_rows, Scope& sco
   if (list_length(columns) == list_length(calls)) return FromColumns(columns, scope);
   if (list_length(calls) != 1 || numbers_rows) return {};
   FuncExpr* call = Shallow(Nth<FuncExpr>(calls, 0));
-  call->args = AsList(OuterValue(Value(AsNode(call->args), scope)));
+  call->args = AsList(OuterValue(Value(AsNode(AllArguments(*call)), scope)));
   return {.rel = plan_.Add(Generated{call}, part_)};
 }
 

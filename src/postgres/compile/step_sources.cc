@@ -27,11 +27,8 @@ bool IsAscendingSeries(const Step& step) {
 // Appends the function's results for those arguments.
 void Call(const Step& step, List* arguments, Vector<SqlValue>& results) {
   Node* like = Nth(step.columns, 0);
-  Oid collation = InvalidOid;
-  for (Node* argument : Each(arguments))
-    collation = OidIsValid(collation) ? collation : exprCollation(argument);
   FuncExpr* call = makeFuncExpr(step.function, exprType(like), arguments, exprCollation(like),
-                                collation, COERCE_EXPLICIT_CALL);
+                                step.collation, COERCE_EXPLICIT_CALL);
   call->funcretset = true;
   ForEachOfSet(*call, [&](SqlValue value) {
     if (results.size() == kMaxProbedRows) {

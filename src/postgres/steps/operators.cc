@@ -93,6 +93,7 @@ Step* StepLowering::RowsOf(Rel& rel, const Generated& generated) {
     Refuse(psprintf("the set-returning function %s()", get_func_name(call.funcid)));
   Step* step = NewStep(kGenerate, {NewStep(kOneRow)});
   step->function = call.funcid;
+  step->collation = call.inputcollid;
   step->keys = AsList(Value(AsNode(call.args), step->inputs.front()));
   Node* value = Define(*step, NullLike(AsNode(generated.call)));
   for (Column* column : rel.columns) ValueOf(*column) = value;

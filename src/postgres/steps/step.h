@@ -56,6 +56,7 @@ struct Step {
 
   Oid table = InvalidOid;
   Oid function = InvalidOid;
+  Oid collation = InvalidOid;  // That the function compares by.
   std::int64_t number = 0;
   // The field that has the entity of each gathered row. Without it, every entity has them all.
   AttrNumber entity = InvalidAttrNumber;
