@@ -283,6 +283,7 @@ class PartialGroups {
     group->eref = makeAlias("*GROUP*", NIL);
     List* columns = NIL;
     expandRTE(&entry_, 1, 0, VAR_RETURNING_DEFAULT, -1, true, nullptr, &columns);
+    columns = list_truncate(columns, width_);  // A stored view lacks those that were added later.
     query->targetList = NIL;
     for (AttrNumber number = 1; Node* column : Each(list_concat(columns, Copy(partials_)))) {
       auto* target = makeTargetEntry(AsExpr(number > width_ ? column : NullLike(column)), number,
