@@ -136,8 +136,9 @@ Steps::Defined Steps::AggregateValue(const Aggref& call) {
   const Term filter = compiler_.FilterOf(call, terms_.Truth(true));
   const std::optional<Statistic> statistic = StatisticOf(call);
   Defined defined = compiler_.Assuming(filter, [&]() -> Defined {
-    if (!statistic || (call.aggfnoid == F_ANY_VALUE && frame_ != nullptr))
-      return {ListValue(call, filter)};
+    if (!statistic) return {ListValue(call, filter)};
+    if (call.aggfnoid == F_ANY_VALUE && call.aggdistinct == NIL)
+      return {ListValue(call, filter), LevelOf(ArgumentOf(call))};
     for (const auto& [known, function] : kChoices) {
       if (known != statistic) continue;
       return {Chosen(call, function, filter),

@@ -126,6 +126,8 @@ struct SetOperation {
   bool keeps_repeats;
   std::array<Rel*, 2> sides;
   std::array<List*, 2> values;
+
+  [[nodiscard]] bool is_union_all() const { return kind == SETOP_UNION && keeps_repeats; }
 };
 
 // Columns.

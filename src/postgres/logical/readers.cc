@@ -45,17 +45,25 @@ OwnKeys OwnKeysOf(Plan& plan, const Windowed& windowed) {
   return list_length(window.partition) + static_cast<int>(window.order.size());
 }
 
+OwnKeys OwnKeysOf(const Group& group, const Aggref& call) {
+  if (MayHeedOrder(call)) return kHeedsOrder;
+  return IsOrderedList(call) ? list_length(group.keys) + list_length(call.aggorder) : kIgnoresOrder;
+}
+
 void DropSorts(Plan& plan, Rel& rel, OwnKeys own) {
   if (const auto* sort = rel.As<Sort>(); sort != nullptr && sort->key_count <= own)
     rel.op = Derived{sort->input};
-  if (rel.As<Group>() != nullptr)
-    own = AnyAggregate(rel, MayHeedOrder) ? kHeedsOrder : kIgnoresOrder;
-  if (rel.As<SetOperation>() != nullptr) own = kIgnoresOrder;
+  const auto* group = rel.As<Group>();
+  const auto* operation = rel.As<SetOperation>();
+  if (group != nullptr || (operation != nullptr && !operation->is_union_all())) own = kIgnoresOrder;
   if (const auto* first = rel.As<First>(); first != nullptr && !first->keeps_ties)
     own = FollowsInput(plan, first->order) ? kHeedsOrder : static_cast<int>(first->order.size());
   for (Column* column : rel.columns) {
     if (const auto* windowed = column->As<Windowed>())
       own = std::min(own, OwnKeysOf(plan, *windowed));
+    if (const auto* aggregated = column->As<Aggregated>();
+        aggregated != nullptr && group != nullptr)
+      own = std::min(own, OwnKeysOf(*group, *aggregated->call));
   }
   for (Rel* input : InputsOf(rel)) DropSorts(plan, *input, own);
 }

@@ -87,6 +87,7 @@ bool ShareOrder(const Query& query, Query& inner) {
 
   Node*& condition = IsGrouped(inner) ? inner.havingQual : inner.jointree->quals;
   condition = make_and_qual(condition, filter);
+  if (query.limitOption == LIMIT_OPTION_COUNT && SubqueryBreaksTies(query)) return true;
   if (keys != NIL) inner.sortClause = NIL;
   for (const auto& [clause, key] :
        std::views::zip(Each<SortGroupClause>(query.sortClause), Each(keys))) {
@@ -101,6 +102,12 @@ bool ShareOrder(const Query& query, Query& inner) {
     inner.sortClause = lappend(inner.sortClause, own);
   }
   return true;
+}
+
+bool HasSharableLimit(const Query& query) {
+  Node* limit = AsNode(ListOf(query.limitCount, query.limitOffset));
+  return query.limitCount != nullptr && IsEnabled(PlannerPass::kShareLimit) &&
+         IsFreeOfRows(limit) && !contain_volatile_functions(limit);
 }
 
 struct RankTest {
@@ -133,7 +140,8 @@ void LimitByRank(const Query& query, int index, Query& inner) {
   Query limited = inner;
   limited.sortClause = Copy(WindowOf(*test->call, inner).orderClause);
   limited.limitCount = BigintConstant(test->most);
-  limited.limitOption = LIMIT_OPTION_WITH_TIES;
+  const bool counts_rows = test->call->winfnoid == F_ROW_NUMBER && SubqueryBreaksTies(limited);
+  limited.limitOption = counts_rows ? LIMIT_OPTION_COUNT : LIMIT_OPTION_WITH_TIES;
   if (limited.sortClause != NIL && WindowsIgnoreLaterRows(limited)) inner = limited;
 }
 
@@ -216,15 +224,42 @@ void LimitRankedSubqueries(const Query& query) {
   }
 }
 
+bool SubqueryBreaksTies(const Query& query) {
+  const Query* inner = IsGrouped(query) ? nullptr : OnlySubquery(query);
+  if (inner == nullptr || query.sortClause == NIL ||
+      list_length(inner->sortClause) <= list_length(query.sortClause))
+    return false;
+  const auto is_same = [&](const auto& clauses) {
+    const auto [own, other] = clauses;
+    return own->sortop == other->sortop && own->nulls_first == other->nulls_first &&
+           equal(Inside(get_sortgroupclause_expr(own, query.targetList), *inner),
+                 get_sortgroupclause_expr(other, inner->targetList));
+  };
+  return std::ranges::all_of(std::views::zip(Each<SortGroupClause>(query.sortClause),
+                                             Each<SortGroupClause>(inner->sortClause)),
+                             is_same);
+}
+
+void LimitBranches(const Query& query) {
+  const auto limit = [&](this auto self, Node* part) -> void {
+    if (const auto* operation = As<SetOperationStmt>(part)) {
+      if (operation->op != SETOP_UNION || !operation->all) return;
+      self(operation->larg);
+      return self(operation->rarg);
+    }
+    Query& branch = *rt_fetch(As<RangeTblRef>(part)->rtindex, query.rtable)->subquery;
+    if (branch.limitCount != nullptr) return;
+    branch.limitCount = RowsNeeded(query);
+    branch.limitOption = LIMIT_OPTION_COUNT;
+  };
+  if (query.sortClause == NIL && HasSharableLimit(query)) limit(query.setOperations);
+}
+
 void ShareLimit(const Query& query) {
   Query* inner = OnlySubquery(query);
-  if (inner == nullptr || inner->limitCount != nullptr || !IsEnabled(PlannerPass::kShareLimit))
-    return;
-  List* limit = ListOf(query.limitCount, query.limitOffset);
-  if (query.limitCount == nullptr || inner->limitCount != nullptr || query.distinctClause != NIL ||
-      query.hasTargetSRFs || IsGrouped(query) || !WindowsIgnoreLaterRows(query) ||
-      !IsFreeOfRows(AsNode(limit)) || contain_volatile_functions(AsNode(limit)) ||
-      !ShareOrder(query, *inner)) {
+  if (inner == nullptr || inner->limitCount != nullptr || !HasSharableLimit(query) ||
+      query.distinctClause != NIL || query.hasTargetSRFs || IsGrouped(query) ||
+      !WindowsIgnoreLaterRows(query) || !ShareOrder(query, *inner)) {
     return;
   }
   inner->limitCount = RowsNeeded(query);

@@ -25,6 +25,13 @@ const Var* ColumnSortedBy(Node* key, SortGroupClause& clause, bool may_tie);
 // Whether the query only passes on the rows of subqueries, of which the innermost is grouped.
 bool SelectsFromGroups(const Query& query);
 
+// Whether FROM is one subquery whose ORDER BY begins as the query's does, and goes on. PostgreSQL
+// then doesn't sort again.
+bool SubqueryBreaksTies(const Query& query);
+
+// Copies the LIMIT of a UNION ALL that has no ORDER BY into its branches.
+void LimitBranches(const Query& query);
+
 // Tools wrap the analyst's query in SELECT * FROM (...) ORDER BY ... LIMIT n, or filter it by rank.
 // This copies the order and the limit into it. The query itself keeps them.
 void ShareLimit(const Query& query);

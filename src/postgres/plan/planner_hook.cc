@@ -115,6 +115,7 @@ void Push(Query& query, bool ignores_repeats) {
   if (IsGrouped(query) && !query.hasAggs && query.groupClause == NIL) return;
   if (query.setOperations != nullptr) {
     if (list_length(query.targetList) == 1 && PushWrapped(query)) return;
+    LimitBranches(query);
     return GroupBranches(query, query.setOperations, ignores_repeats && IsPlainSelect(query));
   }
   LimitRankedSubqueries(query);

@@ -244,6 +244,17 @@ class Grouping {
   List* outputs_ = NIL;
 };
 
+// Whether its rows are just those of a UNION ALL.
+bool AppendsBranches(logical::Rel& rel) {
+  if (const auto* derived = rel.As<logical::Derived>()) return AppendsBranches(*derived->input);
+  if (const auto* join = rel.As<logical::Join>()) {
+    return join->members.size() == 1 && join->conditions == NIL &&
+           AppendsBranches(*join->members.front().rows);
+  }
+  const auto* operation = rel.As<logical::SetOperation>();
+  return operation != nullptr && operation->is_union_all();
+}
+
 // Returns whether it changed the query.
 bool PushRows(Query& query, logical::Plan& plan, const BindOptions& options, const char* obstacle) {
   Binder binder(plan, query, options);
@@ -268,6 +279,10 @@ bool PushRows(Query& query, logical::Plan& plan, const BindOptions& options, con
   const bool is_plain = std::ranges::all_of(plan.rels(), only_joins) &&
                         std::ranges::count_if(plan.rels(), is_facts) == 1;
   if (plan.takes_steps && !can_stop && !has_lists && is_plain && !ReadsLargeTable(AsNode(&query)))
+    plan.Refuse(kLeftToOthers, {});
+  // Steps would mix the branches, which PostgreSQL gives in turn.
+  if (!plan.failed() && subqueries.empty() && (query.sortClause == NIL || !keeps_rows) &&
+      AppendsBranches(*plan.root))
     plan.Refuse(kLeftToOthers, {});
   if (plan.failed() || (!plan.takes_steps && !can_stop && !has_lists && is_plain)) return false;
 
@@ -308,7 +323,8 @@ bool PushRows(Query& query, logical::Plan& plan, const BindOptions& options, con
     OfferLimit(query, targets, binder, results);
   }
 
-  plan.reader = {.heeds_order = !keeps_rows || query.hasWindowFuncs || query.sortClause == NIL};
+  plan.reader = {.heeds_order = !keeps_rows || query.hasWindowFuncs || query.sortClause == NIL ||
+                                SubqueryBreaksTies(query)};
   const std::optional<Request> request = Lowered(plan, options, results);
   if (!request || (!can_stop && !has_lists && !plan.takes_steps && !request->per_entity &&
                    request->entity_aggregates == NIL))
