@@ -60,3 +60,17 @@ def test_the_answer_is_postgresqls(facts, sql):
 def test_facts_have_no_ctid(facts):
     with facts.connect() as session:
         assert outcome(session, "SELECT count(DISTINCT ctid) FROM visits") == "0A000"
+
+
+@pytest.mark.parametrize(
+    "sql",
+    [
+        """SELECT DISTINCT coalesce(nothing, cost)
+           FROM (SELECT NULL::numeric nothing, days::numeric(12,2) cost FROM visits) v""",
+        """WITH v AS (SELECT 1 one, days::numeric(12,2) cost FROM visits)
+           SELECT CASE one WHEN 1 THEN cost ELSE 0 END, count(*) FROM v GROUP BY 1""",
+        "SELECT DISTINCT coalesce(NULL, code::varchar(5)) FROM visits",
+    ],
+)
+def test_a_choice_that_folds_keeps_its_type_modifier(facts, sql):
+    assert "(" in alike(facts, lambda session: session.execute(sql).description[0].type_display)

@@ -1,42 +1,39 @@
 #include "postgres/plan/modifiers.h"
 
 #include "postgres/compile/evaluate.h"
-#include "postgres/plan/subqueries.h"
 
 namespace shellcube::postgres {
 namespace {
 
-int32 FoldedModifier(Node* expression, const Query& query) {
-  if (exprTypmod(expression) >= 0 || exprType(expression) != NUMERICOID)
-    return exprTypmod(expression);
-  if (IsA(expression, CaseExpr) || IsA(expression, CoalesceExpr)) {
-    // PostgreSQL may never reach a constant that fails.
-    if (!Succeeds([&] { expression = Simplified(expression); })) return -1;
-  }
-  const auto* var = As<Var>(expression);
-  if (var == nullptr || var->vartypmod >= 0 || var->varlevelsup != 0) return exprTypmod(expression);
-  const RangeTblEntry& entry = *rt_fetch(var->varno, query.rtable);
-  if (entry.rtekind == RTE_GROUP)
-    return FoldedModifier(Nth(entry.groupexprs, var->varattno - 1), query);
-  // PostgreSQL merges such a subquery into its parent.
-  const Query* inner = entry.rtekind == RTE_SUBQUERY ? entry.subquery : nullptr;
-  if (inner == nullptr || entry.security_barrier || !IsPlainSelect(*inner) || IsGrouped(*inner) ||
-      inner->setOperations != nullptr || inner->distinctClause != NIL || inner->sortClause != NIL)
-    return -1;
-  return FoldedModifier(AsNode(Nth<TargetEntry>(inner->targetList, var->varattno - 1)->expr),
-                        *inner);
+bool LacksModifier(Node* expression) {
+  return exprTypmod(expression) < 0 && OidIsValid(get_typmodin(exprType(expression)));
+}
+
+// Whether folding may leave only an arm that has one. No aggregate passes one on.
+bool HasChoice(Node* node) {
+  if (IsA(node, Aggref)) return false;
+  return ((IsA(node, CaseExpr) || IsA(node, CoalesceExpr)) && LacksModifier(node)) ||
+         AnyChild(node, HasChoice);
 }
 
 }  // namespace
 
-List* FoldedModifiers(Query& query) {
+List* FoldedModifiers(Query& query, absl::FunctionRef<PlannedStmt*(Query*)> plan) {
+  const auto may_gain = [](const TargetEntry* target) {
+    return !IsA(target->expr, Aggref) && LacksModifier(AsNode(target->expr));
+  };
+  if (query.commandType != CMD_SELECT ||
+      std::ranges::none_of(Each<TargetEntry>(query.targetList), may_gain) ||
+      !HasChoice(AsNode(&query)))
+    return NIL;
+  const PlannedStmt* own = nullptr;
+  // The pushed plan may never reach a constant that fails.
+  if (!Succeeds([&] { own = plan(Copy(&query)); })) return NIL;
   List* modifiers = NIL;
-  bool has_gained = false;
-  for (auto* target : Each<TargetEntry>(query.commandType == CMD_SELECT ? query.targetList : NIL)) {
-    modifiers = lappend_int(modifiers, FoldedModifier(AsNode(target->expr), query));
-    has_gained = has_gained || llast_int(modifiers) != exprTypmod(AsNode(target->expr));
+  for (const auto* target : Each<TargetEntry>(own->planTree->targetlist)) {
+    if (!target->resjunk) modifiers = lappend_int(modifiers, exprTypmod(AsNode(target->expr)));
   }
-  return has_gained ? modifiers : NIL;
+  return modifiers;
 }
 
 void RestoreModifiers(PlannedStmt& plan, const List* modifiers) {

@@ -6,9 +6,9 @@
 
 namespace shellcube::postgres {
 
-// For each target of a query that nothing has been pushed from, the modifier that folding gives it,
-// or -1. NIL if none gains any.
-List* FoldedModifiers(Query& query);
+// For each result of a query that nothing has been pushed from, its modifier in PostgreSQL's own
+// `plan`, or -1. NIL if none can gain any.
+List* FoldedModifiers(Query& query, absl::FunctionRef<PlannedStmt*(Query*)> plan);
 void RestoreModifiers(PlannedStmt& plan, const List* modifiers);
 
 }  // namespace shellcube::postgres

@@ -239,7 +239,8 @@ Query* WithBoundParameters(Query* query, ParamListInfo parameters) {
 
 PlannedStmt* PlanPushed(Query* query, const char* source, int options, ParamListInfo parameters) {
   LiftNeedlessBarriers(*query);
-  const List* modifiers = FoldedModifiers(*query);
+  const List* modifiers = FoldedModifiers(
+      *query, [&](Query* own) { return next_planner(own, source, options, parameters); });
   if (parameters != nullptr && HasWindows(AsNode(query)))
     query = WithBoundParameters(query, parameters);
   const std::size_t most_size = MostInlinedSize(*query);
