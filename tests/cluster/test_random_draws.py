@@ -25,6 +25,12 @@ HOLDING = [
     REPLICATES.format("SELECT sum(id) AS n FROM visits WHERE random() < 0.1 HAVING g > 0"),
     """SELECT count(DISTINCT (SELECT sum(id) + 0 * g FROM visits WHERE random() < 0.1)) > 10
        FROM generate_series(1, 20) g""",
+    REPLICATES.format("SELECT g AS r, count(*) + random() AS n FROM visits") + " WHERE r > 0",
+    REPLICATES.format(
+        "SELECT sum(id) AS n FROM (SELECT id, g FROM visits GROUP BY id HAVING random() < 0.5) h"
+    ),
+    """SELECT count(DISTINCT id) > 1900 FROM generate_series(1, 50) g,
+       LATERAL (SELECT id FROM visits GROUP BY id HAVING random() < 0.5 AND g > 0) s""",
     # A join's condition is drawn for each of its own pairs.
     f"SELECT count(DISTINCT (b.id, b.days)) > 9000 FROM {PAIRS.format('LEFT JOIN')}",
     f"SELECT count(DISTINCT (a.id, a.days)) > 9000 FROM {PAIRS.format('RIGHT JOIN')}",

@@ -13,12 +13,14 @@ def facts(make_module_cluster):
     return add_twins(make_module_cluster(nodes=3, disks=1))
 
 
-UNMARKED = pytest.param("", marks=pytest.mark.xfail(strict=True, reason="it counts as a draw"))
-
-
-@pytest.mark.parametrize("mark", ["IMMUTABLE", UNMARKED])
+@pytest.mark.parametrize("mark", ["IMMUTABLE", ""])
 @pytest.mark.parametrize(
-    "sql", [f"SELECT c, ({SHARE}) FROM {CODES}", f"SELECT * FROM {CODES}, LATERAL ({SHARE}) s"]
+    "sql",
+    [
+        f"SELECT c, ({SHARE}) FROM {CODES}",
+        f"SELECT * FROM {CODES}, LATERAL ({SHARE}) s",
+        f"SELECT * FROM {CODES}, LATERAL ({SHARE} HAVING pg_temp.pct(count(*), 1) > 0) s",
+    ],
 )
 def test_a_function_of_a_correlated_aggregate_streams_no_facts(facts, mark, sql):
     def steps(session):

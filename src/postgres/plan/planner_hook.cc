@@ -171,6 +171,26 @@ bool IsRerun(Node* node) {
   return IsA(node, Query) && ReadsPlan(*As<Query>(node), INT_MAX);
 }
 
+// For a volatile query that is run again. The nodes may still make its groups, if all that is
+// volatile lies above them. PostgreSQL would merge a query with no aggregates into its reader, and
+// might then run it only once, so it gets an OFFSET.
+void PushSteadyGroups(Query& query) {
+  if (!IsKnownRoot(query) || !SelectsFromFacts(query) ||
+      (!query.hasAggs && query.groupClause == NIL))
+    return;
+  List* calls = NIL;
+  const auto collect = [&](this auto self, Node* node) -> void {
+    if (IsA(node, Aggref)) calls = lappend(calls, node);
+    ForEachChild(node, self);
+  };
+  collect(AsNode(ListOf(query.targetList, query.havingQual)));
+  Query below = query;
+  below.targetList = calls;
+  below.havingQual = nullptr;
+  if (contain_volatile_functions(AsNode(&below)) || PushGrouping(query) != nullptr) return;
+  if (query.limitOffset == nullptr) query.limitOffset = BigintConstant(0);
+}
+
 // Where a part of the statement stands.
 struct Place {
   const List* joined_tests = NIL;
@@ -179,12 +199,14 @@ struct Place {
 };
 
 // Any other correlated subquery runs for each outer row, and is best left to fetch that row's
-// facts. What is volatile and is run again is left too, since only PostgreSQL's own plan says
-// which of its parts are drawn anew.
+// facts. What is volatile and is run again is mostly left too, since only PostgreSQL's own plan
+// says which of its parts are drawn anew.
 void PushEverywhere(Node* node, Place place) {
   const auto may_push = [&](Node* part) {
     place.is_rerun = place.is_rerun || (place.has_volatile && IsRerun(part));
-    return !place.is_rerun || !contain_volatile_functions(part);
+    if (!place.is_rerun || !contain_volatile_functions(part)) return true;
+    if (auto* query = As<Query>(part)) PushSteadyGroups(*query);
+    return false;
   };
   auto* link = As<SubLink>(node);
   if (link != nullptr && link->subLinkType <= ANY_SUBLINK &&
