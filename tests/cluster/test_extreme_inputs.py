@@ -65,6 +65,8 @@ def test_a_wide_number_leaves_other_arithmetic_on_the_nodes(three):
     for wide, other in [
         ("sum(cost * weight)", "max(cost - paid)"),
         ("max(large + weight)", "max(id * 3 - id % 7)"),
+        ("sum(cost * weight)", "max(cost * paid)"),
+        ("max(large + weight)", "max(cost - paid)"),
     ]:
         sql = f"SELECT {wide}, {other} FROM claims"
         exact = sql.replace("weight", "weight::numeric(25,10)")

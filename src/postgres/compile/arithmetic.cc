@@ -200,6 +200,7 @@ std::optional<Operand> Compiler::NumericOperation(std::string_view name, const L
   }
   Operand result = NumericOperand(terms_.Apply(op, {sides[0].term, sides[1].term}),
                                   sides[0].scale + (op == Op::MULTIPLY ? sides[1].scale : 0));
+  if (options_.wide == Wide::kWhatOverflows && Overflows(args, result.term)) return std::nullopt;
   if (varies) {
     result.shown_scale =
         op == Op::MULTIPLY
@@ -207,6 +208,22 @@ std::optional<Operand> Compiler::NumericOperation(std::string_view name, const L
             : terms_.If(terms_.Apply(Op::LESS, {left_shown, right_shown}), right_shown, left_shown);
   }
   return result;
+}
+
+bool Compiler::Overflows(const List* args, Term term) {
+  for (const auto& [known, overflows] : known_overflows_) {
+    if (known == args) return overflows;
+  }
+  blocked_ = blocked_ || !may_probe();
+  if (retry_ || !may_probe()) return false;
+  pb::Cuboid& cuboid = NewCuboid();
+  cuboid.mutable_aggregates()->UnsafeArenaAddAllocated(
+      NewAggregate(arena_, pb::Aggregate::MAX, {term}, terms_.Truth(true)));
+  cuboid.add_sets()->add_aggregates(0);
+  const Outcome outcome = Send(cuboid);
+  const bool overflows = outcome.reply->failure().sqlstate() == code::kOverflow;
+  if (!overflows) Accept(outcome);
+  return known_overflows_.emplace_back(args, overflows).second;
 }
 
 // The casts that change only the type.

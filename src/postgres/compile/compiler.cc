@@ -132,7 +132,7 @@ bool Compiler::Accept(const Outcome& outcome) {
 std::optional<CompileOptions> RetryAfter(const pb::BackendReply& reply, CompileOptions options) {
   const std::string_view state = reply.failure().sqlstate();
   if (state == code::kOverflow && options.wide != Wide::kNumerics) {
-    options.wide = options.wide == Wide::kNothing ? Wide::kProducts : Wide::kNumerics;
+    options.wide = static_cast<Wide>(std::to_underlying(options.wide) + 1);
     return options;
   }
   if (state == code::kOverflow && !std::exchange(options.cautious, true)) return options;

@@ -30,8 +30,9 @@ enum class Comparison : std::uint8_t {
 enum class Rounding : std::uint8_t { kDown, kUp, kTowardsZero, kNearest };
 
 // The arithmetic of numerics that is left to PostgreSQL, where they don't end at 64 bits. A reply
-// doesn't say what overflowed, so each overflow leaves it more, the likeliest first.
-enum class Wide : std::uint8_t { kNothing, kProducts, kNumerics };
+// doesn't say what overflowed, so each operation is first tried by itself. If a reader of its
+// result overflows, each further failure leaves PostgreSQL more, the likeliest first.
+enum class Wide : std::uint8_t { kNothing, kWhatOverflows, kProducts, kNumerics };
 
 struct CompileOptions {
   // Without it, as in EXPLAIN, a needed probe only sets blocked().
@@ -209,6 +210,8 @@ class Compiler {
   std::optional<Operand> Arithmetic(Node* node);
   std::optional<Operand> Operation(std::string_view name, const List* args, Oid type);
   std::optional<Operand> NumericOperation(std::string_view name, const List* args);
+  // Asks the cluster whether an assumed row makes it overflow, once for the operation of `args`.
+  bool Overflows(const List* args, Term term);
   std::optional<Operand> Cast(const FuncExpr& call);
   std::optional<Operand> Function(const FuncExpr& call);
   std::optional<Operand> Bucket(const List* args);
@@ -273,6 +276,7 @@ class Compiler {
   Vector<Term> guards_;
   Vector<EntityLeaf> entity_aggregates_;
   Vector<KnownAggregate> known_aggregates_;
+  Vector<std::pair<const List*, bool>> known_overflows_;
   Vector<const pb::RunReply*> reports_;
 };
 
