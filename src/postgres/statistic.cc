@@ -86,6 +86,17 @@ std::optional<Statistic> StatisticOf(const Aggref& call) {
   return suits ? statistic : std::nullopt;
 }
 
+Node* ComparedArgument(const Aggref& call) {
+  Node* argument = ArgumentOf(call);
+  const Oid own = exprCollation(argument);
+  const std::optional<Statistic> statistic = StatisticOf(call);
+  if ((statistic != kMin && statistic != kMax) || !OidIsValid(call.inputcollid) ||
+      own == call.inputcollid || (SortsBytewise(own) && SortsBytewise(call.inputcollid)))
+    return argument;
+  return AsNode(makeRelabelType(AsExpr(argument), exprType(argument), exprTypmod(argument),
+                                call.inputcollid, COERCE_IMPLICIT_CAST));
+}
+
 List* RiskySortKeys(const Aggref& call) {
   List* keys = NIL;
   for (const auto* argument : Each<TargetEntry>(call.args)) {

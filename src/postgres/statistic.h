@@ -50,6 +50,10 @@ inline Node* ArgumentOf(const Aggref& call, int index = 0) {
   return AsNode(Nth<TargetEntry>(call.args, index)->expr);
 }
 
+// Its first argument, in the collation that it compares by. That can differ from the argument's own
+// once a choice is folded, or in a branch of a union.
+Node* ComparedArgument(const Aggref& call);
+
 // A request may declare a sum of doubles as bytea, to get it before it is rounded: as
 // ExactSum::Encode gives it, or empty for -0.
 inline bool IsUnrounded(const Aggref& call) {

@@ -22,7 +22,7 @@ Output Aggregates::Compile(const Aggref& call) {
       Add(pb::Aggregate::MAX, {compiler_.ValueOf(key).term}, filter);
     return Compile({.node = call,
                     .statistic = StatisticOf(call).value_or(kCount),
-                    .argument = call.aggstar ? nullptr : ArgumentOf(call),
+                    .argument = call.aggstar ? nullptr : ComparedArgument(call),
                     .filter = filter});
   });
 }

@@ -61,7 +61,7 @@ Operand Compiler::CountWithin(const EntityAggregate& range) {
 
 Operand Compiler::NewEntityValue(const Aggref& call, Term filter) {
   if (call.aggstar) return {.term = EntityTerm(pb::Aggregate::COUNT, nullptr, filter)};
-  Node* argument = ArgumentOf(call);
+  Node* argument = ComparedArgument(call);
   const Statistic statistic = StatisticOf(call).value_or(Statistic::kCount);
   if (statistic == Statistic::kBoolAnd || statistic == Statistic::kBoolOr) {
     const bool decisive = statistic == Statistic::kBoolOr;

@@ -71,7 +71,7 @@ const query::AnswerTable& Steps::OverResults(absl::FunctionRef<const query::Answ
 }
 
 Operand Steps::Chosen(const Aggref& call, pb::Call::Function function, Term filter) {
-  const Operand operand = compiler_.ValueOf(ArgumentOf(call));
+  const Operand operand = compiler_.ValueOf(ComparedArgument(call));
   const Term rank =
       ComparedTerm(terms_, call.aggfnoid == F_ANY_VALUE ? operand : Ordered(terms_, operand));
   return Carried(operand, [&](Term term) {

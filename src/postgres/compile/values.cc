@@ -147,7 +147,10 @@ std::optional<Operand> Compiler::Choose(const List* conditions, const List* resu
     reached = terms_.Both(reached, terms_.Not(when));
   }
   thens.push_back(Assuming(reached, [&] { return ValueOf(AsNode(llast(results))); }));
-  if (!Align(terms_, thens, exprCollation(whole))) return std::nullopt;
+  // Labels sort and group bytewise.
+  const Oid collation = exprCollation(whole);
+  const bool may_keep_labels = !OidIsValid(collation) || SortsBytewise(collation);
+  if (!(may_keep_labels ? Align : Unify)(terms_, thens, collation)) return std::nullopt;
   return Merge(whens, thens);
 }
 

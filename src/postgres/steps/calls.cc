@@ -82,10 +82,14 @@ Node* StepLowering::AddFunction(const WindowFunc& call, Step& window) {
   };
   if (list_length(call.args) == 3) {
     const auto* otherwise = As<Const>(eval_const_expressions(nullptr, Nth(call.args, 2)));
-    if (otherwise != nullptr && otherwise->constisnull) return of(Nth(call.args, 0));
+    if (otherwise != nullptr && otherwise->constisnull &&
+        exprCollation(Nth(call.args, 0)) == call.wincollid)
+      return of(Nth(call.args, 0));
     Node* is_beyond = Conjunction(ListOf(Negation(IsNotNullTest(of(makeBoolConst(true, false)))),
                                          IsNotNullTest(Nth(call.args, 1))));
-    return Choice(is_beyond, Nth(call.args, 2), of(Nth(call.args, 0)));
+    Node* choice = Choice(is_beyond, Nth(call.args, 2), of(Nth(call.args, 0)));
+    As<CaseExpr>(choice)->casecollid = call.wincollid;
+    return choice;
   }
   // A quotient is longer than a column, but its two sides are not.
   const OpExpr* division = call.args != NIL ? BinaryOperation(Nth(call.args, 0)) : nullptr;
