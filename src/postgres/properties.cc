@@ -126,14 +126,6 @@ bool MayDiffer(Node* node, Index depth) {
       node, [&](Node* child) { return MayDiffer(child, inner); }, QTW_EXAMINE_RTES_BEFORE);
 }
 
-// The sort for one list decides the ties of the next, and a reader may leave either out.
-int OrderedListsIn(Node* node) {
-  const auto* call = As<Aggref>(node);
-  int count = call != nullptr && IsOrderedList(*call) ? 1 : 0;
-  ForEachChild(node, [&](Node* child) { count += OrderedListsIn(child); });
-  return count;
-}
-
 }  // namespace
 
 bool IsScalarStep(Node* node) {
@@ -231,9 +223,9 @@ bool IsRepeatable(Node* node) { return !MayDiffer(node, 0) && !contain_volatile_
 bool DependsOnOrder(Node* node) {
   const auto* query = As<Query>(node);
   const auto* call = As<Aggref>(node);
-  return (query != nullptr &&
-          (query->limitCount != nullptr || query->limitOffset != nullptr || query->hasDistinctOn ||
-           query->hasWindowFuncs || (query->hasAggs && OrderedListsIn(node) > 1))) ||
+  return (query != nullptr && (query->limitCount != nullptr || query->limitOffset != nullptr ||
+                               query->hasDistinctOn || query->hasWindowFuncs)) ||
+         (call != nullptr && IsOrderedList(*call)) ||
          (call != nullptr && call->aggorder == NIL && call->aggdistinct == NIL &&
           (!StatisticOf(*call) || call->aggfnoid == F_ANY_VALUE)) ||
          AnyChild(node, DependsOnOrder);

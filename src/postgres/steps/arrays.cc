@@ -82,6 +82,20 @@ Node* StepLowering::PositionIn(const Array& array) {
   return numberings_.emplace_back(array.group, order, number).number;
 }
 
+void StepLowering::OrderListsByPosition() {
+  for (const auto& [group, order, number] : numberings_) {
+    for (ListCell& cell : Cells(group->values)) {
+      auto* list = As<Aggref>(cell.ptr_value);
+      if (list == nullptr || !IsOrderedList(*list) || !equal(OrderOf(*list), order)) continue;
+      cell.ptr_value = list = Copy(list);
+      TargetEntry* key = makeTargetEntry(
+          AsExpr(number), static_cast<AttrNumber>(list_length(list->args) + 1), nullptr, true);
+      list->args = lappend(list->args, key);
+      list->aggorder = ListOf(DefaultOrder(*key, assignSortGroupRef(key, list->args)));
+    }
+  }
+}
+
 Node* StepLowering::ElementOf(const Array& array, Node* position) {
   return Beside(array, AnyValueOf(ArgumentOf(*array.call)),
                 Operator("=", PositionIn(array), position));

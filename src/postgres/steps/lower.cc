@@ -173,6 +173,7 @@ Request StepLowering::Finish(Request results) {
   if (!plan_.failed() && plan_.Entity() == InvalidAttrNumber)
     Refuse("steps for a table with no entity");
   if (plan_.failed()) return results;
+  OrderListsByPosition();
   Vector<const Step*> outer;
   Check(*rows, outer);
   if (AnyColumn(AsNode(ListOf(results.keys, results.outputs)), [&](const Var& column) {

@@ -70,6 +70,8 @@ class StepLowering {
   Node* AnyElement(const Array& array, Node* test, BoolTestType truth);
   Node* SizeOf(const Array& array);
   Node* PositionIn(const Array& array);
+  // Makes whole lists settle their ties as their elements do. Nothing is lowered afterwards.
+  void OrderListsByPosition();
   Node* ElementOf(const Array& array, Node* position);
   Node* HasElements(const Array& array, const OpExpr& test);
 
