@@ -208,10 +208,19 @@ bool DependsOnFacts(Node* expression) {
 }
 
 const char* Describe(const Request& request, Node* expression) {
+  // PostgreSQL finds the fields of an anonymous record only in the query that made it. A joined
+  // table's column is printed with no type at all.
+  const auto reads_record = [](this auto self, Node* node) -> bool {
+    const Oid row =
+        IsA(node, FieldSelect) ? exprType(AsNode(castNode(FieldSelect, node)->arg)) : InvalidOid;
+    return row == RECORDOID || row == UNKNOWNOID || AnyChild(node, self);
+  };
+  Node* printable = Printable(request, expression);
+  if (printable != nullptr && reads_record(printable)) return "an expression of a record's field";
   List* names = request.steps != NIL
                     ? NamesOfSteps(request)
                     : deparse_context_for(get_rel_name(request.table), request.table);
-  return deparse_expression(Printable(request, expression), names, false, false);
+  return deparse_expression(printable, names, false, false);
 }
 
 }  // namespace shellcube::postgres
