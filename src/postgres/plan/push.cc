@@ -3,6 +3,7 @@
 #include "postgres/bind/binder.h"
 #include "postgres/compile/hashes.h"
 #include "postgres/plan/limits.h"
+#include "postgres/plan/own_order.h"
 #include "postgres/plan/scan_entry.h"
 #include "postgres/plan/settle.h"
 #include "postgres/plan/subqueries.h"
@@ -359,6 +360,12 @@ const char* PushGrouping(Query& query, const char* obstacle_above) {
 }
 
 bool PushSelection(Query& query, const char* obstacle) {
+  if (FollowsList(query)) {
+    Query* sorted = SortedAsList(query);
+    if (sorted == nullptr || !PushSelection(*sorted, obstacle)) return false;
+    query = *sorted;
+    return true;
+  }
   bool is_pushed = false;
   Settle(query, {.may_leave_conditions = true}, /*may_take_steps=*/true,
          [&](logical::Plan& plan, const BindOptions& options) {
