@@ -7,8 +7,13 @@
 **Cause.** The nodes compute every group. Running PostgreSQL's own plan instead hides that, but not in cursors or past a million
 facts: see [false-errors](../false-errors.md).
 
-**Open.** Not tried yet.
+It also goes the other way. A statement answers where PostgreSQL raises an error for a value that can't change the answer, such as an unread column of a
+stored `WITH` query.
+
+**Open.** Two ways were studied, and neither was built. A cursor's executor outlives each `FETCH`, so it can't be run inside a subtransaction and
+then replaced: its pins and files belong to that subtransaction. Past a million facts, the fallback would turn a true error into hours of streaming. What would mend both is to carry
+errors as values through every kernel and merge. The missed errors would need the nodes to compute all that some plan of PostgreSQL's does.
 
 **Cost.** None.
 
-**Test.** tests/cluster/test_finished_by_postgres.py, expected to fail.
+**Test.** Three in tests/cluster/test_finished_by_postgres.py, expected to fail.

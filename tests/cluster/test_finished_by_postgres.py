@@ -1,5 +1,6 @@
 """Statements that are split between the nodes and PostgreSQL answer as one whole."""
 
+import duckdb
 import pytest
 
 from twin_tables import add_twins, alike, outcome
@@ -26,3 +27,28 @@ def test_a_cursor_raises_no_error_of_a_group_that_is_never_read(facts):
         return outcome(session, f"DECLARE c CURSOR FOR {sql}"), outcome(session, "FETCH 1 FROM c")
 
     alike(facts, steps)
+
+
+@pytest.mark.xfail(strict=True, reason="the nodes skip a value that can't change the answer")
+@pytest.mark.parametrize(
+    "sql",
+    [
+        "SELECT sum((SELECT NULL::integer) + days * 700000000) FROM visits",
+        "WITH w AS MATERIALIZED (SELECT id, 1 / days FROM visits) SELECT count(*) FROM w",
+        """SELECT count(*) FROM (SELECT FROM visits GROUP BY id
+           HAVING count(*) > 0 OR sum(1 / days) > 0) s""",
+    ],
+)
+def test_an_error_in_a_value_that_nothing_needs_is_raised(facts, sql):
+    alike(facts, lambda session: outcome(session, sql))
+
+
+@pytest.mark.xfail(strict=True, reason="PostgreSQL's own plan may read only a million facts")
+def test_a_large_table_raises_no_error_of_a_group_that_is_never_read(facts):
+    facts.create('table = "large"\nmeasures = ["n integer"]\n[dimensions]\nd = ["d integer"]')
+    path = facts.folder / "large.parquet"
+    duckdb.sql(f"COPY (SELECT n, n % 5 d FROM range(1100000) r(n)) TO '{path}'")
+    facts.load("large", "first", path)
+    sql = "SELECT d, sum(100 / (4 - d + 0 * n)) FROM large GROUP BY d ORDER BY d LIMIT 1"
+    with facts.connect(options="-c enable_hashagg=off") as session:
+        assert outcome(session, sql) == [(0, 25 * 220_000)]
