@@ -7,12 +7,12 @@ commit. Changed one at a time, they gave an open transaction 08006.
 
 **Cause.** A root and a pinned version are read only at the addresses that they record.
 
-**Open.** Nothing is lost: the old addresses bring the cluster back. Now that a node proves its id in the handshake, a caller
-could also try the address in its `cluster.toml`.
+**Fix.** In the network layer, so for every caller. Once a connection to a node's given address has failed, the next tries the address
+where that node last answered, or else the one in `cluster.toml`. The node proves its id in the handshake.
 
 **What failed on the way.** Having `AddHeirs` take over the newer version's addresses was not enough for the transaction, and was
 undone.
 
-**Cost.** None.
+**Cost.** If the old address drops packets, each process waits for one connection to time out, 10 s.
 
-**Test.** tests/cluster/test_changed_addresses.py, expected to fail.
+**Test.** tests/cluster/test_changed_addresses.py.

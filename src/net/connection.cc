@@ -73,6 +73,7 @@ Connection::Connection(std::shared_ptr<Loop> loop, tcp::socket socket, SSL_CTX& 
                        std::optional<Peer> server, std::optional<std::uint32_t> server_id)
     : loop_(std::move(loop)),
       server_(std::move(server)),
+      address_(server_ ? loop_->directory->Choose(*server_) : "a client"),
       timer_(loop_->io),
       received_(kFirstReadBytes, '\0'),
       inbox_(loop_->inbox_room),
@@ -100,7 +101,7 @@ void Connection::Connect() {
       if (!closed_) Begin();
     });
   };
-  const auto [host, port] = SplitAddress(server_->address);
+  const auto [host, port] = SplitAddress(address_);
   auto resolver = std::make_shared<tcp::resolver>(loop_->io);
   // A numeric address is resolved here, so that it never waits behind a slow name.
   std::error_code not_numeric;
@@ -162,6 +163,8 @@ Status Connection::Decrypt(std::string_view ciphertext) {
                                                    RoleName(*role), RoleName(server_->role))));
   }
   role_ = tls_.peer_role();
+  has_shaken_hands_ = role_.has_value();
+  if (server_ && role_) loop_->directory->OnReached(*server_, address_);
   if (std::exchange(flushing_, true)) return {};
   lock.unlock();
   Flush();
@@ -369,6 +372,7 @@ void Connection::Close(const Error& why) {
   timer_.cancel();
   loop_->connections.erase(self);
   if (server_) {
+    if (!has_shaken_hands_) loop_->directory->OnUnreached(*server_, address_);
     const std::scoped_lock listed(loop_->mutex);
     loop_->clients.erase(*server_);
   }
@@ -379,8 +383,7 @@ void Connection::Close(const Error& why) {
 }
 
 Error Connection::Unreachable(std::string_view why, std::string remedy) const {
-  return {std::string(code::kUnavailable),
-          std::format("can't reach {}: {}", server_ ? server_->address : "a client", why),
+  return {std::string(code::kUnavailable), std::format("can't reach {}: {}", address_, why),
           std::move(remedy)};
 }
 

@@ -17,6 +17,7 @@
 #include <string>
 #include <vector>
 
+#include "net/directory.h"
 #include "net/frames.h"
 #include "net/rpc.h"
 #include "net/tls.h"
@@ -36,7 +37,8 @@ std::pair<std::string, std::string> SplitAddress(const std::string& address);
 
 // A network thread.
 struct Loop {
-  explicit Loop(std::shared_ptr<InboxRoom> room) : inbox_room(std::move(room)) {}
+  Loop(std::shared_ptr<InboxRoom> room, std::shared_ptr<Directory> nodes)
+      : inbox_room(std::move(room)), directory(std::move(nodes)) {}
 
   // The calling thread's, or null.
   static Loop*& Current() {
@@ -56,6 +58,7 @@ struct Loop {
   std::shared_ptr<Connection> FindClient(const Peer& server);
 
   const std::shared_ptr<InboxRoom> inbox_room;  // The same for all of a network's loops.
+  const std::shared_ptr<Directory> directory;   // Likewise.
   asio::io_context io{1};
   asio::executor_work_guard<asio::io_context::executor_type> work = asio::make_work_guard(io);
   absl::flat_hash_set<std::shared_ptr<Connection>> connections;  // For its own thread.
@@ -116,6 +119,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
   const std::shared_ptr<Loop> loop_;
   const std::optional<Peer> server_;  // Set in a client.
+  const std::string address_;         // At which a client seeks it.
+  bool has_shaken_hands_ = false;
   const Methods* methods_ = nullptr;  // Set in a server.
   const Clock::time_point created_ = Clock::now();
   asio::steady_timer timer_;

@@ -72,6 +72,7 @@ struct Network::Impl {
   TlsContext tls;
   Methods methods;
   const std::shared_ptr<InboxRoom> inbox_room = std::make_shared<InboxRoom>();
+  const std::shared_ptr<Directory> directory = std::make_shared<Directory>();
   std::vector<std::shared_ptr<Loop>> loops;
   std::vector<std::jthread> threads;
   std::optional<tcp::acceptor> acceptor;  // On the first loop.
@@ -121,12 +122,12 @@ Result<std::unique_ptr<Network>> Network::Create(const Credentials& credentials,
   auto impl = std::make_unique<Impl>(credentials);
   SC_TRY(impl->tls.Current());
   for (int i = 0; i < std::max(threads, 1); ++i) {
-    impl->threads.emplace_back(
-        [loop = impl->loops.emplace_back(std::make_shared<Loop>(impl->inbox_room))] {
-          pthread_setname_np(pthread_self(), "network");
-          Loop::Current() = loop.get();
-          loop->io.run();
-        });
+    impl->threads.emplace_back([loop = impl->loops.emplace_back(
+                                    std::make_shared<Loop>(impl->inbox_room, impl->directory))] {
+      pthread_setname_np(pthread_self(), "network");
+      Loop::Current() = loop.get();
+      loop->io.run();
+    });
   }
   impl->timers = std::make_shared<Timers>(impl->loops.front());
   return std::unique_ptr<Network>(new Network(std::move(impl)));
@@ -173,6 +174,10 @@ Status Network::Listen(const std::string& address, std::optional<std::uint32_t> 
 }
 
 void Network::LimitReceiving(std::uint64_t bytes) { impl_->inbox_room->limit_bytes = bytes; }
+
+void Network::Suggest(std::uint32_t node, const std::string& address) {
+  impl_->directory->Suggest(node, address);
+}
 
 std::uint16_t Network::port() const { return impl_->port; }
 

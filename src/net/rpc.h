@@ -130,6 +130,10 @@ class Network {
   // request past it fails with code::kOverloaded, and a reply with code::kOutOfMemory.
   void LimitReceiving(std::uint64_t bytes);
 
+  // Where else to look for a node that has yet to answer, once a caller's address for it has
+  // failed.
+  void Suggest(std::uint32_t node, const std::string& address);
+
   // Requires: Listen has not been called yet.
   template <class Request>
   void Handle(std::vector<Role> allowed,

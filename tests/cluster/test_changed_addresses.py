@@ -1,7 +1,5 @@
 """Nodes change their addresses as docs/cluster-folder.md says: edit, then `node add --name`."""
 
-import pytest
-
 from harness import free_port
 from small_table import TOTALS, fill, load_small, totals
 
@@ -16,7 +14,6 @@ def readdress(cluster, name):
     settings.write_text(text.replace(f"\nport = {old}\n", f"\nport = {free_port()}\n"))
 
 
-@pytest.mark.xfail(strict=True, reason="the state is sought only at the addresses in the root")
 def test_a_stopped_cluster_starts_after_all_its_nodes_have_new_addresses(make_cluster):
     cluster = fill(make_cluster(disks=1))
     cluster.wait_until_healthy()
@@ -29,7 +26,6 @@ def test_a_stopped_cluster_starts_after_all_its_nodes_have_new_addresses(make_cl
     assert cluster.query(TOTALS) == totals()
 
 
-@pytest.mark.xfail(strict=True, reason="an open transaction keeps the addresses of its version")
 def test_a_transaction_follows_nodes_to_their_new_addresses(make_cluster):
     cluster = fill(make_cluster(disks=1))
     cluster.wait_until_healthy()

@@ -102,6 +102,7 @@ WitnessClient::WitnessClient(const Config& config, net::Network& network)
     : network_(network), next_seed_(RandomId()) {
   for (const Member& node : config.WithRole(net::Role::kNode)) {
     seeds_.push_back({node.id, node.Address()});
+    network.Suggest(node.id, node.Address());  // Every stored root may have an earlier address.
   }
 }
 
