@@ -6,8 +6,8 @@
 
 **Cause.** `SpreadOverRing` keeps every sitting witness, whatever its labels.
 
-**Open.** Not tried yet.
+**Fix.** While a machine or rack has more than two, a choice that ignores the sitting ones is made too, and taken if it is less crowded.
 
-**Cost.** None.
+**Cost.** A crowded cluster replaces its witnesses once after the upgrade.
 
-**Test.** tests/cluster/test_witnesses_on_one_machine.py, expected to fail.
+**Test.** tests/cluster/test_witnesses_on_one_machine.py, and `Witnesses.LeaveACrowdedRackAsOthersComeAndThenStay`.

@@ -3,8 +3,6 @@
 import re
 from collections import Counter
 
-import pytest
-
 from harness import wait_until
 from small_table import TOTALS, fill, load_small, totals
 
@@ -22,7 +20,6 @@ def label(cluster, machines):
     cluster.run("node add", "--name", *machines)
 
 
-@pytest.mark.xfail(strict=True, reason="a sitting witness is kept whatever its labels")
 def test_loads_go_on_without_the_first_machine_of_a_cluster_that_has_grown(make_cluster):
     cluster = fill(make_cluster(nodes=3, disks=1, options=("--threads", 1)))
     machines = {f"node-{number}": f"m{number // 3}" for number in range(9)}

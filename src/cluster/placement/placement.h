@@ -50,7 +50,7 @@ bool AssignHomes(pb::State& state);
 
 // Up to seven witnesses: every node in service if there are five or fewer, and then as many as the
 // ring has. Those that are still in it stay, and the rest are taken from it, as far apart as can
-// be.
+// be. All are chosen anew if that takes some off a machine or rack that has too many.
 std::vector<std::uint32_t> ChooseWitnesses(const pb::State& state);
 
 }  // namespace shellcube::cluster

@@ -2,6 +2,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <algorithm>
+#include <array>
 #include <map>
 #include <ranges>
 #include <string>
@@ -147,7 +148,8 @@ void TradeThirdHomes(const pb::State& state, std::vector<Window>& windows) {
   }
 }
 
-std::vector<std::uint32_t> SpreadOverRing(const pb::State& state, std::size_t wanted) {
+std::vector<std::uint32_t> SpreadOverRing(const pb::State& state, std::size_t wanted,
+                                          bool keep_sitting) {
   const auto seats = SeatsOf(state);
   const auto& ring = state.ring();
   std::vector<std::uint32_t> chosen;
@@ -159,7 +161,7 @@ std::vector<std::uint32_t> SpreadOverRing(const pb::State& state, std::size_t wa
   };
 
   for (const std::uint32_t node : state.witnesses()) {
-    if (std::ranges::contains(ring, node)) choose(node);
+    if (keep_sitting && std::ranges::contains(ring, node)) choose(node);
   }
   while (chosen.size() < std::min<std::size_t>(wanted, ring.size())) {
     choose(ring[std::ranges::min(std::views::iota(0, ring.size()), {}, [&](int place) {
@@ -184,16 +186,30 @@ std::vector<std::uint32_t> SpreadOverRing(const pb::State& state, std::size_t wa
   return chosen;
 }
 
-// Of machines and racks, how many kinds have one whose failure would take too many of `witnesses`.
-int WeakPoints(const pb::State& state, const std::vector<std::uint32_t>& witnesses) {
+// How many more of `witnesses` than can be spared are on one machine, and in one rack.
+std::array<int, 2> Excess(const pb::State& state, const std::vector<std::uint32_t>& witnesses) {
   const auto seats = SeatsOf(state);
-  const auto is_weak = [&](std::size_t Seat::* label) {
+  const auto excess = [&](std::size_t Seat::* label) {
     std::map<std::size_t, int> counts;
-    return std::ranges::any_of(witnesses, [&](std::uint32_t node) {
-      return ++counts[seats.at(node).*label] > kMostFaults;
-    });
+    int most = kMostFaults;
+    for (const std::uint32_t node : witnesses)
+      most = std::max(most, ++counts[seats.at(node).*label]);
+    return most - kMostFaults;
   };
-  return int{is_weak(&Seat::machine)} + int{is_weak(&Seat::rack)};
+  return {excess(&Seat::machine), excess(&Seat::rack)};
+}
+
+// Of machines and racks, how many kinds have one whose failure would take too many of `witnesses`.
+std::ptrdiff_t WeakPoints(const pb::State& state, const std::vector<std::uint32_t>& witnesses) {
+  return std::ranges::count_if(Excess(state, witnesses), [](int excess) { return excess > 0; });
+}
+
+// The sitting witnesses stay, unless a fresh choice is less crowded.
+std::vector<std::uint32_t> LeastCrowded(const pb::State& state, std::size_t wanted) {
+  std::vector<std::uint32_t> kept = SpreadOverRing(state, wanted, /*keep_sitting=*/true);
+  if (WeakPoints(state, kept) == 0) return kept;
+  std::vector<std::uint32_t> fresh = SpreadOverRing(state, wanted, /*keep_sitting=*/false);
+  return Excess(state, fresh) < Excess(state, kept) ? fresh : kept;
 }
 
 }  // namespace
@@ -231,9 +247,9 @@ std::vector<Window> WindowsOf(const pb::State& state) {
 }
 
 std::vector<std::uint32_t> ChooseWitnesses(const pb::State& state) {
-  std::vector<std::uint32_t> fewest = SpreadOverRing(state, kFewestWitnesses);
+  std::vector<std::uint32_t> fewest = LeastCrowded(state, kFewestWitnesses);
   for (int n = std::min(kMostWitnesses, state.ring_size()); n > kFewestWitnesses; --n) {
-    std::vector<std::uint32_t> more = SpreadOverRing(state, n);
+    std::vector<std::uint32_t> more = LeastCrowded(state, n);
     if (WeakPoints(state, more) <= WeakPoints(state, fewest)) return more;
   }
   return fewest;

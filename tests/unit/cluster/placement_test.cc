@@ -78,6 +78,29 @@ TEST_P(Placement, WitnessesAreDistinctAndStay) {
   EXPECT_THAT(ChooseWitnesses(state), testing::ElementsAreArray(witnesses));
 }
 
+TEST(Witnesses, LeaveACrowdedRackAsOthersComeAndThenStay) {
+  for (const std::uint32_t per_rack : {3, 5, 10}) {
+    pb::State state = ClusterOf(per_rack, 1);
+    std::vector<std::uint32_t> members(state.ring().begin(), state.ring().end());
+    for (std::uint32_t id = per_rack; id < 5 * per_rack; ++id) {
+      pb::Node& node = *state.add_nodes();
+      node.set_id(id);
+      node.set_rack("rack " + std::to_string(id / per_rack));
+      members.push_back(id);
+      ArrangeRing(state, members);
+      const std::vector<std::uint32_t> chosen = ChooseWitnesses(state);
+      state.mutable_witnesses()->Assign(chosen.begin(), chosen.end());
+      ASSERT_EQ(ChooseWitnesses(state), chosen) << id;
+
+      std::map<std::uint32_t, int> counts;
+      for (const std::uint32_t witness : chosen) ++counts[witness / per_rack];
+      if (id >= 2 * per_rack) {
+        EXPECT_LE(std::ranges::max(counts | std::views::values), 2) << id;
+      }
+    }
+  }
+}
+
 TEST(Slices, AnEmptyTableGetsEnoughForItsFirstBatch) {
   pb::State state = ClusterOf(5);
   pb::Table& table = *state.mutable_tables(0);
