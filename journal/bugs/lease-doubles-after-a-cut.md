@@ -8,8 +8,10 @@
 
 **Fix.** It doubles only if renewals fail twice running while reads of the catalog work, which is that partition. Any other change puts it back to 10 s.
 
-**Open.** A loader that is killed *during* such a partition still holds its lock for the doubled time. Without the doubling, no load longer than 10 s could finish there.
+A loader that was killed *during* such a partition still held its lock for the doubled time. So a change with a doubled lease also keeps a
+pulse: a key that it puts on one new lease of 10 s after another, which needs commits but no renewal. Any other change, or clean-up, revokes
+the lease once that key is gone.
 
-**Cost.** One read of the catalog after each failed renewal.
+**Cost.** One read of the catalog after each failed renewal. In that partition, two writes every 2 s.
 
-**Test.** `ChangeTest.AnOutageOfTheWholeCatalogLengthensNoLease`.
+**Test.** `ChangeTest.AnOutageOfTheWholeCatalogLengthensNoLease` and `ChangeTest.ALongLeaseKeepsItsLockOnlyWhileItsProcessLives`.

@@ -8,8 +8,9 @@ had lapsed. 0.3.0 went on, and could lose the transaction's files.
 **Cause.** `HasMoved` wants three copies of every pinned file, but a dropped shard gets no new homes. `CheckPinnedFilesMoved`
 doesn't know a version that is gone.
 
-**Open.** Not tried yet.
+**Fix.** A dropped shard gets heirs from the ring, as a pinned state does. A version or a file that no
+node has is not waited for.
 
-**Cost.** None.
+**Cost.** A dropped table's files are copied, if a transaction still pins them.
 
-**Test.** tests/cluster/test_removal_past_pins.py, expected to fail.
+**Test.** tests/cluster/test_removal_past_pins.py.

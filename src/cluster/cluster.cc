@@ -101,6 +101,12 @@ class ReaderQueue : public std::enable_shared_from_this<ReaderQueue> {
   RootPtr unloaded_root_;  // Published, and no older than any of those readers needs.
 };
 
+Result<pb::Root> RootOfCatalog(Catalog& catalog) {
+  const StoredRoot stored = SC_TRY(ReadRoot(catalog));
+  if (stored.root.version() == 0) return NoFirstVersion();
+  return stored.root;
+}
+
 // The controllers' reports, as they come.
 struct HealthPoll {
   std::mutex mutex;
@@ -115,15 +121,16 @@ struct HealthPoll {
 class Cluster::Impl {
  public:
   Impl(const Config& cluster_config, net::Network& cluster_network,
-       std::shared_ptr<Catalog> cluster_catalog)
-      : config(cluster_config), network(cluster_network), catalog(std::move(cluster_catalog)) {}
+       std::shared_ptr<Catalog> cluster_catalog, std::string gateway)
+      : config(cluster_config),
+        network(cluster_network),
+        catalog(std::move(cluster_catalog)),
+        snapshots(*catalog, network, std::move(gateway)) {}
 
   const Config config;
   net::Network& network;
   const std::shared_ptr<Catalog> catalog;
-  Snapshots snapshots{
-      *catalog, network,
-      network.credentials().certificate == config.CredentialsFor(net::Role::kGateway).certificate};
+  Snapshots snapshots;
   const std::shared_ptr<WitnessClient> witnesses = std::make_shared<WitnessClient>(config, network);
   const std::shared_ptr<ReaderQueue> readers = std::make_shared<ReaderQueue>(witnesses, snapshots);
   std::atomic<int> starved_changes = 0;
@@ -143,13 +150,15 @@ class Cluster::Impl {
   std::jthread chores_{[this](const std::stop_token& stop) { DoChores(stop); }};
 };
 
-Cluster::Cluster(const Config& config, net::Network& network)
+Cluster::Cluster(const Config& config, net::Network& network, std::string gateway)
     : Cluster(config, network,
               std::make_shared<Etcd>(config.CatalogUrls(), config.ForCatalog(network.credentials()),
-                                     "shellcube/" + config.id + "/")) {}
+                                     "shellcube/" + config.id + "/"),
+              std::move(gateway)) {}
 
-Cluster::Cluster(const Config& config, net::Network& network, std::shared_ptr<Catalog> catalog)
-    : impl_(std::make_unique<Impl>(config, network, std::move(catalog))) {}
+Cluster::Cluster(const Config& config, net::Network& network, std::shared_ptr<Catalog> catalog,
+                 std::string gateway)
+    : impl_(std::make_unique<Impl>(config, network, std::move(catalog), std::move(gateway))) {}
 
 Cluster::~Cluster() = default;
 
@@ -172,11 +181,11 @@ Result<SnapshotPtr> Cluster::Published() {
 }
 
 Result<SnapshotPtr> Cluster::Latest() {
-  const StoredRoot stored = SC_TRY(ReadRoot(catalog()));
-  if (stored.root.version() == 0) return NoFirstVersion();
-  witnesses().Learn(stored.root);
-  return Open(stored.root);
+  witnesses().Learn(SC_TRY(RootOfCatalog(catalog())));
+  return Open(*SC_TRY(witnesses().Run(Inquiry::Kind::kRead, kWitnessPatience)));
 }
+
+Result<SnapshotPtr> Cluster::Unconfirmed() { return Open(SC_TRY(RootOfCatalog(catalog()))); }
 
 Result<SnapshotPtr> Cluster::Open(const pb::Root& root) { return snapshots().Open(root); }
 

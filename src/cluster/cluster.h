@@ -5,6 +5,7 @@
 #include <chrono>
 #include <functional>
 #include <memory>
+#include <string>
 
 #include "base/error.h"
 #include "cluster/catalog/catalog.h"
@@ -22,9 +23,11 @@ class WitnessClient;
 class Cluster {
  public:
   // Contacts nobody. Requires: `network` outlives the handle, and the handle outlives its changes.
-  Cluster(const Config& config, net::Network& network);
+  // A gateway gives its name, so that clean-up knows whose pins it has.
+  Cluster(const Config& config, net::Network& network, std::string gateway = {});
   // With another catalog than the configuration's.
-  Cluster(const Config& config, net::Network& network, std::shared_ptr<Catalog> catalog);
+  Cluster(const Config& config, net::Network& network, std::shared_ptr<Catalog> catalog,
+          std::string gateway = {});
   ~Cluster();
 
   // Commits and publishes the first version, with the configuration's nodes and no table, unless
@@ -39,8 +42,12 @@ class Cluster {
   void Published(std::function<void(Result<SnapshotPtr>)> done);
   Result<SnapshotPtr> Published();
 
-  // The last version committed, from the catalog. It may not be published yet.
+  // As Published, but it needs the catalog too, and first publishes what that has committed.
   Result<SnapshotPtr> Latest();
+
+  // The catalog's version, which needs no witness. A catalog can go back, so this may be long out
+  // of date: never conclude from it that something is done, or is absent.
+  Result<SnapshotPtr> Unconfirmed();
 
   // The version that `root` names, if its state is still stored.
   Result<SnapshotPtr> Open(const pb::Root& root);

@@ -1,29 +1,33 @@
 #include "cluster/snapshots.h"
 
+#include <algorithm>
 #include <utility>
 
 #include "cluster/catalog/records.h"
 #include "cluster/witness/lineage.h"
 
 namespace shellcube::cluster {
-namespace {
 
-// Longer keeps a dead process's files from clean-up. Shorter loses the pins of one that is paused.
-constexpr std::chrono::seconds kPinLifetime{20};
-constexpr const char* kGatewaySuffix = "/gateway";
-
-}  // namespace
-
-Result<std::vector<Pins>> ReadPins(Catalog& catalog) {
-  std::vector<Pins> all;
+Result<std::vector<pb::PinRecord>> ReadPins(Catalog& catalog) {
+  std::vector<pb::PinRecord> all;
   for (const Entry& entry : SC_TRY(catalog.List(kPinsPrefix))) {
     pb::PinRecord record;
     if (!record.ParseFromString(entry.value)) return Fail(code::kCorrupt, "a pin is damaged");
-    if (record.roots().empty()) continue;
-    all.push_back({.roots = {record.roots().begin(), record.roots().end()},
-                   .is_gateway = entry.key.ends_with(kGatewaySuffix)});
+    if (!record.roots().empty()) all.push_back(std::move(record));
   }
   return all;
+}
+
+Recorded RecordedUpTo(std::uint64_t version, std::span<const pb::PinRecord> records,
+                      std::span<const Member> gateways) {
+  const auto is_behind = [&](const pb::PinRecord& record) {
+    return !record.gateway().empty() && record.roots().rbegin()->version() < version;
+  };
+  if (std::ranges::any_of(records, is_behind)) return Recorded::kNotYet;
+  const auto has_record = [&](const Member& gateway) {
+    return std::ranges::contains(records, gateway.name, &pb::PinRecord::gateway);
+  };
+  return std::ranges::all_of(gateways, has_record) ? Recorded::kAll : Recorded::kNotByAll;
 }
 
 SnapshotPtr Snapshots::Pin(Held& held) {
@@ -64,6 +68,7 @@ std::string Snapshots::PinRecord() {
     if (root.lineage_size() > 1)
       root.mutable_lineage()->Truncate(1);  // The record must stay small.
   }
+  if (!record.roots().empty()) record.set_gateway(gateway_);
   return record.SerializeAsString();
 }
 
@@ -78,8 +83,7 @@ Status Snapshots::RecordPins() {
     lease_ = std::make_unique<Lease>(catalog_, SC_TRY(catalog_.Grant(kPinLifetime)), kPinLifetime);
   }
   recorded_ = "unknown";
-  const char* suffix = is_gateway_ ? kGatewaySuffix : "";
-  SC_TRY(catalog_.Put(KeyUnder(kPinsPrefix, lease_->id()) + suffix, record, lease_->id()));
+  SC_TRY(catalog_.Put(KeyUnder(kPinsPrefix, lease_->id()), record, lease_->id()));
   recorded_ = std::move(record);
   return {};
 }

@@ -1,10 +1,12 @@
 // Reads versions' states, and pins those that are in use.
 #pragma once
 
+#include <chrono>
 #include <cstdint>
 #include <map>
 #include <memory>
 #include <mutex>
+#include <span>
 #include <string>
 #include <utility>
 #include <vector>
@@ -12,25 +14,36 @@
 #include "base/error.h"
 #include "cluster/catalog/catalog.h"
 #include "cluster/catalog/lease.h"
+#include "cluster/runtime/config.h"
 #include "cluster/snapshot.h"
 #include "net/rpc.h"
+#include "proto/control.pb.h"
 
 namespace shellcube::cluster {
 
-// What one process has told the catalog.
-struct Pins {
-  std::vector<pb::Root> roots;  // Oldest first.
-  // It takes up each new version, so it may be using any that is later than its last root.
-  bool is_gateway = false;
-};
+// Longer keeps a dead process's files from clean-up. Shorter loses the pins of one that is paused.
+inline constexpr std::chrono::seconds kPinLifetime{20};
 
-Result<std::vector<Pins>> ReadPins(Catalog& catalog);
+// What each process has told the catalog. None is empty, and its roots are oldest first.
+Result<std::vector<pb::PinRecord>> ReadPins(Catalog& catalog);
+
+// Whether the records list all the versions before a published one that gateways use.
+enum class Recorded : std::uint8_t {
+  kAll,
+  // A gateway lists only earlier versions, so it may have taken up others since.
+  kNotYet,
+  // A gateway has no record. It is down, or it serves and has yet to write one. So it is given
+  // kPinLifetime from that version's publication, and then this counts as kAll.
+  kNotByAll,
+};
+Recorded RecordedUpTo(std::uint64_t version, std::span<const pb::PinRecord> records,
+                      std::span<const Member> gateways);
 
 // Thread-safety: any thread. Only Find doesn't block.
 class Snapshots {
  public:
-  Snapshots(Catalog& catalog, net::Network& network, bool is_gateway)
-      : catalog_(catalog), network_(network), is_gateway_(is_gateway) {}
+  Snapshots(Catalog& catalog, net::Network& network, std::string gateway)
+      : catalog_(catalog), network_(network), gateway_(std::move(gateway)) {}
 
   SnapshotPtr Find(const pb::Root& root);  // Null unless it is in memory.
   Result<SnapshotPtr> Open(const pb::Root& root);
@@ -51,7 +64,7 @@ class Snapshots {
 
   Catalog& catalog_;
   net::Network& network_;
-  const bool is_gateway_;
+  const std::string gateway_;  // Empty in any other process.
 
   std::mutex mutex_;
   // By number and id. The two newest, and any that is pinned.

@@ -14,6 +14,20 @@ std::uint64_t Horizon(const pb::Root& root, std::span<const cluster::OpenChange>
   return horizon;
 }
 
+absl::flat_hash_set<std::uint32_t> Bereaved(const pb::State& state, const Liveness& liveness) {
+  absl::flat_hash_set<std::uint32_t> nodes;
+  for (const pb::Shard& shard : cluster::ShardsOf(state)) {
+    for (const pb::File& file : shard.files()) {
+      const auto has_it = [&](std::uint32_t node) {
+        return liveness[node].MayServe(DigestOf(file));
+      };
+      if (std::ranges::none_of(file.holders(), has_it))
+        nodes.insert(file.holders().begin(), file.holders().end());
+    }
+  }
+  return nodes;
+}
+
 pb::CleanRequest CleanOrder(const Holdings& kept, std::uint32_t node, std::uint64_t horizon) {
   std::vector<Digest> files;
   if (const auto found = kept.find(node); found != kept.end()) {

@@ -5,6 +5,9 @@
 #include <string>
 #include <vector>
 
+#include "cluster/catalog/pulse.h"
+#include "cluster/placement/pinned_files.h"
+#include "cluster/snapshots.h"
 #include "cluster/transfer/ask_all.h"
 #include "cluster/waiting.h"
 #include "controller/clean_plan.h"
@@ -20,6 +23,7 @@ using Clock = std::chrono::steady_clock;
 
 // For a reader that has just been given an older version to record its pin.
 constexpr auto kPinGrace = 4s;
+constexpr auto kPinPollInterval = 500ms;
 constexpr auto kWitnessPatience = 2s;
 constexpr auto kCleanTimeout = 15s;
 constexpr auto kProbeTimeout = 2s;
@@ -45,22 +49,23 @@ class Cleaning {
     if (stored.root.version() == 0) return false;
     // A lost version could yet be published, and would need its files. The steward ends that.
     if (stored.MayHaveLostChild()) return false;
-    const std::uint64_t horizon =
-        Horizon(stored.root, SC_TRY(cluster::ChangesIn(read.reads[1])), read.revision);
+    const auto changes = SC_TRY(cluster::ChangesIn(read.reads[1]));
+    cluster::EndPulseless(cluster_.catalog(), changes);
+    const std::uint64_t horizon = Horizon(stored.root, changes, read.revision);
     // Until it is published, new statements still read its parent.
     if (!SC_TRY(cluster::Reconcile(cluster_, stored, kWitnessPatience))) return true;
     const cluster::SnapshotPtr latest = SC_TRY(cluster_.Open(stored.root));
-    if (!cluster::Sleep(stop, kPinGrace)) return false;
+    const bool are_pins_known = SC_TRY(AwaitPins(stored.root.version(), stop));
+    if (stop.stop_requested()) return false;
 
-    // A gateway that has lost the catalog may be using versions that its record doesn't list.
-    const bool are_pins_known = SC_TRY(pins_.AreRecordedUpTo(stored.root.version()));
-    const Liveness liveness = survey_.liveness();
+    Liveness liveness = survey_.liveness();
     Holdings kept;
     AddHoldings(latest->root, latest->state, kept);
     // Only older versions matter. A later version's files are the latest's, or above the horizon.
-    const auto pinned = SC_TRY(pins_.Read(*latest, liveness));
+    const auto pinned = SC_TRY(pins_.Read(*latest));
     for (const cluster::Snapshot& version : pinned) AddHoldings(version.root, version.state, kept);
-    const pb::State retired = RetiredFiles(latest->state, pinned);
+    pb::State retired = RetiredFiles(latest->state, pinned);
+    if (!pinned.empty()) AddEveryCopy(retired, liveness);
     survey_.SetRetired(retired);
     AddHoldings({}, retired, kept);
     const bool complete = are_pins_known && Clean(latest->state, kept, horizon, before, liveness);
@@ -90,6 +95,34 @@ class Cleaning {
     Clock::time_point repeat_at;
   };
 
+  // Whether the gateways have recorded every earlier version that they use than this published one.
+  Result<bool> AwaitPins(std::uint64_t version, const std::stop_token& stop) {
+    if (std::exchange(awaited_version_, version) != version) awaited_since_ = Clock::now();
+    for (Millis pause = kPinGrace; cluster::Sleep(stop, pause); pause = kPinPollInterval) {
+      const bool has_waited = Clock::now() > awaited_since_ + cluster::kPinLifetime;
+      const cluster::Recorded recorded =
+          cluster::RecordedUpTo(version, SC_TRY(cluster::ReadPins(cluster_.catalog())), gateways_);
+      if (recorded != cluster::Recorded::kNotByAll || has_waited) {
+        return recorded != cluster::Recorded::kNotYet;
+      }
+    }
+    return false;
+  }
+
+  // A node that doesn't say which it has counts as silent, and so is not cleaned.
+  void AddEveryCopy(pb::State& retired, Liveness& liveness) {
+    std::vector<pb::Node> alive;
+    std::ranges::copy_if(retired.nodes(), std::back_inserter(alive),
+                         [&](const pb::Node& node) { return liveness[node.id()].alive; });
+    const auto found = cluster::Whereabouts::Ask(cluster_.network(), alive);
+    for (pb::Shard& shard : cluster::MutableShardsOf(retired)) {
+      for (pb::File& file : *shard.mutable_files()) found.AddCopies(file);
+    }
+    for (const pb::Node& node : alive) {
+      if (!found.heard.contains(node.id())) liveness.OnHeartbeat(node.id(), std::nullopt);
+    }
+  }
+
   // One that is down has no pin, and keeps its dictionary images until it starts again.
   bool DoGatewaysAnswer() {
     return std::ranges::all_of(gateways_, [this](const cluster::Member& gateway) {
@@ -103,6 +136,7 @@ class Cleaning {
   // Returns whether every node has now obeyed in full.
   bool Clean(const pb::State& state, const Holdings& kept, std::uint64_t horizon,
              const Liveness& before, const Liveness& liveness) {
+    const auto bereaved = Bereaved(state, liveness);
     bool complete = true;
     std::vector<pb::Node> nodes;
     std::vector<Obeyed> receipts;
@@ -117,7 +151,8 @@ class Cleaning {
       }
       // Until a node has caught up, its files may be all that is left of a later or another
       // history.
-      if (liveness[node.id()].alive && liveness[node.id()].status.state() == pb::NodeStatus::UP) {
+      if (liveness[node.id()].alive && liveness[node.id()].status.state() == pb::NodeStatus::UP &&
+          !bereaved.contains(node.id())) {
         nodes.push_back(node);
         receipts.push_back(receipt);
       } else {
@@ -147,6 +182,8 @@ class Cleaning {
   Survey& survey_;
   PinnedVersions& pins_;
   std::map<std::uint32_t, Obeyed> obeyed_;
+  std::uint64_t awaited_version_ = 0;
+  Clock::time_point awaited_since_;
   std::uint64_t erasure_ = 0;
   // Every change that could have read the erased facts is below it.
   std::uint64_t erasure_horizon_ = 0;

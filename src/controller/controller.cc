@@ -159,9 +159,14 @@ class Controller::Impl {
   bool ReachesEnough() {
     const Liveness liveness = survey_.liveness();
     const View view = office_.view();
-    return std::ranges::count_if(view.snapshot->state.nodes(), [&](const pb::Node& node) {
-             return liveness[node.id()].alive;
-           }) >= cluster::kCopies;
+    const pb::State& state = view.snapshot->state;
+    const auto is_alive = [&](std::uint32_t node) { return liveness[node].alive; };
+    const auto has_quorum = [&](const auto& witnesses) {
+      return witnesses.empty() ||
+             std::ranges::count_if(witnesses, is_alive) >= cluster::WriteQuorum(witnesses.size());
+    };
+    return std::ranges::count_if(state.nodes(), is_alive, &pb::Node::id) >= cluster::kCopies &&
+           has_quorum(state.witnesses()) && has_quorum(state.outgoing_witnesses());
   }
 
   void SendHeartbeats(const std::stop_token& stop) {
@@ -186,7 +191,8 @@ class Controller::Impl {
     health.set_controller(name_);
     health.set_leader(view.term.has_value());
     health.set_catalog_up(view.catalog_up);
-    health.set_purged(view.purged_version >= view.snapshot->state.erasure_version() &&
+    health.set_purged(view.snapshot->root.version() > 0 &&
+                      view.purged_version >= view.snapshot->state.erasure_version() &&
                       std::ranges::none_of(view.snapshot->state.tables(), &pb::Table::has_erasing));
     for (const cluster::OpenChange& change : view.changes)
       health.add_changes(change.record.purpose());
@@ -198,13 +204,14 @@ class Controller::Impl {
     const View view = office_.view();
     bool has_read_pins = false;
     if (confirmed && view.catalog_up) {
-      const auto pinned = pins_.Read(*view.snapshot, survey_.liveness());
+      const auto pinned = pins_.Read(*view.snapshot);
       if (pinned) survey_.SetRetired(RetiredFiles(view.snapshot->state, *pinned));
       has_read_pins = pinned.has_value();
     }
     survey_.Refresh(*view.snapshot);
     pb::Health health = Report(has_read_pins);
     if (!confirmed) {
+      health.set_purged(false);  // A later version may have removed more.
       health.set_doubt(confirmed.error().cause);
       health.set_doubt_remedy(confirmed.error().remedy);
     }

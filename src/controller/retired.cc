@@ -29,14 +29,14 @@ pb::State RetiredFiles(const pb::State& latest, std::span<const cluster::Snapsho
     cluster::AddHeirs(latest, older);
     for (pb::Shard& shard : cluster::MutableShardsOf(older)) {
       for (const pb::File& file : std::exchange(*shard.mutable_files(), {})) {
-        if (is_new(shard, file)) cluster::AddDraining(latest, *shard.add_files() = file);
+        if (is_new(shard, file)) *shard.add_files() = file;
       }
       if (!shard.files().empty()) *listing.add_shards() = std::move(shard);
     }
     // The next controller needs it, to know what to keep.
     pb::Shard& record = *listing.add_shards();
     *record.add_files() = cluster::StateFileOf(latest, version.root);
-    for (const std::uint32_t heir : cluster::HeirsOfState(latest, version.root))
+    for (const std::uint32_t heir : cluster::HeirsInRing(latest, version.root.state().holders()))
       record.add_homes(heir);
   }
   return retired;

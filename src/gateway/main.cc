@@ -36,7 +36,7 @@ Status Serve(cluster::Daemon& daemon) {
   const auto network =
       SC_TRY(net::Network::Create(daemon.credentials(), std::clamp(daemon.threads() / 2, 1, 4)));
   network->LimitReceiving(options.memory_bytes / 4);
-  cluster::Cluster cluster(daemon.config(), *network);
+  cluster::Cluster cluster(daemon.config(), *network, daemon.self().name);
   Coordinator coordinator(cluster, options);
   const absl::Cleanup stop_network = [&] { network->Stop(); };
   const auto backends =

@@ -28,7 +28,8 @@ Result<cluster::SnapshotPtr> Session::Reach() const {
   brief.timeout = std::min(timeout, kFirstContact);
   const auto latest = [&] { return cluster.Latest(); };
   Result<cluster::SnapshotPtr> snapshot = brief.Persist<cluster::SnapshotPtr>(latest);
-  if (snapshot || timeout == brief.timeout || !cluster.Published()) return snapshot;
+  if (snapshot || timeout == brief.timeout) return snapshot;
+  if (!cluster.Published() && !cluster.Unconfirmed()) return snapshot;
   return Persist<cluster::SnapshotPtr>(latest);
 }
 

@@ -22,8 +22,8 @@ struct Session {
   std::chrono::seconds timeout;
   std::function<void(const std::string&)> tell;  // Told why the command is waiting.
 
-  // The latest version, and a table in it. These wait for the catalog only briefly, unless the
-  // nodes answer: the cluster may not be running at all.
+  // The latest version, and a table in it. These wait only briefly, unless some nodes answer: the
+  // cluster may not be running at all.
   [[nodiscard]] Result<cluster::SnapshotPtr> Reach() const;
   [[nodiscard]] Result<pb::Table> FindTable(std::string_view name) const;
 

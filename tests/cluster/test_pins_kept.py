@@ -2,6 +2,9 @@
 
 import contextlib
 import time
+from collections import Counter
+
+from test_controller import CATALOG, wait_until_settled
 
 from harness import wait_until
 from small_table import TOTALS, fill, totals
@@ -52,4 +55,42 @@ def test_clean_up_waits_for_a_pinned_state_that_it_cannot_read(make_cluster):
         time.sleep(8)
         cluster.resume(*holders)
         time.sleep(8)
+        assert session.execute(TOTALS).fetchall() == totals()
+
+
+def test_clean_up_waits_for_a_gateway_that_has_yet_to_record_a_pin(make_cluster):
+    cluster = fill(make_cluster(nodes=3, disks=1))
+    cluster.wait_until_healthy()
+    cluster.run("down", "--name", "gateway-0")
+    cluster.kill(*CATALOG)  # So the gateway is sure to serve before it has written anything.
+    cluster.start("gateway-0")
+    with transaction(cluster) as session:
+        cluster.pause("gateway-0")
+        try:
+            cluster.start(*CATALOG)
+            rewrite_every_run(cluster)
+            time.sleep(12)  # Two rounds of clean-up, but less than a pin lasts.
+        finally:
+            cluster.resume("gateway-0")
+        assert session.execute(TOTALS).fetchall() == totals()
+
+
+def test_pinned_runs_keep_three_copies_while_their_heirs_change(make_cluster):
+    cluster = fill(make_cluster(nodes=3, disks=1, options=("--threads", 1)))
+    cluster.wait_until_healthy()
+
+    def copies():
+        runs = cluster.folder.glob("data/node-*/*/files-v1/1-1-*")
+        return Counter(run.name.split("-")[3] for run in runs)
+
+    pinned = list(copies())
+    with transaction(cluster) as session:
+        rewrite_every_run(cluster)
+        cluster.run("node add", "--count", 3, "--threads", 1)
+        cluster.run("node remove", "node-0", "node-1", "node-2")
+        cluster.run("node add", "--count", 6, "--threads", 1, "--no-wait")
+        for _ in range(50):  # Three rounds of clean-up.
+            assert min(map(copies().__getitem__, pinned)) >= 3
+            time.sleep(0.25)
+        wait_until_settled(cluster)
         assert session.execute(TOTALS).fetchall() == totals()

@@ -1,14 +1,16 @@
 """A node can leave while a transaction stays open, whatever has become of what that had pinned."""
 
-import pytest
+import time
 
-from backed_up import load
+from test_pins_kept import rewrite_every_run, transaction
+
+from backed_up import drop, load
+from harness import wait_until
 from small_table import TOTALS, fill, totals
 
 PATIENCE = 45
 
 
-@pytest.mark.xfail(strict=True, reason="a dropped frozen copy's files get no new homes")
 def test_a_release_that_was_dropped_holds_up_no_removal(make_cluster):
     cluster = fill(make_cluster(nodes=4, disks=1))
     load(cluster, "pilot", "one", *range(50))
@@ -21,3 +23,30 @@ def test_a_release_that_was_dropped_holds_up_no_removal(make_cluster):
         cluster.run("release drop", "old")
         cluster.run("node remove", "node-3", timeout=PATIENCE)
         assert session.execute(TOTALS).fetchall() == totals()
+
+
+def test_another_table_that_was_dropped_holds_up_no_removal(make_cluster):
+    cluster = fill(make_cluster(nodes=3, disks=1))
+    load(cluster, "pilot", "one", *range(50))
+    cluster.wait_until_healthy()
+    with transaction(cluster) as session:
+        drop(cluster, "pilot")
+        cluster.run("node add", "--count", 3)
+        cluster.run("node remove", "node-0", "node-1", "node-2", timeout=PATIENCE)
+        assert session.execute(TOTALS).fetchall() == totals()
+
+
+def test_a_pin_that_has_lapsed_holds_up_no_removal(make_cluster):
+    cluster = fill(make_cluster(nodes=4, disks=1))
+    cluster.wait_until_healthy()
+    runs = list(cluster.folder.glob("data/node-*/*/files-v1/1-1-*"))
+    assert runs
+    with transaction(cluster):
+        cluster.pause("gateway-0")
+        try:
+            rewrite_every_run(cluster)
+            wait_until(lambda: not any(run.exists() for run in runs), 120, "the pin to lapse")
+        finally:
+            cluster.resume("gateway-0")
+        time.sleep(2)  # For the gateway to record the pin again.
+        cluster.run("node remove", "node-3", timeout=PATIENCE)

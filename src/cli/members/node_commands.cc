@@ -81,13 +81,17 @@ Status CheckMoved(Cluster& cluster, const std::vector<std::string>& names) {
 }
 
 // Returns once no version in use needs the draining nodes.
-Status AwaitUnneeded(Cluster& cluster, const std::vector<std::string>& names) {
+Status AwaitUnneeded(Cluster& cluster, const Config& config,
+                     const std::vector<std::string>& names) {
   std::uint64_t version = 0;
   SC_TRY(Persist([&]() -> Status {
     version = SC_TRY(cluster::VersionWithout(cluster, names));
     return {};
   }));
-  return Persist([&] { return cluster::CheckPinnedFilesMoved(cluster, version); });
+  const auto published = std::chrono::steady_clock::now();
+  const Members gateways = config.WithRole(net::Role::kGateway);
+  return Persist(
+      [&] { return cluster::CheckPinnedFilesMoved(cluster, gateways, version, published); });
 }
 
 Result<Members> PlanNewNodes(Config& config, NodeOptions options) {
@@ -130,11 +134,11 @@ Status Add(Cluster& cluster, Config config, const NodeOptions& options) {
   return options.no_wait ? Status() : Persist([&] { return CheckMoved(cluster, names); });
 }
 
-Status Drain(Cluster& cluster, const Config& /*config*/, const NodeOptions& options) {
+Status Drain(Cluster& cluster, const Config& config, const NodeOptions& options) {
   SC_TRY(cluster::DrainNodes(cluster, options.names));
   if (options.no_wait) return {};
   SC_TRY(Persist([&] { return CheckMoved(cluster, options.names); }));
-  return AwaitUnneeded(cluster, options.names);
+  return AwaitUnneeded(cluster, config, options.names);
 }
 
 // A removed node's copies would escape the purge of withdrawn facts, so they must not stay.
@@ -162,13 +166,14 @@ Status Remove(Cluster& cluster, Config config, const NodeOptions& options) {
   const Members nodes = SC_TRY(NamedNodes(config, options.names));
   // An interrupted run may have had some of them forgotten already.
   std::vector<std::string> known;
-  for (const auto latest = SC_TRY(cluster.Latest()); const Member& node : nodes) {
+  for (const auto latest = SC_TRY(options.lost ? cluster.Unconfirmed() : cluster.Latest());
+       const Member& node : nodes) {
     if (cluster::FindNode(latest->state, NodeId{node.id}) != nullptr) known.push_back(node.name);
   }
   SC_TRY(options.lost ? AbandonWitnesses(cluster, config, known)
                       : cluster::DrainNodes(cluster, known));
   for (const Member& node : nodes) {
-    SC_TRY(AwaitUnneeded(cluster, {node.name}));
+    SC_TRY(AwaitUnneeded(cluster, config, {node.name}));
     SC_TRY(Persist([&] { return cluster::RemoveNode(cluster, node.name); }));
     SC_TRY(Retire(config, node));
   }

@@ -29,6 +29,7 @@ std::string Activity(const pb::Health& health) {
     tasks.push_back("splitting " + Counted(health.slices_to_split(), "slice"));
   if (health.shards_to_compact() > 0)
     tasks.push_back("compacting " + Counted(health.shards_to_compact(), "shard"));
+  if (!health.doubt().empty()) return "unknown, until the epoch is confirmed";
   if (!health.purged()) tasks.emplace_back("purging removed facts from the disks");
   if (!tasks.empty()) return absl::StrJoin(tasks, "; ");
   const bool are_kept = std::ranges::any_of(health.releases(), &pb::ReleaseReport::kept_bytes);
@@ -113,25 +114,27 @@ Json NodeJson(const NodeView& node) {
   return json;
 }
 
-// Each figure is null if no controller gave an account.
+// Each figure is null if no controller gave an account, or has yet read a version.
 Json HealthJson(const Result<pb::Health>& account) {
   const pb::Health& health = account ? *account : pb::Health::default_instance();
-  Json json = {
-      {"epoch", health.epoch()},
-      {"lineage", std::format("{:016x}", health.lineage())},
-      {"version", health.version()},
-      {"under_replicated", health.under_replicated()},
-      {"unavailable", health.unavailable_size()},
-      {"misplaced_shards", health.misplaced_shards()},
-      {"misplaced_bytes", health.misplaced_bytes()},
-      {"slices_to_split", health.slices_to_split()},
-      {"shards_to_compact", health.shards_to_compact()},
-      {"purged", health.purged()},
-      {"releases", ReleasesJson(health)},
-      {"leader", health.leader() ? Json(health.controller()) : Json()},
-      {"changes", std::vector<std::string>(health.changes().begin(), health.changes().end())}};
-  if (account) return json;
-  for (Json& figure : json) figure = nullptr;
+  Json json = {{"epoch", health.epoch()},
+               {"lineage", std::format("{:016x}", health.lineage())},
+               {"version", health.version()},
+               {"under_replicated", health.under_replicated()},
+               {"unavailable", health.unavailable_size()},
+               {"misplaced_shards", health.misplaced_shards()},
+               {"misplaced_bytes", health.misplaced_bytes()},
+               {"slices_to_split", health.slices_to_split()},
+               {"shards_to_compact", health.shards_to_compact()},
+               {"purged", health.purged()},
+               {"releases", ReleasesJson(health)}};
+  if (health.version() == 0) {
+    for (Json& figure : json) figure = nullptr;
+  }
+  json["leader"] = health.leader() ? Json(health.controller()) : Json();
+  json["changes"] =
+      account ? Json(std::vector<std::string>(health.changes().begin(), health.changes().end()))
+              : Json();
   return json;
 }
 

@@ -15,6 +15,7 @@
 #include "base/random_id.h"
 #include "cluster/catalog/commit_rules.h"
 #include "cluster/catalog/lease.h"
+#include "cluster/catalog/pulse.h"
 #include "cluster/catalog/records.h"
 #include "cluster/placement/holders.h"
 #include "cluster/snapshots.h"
@@ -40,8 +41,7 @@ constexpr std::size_t kCopyThreads = 64;
 constexpr auto kLockPollInterval = 100ms;
 // Losing a race to commit needn't mean asking every holder again, unless it took long.
 constexpr auto kConfirmationLife = 3s;
-// Ten seconds become ten minutes, in which a night's load fits. A writer that then dies keeps its
-// table's lock for as long.
+// Ten seconds become ten minutes, in which a night's load fits.
 constexpr int kMostDoublings = 6;
 
 std::unexpected<Error> Ended() {
@@ -74,6 +74,7 @@ class Change::Impl {
     change_.record.set_lock(options_.lock);
     change_.record.set_lifetime_s(static_cast<std::uint32_t>(options_.lifetime.count())
                                   << doublings);
+    change_.record.set_has_pulse(doublings > 0);
     for (bool staged = false; !staged;) staged = SC_TRY(Patiently([&] { return TryStage(); }));
     SC_TRY(AwaitLock());
     return ReadBase();
@@ -109,6 +110,11 @@ class Change::Impl {
     Transaction transaction;
   };
 
+  // While it stays the same, the change can't have ended and been brought back. The term alone
+  // won't do: an etcd that is restored from a snapshot counts its terms from the start.
+  using Tenure = std::pair<std::uint64_t, std::uint64_t>;
+  [[nodiscard]] Tenure TenureIn(std::uint64_t term) const { return {term, lease_->lapses()}; }
+
   template <class Attempt>
   std::invoke_result_t<Attempt> Patiently(const Attempt& attempt) {
     return Persist(options_.patience, attempt, options_.on_wait);
@@ -133,8 +139,12 @@ class Change::Impl {
     }
     if (!SC_TRY(Reconcile(cluster_, stored, kWitnessPatience))) return false;
 
-    if (std::exchange(first_term_, stored.term) != stored.term) lease_.reset();
+    if (std::exchange(first_tenure_.first, stored.term) != stored.term) lease_.reset();
     if (!lease_) Hold(SC_TRY(cluster_.catalog().Grant(lifetime())));
+    if (change_.record.has_pulse()) {
+      pulse_.reset();
+      pulse_ = SC_TRY(Pulse::Start(cluster_.catalog(), change_.lease, options_.lifetime));
+    }
     change_.record.set_id_base(stored.root.id_base());
     const std::string key = KeyUnder(kChangesPrefix, change_.lease);
     const auto staged = cluster_.catalog().Apply(
@@ -163,6 +173,7 @@ class Change::Impl {
     for (std::uint64_t announced = 0;; std::this_thread::sleep_for(kLockPollInterval)) {
       const auto changes = SC_TRY(Patiently([&] { return ReadChanges(); }));
       change_ = SC_TRY(FindOwn(changes));
+      EndPulseless(cluster_.catalog(), changes);
       const OpenChange* blocker = Blocker(changes, change_);
       if (blocker == nullptr) return {};
       const std::string reason =
@@ -193,7 +204,7 @@ class Change::Impl {
       if (state.epoch() != parent->state.epoch()) SetLineage(state, RandomId());
       if (!options_.fence) state.add_commands(static_cast<std::uint32_t>(RandomId()));
       if (!options_.moves_files) KeepHolders(parent->state, state);
-      if (std::exchange(confirmed_term_, stored->term) != stored->term) {
+      if (const Tenure now = TenureIn(stored->term); std::exchange(confirmed_tenure_, now) != now) {
         confirmed_until_ = {};
         retagged_.clear();
       }
@@ -212,7 +223,7 @@ class Change::Impl {
     if (!outcome.applied) return Ended();
     SC_TRY(FindOwn(SC_TRY(ChangesIn(outcome.reads[1]))));
     StoredRoot stored = SC_TRY(RootIn(outcome));
-    if (options_.moves_files && stored.term != first_term_) return Ended();
+    if (options_.moves_files && TenureIn(stored.term) != first_tenure_) return Ended();
     if (!SC_TRY(Reconcile(cluster_, stored, kWitnessPatience))) return std::nullopt;
     return stored;
   }
@@ -223,7 +234,7 @@ class Change::Impl {
     if (added.empty()) return {};
     Files files(cluster_.network(), state.nodes());
     if (Clock::now() > confirmed_until_ || !ApplyHolders(confirmed_, added, state)) {
-      if (confirmed_term_ != first_term_) SC_TRY(Retag(files, state, added));
+      if (confirmed_tenure_ != first_tenure_) SC_TRY(Retag(files, state, added));
       SC_TRY(files.Confirm(id(), added));
       confirmed_until_ = Clock::now() + kConfirmationLife;
       if (!ApplyHolders(added, added, state)) {
@@ -277,7 +288,7 @@ class Change::Impl {
     Transaction commit = CommitOf(root, parent.revision, change_);
     if (options_.fence) commit.guards.push_back(*options_.fence);
     const Outcome notice = SC_TRY(cluster_.catalog().Apply(NoticeOf(commit)));
-    if (!notice.applied || notice.term != parent.term) return false;
+    if (!notice.applied || TenureIn(notice.term) != confirmed_tenure_) return false;
     proposal_ = {{std::move(root), std::move(state)}, std::move(commit)};
     return true;
   }
@@ -347,15 +358,16 @@ class Change::Impl {
   Cluster& cluster_;
   const ChangeOptions options_;
   OpenChange change_;
-  std::uint64_t first_term_ = 0;
+  Tenure first_tenure_;
   std::unique_ptr<Lease> lease_;
+  std::unique_ptr<Pulse> pulse_;
   SnapshotPtr base_;
 
   std::optional<Proposal> proposal_;
   std::vector<pb::Shard> confirmed_;
   Clock::time_point confirmed_until_;
-  std::uint64_t confirmed_term_ = 0;
-  std::map<std::uint32_t, std::set<Digest>> retagged_;  // On each node, in that term.
+  Tenure confirmed_tenure_;
+  std::map<std::uint32_t, std::set<Digest>> retagged_;  // On each node, in that tenure.
   std::set<std::uint32_t> laggards_;  // Each has failed to take a stranded file in time.
 };
 

@@ -19,8 +19,8 @@ struct ChangeOptions {
   std::string purpose;  // For `status`, such as "load of batch 2027-01-04".
   TableId table{};
   pb::TableLock lock = pb::TABLE_LOCK_NONE;  // Granted in order of arrival.
-  // How long the change outlives the last process that holds it. It doubles for each of this
-  // process's last changes that reached the catalog, but could not renew its lease.
+  // How long the change outlives the last process that holds it. Its lease is doubled for each of
+  // this process's last changes that reached the catalog but could not renew one: see pulse.h.
   std::chrono::seconds lifetime{10};
   // How long Begin waits for the lock, and each step for the catalog and the witnesses.
   std::chrono::milliseconds lock_patience = std::chrono::hours(24);

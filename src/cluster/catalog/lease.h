@@ -3,6 +3,8 @@
 
 #include <atomic>
 #include <chrono>
+#include <cstdint>
+#include <mutex>
 #include <thread>
 
 #include "cluster/catalog/catalog.h"
@@ -21,9 +23,14 @@ class Lease {
   // Whether it has ever gone unrenewed for as long as it lasts, although the catalog answered
   // reads.
   [[nodiscard]] bool starved() const { return starved_; }
+  // Grows by one for each whole lifetime that passes without a renewal. It may have ended then,
+  // whatever a catalog that has since gone back says.
+  [[nodiscard]] std::uint64_t lapses() const;
   void SetShared(bool shared) { shared_ = shared; }
 
  private:
+  using Clock = std::chrono::steady_clock;
+
   void KeepAlive(const std::stop_token& stop);
 
   Catalog& catalog_;
@@ -32,6 +39,9 @@ class Lease {
   bool shared_ = false;
   std::atomic<bool> ended_ = false;
   std::atomic<bool> starved_ = false;
+  mutable std::mutex mutex_;  // For the next two, which only the renewer changes.
+  Clock::time_point renewed_ = Clock::now();
+  std::uint64_t earlier_lapses_ = 0;
   std::jthread renewer_;
 };
 

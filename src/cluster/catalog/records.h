@@ -22,6 +22,7 @@ inline constexpr const char* kLeaderKey = "cluster/leader";
 inline constexpr const char* kPurgedKey = "cluster/purged";
 // Each is followed by the id of the key's lease.
 inline constexpr const char* kChangesPrefix = "cluster/changes/";
+inline constexpr const char* kPulsesPrefix = "cluster/pulses/";  // By that of its change.
 inline constexpr const char* kPinsPrefix = "cluster/pins/";
 
 std::string KeyUnder(std::string_view prefix, LeaseId lease);

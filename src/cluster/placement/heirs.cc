@@ -9,6 +9,7 @@
 #include "base/file_digest.h"
 #include "cluster/placement/holders.h"
 #include "cluster/snapshot.h"
+#include "cluster/transfer/files.h"
 
 namespace shellcube::cluster {
 namespace {
@@ -28,6 +29,23 @@ void AddHolders(pb::File& file, const auto& nodes) {
 
 }  // namespace
 
+std::vector<std::uint32_t> HeirsInRing(const pb::State& newer,
+                                       const google::protobuf::RepeatedField<std::uint32_t>& homes,
+                                       std::uint32_t start) {
+  const auto& ring = newer.ring();
+  std::vector<std::uint32_t> heirs;
+  const auto add = [&](std::uint32_t node) {
+    if (heirs.size() < kCopies && !std::ranges::contains(heirs, node)) heirs.push_back(node);
+  };
+  for (const std::uint32_t home : homes) {
+    if (std::ranges::contains(ring, home)) add(home);
+  }
+  for (int step = 0; step < ring.size() && heirs.size() < kCopies; ++step) {
+    add(ring[static_cast<int>((start + step) % ring.size())]);
+  }
+  return heirs;
+}
+
 void AddHeirs(const pb::State& newer, pb::State& older) {
   absl::flat_hash_map<Digest, std::vector<std::uint32_t>> holders;
   for (const pb::Shard& shard : ShardsOf(newer)) {
@@ -42,6 +60,9 @@ void AddHeirs(const pb::State& newer, pb::State& older) {
     if (const pb::Shard* successor = Successor(shards, shard.key())) {
       *shard.mutable_homes() = successor->homes();
       if (AwaitsHome(newer, *successor)) stand_ins = CompleteHolders(*successor);
+    } else {
+      const auto heirs = HeirsInRing(newer, shard.homes(), shard.key().id());
+      shard.mutable_homes()->Assign(heirs.begin(), heirs.end());
     }
     for (pb::File& file : *shard.mutable_files()) {
       AddHolders(file, holders[DigestOf(file)]);

@@ -2,8 +2,7 @@
 
 #include <algorithm>
 #include <format>
-#include <map>
-#include <set>
+#include <ranges>
 
 #include "base/file_digest.h"
 #include "cluster/catalog/records.h"
@@ -14,83 +13,118 @@
 namespace shellcube::cluster {
 namespace {
 
-constexpr std::chrono::seconds kInventoryTimeout{3};
+constexpr std::chrono::seconds kInventoryTimeout{2};
 
 void AddHolder(pb::File& file, std::uint32_t node) {
   if (!std::ranges::contains(file.holders(), node)) file.add_holders(node);
 }
 
+std::vector<pb::Node> NodesIn(const pb::State& state) {
+  return {state.nodes().begin(), state.nodes().end()};
+}
+
 bool HasMoved(net::Network& network, const pb::State& latest, const pb::Root& root,
               pb::State older) {
-  std::map<Digest, std::set<std::uint32_t>> copies;
-  std::map<std::uint32_t, pb::InventoryRequest> requests;
-  const auto expect = [&](const pb::File& file) {
-    copies.try_emplace(DigestOf(file));
-    for (const std::uint32_t node : file.holders()) *requests[node].add_files() = file;
+  const Whereabouts found = Whereabouts::Ask(network, NodesIn(latest));
+  const auto has_moved = [&](const pb::File& file) {
+    const auto copies = found.copies.find(DigestOf(file));
+    if (copies == found.copies.end()) return found.IsGone(latest, file);
+    return std::ranges::count_if(file.holders(), [&](std::uint32_t node) {
+             return copies->second.contains(node) && !FindNode(latest, NodeId{node})->draining();
+           }) >= kCopies;
   };
-  expect(StateFileOf(latest, root));
   AddHeirs(latest, older);
-  for (const pb::Shard& shard : ShardsOf(older)) std::ranges::for_each(shard.files(), expect);
-
-  std::vector<pb::Node> staying;
-  for (const pb::Node& node : latest.nodes()) {
-    if (!node.draining() && requests.contains(node.id())) staying.push_back(node);
-  }
-  const auto replies =
-      AskAll<pb::Inventory>(network, staying, kInventoryTimeout,
-                            [&](const pb::Node& node) { return requests[node.id()]; });
-  for (const auto& [node, reply] : std::views::zip(staying, replies)) {
-    if (!reply) continue;
-    for (const pb::StoredFile& stored : reply->files())
-      copies[DigestOf(stored.file())].insert(node.id());
-  }
-  return std::ranges::all_of(copies,
-                             [](const auto& file) { return file.second.size() >= kCopies; });
+  return has_moved(StateFileOf(latest, root)) &&
+         std::ranges::all_of(ShardsOf(older), [&](const pb::Shard& shard) {
+           return std::ranges::all_of(shard.files(), has_moved);
+         });
 }
 
 }  // namespace
 
-std::vector<std::uint32_t> HeirsOfState(const pb::State& latest, const pb::Root& pinned) {
-  std::vector<std::uint32_t> heirs(latest.ring().begin(), latest.ring().end());
-  std::ranges::stable_partition(heirs, [&](std::uint32_t node) {
-    return std::ranges::contains(pinned.state().holders(), node);
-  });
-  heirs.resize(std::min<std::size_t>(heirs.size(), kCopies));
-  return heirs;
+Whereabouts Whereabouts::Ask(net::Network& network, std::span<const pb::Node> nodes,
+                             const pb::InventoryRequest& files) {
+  const auto statuses = Probe(network, nodes, kInventoryTimeout);
+  Whereabouts found;
+  std::vector<pb::Node> answering;
+  for (const auto& [node, status] : std::views::zip(nodes, statuses)) {
+    if (!status) continue;
+    answering.push_back(node);
+    if (std::ranges::all_of(status->disks(), &std::string::empty, &pb::DiskStatus::failure)) {
+      found.whole.insert(node.id());
+    }
+  }
+  const auto inventories = AskAll<pb::Inventory>(network, answering, kInventoryTimeout,
+                                                 [&](const pb::Node&) { return files; });
+  for (const auto& [node, inventory] : std::views::zip(answering, inventories)) {
+    if (!inventory) {
+      found.whole.erase(node.id());
+      continue;
+    }
+    found.heard.insert(node.id());
+    for (const pb::StoredFile& stored : inventory->files()) {
+      found.copies[DigestOf(stored.file())].insert(node.id());
+    }
+  }
+  return found;
+}
+
+void Whereabouts::AddCopies(pb::File& file) const {
+  const auto found = copies.find(DigestOf(file));
+  if (found == copies.end()) return;
+  for (const std::uint32_t node : found->second) AddHolder(file, node);
+}
+
+bool Whereabouts::IsGone(const pb::State& latest, const pb::File& file) const {
+  return !copies.contains(DigestOf(file)) &&
+         std::ranges::all_of(latest.nodes(), [&](const pb::Node& node) {
+           // One that is draining may have been an heir.
+           return whole.contains(node.id()) ||
+                  !(node.draining() || std::ranges::contains(file.holders(), node.id()));
+         });
 }
 
 pb::File StateFileOf(const pb::State& latest, const pb::Root& pinned) {
   pb::File file = pinned.state();
-  for (const std::uint32_t node : HeirsOfState(latest, pinned)) AddHolder(file, node);
-  AddDraining(latest, file);
+  for (const std::uint32_t node : HeirsInRing(latest, file.holders())) AddHolder(file, node);
   return file;
 }
 
-void AddDraining(const pb::State& latest, pb::File& file) {
-  for (const pb::Node& node : latest.nodes()) {
-    if (node.draining()) AddHolder(file, node.id());
-  }
-}
-
-Result<pb::State> ReadPinnedState(net::Network& network, const pb::State& latest, pb::Root pinned) {
-  *pinned.mutable_state() = StateFileOf(latest, pinned);
-  google::protobuf::erase_if(*pinned.mutable_state()->mutable_holders(), [&](std::uint32_t node) {
+Result<std::optional<pb::State>> ReadPinnedState(net::Network& network, const pb::State& latest,
+                                                 pb::Root pinned) {
+  pb::File& file = *pinned.mutable_state() = StateFileOf(latest, pinned);
+  google::protobuf::erase_if(*file.mutable_holders(), [&](std::uint32_t node) {
     return FindNode(latest, NodeId{node}) == nullptr;
   });
   *pinned.mutable_contacts() = latest.nodes();
-  return ReadState(network, pinned);
+  Result<pb::State> state = ReadState(network, pinned);
+  if (state) return *std::move(state);
+
+  pb::InventoryRequest request;
+  *request.add_files() = file;
+  const Whereabouts found = Whereabouts::Ask(network, NodesIn(latest), request);
+  if (found.IsGone(latest, file)) return std::nullopt;
+  if (found.copies.empty()) return std::unexpected(state.error());
+  file.clear_holders();
+  found.AddCopies(file);
+  return SC_TRY(ReadState(network, pinned));
 }
 
-Status CheckPinnedFilesMoved(Cluster& cluster, std::uint64_t version) {
+Status CheckPinnedFilesMoved(Cluster& cluster, std::span<const Member> gateways,
+                             std::uint64_t version,
+                             std::chrono::steady_clock::time_point published) {
   const SnapshotPtr latest = SC_TRY(cluster.Latest());
-  for (const Pins& pins : SC_TRY(ReadPins(cluster.catalog()))) {
-    if (pins.is_gateway && pins.roots.back().version() < version) {
-      return Fail(code::kUnavailable, "a gateway has yet to say which versions it uses");
-    }
-    for (const pb::Root& root : pins.roots) {
+  const bool has_waited = std::chrono::steady_clock::now() > published + kPinLifetime;
+  const auto records = SC_TRY(ReadPins(cluster.catalog()));
+  const Recorded recorded = RecordedUpTo(version, records, gateways);
+  if (recorded == Recorded::kNotYet || (recorded == Recorded::kNotByAll && !has_waited)) {
+    return Fail(code::kUnavailable, "a gateway has yet to say which versions it uses");
+  }
+  for (const pb::PinRecord& record : records) {
+    for (const pb::Root& root : record.roots()) {
       if (root.version() >= version) continue;
-      const pb::State older = SC_TRY(ReadPinnedState(cluster.network(), latest->state, root));
-      if (HasMoved(cluster.network(), latest->state, root, older)) continue;
+      const auto older = SC_TRY(ReadPinnedState(cluster.network(), latest->state, root));
+      if (!older || HasMoved(cluster.network(), latest->state, root, *older)) continue;
       return Fail(code::kUnavailable,
                   std::format("epoch {} is in use, and its files are still to move", root.epoch()));
     }

@@ -53,7 +53,7 @@ Result<Known> Look(const Session& session, std::span<const TableId> tables,
                    std::span<const std::string> listed) {
   Known known;
   for (const std::string& id : listed) known.spellings[Bare(id)];
-  const cluster::SnapshotPtr latest = SC_TRY(session.cluster.Latest());
+  const cluster::SnapshotPtr latest = SC_TRY(session.Reach());
   cluster::Files files(session.cluster.network(), latest->state.nodes());
   for (const pb::Table& table : latest->state.tables()) {
     const bool is_live = std::ranges::contains(tables, TableId{table.id()});

@@ -1,4 +1,4 @@
-// A catalog in memory, whose leases never run out, and which can go back to an old copy.
+// A catalog in memory, whose leases run out only on request, and which can go back to an old copy.
 #pragma once
 
 #include <algorithm>
@@ -56,9 +56,19 @@ class MemoryCatalog final : public Catalog {
     return outcome;
   }
 
-  Result<LeaseId> Grant(std::chrono::seconds /*lifetime*/) override {
+  Result<LeaseId> Grant(std::chrono::seconds lifetime) override {
     const std::scoped_lock lock(mutex_);
-    return LeaseId{++leases_};
+    lifetimes_[LeaseId{++leases_}] = lifetime;
+    return LeaseId{leases_};
+  }
+
+  // As if that much time had passed without a renewal.
+  void RunOut(std::chrono::seconds time) {
+    const std::scoped_lock lock(mutex_);
+    std::erase_if(disk_.entries, [&](const auto& named) {
+      const auto lifetime = lifetimes_.find(named.second.lease);
+      return lifetime != lifetimes_.end() && lifetime->second <= time;
+    });
   }
 
   Result<bool> Renew(LeaseId /*lease*/) override { return on_renew(); }
@@ -77,6 +87,7 @@ class MemoryCatalog final : public Catalog {
   std::mutex mutex_;
   Disk disk_;
   std::int64_t leases_ = 0;
+  std::map<LeaseId, std::chrono::seconds> lifetimes_;
 };
 
 }  // namespace shellcube::cluster

@@ -145,6 +145,20 @@ TEST_F(ChangeTest, AfterALeaseThatCouldNotBeRenewedTheNextIsLonger) {
   EXPECT_EQ(lifetime_of_a_change(0), 2);
 }
 
+TEST_F(ChangeTest, ALongLeaseKeepsItsLockOnlyWhileItsProcessLives) {
+  const cluster::ChangeOptions append{.lock = pb::TABLE_LOCK_APPEND,
+                                      .lock_patience = std::chrono::seconds(1)};
+  cluster::Cluster cut_off({}, *nodes_.admin, catalog_);
+  cut_off.starved_changes() = 6;
+  auto change = Change::Begin(cut_off, append).value();
+  EXPECT_TRUE(Change::Begin(cluster_, append).error_or(Error()).Is(code::kConflict));
+
+  change->SetShared(true);  // So it goes as in a crash, revoking nothing.
+  change.reset();
+  catalog_->RunOut(append.lifetime);
+  EXPECT_TRUE(Change::Begin(cluster_, append));
+}
+
 TEST_F(ChangeTest, APublishedCommitThatTheCatalogLostIsPutBack) {
   const auto earlier = Change::Begin(cluster_, {}).value();
   const cluster::MemoryCatalog::Disk old = catalog_->Copy();
@@ -215,6 +229,39 @@ TEST_F(ChangeTest, AWriterThatTheCatalogBringsBackNeverCommitsDeletedFiles) {
       EXPECT_TRUE(files_.Get(file)) << pause_at;
     }
   }
+}
+
+// An etcd that is restored from a snapshot may well be in the same term as before.
+TEST_F(ChangeTest, AWriterThatASnapshotBringsBackNeverCommitsDeletedFiles) {
+  constexpr std::chrono::seconds kLifetime{1};
+  const auto catalog = std::make_shared<cluster::MemoryCatalog>();
+  catalog->RestartFrom(catalog_->Copy());
+  std::atomic<bool> is_paused = false;
+  catalog->on_renew = [&] {
+    is_paused.wait(true);
+    return true;
+  };
+  std::atomic<bool> pauses_at_notice = false;
+  catalog->before_apply = [&, self = catalog.get()](const cluster::Transaction& transaction) {
+    if (transaction.puts.empty() || transaction.puts[0].key != cluster::kProposalKey ||
+        !pauses_at_notice.exchange(false)) {
+      return;
+    }
+    is_paused = true;
+    std::this_thread::sleep_for(2 * kLifetime);
+    CleanUp(cluster::ReadRoot(*self).value().root);
+    is_paused = false;
+    is_paused.notify_all();
+  };
+  cluster::Cluster writer({}, *nodes_.admin, catalog);
+  const auto change = Change::Begin(writer, {.lifetime = kLifetime, .patience = {}}).value();
+  const pb::File run = files_.Put(change->id(), slice_, Bytes::Own("run")).value();
+  pauses_at_notice = true;
+  EXPECT_FALSE(change->Commit([&](pb::State& state) {
+    *cluster::FindShard(state, slice_.key())->add_files() = run;
+    return Effect::kNewEpoch;
+  }));
+  EXPECT_EQ(cluster::ReadRoot(*catalog).value().root.epoch(), 0);
 }
 
 TEST_F(ChangeTest, AnOrderFromBeforeTheCatalogWentBackSparesWhatIsThenCommitted) {
