@@ -141,7 +141,8 @@ Result<DictionaryImagePtr> DictionaryImages::Build(const pb::State& state, const
                               return file.writable;
                             }));
   image->guard.Watch(image->path, written.view);
-  image->dictionary = SC_TRY(schema::Dictionary::Open(written));
+  image->dictionary = SC_TRY(schema::Dictionary::Open(
+      written, [&guard = image->guard](const Error&) { guard.NoteDamage(); }));
   return image;
 }
 

@@ -31,8 +31,12 @@ void ImageGuard::Watch(const std::filesystem::path& path, std::string_view bytes
 bool ImageGuard::Verify(std::size_t chunks) const {
   if (is_damaged_) return false;
   if (Matches(next_chunk_++, chunks)) return true;
-  if (!is_damaged_.exchange(true)) spdlog::warn("{} is damaged, and is made again", path_.string());
+  NoteDamage();
   return false;
+}
+
+void ImageGuard::NoteDamage() const {
+  if (!is_damaged_.exchange(true)) spdlog::warn("{} is damaged, and is made again", path_.string());
 }
 
 // It reads, where a mapping's failure would be a signal.

@@ -23,6 +23,7 @@ class ImageGuard {
   // disk may give an evicted page back wrong. Most files are one chunk.
   [[nodiscard]] bool IsSound() const { return Verify(1); }
   [[nodiscard]] bool IsWhollySound() const { return Verify(checksums_.size()); }
+  void NoteDamage() const;  // That a reader has found.
   [[nodiscard]] bool is_damaged() const { return is_damaged_; }
 
  private:

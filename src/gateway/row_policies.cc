@@ -3,6 +3,7 @@
 #include <format>
 #include <set>
 
+#include "base/work.h"
 #include "cluster/catalog/policies.h"
 #include "gateway/erased_rows.h"
 #include "query/cuboid/answer.h"
@@ -113,7 +114,7 @@ Result<RowPolicies::Condition> RowPolicies::Participants(const pb::Policy& polic
 
 Status RowPolicies::Apply(const View& read, const View& present, pb::RunRequest& request, Ask ask) {
   if (request.policies().empty()) return {};
-  const auto confine = [&](std::uint32_t id, auto& reader) -> Status {
+  const auto add_conditions = [&](std::uint32_t id, auto& reader) -> Status {
     const TableView* table = read.FindTable(id);
     if (table == nullptr) return Fail(code::kNotFound, "the table does not exist");
     Expr all = query::Node(Expr::AND, false);
@@ -128,6 +129,10 @@ Status RowPolicies::Apply(const View& read, const View& present, pb::RunRequest&
     }
     if (!all.args().empty()) KeepOnly(all.args_size() == 1 ? all.args(0) : all, reader);
     return {};
+  };
+  // A dictionary may turn out to be damaged.
+  const auto confine = [&](std::uint32_t id, auto& reader) {
+    return Attempt([&] { return add_conditions(id, reader); });
   };
   pb::Cuboid& cuboid = *request.mutable_cuboid();
   if (cuboid.grain() != pb::Cuboid::STEPS) SC_TRY(confine(request.table(), cuboid));

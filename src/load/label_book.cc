@@ -29,6 +29,7 @@ struct LabelBook::Page {
   Numbers assigned;
   absl::flat_hash_set<std::int64_t> values;
   std::size_t stored_labels = 0;
+  std::size_t gone_labels = 0;  // Among those.
   std::vector<std::int64_t> added_values;
 
   [[nodiscard]] schema::LabelList list() const { return {.text = text.data(), .offsets = offsets}; }
@@ -42,7 +43,8 @@ struct LabelBook::Page {
   }
 
   [[nodiscard]] Status CheckRoom(std::size_t more) const {
-    if (!is_level || list().size() + values.size() + more <= schema::kMaxLevelValues) return {};
+    if (!is_level || list().size() - gone_labels + values.size() + more <= schema::kMaxLevelValues)
+      return {};
     return Fail(code::kLimit,
                 std::format("level '{}' would pass the limit of {} distinct values", name,
                             schema::kMaxLevelValues),
@@ -72,6 +74,7 @@ LabelBook::~LabelBook() = default;
 LabelBook::Page& LabelBook::PageOf(std::uint32_t column) {
   Page& page = *pages_.at(column);
   std::call_once(page.indexed, [&] {
+    page.gone_labels = schema::CountGone(page.stored.labels());
     page.offsets = schema::OffsetsOf(page.stored.labels());
     page.text = std::move(*page.stored.mutable_labels()->mutable_text());
     schema::IndexLabels(page.list(), 0, page.slots);

@@ -1,58 +1,58 @@
 #include "schema/dictionary.h"
 
 #include <algorithm>
+#include <array>
 
-#include "schema/dictionary_image.h"
+#include "base/work.h"
+#include "schema/label_index.h"
 
 namespace shellcube::schema {
-namespace {
 
 using image::Entry;
 using image::Header;
-using image::Section;
 
-template <class T>
-Result<std::span<const T>> Read(std::string_view image, Section section) {
-  if (section.offset % 8 != 0 || section.offset > image.size() ||
-      section.count > (image.size() - section.offset) / sizeof(T)) {
-    return Fail(code::kCorrupt, "a dictionary image is cut short");
-  }
-  return std::span(reinterpret_cast<const T*>(image.data() + section.offset), section.count);
+std::string ColumnDictionary::Label(std::int64_t number) const {
+  image_->Require(number >= 0 && std::cmp_less(number, size()));
+  const auto [begin, end] = image_->Read<std::array<std::uint32_t, 2>>(
+      entry_.offsets.offset + (number * sizeof(std::uint32_t)));
+  image_->Require(begin <= end && end <= entry_.text.count);
+  std::string label(end - begin, '\0');
+  image_->Read(entry_.text.offset + begin, label);
+  return label;
 }
 
-}  // namespace
-
 std::optional<std::int64_t> ColumnDictionary::Find(std::string_view label) const {
-  return FindLabel(labels_, slots_, label, HashLabel(label));
+  const auto label_at = [this](std::uint32_t number) { return Label(number); };
+  return FindLabel(label_at, ArrayOf<LabelSlot>(entry_.slots), label, HashLabel(label));
 }
 
 std::size_t ColumnDictionary::LowerBound(std::string_view label) const {
-  const auto label_of = [&](std::uint32_t number) { return Label(number); };
-  return std::ranges::lower_bound(order_, label, {}, label_of) - order_.begin();
+  const auto numbers = order();
+  const auto is_before = [&](std::uint32_t number) { return Label(number) < label; };
+  return std::ranges::partition_point(numbers, is_before) - numbers.begin();
 }
 
-Result<Dictionary> Dictionary::Open(Bytes image) {
-  const std::string_view bytes = image.view;
-  const Header header = SC_TRY(Read<Header>(bytes, {.count = 1})).front();
-  if (header.magic != Header().magic) {
-    return Fail(code::kCorrupt, "a dictionary image has an unknown format or version");
-  }
+std::int64_t ColumnDictionary::ValueAt(std::size_t place) const {
+  const bool is_listed = entry_.values.count != 0;
+  return is_listed ? At<std::int64_t>(entry_.values, place) : static_cast<std::int64_t>(place);
+}
+
+Result<Dictionary> Dictionary::Open(Bytes image, SealedImage::OnDamage on_damage) {
   Dictionary dictionary;
-  dictionary.image_ = std::move(image);
-  const auto entries =
-      SC_TRY(Read<Entry>(bytes, {.offset = sizeof header, .count = header.columns}));
-  for (const Entry& entry : entries) {
-    if (entry.id > kMaxColumnId) return Fail(code::kCorrupt, "a dictionary image is damaged");
-    dictionary.columns_.resize(std::max(dictionary.columns_.size(), entry.id + 1));
-    ColumnDictionary& column = dictionary.columns_[entry.id];
-    column.labels_.text = SC_TRY(Read<char>(bytes, entry.text)).data();
-    column.labels_.offsets = SC_TRY(Read<std::uint32_t>(bytes, entry.offsets));
-    column.order_ = SC_TRY(Read<std::uint32_t>(bytes, entry.order));
-    column.ranks_ = SC_TRY(Read<std::uint32_t>(bytes, entry.ranks));
-    column.slots_ = SC_TRY(Read<LabelSlot>(bytes, entry.slots));
-    column.values_ = SC_TRY(Read<std::int64_t>(bytes, entry.values));
-  }
-  return dictionary;
+  dictionary.image_ = std::make_shared<const SealedImage>(image, std::move(on_damage));
+  const SealedImage sealed(std::move(image), {});
+  return Attempt([&]() -> Result<Dictionary> {
+    const auto header = sealed.Read<Header>(0);
+    sealed.Require(header.magic == Header().magic);
+    for (std::size_t i = 0; i < header.columns; ++i) {
+      const auto entry = sealed.Read<Entry>(sizeof header + (i * sizeof(Entry)));
+      sealed.Require(entry.id <= kMaxColumnId);
+      dictionary.columns_.resize(std::max(dictionary.columns_.size(), entry.id + 1));
+      dictionary.columns_[entry.id].image_ = dictionary.image_.get();
+      dictionary.columns_[entry.id].entry_ = entry;
+    }
+    return std::move(dictionary);
+  });
 }
 
 const ColumnDictionary& Dictionary::column(ColumnId id) const {

@@ -5,10 +5,13 @@
 // dictionary may list what no fact has.
 #pragma once
 
+#include <algorithm>
 #include <cstddef>
 #include <cstdint>
 #include <functional>
+#include <memory>
 #include <optional>
+#include <ranges>
 #include <span>
 #include <string>
 #include <string_view>
@@ -18,7 +21,8 @@
 #include "base/error.h"
 #include "base/ids.h"
 #include "proto/dictionary.pb.h"
-#include "schema/label_index.h"
+#include "schema/dictionary_image.h"
+#include "schema/sealed_image.h"
 
 namespace shellcube::schema {
 
@@ -34,36 +38,51 @@ Result<pb::DictionaryDelta> DecodeDelta(std::string_view file);
 // One delta that stands for several. They must be consecutive, oldest first.
 Result<pb::DictionaryDelta> JoinDeltas(std::span<const Bytes> files);
 
-// One column of an image, valid while its Dictionary lives.
+// One column of an image, valid while its Dictionary lives. Whatever reads the image may meet
+// damage: see SealedImage::OnDamage.
 class ColumnDictionary {
+  template <class T>
+  [[nodiscard]] auto ArrayOf(const image::Section& section) const {
+    return std::views::iota(0U, static_cast<std::uint32_t>(section.count)) |
+           std::views::transform([this, &section](std::size_t at) { return At<T>(section, at); });
+  }
+
  public:
-  // Labels in a text column, or distinct values in another. NULL is not counted.
-  [[nodiscard]] std::size_t size() const { return order_.size() + values_.size(); }
+  // How many numbers a text column has given out, to labels that are gone too. Otherwise 0.
+  [[nodiscard]] std::size_t size() const { return entry_.ranks.count; }
 
   // Of a text column. Requires: 0 <= number < size().
-  [[nodiscard]] std::string_view Label(std::int64_t number) const {
-    return labels_[static_cast<std::size_t>(number)];
-  }
+  [[nodiscard]] std::string Label(std::int64_t number) const;
   // One hash look-up.
   [[nodiscard]] std::optional<std::int64_t> Find(std::string_view label) const;
-  // order()[rank] is a number, and ranks()[number] is its label's place in bytewise order.
-  [[nodiscard]] std::span<const std::uint32_t> order() const { return order_; }
-  [[nodiscard]] std::span<const std::uint32_t> ranks() const { return ranks_; }
+  // order()[rank] is a number, and ranks()[number] is its label's place in bytewise order. A label
+  // that is gone has no place, and a rank that means nothing.
+  [[nodiscard]] auto order() const { return ArrayOf<std::uint32_t>(entry_.order); }
+  [[nodiscard]] auto ranks() const { return ArrayOf<std::uint32_t>(entry_.ranks); }
   // How many labels sort before `label`.
   [[nodiscard]] std::size_t LowerBound(std::string_view label) const;
 
-  // Of a level that isn't text: ascending.
-  [[nodiscard]] std::span<const std::int64_t> values() const { return values_; }
+  // Those that facts may have, ascending, and without NULL. In a text column they are numbers.
+  [[nodiscard]] auto values() const {
+    const auto count =
+        static_cast<std::uint32_t>(std::max(entry_.values.count, entry_.order.count));
+    return std::views::iota(0U, count) |
+           std::views::transform([this](std::size_t place) { return ValueAt(place); });
+  }
 
  private:
   friend class Dictionary;
   friend class ImageBuilder;
 
-  LabelList labels_;
-  std::span<const std::uint32_t> order_;
-  std::span<const std::uint32_t> ranks_;
-  std::span<const LabelSlot> slots_;
-  std::span<const std::int64_t> values_;
+  template <class T>
+  [[nodiscard]] T At(const image::Section& section, std::size_t index) const {
+    image_->Require(index < section.count);
+    return image_->Read<T>(section.offset + (index * sizeof(T)));
+  }
+  [[nodiscard]] std::int64_t ValueAt(std::size_t place) const;
+
+  const SealedImage* image_ = nullptr;  // Null only if the column is empty.
+  image::Entry entry_;
 };
 
 // Thread-safety: immutable.
@@ -71,19 +90,21 @@ class Dictionary {
  public:
   Dictionary() = default;  // With no labels.
 
-  // Reads only the directory, in microseconds. Requires: `image` is 8-byte aligned.
-  static Result<Dictionary> Open(Bytes image);
+  // Reads only the directory, in microseconds. `on_damage` is for later reads.
+  // Requires: `image` is 8-byte aligned.
+  static Result<Dictionary> Open(Bytes image, SealedImage::OnDamage on_damage = {});
 
   // Empty for a measure, an integer entity, or a column that has only been NULL.
   [[nodiscard]] const ColumnDictionary& column(ColumnId id) const;
 
  private:
-  Bytes image_;
+  std::shared_ptr<const SealedImage> image_;
   std::vector<ColumnDictionary> columns_;  // By id.
 };
 
 // Writes the image of all of a table's delta files, oldest first, or of none, into the zeros that
-// `make_room` gives. It allocates little more than the largest file takes. An image is meant for
+// `make_room` gives. It allocates a few times what the largest file takes. The files, that room and
+// `earlier` may be mapped, since it checks the image once that is sealed. An image is meant for
 // mmap on the machine that built it, and is not a stored format. Any `earlier` dictionary gives the
 // same answers, and the table's last one saves sorting and hashing its labels again.
 Status WriteImage(std::span<const Bytes> files, const Dictionary& earlier,

@@ -8,6 +8,9 @@
 #include <ranges>
 
 #include "schema/dictionary.h"
+#include "schema/image_audit.h"
+#include "schema/label_index.h"
+#include "schema/labels.h"
 
 namespace shellcube::schema {
 namespace {
@@ -16,14 +19,12 @@ using image::Entry;
 using image::Header;
 using image::Section;
 
-// Fills `order` with the last numbers, by their labels. Loads number new labels in sorted runs, so
-// merging the runs beats sorting afresh.
+// By their labels. Loads number new labels in sorted runs, so merging the runs beats sorting
+// afresh.
 void SortNumbers(LabelList labels, std::span<std::uint32_t> order) {
-  const std::size_t first = labels.size() - order.size();
-  std::ranges::iota(order, first);
   std::vector<std::uint32_t> runs;
-  for (const std::uint32_t number : order) {
-    if (number == first || labels[number] < labels[number - 1]) runs.push_back(number - first);
+  for (std::uint32_t at = 0; at < order.size(); ++at) {
+    if (at == 0 || labels[order[at]] < labels[order[at - 1]]) runs.push_back(at);
   }
   const auto start = [&](std::size_t run) {
     return order.data() + (run < runs.size() ? runs[run] : order.size());
@@ -67,14 +68,15 @@ class ImageBuilder {
  public:
   Status Measure(const pb::ColumnDelta& column) {
     Entry& entry = entries_[column.id()];
-    if (column.labels().lengths_size() > 0 && column.first() != entry.order.count) {
+    if (column.labels().lengths_size() > 0 && column.first() != entry.ranks.count) {
       return Fail(code::kCorrupt,
                   std::format("a dictionary file continues column {} at label {}, not {}",
-                              column.id(), column.first(), entry.order.count));
+                              column.id(), column.first(), entry.ranks.count));
     }
     entry.id = column.id();
     entry.text.count += column.labels().text().size();
-    entry.order.count += column.labels().lengths().size();
+    entry.ranks.count += column.labels().lengths().size();
+    entry.order.count += column.labels().lengths().size() - CountGone(column.labels());
     entry.values.count += column.values().size();
     return {};
   }
@@ -86,16 +88,18 @@ class ImageBuilder {
       return Section{std::exchange(size, size + (((count * item_bytes) + 7) / 8 * 8)), count};
     };
     for (Entry& entry : std::views::values(entries_)) {
-      const std::uint64_t labels = entry.order.count;
+      const std::uint64_t labels = entry.ranks.count;
+      const std::uint64_t live = entry.order.count;
+      if (live != labels) entry.values.count += live;
       entry.text = place(entry.text.count, 1);
       entry.offsets = place(labels + 1, sizeof(std::uint32_t));
-      entry.order = place(labels, sizeof(std::uint32_t));
+      entry.order = place(live, sizeof(std::uint32_t));
       entry.ranks = place(labels, sizeof(std::uint32_t));
-      entry.slots = place(SlotsFor(labels), sizeof(LabelSlot));
+      entry.slots = place(SlotsFor(live), sizeof(LabelSlot));
       entry.values = place(entry.values.count, sizeof(std::int64_t));
       entry.values.count = 0;  // Fill counts them again.
     }
-    return size;
+    return SealedImage::BytesFor(size);
   }
 
   void Begin(std::span<char> image) { image_ = image; }
@@ -121,6 +125,17 @@ class ImageBuilder {
       std::memcpy(next, &entry, sizeof entry);
       next += sizeof entry;
     }
+    SealedImage::Seal(image_);
+  }
+
+  [[nodiscard]] Status Check(std::span<const Bytes> files) const {
+    const Dictionary sealed = SC_TRY(Dictionary::Open({.view = {image_.data(), image_.size()}}));
+    for (const auto& [id, entry] : entries_) {
+      if (sealed.column(ColumnId{id}).entry_ != entry) {
+        return Fail(code::kCorrupt, "a dictionary's directory changed while it was made");
+      }
+    }
+    return Audit(sealed, files);
   }
 
  private:
@@ -129,18 +144,51 @@ class ImageBuilder {
     return {reinterpret_cast<T*>(image_.data() + section.offset), section.count};
   }
 
+  // What an earlier image has worked out already.
+  struct Known {
+    LabelList labels;
+    std::span<const std::uint32_t> order;
+    std::span<const LabelSlot> slots;
+  };
+
+  static Known KnownOf(const ColumnDictionary& earlier, LabelList labels) {
+    if (earlier.image_ == nullptr) return {};
+    const auto at = [&]<class T>(Section section, T /*item*/) {
+      return std::span(reinterpret_cast<const T*>(earlier.image_->unchecked() + section.offset),
+                       section.count);
+    };
+    const Entry& entry = earlier.entry_;
+    const Known known{.labels = {.text = at(entry.text, char{}).data(),
+                                 .offsets = at(entry.offsets, std::uint32_t{})},
+                      .order = at(entry.order, std::uint32_t{}),
+                      .slots = at(entry.slots, LabelSlot{})};
+    return StartsWith(labels, known.labels) ? known : Known();
+  }
+
   void Index(Entry& entry, const ColumnDictionary& earlier) const {
     const LabelList labels{.text = At<char>(entry.text).data(),
                            .offsets = At<std::uint32_t>(entry.offsets)};
-    const ColumnDictionary known =
-        StartsWith(labels, earlier.labels_) ? earlier : ColumnDictionary();
-    IndexLabels(labels, known.size(), known.slots_, At<LabelSlot>(entry.slots));
+    const auto live_from = [&](std::uint32_t first, std::size_t most) {
+      return std::views::iota(first, static_cast<std::uint32_t>(labels.size())) |
+             std::views::filter([&](auto number) { return labels[number] != kGoneLabel; }) |
+             std::views::take(most);
+    };
+    const Known known = KnownOf(earlier, labels);
+    IndexLabels(labels, known.labels.size(), known.slots, At<LabelSlot>(entry.slots));
     const auto order = At<std::uint32_t>(entry.order);
     const auto ranks = At<std::uint32_t>(entry.ranks);
-    const auto rest = ranks.subspan(known.size());  // It is free until the order is known.
+    // It is free until the order is known.
+    const auto rest = ranks.first(order.size() - known.order.size());
+    std::ranges::copy(live_from(known.labels.size(), rest.size()), rest.begin());
     SortNumbers(labels, rest);
-    MergeOrders(labels, known.order_, rest, order.data());
+    MergeOrders(labels, known.order, rest, order.data());
+    std::ranges::fill(rest, 0);
     for (std::uint32_t rank = 0; rank < order.size(); ++rank) ranks[order[rank]] = rank;
+    if (order.size() != ranks.size()) {
+      entry.values.count = order.size();
+      std::ranges::copy(live_from(0, order.size()), At<std::int64_t>(entry.values).begin());
+      return;
+    }
     const auto values = At<std::int64_t>(entry.values);
     std::ranges::sort(values);
     entry.values.count -= std::ranges::unique(values).size();
@@ -164,7 +212,7 @@ Status WriteImage(std::span<const Bytes> files, const Dictionary& earlier,
   builder.Begin(SC_TRY(make_room(builder.LayOut())));
   SC_TRY(read_all(&ImageBuilder::Fill));
   builder.Finish(earlier);
-  return {};
+  return builder.Check(files);
 }
 
 }  // namespace shellcube::schema

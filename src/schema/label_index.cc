@@ -4,6 +4,8 @@
 #include <array>
 #include <bit>
 
+#include "schema/labels.h"
+
 namespace shellcube::schema {
 namespace {
 
@@ -31,7 +33,9 @@ void Place(std::span<LabelSlot> slots, LabelSlot slot) {
 void PlaceLabels(LabelList labels, std::size_t first, std::span<LabelSlot> slots) {
   WithSlotsFetched(
       slots, labels.size() - first, [&](std::size_t i) { return labels[first + i]; },
-      [&](std::size_t i, std::uint64_t hash) { Place(slots, (hash << 32) | (first + i + 1)); });
+      [&](std::size_t i, std::uint64_t hash) {
+        if (labels[first + i] != kGoneLabel) Place(slots, (hash << 32) | (first + i + 1));
+      });
 }
 
 }  // namespace
@@ -62,10 +66,11 @@ std::vector<std::int64_t> FindLabels(LabelList labels, std::span<const LabelSlot
                                      std::span<const std::string_view> wanted) {
   std::vector<std::int64_t> positions(wanted.size(), -1);
   if (slots.empty()) return positions;
+  const auto label_at = [&](std::size_t position) { return labels[position]; };
   WithSlotsFetched(
       slots, wanted.size(), [&](std::size_t i) { return wanted[i]; },
       [&](std::size_t i, std::uint32_t hash) {
-        if (const auto found = FindLabel(labels, slots, wanted[i], hash)) positions[i] = *found;
+        if (const auto found = FindLabel(label_at, slots, wanted[i], hash)) positions[i] = *found;
       });
   return positions;
 }

@@ -29,7 +29,7 @@ using LabelSlot = std::uint64_t;
 
 inline std::uint32_t HashLabel(std::string_view label) { return Checksum(label) >> 32; }
 
-// Adds the labels from position `first` on, growing `slots` if need be.
+// Adds the labels from position `first` on, but no kGoneLabel, growing `slots` if need be.
 // Requires: `slots` has exactly the labels before `first`.
 void IndexLabels(LabelList labels, std::size_t first, std::vector<LabelSlot>& slots);
 
@@ -39,15 +39,16 @@ void IndexLabels(LabelList labels, std::size_t first, std::span<const LabelSlot>
 std::size_t SlotsFor(std::size_t labels);
 
 // Requires: `hash` is HashLabel(label).
-inline std::optional<std::uint32_t> FindLabel(LabelList labels, std::span<const LabelSlot> slots,
-                                              std::string_view label, std::uint32_t hash) {
+std::optional<std::uint32_t> FindLabel(const auto& label_at, const auto& slots,
+                                       std::string_view label, std::uint32_t hash) {
   if (slots.empty()) return std::nullopt;
   const std::size_t mask = slots.size() - 1;
-  for (std::size_t at = hash & mask; slots[at] != 0; at = (at + 1) & mask) {
-    const std::uint32_t position = static_cast<std::uint32_t>(slots[at]) - 1;
-    if (slots[at] >> 32 == hash && labels[position] == label) return position;
+  for (std::size_t at = hash & mask;; at = (at + 1) & mask) {
+    const LabelSlot slot = slots[at];
+    if (slot == 0) return std::nullopt;
+    const std::uint32_t position = static_cast<std::uint32_t>(slot) - 1;
+    if (slot >> 32 == hash && label_at(position) == label) return position;
   }
-  return std::nullopt;
 }
 
 // Each wanted label's position, or -1.

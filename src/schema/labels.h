@@ -1,6 +1,7 @@
 // Lists of labels inside messages and files.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <numeric>
 #include <string_view>
@@ -9,6 +10,9 @@
 #include "proto/dictionary.pb.h"
 
 namespace shellcube::schema {
+
+// Holds the number of a label that was purged. No load can bring it.
+inline constexpr std::string_view kGoneLabel{"\0", 1};
 
 inline void AddLabel(pb::Labels& labels, std::string_view label) {
   labels.mutable_text()->append(label);
@@ -37,6 +41,12 @@ inline std::vector<std::string_view> SplitLabels(const pb::Labels& labels) {
     next += length;
   }
   return views;
+}
+
+// Requires: IsWellFormed(labels).
+inline std::size_t CountGone(const pb::Labels& labels) {
+  if (!labels.text().contains(kGoneLabel)) return 0;
+  return std::ranges::count(SplitLabels(labels), kGoneLabel);
 }
 
 }  // namespace shellcube::schema

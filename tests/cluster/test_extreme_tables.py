@@ -35,12 +35,35 @@ def test_a_join_to_the_next_number_ends(cluster):
         assert session.execute(sql).fetchall() == [(399_999,)]
 
 
-@pytest.mark.xfail(
-    strict=True, raises=psycopg.errors.ProgramLimitExceeded, reason="dead labels are still ranked"
-)
 def test_the_labels_of_a_retracted_batch_no_longer_count(cluster):
     cluster.create(SCHEMA.format("visits"))
     load(cluster, "visits", "first", "'a'", 10)
     load(cluster, "visits", "barcodes", "hex(n)", 13_000_000)
     cluster.run("retract", "--table", "visits", "--batch", "barcodes")
     assert cluster.query("SELECT max(site) FROM visits") == [("a",)]
+    load(cluster, "visits", "later", "'b' || n", 4_000_000)
+    cluster.run("retract", "--table", "visits", "--batch", "later")
+    load(cluster, "visits", "last", "['', chr(1) || '7', 'z'][n + 1]", 3)
+    for sql, expected in {
+        "SELECT min(site), max(site) FROM visits": [("", "z")],
+        "SELECT min(site), max(site) FROM visits WHERE site > '' AND site < 'z'": [("\x017", "a")],
+        "SELECT site, count(*) FROM visits GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT 2": [
+            ("a", 10),
+            ("", 1),
+        ],
+        "SELECT DISTINCT site FROM visits ORDER BY 1 DESC LIMIT 2": [("z",), ("a",)],
+        "SELECT upper(site) FROM visits GROUP BY 1 ORDER BY 1": [("",), ("\x017",), ("A",), ("Z",)],
+    }.items():
+        assert cluster.query(sql) == expected, sql
+
+
+def test_labels_keep_their_order_around_a_few_that_are_gone(cluster):
+    cluster.create(SCHEMA.format("codes"))
+    load(cluster, "codes", "first", "['a', 'm5', 'z'][n + 1]", 3)
+    load(cluster, "codes", "many", "'m' || 10 * n", 100_000)
+    load(cluster, "codes", "wrong", "'zz' || n", 100)
+    load(cluster, "codes", "last", "'b'", 1)
+    for batch in ("first", "wrong"):
+        cluster.run("retract", "--table", "codes", "--batch", batch)
+    sql = "SELECT min(site), max(site), max(upper(site)), count(DISTINCT left(site, 1)) FROM codes"
+    assert cluster.query(sql) == [("b", "m999990", "M999990", 2)]

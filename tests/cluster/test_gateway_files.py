@@ -72,6 +72,21 @@ def test_a_damaged_dictionary_is_made_again(three, damage):
         recovers(later, sql, expected)
 
 
+def test_no_label_of_a_large_dictionary_is_read_unchecked(three):
+    declare(three, "large", "id bigint", levels=["site text"])
+    draw(three, "large", 10_000, "i AS id, 'large-' || i || repeat('x', 4000) AS site")
+    sql, expected = "SELECT site FROM large WHERE id = 7777", [("large-7777" + "x" * 4000,)]
+    with three.connect() as session:
+        assert session.execute(sql).fetchall() == expected
+        [image] = wait_until(lambda: len(found := holding(three, "large-7777")) == 1 and found)
+        written, at = image.stat(), image.read_bytes().index(b"large-7777")
+        image.chmod(0o644)
+        flip(image, at)
+        with contextlib.suppress(FileNotFoundError):
+            os.utime(image, ns=(written.st_atime_ns, written.st_mtime_ns))
+        recovers(session, sql, expected)
+
+
 def test_a_damaged_saved_cohort_is_read_again(three):
     declare(three, "visits", "id bigint", levels=["site integer"])
     draw(three, "visits", 50_000, "i AS id, (i % 3)::int AS site")

@@ -85,11 +85,7 @@ Result<pb::Shard> StoreDeltas(Files& files, std::uint64_t change, const pb::Shar
 
 Result<Purged> PurgeDictionary(Files& files, std::uint64_t change, const pb::Shard& shard,
                                schema::Purge::IsUsed is_used) {
-  schema::Purge purge(std::move(is_used));
-  SC_TRY(ForEachDelta(files, shard, [&](const pb::File&, const pb::DictionaryDelta& delta) {
-    purge.Survey(delta);
-    return Status();
-  }));
+  const schema::Purge purge(std::move(is_used));
   Purged purged{.dictionary = shard};
   purged.dictionary.clear_files();
   const auto rewrite = [&](const pb::File& file, pb::DictionaryDelta& delta) -> Status {

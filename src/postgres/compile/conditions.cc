@@ -35,7 +35,7 @@ bool IsSearchable(const Operand& operand) {
 }
 
 pb::ValueSet LabelsRanked(const schema::ColumnDictionary& labels, Int128 first, Int128 end) {
-  const std::span<const std::uint32_t> order = labels.order();
+  const auto order = labels.order();
   const auto clamp = [&](Int128 rank) {
     return order.begin() + static_cast<std::ptrdiff_t>(std::clamp<Int128>(rank, 0, order.size()));
   };
@@ -317,7 +317,7 @@ Term Compiler::PatternTest(const OpExpr& test, bool wanted) {
   if (!prefix) return nullptr;
   const Operand operand = ColumnValue(*column);
   const schema::ColumnDictionary& labels = *operand.labels;
-  const std::span<const std::uint32_t> rest = labels.order().subspan(labels.LowerBound(*prefix));
+  const auto rest = labels.order() | std::views::drop(labels.LowerBound(*prefix));
   const auto end = std::ranges::partition_point(
       rest, [&](std::uint32_t label) { return labels.Label(label).starts_with(*prefix); });
   Vector<std::int64_t> members(rest.begin(), end);

@@ -26,6 +26,7 @@ bool CutsGroups(const Request& request) { return request.having != NIL || reques
 // Ranks let the cluster settle ties by labels, at four bytes for each label. Past so many, the
 // first key's will do.
 constexpr std::size_t kMostRanks = 1 << 20;
+constexpr std::size_t kMostFirstRanks = 12'500'000;  // About all that a request can hold.
 
 class Groups {
  public:
@@ -140,13 +141,19 @@ class Groups {
       const Output& output = outputs_[column];
       const bool is_key = std::cmp_less(column, list_length(request_.keys));
       if (is_key ? list_length(request_.sets) != 1 : !output.aggregate) return;
-      std::span<const std::uint32_t> ranks;
-      if (is_key && output.operand.form == Form::kLabel) ranks = output.operand.labels->ranks();
-      if (ranked != 0 && ranked + ranks.size() > kMostRanks) return;
+      Vector<std::uint32_t> ranks;
+      if (is_key && output.operand.form == Form::kLabel) {
+        const schema::ColumnDictionary& labels = *output.operand.labels;
+        // Labels that are gone take room too, and they aren't groups that PostgreSQL would sort.
+        const bool is_needed = ranked == 0 && labels.order().size() > kMostRanks;
+        if (ranked + labels.size() > (is_needed ? kMostFirstRanks : kMostRanks)) return;
+        ranks.resize(labels.size());
+        std::ranges::copy(labels.ranks(), ranks.begin());
+      }
       ranked += ranks.size();
       pb::TopN::Order& order = AddOrder(*cuboid_.mutable_top(), wanted, *clause);
-      order.set_ranks(
-          std::string_view(reinterpret_cast<const char*>(ranks.data()), ranks.size_bytes()));
+      order.set_ranks(std::string_view(reinterpret_cast<const char*>(ranks.data()),
+                                       ranks.size() * sizeof(std::uint32_t)));
       order.set_is_aggregate(!is_key);
       order.set_index(is_key ? column : static_cast<std::uint32_t>(output.aggregate.value_or(0)));
       if (output.divisor) order.set_divisor(static_cast<std::uint32_t>(*output.divisor));
@@ -161,7 +168,7 @@ class Groups {
     for (const int key : EachInt(Nth<List>(request_.sets, 0))) keys.push_back(key);
     std::ranges::sort(keys, std::greater(), [&](int key) {
       const auto* labels = outputs_[static_cast<std::size_t>(key)].operand.labels;
-      return std::pair(labels != nullptr ? labels->size() : 0, -key);
+      return std::pair(labels != nullptr ? labels->order().size() : 0, -key);
     });
     SortGroupClause newest_first{};
     newest_first.reverse_sort = true;

@@ -272,12 +272,17 @@ Operand ListedTabulation(Terms& terms, Oid type, Oid collation, const Tabulation
 const Tabulation& TabulationOf(const Operand& operand) {
   if (operand.source != nullptr) return *operand.source;
   auto& table = *New<Tabulation>(operand.term);
-  const std::size_t size =
-      operand.labels != nullptr ? operand.labels->size() : operand.listed.size();
-  for (std::int64_t value = 0; std::cmp_less(value, size); ++value) {
+  const auto add = [&](std::int64_t value) {
     table.from.emplace_back(value);
     table.values.emplace_back(Decode(operand, value));
+  };
+  if (operand.form == Form::kLabel) {
+    std::ranges::for_each(operand.labels->values(), add);
+    return table;
   }
+  const std::size_t size =
+      operand.labels != nullptr ? operand.labels->order().size() : operand.listed.size();
+  for (std::int64_t value = 0; std::cmp_less(value, size); ++value) add(value);
   return table;
 }
 
@@ -379,9 +384,10 @@ Operand AsTimestamp(Terms& terms, const Operand& operand, bool is_cautious) {
 Operand Ordered(Terms& terms, Operand operand) {
   if (operand.form != Form::kLabel) return operand;
   Vector<Entry> entries;
-  entries.reserve(operand.labels->size());
-  for (const std::uint32_t rank : operand.labels->ranks()) {
-    entries.emplace_back(std::ssize(entries), rank);
+  entries.reserve(operand.labels->order().size());
+  const auto ranks = operand.labels->ranks();
+  for (const std::int64_t number : operand.labels->values()) {
+    entries.emplace_back(number, ranks[number]);
   }
   operand.term = terms.Lookup(operand.term, entries);
   operand.form = Form::kRank;

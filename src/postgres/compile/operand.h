@@ -58,10 +58,11 @@ inline std::size_t PositionOf(const Operand& operand, std::int64_t value) {
   return position;
 }
 // Requires: the form is kLabel or kRank.
-inline std::string_view LabelOf(const Operand& operand, std::int64_t value) {
+inline std::string LabelOf(const Operand& operand, std::int64_t value) {
   const std::size_t position = PositionOf(operand, value);
-  return operand.labels->Label(operand.form == Form::kRank ? operand.labels->order()[position]
-                                                           : value);
+  return operand.labels->Label(operand.form == Form::kRank
+                                   ? operand.labels->order()[static_cast<std::ptrdiff_t>(position)]
+                                   : value);
 }
 Datum Decode(const Operand& operand, std::int64_t value);
 

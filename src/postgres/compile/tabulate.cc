@@ -26,13 +26,12 @@ struct Members {
         shown(ShownMembers(snapshot, *level.table, *level.column)) {}
 
   [[nodiscard]] std::size_t size() const {
-    return (shown != nullptr ? shown->size() : dictionary.size()) + 1;
+    return (shown != nullptr ? shown->size() : dictionary.values().size()) + 1;
   }
   [[nodiscard]] Value At(std::size_t row) const {
     if (row == 0) return std::nullopt;
     if (shown != nullptr) return (*shown)[row - 1];
-    return column.form == Form::kLabel ? static_cast<std::int64_t>(row - 1)
-                                       : dictionary.values()[row - 1];
+    return dictionary.values()[static_cast<std::ptrdiff_t>(row - 1)];
   }
   [[nodiscard]] Input AsInput(Var& level) const {
     return {.expression = AsNode(&level),

@@ -138,11 +138,15 @@ Term Terms::Lookup(Term arg, std::span<Entry> entries, bool is_double) {
     if (const Value to = entries.front().to) map.set_null_to(*to);
     entries = entries.subspan(1);
   }
-  const bool is_dense = entries.empty() || (entries.front().from == 0 &&
-                                            entries.back().from == std::ssize(entries) - 1);
+  // In a long table, as of labels of which some are gone, a few gaps take less room than keys do.
+  constexpr std::int64_t kLong = 1 << 16;
+  const std::int64_t gaps = std::ssize(entries) < kLong ? 0 : std::ssize(entries) / 2;
+  const bool is_dense = entries.empty() || (entries.front().from >= 0 &&
+                                            entries.back().from < std::ssize(entries) + gaps);
   map.mutable_to()->Reserve(static_cast<int>(entries.size()));
   for (const auto& [from, to] : entries) {
     if (!to && !is_dense) continue;
+    for (; is_dense && map.to_size() < from; map.add_to(0)) map.add_null_at(map.to_size());
     if (!to) map.add_null_at(map.to_size());
     if (!is_dense) map.add_from(from.value_or(0));
     map.add_to(to.value_or(0));

@@ -32,6 +32,15 @@ pb::DictionaryDelta Regions(const Labels& labels) {
   return delta;
 }
 
+TEST(LabelBook, LabelsThatAreGoneLeaveRoom) {
+  pb::DictionaryDelta stored = Regions({"kept"});
+  for (std::size_t i = 1; i < schema::kMaxLevelValues; ++i) {
+    schema::AddLabel(*stored.mutable_columns(0)->mutable_labels(), schema::kGoneLabel);
+  }
+  LabelBook book(Table(), std::move(stored));
+  EXPECT_THAT(book.Add(Regions({"new", "kept"})).value(), ElementsAre(schema::kMaxLevelValues, 0));
+}
+
 TEST(LabelBook, NumbersNewLabelsBytewiseAfterTheStoredOnes) {
   LabelBook first(Table(), {});
   EXPECT_THAT(first.Add(Regions(Labels{"é", "z", "", "z"})).value(), ElementsAre(2, 1, 0, 1));
@@ -64,10 +73,10 @@ TEST(LabelBook, PartsAgreeWithTheWriter) {
   const auto dictionary = schema::Dictionary::Open(Bytes::Own(image.value())).value();
   EXPECT_EQ(dictionary.column(ColumnId{kRegion}).size(), 1700);
   for (std::size_t part = 0; part < numbers.size(); ++part) {
-    Labels read;
+    std::vector<std::string> read;
     for (const auto number : numbers[part])
       read.push_back(dictionary.column(ColumnId{kRegion}).Label(number));
-    EXPECT_EQ(read, share(part));
+    EXPECT_EQ(Labels(read.begin(), read.end()), share(part));
   }
 }
 

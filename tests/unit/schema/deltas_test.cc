@@ -19,15 +19,14 @@ pb::DictionaryDelta DeltaOf(std::uint64_t first, const std::vector<std::string>&
   return delta;
 }
 
-TEST(Purge, KeepsNumbersAndDistinctLabelsAcrossDeltas) {
+TEST(Purge, KeepsNumbersAndLeavesNothingThatALoadCanBring) {
   std::vector deltas = {DeltaOf(0, {"kept"}), DeltaOf(1, {"secret"}), DeltaOf(2, {"\0011"})};
   for (const int value : {1, 2}) deltas[1].mutable_columns(0)->add_values(value);
-  Purge purge([](std::uint32_t, std::int64_t value) { return value != 1; });
-  for (const auto& delta : deltas) purge.Survey(delta);
+  const Purge purge([](std::uint32_t, std::int64_t value) { return value != 1; });
   EXPECT_FALSE(purge.Apply(deltas[0]));
   EXPECT_TRUE(purge.Apply(deltas[1]));
   EXPECT_FALSE(purge.Apply(deltas[2]));
-  EXPECT_THAT(SplitLabels(deltas[1].columns(0).labels()), ElementsAre("\0011\1"));
+  EXPECT_THAT(SplitLabels(deltas[1].columns(0).labels()), ElementsAre(kGoneLabel));
   EXPECT_THAT(deltas[1].columns(0).values(), ElementsAre(2));
   EXPECT_FALSE(purge.Apply(deltas[1]));
 }

@@ -5,8 +5,11 @@
 #include <rapidcheck/gtest.h>
 
 #include <algorithm>
+#include <format>
 
+#include "base/work.h"
 #include "schema/built_image.h"
+#include "schema/image_audit.h"
 #include "schema/labels.h"
 
 namespace shellcube::schema {
@@ -45,7 +48,7 @@ RC_GTEST_PROP(Dictionary, FindsAndOrdersEveryLabel, (const std::string& probe)) 
     RC_ASSERT(column.Find(labels[number]).value() == static_cast<std::int64_t>(number));
   }
   std::ranges::sort(labels);
-  for (std::size_t rank = 0; rank < labels.size(); ++rank) {
+  for (std::uint32_t rank = 0; rank < labels.size(); ++rank) {
     RC_ASSERT(column.Label(column.order()[rank]) == labels[rank]);
     RC_ASSERT(column.ranks()[column.order()[rank]] == rank);
     RC_ASSERT(column.LowerBound(labels[rank]) == rank);
@@ -57,8 +60,69 @@ TEST(Dictionary, ListsOtherLevelsValuesInOrder) {
   delta.add_columns()->set_id(std::to_underlying(kColumn));
   for (const int value : {7, -3, 0}) delta.mutable_columns(0)->add_values(value);
   const Dictionary dictionary = Open({{Bytes::Own(EncodeDelta(delta))}});
-  EXPECT_THAT(dictionary.column(kColumn).values(), testing::ElementsAre(-3, 0, 7));
+  EXPECT_THAT(std::ranges::to<std::vector>(dictionary.column(kColumn).values()),
+              testing::ElementsAre(-3, 0, 7));
   EXPECT_EQ(dictionary.column(ColumnId{99}).Find("x"), std::nullopt);
+}
+
+// All that a text column says.
+std::string Recital(const ColumnDictionary& column) {
+  std::string all;
+  for (const std::uint32_t number : column.order()) {
+    const std::string label = column.Label(number);
+    all += std::format("{}={},{},{} ", label, column.Find(label).value_or(-1),
+                       column.ranks()[number], column.LowerBound(label));
+  }
+  for (const std::int64_t number : column.values()) all += std::to_string(number);
+  return all;
+}
+
+std::vector<Bytes> WithGoneLabels() {
+  const std::string gone(kGoneLabel);
+  return {DeltaOf(0, std::vector<std::string>{gone, "m", gone, ""}),
+          DeltaOf(4, std::vector<std::string>{"z", gone, "b", gone})};
+}
+
+TEST(Dictionary, LabelsThatAreGoneAreNeitherFoundNorRanked) {
+  const std::vector<Bytes> files = WithGoneLabels();
+  for (const Dictionary& earlier : {Dictionary(), Open({files.data(), 1})}) {
+    const Dictionary dictionary = Open(files, earlier);
+    EXPECT_EQ(Recital(dictionary.column(kColumn)), "=3,0,0 b=6,1,1 m=1,2,2 z=4,3,3 1346");
+    EXPECT_EQ(dictionary.column(kColumn).Find(kGoneLabel), std::nullopt);
+  }
+  EXPECT_EQ(Recital(Open({{DeltaOf(0, {{std::string(kGoneLabel)}})}}).column(kColumn)), "");
+}
+
+TEST(Dictionary, NoBitOfAnImageChangesAnAnswerEvenAfterItWasRead) {
+  std::string image = BuildImage(WithGoneLabels()).value();
+  const Dictionary open = Dictionary::Open({.view = image}).value();
+  const std::string expected = Recital(open.column(kColumn));
+  for (char& byte : image) {
+    for (int bit = 0; bit < 8; ++bit) {
+      byte = static_cast<char>(byte ^ (1 << bit));
+      for (const Result<Dictionary>& dictionary :
+           {Result<Dictionary>(open), Dictionary::Open({.view = image})}) {
+        const auto recital = Attempt([&] {
+          return dictionary.transform([](const auto& one) { return Recital(one.column(kColumn)); });
+        });
+        ASSERT_TRUE(recital ? *recital == expected : recital.error().Is(code::kCorrupt));
+      }
+      byte = static_cast<char>(byte ^ (1 << bit));
+    }
+  }
+}
+
+TEST(Dictionary, DamageFromBeforeAnImageWasSealedIsFound) {
+  const std::vector<Bytes> files = WithGoneLabels();
+  const std::string sound = BuildImage(files).value();
+  const std::string expected = Recital(Open(files).column(kColumn));
+  for (std::size_t at = sizeof(image::Header) + sizeof(image::Entry); at < sound.size(); ++at) {
+    std::string image = sound;
+    image[at] ^= 1;
+    SealedImage::Seal(image);
+    const Dictionary dictionary = Dictionary::Open(Bytes::Own(image)).value();
+    ASSERT_TRUE(!Audit(dictionary, files) || Recital(dictionary.column(kColumn)) == expected) << at;
+  }
 }
 
 TEST(Dictionary, RefusesDamageAndGaps) {
