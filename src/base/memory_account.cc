@@ -34,6 +34,7 @@ constexpr std::uint64_t kProgramBytes = 16 << 20;
 constinit std::atomic<std::uint64_t> limit_bytes = std::uint64_t{1} << 56;
 alignas(64) constinit std::atomic<std::int64_t> allocated_bytes = 0;
 constinit std::atomic<std::int64_t> bytes_in_works = 0;
+constinit std::atomic<std::int64_t> bytes_in_builds = 0;
 constinit std::array<std::atomic<std::uint64_t>, 3> bytes_since_look{};  // By Asker.
 alignas(64) constinit std::atomic<std::uint64_t> other_resident_bytes = 0;
 constinit std::atomic<std::uint64_t> held_elsewhere = 0;
@@ -82,7 +83,8 @@ void Look(std::uint64_t coming_bytes, Asker asker) {
     std::uint64_t bytes = resident + coming_bytes;
     // The kernel counts a page only once it is written to, and a work may have written to nothing.
     if (asker != Asker::kSmall) {
-      const std::uint64_t if_untouched = resident + std::max<std::int64_t>(bytes_in_works, 0);
+      const std::uint64_t if_untouched =
+          resident + std::max<std::int64_t>(bytes_in_works, 0) + bytes_in_builds;
       bytes = std::max(bytes, std::min(if_untouched, resident_without_reuse.load()));
     }
     return static_cast<double>(bytes + held_elsewhere + kProgramBytes) >
@@ -113,7 +115,8 @@ void Enter(Work* work, std::int64_t bytes) {
 }
 
 Asker AskerOf(const Work* work) {
-  const std::uint64_t held = work == nullptr ? 0 : work->memory_bytes();
+  if (work == nullptr) return bytes_in_builds > 0 ? Asker::kGreedy : Asker::kSmall;
+  const std::uint64_t held = work->memory_bytes();
   if (held <= MemoryShares::SmallBytes()) return Asker::kSmall;
   return held > MemoryShares::GreedyBytes() ? Asker::kGreedy : Asker::kLarge;
 }
@@ -151,6 +154,8 @@ void GiveBack() {
   GiveBackLocked(0);
 }
 
+void CountInBuilds(std::int64_t bytes) { bytes_in_builds += bytes; }
+
 void CountInWorks(std::int64_t bytes) {
   bytes_in_works.fetch_add(bytes, std::memory_order_relaxed);
 }
@@ -181,7 +186,7 @@ Status TryDraw(std::size_t bytes) {
     Enter(work, static_cast<std::int64_t>(bytes));
     const Asker asker = AskerOf(work);
     KeepResidentWithinLimit(bytes, asker);
-    if (asker == Asker::kSmall || !MemoryShares::IsTight(*work, 0) ||
+    if (work == nullptr || asker == Asker::kSmall || !MemoryShares::IsTight(*work, 0) ||
         std::uncaught_exceptions() > 0)
       return {};
     Enter(work, -static_cast<std::int64_t>(bytes));

@@ -32,6 +32,9 @@ void SetHeldElsewhere(std::uint64_t bytes);
 // The account does so itself before the process could come near its limit.
 void GiveBack();
 
+// A change in what the builds that are running expect to take. They allocate outside any Work.
+void CountInBuilds(std::int64_t bytes);
+
 // The rest is for the allocator and for Work.
 
 // What the thread has allocated and not yet told the account, plus kSizeableBytes. It starts out of

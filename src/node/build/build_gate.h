@@ -7,14 +7,15 @@
 #include <mutex>
 
 #include "base/free_memory.h"
+#include "base/memory_account.h"
 #include "base/memory_shares.h"
 #include "base/work.h"
 
 namespace shellcube::node {
 
-// Admits work in order of arrival. Work larger than the budget runs alone. More work at once than
-// fills the cores would finish no sooner, and every fresh page that it touches costs a fault.
-// Thread-safety: any thread, but none may hold two passes.
+// Admits work in order of arrival. Work runs alone if it is larger than the budget, or memory is
+// short. More work at once than fills the cores would finish no sooner, and every fresh page that
+// it touches costs a fault. Thread-safety: any thread, but none may hold two passes.
 class BuildGate {
  public:
   // Gives its room back when it is reset or destroyed.
@@ -31,13 +32,16 @@ class BuildGate {
     std::unique_lock lock(mutex_);
     const std::uint64_t ticket = tickets_++;
     changed_.wait(lock, [&] {
-      return ticket == admitted_ && (busy_ == 0 || (busy_ < cores_ && used_ + bytes <= budget_));
+      // Those that are running may have allocated nothing yet.
+      const bool fits = used_ + bytes <= budget_ && !MemoryShares::IsShort(used_ + bytes);
+      return ticket == admitted_ && (busy_ == 0 || (busy_ < cores_ && fits));
     });
     ++admitted_;
     busy_ += cores;
     used_ += bytes;
     changed_.notify_all();
     lock.unlock();
+    memory::CountInBuilds(static_cast<std::int64_t>(bytes));
     // Large queries give way. The build goes ahead regardless, since it is within its own share.
     MakeRoom(bytes);
     return {this, [bytes, cores, passing = std::make_shared<MemoryShares::Passing>()](
@@ -46,6 +50,7 @@ class BuildGate {
 
  private:
   void Leave(std::uint64_t bytes, std::size_t cores) {
+    memory::CountInBuilds(-static_cast<std::int64_t>(bytes));
     // Where one piece of work fills the budget, the allocator's reserve would double it.
     if (bytes > budget_ / 2) ReturnFreedMemory();
     const std::scoped_lock lock(mutex_);
