@@ -59,3 +59,5 @@ page back and then two scans overlap, escape until the first scan ends. Closing 
 
 A device that gives wrong bytes once, for a page that is evicted again within the scan, defeats any check that reads the mapping a second time.
 Only scanning a private copy that was itself verified would catch it. That is the "verify at every use" above, plus a copy, and has not been built.
+
+It has since been built, and replaces all of the above: see [the fix](bugs/mapped-pages-trusted.md).

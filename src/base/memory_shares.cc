@@ -6,6 +6,7 @@
 #include <thread>
 #include <utility>
 
+#include "base/checked_copy.h"
 #include "base/memory_account.h"
 
 namespace shellcube {
@@ -31,6 +32,13 @@ constexpr auto kBetweenLooks = 1ms;
 constexpr std::string_view kLeftByOthers = "caches, loads and sessions leave it";
 
 bool Fits(std::uint64_t ceiling, std::uint64_t bytes) { return memory::Held() + bytes <= ceiling; }
+
+// Kept copies of files are cheap to make again, so they go before any work does.
+bool FitsWithoutCopies(std::uint64_t ceiling, std::uint64_t bytes) {
+  if (Fits(ceiling, bytes)) return true;
+  CheckedCopy::DropAll();
+  return Fits(ceiling, bytes);
+}
 
 std::unexpected<Error> TooLarge(std::uint64_t most_bytes, std::string_view which) {
   return Fail(code::kOutOfMemory,
@@ -67,7 +75,7 @@ std::uint64_t MemoryShares::SmallBytes() { return std::max(memory::Limit() / 128
 std::uint64_t MemoryShares::GreedyBytes() { return std::max(memory::Limit() / 16, SmallBytes()); }
 
 bool MemoryShares::MayHold(std::uint64_t bytes) {
-  if (bytes <= SmallBytes() || Fits(CeilingOfLarge(), 0)) return true;
+  if (bytes <= SmallBytes() || FitsWithoutCopies(CeilingOfLarge(), 0)) return true;
   OfProcess().AskCaches(bytes, 0s);  // For the next try.
   return false;
 }
@@ -95,7 +103,7 @@ Status MemoryShares::Grant(Work& work, std::uint64_t bytes) {
   }
   const std::uint64_t ceiling = is_small ? CeilingOfSmall() : CeilingOfLarge();
   const auto began = Work::Clock::now();
-  for (bool has_asked_caches = false; !Fits(ceiling, bytes);) {
+  for (bool has_asked_caches = false; !FitsWithoutCopies(ceiling, bytes);) {
     const bool is_coming = StopEnoughFor(ceiling, bytes, &work);
     SC_TRY(work.status());
     if (!is_coming && wanted <= kTinyBytes) break;
@@ -123,8 +131,8 @@ Status MemoryShares::Grant(Work& work, std::uint64_t bytes) {
 
 bool MemoryShares::MakeRoom(std::uint64_t bytes) {
   const auto give_up = Work::Clock::now() + kLongestWait;
-  while (!Fits(CeilingOfSmall(), bytes) && StopEnoughFor(CeilingOfSmall(), bytes, nullptr) &&
-         Work::Clock::now() < give_up) {
+  while (!FitsWithoutCopies(CeilingOfSmall(), bytes) &&
+         StopEnoughFor(CeilingOfSmall(), bytes, nullptr) && Work::Clock::now() < give_up) {
     std::this_thread::sleep_for(kBetweenLooks);
   }
   if (!Fits(CeilingOfSmall(), bytes)) AskCaches(bytes, kLongestWait);

@@ -10,8 +10,6 @@
 #include <atomic>
 #include <string_view>
 
-#include "base/read_log.h"
-
 namespace shellcube {
 
 namespace internal {
@@ -25,7 +23,6 @@ inline bool IsPaging() { return internal::is_paging.load(std::memory_order_relax
 
 // Announces that `bytes` are about to be read. It is cheap, unless the process is paging.
 inline void WillRead(std::string_view bytes) {
-  ReadLog::Note(bytes);
   if (IsPaging()) internal::StartReading(bytes);
 }
 

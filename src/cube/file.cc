@@ -6,7 +6,6 @@
 #include <cstring>
 
 #include "base/packing.h"
-#include "base/paging.h"
 #include "query/merge/grouping.h"
 
 namespace shellcube::cube {
@@ -140,18 +139,17 @@ Result<std::shared_ptr<const CubeFile>> CubeFile::Open(Bytes file) {
   bytes.remove_suffix(sizeof footer);
   if (footer.directory_bytes > bytes.size()) return Damaged("it is cut short");
   const std::size_t body_end = bytes.size() - footer.directory_bytes;
-  const std::string_view directory = bytes.substr(body_end);
+  const std::string directory(bytes.substr(body_end));
 
   auto opened = std::make_shared<CubeFile>();
   if (Checksum(directory) != footer.checksum || !opened->directory_.ParseFromString(directory) ||
       !IsSound(opened->directory_, body_end)) {
     return Damaged(absl::StrCat("its directory, at byte ", body_end, ", fails its checks"));
   }
-  opened->is_subtracted_ = bytes.starts_with(kSubtractedMagic);
   opened->states_ = ReadStates(opened->directory_.states());
   for (const pb::StoredGroup& group : opened->directory_.groups()) {
     opened->own_states_.push_back(ReadStates(group.states()));
-    opened->verified_.emplace_back(group.cuboids().size());
+    opened->copies_.emplace_back(group.cuboids().size());
   }
   opened->file_ = std::move(file);
   return opened;
@@ -186,16 +184,12 @@ Result<CuboidReader> CubeFile::Read(std::uint32_t group,
                         directory_.groups().begin();
   reader.states_ =
       stored.states().empty() ? states_ : own_states_[static_cast<std::size_t>(position)];
-  std::atomic<bool>& verified =
-      verified_[static_cast<std::size_t>(position)][static_cast<std::size_t>(*cuboid)];
-  WillRead(bytes);
-  if (!verified) {
-    if (Checksum(bytes) != reader.stored_->checksum()) {
-      return Damaged(absl::StrCat("the checksum fails at byte ", reader.stored_->offset()));
-    }
-    verified = true;
+  reader.copy_ = copies_[static_cast<std::size_t>(position)][static_cast<std::size_t>(*cuboid)].Get(
+      bytes, [&](std::string_view copy) { return Checksum(copy) == reader.stored_->checksum(); });
+  if (!reader.copy_) {
+    return Damaged(absl::StrCat("the checksum fails at byte ", reader.stored_->offset()));
   }
-  Unpacker in(bytes);
+  Unpacker in({reader.copy_.get(), bytes.size()});
   reader.columns_.resize(reader.stored_->keys().size() + reader.states_.size());
   for (std::string_view& column : reader.columns_) column = in.Text();
   if (!in.finished()) return Damaged("a cuboid's columns are malformed");
@@ -216,11 +210,14 @@ std::optional<int> SmallestCovering(const pb::StoredGroup& group,
   return best;
 }
 
-CubeWriter::CubeWriter() : piece_{.bytes = std::string(kLearnedMagic)} {}
+CubeWriter::CubeWriter() : piece_{.bytes = std::string(kLearnedMagic)} {
+  directory_.set_has_all_extremes(true);
+}
 
 CubeWriter::CubeWriter(std::span<const StateId> states, bool is_subtracted)
     : piece_{.bytes = std::string(is_subtracted ? kSubtractedMagic : kMagic)} {
   WriteStates(states, *directory_.mutable_states());
+  directory_.set_has_all_extremes(!is_subtracted);
 }
 
 void CubeWriter::StartLearned(const pb::LearnedCuboid& cuboid, std::span<const StateId> states,

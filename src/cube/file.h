@@ -1,7 +1,6 @@
 // Reads and writes cube files.
 #pragma once
 
-#include <atomic>
 #include <cstdint>
 #include <memory>
 #include <optional>
@@ -11,6 +10,7 @@
 #include <vector>
 
 #include "base/bytes.h"
+#include "base/checked_copy.h"
 #include "base/error.h"
 #include "base/packing.h"
 #include "base/work_vector.h"
@@ -27,7 +27,7 @@ inline constexpr std::string_view kLacking = "55001";
 // Whether a piece adds its facts to the cells, or takes them away.
 enum class Sign : std::uint8_t { kAdd, kRemove };
 
-// The still packed columns of one stored cuboid. It lives as long as its file.
+// The still packed columns of one stored cuboid. It mustn't outlive its file.
 class CuboidReader {
  public:
   [[nodiscard]] std::size_t cells() const { return stored_->cells(); }
@@ -52,7 +52,8 @@ class CuboidReader {
   const pb::StoredGroup* group_ = nullptr;
   const pb::StoredCuboid* stored_ = nullptr;
   std::span<const StateId> states_;
-  std::vector<std::string_view> columns_;  // Keys, then states.
+  std::shared_ptr<const char> copy_;
+  std::vector<std::string_view> columns_;  // In that. Keys, then states.
 };
 
 // The cells of them all, each once. It unpacks one column of one reader at a time, since there may
@@ -61,8 +62,9 @@ Result<query::GroupTable> MergeCells(std::span<const CuboidReader> readers,
                                      std::span<const std::uint32_t> keys,
                                      std::span<const StateId> states);
 
-// Opening checks only the directory. Each cuboid's checksum is verified on its first use, and a
-// mismatch is a code::kCorrupt error. Thread-safety: any number of threads may use one at once.
+// Opening checks only the directory. A cuboid is read from a copy on which its checksum was
+// verified, so the file may be mapped. A mismatch is a code::kCorrupt error.
+// Thread-safety: any number of threads may use one at once.
 class CubeFile {
  public:
   static Result<std::shared_ptr<const CubeFile>> Open(Bytes file);
@@ -70,8 +72,8 @@ class CubeFile {
   [[nodiscard]] const pb::CubeDirectory& directory() const { return directory_; }
   [[nodiscard]] std::span<const StateId> states() const { return states_; }
 
-  // Whether facts were taken away from its groups, so that they may have lost extremes.
-  [[nodiscard]] bool is_subtracted() const { return is_subtracted_; }
+  // Whether facts may have been taken away from its groups, so that they may have lost extremes.
+  [[nodiscard]] bool is_subtracted() const { return !directory_.has_all_extremes(); }
 
   // `group` indexes Layout.groups, or is a learned cuboid's id.
   [[nodiscard]] bool Has(std::uint32_t group) const;
@@ -83,11 +85,10 @@ class CubeFile {
  private:
   Bytes file_;
   pb::CubeDirectory directory_;
-  bool is_subtracted_ = false;
   std::vector<StateId> states_;
   std::vector<std::vector<StateId>> own_states_;  // For each stored group.
   // For each stored group and cuboid.
-  mutable std::vector<std::vector<std::atomic<bool>>> verified_;
+  mutable std::vector<std::vector<CheckedCopy>> copies_;
 };
 
 // The position of the smallest of `group`'s cuboids that has all of `keys`.

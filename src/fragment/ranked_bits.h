@@ -1,7 +1,4 @@
 // Bitmaps that say where other things are, and their copies in memory of our own.
-//
-// A disk error turns a mapped file into zeros under a running scan. Zeros in anything else give
-// only a wrong partial answer, which the node discards, but in these they would lead out of bounds.
 #pragma once
 
 #include <bit>
@@ -56,8 +53,5 @@ class RankedCopy {
   std::unique_ptr<Word[]> words_;
   std::unique_ptr<std::uint32_t[]> ranks_;
 };
-
-// The copies that a view owns, because there was no room for its run to keep them.
-using OwnCopies = std::vector<std::shared_ptr<const RankedCopy>>;
 
 }  // namespace shellcube::fragment

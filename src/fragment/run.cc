@@ -1,9 +1,11 @@
 #include "fragment/run.h"
 
 #include <algorithm>
+#include <array>
 #include <cstring>
 #include <format>
 #include <functional>
+#include <ranges>
 
 #include "base/paging.h"
 #include "fragment/hierarchy_codes.h"
@@ -43,7 +45,7 @@ Status Run::ReadDirectory() {
   std::memcpy(&trailer, file.data() + file.size() - sizeof trailer, sizeof trailer);
   if (trailer.directory_bytes > file.size() - kFraming) return Damaged("its trailer is wrong");
   const std::size_t offset = file.size() - sizeof trailer - trailer.directory_bytes;
-  const std::string_view directory = file.substr(offset, trailer.directory_bytes);
+  const std::string directory(file.substr(offset, trailer.directory_bytes));
   if (Checksum(directory) != trailer.directory_checksum || !directory_.ParseFromString(directory)) {
     return Damaged(std::format("its directory at byte {} fails its checksum", offset));
   }
@@ -69,9 +71,12 @@ Status Run::ReadDirectory() {
     const auto& levels = directory_.dimensions(dimension).levels();
     if (levels.empty()) return Damaged("a dimension has no level");
     for (int level = 0; level < levels.size(); ++level) {
-      levels_[ColumnId{levels[level].column()}].place = {.dimension = dimension, .level = level};
+      levels_.try_emplace(
+          ColumnId{levels[level].column()},
+          LevelPlace{.dimension = dimension, .level = level, .number = levels_.size()});
     }
   }
+  was_used_ = std::vector<std::atomic<bool>>(levels_.size());
   return {};
 }
 
@@ -89,40 +94,57 @@ Status Run::Verify(std::uint32_t section, std::string_view bytes) const {
       std::format("the section at byte {} fails its checksum", directory_.section_offsets(index)));
 }
 
-Result<const char*> Run::Section(std::uint32_t section, std::size_t bytes) const {
-  SC_TRY(CheckSize(section, bytes));
-  const std::size_t offset = directory_.section_offsets(static_cast<int>(section));
-  WillRead(file_.view.substr(offset, bytes));
-  if (!sections_[section].verified.load(std::memory_order_relaxed)) {
-    SC_TRY(Verify(section, file_.view.substr(offset, bytes)));
-    sections_[section].verified.store(true, std::memory_order_relaxed);
-  }
-  return file_.view.data() + offset;
+std::string_view Run::Stored(std::uint32_t section) const {
+  const auto index = static_cast<int>(section);
+  return file_.view.substr(directory_.section_offsets(index), directory_.section_bytes(index));
 }
 
-Result<const Word*> Run::Words(std::uint32_t section, std::size_t count) const {
-  const char* bytes = SC_TRY(Section(section, sizeof(Word) * count));
-  if ((bytes - file_.view.data()) % sizeof(Word) != 0) return Damaged("a section is misaligned");
-  return reinterpret_cast<const Word*>(bytes);
+Result<const char*> Run::Copy(std::span<const std::uint32_t> sections, OwnCopies& own) const {
+  static_assert(CheckedCopy::kSpareBytes >= kReadAheadBytes);
+  const std::string_view stored(Stored(sections.front()).begin(), Stored(sections.back()).end());
+  Status verified;
+  const auto copy = sections_[sections.back()].copy.Get(stored, [&](std::string_view rest) {
+    for (const std::uint32_t section : sections) {
+      const std::size_t bytes = Stored(section).size();
+      if (verified) verified = Verify(section, rest.substr(0, bytes));
+      rest.remove_prefix(bytes);
+    }
+    return verified.has_value();
+  });
+  SC_TRY(verified);
+  own.push_back(copy);
+  return copy.get();
 }
 
-Result<PackedInts> Run::Packed(const pb::PackedSection& packed) const {
+Result<PackedInts> Run::Packed(const pb::PackedSection& packed, OwnCopies& own) const {
   Packing packing{.base = packed.base(), .width = packed.width()};
   if (packed.has_null_value()) packing.null_value = packed.null_value();
   if (!packing.IsValid() || packed.count() > 2 * kMaxRunRows) return Damaged("a width is wrong");
-  return PackedInts{.data = SC_TRY(Section(packed.section(), packing.BytesFor(packed.count()))),
+  SC_TRY(CheckSize(packed.section(), packing.BytesFor(packed.count())));
+  return PackedInts{.data = SC_TRY(Copy(std::array{packed.section()}, own)),
                     .count = packed.count(),
                     .packing = packing};
 }
 
 Result<Column> Run::Unpack(const pb::PackedSection& packed) const {
-  PackedInts ints = SC_TRY(Packed(packed));
-  const std::size_t bytes = ints.packing.BytesFor(ints.count);
-  std::string copy(ints.data, bytes);
-  SC_TRY(Verify(packed.section(), copy));
-  copy.resize(bytes + kReadAheadBytes);
-  ints.data = copy.data();
-  return ints.ToColumn();
+  OwnCopies own;
+  return SC_TRY(Packed(packed, own)).ToColumn();
+}
+
+Result<Planes> Run::PlanesAt(LevelPlace place, OwnCopies& own) const {
+  const pb::RunDimension& dimension = directory_.dimensions(place.dimension);
+  Planes planes{.stride = PlaneStride(dimension.stored())};
+  std::vector<std::uint32_t> sections;
+  for (const pb::RunLevel& part : dimension.levels() | std::views::take(place.level + 1)) {
+    SC_TRY(CheckSize(part.planes(), sizeof(Word) * planes.stride * (part.bits() - planes.bits)));
+    if (!sections.empty() && Stored(part.planes()).begin() != Stored(sections.back()).end()) {
+      return Damaged("a dimension's planes are apart");
+    }
+    sections.push_back(part.planes());
+    planes.bits = part.bits();
+  }
+  planes.first = reinterpret_cast<const Word*>(SC_TRY(Copy(sections, own)));
+  return planes;
 }
 
 Result<RankedBits> Run::Ranked(std::uint32_t section, std::size_t bits,
@@ -132,15 +154,19 @@ Result<RankedBits> Run::Ranked(std::uint32_t section, std::size_t bits,
   std::atomic<const RankedCopy*>& kept = sections_[section].kept;
   const RankedCopy* copy = kept.load(std::memory_order_acquire);
   if (copy == nullptr) {
-    const Word* stored = SC_TRY(Words(section, count));
-    auto made = std::make_unique<const RankedCopy>(std::span(stored, count));
+    const std::string_view stored = Stored(section);
+    if ((stored.data() - file_.view.data()) % sizeof(Word) != 0) {
+      return Damaged("a section is misaligned");
+    }
+    WillRead(stored);
+    auto made = std::make_unique<const RankedCopy>(
+        std::span(reinterpret_cast<const Word*>(stored.data()), count));
+    SC_TRY(Verify(section, AsBytes(made->bits().words, count)));
     if (own != nullptr && !RankedCopy::HasRoom()) {
-      copy = own->emplace_back(std::move(made)).get();
-    } else {
-      // Later scans will use this copy and never look at the section, which may have been read from
-      // the disk again since it was verified.
-      SC_TRY(Verify(section, AsBytes(made->bits().words, count)));
-      if (kept.compare_exchange_strong(copy, made.get())) copy = made.release();
+      copy = made.get();
+      own->push_back(std::move(made));
+    } else if (kept.compare_exchange_strong(copy, made.get())) {
+      copy = made.release();
     }
   }
   if (set && copy->set_bits() != *set) return Damaged("a bitmap has the wrong number of bits set");
@@ -150,30 +176,22 @@ Result<RankedBits> Run::Ranked(std::uint32_t section, std::size_t bits,
 Result<std::optional<LevelView>> Run::Level(ColumnId column) const {
   const auto found = levels_.find(column);
   if (found == levels_.end()) return std::nullopt;
-  KnownLevel& known = found->second;
-  if (const LevelView* view = known.view.load(std::memory_order_acquire)) {
-    WillRead(AsBytes(view->planes.first, view->planes.stride * view->planes.bits));
-    for (const PackedInts& table : {view->labels, view->zones}) {
-      WillRead({table.data, table.packing.BytesFor(table.count)});
-    }
-    return *view;
-  }
-  const LevelView view = SC_TRY(LevelAt(known.place));
-  if (!view.copies.empty()) return view;
-  auto kept = std::make_unique<LevelView>(view);
-  if (const LevelView* none = nullptr; known.view.compare_exchange_strong(none, kept.get())) {
-    std::ignore = kept.release();
-  }
-  return view;
+  was_used_[found->second.number].store(true, std::memory_order_relaxed);
+  return SC_TRY(LevelAt(found->second));
+}
+
+const pb::RunDimension* Run::DimensionOf(ColumnId column) const {
+  const auto found = levels_.find(column);
+  return found == levels_.end() ? nullptr : &directory_.dimensions(found->second.dimension);
 }
 
 Status Run::Warm(const Run* like) const {
-  for (std::uint32_t section = 0; const std::size_t bytes : directory_.section_bytes()) {
-    SC_TRY(Section(section++, bytes));
+  for (std::uint32_t section = 0; section < sections_.size(); ++section) {
+    SC_TRY(Verify(section, Stored(section)));
   }
   if (like == nullptr) return {};
-  for (const auto& [column, known] : like->levels_) {
-    if (known.view.load() != nullptr && RankedCopy::HasRoom()) SC_TRY(Level(column));
+  for (const auto& [column, place] : like->levels_) {
+    if (like->was_used_[place.number] && RankedCopy::HasRoom()) SC_TRY(Level(column));
   }
   return {};
 }
@@ -188,26 +206,15 @@ Result<LevelView> Run::LevelAt(LevelPlace place) const {
   }
   LevelView view{.dimension = place.dimension,
                  .storage = dimension.storage(),
-                 .planes = {.stride = PlaneStride(dimension.stored())},
                  .common_code = dimension.common_code() >> (code_bits - level.bits()),
-                 .labels = SC_TRY(Packed(level.labels())),
-                 .zones = SC_TRY(Packed(dimension.zones())),
                  .finer_bits = code_bits - level.bits()};
+  view.labels = SC_TRY(Packed(level.labels(), view.copies));
+  view.zones = SC_TRY(Packed(dimension.zones(), view.copies));
+  view.planes = SC_TRY(PlanesAt(place, view.copies));
   view.starts = SC_TRY(
       Ranked(level.starts(), std::size_t{1} << level.bits(), view.labels.count, &view.copies));
   if (!TestBit(view.starts.words, 0) || view.zones.count != 2 * fragment_ends().size()) {
     return Damaged("a level is incomplete");
-  }
-
-  for (int above = 0; above <= place.level; ++above) {
-    const pb::RunLevel& part = dimension.levels(above);
-    const auto* planes =
-        SC_TRY(Words(part.planes(), view.planes.stride * (part.bits() - view.planes.bits)));
-    if (above == 0) view.planes.first = planes;
-    if (planes != view.planes.first + view.planes.stride * view.planes.bits) {
-      return Damaged("a dimension's planes are apart");
-    }
-    view.planes.bits = part.bits();
   }
 
   if (view.storage == pb::RunDimension::UNCOMMON_ROWS) {
@@ -238,23 +245,9 @@ std::shared_ptr<const RowLists> Run::Lists(int dimension, std::size_t saving_ns)
   return kept.Get();
 }
 
-// Lists outlast the scan that makes them, so they come from a copy that is verified as it stands.
 Result<std::shared_ptr<const RowLists>> Run::MakeLists(int dimension) const {
   const auto& levels = directory_.dimensions(dimension).levels();
-  LevelView leaves = SC_TRY(LevelAt({.dimension = dimension, .level = levels.size() - 1}));
-  const std::vector<Word> planes(leaves.planes.first,
-                                 leaves.planes.first + (leaves.planes.stride * leaves.planes.bits) +
-                                     (kReadAheadBytes / sizeof(Word)));
-  leaves.planes.first = planes.data();
-  std::string_view rest = AsBytes(planes.data(), planes.size());
-  for (const pb::RunLevel& level : levels) {
-    const auto section = static_cast<int>(level.planes());
-    const std::size_t bytes = directory_.section_bytes(section);
-    if (Checksum(rest.substr(0, bytes)) != directory_.section_checksums(section)) {
-      return Damaged("a dimension's planes changed");
-    }
-    rest.remove_prefix(bytes);
-  }
+  const LevelView leaves = SC_TRY(LevelAt({.dimension = dimension, .level = levels.size() - 1}));
   const bool omits = leaves.storage == pb::RunDimension::UNCOMMON_ROWS;
   const std::vector<std::uint32_t> codes = DecodeCodes(leaves, rows());
   return std::make_shared<const RowLists>(std::span(codes).first(rows()), leaves.planes.bits,
@@ -265,7 +258,8 @@ Result<std::optional<MeasureView>> Run::Measure(ColumnId column) const {
   const auto found =
       std::ranges::find(directory_.measures(), std::to_underlying(column), &pb::RunMeasure::column);
   if (found == directory_.measures().end()) return std::nullopt;
-  MeasureView view{.values = SC_TRY(Packed(found->values()))};
+  MeasureView view;
+  view.values = SC_TRY(Packed(found->values(), view.copies));
   view.skips_nulls = view.values.count != rows();
   if (found->has_present()) {
     view.present = SC_TRY(Ranked(found->present(), rows(),
@@ -283,15 +277,18 @@ Result<std::optional<MeasureView>> Run::Measure(ColumnId column) const {
 
 Result<std::optional<SegmentsView>> Run::Segments() const {
   if (!directory_.has_entities()) return std::nullopt;
-  SegmentsView view{.entities = SC_TRY(Packed(directory_.segment_entities())),
-                    .ids = SC_TRY(Packed(directory_.entities()))};
+  SegmentsView view;
+  view.entities = SC_TRY(Packed(directory_.segment_entities(), view.copies));
+  view.ids = SC_TRY(Packed(directory_.entities(), view.copies));
   view.starts = SC_TRY(Ranked(directory_.segment_starts(), rows(), view.entities.count));
+  if (are_segments_sound_) return view;
   if (!TestBit(view.starts.words, 0)) return Damaged("a row is in no segment");
   for (std::size_t segment = 0; segment < view.entities.count; ++segment) {
     if (static_cast<std::size_t>(view.entities[segment]) >= view.ids.count) {
       return Damaged("a segment has no entity");
     }
   }
+  are_segments_sound_ = true;
   return view;
 }
 

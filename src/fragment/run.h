@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "base/bytes.h"
+#include "base/checked_copy.h"
 #include "base/error.h"
 #include "fragment/facts.h"
 #include "fragment/packed.h"
@@ -19,6 +20,9 @@
 #include "proto/run.pb.h"
 
 namespace shellcube::fragment {
+
+// The checked copies that a view points into. None of its parts may outlive them.
+using OwnCopies = std::vector<std::shared_ptr<const void>>;
 
 // One level of a dimension. All of its codes are prefixes of `planes.bits` bits.
 struct LevelView {
@@ -66,11 +70,13 @@ struct SegmentsView {
   RankedBits starts;
   PackedInts entities;  // Of each segment, as a position in `ids`.
   PackedInts ids;       // Ascending.
+  OwnCopies copies;
 };
 
-// Opening checks only the directory. Each section's checksum is verified on its first use, and a
-// mismatch is a code::kCorrupt error. Views live as long as the run, and the RankedBits of a level
-// or a measure only as long as its view. Thread-safety: any number of threads may use one at once.
+// Opening checks only the directory. Views are of copies of sections, whose checksums were verified
+// on those copies, so the file may be mapped. A mismatch is a code::kCorrupt error. A view mustn't
+// outlive the run, and making one may throw as a WorkVector does.
+// Thread-safety: any number of threads may use one at once.
 class Run {
  public:
   // Requires: `file` is 8-byte aligned.
@@ -85,9 +91,12 @@ class Run {
   // Each gives nothing if the run has no such column.
   [[nodiscard]] Result<std::optional<LevelView>> Level(ColumnId column) const;
   [[nodiscard]] Result<std::optional<MeasureView>> Measure(ColumnId column) const;
+  // Its `starts` live as long as the run.
   [[nodiscard]] Result<std::optional<SegmentsView>> Segments() const;
+  // The one that has this level, or null. It reads no section.
+  [[nodiscard]] const pb::RunDimension* DimensionOf(ColumnId column) const;
 
-  // One of the directory's, from a copy that is verified as it stands, so the file may be mapped.
+  // One of the directory's.
   [[nodiscard]] Result<Column> Unpack(const pb::PackedSection& packed) const;
 
   // A dimension's lists by whole code, or null. They are made once the nanoseconds that callers
@@ -95,8 +104,8 @@ class Run {
   // planes.
   [[nodiscard]] std::shared_ptr<const RowLists> Lists(int dimension, std::size_t saving_ns) const;
 
-  // Does now what first uses would: verifies every section, which maps its pages, and indexes the
-  // levels that have been used in `like`, unless that is null.
+  // Verifies every section, which maps its pages, and indexes the levels that have been used in
+  // `like`, unless that is null.
   [[nodiscard]] Status Warm(const Run* like) const;
 
   // Only `some` rows, unless that is empty. It then holds just one whole dimension for each thread.
@@ -105,7 +114,7 @@ class Run {
 
  private:
   struct SectionState {
-    std::atomic<bool> verified = false;
+    CheckedCopy copy;  // For planes, with those of the levels above.
     std::atomic<const RankedCopy*> kept = nullptr;
 
     ~SectionState() { delete kept.load(); }
@@ -113,25 +122,18 @@ class Run {
   struct LevelPlace {
     int dimension = 0;
     int level = 0;
-  };
-  // Working a view out from the directory misses the cache a dozen times, so it is kept.
-  struct KnownLevel {
-    LevelPlace place;
-    std::atomic<const LevelView*> view = nullptr;
-
-    KnownLevel() = default;
-    KnownLevel(KnownLevel&& other) noexcept : place(other.place), view(other.view.exchange({})) {}
-    KnownLevel& operator=(KnownLevel&&) = delete;
-    ~KnownLevel() { delete view.load(); }
+    std::size_t number = 0;  // Among all the levels.
   };
 
   Run() = default;
   Status ReadDirectory();
   Status CheckSize(std::uint32_t section, std::size_t bytes) const;
+  [[nodiscard]] std::string_view Stored(std::uint32_t section) const;
   Status Verify(std::uint32_t section, std::string_view bytes) const;
-  Result<const char*> Section(std::uint32_t section, std::size_t bytes) const;
-  Result<const Word*> Words(std::uint32_t section, std::size_t count) const;
-  Result<PackedInts> Packed(const pb::PackedSection& packed) const;
+  // Requires: the sections' sizes have been checked, and each begins where the one before ends.
+  Result<const char*> Copy(std::span<const std::uint32_t> sections, OwnCopies& own) const;
+  Result<PackedInts> Packed(const pb::PackedSection& packed, OwnCopies& own) const;
+  Result<Planes> PlanesAt(LevelPlace place, OwnCopies& own) const;
   // Without `own`, the run keeps its copy whether or not there is room.
   Result<RankedBits> Ranked(std::uint32_t section, std::size_t bits, std::optional<std::size_t> set,
                             OwnCopies* own = nullptr) const;
@@ -140,7 +142,9 @@ class Run {
 
   Bytes file_;
   pb::RunDirectory directory_;
-  mutable absl::flat_hash_map<ColumnId, KnownLevel> levels_;
+  absl::flat_hash_map<ColumnId, LevelPlace> levels_;
+  mutable std::vector<std::atomic<bool>> was_used_;  // By LevelPlace::number.
+  mutable std::atomic<bool> are_segments_sound_ = false;
   mutable std::vector<SectionState> sections_;
   mutable std::vector<KeptLists> lists_;
 };

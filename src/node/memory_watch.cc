@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/checked_copy.h"
 #include "base/file.h"
 #include "base/free_memory.h"
 #include "base/paging.h"
@@ -27,14 +28,16 @@ std::uint64_t CacheableBytes() {
   return available_kib ? std::min(in_container, *available_kib << 10) : in_container;
 }
 
-// Row lists and participant sets only save time, so each gets just a third of what the files and
-// the node leave.
+// Row lists, participant sets and kept copies only save time, so each gets just a third of what the
+// files and the node leave.
 void LimitDerived(std::int64_t spare_bytes, std::uint64_t limit_bytes) {
-  const std::size_t held = fragment::KeptLists::total_bytes() + query::cells::Store::total_bytes();
+  const std::size_t held = fragment::KeptLists::total_bytes() + query::cells::Store::total_bytes() +
+                           CheckedCopy::total_bytes();
   const std::uint64_t share =
       std::max<std::int64_t>(spare_bytes + static_cast<std::int64_t>(held), 0) / 3;
   fragment::KeptLists::SetLimit(std::min(limit_bytes / 8, share));
   query::cells::Store::Review(std::min(limit_bytes / 6, share));
+  CheckedCopy::Review(std::min(limit_bytes / 4, share));
 }
 
 }  // namespace

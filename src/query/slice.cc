@@ -49,8 +49,6 @@ Result<std::shared_ptr<const Slice>> Slice::Open(
     Part& part = slice->parts_.emplace_back(std::move(run));
     if (!segments) continue;
     part.segment_starts = segments->starts;
-    part.ids = segments->ids;
-    part.id_positions = segments->entities;
     constexpr std::uint32_t kUnknown = ~0U;
     WorkVector<std::uint32_t> known(segments->ids.count, kUnknown);
     const bool is_last = slice->parts_.size() == runs.size();  // None will look its entities up.

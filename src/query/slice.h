@@ -25,8 +25,6 @@ class Slice {
   struct Part {
     std::shared_ptr<const fragment::Run> run;  // Null if the rows were computed.
     fragment::RankedBits segment_starts;       // Has no words in a table with no entity.
-    fragment::PackedInts ids;                  // The run's own list of entities, ascending.
-    fragment::PackedInts id_positions;         // Of each segment, in that list.
     // The number of each segment's entity, in halves, padded to a multiple of 64. Few slices need
     // the high halves, and the others have none.
     WorkVector<std::uint16_t> low_halves;

@@ -185,9 +185,13 @@ class SliceBuilder {
       const auto run = SC_TRY(fragment::Run::Open(SC_TRY(job_.Fetch(*file))));
       parts.push_back(SC_TRY(run->Decode(unit.threads)));
     }
-    if (const std::vector<Chunk> chunks = std::exchange(unit.chunks, {}); !chunks.empty()) {
+    if (std::vector<Chunk> chunks = std::exchange(unit.chunks, {}); !chunks.empty()) {
       std::vector<std::string_view> encoded;
-      for (const Chunk& chunk : chunks) WillRead(encoded.emplace_back(chunk.bytes.view));
+      for (const Chunk& chunk : chunks) WillRead(chunk.bytes.view);
+      for (Chunk& chunk : chunks) {
+        if (chunk.is_spilled) chunk.bytes = Bytes::Own(std::string(chunk.bytes.view));
+        encoded.push_back(chunk.bytes.view);
+      }
       parts.push_back(SC_TRY(fragment::DecodeFacts(encoded, unit.threads)));
     }
     // A lone run lists each of its members once already, but may be from before a column was added.

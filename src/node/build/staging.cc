@@ -87,7 +87,8 @@ Result<std::vector<Chunk>> Staging::Get(std::uint64_t change, const pb::ShardKey
       const Bytes& whole = piece.message->bytes;
       chunks.push_back(
           {.bytes = {.view = whole.view.substr(piece.offset, piece.bytes), .owner = whole.owner},
-           .rows = piece.rows});
+           .rows = piece.rows,
+           .is_spilled = !piece.message->in_memory});
       found += piece.rows;
     }
   }

@@ -22,6 +22,7 @@ namespace shellcube::node {
 struct Chunk {
   Bytes bytes;  // 8-byte aligned.
   std::uint64_t rows = 0;
+  bool is_spilled = false;  // Then its bytes are mapped, so check and read only a copy.
 };
 
 // Nothing here is durable: a build that finds a chunk missing fails. What exceeds `memory_bytes`

@@ -15,7 +15,7 @@ namespace shellcube::node {
 
 // Opens joint slices one after another. A table's slice that this node lacks is borrowed: read from
 // the nodes that have it, verified, and kept only until the next slice.
-// Thread-safety: one thread at a time, and the same from Open to Vouch.
+// Thread-safety: one thread at a time.
 class JointReader {
  public:
   explicit JointReader(net::Network& network) : network_(network) {}

@@ -20,11 +20,6 @@ constexpr std::chrono::hours kKeepUnused{24};
 // Shards that are used more often than this would only push each other out.
 constexpr std::chrono::seconds kKeepAgainstOthers{30};
 
-Status CheckRereads(const OpenShard& open) {
-  if (open.rereads->Check()) return {};
-  return Fail(code::kCorrupt, "a disk gave other bytes than before");
-}
-
 std::vector<Digest> FilesOf(const pb::Shard& shard) {
   std::vector<Digest> files;
   for (const pb::File& file : shard.files()) files.push_back(DigestOf(file));
@@ -62,11 +57,11 @@ CachedShard::CachedShard(store::Store& store, pb::ShardKey key, std::vector<Dige
 Result<ShardReading> CachedShard::Open() {
   used_ = std::chrono::steady_clock::now();
   if (auto open = open_.load()) {
-    SC_TRY(VouchForFiles(*open, {}));  // The kernels trust bytes that they have verified once.
-    return ShardReading(std::move(open));
+    SC_TRY(Vouch(*open, {}));
+    return open;
   }
   std::unique_lock lock(opening_);
-  if (auto open = open_.load()) return ShardReading(std::move(open));
+  if (auto open = open_.load()) return open;
   auto open = std::make_shared<OpenShard>();
   room_->files -= std::ssize(files_);
   open->charge = {nullptr,
@@ -84,8 +79,8 @@ Result<ShardReading> CachedShard::Open() {
     has_dropped_file_ = false;
   }
   lock.unlock();
-  SC_TRY(VouchForFiles(*open, read));
-  return ShardReading(std::move(open));
+  SC_TRY(Vouch(*open, read));
+  return open;
 }
 
 // Leaves a null run or cube for each file that has yet to be read.
@@ -99,7 +94,6 @@ Status CachedShard::MapFiles(OpenShard& open) const {
         last ? std::ranges::find(last->digests, files_[i]) - last->digests.begin() : 0;
     if (last && at < last->files.size() && last->files[at].intact()) {
       open.files.push_back(last->files[at]);
-      open.rereads = last->rereads;
       if (is_cube_) {
         open.cubes[i] = last->cubes[at];
       } else {
@@ -110,7 +104,6 @@ Status CachedShard::MapFiles(OpenShard& open) const {
     }
     open.sparse.emplace_back(open.files[i].mapping->view());
   }
-  if (!open.rereads) open.rereads = std::make_shared<RereadGuard>();
   return {};
 }
 
@@ -119,26 +112,17 @@ Status CachedShard::Read(OpenShard& open) const {
     const Bytes bytes = open.files[i].bytes();
     if (is_cube_ && !open.cubes[i]) {
       open.cubes[i] = SC_TRY(cube::CubeFile::Open(bytes));
-      open.rereads->Add(bytes.view, open.cubes[i]);
     } else if (!is_cube_ && !open.runs[i]) {
       open.runs[i] = SC_TRY(fragment::Run::Open(bytes));
-      open.rereads->Add(bytes.view, open.runs[i]);
     }
   }
   if (is_cube_) return {};
-  // This reads sections that may have been verified long ago.
-  const RereadGuard::Reader reader(*open.rereads);
   open.slice =
       Charged(SC_TRY(query::Slice::Open(open.runs, SliceId{key().id()}, last_->cells)), room_);
-  return CheckRereads(open);
+  return {};
 }
 
 Status CachedShard::Vouch(const OpenShard& open, Status outcome) {
-  if (Status reread = CheckRereads(open); !reread) outcome = std::move(reread);
-  return VouchForFiles(open, std::move(outcome));
-}
-
-Status CachedShard::VouchForFiles(const OpenShard& open, Status outcome) {
   const bool corrupt = !outcome && outcome.error().Is(code::kCorrupt);
   if (!corrupt && std::ranges::all_of(open.files, &store::OpenFile::intact)) return outcome;
   // Verifying reads whole files, so one thread does it while the others fail at once.

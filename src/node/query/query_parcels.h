@@ -15,7 +15,6 @@
 #include "base/memory_account.h"
 #include "base/paging.h"
 #include "cube/file.h"
-#include "node/storage/reread_guard.h"
 #include "proto/query.pb.h"
 #include "query/cells/store.h"
 #include "query/slice.h"
@@ -40,8 +39,7 @@ struct OpenShard {
   std::vector<std::shared_ptr<const cube::CubeFile>> cubes;  // Of a cube fragment.
   std::list<SparselyRead> sparse;
   std::shared_ptr<const query::Slice> slice;
-  std::shared_ptr<RereadGuard> rereads;  // The same for all that share a mapping.
-  std::shared_ptr<void> charge;          // Gives its files back to the room.
+  std::shared_ptr<void> charge;  // Gives its files back to the room.
 };
 
 // Whichever of a shard's lists of files was opened last. The next takes over the files that they
@@ -51,20 +49,7 @@ struct LastOpened {
   const std::shared_ptr<query::cells::Store> cells = std::make_shared<query::cells::Store>();
 };
 
-// One thread's use of an open shard, from CachedShard::Open to Vouch.
-class ShardReading {
- public:
-  explicit ShardReading(std::shared_ptr<const OpenShard> shard)
-      : shard_(std::move(shard)),
-        reader_(std::make_unique<RereadGuard::Reader>(*shard_->rereads)) {}
-
-  const OpenShard& operator*() const { return *shard_; }
-  const OpenShard* operator->() const { return shard_.get(); }
-
- private:
-  std::shared_ptr<const OpenShard> shard_;
-  std::unique_ptr<RereadGuard::Reader> reader_;
-};
+using ShardReading = std::shared_ptr<const OpenShard>;
 
 // One exact list of files, opened on first use. Thread-safety: any thread.
 class CachedShard {
@@ -75,8 +60,8 @@ class CachedShard {
   // Fails unless every file is here. Touches the disk. It stays open only if there is room.
   Result<ShardReading> Open();
 
-  // Passes on the outcome of reading `open`, unless the bytes may have been wrong. Then the store
-  // is told, and the outcome is code::kCorrupt. Requires: this thread holds its ShardReading.
+  // Passes on the outcome of reading `open`, unless a file is damaged or has changed. Then the
+  // store is told, and the outcome is code::kCorrupt.
   Status Vouch(const OpenShard& open, Status outcome);
 
   void Close();
@@ -95,7 +80,6 @@ class CachedShard {
  private:
   Status MapFiles(OpenShard& open) const;
   Status Read(OpenShard& open) const;
-  Status VouchForFiles(const OpenShard& open, Status outcome);
 
   store::Store& store_;
   const pb::ShardKey key_;

@@ -16,7 +16,7 @@ Result<Found> Finder::Find(const Question& question, const Slice& slice) {
   Store& store = slice.cell_store();
   auto entry = known_.find(&question);
   bool has_changed = entry == known_.end();
-  if (has_changed) entry = known_.emplace(&question, Known{SC_TRY(UsesOf(question, slice))}).first;
+  if (has_changed) entry = known_.emplace(&question, Known{UsesOf(question, slice)}).first;
   Known& known = entry->second;
   if (!known.uses) return Found();
   for (Use& use : *known.uses) {

@@ -44,13 +44,12 @@ bool AddTests(const Condition& condition, bool is_negated, Question& question) {
 }
 
 // Gives the use, and the level's depth in it, or null if no run has such a level.
-Result<std::pair<Use*, std::size_t>> FindUse(ColumnId column, const Slice& slice,
-                                             std::vector<Use>& uses) {
+std::pair<Use*, std::size_t> FindUse(ColumnId column, const Slice& slice, std::vector<Use>& uses) {
   for (const Slice::Part& part : slice.parts()) {
-    const auto view = SC_TRY(part.run->Level(column));
-    if (!view) continue;
-    Use found{.is_by_segment = view->storage == pb::RunDimension::EVERY_SEGMENT};
-    for (const pb::RunLevel& level : part.run->directory().dimensions(view->dimension).levels()) {
+    const pb::RunDimension* dimension = part.run->DimensionOf(column);
+    if (dimension == nullptr) continue;
+    Use found{.is_by_segment = dimension->storage() == pb::RunDimension::EVERY_SEGMENT};
+    for (const pb::RunLevel& level : dimension->levels()) {
       found.levels.push_back(ColumnId{level.column()});
       found.members.push_back(level.labels().count());
     }
@@ -122,22 +121,22 @@ std::optional<Question> Question::Of(Kind kind, const Condition& filter, const p
   return question;
 }
 
-Result<std::optional<std::vector<Use>>> UsesOf(const Question& question, const Slice& slice) {
+std::optional<std::vector<Use>> UsesOf(const Question& question, const Slice& slice) {
   std::vector<Use> uses;
   for (const Question::Test& test : question.tests) {
-    const auto [use, depth] = SC_TRY(FindUse(test.column, slice, uses));
+    const auto [use, depth] = FindUse(test.column, slice, uses);
     if (use == nullptr) return std::nullopt;
     use->depth = std::max(use->depth, depth);
     use->has_only_ranges = use->has_only_ranges && test.is_range;
   }
   for (const Question::Key& key : question.keys) {
-    const auto [use, depth] = SC_TRY(FindUse(key.column, slice, uses));
+    const auto [use, depth] = FindUse(key.column, slice, uses);
     if (use == nullptr) return std::nullopt;
     use->depth = std::max(use->depth, depth);
     use->key_depth = std::max(use->key_depth, depth);
   }
   if (question.compared) {
-    Use* use = SC_TRY(FindUse(*question.compared, slice, uses)).first;
+    Use* use = FindUse(*question.compared, slice, uses).first;
     if (use == nullptr) return std::nullopt;
     use->is_compared = true;
   }

@@ -57,7 +57,7 @@ struct Use {
 };
 
 // Gives nothing unless every column that the question names is a level.
-Result<std::optional<std::vector<Use>>> UsesOf(const Question& question, const Slice& slice);
+std::optional<std::vector<Use>> UsesOf(const Question& question, const Slice& slice);
 
 struct Needs {
   Need main;

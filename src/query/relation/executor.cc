@@ -76,8 +76,9 @@ class Output {
     scan::FlagsToBits(field.nulls.data(), field.size(), present.data());
     for (fragment::Word& word : present) word = ~word;
     present.back() &= ~fragment::Word{0} >> (-field.size() % 64);
-    view.present =
-        view.copies.emplace_back(std::make_shared<fragment::RankedCopy>(present))->bits();
+    const auto copy = std::make_shared<const fragment::RankedCopy>(present);
+    view.present = copy->bits();
+    view.copies.push_back(copy);
     return view;
   }
 

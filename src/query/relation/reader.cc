@@ -25,8 +25,8 @@ std::span<const std::int64_t> PositionsOf(Selection& selection, const Roster::Pa
   // With fewer in each word, taking them one at a time is quicker.
   constexpr std::size_t kFew = 8;
   if (chosen.list != nullptr || chosen.count < kFew * chosen.words ||
-      !part.run->id_positions.Select(first, chosen.bits, chosen.words, positions)) {
-    part.run->id_positions.Gather(first, chosen.List(), positions);
+      !part.segments.entities.Select(first, chosen.bits, chosen.words, positions)) {
+    part.segments.entities.Gather(first, chosen.List(), positions);
   }
   return {positions, chosen.count};
 }

@@ -76,9 +76,11 @@ using Listing = std::pair<Roster::Part, Ids>;
 Result<Listing> ListingOf(const Slice& slice, const Slice::Part& run) {
   if (run.low_halves.empty())
     return Fail(code::kProtocol, "a cuboid's steps read a table that has no entity");
-  const Ids ids(run.ids.count);
-  run.ids.Unpack(0, ids.size(), ids.data());
-  return Listing{{.slice = &slice, .run = &run}, ids};
+  auto segments = SC_TRY(run.run->Segments());
+  SC_CHECK(segments);
+  const Ids ids(segments->ids.count);
+  segments->ids.Unpack(0, ids.size(), ids.data());
+  return Listing{{.slice = &slice, .run = &run, .segments = *std::move(segments)}, ids};
 }
 
 Listing ListingOf(const StepPlan& values, SliceId id) {

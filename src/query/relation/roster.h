@@ -19,7 +19,8 @@ struct Roster {
   struct Part {
     const Slice* slice = nullptr;
     const Slice::Part* run = nullptr;
-    Indexes rows;  // Of a Values, in the order of their ids.
+    fragment::SegmentsView segments;  // Of a run.
+    Indexes rows;                     // Of a Values, in the order of their ids.
     // For each of the run's ids or those rows. One that isn't in the roster has `ids.size()`.
     Indexes numbers;
   };

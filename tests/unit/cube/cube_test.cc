@@ -241,6 +241,41 @@ TEST(Cube, NeverAnswersWronglyFromADamagedFile) {
             code::kCorrupt);
 }
 
+TEST(Cube, NoBitOfTheVersionHidesALostExtreme) {
+  int lost = 0;
+  for (std::uint64_t seed = 0; seed < 24; ++seed) {
+    CubedTable cubed(seed, 1000);
+    cubed.Load(1, 100);
+    if (!cubed.LoadAndRemove(300)) continue;
+    const pb::Cuboid request = Totals(Aggregate::MIN, cubed.table.schema().measures(0).id());
+    const CubeRoute route = cubed.RouteOf(request).value();
+    const testing::Canonical expected = testing::NaiveAnswer(request, cubed.rows).value();
+    lost += cubed.Ask(request, route) ? 0 : 1;
+    const std::string sound(cubed.deltas[route.fragment][0].view);
+    for (int bit = 0; bit < 64; ++bit) {
+      std::string damaged = sound;
+      damaged[bit / 8] = static_cast<char>(damaged[bit / 8] ^ (1 << (bit % 8)));
+      cubed.deltas[route.fragment] = {Bytes::Own(damaged)};
+      const auto actual = cubed.Ask(request, route);
+      ASSERT_TRUE(!actual || *actual == expected) << seed << ", bit " << bit;
+    }
+  }
+  EXPECT_GT(lost, 0);
+}
+
+TEST(Cube, BytesThatChangeAfterTheirFirstUseAreNotRead) {
+  CubedTable cubed(2, 1000);
+  cubed.Load(1, 200);
+  std::string bytes(cubed.deltas[0][0].view);
+  const auto file = CubeFile::Open({.view = bytes}).value();
+  const std::uint32_t group = file->directory().groups(0).group();
+  const CuboidReader reader = file->Read(group, {}).value();
+  const Column counts = reader.State(kRowCount).value().column;
+  std::ranges::fill(bytes, 1);
+  EXPECT_EQ(reader.State(kRowCount).value().column.values, counts.values);
+  EXPECT_EQ(file->Read(group, {}).error_or(Error()).sqlstate, code::kCorrupt);
+}
+
 TEST(Route, DeclinesWhatCellsCannotAnswerOrAScanAnswersSooner) {
   CubedTable cubed(1, 1'000'000'000);
   const std::uint32_t measure = cubed.table.schema().measures(0).id();

@@ -86,6 +86,48 @@ TEST(RunFile, AFlippedBitIsNoticedOrHarmless) {
   EXPECT_GT(noticed, file.size() / 2);
 }
 
+TEST(RunFile, EachBitOfItsVersionAndTrailerIsChecked) {
+  RandomTable table(1);
+  const std::string file = BuildRun(table.schema, table.layout, MakeJoined(table, 60, 7));
+  for (std::size_t bit = 0; bit < 8 * 24UZ; ++bit) {
+    std::string damaged = file;
+    char& byte = damaged[(file.size() - 16 + (bit / 8)) % file.size()];
+    byte = static_cast<char>(byte ^ (1 << (bit % 8)));
+    EXPECT_FALSE(fragment::Run::Open(Bytes::Own(damaged))) << bit;
+  }
+}
+
+TEST(RunFile, BytesThatChangeAfterTheirFirstUseAreNotRead) {
+  const absl::Cleanup lower = [] { CheckedCopy::Review(0); };
+  RandomTable table(1);
+  const Facts facts = MakeJoined(table, 60, 7);
+  std::string file = BuildRun(table.schema, table.layout, facts);
+  for (const std::size_t room : {0UZ, 1UZ << 30}) {
+    CheckedCopy::Review(room);
+    const auto run = fragment::Run::Open({.view = file}).value();
+    const SegmentsView segments = run->Segments().value().value();
+    const Column ids = segments.ids.ToColumn();
+    ASSERT_TRUE(run->Decode() && run->Decode());
+    for (char& byte : file) {
+      byte ^= 1;
+      const auto decoded = run->Decode();
+      ASSERT_TRUE(decoded ? SortedRows(*decoded) == SortedRows(facts) : room == 0);
+      ASSERT_EQ(segments.ids.ToColumn().values, ids.values);
+      byte ^= 1;
+    }
+  }
+}
+
+TEST(Facts, EachBitOfAChunkIsChecked) {
+  RandomTable table(1);
+  const std::string chunk = Encode(MakeJoined(table, 10, 3));
+  for (std::size_t bit = 0; bit < 8 * chunk.size(); ++bit) {
+    std::string damaged = chunk;
+    damaged[bit / 8] = static_cast<char>(damaged[bit / 8] ^ (1 << (bit % 8)));
+    ASSERT_FALSE(DecodeFacts(damaged)) << bit;
+  }
+}
+
 TEST(Run, ThreadsChangeNoByteAndFactsAreLeftInItsOrder) {
   for (std::uint64_t seed = 0; seed < 6; ++seed) {
     RandomTable table(seed);

@@ -1,0 +1,62 @@
+#include "base/checked_copy.h"
+
+#include <gtest/gtest.h>
+
+#include <string>
+
+#include "base/memory_account.h"
+#include "base/work.h"
+
+namespace shellcube {
+namespace {
+
+class CheckedCopyTest : public ::testing::Test {
+ protected:
+  void TearDown() override { CheckedCopy::Review(0); }
+
+  std::shared_ptr<const char> Get() {
+    return place_.Get(stored_, [&](std::string_view copy) { return copy == sound_; });
+  }
+  // Until it is kept, if there is room.
+  std::shared_ptr<const char> Use() {
+    EXPECT_NE(Get(), nullptr);
+    return Get();
+  }
+
+  const std::string sound_ = std::string(1 << 20, 'a');
+  std::string stored_ = sound_;
+  CheckedCopy place_;
+};
+
+TEST_F(CheckedCopyTest, WithoutRoomEachUseIsChecked) {
+  const auto copy = Use();
+  stored_[7] ^= 1;
+  EXPECT_EQ(std::string_view(copy.get(), sound_.size()), sound_);
+  EXPECT_EQ(Get(), nullptr);
+  EXPECT_EQ(CheckedCopy::total_bytes(), 0U);
+}
+
+TEST_F(CheckedCopyTest, AKeptCopyGoesOnceIdleAndOutlivesThatInItsReader) {
+  CheckedCopy::Review(2 * sound_.size());
+  const auto copy = Use();
+  stored_[7] ^= 1;
+  EXPECT_EQ(Get(), copy);
+  for (int i = 0; i <= CheckedCopy::kIdleReviews; ++i) {
+    EXPECT_GT(CheckedCopy::total_bytes(), sound_.size());
+    CheckedCopy::Review(2 * sound_.size());
+  }
+  EXPECT_EQ(CheckedCopy::total_bytes(), 0U);
+  EXPECT_EQ(std::string_view(copy.get(), sound_.size()), sound_);
+  EXPECT_EQ(Get(), nullptr);
+}
+
+TEST_F(CheckedCopyTest, KeptCopiesGiveWayToWhateverNeedsTheMemory) {
+  CheckedCopy::Review(2 * sound_.size());
+  Use();
+  ASSERT_GT(CheckedCopy::total_bytes(), 0U);
+  MakeRoom(memory::Limit());
+  EXPECT_EQ(CheckedCopy::total_bytes(), 0U);
+}
+
+}  // namespace
+}  // namespace shellcube
