@@ -112,6 +112,10 @@ void BackendSession::Receive() {
 
 void BackendSession::Handle(pb::BackendRequest& request) {
   if (request.has_release()) return Release(request.release().version());
+  if (request.has_damaged_image()) {
+    for (const auto& [version, pin] : pins_) pin.view->NoteDamage(request.damaged_image());
+    return;
+  }
   const std::optional<std::uint64_t> pinned = std::exchange(just_pinned_, std::nullopt);
   if (request.has_cancel()) return pinned ? Release(*pinned) : void();
   if (request.has_pin()) return HandlePin(request.pin().known_version());

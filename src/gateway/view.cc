@@ -103,6 +103,12 @@ bool View::AreDictionariesSound() const {
   return std::ranges::count_if(tables_, is_damaged) == 0;
 }
 
+void View::NoteDamage(std::string_view path) const {
+  for (const auto& [id, table] : tables_) {
+    if (table.dictionary->path == path) table.dictionary->guard.NoteDamage();
+  }
+}
+
 Status View::VouchForDictionaries(const TableView& table) const {
   for (const std::uint32_t id :
        table.joined.empty() ? std::vector{table.table->id()} : table.joined) {

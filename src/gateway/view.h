@@ -73,6 +73,8 @@ class View {
 
   // Verifies some of each dictionary. If any is damaged, the version needs a new view.
   [[nodiscard]] bool AreDictionariesSound() const;
+  // Of the dictionary at that path, if it has one.
+  void NoteDamage(std::string_view path) const;
   // Call it after reading `table`, which is one of its own or a join of them.
   [[nodiscard]] Status VouchForDictionaries(const TableView& table) const;
 

@@ -186,6 +186,13 @@ void Release(std::uint64_t number, std::uint64_t version) {
   Send(request);
 }
 
+void ReportDamagedImage(std::uint64_t number, const std::string& path) {
+  if (!IsCurrentConnection(number)) return;
+  pb::BackendRequest request;
+  request.set_damaged_image(path);
+  Send(request);
+}
+
 void RaiseAnyFailure(const pb::BackendReply& reply) {
   if (!reply.has_failure()) return;
   const pb::Failure& failure = reply.failure();

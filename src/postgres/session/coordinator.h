@@ -24,8 +24,9 @@ bool IsCurrentConnection(std::uint64_t number);
 std::optional<Reply> TryCall(const pb::BackendRequest& request);
 Reply Call(const pb::BackendRequest& request);
 
-// Never raises or waits.
+// These never raise or wait.
 void Release(std::uint64_t number, std::uint64_t version);
+void ReportDamagedImage(std::uint64_t number, const std::string& path);
 
 void RaiseAnyFailure(const pb::BackendReply& reply);
 [[noreturn]] void RaiseConnectionLost();

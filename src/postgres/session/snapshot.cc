@@ -27,9 +27,15 @@ Result<schema::Dictionary> MapDictionary(const std::string& path) {
   const auto size = static_cast<std::size_t>(status.st_size);
   void* image = mmap(nullptr, size, PROT_READ, MAP_SHARED, file.get(), 0);
   if (image == MAP_FAILED) return FailFromErrno("map", path);
-  return schema::Dictionary::Open(
+  auto opened = schema::Dictionary::Open(
       {.view = {static_cast<const char*>(image), size},
-       .owner = std::shared_ptr<void>(image, [size](void* start) { munmap(start, size); })});
+       .owner = std::shared_ptr<void>(image, [size](void* start) { munmap(start, size); })},
+      [path](const Error& error) {
+        ReportDamagedImage(known.connection, path);
+        Raise(*Own<Error>(error));
+      });
+  if (!opened) ReportDamagedImage(known.connection, path);
+  return opened;
 }
 
 std::shared_ptr<const FactTables> TablesOf(const pb::PinReply& reply) {
