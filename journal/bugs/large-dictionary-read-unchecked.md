@@ -10,6 +10,7 @@
 damage fails its statement and tells the gateway, which makes a new image. An image is built in a mapped file, so once it is sealed it is compared with
 the deltas, through those same reads.
 
-**Cost.** DCOST
+**Cost.** Images are a sixteenth larger. Each new one takes about 1.1 µs more of CPU for every label in it, on up to 8 threads: with 2 million labels, adding one took
+2.6 s and not 0.3. `LIKE '%abc%'` over them took 0.54 s and not 0.42. One run each, on a busy machine.
 
 **Test.** `test_no_label_of_a_large_dictionary_is_read_unchecked` in `tests/cluster/test_gateway_files.py`, and `tests/unit/schema/dictionary_test.cc`.
