@@ -5,10 +5,12 @@
 #include <algorithm>
 #include <format>
 #include <map>
+#include <optional>
 #include <ranges>
 #include <set>
 #include <tuple>
 
+#include "base/file_digest.h"
 #include "base/random_id.h"
 #include "cluster/catalog/bootstrap.h"
 #include "cluster/catalog/change.h"
@@ -16,6 +18,8 @@
 #include "cluster/catalog/spare_access.h"
 #include "cluster/placement/membership.h"
 #include "cluster/placement/placement.h"
+#include "cluster/transfer/ask_all.h"
+#include "cluster/transfer/files.h"
 #include "cluster/witness/bystanders.h"
 #include "cluster/witness/witness_client.h"
 
@@ -24,6 +28,7 @@ namespace {
 
 // Long enough for a witness that has just started to catch up, if it can.
 constexpr std::chrono::seconds kPatience{3};
+constexpr std::chrono::seconds kListTimeout{30};
 
 using Census = std::map<std::string, pb::WitnessReply>;  // By the node's name.
 
@@ -46,15 +51,40 @@ Status CheckOneHistory(const Census& replies) {
   return {};
 }
 
-Result<Snapshot> LatestReadable(net::Network& network, std::vector<pb::Root> roots) {
+std::optional<Snapshot> LatestReadable(net::Network& network, std::vector<pb::Root> roots) {
   std::ranges::sort(roots, Outranks);
   roots.erase(std::ranges::unique(roots, SameVersion).begin(), roots.end());
   for (pb::Root& root : roots) {
     if (root.version() == 0) break;
     if (auto state = ReadState(network, root)) return Snapshot{std::move(root), *std::move(state)};
   }
-  return Fail(code::kUnavailable, "no version is left whose state can be read",
-              "Start the nodes that are down, or restore a backup into a new cluster.");
+  return std::nullopt;
+}
+
+// Nodes that were put back from a snapshot take a later root from whoever knows one, and then no
+// root names the state that they have.
+std::optional<Snapshot> LatestStored(net::Network& network, const std::vector<pb::Node>& nodes) {
+  const auto lists = AskAll<pb::Inventory>(network, nodes, kListTimeout,
+                                           [](const pb::Node&) { return pb::InventoryRequest(); });
+  std::map<Digest, pb::File> states;
+  for (const auto& [node, list] : std::views::zip(nodes, lists)) {
+    if (!list) continue;
+    for (const pb::StoredFile& stored : list->files()) {
+      if (stored.shard().kind() != pb::SHARD_KIND_STATE) continue;
+      states.try_emplace(DigestOf(stored.file()), stored.file())
+          .first->second.add_holders(node.id());
+    }
+  }
+  const Nodes sources(nodes.begin(), nodes.end());
+  Files files(network, sources);
+  std::optional<Snapshot> latest;
+  for (const pb::File& file : std::views::values(states)) {
+    auto state =
+        files.Get(file).and_then([](const Bytes& bytes) { return DecodeState(bytes.view); });
+    if (!state || (latest && latest->state.version() >= state->version())) continue;
+    latest = {RootOf(*state, file), *std::move(state)};
+  }
+  return latest;
 }
 
 void CallRoll(const Census& replies, TakeoverPlan& plan) {
@@ -138,7 +168,19 @@ Result<TakeoverPlan> ChooseBase(net::Network& network, const Poll& poll,
   } else {
     return Fail(code::kUnavailable, std::format("no node named {} answers", keep), "Start it.");
   }
-  plan.base = SC_TRY(LatestReadable(network, std::move(roots)));
+  std::optional<Snapshot> base = LatestReadable(network, roots);
+  // The witnesses would go on to a later root, though nobody can read it.
+  plan.is_confirmed = base && std::ranges::none_of(roots, [&](const pb::Root& root) {
+                        return root.version() > base->root.version();
+                      });
+  if (!base && keep.empty()) base = LatestStored(network, poll.answering);
+  if (!base) {
+    return Fail(code::kUnavailable, "no version is left whose state can be read",
+                "Start the nodes that are down, or restore a backup into a new cluster.");
+  }
+  plan.base = *std::move(base);
+  plan.last_version = std::max(plan.last_version, plan.base.root.version());
+  plan.last_epoch = std::max(plan.last_epoch, plan.base.root.epoch());
   return plan;
 }
 
@@ -168,7 +210,7 @@ Result<TakeoverPlan> PlanTakeover(Cluster& cluster, const Config& config, const 
     if (confirmed) roots.push_back(**confirmed);
     TakeoverPlan plan = SC_TRY(ChooseBase(cluster.network(), poll, roots, keep));
     if (poll.Ask(plan.base.state.nodes())) continue;
-    plan.is_confirmed = confirmed && Includes(plan.base.root, **confirmed);
+    plan.is_confirmed &= confirmed && Includes(plan.base.root, **confirmed);
     CallRoll(poll.replies, plan);
     return plan;
   }
