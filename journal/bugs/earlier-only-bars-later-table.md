@@ -1,15 +1,16 @@
-# An earlier release's `withdraw --only` can bar somebody from a table that she never left
+# An earlier release's `withdraw --only` reached tables that the person never left
 
 **Found by** a model trying to break the fixes of the operator's tools.
 
 **How it showed.** She left `pilot` with 0.3.0. After the upgrade `visits` was dropped and made again, and its load was refused
-for her.
+for her. Restored from a backup instead, `visits` lost her facts.
 
-**Cause.** `DepartedFrom` takes an unmarked id for one that left everything if every present table lists it. The drop removed the
-only table that did not.
+**Cause.** 0.3.0 didn't record `--only`. The evidence was a present table that lacked the id, and the drop removed it.
 
-**Open.** Not tried yet. A dropped table's record that lacks the id is evidence too.
+**Fix.** A dropped table's record is evidence too, if the table was there when the earlier release withdrew. That alone would
+have let in somebody who left all tables after the drop. So a withdrawal from every table now has a mark of its own, and
+the evidence counts only against ids without it. [One case](earlier-only-after-a-drop.md) has no evidence.
 
-**Cost.** None.
+**Cost.** A new column in the lists. The record of a table from an earlier release has each marked id twice.
 
-**Test.** tests/cluster/test_earlier_only.py, expected to fail.
+**Test.** `tests/cluster/test_earlier_only.py`

@@ -22,11 +22,14 @@ bool IsAlike(const Record& a, const Record& b) {
   return load::IsSameTable(a, b) || (is_nameless(a) && is_nameless(b) && a.table() == b.table());
 }
 
-// Takes the keys of `record` that are not in any of `known`.
+// Takes the keys of `record` that are not in any of `known`. An earlier release didn't record
+// `--only`, which shows in a key that one of the `peers` lacks.
 void TakeWithdrawn(const Record& record, bool with_confined, std::span<const Record* const> known,
-                   Removals& removals) {
+                   std::span<const Record* const> peers, Removals& removals) {
   for (const std::int64_t key : record.withdrawn()) {
-    const bool confined = !load::HasWithdrawn(record, key, /*confined=*/false);
+    const auto lacks = [&](const Record* peer) { return !load::HasWithdrawn(*peer, key, true); };
+    const bool confined = !load::HasWithdrawn(record, key, /*confined=*/false) ||
+                          (load::IsUnsaid(record, key) && std::ranges::any_of(peers, lacks));
     const auto had = [&](const Record* earlier) {
       return load::HasWithdrawn(*earlier, key, confined);
     };
@@ -100,13 +103,29 @@ void LaterErasures::AddDropped(std::span<const Record> dropped) {
   }
 }
 
+std::vector<const Record*> LaterErasures::PeersOf(const Record& record,
+                                                  std::span<const RecordPtr> records) const {
+  std::vector<const Record*> peers;
+  for (const RecordPtr& other : records) {
+    const bool outlived = other->uid() == 0 && !other->is_partial() &&
+                          record.dropped_epoch() != 0 &&
+                          other->dropped_epoch() > record.dropped_epoch();
+    const auto is_it = [&](const Table& table) { return load::IsSameTable(table.then, *other); };
+    if (load::IsSameEntity(other->entity(), record.entity()) &&
+        (outlived || load::SawAllUnsaid(*other)) && std::ranges::any_of(tables_, is_it)) {
+      peers.push_back(other.get());
+    }
+  }
+  return peers;
+}
+
 void LaterErasures::Apply(std::span<const RecordPtr> records, std::size_t end, const RecordPtr& own,
-                          Table& table) {
+                          Table& table) const {
   for (const auto& [index, record] : std::views::enumerate(records)) {
     std::vector<const Record*> known = {&table.then};
     if (record == own || load::IsSameTable(*record, table.then)) {
       TakeRetracted(*record, *table.saved, table.removals);
-      TakeWithdrawn(*record, true, known, table.removals);
+      TakeWithdrawn(*record, true, known, PeersOf(*record, records), table.removals);
       continue;
     }
     if (!load::IsSameEntity(record->entity(), table.then.entity())) continue;
@@ -122,7 +141,8 @@ void LaterErasures::Apply(std::span<const RecordPtr> records, std::size_t end, c
       known.push_back(other.get());
     }
     // A table that was made again under its name is the same study.
-    TakeWithdrawn(*record, record->table() == table.then.table(), known, table.removals);
+    TakeWithdrawn(*record, record->table() == table.then.table(), known, PeersOf(*record, records),
+                  table.removals);
   }
 }
 

@@ -54,8 +54,12 @@ class LaterErasures {
 
   explicit LaterErasures(const BackupFolder& folder) : folder_(&folder) {}
   // The records are in the order in which their tables ended, and it was there until `end` of them.
-  static void Apply(std::span<const RecordPtr> records, std::size_t end, const RecordPtr& own,
-                    Table& table);
+  void Apply(std::span<const RecordPtr> records, std::size_t end, const RecordPtr& own,
+             Table& table) const;
+  // Those of the earlier backup's tables that were there for every withdrawal that 0.3.0 or an
+  // earlier release has made from the record's table since.
+  [[nodiscard]] std::vector<const pb::ErasureRecord*> PeersOf(
+      const pb::ErasureRecord& record, std::span<const RecordPtr> records) const;
 
   const BackupFolder* folder_;
   std::vector<Table> tables_;

@@ -260,17 +260,19 @@ Result<std::vector<std::int64_t>> WithdrawnElsewhere(const Session& session, Tab
 
 pb::ErasureRecord RecordOf(const pb::Table& table, const pb::DictionaryDelta& withdrawn) {
   pb::ErasureRecord record = IdentityOf(table);
-  std::map<std::int64_t, bool> is_confined;
+  std::map<std::int64_t, Leaving> widest;
   for (const pb::ColumnDelta& column : withdrawn.columns()) {
-    if (column.id() == std::to_underlying(Leaving::kBeforeCreation)) continue;
+    const Leaving leaving = LeavingOf(table, column);
+    if (leaving == Leaving::kBeforeCreation) continue;
     for (const std::int64_t key : column.values()) {
-      is_confined.try_emplace(key, true).first->second &=
-          column.id() == std::to_underlying(Leaving::kThisTable);
+      Leaving& known = widest.try_emplace(key, leaving).first->second;
+      if (known == Leaving::kThisTable || leaving == Leaving::kEveryTable) known = leaving;
     }
   }
-  for (const auto& [key, confined] : is_confined) {
+  for (const auto& [key, leaving] : widest) {
     record.add_withdrawn(key);
-    if (confined) record.add_confined(key);
+    if (leaving == Leaving::kThisTable) record.add_confined(key);
+    if (leaving == Leaving::kEveryTable && table.uid() == 0) record.add_withdrawn(key);
   }
   for (const pb::Batch& batch : table.batch_log()) {
     if (batch.retracted_epoch() != 0) *record.add_retracted() = batch;

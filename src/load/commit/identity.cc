@@ -46,6 +46,15 @@ bool HasWithdrawn(const pb::ErasureRecord& record, std::int64_t key, bool confin
          (confined || !std::ranges::binary_search(record.confined(), key));
 }
 
+bool IsUnsaid(const pb::ErasureRecord& record, std::int64_t key) {
+  return record.uid() == 0 && std::ranges::equal_range(record.withdrawn(), key).size() == 1;
+}
+
+bool SawAllUnsaid(const pb::ErasureRecord& record) {
+  return record.uid() == 0 && !record.is_partial() &&
+         (record.dropped_epoch() == 0 || record.dropped_unix_s() != 0);
+}
+
 bool HasRemovals(const pb::ErasureRecord& later, const pb::ErasureRecord& earlier) {
   const auto is_withdrawn = [&](std::int64_t key) {
     return HasWithdrawn(later, key, !HasWithdrawn(earlier, key, /*confined=*/false));

@@ -27,6 +27,13 @@ void AddRecord(ErasureRecords& records, const pb::ErasureRecord& record);
 // Whether the record has the key, and for every table unless `confined` will do.
 bool HasWithdrawn(const pb::ErasureRecord& record, std::int64_t key, bool confined);
 
+// Whether 0.3.0 or an earlier release withdrew the key, so that `--only` may have been given.
+// Requires: the record has it, and not as confined.
+bool IsUnsaid(const pb::ErasureRecord& record, std::int64_t key);
+
+// Whether the record is whole, and of a table that such a release made and did not drop.
+bool SawAllUnsaid(const pb::ErasureRecord& record);
+
 // Whether `later` has every withdrawal and retraction of `earlier`.
 bool HasRemovals(const pb::ErasureRecord& later, const pb::ErasureRecord& earlier);
 

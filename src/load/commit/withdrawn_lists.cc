@@ -1,23 +1,29 @@
 #include "load/commit/withdrawn_lists.h"
 
-#include <algorithm>
 #include <utility>
 
 #include "load/commit/erase.h"
+#include "load/commit/identity.h"
 
 namespace shellcube::load {
 
-WithdrawnList::WithdrawnList(const pb::DictionaryDelta& joined) {
-  for (const pb::ColumnDelta& column : joined.columns()) {
-    all.insert(column.values().begin(), column.values().end());
-    if (column.id() != std::to_underlying(Leaving::kThisTable))
-      from_every_table.insert(column.values().begin(), column.values().end());
-  }
+Leaving LeavingOf(const pb::Table& table, const pb::ColumnDelta& column) {
+  const auto leaving = static_cast<Leaving>(column.id());
+  return leaving == Leaving::kUnsaid && table.uid() != 0 ? Leaving::kEveryTable : leaving;
 }
 
 Result<WithdrawnList> FetchList(cluster::Files& files, const pb::Table& table) {
-  return WithdrawnList(
-      SC_TRY(FetchDeltas(files, cluster::SoleShard(table, pb::SHARD_KIND_WITHDRAWN))));
+  const pb::DictionaryDelta joined =
+      SC_TRY(FetchDeltas(files, cluster::SoleShard(table, pb::SHARD_KIND_WITHDRAWN)));
+  WithdrawnList list;
+  for (const pb::ColumnDelta& column : joined.columns()) {
+    list.all.insert(column.values().begin(), column.values().end());
+    const Leaving leaving = LeavingOf(table, column);
+    if (leaving == Leaving::kThisTable) continue;
+    (leaving == Leaving::kUnsaid ? list.unsaid : list.from_every_table)
+        .insert(column.values().begin(), column.values().end());
+  }
+  return list;
 }
 
 Result<pb::Shard> StoreWithdrawn(cluster::Files& files, std::uint64_t change,
@@ -33,12 +39,13 @@ Result<pb::Shard> StoreWithdrawn(cluster::Files& files, std::uint64_t change,
 Result<Departed> DepartedFrom(cluster::Files& files, const pb::State& state,
                               const pb::ColumnSchema& entity) {
   Departed departed;
+  absl::flat_hash_set<std::int64_t> unsaid;
   for (const pb::ErasureRecord& dropped : state.dropped_tables()) {
     if (!IsSameEntity(entity, dropped.entity())) continue;
     for (const std::int64_t key : dropped.withdrawn()) {
       departed.from_some_table.insert(key);
-      if (!std::ranges::binary_search(dropped.confined(), key))
-        departed.from_every_table.insert(key);
+      if (!HasWithdrawn(dropped, key, /*confined=*/false)) continue;
+      (IsUnsaid(dropped, key) ? unsaid : departed.from_every_table).insert(key);
     }
   }
   std::optional<absl::flat_hash_set<std::int64_t>> on_every_list;
@@ -49,7 +56,14 @@ Result<Departed> DepartedFrom(cluster::Files& files, const pb::State& state,
     absl::erase_if(*on_every_list, [&](std::int64_t key) { return !list.all.contains(key); });
     departed.from_some_table.merge(list.all);
     departed.from_every_table.merge(list.from_every_table);
+    unsaid.merge(list.unsaid);
   }
+  for (const pb::ErasureRecord& dropped : state.dropped_tables()) {
+    if (!IsSameEntity(entity, dropped.entity()) || !SawAllUnsaid(dropped)) continue;
+    absl::erase_if(
+        unsaid, [&](std::int64_t key) { return !HasWithdrawn(dropped, key, /*confined=*/true); });
+  }
+  departed.from_every_table.merge(unsaid);
   absl::erase_if(departed.from_every_table,
                  [&](std::int64_t key) { return on_every_list && !on_every_list->contains(key); });
   return departed;

@@ -14,17 +14,19 @@ namespace shellcube::load {
 
 // Stored as the id of the list's column that has the key. A key may be in two.
 enum class Leaving : std::uint8_t {
-  kEveryTable = 0,  // Releases up to 0.3.0 wrote this for `--only` too.
+  kUnsaid = 0,  // By 0.3.0 or earlier, with or without `--only`. In a later table, without.
   kThisTable = 1,
   kBeforeCreation = 2,  // Copied from the tables that were there when this one was created.
+  kEveryTable = 3,
 };
 
 struct WithdrawnList {
   absl::flat_hash_set<std::int64_t> all;
   absl::flat_hash_set<std::int64_t> from_every_table;
-
-  explicit WithdrawnList(const pb::DictionaryDelta& joined);
+  absl::flat_hash_set<std::int64_t> unsaid;
 };
+
+Leaving LeavingOf(const pb::Table& table, const pb::ColumnDelta& column);
 
 Result<WithdrawnList> FetchList(cluster::Files& files, const pb::Table& table);
 
@@ -35,8 +37,8 @@ Result<pb::Shard> StoreWithdrawn(cluster::Files& files, std::uint64_t change,
 
 struct Departed {
   absl::flat_hash_set<std::int64_t> from_some_table;
-  // Withdrawn without `--only`, and on the list of every present table. For the lists of earlier
-  // releases, the second test is the only evidence.
+  // Withdrawn without `--only`, and on the list of every present table. If an earlier release
+  // withdrew them, they must be on that of every table that it left behind.
   absl::flat_hash_set<std::int64_t> from_every_table;
 };
 

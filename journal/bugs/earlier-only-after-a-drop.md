@@ -1,0 +1,13 @@
+# A restore can apply 0.3.0's `withdraw --only` to a table that 0.3.0 had dropped
+
+**Found by** a model testing the operator's tools.
+
+**How it showed.** With 0.3.0: back up `visits` and `pilot`, drop `visits`, and withdraw somebody from `pilot` with `--only`. A restore
+of that backup takes her from `visits` too, and says so.
+
+**Cause.** With no other table left, 0.3.0 stored the same with and without `--only`.
+
+**Open.** No fix is possible from what was stored, and bringing back somebody who withdrew would be worse. The backup keeps her
+facts. [Every case with evidence](earlier-only-bars-later-table.md) is mended.
+
+**Test.** `tests/cluster/test_earlier_only.py`: `test_a_restore_spares_a_table_that_the_earlier_release_had_dropped`, expected to fail.
