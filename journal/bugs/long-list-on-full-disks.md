@@ -1,13 +1,17 @@
-# `drop` and `withdraw` fail on full disks once the list of the withdrawn is long
+# `drop` failed on full disks once the list of the withdrawn was long
 
 **Found by** a model testing the operator's tools
 
-**How it showed.** With 100,000 withdrawn text ids and no free space, both commands exit 1. Nothing is lost.
+**How it showed.** With 100,000 withdrawn text ids and no free space, `drop` exited 1. Nothing was lost.
 
-**Cause.** A drop copies the whole list into the state, and a marked withdrawal stores its ids twice, but a disk's reserve is
-sized from the present state alone.
+**Cause.** A drop copies the whole list into the state, but a disk's reserve was sized from the present state alone.
 
-**Open.** Not yet tried. The record of a dropped table should name the list's files, which changes the state and the backups'
-manifests.
+**Fix.** A disk that holds lists keeps 32 times their size in reserve, up to 32 MiB. A state goes to whichever nodes take it, so
+the three that hold the list are enough. Keeping the lists as files would need repair and clean-up for shards of no table, and
+a lost one could never be dropped.
 
-**Test.** `tests/cluster/test_long_lists_of_withdrawn.py`, expected to fail.
+**What failed on the way.** Eight times was too little: tables with the same list share one file, and each drop copies it.
+
+**Cost.** That room, on three disks for each table. The state still keeps a list for each dropped table's name.
+
+**Test.** `tests/cluster/test_long_lists_of_withdrawn.py`: `test_no_free_space_is_needed[drops]`

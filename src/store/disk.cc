@@ -79,10 +79,12 @@ void Disk::Check() {
   if (!healthy()) return;
   tether_.Mend();
   std::uint64_t state_bytes = 0;
+  std::uint64_t list_bytes = 0;
   for (const FileName& name : Files()) {
     if (name.shard.kind == pb::SHARD_KIND_STATE) state_bytes = std::max(state_bytes, name.bytes);
+    if (name.shard.kind == pb::SHARD_KIND_WITHDRAWN) list_bytes += name.bytes;
   }
-  reserve_.Restore(state_bytes, free_bytes_);
+  reserve_.Restore(state_bytes, list_bytes, free_bytes_);
 }
 
 void Disk::GiveUp() {

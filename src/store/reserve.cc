@@ -15,6 +15,11 @@ constexpr std::string_view kName = "reserve";
 constexpr std::uint64_t kStates = 8;
 // Room for small states, which each take a block, and for a list of 20,000 withdrawn ids.
 constexpr std::uint64_t kLeastBytes = 256 << 10;
+// Tables about the same people may share one file of a list, but each drop copies it. This is for
+// a state of sixteen such drops, beside the state before.
+constexpr std::uint64_t kListCopies = 32;
+// The file is made in memory. This is enough for two states with 1.5 million ids.
+constexpr std::uint64_t kMostForLists = 32 << 20;
 
 // No file system can compress it.
 std::string Noise(std::uint64_t bytes) {
@@ -26,9 +31,11 @@ std::string Noise(std::uint64_t bytes) {
 
 }  // namespace
 
-void Reserve::Restore(std::uint64_t state_bytes, std::uint64_t free_bytes) {
+void Reserve::Restore(std::uint64_t state_bytes, std::uint64_t list_bytes,
+                      std::uint64_t free_bytes) {
   const std::scoped_lock lock(mutex_);
-  wanted_ = std::max(kLeastBytes, std::bit_ceil(kStates * state_bytes));
+  wanted_ = std::max({kLeastBytes, std::bit_ceil(kStates * state_bytes),
+                      std::min(std::bit_ceil(kListCopies * list_bytes), kMostForLists)});
   const auto entries = file_system_.List(root_).value_or(std::vector<FileSystem::Entry>());
   const auto file = std::ranges::find(entries, kName, &FileSystem::Entry::name);
   std::uint64_t held = file == entries.end() ? 0 : file->bytes;

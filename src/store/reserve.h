@@ -16,8 +16,9 @@ class Reserve {
   Reserve(std::filesystem::path root, FileSystem& file_system)
       : root_(std::move(root)), file_system_(file_system) {}
 
-  // Makes the file, or grows it to suit the largest state that the disk holds, if there is room.
-  void Restore(std::uint64_t state_bytes, std::uint64_t free_bytes);
+  // Makes the file, or grows it if there is room. It suits the largest state that the disk holds,
+  // once drops have copied the disk's lists of the withdrawn into that.
+  void Restore(std::uint64_t state_bytes, std::uint64_t list_bytes, std::uint64_t free_bytes);
 
   // Deletes the file.
   void Release();

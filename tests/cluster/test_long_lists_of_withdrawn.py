@@ -1,5 +1,9 @@
 """A long list of the withdrawn neither swells the state nor stops a drop on full disks."""
 
+import itertools
+import os
+import shutil
+
 import pytest
 
 from harness import wait_until
@@ -9,15 +13,28 @@ from small_disks import cluster_on_small_disks, leave_room
 SCHEMA = (
     'table = "t"\nentity = "pid text"\nmeasures = ["n integer"]\n[dimensions]\ns = ["s text"]\n'
 )
-REASON = "a drop copies the table's list of the withdrawn into the state"
+REASON = "the ids of one withdrawal take more room than a disk's reserve"
 
 
-def make_table_with_long_list(cluster):
-    cluster.create(SCHEMA)
-    (cluster.folder / "t.csv").write_text("pid,s,n\nstays,a,1\n")
-    cluster.load("t", "first", cluster.folder / "t.csv")
-    (cluster.folder / "ids.txt").write_text("".join(f"N{i}\n" for i in range(100_000)))
-    cluster.run("withdraw", "--table", "t", "--file", cluster.folder / "ids.txt")
+def write_ids(cluster, prefix):
+    path = cluster.folder / "ids.txt"
+    path.write_text("".join(f"{prefix}{i}\n" for i in range(100_000)))
+    return path
+
+
+def make_table_with_long_list(cluster, table="t"):
+    cluster.create(SCHEMA.replace('"t"', f'"{table}"'))
+    (cluster.folder / "t.csv").write_text("pid,s,n\nstays,a,1\ngoes,a,1\n")
+    cluster.load(table, "first", cluster.folder / "t.csv")
+    cluster.run("withdraw", "--table", table, "--file", write_ids(cluster, "N"))
+
+
+def fill_disks(cluster, disks, reserve_bytes):
+    wait_until(lambda: cluster.status()["purged"])
+    wait_until(
+        lambda: all((disk / "reserve").stat().st_size >= reserve_bytes for disk in disks), 20
+    )
+    leave_room(disks, 0)
 
 
 def test_the_same_ids_are_kept_once(make_cluster):
@@ -31,18 +48,65 @@ def test_the_same_ids_are_kept_once(make_cluster):
     assert sizes[-1] - sizes[0] < 100_000
 
 
-def drop_on_full_disks(folder):
-    with cluster_on_small_disks(folder, 32) as (cluster, disks):
-        make_table_with_long_list(cluster)
-        wait_until(lambda: cluster.status()["purged"])
-        leave_room(disks, 0)
-        cluster.run("drop", "--table", "t", "--timeout", 20)
+def drops(cluster, disks):
+    tables = "tuvwxy"
+    for table in tables:
+        cluster.create(SCHEMA.replace('"t"', f'"{table}"'))
+    make_table_with_long_list(cluster)
+    fill_disks(cluster, disks, 16 << 20)
+    cluster.run("withdraw", "--table", "t", "goes", "--timeout", 20)
+    for table in tables:
+        cluster.run("drop", "--table", table, "--timeout", 20)
 
 
-@pytest.mark.xfail(strict=True, reason=REASON)
-def test_a_drop_needs_no_free_space(tmp_path):
+def is_used_up(disk):
+    state = max(int(file.name.split("-")[4]) for file in disk.glob("files-v1/0-0-0-*"))
+    return not (disk / "reserve").exists() and shutil.disk_usage(disk).free < state
+
+
+def changes_of_rights(cluster, disks):
+    cluster.create(SCHEMA)
+    cluster.run("group add", "cardio")
+    with cluster.connect() as session:
+        for name in "abc":
+            hashes = "SELECT md5(random()::text) FROM generate_series(1, 48000)"
+            session.execute(f"CREATE TABLE {name} AS {hashes}")
+            session.execute(f"SELECT shellcube.share('{name}', 'cardio')")
+    fill_disks(cluster, disks, 32 << 20)
+    # With no clean-up meanwhile, they use up the reserve however slowly they run.
+    controllers = [member["name"] for member in cluster.status()["controllers"]]
+    cluster.kill(*controllers)
+    numbers = itertools.count()
+    while not any(map(is_used_up, disks)):
+        cluster.run("group add", f"g{next(numbers)}")
+    with cluster.spawn("withdraw", "--table", "t", "goes") as withdrawal:
+        cluster.start(*controllers)
+        assert withdrawal.wait() == 0, withdrawal.stderr.read()
+
+
+def long_withdrawal(cluster, disks):
+    cluster.create(SCHEMA)
+    fill_disks(cluster, disks, 1)
+    cluster.run("withdraw", "--table", "t", "--file", write_ids(cluster, "N"), "--timeout", 20)
+
+
+def on_full_disks(folder):
+    with cluster_on_small_disks(folder, 80) as (cluster, disks):
+        globals()[os.environ["SCENARIO"]](cluster, disks)
+
+
+@pytest.mark.parametrize(
+    "scenario",
+    [
+        "drops",
+        "changes_of_rights",
+        pytest.param("long_withdrawal", marks=pytest.mark.xfail(strict=True, reason=REASON)),
+    ],
+)
+def test_no_free_space_is_needed(tmp_path, monkeypatch, scenario):
+    monkeypatch.setenv("SCENARIO", scenario)
     assert run_script(__file__, tmp_path) == 0
 
 
 if __name__ == "__main__":
-    run_scenario(drop_on_full_disks)
+    run_scenario(on_full_disks)

@@ -27,6 +27,8 @@ constexpr std::size_t kMaxFailures = 12;
 constexpr int kConfirmRounds = 4;
 constexpr std::size_t kMendThreads = 16;
 constexpr auto kListTimeout = 60s;
+// A few rounds of clean-up, each of which waits four seconds for pins.
+constexpr auto kCleanUpPatience = 30s;
 constexpr auto kProbeTimeout = 1s;
 constexpr std::size_t kPartBytes = 1 << 20;
 constexpr auto kPartTimeout = 2s;
@@ -235,7 +237,16 @@ Result<pb::File> Files::Put(std::uint64_t change, const pb::Shard& shard, const 
     }
     file.mutable_holders()->erase(std::ranges::find(file.holders(), local_->first));
   }
-  SC_TRY(Spread(shard, file, send));
+  Status spread = Spread(shard, file, send);
+  // Earlier states may have used up the disks' reserves, until the next clean-up.
+  const pb::ShardKind kind = shard.key().kind();
+  const bool has_reserve = kind == pb::SHARD_KIND_STATE || kind == pb::SHARD_KIND_WITHDRAWN;
+  const Clock::time_point deadline = Clock::now() + kCleanUpPatience;
+  while (has_reserve && !spread && spread.error().Is(code::kDiskFull) && Clock::now() < deadline) {
+    std::this_thread::sleep_for(1s);
+    spread = Spread(shard, file, send);
+  }
+  SC_TRY(spread);
   return file;
 }
 
