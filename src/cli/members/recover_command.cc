@@ -66,6 +66,10 @@ void PrintPlan(Cluster& cluster, const TakeoverPlan& plan) {
   if (!plan.empty.empty()) {
     std::println("These witnesses have empty disks: {}.", absl::StrJoin(plan.empty, ", "));
   }
+  for (const pb::Node& node : plan.strangers) {
+    std::println("That epoch lacks {}, so it is drained. Add or remove it afterwards.",
+                 node.name());
+  }
   if (plan.is_confirmed) {
     return std::println("The other witnesses confirm that epoch, so no later one is lost.");
   }

@@ -110,6 +110,18 @@ void CallRoll(const Census& replies, TakeoverPlan& plan) {
       !plan.is_confirmed || !can_write(root.witnesses()) || !can_write(root.outgoing_witnesses());
 }
 
+void NoteStrangers(std::span<const pb::Node> nodes, TakeoverPlan& plan) {
+  for (const pb::Node& node : nodes) {
+    const auto clashes = [&](const pb::Node& other) {
+      return other.id() == node.id() || other.name() == node.name();
+    };
+    if (std::ranges::none_of(plan.base.state.nodes(), clashes) &&
+        std::ranges::none_of(plan.strangers, clashes)) {
+      plan.strangers.push_back(node);
+    }
+  }
+}
+
 // The configuration may be older than the cluster, so every node that is heard of is asked too.
 class Poll {
  public:
@@ -212,6 +224,10 @@ Result<TakeoverPlan> PlanTakeover(Cluster& cluster, const Config& config, const 
     if (poll.Ask(plan.base.state.nodes())) continue;
     plan.is_confirmed &= confirmed && Includes(plan.base.root, **confirmed);
     CallRoll(poll.replies, plan);
+    if (!plan.is_confirmed) {
+      NoteStrangers(poll.answering, plan);
+      NoteStrangers(NodesOf(config), plan);
+    }
     return plan;
   }
 }
@@ -219,6 +235,7 @@ Result<TakeoverPlan> PlanTakeover(Cluster& cluster, const Config& config, const 
 Result<pb::Root> TakeOver(Cluster& cluster, const TakeoverPlan& plan,
                           std::span<const std::string> lost) {
   pb::State state = plan.base.state;
+  for (const pb::Node& node : plan.strangers) (*state.add_nodes() = node).set_draining(true);
   SC_TRY(MarkDraining(state, lost));
   std::vector<std::uint32_t> members;
   for (const pb::Node& node : plan.answering) {

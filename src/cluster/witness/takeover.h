@@ -23,6 +23,9 @@ struct TakeoverPlan {
   bool is_confirmed = false;  // A read quorum vouches for `base`, so nothing is given up.
   bool is_needed = true;      // Otherwise the cluster can go on by itself.
   std::vector<pb::Node> answering;
+  // Not in the base, so perhaps added in a lost version. They join as draining, for purges to
+  // reach.
+  std::vector<pb::Node> strangers;
   std::vector<std::string> silent;  // Of the base's witnesses.
   std::vector<std::string> unread;
   std::vector<std::string> empty;
