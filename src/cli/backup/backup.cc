@@ -80,6 +80,18 @@ bool AwaitsPurge(const pb::Backup& backup, const pb::Table& table) {
   });
 }
 
+// Whether it or a frozen copy has runs of a batch that it has retracted, only marked as erased.
+bool HoldsRetracted(const pb::Backup& backup, const pb::Table& table) {
+  const auto is_marked = [&](const pb::Batch& batch) {
+    return batch.retracted_epoch() != 0 &&
+           std::ranges::any_of(backup.tables(), [&](const pb::Table& one) {
+             return (one.id() == table.id() || one.origin() == table.id()) &&
+                    std::ranges::contains(one.erasing().rows().batches(), batch.number());
+           });
+  };
+  return std::ranges::any_of(table.batch_log(), is_marked);
+}
+
 // Names the first backup that holds facts which have since been withdrawn, for each table.
 Status WarnOfWithdrawn(const BackupFolder& folder, const pb::Backup& latest) {
   std::set<std::string> named;
@@ -144,6 +156,13 @@ Status Backup(const cluster::Config& config, cluster::Cluster& cluster,
   std::println("backed up epoch {}: copied {} of {} files, {} bytes", backup.epoch(),
                copied_files.load(), wanted.size(), copied_bytes.load());
   SC_TRY(folder.Prune(config.id, options.keep));
+  for (const pb::Table& table : cluster::LiveTables(backup)) {
+    if (!HoldsRetracted(backup, table)) continue;
+    std::println(stderr,
+                 "warning: this backup predates the purge of a retraction from {}, and holds those "
+                 "facts. Back up again with --keep once 'shellcube status' says purged.",
+                 table.schema().name());
+  }
   return WarnOfWithdrawn(folder, backup);
 }
 

@@ -170,12 +170,17 @@ Status BackupFolder::Prune(std::string_view cluster, std::size_t keep) const {
   return Disk().SyncFolder(path_ / kFiles);
 }
 
-Result<pb::ErasureRecord> BackupFolder::RecordOf(const pb::Table& table) const {
+Result<pb::ErasureRecord> BackupFolder::RecordOf(const pb::Table& table, bool with_earlier) const {
   std::vector<Bytes> lists;
   for (const pb::File& file : cluster::SoleShard(table, pb::SHARD_KIND_WITHDRAWN).files()) {
     lists.push_back(SC_TRY(Read(file)));
   }
-  return load::RecordOf(table, SC_TRY(schema::JoinDeltas(lists)));
+  pb::DictionaryDelta joined = SC_TRY(schema::JoinDeltas(lists));
+  for (pb::ColumnDelta& column : *joined.mutable_columns()) {
+    if (with_earlier && load::LeavingOf(table, column) == load::Leaving::kBeforeCreation)
+      column.set_id(std::to_underlying(load::Leaving::kEveryTable));
+  }
+  return load::RecordOf(table, joined);
 }
 
 std::vector<std::uint64_t> EpochsOf(const std::vector<BackupFolder::Manifest>& manifests) {

@@ -45,8 +45,10 @@ class BackupFolder {
   [[nodiscard]] Result<Bytes> Read(const pb::File& file) const;
   [[nodiscard]] Status Write(const pb::File& file, std::string_view bytes) const;
 
-  // Requires: the folder has the table's files.
-  [[nodiscard]] Result<pb::ErasureRecord> RecordOf(const pb::Table& table) const;
+  // `with_earlier` lists those who left before its creation too. Requires: the folder has the
+  // table's files.
+  [[nodiscard]] Result<pb::ErasureRecord> RecordOf(const pb::Table& table,
+                                                   bool with_earlier = false) const;
 
   // Deletes all but the latest `keep` epochs, and the files that those don't need. It deletes
   // nothing unless every manifest can be read, and is that cluster's.

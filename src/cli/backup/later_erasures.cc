@@ -22,18 +22,24 @@ bool IsAlike(const Record& a, const Record& b) {
   return load::IsSameTable(a, b) || (is_nameless(a) && is_nameless(b) && a.table() == b.table());
 }
 
-// Takes the keys of `record` that are not in any of `known`. An earlier release didn't record
-// `--only`, which shows in a key that one of the `peers` lacks.
-void TakeWithdrawn(const Record& record, bool with_confined, std::span<const Record* const> known,
-                   std::span<const Record* const> peers, Removals& removals) {
+// Takes the keys of `record` that the saved table's, `then`, lacks. An earlier release didn't
+// record
+// `--only`, which shows in a key that one of the `peers` lacks. A key that `record` had `before`
+// didn't reach the table, and counts only if it was meant to: that withdrawal was interrupted, and
+// repeating it leaves no trace.
+void TakeWithdrawn(const Record& record, bool with_confined, const Record& then,
+                   std::span<const Record* const> before, std::span<const Record* const> peers,
+                   Removals& removals) {
   for (const std::int64_t key : record.withdrawn()) {
     const auto lacks = [&](const Record* peer) { return !load::HasWithdrawn(*peer, key, true); };
-    const bool confined = !load::HasWithdrawn(record, key, /*confined=*/false) ||
-                          (load::IsUnsaid(record, key) && std::ranges::any_of(peers, lacks));
+    const bool is_wide = load::HasWithdrawn(record, key, /*confined=*/false);
+    const bool is_sure = is_wide && !load::IsUnsaid(record, key);
+    const bool confined = !is_sure && (!is_wide || std::ranges::any_of(peers, lacks));
     const auto had = [&](const Record* earlier) {
       return load::HasWithdrawn(*earlier, key, confined);
     };
-    if ((confined && !with_confined) || std::ranges::any_of(known, had)) continue;
+    if ((confined && !with_confined) || had(&then)) continue;
+    if (!is_sure && std::ranges::any_of(before, had)) continue;
     (confined ? removals.from_this_table : removals.from_every_table).insert(key);
   }
 }
@@ -68,7 +74,8 @@ std::set<std::int64_t> Removals::Withdrawn() const {
 Result<LaterErasures> LaterErasures::After(const BackupFolder& folder, const pb::Backup& earlier) {
   LaterErasures erasures(folder);
   for (const pb::Table& table : earlier.tables()) {
-    erasures.tables_.push_back({.saved = &table, .then = SC_TRY(folder.RecordOf(table))});
+    erasures.tables_.push_back(
+        {.saved = &table, .then = SC_TRY(folder.RecordOf(table, /*with_earlier=*/true))});
   }
   SC_TRY(erasures.Add(earlier));
   return erasures;
@@ -122,10 +129,9 @@ std::vector<const Record*> LaterErasures::PeersOf(const Record& record,
 void LaterErasures::Apply(std::span<const RecordPtr> records, std::size_t end, const RecordPtr& own,
                           Table& table) const {
   for (const auto& [index, record] : std::views::enumerate(records)) {
-    std::vector<const Record*> known = {&table.then};
     if (record == own || load::IsSameTable(*record, table.then)) {
       TakeRetracted(*record, *table.saved, table.removals);
-      TakeWithdrawn(*record, true, known, PeersOf(*record, records), table.removals);
+      TakeWithdrawn(*record, true, table.then, {}, PeersOf(*record, records), table.removals);
       continue;
     }
     if (!load::IsSameEntity(record->entity(), table.then.entity())) continue;
@@ -137,12 +143,13 @@ void LaterErasures::Apply(std::span<const RecordPtr> records, std::size_t end, c
       table.beside.push_back(record);
       continue;
     }
+    std::vector<const Record*> before;
     for (const RecordPtr& other : table.beside | std::views::filter(is_alike)) {
-      known.push_back(other.get());
+      before.push_back(other.get());
     }
     // A table that was made again under its name is the same study.
-    TakeWithdrawn(*record, record->table() == table.then.table(), known, PeersOf(*record, records),
-                  table.removals);
+    TakeWithdrawn(*record, record->table() == table.then.table(), table.then, before,
+                  PeersOf(*record, records), table.removals);
   }
 }
 

@@ -90,17 +90,15 @@ std::vector<std::string> RestoreUsers(pb::State& state, const pb::Backup& restor
     });
     if (KeepsName(access, group, access.groups())) {
       AddShared(access, latest, group.name());
-    } else {
-      notes.push_back(WarningOfNamesake(cluster::GroupSubject(group.name())));
     }
     if (Add(access, group, *access.mutable_groups())) continue;
+    notes.push_back(WarningOfNamesake(cluster::GroupSubject(group.name())));
     for (const std::string& member : group.members())
       cluster::FindNamed(users, member)->mutable_policies()->MergeFrom(group.policies());
   }
   for (const pb::User& user : users) {
-    if (!KeepsName(access, user, access.users()))
+    if (!Add(access, user, *access.mutable_users()))
       notes.push_back(WarningOfNamesake(cluster::UserSubject(user.name())));
-    Add(access, user, *access.mutable_users());
   }
   return notes;
 }
