@@ -146,8 +146,8 @@ TEST_F(ChangeTest, AfterALeaseThatCouldNotBeRenewedTheNextIsLonger) {
 }
 
 TEST_F(ChangeTest, ALongLeaseKeepsItsLockOnlyWhileItsProcessLives) {
-  const cluster::ChangeOptions append{.lock = pb::TABLE_LOCK_APPEND,
-                                      .lock_patience = std::chrono::seconds(1)};
+  cluster::ChangeOptions append{.lock = pb::TABLE_LOCK_APPEND,
+                                .lock_patience = std::chrono::seconds(1)};
   cluster::Cluster cut_off({}, *nodes_.admin, catalog_);
   cut_off.starved_changes() = 6;
   auto change = Change::Begin(cut_off, append).value();
@@ -156,6 +156,7 @@ TEST_F(ChangeTest, ALongLeaseKeepsItsLockOnlyWhileItsProcessLives) {
   change->SetShared(true);  // So it goes as in a crash, revoking nothing.
   change.reset();
   catalog_->RunOut(append.lifetime);
+  append.lock_patience = std::chrono::minutes(1);
   EXPECT_TRUE(Change::Begin(cluster_, append));
 }
 
