@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <format>
+#include <map>
 #include <ranges>
 
 namespace shellcube::store {
@@ -17,6 +18,37 @@ constexpr std::string_view kFormatMark = "owner-is-a-later-release-so-keep-this-
 constexpr std::string_view kTemporary = ".partial";
 
 std::atomic<std::uint64_t> all_writes = 0;
+
+// The folder that each of the process's disks uses. Two in one would spoil each other's files.
+class Occupants {
+ public:
+  // Records it, and gives another disk's path if that has the folder too.
+  std::optional<std::string> Enter(const std::filesystem::path& root,
+                                   const FileSystem::Space& folder) {
+    const std::scoped_lock lock(mutex_);
+    const Identity own = folders_[&root] = {folder.device, folder.inode};
+    for (const auto& [other, identity] : folders_) {
+      if (other != &root && identity == own && folder.inode != 0) return other->string();
+    }
+    return std::nullopt;
+  }
+
+  void Leave(const std::filesystem::path& root) {
+    const std::scoped_lock lock(mutex_);
+    folders_.erase(&root);
+  }
+
+  static Occupants& All() {
+    static Occupants all;
+    return all;
+  }
+
+ private:
+  using Identity = std::pair<std::uint64_t, std::uint64_t>;
+
+  std::mutex mutex_;
+  std::map<const std::filesystem::path*, Identity> folders_;
+};
 
 }  // namespace
 
@@ -33,6 +65,8 @@ Disk::Disk(std::filesystem::path root, std::string_view owner, FileSystem& file_
       listener_(std::move(listener)),
       mount_(root_, std::move(mount_record)),
       reserve_(root_, file_system) {}
+
+Disk::~Disk() { Occupants::All().Leave(root_); }
 
 Status Disk::Exclusively(const std::function<Status()>& work) {
   std::unique_lock lock(names_mutex_);
@@ -72,6 +106,7 @@ void Disk::Check() {
     const FileSystem::Space space = SC_TRY(file_system_.Measure(folder_));
     free_bytes_ = space.free_bytes;
     device_ = space.device;
+    Occupants::All().Enter(root_, space);  // Disks may have changed places.
     const std::scoped_lock lock(mutex_);
     failure_.clear();
     return {};
@@ -99,10 +134,15 @@ void Disk::GiveUp() {
 
 Status Disk::Revive() {
   is_marked_ = false;
+  Occupants::All().Leave(root_);
   SC_TRY(mount_.Check(mark_));
   SC_TRY(file_system_.MakeFolder(root_));
   SC_TRY(CheckMarks());
   SC_TRY(file_system_.MakeFolder(folder_));
+  if (const auto other = Occupants::All().Enter(root_, SC_TRY(file_system_.Measure(folder_)))) {
+    Occupants::All().Leave(root_);
+    return Fail(code::kIo, std::format("it is the same folder as {}; give it its own", *other));
+  }
   SC_TRY(Claim());
   mount_.Update();
   const auto probe = folder_ / std::format("probe{}", kTemporary);

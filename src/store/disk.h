@@ -32,6 +32,9 @@ class Disk {
 
   Disk(std::filesystem::path root, std::string_view owner, FileSystem& file_system,
        Listener listener, std::filesystem::path mount_record = {});
+  Disk(const Disk&) = delete;
+  Disk& operator=(const Disk&) = delete;
+  ~Disk();
 
   // Makes the list of files agree with the folder.
   void Check();

@@ -51,6 +51,7 @@ class FileSystem {
   struct Space {
     std::uint64_t free_bytes = 0;
     std::uint64_t device = 0;
+    std::uint64_t inode = 0;  // The folder's, or 0 if that is unknown.
   };
 
   virtual ~FileSystem() = default;
