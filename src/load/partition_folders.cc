@@ -1,5 +1,8 @@
 #include "load/partition_folders.h"
 
+#include <absl/strings/ascii.h>
+#include <absl/strings/match.h>
+#include <absl/strings/numbers.h>
 #include <absl/strings/str_join.h>
 #include <arrow/util/uri.h>
 
@@ -31,6 +34,31 @@ Constant ConstantOf(std::string_view written, const ReadOptions& options) {
     return {};
   const bool may_be_null = value == "NULL" && !std::ranges::contains(options.labels, value);
   return {.value = std::move(value), .may_be_null = may_be_null};
+}
+
+// Writers differ on how they name the folders of NULL and of the empty string.
+FolderClaim ClaimOf(const std::string& folder, std::size_t equals, const ReadOptions& options) {
+  const std::string written = folder.substr(equals + 1);
+  std::string text = arrow::util::UriUnescape(written);
+  const bool may_be_null = !ConstantOf(written, options).value ||
+                           absl::StripAsciiWhitespace(text).empty() ||
+                           MissingMarkOf(text) != MissingMark::kNone;
+  return {.folder = folder,
+          .text = std::move(text),
+          .may_be_null = may_be_null,
+          .spelling = options.SpellingOfPrograms()};
+}
+
+// Typed values have many spellings, such as 01 and True.
+bool IsSpellingOf(std::string_view text, std::string_view cell, const CellType& type) {
+  const std::string own = Render(cell, type);
+  if (type.kind == CellType::kText) {
+    return absl::StripAsciiWhitespace(own) == absl::StripAsciiWhitespace(text);
+  }
+  double first = 0;
+  double second = 0;
+  return absl::EqualsIgnoreCase(own, text) ||
+         (absl::SimpleAtod(own, &first) && absl::SimpleAtod(text, &second) && first == second);
 }
 
 // As Spark and pyarrow write integers and dates. What doesn't convert is refused later, or NULL.
@@ -135,8 +163,10 @@ std::unique_ptr<Source> WithPartitionColumns(std::unique_ptr<Source> file,
     const std::size_t equals = folder.find('=');
     if (equals == 0 || equals == std::string::npos) continue;
     const std::string name = names.Resolve(arrow::util::UriUnescape(folder.substr(0, equals)));
-    if ((schema != nullptr && !names.Has(name)) ||
-        std::ranges::contains(columns, name, &SourceColumn::name)) {
+    if (schema != nullptr && !names.Has(name)) continue;
+    if (const auto known = std::ranges::find(columns, name, &SourceColumn::name);
+        known != columns.end()) {
+      if (!known->is_from_folder && !known->claim) known->claim = ClaimOf(folder, equals, options);
       continue;
     }
     columns.push_back({.name = name,
@@ -149,9 +179,36 @@ std::unique_ptr<Source> WithPartitionColumns(std::unique_ptr<Source> file,
       constant.column_id = ref->column->id();
     }
   }
-  if (constants.empty()) return file;
+  if (constants.empty()) {
+    file->columns = std::move(columns);
+    return file;
+  }
   return std::make_unique<PartitionSource>(std::move(file), std::move(columns),
                                            std::move(constants));
+}
+
+std::vector<bool> Contradictions(const FolderClaim& claim, const Cells& cells, const CellType& type,
+                                 const pb::ColumnSchema& column) {
+  std::vector<bool> differs(cells.entries.size());
+  const bool is_text = column.type() == pb::TYPE_TEXT;
+  const Value claimed =
+      is_text ? Value() : ParseValue(claim.text, column, claim.spelling).value_or(Value());
+  // A folder such as day=05 is about something other than a column of dates.
+  if (!is_text && !claimed && !claim.may_be_null) return differs;
+  differs[Cells::kNull] = !claim.may_be_null;
+  for (std::size_t code = 1; code < differs.size() && type.kind != CellType::kOther; ++code) {
+    const std::string_view cell = cells.entries[code];
+    if (is_text) {
+      const bool is_gap = type.kind == CellType::kText && cell.empty();
+      differs[code] = !(is_gap && claim.may_be_null) && !IsSpellingOf(claim.text, cell, type);
+    } else if (const Parsed<Value> value = Convert(cell, type, column); value && *value) {
+      differs[code] = *value != claimed;
+    } else {
+      // What is neither a value nor a mark is refused for that.
+      differs[code] = !claim.may_be_null && (value || MissingMarkOf(cell) != MissingMark::kNone);
+    }
+  }
+  return differs;
 }
 
 }  // namespace shellcube::load

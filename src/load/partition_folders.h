@@ -3,14 +3,20 @@
 #pragma once
 
 #include <memory>
+#include <vector>
 
 #include "load/source.h"
 
 namespace shellcube::load {
 
 // `file`, with each such column that it lacks and, if there is a `schema`, that the table has.
+// One that the file has too gets a FolderClaim.
 std::unique_ptr<Source> WithPartitionColumns(std::unique_ptr<Source> file,
                                              const ReadOptions& options,
                                              const pb::TableSchema* schema);
+
+// For each of the cells' entries, whether it is another value than the folder's.
+std::vector<bool> Contradictions(const FolderClaim& claim, const Cells& cells, const CellType& type,
+                                 const pb::ColumnSchema& column);
 
 }  // namespace shellcube::load

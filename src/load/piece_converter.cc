@@ -11,11 +11,16 @@
 #include "base/parallel.h"
 #include "load/members.h"
 #include "load/missing.h"
+#include "load/partition_folders.h"
 #include "schema/labels.h"
 #include "schema/schema.h"
 
 namespace shellcube::load {
 namespace {
+
+constexpr Problem kBlankString{
+    .what = "is a blank string, which in Parquet is not NULL",
+    .remedy = "Correct the file or, if it means NULL, pass it to --null, as in --null ''."};
 
 template <std::ranges::sized_range Positions>
 Column Gather(const Column& from, Positions&& positions) {
@@ -47,7 +52,7 @@ class PieceConverter {
     facts_.rows = SC_TRY(piece_.Open());
     if (facts_.rows == 0) return Converted();
     SC_TRY(CheckUnnamedColumns());
-    Column entities = schema_.has_entity() ? SC_TRY(ReadEntities()) : Column();
+    if (schema_.has_entity()) entities_ = SC_TRY(ReadEntities());
     facts_.dimensions.resize(schema_.dimensions_size());
     SC_TRY(ParallelFor(facts_.dimensions.size(), share.threads, [&](std::size_t step) -> Status {
       const std::size_t i = (step + (5 * share.turn)) % facts_.dimensions.size();
@@ -60,10 +65,10 @@ class PieceConverter {
                                  .is_double = measure.type() == pb::TYPE_DOUBLE,
                                  .column = SC_TRY(ValuesByRow(measure, cells))});
     }
-    SC_TRY(NumberNewLabels(entities));
-    facts_.entities.assign(entities.values.begin(), entities.values.end());
+    SC_TRY(NumberNewLabels());
+    facts_.entities.assign(entities_.values.begin(), entities_.values.end());
     if (rules_.survey != nullptr) rules_.survey->totals.Read(source_, facts_, piece_);
-    if (schema_.has_entity()) SC_TRY(KeepRowsWithEntities(entities.nulls));
+    if (schema_.has_entity()) SC_TRY(KeepRowsWithEntities(entities_.nulls));
     facts_.measures.push_back(
         {.id = kBatchColumn,
          .column = {.values = WorkVector<std::int64_t>(facts_.rows, rules_.batch),
@@ -76,7 +81,28 @@ class PieceConverter {
   Result<Cells> Read(const pb::ColumnSchema& column, bool repeats) {
     Cells cells = SC_TRY(piece_.Read(positions_[column.id()], repeats));
     for (const std::uint32_t row : skipped_) cells.codes[row] = Cells::kNull;
+    SC_TRY(CheckFolder(column, cells));
     return cells;
+  }
+
+  // Spark and DuckDB would read the folder's value, and other programs the file's.
+  Status CheckFolder(const pb::ColumnSchema& column, const Cells& cells) {
+    const std::optional<FolderClaim>& claim = source_.columns[positions_[column.id()]].claim;
+    if (!claim) return {};
+    const std::vector<bool> differs = Contradictions(*claim, cells, TypeOf(column), column);
+    const bool is_entity = schema_.has_entity() && ColumnId{column.id()} == kEntityColumn;
+    for (std::size_t row = 0; row < facts_.rows; ++row) {
+      const std::uint32_t code = cells.codes[row];
+      // A row with no entity is left out, or refused for that.
+      if (!differs[code] ||
+          (is_entity ? code == Cells::kNull : schema_.has_entity() && entities_.nulls[row] != 0)) {
+        continue;
+      }
+      return RefuseRow(column, cells, row,
+                       {.what = std::format("disagrees with its folder {}", Excerpt(claim->folder)),
+                        .remedy = "Correct the file, or rename the folder."});
+    }
+    return {};
   }
 
   [[nodiscard]] const CellType& TypeOf(const pb::ColumnSchema& column) const {
@@ -85,7 +111,13 @@ class PieceConverter {
 
   std::unexpected<Error> Refuse(const pb::ColumnSchema& column, const Cells& cells,
                                 std::uint32_t code, Problem problem) {
-    const std::size_t row = std::ranges::find(cells.codes, code) - cells.codes.begin();
+    return RefuseRow(column, cells, std::ranges::find(cells.codes, code) - cells.codes.begin(),
+                     problem);
+  }
+
+  std::unexpected<Error> RefuseRow(const pb::ColumnSchema& column, const Cells& cells,
+                                   std::size_t row, Problem problem) {
+    const std::uint32_t code = cells.codes[row];
     if (source_.is_csv && !IsUtf8(cells.entries[code])) problem = kNotUtf8;
     const std::string value =
         code == Cells::kNull ? "NULL" : Excerpt(Render(cells.entries[code], TypeOf(column)));
@@ -170,6 +202,7 @@ class PieceConverter {
       Parsed<Value> value = Convert(cells.entries[code], type, column);
       if (is_spelled && NoteMark(column, cells.entries[code]) && !value) value = Value();
       if (!value) return Refuse(column, cells, code, value.error());
+      if (!is_spelled && !*value) return Refuse(column, cells, code, kBlankString);
       values.values[code] = value->value_or(0);
       values.nulls[code] = value->has_value() ? 0 : 1;
     }
@@ -227,9 +260,9 @@ class PieceConverter {
 
   // All the columns' new labels go to the book together, since it may have to ask the writer.
   // Until then, each has stood as the complement of its position among its column's.
-  Status NumberNewLabels(Column& entities) {
+  Status NumberNewLabels() {
     if (new_labels_.columns().empty()) return {};
-    absl::flat_hash_map<ColumnId, Column*> columns = {{kEntityColumn, &entities}};
+    absl::flat_hash_map<ColumnId, Column*> columns = {{kEntityColumn, &entities_}};
     for (fragment::DimensionFacts& dimension : facts_.dimensions) {
       for (auto [id, path] : std::views::zip(dimension.levels, dimension.paths))
         columns[id] = &path;
@@ -327,6 +360,7 @@ class PieceConverter {
   LabelBook& labels_;
   Notes& notes_;
   fragment::Facts facts_;
+  Column entities_;
   std::vector<std::uint32_t> skipped_;  // Rows of withdrawn entities.
   std::mutex new_labels_mutex_;
   pb::DictionaryDelta new_labels_;

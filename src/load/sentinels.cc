@@ -22,7 +22,7 @@ constexpr std::uint64_t kEnoughValues = 10;
 std::vector<std::string> SpellingsFor(const pb::ColumnSchema& column) {
   const Hint hint = HintOf(column.name());
   // Warehouses give an unknown member such a key on purpose.
-  if (hint == Hint::kKey || hint == Hint::kCode) return {};
+  if (!IsNumber(column) || hint == Hint::kKey || hint == Hint::kCode) return {};
   const bool is_amount = hint == Hint::kAmount;
   std::vector<std::string> spellings;
   for (std::size_t digits = 2; digits <= kMostDigits; ++digits) {
@@ -41,8 +41,8 @@ std::vector<std::string> SpellingsFor(const pb::ColumnSchema& column) {
   return spellings;
 }
 
-Value ValueOf(std::string_view text, const pb::ColumnSchema& column, DecimalMark mark) {
-  return ParseValue(text, column, {.decimal_mark = mark}).value_or(Value());
+Value ValueOf(std::string_view text, const pb::ColumnSchema& column, Spelling spelling) {
+  return ParseValue(text, column, spelling).value_or(Value());
 }
 
 }  // namespace
@@ -52,22 +52,23 @@ bool Sentinels::Range::IsFarFrom(double number) const {
 }
 
 Sentinels::Sentinels(const pb::TableSchema& schema, const ReadOptions& options) {
-  const DecimalMark mark = options.SpellingOfPrograms().decimal_mark;
+  const Spelling users = options.SpellingOfPrograms();
   for (const schema::ColumnRef& ref : schema::Columns(schema)) {
     const pb::ColumnSchema& column = *ref.column;
-    if (ref.role == schema::Role::kEntity || !IsNumber(column)) continue;
+    const bool is_date = column.type() == pb::TYPE_DATE;
+    if (ref.role == schema::Role::kEntity || (!IsNumber(column) && !is_date)) continue;
     Watch& watch = watches_[column.id()] = {.column = column};
     for (const std::string& spelling : SpellingsFor(column)) {
-      if (const Value value = ValueOf(spelling, column, DecimalMark::kPoint)) {
+      if (const Value value = ValueOf(spelling, column, {.decimal_mark = DecimalMark::kPoint})) {
         watch.suspects[*value] = spelling;
       }
     }
     for (const std::string& label : options.labels) {
-      if (const Value value = ValueOf(label, column, mark)) watch.suspects.erase(*value);
+      if (const Value value = ValueOf(label, column, users)) watch.suspects.erase(*value);
     }
     for (const std::string& null : options.nulls) {
-      if (HasLeadingZero(null)) continue;
-      if (const Value value = ValueOf(null, column, mark)) watch.nulls.push_back(*value);
+      if (!is_date && HasLeadingZero(null)) continue;
+      if (const Value value = ValueOf(null, column, users)) watch.nulls.push_back(*value);
     }
   }
 }
@@ -77,16 +78,19 @@ void Sentinels::Read(const pb::ColumnSchema& column, const Cells& cells, Piece& 
   const auto found = watches_.find(column.id());
   if (found == watches_.end()) return;
   Watch& watch = found->second;
+  for (std::size_t code = 0; code < values.size() && !watch.nulls.empty(); ++code) {
+    if (!std::ranges::contains(watch.nulls, values.values[code])) continue;
+    values.values[code] = 0;
+    values.nulls[code] = 1;
+  }
+  if (watch.suspects.empty()) return;
   const AsDouble number(column);
   Range others;
   std::vector<std::int64_t> suspects;
   for (std::size_t code = 0; code < values.size(); ++code) {
     const std::int64_t value = values.values[code];
     if (values.nulls[code] != 0) continue;
-    if (std::ranges::contains(watch.nulls, value)) {
-      values.values[code] = 0;
-      values.nulls[code] = 1;
-    } else if (!watch.suspects.contains(value)) {
+    if (!watch.suspects.contains(value)) {
       others = {.least = std::min(others.least, number(value)),
                 .most = std::max(others.most, number(value)),
                 .values = others.values + 1};

@@ -66,6 +66,14 @@ class Piece {
   [[nodiscard]] virtual std::uint64_t bytes() const = 0;
 };
 
+// What a folder's name says of a column that the file has too.
+struct FolderClaim {
+  std::string folder;  // As it is written, such as year=2026.
+  std::string text;
+  bool may_be_null = false;
+  Spelling spelling;
+};
+
 struct SourceColumn {
   std::string name;    // See ColumnNames. Spreadsheets write empty columns with no name.
   std::string header;  // As it is written.
@@ -73,6 +81,7 @@ struct SourceColumn {
   int precision = 0;        // Of a decimal, or the bits of an integer.
   bool is_spelled = false;  // Its text may stand for any type, as in CSV.
   bool is_from_folder = false;
+  std::optional<FolderClaim> claim;
 };
 
 // An open Source holds no descriptor until its pieces are asked for.

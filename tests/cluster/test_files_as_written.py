@@ -271,3 +271,61 @@ def test_a_partition_is_known_by_its_values(shared_cluster, table, file, tmp_pat
 def test_a_count_of_time_with_no_unit_is_refused(table, tmp_path, value):
     pd.DataFrame({"id": [1], "stay": [value]}).to_parquet(tmp_path / "a")
     assert "can't be loaded" in table("id bigint", "stay bigint").refusal(tmp_path / "a")
+
+
+@pytest.mark.parametrize("type", ["integer", "date", "boolean"])
+@pytest.mark.parametrize("blank", ["", " "])
+def test_a_blank_parquet_string_is_null_only_if_told(table, file, type, blank):
+    t, path = table("id bigint", f"v {type}"), file({"id": [1, 2], "v": [None, blank]})
+    said = t.refusal(path)
+    assert "row 2, column v" in said and "--null" in said
+    assert t.load(path, "--null", blank) == [(1, None), (2, None)]
+
+
+@pytest.mark.parametrize("null", ["0001-01-01", "01/01/0001", "0001-01-01 00:00:00"])
+def test_a_null_date_matches_however_it_is_written(table, file, null):
+    path = file("id,day\n1,0001-01-01\n2,0001-01-01 00:00:00\n3,00010101\n4,2026-01-05\n")
+    rows = table("id bigint", "day date").load(path, "--null", null)
+    assert [day for _, day in rows] == [None, None, None, datetime.date(2026, 1, 5)]
+
+
+@pytest.mark.parametrize("encoding", ["utf-8", "utf-16"])
+@pytest.mark.parametrize("end", ["a\x1a", '"a"\x1a', "a\r\n\x1a", "a\r\n\x1a\x1a"])
+def test_a_final_ctrl_z_is_no_text(table, file, end, encoding):
+    t = table("id text", "city text")
+    path = file(f"id,city\r\nP1,b\x1a\r\nP2,{end}".encode(encoding))
+    assert t.load(path) == [("P1", "b\x1a"), ("P2", "a")]
+    assert left_after(t, "--file", file("P1\x1a".encode(encoding))) == ["P2"]
+
+
+@pytest.mark.parametrize(
+    ("type", "folder", "contents"),
+    [
+        ("text", "v=a", "id,v\n1,a\n2,b\n"),
+        ("text", "v=b/v=a", "id,v\n1,a\n2,\n"),
+        ("text", "v=__HIVE_DEFAULT_PARTITION__", {"id": [1, 2], "v": [None, "a"]}),
+        ("integer", "v=2026", {"id": [1, 2], "v": [2026, 2025]}),
+        ("integer", "v=2026", "id,v\n1,2026\n2,NA\n"),
+        ("date", "v=2026-01-05", "id,v\n1,20260105\n2,20260106\n"),
+    ],
+)
+def test_a_file_that_disagrees_with_its_folder_is_refused(table, file, type, folder, contents):
+    said = table("id bigint", f"v {type}").refusal(file(contents, f"{folder}/a"))
+    assert "row 2" in said and "disagrees with its folder" in said
+
+
+@pytest.mark.parametrize(
+    ("type", "folder", "contents", "value"),
+    [
+        ("text", "v=a%2Fb", "id,v\n1,a/b\n,\n", "a/b"),
+        ("text", "v=01", {"id": [1], "v": [1]}, "1"),
+        ("text", "v=NULL", "id,v\n1,\n", None),
+        ("text", "v=__HIVE_DEFAULT_PARTITION__", {"id": [1], "v": [""]}, ""),
+        ("text", "id=1", "id,v\n1,a\n,\n", "a"),
+        ("integer", "v=01", "id,v\n1,1\n", 1),
+        ("integer", "v=__HIVE_DEFAULT_PARTITION__", "id,v\n1,NA\n", None),
+        ("date", "v=05", "id,v\n1,2026-01-05\n", datetime.date(2026, 1, 5)),
+    ],
+)
+def test_a_file_may_repeat_its_folders_value(table, file, type, folder, contents, value):
+    assert table("id bigint", f"v {type}").load(file(contents, f"{folder}/a")) == [(1, value)]

@@ -89,6 +89,8 @@ void TextBlock::Prepend(std::string_view start) {
 }
 
 void TextBlock::EndLine() {
+  constexpr char kCtrlZ = '\x1a';
+  Shorten(text().find_last_not_of(kCtrlZ) + 1);
   if (text_.empty() || text_.back() == '\n' || text_.back() == '\r') return;
   text_ = {text_.data(), text_.size() + 1};
   text_.back() = '\n';

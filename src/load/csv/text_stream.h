@@ -32,7 +32,8 @@ class TextBlock {
   void Shorten(std::size_t bytes) { text_ = text_.first(bytes); }
   // Requires: at most kRoomBefore bytes, once.
   void Prepend(std::string_view start);
-  // Adds a line break, unless the text is empty or ends in one.
+  // For a file's end. Drops any Ctrl-Z, with which DOS and Windows' `copy` mark it, and then adds a
+  // line break, unless the text is empty or ends in one.
   void EndLine();
 
  private:
