@@ -392,6 +392,11 @@ void Store::CheckDisk(std::size_t disk) { impl_->disks[disk]->Check(); }
 bool Store::ConfirmDisk(std::size_t disk) { return impl_->disks[disk]->Confirm(); }
 void Store::GiveUpDisk(std::size_t disk) { impl_->disks[disk]->GiveUp(); }
 
+bool Store::HasHungDisk() const {
+  return std::ranges::any_of(impl_->disks,
+                             [](const auto& disk) { return disk->tether().is_cut(); });
+}
+
 Result<Bytes> Store::Spill(std::string text) {
   const Bytes bytes = Bytes::Own(std::move(text));
   std::vector<std::pair<std::uint64_t, Disk*>> by_space;

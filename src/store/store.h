@@ -111,6 +111,8 @@ class Store {
 
   // Takes a disk that hangs out of use, until a check of it succeeds. It doesn't touch the disk.
   void GiveUpDisk(std::size_t disk);
+  // Whether one that was given up has yet to pass a check.
+  [[nodiscard]] bool HasHungDisk() const;
 
   // Room for data that need not outlive the process, on the healthy disk with the most space.
   Result<Bytes> Spill(std::string text);

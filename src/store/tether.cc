@@ -37,4 +37,9 @@ void Tether::Mend() {
   is_cut_ = false;
 }
 
+bool Tether::is_cut() const {
+  const std::scoped_lock lock(mutex_);
+  return is_cut_;
+}
+
 }  // namespace shellcube::store

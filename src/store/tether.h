@@ -34,12 +34,13 @@ class Tether {
   // Releases all who wait, and refuses new work until Mend.
   void Cut();
   void Mend();
+  [[nodiscard]] bool is_cut() const;
 
  private:
   // Whether it ended.
   bool Run(std::move_only_function<void()> work);
 
-  std::mutex mutex_;
+  mutable std::mutex mutex_;
   std::condition_variable changed_;
   std::size_t running_ = 0;
   bool is_cut_ = false;

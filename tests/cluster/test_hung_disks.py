@@ -12,7 +12,7 @@ from conftest import cluster_factory
 from harness import wait_until
 from needs import require
 from own_network import run_scenario, run_script
-from small_table import ROWS, fill
+from small_table import ROWS, TOTALS, fill, totals
 
 
 @contextlib.contextmanager
@@ -87,11 +87,28 @@ def repair_while_reads_wait_for_it(make):
         assert fewest_copies() == 3, f"{node} is not repaired, and under_replicated is {said}"
 
 
+def exchange_without_a_merger_whose_scans_are_stuck(make):
+    cluster = fill(make(options=("--threads", 2)))
+    cluster.restart("node-2")  # So that it has yet to open its files.
+    cluster.wait_until_healthy()
+    top = "SELECT clinic, count(*) FROM visits GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT 1"
+    with hanging(cluster.paths("node-2")[0]), cluster.connect() as connection:
+        connection.execute("SET shellcube.result_cache = off; SET shellcube.use_cubes = off")
+        for _ in range(20):
+            assert connection.execute(TOTALS).fetchall() == totals()
+        connection.execute("SET shellcube.strategy = exchange; SET statement_timeout = '150s'")
+        assert connection.execute(top).fetchall() == [("c0", 250)]
+        wait_until(lambda: "it hangs" in str(cluster.status()["problems"]), 90)
+        connection.execute("SET statement_timeout = '75s'")
+        assert connection.execute(top).fetchall() == [("c0", 250)]
+
+
 CASES = [
     repair_while_reads_wait_for_it,
     withdraw_beside_it,
     withdraw_with_a_copy_on_the_other_disk,
     load_rows_that_spill,
+    exchange_without_a_merger_whose_scans_are_stuck,
 ]
 
 
@@ -107,7 +124,7 @@ def run_cases(_folder):
     assert not failures, failures
 
 
-def test_changes_and_repair_outlast_a_hung_disk(tmp_path):
+def test_changes_repair_and_exchanges_outlast_a_hung_disk(tmp_path):
     require(os.access("/dev/fuse", os.R_OK | os.W_OK), "/dev/fuse")
     assert run_script(__file__, tmp_path) == 0
 

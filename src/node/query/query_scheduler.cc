@@ -83,11 +83,14 @@ bool QueryScheduler::Submit(std::shared_ptr<QueryJob> job, const Ticket& ticket)
 
 QueryScheduler::Census QueryScheduler::TakeCensus() const {
   const std::scoped_lock lock(mutex_);
+  const auto now = Clock::now();
   Census census{.heavy_jobs = heavy_.size()};
   for (const Entries* some : {&entries_, &heavy_}) {
     for (const Entry& entry : *some) {
       census.parcels += entry.ticket.parcels;
       census.memory_bytes += entry.work->memory_bytes();
+      if (entry.running == 0) continue;
+      census.longest_step = std::max(census.longest_step, now - entry.last_step_began);
     }
   }
   return census;
@@ -210,7 +213,7 @@ std::size_t& QueryScheduler::RunningLike(const Entry& entry) {
 
 // Returns whether the job has steps that haven't begun.
 bool QueryScheduler::RunStep(Entries::iterator entry, Lock& lock) {
-  const auto started = Clock::now();
+  const auto started = entry->last_step_began = Clock::now();
   const std::size_t step = entry->next_step++;
   if (step == 0 && !entry->ticket.goes_first) {
     usual_wait_ += (started - entry->queued - usual_wait_) / kWaitsRemembered;

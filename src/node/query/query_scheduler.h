@@ -73,6 +73,7 @@ class QueryScheduler {
     std::size_t parcels = 0;
     std::size_t heavy_jobs = 0;
     std::size_t memory_bytes = 0;
+    Clock::duration longest_step{};  // For which a job has had threads, and begun no other step.
   };
   [[nodiscard]] Census TakeCensus() const;
 
@@ -83,6 +84,7 @@ class QueryScheduler {
     std::unique_ptr<Work> work;
     Clock::time_point queued;  // When it came, less its user's head start.
     Clock::time_point turn;
+    Clock::time_point last_step_began;
     bool is_heavy = false;
     bool has_one_lane = false;
     std::size_t next_step = 0;

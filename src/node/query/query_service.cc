@@ -21,6 +21,8 @@ constexpr auto kBranchPatience = 300ms;
 constexpr auto kPiecePatience = 2s;  // Giving up wastes every node's work.
 // Long enough for a silent node to be replaced.
 constexpr auto kPiecesWait = 5s;
+// While a disk hangs, a step that takes so long is taken to be waiting for it.
+constexpr auto kStuckStep = 10s;
 
 // A load's files arrive several at a time, however small the node.
 constexpr std::uint64_t kLeastReceivingBytes = std::uint64_t{128} << 20;
@@ -124,6 +126,7 @@ void QueryService::Serve(pb::ScanRequest request, const std::shared_ptr<net::Cal
   if (!MemoryShares::MayHold(call->attachment().view.size())) {
     return call->Fail(MemoryShares::Crowded());
   }
+  if ((request.has_piece() || request.has_share()) && !gate_.Admit(call)) return;
   if (request.has_piece()) return ServePiece(std::move(request), call);
   if (request.has_share()) return ServeShare(std::move(request), call);
   const AskerPtr asker = AskerOf(call, request.most_reply_bytes());
@@ -264,6 +267,7 @@ void QueryService::Submit(std::shared_ptr<QueryJob> job, const QueryScheduler::T
 }
 
 void QueryService::Housekeep() {
+  gate_.Review(store_.HasHungDisk() && scheduler_.TakeCensus().longest_step > kStuckStep);
   parcels_->Sweep();
   supplied_.Sweep();
   shelf_.DropOlderThan(Clock::now() - kPiecesWait);

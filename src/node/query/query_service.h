@@ -7,6 +7,7 @@
 
 #include "cluster/gather/dispatcher.h"
 #include "net/rpc.h"
+#include "node/query/exchange_gate.h"
 #include "node/query/query_parcels.h"
 #include "node/query/query_scheduler.h"
 #include "node/query/query_shelf.h"
@@ -49,6 +50,7 @@ class QueryService {
   const std::shared_ptr<ParcelCache> parcels_;
   const std::shared_ptr<Workers> warmer_;
   Workers emptier_{"give-way", 1, Priority::kNormal};
+  ExchangeGate gate_;
   PieceShelf shelf_;
   cluster::Dispatcher dispatcher_;
   SuppliedShelf supplied_;
