@@ -141,6 +141,20 @@ Status Drain(Cluster& cluster, const Config& config, const NodeOptions& options)
   return AwaitUnneeded(cluster, config, options.names);
 }
 
+// Whether no file is left. Unlike remove_all, it goes on past what stays, such as a mount point.
+bool Erase(const std::filesystem::path& path) {
+  std::error_code error;
+  if (!is_directory(symlink_status(path, error))) return remove(path, error);
+  bool is_erased = true;
+  for (std::filesystem::directory_iterator entry(path, error); entry != end(entry);
+       entry.increment(error)) {
+    is_erased &= Erase(entry->path());
+  }
+  is_erased &= !error;
+  remove(path, error);
+  return is_erased;
+}
+
 // A removed node's copies would escape the purge of withdrawn facts, so they must not stay.
 Status Retire(Config& config, const Member& node) {
   const bool supervised = RunsUnderSystemd(config, node);
@@ -153,9 +167,10 @@ Status Retire(Config& config, const Member& node) {
                             return disk.parent_path() == node.folder && !is_symlink(disk);
                           }) &&
       !is_symlink(node.folder);
-  if (ours) std::filesystem::remove_all(node.folder);
-  std::println("Removed {}.{}", node.name,
-               ours ? "" : " Stop it if it runs, disable any unit of its, and erase its disks.");
+  const bool is_erased = ours && Erase(node.folder);
+  std::println(
+      "Removed {}.{}", node.name,
+      is_erased ? "" : " Stop it if it runs, disable any unit of its, and erase its disks.");
   return EditConfig(config, [&](Config& current) -> Status {
     std::erase_if(current.members, [&](const Member& member) { return member.name == node.name; });
     return {};
