@@ -392,6 +392,10 @@ void Store::CheckDisk(std::size_t disk) { impl_->disks[disk]->Check(); }
 bool Store::ConfirmDisk(std::size_t disk) { return impl_->disks[disk]->Confirm(); }
 void Store::GiveUpDisk(std::size_t disk) { impl_->disks[disk]->GiveUp(); }
 
+std::uint64_t Store::OldestWorkOn(std::size_t disk) const {
+  return impl_->disks[disk]->tether().OldestAwaited();
+}
+
 bool Store::HasHungDisk() const {
   return std::ranges::any_of(impl_->disks,
                              [](const auto& disk) { return disk->tether().is_cut(); });

@@ -113,6 +113,8 @@ class Store {
   void GiveUpDisk(std::size_t disk);
   // Whether one that was given up has yet to pass a check.
   [[nodiscard]] bool HasHungDisk() const;
+  // It names the oldest read, write or clean-up that is under way there, or is 0.
+  [[nodiscard]] std::uint64_t OldestWorkOn(std::size_t disk) const;
 
   // Room for data that need not outlive the process, on the healthy disk with the most space.
   Result<Bytes> Spill(std::string text);

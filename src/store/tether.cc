@@ -14,6 +14,7 @@ bool Tether::Run(std::move_only_function<void()> work) {
   std::unique_lock lock(mutex_);
   if (is_cut_) return false;
   ++running_;
+  const auto awaited = awaited_.insert(++begun_).first;
   std::thread([this, has_ended, work = std::move(work)] mutable {
     work();
     work = nullptr;
@@ -23,6 +24,7 @@ bool Tether::Run(std::move_only_function<void()> work) {
     changed_.notify_all();
   }).detach();
   changed_.wait(lock, [&] { return *has_ended || is_cut_; });
+  awaited_.erase(awaited);
   return *has_ended;
 }
 
@@ -40,6 +42,11 @@ void Tether::Mend() {
 bool Tether::is_cut() const {
   const std::scoped_lock lock(mutex_);
   return is_cut_;
+}
+
+std::uint64_t Tether::OldestAwaited() const {
+  const std::scoped_lock lock(mutex_);
+  return awaited_.empty() ? 0 : *awaited_.begin();
 }
 
 }  // namespace shellcube::store

@@ -3,10 +3,12 @@
 
 #include <condition_variable>
 #include <cstddef>
+#include <cstdint>
 #include <functional>
 #include <memory>
 #include <mutex>
 #include <optional>
+#include <set>
 
 #include "base/error.h"
 
@@ -35,6 +37,8 @@ class Tether {
   void Cut();
   void Mend();
   [[nodiscard]] bool is_cut() const;
+  // The number of the oldest work that a caller waits for, or 0. No number is used twice.
+  [[nodiscard]] std::uint64_t OldestAwaited() const;
 
  private:
   // Whether it ended.
@@ -44,6 +48,8 @@ class Tether {
   std::condition_variable changed_;
   std::size_t running_ = 0;
   bool is_cut_ = false;
+  std::uint64_t begun_ = 0;
+  std::set<std::uint64_t> awaited_;
 };
 
 }  // namespace shellcube::store

@@ -33,6 +33,8 @@ class DiskKeeper {
   struct Rounds {
     std::future<void> current;
     int late_ticks = 0;
+    std::uint64_t oldest_work = 0;
+    int ticks_of_oldest = 0;
 
     // Only the current round uses these.
     std::vector<Digest> to_scrub;

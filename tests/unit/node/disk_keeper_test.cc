@@ -70,6 +70,38 @@ TEST(DiskKeeperTest, AHungDiskDelaysNoOtherAndIsOutOfUseUntilItAnswers) {
   EXPECT_TRUE(store.Read(DigestOf("on a")));
 }
 
+TEST(DiskKeeperTest, ADiskWhoseSyncsHangIsOutOfUseUntilTheyReturn) {
+  spdlog::set_level(spdlog::level::off);
+  store::ForgetfulFileSystem disks;
+  store::Store store({"a"}, "me", disks);
+  const auto put = [&] {
+    const store::ShardName slice{1, pb::SHARD_KIND_SLICE, 1};
+    return store.Put(1, slice.Key(), DigestOf("facts"), Bytes::Own("facts"));
+  };
+  DiskKeeper keeper(store);
+  const auto tick_until = [&](const auto& condition) {
+    for (int tick = 0; tick < 3000 && !condition(); ++tick) {
+      keeper.Tick();
+      std::this_thread::sleep_for(std::chrono::milliseconds(20));
+    }
+    return condition();
+  };
+  disks.is_stalled = true;
+  auto stuck = std::async(std::launch::async, put);
+  absl::Cleanup resume = [&] {
+    disks.is_stalled = false;
+    disks.is_stalled.notify_all();
+  };
+
+  ASSERT_TRUE(tick_until([&] { return store.Describe().disks(0).failure() == "it hangs"; }));
+  EXPECT_FALSE(stuck.get());
+  EXPECT_FALSE(put());
+
+  std::move(resume).Invoke();
+  ASSERT_TRUE(tick_until([&] { return !store.HasHungDisk(); }));
+  EXPECT_TRUE(put());
+}
+
 TEST(DiskKeeperTest, WritersAndCleanersGoOnOnceAHungDiskIsGivenUp) {
   spdlog::set_level(spdlog::level::off);
   HangingFileSystem disks;
