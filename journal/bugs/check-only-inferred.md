@@ -12,7 +12,8 @@ The administrator is exempt from the limits on connections, the right to connect
 Any `status` offers a site's etcd a write whose guard never holds.
 
 **What failed on the way.** That write was first tried only if the controller could read the catalog, but a full etcd refused those
-reads too. A real commit would add to the state at every check, for good.
+reads too. A real commit would add to the state at every check, for good. The login first took the operator's
+libpq settings, which may be for another database.
 
 **Cost.** A scan of each table, and lines in the audit log, at each gateway for each `--check`. It has no analyst's password, so a site's LDAP
 or Kerberos server is not tried.

@@ -91,3 +91,11 @@ def test_a_sites_own_etcd_that_is_full_is_named(make_cluster, tmp_path, monkeypa
         assert "the catalog is out of space" in cluster.refusal("status", "--check")
         printed = cluster.run("status").stdout
         assert "out of space" in printed and "quorum" not in printed
+
+
+def test_settings_for_another_database_fail_no_check(make_cluster, tmp_path):
+    cluster = make_cluster(nodes=3, disks=1)
+    cluster.wait_until_healthy()
+    authority, _ = site_certificate(tmp_path)
+    settings = {"PGSSLROOTCERT": str(authority), "PGSERVICE": "other", "PGREQUIREAUTH": "gss"}
+    cluster.run("status", "--check", env=os.environ | settings)

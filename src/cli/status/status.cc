@@ -3,6 +3,7 @@
 #include <unistd.h>
 
 #include <array>
+#include <cstdlib>
 #include <future>
 #include <mutex>
 #include <nlohmann/json.hpp>
@@ -66,6 +67,16 @@ Result<pb::Health> AskController(const Config& config, Status& epoch, Status& wr
     return {};
   }));
   return health;
+}
+
+// They may be meant for another database, and would make a gateway seem broken.
+// Requires: no other thread runs.
+void ForgetLibpqSettings() {
+  for (const std::string& variable : cluster::OwnEnvironment()) {
+    if (variable.starts_with("PG")) unsetenv(variable.substr(0, variable.find('=')).c_str());
+  }
+  // No file is there, so libpq doesn't take ~/.postgresql/root.crt for the gateways' authority.
+  setenv("PGSSLROOTCERT", "/dev/null/none", 1);
 }
 
 // Opens a connection as far as the request for a password.
@@ -152,6 +163,7 @@ Status PrintTargets(const Config& config) {
 }
 
 Status PrintStatus(const Config& config, const StatusOptions& options) {
+  ForgetLibpqSettings();
   Findings findings = SC_TRY(Inspect(config));
   // Under a known fault they would only take long, and say less.
   if (options.check && Problems(findings).empty()) findings.failed_trials = TryUsing(config);
