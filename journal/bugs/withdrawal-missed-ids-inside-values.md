@@ -8,9 +8,11 @@ outlived a withdrawal. So did those of a `uuid` column, if the table's ids had b
 **Cause.** A value was compared only as a whole, and a uuid only in lower and upper case.
 
 **Fix.** Text ids are kept as hashes, so no value can be searched for them. Each stretch of its text between separators is looked up instead, at each level of
-quoting. Bytes are tried as text, as a uuid and as an integer. A uuid is tried in each regular spelling. The controller then deletes what was missed.
+quoting. Bytes are tried as text, as a uuid and as an integer. A uuid is tried in each regular spelling, and for any other the withdrawal
+also lists a hash of the standard one. The controller then deletes what was missed.
 
-**Cost.** A row goes if its value mentions the id for any reason, such as another number in a JSON document.
+**Cost.** A row goes if its value mentions the id for any reason, such as another number in a JSON document. An irregular uuid counts twice in the
+lists of the withdrawn, and is not found if it was withdrawn with 0.3.0.
 
-**Test.** tests/cluster/test_shared_tables.py: `test_a_withdrawal_finds_ids_in_columns_shared_before_there_was_such_an_entity`, and two cases of
+**Test.** tests/cluster/test_shared_tables.py: `test_a_withdrawal_finds_ids_in_columns_shared_before_there_was_such_an_entity`, and three cases of
 `test_a_withdrawal_deletes_an_id_in_any_spelling_and_no_other`.

@@ -55,6 +55,7 @@ def test_a_dot_in_a_name_confuses_no_two_shares(cluster):
         ("token text", "uuid", "A0EEBC99-9C0B-4EF8-BB6D-6BB9BD380A11", "0" * 32),
         ("braced text", "uuid", "{a0eebc99-9c0b-4ef8-bb6d-6bb9bd380a11}", "0" * 32),
         ("bare text", "uuid", "A0EEBC999C0B4EF8BB6D6BB9BD380A11", "0" * 32),
+        ("mixed text", "uuid", "A0eebc999C0b-4ef8bb6d6bb9-BD380a11", "0" * 32),
         ("digits text", "numeric(9, 2)", "17", "17.5"),
         ("wide bigint", "double precision", "1000000000000007", "1000000000000008"),
         ("narrow bigint", "real", "1000000", "1"),
@@ -69,7 +70,7 @@ def test_a_withdrawal_deletes_an_id_in_any_spelling_and_no_other(
     name = entity.split()[0]
     create(cluster, f"of_{name}", entity)
     share(ana, f"{name}_ids", f"SELECT unnest(ARRAY['{goes}', '{stays}'])::{kind} AS {name}")
-    cluster.run("withdraw", "--table", f"of_{name}", goes)
+    assert "withdrew 1 id," in cluster.run("withdraw", "--table", f"of_{name}", goes).stdout
     left = f"SELECT {name} = '{stays}' FROM team.{name}_ids"
     assert ana.execute(left).fetchall() == [(True,)]
     ana.execute(f"SELECT shellcube.share('{name}_ids', 'team')")

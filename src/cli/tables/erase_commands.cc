@@ -1,5 +1,6 @@
 // withdraw and retract.
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 #include <absl/strings/str_join.h>
 
 #include <print>
@@ -8,6 +9,7 @@
 #include "cli/await_gateways.h"
 #include "cli/tables/load_options.h"
 #include "cli/tables/table_session.h"
+#include "cluster/catalog/shared_rows.h"
 #include "cluster/catalog/users.h"
 #include "load/commit/erase.h"
 #include "load/commit/padded_ids.h"
@@ -124,17 +126,25 @@ Status Withdraw(const load::Session& session, const Options& options) {
   }
   std::vector<std::int64_t> keys;
   for (const std::string& id : ids) keys.push_back(SC_TRY(load::KeyOf(schema.entity(), id)));
+  absl::flat_hash_set<std::int64_t> aliases;  // They are of nobody else, so aren't reported.
+  for (const std::string& id : ids) {
+    const auto alias = cluster::KeyOfIrregularUuid(id);
+    if (alias && schema.entity().type() == pb::TYPE_TEXT) aliases.insert(*alias);
+  }
+  keys.insert(keys.end(), aliases.begin(), aliases.end());
 
   absl::flat_hash_map<std::int64_t, std::size_t> tables_without;
   bool is_news = false;
   const auto leaving = options.only ? load::Leaving::kThisTable : load::Leaving::kEveryTable;
   for (std::size_t index = 0; index < targets.size(); ++index) {
     const Target target = targets[index];
-    const auto erased =
+    auto erased =
         SC_TRY(load::Withdraw(session, target.id, keys, leaving).transform_error([&](Error error) {
           error.cause = std::format("cannot withdraw from {}: {}", target.name, error.cause);
           return error;
         }));
+    erased.entities -=
+        std::erase_if(erased.strangers, [&](auto key) { return aliases.contains(key); });
     const std::string from = index == 0 ? "" : " from " + target.name;
     Report(erased, "withdrew " + Counted(erased.entities, "id") + from,
            "all were already withdrawn" + from);

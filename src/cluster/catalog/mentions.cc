@@ -63,11 +63,7 @@ bool AnyInBytes(std::string_view printed, MentionTest test) {
     return false;
   }
   if (AnyStretch(bytes, test)) return true;
-  if (bytes.size() == kUuidBytes) {
-    std::string uuid = absl::BytesToHexString(bytes);
-    for (const int at : {20, 16, 12, 8}) uuid.insert(at, "-");
-    return test("uuid", uuid);
-  }
+  if (bytes.size() == kUuidBytes) return test("uuid", PrintedUuid(absl::BytesToHexString(bytes)));
   if ((bytes.size() != 2 && bytes.size() != 4 && bytes.size() != 8) ||
       std::ranges::all_of(bytes, absl::ascii_isdigit)) {
     return false;
@@ -78,6 +74,11 @@ bool AnyInBytes(std::string_view printed, MentionTest test) {
 }
 
 }  // namespace
+
+std::string PrintedUuid(std::string digits) {
+  for (const int at : {20, 16, 12, 8}) digits.insert(at, "-");
+  return digits;
+}
 
 bool AnyMention(std::string_view type, std::string_view text, MentionTest test) {
   const bool is_array = type.contains("[]");

@@ -6,12 +6,16 @@
 
 #include <absl/functional/function_ref.h>
 
+#include <string>
 #include <string_view>
 
 namespace shellcube::cluster {
 
 // Is given what may be an id, with the scalar type that would print it so.
 using MentionTest = absl::FunctionRef<bool(std::string_view type, std::string_view text)>;
+
+// Requires: `digits` are 32 hexadecimal ones.
+std::string PrintedUuid(std::string digits);
 
 // `text` is as PostgreSQL prints a value of `type`.
 bool AnyMention(std::string_view type, std::string_view text, MentionTest test);

@@ -77,13 +77,17 @@ std::vector<std::string> SpellingsOfUuid(std::string_view printed) {
   return spellings;
 }
 
+// No id has a NUL.
+std::string AliasOfUuid(std::string_view printed) { return std::string(1, '\0').append(printed); }
+
 bool HasText(const absl::flat_hash_set<std::int64_t>& keys, std::string_view text,
              Spelling spelling) {
   const auto has = [&](std::string_view id) {
     return keys.contains(WithdrawalKey(id).value_or(0));
   };
   if (spelling == Spelling::kPadded) return has(text.substr(0, text.find_last_not_of(' ') + 1));
-  if (spelling == Spelling::kUuid) return std::ranges::any_of(SpellingsOfUuid(text), has);
+  if (spelling == Spelling::kUuid)
+    return has(AliasOfUuid(text)) || std::ranges::any_of(SpellingsOfUuid(text), has);
   const auto number = IsNumber(spelling) ? IntegerIn(text, spelling) : std::nullopt;
   return has(text) || (number && has(std::to_string(*number)));
 }
@@ -119,6 +123,16 @@ Result<pb::SharedRows> RowsOf(const pb::Shared& shared) {
   }
   return Fail(code::kCorrupt, std::format("the rows of {} are damaged", SharedSubject(shared)),
               "Share it again.");
+}
+
+std::optional<std::int64_t> KeyOfIrregularUuid(std::string_view id) {
+  std::string printed =
+      absl::AsciiStrToLower(absl::StrReplaceAll(id, {{"-", ""}, {"{", ""}, {"}", ""}}));
+  if (printed.size() != 32 || !std::ranges::all_of(printed, absl::ascii_isxdigit))
+    return std::nullopt;
+  printed = PrintedUuid(printed);
+  if (std::ranges::contains(SpellingsOfUuid(printed), id)) return std::nullopt;
+  return WithdrawalKey(AliasOfUuid(printed));
 }
 
 Status CheckIdsAreLegible(const pb::Shared& shared, const pb::SharedRows& rows,

@@ -17,6 +17,10 @@ namespace shellcube::cluster {
 std::string Compressed(const pb::SharedRows& rows);
 Result<pb::SharedRows> RowsOf(const pb::Shared& shared);
 
+// A uuid column forgets how an id was spelt, and only the regular spellings can all be tried. For
+// any other, as in mixed case, this key must be withdrawn beside the id's own.
+std::optional<std::int64_t> KeyOfIrregularUuid(std::string_view id);
+
 // Fails if a column that is named as an entity doesn't say which one participant each row is of.
 Status CheckIdsAreLegible(const pb::Shared& shared, const pb::SharedRows& rows,
                           const pb::State& state);
