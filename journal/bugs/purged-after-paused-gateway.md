@@ -8,8 +8,8 @@ transaction ended.
 **Cause.** Its pin came after the version's state was deleted, so the controller drops it. The probe of gateways asks only whether
 they are alive.
 
-**Open.** Not tried yet. The probe's reply should give the oldest version that the gateway has open.
+**Fix.** The controller asks each gateway whether it has purged that version. It says no while anything holds an earlier view, pinned or not.
 
 **Cost.** None.
 
-**Test.** tests/cluster/test_purge_after_pause.py, expected to fail.
+**Test.** tests/cluster/test_purge_after_pause.py.

@@ -13,7 +13,8 @@
 #include "controller/clean_plan.h"
 #include "controller/duty.h"
 #include "controller/retired.h"
-#include "proto/query.pb.h"
+#include "proto/node.pb.h"
+#include "proto/sessions.pb.h"
 
 namespace shellcube::controller {
 namespace {
@@ -77,7 +78,7 @@ class Cleaning {
     }
     const std::uint64_t oldest = (pinned.empty() ? stored.root : pinned.front().root).version();
     if (erasure > view.purged_version && complete && oldest >= erasure &&
-        horizon > erasure_horizon_ && DoGatewaysAnswer()) {
+        horizon > erasure_horizon_ && HaveGatewaysPurged(erasure)) {
       SC_TRY(cluster_.catalog().Put(cluster::kPurgedKey, std::to_string(erasure)));
       spdlog::info("the facts that version {} removed are purged", erasure);
     }
@@ -123,14 +124,14 @@ class Cleaning {
     }
   }
 
-  // One that is down has no pin, and keeps its dictionary images until it starts again.
-  bool DoGatewaysAnswer() {
-    return std::ranges::all_of(gateways_, [this](const cluster::Member& gateway) {
-      return cluster_.network()
-          .Ask<pb::Done>({gateway.Address(), net::Role::kGateway}, pb::ProbeRequest(), {},
-                         kProbeTimeout)
-          .has_value();
-    });
+  // One that is down or was paused has no pin. Asking sets each to work, so all are asked.
+  bool HaveGatewaysPurged(std::uint64_t erasure) {
+    pb::PurgeGatewayRequest request;
+    request.set_erasure_version(erasure);
+    return std::ranges::count_if(gateways_, [&](const cluster::Member& gateway) {
+             return !cluster_.network().Ask<pb::Done>({gateway.Address(), net::Role::kGateway},
+                                                      request, {}, kProbeTimeout);
+           }) == 0;
   }
 
   // Returns whether every node has now obeyed in full.

@@ -13,7 +13,6 @@
 #include "cluster/snapshot.h"
 #include "cluster/transfer/files.h"
 #include "gateway/mapped_file.h"
-#include "proto/query.pb.h"
 #include "schema/dictionary.h"
 
 namespace shellcube::gateway {
@@ -52,8 +51,6 @@ DictionaryImages::DictionaryImages(net::Network& network, const std::filesystem:
     : network_(network), folder_(absolute(folder)) {
   std::error_code ignored;
   remove_all(folder_, ignored);
-  network.Handle<pb::ProbeRequest>(
-      {net::Role::kController}, [](const auto&, const auto& call) { call->Respond(pb::Done()); });
 }
 
 Result<DictionaryImagePtr> DictionaryImages::Make(const pb::State& state, const pb::Table& table,

@@ -36,8 +36,7 @@ using DictionaryImagePtr = std::shared_ptr<const DictionaryImage>;
 // Thread-safety: one thread at a time, never a network thread.
 class DictionaryImages {
  public:
-  // It owns `folder`, and empties it first. From then on it answers the controller's probes, which
-  // the purge waits for. Requires: `network` isn't listening yet.
+  // It owns `folder`, and empties it first.
   DictionaryImages(net::Network& network, const std::filesystem::path& folder);
 
   // `earlier` is the table's image at another version, or null. It may be damaged.

@@ -42,7 +42,8 @@ Status Serve(cluster::Daemon& daemon) {
   const auto backends =
       SC_TRY(BackendServer::Start(coordinator, std::string(cluster::kCoordinatorSocket)));
   const auto backend_memory = SC_TRY(BackendMemory::Start());
-  const auto postgres = SC_TRY(Postgres::Start(daemon, cluster, coordinator.log()));
+  const auto postgres =
+      SC_TRY(Postgres::Start(daemon, cluster, coordinator.log(), coordinator.views()));
   coordinator.views().OnNewRights(postgres->Waker());
   return daemon.WaitForStop([&] { return postgres->Health(); });
 }

@@ -72,6 +72,14 @@ ViewPtr ViewKeeper::Current() const {
   return shared_->current;
 }
 
+std::uint64_t ViewKeeper::OldestVersion() const {
+  const std::scoped_lock lock(shared_->mutex);
+  for (const auto& [version, view] : shared_->made) {
+    if (!view.expired()) return version;
+  }
+  return 0;
+}
+
 void ViewKeeper::OnNewRights(std::function<void()> tell) {
   const std::scoped_lock lock(shared_->mutex);
   shared_->on_new_rights = std::move(tell);
@@ -126,7 +134,11 @@ void ViewKeeper::Settle(const Result<ViewPtr>& made) {
         (*made)->state().access().serial() != shared_->current->state().access().serial()) {
       shared_->on_new_rights();
     }
-    if (made) shared_->current = *made;
+    if (made) {
+      shared_->current = *made;
+      std::erase_if(shared_->made, [](const auto& older) { return older.second.expired(); });
+      shared_->made.emplace_back(version, *made);
+    }
     if (shared_->wanted && shared_->wanted->state.version() == version) shared_->wanted = nullptr;
     const auto ready = std::ranges::partition(shared_->waiting, [&](const Waiting& waiting) {
       return made ? waiting.version > version : waiting.deadline > now;

@@ -19,6 +19,7 @@
 #include "postgres/session/statement.h"
 #include "postgres/session/table_lists.h"
 #include "postgres/session/views.h"
+#include "postgres/session/wipe.h"
 #include "postgres/settings.h"
 #include "postgres/supply/table_versions.h"
 
@@ -102,6 +103,11 @@ SC_FUNCTION(shellcube_add_unrounded, AddUnrounded)
 SC_FUNCTION(shellcube_finish_doubles, FinishDoubles)
 SC_FUNCTION(shellcube_unrounded, Unrounded)
 SC_FUNCTION(shellcube_times, UnroundedTimes)
+
+PG_FUNCTION_INFO_V1(shellcube_wipe_deleted);
+Datum shellcube_wipe_deleted(FunctionCallInfo fcinfo) {
+  return Entered([&] { return TransactionIdGetDatum(WipeDeleted(PG_GETARG_TRANSACTIONID(0))); });
+}
 
 #define SC_LISTING(name, function)             \
   PG_FUNCTION_INFO_V1(name);                   \

@@ -39,3 +39,8 @@ CREATE FUNCTION "shellcube private".add_unrounded(internal, bytea) RETURNS inter
   AS 'MODULE_PATHNAME', 'shellcube_add_unrounded' LANGUAGE C IMMUTABLE;
 CREATE AGGREGATE "shellcube private".sum(bytea) (STYPE = internal, SSPACE = 512,
   SFUNC = "shellcube private".add_unrounded, FINALFUNC = "shellcube private".sum);
+
+-- For the gateway: see postgres/session/wipe.h.
+CREATE FUNCTION wipe_deleted(up_to xid) RETURNS xid
+  AS 'MODULE_PATHNAME', 'shellcube_wipe_deleted' LANGUAGE C STRICT;
+REVOKE ALL ON FUNCTION wipe_deleted FROM PUBLIC;

@@ -2,7 +2,6 @@
 
 import time
 
-import pytest
 from test_gateway_files import holding, holds, loaded_with
 
 from harness import wait_until
@@ -10,7 +9,6 @@ from harness import wait_until
 WHO = "someone-who-left"
 
 
-@pytest.mark.xfail(strict=False, reason="a pin that came too late is not waited for")
 def test_the_purge_waits_for_a_transaction_whose_pin_came_too_late(make_cluster):
     cluster = make_cluster(3, disks=1)
     loaded_with(cluster, "notes", WHO)

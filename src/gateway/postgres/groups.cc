@@ -41,6 +41,15 @@ std::string LabelOf(const pb::Shared& shared) {
   return std::format("{}{:016x} by {}", FormOf(shared), Checksum(shared.rows()), shared.author());
 }
 
+// Its statistics quote values too. The lock keeps out an ANALYZE that has read the rows.
+Status DeleteRows(SqlTransaction& transaction, const std::string& name) {
+  const PostgresSession& session = transaction.session();
+  return transaction.Change(
+      std::format("LOCK ONLY {} IN SHARE UPDATE EXCLUSIVE MODE; {} DELETE FROM pg_statistic WHERE "
+                  "starelid = {}::regclass",
+                  name, AsKeeper(session, "DELETE FROM " + name), session.Literal(name)));
+}
+
 // Each column's values go as one array of text.
 Result<std::string> Insertion(const PostgresSession& session, const pb::Shared& shared) {
   const pb::SharedRows rows = SC_TRY(cluster::RowsOf(shared));
@@ -58,7 +67,7 @@ Result<std::string> Insertion(const PostgresSession& session, const pb::Shared& 
                     session.Literal("{" + absl::StrJoin(rows.rows(), ",", element) + "}"),
                     shared.columns(column).type()));
   }
-  return std::format("DELETE FROM {0}; INSERT INTO {0} SELECT {1};", NameOf(session, shared),
+  return std::format("INSERT INTO {} SELECT {};", NameOf(session, shared),
                      absl::StrJoin(columns, ", "));
 }
 
@@ -75,6 +84,8 @@ Status Make(SqlTransaction& transaction, const pb::Shared& shared, bool exists) 
       *out += session.Name(column.name()) + " " + column.type();
     };
     sql = std::format("CREATE TABLE {} ({});", name, absl::StrJoin(shared.columns(), ", ", define));
+  } else {
+    SC_TRY(DeleteRows(transaction, name));
   }
   if (!is_view) sql += SC_TRY(Insertion(session, shared));
   sql += std::format("GRANT SELECT ON {0} TO {1}; COMMENT ON {2} {0} IS {3}", name,
@@ -111,7 +122,7 @@ Result<std::map<std::string, Present>> ListShared(PostgresSession& session) {
 Status Retire(SqlTransaction& transaction, const Present& old) {
   const PostgresSession& session = transaction.session();
   const std::string name = NameOf(session, old.names);
-  if (!old.is_view) SC_TRY(transaction.Change(AsKeeper(session, "DELETE FROM " + name)));
+  if (!old.is_view) SC_TRY(DeleteRows(transaction, name));
   return transaction.Change(SettingAside(session, name));
 }
 

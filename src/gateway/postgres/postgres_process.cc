@@ -211,6 +211,8 @@ std::string PostgresProcess::Settings(const std::string& of_site) const {
                  std::to_string(std::clamp<std::uint64_t>(memory::Limit() / 2 >> 20, 1, INT_MAX))) +
          Setting("shellcube.audit_directory", logs) + Setting("log_directory", logs) +
          std::string(kFixedSettings) + of_site + "\n" +
+         // A recycled file would keep deleted rows: see purge.h.
+         Setting("wal_recycle", "off") + Setting("wal_keep_size", "0") +
          Setting("listen_addresses", open_ ? self_.listen_host : "");
 }
 

@@ -32,8 +32,12 @@ constexpr int kMaxFailedStarts = 5;
 // One PostgreSQL, and how far it is in step.
 class Supervisor {
  public:
-  Supervisor(const cluster::Daemon& daemon, cluster::Cluster& cluster, PostgresAccount account)
-      : daemon_(daemon), cluster_(cluster), process_(daemon.config(), daemon.self(), account) {}
+  Supervisor(const cluster::Daemon& daemon, cluster::Cluster& cluster, PostgresAccount account,
+             ErasureProgress& erasures)
+      : daemon_(daemon),
+        cluster_(cluster),
+        erasures_(erasures),
+        process_(daemon.config(), daemon.self(), account) {}
 
   // Whether PostgreSQL still runs, with its port open.
   bool Serving() { return open_ = open_ && process_.Running(); }
@@ -49,9 +53,10 @@ class Supervisor {
       users = cluster::PublishedWithAccess(cluster_).transform(
           [&](cluster::SnapshotPtr settled) { snapshot = std::move(settled); });
     }
-    erasure_version_ = snapshot->state.erasure_version();
+    erasures_.known = snapshot->state.erasure_version();
     const Status tables = mirror_.ShowTables(*session_, snapshot->state);
     if (users) users = mirror_.ShowUsers(*session_, snapshot->state.access(), snapshot->state);
+    if (users) erasures_.shown = snapshot->state.erasure_version();
     if (session_->broken()) return Fail(code::kUnavailable, "PostgreSQL has ended the session");
     if (SC_TRY(process_.Configure())) settings_checked_ = false;
     if (!process_.open()) SC_TRY(OpenPort());
@@ -75,7 +80,6 @@ class Supervisor {
   }
 
   [[nodiscard]] bool open() const { return open_; }
-  [[nodiscard]] std::uint64_t erasure_version() const { return erasure_version_; }
   [[nodiscard]] Obstacles obstacles() const {
     Obstacles all = process_.unreadable_files();
     all.merge(mirror_.obstacles());
@@ -121,13 +125,13 @@ class Supervisor {
 
   const cluster::Daemon& daemon_;
   cluster::Cluster& cluster_;
+  ErasureProgress& erasures_;
   PostgresProcess process_;
   std::optional<PostgresSession> session_;
   Clock::time_point next_start_;
   bool open_ = false;
   bool settings_checked_ = false;
   int failed_starts_ = 0;
-  std::uint64_t erasure_version_ = 0;
   std::string password_;  // The administrator's, as PostgreSQL has it.
   Mirror mirror_;
 };
@@ -159,8 +163,6 @@ class Postgres::Mailbox {
     return out_of_step_;
   }
 
-  std::uint64_t erasure_version() const { return erasure_version_; }
-
   void Supervise(const std::stop_token& stop, Supervisor& supervisor) {
     std::string last_problem;
     Calls calls;
@@ -170,7 +172,6 @@ class Postgres::Mailbox {
         if (health_) health_ = Fail(code::kUnavailable, "PostgreSQL is starting again");
       }
       const Status outcome = supervisor.Refresh();
-      erasure_version_ = supervisor.erasure_version();
       std::string problem = Report(supervisor.obstacles());
       for (const auto& [request, call] : calls) {
         const Status answer = outcome ? supervisor.Answer(request) : outcome;
@@ -213,12 +214,12 @@ class Postgres::Mailbox {
   Calls calls_;
   bool is_woken_ = false;
   pb::Subjects out_of_step_;
-  std::atomic<std::uint64_t> erasure_version_ = 0;
   Status health_ = Fail(code::kUnavailable, "PostgreSQL is starting");
 };
 
 Result<std::unique_ptr<Postgres>> Postgres::Start(const cluster::Daemon& daemon,
-                                                  cluster::Cluster& cluster, const QueryLog& log) {
+                                                  cluster::Cluster& cluster, const QueryLog& log,
+                                                  const ViewKeeper& views) {
   const PostgresAccount account =
       SC_TRY(PostgresProcess::PrepareFolders(daemon.config(), daemon.self()));
   auto postgres = std::make_unique<Postgres>();
@@ -233,12 +234,13 @@ Result<std::unique_ptr<Postgres>> Postgres::Start(const cluster::Daemon& daemon,
       [mailbox](const pb::OutOfStepRequest& /*request*/, const std::shared_ptr<net::Call>& call) {
         call->Respond(mailbox->out_of_step());
       });
-  postgres->desk_ = ServeSessionDesk(daemon, cluster.network(), log,
-                                     [mailbox] { return mailbox->erasure_version(); });
+  const auto erasures = std::make_shared<ErasureProgress>();
+  postgres->desk_ = ServeSessionDesk(daemon, cluster.network(), log, erasures);
+  postgres->purge_ = Purge::Serve(cluster.network(), daemon.self().sql_port, views, erasures);
   SC_TRY(cluster.network().Listen(daemon.self().ListenAddress(), daemon.self().id));
   postgres->supervisor_ =
-      std::jthread([&daemon, &cluster, account, mailbox](const std::stop_token& stop) {
-        Supervisor supervisor(daemon, cluster, account);
+      std::jthread([&daemon, &cluster, account, mailbox, erasures](const std::stop_token& stop) {
+        Supervisor supervisor(daemon, cluster, account, *erasures);
         mailbox->Supervise(stop, supervisor);
       });
   return postgres;

@@ -9,6 +9,7 @@
 #include "base/error.h"
 #include "cluster/cluster.h"
 #include "cluster/runtime/daemon.h"
+#include "gateway/postgres/purge.h"
 #include "gateway/query_log.h"
 
 namespace shellcube::gateway {
@@ -17,9 +18,10 @@ namespace shellcube::gateway {
 class Postgres {
  public:
   // Returns at once. It makes the cluster's network listen, for the requests of access.proto and
-  // sessions.proto. Requires: `cluster` and `log` outlive the result.
+  // sessions.proto. Requires: `cluster`, `log` and `views` outlive the result.
   static Result<std::unique_ptr<Postgres>> Start(const cluster::Daemon& daemon,
-                                                 cluster::Cluster& cluster, const QueryLog& log);
+                                                 cluster::Cluster& cluster, const QueryLog& log,
+                                                 const ViewKeeper& views);
 
   // Why clients can't connect yet, if they can't. Thread-safety: any thread.
   [[nodiscard]] Status Health() const;
@@ -33,6 +35,7 @@ class Postgres {
   std::shared_ptr<Mailbox> mailbox_;
   std::jthread supervisor_;
   std::jthread desk_;
+  std::shared_ptr<Purge> purge_;
 };
 
 }  // namespace shellcube::gateway

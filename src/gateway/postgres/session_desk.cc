@@ -16,11 +16,13 @@
 namespace shellcube::gateway {
 namespace {
 
-// The gateway's own connections, over the Unix socket, have no address.
-constexpr const char* kSessions = R"(
+// The gateway's own connections, over the Unix socket, have no address. The last column says
+// whether the session is as old as that transaction.
+constexpr std::string_view kSessions = R"(
   SELECT pid, usename, host(client_addr), state,
     extract(epoch FROM clock_timestamp() - state_change),
-    coalesce(extract(epoch FROM clock_timestamp() - xact_start), 0), query
+    coalesce(extract(epoch FROM clock_timestamp() - xact_start), 0), query,
+    '{0}'::xid <> 0 AND greatest(age(backend_xmin), age(backend_xid)) >= age('{0}'::xid)
   FROM pg_stat_activity
   WHERE backend_type = 'client backend' AND client_addr IS NOT NULL AND state <> 'starting'
   ORDER BY xact_start)";
@@ -29,11 +31,11 @@ constexpr const char* kSessions = R"(
 class Desk {
  public:
   Desk(const cluster::Daemon& daemon, const QueryLog& log,
-       std::function<std::uint64_t()> erasure_version)
+       std::shared_ptr<const ErasureProgress> erasures)
       : port_(daemon.self().sql_port),
         log_folder_(LogFolder(daemon.config(), daemon.self())),
         log_(log),
-        erasure_version_(std::move(erasure_version)) {}
+        erasures_(std::move(erasures)) {}
 
   void Post(std::function<void()> task) {
     const std::scoped_lock lock(mutex_);
@@ -88,9 +90,10 @@ class Desk {
   }
 
   Result<pb::SqlSessions> List(PostgresSession& session, bool idle_too) {
-    const auto holds = log_.Holds(erasure_version_());
+    const auto holds = log_.Holds(erasures_->known);
     pb::SqlSessions list;
-    for (const auto& row : SC_TRY(session.Run(kSessions))) {
+    for (const auto& row :
+         SC_TRY(session.Run(std::format(kSessions, erasures_->awaited_deletion.load())))) {
       if (row[3] == "idle" && !idle_too) continue;
       std::uint32_t pid = 0;
       double state_s = 0;
@@ -107,9 +110,10 @@ class Desk {
       one.set_state_s(state_s);
       one.set_transaction_s(transaction_s);
       one.set_statement(row[6]);
+      one.set_holds_up_purge(row[7] == "t");
       if (const auto held = holds.find(pid); held != holds.end()) {
         one.set_epoch(held->second.epoch);
-        one.set_holds_up_purge(held->second.has_erased_facts);
+        if (held->second.has_erased_facts) one.set_holds_up_purge(true);
       }
     }
     return list;
@@ -118,7 +122,7 @@ class Desk {
   const std::uint16_t port_;
   const std::filesystem::path log_folder_;
   const QueryLog& log_;
-  const std::function<std::uint64_t()> erasure_version_;
+  const std::shared_ptr<const ErasureProgress> erasures_;
 
   std::mutex mutex_;
   std::condition_variable_any posted_;
@@ -138,8 +142,9 @@ void Offer(net::Network& network, const std::shared_ptr<Desk>& desk) {
 }  // namespace
 
 std::jthread ServeSessionDesk(const cluster::Daemon& daemon, net::Network& network,
-                              const QueryLog& log, std::function<std::uint64_t()> erasure_version) {
-  const auto desk = std::make_shared<Desk>(daemon, log, std::move(erasure_version));
+                              const QueryLog& log,
+                              std::shared_ptr<const ErasureProgress> erasures) {
+  const auto desk = std::make_shared<Desk>(daemon, log, std::move(erasures));
   Offer<pb::ListSessionsRequest>(network, desk);
   Offer<pb::CancelSessionsRequest>(network, desk);
   Offer<pb::LeftoversRequest>(network, desk);

@@ -2,19 +2,18 @@
 // operator can list and cancel queries while the catalog or the nodes are down.
 #pragma once
 
-#include <cstdint>
-#include <functional>
+#include <memory>
 #include <thread>
 
 #include "cluster/runtime/daemon.h"
+#include "gateway/postgres/purge.h"
 #include "gateway/query_log.h"
 #include "net/rpc.h"
 
 namespace shellcube::gateway {
 
-// `erasure_version` gives the last version known to have removed facts. Requires: `network` isn't
-// listening yet, and `daemon` and `log` outlive the thread.
+// Requires: `network` isn't listening yet, and `daemon` and `log` outlive the thread.
 std::jthread ServeSessionDesk(const cluster::Daemon& daemon, net::Network& network,
-                              const QueryLog& log, std::function<std::uint64_t()> erasure_version);
+                              const QueryLog& log, std::shared_ptr<const ErasureProgress> erasures);
 
 }  // namespace shellcube::gateway

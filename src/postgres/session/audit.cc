@@ -8,6 +8,7 @@
 #include "gateway/lock_share.h"
 #include "postgres/nodes.h"
 #include "postgres/session/log_allowance.h"
+#include "postgres/session/shared_tables.h"
 #include "postgres/session/snapshot.h"
 #include "postgres/settings.h"
 
@@ -187,7 +188,10 @@ void LimitServerLog(ErrorData& error) {
 
 void RecordMessage(ErrorData* error) {
   if (IsAudited() && IsNormalProcessingMode() && !in_error_recursion_trouble()) {
-    if (error->elevel == ERROR && debug_query_string != nullptr) {
+    if (IsGatewaysOwn()) {  // These may quote shared rows.
+      error->hide_ctx = true;
+      error->internalquery = nullptr;
+    } else if (error->elevel == ERROR && debug_query_string != nullptr) {
       Write({.statement = WithoutPassword(debug_query_string),
              .sqlstate = unpack_sql_state(error->sqlerrcode)});
     }
@@ -212,8 +216,11 @@ void AuditQuery(const QueryDesc* query, const QueryDesc* caller,
                 std::optional<std::uint64_t> epoch) {
   if (!IsAudited()) return;
   Record record{.statement = TextOf(query), .epoch = epoch};
-  // Only the gateway can reach the Unix socket.
-  if (MyProcPort->raddr.addr.ss_family == AF_UNIX && record.statement == gateway::kFindLockHoarders)
+  // The keeper's statements quote shared rows, which a withdrawal must be able to purge.
+  if (IsGatewaysOwn() &&
+      (record.statement == gateway::kFindLockHoarders ||
+       record.statement.contains("shellcube.as_keeper(")) &&
+      !epoch)
     return;
   record.is_callers_text = record.statement.empty();
   if (record.statement.empty()) record.statement = TextOf(caller);

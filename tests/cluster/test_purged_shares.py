@@ -1,0 +1,73 @@
+"""Once `purged`, no file of any member has a withdrawn participant's shared rows."""
+
+from contextlib import suppress
+
+import pytest
+
+from analysts import add_analyst, add_table
+from harness import wait_until
+
+# Often enough to be among the statistics' commonest values, and in a value stored out of line.
+ROWS = """SELECT n % 100 AS participant_id, CASE n % 100 WHEN {who} THEN mark ELSE n::text END,
+            CASE n WHEN {who} THEN mark || (SELECT string_agg(md5(i::text), '')
+                                            FROM generate_series(1, 400) i) END AS long
+          FROM generate_series(1, 3000) n, reverse('{kram}') mark"""
+
+
+@pytest.fixture(scope="module")
+def cluster(make_module_cluster):
+    cluster = make_module_cluster(nodes=3, disks=1)
+    add_table(cluster, "visits")
+    return cluster
+
+
+@pytest.fixture(scope="module")
+def connect(cluster):
+    connect = add_analyst(cluster, "ana")
+    cluster.run("group add", "team", "ana")
+    return connect
+
+
+def share(cluster, connect, name, who, mark):
+    """Neither the statements nor the author's own table keep the mark."""
+    with connect() as ana:
+        ana.execute(f"CREATE TEMP TABLE {name} AS {ROWS.format(who=who, kram=mark[::-1])}")
+        ana.execute(f"SELECT shellcube.share('{name}', 'team'); DROP TABLE {name}")
+    with cluster.connect() as admin:
+        admin.execute(f"ANALYZE team.{name}")
+        admin.execute("CHECKPOINT")
+    assert holders(cluster, mark)
+
+
+def holders(cluster, mark):
+    found = []
+    for file in cluster.folder.rglob("*"):
+        with suppress(FileNotFoundError):
+            if file.is_file() and mark.encode() in file.read_bytes():
+                found.append(file)
+    return found
+
+
+def test_rows_statistics_and_logs_are_wiped_beside_a_reader(cluster, connect):
+    share(cluster, connect, "kept", 1, "ZQRAREDIAGNOSIS")
+    share(cluster, connect, "taken_back", 1, "ZQRAREDIAGNOSIS")
+    with connect() as reader:
+        reader.execute("SELECT shellcube.unshare('taken_back', 'team')")
+        reader.execute("BEGIN; SELECT count(*) FROM team.kept")
+        cluster.run("withdraw", "--table", "visits", 1)
+        wait_until(lambda: cluster.status()["purged"], timeout=120)
+        assert holders(cluster, "ZQRAREDIAGNOSIS") == []
+        left = reader.execute("SELECT count(*), count(long) FROM team.kept").fetchone()
+        assert left == (2970, 0)
+
+
+def test_the_purge_names_and_waits_for_a_snapshot_that_has_the_rows(cluster, connect):
+    share(cluster, connect, "held", 2, "ZQOTHERDIAGNOSIS")
+    with connect() as idle:
+        idle.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1")
+        cluster.run("withdraw", "--table", "visits", 2)
+        [session] = wait_until(lambda: cluster.status()["holding_up_purge"], timeout=120)
+        assert session["pid"] == idle.info.backend_pid
+        assert not cluster.status()["purged"]
+    wait_until(lambda: cluster.status()["purged"], timeout=120)
+    assert holders(cluster, "ZQOTHERDIAGNOSIS") == []
