@@ -7,9 +7,11 @@ shown 750.
 
 **Cause.** `CheckSchema` checks only schemas in which the session has looked up a name, and a stored definition holds OIDs.
 
-**Fix.** Every read of a relation, and every call of a `SECURITY DEFINER` function that reads one, needs `USAGE` on its schema, however it
-was named. The list of names looked up is gone. An administrator's schema that was never granted is exempt, since it can't have been a gate.
-Following `pg_depend` to the definition's owner was considered, and would have missed operators and casts.
+**Fix.** Every read of a relation needs `USAGE` on its schema, however it was named. An administrator's schema that was never granted is exempt, since it
+can't have been a gate. So does a call of a `SECURITY DEFINER` function, unless every definition that names it, within the caller's reach, belongs to somebody
+who has `USAGE`.
+
+The first fix asked that of every caller. A model trying to break it found that it closed an administrator's view or policy over a function in a private schema.
 
 **Cost.** Stricter than PostgreSQL: a view fails once its owner lacks `USAGE` on the schema of what it reads.
 

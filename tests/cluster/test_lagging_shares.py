@@ -52,7 +52,10 @@ def team(make_module_cluster):
             """CREATE TABLE cohort AS SELECT generate_series(1, 50) participant_id;
                SELECT shellcube.share('cohort', 'team');
                CREATE FUNCTION size() RETURNS bigint LANGUAGE plpgsql STABLE AS
-                 'BEGIN RETURN (SELECT count(*) FROM team.cohort); END'"""
+                 'BEGIN RETURN (SELECT count(*) FROM team.cohort); END';
+               CREATE FUNCTION afresh() RETURNS bigint LANGUAGE plpgsql AS
+                 'BEGIN RETURN (SELECT count(*) FROM team.cohort); END';
+               CREATE FUNCTION ids() RETURNS SETOF int LANGUAGE sql AS 'TABLE team.cohort'"""
         )
     return cluster, connect
 
@@ -61,9 +64,9 @@ def test_every_way_to_read_waits_for_a_gateway_that_is_behind(team):
     cluster, connect = team
     gone = "FROM team.cohort WHERE participant_id = 3"
     with ExitStack() as stack:
-        sessions = [stack.enter_context(connect()) for _ in range(6)]
+        sessions = [stack.enter_context(connect()) for _ in range(8)]
         admin = stack.enter_context(cluster.connect())
-        pool = stack.enter_context(ThreadPoolExecutor(8))
+        pool = stack.enter_context(ThreadPoolExecutor(9))
         sessions[0].execute(f"PREPARE p AS SELECT count(*) {gone}; EXECUTE p")
         [(size,)] = sessions[0].execute("SELECT size()")
         questions = [
@@ -71,6 +74,8 @@ def test_every_way_to_read_waits_for_a_gateway_that_is_behind(team):
             f"CREATE TEMP TABLE t AS SELECT * {gone}; SELECT count(*) FROM t",
             f"DECLARE c CURSOR FOR SELECT count(*) {gone}; FETCH c",
             f"CREATE TEMP TABLE t (n int); INSERT INTO t SELECT count(*) {gone} RETURNING n",
+            f"SELECT {size - 1} - afresh()",
+            f"SELECT {size - 1} - count(*) FROM ids()",
             f"SELECT {size - 1} - size()",
             f"BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT count(*) {gone}",
         ]
@@ -88,8 +93,8 @@ def test_every_way_to_read_waits_for_a_gateway_that_is_behind(team):
         finally:
             cluster.resume("gateway-0")
         answers = [one.result() for one in asked]
-        assert answers[:4] == [(0,)] * 4
-        assert set(answers[4:]) <= {(0,), "40001"}
+        assert answers[:6] == [(0,)] * 6
+        assert set(answers[6:]) <= {(0,), "40001"}
         assert len(copy.result()) == size - 1
 
 
@@ -114,6 +119,17 @@ def test_a_transaction_has_a_participant_in_the_facts_and_the_cohort_or_in_neith
         assert last_of(reading, joined) == (1,)
         assert last_of(idle, joined) == "40001"
         assert last_of(idle, f"ROLLBACK; {joined}") == (0,)
+
+
+def test_a_withdrawal_reaches_the_statistics(team):
+    cluster, connect = team
+    sampled = """SELECT count(*) FROM pg_stats, unnest(histogram_bounds::text::int[]) id
+                 WHERE schemaname = 'team' AND tablename = 'cohort' AND id = 7"""
+    with connect() as ana, cluster.connect() as admin:
+        admin.execute("ANALYZE team.cohort")
+        assert ana.execute(sampled).fetchone() == (1,)
+        cluster.run("withdraw", "--table", "visits", 7)
+        assert ana.execute(sampled).fetchone() == (0,)
 
 
 JOINED = "SELECT count(DISTINCT participant_id) FROM visits JOIN team.moving USING (participant_id)"

@@ -43,11 +43,44 @@ def test_a_leaver_gets_nothing_in_a_new_session(cluster, kind):
         pytest.fail(f"she reads {session.execute(read).fetchone()} of {ROWS} facts")
 
 
-def test_a_view_may_call_into_a_schema_that_the_administrator_never_opened(cluster):
+@pytest.mark.parametrize(
+    ("name", "rights"),
+    [
+        ("unopened", "SELECT"),
+        ("hardened", "REVOKE ALL ON SCHEMA hardened FROM PUBLIC"),
+        ("tended", "GRANT USAGE ON SCHEMA tended TO host"),
+    ],
+)
+def test_anothers_view_or_policy_may_call_into_a_private_schema(cluster, name, rights):
     with cluster.connect() as admin:
-        admin.execute(f"CREATE SCHEMA inside; CREATE FUNCTION inside.total() {TOTAL}")
-        admin.execute("CREATE VIEW front AS SELECT inside.total(); GRANT SELECT ON front TO PUBLIC")
-    with add_analyst(cluster, "guest")() as session:
+        admin.execute(
+            f"""CREATE SCHEMA {name}; {rights}; CREATE FUNCTION {name}.total() {TOTAL};
+                CREATE VIEW {name}_front AS SELECT {name}.total();
+                CREATE TABLE {name}_rows AS SELECT 1;
+                ALTER TABLE {name}_rows ENABLE ROW LEVEL SECURITY;
+                CREATE POLICY p ON {name}_rows USING ({name}.total() > 0);
+                GRANT SELECT ON {name}_front, {name}_rows TO PUBLIC"""
+        )
+    with add_analyst(cluster, f"{name}_guest")() as session:
+        assert session.execute(f"TABLE {name}_front").fetchone() == (ROWS,)
+        assert session.execute(f"TABLE {name}_rows").fetchone() == (1,)
+
+
+def test_anothers_view_of_a_function_neither_opens_a_leavers_own_nor_is_closed_by_it(cluster):
+    leaver, guest = add_analyst(cluster, "leaver"), add_analyst(cluster, "guest")
+    cluster.run("group add", "insiders", "leaver")
+    with cluster.connect() as admin:
+        admin.execute(
+            f"""CREATE SCHEMA gate; GRANT USAGE ON SCHEMA gate TO insiders;
+                CREATE FUNCTION gate.total() {TOTAL};
+                CREATE VIEW front AS SELECT gate.total(); GRANT SELECT ON front TO guest"""
+        )
+    with leaver() as session:
+        session.execute("CREATE VIEW kept AS SELECT gate.total()")
+    cluster.run("group leave", "insiders", "leaver")
+    with leaver() as session, pytest.raises(errors.InsufficientPrivilege):
+        session.execute("TABLE kept")
+    with guest() as session:
         assert session.execute("TABLE front").fetchone() == (ROWS,)
 
 

@@ -17,7 +17,7 @@ namespace {
 struct Scope {
   std::shared_ptr<Snapshot> snapshot;  // Null in a block that is no part of another statement.
   bool is_block = false;               // The body of a DO block or a procedure.
-  bool is_running = false;             // An executor or a function, which may have read already.
+  ::Snapshot reading = nullptr;        // PostgreSQL's, as an executor or a function began to run.
 };
 
 // The innermost is last. They outlast a procedure's transactions, and a FATAL error leaves them.
@@ -30,9 +30,12 @@ constexpr std::int64_t kExpressionId = 0x5348454c4c435542;  // As a query's id.
 ProcessUtility_hook_type next_utility = nullptr;
 post_parse_analyze_hook_type next_analyzed = nullptr;
 
+::Snapshot ActiveOrNull() { return ActiveSnapshotSet() ? GetActiveSnapshot() : nullptr; }
+
 void EnterStatement(bool is_running = false) {
   Entered([&] {
-    scopes->push_back({.snapshot = SnapshotForNewStatement(), .is_running = is_running});
+    scopes->push_back(
+        {.snapshot = SnapshotForNewStatement(), .reading = is_running ? ActiveOrNull() : nullptr});
   });
 }
 
@@ -172,7 +175,7 @@ std::shared_ptr<Snapshot> SnapshotForNewStatement() {
 }
 
 void InEpochOf(const std::shared_ptr<Snapshot>& snapshot, absl::FunctionRef<void()> body) {
-  Entered([&] { scopes->push_back({.snapshot = snapshot, .is_running = true}); });
+  Entered([&] { scopes->push_back({.snapshot = snapshot, .reading = ActiveOrNull()}); });
   RunAndLeave(body);
 }
 
@@ -183,7 +186,9 @@ void InEpochOfNew(const PlannedStmt& plan, absl::FunctionRef<void()> body) {
   RunAndLeave(body);
 }
 
-bool IsPartOfAnother() { return std::ranges::any_of(*scopes, &Scope::is_running); }
+bool IsAnothersSnapshot(::Snapshot snapshot) {
+  return std::ranges::contains(*scopes, snapshot, &Scope::reading);
+}
 
 void CheckOwnsItsSnapshot() {
   if (!has_imported || *CurrentSettings().release != '\0') return;

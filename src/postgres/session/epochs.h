@@ -17,8 +17,9 @@ void InEpochOf(const std::shared_ptr<Snapshot>& snapshot, absl::FunctionRef<void
 // The same, with the snapshot for a statement that has this plan.
 void InEpochOfNew(const PlannedStmt& plan, absl::FunctionRef<void()> body);
 
-// Whether a statement that starts now is part of another.
-bool IsPartOfAnother();
+// Whether a statement that is starting has the snapshot of one that is running, as those of a
+// STABLE function do. A volatile function's have their own.
+bool IsAnothersSnapshot(::Snapshot snapshot);
 
 // Raises if the transaction has imported another's snapshot, which says nothing of its epoch.
 void CheckOwnsItsSnapshot();

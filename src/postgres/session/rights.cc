@@ -4,6 +4,7 @@
 #include "gateway/set_aside_name.h"
 #include "postgres/nodes.h"
 #include "postgres/plan/small_counts.h"
+#include "postgres/session/schema_rights.h"
 #include "postgres/session/shared_tables.h"
 
 extern "C" {
@@ -87,21 +88,6 @@ bool IsSetAside(Oid relation) {
   return is_it;
 }
 
-// PostgreSQL asks for USAGE only as it looks up a name, and a plan or a stored definition may have
-// done so long ago. Only an administrator can have named what is in a schema of theirs that was
-// never opened to anyone.
-void CheckSchema(Oid schema, Oid user) {
-  HeapTuple row = SearchSysCache1(NAMESPACEOID, ObjectIdGetDatum(schema));
-  if (row == nullptr) return;
-  const Oid owner = reinterpret_cast<Form_pg_namespace>(GETSTRUCT(row))->nspowner;
-  const bool was_never_opened = heap_attisnull(row, Anum_pg_namespace_nspacl, nullptr);
-  ReleaseSysCache(row);
-  if (!(was_never_opened && superuser_arg(owner)) &&
-      object_aclcheck(NamespaceRelationId, schema, user, ACL_USAGE) != ACLCHECK_OK) {
-    aclcheck_error(ACLCHECK_NO_PRIV, OBJECT_SCHEMA, get_namespace_name(schema));
-  }
-}
-
 // Those that choose which of a table's own policies apply to the user. None if it has no such
 // security.
 Vector<Oid> RolesForRowSecurity(Oid relation, Oid user) {
@@ -126,7 +112,7 @@ void CheckRelation(RTEPermissionInfo needed, Oid user) {
   if (TableIdOf(relation) ? !StillExists(relation) : IsShared(relation) && IsSetAside(relation))
     RaiseDropped();
   if (!OidIsValid(needed.checkAsUser)) needed.checkAsUser = user;
-  CheckSchema(get_rel_namespace(relation), needed.checkAsUser);
+  CheckSchemaOfRelation(relation, needed.checkAsUser);
   if (!ExecCheckOneRelPerms(&needed)) {
     aclcheck_error(ACLCHECK_NO_PRIV, get_relkind_objtype(get_rel_relkind(relation)),
                    get_rel_name(relation));
@@ -135,7 +121,7 @@ void CheckRelation(RTEPermissionInfo needed, Oid user) {
 
 void CheckCalls(const DefinerCalls& calls) {
   for (const auto& [function, user] : calls) {
-    CheckSchema(get_func_namespace(function), user);
+    CheckSchemaOfFunction(function, user);
     bool is_missing = false;
     if (object_aclcheck_ext(ProcedureRelationId, function, user, ACL_EXECUTE, &is_missing) !=
             ACLCHECK_OK &&

@@ -2,6 +2,7 @@
 
 #include "postgres/nodes.h"
 #include "postgres/session/rights.h"
+#include "postgres/session/schema_rights.h"
 
 extern "C" {
 #include <catalog/objectaccess.h>
@@ -89,6 +90,7 @@ void BeginPlpgsqlStatement(PLpgSQL_execstate* state, PLpgSQL_stmt* statement) {
 
 void NoteAccess(ObjectAccessType access, Oid catalog, Oid object, int part, void* argument) {
   if (next_access != nullptr) next_access(access, catalog, object, part, argument);
+  if (access == OAT_NAMESPACE_SEARCH) Entered([&] { NoteUseOfSchema(object); });
   // Its argument isn't known yet.
   if (access == OAT_FUNCTION_EXECUTE && object == F_CURSOR_TO_XML)
     Entered([] { std::ranges::for_each(StoredPortals(), ConfirmPortal); });

@@ -110,7 +110,8 @@ void StartStatement(QueryDesc* query, int flags) {
   const bool is_renewed =
       (flags & EXEC_FLAG_EXPLAIN_ONLY) == 0 && Entered([&] {
         Snapshot& epoch = *SnapshotForNewStatement();  // Its scope keeps it.
-        return AlignSharedTables(*query, epoch, !IsolationUsesXactSnapshot() && !IsPartOfAnother());
+        return AlignSharedTables(
+            *query, epoch, !IsolationUsesXactSnapshot() && !IsAnothersSnapshot(query->snapshot));
       });
   UnderSnapshotOf(query, is_renewed, [&] { next_start(query, flags); });
   Entered([&] {
