@@ -172,6 +172,12 @@ const WindowClause& WindowOf(const WindowFunc& call, const Query& query) {
   return **std::ranges::find(windows, call.winref, &WindowClause::winref);
 }
 
+std::int64_t CountNodes(Node* expression) {
+  std::int64_t count = 1;
+  ForEachChild(expression, [&](Node* child) { count += CountNodes(child); });
+  return count;
+}
+
 bool HasVarno(Node* expression, int varno) {
   if (const auto* var = As<Var>(expression)) return var->varno == varno;
   return AnyChild(expression, [&](Node* child) { return HasVarno(child, varno); });

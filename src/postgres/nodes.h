@@ -189,6 +189,8 @@ std::optional<Equality> AsEquality(Node* condition);
 const WindowClause& WindowOf(const WindowFunc& call, const Query& query);
 // Whether its value follows from the columns of the current query alone.
 bool IsSelfContained(Node* test);
+// In an expression, as often as each is used.
+std::int64_t CountNodes(Node* expression);
 bool HasVarno(Node* expression, int varno);
 // InvalidOid if pg_catalog has no such function of exactly that one type.
 Oid BuiltinFunction(const char* name, Oid type);

@@ -9,10 +9,6 @@ OPEN_DATE = "CASE WHEN days < 2 THEN 'infinity' ELSE date '2026-01-10' + days EN
 LATEST = "(SELECT * FROM visits ORDER BY id, days / 3 DESC, days DESC) s"
 
 
-def still(reason, sql):
-    return pytest.param(sql, marks=pytest.mark.xfail(strict=True, reason=reason))
-
-
 def nested(form, depth):
     expression = "days"
     for level in range(depth):
@@ -43,7 +39,7 @@ STATEMENTS = {
                  FROM visits GROUP BY id) p GROUP BY 1, 2, 3) g WHERE a = c AND b >= 0""",
     "the first of a sorted subquery": f"""SELECT sum(days)
         FROM (SELECT DISTINCT ON (id) days FROM {LATEST}) f""",
-    "nested LEAST": still("each level triples the term", nested("least({}, days + {} * 1)", 10)),
+    "nested LEAST": nested("least({}, days + {} * 1)", 10),
 }
 
 
@@ -74,3 +70,30 @@ def test_facts_have_no_ctid(facts):
 )
 def test_a_choice_that_folds_keeps_its_type_modifier(facts, sql):
     assert "(" in alike(facts, lambda session: session.execute(sql).description[0].type_display)
+
+
+@pytest.mark.parametrize(
+    "sql",
+    [
+        nested("least({}, id - {})", 40),
+        nested("coalesce(nullif({}, {}), id)", 20),
+        nested("nullif({}, -{} - 1)", 40),
+        nested("CASE {} WHEN 1 THEN id WHEN {} THEN 2 ELSE days END", 10),
+        nested("({} IS DISTINCT FROM id % ({} + 1))::integer", 30),
+        nested("round({} / 3.0 + {}, 2)", 30),
+        nested("greatest({}, id % ({} + 1))", 30).replace("sum(", "count(*) FILTER (WHERE 9 < "),
+        f"SELECT max(sum) FROM ({nested('least({}, id - {})', 30)} GROUP BY id) p",
+    ],
+    ids=range(8),
+)
+def test_nested_choices_do_not_multiply(facts, sql):
+    def steps(session):
+        session.execute("SET shellcube.max_streamed_rows = 0; SET statement_timeout = '50s'")
+        return outcome(session, sql)
+
+    assert isinstance(alike(facts, steps), list)
+
+
+def test_a_case_of_cases_does_not_double_for_ever(facts):
+    sql = nested("CASE {} WHEN 1 THEN id WHEN {} THEN 2 ELSE days END", 40)
+    assert isinstance(alike(facts, lambda session: outcome(session, sql)), list)

@@ -61,7 +61,14 @@ Node* Binder::Value(Node* node, Scope& scope) {
   }
   Node* bound = MapChildren(node, [&](Node* child) { return Value(child, scope); });
   const auto* choice = As<CaseExpr>(bound);
-  return choice != nullptr && choice->arg != nullptr ? AsNode(Searched(*choice)) : bound;
+  if (choice == nullptr || choice->arg == nullptr) return bound;
+  // Each branch gets a copy of the subject, which may be such a CASE itself.
+  constexpr std::int64_t kAnySubject = 200;
+  constexpr std::int64_t kMostCopied = 50'000;
+  const std::int64_t subject = CountNodes(AsNode(choice->arg));
+  if (subject > kAnySubject && subject * list_length(choice->args) > kMostCopied)
+    return NullLike(Refuse("a CASE of so large a subject", bound));
+  return AsNode(Searched(*choice));
 }
 
 List* Binder::Conditions(Node* condition, Scope& scope) {

@@ -134,7 +134,7 @@ class Compiler {
   void SetLookup(const JoinPass& pass);
   void SetPasses(std::span<const JoinPass* const> passes);
   [[nodiscard]] Term weight() const { return weight_; }
-  [[nodiscard]] bool may_probe() const { return options_.may_probe; }
+  [[nodiscard]] bool may_probe() const { return options_.may_probe && !is_exhausted(); }
   [[nodiscard]] bool has_overflowed() const { return options_.wide != Wide::kNothing; }
   [[nodiscard]] bool signs_zeros() const { return options_.signs_zeros; }
   [[nodiscard]] bool reads_every_slice() const { return options_.slices == nullptr; }
@@ -176,14 +176,22 @@ class Compiler {
   Term ListTest(const ScalarArrayOpExpr& test, bool wanted);
   Term PatternTest(const OpExpr& test, bool wanted);
 
+  // effort.cc. What `compile` gives, unless the node is a whole expression that takes too much.
+  // Once that is so, its remaining parts are only placeholders.
+  std::optional<Operand> WithinEffort(Node* node,
+                                      absl::FunctionRef<std::optional<Operand>()> compile);
+  [[nodiscard]] bool is_exhausted() const { return effort_ && *effort_ < 0; }
+  std::optional<Operand> Direct(Node* node);
+
   // values.cc
+  Operand AnyValue(Node* node);
   Operand StoredValue(Oid table, const Var& var);
   [[nodiscard]] Level StoredLevel(Oid table, const Var& var) const;
   // One whose members are all the values that the column can have.
   [[nodiscard]] Level LevelOf(const Var& var) const;
   Operand ColumnValue(const Var& var);
   Operand Constant(Node* node);
-  std::optional<Operand> Direct(Node* node);
+  std::optional<Operand> AnyDirect(Node* node);
   std::optional<Operand> Choose(const List* conditions, const List* results, Node* whole);
   std::optional<Operand> Coalesce(const CoalesceExpr& coalesce);
   std::optional<Operand> Extreme(const MinMaxExpr& extreme);
@@ -268,6 +276,10 @@ class Compiler {
   Node* largest_probed_ = nullptr;  // The expression with the most inputs, and their number.
   std::size_t most_probed_ = 0;
   std::size_t drawn_for_terms_ = 0;
+  // While an expression is compiled: the most terms that it may have, or -1 once it is given up,
+  // and how often each of its parts has been visited.
+  std::optional<std::int64_t> effort_;
+  absl::flat_hash_map<const Node*, int>* visits_ = Own<absl::flat_hash_map<const Node*, int>>();
   bool blocked_ = false;
   std::optional<CompileOptions> retry_;
   std::array<const JoinPass*, kMaxJoinedTables> passes_{};

@@ -83,18 +83,18 @@ Operand Compiler::Constant(Node* node) {
   return operand;
 }
 
-Operand Compiler::ValueOf(Node* node) {
+Operand Compiler::AnyValue(Node* node) {
   check_stack_depth();
   DrawForTerms();
   if (!DependsOnFacts(node)) return Constant(node);
   if (IsCondition(node) && OnlyLevel(node) == nullptr) {
     return {.term = terms_.Boolean(Condition(node, true), Condition(node, false)), .type = BOOLOID};
   }
-  const std::optional<Operand> direct = Direct(node);
+  const std::optional<Operand> direct = AnyDirect(node);
   return direct ? *direct : Tabulate(node);
 }
 
-std::optional<Operand> Compiler::Direct(Node* node) {
+std::optional<Operand> Compiler::AnyDirect(Node* node) {
   if (OnlyTable(node) != nullptr) return std::nullopt;
   if (const auto aggregate = EntityAggregateOf(request_, node))
     return EntityValue(node, *aggregate);
