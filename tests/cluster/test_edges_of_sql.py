@@ -97,3 +97,11 @@ def test_nested_choices_do_not_multiply(facts, sql):
 def test_a_case_of_cases_does_not_double_for_ever(facts):
     sql = nested("CASE {} WHEN 1 THEN id WHEN {} THEN 2 ELSE days END", 40)
     assert isinstance(alike(facts, lambda session: outcome(session, sql)), list)
+
+
+def test_a_join_key_does_not_fail_for_rows_that_have_no_partner(facts):
+    sql = """SELECT count(*) FROM visits a JOIN visits b ON a.id = b.id
+             AND a.days = b.days * (b.id::integer / 1000 * 2000000000 + 1) WHERE a.id < 1000"""
+    with facts.connect() as session:
+        session.execute(f"BEGIN; DECLARE c CURSOR FOR {sql}")  # It has no fallback.
+        assert outcome(session, "FETCH c") == [(5000,)]

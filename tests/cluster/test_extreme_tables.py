@@ -24,9 +24,6 @@ def cluster(make_module_cluster):
     return make_module_cluster(nodes=3, disks=1)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=psycopg.errors.QueryCanceled, reason="every pair of rows is tested"
-)
 def test_a_join_to_the_next_number_ends(cluster):
     cluster.create(SCHEMA.format("readings"))
     load(cluster, "readings", "first", "'a'", 400_000)

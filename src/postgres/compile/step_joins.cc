@@ -35,18 +35,26 @@ bool Steps::AddKey(Node* condition, const Step& step, Draft& join) {
   const Oid family = ComparisonFamily(exprType(sides[0]));
   const auto suits = [&](std::size_t side) {
     return DependsOnFacts(sides[side]) && ReadsOnly(sides[side], *step.inputs[side]) &&
-           !MayFail(sides[side]) && ComparisonFamily(exprType(sides[side])) == family;
+           ComparisonFamily(exprType(sides[side])) == family;
   };
   if (!OidIsValid(family) || !suits(0) || !suits(1) ||
       (family == TEXTOID && !SortsBytewise(equality->test->inputcollid)))
     return false;
+  // A key is evaluated for rows that have no partner too. So after an error, one that may fail is
+  // tested for each pair instead.
+  const auto value_of = [&](Node* side) -> std::optional<Operand> {
+    if (!MayFail(side)) return compiler_.ValueOf(side);
+    if (compiler_.options_.guards_errors) return std::nullopt;
+    return compiler_.WithoutProbes([&] { return compiler_.ValueOf(side); });
+  };
   const Program::Place around = place_;
   place_.step = join.inputs.front();
-  const Operand first = compiler_.ValueOf(sides[0]);
+  const std::optional<Operand> first = value_of(sides[0]);
   place_.outer.push_back(std::exchange(place_.step, join.inputs.back()));
-  const Operand second = compiler_.ValueOf(sides[1]);
+  const std::optional<Operand> second = first ? value_of(sides[1]) : std::nullopt;
   place_ = around;
-  const auto terms = EquatedTerms(terms_, first, second, equality->test->inputcollid);
+  if (!first || !second) return false;
+  const auto terms = EquatedTerms(terms_, *first, *second, equality->test->inputcollid);
   if (!terms) return false;
   Join::Key& key = *join.message->mutable_join()->add_keys();
   key.unsafe_arena_set_allocated_left(Shared(terms->first));
