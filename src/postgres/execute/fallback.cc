@@ -70,11 +70,14 @@ bool MayNeedFallback(Query& query) {
 }
 
 // Whether another plan might not raise it. 40001 is for a join that was planned on stale facts.
+// The next two are for values that have no order, since every look-up table is sorted.
 bool DependsOnPlan(const ErrorData& error) {
   static constexpr std::array kClasses{
       ERRCODE_FEATURE_NOT_SUPPORTED, ERRCODE_CARDINALITY_VIOLATION, ERRCODE_DATA_EXCEPTION,
       ERRCODE_INTEGRITY_CONSTRAINT_VIOLATION, ERRCODE_PLPGSQL_ERROR};
   return error.sqlerrcode == ERRCODE_T_R_SERIALIZATION_FAILURE ||
+         error.sqlerrcode == ERRCODE_UNDEFINED_FUNCTION ||
+         error.sqlerrcode == ERRCODE_INDETERMINATE_COLLATION ||
          std::ranges::contains(kClasses, ERRCODE_TO_CATEGORY(error.sqlerrcode));
 }
 
