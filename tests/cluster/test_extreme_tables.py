@@ -1,7 +1,6 @@
 """One participant with very many facts, and a level that once had very many labels."""
 
 import duckdb
-import psycopg
 import pytest
 
 SCHEMA = """
