@@ -329,3 +329,9 @@ def test_a_file_that_disagrees_with_its_folder_is_refused(table, file, type, fol
 )
 def test_a_file_may_repeat_its_folders_value(table, file, type, folder, contents, value):
     assert table("id bigint", f"v {type}").load(file(contents, f"{folder}/a")) == [(1, value)]
+
+
+def test_infer_takes_no_place_for_a_boolean(file):
+    path = file("person_id,country,province,smoker\n1,NO,ON,NO\n2,NO,ON,YES\n")
+    schema = infer(path).stdout
+    assert all(column in schema for column in ("country text", "province text", "smoker boolean"))

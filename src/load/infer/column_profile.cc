@@ -101,6 +101,7 @@ void ColumnProfile::ObserveText(std::string_view text, Spelling spelling) {
   // A single letter is more often a code, such as F for female.
   if (text.size() > 1 && ParseValue(text, kAsBoolean, spelling)) {
     seen_ |= kBoolean;
+    if (text != "NO" && text != "ON") traits_ |= kSurelyBoolean;
   } else if (const auto date = ParseValue(text, kAsDate, spelling);
              text.size() >= 8 && !std::ranges::all_of(text, absl::ascii_isdigit) &&
              (date || ParseValue(text, kAsDate, {.date_order = DateOrder::kDayFirst}) ||
@@ -188,6 +189,7 @@ void ColumnProfile::ObserveTyped(std::string_view cell, const SourceColumn& colu
   switch (type.kind) {
     case CellType::kBoolean:
       seen_ |= kBoolean;
+      traits_ |= kSurelyBoolean;
       break;
     case CellType::kFloat: {
       // pandas turns integers into floats as soon as one is missing.
@@ -259,7 +261,7 @@ void ColumnProfile::Merge(const ColumnProfile& other) {
 }
 
 pb::ColumnSchema ColumnProfile::Type(Hint hint) const {
-  if (seen_ == kBoolean) return kAsBoolean;
+  if (seen_ == kBoolean && (traits_ & kSurelyBoolean) != 0) return kAsBoolean;
   if (seen_ == 0 || (seen_ & (kText | kBoolean)) != 0) return Typed(pb::TYPE_TEXT);
   const bool may_be_dates =
       (seen_ & kDate) != 0 || hint == Hint::kNone || hint == Hint::kDate || hint == Hint::kCategory;

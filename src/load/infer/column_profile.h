@@ -41,7 +41,7 @@ class ColumnProfile {
     kDecimal = 1 << 4,
     kDouble = 1 << 5,
   };
-  // What some of the numbers are like.
+  // What some of the values are like.
   enum Trait : std::uint8_t {
     kWide = 1 << 0,       // Past 32 bits.
     kFraction = 1 << 1,   // Or anything else that a bigint can't hold.
@@ -49,6 +49,7 @@ class ColumnProfile {
     kCodeLike = 1 << 3,   // 12E3, which no program writes for a number.
     kNoDate = 1 << 4,     // Unlike 19700101.
     kDeclaredScale = 1 << 5,
+    kSurelyBoolean = 1 << 6,  // Unlike NO and ON, which are also Norway and Ontario.
   };
 
   void ObserveText(std::string_view text, Spelling spelling);
