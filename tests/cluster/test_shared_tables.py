@@ -133,6 +133,14 @@ def test_a_withdrawal_finds_ids_in_columns_shared_before_there_was_such_an_entit
     assert left == {kind: [True] for kind in values}
 
 
+@pytest.mark.xfail(strict=True, reason="a range's text has only its bounds")
+def test_a_withdrawal_finds_an_id_within_a_range(cluster, ana):
+    share(ana, "spans", "SELECT false AS stays, int8range(5, 10) AS late_span")
+    create(cluster, "of_late_span", "late_span bigint")
+    cluster.run("withdraw", "--table", "of_late_span", 7)
+    assert column_of(ana, "team.spans") == []
+
+
 def test_a_withdrawal_spares_the_cohorts_of_an_entity_of_another_type(cluster, ana):
     create(cluster, "numbered", "pid bigint")
     create(cluster, "named", "pid text")
