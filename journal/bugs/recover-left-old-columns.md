@@ -7,10 +7,14 @@ A lost table that was created again kept its old columns and views on a gateway 
 
 **Cause.** The mirror took columns only to grow, and matched them by name. Table ids went back with the state.
 
-**Fix.** The mirror compares names, types and order, and drops the columns from the first that differs. A statement that meets a column of
+**Fix.** Once a cluster has been recovered, the mirror drops the columns whose name and type it doesn't have. A statement that meets a column of
 another type, before the mirror has caught up, fails with 40001. Table ids leap at a recovery, as versions do.
 
-**Cost.** Views on a lost column go with it, and transactions that have read the table are ended. Editing PostgreSQL's catalogs, as
+**What failed on the way.** Dropping every column from the first that differed, in any cluster, cost analysts their views once an
+administrator had renamed a column in SQL.
+
+**Cost.** A gateway that misses both the recovery and the new `alter` may order the added columns otherwise in `SELECT *`.
+Views on a lost column go with it, and transactions that have read the table are ended. Editing PostgreSQL's catalogs, as
 adding a column does, would spare the transactions but leave those views broken.
 
 **Test.** `tests/cluster/test_recovered_schemas.py`

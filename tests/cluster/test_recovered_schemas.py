@@ -86,3 +86,13 @@ def test_recover_says_that_revocations_are_lost_with_the_catalog(make_cluster):
     lose_the_catalog(cluster)
     printed = cluster.run("recover", check=False).stdout
     assert "changes of rights are undone as well, since the catalog has lost" in printed
+
+
+def test_a_column_that_was_renamed_in_sql_costs_no_view(make_cluster):
+    cluster = make_cluster(nodes=3, disks=1)
+    declare(cluster, "create", "study", "n integer")
+    with cluster.connect() as session:
+        session.execute("CREATE VIEW every AS TABLE study")
+        session.execute("ALTER TABLE study RENAME d TO area")
+    declare(cluster, "create", "other", "n integer")
+    assert cluster.query("SELECT count(n), count(d) FROM every") == [(0, 0)]

@@ -4,7 +4,7 @@
 
 #include <algorithm>
 #include <format>
-#include <span>
+#include <set>
 
 #include "gateway/postgres/set_aside.h"
 #include "schema/schema.h"
@@ -36,14 +36,16 @@ constexpr std::string_view kAddColumns = R"(
 
 constexpr std::string_view kColumns = R"(
   SELECT attname, format_type(atttypid, atttypmod) FROM pg_attribute
-  WHERE attrelid = {}::regclass AND attnum > 0 AND NOT attisdropped ORDER BY attnum)";
+  WHERE attrelid = {}::regclass AND attnum > 0 AND NOT attisdropped)";
 
 // In the order in which they were added, so that all gateways agree on `SELECT *`.
-std::vector<std::string> Definitions(const PostgresSession& session, const pb::Table& table) {
+std::vector<std::string> Definitions(const PostgresSession& session, const pb::Table& table,
+                                     const std::set<std::string>& except) {
   std::vector<schema::ColumnRef> columns = schema::Columns(table.schema());
   std::ranges::sort(columns, {}, &schema::ColumnRef::id);
   std::vector<std::string> definitions;
   for (const schema::ColumnRef& column : columns) {
+    if (except.contains(column.name())) continue;
     definitions.push_back(session.Name(column.name()) + " " + schema::SqlTypeName(*column.column));
   }
   return definitions;
@@ -79,21 +81,23 @@ Status CreateForeignTable(PostgresSession& session, const pb::Table& table) {
   SC_TRY(session.Run(
       std::format("CREATE FOREIGN TABLE {} ({}) SERVER shellcube OPTIONS (shellcube_id '{}')",
                   TableName(session, table.schema().name()),
-                  absl::StrJoin(Definitions(session, table), ", "), table.id())));
+                  absl::StrJoin(Definitions(session, table, {}), ", "), table.id())));
   return {};
 }
 
-Status ShowColumns(PostgresSession& session, const pb::Table& table) {
+Status ShowColumns(PostgresSession& session, const pb::Table& table, bool may_have_lost) {
   const std::string name = TableName(session, table.schema().name());
-  const auto present = SC_TRY(session.Run(std::format(kColumns, session.Literal(name))));
-  const std::vector<std::string> wanted = Definitions(session, table);
-  const auto [first_lost, first_missing] = std::ranges::mismatch(
-      present, wanted, {}, [&](const auto& row) { return session.Name(row[0]) + " " + row[1]; });
   std::string sql;
-  for (const auto& lost : std::span(first_lost, present.end())) {
-    sql += std::format("ALTER FOREIGN TABLE {} DROP {} CASCADE;", name, session.Name(lost[0]));
+  std::set<std::string> kept;
+  for (const auto& row : SC_TRY(session.Run(std::format(kColumns, session.Literal(name))))) {
+    const auto wanted = schema::FindColumn(table.schema(), row[0]);
+    if (!may_have_lost || (wanted && schema::SqlTypeName(*wanted->column) == row[1])) {
+      kept.insert(row[0]);
+    } else {
+      sql += std::format("ALTER FOREIGN TABLE {} DROP {} CASCADE;", name, session.Name(row[0]));
+    }
   }
-  if (const std::span missing(first_missing, wanted.end()); !missing.empty()) {
+  if (const auto missing = Definitions(session, table, kept); !missing.empty()) {
     sql += std::format(kAddColumns, session.Literal(name), absl::StrJoin(missing, ", "),
                        missing.size());
   }

@@ -34,9 +34,10 @@ Result<std::vector<ForeignTable>> ListForeignTables(PostgresSession& session);
 
 Status CreateForeignTable(PostgresSession& session, const pb::Table& table);
 
-// Adds those that are missing. It first drops any that `recover` has given up, with the views on
-// them, and only for that does it end the transactions that have read the table.
-Status ShowColumns(PostgresSession& session, const pb::Table& table);
+// Adds those that are missing. If the cluster `may_have_lost` some in a recovery, it first drops
+// those, with the views on them. Only for that does it end the transactions that have read the
+// table.
+Status ShowColumns(PostgresSession& session, const pb::Table& table, bool may_have_lost);
 
 // Frees its name, and makes it unreadable.
 Status SetAside(PostgresSession& session, const ForeignTable& table);

@@ -7,6 +7,7 @@
 
 #include "cluster/catalog/users.h"
 #include "cluster/runtime/config.h"
+#include "cluster/witness/takeover.h"
 #include "gateway/postgres/foreign_tables.h"
 #include "gateway/postgres/grants.h"
 #include "gateway/postgres/groups.h"
@@ -78,7 +79,9 @@ Status Mirror::ShowTables(PostgresSession& session, const pb::State& state) {
       const bool exists = std::ranges::contains(present, ForeignTable::For(table));
       const std::string subject = cluster::TableSubject(table.schema().name());
       Note(next.obstacles, subject,
-           WithClashNamed(exists ? ShowColumns(session, table) : CreateForeignTable(session, table),
+           WithClashNamed(exists
+                              ? ShowColumns(session, table, state.epoch() >= cluster::kTakeoverLeap)
+                              : CreateForeignTable(session, table),
                           subject));
     }
     tables_ = std::move(next);
