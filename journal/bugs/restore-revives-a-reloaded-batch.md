@@ -6,7 +6,10 @@
 
 **Cause.** A retraction had to be of the same commit.
 
-**Fix.** In the same table, the same name and files are enough.
+**Fix.** In the same table, the same name and files are enough, if the retracted commit is the later, or the record is of the
+table's own later backup.
+
+**What failed on the way.** Without those conditions, an old retraction took the batch from a standby that had loaded it since.
 
 **Cost.** None.
 

@@ -6,9 +6,12 @@
 
 **Cause.** The restore ignored the trial's record for the facts, but shared tables lose the ids of every dropped table.
 
-**Fix.** The restore gives such a record's entity a name that no column has. Deleting the record would let its own backup bring the
-withdrawn back.
+**Fix.** An id that left every table doesn't count for shared tables while a present table about those people has not withdrawn it.
 
-**Cost.** None.
+**What failed on the way.** The restore first gave such a record's entity another name. The cluster then forgot its own withdrawals
+for good, in `create` and in later restores, as a model that tried to break the fix showed.
 
-**Test.** `tests/cluster/test_restore_namesakes.py`: `test_a_trial_takes_nobody_from_a_shared_cohort`
+**Cost.** None. [One case](confined-trial-takes-shared-rows.md) is left.
+
+**Test.** `tests/cluster/test_restore_namesakes.py`: `test_a_trial_takes_nobody_from_a_shared_cohort` and
+`test_another_studys_restore_leaves_the_clusters_own_withdrawals`

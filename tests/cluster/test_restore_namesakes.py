@@ -6,7 +6,7 @@ import psycopg
 import pytest
 
 from analysts import add_analyst
-from backed_up import drop, facts, load, people
+from backed_up import SCHEMA, drop, facts, load, people
 
 
 def test_a_group_gets_nothing_by_the_name_of_a_backups_user(make_cluster, tmp_path):
@@ -44,7 +44,11 @@ def test_a_batch_that_was_loaded_again_and_retracted_stays_gone(make_cluster, tm
     assert people(target, "visits") == [1]
 
 
-def test_a_trial_takes_nobody_from_a_shared_cohort(make_cluster, tmp_path):
+ONLY = pytest.mark.xfail(strict=True, reason="--only reaches shared tables, whoever has the id now")
+
+
+@pytest.mark.parametrize("options", [[], pytest.param(["--only"], marks=ONLY)])
+def test_a_trial_takes_nobody_from_a_shared_cohort(make_cluster, tmp_path, options):
     def share(cluster, name):
         with cluster.connect() as session:
             session.execute(f"CREATE TABLE {name} AS SELECT id FROM visits")
@@ -52,7 +56,7 @@ def test_a_trial_takes_nobody_from_a_shared_cohort(make_cluster, tmp_path):
 
     source, target = (make_cluster(nodes=3, disks=1) for _ in range(2))
     load(target, "trial", "one", 2, 99)
-    target.run("withdraw", "--table", "trial", 2)
+    target.run("withdraw", "--table", "trial", *options, 2)
     drop(target, "trial")
     time.sleep(1)  # The drop and the backup are dated to the second.
     load(source, "visits", "one", 1, 2, 3)
@@ -64,3 +68,41 @@ def test_a_trial_takes_nobody_from_a_shared_cohort(make_cluster, tmp_path):
     share(target, "later")
     for table in "visits", "cardio.treated", "cardio.later":
         assert people(target, table) == [1, 2, 3]
+
+
+def test_a_batch_that_was_loaded_after_its_retraction_is_restored(make_cluster, tmp_path):
+    main, standby = (make_cluster(nodes=3, disks=1) for _ in range(2))
+    load(main, "visits", "one", 1)
+    main.run("backup", "--to", tmp_path / "monday")
+    load(main, "visits", "two", 2)
+    main.run("retract", "--table", "visits", "--batch", "two")
+    time.sleep(1)  # Commits are dated to the second.
+    standby.run("restore", "--from", tmp_path / "monday")
+    load(standby, "visits", "two", 2)
+    standby.run("backup", "--to", tmp_path / "tuesday")
+
+    drop(main, "visits")
+    main.run("restore", "--from", tmp_path / "tuesday")
+    assert people(main, "visits") == [1, 2]
+
+
+def test_another_studys_restore_leaves_the_clusters_own_withdrawals(make_cluster, tmp_path):
+    cluster, other = (make_cluster(nodes=3, disks=1) for _ in range(2))
+    for table in "visits", "labs":
+        load(cluster, table, "one", 1, 2)
+    cluster.run("backup", "--to", tmp_path / "study")
+    drop(cluster, "labs")
+    cluster.run("withdraw", "--table", "visits", 2)
+    drop(cluster, "visits")
+    load(other, "pilot", "one", 1, 2)
+    time.sleep(1)  # The drop and the backup are dated to the second.
+    other.run("backup", "--to", tmp_path / "pilot")
+    cluster.run("restore", "--from", tmp_path / "pilot")
+    drop(cluster, "pilot")
+
+    cluster.create(SCHEMA.format("later"))
+    batch = ["--table", "later", "--batch", "one", facts(cluster, 2)]
+    assert "withdrawn" in cluster.refusal("load", *batch)
+    drop(cluster, "later")
+    cluster.run("restore", "--from", tmp_path / "study")
+    assert (people(cluster, "visits"), people(cluster, "labs")) == ([1], [1])

@@ -130,19 +130,6 @@ Status AddReleases(const pb::State& base, const pb::Backup& backup, const Sequel
   return {};
 }
 
-// Otherwise their ids would be deleted from shared tables, as those of the backup's people. Each
-// record still holds for its own table.
-void SetUnrelatedApart(const pb::Backup& backup, const Sequel& sequel, pb::State& state) {
-  for (const int index : sequel.unrelated) {
-    std::string& entity = *state.mutable_dropped_tables(index)->mutable_entity()->mutable_name();
-    const auto has_it = [&](const pb::Table& table) {
-      return !entity.empty() && table.schema().entity().name() == entity;
-    };
-    // No entity can have such a name.
-    if (std::ranges::any_of(backup.tables(), has_it)) entity += " (unrelated)";
-  }
-}
-
 // So that `create`, shared tables and later restores know who left the tables that are not back.
 void AddRecords(const pb::Backup& backup, const Sequel& sequel, pb::State& state) {
   for (pb::ErasureRecord record : sequel.erasures.records()) {
@@ -213,7 +200,6 @@ Result<Prepared> Prepare(net::Network& network, const cluster::Change& change,
   Prepared prepared{.state = WithTables(base, backup)};
   pb::State& state = prepared.state;
   SC_TRY(AddReleases(base, backup, sequel, state));
-  SetUnrelatedApart(backup, sequel, state);
   AddRecords(backup, sequel, state);
   cluster::AssignHomes(state);
   cluster::Files files(network, base.nodes());

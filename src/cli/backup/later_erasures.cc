@@ -44,13 +44,16 @@ void TakeWithdrawn(const Record& record, bool with_confined, const Record& then,
   }
 }
 
-void TakeRetracted(const Record& record, const pb::Table& saved, Removals& removals) {
+// After a restore, the same batch can be loaded again in another commit. Retracting an earlier
+// commit says nothing of the saved one, unless the record `is_sequel` to the saved table.
+void TakeRetracted(const Record& record, bool is_sequel, const pb::Table& saved,
+                   Removals& removals) {
   for (const pb::Batch& retracted : record.retracted()) {
     const pb::Batch* batch = load::FindBatch(saved, retracted.name());
     if (batch == nullptr) {
       removals.unseen.emplace(retracted.name(), retracted);
-    } else if (batch->retracted_epoch() == 0 && batch->fingerprint() == retracted.fingerprint()) {
-      // It may be of another commit, if it was loaded again after an earlier restore.
+    } else if (batch->retracted_epoch() == 0 && batch->fingerprint() == retracted.fingerprint() &&
+               (is_sequel || retracted.committed_unix_s() >= batch->committed_unix_s())) {
       removals.retracted.insert(batch->number());
     }
   }
@@ -130,7 +133,7 @@ void LaterErasures::Apply(std::span<const RecordPtr> records, std::size_t end, c
                           Table& table) const {
   for (const auto& [index, record] : std::views::enumerate(records)) {
     if (record == own || load::IsSameTable(*record, table.then)) {
-      TakeRetracted(*record, *table.saved, table.removals);
+      TakeRetracted(*record, record == own, *table.saved, table.removals);
       TakeWithdrawn(*record, true, table.then, {}, PeersOf(*record, records), table.removals);
       continue;
     }

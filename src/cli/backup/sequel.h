@@ -15,8 +15,6 @@ struct Sequel {
   LaterErasures erasures;
   // The backup's tables that were given up: another of the name may have said something else.
   std::set<std::string> outdated;
-  // The places of the cluster's dropped tables that are about other people, such as a trial's.
-  std::set<int> unrelated;
 
   bool cluster_had_tables = false;  // Then its users are more recent than the folder's.
   bool is_own_past = false;         // The cluster came of the backup's state.

@@ -186,14 +186,34 @@ Result<bool> Withdrawn::Update(net::Network& network, const pb::State& state) {
 
   Withdrawn next;
   Files files(network, state.nodes());
+  std::vector<std::pair<const pb::ColumnSchema*, absl::flat_hash_set<std::int64_t>>> present;
   for (const pb::Table& table : LiveTables(state)) {
     const pb::ColumnSchema& entity = table.schema().entity();
     next.Add(entity, {});
     const auto list = SC_TRY(FetchDeltas(files, SoleShard(table, pb::SHARD_KIND_WITHDRAWN)));
-    for (const auto& column : list.columns()) next.Add(entity, column.values());
+    auto& listed = present.emplace_back(&entity, absl::flat_hash_set<std::int64_t>()).second;
+    for (const auto& column : list.columns()) {
+      next.Add(entity, column.values());
+      listed.insert(column.values().begin(), column.values().end());
+    }
   }
-  for (const auto& dropped : state.dropped_tables())
-    next.Add(dropped.entity(), dropped.withdrawn(), false);
+  for (const auto& dropped : state.dropped_tables()) {
+    // A present table can lack an id that left every table only if it was restored from a cluster
+    // where that id is somebody else.
+    const auto is_anothers = [&](std::int64_t key) {
+      return dropped.uid() != 0 && !std::ranges::binary_search(dropped.confined(), key) &&
+             std::ranges::any_of(present, [&](const auto& table) {
+               const auto& [entity, listed] = table;
+               return entity->name() == dropped.entity().name() &&
+                      (entity->type() == pb::TYPE_TEXT) ==
+                          (dropped.entity().type() == pb::TYPE_TEXT) &&
+                      !listed.contains(key);
+             });
+    };
+    std::vector<std::int64_t> keys(dropped.withdrawn().begin(), dropped.withdrawn().end());
+    std::erase_if(keys, is_anothers);
+    next.Add(dropped.entity(), keys, false);
+  }
   next.sources_ = std::move(sources);
   *this = std::move(next);
   return true;
