@@ -16,6 +16,7 @@
 #include "postgres/session/new_columns.h"
 #include "postgres/session/rights_hooks.h"
 #include "postgres/session/sharing.h"
+#include "postgres/session/site_secrets.h"
 #include "postgres/session/statement.h"
 #include "postgres/session/table_lists.h"
 #include "postgres/session/views.h"
@@ -51,6 +52,7 @@ void _PG_init() {
   InstallRightsHooks();
   InstallPolicyHooks();
   InstallAuditHooks();
+  InstallSiteSecretsHook();
   InstallTableVersions();
 }
 

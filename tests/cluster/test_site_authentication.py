@@ -87,6 +87,27 @@ def test_ldap(shared_cluster):
             shared_cluster.connect(user="listed", password="wrong")
 
 
+def test_no_log_has_the_password_of_a_rule(make_cluster):
+    cluster = make_cluster(nodes=3, disks=1)
+
+    def logs():
+        return "".join(path.read_text() for path in cluster.folder.glob("logs/*/postgres-*"))
+
+    # Nothing listens there, which ends a login as a wrong password does.
+    rule = f"ldap ldapserver=127.0.0.1 ldapport={free_port()} ldapbasedn=o=a ldapbinddn=cn=b "
+    admit(cluster, "listed", rule + 'ldapbindpasswd="Hidden Hidden"')
+    with pytest.raises(psycopg.OperationalError, match="LDAP authentication failed"):
+        cluster.connect(user="listed", password="wrong")
+    wait_until(lambda: "LDAP authentication failed" in logs())
+    (cluster.folder / "site/pg_hba.conf").write_text(
+        f"hostssl all listed all {rule} ldapbindpasswd=Hidden Hidden\n"
+        f"hostssl all listed all {rule} ldapbindpasswd=Hidden,Hidden=\n"
+    )
+    wait_until(lambda: "unrecognized authentication option name" in logs())
+    assert "name=value format" in logs() and "Connection matched file" in logs()
+    assert [line for line in logs().splitlines() if "Hidden" in line] == []
+
+
 @pytest.fixture
 def realm():
     """A running realm: its folder, its clients' variables, and a way to run its programs."""
