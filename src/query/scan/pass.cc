@@ -5,6 +5,7 @@
 
 #include "base/work.h"
 #include "query/scan/read_ahead.h"
+#include "query/scan/stretches.h"
 
 namespace shellcube::query::scan {
 namespace {
@@ -39,7 +40,7 @@ class SourceScan {
   }
 
   // Returns whether the consumer wants more.
-  Result<bool> Scan(std::span<const std::uint32_t> ends) {
+  Result<bool> Scan(std::span<const std::uint32_t> ends, Stretches stretches) {
     const std::vector<Piece> pieces = CutSurvivors(ends);
     for (std::size_t i = 0; i < pieces.size(); ++i) {
       if (cancelled_.load(std::memory_order_relaxed)) {
@@ -54,6 +55,7 @@ class SourceScan {
                         .end_fragment = piece.end_fragment,
                         .next_begin = next.begin,
                         .next_end = next.end};
+      SC_TRY(stretches.Cover(block));
       if (!SC_TRY(ScanBlock(block, piece.begin, piece.end))) return false;
     }
     return true;
@@ -145,7 +147,7 @@ Status RunPass(const PassPlan& plan, const Entities& entities, const std::atomic
     ScanStats of_entities;
     Source source{.entities = entities, .stats = of_entities};
     const auto end = static_cast<std::uint32_t>(entities.size());
-    SC_TRY(SourceScan(plan, source, cancelled, consumer).Scan({&end, 1}));
+    SC_TRY(SourceScan(plan, source, cancelled, consumer).Scan({&end, 1}, Stretches(source)));
     return {};
   }
   for (const Slice::Part& part : entities.slice.parts()) {
@@ -158,8 +160,10 @@ Result<bool> RunPart(const PassPlan& plan, const Entities& entities, const Slice
                      const std::atomic<bool>& cancelled, const Consumer& consumer,
                      ScanStats& stats) {
   Source source{.entities = entities, .stats = stats, .part = &part};
-  SC_TRY(source.Open(plan.columns));
-  return SourceScan(plan, source, cancelled, consumer).Scan(entities.slice.FragmentEnds(part));
+  Stretches stretches(source);
+  SC_TRY(stretches.Open(plan.columns));
+  return SourceScan(plan, source, cancelled, consumer)
+      .Scan(entities.slice.FragmentEnds(part), std::move(stretches));
 }
 
 }  // namespace shellcube::query::scan

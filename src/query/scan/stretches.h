@@ -1,0 +1,33 @@
+// Opens a run's columns. Where its measures together would take too much of a statement's memory,
+// it holds their values for only a stretch of rows at a time.
+#pragma once
+
+#include <cstddef>
+#include <span>
+#include <vector>
+
+#include "query/scan/source.h"
+
+namespace shellcube::query::scan {
+
+// Each stretch is cut from checked copies of whole sections, which are made one after another.
+class Stretches {
+ public:
+  explicit Stretches(Source& source) : source_(source) {}
+
+  // In place of Source::Open.
+  Status Open(std::span<const ColumnId> ids);
+
+  // Call it before a block is read. Requires: blocks come in order.
+  Status Cover(const Block& block);
+
+ private:
+  Status Load(std::size_t first_word);
+
+  Source& source_;
+  std::vector<ColumnId> measures_;  // Empty if they are held whole.
+  std::size_t words_ = 0;           // Of rows, in each stretch.
+  std::size_t end_word_ = 0;        // Of the present one.
+};
+
+}  // namespace shellcube::query::scan
