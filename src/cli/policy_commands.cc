@@ -63,6 +63,7 @@ Status AddCondition(pb::Policy& policy, const pb::TableSchema& table,
   }
   pb::Policy::Members& members = *policy.add_where();
   members.set_level(name);
+  members.set_type(level->type());
   for (const std::string& member : SplitAtCommas(condition.substr(sign + 1))) {
     if (level->type() == pb::TYPE_TEXT && !member.empty()) {
       members.add_labels(member);
@@ -162,8 +163,9 @@ std::string Describe(const pb::Policy& policy, const pb::State& state) {
     const auto level =
         tested != nullptr ? schema::FindColumn(tested->schema(), members.level()) : std::nullopt;
     std::vector<std::string> spelt(members.labels().begin(), members.labels().end());
-    for (const std::int64_t value : members.values())
-      spelt.push_back(Spelt(value, level ? level->type() : pb::TYPE_BIGINT));
+    const pb::Type type =
+        members.type() == pb::TYPE_UNSPECIFIED && level ? level->type() : members.type();
+    for (const std::int64_t value : members.values()) spelt.push_back(Spelt(value, type));
     text += std::exchange(link, " and ") + members.level() + "=" + absl::StrJoin(spelt, ",");
   }
   return text;

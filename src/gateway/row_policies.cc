@@ -29,11 +29,20 @@ Expr ColumnAt(ColumnId id) {
   return column;
 }
 
+// Whether its members mean the same in a level of that type.
+bool Suits(const pb::Policy::Members& members, pb::Type type) {
+  const auto is_whole = [](pb::Type one) {
+    return one == pb::TYPE_INTEGER || one == pb::TYPE_BIGINT;
+  };
+  if (members.type() == pb::TYPE_UNSPECIFIED)
+    return (type == pb::TYPE_TEXT) != members.labels().empty();
+  return members.type() == type || (is_whole(members.type()) && is_whole(type));
+}
+
 Status AddMembers(const pb::Policy& policy, const TableView& table, Expr& all) {
   for (const pb::Policy::Members& members : policy.where()) {
     const auto level = schema::FindColumn(table.table->schema(), members.level());
-    if (!level || level->role != schema::Role::kLevel ||
-        (level->type() == pb::TYPE_TEXT) == members.labels().empty()) {
+    if (!level || level->role != schema::Role::kLevel || !Suits(members, level->type())) {
       return Unfit(policy);
     }
     std::set<std::int64_t> values(members.values().begin(), members.values().end());

@@ -212,6 +212,13 @@ void NoteLoss(pb::State& state, const pb::Table& table, Epoch epoch) {
   }
 }
 
+void NoteDrop(pb::State& state, const pb::Table& table, Epoch epoch) {
+  for (pb::Release& release : *state.mutable_releases()) {
+    if (PartOf(table, release.name()) != nullptr)
+      release.set_changed_epoch(std::to_underlying(epoch));
+  }
+}
+
 Result<pb::State> AsReleased(const pb::State& state, std::string_view name) {
   const pb::Release& release = *SC_TRY(FindRelease(state, name));
   pb::State released = state;

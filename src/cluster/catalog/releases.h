@@ -39,6 +39,8 @@ std::vector<std::string> KeepForReleases(pb::State& state, TableId id,
 
 // Records that the releases which read `table` lose facts at `epoch`.
 void NoteLoss(pb::State& state, const pb::Table& table, Epoch epoch);
+// The same for those that have it, even with no facts.
+void NoteDrop(pb::State& state, const pb::Table& table, Epoch epoch);
 
 // The state as a statement under the release reads it. It has the release's epoch and tables, each
 // under the id and schema that it has now. Later batches are marked as a pending erasure.

@@ -20,6 +20,10 @@ Result<SnapshotPtr> PublishedWithAccess(Cluster& cluster);
 // Gives edited records their order and their serial. Requires: it is called by a Mutation.
 void NoteEditOfAccess(pb::State& state);
 
+// Records the types of the table's levels in those policies that lack them, for when it is gone.
+// Requires: it is called by a Mutation.
+void NoteTypesInPolicies(pb::State& state, const pb::TableSchema& table);
+
 // The names of the columns that the grant lists.
 std::vector<std::string> GrantedColumns(const pb::Grant& grant, const pb::TableSchema& table);
 

@@ -17,10 +17,12 @@ constexpr const char* kList = R"(
   FROM pg_foreign_table JOIN pg_class ON pg_class.oid = ftrelid, pg_options_to_table(ftoptions)
   WHERE option_name = 'shellcube_id' AND relnamespace = 'public'::regnamespace)";
 
+// One whose comment was overwritten gets an id that no table has, and so is made again.
 constexpr const char* kIdsInComments = R"(
-  SELECT ftrelid::regclass, id
-  FROM pg_foreign_table, substring(obj_description(ftrelid, 'pg_class'), '^Shellcube table (\d+)$') id
-  WHERE id IS NOT NULL AND ftoptions IS NULL)";
+  SELECT ftrelid::regclass, coalesce(id, '0')
+  FROM pg_foreign_table JOIN pg_foreign_server s ON s.oid = ftserver JOIN pg_class c ON c.oid = ftrelid,
+    substring(obj_description(ftrelid, 'pg_class'), '^Shellcube table (\d+)$') id
+  WHERE ftoptions IS NULL AND srvname = 'shellcube' AND relnamespace = 'public'::regnamespace)";
 
 // PostgreSQL defines the columns in a scratch table, from which their rows are moved. The rows and
 // their counts must change in one statement.

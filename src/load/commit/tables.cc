@@ -4,6 +4,7 @@
 
 #include "base/random_id.h"
 #include "cluster/catalog/releases.h"
+#include "cluster/catalog/users.h"
 #include "cluster/placement/placement.h"
 #include "cluster/transfer/deltas.h"
 #include "cluster/transfer/relayout.h"
@@ -98,7 +99,8 @@ Result<Epoch> TryDrop(const Session& session, TableId id) {
       return TableId{table.id()} == id || TableId{table.origin()} == id;
     };
     for (const pb::Table& table : state.tables()) {
-      if (goes(table)) cluster::NoteLoss(state, table, Epoch{state.epoch() + 1});
+      if (goes(table)) cluster::NoteDrop(state, table, Epoch{state.epoch() + 1});
+      if (TableId{table.id()} == id) cluster::NoteTypesInPolicies(state, table.schema());
     }
     if (google::protobuf::erase_if(*state.mutable_tables(), goes) == 0) return Effect::kNone;
     record.set_dropped_epoch(state.epoch() + 1);
