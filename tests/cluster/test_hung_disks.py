@@ -12,7 +12,9 @@ from conftest import cluster_factory
 from harness import wait_until
 from needs import require
 from own_network import run_scenario, run_script
-from small_table import ROWS, TOTALS, fill, totals
+from small_table import ROWS, TOTALS, fill, load_small, totals
+
+LARGE_ROWS = 10_000_000
 
 
 @contextlib.contextmanager
@@ -49,20 +51,46 @@ def withdraw_with_a_copy_on_the_other_disk(make):
         assert cluster.query("SELECT count(*) FROM visits") == [(1500,)]
 
 
+def write_large(cluster):
+    large, bits = cluster.folder / "large.csv", random.Random(1).getrandbits
+    with large.open("w") as file:
+        file.write("participant_id,region,clinic,sex,cost\n")
+        file.writelines(f"{bits(60)},r0,c0,F,{bits(30)}\n" for _ in range(LARGE_ROWS))
+    return large
+
+
+def load_while_both_disks_hang(make):
+    cluster = fill(make(options=("--memory-mib", 128)))
+    cluster.wait_until_healthy()
+    large = write_large(cluster)
+    with hanging(cluster.paths("node-2")[0]), hanging(cluster.paths("node-2")[1]):
+        cluster.run("load", "--table", "visits", "--batch", "large", large, timeout=400)
+        assert cluster.query("SELECT count(*) FROM visits") == [(ROWS + LARGE_ROWS,)]
+
+
+def repair_what_was_loaded_as_it_began_to_hang(make):
+    cluster = fill(make())
+    cluster.wait_until_healthy()
+    with hanging(cluster.paths("node-2")[0]):
+        for batch in range(4):
+            load_small(cluster, f"batch-{batch}")
+        wait_until(lambda: "it hangs" in str(cluster.status()["problems"]), 90)
+        load_small(cluster, "last")
+        wait_until(lambda: cluster.status()["under_replicated"] == 0, 180, "three copies")
+        assert cluster.query(TOTALS) == totals(6)
+
+
 def load_rows_that_spill(make):
     cluster = make(options=("--memory-mib", 128))
     roomy, other = cluster.paths("node-2")  # A spill goes to the disk with most room.
     subprocess.run(["mount", "-t", "tmpfs", "-o", "size=1g", "disk", other], check=True)
     fill(cluster)
     cluster.wait_until_healthy()
-    large, rows, bits = cluster.folder / "large.csv", 10_000_000, random.Random(1).getrandbits
-    with large.open("w") as file:
-        file.write("participant_id,region,clinic,sex,cost\n")
-        file.writelines(f"{bits(60)},r0,c0,F,{bits(30)}\n" for _ in range(rows))
+    large = write_large(cluster)
     cluster.load("visits", "large", large)  # So that the next needs no new layout first.
     with hanging(roomy):
         cluster.run("load", "--table", "visits", "--batch", "b", "--again", large, timeout=280)
-        assert cluster.query("SELECT count(*) FROM visits") == [(ROWS + 2 * rows,)]
+        assert cluster.query("SELECT count(*) FROM visits") == [(ROWS + 2 * LARGE_ROWS,)]
 
 
 def repair_while_reads_wait_for_it(make):
@@ -108,6 +136,8 @@ CASES = [
     withdraw_beside_it,
     withdraw_with_a_copy_on_the_other_disk,
     load_rows_that_spill,
+    load_while_both_disks_hang,
+    repair_what_was_loaded_as_it_began_to_hang,
     exchange_without_a_merger_whose_scans_are_stuck,
 ]
 
