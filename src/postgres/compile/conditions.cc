@@ -2,6 +2,7 @@
 #include "postgres/compile/calendar.h"
 #include "postgres/compile/hashes.h"
 #include "postgres/compile/spread.h"
+#include "postgres/compile/wide_bounds.h"
 #include "postgres/numerics.h"
 
 namespace shellcube::postgres {
@@ -227,7 +228,9 @@ Term Compiler::CompareWithConstant(Comparison comparison, Node* subject, Node* c
     operand = QuotientToCompare(subject, comparison, ScaleOf(*value));
   if (!operand) operand = ValueOf(subject);
   if (!IsSearchable(*operand)) return nullptr;
-  return terms_.InSet(operand->term, Matching(*operand, comparison, *value, exprType(constant)));
+  const pb::ValueSet set = Matching(*operand, comparison, *value, exprType(constant));
+  return IsWideBound(*operand, value) ? ComputedInSet(terms_, operand->term, set)
+                                      : terms_.InSet(operand->term, set);
 }
 
 std::optional<pb::ValueSet> Satisfying(const OpExpr& test, const Operand& operand) {
@@ -292,15 +295,18 @@ Term Compiler::ListTest(const ScalarArrayOpExpr& test, bool wanted) {
 
   Vector<std::int64_t> members;
   members.reserve(elements.size());
+  bool has_wide = false;
   for (const SqlValue& element : elements) {
     const Value member = element ? Find(operand, *element, type) : Value();
+    has_wide = has_wide || (!member && IsWideBound(operand, element));
     if (!member) continue;
     members.push_back(*member);
     if (operand.form == Form::kDouble && *member == EncodeDouble(-0.0))
       members.push_back(EncodeDouble(0));
   }
-  return terms_.InSet(ComparedTerm(terms_, operand),
-                      wants_members ? SetOf(members) : AllBut(SetOf(members)));
+  const pb::ValueSet set = wants_members ? SetOf(members) : AllBut(SetOf(members));
+  return has_wide ? ComputedInSet(terms_, operand.term, set)
+                  : terms_.InSet(ComparedTerm(terms_, operand), set);
 }
 
 Term Compiler::PatternTest(const OpExpr& test, bool wanted) {

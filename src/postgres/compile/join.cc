@@ -1,5 +1,7 @@
 #include "postgres/compile/join.h"
 
+#include "postgres/compile/wide_bounds.h"
+
 namespace shellcube::postgres {
 
 Vector<SqlValue> JoinedRows::EvaluateOrNull(Node* expression, Column& failed) const {
@@ -70,10 +72,18 @@ Term Match(Compiler& compiler, const JoinedTable& table, JoinedRows& rows, Vecto
     const Operand operand = compiler.ValueOf(key.facts);
     keys.push_back(ComparedTerm(compiler.terms(), operand));
     found.emplace_back();
+    bool has_wide = false;
     for (std::size_t row = 0; const SqlValue& value : rows.Evaluate(key.joined)) {
       found.back().push_back(value ? Find(operand, *value, exprType(key.joined)) : Value());
       if (!found.back().back() && (value || !key.matches_null)) matches[row] = 0;
+      has_wide = has_wide || (!found.back().back() && IsWideBound(operand, value));
       ++row;
+    }
+    // Such rows are dropped, which is right only if no fact's key overflows.
+    if (has_wide) {
+      Terms& terms = compiler.terms();
+      compiler.Probe(
+          {{terms.If(NeverUnlessWide(terms, operand.term), terms.Constant(1), terms.Constant(0))}});
     }
     // A NULL code stands for no match, and a combination of two keys has none.
     if (key.matches_null && list_length(table.keys) == 1) {
