@@ -68,6 +68,21 @@ bool ReadsWholeRow(Node* node, int index, int depth) {
   return AnyChild(node, [&](Node* child) { return ReadsWholeRow(child, index, inner); });
 }
 
+// Whether the entry may give several rows, in an order that some ORDER BY in it has set.
+bool GivesSortedRows(const RangeTblEntry* entry) {
+  if (entry->rtekind != RTE_SUBQUERY) return false;
+  const Query& rows = *entry->subquery;
+  const auto* limit = rows.limitCount != nullptr && rows.limitOption == LIMIT_OPTION_COUNT
+                          ? As<Const>(eval_const_expressions(nullptr, rows.limitCount))
+                          : nullptr;
+  if (limit != nullptr && !limit->constisnull && DatumGetInt64(limit->constvalue) <= 1)
+    return false;
+  if (rows.hasAggs && rows.groupClause == NIL && rows.groupingSets == NIL && !rows.hasTargetSRFs)
+    return false;
+  return rows.sortClause != NIL ||
+         std::ranges::any_of(Each<RangeTblEntry>(rows.rtable), GivesSortedRows);
+}
+
 }  // namespace
 
 bool FollowsList(const Query& query) {
@@ -84,6 +99,10 @@ Query* SortedAsList(const Query& query) {
   if (!KeepsRows(query) || query.hasWindowFuncs ||
       ReadsWholeRow(AsNode(Shallow(&query)), index, -1))
     return nullptr;
+  // The rows that one row of the list brings would tie in that sort.
+  for (const auto* other : Each<RangeTblEntry>(query.rtable)) {
+    if (other != rt_fetch(index, query.rtable) && GivesSortedRows(other)) return nullptr;
+  }
   Query* sorted = Copy(Shallow(&query));
   RangeTblEntry& entry = *rt_fetch(index, sorted->rtable);
   Query* numbered = Numbered(*sorted, entry);

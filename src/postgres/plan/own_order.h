@@ -10,7 +10,7 @@ namespace shellcube::postgres {
 bool FollowsList(const Query& query);
 
 // For such a query, a copy that numbers the list's rows and sorts by that. Null if the order
-// matters before its own ORDER BY could act, as to an aggregate.
+// matters before its own ORDER BY could act, as to an aggregate, or a look-up has an order too.
 Query* SortedAsList(const Query& query);
 
 }  // namespace shellcube::postgres
