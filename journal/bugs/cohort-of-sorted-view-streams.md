@@ -1,15 +1,14 @@
-# A cohort's first rows of a sorted view are streamed
+# A cohort's first rows of a sorted view were streamed
 
 **Found by** a model testing the fix of [limit-ignores-sorted-subquery](limit-ignores-sorted-subquery.md), which caused it.
 
-**How it showed.** `SELECT ... FROM (SELECT * FROM visits ORDER BY serial, days) s WHERE pid IN (...) ORDER BY serial LIMIT 5` streams the facts, and so
-fails with 54000 on a large table. `ORDER BY serial, days` on the statement itself should avoid it.
+**How it showed.** `SELECT ... FROM (SELECT * FROM visits ORDER BY serial, days) s WHERE pid IN (...) ORDER BY serial LIMIT 5` streamed the facts, and so
+failed with 54000 on a large table.
 
-**Cause.** By reading: the view's further keys decide the ties, so its sort is kept, and `ShareOrder` can't move a condition with a subquery into the view.
+**Cause.** The view's further keys decide the ties, so its sort was kept, and `ShareOrder` can't move a condition with a subquery into the view.
 
-**Open.** Appending the view's further keys to the statement's `ORDER BY` should mend it, and wasn't tried. The fix that caused it stays, since the bug
-before it was a wrong answer.
+**Fix.** Those keys are appended to the statement's own `ORDER BY`, so the view's sort can be dropped.
 
-**Cost.** None.
+**Cost.** If the view doesn't select those keys, the facts are still streamed, as the manual says of what follows a subquery's order.
 
-**Test.** tests/cluster/test_cohort_of_sorted_view.py, expected to fail.
+**Test.** tests/cluster/test_cohort_of_sorted_view.py.

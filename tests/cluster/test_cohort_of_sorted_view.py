@@ -16,12 +16,17 @@ def facts(make_module_cluster):
     return cluster
 
 
-STREAMS = pytest.mark.xfail(strict=True, reason="the view's further keys aren't sent to the nodes")
-
-
-@pytest.mark.parametrize("source", [pytest.param(VIEW, marks=STREAMS), "visits"])
+@pytest.mark.parametrize("source", [VIEW, "visits"])
 def test_no_facts_are_streamed(facts, source):
     with facts.connect() as session:
         session.execute("SET shellcube.max_streamed_rows = 150")
         sql = f"SELECT serial FROM {source} WHERE {COHORT} ORDER BY serial LIMIT 3"
         assert session.execute(sql).fetchall() == [(3,), (13,), (23,)]
+
+
+@pytest.mark.parametrize("order", ["days, serial DESC", "days, pid DESC, serial", "days, -serial"])
+def test_the_views_further_keys_settle_ties(facts, order):
+    sql = f"""SELECT serial FROM (SELECT * FROM visits ORDER BY {order}) s WHERE {COHORT}
+        ORDER BY days LIMIT 30 OFFSET 2"""
+    whole = f"SELECT serial FROM visits WHERE {COHORT} ORDER BY {order} LIMIT 30 OFFSET 2"
+    assert facts.query(sql) == facts.query(whole)

@@ -29,6 +29,10 @@ bool SelectsFromGroups(const Query& query);
 // then doesn't sort again.
 bool SubqueryBreaksTies(const Query& query);
 
+// For such a query, a copy whose own ORDER BY has those further keys. Null for any other, or if the
+// subquery doesn't select them, or they would change more than the order.
+Query* WithTiesBroken(const Query& query);
+
 // Copies the LIMIT of a UNION ALL that has no ORDER BY into its branches.
 void LimitBranches(const Query& query);
 

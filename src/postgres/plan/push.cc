@@ -366,6 +366,10 @@ bool PushSelection(Query& query, const char* obstacle) {
     query = *sorted;
     return true;
   }
+  if (Query* whole = WithTiesBroken(query); whole != nullptr && PushSelection(*whole, obstacle)) {
+    query = *whole;
+    return true;
+  }
   bool is_pushed = false;
   Settle(query, {.may_leave_conditions = true}, /*may_take_steps=*/true,
          [&](logical::Plan& plan, const BindOptions& options) {
