@@ -4,22 +4,14 @@ Each entry says who found a bug, how it showed, its cause, the fix, what that co
 
 ## Open, in whole or in part
 
-- [Nodes' new addresses strand a stopped cluster, and fail open transactions](changed-addresses.md)
+- [A trial's `withdraw --only` deletes a real participant from restored cohorts](confined-trial-takes-shared-rows.md)
 - [One dead disk keeps a cluster down at the first start after an upgrade](dead-disk-without-roster.md)
-- [Some sums and variances of doubles are rounded on the way](doubles-rounded-on-the-way.md)
-- [An earlier release's `withdraw --only` can bar somebody from a table that she never left](earlier-only-bars-later-table.md)
+- [A restore can apply 0.3.0's `withdraw --only` to a table that 0.3.0 had dropped](earlier-only-after-a-drop.md)
 - [A statement can raise an error for a value that PostgreSQL would never compute](false-errors-without-fallback.md)
-- [A join on `a.n = b.n + 1` tests every pair of a participant's rows](join-on-next-number.md)
-- [A statement that waits for its gateway reads a withdrawn participant's shared rows](lagging-gateway-gives-shared-rows.md)
-- [A killed loader kept its table locked for up to 640 seconds](lease-doubles-after-a-cut.md)
-- [After `group leave`, a view of the leaver's own still reads a colleague's public view](leaver-reads-by-own-view.md)
-- [`drop` and `withdraw` fail on full disks once the list of the withdrawn is long](long-list-on-full-disks.md)
-- [`LEAST`, `NULLIF` and `COALESCE` nested 8 to 10 deep are refused](nested-least-multiplies.md)
-- [`purged` is true while a gateway that was paused keeps a withdrawn id](purged-after-paused-gateway.md)
-- [`node remove` waits for an open transaction, for files that will never move](removal-waits-for-files-that-never-move.md)
-- [Labels of a retracted batch count for good](retracted-labels-count.md)
-- [A correlated aggregate inside a user's unmarked function streams its facts](unmarked-function-streams.md)
-- [Witnesses stay on the first machine or rack as a cluster grows](witnesses-stay-on-first-machine.md)
+- [One withdrawal of very many ids needs free space](long-withdrawal-on-full-disks.md)
+- [`min` and `max` are refused over some 12 million live labels](max-of-millions-of-labels.md)
+- [Small nodes pass their memory, and keep statements waiting, while they build](small-nodes-pass-their-memory.md)
+- [A withdrawal misses a shared id that lies within a range](withdrawal-misses-ids-in-ranges.md)
 
 ## Fixed
 
@@ -29,8 +21,10 @@ Each entry says who found a bug, how it showed, its cause, the fix, what that co
 - [`backup --keep 1` kept a withdrawn person's facts in a frozen copy, with no warning](backup-of-an-unpurged-frozen-copy.md)
 - [A cluster that was put back from a snapshot overwrote the backup of what it lost](backup-overwrites-another-history.md)
 - [The first backup after an upgrade replaced the way back, or gave 0.2.0 users without their policies](backup-replaces-the-way-back.md)
+- [`backup --keep 1` kept a retracted batch without saying so](backup-silent-on-retracted.md)
 - [shellcube.batches read a later epoch than the rest of its statement](batches-view-read-a-later-epoch.md)
 - [A file of only blank rows was refused as already loaded](blank-file-taken-for-a-repeat.md)
+- [A blank Parquet string loaded into a number, date or boolean as NULL](blank-parquet-string.md)
 - [A busy backend outlived its postmaster, and kept the gateway from starting](busy-backend-blocks-restart.md)
 - [A cached probe of the old layout was used with the new one](cached-probe-of-another-layout.md)
 - [Stopping a statement killed nodes](cancel-crashes-nodes.md)
@@ -39,14 +33,23 @@ Each entry says who found a bug, how it showed, its cause, the fix, what that co
 - [A cancel while a release was opened unpinned the transaction](cancelled-release-dropped-a-pin.md)
 - [`purged` was true while the catalog's files held a withdrawn participant's shared rows](catalog-kept-shared-rows.md)
 - [etcd's NOSPACE alarm stopped all changes for good, while `status` was healthy](catalog-out-of-space.md)
+- [Nodes' new addresses strand a stopped cluster, and fail open transactions](changed-addresses.md)
+- [`status --check` succeeded while analysts could not log in or read](check-only-inferred.md)
+- [`NULLIF`, `CASE`, `lag` and `UNION ALL` ignored their collation](choice-loses-collation.md)
+- [Clean-up deleted what was left on nodes that were put back from a snapshot](clean-up-after-nodes-went-back.md)
 - [With column grants to many analysts, any change of users stopped them all for a minute](column-grants-stall-analysts.md)
+- [`load` and `drop` exited 0 and did nothing under a catalog that had gone back](commands-trust-an-old-catalog.md)
+- [A table that had been given a comment under 0.2.0 was unreadable after the upgrade](comment-before-an-upgrade.md)
 - [A consent table that was made again with another entity showed those who had refused](consent-table-of-another-entity.md)
 - [Every fact had the same `ctid`](constant-ctid.md)
 - [A participant's `corr` and `regr_r2` were NaN where PostgreSQL gives NULL](correlation-with-nan.md)
 - [A cube's filtered sum of doubles was wrong because of an excluded cell](cube-misreads-sums-of-doubles.md)
+- [One bit of a cube file's version gave a wrong minimum](cube-version-unchecked.md)
 - [An open cursor gave no rows after its own table was truncated](cursor-lost-a-truncated-cohort.md)
+- [A cursor went on under a colleague's row security for a group that the reader had left](cursor-outlives-row-security.md)
 - [A cursor over a function read the epoch of its first FETCH](cursor-over-function-read-a-later-epoch.md)
 - [A gateway that was cut off went on giving shared tables to a removed user](cut-off-gateway-serves-shares.md)
+- [A set-returning function with default arguments crashed the gateway](default-arguments-crash-gateway.md)
 - [A cursor that a SECURITY DEFINER function opened failed when its caller fetched](definers-cursor-refused.md)
 - [With many tables, nodes ran out of descriptors together](descriptors-run-out.md)
 - [A participant's `stddev` of numerics was NULL if a value was NaN](deviation-of-nan.md)
@@ -56,27 +59,42 @@ Each entry says who found a bug, how it showed, its cause, the fix, what that co
 - [`DISTINCT ON` over a sorted subquery took another row than PostgreSQL does](distinct-on-ignores-sorted-subquery.md)
 - [A share with one group destroyed another group's, if a name had a dot](dotted-group-share.md)
 - [A quoted value after a space kept its doubled quotes](doubled-quotes-after-a-space.md)
+- [Some sums and variances of doubles were rounded on the way](doubles-rounded-on-the-way.md)
+- [`down` returned while a paused PostgreSQL lived](down-leaves-paused-postgres.md)
 - [A statement whose aggregate was just dropped ended every session](dropped-aggregate-crashed-the-gateway.md)
 - [A dropped table with another type of id kept withdrawals out of shared cohorts](dropped-table-shields-cohort.md)
 - [Every `drop` copied the table's whole list of the withdrawn into the state, for good](drops-swell-the-state.md)
 - [Parquet durations loaded as bare counts of each file's unit](durations-lose-their-unit.md)
+- [Clean-up deleted a pinned file from its earlier heirs before the next had it](earlier-heirs-lose-pinned-files.md)
+- [An earlier release's `withdraw --only` reached tables that the person never left](earlier-only-bars-later-table.md)
 - [An earlier release started an upgraded cluster as new, if its catalog was empty](earlier-release-founds-upgraded-cluster.md)
+- [With ties, `a[1]` wasn't the first element of `a`](element-and-whole-array.md)
 - [An emptied witness and an emptied catalog waited for each other](empty-witness-and-empty-catalog.md)
 - [An export through a pooler took the timeout from later clients](export-lifts-a-poolers-timeout.md)
 - [An export beside `policy add` wrote a file that was right under neither policy](export-mixes-policies.md)
 - [An export replaced a file that appeared while it ran](export-replaces-a-new-file.md)
 - [max_extract_rows didn't bound SELECT DISTINCT](extract-limit-ignored-groups.md)
 - [An extract through a function was refused past 5 million rows](extract-through-a-function-refused.md)
+- [Naming an obstacle failed a statement that reads a field of a record](field-of-a-record.md)
+- [A file's own column won in silence over a partition folder that disagreed](file-against-its-folder.md)
 - [`status` said purged while a node kept a file whose `stat` had failed](file-whose-stat-fails.md)
+- [A final Ctrl-Z joined the last label](final-ctrl-z.md)
+- [One wrong bit in a witness's record kept a cluster from starting](flipped-record-format.md)
+- [A folded `coalesce` lost its type modifier](folded-choice-loses-modifier.md)
 - [Gateways' dictionary images outlived a withdrawal](foreseen-image-outlives-withdrawal.md)
 - [A `RANGE` frame of days was wrong for an infinite date](frame-of-infinite-dates.md)
 - [One analyst's advisory locks shut everybody out of a gateway](full-lock-table.md)
 - [A function that ran outside an executor read two epochs](function-read-two-epochs.md)
+- [Clean-up deleted an open transaction's files while its gateway had no record yet](gateway-without-a-pin-record.md)
+- [`purged` was true while gateways' files held a withdrawn participant's shared rows](gateways-kept-shared-rows.md)
 - [A hash of `concat(...)` ignored a cast from text](hash-ignores-cast.md)
 - [`status` was healthy while only one node could answer for a shard](healthy-with-one-whole-holder.md)
 - [`status --check` succeeded while the only PostgreSQL took no connections](healthy-with-postgres-paused.md)
 - [A hidden folder was loaded if its name had `=`](hidden-partition-loaded.md)
 - [One hung disk stopped a rewrite for good, and every load behind it](hung-disk-stops-builds.md)
+- [A hung disk kept the threads of writes, spills and builds for good](hung-disk-takes-threads.md)
+- [One hung disk held up every statement in shares](hung-merger-stops-shares.md)
+- [A disk whose syncs hung, while its reads worked, was never given up](hung-syncs-never-noticed.md)
 - [Open slices left an idle node no memory for small statements](idle-caches-refuse-statements.md)
 - [An idle session kept a withdrawn participant's id on the gateway's disk](idle-session-keeps-image.md)
 - [`withdraw --file` skipped ids above a header line](ids-above-header-skipped.md)
@@ -86,57 +104,84 @@ Each entry says who found a bug, how it showed, its cause, the fix, what that co
 - [`infer` took a text column's `1,2` as proof of a decimal comma](infer-takes-proof-from-text.md)
 - [A `rekey` that was killed in its second run could not go on](interrupted-rekey.md)
 - [A join missed a partition that another session was refreshing](join-missed-a-refreshed-partition.md)
+- [A join on `a.n = b.n + 1` tested every pair of a participant's rows](join-on-next-number.md)
 - [A join to a code list dropped its matches](join-to-code-list-dropped-matches.md)
 - [After DROP ATTRIBUTE, a join to a saved cohort gave one group as three](kept-cohort-altered-type.md)
 - [A saved cohort kept dates that JSON_VALUE read under another DateStyle](kept-cohort-json-settings.md)
 - [A saved cohort kept XML that was made under another time zone](kept-cohort-xml-settings.md)
 - [A function that first ran on a small cohort failed once it had grown](kept-plan-met-a-grown-cohort.md)
 - [A join failed with 40001 once an own table had gained a repeated key](kept-plan-met-repeated-keys.md)
+- [A statement that waits for its gateway reads a withdrawn participant's shared rows](lagging-gateway-gives-shared-rows.md)
+- [A large dictionary could give a wrong label until its turn came](large-dictionary-read-unchecked.md)
 - [Whole 32-bit floats past 2^24 were taken as exact](large-floats-taken-as-exact.md)
 - [A paused writer committed deleted files into a catalog that had gone back, and no table could be read again](late-commit-into-an-old-catalog.md)
 - [Disks that were mounted late, after `reset-catalog`, founded a new cluster, and clean-up deleted every fact](late-disks-found-a-new-cluster.md)
 - [A cluster whose witnesses started before their disks were mounted stayed down](late-disks-never-recover.md)
 - [A table that was created later accepted people who had withdrawn from everything](later-table-took-the-withdrawn.md)
 - [Every replicate of a LATERAL sample was the same](lateral-sample-drawn-once.md)
+- [A refused login wrote the site's `ldapbindpasswd` into the gateway's log](ldap-bind-password-logged.md)
 - [A leading controller that reached no node kept its office](leader-reaches-no-node.md)
+- [A leader that reached three nodes, but too few witnesses, kept its office](leader-without-a-quorum.md)
+- [A killed loader kept its table locked for up to 640 seconds](lease-doubles-after-a-cut.md)
 - [After `group leave`, a prepared statement with a fetch size read every row](leaver-reads-by-fetch-size.md)
+- [After `group leave`, a view of the leaver's own still reads a colleague's public view](leaver-reads-by-own-view.md)
 - [A leftover record on a second disk made the cluster serve an older epoch](leftover-witness-record.md)
+- [`LIMIT`, lists and `any_value` ignored the further keys of a sorted subquery](limit-ignores-sorted-subquery.md)
 - [`withdraw --file` trimmed text ids that `load` kept with spaces](listed-ids-trimmed.md)
 - [While a batch loaded, statements that fitted failed with 53200](load-refuses-statements.md)
+- [`drop` failed on full disks once the list of the withdrawn was long](long-list-on-full-disks.md)
+- [A look-up by participant lost a sorted subquery's order](lookup-loses-order.md)
+- [A page that changed after it was verified could reach an answer](mapped-pages-trusted.md)
 - [A plan kept its masks after `RESET ROLE`](masks-outlive-set-role.md)
 - [A member of 127 groups couldn't be removed](member-of-127-groups.md)
 - [`status` was healthy although the members' certificates had 29 days left](members-certificates-unseen.md)
 - [A date in a negative year was loaded as that year AD](negative-year-loses-sign.md)
+- [`LEAST`, `NULLIF` and `COALESCE` nested 8 to 10 deep were refused](nested-least-multiplies.md)
 - [A new backup folder, an export's name and the keys that `rekey` saves were not synced](new-names-are-not-synced.md)
+- [`infer` took a column of only `NO` for a boolean](norway-inferred-as-false.md)
 - [`ntile(column)` was NULL for a partition whose first argument was NULL](ntile-of-null.md)
+- [`--null` missed a date that was written another way](null-date-spelt-otherwise.md)
 - [`--null` was ignored for Parquet text and dates](null-ignored-in-parquet.md)
 - [`--null 00000000` made every zero NULL](null-of-zeros-erases-zeros.md)
+- [Two disks of a node that were one folder spoiled each other's files](one-folder-as-two-disks.md)
 - [A node at a dead node's address counted as two copies](one-node-counted-as-two.md)
 - [One product past 64 bits had a statement's other arithmetic refused](one-overflow-refuses-all-arithmetic.md)
 - [Open cursors and prepared statements went on reading what a group had given](open-reads-outlive-group-leave.md)
 - [A restricted analyst got hidden rows through a colleague's function in a parallel worker](parallel-worker-passed-a-policy.md)
 - [A parallel worker read an epoch of its own, unaudited](parallel-worker-read-its-own-epoch.md)
+- [A passing read error set sound files aside for good](passing-read-errors.md)
 - [A paused gateway stalled other gateways' joins to saved cohorts](paused-gateway-stalls-cohorts.md)
 - [While joins borrowed slices, a paused node held up every statement](paused-lender-holds-threads.md)
 - [A transaction lost its files after its gateway had lost the catalog for 12 s](pin-used-before-recorded.md)
 - [`group leave` lifted the group's policy before it ended the membership](policy-lifted-before-membership.md)
+- [A policy showed other rows once its table was made again with a level of another type](policy-on-a-retyped-level.md)
 - [A policy that was replaced beside another change gave answers under both](policy-replaced-in-two-steps.md)
 - [A purge on nearly full disks never ended if a release had a frozen copy](purge-beside-frozen-copy.md)
+- [`purged` is true while a gateway that was paused keeps a withdrawn id](purged-after-paused-gateway.md)
+- [`purged` was true while the controller had yet to read a version](purged-before-any-version.md)
+- [`purged` was true while a node that `recover` had forgotten kept the facts](purged-beside-a-forgotten-node.md)
 - [`withdraw --file` missed a quoted id that followed a space](quoted-id-after-a-space.md)
 - [random() in a LEFT JOIN's ON was drawn for each row, not each pair](random-in-a-join-condition.md)
 - [One failed `access` at a gateway's start replaced its database](read-error-replaces-database.md)
 - [A reader's open transaction held up `group remove`](reader-holds-up-group-remove.md)
+- [`recover` could not go on once every node was put back from a snapshot](recover-finds-no-state.md)
 - [`recover` with an older `cluster.toml` took running witnesses for silent, and lost acknowledged batches](recover-from-a-stale-configuration.md)
+- [After `recover`, gateways kept the columns and tables of the lost versions](recover-left-old-columns.md)
 - [After `recover`, a new table or column inherited the grants of a lost one](recover-passed-on-grants.md)
+- [`recover` did not say that it could undo revocations](recover-silent-on-rights.md)
 - [An analyst with no right could block every query on a table](refused-ddl-blocks-readers.md)
 - [An id that only a refused part had was never purged](refused-part-outlives-withdrawal.md)
 - [`rekey --at-once` replaced no key after an unfinished rekey](rekey-at-once-keeps-keys.md)
 - [`rekey` said that every live member refused the old certificates, while one accepted them](rekey-takes-silence-for-refusal.md)
 - [A release of an earlier epoch showed a later table as empty](release-has-a-later-table.md)
+- [A release didn't say that it had changed when its empty table was dropped](release-of-an-empty-table.md)
 - [Queries of `pg_class` failed, or gave wrong rows, if they compared `relkind` with a column](relkind-compared-with-a-column.md)
 - [`node remove` deleted the last copies of an open transaction's files](removal-deletes-pinned-files.md)
+- [`node remove` waits for an open transaction, for files that will never move](removal-waits-for-files-that-never-move.md)
+- [`node remove` never finished for a local node whose disk is a mount point](remove-node-with-mounted-disk.md)
 - [`node remove` left a linked disk's facts, with no word](removed-node-on-a-linked-disk.md)
 - [A removed user's views showed more than she could see](removed-user-passes-facts-on.md)
+- [A restore that `recover` had given up was repeated, and gave no grant without a word](repeated-restore-silent-on-grants.md)
 - [After the first nodes had been replaced, `reset-catalog` stopped every load for good](reset-catalog-after-nodes-were-replaced.md)
 - [A table that was shared again with another column read as empty](reshared-table-reads-empty.md)
 - [A file loaded twice if its partition's value was spelled otherwise](respelled-partition-loads-twice.md)
@@ -145,13 +190,18 @@ Each entry says who found a bug, how it showed, its cause, the fix, what that co
 - [A restore that died after its tables never got its users back](restore-dies-before-its-users.md)
 - [A restore forgot who withdrew from dropped tables](restore-forgets-dropped-tables.md)
 - [Repeating the loads after a restore brought back a retracted batch](restore-frees-a-retracted-name.md)
+- [A restore gave a group's grants to a group that had a member's name](restore-grants-to-a-namesake-group.md)
+- [A restore brought back somebody whose withdrawal had been interrupted and repeated](restore-misses-a-repeated-withdrawal.md)
 - [A restore took other backups, and other clusters, for its own earlier try](restore-mistakes-a-repeat.md)
 - [A restore in place brought back a dropped release](restore-revives-a-release.md)
+- [A restore brought back a batch that had been loaded again and then retracted](restore-revives-a-reloaded-batch.md)
 - [A restore brought back a dropped consent table, and its policy showed those who had since refused](restore-revives-dropped-consent.md)
 - [A restore spread `withdraw --only` to tables that the person never left](restore-spreads-a-confined-withdrawal.md)
 - [A restore retracted a live batch because a trial table had retracted one like it](restore-trusts-a-namesake.md)
+- [Labels of a retracted batch counted for good](retracted-labels-count.md)
 - [A catalog that went back gave a change's id again, and one part's rows got another's labels](reused-change-id.md)
 - [A `revoke` succeeded and was lost, if the catalog went back while it ran](revoke-lost-with-the-catalog.md)
+- [Quick changes of rights used up a full disk's reserve, and `withdraw` failed](rights-use-up-the-reserve.md)
 - [Ids that SAS rounded loaded as exact](rounded-ids-taken-as-exact.md)
 - [`load` dropped rows above a fuller header as a title](rows-above-header-skipped.md)
 - [A run that was overwritten with another sound run reached answers and withdrawals](run-under-another-name.md)
@@ -165,7 +215,9 @@ Each entry says who found a bug, how it showed, its cause, the fix, what that co
 - [Shares had no merger after one node died, or on an empty table](shares-lack-mergers.md)
 - [Sharing over 4 MiB stopped every change of rights](shares-past-4-mib.md)
 - [One node that answered but couldn't build made every load fail](sick-builder-fails-loads.md)
+- [With learned cuboids, one node that couldn't build failed every withdrawal](sick-builder-of-cuboids.md)
 - [A site's rule could admit the administrator without the password](site-rule-admits-administrator.md)
+- [A restored etcd snapshot could revive a change whose files were deleted](snapshot-revives-a-change.md)
 - [After a split, extracts left out whole participants](split-loses-rows-of-extracts.md)
 - [After a power cut, a gateway didn't start if PostgreSQL's old process id was in use](stale-postmaster-pid.md)
 - [A stalled `user add` brought back a removed user](stalled-command-undid-user-remove.md)
@@ -176,21 +228,31 @@ Each entry says who found a bug, how it showed, its cause, the fix, what that co
 - [One node that couldn't call the others failed every statement in shares](stuck-merger-fails-shares.md)
 - [A running node wiped another owner's disk that appeared at its path](swapped-disk-is-wiped.md)
 - [A table whose name began with "dropped table " vanished when another was dropped](table-named-as-set-aside.md)
+- [`shellcube.tables` counted facts that were only marked as erased](tables-counts-marked-facts.md)
 - [A top by `round(aggregate, (correlated subquery))` gave the wrong groups](top-by-correlated-scale.md)
 - [A top-N by a long CASE spun for ever in the gateway](top-spins-on-infinite-estimate.md)
 - [A trigger that joined facts to its transition table failed with XX000](transition-table-not-found.md)
+- [A trial's withdrawal deleted real participants from restored cohorts](trial-takes-shared-rows.md)
 - [After TRUNCATE, a join still used the gateway's kept copy](truncate-left-a-kept-cohort.md)
 - [`2.500` loaded as 2.50 beside `2.500,75`](two-decimal-marks-in-a-column.md)
 - [Among commas, two quotes swallowed one row](two-quotes-swallow-a-row.md)
 - [A manifest that couldn't be examined counted as absent](unexamined-manifest-counts-as-absent.md)
+- [A `UNION ALL` dropped its branches' `ORDER BY`, and mixed the branches](union-all-loses-order.md)
 - [`share` succeeded for a table that no gateway could make, and every `withdraw` then failed](unmakeable-share.md)
+- [A correlated aggregate inside a user's unmarked function streamed its facts](unmarked-function-streams.md)
 - [Clean-up deleted a pinned version whose state it couldn't read just then](unread-pin-taken-for-gone.md)
 - [A witness's record that gave a read error was never written again](unreadable-record-never-mended.md)
 - [A site file that could not be read counted as empty](unreadable-site-file.md)
 - [`up` on a copy of the cluster folder threw out the running catalog members](up-on-a-copy-of-the-folder.md)
+- [A value that can't be sorted failed a statement that PostgreSQL answers](values-without-order.md)
 - [An expression that began with a name such as `selected` read two epochs](variable-named-selected.md)
+- [After `alter` added a column, older views streamed their facts](view-from-before-alter-streams.md)
 - [A WITH query that calls random() was drawn again for each outer row](volatile-with-query-drawn-again.md)
+- [`SELECT * ... LIMIT 5` of a wide table failed with 53200](wide-run-copied-whole.md)
 - [A chain of WITH queries doubled the backend's memory at each link](with-chain-doubled-memory.md)
 - [`withdraw` missed a table that was made while it waited](withdraw-missed-a-new-table.md)
 - [A withdrawal deleted other people's rows from a shared cohort](withdrawal-deleted-others-shared-rows.md)
+- [A withdrawal missed shared ids inside arrays, JSON, XML, `tsvector` and `bytea`, and in some uuids](withdrawal-missed-ids-inside-values.md)
 - [A withdrawal missed shared ids of type `char(n)`, `real` or `double precision`](withdrawal-missed-shared-ids.md)
+- [Witnesses stay on the first machine or rack as a cluster grows](witnesses-stay-on-first-machine.md)
+- [`query_to_xml` and a domain's check read two epochs in one statement of a `DO` block](xml-and-domains-read-two-epochs.md)
