@@ -25,6 +25,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, what that co
 - [shellcube.batches read a later epoch than the rest of its statement](batches-view-read-a-later-epoch.md)
 - [A file of only blank rows was refused as already loaded](blank-file-taken-for-a-repeat.md)
 - [A blank Parquet string loaded into a number, date or boolean as NULL](blank-parquet-string.md)
+- [A numeric compared with a large bound matched nothing](bound-past-64-bits.md)
 - [A busy backend outlived its postmaster, and kept the gateway from starting](busy-backend-blocks-restart.md)
 - [A cached probe of the old layout was used with the new one](cached-probe-of-another-layout.md)
 - [Stopping a statement killed nodes](cancel-crashes-nodes.md)
@@ -37,6 +38,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, what that co
 - [`status --check` succeeded while analysts could not log in or read](check-only-inferred.md)
 - [`NULLIF`, `CASE`, `lag` and `UNION ALL` ignored their collation](choice-loses-collation.md)
 - [Clean-up deleted what was left on nodes that were put back from a snapshot](clean-up-after-nodes-went-back.md)
+- [A cohort's first rows of a sorted view were streamed](cohort-of-sorted-view-streams.md)
 - [With column grants to many analysts, any change of users stopped them all for a minute](column-grants-stall-analysts.md)
 - [`load` and `drop` exited 0 and did nothing under a catalog that had gone back](commands-trust-an-old-catalog.md)
 - [A table that had been given a comment under 0.2.0 was unreadable after the upgrade](comment-before-an-upgrade.md)
@@ -131,6 +133,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, what that co
 - [While a batch loaded, statements that fitted failed with 53200](load-refuses-statements.md)
 - [`drop` failed on full disks once the list of the withdrawn was long](long-list-on-full-disks.md)
 - [A look-up by participant lost a sorted subquery's order](lookup-loses-order.md)
+- [A look-up for a list's rows lost its own ORDER BY](lookup-loses-own-order.md)
 - [A page that changed after it was verified could reach an answer](mapped-pages-trusted.md)
 - [A plan kept its masks after `RESET ROLE`](masks-outlive-set-role.md)
 - [A member of 127 groups couldn't be removed](member-of-127-groups.md)
