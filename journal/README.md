@@ -98,6 +98,7 @@ The last column gives each conclusion that was **later withdrawn**, and where.
 | [peers](peers.md) | How were DuckDB and ClickHouse tuned? | |
 | [baseline](baseline.md) | How do commits compare with the first that did the whole job? | That AVX2 kept 96% and so memory was the limit: [that machine had no AVX-512](baseline.md#the-machine-had-no-avx-512) |
 | [benchmark-runs](benchmark-runs.md) | What did each run on one machine measure? | `mixed` as the headline, up to 0.2.0: [hard-mix](hard-mix.md) |
+| [cost-of-the-fixes](cost-of-the-fixes.md) | What did the fixes for the bugs of 0.3.0 cost in speed? | |
 | [scale](scale.md) | What happened on up to 400 machines? | |
 | [hard-mix-at-400](hard-mix-at-400.md) | What holds the hard mix back on 400 machines? | |
 | [fault-check](fault-check.md) | What did recorded clients see under faults? | Its runs found no lost batch, but directed restarts later did: [witnesses](witnesses.md#quorum-intersection) |
