@@ -103,3 +103,4 @@ The last column gives each conclusion that was **later withdrawn**, and where.
 | [hard-mix-at-400](hard-mix-at-400.md) | What holds the hard mix back on 400 machines? | |
 | [fault-check](fault-check.md) | What did recorded clients see under faults? | Its runs found no lost batch, but directed restarts later did: [witnesses](witnesses.md#quorum-intersection) |
 | [random-statements](random-statements.md) | What do random statements find, beside an ordinary table? | |
+| [leads](leads.md) | What became of the defects and leads that 0.3.0 left, and which were never tried? | |

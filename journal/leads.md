@@ -1,0 +1,110 @@
+# What became of 0.3.0's leads
+
+This lists the defects that 0.3.0's journal and manual recorded, and its testers' leads that suggest a loss, a wrong answer or a leak.
+Many were **not tried**, for lack of time, and those may still be bugs.
+
+"Fixed" means that the linked entry describes the same failure and names its test. The entries were read for this list, but their tests were not read or run again.
+Only rows 30, 33, 37 and 38 were run for it, on b11bb26.
+
+## From the journal and the manual
+
+| # | Lead | Outcome |
+|---|---|---|
+| 1 | Nodes crash while hashing, in a join that reads from disk | Fixed in 0.3.0 with a unit test. Not tried again here |
+| 2 | A statement runs under a policy and its replacement | Fixed: [policy-replaced-in-two-steps](bugs/policy-replaced-in-two-steps.md) |
+| 3 | p99 passes 3 s at 400 nodes | Open, with no test. Not tried: it needs 400 machines |
+| 4 | Statements wait minutes for a gateway's two places for shares | Not tried. No fix is known to cover it |
+| 5 | Seven ways round policies and small counts | Fixed in 0.3.0. Not tried again here |
+| 6 | One unexplained abort under ASan | Not tried |
+| 7 | Sentinels and subtotals load as facts | A documented limit. Not tried |
+| 8 | An answer where PostgreSQL fails, over a joined `VALUES` row | Fixed: [join-to-code-list-dropped-matches](bugs/join-to-code-list-dropped-matches.md) |
+| 9 | Loads stall when only new connections to etcd's leader fail | Not reproduced, by an earlier tester, in 2 directed tries and 19 random partitions |
+| 10 | A doubled lease never shrinks | Fixed: [lease-doubles-after-a-cut](bugs/lease-doubles-after-a-cut.md) |
+| 11 | Nodes pass their memory | Open: [small-nodes-pass-their-memory](bugs/small-nodes-pass-their-memory.md) |
+| 12 | A wide top fails with 08006 at 400 nodes, as compaction begins | Mended from reading in 0.3.0. Not tried |
+| 13 | A small top fails with 54000 at 400 nodes, during a load | Mended from reading in 0.3.0, with no test. Not tried |
+| 14 | Open slices fill the nodes at 50 million participants | A near relative is fixed: [idle-caches-refuse-statements](bugs/idle-caches-refuse-statements.md). Not tried at that size |
+| 15 | A late clean-up deletes a batch | Fixed in 0.3.0 (`test_old_catalog.py`). So is a relative: [late-commit-into-an-old-catalog](bugs/late-commit-into-an-old-catalog.md) |
+| 16 | False errors from a side of a join that PostgreSQL never reads | Its kind is open: [false-errors-without-fallback](bugs/false-errors-without-fallback.md). Its two seeds were not replayed |
+| 17 | False errors where the fallback is off | Open: [false-errors-without-fallback](bugs/false-errors-without-fallback.md) |
+| 18 | No error for a value that nothing needs | Open: [false-errors-without-fallback](bugs/false-errors-without-fallback.md) |
+| 19 | A device gives back other bytes | Fixed: [mapped-pages-trusted](bugs/mapped-pages-trusted.md) |
+| 20 | Another program writes to a run | Fixed: [mapped-pages-trusted](bugs/mapped-pages-trusted.md) |
+| 21 | A hung disk keeps threads | Fixed for loads, builds and repair: [hung-disk-takes-threads](bugs/hung-disk-takes-threads.md). Starting and stopping such a node were not tried |
+| 22 | Three witnesses lose their disks | A documented limit, beyond two lost nodes. Not tried |
+| 23 | A cut-off gateway answers after `recover --accept-loss` | A documented limit. Not tried |
+| 24 | An upgrade from 0.2.0 with a commit half published | Not tried |
+| 25 | Exceptions to "any two nodes down" | Documented limits. Not tried. `status` [no longer calls one of them healthy](bugs/healthy-with-one-whole-holder.md) |
+| 26 | A transaction fails once its gateway has lost the catalog | A near relative is fixed: [pin-used-before-recorded](bugs/pin-used-before-recorded.md). The limit itself was not tried |
+| 27 | Withdrawn people come back | Fixed for later tables: [later-table-took-the-withdrawn](bugs/later-table-took-the-withdrawn.md). The rest are documented limits, and were not tried |
+| 28 | Small counts yield figures by subtraction | A documented limit. Not tried |
+| 29 | One certificate can't be revoked, and the like | Documented limits. Not tried |
+| 30 | A policy of millions of scattered participants | Reproduced, and open: [scattered-consent-refused](bugs/scattered-consent-refused.md) |
+| 31 | A folded `coalesce` loses its modifier | Fixed: [folded-choice-loses-modifier](bugs/folded-choice-loses-modifier.md) |
+| 32 | Doubles are rounded on the way; a key has another spelling | The first is fixed: [doubles-rounded-on-the-way](bugs/doubles-rounded-on-the-way.md). The second is a documented limit, and was not tried |
+| 33 | 9 of 80,000 random statements timed out unjudged | The judge now reports our side's time-out as a difference. 600 new statements had none, which is too few to rule it out |
+| 34 | `TABLESAMPLE` is refused, and some forms stream | Documented limits. Not tried |
+| 35 | Heavy statements slow others past the bar | Open, with no test. Not tried |
+| 36 | A purge never ends on nearly full disks | Fixed beside a release: [purge-beside-frozen-copy](bugs/purge-beside-frozen-copy.md). Faults during it were not tried |
+| 37 | `alter` under open readers | No crash reproduced. 53 columns were added in 35 s under four sessions that read nine forms, mostly of whole rows, by cursors and plainly. 5,280 transactions had the right numbers of rows; values were not compared. 65 failed with 0A000, as a prepared statement's result had changed, and one `RETURN NEXT` with 42804 |
+| 38 | The loader is outside the memory account | Reproduced, and open: [loader-outside-the-account](bugs/loader-outside-the-account.md) |
+| 39 | A load part with broken links; clients of a gateway that lost power | Not tried |
+
+## From testers
+
+| Lead | Outcome |
+|---|---|
+| A file loads twice if its partition's value is spelt otherwise | Fixed: [respelled-partition-loads-twice](bugs/respelled-partition-loads-twice.md) |
+| A file's column wins over its folder | Fixed: [file-against-its-folder](bugs/file-against-its-folder.md) |
+| Folders such as `site=NA` become labels with no note | Another tester saw them load as written. Unchanged, with no test |
+| A list of ids is trimmed | Fixed: [listed-ids-trimmed](bugs/listed-ids-trimmed.md) |
+| An empty Parquet string becomes NULL | Fixed: [blank-parquet-string](bugs/blank-parquet-string.md) |
+| Durations load as bare integers | Fixed: [durations-lose-their-unit](bugs/durations-lose-their-unit.md) |
+| `infer` takes `NO` for false | Fixed: [norway-inferred-as-false](bugs/norway-inferred-as-false.md) |
+| A stopped statement unwinds through a library, and damages the heap | Fixed: [cancel-crashes-nodes](bugs/cancel-crashes-nodes.md), [stopped-request-leaks-memory](bugs/stopped-request-leaks-memory.md) |
+| A slice's stale id after a split, in cursors and cohort steps | Fixed for extracts: [split-loses-rows-of-extracts](bugs/split-loses-rows-of-extracts.md). Nine other forms were right for an earlier tester; the rest were not tried |
+| Two slices with equal runs and no entity lose rows | Not reproduced, by another tester, on 12,000 equal rows in pieces of 10 values |
+| One statement's parts meet two layouts | Fixed: [statement-mixes-layouts](bugs/statement-mixes-layouts.md), [disagreeing-parts-abort-gateway](bugs/disagreeing-parts-abort-gateway.md) |
+| A cached probe of another layout, in an export or a top | The cause is fixed: [cached-probe-of-another-layout](bugs/cached-probe-of-another-layout.md). Those two forms were not tried |
+| A recompiled piece repeats or loses rows | Not reproduced, by earlier testers, in 22 shapes and 8 cursors. No recompile was confirmed in mid-stream |
+| A kept cohort outlives a change of type or settings | Fixed: [kept-cohort-altered-type](bugs/kept-cohort-altered-type.md), [kept-cohort-json-settings](bugs/kept-cohort-json-settings.md) |
+| `shellcube.batches` reads a later epoch | Fixed: [batches-view-read-a-later-epoch](bugs/batches-view-read-a-later-epoch.md) |
+| A cancel leaves a pin, or drops one | Fixed: [cancel-left-a-pin](bugs/cancel-left-a-pin.md), [cancelled-release-dropped-a-pin](bugs/cancelled-release-dropped-a-pin.md) |
+| A release that leaves out all facts is taken to have some | Not reproduced, by an earlier tester, in about ten statements |
+| A controller commits late into an old catalog | Not reproduced, by an earlier tester, in 9 pauses. A loader's case is fixed: [late-commit-into-an-old-catalog](bugs/late-commit-into-an-old-catalog.md) |
+| A change id is given twice | Fixed: [reused-change-id](bugs/reused-change-id.md) |
+| A withdrawal trusts a wrong run | Fixed: [run-under-another-name](bugs/run-under-another-name.md) |
+| A failed part's labels are never purged | Fixed: [refused-part-outlives-withdrawal](bugs/refused-part-outlives-withdrawal.md) |
+| A pinned state's holders are removed or lost | Fixed: [unread-pin-taken-for-gone](bugs/unread-pin-taken-for-gone.md), [removal-deletes-pinned-files](bugs/removal-deletes-pinned-files.md) |
+| Healthy with fewer than three whole holders | Fixed: [healthy-with-one-whole-holder](bugs/healthy-with-one-whole-holder.md) |
+| A leader that reaches no node purges nothing | Fixed: [leader-reaches-no-node](bugs/leader-reaches-no-node.md) |
+| `purged` doesn't wait for gateways | Fixed: [purged-after-paused-gateway](bugs/purged-after-paused-gateway.md) |
+| An idle session keeps a deleted dictionary | Fixed: [idle-session-keeps-image](bugs/idle-session-keeps-image.md) |
+| A file whose `stat` fails outlives a purge | Fixed: [file-whose-stat-fails](bugs/file-whose-stat-fails.md) |
+| Shared rows stay in etcd's log | Fixed: [catalog-kept-shared-rows](bugs/catalog-kept-shared-rows.md) |
+| Erasures that keep coming, or another table's split, put off a purge | Not tried |
+| A transaction loses its files after three `reset-catalog`s | Seen once; six single resets did not repeat it. Not tried since |
+| A transaction fails when nodes change address | Fixed: [changed-addresses](bugs/changed-addresses.md) |
+| `reset-catalog` after every first node was replaced | The stall is fixed: [reset-catalog-after-nodes-were-replaced](bugs/reset-catalog-after-nodes-were-replaced.md). Erased hosts that run again were not tried |
+| `reset-catalog` on only some hosts | An earlier tester lost no batch in four rounds, but the catalog stayed down in two. Not tried since; no test |
+| Two `node add`s at once, from two copies of the folder | An earlier tester saw both exit 0, with nothing lost. Not tried since; no test |
+| `node remove` from a copy of a local folder leaves files under `purged` | Seen once by an earlier tester. Not tried since; no test |
+| A new table gets a lost one's grants | Fixed: [recover-passed-on-grants](bugs/recover-passed-on-grants.md) |
+| `recover` finds no state after all nodes went back | Fixed: [recover-finds-no-state](bugs/recover-finds-no-state.md) |
+| A restore is interrupted before its users | Fixed: [restore-dies-before-its-users](bugs/restore-dies-before-its-users.md) |
+| Unreadable manifests let `backup` prune a folder | Fixed where `stat` fails: [unexamined-manifest-counts-as-absent](bugs/unexamined-manifest-counts-as-absent.md). A later format was not tried |
+| An error from `flock` counts as holding a backup's lock | Not tried |
+| A read error in a spill puts zeros in a run | Not reproduced, by another tester, in 15 loads, 9 with a spill cut short |
+| A witness acknowledges a record that was never synced | Not tried: it needs a power cut |
+| A diverged catalog member is missed past 4 MiB | Not tried |
+| A writer or witness is paused for over 512 commits | Not tried |
+| A root passes 4 KiB on full disks | Another tester reproduced it once, with rack labels of 1,262 bytes: an outage until space was freed, and no loss. Not tried since |
+| A saved cohort or a dictionary's image has no checksum | Fixed: [saved-cohort-unchecked](bugs/saved-cohort-unchecked.md), [dictionary-image-unchecked](bugs/dictionary-image-unchecked.md) |
+| Dropped tables' lists are known by their count; a loan keeps its first slice's id | Not tried. By reading, neither can be reached |
+| A stalled command puts back stale users | Fixed for commands: [stalled-command-undid-user-remove](bugs/stalled-command-undid-user-remove.md). A paused gateway's case was not tried |
+| Autovacuum reads facts unaudited | Fixed: [autovacuum-read-facts](bugs/autovacuum-read-facts.md) |
+| A parallel worker passes a policy | Fixed: [parallel-worker-passed-a-policy](bugs/parallel-worker-passed-a-policy.md) |
+| An export mixes policies | Fixed: [export-mixes-policies](bugs/export-mixes-policies.md) |
+| A later consent table has another entity | Fixed: [consent-table-of-another-entity](bugs/consent-table-of-another-entity.md) |
+| `default_transaction_read_only` in a site's file stops revocations | Not tried |
+| Permission checks differ from PostgreSQL's | An earlier tester examined 20 of 109 differences, and none read anything forbidden. The rest were not tried |
