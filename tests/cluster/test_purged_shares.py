@@ -71,3 +71,22 @@ def test_the_purge_names_and_waits_for_a_snapshot_that_has_the_rows(cluster, con
         assert not cluster.status()["purged"]
     wait_until(lambda: cluster.status()["purged"], timeout=120)
     assert holders(cluster, "ZQOTHERDIAGNOSIS") == []
+
+
+def test_indexes_and_extended_statistics_are_wiped(cluster, connect):
+    marks = {"indexed": "ZQINDEXED", "computed": "ZQCOMPUTED", "sampled": "ZQSAMPLED"}
+    for name, mark in marks.items():
+        share(cluster, connect, name, 3, mark)
+    with cluster.connect() as admin:
+        admin.execute("CREATE INDEX ON team.indexed (n)")
+        admin.execute("CREATE INDEX ON team.computed (upper(n))")
+        admin.execute("CREATE STATISTICS pairs (mcv) ON participant_id, n FROM team.sampled")
+        admin.execute("ANALYZE team.computed, team.sampled")
+    cluster.run("withdraw", "--table", "visits", 3)
+    wait_until(lambda: cluster.status()["purged"], timeout=120)
+    assert [mark for mark in marks.values() if holders(cluster, mark)] == []
+    quoted = "SELECT count(*) FROM pg_stats_ext WHERE most_common_vals::text LIKE '%ZQSAMPLED%'"
+    assert cluster.query(quoted) == [(0,)]
+    with connect() as ana:
+        ana.execute("SET enable_seqscan = off")
+        assert ana.execute("SELECT count(*) FROM team.indexed WHERE n = '4'").fetchone() == (1,)

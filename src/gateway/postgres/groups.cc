@@ -21,6 +21,12 @@ constexpr std::string_view kObjects = R"(
             WHERE ev_class = own.oid AND {})
   FROM pg_class own JOIN pg_namespace ON pg_namespace.oid = relnamespace
   WHERE relowner = '"shellcube keeper"'::regrole AND relkind IN ('r', 'v') AND NOT {})";
+// An index on an expression has statistics of its own.
+constexpr std::string_view kDeleteStatistics = R"(
+  DELETE FROM pg_statistic WHERE starelid = ANY (
+    {0}::regclass::oid || ARRAY(SELECT indexrelid FROM pg_index WHERE indrelid = {0}::regclass));
+  DELETE FROM pg_statistic_ext_data
+  WHERE stxoid IN (SELECT oid FROM pg_statistic_ext WHERE stxrelid = {0}::regclass))";
 constexpr std::string_view kClosed = "Closed";
 
 std::string AsKeeper(const PostgresSession& session, const std::string& sql) {
@@ -44,10 +50,9 @@ std::string LabelOf(const pb::Shared& shared) {
 // Its statistics quote values too. The lock keeps out an ANALYZE that has read the rows.
 Status DeleteRows(SqlTransaction& transaction, const std::string& name) {
   const PostgresSession& session = transaction.session();
-  return transaction.Change(
-      std::format("LOCK ONLY {} IN SHARE UPDATE EXCLUSIVE MODE; {} DELETE FROM pg_statistic WHERE "
-                  "starelid = {}::regclass",
-                  name, AsKeeper(session, "DELETE FROM " + name), session.Literal(name)));
+  return transaction.Change(std::format("LOCK ONLY {} IN SHARE UPDATE EXCLUSIVE MODE; {} {}", name,
+                                        AsKeeper(session, "DELETE FROM " + name),
+                                        std::format(kDeleteStatistics, session.Literal(name))));
 }
 
 // Each column's values go as one array of text.

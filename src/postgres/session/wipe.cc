@@ -7,6 +7,8 @@ extern "C" {
 #include <access/heapam.h>
 #include <access/xloginsert.h>
 #include <catalog/pg_statistic.h>
+#include <catalog/pg_statistic_ext_data.h>
+#include <commands/defrem.h>
 #include <storage/bufmgr.h>
 #include <storage/procarray.h>
 }
@@ -93,6 +95,13 @@ TransactionId WipeDeleted(TransactionId up_to) {
     statistics.emplace_back(reinterpret_cast<Form_pg_statistic>(GETSTRUCT(&row))->starelid,
                             HeapTupleHeaderGetUpdateXid(row.t_data));
   });
+  Vector<std::pair<Oid, TransactionId>> extended;
+  WipeTable(StatisticExtDataRelationId, oldest, [&](const HeapTupleData& row) {
+    extended.emplace_back(reinterpret_cast<Form_pg_statistic_ext_data>(GETSTRUCT(&row))->stxoid,
+                          HeapTupleHeaderGetUpdateXid(row.t_data));
+  });
+  for (const auto& [object, deletion] : extended)
+    statistics.emplace_back(StatisticsGetRelation(object, /*missing_ok=*/true), deletion);
   for (const auto& [table, deletion] : statistics) {
     // One that has been dropped may have been shared.
     if (IsShared(table) || get_rel_relkind(table) == '\0') await(deletion);
