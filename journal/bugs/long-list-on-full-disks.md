@@ -10,8 +10,10 @@
 the three that hold the list are enough. Keeping the lists as files would need repair and clean-up for shards of no table, and
 a lost one could never be dropped.
 
-**What failed on the way.** Eight times was too little: tables with the same list share one file, and each drop copies it.
+**What failed on the way.** Eight times was too little: tables with the same list share one file, and each drop copies it. The test's disks then grew from 32 to 80 MiB,
+which a reviewer noticed: the first case still failed, since a reserve that couldn't be whole didn't grow at all. It now takes half the room. It grows
+at the disk's next check, within 2 s, and the tests wait for that.
 
 **Cost.** That room, on three disks for each table. The state still keeps a list for each dropped table's name.
 
-**Test.** `tests/cluster/test_long_lists_of_withdrawn.py`: `test_no_free_space_is_needed[drops]`
+**Test.** `tests/cluster/test_long_lists_of_withdrawn.py`: `test_no_free_space_is_needed`, with `drops` and `drop_with_little_room`

@@ -59,6 +59,15 @@ def drops(cluster, disks):
         cluster.run("drop", "--table", table, "--timeout", 20)
 
 
+def drop_with_little_room(cluster, disks):
+    leave_room(disks, 24 << 20)  # Less than the whole reserve that the list asks for.
+    for disk in disks:
+        (disk / "other").rename(disk / "earlier")  # Or filling the disk would replace it.
+    make_table_with_long_list(cluster)
+    fill_disks(cluster, disks, 4 << 20)
+    cluster.run("drop", "--table", "t", "--timeout", 20)
+
+
 def is_used_up(disk):
     state = max(int(file.name.split("-")[4]) for file in disk.glob("files-v1/0-0-0-*"))
     return not (disk / "reserve").exists() and shutil.disk_usage(disk).free < state
@@ -99,6 +108,7 @@ def on_full_disks(folder):
     "scenario",
     [
         "drops",
+        "drop_with_little_room",
         "changes_of_rights",
         pytest.param("long_withdrawal", marks=pytest.mark.xfail(strict=True, reason=REASON)),
     ],
