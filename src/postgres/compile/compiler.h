@@ -280,6 +280,7 @@ class Compiler {
   // and how often each of its parts has been visited.
   std::optional<std::int64_t> effort_;
   absl::flat_hash_map<const Node*, int>* visits_ = Own<absl::flat_hash_map<const Node*, int>>();
+  std::size_t look_ups_ = 0;  // How often PostgreSQL has been given a part to evaluate.
   bool blocked_ = false;
   std::optional<CompileOptions> retry_;
   std::array<const JoinPass*, kMaxJoinedTables> passes_{};

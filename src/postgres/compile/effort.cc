@@ -8,8 +8,9 @@ namespace {
 // The nodes could not evaluate many more terms for each fact in good time.
 constexpr std::int64_t kAnyTerms = 20'000;
 constexpr std::int64_t kTermsPerNode = 10;
+constexpr int kMostVisits = 4096;
 // A part that is looked up has few terms, but may take a probe and a large table each time.
-constexpr int kMostVisits = 64;
+constexpr int kVisitsPerLookUp = 64;
 
 // It stops counting once past `most`.
 std::int64_t SizeOf(const pb::Expr& term, std::int64_t most) {
@@ -26,9 +27,11 @@ std::optional<Operand> Compiler::WithinEffort(Node* node,
                                               absl::FunctionRef<std::optional<Operand>()> compile) {
   const bool has_parts = !IsA(node, Var) && DependsOnFacts(node);
   if (effort_) {
-    if (has_parts && ++(*visits_)[node] > kMostVisits) effort_ = -1;
     if (!has_parts || !is_exhausted()) {
+      const std::size_t before = look_ups_;
       const std::optional<Operand> operand = compile();
+      const int visits = look_ups_ == before ? 1 : kVisitsPerLookUp;
+      if (has_parts && ((*visits_)[node] += visits) > kMostVisits) effort_ = -1;
       if (operand && SizeOf(*operand->term, *effort_) > *effort_) effort_ = -1;
       if (!has_parts || !is_exhausted()) return operand;
     }

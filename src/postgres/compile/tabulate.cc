@@ -85,6 +85,7 @@ Operand Compiler::ListedValue(Node* node) {
 }
 
 Operand Compiler::Tabulate(Node* node) {
+  ++look_ups_;
   const Tabulation* table = nullptr;
   if (const JoinPass* pass = OnlyTable(node)) {
     if (const Vector<SqlValue>* values = TryEvaluateRows(node, pass->fields, pass->codes.size())) {
@@ -142,6 +143,7 @@ const Tabulation* Compiler::OverListed(Node* node) {
 Term Compiler::MembersWhere(Node* condition, bool wanted) {
   Var* level = OnlyLevel(condition);
   if (level == nullptr) return nullptr;
+  ++look_ups_;
   const Members members(ColumnValue(*level), snapshot_, LevelOf(*level));
   Vector<bool> passes(members.size());
   const bool succeeds = Succeeds([&] {
