@@ -8,9 +8,12 @@ Each entry says who found a bug, how it showed, its cause, the fix, what that co
 - [One dead disk keeps a cluster down at the first start after an upgrade](dead-disk-without-roster.md)
 - [A restore can apply 0.3.0's `withdraw --only` to a table that 0.3.0 had dropped](earlier-only-after-a-drop.md)
 - [A statement can raise an error for a value that PostgreSQL would never compute](false-errors-without-fallback.md)
+- [A loader takes several times the size of a file's labels](loader-outside-the-account.md)
 - [One withdrawal of very many ids needs free space](long-withdrawal-on-full-disks.md)
 - [`min` and `max` are refused over some 12 million live labels](max-of-millions-of-labels.md)
+- [Small nodes can't answer under a policy of millions of scattered participants](scattered-consent-refused.md)
 - [Small nodes pass their memory, and keep statements waiting, while they build](small-nodes-pass-their-memory.md)
+- [A few rows of very many large levels can't be read on small nodes](wide-levels-copied-whole.md)
 - [A withdrawal misses a shared id that lies within a range](withdrawal-misses-ids-in-ranges.md)
 
 ## Fixed
@@ -217,6 +220,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, what that co
 - [A shared view vanished when its table was dropped and made again beside a reader](shared-view-lost-with-its-table.md)
 - [Shares had no merger after one node died, or on an empty table](shares-lack-mergers.md)
 - [Sharing over 4 MiB stopped every change of rights](shares-past-4-mib.md)
+- [Short chains of `NULLIF` or `COALESCE` were refused on large tables](short-chains-of-choices-refused.md)
 - [One node that answered but couldn't build made every load fail](sick-builder-fails-loads.md)
 - [With learned cuboids, one node that couldn't build failed every withdrawal](sick-builder-of-cuboids.md)
 - [A site's rule could admit the administrator without the password](site-rule-admits-administrator.md)
