@@ -25,7 +25,7 @@ The last column gives each conclusion that was **later withdrawn**, and where.
 | [row-order](row-order.md) | In what order are a slice's rows, and can queries share a pass? | |
 | [mapped-files](mapped-files.md) | How are mapped files read safely, and when they don't fit? | Its choices for data larger than memory: [short-memory](short-memory.md) |
 | [short-memory](short-memory.md) | Why did a real limit on memory collapse throughput? | |
-| [rereads](rereads.md) | What if an evicted page comes back different? | |
+| [rereads](rereads.md) | What if an evicted page comes back different? | Its guard: scans now read [checked copies](bugs/mapped-pages-trusted.md) |
 | [reading-files](reading-files.md) | How are Parquet and CSV read quickly? | That a tokenizer of our own would gain little, further down the entry |
 | [misread-files](misread-files.md) | Which files loaded as other facts? | That sentinels and totals with no word can't be told, further down the entry |
 | [batches-and-labels](batches-and-labels.md) | Who numbers labels, and what identifies a batch? | |
