@@ -97,6 +97,28 @@ bool StepMayFail(Node* node) {
 
 bool Varies(Node* node) { return IsA(node, Var) || IsA(node, Aggref) || AnyChild(node, Varies); }
 
+// Whether a column says how one of the safe functions works, as in substr(code, 1, days). Some row
+// may then have a length, a pattern or a unit that it refuses.
+bool TakesVaryingOption(Node* node) {
+  static constexpr auto kSubjectFirst =
+      std::to_array<std::string_view>({"substr", "substring", "split_part", "textlike", "round"});
+  static constexpr auto kSubjectSecond =
+      std::to_array<std::string_view>({"date_trunc", "date_part", "extract"});
+  const auto varies_beside_subject = [](Oid function, const List* arguments) {
+    if (list_length(arguments) < 2) return false;
+    const std::string_view name = get_func_name(function);
+    const bool is_first = std::ranges::contains(kSubjectFirst, name);
+    return (is_first || std::ranges::contains(kSubjectSecond, name)) &&
+           Varies(AsNode(list_delete_nth_cell(list_copy(arguments), is_first ? 0 : 1)));
+  };
+  if (const auto* call = As<FuncExpr>(node)) return varies_beside_subject(call->funcid, call->args);
+  if (const auto* test = As<ScalarArrayOpExpr>(node))
+    return varies_beside_subject(get_opcode(test->opno), test->args);
+  const auto* operation = As<OpExpr>(node);
+  return operation != nullptr &&
+         varies_beside_subject(get_opcode(operation->opno), operation->args);
+}
+
 bool HasAtMostOneRow(const Query& query) {
   const auto* limit = As<Const>(eval_const_expressions(nullptr, query.limitCount));
   if (limit != nullptr && !limit->constisnull && query.limitOption == LIMIT_OPTION_COUNT &&
@@ -158,7 +180,7 @@ bool ArgumentMayFail(Node* argument) {
   } else if (const auto* entry = As<RangeTblEntry>(argument)) {
     return entry->rtekind == RTE_CTE || entry->rtekind == RTE_TABLEFUNC;
   } else {
-    is_safe = IsClause(argument) || !StepMayFail(argument);
+    is_safe = IsClause(argument) || !(StepMayFail(argument) || TakesVaryingOption(argument));
   }
   return !is_safe ||
          AnyChild(argument, ArgumentMayFail, QTW_EXAMINE_RTES_BEFORE | QTW_IGNORE_JOINALIASES);

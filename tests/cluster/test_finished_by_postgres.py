@@ -19,6 +19,21 @@ def test_a_sum_of_doubles_is_rounded_once(facts):
     assert facts.query(f"SELECT sum(x) FROM ({sides}) u") == [(1,)]
 
 
+@pytest.mark.parametrize(
+    "value",
+    [
+        "substr(code, 1, CASE days WHEN 0 THEN -1 END)",
+        "split_part(code, 'x', days)",
+        "date_trunc(code, timestamp '2020-01-01')::text",
+    ],
+)
+def test_an_option_from_a_column_fails_only_where_it_is_used(facts, value):
+    # PostgreSQL tests the cheaper condition first, and no fact passes it.
+    sql = f"""SELECT count(*) FROM visits WHERE code LIKE lower(left({value}, 1)) || '%'
+              AND starts_with(code, to_char(id, 'S9999'))"""
+    assert alike(facts, lambda session: outcome(session, sql)) == [(0,)]
+
+
 @pytest.mark.xfail(strict=True, reason="a cursor has no fallback")
 def test_a_cursor_raises_no_error_of_a_group_that_is_never_read(facts):
     def steps(session):
