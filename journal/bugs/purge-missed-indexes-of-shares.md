@@ -12,8 +12,7 @@ Once no snapshot has the rows, the purge rebuilds every index on a shared table,
 
 `VACUUM` would leave values in an index's free space and upper pages. `REINDEX CONCURRENTLY` would hold up the next withdrawal while it waited for readers.
 
-**Cost.** Only where the administrator has indexed a shared table. Each purge rebuilds the index, and the table's readers wait for that. The purge
-needs a moment when no transaction holds the table, and each try holds up new readers for up to 100 ms. `status` doesn't name such a transaction.
-An index that can't be rebuilt, such as what a failed `CREATE UNIQUE INDEX CONCURRENTLY` leaves, holds up the purge until it is dropped.
+**Cost.** Only where the administrator has indexed a shared table. Each purge rebuilds the index, and the table's readers wait for that.
+At first an index could [hold up the purge for good](index-held-up-the-purge.md).
 
 **Test.** `test_indexes_and_extended_statistics_are_wiped` in tests/cluster/test_purged_shares.py.

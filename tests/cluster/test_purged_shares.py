@@ -1,8 +1,11 @@
 """Once `purged`, no file of any member has a withdrawn participant's shared rows."""
 
+import time
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 
 import pytest
+from psycopg import errors
 
 from analysts import add_analyst, add_table
 from harness import wait_until
@@ -90,3 +93,42 @@ def test_indexes_and_extended_statistics_are_wiped(cluster, connect):
     with connect() as ana:
         ana.execute("SET enable_seqscan = off")
         assert ana.execute("SELECT count(*) FROM team.indexed WHERE n = '4'").fetchone() == (1,)
+
+
+def test_an_index_that_cannot_be_rebuilt_is_dropped(cluster, connect):
+    share(cluster, connect, "doubled", 4, "ZQDOUBLED")
+    with cluster.connect() as admin:
+        with pytest.raises(errors.UniqueViolation):
+            admin.execute("CREATE UNIQUE INDEX CONCURRENTLY ON team.doubled (participant_id)")
+        admin.execute("CREATE INDEX sound ON team.doubled (n)")
+    cluster.run("withdraw", "--table", "visits", 4)
+    wait_until(lambda: cluster.status()["purged"], timeout=120)
+    assert holders(cluster, "ZQDOUBLED") == []
+    indexes = "SELECT indexname FROM pg_indexes WHERE tablename = 'doubled'"
+    assert cluster.query(indexes) == [("sound",)]
+    assert cluster.query("SELECT count(*) FROM team.doubled WHERE n = '99'") == [(1,)]
+
+
+def test_an_index_is_rebuilt_though_its_table_always_has_a_reader(cluster, connect):
+    share(cluster, connect, "popular", 5, "ZQPOPULAR")
+    with cluster.connect() as admin:
+        admin.execute("CREATE INDEX ON team.popular (n)")
+    read = "BEGIN; SELECT count(*) FROM team.popular"
+    with connect() as idle, connect() as relief, ThreadPoolExecutor(1) as pool:
+        idle.execute(read)
+        cluster.run("withdraw", "--table", "visits", 5)
+        [session] = wait_until(lambda: cluster.status()["holding_up_purge"], timeout=120)
+        assert session["pid"] == idle.info.backend_pid
+        readers = [idle, relief]
+
+        def is_purged_after_a_turn():
+            """One lets go only when the next has held the table, or waited for it, for a while."""
+            next_read = pool.submit(readers[1].execute, read)
+            time.sleep(0.3)
+            readers[0].execute("COMMIT")
+            next_read.result()
+            readers.reverse()
+            return cluster.status()["purged"]
+
+        wait_until(is_purged_after_a_turn, timeout=120)
+    assert holders(cluster, "ZQPOPULAR") == []

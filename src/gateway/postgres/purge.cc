@@ -22,19 +22,6 @@ constexpr const char* kEndLogFile = R"(
   SELECT pg_logical_emit_message(false, 'shellcube', '');
   SELECT right(pg_walfile_name(pg_switch_wal() - 1), 16))";
 
-constexpr const char* kSharedIndexes = R"(
-  SELECT oid::regclass FROM pg_class
-  WHERE relkind = 'i' AND relowner = '"shellcube keeper"'::regrole
-    AND relnamespace <> 'pg_toast'::regnamespace)";
-
-// An index keeps deleted rows' values, even after a VACUUM. Later readers queue behind the lock, so
-// this hardly waits for earlier ones. Requires: no snapshot has those rows.
-Status RebuildIndexes(PostgresSession& session) {
-  for (const auto& row : SC_TRY(session.Run(kSharedIndexes)))
-    SC_TRY(session.Run("SET LOCAL lock_timeout = 100; REINDEX INDEX " + row[0]));
-  return {};
-}
-
 // Files that lie ahead may have been recycled with what they held, so they are used up too. The
 // checkpoint also writes the wiped pages.
 Status ReplaceLog(PostgresSession& session) {
@@ -76,7 +63,9 @@ Status Purge::Complete(std::uint64_t erasure) {
   SC_CHECK(absl::SimpleAtoi(wiped[0][0], &awaited));
   progress_->awaited_deletion = awaited;
   if (awaited != 0) return Fail(code::kUnavailable, "a transaction can still read deleted rows");
-  SC_TRY(RebuildIndexes(session));
+  const Status rebuilt = indexes_.Rebuild(session, erasure);
+  progress_->awaits_indexes = !rebuilt;
+  SC_TRY(rebuilt);
   SC_TRY(ReplaceLog(session));
   completed_ = erasure;
   return {};

@@ -8,6 +8,7 @@
 #include <cstdint>
 #include <memory>
 
+#include "gateway/postgres/shared_indexes.h"
 #include "gateway/view_keeper.h"
 #include "net/rpc.h"
 
@@ -19,6 +20,7 @@ struct ErasureProgress {
   std::atomic<std::uint64_t> shown = 0;  // The last whose shared rows have been deleted.
   // PostgreSQL's transaction that deleted rows which an open snapshot may still read, or 0.
   std::atomic<std::uint32_t> awaited_deletion = 0;
+  std::atomic<bool> awaits_indexes = false;
 };
 
 // It works on a thread of its own, since a checkpoint may take long.
@@ -40,6 +42,7 @@ class Purge {
   const std::shared_ptr<ErasureProgress> progress_;
   std::uint64_t begun_ = 0;
   std::uint64_t completed_ = 0;
+  SharedIndexes indexes_;
   asio::thread_pool thread_{1};
 };
 
