@@ -13,8 +13,7 @@ another type, before the mirror has caught up, fails with 40001. Table ids leap 
 **What failed on the way.** Dropping every column from the first that differed, in any cluster, cost analysts their views once an
 administrator had renamed a column in SQL.
 
-**Cost.** A gateway that misses both the recovery and the new `alter` may order the added columns otherwise in `SELECT *`.
-Views on a lost column go with it, and transactions that have read the table are ended. Editing PostgreSQL's catalogs, as
+**Cost.** Views on a lost column go with it, and transactions that have read the table are ended. Editing PostgreSQL's catalogs, as
 adding a column does, would spare the transactions but leave those views broken.
 
 **Test.** `tests/cluster/test_recovered_schemas.py`

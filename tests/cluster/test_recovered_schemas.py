@@ -67,6 +67,34 @@ def test_what_is_declared_again_has_its_new_form(make_cluster):
     assert cluster.query("TABLE study") == [(1, "a", 2, 1.5, None)]
 
 
+def test_columns_that_are_added_again_take_their_new_order(make_cluster):
+    cluster = make_cluster(nodes=5, disks=1)
+    added = {"swapped": ["b", "a"], "replaced": ["c", "b"], "same": ["a", "b"]}
+
+    def alter(table, *names):
+        for count in 1, 2:
+            declare(cluster, "alter", table, *(f"{one} integer" for one in ("n", *names[:count])))
+
+    def add():
+        for table in added:
+            alter(table, "a", "b")
+        with cluster.connect() as session:
+            session.execute("CREATE VIEW stays AS SELECT n FROM swapped")
+
+    for table in added:
+        declare(cluster, "create", table, "n integer")
+    lose(cluster, add)
+    cluster.run("recover", "--accept-loss")
+    for table, names in added.items():
+        alter(table, *names)
+    cluster.up()
+    with cluster.connect() as session:
+        for table, names in added.items():
+            columns = session.execute(f"TABLE {table}").description
+            assert [column.name for column in columns] == ["id", "d", "n", *names]
+        assert session.execute("TABLE stays").fetchall() == []
+
+
 def test_a_column_is_never_read_as_another_type(make_cluster):
     cluster = make_cluster(nodes=3, disks=1)
     declare(cluster, "create", "study", "dose double precision")

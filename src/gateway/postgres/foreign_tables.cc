@@ -37,8 +37,16 @@ constexpr std::string_view kAddColumns = R"(
   DROP FOREIGN TABLE shellcube.scratch)";
 
 constexpr std::string_view kColumns = R"(
-  SELECT attname, format_type(atttypid, atttypmod) FROM pg_attribute
-  WHERE attrelid = {}::regclass AND attnum > 0 AND NOT attisdropped)";
+  SELECT attname, format_type(atttypid, atttypmod),
+    (SELECT option_value FROM pg_options_to_table(attfdwoptions) WHERE option_name = 'shellcube_id')
+  FROM pg_attribute WHERE attrelid = {}::regclass AND attnum > 0 AND NOT attisdropped
+  ORDER BY attnum)";
+
+// It tells a column from its namesake in a lost history, and outlasts changes made in SQL.
+std::string MarkOf(const schema::ColumnRef& column) {
+  return std::format("{} {} {}", std::to_underlying(column.id()), column.name(),
+                     schema::SqlTypeName(*column.column));
+}
 
 // In the order in which they were added, so that all gateways agree on `SELECT *`.
 std::vector<std::string> Definitions(const PostgresSession& session, const pb::Table& table,
@@ -48,7 +56,9 @@ std::vector<std::string> Definitions(const PostgresSession& session, const pb::T
   std::vector<std::string> definitions;
   for (const schema::ColumnRef& column : columns) {
     if (except.contains(column.name())) continue;
-    definitions.push_back(session.Name(column.name()) + " " + schema::SqlTypeName(*column.column));
+    definitions.push_back(
+        std::format("{} {} OPTIONS (shellcube_id {})", session.Name(column.name()),
+                    schema::SqlTypeName(*column.column), session.Literal(MarkOf(column))));
   }
   return definitions;
 }
@@ -91,9 +101,13 @@ Status ShowColumns(PostgresSession& session, const pb::Table& table, bool may_ha
   const std::string name = TableName(session, table.schema().name());
   std::string sql;
   std::set<std::string> kept;
+  const std::vector<schema::ColumnRef> columns = schema::Columns(table.schema());
+  bool is_lost = false;  // Then so are all that were added after it, even if they have come again.
   for (const auto& row : SC_TRY(session.Run(std::format(kColumns, session.Literal(name))))) {
     const auto wanted = schema::FindColumn(table.schema(), row[0]);
-    if (!may_have_lost || (wanted && schema::SqlTypeName(*wanted->column) == row[1])) {
+    is_lost = is_lost ||
+              (may_have_lost && !row[2].empty() && !std::ranges::contains(columns, row[2], MarkOf));
+    if (!may_have_lost || (!is_lost && wanted && schema::SqlTypeName(*wanted->column) == row[1])) {
       kept.insert(row[0]);
     } else {
       sql += std::format("ALTER FOREIGN TABLE {} DROP {} CASCADE;", name, session.Name(row[0]));
