@@ -6,13 +6,15 @@ execute_process(COMMAND ${PG_CONFIG} --includedir-server OUTPUT_VARIABLE server_
 # conda-forge's pg_config.h asks for <xlocale.h>, which glibc no longer has.
 file(CONFIGURE OUTPUT shim/xlocale.h CONTENT "#include <locale.h>\n")
 
+pkg_check_modules(ldap REQUIRED IMPORTED_TARGET ldap)
+
 file(GLOB sources CONFIGURE_DEPENDS *.cc plan/*.cc bind/*.cc logical/*.cc lower/*.cc steps/*.cc
      compile/*.cc execute/*.cc export/*.cc session/*.cc supply/*.cc)
 add_library(shellcube_extension MODULE ${sources})
 target_include_directories(shellcube_extension SYSTEM PRIVATE ${server_headers}
                                                               ${CMAKE_CURRENT_BINARY_DIR}/shim)
 target_compile_options(shellcube_extension PRIVATE -fno-strict-aliasing -fwrapv)
-target_link_libraries(shellcube_extension PRIVATE sc_postgres sc_schema)
+target_link_libraries(shellcube_extension PRIVATE sc_postgres sc_schema PkgConfig::ldap)
 set_target_properties(shellcube_extension PROPERTIES PREFIX "" OUTPUT_NAME shellcube
                       LIBRARY_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/lib)
 

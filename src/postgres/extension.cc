@@ -11,6 +11,7 @@
 #include "postgres/plan/small_counts.h"
 #include "postgres/session/audit.h"
 #include "postgres/session/copy.h"
+#include "postgres/session/directory.h"
 #include "postgres/session/lifetime.h"
 #include "postgres/session/locks.h"
 #include "postgres/session/new_columns.h"
@@ -105,6 +106,7 @@ SC_FUNCTION(shellcube_add_unrounded, AddUnrounded)
 SC_FUNCTION(shellcube_finish_doubles, FinishDoubles)
 SC_FUNCTION(shellcube_unrounded, Unrounded)
 SC_FUNCTION(shellcube_times, UnroundedTimes)
+SC_FUNCTION(shellcube_try_directory, TryDirectory)
 
 PG_FUNCTION_INFO_V1(shellcube_wipe_deleted);
 Datum shellcube_wipe_deleted(FunctionCallInfo fcinfo) {

@@ -44,3 +44,9 @@ CREATE AGGREGATE "shellcube private".sum(bytea) (STYPE = internal, SSPACE = 512,
 CREATE FUNCTION wipe_deleted(up_to xid) RETURNS xid
   AS 'MODULE_PATHNAME', 'shellcube_wipe_deleted' LANGUAGE C STRICT;
 REVOKE ALL ON FUNCTION wipe_deleted FROM PUBLIC;
+
+-- Says why an LDAP rule of pg_hba.conf could admit nobody, or gives NULL. It takes the rule's options.
+CREATE FUNCTION "shellcube private".try_directory(
+  scheme text, servers text, port integer, starts_tls boolean, base text, bind_as text, password text)
+  RETURNS text AS 'MODULE_PATHNAME', 'shellcube_try_directory' LANGUAGE C STRICT;
+REVOKE ALL ON FUNCTION "shellcube private".try_directory FROM PUBLIC;

@@ -66,6 +66,12 @@ def admit(cluster, user, method):
     cluster.run("user password", user, "--external")
 
 
+def forget_the_rules(cluster, user):
+    (cluster.folder / "site/pg_hba.conf").unlink()
+    cluster.run("user password", user, "--external")
+    cluster.run("status", "--check")
+
+
 @needs(SLAPD.exists(), "Debian's slapd")
 def test_ldap(shared_cluster):
     folder, port = shared_cluster.folder.with_name("directory"), free_port()
@@ -80,11 +86,30 @@ def test_ldap(shared_cluster):
         # The directory's certificate is not trusted yet.
         with pytest.raises(psycopg.OperationalError, match="LDAP authentication failed"):
             shared_cluster.connect(user="listed", password="secret")
+        assert "LDAP server 127.0.0.1 fails" in shared_cluster.refusal("status", "--check")
         (shared_cluster.folder / "site/ldap.conf").write_text(f"TLS_CACERT {authority}")
         shared_cluster.run("user password", "listed", "--external")
         shared_cluster.connect(user="listed", password="secret").close()
         with pytest.raises(psycopg.OperationalError, match="LDAP authentication failed"):
             shared_cluster.connect(user="listed", password="wrong")
+        shared_cluster.run("status", "--check")
+
+        def search_as_listed(password):
+            (shared_cluster.folder / "site/pg_hba.conf").write_text(
+                f"hostssl all listed all ldap ldapserver=127.0.0.1 ldapport={port} ldaptls=1 "
+                'ldapbinddn="uid=listed,ou=people,dc=example,dc=org" '
+                f'ldapbasedn="dc=example,dc=org" ldapbindpasswd={password}'
+            )
+            shared_cluster.run("user password", "listed", "--external")
+
+        search_as_listed("Expired")
+        refusal = shared_cluster.refusal("status", "--check")
+        assert "Invalid credentials" in refusal and "Expired" not in refusal
+        search_as_listed("secret")
+        shared_cluster.connect(user="listed", password="secret").close()
+        shared_cluster.run("status", "--check")
+    assert "Can't contact LDAP server" in shared_cluster.refusal("status", "--check")
+    forget_the_rules(shared_cluster, "listed")
 
 
 def test_no_log_has_the_password_of_a_rule(make_cluster):
@@ -148,3 +173,9 @@ def test_kerberos(shared_cluster, realm):
     assert "GSSAPI" in shared_cluster.refusal(*ask, env=variables)
     wait_until(lambda: succeeds("kinit", "ticketed", input=b"secret\n"))
     assert shared_cluster.run(*ask, env=variables).stdout == "gss:ticketed@TEST\n"
+    shared_cluster.run("status", "--check")
+    keytab.write_bytes(b"")
+    assert "gateway.keytab has no keys" in shared_cluster.refusal("status", "--check")
+    keytab.unlink()
+    assert "could not open file" in shared_cluster.refusal("status", "--check")
+    forget_the_rules(shared_cluster, "ticketed")

@@ -45,6 +45,27 @@ constexpr std::string_view kBarriers = R"(
     ) barriers(stands, why)
   WHERE datname = current_database() AND srvname = 'shellcube' AND stands)";
 
+// The site's rules are tried by the gateway's PostgreSQL, which has its own account and routes.
+// Passwords stay on the server. Rules that differ only in whom they admit are tried once.
+constexpr const char* kDirectories = R"(
+  SELECT format('the LDAP server %s fails: %s', coalesce(rule->>'ldapserver', 'named in DNS'), why)
+  FROM (SELECT DISTINCT options FROM pg_hba_file_rules WHERE auth_method = 'ldap') rules,
+    LATERAL (SELECT jsonb_object_agg(split_part(one, '=', 1), substr(one, strpos(one, '=') + 1))
+             FROM unnest(options) one) parsed(rule),
+    "shellcube private".try_directory(
+      coalesce(rule->>'ldapscheme', 'ldap'), coalesce(rule->>'ldapserver', ''),
+      coalesce(rule->>'ldapport', '0')::int, rule ? 'ldaptls', coalesce(rule->>'ldapbasedn', ''),
+      coalesce(rule->>'ldapbinddn', ''), coalesce(rule->>'ldapbindpasswd', '')) why
+  WHERE why IS NOT NULL LIMIT 1)";
+constexpr const char* kHasDirectory = "SELECT 1 FROM pg_hba_file_rules WHERE auth_method = 'ldap'";
+// A keytab begins with the byte 5 and its version. Kerberos finds other kinds of keytab by itself.
+constexpr const char* kKeytab = R"(
+  SELECT format('the keytab %s has no keys', path)
+  FROM regexp_replace(current_setting('krb_server_keyfile'), '^(WR)?FILE:', '') path
+  WHERE CASE WHEN path !~ '^$|^[A-Z]+:'
+                  AND EXISTS (SELECT FROM pg_hba_file_rules WHERE auth_method = 'gss')
+             THEN encode(pg_read_binary_file(path, 0, 3), 'hex') NOT LIKE '05____' END)";
+
 std::unexpected<Error> FailFrom(const PGconn* connection, std::string_view sqlstate) {
   const std::string_view message = PQerrorMessage(connection);
   return Fail(sqlstate, std::string(message.substr(0, message.find('\n'))));
@@ -59,6 +80,14 @@ Result<std::string> Ask(PGconn* connection, const std::string& sql) {
   }
   const char* sqlstate = PQresultErrorField(result.get(), PG_DIAG_SQLSTATE);
   return FailFrom(connection, sqlstate != nullptr ? sqlstate : code::kIo);
+}
+
+Status TrySiteRules(PGconn* connection) {
+  std::string fault = SC_TRY(Ask(connection, kKeytab));
+  if (fault.empty() && !SC_TRY(Ask(connection, kHasDirectory)).empty())
+    fault = SC_TRY(Ask(connection, kDirectories));
+  if (fault.empty()) return {};
+  return Fail(code::kUnavailable, fault, "Mend it, or the rule in site/pg_hba.conf that needs it.");
 }
 
 Status TryReading(const Config& config, const Member& gateway, cluster::Cluster& cluster) {
@@ -81,6 +110,7 @@ Status TryReading(const Config& config, const Member& gateway, cluster::Cluster&
     if (barrier.empty()) return {};
     return Fail(code::kUnavailable, barrier);
   }));
+  SC_TRY(TrySiteRules(connection.get()));
   SC_TRY(Ask(connection.get(), "SELECT shellcube.epoch()"));
   for (const pb::Table& table : cluster::LiveTables(latest->state)) {
     const std::string& name = table.schema().name();
