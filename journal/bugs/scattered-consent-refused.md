@@ -2,13 +2,14 @@
 
 **Found by** a model trying the journal's [leads](../leads.md).
 
-**How it showed.** With every other id of 8 million consenting, an analyst's count of 1,000 facts fails with 53200 on members of 256 MiB. Members of 1,024 MiB answer.
-On 128 MiB a million participants are answered, but with 4 million, scattered or not, neither an answer nor a refusal came in 40 s. That was one run each, on a busy machine.
+**How it showed.** With every other id of 8 million consenting, an analyst's count of 1,000 facts fails with 53200 on nodes of 128 or 256 MiB. Nodes of 1,024 MiB answer.
+On 128 MiB the refusal took over a minute, which was [another bug](passes-crowded-a-hash-table.md).
 
-**Cause.** A gateway lists a policy's participants whole, and each request carries them as ranges of ids. Which of those steps is refused, and why the smallest members wait, was not traced.
+**Cause.** Each request carries a policy's participants as ranges of ids, at 16 bytes each. Four million take 61 MiB on every node, before the node makes its own copies.
 
-**Open.** No fix was tried, for lack of time. The list would have to be read in pieces, and each node sent only its own part.
+**Open.** Each node would have to be sent only its own slices' participants, as [saved cohorts](../../docs/joins.md#saved-cohorts) are. That puts a join into every
+statement under such a policy, which was too large a change to make safe in the time.
 
 **Cost.** None.
 
-**Test.** tests/cluster/test_scattered_consent.py, expected to fail. The wait on 128 MiB has no test.
+**Test.** `test_small_nodes_answer_under_it` in tests/cluster/test_scattered_consent.py, expected to fail.

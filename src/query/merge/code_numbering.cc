@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <bit>
 
+#include "query/merge/code_table.h"
+
 namespace shellcube::query {
 namespace {
 
@@ -10,10 +12,6 @@ constexpr std::uint32_t kEmpty = ~0U;
 // A sparse table seldom needs a second probe, and a slot is only four bytes.
 constexpr std::size_t kSlotsPerCode = 4;
 constexpr std::size_t kCodesAtOnce = 512;
-
-std::size_t Home(std::uint64_t code, int shift) {
-  return ((code ^ (code >> 29)) * 0x9e3779b97f4a7c15) >> shift;
-}
 
 }  // namespace
 
@@ -23,7 +21,7 @@ void CodeNumbering::MakeRoom(std::size_t codes) {
   slots_.assign(kSlotsPerCode * codes_.size(), kEmpty);
   shift_ = std::countl_zero(slots_.size()) + 1;
   for (std::uint32_t number = 0; number < size_; ++number) {
-    std::size_t at = Home(codes_[number], shift_);
+    std::size_t at = HomeOfCode(codes_[number], shift_);
     while (slots_[at] != kEmpty) at = (at + 1) & (slots_.size() - 1);
     slots_[at] = number;
   }
@@ -46,7 +44,7 @@ void CodeNumbering::NumberSome(std::span<const std::uint64_t> codes, std::uint32
   auto next = static_cast<std::uint32_t>(size_);
   for (const std::uint64_t code : codes) {
     known[next] = code;
-    std::size_t at = Home(code, shift);
+    std::size_t at = HomeOfCode(code, shift);
     std::uint32_t is_new = 0;
     std::uint32_t number = 0;
     while (true) {

@@ -12,6 +12,12 @@
 
 namespace shellcube::query {
 
+// Among 2^(64 - shift) slots. The factor must not be kHashFactor, by which a pass or a share picks
+// its codes: those would all have their homes in one stretch of the slots.
+inline std::size_t HomeOfCode(std::uint64_t code, int shift) {
+  return ((code ^ (code >> 29)) * 0x94d049bb133111eb) >> shift;
+}
+
 class CodeTable {
  public:
   // The code's number. If it has none yet, it gets make(), which must be below 2^32 - 1.
@@ -44,7 +50,7 @@ class CodeTable {
 
   static constexpr std::size_t kLookAhead = 16;
   void Prefetch(std::uint64_t code) const {
-    if (!slots_.empty()) __builtin_prefetch(&slots_[Home(code)]);
+    if (!slots_.empty()) __builtin_prefetch(&slots_[HomeOfCode(code, shift_)]);
   }
 
   [[nodiscard]] std::size_t size() const { return size_; }
@@ -56,13 +62,9 @@ class CodeTable {
     std::uint32_t number_plus_one = 0;
   };
 
-  [[nodiscard]] std::size_t Home(std::uint64_t code) const {
-    return ((code ^ (code >> 29)) * 0x9e3779b97f4a7c15) >> shift_;
-  }
-
   // The slot with that code, or else the empty one where it belongs.
   [[nodiscard]] std::size_t PlaceOf(std::uint64_t code) const {
-    std::size_t at = Home(code);
+    std::size_t at = HomeOfCode(code, shift_);
     while (slots_[at].number_plus_one != 0 && slots_[at].code != code) {
       at = (at + 1) & (slots_.size() - 1);
     }
