@@ -26,5 +26,7 @@ def cluster_on_small_disks(folder, mib):
 
 
 def leave_room(disks, free_bytes):
+    """Adds to the file `other`. A node may take some of the room meanwhile."""
     for disk in disks:
-        (disk / "other").write_bytes(bytes(shutil.disk_usage(disk).free - free_bytes))
+        with open(disk / "other", "ab", buffering=0) as file, contextlib.suppress(OSError):
+            file.write(bytes(max(0, shutil.disk_usage(disk).free - free_bytes)))

@@ -39,10 +39,11 @@ void Reserve::Restore(std::uint64_t state_bytes, std::uint64_t list_bytes,
   const auto entries = file_system_.List(root_).value_or(std::vector<FileSystem::Entry>());
   const auto file = std::ranges::find(entries, kName, &FileSystem::Entry::name);
   std::uint64_t held = file == entries.end() ? 0 : file->bytes;
-  // One that can't be whole grows to half the room. One that was released waits for all of it.
+  // One that can't be whole grows to half the room, unless that is of no use to a state.
   const std::uint64_t room = held + free_bytes;
-  const std::uint64_t size = room >= wanted_ ? wanted_ : std::bit_floor(held == 0 ? 0 : room / 2);
-  if (held < size) held = file_system_.Write(root_ / kName, Noise(size)) ? size : 0;
+  const std::uint64_t size = room >= wanted_ ? wanted_ : std::bit_floor(room / 2);
+  if (held < size && size >= state_bytes)
+    held = file_system_.Write(root_ / kName, Noise(size)) ? size : 0;
   shortfall_ = wanted_ - std::min(held, wanted_);
 }
 

@@ -29,11 +29,16 @@ def make_table_with_long_list(cluster, table="t"):
     cluster.run("withdraw", "--table", table, "--file", write_ids(cluster, "N"))
 
 
+def reserve_of(disk):
+    try:
+        return (disk / "reserve").stat().st_size
+    except FileNotFoundError:
+        return 0
+
+
 def fill_disks(cluster, disks, reserve_bytes):
     wait_until(lambda: cluster.status()["purged"])
-    wait_until(
-        lambda: all((disk / "reserve").stat().st_size >= reserve_bytes for disk in disks), 20
-    )
+    wait_until(lambda: all(reserve_of(disk) >= reserve_bytes for disk in disks), 20)
     leave_room(disks, 0)
 
 
@@ -61,9 +66,16 @@ def drops(cluster, disks):
 
 def drop_with_little_room(cluster, disks):
     leave_room(disks, 24 << 20)  # Less than the whole reserve that the list asks for.
-    for disk in disks:
-        (disk / "other").rename(disk / "earlier")  # Or filling the disk would replace it.
     make_table_with_long_list(cluster)
+    fill_disks(cluster, disks, 4 << 20)
+    cluster.run("drop", "--table", "t", "--timeout", 20)
+
+
+def drop_after_the_reserve_was_used(cluster, disks):
+    leave_room(disks, 24 << 20)
+    make_table_with_long_list(cluster)
+    fill_disks(cluster, disks, 4 << 20)
+    cluster.run("group add", "cardio")  # Its state takes the reserve.
     fill_disks(cluster, disks, 4 << 20)
     cluster.run("drop", "--table", "t", "--timeout", 20)
 
@@ -109,6 +121,7 @@ def on_full_disks(folder):
     [
         "drops",
         "drop_with_little_room",
+        "drop_after_the_reserve_was_used",
         "changes_of_rights",
         pytest.param("long_withdrawal", marks=pytest.mark.xfail(strict=True, reason=REASON)),
     ],
