@@ -11,6 +11,6 @@ The scanner's unit tests also passed with stretches forced on every scan.
 
 **What failed.** My first test had 150,000 rows, and passed without the fix: they were loaded as two runs, each small enough.
 
-**Cost.** Such a scan copies and hashes its measures once for each stretch that it reaches. Levels, which take a few bits a row, are still held whole.
+**Cost.** Such a scan copies and hashes its measures once for each stretch that it reaches. Levels have [another remedy](wide-levels-copied-whole.md).
 
 **Test.** tests/cluster/test_wide_runs.py.

@@ -20,6 +20,21 @@ void FindColumns(const pb::Expr& expr, std::vector<ColumnId>& columns) {
   for (const pb::Expr& arg : expr.args()) FindColumns(arg, columns);
 }
 
+void FindAggregated(const pb::Cuboid& cuboid, std::vector<ColumnId>& columns) {
+  for (const pb::Aggregate& aggregate : cuboid.aggregates()) {
+    FindColumns(aggregate.filter(), columns);
+    for (const pb::Expr& arg : aggregate.args()) FindColumns(arg, columns);
+  }
+}
+
+std::vector<ColumnId> OnlyKeys(const pb::Cuboid& cuboid, std::vector<ColumnId> columns) {
+  std::vector<ColumnId> others;
+  FindColumns(cuboid.filter(), others);
+  FindAggregated(cuboid, others);
+  std::erase_if(columns, [&](ColumnId id) { return std::ranges::contains(others, id); });
+  return columns;
+}
+
 // The block's bits from row `begin` to row `end`.
 Word* MaskOf(const Block& block, std::size_t begin, std::size_t end) {
   Word* mask = Take<Word>(block.words);
@@ -119,6 +134,7 @@ class SourceScan {
 PassPlan::PassPlan(pb::Cuboid request)
     : cuboid(std::move(request)),
       columns(ColumnsOf(cuboid)),
+      only_keys(OnlyKeys(cuboid, columns)),
       filter(cuboid.has_filter() ? &cuboid.filter() : nullptr),
       aggregates(cuboid) {}
 
@@ -127,10 +143,7 @@ std::vector<ColumnId> ColumnsOf(const pb::Cuboid& cuboid) {
   FindColumns(cuboid.filter(), columns);
   for (const pb::Expr& key : cuboid.keys()) FindColumns(key, columns);
   for (const pb::Screen::Key& key : cuboid.screen().keys()) FindColumns(key.expr(), columns);
-  for (const pb::Aggregate& aggregate : cuboid.aggregates()) {
-    FindColumns(aggregate.filter(), columns);
-    for (const pb::Expr& arg : aggregate.args()) FindColumns(arg, columns);
-  }
+  FindAggregated(cuboid, columns);
   return columns;
 }
 
@@ -161,7 +174,7 @@ Result<bool> RunPart(const PassPlan& plan, const Entities& entities, const Slice
                      ScanStats& stats) {
   Source source{.entities = entities, .stats = stats, .part = &part};
   Stretches stretches(source);
-  SC_TRY(stretches.Open(plan.columns));
+  SC_TRY(stretches.Open(plan.columns, plan.only_keys));
   return SourceScan(plan, source, cancelled, consumer)
       .Scan(entities.slice.FragmentEnds(part), std::move(stretches));
 }

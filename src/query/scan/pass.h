@@ -20,7 +20,8 @@ struct PassPlan {
   PassPlan& operator=(const PassPlan&) = delete;
 
   pb::Cuboid cuboid;
-  std::vector<ColumnId> columns;  // The levels and measures that it reads.
+  std::vector<ColumnId> columns;    // The levels and measures that it reads.
+  std::vector<ColumnId> only_keys;  // Those that no filter or aggregate reads.
   Condition filter;
   AggregatePlan aggregates;
 };

@@ -63,7 +63,7 @@ void ReadAhead(const Block& block, const fragment::LevelView& level) {
 
 void ReadAhead(const Block& block, const fragment::MeasureView& measure, bool with_values) {
   Read(block, {.data = measure.present.words});
-  if (!with_values) return;
+  if (!with_values || block.source.stretch) return;
   Read(block, {.data = measure.values.data,
                .bits_each = measure.values.packing.width,
                .marks = measure.skips_nulls ? measure.present : RankedBits()});

@@ -242,7 +242,7 @@ Values Selection::ReadMeasure(const fragment::MeasureView& measure, Nulls nulls)
   auto* values = Take<std::int64_t>(choice.count);
   read.values = {values, choice.count};
   const fragment::Packing& packing = measure.values.packing;
-  const std::size_t first = 64 * choice.first_word;
+  const std::size_t first = (64 * choice.first_word) - block_.source.ValuesBefore(measure);
   if (choice.count == 64 * choice.words && choice.list == nullptr) {
     measure.values.Unpack(first, choice.count, values);
   } else if (choice.list != nullptr || choice.count < FewValues(packing.width) * choice.words ||

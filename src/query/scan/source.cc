@@ -1,5 +1,7 @@
 #include "query/scan/source.h"
 
+#include <algorithm>
+
 #include "query/scan/read_ahead.h"
 
 namespace shellcube::query::scan {
@@ -19,6 +21,13 @@ Status Source::Open(std::span<const ColumnId> ids) {
     }
   }
   return {};
+}
+
+std::size_t Source::ValuesBefore(const fragment::MeasureView& measure) const {
+  if (!stretch) return 0;
+  if (!measure.skips_nulls) return 64 * *stretch;
+  // As in a Window.
+  return (std::max<std::size_t>(measure.present.BeforeWord(*stretch), 1) - 1) / 64 * 64;
 }
 
 RunColumn* Source::Find(const pb::Expr& expr) {

@@ -33,8 +33,10 @@ struct Entities {
   }
 };
 
-// With neither a level nor a measure, the run is older than the column, which reads as NULL.
+// With none of the first three, the run is older than the column, which reads as NULL.
 struct RunColumn {
+  // A level that there is no room to hold. Only a formula can read it, which opens it each time.
+  bool is_deferred = false;
   std::optional<fragment::LevelView> level;
   std::optional<fragment::MeasureView> measure;
   std::optional<fragment::CodeRange> chosen_codes;  // Where the filter bounds the level's codes.
@@ -59,9 +61,14 @@ struct Source {
   const Slice::Part* part = nullptr;  // Null when the rows are the entities.
   absl::node_hash_map<ColumnId, RunColumn> columns;
   std::vector<BlockArray> arrays;  // Those that are being read ahead.
+  // Where the measures' values are only those of a stretch of rows, its first word of rows.
+  std::optional<std::size_t> stretch;
 
   // Verifies the sections of the given columns, so that reading them can't fail.
   Status Open(std::span<const ColumnId> ids);
+
+  // How many of the measure's values come before those that it holds. A multiple of 64.
+  [[nodiscard]] std::size_t ValuesBefore(const fragment::MeasureView& measure) const;
 
   // Null unless `expr` is a level or a measure.
   RunColumn* Find(const pb::Expr& expr);

@@ -1,8 +1,6 @@
 #include "query/scan/stretches.h"
 
 #include <algorithm>
-#include <bit>
-#include <cstdint>
 #include <utility>
 
 #include "base/checked_copy.h"
@@ -13,33 +11,62 @@ namespace {
 
 using fragment::WordsFor;
 
-// Drops the values that no block of these words of rows can read. The rest keep their indexes.
-void Narrow(fragment::MeasureView& measure, std::size_t first_word, std::size_t end_word) {
-  if (measure.skips_nulls) {
-    first_word = (std::max<std::size_t>(measure.present.BeforeWord(first_word), 1) - 1) / 64;
-    end_word = WordsFor(measure.present.BeforeWord(end_word));
-  }
+// Drops the values before `first`, and those that no row before `end_word` has.
+void Narrow(fragment::MeasureView& measure, std::size_t first, std::size_t end_word) {
+  if (measure.skips_nulls) end_word = WordsFor(measure.present.BeforeWord(end_word));
   fragment::PackedInts& values = measure.values;
-  const std::size_t begin = values.packing.BytesFor(64 * first_word);
-  const std::size_t end = values.packing.BytesFor(std::min(64 * end_word, values.count));
+  values.count = std::min(64 * end_word, values.count) - first;
+  const std::size_t begin = values.packing.BytesFor(first);
+  const std::size_t end = begin + values.packing.BytesFor(values.count);
   const auto kept = MakeWorkArray<char>(end - begin + CheckedCopy::kSpareBytes);
   std::fill_n(std::copy(values.data + begin, values.data + end, kept.get()),
               CheckedCopy::kSpareBytes, 0);
   std::erase_if(measure.copies, [&](const auto& copy) { return copy.get() == values.data; });
   measure.copies.push_back(kept);
-  values.data = std::bit_cast<const char*>(std::bit_cast<std::uintptr_t>(kept.get()) - begin);
+  values.data = kept.get();
 }
+
+// What a copy of the level takes, or 0 if the run has none.
+std::size_t LevelBytes(const fragment::Run& run, ColumnId id) {
+  const pb::RunDimension* dimension = run.DimensionOf(id);
+  if (dimension == nullptr) return 0;
+  const pb::RunLevel& level =
+      *std::ranges::find(dimension->levels(), std::to_underlying(id), &pb::RunLevel::column);
+  return ((std::size_t{dimension->stored()} * level.bits()) +
+          (std::size_t{level.labels().count()} * level.labels().width())) /
+         8;
+}
+
+// The rest of a statement's memory is for its other lanes, and for what they find.
+std::size_t MostBytes() { return MemoryShares::MostBytes() / 4; }
 
 }  // namespace
 
-Status Stretches::Open(std::span<const ColumnId> ids) {
+Status Stretches::Open(std::span<const ColumnId> ids, std::span<const ColumnId> only_keys) {
   const fragment::Run* run = source_.part->run.get();
-  if (run == nullptr) return source_.Open(ids);
-  const auto& stored = run->directory().measures();
-  // The rest of a statement's memory is for its other lanes, and for what they find.
-  const std::size_t most_bytes = MemoryShares::MostBytes() / 4;
-  if (8 * run->rows() * ids.size() <= most_bytes) return source_.Open(ids);
+  // No code and label together take more.
+  constexpr std::size_t kMostBytesARow = 12;
+  if (run == nullptr || kMostBytesARow * run->rows() * ids.size() <= MostBytes()) {
+    return source_.Open(ids);
+  }
+  std::vector<ColumnId> held;
+  std::size_t bytes = 0;
+  for (const ColumnId id : ids) {
+    const std::size_t own = LevelBytes(*run, id);
+    if (own != 0 && bytes + own > MostBytes() && std::ranges::contains(only_keys, id)) {
+      source_.columns[id].is_deferred = true;
+    } else {
+      held.push_back(id);
+      bytes += own;
+    }
+  }
+  return OpenHeld(held);
+}
 
+Status Stretches::OpenHeld(std::span<const ColumnId> ids) {
+  const fragment::Run* run = source_.part->run.get();
+  const auto& stored = run->directory().measures();
+  const std::size_t most_bytes = MostBytes();
   std::vector<ColumnId> measures;
   std::vector<ColumnId> others;
   std::size_t bytes = 0;
@@ -65,10 +92,11 @@ Status Stretches::Cover(const Block& block) {
 Status Stretches::Load(std::size_t first_word) {
   end_word_ = std::min(first_word + words_, WordsFor(source_.part->run->rows()));
   source_.arrays.clear();
+  source_.stretch = first_word;
   for (const ColumnId id : measures_) {
     std::optional<fragment::MeasureView>& measure = source_.columns[id].measure;
     measure = SC_TRY(source_.part->run->Measure(id));
-    if (measure) Narrow(*measure, first_word, end_word_);
+    if (measure) Narrow(*measure, source_.ValuesBefore(*measure), end_word_);
   }
   return {};
 }

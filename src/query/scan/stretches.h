@@ -1,5 +1,6 @@
 // Opens a run's columns. Where its measures together would take too much of a statement's memory,
-// it holds their values for only a stretch of rows at a time.
+// it holds their values for only a stretch of rows at a time. Where its levels would, it defers
+// some: see RunColumn.
 #pragma once
 
 #include <cstddef>
@@ -15,13 +16,14 @@ class Stretches {
  public:
   explicit Stretches(Source& source) : source_(source) {}
 
-  // In place of Source::Open.
-  Status Open(std::span<const ColumnId> ids);
+  // In place of Source::Open. Only levels among `only_keys` may be deferred.
+  Status Open(std::span<const ColumnId> ids, std::span<const ColumnId> only_keys);
 
   // Call it before a block is read. Requires: blocks come in order.
   Status Cover(const Block& block);
 
  private:
+  Status OpenHeld(std::span<const ColumnId> ids);
   Status Load(std::size_t first_word);
 
   Source& source_;

@@ -1,5 +1,7 @@
 #include "query/scan/values.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
 #include <bit>
 #include <numeric>
@@ -66,6 +68,16 @@ Vector ReadLevel(const pb::Expr& expr, RunColumn& column, const fragment::LevelV
   return ToVector(apply(std::move(values)), 0, selection.size());
 }
 
+Result<Vector> ReadDeferred(const pb::Expr& leaf, Selection& selection) {
+  Source& source = selection.block().source;
+  const auto level = SC_TRY(source.part->run->Level(static_cast<ColumnId>(leaf.value())));
+  const absl::Cleanup forget = [&source, before = source.arrays.size()] {
+    source.arrays.resize(before);  // They point into the level.
+  };
+  RunColumn column;
+  return ReadLevel(leaf, column, level.value(), selection);
+}
+
 Vector ReadMeasure(const fragment::MeasureView& measure, Selection& selection) {
   const Values read = selection.ReadMeasure(measure, Nulls::kKeptIfQuicker);
   const std::size_t words = fragment::WordsFor(selection.size());
@@ -81,7 +93,7 @@ Vector ReadMeasure(const fragment::MeasureView& measure, Selection& selection) {
   return {.values = read.values.data(), .present = present};
 }
 
-Vector ReadLeaf(const pb::Expr& leaf, Selection& selection) {
+Result<Vector> ReadLeaf(const pb::Expr& leaf, Selection& selection) {
   Source& source = selection.block().source;
   if (IsEntityLeaf(leaf)) {
     auto* entities = Take<std::uint32_t>(selection.size());
@@ -92,10 +104,11 @@ Vector ReadLeaf(const pb::Expr& leaf, Selection& selection) {
   }
   RunColumn& column = *source.Find(leaf.op() == pb::Expr::LOOKUP ? leaf.args(0) : leaf);
   if (column.level) return ReadLevel(leaf, column, *column.level, selection);
+  if (column.is_deferred) return ReadDeferred(leaf, selection);
   if (column.measure) return ReadMeasure(*column.measure, selection);
   Word* none = Take<Word>(selection.block().words);
   std::fill_n(none, selection.block().words, 0);
-  return {.values = Take<std::int64_t>(selection.size()), .present = none};
+  return Vector{.values = Take<std::int64_t>(selection.size()), .present = none};
 }
 
 }  // namespace
@@ -110,7 +123,8 @@ Formula FormulaFor(const pb::Expr& expr, const Selection& selection) {
 
 Result<Vector> EvaluateVector(const Formula& formula, Selection& selection) {
   std::vector<Vector> leaves;
-  for (const pb::Expr* leaf : formula.leaves()) leaves.push_back(ReadLeaf(*leaf, selection));
+  for (const pb::Expr* leaf : formula.leaves())
+    leaves.push_back(SC_TRY(ReadLeaf(*leaf, selection)));
   return formula.Run(leaves, selection.size());
 }
 

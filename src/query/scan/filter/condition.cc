@@ -160,6 +160,7 @@ void Filter::Confine(Source& source) const {
 
 void Filter::BindColumn(Source& source) {
   const RunColumn& column = *source.Find(condition_->expr->args(0));
+  SC_CHECK(!column.is_deferred);
   if (column.level) {
     level_ = std::make_unique<LevelFilter>(*column.level, *condition_->set);
     cost_ = kLevelCost;
@@ -276,7 +277,8 @@ bool Filter::MatchMeasure(const Selection& selection, Word* passes) const {
   }
   ReadAhead(block, *measure_, true);
   block.source.stats.bytes_read += 8 * block.words * measure_->values.packing.width;
-  return measure_->values.Match(64 * block.first_word, bounds[0], bounds[1], block.words, passes);
+  const std::size_t first = (64 * block.first_word) - block.source.ValuesBefore(*measure_);
+  return measure_->values.Match(first, bounds[0], bounds[1], block.words, passes);
 }
 
 void Filter::ApplyMeasure(const Block& block, Word* mask) const {
