@@ -36,11 +36,6 @@ Int128 IntegerOf(std::string_view cell, CellType::Kind kind) {
   return cell.size() == 4 ? Load<std::int32_t>(cell) : Load<std::int64_t>(cell);
 }
 
-double DoubleOf(std::string_view cell) {
-  if (cell.size() == 2) return arrow::util::Float16::FromBits(Load<std::uint16_t>(cell)).ToDouble();
-  return cell.size() == 4 ? Load<float>(cell) : Load<double>(cell);
-}
-
 // Whether the float's width holds every integer up to its value and the next.
 bool HoldsIntegersUpTo(std::string_view cell) {
   return std::abs(DoubleOf(cell)) < (cell.size() == 2   ? 0x1p11
@@ -99,6 +94,11 @@ std::string RenderTimestamp(std::string_view cell, const CellType& type) {
 bool IsUtf8(std::string_view text) {
   static const bool kReady = (arrow::util::InitializeUTF8(), true);
   return kReady && arrow::util::ValidateUTF8(text);
+}
+
+double DoubleOf(std::string_view cell) {
+  if (cell.size() == 2) return arrow::util::Float16::FromBits(Load<std::uint16_t>(cell)).ToDouble();
+  return cell.size() == 4 ? Load<float>(cell) : Load<double>(cell);
 }
 
 bool IsRoughFloat(std::string_view cell, const CellType& type) {

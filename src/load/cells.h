@@ -50,6 +50,9 @@ struct Cells {
 std::string Render(std::string_view cell, const CellType& type);
 std::string RenderDay(std::int64_t day);
 
+// Requires: it is a float.
+double DoubleOf(std::string_view cell);
+
 // Whether it is a float so large that its neighbours among the integers would be stored as it too.
 // That is no id, code, count or date.
 bool IsRoughFloat(std::string_view cell, const CellType& type);

@@ -32,6 +32,9 @@ class DecimalMarks {
 
   std::mutex mutex_;
   std::map<std::string, Examples> columns_;
+  // Of all Parquet's strings. A CSV file's other columns were asked before it was read.
+  Examples parquet_;
+  bool parquet_has_point_ = false;
 };
 
 }  // namespace shellcube::load

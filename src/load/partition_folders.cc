@@ -7,7 +7,10 @@
 #include <arrow/util/uri.h>
 
 #include <algorithm>
+#include <cmath>
 #include <format>
+#include <iterator>
+#include <limits>
 #include <ranges>
 #include <set>
 
@@ -46,7 +49,35 @@ FolderClaim ClaimOf(const std::string& folder, std::size_t equals, const ReadOpt
   return {.folder = folder,
           .text = std::move(text),
           .may_be_null = may_be_null,
-          .spelling = options.SpellingOfPrograms()};
+          .spelling = options.SpellingOfPrograms(),
+          .nulls = options.nulls};
+}
+
+// A float's folder may have the digits of its 32 bits or of its 64, or only 15, as from R.
+bool IsOneFloat(double a, double b, bool is_narrow) {
+  if (a == b || (std::isnan(a) && std::isnan(b))) return true;
+  const bool are_whole = a == std::trunc(a) && b == std::trunc(b);
+  if (are_whole && !is_narrow && std::abs(a) < 0x1p53) return false;
+  if (std::format("{:.15g}", a) == std::format("{:.15g}", b)) return true;
+  const auto rounds_to = [](double from, double to) {
+    return std::abs(from) <= std::numeric_limits<float>::max() && static_cast<float>(from) == to;
+  };
+  return rounds_to(a, b) || rounds_to(b, a);
+}
+
+bool IsNarrowFloat(std::string_view cell, const CellType& type) {
+  return type.kind == CellType::kFloat && cell.size() <= sizeof(float);
+}
+
+bool IsOneValue(std::int64_t a, std::int64_t b, const pb::ColumnSchema& column, bool is_narrow) {
+  if (column.type() != pb::TYPE_DOUBLE) return a == b;
+  return IsOneFloat(DecodeDouble(a), DecodeDouble(b), is_narrow);
+}
+
+bool IsNan(std::string_view cell, const CellType& type, const pb::ColumnSchema& column) {
+  if (type.kind == CellType::kFloat) return std::isnan(DoubleOf(cell));
+  return type.kind == CellType::kText && column.type() == pb::TYPE_DOUBLE &&
+         absl::EqualsIgnoreCase(absl::StripAsciiWhitespace(cell), "nan");
 }
 
 // Typed values have many spellings, such as 01 and True.
@@ -57,8 +88,39 @@ bool IsSpellingOf(std::string_view text, std::string_view cell, const CellType& 
   }
   double first = 0;
   double second = 0;
-  return absl::EqualsIgnoreCase(own, text) ||
-         (absl::SimpleAtod(own, &first) && absl::SimpleAtod(text, &second) && first == second);
+  if (absl::EqualsIgnoreCase(own, text)) return true;
+  if (!absl::SimpleAtod(text, &second)) return false;
+  if (type.kind != CellType::kFloat) return absl::SimpleAtod(own, &first) && first == second;
+  return IsOneFloat(DoubleOf(cell), second, IsNarrowFloat(cell, type));
+}
+
+// The values that `text` may stand for. Programs name folders with a point, whatever the files
+// have.
+std::vector<std::int64_t> ValuesOf(std::string_view text, const pb::ColumnSchema& column,
+                                   Spelling spelling) {
+  std::vector<std::int64_t> values;
+  for (const DecimalMark mark : {spelling.decimal_mark, DecimalMark::kPoint}) {
+    spelling.decimal_mark = mark;
+    if (const Value value = ParseValue(text, column, spelling).value_or(Value()))
+      values.push_back(*value);
+  }
+  return values;
+}
+
+// Whether the folder has a value of --null, however it is written.
+bool NamesNull(const FolderClaim& claim) {
+  for (const pb::Type type : {pb::TYPE_DOUBLE, pb::TYPE_DATE, pb::TYPE_BOOLEAN}) {
+    pb::ColumnSchema column;
+    column.set_type(type);
+    for (const std::int64_t own : ValuesOf(claim.text, column, claim.spelling)) {
+      for (const std::string& null : claim.nulls) {
+        for (const std::int64_t value : ValuesOf(null, column, claim.spelling)) {
+          if (IsOneValue(own, value, column, false)) return true;
+        }
+      }
+    }
+  }
+  return false;
 }
 
 // As Spark and pyarrow write integers and dates. What doesn't convert is refused later, or NULL.
@@ -191,21 +253,33 @@ std::vector<bool> Contradictions(const FolderClaim& claim, const Cells& cells, c
                                  const pb::ColumnSchema& column) {
   std::vector<bool> differs(cells.entries.size());
   const bool is_text = column.type() == pb::TYPE_TEXT;
-  const Value claimed =
-      is_text ? Value() : ParseValue(claim.text, column, claim.spelling).value_or(Value());
+  std::vector<std::int64_t> agreeing;
+  if (!is_text) agreeing = ValuesOf(claim.text, column, claim.spelling);
   // A folder such as day=05 is about something other than a column of dates.
-  if (!is_text && !claimed && !claim.may_be_null) return differs;
-  differs[Cells::kNull] = !claim.may_be_null;
+  if (!is_text && agreeing.empty() && !claim.may_be_null) return differs;
+  const bool may_be_null = claim.may_be_null || NamesNull(claim);
+  if (may_be_null && !is_text) {
+    for (const std::string& null : claim.nulls) {
+      std::ranges::copy(ValuesOf(null, column, claim.spelling), std::back_inserter(agreeing));
+    }
+  }
+  differs[Cells::kNull] = !may_be_null;
   for (std::size_t code = 1; code < differs.size() && type.kind != CellType::kOther; ++code) {
     const std::string_view cell = cells.entries[code];
+    // For pandas, NaN is NULL.
+    if (may_be_null && IsNan(cell, type, column)) continue;
     if (is_text) {
       const bool is_gap = type.kind == CellType::kText && cell.empty();
-      differs[code] = !(is_gap && claim.may_be_null) && !IsSpellingOf(claim.text, cell, type);
+      differs[code] = !(is_gap && may_be_null) && !IsSpellingOf(claim.text, cell, type);
     } else if (const Parsed<Value> value = Convert(cell, type, column); value && *value) {
-      differs[code] = *value != claimed;
+      const auto agrees = [&](std::int64_t other) {
+        return IsOneValue(**value, other, column, IsNarrowFloat(cell, type));
+      };
+      differs[code] = std::ranges::none_of(agreeing, agrees) &&
+                      !(type.kind == CellType::kFloat && IsSpellingOf(claim.text, cell, type));
     } else {
       // What is neither a value nor a mark is refused for that.
-      differs[code] = !claim.may_be_null && (value || MissingMarkOf(cell) != MissingMark::kNone);
+      differs[code] = !may_be_null && (value || MissingMarkOf(cell) != MissingMark::kNone);
     }
   }
   return differs;

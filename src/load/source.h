@@ -72,6 +72,7 @@ struct FolderClaim {
   std::string text;
   bool may_be_null = false;
   Spelling spelling;
+  std::vector<std::string> nulls;  // The user's.
 };
 
 struct SourceColumn {

@@ -10,6 +10,7 @@ import pytest
 import test_misread_files as misread
 from test_misread_files import infer, infer_refusal
 
+from drawn_tables import declare
 from harness import wait_until
 
 table, file, inferred = misread.table, misread.file, misread.inferred
@@ -335,3 +336,84 @@ def test_infer_takes_no_place_for_a_boolean(file):
     path = file("person_id,country,province,smoker\n1,NO,ON,NO\n2,NO,ON,YES\n")
     schema = infer(path).stdout
     assert all(column in schema for column in ("country text", "province text", "smoker boolean"))
+
+
+def table_of(table, type):
+    """A fraction can only be a measure."""
+    if not type.startswith(("double", "numeric")):
+        return table("id bigint", f"v {type}")
+    t = table()
+    t.name += "_of_fractions"
+    declare(t.cluster, t.name, "id bigint", [f"v {type}"], ["site text"])
+    return t
+
+
+def narrow(number):
+    return {"id": [1], "v": pa.array([number], pa.float32())}
+
+
+@pytest.mark.parametrize(
+    ("type", "folder", "contents", "options", "value"),
+    [
+        ("double precision", "0.1", narrow(0.1), [], 0.10000000149011612),
+        ("double precision", "1e+20", narrow(1e20), [], 1.0000000200408773e20),
+        ("double precision", "0.10000000149011612", "id,v\n1,0.1\n", [], 0.1),
+        ("double precision", "0.3", {"id": [1], "v": [0.1 + 0.2]}, [], 0.1 + 0.2),
+        ("double precision", "0", {"id": [1], "v": [-0.0]}, [], 0),
+        ("text", "0.10000000149011612", narrow(0.1), [], "0.1"),
+        ("text", "__HIVE_DEFAULT_PARTITION__", narrow(float("nan")), [], "nan"),
+        ("numeric(9,3)", "1.234", "id;v\n1;1,234\n", ["--decimal", "comma"], Decimal("1.234")),
+        ("integer", "-999.0", "id,v\n1,-999\n", ["--null=-999"], None),
+        ("integer", "__HIVE_DEFAULT_PARTITION__", "id,v\n1,-999.0\n", ["--null=-999"], None),
+        ("double precision", "-999.0", {"id": [1], "v": [-999.0]}, ["--null=-999"], None),
+        ("text", "-999.0", {"id": [1], "v": [-999.0]}, ["--null=-999"], None),
+        ("date", "19000101", "id,v\n1,1900-01-01\n", ["--null", "1900-01-01"], None),
+        ("date", "NULL", "id,v\n1,19000101\n", ["--null", "1900-01-01"], None),
+        ("boolean", "False", {"id": [1], "v": [False]}, ["--null", "false"], None),
+        ("date", "05", "id,v\n1,2026-01-05\n", ["--null", "5"], datetime.date(2026, 1, 5)),
+    ],
+)
+def test_a_folder_may_spell_a_float_or_a_null_otherwise(
+    table, file, type, folder, contents, options, value
+):
+    path = file(contents, f"site=a/v={folder}/a")
+    assert [row[-1] for row in table_of(table, type).load(path, *options)] == [value]
+
+
+@pytest.mark.parametrize(
+    ("folder", "contents"),
+    [
+        ("0.2", narrow(0.1)),
+        ("0.1", {"id": [1], "v": [0.1000000001]}),
+        ("16777217", {"id": [1], "v": [16777216.0]}),
+        ("5", "id,v\n1,-999.0\n"),
+        ("-999.0", "id,v\n1,5\n"),
+    ],
+)
+def test_another_float_or_a_null_still_disagrees(table, file, folder, contents):
+    t, path = table_of(table, "double precision"), file(contents, f"site=a/v={folder}/a")
+    assert "disagrees with its folder" in t.refusal(path, "--null=-999")
+
+
+@pytest.mark.parametrize("encoding", ["utf-8-sig", "utf-16"])
+@pytest.mark.parametrize("first", ["P1", '"P1"'])
+def test_a_joined_files_mark_is_no_text(table, file, encoding, first):
+    def joined(*parts):
+        return file(b"".join(part.encode(encoding) for part in parts))
+
+    t = table("id text", "city text")
+    path = joined("id,city\r\n", f"{first},a\r\nP2,b\r\n", "", f"{first},a\r\n", ",\r\n")
+    assert t.load(path) == [("P1", "a"), ("P1", "a"), ("P2", "b")]
+    assert left_after(t, "--file", joined("id\r\n", f"{first}\r\n")) == ["P2"]
+
+
+def test_a_mark_that_hid_a_quote_is_refused(table, file):
+    path = file('id,city\n"P1",a\n\ufeff"P2,b"\n')
+    assert "byte-order mark" in table("id text", "city text").refusal(path)
+
+
+def test_a_point_in_parquets_text_is_doubted_beside_a_comma(table, file):
+    t = table("id bigint", "cost integer", "steps integer")
+    path = file({"id": [1], "cost": ["1.234,00"], "steps": ["12.000"]})
+    assert "column steps: '12.000'" in t.refusal(path)
+    assert t.load(path, "--decimal", "comma") == [(1, 1234, 12000)]

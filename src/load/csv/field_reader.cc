@@ -7,6 +7,7 @@
 
 #include <algorithm>
 
+#include "load/csv/text_stream.h"
 #include "load/missing.h"
 
 namespace shellcube::load {
@@ -20,6 +21,14 @@ constexpr Problem kEscapesOrNot{
     .remedy = "Pass --escapes if the file is in PostgreSQL's text format, or else --no-escapes."};
 constexpr Problem kBadEscape{.what = "has a backslash that begins no escape",
                              .remedy = "Export the file as CSV, or pass --no-escapes."};
+constexpr Problem kMarkBeforeQuote{
+    .what = "has a byte-order mark before a quote, as when files are joined",
+    .remedy = "Remove the mark, or give the files apart, each with a header."};
+
+bool IsOneQuotedValue(std::string_view field) {
+  return field.size() >= 2 && field.ends_with('"') &&
+         !absl::StrReplaceAll(field.substr(1, field.size() - 2), {{"\"\"", ""}}).contains('"');
+}
 
 // As databases write them, so that C:\data is beyond doubt.
 bool HasOnlyEscapes(std::string_view value) {
@@ -40,6 +49,14 @@ FieldReader::Field FieldReader::Written(std::size_t column, std::string_view fie
 
 FieldReader::Field FieldReader::Unquoted(std::size_t column, std::string_view value,
                                          bool was_quoted) {
+  // Files that were joined keep their marks, which hid any quote from the parser.
+  if (column == 0 && !was_quoted && value.starts_with(kByteOrderMark)) {
+    while (value.starts_with(kByteOrderMark)) value.remove_prefix(kByteOrderMark.size());
+    if (dialect_.syntax.has_quotes && value.starts_with('"') && !IsOneQuotedValue(value)) {
+      return {value, &kMarkBeforeQuote};
+    }
+    return Written(column, value);
+  }
   if (was_quoted && !options_.has_quotes && HoldsRows(column, value)) return {value, &kRowsOrValue};
   if (dialect_.is_padded || options_.trim) {
     const bool may_have_quotes = !was_quoted && dialect_.syntax.has_quotes;
