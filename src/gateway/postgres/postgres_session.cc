@@ -29,12 +29,16 @@ std::string Complaint(const char* message) {
 }  // namespace
 
 Result<PostgresSession> PostgresSession::Connect(std::uint16_t port, std::string_view database) {
-  // Statements stay out of the log, since some carry verifiers.
+  // Statements stay out of the log, since some carry verifiers. A site's settings are for its
+  // clients, so those that would stop our work or change what our text means are overridden.
   const std::string parameters = std::format(
       "host=/proc/self/cwd/postgres hostaddr='' port={} dbname={} user={} sslmode=disable "
       "connect_timeout=10 client_encoding=UTF8 application_name=shellcube-gateway "
       "options='-c lock_timeout=500ms -c statement_timeout=0 -c idle_session_timeout=0 "
       "-c transaction_timeout=0 -c default_transaction_isolation=read\\\\ committed "
+      "-c default_transaction_read_only=off -c exit_on_error=off -c array_nulls=on "
+      "-c intervalstyle=postgres -c xmloption=content -c quote_all_identifiers=off "
+      "-c standard_conforming_strings=on -c transform_null_equals=off "
       "-c search_path=pg_catalog -c client_min_messages=error -c log_min_error_statement=panic "
       "-c log_min_duration_statement=-1 -c log_statement=none'",
       port, database, cluster::kAdministrator);
