@@ -127,8 +127,11 @@ def test_no_log_has_the_password_of_a_rule(make_cluster):
     (cluster.folder / "site/pg_hba.conf").write_text(
         f"hostssl all listed all {rule} ldapbindpasswd=Hidden Hidden\n"
         f"hostssl all listed all {rule} ldapbindpasswd=Hidden,Hidden=\n"
+        "ldapbindpasswd=Hidden\nhostssl all listed all ldapbindpasswd=Hidden\n"
     )
-    wait_until(lambda: "unrecognized authentication option name" in logs())
+    wait_until(lambda: "invalid authentication method" in logs())
+    assert "unrecognized authentication option name" in logs()
+    assert "invalid connection type" in logs()
     assert "name=value format" in logs() and "Connection matched file" in logs()
     assert [line for line in logs().splitlines() if "Hidden" in line] == []
 

@@ -10,9 +10,10 @@ namespace shellcube::postgres {
 namespace {
 
 // Each goes on to quote a secret, or what may be the rest of one that lacks its quotes.
-constexpr std::string_view kQuotingMessages[] = {"authentication option not in name=value format",
-                                                 "unrecognized authentication option name",
-                                                 "could not parse RADIUS secret list"};
+constexpr std::string_view kQuotingMessages[] = {
+    "authentication option not in name=value format", "unrecognized authentication option name",
+    "could not parse RADIUS secret list", "invalid connection type",
+    "invalid authentication method"};
 
 emit_log_hook_type next_log = nullptr;
 
