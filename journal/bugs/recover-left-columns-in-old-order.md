@@ -11,6 +11,6 @@ doesn't have is dropped with all after it, and they are added again in order.
 
 Comparing only the order would take a column that was renamed in SQL for a lost one, and drop the views on all that follow it.
 
-**Cost.** Views on those columns go, as on the gateways that saw the recovery. Columns that 0.3.0 made have no option, and are matched as before.
+**Cost.** Views on those columns go, as on the gateways that saw the recovery. Columns that an earlier release made are given the option when the gateway starts.
 
 **Test.** `test_columns_that_are_added_again_take_their_new_order` in tests/cluster/test_recovered_schemas.py.

@@ -116,9 +116,16 @@ def test_recover_says_that_revocations_are_lost_with_the_catalog(make_cluster):
     assert "changes of rights are undone as well, since the catalog has lost" in printed
 
 
-def test_a_column_that_was_renamed_in_sql_costs_no_view(make_cluster):
-    cluster = make_cluster(nodes=3, disks=1)
+@pytest.mark.parametrize("recovered", [False, True])
+def test_a_column_that_was_renamed_in_sql_costs_no_view(make_cluster, recovered):
+    cluster = make_cluster(nodes=5 if recovered else 3, disks=1)
     declare(cluster, "create", "study", "n integer")
+    if recovered:
+        with cluster.connect() as session:  # As an earlier release made it.
+            session.execute("ALTER FOREIGN TABLE study ALTER d OPTIONS (DROP shellcube_id)")
+        lose(cluster, lambda: declare(cluster, "create", "later", "n integer"))
+        cluster.run("recover", "--accept-loss")
+        cluster.up()
     with cluster.connect() as session:
         session.execute("CREATE VIEW every AS TABLE study")
         session.execute("ALTER TABLE study RENAME d TO area")

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <format>
+#include <optional>
 #include <set>
 
 #include "gateway/postgres/set_aside.h"
@@ -17,9 +18,11 @@ constexpr const char* kList = R"(
   FROM pg_foreign_table JOIN pg_class ON pg_class.oid = ftrelid, pg_options_to_table(ftoptions)
   WHERE option_name = 'shellcube_id' AND relnamespace = 'public'::regnamespace)";
 
-// One whose comment was overwritten gets an id that no table has, and so is made again.
+// Of one whose comment was overwritten. No table has it.
+constexpr std::string_view kUnknownId = "0";
+
 constexpr const char* kIdsInComments = R"(
-  SELECT ftrelid::regclass, coalesce(id, '0')
+  SELECT ftrelid::regclass, id
   FROM pg_foreign_table JOIN pg_foreign_server s ON s.oid = ftserver JOIN pg_class c ON c.oid = ftrelid,
     substring(obj_description(ftrelid, 'pg_class'), '^Shellcube table (\d+)$') id
   WHERE ftoptions IS NULL AND srvname = 'shellcube' AND relnamespace = 'public'::regnamespace)";
@@ -46,6 +49,19 @@ constexpr std::string_view kColumns = R"(
 std::string MarkOf(const schema::ColumnRef& column) {
   return std::format("{} {} {}", std::to_underlying(column.id()), column.name(),
                      schema::SqlTypeName(*column.column));
+}
+
+// For the columns that an earlier release made.
+constexpr std::string_view kMarkColumn = R"(
+  UPDATE pg_attribute SET attfdwoptions = attfdwoptions || ('shellcube_id=' || {})
+  WHERE attrelid = {}::regclass AND attname = {};)";
+
+// The table's column with the name and type of that row of kColumns.
+std::optional<schema::ColumnRef> Match(const pb::Table& table,
+                                       const std::vector<std::string>& row) {
+  const auto column = schema::FindColumn(table.schema(), row[0]);
+  if (!column || schema::SqlTypeName(*column->column) != row[1]) return std::nullopt;
+  return *column;
 }
 
 // In the order in which they were added, so that all gateways agree on `SELECT *`.
@@ -75,11 +91,24 @@ std::string TableName(const PostgresSession& session, std::string_view name) {
 
 Status UpgradeForeignTables(PostgresSession& session) {
   for (const auto& row : SC_TRY(session.Run(kIdsInComments))) {
-    SC_TRY(
-        session.Run(std::format("ALTER FOREIGN TABLE {0} OPTIONS (shellcube_id '{1}'); COMMENT ON "
-                                "FOREIGN TABLE {0} IS NULL",
-                                row[0], row[1])));
+    std::string sql = std::format("ALTER FOREIGN TABLE {} OPTIONS (shellcube_id '{}');", row[0],
+                                  row[1].empty() ? kUnknownId : std::string_view(row[1]));
+    if (!row[1].empty()) sql += std::format("COMMENT ON FOREIGN TABLE {} IS NULL", row[0]);
+    SC_TRY(session.Run(sql));
   }
+  return {};
+}
+
+Status Identify(PostgresSession& session, ForeignTable& unknown, const pb::Table& namesake) {
+  if (unknown.id != kUnknownId) return {};
+  const std::string name = TableName(session, unknown.name);
+  const auto columns = SC_TRY(session.Run(std::format(kColumns, session.Literal(name))));
+  if (!std::ranges::all_of(columns,
+                           [&](const auto& row) { return Match(namesake, row).has_value(); }))
+    return {};
+  SC_TRY(session.Insist(
+      std::format("ALTER FOREIGN TABLE {} OPTIONS (SET shellcube_id '{}')", name, namesake.id())));
+  unknown = ForeignTable::For(namesake);
   return {};
 }
 
@@ -104,13 +133,17 @@ Status ShowColumns(PostgresSession& session, const pb::Table& table, bool may_ha
   const std::vector<schema::ColumnRef> columns = schema::Columns(table.schema());
   bool is_lost = false;  // Then so are all that were added after it, even if they have come again.
   for (const auto& row : SC_TRY(session.Run(std::format(kColumns, session.Literal(name))))) {
-    const auto wanted = schema::FindColumn(table.schema(), row[0]);
-    is_lost = is_lost ||
-              (may_have_lost && !row[2].empty() && !std::ranges::contains(columns, row[2], MarkOf));
-    if (!may_have_lost || (!is_lost && wanted && schema::SqlTypeName(*wanted->column) == row[1])) {
-      kept.insert(row[0]);
-    } else {
+    const std::string& mark = row[2];
+    const auto match = Match(table, row);
+    is_lost = is_lost || (!mark.empty() && !std::ranges::contains(columns, mark, MarkOf));
+    if (may_have_lost && (is_lost || (mark.empty() && !match))) {
       sql += std::format("ALTER FOREIGN TABLE {} DROP {} CASCADE;", name, session.Name(row[0]));
+      continue;
+    }
+    kept.insert(row[0]);
+    if (mark.empty() && match) {
+      sql += std::format(kMarkColumn, session.Literal(MarkOf(*match)), session.Literal(name),
+                         session.Literal(row[0]));
     }
   }
   if (const auto missing = Definitions(session, table, kept); !missing.empty()) {

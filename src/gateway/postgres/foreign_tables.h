@@ -29,6 +29,10 @@ std::string TableName(const PostgresSession& session, std::string_view name);
 // Moves each id that version 0.2 kept in a comment to its option.
 Status UpgradeForeignTables(PostgresSession& session);
 
+// If that comment had been overwritten, it gives the table its namesake's id, provided that their
+// columns agree. Otherwise it does nothing.
+Status Identify(PostgresSession& session, ForeignTable& unknown, const pb::Table& namesake);
+
 // Those set aside too.
 Result<std::vector<ForeignTable>> ListForeignTables(PostgresSession& session);
 

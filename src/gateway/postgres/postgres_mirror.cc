@@ -69,8 +69,10 @@ Result<PostgresSession> OpenDatabase(std::uint16_t port,
 Status Mirror::ShowTables(PostgresSession& session, const pb::State& state) {
   Progress next{.wanted = SchemasOf(state)};
   if (next.wanted != tables_.wanted || !tables_.obstacles.empty()) {
-    const std::vector<ForeignTable> present = SC_TRY(ListForeignTables(session));
-    for (const ForeignTable& table : present) {
+    std::vector<ForeignTable> present = SC_TRY(ListForeignTables(session));
+    for (ForeignTable& table : present) {
+      if (const pb::Table* namesake = cluster::FindTable(state, table.name))
+        SC_TRY(Identify(session, table, *namesake));
       if (std::ranges::contains(state.tables(), table, ForeignTable::For)) continue;
       Note(next.obstacles, cluster::TableSubject(table.name), SetAside(session, table));
       any_set_aside_ = true;
