@@ -1,13 +1,17 @@
-# `backup --keep 1` kept a withdrawn person's facts in a frozen copy, with no warning
+# `backup --keep 1` kept withdrawn and retracted facts that were only marked
 
 **Found by** a model testing the operator's tools.
 
-**How it showed.** Her id and diagnosis were in the folder's only backup.
+**How it showed.** A withdrawn person's id and diagnosis, or a retracted batch's labels, were in the folder's only backup.
 
-**Cause.** The warning skipped frozen copies, which are always purged after the commit.
+**Cause.** A backup copies files as they are. A frozen copy is always purged after the commit, and on full disks so is a table.
 
-**Fix.** A frozen copy that awaits its purge is warned of under its table's name.
+**Fix.** With `--keep`, such a backup is followed by the purge, which the command does itself if no controller does, and by a second backup that replaces it.
+If the purge can't go on, the first one stays and the command fails.
 
-**Cost.** None.
+**What failed on the way.** The first changes only warned.
 
-**Test.** `tests/cluster/test_backup_folder.py`: `test_a_frozen_copy_that_awaits_its_purge_is_warned_of`.
+**Cost.** `backup --keep` takes as long as the purge, and copies the rewritten files.
+
+**Test.** `tests/cluster/test_unfinished_removals.py`: `test_keep_leaves_nothing_that_a_frozen_copy_only_marks`.
+`test_backup_folder.py`: `test_a_frozen_copy_that_awaits_its_purge_is_warned_of`.

@@ -107,4 +107,4 @@ def test_a_frozen_copy_that_awaits_its_purge_is_warned_of(small, tmp_path):
     small.run("load", "--table", "labs", "--batch", "two", "--replace", "one", facts(small, 5))
     small.kill(*(controller["name"] for controller in small.status()["controllers"]))
     small.run("withdraw", "--table", "labs", 6)
-    assert "withdrawal from labs" in small.run("backup", "--to", tmp_path, "--keep", 1).stderr
+    assert "withdrawal from labs" in small.run("backup", "--to", tmp_path).stderr

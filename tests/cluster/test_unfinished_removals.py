@@ -1,5 +1,7 @@
 """Backups and restores of removals that were under way."""
 
+import pytest
+
 from backed_up import contents, drop, facts, load, people
 from harness import wait_until
 
@@ -27,23 +29,33 @@ def test_a_withdrawal_that_was_repeated_after_a_drop_reaches_the_table(make_clus
     assert people(target, "labs") == [1, 3]
 
 
-def test_a_backup_that_still_holds_a_retracted_batch_says_so(make_cluster, tmp_path):
-    cluster = make_cluster(nodes=3, disks=1)
+@pytest.mark.parametrize("removal", ["retract", "withdraw"])
+def test_keep_leaves_nothing_that_a_frozen_copy_only_marks(make_cluster, tmp_path, removal):
+    cluster, target = (make_cluster(nodes=3, disks=1) for _ in range(2))
     load(cluster, "visits", "one", 1)
-    cluster.run("release create", "q1")
+    if removal == "retract":
+        cluster.run("release create", "q1")
     (cluster.folder / "two.csv").write_text("id,d,n\n2,Unconsented,1\n")
     cluster.load("visits", "two", cluster.folder / "two.csv")
+    if removal == "withdraw":
+        cluster.run("release create", "q1")
+    load(cluster, "visits", "three", 3)
     cluster.kill("controller-0", "controller-1", "controller-2")  # So the frozen copy keeps it.
-    for batch in "one", "two":
-        cluster.run("retract", "--table", "visits", "--batch", batch)
+    cluster.run("retract", "--table", "visits", "--batch", "one")
+    if removal == "retract":
+        cluster.run("retract", "--table", "visits", "--batch", "two")
+    else:
+        cluster.run("withdraw", "--table", "visits", 2)
 
-    def back_up():
-        told = cluster.run("backup", "--to", tmp_path, "--keep", 1).stderr
-        return "retraction" in told, any(
-            b"Unconsented" in one for one in contents(tmp_path).values()
-        )
+    def back_up(*options):
+        told = cluster.run("backup", "--to", tmp_path, *options).stderr
+        holds = any(b"Unconsented" in one for one in contents(tmp_path).values())
+        return "warning" in told, holds
 
     assert back_up() == (True, True)
-    cluster.up()
-    wait_until(lambda: cluster.status()["purged"])
-    assert back_up() == (False, False)
+    assert back_up("--keep", 1) == (False, False)
+    target.run("restore", "--from", tmp_path)
+    assert people(target, "visits") == [3]
+    with target.connect() as session:
+        session.execute("SET shellcube.release = 'q1'")
+        assert session.execute("SELECT id FROM visits").fetchall() == [(1,)]

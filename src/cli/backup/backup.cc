@@ -2,7 +2,6 @@
 #include <atomic>
 #include <ctime>
 #include <format>
-#include <limits>
 #include <map>
 #include <optional>
 #include <print>
@@ -12,6 +11,7 @@
 #include "base/file_digest.h"
 #include "base/parallel.h"
 #include "cli/backup/backup_folder.h"
+#include "cli/backup/finish_purges.h"
 #include "cli/backup/later_erasures.h"
 #include "cli/backup/lineage.h"
 #include "cli/command.h"
@@ -25,7 +25,7 @@ namespace {
 
 struct BackupOptions {
   std::filesystem::path folder;
-  std::size_t keep = std::numeric_limits<std::size_t>::max();
+  std::optional<std::size_t> keep;
 };
 
 std::unexpected<Error> GoneBack(const pb::Backup& last, std::uint64_t epoch) {
@@ -72,26 +72,6 @@ std::vector<pb::File> DetachFiles(pb::Backup& backup) {
   return files | std::views::values | std::ranges::to<std::vector>();
 }
 
-// A frozen copy is always purged after the commit that withdraws, and a table may be.
-bool AwaitsPurge(const pb::Backup& backup, const pb::Table& table) {
-  return std::ranges::any_of(backup.tables(), [&](const pb::Table& one) {
-    return (one.id() == table.id() || one.origin() == table.id()) &&
-           !one.erasing().rows().entities().empty();
-  });
-}
-
-// Whether it or a frozen copy has runs of a batch that it has retracted, only marked as erased.
-bool HoldsRetracted(const pb::Backup& backup, const pb::Table& table) {
-  const auto is_marked = [&](const pb::Batch& batch) {
-    return batch.retracted_epoch() != 0 &&
-           std::ranges::any_of(backup.tables(), [&](const pb::Table& one) {
-             return (one.id() == table.id() || one.origin() == table.id()) &&
-                    std::ranges::contains(one.erasing().rows().batches(), batch.number());
-           });
-  };
-  return std::ranges::any_of(table.batch_log(), is_marked);
-}
-
 // Names the first backup that holds facts which have since been withdrawn, for each table.
 Status WarnOfWithdrawn(const BackupFolder& folder, const pb::Backup& latest) {
   std::set<std::string> named;
@@ -106,22 +86,21 @@ Status WarnOfWithdrawn(const BackupFolder& folder, const pb::Backup& latest) {
     SC_TRY(erasures->Add(latest));
     for (const auto& [index, table] : std::views::enumerate(earlier.tables())) {
       if (table.origin() != 0) continue;
-      const bool holds_withdrawn =
-          !erasures->of(static_cast<int>(index)).Withdrawn().empty() || AwaitsPurge(earlier, table);
+      const bool holds_withdrawn = !erasures->of(static_cast<int>(index)).Withdrawn().empty() ||
+                                   !Unpurged(earlier.tables(), table).empty();
       if (!holds_withdrawn || !named.insert(table.schema().name()).second) continue;
       std::println(
           stderr,
-          "warning: the backup of epoch {} predates a withdrawal from {}, or its purge. A restore "
-          "repeats the withdrawal, but the folder holds the facts until --keep deletes that epoch.",
+          "warning: the backup of epoch {} predates a withdrawal from {}, or a purge. A restore "
+          "repeats it, but the folder holds the facts until --keep deletes that epoch.",
           manifest.epoch, table.schema().name());
     }
   }
   return {};
 }
 
-Status Backup(const cluster::Config& config, cluster::Cluster& cluster,
-              const BackupOptions& options) {
-  const auto folder = SC_TRY(BackupFolder::Open(options.folder, BackupFolder::Access::kWrite));
+Result<pb::Backup> CopyEpoch(const cluster::Config& config, cluster::Cluster& cluster,
+                             const BackupFolder& folder) {
   const std::time_t began = std::time(nullptr);
   const cluster::SnapshotPtr pinned = SC_TRY(cluster::PublishedWithAccess(cluster));
   const std::optional<pb::Backup> last = SC_TRY(ReadLast(folder, config, pinned->state));
@@ -155,15 +134,30 @@ Status Backup(const cluster::Config& config, cluster::Cluster& cluster,
   SC_TRY(folder.WriteManifest(backup));
   std::println("backed up epoch {}: copied {} of {} files, {} bytes", backup.epoch(),
                copied_files.load(), wanted.size(), copied_bytes.load());
-  SC_TRY(folder.Prune(config.id, options.keep));
-  for (const pb::Table& table : cluster::LiveTables(backup)) {
-    if (!HoldsRetracted(backup, table)) continue;
-    std::println(stderr,
-                 "warning: this backup predates the purge of a retraction from {}, and holds those "
-                 "facts. Back up again with --keep once 'shellcube status' says purged.",
-                 table.schema().name());
+  return backup;
+}
+
+Status Backup(const cluster::Config& config, cluster::Cluster& cluster,
+              const BackupOptions& options) {
+  const auto folder = SC_TRY(BackupFolder::Open(options.folder, BackupFolder::Access::kWrite));
+  // The facts are safe first, however long a purge takes.
+  pb::Backup backup = SC_TRY(CopyEpoch(config, cluster, folder));
+  std::vector<TableId> unpurged;
+  for (const pb::Table& table : cluster::LiveTables(backup))
+    std::ranges::copy(Unpurged(backup.tables(), table), std::back_inserter(unpurged));
+  Status purged;
+  if (options.keep && !unpurged.empty()) {
+    std::println("it holds facts that are yet to be purged, so it is made again after that");
+    purged = FinishPurges(cluster, unpurged);
+    if (purged) backup = SC_TRY(CopyEpoch(config, cluster, folder));
   }
-  return WarnOfWithdrawn(folder, backup);
+  SC_TRY(folder.Prune(config.id, options.keep.value_or(SIZE_MAX)));
+  SC_TRY(WarnOfWithdrawn(folder, backup));
+  if (purged) return {};
+  return Fail(purged.error().sqlstate,
+              "the backup is whole, but holds facts that were withdrawn or retracted, since " +
+                  purged.error().cause,
+              "Run it again once 'shellcube status' says purged.");
 }
 
 const Command kBackup("backup",

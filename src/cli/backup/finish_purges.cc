@@ -1,0 +1,81 @@
+#include "cli/backup/finish_purges.h"
+
+#include <algorithm>
+#include <chrono>
+#include <thread>
+
+#include "cluster/transfer/erasure.h"
+
+namespace shellcube::cli {
+namespace {
+
+using Clock = std::chrono::steady_clock;
+
+constexpr std::chrono::milliseconds kPause{500};
+constexpr auto kPatience = 3 * cluster::kCleanUpTime;
+constexpr std::chrono::minutes kLockPatience{30};
+
+std::string MarksOf(const pb::State& state) {
+  std::string marks;
+  for (const pb::Table& table : state.tables()) marks += table.erasing().SerializeAsString();
+  return marks;
+}
+
+}  // namespace
+
+std::vector<TableId> Unpurged(const Tables& tables, const pb::Table& table) {
+  std::vector<TableId> unpurged;
+  for (const pb::Table& one : tables) {
+    if (one.id() != table.id() && one.origin() != table.id()) continue;
+    const pb::RowDrop& rows = one.erasing().rows();
+    // A frozen copy's marks also hide the batches that came after its releases.
+    const auto is_held = [&](const pb::Batch& batch) {
+      return batch.retracted_epoch() != 0 && std::ranges::contains(rows.batches(), batch.number());
+    };
+    if (!rows.entities().empty() || std::ranges::any_of(table.batch_log(), is_held))
+      unpurged.push_back(TableId{one.id()});
+  }
+  return unpurged;
+}
+
+Status FinishPurges(cluster::Cluster& cluster, std::vector<TableId> tables) {
+  cluster::ErasureRounds rounds;
+  std::string marks;
+  Clock::time_point deadline;
+  Status outcome;
+  while (true) {
+    pb::State state = SC_TRY(cluster.Latest())->state;
+    std::erase_if(tables, [&](TableId id) {
+      const pb::Table* table = cluster::FindTable(state, id);
+      return table == nullptr || !table->has_erasing();
+    });
+    if (tables.empty()) return {};
+    if (std::exchange(marks, MarksOf(state)) != MarksOf(state)) deadline = Clock::now() + kPatience;
+    if (Clock::now() > deadline) {
+      SC_TRY(outcome);
+      return Fail(code::kDiskFull, "the disks have no room for the purge");
+    }
+    bool has_worked = false;
+    outcome = {};
+    // Tables that share runs take turns.
+    for (const pb::Table& table : state.tables()) {
+      if (!table.has_erasing()) continue;
+      const Result<bool> round =
+          rounds.Run(cluster, {.purpose = "erasure of " + table.schema().name(),
+                               .table = TableId{table.id()},
+                               .lock = pb::TABLE_LOCK_REWRITE,
+                               .lock_patience = kLockPatience,
+                               .patience = kPatience});
+      if (!round) outcome = std::unexpected(round.error());
+      has_worked |= round.value_or(false);
+    }
+    // What a round wrote in vain stays until clean-up has run.
+    if (!outcome && outcome.error().Is(code::kDiskFull)) {
+      std::this_thread::sleep_for(cluster::kCleanUpTime);
+    } else if (!has_worked) {
+      std::this_thread::sleep_for(kPause);
+    }
+  }
+}
+
+}  // namespace shellcube::cli
