@@ -7,6 +7,8 @@
 #include <map>
 #include <ranges>
 
+#include "store/takeover_tag.h"
+
 namespace shellcube::store {
 namespace {
 
@@ -367,13 +369,14 @@ Result<std::vector<FileName>> Disk::ListFolder() {
 }
 
 void Disk::Clean(const absl::flat_hash_set<Digest>& keep, std::uint64_t horizon,
-                 std::uint64_t writes, pb::CleanResponse& response) {
+                 std::uint64_t erasure_version, std::uint64_t writes, pb::CleanResponse& response) {
   const auto clean = [&]() -> Status {
     const std::uint64_t before = response.files();
     for (const FileName& name : SC_TRY(ListFolder())) {
       // A damaged copy stays until a good one is here, in case it is the last that anyone has.
       const bool replaced = name.damaged && Find(name.digest);
-      if (!replaced && (keep.contains(name.digest) || name.change >= horizon)) continue;
+      const bool may_commit = name.change >= horizon && !IsOvertaken(name.change, erasure_version);
+      if (!replaced && (keep.contains(name.digest) || may_commit)) continue;
       SC_TRY(Exclusively([&]() -> Status {
         const auto written = written_.find(name.digest);
         if (!replaced && written != written_.end() && written->second > writes) {

@@ -63,8 +63,8 @@ class Disk {
   static std::uint64_t CountWrite();  // Returns the new count.
 
   // Spares the files stored or retagged since Writes() was `writes`. Adds the rest to `response`.
-  void Clean(const absl::flat_hash_set<Digest>& keep, std::uint64_t horizon, std::uint64_t writes,
-             pb::CleanResponse& response);
+  void Clean(const absl::flat_hash_set<Digest>& keep, std::uint64_t horizon,
+             std::uint64_t erasure_version, std::uint64_t writes, pb::CleanResponse& response);
 
   void CountRead(std::uint64_t bytes) { bytes_read_.fetch_add(bytes, std::memory_order_relaxed); }
 

@@ -342,12 +342,13 @@ pb::CleanResponse Store::Clean(const pb::CleanRequest& request) {
   response.set_complete(true);
   const std::uint64_t steps = impl_->move_steps;
   for (const auto& one : impl_->disks) {
-    const auto cleaned = one->tether().Await(
-        [disk = one.get(), keep, horizon = request.horizon(), before = *writes, sum = response] {
-          Result<pb::CleanResponse> more = sum;
-          disk->Clean(*keep, horizon, before, *more);
-          return more;
-        });
+    const auto cleaned = one->tether().Await([disk = one.get(), keep, horizon = request.horizon(),
+                                              erasure = request.erasure_version(), before = *writes,
+                                              sum = response] {
+      Result<pb::CleanResponse> more = sum;
+      disk->Clean(*keep, horizon, erasure, before, *more);
+      return more;
+    });
     if (cleaned) {
       response = *cleaned;
     } else {

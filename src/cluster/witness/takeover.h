@@ -9,11 +9,11 @@
 
 #include "base/error.h"
 #include "cluster/cluster.h"
+#include "store/takeover_tag.h"
 
 namespace shellcube::cluster {
 
-// Versions and epochs leap by this, so that no history that was left behind has the new numbers.
-inline constexpr std::uint64_t kTakeoverLeap = 1'000'000;
+using store::kTakeoverLeap;
 
 struct TakeoverPlan {
   Snapshot base;  // The version to go on from.

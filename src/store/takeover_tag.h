@@ -1,0 +1,20 @@
+// A takeover stores its state outside any change. The file's tag is far above clean-up's horizon,
+// which reaches it only if the takeover succeeds. See cluster/witness/takeover.h.
+#pragma once
+
+#include <cstdint>
+
+namespace shellcube::store {
+
+// Versions and epochs leap by this, so that no history that was left behind has the new numbers.
+inline constexpr std::uint64_t kTakeoverLeap = 1'000'000;
+
+// Whether the tag is a takeover's, and the erasure is later than every version that it had heard
+// of. If that takeover hasn't succeeded, its last check keeps it from doing so.
+constexpr bool IsOvertaken(std::uint64_t tag, std::uint64_t erasure_version) {
+  const std::uint64_t version = tag >> 32U;
+  return tag == version << 32U && version >= kTakeoverLeap &&
+         erasure_version > version - kTakeoverLeap;
+}
+
+}  // namespace shellcube::store
