@@ -1,15 +1,18 @@
-# `recover` did not say that it could undo revocations
+# `recover` undid revocations that a gateway had seen
 
 **Found by** a model following other testers' leads.
 
-**How it showed.** With the catalog's data lost as well as three witnesses', a `revoke` was undone. The list of what may be lost had only loads,
-withdrawals, retractions and drops, so nobody would have repeated it.
+**How it showed.** With the catalog's data lost as well as three witnesses', a `revoke`, a `user remove` or a policy was undone, and the analyst read again.
 
-**Cause.** The plan took the catalog's spare copy of the rights for granted.
+**Cause.** Only the catalog's spare copy was asked. A gateway that had shown the change then took the older rights for newer ones.
 
-**Fix.** It reads that copy, and says before `--accept-loss` whether it is gone or can't be seen. The revocation itself can't be saved:
-every record of it is among what the operator gives up.
+**Fix.** Each gateway keeps a copy too. A recovery records the range of serials that it may have lost, and a hash of each right that it went on with.
+A gateway whose copy is in that range commits the difference before it serves an analyst, but only what takes rights away, since the cluster may have had other edits by then.
 
-**Cost.** One read of the catalog.
+**What failed on the way.** The first change only made `recover` say so.
 
-**Test.** `tests/cluster/test_recovered_schemas.py`: `test_recover_says_that_revocations_are_lost_with_the_catalog`
+**Cost.** A synced file on each gateway for each change of rights, and 8 bytes in the state for each right at each recovery.
+[One case](revocation-with-no-copy-left.md) is left.
+
+**Test.** `tests/cluster/test_lost_rights.py`: `test_a_gateway_repeats_what_the_catalog_lost_too` and `test_a_gateway_that_comes_late_undoes_no_later_edit`.
+`test_recovered_schemas.py`: `test_recover_says_that_revocations_are_lost_with_the_catalog`.

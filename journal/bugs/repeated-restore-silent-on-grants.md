@@ -1,13 +1,15 @@
-# A restore that `recover` had given up was repeated, and gave no grant without a word
+# A restore that `recover` had given up was repeated, and gave no grant
 
 **Found by** a model testing the operator's tools.
 
 **How it showed.** The tables were back, but `user list` showed no grants.
 
-**Cause.** The users outlive a recovery, less their grants on lost tables. A restore leaves the cluster's users as they are, but warned only of namesakes.
+**Cause.** The users outlive a recovery, less their grants on lost tables. A restore leaves the cluster's users as they are.
 
-**Fix.** It warns of every user and group that it doesn't add. Giving the grants could undo a later `revoke`.
+**Fix.** The recovery notes those grants by name. The next restore gives the same user or group what both the note and the backup allow, so a later `revoke` holds.
 
-**Cost.** None.
+**What failed on the way.** The first change only warned.
 
-**Test.** `tests/cluster/test_nodes_from_a_snapshot.py`: `test_a_restore_that_was_lost_says_who_gets_no_grant`
+**Cost.** A new field in the state.
+
+**Test.** `tests/cluster/test_nodes_from_a_snapshot.py`: `test_a_restore_that_was_lost_gives_its_grants_again`

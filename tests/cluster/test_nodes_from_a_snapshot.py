@@ -64,16 +64,73 @@ def test_a_purge_reaches_a_node_whose_addition_was_lost(make_cluster, tmp_path):
     cluster.wait_until_healthy()
 
 
-def test_a_restore_that_was_lost_says_who_gets_no_grant(make_cluster, tmp_path):
+def test_a_restore_that_was_lost_gives_its_grants_again(make_cluster, tmp_path):
     source, cluster = make_cluster(nodes=3, disks=1), make_cluster(nodes=4, disks=1)
     load(source, "visits", "one", 1, 2, 3)
-    source.run("user add", "ana")
-    source.run("grant", "--user", "ana", "--table", "visits")
+    for user in "ana", "bob", "cat":
+        source.run("user add", user)
+        source.run("grant", "--user", user, "--table", "visits")
+    source.run("group add", "cardio")
+    source.run("grant", "--group", "cardio", "--table", "visits", "--columns", "d")
     source.run("backup", "--to", tmp_path / "backup")
     save(cluster, tmp_path)
     cluster.run("restore", "--from", tmp_path / "backup")
+    cluster.run("revoke", "--user", "bob", "--table", "visits")
+    cluster.run("revoke", "--user", "cat", "--table", "visits", "--columns", "id")
+
+    def rights():
+        return [cluster.run(command).stdout for command in ("user list", "group list")]
+
+    before = rights()
+    assert before[0].startswith("ana: visits\nbob: nothing\n")
     put_back(cluster, tmp_path)
     cluster.run("recover", "--accept-loss")
     cluster.up()
-    told = cluster.run("restore", "--from", tmp_path / "backup").stderr
-    assert "user ana exists already, and gets no grant" in told
+    assert "no grant" not in cluster.run("restore", "--from", tmp_path / "backup").stderr
+    assert rights() == before
+
+
+HEARD_OF = pytest.mark.xfail(
+    strict=False, reason="once the fourth node has heard of the withdrawal"
+)
+
+
+@pytest.mark.parametrize("was_heard_of", [False, pytest.param(True, marks=HEARD_OF)])
+def test_a_purge_reaches_the_state_of_a_recovery_that_failed(make_cluster, tmp_path, was_heard_of):
+    cluster = make_cluster(nodes=4, disks=1)
+    load(cluster, "visits", "one", 1, 2)
+    save(cluster, tmp_path)
+    load(cluster, "visits", "two", 3)
+    if was_heard_of:
+        cluster.run("withdraw", "--table", "visits", 2)
+    cluster.down()
+    data, whole = cluster.folder / "data", tmp_path / "whole"
+    for node in NODES:
+        shutil.move(data / node, whole / node)
+        shutil.copytree(tmp_path / node, data / node)
+    if was_heard_of:  # The fourth has the latest root, and not its state.
+        shutil.copytree(data / "node-3", whole / "node-3")
+        for state in data.glob("node-3/*/files-v1/0-0-0-*"):
+            state.unlink()
+    cluster.run("start", "--wait", 0, "--name", *NODES, *["node-3"] * was_heard_of)
+    wait_until(lambda: "can go on" in cluster.run("recover", check=False).stdout)
+    cluster.run("recover", "--accept-loss")
+    cluster.down()
+
+    # The disks come back as if it had died just after storing its state.
+    left = []
+    for file in data.glob("node-[012]/*/files-v1/*"):
+        name = file.relative_to(data)
+        if not (tmp_path / name).exists() and not (whole / name).exists():
+            shutil.copy(file, whole / name)
+            left.append(file)
+    assert left
+    for node in list(whole.iterdir()):
+        shutil.rmtree(data / node.name)
+        shutil.move(node, data / node.name)
+    cluster.up()
+    if not was_heard_of:
+        cluster.run("withdraw", "--table", "visits", 2)
+    assert people(cluster, "visits") == [1, 3]
+    wait_until(lambda: cluster.status()["purged"])
+    assert [file for file in left if file.exists()] == []

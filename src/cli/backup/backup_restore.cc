@@ -22,6 +22,7 @@
 #include "cluster/placement/placement.h"
 #include "cluster/transfer/files.h"
 #include "load/commit/erase.h"
+#include "load/session.h"
 
 namespace shellcube::cli {
 namespace {
@@ -130,6 +131,20 @@ Status AddReleases(const pb::State& base, const pb::Backup& backup, const Sequel
   return {};
 }
 
+// So that a trial's withdrawals take nobody from what is shared of the restored tables.
+void MarkUnrelated(const pb::Backup& backup, const Sequel& sequel, pb::State& state) {
+  for (const int index : sequel.unrelated) {
+    pb::ErasureRecord& dropped = *state.mutable_dropped_tables(index);
+    for (const pb::Table& table : cluster::LiveTables(backup)) {
+      const pb::ErasureRecord identity = load::IdentityOf(table);
+      if (!dropped.withdrawn().empty() && load::IsSameEntity(dropped.entity(), identity.entity()) &&
+          std::ranges::none_of(dropped.unrelated(), std::bind_front(load::IsSameTable, identity))) {
+        *dropped.add_unrelated() = identity;
+      }
+    }
+  }
+}
+
 // So that `create`, shared tables and later restores know who left the tables that are not back.
 void AddRecords(const pb::Backup& backup, const Sequel& sequel, pb::State& state) {
   for (pb::ErasureRecord record : sequel.erasures.records()) {
@@ -200,6 +215,7 @@ Result<Prepared> Prepare(net::Network& network, const cluster::Change& change,
   Prepared prepared{.state = WithTables(base, backup)};
   pb::State& state = prepared.state;
   SC_TRY(AddReleases(base, backup, sequel, state));
+  MarkUnrelated(backup, sequel, state);
   AddRecords(backup, sequel, state);
   cluster::AssignHomes(state);
   cluster::Files files(network, base.nodes());
@@ -215,11 +231,18 @@ Result<Prepared> Prepare(net::Network& network, const cluster::Change& change,
 
 // Gives what the operator should be told.
 Result<std::vector<std::string>> AddRights(net::Network& network, const pb::Backup& backup,
-                                           const Sequel& sequel, pb::State& state) {
-  std::vector<std::string> notes = {
-      "note: the cluster has had these tables, so its users are left as they are, with no grant "
-      "on them"};
-  if (!sequel.cluster_had_tables) notes = RestoreUsers(state, backup, sequel.latest);
+                                           const Sequel& sequel, pb::State& state,
+                                           pb::Restore& record) {
+  std::vector<std::string> notes;
+  if (!sequel.is_own_past) notes = FollowSource(state, sequel.latest, record);
+  if (sequel.cluster_had_tables) {
+    notes.emplace_back(
+        "note: the cluster has had these tables, so it gains no user, and nobody has a grant on "
+        "them");
+  } else {
+    std::ranges::move(RestoreUsers(state, backup, sequel.latest), std::back_inserter(notes));
+  }
+  state.mutable_access()->clear_lost_grants();
   for (const std::string& table : sequel.outdated) {
     std::ranges::move(DetachPolicies(*state.mutable_access(), table), std::back_inserter(notes));
   }
@@ -251,15 +274,16 @@ Status Commit(net::Network& network, cluster::Change& change, const pb::Backup& 
     *state.mutable_dropped_releases() = restored.dropped_releases();
     state.set_last_table_id(restored.last_table_id());
     cluster::AssignHomes(state);
-    notes = SC_TRY(AddRights(network, backup, sequel, state));
+    pb::Restore record;
+    notes = SC_TRY(AddRights(network, backup, sequel, state, record));
     // Committing adds one. The same facts get the backup's own epoch, unless the cluster is past
     // it.
     const std::uint64_t wanted = backup.epoch() + (prepared.has_erased ? 1 : 0);
     if (wanted > state.epoch()) state.set_epoch(wanted - 1);
-    pb::Restore& record = *state.add_restores();
     record.set_cluster(backup.cluster());
     record.set_source(SourceOf(backup, sequel));
     record.set_epoch(state.epoch() + (wanted == 0 ? 0 : 1));
+    *state.add_restores() = std::move(record);
     return wanted == 0 ? cluster::Effect::kNewLayout : cluster::Effect::kNewEpoch;
   }));
   for (const std::string& note : notes) std::println(stderr, "{}", note);

@@ -5,6 +5,7 @@
 
 #include "cli/access_commands.h"
 #include "cli/backup/lineage.h"
+#include "cluster/catalog/lost_edits.h"
 #include "cluster/catalog/users.h"
 #include "schema/schema.h"
 
@@ -39,6 +40,38 @@ bool Add(pb::Access& access, const Holder& holder,
   if (!CheckNewName(access, holder.name())) return false;
   *list.Add() = holder;
   return true;
+}
+
+// A holder that outlived the recovery which gave up an earlier restore gets back those of the
+// backup's grants that it still had then. Says whether it had any.
+template <class Holder>
+bool GiveBack(pb::State& state, const Holder& holder,
+              google::protobuf::RepeatedPtrField<Holder>& list) {
+  Holder* present = cluster::FindNamed(list, holder.name());
+  if (present == nullptr || present->token() != holder.token()) return false;
+  bool had_any = false;
+  for (const pb::Grant& saved : holder.grants()) {
+    const pb::TableSchema& table = cluster::FindTable(state, TableId{saved.table()})->schema();
+    // Of several recoveries, the last knows best.
+    const auto losses = std::ranges::find_last_if(state.access().lost_grants(), [&](auto& lost) {
+      return lost.holder() == holder.token() && lost.table() == table.name();
+    });
+    if (losses.empty()) continue;
+    const pb::Access::LostGrant& lost = losses.front();
+    had_any = true;
+    pb::Grant& grant = *present->add_grants() = saved;
+    if (lost.all_columns()) continue;
+    grant.set_all_columns(false);
+    grant.clear_columns();
+    for (const schema::ColumnRef& column : schema::Columns(table)) {
+      const std::uint32_t id = column.column->id();
+      if ((saved.all_columns() || std::ranges::contains(saved.columns(), id)) &&
+          std::ranges::contains(lost.columns(), column.name())) {
+        grant.add_columns(id);
+      }
+    }
+  }
+  return had_any;
 }
 
 void AddShared(pb::Access& access, const pb::Backup& latest, const std::string& group) {
@@ -92,14 +125,41 @@ std::vector<std::string> RestoreUsers(pb::State& state, const pb::Backup& restor
       AddShared(access, latest, group.name());
     }
     if (Add(access, group, *access.mutable_groups())) continue;
-    notes.push_back(WarningOfNamesake(cluster::GroupSubject(group.name())));
+    if (!GiveBack(state, group, *access.mutable_groups()))
+      notes.push_back(WarningOfNamesake(cluster::GroupSubject(group.name())));
     for (const std::string& member : group.members())
       cluster::FindNamed(users, member)->mutable_policies()->MergeFrom(group.policies());
   }
   for (const pb::User& user : users) {
-    if (!Add(access, user, *access.mutable_users()))
+    if (!Add(access, user, *access.mutable_users()) &&
+        !GiveBack(state, user, *access.mutable_users())) {
       notes.push_back(WarningOfNamesake(cluster::UserSubject(user.name())));
+    }
   }
+  return notes;
+}
+
+std::vector<std::string> FollowSource(pb::State& state, const pb::Backup& latest,
+                                      pb::Restore& record) {
+  pb::SpareAccess copy;
+  *copy.mutable_access()->mutable_users() = latest.users();
+  *copy.mutable_access()->mutable_groups() = latest.groups();
+  *copy.mutable_access()->mutable_shared() = latest.shared();
+  const std::vector<std::uint64_t> order = {latest.epoch(), latest.lineage().commands(),
+                                            static_cast<std::uint64_t>(latest.taken_unix_s())};
+  std::vector<std::string> notes;
+  for (pb::Restore& earlier : *state.mutable_restores()) {
+    if (earlier.cluster() != latest.cluster() || earlier.rights_order().empty()) continue;
+    if (!std::ranges::lexicographical_compare(earlier.rights_order(), order)) return {};
+    const std::vector<std::uint64_t> before(earlier.rights().begin(), earlier.rights().end());
+    for (const std::string& done : cluster::Narrow(*state.mutable_access(), state, before, copy))
+      notes.push_back(std::format("note: {}, as in the cluster that was backed up", done));
+    earlier.clear_rights();
+    earlier.clear_rights_order();
+  }
+  const std::vector<std::uint64_t> rights = cluster::RightsIn(copy.access());
+  record.mutable_rights()->Assign(rights.begin(), rights.end());
+  record.mutable_rights_order()->Assign(order.begin(), order.end());
   return notes;
 }
 

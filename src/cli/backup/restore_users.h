@@ -14,6 +14,11 @@ namespace shellcube::cli {
 std::vector<std::string> RestoreUsers(pb::State& state, const pb::Backup& restored,
                                       const pb::Backup& latest);
 
+// If the cluster has restored an earlier backup of the same source, takes away the rights that the
+// source has since. `record`, which is this restore's, then has them for the next.
+std::vector<std::string> FollowSource(pb::State& state, const pb::Backup& latest,
+                                      pb::Restore& record);
+
 // For a table that had been dropped, and so may list people who have since refused. The policies
 // that go by it act as they do while it is missing.
 std::vector<std::string> DetachPolicies(pb::Access& access, const std::string& table);

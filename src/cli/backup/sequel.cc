@@ -73,11 +73,13 @@ Status AddCluster(std::string_view id, const pb::State& state, const pb::Backup&
   }
 
   std::vector<pb::ErasureRecord> records;
-  for (const pb::ErasureRecord& dropped : state.dropped_tables()) {
+  for (const auto& [index, dropped] : std::views::enumerate(state.dropped_tables())) {
     // Only the clock orders two histories. What ended before the backup is no later removal.
     const bool is_older =
         dropped.dropped_unix_s() != 0 && dropped.dropped_unix_s() < chosen.taken_unix_s();
     if (sequel.is_own_past || !is_older || is_of_backups(dropped)) records.push_back(dropped);
+    if (!sequel.is_own_past && !is_of_backups(dropped) && (is_older || !sequel.cluster_had_tables))
+      sequel.unrelated.push_back(static_cast<int>(index));
   }
   const std::size_t before = CountWithdrawn(sequel.erasures, chosen);
   sequel.erasures.AddDropped(records);

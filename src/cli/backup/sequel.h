@@ -5,6 +5,7 @@
 #include <span>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "cli/backup/later_erasures.h"
 
@@ -15,6 +16,9 @@ struct Sequel {
   LaterErasures erasures;
   // The backup's tables that were given up: another of the name may have said something else.
   std::set<std::string> outdated;
+
+  // The places in the cluster's dropped tables of those that have nothing to do with the backup's.
+  std::vector<int> unrelated;
 
   bool cluster_had_tables = false;  // Then its users are more recent than the folder's.
   bool is_own_past = false;         // The cluster came of the backup's state.

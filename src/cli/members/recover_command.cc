@@ -31,7 +31,8 @@ Result<TakeoverPlan> Plan(Cluster& cluster, const Config& config, const std::str
   return cluster::PlanTakeover(cluster, config, keep);
 }
 
-// The catalog's copy is all that is left of the changes of rights in the versions that are lost.
+// The catalog's and the gateways' copies are all that is left of the changes of rights in the
+// versions that are lost.
 void PrintRights(Cluster& cluster, const pb::Access& access) {
   const auto spare = cluster::ReadSpare(cluster.catalog());
   const std::uint64_t serial = access.has_recovery() ? access.recovery().serial() : access.serial();
@@ -43,7 +44,8 @@ void PrintRights(Cluster& cluster, const pb::Access& access) {
   }
   std::println(
       "Later revocations, removals of users and other changes of rights are undone as well, {}. "
-      "Check 'shellcube user list' afterwards.",
+      "Each gateway that has seen one repeats it, so start them all before you let analysts in, "
+      "and check 'shellcube user list'.",
       reason);
 }
 

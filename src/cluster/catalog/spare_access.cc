@@ -6,6 +6,7 @@
 #include <format>
 
 #include "base/random_id.h"
+#include "cluster/catalog/lost_edits.h"
 #include "schema/schema.h"
 
 namespace shellcube::cluster {
@@ -102,18 +103,13 @@ Result<bool> Write(Catalog& catalog, const StoredHead& old, const pb::SpareAcces
   }
 }
 
-std::string KeyOf(std::uint32_t table) { return std::to_string(table); }
-std::string KeyOf(std::uint32_t table, std::uint32_t column) {
-  return std::format("{}.{}", table, column);
-}
-
 pb::Grantable GrantableIn(const pb::State& state) {
   pb::Grantable grantable;
   auto& names = *grantable.mutable_names();
   for (const pb::Table& table : LiveTables(state)) {
-    names[KeyOf(table.id())] = table.schema().name();
+    names[GrantableKey(table.id())] = table.schema().name();
     for (const schema::ColumnRef& column : schema::Columns(table.schema()))
-      names[KeyOf(table.id(), column.column->id())] = column.name();
+      names[GrantableKey(table.id(), column.column->id())] = column.name();
   }
   return grantable;
 }
@@ -123,11 +119,11 @@ void FilterGrants(pb::Access& access, const std::function<bool(const std::string
   const auto filter = [&](auto& holders) {
     for (auto& holder : holders) {
       google::protobuf::erase_if(*holder.mutable_grants(), [&](const pb::Grant& grant) {
-        return !passes(KeyOf(grant.table()));
+        return !passes(GrantableKey(grant.table()));
       });
       for (pb::Grant& grant : *holder.mutable_grants()) {
         google::protobuf::erase_if(*grant.mutable_columns(), [&](std::uint32_t column) {
-          return !passes(KeyOf(grant.table(), column));
+          return !passes(GrantableKey(grant.table(), column));
         });
       }
     }
@@ -136,7 +132,33 @@ void FilterGrants(pb::Access& access, const std::function<bool(const std::string
   filter(*access.mutable_groups());
 }
 
+// By their names, for a restore that is repeated.
+void NoteLostGrants(pb::Access& access, const pb::Grantable& granted,
+                    const std::function<bool(const std::string&)>& survives) {
+  const auto note = [&](const auto& holder) {
+    for (const pb::Grant& grant : holder.grants()) {
+      const auto table = granted.names().find(GrantableKey(grant.table()));
+      if (table == granted.names().end() || survives(table->first)) continue;
+      pb::Access::LostGrant& lost = *access.add_lost_grants();
+      lost.set_holder(holder.token());
+      lost.set_table(table->second);
+      lost.set_all_columns(grant.all_columns());
+      for (const std::uint32_t id : grant.columns()) {
+        const auto column = granted.names().find(GrantableKey(grant.table(), id));
+        if (column != granted.names().end()) lost.add_columns(column->second);
+      }
+    }
+  };
+  std::ranges::for_each(access.users(), note);
+  std::ranges::for_each(access.groups(), note);
+}
+
 }  // namespace
+
+std::string GrantableKey(std::uint32_t table) { return std::to_string(table); }
+std::string GrantableKey(std::uint32_t table, std::uint32_t column) {
+  return std::format("{}.{}", table, column);
+}
 
 Result<Spare> ReadSpare(Catalog& catalog) {
   const StoredHead stored = SC_TRY(ReadHead(catalog));
@@ -200,7 +222,12 @@ void Settle(pb::State& state, Spare spare) {
       access.has_recovery() ? access.recovery().grantable() : GrantableIn(state);
   const bool is_taken =
       later.serial() >= (access.has_recovery() ? access.recovery().serial() : access.serial());
+  pb::Access::Gap gap;
+  gap.set_known_serial(std::max(later.serial(), access.recovery().serial()));
+  gap.set_next_serial(access.serial());
   if (is_taken) {
+    access.mutable_gaps()->Swap(later.mutable_gaps());
+    access.mutable_lost_grants()->Swap(later.mutable_lost_grants());
     access.set_serial(std::max(access.serial(), later.serial()));
     access.mutable_users()->Swap(later.mutable_users());
     access.mutable_groups()->Swap(later.mutable_groups());
@@ -216,10 +243,17 @@ void Settle(pb::State& state, Spare spare) {
     });
   }
   const auto& granted = spare.copy.granted().names();
-  FilterGrants(access, [&](const std::string& key) {
+  const auto survives = [&](const std::string& key) {
     return grantable.names().contains(key) &&
            (!has_names || (granted.contains(key) && granted.at(key) == grantable.names().at(key)));
-  });
+  };
+  if (has_names) NoteLostGrants(access, spare.copy.granted(), survives);
+  FilterGrants(access, survives);
+  if (access.has_recovery()) {
+    const std::vector<std::uint64_t> rights = RightsIn(access);
+    gap.mutable_rights()->Assign(rights.begin(), rights.end());
+    *access.add_gaps() = std::move(gap);
+  }
   access.clear_recovery();
   access.set_settled(true);
 }

@@ -15,6 +15,10 @@ struct Spare {
   bool is_original = false;
 };
 
+// The keys of a pb::Grantable.
+std::string GrantableKey(std::uint32_t table);
+std::string GrantableKey(std::uint32_t table, std::uint32_t column);
+
 // Of serial 0 if the catalog has none.
 Result<Spare> ReadSpare(Catalog& catalog);
 
@@ -28,7 +32,8 @@ pb::SpareAccess SpareOf(const pb::State& state);
 void Unsettle(pb::State& state);
 
 // Takes the spare's records unless they are older. Grants on tables and columns that were lost are
-// dropped, since their ids may be given again, and so is what was shared in a lost version.
+// dropped, since their ids may be given again, and so is what was shared in a lost version. It
+// leaves a gap for any later edits that a gateway has: see lost_edits.h.
 void Settle(pb::State& state, Spare spare);
 
 }  // namespace shellcube::cluster

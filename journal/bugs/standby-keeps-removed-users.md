@@ -1,0 +1,14 @@
+# A refreshed standby kept the users that its source had removed
+
+**Found by** a model testing the operator's tools.
+
+**How it showed.** A standby dropped its tables and restored a later backup. A user who had been removed in between was still there, in the group that had a shared table.
+
+**Cause.** A cluster that had had the tables kept its users as they were.
+
+**Fix.** A restore records a hash of each right in the backup. Restoring a later backup of that cluster takes away what it no longer has, and adds its new policies,
+as [a gateway does after `recover`](recover-silent-on-rights.md). The standby's own users stay.
+
+**Cost.** 8 bytes in the state for each right. It starts with the second restore that this release makes.
+
+**Test.** `tests/cluster/test_lost_rights.py`: `test_a_refreshed_standby_drops_whom_the_source_has`
