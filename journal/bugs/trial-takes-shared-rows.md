@@ -11,7 +11,7 @@
 **What failed on the way.** The restore first gave such a record's entity another name. The cluster then forgot its own withdrawals
 for good, in `create` and in later restores, as a model that tried to break the fix showed.
 
-**Cost.** None. [One case](confined-trial-takes-shared-rows.md) is left.
+**Cost.** None. [`--only`](confined-trial-takes-shared-rows.md) needed more.
 
 **Test.** `tests/cluster/test_restore_namesakes.py`: `test_a_trial_takes_nobody_from_a_shared_cohort` and
 `test_another_studys_restore_leaves_the_clusters_own_withdrawals`

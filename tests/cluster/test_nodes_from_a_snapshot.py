@@ -90,9 +90,7 @@ def test_a_restore_that_was_lost_gives_its_grants_again(make_cluster, tmp_path):
     assert rights() == before
 
 
-HEARD_OF = pytest.mark.xfail(
-    strict=False, reason="once the fourth node has heard of the withdrawal"
-)
+HEARD_OF = pytest.mark.xfail(strict=False, reason="if node-3 has heard of the withdrawal")
 
 
 @pytest.mark.parametrize("was_heard_of", [False, pytest.param(True, marks=HEARD_OF)])

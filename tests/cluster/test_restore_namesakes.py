@@ -7,6 +7,14 @@ import pytest
 
 from analysts import add_analyst
 from backed_up import SCHEMA, drop, facts, load, people
+from harness import Cluster
+from needs import each_release
+
+
+def share(cluster, name):
+    with cluster.connect() as session:
+        session.execute(f"CREATE TABLE {name} AS SELECT id FROM visits")
+        session.execute(f"SELECT shellcube.share('{name}', 'cardio')")
 
 
 def test_a_group_gets_nothing_by_the_name_of_a_backups_user(make_cluster, tmp_path):
@@ -44,16 +52,8 @@ def test_a_batch_that_was_loaded_again_and_retracted_stays_gone(make_cluster, tm
     assert people(target, "visits") == [1]
 
 
-ONLY = pytest.mark.xfail(strict=True, reason="--only reaches shared tables, whoever has the id now")
-
-
-@pytest.mark.parametrize("options", [[], pytest.param(["--only"], marks=ONLY)])
+@pytest.mark.parametrize("options", [[], ["--only"]])
 def test_a_trial_takes_nobody_from_a_shared_cohort(make_cluster, tmp_path, options):
-    def share(cluster, name):
-        with cluster.connect() as session:
-            session.execute(f"CREATE TABLE {name} AS SELECT id FROM visits")
-            session.execute(f"SELECT shellcube.share('{name}', 'cardio')")
-
     source, target = (make_cluster(nodes=3, disks=1) for _ in range(2))
     load(target, "trial", "one", 2, 99)
     target.run("withdraw", "--table", "trial", *options, 2)
@@ -68,6 +68,14 @@ def test_a_trial_takes_nobody_from_a_shared_cohort(make_cluster, tmp_path, optio
     share(target, "later")
     for table in "visits", "cardio.treated", "cardio.later":
         assert people(target, table) == [1, 2, 3]
+
+    drop(target, "visits")
+    target.run("restore", "--from", tmp_path)
+    assert people(target, "cardio.treated") == [1, 2, 3]
+    drop(target, "visits")
+    load(target, "next", "one", 1)
+    time.sleep(3)  # For the controller, which is to do nothing.
+    assert people(target, "cardio.treated") == [1, 2, 3]
 
 
 def test_a_batch_that_was_loaded_after_its_retraction_is_restored(make_cluster, tmp_path):
@@ -100,9 +108,53 @@ def test_another_studys_restore_leaves_the_clusters_own_withdrawals(make_cluster
     cluster.run("restore", "--from", tmp_path / "pilot")
     drop(cluster, "pilot")
 
+    cluster.run("group add", "cardio")
+    with cluster.connect() as session:
+        session.execute("CREATE TABLE stale AS SELECT generate_series(1, 2)::bigint AS id")
+        session.execute("SELECT shellcube.share('stale', 'cardio')")
+    assert people(cluster, "cardio.stale") == [1]
+
     cluster.create(SCHEMA.format("later"))
     batch = ["--table", "later", "--batch", "one", facts(cluster, 2)]
     assert "withdrawn" in cluster.refusal("load", *batch)
     drop(cluster, "later")
     cluster.run("restore", "--from", tmp_path / "study")
     assert (people(cluster, "visits"), people(cluster, "labs")) == ([1], [1])
+
+
+def test_a_trial_after_the_backup_takes_nobody_from_a_shared_cohort(make_cluster, tmp_path):
+    source, target = (make_cluster(nodes=3, disks=1) for _ in range(2))
+    load(source, "visits", "one", 1, 2, 3)
+    source.run("group add", "cardio")
+    share(source, "treated")
+    source.run("backup", "--to", tmp_path)
+    load(target, "trial", "one", 2, 99)
+    target.run("withdraw", "--table", "trial", "--only", 2)
+    drop(target, "trial")
+
+    target.run("restore", "--from", tmp_path)
+    assert people(target, "cardio.treated") == [1, 2, 3]
+    target.run("withdraw", "--table", "visits", "--only", 2)
+    assert people(target, "cardio.treated") == [1, 3]
+
+
+@each_release
+def test_an_earlier_releases_empty_table_keeps_its_grants(release, make_cluster, tmp_path):
+    cluster = make_cluster(start=False)
+    old = Cluster(cluster.folder, release / "bin/shellcube")
+    old.up("--nodes", 3, "--disks", 1, "--threads", 1, "--memory-mib", 256)
+    old.create(SCHEMA.format("scans"))
+    epoch = load(old, "visits", "one", 1)
+    old.down()
+    cluster.up()
+    cluster.run("backup", "--to", tmp_path)
+    drop(cluster, "scans", "visits")
+    cluster.run("restore", "--from", tmp_path)
+    load(cluster, "scans", "one", 1)
+    add_analyst(cluster, "ana", "scans", "visits")
+    cluster.run("backup", "--to", tmp_path)
+    cluster.down()
+
+    new = make_cluster(nodes=3, disks=1)
+    new.run("restore", "--from", tmp_path, "--epoch", epoch)
+    assert new.run("user list").stdout == "ana: scans, visits\n"

@@ -23,8 +23,14 @@ bool Descends(const pb::State& state, const pb::Backup& backup) {
 const pb::Table* Successor(const pb::Table& table, const pb::Backup& backup) {
   const pb::ErasureRecord identity = load::IdentityOf(table);
   const bool is_nameless = table.uid() == 0 && table.batch_log().empty();
+  // A release that dates its drops gives each new table a uid. One without was then restored, and
+  // has another id.
+  const bool may_be_restored = std::ranges::any_of(backup.dropped_tables(), [&](const auto& one) {
+    return one.table() == identity.table() && one.uid() == 0 && one.dropped_unix_s() != 0;
+  });
   for (const pb::Table& other : cluster::LiveTables(backup)) {
-    if (is_nameless ? other.id() == table.id() && other.schema().name() == identity.table()
+    const bool has_its_id = other.id() == table.id() || (may_be_restored && other.uid() == 0);
+    if (is_nameless ? has_its_id && other.schema().name() == identity.table()
                     : load::IsSameTable(identity, load::IdentityOf(other))) {
       return &other;
     }

@@ -21,6 +21,9 @@ namespace {
 // With it, the most rows that fit are packed in under a second.
 constexpr int kCompressionLevel = 9;
 
+// The column of a list that has those who left before its table was made: see load::Leaving.
+constexpr std::uint32_t kInherited = 2;
+
 // How a column's type prints an id.
 enum class Spelling : std::uint8_t { kText, kPadded, kUuid, kDecimal, kReal, kDouble, kOther };
 
@@ -193,7 +196,17 @@ Result<bool> Withdrawn::Update(net::Network& network, const pb::State& state) {
     const auto list = SC_TRY(FetchDeltas(files, SoleShard(table, pb::SHARD_KIND_WITHDRAWN)));
     auto& listed = present.emplace_back(&entity, absl::flat_hash_set<std::int64_t>()).second;
     for (const auto& column : list.columns()) {
-      next.Add(entity, column.values());
+      std::vector<std::int64_t> keys(column.values().begin(), column.values().end());
+      for (const auto& dropped : state.dropped_tables()) {
+        if (column.id() != kInherited || dropped.unrelated().empty() ||
+            dropped.entity().name() != entity.name()) {
+          continue;
+        }
+        std::erase_if(keys, [&](std::int64_t key) {
+          return std::ranges::binary_search(dropped.withdrawn(), key);
+        });
+      }
+      next.Add(entity, keys);
       listed.insert(column.values().begin(), column.values().end());
     }
   }
@@ -211,6 +224,8 @@ Result<bool> Withdrawn::Update(net::Network& network, const pb::State& state) {
              });
     };
     std::vector<std::int64_t> keys(dropped.withdrawn().begin(), dropped.withdrawn().end());
+    // What was shared then lost its people when they withdrew. A restore has since brought others.
+    if (!dropped.unrelated().empty()) keys.clear();
     std::erase_if(keys, is_anothers);
     next.Add(dropped.entity(), keys, false);
   }

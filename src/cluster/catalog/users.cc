@@ -17,6 +17,18 @@ constexpr std::chrono::seconds kPatience{15};
 // Gateways and controllers try again by themselves, and have other work meanwhile.
 constexpr std::chrono::seconds kSettlingPatience{3};
 
+// A new share may be of a dropped table's people, once the tables that were unrelated to it are
+// gone.
+pb::State ForSharing(pb::State state) {
+  for (pb::ErasureRecord& dropped : *state.mutable_dropped_tables()) {
+    google::protobuf::erase_if(*dropped.mutable_unrelated(), [&](const pb::ErasureRecord& other) {
+      const pb::Table* table = FindTable(state, other.table());
+      return table == nullptr || table->uid() != other.uid();
+    });
+  }
+  return state;
+}
+
 // The others lost them in the commits that withdrew them.
 Status DeleteWithdrawnFromNew(net::Network& network, const pb::Access& before, pb::State& state) {
   Withdrawn withdrawn;
@@ -26,7 +38,7 @@ Status DeleteWithdrawnFromNew(net::Network& network, const pb::Access& before, p
              old.token() == shared.token() && old.rows() == shared.rows();
     };
     if (!shared.query().empty() || std::ranges::any_of(before.shared(), is_same)) continue;
-    SC_TRY(withdrawn.Update(network, state));
+    SC_TRY(withdrawn.Update(network, ForSharing(state)));
     SC_TRY(withdrawn.DeleteFrom(shared));
   }
   return {};
