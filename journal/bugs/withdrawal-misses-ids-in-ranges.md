@@ -1,13 +1,16 @@
-# A withdrawal misses a shared id that lies within a range
+# A withdrawal missed a shared id that lay within a range
 
 **Found by** a model reading the fix for [ids inside values](withdrawal-missed-ids-inside-values.md).
 
-**How it showed.** A column of ranges was shared before a table had an entity of its name. The row of `[5,10)` outlived the withdrawal of 7.
+**How it showed.** A column of ranges was shared before a table had an entity of its name. The row of `[5,10)` outlived the withdrawal of 7, and `[5,7)`, which is other people's, went.
 
-**Cause.** Only what a value's text mentions is looked up. So an id that is joined to other text with no separator is missed too.
+**Cause.** Only what a value's text mentions was looked up.
 
-**Open.** Not tried. A range would have to be tested against each withdrawn integer. Text ids are kept as hashes, and can't be ordered.
+**Fix.** Ranges and multiranges of numbers, and arrays of them, are read as the whole numbers that they hold. A row goes if a withdrawn integer is among those. Text ids are kept
+as hashes, so a range's numbers are tried one by one, [up to a limit](withdrawal-misses-hidden-text-ids.md).
 
-**Cost.** None.
+Cutting the id out of its range would keep the row, but the gap would name who withdrew.
 
-**Test.** `test_a_withdrawal_finds_an_id_within_a_range` in tests/cluster/test_shared_tables.py, expected to fail.
+**Cost.** The whole row goes, as an array's does, even if the range has no end.
+
+**Test.** `test_a_withdrawal_finds_an_id_within_a_range` in tests/cluster/test_shared_tables.py, where PostgreSQL's `<@` says which rows stay.

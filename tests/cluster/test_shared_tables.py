@@ -133,12 +133,43 @@ def test_a_withdrawal_finds_ids_in_columns_shared_before_there_was_such_an_entit
     assert left == {kind: [True] for kind in values}
 
 
-@pytest.mark.xfail(strict=True, reason="a range's text has only its bounds")
-def test_a_withdrawal_finds_an_id_within_a_range(cluster, ana):
-    share(ana, "spans", "SELECT false AS stays, int8range(5, 10) AS late_span")
-    create(cluster, "of_late_span", "late_span bigint")
-    cluster.run("withdraw", "--table", "of_late_span", 7)
-    assert column_of(ana, "team.spans") == []
+RANGES = {
+    "int8range": ["[5,10)", "[7,8)", "[5,7)", "[8,17)", "(,8)", "(,7)", "[7,)", "(7,)", "empty"],
+    "int4range": ["[-7,7]", "[-7,6]", None],
+    "numrange": [
+        *("[6.5,7.5]", "[7.0,7.00]", "(7,9)", "(6,7)", "[7.1,8]", "[6,6.9]", "(-7.5,-6.5)"),
+        *("[0,1e30]", "[1e30,1e31]", "[1,NaN]", "[NaN,NaN]", "[-Infinity,Infinity]"),
+    ],
+    "int8multirange": ["{[1,3),[6,9)}", "{[1,7),[8,9)}", "{}"],
+    "int8range[]": ['{"[1,3)",NULL,empty,"[6,9)"}', '[7:8]={"[1,7)","[8,9)"}'],
+}
+
+
+@pytest.mark.parametrize("kind", ["bigint", "text"])
+def test_a_withdrawal_finds_an_id_within_a_range(cluster, ana, kind):
+    name, expected = f"span_{kind}", {}
+    for n, (ranges, values) in enumerate(RANGES.items()):
+        ana.execute(f"CREATE TABLE {name}{n} (place integer, {name} {ranges})")
+        ana.cursor().executemany(f"INSERT INTO {name}{n} VALUES (%s, %s)", enumerate(values))
+        ana.execute(f"SELECT shellcube.share('{name}{n}', 'team')")
+        seven = "7::" + {"int4range": "integer", "numrange": "numeric"}.get(ranges, "bigint")
+        holds = f"{seven} <@ {'ANY' if '[]' in ranges else ''}({name})"
+        expected[ranges] = column_of(ana, f"{name}{n} WHERE ({holds}) IS NOT TRUE")
+    create(cluster, f"of_{name}", f"{name} {kind}")
+    cluster.run("withdraw", "--table", f"of_{name}", 7)
+    assert {one: column_of(ana, f"team.{name}{n}") for n, one in enumerate(RANGES)} == expected
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="text ids are kept only as hashes")
+@pytest.mark.parametrize(
+    ("name", "value", "who"),
+    [("joined", "ARRAY['visitP7']", "P7"), ("far", "int8range(0, 9000000)", "7000000")],
+)
+def test_a_withdrawal_finds_a_text_id_that_no_value_spells_out(cluster, ana, name, value, who):
+    share(ana, f"{name}_rows", f"SELECT false AS stays, {value} AS {name}")
+    create(cluster, f"of_{name}", f"{name} text")
+    cluster.run("withdraw", "--table", f"of_{name}", who)
+    assert column_of(ana, f"team.{name}_rows") == []
 
 
 def test_a_withdrawal_spares_the_cohorts_of_an_entity_of_another_type(cluster, ana):

@@ -11,6 +11,7 @@
 #include <format>
 #include <ranges>
 
+#include "cluster/catalog/id_ranges.h"
 #include "cluster/catalog/mentions.h"
 #include "cluster/catalog/users.h"
 #include "cluster/transfer/deltas.h"
@@ -20,6 +21,10 @@ namespace {
 
 // With it, the most rows that fit are packed in under a second.
 constexpr int kCompressionLevel = 9;
+
+// Text ids are kept as hashes, so the numbers of a range are tried one by one, up to these many.
+constexpr std::size_t kMostTriesOfRange = 1 << 16;
+constexpr std::size_t kMostTriesOfColumn = 1 << 22;
 
 // The column of a list that has those who left before its table was made: see load::Leaving.
 constexpr std::uint32_t kInherited = 2;
@@ -78,6 +83,30 @@ std::vector<std::string> SpellingsOfUuid(std::string_view printed) {
   for (const std::string& lower : std::vector(spellings))
     spellings.push_back(absl::AsciiStrToUpper(lower));
   return spellings;
+}
+
+// PostgreSQL reads a hyphen after any four digits. There are too many mixtures of cases to try.
+bool HasUuidWithAnyHyphens(const absl::flat_hash_set<std::int64_t>& keys,
+                           std::string_view printed) {
+  constexpr std::size_t kGroups = 8;
+  const std::string lower = absl::StrReplaceAll(printed, {{"-", ""}});
+  if (lower.size() != 4 * kGroups) return false;
+  std::string braced;
+  for (const std::string& digits : {lower, absl::AsciiStrToUpper(lower)}) {
+    for (unsigned hyphens = 0; hyphens < 1U << (kGroups - 1); ++hyphens) {
+      braced = "{";
+      for (std::size_t group = 0; group < kGroups; ++group) {
+        braced.append(digits, 4 * group, 4);
+        if ((hyphens >> group & 1) != 0) braced += '-';
+      }
+      braced += '}';
+      for (const std::string_view id :
+           {std::string_view(braced), std::string_view(braced).substr(1, braced.size() - 2)}) {
+        if (keys.contains(WithdrawalKey(id).value_or(0))) return true;
+      }
+    }
+  }
+  return false;
 }
 
 // No id has a NUL.
@@ -207,6 +236,8 @@ Result<bool> Withdrawn::Update(net::Network& network, const pb::State& state) {
         });
       }
       next.Add(entity, keys);
+      // Later releases say how they left: see load::Leaving.
+      next.keys_[entity.name()].may_lack_aliases |= column.id() == 0;
       listed.insert(column.values().begin(), column.values().end());
     }
   }
@@ -228,40 +259,70 @@ Result<bool> Withdrawn::Update(net::Network& network, const pb::State& state) {
     if (!dropped.unrelated().empty()) keys.clear();
     std::erase_if(keys, is_anothers);
     next.Add(dropped.entity(), keys, false);
+    next.keys_[dropped.entity().name()].may_lack_aliases |= dropped.uid() == 0 && !keys.empty();
   }
   next.sources_ = std::move(sources);
   *this = std::move(next);
   return true;
 }
 
+bool Withdrawn::Keys::Has(std::string_view type, std::string_view id) const {
+  const Spelling spelling = SpellingOf(type);
+  const bool is_text = of_texts && !(of_integers && IsNumber(spelling));
+  if (is_text || (has_live_texts && !has_live_integers)) {
+    if (HasText(*of_texts, id, spelling)) return true;
+    if (may_lack_aliases && spelling == Spelling::kUuid && HasUuidWithAnyHyphens(*of_texts, id))
+      return true;
+  }
+  if (is_text && (has_live_texts || !has_live_integers)) return false;
+  const std::optional<std::int64_t> number = IntegerIn(id, spelling);
+  return number && of_integers && of_integers->contains(*number);
+}
+
+std::function<bool(std::string_view)> Withdrawn::Keys::TestFor(std::string_view type,
+                                                               const pb::SharedRows& rows,
+                                                               int column) const {
+  if (SpellingOf(type) != Spelling::kOther) return std::bind_front(&Keys::Has, this, type);
+  if (!HoldsRanges(type)) {
+    return [this, type](std::string_view value) {
+      return AnyMention(type, value, std::bind_front(&Keys::Has, this));
+    };
+  }
+  std::vector<std::int64_t> integers;
+  if (of_integers) integers.assign(of_integers->begin(), of_integers->end());
+  std::ranges::sort(integers);
+  std::size_t ranges = 1;
+  for (const auto& row : rows.rows()) ranges += RangesIn(row.values(column)).size();
+  const bool tries_texts = of_texts && !of_texts->empty();
+  const std::size_t tries =
+      tries_texts ? std::clamp<std::size_t>(kMostTriesOfColumn / ranges, 1, kMostTriesOfRange) : 0;
+  return [this, integers = std::move(integers), tries](std::string_view value) {
+    const auto has = [this](std::int64_t id) { return Has("bigint", std::to_string(id)); };
+    return std::ranges::any_of(RangesIn(value), [&](const IdRange& range) {
+      const auto next = std::ranges::lower_bound(integers, range.first);
+      if ((next != integers.end() && *next <= range.last) || has(range.last)) return true;
+      const std::int64_t first = range.first == INT64_MIN ? 0 : range.first;
+      return first < range.last &&
+             std::ranges::any_of(std::views::iota(first, range.last) |
+                                     std::views::take(static_cast<std::int64_t>(tries)),
+                                 has);
+    });
+  };
+}
+
 Result<bool> Withdrawn::DeleteFrom(pb::Shared& shared) const {
-  std::vector<std::tuple<int, Spelling, const Keys*>> columns;
+  const auto is_of_ids = [&](const auto& column) { return keys_.contains(column.name()); };
+  if (std::ranges::none_of(shared.columns(), is_of_ids)) return false;
+  pb::SharedRows rows = SC_TRY(RowsOf(shared));
+  std::map<int, std::function<bool(std::string_view)>> tests;
   for (int index = 0; index < shared.columns_size(); ++index) {
     const pb::Shared::Column& column = shared.columns(index);
-    const auto keys = keys_.find(column.name());
-    if (keys != keys_.end()) columns.emplace_back(index, SpellingOf(column.type()), &keys->second);
+    if (is_of_ids(column))
+      tests[index] = keys_.at(column.name()).TestFor(column.type(), rows, index);
   }
-  if (columns.empty()) return false;
-  pb::SharedRows rows = SC_TRY(RowsOf(shared));
-  const auto is_withdrawn = [](const Keys& keys, std::string_view id, Spelling spelling) {
-    const bool is_text = keys.of_texts && !(keys.of_integers && IsNumber(spelling));
-    if ((is_text || (keys.has_live_texts && !keys.has_live_integers)) &&
-        HasText(*keys.of_texts, id, spelling)) {
-      return true;
-    }
-    if (is_text && (keys.has_live_texts || !keys.has_live_integers)) return false;
-    const std::optional<std::int64_t> number = IntegerIn(id, spelling);
-    return number && keys.of_integers && keys.of_integers->contains(*number);
-  };
   const auto gone = std::ranges::remove_if(*rows.mutable_rows(), [&](const auto& row) {
-    return std::ranges::any_of(columns, [&](const auto& column) {
-      const auto& [index, spelling, keys] = column;
-      if (spelling != Spelling::kOther) return is_withdrawn(*keys, row.values(index), spelling);
-      return AnyMention(shared.columns(index).type(), row.values(index),
-                        [&](std::string_view type, std::string_view text) {
-                          return is_withdrawn(*keys, text, SpellingOf(type));
-                        });
-    });
+    return std::ranges::any_of(
+        tests, [&](const auto& test) { return test.second(row.values(test.first)); });
   });
   if (gone.empty()) return false;
   rows.mutable_rows()->erase(gone.begin(), gone.end());

@@ -3,6 +3,7 @@
 
 #include <absl/container/flat_hash_set.h>
 
+#include <functional>
 #include <map>
 #include <optional>
 #include <span>
@@ -37,9 +38,9 @@ class Withdrawn {
   // Fetches the lists, unless it has them already. Says whether they have changed.
   Result<bool> Update(net::Network& network, const pb::State& state);
 
-  // Deletes the rows in which a column that is named as an entity has or mentions one of them. If a
-  // text entity and an integer one share that name, the column's type says which it holds. Says
-  // whether there were any.
+  // Deletes the rows in which a column that is named as an entity has, mentions or spans one of
+  // them. If a text entity and an integer one share that name, the column's type says which it
+  // holds. Says whether there were any.
   Result<bool> DeleteFrom(pb::Shared& shared) const;
 
  private:
@@ -50,6 +51,15 @@ class Withdrawn {
     // A dropped table's ids are still deleted, but it takes no column from one that exists.
     bool has_live_texts = false;
     bool has_live_integers = false;
+    // Some were listed by a release that had no KeyOfIrregularUuid.
+    bool may_lack_aliases = false;
+
+    // `id` is as a value of the scalar `type` prints.
+    [[nodiscard]] bool Has(std::string_view type, std::string_view id) const;
+    // Tells whether a value in that column of `rows` has, mentions or spans one of them.
+    [[nodiscard]] std::function<bool(std::string_view)> TestFor(std::string_view type,
+                                                                const pb::SharedRows& rows,
+                                                                int column) const;
   };
 
   void Add(const pb::ColumnSchema& entity, std::span<const std::int64_t> keys, bool is_live = true);

@@ -1,0 +1,13 @@
+# A uuid in mixed case that 0.3.0 withdrew stays in a shared `uuid` column
+
+**Found by** a model fixing [ids inside values](withdrawal-missed-ids-inside-values.md).
+
+**How it showed.** 0.3.0 withdrew the text id `c0eeBC99-9c0b-4Ef8-bb6d-6bb9bd380A11`. After the upgrade, a shared `uuid` column still has its row.
+
+**Cause.** The column forgets the spelling, and 0.3.0 kept only that spelling's hash.
+
+**Open.** Only guessing could find it: on average 27,000 mixtures of cases for each row and each placing of hyphens, and up to 2^32. Withdrawing the id again deletes the row.
+
+**Cost.** None.
+
+**Test.** `test_cases_may_be_mixed` in tests/cluster/test_earlier_uuids.py, expected to fail.
