@@ -98,7 +98,7 @@ Only rows 30, 33, 37 and 38 were run for it, on b11bb26.
 | A witness acknowledges a record that was never synced | Not tried: it needs a power cut |
 | A diverged catalog member is missed past 4 MiB | Not tried |
 | A writer or witness is paused for over 512 commits | Not tried |
-| A root passes 4 KiB on full disks | Another tester reproduced it once, with rack labels of 1,262 bytes: an outage until space was freed, and no loss. Not tried since |
+| A root passes 4 KiB on full disks | Fixed: [long-root-on-full-disks](bugs/long-root-on-full-disks.md) |
 | A saved cohort or a dictionary's image has no checksum | Fixed: [saved-cohort-unchecked](bugs/saved-cohort-unchecked.md), [dictionary-image-unchecked](bugs/dictionary-image-unchecked.md) |
 | Dropped tables' lists are known by their count; a loan keeps its first slice's id | Not tried. By reading, neither can be reached |
 | A stalled command puts back stale users | Fixed for commands: [stalled-command-undid-user-remove](bugs/stalled-command-undid-user-remove.md). A paused gateway's case was not tried |

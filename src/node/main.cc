@@ -54,7 +54,8 @@ Status Serve(cluster::Daemon& daemon) {
                           .limit_bytes = daemon.memory_bytes()});
   // It may find that a disk is gone, which the services must be there to hear.
   witness.emplace(daemon.config(), *network, self,
-                  std::bind_front(&store::Store::ConfirmDisk, &store));
+                  std::bind_front(&store::Store::ConfirmDisk, &store),
+                  std::bind_front(&store::Store::ReleaseReserve, &store));
   const absl::Cleanup stop = [&] {
     network->Stop();
     witness.reset();

@@ -20,6 +20,8 @@ constexpr std::string_view kFormatMark = "owner-is-a-later-release-so-keep-this-
 constexpr std::string_view kTemporary = ".partial";
 
 std::atomic<std::uint64_t> all_writes = 0;
+// One count for all disks, since a link may give two the same folder while they are in use.
+std::atomic<std::uint64_t> all_temporaries = 0;
 
 // The folder that each of the process's disks uses. Two in one would spoil each other's files.
 class Occupants {
@@ -242,7 +244,7 @@ Status Disk::Write(const FileName& name, std::string_view bytes) {
 }
 
 Status Disk::WriteOnce(const FileName& name, std::string_view bytes) {
-  const auto temporary = folder_ / std::format("{}{}", ++temporaries_, kTemporary);
+  const auto temporary = folder_ / std::format("{}{}", ++all_temporaries, kTemporary);
   SC_TRY(Observe(CheckMarks()));
   Status status = file_system_.Write(temporary, bytes);
   if (status) status = Exclusively([&] { return Install(temporary, name); });

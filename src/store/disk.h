@@ -47,6 +47,7 @@ class Disk {
 
   // A state or a list of the withdrawn may use the reserve.
   Status Write(const FileName& name, std::string_view bytes);
+  void ReleaseReserve() { reserve_.Release(); }
   Status Retag(const Digest& digest, std::uint64_t change);
   // Deletes the file, durably. False if it has another name by now, as when it was retagged.
   Result<bool> Remove(const FileName& name);
@@ -107,7 +108,6 @@ class Disk {
   std::atomic<std::uint64_t> device_ = 0;
   std::atomic<std::uint64_t> bytes_read_ = 0;
   std::atomic<std::uint64_t> free_bytes_ = 0;
-  std::atomic<std::uint64_t> temporaries_ = 0;
 
   std::mutex names_mutex_;  // Held while names in the folder change or are read. Taken first.
   std::vector<std::pair<Digest, Drop>> dropped_;

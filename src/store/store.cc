@@ -391,6 +391,7 @@ void Store::CheckDisks() {
 
 void Store::CheckDisk(std::size_t disk) { impl_->disks[disk]->Check(); }
 bool Store::ConfirmDisk(std::size_t disk) { return impl_->disks[disk]->Confirm(); }
+void Store::ReleaseReserve(std::size_t disk) { impl_->disks[disk]->ReleaseReserve(); }
 void Store::GiveUpDisk(std::size_t disk) { impl_->disks[disk]->GiveUp(); }
 
 std::uint64_t Store::OldestWorkOn(std::size_t disk) const {

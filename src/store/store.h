@@ -109,6 +109,9 @@ class Store {
   // Whether the disk is in use, and still bears this owner's mark. Touches the disk.
   bool ConfirmDisk(std::size_t disk);
 
+  // Frees the room that the disk keeps for commits, until its next check. Touches the disk.
+  void ReleaseReserve(std::size_t disk);
+
   // Takes a disk that hangs out of use, until a check of it succeeds. It doesn't touch the disk.
   void GiveUpDisk(std::size_t disk);
   // Whether one that was given up has yet to pass a check.

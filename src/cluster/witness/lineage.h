@@ -9,7 +9,7 @@
 
 namespace shellcube::cluster {
 
-// How many ids a root keeps. It then still fits in one 4 KiB block, which a full disk can rewrite.
+// How many ids a root keeps. With short labels it then fits one 4 KiB block.
 inline constexpr int kLineageLength = 512;
 
 // 0 for a root that was written without one, which is then known by its number alone.

@@ -6,6 +6,7 @@
 #include <chrono>
 #include <format>
 #include <optional>
+#include <tuple>
 #include <utility>
 
 #include "base/bytes.h"
@@ -26,14 +27,20 @@ constexpr auto kLaggardPatience = 1s;
 // Whoever sent the root has given up by then, and sends it again.
 constexpr auto kWritePatience = 4s;
 
-// A full disk has no room for a second file, and clean-up can't make any until a version is
-// published. So the old file is then overwritten. If that tears, it reads as an empty disk.
-bool Keep(const fs::path& path, std::string_view bytes) {
-  const Status replaced = ReplaceFile(path, bytes);
-  if (replaced || !replaced.error().Is(code::kDiskFull)) return replaced.has_value();
+// What passes the old end goes first, so that the old record stays whole if there is no room.
+bool Overwrite(const fs::path& path, std::string_view bytes) {
   const auto file = Descriptor::Open(path, O_WRONLY);
-  return file && write(file->get(), bytes.data(), bytes.size()) == std::ssize(bytes) &&
-         ftruncate(file->get(), std::ssize(bytes)) == 0 && fsync(file->get()) == 0;
+  const off_t end = file ? lseek(file->get(), 0, SEEK_END) : -1;
+  if (end < 0) return false;
+  const auto write_from = [&](off_t offset) {
+    const std::string_view rest = bytes.substr(offset);
+    return pwrite(file->get(), rest.data(), rest.size(), offset) == std::ssize(rest);
+  };
+  if (end < std::ssize(bytes) && !write_from(end)) {
+    std::ignore = ftruncate(file->get(), end);
+    return false;
+  }
+  return write_from(0) && ftruncate(file->get(), std::ssize(bytes)) == 0 && fsync(file->get()) == 0;
 }
 
 bool RemoveDurably(const fs::path& path) {
@@ -44,9 +51,11 @@ bool RemoveDurably(const fs::path& path) {
 
 }  // namespace
 
-WitnessRecord::WitnessRecord(std::vector<fs::path> disks, IsUsable is_usable, fs::path roster)
+WitnessRecord::WitnessRecord(std::vector<fs::path> disks, IsUsable is_usable, MakeRoom make_room,
+                             fs::path roster)
     : disks_(std::move(disks)),
       is_usable_(std::move(is_usable)),
+      make_room_(std::move(make_room)),
       roster_(std::move(roster)),
       writes_(disks_.size()) {}
 
@@ -93,14 +102,26 @@ WitnessRecord::Reading WitnessRecord::Read() const {
   return reading;
 }
 
+// A full disk has no room for a second file, and clean-up can't make any until a version is
+// published. So the old file is then overwritten. If that tears, it reads as an empty disk.
+bool WitnessRecord::Keep(std::size_t disk, const pb::Root& root) const {
+  const fs::path path = disks_[disk] / kFileName;
+  const std::string bytes = EncodeRoot(root);
+  const Status replaced = ReplaceFile(path, bytes);
+  if (replaced || !replaced.error().Is(code::kDiskFull)) return replaced.has_value();
+  if (Overwrite(path, bytes)) return true;
+  make_room_(disk);
+  return ReplaceFile(path, bytes) || Overwrite(path, bytes);
+}
+
 bool WitnessRecord::WriteDisk(std::size_t disk, const pb::Root& root, bool is_current) const {
   const Result<pb::Root> stored = ReadDisk(disk);
   if (!stored && is_current && stored.error().Is(code::kIo) && is_usable_(disk)) {
-    return Keep(disks_[disk] / kFileName, EncodeRoot(root)) && is_usable_(disk);
+    return Keep(disk, root) && is_usable_(disk);
   }
   if (!stored || Replaces(*stored, root) || Diverge(*stored, root)) return false;
   const bool has_it = !Outranks(root, *stored) && !Outranks(*stored, root);
-  return has_it || (Keep(disks_[disk] / kFileName, EncodeRoot(root)) && is_usable_(disk));
+  return has_it || (Keep(disk, root) && is_usable_(disk));
 }
 
 // With no roster, every disk must be read, so removing it will do when there is no room for it.

@@ -20,6 +20,8 @@ class WitnessRecord {
  public:
   // Whether that disk is in use, and is this node's at this moment. It may touch the disk.
   using IsUsable = std::function<bool(std::size_t disk)>;
+  // Frees some of a full disk, for a record that needs another block.
+  using MakeRoom = std::function<void(std::size_t disk)>;
 
   struct Reading {
     std::vector<pb::Root> roots;  // Of each disk that was read. Version 0 if it has none.
@@ -29,7 +31,7 @@ class WitnessRecord {
     bool matches_roster = false;  // It lists just the disks that were read.
   };
 
-  WitnessRecord(std::vector<std::filesystem::path> disks, IsUsable is_usable,
+  WitnessRecord(std::vector<std::filesystem::path> disks, IsUsable is_usable, MakeRoom make_room,
                 std::filesystem::path roster);
 
   [[nodiscard]] Reading Read() const;
@@ -42,11 +44,13 @@ class WitnessRecord {
  private:
   [[nodiscard]] Result<pb::Root> ReadDisk(std::size_t disk) const;
   [[nodiscard]] bool WriteDisk(std::size_t disk, const pb::Root& root, bool is_current) const;
+  [[nodiscard]] bool Keep(std::size_t disk, const pb::Root& root) const;
   [[nodiscard]] std::string LineOf(std::size_t disk) const;
   [[nodiscard]] bool Enrol(const std::string& lines) const;
 
   const std::vector<std::filesystem::path> disks_;
   const IsUsable is_usable_;
+  const MakeRoom make_room_;
   const std::filesystem::path roster_;
   std::vector<std::future<bool>> writes_;  // Valid while a disk's last write is unaccounted for.
 };

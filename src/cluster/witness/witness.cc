@@ -40,13 +40,14 @@ constexpr auto kRecordCheckInterval = 500ms;
 class Witness::Impl {
  public:
   Impl(const Config& config, net::Network& network, const Member& self,
-       WitnessRecord::IsUsable is_usable)
+       WitnessRecord::IsUsable is_usable, WitnessRecord::MakeRoom make_room)
       : network_(network),
         controllers_(config.WithRole(net::Role::kController)),
         most_pauses_(1 + (config.WithRole(net::Role::kNode).size() / kNodesPerPause)),
         id_(self.id),
         name_(self.name),
-        record_(self.disks, std::move(is_usable), config.LockOf(self).replace_extension("roster")),
+        record_(self.disks, std::move(is_usable), std::move(make_room),
+                config.LockOf(self).replace_extension("roster")),
         peers_(std::make_shared<WitnessClient>(config, network)),
         canvass_(config, network),
         memory_({}, boot_) {
@@ -271,8 +272,9 @@ class Witness::Impl {
 };
 
 Witness::Witness(const Config& config, net::Network& network, const Member& self,
-                 WitnessRecord::IsUsable is_usable)
-    : impl_(std::make_unique<Impl>(config, network, self, std::move(is_usable))) {}
+                 WitnessRecord::IsUsable is_usable, WitnessRecord::MakeRoom make_room)
+    : impl_(std::make_unique<Impl>(config, network, self, std::move(is_usable),
+                                   std::move(make_room))) {}
 
 Witness::~Witness() = default;
 

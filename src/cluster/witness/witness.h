@@ -20,7 +20,7 @@ class Witness {
  public:
   // Registers its handler. Requires: `network` isn't listening yet, and stops before this goes.
   Witness(const Config& config, net::Network& network, const Member& self,
-          WitnessRecord::IsUsable is_usable);
+          WitnessRecord::IsUsable is_usable, WitnessRecord::MakeRoom make_room);
   ~Witness();
 
   // Whether it has caught up, and a disk has its root.
