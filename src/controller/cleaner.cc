@@ -64,6 +64,7 @@ class Cleaning {
     AddHoldings(latest->root, latest->state, kept);
     // Only older versions matter. A later version's files are the latest's, or above the horizon.
     const auto pinned = SC_TRY(pins_.Read(*latest));
+    if (!cluster::HasKeptPins(stored, SC_TRY(cluster::ReadRoot(cluster_.catalog())))) return true;
     for (const cluster::Snapshot& version : pinned) AddHoldings(version.root, version.state, kept);
     pb::State retired = RetiredFiles(latest->state, pinned);
     if (!pinned.empty()) AddEveryCopy(retired, liveness);

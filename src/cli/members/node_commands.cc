@@ -88,10 +88,19 @@ Status AwaitUnneeded(Cluster& cluster, const Config& config,
     version = SC_TRY(cluster::VersionWithout(cluster, names));
     return {};
   }));
-  const auto published = std::chrono::steady_clock::now();
   const Members gateways = config.WithRole(net::Role::kGateway);
-  return Persist(
-      [&] { return cluster::CheckPinnedFilesMoved(cluster, gateways, version, published); });
+  std::optional<cluster::StoredRoot> seen;
+  std::chrono::steady_clock::time_point since;
+  return Persist([&]() -> Status {
+    if (!seen) {
+      seen = SC_TRY(cluster::ReadRoot(cluster.catalog()));
+      since = std::chrono::steady_clock::now();
+    }
+    const Status moved = cluster::CheckPinnedFilesMoved(cluster, gateways, version, since);
+    if (cluster::HasKeptPins(*seen, SC_TRY(cluster::ReadRoot(cluster.catalog())))) return moved;
+    seen.reset();
+    return Fail(code::kUnavailable, "the catalog has changed, and may lack the gateways' pins");
+  });
 }
 
 Result<Members> PlanNewNodes(Config& config, NodeOptions options) {

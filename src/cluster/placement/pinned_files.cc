@@ -5,7 +5,6 @@
 #include <ranges>
 
 #include "base/file_digest.h"
-#include "cluster/catalog/records.h"
 #include "cluster/placement/heirs.h"
 #include "cluster/snapshots.h"
 #include "cluster/transfer/ask_all.h"
@@ -108,6 +107,13 @@ Result<std::optional<pb::State>> ReadPinnedState(net::Network& network, const pb
   file.clear_holders();
   found.AddCopies(file);
   return SC_TRY(ReadState(network, pinned));
+}
+
+// A new catalog's terms begin again, but its first commit raises the ids' base.
+bool HasKeptPins(const StoredRoot& earlier, const StoredRoot& later) {
+  return !earlier.is_first && !later.is_first && later.term == earlier.term &&
+         later.root.id_base() == earlier.root.id_base() &&
+         later.root.version() >= earlier.root.version();
 }
 
 Status CheckPinnedFilesMoved(Cluster& cluster, std::span<const Member> gateways,

@@ -12,6 +12,7 @@
 
 #include "base/bytes.h"
 #include "base/error.h"
+#include "cluster/catalog/records.h"
 #include "cluster/cluster.h"
 #include "proto/node.pb.h"
 
@@ -38,6 +39,10 @@ pb::File StateFileOf(const pb::State& latest, const pb::Root& pinned);
 // Nothing, if the pin came too late and the version is gone. It fails if it may still exist.
 Result<std::optional<pb::State>> ReadPinnedState(net::Network& network, const pb::State& latest,
                                                  pb::Root pinned);
+
+// Whether the catalog was surely not replaced between two readings of its root. If it was, pins
+// that were read meanwhile prove nothing, and gateways need kPinLifetime to record theirs again.
+bool HasKeptPins(const StoredRoot& earlier, const StoredRoot& later);
 
 // code::kUnavailable until every file that is left of the pinned versions before `version` is seen
 // on three nodes that aren't draining. Requires: `version` was published by the time `published`.
