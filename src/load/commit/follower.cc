@@ -130,7 +130,10 @@ class Follower {
     has_lost_writer_ = false;
     pb::JoinBatchRequest join;
     join.set_part(part_.request.part);
-    Result<pb::PartReport> report = Feed(SC_TRY(Ask<pb::Assignment>(join)));
+    join.set_is_retry(has_joined_);
+    const auto assignment = SC_TRY(Ask<pb::Assignment>(join));
+    has_joined_ = true;
+    Result<pb::PartReport> report = Feed(assignment);
     if (!report) {
       if (IsPassing(report.error()) && !has_lost_writer_) AskForNewPlan(report.error());
       return std::unexpected(report.error());
@@ -156,6 +159,7 @@ class Follower {
   std::uint64_t awaited_change_ = 0;
   std::uint64_t reported_change_ = 0;
   std::uint64_t troubled_change_ = 0;
+  bool has_joined_ = false;
   std::atomic<bool> has_lost_writer_ = false;
 };
 

@@ -110,7 +110,7 @@ Result<pb::Assignment> PartServer::Join(Round& round, pb::JoinBatchRequest reque
   {
     const std::scoped_lock lock(mutex_);
     if (round.is_complete) return Fail(code::kConflict, "the batch already has all its parts");
-    round.reports.erase(request.part());
+    if (!request.is_retry()) round.reports.erase(request.part());
   }
   return round.assignment;
 }
