@@ -1,6 +1,6 @@
 # `substr(code, 1, days)` fails for a fact that PostgreSQL would have filtered out
 
-**Found by** random statements: seeds 10011844 and 10017379, on 0e1e86d.
+**Found by** random statements: seeds 10011844 and 10017379, on ab4d50c.
 
 **How it showed.** A statement gave 22011, where the ordinary table gave no rows, as a cheaper condition let no fact through.
 

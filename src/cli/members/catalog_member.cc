@@ -155,9 +155,8 @@ Result<Entrance> Enter(const Config& config, const Member& self, bool await_elec
   }
   entrance.way = never_started ? Entrance::Way::kFounding : Entrance::Way::kOnOwnData;
   if (HasLostCatalogData(config, self)) {
-    return Fail(code::kUnavailable, "its data is gone, and the other members have no quorum",
-                "Start them. If most have lost their data, run 'shellcube reset-catalog' on each "
-                "one's host.");
+    return Fail(code::kUnavailable, "its data is gone, and the catalog has no quorum",
+                kCatalogRemedy);
   }
   for (const Member& member : all) entrance.peers.push_back(member.name + "=" + PeerUrl(member));
   return entrance;

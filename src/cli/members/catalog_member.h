@@ -6,6 +6,11 @@
 
 namespace shellcube::cli {
 
+// For a catalog without a quorum. Members that were reset can't join those that kept their data.
+inline constexpr const char* kCatalogRemedy =
+    "Start its members. If most have lost their data, stop them all, run 'shellcube reset-catalog' "
+    "on every member's host, and start them.";
+
 // Becomes the member's etcd, and returns only on failure.
 //
 // Raft is unsafe if a voter forgets what it promised, and nothing on a disk tells whether the disk

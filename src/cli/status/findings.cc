@@ -7,6 +7,7 @@
 #include <ranges>
 #include <utility>
 
+#include "cli/members/catalog_member.h"
 #include "cli/quantities.h"
 #include "cli/releases.h"
 #include "cluster/witness/quorum.h"
@@ -73,7 +74,7 @@ void ReportOutages(const Findings& findings, std::vector<Error>& problems) {
   if (std::ranges::any_of(std::views::values(findings.members), is_full, &MemberFinding::health)) {
     add("loads and repairs wait, since the catalog is out of space", "The controllers make room.");
   } else if (!health.catalog_up() && !is_full(findings.writing)) {
-    add("loads and repairs wait, since the catalog has no quorum", "Start its members.");
+    add("loads and repairs wait, since the catalog has no quorum", kCatalogRemedy);
   } else if (const Status& writing = findings.writing; !writing) {
     add("loads and repairs wait, since " + writing.error().cause, writing.error().remedy);
   }

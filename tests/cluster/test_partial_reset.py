@@ -1,0 +1,32 @@
+"""`reset-catalog` was run only on the hosts whose members had lost their data."""
+
+import shutil
+import time
+
+from test_controller import CATALOG
+
+from small_table import fill, load_small
+
+
+def test_the_catalog_returns_or_status_gives_the_remedy(make_cluster, tmp_path):
+    cluster = fill(make_cluster())
+    cluster.wait_until_healthy()
+    lost, kept = CATALOG[:3], CATALOG[3:]
+    cluster.kill(*CATALOG)
+    # A local folder has all five members, so the other two hosts' files are put out of reach.
+    spared = [cluster.paths(name)[0] for name in kept]
+    spared += [cluster.folder / "run" / f"{name}.started" for name in kept]
+    for path in spared:
+        shutil.move(path, tmp_path / path.name)
+    cluster.run("reset-catalog")
+    for path in spared:
+        shutil.move(tmp_path / path.name, path)
+
+    cluster.run("start", "--wait", 0, "--name", *kept)
+    time.sleep(6)
+    started = cluster.run("start", "--wait", 20, "--name", *lost, check=False)
+    if started.returncode == 0:
+        load_small(cluster, "second")
+    else:
+        advice = f"{started.stderr[-700:]} {cluster.status()['problems']}"
+        assert "reset-catalog" in advice
