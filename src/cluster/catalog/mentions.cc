@@ -42,6 +42,17 @@ bool IsUuid(std::string_view text) {
   return text.size() == (2 * kUuidBytes) + 4 && std::ranges::count(text, '-') == 4;
 }
 
+// Whether a piece of the text is a field of a time, such as 07 in 12:07:00.
+bool IsInClock(std::string_view text, std::string_view piece) {
+  const auto joins_fields = [&](std::size_t colon) {
+    return colon >= 2 && colon + 2 < text.size() && text[colon] == ':' &&
+           std::ranges::all_of(text.substr(colon - 2, 2), absl::ascii_isdigit) &&
+           std::ranges::all_of(text.substr(colon + 1, 2), absl::ascii_isdigit);
+  };
+  const auto start = static_cast<std::size_t>(piece.data() - text.data());
+  return (start > 0 && joins_fields(start - 1)) || joins_fields(start + piece.size());
+}
+
 bool AnyStretch(std::string_view text, MentionTest test) {
   const std::vector<std::string_view> pieces = absl::StrSplit(text, absl::ByAnyChar(kSeparators));
   for (std::size_t first = 0; first < pieces.size(); ++first) {
@@ -49,6 +60,7 @@ bool AnyStretch(std::string_view text, MentionTest test) {
     for (const std::string_view last :
          pieces | std::views::drop(first) | std::views::take(kMostPieces)) {
       const std::string_view stretch(pieces[first].data(), last.data() + last.size());
+      if (last.data() == stretch.data() && IsInClock(text, stretch)) continue;
       if (!stretch.empty() && test("text", stretch)) return true;
     }
   }

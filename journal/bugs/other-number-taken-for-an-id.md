@@ -1,0 +1,13 @@
+# A withdrawal deletes a shared row that holds the id's number with another meaning
+
+**Found by** a model testing SQL and its latest fixes.
+
+**How it showed.** Withdrawing 7 deleted the row of `{"id": 8, "visits": 7}`. It takes a JSON or like column with the entity's name, shared by 0.3.0 or before there was such an entity. The author's own table keeps the row.
+
+**Cause.** [A row goes if its value mentions the id](withdrawal-missed-ids-inside-values.md), and nothing says which of a value's numbers are ids. 0.3.0 left all such rows, those of the withdrawn too.
+
+**Open.** No rule is right for every value, and to keep somebody who withdrew is the worse mistake. [Times](clock-taken-for-an-id.md) are spared.
+
+**Cost.** None.
+
+**Test.** `test_a_withdrawal_takes_no_count_for_an_id` in tests/cluster/test_numbers_beside_ids.py, expected to fail.
