@@ -4,9 +4,11 @@
 
 **How it showed.** After a space behind a line's closing backslash in `site/pg_hba.conf`, the log said `invalid connection type "ldapbindpasswd=..."`. With the method left out, it quoted the password as that.
 
-**Cause.** Those two messages were not among the ones that are cut short.
+**Cause.** Only three listed messages were cut short.
 
-**Fix.** They are. The log still gives the line's number.
+**Fix.** Every message about a line of `pg_hba.conf` ends before the first thing that it quotes. The log still gives the line's number.
+
+**What failed.** Adding two messages to the list. A tester found three more.
 
 **Cost.** None.
 

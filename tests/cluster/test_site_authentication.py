@@ -127,6 +127,9 @@ def test_no_log_has_the_password_of_a_rule(make_cluster):
     (cluster.folder / "site/pg_hba.conf").write_text(
         f"hostssl all listed all {rule} ldapbindpasswd=Hidden Hidden\n"
         f"hostssl all listed all {rule} ldapbindpasswd=Hidden,Hidden=\n"
+        "hostssl all listed 10.0.0.1 ldapbindpasswd=Hidden\n"
+        'hostssl all listed all ldap ldapurl="ldap://a/?b?c?d?e?f ldapbindpasswd=Hidden\n'
+        f"hostssl all listed all {rule} ldapbindpasswd=Hidden,@Hidden\n"
         "ldapbindpasswd=Hidden\nhostssl all listed all ldapbindpasswd=Hidden\n"
     )
     wait_until(lambda: "invalid authentication method" in logs())

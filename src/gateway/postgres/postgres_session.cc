@@ -40,6 +40,8 @@ Result<PostgresSession> PostgresSession::Connect(std::uint16_t port, std::string
       "-c intervalstyle=postgres -c xmloption=content -c quote_all_identifiers=off "
       "-c standard_conforming_strings=on -c transform_null_equals=off "
       "-c search_path=pg_catalog -c client_min_messages=error -c log_min_error_statement=panic "
+      "-c log_min_duration_sample=-1 -c log_transaction_sample_rate=0 "
+      "-c debug_print_parse=off -c debug_print_rewritten=off -c debug_print_plan=off "
       "-c log_min_duration_statement=-1 -c log_statement=none'",
       port, database, cluster::kAdministrator);
   PostgresSession session(PQconnectdb(parameters.c_str()));

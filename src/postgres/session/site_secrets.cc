@@ -9,13 +9,16 @@ extern "C" {
 namespace shellcube::postgres {
 namespace {
 
-// Each goes on to quote a secret, or what may be the rest of one that lacks its quotes.
-constexpr std::string_view kQuotingMessages[] = {
-    "authentication option not in name=value format", "unrecognized authentication option name",
-    "could not parse RADIUS secret list", "invalid connection type",
-    "invalid authentication method"};
-
 emit_log_hook_type next_log = nullptr;
+
+// PostgreSQL gives the rule's line as the context, except for a URL.
+bool IsOfBrokenRule(const ErrorData& error) {
+  if (error.elevel >= ERROR || error.message_id == nullptr) return false;
+  if (error.context == nullptr)
+    return std::string_view(error.message_id).starts_with("could not parse LDAP URL");
+  return error.sqlerrcode == ERRCODE_CONFIG_FILE_ERROR ||
+         std::string_view(error.context).contains("pg_hba.conf");
+}
 
 void HideSecrets(ErrorData* error) {
   // A refused login quotes the whole rule.
@@ -24,11 +27,12 @@ void HideSecrets(ErrorData* error) {
     const char* quoted = psprintf(": \"%s", MyProcPort->hba->rawline);
     if (char* rule = strstr(error->detail_log, quoted)) *rule = '\0';
   }
-  if (error->sqlerrcode == ERRCODE_CONFIG_FILE_ERROR && error->message_id != nullptr) {
-    for (const std::string_view start : kQuotingMessages) {
-      if (!std::string_view(error->message_id).starts_with(start)) continue;
+  // Whatever is said of a broken rule may quote a secret, or the rest of one that lacks its quotes.
+  if (IsOfBrokenRule(*error)) {
+    const std::string_view wording = error->message_id;
+    if (const std::size_t cut = wording.find('%'); cut != std::string_view::npos) {
       pfree(error->message);
-      error->message = pnstrdup(start.data(), start.size());
+      error->message = pnstrdup(wording.data(), wording.find_last_not_of(" :\"%", cut) + 1);
     }
   }
   if (next_log != nullptr) next_log(error);
