@@ -6,8 +6,10 @@
 
 **Cause.** Only CSV let a file's other columns prove its decimal mark.
 
-**Fix.** Such a value refuses the batch if a number in any of its Parquet strings has a decimal comma, and none has a decimal point. The message names `--decimal`.
+**Fix.** Such a value refuses the batch if a number in any of its Parquet strings has a decimal comma. The message names `--decimal`.
+
+**What failed.** At first a decimal point anywhere in the batch excused it. A tester loaded 12 again by adding an American file.
 
 **Cost.** Such files need `--decimal comma`.
 
-**Test.** `test_a_point_in_parquets_text_is_doubted_beside_a_comma` in tests/cluster/test_files_as_written.py.
+**Test.** `test_a_point_in_parquets_text_is_doubted_beside_a_comma` in tests/cluster/test_files_as_written.py, and tests/cluster/test_marks_of_two_files.py.

@@ -13,12 +13,10 @@ void DecimalMarks::Read(const Source& source, const pb::ColumnSchema& column, co
   if (type.kind != CellType::kText || !IsNumber(column) || assumed == DecimalMark::kPoint) return;
   std::string_view unproven;
   std::string_view comma;
-  bool has_point = false;
   for (const std::uint32_t code : used) {
     const std::string_view text = cells.entries[code];
     const DecimalMark own = DecimalMarkOf(text);
     if (own == DecimalMark::kComma && MissingMarkOf(text) == MissingMark::kNone) comma = text;
-    has_point |= own == DecimalMark::kPoint && MissingMarkOf(text) == MissingMark::kNone;
     if (own == DecimalMark::kUnknown && assumed == DecimalMark::kLikelyPoint &&
         text.contains('.')) {
       unproven = text;
@@ -27,7 +25,6 @@ void DecimalMarks::Read(const Source& source, const pb::ColumnSchema& column, co
   const auto read = std::ranges::find(source.columns, column.name(), &SourceColumn::name);
   const bool is_parquet = !source.is_csv && read != source.columns.end() && !read->is_from_folder;
   const std::scoped_lock lock(mutex_);
-  parquet_has_point_ |= is_parquet && has_point;
   const auto keep = [&](std::string Examples::* example, std::string_view text) {
     if (text.empty()) return;
     const std::string place = std::format("{} in {}", Excerpt(text), source.path.string());
@@ -51,7 +48,7 @@ Status DecimalMarks::Judge() const {
                 "Pass --decimal comma or, if the files differ, load them as separate batches.");
   };
   for (const auto& [name, examples] : columns_) SC_TRY(judge(examples));
-  return parquet_has_point_ ? Status() : judge(parquet_);
+  return judge(parquet_);
 }
 
 }  // namespace shellcube::load

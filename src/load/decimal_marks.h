@@ -34,7 +34,6 @@ class DecimalMarks {
   std::map<std::string, Examples> columns_;
   // Of all Parquet's strings. A CSV file's other columns were asked before it was read.
   Examples parquet_;
-  bool parquet_has_point_ = false;
 };
 
 }  // namespace shellcube::load
