@@ -140,6 +140,7 @@ Result<pb::Backup> CopyEpoch(const cluster::Config& config, cluster::Cluster& cl
 Status Backup(const cluster::Config& config, cluster::Cluster& cluster,
               const BackupOptions& options) {
   const auto folder = SC_TRY(BackupFolder::Open(options.folder, BackupFolder::Access::kWrite));
+  const auto earlier = SC_TRY(folder.Manifests());
   // The facts are safe first, however long a purge takes.
   pb::Backup backup = SC_TRY(CopyEpoch(config, cluster, folder));
   std::vector<TableId> unpurged;
@@ -149,7 +150,15 @@ Status Backup(const cluster::Config& config, cluster::Cluster& cluster,
   if (options.keep && !unpurged.empty()) {
     std::println("it holds facts that are yet to be purged, so it is made again after that");
     purged = FinishPurges(cluster, unpurged);
-    if (purged) backup = SC_TRY(CopyEpoch(config, cluster, folder));
+    if (purged) {
+      const BackupFolder::Manifest first = SC_TRY(folder.Manifests()).back();
+      backup = SC_TRY(CopyEpoch(config, cluster, folder));
+      // One command takes only one of the places that are kept.
+      if (first.epoch != backup.epoch() &&
+          !std::ranges::contains(earlier, first.epoch, &BackupFolder::Manifest::epoch)) {
+        SC_TRY(folder.RemoveManifest(first));
+      }
+    }
   }
   SC_TRY(folder.Prune(config.id, options.keep.value_or(SIZE_MAX)));
   SC_TRY(WarnOfWithdrawn(folder, backup));

@@ -137,6 +137,10 @@ Status BackupFolder::Write(const pb::File& file, std::string_view bytes) const {
   return ReplaceFile(PathOf(file), bytes);
 }
 
+Status BackupFolder::RemoveManifest(Manifest manifest) const {
+  return Disk().Remove(PathOf(manifest));
+}
+
 Status BackupFolder::Prune(std::string_view cluster, std::size_t keep) const {
   const std::vector<Manifest> manifests = SC_TRY(Manifests());
   const std::vector<std::uint64_t> epochs = EpochsOf(manifests);
@@ -158,7 +162,7 @@ Status BackupFolder::Prune(std::string_view cluster, std::size_t keep) const {
   }
   // Manifests go first, so that none ever names a file that is gone.
   for (const Manifest manifest : manifests) {
-    if (manifest.epoch < first_kept) SC_TRY(Disk().Remove(PathOf(manifest)));
+    if (manifest.epoch < first_kept) SC_TRY(RemoveManifest(manifest));
   }
   SC_TRY(Disk().SyncFolder(path_ / kEpochs));
   for (const auto& entry : SC_TRY(Disk().List(path_ / kFiles))) {

@@ -50,6 +50,9 @@ class BackupFolder {
   [[nodiscard]] Result<pb::ErasureRecord> RecordOf(const pb::Table& table,
                                                    bool with_earlier = false) const;
 
+  // Its files stay until the next Prune.
+  [[nodiscard]] Status RemoveManifest(Manifest manifest) const;
+
   // Deletes all but the latest `keep` epochs, and the files that those don't need. It deletes
   // nothing unless every manifest can be read, and is that cluster's.
   [[nodiscard]] Status Prune(std::string_view cluster, std::size_t keep) const;
