@@ -11,4 +11,4 @@ members that are left were never sent it, so their disks are as they would be ha
 **Open.** No recovery can tell those two histories apart. One that withheld this grant would have to withhold every grant, and distrust
 every password, in both. `recover` says what may be undone before it changes anything.
 
-**Test.** `tests/cluster/test_lost_rights.py`: `test_a_revocation_outlives_its_every_copy`, expected to fail.
+**Test.** `tests/cluster/test_rights_of_another_history.py`: `test_a_revocation_outlives_its_every_copy`, expected to fail.

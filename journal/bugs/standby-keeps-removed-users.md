@@ -11,4 +11,4 @@ as [a gateway does after `recover`](recover-silent-on-rights.md). The standby's 
 
 **Cost.** 8 bytes in the state for each right. It starts with the second restore that this release makes.
 
-**Test.** `tests/cluster/test_lost_rights.py`: `test_a_refreshed_standby_drops_whom_the_source_has`
+**Test.** `tests/cluster/test_rights_of_another_history.py`: `test_a_refreshed_standby_drops_whom_the_source_has`
