@@ -51,6 +51,15 @@ and left the other 18,129 to 21,695 unchecked. Each mixed run checked all of its
 6b5eb3a was behind in every round, and both of its medians lie below the range of 4623d59. Its six loads took 3.83 to
 4.43 s, against 3.34 to 4.34 s.
 
+## Small nodes
+
+That data fits in memory. On nodes of 96 MiB, which can't keep their [checked copies](bugs/mapped-pages-trusted.md), a tester saw throughput
+fall to about a quarter. That was one run, on a busy machine.
+
+## Availability
+
+Rights are now committed as facts are, so `user remove`, `revoke` and `share` need three nodes. 0.3.0 took them with fewer.
+
 ## Not measured
 
 - 6b5eb3a and 0339254 never ran side by side, so we don't know whether the hard mix's loss was won back or was noise.

@@ -1,10 +1,10 @@
 # What became of 0.3.0's leads
 
 This lists the defects that 0.3.0's journal and manual recorded, and its testers' leads that suggest a loss, a wrong answer or a leak.
-Many were **not tried**, for lack of time, and those may still be bugs.
+Some were **not tried**, for lack of time, and those may still be bugs.
 
 "Fixed" means that the linked entry describes the same failure and names its test. The entries were read for this list, but their tests were not read or run again.
-Only rows 30, 33, 37 and 38 were run for it, on b11bb26.
+Rows 30, 37 and 38 were run on b11bb26, and most tries with counts on ab4d50c.
 
 ## From the journal and the manual
 
@@ -13,7 +13,7 @@ Only rows 30, 33, 37 and 38 were run for it, on b11bb26.
 | 1 | Nodes crash while hashing, in a join that reads from disk | Fixed in 0.3.0 with a unit test. Not tried again here |
 | 2 | A statement runs under a policy and its replacement | Fixed: [policy-replaced-in-two-steps](bugs/policy-replaced-in-two-steps.md) |
 | 3 | p99 passes 3 s at 400 nodes | Open, with no test. Not tried: it needs 400 machines |
-| 4 | Statements wait minutes for a gateway's two places for shares | Not tried. No fix is known to cover it |
+| 4 | Statements wait minutes for a gateway's two places for shares | Reproduced, and open, with no test. Of 300 statements forced into shares at once, 184 had no answer in 100 s. Another user's took 0.1 s at most |
 | 5 | Seven ways round policies and small counts | Fixed in 0.3.0. Not tried again here |
 | 6 | One unexplained abort under ASan | Not tried |
 | 7 | Sentinels and subtotals load as facts | A documented limit. Not tried |
@@ -30,10 +30,10 @@ Only rows 30, 33, 37 and 38 were run for it, on b11bb26.
 | 18 | No error for a value that nothing needs | Open: [false-errors-without-fallback](bugs/false-errors-without-fallback.md) |
 | 19 | A device gives back other bytes | Fixed: [mapped-pages-trusted](bugs/mapped-pages-trusted.md) |
 | 20 | Another program writes to a run | Fixed: [mapped-pages-trusted](bugs/mapped-pages-trusted.md) |
-| 21 | A hung disk keeps threads | Fixed for loads, builds and repair: [hung-disk-takes-threads](bugs/hung-disk-takes-threads.md). Starting and stopping such a node were not tried |
+| 21 | A hung disk keeps threads | Fixed for loads, builds and repair: [hung-disk-takes-threads](bugs/hung-disk-takes-threads.md). Such a node stopped in 3 s, and didn't start until the disk returned, as the manual says |
 | 22 | Three witnesses lose their disks | A documented limit, beyond two lost nodes. Not tried |
 | 23 | A cut-off gateway answers after `recover --accept-loss` | A documented limit. Not tried |
-| 24 | An upgrade from 0.2.0 with a commit half published | Not tried |
+| 24 | An upgrade from 0.2.0 with a commit half published | Not reproduced, in three runs from 0.2.0 and three from 0.3.0 |
 | 25 | Exceptions to "any two nodes down" | Documented limits. Not tried. `status` [no longer calls one of them healthy](bugs/healthy-with-one-whole-holder.md) |
 | 26 | A transaction fails once its gateway has lost the catalog | A near relative is fixed: [pin-used-before-recorded](bugs/pin-used-before-recorded.md). The limit itself was not tried |
 | 27 | Withdrawn people come back | Fixed for later tables: [later-table-took-the-withdrawn](bugs/later-table-took-the-withdrawn.md). The rest are documented limits, and were not tried |
@@ -42,13 +42,13 @@ Only rows 30, 33, 37 and 38 were run for it, on b11bb26.
 | 30 | A policy of millions of scattered participants | Reproduced, and open: [scattered-consent-refused](bugs/scattered-consent-refused.md) |
 | 31 | A folded `coalesce` loses its modifier | Fixed: [folded-choice-loses-modifier](bugs/folded-choice-loses-modifier.md) |
 | 32 | Doubles are rounded on the way; a key has another spelling | The first is fixed: [doubles-rounded-on-the-way](bugs/doubles-rounded-on-the-way.md). The second is a documented limit, and was not tried |
-| 33 | 9 of 80,000 random statements timed out unjudged | The judge now reports our side's time-out as a difference. 600 new statements had none, which is too few to rule it out |
+| 33 | 9 of 80,000 random statements timed out unjudged | The judge now reports our side's time-out as a difference. See [the long runs](random-statements.md#031) |
 | 34 | `TABLESAMPLE` is refused, and some forms stream | Documented limits. Not tried |
 | 35 | Heavy statements slow others past the bar | Open, with no test. Not tried |
-| 36 | A purge never ends on nearly full disks | Fixed beside a release: [purge-beside-frozen-copy](bugs/purge-beside-frozen-copy.md). Faults during it were not tried |
+| 36 | A purge never ends on nearly full disks | Fixed beside a release: [purge-beside-frozen-copy](bugs/purge-beside-frozen-copy.md). It ended after each of about 34 faults too |
 | 37 | `alter` under open readers | No crash reproduced. 53 columns were added in 35 s under four sessions that read nine forms, mostly of whole rows, by cursors and plainly. 5,280 transactions had the right numbers of rows; values were not compared. 65 failed with 0A000, as a prepared statement's result had changed, and one `RETURN NEXT` with 42804 |
 | 38 | The loader is outside the memory account | Reproduced, and open: [loader-outside-the-account](bugs/loader-outside-the-account.md) |
-| 39 | A load part with broken links; clients of a gateway that lost power | Not tried |
+| 39 | A load part with broken links; clients of a gateway that lost power | The first is fixed: [moved-part-stalls-batch](bugs/moved-part-stalls-batch.md). Power losses of hosts gave no wrong answer |
 
 ## From testers
 
@@ -62,10 +62,10 @@ Only rows 30, 33, 37 and 38 were run for it, on b11bb26.
 | Durations load as bare integers | Fixed: [durations-lose-their-unit](bugs/durations-lose-their-unit.md) |
 | `infer` takes `NO` for false | Fixed: [norway-inferred-as-false](bugs/norway-inferred-as-false.md) |
 | A stopped statement unwinds through a library, and damages the heap | Fixed: [cancel-crashes-nodes](bugs/cancel-crashes-nodes.md), [stopped-request-leaks-memory](bugs/stopped-request-leaks-memory.md) |
-| A slice's stale id after a split, in cursors and cohort steps | Fixed for extracts: [split-loses-rows-of-extracts](bugs/split-loses-rows-of-extracts.md). Nine other forms were right for an earlier tester; the rest were not tried |
+| A slice's stale id after a split, in cursors and cohort steps | Fixed for extracts: [split-loses-rows-of-extracts](bugs/split-loses-rows-of-extracts.md). Not reproduced in 20 other forms, by 420 statements and 540 cursors |
 | Two slices with equal runs and no entity lose rows | Not reproduced, by another tester, on 12,000 equal rows in pieces of 10 values |
 | One statement's parts meet two layouts | Fixed: [statement-mixes-layouts](bugs/statement-mixes-layouts.md), [disagreeing-parts-abort-gateway](bugs/disagreeing-parts-abort-gateway.md) |
-| A cached probe of another layout, in an export or a top | The cause is fixed: [cached-probe-of-another-layout](bugs/cached-probe-of-another-layout.md). Those two forms were not tried |
+| A cached probe of another layout, in an export or a top | The cause is fixed: [cached-probe-of-another-layout](bugs/cached-probe-of-another-layout.md). 24 exports and 72 tops were then right |
 | A recompiled piece repeats or loses rows | Not reproduced, by earlier testers, in 22 shapes and 8 cursors. No recompile was confirmed in mid-stream |
 | A kept cohort outlives a change of type or settings | Fixed: [kept-cohort-altered-type](bugs/kept-cohort-altered-type.md), [kept-cohort-json-settings](bugs/kept-cohort-json-settings.md) |
 | `shellcube.batches` reads a later epoch | Fixed: [batches-view-read-a-later-epoch](bugs/batches-view-read-a-later-epoch.md) |
@@ -82,29 +82,45 @@ Only rows 30, 33, 37 and 38 were run for it, on b11bb26.
 | An idle session keeps a deleted dictionary | Fixed: [idle-session-keeps-image](bugs/idle-session-keeps-image.md) |
 | A file whose `stat` fails outlives a purge | Fixed: [file-whose-stat-fails](bugs/file-whose-stat-fails.md) |
 | Shared rows stay in etcd's log | Fixed: [catalog-kept-shared-rows](bugs/catalog-kept-shared-rows.md) |
-| Erasures that keep coming, or another table's split, put off a purge | Not tried |
-| A transaction loses its files after three `reset-catalog`s | Seen once; six single resets did not repeat it. Not tried since |
+| Erasures that keep coming, or another table's split, put off a purge | Not reproduced by 55 withdrawals in 45 s. Another table's split was not tried |
+| A transaction loses its files after three `reset-catalog`s | Fixed: [reset-catalog-drops-pins](bugs/reset-catalog-drops-pins.md) |
 | A transaction fails when nodes change address | Fixed: [changed-addresses](bugs/changed-addresses.md) |
 | `reset-catalog` after every first node was replaced | The stall is fixed: [reset-catalog-after-nodes-were-replaced](bugs/reset-catalog-after-nodes-were-replaced.md). Erased hosts that run again were not tried |
-| `reset-catalog` on only some hosts | An earlier tester lost no batch in four rounds, but the catalog stayed down in two. Not tried since; no test |
-| Two `node add`s at once, from two copies of the folder | An earlier tester saw both exit 0, with nothing lost. Not tried since; no test |
-| `node remove` from a copy of a local folder leaves files under `purged` | Seen once by an earlier tester. Not tried since; no test |
+| `reset-catalog` on only some hosts | No batch was lost in ten tries. The advice is mended: [reset-on-some-hosts](bugs/reset-on-some-hosts.md) |
+| Two `node add`s at once, from two copies of the folder | Reproduced: [two-node-adds](bugs/two-node-adds.md) |
+| `node remove` from a copy of a local folder leaves files under `purged` | Reproduced: [removed-from-a-copy](bugs/removed-from-a-copy.md) |
 | A new table gets a lost one's grants | Fixed: [recover-passed-on-grants](bugs/recover-passed-on-grants.md) |
 | `recover` finds no state after all nodes went back | Fixed: [recover-finds-no-state](bugs/recover-finds-no-state.md) |
 | A restore is interrupted before its users | Fixed: [restore-dies-before-its-users](bugs/restore-dies-before-its-users.md) |
-| Unreadable manifests let `backup` prune a folder | Fixed where `stat` fails: [unexamined-manifest-counts-as-absent](bugs/unexamined-manifest-counts-as-absent.md). A later format was not tried |
-| An error from `flock` counts as holding a backup's lock | Not tried |
+| Unreadable manifests let `backup` prune a folder | Fixed where `stat` fails: [unexamined-manifest-counts-as-absent](bugs/unexamined-manifest-counts-as-absent.md). A later format was refused by nine commands of nine |
+| An error from `flock` counts as holding a backup's lock | Not reproduced, with five errors |
 | A read error in a spill puts zeros in a run | Not reproduced, by another tester, in 15 loads, 9 with a spill cut short |
 | A witness acknowledges a record that was never synced | Not tried: it needs a power cut |
 | A diverged catalog member is missed past 4 MiB | Not tried |
-| A writer or witness is paused for over 512 commits | Not tried |
+| A writer or witness is paused for over 512 commits | Not reproduced, in pauses of 576 and 580 versions. The writer was paused in one |
 | A root passes 4 KiB on full disks | Fixed: [long-root-on-full-disks](bugs/long-root-on-full-disks.md) |
 | A saved cohort or a dictionary's image has no checksum | Fixed: [saved-cohort-unchecked](bugs/saved-cohort-unchecked.md), [dictionary-image-unchecked](bugs/dictionary-image-unchecked.md) |
 | Dropped tables' lists are known by their count; a loan keeps its first slice's id | Not tried. By reading, neither can be reached |
-| A stalled command puts back stale users | Fixed for commands: [stalled-command-undid-user-remove](bugs/stalled-command-undid-user-remove.md). A paused gateway's case was not tried |
+| A stalled command puts back stale users | Fixed for commands: [stalled-command-undid-user-remove](bugs/stalled-command-undid-user-remove.md). Not reproduced by seven pauses of a gateway, at random times |
 | Autovacuum reads facts unaudited | Fixed: [autovacuum-read-facts](bugs/autovacuum-read-facts.md) |
 | A parallel worker passes a policy | Fixed: [parallel-worker-passed-a-policy](bugs/parallel-worker-passed-a-policy.md) |
 | An export mixes policies | Fixed: [export-mixes-policies](bugs/export-mixes-policies.md) |
 | A later consent table has another entity | Fixed: [consent-table-of-another-entity](bugs/consent-table-of-another-entity.md) |
-| `default_transaction_read_only` in a site's file stops revocations | Not tried |
+| `default_transaction_read_only` in a site's file stops revocations | An outage, and fixed: [site-settings-reached-the-gateway](bugs/site-settings-reached-the-gateway.md) |
 | Permission checks differ from PostgreSQL's | An earlier tester examined 20 of 109 differences, and none read anything forbidden. The rest were not tried |
+
+## From the testers of 0.3.1
+
+None of these has a test.
+
+| Lead | Evidence |
+|---|---|
+| `status` says healthy while queries hang on a state that can't be read | Seen once, after [two `node add`s](bugs/two-node-adds.md) |
+| `status --check` passes an LDAP rule with a wrong base, or a plain bind where the server needs TLS | Seen once each |
+| Two blank catalog hosts that start first after a whole stop end, and need a second `start` | Seen once |
+| A silent node fills the others' disks for half a minute, from 85% | Seen, with no load running |
+| `--trim` does nothing to Parquet. Its strings `13/01/2026` and `01/13/2026` both load in one column | Seen |
+| After `reset-catalog`, clean-up doesn't wait for a backup's or an export's own pins | By reading |
+| A frozen copy's round is thrown away if a withdrawal commits during it, so long rounds could starve | By reading |
+| A restore's rule for retractions in another cluster's history can bring back a retracted batch | By reading |
+| `revoke` from a `cluster.toml` that lacks a gateway doesn't wait out that gateway's lease | By reading |

@@ -12,6 +12,6 @@ again, but they lag, and no second look at a mapping can tell what a first one s
 again are kept in up to a quarter of the node's memory, and are dropped before any statement is stopped. The guard that watched the kernel's counts is gone.
 
 **Cost.** None that showed while the copies are kept: two scans of 4 million facts took 7.5 and 2.3 ms of the nodes' CPU, before and after. Past that room,
-or on a machine that can't cache its files, each scan copies and hashes its columns whole, even fragments that it skips. That was not measured.
+or on a machine that can't cache its files, each scan copies and hashes its columns whole, even fragments that it skips. On nodes of 96 MiB that [cost about three quarters of the throughput](../cost-of-the-fixes.md#small-nodes).
 
 **Test.** `tests/cluster/test_lying_disks.py`, `BytesThatChangeAfterTheirFirstUseAreNotRead` for runs and for cubes, and `tests/unit/base/checked_copy_test.cc`.
