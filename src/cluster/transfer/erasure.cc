@@ -168,6 +168,84 @@ Status LastRound(net::Network& network, Change& change, const pb::Table& table) 
   return CommitRound(change, table, rebuilt.shards, std::nullopt);
 }
 
+bool AreOneFamily(const pb::Table& a, const pb::Table& b) {
+  const auto family = [](const pb::Table& one) {
+    return one.origin() != 0 ? one.origin() : one.id();
+  };
+  return family(a) == family(b);
+}
+
+// The runs of the table's relatives. None, unless they keep every batch that it is erasing.
+std::set<Digest> RunsOfKeepers(const pb::State& state, const pb::Table& table) {
+  const auto& marked = table.erasing().rows().batches();
+  if (marked.empty()) return {};
+  std::set<std::uint32_t> unkept(marked.begin(), marked.end());
+  std::set<Digest> runs;
+  for (const pb::Table& relative : state.tables()) {
+    if (relative.id() == table.id() || !AreOneFamily(relative, table)) continue;
+    for (const pb::Batch& batch : relative.batch_log()) {
+      if (batch.retracted_epoch() == 0) unkept.erase(batch.number());
+    }
+    for (const pb::Shard& shard : relative.shards() | std::views::filter(IsFilledSlice)) {
+      for (const pb::File& file : shard.files()) runs.insert(DigestOf(file));
+    }
+  }
+  if (!unkept.empty()) runs.clear();
+  return runs;
+}
+
+// Erasing a batch that a relative keeps frees nothing, and takes room for good. These pending
+// slices wait until there is room for all of them. One that may hold a withdrawn entity never
+// waits.
+SliceIds SlicesThatWait(const pb::State& state, const pb::Table& table, Room room) {
+  const std::set<Digest> kept_runs = RunsOfKeepers(state, table);
+  if (kept_runs.empty()) return {};
+  pb::RowDrop withdrawn = table.erasing().rows();
+  withdrawn.clear_batches();
+  const SliceIds urgent = SlicesThatMayHold(table, withdrawn);
+  const SliceIds pending = PendingSlices(table);
+  std::multimap<std::uint64_t, const pb::Shard*> sharing;  // By the bytes that they share.
+  std::uint64_t unshared_before = 0;
+  std::uint64_t unshared_after = 0;
+  std::size_t done = 0;
+  for (const pb::Shard& shard : table.shards() | std::views::filter(IsFilledSlice)) {
+    if (urgent.contains(shard.key().id())) continue;
+    std::uint64_t shared = 0;
+    std::uint64_t unshared = 0;
+    for (const pb::File& file : shard.files()) {
+      (kept_runs.contains(DigestOf(file)) ? shared : unshared) += file.bytes();
+    }
+    if (!pending.contains(shard.key().id())) {
+      ++done;
+      unshared_after += unshared;
+    } else if (shared > 0) {
+      sharing.emplace(shared, &shard);
+      unshared_before += unshared;
+    }
+  }
+  if (sharing.empty()) return {};
+
+  // A batch in runs of its own costs nothing, and a merged one up to a copy of the slice. Only the
+  // slices that are done tell which, so the smallest goes ahead if there are none.
+  std::uint64_t growth = sharing.rbegin()->first;
+  if (done > 0) {
+    growth = unshared_after / done;
+    growth -= std::min<std::uint64_t>(growth, unshared_before / sharing.size());
+  }
+  SliceIds waiting;
+  bool all_fit = true;
+  for (const auto& [shared, slice] : sharing) {
+    pb::Shard added;
+    *added.mutable_homes() = slice->homes();
+    added.add_files()->set_bytes(std::min(shared, growth));
+    all_fit &= room.Take(added, kMostPieces);
+    waiting.insert(slice->key().id());
+  }
+  if (all_fit) return {};
+  if (done == 0) waiting.erase(sharing.begin()->second->key().id());
+  return waiting;
+}
+
 struct Candidate {
   const pb::Shard* slice = nullptr;
   std::size_t sharers = 1;  // The tables that must rewrite it before its old runs are freed.
@@ -175,15 +253,14 @@ struct Candidate {
 
 // The pending slices that the table should rewrite next. It and its frozen copies share runs, so
 // they all finish the slices that one of them has begun before any begins others.
-std::vector<Candidate> NextSlices(const pb::State& state, const pb::Table& table) {
-  const auto family = [](const pb::Table& one) {
-    return one.origin() != 0 ? one.origin() : one.id();
-  };
+std::vector<Candidate> NextSlices(const pb::State& state, const pb::Table& table,
+                                  const Room& room) {
   std::vector<const pb::Shard*> slices;
   std::map<Digest, std::set<std::uint32_t>> users;
   for (const pb::Table& relative : state.tables()) {
-    if (family(relative) != family(table)) continue;
-    const SliceIds pending = PendingSlices(relative);
+    if (!AreOneFamily(relative, table)) continue;
+    SliceIds pending = PendingSlices(relative);
+    for (const std::uint32_t slice : SlicesThatWait(state, relative, room)) pending.erase(slice);
     for (const pb::Shard& shard : relative.shards() | std::views::filter(IsFilledSlice)) {
       if (!pending.contains(shard.key().id())) continue;
       slices.push_back(&shard);
@@ -279,9 +356,15 @@ Result<bool> ErasureRounds::Run(Cluster& cluster, ChangeOptions options) {
     return true;
   }
 
-  const std::vector<Candidate> candidates = NextSlices(base, *table);
-  if (candidates.empty()) return false;
   Room room = Room::Measure(cluster.network(), base.nodes());
+  const std::vector<Candidate> candidates = NextSlices(base, *table, room);
+  if (candidates.empty()) {
+    if (Clock::now() < last_round_ + kCleanUpTime || SlicesThatWait(base, *table, room) != pending)
+      return false;
+    return Fail(code::kDiskFull,
+                "the table and a release differ by a batch, and their runs don't fit side by side",
+                "Drop the release, free some space, or add nodes.");
+  }
   std::uint32_t pieces = 1;
   std::vector<pb::Shard> chosen = Choose(candidates, room, most_slices_, pieces);
   if (chosen.empty() && Clock::now() < last_round_ + kCleanUpTime) return false;
