@@ -58,7 +58,11 @@ TEST(PaceTest, APacedThreadRestsInTheMidstOfItsWork) {
   const auto began = Clock::now();
   std::thread([] {
     const PacedThread paced;
-    while (ThreadTime() < 60ms) continue;
+    // Linux checks CPU timers at its ticks. On a shared core, a thread that keeps asking for its
+    // CPU time is switched out between them.
+    while (ThreadTime() < 60ms) {
+      for (const auto until = Clock::now() + 10ms; Clock::now() < until;) continue;
+    }
   }).join();
   SetBackgroundShare(1);
   EXPECT_GT(Clock::now() - began, 300ms);
