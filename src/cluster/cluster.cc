@@ -153,7 +153,7 @@ class Cluster::Impl {
 Cluster::Cluster(const Config& config, net::Network& network, std::string gateway)
     : Cluster(config, network,
               std::make_shared<Etcd>(config.CatalogUrls(), config.ForCatalog(network.credentials()),
-                                     "shellcube/" + config.id + "/"),
+                                     KeyPrefixOf(config)),
               std::move(gateway)) {}
 
 Cluster::Cluster(const Config& config, net::Network& network, std::shared_ptr<Catalog> catalog,

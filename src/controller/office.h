@@ -3,6 +3,7 @@
 
 #include <chrono>
 #include <cstdint>
+#include <filesystem>
 #include <memory>
 #include <mutex>
 #include <optional>
@@ -49,6 +50,8 @@ class Office {
 
   cluster::Cluster& cluster_;
   const std::string name_;
+  const std::filesystem::path founded_mark_;
+  bool is_marked_ = false;
   std::unique_ptr<cluster::Lease> lease_;
   std::chrono::steady_clock::time_point last_fit_;  // When it last reached enough, or didn't lead.
   std::chrono::steady_clock::time_point next_bid_;

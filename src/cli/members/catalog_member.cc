@@ -20,6 +20,8 @@
 #include "base/file.h"
 #include "base/parallel.h"
 #include "cli/members/members.h"
+#include "cluster/catalog/bootstrap.h"
+#include "cluster/catalog/records.h"
 #include "cluster/catalog/upkeep.h"
 #include "cluster/runtime/http.h"
 #include "cluster/runtime/process.h"
@@ -271,6 +273,23 @@ void Promote(const Config& config, const Member& self, pid_t etcd) {
   }
 }
 
+// Notes on this machine that the catalog has a root, or tells the catalog that it once had one.
+void RememberFounding(const Config& config, const Member& self, pid_t etcd) {
+  const auto request = [&](const char* key) {
+    return json{{"key", absl::Base64Escape(cluster::KeyPrefixOf(config) + key)}};
+  };
+  const fs::path mark = cluster::FoundedMarkOf(config);
+  for (; cluster::PidOf(config, self) == etcd; std::this_thread::sleep_for(100ms)) {
+    const auto root = Call(config, self, "kv/range", request(cluster::kRootKey));
+    if (!root) continue;
+    if (root->contains("kvs")) {
+      if (!fs::exists(mark)) std::ignore = ReplaceFile(mark, "");
+      return;
+    }
+    if (fs::exists(mark) && Call(config, self, "kv/put", request(cluster::kFoundedKey))) return;
+  }
+}
+
 // In a grandchild, since etcd would never reap a child.
 void WatchInBackground(const Config& config, const Member& self, Entrance::Way way) {
   const pid_t etcd = getpid();
@@ -280,6 +299,7 @@ void WatchInBackground(const Config& config, const Member& self, Entrance::Way w
       if (way == Entrance::Way::kOnOwnData) EndIfLeftBehind(config, self, etcd);
       Promote(config, self, etcd);
       if (way == Entrance::Way::kOnOwnData) EndIfDiverged(config, self, etcd);
+      RememberFounding(config, self, etcd);
     }
     _exit(0);
   }

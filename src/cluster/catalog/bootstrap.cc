@@ -70,6 +70,18 @@ Result<pb::Root> RememberedRoot(Cluster& cluster, const std::vector<pb::Node>& n
   return pb::Root();
 }
 
+// Hosts that were retired and erased look new, and an old configuration may name no others.
+Status CheckNeverFounded(Catalog& catalog, const Config& config) {
+  std::error_code error;
+  if (!exists(FoundedMarkOf(config), error) && !error && !SC_TRY(catalog.Get(kFoundedKey))) {
+    return {};
+  }
+  return Fail(code::kUnavailable,
+              "the cluster has existed, but no node in this cluster.toml has its last version",
+              "Restart the controllers with the current cluster.toml, put the nodes' disks back, "
+              "or restore a backup into a new cluster folder.");
+}
+
 Result<pb::Root> StoreFirstState(Cluster& cluster, std::vector<pb::Node> nodes) {
   const auto statuses = Probe(cluster.network(), nodes, kNodeTimeout);
   for (std::size_t i = 0; i < nodes.size(); ++i) {
@@ -80,7 +92,21 @@ Result<pb::Root> StoreFirstState(Cluster& cluster, std::vector<pb::Node> nodes) 
   return root;
 }
 
+Status Found(Cluster& cluster, const Config& config, std::vector<pb::Node> nodes) {
+  SC_TRY(CheckNeverFounded(cluster.catalog(), config));
+  Transaction founding = ReplaceRoot(SC_TRY(StoreFirstState(cluster, std::move(nodes))), 0);
+  founding.guards.push_back({.key = kFoundedKey});
+  SC_TRY(cluster.catalog().Apply(founding));
+  return {};
+}
+
 }  // namespace
+
+std::filesystem::path FoundedMarkOf(const Config& config) {
+  return config.folder / "run" / "founded";
+}
+
+std::string KeyPrefixOf(const Config& config) { return "shellcube/" + config.id + "/"; }
 
 pb::Node NodeOf(const Member& member) {
   pb::Node node;
@@ -120,11 +146,13 @@ Status TryBootstrap(Cluster& cluster, const Config& config) {
       return Fail(code::kInvalid, "a cluster needs at least three nodes, to keep three copies");
     }
     const pb::Root remembered = SC_TRY(RememberedRoot(cluster, nodes));
-    const pb::Root root =
-        remembered.version() > 0 ? remembered : SC_TRY(StoreFirstState(cluster, std::move(nodes)));
-    SC_TRY(cluster.catalog().Apply(remembered.version() > 0 ? RestoreRoot(root, 0)
-                                                            : ReplaceRoot(root, 0)));
+    if (remembered.version() > 0) {
+      SC_TRY(cluster.catalog().Apply(RestoreRoot(remembered, 0)));
+    } else {
+      SC_TRY(Found(cluster, config, std::move(nodes)));
+    }
     stored = SC_TRY(ReadRoot(cluster.catalog()));
+    if (stored.root.version() == 0) return NoFirstVersion();
   }
   return cluster.Publish(stored.root, /*announce=*/false);
 }

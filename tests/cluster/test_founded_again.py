@@ -1,0 +1,75 @@
+"""The first nodes' hosts were retired and erased. They run again while the catalog is reset."""
+
+import base64
+import shutil
+import tomllib
+
+import pytest
+from test_controller import CATALOG
+from test_lost_disks import CONTROLLERS, launch, nodes
+from test_old_catalog import ask_etcd
+
+from harness import Cluster, wait_until
+from small_table import TOTALS, fill, load_small, totals
+
+SMALL = ("--threads", 1, "--memory-mib", 256)
+FIRST = nodes(0, 1, 2)
+
+
+def has_key(cluster, key):
+    prefix = "shellcube/" + tomllib.loads((cluster.folder / "cluster.toml").read_text())["id"]
+    encoded = base64.b64encode(f"{prefix}/{key}".encode()).decode()
+    reply = wait_until(lambda: ask_etcd(cluster, "catalog-0", "kv/range", key=encoded))
+    return "kvs" in reply
+
+
+@pytest.mark.parametrize("kept_hosts", ["catalog", "controllers"])
+def test_an_old_cluster_toml_founds_no_second_history(make_cluster, kept_hosts):
+    cluster = fill(make_cluster(nodes=3, disks=1, options=SMALL))
+    own = shutil.ignore_patterns("data", "logs", "run")
+    stale = Cluster(shutil.copytree(cluster.folder, cluster.folder.with_name("stale"), ignore=own))
+    try:
+        cluster.run("down", "--name", *CONTROLLERS)
+        # So that only catalog members have written to the one folder, and controllers to the other.
+        cluster.run("down", "--name", *CATALOG)
+        (cluster.folder / "run" / "founded").unlink(missing_ok=True)
+        cluster.start(*CATALOG)
+        stale.start(*CONTROLLERS)
+        cluster.run("node add", "--count", 3, *SMALL)
+        cluster.run("node remove", *FIRST)
+        stale.run("down", "--name", *CONTROLLERS)
+        cluster.run("down", "--name", *CATALOG)
+        replaced = stale if kept_hosts == "catalog" else cluster
+        (replaced.folder / "run" / "founded").unlink(missing_ok=True)
+        cluster.run("reset-catalog")
+        cluster.start(*CATALOG)
+        if kept_hosts == "catalog":
+            wait_until(lambda: has_key(cluster, "cluster/founded"))
+
+        launch(stale, *CONTROLLERS, *FIRST)
+        wait_until(
+            lambda: (
+                has_key(cluster, "cluster/root")
+                or any("the cluster has existed" in stale.log(name) for name in CONTROLLERS)
+            )
+        )
+        assert not has_key(cluster, "cluster/root")
+    finally:
+        stale.run("down", "--name", *CONTROLLERS, *FIRST)
+
+    cluster.up()
+    assert cluster.status()["epoch"] == 1
+    load_small(cluster, "second")
+    assert cluster.query(TOTALS) == totals(2)
+
+
+def test_a_cluster_that_never_had_a_version_is_founded_after_a_reset(make_cluster):
+    cluster = make_cluster(nodes=3, disks=1, options=SMALL)
+    cluster.down()
+    for name in ("data", "run"):
+        shutil.rmtree(cluster.folder / name)
+    cluster.start(*CATALOG)
+    cluster.down()
+    cluster.run("reset-catalog")
+    cluster.up()
+    assert fill(cluster).query(TOTALS) == totals(1)
