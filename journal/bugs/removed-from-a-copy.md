@@ -6,6 +6,8 @@
 
 **Cause.** Any folder of that name is taken for the node's, and a copy can't tell that it is one.
 
-**Open.** The command should advise erasing the disks whenever the node was not running from this folder.
+**Fix.** If the node was not running from this folder, the command adds "If this cluster folder is a copy, erase its disks in the original."
 
-**Test.** `tests/cluster/test_removed_from_a_copy.py`, expected to fail from a copy.
+**Cost.** The original folder says so too, for a dead node.
+
+**Test.** `tests/cluster/test_removed_from_a_copy.py`.

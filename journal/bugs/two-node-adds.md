@@ -7,6 +7,10 @@ the slow one's addresses and empty disks, and their data was out of reach until 
 
 **Cause.** The check that `cluster.toml` is current is outside the commit, which overwrites a known node whether or not `--name` was given.
 
-**Open.** For newly planned nodes, the commit should refuse a known id with another address, and the command should take them out of its `cluster.toml` again.
+**Fix.** Without `--name`, the commit refuses a known node that has another address. A repeat of the command's own commit has the same one.
+The command then takes its entries out of `cluster.toml` again, or `status` would advise `node add --name`, which does the same harm.
+If it is killed just before that, they stay, and the file must be replaced with the current one.
 
-**Test.** `tests/cluster/test_two_node_adds.py`, expected to fail when overtaken.
+**Cost.** None.
+
+**Test.** `tests/cluster/test_two_node_adds.py`.

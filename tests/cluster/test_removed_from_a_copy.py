@@ -7,10 +7,8 @@ import pytest
 from harness import Cluster
 from small_table import fill
 
-OPEN = pytest.mark.xfail(strict=True, reason="a copy of the folder can't tell that it is one")
 
-
-@pytest.mark.parametrize("from_copy", [False, pytest.param(True, marks=OPEN)])
+@pytest.mark.parametrize("from_copy", [False, True])
 def test_a_dead_node_is_erased_or_the_operator_is_told(make_cluster, from_copy):
     cluster = fill(make_cluster(nodes=4, disks=1))
     (disk,) = cluster.paths("node-3")
@@ -21,4 +19,4 @@ def test_a_dead_node_is_erased_or_the_operator_is_told(make_cluster, from_copy):
         copy = shutil.copytree(cluster.folder, cluster.folder.with_name("copy"), ignore=busy)
         operator = Cluster(copy)
     printed = operator.run("node remove", "node-3").stdout
-    assert "erase its disks" in printed or not disk.exists()
+    assert "erase its disks" in printed if from_copy else not disk.exists()

@@ -18,14 +18,13 @@ def waits_for_a_lock(pid):
     return any("->" in line and str(pid) in line.split() for line in lines)
 
 
-OPEN = pytest.mark.xfail(strict=True, reason="the commit overwrites a known node")
-
-
-@pytest.mark.parametrize("overtaken", [False, pytest.param(True, marks=OPEN)])
+@pytest.mark.parametrize("overtaken", [False, True])
 def test_a_slow_addition_does_not_take_the_place_of_another(make_cluster, overtaken):
     cluster = fill(make_cluster(nodes=3, disks=1, options=SMALL))
     own = shutil.ignore_patterns("data", "logs", "run")
     copy = Cluster(shutil.copytree(cluster.folder, cluster.folder.with_name("copy"), ignore=own))
+
+    before = (copy.folder / "cluster.toml").read_text()
 
     # The lock holds the command up after its look at the cluster, as any pause there would.
     lock = os.open(copy.folder, os.O_RDONLY)
@@ -38,6 +37,8 @@ def test_a_slow_addition_does_not_take_the_place_of_another(make_cluster, overta
         os.close(lock)
         printed = slow.communicate(timeout=40)
         assert (slow.returncode != 0) == overtaken, printed
+        if overtaken:
+            assert (copy.folder / "cluster.toml").read_text() == before
         load_small(cluster, "second")
         assert cluster.query(TOTALS) == totals(2)
     finally:

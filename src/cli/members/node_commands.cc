@@ -16,6 +16,7 @@
 #include "cli/quantities.h"
 #include "cluster/placement/membership.h"
 #include "cluster/placement/pinned_files.h"
+#include "cluster/runtime/process.h"
 
 namespace shellcube::cli {
 namespace {
@@ -114,9 +115,25 @@ Result<Members> PlanNewNodes(Config& config, NodeOptions options) {
               "List the new nodes' hosts in a file, and give it with --hosts.");
 }
 
+// Undoes PlanNewNodes, so that these entries aren't taken for new addresses of others' nodes.
+Status Unplan(Config& config, const Members& nodes) {
+  return EditConfig(config, [&](Config& current) -> Status {
+    const std::size_t erased = std::erase_if(current.members, [&](const Member& member) {
+      return std::ranges::any_of(nodes, [&](const Member& node) {
+        return node.name == member.name && node.Address() == member.Address();
+      });
+    });
+    if (erased == nodes.size() && current.next_node_id == nodes.back().id + 1) {
+      current.next_node_id = nodes.front().id;
+    }
+    return {};
+  });
+}
+
 Status Add(Cluster& cluster, Config config, const NodeOptions& options) {
   Members nodes = SC_TRY(NamedNodes(config, options.names));
-  if (nodes.empty()) {
+  const bool are_new = nodes.empty();
+  if (are_new) {
     // Another copy of the folder may have added nodes that this one has never heard of.
     for (const auto latest = SC_TRY(cluster.Latest());
          const pb::Node& node : latest->state.nodes()) {
@@ -129,7 +146,9 @@ Status Add(Cluster& cluster, Config config, const NodeOptions& options) {
       return {};
     }));
   }
-  SC_TRY(cluster::AddNodes(cluster, nodes));
+  const Status added = cluster::AddNodes(cluster, nodes, /*may_move=*/!are_new);
+  if (!added && are_new && added.error().Is(code::kDuplicate)) SC_TRY(Unplan(config, nodes));
+  SC_TRY(added);
   std::vector<std::string> names;
   for (const Member& node : nodes) {
     std::println("Added {} at {}.", node.name, node.Address());
@@ -167,6 +186,7 @@ bool Erase(const std::filesystem::path& path) {
 // A removed node's copies would escape the purge of withdrawn facts, so they must not stay.
 Status Retire(Config& config, const Member& node) {
   const bool supervised = RunsUnderSystemd(config, node);
+  const bool ran_here = cluster::PidOf(config, node).has_value();
   if (!supervised) SC_TRY(StopMembers(config, {node}));
   const bool ours =
       !supervised && IsLocal(config) && CheckNoneElsewhere(config, {node}) &&
@@ -176,10 +196,13 @@ Status Retire(Config& config, const Member& node) {
                             return disk.parent_path() == node.folder && !is_symlink(disk);
                           }) &&
       !is_symlink(node.folder);
-  const bool is_erased = ours && Erase(node.folder);
-  std::println(
-      "Removed {}.{}", node.name,
-      is_erased ? "" : " Stop it if it runs, disable any unit of its, and erase its disks.");
+  std::string_view advice;
+  if (!ours || !Erase(node.folder)) {
+    advice = " Stop it if it runs, disable any unit of its, and erase its disks.";
+  } else if (!ran_here) {  // Nothing tells a copy of the cluster folder from the original.
+    advice = " If this cluster folder is a copy, erase its disks in the original.";
+  }
+  std::println("Removed {}.{}", node.name, advice);
   return EditConfig(config, [&](Config& current) -> Status {
     std::erase_if(current.members, [&](const Member& member) { return member.name == node.name; });
     return {};

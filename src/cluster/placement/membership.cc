@@ -69,7 +69,7 @@ Status MarkDraining(pb::State& state, std::span<const std::string> names) {
   return {};
 }
 
-Status AddNodes(Cluster& cluster, std::span<const Member> members) {
+Status AddNodes(Cluster& cluster, std::span<const Member> members, bool may_move) {
   auto nodes = members | std::views::transform(NodeOf) | std::ranges::to<std::vector>();
   const auto statuses = Probe(cluster.network(), nodes, kProbeTimeout);
   for (std::size_t i = 0; i < nodes.size(); ++i) {
@@ -78,7 +78,8 @@ Status AddNodes(Cluster& cluster, std::span<const Member> members) {
   return Commit(cluster, {.purpose = "addition of nodes"}, [&](pb::State& state) -> Result<Effect> {
     for (const pb::Node& node : nodes) {
       pb::Node* known = NodeNamed(state, node.name());
-      if (known != FindNode(state, NodeId{node.id()})) {
+      if (known != FindNode(state, NodeId{node.id()}) ||
+          (known != nullptr && !may_move && known->address() != node.address())) {
         return Fail(code::kDuplicate,
                     std::format("another node has the name or the id of {}", node.name()),
                     "Use the cluster's latest cluster.toml.");

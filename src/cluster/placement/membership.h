@@ -11,8 +11,9 @@
 namespace shellcube::cluster {
 
 // Each gets its share of the shards once it answers. For a node that is already a member, this
-// updates its address and labels, and ends any draining.
-Status AddNodes(Cluster& cluster, std::span<const Member> nodes);
+// updates its labels, and its address if it `may_move`, and ends any draining. If another node has
+// the name or the id of one, it adds none and fails with code::kDuplicate.
+Status AddNodes(Cluster& cluster, std::span<const Member> nodes, bool may_move);
 
 // Starts to empty the nodes. Refused if fewer than three would be left.
 Status DrainNodes(Cluster& cluster, std::span<const std::string> names);
