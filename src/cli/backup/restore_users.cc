@@ -84,6 +84,22 @@ void AddShared(pb::Access& access, const pb::Backup& latest, const std::string& 
   }
 }
 
+// Sharing again draws a new token, so the earlier form has been taken back. Adds the later one.
+void ReplaceReshared(pb::Access& access, const pb::Access& before, const pb::Backup& latest,
+                     std::vector<std::string>& notes) {
+  for (const pb::Shared& shared : latest.shared()) {
+    const std::string subject = cluster::SharedSubject(shared);
+    const pb::Group* own = cluster::FindNamed(access.groups(), shared.group());
+    const pb::Group* theirs = cluster::FindNamed(latest.groups(), shared.group());
+    if (own != nullptr && theirs != nullptr && own->token() == theirs->token() &&
+        std::ranges::contains(before.shared(), subject, cluster::SharedSubject) &&
+        !std::ranges::contains(access.shared(), subject, cluster::SharedSubject)) {
+      *access.add_shared() = shared;
+      notes.push_back(std::format("note: {} is replaced by its later form", subject));
+    }
+  }
+}
+
 std::string WarningOfNamesake(const std::string& subject) {
   return std::format("warning: {} exists already, and gets no grant", subject);
 }
@@ -152,8 +168,10 @@ std::vector<std::string> FollowSource(pb::State& state, const pb::Backup& latest
     if (earlier.cluster() != latest.cluster() || earlier.rights_order().empty()) continue;
     if (!std::ranges::lexicographical_compare(earlier.rights_order(), order)) return {};
     const std::vector<std::uint64_t> before(earlier.rights().begin(), earlier.rights().end());
+    const pb::Access shown = state.access();
     for (const std::string& done : cluster::Narrow(*state.mutable_access(), state, before, copy))
       notes.push_back(std::format("note: {}, as in the cluster that was backed up", done));
+    ReplaceReshared(*state.mutable_access(), shown, latest, notes);
     earlier.clear_rights();
     earlier.clear_rights_order();
   }

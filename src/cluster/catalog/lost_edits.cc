@@ -40,6 +40,17 @@ bool IsMember(const pb::Group* group, const pb::User& user) {
   return group != nullptr && std::ranges::contains(group->members(), user.name());
 }
 
+bool HasAnyGrant(const pb::User& user, const pb::Access& access) {
+  const auto has_own = [](const auto& holder) {
+    return std::ranges::any_of(holder.grants(), [](const pb::Grant& grant) {
+      return grant.all_columns() || !grant.columns().empty();
+    });
+  };
+  return has_own(user) || std::ranges::any_of(access.groups(), [&](const pb::Group& group) {
+           return IsMember(&group, user) && has_own(group);
+         });
+}
+
 class Narrowing {
  public:
   Narrowing(const pb::State& state, std::span<const std::uint64_t> before,
@@ -139,6 +150,15 @@ class Narrowing {
     }
   }
 
+  // In the other history.
+  [[nodiscard]] bool IsOfAGroup(const pb::Policy& policy, const pb::User& user) const {
+    return std::ranges::any_of(later_.groups(), [&](const pb::Group& group) {
+      const pb::Policy* own = FindNamed(group.policies(), policy.name());
+      return IsMember(&group, user) && own != nullptr &&
+             own->SerializeAsString() == policy.SerializeAsString();
+    });
+  }
+
   void NarrowUser(pb::User& user, const pb::User& later, const pb::Access& access) {
     NarrowHolder(user, later);
     if (user.verifier() != later.verifier() && Had(Right(user, "password", user.verifier()))) {
@@ -149,12 +169,19 @@ class Narrowing {
     for (const pb::Group& group : later_.groups()) {
       if (!IsMember(&group, user) || IsMember(FindSame(access.groups(), group), user)) continue;
       for (const pb::Policy& policy : group.policies()) {
-        if (!Had(Membership(group, user)) || !HadPolicy(group, policy)) AddPolicy(user, policy);
+        const bool is_new = !HadPolicy(group, policy);
+        // The user's copy of the one that it replaces.
+        erase_if(*user.mutable_policies(), [&](const pb::Policy& old) {
+          return is_new && old.name() == policy.name() && HadPolicy(group, old) &&
+                 !HadPolicy(user, old) && !IsOfAGroup(old, user);
+        });
+        if (is_new || !Had(Membership(group, user))) AddPolicy(user, policy);
       }
     }
   }
 
-  // The user keeps their policies, on which a grant that was given since may rely.
+  // A user who still has a grant keeps their policies, since it may be a later one that relies on
+  // them.
   void LeaveGroups(pb::User& user, pb::Access& access) {
     for (pb::Group& group : *access.mutable_groups()) {
       const pb::Group* later = FindSame(later_.groups(), group);
@@ -162,6 +189,7 @@ class Narrowing {
                                            : Had(Right(group, "exists"));
       if (!leaves || google::protobuf::erase(*group.mutable_members(), user.name()) == 0) continue;
       done_.push_back(std::format("{} leaves {}", SubjectOf(user), SubjectOf(group)));
+      if (!HasAnyGrant(user, access)) continue;
       for (const pb::Policy& policy : group.policies()) AddPolicy(user, policy);
     }
   }
