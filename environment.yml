@@ -26,6 +26,7 @@ dependencies:
   - libutf8proc=2.11
   - mimalloc=3.2
   - nlohmann_json=3.12
+  - openldap=2.6
   - openssl=3.6
   - prometheus-cpp=1.3
   - spdlog=1.17
