@@ -85,10 +85,10 @@ Rows 30, 37 and 38 were run on b11bb26, and most tries with counts on ab4d50c.
 | Erasures that keep coming, or another table's split, put off a purge | Not reproduced by 55 withdrawals in 45 s. Another table's split was not tried |
 | A transaction loses its files after three `reset-catalog`s | Fixed: [reset-catalog-drops-pins](bugs/reset-catalog-drops-pins.md) |
 | A transaction fails when nodes change address | Fixed: [changed-addresses](bugs/changed-addresses.md) |
-| `reset-catalog` after every first node was replaced | The stall is fixed: [reset-catalog-after-nodes-were-replaced](bugs/reset-catalog-after-nodes-were-replaced.md). Erased hosts that run again were not tried |
+| `reset-catalog` after every first node was replaced | The stall is fixed: [reset-catalog-after-nodes-were-replaced](bugs/reset-catalog-after-nodes-were-replaced.md). So, nearly, are [erased hosts that run again](bugs/founded-again.md) |
 | `reset-catalog` on only some hosts | No batch was lost in ten tries. The advice is mended: [reset-on-some-hosts](bugs/reset-on-some-hosts.md) |
-| Two `node add`s at once, from two copies of the folder | Reproduced: [two-node-adds](bugs/two-node-adds.md) |
-| `node remove` from a copy of a local folder leaves files under `purged` | Reproduced: [removed-from-a-copy](bugs/removed-from-a-copy.md) |
+| Two `node add`s at once, from two copies of the folder | Fixed: [two-node-adds](bugs/two-node-adds.md) |
+| `node remove` from a copy of a local folder leaves files under `purged` | The command now says so: [removed-from-a-copy](bugs/removed-from-a-copy.md) |
 | A new table gets a lost one's grants | Fixed: [recover-passed-on-grants](bugs/recover-passed-on-grants.md) |
 | `recover` finds no state after all nodes went back | Fixed: [recover-finds-no-state](bugs/recover-finds-no-state.md) |
 | A restore is interrupted before its users | Fixed: [restore-dies-before-its-users](bugs/restore-dies-before-its-users.md) |
@@ -118,6 +118,7 @@ None of these has a test.
 | `status` says healthy while queries hang on a state that can't be read | Seen once, after [two `node add`s](bugs/two-node-adds.md) |
 | `status --check` passes an LDAP rule with a wrong base, or a plain bind where the server needs TLS | Seen once each |
 | Two blank catalog hosts that start first after a whole stop end, and need a second `start` | Seen once |
+| If another program takes each byte that is freed, the reserve runs out, and `withdraw` or `drop` fails | Seen, with no loss |
 | A silent node fills the others' disks for half a minute, from 85% | Seen, with no load running |
 | `--trim` does nothing to Parquet. Its strings `13/01/2026` and `01/13/2026` both load in one column | Seen |
 | After `reset-catalog`, clean-up doesn't wait for a backup's or an export's own pins | By reading |

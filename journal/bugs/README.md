@@ -4,24 +4,28 @@ Each entry says who found a bug, how it showed, its cause, the fix, what that co
 
 ## Open, in whole or in part
 
-- [A trial's `withdraw --only` deletes a real participant from restored cohorts](confined-trial-takes-shared-rows.md)
 - [One dead disk keeps a cluster down at the first start after an upgrade](dead-disk-without-roster.md)
 - [A restore can apply 0.3.0's `withdraw --only` to a table that 0.3.0 had dropped](earlier-only-after-a-drop.md)
+- [A uuid in mixed case that 0.3.0 withdrew stays in a shared `uuid` column](earlier-uuid-in-mixed-case.md)
+- [A failed `recover`'s state can outlive the purge of an erasure that it meant to give up](failed-recovery-before-an-erasure.md)
 - [A statement can raise an error for a value that PostgreSQL would never compute](false-errors-without-fallback.md)
 - [A loader takes several times the size of a file's labels](loader-outside-the-account.md)
 - [One withdrawal of very many ids needs free space](long-withdrawal-on-full-disks.md)
 - [`min` and `max` are refused over some 12 million live labels](max-of-millions-of-labels.md)
+- [A withdrawal deletes a shared row that holds the id's number with another meaning](other-number-taken-for-an-id.md)
+- [`recover` undoes a revocation of which no copy is left](revocation-with-no-copy-left.md)
 - [Small nodes can't answer under a policy of millions of scattered participants](scattered-consent-refused.md)
 - [Small nodes pass their memory, and keep statements waiting, while they build](small-nodes-pass-their-memory.md)
-- [A few rows of very many large levels can't be read on small nodes](wide-levels-copied-whole.md)
-- [A withdrawal misses a shared id that lies within a range](withdrawal-misses-ids-in-ranges.md)
+- [A refreshed standby keeps policies that its source no longer has](standby-piled-up-policies.md)
+- [On nearly full disks, a purge doesn't end behind a retracted batch that a release keeps](withdrawal-behind-kept-batch.md)
+- [A withdrawal misses a shared text id that no value spells out](withdrawal-misses-hidden-text-ids.md)
 
 ## Fixed
 
 - [Two elements of one `array_agg` could be the same row](array-elements-from-two-sorts.md)
 - [A statement that didn't itself read the cluster was audited only if it finished](audit-waited-for-the-end.md)
 - [Autovacuum read facts for an analyst, unaudited and past her limit](autovacuum-read-facts.md)
-- [`backup --keep 1` kept a withdrawn person's facts in a frozen copy, with no warning](backup-of-an-unpurged-frozen-copy.md)
+- [`backup --keep 1` kept withdrawn and retracted facts that were only marked](backup-of-an-unpurged-frozen-copy.md)
 - [A cluster that was put back from a snapshot overwrote the backup of what it lost](backup-overwrites-another-history.md)
 - [The first backup after an upgrade replaced the way back, or gave 0.2.0 users without their policies](backup-replaces-the-way-back.md)
 - [`backup --keep 1` kept a retracted batch without saying so](backup-silent-on-retracted.md)
@@ -29,6 +33,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, what that co
 - [A file of only blank rows was refused as already loaded](blank-file-taken-for-a-repeat.md)
 - [A blank Parquet string loaded into a number, date or boolean as NULL](blank-parquet-string.md)
 - [A numeric compared with a large bound matched nothing](bound-past-64-bits.md)
+- [PostgreSQL's log had the password of a rule that was cut in two](broken-rule-logged-its-password.md)
 - [A busy backend outlived its postmaster, and kept the gateway from starting](busy-backend-blocks-restart.md)
 - [A cached probe of the old layout was used with the new one](cached-probe-of-another-layout.md)
 - [Stopping a statement killed nodes](cancel-crashes-nodes.md)
@@ -38,13 +43,16 @@ Each entry says who found a bug, how it showed, its cause, the fix, what that co
 - [`purged` was true while the catalog's files held a withdrawn participant's shared rows](catalog-kept-shared-rows.md)
 - [etcd's NOSPACE alarm stopped all changes for good, while `status` was healthy](catalog-out-of-space.md)
 - [Nodes' new addresses strand a stopped cluster, and fail open transactions](changed-addresses.md)
+- [`status --check` passed while LDAP or a keytab kept analysts out](check-missed-ldap-and-keytab.md)
 - [`status --check` succeeded while analysts could not log in or read](check-only-inferred.md)
 - [`NULLIF`, `CASE`, `lag` and `UNION ALL` ignored their collation](choice-loses-collation.md)
 - [Clean-up deleted what was left on nodes that were put back from a snapshot](clean-up-after-nodes-went-back.md)
+- [Withdrawing participant 7 deletes shared rows that hold the time 12:07:00](clock-taken-for-an-id.md)
 - [A cohort's first rows of a sorted view were streamed](cohort-of-sorted-view-streams.md)
 - [With column grants to many analysts, any change of users stopped them all for a minute](column-grants-stall-analysts.md)
 - [`load` and `drop` exited 0 and did nothing under a catalog that had gone back](commands-trust-an-old-catalog.md)
 - [A table that had been given a comment under 0.2.0 was unreadable after the upgrade](comment-before-an-upgrade.md)
+- [A trial's `withdraw --only` deleted a real participant from restored cohorts](confined-trial-takes-shared-rows.md)
 - [A consent table that was made again with another entity showed those who had refused](consent-table-of-another-entity.md)
 - [Every fact had the same `ctid`](constant-ctid.md)
 - [A participant's `corr` and `regr_r2` were NaN where PostgreSQL gives NULL](correlation-with-nan.md)
@@ -73,6 +81,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, what that co
 - [Clean-up deleted a pinned file from its earlier heirs before the next had it](earlier-heirs-lose-pinned-files.md)
 - [An earlier release's `withdraw --only` reached tables that the person never left](earlier-only-bars-later-table.md)
 - [An earlier release started an upgraded cluster as new, if its catalog was empty](earlier-release-founds-upgraded-cluster.md)
+- [A uuid with odd hyphens that 0.3.0 withdrew stayed in a shared `uuid` column](earlier-uuid-with-odd-hyphens.md)
 - [With ties, `a[1]` wasn't the first element of `a`](element-and-whole-array.md)
 - [An emptied witness and an emptied catalog waited for each other](empty-witness-and-empty-catalog.md)
 - [An export through a pooler took the timeout from later clients](export-lifts-a-poolers-timeout.md)
@@ -80,13 +89,16 @@ Each entry says who found a bug, how it showed, its cause, the fix, what that co
 - [An export replaced a file that appeared while it ran](export-replaces-a-new-file.md)
 - [max_extract_rows didn't bound SELECT DISTINCT](extract-limit-ignored-groups.md)
 - [An extract through a function was refused past 5 million rows](extract-through-a-function-refused.md)
+- [The state that a failed `recover` had stored outlived `purged`](failed-recovery-leaves-its-state.md)
 - [Naming an obstacle failed a statement that reads a field of a record](field-of-a-record.md)
 - [A file's own column won in silence over a partition folder that disagreed](file-against-its-folder.md)
 - [`status` said purged while a node kept a file whose `stat` had failed](file-whose-stat-fails.md)
 - [A final Ctrl-Z joined the last label](final-ctrl-z.md)
 - [One wrong bit in a witness's record kept a cluster from starting](flipped-record-format.md)
 - [A folded `coalesce` lost its type modifier](folded-choice-loses-modifier.md)
+- [A float or a `--null` value was refused as disagreeing with its own folder](folder-spelt-otherwise.md)
 - [Gateways' dictionary images outlived a withdrawal](foreseen-image-outlives-withdrawal.md)
+- [Erased hosts that ran again during `reset-catalog` founded a second, empty history](founded-again.md)
 - [A `RANGE` frame of days was wrong for an infinite date](frame-of-infinite-dates.md)
 - [One analyst's advisory locks shut everybody out of a gateway](full-lock-table.md)
 - [A function that ran outside an executor read two epochs](function-read-two-epochs.md)
@@ -104,6 +116,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, what that co
 - [An idle session kept a withdrawn participant's id on the gateway's disk](idle-session-keeps-image.md)
 - [`withdraw --file` skipped ids above a header line](ids-above-header-skipped.md)
 - [A transaction with an imported snapshot read another epoch than its exporter](imported-snapshot-read-another-epoch.md)
+- [An index on a shared table could hold up the purge for good](index-held-up-the-purge.md)
 - [`infer` gave `decimal(38,18)` a type that can't hold its values](infer-copies-wide-decimals.md)
 - [`infer` merged the codes `2.1` and `2.10`](infer-merges-category-codes.md)
 - [`infer` took a text column's `1,2` as proof of a decimal comma](infer-takes-proof-from-text.md)
@@ -111,6 +124,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, what that co
 - [A join missed a partition that another session was refreshing](join-missed-a-refreshed-partition.md)
 - [A join on `a.n = b.n + 1` tested every pair of a participant's rows](join-on-next-number.md)
 - [A join to a code list dropped its matches](join-to-code-list-dropped-matches.md)
+- [One `backup --keep 2` can delete every earlier backup](keep-counted-its-own-backup.md)
 - [After DROP ATTRIBUTE, a join to a saved cohort gave one group as three](kept-cohort-altered-type.md)
 - [A saved cohort kept dates that JSON_VALUE read under another DateStyle](kept-cohort-json-settings.md)
 - [A saved cohort kept XML that was made under another time zone](kept-cohort-xml-settings.md)
@@ -135,12 +149,15 @@ Each entry says who found a bug, how it showed, its cause, the fix, what that co
 - [`withdraw --file` trimmed text ids that `load` kept with spaces](listed-ids-trimmed.md)
 - [While a batch loaded, statements that fitted failed with 53200](load-refuses-statements.md)
 - [`drop` failed on full disks once the list of the withdrawn was long](long-list-on-full-disks.md)
+- [A root that outgrew its block could not be written on full disks](long-root-on-full-disks.md)
 - [A look-up by participant lost a sorted subquery's order](lookup-loses-order.md)
 - [A look-up for a list's rows lost its own ORDER BY](lookup-loses-own-order.md)
 - [A page that changed after it was verified could reach an answer](mapped-pages-trusted.md)
+- [A joined file's byte-order mark became part of an id](mark-of-a-joined-file.md)
 - [A plan kept its masks after `RESET ROLE`](masks-outlive-set-role.md)
 - [A member of 127 groups couldn't be removed](member-of-127-groups.md)
 - [`status` was healthy although the members' certificates had 29 days left](members-certificates-unseen.md)
+- [A part that is run on another machine stalls its batch](moved-part-stalls-batch.md)
 - [A date in a negative year was loaded as that year AD](negative-year-loses-sign.md)
 - [`LEAST`, `NULLIF` and `COALESCE` nested 8 to 10 deep were refused](nested-least-multiplies.md)
 - [A new backup folder, an export's name and the keys that `rekey` saves were not synced](new-names-are-not-synced.md)
@@ -153,8 +170,12 @@ Each entry says who found a bug, how it showed, its cause, the fix, what that co
 - [A node at a dead node's address counted as two copies](one-node-counted-as-two.md)
 - [One product past 64 bits had a statement's other arithmetic refused](one-overflow-refuses-all-arithmetic.md)
 - [Open cursors and prepared statements went on reading what a group had given](open-reads-outlive-group-leave.md)
+- [`substr(code, 1, days)` fails for a fact that PostgreSQL would have filtered out](option-from-a-column.md)
+- [A test of pacing fails on a busy machine](pace-test-missed-the-ticks.md)
 - [A restricted analyst got hidden rows through a colleague's function in a parallel worker](parallel-worker-passed-a-policy.md)
 - [A parallel worker read an epoch of its own, unaudited](parallel-worker-read-its-own-epoch.md)
+- [In Parquet's strings, `12.000` loaded as 12 beside another column's `1.234,50`](parquet-text-beside-commas.md)
+- [Grouping in passes or shares took quadratic time](passes-crowded-a-hash-table.md)
 - [A passing read error set sound files aside for good](passing-read-errors.md)
 - [A paused gateway stalled other gateways' joins to saved cohorts](paused-gateway-stalls-cohorts.md)
 - [While joins borrowed slices, a paused node held up every statement](paused-lender-holds-threads.md)
@@ -163,6 +184,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, what that co
 - [A policy showed other rows once its table was made again with a level of another type](policy-on-a-retyped-level.md)
 - [A policy that was replaced beside another change gave answers under both](policy-replaced-in-two-steps.md)
 - [A purge on nearly full disks never ended if a release had a frozen copy](purge-beside-frozen-copy.md)
+- [`purged` was true while an index or extended statistics on a shared table held withdrawn values](purge-missed-indexes-of-shares.md)
 - [`purged` is true while a gateway that was paused keeps a withdrawn id](purged-after-paused-gateway.md)
 - [`purged` was true while the controller had yet to read a version](purged-before-any-version.md)
 - [`purged` was true while a node that `recover` had forgotten kept the facts](purged-beside-a-forgotten-node.md)
@@ -172,9 +194,10 @@ Each entry says who found a bug, how it showed, its cause, the fix, what that co
 - [A reader's open transaction held up `group remove`](reader-holds-up-group-remove.md)
 - [`recover` could not go on once every node was put back from a snapshot](recover-finds-no-state.md)
 - [`recover` with an older `cluster.toml` took running witnesses for silent, and lost acknowledged batches](recover-from-a-stale-configuration.md)
+- [A gateway that missed a recovery ordered `SELECT *` differently](recover-left-columns-in-old-order.md)
 - [After `recover`, gateways kept the columns and tables of the lost versions](recover-left-old-columns.md)
 - [After `recover`, a new table or column inherited the grants of a lost one](recover-passed-on-grants.md)
-- [`recover` did not say that it could undo revocations](recover-silent-on-rights.md)
+- [`recover` undid revocations that a gateway had seen](recover-silent-on-rights.md)
 - [An analyst with no right could block every query on a table](refused-ddl-blocks-readers.md)
 - [An id that only a refused part had was never purged](refused-part-outlives-withdrawal.md)
 - [`rekey --at-once` replaced no key after an unfinished rekey](rekey-at-once-keeps-keys.md)
@@ -185,10 +208,14 @@ Each entry says who found a bug, how it showed, its cause, the fix, what that co
 - [`node remove` deleted the last copies of an open transaction's files](removal-deletes-pinned-files.md)
 - [`node remove` waits for an open transaction, for files that will never move](removal-waits-for-files-that-never-move.md)
 - [`node remove` never finished for a local node whose disk is a mount point](remove-node-with-mounted-disk.md)
+- [`node remove` of a dead node, from a whole copy of a local folder, is silent about the real disks](removed-from-a-copy.md)
 - [`node remove` left a linked disk's facts, with no word](removed-node-on-a-linked-disk.md)
 - [A removed user's views showed more than she could see](removed-user-passes-facts-on.md)
-- [A restore that `recover` had given up was repeated, and gave no grant without a word](repeated-restore-silent-on-grants.md)
+- [Once a cluster had been recovered, a column renamed in SQL lost its views](rename-after-a-recovery.md)
+- [A restore that `recover` had given up was repeated, and gave no grant](repeated-restore-silent-on-grants.md)
 - [After the first nodes had been replaced, `reset-catalog` stopped every load for good](reset-catalog-after-nodes-were-replaced.md)
+- [After `reset-catalog`, clean-up deletes an open transaction's files](reset-catalog-drops-pins.md)
+- [After `reset-catalog` on only some hosts, nothing gives the remedy](reset-on-some-hosts.md)
 - [A table that was shared again with another column read as empty](reshared-table-reads-empty.md)
 - [A file loaded twice if its partition's value was spelled otherwise](respelled-partition-loads-twice.md)
 - [With one of five nodes down, `restart` stopped the cluster until an operator acted](restart-outruns-witnesses.md)
@@ -204,13 +231,16 @@ Each entry says who found a bug, how it showed, its cause, the fix, what that co
 - [A restore brought back a dropped consent table, and its policy showed those who had since refused](restore-revives-dropped-consent.md)
 - [A restore spread `withdraw --only` to tables that the person never left](restore-spreads-a-confined-withdrawal.md)
 - [A restore retracted a live batch because a trial table had retracted one like it](restore-trusts-a-namesake.md)
+- [A restore gave no grant on an earlier release's table that had been empty](restored-empty-table-loses-grants.md)
 - [Labels of a retracted batch counted for good](retracted-labels-count.md)
+- [Retracting a batch that a release keeps used up the room of nearly full disks](retraction-beside-release.md)
 - [A catalog that went back gave a change's id again, and one part's rows got another's labels](reused-change-id.md)
 - [A `revoke` succeeded and was lost, if the catalog went back while it ran](revoke-lost-with-the-catalog.md)
 - [Quick changes of rights used up a full disk's reserve, and `withdraw` failed](rights-use-up-the-reserve.md)
 - [Ids that SAS rounded loaded as exact](rounded-ids-taken-as-exact.md)
 - [`load` dropped rows above a fuller header as a title](rows-above-header-skipped.md)
 - [A run that was overwritten with another sound run reached answers and withdrawals](run-under-another-name.md)
+- [A site's sampled logging puts shared rows and password verifiers in the log](sampled-statements-logged.md)
 - [A saved cohort's file had no checksum](saved-cohort-unchecked.md)
 - [Excel's `sep=,` line was refused as data](sep-line-taken-for-data.md)
 - [A gateway ignored a revocation whose serial had been given out before](serial-given-twice.md)
@@ -224,14 +254,18 @@ Each entry says who found a bug, how it showed, its cause, the fix, what that co
 - [One node that answered but couldn't build made every load fail](sick-builder-fails-loads.md)
 - [With learned cuboids, one node that couldn't build failed every withdrawal](sick-builder-of-cuboids.md)
 - [A site's rule could admit the administrator without the password](site-rule-admits-administrator.md)
+- [A site's settings stopped the gateway's own work, or changed shared values](site-settings-reached-the-gateway.md)
 - [A restored etcd snapshot could revive a change whose files were deleted](snapshot-revives-a-change.md)
 - [After a split, extracts left out whole participants](split-loses-rows-of-extracts.md)
 - [After a power cut, a gateway didn't start if PostgreSQL's old process id was in use](stale-postmaster-pid.md)
 - [A stalled `user add` brought back a removed user](stalled-command-undid-user-remove.md)
+- [A refreshed standby kept the users that its source had removed](standby-keeps-removed-users.md)
+- [A refreshed standby deletes a table that its source has shared again](standby-lost-a-reshared-table.md)
 - [All three copies of the state could be on one machine](state-on-one-machine.md)
 - [A statement moved to a newer layout halfway](statement-mixes-layouts.md)
 - [A request that was stopped while it was copied leaked for good](stopped-request-leaks-memory.md)
 - [Held cursors, and cursors over functions, gave facts after `revoke`](stored-cursors-outlive-revoke.md)
+- [A stretch of a measure was read through a pointer before its buffer](stretch-pointed-before-its-buffer.md)
 - [One node that couldn't call the others failed every statement in shares](stuck-merger-fails-shares.md)
 - [A running node wiped another owner's disk that appeared at its path](swapped-disk-is-wiped.md)
 - [A table whose name began with "dropped table " vanished when another was dropped](table-named-as-set-aside.md)
@@ -242,6 +276,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, what that co
 - [A trial's withdrawal deleted real participants from restored cohorts](trial-takes-shared-rows.md)
 - [After TRUNCATE, a join still used the gateway's kept copy](truncate-left-a-kept-cohort.md)
 - [`2.500` loaded as 2.50 beside `2.500,75`](two-decimal-marks-in-a-column.md)
+- [A second `node add`, from another copy of the folder, takes the first one's names](two-node-adds.md)
 - [Among commas, two quotes swallowed one row](two-quotes-swallow-a-row.md)
 - [A manifest that couldn't be examined counted as absent](unexamined-manifest-counts-as-absent.md)
 - [A `UNION ALL` dropped its branches' `ORDER BY`, and mixed the branches](union-all-loses-order.md)
@@ -255,11 +290,13 @@ Each entry says who found a bug, how it showed, its cause, the fix, what that co
 - [An expression that began with a name such as `selected` read two epochs](variable-named-selected.md)
 - [After `alter` added a column, older views streamed their facts](view-from-before-alter-streams.md)
 - [A WITH query that calls random() was drawn again for each outer row](volatile-with-query-drawn-again.md)
+- [A few rows of very many large levels couldn't be read on small nodes](wide-levels-copied-whole.md)
 - [`SELECT * ... LIMIT 5` of a wide table failed with 53200](wide-run-copied-whole.md)
 - [A chain of WITH queries doubled the backend's memory at each link](with-chain-doubled-memory.md)
 - [`withdraw` missed a table that was made while it waited](withdraw-missed-a-new-table.md)
 - [A withdrawal deleted other people's rows from a shared cohort](withdrawal-deleted-others-shared-rows.md)
 - [A withdrawal missed shared ids inside arrays, JSON, XML, `tsvector` and `bytea`, and in some uuids](withdrawal-missed-ids-inside-values.md)
 - [A withdrawal missed shared ids of type `char(n)`, `real` or `double precision`](withdrawal-missed-shared-ids.md)
+- [A withdrawal missed a shared id that lay within a range](withdrawal-misses-ids-in-ranges.md)
 - [Witnesses stay on the first machine or rack as a cluster grows](witnesses-stay-on-first-machine.md)
 - [`query_to_xml` and a domain's check read two epochs in one statement of a `DO` block](xml-and-domains-read-two-epochs.md)
