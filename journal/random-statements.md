@@ -140,3 +140,19 @@ The million was not repeated on this build.
 | 3 | No error, where PostgreSQL raises one for a value that the answer doesn't need: an unread sum, a join's pair after `DISTINCT` had its row, and a group past the `LIMIT` | Left |
 | 1 | No error for a failing expression over a joined `VALUES` row (seed 24790714425) | Not examined |
 | 2 | An error from a join's side whose other side is empty (seeds 24790707922 and 24790712860) | Left. PostgreSQL's plan for the ordinary table never reads that side |
+
+## 0.3.1
+
+250,000 statements ran, with every strategy and small pieces, on a busy machine. That is a quarter of the million that a release should have, and none ran on the last commit.
+No member crashed. Every difference was read, after shrinking.
+
+| Verdict | ab4d50c, seeds from 12,000,000 and, with `--churn`, 14,000,000 | 600860d, seeds from 20,000,000 | What they were |
+|---|---|---|---|
+| Statements | 125,000, of which 50,000 with `--churn` | 125,000 | |
+| Wrong answer | 2 | 6 | Seven show another of equal values (-0, an interval, a case-blind letter), or something computed from it. In seed 20119845 PostgreSQL lets a subtotal's NULL pass `HAVING key IS NOT DISTINCT FROM '1 mon'`, and ours is right |
+| False error | 9 | 4 | By reading, each comes from a part that PostgreSQL's plan never runs, such as the other side of an empty join: [still open](bugs/false-errors-without-fallback.md). The ordinary table raised three of them under other costs |
+| Missed error | 0 | 4 | A value that the answer doesn't need, as beside a subquery that gives NULL |
+| Timed out | 109, at 20 s | 0, at 300 s | With 240 s, on 600860d, all 109 agreed or were excused |
+
+Other runs were stopped part way, and are not counted. One of them found [a false error that is mended](bugs/option-from-a-column.md). Its seed 10021955 differs because PostgreSQL
+leaves an outer query's key out of a `DISTINCT`, in both plans. Another was held up by series from `-infinity`, which never end on the ordinary table either.
