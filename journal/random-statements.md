@@ -154,5 +154,5 @@ No member crashed. Every difference was read, after shrinking.
 | Missed error | 0 | 4 | A value that the answer doesn't need, as beside a subquery that gives NULL |
 | Timed out | 109, at 20 s | 0, at 300 s | With 240 s, on 600860d, all 109 agreed or were excused |
 
-Other runs were stopped part way, and are not counted. One of them found [a false error that is mended](bugs/option-from-a-column.md). Its seed 10021955 differs because PostgreSQL
+Other runs were stopped part way, and are not counted. One of them found two false errors: [one of `substr`](bugs/option-from-a-column.md), and [one of long lists](bugs/long-lists-drop-the-connection.md). Its seed 10021955 differs because PostgreSQL
 leaves an outer query's key out of a `DISTINCT`, in both plans. Another was held up by series from `-infinity`, which never end on the ordinary table either.

@@ -10,6 +10,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, what that co
 - [A failed `recover`'s state can outlive the purge of an erasure that it meant to give up](failed-recovery-before-an-erasure.md)
 - [A statement can raise an error for a value that PostgreSQL would never compute](false-errors-without-fallback.md)
 - [A loader takes several times the size of a file's labels](loader-outside-the-account.md)
+- [A participant's list of some hundreds of codes fails with 08006](long-lists-drop-the-connection.md)
 - [One withdrawal of very many ids needs free space](long-withdrawal-on-full-disks.md)
 - [`min` and `max` are refused over some 12 million live labels](max-of-millions-of-labels.md)
 - [A withdrawal deletes a shared row that holds the id's number with another meaning](other-number-taken-for-an-id.md)
