@@ -10,7 +10,6 @@ Each entry says who found a bug, how it showed, its cause, the fix, what that co
 - [A failed `recover`'s state can outlive the purge of an erasure that it meant to give up](failed-recovery-before-an-erasure.md)
 - [A statement can raise an error for a value that PostgreSQL would never compute](false-errors-without-fallback.md)
 - [A loader takes several times the size of a file's labels](loader-outside-the-account.md)
-- [A participant's list of some hundreds of codes fails with 08006](long-lists-drop-the-connection.md)
 - [One withdrawal of very many ids needs free space](long-withdrawal-on-full-disks.md)
 - [`min` and `max` are refused over some 12 million live labels](max-of-millions-of-labels.md)
 - [A withdrawal deletes a shared row that holds the id's number with another meaning](other-number-taken-for-an-id.md)
@@ -150,6 +149,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, what that co
 - [`withdraw --file` trimmed text ids that `load` kept with spaces](listed-ids-trimmed.md)
 - [While a batch loaded, statements that fitted failed with 53200](load-refuses-statements.md)
 - [`drop` failed on full disks once the list of the withdrawn was long](long-list-on-full-disks.md)
+- [A participant's list of some hundreds of codes fails with 08006](long-lists-drop-the-connection.md)
 - [A root that outgrew its block could not be written on full disks](long-root-on-full-disks.md)
 - [A look-up by participant lost a sorted subquery's order](lookup-loses-order.md)
 - [A look-up for a list's rows lost its own ORDER BY](lookup-loses-own-order.md)

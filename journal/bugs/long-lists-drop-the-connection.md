@@ -6,10 +6,10 @@
 
 **Cause.** The words of a packed list were combined one after another, each three levels deeper than the last. Protobuf parses no message deeper than 100.
 
-**Open.** Not yet mended. The words should be combined by halves.
+**Fix.** They are combined by halves, as are the inputs of any probe.
 
 **What failed.** I first blamed the list's length alone, but 1,000 sorted codes passed.
 
 **Cost.** None.
 
-**Test.** tests/cluster/test_long_lists.py, expected to fail.
+**Test.** tests/cluster/test_long_lists.py.

@@ -169,20 +169,20 @@ Term Terms::Combination(std::span<const Term> args, std::span<const Column> colu
                         std::span<Value> codes) {
   std::ranges::fill(codes, 0);
   if (args.empty()) return Constant(0);
-  for (std::size_t row = 0; row < codes.size(); ++row) codes[row] = columns[0][row];
-  Term combined = args[0];
-  std::vector<Value> next(codes.size());
-  for (std::size_t i = 1; i < args.size(); ++i) {
-    for (std::size_t row = 0; row < codes.size(); ++row) next[row] = columns[i][row];
-    const Term high = Densify(combined, codes);
-    const Term low = Densify(args[i], next);
-    const std::int64_t base = next.empty() ? 1 : std::ranges::max(next).value_or(0) + 1;
-    for (std::size_t row = 0; row < codes.size(); ++row) {
-      codes[row] = (codes[row].value_or(0) * base) + next[row].value_or(0);
-    }
-    combined = Apply(pb::Expr::ADD, {Times(high, base), low});
+  if (args.size() == 1) {
+    for (std::size_t row = 0; row < codes.size(); ++row) codes[row] = columns[0][row];
+    return args[0];
   }
-  return combined;
+  // By halves, since protobuf parses no message deeper than 100.
+  const std::size_t half = (args.size() + 1) / 2;
+  std::vector<Value> next(codes.size());
+  const Term high = Densify(Combination(args.first(half), columns.first(half), codes), codes);
+  const Term low = Densify(Combination(args.subspan(half), columns.subspan(half), next), next);
+  const std::int64_t base = next.empty() ? 1 : std::ranges::max(next).value_or(0) + 1;
+  for (std::size_t row = 0; row < codes.size(); ++row) {
+    codes[row] = (codes[row].value_or(0) * base) + next[row].value_or(0);
+  }
+  return Apply(pb::Expr::ADD, {Times(high, base), low});
 }
 
 Term Terms::Truth(bool value) { return Make(value ? pb::Expr::AND : pb::Expr::OR, {}, false); }
