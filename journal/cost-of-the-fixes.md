@@ -64,5 +64,5 @@ Rights are now committed as facts are, so `user remove`, `revoke` and `share` ne
 
 - 6b5eb3a and 0339254 never ran side by side, so we don't know whether the hard mix's loss was won back or was noise.
 - No fix was timed by itself.
-- The fixes after 0339254 were not timed. Among them, f17c083 changes the scan, and 5ec2b85, 8db1e07 and e4b5970 change
+- The fixes after 0339254 were not timed. Among them, f17c083 and 33f29e0 change the scan, and 5ec2b85, 8db1e07 and e4b5970 change
   how statements are planned.

@@ -223,7 +223,27 @@ sixty runs of the file or its parts didn't repeat it. The tests now show the log
 
 ## The last check of 0.3.0
 
-Its author, a model, had written none of the code. [promises.md](../docs/promises.md#the-last-check) has the figures and the machines.
+Its author, a model, had written none of the code.
+
+Two clusters of commit eab436e each ran once, on 16 virtual machines: 8 nodes and 3 gateways of 3 cores, and 5 catalog members of one. From another
+machine, 250 clients asked 40 questions for 17 minutes, of which ten had faults. The three tables had 382 columns, and began with 2 million,
+1 million and 300,000 facts. Each statement drew a [strategy](../docs/top.md), and a tenth came from an analyst whose policy and grant kept changing.
+`experiments/wide_history.patch` makes the checker do that.
+
+| | Seed 1101 | Seed 1102 |
+|---|---|---|
+| Faults | 6 minutes of `disturb`, 3 partitions, and power cuts of everything, of all nodes, and of the catalog with two nodes | 6 power cuts of everything, with restarts from old and empty disks in 6 orders, and 3 minutes of `disturb` |
+| Epochs | 258 | 278 |
+| Answers from the present, from releases, and under policies | 93,693; 5,726; 9,233 | 77,413; 4,355; 7,725 |
+| Lost batches; answers that were partial, of an older epoch or of none; hidden rows that were read | none | none |
+| Answers under both a policy and the one replacing it | 4 | 2 |
+| The longest time without a change | 50 s | 36 s |
+| Nodes that crashed by themselves | 2 | 1 |
+| Statements that took over 10 s while a gateway had to answer | 1,562 | 1,583 |
+
+The crashes came from joins. They and the answers under two policies are mended and have tests, but the runs were not repeated. The long waits came with no fault too: a
+quarter of the statements were forced into shares, for which a gateway has two places. So these runs don't show that statements
+stay under 10 s.
 
 ### Reading the ballots
 

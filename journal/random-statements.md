@@ -143,7 +143,7 @@ The million was not repeated on this build.
 
 ## 0.3.1
 
-250,000 statements ran, with every strategy and small pieces, on a busy machine. That is a quarter of the million that a release should have, and none ran on the last commit.
+250,000 statements ran, with every strategy and small pieces, on a busy machine. That is a quarter of the million that a release should have, and only 5,000 more ran on the last commit, 89b680f. Those all agreed, one after a longer time-out.
 No member crashed. Every difference was read, after shrinking.
 
 | Verdict | ab4d50c, seeds from 12,000,000 and, with `--churn`, 14,000,000 | 600860d, seeds from 20,000,000 | What they were |
