@@ -8,6 +8,8 @@
 
 **Fix.** The loop asks every 10 ms. Its share, its work and its limit are as before. Beside the same process it took 571 to 638 ms.
 
+**What failed.** A second reader could not repeat the 175 ms, on a busier machine. It found that the new test still fails without rests, though it may work 70 ms for 60.
+
 **Cost.** None.
 
 **Test.** `PaceTest.APacedThreadRestsInTheMidstOfItsWork`.
