@@ -11,9 +11,11 @@ dependencies:
   - ccache=4.14
   - pkg-config=0.29
   - patchelf=0.19
+  - nodejs=26.10
   # Libraries
   - asio=1.36
   - cli11=2.7
+  - cpp-httplib=0.43
   - indicators=2.3
   - libabseil=20260526
   - libarrow=25.0
@@ -42,7 +44,6 @@ dependencies:
   - gtest=1.17
   - hypothesis=6.170
   - mypy=2.3
-  - nodejs=26.10
   - pandas=3.0
   - psycopg=3.3
   - pyarrow=25.0
@@ -52,4 +53,5 @@ dependencies:
   - python-duckdb=1.5
   - rapidcheck=2023.4
   - ruff=0.16
+  - selenium=4.51
   - sqlalchemy=2.1
