@@ -61,7 +61,8 @@ void Call::Finish(bool failed, std::string message, Bytes attachment) {
 }
 
 struct Network::Impl {
-  explicit Impl(const Credentials& credentials) : tls(credentials) {}
+  Impl(const Credentials& credentials, std::shared_ptr<Directory> nodes)
+      : tls(credentials), directory(std::move(nodes)) {}
 
   [[nodiscard]] const std::shared_ptr<Loop>& LoopOf(const Peer& peer) const {
     return loops[absl::HashOf(peer.address) % loops.size()];
@@ -72,7 +73,7 @@ struct Network::Impl {
   TlsContext tls;
   Methods methods;
   const std::shared_ptr<InboxRoom> inbox_room = std::make_shared<InboxRoom>();
-  const std::shared_ptr<Directory> directory = std::make_shared<Directory>();
+  const std::shared_ptr<Directory> directory;
   std::vector<std::shared_ptr<Loop>> loops;
   std::vector<std::jthread> threads;
   std::optional<tcp::acceptor> acceptor;  // On the first loop.
@@ -119,7 +120,14 @@ Network::Network(std::unique_ptr<Impl> impl) : impl_(std::move(impl)) {}
 Network::~Network() { Stop(); }
 
 Result<std::unique_ptr<Network>> Network::Create(const Credentials& credentials, int threads) {
-  auto impl = std::make_unique<Impl>(credentials);
+  return Start(std::make_unique<Impl>(credentials, std::make_shared<Directory>()), threads);
+}
+
+Result<std::unique_ptr<Network>> Network::CreateSibling(int threads) const {
+  return Start(std::make_unique<Impl>(credentials(), impl_->directory), threads);
+}
+
+Result<std::unique_ptr<Network>> Network::Start(std::unique_ptr<Impl> impl, int threads) {
   SC_TRY(impl->tls.Current());
   for (int i = 0; i < std::max(threads, 1); ++i) {
     impl->threads.emplace_back([loop = impl->loops.emplace_back(

@@ -35,6 +35,9 @@ struct Credentials {
   std::filesystem::path authority;
   std::filesystem::path certificate;
   std::filesystem::path key;
+  // A copy of a cluster has the same certificates. So two processes connect only if they have one
+  // of these in common, or neither has any. See Config::Anchors.
+  std::vector<std::string> anchors;
 };
 
 // Nothing is sent to a server unless its certificate has the role. An address alone means a node.
@@ -119,6 +122,8 @@ using RawCallback = std::function<void(Result<Reply<std::string_view>>)>;
 class Network {
  public:
   static Result<std::unique_ptr<Network>> Create(const Credentials& credentials, int threads);
+  // With threads of its own, but these credentials, and the same knowledge of where nodes are.
+  [[nodiscard]] Result<std::unique_ptr<Network>> CreateSibling(int threads) const;
   ~Network();
 
   // Closes every socket, fails every open request, drops the timers and joins the threads. Call it
@@ -185,6 +190,7 @@ class Network {
  private:
   struct Impl;
   explicit Network(std::unique_ptr<Impl> impl);
+  static Result<std::unique_ptr<Network>> Start(std::unique_ptr<Impl> impl, int threads);
 
   static Error Malformed(const google::protobuf::Message& message);
   template <class Response>

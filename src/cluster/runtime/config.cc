@@ -242,6 +242,11 @@ std::vector<Member> Config::WithRole(net::Role role) const {
   return found;
 }
 
+std::vector<Member> Config::Anchors() const {
+  std::vector<Member> catalog = WithRole(net::Role::kCatalog);
+  return catalog.empty() ? WithRole(net::Role::kController) : catalog;
+}
+
 std::vector<std::string> Config::CatalogUrls() const {
   std::vector<std::string> urls;
   for (const Member& member : WithRole(net::Role::kCatalog)) {

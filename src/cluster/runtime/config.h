@@ -72,6 +72,10 @@ struct Config {
   [[nodiscard]] Result<Member> Find(std::string_view name) const;
   [[nodiscard]] std::vector<Member> WithRole(net::Role role) const;
 
+  // The members whose addresses tell this cluster from a copy of it, and who must all be new for it
+  // to be founded: the catalog's or, with a site's own etcd, the controllers.
+  [[nodiscard]] std::vector<Member> Anchors() const;
+
   // "https://host:port" for each of etcd's members.
   [[nodiscard]] std::vector<std::string> CatalogUrls() const;
 

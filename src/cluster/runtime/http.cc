@@ -31,6 +31,11 @@ Result<HttpResponse> HttpSession::Fetch(const HttpRequest& request) {
   curl_easy_setopt(curl, CURLOPT_WRITEFUNCTION, Append);
   curl_easy_setopt(curl, CURLOPT_WRITEDATA, &response.body);
   if (request.body) curl_easy_setopt(curl, CURLOPT_POSTFIELDS, request.body->c_str());
+  std::unique_ptr<curl_slist, decltype(&curl_slist_free_all)> headers(nullptr, curl_slist_free_all);
+  for (const std::string& header : request.headers) {
+    headers.reset(curl_slist_append(headers.release(), header.c_str()));
+  }
+  curl_easy_setopt(curl, CURLOPT_HTTPHEADER, headers.get());
   if (request.credentials) {
     curl_easy_setopt(curl, CURLOPT_CAINFO, request.credentials->authority.c_str());
     curl_easy_setopt(curl, CURLOPT_CAPATH, nullptr);

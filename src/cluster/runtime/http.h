@@ -5,6 +5,7 @@
 #include <memory>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "base/error.h"
 #include "net/rpc.h"
@@ -16,6 +17,7 @@ struct HttpRequest {
   std::optional<std::string> body;  // Makes it a POST.
   std::optional<net::Credentials> credentials;
   std::chrono::milliseconds timeout{2000};
+  std::vector<std::string> headers;  // "Name: value"
 };
 
 struct HttpResponse {

@@ -186,8 +186,8 @@ Result<pb::BuildResponse> StorageService::Build(const pb::BuildRequest& request,
   };
   const PacedThread paced;
   // Its threads inherit this one's low priority, so encrypting files doesn't hold up queries.
-  const auto network = SC_TRY(net::Network::Create(
-      network_.credentials(), static_cast<int>(std::min(options_.threads, kMaxSendingThreads))));
+  const auto network = SC_TRY(
+      network_.CreateSibling(static_cast<int>(std::min(options_.threads, kMaxSendingThreads))));
   const auto gauge = std::make_shared<BusyGauge>();
   FollowQueries(gauge);
   BuildJob job(resources_, *network, request, call.cancelled());
