@@ -105,18 +105,43 @@ Status ReadDimensions(const toml::node& node, pb::TableSchema& schema) {
   return {};
 }
 
+Status SetFormat(const toml::node& node, pb::ColumnSchema& column) {
+  column.set_format(SC_TRY(ReadName(node)));
+  const std::string& format = column.format();
+  const bool is_date = column.type() == pb::TYPE_DATE;
+  const bool is_number =
+      !is_date && column.type() != pb::TYPE_TEXT && column.type() != pb::TYPE_BOOLEAN;
+  if (is_date && (format == "dmy" || format == "mdy")) return {};
+  if (is_number && (format == "point" || format == "comma")) return {};
+  return FailAt(node, std::format("column '{}' can't have the format '{}'", column.name(), format),
+                "Give a date dmy or mdy, and a number point or comma.");
+}
+
+Status ReadFormats(const toml::node& node, pb::TableSchema& schema) {
+  if (!node.is_table()) {
+    return FailAt(node, "formats must be a table", "List them under a [formats] heading.");
+  }
+  for (const auto& [name, format] : *node.as_table()) {
+    const std::optional<ColumnRef> ref = FindColumn(schema, absl::AsciiStrToLower(name.str()));
+    if (!ref) return FailAt(format, std::format("there is no column '{}'", name.str()), "");
+    SC_TRY(SetFormat(format, const_cast<pb::ColumnSchema&>(*ref->column)));
+  }
+  return {};
+}
+
 Status ReadKey(std::string_view key, const toml::node& node, pb::TableSchema& schema) {
   if (key == "measures") return ReadList(node, ReadColumn, *schema.mutable_measures());
   if (key == "dimensions") return ReadDimensions(node, schema);
   if (key == "fragment_by") return ReadList(node, ReadName, *schema.mutable_fragment_by());
   if (key == "groups") return ReadList(node, ReadGroup, *schema.mutable_groups());
+  if (key == "formats") return {};  // Read once the columns are.
   if (key == "table") {
     schema.set_name(SC_TRY(ReadName(node)));
   } else if (key == "entity") {
     *schema.mutable_entity() = SC_TRY(ReadColumn(node));
   } else {
-    const std::vector<std::string> keys = {"table",      "entity",      "measures",
-                                           "dimensions", "fragment_by", "groups"};
+    const std::vector<std::string> keys = {"table",       "entity", "measures", "dimensions",
+                                           "fragment_by", "groups", "formats"};
     return FailAt(node, std::format("unknown key '{}'", key),
                   Suggest(key, keys, std::format("The keys are {}.", absl::StrJoin(keys, ", "))));
   }
@@ -138,6 +163,7 @@ Result<pb::TableSchema> ReadSchema(std::string_view text) {
                 "Begin the file with a line such as: table = \"visits\"");
   }
   SC_TRY(Validate(schema));
+  if (const toml::node* formats = root.get("formats")) SC_TRY(ReadFormats(*formats, schema));
   AssignIds(schema);
   return schema;
 }
@@ -146,6 +172,11 @@ std::string Quote(const std::string& text) {
   std::ostringstream quoted;
   quoted << toml::toml_formatter(toml::value(text), toml::format_flags::allow_unicode_strings);
   return quoted.str();
+}
+
+std::string Key(const std::string& name) {
+  const auto is_bare = [](char c) { return absl::ascii_isalnum(c) || c == '_'; };
+  return std::ranges::all_of(name, is_bare) ? name : Quote(name);
 }
 
 std::string QuoteColumn(const pb::ColumnSchema& column) {
@@ -179,12 +210,14 @@ std::string PrintSchema(const pb::TableSchema& schema) {
   }
   text += "\n[dimensions]\n";
   for (const pb::DimensionSchema& dimension : schema.dimensions()) {
-    const std::string& name = dimension.name();
-    const bool is_bare =
-        std::ranges::all_of(name, [](char c) { return absl::ascii_isalnum(c) || c == '_'; });
-    text += std::format("{} = {}\n", is_bare ? name : Quote(name),
-                        List(dimension.levels(), QuoteColumn));
+    text += std::format("{} = {}\n", Key(dimension.name()), List(dimension.levels(), QuoteColumn));
   }
+  std::string formats;
+  for (const ColumnRef& ref : Columns(schema)) {
+    if (ref.column->format().empty()) continue;
+    formats += std::format("{} = {}\n", Key(ref.name()), Quote(ref.column->format()));
+  }
+  if (!formats.empty()) text += "\n[formats]\n" + formats;
   return text;
 }
 
