@@ -311,9 +311,9 @@ class PieceConverter {
 
   [[nodiscard]] bool IsWithdrawn(std::string_view cell) const {
     const pb::ColumnSchema& entity = schema_.entity();
-    const Parsed<Value> key = entity.type() == pb::TYPE_TEXT
-                                  ? WithdrawalKey(Render(cell, TypeOf(entity)))
-                                  : Convert(cell, TypeOf(entity), entity);
+    if (cluster::IsListed(rules_.withdrawn, Render(cell, TypeOf(entity)))) return true;
+    if (entity.type() == pb::TYPE_TEXT) return false;
+    const Parsed<Value> key = Convert(cell, TypeOf(entity), entity);
     return key && *key && rules_.withdrawn.contains(key->value_or(0));
   }
 

@@ -2,6 +2,9 @@
 // dictionary deltas: the withdrawn are the `values` of the entity's column.
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
+#include <absl/strings/numbers.h>
+
 #include <cstdint>
 #include <functional>
 
@@ -15,6 +18,14 @@ namespace shellcube::cluster {
 // How a text entity is listed as withdrawn, so that the id itself needn't be kept. An integer
 // entity is listed as itself.
 inline Value WithdrawalKey(std::string_view id) { return static_cast<std::int64_t>(Checksum(id)); }
+
+// Tries the id as text and as an integer, since a table that is made again with the other type
+// inherits the keys that the first one had.
+inline bool IsListed(const absl::flat_hash_set<std::int64_t>& keys, std::string_view id) {
+  std::int64_t number = 0;
+  return keys.contains(WithdrawalKey(id).value_or(0)) ||
+         (absl::SimpleAtoi(id, &number) && keys.contains(number));
+}
 
 // The table's one shard of that kind. Requires: it has one.
 const pb::Shard& SoleShard(const pb::Table& table, pb::ShardKind kind);
