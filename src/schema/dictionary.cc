@@ -21,6 +21,22 @@ std::string ColumnDictionary::Label(std::int64_t number) const {
   return label;
 }
 
+std::vector<std::string_view> ColumnDictionary::Labels(std::size_t first, std::size_t count,
+                                                       std::string& text) const {
+  image_->Require(first + count <= size());
+  std::vector<std::uint32_t> offsets(count + 1);
+  image_->Read(entry_.offsets.offset + (first * sizeof(std::uint32_t)),
+               {reinterpret_cast<char*>(offsets.data()), std::span(offsets).size_bytes()});
+  image_->Require(std::ranges::is_sorted(offsets) && offsets.back() <= entry_.text.count);
+  text.resize(offsets.back() - offsets.front());
+  image_->Read(entry_.text.offset + offsets.front(), text);
+  std::vector<std::string_view> labels(count);
+  for (std::size_t i = 0; i < count; ++i) {
+    labels[i] = {text.data() + (offsets[i] - offsets.front()), offsets[i + 1] - offsets[i]};
+  }
+  return labels;
+}
+
 std::optional<std::int64_t> ColumnDictionary::Find(std::string_view label) const {
   const auto label_at = [this](std::uint32_t number) { return Label(number); };
   return FindLabel(label_at, ArrayOf<LabelSlot>(entry_.slots), label, HashLabel(label));

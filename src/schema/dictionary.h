@@ -53,6 +53,10 @@ class ColumnDictionary {
 
   // Of a text column. Requires: 0 <= number < size().
   [[nodiscard]] std::string Label(std::int64_t number) const;
+  // The labels of `count` numbers from `first`, at a fraction of the cost of reading each. They
+  // point into `text`. Requires: first + count <= size().
+  [[nodiscard]] std::vector<std::string_view> Labels(std::size_t first, std::size_t count,
+                                                     std::string& text) const;
   // One hash look-up.
   [[nodiscard]] std::optional<std::int64_t> Find(std::string_view label) const;
   // order()[rank] is a number, and ranks()[number] is its label's place in bytewise order. A label
