@@ -1,15 +1,20 @@
 cmake_minimum_required(VERSION 3.28)
 project(shellcube LANGUAGES C CXX)
-set(SHELLCUBE_VERSION 0.3.1)
+set(SHELLCUBE_VERSION 0.4.0-dev)
 
 set(CMAKE_CXX_STANDARD 23)
 set(CMAKE_CXX_STANDARD_REQUIRED ON)
 set(CMAKE_CXX_SCAN_FOR_MODULES OFF)
 set(CMAKE_EXPORT_COMPILE_COMMANDS ON)
-set(CMAKE_POSITION_INDEPENDENT_CODE ON)
 set(CMAKE_CXX_VISIBILITY_PRESET hidden)
 set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/bin)
 add_compile_options(-Wall -Wextra -Wno-missing-field-initializers -g1)
+# Programs get the libraries' -fPIC too, so that one precompiled header fits both.
+add_compile_options(-fPIC)
+if(CMAKE_SYSTEM_PROCESSOR MATCHES "x86_64")
+  # Every x86-64 server since 2009 has it. Without it, counting bits is a library call.
+  add_compile_options(-mpopcnt)
+endif()
 # GCC reports a value moved out of std::expected as maybe uninitialized.
 add_compile_options(-Wno-maybe-uninitialized)
 # conda-forge's C++ library is configured for older systems, where timed waits follow the calendar.

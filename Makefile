@@ -2,6 +2,7 @@
 
 PREFIX ?= $(HOME)/.local
 BUILD ?= build
+BASE ?= HEAD
 SANITIZER ?= address,undefined
 
 export ENVIRONMENT := $(CURDIR)/.env
@@ -10,7 +11,7 @@ export PYTHONNOUSERSITE := 1
 export RC_PARAMS ?= seed=1
 export SHELLCUBE_BIN := $(abspath $(BUILD))/bin
 
-.PHONY: help environment build build-all earlier demo test lint format sanitize test-install test-systemd install dist bench clean
+.PHONY: help environment build build-all earlier demo check test lint format sanitize test-install test-systemd install dist bench clean
 .NOTPARALLEL:
 
 help: ## Lists the targets
@@ -27,6 +28,9 @@ build-all: environment
 
 demo: build ## Starts a local cluster, loads sample facts and answers a few queries
 	@scripts/demo.sh "$(BUILD)/bin" demo
+
+check: build-all ## Runs the linters on what has changed since BASE, and the quick tests
+	@scripts/check.sh "$(BUILD)" "$(BASE)"
 
 test: build-all ## Runs the tests; ARGS go to pytest
 	@env ctest --test-dir "$(BUILD)" --output-on-failure --parallel $$(nproc) --timeout 900

@@ -11,7 +11,7 @@ if [ ! -f "$folder/build.ninja" ]; then
     -DCMAKE_PREFIX_PATH="$ENVIRONMENT" \
     -DCMAKE_C_COMPILER="$ENVIRONMENT/bin/x86_64-conda-linux-gnu-gcc" \
     -DCMAKE_CXX_COMPILER="$ENVIRONMENT/bin/x86_64-conda-linux-gnu-g++" \
-    -DCMAKE_CXX_COMPILER_LAUNCHER=ccache \
+    -DCMAKE_CXX_COMPILER_LAUNCHER="$(realpath "$(dirname "$0")")/compile.sh" \
     -DCMAKE_LINKER_TYPE=MOLD "$@"
 fi
 # shellcheck disable=SC2086

@@ -3,6 +3,7 @@
 # each in FOLDER/VERSION for the tests of the upgrade. It is quick when that has been done.
 set -eu
 
+top=$PWD
 folder=$(realpath -m "$1")
 
 build() (
@@ -15,7 +16,8 @@ build() (
   cd "$work"
   tar -xf source.tar
   # It is asked little, so the time to build it matters more than its speed.
-  scripts/build.sh build programs -DCMAKE_CXX_FLAGS_RELEASE='-Og -DNDEBUG'
+  "$top/scripts/build.sh" build programs -DCMAKE_CXX_FLAGS_RELEASE='-Og -DNDEBUG' \
+    -DCMAKE_PROJECT_INCLUDE="$top/cmake/earlier.cmake"
   python packaging/bundle.py install build "$prefix"
   cd ..
   rm -rf "$work"
@@ -24,3 +26,4 @@ build() (
 
 build 0.2.0 4d55e5e
 build 0.3.0 4623d59
+build 0.3.1 23d6951

@@ -1,5 +1,6 @@
 #!/usr/bin/env bash
-# Usage: lint.sh BUILD_FOLDER, or lint.sh --fix. Every check runs even if an earlier one fails.
+# Usage: lint.sh BUILD_FOLDER [COMMIT], or lint.sh --fix. Every check runs even if an earlier one
+# fails. Given a commit, clang-tidy reads only what has changed since.
 set -uo pipefail
 
 mapfile -t sources < <(find src tools tests experiments -name '*.cc' -o -name '*.h')
@@ -12,12 +13,6 @@ failed=()
 check() {
   echo "== $1"
   "${@:2}" || failed+=("$1")
-}
-# Every source that the build knows. Some experiments are parts of an earlier version, and not built.
-tidy() {
-  sed -nE 's,^ *"file": "(.*)".*,\1,p' "$1/compile_commands.json" | grep -v '\.pb\.cc$' | sort -u |
-    xargs -d '\n' ls -S |
-    nice xargs -d '\n' -P "$(nproc)" -n 1 clang-tidy -p "$1" --quiet 2> >(grep -v ' generated\.$' >&2)
 }
 # The folders' order is the one in which CMakeLists.txt adds them.
 layers() {
@@ -34,7 +29,7 @@ check clang-format clang-format --dry-run --Werror "${sources[@]}"
 check ruff-format ruff format --check --quiet .
 check ruff ruff check --quiet .
 check mypy mypy
-check clang-tidy tidy "$1"
+check clang-tidy python tools/lint/tidy.py "$@"
 if [ ${#failed[@]} -gt 0 ]; then
   echo "Failed: ${failed[*]}" >&2
   exit 1

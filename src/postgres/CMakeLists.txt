@@ -14,6 +14,7 @@ add_library(shellcube_extension MODULE ${sources})
 target_include_directories(shellcube_extension SYSTEM PRIVATE ${server_headers}
                                                               ${CMAKE_CURRENT_BINARY_DIR}/shim)
 target_compile_options(shellcube_extension PRIVATE -fno-strict-aliasing -fwrapv)
+target_precompile_headers(shellcube_extension PRIVATE ${SHELLCUBE_PRECOMPILED} <postgres/server.h>)
 target_link_libraries(shellcube_extension PRIVATE sc_postgres sc_schema PkgConfig::ldap)
 set_target_properties(shellcube_extension PROPERTIES PREFIX "" OUTPUT_NAME shellcube
                       LIBRARY_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/lib)
