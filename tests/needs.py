@@ -4,7 +4,7 @@ import os
 
 import pytest
 
-from harness import EARLIER, LAST
+from harness import EARLIER, LAST, RELEASED
 
 REQUIRED = bool(os.environ.get("SHELLCUBE_SKIP_NOTHING"))
 
@@ -21,7 +21,8 @@ def require(is_there, what):
 
 
 needs_earlier = needs(EARLIER.exists(), "release 0.2.0, from `make earlier`")
-needs_last = needs(LAST.exists(), "the last release, from `make earlier`")
+needs_last = needs(LAST.exists(), "release 0.3.0, from `make earlier`")
+needs_released = needs(RELEASED.exists(), "release 0.3.1, from `make earlier`")
 
 # Runs a test for each, with its PREFIX as `release`.
 each_release = pytest.mark.parametrize(
