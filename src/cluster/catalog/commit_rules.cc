@@ -32,12 +32,13 @@ void CopyHolders(const FileIndex& from, pb::State& state) {
 }
 
 bool Excludes(const pb::StagingRecord& a, const pb::StagingRecord& b) {
-  if (a.table() != b.table() || a.lock() == pb::TABLE_LOCK_NONE ||
-      b.lock() == pb::TABLE_LOCK_NONE) {
-    return false;
-  }
-  return a.lock() == b.lock() || a.lock() == pb::TABLE_LOCK_REWRITE ||
-         b.lock() == pb::TABLE_LOCK_REWRITE;
+  const auto rewrite_excludes = [](pb::TableLock one, pb::TableLock other) {
+    return one == pb::TABLE_LOCK_REWRITE &&
+           (other == pb::TABLE_LOCK_APPEND || other == pb::TABLE_LOCK_COMPACT);
+  };
+  if (a.table() != b.table() || a.lock() == pb::TABLE_LOCK_NONE) return false;
+  return a.lock() == b.lock() || rewrite_excludes(a.lock(), b.lock()) ||
+         rewrite_excludes(b.lock(), a.lock());
 }
 
 }  // namespace
