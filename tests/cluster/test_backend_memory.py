@@ -15,6 +15,8 @@ from harness import wait_until
 from query_facts import metric
 from ruin.lab import limit_gateway
 
+pytestmark = pytest.mark.quiet
+
 MEMORY_MIB = 512
 LABELS = 1_000_000
 WIDE_ROWS, MEASURES = 150_000, 380

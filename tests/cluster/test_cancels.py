@@ -13,6 +13,8 @@ from drawn_tables import declare, draw
 from harness import wait_until
 from query_facts import metric
 
+pytestmark = pytest.mark.quiet
+
 NODES = ["node-0", "node-1", "node-2"]
 STOPS = int(os.environ.get("SHELLCUBE_STOPS", "600"))
 # Codes so far apart that planning each list allocates a large bitmap.

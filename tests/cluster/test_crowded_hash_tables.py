@@ -2,7 +2,11 @@
 
 from pathlib import Path
 
+import pytest
+
 from drawn_tables import declare, draw
+
+pytestmark = pytest.mark.quiet
 
 NODES = [f"node-{i}" for i in range(3)]
 REPEATED = """SELECT {0}, count(*) FROM facts GROUP BY 1 HAVING count(*) > 1 ORDER BY 1"""

@@ -13,6 +13,8 @@ from history.check import check, report
 from history.record import Record
 from needs import needs
 
+pytestmark = pytest.mark.quiet
+
 
 def run_and_check(folder, *options):
     command = [sys.executable, "-m", "history", "run", folder, "--program", BIN / "shellcube"]

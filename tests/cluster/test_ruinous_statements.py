@@ -11,6 +11,8 @@ from ruin import statements
 from ruin.lab import Session, limit_gateway, repeating
 from ruin.watch import peaks
 
+pytestmark = pytest.mark.quiet
+
 MEMORY_MIB = 256
 MEMBERS = ["node-0", "node-1", "node-2", "gateway-0"]
 SMALL = "SELECT region, count(DISTINCT participant_id), sum(cost) FROM visits GROUP BY 1 ORDER BY 1"

@@ -7,6 +7,8 @@ from test_crowded_hash_tables import node_ticks
 from analysts import add_analyst
 from drawn_tables import declare, draw
 
+pytestmark = pytest.mark.quiet
+
 
 def under_consent(make_cluster, memory_mib, step):
     cluster = make_cluster(nodes=3, disks=1, options=["--memory-mib", memory_mib, "--threads", 2])

@@ -11,6 +11,8 @@ import pytest
 
 from drawn_tables import declare, draw
 
+pytestmark = pytest.mark.quiet
+
 MEMORY_MIB = 64
 LEVELS = [f"d{k}" for k in range(8)]
 QUESTIONS = [
